@@ -1,0 +1,70 @@
+package eventloop
+
+import (
+	"sync"
+	"time"
+)
+
+// Real is a Loop on the system's monotonic clock. It is a mutex rather than a goroutine, so a
+// message is handled by the goroutine that read it, and a busy loop applies backpressure to each link.
+type Real struct {
+	mutex     sync.Mutex
+	origin    time.Time
+	closed    bool
+	offloaded sync.WaitGroup
+}
+
+// NewReal returns a running loop.
+func NewReal() *Real { return &Real{origin: time.Now()} }
+
+// Do runs callback inside the loop and reports true, or reports false if the loop is closed.
+// It must be called from outside the loop.
+func (r *Real) Do(callback func()) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.closed {
+		return false
+	}
+	callback()
+	return true
+}
+
+// Close discards all later callbacks and waits for offloaded work. It must be called from outside the loop.
+func (r *Real) Close() {
+	r.Do(func() { r.closed = true })
+	r.offloaded.Wait()
+}
+
+// Now implements Loop. It is also safe outside the loop.
+func (r *Real) Now() time.Duration { return time.Since(r.origin) }
+
+// Offload implements Loop. Callers bound the amount of outstanding work.
+func (r *Real) Offload(work, done func()) {
+	r.offloaded.Go(func() {
+		work()
+		r.Do(done)
+	})
+}
+
+type realTimer struct {
+	timer   *time.Timer
+	stopped bool // Guarded by the loop's mutex.
+}
+
+// Schedule implements Loop.
+func (r *Real) Schedule(delay time.Duration, callback func()) Timer {
+	t := &realTimer{}
+	t.timer = time.AfterFunc(delay, func() {
+		r.Do(func() {
+			if !t.stopped {
+				callback()
+			}
+		})
+	})
+	return t
+}
+
+func (t *realTimer) Stop() {
+	t.stopped = true
+	t.timer.Stop()
+}
