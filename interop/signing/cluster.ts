@@ -1,0 +1,82 @@
+// Builds keyforge and runs a temporary `keyforge dev` cluster on loopback.
+import { type ChildProcess, execFile, spawn } from 'node:child_process';
+import { once } from 'node:events';
+import { mkdtemp, readFile, rm } from 'node:fs/promises';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
+import { createInterface } from 'node:readline';
+import { fileURLToPath } from 'node:url';
+import { promisify } from 'node:util';
+
+const runFile = promisify(execFile);
+const REPOSITORY_ROOT = fileURLToPath(new URL('../..', import.meta.url));
+
+interface ClusterFile {
+  nodes: { name: string; config: string }[];
+}
+
+/** Runs a program that prints one JSON value, and parses that value. */
+export async function runJsonCommand<T>(program: string, args: string[]): Promise<T> {
+  const { stdout } = await runFile(program, [...args, '--json']);
+  return JSON.parse(stdout) as T;
+}
+
+export class DevCluster {
+  private process?: ChildProcess;
+
+  private constructor(readonly directory: string) {}
+
+  /** Starts a cluster and resolves when it has printed its `ready` line. */
+  static async startCluster(operatorCount: number): Promise<DevCluster> {
+    const cluster = new DevCluster(await mkdtemp(join(tmpdir(), 'keyforge-')));
+    try {
+      await runFile('go', ['build', '-o', cluster.program, './cmd/keyforge'], { cwd: REPOSITORY_ROOT });
+      await cluster.startProcess(operatorCount);
+    } catch (error) {
+      await cluster.stopCluster();
+      throw error;
+    }
+    return cluster;
+  }
+
+  /** The path of the keyforge executable. */
+  get program(): string {
+    return join(this.directory, 'keyforge');
+  }
+
+  private get clusterDirectory(): string {
+    return join(this.directory, 'cluster');
+  }
+
+  private async startProcess(operatorCount: number): Promise<void> {
+    const args = ['dev', '--dir', this.clusterDirectory, '--operators', String(operatorCount)];
+    const child = spawn(this.program, args, { stdio: ['ignore', 'pipe', 'inherit'] });
+    this.process = child;
+    for await (const line of createInterface({ input: child.stdout })) {
+      if (line.startsWith('ready')) {
+        child.stdout.resume();
+        return;
+      }
+    }
+    throw new Error('keyforge dev exited before it printed "ready"');
+  }
+
+  /** Runs a client command with the cluster's profile. */
+  runClientCommand<T>(...args: string[]): Promise<T> {
+    return runJsonCommand<T>(this.program, [...args, '--profile', join(this.clusterDirectory, 'client.toml')]);
+  }
+
+  /** Returns the path of the configuration file of the node called name. */
+  async findConfigFile(name: string): Promise<string> {
+    const { nodes } = JSON.parse(await readFile(join(this.clusterDirectory, 'cluster.json'), 'utf8')) as ClusterFile;
+    const node = nodes.find((candidate) => candidate.name === name);
+    if (node === undefined) throw new Error(`cluster.json has no node called ${name}`);
+    return node.config;
+  }
+
+  /** Stops every node and deletes the directory. */
+  async stopCluster(): Promise<void> {
+    if (this.process?.kill('SIGTERM')) await once(this.process, 'exit');
+    await rm(this.directory, { recursive: true, force: true });
+  }
+}
