@@ -1,0 +1,192 @@
+// Package config defines the TOML files of the three daemons and of the client.
+//
+// A scalar setting that has a usage tag can also be set by an environment variable and by a flag:
+// log.level is KEYFORGE_LOG_LEVEL and --log-level. Flags override the environment, which overrides
+// the file. Unknown keys are errors. A relative path in a file is relative to that file.
+package config
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"strconv"
+)
+
+// Node holds the settings that every daemon has.
+type Node struct {
+	Name      string    `toml:"name" usage:"name of this node"`
+	Genesis   string    `toml:"genesis" kind:"path" usage:"genesis file of the cluster"`
+	KeyFile   string    `toml:"key_file" kind:"path" usage:"file with this node's secret keys"`
+	Log       Log       `toml:"log,omitempty"`
+	Telemetry Telemetry `toml:"telemetry,omitempty"`
+}
+
+// Log configures the structured log on standard error.
+type Log struct {
+	Level  string `toml:"level,omitempty" usage:"lowest level logged: debug, info (default), warn or error"`
+	Format string `toml:"format,omitempty" usage:"log format: text (default) or json"`
+}
+
+// Telemetry configures metrics, health endpoints and profiling.
+type Telemetry struct {
+	Listen           string `toml:"listen,omitempty" usage:"HOST:PORT for /metrics, /livez and /readyz over plain HTTP (default: none)"`
+	Pprof            bool   `toml:"pprof,omitempty" usage:"also serve /debug/pprof/ on the telemetry listener"`
+	ProfileDirectory string `toml:"profile_directory,omitempty" kind:"path" usage:"directory that receives NAME.cpu.pprof and NAME.heap.pprof on exit (default: none)"`
+}
+
+// Peer tells a node where to reach a referee replica or a coordinator. The address may be that of a
+// proxy: the peer is authenticated by the key that the genesis lists under Name.
+type Peer struct {
+	Name    string `toml:"name"`
+	Address string `toml:"address"`
+	// APIAddress is the HOST:PORT of a replica's client API. Only referees use it.
+	APIAddress string `toml:"api_address,omitempty"`
+}
+
+// Referee configures one referee replica.
+type Referee struct {
+	Node
+	DataDirectory string `toml:"data_directory" kind:"path" usage:"directory of the Raft log and the ledger"`
+	Listen        string `toml:"listen" usage:"HOST:PORT for links from other nodes"`
+	APIListen     string `toml:"api_listen" usage:"HOST:PORT for the client API"`
+	// APIHosts lists the DNS names and IP addresses in the API's TLS certificate, besides loopback.
+	APIHosts []string `toml:"api_hosts,omitempty"`
+	// Referees lists all replicas, this one included.
+	Referees []Peer `toml:"referees"`
+}
+
+// Coordinator configures one coordinator.
+type Coordinator struct {
+	Node
+	Listen   string `toml:"listen" usage:"HOST:PORT for links from operators"`
+	Referees []Peer `toml:"referees"`
+}
+
+// Operator configures one operator. An operator only dials out.
+type Operator struct {
+	Node
+	DataDirectory string `toml:"data_directory" kind:"path" usage:"directory of the encrypted shares and unsent evidence"`
+	Referees      []Peer `toml:"referees"`
+	Coordinators  []Peer `toml:"coordinators"`
+}
+
+// Profile configures a client: a tenant, an administrator, or both.
+type Profile struct {
+	Genesis     string `toml:"genesis" kind:"path"`
+	Certificate string `toml:"certificate" kind:"path"`
+	PrivateKey  string `toml:"private_key" kind:"path"`
+	// CheckpointFile stores the latest verified ledger checkpoint. Empty disables pinning.
+	CheckpointFile string `toml:"checkpoint_file,omitempty" kind:"path"`
+	// Endpoints lists the HOST:PORT of each replica's client API.
+	Endpoints []string `toml:"endpoints"`
+}
+
+// ParseLevel returns the configured level.
+func (l Log) ParseLevel() (slog.Level, error) {
+	var level slog.Level
+	if l.Level != "" && level.UnmarshalText([]byte(l.Level)) != nil {
+		return level, fmt.Errorf("log.level is %q: expected debug, info, warn or error", l.Level)
+	}
+	return level, nil
+}
+
+func (n *Node) validate() error {
+	_, levelErr := n.Log.ParseLevel()
+	problems := []error{
+		requireValue("name", n.Name),
+		requireValue("genesis", n.Genesis),
+		requireValue("key_file", n.KeyFile),
+		levelErr,
+	}
+	if format := n.Log.Format; format != "" && format != "text" && format != "json" {
+		problems = append(problems, fmt.Errorf("log.format is %q: expected text or json", format))
+	}
+	if n.Telemetry.Listen != "" {
+		problems = append(problems, ValidateAddress("telemetry.listen", n.Telemetry.Listen))
+	} else if n.Telemetry.Pprof {
+		problems = append(problems, errors.New("telemetry.pprof requires telemetry.listen"))
+	}
+	return errors.Join(problems...)
+}
+
+func (r *Referee) validate() error {
+	return errors.Join(
+		r.Node.validate(),
+		requireValue("data_directory", r.DataDirectory),
+		ValidateAddress("listen", r.Listen),
+		ValidateAddress("api_listen", r.APIListen),
+		validatePeers("referees", r.Referees),
+	)
+}
+
+func (c *Coordinator) validate() error {
+	return errors.Join(
+		c.Node.validate(),
+		ValidateAddress("listen", c.Listen),
+		validatePeers("referees", c.Referees),
+	)
+}
+
+func (o *Operator) validate() error {
+	return errors.Join(
+		o.Node.validate(),
+		requireValue("data_directory", o.DataDirectory),
+		validatePeers("referees", o.Referees),
+		validatePeers("coordinators", o.Coordinators),
+	)
+}
+
+func (p *Profile) validate() error {
+	problems := []error{
+		requireValue("genesis", p.Genesis),
+		requireValue("certificate", p.Certificate),
+		requireValue("private_key", p.PrivateKey),
+	}
+	if len(p.Endpoints) == 0 {
+		problems = append(problems, errors.New("endpoints is empty: list the HOST:PORT of each referee's client API"))
+	}
+	for index, endpoint := range p.Endpoints {
+		problems = append(problems, ValidateAddress(fmt.Sprintf("endpoints[%d]", index), endpoint))
+	}
+	return errors.Join(problems...)
+}
+
+func validatePeers(key string, peers []Peer) error {
+	if len(peers) == 0 {
+		return fmt.Errorf("%s is empty: add a [[%s]] table with name and address for each", key, key)
+	}
+	var problems []error
+	seen := make(map[string]bool, len(peers))
+	for index, peer := range peers {
+		prefix := fmt.Sprintf("%s[%d].", key, index)
+		problems = append(problems, requireValue(prefix+"name", peer.Name), ValidateAddress(prefix+"address", peer.Address))
+		if peer.APIAddress != "" {
+			problems = append(problems, ValidateAddress(prefix+"api_address", peer.APIAddress))
+		}
+		if seen[peer.Name] {
+			problems = append(problems, fmt.Errorf("%s lists %q twice", key, peer.Name))
+		}
+		seen[peer.Name] = true
+	}
+	return errors.Join(problems...)
+}
+
+func requireValue(key, value string) error {
+	if value == "" {
+		return fmt.Errorf("%s is required", key)
+	}
+	return nil
+}
+
+// ValidateAddress checks that address has the form HOST:PORT. key names the setting in the error.
+func ValidateAddress(key, address string) error {
+	_, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	if err != nil {
+		return fmt.Errorf("%s is %q: expected HOST:PORT with a port of at most 65535", key, address)
+	}
+	return nil
+}

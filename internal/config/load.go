@@ -1,0 +1,102 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/spf13/pflag"
+
+	"github.com/fuller-keyforge/keyforge/internal/fileio"
+)
+
+// MaxFileSize is the size limit of a TOML file, in bytes.
+const MaxFileSize = 1 << 20
+
+// LoadReferee reads a referee's file. flags is nil or a set that RegisterFlags has filled.
+func LoadReferee(path string, flags *pflag.FlagSet) (*Referee, error) {
+	return load[Referee](path, flags)
+}
+
+// LoadCoordinator reads a coordinator's file. flags is nil or a set that RegisterFlags has filled.
+func LoadCoordinator(path string, flags *pflag.FlagSet) (*Coordinator, error) {
+	return load[Coordinator](path, flags)
+}
+
+// LoadOperator reads an operator's file. flags is nil or a set that RegisterFlags has filled.
+func LoadOperator(path string, flags *pflag.FlagSet) (*Operator, error) {
+	return load[Operator](path, flags)
+}
+
+// LoadProfile reads a client profile.
+func LoadProfile(path string) (*Profile, error) {
+	return load[Profile](path, nil)
+}
+
+func load[T any, P interface {
+	*T
+	validate() error
+}](path string, flags *pflag.FlagSet) (*T, error) {
+	target := new(T)
+	if err := DecodeFile(path, target); err != nil {
+		return nil, err
+	}
+	if err := applyOverrides(target, flags); err != nil {
+		return nil, err
+	}
+	if err := P(target).validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return target, nil
+}
+
+// DecodeFile strictly decodes the TOML file at path into the struct that target points to, and
+// makes the fields tagged kind:"path" absolute. It applies no overrides and no validation.
+func DecodeFile(path string, target any) error {
+	content, err := fileio.ReadFile(path, MaxFileSize)
+	if err != nil {
+		return err
+	}
+	if err := decodeStrictly(content, target); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	for _, setting := range listSettings(target) {
+		setting.resolvePath(directory)
+	}
+	return nil
+}
+
+func decodeStrictly(content []byte, target any) error {
+	content = bytes.TrimPrefix(content, []byte("\uFEFF"))
+	err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(target)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		var problems []error
+		for _, problem := range unknown.Errors {
+			line, _ := problem.Position()
+			problems = append(problems, fmt.Errorf("line %d: unknown key %q", line, strings.Join(problem.Key(), ".")))
+		}
+		return errors.Join(problems...)
+	}
+	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, column := syntax.Position()
+		return fmt.Errorf("line %d, column %d: %w", line, column, err)
+	}
+	return err
+}
+
+// WriteFile writes value, one of this package's file types, to path as TOML.
+func WriteFile(path string, value any) error {
+	content, err := toml.Marshal(value)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return os.WriteFile(path, content, 0o644)
+}

@@ -1,0 +1,103 @@
+// Package fileio reads files with a size limit, writes them durably and locks them.
+package fileio
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// ErrLocked reports that another open file description holds a lock.
+var ErrLocked = errors.New("locked by another process")
+
+// ReadFile returns the content of path, or an error if it exceeds maxSize bytes.
+func ReadFile(path string, maxSize int64) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, maxSize+1))
+	if err != nil {
+		return nil, err
+	}
+	if int64(len(content)) > maxSize {
+		return nil, fmt.Errorf("%s exceeds the size limit of %d bytes", path, maxSize)
+	}
+	return content, nil
+}
+
+// ReplaceFile atomically creates or replaces path. After a nil return the content survives a power
+// loss; after a crash or an error path has either its old or its new content.
+func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
+	return publishFile(path, content, mode, os.Rename)
+}
+
+// CreateFile is ReplaceFile, except that it fails with fs.ErrExist if path exists.
+func CreateFile(path string, content []byte, mode fs.FileMode) error {
+	return publishFile(path, content, mode, func(temporaryPath, path string) error {
+		if err := os.Link(temporaryPath, path); errors.Is(err, fs.ErrExist) {
+			return fs.ErrExist
+		} else if err != nil {
+			return err
+		}
+		return os.Remove(temporaryPath)
+	})
+}
+
+func publishFile(path string, content []byte, mode fs.FileMode, publish func(temporaryPath, path string) error) error {
+	directory := filepath.Dir(path)
+	file, err := os.CreateTemp(directory, "."+filepath.Base(path)+".tmp-*")
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	_, err = file.Write(content)
+	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
+		err = publish(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("write %s: %w", path, err), os.Remove(file.Name()))
+	}
+	return SyncDirectory(directory)
+}
+
+// SyncDirectory makes the creations, renames and removals in directory durable.
+func SyncDirectory(directory string) error {
+	file, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// LockFile creates path if needed and waits for an exclusive advisory lock on it. Closing the
+// result, or the exit of the process, releases the lock.
+func LockFile(path string) (io.Closer, error) { return acquireLock(path, syscall.LOCK_EX) }
+
+// TryLockFile is LockFile, except that it fails with ErrLocked instead of waiting.
+func TryLockFile(path string) (io.Closer, error) {
+	return acquireLock(path, syscall.LOCK_EX|syscall.LOCK_NB)
+}
+
+func acquireLock(path string, operation int) (io.Closer, error) {
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_RDONLY, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		err = syscall.Flock(int(file.Fd()), operation)
+		switch {
+		case err == nil:
+			return file, nil
+		case errors.Is(err, syscall.EINTR):
+			continue
+		case errors.Is(err, syscall.EWOULDBLOCK):
+			err = ErrLocked
+		}
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", path, err), file.Close())
+	}
+}
