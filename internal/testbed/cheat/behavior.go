@@ -1,0 +1,59 @@
+// Package cheat is the contract between the testbed and the cheating processes that it starts:
+// the plan that tells them what to do, and the log in which they report what they did.
+package cheat
+
+import "slices"
+
+// Behavior names one way of cheating.
+type Behavior string
+
+// Behaviors of operators.
+const (
+	Silent               Behavior = "silent"
+	Late                 Behavior = "late"
+	InvalidShare         Behavior = "invalid-share"
+	CancelingShares      Behavior = "canceling-shares"
+	Equivocate           Behavior = "equivocate"
+	FalseAccusation      Behavior = "false-accusation"
+	AccusationFlood      Behavior = "accusation-flood"
+	WithholdAnswer       Behavior = "withhold-answer"
+	InvalidJustification Behavior = "invalid-justification"
+	MalformedDealing     Behavior = "malformed-dealing"
+	RogueKey             Behavior = "rogue-key"
+	BiasKey              Behavior = "bias-key"
+	PoisonAbsent         Behavior = "poison-absent"
+	// Garbage sends useless frames to every peer at line rate.
+	Garbage Behavior = "garbage"
+)
+
+// Behaviors of coordinators.
+const (
+	// Censor drops the messages of some honest members.
+	Censor Behavior = "censor"
+	// AlterSums proposes or submits wrong joint commitments or ciphertexts.
+	AlterSums Behavior = "alter-sums"
+	// SplitViews proposes different sets of dealings to different members.
+	SplitViews Behavior = "split-views"
+	// FrameDealer alters an honest dealing in transit.
+	FrameDealer Behavior = "frame-dealer"
+	// FrameAccuser tries to provoke or forge a false complaint from an honest member.
+	FrameAccuser Behavior = "frame-accuser"
+	// Stall accepts a session and does nothing.
+	Stall Behavior = "stall"
+)
+
+var (
+	provableBehaviors = []Behavior{InvalidShare, CancelingShares, Equivocate, FalseAccusation,
+		InvalidJustification, MalformedDealing, RogueKey, PoisonAbsent}
+	unprovableBehaviors  = []Behavior{Silent, Late, AccusationFlood, WithholdAnswer, BiasKey, Garbage}
+	coordinatorBehaviors = []Behavior{Censor, AlterSums, SplitViews, FrameDealer, FrameAccuser, Stall}
+)
+
+// ListOperatorBehaviors returns every behavior of an operator.
+func ListOperatorBehaviors() []Behavior { return slices.Concat(provableBehaviors, unprovableBehaviors) }
+
+// ListCoordinatorBehaviors returns every behavior of a coordinator.
+func ListCoordinatorBehaviors() []Behavior { return slices.Clone(coordinatorBehaviors) }
+
+// IsProvable reports whether the behavior signs something that convicts the operator.
+func (b Behavior) IsProvable() bool { return slices.Contains(provableBehaviors, b) }

@@ -1,0 +1,77 @@
+package cheat
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+const logFileName = "events.jsonl"
+
+// Stage says how far a cheat got.
+type Stage string
+
+// The stages. A node reports each at most once per session.
+const (
+	// StageInjected means that the node deviated from the protocol in the session.
+	StageInjected Stage = "injected"
+	// StageDelivered means that a provable cheat is on its way to those who must detect it: the
+	// dealing is in a proposal or is served by the referee, or the false complaint or the invalid
+	// justification was sent to the leader.
+	StageDelivered Stage = "delivered"
+)
+
+// Event is one report of a cheating process.
+type Event struct {
+	Time  time.Time `json:"time"`
+	Stage Stage     `json:"stage"`
+	// Node is the name of the cheating operator or coordinator.
+	Node     string   `json:"node"`
+	Behavior Behavior `json:"behavior"`
+	// SessionID is hexadecimal. It is empty for a behavior that belongs to no session.
+	SessionID string `json:"session_id,omitempty"`
+	// Victims names the honest operators that can detect the cheat. It is empty if every honest
+	// member or the referee can.
+	Victims []string `json:"victims,omitempty"`
+}
+
+// Log is the append-only event file that all cheating processes of one run share.
+// It is safe for concurrent use.
+type Log struct{ file *os.File }
+
+// OpenLog opens the event file in directory for appending.
+func OpenLog(directory string) (*Log, error) {
+	file, err := os.OpenFile(filepath.Join(directory, logFileName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("open the cheat log: %w", err)
+	}
+	return &Log{file: file}, nil
+}
+
+// Append writes event with one system call, so that it survives SIGKILL and lines do not interleave.
+func (l *Log) Append(event Event) error { return json.NewEncoder(l.file).Encode(event) }
+
+// Close closes the file.
+func (l *Log) Close() error { return l.file.Close() }
+
+// ReadEvents returns the completely written events in directory.
+func ReadEvents(directory string) ([]Event, error) {
+	content, err := os.ReadFile(filepath.Join(directory, logFileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("read the cheat log: %w", err)
+	}
+	var events []Event
+	for line := range bytes.Lines(content[:bytes.LastIndexByte(content, '\n')+1]) {
+		var event Event
+		if err := json.Unmarshal(line, &event); err != nil {
+			return nil, fmt.Errorf("line %d of the cheat log: %w", len(events)+1, err)
+		}
+		events = append(events, event)
+	}
+	return events, nil
+}

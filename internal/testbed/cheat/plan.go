@@ -1,0 +1,71 @@
+package cheat
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+const planFileName = "plan.json"
+
+// Group is a set of nodes with one behavior.
+type Group struct {
+	Behavior Behavior `json:"behavior"`
+	// Nodes names the operators or coordinators that cheat. It is empty if PerCommittee is set.
+	Nodes []string `json:"nodes,omitempty"`
+	// PerCommittee is the number of members that cheat in every committee. All operators then run
+	// as adversaries, and select the same members from Plan.Seed and the session ID.
+	PerCommittee int `json:"per_committee,omitempty"`
+	// StartSeconds is the time after Plan.StartTime before which the group is honest.
+	StartSeconds float64 `json:"start_s"`
+	// Probability is the fraction of sessions in which the group cheats.
+	Probability float64 `json:"probability"`
+	// VictimCount is the number of honest members that receive the invalid share or the conflicting
+	// dealing. Zero selects it from the seed for each session.
+	VictimCount int `json:"victims,omitempty"`
+}
+
+// Plan tells all cheating processes of one run what to do. The testbed replaces the file whenever
+// StartTime or OfflineOperators changes; the other fields are constant.
+type Plan struct {
+	Seed   uint64  `json:"seed"`
+	Groups []Group `json:"groups"`
+	// ConfigPaths maps the name of each cheating node to its configuration file, so that cheaters
+	// can load each other's keys.
+	ConfigPaths map[string]string `json:"config_paths"`
+	// StartTime is when the load started. While it is zero, every node is honest.
+	StartTime time.Time `json:"start_time,omitzero"`
+	// OfflineOperators names the honest operators that are killed, paused or partitioned now.
+	OfflineOperators []string `json:"offline_operators,omitempty"`
+}
+
+// GetPlanPath returns the path of the plan file in directory.
+func GetPlanPath(directory string) string { return filepath.Join(directory, planFileName) }
+
+// WritePlan atomically replaces the plan file in directory.
+func WritePlan(directory string, plan *Plan) error {
+	encoded, err := json.Marshal(plan)
+	if err != nil {
+		return fmt.Errorf("encode the cheat plan: %w", err)
+	}
+	path := GetPlanPath(directory)
+	if err := os.WriteFile(path+".tmp", encoded, 0o600); err != nil {
+		return fmt.Errorf("write the cheat plan: %w", err)
+	}
+	return os.Rename(path+".tmp", path)
+}
+
+// ReadPlan reads the plan file in directory.
+func ReadPlan(directory string) (*Plan, error) {
+	encoded, err := os.ReadFile(GetPlanPath(directory))
+	if err != nil {
+		return nil, fmt.Errorf("read the cheat plan: %w", err)
+	}
+	plan := new(Plan)
+	if err := json.Unmarshal(encoded, plan); err != nil {
+		return nil, fmt.Errorf("decode %s: %w", GetPlanPath(directory), err)
+	}
+	return plan, nil
+}
