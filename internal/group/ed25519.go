@@ -1,0 +1,213 @@
+package group
+
+import (
+	"encoding/binary"
+
+	"filippo.io/edwards25519"
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	voiscalar "github.com/oasisprotocol/curve25519-voi/curve/scalar"
+)
+
+// edwardsGroup is the prime-order subgroup of edwards25519.
+//
+// A curve point X, in memory and on the wire, denotes the element 8X. Every
+// curve point therefore denotes a subgroup element and DecodePoint needs no
+// subgroup check (journal/point-encoding.md).
+type edwardsGroup struct{}
+
+type edwardsScalar struct {
+	redacted
+	value edwards25519.Scalar
+}
+
+type edwardsPoint struct{ value curve.EdwardsPoint }
+
+var inverseCofactor = func() *edwardsScalar {
+	inverse := new(edwardsScalar)
+	inverse.Invert(inverse.SetUint64(8))
+	return inverse
+}()
+
+func (edwardsGroup) ID() ID            { return Ed25519 }
+func (edwardsGroup) PointSize() int    { return curve.CompressedPointSize }
+func (edwardsGroup) NewScalar() Scalar { return new(edwardsScalar) }
+
+func (edwardsGroup) NewPoint() Point {
+	point := new(edwardsPoint)
+	point.value.Identity()
+	return point
+}
+
+func (edwardsGroup) DecodeScalar(encoded []byte) (Scalar, error) {
+	if err := checkLength(ErrInvalidScalar, encoded, ScalarSize); err != nil {
+		return nil, err
+	}
+	s := new(edwardsScalar)
+	if _, err := s.value.SetCanonicalBytes(encoded); err != nil {
+		return nil, errScalarRange
+	}
+	return s, nil
+}
+
+func (edwardsGroup) DecodePoint(encoded []byte) (Point, error) {
+	if err := checkLength(ErrInvalidPoint, encoded, curve.CompressedPointSize); err != nil {
+		return nil, err
+	}
+	compressed := (*curve.CompressedEdwardsY)(encoded)
+	if !compressed.IsCanonicalVartime() {
+		return nil, errPointEncoding
+	}
+	point := new(edwardsPoint)
+	if _, err := point.value.SetCompressedY(compressed); err != nil {
+		return nil, errPointEncoding
+	}
+	if point.IsIdentity() {
+		return nil, errPointIdentity
+	}
+	return point, nil
+}
+
+func (g edwardsGroup) DecodePublicPoint(encoded []byte) (Point, error) {
+	public, err := g.DecodePoint(encoded)
+	if err != nil {
+		return nil, err
+	}
+	// 8 * (P/8) lies in the subgroup, so it equals P only if P does.
+	point := g.MultiplyMany([]Scalar{inverseCofactor}, []Point{public})
+	var cleared curve.EdwardsPoint
+	if cleared.MulByCofactor(getEdwardsPoint(point)).Equal(getEdwardsPoint(public)) != 1 {
+		return nil, errPointSubgroup
+	}
+	return point, nil
+}
+
+func (edwardsGroup) ReduceScalar(wide *[64]byte) Scalar {
+	s := new(edwardsScalar)
+	_, _ = s.value.SetUniformBytes(wide[:]) // fails only for a length other than 64
+	return s
+}
+
+func (edwardsGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
+	converted := make([]voiscalar.Scalar, len(scalars))
+	scalarPointers := make([]*voiscalar.Scalar, len(scalars))
+	for i, s := range scalars {
+		scalarPointers[i] = convertEdwardsScalar(&converted[i], getEdwardsScalar(s))
+	}
+	pointPointers := make([]*curve.EdwardsPoint, len(points))
+	for i, p := range points {
+		pointPointers[i] = getEdwardsPoint(p)
+	}
+	sum := new(edwardsPoint)
+	sum.value.MultiscalarMulVartime(scalarPointers, pointPointers)
+	return sum
+}
+
+func getEdwardsScalar(s Scalar) *edwards25519.Scalar { return &s.(*edwardsScalar).value }
+func getEdwardsPoint(p Point) *curve.EdwardsPoint    { return &p.(*edwardsPoint).value }
+
+// convertEdwardsScalar copies a scalar of the library with the faster scalar
+// arithmetic into the type of the library with the faster point arithmetic.
+func convertEdwardsScalar(dst *voiscalar.Scalar, s *edwards25519.Scalar) *voiscalar.Scalar {
+	_, _ = dst.SetBits(s.Bytes()) // fails only for a length other than 32
+	return dst
+}
+
+func (s *edwardsScalar) Set(a Scalar) Scalar {
+	s.value.Set(getEdwardsScalar(a))
+	return s
+}
+
+func (s *edwardsScalar) SetUint64(value uint64) Scalar {
+	var encoded [ScalarSize]byte
+	binary.LittleEndian.PutUint64(encoded[:], value)
+	_, _ = s.value.SetCanonicalBytes(encoded[:]) // every uint64 is below the group order
+	return s
+}
+
+func (s *edwardsScalar) Add(a, b Scalar) Scalar {
+	s.value.Add(getEdwardsScalar(a), getEdwardsScalar(b))
+	return s
+}
+
+func (s *edwardsScalar) Subtract(a, b Scalar) Scalar {
+	s.value.Subtract(getEdwardsScalar(a), getEdwardsScalar(b))
+	return s
+}
+
+func (s *edwardsScalar) Multiply(a, b Scalar) Scalar {
+	s.value.Multiply(getEdwardsScalar(a), getEdwardsScalar(b))
+	return s
+}
+
+func (s *edwardsScalar) Negate(a Scalar) Scalar {
+	s.value.Negate(getEdwardsScalar(a))
+	return s
+}
+
+func (s *edwardsScalar) Invert(a Scalar) Scalar {
+	s.value.Invert(getEdwardsScalar(a))
+	return s
+}
+
+func (s *edwardsScalar) Equal(b Scalar) bool      { return s.value.Equal(getEdwardsScalar(b)) == 1 }
+func (s *edwardsScalar) IsZero() bool             { return s.value.Equal(edwards25519.NewScalar()) == 1 }
+func (s *edwardsScalar) Append(dst []byte) []byte { return append(dst, s.value.Bytes()...) }
+
+func (v *edwardsPoint) Set(p Point) Point {
+	v.value.Set(getEdwardsPoint(p))
+	return v
+}
+
+func (v *edwardsPoint) Add(p, q Point) Point {
+	v.value.Add(getEdwardsPoint(p), getEdwardsPoint(q))
+	return v
+}
+
+func (v *edwardsPoint) Subtract(p, q Point) Point {
+	v.value.Sub(getEdwardsPoint(p), getEdwardsPoint(q))
+	return v
+}
+
+func (v *edwardsPoint) Negate(p Point) Point {
+	v.value.Neg(getEdwardsPoint(p))
+	return v
+}
+
+// Multiply removes the torsion component of p by computing (s/8) * (8p).
+// Otherwise the wire encoding of the product would reveal s modulo 8 to
+// whoever chose p.
+func (v *edwardsPoint) Multiply(s Scalar, p Point) Point {
+	var cleared curve.EdwardsPoint
+	var quotient voiscalar.Scalar
+	v.value.Mul(cleared.MulByCofactor(getEdwardsPoint(p)), divideByCofactor(&quotient, s))
+	return v
+}
+
+func (v *edwardsPoint) MultiplyBase(s Scalar) Point {
+	var quotient voiscalar.Scalar
+	v.value.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, divideByCofactor(&quotient, s))
+	return v
+}
+
+func divideByCofactor(dst *voiscalar.Scalar, s Scalar) *voiscalar.Scalar {
+	var quotient edwards25519.Scalar
+	return convertEdwardsScalar(dst, quotient.Multiply(getEdwardsScalar(s), &inverseCofactor.value))
+}
+
+func (v *edwardsPoint) Equal(q Point) bool {
+	var difference curve.EdwardsPoint
+	return difference.Sub(&v.value, getEdwardsPoint(q)).IsSmallOrder()
+}
+
+func (v *edwardsPoint) IsIdentity() bool { return v.value.IsSmallOrder() }
+
+func (v *edwardsPoint) Append(dst []byte) []byte {
+	var compressed curve.CompressedEdwardsY
+	return append(dst, compressed.SetEdwardsPoint(&v.value)[:]...)
+}
+
+func (v *edwardsPoint) AppendPublic(dst []byte) []byte {
+	var cleared edwardsPoint
+	cleared.value.MulByCofactor(&v.value)
+	return cleared.Append(dst)
+}

@@ -1,0 +1,72 @@
+package group
+
+import (
+	"crypto/sha512"
+	"encoding/binary"
+	"hash"
+)
+
+// Transcript is a domain-separated SHA-512 hash of a list of byte strings, for
+// Fiat-Shamir challenges and deterministic nonces. Each string is preceded by
+// its length as a big-endian uint32.
+type Transcript struct {
+	group Group
+	state hash.Hash
+}
+
+// NewTranscript starts a transcript with the domain and the one-byte group ID.
+func NewTranscript(g Group, domain string) *Transcript {
+	transcript := &Transcript{group: g, state: sha512.New()}
+	return transcript.Append([]byte(domain), []byte{byte(g.ID())})
+}
+
+// Append adds fields to the transcript and returns the receiver.
+func (t *Transcript) Append(fields ...[]byte) *Transcript {
+	var length [4]byte
+	for _, field := range fields {
+		binary.BigEndian.PutUint32(length[:], uint32(len(field)))
+		t.state.Write(length[:])
+		t.state.Write(field)
+	}
+	return t
+}
+
+// ComputeDigest returns the hash of the fields appended so far.
+func (t *Transcript) ComputeDigest() *[64]byte {
+	return (*[64]byte)(t.state.Sum(nil))
+}
+
+// ComputeScalar returns the digest reduced modulo the group order.
+func (t *Transcript) ComputeScalar() Scalar {
+	return t.group.ReduceScalar(t.ComputeDigest())
+}
+
+// ExpandDigest returns the first size bytes of the concatenation of
+// SHA-512(digest || counter), for a big-endian uint32 counter from zero.
+func (t *Transcript) ExpandDigest(size int) []byte {
+	input := append(t.ComputeDigest()[:], 0, 0, 0, 0)
+	output := make([]byte, 0, size+sha512.Size)
+	for counter := uint32(0); len(output) < size; counter++ {
+		binary.BigEndian.PutUint32(input[sha512.Size:], counter)
+		block := sha512.Sum512(input)
+		output = append(output, block[:]...)
+	}
+	return output[:size]
+}
+
+// ComputeWeights returns count 128-bit scalars for a random linear combination:
+// consecutive 16-byte blocks of ExpandDigest, read as big-endian integers.
+func (t *Transcript) ComputeWeights(count int) []Scalar {
+	const weightSize = 16
+	stream := t.ExpandDigest(count * weightSize)
+	low := t.group.NewScalar()
+	shift := t.group.NewScalar().SetUint64(1 << 32)
+	shift.Multiply(shift, shift)
+	weights := make([]Scalar, count)
+	for i := range weights {
+		block := stream[i*weightSize:]
+		weight := t.group.NewScalar().SetUint64(binary.BigEndian.Uint64(block))
+		weights[i] = weight.Multiply(weight, shift).Add(weight, low.SetUint64(binary.BigEndian.Uint64(block[8:])))
+	}
+	return weights
+}

@@ -1,0 +1,102 @@
+package vss
+
+import (
+	"fmt"
+
+	"github.com/fuller-keyforge/keyforge/internal/group"
+)
+
+const (
+	possessionNonceDomain     = "keyforge/v1/possession/nonce"
+	possessionChallengeDomain = "keyforge/v1/possession/challenge"
+	possessionAggregateDomain = "keyforge/v1/possession/aggregate"
+)
+
+// ProvePossession returns a deterministic Schnorr proof R || s of knowledge of
+// secret. public is the wire encoding of secret times the generator and is
+// hashed as given. label binds the context, the author and the purpose.
+func ProvePossession(g group.Group, label []byte, secret group.Scalar, public []byte) []byte {
+	nonce := group.NewTranscript(g, possessionNonceDomain).Append(secret.Append(nil), label, public).ComputeScalar()
+	proof := g.NewPoint().MultiplyBase(nonce).Append(make([]byte, 0, g.PointSize()+group.ScalarSize))
+	response := computePossessionChallenge(g, label, public, proof)
+	return response.Multiply(response, secret).Add(response, nonce).Append(proof)
+}
+
+// VerifyPossession reports whether proof shows knowledge of the discrete
+// logarithm of the wire point public.
+func VerifyPossession(g group.Group, label, public, proof []byte) bool {
+	// The first weight of an aggregate is 1, so a proof is an aggregate of one.
+	return VerifyAggregatePossession(g, [][]byte{label}, [][]byte{public}, proof)
+}
+
+// AggregatePossession compresses proofs into every R followed by one weighted
+// sum of the responses (Schnorr half-aggregation). It does not verify them.
+func AggregatePossession(g group.Group, labels, publics, proofs [][]byte) ([]byte, error) {
+	if len(proofs) == 0 || len(labels) != len(proofs) || len(publics) != len(proofs) {
+		return nil, fmt.Errorf("cannot aggregate %d proofs for %d labels and %d public keys: expected equal, positive counts",
+			len(proofs), len(labels), len(publics))
+	}
+	size := g.PointSize()
+	aggregate := make([]byte, 0, len(proofs)*size+group.ScalarSize)
+	for i, proof := range proofs {
+		if len(proof) != size+group.ScalarSize {
+			return nil, fmt.Errorf("proof of possession %d is %d bytes, expected %d", i, len(proof), size+group.ScalarSize)
+		}
+		aggregate = append(aggregate, proof[:size]...)
+	}
+	sum := g.NewScalar()
+	for i, weight := range computeAggregateWeights(g, labels, publics, aggregate) {
+		response, err := g.DecodeScalar(proofs[i][size:])
+		if err != nil {
+			return nil, fmt.Errorf("proof of possession %d: %w", i, err)
+		}
+		sum.Add(sum, response.Multiply(response, weight))
+	}
+	return sum.Append(aggregate), nil
+}
+
+// VerifyAggregatePossession reports whether aggregate shows knowledge of the
+// discrete logarithm of every wire point in publics.
+func VerifyAggregatePossession(g group.Group, labels, publics [][]byte, aggregate []byte) bool {
+	size, count := g.PointSize(), len(publics)
+	if count == 0 || len(labels) != count || len(aggregate) != count*size+group.ScalarSize {
+		return false
+	}
+	noncePoints := aggregate[:count*size]
+	response, err := g.DecodeScalar(aggregate[count*size:])
+	if err != nil {
+		return false
+	}
+	scalars := make([]group.Scalar, 0, 2*count)
+	points := make([]group.Point, 0, 2*count)
+	for i, weight := range computeAggregateWeights(g, labels, publics, noncePoints) {
+		encodedNonce := noncePoints[i*size : (i+1)*size]
+		noncePoint, err := g.DecodePoint(encodedNonce)
+		if err != nil {
+			return false
+		}
+		public, err := g.DecodePoint(publics[i])
+		if err != nil {
+			return false
+		}
+		challenge := computePossessionChallenge(g, labels[i], publics[i], encodedNonce)
+		scalars = append(scalars, weight, challenge.Multiply(challenge, weight))
+		points = append(points, noncePoint, public)
+	}
+	return g.MultiplyMany(scalars, points).Equal(g.NewPoint().MultiplyBase(response))
+}
+
+func computePossessionChallenge(g group.Group, label, public, noncePoint []byte) group.Scalar {
+	return group.NewTranscript(g, possessionChallengeDomain).Append(label, public, noncePoint).ComputeScalar()
+}
+
+// computeAggregateWeights returns 1 followed by 128-bit weights that depend on
+// every statement and nonce point.
+func computeAggregateWeights(g group.Group, labels, publics [][]byte, noncePoints []byte) []group.Scalar {
+	transcript := group.NewTranscript(g, possessionAggregateDomain)
+	for i, label := range labels {
+		transcript.Append(label, publics[i])
+	}
+	weights := transcript.Append(noncePoints).ComputeWeights(len(labels) - 1)
+	return append([]group.Scalar{g.NewScalar().SetUint64(1)}, weights...)
+}

@@ -1,0 +1,136 @@
+// Package vss implements Feldman verifiable secret sharing and the Schnorr and
+// Chaum-Pedersen proofs that accompany it. docs/cryptography.md specifies the
+// encodings and equations.
+package vss
+
+import (
+	"fmt"
+	"math/bits"
+
+	"github.com/fuller-keyforge/keyforge/internal/group"
+)
+
+// Polynomial holds secret coefficients, constant term first.
+type Polynomial []group.Scalar
+
+// Evaluate returns the share with the given non-negative index.
+func (p Polynomial) Evaluate(g group.Group, index int) group.Scalar {
+	x := g.NewScalar().SetUint64(uint64(index))
+	value := g.NewScalar()
+	for i := len(p) - 1; i >= 0; i-- {
+		value.Multiply(value, x).Add(value, p[i])
+	}
+	return value
+}
+
+// Commit returns the Feldman commitments to the coefficients.
+func (p Polynomial) Commit(g group.Group) Commitments {
+	commitments := make(Commitments, len(p))
+	for i, coefficient := range p {
+		commitments[i] = g.NewPoint().MultiplyBase(coefficient)
+	}
+	return commitments
+}
+
+// Commitments holds each coefficient times the generator, constant term first.
+type Commitments []group.Point
+
+// DecodeCommitments parses exactly count concatenated wire points.
+func DecodeCommitments(g group.Group, encoded []byte, count int) (Commitments, error) {
+	size := g.PointSize()
+	if len(encoded)%size != 0 || len(encoded)/size != count {
+		return nil, fmt.Errorf("commitments are %d bytes, expected %d points of %d bytes", len(encoded), count, size)
+	}
+	commitments := make(Commitments, count)
+	for i := range commitments {
+		point, err := g.DecodePoint(encoded[i*size : (i+1)*size])
+		if err != nil {
+			return nil, fmt.Errorf("commitment %d: %w", i, err)
+		}
+		commitments[i] = point
+	}
+	return commitments, nil
+}
+
+// Append appends the wire encoding of every commitment.
+func (c Commitments) Append(dst []byte) []byte {
+	for _, point := range c {
+		dst = point.Append(dst)
+	}
+	return dst
+}
+
+// Evaluate returns the public share with the given non-negative index. Indices
+// are small and public, so Horner's rule with double-and-add needs about six
+// point additions per coefficient.
+func (c Commitments) Evaluate(g group.Group, index int) group.Point {
+	value := g.NewPoint()
+	if len(c) == 0 {
+		return value
+	}
+	if index == 0 {
+		return value.Set(c[0])
+	}
+	value.Set(c[len(c)-1])
+	addend := g.NewPoint()
+	for i := len(c) - 2; i >= 0; i-- {
+		addend.Set(value)
+		for bit := bits.Len(uint(index)) - 2; bit >= 0; bit-- {
+			value.Add(value, value)
+			if index>>bit&1 == 1 {
+				value.Add(value, addend)
+			}
+		}
+		value.Add(value, c[i])
+	}
+	return value
+}
+
+// VerifyShare reports whether share is the committed polynomial's value at index.
+func (c Commitments) VerifyShare(g group.Group, index int, share group.Scalar) bool {
+	return g.NewPoint().MultiplyBase(share).Equal(c.Evaluate(g, index))
+}
+
+// ComputeLagrangeWeights returns the weights that interpolate a polynomial at
+// zero from its values at indices, which must be positive and distinct.
+func ComputeLagrangeWeights(g group.Group, indices []int) []group.Scalar {
+	xs := make([]group.Scalar, len(indices))
+	numerator := g.NewScalar().SetUint64(1)
+	for i, index := range indices {
+		xs[i] = g.NewScalar().SetUint64(uint64(index))
+		numerator.Multiply(numerator, xs[i])
+	}
+	// weight[i] = numerator / (x[i] * product over j != i of (x[j] - x[i])).
+	// The prefix products of the denominators let one inversion serve all.
+	weights := make([]group.Scalar, len(xs))
+	denominators := make([]group.Scalar, len(xs))
+	product := g.NewScalar().SetUint64(1)
+	difference := g.NewScalar()
+	for i, x := range xs {
+		denominator := g.NewScalar().Set(x)
+		for j, other := range xs {
+			if j != i {
+				denominator.Multiply(denominator, difference.Subtract(other, x))
+			}
+		}
+		denominators[i] = denominator
+		weights[i] = g.NewScalar().Set(product)
+		product.Multiply(product, denominator)
+	}
+	product.Invert(product).Multiply(product, numerator)
+	for i := len(xs) - 1; i >= 0; i-- {
+		weights[i].Multiply(weights[i], product)
+		product.Multiply(product, denominators[i])
+	}
+	return weights
+}
+
+// Interpolate returns the constant term of the polynomial whose value at
+// indices[i] is shares[i]. The indices must be positive and distinct.
+func Interpolate(g group.Group, indices []int, shares []group.Scalar) group.Scalar {
+	secret := g.NewScalar()
+	for i, weight := range ComputeLagrangeWeights(g, indices) {
+		secret.Add(secret, weight.Multiply(weight, shares[i]))
+	}
+	return secret
+}
