@@ -1,0 +1,102 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+const (
+	statusPath = "/v1/status"
+	sharesPath = "/v1/shares"
+	epochsPath = "/v1/epochs"
+
+	requestHeaderTimeout = 5 * time.Second
+	maxHeaderSize        = 4 << 10
+)
+
+// errorByStatus lists the errors that an HTTP status stands for.
+var errorByStatus = map[int]error{http.StatusNotFound: ErrNotFound, http.StatusServiceUnavailable: ErrUnavailable}
+
+// listItem is one line of a share listing. The last line has no share, so that truncation is detected.
+type listItem struct {
+	Share *Share `json:"share,omitempty"`
+	Error string `json:"error,omitempty"`
+}
+
+// Listen creates the control socket of dataDirectory, and replaces one that a crashed daemon left.
+// The caller must hold the data directory's lock.
+func Listen(dataDirectory string) (net.Listener, error) {
+	directory := filepath.Join(dataDirectory, socketDirectoryName)
+	if err := errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700)); err != nil {
+		return nil, fmt.Errorf("create the control socket: %w", err)
+	}
+	listener, err := withSocketAddress(dataDirectory, func(address string) (*net.UnixListener, error) {
+		return net.ListenUnix("unix", &net.UnixAddr{Name: address, Net: "unix"})
+	})
+	if err != nil {
+		return nil, fmt.Errorf("create the control socket in %s: %w", directory, err)
+	}
+	listener.SetUnlinkOnClose(false) // The address may name a descriptor that is closed by then.
+	return listener, nil
+}
+
+// Serve answers requests until ctx ends. It closes listener.
+func Serve(ctx context.Context, listener net.Listener, service Service) error {
+	server := &http.Server{Handler: newHandler(service), ReadHeaderTimeout: requestHeaderTimeout, MaxHeaderBytes: maxHeaderSize}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("control socket: %w", err)
+	}
+	return nil
+}
+
+func newHandler(service Service) http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+statusPath, func(w http.ResponseWriter, r *http.Request) {
+		status, err := service.GetStatus(r.Context())
+		writeResponse(w, status, err)
+	})
+	mux.HandleFunc("POST "+epochsPath, func(w http.ResponseWriter, r *http.Request) {
+		status, err := service.RotateEpoch(r.Context())
+		writeResponse(w, status, err)
+	})
+	mux.HandleFunc("GET "+sharesPath+"/{public_key}", func(w http.ResponseWriter, r *http.Request) {
+		publicKey, err := ParsePublicKey(r.PathValue("public_key"))
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+			return
+		}
+		share, err := service.ExportShare(r.Context(), publicKey)
+		writeResponse(w, share, err)
+	})
+	mux.HandleFunc("GET "+sharesPath, func(w http.ResponseWriter, r *http.Request) {
+		encoder := json.NewEncoder(w)
+		var last listItem
+		if err := service.ListShares(r.Context(), func(share Share) error { return encoder.Encode(listItem{Share: &share}) }); err != nil {
+			last.Error = err.Error()
+		}
+		_ = encoder.Encode(last) // Fails only if the client has disconnected.
+	})
+	return mux
+}
+
+func writeResponse(w http.ResponseWriter, result any, err error) {
+	if err == nil {
+		_ = json.NewEncoder(w).Encode(result) // Fails only if the client has disconnected.
+		return
+	}
+	status := http.StatusInternalServerError
+	for candidate, sentinel := range errorByStatus {
+		if errors.Is(err, sentinel) {
+			status = candidate
+		}
+	}
+	http.Error(w, err.Error(), status)
+}
