@@ -15,11 +15,12 @@ import (
 
 // Node holds the settings that every daemon has.
 type Node struct {
-	Name      string    `toml:"name" usage:"name of this node"`
-	Genesis   string    `toml:"genesis" kind:"path" usage:"genesis file of the cluster"`
-	KeyFile   string    `toml:"key_file" kind:"path" usage:"file with this node's secret keys"`
-	Log       Log       `toml:"log,omitempty"`
-	Telemetry Telemetry `toml:"telemetry,omitempty"`
+	Name       string    `toml:"name" usage:"name of this node"`
+	Genesis    string    `toml:"genesis" kind:"path" usage:"genesis file of the cluster"`
+	KeyFile    string    `toml:"key_file" kind:"path" usage:"file with this node's secret keys"`
+	SourceHost string    `toml:"source_host,omitempty" usage:"local IP address of outgoing connections (default: chosen by the kernel)"`
+	Log        Log       `toml:"log,omitempty"`
+	Telemetry  Telemetry `toml:"telemetry,omitempty"`
 }
 
 // Log configures the structured log on standard error.
@@ -78,6 +79,9 @@ type Profile struct {
 	PrivateKey  string `toml:"private_key" kind:"path"`
 	// CheckpointFile stores the latest verified ledger checkpoint. Empty disables pinning.
 	CheckpointFile string `toml:"checkpoint_file,omitempty" kind:"path"`
+	// AdministratorKeys lists PEM private keys that sign administrator records besides PrivateKey,
+	// for a user who holds several keys of the quorum.
+	AdministratorKeys []string `toml:"administrator_keys,omitempty" kind:"path"`
 	// Endpoints lists the HOST:PORT of each replica's client API.
 	Endpoints []string `toml:"endpoints"`
 }
@@ -101,6 +105,9 @@ func (n *Node) validate() error {
 	}
 	if format := n.Log.Format; format != "" && format != "text" && format != "json" {
 		problems = append(problems, fmt.Errorf("log.format is %q: expected text or json", format))
+	}
+	if n.SourceHost != "" && net.ParseIP(n.SourceHost) == nil {
+		problems = append(problems, fmt.Errorf("source_host is %q: expected an IP address", n.SourceHost))
 	}
 	if n.Telemetry.Listen != "" {
 		problems = append(problems, ValidateAddress("telemetry.listen", n.Telemetry.Listen))

@@ -66,7 +66,13 @@ func (s setting) getVariableName() string {
 }
 
 func (s setting) resolvePath(directory string) {
-	if s.isPath && s.value.String() != "" && !filepath.IsAbs(s.value.String()) {
+	switch {
+	case !s.isPath:
+	case s.value.Kind() == reflect.Slice:
+		for _, element := range s.value.Seq2() {
+			setting{isPath: true, value: element}.resolvePath(directory)
+		}
+	case s.value.String() != "" && !filepath.IsAbs(s.value.String()):
 		s.value.SetString(filepath.Join(directory, s.value.String()))
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 )
 
@@ -51,7 +52,7 @@ func CreateFile(path string, content []byte, mode fs.FileMode) error {
 
 func publishFile(path string, content []byte, mode fs.FileMode, publish func(temporaryPath, path string) error) error {
 	directory := filepath.Dir(path)
-	file, err := os.CreateTemp(directory, "."+filepath.Base(path)+".tmp-*")
+	file, err := os.CreateTemp(directory, getTemporaryPrefix(path))
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
@@ -63,6 +64,21 @@ func publishFile(path string, content []byte, mode fs.FileMode, publish func(tem
 		return errors.Join(fmt.Errorf("write %s: %w", path, err), os.Remove(file.Name()))
 	}
 	return SyncDirectory(directory)
+}
+
+func getTemporaryPrefix(path string) string { return "." + filepath.Base(path) + ".tmp-" }
+
+// RemoveTemporaryFiles removes what interrupted writes of path have left. The caller must exclude
+// concurrent writers of path.
+func RemoveTemporaryFiles(path string) error {
+	directory := filepath.Dir(path)
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), getTemporaryPrefix(path)) {
+			err = errors.Join(err, os.Remove(filepath.Join(directory, entry.Name())))
+		}
+	}
+	return err
 }
 
 // SyncDirectory makes the creations, renames and removals in directory durable.

@@ -1,0 +1,115 @@
+// Package identity stores secret keys and turns them into TLS configurations.
+//
+// Every party is an Ed25519 identity key, and there is no certificate authority. A daemon's
+// identity key self-signs a root certificate and signs a short-lived leaf, which is renewed in
+// process. A client presents one self-signed certificate. In both cases TLS proves which identity
+// key the peer holds; the genesis and the ledger decide what that key may do.
+package identity
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"fmt"
+	"math/big"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+const (
+	// leafRenewalAge is the age at which the next handshake replaces the leaf and its key.
+	leafRenewalAge = 24 * time.Hour
+	// maxClockSkew is the clock difference between two peers that a handshake tolerates.
+	maxClockSkew = 72 * time.Hour
+)
+
+// Identity is a daemon's TLS identity. It is safe for concurrent use.
+type Identity struct {
+	key   *signature.PrivateKey
+	root  *x509.Certificate
+	hosts []string
+	now   func() time.Time
+
+	mutex    sync.Mutex
+	leaf     *tls.Certificate
+	issuedAt time.Time
+}
+
+// New returns the identity of key. Its leaf certificates are valid for loopback and for hosts (DNS
+// names or IP addresses), which matters only to clients such as curl that check the host name.
+func New(key *signature.PrivateKey, hosts ...string) (*Identity, error) {
+	template := newPermanentTemplate("Keyforge root " + key.Public().String()[:16])
+	template.IsCA, template.MaxPathLenZero = true, true
+	template.KeyUsage = x509.KeyUsageCertSign
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Signer().Public(), key.Signer())
+	if err != nil {
+		return nil, fmt.Errorf("create root certificate: %w", err)
+	}
+	root, err := x509.ParseCertificate(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("parse root certificate: %w", err)
+	}
+	hosts = append([]string{"localhost", "127.0.0.1", "::1"}, hosts...)
+	return &Identity{key: key, root: root, hosts: hosts, now: time.Now}, nil
+}
+
+// newPermanentTemplate returns a template without expiry (RFC 5280, section 4.1.2.5). It has no
+// random or time-dependent field, so one key always yields the same certificate.
+func newPermanentTemplate(commonName string) *x509.Certificate {
+	return &x509.Certificate{
+		SerialNumber:          big.NewInt(1),
+		Subject:               pkix.Name{CommonName: commonName},
+		NotBefore:             time.Unix(0, 0),
+		NotAfter:              time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC),
+		BasicConstraintsValid: true,
+	}
+}
+
+// GetPublicKey returns the identity key.
+func (i *Identity) GetPublicKey() signature.PublicKey { return i.key.Public() }
+
+// EncodeRootCertificate returns the root certificate as PEM, for use with curl's --cacert.
+func (i *Identity) EncodeRootCertificate() []byte { return encodeCertificate(i.root.Raw) }
+
+func encodeCertificate(der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
+}
+
+// getLeaf returns the current leaf, renewing it if it is too old or the clock has moved back.
+// Established connections are unaffected by a renewal.
+func (i *Identity) getLeaf() (*tls.Certificate, error) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	now := i.now().Round(0) // peers compare validity with the wall clock, not the monotonic clock
+	if age := now.Sub(i.issuedAt); i.leaf != nil && age >= 0 && age < leafRenewalAge {
+		return i.leaf, nil
+	}
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: "Keyforge node"},
+		NotBefore:   now.Add(-maxClockSkew),
+		NotAfter:    now.Add(leafRenewalAge + maxClockSkew),
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	for _, host := range i.hosts {
+		if address := net.ParseIP(host); address != nil {
+			template.IPAddresses = append(template.IPAddresses, address)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	seed := GenerateSecret()
+	leafKey := ed25519.NewKeyFromSeed(seed[:])
+	encoded, err := x509.CreateCertificate(rand.Reader, template, i.root, leafKey.Public(), i.key.Signer())
+	if err != nil {
+		return nil, fmt.Errorf("create leaf certificate for hosts %q: %w", i.hosts, err)
+	}
+	i.leaf, i.issuedAt = &tls.Certificate{Certificate: [][]byte{encoded, i.root.Raw}, PrivateKey: leafKey}, now
+	return i.leaf, nil
+}
