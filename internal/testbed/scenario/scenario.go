@@ -1,0 +1,191 @@
+// Package scenario parses and validates the files that describe a testbed run.
+package scenario
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
+)
+
+const maxFileSize = 1 << 20
+
+// Seconds is a time or a duration in a scenario file.
+type Seconds float64
+
+// ToDuration converts s.
+func (s Seconds) ToDuration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
+
+// Milliseconds is a network delay in a scenario file.
+type Milliseconds float64
+
+// ToDuration converts m.
+func (m Milliseconds) ToDuration() time.Duration { return Seconds(m / 1000).ToDuration() }
+
+// Scenario is a cluster, its load, its cheaters and its faults.
+type Scenario struct {
+	Name string `json:"name"`
+	// Seed fixes arrivals, fault targets and the cheaters' choices.
+	Seed    uint64  `json:"seed"`
+	Cluster Cluster `json:"cluster"`
+	// Curves maps a curve name to its share of the creates.
+	Curves       map[string]float64 `json:"curves"`
+	Tenants      Tenants            `json:"tenants"`
+	Phases       []Phase            `json:"phases"`
+	Adversaries  []Adversary        `json:"adversaries"`
+	Faults       []Fault            `json:"faults"`
+	RandomFaults []RandomFaults     `json:"random_faults,omitempty"`
+	// DrainTimeout limits the wait for outstanding requests after the last phase.
+	DrainTimeout Seconds `json:"drain_s"`
+	// Expect maps the path of a report field, such as "latency_ms.p99", to its permitted range.
+	Expect map[string]Range `json:"expect,omitempty"`
+}
+
+// Cluster is the size of the cluster and the conditions that hold for the whole run.
+type Cluster struct {
+	Operators      int `json:"operators"`
+	Referees       int `json:"referees"`
+	FailureDomains int `json:"failure_domains"`
+	// Coordinators is 0 for the default of `keyforge dev`.
+	Coordinators int `json:"coordinators,omitempty"`
+	// RoundTrip is added to every link, including those of clients.
+	RoundTrip Milliseconds `json:"round_trip_ms,omitempty"`
+	// OperatorCPUFraction pins all operators to this fraction of the cores. 0 disables pinning.
+	OperatorCPUFraction float64 `json:"operator_cpu_fraction,omitempty"`
+}
+
+// Tenants distributes requests over tenants.
+type Tenants struct {
+	Count int `json:"count"`
+	// Zipf is the exponent: the tenant of rank k has weight 1/k^Zipf.
+	Zipf float64 `json:"zipf"`
+}
+
+// Arrival is the distribution of the intervals between creates.
+type Arrival string
+
+// The arrival processes.
+const (
+	Poisson Arrival = "poisson"
+	Uniform Arrival = "uniform"
+)
+
+// Phase is a period of constant load. It sets at most one of CreatesPerSecond, Concurrency and
+// SaturationFraction.
+type Phase struct {
+	Duration         Seconds `json:"duration_s"`
+	CreatesPerSecond float64 `json:"creates_per_s"`
+	// Concurrency makes the phase a closed loop with this many outstanding creates.
+	Concurrency int `json:"concurrency,omitempty"`
+	// SaturationFraction sets the create rate relative to the rate of the latest closed-loop phase.
+	SaturationFraction float64 `json:"saturation_fraction,omitempty"`
+	Arrival            Arrival `json:"arrival"`
+	// Burst is the number of extra creates at the start.
+	Burst int `json:"burst"`
+	// RetryFraction is the fraction of creates that are sent twice at once.
+	RetryFraction         float64 `json:"retry_fraction"`
+	ReadsPerSecond        float64 `json:"reads_per_s"`
+	ReadZipf              float64 `json:"read_zipf"`
+	VerdictReadsPerSecond float64 `json:"verdict_reads_per_s"`
+}
+
+// Adversary is a group of cheaters. It sets exactly one of Operators, PerCommittee and Coordinators.
+type Adversary struct {
+	Behavior     cheat.Behavior `json:"behavior"`
+	Operators    int            `json:"operators,omitempty"`
+	PerCommittee int            `json:"per_committee,omitempty"`
+	Coordinators int            `json:"coordinators,omitempty"`
+	Start        Seconds        `json:"start_s"`
+	// Probability is the fraction of sessions in which the group cheats. Nil means 1.
+	Probability *float64 `json:"probability,omitempty"`
+	// Victims is the number of honest members that each cheat targets. 0 selects it at random.
+	Victims int `json:"victims,omitempty"`
+}
+
+// GetProbability returns Probability or its default.
+func (a *Adversary) GetProbability() float64 {
+	if a.Probability == nil {
+		return 1
+	}
+	return *a.Probability
+}
+
+// Range is a closed interval. A nil bound is infinite.
+type Range struct {
+	Min *float64 `json:"min,omitempty"`
+	Max *float64 `json:"max,omitempty"`
+}
+
+// NewDefault returns the values of the fields that a file omits. It has no phases.
+func NewDefault() *Scenario {
+	return &Scenario{
+		Cluster:      Cluster{Operators: 300, Referees: refereeCount, FailureDomains: 10},
+		Tenants:      Tenants{Count: 1},
+		DrainTimeout: 60,
+	}
+}
+
+// ReadFile parses the scenario file at path.
+func ReadFile(path string) (*Scenario, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("open the scenario: %w", err)
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, maxFileSize+1))
+	if err != nil {
+		return nil, fmt.Errorf("read the scenario: %w", err)
+	}
+	parsed, err := Parse(content)
+	if err != nil {
+		return nil, fmt.Errorf("scenario %s: %w", path, err)
+	}
+	return parsed, nil
+}
+
+// Parse decodes and validates a scenario. Unknown fields are an error.
+func Parse(content []byte) (*Scenario, error) {
+	if len(content) > maxFileSize {
+		return nil, fmt.Errorf("the file exceeds the limit of %d bytes", maxFileSize)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(content))
+	decoder.DisallowUnknownFields()
+	parsed := NewDefault()
+	if err := decoder.Decode(parsed); err != nil {
+		return nil, err
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return nil, errors.New("data follows the JSON object")
+	}
+	if len(parsed.Curves) == 0 {
+		parsed.Curves = map[string]float64{"ed25519": 1}
+	}
+	if err := parsed.Validate(); err != nil {
+		return nil, err
+	}
+	return parsed, nil
+}
+
+// GetDuration returns the total duration of the phases.
+func (s *Scenario) GetDuration() Seconds {
+	var total Seconds
+	for _, phase := range s.Phases {
+		total += phase.Duration
+	}
+	return total
+}
+
+// NeedsProxies reports whether the scenario delays or partitions links.
+func (s *Scenario) NeedsProxies() bool {
+	for _, fault := range s.ListFaults() {
+		if fault.Action == Partition || fault.Action == Slow {
+			return true
+		}
+	}
+	return s.Cluster.RoundTrip > 0
+}
