@@ -102,6 +102,21 @@ func (edwardsGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
 	return sum
 }
 
+// edwardsTable holds multiples of 8X for the reason given at edwardsPoint.Multiply.
+type edwardsTable struct{ multiples *curve.EdwardsBasepointTable }
+
+func (edwardsGroup) NewTable(p Point) Table {
+	var cleared curve.EdwardsPoint
+	return edwardsTable{curve.NewEdwardsBasepointTable(cleared.MulByCofactor(getEdwardsPoint(p)))}
+}
+
+func (t edwardsTable) Multiply(s Scalar) Point {
+	var quotient voiscalar.Scalar
+	product := new(edwardsPoint)
+	product.value.MulBasepoint(t.multiples, divideByCofactor(&quotient, s))
+	return product
+}
+
 func getEdwardsScalar(s Scalar) *edwards25519.Scalar { return &s.(*edwardsScalar).value }
 func getEdwardsPoint(p Point) *curve.EdwardsPoint    { return &p.(*edwardsPoint).value }
 
@@ -152,6 +167,13 @@ func (s *edwardsScalar) Invert(a Scalar) Scalar {
 func (s *edwardsScalar) Equal(b Scalar) bool      { return s.value.Equal(getEdwardsScalar(b)) == 1 }
 func (s *edwardsScalar) IsZero() bool             { return s.value.Equal(edwards25519.NewScalar()) == 1 }
 func (s *edwardsScalar) Append(dst []byte) []byte { return append(dst, s.value.Bytes()...) }
+
+func (s *edwardsScalar) AppendLittleEndian(dst []byte) []byte { return s.Append(dst) }
+
+func (v *edwardsPoint) SetIf(condition int, p Point) Point {
+	v.value.ConditionalSelect(&v.value, getEdwardsPoint(p), condition)
+	return v
+}
 
 func (v *edwardsPoint) Set(p Point) Point {
 	v.value.Set(getEdwardsPoint(p))

@@ -44,6 +44,24 @@ type Group interface {
 	// MultiplyMany returns the sum of scalars[i] * points[i] in variable time.
 	// It is faster for short scalars. The slices must have equal lengths.
 	MultiplyMany(scalars []Scalar, points []Point) Point
+	// NewTable prepares p for repeated multiplication.
+	NewTable(p Point) Table
+	// NewProgression enumerates start, start + step, start + 2*step and so on.
+	NewProgression(start, step Point) Progression
+}
+
+// Table multiplies one fixed point. It is safe for concurrent use.
+type Table interface {
+	// Multiply returns s times the point.
+	Multiply(s Scalar) Point
+}
+
+// Progression is an arithmetic progression of points, for discrete logarithm
+// searches. It runs in variable time.
+type Progression interface {
+	// ReadFingerprints consumes len(fingerprints) points and stores 64 bits of
+	// a coordinate of each. A point and its negation have the same fingerprint.
+	ReadFingerprints(fingerprints []uint64)
 }
 
 // Scalar is an integer modulo the group order. Every fmt verb prints it redacted.
@@ -60,11 +78,15 @@ type Scalar interface {
 	IsZero() bool
 	// Append appends the ScalarSize bytes that DecodeScalar parses.
 	Append(dst []byte) []byte
+	// AppendLittleEndian appends ScalarSize bytes, least significant first.
+	AppendLittleEndian(dst []byte) []byte
 }
 
 // Point is a group element.
 type Point interface {
 	Set(p Point) Point
+	// SetIf copies p if condition is 1 and does nothing if it is 0.
+	SetIf(condition int, p Point) Point
 	Add(p, q Point) Point
 	Subtract(p, q Point) Point
 	Negate(p Point) Point

@@ -1,6 +1,8 @@
 package group
 
 import (
+	"slices"
+
 	"gitlab.com/yawning/secp256k1-voi"
 )
 
@@ -76,6 +78,17 @@ func (secpGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
 	return sum
 }
 
+// secpTable precomputes nothing: the library exports no table type.
+type secpTable struct{ point secpPoint }
+
+func (secpGroup) NewTable(p Point) Table {
+	table := new(secpTable)
+	table.point.Set(p)
+	return table
+}
+
+func (t *secpTable) Multiply(s Scalar) Point { return new(secpPoint).Multiply(s, &t.point) }
+
 func getSecpScalar(s Scalar) *secp256k1.Scalar { return &s.(*secpScalar).value }
 func getSecpPoint(p Point) *secp256k1.Point    { return &p.(*secpPoint).value }
 
@@ -117,6 +130,17 @@ func (s *secpScalar) Invert(a Scalar) Scalar {
 func (s *secpScalar) Equal(b Scalar) bool      { return s.value.Equal(getSecpScalar(b)) == 1 }
 func (s *secpScalar) IsZero() bool             { return s.value.IsZero() == 1 }
 func (s *secpScalar) Append(dst []byte) []byte { return append(dst, s.value.Bytes()...) }
+
+func (s *secpScalar) AppendLittleEndian(dst []byte) []byte {
+	dst = s.Append(dst)
+	slices.Reverse(dst[len(dst)-ScalarSize:])
+	return dst
+}
+
+func (v *secpPoint) SetIf(condition int, p Point) Point {
+	v.value.ConditionalSelect(&v.value, getSecpPoint(p), uint64(condition))
+	return v
+}
 
 func (v *secpPoint) Set(p Point) Point {
 	v.value.Set(getSecpPoint(p))

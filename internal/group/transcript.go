@@ -3,37 +3,40 @@ package group
 import (
 	"crypto/sha512"
 	"encoding/binary"
-	"hash"
+	"slices"
 )
 
 // Transcript is a domain-separated SHA-512 hash of a list of byte strings, for
 // Fiat-Shamir challenges and deterministic nonces. Each string is preceded by
 // its length as a big-endian uint32.
 type Transcript struct {
-	group Group
-	state hash.Hash
+	group  Group
+	fields []byte
 }
 
 // NewTranscript starts a transcript with the domain and the one-byte group ID.
 func NewTranscript(g Group, domain string) *Transcript {
-	transcript := &Transcript{group: g, state: sha512.New()}
+	transcript := &Transcript{group: g, fields: make([]byte, 0, 256)}
 	return transcript.Append([]byte(domain), []byte{byte(g.ID())})
 }
 
 // Append adds fields to the transcript and returns the receiver.
 func (t *Transcript) Append(fields ...[]byte) *Transcript {
-	var length [4]byte
 	for _, field := range fields {
-		binary.BigEndian.PutUint32(length[:], uint32(len(field)))
-		t.state.Write(length[:])
-		t.state.Write(field)
+		t.fields = append(binary.BigEndian.AppendUint32(t.fields, uint32(len(field))), field...)
 	}
 	return t
 }
 
+// Clone returns an independent copy of the transcript.
+func (t *Transcript) Clone() *Transcript {
+	return &Transcript{group: t.group, fields: slices.Clone(t.fields)}
+}
+
 // ComputeDigest returns the hash of the fields appended so far.
 func (t *Transcript) ComputeDigest() *[64]byte {
-	return (*[64]byte)(t.state.Sum(nil))
+	digest := sha512.Sum512(t.fields)
+	return &digest
 }
 
 // ComputeScalar returns the digest reduced modulo the group order.

@@ -1,0 +1,234 @@
+package pve
+
+import (
+	"crypto/sha3"
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/fuller-keyforge/keyforge/internal/group"
+)
+
+// proverTables holds the precomputed multiples of the fixed generators.
+type proverTables struct {
+	base       *group.ShortTable
+	columns    []*group.ShortTable
+	generators []group.Table
+}
+
+var getProverTables = cachePerGroup(func(g group.Group) *proverTables {
+	tables := &proverTables{base: group.NewShortTable(g, g.NewPoint().MultiplyBase(g.NewScalar().SetUint64(1)), chunkBits)}
+	for b, generator := range getGenerators(g) {
+		tables.generators = append(tables.generators, g.NewTable(generator))
+		if b < columnCount {
+			tables.columns = append(tables.columns, group.NewShortTable(g, generator, getRangeBits(MaxRecipientCount)))
+		}
+	}
+	return tables
+})
+
+// Encrypt returns the ciphertext of shares, one per recipient, followed by the
+// proof. It does not compare the shares with the commitments: call Verify
+// before signing the result.
+func Encrypt(s *Statement, shares []group.Scalar, random io.Reader) ([]byte, error) {
+	p, err := newProver(s, shares, random)
+	if err != nil {
+		return nil, err
+	}
+	chunks := make([][ChunkCount]uint64, len(shares))
+	for i, share := range shares {
+		chunks[i] = splitShare(share)
+	}
+	p.appendCiphertext(func(sum group.Point, recipient, chunk int) {
+		p.tables.base.AddMultiple(sum, chunks[recipient][chunk], chunkBits)
+	})
+	// Rejection sampling: an accepted response is uniform in [maxSum, 2^K)
+	// whatever the chunks are, and so is the number of attempts.
+	maxSum := getMaxChunkSum(len(shares))
+	for {
+		attempt := p.commitMasks(p.drawMasks())
+		responses := computeRangeResponses(attempt, chunks)
+		var violations uint64
+		for _, response := range responses {
+			violations |= (response - maxSum | response) >> p.rangeBits
+		}
+		if violations == 0 {
+			return p.finishProof(attempt, responses), nil
+		}
+	}
+}
+
+func splitShare(share group.Scalar) (chunks [ChunkCount]uint64) {
+	for i, digit := range share.AppendLittleEndian(nil) {
+		chunks[8*i/chunkBits] |= uint64(digit) << (8 * i % chunkBits)
+	}
+	return chunks
+}
+
+// prover holds the secrets of one Encrypt call.
+type prover struct {
+	group      group.Group
+	tables     *proverTables
+	rangeBits  int
+	keys       []group.Table
+	stream     *sha3.SHAKE
+	transcript *group.Transcript
+	encoded    []byte
+	randomness []group.Scalar // r
+}
+
+// rangeAttempt is the first message of a range proof, and its challenge.
+type rangeAttempt struct {
+	masks       *[repetitionCount]uint64 // sigma
+	blindings   []group.Scalar           // beta
+	commitments []byte                   // V
+	transcript  *group.Transcript
+	challenges  rangeChallenges
+}
+
+func newProver(s *Statement, shares []group.Scalar, random io.Reader) (*prover, error) {
+	transcript, err := s.startTranscript()
+	if err != nil {
+		return nil, err
+	}
+	if len(shares) != len(s.Indices) {
+		return nil, fmt.Errorf("%w: %d shares for %d recipients", ErrInvalidStatement, len(shares), len(s.Indices))
+	}
+	var seed [32]byte
+	if _, err := io.ReadFull(random, seed[:]); err != nil {
+		return nil, fmt.Errorf("read the encryption seed: %w", err)
+	}
+	// Hashing the statement and the shares with the seed keeps nonces distinct
+	// if random repeats, as it can in a restored virtual machine.
+	hedge := group.NewTranscript(s.Group, randomnessDomain).Append(seed[:], transcript.ComputeDigest()[:])
+	p := &prover{
+		group:      s.Group,
+		tables:     getProverTables(s.Group),
+		rangeBits:  getRangeBits(len(shares)),
+		stream:     sha3.NewSHAKE256(),
+		transcript: transcript,
+		encoded:    make([]byte, 0, GetEncodedSize(s.Group, len(shares))),
+	}
+	for i, share := range shares {
+		hedge.Append(share.Append(nil))
+		p.keys = append(p.keys, s.Group.NewTable(s.Keys[i]))
+	}
+	_, _ = p.stream.Write(hedge.ComputeDigest()[:]) // SHAKE returns no errors
+	return p, nil
+}
+
+func (p *prover) drawScalars(count int) []group.Scalar {
+	scalars := make([]group.Scalar, count)
+	var wide [64]byte
+	for i := range scalars {
+		_, _ = p.stream.Read(wide[:])
+		scalars[i] = p.group.ReduceScalar(&wide)
+	}
+	return scalars
+}
+
+func (p *prover) drawMasks() *[repetitionCount]uint64 {
+	var masks [repetitionCount]uint64
+	var word [8]byte
+	for k := range masks {
+		_, _ = p.stream.Read(word[:])
+		masks[k] = binary.BigEndian.Uint64(word[:]) >> (64 - p.rangeBits)
+	}
+	return &masks
+}
+
+// appendCiphertext appends R and C. addChunk adds a chunk times G to sum.
+func (p *prover) appendCiphertext(addChunk func(sum group.Point, recipient, chunk int)) {
+	p.randomness = p.drawScalars(ChunkCount)
+	for _, r := range p.randomness {
+		p.encoded = p.group.NewPoint().MultiplyBase(r).Append(p.encoded)
+	}
+	for i, key := range p.keys {
+		for j, r := range p.randomness {
+			point := key.Multiply(r)
+			addChunk(point, i, j)
+			p.encoded = point.Append(p.encoded)
+		}
+	}
+	p.transcript.Append(p.encoded)
+}
+
+func (p *prover) commitMasks(masks *[repetitionCount]uint64) *rangeAttempt {
+	attempt := &rangeAttempt{masks: masks, blindings: p.drawScalars(rowCount)}
+	for a, blinding := range attempt.blindings {
+		commitment := p.tables.generators[columnCount].Multiply(blinding)
+		for b, table := range p.tables.columns {
+			table.AddMultiple(commitment, masks[a*columnCount+b], p.rangeBits)
+		}
+		attempt.commitments = commitment.Append(attempt.commitments)
+	}
+	attempt.transcript = p.transcript.Clone().Append(attempt.commitments)
+	attempt.challenges = deriveRangeChallenges(attempt.transcript, len(p.keys))
+	return attempt
+}
+
+// computeRangeResponses returns w: each mask plus the chunks that its challenge selects.
+func computeRangeResponses(attempt *rangeAttempt, chunks [][ChunkCount]uint64) *[repetitionCount]uint64 {
+	responses := *attempt.masks
+	for i := range chunks {
+		for j, chunk := range chunks[i] {
+			for k := range responses {
+				responses[k] += attempt.challenges.getBit(i, j, k) * chunk
+			}
+		}
+	}
+	return &responses
+}
+
+// finishProof appends V and w, then a Schnorr proof that they are consistent
+// with the ciphertext and that the ciphertext is consistent with the commitments.
+func (p *prover) finishProof(attempt *rangeAttempt, responses *[repetitionCount]uint64) []byte {
+	g := p.group
+	var encodedResponses []byte
+	for _, response := range responses {
+		var word [8]byte
+		binary.BigEndian.PutUint64(word[:], response)
+		encodedResponses = append(encodedResponses, word[8-rangeResponseSize:]...)
+	}
+	transcript := attempt.transcript.Append(encodedResponses)
+	weights := deriveCombination(g, transcript, attempt.challenges, len(p.keys))
+
+	// The witnesses are rho for each recipient, then tau for each generator.
+	var witnesses []group.Scalar
+	for _, chunkWeights := range weights.chunks {
+		witnesses = append(witnesses, computeInnerProduct(g, chunkWeights, p.randomness))
+	}
+	column := make([]group.Scalar, rowCount)
+	for b := range columnCount {
+		for a := range column {
+			column[a] = g.NewScalar().SetUint64(attempt.masks[a*columnCount+b])
+		}
+		witnesses = append(witnesses, computeInnerProduct(g, weights.rows, column))
+	}
+	witnesses = append(witnesses, computeInnerProduct(g, weights.rows, attempt.blindings))
+
+	nonces := p.drawScalars(len(witnesses))
+	noncePoints := p.commitNonces(nonces[:len(p.keys)], nonces[len(p.keys):], weights.columns)
+	challenge := transcript.Append(noncePoints).ComputeScalar()
+	encoded := append(append(append(p.encoded, attempt.commitments...), encodedResponses...), noncePoints...)
+	for i, witness := range witnesses {
+		encoded = witness.Multiply(witness, challenge).Add(witness, nonces[i]).Append(encoded)
+	}
+	return encoded
+}
+
+// commitNonces returns the encodings of D, U and T.
+func (p *prover) commitNonces(recipientNonces, generatorNonces, columnWeights []group.Scalar) (encoded []byte) {
+	g := p.group
+	plaintextPoint := g.NewPoint().MultiplyBase(computeInnerProduct(g, columnWeights, generatorNonces))
+	plaintextPoint.Negate(plaintextPoint)
+	for i, nonce := range recipientNonces {
+		encoded = g.NewPoint().MultiplyBase(nonce).Append(encoded)
+		plaintextPoint.Add(plaintextPoint, p.keys[i].Multiply(nonce))
+	}
+	maskPoint := g.NewPoint()
+	for b, nonce := range generatorNonces {
+		maskPoint.Add(maskPoint, p.tables.generators[b].Multiply(nonce))
+	}
+	return plaintextPoint.Append(maskPoint.Append(encoded))
+}

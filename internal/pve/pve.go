@@ -1,0 +1,202 @@
+// Package pve implements publicly verifiable encryption of Feldman shares: a
+// variant of Groth's chunked ElGamal scheme (ePrint 2021/339) whose range proof
+// uses 128 one-bit challenges. Every chunk of a verified ciphertext is a bounded
+// integer, so ciphertexts of several dealers can be summed and still decrypted.
+//
+// docs/cryptography.md specifies the encoding and the equations. The letters in
+// comments are its symbols.
+package pve
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/vss"
+)
+
+const (
+	// ChunkCount is the number of chunks of a share.
+	ChunkCount = 11
+	// MaxRecipientCount is the largest number of recipients of one ciphertext.
+	MaxRecipientCount = 255
+
+	chunkBits = 24
+	// The masks of the range proof's 128 repetitions form a matrix, with one
+	// vector commitment per row.
+	rowCount        = 16
+	columnCount     = 8
+	repetitionCount = rowCount * columnCount
+	// slackBits makes a mask at least 512 times the sum that it hides, so the
+	// prover's rejection sampling accepts at least 77% of its attempts.
+	slackBits         = 9
+	rangeResponseSize = 6
+
+	transcriptDomain = "keyforge/v1/pve"
+	generatorDomain  = "keyforge/v1/pve/generator"
+	randomnessDomain = "keyforge/v1/pve/randomness"
+	blindingDomain   = "keyforge/v1/pve/blinding"
+)
+
+var (
+	// ErrInvalidStatement is wrapped by errors in the caller's Statement, which
+	// say nothing about the prover.
+	ErrInvalidStatement = errors.New("invalid encryption statement")
+	// ErrInvalidProof is wrapped by every error that Verify finds in the encoding.
+	ErrInvalidProof = errors.New("invalid verifiable encryption")
+)
+
+// Statement claims that a ciphertext holds, for each i, the share with index
+// Indices[i] of the committed polynomial, encrypted under Keys[i]. Each key
+// needs a verified proof of possession, because recipients share randomizers.
+type Statement struct {
+	Group group.Group
+	// Label binds the context, the dealer and the purpose.
+	Label       []byte
+	Commitments vss.Commitments
+	Indices     []int
+	Keys        []group.Point
+}
+
+// Ciphertext is a chunked multi-recipient ElGamal ciphertext.
+type Ciphertext struct {
+	// Randomizers holds one point per chunk position.
+	Randomizers []group.Point
+	// Chunks is indexed by recipient, then by chunk position.
+	Chunks [][]group.Point
+}
+
+// GetEncodedSize returns the length in bytes of the output of Encrypt.
+func GetEncodedSize(g group.Group, recipientCount int) int {
+	pointCount := ChunkCount*(1+recipientCount) + rowCount + recipientCount + 2
+	scalarCount := recipientCount + 1 + columnCount
+	return pointCount*g.PointSize() + repetitionCount*rangeResponseSize + scalarCount*group.ScalarSize
+}
+
+// getMaxChunkSum returns the largest sum of an honest ciphertext's chunks.
+func getMaxChunkSum(recipientCount int) uint64 {
+	return uint64(recipientCount) * ChunkCount * (1<<chunkBits - 1)
+}
+
+// getRangeBits returns K. Range responses lie in [0, 2^K), which proves that
+// every chunk lies in (-2^K, 2^K).
+func getRangeBits(recipientCount int) int {
+	return bits.Len64(getMaxChunkSum(recipientCount)) + slackBits
+}
+
+// startTranscript validates the statement and hashes it.
+func (s *Statement) startTranscript() (*group.Transcript, error) {
+	count := len(s.Indices)
+	if count == 0 || count > MaxRecipientCount || len(s.Keys) != count {
+		return nil, fmt.Errorf("%w: %d indices and %d keys, expected equal counts from 1 to %d",
+			ErrInvalidStatement, count, len(s.Keys), MaxRecipientCount)
+	}
+	if len(s.Commitments) == 0 {
+		return nil, fmt.Errorf("%w: no commitments", ErrInvalidStatement)
+	}
+	var commitments, indices, keys []byte
+	for _, commitment := range s.Commitments {
+		commitments = commitment.AppendPublic(commitments)
+	}
+	for i, index := range s.Indices {
+		if index < 1 || index > 0xffff || slices.Contains(s.Indices[:i], index) {
+			return nil, fmt.Errorf("%w: index %d is repeated or outside 1 to 65535", ErrInvalidStatement, index)
+		}
+		if s.Keys[i].IsIdentity() {
+			return nil, fmt.Errorf("%w: the key for index %d is the identity", ErrInvalidStatement, index)
+		}
+		indices = binary.BigEndian.AppendUint16(indices, uint16(index))
+		keys = s.Keys[i].AppendPublic(keys)
+	}
+	return group.NewTranscript(s.Group, transcriptDomain).Append(s.Label, commitments, indices, keys), nil
+}
+
+// rangeChallenges holds the bits e, one per chunk and repetition.
+type rangeChallenges []byte
+
+func deriveRangeChallenges(transcript *group.Transcript, recipientCount int) rangeChallenges {
+	return transcript.ExpandDigest(recipientCount * ChunkCount * rowCount)
+}
+
+func (e rangeChallenges) getBit(recipient, chunk, repetition int) uint64 {
+	return uint64(e[(recipient*ChunkCount+chunk)*rowCount+repetition/columnCount] >> (repetition % columnCount) & 1)
+}
+
+// combination is the random linear combination that folds the 128 range
+// equations and the sharing equation of every recipient into one.
+type combination struct {
+	rows        []group.Scalar   // u
+	columns     []group.Scalar   // v
+	recipients  []group.Scalar   // x
+	repetitions []group.Scalar   // y, the products of u and v
+	chunks      [][]group.Scalar // g
+}
+
+func deriveCombination(g group.Group, transcript *group.Transcript, challenges rangeChallenges, recipientCount int) *combination {
+	weights := transcript.ComputeWeights(rowCount + columnCount + recipientCount)
+	c := &combination{
+		rows:       weights[:rowCount],
+		columns:    weights[rowCount : rowCount+columnCount],
+		recipients: weights[rowCount+columnCount:],
+	}
+	for _, row := range c.rows {
+		for _, column := range c.columns {
+			c.repetitions = append(c.repetitions, g.NewScalar().Multiply(row, column))
+		}
+	}
+	// A row's challenge bits are one byte, which indexes the subset sums of v.
+	subsetSums := make([]group.Scalar, 1<<columnCount)
+	subsetSums[0] = g.NewScalar()
+	for subset := uint(1); subset < 1<<columnCount; subset++ {
+		subsetSums[subset] = g.NewScalar().Add(subsetSums[subset&(subset-1)], c.columns[bits.TrailingZeros(subset)])
+	}
+	radix, term := g.NewScalar().SetUint64(1<<chunkBits), g.NewScalar()
+	for _, recipient := range c.recipients {
+		shifted := g.NewScalar().Set(recipient)
+		chunkWeights := make([]group.Scalar, ChunkCount)
+		for j := range chunkWeights {
+			weight := g.NewScalar().Set(shifted)
+			for a, row := range c.rows {
+				weight.Add(weight, term.Multiply(row, subsetSums[challenges[a]]))
+			}
+			chunkWeights[j], challenges = weight, challenges[rowCount:]
+			shifted.Multiply(shifted, radix)
+		}
+		c.chunks = append(c.chunks, chunkWeights)
+	}
+	return c
+}
+
+func computeInnerProduct(g group.Group, left, right []group.Scalar) group.Scalar {
+	sum, term := g.NewScalar(), g.NewScalar()
+	for i := range left {
+		sum.Add(sum, term.Multiply(left[i], right[i]))
+	}
+	return sum
+}
+
+// cachePerGroup returns a function that calls build at most once per group.
+func cachePerGroup[T any](build func(group.Group) T) func(group.Group) T {
+	builders := make(map[group.ID]func() T)
+	for _, g := range []group.Group{group.Ed25519Group, group.Secp256k1Group} {
+		builders[g.ID()] = sync.OnceValue(func() T { return build(g) })
+	}
+	return func(g group.Group) T { return builders[g.ID()]() }
+}
+
+// getGenerators returns H: one generator per mask column, then the blinding
+// generator. They are hash outputs, so nobody knows a relation among them.
+var getGenerators = cachePerGroup(func(g group.Group) []group.Point {
+	var generators []group.Point
+	for counter := uint32(0); len(generators) <= columnCount; counter++ {
+		digest := group.NewTranscript(g, generatorDomain).Append(binary.BigEndian.AppendUint32(nil, counter)).ComputeDigest()
+		if point, err := g.DecodePoint(digest[:g.PointSize()]); err == nil {
+			generators = append(generators, point)
+		}
+	}
+	return generators
+})

@@ -1,0 +1,191 @@
+package pve
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/group"
+)
+
+// proof is a decoded output of Encrypt, with its Fiat-Shamir challenges.
+type proof struct {
+	ciphertext         Ciphertext
+	maskCommitments    []group.Point  // V
+	rangeResponses     []group.Scalar // w
+	recipientNonces    []group.Point  // D
+	maskNonce          group.Point    // U
+	plaintextNonce     group.Point    // T
+	recipientResponses []group.Scalar // z
+	generatorResponses []group.Scalar // h
+
+	weights         *combination
+	challenge       group.Scalar   // c
+	equationWeights []group.Scalar // lambda
+}
+
+// Verify checks the output of Encrypt against the statement and returns its
+// ciphertext. The result is a deterministic function of the arguments.
+func Verify(s *Statement, encoded []byte) (*Ciphertext, error) {
+	transcript, err := s.startTranscript()
+	if err != nil {
+		return nil, err
+	}
+	p, err := decodeProof(s.Group, transcript, encoded, len(s.Indices))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidProof, err)
+	}
+	sum := &pointSum{group: s.Group, base: s.Group.NewScalar()}
+	p.addRandomizerEquations(sum)
+	p.addMaskEquation(sum)
+	p.addPlaintextEquation(sum, s)
+	if !sum.isIdentity() {
+		return nil, fmt.Errorf("%w: the ciphertext is not proven to hold the committed shares", ErrInvalidProof)
+	}
+	return &p.ciphertext, nil
+}
+
+func decodeProof(g group.Group, transcript *group.Transcript, encoded []byte, recipientCount int) (*proof, error) {
+	if expected := GetEncodedSize(g, recipientCount); len(encoded) != expected {
+		return nil, fmt.Errorf("length is %d bytes, expected %d for %d recipients", len(encoded), expected, recipientCount)
+	}
+	readSection := func(size int) []byte {
+		section := encoded[:size]
+		encoded = encoded[size:]
+		transcript.Append(section)
+		return section
+	}
+	p, pointSize := new(proof), g.PointSize()
+
+	points, err := decodeElements("ciphertext point", readSection(ChunkCount*(1+recipientCount)*pointSize), pointSize, g.DecodePoint)
+	if err != nil {
+		return nil, err
+	}
+	rows := slices.Collect(slices.Chunk(points, ChunkCount))
+	p.ciphertext = Ciphertext{Randomizers: rows[0], Chunks: rows[1:]}
+
+	if p.maskCommitments, err = decodeElements("mask commitment", readSection(rowCount*pointSize), pointSize, g.DecodePoint); err != nil {
+		return nil, err
+	}
+	challenges := deriveRangeChallenges(transcript, recipientCount)
+
+	rangeBits := getRangeBits(recipientCount)
+	p.rangeResponses, err = decodeElements("range response", readSection(repetitionCount*rangeResponseSize), rangeResponseSize,
+		func(field []byte) (group.Scalar, error) {
+			var word [8]byte
+			copy(word[8-rangeResponseSize:], field)
+			response := binary.BigEndian.Uint64(word[:])
+			if response>>rangeBits != 0 {
+				return nil, fmt.Errorf("%d is not below 2^%d", response, rangeBits)
+			}
+			return g.NewScalar().SetUint64(response), nil
+		})
+	if err != nil {
+		return nil, err
+	}
+	p.weights = deriveCombination(g, transcript, challenges, recipientCount)
+
+	if points, err = decodeElements("nonce point", readSection((recipientCount+2)*pointSize), pointSize, g.DecodePoint); err != nil {
+		return nil, err
+	}
+	p.recipientNonces, p.maskNonce, p.plaintextNonce = points[:recipientCount], points[recipientCount], points[recipientCount+1]
+	p.challenge = transcript.ComputeScalar()
+
+	responses, err := decodeElements("response", readSection(len(encoded)), group.ScalarSize, g.DecodeScalar)
+	if err != nil {
+		return nil, err
+	}
+	p.recipientResponses, p.generatorResponses = responses[:recipientCount], responses[recipientCount:]
+	p.equationWeights = transcript.ComputeWeights(recipientCount + 1)
+	return p, nil
+}
+
+func decodeElements[T any](name string, section []byte, size int, decode func([]byte) (T, error)) ([]T, error) {
+	elements := make([]T, len(section)/size)
+	for i := range elements {
+		var err error
+		if elements[i], err = decode(section[i*size : (i+1)*size]); err != nil {
+			return nil, fmt.Errorf("%s %d: %w", name, i, err)
+		}
+	}
+	return elements, nil
+}
+
+// pointSum collects the terms of one multi-scalar multiplication.
+type pointSum struct {
+	group   group.Group
+	base    group.Scalar // the coefficient of G
+	scalars []group.Scalar
+	points  []group.Point
+}
+
+// addTerm adds factor * coefficient * point.
+func (s *pointSum) addTerm(factor, coefficient group.Scalar, point group.Point) {
+	s.scalars = append(s.scalars, s.group.NewScalar().Multiply(factor, coefficient))
+	s.points = append(s.points, point)
+}
+
+func (s *pointSum) isIdentity() bool {
+	sum := s.group.MultiplyMany(s.scalars, s.points)
+	return sum.Add(sum, s.group.NewPoint().MultiplyBase(s.base)).IsIdentity()
+}
+
+// addRandomizerEquations adds, for each recipient i,
+// lambda_i * (c * sum_j g_ij R_j + D_i - z_i G).
+func (p *proof) addRandomizerEquations(sum *pointSum) {
+	g := sum.group
+	lambdas := p.equationWeights[:len(p.recipientNonces)]
+	column := make([]group.Scalar, len(lambdas))
+	for j, randomizer := range p.ciphertext.Randomizers {
+		for i := range column {
+			column[i] = p.weights.chunks[i][j]
+		}
+		sum.addTerm(p.challenge, computeInnerProduct(g, lambdas, column), randomizer)
+	}
+	sum.scalars = append(sum.scalars, lambdas...)
+	sum.points = append(sum.points, p.recipientNonces...)
+	sum.base.Subtract(sum.base, computeInnerProduct(g, lambdas, p.recipientResponses))
+}
+
+// addMaskEquation adds lambda_N * (c * sum_a u_a V_a + U - sum_b h_b H_b).
+func (p *proof) addMaskEquation(sum *pointSum) {
+	g := sum.group
+	lambda := p.equationWeights[len(p.recipientNonces)]
+	factor := g.NewScalar().Multiply(lambda, p.challenge)
+	for a, commitment := range p.maskCommitments {
+		sum.addTerm(factor, p.weights.rows[a], commitment)
+	}
+	sum.addTerm(lambda, g.NewScalar().SetUint64(1), p.maskNonce)
+	factor.Negate(lambda)
+	for b, generator := range getGenerators(g) {
+		sum.addTerm(factor, p.generatorResponses[b], generator)
+	}
+}
+
+// addPlaintextEquation adds
+// c * (sum_ij g_ij C_ij - sum_i x_i F(n_i) - (sum_k y_k w_k) G) + T - sum_i z_i P_i + (sum_b v_b h_b) G.
+func (p *proof) addPlaintextEquation(sum *pointSum, s *Statement) {
+	g := sum.group
+	one := g.NewScalar().SetUint64(1)
+	minusOne, minusChallenge := g.NewScalar().Negate(one), g.NewScalar().Negate(p.challenge)
+	for i, chunks := range p.ciphertext.Chunks {
+		for j, chunk := range chunks {
+			sum.addTerm(p.challenge, p.weights.chunks[i][j], chunk)
+		}
+		sum.addTerm(minusOne, p.recipientResponses[i], s.Keys[i])
+	}
+	indices, powers := make([]group.Scalar, len(s.Indices)), make([]group.Scalar, len(s.Indices))
+	for i, index := range s.Indices {
+		indices[i], powers[i] = g.NewScalar().SetUint64(uint64(index)), g.NewScalar().Set(one)
+	}
+	for _, commitment := range s.Commitments {
+		sum.addTerm(minusChallenge, computeInnerProduct(g, p.weights.recipients, powers), commitment)
+		for i, power := range powers {
+			power.Multiply(power, indices[i])
+		}
+	}
+	sum.addTerm(one, one, p.plaintextNonce)
+	responseSum := computeInnerProduct(g, p.weights.repetitions, p.rangeResponses)
+	sum.base.Add(sum.base, responseSum.Multiply(responseSum, minusChallenge))
+	sum.base.Add(sum.base, computeInnerProduct(g, p.weights.columns, p.generatorResponses))
+}
