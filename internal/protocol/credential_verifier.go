@@ -1,0 +1,48 @@
+package protocol
+
+import (
+	"fmt"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+const credentialCacheSize = 8192
+
+// CredentialVerifier checks committees against the administrators' admissions, and remembers valid
+// credentials. It is safe for concurrent use.
+type CredentialVerifier struct {
+	genesis  *Genesis
+	verified *lru.Cache[Digest, struct{}]
+}
+
+// NewCredentialVerifier returns a verifier with an empty cache.
+func NewCredentialVerifier(genesis *Genesis) *CredentialVerifier {
+	verified, _ := lru.New[Digest, struct{}](credentialCacheSize) // Fails only for a size below 1.
+	return &CredentialVerifier{genesis: genesis, verified: verified}
+}
+
+// VerifyCommittee checks that credentials, in index order, admit exactly the session's members and keys.
+func (v *CredentialVerifier) VerifyCommittee(session *Session, credentials []Credential) error {
+	if len(credentials) != len(session.Members) {
+		return fmt.Errorf("%d credentials for %d members", len(credentials), len(session.Members))
+	}
+	var encoded []byte
+	for position := range credentials {
+		credential, member := &credentials[position], &session.Members[position]
+		if credential.Admission.SigningKey != member.SigningKey || !credential.EpochKeys.isNamedBy(member, session.Curve) {
+			return fmt.Errorf("the credential of operator %q does not match the keys of member %d", credential.Admission.Name, position+1)
+		}
+		encoded = wire.Append(encoded[:0], credential)
+		digest := ComputeDigest("credential", encoded)
+		if _, found := v.verified.Get(digest); found {
+			continue
+		}
+		if err := credential.Verify(v.genesis); err != nil {
+			return fmt.Errorf("member %d: %w", position+1, err)
+		}
+		v.verified.Add(digest, struct{}{})
+	}
+	return nil
+}

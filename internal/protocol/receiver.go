@@ -1,0 +1,173 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/vss"
+)
+
+var (
+	// ErrShareNeedsRecovery means that a qualified dealer gave this member an invalid ordinary share.
+	ErrShareNeedsRecovery = errors.New("the ordinary share is invalid and must be recovered from the justifications")
+	// ErrInvalidShare means that a share does not match the joint commitments.
+	ErrInvalidShare = errors.New("the share does not match the joint commitments")
+)
+
+// Receiver is an operator in its role as a member that receives a share. It is immutable.
+type Receiver struct {
+	participant
+	pads []group.Scalar // By dealer, at position index-1.
+}
+
+// NewReceiver fails unless the session's members include exactly this keyring's keys.
+func (k *Keyring) NewReceiver(session *Session) (*Receiver, error) {
+	self, err := k.newParticipant(session, session.Members)
+	if err != nil {
+		return nil, err
+	}
+	pads, err := self.derivePads(session.GetDealers(), false)
+	return &Receiver{participant: self, pads: pads}, err
+}
+
+// CheckDealing returns the parsed dealing if it holds a valid share for this member, and otherwise
+// evidence against its dealer. It returns neither if the dealer did not sign the dealing.
+func (r *Receiver) CheckDealing(dealing *Dealing) (*ParsedDealing, *Evidence) {
+	s := r.Session
+	if s.AuthenticateDealing(dealing) != nil {
+		return nil, nil
+	}
+	parsed, err := s.ValidateDealing(dealing)
+	if err != nil {
+		return nil, s.NewDealingEvidence(dealing)
+	}
+	share := s.Group.NewScalar().Subtract(parsed.Ciphertexts[r.Index-1], r.pads[dealing.Header.Dealer-1])
+	if parsed.Commitments.VerifyShare(s.Group, int(r.Index), share) {
+		return parsed, nil
+	}
+	evidence := s.NewDealingEvidence(dealing)
+	evidence.Complaint = r.CreateComplaint(dealing.Header.Dealer, s.ComputeHeaderDigest(&dealing.Header))
+	return nil, evidence
+}
+
+// CreateComplaint reveals the secret that this member shares with dealer. It ejects this member unless
+// subject is the digest of an authentic header or receipt that holds an invalid share for it.
+func (r *Receiver) CreateComplaint(dealer Index, subject Digest) *Complaint {
+	s, g, secret := r.Session, group.Ed25519Group, r.keyring.scalars[purposeExchange]
+	dealerKey, _ := decodeExchangeKey(s.GetDealer(dealer)) // NewReceiver has decoded it.
+	complaint := &Complaint{Accuser: r.Index}
+	complaint.SharedSecret, complaint.Proof = vss.ProveSharedSecret(g, s.computeComplaintLabel(r.Index, dealer, subject), secret, g.NewPoint().MultiplyBase(secret), dealerKey)
+	complaint.Signature = r.keyring.signingKey.Sign(s.ComputeComplaintDigest(dealer, subject, complaint))
+	return complaint
+}
+
+// CreateAcknowledgement accepts dealings that passed CheckDealing.
+func (r *Receiver) CreateAcknowledgement(accepted IndexSet, headerDigests *HeaderDigests) Acknowledgement {
+	digest := r.Session.ComputeAcknowledgementDigest(r.Index, accepted, headerDigests)
+	return Acknowledgement{Member: r.Index, Accepted: accepted, Signature: r.keyring.signingKey.Sign(digest)}
+}
+
+// EndorseTranscript signs the joint digest if the transcript gives this member a valid joint share.
+func (r *Receiver) EndorseTranscript(transcript *Transcript) (signature.Signature, error) {
+	share, err := r.decryptJointShare(transcript)
+	if err == nil {
+		err = r.checkShare(transcript, share)
+	}
+	if err != nil {
+		return signature.Signature{}, err
+	}
+	return r.keyring.signingKey.Sign(r.Session.ComputeEndorsementDigest(r.Index, r.Session.ComputeJointDigest(transcript))), nil
+}
+
+// combinePads returns the weighted sum of this member's pads from dealers.
+func (r *Receiver) combinePads(dealers IndexSet, weights dealerWeights) group.Scalar {
+	pads := make([]group.Scalar, 0, dealers.Count())
+	for dealer := range dealers.All() {
+		pads = append(pads, r.pads[dealer-1])
+	}
+	return weights.combineScalars(r.Session.Group, pads)
+}
+
+func (r *Receiver) decryptJointShare(transcript *Transcript) (group.Scalar, error) {
+	s := r.Session
+	if err := s.ValidateTranscript(transcript); err != nil {
+		return nil, err
+	}
+	share, err := s.Group.DecodeScalar(getElement(transcript.Ciphertexts, int(r.Index)-1, group.ScalarSize))
+	if err != nil {
+		return nil, fmt.Errorf("joint encrypted share %d: %w", r.Index, err)
+	}
+	qualified := transcript.GetQualified()
+	return share.Subtract(share, r.combinePads(qualified, s.computeWeights(qualified))), nil
+}
+
+func (r *Receiver) decryptRecordedShare(record *KeyRecord) (group.Scalar, error) {
+	share, err := r.decryptJointShare(&record.Transcript)
+	if err != nil {
+		return nil, err
+	}
+	offset, err := r.Session.DeriveOffset(record)
+	if err != nil {
+		return nil, err
+	}
+	return share.Add(share, offset), nil
+}
+
+func (r *Receiver) checkShare(transcript *Transcript, share group.Scalar) error {
+	commitments, err := r.Session.DecodeCommitments(transcript)
+	if err != nil {
+		return err
+	}
+	if !commitments.VerifyShare(r.Session.Group, int(r.Index), share) {
+		return fmt.Errorf("session %s, index %d: %w", r.Session.SessionID, r.Index, ErrInvalidShare)
+	}
+	return nil
+}
+
+// DeriveShare returns the member's share of a recorded key, checked against the recorded commitments.
+// After ErrShareNeedsRecovery, RecoverShare returns it.
+func (r *Receiver) DeriveShare(record *KeyRecord) (group.Scalar, error) {
+	share, err := r.decryptRecordedShare(record)
+	if err == nil {
+		err = r.checkShare(&record.Transcript, share)
+	}
+	switch {
+	case errors.Is(err, ErrInvalidShare) && len(r.listInvalidReceipts(record)) > 0:
+		return nil, ErrShareNeedsRecovery
+	case err != nil:
+		return nil, err
+	}
+	return share, nil
+}
+
+// listInvalidReceipts returns the authentic receipts that admit an invalid ordinary share for this member.
+// A forged one must not make the member reveal the secret that it shares with an honest dealer.
+func (r *Receiver) listInvalidReceipts(record *KeyRecord) (found []*Evidence) {
+	s := r.Session
+	if record.Dispute == nil || s.validateHeaderOrder(record.Headers) != nil {
+		return nil
+	}
+	qualified := record.GetQualified()
+	for _, receipt := range record.Dispute.Receipts {
+		if !receipt.Recipients.Contains(r.Index) || !qualified.Contains(receipt.Dealer) || s.validateReceipt(&receipt) != nil ||
+			s.hasPadTag(&receipt, r.Index, s.Group.NewPoint().MultiplyBase(r.pads[receipt.Dealer-1])) {
+			continue
+		}
+		if header := &record.Headers[qualified.CountBelow(receipt.Dealer)]; s.authenticateReceipt(header, &receipt) == nil {
+			found = append(found, &Evidence{Descriptor: *s.Descriptor, Header: *header, Receipt: &receipt})
+		}
+	}
+	return found
+}
+
+// AuditReceipts returns evidence against each qualified dealer that gave this member an invalid share
+// while it was absent. Errors can cancel, so callers audit a record even if its share is valid.
+func (r *Receiver) AuditReceipts(record *KeyRecord) []*Evidence {
+	found := r.listInvalidReceipts(record)
+	for _, evidence := range found {
+		evidence.Complaint = r.CreateComplaint(evidence.Header.Dealer, r.Session.ComputeReceiptDigest(&evidence.Header, evidence.Receipt))
+	}
+	return found
+}

@@ -1,0 +1,180 @@
+package protocol
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/pve"
+	"github.com/fuller-keyforge/keyforge/internal/vss"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+// Recovery holds the verifiable encryptions of a disputed session, summed over dealers where possible.
+// A recipient needs it only if a qualified dealer gave it an invalid ordinary share.
+type Recovery struct {
+	Groups []RecoveryGroup
+}
+
+// RecoveryGroup is the sum of the justifications of Dealers, for Recipients.
+// In a reshare each dealer has its own group, because Lagrange weights would make the chunks unbounded.
+type RecoveryGroup struct {
+	Dealers    IndexSet
+	Recipients IndexSet
+	// Points concatenates the randomizers, then each recipient's chunks.
+	Points []byte
+	// Ciphertexts concatenates, for each recipient, the sum of the dealers' ordinary encrypted shares.
+	Ciphertexts []byte
+}
+
+// Transcode implements wire.Value.
+func (g *RecoveryGroup) Transcode(c *wire.Codec) {
+	wire.Uint(c, &g.Dealers)
+	wire.Uint(c, &g.Recipients)
+	c.Bytes(&g.Points, (MaxCommitteeSize+1)*pve.ChunkCount*maxPointSize)
+	c.Bytes(&g.Ciphertexts, MaxCommitteeSize*group.ScalarSize)
+}
+
+// Transcode implements wire.Value.
+func (r *Recovery) Transcode(c *wire.Codec) { wire.List(c, &r.Groups, MaxCommitteeSize) }
+
+// ComputeDigest returns the value of DisputeRecord.RecoveryDigest.
+func (r *Recovery) ComputeDigest() Digest { return ComputeDigest("recovery", wire.Encode(r)) }
+
+// JustifiedDealing is a dealing with its verified justification.
+type JustifiedDealing struct {
+	Dealing    *ParsedDealing
+	Receipt    Receipt
+	Ciphertext *pve.Ciphertext
+}
+
+// NewRecovery sums justifications, which must be in ascending dealer order.
+// Recipients with the same set of justifying dealers share a group.
+func (s *Session) NewRecovery(justified []JustifiedDealing) *Recovery {
+	recovery := new(Recovery)
+	if s.IsReshare() {
+		for _, one := range justified {
+			single := RecoveryGroup{Recipients: one.Receipt.Recipients}
+			single.Dealers.Add(one.Receipt.Dealer)
+			recovery.Groups = append(recovery.Groups, single)
+		}
+	} else {
+		for recipient := range s.GetAllIndices().All() {
+			recovery.addRecipient(recipient, justified)
+		}
+	}
+	for position := range recovery.Groups {
+		s.sumJustifications(&recovery.Groups[position], justified)
+	}
+	return recovery
+}
+
+func (r *Recovery) addRecipient(recipient Index, justified []JustifiedDealing) {
+	var dealers IndexSet
+	for _, one := range justified {
+		if one.Receipt.Recipients.Contains(recipient) {
+			dealers.Add(one.Receipt.Dealer)
+		}
+	}
+	if dealers == 0 {
+		return
+	}
+	position := slices.IndexFunc(r.Groups, func(g RecoveryGroup) bool { return g.Dealers == dealers })
+	if position < 0 {
+		position = len(r.Groups)
+		r.Groups = append(r.Groups, RecoveryGroup{Dealers: dealers})
+	}
+	r.Groups[position].Recipients.Add(recipient)
+}
+
+func (s *Session) sumJustifications(target *RecoveryGroup, justified []JustifiedDealing) {
+	justified = slices.DeleteFunc(slices.Clone(justified), func(one JustifiedDealing) bool { return !target.Dealers.Contains(one.Receipt.Dealer) })
+	var sums vss.Commitments
+	appendSums := func(selectRow func(JustifiedDealing) []group.Point) {
+		for chunk := range pve.ChunkCount {
+			sum := s.Group.NewPoint()
+			for _, one := range justified {
+				sum.Add(sum, selectRow(one)[chunk])
+			}
+			sums = append(sums, sum)
+		}
+	}
+	appendSums(func(one JustifiedDealing) []group.Point { return one.Ciphertext.Randomizers })
+	for recipient := range target.Recipients.All() {
+		appendSums(func(one JustifiedDealing) []group.Point {
+			return one.Ciphertext.Chunks[one.Receipt.Recipients.CountBelow(recipient)]
+		})
+		sum := s.Group.NewScalar()
+		for _, one := range justified {
+			sum.Add(sum, one.Dealing.Ciphertexts[recipient-1])
+		}
+		target.Ciphertexts = sum.Append(target.Ciphertexts)
+	}
+	target.Points = sums.Append(nil)
+}
+
+// RecoverShare returns the member's share when DeriveShare reports ErrShareNeedsRecovery.
+// It can take about a minute, so callers run it in the background.
+func (r *Receiver) RecoverShare(ctx context.Context, record *KeyRecord, recovery *Recovery) (group.Scalar, error) {
+	s := r.Session
+	if record.Dispute == nil || recovery == nil || recovery.ComputeDigest() != record.Dispute.RecoveryDigest {
+		return nil, fmt.Errorf("the recovery data of session %s is missing or does not match the key record", s.SessionID)
+	}
+	share, err := r.decryptRecordedShare(record)
+	if err != nil {
+		return nil, err
+	}
+	var invalidDealers IndexSet
+	for _, evidence := range r.listInvalidReceipts(record) {
+		invalidDealers.Add(evidence.Header.Dealer)
+	}
+	qualified := record.GetQualified()
+	weights := s.computeWeights(qualified)
+	for position := range recovery.Groups {
+		source := &recovery.Groups[position]
+		if !source.Recipients.Contains(r.Index) || source.Dealers&invalidDealers == 0 {
+			continue
+		}
+		correction, err := r.computeCorrection(ctx, source)
+		if err != nil {
+			return nil, fmt.Errorf("recover the share of session %s: %w", s.SessionID, err)
+		}
+		if weights != nil {
+			correction.Multiply(correction, weights[qualified.CountBelow(Index(source.Dealers.ListIndices()[0]))])
+		}
+		share.Add(share, correction)
+	}
+	if err := r.checkShare(&record.Transcript, share); err != nil {
+		return nil, err
+	}
+	return share, nil
+}
+
+// computeCorrection returns the verifiably encrypted sum of shares minus the ordinary one.
+func (r *Receiver) computeCorrection(ctx context.Context, source *RecoveryGroup) (group.Scalar, error) {
+	s := r.Session
+	recipientCount, position := source.Recipients.Count(), source.Recipients.CountBelow(r.Index)
+	if len(source.Ciphertexts) != recipientCount*group.ScalarSize || source.Dealers&^s.GetAllIndices() != 0 {
+		return nil, errors.New("a recovery group has the wrong size or an unknown dealer")
+	}
+	points, err := vss.DecodeCommitments(s.Group, source.Points, (recipientCount+1)*pve.ChunkCount)
+	if err != nil {
+		return nil, err
+	}
+	ciphertext, err := s.Group.DecodeScalar(getElement(source.Ciphertexts, position, group.ScalarSize))
+	if err != nil {
+		return nil, err
+	}
+	chunks := points[(position+1)*pve.ChunkCount:][:pve.ChunkCount]
+	correction, err := pve.Decrypt(ctx, s.Group, r.keyring.scalars[s.Curve], points[:pve.ChunkCount], chunks, source.Dealers.Count(), s.GetFaultLimit())
+	if err != nil {
+		return nil, err
+	}
+	correction.Subtract(correction, ciphertext)
+	for dealer := range source.Dealers.All() {
+		correction.Add(correction, r.pads[dealer-1])
+	}
+	return correction, nil
+}
