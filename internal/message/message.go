@@ -1,0 +1,82 @@
+// Package message defines what Keyforge nodes send to each other. A message never names its
+// sender: that is the authenticated peer of the link, or the signature inside.
+package message
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+// Message is a pointer to one of the structures in prototypes. Nobody modifies a message after sending it.
+type Message interface{ wire.Value }
+
+// Sender delivers messages in order, or drops them. Send never blocks.
+type Sender interface {
+	Send(to signature.PublicKey, m Message)
+}
+
+// Handler receives a node's link events, inside its event loop.
+type Handler interface {
+	HandleMessage(from signature.PublicKey, m Message)
+	HandleConnect(peer signature.PublicKey)
+	HandleDisconnect(peer signature.PublicKey)
+}
+
+// ErrUnknownType is returned for a message type that this build does not know, such as one of a later version.
+var ErrUnknownType = errors.New("unknown message type")
+
+// prototypes assigns each message its type byte, which never changes.
+var prototypes = map[byte]Message{
+	1:  (*Assignment)(nil),
+	2:  (*Release)(nil),
+	3:  (*DealRequest)(nil),
+	4:  (*DealResponse)(nil),
+	5:  (*FullProposal)(nil),
+	7:  (*Endorsement)(nil),
+	8:  (*Refusal)(nil),
+	9:  (*CertificateSubmission)(nil),
+	10: (*DisputeRequest)(nil),
+	11: (*DisputeUpdate)(nil),
+	12: (*AcknowledgementSubmission)(nil),
+	13: (*JustificationSubmission)(nil),
+	14: (*EvidenceSubmission)(nil),
+	15: (*EvidenceSettled)(nil),
+	16: (*LateHeader)(nil),
+}
+
+var typeBytes = func() map[reflect.Type]byte {
+	inverse := make(map[reflect.Type]byte, len(prototypes))
+	for typeByte, prototype := range prototypes {
+		inverse[reflect.TypeOf(prototype)] = typeByte
+	}
+	return inverse
+}()
+
+// Append appends the type byte and the encoding of m to destination.
+func Append(destination []byte, m Message) []byte {
+	typeByte, found := typeBytes[reflect.TypeOf(m)]
+	if !found {
+		panic(fmt.Sprintf("message %T has no type byte", m))
+	}
+	return wire.Append(append(destination, typeByte), m)
+}
+
+// Decode parses one message. The result aliases data, which the caller must not modify afterwards.
+func Decode(data []byte) (Message, error) {
+	if len(data) == 0 {
+		return nil, fmt.Errorf("%w: empty message", wire.ErrMalformed)
+	}
+	prototype, found := prototypes[data[0]]
+	if !found {
+		return nil, fmt.Errorf("%w %d", ErrUnknownType, data[0])
+	}
+	m := reflect.New(reflect.TypeOf(prototype).Elem()).Interface().(Message)
+	if err := wire.Decode(data[1:], m); err != nil {
+		return nil, err
+	}
+	return m, nil
+}

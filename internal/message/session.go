@@ -1,0 +1,195 @@
+package message
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+// Assignment, from the leader, asks a coordinator to run a session.
+type Assignment struct {
+	Signed *protocol.SignedDescriptor
+	// SkippedDealers are the dealers of a reshare that are ejected or offline.
+	SkippedDealers protocol.IndexSet
+}
+
+func transcodeSigned(c *wire.Codec, signed **protocol.SignedDescriptor) {
+	if c.IsDecoding() {
+		*signed = new(protocol.SignedDescriptor)
+	}
+	(*signed).Transcode(c)
+}
+
+// Transcode implements wire.Value.
+func (m *Assignment) Transcode(c *wire.Codec) {
+	transcodeSigned(c, &m.Signed)
+	wire.Uint(c, &m.SkippedDealers)
+}
+
+// Release, from the leader, ends a coordinator's part in a session.
+type Release struct {
+	SessionID protocol.SessionID
+	// Disputed asks the coordinator to hand over its dealings in a DisputeRequest.
+	Disputed bool
+}
+
+// Transcode implements wire.Value.
+func (m *Release) Transcode(c *wire.Codec) {
+	c.Fixed(m.SessionID[:])
+	c.Bool(&m.Disputed)
+}
+
+// DealRequest, from a coordinator, announces a session to its dealers and members.
+type DealRequest struct {
+	Signed *protocol.SignedDescriptor
+}
+
+// Transcode implements wire.Value.
+func (m *DealRequest) Transcode(c *wire.Codec) { transcodeSigned(c, &m.Signed) }
+
+// DealResponse carries an operator's dealing to the coordinator or the leader that asked for it.
+type DealResponse struct {
+	SessionID protocol.SessionID
+	Dealing   protocol.Dealing
+}
+
+// Transcode implements wire.Value.
+func (m *DealResponse) Transcode(c *wire.Codec) {
+	c.Fixed(m.SessionID[:])
+	m.Dealing.Transcode(c)
+}
+
+// FullProposal, from a coordinator, asks a member to check every dealing and endorse their sum.
+type FullProposal struct {
+	SessionID protocol.SessionID
+	Dealings  []protocol.Dealing
+}
+
+// Transcode implements wire.Value.
+func (m *FullProposal) Transcode(c *wire.Codec) {
+	c.Fixed(m.SessionID[:])
+	wire.List(c, &m.Dealings, protocol.MaxCommitteeSize)
+}
+
+// Endorsement is a member's signature of a proposal's joint digest.
+type Endorsement struct {
+	SessionID protocol.SessionID
+	Signature signature.Signature
+}
+
+// Transcode implements wire.Value.
+func (m *Endorsement) Transcode(c *wire.Codec) {
+	c.Fixed(m.SessionID[:])
+	c.Fixed(m.Signature[:])
+}
+
+// Refusal tells a coordinator that a member does not endorse its proposal.
+type Refusal struct {
+	SessionID protocol.SessionID
+}
+
+// Transcode implements wire.Value.
+func (m *Refusal) Transcode(c *wire.Codec) { c.Fixed(m.SessionID[:]) }
+
+// CertificateSubmission carries a unanimous certificate from a coordinator to the leader.
+type CertificateSubmission struct {
+	SessionID   protocol.SessionID
+	Certificate protocol.Certificate
+}
+
+// Transcode implements wire.Value.
+func (m *CertificateSubmission) Transcode(c *wire.Codec) {
+	c.Fixed(m.SessionID[:])
+	m.Certificate.Transcode(c)
+}
+
+// DisputeRequest hands a session that is not unanimous from its coordinator to the leader.
+type DisputeRequest struct {
+	SessionID protocol.SessionID
+	Dealings  []protocol.Dealing
+}
+
+// Transcode implements wire.Value.
+func (m *DisputeRequest) Transcode(c *wire.Codec) {
+	c.Fixed(m.SessionID[:])
+	wire.List(c, &m.Dealings, protocol.MaxCommitteeSize)
+}
+
+// DisputeUpdate, from the leader, tells an operator what a dispute needs from it. It is self-contained and idempotent.
+type DisputeUpdate struct {
+	Signed *protocol.SignedDescriptor
+	// NeedDealing asks the operator for its dealing.
+	NeedDealing bool
+	// Held lists the dealers whose dealings the leader serves. An acknowledgement accepts no others.
+	Held protocol.IndexSet
+	// Dealings are those to check and acknowledge.
+	Dealings []protocol.Dealing
+	// Recipients, unless empty, asks the operator to justify its dealing for these members.
+	Recipients protocol.IndexSet
+}
+
+// Transcode implements wire.Value.
+func (m *DisputeUpdate) Transcode(c *wire.Codec) {
+	transcodeSigned(c, &m.Signed)
+	c.Bool(&m.NeedDealing)
+	wire.Uint(c, &m.Held)
+	wire.List(c, &m.Dealings, protocol.MaxCommitteeSize)
+	wire.Uint(c, &m.Recipients)
+}
+
+// AcknowledgementSubmission carries a member's acknowledgement to the leader.
+type AcknowledgementSubmission struct {
+	SessionID       protocol.SessionID
+	Acknowledgement protocol.Acknowledgement
+}
+
+// Transcode implements wire.Value.
+func (m *AcknowledgementSubmission) Transcode(c *wire.Codec) {
+	c.Fixed(m.SessionID[:])
+	m.Acknowledgement.Transcode(c)
+}
+
+// JustificationSubmission carries a dealer's justification to the leader.
+type JustificationSubmission struct {
+	SessionID     protocol.SessionID
+	Justification protocol.Justification
+}
+
+// Transcode implements wire.Value.
+func (m *JustificationSubmission) Transcode(c *wire.Codec) {
+	c.Fixed(m.SessionID[:])
+	m.Justification.Transcode(c)
+}
+
+// EvidenceSubmission carries evidence to the leader. An operator resends it until EvidenceSettled.
+type EvidenceSubmission struct {
+	// Culprit is whom the sender expects to be convicted. It only lets the leader skip repeated evidence.
+	Culprit  signature.PublicKey
+	Evidence protocol.Evidence
+}
+
+// Transcode implements wire.Value.
+func (m *EvidenceSubmission) Transcode(c *wire.Codec) {
+	c.Fixed(m.Culprit[:])
+	m.Evidence.Transcode(c)
+}
+
+// EvidenceSettled, from the leader, says that the ledger holds a verdict against Culprit.
+type EvidenceSettled struct {
+	Culprit signature.PublicKey
+}
+
+// Transcode implements wire.Value.
+func (m *EvidenceSettled) Transcode(c *wire.Codec) { c.Fixed(m.Culprit[:]) }
+
+// LateHeader gives the leader a signed header that a session's closing record does not list.
+type LateHeader struct {
+	SessionID protocol.SessionID
+	Header    protocol.Header
+}
+
+// Transcode implements wire.Value.
+func (m *LateHeader) Transcode(c *wire.Codec) {
+	c.Fixed(m.SessionID[:])
+	m.Header.Transcode(c)
+}
