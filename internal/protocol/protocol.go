@@ -118,6 +118,9 @@ func (s IndexSet) Contains(index Index) bool { return s>>(index-1)&1 == 1 }
 // Add inserts index.
 func (s *IndexSet) Add(index Index) { *s |= 1 << (index - 1) }
 
+// Remove deletes index.
+func (s *IndexSet) Remove(index Index) { *s &^= 1 << (index - 1) }
+
 // Count returns the number of indices.
 func (s IndexSet) Count() int { return bits.OnesCount64(uint64(s)) }
 

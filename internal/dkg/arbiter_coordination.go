@@ -1,0 +1,270 @@
+package dkg
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+const (
+	minStallTimeout = time.Second
+	maxStallTimeout = 20 * time.Second
+	// maxAssignments is how many coordinators may stall before the referee takes over.
+	maxAssignments = 2
+	// stallPenalty and coordinatorWarmUp are how long others are preferred to a coordinator that
+	// stalled, or that has just connected and may not have its operators' links yet.
+	stallPenalty      = 10 * time.Second
+	coordinatorWarmUp = time.Second
+	// redrawCheckInterval is how often a queued dispute looks for offline members.
+	redrawCheckInterval = 100 * time.Millisecond
+)
+
+type coordinatorState struct {
+	protocol.Party
+	isConnected bool
+	avoidUntil  time.Duration
+	// sessionCount includes its sessions that became disputes, so a coordinator that causes them gets fewer sessions.
+	sessionCount, disputeCount int
+	lastAssignment             uint64
+	lastResultTime             time.Duration
+}
+
+type assignment struct {
+	// coordinator is nil if none was connected.
+	coordinator *coordinatorState
+	time        time.Duration
+	isReleased  bool
+	// hasDisputeRequest limits each coordinator to one.
+	hasDisputeRequest bool
+}
+
+func (a *Arbiter) findCoordinator(key signature.PublicKey) *coordinatorState {
+	position := slices.IndexFunc(a.coordinators, func(c *coordinatorState) bool { return c.Key == key })
+	if position < 0 {
+		return nil
+	}
+	return a.coordinators[position]
+}
+
+func (s *arbitratedSession) getCoordinator() *coordinatorState {
+	if len(s.assignments) == 0 {
+		return nil
+	}
+	return s.assignments[len(s.assignments)-1].coordinator
+}
+
+func (s *arbitratedSession) findAssignment(key signature.PublicKey) *assignment {
+	for _, candidate := range slices.Backward(s.assignments) {
+		if candidate.coordinator != nil && candidate.coordinator.Key == key {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// chooseCoordinator prefers one that is new to the session, then one without a penalty, then the
+// least loaded, then the least recently used. It returns nil if none is connected.
+func (a *Arbiter) chooseCoordinator(s *arbitratedSession) (best *coordinatorState) {
+	now := a.config.Loop.Now()
+	var bestRank [4]uint64
+	for _, candidate := range a.coordinators {
+		rank := [4]uint64{2: uint64(candidate.sessionCount), 3: candidate.lastAssignment}
+		if s.findAssignment(candidate.Key) != nil {
+			rank[0] = 1
+		}
+		if now < candidate.avoidUntil {
+			rank[1] = 1
+		}
+		if candidate.isConnected && (best == nil || slices.Compare(rank[:], bestRank[:]) < 0) {
+			best, bestRank = candidate, rank
+		}
+	}
+	return best
+}
+
+func (a *Arbiter) assignCoordinator(s *arbitratedSession) {
+	if len(s.assignments) >= maxAssignments {
+		a.enterDispute(s)
+		return
+	}
+	current := &assignment{coordinator: a.chooseCoordinator(s), time: a.config.Loop.Now()}
+	s.assignments = append(s.assignments, current)
+	if coordinator := current.coordinator; coordinator != nil {
+		a.assignmentCount++
+		coordinator.sessionCount++
+		coordinator.lastAssignment = a.assignmentCount
+		request := &message.Assignment{Signed: s.signed}
+		if s.IsReshare() {
+			request.SkippedDealers = a.selectSkippedDealers(s)
+		}
+		a.config.Sender.Send(coordinator.Key, request)
+	}
+	a.startStallTimer(s, current, true)
+}
+
+// selectSkippedDealers leaves out offline dealers only while t others remain.
+func (a *Arbiter) selectSkippedDealers(s *arbitratedSession) protocol.IndexSet {
+	ejected := selectIndices(s.GetDealers(), a.config.Ledger.IsEjected)
+	if skipped := ejected | selectIndices(s.GetDealers(), a.config.Ledger.IsOffline); skipped.Count() <= s.GetFaultLimit() {
+		return skipped
+	}
+	return ejected
+}
+
+// startStallTimer grants one extension to a coordinator that delivered other results meanwhile:
+// it is overloaded rather than dead, and a reassignment would add to the load.
+func (a *Arbiter) startStallTimer(s *arbitratedSession, current *assignment, allowExtension bool) {
+	timeout := clampDuration(2*a.resultDelay.getUpperBound(), minStallTimeout, maxStallTimeout)
+	s.timer.restart(a.config.Loop, timeout, func() {
+		now, coordinator := a.config.Loop.Now(), current.coordinator
+		if coordinator != nil {
+			if allowExtension && now-coordinator.lastResultTime < timeout/2 {
+				a.startStallTimer(s, current, false)
+				return
+			}
+			coordinator.avoidUntil = now + stallPenalty
+			a.statistics.CoordinatorStalls++
+		}
+		a.assignCoordinator(s)
+	})
+}
+
+// releaseCoordinators ends the coordinators' part, and their share of the load unless a dispute follows.
+func (a *Arbiter) releaseCoordinators(s *arbitratedSession, isDisputed bool) {
+	for _, current := range s.assignments {
+		if current.coordinator == nil {
+			continue
+		}
+		if !current.isReleased {
+			current.isReleased = true
+			a.config.Sender.Send(current.coordinator.Key, &message.Release{SessionID: s.SessionID, Disputed: isDisputed})
+		}
+		if !isDisputed {
+			current.coordinator.sessionCount--
+		}
+	}
+}
+
+// findResultSource returns the session and the sender's assignment, or nils.
+func (a *Arbiter) findResultSource(id protocol.SessionID, from signature.PublicKey) (*arbitratedSession, *assignment) {
+	s := a.sessions[id]
+	if s == nil {
+		return nil, nil
+	}
+	source := s.findAssignment(from)
+	if source != nil && s.phase == PhaseCoordinated {
+		source.coordinator.lastResultTime = a.config.Loop.Now()
+		a.resultDelay.addSample(source.coordinator.lastResultTime - source.time)
+	}
+	return s, source
+}
+
+func (a *Arbiter) handleCertificate(from signature.PublicKey, submission *message.CertificateSubmission) {
+	s, source := a.findResultSource(submission.SessionID, from)
+	if source == nil || s.phase != PhaseCoordinated {
+		return
+	}
+	a.issueKey(s, func() (*protocol.KeyRecord, *protocol.Recovery, error) {
+		if err := s.VerifyUnanimousCertificate(&submission.Certificate); err != nil {
+			return nil, nil, err
+		}
+		record, err := s.NewKeyRecord(&submission.Certificate, nil, a.config.VRFKey)
+		return record, nil, err
+	})
+}
+
+func (a *Arbiter) handleDisputeRequest(from signature.PublicKey, request *message.DisputeRequest) {
+	s, source := a.findResultSource(request.SessionID, from)
+	if source == nil || source.hasDisputeRequest || s.phase == PhaseClosing {
+		return
+	}
+	source.hasDisputeRequest = true
+	if s.dispute == nil {
+		s.dispute = newDispute(a, s)
+	}
+	s.dispute.addDealings(request.Dealings)
+	if s.phase == PhaseCoordinated {
+		a.enterDispute(s)
+	}
+}
+
+// enterDispute queues the session for a dispute slot.
+func (a *Arbiter) enterDispute(s *arbitratedSession) {
+	if s.dispute == nil {
+		s.dispute = newDispute(a, s)
+	}
+	s.phase = PhaseDisputeQueued
+	s.timer.stop()
+	a.releaseCoordinators(s, true)
+	a.disputeQueue = append(a.disputeQueue, s)
+	a.startQueuedDisputes()
+	if s.phase == PhaseDisputeQueued && s.allowRedraw {
+		a.checkRedraw(s)
+	}
+}
+
+// checkRedraw aborts a queued dispute once the ledger explains it by an offline member. When a failure
+// domain fails, nearly every open session has one, and a new session costs a tenth of a dispute.
+func (a *Arbiter) checkRedraw(s *arbitratedSession) {
+	if selectIndices(s.Members, a.config.Ledger.IsOffline) == 0 || s.dispute.pendingCount > 0 {
+		s.timer.restart(a.config.Loop, redrawCheckInterval, func() { a.checkRedraw(s) })
+		return
+	}
+	s.allowRedraw = false
+	a.leaveDispute(s)
+	a.abortSession(s, AbortMemberOffline)
+}
+
+func (a *Arbiter) startQueuedDisputes() {
+	for a.statistics.ActiveDisputes < a.config.MaxDisputes {
+		position := slices.IndexFunc(a.disputeQueue, func(s *arbitratedSession) bool {
+			coordinator := s.getCoordinator()
+			return coordinator == nil || 3*coordinator.disputeCount < 2*a.config.MaxDisputes
+		})
+		if position < 0 {
+			return
+		}
+		s := a.disputeQueue[position]
+		a.disputeQueue = slices.Delete(a.disputeQueue, position, position+1)
+		a.statistics.Disputes++
+		a.countDispute(s, 1)
+		s.phase = PhaseDisputed
+		s.dispute.start()
+	}
+}
+
+func (a *Arbiter) countDispute(s *arbitratedSession, change int) {
+	s.dispute.isActive = change > 0
+	a.statistics.ActiveDisputes += change
+	if coordinator := s.getCoordinator(); coordinator != nil {
+		coordinator.disputeCount += change
+	}
+}
+
+// leaveDispute frees the session's dispute slot or queue position.
+func (a *Arbiter) leaveDispute(s *arbitratedSession) {
+	if s.phase == PhaseDisputeQueued {
+		a.disputeQueue = slices.DeleteFunc(a.disputeQueue, func(queued *arbitratedSession) bool { return queued == s })
+	} else if s.dispute != nil && s.dispute.isActive {
+		a.statistics.Accusations += s.dispute.countAccusations()
+		a.countDispute(s, -1)
+	}
+}
+
+// findDispute returns the running dispute of a session if operator takes part and has budget left for one more message.
+func (a *Arbiter) findDispute(id protocol.SessionID, operator signature.PublicKey) *dispute {
+	s := a.sessions[id]
+	if s == nil || s.phase != PhaseDisputed {
+		return nil
+	}
+	if dealer, member := s.findRoles(operator); dealer == 0 && member == 0 {
+		return nil
+	}
+	if s.dispute.messageCounts[operator]++; s.dispute.messageCounts[operator] > disputeMessageBudget {
+		return nil
+	}
+	return s.dispute
+}

@@ -1,0 +1,258 @@
+package dkg
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+const (
+	// MinGracePeriod is the least time that a coordinator waits for the remaining answers once it has t.
+	MinGracePeriod = 75 * time.Millisecond
+	maxGracePeriod = 3 * time.Second
+	// coordinatorSessionTimeout drops a session that the leader never released.
+	coordinatorSessionTimeout = 30 * time.Second
+	maxCoordinatorSessions    = 16384
+)
+
+// CoordinatorConfig holds the ports of a Coordinator.
+type CoordinatorConfig struct {
+	Genesis *protocol.Genesis
+	Loop    eventloop.Loop
+	Sender  message.Sender
+	Logger  *slog.Logger
+}
+
+// Coordinator relays the unanimous case of the sessions that the leader assigns to it, and hands
+// every other case back as a dispute. Nobody trusts it, so it verifies no signature. It implements message.Handler.
+type Coordinator struct {
+	config      CoordinatorConfig
+	sessions    map[protocol.SessionID]*coordinatedSession
+	quorumDelay delayEstimator
+}
+
+type coordinatorPhase uint8
+
+const (
+	phaseDealing coordinatorPhase = iota
+	phaseCombining
+	phaseEndorsing
+	phaseSubmitted
+)
+
+type coordinatedSession struct {
+	describedSession
+	leader     signature.PublicKey
+	phase      coordinatorPhase
+	phaseStart time.Duration
+	timer      deadlineTimer
+	// awaited and answered list the dealers or members that the current phase needs and has heard from.
+	awaited, answered protocol.IndexSet
+	dealings          []*protocol.Dealing // At position index-1.
+	proposals         []message.Message   // At position index-1.
+	certificate       protocol.Certificate
+	// result is the certificate or the dispute request that was sent to the leader.
+	result message.Message
+}
+
+// NewCoordinator returns a coordinator without sessions.
+func NewCoordinator(config CoordinatorConfig) *Coordinator {
+	return &Coordinator{config: config, sessions: make(map[protocol.SessionID]*coordinatedSession)}
+}
+
+// GetSessionCount returns the number of sessions that the leader has not released.
+func (c *Coordinator) GetSessionCount() int { return len(c.sessions) }
+
+// HandleMessage handles a session message and ignores all others.
+func (c *Coordinator) HandleMessage(from signature.PublicKey, received message.Message) {
+	switch received := received.(type) {
+	case *message.Assignment:
+		if containsParty(c.config.Genesis.Referees, from) {
+			c.handleAssignment(from, received)
+		}
+	case *message.Release:
+		if s := c.sessions[received.SessionID]; s != nil && from == s.leader {
+			if _, isDisputed := s.result.(*message.DisputeRequest); received.Disputed && !isDisputed {
+				c.requestDispute(s)
+			}
+			c.removeSession(s)
+		}
+	case *message.DealResponse:
+		if s := c.sessions[received.SessionID]; s != nil && s.phase == phaseDealing {
+			if dealer := protocol.FindIndex(s.GetDealers(), from); dealer == received.Dealing.Header.Dealer && s.isAwaiting(dealer) {
+				s.dealings[dealer-1] = &received.Dealing
+				c.recordAnswer(s, dealer)
+			}
+		}
+	case *message.Endorsement:
+		if s, member := c.findEndorser(received.SessionID, from); s != nil {
+			s.certificate.Endorsements[member-1] = received.Signature
+			c.recordAnswer(s, member)
+		}
+	case *message.Refusal:
+		if s, _ := c.findEndorser(received.SessionID, from); s != nil {
+			c.requestDispute(s)
+		}
+	}
+}
+
+// HandleConnect repeats what the peer may have missed.
+func (c *Coordinator) HandleConnect(peer signature.PublicKey) {
+	for _, s := range listByOpenIndex(c.sessions) {
+		dealer, member := s.findRoles(peer)
+		switch {
+		case s.phase == phaseSubmitted && peer == s.leader:
+			c.config.Sender.Send(peer, s.result)
+		case s.phase != phaseSubmitted && (dealer != 0 || member != 0):
+			c.config.Sender.Send(peer, &message.DealRequest{Signed: s.signed})
+			if s.phase == phaseEndorsing && s.isAwaiting(member) {
+				c.config.Sender.Send(peer, s.proposals[member-1])
+			}
+		}
+	}
+}
+
+// HandleDisconnect does nothing: grace periods cover lost peers.
+func (c *Coordinator) HandleDisconnect(signature.PublicKey) {}
+
+func (s *coordinatedSession) isAwaiting(index protocol.Index) bool {
+	return (s.awaited &^ s.answered).Contains(index)
+}
+
+func (c *Coordinator) findEndorser(id protocol.SessionID, from signature.PublicKey) (*coordinatedSession, protocol.Index) {
+	if s := c.sessions[id]; s != nil && s.phase == phaseEndorsing {
+		if member := protocol.FindIndex(s.Members, from); s.isAwaiting(member) {
+			return s, member
+		}
+	}
+	return nil, 0
+}
+
+func (c *Coordinator) handleAssignment(leader signature.PublicKey, assignment *message.Assignment) {
+	described, err := newDescribedSession(assignment.Signed)
+	if err != nil {
+		c.config.Logger.Warn("refused an assignment", "error", err)
+		return
+	}
+	if s := c.sessions[described.SessionID]; s != nil {
+		if _, isCertified := s.result.(*message.CertificateSubmission); isCertified && s.Context == described.Context {
+			s.leader = leader
+			c.config.Sender.Send(leader, s.result)
+			return
+		}
+		c.removeSession(s)
+	}
+	if len(c.sessions) >= maxCoordinatorSessions {
+		return
+	}
+	s := &coordinatedSession{describedSession: described, leader: leader, dealings: make([]*protocol.Dealing, len(described.Members))}
+	c.sessions[s.SessionID] = s
+	c.startPhase(s, phaseDealing, s.GetAllIndices()&^assignment.SkippedDealers)
+	request := &message.DealRequest{Signed: s.signed}
+	for _, operator := range s.listOperators() {
+		c.config.Sender.Send(operator, request)
+	}
+}
+
+func (c *Coordinator) startPhase(s *coordinatedSession, phase coordinatorPhase, awaited protocol.IndexSet) {
+	s.phase, s.phaseStart, s.awaited, s.answered = phase, c.config.Loop.Now(), awaited, 0
+	s.timer.restart(c.config.Loop, coordinatorSessionTimeout, func() { c.removeSession(s) })
+}
+
+func (c *Coordinator) removeSession(s *coordinatedSession) {
+	s.timer.stop()
+	s.phase = phaseSubmitted
+	delete(c.sessions, s.SessionID)
+}
+
+// recordAnswer ends the phase with the last answer, and starts the grace period with the t-th.
+// The honest members alone supply t answers, so faulty ones cannot stretch the grace period.
+func (c *Coordinator) recordAnswer(s *coordinatedSession, index protocol.Index) {
+	s.answered.Add(index)
+	if s.answered == s.awaited {
+		c.finishPhase(s)
+	} else if s.answered.Count() == int(s.Threshold) {
+		elapsed := c.config.Loop.Now() - s.phaseStart
+		c.quorumDelay.addSample(min(elapsed, maxGracePeriod))
+		grace := clampDuration(max(3*elapsed, 2*c.quorumDelay.getUpperBound()), MinGracePeriod, maxGracePeriod)
+		s.timer.restart(c.config.Loop, grace, func() { c.finishPhase(s) })
+	}
+}
+
+func (c *Coordinator) finishPhase(s *coordinatedSession) {
+	isComplete := s.answered == s.GetAllIndices()
+	switch {
+	case s.phase == phaseDealing && (isComplete || s.IsReshare() && s.answered.Count() >= int(s.Threshold)):
+		c.propose(s)
+	case s.phase == phaseEndorsing && isComplete:
+		c.submitResult(s, &message.CertificateSubmission{SessionID: s.SessionID, Certificate: s.certificate})
+	default:
+		c.requestDispute(s)
+	}
+}
+
+func (s *coordinatedSession) listDealings() []protocol.Dealing {
+	dealings := make([]protocol.Dealing, 0, len(s.dealings))
+	for _, dealing := range s.dealings {
+		if dealing != nil {
+			dealings = append(dealings, *dealing)
+		}
+	}
+	return dealings
+}
+
+func (c *Coordinator) propose(s *coordinatedSession) {
+	c.startPhase(s, phaseCombining, 0)
+	dealings := s.listDealings()
+	var certificate protocol.Certificate
+	var proposals []message.Message
+	var err error
+	c.config.Loop.Offload(func() { certificate, proposals, err = buildProposals(s.Session, dealings) }, func() {
+		if s.phase != phaseCombining {
+			return
+		}
+		if err != nil {
+			c.requestDispute(s)
+			return
+		}
+		s.certificate, s.proposals = certificate, proposals
+		c.startPhase(s, phaseEndorsing, s.GetAllIndices())
+		for position, proposal := range proposals {
+			c.config.Sender.Send(s.Members[position].SigningKey, proposal)
+		}
+	})
+}
+
+// buildProposals returns the certificate without its signatures, and each member's proposal.
+func buildProposals(session *protocol.Session, dealings []protocol.Dealing) (certificate protocol.Certificate, proposals []message.Message, err error) {
+	parsed := make([]*protocol.ParsedDealing, len(dealings))
+	for position := range dealings {
+		if parsed[position], err = session.ParseDealing(&dealings[position]); err != nil {
+			return certificate, nil, err
+		}
+	}
+	certificate.Transcript = session.CombineDealings(parsed)
+	certificate.Endorsements = make([]signature.Signature, len(session.Members))
+	if certificate.Possession, err = session.AggregatePossession(parsed); err != nil {
+		return certificate, nil, err
+	}
+	proposal := &message.FullProposal{SessionID: session.SessionID, Dealings: dealings}
+	for range session.Members {
+		proposals = append(proposals, proposal)
+	}
+	return certificate, proposals, nil
+}
+
+func (c *Coordinator) requestDispute(s *coordinatedSession) {
+	c.submitResult(s, &message.DisputeRequest{SessionID: s.SessionID, Dealings: s.listDealings()})
+}
+
+func (c *Coordinator) submitResult(s *coordinatedSession, result message.Message) {
+	c.startPhase(s, phaseSubmitted, 0)
+	s.result, s.proposals = result, nil
+	c.config.Sender.Send(s.leader, result)
+}

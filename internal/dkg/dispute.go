@@ -1,0 +1,270 @@
+package dkg
+
+import (
+	"errors"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+// disputeMessageBudget is how many messages of one operator the leader handles per dispute.
+const disputeMessageBudget = 96
+
+// dispute collects and verifies the dealings, acknowledgements and justifications of one session.
+// Its evaluate method decides what follows from them.
+type dispute struct {
+	arbiter *Arbiter
+	session *arbitratedSession
+	// isActive is set while the dispute occupies a slot.
+	isActive bool
+	dealers  []dealerState // At position index-1.
+	// held lists the dealers with a valid dealing, and served those of them that members were sent.
+	held, served                   protocol.IndexSet
+	headerDigests                  protocol.HeaderDigests
+	acknowledgements               []*protocol.Acknowledgement // At position index-1.
+	acknowledged                   protocol.IndexSet           // The members that sent any acknowledgement.
+	ejectedDealers, ejectedMembers protocol.IndexSet
+	// pendingCount counts running verifications. No deadline takes effect before they end.
+	pendingCount  int
+	messageCounts map[signature.PublicKey]int
+	disputeClock
+}
+
+type dealerState struct {
+	// header is the first authentic header, even that of a malformed dealing.
+	header     *protocol.Header
+	dealing    *protocol.ParsedDealing
+	acceptedBy protocol.IndexSet
+	// recipients is set once, when the justification is requested.
+	recipients protocol.IndexSet
+	// hasAnswered is set by the first justification that covers the recipients. Only that one is verified.
+	hasAnswered   bool
+	justification *protocol.JustifiedDealing
+	// hasQuorum is set once t members have accepted the dealing, at quorumTime.
+	hasQuorum                          bool
+	serveTime, quorumTime, requestTime time.Duration
+}
+
+func newDispute(arbiter *Arbiter, s *arbitratedSession) *dispute {
+	d := &dispute{arbiter: arbiter, session: s, dealers: make([]dealerState, len(s.Members)),
+		acknowledgements: make([]*protocol.Acknowledgement, len(s.Members)), messageCounts: make(map[signature.PublicKey]int)}
+	d.refreshEjected()
+	return d
+}
+
+func (d *dispute) refreshEjected() {
+	d.ejectedDealers = selectIndices(d.session.GetDealers(), d.arbiter.config.Ledger.IsEjected)
+	d.ejectedMembers = selectIndices(d.session.Members, d.arbiter.config.Ledger.IsEjected)
+}
+
+// offloadVerification runs work outside the loop, then done and an evaluation, unless the session has ended.
+func (d *dispute) offloadVerification(work, done func()) {
+	d.pendingCount++
+	d.arbiter.config.Loop.Offload(work, func() {
+		if d.session.phase != phaseFinished {
+			done()
+			d.pendingCount--
+			d.evaluate()
+		}
+	})
+}
+
+// addDealings verifies dealings from any source, since their signatures identify the dealers.
+func (d *dispute) addDealings(dealings []protocol.Dealing) {
+	s := d.session
+	var unknown []*protocol.Dealing
+	for position := range dealings {
+		dealing := &dealings[position]
+		if dealer := dealing.Header.Dealer; s.GetAllIndices().Contains(dealer) && !(d.held.Contains(dealer) && d.dealers[dealer-1].header.HasSameContent(&dealing.Header)) {
+			unknown = append(unknown, dealing)
+		}
+	}
+	if len(unknown) == 0 {
+		return
+	}
+	isAuthentic, parsed := make([]bool, len(unknown)), make([]*protocol.ParsedDealing, len(unknown))
+	d.offloadVerification(func() {
+		for position, dealing := range unknown {
+			if isAuthentic[position] = s.AuthenticateDealing(dealing) == nil; isAuthentic[position] {
+				parsed[position], _ = s.ValidateDealing(dealing) // The evidence states the reason.
+			}
+		}
+	}, func() {
+		for position, dealing := range unknown {
+			if isAuthentic[position] {
+				d.recordDealing(dealing, parsed[position])
+			}
+		}
+	})
+}
+
+// recordDealing takes an authentic dealing, which is malformed if parsed is nil.
+func (d *dispute) recordDealing(dealing *protocol.Dealing, parsed *protocol.ParsedDealing) {
+	s, header := d.session, &dealing.Header
+	state := &d.dealers[header.Dealer-1]
+	switch {
+	case state.header != nil && !state.header.HasSameContent(header):
+		d.arbiter.convictDealer(s, s.NewEquivocationEvidence(*state.header, *header))
+	case parsed == nil:
+		state.header = header
+		d.headerDigests[header.Dealer-1] = s.ComputeHeaderDigest(header)
+		d.arbiter.convictDealer(s, s.NewDealingEvidence(dealing))
+	case state.header == nil:
+		state.header, state.dealing = header, parsed
+		d.headerDigests[header.Dealer-1] = s.ComputeHeaderDigest(header)
+		d.held.Add(header.Dealer)
+	}
+}
+
+// addAcknowledgement keeps a member's acknowledgement if it extends the previous one.
+func (d *dispute) addAcknowledgement(from signature.PublicKey, acknowledgement *protocol.Acknowledgement) {
+	s, member := d.session, acknowledgement.Member
+	if member == 0 || member != protocol.FindIndex(s.Members, from) || acknowledgement.Accepted&^d.served != 0 {
+		return
+	}
+	previous := d.acknowledgements[member-1]
+	if previous != nil && acknowledgement.Accepted&^previous.Accepted == 0 {
+		return
+	}
+	if !signature.Verify(from, s.ComputeAcknowledgementDigest(member, acknowledgement.Accepted, &d.headerDigests), acknowledgement.Signature) {
+		return
+	}
+	if previous != nil && previous.Accepted&^acknowledgement.Accepted != 0 {
+		// The member has restarted, and must check the earlier dealings again to sign one complete acknowledgement.
+		d.arbiter.config.Sender.Send(from, &message.DisputeUpdate{Signed: s.signed, Held: d.served, Dealings: d.listDealings(previous.Accepted)})
+		return
+	}
+	d.acknowledgements[member-1] = acknowledgement
+	d.acknowledged.Add(member)
+	for dealer := range acknowledgement.Accepted.All() {
+		d.dealers[dealer-1].acceptedBy.Add(member)
+	}
+	d.evaluate()
+}
+
+// addJustification verifies at most one justification per dealer. One for other recipients is stale, and ignored.
+func (d *dispute) addJustification(from signature.PublicKey, justification *protocol.Justification) {
+	s, receipt := d.session, &justification.Receipt
+	if receipt.Dealer == 0 || receipt.Dealer != protocol.FindIndex(s.GetDealers(), from) {
+		return
+	}
+	state := &d.dealers[receipt.Dealer-1]
+	if state.recipients == 0 || state.hasAnswered || state.recipients&^receipt.Recipients != 0 {
+		return
+	}
+	state.hasAnswered = true
+	d.arbiter.statistics.Justifications++
+	justified := &protocol.JustifiedDealing{Dealing: state.dealing, Receipt: *receipt}
+	var err error
+	d.offloadVerification(func() { justified.Ciphertext, err = s.VerifyJustification(justified.Dealing, justification) }, func() {
+		if err == nil {
+			state.justification = justified
+		} else if errors.Is(err, protocol.ErrInvalidJustification) {
+			evidence := s.NewDealingEvidence(state.dealing.Dealing)
+			evidence.Justification = justification
+			d.arbiter.convictDealer(s, evidence)
+		}
+	})
+}
+
+func (d *dispute) listDealings(dealers protocol.IndexSet) []protocol.Dealing {
+	var dealings []protocol.Dealing
+	for dealer := range dealers.All() {
+		dealings = append(dealings, *d.dealers[dealer-1].dealing.Dealing)
+	}
+	return dealings
+}
+
+// sendUpdate sends an operator those of the offered dealings that it has not accepted.
+// With repeatRequests, it also asks for a dealing or a justification that the operator still owes.
+func (d *dispute) sendUpdate(operator signature.PublicKey, offered protocol.IndexSet, repeatRequests bool) {
+	s := d.session
+	update := &message.DisputeUpdate{Signed: s.signed, Held: d.served}
+	dealer, member := s.findRoles(operator)
+	if dealer != 0 && repeatRequests && !d.ejectedDealers.Contains(dealer) {
+		state := &d.dealers[dealer-1]
+		update.NeedDealing = state.header == nil
+		if !state.hasAnswered {
+			update.Recipients = state.recipients
+		}
+	}
+	if member != 0 && !d.ejectedMembers.Contains(member) {
+		if acknowledgement := d.acknowledgements[member-1]; acknowledgement != nil {
+			offered &^= acknowledgement.Accepted
+		}
+		update.Dealings = d.listDealings(offered & d.served &^ d.ejectedDealers)
+	}
+	if update.NeedDealing || update.Recipients != 0 || len(update.Dealings) > 0 {
+		d.arbiter.config.Sender.Send(operator, update)
+	}
+}
+
+func (d *dispute) broadcastUpdate(offered protocol.IndexSet, repeatRequests bool) {
+	for _, operator := range d.session.listOperators() {
+		d.sendUpdate(operator, offered, repeatRequests)
+	}
+}
+
+func (d *dispute) findMissing() (dealers, members protocol.IndexSet) {
+	all := d.session.GetAllIndices()
+	return all &^ (d.held | d.ejectedDealers), all &^ (d.acknowledged | d.ejectedMembers)
+}
+
+func (d *dispute) countAccusations() (count uint64) {
+	for member := range d.acknowledged.All() {
+		count += uint64((d.served &^ d.acknowledgements[member-1].Accepted).Count())
+	}
+	return count
+}
+
+func (d *dispute) listHeaders(dealers protocol.IndexSet) (headers []protocol.Header) {
+	for dealer := range dealers.All() {
+		if header := d.dealers[dealer-1].header; header != nil {
+			headers = append(headers, *header)
+		}
+	}
+	return headers
+}
+
+func (d *dispute) newAbort(reason AbortReason) Abort {
+	abort := Abort{Reason: reason, Headers: d.listHeaders(d.session.GetAllIndices())}
+	abort.MissingDealers, abort.MissingMembers = d.findMissing()
+	if !d.isActive {
+		abort.MissingMembers = 0 // Nobody was asked for an acknowledgement.
+	}
+	return abort
+}
+
+// issueKey sums the qualified dealings and the justifications that some member still depends on.
+func (d *dispute) issueKey(qualified protocol.IndexSet) {
+	s := d.session
+	record := &protocol.DisputeRecord{Ejected: d.ejectedMembers, ExcludedHeaders: d.listHeaders(s.GetAllIndices() &^ qualified)}
+	for member := range d.acknowledged.All() {
+		record.Acknowledgements = append(record.Acknowledgements, *d.acknowledgements[member-1])
+	}
+	var dealings []*protocol.ParsedDealing
+	var justified []protocol.JustifiedDealing
+	for dealer := range qualified.All() {
+		state := &d.dealers[dealer-1]
+		dealings = append(dealings, state.dealing)
+		if d.findUnserved(state) != 0 {
+			justified = append(justified, *state.justification)
+			record.Receipts = append(record.Receipts, state.justification.Receipt)
+		}
+	}
+	d.arbiter.issueKey(s, func() (*protocol.KeyRecord, *protocol.Recovery, error) {
+		var recovery *protocol.Recovery
+		if len(justified) > 0 {
+			recovery = s.NewRecovery(justified)
+			record.RecoveryDigest = recovery.ComputeDigest()
+		}
+		possession, err := s.AggregatePossession(dealings)
+		if err != nil {
+			return nil, nil, err
+		}
+		key, err := s.NewKeyRecord(&protocol.Certificate{Transcript: s.CombineDealings(dealings), Possession: possession}, record, d.arbiter.config.VRFKey)
+		return key, recovery, err
+	})
+}
