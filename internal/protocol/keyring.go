@@ -36,7 +36,7 @@ func NewKeyring(clusterID ClusterID, signingKey *signature.PrivateKey, epoch uin
 	k := &Keyring{clusterID: clusterID, signingKey: signingKey, secret: secret, public: EpochKeys{Epoch: epoch}}
 	k.pairKeys, _ = lru.New[[32]byte, Digest](pairKeyCacheSize) // Fails only for a size below 1.
 	k.dealingKey = k.DeriveKey("dealing")
-	scalarSeed := k.DeriveKey("scalars")
+	scalarSeed := Digest(k.DeriveKey("scalars"))
 	for purpose, g := range groupByPurpose {
 		k.scalars[purpose] = deriveScalar(g, "epoch-key", &scalarSeed, &Digest{}, byte(purpose), 0)
 		k.public.Keys[purpose] = g.NewPoint().MultiplyBase(k.scalars[purpose]).Append(nil)
