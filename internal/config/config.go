@@ -19,6 +19,7 @@ type Node struct {
 	Genesis    string    `toml:"genesis" kind:"path" usage:"genesis file of the cluster"`
 	KeyFile    string    `toml:"key_file" kind:"path" usage:"file with this node's secret keys"`
 	SourceHost string    `toml:"source_host,omitempty" usage:"local IP address of outgoing connections (default: chosen by the kernel)"`
+	MaxProcs   uint16    `toml:"max_procs,omitempty" usage:"threads that run Go code at once (default: 1 for an operator, otherwise all cores)"`
 	Log        Log       `toml:"log,omitempty"`
 	Telemetry  Telemetry `toml:"telemetry,omitempty"`
 }
