@@ -1,0 +1,95 @@
+package transport
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/fuller-keyforge/keyforge/internal/config"
+	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+// Role is a peer's role, which selects the limits of its links.
+type Role uint8
+
+// The roles of nodes.
+const (
+	RoleOperator Role = iota
+	RoleCoordinator
+	RoleReferee
+)
+
+// String returns the role's name in lower case.
+func (r Role) String() string { return [...]string{"operator", "coordinator", "referee"}[r] }
+
+// Limits bounds what one peer can make an endpoint read or hold.
+type Limits struct {
+	// MaxFrameSize is the size limit of a message from the peer. A larger one closes the link.
+	MaxFrameSize int
+	// MaxQueueSize is the limit on unsent bytes per link. Reaching it closes the link.
+	MaxQueueSize int
+	// BytesPerSecond and MessagesPerSecond limit reading from all links of the peer together.
+	// The excess is delayed, never dropped.
+	BytesPerSecond    rate.Limit
+	MessagesPerSecond rate.Limit
+}
+
+// GetLimits returns the limits that apply to a peer with this role.
+func (r Role) GetLimits() Limits {
+	return [...]Limits{
+		RoleOperator:    {MaxFrameSize: 1 << 20, MaxQueueSize: 16 << 20, BytesPerSecond: 16 << 20, MessagesPerSecond: 5_000},
+		RoleCoordinator: {MaxFrameSize: 4 << 20, MaxQueueSize: 32 << 20, BytesPerSecond: 256 << 20, MessagesPerSecond: 50_000},
+		RoleReferee:     {MaxFrameSize: 64 << 20, MaxQueueSize: 64 << 20, BytesPerSecond: rate.Inf, MessagesPerSecond: rate.Inf},
+	}[r]
+}
+
+// Peer is a node that an endpoint dials.
+type Peer struct {
+	Name    string
+	Key     signature.PublicKey
+	Role    Role
+	Address string
+}
+
+// ResolvePeers pairs each configured address with the identity key that parties, a list of the
+// genesis, has under the same name.
+func ResolvePeers(configured []config.Peer, parties []protocol.Party, role Role) ([]Peer, error) {
+	keys := make(map[string]signature.PublicKey, len(parties))
+	for _, party := range parties {
+		keys[party.Name] = party.Key
+	}
+	peers := make([]Peer, len(configured))
+	for index, entry := range configured {
+		key, ok := keys[entry.Name]
+		if !ok {
+			return nil, fmt.Errorf("the configuration names %s %q, which the genesis does not list", role, entry.Name)
+		}
+		peers[index] = Peer{Name: entry.Name, Key: key, Role: role, Address: entry.Address}
+	}
+	return peers, nil
+}
+
+// Options configures an Endpoint.
+type Options struct {
+	Identity *identity.Identity
+	// ClusterID must be equal at both ends of a link.
+	ClusterID protocol.ClusterID
+	// Listen is the HOST:PORT on which to accept links. Empty accepts none.
+	Listen string
+	// SourceHost is the local IP address of dialed links. Empty lets the kernel choose.
+	SourceHost string
+	// Authorize returns the role of an inbound peer, or an error that is sent to that peer as the
+	// reason for the refusal. It is called concurrently, and is required if Listen is set.
+	Authorize func(signature.PublicKey) (Role, error)
+	// Logger and Metrics may be nil.
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+
+	// keepaliveInterval replaces defaultKeepaliveInterval in tests.
+	keepaliveInterval time.Duration
+}
