@@ -46,6 +46,22 @@ var prototypes = map[byte]Message{
 	14: (*EvidenceSubmission)(nil),
 	15: (*EvidenceSettled)(nil),
 	16: (*LateHeader)(nil),
+
+	32: (*LeaderAnnouncement)(nil),
+	33: (*Directory)(nil),
+	34: (*Heartbeat)(nil),
+	35: (*Registration)(nil),
+	36: (*EpochRegistration)(nil),
+	37: (*OutcomeRequest)(nil),
+	38: (*OutcomeBatch)(nil),
+	39: (*OutcomeQuery)(nil),
+	40: (*OutcomeResponse)(nil),
+	41: (*ShareConfirmation)(nil),
+	42: (*PossessionChallenge)(nil),
+	43: (*PossessionProof)(nil),
+	44: (*Replication)(nil),
+	45: (*ApprovalRequest)(nil),
+	46: (*ApprovalResponse)(nil),
 }
 
 var typeBytes = func() map[reflect.Type]byte {
