@@ -1,0 +1,182 @@
+package admission
+
+import (
+	"container/list"
+	"slices"
+	"time"
+)
+
+// Bounds of the concurrency limit.
+const (
+	MinLimit     = 4
+	InitialLimit = 16
+	MaxLimit     = 2048
+)
+
+const (
+	// maxQueueingDelay is how much longer than on an idle cluster the median session may take.
+	maxQueueingDelay = 200 * time.Millisecond
+	// latencyObjective is what the slowest sessions should stay under, where the baseline allows it.
+	latencyObjective = 900 * time.Millisecond
+	// maxAssumedBaseline bounds a baseline that was not measured at MinLimit.
+	maxAssumedBaseline = 500 * time.Millisecond
+	maxGrowthFactor    = 2.0
+	minGrowthFactor    = 0.25
+	// A session stalls after stallFactor times its target latency, and at least minStallTimeout.
+	stallFactor     = 4
+	minStallTimeout = 2 * time.Second
+	// maxStalledCount is the most stalled sessions that do not count against the limit.
+	maxStalledCount = 64
+)
+
+// Kind separates sessions whose latencies differ on an idle cluster.
+type Kind uint8
+
+// The kinds of session.
+const (
+	KindUnanimous Kind = iota
+	KindDisputed
+
+	kindCount = 2
+)
+
+// Limiter adapts the number of open sessions so that the cluster is saturated and little more.
+//
+// On a saturated cluster, latency is proportional to concurrency (Little's law). After each window
+// of sessions, the limit is therefore scaled by the ratio of the target to the median latency. The
+// target is a baseline plus a queueing delay. The baseline falls with any faster window, but
+// rises only in a window with at most MinLimit open sessions, so queueing never inflates it.
+type Limiter struct {
+	limit     int
+	baselines [kindCount]time.Duration // 0 until measured.
+	// running holds each *Permit that has not stalled, oldest first.
+	running      list.List
+	stalledCount int
+	// roundNumber counts adjustments. Only sessions that started after the last one are sampled.
+	roundNumber uint64
+	window      window
+	// meanLatency is the mean of the last window's medians, weighted by their sample counts.
+	meanLatency time.Duration
+}
+
+type window struct {
+	latencies [kindCount][]time.Duration
+	peakCount int
+}
+
+// Permit is one session's share of the limit.
+type Permit struct {
+	start       time.Duration
+	roundNumber uint64
+	element     *list.Element // Nil once the session has stalled.
+}
+
+// NewLimiter returns a limiter at InitialLimit.
+func NewLimiter() *Limiter { return &Limiter{limit: InitialLimit, meanLatency: maxQueueingDelay} }
+
+// GetLimit returns the current limit.
+func (l *Limiter) GetLimit() int { return l.limit }
+
+func (l *Limiter) countActive() int { return l.running.Len() + max(l.stalledCount-maxStalledCount, 0) }
+
+// HasCapacity reports whether another session may start.
+func (l *Limiter) HasCapacity() bool { return l.countActive() < l.limit }
+
+// Acquire counts a session that starts at now. It does not check HasCapacity, because a new leader
+// inherits open sessions.
+func (l *Limiter) Acquire(now time.Duration) *Permit {
+	permit := &Permit{start: now, roundNumber: l.roundNumber}
+	permit.element = l.running.PushBack(permit)
+	l.window.peakCount = max(l.window.peakCount, l.countActive())
+	return permit
+}
+
+// Cancel releases the permit of a session whose duration says nothing about the load.
+func (l *Limiter) Cancel(permit *Permit) {
+	if permit.element == nil {
+		l.stalledCount--
+	} else {
+		l.running.Remove(permit.element)
+	}
+}
+
+// Release releases the permit of a session that issued its key at now.
+func (l *Limiter) Release(permit *Permit, kind Kind, now time.Duration) {
+	l.Cancel(permit)
+	if permit.element != nil {
+		l.recordLatency(permit, kind, now)
+	}
+}
+
+// ExpireStalled stops counting sessions that wait for something other than the processor, such as
+// unreachable members, so that they do not block all others. Each one counts as a slow dispute.
+func (l *Limiter) ExpireStalled(now time.Duration) {
+	timeout := max(minStallTimeout, stallFactor*computeTarget(slices.Max(l.baselines[:])))
+	for l.running.Len() > 0 {
+		permit := l.running.Front().Value.(*Permit)
+		if now-permit.start < timeout {
+			return
+		}
+		l.running.Remove(permit.element)
+		permit.element = nil
+		l.stalledCount++
+		l.recordLatency(permit, KindDisputed, now)
+	}
+}
+
+// EstimateWait returns how long the cluster needs for requestCount requests at its current rate.
+func (l *Limiter) EstimateWait(requestCount int) time.Duration {
+	return l.meanLatency * time.Duration(requestCount) / time.Duration(l.limit)
+}
+
+func (l *Limiter) recordLatency(permit *Permit, kind Kind, now time.Duration) {
+	if permit.roundNumber != l.roundNumber {
+		return
+	}
+	latencies := &l.window.latencies
+	latencies[kind] = append(latencies[kind], max(now-permit.start, time.Millisecond))
+	if count := len(latencies[KindUnanimous]) + len(latencies[KindDisputed]); count >= max(MinLimit, l.window.peakCount/2) {
+		l.adjustLimit(count)
+	}
+}
+
+func (l *Limiter) adjustLimit(sampleCount int) {
+	peakCount := l.window.peakCount
+	var targetSum, medianSum time.Duration
+	for kind, latencies := range l.window.latencies {
+		if len(latencies) == 0 {
+			continue
+		}
+		slices.Sort(latencies)
+		median, baseline := latencies[len(latencies)/2], &l.baselines[kind]
+		switch {
+		case peakCount <= MinLimit:
+			*baseline = median
+		case *baseline == 0:
+			*baseline = min(median, maxAssumedBaseline)
+		default:
+			*baseline = min(median, *baseline)
+		}
+		targetSum += time.Duration(len(latencies)) * computeTarget(*baseline)
+		medianSum += time.Duration(len(latencies)) * median
+	}
+	factor := min(max(float64(targetSum)/float64(medianSum), minGrowthFactor), maxGrowthFactor)
+	scaled := int(factor * float64(min(peakCount, l.limit)))
+	switch {
+	case factor < 1:
+		l.limit = max(scaled, MinLimit)
+	case peakCount >= l.limit:
+		l.limit = min(max(scaled, l.limit+1), MaxLimit)
+	default: // Growth is limited to what the window has tested.
+		l.limit = min(max(scaled, l.limit), MaxLimit)
+	}
+	l.meanLatency = medianSum / time.Duration(sampleCount)
+	l.roundNumber++
+	l.window = window{peakCount: min(l.countActive(), l.limit)}
+}
+
+// computeTarget returns the median latency to aim for. It leaves half of the time between baseline
+// and latencyObjective to the slower sessions.
+func computeTarget(baseline time.Duration) time.Duration {
+	return baseline + min(maxQueueingDelay, max((latencyObjective-baseline)/2, baseline/10))
+}
