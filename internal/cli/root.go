@@ -25,6 +25,12 @@ to a replicated referee who cheated. Start with "keyforge demo".
 Exit status: 0 success, 1 failure, 2 usage, 3 referee unreachable or overloaded, 4 not found.`,
 	}
 	root.AddCommand(
+		newKeyCommand(),
+		newVerdictCommand(),
+		newEvidenceCommand(),
+		newLedgerCommand(),
+		newStatusCommand(),
+		newSessionCommand(),
 		command.NewVersionCommand(),
 	)
 	return root

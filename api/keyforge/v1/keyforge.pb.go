@@ -102,7 +102,9 @@ type Key struct {
 	// 0 for the issued key; each reshare adds 1.
 	Generation uint32 `protobuf:"varint,9,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Hex ID of the session that produced this generation.
-	SessionId     string `protobuf:"bytes,10,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	SessionId string `protobuf:"bytes,10,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	// That session needed the referee's complaint and justification rounds.
+	Disputed      bool `protobuf:"varint,11,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +207,13 @@ func (x *Key) GetSessionId() string {
 		return x.SessionId
 	}
 	return ""
+}
+
+func (x *Key) GetDisputed() bool {
+	if x != nil {
+		return x.Disputed
+	}
+	return false
 }
 
 // KeyQuery selects the form in which a key is returned.
@@ -524,10 +533,10 @@ func (x *GetKeyResponse) GetLedger() *LedgerProof {
 
 type ListKeysRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// Return keys with a greater vault_id. For the next page, pass the last one received.
+	AfterVaultId string `protobuf:"bytes,1,opt,name=after_vault_id,json=afterVaultId,proto3" json:"after_vault_id,omitempty"`
 	// 1 to 500. The default is 100.
-	PageSize uint32 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	// next_page_token of the previous page.
-	PageToken string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageSize uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// Return certificates instead of keys.
 	Certificate   bool `protobuf:"varint,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	Pin           *Pin `protobuf:"bytes,4,opt,name=pin,proto3" json:"pin,omitempty"`
@@ -565,18 +574,18 @@ func (*ListKeysRequest) Descriptor() ([]byte, []int) {
 	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{6}
 }
 
+func (x *ListKeysRequest) GetAfterVaultId() string {
+	if x != nil {
+		return x.AfterVaultId
+	}
+	return ""
+}
+
 func (x *ListKeysRequest) GetPageSize() uint32 {
 	if x != nil {
 		return x.PageSize
 	}
 	return 0
-}
-
-func (x *ListKeysRequest) GetPageToken() string {
-	if x != nil {
-		return x.PageToken
-	}
-	return ""
 }
 
 func (x *ListKeysRequest) GetCertificate() bool {
@@ -597,8 +606,8 @@ type ListKeysResponse struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Keys         []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	Certificates []*KeyCertificate      `protobuf:"bytes,2,rep,name=certificates,proto3" json:"certificates,omitempty"`
-	// Empty on the last page.
-	NextPageToken string       `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// More keys follow the last one of this page.
+	HasMore       bool         `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	Ledger        *LedgerProof `protobuf:"bytes,4,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -648,11 +657,11 @@ func (x *ListKeysResponse) GetCertificates() []*KeyCertificate {
 	return nil
 }
 
-func (x *ListKeysResponse) GetNextPageToken() string {
+func (x *ListKeysResponse) GetHasMore() bool {
 	if x != nil {
-		return x.NextPageToken
+		return x.HasMore
 	}
-	return ""
+	return false
 }
 
 func (x *ListKeysResponse) GetLedger() *LedgerProof {
@@ -1188,9 +1197,9 @@ func (x *ListVerdictsResponse) GetLedger() *LedgerProof {
 // CredentialID names one epoch of one operator.
 type CredentialID struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Hex signing key of the operator.
-	SigningKey    string `protobuf:"bytes,1,opt,name=signing_key,json=signingKey,proto3" json:"signing_key,omitempty"`
-	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The operator's number in the session descriptor.
+	OperatorId    uint32 `protobuf:"varint,1,opt,name=operator_id,json=operatorId,proto3" json:"operator_id,omitempty"`
+	Epoch         uint32 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1225,14 +1234,14 @@ func (*CredentialID) Descriptor() ([]byte, []int) {
 	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *CredentialID) GetSigningKey() string {
+func (x *CredentialID) GetOperatorId() uint32 {
 	if x != nil {
-		return x.SigningKey
+		return x.OperatorId
 	}
-	return ""
+	return 0
 }
 
-func (x *CredentialID) GetEpoch() uint64 {
+func (x *CredentialID) GetEpoch() uint32 {
 	if x != nil {
 		return x.Epoch
 	}
@@ -1730,7 +1739,7 @@ var File_keyforge_v1_keyforge_proto protoreflect.FileDescriptor
 
 const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\n" +
-	"\x1akeyforge/v1/keyforge.proto\x12\vkeyforge.v1\x1a\x18keyforge/v1/ledger.proto\x1a\x18keyforge/v1/status.proto\"\xb3\x02\n" +
+	"\x1akeyforge/v1/keyforge.proto\x12\vkeyforge.v1\x1a\x18keyforge/v1/ledger.proto\x1a\x18keyforge/v1/status.proto\"\xcf\x02\n" +
 	"\x03Key\x12\x19\n" +
 	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12\x14\n" +
 	"\x05curve\x18\x02 \x01(\tR\x05curve\x12\x1d\n" +
@@ -1746,7 +1755,8 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"generation\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\n" +
-	" \x01(\tR\tsessionId\"\\\n" +
+	" \x01(\tR\tsessionId\x12\x1a\n" +
+	"\bdisputed\x18\v \x01(\bR\bdisputed\"\\\n" +
 	"\bKeyQuery\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\bR\vcertificate\x12.\n" +
 	"\x13cached_ledger_index\x18\x02 \x01(\x04R\x11cachedLedgerIndex\"\xb7\x01\n" +
@@ -1767,17 +1777,16 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x0eGetKeyResponse\x12\"\n" +
 	"\x03key\x18\x01 \x01(\v2\x10.keyforge.v1.KeyR\x03key\x12=\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1b.keyforge.v1.KeyCertificateR\vcertificate\x120\n" +
-	"\x06ledger\x18\x03 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"\x93\x01\n" +
-	"\x0fListKeysRequest\x12\x1b\n" +
-	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
-	"\n" +
-	"page_token\x18\x02 \x01(\tR\tpageToken\x12 \n" +
+	"\x06ledger\x18\x03 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"\x9a\x01\n" +
+	"\x0fListKeysRequest\x12$\n" +
+	"\x0eafter_vault_id\x18\x01 \x01(\tR\fafterVaultId\x12\x1b\n" +
+	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12 \n" +
 	"\vcertificate\x18\x03 \x01(\bR\vcertificate\x12\"\n" +
-	"\x03pin\x18\x04 \x01(\v2\x10.keyforge.v1.PinR\x03pin\"\xd3\x01\n" +
+	"\x03pin\x18\x04 \x01(\v2\x10.keyforge.v1.PinR\x03pin\"\xc6\x01\n" +
 	"\x10ListKeysResponse\x12$\n" +
 	"\x04keys\x18\x01 \x03(\v2\x10.keyforge.v1.KeyR\x04keys\x12?\n" +
-	"\fcertificates\x18\x02 \x03(\v2\x1b.keyforge.v1.KeyCertificateR\fcertificates\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x120\n" +
+	"\fcertificates\x18\x02 \x03(\v2\x1b.keyforge.v1.KeyCertificateR\fcertificates\x12\x19\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x120\n" +
 	"\x06ledger\x18\x04 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"\x9f\x01\n" +
 	"\x11ReshareKeyRequest\x12\x19\n" +
 	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12\x1e\n" +
@@ -1821,9 +1830,9 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x120\n" +
 	"\x06ledger\x18\x03 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"E\n" +
 	"\fCredentialID\x12\x1f\n" +
-	"\vsigning_key\x18\x01 \x01(\tR\n" +
-	"signingKey\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"D\n" +
+	"\voperator_id\x18\x01 \x01(\rR\n" +
+	"operatorId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\"D\n" +
 	"\x15GetCredentialsRequest\x12+\n" +
 	"\x03ids\x18\x01 \x03(\v2\x19.keyforge.v1.CredentialIDR\x03ids\":\n" +
 	"\x16GetCredentialsResponse\x12 \n" +

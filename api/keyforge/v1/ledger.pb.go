@@ -125,13 +125,13 @@ func (x *LedgerProof) GetConsistencyProof() []byte {
 // KeyCertificate lets a caller verify a key without trusting the coordinator
 // or the operators. Byte fields use the canonical encodings of docs/protocol.md.
 type KeyCertificate struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	VaultId     string                 `protobuf:"bytes,1,opt,name=vault_id,json=vaultId,proto3" json:"vault_id,omitempty"`
-	LedgerIndex uint64                 `protobuf:"varint,2,opt,name=ledger_index,json=ledgerIndex,proto3" json:"ledger_index,omitempty"`
-	// One element per generation, oldest first.
-	Generations []*KeyGeneration `protobuf:"bytes,3,rep,name=generations,proto3" json:"generations,omitempty"`
-	// Opens the vault hash in the descriptors to (tenant, vault_id).
-	VaultOpening  []byte `protobuf:"bytes,4,opt,name=vault_opening,json=vaultOpening,proto3" json:"vault_opening,omitempty"`
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	VaultId           string                 `protobuf:"bytes,1,opt,name=vault_id,json=vaultId,proto3" json:"vault_id,omitempty"`
+	LedgerIndex       uint64                 `protobuf:"varint,2,opt,name=ledger_index,json=ledgerIndex,proto3" json:"ledger_index,omitempty"`
+	SessionDescriptor []byte                 `protobuf:"bytes,3,opt,name=session_descriptor,json=sessionDescriptor,proto3" json:"session_descriptor,omitempty"`
+	Record            []byte                 `protobuf:"bytes,4,opt,name=record,proto3" json:"record,omitempty"`
+	// With vault_id, opens the vault hash in the descriptor.
+	VaultSalt     []byte `protobuf:"bytes,5,opt,name=vault_salt,json=vaultSalt,proto3" json:"vault_salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,69 +180,23 @@ func (x *KeyCertificate) GetLedgerIndex() uint64 {
 	return 0
 }
 
-func (x *KeyCertificate) GetGenerations() []*KeyGeneration {
-	if x != nil {
-		return x.Generations
-	}
-	return nil
-}
-
-func (x *KeyCertificate) GetVaultOpening() []byte {
-	if x != nil {
-		return x.VaultOpening
-	}
-	return nil
-}
-
-// KeyGeneration is the outcome of one issuing or resharing session.
-type KeyGeneration struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	SessionDescriptor []byte                 `protobuf:"bytes,1,opt,name=session_descriptor,json=sessionDescriptor,proto3" json:"session_descriptor,omitempty"`
-	Record            []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
-}
-
-func (x *KeyGeneration) Reset() {
-	*x = KeyGeneration{}
-	mi := &file_keyforge_v1_ledger_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *KeyGeneration) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KeyGeneration) ProtoMessage() {}
-
-func (x *KeyGeneration) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_ledger_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use KeyGeneration.ProtoReflect.Descriptor instead.
-func (*KeyGeneration) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_ledger_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *KeyGeneration) GetSessionDescriptor() []byte {
+func (x *KeyCertificate) GetSessionDescriptor() []byte {
 	if x != nil {
 		return x.SessionDescriptor
 	}
 	return nil
 }
 
-func (x *KeyGeneration) GetRecord() []byte {
+func (x *KeyCertificate) GetRecord() []byte {
 	if x != nil {
 		return x.Record
+	}
+	return nil
+}
+
+func (x *KeyCertificate) GetVaultSalt() []byte {
+	if x != nil {
+		return x.VaultSalt
 	}
 	return nil
 }
@@ -258,15 +212,14 @@ const file_keyforge_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\fR\n" +
 	"checkpoint\x12+\n" +
-	"\x11consistency_proof\x18\x02 \x01(\fR\x10consistencyProof\"\xb1\x01\n" +
+	"\x11consistency_proof\x18\x02 \x01(\fR\x10consistencyProof\"\xb4\x01\n" +
 	"\x0eKeyCertificate\x12\x19\n" +
 	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12!\n" +
-	"\fledger_index\x18\x02 \x01(\x04R\vledgerIndex\x12<\n" +
-	"\vgenerations\x18\x03 \x03(\v2\x1a.keyforge.v1.KeyGenerationR\vgenerations\x12#\n" +
-	"\rvault_opening\x18\x04 \x01(\fR\fvaultOpening\"V\n" +
-	"\rKeyGeneration\x12-\n" +
-	"\x12session_descriptor\x18\x01 \x01(\fR\x11sessionDescriptor\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06recordB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"
+	"\fledger_index\x18\x02 \x01(\x04R\vledgerIndex\x12-\n" +
+	"\x12session_descriptor\x18\x03 \x01(\fR\x11sessionDescriptor\x12\x16\n" +
+	"\x06record\x18\x04 \x01(\fR\x06record\x12\x1d\n" +
+	"\n" +
+	"vault_salt\x18\x05 \x01(\fR\tvaultSaltB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"
 
 var (
 	file_keyforge_v1_ledger_proto_rawDescOnce sync.Once
@@ -280,20 +233,18 @@ func file_keyforge_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_keyforge_v1_ledger_proto_rawDescData
 }
 
-var file_keyforge_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_keyforge_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_keyforge_v1_ledger_proto_goTypes = []any{
 	(*Pin)(nil),            // 0: keyforge.v1.Pin
 	(*LedgerProof)(nil),    // 1: keyforge.v1.LedgerProof
 	(*KeyCertificate)(nil), // 2: keyforge.v1.KeyCertificate
-	(*KeyGeneration)(nil),  // 3: keyforge.v1.KeyGeneration
 }
 var file_keyforge_v1_ledger_proto_depIdxs = []int32{
-	3, // 0: keyforge.v1.KeyCertificate.generations:type_name -> keyforge.v1.KeyGeneration
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	0, // [0:0] is the sub-list for method output_type
+	0, // [0:0] is the sub-list for method input_type
+	0, // [0:0] is the sub-list for extension type_name
+	0, // [0:0] is the sub-list for extension extendee
+	0, // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_keyforge_v1_ledger_proto_init() }
@@ -307,7 +258,7 @@ func file_keyforge_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keyforge_v1_ledger_proto_rawDesc), len(file_keyforge_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -365,7 +365,9 @@ func (x *ErrorDetail) GetRetryAfterMs() uint32 {
 }
 
 type GetStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Answer from the replica that was called, even if it is not the leader.
+	Local         bool `protobuf:"varint,1,opt,name=local,proto3" json:"local,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,6 +400,13 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GetStatusRequest) GetLocal() bool {
+	if x != nil {
+		return x.Local
+	}
+	return false
 }
 
 // GetStatusResponse comes from the leader or, if there is none, from the replica that was called.
@@ -724,7 +733,7 @@ type OperatorStatus struct {
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	FailureDomain string                 `protobuf:"bytes,2,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	State         OperatorState          `protobuf:"varint,3,opt,name=state,proto3,enum=keyforge.v1.OperatorState" json:"state,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch         uint32                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Sessions that closed without this operator in the qualified set, since the leader's election.
 	ExclusionCount uint64 `protobuf:"varint,5,opt,name=exclusion_count,json=exclusionCount,proto3" json:"exclusion_count,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -782,7 +791,7 @@ func (x *OperatorStatus) GetState() OperatorState {
 	return OperatorState_OPERATOR_STATE_UNSPECIFIED
 }
 
-func (x *OperatorStatus) GetEpoch() uint64 {
+func (x *OperatorStatus) GetEpoch() uint32 {
 	if x != nil {
 		return x.Epoch
 	}
@@ -1151,8 +1160,9 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x18keyforge/v1/status.proto\x12\vkeyforge.v1\"`\n" +
 	"\vErrorDetail\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.keyforge.v1.ReasonR\x06reason\x12$\n" +
-	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"\x12\n" +
-	"\x10GetStatusRequest\"\xbb\x06\n" +
+	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"(\n" +
+	"\x10GetStatusRequest\x12\x14\n" +
+	"\x05local\x18\x01 \x01(\bR\x05local\"\xbb\x06\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1189,7 +1199,7 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0efailure_domain\x18\x02 \x01(\tR\rfailureDomain\x120\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x1a.keyforge.v1.OperatorStateR\x05state\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12'\n" +
+	"\x05epoch\x18\x04 \x01(\rR\x05epoch\x12'\n" +
 	"\x0fexclusion_count\x18\x05 \x01(\x04R\x0eexclusionCount\"[\n" +
 	"\fTenantStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +

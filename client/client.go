@@ -1,0 +1,130 @@
+// Package client is the Go SDK of Keyforge.
+//
+// A Client retries and fails over between referee replicas until a request's context ends, so give
+// every context a deadline. It verifies the certificate of every key that it returns, and refuses a
+// ledger that does not extend the latest checkpoint that it has seen.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/fuller-keyforge/keyforge/internal/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/config"
+	"github.com/fuller-keyforge/keyforge/internal/fileio"
+	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+const (
+	// DefaultKeyCacheSize is the default of Config.KeyCacheSize. A cached key takes about 2.5 KB.
+	DefaultKeyCacheSize = 50_000
+)
+
+// Config configures a Client.
+type Config struct {
+	// Endpoints lists the HOST:PORT of replicas' APIs. If it lists all five, in the order of the
+	// genesis, requests go straight to the leader. Otherwise they may be forwarded.
+	Endpoints []string
+	// Genesis is the content of the cluster's genesis file, which is the root of trust.
+	Genesis []byte
+	// Certificate identifies a tenant or an administrator.
+	Certificate tls.Certificate
+	// CheckpointFile keeps the pinned checkpoint between runs. If empty, the pin lasts until Close.
+	CheckpointFile string
+	// KeyCacheSize is the number of verified keys to remember. A cached key is still read from the
+	// referee every time, but its certificate is not transferred or verified again.
+	KeyCacheSize int
+	// SkipKeyVerification takes keys on the referee's word. It is for load generators, which verify afterwards.
+	SkipKeyVerification bool
+	// DialContext, if set, opens the network connections.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// LoadProfile reads a profile, such as the client.toml that `keyforge dev` writes, and the files that it names.
+func LoadProfile(path string) (Config, error) {
+	profile, err := config.LoadProfile(path)
+	if err != nil {
+		return Config{}, err
+	}
+	genesis, err := fileio.ReadFile(profile.Genesis, config.MaxGenesisSize)
+	if err != nil {
+		return Config{}, fmt.Errorf("read genesis: %w", err)
+	}
+	credentials, err := identity.LoadClientCredentials(profile.Certificate, profile.PrivateKey)
+	if err != nil {
+		return Config{}, err
+	}
+	return Config{Endpoints: profile.Endpoints, Genesis: genesis, Certificate: credentials.Certificate, CheckpointFile: profile.CheckpointFile}, nil
+}
+
+// Client calls one cluster as one tenant or administrator. It is safe for concurrent use, and should
+// be shared: it holds the connections and the caches.
+type Client struct {
+	replicas *replicaSet
+	pin      *checkpointPin
+	// verifier is nil if Config.SkipKeyVerification is set.
+	verifier *keyVerifier
+	keys     *lru.Cache[string, *Key]
+}
+
+// Open returns a client for the profile at path.
+func Open(path string) (*Client, error) {
+	settings, err := LoadProfile(path)
+	if err != nil {
+		return nil, err
+	}
+	return New(settings)
+}
+
+// New returns a client. It connects at its first request.
+func New(settings Config) (*Client, error) {
+	if len(settings.Endpoints) == 0 {
+		return nil, errors.New("no endpoints: expected the HOST:PORT of at least one referee replica")
+	}
+	genesis, err := protocol.ParseGenesis(settings.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	if settings.KeyCacheSize == 0 {
+		settings.KeyCacheSize = DefaultKeyCacheSize
+	}
+	client := &Client{replicas: new(replicaSet)}
+	if client.keys, err = lru.New[string, *Key](settings.KeyCacheSize); err != nil {
+		return nil, fmt.Errorf("KeyCacheSize is %d: %w", settings.KeyCacheSize, err)
+	}
+	if client.pin, err = loadCheckpointPin(genesis, settings.CheckpointFile); err != nil {
+		return nil, err
+	}
+	if !settings.SkipKeyVerification {
+		client.verifier = newKeyVerifier(genesis, client.replicas)
+	}
+	refereeKeys := make([]signature.PublicKey, len(genesis.Referees))
+	for position, referee := range genesis.Referees {
+		refereeKeys[position] = referee.Key
+	}
+	for _, endpoint := range settings.Endpoints {
+		if _, _, err := net.SplitHostPort(endpoint); err != nil {
+			return nil, fmt.Errorf("endpoint %q is not HOST:PORT: %w", endpoint, err)
+		}
+		client.replicas.links = append(client.replicas.links, apilink.New(apilink.Options{
+			Address:    endpoint,
+			TLS:        identity.NewClientConfig(settings.Certificate, refereeKeys),
+			Dial:       settings.DialContext,
+			OnResponse: client.replicas.followLeader,
+		}))
+	}
+	return client, nil
+}
+
+// Close fails pending requests, closes the connections and saves the pinned checkpoint.
+func (c *Client) Close() error {
+	c.replicas.closeLinks()
+	return c.pin.saveCheckpoint()
+}

@@ -1,0 +1,72 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+)
+
+// ExportEvidence returns the self-contained evidence file of the verdict at ledgerIndex. Package verify checks it.
+func (c *Client) ExportEvidence(ctx context.Context, ledgerIndex uint64) ([]byte, error) {
+	response, err := invokePinned(ctx, c, func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ExportEvidenceResponse, error) {
+		return service.ExportEvidence(ctx, &keyforgev1.ExportEvidenceRequest{LedgerIndex: ledgerIndex, Pin: pin})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return []byte(response.GetFile()), nil
+}
+
+// ExportKey returns the self-contained file of the vault's key. Package verify checks it.
+func (c *Client) ExportKey(ctx context.Context, vaultID string) ([]byte, error) {
+	if err := protocol.ValidateVaultID(vaultID); err != nil {
+		return nil, newArgumentError(err)
+	}
+	response, err := invokePinned(ctx, c, func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ExportKeyResponse, error) {
+		return service.ExportKey(ctx, &keyforgev1.ExportKeyRequest{VaultId: vaultID, Pin: pin})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return []byte(response.GetFile()), nil
+}
+
+// ExportLedger streams the whole ledger to output. Package verify checks it. The export fails over until
+// the first byte is written; after that, an error leaves a truncated file, which the checker refuses.
+func (c *Client) ExportLedger(ctx context.Context, output io.Writer) error {
+	ctx, cancel := context.WithCancel(ctx) // Ends the stream on every path.
+	defer cancel()
+	var receiveNext func() (*keyforgev1.ExportLedgerResponse, error)
+	message, err := invokePinned(ctx, c, func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ExportLedgerResponse, error) {
+		stream, err := service.ExportLedger(ctx, &keyforgev1.ExportLedgerRequest{Pin: pin})
+		if err != nil {
+			return nil, err
+		}
+		receiveNext = func() (*keyforgev1.ExportLedgerResponse, error) {
+			if !stream.Receive() {
+				return nil, stream.Err()
+			}
+			return stream.Msg(), nil
+		}
+		return receiveNext()
+	})
+	if err != nil {
+		return err
+	}
+	for writtenSize := 0; message != nil; {
+		if _, err := output.Write(message.GetChunk()); err != nil {
+			return err
+		}
+		writtenSize += len(message.GetChunk())
+		if message, err = receiveNext(); err != nil {
+			if isConnectionError(err) {
+				err = fmt.Errorf("%w: %w", ErrUnavailable, err)
+			}
+			return fmt.Errorf("the export is incomplete after %d bytes; repeat it: %w", writtenSize, err)
+		}
+	}
+	return nil
+}

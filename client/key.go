@@ -1,0 +1,95 @@
+package client
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"slices"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+)
+
+// Curve names.
+const (
+	Ed25519   = "ed25519"
+	Secp256k1 = "secp256k1"
+)
+
+// Hex is a byte string that prints and marshals as hexadecimal.
+type Hex []byte
+
+func (h Hex) String() string { return hex.EncodeToString(h) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Hex) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hex) UnmarshalText(text []byte) (err error) {
+	*h, err = hex.AppendDecode(nil, text)
+	return err
+}
+
+// Key is one generation of a vault's threshold key. Points have RFC 9591 encodings.
+type Key struct {
+	VaultID   string `json:"vault_id"`
+	Curve     string `json:"curve"`
+	PublicKey Hex    `json:"public_key"`
+	// Threshold is the number of shares that determine the private key.
+	Threshold int `json:"threshold"`
+	// Committee lists operator names. The member at position i holds share index i+1.
+	Committee []string `json:"committee"`
+	// Qualified lists the indices of the qualified dealers. After a reshare they refer to the previous committee.
+	Qualified []int `json:"qualified"`
+	// Commitments has Threshold points, constant term first, offset included.
+	Commitments []Hex `json:"commitments"`
+	// LedgerIndex is the index of the entry that recorded this generation.
+	LedgerIndex uint64 `json:"ledger_index"`
+	// Generation is 0 for the issued key; each reshare adds 1.
+	Generation uint32 `json:"generation"`
+	SessionID  string `json:"session_id"`
+	// Disputed reports whether that session needed the referee's complaint and justification rounds.
+	Disputed bool `json:"disputed"`
+}
+
+// cloneKey returns a deep copy, so that a caller cannot modify the cache.
+func cloneKey(key *Key) *Key {
+	clone := *key
+	clone.PublicKey = bytes.Clone(key.PublicKey)
+	clone.Committee = slices.Clone(key.Committee)
+	clone.Qualified = slices.Clone(key.Qualified)
+	clone.Commitments = make([]Hex, len(key.Commitments))
+	points := slices.Concat(key.Commitments...)
+	for position, point := range key.Commitments {
+		clone.Commitments[position], points = points[:len(point):len(point)], points[len(point):]
+	}
+	return &clone
+}
+
+// convertKey decodes a key that the referee sent without a certificate.
+func convertKey(message *keyforgev1.Key) (*Key, error) {
+	if message == nil {
+		return nil, newVerificationError("the response has no key")
+	}
+	key := &Key{
+		VaultID:     message.GetVaultId(),
+		Curve:       message.GetCurve(),
+		Threshold:   int(message.GetThreshold()),
+		Committee:   message.GetCommittee(),
+		Commitments: make([]Hex, len(message.GetCommitments())),
+		LedgerIndex: message.GetLedgerIndex(),
+		Generation:  message.GetGeneration(),
+		SessionID:   message.GetSessionId(),
+		Disputed:    message.GetDisputed(),
+	}
+	for _, index := range message.GetQualified() {
+		key.Qualified = append(key.Qualified, int(index))
+	}
+	err := key.PublicKey.UnmarshalText([]byte(message.GetPublicKey()))
+	for position, point := range message.GetCommitments() {
+		err = errors.Join(err, key.Commitments[position].UnmarshalText([]byte(point)))
+	}
+	if err != nil {
+		return nil, newVerificationError("key of vault %q: %w", key.VaultID, err)
+	}
+	return key, nil
+}

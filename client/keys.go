@@ -1,0 +1,192 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+)
+
+const keyPageSize = 250
+
+// CreateOptions holds the optional parameters of CreateKey.
+type CreateOptions struct {
+	// Curve is Ed25519 (the default) or Secp256k1.
+	Curve string
+	// LowPriority makes the referee admit other requests first. Use it for bulk creation.
+	LowPriority bool
+}
+
+// CreateKey waits until the vault has a key, and returns it. A vault has one key forever: repeated and
+// concurrent calls return the same key, and a call with another curve fails with ErrConflict.
+func (c *Client) CreateKey(ctx context.Context, vaultID string, options CreateOptions) (*Key, error) {
+	if options.Curve == "" {
+		options.Curve = Ed25519
+	}
+	curve, err := group.ParseID(options.Curve)
+	if err != nil {
+		return nil, newArgumentError(err)
+	}
+	key, err := c.requestKey(ctx, vaultID, func(service serviceClient, query *keyforgev1.KeyQuery, pin *keyforgev1.Pin) (keyResponse, error) {
+		return service.CreateKey(ctx, &keyforgev1.CreateKeyRequest{
+			VaultId: vaultID, Curve: options.Curve, LowPriority: options.LowPriority, Query: query, Pin: pin,
+		})
+	})
+	if err == nil && key.Curve != curve.String() {
+		return nil, newVerificationError("requested curve %s for vault %q, received %s", curve, vaultID, key.Curve)
+	}
+	return key, err
+}
+
+// GetKey returns the vault's key with its current committee, or ErrNotFound. The read is linearizable.
+func (c *Client) GetKey(ctx context.Context, vaultID string) (*Key, error) {
+	return c.requestKey(ctx, vaultID, func(service serviceClient, query *keyforgev1.KeyQuery, pin *keyforgev1.Pin) (keyResponse, error) {
+		return service.GetKey(ctx, &keyforgev1.GetKeyRequest{VaultId: vaultID, Query: query, Pin: pin})
+	})
+}
+
+// ReshareKey moves the vault's key to a new committee, and returns the new generation. The public key does not change.
+func (c *Client) ReshareKey(ctx context.Context, vaultID string) (*Key, error) {
+	previous, err := c.GetKey(ctx, vaultID)
+	if err != nil {
+		return nil, err
+	}
+	key, err := c.requestKey(ctx, vaultID, func(service serviceClient, query *keyforgev1.KeyQuery, pin *keyforgev1.Pin) (keyResponse, error) {
+		return service.ReshareKey(ctx, &keyforgev1.ReshareKeyRequest{VaultId: vaultID, Generation: previous.Generation, Query: query, Pin: pin})
+	})
+	if err == nil && (key.Generation <= previous.Generation || !bytes.Equal(key.PublicKey, previous.PublicKey)) {
+		return nil, newVerificationError("the reshare of vault %q returned generation %d with public key %s, expected a generation above %d with %s",
+			vaultID, key.Generation, key.PublicKey, previous.Generation, previous.PublicKey)
+	}
+	return key, err
+}
+
+// CheckKey asks the vault's current committee to prove possession of its shares to the referee.
+func (c *Client) CheckKey(ctx context.Context, vaultID string) (*keyforgev1.CheckKeyResponse, error) {
+	if err := protocol.ValidateVaultID(vaultID); err != nil {
+		return nil, newArgumentError(err)
+	}
+	return invoke(ctx, c.replicas, func(service serviceClient) (*keyforgev1.CheckKeyResponse, error) {
+		return service.CheckKey(ctx, &keyforgev1.CheckKeyRequest{VaultId: vaultID})
+	})
+}
+
+// ListKeys iterates over the tenant's keys in byte order of their vault IDs, starting after afterVaultID,
+// which may be empty. It includes every key that was issued before the call. An error ends the iteration.
+func (c *Client) ListKeys(ctx context.Context, afterVaultID string) iter.Seq2[*Key, error] {
+	return func(yield func(*Key, error) bool) {
+		for after, hasMore := afterVaultID, true; hasMore; {
+			var keys []*Key
+			var err error
+			if keys, hasMore, err = c.readKeyPage(ctx, after); err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, key := range keys {
+				after = key.VaultID
+				if !yield(key, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (c *Client) readKeyPage(ctx context.Context, afterVaultID string) (keys []*Key, hasMore bool, err error) {
+	page, err := invokePinned(ctx, c, func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ListKeysResponse, error) {
+		return service.ListKeys(ctx, &keyforgev1.ListKeysRequest{AfterVaultId: afterVaultID, PageSize: keyPageSize, Certificate: c.verifier != nil, Pin: pin})
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	keys = make([]*Key, max(len(page.GetKeys()), len(page.GetCertificates())))
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for position := range keys {
+		workers.Go(func() (err error) {
+			keys[position], err = c.acceptKey(ctx, getElement(page.GetKeys(), position), getElement(page.GetCertificates(), position))
+			return err
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		return nil, false, err
+	}
+	for position, key := range keys {
+		if key.VaultID <= afterVaultID {
+			return nil, false, newVerificationError("the listing has vault %q after vault %q", key.VaultID, afterVaultID)
+		}
+		keys[position], afterVaultID = cloneKey(key), key.VaultID
+	}
+	return keys, page.GetHasMore() && len(keys) > 0, nil
+}
+
+// getElement returns nil for a position beyond the list.
+func getElement[T any](list []*T, position int) *T {
+	if position >= len(list) {
+		return nil
+	}
+	return list[position]
+}
+
+type keyResponse interface {
+	pinnedResponse
+	GetKey() *keyforgev1.Key
+	GetCertificate() *keyforgev1.KeyCertificate
+}
+
+// requestKey makes a call that returns the key of vaultID, or confirms the cached one.
+func (c *Client) requestKey(ctx context.Context, vaultID string, call func(serviceClient, *keyforgev1.KeyQuery, *keyforgev1.Pin) (keyResponse, error)) (*Key, error) {
+	if err := protocol.ValidateVaultID(vaultID); err != nil {
+		return nil, newArgumentError(err)
+	}
+	query := &keyforgev1.KeyQuery{Certificate: c.verifier != nil}
+	cached, isCached := c.keys.Get(vaultID)
+	if isCached {
+		query.CachedLedgerIndex = cached.LedgerIndex
+	}
+	response, err := invokePinned(ctx, c, func(service serviceClient, pin *keyforgev1.Pin) (keyResponse, error) {
+		return call(service, query, pin)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if isCached && response.GetKey() == nil && response.GetCertificate() == nil {
+		return cloneKey(cached), nil
+	}
+	key, err := c.acceptKey(ctx, response.GetKey(), response.GetCertificate())
+	if err != nil {
+		return nil, err
+	}
+	if key.VaultID != vaultID {
+		return nil, newVerificationError("requested vault %q, received the key of vault %q", vaultID, key.VaultID)
+	}
+	return cloneKey(key), nil
+}
+
+// acceptKey verifies a key unless the cache already holds it, and returns the cache's instance.
+func (c *Client) acceptKey(ctx context.Context, message *keyforgev1.Key, certificate *keyforgev1.KeyCertificate) (key *Key, err error) {
+	if c.verifier == nil {
+		key, err = convertKey(message)
+	} else if cached, found := c.keys.Peek(certificate.GetVaultId()); found && cached.LedgerIndex == certificate.GetLedgerIndex() {
+		return cached, nil
+	} else {
+		key, err = c.verifier.verifyCertificate(ctx, certificate)
+	}
+	if err != nil {
+		return nil, err
+	}
+	cached, found := c.keys.Peek(key.VaultID)
+	if found && !bytes.Equal(cached.PublicKey, key.PublicKey) {
+		return nil, newVerificationError("the public key of vault %q changed from %s to %s", key.VaultID, cached.PublicKey, key.PublicKey)
+	}
+	if !found || cached.LedgerIndex < key.LedgerIndex {
+		c.keys.Add(key.VaultID, key)
+	}
+	return key, nil
+}

@@ -1,0 +1,173 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+)
+
+const (
+	minRetryDelay = 20 * time.Millisecond
+	// maxRetryDelay limits the client's own backoff. The referee may ask for a longer delay.
+	maxRetryDelay = 250 * time.Millisecond
+)
+
+// ErrClosed is returned by requests of a Client after Close.
+var ErrClosed = errors.New("the client is closed")
+
+type serviceClient = keyforgev1.KeyforgeServiceClient
+
+// replicaSet routes all requests to one replica: the leader if it is reachable, or else the last one that responded.
+type replicaSet struct {
+	links     []*apilink.Link
+	preferred atomic.Int32
+	closed    atomic.Bool
+}
+
+// followLeader prefers the leader that a response names, once there is a connection to it.
+// Until then the current replica keeps forwarding.
+func (s *replicaSet) followLeader(header http.Header) {
+	leader, err := strconv.ParseUint(header.Get(apilink.LeaderHeader), 10, 8)
+	if err != nil || len(s.links) != protocol.RefereeCount || leader >= protocol.RefereeCount {
+		return
+	}
+	if int32(leader) != s.preferred.Load() && s.links[leader].IsConnected() {
+		s.preferred.Store(int32(leader))
+	}
+}
+
+// failOver moves on from the replica at index, unless another request already has. It dials all
+// other replicas at once, so that a second unresponsive replica adds no second timeout.
+func (s *replicaSet) failOver(index int32) {
+	count := int32(len(s.links))
+	next := (index + 1) % count
+	for offset := count - 1; offset > 0; offset-- {
+		if candidate := (index + offset) % count; s.links[candidate].IsConnected() {
+			next = candidate
+		}
+	}
+	s.preferred.CompareAndSwap(index, next)
+}
+
+func (s *replicaSet) closeLinks() {
+	s.closed.Store(true)
+	for _, link := range s.links {
+		link.Close()
+	}
+}
+
+// retryState records the failures of one request.
+type retryState struct {
+	// cause is the most informative explanation so far.
+	cause error
+	// failoverCount is the number of failovers since a replica with a quorum last responded.
+	failoverCount    int
+	wrongServerCount int
+	backoff          time.Duration
+}
+
+// invoke repeats call until it succeeds, fails permanently or ctx ends. Every method of the API is idempotent.
+func invoke[Response any](ctx context.Context, replicas *replicaSet, call func(serviceClient) (Response, error)) (Response, error) {
+	var state retryState
+	for {
+		index := replicas.preferred.Load()
+		response, err := call(replicas.links[index].Service)
+		if err == nil {
+			return response, nil
+		}
+		delay, err := state.handleFailure(ctx, replicas, index, err)
+		if err != nil {
+			return response, err
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(delay):
+		}
+		if err := getContextError(ctx); err != nil {
+			return response, state.explainTimeout(err)
+		}
+	}
+}
+
+// getContextError is context.Cause, but does not wait for the timer of a deadline that has passed.
+func getContextError(ctx context.Context) error {
+	if deadline, ok := ctx.Deadline(); ok && ctx.Err() == nil && !time.Now().Before(deadline) {
+		return context.DeadlineExceeded
+	}
+	return context.Cause(ctx)
+}
+
+// handleFailure returns the delay before the next attempt, or the final error.
+func (s *retryState) handleFailure(ctx context.Context, replicas *replicaSet, index int32, err error) (time.Duration, error) {
+	refusal := parseRefusal(err)
+	switch {
+	case replicas.closed.Load():
+		return 0, ErrClosed
+	case refusal != nil && !refusal.isRetryable():
+		return 0, refusal
+	case refusal != nil && !errors.Is(refusal, ErrUnavailable):
+		s.cause, s.failoverCount, s.wrongServerCount = refusal, 0, 0
+		return s.computeDelay(refusal.RetryAfter), nil
+	case refusal != nil:
+		s.cause, s.wrongServerCount = fmt.Errorf("%w: %w", ErrUnavailable, refusal), 0
+	case getContextError(ctx) != nil:
+		return 0, s.explainTimeout(getContextError(ctx))
+	case !isConnectionError(err):
+		return 0, err
+	default:
+		if err := s.recordConnectionError(replicas, index, err); err != nil {
+			return 0, err
+		}
+	}
+	replicas.failOver(index)
+	if s.failoverCount++; s.failoverCount < len(replicas.links) {
+		return 0, nil
+	}
+	return s.computeDelay(0), nil
+}
+
+func (s *retryState) recordConnectionError(replicas *replicaSet, index int32, err error) error {
+	if failure, ok := errors.AsType[*connect.Error](err); ok && failure.Unwrap() != nil {
+		err = failure.Unwrap()
+	}
+	address := replicas.links[index].GetAddress()
+	if !errors.Is(err, apilink.ErrWrongServer) {
+		s.wrongServerCount = 0
+	} else if s.wrongServerCount++; s.wrongServerCount == len(replicas.links) {
+		return newVerificationError("%s: %w", address, err)
+	}
+	// A running replica's account of the missing quorum says more than a refused connection.
+	if refusal, ok := errors.AsType[*Error](s.cause); !ok || !errors.Is(refusal, ErrUnavailable) {
+		s.cause = fmt.Errorf("%w: %s: %w", ErrUnavailable, address, err)
+	}
+	return nil
+}
+
+// computeDelay returns at least retryAfter, with exponential backoff and jitter.
+func (s *retryState) computeDelay(retryAfter time.Duration) time.Duration {
+	s.backoff = min(max(2*s.backoff, minRetryDelay), maxRetryDelay)
+	delay := max(retryAfter, s.backoff)
+	return delay + rand.N(delay/2) //nolint:gosec // Jitter needs no secure randomness.
+}
+
+func (s *retryState) explainTimeout(contextError error) error {
+	switch {
+	case s.cause != nil:
+		return fmt.Errorf("%w (%w)", s.cause, contextError)
+	case errors.Is(contextError, context.DeadlineExceeded):
+		return fmt.Errorf("%w: no response (%w)", ErrUnavailable, contextError)
+	default:
+		return contextError
+	}
+}

@@ -1,0 +1,52 @@
+package client
+
+import (
+	"context"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+)
+
+// GetStatus returns the leader's view of the cluster or, if no leader is reachable, that of another replica.
+func (c *Client) GetStatus(ctx context.Context) (*keyforgev1.GetStatusResponse, error) {
+	return invoke(ctx, c.replicas, func(service serviceClient) (*keyforgev1.GetStatusResponse, error) {
+		return service.GetStatus(ctx, new(keyforgev1.GetStatusRequest))
+	})
+}
+
+// GetReplicaStatus returns the own view of the replica at a position in Config.Endpoints. It does not retry.
+func (c *Client) GetReplicaStatus(ctx context.Context, endpointIndex int) (*keyforgev1.GetStatusResponse, error) {
+	return c.replicas.links[endpointIndex].Service.GetStatus(ctx, &keyforgev1.GetStatusRequest{Local: true})
+}
+
+// GetSession returns the progress or outcome of the session with a hex ID.
+func (c *Client) GetSession(ctx context.Context, sessionID string) (*keyforgev1.Session, error) {
+	if err := new(protocol.SessionID).UnmarshalText([]byte(sessionID)); err != nil {
+		return nil, newArgumentError(err)
+	}
+	return c.requestSession(ctx, &keyforgev1.GetSessionRequest{SessionId: sessionID})
+}
+
+// GetVaultSession returns the vault's queued request or open session or, if it has none, its latest session.
+func (c *Client) GetVaultSession(ctx context.Context, vaultID string) (*keyforgev1.Session, error) {
+	if err := protocol.ValidateVaultID(vaultID); err != nil {
+		return nil, newArgumentError(err)
+	}
+	return c.requestSession(ctx, &keyforgev1.GetSessionRequest{VaultId: vaultID})
+}
+
+func (c *Client) requestSession(ctx context.Context, request *keyforgev1.GetSessionRequest) (*keyforgev1.Session, error) {
+	response, err := invoke(ctx, c.replicas, func(service serviceClient) (*keyforgev1.GetSessionResponse, error) {
+		return service.GetSession(ctx, request)
+	})
+	return response.GetSession(), err
+}
+
+// SubmitAdminAction commits an action file that a quorum of administrators signed with `keyforge admin`,
+// and returns its ledger index.
+func (c *Client) SubmitAdminAction(ctx context.Context, action []byte) (uint64, error) {
+	response, err := invoke(ctx, c.replicas, func(service serviceClient) (*keyforgev1.SubmitAdminActionResponse, error) {
+		return service.SubmitAdminAction(ctx, &keyforgev1.SubmitAdminActionRequest{Action: action})
+	})
+	return response.GetLedgerIndex(), err
+}

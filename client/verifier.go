@@ -1,0 +1,157 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+const credentialCacheSize = 8192
+
+type credentialID struct {
+	operator protocol.OperatorID
+	epoch    uint32
+}
+
+// keyVerifier turns certificates into keys. Certificates omit the members' credentials, which are
+// larger than the record and recur in many keys; the verifier fetches and verifies each one once.
+type keyVerifier struct {
+	genesis     *protocol.Genesis
+	replicas    *replicaSet
+	admissions  *protocol.CredentialVerifier
+	credentials *lru.Cache[credentialID, *protocol.Credential]
+	// coldMutex serializes the verification of fetched credentials, which concurrent requests would duplicate.
+	coldMutex sync.Mutex
+}
+
+func newKeyVerifier(genesis *protocol.Genesis, replicas *replicaSet) *keyVerifier {
+	credentials, _ := lru.New[credentialID, *protocol.Credential](credentialCacheSize) // Fails only for a size below 1.
+	return &keyVerifier{genesis: genesis, replicas: replicas, admissions: protocol.NewCredentialVerifier(genesis), credentials: credentials}
+}
+
+// verifyCertificate checks that admitted operators produced the key, in this cluster, for the certificate's vault.
+func (v *keyVerifier) verifyCertificate(ctx context.Context, certificate *keyforgev1.KeyCertificate) (*Key, error) {
+	session, key, err := v.verifyRecord(certificate)
+	if err != nil {
+		return nil, newVerificationError("certificate of vault %q: %w", certificate.GetVaultId(), err)
+	}
+	if key.Committee, err = v.verifyCommittee(ctx, session, session.Members); err != nil {
+		return nil, err
+	}
+	if session.IsReshare() {
+		if _, err = v.verifyCommittee(ctx, session, session.GetDealers()); err != nil {
+			return nil, err
+		}
+	}
+	return key, nil
+}
+
+// verifyRecord returns the key without its committee.
+func (v *keyVerifier) verifyRecord(certificate *keyforgev1.KeyCertificate) (*protocol.Session, *Key, error) {
+	var descriptor protocol.Descriptor
+	var record protocol.KeyRecord
+	if err := errors.Join(wire.Decode(certificate.GetSessionDescriptor(), &descriptor), wire.Decode(certificate.GetRecord(), &record)); err != nil {
+		return nil, nil, err
+	}
+	session, err := protocol.NewSession(&descriptor)
+	if err != nil {
+		return nil, nil, err
+	}
+	salt := certificate.GetVaultSalt()
+	switch {
+	case descriptor.ClusterID != v.genesis.ClusterID:
+		return nil, nil, fmt.Errorf("the cluster ID is %s, expected %s", descriptor.ClusterID, v.genesis.ClusterID)
+	case descriptor.Threshold != v.genesis.Threshold || len(descriptor.Members) != int(v.genesis.CommitteeSize):
+		return nil, nil, fmt.Errorf("the threshold is %d of %d, expected %d of %d", descriptor.Threshold, len(descriptor.Members), v.genesis.Threshold, v.genesis.CommitteeSize)
+	case len(salt) != len(protocol.Digest{}) || protocol.ComputeVaultHash(protocol.Digest(salt), certificate.GetVaultId()) != descriptor.VaultHash:
+		return nil, nil, fmt.Errorf("session %s belongs to another vault", descriptor.SessionID)
+	case certificate.GetLedgerIndex() <= descriptor.OpenIndex:
+		return nil, nil, fmt.Errorf("ledger index %d does not follow the session's opening at %d", certificate.GetLedgerIndex(), descriptor.OpenIndex)
+	}
+	if err := session.VerifyKeyRecord(&record, v.genesis.VRFKey); err != nil {
+		return nil, nil, err
+	}
+	commitments, err := session.DecodeCommitments(&record.Transcript)
+	if err != nil {
+		return nil, nil, err
+	}
+	key := &Key{
+		VaultID:     certificate.GetVaultId(),
+		Curve:       descriptor.Curve.String(),
+		PublicKey:   commitments[0].AppendPublic(nil),
+		Threshold:   int(descriptor.Threshold),
+		Qualified:   record.GetQualified().ListIndices(),
+		Commitments: make([]Hex, len(commitments)),
+		LedgerIndex: certificate.GetLedgerIndex(),
+		Generation:  descriptor.Generation,
+		SessionID:   descriptor.SessionID.String(),
+		Disputed:    record.Dispute != nil,
+	}
+	for position, point := range commitments {
+		key.Commitments[position] = point.AppendPublic(nil)
+	}
+	return session, key, nil
+}
+
+// verifyCommittee checks that the administrators admitted members, and returns their names.
+func (v *keyVerifier) verifyCommittee(ctx context.Context, session *protocol.Session, members []protocol.Member) ([]string, error) {
+	credentials := make([]protocol.Credential, len(members))
+	var missing []int
+	for position, member := range members {
+		if cached, found := v.credentials.Get(credentialID{member.Operator, member.Epoch}); found {
+			credentials[position] = *cached
+		} else {
+			missing = append(missing, position)
+		}
+	}
+	if len(missing) > 0 {
+		if err := v.fetchCredentials(ctx, members, missing, credentials); err != nil {
+			return nil, err
+		}
+		v.coldMutex.Lock()
+		defer v.coldMutex.Unlock()
+	}
+	committee := &protocol.Session{Descriptor: &protocol.Descriptor{Curve: session.Curve, Members: members}}
+	if err := v.admissions.VerifyCommittee(committee, credentials); err != nil {
+		return nil, newVerificationError("committee of session %s: %w", session.SessionID, err)
+	}
+	for _, position := range missing {
+		credential := credentials[position]
+		v.credentials.Add(credentialID{members[position].Operator, members[position].Epoch}, &credential)
+	}
+	names := make([]string, len(members))
+	for position := range credentials {
+		names[position] = credentials[position].Admission.Name
+	}
+	return names, nil
+}
+
+// fetchCredentials fills in credentials at the positions in missing.
+func (v *keyVerifier) fetchCredentials(ctx context.Context, members []protocol.Member, missing []int, credentials []protocol.Credential) error {
+	request := new(keyforgev1.GetCredentialsRequest)
+	for _, position := range missing {
+		request.Ids = append(request.Ids, &keyforgev1.CredentialID{OperatorId: uint32(members[position].Operator), Epoch: members[position].Epoch})
+	}
+	response, err := invoke(ctx, v.replicas, func(service serviceClient) (*keyforgev1.GetCredentialsResponse, error) {
+		return service.GetCredentials(ctx, request)
+	})
+	if err != nil {
+		return fmt.Errorf("fetch the committee's credentials: %w", err)
+	}
+	if len(response.GetCredentials()) != len(missing) {
+		return newVerificationError("requested %d credentials, received %d", len(missing), len(response.GetCredentials()))
+	}
+	for responsePosition, position := range missing {
+		if err := wire.Decode(response.GetCredentials()[responsePosition], &credentials[position]); err != nil {
+			return newVerificationError("credential of member %d: %w", position+1, err)
+		}
+	}
+	return nil
+}

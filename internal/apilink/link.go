@@ -1,0 +1,234 @@
+// Package apilink maintains one HTTP/2 connection to the API port of one referee replica. The SDK
+// uses it, and so do replicas when they forward to the leader.
+//
+// A paused or partitioned replica keeps its TCP connections open, and a create may legitimately wait
+// for many seconds, so neither the socket nor a request timeout reveals the failure. A Link detects
+// it with HTTP/2 pings, and fails all its requests after about one second.
+package apilink
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+)
+
+const (
+	// LeaderHeader is the response header with the leader's position in the genesis, if one is known.
+	LeaderHeader = "Keyforge-Leader"
+	// MaxResponseSize limits one response message.
+	MaxResponseSize = 32 << 20
+
+	// pingInterval is the time without a received frame after which the link sends a ping.
+	pingInterval = 300 * time.Millisecond
+	// minPingTimeout applies unless the handshake showed that the path or the replica is slow.
+	minPingTimeout = 700 * time.Millisecond
+	// dialTimeout limits the TCP and TLS handshakes, which run in the background.
+	dialTimeout = 5 * time.Second
+	// dialWaitTimeout is the age of a pending dial after which requests no longer wait for it.
+	dialWaitTimeout = time.Second
+	// redialDelay is the time for which a failed dial fails further requests.
+	redialDelay = 50 * time.Millisecond
+)
+
+// ErrWrongServer is wrapped by the error of a request whose server presented an unacceptable certificate.
+var ErrWrongServer = errors.New("the server is not a referee replica of this cluster")
+
+// DialFunc opens a network connection, like net.Dialer.DialContext.
+type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Options configures a Link.
+type Options struct {
+	// Address is the HOST:PORT of the replica's API.
+	Address string
+	// TLS must authenticate the replica in VerifyConnection.
+	TLS *tls.Config
+	// Dial is optional.
+	Dial DialFunc
+	// OnResponse, if set, observes the header of every response.
+	OnResponse func(http.Header)
+}
+
+// Link is a lazily dialed connection to one replica. It is safe for concurrent use.
+type Link struct {
+	// Service sends requests over the link.
+	Service keyforgev1.KeyforgeServiceClient
+
+	options Options
+	ctx     context.Context // ends with Close
+	cancel  context.CancelFunc
+
+	mutex   sync.Mutex
+	current *dialAttempt
+}
+
+// dialAttempt is shared by all requests, so that a failover causes one handshake, not one per request.
+type dialAttempt struct {
+	startTime time.Time
+	done      chan struct{}
+	// These fields are valid once done is closed.
+	endTime    time.Time
+	connection *http.ClientConn
+	err        error
+}
+
+// New returns a link that dials at its first use.
+func New(options Options) *Link {
+	if options.Dial == nil {
+		options.Dial = new(net.Dialer).DialContext
+	}
+	verifyConnection := options.TLS.VerifyConnection
+	options.TLS = options.TLS.Clone()
+	options.TLS.NextProtos = []string{"h2"}
+	options.TLS.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := verifyConnection(state); err != nil {
+			return fmt.Errorf("%w: %w", ErrWrongServer, err)
+		}
+		return nil
+	}
+	link := &Link{options: options}
+	link.ctx, link.cancel = context.WithCancel(context.Background())
+	// Points and signatures do not compress.
+	link.Service = keyforgev1.NewKeyforgeServiceClient(link, "https://"+options.Address,
+		connect.WithReadMaxBytes(MaxResponseSize), connect.WithAcceptCompression("gzip", nil, nil))
+	return link
+}
+
+// GetAddress returns Options.Address.
+func (l *Link) GetAddress() string { return l.options.Address }
+
+// Close fails pending and future requests.
+func (l *Link) Close() { l.cancel() }
+
+// IsConnected reports whether a request would be sent at once. If not, it starts a dial.
+func (l *Link) IsConnected() bool {
+	attempt := l.getDialAttempt()
+	return attempt.isDone() && attempt.err == nil
+}
+
+// Do implements connect.HTTPClient.
+func (l *Link) Do(request *http.Request) (*http.Response, error) {
+	connection, err := l.waitForConnection(request.Context())
+	if err != nil {
+		return nil, errors.Join(err, closeBody(request))
+	}
+	response, err := connection.RoundTrip(request)
+	if err == nil && l.options.OnResponse != nil {
+		l.options.OnResponse(response.Header)
+	}
+	return response, err
+}
+
+func closeBody(request *http.Request) error {
+	if request.Body == nil {
+		return nil
+	}
+	return request.Body.Close()
+}
+
+func (l *Link) waitForConnection(ctx context.Context) (*http.ClientConn, error) {
+	attempt := l.getDialAttempt()
+	if !attempt.isDone() {
+		timer := time.NewTimer(time.Until(attempt.startTime.Add(dialWaitTimeout)))
+		defer timer.Stop()
+		select {
+		case <-attempt.done:
+		case <-timer.C:
+			return nil, fmt.Errorf("no TLS handshake within %s", dialWaitTimeout)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return attempt.connection, attempt.err
+}
+
+func (a *dialAttempt) isDone() bool {
+	select {
+	case <-a.done:
+		return true
+	default:
+		return false
+	}
+}
+
+func (a *dialAttempt) isExpired() bool {
+	if !a.isDone() {
+		return false
+	}
+	if a.err != nil {
+		return time.Since(a.endTime) > redialDelay
+	}
+	// A connection that is draining after GOAWAY has no error yet, but accepts no request.
+	return a.connection.Err() != nil || a.connection.Available() == 0 && a.connection.InFlight() == 0
+}
+
+func (l *Link) getDialAttempt() *dialAttempt {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.current == nil || l.current.isExpired() {
+		attempt := &dialAttempt{startTime: time.Now(), done: make(chan struct{})}
+		l.current = attempt
+		go func() {
+			defer close(attempt.done)
+			attempt.connection, attempt.err = l.dialConnection()
+			attempt.endTime = time.Now()
+		}()
+	}
+	return l.current
+}
+
+func (l *Link) dialConnection() (*http.ClientConn, error) {
+	ctx, cancel := context.WithTimeout(l.ctx, dialTimeout)
+	defer cancel()
+	startTime := time.Now()
+	socket, err := l.options.Dial(ctx, "tcp", l.options.Address)
+	if err != nil {
+		return nil, err
+	}
+	secured := tls.Client(newOwnedSocket(l.ctx, socket), l.options.TLS)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		_ = secured.Close()
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("no TLS handshake within %s", dialTimeout)
+		}
+		return nil, err
+	}
+	transport := &http.Transport{
+		DialTLSContext:     func(context.Context, string, string) (net.Conn, error) { return secured, nil },
+		Protocols:          new(http.Protocols),
+		DisableCompression: true,
+		HTTP2: &http.HTTP2Config{
+			SendPingTimeout: pingInterval,
+			PingTimeout:     max(minPingTimeout, 2*time.Since(startTime)),
+		},
+	}
+	transport.Protocols.SetHTTP2(true)
+	connection, err := transport.NewClientConn(ctx, "https", l.options.Address)
+	if err != nil {
+		_ = secured.Close()
+	}
+	return connection, err
+}
+
+// ownedSocket is closed when its link is.
+type ownedSocket struct {
+	net.Conn
+	stopWatching func() bool
+}
+
+func newOwnedSocket(ctx context.Context, socket net.Conn) net.Conn {
+	return &ownedSocket{socket, context.AfterFunc(ctx, func() { _ = socket.Close() })}
+}
+
+func (s *ownedSocket) Close() error {
+	s.stopWatching()
+	return s.Conn.Close()
+}

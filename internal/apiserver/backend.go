@@ -1,0 +1,72 @@
+// Package apiserver serves the Keyforge API on a referee replica. It authenticates callers, validates
+// requests, isolates tenants, reads the ledger and forwards to the leader. Everything that involves
+// consensus or open sessions is behind Backend.
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+)
+
+// ErrNotLeader is returned by a leader-only method of Backend when the replica is not the leader, or
+// stops being the leader during the call. The server then forwards the request.
+var ErrNotLeader = errors.New("this replica is not the leader")
+
+// Refusal is an error that the caller receives verbatim. Its Reason selects the status code.
+type Refusal struct {
+	Reason keyforgev1.Reason
+	// Message names the cause and the next step. It must not contain another tenant's vault ID.
+	Message string
+	// RetryAfter is the minimum delay before a retry.
+	RetryAfter time.Duration
+}
+
+func (r *Refusal) Error() string { return r.Message }
+
+// Vault identifies a vault. Both fields have been validated.
+type Vault struct {
+	// Tenant is the tenant's name.
+	Tenant string
+	ID     string
+}
+
+// Backend is the referee replica. Its methods are called concurrently, and return when ctx ends.
+type Backend interface {
+	// GetLeader returns the leader's position in Genesis.Referees, if the replica knows a leader.
+	GetLeader() (index int, known bool)
+	// WaitForReadBarrier returns once the local ledger holds every record that was committed before the call.
+	WaitForReadBarrier(ctx context.Context) error
+	// WaitForVerdict returns once the local ledger holds a verdict with a ledger index above afterIndex.
+	WaitForVerdict(ctx context.Context, afterIndex uint64) error
+	// GetStatus fills in what only memory knows: term, ready, problems, the session and queue counts,
+	// Connected of referees and coordinators, and ExclusionCount of operators (matched by name; operators
+	// with a count of 0 may be omitted). The server adds what the ledger knows. It never fails and never blocks.
+	GetStatus() *keyforgev1.GetStatusResponse
+
+	LeaderBackend
+}
+
+// LeaderBackend holds the methods that return ErrNotLeader on other replicas.
+type LeaderBackend interface {
+	// CreateKey returns nil once the local ledger holds a key for the vault, on any curve. It opens
+	// sessions as needed and joins one that is already open. Sessions continue after ctx ends.
+	CreateKey(ctx context.Context, vault Vault, curve group.ID, lowPriority bool) error
+	// ReshareKey returns nil once the local ledger holds a generation of the vault's key above generation.
+	ReshareKey(ctx context.Context, vault Vault, generation uint32) error
+	// CheckKey challenges the committee of the vault's current generation. It returns that generation, the
+	// members that proved possession, and those that responded without a valid proof.
+	CheckKey(ctx context.Context, vault Vault) (generation uint32, proved, failed protocol.IndexSet, err error)
+	// SubmitAdminAction commits an encoded administrator action and returns its ledger index. If the
+	// ledger rejects it, the error is a Refusal with REASON_REJECTED.
+	SubmitAdminAction(ctx context.Context, action []byte) (uint64, error)
+	// DescribeVault returns the vault's queued request or open session, with the reason why it waits, or
+	// nil if there is none. The server reads closed sessions from the ledger.
+	DescribeVault(vault Vault) (*keyforgev1.Session, error)
+	// DescribeSession is like DescribeVault, for the open session with this ID.
+	DescribeSession(id protocol.SessionID) (*keyforgev1.Session, error)
+}

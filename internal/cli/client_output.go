@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"encoding/csv"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/vaultfile"
+)
+
+// formatVaultID quotes a vault ID unless it is one unambiguous word, so that it can neither control a
+// terminal, nor split a column, nor be taken for a number or formula.
+func formatVaultID(vaultID string) string {
+	needsQuotes := func(character rune) bool {
+		return !unicode.IsPrint(character) || strings.ContainsRune(` "\,;`, character)
+	}
+	if vaultfile.IsConvertible(vaultID) || strings.ContainsFunc(vaultID, needsQuotes) {
+		return strconv.Quote(vaultID)
+	}
+	return vaultID
+}
+
+// formatEnum turns the name of a protobuf enum value into lower-case words.
+func formatEnum(value fmt.Stringer, prefix string) string {
+	return strings.ReplaceAll(strings.ToLower(strings.TrimPrefix(value.String(), prefix)), "_", " ")
+}
+
+// printMessage prints message as JSON if --json is set, and the result of formatText otherwise.
+func (c *clientInvocation) printMessage(message proto.Message, formatText func() string) error {
+	if c.json {
+		return printMessageLine(c.stdout, message)
+	}
+	_, err := io.WriteString(c.stdout, formatText())
+	return err
+}
+
+// printKeyResult prints key, or returns err.
+func (c *clientInvocation) printKeyResult(key *client.Key, err error) error {
+	switch {
+	case err != nil:
+		return err
+	case c.json:
+		return printJSONLine(c.stdout, key)
+	default:
+		_, err := io.WriteString(c.stdout, formatKey(key))
+		return err
+	}
+}
+
+func formatKey(key *client.Key) string {
+	return fmt.Sprintf(`vault         %s
+curve         %s
+public key    %s
+threshold     %d of %d
+qualified     %d dealers
+generation    %d
+ledger index  %d
+session       %s
+committee     %s
+`, formatVaultID(key.VaultID), key.Curve, key.PublicKey, key.Threshold, len(key.Committee), len(key.Qualified),
+		key.Generation, key.LedgerIndex, key.SessionID, strings.Join(key.Committee, " "))
+}
+
+// newKeyRowPrinter returns a function that prints a key as one line, with one write.
+func (c *clientInvocation) newKeyRowPrinter(useCSV bool) func(*client.Key) error {
+	switch {
+	case c.json:
+		return func(key *client.Key) error { return printJSONLine(c.stdout, key) }
+	case useCSV:
+		writer := csv.NewWriter(c.stdout)
+		header := [][]string{{"vault_id", "curve", "public_key"}}
+		return func(key *client.Key) error {
+			rows := append(header, []string{vaultfile.MarkAsText(key.VaultID), key.Curve, key.PublicKey.String()}) //nolint:gocritic // header is dropped.
+			header = nil
+			return writer.WriteAll(rows)
+		}
+	default:
+		return func(key *client.Key) error {
+			_, err := fmt.Fprintf(c.stdout, "%-24s  %-9s  %s\n", formatVaultID(key.VaultID), key.Curve, key.PublicKey)
+			return err
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/command"
+	"github.com/fuller-keyforge/keyforge/internal/group"
+)
+
+func newKeyCommand() *cobra.Command {
+	return newCommandGroup("key", "Create, read, check and reshare vault keys",
+		newKeyCreateCommand(), newKeyGetCommand(), newKeyListCommand(), newKeyCheckCommand(), newKeyReshareCommand(), newKeyExportCommand())
+}
+
+func newKeyCreateCommand() *cobra.Command {
+	var curveName string
+	var bulk bulkFlags
+	cmd := newClientCommand(&cobra.Command{
+		Use:   "create {VAULT_ID | --file FILE}",
+		Short: "Create a vault's key and wait for it",
+		Long: `Create a vault's key, wait until the referee has issued it, verify it and print it.
+A vault has one key forever, so repeating the command prints the same key.
+
+--file takes one vault ID per line, or CSV with the columns vault_id and optionally curve.
+The whole file is checked before the first request. To resume an interrupted run, repeat it.`,
+		Args: func(cmd *cobra.Command, arguments []string) error {
+			switch isBulk := cmd.Flags().Changed("file"); {
+			case isBulk && len(arguments) > 0, !isBulk && len(arguments) != 1:
+				return fmt.Errorf("expected either one VAULT_ID or --file, received %d arguments", len(arguments))
+			case !isBulk && (cmd.Flags().Changed("csv") || cmd.Flags().Changed("concurrency")):
+				return fmt.Errorf("--csv and --concurrency need --file")
+			}
+			return nil
+		},
+	}, sessionTimeout, func(ctx context.Context, call *clientInvocation) error {
+		curve, err := group.ParseID(curveName)
+		if err != nil {
+			return command.NewUsageError("--curve: %w", err)
+		}
+		if len(call.arguments) == 0 {
+			return createKeysFromFile(ctx, call, &bulk, curve)
+		}
+		ctx, cancel := context.WithTimeout(ctx, call.timeout)
+		defer cancel()
+		return call.printKeyResult(call.client.CreateKey(ctx, call.arguments[0], client.CreateOptions{Curve: curveName}))
+	})
+	cmd.Flags().StringVar(&curveName, "curve", client.Ed25519, "`CURVE` of the key: ed25519 or secp256k1; with --file, of rows that name none")
+	cmd.Flags().StringVar(&bulk.file, "file", "", "create the key of every vault in `FILE` (- for standard input)")
+	cmd.Flags().IntVar(&bulk.concurrency, "concurrency", defaultBulkConcurrency, "with --file, the `NUMBER` of concurrent requests")
+	addCSVFlag(cmd, &bulk.csv)
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("curve", cobra.FixedCompletions([]string{client.Ed25519, client.Secp256k1}, cobra.ShellCompDirectiveNoFileComp)))
+	return cmd
+}
+
+func newKeyGetCommand() *cobra.Command {
+	return newRequestCommand(&cobra.Command{
+		Use:   "get VAULT_ID",
+		Short: "Verify and print a vault's key with its current committee",
+		Args:  cobra.ExactArgs(1),
+	}, readTimeout, func(ctx context.Context, call *clientInvocation) error {
+		return call.printKeyResult(call.client.GetKey(ctx, call.arguments[0]))
+	})
+}
+
+func newKeyReshareCommand() *cobra.Command {
+	return newRequestCommand(&cobra.Command{
+		Use:   "reshare VAULT_ID",
+		Short: "Move a key to a new committee and wait; the public key stays the same",
+		Args:  cobra.ExactArgs(1),
+	}, sessionTimeout, func(ctx context.Context, call *clientInvocation) error {
+		return call.printKeyResult(call.client.ReshareKey(ctx, call.arguments[0]))
+	})
+}
+
+func newKeyListCommand() *cobra.Command {
+	var after string
+	var useCSV bool
+	cmd := newClientCommand(&cobra.Command{
+		Use:   "list",
+		Short: "Verify and print the tenant's keys, ordered by vault ID",
+		Args:  cobra.NoArgs,
+	}, readTimeout, func(ctx context.Context, call *clientInvocation) error {
+		list := func(ctx context.Context) iter.Seq2[*client.Key, error] { return call.client.ListKeys(ctx, after) }
+		return printSequence(ctx, call.timeout, list, call.newKeyRowPrinter(useCSV))
+	})
+	cmd.Flags().StringVar(&after, "after", "", "start after this `VAULT_ID`")
+	addCSVFlag(cmd, &useCSV)
+	return cmd
+}
+
+func addCSVFlag(cmd *cobra.Command, useCSV *bool) {
+	cmd.Flags().BoolVar(useCSV, "csv", false, "print CSV in which spreadsheets keep vault IDs as text")
+	cmd.MarkFlagsMutuallyExclusive("csv", "json")
+}
+
+func newKeyCheckCommand() *cobra.Command {
+	return newRequestCommand(&cobra.Command{
+		Use:   "check VAULT_ID",
+		Short: "Ask a key's holders to prove possession of their shares",
+		Long:  "Ask a key's holders to prove possession of their shares. The exit status is 1 if fewer than the threshold do.",
+		Args:  cobra.ExactArgs(1),
+	}, sessionTimeout, func(ctx context.Context, call *clientInvocation) error {
+		result, err := call.client.CheckKey(ctx, call.arguments[0])
+		if err != nil {
+			return err
+		}
+		if err := call.printMessage(result, func() string { return formatKeyCheck(result) }); err != nil {
+			return err
+		}
+		if result.GetProvedCount() < result.GetThreshold() {
+			return fmt.Errorf("only %d holders proved possession, the threshold is %d; the key is unusable until more return", result.GetProvedCount(), result.GetThreshold())
+		}
+		return nil
+	})
+}
+
+func formatKeyCheck(result *keyforgev1.CheckKeyResponse) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "vault %s, generation %d: %d of %d holders proved possession; threshold %d\n",
+		formatVaultID(result.GetVaultId()), result.GetGeneration(), result.GetProvedCount(), len(result.GetHolders()), result.GetThreshold())
+	for _, holder := range result.GetHolders() {
+		if holder.GetResult() != keyforgev1.HolderResult_HOLDER_RESULT_PROVED {
+			fmt.Fprintf(&text, "  %2d  %s  %s\n", holder.GetIndex(), holder.GetOperator(), formatEnum(holder.GetResult(), "HOLDER_RESULT_"))
+		}
+	}
+	if count := result.GetProvedCount(); count >= result.GetThreshold() && int(count) < len(result.GetHolders()) {
+		text.WriteString("`keyforge key reshare` moves the key to a complete committee.\n")
+	}
+	return text.String()
+}

@@ -1,0 +1,155 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/command"
+	"github.com/fuller-keyforge/keyforge/internal/fileio"
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/vaultfile"
+)
+
+const (
+	defaultBulkConcurrency = 64
+	maxBulkConcurrency     = 2048
+	// bulkReorderWindow is the number of finished keys that may wait for an earlier line of the file.
+	bulkReorderWindow    = 4096
+	bulkProgressInterval = 2 * time.Second
+)
+
+type bulkFlags struct {
+	file        string
+	concurrency int
+	csv         bool
+}
+
+// bulkRequest is the creation of one vault's key. key and err are valid once done is closed.
+type bulkRequest struct {
+	vault vaultfile.Vault
+	done  chan struct{}
+	key   *client.Key
+	err   error
+}
+
+func readVaultFile(path string, defaultCurve group.ID) ([]vaultfile.Vault, error) {
+	if path == "-" {
+		path = os.Stdin.Name()
+	}
+	content, err := fileio.ReadFile(path, vaultfile.MaxFileSize)
+	if err != nil {
+		return nil, err
+	}
+	vaults, err := vaultfile.Parse(content, defaultCurve)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w (no key was created)", path, err)
+	}
+	return vaults, nil
+}
+
+// createKeysFromFile prints the key of every vault, in the order of the file. It keeps no local state:
+// creation is idempotent, so a second run reads the keys that exist and creates the rest.
+func createKeysFromFile(ctx context.Context, call *clientInvocation, flags *bulkFlags, defaultCurve group.ID) error {
+	if flags.concurrency < 1 || flags.concurrency > maxBulkConcurrency {
+		return command.NewUsageError("--concurrency is %d, expected 1 to %d", flags.concurrency, maxBulkConcurrency)
+	}
+	vaults, err := readVaultFile(flags.file, defaultCurve)
+	if err != nil {
+		return err
+	}
+	ctx, timer, cancel := withProgressTimeout(ctx, call.timeout)
+	requests := make(chan *bulkRequest, bulkReorderWindow)
+	go startBulkRequests(ctx, call.client, vaults, flags.concurrency, requests)
+	defer func() {
+		cancel()
+		for range requests { //nolint:revive // The channel closes when the last request has returned.
+		}
+	}()
+
+	printKey := call.newKeyRowPrinter(flags.csv)
+	progress := bulkProgress{output: call.stderr, totalCount: len(vaults), startTime: time.Now()}
+	ticker := time.NewTicker(bulkProgressInterval)
+	defer ticker.Stop()
+	for request := range requests {
+		progress.waitForRequest(request, ticker.C)
+		if err := timer.writeProgress(func() error { return progress.printResult(request, printKey) }); err != nil {
+			return err
+		}
+	}
+	progress.printProgress()
+	if progress.conflictCount > 0 {
+		return fmt.Errorf("%d of %d vaults already have a key on another curve", progress.conflictCount, len(vaults))
+	}
+	return nil
+}
+
+// startBulkRequests sends one request per vault to requests, in order. If ctx ends, the last one holds that error.
+func startBulkRequests(ctx context.Context, connection *client.Client, vaults []vaultfile.Vault, concurrency int, requests chan<- *bulkRequest) {
+	defer close(requests)
+	var workers errgroup.Group
+	workers.SetLimit(concurrency)
+	for _, vault := range vaults {
+		request := &bulkRequest{vault: vault, done: make(chan struct{})}
+		requests <- request
+		if request.err = context.Cause(ctx); request.err != nil {
+			close(request.done)
+			break
+		}
+		workers.Go(func() error {
+			defer close(request.done)
+			request.key, request.err = connection.CreateKey(ctx, vault.ID, client.CreateOptions{Curve: vault.Curve.String(), LowPriority: true})
+			return nil
+		})
+	}
+	_ = workers.Wait() // Each request holds its own error.
+}
+
+type bulkProgress struct {
+	output        io.Writer
+	startTime     time.Time
+	totalCount    int
+	keyCount      int
+	conflictCount int
+}
+
+func (p *bulkProgress) waitForRequest(request *bulkRequest, ticks <-chan time.Time) {
+	for {
+		select {
+		case <-request.done:
+			return
+		case <-ticks:
+			p.printProgress()
+		}
+	}
+}
+
+// printResult returns an error if the run cannot continue.
+func (p *bulkProgress) printResult(request *bulkRequest, printKey func(*client.Key) error) error {
+	switch {
+	case request.err == nil:
+		p.keyCount++
+		return printKey(request.key)
+	case errors.Is(request.err, client.ErrConflict):
+		p.conflictCount++
+		_, err := fmt.Fprintf(p.output, "line %d: %v\n", request.vault.Line, request.err)
+		return err
+	default:
+		return fmt.Errorf("stopped after %d of %d vaults, at line %d: %w; repeat the command to resume", p.keyCount, p.totalCount, request.vault.Line, request.err)
+	}
+}
+
+func (p *bulkProgress) printProgress() {
+	rate := float64(p.keyCount) / time.Since(p.startTime).Seconds()
+	line := fmt.Sprintf("%d of %d vaults have a key, %.0f per second", p.keyCount, p.totalCount, rate)
+	if remainingCount := p.totalCount - p.keyCount - p.conflictCount; remainingCount > 0 && rate > 0 {
+		line += fmt.Sprintf(", about %s left", time.Duration(float64(remainingCount)/rate+1)*time.Second)
+	}
+	fmt.Fprintln(p.output, line)
+}
