@@ -62,7 +62,7 @@ func (edwardsGroup) DecodePoint(encoded []byte) (Point, error) {
 		return nil, errPointEncoding
 	}
 	if point.IsIdentity() {
-		return nil, errPointIdentity
+		return nil, ErrIdentity
 	}
 	return point, nil
 }

@@ -19,6 +19,8 @@ const ScalarSize = 32
 var (
 	ErrInvalidScalar = errors.New("invalid scalar")
 	ErrInvalidPoint  = errors.New("invalid point")
+	// ErrIdentity is the ErrInvalidPoint for an encoding of the identity.
+	ErrIdentity = fmt.Errorf("%w: encodes the identity", ErrInvalidPoint)
 )
 
 // Group is a prime-order group with a fixed generator.
@@ -188,6 +190,5 @@ func checkLength(kind error, encoded []byte, expected int) error {
 var (
 	errScalarRange   = fmt.Errorf("%w: value is not below the group order", ErrInvalidScalar)
 	errPointEncoding = fmt.Errorf("%w: not the canonical encoding of a curve point", ErrInvalidPoint)
-	errPointIdentity = fmt.Errorf("%w: encodes the identity", ErrInvalidPoint)
 	errPointSubgroup = fmt.Errorf("%w: outside the prime-order subgroup", ErrInvalidPoint)
 )

@@ -16,6 +16,9 @@ type secpScalar struct {
 
 type secpPoint struct{ value secp256k1.Point }
 
+// secpIdentityEncoding pads the one-byte SEC 1 encoding to the size of other points.
+var secpIdentityEncoding [secp256k1.CompressedPointSize]byte
+
 // secpWordModulus is 2^256 modulo the group order.
 var secpWordModulus = func() *secp256k1.Scalar {
 	s := secp256k1.NewScalarFromUint64(1 << 32)
@@ -46,6 +49,9 @@ func (secpGroup) DecodeScalar(encoded []byte) (Scalar, error) {
 func (secpGroup) DecodePoint(encoded []byte) (Point, error) {
 	if err := checkLength(ErrInvalidPoint, encoded, secp256k1.CompressedPointSize); err != nil {
 		return nil, err
+	}
+	if [secp256k1.CompressedPointSize]byte(encoded) == secpIdentityEncoding {
+		return nil, ErrIdentity
 	}
 	point := new(secpPoint)
 	if _, err := point.value.SetCompressedBytes(encoded); err != nil {
@@ -177,7 +183,7 @@ func (v *secpPoint) IsIdentity() bool   { return v.value.IsIdentity() == 1 }
 
 func (v *secpPoint) Append(dst []byte) []byte {
 	if v.IsIdentity() {
-		return append(dst, make([]byte, secp256k1.CompressedPointSize)...)
+		return append(dst, secpIdentityEncoding[:]...)
 	}
 	return append(dst, v.value.CompressedBytes()...)
 }

@@ -159,7 +159,7 @@ func (r *Receiver) computeCorrection(ctx context.Context, source *RecoveryGroup)
 	if len(source.Ciphertexts) != recipientCount*group.ScalarSize || source.Dealers&^s.GetAllIndices() != 0 {
 		return nil, errors.New("a recovery group has the wrong size or an unknown dealer")
 	}
-	points, err := vss.DecodeCommitments(s.Group, source.Points, (recipientCount+1)*pve.ChunkCount)
+	points, err := pve.DecodeSum(s.Group, source.Points, (recipientCount+1)*pve.ChunkCount)
 	if err != nil {
 		return nil, err
 	}

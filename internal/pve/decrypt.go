@@ -23,6 +23,22 @@ const (
 // not a sum of verified ciphertexts.
 var ErrChunkOutOfRange = errors.New("a chunk lies outside the proven range")
 
+// DecodeSum parses count concatenated wire points of a summed ciphertext. It
+// accepts the identity: colluding dealers can choose randomizers that cancel,
+// and refusing their sum would lock the recipient out of its share.
+func DecodeSum(g group.Group, encoded []byte, count int) ([]group.Point, error) {
+	if len(encoded) != count*g.PointSize() {
+		return nil, fmt.Errorf("summed ciphertext is %d bytes, expected %d points of %d bytes", len(encoded), count, g.PointSize())
+	}
+	return decodeElements("summed ciphertext point", encoded, g.PointSize(), func(field []byte) (group.Point, error) {
+		point, err := g.DecodePoint(field)
+		if errors.Is(err, group.ErrIdentity) {
+			return g.NewPoint(), nil
+		}
+		return point, err
+	})
+}
+
 // Decrypt returns the sum of one recipient's shares from the sum of dealerCount
 // verified ciphertexts, each for at most maxRecipientCount recipients.
 //

@@ -114,6 +114,7 @@ func newProver(s *Statement, shares []group.Scalar, random io.Reader) (*prover, 
 		p.keys = append(p.keys, s.Group.NewTable(s.Keys[i]))
 	}
 	_, _ = p.stream.Write(hedge.ComputeDigest()[:]) // SHAKE returns no errors
+	p.randomness = p.drawScalars(ChunkCount)
 	return p, nil
 }
 
@@ -139,7 +140,6 @@ func (p *prover) drawMasks() *[repetitionCount]uint64 {
 
 // appendCiphertext appends R and C. addChunk adds a chunk times G to sum.
 func (p *prover) appendCiphertext(addChunk func(sum group.Point, recipient, chunk int)) {
-	p.randomness = p.drawScalars(ChunkCount)
 	for _, r := range p.randomness {
 		p.encoded = p.group.NewPoint().MultiplyBase(r).Append(p.encoded)
 	}

@@ -21,30 +21,31 @@ type Signature [64]byte
 
 // PrivateKey is an Ed25519 signing key. Every fmt verb prints it redacted.
 type PrivateKey struct {
-	// A pointer, so that fmt prints an address when it reaches a PrivateKey
-	// through an unexported field and cannot call Format.
-	key *ed25519.PrivateKey
+	// fmt cannot call Format through an unexported field, and then follows at
+	// most one pointer. The second one makes it print an address.
+	key **ed25519.PrivateKey
 }
 
 // NewPrivateKey expands an RFC 8032 seed.
 func NewPrivateKey(seed [32]byte) *PrivateKey {
 	key := ed25519.NewKeyFromSeed(seed[:])
-	return &PrivateKey{key: &key}
+	pointer := &key
+	return &PrivateKey{key: &pointer}
 }
 
 // Public returns the public key.
-func (k *PrivateKey) Public() PublicKey { return PublicKey((*k.key)[ed25519.SeedSize:]) }
+func (k *PrivateKey) Public() PublicKey { return PublicKey((**k.key)[ed25519.SeedSize:]) }
 
 // Seed returns the secret from which NewPrivateKey recreates the key.
-func (k *PrivateKey) Seed() [32]byte { return [32]byte((*k.key)[:ed25519.SeedSize]) }
+func (k *PrivateKey) Seed() [32]byte { return [32]byte((**k.key)[:ed25519.SeedSize]) }
 
 // Sign returns the deterministic signature of the message digest.
 func (k *PrivateKey) Sign(digest [32]byte) Signature {
-	return Signature(ed25519.Sign(*k.key, digest[:]))
+	return Signature(ed25519.Sign(**k.key, digest[:]))
 }
 
 // Signer returns the key as the type that crypto/x509 and crypto/tls accept.
-func (k *PrivateKey) Signer() crypto.Signer { return stded25519.NewKeyFromSeed(k.key.Seed()) }
+func (k *PrivateKey) Signer() crypto.Signer { return stded25519.NewKeyFromSeed((*k.key).Seed()) }
 
 // Format implements fmt.Formatter.
 func (PrivateKey) Format(state fmt.State, _ rune) {
