@@ -32,6 +32,11 @@ Exit status: 0 success, 1 failure, 2 usage, 3 referee unreachable or overloaded,
 		newStatusCommand(),
 		newSessionCommand(),
 		command.NewVersionCommand(),
+		newDevCommand(),
+		newInitCommand(),
+		newGenesisCommand(),
+		newCredentialsCommand(),
+		newUpCommand(),
 	)
 	return root
 }

@@ -87,6 +87,9 @@ type Profile struct {
 	Endpoints []string `toml:"endpoints"`
 }
 
+// GetNode returns the settings that every daemon has.
+func (n *Node) GetNode() *Node { return n }
+
 // ParseLevel returns the configured level.
 func (l Log) ParseLevel() (slog.Level, error) {
 	var level slog.Level

@@ -29,7 +29,12 @@ func LoadCoordinator(path string, flags *pflag.FlagSet) (*Coordinator, error) {
 
 // LoadOperator reads an operator's file. flags is nil or a set that RegisterFlags has filled.
 func LoadOperator(path string, flags *pflag.FlagSet) (*Operator, error) {
-	return load[Operator](path, flags)
+	operator, err := load[Operator](path, flags)
+	if err == nil && operator.MaxProcs == 0 {
+		// Operators are packed many to a machine, where idle threads would spin on each other's cores.
+		operator.MaxProcs = 1
+	}
+	return operator, err
 }
 
 // LoadProfile reads a client profile.

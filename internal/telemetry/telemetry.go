@@ -26,6 +26,10 @@ const (
 	maxConcurrentScrapes = 4
 )
 
+// ErrNeverReady is wrapped by the readiness error of a node that waiting cannot make ready, such as
+// an ejected operator. /readyz then answers 410 instead of 503.
+var ErrNeverReady = errors.New("the node will not become ready")
+
 // Telemetry is one daemon's observability state.
 type Telemetry struct {
 	// Logger adds the node's name to every record.
@@ -129,11 +133,14 @@ func (t *Telemetry) newHandler(servePprof bool) http.Handler {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(t.Registry, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: maxConcurrentScrapes}))
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if err := t.CheckReadiness(); err != nil {
+		switch err := t.CheckReadiness(); {
+		case err == nil:
+			fmt.Fprintln(w, "ok")
+		case errors.Is(err, ErrNeverReady):
+			http.Error(w, err.Error(), http.StatusGone)
+		default:
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
 		}
-		fmt.Fprintln(w, "ok")
 	})
 	if servePprof {
 		mux.HandleFunc("GET /debug/pprof/", pprof.Index)

@@ -1,0 +1,40 @@
+package cluster
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+
+	"github.com/fuller-keyforge/keyforge/internal/config"
+	"github.com/fuller-keyforge/keyforge/internal/fileio"
+)
+
+// readJSON strictly decodes the file at path. description names the expected content in errors.
+func readJSON(path, description string, target any) error {
+	content, err := fileio.ReadFile(path, config.MaxGenesisSize)
+	if err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(content))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(target); err != nil {
+		return fmt.Errorf("%s is not %s: %w", path, description, err)
+	}
+	return nil
+}
+
+// writeJSON durably writes value to fileName in each of directories.
+func writeJSON(value any, fileName string, directories ...string) error {
+	content, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", fileName, err)
+	}
+	content = append(content, '\n')
+	for _, directory := range directories {
+		if err := fileio.ReplaceFile(filepath.Join(directory, fileName), content, 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
+}
