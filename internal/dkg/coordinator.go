@@ -1,6 +1,7 @@
 package dkg
 
 import (
+	"io"
 	"log/slog"
 	"time"
 
@@ -24,7 +25,9 @@ type CoordinatorConfig struct {
 	Genesis *protocol.Genesis
 	Loop    eventloop.Loop
 	Sender  message.Sender
-	Logger  *slog.Logger
+	// Random must be unpredictable to operators.
+	Random io.Reader
+	Logger *slog.Logger
 }
 
 // Coordinator relays the unanimous case of the sessions that the leader assigns to it, and hands

@@ -1,0 +1,252 @@
+package dkg_test
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+const linkDelay = time.Millisecond
+
+// envelope is a message in transit. A filter may change it, and drops it by clearing Message.
+type envelope struct {
+	From, To signature.PublicKey
+	Message  message.Message
+	Delay    time.Duration
+}
+
+// harness runs one leader, two coordinators and a pool in virtual time. It is the leader's ledger.
+type harness struct {
+	t        *testing.T
+	loop     eventloop.Virtual
+	cluster  *protocoltest.Cluster
+	leader   signature.PublicKey
+	arbiter  *dkg.Arbiter
+	members  map[signature.PublicKey]*dkg.Member
+	handlers map[signature.PublicKey]func(signature.PublicKey, message.Message)
+	filter   func(*envelope)
+
+	previousShares []group.Scalar
+	offline        map[signature.PublicKey]bool
+	verdicts       map[signature.PublicKey]protocol.Offense
+	outcomes       map[protocol.SessionID]*protocol.Outcome
+	aborts         map[protocol.SessionID]dkg.Abort
+	closeTime      time.Duration
+	messageCount   int
+}
+
+type endpoint struct {
+	*harness
+	key signature.PublicKey
+}
+
+func (e endpoint) Send(to signature.PublicKey, m message.Message) {
+	sent := envelope{From: e.key, To: to, Message: m, Delay: linkDelay}
+	if e.filter(&sent); sent.Message == nil {
+		return
+	}
+	e.messageCount++
+	received := protocoltest.Require(message.Decode(message.Append(nil, sent.Message)))
+	e.loop.Schedule(sent.Delay, func() { e.handlers[to](e.key, received) })
+}
+
+type memberHost struct {
+	endpoint
+	keyring *protocol.Keyring
+}
+
+func (h memberHost) GetKeyring(uint32) *protocol.Keyring { return h.keyring }
+func (h memberHost) ReportEvidence(submission *message.EvidenceSubmission) {
+	h.SendToLeader(submission)
+}
+func (h memberHost) SendToLeader(m message.Message) { h.Send(h.leader, m) }
+
+func (h memberHost) GetPreviousShare(reshare *protocol.Session) group.Scalar {
+	return h.previousShares[protocol.FindIndex(reshare.GetDealers(), h.key)-1]
+}
+
+func newHarness(t *testing.T, cluster *protocoltest.Cluster) *harness {
+	h := &harness{t: t, cluster: cluster, leader: cluster.Genesis.Referees[0].Key, filter: func(*envelope) {},
+		members: map[signature.PublicKey]*dkg.Member{}, handlers: map[signature.PublicKey]func(signature.PublicKey, message.Message){},
+		offline: map[signature.PublicKey]bool{}, verdicts: map[signature.PublicKey]protocol.Offense{},
+		outcomes: map[protocol.SessionID]*protocol.Outcome{}, aborts: map[protocol.SessionID]dkg.Abort{}}
+	for _, party := range cluster.Genesis.Coordinators {
+		h.handlers[party.Key] = dkg.NewCoordinator(dkg.CoordinatorConfig{Genesis: cluster.Genesis, Loop: &h.loop,
+			Sender: endpoint{h, party.Key}, Random: protocoltest.NewRandom(party.Name), Logger: slog.New(slog.DiscardHandler)}).HandleMessage
+	}
+	for _, operator := range cluster.Operators {
+		h.restartMember(operator)
+	}
+	h.restartLeader()
+	return h
+}
+
+func (h *harness) restartMember(operator *protocoltest.Operator) {
+	host := memberHost{endpoint{h, operator.SigningKey.Public()}, operator.Keyring}
+	h.members[host.key] = dkg.NewMember(dkg.MemberConfig{Genesis: h.cluster.Genesis, SigningKey: host.key, MaxVersion: protocol.LatestVersion,
+		Loop: &h.loop, Sender: host, Host: host, Random: protocoltest.NewRandom(host.key.String()), Logger: slog.New(slog.DiscardHandler)})
+	h.handlers[host.key] = h.members[host.key].HandleMessage
+}
+
+func (h *harness) restartLeader() {
+	if h.arbiter != nil {
+		h.arbiter.Close()
+	}
+	h.arbiter = dkg.NewArbiter(dkg.ArbiterConfig{Genesis: h.cluster.Genesis, VRFKey: h.cluster.VRFKey, MaxDisputes: 2, Loop: &h.loop,
+		Sender: endpoint{h, h.leader}, Ledger: h, Logger: slog.New(slog.DiscardHandler)})
+	h.handlers[h.leader] = h.arbiter.HandleMessage
+	for _, party := range h.cluster.Genesis.Coordinators {
+		h.arbiter.HandleConnect(party.Key)
+	}
+}
+
+func (h *harness) IsEjected(operator signature.PublicKey) bool { return h.verdicts[operator] != 0 }
+func (h *harness) IsOffline(operator signature.PublicKey) bool { return h.offline[operator] }
+
+func (h *harness) FindHeader(id protocol.SessionID, dealer protocol.Index) (*protocol.Descriptor, *protocol.Header) {
+	outcome := h.outcomes[id]
+	if outcome == nil {
+		return nil, nil
+	}
+	for _, header := range slices.Concat(outcome.ListKnownHeaders(), outcome.AbortedHeaders) {
+		if header.Dealer == dealer {
+			return &outcome.Descriptor, &header
+		}
+	}
+	return &outcome.Descriptor, nil
+}
+
+func (h *harness) commit(apply func() error, done func(error)) {
+	h.loop.Schedule(2*linkDelay, func() { done(apply()) })
+}
+
+func (h *harness) closeSession(outcome *protocol.Outcome) {
+	id := outcome.Descriptor.SessionID
+	if h.outcomes[id] != nil {
+		h.t.Errorf("session %s closed twice", id)
+	}
+	h.outcomes[id], h.closeTime = outcome, h.loop.Now()
+	h.arbiter.FinishSession(id)
+	for _, operator := range h.cluster.Operators {
+		h.members[operator.SigningKey.Public()].HandleOutcome(outcome)
+	}
+}
+
+func (h *harness) ProposeIssue(session *protocol.Session, record *protocol.KeyRecord, recovery *protocol.Recovery, done func(error)) {
+	h.commit(func() error {
+		for dealer := range record.GetQualified().All() {
+			if h.IsEjected(session.GetDealer(dealer).SigningKey) {
+				return errors.New("a qualified dealer is ejected")
+			}
+		}
+		h.closeSession(&protocol.Outcome{Descriptor: *session.Descriptor, Record: record, Recovery: recovery})
+		return nil
+	}, done)
+}
+
+func (h *harness) ProposeAbort(session *protocol.Session, abort dkg.Abort, done func(error)) {
+	h.commit(func() error {
+		h.aborts[session.SessionID] = abort
+		h.closeSession(&protocol.Outcome{Descriptor: *session.Descriptor, AbortedHeaders: abort.Headers})
+		return nil
+	}, done)
+}
+
+func (h *harness) ProposeVerdict(evidence *protocol.Evidence, done func(error)) {
+	h.commit(func() error {
+		verdict := protocoltest.Require(evidence.Judge())
+		h.verdicts[verdict.Culprit.SigningKey] = verdict.Offense
+		h.arbiter.HandleEjection(verdict.Culprit.SigningKey)
+		return nil
+	}, done)
+}
+
+func (h *harness) ProposeLateHeader(session *protocol.Session, header protocol.Header, done func(error)) {
+	h.commit(func() error {
+		if _, known := h.FindHeader(session.SessionID, header.Dealer); known != nil {
+			return errors.New("the ledger holds a header of this dealer")
+		}
+		outcome := h.outcomes[session.SessionID]
+		outcome.AbortedHeaders = append(outcome.AbortedHeaders, header)
+		return nil
+	}, done)
+}
+
+func (h *harness) startSession(s *protocoltest.Session) {
+	if err := h.arbiter.StartSession(s.Signed, true); err != nil {
+		h.t.Fatal(err)
+	}
+}
+
+// requireKey runs the session to its end, and checks its record, its qualified set and the share of every member that is not ejected.
+func (h *harness) requireKey(s *protocoltest.Session, qualified protocol.IndexSet) *protocol.KeyRecord {
+	h.t.Helper()
+	h.startSession(s)
+	h.loop.Advance(time.Minute)
+	outcome := h.outcomes[s.SessionID]
+	if outcome == nil || outcome.Record == nil {
+		h.t.Fatalf("no key was issued; abort: %+v", h.aborts[s.SessionID].Reason)
+	}
+	record := outcome.Record
+	if err := s.VerifyKeyRecord(record, h.cluster.Genesis.VRFKey); err != nil {
+		h.t.Fatal(err)
+	}
+	if record.GetQualified() != qualified {
+		h.t.Fatalf("qualified dealers are %v, expected %v", record.GetQualified().ListIndices(), qualified.ListIndices())
+	}
+	for _, receiver := range s.Receivers {
+		_, err := receiver.DeriveShare(record)
+		if errors.Is(err, protocol.ErrShareNeedsRecovery) {
+			_, err = receiver.RecoverShare(h.t.Context(), record, outcome.Recovery)
+		}
+		if err != nil && !h.IsEjected(s.GetMember(receiver.Index).SigningKey) {
+			h.t.Fatalf("member %d: %v", receiver.Index, err)
+		}
+	}
+	return record
+}
+
+// requireEjected checks that exactly these dealers were ejected, each for offense.
+func (h *harness) requireEjected(s *protocoltest.Session, dealers protocol.IndexSet, offense protocol.Offense) {
+	h.t.Helper()
+	if len(h.verdicts) != dealers.Count() {
+		h.t.Fatalf("%d operators are ejected, expected %d", len(h.verdicts), dealers.Count())
+	}
+	for dealer := range dealers.All() {
+		if actual := h.verdicts[s.GetDealer(dealer).SigningKey]; actual != offense {
+			h.t.Fatalf("dealer %d has verdict %v, expected %v", dealer, actual, offense)
+		}
+	}
+}
+
+func isSentBy(s *protocoltest.Session, e *envelope, dealers protocol.IndexSet) bool {
+	return dealers.Contains(protocol.FindIndex(s.GetDealers(), e.From))
+}
+
+// dropFrom makes dealers silent.
+func dropFrom(s *protocoltest.Session, e *envelope, dealers protocol.IndexSet) {
+	if isSentBy(s, e, dealers) {
+		e.Message = nil
+	}
+}
+
+// substituteDealings makes each dealer send s.Dealings, and justify it, instead of its honest dealing.
+func substituteDealings(s *protocoltest.Session, e *envelope) {
+	switch sent := e.Message.(type) {
+	case *message.DealResponse:
+		e.Message = &message.DealResponse{SessionID: s.SessionID, Dealing: *s.Dealings[sent.Dealing.Header.Dealer-1]}
+	case *message.JustificationSubmission:
+		receipt := sent.Justification.Receipt
+		e.Message = &message.JustificationSubmission{SessionID: s.SessionID, Justification: *s.Justify(receipt.Dealer, receipt.Recipients)}
+	}
+}
