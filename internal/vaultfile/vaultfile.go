@@ -127,11 +127,13 @@ func detectDelimiter(text string) rune {
 		}
 	}
 	isQuoted := false
-	for _, character := range text {
-		if character == '"' {
-			isQuoted = !isQuoted
-		} else if !isQuoted && isDelimiter(character) {
-			return character
+	for line := range strings.Lines(text) {
+		for _, character := range strings.TrimSpace(line) {
+			if character == '"' {
+				isQuoted = !isQuoted
+			} else if !isQuoted && isDelimiter(character) {
+				return character
+			}
 		}
 	}
 	return ','
