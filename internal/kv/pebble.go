@@ -23,6 +23,9 @@ const (
 	// several kilobytes, which are kept in blob files so that compactions do not
 	// rewrite them.
 	ProfileLarge
+	// ProfileLog is ProfileLarge with little memory, for data that is appended, rarely
+	// read and soon deleted.
+	ProfileLog
 )
 
 // PebbleOptions configures OpenPebble.
@@ -83,9 +86,12 @@ func buildPebbleSettings(profile Profile) *pebble.Options {
 	if profile == ProfileSmall {
 		return settings
 	}
-	// Memtables are charged to the cache, so CacheSize bounds both.
 	settings.CacheSize = 256 << 20
 	settings.MemTableSize = 32 << 20
+	if profile == ProfileLog {
+		settings.CacheSize = 16 << 20
+		settings.MemTableSize = 16 << 20
+	}
 	settings.MemTableStopWritesThreshold = 4
 	settings.MaxOpenFiles = 4096
 	settings.L0StopWritesThreshold = 64

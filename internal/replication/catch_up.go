@@ -1,0 +1,160 @@
+package replication
+
+import (
+	"slices"
+)
+
+const (
+	// retransmitTicks is the time without progress after which a request is repeated.
+	retransmitTicks = 20
+	// donorTimeoutTicks is the time without progress after which a donor is abandoned.
+	donorTimeoutTicks = 600
+)
+
+// catchUp copies entries, and if necessary the whole state, from a donor until the log
+// covers target. Each step leaves a log that is a prefix of a peer's log and drops only
+// entries that can never commit, so a crash at any point does not damage the disk.
+type catchUp struct {
+	target Position
+	// term is the lowest term in which the replica may run afterwards.
+	term uint64
+	// cold means that target may be uncommitted, so it can disappear from all peers.
+	cold  bool
+	donor *peer
+
+	// requestID identifies the outstanding logRequest or state transfer. It is zero while
+	// the replica waits for its own disk.
+	requestID uint64
+	previous  Position
+	idleTicks int
+	transfer  *transfer
+}
+
+func (n *Node) startCatchUp(next *catchUp) {
+	n.catchUp = next
+	n.enterPhase(phaseCatchingUp)
+	n.requestEntriesAfter(n.log.getLast())
+}
+
+func (n *Node) requestEntriesAfter(previous Position) {
+	c := n.catchUp
+	c.requestID, c.transfer = 0, nil
+	if n.log.covers(c.target) {
+		n.log.initialized = true
+		n.log.raiseTerm(max(c.term, n.log.getLast().Term))
+		n.log.flush(n.startRaft)
+		return
+	}
+	c.requestID, c.previous, c.idleTicks = n.allocateRequestID(), previous, 0
+	n.sendCatchUpRequest()
+}
+
+func (n *Node) sendCatchUpRequest() {
+	if c := n.catchUp; c.transfer != nil {
+		n.send(c.donor, &stateRequest{id: c.requestID, sequence: c.transfer.durableCount, retransmit: true})
+	} else {
+		n.send(c.donor, &logRequest{id: c.requestID, previous: c.previous, target: c.target})
+	}
+}
+
+func (n *Node) tickCatchUp() {
+	c := n.catchUp
+	if c.requestID == 0 {
+		return
+	}
+	if c.idleTicks++; c.idleTicks%retransmitTicks != 0 && c.idleTicks < donorTimeoutTicks {
+		return
+	}
+	// A state transfer is expensive to repeat, so it outlasts an outage of its donor's link.
+	resumable := c.transfer != nil && c.transfer.durableCount > 0
+	if c.idleTicks >= donorTimeoutTicks || !resumable && !n.isReachable(c.donor) || c.transfer != nil && c.transfer.donorBoot != c.donor.boot {
+		n.replaceDonor()
+	} else {
+		n.sendCatchUpRequest()
+	}
+}
+
+func (n *Node) replaceDonor() {
+	c := n.catchUp
+	if c.cold {
+		n.catchUp, c.transfer = nil, nil
+		n.enterPhase(phaseRejoining)
+		return
+	}
+	start := slices.Index(n.peers, c.donor)
+	for offset := range n.peers {
+		if candidate := n.peers[(start+offset+1)%len(n.peers)]; n.isReachable(candidate) {
+			c.donor = candidate
+			break
+		}
+	}
+	n.requestEntriesAfter(n.log.getLast())
+}
+
+func (n *Node) handleLogResponse(m *logResponse) {
+	c := n.catchUp
+	if c == nil || m.id != c.requestID {
+		return
+	}
+	switch m.result {
+	case logEntries:
+		n.storeEntries(m.entries)
+	case logTargetMissing:
+		if c.cold {
+			n.replaceDonor()
+		} else {
+			// The delay keeps the search for a donor from spinning.
+			c.idleTicks = donorTimeoutTicks - announcementTicks
+		}
+	case logMismatch:
+		if c.previous == n.applied {
+			n.fail(newDivergenceError(n.applied))
+		} else {
+			n.requestEntriesAfter(n.applied)
+		}
+	case logCompacted:
+		if n.log.contains(m.compacted) {
+			n.requestEntriesAfter(m.compacted)
+		} else {
+			n.startTransfer()
+		}
+	}
+}
+
+func (n *Node) storeEntries(entries []entry) {
+	c := n.catchUp
+	previous := c.previous
+	for len(entries) > 0 && n.log.contains(Position{Term: entries[0].term, Index: previous.Index + 1}) {
+		previous, entries = n.log.getPosition(previous.Index+1), entries[1:]
+	}
+	if len(entries) > 0 {
+		if previous.Index < n.applied.Index {
+			n.fail(newDivergenceError(n.applied))
+			return
+		}
+		n.log.appendEntries(previous.Index+1, entries)
+		previous = n.log.getLast()
+	}
+	c.requestID = 0
+	n.log.flush(func() { n.requestEntriesAfter(previous) })
+}
+
+// handleLogRequest is the donor's side. A donor need not be running.
+func (n *Node) handleLogRequest(from *peer, m *logRequest) {
+	response := &logResponse{id: m.id, compacted: n.log.compacted}
+	switch {
+	case !n.log.covers(m.target):
+		response.result = logTargetMissing
+	case m.previous.Index < n.log.compacted.Index:
+		response.result = logCompacted
+	case !n.log.contains(m.previous) || m.previous.Index >= m.target.Index:
+		response.result = logMismatch
+	default:
+		var err error
+		if response.entries, err = n.log.readEntries(m.previous.Index+1, m.target.Index+1, n.config.Limits.ChunkBytes); err != nil {
+			n.fail(err)
+			return
+		}
+	}
+	n.send(from, response)
+}

@@ -1,0 +1,114 @@
+package replication
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fuller-keyforge/keyforge/internal/kv"
+)
+
+// The first byte of an entry is its kind. The entry that starts a term is empty.
+const (
+	entryCommand = 1
+	// entryRejoin continues with a replica ID and its boot nonce.
+	entryRejoin = 2
+)
+
+// maxPendingProposalBytes bounds the commands that are proposed but not yet applied.
+const maxPendingProposalBytes = 64 << 20
+
+type proposal struct {
+	data []byte
+	done func(result any, err error)
+}
+
+// proposalQueue holds the leader's unapplied proposals of the current term, in log order.
+type proposalQueue struct {
+	pending []proposal
+	// submittedCount is the length of the prefix of pending that Raft has received.
+	submittedCount int
+	byteCount      int
+}
+
+// Propose replicates command. Unless it returns an error, it calls done once: with the
+// result of Apply, after a quorum has synced the command, or with ErrLeadershipLost.
+// Commands apply in the order of the calls.
+func (n *Node) Propose(command []byte, done func(result any, err error)) error {
+	switch {
+	case len(command) > MaxCommandSize:
+		return fmt.Errorf("command has %d bytes, the limit is %d", len(command), MaxCommandSize)
+	case !n.isLeader():
+		return ErrNotLeader
+	case n.proposals.byteCount+len(command) > maxPendingProposalBytes:
+		return ErrOverloaded
+	}
+	n.enqueueProposal(append(append(make([]byte, 0, 1+len(command)), entryCommand), command...), done)
+	return nil
+}
+
+func (n *Node) enqueueProposal(data []byte, done func(any, error)) {
+	n.proposals.pending = append(n.proposals.pending, proposal{data, done})
+	n.proposals.byteCount += len(data) + entryOverheadBytes
+	if !n.log.queue.busy {
+		n.scheduleAdvance()
+	}
+}
+
+// submitProposals passes the new proposals to Raft as one batch. It waits for the log
+// write in progress, which would delay them anyway, so batches grow with the load.
+func (n *Node) submitProposals() {
+	q := &n.proposals
+	if q.submittedCount == len(q.pending) || n.log.queue.busy {
+		return
+	}
+	batch := &raftpb.Message{Type: new(raftpb.MsgProp), From: new(uint64(n.config.ID))}
+	for _, p := range q.pending[q.submittedCount:] {
+		batch.Entries = append(batch.Entries, &raftpb.Entry{Data: p.data})
+	}
+	q.submittedCount = len(q.pending)
+	// Raft drops the batch only if it has just stepped down, which fails the proposals.
+	n.stepRaft(batch)
+}
+
+func (n *Node) applyEntries(entries []*raftpb.Entry) {
+	batch := n.config.Storage.State.NewBatch()
+	defer batch.Close()
+	results := make([]any, len(entries))
+	var position Position
+	for offset, e := range entries {
+		position = Position{Term: e.GetTerm(), Index: e.GetIndex()}
+		var err error
+		if results[offset], err = n.applyEntry(batch, position, e.GetData()); err != nil {
+			n.fail(fmt.Errorf("apply log entry %d: %w", position.Index, err))
+			return
+		}
+	}
+	writeStateMarker(batch, n.config.ClusterID, position)
+	if err := batch.Commit(kv.NoSync); err != nil {
+		n.fail(fmt.Errorf("write the state to disk: %w", err))
+		return
+	}
+	n.applied = position
+	n.config.StateMachine.HandleCommit()
+	// A ready leader has applied the first entry of its term, so the rest are its proposals.
+	for _, result := range results {
+		if q := &n.proposals; n.isLeader() {
+			p := q.pending[0]
+			q.pending[0] = proposal{}
+			q.pending, q.submittedCount, q.byteCount = q.pending[1:], q.submittedCount-1, q.byteCount-len(p.data)-entryOverheadBytes
+			p.done(result, nil)
+		}
+	}
+}
+
+func (n *Node) applyEntry(batch kv.ReadWriter, position Position, data []byte) (any, error) {
+	switch {
+	case len(data) == 0 || data[0] == entryRejoin:
+		return position, nil
+	case data[0] == entryCommand:
+		return n.config.StateMachine.Apply(batch, data[1:])
+	default:
+		return nil, fmt.Errorf("unknown entry kind %d; upgrade this replica", data[0])
+	}
+}

@@ -1,0 +1,206 @@
+package replication
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// checkQuorumTicks is the period in which a leader must hear from a quorum.
+	checkQuorumTicks = 30
+	// maxInflightMessages and chunksInFlight bound the unacknowledged appends per follower.
+	maxInflightMessages = 1024
+	chunksInFlight      = 8
+	// maxReadyRounds bounds the work of one loop callback while a backlog is applied.
+	maxReadyRounds = 4
+)
+
+func (n *Node) startRaft() {
+	chunkBytes := n.config.Limits.ChunkBytes
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        uint64(n.config.ID),
+		ElectionTick:              checkQuorumTicks,
+		HeartbeatTick:             1,
+		Storage:                   raftStorage{n},
+		Applied:                   n.applied.Index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             chunkBytes / 4,
+		MaxCommittedSizePerReady:  chunkBytes,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          chunksInFlight * chunkBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		Logger:                    raftLogger{n.config.Logger},
+	})
+	if err != nil {
+		n.fail(fmt.Errorf("start Raft: %w", err))
+		return
+	}
+	n.config.Logger.Info("replica is running", "term", n.log.term, "applied_index", n.applied.Index, "last_index", n.log.lastIndex)
+	n.raft, n.catchUp, n.rejoin = node, nil, rejoinState{}
+	n.election = electionState{scale: 1}
+	n.postponeCampaign()
+	n.expediteCampaign()
+	n.enterPhase(phaseRunning)
+}
+
+func (n *Node) handleRaftMessage(from *peer, m *raftMessage) {
+	if n.phase != phaseRunning {
+		return
+	}
+	if m.getType() == raftpb.MsgSnap && !n.log.covers(m.position) {
+		// The replica has not restarted, so it needs no rejoin: the other two members of
+		// the leader's quorum may be down.
+		n.raft = nil
+		n.startCatchUp(&catchUp{target: m.position, term: m.term, donor: from})
+		n.setLeadership(Leadership{Term: n.log.term})
+		return
+	}
+	n.callRaft(func() {
+		n.stepRaft(convertToRaftMessage(from.id, n.config.ID, m))
+		if n.phase == phaseRunning {
+			n.observeRaftMessage(from.id, m)
+		}
+	})
+}
+
+func (n *Node) stepRaft(m *raftpb.Message) {
+	defer n.recoverStorageFailure()
+	if err := n.raft.Step(m); err != nil {
+		n.config.Logger.Debug("Raft ignored a message", "type", m.GetType(), "error", err)
+	}
+}
+
+func (n *Node) scheduleAdvance() {
+	if n.advanceTimer == nil {
+		n.advanceTimer = n.config.Loop.Schedule(0, func() {
+			n.advanceTimer = nil
+			n.advanceRaft()
+		})
+	}
+}
+
+func (n *Node) advanceRaft() { n.callRaft(func() {}) }
+
+// callRaft runs input, which may call into Raft, and then processes Raft's output. It
+// does nothing unless the replica is running.
+func (n *Node) callRaft(input func()) {
+	if n.phase != phaseRunning {
+		return
+	}
+	defer n.recoverStorageFailure()
+	input()
+	for round := 0; n.phase == phaseRunning; round++ {
+		n.submitProposals()
+		n.submitReads()
+		if n.phase != phaseRunning || !n.raft.HasReady() {
+			return
+		}
+		n.processReady(n.raft.Ready(), round < maxReadyRounds)
+	}
+}
+
+func (n *Node) recoverStorageFailure() {
+	switch cause := recover().(type) {
+	case nil:
+	case storageFailure:
+		n.fail(fmt.Errorf("read the log: %w", cause.err))
+	default:
+		panic(cause)
+	}
+}
+
+// processReady mirrors Raft's log, term and vote in n.log before anything else can
+// observe them, so that a poll never reports less than Raft has sent.
+func (n *Node) processReady(ready raft.Ready, mayContinue bool) {
+	if state := ready.HardState; !raft.IsEmptyHardState(state) {
+		n.log.term, n.log.vote = state.GetTerm(), ReplicaID(state.GetVote())
+	}
+	if len(ready.Entries) > 0 {
+		n.log.appendEntries(ready.Entries[0].GetIndex(), convertFromRaftEntries(ready.Entries))
+	}
+	node := n.raft
+	var committed *raftpb.Message
+	for _, m := range ready.Messages {
+		switch m.GetTo() {
+		case raft.LocalAppendThread:
+			n.log.flush(func() { n.deliverMessages(node, m.GetResponses()...) })
+		case raft.LocalApplyThread:
+			committed = m
+		default:
+			n.deliverMessages(node, m)
+		}
+	}
+	n.confirmReads(ready.ReadStates)
+	n.updateLeadership()
+	if committed != nil && n.raft == node {
+		n.applyEntries(committed.GetEntries())
+		if mayContinue {
+			n.deliverMessages(node, committed.GetResponses()...)
+		} else {
+			// Raft releases more entries only after this response, which lets other callbacks run.
+			n.config.Loop.Schedule(0, func() {
+				n.deliverMessages(node, committed.GetResponses()...)
+				n.advanceRaft()
+			})
+		}
+		n.updateLeadership()
+	}
+	n.completeReads()
+}
+
+// deliverMessages routes the output of node, unless that Raft instance has been replaced.
+func (n *Node) deliverMessages(node *raft.RawNode, messages ...*raftpb.Message) {
+	for _, m := range messages {
+		if n.raft != node {
+			return
+		}
+		p := n.getPeer(ReplicaID(m.GetTo()))
+		if p == nil {
+			n.stepRaft(m)
+			continue
+		}
+		n.send(p, convertFromRaftMessage(m))
+		if m.GetType() == raftpb.MsgSnap {
+			// The follower catches up outside Raft. The leader resumes probing it.
+			node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+		}
+	}
+}
+
+func (n *Node) isLeader() bool { return n.phase == phaseRunning && n.leadership.Leader == n.config.ID }
+
+func (n *Node) updateLeadership() {
+	if n.phase != phaseRunning {
+		return
+	}
+	status := n.raft.BasicStatus()
+	current := Leadership{Term: status.GetTerm(), Leader: ReplicaID(status.Lead)}
+	if current.Leader == n.config.ID && n.applied.Term != current.Term {
+		current.Leader = 0
+	}
+	n.setLeadership(current)
+}
+
+func (n *Node) setLeadership(current Leadership) {
+	if current == n.leadership {
+		return
+	}
+	n.leadership = current
+	if current.Leader != 0 {
+		n.config.Logger.Info("leader is known", "leader", n.getName(current.Leader), "term", current.Term)
+	}
+	lost := n.proposals.pending
+	n.proposals = proposalQueue{}
+	n.retransmitReads()
+	n.config.OnLeadershipChange(current)
+	for _, p := range lost {
+		if n.phase != phaseStopped {
+			p.done(nil, ErrLeadershipLost)
+		}
+	}
+	n.proposeRejoins()
+}

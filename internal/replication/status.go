@@ -1,0 +1,89 @@
+package replication
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Status describes a replica.
+type Status struct {
+	Leadership
+	// Running reports whether the replica has rejoined and takes part in Raft.
+	Running bool
+	// WaitingFor says in words why the replica cannot serve. It is empty if it can.
+	WaitingFor string
+	// Initialized is false for a wiped or restored disk until the replica has rejoined.
+	Initialized bool
+	// AppliedIndex is zero while the replica has no complete state.
+	AppliedIndex uint64
+	LastIndex    uint64
+	// LogBytes is the approximate size of the Raft log.
+	LogBytes uint64
+}
+
+// GetStatus describes the replica.
+func (n *Node) GetStatus() Status {
+	return Status{
+		Leadership:   n.leadership,
+		Running:      n.phase == phaseRunning,
+		WaitingFor:   n.describeWait(),
+		Initialized:  n.log.initialized,
+		AppliedIndex: n.applied.Index,
+		LastIndex:    n.log.lastIndex,
+		LogBytes:     n.log.countBytes(),
+	}
+}
+
+func (n *Node) describeWait() string {
+	switch n.phase {
+	case phaseRejoining:
+		return n.describeRejoin()
+	case phaseCatchingUp:
+		switch c := n.catchUp; {
+		case c.donor == nil:
+			return "waiting for the disk to record the rejoin"
+		case c.transfer != nil:
+			return fmt.Sprintf("copying the state from %s: %d MiB so far", n.getName(c.donor.id), c.transfer.byteCount>>20)
+		default:
+			return fmt.Sprintf("copying the log from %s: entry %d of %d", n.getName(c.donor.id), c.previous.Index, c.target.Index)
+		}
+	case phaseRunning:
+		if n.leadership.Leader != 0 {
+			return ""
+		}
+		return fmt.Sprintf("waiting for a leader: %d of the %d replicas that an election needs are running and reachable%s",
+			min(1+n.countRunningPeers(), QuorumSize), QuorumSize, n.describeUnreachable(n.peers, "; unreachable: %s"))
+	default:
+		return "the replica is stopped"
+	}
+}
+
+func (n *Node) describeRejoin() string {
+	if n.countRunningPeers() >= QuorumSize {
+		return "waiting for the running replicas to elect a leader and commit this replica's rejoin"
+	}
+	if text := n.describeUnreachable(n.listPolledPeers(), "waiting for %s: "); text != "" {
+		return text + "while fewer than three replicas run, a restarted replica must compare its disk with all others; " +
+			"start the missing replicas, even with empty disks, or run `keyforge referee recover` to vouch for three intact disks"
+	}
+	if n.rejoin.refused {
+		return fmt.Sprintf("waiting for %d disks that hold this cluster's history, but only %d of %d do; "+
+			"reattach the missing disks, or run `keyforge referee restore` and `keyforge referee recover --accept-loss`",
+			QuorumSize, n.rejoin.initializedCount, ReplicaCount)
+	}
+	return "comparing logs with the other replicas"
+}
+
+// describeUnreachable formats the names of the unreachable peers, or returns "" if there are none.
+func (n *Node) describeUnreachable(peers []*peer, format string) string {
+	var names []string
+	for _, p := range peers {
+		if !n.isReachable(p) {
+			names = append(names, n.getName(p.id))
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(format, strings.Join(names, ", "))
+}
