@@ -26,6 +26,9 @@ Exit status: 0 success, 1 failure, 2 usage, 3 referee unreachable or overloaded,
 	}
 	root.AddCommand(
 		newKeyCommand(),
+		newShareCommand(),
+		newOperatorCommand(),
+		newCoordinatorCommand(),
 		newVerdictCommand(),
 		newEvidenceCommand(),
 		newLedgerCommand(),

@@ -69,8 +69,13 @@ type Coordinator struct {
 type Operator struct {
 	Node
 	DataDirectory string `toml:"data_directory" kind:"path" usage:"directory of the encrypted shares and unsent evidence"`
-	Referees      []Peer `toml:"referees"`
-	Coordinators  []Peer `toml:"coordinators"`
+	// MaxProtocolVersion holds the pool at an older version during an upgrade, so that it can be rolled back.
+	MaxProtocolVersion uint8 `toml:"max_protocol_version,omitempty" usage:"highest protocol version to advertise and take part in (default: the latest of this build)"`
+	// EpochRotationInterval bounds what a stolen key file reveals. It is off by default because each rotation
+	// reshares every key that the operator holds. Set it when the pool has that capacity: see journal/operator-epochs.md.
+	EpochRotationInterval Duration `toml:"epoch_rotation_interval,omitempty" usage:"age at which the epoch secret is replaced, such as 2160h (default: only on request)"`
+	Referees              []Peer   `toml:"referees"`
+	Coordinators          []Peer   `toml:"coordinators"`
 }
 
 // Profile configures a client: a tenant, an administrator, or both.

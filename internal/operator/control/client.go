@@ -45,6 +45,11 @@ func (c *Client) RotateEpoch(ctx context.Context) (*Status, error) {
 	return fetchValue[Status](ctx, c, http.MethodPost, epochsPath)
 }
 
+// ReplayOutcomes implements Service.
+func (c *Client) ReplayOutcomes(ctx context.Context, resetCheckpoint bool) (*Status, error) {
+	return fetchValue[Status](ctx, c, http.MethodPost, fmt.Sprintf("%s?reset_checkpoint=%t", replayPath, resetCheckpoint))
+}
+
 // ExportShare implements Service.
 func (c *Client) ExportShare(ctx context.Context, publicKey []byte) (*Share, error) {
 	return fetchValue[Share](ctx, c, http.MethodGet, sharesPath+"/"+hex.EncodeToString(publicKey))

@@ -36,6 +36,8 @@ type Service interface {
 	ListShares(ctx context.Context, visit func(Share) error) error
 	// RotateEpoch registers a new epoch and returns the status once the referee has committed it.
 	RotateEpoch(ctx context.Context) (*Status, error)
+	// ReplayOutcomes starts reading the outcome stream from its beginning, optionally without the pinned checkpoint.
+	ReplayOutcomes(ctx context.Context, resetCheckpoint bool) (*Status, error)
 }
 
 // Hex is a byte string that is hexadecimal in JSON.
@@ -85,13 +87,15 @@ func (s Share) LogValue() slog.Value { return slog.StringValue(fmt.Sprint(s)) }
 type Link struct {
 	Name      string `json:"name"`
 	Connected bool   `json:"connected"`
+	// Error is the latest cause of having no connection.
+	Error string `json:"error,omitempty"`
 }
 
 // Status is a snapshot of an operator daemon.
 type Status struct {
 	Name       string `json:"name"`
 	SigningKey string `json:"signing_key"`
-	// Membership is "active", "ejected" or "retired", or "unknown" until the referee has answered.
+	// Membership is "active", "retiring", "retired" or "ejected", or "unknown" until the referee has answered.
 	Membership string `json:"membership"`
 	Ready      bool   `json:"ready"`
 	// Reason says why the operator is not ready.
@@ -119,9 +123,11 @@ type Status struct {
 	// ShareCount is the number of stored shares.
 	ShareCount uint64 `json:"share_count"`
 	// RecoveringShareCount is the number of shares that wait for decryption from a justification.
-	RecoveringShareCount int `json:"recovering_share_count"`
+	RecoveringShareCount uint64 `json:"recovering_share_count"`
 	// LostShareCount is the number of current keys whose share cannot be derived from the key file.
 	LostShareCount uint64 `json:"lost_share_count"`
-	// PendingEvidenceCount is the amount of evidence that the referee has not committed yet.
+	// OpenSessionCount is the number of sessions whose outcome has not arrived.
+	OpenSessionCount int `json:"open_session_count"`
+	// PendingEvidenceCount is the number of culprits whose verdict the referee has not committed yet.
 	PendingEvidenceCount int `json:"pending_evidence_count"`
 }

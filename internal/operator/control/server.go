@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 )
 
@@ -16,6 +17,7 @@ const (
 	statusPath = "/v1/status"
 	sharesPath = "/v1/shares"
 	epochsPath = "/v1/epochs"
+	replayPath = "/v1/replay"
 
 	requestHeaderTimeout = 5 * time.Second
 	maxHeaderSize        = 4 << 10
@@ -47,11 +49,25 @@ func Listen(dataDirectory string) (net.Listener, error) {
 	return listener, nil
 }
 
-// Serve answers requests until ctx ends. It closes listener.
+// Serve answers requests until ctx ends, then closes listener and waits for the calls to service.
 func Serve(ctx context.Context, listener net.Listener, service Service) error {
-	server := &http.Server{Handler: newHandler(service), ReadHeaderTimeout: requestHeaderTimeout, MaxHeaderBytes: maxHeaderSize}
+	var connections sync.WaitGroup
+	server := &http.Server{
+		Handler: newHandler(service), ReadHeaderTimeout: requestHeaderTimeout, MaxHeaderBytes: maxHeaderSize,
+		ConnState: func(_ net.Conn, state http.ConnState) {
+			switch state {
+			case http.StateNew:
+				connections.Add(1)
+			case http.StateClosed:
+				connections.Done()
+			}
+		},
+	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	err := server.Serve(listener)
+	_ = server.Close() // Closing the connections cancels their requests.
+	connections.Wait()
+	if !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("control socket: %w", err)
 	}
 	return nil
@@ -65,6 +81,10 @@ func newHandler(service Service) http.Handler {
 	})
 	mux.HandleFunc("POST "+epochsPath, func(w http.ResponseWriter, r *http.Request) {
 		status, err := service.RotateEpoch(r.Context())
+		writeResponse(w, status, err)
+	})
+	mux.HandleFunc("POST "+replayPath, func(w http.ResponseWriter, r *http.Request) {
+		status, err := service.ReplayOutcomes(r.Context(), r.URL.Query().Get("reset_checkpoint") == "true")
 		writeResponse(w, status, err)
 	})
 	mux.HandleFunc("GET "+sharesPath+"/{public_key}", func(w http.ResponseWriter, r *http.Request) {

@@ -1,0 +1,98 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fuller-keyforge/keyforge/internal/config"
+	"github.com/fuller-keyforge/keyforge/internal/daemon"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/telemetry"
+	"github.com/fuller-keyforge/keyforge/internal/transport"
+)
+
+// Run serves as a coordinator until ctx ends.
+func Run(ctx context.Context, settings *config.Coordinator, t *telemetry.Telemetry) error {
+	return RunWithMiddleware(ctx, settings, t, nil)
+}
+
+// RunWithMiddleware is Run with the node's messages passing through middleware, unless that is nil.
+func RunWithMiddleware(ctx context.Context, settings *config.Coordinator, t *telemetry.Telemetry, middleware daemon.Middleware) error {
+	var operators operatorSet
+	shell, err := daemon.Open(daemon.Options{
+		Node: &settings.Node, Telemetry: t, Referees: settings.Referees,
+		Listen: settings.Listen, Authorize: operators.authorizePeer, Middleware: middleware,
+	})
+	if err != nil {
+		return err
+	}
+	defer shell.Close()
+	key := shell.Keys.SigningKey.Public()
+	if !slices.ContainsFunc(shell.Genesis.Coordinators, func(party protocol.Party) bool { return party.Key == key }) {
+		return fmt.Errorf("the genesis lists no coordinator with key %s: check key_file and genesis", key)
+	}
+	// The first admissions apply until the leader sends a directory, so that operators connect without delay.
+	var admitted []signature.PublicKey
+	for _, admission := range shell.Genesis.Operators {
+		admitted = append(admitted, admission.SigningKey)
+	}
+	operators.replaceKeys(admitted)
+
+	node := NewNode(Options{
+		Genesis: shell.Genesis, Loop: shell.Loop, Sender: shell.Sender, Logger: t.Logger,
+		OnDirectory: func(directory *message.Directory) {
+			shell.ApplyDirectory(directory)
+			for _, removed := range operators.replaceKeys(directory.Operators) {
+				shell.Endpoint.Disconnect(removed)
+			}
+		},
+	})
+	t.SetReadinessCheck(func() error {
+		err := errors.New("the coordinator is stopping")
+		shell.Loop.Do(func() { err = node.CheckReadiness() })
+		return err
+	})
+	t.Registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "keyforge_coordinator_open_sessions", Help: "Sessions that the referee leader has not released.",
+	}, func() (count float64) {
+		shell.Loop.Do(func() { count = float64(node.GetSessionCount()) })
+		return count
+	}))
+	shell.Run(ctx, node)
+	return nil
+}
+
+// operatorSet holds the signing keys that may connect. It is safe for concurrent use.
+type operatorSet struct {
+	keys atomic.Pointer[map[signature.PublicKey]bool]
+}
+
+// replaceKeys sets the keys and returns those that it removed.
+func (s *operatorSet) replaceKeys(keys []signature.PublicKey) (removed []signature.PublicKey) {
+	current := make(map[signature.PublicKey]bool, len(keys))
+	for _, key := range keys {
+		current[key] = true
+	}
+	if previous := s.keys.Swap(&current); previous != nil {
+		for key := range *previous {
+			if !current[key] {
+				removed = append(removed, key)
+			}
+		}
+	}
+	return removed
+}
+
+func (s *operatorSet) authorizePeer(key signature.PublicKey) (transport.Role, error) {
+	if keys := s.keys.Load(); keys == nil || !(*keys)[key] {
+		return 0, fmt.Errorf("signing key %s is not that of an operator in the pool", key)
+	}
+	return transport.RoleOperator, nil
+}

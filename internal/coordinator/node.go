@@ -1,0 +1,73 @@
+// Package coordinator implements a coordinator: Node is its deterministic state machine, and Run its daemon.
+// A coordinator has no durable state, and nobody trusts it.
+package coordinator
+
+import (
+	"errors"
+	"log/slog"
+
+	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/leaderlink"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+// Options are the ports of a Node.
+type Options struct {
+	Genesis *protocol.Genesis
+	Loop    eventloop.Loop
+	Sender  message.Sender
+	Logger  *slog.Logger
+	// OnDirectory, if set, receives the operators that may connect and the addresses that the ledger holds.
+	OnDirectory func(*message.Directory)
+}
+
+// Node is a dkg.Coordinator that follows the referee leader. It implements message.Handler.
+// Its methods must be called inside the loop.
+type Node struct {
+	link     *leaderlink.Link
+	sessions *dkg.Coordinator
+}
+
+// NewNode returns a coordinator without links.
+func NewNode(options Options) *Node {
+	return &Node{
+		link: leaderlink.New(leaderlink.Options{
+			Loop: options.Loop, Sender: options.Sender, Referees: options.Genesis.Referees,
+			LatestVersion: protocol.LatestVersion, OnDirectory: options.OnDirectory,
+		}),
+		sessions: dkg.NewCoordinator(dkg.CoordinatorConfig{Genesis: options.Genesis, Loop: options.Loop, Sender: options.Sender, Logger: options.Logger}),
+	}
+}
+
+// HandleMessage implements message.Handler.
+func (n *Node) HandleMessage(from signature.PublicKey, received message.Message) {
+	if !n.link.HandleMessage(from, received) {
+		n.sessions.HandleMessage(from, received)
+	}
+}
+
+// HandleConnect implements message.Handler.
+func (n *Node) HandleConnect(peer signature.PublicKey) {
+	n.link.HandleConnect(peer)
+	n.sessions.HandleConnect(peer)
+}
+
+// HandleDisconnect implements message.Handler.
+func (n *Node) HandleDisconnect(peer signature.PublicKey) {
+	n.link.HandleDisconnect(peer)
+	n.sessions.HandleDisconnect(peer)
+}
+
+// GetSessionCount returns the number of sessions that the leader has not released.
+func (n *Node) GetSessionCount() int { return n.sessions.GetSessionCount() }
+
+// CheckReadiness returns nil if the coordinator can be assigned sessions, and otherwise the reason.
+func (n *Node) CheckReadiness() error {
+	if _, hasLeader := n.link.GetLeader(); !hasLeader {
+		return errors.New("no referee leader is reachable")
+	}
+	return nil
+}

@@ -1,0 +1,127 @@
+// Package daemon is the I/O shell that the operator and the coordinator share: the genesis, the key
+// file, the event loop and the links.
+package daemon
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/fuller-keyforge/keyforge/internal/config"
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/telemetry"
+	"github.com/fuller-keyforge/keyforge/internal/transport"
+)
+
+// Environment is what a node and its Middleware run in.
+type Environment struct {
+	Genesis *protocol.Genesis
+	// Keys is the content of the key file at the start.
+	Keys   *identity.KeyFile
+	Loop   *eventloop.Real
+	Logger *slog.Logger
+}
+
+// Middleware wraps both directions of a node's messages. Its methods are called once, in this
+// order, and their results are used only inside the loop.
+type Middleware interface {
+	// WrapSender returns the sender that the node uses instead of network.
+	WrapSender(environment *Environment, network message.Sender) message.Sender
+	// WrapHandler returns the handler that the network calls instead of node.
+	WrapHandler(node message.Handler) message.Handler
+}
+
+// Options configures a Shell.
+type Options struct {
+	Node      *config.Node
+	Telemetry *telemetry.Telemetry
+	// Referees and Coordinators are the peers to dial.
+	Referees, Coordinators []config.Peer
+	// Listen and Authorize are those of transport.Options.
+	Listen    string
+	Authorize func(signature.PublicKey) (transport.Role, error)
+	// Middleware may be nil.
+	Middleware Middleware
+}
+
+// Shell connects one state machine to the network.
+type Shell struct {
+	Environment
+	// Sender is the one that the state machine must use.
+	Sender     message.Sender
+	Endpoint   *transport.Endpoint
+	middleware Middleware
+	peers      map[signature.PublicKey]transport.Peer
+}
+
+// Open reads the genesis and the key file, and binds options.Listen. The caller must call Close.
+func Open(options Options) (*Shell, error) {
+	s := &Shell{middleware: options.Middleware, peers: make(map[signature.PublicKey]transport.Peer)}
+	s.Loop, s.Logger = eventloop.NewReal(), options.Telemetry.Logger
+	var err error
+	if s.Genesis, err = config.LoadGenesis(options.Node.Genesis); err != nil {
+		return nil, err
+	}
+	if s.Keys, err = identity.ReadKeyFile(options.Node.KeyFile); err != nil {
+		return nil, err
+	}
+	if err := s.addPeers(options.Referees, s.Genesis.Referees, transport.RoleReferee); err != nil {
+		return nil, err
+	}
+	if err := s.addPeers(options.Coordinators, s.Genesis.Coordinators, transport.RoleCoordinator); err != nil {
+		return nil, err
+	}
+	tlsIdentity, err := identity.New(s.Keys.SigningKey)
+	if err != nil {
+		return nil, err
+	}
+	s.Endpoint, err = transport.New(transport.Options{
+		Identity: tlsIdentity, ClusterID: s.Genesis.ClusterID, Listen: options.Listen, SourceHost: options.Node.SourceHost,
+		Authorize: options.Authorize, Logger: s.Logger, Metrics: options.Telemetry.Registry,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if s.Sender = s.Endpoint; s.middleware != nil {
+		s.Sender = s.middleware.WrapSender(&s.Environment, s.Endpoint)
+	}
+	return s, nil
+}
+
+func (s *Shell) addPeers(configured []config.Peer, parties []protocol.Party, role transport.Role) error {
+	peers, err := transport.ResolvePeers(configured, parties, role)
+	for _, peer := range peers {
+		s.peers[peer.Key] = peer
+	}
+	return err
+}
+
+// ApplyDirectory moves the links to the peers whose address the ledger has changed.
+func (s *Shell) ApplyDirectory(directory *message.Directory) {
+	for _, endpoint := range directory.Endpoints {
+		if peer, found := s.peers[endpoint.Key]; found {
+			peer.Address = endpoint.Address
+			s.Endpoint.Dial(peer)
+		}
+	}
+}
+
+// Run dials the peers and delivers link events to node, inside the loop, until ctx ends.
+func (s *Shell) Run(ctx context.Context, node message.Handler) {
+	if s.middleware != nil {
+		s.Loop.Do(func() { node = s.middleware.WrapHandler(node) })
+	}
+	for _, peer := range s.peers {
+		s.Endpoint.Dial(peer)
+	}
+	s.Endpoint.Run(ctx, transport.Serialize(s.Loop.Do, node))
+}
+
+// Close closes the links and the loop, and waits for offloaded work. It may be called more than once.
+func (s *Shell) Close() {
+	s.Endpoint.Close()
+	s.Loop.Close()
+}

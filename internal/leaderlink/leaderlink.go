@@ -1,0 +1,150 @@
+// Package leaderlink is the part that operators and coordinators share: it tracks which referee
+// replica leads, sends it heartbeats and receives the directory. It is deterministic.
+package leaderlink
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+// announcementTimeout is how long a leader's last announcement keeps lower terms from replacing it.
+// Terms can decrease when the referee is restored from a backup.
+const announcementTimeout = 4 * message.AnnouncementInterval
+
+// Options are the dependencies of a Link. Callbacks run inside the loop.
+type Options struct {
+	Loop     eventloop.Loop
+	Sender   message.Sender
+	Referees []protocol.Party
+	// LatestVersion is the highest protocol version that heartbeats advertise.
+	LatestVersion protocol.Version
+	// OnLeader, if set, is called when the leader or its term changes, and when the leader reconnects.
+	// The leader may have lost every earlier message by then.
+	OnLeader func()
+	// OnDirectory, if set, receives each directory of the leader.
+	OnDirectory func(*message.Directory)
+}
+
+// Link is a node's view of the referee replicas. Its methods must be called inside the loop.
+type Link struct {
+	options     Options
+	isConnected []bool // By position in options.Referees.
+
+	leader           signature.PublicKey
+	hasLeader        bool
+	term             uint64
+	lastAnnouncement time.Duration
+
+	heartbeat      message.Heartbeat
+	heartbeatTimer eventloop.Timer
+}
+
+// New returns a Link without a leader.
+func New(options Options) *Link {
+	if options.OnLeader == nil {
+		options.OnLeader = func() {}
+	}
+	if options.OnDirectory == nil {
+		options.OnDirectory = func(*message.Directory) {}
+	}
+	return &Link{
+		options:     options,
+		isConnected: make([]bool, len(options.Referees)),
+		heartbeat:   message.Heartbeat{LatestVersion: options.LatestVersion},
+	}
+}
+
+// FindReplica returns the position of key in Options.Referees, or -1.
+func (l *Link) FindReplica(key signature.PublicKey) int {
+	return slices.IndexFunc(l.options.Referees, func(party protocol.Party) bool { return party.Key == key })
+}
+
+// IsConnected reports whether the replica at position has a link.
+func (l *Link) IsConnected(position int) bool { return l.isConnected[position] }
+
+// GetLeader returns the leader, if it is connected and has announced itself recently.
+func (l *Link) GetLeader() (signature.PublicKey, bool) {
+	return l.leader, l.hasLeader && l.options.Loop.Now()-l.lastAnnouncement < announcementTimeout
+}
+
+// IsLeader reports whether peer is the replica that receives the heartbeats.
+func (l *Link) IsLeader(peer signature.PublicKey) bool { return l.hasLeader && peer == l.leader }
+
+// SendToLeader sends m to the leader, or drops it if there is none.
+func (l *Link) SendToLeader(m message.Message) {
+	if l.hasLeader {
+		l.options.Sender.Send(l.leader, m)
+	}
+}
+
+// SetRegistration sets the registration that later heartbeats report.
+func (l *Link) SetRegistration(registration message.Registration) {
+	l.heartbeat.Registration = registration
+}
+
+// HandleConnect records a new link to peer.
+func (l *Link) HandleConnect(peer signature.PublicKey) {
+	if position := l.FindReplica(peer); position >= 0 {
+		l.isConnected[position] = true
+		l.ForgetLeader(peer) // If peer still leads, it announces that on the new link.
+	}
+}
+
+// HandleDisconnect records the loss of the link to peer.
+func (l *Link) HandleDisconnect(peer signature.PublicKey) {
+	if position := l.FindReplica(peer); position >= 0 {
+		l.isConnected[position] = false
+		l.ForgetLeader(peer)
+	}
+}
+
+// ForgetLeader stops following peer, if it is the leader, until its next announcement.
+func (l *Link) ForgetLeader(peer signature.PublicKey) {
+	if l.IsLeader(peer) {
+		l.hasLeader = false
+		eventloop.StopTimer(l.heartbeatTimer)
+	}
+}
+
+// HandleMessage reports whether m is of a type that the Link consumes.
+func (l *Link) HandleMessage(from signature.PublicKey, m message.Message) bool {
+	switch m := m.(type) {
+	case *message.LeaderAnnouncement:
+		if l.FindReplica(from) >= 0 {
+			l.handleAnnouncement(from, m.Term)
+		}
+	case *message.Directory:
+		if l.IsLeader(from) {
+			l.heartbeat.DirectoryRevision = m.Revision
+			l.options.OnDirectory(m)
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+func (l *Link) handleAnnouncement(from signature.PublicKey, term uint64) {
+	now := l.options.Loop.Now()
+	if term < l.term && now-l.lastAnnouncement < announcementTimeout {
+		return
+	}
+	isUnchanged := l.IsLeader(from) && term == l.term
+	l.leader, l.hasLeader, l.term, l.lastAnnouncement = from, true, term, now
+	if !isUnchanged {
+		l.sendHeartbeat()
+		l.options.OnLeader()
+	}
+}
+
+func (l *Link) sendHeartbeat() {
+	heartbeat := l.heartbeat
+	l.SendToLeader(&heartbeat)
+	eventloop.StopTimer(l.heartbeatTimer)
+	l.heartbeatTimer = l.options.Loop.Schedule(message.HeartbeatInterval, l.sendHeartbeat)
+}

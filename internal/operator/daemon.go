@@ -1,0 +1,86 @@
+package operator
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/config"
+	"github.com/fuller-keyforge/keyforge/internal/daemon"
+	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/telemetry"
+)
+
+// databaseDirectoryName is the subdirectory of the data directory that holds shares and evidence.
+const databaseDirectoryName = "database"
+
+// Run serves as an operator until ctx ends or the disk fails. It tunes the garbage collector, so the
+// operator must be the process's only job.
+func Run(ctx context.Context, settings *config.Operator, t *telemetry.Telemetry) error {
+	return RunWithMiddleware(ctx, settings, t, nil)
+}
+
+// RunWithMiddleware is Run with the node's messages passing through middleware, unless that is nil.
+func RunWithMiddleware(ctx context.Context, settings *config.Operator, t *telemetry.Telemetry, middleware daemon.Middleware) (err error) {
+	tuneGarbageCollector()
+	shell, err := daemon.Open(daemon.Options{
+		Node: &settings.Node, Telemetry: t, Referees: settings.Referees, Coordinators: settings.Coordinators, Middleware: middleware,
+	})
+	if err != nil {
+		return err
+	}
+	shell.Genesis.Operators = nil // An operator never reads the admissions, which grow with the pool.
+	// The database's lock keeps a second daemon out of the data directory.
+	database, err := kv.OpenPebble(filepath.Join(settings.DataDirectory, databaseDirectoryName), kv.PebbleOptions{Profile: kv.ProfileSmall, Logger: t.Logger})
+	if err != nil {
+		shell.Close()
+		return err
+	}
+	ctx, stop := context.WithCancel(ctx)
+	var failure error
+	defer func() {
+		stop()
+		shell.Close()
+		err = errors.Join(err, failure, database.Close())
+	}()
+
+	var node *Node
+	shell.Loop.Do(func() {
+		node, err = NewNode(ctx, Options{
+			Name: settings.Name, Genesis: shell.Genesis, Keys: shell.Keys, Database: database,
+			UpdateKeyFile: func(update func(*identity.KeyFile) error) (*identity.KeyFile, error) {
+				return identity.UpdateKeyFile(settings.KeyFile, update)
+			},
+			Loop: shell.Loop, Sender: shell.Sender, Random: rand.Reader, WallClock: time.Now, Logger: t.Logger,
+			OnDirectory: shell.ApplyDirectory, RunSlowTask: runOnExtraProcessor,
+			MaxVersion: protocol.Version(settings.MaxProtocolVersion), RotationInterval: time.Duration(settings.EpochRotationInterval),
+			OnFailure: func(cause error) {
+				failure = fmt.Errorf("%w; the operator stopped: repair the disk and restart it, with an empty data_directory if that is damaged", cause)
+				stop()
+			},
+		})
+	})
+	if err != nil {
+		return fmt.Errorf("start the operator with data_directory %s: %w", settings.DataDirectory, err)
+	}
+	listener, err := control.Listen(settings.DataDirectory)
+	if err != nil {
+		return err
+	}
+	local := service{loop: shell.Loop, node: node, checkLink: shell.Endpoint.CheckLink}
+	t.SetReadinessCheck(local.checkReadiness)
+	t.Registry.MustRegister(newStatusCollector(local.readStatus))
+	served := make(chan error, 1)
+	go func() {
+		served <- control.Serve(ctx, listener, local)
+		stop()
+	}()
+	shell.Run(ctx, node)
+	return <-served
+}

@@ -1,0 +1,67 @@
+package operator
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/operator/sharestore"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+// memberHost implements dkg.MemberHost.
+type memberHost struct {
+	node *Node
+	// delivery is the message that the member is handling.
+	delivery delivery
+}
+
+type delivery struct {
+	from    signature.PublicKey
+	message message.Message
+	// fetchedShare is set when a message is repeated because its reshare's previous share has been fetched.
+	fetchedShare *Share
+}
+
+func (h *memberHost) deliverMessage(d delivery) {
+	h.delivery = d
+	h.node.member.HandleMessage(d.from, d.message)
+	h.delivery = delivery{}
+}
+
+// GetKeyring implements dkg.MemberHost.
+func (h *memberHost) GetKeyring(epoch uint32) *protocol.Keyring {
+	return h.node.epochs.set.findKeyring(epoch)
+}
+
+// GetPreviousShare implements dkg.MemberHost. If the outcome stream has not delivered the share yet,
+// it fetches the share and then repeats the message that asked for it.
+func (h *memberHost) GetPreviousShare(reshare *protocol.Session) group.Scalar {
+	if h.delivery.fetchedShare != nil {
+		return h.delivery.fetchedShare.Value
+	}
+	constant, err := reshare.Group.DecodePoint(reshare.Previous.Commitments[:reshare.Group.PointSize()])
+	if err != nil {
+		return nil
+	}
+	publicKey := constant.AppendPublic(nil)
+	isPrevious := func(entry *sharestore.Entry) bool { return entry.Generation+1 == reshare.Generation }
+	if stored := h.node.readShare(publicKey); stored != nil && isPrevious(stored.Entry) {
+		return stored.Value
+	}
+	repeated := h.delivery
+	h.node.fetchShare(publicKey, fetchTimeout, func(share *Share, err error) {
+		if err == nil && isPrevious(share.Entry) {
+			repeated.fetchedShare = share
+			h.deliverMessage(repeated)
+		}
+	})
+	return nil
+}
+
+// ReportEvidence implements dkg.MemberHost.
+func (h *memberHost) ReportEvidence(submission *message.EvidenceSubmission) {
+	h.node.outbox.addEvidence(submission)
+}
+
+// SendToLeader implements dkg.MemberHost.
+func (h *memberHost) SendToLeader(m message.Message) { h.node.link.SendToLeader(m) }

@@ -1,0 +1,35 @@
+package operator
+
+import (
+	"errors"
+
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+// handlePossessionChallenge proves possession of a share to a replica, or admits that the share is lost.
+// It stays silent while the share is only temporarily unavailable.
+func (n *Node) handlePossessionChallenge(replica signature.PublicKey, challenge *message.PossessionChallenge) {
+	respond := func(share *Share, err error) {
+		if errors.Is(err, control.ErrUnavailable) {
+			return
+		}
+		proof := &message.PossessionProof{Nonce: challenge.Nonce}
+		if err == nil && share.SessionID == challenge.SessionID {
+			g, _ := group.Get(share.Curve) // The share's value was decoded in this group.
+			proof = challenge.CreateProof(g, share.Index, share.Value)
+			if share.CanConfirm {
+				n.link.SendToLeader(&message.ShareConfirmation{Sessions: []protocol.SessionID{share.SessionID}})
+			}
+		}
+		n.options.Sender.Send(replica, proof)
+	}
+	if stored := n.readShare(challenge.PublicKey); stored != nil && stored.SessionID == challenge.SessionID {
+		respond(stored, nil)
+	} else {
+		n.fetchShare(challenge.PublicKey, fetchTimeout, respond)
+	}
+}

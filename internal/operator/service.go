@@ -1,0 +1,125 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/operator/sharestore"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+const rotationPollInterval = 50 * time.Millisecond
+
+var errStopping = fmt.Errorf("%w: the operator daemon is stopping", control.ErrUnavailable)
+
+// service implements control.Service. It is called outside the loop.
+type service struct {
+	loop      *eventloop.Real
+	node      *Node
+	checkLink func(signature.PublicKey) error
+}
+
+func (s *Share) convertToExport() control.Share {
+	return control.Share{
+		PublicKey: s.PublicKey, Curve: s.Curve, Generation: s.Generation, LedgerIndex: s.LedgerIndex,
+		Index: int(s.Index), Share: s.Value.Append(nil),
+	}
+}
+
+func (s service) checkReadiness() error {
+	err := errStopping
+	s.loop.Do(func() { err = s.node.CheckReadiness() })
+	return err
+}
+
+// readStatus returns nil if the loop is closed.
+func (s service) readStatus() (status *control.Status) {
+	s.loop.Do(func() { status = s.node.GetStatus() })
+	return status
+}
+
+// GetStatus implements control.Service.
+func (s service) GetStatus(context.Context) (*control.Status, error) {
+	status := s.readStatus()
+	if status == nil {
+		return nil, errStopping
+	}
+	s.addLinkErrors(status.Referees, s.node.options.Genesis.Referees)
+	s.addLinkErrors(status.Coordinators, s.node.options.Genesis.Coordinators)
+	return status, nil
+}
+
+func (s service) addLinkErrors(links []control.Link, parties []protocol.Party) {
+	for position, party := range parties {
+		if err := s.checkLink(party.Key); err != nil && !links[position].Connected {
+			links[position].Error = err.Error()
+		}
+	}
+}
+
+// ExportShare implements control.Service.
+func (s service) ExportShare(ctx context.Context, publicKey []byte) (*control.Share, error) {
+	var share *Share
+	done := make(chan error, 1)
+	callback := func(found *Share, err error) {
+		share = found
+		done <- err
+	}
+	if !s.loop.Do(func() { s.node.ExportShare(publicKey, callback) }) {
+		return nil, errStopping
+	}
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case err := <-done:
+		if err != nil {
+			return nil, err
+		}
+		return new(share.convertToExport()), nil
+	}
+}
+
+// ListShares implements control.Service.
+func (s service) ListShares(_ context.Context, visit func(control.Share) error) error {
+	var epochs epochSet
+	if !s.loop.Do(func() { epochs = s.node.epochs.set }) {
+		return errStopping
+	}
+	return s.node.shares.ScanEntries(func(entry *sharestore.Entry) error {
+		if share := epochs.openShare(entry); share != nil {
+			return visit(share.convertToExport())
+		}
+		return nil
+	})
+}
+
+// RotateEpoch implements control.Service.
+func (s service) RotateEpoch(ctx context.Context) (*control.Status, error) {
+	var epoch uint32
+	err := errStopping
+	s.loop.Do(func() { epoch, err = s.node.RotateEpoch() })
+	if err != nil {
+		return nil, err
+	}
+	for {
+		status, err := s.GetStatus(ctx)
+		if err != nil || status.CurrentEpoch >= epoch {
+			return status, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(rotationPollInterval):
+		}
+	}
+}
+
+// ReplayOutcomes implements control.Service.
+func (s service) ReplayOutcomes(ctx context.Context, resetCheckpoint bool) (*control.Status, error) {
+	s.loop.Do(func() { s.node.ReplayOutcomes(resetCheckpoint) })
+	return s.GetStatus(ctx)
+}

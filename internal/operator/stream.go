@@ -1,0 +1,243 @@
+package operator
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/operator/sharestore"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+const (
+	// pollTimeout is how long a replica has to answer a request. The loss of its link ends the wait at once.
+	pollTimeout = message.OutcomePollTimeout + time.Second
+	// minPollInterval makes a busy operator receive several outcomes per batch.
+	minPollInterval = 50 * time.Millisecond
+	// preferredRetryDelay is how long the stream avoids its preferred replica after a timeout.
+	preferredRetryDelay = 30 * time.Second
+	// refusalDelay is the pause after a refused batch, and refusalDuration how long that replica is ignored.
+	refusalDelay    = time.Second
+	refusalDuration = time.Minute
+)
+
+// refusal records that a replica's ledger does not extend the pinned checkpoint.
+type refusal struct {
+	cause error
+	until time.Duration
+}
+
+// outcomeStream long-polls one replica at a time for the outcomes of the operator's sessions, and
+// commits each batch of shares together with the cursor.
+type outcomeStream struct {
+	node *Node
+	// preferred is the replica to use while it answers. It spreads the operators over the replicas.
+	preferred        int
+	preferredRetryAt time.Duration
+	replica          int
+	// streamID is zero until the next request starts a new stream, whose first batch has a checkpoint.
+	streamID   uint64
+	isVerified bool
+	// request is the one that is awaited or whose batch is being processed, or nil.
+	request      *message.OutcomeRequest
+	requestTime  time.Duration
+	isProcessing bool
+	isCaughtUp   bool
+	timer        eventloop.Timer
+	refusals     [protocol.RefereeCount]refusal
+}
+
+// findReplica returns the first connected replica at or cyclically after start.
+func (s *outcomeStream) findReplica(start int) (replica int, found bool) {
+	for offset := range protocol.RefereeCount {
+		if replica = (start + offset) % protocol.RefereeCount; s.node.link.IsConnected(replica) {
+			return replica, true
+		}
+	}
+	return 0, false
+}
+
+// checkReplica returns the reason why the operator ignores replica, or nil.
+func (s *outcomeStream) checkReplica(replica int) error {
+	if r := s.refusals[replica]; s.node.loop.Now() < r.until {
+		return r.cause
+	}
+	return nil
+}
+
+// handleLinkChange repeats a request that the change of a replica's link may have lost or made possible.
+func (s *outcomeStream) handleLinkChange(replica int) {
+	if replica == s.replica {
+		s.streamID, s.isCaughtUp = 0, false
+	}
+	if !s.isProcessing && s.streamID == 0 {
+		s.sendRequest()
+	}
+}
+
+// sendRequest asks for the outcomes after the stored cursor, and abandons any earlier request.
+func (s *outcomeStream) sendRequest() {
+	n := s.node
+	eventloop.StopTimer(s.timer)
+	s.request, s.isProcessing = nil, false
+	start := s.replica
+	if n.link.IsConnected(s.preferred) && n.loop.Now() >= s.preferredRetryAt {
+		start = s.preferred
+	}
+	replica, found := s.findReplica(start)
+	if !found {
+		return
+	}
+	if replica != s.replica || s.streamID == 0 {
+		var random [8]byte
+		if _, err := io.ReadFull(n.options.Random, random[:]); err != nil {
+			n.stopOnError(fmt.Errorf("generate a stream ID: %w", err))
+			return
+		}
+		s.replica, s.streamID, s.isVerified = replica, binary.BigEndian.Uint64(random[:])|1, false
+	}
+	position := n.shares.GetPosition()
+	s.request = &message.OutcomeRequest{StreamID: s.streamID, After: position.Cursor, PinnedSize: position.PinnedSize}
+	s.requestTime = n.loop.Now()
+	n.options.Sender.Send(n.options.Genesis.Referees[replica].Key, s.request)
+	s.timer = n.loop.Schedule(pollTimeout, s.switchReplica)
+}
+
+func (s *outcomeStream) switchReplica() {
+	if s.replica == s.preferred {
+		s.preferredRetryAt = s.node.loop.Now() + preferredRetryDelay
+	}
+	s.replica, s.streamID, s.isCaughtUp = (s.replica+1)%protocol.RefereeCount, 0, false
+	s.sendRequest()
+}
+
+// handleBatch processes the answer to the current request. A second copy of the operator also
+// receives this copy's batches, and the other way round; the stream ID tells them apart.
+func (s *outcomeStream) handleBatch(replica int, batch *message.OutcomeBatch) {
+	n, request := s.node, s.request
+	if request == nil || s.isProcessing || replica != s.replica || batch.Request != *request {
+		return
+	}
+	s.timer.Stop()
+	position, err := n.advancePosition(batch, !s.isVerified)
+	if err != nil {
+		s.refuseBatch(err)
+		return
+	}
+	s.isVerified, s.refusals[replica] = true, refusal{}
+	if len(batch.Outcomes) == 0 {
+		s.commitBatch(batch, position, nil)
+		return
+	}
+	var derivations []*derivation
+	epochs := n.epochs.set
+	s.isProcessing = true
+	n.loop.Offload(func() {
+		for _, encoded := range batch.Outcomes {
+			outcome := new(protocol.Outcome)
+			if err = wire.Decode(encoded, outcome); err != nil {
+				return
+			}
+			derivations = append(derivations, deriveShare(outcome, n.signingKey, epochs))
+		}
+	}, func() {
+		if s.request != request {
+			return
+		}
+		if s.isProcessing = false; err != nil {
+			s.refuseBatch(err)
+		} else {
+			s.commitBatch(batch, position, derivations)
+		}
+	})
+}
+
+func (s *outcomeStream) refuseBatch(cause error) {
+	n, referee := s.node, s.node.options.Genesis.Referees[s.replica]
+	cause = fmt.Errorf("refused the ledger of %s: %w", referee.Name, cause)
+	if s.checkReplica(s.replica) == nil {
+		n.logger.Error("ignoring a referee replica", "error", cause)
+	}
+	s.refusals[s.replica] = refusal{cause: cause, until: n.loop.Now() + refusalDuration}
+	n.link.ForgetLeader(referee.Key)
+	s.request, s.isCaughtUp = nil, false
+	s.timer = n.loop.Schedule(refusalDelay, s.switchReplica)
+}
+
+func (s *outcomeStream) commitBatch(batch *message.OutcomeBatch, position sharestore.Position, derivations []*derivation) {
+	n := s.node
+	// Evidence is written before the cursor passes its outcome, so that a crash cannot lose only the evidence.
+	var confirmed []protocol.SessionID
+	for _, d := range derivations {
+		n.member.HandleOutcome(d.outcome)
+		for _, evidence := range d.evidence {
+			culprit := evidence.Descriptor.GetDealers()[evidence.Header.Dealer-1].SigningKey
+			n.outbox.addEvidence(&message.EvidenceSubmission{Culprit: culprit, Evidence: *evidence})
+		}
+		if d.entry != nil && d.entry.CanConfirm && d.outcome.Recovery != nil {
+			confirmed = append(confirmed, d.entry.SessionID)
+		}
+	}
+	if position != n.shares.GetPosition() && !n.updateShares(func(t *sharestore.Transaction) error {
+		t.Position = position
+		for _, d := range derivations {
+			if err := n.storeDerivation(t, d); err != nil {
+				return err
+			}
+		}
+		return nil
+	}) {
+		return
+	}
+	if len(confirmed) > 0 {
+		n.link.SendToLeader(&message.ShareConfirmation{Sessions: confirmed})
+	}
+	s.request, s.isCaughtUp = nil, !batch.HasMore
+	if delay := s.requestTime + minPollInterval - n.loop.Now(); delay > 0 && !batch.HasMore {
+		s.timer = n.loop.Schedule(delay, s.sendRequest)
+	} else {
+		s.sendRequest()
+	}
+	s.rewindForRestoredEpochs()
+	n.startRecovery()
+	if len(n.epochs.listErasableEpochs()) > 0 {
+		n.epochs.reconcileEpochs()
+	}
+}
+
+// rewindForRestoredEpochs reads outcomes again whose epoch secret was missing and is now in the key file.
+func (s *outcomeStream) rewindForRestoredEpochs() {
+	for _, usage := range s.node.shares.ListEpochUsage() {
+		if usage.MissingSince > 0 && s.node.epochs.set.hasEpoch(usage.Epoch, usage.MissingKey) {
+			s.rewindStream(func(t *sharestore.Transaction) {
+				t.Position.Cursor = min(t.Position.Cursor, usage.MissingSince-1)
+				restored := t.GetEpochUsage(usage.Epoch)
+				restored.MissingKey, restored.MissingSince = [32]byte{}, 0
+			})
+		}
+	}
+}
+
+// rewindStream commits a change of the position and continues from there.
+func (s *outcomeStream) rewindStream(change func(*sharestore.Transaction)) {
+	if s.node.updateShares(func(t *sharestore.Transaction) error { change(t); return nil }) {
+		s.streamID, s.isCaughtUp = 0, false
+		s.sendRequest()
+	}
+}
+
+// ReplayOutcomes reads the whole outcome stream again, and keeps the stored shares meanwhile.
+// With resetCheckpoint it also forgets the pinned checkpoint, to accept a ledger that was restored from a backup.
+func (n *Node) ReplayOutcomes(resetCheckpoint bool) {
+	clear(n.stream.refusals[:])
+	n.stream.rewindStream(func(t *sharestore.Transaction) {
+		t.Position.Cursor = 0
+		if resetCheckpoint {
+			t.Position = sharestore.Position{}
+		}
+	})
+}
