@@ -1,0 +1,51 @@
+# Point encoding
+
+## Problem
+
+Edwards25519 has cofactor 8. Members, the referee and outside checkers must accept exactly the same points, and a torsion component must never reach a key. A member that checks every dealing decodes 31 × 21 = 651 commitments per key, so decoding is on the critical path.
+
+## Measurements
+
+`go test ./internal/group -run '^$' -bench . -cpu 1`, AMD EPYC. Microseconds, best and median of five alternating runs.
+
+| operation | best | median |
+|---|---|---|
+| Edwards decompression | 3.03 | 4.41 |
+| the same with the canonical and identity checks (`DecodePoint`) | 3.51 | 3.76 |
+| subgroup check | 27.3 | 38.9 |
+| Edwards compression | 2.79 | 3.96 |
+| ristretto255 decoding | 3.29 | 4.47 |
+| ristretto255 encoding | 3.25 | 4.49 |
+| Edwards curve-equation check of uncompressed coordinates | 0.17 | 0.27 |
+| secp256k1 decompression | 6.04 | 7.42 |
+| secp256k1 uncompressed decoding | 0.29 | 0.40 |
+
+The machine's speed varied by 1.6 times between runs, so only the best column compares rows.
+
+## Subgroup checks, ristretto255 or cofactor clearing
+
+| option | 651 points (computed from the best column) | way to an RFC 9591 key |
+|---|---|---|
+| decompress and check the subgroup | 19.7 ms | none needed |
+| ristretto255 | 2.1 ms | needs the Edwards point inside a ristretto element, which curve25519-voi does not export |
+| cofactor clearing: a wire point W denotes 8W | 2.3 ms | three doublings |
+
+Subgroup checks cost nine times more than either alternative. The other two are equal within the noise. Cofactor clearing won because the issued key must be an ordinary Ed25519 key, and because a second verifier needs nothing beyond RFC 8032 decompression. Only these primitives were measured for ristretto255; the protocol was not built on it.
+
+Points stay in memory as W, so decoding does not even pay for the three doublings. The costs are elsewhere:
+
+- An element has eight wire encodings. Pads and Chaum-Pedersen challenges hash the unique public encoding.
+- `Multiply(s, W)` computed as s·W would show s mod 8 in the torsion of the result, to whoever chose W. It computes (s/8)·(8W) instead, and so do the tables. `TestSecretProductsHaveNoTorsion` checks this.
+- Decoding a public key needs a multiplication by 1/8. It doubles as the subgroup check, since 8·(P/8) = P only in the subgroup: 27.7 µs for both.
+
+## Compressed or uncompressed
+
+Uncompressed points decode 20 times faster on both curves, saving 3.3 µs per Ed25519 point and 5.8 µs per secp256k1 point, and cost 32 more bytes each. We kept compressed points:
+
+- A key record has 52 points (21 commitments, 31 constant terms) and 31 more in its aggregate proof. Uncompressed, it grows by 2.7 KB, against a budget of 10 KB of which it already uses most.
+- curve25519-voi has no constructor from coordinates. filippo's library has one, but no precomputed tables for other points and no AVX2 arithmetic.
+- The joint check removes most decoding: a member then decodes 21 points per key instead of 651, and the saving falls from 2.2 ms to 0.07 ms.
+
+## A mistake
+
+`DecodePoint` refuses the identity, which is right for a dealer's commitment. The stored sum of several dealers' ciphertexts used the same decoder. Two colluding dealers can pick randomizers r and −r, pass verification, and make the sum undecodable, locking a recipient out of its share. Sums now go through `pve.DecodeSum`; `TestCancelingRandomizersDecrypt` is the regression test.
