@@ -1,0 +1,132 @@
+package config
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spf13/pflag"
+)
+
+const validOperator = `name = "operator-1"
+genesis = "../genesis.json"
+key_file = "/etc/keyforge/key.json"
+data_directory = "data"
+
+[log]
+level = "warn"
+
+[[referees]]
+name = "referee-1"
+address = "127.0.0.1:7400"
+
+[[coordinators]]
+name = "coordinator-1"
+address = "[::1]:7410"
+`
+
+func writeTestFile(t *testing.T, content string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "config.toml")
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestPathsAreRelativeToTheFile(t *testing.T) {
+	path := writeTestFile(t, "\uFEFF"+strings.ReplaceAll(validOperator, "\n", "\r\n"))
+	operator, err := LoadOperator(path, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	actual := []string{operator.Genesis, operator.KeyFile, operator.DataDirectory}
+	expected := []string{filepath.Join(path, "../../genesis.json"), "/etc/keyforge/key.json", filepath.Join(path, "../data")}
+	if !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("paths are %q, expected %q", actual, expected)
+	}
+}
+
+func TestProfileRoundTrip(t *testing.T) {
+	path := writeTestFile(t, "")
+	profile := &Profile{Genesis: "/g", Certificate: "/c", PrivateKey: "/k", AdministratorKeys: []string{"/a", "b"}, Endpoints: []string{"localhost:1"}}
+	if err := WriteFile(path, profile); err != nil {
+		t.Fatal(err)
+	}
+	profile.AdministratorKeys[1] = filepath.Join(path, "../b")
+	if loaded, err := LoadProfile(path); err != nil || !reflect.DeepEqual(loaded, profile) {
+		t.Fatalf("loaded %+v, %v; expected %+v", loaded, err, profile)
+	}
+}
+
+func TestFlagsOverrideEnvironmentOverridesFile(t *testing.T) {
+	t.Setenv("KEYFORGE_LOG_LEVEL", "error")
+	t.Setenv("KEYFORGE_MAX_PROCS", "3")
+	t.Setenv("KEYFORGE_TELEMETRY_LISTEN", "127.0.0.1:1")
+	flags := pflag.NewFlagSet("run", pflag.ContinueOnError)
+	RegisterFlags[Operator](flags)
+	if err := flags.Parse([]string{"--max-procs=4", "--telemetry-pprof"}); err != nil {
+		t.Fatal(err)
+	}
+	operator, err := LoadOperator(writeTestFile(t, validOperator), flags)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if operator.Name != "operator-1" || operator.Log.Level != "error" || operator.MaxProcs != 4 || !operator.Telemetry.Pprof {
+		t.Fatalf("wrong precedence: %+v", operator.Node)
+	}
+
+	t.Setenv("KEYFORGE_MAX_PROCS", "many")
+	if _, err := LoadOperator(writeTestFile(t, validOperator), nil); err == nil || !strings.Contains(err.Error(), "KEYFORGE_MAX_PROCS") {
+		t.Fatalf("a malformed variable returned %v", err)
+	}
+}
+
+func TestErrorsNameTheCause(t *testing.T) {
+	for _, test := range []struct{ old, new, expected string }{
+		{"data_directory", "data_dir", `line 4: unknown key "data_dir"`},
+		{"level", "levle", `line 7: unknown key "log.levle"`},
+		{`"warn"`, `"loud"`, `log.level is "loud"`},
+		{`level = "warn"`, `format = "xml"`, `log.format is "xml"`},
+		{`"data"`, `data`, "line 4, column"},
+		{`"data"`, `7`, "line 4, column"},
+		{`name = "operator-1"`, ``, "name is required"},
+		{"127.0.0.1:7400", "127.0.0.1", `referees[0].address is "127.0.0.1"`},
+		{"127.0.0.1:7400", "127.0.0.1:70000", "at most 65535"},
+		{"[[coordinators]]\nname = \"coordinator-1\"", "[[referees]]\nname = \"referee-1\"", `referees lists "referee-1" twice`},
+		{"[[coordinators]]", "[[referees]]", "coordinators is empty"},
+		{"[log]", "source_host = \"eth0\"\n[log]", "expected an IP address"},
+		{"[log]", "[telemetry]\npprof = true\n[log]", "requires telemetry.listen"},
+		{"[log]", strings.Repeat("#", MaxFileSize), "exceeds the size limit"},
+	} {
+		path := writeTestFile(t, strings.Replace(validOperator, test.old, test.new, 1))
+		if _, err := LoadOperator(path, nil); err == nil || !strings.Contains(err.Error(), test.expected) || !strings.Contains(err.Error(), path) {
+			t.Errorf("got %v, expected the path and %q", err, test.expected)
+		}
+	}
+}
+
+func TestDurationText(t *testing.T) {
+	var duration Duration
+	if err := duration.UnmarshalText([]byte("1m30s")); err != nil || time.Duration(duration) != 90*time.Second {
+		t.Fatalf("parsed %v, %v", duration, err)
+	}
+	for _, text := range []string{"90", "-1s", ""} {
+		if duration.UnmarshalText([]byte(text)) == nil {
+			t.Errorf("accepted %q", text)
+		}
+	}
+}
+
+func FuzzDecodeOperator(f *testing.F) {
+	f.Add([]byte(validOperator))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		var operator Operator
+		if decodeStrictly(content, &operator) == nil && operator.validate() == nil && len(operator.Referees) == 0 {
+			t.Fatalf("accepted %q without a referee", content)
+		}
+	})
+}
