@@ -69,7 +69,7 @@ func createKeysFromFile(ctx context.Context, call *clientInvocation, flags *bulk
 	go startBulkRequests(ctx, call.client, vaults, flags.concurrency, requests)
 	defer func() {
 		cancel()
-		for range requests { //nolint:revive // The channel closes when the last request has returned.
+		for range requests { // The channel closes when the last request has returned.
 		}
 	}()
 

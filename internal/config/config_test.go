@@ -88,7 +88,7 @@ func TestFlagsOverrideEnvironmentOverridesFile(t *testing.T) {
 func TestErrorsNameTheCause(t *testing.T) {
 	for _, test := range []struct{ old, new, expected string }{
 		{"data_directory", "data_dir", `line 4: unknown key "data_dir"`},
-		{"level", "levle", `line 7: unknown key "log.levle"`},
+		{"level", "verbosity", `line 7: unknown key "log.verbosity"`},
 		{`"warn"`, `"loud"`, `log.level is "loud"`},
 		{`level = "warn"`, `format = "xml"`, `log.format is "xml"`},
 		{`"data"`, `data`, "line 4, column"},

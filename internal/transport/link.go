@@ -121,7 +121,7 @@ func (l *link) waitForTokens(limiter *rate.Limiter, count int) {
 func (l *link) checkLiveness() {
 	l.mutex.Lock()
 	if !l.hasSent && !l.isScheduled {
-		l.enqueueFrame(func(destination []byte) []byte { return destination })
+		_ = l.enqueueFrame(func(destination []byte) []byte { return destination }) // an empty frame fits any limit
 	}
 	l.hasSent = false
 	l.mutex.Unlock()
