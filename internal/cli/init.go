@@ -75,8 +75,7 @@ func collectApprovals(topology *cluster.Topology, approvalPaths, keyPaths []stri
 }
 
 func newGenesisCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "genesis", Short: "Collect administrators' approvals for \"keyforge init\""}
-	cmd.AddCommand(&cobra.Command{
+	return newCommandGroup("genesis", `Collect administrators' approvals for "keyforge init"`, &cobra.Command{
 		Use:   "propose TOPOLOGY",
 		Short: "Print the first pool, with a new cluster ID, for the administrators to approve",
 		Args:  cobra.ExactArgs(1),
@@ -104,7 +103,6 @@ func newGenesisCommand() *cobra.Command {
 			return printProposal(cmd, proposal.Approve(key))
 		},
 	})
-	return cmd
 }
 
 func printProposal(cmd *cobra.Command, proposal *cluster.Proposal) error {
@@ -137,7 +135,5 @@ func newCredentialsCommand() *cobra.Command {
 		},
 	}
 	create.Flags().StringVar(&directory, "dir", ".", "directory of the two files")
-	cmd := &cobra.Command{Use: "credentials", Short: "Manage the credentials of tenants and administrators"}
-	cmd.AddCommand(create)
-	return cmd
+	return newCommandGroup("credentials", "Manage the credentials of tenants and administrators", create)
 }
