@@ -1,0 +1,128 @@
+package ledger
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+)
+
+func (i *Issue) prepare(view *View, command *Command) (mutation, error) {
+	session, err := view.loadClosingSession(i.SessionID)
+	if err != nil {
+		return nil, err
+	}
+	if err := i.checkDealers(view, session); err != nil {
+		return nil, err
+	}
+	if err := i.checkPublicKey(view, session); err != nil {
+		return nil, err
+	}
+	if err := i.checkRecovery(command); err != nil {
+		return nil, err
+	}
+	var supersededRecovery []byte
+	if session.previous.State == SessionDisputed {
+		if supersededRecovery, err = view.findValue(tableRecoveries.newIndexKey(session.Previous.IssueIndex)); err != nil {
+			return nil, err
+		}
+	}
+	return func(t *transaction) {
+		counters := &view.Counters
+		if session.Generation == 0 {
+			counters.Keys++
+			t.insertIndexRow(tablePublicKeys.newKey(i.Key.PublicKey), session.OpenIndex)
+		} else {
+			counters.Reshares++
+			session.previous.SupersededIndex = t.index
+			t.writeRow(tableClosures.newIndexKey(session.Previous.IssueIndex), &session.previous)
+			t.deleteRecovery(session.Previous.IssueIndex, len(supersededRecovery))
+		}
+		if command.Recovery != nil {
+			t.insertRow(tableRecoveries.newIndexKey(t.index), command.Recovery)
+		}
+		session.vault.Generations = append(session.vault.Generations, Generation{OpenIndex: session.OpenIndex, IssueIndex: t.index})
+		session.vault.AbortCount = 0
+		if i.Key.Dispute == nil {
+			counters.UnanimousSessions++
+			t.closeSession(session, SessionUnanimous)
+		} else {
+			counters.DisputedSessions++
+			t.closeSession(session, SessionDisputed)
+		}
+	}, nil
+}
+
+func (i *Issue) checkDealers(view *View, session *closingSession) error {
+	if err := session.checkHeaderOrder(i.Key.Headers); err != nil {
+		return err
+	}
+	if len(i.Key.Headers) < int(view.Genesis.Threshold) {
+		return newRejection(ErrInvalid, "session %s has %d qualified dealers, expected at least %d", i.SessionID, len(i.Key.Headers), view.Genesis.Threshold)
+	}
+	if ejected := i.Key.GetQualified() & view.Registry.CollectEjected(session.getDealers()); ejected != 0 {
+		return newRejection(ErrDealerEjected, "dealers %v of session %s", ejected.ListIndices(), i.SessionID)
+	}
+	if i.Key.Dispute == nil {
+		return nil
+	}
+	if innocent := i.Key.Dispute.Ejected &^ view.Registry.CollectEjected(session.Members); innocent != 0 {
+		return newRejection(ErrInvalid, "the record of session %s lists members %v as ejected, but they have no verdict", i.SessionID, innocent.ListIndices())
+	}
+	return nil
+}
+
+// checkPublicKey requires a new public key for generation 0, and the vault's own for a reshare.
+func (i *Issue) checkPublicKey(view *View, session *closingSession) error {
+	var openIndex indexRow
+	switch isIssued, err := view.findRow(tablePublicKeys.newKey(i.Key.PublicKey), &openIndex); {
+	case err != nil:
+		return err
+	case session.Generation == 0 && isIssued:
+		return newRejection(ErrDuplicate, "public key %x belongs to another vault", i.Key.PublicKey)
+	case session.Generation > 0 && uint64(openIndex) != session.vault.Generations[0].OpenIndex:
+		return newRejection(ErrInvalid, "reshare %s changes the public key to %x", i.SessionID, i.Key.PublicKey)
+	}
+	return nil
+}
+
+func (i *Issue) checkRecovery(command *Command) error {
+	var expected, actual protocol.Digest
+	if i.Key.Dispute != nil {
+		expected = i.Key.Dispute.RecoveryDigest
+	}
+	if command.Recovery != nil {
+		actual = command.Recovery.ComputeDigest()
+	}
+	if actual != expected && !command.isReplay {
+		return newRejection(ErrInvalid, "the recovery data of session %s has digest %s, expected %s", i.SessionID, actual, expected)
+	}
+	return nil
+}
+
+// deleteRecovery drops the recovery row of size bytes. Size 0 means that there is none.
+func (t *transaction) deleteRecovery(issueIndex uint64, size int) {
+	if key := tableRecoveries.newIndexKey(issueIndex); size > 0 {
+		t.writer.Delete(key)
+		t.view.Counters.StoredBytes -= uint64(len(key) + size)
+	}
+}
+
+func (r *ReleaseRecovery) prepare(view *View, command *Command) (mutation, error) {
+	sizes, hasEffect := make([]int, len(r.IssueIndices)), command.isReplay
+	for position, issueIndex := range r.IssueIndices {
+		if issueIndex >= view.Size || position > 0 && issueIndex <= r.IssueIndices[position-1] {
+			return nil, newRejection(ErrInvalid, "issue index %d is out of range or not in ascending order", issueIndex)
+		}
+		recovery, err := view.findValue(tableRecoveries.newIndexKey(issueIndex))
+		if err != nil {
+			return nil, err
+		}
+		sizes[position], hasEffect = len(recovery), hasEffect || recovery != nil
+	}
+	if !hasEffect {
+		return nil, newRejection(ErrAlreadyApplied, "none of the %d keys has recovery data", len(r.IssueIndices))
+	}
+	return func(t *transaction) {
+		for position, issueIndex := range r.IssueIndices {
+			t.deleteRecovery(issueIndex, sizes[position])
+		}
+	}, nil
+}

@@ -1,0 +1,213 @@
+package ledger
+
+import (
+	"errors"
+
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+)
+
+func (o *Open) prepare(view *View, command *Command) (mutation, error) {
+	vault, err := view.GetVault(o.VaultHash)
+	if err != nil {
+		return nil, err
+	}
+	if err := o.checkVault(vault); err != nil {
+		return nil, err
+	}
+	isFirstSession := vault.LastOpenIndex == 0
+	if isFirstSession && !command.isReplay {
+		if err := view.checkNewOwner(command.Owner); err != nil {
+			return nil, err
+		}
+		vault.Owner = *command.Owner
+	}
+	members, err := o.drawMembers(view)
+	if err != nil {
+		return nil, err
+	}
+	return func(t *transaction) {
+		session := &Session{ID: o.DeriveSessionID(), OpenIndex: t.index, OpenTime: command.Time, VaultHash: o.VaultHash,
+			Generation: o.Generation, Attempt: o.Attempt, Curve: o.Curve, Version: view.ProtocolVersion, Members: members}
+		if vault.IsIssued() {
+			session.Previous = vault.GetCurrentGeneration()
+		}
+		t.insertRow(tableSessions.newIndexKey(t.index), session)
+		t.insertIndexRow(tableSessionIDs.newKey(session.ID[:]), t.index)
+		vault.Curve, vault.LastOpenIndex, vault.HasOpenSession = o.Curve, t.index, true
+		if isFirstSession {
+			t.insertRow(tableVaults.newKey(vault.Hash[:]), vault)
+			if !command.isReplay {
+				t.insertRow(newOwnerKey(vault.Owner), (*digestRow)(&vault.Hash))
+			}
+		} else {
+			t.writeRow(tableVaults.newKey(vault.Hash[:]), vault)
+		}
+		view.Registry.addReferences(members, 0, 1)
+		view.Counters.OpenSessions++
+		t.result.Session = session
+	}, nil
+}
+
+func (o *Open) checkVault(vault *Vault) error {
+	if _, err := group.Get(o.Curve); err != nil {
+		return newRejection(ErrInvalid, "%v", err)
+	}
+	switch expected := vault.PlanOpen(o.Curve); {
+	case (vault.IsIssued() || vault.HasOpenSession) && vault.Curve != o.Curve:
+		return newRejection(ErrCurveConflict, "the vault uses curve %s, not %s", vault.Curve, o.Curve)
+	case o.Generation < expected.Generation:
+		return newRejection(ErrAlreadyIssued, "generation %d is at ledger index %d", o.Generation, vault.Generations[o.Generation].IssueIndex)
+	case vault.HasOpenSession:
+		return newRejection(ErrSessionOpen, "session %s of the vault is open", expected.DeriveSessionID())
+	case o.Generation != expected.Generation || o.Attempt != expected.Attempt:
+		return newRejection(ErrStale, "generation and attempt are %d and %d, expected %d and %d", o.Generation, o.Attempt, expected.Generation, expected.Attempt)
+	}
+	return nil
+}
+
+func (v *View) checkNewOwner(owner *Owner) error {
+	if owner == nil {
+		return newRejection(ErrInvalid, "the first session of a vault has no owner")
+	}
+	if err := errors.Join(protocol.ValidateName("tenant name", owner.Tenant), protocol.ValidateVaultID(owner.VaultID)); err != nil {
+		return newRejection(ErrInvalid, "%v", err)
+	}
+	isBound, err := v.findRow(newOwnerKey(*owner), new(digestRow))
+	if isBound && err == nil {
+		return newRejection(ErrDuplicate, "the vault already has another hash; check that all replicas have the same referee secret")
+	}
+	return err
+}
+
+func (o *Open) drawMembers(view *View) ([]EpochID, error) {
+	getPool := view.Registry.getKeyPool
+	if o.Generation > 0 {
+		if err := o.VerifyDraw(view.Genesis); err != nil {
+			return nil, newRejection(ErrInvalid, "%v", err)
+		}
+		getPool = view.Registry.getResharePool
+	}
+	seed, err := o.DrawProof.ComputeOutput()
+	if err != nil {
+		return nil, newRejection(ErrInvalid, "draw proof: %v", err)
+	}
+	pool, err := getPool()
+	if err != nil {
+		return nil, err
+	}
+	return pool.drawCommittee(&seed), nil
+}
+
+func (v *View) requireSession(id protocol.SessionID) (*Session, error) {
+	session, err := v.FindSession(id)
+	if errors.Is(err, ErrNotFound) {
+		return nil, newRejection(ErrUnknownTarget, "no session has ID %s", id)
+	}
+	return session, err
+}
+
+// closingSession is the state that an Issue or Abort reads and replaces.
+type closingSession struct {
+	*Session
+	vault *Vault
+	// previous is the closure of the generation that a reshare replaces, and empty otherwise.
+	previous Closure
+}
+
+func (v *View) loadClosingSession(id protocol.SessionID) (*closingSession, error) {
+	session, err := v.requireSession(id)
+	if err != nil {
+		return nil, err
+	}
+	if session.State != SessionOpen {
+		return nil, newRejection(ErrSessionClosed, "session %s closed as %s at ledger index %d", id, session.State, session.CloseIndex)
+	}
+	closing := &closingSession{Session: session}
+	// A vault has one open session, so the generation that it replaces is still current.
+	if closing.vault, err = v.GetVault(session.VaultHash); err == nil && session.Generation > 0 {
+		err = v.readRow(tableClosures.newIndexKey(session.Previous.IssueIndex), &closing.previous)
+	}
+	return closing, err
+}
+
+func (s *closingSession) getDealers() []EpochID {
+	if s.Generation > 0 {
+		return s.previous.Members
+	}
+	return s.Members
+}
+
+func (s *closingSession) checkHeaderOrder(headers []protocol.Header) error {
+	var previous protocol.Index
+	for position := range headers {
+		dealer := headers[position].Dealer
+		if dealer <= previous || int(dealer) > len(s.Members) {
+			return newRejection(ErrInvalid, "dealer index %d of session %s is out of range or not in ascending order", dealer, s.ID)
+		}
+		previous = dealer
+	}
+	return nil
+}
+
+func (t *transaction) closeSession(s *closingSession, state SessionState) {
+	s.State, s.CloseIndex, s.vault.HasOpenSession = state, t.index, false
+	closure := &Closure{CloseIndex: t.index, OpenIndex: s.OpenIndex, State: state, Members: s.Members, PreviousMembers: s.previous.Members}
+	t.writeRow(tableSessions.newIndexKey(s.OpenIndex), s.Session)
+	t.writeRow(tableVaults.newKey(s.VaultHash[:]), s.vault)
+	t.insertRow(tableClosures.newIndexKey(t.index), closure)
+	t.view.Registry.transferKeyReferences(closure)
+	t.view.Registry.addReferences(s.Members, 0, -1)
+	t.view.Counters.OpenSessions--
+	t.result.Session, t.result.Closure = s.Session, closure
+}
+
+// transferKeyReferences moves an issued key's references from its previous committee to the new one.
+func (r *Registry) transferKeyReferences(closure *Closure) {
+	if closure.State.IsIssued() {
+		r.addReferences(closure.Members, 1, 0)
+		r.addReferences(closure.PreviousMembers, -1, 0)
+	}
+}
+
+func (a *Abort) prepare(view *View, _ *Command) (mutation, error) {
+	session, err := view.loadClosingSession(a.SessionID)
+	if err != nil {
+		return nil, err
+	}
+	if err := session.checkHeaderOrder(a.Headers); err != nil {
+		return nil, err
+	}
+	return func(t *transaction) {
+		session.vault.AbortCount++
+		view.Counters.AbortedSessions++
+		t.closeSession(session, SessionAborted)
+	}, nil
+}
+
+func (l *LateHeader) prepare(view *View, _ *Command) (mutation, error) {
+	session, err := view.requireSession(l.SessionID)
+	if err != nil {
+		return nil, err
+	}
+	if session.State == SessionOpen {
+		return nil, newRejection(ErrSessionOpen, "session %s has no closing record yet", l.SessionID)
+	}
+	descriptor, err := view.GetDescriptor(session)
+	if err != nil {
+		return nil, err
+	}
+	// Header signatures need only the context, so this check is the same in builds that lack the session's version.
+	if err := (&protocol.Session{Descriptor: descriptor, Context: descriptor.ComputeContext()}).VerifyHeader(&l.Header); err != nil {
+		return nil, newRejection(ErrInvalid, "%v", err)
+	}
+	switch known, err := view.FindHeader(session, l.Header.Dealer); {
+	case errors.Is(err, ErrNotFound):
+		return func(t *transaction) { t.insertRow(newLateHeaderKey(session.OpenIndex, l.Header.Dealer), &l.Header) }, nil
+	case err != nil:
+		return nil, err
+	case known.HasSameContent(&l.Header):
+		return nil, newRejection(ErrAlreadyApplied, "the ledger has this header of dealer %d", l.Header.Dealer)
+	}
+	return nil, newRejection(ErrHeaderConflict, "the ledger has another header of dealer %d in session %s", l.Header.Dealer, l.SessionID)
+}

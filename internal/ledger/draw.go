@@ -1,0 +1,144 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+// skipDivisor limits skipped operators to a fifth of the pool: skipping honest operators raises the liars' share.
+const skipDivisor = 5
+
+func (o *Open) computeDrawInput(clusterID protocol.ClusterID) []byte {
+	sessionID := o.DeriveSessionID()
+	input := protocol.ComputeDigest("draw", clusterID[:], sessionID[:])
+	return input[:]
+}
+
+// ProveDraw sets DrawProof from the other fields.
+func (o *Open) ProveDraw(clusterID protocol.ClusterID, vrfKey *signature.PrivateKey) {
+	o.DrawProof = vrfKey.ProveVRF(o.computeDrawInput(clusterID))
+}
+
+// VerifyDraw checks DrawProof. Apply does so only for a reshare, which hands over a live key.
+func (o *Open) VerifyDraw(genesis *protocol.Genesis) error {
+	if !signature.VerifyVRF(genesis.VRFKey, o.computeDrawInput(genesis.ClusterID), o.DrawProof) {
+		return fmt.Errorf("the draw proof of session %s is invalid", o.DeriveSessionID())
+	}
+	return nil
+}
+
+type candidate struct {
+	EpochID
+	domain string
+}
+
+// drawPool is the part of a draw that depends only on the registry, so it is computed once per registry change.
+type drawPool struct {
+	// candidates is in ascending operator order.
+	candidates    []candidate
+	committeeSize int
+	domainLimit   int
+}
+
+// domainSizes counts operators by failure domain.
+type domainSizes map[string]int
+
+// computeCapacity returns the size of the largest committee with at most domainLimit members per domain.
+func (d domainSizes) computeCapacity(domainLimit int) (capacity int) {
+	for _, size := range d {
+		capacity += min(size, domainLimit)
+	}
+	return capacity
+}
+
+func newDrawPool(registry *Registry, isReshare bool) (*drawPool, error) {
+	genesis := registry.genesis
+	pool := &drawPool{committeeSize: int(genesis.CommitteeSize), domainLimit: max(int(genesis.CommitteeSize-genesis.Threshold), 1)}
+	maxDomainLimit := pool.domainLimit
+	if genesis.AcceptFailureDomainRisk {
+		maxDomainLimit = pool.committeeSize
+	}
+	var drawable []*Operator
+	sizes := domainSizes{}
+	for _, operator := range registry.Operators {
+		if operator.IsDrawable() {
+			drawable = append(drawable, operator)
+			sizes[operator.FailureDomain]++
+		}
+	}
+	spareCapacity := sizes.computeCapacity(maxDomainLimit) - pool.committeeSize
+	if spareCapacity < 0 {
+		return nil, newRejection(ErrNoCommittee, "%d active, registered operators in %d failure domains cannot fill a committee of %d with at most %d per domain",
+			len(drawable), len(sizes), pool.committeeSize, maxDomainLimit)
+	}
+
+	isSkipped := map[protocol.OperatorID]bool{}
+	for _, operator := range listUnavailable(drawable) {
+		// A repair that drew lost operators would not restore the margin, so a reshare skips them all.
+		if len(isSkipped) >= len(drawable)/skipDivisor && (!isReshare || operator.Availability != AvailabilityLost) {
+			break
+		}
+		if sizes[operator.FailureDomain] <= maxDomainLimit {
+			if spareCapacity == 0 {
+				continue
+			}
+			spareCapacity--
+		}
+		sizes[operator.FailureDomain]--
+		isSkipped[operator.ID] = true
+	}
+	for sizes.computeCapacity(pool.domainLimit) < pool.committeeSize {
+		pool.domainLimit++
+	}
+	for _, operator := range drawable {
+		if !isSkipped[operator.ID] {
+			pool.candidates = append(pool.candidates, candidate{EpochID{operator.ID, operator.GetCurrentEpoch().Keys.Epoch}, operator.FailureDomain})
+		}
+	}
+	return pool, nil
+}
+
+// listUnavailable returns the operators that are not online: lost before offline, then by the age of the transition.
+func listUnavailable(operators []*Operator) []*Operator {
+	unavailable := slices.DeleteFunc(slices.Clone(operators), func(o *Operator) bool { return o.Availability == AvailabilityOnline })
+	slices.SortFunc(unavailable, func(a, b *Operator) int {
+		return cmp.Or(cmp.Compare(b.Availability, a.Availability), cmp.Compare(a.AvailabilityIndex, b.AvailabilityIndex), cmp.Compare(a.ID, b.ID))
+	})
+	return unavailable
+}
+
+// drawCommittee takes candidates in the order of a Fisher-Yates shuffle, passing over those whose domain is
+// full. It stores only the swapped positions, so its cost does not depend on the pool size.
+func (p *drawPool) drawCommittee(seed *[64]byte) []EpochID {
+	const wordsPerBlock = len(protocol.Digest{}) / 8
+	committee := make([]EpochID, 0, p.committeeSize)
+	swapped := make(map[int]int, p.committeeSize)
+	resolvePosition := func(position int) int {
+		if original, found := swapped[position]; found {
+			return original
+		}
+		return position
+	}
+	sizes := domainSizes{}
+	var block protocol.Digest
+	for step := 0; len(committee) < p.committeeSize; step++ {
+		if step%wordsPerBlock == 0 {
+			block = protocol.ComputeDigest("draw-block", seed[:], binary.AppendUvarint(nil, uint64(step/wordsPerBlock)))
+		}
+		// The modulo bias is below 2^-47 for the largest pool.
+		word := binary.BigEndian.Uint64(block[step%wordsPerBlock*8:])
+		position := step + int(word%uint64(len(p.candidates)-step))
+		drawn := &p.candidates[resolvePosition(position)]
+		swapped[position] = resolvePosition(step)
+		if sizes[drawn.domain] < p.domainLimit {
+			sizes[drawn.domain]++
+			committee = append(committee, drawn.EpochID)
+		}
+	}
+	return committee
+}

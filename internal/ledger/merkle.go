@@ -1,0 +1,95 @@
+package ledger
+
+import (
+	"fmt"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+// frontier holds, for each level, the hash of the last complete subtree. Appending a leaf and
+// computing the root need no other hashes.
+type frontier [64]tlog.Hash
+
+// ReadHashes implements tlog.HashReader for the last complete subtree of each level.
+func (f *frontier) ReadHashes(storedIndices []int64) ([]tlog.Hash, error) {
+	hashes := make([]tlog.Hash, len(storedIndices))
+	for position, storedIndex := range storedIndices {
+		level, _ := tlog.SplitStoredHashIndex(storedIndex)
+		hashes[position] = f[level]
+	}
+	return hashes, nil
+}
+
+// appendLeaf returns the concatenated hashes of the subtrees that the entry completes.
+func (f *frontier) appendLeaf(index uint64, entry []byte) ([]byte, error) {
+	hashes, err := tlog.StoredHashes(int64(index), entry, f)
+	copy(f[:], hashes)
+	return joinHashes(hashes), err
+}
+
+func (v *View) encodeGenesisEntry() []byte {
+	return wire.Encode(&Record{Body: &Genesis{Digest: v.genesisDigest}})
+}
+
+// readSubtreeHash returns the hash of the complete subtree with the given position in its level.
+func (v *View) readSubtreeHash(level int, position uint64) (tlog.Hash, error) {
+	lastIndex := (position+1)<<level - 1
+	if lastIndex == 0 {
+		return tlog.RecordHash(v.encodeGenesisEntry()), nil
+	}
+	key := tableHashes.newIndexKey(lastIndex)
+	row, err := v.findValue(key)
+	if err != nil {
+		return tlog.Hash{}, err
+	}
+	if len(row) < (level+1)*tlog.HashSize {
+		return tlog.Hash{}, newMissingRowError(key)
+	}
+	return tlog.Hash(row[level*tlog.HashSize:]), nil
+}
+
+func (v *View) readStoredHashes(storedIndices []int64) (hashes []tlog.Hash, err error) {
+	hashes = make([]tlog.Hash, len(storedIndices))
+	for index, storedIndex := range storedIndices {
+		level, position := tlog.SplitStoredHashIndex(storedIndex)
+		if uint64(position)+1 == v.Size>>level {
+			hashes[index] = v.frontier[level]
+		} else if hashes[index], err = v.readSubtreeHash(level, uint64(position)); err != nil {
+			return nil, err
+		}
+	}
+	return hashes, nil
+}
+
+func (v *View) loadFrontier() (err error) {
+	for level := 0; v.Size>>level > 0 && err == nil; level++ {
+		v.frontier[level], err = v.readSubtreeHash(level, v.Size>>level-1)
+	}
+	return err
+}
+
+// ComputeCheckpoint returns the unsigned checkpoint of the view. It reads nothing from the store.
+func (v *View) ComputeCheckpoint() *Checkpoint {
+	root, _ := tlog.TreeHash(int64(v.Size), &v.frontier) // Fails only if the hash reader does.
+	return &Checkpoint{Size: v.Size, Root: [32]byte(root)}
+}
+
+// ProveInclusion returns the proof that the view's checkpoint contains the entry at index.
+func (v *View) ProveInclusion(index uint64) (Proof, error) {
+	if index >= v.Size {
+		return nil, fmt.Errorf("ledger index %d: %w", index, ErrNotFound)
+	}
+	hashes, err := tlog.ProveRecord(int64(v.Size), int64(index), tlog.HashReaderFunc(v.readStoredHashes))
+	return joinHashes(hashes), err
+}
+
+// ProveConsistency returns the proof that the view's checkpoint extends the one of oldSize entries.
+func (v *View) ProveConsistency(oldSize uint64) (Proof, error) {
+	if oldSize == 0 || oldSize > v.Size {
+		return nil, fmt.Errorf("checkpoint of size %d in a ledger of size %d: %w", oldSize, v.Size, ErrNotFound)
+	}
+	hashes, err := tlog.ProveTree(int64(v.Size), int64(oldSize), tlog.HashReaderFunc(v.readStoredHashes))
+	return joinHashes(hashes), err
+}

@@ -1,0 +1,126 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+)
+
+// EndangeredKey is a current generation with too few live holders. View.GetSession(OpenIndex) names its vault.
+type EndangeredKey struct {
+	Generation
+	LiveHolderCount int
+}
+
+// RepairReport is the result of one pass over all current generations.
+type RepairReport struct {
+	// ScanSize is the ledger size that the report describes.
+	ScanSize uint64
+	// KeyCountByLiveHolders is a histogram, indexed by the number of live holders.
+	KeyCountByLiveHolders []uint64
+	// Repairable lists keys below the margin that can be reshared, fewest live holders first, then oldest first.
+	// It is truncated to the scan's limit, and RepairableCount is the total.
+	Repairable      []EndangeredKey
+	RepairableCount uint64
+	// Stranded likewise lists the keys with fewer than t holders that are neither removed nor lost.
+	// They are kept apart so that they cannot starve the repair of the others.
+	Stranded      []EndangeredKey
+	StrandedCount uint64
+	// Retirements holds a record to propose for each retiring operator on which no key's margin depends.
+	Retirements []*CompleteRetirement
+}
+
+// RepairScan finds the keys to reshare, in bounded steps and bounded memory. Live holder counts are
+// computed from the registry during the scan, so a departure rewrites no per-key state.
+// Scan again when View.HolderChangeIndex reaches ScanSize, and while keys or retiring operators remain.
+type RepairScan struct {
+	view                 *View
+	minLiveHolderCount   int
+	nextIndex            uint64
+	histogram            []uint64
+	repairable, stranded keyRanking
+	// isNeeded is indexed by operator ID: an endangered key or an open session names the operator.
+	isNeeded []bool
+}
+
+// NewRepairScan starts a scan for keys with fewer than minLiveHolderCount live holders, and keeps at most keyLimit.
+func (v *View) NewRepairScan(minLiveHolderCount, keyLimit int) (*RepairScan, error) {
+	sessions, err := v.ListOpenSessions()
+	if err != nil {
+		return nil, err
+	}
+	scan := &RepairScan{view: v, minLiveHolderCount: minLiveHolderCount, histogram: make([]uint64, v.Genesis.CommitteeSize+1),
+		repairable: keyRanking{limit: keyLimit}, stranded: keyRanking{limit: keyLimit}, isNeeded: make([]bool, len(v.Registry.Operators))}
+	for _, session := range sessions {
+		scan.markNeeded(session.Members)
+	}
+	return scan, nil
+}
+
+func (s *RepairScan) markNeeded(committee []EpochID) {
+	for _, member := range committee {
+		s.isNeeded[member.Operator] = true
+	}
+}
+
+// Advance reads at most MaxScanRowCount closures. It returns the report once the scan is complete, and nil before.
+func (s *RepairScan) Advance() (*RepairReport, error) {
+	nextIndex, err := s.view.ScanClosures(s.nextIndex, MaxScanRowCount, func(closure *Closure) bool {
+		if closure.IsCurrent() {
+			s.addKey(closure)
+		}
+		return true
+	})
+	if s.nextIndex = nextIndex; err != nil || nextIndex < s.view.Size {
+		return nil, err
+	}
+	report := &RepairReport{ScanSize: s.view.Size, KeyCountByLiveHolders: s.histogram,
+		Repairable: s.repairable.listKeys(), RepairableCount: s.repairable.totalCount,
+		Stranded: s.stranded.listKeys(), StrandedCount: s.stranded.totalCount}
+	for _, operator := range s.view.Registry.Operators {
+		if operator.Status == StatusRetiring && !s.isNeeded[operator.ID] {
+			report.Retirements = append(report.Retirements, &CompleteRetirement{Operator: operator.ID, ScanSize: s.view.Size})
+		}
+	}
+	return report, nil
+}
+
+func (s *RepairScan) addKey(closure *Closure) {
+	registry := s.view.Registry
+	key := EndangeredKey{Generation{closure.OpenIndex, closure.CloseIndex}, registry.CountLiveHolders(closure.Members)}
+	s.histogram[key.LiveHolderCount]++
+	if key.LiveHolderCount >= s.minLiveHolderCount {
+		return
+	}
+	s.markNeeded(closure.Members)
+	dealerCount := 0
+	for _, member := range closure.Members {
+		if operator := registry.Operators[member.Operator]; !operator.IsRemoved() && operator.Availability != AvailabilityLost {
+			dealerCount++
+		}
+	}
+	if dealerCount >= int(s.view.Genesis.Threshold) {
+		s.repairable.addKey(key)
+	} else {
+		s.stranded.addKey(key)
+	}
+}
+
+// keyRanking keeps the first limit keys of each live holder count.
+type keyRanking struct {
+	limit      int
+	totalCount uint64
+	buckets    [protocol.MaxCommitteeSize + 1][]EndangeredKey
+}
+
+func (r *keyRanking) addKey(key EndangeredKey) {
+	r.totalCount++
+	if bucket := &r.buckets[key.LiveHolderCount]; len(*bucket) < r.limit {
+		*bucket = append(*bucket, key)
+	}
+}
+
+func (r *keyRanking) listKeys() []EndangeredKey {
+	keys := slices.Concat(r.buckets[:]...)
+	return keys[:min(len(keys), r.limit)]
+}
