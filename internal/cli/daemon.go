@@ -19,8 +19,8 @@ type daemonConfig[T any] interface {
 	GetNode() *config.Node
 }
 
-// newRunCommand returns the "run" command of a role, which serves until SIGINT or SIGTERM.
-func newRunCommand[T any, P daemonConfig[T]](
+// NewRunCommand returns the "run" command of a role, which serves until SIGINT or SIGTERM.
+func NewRunCommand[T any, P daemonConfig[T]](
 	role string,
 	load func(path string, flags *pflag.FlagSet) (P, error),
 	run func(context.Context, P, *telemetry.Telemetry) error,

@@ -19,13 +19,13 @@ import (
 )
 
 func newCoordinatorCommand() *cobra.Command {
-	return newCommandGroup("coordinator", "Relay the messages of sessions", newRunCommand("coordinator", config.LoadCoordinator, coordinator.Run))
+	return newCommandGroup("coordinator", "Relay the messages of sessions", NewRunCommand("coordinator", config.LoadCoordinator, coordinator.Run))
 }
 
 func newOperatorCommand() *cobra.Command {
 	return newCommandGroup("operator", "Set up, run and inspect an operator",
 		newOperatorInitCommand(),
-		newRunCommand("operator", config.LoadOperator, operator.Run),
+		NewRunCommand("operator", config.LoadOperator, operator.Run),
 		newOperatorStatusCommand(),
 		newOperatorRotateCommand(),
 		newOperatorReplayCommand(),

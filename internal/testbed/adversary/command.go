@@ -1,0 +1,124 @@
+package adversary
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fuller-keyforge/keyforge/internal/cli"
+	"github.com/fuller-keyforge/keyforge/internal/config"
+	coordinatordaemon "github.com/fuller-keyforge/keyforge/internal/coordinator"
+	"github.com/fuller-keyforge/keyforge/internal/daemon"
+	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	operatordaemon "github.com/fuller-keyforge/keyforge/internal/operator"
+	"github.com/fuller-keyforge/keyforge/internal/telemetry"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
+)
+
+// NewCommand returns the hidden command with which the testbed starts a cheating node:
+//
+//	adversary operator|coordinator --config FILE --plan DIRECTORY
+func NewCommand() *cobra.Command {
+	var directory string
+	operatorCommand := cli.NewRunCommand("cheating operator", config.LoadOperator,
+		func(ctx context.Context, settings *config.Operator, t *telemetry.Telemetry) error {
+			return runProcess(directory, &settings.Node, NewOperator, func(middleware daemon.Middleware) error {
+				return operatordaemon.RunWithMiddleware(ctx, settings, t, middleware)
+			})
+		})
+	coordinatorCommand := cli.NewRunCommand("cheating coordinator", config.LoadCoordinator,
+		func(ctx context.Context, settings *config.Coordinator, t *telemetry.Telemetry) error {
+			return runProcess(directory, &settings.Node, NewCoordinator, func(middleware daemon.Middleware) error {
+				return coordinatordaemon.RunWithMiddleware(ctx, settings, t, middleware)
+			})
+		})
+	operatorCommand.Use, coordinatorCommand.Use = "operator --config FILE --plan DIRECTORY", "coordinator --config FILE --plan DIRECTORY"
+	parent := &cobra.Command{Use: "adversary", Short: "Run a cheating node", Hidden: true}
+	parent.PersistentFlags().StringVar(&directory, "plan", "", "directory of the cheat plan and the event log (required)")
+	parent.AddCommand(operatorCommand, coordinatorCommand)
+	return parent
+}
+
+// process is the Coalition and the daemon.Middleware of a cheating process.
+type process struct {
+	Interceptor
+	newInterceptor func(Options) Interceptor
+	node           *config.Node
+	directory      string
+	logger         *slog.Logger
+	events         *cheat.Log
+	plan           *cheat.Plan
+	// planFile describes the file that plan was read from.
+	planFile os.FileInfo
+}
+
+func runProcess(directory string, node *config.Node, newInterceptor func(Options) Interceptor, run func(daemon.Middleware) error) (err error) {
+	p := &process{newInterceptor: newInterceptor, node: node, directory: directory}
+	if err := p.refreshPlan(); err != nil {
+		return err
+	}
+	if p.events, err = cheat.OpenLog(directory); err != nil {
+		return err
+	}
+	return errors.Join(run(p), p.events.Close())
+}
+
+// WrapSender implements daemon.Middleware.
+func (p *process) WrapSender(environment *daemon.Environment, network message.Sender) message.Sender {
+	p.logger = environment.Logger
+	p.Interceptor = p.newInterceptor(Options{
+		Name: p.node.Name, Genesis: environment.Genesis, Loop: environment.Loop, Network: network, Coalition: p, Logger: p.logger,
+	})
+	return p.Interceptor
+}
+
+func (p *process) refreshPlan() error {
+	file, err := os.Stat(cheat.GetPlanPath(p.directory))
+	if err != nil {
+		return fmt.Errorf("find the cheat plan in --plan %q: %w", p.directory, err)
+	}
+	if p.plan != nil && os.SameFile(file, p.planFile) && file.ModTime().Equal(p.planFile.ModTime()) {
+		return nil
+	}
+	plan, err := cheat.ReadPlan(p.directory)
+	if err == nil {
+		p.plan, p.planFile = plan, file
+	}
+	return err
+}
+
+// GetPlan implements Coalition.
+func (p *process) GetPlan() *cheat.Plan {
+	if err := p.refreshPlan(); err != nil {
+		p.logger.Error("using the previous cheat plan", "error", err)
+	}
+	return p.plan
+}
+
+// GetTime implements Coalition.
+func (*process) GetTime() time.Time { return time.Now() }
+
+// LoadKeys implements Coalition. Only operators lend their keys to other nodes.
+func (p *process) LoadKeys(name string) (*identity.KeyFile, error) {
+	if name == p.node.Name {
+		return identity.ReadKeyFile(p.node.KeyFile)
+	}
+	settings, err := config.LoadOperator(p.plan.ConfigPaths[name], nil)
+	if err != nil {
+		return nil, fmt.Errorf("load the keys of %s: %w", name, err)
+	}
+	return identity.ReadKeyFile(settings.KeyFile)
+}
+
+// ReportEvent implements Coalition.
+func (p *process) ReportEvent(event cheat.Event) {
+	if err := p.events.Append(event); err != nil {
+		p.logger.Error("cannot record a cheat", "behavior", event.Behavior, "error", err)
+	}
+}

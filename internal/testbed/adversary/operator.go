@@ -1,0 +1,190 @@
+package adversary
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
+)
+
+// operator intercepts an operator's session messages. All others, such as heartbeats, pass.
+type operator struct {
+	cheater
+	// sessions holds nil for a session in which the operator is honest.
+	sessions *simplelru.LRU[protocol.SessionID, *operatorSession]
+	// peers lists the connected nodes, for the garbage behavior.
+	peers []signature.PublicKey
+}
+
+// operatorSession is the state of a session in which the operator cheats.
+type operatorSession struct {
+	*sessionPlan
+	group *cheat.Group
+	// dealer is the operator's dealer index, or 0 if it only receives a reshare.
+	dealer protocol.Index
+	// dealing is the one that the operator has sent. Its shares for victims are invalid.
+	dealing *protocol.Dealing
+	victims protocol.IndexSet
+	// constants holds those of the dealings that the leader has served.
+	constants constantTerms
+}
+
+// NewOperator returns the interceptor of an operator.
+func NewOperator(options Options) Interceptor {
+	sessions, _ := simplelru.NewLRU[protocol.SessionID, *operatorSession](maxTrackedSessions, nil) // Fails only for a size below 1.
+	return &operator{cheater: newCheater(options), sessions: sessions}
+}
+
+// WrapHandler implements Interceptor.
+func (o *operator) WrapHandler(node message.Handler) message.Handler {
+	o.Handler = node
+	o.startGarbage()
+	return o
+}
+
+// openSession decides once per session whether the operator cheats, and returns nil if it does not.
+func (o *operator) openSession(descriptor *protocol.Descriptor) *operatorSession {
+	s, isKnown := o.sessions.Get(descriptor.SessionID)
+	if isKnown {
+		return s
+	}
+	if plan := o.planSession(descriptor); plan != nil && plan.groups[o.key] != nil {
+		s = &operatorSession{sessionPlan: plan, group: plan.groups[o.key], dealer: protocol.FindIndex(plan.GetDealers(), o.key)}
+	}
+	o.sessions.Add(descriptor.SessionID, s)
+	return s
+}
+
+func (o *operator) findSession(id protocol.SessionID) *operatorSession {
+	s, _ := o.sessions.Get(id)
+	return s
+}
+
+func (o *operator) reportStage(s *operatorSession, stage cheat.Stage) {
+	o.reportCheat(s.sessionPlan, o.key, stage, s.victims)
+}
+
+// HandleMessage implements message.Handler.
+func (o *operator) HandleMessage(from signature.PublicKey, received message.Message) {
+	switch m := received.(type) {
+	case *message.DealRequest:
+		if s := o.openSession(&m.Signed.Descriptor); s != nil && s.group.Behavior == cheat.Silent {
+			o.reportStage(s, cheat.StageInjected)
+			return
+		}
+	case *message.DisputeUpdate:
+		if s := o.openSession(&m.Signed.Descriptor); s != nil {
+			o.handleUpdate(s, from, *m)
+			return
+		}
+	default:
+		if id, isProposal := getProposalSessionID(received); isProposal {
+			if s := o.findSession(id); s != nil && !o.admitProposal(s, from) {
+				return
+			}
+		}
+	}
+	o.Handler.HandleMessage(from, received)
+}
+
+// admitProposal reports whether the honest node may answer a coordinator's proposal.
+func (o *operator) admitProposal(s *operatorSession, coordinator signature.PublicKey) bool {
+	switch s.group.Behavior {
+	case cheat.Silent:
+		return false
+	case cheat.FalseAccusation, cheat.AccusationFlood, cheat.WithholdAnswer, cheat.InvalidJustification, cheat.BiasKey:
+		// These cheats take place in a dispute.
+		o.Network.Send(coordinator, &message.Refusal{SessionID: s.SessionID})
+		return false
+	}
+	// Only the proposal of a reshare can leave out a dealer.
+	if s.victims != 0 && !s.IsReshare() {
+		o.reportStage(s, cheat.StageDelivered)
+	}
+	return true
+}
+
+func (o *operator) handleUpdate(s *operatorSession, leader signature.PublicKey, update message.DisputeUpdate) {
+	if s.victims != 0 && update.Held.Contains(s.dealer) {
+		o.reportStage(s, cheat.StageDelivered)
+	}
+	// The node acknowledges only the dealings that it receives, and each omission is a missing-share complaint.
+	var accused protocol.IndexSet
+	switch s.group.Behavior {
+	case cheat.Silent:
+		o.reportStage(s, cheat.StageInjected)
+		return
+	case cheat.AccusationFlood:
+		o.reportStage(s, cheat.StageInjected)
+		accused = s.honestDealers
+	case cheat.WithholdAnswer, cheat.InvalidJustification:
+		accused = s.selectDealers(s.group) // The leader then asks the group for justifications.
+	case cheat.BiasKey:
+		s.constants.recordDealings(s.Session, update.Dealings)
+		accused = s.selectDealers(s.group)
+	case cheat.RogueKey:
+		s.constants.recordDealings(s.Session, update.Dealings)
+		update.NeedDealing = update.NeedDealing || s.dealing == nil && s.dealer != 0
+	case cheat.FalseAccusation:
+		o.accuseFalsely(s, leader, update.Dealings)
+	}
+	update.Dealings = slices.DeleteFunc(slices.Clone(update.Dealings), func(dealing protocol.Dealing) bool { return accused.Contains(dealing.Header.Dealer) })
+	o.Handler.HandleMessage(leader, &update)
+}
+
+// Send implements message.Sender.
+func (o *operator) Send(to signature.PublicKey, sent message.Message) {
+	var s *operatorSession
+	var deadline time.Duration
+	switch m := sent.(type) {
+	case *message.DealResponse:
+		if s, deadline = o.findSession(m.SessionID), dkg.MinGracePeriod; s != nil {
+			dealing := o.substituteDealing(s, &m.Dealing)
+			if dealing == nil {
+				return
+			}
+			sent = &message.DealResponse{SessionID: m.SessionID, Dealing: *dealing}
+		}
+		if o.names[to] == "" { // The leader waits half a complaint window for dealings.
+			deadline = dkg.MinComplaintWindow / 2
+		}
+	case *message.Endorsement:
+		s, deadline = o.findSession(m.SessionID), dkg.MinGracePeriod
+	case *message.AcknowledgementSubmission:
+		s, deadline = o.findSession(m.SessionID), dkg.MinComplaintWindow
+	case *message.JustificationSubmission:
+		if s, deadline = o.findSession(m.SessionID), dkg.MinComplaintWindow; s != nil {
+			justification := o.substituteJustification(s, &m.Justification)
+			if justification == nil {
+				return
+			}
+			sent = &message.JustificationSubmission{SessionID: m.SessionID, Justification: *justification}
+		}
+	case *message.EvidenceSubmission:
+		if o.isColluding(m.Culprit) {
+			return
+		}
+	}
+	if s == nil || s.group.Behavior != cheat.Late {
+		o.Network.Send(to, sent)
+		return
+	}
+	o.reportStage(s, cheat.StageInjected)
+	// Each message is sent between 25% before and 25% after its deadline's floor.
+	factor := 0.75 + s.newRandom("delay "+string(message.Append(nil, sent)[:1])).Float64()/2
+	o.Loop.Schedule(time.Duration(factor*float64(deadline)), func() { o.Network.Send(to, sent) })
+}
+
+// isColluding reports whether this operator and the other both cheat for the whole run.
+func (o *operator) isColluding(other signature.PublicKey) bool {
+	isListed := func(name string) bool {
+		return slices.ContainsFunc(o.Coalition.GetPlan().Groups, func(group cheat.Group) bool { return slices.Contains(group.Nodes, name) })
+	}
+	return isListed(o.Name) && isListed(o.names[other])
+}
