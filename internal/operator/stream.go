@@ -123,7 +123,7 @@ func (s *outcomeStream) handleBatch(replica int, batch *message.OutcomeBatch) {
 		return
 	}
 	s.timer.Stop()
-	position, err := n.advancePosition(batch, !s.isVerified)
+	position, err := advancePosition(n.options.Genesis, n.shares.GetPosition(), batch, !s.isVerified)
 	if err != nil {
 		s.refuseBatch(err)
 		return
