@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"net"
 	"slices"
 
@@ -15,6 +16,8 @@ const MaxAddressSize = 262
 // An admission is not an Action, because protocol.Admission carries its own signatures; see Admit.
 type Action interface {
 	wire.Value
+	// Describe says in the past tense what the administrators did.
+	Describe() string
 	prepareAction(view *View) (mutation, error)
 }
 
@@ -92,6 +95,14 @@ func (r *Retire) Transcode(c *wire.Codec) {
 	c.Bool(&r.Immediate)
 }
 
+// Describe implements Action.
+func (r *Retire) Describe() string {
+	if r.Immediate {
+		return "retired operator " + r.Operator + " immediately"
+	}
+	return "started the retirement of operator " + r.Operator
+}
+
 func (r *Retire) prepareAction(view *View) (mutation, error) {
 	operator := view.Registry.FindOperatorByName(r.Operator)
 	status := StatusRetiring
@@ -124,6 +135,11 @@ type AddTenant struct {
 	protocol.Party
 }
 
+// Describe implements Action.
+func (a *AddTenant) Describe() string {
+	return fmt.Sprintf("added tenant %s with key %s", a.Name, a.Key)
+}
+
 func (a *AddTenant) prepareAction(view *View) (mutation, error) {
 	if err := protocol.ValidateName("tenant name", a.Name); err != nil {
 		return nil, newRejection(ErrInvalid, "%v", err)
@@ -147,6 +163,9 @@ type RevokeTenant struct {
 
 // Transcode implements wire.Value.
 func (r *RevokeTenant) Transcode(c *wire.Codec) { c.String(&r.Name, protocol.MaxNameSize) }
+
+// Describe implements Action.
+func (r *RevokeTenant) Describe() string { return "revoked tenant " + r.Name }
 
 func (r *RevokeTenant) prepareAction(view *View) (mutation, error) {
 	tenant := view.Registry.findActiveTenant(r.Name)
@@ -172,6 +191,9 @@ func (s *SetAddress) Transcode(c *wire.Codec) {
 	c.String(&s.Address, MaxAddressSize)
 	c.String(&s.APIAddress, MaxAddressSize)
 }
+
+// Describe implements Action.
+func (s *SetAddress) Describe() string { return fmt.Sprintf("moved node %s to %q", s.Node, s.Address) }
 
 func (s *SetAddress) prepareAction(view *View) (mutation, error) {
 	isNode := func(party protocol.Party) bool { return party.Name == s.Node }
@@ -202,6 +224,11 @@ type SetProtocolVersion struct {
 
 // Transcode implements wire.Value.
 func (s *SetProtocolVersion) Transcode(c *wire.Codec) { wire.Uint(c, &s.Version) }
+
+// Describe implements Action.
+func (s *SetProtocolVersion) Describe() string {
+	return fmt.Sprintf("selected protocol version %d", s.Version)
+}
 
 // prepareAction accepts versions that this build lacks, because replicas of different builds must agree.
 // View.Check refuses them.

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/fuller-keyforge/keyforge/internal/kv"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
@@ -19,7 +18,7 @@ import (
 // Ledger applies commands. Apply, Replay, Publish and Reload must not run concurrently with each other.
 // GetView is safe from any goroutine.
 type Ledger struct {
-	store     kv.Reader
+	store     Reader
 	applied   View
 	published atomic.Pointer[View]
 }
@@ -41,7 +40,7 @@ type Result struct {
 }
 
 // Load returns the ledger in store, which it does not write. A store without ledger rows holds the genesis state.
-func Load(store kv.Reader, genesis *protocol.Genesis) (*Ledger, error) {
+func Load(store Reader, genesis *protocol.Genesis) (*Ledger, error) {
 	l := &Ledger{store: store, applied: View{Genesis: genesis}}
 	if err := l.Reload(); err != nil {
 		return nil, err
@@ -72,7 +71,7 @@ func (l *Ledger) GetView() *View { return l.published.Load() }
 
 // Apply runs one encoded Command. The batch must show the writes of all earlier commands.
 // A refusal is reported in the result. After an error the caller must discard the batch and stop.
-func (l *Ledger) Apply(batch kv.ReadWriter, encoded []byte) (Result, error) {
+func (l *Ledger) Apply(batch Batch, encoded []byte) (Result, error) {
 	if len(encoded) > 0 && encoded[0] > FormatVersion {
 		return Result{}, fmt.Errorf("a command has format version %d, this build reads %d; upgrade this replica", encoded[0], FormatVersion)
 	}
@@ -84,11 +83,11 @@ func (l *Ledger) Apply(batch kv.ReadWriter, encoded []byte) (Result, error) {
 }
 
 // Replay is Apply for a decoded entry of a ledger export, which has no owners and no recovery data.
-func (l *Ledger) Replay(batch kv.ReadWriter, record Record) (Result, error) {
+func (l *Ledger) Replay(batch Batch, record Record) (Result, error) {
 	return l.applyCommand(batch, &Command{Record: record, isReplay: true})
 }
 
-func (l *Ledger) applyCommand(batch kv.ReadWriter, command *Command) (Result, error) {
+func (l *Ledger) applyCommand(batch Batch, command *Command) (Result, error) {
 	view := &l.applied
 	view.reader = batch
 	applyBody, err := command.Body.prepare(view, command)

@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/fuller-keyforge/keyforge/internal/kv"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
@@ -54,7 +53,7 @@ func (t *transaction) writeSummary() error {
 	return nil
 }
 
-func loadView(store kv.Reader, genesis *protocol.Genesis) (*View, error) {
+func loadView(store Reader, genesis *protocol.Genesis) (*View, error) {
 	digest := genesis.ComputeDigest()
 	view := &View{Genesis: genesis, Registry: newRegistry(genesis), reader: store, summary: new(summary),
 		head: head{genesisDigest: digest, Size: 1, ProtocolVersion: genesis.ProtocolVersion, highestVersion: genesis.ProtocolVersion}}

@@ -10,6 +10,19 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
+// Reader is the part of kv.Reader that the ledger uses.
+type Reader interface {
+	Get(key []byte) ([]byte, error)
+	Scan(start, end []byte, visit kv.Visitor) error
+}
+
+// Batch is the part of kv.ReadWriter that the ledger uses.
+type Batch interface {
+	Reader
+	Set(key, value []byte)
+	Delete(key []byte)
+}
+
 // KeyPrefix is the first byte of every key that the ledger stores.
 const KeyPrefix = 'l'
 

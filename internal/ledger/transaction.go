@@ -3,7 +3,6 @@ package ledger
 import (
 	"maps"
 
-	"github.com/fuller-keyforge/keyforge/internal/kv"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -13,7 +12,7 @@ type mutation func(*transaction)
 // transaction applies one record to the unpublished view and to the batch.
 type transaction struct {
 	view   *View
-	writer kv.Writer
+	writer Batch
 	// index is the ledger index of the record.
 	index            uint64
 	result           Result

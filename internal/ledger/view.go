@@ -3,7 +3,6 @@ package ledger
 import (
 	"fmt"
 
-	"github.com/fuller-keyforge/keyforge/internal/kv"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
@@ -54,7 +53,7 @@ type View struct {
 	Genesis  *protocol.Genesis
 	Registry *Registry
 
-	reader   kv.Reader
+	reader   Reader
 	frontier frontier
 	summary  *summary
 	// encodeBuffer is used only by Apply.

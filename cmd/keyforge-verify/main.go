@@ -1,0 +1,96 @@
+// Command keyforge-verify is the outside checker: it verifies exported evidence, keys and ledgers offline.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fuller-keyforge/keyforge/internal/command"
+	"github.com/fuller-keyforge/keyforge/internal/fileio"
+	"github.com/fuller-keyforge/keyforge/verify"
+)
+
+const maxGenesisSize = 256 << 20
+
+func main() { command.RunMain(runProgram) }
+
+func runProgram(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
+	root := &cobra.Command{
+		Use:   "keyforge-verify",
+		Short: "Verify exported evidence, keys and ledgers offline",
+		Long: "Verify exported evidence, keys and ledgers offline, trusting only the genesis file.\n" +
+			"FILE may be - for standard input. The exit status is 0 if the file is valid, 1 if not, and 2 for a usage error.",
+	}
+	var scratchDirectory string
+	ledgerCommand := newCheckCommand("ledger", "Replay the output of `keyforge ledger export`: checkpoint, draws, keys and verdicts",
+		func(ctx context.Context, checker *verify.Checker, input io.Reader) (fmt.Stringer, error) {
+			return checker.VerifyLedger(ctx, input, scratchDirectory)
+		})
+	ledgerCommand.Flags().StringVar(&scratchDirectory, "scratch-directory", "", "directory for a temporary file of about the export's size (default $TMPDIR)")
+	root.AddCommand(
+		newCheckCommand("evidence", "Judge the output of `keyforge evidence export`",
+			func(_ context.Context, checker *verify.Checker, input io.Reader) (fmt.Stringer, error) {
+				return checker.VerifyEvidence(input)
+			}),
+		newCheckCommand("key", "Verify every generation in the output of `keyforge key export`",
+			func(_ context.Context, checker *verify.Checker, input io.Reader) (fmt.Stringer, error) {
+				return checker.VerifyKey(input)
+			}),
+		ledgerCommand,
+		command.NewVersionCommand(),
+	)
+	return command.Execute(ctx, root, arguments, stdout, stderr)
+}
+
+type checkFunc func(ctx context.Context, checker *verify.Checker, input io.Reader) (report fmt.Stringer, err error)
+
+func newCheckCommand(kind, summary string, check checkFunc) *cobra.Command {
+	cmd := &cobra.Command{Use: kind + " FILE --genesis FILE", Short: summary, Args: cobra.ExactArgs(1)}
+	genesisPath := cmd.Flags().String("genesis", "", "genesis file of the cluster, obtained from a source that you trust (required)")
+	printsJSON := cmd.Flags().Bool("json", false, "print the report as JSON")
+	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
+		if *genesisPath == "" {
+			return command.NewUsageError("--genesis is required")
+		}
+		checker, err := loadChecker(*genesisPath)
+		if err != nil {
+			return err
+		}
+		input := cmd.InOrStdin()
+		if arguments[0] != "-" {
+			file, err := os.Open(arguments[0])
+			if err != nil {
+				return err
+			}
+			defer func() { _ = file.Close() }()
+			input = file
+		}
+		report, err := check(cmd.Context(), checker, input)
+		if err != nil {
+			return fmt.Errorf("%s %s is not verified: %w", kind, arguments[0], err)
+		}
+		if *printsJSON {
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "The %s is valid.\n%s\n", kind, report)
+		return err
+	}
+	return cmd
+}
+
+func loadChecker(genesisPath string) (*verify.Checker, error) {
+	content, err := fileio.ReadFile(genesisPath, maxGenesisSize)
+	if err != nil {
+		return nil, fmt.Errorf("read the genesis: %w", err)
+	}
+	checker, err := verify.NewChecker(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", genesisPath, err)
+	}
+	return checker, nil
+}

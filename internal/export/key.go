@@ -1,0 +1,97 @@
+package export
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+// Constants of the key file. A generation of 31 members takes about 80 KB.
+const (
+	KeyFormat      = "keyforge-key/1"
+	MaxKeyFileSize = 128 << 20
+)
+
+// KeyFile holds every generation of one key, with proofs that a checkpoint contains them.
+type KeyFile struct {
+	Format  string `json:"format"`
+	VaultID string `json:"vault_id"`
+	// VaultSalt opens the vault hash of the descriptors to VaultID.
+	VaultSalt   protocol.Digest   `json:"vault_salt"`
+	Curve       group.ID          `json:"curve"`
+	PublicKey   Hex               `json:"public_key"`
+	Checkpoint  ledger.Checkpoint `json:"checkpoint"`
+	Generations []KeyGeneration   `json:"generations"`
+}
+
+// KeyGeneration holds canonical encodings.
+type KeyGeneration struct {
+	Descriptor Hex `json:"descriptor"`
+	// Credentials are those of the members, in index order.
+	Credentials []Hex       `json:"credentials"`
+	Open        ProvedEntry `json:"open"`
+	Issue       ProvedEntry `json:"issue"`
+}
+
+// ProvedEntry is a ledger entry with its inclusion proof.
+type ProvedEntry struct {
+	Index uint64 `json:"index"`
+	Entry Hex    `json:"entry"`
+	Proof Hex    `json:"proof"`
+}
+
+// ReadKey parses a key file.
+func ReadKey(input io.Reader) (*KeyFile, error) {
+	file := new(KeyFile)
+	return file, readJSON(input, MaxKeyFileSize, KeyFormat, file)
+}
+
+// WriteKey writes the file of a vault of view. checkpoint must be the view's, and salt the vault's.
+// It returns ledger.ErrNotFound if the vault has no key.
+func WriteKey(output io.Writer, view *ledger.View, vault *ledger.Vault, salt protocol.Digest, checkpoint *ledger.Checkpoint) error {
+	if !vault.IsIssued() {
+		return fmt.Errorf("key of the vault: %w", ledger.ErrNotFound)
+	}
+	file := &KeyFile{Format: KeyFormat, VaultID: vault.Owner.VaultID, VaultSalt: salt, Curve: vault.Curve, Checkpoint: *checkpoint}
+	for _, generation := range vault.Generations {
+		key, err := view.GetKey(generation)
+		if err != nil {
+			return err
+		}
+		exported, err := newKeyGeneration(view, key)
+		if err != nil {
+			return err
+		}
+		file.PublicKey, file.Generations = key.Record.PublicKey, append(file.Generations, exported)
+	}
+	return WriteJSON(output, file)
+}
+
+func newKeyGeneration(view *ledger.View, key *ledger.Key) (generation KeyGeneration, err error) {
+	generation.Descriptor = wire.Encode(key.Descriptor)
+	credentials, err := view.ListCredentials(key.Session.Members)
+	if err != nil {
+		return generation, err
+	}
+	for position := range credentials {
+		generation.Credentials = append(generation.Credentials, wire.Encode(&credentials[position]))
+	}
+	if generation.Open, err = proveEntry(view, key.Session.OpenIndex); err != nil {
+		return generation, err
+	}
+	generation.Issue, err = proveEntry(view, key.Session.CloseIndex)
+	return generation, err
+}
+
+func proveEntry(view *ledger.View, index uint64) (ProvedEntry, error) {
+	entry, err := view.GetEntry(index)
+	if err != nil {
+		return ProvedEntry{}, err
+	}
+	proof, err := view.ProveInclusion(index)
+	return ProvedEntry{Index: index, Entry: entry, Proof: Hex(proof)}, err
+}

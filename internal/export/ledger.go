@@ -1,0 +1,103 @@
+package export
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+)
+
+// LedgerFormat identifies a ledger file: a line with a checkpoint, then one line per entry of that checkpoint.
+const LedgerFormat = "keyforge-ledger/1"
+
+const (
+	entryPrefixFormat = `{"index":%d,"entry":"`
+	entrySuffix       = `"}`
+	maxLineSize       = 2*ledger.MaxRecordSize + 64
+	writeBufferSize   = 256 << 10
+)
+
+type ledgerHeader struct {
+	Format     string            `json:"format"`
+	Checkpoint ledger.Checkpoint `json:"checkpoint"`
+}
+
+// WriteLedger streams the entries of checkpoint, which view must contain, in writes of at most 256 KiB.
+func WriteLedger(output io.Writer, view *ledger.View, checkpoint *ledger.Checkpoint) error {
+	buffered := bufio.NewWriterSize(output, writeBufferSize)
+	if err := json.NewEncoder(buffered).Encode(ledgerHeader{Format: LedgerFormat, Checkpoint: *checkpoint}); err != nil {
+		return err
+	}
+	var line []byte
+	for index := range checkpoint.Size {
+		entry, err := view.GetEntry(index)
+		if err != nil {
+			return err
+		}
+		line = append(hex.AppendEncode(fmt.Appendf(line[:0], entryPrefixFormat, index), entry), entrySuffix+"\n"...)
+		if _, err := buffered.Write(line); err != nil {
+			return err
+		}
+	}
+	return buffered.Flush()
+}
+
+// LedgerReader reads a ledger file one entry at a time.
+type LedgerReader struct {
+	// Checkpoint is the file's unverified checkpoint.
+	Checkpoint ledger.Checkpoint
+
+	lines     *bufio.Scanner
+	nextIndex uint64
+}
+
+// NewLedgerReader reads the first line of a ledger file.
+func NewLedgerReader(input io.Reader) (*LedgerReader, error) {
+	lines := bufio.NewScanner(input)
+	lines.Buffer(make([]byte, maxLineSize), maxLineSize)
+	lines.Scan()
+	var header ledgerHeader
+	if err := errors.Join(lines.Err(), decodeStrictJSON(lines.Bytes(), LedgerFormat, &header)); err != nil {
+		return nil, fmt.Errorf("line 1: %w", err)
+	}
+	return &LedgerReader{Checkpoint: header.Checkpoint, lines: lines}, nil
+}
+
+// ReadEntry returns the next encoded record, which the caller owns. It returns io.EOF
+// only if the file ends exactly after the checkpoint's last entry.
+func (r *LedgerReader) ReadEntry() ([]byte, error) {
+	hasLine, lineNumber := r.lines.Scan(), r.nextIndex+2
+	switch isComplete := r.nextIndex == r.Checkpoint.Size; {
+	case r.lines.Err() != nil:
+		return nil, fmt.Errorf("line %d (the limit is %d bytes): %w", lineNumber, maxLineSize, r.lines.Err())
+	case isComplete && hasLine:
+		return nil, fmt.Errorf("line %d follows the last of the checkpoint's %d entries", lineNumber, r.Checkpoint.Size)
+	case isComplete:
+		return nil, io.EOF
+	case !hasLine:
+		return nil, fmt.Errorf("the file is truncated: it has %d of the checkpoint's %d entries; export it again", r.nextIndex, r.Checkpoint.Size)
+	}
+	prefix := fmt.Appendf(nil, entryPrefixFormat, r.nextIndex)
+	digits, hasPrefix := bytes.CutPrefix(r.lines.Bytes(), prefix)
+	digits, hasSuffix := bytes.CutSuffix(digits, []byte(entrySuffix))
+	entry, err := hex.AppendDecode(nil, digits)
+	if !hasPrefix || !hasSuffix || err != nil || hasUppercaseDigit(digits) {
+		return nil, fmt.Errorf("line %d is not of the form %s<lowercase hex>%s", lineNumber, prefix, entrySuffix)
+	}
+	r.nextIndex++
+	return entry, nil
+}
+
+func hasUppercaseDigit(digits []byte) bool {
+	for digit := byte('A'); digit <= 'F'; digit++ {
+		if bytes.IndexByte(digits, digit) >= 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,63 @@
+package verify
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/fuller-keyforge/keyforge/internal/export"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+)
+
+// Conviction says who provably did what.
+type Conviction struct {
+	Operator string `json:"operator"`
+	// SigningKey and SessionID are hexadecimal.
+	SigningKey string `json:"signing_key"`
+	Offense    string `json:"offense"`
+	SessionID  string `json:"session_id"`
+	// Explanation describes the offense in terms of committee indices.
+	Explanation string `json:"explanation"`
+}
+
+func newConviction(evidence *protocol.Evidence, verdict protocol.Verdict, operatorName string) Conviction {
+	return Conviction{Operator: operatorName, SigningKey: verdict.Culprit.SigningKey.String(), Offense: verdict.Offense.String(),
+		SessionID: evidence.Descriptor.SessionID.String(), Explanation: verdict.Explanation}
+}
+
+func (c Conviction) String() string {
+	return fmt.Sprintf("Operator %s (signing key %s) committed the offense %s in session %s: %s.", c.Operator, c.SigningKey, c.Offense, c.SessionID, c.Explanation)
+}
+
+// VerifyEvidence checks the output of `keyforge evidence export`. It trusts neither the accuser nor the referee.
+func (c *Checker) VerifyEvidence(input io.Reader) (*Conviction, error) {
+	file, err := export.ReadEvidence(input)
+	if err != nil {
+		return nil, err
+	}
+	evidence, err := file.DecodeEvidence()
+	if err != nil {
+		return nil, err
+	}
+	if descriptor := &evidence.Descriptor; descriptor.ClusterID != c.genesis.ClusterID {
+		return nil, fmt.Errorf("the evidence is from cluster %s, the genesis from cluster %s", descriptor.ClusterID, c.genesis.ClusterID)
+	} else if descriptor.SessionID != file.SessionID {
+		return nil, fmt.Errorf("session_id is %s, the descriptor has %s", file.SessionID, descriptor.SessionID)
+	}
+	if err := file.Admission.Verify(c.genesis); err != nil {
+		return nil, err
+	}
+	if file.Operator != file.Admission.Name {
+		return nil, fmt.Errorf("operator is %.64q, the admission names %q", file.Operator, file.Admission.Name)
+	}
+	verdict, err := evidence.Judge()
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("the evidence convicts nobody: %w", err)
+	case verdict.Culprit.SigningKey != file.Admission.SigningKey:
+		return nil, fmt.Errorf("the evidence does not convict operator %s but signing key %s: %s", file.Operator, verdict.Culprit.SigningKey, verdict.Explanation)
+	case verdict.Offense.String() != file.Offense:
+		return nil, fmt.Errorf("offense is %.64q, the evidence proves %s", file.Offense, verdict.Offense)
+	}
+	conviction := newConviction(evidence, verdict, file.Operator)
+	return &conviction, nil
+}

@@ -1,0 +1,163 @@
+package verify
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/fuller-keyforge/keyforge/internal/export"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+// KeyReport describes a verified key. Points and IDs are hexadecimal.
+type KeyReport struct {
+	VaultID     string           `json:"vault_id"`
+	Curve       string           `json:"curve"`
+	PublicKey   string           `json:"public_key"`
+	Threshold   int              `json:"threshold"`
+	Checkpoint  CheckpointReport `json:"checkpoint"`
+	Generations []Generation     `json:"generations"`
+}
+
+// Generation describes one verified sharing of a key.
+type Generation struct {
+	LedgerIndex uint64 `json:"ledger_index"`
+	Time        string `json:"time"`
+	SessionID   string `json:"session_id"`
+	IsDisputed  bool   `json:"disputed"`
+	// Committee names the holders, in index order.
+	Committee []string `json:"committee"`
+	// Qualified holds the qualified dealers' indices. After generation 0 they refer to the previous committee.
+	Qualified []int `json:"qualified"`
+}
+
+func (r *KeyReport) String() string {
+	lines := []string{fmt.Sprintf("Vault %q has the %s public key %s. Any %d holders determine its private key.", r.VaultID, r.Curve, r.PublicKey, r.Threshold)}
+	for number, generation := range r.Generations {
+		dealing, ending := "dealers created the key", "unanimously"
+		if number > 0 {
+			dealing = "previous holders reshared the key"
+		}
+		if generation.IsDisputed {
+			ending = "after a dispute"
+		}
+		lines = append(lines, fmt.Sprintf("Generation %d (ledger index %d, %s): %d %s %s, in session %s. Its holders are %s.", number,
+			generation.LedgerIndex, generation.Time, len(generation.Qualified), dealing, ending, generation.SessionID, strings.Join(generation.Committee, ", ")))
+	}
+	return strings.Join(append(lines, r.Checkpoint.String()), "\n")
+}
+
+// VerifyKey checks the output of `keyforge key export`: every generation's certificate, its members'
+// admissions, and its inclusion in a signed checkpoint. Only VerifyLedger recomputes committees and ejections.
+func (c *Checker) VerifyKey(input io.Reader) (*KeyReport, error) {
+	file, err := export.ReadKey(input)
+	if err != nil {
+		return nil, err
+	}
+	if len(file.Generations) == 0 {
+		return nil, errors.New("the file has no generations")
+	}
+	report := &KeyReport{VaultID: file.VaultID, Curve: file.Curve.String(), PublicKey: hex.EncodeToString(file.PublicKey), Threshold: int(c.genesis.Threshold)}
+	if report.Checkpoint, err = c.verifyCheckpoint(&file.Checkpoint); err != nil {
+		return nil, err
+	}
+	chain := keyChain{Checker: c, file: file}
+	for number := range file.Generations {
+		generation, err := chain.verifyGeneration(number)
+		if err != nil {
+			return nil, fmt.Errorf("generation %d: %w", number, err)
+		}
+		report.Generations = append(report.Generations, *generation)
+	}
+	return report, nil
+}
+
+// keyChain verifies the generations of a key file in order.
+type keyChain struct {
+	*Checker
+	file *export.KeyFile
+	// previous describes the last verified generation, or is nil.
+	previous *protocol.PreviousGeneration
+}
+
+func (k *keyChain) verifyGeneration(number int) (*Generation, error) {
+	source := &k.file.Generations[number]
+	open, _, err := decodeProvedEntry[*ledger.Open](&k.file.Checkpoint, &source.Open)
+	if err != nil {
+		return nil, err
+	}
+	issue, issueTime, err := decodeProvedEntry[*ledger.Issue](&k.file.Checkpoint, &source.Issue)
+	if err != nil {
+		return nil, err
+	}
+	if int64(open.Generation) != int64(number) || open.VaultHash != protocol.ComputeVaultHash(k.file.VaultSalt, k.file.VaultID) || open.Curve != k.file.Curve {
+		return nil, errors.New("the opening record is for another generation, vault ID or curve")
+	}
+	if issue.SessionID != open.DeriveSessionID() || !bytes.Equal(issue.Key.PublicKey, k.file.PublicKey) {
+		return nil, errors.New("the issuing record is for another session or public key")
+	}
+	session, err := k.decodeSession(source, open)
+	if err != nil {
+		return nil, err
+	}
+	committee, err := k.verifyCommittee(session, source.Credentials)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(open.VerifyDraw(k.genesis), session.VerifyKeyRecord(&issue.Key, k.genesis.VRFKey)); err != nil {
+		return nil, err
+	}
+	k.previous = &protocol.PreviousGeneration{RecordDigest: issue.Key.ComputeDigest(), Commitments: issue.Key.Commitments, Members: session.Members}
+	return &Generation{LedgerIndex: source.Issue.Index, Time: issueTime.String(), SessionID: issue.SessionID.String(),
+		IsDisputed: issue.Key.Dispute != nil, Committee: committee, Qualified: issue.Key.GetQualified().ListIndices()}, nil
+}
+
+// decodeSession requires that the descriptor follows from the genesis, the opening record and the previous generation.
+func (k *keyChain) decodeSession(source *export.KeyGeneration, open *ledger.Open) (*protocol.Session, error) {
+	var claimed protocol.Descriptor
+	if err := wire.Decode(source.Descriptor, &claimed); err != nil {
+		return nil, err
+	}
+	expected := &protocol.Descriptor{ClusterID: k.genesis.ClusterID, Version: claimed.Version, SessionID: open.DeriveSessionID(),
+		OpenIndex: source.Open.Index, VaultHash: open.VaultHash, Generation: open.Generation, Curve: open.Curve,
+		Threshold: k.genesis.Threshold, Members: claimed.Members, Previous: k.previous}
+	if len(claimed.Members) != int(k.genesis.CommitteeSize) || !bytes.Equal(wire.Encode(expected), source.Descriptor) {
+		return nil, errors.New("the descriptor does not match the genesis, the opening record or the previous generation")
+	}
+	return protocol.NewSession(expected)
+}
+
+// verifyCommittee returns the members' names.
+func (k *keyChain) verifyCommittee(session *protocol.Session, encoded []export.Hex) (names []string, err error) {
+	if len(encoded) != len(session.Members) {
+		return nil, fmt.Errorf("%d credentials for %d members", len(encoded), len(session.Members))
+	}
+	credentials := make([]protocol.Credential, len(encoded))
+	for position := range credentials {
+		if err := wire.Decode(encoded[position], &credentials[position]); err != nil {
+			return nil, fmt.Errorf("member %d: %w", position+1, err)
+		}
+		names = append(names, credentials[position].Admission.Name)
+	}
+	return names, k.credentials.VerifyCommittee(session, credentials)
+}
+
+func decodeProvedEntry[B ledger.Body](checkpoint *ledger.Checkpoint, proved *export.ProvedEntry) (body B, _ ledger.Timestamp, err error) {
+	if err := checkpoint.VerifyInclusion(proved.Index, proved.Entry, ledger.Proof(proved.Proof)); err != nil {
+		return body, 0, err
+	}
+	var record ledger.Record
+	if err := wire.Decode(proved.Entry, &record); err != nil {
+		return body, 0, err
+	}
+	body, hasType := record.Body.(B)
+	if !hasType {
+		return body, 0, fmt.Errorf("the record at ledger index %d is a %T, expected a %T", proved.Index, record.Body, body)
+	}
+	return body, record.Time, nil
+}

@@ -1,0 +1,169 @@
+package verify
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fuller-keyforge/keyforge/internal/export"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+// VerifyLedger checks the output of `keyforge ledger export`. It replays every entry through the referee's
+// transition function, which recomputes each draw and judges each verdict; verifies every draw proof and
+// key certificate on all cores; and compares the result with the signed checkpoint.
+//
+// The replayed state goes to an unlinked file in scratchDirectory, or in os.TempDir if that is empty.
+// It needs about as much space as the export.
+func (c *Checker) VerifyLedger(ctx context.Context, input io.Reader, scratchDirectory string) (*LedgerReport, error) {
+	reader, err := export.NewLedgerReader(input)
+	if err != nil {
+		return nil, err
+	}
+	r := &replay{Checker: c, report: &LedgerReport{Changes: []Change{}, Verdicts: []Verdict{}}}
+	if r.report.Checkpoint, err = c.verifyCheckpoint(&reader.Checkpoint); err != nil {
+		return nil, err
+	}
+	if r.store, err = openScratchStore(scratchDirectory); err != nil {
+		return nil, err
+	}
+	defer r.store.close()
+	if r.ledger, err = ledger.Load(r.store, c.genesis); err != nil {
+		return nil, err
+	}
+	r.workers, ctx = errgroup.WithContext(ctx)
+	r.workers.SetLimit(2 * runtime.GOMAXPROCS(0))
+	replayErr := r.replayEntries(ctx, reader)
+	// A worker's error is about an earlier entry than the replay's, which may be only the cancellation.
+	if err := r.workers.Wait(); err != nil {
+		return nil, err
+	}
+	if replayErr != nil {
+		return nil, replayErr
+	}
+	view := r.ledger.GetView()
+	if root := view.ComputeCheckpoint().Root; root != reader.Checkpoint.Root {
+		return nil, fmt.Errorf("the entries have the Merkle root %s, the signed checkpoint has %s", root, reader.Checkpoint.Root)
+	}
+	counters, report := view.Counters, r.report
+	report.KeyCount, report.ReshareCount = counters.Keys, counters.Reshares
+	report.UnanimousSessionCount, report.DisputedSessionCount = counters.UnanimousSessions, counters.DisputedSessions
+	report.AbortedSessionCount, report.OpenSessionCount = counters.AbortedSessions, counters.OpenSessions
+	return report, nil
+}
+
+// replay is the state of one VerifyLedger call.
+type replay struct {
+	*Checker
+	store   *scratchStore
+	ledger  *ledger.Ledger
+	workers *errgroup.Group
+	report  *LedgerReport
+}
+
+func (r *replay) replayEntries(ctx context.Context, reader *export.LedgerReader) error {
+	for index := uint64(0); ctx.Err() == nil; index++ {
+		entry, err := reader.ReadEntry()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		if index == 0 {
+			err = r.checkGenesisEntry(entry)
+		} else {
+			err = r.replayEntry(entry)
+		}
+		if err != nil {
+			return fmt.Errorf("ledger index %d: %w", index, err)
+		}
+	}
+	return ctx.Err()
+}
+
+func (r *replay) checkGenesisEntry(entry []byte) error {
+	expected, err := r.ledger.GetView().GetEntry(0)
+	if err == nil && !bytes.Equal(entry, expected) {
+		return errors.New("the ledger starts from another genesis; check the genesis file")
+	}
+	return err
+}
+
+func (r *replay) replayEntry(entry []byte) error {
+	var record ledger.Record
+	if err := wire.Decode(entry, &record); err != nil {
+		return err
+	}
+	result, err := r.ledger.Replay(r.store, record)
+	if err := errors.Join(err, result.Rejection, r.store.flush()); err != nil {
+		return err
+	}
+	r.ledger.Publish()
+	view := r.ledger.GetView()
+	switch body := record.Body.(type) {
+	case *ledger.Open:
+		r.startCheck(result.Index, func() error { return body.VerifyDraw(r.genesis) })
+	case *ledger.Issue:
+		return r.startSessionCheck(view, result, func(session *protocol.Session) error { return session.VerifyKeyRecord(&body.Key, r.genesis.VRFKey) })
+	case *ledger.Abort:
+		return r.startSessionCheck(view, result, func(session *protocol.Session) error { return verifyHeaders(session, body.Headers) })
+	case *ledger.Convict:
+		verdict, err := body.Evidence.Judge()
+		conviction := newConviction(&body.Evidence, verdict, view.Registry.Operators[result.Verdict.Operator].Name)
+		r.report.Verdicts = append(r.report.Verdicts, Verdict{result.Index, record.Time.String(), conviction})
+		return err
+	case *ledger.Admit:
+		r.addChange(result, body.Admission.Approvals, fmt.Sprintf("admitted operator %s in failure domain %s", body.Admission.Name, body.Admission.FailureDomain))
+	case *ledger.SignedAction:
+		r.addChange(result, body.Approvals, body.Action.Describe())
+	}
+	return nil
+}
+
+func verifyHeaders(session *protocol.Session, headers []protocol.Header) error {
+	for position := range headers {
+		if err := session.VerifyHeader(&headers[position]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *replay) addChange(result ledger.Result, approvals []protocol.Approval, description string) {
+	signers := strings.Join(listSigners(r.genesis.Administrators, approvals), ", ")
+	r.report.Changes = append(r.report.Changes, Change{result.Index, result.Command.Time.String(), signers + " " + description})
+}
+
+// startCheck blocks while all workers are busy, which bounds the entries in memory.
+func (r *replay) startCheck(index uint64, check func() error) {
+	r.workers.Go(func() error {
+		if err := check(); err != nil {
+			return fmt.Errorf("ledger index %d: %w", index, err)
+		}
+		return nil
+	})
+}
+
+func (r *replay) startSessionCheck(view *ledger.View, result ledger.Result, check func(*protocol.Session) error) error {
+	descriptor, err := view.GetDescriptor(result.Session)
+	if err != nil {
+		return err
+	}
+	r.startCheck(result.Index, func() error {
+		session, err := protocol.NewSession(descriptor)
+		if err != nil {
+			return err
+		}
+		return check(session)
+	})
+	return nil
+}

@@ -1,0 +1,30 @@
+// Package verify is the outside checker of a Keyforge cluster. It verifies exported evidence, keys and
+// ledgers offline, and trusts only the genesis file. docs/formats.md says what each check establishes.
+package verify
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+)
+
+// Checker verifies the files of one cluster. It is safe for concurrent use.
+type Checker struct {
+	genesis     *protocol.Genesis
+	credentials *protocol.CredentialVerifier
+}
+
+// NewChecker returns a checker for the cluster with this genesis file content.
+func NewChecker(genesisFile []byte) (*Checker, error) {
+	genesis, err := protocol.ParseGenesis(genesisFile)
+	if err != nil {
+		return nil, err
+	}
+	return &Checker{genesis: genesis, credentials: protocol.NewCredentialVerifier(genesis)}, nil
+}
+
+// listSigners returns the names of the signers of verified approvals.
+func listSigners(parties []protocol.Party, approvals []protocol.Approval) (names []string) {
+	for _, approval := range approvals {
+		names = append(names, parties[approval.Signer].Name)
+	}
+	return names
+}
