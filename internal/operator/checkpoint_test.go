@@ -50,8 +50,12 @@ func TestForkedLedgerIsRefusedUntilReset(t *testing.T) {
 	disk := p.crashProcess(0)
 
 	f.outcomes = f.outcomes[:1]
-	forked := f.issueKeys(3)
 	p = f.startProcess(disk)
+	f.loop.Advance(time.Minute)
+	if status := p.GetStatus(); status.CaughtUp || len(status.Warnings) != 1 || !strings.Contains(status.Warnings[0], "no replica serves") {
+		t.Fatalf("status with a truncated ledger is %+v", status)
+	}
+	forked := f.issueKeys(3)
 	f.loop.Advance(2 * refusalDuration)
 	p.requireShares(original...)
 	if status := p.GetStatus(); status.Ready || len(status.Warnings) != protocol.RefereeCount || !strings.Contains(status.Warnings[0], "does not extend") {

@@ -119,9 +119,13 @@ func (n *Node) listWarnings(status *control.Status) (warnings []string) {
 	if status.LostShareCount > 0 && status.CaughtUp {
 		warnings = append(warnings, fmt.Sprintf("%d shares cannot be derived from the key file: their keys have one holder fewer until they are reshared", status.LostShareCount))
 	}
+	const resetHint = `; if the administrators confirm a restore from a backup, run "keyforge operator replay --reset-checkpoint"`
+	if status.Leader != "" && n.stream.failureCount >= protocol.RefereeCount {
+		warnings = append(warnings, fmt.Sprintf("no replica serves the ledger after index %d", status.LedgerIndex)+resetHint)
+	}
 	for replica := range protocol.RefereeCount {
 		if err := n.stream.checkReplica(replica); err != nil {
-			warnings = append(warnings, err.Error()+`; if the administrators confirm a restore from a backup, run "keyforge operator replay --reset-checkpoint"`)
+			warnings = append(warnings, err.Error()+resetHint)
 		}
 	}
 	return warnings

@@ -47,6 +47,8 @@ type outcomeStream struct {
 	requestTime  time.Duration
 	isProcessing bool
 	isCaughtUp   bool
+	// failureCount is the number of consecutive requests that timed out or whose batch was refused.
+	failureCount int
 	timer        eventloop.Timer
 	refusals     [protocol.RefereeCount]refusal
 }
@@ -108,6 +110,7 @@ func (s *outcomeStream) sendRequest() {
 }
 
 func (s *outcomeStream) switchReplica() {
+	s.failureCount++
 	if s.replica == s.preferred {
 		s.preferredRetryAt = s.node.loop.Now() + preferredRetryDelay
 	}
@@ -128,7 +131,7 @@ func (s *outcomeStream) handleBatch(replica int, batch *message.OutcomeBatch) {
 		s.refuseBatch(err)
 		return
 	}
-	s.isVerified, s.refusals[replica] = true, refusal{}
+	s.isVerified, s.failureCount, s.refusals[replica] = true, 0, refusal{}
 	if len(batch.Outcomes) == 0 {
 		s.commitBatch(batch, position, nil)
 		return
