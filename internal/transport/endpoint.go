@@ -5,7 +5,7 @@
 // without a link is dropped.
 //
 // One goroutine per link reads, decodes and calls the handler. Send only encodes into the link's
-// queue. A few flusher goroutines, shared by all links, write each queue with one system call.
+// queue, which a second goroutine writes with one system call per batch.
 package transport
 
 import (
@@ -14,9 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -25,10 +23,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-const (
-	defaultKeepaliveInterval = time.Second
-	maxFlusherCount          = 4
-)
+const defaultKeepaliveInterval = time.Second
 
 var (
 	errNoLink       = errors.New("no link has been established yet")
@@ -42,7 +37,6 @@ type Endpoint struct {
 	logger   *slog.Logger
 	metrics  *metrics
 	listener net.Listener
-	flushers []*flusher
 	// warnings limits the log records that remote parties can cause.
 	warnings rate.Sometimes
 
@@ -51,7 +45,6 @@ type Endpoint struct {
 	goroutines sync.WaitGroup
 	started    chan struct{} // closed once handler is set
 	handler    message.Handler
-	linkCount  atomic.Uint64
 
 	mutex sync.RWMutex
 	// peers has an entry for every key that was ever dialed or authorized, so that reconnecting
@@ -83,9 +76,6 @@ func New(options Options) (*Endpoint, error) {
 		}
 		e.listener = listener
 	}
-	for range min(maxFlusherCount, (runtime.GOMAXPROCS(0)+1)/2) {
-		e.flushers = append(e.flushers, newFlusher())
-	}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	return e, nil
 }
@@ -101,14 +91,11 @@ func (e *Endpoint) GetAddress() string { return e.listener.Addr().String() }
 func (e *Endpoint) Run(ctx context.Context, handler message.Handler) {
 	e.handler = handler
 	close(e.started)
-	e.mutex.Lock()
-	for _, f := range e.flushers {
-		e.startGoroutine(func() { f.flushUntilDone(e.ctx) })
-	}
 	if e.listener != nil {
+		e.mutex.Lock()
 		e.startGoroutine(e.acceptLinks)
+		e.mutex.Unlock()
 	}
-	e.mutex.Unlock()
 	defer context.AfterFunc(ctx, e.cancel)()
 	e.monitorLinks()
 	e.Close()

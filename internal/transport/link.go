@@ -29,7 +29,6 @@ type link struct {
 	isDialed bool
 	conn     *tls.Conn
 	socket   *socket
-	flusher  *flusher
 	limits   Limits
 	// maxSendSize is the frame size limit that the peer announced.
 	maxSendSize int
@@ -41,9 +40,9 @@ type link struct {
 	silentTicks int         // used only by checkLiveness
 
 	mutex        sync.Mutex
-	queue        *[]byte // frames that no writer has taken yet, or nil
-	inFlightSize int     // size of the batch that a writer has taken
-	isScheduled  bool    // a flusher or a drain goroutine is responsible for the queue
+	writerWakeUp sync.Cond
+	queue        *[]byte // frames that the writer has not taken yet, or nil
+	inFlightSize int     // size of the batch that the writer has taken
 	hasSent      bool    // since the last tick
 }
 
@@ -54,11 +53,11 @@ func (e *Endpoint) newLink(peer *peerState, conn *tls.Conn, socket *socket, remo
 		isDialed:    isDialed,
 		conn:        conn,
 		socket:      socket,
-		flusher:     e.flushers[e.linkCount.Add(1)%uint64(len(e.flushers))],
 		limits:      peer.role.GetLimits(),
 		maxSendSize: int(remote.MaxFrameSize),
 	}
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
+	l.writerWakeUp.L = &l.mutex
 	socket.afterRead = l.chargeBytes
 	socket.isBuffering = true
 	return l
@@ -68,6 +67,18 @@ func (e *Endpoint) newLink(peer *peerState, conn *tls.Conn, socket *socket, remo
 func (l *link) abort(cause error) {
 	l.cancel(cause)
 	l.socket.Close()
+}
+
+// exchangeFrames runs the link's reader and writer until it fails, and returns the cause.
+func (l *link) exchangeFrames() error {
+	var writer sync.WaitGroup
+	writer.Go(func() { l.abort(l.writeBatches()) })
+	l.abort(l.readMessages())
+	l.mutex.Lock()
+	l.writerWakeUp.Signal()
+	l.mutex.Unlock()
+	writer.Wait()
+	return context.Cause(l.ctx)
 }
 
 // readMessages passes each message to the handler until the link fails.
@@ -120,7 +131,7 @@ func (l *link) waitForTokens(limiter *rate.Limiter, count int) {
 // checkLiveness runs once per keepalive interval.
 func (l *link) checkLiveness() {
 	l.mutex.Lock()
-	if !l.hasSent && !l.isScheduled {
+	if !l.hasSent && l.queue == nil {
 		_ = l.enqueueFrame(func(destination []byte) []byte { return destination }) // an empty frame fits any limit
 	}
 	l.hasSent = false

@@ -105,8 +105,7 @@ func (e *Endpoint) serveLink(ctx context.Context, l *link) error {
 	defer openLinks.Dec()
 
 	e.addLink(l)
-	l.abort(l.readMessages())
-	cause := context.Cause(l.ctx)
+	cause := l.exchangeFrames()
 	e.metrics.closedLinks.Inc()
 	e.removeLink(l, cause)
 	return cause

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -16,7 +17,7 @@ import (
 const maxOutputSize = 8 * maxFlushSize
 
 // socket is the net.Conn beneath a link's tls.Conn. After the handshake, Write only buffers, and
-// writeOutput sends all buffered TLS records with one system call that need not block.
+// flushOutput sends all buffered TLS records with one system call.
 type socket struct {
 	net.Conn
 	raw syscall.RawConn
@@ -31,13 +32,11 @@ type socket struct {
 	readBuffer                  []byte
 	readCount                   int
 	readError                   error
-	unwritten                   []byte // the rest of *writing
+	unwritten                   []byte
 	writeError                  error
-	shouldWait                  bool
-	writing                     *[]byte // owned by the one goroutine that may call writeOutput
 
 	mutex  sync.Mutex
-	output *[]byte // ciphertext that writeOutput has not taken yet, or nil
+	output *[]byte // ciphertext that flushOutput has not taken yet, or nil
 }
 
 func newSocket(conn net.Conn) (*socket, error) {
@@ -97,31 +96,17 @@ func (s *socket) Write(ciphertext []byte) (int, error) {
 	return len(ciphertext), nil
 }
 
-// writeOutput sends the buffered ciphertext. Unless shouldWait is set, it reports false as soon as
-// the kernel's buffer is full; the next call resumes.
-func (s *socket) writeOutput(shouldWait bool) (isComplete bool, err error) {
-	s.shouldWait = shouldWait
-	for s.writing != nil || s.takeOutput() {
-		if err := s.raw.Write(s.writeCallback); err != nil {
-			return false, err
-		}
-		if len(s.unwritten) > 0 {
-			return false, s.writeError
-		}
-		releaseBuffer(s.writing)
-		s.writing, s.unwritten = nil, nil
-	}
-	return true, nil
-}
-
-func (s *socket) takeOutput() bool {
+// flushOutput sends the buffered ciphertext. Only the link's writer calls it, after a Write.
+func (s *socket) flushOutput() error {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.output == nil {
-		return false
-	}
-	s.writing, s.unwritten, s.output = s.output, *s.output, nil
-	return true
+	output := s.output
+	s.output = nil
+	s.mutex.Unlock()
+	defer releaseBuffer(output)
+	s.unwritten = *output
+	err := s.raw.Write(s.writeCallback)
+	s.unwritten = nil
+	return cmp.Or(err, s.writeError)
 }
 
 func (s *socket) tryWrite(descriptor uintptr) (isDone bool) {
@@ -131,7 +116,7 @@ func (s *socket) tryWrite(descriptor uintptr) (isDone bool) {
 		case err == nil:
 			s.unwritten = s.unwritten[count:]
 		case errors.Is(err, syscall.EAGAIN):
-			return !s.shouldWait
+			return false
 		case !errors.Is(err, syscall.EINTR):
 			s.writeError = err
 			return true
