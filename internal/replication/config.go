@@ -108,8 +108,9 @@ type Limits struct {
 	ChunkBytes uint64
 }
 
+const maxChunkBytes = 1 << 20
+
 func (l Limits) applyDefaults() Limits {
-	const maxChunkBytes = 1 << 20
 	if l.MinLogBytes == 0 {
 		l.MinLogBytes = 64 << 20
 	}

@@ -1,0 +1,172 @@
+package kv
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func listPairs(t rapid.TB, scan func(start, end []byte, visit Visitor) error, start, end []byte, limit int) (pairs []string) {
+	err := scan(start, end, func(key, value []byte) (bool, error) {
+		pairs = append(pairs, fmt.Sprintf("%s=%s", key, value))
+		return len(pairs) < limit, nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return pairs
+}
+
+var keyGenerator = rapid.StringMatching(`[a-c]{1,3}`)
+
+func checkReader(t *rapid.T, reader Reader, model map[string]string) {
+	key := keyGenerator.Draw(t, "key")
+	value, err := reader.Get([]byte(key))
+	if expected, found := model[key]; string(value) != expected || found != (err == nil) || !found && !errors.Is(err, ErrNotFound) {
+		t.Fatalf("Get(%q) = %q, %v; expected %q", key, value, err, expected)
+	}
+	var start, end []byte
+	if rapid.Bool().Draw(t, "bounded") {
+		start, end = []byte(keyGenerator.Draw(t, "start")), []byte(keyGenerator.Draw(t, "end"))
+	}
+	var expected []string
+	for _, key := range slices.Sorted(maps.Keys(model)) {
+		if key >= string(start) && (end == nil || key < string(end)) {
+			expected = append(expected, key+"="+model[key])
+		}
+	}
+	limit := rapid.IntRange(1, 40).Draw(t, "limit")
+	for _, scan := range []func([]byte, []byte, Visitor) error{reader.Scan, reader.ScanReverse} {
+		if actual := listPairs(t, scan, start, end, limit); !slices.Equal(actual, expected[:min(limit, len(expected))]) {
+			t.Fatalf("scan of [%q, %q) returned %q, expected a prefix of %q", start, end, actual, expected)
+		}
+		slices.Reverse(expected)
+	}
+}
+
+func mutateBatch(t *rapid.T, batch Batch, model map[string]string) {
+	switch key := keyGenerator.Draw(t, "key"); rapid.IntRange(0, 5).Draw(t, "operation") {
+	case 0:
+		batch.Delete([]byte(key))
+		delete(model, key)
+	case 1:
+		end := keyGenerator.Draw(t, "end")
+		batch.DeleteRange([]byte(key), []byte(end))
+		maps.DeleteFunc(model, func(other, _ string) bool { return other >= key && other < end })
+	default:
+		model[key] = rapid.StringMatching(`[x-z]{0,2}`).Draw(t, "value")
+		batch.Set([]byte(key), []byte(model[key]))
+	}
+}
+
+func openTestPebble(t *testing.T, directory string, options PebbleOptions) *Pebble {
+	store, err := OpenPebble(directory, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := store.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	return store
+}
+
+func TestStoresMatchModel(t *testing.T) {
+	for name, store := range map[string]Store{
+		"memory":       NewMemory(),
+		"small pebble": openTestPebble(t, t.TempDir(), PebbleOptions{Profile: ProfileSmall}),
+		"large pebble": openTestPebble(t, t.TempDir(), PebbleOptions{Profile: ProfileLarge}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			model := map[string]string{}
+			rapid.Check(t, func(t *rapid.T) {
+				snapshot, before, pending := store.NewSnapshot(), model, maps.Clone(model)
+				defer snapshot.Close()
+				batch := store.NewBatch()
+				defer batch.Close()
+				for range rapid.IntRange(0, 20).Draw(t, "count") {
+					mutateBatch(t, batch, pending)
+					checkReader(t, batch, pending)
+				}
+				checkReader(t, store, model)
+				if rapid.Bool().Draw(t, "commit") {
+					if err := batch.Commit(Durability(rapid.Bool().Draw(t, "sync"))); err != nil {
+						t.Fatal(err)
+					}
+					model = pending
+				}
+				checkReader(t, store, model)
+				checkReader(t, snapshot, before)
+			})
+		})
+	}
+}
+
+func commitKey(store Store, key string, durability Durability) error {
+	batch := store.NewBatch()
+	batch.Set([]byte(key), nil)
+	return batch.Commit(durability)
+}
+
+func TestMemoryCrashKeepsPrefixOfUnsyncedCommits(t *testing.T) {
+	store := NewMemory()
+	if err := errors.Join(commitKey(store, "a", NoSync), store.Sync(), commitKey(store, "b", NoSync), commitKey(store, "c", NoSync)); err != nil {
+		t.Fatal(err)
+	}
+	all := []string{"a=", "b=", "c="}
+	if actual := listPairs(t, store.Clone().Crash(0).Scan, nil, nil, 9); !slices.Equal(actual, all) {
+		t.Errorf("a clone holds %q after a crash", actual)
+	}
+	for keptCount := range store.CountUnsynced() + 1 {
+		if actual := listPairs(t, store.Crash(keptCount).Scan, nil, nil, 9); !slices.Equal(actual, all[:1+keptCount]) {
+			t.Errorf("Crash(%d) holds %q", keptCount, actual)
+		}
+	}
+	if err := store.Sync(); !errors.Is(err, ErrWriteFailed) {
+		t.Errorf("Sync after Crash returned %v", err)
+	}
+}
+
+func TestMemoryFailsAtChosenWrite(t *testing.T) {
+	store := NewMemory()
+	store.FailAfter(1)
+	first, second := commitKey(store, "a", Sync), commitKey(store, "b", Sync)
+	if actual := listPairs(t, store.Scan, nil, nil, 9); first != nil || !errors.Is(second, ErrWriteFailed) || len(actual) != 1 || store.CountWrites() != 2 {
+		t.Fatalf("the writes returned %v and %v, and left %q", first, second, actual)
+	}
+}
+
+func TestPebbleReopens(t *testing.T) {
+	directory := t.TempDir()
+	store, err := OpenPebble(directory, PebbleOptions{Profile: ProfileLog})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := OpenPebble(directory, PebbleOptions{}); err == nil || !strings.Contains(err.Error(), directory) {
+		t.Errorf("a second open returned %v", err)
+	}
+	if err := errors.Join(commitKey(store, "a", Sync), store.Close()); err != nil {
+		t.Fatal(err)
+	}
+	reopened := openTestPebble(t, directory, PebbleOptions{ReadOnly: true})
+	if _, err := reopened.Get([]byte("a")); err != nil {
+		t.Error(err)
+	}
+	if commitKey(reopened, "b", Sync) == nil {
+		t.Error("a read-only store accepted a write")
+	}
+}
+
+func TestComputePrefixEnd(t *testing.T) {
+	for prefix, expected := range map[string]string{"a": "b", "a\xff": "b", "ab": "ac", "\xff\xff": "", "": ""} {
+		if actual := ComputePrefixEnd([]byte(prefix)); string(actual) != expected {
+			t.Errorf("ComputePrefixEnd(%q) = %q, expected %q", prefix, actual, expected)
+		}
+	}
+}
