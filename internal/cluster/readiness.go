@@ -22,9 +22,9 @@ const (
 // probeClient ignores proxy variables, and leaves no idle connection in any node.
 var probeClient = &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 
-// checkReadiness asks the node's /readyz, and returns the reason if waiting for the node is useful.
+// CheckReadiness asks the node's /readyz, and returns the reason if waiting for the node is useful.
 // That excludes a node without a telemetry listener, and an ejected or retired operator.
-func (n *Node) checkReadiness(ctx context.Context) error {
+func (n *Node) CheckReadiness(ctx context.Context) error {
 	if n.TelemetryAddress == "" {
 		return nil
 	}
@@ -52,13 +52,13 @@ func (n *Node) checkReadiness(ctx context.Context) error {
 func (s *Supervisor) WaitUntilReady(ctx context.Context, nodes []*Node) error {
 	// Nodes are polled one at a time, so that polling takes no CPU from those that are starting.
 	for len(nodes) > 0 {
-		if nodes[0].checkReadiness(ctx) == nil {
+		if nodes[0].CheckReadiness(ctx) == nil {
 			nodes = nodes[1:]
 			continue
 		}
 		for _, node := range nodes {
 			if process := s.GetProcess(node); process != nil && !process.IsRunning() {
-				return process.describeExit()
+				return process.DescribeExit()
 			}
 		}
 		select {
@@ -81,15 +81,15 @@ func describeUnreadyNodes(ctx context.Context, nodes []*Node) error {
 			reasons = append(reasons, fmt.Errorf("%d more nodes were not checked", len(nodes)-index))
 			break
 		}
-		if err := node.checkReadiness(ctx); err != nil {
+		if err := node.CheckReadiness(ctx); err != nil {
 			reasons = append(reasons, fmt.Errorf("%s is not ready: %w", node.Name, err))
 		}
 	}
 	return errors.Join(reasons...)
 }
 
-// describeExit returns an error with the exit status and the end of the log. The process must have exited.
-func (p *Process) describeExit() error {
+// DescribeExit returns an error with the exit status and the end of the log. The process must have exited.
+func (p *Process) DescribeExit() error {
 	if p.State.ExitCode() <= 0 { // a signal ended it, so its log explains nothing
 		return fmt.Errorf("%s (pid %d) exited (%s)", p.Node.Name, p.PID, p.State)
 	}

@@ -32,7 +32,7 @@ func (s *Supervisor) watchNode(ctx context.Context, node *Node, shouldRestart bo
 			return
 		case <-process.Exited:
 		}
-		report(process.describeExit())
+		report(process.DescribeExit())
 		if !shouldRestart {
 			return
 		}

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/anishathalye/porcupine"
+
+	"github.com/fuller-keyforge/keyforge/client"
 )
 
 // checkTimeout limits one Porcupine search. A search that exceeds it is a violation.
@@ -37,12 +39,21 @@ var keyModel = porcupine.Model{
 
 // verdictModel is a list to which the referee may append at any time.
 var verdictModel = porcupine.Model{
-	Init: func() any { return []Verdict(nil) },
+	Init: func() any { return []client.Verdict(nil) },
 	Step: func(state, input, _ any) (bool, any) {
-		current, returned := state.([]Verdict), input.(*Operation).Verdicts
-		return len(returned) >= len(current) && slices.Equal(returned[:len(current)], current), returned
+		current, returned := state.([]client.Verdict), input.(*Operation).Verdicts
+		return len(returned) >= len(current) && areVerdictsEqual(returned[:len(current)], current), returned
 	},
-	Equal: func(first, second any) bool { return slices.Equal(first.([]Verdict), second.([]Verdict)) },
+	Equal: func(first, second any) bool {
+		return areVerdictsEqual(first.([]client.Verdict), second.([]client.Verdict))
+	},
+}
+
+func areVerdictsEqual(first, second []client.Verdict) bool {
+	return slices.EqualFunc(first, second, func(a, b client.Verdict) bool {
+		a.Time, b.Time = a.Time.UTC(), b.Time.UTC()
+		return a == b
+	})
 }
 
 // Check returns one message for each way in which operations break a promise: a vault whose key
@@ -136,7 +147,7 @@ func compareReturns(a, b *Operation) int { return cmp.Compare(a.Return, b.Return
 // checkVerdictFreshness checks that keys and verdicts share one order: once a client has received a
 // key, every later read shows all verdicts with a lower ledger index.
 func checkVerdictFreshness(verdictReads, keyResults []*Operation) []string {
-	var allVerdicts []Verdict
+	var allVerdicts []client.Verdict
 	for _, read := range verdictReads {
 		if len(read.Verdicts) > len(allVerdicts) {
 			allVerdicts = read.Verdicts

@@ -2,11 +2,15 @@
 package history
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"fmt"
+	"encoding/json"
+	"errors"
 	"sync"
 	"time"
+
+	"github.com/fuller-keyforge/keyforge/client"
 )
 
 // Vault identifies a vault.
@@ -16,34 +20,6 @@ type Vault struct {
 }
 
 func (v Vault) String() string { return v.Tenant + "/" + v.VaultID }
-
-// Key is a key as a client received it. Points are hexadecimal, in RFC 9591 encodings.
-type Key struct {
-	Vault
-	Curve       string   `json:"curve"`
-	PublicKey   string   `json:"public_key"`
-	Threshold   int      `json:"threshold"`
-	Committee   []string `json:"committee"`
-	Qualified   []int    `json:"qualified"`
-	Commitments []string `json:"commitments"`
-	LedgerIndex uint64   `json:"ledger_index"`
-	SessionID   string   `json:"session_id"`
-}
-
-// ComputeFingerprint returns a hash of every field.
-func (k *Key) ComputeFingerprint() string {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %d %s %d %s %d %q", k.Tenant, k.VaultID, k.Curve, k.PublicKey,
-		k.Threshold, k.Committee, k.Qualified, k.Commitments, k.LedgerIndex, k.SessionID))
-	return hex.EncodeToString(digest[:12])
-}
-
-// Verdict is a verdict as a client received it.
-type Verdict struct {
-	LedgerIndex uint64 `json:"ledger_index"`
-	Operator    string `json:"operator"`
-	Offense     string `json:"offense"`
-	SessionID   string `json:"session_id"`
-}
 
 // Kind is the type of an operation.
 type Kind string
@@ -57,27 +33,33 @@ const (
 
 // Operation is one call of a client, including its retries. Times are relative to the start of the load.
 type Operation struct {
-	Kind  Kind  `json:"kind"`
-	Vault Vault `json:"vault,omitzero"`
-	// Curve is the curve that a create requested.
-	Curve  string        `json:"curve,omitempty"`
+	Kind   Kind          `json:"kind"`
+	Vault  Vault         `json:"vault,omitzero"`
 	Call   time.Duration `json:"call_ns"`
 	Return time.Duration `json:"return_ns"`
 	// Error is set if the outcome is unknown. A create may then still take effect later.
 	Error string `json:"error,omitempty"`
 	// IsResponseInvalid is set with Error if the SDK refused a response that failed verification.
 	IsResponseInvalid bool `json:"response_invalid,omitempty"`
-	// Fingerprint identifies the returned key. It is empty if the vault has none.
+	// Fingerprint is a hash of every field of the returned key. It is empty if the vault has none.
 	Fingerprint string `json:"fingerprint,omitempty"`
 	// LedgerIndex is that of the returned key.
 	LedgerIndex uint64 `json:"ledger_index,omitempty"`
 	// Verdicts is the complete list that was returned.
-	Verdicts []Verdict `json:"verdicts,omitempty"`
+	Verdicts []client.Verdict `json:"verdicts,omitempty"`
 }
 
 // SetKey records key as the result of the operation.
-func (o *Operation) SetKey(key *Key) {
-	o.Fingerprint, o.LedgerIndex = key.ComputeFingerprint(), key.LedgerIndex
+func (o *Operation) SetKey(key *client.Key) {
+	encoded, _ := json.Marshal(key) // No field of a key can fail to encode.
+	digest := sha256.Sum256(encoded)
+	o.Fingerprint, o.LedgerIndex = hex.EncodeToString(digest[:12]), key.LedgerIndex
+}
+
+// SetError records that the outcome of the operation is unknown.
+func (o *Operation) SetError(err error) {
+	o.Error = err.Error()
+	o.IsResponseInvalid = errors.Is(err, client.ErrVerification) || errors.Is(err, client.ErrLedgerDiverged)
 }
 
 // Recorder collects operations. It is safe for concurrent use.
@@ -108,4 +90,15 @@ func (r *Recorder) ListOperations() []Operation {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.operations[:len(r.operations):len(r.operations)]
+}
+
+// SleepUntil waits until the recorder's clock reaches deadline, and reports whether ctx is still live.
+func (r *Recorder) SleepUntil(ctx context.Context, deadline time.Duration) bool {
+	if remaining := deadline - r.GetElapsed(); remaining > 0 {
+		select {
+		case <-time.After(remaining):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
 }

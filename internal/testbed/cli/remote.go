@@ -1,0 +1,121 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/cluster"
+	"github.com/fuller-keyforge/keyforge/internal/command"
+	"github.com/fuller-keyforge/keyforge/internal/config"
+	"github.com/fuller-keyforge/keyforge/internal/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/testbed"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/audit"
+)
+
+func newLoadCommand() *cobra.Command {
+	var flags outputFlags
+	var profiles []string
+	var warmup time.Duration
+	cmd := &cobra.Command{
+		Use:   "load SCENARIO --profile FILE... --report FILE",
+		Short: "Send a scenario's load to a running cluster, and check what clients saw",
+		Long: `Sends the phases of SCENARIO to a cluster that is already running, then checks the history, every
+key, the ledger and the evidence. Each profile is one tenant; the first is the busiest and needs
+administrator rights. Inject faults from outside, and run "audit-shares" on each machine afterwards.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			options, err := flags.buildOptions(cmd)
+			if err != nil {
+				return err
+			}
+			parsed, err := readScenario(arguments[0])
+			switch {
+			case err != nil:
+				return err
+			case len(profiles) == 0:
+				return command.NewUsageError("--profile FILE is required")
+			case len(parsed.Adversaries) > 0 || len(parsed.ListFaults()) > 0:
+				return command.NewUsageError(`%s has adversaries or faults, which only "run" can inject`, arguments[0])
+			case warmup < 0 || warmup >= parsed.Phases[0].Duration.ToDuration():
+				return command.NewUsageError("--warmup is %v, expected less than the first phase's %v s", warmup, parsed.Phases[0].Duration)
+			}
+			options.Warmup = warmup
+			result, err := testbed.RunRemote(cmd.Context(), parsed, profiles, options)
+			if err != nil {
+				return err
+			}
+			return flags.publishReport(cmd, result)
+		},
+	}
+	flags.registerFlags(cmd)
+	cmd.Flags().StringArrayVar(&profiles, "profile", nil, "client profile `FILE` of one tenant (repeatable)")
+	cmd.Flags().DurationVar(&warmup, "warmup", 0, "measure as \"bench\" does, after this much of the first phase")
+	return cmd
+}
+
+func newAuditSharesCommand() *cobra.Command {
+	var profiles []string
+	var timeout time.Duration
+	cmd := &cobra.Command{
+		Use:   "audit-shares --profile FILE... OPERATOR_CONFIG...",
+		Short: "Check that the operators on this machine hold a valid share of each of their keys",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, configPaths []string) error {
+			if len(profiles) == 0 {
+				return command.NewUsageError("--profile FILE is required")
+			}
+			ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
+			defer cancel()
+			shareAudit := audit.ShareAudit{Operators: make(map[string]audit.ShareSource), StallTimeout: testbed.ShareStallTimeout}
+			for _, path := range configPaths {
+				var settings config.Operator
+				if err := config.DecodeFile(path, &settings); err != nil {
+					return fmt.Errorf("expected the configuration of an %s: %w", cluster.RoleOperator, err)
+				}
+				shareAudit.Operators[settings.Name] = control.NewClient(settings.DataDirectory)
+			}
+			for _, profile := range profiles {
+				keys, err := listKeys(ctx, profile)
+				if err != nil {
+					return fmt.Errorf("list the keys of %s: %w", profile, err)
+				}
+				shareAudit.Keys = append(shareAudit.Keys, keys...)
+			}
+			result, err := shareAudit.Run(ctx)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "keys=%d operators=%d shares_verified=%d violations=%d\n",
+				len(shareAudit.Keys), len(shareAudit.Operators), result.ValidShareCount, len(result.Violations))
+			return reportViolations(cmd, result.Violations)
+		},
+	}
+	cmd.Flags().StringArrayVar(&profiles, "profile", nil, "client profile `FILE` of a tenant whose keys to audit (repeatable)")
+	cmd.Flags().DurationVar(&timeout, "timeout", 10*time.Minute, "time limit of the whole audit")
+	return cmd
+}
+
+// listKeys skips the certificates, which "load" verifies once instead of once per machine.
+func listKeys(ctx context.Context, profile string) (keys []*client.Key, err error) {
+	settings, err := client.LoadProfile(profile)
+	if err != nil {
+		return nil, err
+	}
+	settings.SkipKeyVerification, settings.CheckpointFile = true, ""
+	tenant, err := client.New(settings)
+	if err != nil {
+		return nil, err
+	}
+	defer tenant.Close()
+	for key, err := range tenant.ListKeys(ctx, "") {
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, key)
+	}
+	return keys, nil
+}

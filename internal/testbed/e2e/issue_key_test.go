@@ -1,0 +1,158 @@
+//go:build linux
+
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/cluster"
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/audit"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
+	"github.com/fuller-keyforge/keyforge/internal/vss"
+)
+
+// requireValidShares waits until every operator has stored its share of keys.
+func requireValidShares(t *testing.T, ctx context.Context, c *localcluster.Cluster, keys ...*client.Key) {
+	t.Helper()
+	shareAudit := audit.ShareAudit{Keys: keys, Operators: make(map[string]audit.ShareSource), StallTimeout: testTimeout}
+	for _, node := range c.ListNodes(cluster.RoleOperator) {
+		shareAudit.Operators[node.Name] = control.NewClient(node.DataDirectory)
+	}
+	if result, err := shareAudit.Run(ctx); err != nil || len(result.Violations) > 0 || result.MinHolderCount != 31 {
+		t.Fatalf("share audit %+v, error %v; expected 31 holders", result, err)
+	}
+}
+
+func TestExportedSharesInterpolateWhileRefereeIsDown(t *testing.T) {
+	ctx, c := startCluster(t)
+	groups := []group.Group{group.Ed25519Group, group.Secp256k1Group}
+	var keys []*client.Key
+	for _, g := range groups {
+		key, err := runKeyforge[*client.Key](ctx, "key", "create", g.ID().String(), "--curve", g.ID().String(), "--profile", c.GetProfilePath())
+		requireNoError(t, err)
+		keys = append(keys, key)
+	}
+	requireValidShares(t, ctx, c, keys...)
+	requireNoError(t, c.KillNodes(c.ListNodes(cluster.RoleReferee)))
+	for position, g := range groups {
+		key := keys[position]
+		var commitments vss.Commitments
+		for _, encoded := range key.Commitments {
+			point, err := g.DecodePublicPoint(encoded)
+			requireNoError(t, err)
+			commitments = append(commitments, point)
+		}
+		var indices []int
+		var shares []group.Scalar
+		for _, node := range c.ListNodes(cluster.RoleOperator) {
+			exported, err := runKeyforge[control.Share](ctx, "share", "export", key.PublicKey.String(), "--config", node.Config)
+			requireNoError(t, err)
+			share, err := g.DecodeScalar(exported.Share)
+			if err != nil || key.Committee[exported.Index-1] != node.Name || !commitments.VerifyShare(g, exported.Index, share) {
+				t.Fatalf("%s exported an invalid %v, error %v", node.Name, exported, err)
+			}
+			indices, shares = append(indices, exported.Index), append(shares, share)
+		}
+		for count, expected := range map[int]bool{21: true, 20: false} {
+			publicKey := g.NewPoint().MultiplyBase(vss.Interpolate(g, indices[:count], shares[:count])).AppendPublic(nil)
+			if actual := bytes.Equal(publicKey, key.PublicKey); actual != expected {
+				t.Errorf("%s: %d shares yield the public key: %v, expected %v", key.Curve, count, actual, expected)
+			}
+		}
+	}
+}
+
+func TestConcurrentAndRepeatedCreatesReturnOneKey(t *testing.T) {
+	ctx, c := startCluster(t)
+	keys := make([]*client.Key, 9)
+	var creates errgroup.Group
+	creates.SetLimit(len(keys) - 1) // The last create starts after another has finished.
+	for position := range keys {
+		creates.Go(func() (err error) {
+			keys[position], err = runKeyforge[*client.Key](ctx, "key", "create", "vault", "--profile", c.ListTenantProfiles()[0])
+			return err
+		})
+	}
+	requireNoError(t, creates.Wait())
+	for _, key := range keys {
+		if !reflect.DeepEqual(key, keys[0]) {
+			t.Fatalf("one vault has the keys %+v and %+v", keys[0], key)
+		}
+	}
+	if _, err := c.Administrator.GetKey(ctx, "vault"); !errors.Is(err, client.ErrNotFound) {
+		t.Fatalf("another tenant's read has error %v, expected %v", err, client.ErrNotFound)
+	}
+}
+
+func TestTenKilledMembersAreToleratedAndElevenAreNot(t *testing.T) {
+	ctx, c := startCluster(t)
+	victims := c.ListNodes(cluster.RoleOperator)[:11]
+	// Paused members cannot finish the session between its draw and their kill.
+	for _, node := range victims[:10] {
+		_, err := c.PauseNode(node)
+		requireNoError(t, err)
+	}
+	var first *client.Key
+	var create errgroup.Group
+	create.Go(func() (err error) {
+		first, err = c.Administrator.CreateKey(ctx, "first", client.CreateOptions{})
+		return err
+	})
+	for ctx.Err() == nil {
+		if session, _ := c.Administrator.GetVaultSession(ctx, "first"); session.GetSessionId() != "" {
+			break
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+	requireNoError(t, errors.Join(c.KillNodes(victims[:10]), create.Wait()))
+	if len(first.Qualified) != 21 {
+		t.Errorf("qualified dealers %v, expected the 21 that run", first.Qualified)
+	}
+
+	requireNoError(t, c.KillNodes(victims[10:]))
+	arguments := []string{"key", "create", "second", "--profile", c.GetProfilePath()}
+	if _, err := runKeyforge[*client.Key](ctx, append(arguments, "--timeout", "3s")...); err == nil || !strings.Contains(err.Error(), "21") {
+		t.Fatalf("error %v with 20 running members, expected one that names the threshold of 21", err)
+	}
+	if _, err := c.Administrator.GetKey(ctx, "second"); !errors.Is(err, client.ErrNotFound) {
+		t.Fatalf("the read has error %v, expected %v", err, client.ErrNotFound)
+	}
+
+	requireNoError(t, c.RestartNodes(victims))
+	second, err := runKeyforge[*client.Key](ctx, arguments...)
+	requireNoError(t, err)
+	requireValidShares(t, ctx, c, first, second)
+	for verdict, err := range c.Administrator.ListVerdicts(ctx, 0) {
+		t.Errorf("verdict %+v, error %v; expected no verdicts", verdict, err)
+	}
+}
+
+func TestInvalidShareEjectsItsDealer(t *testing.T) {
+	result := runScenario(t, 32, `"phases": [{"duration_s": 1, "burst": 3, "verdict_reads_per_s": 20}],
+		"adversaries": [{"behavior": "invalid-share", "operators": 1}]`)
+	requireAllKeysWithoutViolations(t, result)
+	if result.EjectedCheaters != 1 || result.Injected["invalid-share"] == 0 {
+		t.Fatalf("%d cheaters ejected after %v, expected 1", result.EjectedCheaters, result.Injected)
+	}
+}
+
+func TestKeysSurviveKillsOfLeaderAndOfEveryProcess(t *testing.T) {
+	result := runScenario(t, 31, `"phases": [{"duration_s": 5, "concurrency": 2, "retry_fraction": 0.3, "reads_per_s": 20, "verdict_reads_per_s": 5}],
+		"faults": [{"at_s": 1, "action": "kill", "target": "referee-leader", "duration_s": 1, "disk": "old"},
+			{"at_s": 3.5, "action": "kill", "target": "all", "duration_s": 0}]`)
+	requireAllKeysWithoutViolations(t, result)
+	if result.Injected["kill"] != 2 {
+		t.Fatalf("faults %+v, expected 2 kills", result.Faults)
+	}
+}

@@ -1,0 +1,83 @@
+package localcluster
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/cluster"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/usage"
+)
+
+const (
+	oldDisksName     = "old-disks"
+	stopPollInterval = 200 * time.Microsecond
+)
+
+// SaveOldDisk copies the node's data directory for ReplaceDisk. It pauses the node meanwhile, so
+// that the copy is a state that a crash could have left.
+func (c *Cluster) SaveOldDisk(node *cluster.Node) error {
+	resume, err := c.PauseNode(node)
+	if err == nil {
+		for process := c.supervisor.GetProcess(node); process.IsRunning(); time.Sleep(stopPollInterval) {
+			if isStopped, _ := usage.IsStopped(process.PID); isStopped { // It fails once the process has exited.
+				break
+			}
+		}
+		err = copyDirectory(node.DataDirectory, c.getWorkPath(oldDisksName, node.Name))
+	}
+	if err = errors.Join(err, resume()); err != nil {
+		return fmt.Errorf("copy the data directory of %s: %w", node.Name, err)
+	}
+	return nil
+}
+
+// ReplaceDisk gives a killed node an empty data directory, or the copy from SaveOldDisk.
+func (c *Cluster) ReplaceDisk(node *cluster.Node, disk scenario.Disk) error {
+	if !disk.IsDamaged() {
+		return nil
+	}
+	err := errors.Join(os.RemoveAll(node.DataDirectory), os.Mkdir(node.DataDirectory, 0o700))
+	if err == nil && disk == scenario.Old {
+		err = copyDirectory(c.getWorkPath(oldDisksName, node.Name), node.DataDirectory)
+	}
+	if err != nil {
+		return fmt.Errorf("give %s an %s disk: %w", node.Name, disk, err)
+	}
+	return nil
+}
+
+// copyDirectory copies directories and regular files, and skips sockets.
+func copyDirectory(source, destination string) error {
+	return fs.WalkDir(os.DirFS(source), ".", func(name string, entry fs.DirEntry, err error) error {
+		from, to := filepath.Join(source, name), filepath.Join(destination, name)
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir():
+			return os.MkdirAll(to, 0o700)
+		case entry.Type().IsRegular():
+			return copyFile(from, to)
+		}
+		return nil
+	})
+}
+
+func copyFile(source, destination string) error {
+	input, err := os.Open(source)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	output, err := os.OpenFile(destination, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(output, input)
+	return errors.Join(err, output.Close())
+}
