@@ -1,0 +1,67 @@
+package ledger_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+)
+
+func runRepairScan(view *ledger.View, minLiveHolderCount, keyLimit int) (report *ledger.RepairReport) {
+	scan := protocoltest.Require(view.NewRepairScan(minLiveHolderCount, keyLimit))
+	for report == nil {
+		report = protocoltest.Require(scan.Advance())
+	}
+	return report
+}
+
+func TestRepairRanksKeysByLiveHolders(t *testing.T) {
+	const keyCount = ledger.MaxScanRowCount + 100
+	f := newFixture(14, 7, 5)
+	var sessions []*ledger.Session
+	for number := range keyCount {
+		sessions = append(sessions, f.commitUnsignedKey(fmt.Sprint(number)))
+	}
+	f.setAvailability(ledger.AvailabilityLost, 0, 1, 2)
+	f.setAvailability(ledger.AvailabilityOffline, 3)
+	var keysByLiveHolders [8][]ledger.EndangeredKey
+	for _, session := range sessions {
+		liveCount := len(slices.DeleteFunc(session.Members, func(member ledger.EpochID) bool { return member.Operator < 3 }))
+		key := ledger.EndangeredKey{Generation: ledger.Generation{OpenIndex: session.OpenIndex, IssueIndex: session.CloseIndex}, LiveHolderCount: liveCount}
+		keysByLiveHolders[liveCount] = append(keysByLiveHolders[liveCount], key)
+	}
+	repairable, keyLimit := slices.Concat(keysByLiveHolders[5:7]...), len(keysByLiveHolders[5])+10
+	report := runRepairScan(f.GetView(), 7, keyLimit)
+	requireEqual(t, "repairable keys match", slices.Equal(report.Repairable, repairable[:keyLimit]), true)
+	requireEqual(t, "repairable count", int(report.RepairableCount), len(repairable))
+	requireEqual(t, "stranded keys match", slices.Equal(report.Stranded, keysByLiveHolders[4]), true)
+	for liveCount, keys := range keysByLiveHolders {
+		requireEqual(t, fmt.Sprint("key count with ", liveCount, " live holders"), int(report.KeyCountByLiveHolders[liveCount]), len(keys))
+	}
+}
+
+func TestRetirementWaitsUntilNoMarginDependsOnTheOperator(t *testing.T) {
+	f := newFixture(5, 4, 3)
+	session := f.commitOpen("vault")
+	operator := f.GetView().Registry.Operators[session.Members[0].Operator]
+	f.requireRejection(t, &ledger.CompleteRetirement{Operator: operator.ID, ScanSize: f.GetView().Size}, ledger.ErrStale)
+	f.CommitBody(f.SignAction(&ledger.Retire{Operator: operator.Name}))
+	f.requireRejection(t, f.SignAction(&ledger.Retire{Operator: f.Genesis.Operators[session.Members[1].Operator].Name}), ledger.ErrNoCommittee)
+	requireEqual(t, "retirements during the session", len(runRepairScan(f.GetView(), 3, 10).Retirements), 0)
+	f.CommitBody(f.newUnsignedIssue(session))
+	requireEqual(t, "retirements below the margin", len(runRepairScan(f.GetView(), 4, 10).Retirements), 0)
+
+	// With a smaller margin the key need not move, unless it loses another holder before the record applies.
+	retirement := runRepairScan(f.GetView(), 3, 10).Retirements[0]
+	f.setAvailability(ledger.AvailabilityLost, session.Members[1].Operator)
+	f.requireRejection(t, retirement, ledger.ErrStale)
+	f.setAvailability(ledger.AvailabilityOnline, session.Members[1].Operator)
+
+	f.commitUnsignedKey("vault")
+	report := runRepairScan(f.GetView(), 4, 10)
+	requireEqual(t, "repairable count", report.RepairableCount, 0)
+	f.CommitBody(report.Retirements[0])
+	requireEqual(t, "status", f.GetView().Registry.Operators[operator.ID].Status, ledger.StatusRetired)
+}
