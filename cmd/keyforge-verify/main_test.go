@@ -2,6 +2,8 @@ package main
 
 import (
 	"bytes"
+	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -30,5 +32,16 @@ func TestExitStatusAndOutput(t *testing.T) {
 		if status := runProgram(t.Context(), strings.Fields(c.arguments), &output, &output); status != c.expectedStatus || !strings.Contains(output.String(), c.expectedOutput) {
 			t.Errorf("%s: status is %d with output %q, expected %d with %q", c.arguments, status, output.String(), c.expectedStatus, c.expectedOutput)
 		}
+	}
+}
+
+func TestNoDaemonOrStorageEngineIsLinked(t *testing.T) {
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", ".").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	forbidden := regexp.MustCompile(`(?m)^.*(pebble|/raft|connectrpc|keyforge/internal/(referee|operator|coordinator|replication|transport|dkg)).*$`)
+	if packages := forbidden.FindAllString(string(output), -1); len(packages) > 0 {
+		t.Errorf("the checker imports %v", packages)
 	}
 }

@@ -1,6 +1,6 @@
 // Package kv defines the ordered key-value store that every Keyforge node persists
-// its state in, with a Pebble implementation for production and a deterministic
-// in-memory implementation for simulations.
+// its state in, with a deterministic in-memory implementation for simulations.
+// Package pebblekv has the production implementation.
 //
 // Commits are atomic and ordered: a crash loses a suffix of the unsynced commits
 // and nothing else.

@@ -1,4 +1,4 @@
-package kv
+package kv_test
 
 import (
 	"errors"
@@ -9,9 +9,12 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/pebblekv"
 )
 
-func listPairs(t rapid.TB, scan func(start, end []byte, visit Visitor) error, start, end []byte, limit int) (pairs []string) {
+func listPairs(t rapid.TB, scan func(start, end []byte, visit kv.Visitor) error, start, end []byte, limit int) (pairs []string) {
 	err := scan(start, end, func(key, value []byte) (bool, error) {
 		pairs = append(pairs, fmt.Sprintf("%s=%s", key, value))
 		return len(pairs) < limit, nil
@@ -24,10 +27,10 @@ func listPairs(t rapid.TB, scan func(start, end []byte, visit Visitor) error, st
 
 var keyGenerator = rapid.StringMatching(`[a-c]{1,3}`)
 
-func checkReader(t *rapid.T, reader Reader, model map[string]string) {
+func checkReader(t *rapid.T, reader kv.Reader, model map[string]string) {
 	key := keyGenerator.Draw(t, "key")
 	value, err := reader.Get([]byte(key))
-	if expected, found := model[key]; string(value) != expected || found != (err == nil) || !found && !errors.Is(err, ErrNotFound) {
+	if expected, found := model[key]; string(value) != expected || found != (err == nil) || !found && !errors.Is(err, kv.ErrNotFound) {
 		t.Fatalf("Get(%q) = %q, %v; expected %q", key, value, err, expected)
 	}
 	var start, end []byte
@@ -41,7 +44,7 @@ func checkReader(t *rapid.T, reader Reader, model map[string]string) {
 		}
 	}
 	limit := rapid.IntRange(1, 40).Draw(t, "limit")
-	for _, scan := range []func([]byte, []byte, Visitor) error{reader.Scan, reader.ScanReverse} {
+	for _, scan := range []func([]byte, []byte, kv.Visitor) error{reader.Scan, reader.ScanReverse} {
 		if actual := listPairs(t, scan, start, end, limit); !slices.Equal(actual, expected[:min(limit, len(expected))]) {
 			t.Fatalf("scan of [%q, %q) returned %q, expected a prefix of %q", start, end, actual, expected)
 		}
@@ -49,7 +52,7 @@ func checkReader(t *rapid.T, reader Reader, model map[string]string) {
 	}
 }
 
-func mutateBatch(t *rapid.T, batch Batch, model map[string]string) {
+func mutateBatch(t *rapid.T, batch kv.Batch, model map[string]string) {
 	switch key := keyGenerator.Draw(t, "key"); rapid.IntRange(0, 5).Draw(t, "operation") {
 	case 0:
 		batch.Delete([]byte(key))
@@ -64,8 +67,8 @@ func mutateBatch(t *rapid.T, batch Batch, model map[string]string) {
 	}
 }
 
-func openTestPebble(t *testing.T, directory string, options PebbleOptions) *Pebble {
-	store, err := OpenPebble(directory, options)
+func openTestPebble(t *testing.T, directory string, options pebblekv.Options) *pebblekv.Store {
+	store, err := pebblekv.Open(directory, options)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -78,10 +81,10 @@ func openTestPebble(t *testing.T, directory string, options PebbleOptions) *Pebb
 }
 
 func TestStoresMatchModel(t *testing.T) {
-	for name, store := range map[string]Store{
-		"memory":       NewMemory(),
-		"small pebble": openTestPebble(t, t.TempDir(), PebbleOptions{Profile: ProfileSmall}),
-		"large pebble": openTestPebble(t, t.TempDir(), PebbleOptions{Profile: ProfileLarge}),
+	for name, store := range map[string]kv.Store{
+		"memory":       kv.NewMemory(),
+		"small pebble": openTestPebble(t, t.TempDir(), pebblekv.Options{Profile: pebblekv.ProfileSmall}),
+		"large pebble": openTestPebble(t, t.TempDir(), pebblekv.Options{Profile: pebblekv.ProfileLarge}),
 	} {
 		t.Run(name, func(t *testing.T) {
 			model := map[string]string{}
@@ -96,7 +99,7 @@ func TestStoresMatchModel(t *testing.T) {
 				}
 				checkReader(t, store, model)
 				if rapid.Bool().Draw(t, "commit") {
-					if err := batch.Commit(Durability(rapid.Bool().Draw(t, "sync"))); err != nil {
+					if err := batch.Commit(kv.Durability(rapid.Bool().Draw(t, "sync"))); err != nil {
 						t.Fatal(err)
 					}
 					model = pending
@@ -108,15 +111,15 @@ func TestStoresMatchModel(t *testing.T) {
 	}
 }
 
-func commitKey(store Store, key string, durability Durability) error {
+func commitKey(store kv.Store, key string, durability kv.Durability) error {
 	batch := store.NewBatch()
 	batch.Set([]byte(key), nil)
 	return batch.Commit(durability)
 }
 
 func TestMemoryCrashKeepsPrefixOfUnsyncedCommits(t *testing.T) {
-	store := NewMemory()
-	if err := errors.Join(commitKey(store, "a", NoSync), store.Sync(), commitKey(store, "b", NoSync), commitKey(store, "c", NoSync)); err != nil {
+	store := kv.NewMemory()
+	if err := errors.Join(commitKey(store, "a", kv.NoSync), store.Sync(), commitKey(store, "b", kv.NoSync), commitKey(store, "c", kv.NoSync)); err != nil {
 		t.Fatal(err)
 	}
 	all := []string{"a=", "b=", "c="}
@@ -128,44 +131,44 @@ func TestMemoryCrashKeepsPrefixOfUnsyncedCommits(t *testing.T) {
 			t.Errorf("Crash(%d) holds %q", keptCount, actual)
 		}
 	}
-	if err := store.Sync(); !errors.Is(err, ErrWriteFailed) {
+	if err := store.Sync(); !errors.Is(err, kv.ErrWriteFailed) {
 		t.Errorf("Sync after Crash returned %v", err)
 	}
 }
 
 func TestMemoryFailsAtChosenWrite(t *testing.T) {
-	store := NewMemory()
+	store := kv.NewMemory()
 	store.FailAfter(1)
-	first, second := commitKey(store, "a", Sync), commitKey(store, "b", Sync)
-	if actual := listPairs(t, store.Scan, nil, nil, 9); first != nil || !errors.Is(second, ErrWriteFailed) || len(actual) != 1 || store.CountWrites() != 2 {
+	first, second := commitKey(store, "a", kv.Sync), commitKey(store, "b", kv.Sync)
+	if actual := listPairs(t, store.Scan, nil, nil, 9); first != nil || !errors.Is(second, kv.ErrWriteFailed) || len(actual) != 1 || store.CountWrites() != 2 {
 		t.Fatalf("the writes returned %v and %v, and left %q", first, second, actual)
 	}
 }
 
 func TestPebbleReopens(t *testing.T) {
 	directory := t.TempDir()
-	store, err := OpenPebble(directory, PebbleOptions{Profile: ProfileLog})
+	store, err := pebblekv.Open(directory, pebblekv.Options{Profile: pebblekv.ProfileLog})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := OpenPebble(directory, PebbleOptions{}); err == nil || !strings.Contains(err.Error(), directory) {
+	if _, err := pebblekv.Open(directory, pebblekv.Options{}); err == nil || !strings.Contains(err.Error(), directory) {
 		t.Errorf("a second open returned %v", err)
 	}
-	if err := errors.Join(commitKey(store, "a", Sync), store.Close()); err != nil {
+	if err := errors.Join(commitKey(store, "a", kv.Sync), store.Close()); err != nil {
 		t.Fatal(err)
 	}
-	reopened := openTestPebble(t, directory, PebbleOptions{ReadOnly: true})
+	reopened := openTestPebble(t, directory, pebblekv.Options{ReadOnly: true})
 	if _, err := reopened.Get([]byte("a")); err != nil {
 		t.Error(err)
 	}
-	if commitKey(reopened, "b", Sync) == nil {
+	if commitKey(reopened, "b", kv.Sync) == nil {
 		t.Error("a read-only store accepted a write")
 	}
 }
 
 func TestComputePrefixEnd(t *testing.T) {
 	for prefix, expected := range map[string]string{"a": "b", "a\xff": "b", "ab": "ac", "\xff\xff": "", "": ""} {
-		if actual := ComputePrefixEnd([]byte(prefix)); string(actual) != expected {
+		if actual := kv.ComputePrefixEnd([]byte(prefix)); string(actual) != expected {
 			t.Errorf("ComputePrefixEnd(%q) = %q, expected %q", prefix, actual, expected)
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/identity"
-	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/pebblekv"
 	"github.com/fuller-keyforge/keyforge/internal/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
@@ -37,7 +37,7 @@ func BenchmarkOutcome(b *testing.B) {
 	}
 	for _, mode := range []string{"lazy", "synced"} {
 		b.Run("store/"+mode, func(b *testing.B) {
-			database := protocoltest.Require(kv.OpenPebble(b.TempDir(), kv.PebbleOptions{}))
+			database := protocoltest.Require(pebblekv.Open(b.TempDir(), pebblekv.Options{}))
 			defer database.Close()
 			random := protocoltest.NewRandom(mode)
 			n := &Node{options: Options{Random: random}, logger: slog.Default(), shares: protocoltest.Require(sharestore.Open(database, sharestore.Owner{}))}

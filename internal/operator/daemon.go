@@ -11,7 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/config"
 	"github.com/fuller-keyforge/keyforge/internal/daemon"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
-	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/pebblekv"
 	"github.com/fuller-keyforge/keyforge/internal/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/telemetry"
@@ -37,7 +37,7 @@ func RunWithMiddleware(ctx context.Context, settings *config.Operator, t *teleme
 	}
 	shell.Genesis.Operators = nil // An operator never reads the admissions, which grow with the pool.
 	// The database's lock keeps a second daemon out of the data directory.
-	database, err := kv.OpenPebble(filepath.Join(settings.DataDirectory, databaseDirectoryName), kv.PebbleOptions{Profile: kv.ProfileSmall, Logger: t.Logger})
+	database, err := pebblekv.Open(filepath.Join(settings.DataDirectory, databaseDirectoryName), pebblekv.Options{Profile: pebblekv.ProfileSmall, Logger: t.Logger})
 	if err != nil {
 		shell.Close()
 		return err

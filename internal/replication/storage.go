@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/pebblekv"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -51,11 +52,11 @@ type Storage struct {
 
 // OpenStorage opens or creates the stores in dataDirectory/log and dataDirectory/state.
 func OpenStorage(dataDirectory string, logger *slog.Logger) (Storage, error) {
-	log, err := kv.OpenPebble(filepath.Join(dataDirectory, "log"), kv.PebbleOptions{Profile: kv.ProfileLog, Logger: logger})
+	log, err := pebblekv.Open(filepath.Join(dataDirectory, "log"), pebblekv.Options{Profile: pebblekv.ProfileLog, Logger: logger})
 	if err != nil {
 		return Storage{}, err
 	}
-	state, err := kv.OpenPebble(filepath.Join(dataDirectory, "state"), kv.PebbleOptions{Profile: kv.ProfileLarge, Logger: logger})
+	state, err := pebblekv.Open(filepath.Join(dataDirectory, "state"), pebblekv.Options{Profile: pebblekv.ProfileLarge, Logger: logger})
 	if err != nil {
 		return Storage{}, errors.Join(err, log.Close())
 	}

@@ -1,4 +1,6 @@
-package kv
+// Package pebblekv implements kv.Store on disk. It is separate from package kv so that
+// the outside checker and the SDK do not link Pebble.
+package pebblekv
 
 import (
 	"bytes"
@@ -11,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/fuller-keyforge/keyforge/internal/kv"
 )
 
 // Profile selects the memory and compaction settings of a Pebble store.
@@ -28,8 +32,8 @@ const (
 	ProfileLog
 )
 
-// PebbleOptions configures OpenPebble.
-type PebbleOptions struct {
+// Options configures Open.
+type Options struct {
 	Profile Profile
 	// ReadOnly opens an existing store without modifying it.
 	ReadOnly bool
@@ -37,16 +41,16 @@ type PebbleOptions struct {
 	Logger *slog.Logger
 }
 
-// Pebble is a Store on disk. Pebble cannot continue after a failed write or sync of
+// Store is a kv.Store on disk. Pebble cannot continue after a failed write or sync of
 // its write-ahead log, a full disk or corruption: in these cases the process logs
 // the cause and exits with status 1.
-type Pebble struct {
+type Store struct {
 	pebbleReader
 	db *pebble.DB
 }
 
-// OpenPebble opens the store in directory and creates it if it does not exist.
-func OpenPebble(directory string, options PebbleOptions) (*Pebble, error) {
+// Open opens the store in directory and creates it if it does not exist.
+func Open(directory string, options Options) (*Store, error) {
 	logger := pebbleLogger{logger: options.Logger, directory: directory}
 	if logger.logger == nil {
 		logger.logger = slog.Default()
@@ -72,7 +76,7 @@ func OpenPebble(directory string, options PebbleOptions) (*Pebble, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", directory, err)
 	}
-	return &Pebble{pebbleReader: pebbleReader{db}, db: db}, nil
+	return &Store{pebbleReader: pebbleReader{db}, db: db}, nil
 }
 
 func buildPebbleSettings(profile Profile) *pebble.Options {
@@ -114,24 +118,24 @@ func buildPebbleSettings(profile Profile) *pebble.Options {
 	return settings
 }
 
-// NewBatch implements Store.
-func (p *Pebble) NewBatch() Batch {
+// NewBatch implements kv.Store.
+func (p *Store) NewBatch() kv.Batch {
 	batch := p.db.NewIndexedBatch()
 	return &pebbleBatch{pebbleReader: pebbleReader{batch}, batch: batch}
 }
 
-// NewSnapshot implements Store.
-func (p *Pebble) NewSnapshot() Snapshot {
+// NewSnapshot implements kv.Store.
+func (p *Store) NewSnapshot() kv.Snapshot {
 	return pebbleSnapshot{pebbleReader{p.db.NewSnapshot()}}
 }
 
-// Sync implements Store.
-func (p *Pebble) Sync() error {
+// Sync implements kv.Store.
+func (p *Store) Sync() error {
 	return p.db.LogData(nil, pebble.Sync)
 }
 
-// Close implements Store.
-func (p *Pebble) Close() error {
+// Close implements kv.Store.
+func (p *Store) Close() error {
 	return p.db.Close()
 }
 
@@ -142,7 +146,7 @@ type pebbleReader struct {
 func (r pebbleReader) Get(key []byte) ([]byte, error) {
 	value, closer, err := r.source.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, ErrNotFound
+		return nil, kv.ErrNotFound
 	}
 	if err != nil {
 		return nil, err
@@ -151,15 +155,15 @@ func (r pebbleReader) Get(key []byte) ([]byte, error) {
 	return value, closer.Close()
 }
 
-func (r pebbleReader) Scan(start, end []byte, visit Visitor) error {
+func (r pebbleReader) Scan(start, end []byte, visit kv.Visitor) error {
 	return r.iterate(start, end, (*pebble.Iterator).First, (*pebble.Iterator).Next, visit)
 }
 
-func (r pebbleReader) ScanReverse(start, end []byte, visit Visitor) error {
+func (r pebbleReader) ScanReverse(start, end []byte, visit kv.Visitor) error {
 	return r.iterate(start, end, (*pebble.Iterator).Last, (*pebble.Iterator).Prev, visit)
 }
 
-func (r pebbleReader) iterate(start, end []byte, seek, advance func(*pebble.Iterator) bool, visit Visitor) (err error) {
+func (r pebbleReader) iterate(start, end []byte, seek, advance func(*pebble.Iterator) bool, visit kv.Visitor) (err error) {
 	if end != nil && bytes.Compare(start, end) >= 0 {
 		return nil
 	}
@@ -212,9 +216,9 @@ func (b *pebbleBatch) DeleteRange(start, end []byte) {
 	}
 }
 
-func (b *pebbleBatch) Commit(durability Durability) error {
+func (b *pebbleBatch) Commit(durability kv.Durability) error {
 	defer b.Close()
-	if durability == Sync && b.batch.Empty() {
+	if durability == kv.Sync && b.batch.Empty() {
 		// Pebble skips the sync of an empty batch.
 		b.err = errors.Join(b.err, b.batch.LogData(nil, nil))
 	}
