@@ -53,17 +53,13 @@ func (s *requestSummary) computeFigures() report.Phase {
 // reportLoad fills in the figures that follow from the requests. A request counts as issued only if
 // the audit verified its key.
 func (r *loadRun) reportLoad(isCheater func(operator, sessionID string) bool, outages audit.Outages) {
-	isVerified := make(map[uint64]bool, len(r.keys))
-	for _, key := range r.keys {
-		isVerified[key.LedgerIndex] = true
-	}
 	var issued []*load.Request
 	var total requestSummary
 	byPhase := make([]requestSummary, len(r.scenario.Phases))
 	for _, request := range r.result.Requests {
 		entry := report.Request{Tenant: request.Vault.Tenant, ScheduledSeconds: request.Scheduled.Seconds()}
 		switch key := request.Key; {
-		case key == nil || !isVerified[key.LedgerIndex]:
+		case key == nil || r.owners[string(key.PublicKey)] == nil:
 			r.reportFailure(request)
 		case request.Completed < r.options.Warmup:
 			continue

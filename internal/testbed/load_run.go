@@ -2,11 +2,13 @@ package testbed
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,7 +39,9 @@ type loadRun struct {
 
 	result *load.Result
 	// keys and verdicts are the final state, which auditReferee reads.
-	keys     []*client.Key
+	keys []*client.Key
+	// owners maps the public key of each of keys to its tenant's auditor.
+	owners   map[string]load.Service
 	verdicts []client.Verdict
 	// observedTimes maps an operator to when its verdict arrived. The observers write it.
 	observedTimes map[string]time.Time
@@ -95,8 +99,12 @@ func (r *loadRun) auditReferee(parent context.Context) error {
 		listings.Go(func() { keysByTenant[index], problems[index] = r.driver.ReadAllKeys(ctx, auditor) })
 	}
 	listings.Wait()
-	for _, keys := range keysByTenant {
+	r.owners = make(map[string]load.Service)
+	for index, keys := range keysByTenant {
 		r.keys = append(r.keys, keys...)
+		for _, key := range keys {
+			r.owners[string(key.PublicKey)] = r.clients.auditors[index].Service
+		}
 	}
 	var err error
 	if r.verdicts, err = r.driver.ReadVerdicts(ctx, r.clients.administrator); err != nil {
@@ -109,13 +117,24 @@ func (r *loadRun) auditReferee(parent context.Context) error {
 	r.report.AddViolations(audit.CheckKeys(r.keys, int(r.clients.genesis.CommitteeSize), int(r.clients.genesis.Threshold))...)
 	r.report.AddViolations(audit.CheckEvidence(ctx, r.clients.administrator, r.clients.checker, r.verdicts)...)
 	if !r.options.isBenchmark() {
-		r.report.AddViolations(audit.CheckLedger(ctx, r.clients.administrator, r.clients.checker, r.keys, r.verdicts)...)
+		r.report.AddViolations(audit.CheckLedger(ctx, r.clients.administrator, r.clients.checker, append(r.listFirstGenerations(), r.keys...), r.verdicts)...)
 	}
 	return errors.Join(parent.Err(), r.writeHistory())
 }
 
+// listFirstGenerations returns each key as it was issued, if a create or the final listing returned that.
+func (r *loadRun) listFirstGenerations() []*client.Key {
+	keys := slices.Clone(r.keys)
+	for _, request := range r.result.Requests {
+		keys = append(keys, request.Key)
+	}
+	keys = slices.DeleteFunc(keys, func(key *client.Key) bool { return key == nil || key.Generation > 0 })
+	slices.SortFunc(keys, func(a, b *client.Key) int { return cmp.Compare(a.LedgerIndex, b.LedgerIndex) })
+	return slices.CompactFunc(keys, func(a, b *client.Key) bool { return a.LedgerIndex == b.LedgerIndex })
+}
+
 func (r *loadRun) auditEjections(events []cheat.Event, outages audit.Outages) {
-	result := (&audit.EjectionAudit{Keys: r.keys, Verdicts: r.verdicts, ObservedTimes: r.observedTimes, Events: events, Outages: outages}).Run()
+	result := (&audit.EjectionAudit{Keys: r.listFirstGenerations(), Verdicts: r.verdicts, ObservedTimes: r.observedTimes, Events: events, Outages: outages}).Run()
 	r.report.AddViolations(result.Violations...)
 	r.report.EjectedHonest, r.report.EjectedCheaters = result.EjectedHonestCount, result.EjectedCheaterCount
 	r.report.CheatersNotEjected, r.report.EjectionLatency = len(result.NotEjected), report.ComputePercentiles(result.Latencies)

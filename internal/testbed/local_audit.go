@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/audit"
@@ -87,12 +88,7 @@ func (a *localAudit) isCheater(operator, sessionID string) bool {
 func (a *localAudit) waitForEjections(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, ejectionTimeout)
 	defer cancel()
-	pending := audit.EjectionAudit{Events: a.events, Outages: a.faults.Outages}
-	for _, request := range a.result.Requests {
-		if request.Key != nil {
-			pending.Keys = append(pending.Keys, request.Key)
-		}
-	}
+	pending := audit.EjectionAudit{Events: a.events, Outages: a.faults.Outages, Keys: a.listFirstGenerations()}
 	// The last iteration gives the verdict observer the time to receive what the previous one read.
 	for len(pending.Run().NotEjected) > 0 {
 		pending.Verdicts, _ = a.driver.ReadVerdicts(ctx, a.clients.administrator) // The final read reports errors.
@@ -104,6 +100,9 @@ func (a *localAudit) waitForEjections(ctx context.Context) {
 
 func (a *localAudit) auditShares(ctx context.Context) error {
 	shareAudit := audit.ShareAudit{Keys: a.keys, Operators: make(map[string]audit.ShareSource), IsCheater: a.isCheater, StallTimeout: ShareStallTimeout}
+	shareAudit.ReadKey = func(ctx context.Context, key *client.Key) (*client.Key, error) {
+		return a.owners[string(key.PublicKey)].GetKey(ctx, key.VaultID)
+	}
 	for _, node := range a.cluster.ListNodes(cluster.RoleOperator) {
 		shareAudit.Operators[node.Name] = control.NewClient(node.DataDirectory)
 	}

@@ -38,6 +38,7 @@ func (o Outages) findRecoveryTime(node string, start, end time.Time) time.Time {
 
 // EjectionAudit compares the verdicts with the cheats that were injected.
 type EjectionAudit struct {
+	// Keys are of generation 0, whose dealers are the committee.
 	Keys     []*client.Key
 	Verdicts []client.Verdict
 	// ObservedTimes maps an ejected operator to when a client that follows the verdicts received its verdict.

@@ -17,7 +17,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/operator/control"
 )
 
-const shareListInterval = 250 * time.Millisecond
+const (
+	shareListInterval = 250 * time.Millisecond
+	// superseded replaces the holder count of a key whose successor is audited instead.
+	superseded = -1
+)
 
 // ShareSource lists the stored shares of one operator. control.Client implements it.
 type ShareSource interface {
@@ -31,6 +35,9 @@ type ShareAudit struct {
 	Operators map[string]ShareSource
 	// IsCheater, if set, exempts a member from one session.
 	IsCheater func(operator, sessionID string) bool
+	// ReadKey, if set, returns the current generation of a key. Automatic repair may supersede a key
+	// during the audit, and its old holders then erase their shares.
+	ReadKey func(ctx context.Context, key *client.Key) (*client.Key, error)
 	// StallTimeout is how long an operator that lacks shares may take to store its next one.
 	StallTimeout time.Duration
 }
@@ -50,6 +57,8 @@ type shareSlot struct {
 	index int
 	// value is nil while the share is missing.
 	value []byte
+	// successor is the generation that replaced key before the share was collected.
+	successor *client.Key
 }
 
 // Run collects and verifies the shares. It fails only if ctx ends.
@@ -82,10 +91,19 @@ func (a *ShareAudit) Run(ctx context.Context) (*ShareResult, error) {
 	}
 	holderCounts := make([]int, len(a.Keys))
 	workers.SetLimit(runtime.GOMAXPROCS(0))
+	var successors []*client.Key
 	for keyIndex, key := range a.Keys {
+		slots := slotsByKey[keyIndex]
+		position := slices.IndexFunc(slots, func(slot *shareSlot) bool { return slot.successor != nil })
+		if position >= 0 {
+			successors = append(successors, slots[position].successor)
+		}
 		workers.Go(func() (err error) {
-			if holderCounts[keyIndex], err = countValidShares(key, slotsByKey[keyIndex]); err != nil {
+			if holderCounts[keyIndex], err = countValidShares(key, slots); err != nil {
 				violations.addf("the key of vault %s at ledger index %d: %v", key.VaultID, key.LedgerIndex, err)
+			}
+			if position >= 0 {
+				holderCounts[keyIndex] = superseded
 			}
 			return ctx.Err()
 		})
@@ -93,10 +111,22 @@ func (a *ShareAudit) Run(ctx context.Context) (*ShareResult, error) {
 	if err := workers.Wait(); err != nil {
 		return nil, err
 	}
-	result := &ShareResult{Violations: violations.listSorted()}
+	result := new(ShareResult)
+	holderCounts = slices.DeleteFunc(holderCounts, func(count int) bool { return count == superseded })
 	for _, count := range holderCounts {
 		result.ValidShareCount += count
 	}
+	if len(successors) > 0 {
+		next := *a
+		next.Keys = successors
+		nextResult, err := next.Run(ctx)
+		if err != nil {
+			return nil, err
+		}
+		result.Violations, result.ValidShareCount = nextResult.Violations, result.ValidShareCount+nextResult.ValidShareCount
+		holderCounts = append(holderCounts, nextResult.MinHolderCount)
+	}
+	result.Violations = append(violations.listSorted(), result.Violations...)
 	if len(holderCounts) > 0 {
 		result.MinHolderCount = slices.Min(holderCounts)
 	}
@@ -116,6 +146,9 @@ func (a *ShareAudit) collectShares(ctx context.Context, source ShareSource, miss
 			}
 			return nil
 		})
+		if len(missing) == previousCount {
+			a.removeSupersededSlots(listContext, missing)
+		}
 		cancel()
 		switch {
 		case len(missing) < previousCount:
@@ -127,6 +160,22 @@ func (a *ShareAudit) collectShares(ctx context.Context, source ShareSource, miss
 		}
 	}
 	return nil
+}
+
+// removeSupersededSlots stops at the first key that is still current, so that an operator that is
+// only catching up causes one read.
+func (a *ShareAudit) removeSupersededSlots(ctx context.Context, missing map[uint64]*shareSlot) {
+	for ledgerIndex, slot := range missing {
+		if a.ReadKey == nil {
+			return
+		}
+		current, err := a.ReadKey(ctx, slot.key)
+		if err != nil || current.Generation <= slot.key.Generation {
+			return // The share stays missing.
+		}
+		slot.successor = current
+		delete(missing, ledgerIndex)
+	}
 }
 
 func describeMissingShares(missing map[uint64]*shareSlot, listErr error) error {

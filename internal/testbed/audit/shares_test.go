@@ -119,6 +119,21 @@ func TestShareAuditDetectsPlantedBugs(t *testing.T) {
 	}
 }
 
+func TestShareAuditFollowsReshare(t *testing.T) {
+	old, current := newFixture(), newFixture()
+	current.keys[0].Generation = 1
+	shareAudit := ShareAudit{Keys: old.keys[:1], Operators: make(map[string]ShareSource), StallTimeout: time.Minute,
+		ReadKey: func(context.Context, *client.Key) (*client.Key, error) { return current.keys[0], nil }}
+	current.operators[3].shares[0].Share[0] ^= 1
+	for position := range current.operators {
+		shareAudit.Operators[getOperatorName(position)] = &current.operators[position]
+	}
+	result, err := shareAudit.Run(t.Context())
+	if err != nil || result.MinHolderCount != 6 || len(result.Violations) != 1 {
+		t.Fatalf("result %+v, error %v; expected 6 holders of the new generation and 1 violation", result, err)
+	}
+}
+
 func TestCheckKeysDetectsPlantedBugs(t *testing.T) {
 	for expected, plant := range map[string]func(first, second *client.Key){
 		"":                     func(_, _ *client.Key) {},

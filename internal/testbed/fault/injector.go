@@ -235,9 +235,8 @@ func (i *Injector) reserveRefereeDisks(fault *scenario.Fault, nodes []*cluster.N
 
 // measureRefereeOutage records the time from start until the referee answers a linearizable read.
 func (i *Injector) measureRefereeOutage(start time.Duration) {
-	for range i.cluster.Administrator.ListVerdicts(i.recoveries, 0) {
-		break // An error means that the referee never recovered, which waitForRecovery reports.
-	}
+	// The vault does not exist. Any other error means that the referee never recovered, which waitForRecovery reports.
+	_, _ = i.cluster.Administrator.GetKey(i.recoveries, "outage-probe")
 	i.recordOutage(audit.RefereeService, start)
 }
 

@@ -17,23 +17,29 @@ import (
 // checkTimeout limits one Porcupine search. A search that exceeds it is a violation.
 const checkTimeout = time.Minute
 
-// unobservedKey is the state of a vault after a create whose outcome is unknown.
-const unobservedKey = "unobserved"
+var (
+	noKey KeyState
+	// unobservedKey is the state of a vault after a create whose outcome is unknown.
+	unobservedKey = KeyState{Fingerprint: "unobserved"}
+)
 
-// keyModel is a write-once register. Its state is a fingerprint, or empty while there is no key.
+// keyModel is a write-once register, except that the referee may at any time append a generation
+// with the same public key.
 var keyModel = porcupine.Model{
-	Init: func() any { return "" },
+	Init: func() any { return noKey },
 	Step: func(state, input, _ any) (bool, any) {
-		current, operation := state.(string), input.(*Operation)
-		switch {
+		current, operation := state.(KeyState), input.(*Operation)
+		switch returned := operation.Key; {
 		case operation.Error != "":
 			return true, cmp.Or(current, unobservedKey)
-		case operation.Fingerprint == "":
-			return current == "" && operation.Kind == GetKey, current
-		case current == "":
-			return operation.Kind == CreateKey, operation.Fingerprint
+		case returned == noKey:
+			return current == noKey && operation.Kind == GetKey, current
+		case current == noKey:
+			return operation.Kind == CreateKey, returned
+		default:
+			isReshared := returned.PublicKey == current.PublicKey && returned.Generation > current.Generation
+			return current == unobservedKey || current == returned || isReshared, returned
 		}
-		return current == unobservedKey || current == operation.Fingerprint, operation.Fingerprint
 	},
 }
 
@@ -114,8 +120,10 @@ func (o *Operation) describeResult() string {
 		return "unknown"
 	case o.Kind == ListVerdicts:
 		return fmt.Sprint(o.Verdicts)
+	case o.Key == noKey:
+		return "not found"
 	}
-	return cmp.Or(o.Fingerprint, "not found")
+	return fmt.Sprint(o.Key)
 }
 
 // removeRedundantReads keeps, of the reads with one result, the first to return and the last to be
@@ -156,7 +164,7 @@ func checkVerdictFreshness(verdictReads, keyResults []*Operation) []string {
 	slices.SortFunc(keyResults, compareReturns)
 	highestIndices := make([]uint64, len(keyResults)+1) // Element i covers the first i results.
 	for index, result := range keyResults {
-		highestIndices[index+1] = max(highestIndices[index], result.LedgerIndex)
+		highestIndices[index+1] = max(highestIndices[index], result.Key.LedgerIndex)
 	}
 	var violations []string
 	for _, read := range verdictReads {

@@ -31,6 +31,16 @@ const (
 	ListVerdicts Kind = "list-verdicts"
 )
 
+// KeyState identifies a returned key.
+type KeyState struct {
+	PublicKey string `json:"public_key"`
+	// Generation grows when the referee repairs the key by resharing it.
+	Generation  uint32 `json:"generation"`
+	LedgerIndex uint64 `json:"ledger_index"`
+	// Fingerprint is a hash of every field of the key.
+	Fingerprint string `json:"fingerprint"`
+}
+
 // Operation is one call of a client, including its retries. Times are relative to the start of the load.
 type Operation struct {
 	Kind   Kind          `json:"kind"`
@@ -41,10 +51,8 @@ type Operation struct {
 	Error string `json:"error,omitempty"`
 	// IsResponseInvalid is set with Error if the SDK refused a response that failed verification.
 	IsResponseInvalid bool `json:"response_invalid,omitempty"`
-	// Fingerprint is a hash of every field of the returned key. It is empty if the vault has none.
-	Fingerprint string `json:"fingerprint,omitempty"`
-	// LedgerIndex is that of the returned key.
-	LedgerIndex uint64 `json:"ledger_index,omitempty"`
+	// Key is zero if the vault has no key.
+	Key KeyState `json:"key,omitzero"`
 	// Verdicts is the complete list that was returned.
 	Verdicts []client.Verdict `json:"verdicts,omitempty"`
 }
@@ -53,7 +61,7 @@ type Operation struct {
 func (o *Operation) SetKey(key *client.Key) {
 	encoded, _ := json.Marshal(key) // No field of a key can fail to encode.
 	digest := sha256.Sum256(encoded)
-	o.Fingerprint, o.LedgerIndex = hex.EncodeToString(digest[:12]), key.LedgerIndex
+	o.Key = KeyState{key.PublicKey.String(), key.Generation, key.LedgerIndex, hex.EncodeToString(digest[:12])}
 }
 
 // SetError records that the outcome of the operation is unknown.
