@@ -18,7 +18,10 @@ func runRepairScan(view *ledger.View, minLiveHolderCount, keyLimit int) (report 
 }
 
 func TestRepairRanksKeysByLiveHolders(t *testing.T) {
-	const keyCount = ledger.MaxScanRowCount + 100
+	keyCount := ledger.MaxScanRowCount + 100 // More than one step of the scan.
+	if testing.Short() {
+		keyCount = 300
+	}
 	f := newFixture(14, 7, 5)
 	var sessions []*ledger.Session
 	for number := range keyCount {
