@@ -19,4 +19,4 @@ Replay is sequential and the cryptography runs on a bounded group of workers. 8,
 
 The descriptor is one hex field. As JSON it would need 64-bit integers, which JavaScript cannot read exactly, and a cheater may sign any descriptor. The ledger index and time are left out, because the evidence alone cannot prove them.
 
-Changing each byte of the 54 accepted vectors in turn is refused every time. That takes 5 minutes of CPU, so the default test changes two bytes per line and `-exhaustive` does the rest.
+Changing each byte of the 54 accepted vectors in turn is refused every time. That takes 7 minutes of CPU, so the default test changes two bytes per line and `-exhaustive` does the rest.
