@@ -5,9 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"connectrpc.com/connect"
-
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/apilink"
 )
 
 // Classes of errors, for errors.Is.
@@ -68,26 +67,11 @@ func (e *Error) isRetryable() bool {
 
 // parseRefusal returns the referee's refusal in err, or nil if err has another origin.
 func parseRefusal(err error) *Error {
-	failure, ok := errors.AsType[*connect.Error](err)
-	if !ok {
+	detail, message := apilink.ParseRefusal(err)
+	if detail == nil {
 		return nil
 	}
-	for _, encoded := range failure.Details() {
-		value, _ := encoded.Value() // A detail of an unknown type is skipped.
-		if detail, ok := value.(*keyforgev1.ErrorDetail); ok {
-			return &Error{detail.GetReason(), failure.Message(), time.Duration(detail.GetRetryAfterMs()) * time.Millisecond}
-		}
-	}
-	return nil
-}
-
-// isConnectionError reports whether err, which is not a refusal, may not occur on another replica.
-func isConnectionError(err error) bool {
-	if !connect.IsWireError(err) {
-		return connect.CodeOf(err) != connect.CodeResourceExhausted
-	}
-	code := connect.CodeOf(err)
-	return code == connect.CodeUnavailable || code == connect.CodeCanceled || code == connect.CodeDeadlineExceeded
+	return &Error{detail.GetReason(), message, time.Duration(detail.GetRetryAfterMs()) * time.Millisecond}
 }
 
 func newArgumentError(cause error) error {

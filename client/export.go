@@ -6,6 +6,7 @@ import (
 	"io"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
 
@@ -62,7 +63,7 @@ func (c *Client) ExportLedger(ctx context.Context, output io.Writer) error {
 		}
 		writtenSize += len(message.GetChunk())
 		if message, err = receiveNext(); err != nil {
-			if isConnectionError(err) {
+			if apilink.IsConnectionError(err) {
 				err = fmt.Errorf("%w: %w", ErrUnavailable, err)
 			}
 			return fmt.Errorf("the export is incomplete after %d bytes; repeat it: %w", writtenSize, err)

@@ -2,23 +2,115 @@ package client
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"sync/atomic"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/fileio"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-type checkpointPin struct{}
+const maxCheckpointFileSize = 4 << 10
 
-func loadCheckpointPin(*protocol.Genesis, string) (*checkpointPin, error) {
-	return new(checkpointPin), nil
+// checkpointPin holds the largest verified checkpoint. It is safe for concurrent use.
+type checkpointPin struct {
+	genesis *protocol.Genesis
+	// path is empty if the pin is not kept between runs.
+	path      string
+	latest    atomic.Pointer[ledger.Checkpoint]
+	saveMutex sync.Mutex
 }
 
-func (p *checkpointPin) saveCheckpoint() error { return nil }
+func loadCheckpointPin(genesis *protocol.Genesis, path string) (*checkpointPin, error) {
+	pin := &checkpointPin{genesis: genesis, path: path}
+	saved, err := pin.readCheckpoint()
+	pin.latest.Store(saved)
+	return pin, err
+}
+
+// readCheckpoint returns an empty checkpoint if none is saved.
+func (p *checkpointPin) readCheckpoint() (*ledger.Checkpoint, error) {
+	checkpoint := new(ledger.Checkpoint)
+	if p.path == "" {
+		return checkpoint, nil
+	}
+	data, err := fileio.ReadFile(p.path, maxCheckpointFileSize)
+	if errors.Is(err, fs.ErrNotExist) {
+		return checkpoint, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(data, checkpoint)
+	}
+	if err == nil {
+		err = checkpoint.Verify(p.genesis)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("checkpoint file %s: %w", p.path, err)
+	}
+	return checkpoint, nil
+}
+
+// saveCheckpoint keeps a larger checkpoint that another process has saved meanwhile.
+func (p *checkpointPin) saveCheckpoint() error {
+	p.saveMutex.Lock()
+	defer p.saveMutex.Unlock()
+	latest := p.latest.Load()
+	saved, err := p.readCheckpoint()
+	if err != nil || p.path == "" || saved.Size >= latest.Size {
+		return err
+	}
+	data, err := json.Marshal(latest)
+	if err != nil {
+		return err
+	}
+	return fileio.ReplaceFile(p.path, data, 0o600)
+}
+
+// advanceCheckpoint checks that proof's checkpoint extends pinned, and pins it if it is the largest so far.
+func (p *checkpointPin) advanceCheckpoint(pinned *ledger.Checkpoint, proof *keyforgev1.LedgerProof) error {
+	received := new(ledger.Checkpoint)
+	if err := wire.Decode(proof.GetCheckpoint(), received); err != nil {
+		return err
+	}
+	if latest := p.latest.Load(); received.Size > 0 && received.Size == latest.Size && received.Root == latest.Root {
+		return nil
+	}
+	if err := received.Verify(p.genesis); err != nil {
+		return err
+	}
+	if pinned.Size > 0 {
+		if err := received.VerifyConsistency(pinned, proof.GetConsistencyProof()); err != nil {
+			return err
+		}
+	}
+	for latest := p.latest.Load(); latest.Size < received.Size && !p.latest.CompareAndSwap(latest, received); {
+		latest = p.latest.Load()
+	}
+	return nil
+}
 
 type pinnedResponse interface {
 	GetLedger() *keyforgev1.LedgerProof
 }
 
+// invokePinned is invoke for a call whose response must come from a ledger that extends the pinned checkpoint.
 func invokePinned[Response pinnedResponse](ctx context.Context, c *Client, call func(serviceClient, *keyforgev1.Pin) (Response, error)) (Response, error) {
-	return invoke(ctx, c.replicas, func(service serviceClient) (Response, error) { return call(service, nil) })
+	var pinned *ledger.Checkpoint
+	response, err := invoke(ctx, c.replicas, func(service serviceClient) (Response, error) {
+		pinned = c.pin.latest.Load()
+		return call(service, &keyforgev1.Pin{Size: pinned.Size})
+	})
+	if err != nil {
+		return response, err
+	}
+	if err := c.pin.advanceCheckpoint(pinned, response.GetLedger()); err != nil {
+		return response, newVerificationError("the ledger does not extend the pinned checkpoint of %d entries: %w", pinned.Size, err)
+	}
+	return response, nil
 }

@@ -123,7 +123,7 @@ func (s *retryState) handleFailure(ctx context.Context, replicas *replicaSet, in
 		s.cause, s.wrongServerCount = fmt.Errorf("%w: %w", ErrUnavailable, refusal), 0
 	case getContextError(ctx) != nil:
 		return 0, s.explainTimeout(getContextError(ctx))
-	case !isConnectionError(err):
+	case !apilink.IsConnectionError(err):
 		return 0, err
 	default:
 		if err := s.recordConnectionError(replicas, index, err); err != nil {

@@ -10,6 +10,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
 
@@ -28,15 +29,10 @@ type Refusal struct {
 
 func (r *Refusal) Error() string { return r.Message }
 
-// Vault identifies a vault. Both fields have been validated.
-type Vault struct {
-	// Tenant is the tenant's name.
-	Tenant string
-	ID     string
-}
-
 // Backend is the referee replica. Its methods are called concurrently, and return when ctx ends.
 type Backend interface {
+	// GetView returns the local ledger, which may be behind.
+	GetView() *ledger.View
 	// GetLeader returns the leader's position in Genesis.Referees, if the replica knows a leader.
 	GetLeader() (index int, known bool)
 	// WaitForReadBarrier returns once the local ledger holds every record that was committed before the call.
@@ -55,18 +51,18 @@ type Backend interface {
 type LeaderBackend interface {
 	// CreateKey returns nil once the local ledger holds a key for the vault, on any curve. It opens
 	// sessions as needed and joins one that is already open. Sessions continue after ctx ends.
-	CreateKey(ctx context.Context, vault Vault, curve group.ID, lowPriority bool) error
+	CreateKey(ctx context.Context, vault ledger.Owner, curve group.ID, lowPriority bool) error
 	// ReshareKey returns nil once the local ledger holds a generation of the vault's key above generation.
-	ReshareKey(ctx context.Context, vault Vault, generation uint32) error
+	ReshareKey(ctx context.Context, vault ledger.Owner, generation uint32) error
 	// CheckKey challenges the committee of the vault's current generation. It returns that generation, the
 	// members that proved possession, and those that responded without a valid proof.
-	CheckKey(ctx context.Context, vault Vault) (generation uint32, proved, failed protocol.IndexSet, err error)
-	// SubmitAdminAction commits an encoded administrator action and returns its ledger index. If the
+	CheckKey(ctx context.Context, vault ledger.Owner) (generation uint32, proved, failed protocol.IndexSet, err error)
+	// SubmitAdminAction commits an administrator action and returns its ledger index. If the
 	// ledger rejects it, the error is a Refusal with REASON_REJECTED.
-	SubmitAdminAction(ctx context.Context, action []byte) (uint64, error)
+	SubmitAdminAction(ctx context.Context, action ledger.Body) (uint64, error)
 	// DescribeVault returns the vault's queued request or open session, with the reason why it waits, or
 	// nil if there is none. The server reads closed sessions from the ledger.
-	DescribeVault(vault Vault) (*keyforgev1.Session, error)
+	DescribeVault(vault ledger.Owner) (*keyforgev1.Session, error)
 	// DescribeSession is like DescribeVault, for the open session with this ID.
 	DescribeSession(id protocol.SessionID) (*keyforgev1.Session, error)
 }

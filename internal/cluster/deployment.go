@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/referee"
 )
 
 // Default parameters of a cluster.
@@ -116,6 +117,11 @@ func (d *deployment) writeNode(node *plannedNode) error {
 	dataDirectory := filepath.Join(directory, dataDirectoryName)
 	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
 		return err
+	}
+	if node.role == RoleReferee {
+		if err := referee.Initialize(dataDirectory, d.genesis); err != nil {
+			return err
+		}
 	}
 	if node.keys != nil {
 		node.keyFile = keyFileName

@@ -52,6 +52,9 @@ type Referee struct {
 	DataDirectory string `toml:"data_directory" kind:"path" usage:"directory of the Raft log and the ledger"`
 	Listen        string `toml:"listen" usage:"HOST:PORT for links from other nodes"`
 	APIListen     string `toml:"api_listen" usage:"HOST:PORT for the client API"`
+	MaxDisputes   uint   `toml:"max_disputes,omitempty" usage:"limit on concurrent disputes (default 96)"`
+	MinFreeDiskMB uint   `toml:"min_free_disk_mb,omitempty" usage:"free space in MiB below which no session opens (default 1024)"`
+	Repair        Repair `toml:"repair,omitempty"`
 	// APIHosts lists the DNS names and IP addresses in the API's TLS certificate, besides loopback.
 	APIHosts []string `toml:"api_hosts,omitempty"`
 	// Referees lists all replicas, this one included.
@@ -205,4 +208,12 @@ func ValidateAddress(key, address string) error {
 		return fmt.Errorf("%s is %q: expected HOST:PORT with a port of at most 65535", key, address)
 	}
 	return nil
+}
+
+// Repair configures a referee's automatic resharing. A zero value selects its default.
+type Repair struct {
+	MinLiveHolders uint     `toml:"min_live_holders,omitempty" usage:"live holders below which a key is reshared (default 26 of 31)"`
+	Rate           uint     `toml:"rate,omitempty" usage:"limit on automatic reshares per second (default 100)"`
+	LostAfter      Duration `toml:"lost_after,omitempty" usage:"time offline after which an operator's shares stop counting (default 24h)"`
+	SampleInterval Duration `toml:"sample_interval,omitempty" usage:"time between possession checks of random keys (default 10s)"`
 }

@@ -62,6 +62,7 @@ var prototypes = map[byte]Message{
 	44: (*Replication)(nil),
 	45: (*ApprovalRequest)(nil),
 	46: (*ApprovalResponse)(nil),
+	47: (*ReplicaReport)(nil),
 }
 
 var typeBytes = func() map[reflect.Type]byte {

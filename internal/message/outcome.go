@@ -19,7 +19,7 @@ const (
 
 	maxOutcomeSize          = 1 << 20
 	maxCheckpointSize       = 1 << 10
-	maxConsistencyProofSize = 128
+	maxConsistencyProofSize = 4 << 10
 	maxPublicKeySize        = 33
 )
 
@@ -54,7 +54,7 @@ type OutcomeBatch struct {
 	// a stream carries one in its first batch, and then every few seconds if the ledger has grown.
 	Checkpoint []byte
 	// ConsistencyProof shows that Checkpoint extends the ledger of Request.PinnedSize.
-	ConsistencyProof []protocol.Digest
+	ConsistencyProof []byte
 }
 
 // Transcode implements wire.Value.
@@ -64,7 +64,7 @@ func (m *OutcomeBatch) Transcode(c *wire.Codec) {
 	c.Bool(&m.HasMore)
 	wire.ListFunc(c, &m.Outcomes, MaxOutcomeBatchCount, func(outcome *[]byte, c *wire.Codec) { c.Bytes(outcome, maxOutcomeSize) })
 	c.Bytes(&m.Checkpoint, maxCheckpointSize)
-	wire.ListFunc(c, &m.ConsistencyProof, maxConsistencyProofSize, func(hash *protocol.Digest, c *wire.Codec) { c.Fixed(hash[:]) })
+	c.Bytes(&m.ConsistencyProof, maxConsistencyProofSize)
 }
 
 // OutcomeQuery asks any replica for the current generation of a key. The read is linearizable.

@@ -30,11 +30,7 @@ func advancePosition(genesis *protocol.Genesis, position sharestore.Position, ba
 		err = checkpoint.Verify(genesis)
 	}
 	if err == nil && position.PinnedSize > 0 {
-		var proof ledger.Proof
-		for _, hash := range batch.ConsistencyProof {
-			proof = append(proof, hash[:]...)
-		}
-		err = checkpoint.VerifyConsistency(&ledger.Checkpoint{Size: position.PinnedSize, Root: position.PinnedRoot}, proof)
+		err = checkpoint.VerifyConsistency(&ledger.Checkpoint{Size: position.PinnedSize, Root: position.PinnedRoot}, batch.ConsistencyProof)
 	}
 	position.PinnedSize, position.PinnedRoot = checkpoint.Size, checkpoint.Root
 	return position, err

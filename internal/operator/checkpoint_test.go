@@ -37,7 +37,7 @@ func (f *fixture) addCheckpoint(batch *message.OutcomeBatch) {
 	batch.Checkpoint = wire.Encode(checkpoint)
 	if pinnedSize := int64(batch.Request.PinnedSize); 0 < pinnedSize && pinnedSize <= size {
 		for _, hash := range protocoltest.Require(tlog.ProveTree(size, pinnedSize, reader)) {
-			batch.ConsistencyProof = append(batch.ConsistencyProof, protocol.Digest(hash))
+			batch.ConsistencyProof = append(batch.ConsistencyProof, hash[:]...)
 		}
 	}
 }

@@ -115,8 +115,8 @@ type model struct {
 	atomicPolls, atomicCopies bool
 	// onlyCold shrinks it further: leaders append no rejoin entries.
 	onlyCold bool
-	budget                    modelBudget
-	mutation                  modelMutation
+	budget   modelBudget
+	mutation modelMutation
 }
 
 type modelVisitor func(next *modelState, action string, replica, peer int)

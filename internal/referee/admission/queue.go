@@ -84,6 +84,13 @@ func (q *Queue[T]) Push(priority Priority, tenant string, value T) *Entry[T] {
 	return entry
 }
 
+// PushFront is Push for a request that has already waited its turn. It precedes the tenant's others.
+func (q *Queue[T]) PushFront(priority Priority, tenant string, value T) *Entry[T] {
+	entry := q.Push(priority, tenant, value)
+	entry.tenant.entries.MoveToFront(entry.element)
+	return entry
+}
+
 // Pop removes and returns the next request, or reports false if the queue is empty.
 func (q *Queue[T]) Pop() (T, bool) {
 	preferred := PriorityLive

@@ -1,0 +1,79 @@
+package apiserver
+
+import (
+	"context"
+	"net/http"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+// caller is the authenticated origin of a request.
+type caller struct {
+	key signature.PublicKey
+	// tenant is empty for an administrator that is not a tenant.
+	tenant          string
+	isAdministrator bool
+	// isForwarded is set if another replica relays the request.
+	isForwarded bool
+}
+
+type callerContextKey struct{}
+
+func getCaller(ctx context.Context) caller { return ctx.Value(callerContextKey{}).(caller) }
+
+func (s *server) authenticateRequest(request *http.Request) (caller, error) {
+	key, err := identity.GetPeerKey(*request.TLS)
+	if err != nil {
+		return caller{}, newRefusal(keyforgev1.Reason_REASON_UNAUTHENTICATED, "client certificate: %v", err)
+	}
+	origin := caller{key: key, isForwarded: findParty(s.Genesis.Referees, key) >= 0}
+	if origin.isForwarded {
+		if err := origin.key.UnmarshalText([]byte(request.Header.Get(callerHeader))); err != nil {
+			return caller{}, newRefusal(keyforgev1.Reason_REASON_UNAUTHENTICATED, "header %s: %v", callerHeader, err)
+		}
+	}
+	if s.resolveCaller(&origin, s.Backend.GetView()) == nil {
+		return origin, nil
+	}
+	// The tenant may have been added by a record that this replica has not applied yet.
+	if err := s.waitForReadBarrier(request.Context()); err != nil {
+		return caller{}, err
+	}
+	return origin, s.resolveCaller(&origin, s.Backend.GetView())
+}
+
+// resolveCaller sets the rights that view grants to the caller's key, and fails if there are none.
+func (s *server) resolveCaller(origin *caller, view *ledger.View) error {
+	origin.isAdministrator, origin.tenant = findParty(s.Genesis.Administrators, origin.key) >= 0, ""
+	tenant := view.Registry.FindTenantByKey(origin.key)
+	switch {
+	case tenant != nil && !tenant.IsRevoked:
+		origin.tenant = tenant.Name
+	case origin.isAdministrator:
+	case tenant != nil:
+		return newRefusal(keyforgev1.Reason_REASON_UNAUTHENTICATED, "the certificate of tenant %s is revoked", tenant.Name)
+	default:
+		return newRefusal(keyforgev1.Reason_REASON_UNAUTHENTICATED, "the client certificate's key %s is not that of a tenant or an administrator of this cluster", origin.key)
+	}
+	return nil
+}
+
+func getTenant(ctx context.Context) (string, error) {
+	if tenant := getCaller(ctx).tenant; tenant != "" {
+		return tenant, nil
+	}
+	return "", newRefusal(keyforgev1.Reason_REASON_PERMISSION_DENIED, "this certificate is an administrator's, and vaults belong to tenants; use a tenant's profile")
+}
+
+// getOwner returns the caller's vault with this ID. No other function turns a request into a vault.
+func getOwner(ctx context.Context, vaultID string) (ledger.Owner, error) {
+	if err := protocol.ValidateVaultID(vaultID); err != nil {
+		return ledger.Owner{}, newArgumentRefusal("%v", err)
+	}
+	tenant, err := getTenant(ctx)
+	return ledger.Owner{Tenant: tenant, VaultID: vaultID}, err
+}

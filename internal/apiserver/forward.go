@@ -1,0 +1,153 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/apilink"
+)
+
+const (
+	// callerHeader carries the original caller's identity key. Only a referee replica may send it.
+	callerHeader = "Keyforge-Caller"
+	// leaderTimeout is how long a request waits for a usable leader, which covers a normal election.
+	// It also bounds the time until a client leaves a replica that is cut off from the others.
+	leaderTimeout      = time.Second
+	leaderPollInterval = 25 * time.Millisecond
+)
+
+type serviceClient = keyforgev1.KeyforgeServiceClient
+
+// peerLinks holds the connections to the other replicas' APIs.
+type peerLinks struct {
+	mutex       sync.Mutex
+	linkByIndex map[int]*apilink.Link
+}
+
+// getLink returns the link to a replica, and replaces it if the replica's address has changed.
+func (s *server) getLink(index int) (*apilink.Link, error) {
+	address, err := s.getAPIAddress(index)
+	if err != nil {
+		return nil, err
+	}
+	s.peers.mutex.Lock()
+	defer s.peers.mutex.Unlock()
+	link := s.peers.linkByIndex[index]
+	if link != nil && link.GetAddress() == address {
+		return link, nil
+	}
+	if link != nil {
+		link.Close()
+	}
+	var dialer net.Dialer
+	if source := net.ParseIP(s.Settings.SourceHost); source != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: source}
+	}
+	link = apilink.New(apilink.Options{Address: address, TLS: s.identity.NewDialConfig(s.Genesis.Referees[index].Key), Dial: dialer.DialContext})
+	s.peers.linkByIndex[index] = link
+	return link, nil
+}
+
+func (p *peerLinks) closeLinks() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, link := range p.linkByIndex {
+		link.Close()
+	}
+}
+
+// serveOnLeader calls serve. If that returns ErrNotLeader, it sends the request to the leader with method.
+func serveOnLeader[Request, Response any](
+	ctx context.Context, s *server, request Request,
+	serve func(context.Context, Request) (Response, error),
+	method func(serviceClient, context.Context, Request) (Response, error),
+) (Response, error) {
+	var deadline time.Time
+	for {
+		response, err := serve(ctx, request)
+		if errors.Is(err, ErrNotLeader) {
+			if getCaller(ctx).isForwarded {
+				return response, s.newQuorumRefusal(err)
+			}
+			response, err = forwardRequest(ctx, s, request, method)
+		}
+		if !errors.Is(err, errNoLeader) {
+			return response, err
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(getResponseTimeout(ctx, leaderTimeout))
+		}
+		if time.Until(deadline) < leaderPollInterval {
+			return response, s.newQuorumRefusal(err)
+		}
+		select {
+		case <-ctx.Done():
+			return response, ctx.Err()
+		case <-time.After(leaderPollInterval):
+		}
+	}
+}
+
+var errNoLeader = errors.New("no leader is reachable")
+
+// forwardRequest makes one attempt. Its error wraps errNoLeader if another attempt may succeed.
+func forwardRequest[Request, Response any](
+	ctx context.Context, s *server, request Request, method func(serviceClient, context.Context, Request) (Response, error),
+) (response Response, err error) {
+	leader, isKnown := s.Backend.GetLeader()
+	if !isKnown || leader == s.ownIndex {
+		return response, errNoLeader
+	}
+	link, err := s.getLink(leader)
+	if err != nil {
+		return response, err
+	}
+	outgoing, call := connect.NewClientContext(ctx)
+	call.RequestHeader().Set(callerHeader, getCaller(ctx).key.String())
+	if response, err = method(link.Service, outgoing, request); err == nil {
+		return response, nil
+	}
+	detail, message := apilink.ParseRefusal(err)
+	switch {
+	case detail != nil && detail.GetReason() != keyforgev1.Reason_REASON_NO_QUORUM:
+		return response, &Refusal{detail.GetReason(), message, time.Duration(detail.GetRetryAfterMs()) * time.Millisecond}
+	case ctx.Err() != nil:
+		return response, ctx.Err()
+	case detail != nil || apilink.IsConnectionError(err):
+		return response, fmt.Errorf("%w (%s: %s)", errNoLeader, s.getReplicaName(leader), err.Error())
+	default:
+		return response, fmt.Errorf("forward to %s: %w", s.getReplicaName(leader), err)
+	}
+}
+
+// newQuorumRefusal explains cause with the replica's most severe problem.
+func (s *server) newQuorumRefusal(cause error) *Refusal {
+	message := fmt.Sprintf("%s: %v", s.getReplicaName(s.ownIndex), cause)
+	if problems := s.Backend.GetStatus().GetProblems(); len(problems) > 0 {
+		message += "; " + formatProblem(problems[0])
+	}
+	return &Refusal{Reason: keyforgev1.Reason_REASON_NO_QUORUM, Message: message}
+}
+
+func formatProblem(problem *keyforgev1.Problem) string {
+	return strings.TrimSuffix(problem.GetDescription()+"; "+problem.GetRemedy(), "; ")
+}
+
+// getResponseTimeout returns limit or, if the caller's deadline is nearer, the time after which a
+// response that says why the request could not finish still reaches the caller.
+func getResponseTimeout(ctx context.Context, limit time.Duration) time.Duration {
+	const maxResponseMargin = 300 * time.Millisecond
+	if deadline, ok := ctx.Deadline(); ok {
+		remaining := time.Until(deadline)
+		return min(limit, remaining-min(remaining/4, maxResponseMargin))
+	}
+	return limit
+}

@@ -1,0 +1,142 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/export"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+const (
+	maxVerdictWait     = 30 * time.Second
+	maxCredentialCount = 256
+)
+
+// ListVerdicts implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) ListVerdicts(ctx context.Context, request *keyforgev1.ListVerdictsRequest) (*keyforgev1.ListVerdictsResponse, error) {
+	pageSize, err := parsePageSize(request.GetPageSize())
+	if err != nil {
+		return nil, err
+	}
+	wait := time.Duration(request.GetWaitMs()) * time.Millisecond
+	if wait > maxVerdictWait {
+		return nil, newArgumentRefusal("wait_ms is %d, expected at most %d", request.GetWaitMs(), maxVerdictWait.Milliseconds())
+	}
+	// The wait is sliced, so that a replica that loses its quorum fails the next read and the caller moves on.
+	for deadline := time.Now().Add(getResponseTimeout(ctx, wait)); ; {
+		view, proof, err := s.readLedger(ctx, request.GetPin())
+		if err != nil {
+			return nil, err
+		}
+		verdicts := view.Registry.ListVerdicts(request.GetAfterLedgerIndex(), pageSize+1)
+		if len(verdicts) == 0 && time.Now().Before(deadline) {
+			limited, cancel := context.WithTimeout(ctx, min(time.Until(deadline), leaderTimeout))
+			err := s.Backend.WaitForVerdict(limited, request.GetAfterLedgerIndex())
+			if cancel(); err != nil && !errors.Is(err, context.DeadlineExceeded) {
+				return nil, err
+			}
+			continue
+		}
+		response := &keyforgev1.ListVerdictsResponse{HasMore: len(verdicts) > pageSize, Ledger: proof}
+		for _, verdict := range verdicts[:min(len(verdicts), pageSize)] {
+			response.Verdicts = append(response.Verdicts, &keyforgev1.Verdict{LedgerIndex: verdict.LedgerIndex, Time: verdict.Time.String(),
+				Operator: view.Registry.Operators[verdict.Operator].Name, Offense: verdict.Offense.String(), SessionId: verdict.SessionID.String()})
+		}
+		return response, nil
+	}
+}
+
+// GetCredentials implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) GetCredentials(ctx context.Context, request *keyforgev1.GetCredentialsRequest) (*keyforgev1.GetCredentialsResponse, error) {
+	if count := len(request.GetIds()); count > maxCredentialCount {
+		return nil, newArgumentRefusal("ids has %d elements, expected at most %d", count, maxCredentialCount)
+	}
+	view, _, err := s.readLedger(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	response := new(keyforgev1.GetCredentialsResponse)
+	for _, id := range request.GetIds() {
+		credential, err := view.GetCredential(ledger.EpochID{Operator: protocol.OperatorID(id.GetOperatorId()), Epoch: id.GetEpoch()})
+		if err != nil {
+			return nil, convertNotFound(err, "operator %d has no epoch %d", id.GetOperatorId(), id.GetEpoch())
+		}
+		response.Credentials = append(response.Credentials, wire.Encode(&credential))
+	}
+	return response, nil
+}
+
+// ExportEvidence implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) ExportEvidence(ctx context.Context, request *keyforgev1.ExportEvidenceRequest) (*keyforgev1.ExportEvidenceResponse, error) {
+	view, proof, err := s.readLedger(ctx, request.GetPin())
+	if err != nil {
+		return nil, err
+	}
+	var file strings.Builder
+	err = export.WriteEvidence(&file, view, request.GetLedgerIndex())
+	return &keyforgev1.ExportEvidenceResponse{File: file.String(), Ledger: proof},
+		convertNotFound(err, "ledger index %d is not that of a verdict; see `keyforge verdict list`", request.GetLedgerIndex())
+}
+
+// ExportKey implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) ExportKey(ctx context.Context, request *keyforgev1.ExportKeyRequest) (*keyforgev1.ExportKeyResponse, error) {
+	vault, err := s.readVault(ctx, request.GetVaultId(), request.GetPin())
+	if err != nil {
+		return nil, err
+	}
+	signed, err := s.signView(vault.view)
+	if err != nil {
+		return nil, err
+	}
+	var file strings.Builder
+	err = export.WriteKey(&file, vault.view, vault.Vault, s.deriveSalt(vault.Owner), signed.checkpoint)
+	return &keyforgev1.ExportKeyResponse{File: file.String(), Ledger: vault.proof}, err
+}
+
+// chunkWriter sends each write as one message. Only the first carries the proof.
+type chunkWriter struct {
+	stream *connect.ServerStream[keyforgev1.ExportLedgerResponse]
+	proof  *keyforgev1.LedgerProof
+}
+
+func (w *chunkWriter) Write(chunk []byte) (int, error) {
+	err := w.stream.Send(&keyforgev1.ExportLedgerResponse{Chunk: chunk, Ledger: w.proof})
+	w.proof = nil
+	return len(chunk), err
+}
+
+// ExportLedger implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) ExportLedger(ctx context.Context, request *keyforgev1.ExportLedgerRequest, stream *connect.ServerStream[keyforgev1.ExportLedgerResponse]) error {
+	view, proof, err := s.readLedger(ctx, request.GetPin())
+	if err != nil {
+		return err
+	}
+	signed, err := s.signView(view)
+	if err != nil {
+		return err
+	}
+	return export.WriteLedger(&chunkWriter{stream, proof}, view, signed.checkpoint)
+}
+
+// SubmitAdminAction implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) SubmitAdminAction(ctx context.Context, request *keyforgev1.SubmitAdminActionRequest) (*keyforgev1.SubmitAdminActionResponse, error) {
+	if !getCaller(ctx).isAdministrator {
+		return nil, newRefusal(keyforgev1.Reason_REASON_PERMISSION_DENIED, "only an administrator's certificate may submit an administrator action")
+	}
+	var record ledger.Record
+	if err := wire.Decode(request.GetAction(), &record); err != nil {
+		return nil, newArgumentRefusal("action: %v", err)
+	}
+	return serveOnLeader(ctx, s, request, func(ctx context.Context, _ *keyforgev1.SubmitAdminActionRequest) (*keyforgev1.SubmitAdminActionResponse, error) {
+		index, err := s.Backend.SubmitAdminAction(ctx, record.Body)
+		return &keyforgev1.SubmitAdminActionResponse{LedgerIndex: index}, err
+	}, serviceClient.SubmitAdminAction)
+}

@@ -1,0 +1,152 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/config"
+	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+const (
+	maxRequestSize = 64 << 10
+	// maxStreamCount limits the concurrent requests of one connection.
+	maxStreamCount = 16384
+	headerTimeout  = 10 * time.Second
+	idleTimeout    = 5 * time.Minute
+	// renderedKeyCount bounds the cache of keys in their published encoding, about 2.5 KB each.
+	renderedKeyCount = 8192
+)
+
+// Options configures Serve.
+type Options struct {
+	Backend  Backend
+	Genesis  *protocol.Genesis
+	Keys     *identity.KeyFile
+	Settings *config.Referee
+	Logger   *slog.Logger
+}
+
+// server implements keyforgev1.KeyforgeServiceHandler.
+type server struct {
+	Options
+	identity     *identity.Identity
+	ownIndex     int
+	vaultHashKey identity.Secret
+	peers        peerLinks
+	// checkpoint is that of the view that was last signed.
+	checkpoint   atomic.Pointer[signedView]
+	renderedKeys *lru.Cache[uint64, *keyforgev1.Key] // By ledger index.
+}
+
+// Serve answers requests on listener until ctx ends, and closes it.
+func Serve(ctx context.Context, listener net.Listener, options Options) (err error) {
+	s := &server{Options: options, vaultHashKey: options.Keys.DeriveVaultHashKey(), peers: peerLinks{linkByIndex: make(map[int]*apilink.Link)},
+		ownIndex: findParty(options.Genesis.Referees, options.Keys.SigningKey.Public())}
+	s.renderedKeys, _ = lru.New[uint64, *keyforgev1.Key](renderedKeyCount) // Fails only for a size below 1.
+	defer s.peers.closeLinks()
+	if s.identity, err = identity.New(options.Keys.SigningKey, options.Settings.APIHosts...); err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	routes := http.NewServeMux()
+	routes.Handle(keyforgev1.NewKeyforgeServiceHandler(s, connect.WithInterceptors(errorInterceptor{s}), connect.WithReadMaxBytes(maxRequestSize),
+		connect.WithCodec(jsonCodec{"json"}), connect.WithCodec(jsonCodec{"json; charset=utf-8"}), connect.WithCompression("gzip", nil, nil)))
+	httpServer := &http.Server{Handler: s.requireCaller(routes), TLSConfig: s.identity.NewServerConfig(), ReadHeaderTimeout: headerTimeout,
+		IdleTimeout: idleTimeout, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount},
+		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug), BaseContext: func(net.Listener) context.Context { return ctx }}
+	stopped := make(chan struct{})
+	context.AfterFunc(ctx, func() {
+		defer close(stopped)
+		// Handlers read the store, so they must end before the caller closes it. Their contexts are canceled.
+		shutdown, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+		defer cancel()
+		if httpServer.Shutdown(shutdown) != nil {
+			_ = httpServer.Close() // Only reports the listener, which Shutdown has closed.
+		}
+	})
+	if err := httpServer.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve the API: %w", err)
+	}
+	<-stopped
+	return nil
+}
+
+func findParty(parties []protocol.Party, key signature.PublicKey) int {
+	return slices.IndexFunc(parties, func(party protocol.Party) bool { return party.Key == key })
+}
+
+func (s *server) getReplicaName(index int) string { return s.Genesis.Referees[index].Name }
+
+// getAPIAddress prefers the ledger's address of a replica to the configured one.
+func (s *server) getAPIAddress(index int) (string, error) {
+	name := s.getReplicaName(index)
+	for _, moved := range s.Backend.GetView().Registry.Addresses {
+		if moved.Node == name {
+			return moved.APIAddress, nil
+		}
+	}
+	for _, peer := range s.Settings.Referees {
+		if peer.Name == name && peer.APIAddress != "" {
+			return peer.APIAddress, nil
+		}
+	}
+	return "", fmt.Errorf("%w (the configuration has no api_address of %s)", errNoLeader, name)
+}
+
+// requireCaller authenticates every request, and names the leader in every response.
+func (s *server) requireCaller(next http.Handler) http.Handler {
+	errorWriter := connect.NewErrorWriter()
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if leader, isKnown := s.Backend.GetLeader(); isKnown {
+			response.Header().Set(apilink.LeaderHeader, strconv.Itoa(leader))
+		}
+		authenticated, err := s.authenticateRequest(request)
+		if err != nil {
+			_ = errorWriter.Write(response, request, s.encodeError(request.URL.Path, err)) // The client has gone.
+			return
+		}
+		next.ServeHTTP(response, request.WithContext(context.WithValue(request.Context(), callerContextKey{}, authenticated)))
+	})
+}
+
+// errorInterceptor gives handlers' errors their form on the wire.
+type errorInterceptor struct{ *server }
+
+func (i errorInterceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		if err != nil {
+			return nil, i.encodeError(request.Spec().Procedure, err)
+		}
+		return response, nil
+	}
+}
+
+func (errorInterceptor) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}
+
+func (i errorInterceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
+		err := next(ctx, stream)
+		if _, isEncoded := errors.AsType[*connect.Error](err); err == nil || isEncoded {
+			return err
+		}
+		return i.encodeError(stream.Spec().Procedure, err)
+	}
+}

@@ -1,0 +1,76 @@
+package referee
+
+import (
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+// budgetClass groups the messages that cost the referee much more than their size suggests.
+// Messages of a dispute have their own budget in dkg.Arbiter, and outcome streams are paced instead.
+type budgetClass uint8
+
+const (
+	budgetHeartbeat budgetClass = iota
+	budgetEvidence
+	budgetLateHeader
+	budgetEpoch
+	budgetQuery
+	budgetConfirmation
+	budgetClassCount
+)
+
+// budgetRates holds each class's limits per peer.
+var budgetRates = [budgetClassCount]struct{ perSecond, burst time.Duration }{
+	budgetHeartbeat:    {perSecond: 20, burst: 40},
+	budgetEvidence:     {perSecond: 10, burst: 100},
+	budgetLateHeader:   {perSecond: 200, burst: 2000},
+	budgetEpoch:        {perSecond: 1, burst: 10},
+	budgetQuery:        {perSecond: 500, burst: 1000},
+	budgetConfirmation: {perSecond: 2000, burst: 10_000},
+}
+
+// peerBudgets holds, by class, the time at which the peer's token bucket is full again.
+type peerBudgets [budgetClassCount]time.Duration
+
+// chargeBudget reports whether the peer may have the message handled now. Budgets survive a reconnection.
+func (n *Node) chargeBudget(peer signature.PublicKey, received message.Message) bool {
+	class, tokenCount := n.classifyMessage(received)
+	if tokenCount == 0 {
+		return true
+	}
+	budgets := n.budgets[peer]
+	if budgets == nil {
+		budgets = new(peerBudgets)
+		n.budgets[peer] = budgets
+	}
+	now, rate := n.loop.Now(), budgetRates[class]
+	fullTime := max(budgets[class], now) + time.Duration(tokenCount)*time.Second/rate.perSecond
+	if fullTime-now > rate.burst*time.Second/rate.perSecond {
+		n.counters.DroppedMessages++
+		return false
+	}
+	budgets[class] = fullTime
+	return true
+}
+
+func (n *Node) classifyMessage(received message.Message) (class budgetClass, tokenCount int) {
+	switch received := received.(type) {
+	case *message.Heartbeat:
+		return budgetHeartbeat, 1
+	case *message.EvidenceSubmission:
+		if !isEjected(n.getView().Registry, received.Culprit) {
+			return budgetEvidence, 1
+		}
+	case *message.LateHeader:
+		return budgetLateHeader, 1
+	case *message.EpochRegistration:
+		return budgetEpoch, 1
+	case *message.OutcomeQuery:
+		return budgetQuery, 1
+	case *message.ShareConfirmation:
+		return budgetConfirmation, len(received.Sessions)
+	}
+	return 0, 0
+}

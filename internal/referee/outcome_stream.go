@@ -1,0 +1,306 @@
+package referee
+
+import (
+	"slices"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+const (
+	// minBatchInterval follows a batch with outcomes, so that a busy operator gets several per message and sync.
+	minBatchInterval   = 200 * time.Millisecond
+	checkpointInterval = 5 * time.Second
+	maxBatchBytes      = 1 << 20
+	// An operator's next batch, on any of its streams, waits batchPause plus outcomePause per outcome.
+	batchPause   = 5 * time.Millisecond
+	outcomePause = 200 * time.Microsecond
+	// maxStreamCount allows an operator to run more than once.
+	maxStreamCount = 4
+	// maxRecentCount bounds the closures that memory lists per operator. Older ones need a scan of the ledger.
+	maxRecentCount = 2 * message.MaxOutcomeBatchCount
+	// The cache of encoded outcomes covers several batch intervals at the peak rate.
+	outcomeCacheSize      = 1024
+	maxCachedOutcomeBytes = 64 << 10
+)
+
+// outcomeServer serves the operators' outcome streams, on every replica.
+type outcomeServer struct {
+	*Node
+	// loadedSize is the ledger size at the last Load, or 0 while the replica has no state.
+	loadedSize  uint64
+	subscribers []*subscriber // By operator ID.
+	// encoded holds recent outcomes by close index. It is used outside the loop.
+	encoded *lru.Cache[uint64, []byte]
+}
+
+type subscriber struct {
+	id  protocol.OperatorID
+	key signature.PublicKey
+	// recent lists all of the operator's closures from ledger index recentStart on.
+	recent      []closureIndices
+	recentStart uint64
+	streams     []*stream
+	isReading   bool
+	readyTime   time.Duration
+}
+
+type closureIndices struct {
+	openIndex, closeIndex uint64
+}
+
+type stream struct {
+	id uint64
+	// request is nil once it is being answered.
+	request  *message.OutcomeRequest
+	deadline time.Duration
+	timer    eventloop.Timer
+	// dueTime is that of the timer, or 0.
+	dueTime                           time.Duration
+	isStarted                         bool
+	nextBatchTime, nextCheckpointTime time.Duration
+}
+
+func newOutcomeServer(n *Node) *outcomeServer {
+	encoded, _ := lru.New[uint64, []byte](outcomeCacheSize) // Fails only for a size below 1.
+	return &outcomeServer{Node: n, encoded: encoded}
+}
+
+// resetStreams drops all state after the ledger was replaced. Operators repeat their requests.
+func (o *outcomeServer) resetStreams(loadedSize uint64) {
+	for id := range o.subscribers {
+		o.closeStreams(protocol.OperatorID(id))
+	}
+	o.subscribers, o.loadedSize = nil, loadedSize
+	o.encoded.Purge()
+}
+
+func (o *outcomeServer) getSubscriber(id protocol.OperatorID) *subscriber {
+	for len(o.subscribers) <= int(id) {
+		o.subscribers = append(o.subscribers, &subscriber{id: protocol.OperatorID(len(o.subscribers)), recentStart: o.loadedSize})
+	}
+	return o.subscribers[id]
+}
+
+func (o *outcomeServer) closeStreams(id protocol.OperatorID) {
+	sub := o.getSubscriber(id)
+	for _, s := range sub.streams {
+		s.cancelTimer()
+	}
+	sub.streams = nil
+}
+
+func (s *stream) cancelTimer() {
+	eventloop.StopTimer(s.timer)
+	s.dueTime = 0
+}
+
+func (o *outcomeServer) handleRequest(operator *ledger.Operator, request *message.OutcomeRequest) {
+	sub := o.getSubscriber(operator.ID)
+	sub.key = operator.SigningKey
+	s := &stream{id: request.StreamID}
+	if position := slices.IndexFunc(sub.streams, func(s *stream) bool { return s.id == request.StreamID }); position >= 0 {
+		s = sub.streams[position]
+		sub.streams = slices.Delete(sub.streams, position, position+1)
+	} else if len(sub.streams) == maxStreamCount {
+		sub.streams[0].cancelTimer()
+		sub.streams = slices.Delete(sub.streams, 0, 1)
+	}
+	sub.streams = append(sub.streams, s)
+	s.request, s.deadline = request, o.loop.Now()+message.OutcomePollTimeout
+	o.serveStreams(sub)
+}
+
+func (o *outcomeServer) handleCommit(results []ledger.Result) {
+	var waiting []*subscriber
+	for position := range results {
+		closure := results[position].Closure
+		if closure == nil {
+			continue
+		}
+		for _, committee := range [...][]ledger.EpochID{closure.Members, closure.PreviousMembers} {
+			for _, member := range committee {
+				sub := o.getSubscriber(member.Operator)
+				if sub.addClosure(closure); len(sub.streams) > 0 {
+					waiting = append(waiting, sub)
+				}
+			}
+		}
+	}
+	for _, sub := range waiting {
+		o.serveStreams(sub)
+	}
+}
+
+func (sub *subscriber) addClosure(closure *ledger.Closure) {
+	if sub.hasClosureAfter(closure.CloseIndex - 1) {
+		return // The operator is both a dealer and a member.
+	}
+	if len(sub.recent) == maxRecentCount {
+		sub.recentStart = sub.recent[maxRecentCount/2-1].closeIndex + 1
+		sub.recent = slices.Delete(sub.recent, 0, maxRecentCount/2)
+	}
+	sub.recent = append(sub.recent, closureIndices{closure.OpenIndex, closure.CloseIndex})
+}
+
+func (sub *subscriber) hasClosureAfter(index uint64) bool {
+	return len(sub.recent) > 0 && sub.recent[len(sub.recent)-1].closeIndex > index
+}
+
+// needsScan reports whether outcomes after index may be missing from recent.
+func (sub *subscriber) needsScan(index uint64) bool { return index < max(sub.recentStart, 1)-1 }
+
+func isAhead(request *message.OutcomeRequest, view *ledger.View) bool {
+	return request.After >= view.Size || request.PinnedSize > view.Size
+}
+
+// serveStreams answers a request of the operator that is due, and sets timers for the others.
+func (o *outcomeServer) serveStreams(sub *subscriber) {
+	now := o.loop.Now()
+	for _, s := range sub.streams {
+		if s.request == nil || sub.isReading {
+			continue
+		}
+		dueTime := s.deadline
+		if !s.isStarted || sub.needsScan(s.request.After) || sub.hasClosureAfter(s.request.After) {
+			dueTime = min(dueTime, max(sub.readyTime, s.nextBatchTime))
+		}
+		if dueTime <= now {
+			s.cancelTimer()
+			o.answerRequest(sub, s)
+		} else if dueTime != s.dueTime {
+			s.cancelTimer()
+			s.dueTime = dueTime
+			s.timer = o.loop.Schedule(dueTime-now, func() {
+				s.dueTime = 0
+				o.serveStreams(sub)
+			})
+		}
+	}
+}
+
+func (o *outcomeServer) answerRequest(sub *subscriber, s *stream) {
+	request := s.request
+	s.request, sub.isReading = nil, true
+	if o.leadership.Leader != 0 && o.loadedSize > 0 && !isAhead(request, o.getView()) {
+		o.sendBatch(sub, s, request)
+		return
+	}
+	// If the operator is still ahead after the barrier, the ledger has lost records, and the batch shows it that.
+	o.replica.RequestReadBarrier(func(err error) {
+		if err == nil && slices.Contains(sub.streams, s) {
+			o.sendBatch(sub, s, request)
+		} else {
+			o.finishRead(sub, 0)
+		}
+	})
+}
+
+func (o *outcomeServer) sendBatch(sub *subscriber, s *stream, request *message.OutcomeRequest) {
+	view, now := o.getView(), o.loop.Now()
+	read := &batchRead{view: view, cache: o.encoded, operator: sub.id, batch: &message.OutcomeBatch{Request: *request}, needsScan: sub.needsScan(request.After)}
+	if start := slices.IndexFunc(sub.recent, func(c closureIndices) bool { return c.closeIndex > request.After }); start >= 0 && !read.needsScan {
+		read.closures = slices.Clone(sub.recent[start:])
+	}
+	if !s.isStarted || now >= s.nextCheckpointTime && view.Size != request.PinnedSize {
+		read.checkpointKey, s.nextCheckpointTime = o.options.Keys.SigningKey, now+checkpointInterval
+	}
+	s.isStarted = true
+	var err error
+	o.loop.Offload(func() { err = read.fillBatch() }, func() {
+		if err != nil {
+			o.stopOnError(err)
+		} else if slices.Contains(sub.streams, s) {
+			o.sendMessage(sub.key, read.batch)
+			o.counters.SentOutcomes += uint64(len(read.batch.Outcomes))
+			if len(read.batch.Outcomes) > 0 && !read.batch.HasMore {
+				s.nextBatchTime = now + minBatchInterval
+			}
+		}
+		o.finishRead(sub, len(read.batch.Outcomes))
+	})
+}
+
+func (o *outcomeServer) finishRead(sub *subscriber, outcomeCount int) {
+	sub.isReading, sub.readyTime = false, o.loop.Now()+batchPause+time.Duration(outcomeCount)*outcomePause
+	o.serveStreams(sub)
+}
+
+// batchRead is the part of answering a request that runs outside the loop.
+type batchRead struct {
+	view     *ledger.View
+	cache    *lru.Cache[uint64, []byte]
+	operator protocol.OperatorID
+	// closures lists all of the operator's closures after the request's position, unless needsScan is set.
+	closures  []closureIndices
+	needsScan bool
+	// checkpointKey is nil if the batch carries no checkpoint.
+	checkpointKey *signature.PrivateKey
+	batch         *message.OutcomeBatch
+}
+
+func (r *batchRead) fillBatch() error {
+	batch := r.batch
+	batch.Through = r.view.Size - 1
+	if r.needsScan {
+		page, err := r.view.ListOperatorClosures(r.operator, batch.Request.After+1, message.MaxOutcomeBatchCount)
+		if err != nil {
+			return err
+		}
+		for _, closure := range page.Closures {
+			r.closures = append(r.closures, closureIndices{closure.OpenIndex, closure.CloseIndex})
+		}
+		batch.Through = min(batch.Through, page.NextIndex-1)
+	}
+	byteCount := 0
+	for _, closure := range r.closures {
+		if len(batch.Outcomes) == message.MaxOutcomeBatchCount || byteCount >= maxBatchBytes {
+			batch.Through = closure.closeIndex - 1
+			break
+		}
+		encoded, err := r.encodeOutcome(closure)
+		if err != nil {
+			return err
+		}
+		batch.Outcomes, byteCount = append(batch.Outcomes, encoded), byteCount+len(encoded)
+	}
+	batch.HasMore = batch.Through < r.view.Size-1
+	if r.checkpointKey == nil {
+		return nil
+	}
+	return r.addCheckpoint()
+}
+
+func (r *batchRead) encodeOutcome(closure closureIndices) ([]byte, error) {
+	if encoded, found := r.cache.Get(closure.closeIndex); found {
+		return encoded, nil
+	}
+	outcome, err := r.view.GetOutcome(closure.openIndex)
+	if err != nil {
+		return nil, err
+	}
+	encoded := wire.Append(make([]byte, 0, 13<<10), outcome)
+	if !r.needsScan && len(encoded) <= maxCachedOutcomeBytes {
+		r.cache.Add(closure.closeIndex, encoded)
+	}
+	return encoded, nil
+}
+
+func (r *batchRead) addCheckpoint() error {
+	checkpoint, err := r.view.SignCheckpoint(r.checkpointKey)
+	if err != nil {
+		return err
+	}
+	r.batch.Checkpoint = wire.Encode(checkpoint)
+	if pinnedSize := r.batch.Request.PinnedSize; pinnedSize > 0 && pinnedSize <= r.view.Size {
+		r.batch.ConsistencyProof, err = r.view.ProveConsistency(pinnedSize)
+	}
+	return err
+}

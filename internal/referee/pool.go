@@ -1,0 +1,277 @@
+package referee
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/referee/liveness"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+// settledPercent of the operators that the ledger shows online must reach a new leader before it opens sessions.
+const settledPercent = 90
+
+// poolMonitor keeps the ledger's availabilities in line with heartbeats, registers epochs, and tells
+// operators and coordinators what the registry says about them.
+type poolMonitor struct {
+	*leader
+	detector *liveness.Detector
+	// registry is the one that the next four fields describe.
+	registry                                *ledger.Registry
+	operatorDirectory, coordinatorDirectory *message.Directory
+	// onlineCount counts the drawable operators that are online, and liveCount those that are not lost.
+	onlineCount, liveCount int
+	// operators is indexed by operator ID.
+	operators []*operatorState
+	// coordinatorVersions holds the latest protocol version of each connected coordinator, by position in the genesis.
+	coordinatorVersions []protocol.Version
+	isProposing         bool
+	isSettled           bool
+}
+
+// operatorState is what the leader has learned about an operator during its term.
+type operatorState struct {
+	// latestVersion is 0 before the first heartbeat.
+	latestVersion  protocol.Version
+	isRegistering  bool
+	exclusionCount uint64
+	possession     possessionState
+}
+
+func newPoolMonitor(l *leader) *poolMonitor {
+	p := &poolMonitor{leader: l, detector: liveness.NewDetector(l.loop.Now()), coordinatorVersions: make([]protocol.Version, len(l.genesis.Coordinators))}
+	p.handleRegistry(l.getView().Registry)
+	return p
+}
+
+// handleRegistry updates the derived state, and sends peers the changes that concern them.
+func (p *poolMonitor) handleRegistry(registry *ledger.Registry) {
+	previous, previousDirectory := p.registry, p.coordinatorDirectory
+	if registry == previous {
+		return
+	}
+	p.registry, p.onlineCount, p.liveCount = registry, 0, 0
+	p.operatorDirectory, p.coordinatorDirectory = newDirectory(p.genesis, registry, false), newDirectory(p.genesis, registry, true)
+	for len(p.operators) < len(registry.Operators) {
+		p.operators = append(p.operators, new(operatorState))
+	}
+	for _, operator := range registry.Operators {
+		if operator.IsDrawable() && operator.IsLiveHolder() {
+			p.liveCount++
+			if operator.Availability == ledger.AvailabilityOnline {
+				p.onlineCount++
+			}
+		}
+	}
+	if previous == nil {
+		return
+	}
+	for id, before := range previous.Operators {
+		if after := registry.Operators[id]; after != before {
+			if registration := newRegistration(after); registration != newRegistration(before) {
+				p.sendMessage(after.SigningKey, &registration)
+			}
+		}
+	}
+	if p.coordinatorDirectory.Revision != previousDirectory.Revision {
+		for _, coordinator := range p.genesis.Coordinators {
+			p.sendMessage(coordinator.Key, p.coordinatorDirectory)
+		}
+	}
+}
+
+func newDirectory(genesis *protocol.Genesis, registry *ledger.Registry, includeOperators bool) *message.Directory {
+	directory := new(message.Directory)
+	for _, moved := range registry.Addresses {
+		for _, parties := range [...][]protocol.Party{genesis.Referees, genesis.Coordinators} {
+			for _, party := range parties {
+				if party.Name == moved.Node {
+					directory.Endpoints = append(directory.Endpoints, message.Endpoint{Key: party.Key, Address: moved.Address})
+				}
+			}
+		}
+	}
+	if includeOperators {
+		for _, operator := range registry.Operators {
+			if !operator.IsRemoved() {
+				directory.Operators = append(directory.Operators, operator.SigningKey)
+			}
+		}
+	}
+	digest := protocol.ComputeDigest("directory", wire.Encode(directory))
+	directory.Revision = binary.BigEndian.Uint64(digest[:]) | 1
+	return directory
+}
+
+var membershipByStatus = [...]message.Membership{
+	ledger.StatusActive:   message.MembershipActive,
+	ledger.StatusRetiring: message.MembershipRetiring,
+	ledger.StatusRetired:  message.MembershipRetired,
+	ledger.StatusEjected:  message.MembershipEjected,
+}
+
+func newRegistration(operator *ledger.Operator) message.Registration {
+	registration := message.Registration{Membership: membershipByStatus[operator.Status]}
+	if current := operator.GetCurrentEpoch(); current != nil {
+		registration.Epoch, registration.RetiredEpoch = current.Keys.Epoch, max(operator.Epochs[0].Keys.Epoch, 1)-1
+		copy(registration.ExchangeKey[:], current.Keys.Keys[0])
+	} else if operator.IsRemoved() {
+		registration.RetiredEpoch = math.MaxUint32
+	}
+	return registration
+}
+
+func (p *poolMonitor) handleOperatorHeartbeat(operator *ledger.Operator, heartbeat *message.Heartbeat) {
+	p.detector.RecordHeartbeat(operator.ID)
+	p.operators[operator.ID].latestVersion = heartbeat.LatestVersion
+	if registration := newRegistration(operator); registration != heartbeat.Registration {
+		p.sendMessage(operator.SigningKey, &registration)
+	}
+	if heartbeat.DirectoryRevision != p.operatorDirectory.Revision {
+		p.sendMessage(operator.SigningKey, p.operatorDirectory)
+	}
+}
+
+func (p *poolMonitor) handleCoordinatorHeartbeat(coordinator signature.PublicKey, heartbeat *message.Heartbeat) {
+	p.coordinatorVersions[findParty(p.genesis.Coordinators, coordinator)] = heartbeat.LatestVersion
+	if heartbeat.DirectoryRevision != p.coordinatorDirectory.Revision {
+		p.sendMessage(coordinator, p.coordinatorDirectory)
+	}
+}
+
+func (p *poolMonitor) handleDisconnect(peer signature.PublicKey) {
+	if operator := p.registry.FindOperatorByKey(peer); operator != nil {
+		p.detector.RecordDisconnect(operator.ID)
+	} else if position := findParty(p.genesis.Coordinators, peer); position >= 0 {
+		p.coordinatorVersions[position] = 0
+	}
+}
+
+func (p *poolMonitor) isReachable(id protocol.OperatorID) bool {
+	return p.detector.GetState(id) == liveness.Online
+}
+
+// updateAvailability proposes one record with every operator whose availability in the ledger is out of date.
+func (p *poolMonitor) updateAvailability() {
+	p.detector.Tick(p.loop.Now())
+	if p.isProposing {
+		return
+	}
+	lostBefore := ledger.NewTimestamp(p.options.WallClock().Add(-p.settings.LostAfter))
+	version := p.getView().ProtocolVersion
+	var transitions []ledger.Transition
+	for _, operator := range p.registry.Operators {
+		if operator.IsRemoved() || len(transitions) == ledger.MaxBatchSize {
+			continue
+		}
+		if availability := p.computeAvailability(operator, version, lostBefore); availability != operator.Availability {
+			transitions = append(transitions, ledger.Transition{Operator: operator.ID, Availability: availability})
+		}
+	}
+	if len(transitions) == 0 {
+		return
+	}
+	p.isProposing = true
+	p.proposeRecord(&ledger.SetAvailability{Transitions: transitions}, func(err error) {
+		if p.isProposing = false; err == nil {
+			p.logTransitions(transitions)
+		}
+	})
+}
+
+func (p *poolMonitor) computeAvailability(operator *ledger.Operator, version protocol.Version, lostBefore ledger.Timestamp) ledger.Availability {
+	state, link := p.operators[operator.ID], p.detector.GetState(operator.ID)
+	// An operator that lacks the cluster's protocol version takes part in no session, so draws must skip it.
+	isUsable := link == liveness.Online && state.latestVersion >= version
+	isLost := operator.Availability == ledger.AvailabilityLost
+	switch {
+	case link == liveness.Unknown:
+		return operator.Availability
+	case state.possession.hasFailed, isLost && (!isUsable || !state.possession.isProven):
+		return ledger.AvailabilityLost
+	case isUsable:
+		return ledger.AvailabilityOnline
+	case operator.Availability == ledger.AvailabilityOffline && operator.AvailabilityTime < lostBefore:
+		state.possession.isProven = false
+		return ledger.AvailabilityLost
+	}
+	return ledger.AvailabilityOffline
+}
+
+func (p *poolMonitor) logTransitions(transitions []ledger.Transition) {
+	var operators [ledger.AvailabilityLost + 1][]string
+	for _, transition := range transitions {
+		p.counters.AvailabilityTransitions++
+		operators[transition.Availability] = append(operators[transition.Availability], p.registry.Operators[transition.Operator].Name)
+	}
+	for availability, names := range operators {
+		if len(names) > 0 {
+			p.logger.Info("availability changed", "availability", ledger.Availability(availability).String(), "operators", formatNames(names))
+		}
+	}
+}
+
+// checkSettled reports whether enough operators have found this leader that new sessions would not become disputes.
+func (p *poolMonitor) checkSettled() bool {
+	if p.isSettled {
+		return true
+	}
+	reachableCount := 0
+	for _, operator := range p.registry.Operators {
+		if operator.IsDrawable() && operator.Availability == ledger.AvailabilityOnline && p.isReachable(operator.ID) {
+			reachableCount++
+		}
+	}
+	p.isSettled = !p.detector.IsInGrace() || reachableCount >= int(p.genesis.Threshold) && 100*reachableCount >= settledPercent*p.onlineCount
+	return p.isSettled
+}
+
+// registerEpoch verifies the keys outside the loop, so that invalid ones never reach the Raft log.
+func (p *poolMonitor) registerEpoch(operator *ledger.Operator, keys protocol.EpochKeys) {
+	state := p.operators[operator.ID]
+	if state.isRegistering {
+		return
+	}
+	state.isRegistering = true
+	p.checkAndPropose(p.newCommand(&ledger.RegisterEpoch{Operator: operator.ID, Keys: keys}), func(_ uint64, err error) {
+		state.isRegistering = false
+		if _, isRejection := errors.AsType[*ledger.Rejection](err); isRejection && !errors.Is(err, ledger.ErrAlreadyApplied) {
+			p.logger.Warn("refused an epoch", "operator", operator.Name, "epoch", keys.Epoch, "error", err)
+		}
+	})
+}
+
+func isEjected(registry *ledger.Registry, key signature.PublicKey) bool {
+	operator := registry.FindOperatorByKey(key)
+	return operator != nil && operator.Status == ledger.StatusEjected
+}
+
+// isUnavailable reports whether the ledger expects no message from the operator.
+func isUnavailable(operator *ledger.Operator) bool {
+	return operator.IsRemoved() || operator.Availability != ledger.AvailabilityOnline
+}
+
+// listUnreachable returns the names of the operators of a committee that are removed or that the leader does not reach.
+func (p *poolMonitor) listUnreachable(committee []ledger.EpochID) (names []string) {
+	for _, member := range committee {
+		if operator := p.registry.Operators[member.Operator]; operator.IsRemoved() || p.detector.GetState(operator.ID) == liveness.Offline {
+			names = append(names, operator.Name)
+		}
+	}
+	return names
+}
+
+// listUnavailableOperators returns the names of the drawable operators that are not online.
+func (p *poolMonitor) listUnavailableOperators() (names []string) {
+	for _, operator := range p.registry.Operators {
+		if operator.IsDrawable() && isUnavailable(operator) {
+			names = append(names, operator.Name)
+		}
+	}
+	return names
+}

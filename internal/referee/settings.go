@@ -1,0 +1,45 @@
+package referee
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/replication"
+)
+
+// Settings are the tunable values of a Node. A zero field selects its default.
+type Settings struct {
+	// MaxDisputes limits concurrent disputes. The default is 96.
+	MaxDisputes int
+	// MinFreeDiskBytes is the watermark below which no session opens. The default is 1 GiB.
+	MinFreeDiskBytes uint64
+	// MinLiveHolders is the number of live holders below which a key is reshared.
+	// The default is n - (n-t)/2, which is 26 for 21 of 31.
+	MinLiveHolders int
+	// RepairRate limits the reshares per second that the referee starts by itself. The default is 100.
+	RepairRate int
+	// LostAfter is how long an operator is offline before its shares stop counting as live. The default is 24 hours.
+	LostAfter time.Duration
+	// SampleInterval separates the possession checks of random keys. The default is 10 seconds.
+	SampleInterval time.Duration
+	Replication    replication.Limits
+}
+
+func (s Settings) applyDefaults(genesis *protocol.Genesis) (Settings, error) {
+	committeeSize, threshold := int(genesis.CommitteeSize), int(genesis.Threshold)
+	s.MaxDisputes = cmp.Or(s.MaxDisputes, 96)
+	s.MinFreeDiskBytes = cmp.Or(s.MinFreeDiskBytes, 1<<30)
+	s.MinLiveHolders = cmp.Or(s.MinLiveHolders, committeeSize-(committeeSize-threshold)/2)
+	s.RepairRate = cmp.Or(s.RepairRate, 100)
+	s.LostAfter = cmp.Or(s.LostAfter, 24*time.Hour)
+	s.SampleInterval = cmp.Or(s.SampleInterval, 10*time.Second)
+	if lowest := min(threshold+1, committeeSize); s.MinLiveHolders < lowest || s.MinLiveHolders > committeeSize {
+		return s, fmt.Errorf("repair.min_live_holders is %d, expected %d to %d", s.MinLiveHolders, lowest, committeeSize)
+	}
+	if s.LostAfter < 0 || s.SampleInterval < 0 {
+		return s, fmt.Errorf("repair.lost_after is %v and repair.sample_interval is %v, expected positive durations", s.LostAfter, s.SampleInterval)
+	}
+	return s, nil
+}

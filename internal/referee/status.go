@@ -1,0 +1,144 @@
+package referee
+
+import (
+	"errors"
+	"fmt"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/apiserver"
+	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+)
+
+// CheckReadiness returns the reason why the replica cannot serve, or nil.
+func (n *Node) CheckReadiness() error {
+	if waitingFor := n.replica.GetStatus().WaitingFor; waitingFor != "" {
+		return errors.New(waitingFor)
+	}
+	return nil
+}
+
+func (n *Node) listNodeStatuses(parties []protocol.Party) (statuses []*keyforgev1.NodeStatus, disconnected []string) {
+	for _, party := range parties {
+		isConnected := n.connected[party.Key] || n.findReplica(party.Key) == n.id
+		statuses = append(statuses, &keyforgev1.NodeStatus{Name: party.Name, Connected: isConnected})
+		if !isConnected {
+			disconnected = append(disconnected, party.Name)
+		}
+	}
+	return statuses, disconnected
+}
+
+// GetStatus returns what only this replica's memory knows, as apiserver.Backend describes.
+func (n *Node) GetStatus() *keyforgev1.GetStatusResponse {
+	status := &keyforgev1.GetStatusResponse{Term: n.leadership.Term}
+	addProblem := func(remedy, format string, arguments ...any) {
+		status.Problems = append(status.Problems, &keyforgev1.Problem{Description: fmt.Sprintf(format, arguments...), Remedy: remedy})
+	}
+	if err := n.CheckReadiness(); err != nil {
+		addProblem("start or reconnect the replicas; if one is gone for good, see `keyforge referee recover`", "%v", err)
+	}
+	l := n.leader
+	if l != nil {
+		if refusal := l.checkAdmission(); refusal != nil {
+			addProblem("", "%s", refusal.Message)
+		}
+	}
+	status.Ready = len(status.Problems) == 0
+	var referees, coordinators []string
+	status.Referees, referees = n.listNodeStatuses(n.genesis.Referees)
+	status.Coordinators, coordinators = n.listNodeStatuses(n.genesis.Coordinators)
+	if len(referees) > 0 {
+		addProblem("start them or check the network; the referee needs 3 of 5", "replicas are unreachable: %s", formatNames(referees))
+	}
+	if len(coordinators) > 0 {
+		addProblem("start them or check the network; without any, every session is a dispute", "coordinators are unreachable: %s", formatNames(coordinators))
+	}
+	if l == nil {
+		return status
+	}
+	if report := l.repair.report; report != nil && report.StrandedCount > 0 {
+		addProblem("bring lost operators back with their key files", "%d keys have fewer than %d holders and cannot be reshared", report.StrandedCount, n.genesis.Threshold)
+	}
+	if report := l.repair.report; report != nil && report.RepairableCount > 0 {
+		addProblem("repair is running; admit operators if it does not progress", "%d keys have fewer than %d live holders", report.RepairableCount, n.settings.MinLiveHolders)
+	}
+	if offline := l.pool.listUnavailableOperators(); len(offline) > 0 {
+		addProblem("ask them to check `keyforge operator status`; being offline ejects nobody", "%d operators are offline: %s", len(offline), formatNames(offline))
+	}
+	statistics := l.arbiter.GetStatistics()
+	status.OpenSessionCount, status.QueuedRequestCount = uint32(len(l.sessions)), uint32(l.queue.Count())
+	status.DisputedSessionCount = uint32(statistics.ActiveDisputes + statistics.QueuedDisputes)
+	for _, operator := range l.pool.registry.Operators {
+		if count := l.pool.operators[operator.ID].exclusionCount; count > 0 {
+			status.Operators = append(status.Operators, &keyforgev1.OperatorStatus{Name: operator.Name, ExclusionCount: count})
+		}
+	}
+	return status
+}
+
+// DescribeVault returns the vault's queued request or open session, or nil.
+func (n *Node) DescribeVault(owner ledger.Owner) (*keyforgev1.Session, error) {
+	l := n.leader
+	if l == nil {
+		return nil, apiserver.ErrNotLeader
+	}
+	r := l.requests[n.computeVaultHash(owner)]
+	if r == nil {
+		return nil, nil
+	}
+	if r.session != nil {
+		return l.describeSession(r.session), nil
+	}
+	description := &keyforgev1.Session{State: keyforgev1.SessionState_SESSION_STATE_QUEUED, Curve: r.curve.String(), Generation: r.generation,
+		Threshold: uint32(n.genesis.Threshold), Reason: keyforgev1.Reason_REASON_QUEUED}
+	description.Problem = &keyforgev1.Problem{Remedy: "wait, or lower the request rate",
+		Description: fmt.Sprintf("the request waits for admission: %d sessions are open and %d requests are queued", len(l.sessions), l.queue.Count())}
+	if r.lastFailure != "" {
+		description.Reason = keyforgev1.Reason_REASON_TOO_FEW_OPERATORS
+		description.Problem = &keyforgev1.Problem{Description: "the last session was aborted because " + r.lastFailure, Remedy: "check those operators; a new session follows"}
+	}
+	return description, nil
+}
+
+// DescribeSession returns the open session with this ID, or nil.
+func (n *Node) DescribeSession(id protocol.SessionID) (*keyforgev1.Session, error) {
+	if n.leader == nil {
+		return nil, apiserver.ErrNotLeader
+	}
+	if s := n.leader.sessions[id]; s != nil {
+		return n.leader.describeSession(s), nil
+	}
+	return nil, nil
+}
+
+func (l *leader) describeSession(s *openSession) *keyforgev1.Session {
+	progress, _ := l.arbiter.GetSessionStatus(s.ID)
+	description := apiserver.DescribeSession(l.getView(), s.Session, func(index protocol.Index, operator *ledger.Operator) keyforgev1.MemberState {
+		switch {
+		case progress.Phase == dkg.PhaseDisputed && !progress.MissingMembers.Contains(index):
+			return keyforgev1.MemberState_MEMBER_STATE_DEALT
+		case isUnavailable(operator):
+			return keyforgev1.MemberState_MEMBER_STATE_OFFLINE
+		}
+		return keyforgev1.MemberState_MEMBER_STATE_PENDING
+	})
+	description.Coordinator, description.ElapsedMs = progress.Coordinator, uint64((l.loop.Now() - s.startTime).Milliseconds())
+	description.Reason = keyforgev1.Reason_REASON_IN_PROGRESS
+	description.Problem = &keyforgev1.Problem{Description: fmt.Sprintf("session %s is open", s.ID), Remedy: "wait"}
+	if progress.Phase == dkg.PhaseDisputed || progress.Phase == dkg.PhaseDisputeQueued {
+		description.State = keyforgev1.SessionState_SESSION_STATE_DISPUTED
+		description.Problem.Description = fmt.Sprintf("session %s is in its complaint and justification rounds", s.ID)
+	}
+	if progress.MissingMembers.Count() > len(s.Members)-int(l.genesis.Threshold) {
+		var names []string
+		for index := range progress.MissingMembers.All() {
+			names = append(names, description.Members[index-1].GetOperator())
+		}
+		description.Reason = keyforgev1.Reason_REASON_TOO_FEW_OPERATORS
+		description.Problem = &keyforgev1.Problem{Remedy: "check those operators; the session is redrawn if they stay silent",
+			Description: fmt.Sprintf("session %s needs %d members, and %d have not answered: %s", s.ID, l.genesis.Threshold, len(names), formatNames(names))}
+	}
+	return description
+}
