@@ -179,8 +179,9 @@ func (n *Node) WaitForVerdict(afterIndex uint64, done func(error)) (cancel func(
 		done(nil)
 		return func() {}
 	}
-	cancel = n.verdictWaiters.addWaiter(func(error) { cancel = n.WaitForVerdict(afterIndex, done) })
-	return func() { cancel() }
+	var cancelCurrent func()
+	cancelCurrent = n.verdictWaiters.addWaiter(func(error) { cancelCurrent = n.WaitForVerdict(afterIndex, done) })
+	return func() { cancelCurrent() }
 }
 
 func (n *Node) getView() *ledger.View { return n.ledger.GetView() }
