@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -46,7 +47,7 @@ func RunWithMiddleware(ctx context.Context, settings *config.Coordinator, t *tel
 	operators.replaceKeys(admitted)
 
 	node := NewNode(Options{
-		Genesis: shell.Genesis, Loop: shell.Loop, Sender: shell.Sender, Logger: t.Logger,
+		Genesis: shell.Genesis, Loop: shell.Loop, Sender: shell.Sender, Random: rand.Reader, Logger: t.Logger,
 		OnDirectory: func(directory *message.Directory) {
 			shell.ApplyDirectory(directory)
 			for _, removed := range operators.replaceKeys(directory.Operators) {

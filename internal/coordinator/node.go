@@ -4,6 +4,7 @@ package coordinator
 
 import (
 	"errors"
+	"io"
 	"log/slog"
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
@@ -19,7 +20,9 @@ type Options struct {
 	Genesis *protocol.Genesis
 	Loop    eventloop.Loop
 	Sender  message.Sender
-	Logger  *slog.Logger
+	// Random must be unpredictable to operators.
+	Random io.Reader
+	Logger *slog.Logger
 	// OnDirectory, if set, receives the operators that may connect and the addresses that the ledger holds.
 	OnDirectory func(*message.Directory)
 }
@@ -38,7 +41,7 @@ func NewNode(options Options) *Node {
 			Loop: options.Loop, Sender: options.Sender, Referees: options.Genesis.Referees,
 			LatestVersion: protocol.LatestVersion, OnDirectory: options.OnDirectory,
 		}),
-		sessions: dkg.NewCoordinator(dkg.CoordinatorConfig{Genesis: options.Genesis, Loop: options.Loop, Sender: options.Sender, Logger: options.Logger}),
+		sessions: dkg.NewCoordinator(dkg.CoordinatorConfig{Genesis: options.Genesis, Loop: options.Loop, Sender: options.Sender, Random: options.Random, Logger: options.Logger}),
 	}
 }
 

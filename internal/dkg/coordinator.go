@@ -213,8 +213,12 @@ func (c *Coordinator) propose(s *coordinatedSession) {
 	dealings := s.listDealings()
 	var certificate protocol.Certificate
 	var proposals []message.Message
-	var err error
-	c.config.Loop.Offload(func() { certificate, proposals, err = buildProposals(s.Session, dealings) }, func() {
+	checkWeights, err := s.DrawCheckWeights(c.config.Random)
+	if err != nil {
+		c.requestDispute(s)
+		return
+	}
+	c.config.Loop.Offload(func() { certificate, proposals, err = buildProposals(s.Session, dealings, checkWeights) }, func() {
 		if s.phase != phaseCombining {
 			return
 		}
@@ -231,7 +235,7 @@ func (c *Coordinator) propose(s *coordinatedSession) {
 }
 
 // buildProposals returns the certificate without its signatures, and each member's proposal.
-func buildProposals(session *protocol.Session, dealings []protocol.Dealing) (certificate protocol.Certificate, proposals []message.Message, err error) {
+func buildProposals(session *protocol.Session, dealings []protocol.Dealing, checkWeights []byte) (certificate protocol.Certificate, proposals []message.Message, err error) {
 	parsed := make([]*protocol.ParsedDealing, len(dealings))
 	for position := range dealings {
 		if parsed[position], err = session.ParseDealing(&dealings[position]); err != nil {
@@ -242,6 +246,12 @@ func buildProposals(session *protocol.Session, dealings []protocol.Dealing) (cer
 	certificate.Endorsements = make([]signature.Signature, len(session.Members))
 	if certificate.Possession, err = session.AggregatePossession(parsed); err != nil {
 		return certificate, nil, err
+	}
+	if session.UsesJointCheck() {
+		for _, check := range session.NewCombinationChecks(parsed, checkWeights) {
+			proposals = append(proposals, &message.JointProposal{SessionID: session.SessionID, Transcript: certificate.Transcript, Check: check})
+		}
+		return certificate, proposals, nil
 	}
 	proposal := &message.FullProposal{SessionID: session.SessionID, Dealings: dealings}
 	for range session.Members {

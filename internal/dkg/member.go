@@ -91,7 +91,9 @@ func (m *Member) HandleMessage(from signature.PublicKey, received message.Messag
 			m.sendDealing(s, from)
 		}
 	case *message.FullProposal:
-		m.answerProposal(from, received.SessionID, func(s *memberSession) message.Message { return m.checkFullProposal(s, received) })
+		m.answerProposal(from, received.SessionID, func(s *memberSession) *protocol.Transcript { return m.checkFullProposal(s, received) })
+	case *message.JointProposal:
+		m.answerProposal(from, received.SessionID, func(s *memberSession) *protocol.Transcript { return m.checkJointProposal(s, received) })
 	case *message.DisputeUpdate:
 		if !containsParty(m.config.Genesis.Referees, from) {
 			return
@@ -185,22 +187,36 @@ func (m *Member) sendDealing(s *memberSession, to signature.PublicKey) {
 	}
 }
 
-// answerProposal sends the endorsement that check returns, or a refusal.
-func (m *Member) answerProposal(from signature.PublicKey, id protocol.SessionID, check func(*memberSession) message.Message) {
-	var answer message.Message
+// answerProposal endorses the transcript that check returns if it holds a valid joint share, and otherwise refuses.
+func (m *Member) answerProposal(from signature.PublicKey, id protocol.SessionID, check func(*memberSession) *protocol.Transcript) {
 	if s, found := m.sessions.Get(id); found && s.receiver != nil {
 		if !m.chargeBudget(s, from) {
 			return
 		}
-		answer = check(s)
+		if transcript := check(s); transcript != nil {
+			if endorsement, err := s.receiver.EndorseTranscript(transcript); err == nil {
+				m.config.Sender.Send(from, &message.Endorsement{SessionID: id, Signature: endorsement})
+				return
+			}
+		}
 	}
-	if answer == nil {
-		answer = &message.Refusal{SessionID: id}
-	}
-	m.config.Sender.Send(from, answer)
+	m.config.Sender.Send(from, &message.Refusal{SessionID: id})
 }
 
-func (m *Member) checkFullProposal(s *memberSession, proposal *message.FullProposal) message.Message {
+// checkJointProposal verifies no header's signature: the endorsement covers the headers, and the referee verifies them.
+func (m *Member) checkJointProposal(s *memberSession, proposal *message.JointProposal) *protocol.Transcript {
+	headers := proposal.Transcript.Headers
+	isAcceptable := s.UsesJointCheck() && len(headers) == len(s.Members)
+	for position := range headers {
+		isAcceptable = m.compareHeader(s, &headers[position]) && isAcceptable
+	}
+	if !isAcceptable || s.receiver.VerifyCombination(&proposal.Check) != nil {
+		return nil
+	}
+	return &proposal.Transcript
+}
+
+func (m *Member) checkFullProposal(s *memberSession, proposal *message.FullProposal) *protocol.Transcript {
 	var valid []*protocol.ParsedDealing
 	var previous protocol.Index
 	for position := range proposal.Dealings {
@@ -213,11 +229,7 @@ func (m *Member) checkFullProposal(s *memberSession, proposal *message.FullPropo
 		return nil
 	}
 	transcript := s.CombineDealings(valid)
-	endorsement, err := s.receiver.EndorseTranscript(&transcript)
-	if err != nil {
-		return nil
-	}
-	return &message.Endorsement{SessionID: s.SessionID, Signature: endorsement}
+	return &transcript
 }
 
 // checkDealing returns the parsed dealing if it is acceptable, and reports any offense that it proves.

@@ -183,6 +183,10 @@ func showHeader(s *protocoltest.Session, e *envelope, victims protocol.IndexSet,
 	switch sent := e.Message.(type) {
 	case *message.FullProposal:
 		e.Message = &message.FullProposal{SessionID: s.SessionID, Dealings: append([]protocol.Dealing{*other}, sent.Dealings[1:]...)}
+	case *message.JointProposal:
+		split := *sent
+		split.Transcript.Headers = append([]protocol.Header{other.Header}, sent.Transcript.Headers[1:]...)
+		e.Message = &split
 	}
 }
 

@@ -36,6 +36,7 @@ var prototypes = map[byte]Message{
 	3:  (*DealRequest)(nil),
 	4:  (*DealResponse)(nil),
 	5:  (*FullProposal)(nil),
+	6:  (*JointProposal)(nil),
 	7:  (*Endorsement)(nil),
 	8:  (*Refusal)(nil),
 	9:  (*CertificateSubmission)(nil),

@@ -71,6 +71,20 @@ func (m *FullProposal) Transcode(c *wire.Codec) {
 	wire.List(c, &m.Dealings, protocol.MaxCommitteeSize)
 }
 
+// JointProposal, from a coordinator, asks a member to check the sum of all dealings and endorse it.
+type JointProposal struct {
+	SessionID  protocol.SessionID
+	Transcript protocol.Transcript
+	Check      protocol.CombinationCheck
+}
+
+// Transcode implements wire.Value.
+func (m *JointProposal) Transcode(c *wire.Codec) {
+	c.Fixed(m.SessionID[:])
+	m.Transcript.Transcode(c)
+	m.Check.Transcode(c)
+}
+
 // Endorsement is a member's signature of a proposal's joint digest.
 type Endorsement struct {
 	SessionID protocol.SessionID

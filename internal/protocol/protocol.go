@@ -18,8 +18,10 @@ type Version uint8
 const (
 	// VersionFullCheck has every member check every dealing.
 	VersionFullCheck Version = 1
+	// VersionJointCheck has every member check one joint share, except in a reshare.
+	VersionJointCheck Version = 2
 	// LatestVersion is the highest version that this build implements.
-	LatestVersion = VersionFullCheck
+	LatestVersion = VersionJointCheck
 )
 
 // Size limits that decoding enforces.

@@ -1,0 +1,77 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+// checkWeightSize gives canceling errors a chance of 2^-40 to pass. The weights are drawn after the
+// dealings are signed, so nobody can search for them, and every failed attempt ejects its dealers.
+const checkWeightSize = 5
+
+// CombinationCheck lets one member test a random linear combination of its shares from all dealers.
+// A valid joint share alone would hide invalid shares whose errors cancel.
+type CombinationCheck struct {
+	// Weights concatenates a little-endian integer per dealer.
+	Weights []byte
+	// PadCommitment is the weighted sum of the commitments to the pads under which the member's shares are valid.
+	PadCommitment []byte
+}
+
+// Transcode implements wire.Value.
+func (k *CombinationCheck) Transcode(c *wire.Codec) {
+	c.Bytes(&k.Weights, MaxCommitteeSize*checkWeightSize)
+	c.Bytes(&k.PadCommitment, maxPointSize)
+}
+
+// DrawCheckWeights returns the weights of a CombinationCheck.
+func (s *Session) DrawCheckWeights(random io.Reader) ([]byte, error) {
+	weights := make([]byte, len(s.Members)*checkWeightSize)
+	if _, err := io.ReadFull(random, weights); err != nil {
+		return nil, fmt.Errorf("draw check weights: %w", err)
+	}
+	return weights, nil
+}
+
+func (s *Session) decodeCheckWeights(encoded []byte) dealerWeights {
+	weights := make(dealerWeights, len(s.Members))
+	for position := range weights {
+		var padded [8]byte
+		copy(padded[:], getElement(encoded, position, checkWeightSize))
+		weights[position] = s.Group.NewScalar().SetUint64(binary.LittleEndian.Uint64(padded[:]))
+	}
+	return weights
+}
+
+// NewCombinationChecks returns each member's check of all n dealings, at position index-1.
+func (s *Session) NewCombinationChecks(dealings []*ParsedDealing, encodedWeights []byte) []CombinationCheck {
+	weights := s.decodeCheckWeights(encodedWeights)
+	combined := &ParsedDealing{Commitments: weights.combineCommitments(s, dealings), Ciphertexts: make([]group.Scalar, len(s.Members))}
+	checks := make([]CombinationCheck, len(s.Members))
+	for member := range s.GetAllIndices().All() {
+		combined.Ciphertexts[member-1] = weights.combineCiphertexts(s, dealings, member)
+		checks[member-1] = CombinationCheck{Weights: encodedWeights, PadCommitment: s.computePadCommitment(combined, member).Append(nil)}
+	}
+	return checks
+}
+
+// VerifyCombination checks this member's pads against a CombinationCheck.
+func (r *Receiver) VerifyCombination(check *CombinationCheck) error {
+	s := r.Session
+	if size := len(s.Members) * checkWeightSize; len(check.Weights) != size {
+		return fmt.Errorf("check weights have %d bytes, expected %d", len(check.Weights), size)
+	}
+	expected, err := s.Group.DecodePoint(check.PadCommitment)
+	if err != nil {
+		return fmt.Errorf("pad commitment: %w", err)
+	}
+	if !expected.Equal(s.Group.NewPoint().MultiplyBase(r.combinePads(s.GetAllIndices(), s.decodeCheckWeights(check.Weights)))) {
+		return errors.New("the random linear combination of the shares is invalid")
+	}
+	return nil
+}
