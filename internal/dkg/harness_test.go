@@ -27,7 +27,7 @@ type envelope struct {
 
 // harness runs one leader, two coordinators and a pool in virtual time. It is the leader's ledger.
 type harness struct {
-	t        *testing.T
+	t        testing.TB
 	loop     eventloop.Virtual
 	cluster  *protocoltest.Cluster
 	leader   signature.PublicKey
@@ -75,7 +75,7 @@ func (h memberHost) GetPreviousShare(reshare *protocol.Session) group.Scalar {
 	return h.previousShares[protocol.FindIndex(reshare.GetDealers(), h.key)-1]
 }
 
-func newHarness(t *testing.T, cluster *protocoltest.Cluster) *harness {
+func newHarness(t testing.TB, cluster *protocoltest.Cluster) *harness {
 	h := &harness{t: t, cluster: cluster, leader: cluster.Genesis.Referees[0].Key, filter: func(*envelope) {},
 		members: map[signature.PublicKey]*dkg.Member{}, handlers: map[signature.PublicKey]func(signature.PublicKey, message.Message){},
 		offline: map[signature.PublicKey]bool{}, verdicts: map[signature.PublicKey]protocol.Offense{},
