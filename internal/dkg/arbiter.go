@@ -1,6 +1,7 @@
 package dkg
 
 import (
+	"io"
 	"log/slog"
 	"time"
 
@@ -59,7 +60,9 @@ type ArbiterConfig struct {
 	Loop        eventloop.Loop
 	Sender      message.Sender
 	Ledger      ArbiterLedger
-	Logger      *slog.Logger
+	// Random must be unpredictable to operators.
+	Random io.Reader
+	Logger *slog.Logger
 }
 
 // Statistics counts an Arbiter's work.
@@ -228,7 +231,7 @@ func (a *Arbiter) HandleConnect(peer signature.PublicKey) {
 		return
 	}
 	for _, s := range listByOpenIndex(a.sessions) {
-		if d := a.findDispute(s.SessionID, peer); d != nil {
+		if d := a.findDispute(s.SessionID, peer); d != nil && d.isAnnounced {
 			d.sendUpdate(peer, s.GetAllIndices(), true)
 		}
 	}

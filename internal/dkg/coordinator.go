@@ -213,7 +213,7 @@ func (c *Coordinator) propose(s *coordinatedSession) {
 	dealings := s.listDealings()
 	var certificate protocol.Certificate
 	var proposals []message.Message
-	checkWeights, err := s.DrawCheckWeights(c.config.Random)
+	checkWeights, err := protocol.DrawCheckWeights(c.config.Random, len(dealings))
 	if err != nil {
 		c.requestDispute(s)
 		return

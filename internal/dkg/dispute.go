@@ -26,6 +26,9 @@ type dispute struct {
 	acknowledgements               []*protocol.Acknowledgement // At position index-1.
 	acknowledged                   protocol.IndexSet           // The members that sent any acknowledgement.
 	ejectedDealers, ejectedMembers protocol.IndexSet
+	// checks holds each member's combination check of checkedDealers, at position index-1.
+	checks         []protocol.CombinationCheck
+	checkedDealers protocol.IndexSet
 	// pendingCount counts running verifications. No deadline takes effect before they end.
 	pendingCount  int
 	messageCounts map[signature.PublicKey]int
@@ -194,11 +197,32 @@ func (d *dispute) sendUpdate(operator signature.PublicKey, offered protocol.Inde
 		if acknowledgement := d.acknowledgements[member-1]; acknowledgement != nil {
 			offered &^= acknowledgement.Accepted
 		}
-		update.Dealings = d.listDealings(offered & d.served &^ d.ejectedDealers)
+		offered &= d.served &^ d.ejectedDealers
+		update.Dealings = d.listDealings(offered)
+		if d.checks != nil && offered == d.checkedDealers {
+			update.Check = &d.checks[member-1]
+		}
 	}
 	if update.NeedDealing || update.Recipients != 0 || len(update.Dealings) > 0 {
 		d.arbiter.config.Sender.Send(operator, update)
 	}
+}
+
+// combineDealings starts to compute the combination checks of the held dealings, and reports whether it did.
+// They save each member the decoding of every commitment, which is a quarter of the cost of a dispute.
+func (d *dispute) combineDealings() bool {
+	dealers := d.held &^ d.ejectedDealers
+	weights, err := protocol.DrawCheckWeights(d.arbiter.config.Random, dealers.Count())
+	if err != nil || dealers.Count() < int(d.session.Threshold) {
+		return false
+	}
+	var dealings []*protocol.ParsedDealing
+	for dealer := range dealers.All() {
+		dealings = append(dealings, d.dealers[dealer-1].dealing)
+	}
+	var checks []protocol.CombinationCheck
+	d.offloadVerification(func() { checks = d.session.NewCombinationChecks(dealings, weights) }, func() { d.checks, d.checkedDealers = checks, dealers })
+	return true
 }
 
 func (d *dispute) broadcastUpdate(offered protocol.IndexSet, repeatRequests bool) {

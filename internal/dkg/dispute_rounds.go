@@ -65,6 +65,9 @@ func (d *dispute) evaluate() {
 	if s.phase != PhaseDisputed || !d.isAnnounced && d.pendingCount > 0 {
 		return
 	}
+	if !d.isAnnounced && d.checks == nil && s.UsesJointCheck() && d.combineDealings() {
+		return
+	}
 	d.now = loop.Now()
 	d.wakeTime = d.now + maxAbortTimeout
 	d.serveDealings()

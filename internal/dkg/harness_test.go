@@ -103,7 +103,7 @@ func (h *harness) restartLeader() {
 		h.arbiter.Close()
 	}
 	h.arbiter = dkg.NewArbiter(dkg.ArbiterConfig{Genesis: h.cluster.Genesis, VRFKey: h.cluster.VRFKey, MaxDisputes: 2, Loop: &h.loop,
-		Sender: endpoint{h, h.leader}, Ledger: h, Logger: slog.New(slog.DiscardHandler)})
+		Sender: endpoint{h, h.leader}, Ledger: h, Random: protocoltest.NewRandom("leader"), Logger: slog.New(slog.DiscardHandler)})
 	h.handlers[h.leader] = h.arbiter.HandleMessage
 	for _, party := range h.cluster.Genesis.Coordinators {
 		h.arbiter.HandleConnect(party.Key)

@@ -206,14 +206,19 @@ func (m *Member) answerProposal(from signature.PublicKey, id protocol.SessionID,
 // checkJointProposal verifies no header's signature: the endorsement covers the headers, and the referee verifies them.
 func (m *Member) checkJointProposal(s *memberSession, proposal *message.JointProposal) *protocol.Transcript {
 	headers := proposal.Transcript.Headers
-	isAcceptable := s.UsesJointCheck() && len(headers) == len(s.Members)
-	for position := range headers {
-		isAcceptable = m.compareHeader(s, &headers[position]) && isAcceptable
-	}
-	if !isAcceptable || s.receiver.VerifyCombination(&proposal.Check) != nil {
+	if !m.checkCombination(s, headers, &proposal.Check) || !s.UsesJointCheck() || len(headers) != len(s.Members) {
 		return nil
 	}
 	return &proposal.Transcript
+}
+
+// checkCombination compares all headers with those seen before, and tests their dealers' shares together.
+func (m *Member) checkCombination(s *memberSession, headers []protocol.Header, check *protocol.CombinationCheck) bool {
+	isAcceptable := true
+	for position := range headers {
+		isAcceptable = m.compareHeader(s, &headers[position]) && isAcceptable
+	}
+	return isAcceptable && s.receiver.VerifyCombination(headers, check) == nil
 }
 
 func (m *Member) checkFullProposal(s *memberSession, proposal *message.FullProposal) *protocol.Transcript {
@@ -274,9 +279,7 @@ func (m *Member) handleDisputeUpdate(s *memberSession, leader signature.PublicKe
 		m.sendDealing(s, leader)
 	}
 	if s.receiver != nil && len(update.Dealings) > 0 {
-		m.acceptDealings(s, update.Dealings)
-		acknowledgement := s.receiver.CreateAcknowledgement(s.accepted&update.Held, s.acceptedDigests)
-		m.config.Sender.Send(leader, &message.AcknowledgementSubmission{SessionID: s.SessionID, Acknowledgement: acknowledgement})
+		m.config.Sender.Send(leader, m.answerDealings(s, update))
 	}
 	if update.Recipients == 0 || !m.prepareDealing(s) {
 		return
@@ -292,23 +295,32 @@ func (m *Member) handleDisputeUpdate(s *memberSession, leader signature.PublicKe
 	m.config.Sender.Send(leader, &message.JustificationSubmission{SessionID: s.SessionID, Justification: *s.justification})
 }
 
-// acceptDealings updates the accepted set, so that it refers to the leader's version of each dealing.
-func (m *Member) acceptDealings(s *memberSession, dealings []protocol.Dealing) {
+// answerDealings updates the accepted set, so that it refers to the leader's version of each dealing, and acknowledges it.
+func (m *Member) answerDealings(s *memberSession, update *message.DisputeUpdate) message.Message {
 	if s.acceptedDigests == nil {
 		s.acceptedDigests = new(protocol.HeaderDigests)
 	}
-	for position := range dealings {
-		dealing := &dealings[position]
+	areAllValid := false
+	if update.Check != nil {
+		headers := make([]protocol.Header, len(update.Dealings))
+		for position := range headers {
+			headers[position] = update.Dealings[position].Header
+		}
+		areAllValid = m.checkCombination(s, headers, update.Check)
+	}
+	for position := range update.Dealings {
+		dealing := &update.Dealings[position]
 		dealer, digest := dealing.Header.Dealer, s.ComputeHeaderDigest(&dealing.Header)
 		if s.accepted.Contains(dealer) && s.acceptedDigests[dealer-1] == digest {
 			continue
 		}
 		s.accepted.Remove(dealer)
-		if m.checkDealing(s, dealing) != nil {
+		if areAllValid || m.checkDealing(s, dealing) != nil {
 			s.accepted.Add(dealer)
 			s.acceptedDigests[dealer-1] = digest
 		}
 	}
+	return &message.AcknowledgementSubmission{SessionID: s.SessionID, Acknowledgement: s.receiver.CreateAcknowledgement(s.accepted&update.Held, s.acceptedDigests)}
 }
 
 // HandleOutcome forgets a closed session, after comparing the headers that the member saw with those of the closing record.

@@ -138,6 +138,8 @@ type DisputeUpdate struct {
 	Held protocol.IndexSet
 	// Dealings are those to check and acknowledge.
 	Dealings []protocol.Dealing
+	// Check, if set, covers all of Dealings. A member whose shares pass it need not decode them.
+	Check *protocol.CombinationCheck
 	// Recipients, unless empty, asks the operator to justify its dealing for these members.
 	Recipients protocol.IndexSet
 }
@@ -148,6 +150,7 @@ func (m *DisputeUpdate) Transcode(c *wire.Codec) {
 	c.Bool(&m.NeedDealing)
 	wire.Uint(c, &m.Held)
 	wire.List(c, &m.Dealings, protocol.MaxCommitteeSize)
+	wire.Optional(c, &m.Check)
 	wire.Uint(c, &m.Recipients)
 }
 

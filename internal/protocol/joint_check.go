@@ -10,12 +10,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-// checkWeightSize gives canceling errors a chance of 2^-40 to pass. The weights are drawn after the
+// checkWeightSize gives an invalid share a chance of 2^-48 to pass. The weights are drawn after the
 // dealings are signed, so nobody can search for them, and every failed attempt ejects its dealers.
-const checkWeightSize = 5
+const checkWeightSize = 6
 
-// CombinationCheck lets one member test a random linear combination of its shares from all dealers.
-// A valid joint share alone would hide invalid shares whose errors cancel.
+// CombinationCheck lets one member test a random linear combination of its shares from several dealers.
+// A valid joint share alone would hide invalid shares whose errors cancel. It is as trustworthy as its author.
 type CombinationCheck struct {
 	// Weights concatenates a little-endian integer per dealer.
 	Weights []byte
@@ -30,8 +30,8 @@ func (k *CombinationCheck) Transcode(c *wire.Codec) {
 }
 
 // DrawCheckWeights returns the weights of a CombinationCheck.
-func (s *Session) DrawCheckWeights(random io.Reader) ([]byte, error) {
-	weights := make([]byte, len(s.Members)*checkWeightSize)
+func DrawCheckWeights(random io.Reader, dealerCount int) ([]byte, error) {
+	weights := make([]byte, dealerCount*checkWeightSize)
 	if _, err := io.ReadFull(random, weights); err != nil {
 		return nil, fmt.Errorf("draw check weights: %w", err)
 	}
@@ -39,7 +39,7 @@ func (s *Session) DrawCheckWeights(random io.Reader) ([]byte, error) {
 }
 
 func (s *Session) decodeCheckWeights(encoded []byte) dealerWeights {
-	weights := make(dealerWeights, len(s.Members))
+	weights := make(dealerWeights, len(encoded)/checkWeightSize)
 	for position := range weights {
 		var padded [8]byte
 		copy(padded[:], getElement(encoded, position, checkWeightSize))
@@ -48,7 +48,7 @@ func (s *Session) decodeCheckWeights(encoded []byte) dealerWeights {
 	return weights
 }
 
-// NewCombinationChecks returns each member's check of all n dealings, at position index-1.
+// NewCombinationChecks returns each member's check of dealings, at position index-1.
 func (s *Session) NewCombinationChecks(dealings []*ParsedDealing, encodedWeights []byte) []CombinationCheck {
 	weights := s.decodeCheckWeights(encodedWeights)
 	combined := &ParsedDealing{Commitments: weights.combineCommitments(s, dealings), Ciphertexts: make([]group.Scalar, len(s.Members))}
@@ -60,17 +60,20 @@ func (s *Session) NewCombinationChecks(dealings []*ParsedDealing, encodedWeights
 	return checks
 }
 
-// VerifyCombination checks this member's pads against a CombinationCheck.
-func (r *Receiver) VerifyCombination(check *CombinationCheck) error {
+// VerifyCombination checks this member's pads against a CombinationCheck of the dealings with these headers.
+func (r *Receiver) VerifyCombination(headers []Header, check *CombinationCheck) error {
 	s := r.Session
-	if size := len(s.Members) * checkWeightSize; len(check.Weights) != size {
+	if err := s.validateHeaderOrder(headers); err != nil {
+		return err
+	}
+	if size := len(headers) * checkWeightSize; len(check.Weights) != size {
 		return fmt.Errorf("check weights have %d bytes, expected %d", len(check.Weights), size)
 	}
 	expected, err := s.Group.DecodePoint(check.PadCommitment)
 	if err != nil {
 		return fmt.Errorf("pad commitment: %w", err)
 	}
-	if !expected.Equal(s.Group.NewPoint().MultiplyBase(r.combinePads(s.GetAllIndices(), s.decodeCheckWeights(check.Weights)))) {
+	if !expected.Equal(s.Group.NewPoint().MultiplyBase(r.combinePads(collectDealers(headers), s.decodeCheckWeights(check.Weights)))) {
 		return errors.New("the random linear combination of the shares is invalid")
 	}
 	return nil

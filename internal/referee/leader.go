@@ -49,7 +49,7 @@ func newLeader(n *Node, term uint64) *leader {
 	l := &leader{Node: n, term: term, limiter: admission.NewLimiter(),
 		requests: make(map[protocol.Digest]*request), sessions: make(map[protocol.SessionID]*openSession)}
 	l.arbiter = dkg.NewArbiter(dkg.ArbiterConfig{Genesis: n.genesis, VRFKey: n.vrfKey, MaxDisputes: n.settings.MaxDisputes,
-		Loop: n.loop, Sender: n.options.Sender, Ledger: arbiterLedger{l}, Logger: n.logger})
+		Loop: n.loop, Sender: n.options.Sender, Ledger: arbiterLedger{l}, Random: n.options.Random, Logger: n.logger})
 	l.pool, l.possession, l.repair, l.recovery = newPoolMonitor(l), newPossessionChecker(l), newRepairPlanner(l), newRecoveryTracker(l)
 	return l
 }
