@@ -1,6 +1,7 @@
 package dkg
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"log/slog"
@@ -18,6 +19,8 @@ import (
 const (
 	// maxMemberSessions bounds a member's memory. Forgetting a session is as harmless as a restart.
 	maxMemberSessions = 2048
+	// memberSessionTimeout drops a session whose outcome arrived before its messages, or never.
+	memberSessionTimeout = 2 * time.Minute
 	// coordinatorMessageBudget is how many messages of one coordinator a member handles per session.
 	coordinatorMessageBudget = 16
 	lateHeaderSendCount      = 4
@@ -53,18 +56,20 @@ type MemberConfig struct {
 
 // Member deals, checks dealings and justifies for one operator. It keeps no durable state.
 type Member struct {
-	config   MemberConfig
-	verifier *protocol.CredentialVerifier
-	sessions *simplelru.LRU[protocol.SessionID, *memberSession]
+	config            MemberConfig
+	verifier          *protocol.CredentialVerifier
+	sessions          *simplelru.LRU[protocol.SessionID, *memberSession]
+	isExpiryScheduled bool
 }
 
 type memberSession struct {
 	describedSession
+	openTime time.Duration
 	receiver *protocol.Receiver // Nil unless the operator is a member.
 	dealer   *protocol.Dealer   // Nil until it has dealt.
 	dealing  *protocol.Dealing
 	// seenHeaders holds the first header of each dealer, at position index-1. Its signature is verified only on a conflict.
-	seenHeaders []*protocol.Header
+	seenHeaders []protocol.Header
 	// accepted lists the dealers whose dealings gave a valid share, and acceptedDigests their headers.
 	accepted        protocol.IndexSet
 	acceptedDigests *protocol.HeaderDigests
@@ -123,7 +128,21 @@ func (m *Member) openSession(signed *protocol.SignedDescriptor) *memberSession {
 		return nil
 	}
 	m.sessions.Add(s.SessionID, s)
+	if !m.isExpiryScheduled {
+		m.expireSessions()
+	}
 	return s
+}
+
+func (m *Member) expireSessions() {
+	for _, s := range m.sessions.Values() {
+		if m.config.Loop.Now()-s.openTime >= memberSessionTimeout {
+			m.sessions.Remove(s.SessionID)
+		}
+	}
+	if m.isExpiryScheduled = m.sessions.Len() > 0; m.isExpiryScheduled {
+		m.config.Loop.Schedule(memberSessionTimeout/2, m.expireSessions)
+	}
 }
 
 func (m *Member) newSession(signed *protocol.SignedDescriptor) (*memberSession, error) {
@@ -137,7 +156,7 @@ func (m *Member) newSession(signed *protocol.SignedDescriptor) (*memberSession, 
 	if err := m.verifier.VerifyDescriptor(described.Session, signed); err != nil {
 		return nil, err
 	}
-	s := &memberSession{describedSession: described, seenHeaders: make([]*protocol.Header, len(described.Members)),
+	s := &memberSession{describedSession: described, openTime: m.config.Loop.Now(), seenHeaders: make([]protocol.Header, len(described.Members)),
 		messageCounts: make(map[signature.PublicKey]int)}
 	if index := protocol.FindIndex(s.Members, m.config.SigningKey); index != 0 {
 		keyring, err := m.getKeyring(s.GetMember(index))
@@ -174,7 +193,7 @@ func (m *Member) prepareDealing(s *memberSession) bool {
 		s.dealer, err = keyring.NewDealer(s.Session, previousShare)
 	}
 	if err != nil {
-		m.config.Logger.Warn("cannot deal", "session", s.SessionID, "error", err)
+		m.config.Logger.Info("cannot deal yet", "session", s.SessionID, "error", err)
 		return false
 	}
 	s.dealing = s.dealer.CreateDealing()
@@ -254,18 +273,20 @@ func (m *Member) compareHeader(s *memberSession, header *protocol.Header) bool {
 	if !s.GetAllIndices().Contains(header.Dealer) || s.accused.Contains(header.Dealer) {
 		return false
 	}
-	switch seen := &s.seenHeaders[header.Dealer-1]; {
-	case *seen == nil:
-		*seen = header
-	case (*seen).HasSameContent(header) && (*seen).Signature == header.Signature:
-	case s.VerifyHeader(header) != nil:
-		return false
-	case (*seen).HasSameContent(header) || s.VerifyHeader(*seen) != nil:
-		*seen = header
-	default:
-		m.reportEvidence(s, s.NewEquivocationEvidence(**seen, *header))
-		return false
+	seen := &s.seenHeaders[header.Dealer-1]
+	if seen.Dealer != 0 {
+		switch isSame := seen.HasSameContent(header); {
+		case isSame && seen.Signature == header.Signature:
+			return true
+		case s.VerifyHeader(header) != nil:
+			return false
+		case !isSame && s.VerifyHeader(seen) == nil:
+			m.reportEvidence(s, s.NewEquivocationEvidence(*seen, *header))
+			return false
+		}
 	}
+	*seen = *header
+	seen.Constant = bytes.Clone(header.Constant) // The original keeps its whole message in memory.
 	return true
 }
 
@@ -337,7 +358,7 @@ func (m *Member) HandleOutcome(outcome *protocol.Outcome) {
 		unlisted.Remove(known[position].Dealer)
 	}
 	for dealer := range (unlisted &^ s.accused).All() {
-		if header := s.seenHeaders[dealer-1]; header != nil && s.VerifyHeader(header) == nil {
+		if header := &s.seenHeaders[dealer-1]; header.Dealer != 0 && s.VerifyHeader(header) == nil {
 			m.sendLateHeader(&message.LateHeader{SessionID: s.SessionID, Header: *header}, lateHeaderSendCount)
 		}
 	}
