@@ -344,6 +344,15 @@ func (m *Member) answerDealings(s *memberSession, update *message.DisputeUpdate)
 	return &message.AcknowledgementSubmission{SessionID: s.SessionID, Acknowledgement: s.receiver.CreateAcknowledgement(s.accepted&update.Held, s.acceptedDigests)}
 }
 
+// FindReceiver returns the receiver that took part in the session with this descriptor, or nil.
+// It derives the share faster than a new one.
+func (m *Member) FindReceiver(descriptor *protocol.Descriptor) *protocol.Receiver {
+	if s, found := m.sessions.Peek(descriptor.SessionID); found && s.Context == descriptor.ComputeContext() {
+		return s.receiver
+	}
+	return nil
+}
+
 // HandleOutcome forgets a closed session, after comparing the headers that the member saw with those of the closing record.
 func (m *Member) HandleOutcome(outcome *protocol.Outcome) {
 	s, found := m.sessions.Peek(outcome.Descriptor.SessionID)

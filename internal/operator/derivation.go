@@ -28,8 +28,9 @@ type derivation struct {
 }
 
 // deriveShare derives the ordinary share of the operator with signingKey. It is safe outside the loop.
-func deriveShare(outcome *protocol.Outcome, signingKey signature.PublicKey, epochs epochSet) *derivation {
-	d := &derivation{outcome: outcome}
+// The receiver is that of the outcome's session, or nil.
+func deriveShare(outcome *protocol.Outcome, receiver *protocol.Receiver, signingKey signature.PublicKey, epochs epochSet) *derivation {
+	d := &derivation{outcome: outcome, receiver: receiver}
 	descriptor, record := &outcome.Descriptor, outcome.Record
 	index := protocol.FindIndex(descriptor.Members, signingKey)
 	if record == nil || index == 0 {
@@ -63,6 +64,9 @@ func (d *derivation) createReceiver(epochs epochSet) error {
 		return fmt.Errorf("%w, %d", errMissingEpoch, d.entry.Epoch)
 	}
 	d.keyring = epochs.findKeyring(d.entry.Epoch)
+	if d.receiver != nil {
+		return nil
+	}
 	session, err := protocol.NewSession(&d.outcome.Descriptor)
 	if err == nil {
 		d.receiver, err = d.keyring.NewReceiver(session)

@@ -140,7 +140,7 @@ func (n *Node) resolveOutcome(publicKey []byte, outcome *protocol.Outcome, callb
 	}
 	var d *derivation
 	epochs := n.epochs.set
-	n.loop.Offload(func() { d = deriveShare(outcome, n.signingKey, epochs) }, func() {
+	n.loop.Offload(func() { d = deriveShare(outcome, nil, n.signingKey, epochs) }, func() {
 		switch {
 		case d.entry == nil:
 			callback(nil, fmt.Errorf("%w: this operator is not in the current committee of key %x", control.ErrNotFound, publicKey))

@@ -136,24 +136,23 @@ func (s *outcomeStream) handleBatch(replica int, batch *message.OutcomeBatch) {
 		s.commitBatch(batch, position, nil)
 		return
 	}
-	var derivations []*derivation
-	epochs := n.epochs.set
-	s.isProcessing = true
-	n.loop.Offload(func() {
-		for _, encoded := range batch.Outcomes {
-			outcome := new(protocol.Outcome)
-			if err = wire.Decode(encoded, outcome); err != nil {
-				return
-			}
-			derivations = append(derivations, deriveShare(outcome, n.signingKey, epochs))
-		}
-	}, func() {
-		if s.request != request {
+	outcomes, receivers := make([]protocol.Outcome, len(batch.Outcomes)), make([]*protocol.Receiver, len(batch.Outcomes))
+	for index, encoded := range batch.Outcomes {
+		if err := wire.Decode(encoded, &outcomes[index]); err != nil {
+			s.refuseBatch(err)
 			return
 		}
-		if s.isProcessing = false; err != nil {
-			s.refuseBatch(err)
-		} else {
+		receivers[index] = n.member.FindReceiver(&outcomes[index].Descriptor)
+	}
+	derivations, epochs := make([]*derivation, len(outcomes)), n.epochs.set
+	s.isProcessing = true
+	n.loop.Offload(func() {
+		for index := range outcomes {
+			derivations[index] = deriveShare(&outcomes[index], receivers[index], n.signingKey, epochs)
+		}
+	}, func() {
+		if s.request == request {
+			s.isProcessing = false
 			s.commitBatch(batch, position, derivations)
 		}
 	})

@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
@@ -16,10 +17,18 @@ var (
 	ErrInvalidShare = errors.New("the share does not match the joint commitments")
 )
 
-// Receiver is an operator in its role as a member that receives a share. It is immutable.
+// Receiver is an operator in its role as a member that receives a share. It is safe for concurrent use.
 type Receiver struct {
 	participant
 	pads []group.Scalar // By dealer, at position index-1.
+	// lastEvaluation spares the check of a record most of the work that its endorsement did.
+	lastEvaluation atomic.Pointer[evaluation]
+}
+
+// evaluation is a member's public share without the constant term, which is all that the offset changes.
+type evaluation struct {
+	higherCommitments string
+	value             group.Point
 }
 
 // NewReceiver fails unless the session's members include exactly this keyring's keys.
@@ -116,12 +125,22 @@ func (r *Receiver) decryptRecordedShare(record *KeyRecord) (group.Scalar, error)
 }
 
 func (r *Receiver) checkShare(transcript *Transcript, share group.Scalar) error {
-	commitments, err := r.Session.DecodeCommitments(transcript)
+	s := r.Session
+	publicShare, err := s.decodeConstant(transcript.Commitments)
 	if err != nil {
 		return err
 	}
-	if !commitments.VerifyShare(r.Session.Group, int(r.Index), share) {
-		return fmt.Errorf("session %s, index %d: %w", r.Session.SessionID, r.Index, ErrInvalidShare)
+	encoded, last := transcript.Commitments[s.Group.PointSize():], r.lastEvaluation.Load()
+	if last == nil || last.higherCommitments != string(encoded) {
+		higher, err := vss.DecodeCommitments(s.Group, encoded, int(s.Threshold)-1)
+		if err != nil {
+			return err
+		}
+		last = &evaluation{higherCommitments: string(encoded), value: append(vss.Commitments{s.Group.NewPoint()}, higher...).Evaluate(s.Group, int(r.Index))}
+		r.lastEvaluation.Store(last)
+	}
+	if !publicShare.Add(publicShare, last.value).Equal(s.Group.NewPoint().MultiplyBase(share)) {
+		return fmt.Errorf("session %s, index %d: %w", s.SessionID, r.Index, ErrInvalidShare)
 	}
 	return nil
 }
