@@ -1,0 +1,210 @@
+package adversary
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
+)
+
+const linkDelay = time.Millisecond
+
+// harness runs a leader, and intercepted coordinators and members, in virtual
+// time. It is the cheaters' Coalition and the leader's ledger.
+type harness struct {
+	t        *testing.T
+	loop     eventloop.Virtual
+	cluster  *protocoltest.Cluster
+	plan     cheat.Plan
+	arbiter  *dkg.Arbiter
+	handlers map[signature.PublicKey]message.Handler
+	names    map[signature.PublicKey]string
+
+	previousShares []group.Scalar
+	events         []cheat.Event
+	verdicts       map[string]protocol.Offense
+	outcome        *protocol.Outcome
+	sentCount      int
+}
+
+// port is a node's link to the network, and a member's dkg.MemberHost.
+type port struct {
+	*harness
+	key         signature.PublicKey
+	keyring     *protocol.Keyring
+	interceptor Interceptor
+}
+
+func (p *port) Send(to signature.PublicKey, m message.Message) {
+	p.sentCount++
+	if slices.Contains(p.plan.OfflineOperators, p.names[to]) {
+		return
+	}
+	received := protocoltest.Require(message.Decode(message.Append(nil, m)))
+	p.loop.Schedule(linkDelay, func() { p.handlers[to].HandleMessage(p.key, received) })
+}
+
+func (p *port) GetKeyring(uint32) *protocol.Keyring          { return p.keyring }
+func (p *port) ReportEvidence(m *message.EvidenceSubmission) { p.SendToLeader(m) }
+func (p *port) SendToLeader(m message.Message) {
+	p.interceptor.Send(p.cluster.Genesis.Referees[0].Key, m)
+}
+
+func (p *port) GetPreviousShare(reshare *protocol.Session) group.Scalar {
+	return p.previousShares[protocol.FindIndex(reshare.GetDealers(), p.key)-1]
+}
+
+type memberHandler struct{ *dkg.Member }
+
+func (memberHandler) HandleConnect(signature.PublicKey)    {}
+func (memberHandler) HandleDisconnect(signature.PublicKey) {}
+
+func newHarness(t *testing.T, cluster *protocoltest.Cluster, seed uint64, groups ...cheat.Group) *harness {
+	h := &harness{t: t, cluster: cluster, handlers: map[signature.PublicKey]message.Handler{},
+		names: map[signature.PublicKey]string{}, verdicts: map[string]protocol.Offense{}}
+	h.plan = cheat.Plan{Seed: seed, Groups: groups, StartTime: h.GetTime()}
+	genesis, logger := cluster.Genesis, slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+	newPort := func(name string, newInterceptor func(Options) Interceptor) *port {
+		p := &port{harness: h, key: protocoltest.NewKey(name).Public()}
+		h.names[p.key] = name
+		p.interceptor = newInterceptor(Options{Name: name, Genesis: genesis, Loop: &h.loop, Network: p, Coalition: h, Logger: logger})
+		return p
+	}
+	for position, operator := range cluster.Operators {
+		p := newPort(genesis.Operators[position].Name, NewOperator)
+		p.keyring = operator.Keyring
+		h.handlers[p.key] = p.interceptor.WrapHandler(memberHandler{dkg.NewMember(dkg.MemberConfig{Genesis: genesis, SigningKey: p.key,
+			MaxVersion: protocol.LatestVersion, Loop: &h.loop, Sender: p.interceptor, Host: p, Random: protocoltest.NewRandom(p.key.String()), Logger: logger})})
+	}
+	leader := &port{harness: h, key: genesis.Referees[0].Key}
+	h.arbiter = dkg.NewArbiter(dkg.ArbiterConfig{Genesis: genesis, VRFKey: cluster.VRFKey, MaxDisputes: 4, Loop: &h.loop, Sender: leader, Ledger: h,
+		Random: protocoltest.NewRandom("arbiter"), Logger: logger})
+	h.handlers[leader.key] = h.arbiter
+	for _, party := range genesis.Coordinators {
+		p := newPort(party.Name, NewCoordinator)
+		h.handlers[p.key] = p.interceptor.WrapHandler(dkg.NewCoordinator(dkg.CoordinatorConfig{Genesis: genesis, Loop: &h.loop,
+			Sender: p.interceptor, Random: protocoltest.NewRandom(party.Name), Logger: logger}))
+		h.arbiter.HandleConnect(p.key)
+	}
+	return h
+}
+
+func (h *harness) GetPlan() *cheat.Plan          { return &h.plan }
+func (h *harness) GetTime() time.Time            { return time.Unix(1, 0).Add(h.loop.Now()) }
+func (h *harness) ReportEvent(event cheat.Event) { h.events = append(h.events, event) }
+
+func (h *harness) LoadKeys(name string) (*identity.KeyFile, error) {
+	if !slices.ContainsFunc(h.plan.Groups, func(group cheat.Group) bool { return slices.Contains(group.Nodes, name) }) {
+		h.t.Errorf("a cheater loaded the keys of the honest node %s", name)
+	}
+	keys := &identity.KeyFile{SigningKey: protocoltest.NewKey(name)}
+	if strings.HasPrefix(name, "operator") {
+		operator := h.cluster.GetOperator(&protocol.Member{SigningKey: keys.SigningKey.Public()})
+		keys.Epochs = []identity.EpochSecret{{Epoch: 1, Secret: identity.Secret(operator.Secret)}}
+	}
+	return keys, nil
+}
+
+func (h *harness) IsEjected(operator signature.PublicKey) bool {
+	return h.verdicts[h.names[operator]] != 0
+}
+
+func (*harness) IsOffline(signature.PublicKey) bool { return false }
+
+func (*harness) FindHeader(protocol.SessionID, protocol.Index) (*protocol.Descriptor, *protocol.Header) {
+	return nil, nil
+}
+
+func (h *harness) ProposeLateHeader(*protocol.Session, protocol.Header, func(error)) {
+	h.t.Error("a late header was proposed, although members receive no outcomes")
+}
+
+func (h *harness) ProposeIssue(s *protocol.Session, record *protocol.KeyRecord, recovery *protocol.Recovery, done func(error)) {
+	h.loop.Schedule(linkDelay, func() {
+		for dealer := range record.GetQualified().All() {
+			if h.IsEjected(s.GetDealer(dealer).SigningKey) {
+				done(errors.New("a qualified dealer is ejected"))
+				return
+			}
+		}
+		h.outcome = &protocol.Outcome{Record: record, Recovery: recovery}
+		h.arbiter.FinishSession(s.SessionID)
+		done(nil)
+	})
+}
+
+func (h *harness) ProposeAbort(s *protocol.Session, abort dkg.Abort, _ func(error)) {
+	h.t.Fatalf("session %s was aborted: dealers %v and members %v are missing", s.SessionID, abort.MissingDealers.ListIndices(), abort.MissingMembers.ListIndices())
+}
+
+func (h *harness) ProposeVerdict(evidence *protocol.Evidence, done func(error)) {
+	h.loop.Schedule(linkDelay, func() {
+		verdict := protocoltest.Require(evidence.Judge())
+		h.verdicts[h.names[verdict.Culprit.SigningKey]] = verdict.Offense
+		h.arbiter.HandleEjection(verdict.Culprit.SigningKey)
+		done(nil)
+	})
+}
+
+// runSession returns the record of the issued key.
+func (h *harness) runSession(s *protocoltest.Session) *protocol.KeyRecord {
+	h.t.Helper()
+	h.outcome = nil
+	if err := h.arbiter.StartSession(s.Signed, false); err != nil {
+		h.t.Fatal(err)
+	}
+	for deadline := h.loop.Now() + time.Minute; h.outcome == nil; {
+		if !h.loop.Step(deadline) {
+			h.t.Fatal("the session did not end within a minute")
+		}
+	}
+	return h.outcome.Record
+}
+
+// requireKey runs a session, then checks its record and the share of every member that is not ejected.
+// Members that were offline submit their evidence.
+func (h *harness) requireKey(s *protocoltest.Session) *protocol.KeyRecord {
+	h.t.Helper()
+	record := h.runSession(s)
+	if err := s.VerifyKeyRecord(record, h.cluster.Genesis.VRFKey); err != nil {
+		h.t.Fatal(err)
+	}
+	for _, receiver := range s.Receivers {
+		key := s.GetMember(receiver.Index).SigningKey
+		_, err := receiver.DeriveShare(record)
+		if errors.Is(err, protocol.ErrShareNeedsRecovery) {
+			_, err = receiver.RecoverShare(h.t.Context(), record, h.outcome.Recovery)
+		}
+		if err != nil && !h.IsEjected(key) {
+			h.t.Fatalf("member %d: %v", receiver.Index, err)
+		}
+		for _, evidence := range receiver.AuditReceipts(record) {
+			h.arbiter.HandleMessage(key, &message.EvidenceSubmission{Culprit: s.GetDealer(evidence.Header.Dealer).SigningKey, Evidence: *evidence})
+		}
+	}
+	h.loop.Advance(time.Second)
+	return record
+}
+
+// listReporters returns the sorted names of the nodes with an event of this stage.
+func (h *harness) listReporters(stage cheat.Stage) (names []string) {
+	for _, event := range h.events {
+		if event.Stage == stage {
+			names = append(names, event.Node)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
