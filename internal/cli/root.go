@@ -26,6 +26,7 @@ Exit status: 0 success, 1 failure, 2 usage, 3 referee unreachable or overloaded,
 	}
 	root.AddCommand(
 		newKeyCommand(),
+		newAdminCommand(),
 		newShareCommand(),
 		newRefereeCommand(),
 		newOperatorCommand(),

@@ -193,7 +193,12 @@ func (s *SetAddress) Transcode(c *wire.Codec) {
 }
 
 // Describe implements Action.
-func (s *SetAddress) Describe() string { return fmt.Sprintf("moved node %s to %q", s.Node, s.Address) }
+func (s *SetAddress) Describe() string {
+	if s.APIAddress != "" {
+		return fmt.Sprintf("moved node %s to %q, and its API to %q", s.Node, s.Address, s.APIAddress)
+	}
+	return fmt.Sprintf("moved node %s to %q", s.Node, s.Address)
+}
 
 func (s *SetAddress) prepareAction(view *View) (mutation, error) {
 	isNode := func(party protocol.Party) bool { return party.Name == s.Node }

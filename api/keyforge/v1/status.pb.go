@@ -435,10 +435,8 @@ type GetStatusResponse struct {
 	Referees             []*NodeStatus     `protobuf:"bytes,16,rep,name=referees,proto3" json:"referees,omitempty"`
 	Coordinators         []*NodeStatus     `protobuf:"bytes,17,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
 	Operators            []*OperatorStatus `protobuf:"bytes,18,rep,name=operators,proto3" json:"operators,omitempty"`
-	// The sequence number that the next administrator action must carry.
-	NextAdminSequence uint64 `protobuf:"varint,19,opt,name=next_admin_sequence,json=nextAdminSequence,proto3" json:"next_admin_sequence,omitempty"`
 	// Administrators only.
-	Tenants       []*TenantStatus `protobuf:"bytes,20,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	Tenants       []*TenantStatus `protobuf:"bytes,19,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -597,13 +595,6 @@ func (x *GetStatusResponse) GetOperators() []*OperatorStatus {
 		return x.Operators
 	}
 	return nil
-}
-
-func (x *GetStatusResponse) GetNextAdminSequence() uint64 {
-	if x != nil {
-		return x.NextAdminSequence
-	}
-	return 0
 }
 
 func (x *GetStatusResponse) GetTenants() []*TenantStatus {
@@ -1162,7 +1153,7 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.keyforge.v1.ReasonR\x06reason\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"(\n" +
 	"\x10GetStatusRequest\x12\x14\n" +
-	"\x05local\x18\x01 \x01(\bR\x05local\"\xbb\x06\n" +
+	"\x05local\x18\x01 \x01(\bR\x05local\"\x8b\x06\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1184,9 +1175,8 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x14queued_request_count\x18\x0f \x01(\rR\x12queuedRequestCount\x123\n" +
 	"\breferees\x18\x10 \x03(\v2\x17.keyforge.v1.NodeStatusR\breferees\x12;\n" +
 	"\fcoordinators\x18\x11 \x03(\v2\x17.keyforge.v1.NodeStatusR\fcoordinators\x129\n" +
-	"\toperators\x18\x12 \x03(\v2\x1b.keyforge.v1.OperatorStatusR\toperators\x12.\n" +
-	"\x13next_admin_sequence\x18\x13 \x01(\x04R\x11nextAdminSequence\x123\n" +
-	"\atenants\x18\x14 \x03(\v2\x19.keyforge.v1.TenantStatusR\atenants\"C\n" +
+	"\toperators\x18\x12 \x03(\v2\x1b.keyforge.v1.OperatorStatusR\toperators\x123\n" +
+	"\atenants\x18\x13 \x03(\v2\x19.keyforge.v1.TenantStatusR\atenants\"C\n" +
 	"\aProblem\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x16\n" +
 	"\x06remedy\x18\x02 \x01(\tR\x06remedy\"X\n" +

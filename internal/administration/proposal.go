@@ -1,0 +1,163 @@
+// Package administration collects administrators' signatures for changes of a running cluster.
+// A proposal is a file, so that the keys of a quorum never have to be on one machine or online.
+package administration
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+const (
+	formatVersion = 1
+	// MaxFileSize is the size limit of a proposal in bytes.
+	MaxFileSize = 64 << 20
+)
+
+// Change is one ledger record that needs a quorum of administrators.
+type Change struct {
+	// body is a *ledger.Admit or a *ledger.SignedAction. The other fields refer to it.
+	body          ledger.Body
+	approvals     *[]protocol.Approval
+	computeDigest func(protocol.ClusterID) protocol.Digest
+	description   string
+}
+
+// NewAdmission returns the unsigned admission of an operator.
+func NewAdmission(request protocol.JoinRequest) *Change {
+	return newAdmissionChange(&ledger.Admit{Admission: protocol.Admission{JoinRequest: request}})
+}
+
+func newAdmissionChange(admit *ledger.Admit) *Change {
+	admission := &admit.Admission
+	return &Change{body: admit, approvals: &admission.Approvals, computeDigest: admission.ComputeDigest,
+		description: fmt.Sprintf("admitted operator %s in failure domain %s with key %s", admission.Name, admission.FailureDomain, admission.SigningKey)}
+}
+
+// NewAction returns the change that commits action.
+func NewAction(action *ledger.SignedAction) *Change {
+	return &Change{body: action, approvals: &action.Approvals, computeDigest: action.ComputeDigest,
+		description: fmt.Sprintf("%s (signatures expire at %s)", action.Action.Describe(), action.Expiry)}
+}
+
+// Describe says what the administrators did once the change is committed. It derives the text from the
+// signed fields, and escapes characters with which a proposal could control the signer's terminal.
+func (c *Change) Describe() string {
+	quoted := strconv.QuoteToASCII(c.description)
+	return strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`)
+}
+
+// Encode returns the argument of the API's SubmitAdminAction.
+func (c *Change) Encode() []byte { return wire.Encode(&ledger.Record{Body: c.body}) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (c *Change) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, c.Encode()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (c *Change) UnmarshalText(text []byte) error {
+	var record ledger.Record
+	encoded, err := hex.AppendDecode(nil, text)
+	if err == nil {
+		err = wire.Decode(encoded, &record)
+	}
+	if err != nil {
+		return err
+	}
+	switch body := record.Body.(type) {
+	case *ledger.Admit:
+		*c = *newAdmissionChange(body)
+		return body.Admission.JoinRequest.Verify()
+	case *ledger.SignedAction:
+		*c = *NewAction(body)
+		return nil
+	}
+	return fmt.Errorf("a record of type %T is not an administrator's change", record.Body)
+}
+
+// Proposal is a list of changes for one cluster, with the signatures collected so far.
+type Proposal struct {
+	FormatVersion int                `json:"format_version"`
+	ClusterID     protocol.ClusterID `json:"cluster_id"`
+	Changes       []*Change          `json:"changes"`
+	genesis       *protocol.Genesis
+}
+
+// NewProposal returns a proposal of one or more changes.
+func NewProposal(genesis *protocol.Genesis, changes []*Change) *Proposal {
+	return &Proposal{FormatVersion: formatVersion, ClusterID: genesis.ClusterID, Changes: changes, genesis: genesis}
+}
+
+// ParseProposal decodes a proposal for the cluster of genesis, and verifies every signature that it has.
+func ParseProposal(genesis *protocol.Genesis, content []byte) (*Proposal, error) {
+	p := &Proposal{genesis: genesis}
+	decoder := json.NewDecoder(bytes.NewReader(content))
+	decoder.DisallowUnknownFields()
+	switch err := decoder.Decode(p); {
+	case err != nil:
+		return nil, fmt.Errorf("invalid proposal: %w", err)
+	case p.FormatVersion != formatVersion:
+		return nil, fmt.Errorf("format_version is %d, this build reads %d", p.FormatVersion, formatVersion)
+	case p.ClusterID != genesis.ClusterID:
+		return nil, fmt.Errorf("the proposal is for cluster %s, the profile for cluster %s", p.ClusterID, genesis.ClusterID)
+	case len(p.Changes) == 0 || slices.Contains(p.Changes, nil):
+		return nil, errors.New("invalid proposal: changes is empty or has a null element")
+	}
+	for position, change := range p.Changes {
+		if err := protocol.VerifyApprovals(genesis.Administrators, 0, change.computeDigest(p.ClusterID), *change.approvals); err != nil {
+			return nil, fmt.Errorf("change %d: %w", position+1, err)
+		}
+	}
+	return p, nil
+}
+
+// Encode returns the content of the proposal's file.
+func (p *Proposal) Encode() ([]byte, error) {
+	content, err := json.MarshalIndent(p, "", "  ")
+	return append(content, '\n'), err
+}
+
+// Approve signs every change with an administrator's key. Signing again has no effect.
+func (p *Proposal) Approve(key *signature.PrivateKey) error {
+	signer := slices.IndexFunc(p.genesis.Administrators, func(party protocol.Party) bool { return party.Key == key.Public() })
+	if signer < 0 {
+		return fmt.Errorf("key %s is not an administrator's key of the genesis", key.Public())
+	}
+	for _, change := range p.Changes {
+		if position, found := change.findApproval(signer); !found {
+			approval := protocol.Approval{Signer: uint8(signer), Signature: key.Sign(change.computeDigest(p.ClusterID))}
+			*change.approvals = slices.Insert(*change.approvals, position, approval)
+		}
+	}
+	return nil
+}
+
+func (c *Change) findApproval(signer int) (position int, found bool) {
+	return slices.BinarySearchFunc(*c.approvals, signer, func(approval protocol.Approval, signer int) int { return cmp.Compare(int(approval.Signer), signer) })
+}
+
+// ListSigners returns the names of the administrators who have signed every change.
+func (p *Proposal) ListSigners() []string {
+	names := []string{}
+	for signer, administrator := range p.genesis.Administrators {
+		if !slices.ContainsFunc(p.Changes, func(change *Change) bool { _, found := change.findApproval(signer); return !found }) {
+			names = append(names, administrator.Name)
+		}
+	}
+	return names
+}
+
+// CountMissingSignatures returns how many more administrators must sign.
+func (p *Proposal) CountMissingSignatures() int {
+	return max(int(p.genesis.AdministratorQuorum)-len(p.ListSigners()), 0)
+}

@@ -1,0 +1,172 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fuller-keyforge/keyforge/internal/administration"
+	"github.com/fuller-keyforge/keyforge/internal/command"
+	"github.com/fuller-keyforge/keyforge/internal/config"
+	"github.com/fuller-keyforge/keyforge/internal/fileio"
+	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+)
+
+// adminInvocation is one run of an administrator's command. Only submitProposal uses the network.
+type adminInvocation struct {
+	*clientInvocation
+	genesis  *protocol.Genesis
+	keyPaths []string
+}
+
+func newAdminSubcommand(cmd *cobra.Command, run func(context.Context, *adminInvocation) error) *cobra.Command {
+	return newClientCommand(cmd, sessionTimeout, func(ctx context.Context, call *clientInvocation) error {
+		path, err := call.getProfilePath()
+		if err != nil {
+			return err
+		}
+		profile, err := config.LoadProfile(path)
+		if err != nil {
+			return err
+		}
+		genesis, err := config.LoadGenesis(profile.Genesis)
+		if err != nil {
+			return err
+		}
+		return run(ctx, &adminInvocation{call, genesis, append([]string{profile.PrivateKey}, profile.AdministratorKeys...)})
+	})
+}
+
+// newChangeCommand makes cmd sign the changes that build returns, and submit them or write them to --output.
+func newChangeCommand(cmd *cobra.Command, build func(arguments []string) ([]*administration.Change, error)) *cobra.Command {
+	outputPath := cmd.Flags().String("output", "", "write a proposal to the new `FILE` for other administrators to approve, and submit nothing")
+	return newAdminSubcommand(cmd, func(ctx context.Context, call *adminInvocation) error {
+		changes, err := build(call.arguments)
+		if err != nil {
+			return err
+		}
+		proposal := administration.NewProposal(call.genesis, changes)
+		if *outputPath != "" {
+			return call.approveAndWrite(proposal, func(content []byte) error { return fileio.CreateFile(*outputPath, content, 0o644) })
+		}
+		if err := call.approveProposal(proposal); err != nil {
+			return err
+		}
+		if proposal.CountMissingSignatures() > 0 {
+			return command.NewUsageError(`the profile holds %d of the %d administrator keys that a change needs: pass --output FILE and collect the others with "keyforge admin approve"`,
+				len(proposal.ListSigners()), call.genesis.AdministratorQuorum)
+		}
+		return call.submitProposal(ctx, proposal)
+	})
+}
+
+// newProposalCommand makes cmd read the proposal that its argument names.
+func newProposalCommand(name, description string, run func(context.Context, *adminInvocation, *administration.Proposal) error) *cobra.Command {
+	return newAdminSubcommand(&cobra.Command{Use: name + " PROPOSAL", Short: description, Args: cobra.ExactArgs(1)}, func(ctx context.Context, call *adminInvocation) error {
+		content, err := fileio.ReadFile(call.arguments[0], administration.MaxFileSize)
+		if err != nil {
+			return err
+		}
+		proposal, err := administration.ParseProposal(call.genesis, content)
+		if err != nil {
+			return fmt.Errorf("%s: %w", call.arguments[0], err)
+		}
+		return run(ctx, call, proposal)
+	})
+}
+
+func newShowProposalCommand() *cobra.Command {
+	return newProposalCommand("show", "Verify a proposal and print what it does and who signed it; works offline",
+		func(_ context.Context, call *adminInvocation, proposal *administration.Proposal) error {
+			return call.printProposal(proposal)
+		})
+}
+
+func newApproveProposalCommand() *cobra.Command {
+	return newProposalCommand("approve", "Add the profile's signatures to a proposal file; works offline",
+		func(_ context.Context, call *adminInvocation, proposal *administration.Proposal) error {
+			return call.approveAndWrite(proposal, func(content []byte) error { return fileio.ReplaceFile(call.arguments[0], content, 0o644) })
+		})
+}
+
+func newSubmitProposalCommand() *cobra.Command {
+	return newProposalCommand("submit", "Commit a proposal that a quorum has signed; repeating it is safe",
+		func(ctx context.Context, call *adminInvocation, proposal *administration.Proposal) error {
+			if missingCount := proposal.CountMissingSignatures(); missingCount > 0 {
+				return fmt.Errorf(`%s lacks %d of %d signatures: collect them with "keyforge admin approve"`, call.arguments[0], missingCount, call.genesis.AdministratorQuorum)
+			}
+			return call.submitProposal(ctx, proposal)
+		})
+}
+
+func (c *adminInvocation) approveProposal(proposal *administration.Proposal) error {
+	for _, path := range c.keyPaths {
+		key, err := identity.ReadPrivateKey(path)
+		if err != nil {
+			return err
+		}
+		if err := proposal.Approve(key); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return nil
+}
+
+func (c *adminInvocation) approveAndWrite(proposal *administration.Proposal, write func([]byte) error) error {
+	if err := c.approveProposal(proposal); err != nil {
+		return err
+	}
+	content, err := proposal.Encode()
+	if err == nil {
+		err = write(content)
+	}
+	if err != nil {
+		return err
+	}
+	return c.printProposal(proposal)
+}
+
+func (c *adminInvocation) printProposal(proposal *administration.Proposal) error {
+	var descriptions []string
+	for _, change := range proposal.Changes {
+		descriptions = append(descriptions, change.Describe())
+	}
+	signers, missingCount := proposal.ListSigners(), proposal.CountMissingSignatures()
+	if c.json {
+		return printJSONLine(c.stdout, map[string]any{"changes": descriptions, "signers": signers, "missing_signature_count": missingCount})
+	}
+	nextStep := `Next: "keyforge admin submit".`
+	if missingCount > 0 {
+		nextStep = fmt.Sprintf(`Next: "keyforge admin approve", by %d more.`, missingCount)
+	}
+	_, err := fmt.Fprintf(c.stdout, "Once submitted, the ledger of cluster %s records that the administrators\n  %s\nSigned by: %s. %s\n",
+		proposal.ClusterID, strings.Join(descriptions, "\n  "), cmp.Or(strings.Join(signers, ", "), "nobody"), nextStep)
+	return err
+}
+
+// submitProposal commits the changes in order, and stops at the first that fails. The timeout applies to each.
+func (c *adminInvocation) submitProposal(ctx context.Context, proposal *administration.Proposal) error {
+	for position, change := range proposal.Changes {
+		changeContext, cancel := context.WithTimeout(ctx, c.timeout)
+		index, err := c.client.SubmitAdminAction(changeContext, change.Encode())
+		cancel()
+		switch {
+		case err != nil:
+			return fmt.Errorf("change %d of %d: %w", position+1, len(proposal.Changes), err)
+		case c.json:
+			err = printJSONLine(c.stdout, map[string]any{"change": change.Describe(), "ledger_index": index})
+		case index == 0:
+			_, err = fmt.Fprintf(c.stdout, "already in effect: %s\n", change.Describe())
+		default:
+			_, err = fmt.Fprintf(c.stdout, "ledger index %d: %s\n", index, change.Describe())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
