@@ -1,0 +1,45 @@
+//go:build linux
+
+package e2e
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/config"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+)
+
+func TestTenantIsAddedByProposalAndRevoked(t *testing.T) {
+	ctx, c := startCluster(t)
+	l, directory := newLifecycle(ctx, t, c), t.TempDir()
+	prefix, proposalPath := filepath.Join(directory, "acme"), filepath.Join(directory, "proposal.json")
+	protocoltest.Require(runProgram(ctx, programs.Keyforge, "credentials", "create", "acme", "--dir", directory))
+	profile := protocoltest.Require(config.LoadProfile(c.GetProfilePath()))
+	profile.Certificate, profile.PrivateKey, profile.CheckpointFile = prefix+".crt", prefix+".key", ""
+	requireNoError(t, config.WriteFile(prefix+".toml", profile))
+	createKey := func() error {
+		_, err := runKeyforge[*client.Key](ctx, "key", "create", "vault", "--profile", prefix+".toml")
+		return err
+	}
+
+	requireNoError(t, l.runAdmin("add-tenant", "acme", profile.Certificate, "--output", proposalPath))
+	if createKey() == nil {
+		t.Fatal("the tenant has access before the proposal is submitted")
+	}
+	if _, err := runProgram(ctx, programs.Keyforge, "admin", "approve", proposalPath, "--profile", prefix+".toml"); err == nil || !strings.Contains(err.Error(), "not an administrator's key") {
+		t.Fatalf("a tenant's approval returned %v", err)
+	}
+	for _, step := range []string{"show", "approve", "submit", "submit"} {
+		requireNoError(t, l.runAdmin(step, proposalPath))
+	}
+	requireNoError(t, createKey())
+
+	requireNoError(t, l.runAdmin("revoke-tenant", "acme"))
+	requireNoError(t, l.runAdmin("submit", proposalPath))
+	if createKey() == nil {
+		t.Fatal("a revoked tenant has access after its admission is replayed")
+	}
+}

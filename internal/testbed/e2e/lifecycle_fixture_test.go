@@ -1,0 +1,169 @@
+//go:build linux
+
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/cluster"
+	"github.com/fuller-keyforge/keyforge/internal/config"
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
+	"github.com/fuller-keyforge/keyforge/internal/vss"
+)
+
+const lifecyclePollInterval = 50 * time.Millisecond
+
+// lifecycle is a cluster whose pool and keys change during a test.
+type lifecycle struct {
+	*testing.T
+	*localcluster.Cluster
+	ctx context.Context
+	// operators holds the running operators by name.
+	operators map[string]*cluster.Node
+}
+
+func newLifecycle(ctx context.Context, t *testing.T, c *localcluster.Cluster) *lifecycle {
+	l := &lifecycle{T: t, Cluster: c, ctx: ctx, operators: make(map[string]*cluster.Node)}
+	for _, node := range c.ListNodes(cluster.RoleOperator) {
+		l.operators[node.Name] = node
+	}
+	return l
+}
+
+func (l *lifecycle) runAdmin(arguments ...string) error {
+	_, err := runProgram(l.ctx, programs.Keyforge, slices.Concat([]string{"admin"}, arguments, []string{"--profile", l.GetProfilePath()})...)
+	return err
+}
+
+func (l *lifecycle) waitForStatus(node *cluster.Node, isExpected func(*control.Status) bool) {
+	l.Helper()
+	var last *control.Status
+	for ; l.ctx.Err() == nil; time.Sleep(lifecyclePollInterval) {
+		if status, err := control.NewClient(node.DataDirectory).GetStatus(l.ctx); err == nil {
+			if last = status; isExpected(status) {
+				return
+			}
+		}
+	}
+	l.Fatalf("timeout while %s has status %+v", node.Name, last)
+}
+
+// joinOperators initializes, admits and starts operators in a new failure domain, as their owner would.
+func (l *lifecycle) joinOperators(domain string, count int) {
+	directory := l.TempDir()
+	_, err := runProgram(l.ctx, programs.Keyforge, "operator", "init", "--name", domain, "--failure-domain", domain, "--count", fmt.Sprint(count), "--dir", directory)
+	requireNoError(l.T, err)
+	requireNoError(l.T, l.runAdmin(append([]string{"admit"}, protocoltest.Require(filepath.Glob(filepath.Join(directory, "*.join.json")))...)...))
+	settings := protocoltest.Require(config.LoadOperator(l.ListNodes(cluster.RoleOperator)[0].Config, nil))
+	var joined []*cluster.Node
+	for number := range count {
+		name := fmt.Sprintf("%s-%03d", domain, number+1)
+		prefix := filepath.Join(directory, name)
+		node := &cluster.Node{Name: name, Config: prefix + ".toml", DataDirectory: prefix}
+		settings.Name, settings.KeyFile, settings.DataDirectory, settings.Telemetry = name, prefix+".key.json", prefix, config.Telemetry{}
+		requireNoError(l.T, config.WriteFile(node.Config, settings))
+		process := exec.CommandContext(l.ctx, programs.Keyforge, "operator", "run", "--config", node.Config)
+		requireNoError(l.T, process.Start())
+		l.Cleanup(func() { _ = process.Wait() }) // The end of the test's context kills it.
+		l.operators[name], joined = node, append(joined, node)
+	}
+	for _, node := range joined {
+		l.waitForStatus(node, func(status *control.Status) bool { return status.Ready })
+	}
+}
+
+func (l *lifecycle) createKey(number int) (*client.Key, error) {
+	return l.Administrator.CreateKey(l.ctx, fmt.Sprint("vault-", number), client.CreateOptions{Curve: protocoltest.Curves[number%2].String()})
+}
+
+// startLoad creates keys on both curves until stop, which returns them. Any failed request fails the test.
+func (l *lifecycle) startLoad() (stop func() []*client.Key) {
+	const requestInterval = 200 * time.Millisecond
+	var keys []*client.Key
+	var load sync.WaitGroup
+	ctx, cancel := context.WithCancel(l.ctx)
+	load.Go(func() {
+		for number := 1000; ctx.Err() == nil; number++ {
+			key, err := l.createKey(number)
+			if err != nil {
+				l.Errorf("create %d under load: %v", number, err)
+				return
+			}
+			keys = append(keys, key)
+			time.Sleep(requestInterval)
+		}
+	})
+	stop = func() []*client.Key {
+		cancel()
+		load.Wait()
+		return keys
+	}
+	l.Cleanup(func() { stop() })
+	return stop
+}
+
+// sharing holds shares of one generation by index.
+type sharing map[int]group.Scalar
+
+// requireUsableKey returns the current generation of issued with the shares of its running holders,
+// after checking that at least minHolderCount of them exist and that they yield the first public key.
+func (l *lifecycle) requireUsableKey(issued *client.Key, minHolderCount int) (*client.Key, sharing) {
+	l.Helper()
+	g := protocoltest.Require(group.Get(protocoltest.Require(group.ParseID(issued.Curve))))
+	for {
+		key, err := l.Administrator.GetKey(l.ctx, issued.VaultID)
+		requireNoError(l.T, err)
+		shares := make(sharing)
+		for _, name := range key.Committee {
+			if node := l.operators[name]; node != nil {
+				if share, err := control.NewClient(node.DataDirectory).ExportShare(l.ctx, key.PublicKey); err == nil && share.Generation == key.Generation {
+					shares[share.Index] = protocoltest.Require(g.DecodeScalar(share.Share))
+				}
+			}
+		}
+		if len(shares) >= minHolderCount && shares.yieldsKey(issued) {
+			return key, shares
+		}
+		// Only a repair that superseded the generation meanwhile explains missing shares.
+		if latest, err := l.Administrator.GetKey(l.ctx, issued.VaultID); err != nil || latest.Generation == key.Generation {
+			l.Fatalf("generation %d of %s has %d holders, expected %d whose shares yield the issued public key; error %v", key.Generation, key.VaultID, len(shares), minHolderCount, err)
+		}
+	}
+}
+
+// yieldsKey reports whether all shares together interpolate to the key's public key.
+func (s sharing) yieldsKey(key *client.Key) bool {
+	g := protocoltest.Require(group.Get(protocoltest.Require(group.ParseID(key.Curve))))
+	var indices []int
+	var values []group.Scalar
+	for index, value := range s {
+		indices, values = append(indices, index), append(values, value)
+	}
+	return bytes.Equal(g.NewPoint().MultiplyBase(vss.Interpolate(g, indices, values)).AppendPublic(nil), key.PublicKey)
+}
+
+func (l *lifecycle) requireEjectedCheaters(expectedCount int) {
+	l.Helper()
+	count := 0
+	for verdict, err := range l.Administrator.ListVerdicts(l.ctx, 0) {
+		if err != nil || !l.IsFixedCheater(verdict.Operator) {
+			l.Fatalf("verdict %+v against an honest operator, error %v", verdict, err)
+		}
+		count++
+	}
+	if count != expectedCount {
+		l.Fatalf("%d cheaters are ejected, expected %d", count, expectedCount)
+	}
+}

@@ -1,0 +1,152 @@
+//go:build linux
+
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/cluster"
+	"github.com/fuller-keyforge/keyforge/internal/config"
+	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
+)
+
+func TestKeysSurviveReplacementOfWholePool(t *testing.T) {
+	ctx, c := startCluster(t,
+		scenario.Adversary{Behavior: cheat.InvalidShare, Operators: 1},
+		scenario.Adversary{Behavior: cheat.AccusationFlood, Operators: 1, Probability: new(0.2)})
+	l := newLifecycle(ctx, t, c)
+	keys := []*client.Key{protocoltest.Require(l.createKey(0)), protocoltest.Require(l.createKey(1))}
+	_, oldShares := l.requireUsableKey(keys[0], 31)
+	l.joinOperators("spare", 2)
+	requireNoError(t, c.UpdatePlan(func(plan *cheat.Plan) { plan.StartTime = time.Now() }))
+	stopLoad := l.startLoad()
+
+	for leaving := range slices.Chunk(c.ListNodes(cluster.RoleOperator), 7) {
+		l.joinOperators("after-"+leaving[0].Name, len(leaving))
+		for _, node := range leaving {
+			if err := l.runAdmin("retire", node.Name); err != nil && !strings.Contains(err.Error(), "is ejected") {
+				t.Fatal(err)
+			}
+		}
+		for _, node := range leaving {
+			l.waitForStatus(node, func(status *control.Status) bool { return status.Membership == "retired" || status.Membership == "ejected" })
+			delete(l.operators, node.Name)
+		}
+		requireNoError(t, c.KillNodes(leaving))
+	}
+	// The default margin is 26. The ejection of the one provable cheater does not wait for a repair.
+	for _, key := range slices.Concat(keys, stopLoad()) {
+		l.requireUsableKey(key, 25)
+	}
+	current, mixed := l.requireUsableKey(keys[0], 25)
+	for index := 1; index <= 15; index++ {
+		mixed[index] = oldShares[index]
+	}
+	if current.Generation == 0 || mixed.yieldsKey(keys[0]) {
+		t.Fatalf("shares of generations 0 and %d combine", current.Generation)
+	}
+	l.requireEjectedCheaters(1)
+}
+
+func TestKillsDuringResharesLeaveKeysUsable(t *testing.T) {
+	ctx, c := startCluster(t)
+	l := newLifecycle(ctx, t, c)
+	keys := []*client.Key{protocoltest.Require(l.createKey(0)), protocoltest.Require(l.createKey(1))}
+	operators := c.ListNodes(cluster.RoleOperator)
+	for round, victims := range [][]*cluster.Node{operators[:10], c.ListNodes(cluster.RoleCoordinator), c.ListNodes(cluster.RoleReferee), operators, c.Nodes} {
+		// Each key is reshared back to back, so that the kill meets the two at unrelated steps.
+		var reshares errgroup.Group
+		isKilled := make(chan struct{})
+		for _, key := range keys {
+			reshares.Go(func() error {
+				for {
+					if _, err := c.Administrator.ReshareKey(ctx, key.VaultID); err != nil {
+						return fmt.Errorf("round %d: %w", round, err)
+					}
+					select {
+					case <-isKilled:
+						return nil
+					default:
+					}
+				}
+			})
+		}
+		time.Sleep(time.Duration(100+17*round) * time.Millisecond)
+		err := c.KillNodes(victims)
+		close(isKilled)
+		requireNoError(t, errors.Join(err, c.RestartNodes(victims), c.WaitUntilReady(ctx, c.Nodes), reshares.Wait()))
+		for _, key := range keys {
+			if current, _ := l.requireUsableKey(key, 31); int(current.Generation) <= round {
+				t.Fatalf("%s is at generation %d after round %d", key.VaultID, current.Generation, round)
+			}
+		}
+	}
+	l.requireEjectedCheaters(0)
+}
+
+func TestEpochRotationUnderLoadErasesOldSecrets(t *testing.T) {
+	ctx, c := startCluster(t)
+	l := newLifecycle(ctx, t, c)
+	first := protocoltest.Require(l.createKey(0))
+	stopLoad := l.startLoad()
+	for _, node := range l.operators {
+		if status, err := runKeyforge[control.Status](ctx, "operator", "rotate", "--config", node.Config); err != nil || status.CurrentEpoch != 2 {
+			t.Fatalf("rotation of %s returned %+v, error %v", node.Name, status, err)
+		}
+	}
+	for _, node := range l.operators {
+		l.waitForStatus(node, func(status *control.Status) bool { return slices.Equal(status.StoredEpochs, []uint32{2}) })
+		if epochs := protocoltest.Require(identity.ReadKeyFile(node.KeyFile)).Epochs; len(epochs) != 1 || epochs[0].Epoch != 2 {
+			t.Fatalf("the key file of %s holds %v, expected only epoch 2", node.Name, epochs)
+		}
+	}
+	for _, key := range append(stopLoad(), first) {
+		l.requireUsableKey(key, 31)
+	}
+	l.requireEjectedCheaters(0)
+}
+
+func TestRollbackAndUpgradeUnderLoadFailNoRequest(t *testing.T) {
+	ctx, c := startCluster(t)
+	l := newLifecycle(ctx, t, c)
+	stopLoad := l.startLoad()
+	restartEveryNode := func(maxVersion uint8) {
+		for _, node := range l.operators {
+			settings := protocoltest.Require(config.LoadOperator(node.Config, nil))
+			settings.MaxProtocolVersion = maxVersion
+			requireNoError(t, config.WriteFile(node.Config, settings))
+		}
+		servers := slices.Collect(slices.Chunk(c.ListNodes(cluster.RoleReferee, cluster.RoleCoordinator), 1))
+		for _, nodes := range slices.AppendSeq(servers, slices.Chunk(c.ListNodes(cluster.RoleOperator), 8)) {
+			requireNoError(t, errors.Join(c.KillNodes(nodes), c.RestartNodes(nodes), c.WaitUntilReady(ctx, nodes)))
+		}
+	}
+	requireNoError(t, l.runAdmin("set-protocol-version", "1"))
+	restartEveryNode(1)
+	older := protocoltest.Require(l.createKey(0))
+	if err := l.runAdmin("set-protocol-version", "2"); err == nil || !strings.Contains(err.Error(), "not supported by") {
+		t.Fatalf("selecting a version that the operators lack returned %v", err)
+	}
+	restartEveryNode(2)
+	requireNoError(t, l.runAdmin("set-protocol-version", "2"))
+	if version := protocoltest.Require(c.Administrator.GetStatus(ctx)).GetProtocolVersion(); version != 2 {
+		t.Fatalf("the protocol version is %d, expected 2", version)
+	}
+	protocoltest.Require(c.Administrator.ReshareKey(ctx, older.VaultID))
+	for _, key := range append(stopLoad(), older) {
+		l.requireUsableKey(key, 31)
+	}
+	l.requireEjectedCheaters(0)
+}
