@@ -41,7 +41,9 @@ func TestKeysSurviveReplacementOfWholePool(t *testing.T) {
 			}
 		}
 		for _, node := range leaving {
-			l.waitForStatus(node, func(status *control.Status) bool { return status.Membership == "retired" || status.Membership == "ejected" })
+			l.waitForStatus(node, func(status *control.Status) bool {
+				return status.Membership == "retired" || status.Membership == "ejected"
+			})
 			delete(l.operators, node.Name)
 		}
 		requireNoError(t, c.KillNodes(leaving))
