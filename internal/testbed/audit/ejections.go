@@ -13,7 +13,13 @@ import (
 const deliveryMargin = 2 * time.Second
 
 // Outage is a period in which a node was killed, paused, partitioned, slowed or catching up.
-type Outage struct{ Start, End time.Time }
+type Outage struct {
+	Start time.Time
+	// FaultEnd is when the testbed undid the fault. It is zero for RefereeService.
+	FaultEnd time.Time
+	// End is when the testbed saw that the node had recovered.
+	End time.Time
+}
 
 // Outages maps a node's name to its outages.
 type Outages map[string][]Outage
@@ -27,10 +33,13 @@ func (o Outages) HasOutage(node string, start, end time.Time) bool {
 }
 
 // findRecoveryTime returns the latest end of an outage of the node in (start, end], or else start.
+// A returning victim can convict before the testbed sees it ready, so the end of its fault counts too.
 func (o Outages) findRecoveryTime(node string, start, end time.Time) time.Time {
 	for _, outage := range o[node] {
-		if outage.End.After(start) && !outage.End.After(end) {
-			start = outage.End
+		for _, candidate := range []time.Time{outage.FaultEnd, outage.End} {
+			if candidate.After(start) && !candidate.After(end) {
+				start = candidate
+			}
 		}
 	}
 	return start

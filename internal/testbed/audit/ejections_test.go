@@ -31,7 +31,7 @@ func newEjectionAudit() *EjectionAudit {
 func TestEjectionAuditDetectsPlantedBugs(t *testing.T) {
 	type mutation = func(*EjectionAudit)
 	removeVerdict := func(a *EjectionAudit) { a.Verdicts = nil }
-	disconnectVictim := func(a *EjectionAudit) { a.Outages["operator-2"] = []Outage{{cheatTime, cheatTime.Add(time.Second)}} }
+	disconnectVictim := func(a *EjectionAudit) { a.Outages["operator-2"] = []Outage{{Start: cheatTime, End: cheatTime.Add(time.Second)}} }
 	qualifyCheater := func(a *EjectionAudit) {
 		a.Keys[0].Qualified, a.Verdicts[0].LedgerIndex = append(a.Keys[0].Qualified, 1), a.Keys[0].LedgerIndex+5
 	}
@@ -63,8 +63,12 @@ func TestEjectionAuditDetectsPlantedBugs(t *testing.T) {
 
 func TestEjectionLatencyStartsWhenRefereeIsReachable(t *testing.T) {
 	ejectionAudit := newEjectionAudit()
-	ejectionAudit.Outages[RefereeService] = []Outage{{cheatTime, cheatTime.Add(7 * time.Second)}, {cheatTime.Add(time.Minute), cheatTime.Add(time.Hour)}}
+	ejectionAudit.Outages[RefereeService] = []Outage{{Start: cheatTime, End: cheatTime.Add(7 * time.Second)}, {Start: cheatTime.Add(time.Minute), End: cheatTime.Add(time.Hour)}}
 	if latencies := ejectionAudit.Run().Latencies; !slices.Equal(latencies, []time.Duration{3 * time.Second}) {
 		t.Fatalf("latencies %v, expected [3s]", latencies)
+	}
+	ejectionAudit.Outages["operator-2"] = []Outage{{Start: cheatTime.Add(3 * time.Second), FaultEnd: cheatTime.Add(9 * time.Second), End: cheatTime.Add(11 * time.Second)}}
+	if latencies := ejectionAudit.Run().Latencies; !slices.Equal(latencies, []time.Duration{time.Second}) {
+		t.Fatalf("latencies %v after the victim's return, expected [1s]", latencies)
 	}
 }

@@ -237,13 +237,13 @@ func (i *Injector) reserveRefereeDisks(fault *scenario.Fault, nodes []*cluster.N
 func (i *Injector) measureRefereeOutage(start time.Duration) {
 	// The vault does not exist. Any other error means that the referee never recovered, which waitForRecovery reports.
 	_, _ = i.cluster.Administrator.GetKey(i.recoveries, "outage-probe")
-	i.recordOutage(audit.RefereeService, start)
+	i.recordOutage(audit.RefereeService, start, time.Time{})
 }
 
-func (i *Injector) recordOutage(name string, start time.Duration) {
+func (i *Injector) recordOutage(name string, start time.Duration, faultEnd time.Time) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.result.Outages[name] = append(i.result.Outages[name], audit.Outage{Start: i.clock.GetStartTime().Add(start), End: time.Now()})
+	i.result.Outages[name] = append(i.result.Outages[name], audit.Outage{Start: i.clock.GetStartTime().Add(start), FaultEnd: faultEnd, End: time.Now()})
 }
 
 // waitForRecovery completes the record of a fault once each of its nodes has been ready.
@@ -253,7 +253,7 @@ func (i *Injector) waitForRecovery(nodes []*cluster.Node, record report.Fault, s
 		if err := i.waitUntilReady(node); err != nil {
 			violations = append(violations, fmt.Sprintf("%s did not recover from the %s at %.1f s: %v", node.Name, record.Action, record.StartSeconds, err))
 		}
-		i.recordOutage(node.Name, start)
+		i.recordOutage(node.Name, start, i.clock.GetStartTime().Add(scenario.Seconds(record.EndSeconds).ToDuration()))
 	}
 	record.RecoverySeconds = i.clock.GetElapsed().Seconds() - record.EndSeconds
 	i.mutex.Lock()
