@@ -15,7 +15,7 @@ import (
 
 // Default outstanding creates per core. journal/testbed.md has the measurements.
 const (
-	honestConcurrencyPerCore = 3
+	honestConcurrencyPerCore = 8
 	faultyConcurrencyPerCore = 1
 )
 
