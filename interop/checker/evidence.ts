@@ -1,0 +1,48 @@
+// The acceptance conditions of docs/formats.md, section "Evidence file".
+import { bytesToHex, equalBytes } from '@noble/curves/utils.js';
+import { isValidSigningKey } from './curves.ts';
+import { decodeDescriptor } from './descriptor.ts';
+import { hashFields } from './encoding.ts';
+import { type Admission, type Genesis, parseEvidenceFile } from './files.ts';
+import { requireSignature } from './messages.ts';
+import { refuseUnless } from './refusal.ts';
+import { type Offense, judgeEvidence } from './verdicts.ts';
+
+const namePattern = /^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$/;
+
+export interface Conviction {
+  operator: string;
+  offense: Offense;
+  sessionId: string;
+}
+
+function verifyAdmission(genesis: Genesis, { name, failureDomain, signingKey, signature, approvals }: Admission): void {
+  refuseUnless(namePattern.test(name), `admission.name ${JSON.stringify(name)} is not a valid name`);
+  refuseUnless(namePattern.test(failureDomain), `admission.failure_domain ${JSON.stringify(failureDomain)} is not a valid name`);
+  refuseUnless(isValidSigningKey(signingKey), 'admission.signing_key is not a canonical point of prime order');
+  const joinDigest = hashFields('join-request', name, failureDomain, signingKey);
+  requireSignature(signingKey, joinDigest, signature, 'join request');
+  refuseUnless(approvals.length >= genesis.quorum, `the admission has ${approvals.length} approvals, below the quorum of ${genesis.quorum}`);
+  const admissionDigest = hashFields('admission', genesis.clusterId, joinDigest);
+  for (const approval of approvals) {
+    const key = genesis.administratorKeys[approval.signer];
+    refuseUnless(key !== undefined, `the genesis has no administrator at index ${approval.signer}`);
+    requireSignature(key, admissionDigest, approval.signature, `approval by administrator ${approval.signer}`);
+  }
+}
+
+/** Returns what the evidence file `bytes` proves, or throws a RefusalError. */
+export function verifyEvidence(genesis: Genesis, bytes: Uint8Array): Conviction {
+  const evidence = parseEvidenceFile(bytes);
+  const { admission } = evidence;
+  const descriptor = decodeDescriptor(evidence.descriptor);
+  const sessionId = bytesToHex(descriptor.sessionId);
+  refuseUnless(equalBytes(descriptor.clusterId, genesis.clusterId), `the descriptor's cluster ID ${bytesToHex(descriptor.clusterId)} differs from the genesis`);
+  refuseUnless(equalBytes(descriptor.sessionId, evidence.sessionId), `session_id differs from the descriptor's ${sessionId}`);
+  verifyAdmission(genesis, admission);
+  refuseUnless(evidence.operator === admission.name, `operator differs from admission.name ${admission.name}`);
+  const { offense, culprit } = judgeEvidence(descriptor, evidence);
+  refuseUnless(equalBytes(culprit.signingKey, admission.signingKey), `the evidence convicts the key ${bytesToHex(culprit.signingKey)}, not ${admission.name}`);
+  refuseUnless(offense === evidence.offense, `the evidence proves ${offense}, not ${JSON.stringify(evidence.offense)}`);
+  return { operator: admission.name, offense, sessionId };
+}

@@ -1,0 +1,116 @@
+// Parses the genesis and evidence files of docs/formats.md.
+import { limits } from './encoding.ts';
+import { JsonValue } from './json.ts';
+import { getElement, refuseUnless } from './refusal.ts';
+
+export const maximumEvidenceSize = 1 << 20;
+const evidenceFormat = 'keyforge-evidence/1';
+const signatureSize = 64;
+
+/** The parts of the genesis that evidence depends on. */
+export type Genesis = ReturnType<typeof parseGenesis>;
+export type EvidenceFile = ReturnType<typeof parseEvidenceFile>;
+export type Admission = ReturnType<typeof parseAdmission>;
+export type Header = ReturnType<typeof parseHeader>;
+export type Complaint = ReturnType<typeof parseComplaint>;
+export type Receipt = ReturnType<typeof parseReceipt>;
+export type Justification = ReturnType<typeof parseJustification>;
+
+export function parseGenesis(bytes: Uint8Array) {
+  const fields = JsonValue.parseDocument(bytes, 'genesis').readObject(
+    ['format_version', 'cluster_id', 'administrators', 'administrator_quorum'],
+    ['protocol_version', 'committee_size', 'threshold', 'accept_failure_domain_risk', 'referees', 'coordinators', 'tenants', 'vrf_key', 'operators'],
+  );
+  fields.format_version.readInteger(1, 1);
+  const administratorKeys = fields.administrators.readArray().map((party) => party.readObject(['name', 'key']).key.readFixedHex(32));
+  return {
+    clusterId: fields.cluster_id.readFixedHex(16),
+    administratorKeys,
+    quorum: fields.administrator_quorum.readInteger(1, administratorKeys.length),
+  };
+}
+
+function requireAscending(values: number[], fieldName: string): void {
+  const isAscending = values.every((value, i) => i === 0 || getElement(values, i - 1) < value);
+  refuseUnless(isAscending, `${fieldName} are not strictly ascending`);
+}
+
+function parseAdmission(value: JsonValue) {
+  const fields = value.readObject(['name', 'failure_domain', 'signing_key', 'signature', 'approvals']);
+  const approvals = fields.approvals.readArray().map((approval) => {
+    const { signer, signature } = approval.readObject(['signer', 'signature']);
+    return { signer: signer.readInteger(0, limits.uint8), signature: signature.readFixedHex(signatureSize) };
+  });
+  requireAscending(approvals.map(({ signer }) => signer), 'the signers of admission.approvals');
+  return {
+    name: fields.name.readString(),
+    failureDomain: fields.failure_domain.readString(),
+    signingKey: fields.signing_key.readFixedHex(32),
+    signature: fields.signature.readFixedHex(signatureSize),
+    approvals,
+  };
+}
+
+function parseHeader(value: JsonValue) {
+  const fields = value.readObject(['dealer', 'constant', 'body_digest', 'signature']);
+  return {
+    dealer: fields.dealer.readInteger(0, limits.uint8),
+    constant: fields.constant.readHex(limits.point),
+    bodyDigest: fields.body_digest.readFixedHex(32),
+    signature: fields.signature.readFixedHex(signatureSize),
+  };
+}
+
+function parseComplaint(value: JsonValue) {
+  const fields = value.readObject(['accuser', 'shared_secret', 'proof', 'signature']);
+  return {
+    accuser: fields.accuser.readInteger(0, limits.uint8),
+    sharedSecret: fields.shared_secret.readHex(limits.point),
+    proof: fields.proof.readHex(limits.proof),
+    signature: fields.signature.readFixedHex(signatureSize),
+  };
+}
+
+function parseReceipt(value: JsonValue) {
+  const fields = value.readObject(['dealer', 'recipients', 'pad_tags', 'signature']);
+  const recipients = fields.recipients.readArray().map((recipient) => recipient.readInteger(1, limits.memberCount));
+  requireAscending(recipients, 'receipt.recipients');
+  return {
+    dealer: fields.dealer.readInteger(0, limits.uint8),
+    recipients,
+    padTags: fields.pad_tags.readHex(limits.padTags),
+    signature: fields.signature.readFixedHex(signatureSize),
+  };
+}
+
+function parseJustification(value: JsonValue) {
+  const fields = value.readObject(['receipt', 'encryption', 'signature']);
+  return {
+    receipt: parseReceipt(fields.receipt),
+    encryption: fields.encryption.readHex(limits.encryption),
+    signature: fields.signature.readFixedHex(signatureSize),
+  };
+}
+
+export function parseEvidenceFile(bytes: Uint8Array) {
+  refuseUnless(bytes.length <= maximumEvidenceSize, `evidence exceeds the limit of ${maximumEvidenceSize} bytes`);
+  const fields = JsonValue.parseDocument(bytes, 'evidence').readObject(
+    ['format', 'offense', 'operator', 'session_id', 'admission', 'descriptor', 'header', 'body'],
+    ['conflicting_header', 'complaint', 'receipt', 'justification'],
+  );
+  const format = fields.format.readString();
+  refuseUnless(format === evidenceFormat, `evidence.format is ${JSON.stringify(format)}, expected "${evidenceFormat}"`);
+  return {
+    offense: fields.offense.readString(),
+    operator: fields.operator.readString(),
+    sessionId: fields.session_id.readFixedHex(16),
+    admission: parseAdmission(fields.admission),
+    descriptor: fields.descriptor.readHex(maximumEvidenceSize),
+    header: parseHeader(fields.header),
+    body: fields.body.readHex(limits.body),
+    conflictingHeader: fields.conflicting_header && parseHeader(fields.conflicting_header),
+    complaint: fields.complaint && parseComplaint(fields.complaint),
+    receipt: fields.receipt && parseReceipt(fields.receipt),
+    justification: fields.justification && parseJustification(fields.justification),
+  };
+}
