@@ -126,5 +126,5 @@ func New(settings Config) (*Client, error) {
 // Close fails pending requests, closes the connections and saves the pinned checkpoint.
 func (c *Client) Close() error {
 	c.replicas.closeLinks()
-	return c.pin.saveCheckpoint()
+	return c.pin.closePin()
 }

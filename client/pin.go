@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/fileio"
@@ -16,15 +17,21 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-const maxCheckpointFileSize = 4 << 10
+const (
+	maxCheckpointFileSize = 4 << 10
+	// checkpointSaveDelay bounds how much of the pin a process loses if it ends without Close.
+	checkpointSaveDelay = time.Second
+)
 
 // checkpointPin holds the largest verified checkpoint. It is safe for concurrent use.
 type checkpointPin struct {
 	genesis *protocol.Genesis
 	// path is empty if the pin is not kept between runs.
-	path      string
-	latest    atomic.Pointer[ledger.Checkpoint]
-	saveMutex sync.Mutex
+	path            string
+	latest          atomic.Pointer[ledger.Checkpoint]
+	saveMutex       sync.Mutex
+	isSaveScheduled atomic.Bool
+	isClosed        bool // Guarded by saveMutex.
 }
 
 func loadCheckpointPin(genesis *protocol.Genesis, path string) (*checkpointPin, error) {
@@ -56,13 +63,44 @@ func (p *checkpointPin) readCheckpoint() (*ledger.Checkpoint, error) {
 	return checkpoint, nil
 }
 
-// saveCheckpoint keeps a larger checkpoint that another process has saved meanwhile.
-func (p *checkpointPin) saveCheckpoint() error {
+// scheduleSave saves in the background. After a failure, the next save or closePin tries again.
+func (p *checkpointPin) scheduleSave() {
+	if p.path == "" || p.isSaveScheduled.Swap(true) {
+		return
+	}
+	time.AfterFunc(checkpointSaveDelay, func() {
+		p.saveMutex.Lock()
+		defer p.saveMutex.Unlock()
+		if !p.isClosed {
+			p.isSaveScheduled.Store(false)
+			_ = p.saveCheckpoint()
+		}
+	})
+}
+
+// closePin saves for the last time.
+func (p *checkpointPin) closePin() error {
 	p.saveMutex.Lock()
 	defer p.saveMutex.Unlock()
+	p.isClosed = true
+	if err := p.saveCheckpoint(); err != nil {
+		return fmt.Errorf("save the pinned checkpoint: %w", err)
+	}
+	return nil
+}
+
+// saveCheckpoint keeps a larger checkpoint that another process has saved meanwhile.
+func (p *checkpointPin) saveCheckpoint() error {
 	latest := p.latest.Load()
-	saved, err := p.readCheckpoint()
-	if err != nil || p.path == "" || saved.Size >= latest.Size {
+	if p.path == "" || latest.Size == 0 {
+		return nil
+	}
+	lock, err := fileio.LockFile(p.path + ".lock")
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if saved, err := p.readCheckpoint(); err != nil || saved.Size >= latest.Size {
 		return err
 	}
 	data, err := json.Marshal(latest)
@@ -76,22 +114,23 @@ func (p *checkpointPin) saveCheckpoint() error {
 func (p *checkpointPin) advanceCheckpoint(pinned *ledger.Checkpoint, proof *keyforgev1.LedgerProof) error {
 	received := new(ledger.Checkpoint)
 	if err := wire.Decode(proof.GetCheckpoint(), received); err != nil {
-		return err
+		return newVerificationError("checkpoint: %w", err)
 	}
 	if latest := p.latest.Load(); received.Size > 0 && received.Size == latest.Size && received.Root == latest.Root {
 		return nil
 	}
 	if err := received.Verify(p.genesis); err != nil {
-		return err
+		return newVerificationError("%w", err)
 	}
 	if pinned.Size > 0 {
 		if err := received.VerifyConsistency(pinned, proof.GetConsistencyProof()); err != nil {
-			return err
+			return fmt.Errorf("%w: %w; the referee may have been restored from a stale backup", ErrLedgerDiverged, err)
 		}
 	}
 	for latest := p.latest.Load(); latest.Size < received.Size && !p.latest.CompareAndSwap(latest, received); {
 		latest = p.latest.Load()
 	}
+	p.scheduleSave()
 	return nil
 }
 
@@ -109,8 +148,5 @@ func invokePinned[Response pinnedResponse](ctx context.Context, c *Client, call 
 	if err != nil {
 		return response, err
 	}
-	if err := c.pin.advanceCheckpoint(pinned, response.GetLedger()); err != nil {
-		return response, newVerificationError("the ledger does not extend the pinned checkpoint of %d entries: %w", pinned.Size, err)
-	}
-	return response, nil
+	return response, c.pin.advanceCheckpoint(pinned, response.GetLedger())
 }

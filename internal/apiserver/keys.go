@@ -132,6 +132,9 @@ func (s *server) ReshareKey(ctx context.Context, request *keyforgev1.ReshareKeyR
 		if err != nil {
 			return nil, err
 		}
+		if current := len(vault.Generations) - 1; int(request.GetGeneration()) > current {
+			return nil, newArgumentRefusal("generation is %d, but the current generation of vault %q is %d", request.GetGeneration(), request.GetVaultId(), current)
+		}
 		owner := vault.Owner
 		vault, err = s.waitForSession(ctx, owner, request.GetPin(), func(ctx context.Context) error {
 			return s.Backend.ReshareKey(ctx, owner, request.GetGeneration())

@@ -12,9 +12,11 @@ import (
 )
 
 const (
-	barrierTimeout  = 2 * time.Second
-	defaultPageSize = 100
-	maxPageSize     = 500
+	barrierTimeout = 2 * time.Second
+	// maxCachedProofAge is the most entries by which the pin of a cached proof is behind its view.
+	maxCachedProofAge = 1024
+	defaultPageSize   = 100
+	maxPageSize       = 500
 )
 
 // signedView is a view's checkpoint, with the proofs that callers have asked for.
@@ -84,7 +86,7 @@ func (s *server) proveView(view *ledger.View, pin *keyforgev1.Pin) (*keyforgev1.
 		}
 	}
 	// Clients pin recent sizes, so caching only those bounds the map.
-	if view.Size-pin.GetSize() < maxPageSize {
+	if view.Size-pin.GetSize() < maxCachedProofAge {
 		signed.proofs.Store(pin.GetSize(), proof)
 	}
 	return proof, nil

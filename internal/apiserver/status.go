@@ -71,7 +71,7 @@ func (s *server) GetSession(ctx context.Context, request *keyforgev1.GetSessionR
 		find = s.findSessionByVault
 	}
 	return serveOnLeader(ctx, s, request, func(ctx context.Context, request *keyforgev1.GetSessionRequest) (*keyforgev1.GetSessionResponse, error) {
-		if err := s.waitForReadBarrier(ctx); err != nil {
+		if _, _, err := s.readLedger(ctx, nil); err != nil {
 			return nil, err
 		}
 		session, err := find(ctx, request)

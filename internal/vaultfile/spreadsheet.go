@@ -17,7 +17,8 @@ const textMarker = "'"
 var (
 	roundedNumberPattern = regexp.MustCompile(`^\d([.,]\d+)?[eE]\+\d+$`)
 	// unsplitRowPattern matches a row whose delimiter differs from the rest of the file.
-	unsplitRowPattern = regexp.MustCompile(`(?i)[,;|]$|[,;| ](ed25519|secp256k1)$`)
+	unsplitRowPattern  = regexp.MustCompile(`(?i)[,;|]$|[,;| ](ed25519|secp256k1)$`)
+	curveColumnPattern = regexp.MustCompile(`(?i)^(curve|ed25519|secp256k1)$`)
 	// convertiblePattern matches what a spreadsheet may read as a formula, number, date or Boolean.
 	convertiblePattern = regexp.MustCompile(`(?i)^(\PL|(true|false)$|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-/. ]*\d)`)
 )
@@ -50,6 +51,8 @@ func parseVaultID(cell string, hasTextMarkers bool) (string, error) {
 		problem = "looks like a comment or a spreadsheet error; delete the line"
 	case unsplitRowPattern.MatchString(cell):
 		problem = "looks like a row with another delimiter; use commas on every line"
+	case curveColumnPattern.MatchString(cell):
+		problem = "looks like a cell of the curve column; add a vault_id column"
 	case roundedNumberPattern.MatchString(cell):
 		problem = "looks like a number that a spreadsheet rounded; format the column as text and enter it again"
 	case strings.ContainsFunc(cell, func(character rune) bool { return !unicode.IsPrint(character) || character == unicode.ReplacementChar }):

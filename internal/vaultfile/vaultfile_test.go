@@ -62,6 +62,7 @@ func TestParseNamesTheLineOfAnError(t *testing.T) {
 		"a\n\nb,p256\n":                       `line 3: unknown curve "p256"`,
 		"a\nDoe, Jane\n":                      "quote a vault ID that contains a delimiter",
 		"a,ed25519\nb;secp256k1\n":            "line 2: vault ID \"b;secp256k1\" looks like a row with another delimiter",
+		"curve\ned25519\n":                    "line 1: vault ID \"curve\" looks like a cell of the curve column",
 		"a,ed25519,note\n":                    "line 1: 3 columns",
 		"vault_id\na,secp256k1\n":             "line 2: 2 columns",
 		"vault_id,curve\n,ed25519\n":          "line 2: the vault ID is empty",

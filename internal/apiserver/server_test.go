@@ -1,0 +1,123 @@
+package apiserver_test
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/apiserver"
+	"github.com/fuller-keyforge/keyforge/internal/config"
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+)
+
+// fixtureBackend is one replica of a ledger fixture that all replicas share. Replica 0 is the leader.
+type fixtureBackend struct {
+	apiserver.Backend // Nil: the tests call no other method.
+	*service
+	index int
+}
+
+// service is five API servers.
+type service struct {
+	mutex     sync.Mutex
+	fixture   *ledgertest.Fixture
+	keys      identity.KeyFile
+	endpoints []string
+	// isStalled keeps sessions open.
+	isStalled atomic.Bool
+}
+
+func (b fixtureBackend) GetView() *ledger.View                  { return b.fixture.GetView() }
+func (fixtureBackend) GetLeader() (int, bool)                   { return 0, true }
+func (fixtureBackend) WaitForReadBarrier(context.Context) error { return nil }
+
+func (fixtureBackend) WaitForVerdict(ctx context.Context, _ uint64) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func (fixtureBackend) DescribeVault(ledger.Owner) (*keyforgev1.Session, error) {
+	return &keyforgev1.Session{Reason: keyforgev1.Reason_REASON_TOO_FEW_OPERATORS, Problem: &keyforgev1.Problem{Description: "2 of 3 dealers"}}, nil
+}
+
+func (b fixtureBackend) CreateKey(ctx context.Context, owner ledger.Owner, curve group.ID, _ bool) error {
+	if b.index != 0 {
+		return apiserver.ErrNotLeader
+	}
+	if b.isStalled.Load() {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	b.issueKey(owner, owner.VaultID, curve)
+	return nil
+}
+
+// issueKey stores, as the key of owner, one whose session is bound to boundVaultID.
+func (s *service) issueKey(owner ledger.Owner, boundVaultID string, curve group.ID) *protocoltest.Session {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	salt := protocol.DeriveVaultSalt(s.keys.DeriveVaultHashKey(), owner.Tenant, boundVaultID)
+	open := protocoltest.Require(s.fixture.GetView().GetVault(protocol.ComputeVaultHash(salt, boundVaultID))).PlanOpen(curve)
+	open.ProveDraw(s.fixture.Genesis.ClusterID, s.fixture.VRFKey)
+	command := ledger.NewCommand(time.Now(), open)
+	command.Owner = &owner
+	opened := s.fixture.CommitCommand(command).Session
+	session := s.fixture.LoadSession(protocoltest.Require(s.fixture.GetView().GetDescriptor(opened)), nil)
+	s.fixture.CommitIssue(session, session.IssueUnanimous(), nil)
+	return session
+}
+
+func (s *service) addTenant(name string) {
+	s.fixture.CommitBody(s.fixture.SignAction(&ledger.AddTenant{Party: protocol.Party{Name: name, Key: protocoltest.NewKey(name).Public()}}))
+}
+
+// startService has the tenants alice and bob. Every call returns a new ledger of the same genesis.
+func startService(t *testing.T) *service {
+	s := &service{fixture: ledgertest.NewFixture(ledgertest.NewCluster(6, 4, 3), kv.NewMemory())}
+	s.keys.RefereeSecret = new(identity.Secret)
+	s.addTenant("alice")
+	s.addTenant("bob")
+	var settings config.Referee
+	var listeners []net.Listener
+	for _, referee := range s.fixture.Genesis.Referees {
+		listener := protocoltest.Require(net.Listen("tcp", "127.0.0.1:0"))
+		listeners, s.endpoints = append(listeners, listener), append(s.endpoints, listener.Addr().String())
+		settings.Referees = append(settings.Referees, config.Peer{Name: referee.Name, APIAddress: listener.Addr().String()})
+	}
+	var servers sync.WaitGroup
+	t.Cleanup(servers.Wait)
+	for index, referee := range s.fixture.Genesis.Referees {
+		keys := s.keys
+		keys.SigningKey = protocoltest.NewKey(referee.Name)
+		servers.Go(func() {
+			if err := apiserver.Serve(t.Context(), listeners[index], apiserver.Options{
+				Backend: fixtureBackend{service: s, index: index}, Genesis: s.fixture.Genesis, Keys: &keys, Settings: &settings, Logger: slog.New(slog.DiscardHandler),
+			}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	return s
+}
+
+// openClient knows only a follower, so that its creates are forwarded.
+func (s *service) openClient(t *testing.T, name string, settings client.Config) *client.Client {
+	settings.Endpoints, settings.Genesis = s.endpoints[1:2], protocoltest.Require(json.Marshal(s.fixture.Genesis))
+	settings.Certificate = protocoltest.Require(identity.NewClientCredentials(name, protocoltest.NewKey(name))).Certificate
+	opened := protocoltest.Require(client.New(settings))
+	t.Cleanup(func() { _ = opened.Close() })
+	return opened
+}
