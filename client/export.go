@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 
+	"connectrpc.com/connect"
+
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -38,15 +40,39 @@ func (c *Client) ExportKey(ctx context.Context, vaultID string) ([]byte, error) 
 // ExportLedger streams the whole ledger to output. Package verify checks it. The export fails over until
 // the first byte is written; after that, an error leaves a truncated file, which the checker refuses.
 func (c *Client) ExportLedger(ctx context.Context, output io.Writer) error {
+	return copyChunks(ctx, c, output, func(ctx context.Context, service serviceClient, pin *keyforgev1.Pin) (*connect.ServerStreamForClient[keyforgev1.ExportLedgerResponse], error) {
+		return service.ExportLedger(ctx, &keyforgev1.ExportLedgerRequest{Pin: pin})
+	})
+}
+
+// BackUpReferee streams a backup with every record that was committed before the call. It needs an
+// administrator's certificate, and fails over like ExportLedger.
+func (c *Client) BackUpReferee(ctx context.Context, output io.Writer) error {
+	return copyChunks(ctx, c, output, func(ctx context.Context, service serviceClient, pin *keyforgev1.Pin) (*connect.ServerStreamForClient[keyforgev1.BackUpRefereeResponse], error) {
+		return service.BackUpReferee(ctx, &keyforgev1.BackUpRefereeRequest{Pin: pin})
+	})
+}
+
+type chunkResponse[T any] interface {
+	*T
+	pinnedResponse
+	GetChunk() []byte
+}
+
+// copyChunks writes the chunks of the stream that open starts to output.
+func copyChunks[T any, Chunk chunkResponse[T]](
+	ctx context.Context, c *Client, output io.Writer,
+	open func(context.Context, serviceClient, *keyforgev1.Pin) (*connect.ServerStreamForClient[T], error),
+) error {
 	ctx, cancel := context.WithCancel(ctx) // Ends the stream on every path.
 	defer cancel()
-	var receiveNext func() (*keyforgev1.ExportLedgerResponse, error)
-	message, err := invokePinned(ctx, c, func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ExportLedgerResponse, error) {
-		stream, err := service.ExportLedger(ctx, &keyforgev1.ExportLedgerRequest{Pin: pin})
+	var receiveNext func() (Chunk, error)
+	message, err := invokePinned(ctx, c, func(service serviceClient, pin *keyforgev1.Pin) (Chunk, error) {
+		stream, err := open(ctx, service, pin)
 		if err != nil {
 			return nil, err
 		}
-		receiveNext = func() (*keyforgev1.ExportLedgerResponse, error) {
+		receiveNext = func() (Chunk, error) {
 			if !stream.Receive() {
 				return nil, stream.Err()
 			}

@@ -50,3 +50,18 @@ func (c *Client) SubmitAdminAction(ctx context.Context, action []byte) (uint64, 
 	})
 	return response.GetLedgerIndex(), err
 }
+
+// RecoverReplica sends an administrator's recovery to the replica at a position in Config.Endpoints. It does not retry.
+func (c *Client) RecoverReplica(ctx context.Context, endpointIndex int, request *keyforgev1.RecoverReplicaRequest) error {
+	_, err := c.replicas.links[endpointIndex].Service.RecoverReplica(ctx, request)
+	if refusal := parseRefusal(err); refusal != nil {
+		return refusal
+	}
+	return err
+}
+
+// GetEndpointCount returns the length of Config.Endpoints.
+func (c *Client) GetEndpointCount() int { return len(c.replicas.links) }
+
+// GetPinnedSize returns the number of ledger entries that this client knows to be committed.
+func (c *Client) GetPinnedSize() uint64 { return c.pin.latest.Load().Size }

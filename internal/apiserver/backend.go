@@ -6,12 +6,14 @@ package apiserver
 import (
 	"context"
 	"errors"
+	"io"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/replication"
 )
 
 // ErrNotLeader is returned by a leader-only method of Backend when the replica is not the leader, or
@@ -43,6 +45,10 @@ type Backend interface {
 	// Connected of referees and coordinators, and ExclusionCount of operators (matched by name; operators
 	// with a count of 0 may be omitted). The server adds what the ledger knows. It never fails and never blocks.
 	GetStatus() *keyforgev1.GetStatusResponse
+	// WriteBackup writes a snapshot of the replica's state.
+	WriteBackup(output io.Writer) error
+	// RecoverReplica applies an administrator's recovery. A recovery that the replica refuses is a Refusal.
+	RecoverReplica(recovery replication.Recovery) error
 
 	LeaderBackend
 }

@@ -103,12 +103,12 @@ func (s *server) ExportKey(ctx context.Context, request *keyforgev1.ExportKeyReq
 
 // chunkWriter sends each write as one message. Only the first carries the proof.
 type chunkWriter struct {
-	stream *connect.ServerStream[keyforgev1.ExportLedgerResponse]
-	proof  *keyforgev1.LedgerProof
+	send  func(chunk []byte, proof *keyforgev1.LedgerProof) error
+	proof *keyforgev1.LedgerProof
 }
 
 func (w *chunkWriter) Write(chunk []byte) (int, error) {
-	err := w.stream.Send(&keyforgev1.ExportLedgerResponse{Chunk: chunk, Ledger: w.proof})
+	err := w.send(chunk, w.proof)
 	w.proof = nil
 	return len(chunk), err
 }
@@ -123,20 +123,8 @@ func (s *server) ExportLedger(ctx context.Context, request *keyforgev1.ExportLed
 	if err != nil {
 		return err
 	}
-	return export.WriteLedger(&chunkWriter{stream, proof}, view, signed.checkpoint)
-}
-
-// SubmitAdminAction implements keyforgev1.KeyforgeServiceHandler.
-func (s *server) SubmitAdminAction(ctx context.Context, request *keyforgev1.SubmitAdminActionRequest) (*keyforgev1.SubmitAdminActionResponse, error) {
-	if !getCaller(ctx).isAdministrator {
-		return nil, newRefusal(keyforgev1.Reason_REASON_PERMISSION_DENIED, "only an administrator's certificate may submit an administrator action")
+	send := func(chunk []byte, proof *keyforgev1.LedgerProof) error {
+		return stream.Send(&keyforgev1.ExportLedgerResponse{Chunk: chunk, Ledger: proof})
 	}
-	var record ledger.Record
-	if err := wire.Decode(request.GetAction(), &record); err != nil {
-		return nil, newArgumentRefusal("action: %v", err)
-	}
-	return serveOnLeader(ctx, s, request, func(ctx context.Context, _ *keyforgev1.SubmitAdminActionRequest) (*keyforgev1.SubmitAdminActionResponse, error) {
-		index, err := s.Backend.SubmitAdminAction(ctx, record.Body)
-		return &keyforgev1.SubmitAdminActionResponse{LedgerIndex: index}, err
-	}, serviceClient.SubmitAdminAction)
+	return export.WriteLedger(&chunkWriter{send, proof}, view, signed.checkpoint)
 }

@@ -1,12 +1,122 @@
 package cli
 
 import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
 	"github.com/spf13/cobra"
 
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/command"
 	"github.com/fuller-keyforge/keyforge/internal/config"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee"
 )
 
+const (
+	backupTimeout       = 24 * time.Hour
+	replicaProbeTimeout = 2 * time.Second
+)
+
 func newRefereeCommand() *cobra.Command {
-	return newCommandGroup("referee", "Run and maintain a referee replica", NewRunCommand("referee", config.LoadReferee, referee.Run))
+	return newCommandGroup("referee", "Run and maintain a referee replica",
+		NewRunCommand("referee", config.LoadReferee, referee.Run),
+		newRequestCommand(&cobra.Command{Use: "backup", Short: "Write a backup of the running referee to standard output", Args: cobra.NoArgs},
+			backupTimeout, func(ctx context.Context, call *clientInvocation) error {
+				return call.client.BackUpReferee(ctx, call.stdout)
+			}),
+		newRestoreCommand("verify-backup", "Verify every record of a backup, in a temporary directory", true),
+		newRestoreCommand("restore", "Fill a stopped replica's empty data directory from a backup, and verify it", false),
+		newRecoverCommand())
+}
+
+func newRestoreCommand(name, description string, isTemporary bool) *cobra.Command {
+	var path string
+	cmd := &cobra.Command{Use: name + " BACKUP --config FILE", Short: description, Args: cobra.ExactArgs(1)}
+	cmd.Flags().StringVar(&path, "config", "", "configuration `FILE` of a replica (required)")
+	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
+		if path == "" {
+			return command.NewUsageError("--config is required")
+		}
+		settings, err := config.LoadReferee(path, nil)
+		if err != nil {
+			return err
+		}
+		directory := settings.DataDirectory
+		if isTemporary {
+			if directory, err = os.MkdirTemp("", "keyforge-backup-"); err != nil {
+				return err
+			}
+			defer os.RemoveAll(directory)
+		}
+		report, err := referee.RestoreBackup(cmd.Context(), settings, arguments[0], directory)
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "The backup is valid: %d ledger entries, %d keys and %d verdicts.\nIt lacks every record from ledger index %d on, that is, after %s. A restored replica copies those from its peers.\n",
+			report.Checkpoint.Size, report.KeyCount, len(report.Verdicts), report.Checkpoint.Size, report.LastRecordTime.Format(time.RFC3339))
+		return err
+	}
+	return cmd
+}
+
+func newRecoverCommand() *cobra.Command {
+	var intact []string
+	var fromBackup, acceptLoss bool
+	cmd := &cobra.Command{Use: "recover (--intact NAME,NAME,NAME | --from-backup)", Short: "Let waiting replicas start without their missing peers", Args: cobra.NoArgs,
+		Long: `After all replicas have stopped, each one waits until it has compared logs with all four peers.
+
+If a replica is gone for good, name at least three whose disks have lost no write with --intact.
+Naming a disk that was restored or rolled back can lose issued keys.
+
+If fewer than three disks survive, restore a backup, start all five replicas and use --from-backup.`}
+	cmd.Flags().StringSliceVar(&intact, "intact", nil, "replicas whose disks have lost no write")
+	cmd.Flags().BoolVar(&fromBackup, "from-backup", false, "continue from the longest ledger that any of the five replicas holds")
+	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "confirm --from-backup, although later records may be lost")
+	return newRequestCommand(cmd, sessionTimeout, func(ctx context.Context, call *clientInvocation) error {
+		if fromBackup == (len(intact) > 0) {
+			return command.NewUsageError("expected exactly one of --intact and --from-backup")
+		}
+		request := &keyforgev1.RecoverReplicaRequest{Intact: intact}
+		var targets []int
+		var ledgerSize uint64
+		for endpoint := range call.client.GetEndpointCount() {
+			probe, cancel := context.WithTimeout(ctx, replicaProbeTimeout)
+			status, err := call.client.GetReplicaStatus(probe, endpoint)
+			if cancel(); err == nil && (fromBackup || slices.Contains(intact, status.GetReplica())) {
+				targets, ledgerSize = append(targets, endpoint), max(ledgerSize, status.GetLedgerSize())
+			}
+		}
+		if expected := cmp.Or(len(intact), protocol.RefereeCount); len(targets) != expected {
+			return fmt.Errorf("%d of the %d required replicas respond; check their names, and start them", len(targets), expected)
+		}
+		if fromBackup {
+			if !acceptLoss {
+				return describeLoss(ledgerSize, call.client.GetPinnedSize())
+			}
+			request.RestartTerm = uint64(time.Now().Unix())
+		}
+		var errs []error
+		for _, endpoint := range targets {
+			errs = append(errs, call.client.RecoverReplica(ctx, endpoint, request))
+		}
+		if err := errors.Join(errs...); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintf(call.stdout, "%d replicas are rejoining; follow them with `keyforge status`.\n", len(targets))
+		return err
+	})
+}
+
+func describeLoss(ledgerSize, pinnedSize uint64) error {
+	known := "this profile has seen no later entry, but other clients may have"
+	if pinnedSize > ledgerSize {
+		known = fmt.Sprintf("this profile has seen %d more, up to index %d", pinnedSize-ledgerSize, pinnedSize-1)
+	}
+	return fmt.Errorf("the replicas hold %d ledger entries, and any keys and verdicts from that index on would be lost: %s; use a newer backup, or repeat with --accept-loss", ledgerSize, known)
 }

@@ -52,7 +52,7 @@ type Referee struct {
 	DataDirectory string `toml:"data_directory" kind:"path" usage:"directory of the Raft log and the ledger"`
 	Listen        string `toml:"listen" usage:"HOST:PORT for links from other nodes"`
 	APIListen     string `toml:"api_listen" usage:"HOST:PORT for the client API"`
-	MaxDisputes   uint   `toml:"max_disputes,omitempty" usage:"limit on concurrent disputes (default 96)"`
+	MaxDisputes   uint   `toml:"max_disputes,omitempty" usage:"limit on concurrent disputes (default 48)"`
 	MinFreeDiskMB uint   `toml:"min_free_disk_mb,omitempty" usage:"free space in MiB below which no session opens (default 1024)"`
 	Repair        Repair `toml:"repair,omitempty"`
 	// APIHosts lists the DNS names and IP addresses in the API's TLS certificate, besides loopback.

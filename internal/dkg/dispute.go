@@ -80,7 +80,7 @@ func (d *dispute) addDealings(dealings []protocol.Dealing) {
 	var unknown []*protocol.Dealing
 	for position := range dealings {
 		dealing := &dealings[position]
-		if dealer := dealing.Header.Dealer; s.GetAllIndices().Contains(dealer) && !(d.held.Contains(dealer) && d.dealers[dealer-1].header.HasSameContent(&dealing.Header)) {
+		if dealer := dealing.Header.Dealer; s.GetAllIndices().Contains(dealer) && (!d.held.Contains(dealer) || !d.dealers[dealer-1].header.HasSameContent(&dealing.Header)) {
 			unknown = append(unknown, dealing)
 		}
 	}

@@ -13,7 +13,7 @@ const (
 	maxComplaintWindow = 10 * time.Second
 	// minLiveExtension is the least extra time for a member that has dealt but not acknowledged.
 	minLiveExtension        = 100 * time.Millisecond
-	minJustificationTimeout = 300 * time.Millisecond
+	minJustificationTimeout = time.Second
 	minAbortTimeout         = 4 * time.Second
 	maxAbortTimeout         = time.Minute
 	// serveInterval batches dealings that arrive one by one, so that members sign few acknowledgements.

@@ -245,11 +245,11 @@ func TestStalledCoordinatorsAreReplacedThenBypassed(t *testing.T) {
 func TestRestartsAtEveryStepEjectNobody(t *testing.T) {
 	cluster := protocoltest.NewCluster(7, 7, 5)
 	s := cluster.NewSession(group.Ed25519)
-	for _, milliseconds := range []time.Duration{1, 2, 3, 78, 79, 80, 81, 111, 112, 113, 300} {
+	for _, milliseconds := range []int{1, 2, 3, 78, 79, 80, 81, 111, 112, 113, 300} {
 		for _, isLeader := range []bool{false, true} {
 			h := newHarness(t, cluster)
 			h.filter = func(e *envelope) { dropFrom(s, e, 0b1000000) }
-			h.loop.Schedule(milliseconds*time.Millisecond, func() {
+			h.loop.Schedule(time.Duration(milliseconds)*time.Millisecond, func() {
 				if isLeader {
 					h.restartLeader()
 					h.startSession(s)

@@ -16,7 +16,7 @@ type Replication struct {
 // Transcode implements wire.Value.
 func (m *Replication) Transcode(c *wire.Codec) { c.Bytes(&m.Payload, maxReplicationSize) }
 
-// ApprovalRequest, from the leader, asks another replica to sign the descriptor of an open reshare.
+// ApprovalRequest (from the leader) asks another replica to sign the descriptor of an open reshare.
 // The replica signs the descriptor in its own ledger, once it has applied the opening record.
 type ApprovalRequest struct {
 	SessionID protocol.SessionID

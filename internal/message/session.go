@@ -6,7 +6,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-// Assignment, from the leader, asks a coordinator to run a session.
+// Assignment (from the leader) asks a coordinator to run a session.
 type Assignment struct {
 	Signed *protocol.SignedDescriptor
 	// SkippedDealers are the dealers of a reshare that are ejected or offline.
@@ -26,7 +26,7 @@ func (m *Assignment) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.SkippedDealers)
 }
 
-// Release, from the leader, ends a coordinator's part in a session.
+// Release (from the leader) ends a coordinator's part in a session.
 type Release struct {
 	SessionID protocol.SessionID
 	// Disputed asks the coordinator to hand over its dealings in a DisputeRequest.
@@ -39,7 +39,7 @@ func (m *Release) Transcode(c *wire.Codec) {
 	c.Bool(&m.Disputed)
 }
 
-// DealRequest, from a coordinator, announces a session to its dealers and members.
+// DealRequest (from a coordinator) announces a session to its dealers and members.
 type DealRequest struct {
 	Signed *protocol.SignedDescriptor
 }
@@ -59,7 +59,7 @@ func (m *DealResponse) Transcode(c *wire.Codec) {
 	m.Dealing.Transcode(c)
 }
 
-// FullProposal, from a coordinator, asks a member to check every dealing and endorse their sum.
+// FullProposal (from a coordinator) asks a member to check every dealing and endorse their sum.
 type FullProposal struct {
 	SessionID protocol.SessionID
 	Dealings  []protocol.Dealing
@@ -71,7 +71,7 @@ func (m *FullProposal) Transcode(c *wire.Codec) {
 	wire.List(c, &m.Dealings, protocol.MaxCommitteeSize)
 }
 
-// JointProposal, from a coordinator, asks a member to check the sum of all dealings and endorse it.
+// JointProposal (from a coordinator) asks a member to check the sum of all dealings and endorse it.
 type JointProposal struct {
 	SessionID  protocol.SessionID
 	Transcript protocol.Transcript
@@ -129,7 +129,7 @@ func (m *DisputeRequest) Transcode(c *wire.Codec) {
 	wire.List(c, &m.Dealings, protocol.MaxCommitteeSize)
 }
 
-// DisputeUpdate, from the leader, tells an operator what a dispute needs from it. It is self-contained and idempotent.
+// DisputeUpdate (from the leader) tells an operator what a dispute needs from it. It is self-contained and idempotent.
 type DisputeUpdate struct {
 	Signed *protocol.SignedDescriptor
 	// NeedDealing asks the operator for its dealing.
@@ -191,7 +191,7 @@ func (m *EvidenceSubmission) Transcode(c *wire.Codec) {
 	m.Evidence.Transcode(c)
 }
 
-// EvidenceSettled, from the leader, says that the ledger holds a verdict against Culprit.
+// EvidenceSettled (from the leader) says that the ledger holds a verdict against Culprit.
 type EvidenceSettled struct {
 	Culprit signature.PublicKey
 }

@@ -85,10 +85,9 @@ func (a *Admission) Verify(genesis *Genesis) error {
 type keyPurpose uint8
 
 // purposeExchange is the Diffie-Hellman key. The encryption key for a curve has the curve's ID as its purpose.
-const (
-	purposeExchange keyPurpose = 0
-	purposeCount               = 3
-)
+const purposeExchange keyPurpose = 0
+
+const purposeCount = 3
 
 var groupByPurpose = [purposeCount]group.Group{group.Ed25519Group, group.Ed25519Group, group.Secp256k1Group}
 

@@ -2,6 +2,7 @@ package referee
 
 import (
 	"context"
+	"io"
 	"sync/atomic"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -79,6 +80,22 @@ func (b *backend) GetStatus() *keyforgev1.GetStatusResponse {
 	status := new(keyforgev1.GetStatusResponse)
 	b.loop.Do(func() { status = b.node.GetStatus() })
 	return status
+}
+
+func (b *backend) WriteBackup(output io.Writer) error {
+	snapshot := b.node.options.Storage.State.NewSnapshot()
+	defer snapshot.Close()
+	return replication.WriteBackup(output, snapshot, b.node.genesis.ComputeDigest())
+}
+
+func (b *backend) RecoverReplica(recovery replication.Recovery) (err error) {
+	if !b.loop.Do(func() { err = b.node.replica.Recover(recovery) }) {
+		return errStopping
+	}
+	if err != nil {
+		return newRefusal(keyforgev1.Reason_REASON_REJECTED, 0, "%v", err)
+	}
+	return nil
 }
 
 func (b *backend) CreateKey(ctx context.Context, owner ledger.Owner, curve group.ID, lowPriority bool) error {

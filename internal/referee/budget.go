@@ -22,7 +22,7 @@ const (
 )
 
 // budgetRates holds each class's limits per peer.
-var budgetRates = [budgetClassCount]struct{ perSecond, burst time.Duration }{
+var budgetRates = [budgetClassCount]budgetRate{
 	budgetHeartbeat:    {perSecond: 20, burst: 40},
 	budgetEvidence:     {perSecond: 10, burst: 100},
 	budgetLateHeader:   {perSecond: 200, burst: 2000},
@@ -46,8 +46,8 @@ func (n *Node) chargeBudget(peer signature.PublicKey, received message.Message) 
 		n.budgets[peer] = budgets
 	}
 	now, rate := n.loop.Now(), budgetRates[class]
-	fullTime := max(budgets[class], now) + time.Duration(tokenCount)*time.Second/rate.perSecond
-	if fullTime-now > rate.burst*time.Second/rate.perSecond {
+	fullTime := max(budgets[class], now) + rate.getRefillTime(tokenCount)
+	if fullTime-now > rate.getRefillTime(rate.burst) {
 		n.counters.DroppedMessages++
 		return false
 	}
@@ -73,4 +73,11 @@ func (n *Node) classifyMessage(received message.Message) (class budgetClass, tok
 		return budgetConfirmation, len(received.Sessions)
 	}
 	return 0, 0
+}
+
+// budgetRate is the refill rate and the capacity of a token bucket.
+type budgetRate struct{ perSecond, burst int }
+
+func (r budgetRate) getRefillTime(tokenCount int) time.Duration {
+	return time.Duration(tokenCount) * time.Second / time.Duration(r.perSecond)
 }

@@ -11,7 +11,7 @@ import (
 
 // Settings are the tunable values of a Node. A zero field selects its default.
 type Settings struct {
-	// MaxDisputes limits concurrent disputes. The default is 96.
+	// MaxDisputes limits concurrent disputes. The default is 48.
 	MaxDisputes int
 	// MinFreeDiskBytes is the watermark below which no session opens. The default is 1 GiB.
 	MinFreeDiskBytes uint64
@@ -29,7 +29,7 @@ type Settings struct {
 
 func (s Settings) applyDefaults(genesis *protocol.Genesis) (Settings, error) {
 	committeeSize, threshold := int(genesis.CommitteeSize), int(genesis.Threshold)
-	s.MaxDisputes = cmp.Or(s.MaxDisputes, 96)
+	s.MaxDisputes = cmp.Or(s.MaxDisputes, 48)
 	s.MinFreeDiskBytes = cmp.Or(s.MinFreeDiskBytes, 1<<30)
 	s.MinLiveHolders = cmp.Or(s.MinLiveHolders, committeeSize-(committeeSize-threshold)/2)
 	s.RepairRate = cmp.Or(s.RepairRate, 100)

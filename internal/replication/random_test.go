@@ -147,7 +147,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestSeedReplaysIdentically(t *testing.T) {
-	if runFaultSchedule(t, 2).trace != runFaultSchedule(t, 2).trace {
+	if first, second := runFaultSchedule(t, 2), runFaultSchedule(t, 2); first.trace != second.trace {
 		t.Fatal("two runs of seed 2 sent different messages")
 	}
 }

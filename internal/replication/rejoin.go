@@ -48,7 +48,7 @@ func (n *Node) Recover(recovery Recovery) error {
 		return fmt.Errorf("the disk of %s is not intact: it was wiped or restored from a backup", n.getName(n.config.ID))
 	}
 	if n.phase == phaseRejoining {
-		n.config.Logger.Warn("an administrator started a recovery", "intact", fmt.Sprint(intact), "accepts_loss", recovery.RestartTerm != 0)
+		n.config.Logger.Warn("an administrator started a recovery", "intact", fmt.Sprintf("%d", intact), "accepts_loss", recovery.RestartTerm != 0)
 		n.rejoin = rejoinState{recovery: recovery}
 		n.retryRejoin()
 	}

@@ -70,6 +70,12 @@ const (
 	// KeyforgeServiceSubmitAdminActionProcedure is the fully-qualified name of the KeyforgeService's
 	// SubmitAdminAction RPC.
 	KeyforgeServiceSubmitAdminActionProcedure = "/keyforge.v1.KeyforgeService/SubmitAdminAction"
+	// KeyforgeServiceBackUpRefereeProcedure is the fully-qualified name of the KeyforgeService's
+	// BackUpReferee RPC.
+	KeyforgeServiceBackUpRefereeProcedure = "/keyforge.v1.KeyforgeService/BackUpReferee"
+	// KeyforgeServiceRecoverReplicaProcedure is the fully-qualified name of the KeyforgeService's
+	// RecoverReplica RPC.
+	KeyforgeServiceRecoverReplicaProcedure = "/keyforge.v1.KeyforgeService/RecoverReplica"
 )
 
 // KeyforgeServiceClient is a client for the keyforge.v1.KeyforgeService service.
@@ -100,6 +106,10 @@ type KeyforgeServiceClient interface {
 	GetSession(context.Context, *GetSessionRequest) (*GetSessionResponse, error)
 	// Commits an action that a quorum of administrators has signed.
 	SubmitAdminAction(context.Context, *SubmitAdminActionRequest) (*SubmitAdminActionResponse, error)
+	// Streams a backup of the replica's state. Administrators only: it holds every tenant's vault IDs.
+	BackUpReferee(context.Context, *BackUpRefereeRequest) (*connect.ServerStreamForClient[BackUpRefereeResponse], error)
+	// Lets the replica that is called rejoin without some of its peers. Administrators only.
+	RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error)
 }
 
 // NewKeyforgeServiceClient constructs a client for the keyforge.v1.KeyforgeService service. By
@@ -191,6 +201,18 @@ func NewKeyforgeServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(keyforgeServiceMethods.ByName("SubmitAdminAction")),
 			connect.WithClientOptions(opts...),
 		),
+		backUpReferee: connect.NewClient[BackUpRefereeRequest, BackUpRefereeResponse](
+			httpClient,
+			baseURL+KeyforgeServiceBackUpRefereeProcedure,
+			connect.WithSchema(keyforgeServiceMethods.ByName("BackUpReferee")),
+			connect.WithClientOptions(opts...),
+		),
+		recoverReplica: connect.NewClient[RecoverReplicaRequest, RecoverReplicaResponse](
+			httpClient,
+			baseURL+KeyforgeServiceRecoverReplicaProcedure,
+			connect.WithSchema(keyforgeServiceMethods.ByName("RecoverReplica")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -209,6 +231,8 @@ type keyforgeServiceClient struct {
 	getStatus         *connect.Client[GetStatusRequest, GetStatusResponse]
 	getSession        *connect.Client[GetSessionRequest, GetSessionResponse]
 	submitAdminAction *connect.Client[SubmitAdminActionRequest, SubmitAdminActionResponse]
+	backUpReferee     *connect.Client[BackUpRefereeRequest, BackUpRefereeResponse]
+	recoverReplica    *connect.Client[RecoverReplicaRequest, RecoverReplicaResponse]
 }
 
 // CreateKey calls keyforge.v1.KeyforgeService.CreateKey.
@@ -324,6 +348,20 @@ func (c *keyforgeServiceClient) SubmitAdminAction(ctx context.Context, req *Subm
 	return nil, err
 }
 
+// BackUpReferee calls keyforge.v1.KeyforgeService.BackUpReferee.
+func (c *keyforgeServiceClient) BackUpReferee(ctx context.Context, req *BackUpRefereeRequest) (*connect.ServerStreamForClient[BackUpRefereeResponse], error) {
+	return c.backUpReferee.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// RecoverReplica calls keyforge.v1.KeyforgeService.RecoverReplica.
+func (c *keyforgeServiceClient) RecoverReplica(ctx context.Context, req *RecoverReplicaRequest) (*RecoverReplicaResponse, error) {
+	response, err := c.recoverReplica.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // KeyforgeServiceHandler is an implementation of the keyforge.v1.KeyforgeService service.
 type KeyforgeServiceHandler interface {
 	// Waits until the vault has a key. Idempotent on (tenant, vault_id).
@@ -352,6 +390,10 @@ type KeyforgeServiceHandler interface {
 	GetSession(context.Context, *GetSessionRequest) (*GetSessionResponse, error)
 	// Commits an action that a quorum of administrators has signed.
 	SubmitAdminAction(context.Context, *SubmitAdminActionRequest) (*SubmitAdminActionResponse, error)
+	// Streams a backup of the replica's state. Administrators only: it holds every tenant's vault IDs.
+	BackUpReferee(context.Context, *BackUpRefereeRequest, *connect.ServerStream[BackUpRefereeResponse]) error
+	// Lets the replica that is called rejoin without some of its peers. Administrators only.
+	RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error)
 }
 
 // NewKeyforgeServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -439,6 +481,18 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 		connect.WithSchema(keyforgeServiceMethods.ByName("SubmitAdminAction")),
 		connect.WithHandlerOptions(opts...),
 	)
+	keyforgeServiceBackUpRefereeHandler := connect.NewServerStreamHandlerSimple(
+		KeyforgeServiceBackUpRefereeProcedure,
+		svc.BackUpReferee,
+		connect.WithSchema(keyforgeServiceMethods.ByName("BackUpReferee")),
+		connect.WithHandlerOptions(opts...),
+	)
+	keyforgeServiceRecoverReplicaHandler := connect.NewUnaryHandlerSimple(
+		KeyforgeServiceRecoverReplicaProcedure,
+		svc.RecoverReplica,
+		connect.WithSchema(keyforgeServiceMethods.ByName("RecoverReplica")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/keyforge.v1.KeyforgeService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case KeyforgeServiceCreateKeyProcedure:
@@ -467,6 +521,10 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 			keyforgeServiceGetSessionHandler.ServeHTTP(w, r)
 		case KeyforgeServiceSubmitAdminActionProcedure:
 			keyforgeServiceSubmitAdminActionHandler.ServeHTTP(w, r)
+		case KeyforgeServiceBackUpRefereeProcedure:
+			keyforgeServiceBackUpRefereeHandler.ServeHTTP(w, r)
+		case KeyforgeServiceRecoverReplicaProcedure:
+			keyforgeServiceRecoverReplicaHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -526,4 +584,12 @@ func (UnimplementedKeyforgeServiceHandler) GetSession(context.Context, *GetSessi
 
 func (UnimplementedKeyforgeServiceHandler) SubmitAdminAction(context.Context, *SubmitAdminActionRequest) (*SubmitAdminActionResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.SubmitAdminAction is not implemented"))
+}
+
+func (UnimplementedKeyforgeServiceHandler) BackUpReferee(context.Context, *BackUpRefereeRequest, *connect.ServerStream[BackUpRefereeResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.BackUpReferee is not implemented"))
+}
+
+func (UnimplementedKeyforgeServiceHandler) RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.RecoverReplica is not implemented"))
 }

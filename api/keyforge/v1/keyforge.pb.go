@@ -1735,6 +1735,195 @@ func (x *SubmitAdminActionResponse) GetLedgerIndex() uint64 {
 	return 0
 }
 
+type BackUpRefereeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pin           *Pin                   `protobuf:"bytes,1,opt,name=pin,proto3" json:"pin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackUpRefereeRequest) Reset() {
+	*x = BackUpRefereeRequest{}
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackUpRefereeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackUpRefereeRequest) ProtoMessage() {}
+
+func (x *BackUpRefereeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackUpRefereeRequest.ProtoReflect.Descriptor instead.
+func (*BackUpRefereeRequest) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *BackUpRefereeRequest) GetPin() *Pin {
+	if x != nil {
+		return x.Pin
+	}
+	return nil
+}
+
+type BackUpRefereeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The concatenated chunks are the input for `keyforge referee restore`.
+	Chunk []byte `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// Set in the first message only.
+	Ledger        *LedgerProof `protobuf:"bytes,2,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackUpRefereeResponse) Reset() {
+	*x = BackUpRefereeResponse{}
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackUpRefereeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackUpRefereeResponse) ProtoMessage() {}
+
+func (x *BackUpRefereeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackUpRefereeResponse.ProtoReflect.Descriptor instead.
+func (*BackUpRefereeResponse) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *BackUpRefereeResponse) GetChunk() []byte {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+func (x *BackUpRefereeResponse) GetLedger() *LedgerProof {
+	if x != nil {
+		return x.Ledger
+	}
+	return nil
+}
+
+// RecoverReplicaRequest sets exactly one field.
+type RecoverReplicaRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names of at least three replicas, this one included, whose disks have lost no write.
+	Intact []string `protobuf:"bytes,1,rep,name=intact,proto3" json:"intact,omitempty"`
+	// Accepts the loss of records that no disk holds. It must exceed every Raft term so far.
+	RestartTerm   uint64 `protobuf:"varint,2,opt,name=restart_term,json=restartTerm,proto3" json:"restart_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverReplicaRequest) Reset() {
+	*x = RecoverReplicaRequest{}
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverReplicaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverReplicaRequest) ProtoMessage() {}
+
+func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverReplicaRequest.ProtoReflect.Descriptor instead.
+func (*RecoverReplicaRequest) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *RecoverReplicaRequest) GetIntact() []string {
+	if x != nil {
+		return x.Intact
+	}
+	return nil
+}
+
+func (x *RecoverReplicaRequest) GetRestartTerm() uint64 {
+	if x != nil {
+		return x.RestartTerm
+	}
+	return 0
+}
+
+type RecoverReplicaResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverReplicaResponse) Reset() {
+	*x = RecoverReplicaResponse{}
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverReplicaResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverReplicaResponse) ProtoMessage() {}
+
+func (x *RecoverReplicaResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverReplicaResponse.ProtoReflect.Descriptor instead.
+func (*RecoverReplicaResponse) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{30}
+}
+
 var File_keyforge_v1_keyforge_proto protoreflect.FileDescriptor
 
 const file_keyforge_v1_keyforge_proto_rawDesc = "" +
@@ -1857,14 +2046,23 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x18SubmitAdminActionRequest\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\fR\x06action\">\n" +
 	"\x19SubmitAdminActionResponse\x12!\n" +
-	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex*\xb6\x01\n" +
+	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\":\n" +
+	"\x14BackUpRefereeRequest\x12\"\n" +
+	"\x03pin\x18\x01 \x01(\v2\x10.keyforge.v1.PinR\x03pin\"_\n" +
+	"\x15BackUpRefereeResponse\x12\x14\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk\x120\n" +
+	"\x06ledger\x18\x02 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"R\n" +
+	"\x15RecoverReplicaRequest\x12\x16\n" +
+	"\x06intact\x18\x01 \x03(\tR\x06intact\x12!\n" +
+	"\frestart_term\x18\x02 \x01(\x04R\vrestartTerm\"\x18\n" +
+	"\x16RecoverReplicaResponse*\xb6\x01\n" +
 	"\fHolderResult\x12\x1d\n" +
 	"\x19HOLDER_RESULT_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14HOLDER_RESULT_PROVED\x10\x01\x12\x1d\n" +
 	"\x19HOLDER_RESULT_NO_RESPONSE\x10\x02\x12\x18\n" +
 	"\x14HOLDER_RESULT_FAILED\x10\x03\x12\x19\n" +
 	"\x15HOLDER_RESULT_EJECTED\x10\x04\x12\x19\n" +
-	"\x15HOLDER_RESULT_RETIRED\x10\x052\xae\b\n" +
+	"\x15HOLDER_RESULT_RETIRED\x10\x052\xe3\t\n" +
 	"\x0fKeyforgeService\x12J\n" +
 	"\tCreateKey\x12\x1d.keyforge.v1.CreateKeyRequest\x1a\x1e.keyforge.v1.CreateKeyResponse\x12A\n" +
 	"\x06GetKey\x12\x1a.keyforge.v1.GetKeyRequest\x1a\x1b.keyforge.v1.GetKeyResponse\x12G\n" +
@@ -1880,7 +2078,9 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\tGetStatus\x12\x1d.keyforge.v1.GetStatusRequest\x1a\x1e.keyforge.v1.GetStatusResponse\x12M\n" +
 	"\n" +
 	"GetSession\x12\x1e.keyforge.v1.GetSessionRequest\x1a\x1f.keyforge.v1.GetSessionResponse\x12b\n" +
-	"\x11SubmitAdminAction\x12%.keyforge.v1.SubmitAdminActionRequest\x1a&.keyforge.v1.SubmitAdminActionResponseB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"
+	"\x11SubmitAdminAction\x12%.keyforge.v1.SubmitAdminActionRequest\x1a&.keyforge.v1.SubmitAdminActionResponse\x12X\n" +
+	"\rBackUpReferee\x12!.keyforge.v1.BackUpRefereeRequest\x1a\".keyforge.v1.BackUpRefereeResponse0\x01\x12Y\n" +
+	"\x0eRecoverReplica\x12\".keyforge.v1.RecoverReplicaRequest\x1a#.keyforge.v1.RecoverReplicaResponseB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"
 
 var (
 	file_keyforge_v1_keyforge_proto_rawDescOnce sync.Once
@@ -1895,7 +2095,7 @@ func file_keyforge_v1_keyforge_proto_rawDescGZIP() []byte {
 }
 
 var file_keyforge_v1_keyforge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keyforge_v1_keyforge_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_keyforge_v1_keyforge_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_keyforge_v1_keyforge_proto_goTypes = []any{
 	(HolderResult)(0),                 // 0: keyforge.v1.HolderResult
 	(*Key)(nil),                       // 1: keyforge.v1.Key
@@ -1925,77 +2125,87 @@ var file_keyforge_v1_keyforge_proto_goTypes = []any{
 	(*ExportLedgerResponse)(nil),      // 25: keyforge.v1.ExportLedgerResponse
 	(*SubmitAdminActionRequest)(nil),  // 26: keyforge.v1.SubmitAdminActionRequest
 	(*SubmitAdminActionResponse)(nil), // 27: keyforge.v1.SubmitAdminActionResponse
-	(*Pin)(nil),                       // 28: keyforge.v1.Pin
-	(*KeyCertificate)(nil),            // 29: keyforge.v1.KeyCertificate
-	(*LedgerProof)(nil),               // 30: keyforge.v1.LedgerProof
-	(*GetStatusRequest)(nil),          // 31: keyforge.v1.GetStatusRequest
-	(*GetSessionRequest)(nil),         // 32: keyforge.v1.GetSessionRequest
-	(*GetStatusResponse)(nil),         // 33: keyforge.v1.GetStatusResponse
-	(*GetSessionResponse)(nil),        // 34: keyforge.v1.GetSessionResponse
+	(*BackUpRefereeRequest)(nil),      // 28: keyforge.v1.BackUpRefereeRequest
+	(*BackUpRefereeResponse)(nil),     // 29: keyforge.v1.BackUpRefereeResponse
+	(*RecoverReplicaRequest)(nil),     // 30: keyforge.v1.RecoverReplicaRequest
+	(*RecoverReplicaResponse)(nil),    // 31: keyforge.v1.RecoverReplicaResponse
+	(*Pin)(nil),                       // 32: keyforge.v1.Pin
+	(*KeyCertificate)(nil),            // 33: keyforge.v1.KeyCertificate
+	(*LedgerProof)(nil),               // 34: keyforge.v1.LedgerProof
+	(*GetStatusRequest)(nil),          // 35: keyforge.v1.GetStatusRequest
+	(*GetSessionRequest)(nil),         // 36: keyforge.v1.GetSessionRequest
+	(*GetStatusResponse)(nil),         // 37: keyforge.v1.GetStatusResponse
+	(*GetSessionResponse)(nil),        // 38: keyforge.v1.GetSessionResponse
 }
 var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	2,  // 0: keyforge.v1.CreateKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	28, // 1: keyforge.v1.CreateKeyRequest.pin:type_name -> keyforge.v1.Pin
+	32, // 1: keyforge.v1.CreateKeyRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 2: keyforge.v1.CreateKeyResponse.key:type_name -> keyforge.v1.Key
-	29, // 3: keyforge.v1.CreateKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	30, // 4: keyforge.v1.CreateKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	33, // 3: keyforge.v1.CreateKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	34, // 4: keyforge.v1.CreateKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	2,  // 5: keyforge.v1.GetKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	28, // 6: keyforge.v1.GetKeyRequest.pin:type_name -> keyforge.v1.Pin
+	32, // 6: keyforge.v1.GetKeyRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 7: keyforge.v1.GetKeyResponse.key:type_name -> keyforge.v1.Key
-	29, // 8: keyforge.v1.GetKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	30, // 9: keyforge.v1.GetKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	28, // 10: keyforge.v1.ListKeysRequest.pin:type_name -> keyforge.v1.Pin
+	33, // 8: keyforge.v1.GetKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	34, // 9: keyforge.v1.GetKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	32, // 10: keyforge.v1.ListKeysRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 11: keyforge.v1.ListKeysResponse.keys:type_name -> keyforge.v1.Key
-	29, // 12: keyforge.v1.ListKeysResponse.certificates:type_name -> keyforge.v1.KeyCertificate
-	30, // 13: keyforge.v1.ListKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	33, // 12: keyforge.v1.ListKeysResponse.certificates:type_name -> keyforge.v1.KeyCertificate
+	34, // 13: keyforge.v1.ListKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	2,  // 14: keyforge.v1.ReshareKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	28, // 15: keyforge.v1.ReshareKeyRequest.pin:type_name -> keyforge.v1.Pin
+	32, // 15: keyforge.v1.ReshareKeyRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 16: keyforge.v1.ReshareKeyResponse.key:type_name -> keyforge.v1.Key
-	29, // 17: keyforge.v1.ReshareKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	30, // 18: keyforge.v1.ReshareKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	33, // 17: keyforge.v1.ReshareKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	34, // 18: keyforge.v1.ReshareKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	13, // 19: keyforge.v1.CheckKeyResponse.holders:type_name -> keyforge.v1.Holder
 	0,  // 20: keyforge.v1.Holder.result:type_name -> keyforge.v1.HolderResult
-	28, // 21: keyforge.v1.ListVerdictsRequest.pin:type_name -> keyforge.v1.Pin
+	32, // 21: keyforge.v1.ListVerdictsRequest.pin:type_name -> keyforge.v1.Pin
 	14, // 22: keyforge.v1.ListVerdictsResponse.verdicts:type_name -> keyforge.v1.Verdict
-	30, // 23: keyforge.v1.ListVerdictsResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	34, // 23: keyforge.v1.ListVerdictsResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	17, // 24: keyforge.v1.GetCredentialsRequest.ids:type_name -> keyforge.v1.CredentialID
-	28, // 25: keyforge.v1.ExportEvidenceRequest.pin:type_name -> keyforge.v1.Pin
-	30, // 26: keyforge.v1.ExportEvidenceResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	28, // 27: keyforge.v1.ExportKeyRequest.pin:type_name -> keyforge.v1.Pin
-	30, // 28: keyforge.v1.ExportKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	28, // 29: keyforge.v1.ExportLedgerRequest.pin:type_name -> keyforge.v1.Pin
-	30, // 30: keyforge.v1.ExportLedgerResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	3,  // 31: keyforge.v1.KeyforgeService.CreateKey:input_type -> keyforge.v1.CreateKeyRequest
-	5,  // 32: keyforge.v1.KeyforgeService.GetKey:input_type -> keyforge.v1.GetKeyRequest
-	7,  // 33: keyforge.v1.KeyforgeService.ListKeys:input_type -> keyforge.v1.ListKeysRequest
-	9,  // 34: keyforge.v1.KeyforgeService.ReshareKey:input_type -> keyforge.v1.ReshareKeyRequest
-	11, // 35: keyforge.v1.KeyforgeService.CheckKey:input_type -> keyforge.v1.CheckKeyRequest
-	15, // 36: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
-	18, // 37: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
-	20, // 38: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
-	22, // 39: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
-	24, // 40: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
-	31, // 41: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
-	32, // 42: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
-	26, // 43: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
-	4,  // 44: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
-	6,  // 45: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
-	8,  // 46: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
-	10, // 47: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
-	12, // 48: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
-	16, // 49: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
-	19, // 50: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
-	21, // 51: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
-	23, // 52: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
-	25, // 53: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
-	33, // 54: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
-	34, // 55: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
-	27, // 56: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
-	44, // [44:57] is the sub-list for method output_type
-	31, // [31:44] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	32, // 25: keyforge.v1.ExportEvidenceRequest.pin:type_name -> keyforge.v1.Pin
+	34, // 26: keyforge.v1.ExportEvidenceResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	32, // 27: keyforge.v1.ExportKeyRequest.pin:type_name -> keyforge.v1.Pin
+	34, // 28: keyforge.v1.ExportKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	32, // 29: keyforge.v1.ExportLedgerRequest.pin:type_name -> keyforge.v1.Pin
+	34, // 30: keyforge.v1.ExportLedgerResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	32, // 31: keyforge.v1.BackUpRefereeRequest.pin:type_name -> keyforge.v1.Pin
+	34, // 32: keyforge.v1.BackUpRefereeResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	3,  // 33: keyforge.v1.KeyforgeService.CreateKey:input_type -> keyforge.v1.CreateKeyRequest
+	5,  // 34: keyforge.v1.KeyforgeService.GetKey:input_type -> keyforge.v1.GetKeyRequest
+	7,  // 35: keyforge.v1.KeyforgeService.ListKeys:input_type -> keyforge.v1.ListKeysRequest
+	9,  // 36: keyforge.v1.KeyforgeService.ReshareKey:input_type -> keyforge.v1.ReshareKeyRequest
+	11, // 37: keyforge.v1.KeyforgeService.CheckKey:input_type -> keyforge.v1.CheckKeyRequest
+	15, // 38: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
+	18, // 39: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
+	20, // 40: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
+	22, // 41: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
+	24, // 42: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
+	35, // 43: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
+	36, // 44: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
+	26, // 45: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
+	28, // 46: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
+	30, // 47: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
+	4,  // 48: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
+	6,  // 49: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
+	8,  // 50: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
+	10, // 51: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
+	12, // 52: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
+	16, // 53: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
+	19, // 54: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
+	21, // 55: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
+	23, // 56: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
+	25, // 57: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
+	37, // 58: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
+	38, // 59: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
+	27, // 60: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
+	29, // 61: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
+	31, // 62: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
+	48, // [48:63] is the sub-list for method output_type
+	33, // [33:48] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_keyforge_v1_keyforge_proto_init() }
@@ -2011,7 +2221,7 @@ func file_keyforge_v1_keyforge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keyforge_v1_keyforge_proto_rawDesc), len(file_keyforge_v1_keyforge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

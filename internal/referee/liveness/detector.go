@@ -14,8 +14,9 @@ const (
 	TickInterval = 50 * time.Millisecond
 	// ElectionGrace is how long after an election an operator that has sent nothing is Unknown.
 	ElectionGrace = 1500 * time.Millisecond
-	// MinSilenceTimeout and MaxSilenceTimeout bound the silence after which an operator is Offline.
+	// MinSilenceTimeout is the least silence after which an operator is Offline.
 	MinSilenceTimeout = time.Second
+	// MaxSilenceTimeout caps the silence that an operator with late heartbeats is allowed.
 	MaxSilenceTimeout = 5 * time.Second
 
 	// poolLatenessFactor scales the mean lateness of all heartbeats to a bound on that of one.

@@ -31,7 +31,9 @@ func newEjectionAudit() *EjectionAudit {
 func TestEjectionAuditDetectsPlantedBugs(t *testing.T) {
 	type mutation = func(*EjectionAudit)
 	removeVerdict := func(a *EjectionAudit) { a.Verdicts = nil }
-	disconnectVictim := func(a *EjectionAudit) { a.Outages["operator-2"] = []Outage{{Start: cheatTime, End: cheatTime.Add(time.Second)}} }
+	disconnectVictim := func(a *EjectionAudit) {
+		a.Outages["operator-2"] = []Outage{{Start: cheatTime, End: cheatTime.Add(time.Second)}}
+	}
 	qualifyCheater := func(a *EjectionAudit) {
 		a.Keys[0].Qualified, a.Verdicts[0].LedgerIndex = append(a.Keys[0].Qualified, 1), a.Keys[0].LedgerIndex+5
 	}

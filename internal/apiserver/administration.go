@@ -1,0 +1,74 @@
+package apiserver
+
+import (
+	"bufio"
+	"context"
+
+	"connectrpc.com/connect"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replication"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+const backupChunkSize = 256 << 10
+
+func requireAdministrator(ctx context.Context) error {
+	if !getCaller(ctx).isAdministrator {
+		return newRefusal(keyforgev1.Reason_REASON_PERMISSION_DENIED, "this method needs an administrator's certificate")
+	}
+	return nil
+}
+
+// SubmitAdminAction implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) SubmitAdminAction(ctx context.Context, request *keyforgev1.SubmitAdminActionRequest) (*keyforgev1.SubmitAdminActionResponse, error) {
+	if err := requireAdministrator(ctx); err != nil {
+		return nil, err
+	}
+	var record ledger.Record
+	if err := wire.Decode(request.GetAction(), &record); err != nil {
+		return nil, newArgumentRefusal("action: %v", err)
+	}
+	return serveOnLeader(ctx, s, request, func(ctx context.Context, _ *keyforgev1.SubmitAdminActionRequest) (*keyforgev1.SubmitAdminActionResponse, error) {
+		index, err := s.Backend.SubmitAdminAction(ctx, record.Body)
+		return &keyforgev1.SubmitAdminActionResponse{LedgerIndex: index}, err
+	}, serviceClient.SubmitAdminAction)
+}
+
+// BackUpReferee implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) BackUpReferee(ctx context.Context, request *keyforgev1.BackUpRefereeRequest, stream *connect.ServerStream[keyforgev1.BackUpRefereeResponse]) error {
+	if err := requireAdministrator(ctx); err != nil {
+		return err
+	}
+	_, proof, err := s.readLedger(ctx, request.GetPin())
+	if err != nil {
+		return err
+	}
+	output := bufio.NewWriterSize(&chunkWriter{proof: proof, send: func(chunk []byte, proof *keyforgev1.LedgerProof) error {
+		return stream.Send(&keyforgev1.BackUpRefereeResponse{Chunk: chunk, Ledger: proof})
+	}}, backupChunkSize)
+	if err := s.Backend.WriteBackup(output); err != nil {
+		return err
+	}
+	return output.Flush()
+}
+
+// RecoverReplica implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) RecoverReplica(ctx context.Context, request *keyforgev1.RecoverReplicaRequest) (*keyforgev1.RecoverReplicaResponse, error) {
+	if err := requireAdministrator(ctx); err != nil {
+		return nil, err
+	}
+	recovery := replication.Recovery{RestartTerm: request.GetRestartTerm()}
+	idByName := make(map[string]replication.ReplicaID)
+	for position, referee := range s.Genesis.Referees {
+		idByName[referee.Name] = replication.ReplicaID(position + 1)
+	}
+	for _, name := range request.GetIntact() {
+		if idByName[name] == 0 {
+			return nil, newArgumentRefusal("intact lists %q, which is not a referee of the genesis", name)
+		}
+		recovery.Intact = append(recovery.Intact, idByName[name])
+	}
+	return new(keyforgev1.RecoverReplicaResponse), s.Backend.RecoverReplica(recovery)
+}
