@@ -65,7 +65,7 @@ func TestBackupRestoresARefereeThatLostEveryDisk(t *testing.T) {
 	referees := c.ListNodes(cluster.RoleReferee)
 	requireNoError(t, c.KillNodes(referees))
 	for _, node := range referees {
-		requireNoError(t, c.ReplaceDisk(node, scenario.DiskEmpty))
+		requireNoError(t, c.ReplaceDisk(node, scenario.Empty))
 	}
 
 	path, corrupt := filepath.Join(t.TempDir(), "backup"), slices.Clone(backup)
@@ -99,7 +99,7 @@ func TestCorruptStoreStopsItsReplicaAndLosesNothing(t *testing.T) {
 	if _, err := runProgram(ctx, programs.Keyforge, "referee", "run", "--config", damaged[0].Config); err == nil || !strings.Contains(err.Error(), damaged[0].DataDirectory) {
 		t.Fatalf("the replica ended with %v, expected an error that names its store", err)
 	}
-	requireNoError(t, c.ReplaceDisk(damaged[0], scenario.DiskEmpty))
+	requireNoError(t, c.ReplaceDisk(damaged[0], scenario.Empty))
 	requireNoError(t, c.RestartNodes(damaged))
 	requireNoError(t, c.WaitUntilReady(ctx, damaged))
 	requireServiceResumes(t, ctx, c, key)
