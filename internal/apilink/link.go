@@ -1,4 +1,4 @@
-// Package apilink maintains one HTTP/2 connection to the API port of one referee replica. The SDK
+// Package apilink maintains the HTTP/2 connections to the API port of one referee replica. The SDK
 // uses it, and so do replicas when they forward to the leader.
 //
 // A paused or partitioned replica keeps its TCP connections open, and a create may legitimately wait
@@ -37,6 +37,10 @@ const (
 	dialWaitTimeout = time.Second
 	// redialDelay is the time for which a failed dial fails further requests.
 	redialDelay = 50 * time.Millisecond
+	// One goroutine on each side handles all frames of a connection, which limits its request rate.
+	// A link opens another connection while each of its connections has busyRequestCount requests in flight.
+	maxConnectionCount = 8
+	busyRequestCount   = 64
 )
 
 // ErrWrongServer is wrapped by the error of a request whose server presented an unacceptable certificate.
@@ -66,8 +70,8 @@ type Link struct {
 	ctx     context.Context // ends with Close
 	cancel  context.CancelFunc
 
-	mutex   sync.Mutex
-	current *dialAttempt
+	mutex    sync.Mutex
+	attempts [maxConnectionCount]*dialAttempt
 }
 
 // dialAttempt is shared by all requests, so that a failover causes one handshake, not one per request.
@@ -110,8 +114,7 @@ func (l *Link) Close() { l.cancel() }
 
 // IsConnected reports whether a request would be sent at once. If not, it starts a dial.
 func (l *Link) IsConnected() bool {
-	attempt := l.getDialAttempt()
-	return attempt.isDone() && attempt.err == nil
+	return l.getDialAttempt(0).isConnected()
 }
 
 // Do implements connect.HTTPClient.
@@ -135,7 +138,7 @@ func closeBody(request *http.Request) error {
 }
 
 func (l *Link) waitForConnection(ctx context.Context) (*http.ClientConn, error) {
-	attempt := l.getDialAttempt()
+	attempt := l.selectDialAttempt()
 	if !attempt.isDone() {
 		timer := time.NewTimer(time.Until(attempt.startTime.Add(dialWaitTimeout)))
 		defer timer.Stop()
@@ -149,6 +152,20 @@ func (l *Link) waitForConnection(ctx context.Context) (*http.ClientConn, error) 
 	}
 	return attempt.connection, attempt.err
 }
+
+// selectDialAttempt returns the first connection that is not busy, or else the least busy one.
+// Only the first connection is ever waited for.
+func (l *Link) selectDialAttempt() *dialAttempt {
+	selected := l.getDialAttempt(0)
+	for index := 1; index < maxConnectionCount && selected.isConnected() && selected.connection.InFlight() >= busyRequestCount; index++ {
+		if other := l.getDialAttempt(index); other.isConnected() && other.connection.InFlight() < selected.connection.InFlight() {
+			selected = other
+		}
+	}
+	return selected
+}
+
+func (a *dialAttempt) isConnected() bool { return a.isDone() && a.err == nil }
 
 func (a *dialAttempt) isDone() bool {
 	select {
@@ -170,19 +187,19 @@ func (a *dialAttempt) isExpired() bool {
 	return a.connection.Err() != nil || a.connection.Available() == 0 && a.connection.InFlight() == 0
 }
 
-func (l *Link) getDialAttempt() *dialAttempt {
+func (l *Link) getDialAttempt(index int) *dialAttempt {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.current == nil || l.current.isExpired() {
+	if l.attempts[index] == nil || l.attempts[index].isExpired() {
 		attempt := &dialAttempt{startTime: time.Now(), done: make(chan struct{})}
-		l.current = attempt
+		l.attempts[index] = attempt
 		go func() {
 			defer close(attempt.done)
 			attempt.connection, attempt.err = l.dialConnection()
 			attempt.endTime = time.Now()
 		}()
 	}
-	return l.current
+	return l.attempts[index]
 }
 
 func (l *Link) dialConnection() (*http.ClientConn, error) {
