@@ -92,8 +92,8 @@ type Arbiter struct {
 	assignmentCount                   uint64
 	// pendingJudgments counts each peer's evidence and late headers under verification.
 	pendingJudgments map[signature.PublicKey]int
-	// pendingVerdicts holds, by culprit, the callbacks that wait for a proposed verdict.
-	pendingVerdicts map[signature.PublicKey][]func()
+	// pendingVerdicts holds, by culprit, a queue of evidence whose first element is being proposed.
+	pendingVerdicts map[signature.PublicKey][]pendingVerdict
 	isClosed        bool
 }
 
@@ -129,7 +129,7 @@ type arbitratedSession struct {
 // NewArbiter returns an arbiter without sessions.
 func NewArbiter(config ArbiterConfig) *Arbiter {
 	a := &Arbiter{config: config, sessions: make(map[protocol.SessionID]*arbitratedSession),
-		pendingJudgments: make(map[signature.PublicKey]int), pendingVerdicts: make(map[signature.PublicKey][]func())}
+		pendingJudgments: make(map[signature.PublicKey]int), pendingVerdicts: make(map[signature.PublicKey][]pendingVerdict)}
 	for _, party := range config.Genesis.Coordinators {
 		a.coordinators = append(a.coordinators, &coordinatorState{Party: party})
 	}

@@ -97,6 +97,12 @@ func (a *Arbiter) assignCoordinator(s *arbitratedSession) {
 		coordinator.sessionCount++
 		coordinator.lastAssignment = a.assignmentCount
 		request := &message.Assignment{Signed: s.signed}
+		if s.UsesJointCheck() {
+			// Members complain only in a dispute, so the unanimous case omits 64 bytes per dealer.
+			withoutProofs := *s.signed
+			withoutProofs.ExchangeProofs = nil
+			request.Signed = &withoutProofs
+		}
 		if s.IsReshare() {
 			request.SkippedDealers = a.selectSkippedDealers(s)
 		}

@@ -6,7 +6,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-// maxPendingJudgments bounds one peer's evidence under verification. It covers evidence against
+// maxPendingJudgments bounds one peer's evidence that is being judged or proposed. It covers evidence against
 // every faulty member of a committee at once. Operators resend what is dropped.
 const maxPendingJudgments = 24
 
@@ -17,14 +17,18 @@ func (a *Arbiter) offloadJudgment(peer signature.PublicKey, work, done func()) b
 	}
 	a.pendingJudgments[peer]++
 	a.config.Loop.Offload(work, func() {
-		if a.pendingJudgments[peer]--; a.pendingJudgments[peer] == 0 {
-			delete(a.pendingJudgments, peer)
-		}
+		a.releaseJudgment(peer)
 		if !a.isClosed {
 			done()
 		}
 	})
 	return true
+}
+
+func (a *Arbiter) releaseJudgment(peer signature.PublicKey) {
+	if a.pendingJudgments[peer]--; a.pendingJudgments[peer] == 0 {
+		delete(a.pendingJudgments, peer)
+	}
 }
 
 func (a *Arbiter) handleEvidence(from signature.PublicKey, submission *message.EvidenceSubmission) {
@@ -63,7 +67,12 @@ func (a *Arbiter) handleEvidence(from signature.PublicKey, submission *message.E
 			finish()
 			return
 		}
-		a.proposeVerdict(&submission.Evidence, verdict.Culprit.SigningKey, finish)
+		// Queued evidence counts toward its sender's limit, which bounds the queue.
+		a.pendingJudgments[from]++
+		a.proposeVerdict(&submission.Evidence, verdict.Culprit.SigningKey, func() {
+			a.releaseJudgment(from)
+			finish()
+		})
 	})
 	if isStarted && held != nil {
 		held.holdCount++
@@ -81,28 +90,42 @@ func (a *Arbiter) convictDealer(s *arbitratedSession, evidence *protocol.Evidenc
 	a.proposeVerdict(evidence, s.GetDealer(evidence.Header.Dealer).SigningKey, func() { a.releaseHold(s) })
 }
 
-// proposeVerdict keeps at most one proposal per culprit in flight, and calls done after it.
+// pendingVerdict is judged evidence, and the callback to run once the ledger has applied or rejected it.
+type pendingVerdict struct {
+	evidence *protocol.Evidence
+	done     func()
+}
+
+// proposeVerdict keeps at most one proposal per culprit in flight. It calls done once the culprit is ejected or
+// this evidence is rejected. A culprit can submit evidence against itself that the ledger rejects, such as that of
+// another cluster, so a rejection says nothing about the evidence that is queued after it.
 func (a *Arbiter) proposeVerdict(evidence *protocol.Evidence, culprit signature.PublicKey, done func()) {
 	if a.config.Ledger.IsEjected(culprit) {
 		done()
 		return
 	}
-	waiting, isProposed := a.pendingVerdicts[culprit]
-	a.pendingVerdicts[culprit] = append(waiting, done)
-	if isProposed {
-		return
+	a.pendingVerdicts[culprit] = append(a.pendingVerdicts[culprit], pendingVerdict{evidence, done})
+	if len(a.pendingVerdicts[culprit]) == 1 {
+		a.proposeNextVerdict(culprit)
 	}
-	a.config.Ledger.ProposeVerdict(evidence, func(err error) {
-		callbacks := a.pendingVerdicts[culprit]
-		delete(a.pendingVerdicts, culprit)
+}
+
+func (a *Arbiter) proposeNextVerdict(culprit signature.PublicKey) {
+	a.config.Ledger.ProposeVerdict(a.pendingVerdicts[culprit][0].evidence, func(err error) {
 		if a.isClosed {
 			return
 		}
 		if err != nil {
 			a.config.Logger.Debug("verdict was not recorded", "culprit", culprit, "error", err)
 		}
-		for _, callback := range callbacks {
-			callback()
+		finished := a.pendingVerdicts[culprit]
+		delete(a.pendingVerdicts, culprit)
+		if len(finished) > 1 && !a.config.Ledger.IsEjected(culprit) {
+			finished, a.pendingVerdicts[culprit] = finished[:1], finished[1:]
+			a.proposeNextVerdict(culprit)
+		}
+		for _, verdict := range finished {
+			verdict.done()
 		}
 	})
 }

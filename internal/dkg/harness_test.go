@@ -164,6 +164,9 @@ func (h *harness) ProposeAbort(session *protocol.Session, abort dkg.Abort, done 
 
 func (h *harness) ProposeVerdict(evidence *protocol.Evidence, done func(error)) {
 	h.commit(func() error {
+		if evidence.Descriptor.ClusterID != h.cluster.Genesis.ClusterID {
+			return errors.New("the evidence has another cluster ID")
+		}
 		verdict := protocoltest.Require(evidence.Judge())
 		h.verdicts[verdict.Culprit.SigningKey] = verdict.Offense
 		h.arbiter.HandleEjection(verdict.Culprit.SigningKey)

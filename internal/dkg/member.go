@@ -68,6 +68,8 @@ type memberSession struct {
 	receiver *protocol.Receiver // Nil unless the operator is a member.
 	dealer   *protocol.Dealer   // Nil until it has dealt.
 	dealing  *protocol.Dealing
+	// exchangeProofs is replaced by the leader's in a dispute, since a coordinator may omit or alter it.
+	exchangeProofs protocol.ExchangeProofs
 	// seenHeaders holds the first header of each dealer, at position index-1. Its signature is verified only on a conflict.
 	seenHeaders []protocol.Header
 	// accepted lists the dealers whose dealings gave a valid share, and acceptedDigests their headers.
@@ -157,7 +159,7 @@ func (m *Member) newSession(signed *protocol.SignedDescriptor) (*memberSession, 
 		return nil, err
 	}
 	s := &memberSession{describedSession: described, openTime: m.config.Loop.Now(), seenHeaders: make([]protocol.Header, len(described.Members)),
-		messageCounts: make(map[signature.PublicKey]int)}
+		exchangeProofs: signed.ExchangeProofs, messageCounts: make(map[signature.PublicKey]int)}
 	if index := protocol.FindIndex(s.Members, m.config.SigningKey); index != 0 {
 		keyring, err := m.getKeyring(s.GetMember(index))
 		if err != nil {
@@ -261,7 +263,7 @@ func (m *Member) checkDealing(s *memberSession, dealing *protocol.Dealing) *prot
 	if !m.compareHeader(s, &dealing.Header) {
 		return nil
 	}
-	parsed, evidence := s.receiver.CheckDealing(dealing)
+	parsed, evidence := s.receiver.CheckDealing(dealing, s.exchangeProofs)
 	if evidence != nil {
 		m.reportEvidence(s, evidence)
 	}
@@ -300,6 +302,7 @@ func (m *Member) handleDisputeUpdate(s *memberSession, leader signature.PublicKe
 		m.sendDealing(s, leader)
 	}
 	if s.receiver != nil && len(update.Dealings) > 0 {
+		s.exchangeProofs = bytes.Clone(update.Signed.ExchangeProofs) // The original keeps its whole message in memory.
 		m.config.Sender.Send(leader, m.answerDealings(s, update))
 	}
 	if update.Recipients == 0 || !m.prepareDealing(s) {
@@ -322,7 +325,7 @@ func (m *Member) answerDealings(s *memberSession, update *message.DisputeUpdate)
 		s.acceptedDigests = new(protocol.HeaderDigests)
 	}
 	areAllValid := false
-	if update.Check != nil {
+	if update.Check != nil && s.UsesJointCheck() {
 		headers := make([]protocol.Header, len(update.Dealings))
 		for position := range headers {
 			headers[position] = update.Dealings[position].Header

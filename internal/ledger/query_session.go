@@ -113,6 +113,9 @@ func (v *View) GetOutcome(openIndex uint64) (*protocol.Outcome, error) {
 	}
 	outcome.Descriptor = *descriptor
 	if session.State == SessionDisputed {
+		if outcome.ExchangeProofs, err = v.ListExchangeProofs(descriptor); err != nil {
+			return nil, err
+		}
 		recovery := new(protocol.Recovery)
 		if found, err := v.findRow(tableRecoveries.newIndexKey(session.CloseIndex), recovery); err != nil {
 			return nil, err

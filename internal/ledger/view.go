@@ -155,6 +155,18 @@ func (v *View) ListCredentials(committee []EpochID) (credentials []protocol.Cred
 	return credentials, nil
 }
 
+// ListExchangeProofs returns the exchange proofs of the descriptor's dealers.
+func (v *View) ListExchangeProofs(descriptor *protocol.Descriptor) (proofs protocol.ExchangeProofs, err error) {
+	for _, dealer := range descriptor.GetDealers() {
+		_, keys, err := v.getEpochKeys(EpochID{Operator: dealer.Operator, Epoch: dealer.Epoch})
+		if err != nil {
+			return nil, err
+		}
+		proofs = proofs.AppendProof(keys)
+	}
+	return proofs, nil
+}
+
 func (v *View) getEpochKeys(id EpochID) (*Operator, *protocol.EpochKeys, error) {
 	if operator := v.Registry.FindOperator(id.Operator); operator != nil {
 		if epoch := operator.FindEpoch(id.Epoch); epoch != nil {

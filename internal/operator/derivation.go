@@ -43,7 +43,7 @@ func deriveShare(outcome *protocol.Outcome, receiver *protocol.Receiver, signing
 	if d.err = d.createReceiver(epochs); d.err != nil {
 		return d
 	}
-	d.evidence = d.receiver.AuditReceipts(record)
+	d.evidence = d.receiver.AuditReceipts(record, outcome.ExchangeProofs)
 	switch d.share, d.err = d.receiver.DeriveShare(record); {
 	case d.err == nil:
 		d.entry.CanConfirm = record.Dispute != nil && record.Dispute.GetRecipients().Contains(index)

@@ -165,7 +165,8 @@ type issuedKey struct {
 }
 
 func (f *fixture) commitRecord(session *protocoltest.Session, record *protocol.KeyRecord, recovery *protocol.Recovery) issuedKey {
-	f.outcomes = append(f.outcomes, &protocol.Outcome{LedgerIndex: uint64(len(f.outcomes) + 1), Descriptor: *session.Descriptor, Record: record, Recovery: recovery})
+	f.outcomes = append(f.outcomes, &protocol.Outcome{LedgerIndex: uint64(len(f.outcomes) + 1), Descriptor: *session.Descriptor, Record: record, Recovery: recovery,
+		ExchangeProofs: session.Signed.ExchangeProofs})
 	return issuedKey{session, record}
 }
 

@@ -32,10 +32,10 @@ func requireNoVerdict(t *testing.T, evidence *protocol.Evidence, reason string) 
 func TestInvalidShareConvictsTheDealer(t *testing.T) {
 	runOnCurves(t, func(t *testing.T, _ *protocoltest.Cluster, s *protocoltest.Session) {
 		dealing := s.CorruptShares(2, 0b100, 1)
-		if parsed, evidence := s.Receivers[0].CheckDealing(dealing); parsed == nil || evidence != nil {
+		if parsed, evidence := s.Receivers[0].CheckDealing(dealing, s.Signed.ExchangeProofs); parsed == nil || evidence != nil {
 			t.Fatal("member 1 refused a valid share")
 		}
-		_, evidence := s.Receivers[2].CheckDealing(dealing)
+		_, evidence := s.Receivers[2].CheckDealing(dealing, s.Signed.ExchangeProofs)
 		requireVerdict(t, evidence, protocol.OffenseInvalidShare, s.GetDealer(2))
 
 		// The dealer cannot turn the complaint against its accuser with a valid dealing or receipt.
@@ -82,7 +82,7 @@ func TestMalformedDealingsConvictTheDealer(t *testing.T) {
 			"non-canonical scalar": s.SignDealing(1, constant, slices.Concat(body[:len(body)-group.ScalarSize], slices.Repeat([]byte{0xff}, group.ScalarSize))),
 		} {
 			t.Run(name, func(t *testing.T) {
-				_, evidence := s.Receivers[3].CheckDealing(dealing)
+				_, evidence := s.Receivers[3].CheckDealing(dealing, s.Signed.ExchangeProofs)
 				requireVerdict(t, evidence, protocol.OffenseMalformedDealing, s.GetDealer(1))
 			})
 		}
@@ -121,7 +121,7 @@ func FuzzEvidenceNeverConvictsAnHonestOperator(f *testing.F) {
 	cluster := protocoltest.NewCluster(4, 4, 3)
 	for _, curve := range protocoltest.Curves {
 		s := cluster.NewSession(curve)
-		_, complaint := s.Receivers[1].CheckDealing(s.CorruptShares(1, 0b10, 1))
+		_, complaint := s.Receivers[1].CheckDealing(s.CorruptShares(1, 0b10, 1), s.Signed.ExchangeProofs)
 		justified := s.NewDealingEvidence(s.Dealings[2])
 		justified.Justification = s.Justify(3, 0b10)
 		for _, seed := range []*protocol.Evidence{complaint, justified, s.NewEquivocationEvidence(s.Dealings[2].Header, s.Dealings[3].Header)} {

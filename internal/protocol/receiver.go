@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
@@ -42,8 +43,9 @@ func (k *Keyring) NewReceiver(session *Session) (*Receiver, error) {
 }
 
 // CheckDealing returns the parsed dealing if it holds a valid share for this member, and otherwise
-// evidence against its dealer. It returns neither if the dealer did not sign the dealing.
-func (r *Receiver) CheckDealing(dealing *Dealing) (*ParsedDealing, *Evidence) {
+// evidence against its dealer. It returns neither if the dealer did not sign the dealing, or if the
+// share is invalid and proofs lacks a valid proof for the dealer.
+func (r *Receiver) CheckDealing(dealing *Dealing, proofs ExchangeProofs) (*ParsedDealing, *Evidence) {
 	s := r.Session
 	if s.AuthenticateDealing(dealing) != nil {
 		return nil, nil
@@ -56,6 +58,9 @@ func (r *Receiver) CheckDealing(dealing *Dealing) (*ParsedDealing, *Evidence) {
 	if parsed.Commitments.VerifyShare(s.Group, int(r.Index), share) {
 		return parsed, nil
 	}
+	if !s.verifyExchangeProof(dealing.Header.Dealer, proofs) {
+		return nil, nil
+	}
 	evidence := s.NewDealingEvidence(dealing)
 	evidence.Complaint = r.CreateComplaint(dealing.Header.Dealer, s.ComputeHeaderDigest(&dealing.Header))
 	return nil, evidence
@@ -63,6 +68,7 @@ func (r *Receiver) CheckDealing(dealing *Dealing) (*ParsedDealing, *Evidence) {
 
 // CreateComplaint reveals the secret that this member shares with dealer. It ejects this member unless
 // subject is the digest of an authentic header or receipt that holds an invalid share for it.
+// The dealer's exchange key must have a verified proof of possession: see ExchangeProofs.
 func (r *Receiver) CreateComplaint(dealer Index, subject Digest) *Complaint {
 	s, g, secret := r.Session, group.Ed25519Group, r.keyring.scalars[purposeExchange]
 	dealerKey, _ := decodeExchangeKey(s.GetDealer(dealer)) // NewReceiver has decoded it.
@@ -183,8 +189,11 @@ func (r *Receiver) listInvalidReceipts(record *KeyRecord) (found []*Evidence) {
 
 // AuditReceipts returns evidence against each qualified dealer that gave this member an invalid share
 // while it was absent. Errors can cancel, so callers audit a record even if its share is valid.
-func (r *Receiver) AuditReceipts(record *KeyRecord) []*Evidence {
-	found := r.listInvalidReceipts(record)
+// It skips a dealer for which proofs lacks a valid proof.
+func (r *Receiver) AuditReceipts(record *KeyRecord, proofs ExchangeProofs) []*Evidence {
+	found := slices.DeleteFunc(r.listInvalidReceipts(record), func(evidence *Evidence) bool {
+		return !r.Session.verifyExchangeProof(evidence.Header.Dealer, proofs)
+	})
 	for _, evidence := range found {
 		evidence.Complaint = r.CreateComplaint(evidence.Header.Dealer, r.Session.ComputeReceiptDigest(&evidence.Header, evidence.Receipt))
 	}

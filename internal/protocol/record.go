@@ -146,6 +146,8 @@ type Outcome struct {
 	Recovery *Recovery
 	// AbortedHeaders lists the headers that the referee held when it aborted the session.
 	AbortedHeaders []Header
+	// ExchangeProofs is set if the record is disputed.
+	ExchangeProofs ExchangeProofs
 }
 
 // Transcode implements wire.Value.
@@ -155,6 +157,7 @@ func (o *Outcome) Transcode(c *wire.Codec) {
 	wire.Optional(c, &o.Record)
 	wire.Optional(c, &o.Recovery)
 	wire.List(c, &o.AbortedHeaders, MaxCommitteeSize)
+	o.ExchangeProofs.Transcode(c)
 }
 
 // ListKnownHeaders returns every header that the referee held when it closed the session.

@@ -181,6 +181,8 @@ type SignedDescriptor struct {
 	Approvals []Approval
 	// Credentials holds those of Descriptor.Members for a reshare, and is empty otherwise.
 	Credentials []Credential
+	// ExchangeProofs is outside the approvals, and may be empty. A member needs it only to complain.
+	ExchangeProofs ExchangeProofs
 }
 
 // Transcode implements wire.Value.
@@ -188,6 +190,7 @@ func (d *SignedDescriptor) Transcode(c *wire.Codec) {
 	d.Descriptor.Transcode(c)
 	wire.List(c, &d.Approvals, RefereeCount)
 	wire.List(c, &d.Credentials, MaxCommitteeSize)
+	d.ExchangeProofs.Transcode(c)
 }
 
 // ComputeApprovalDigest returns what a referee replica signs for the session with this context.

@@ -68,6 +68,10 @@ func (l *leader) startSession(opened *ledger.Session, isResumed bool) {
 	s.approvalDigest = protocol.ComputeApprovalDigest(descriptor.ComputeContext())
 	s.signed = &protocol.SignedDescriptor{Descriptor: *descriptor,
 		Approvals: []protocol.Approval{{Signer: uint8(l.id - 1), Signature: l.options.Keys.SigningKey.Sign(s.approvalDigest)}}}
+	if s.signed.ExchangeProofs, err = view.ListExchangeProofs(descriptor); err != nil {
+		l.stopOnError(err)
+		return
+	}
 	if !descriptor.IsReshare() {
 		l.arbitrateSession(s)
 		return

@@ -130,6 +130,7 @@ func (c *Cluster) LoadSession(descriptor *protocol.Descriptor, previousShares []
 			previousShare, signerCount = previousShares[index-1], protocol.ReshareQuorum
 			s.Signed.Credentials = append(s.Signed.Credentials, member.Credential)
 		}
+		s.Signed.ExchangeProofs = s.Signed.ExchangeProofs.AppendProof(&c.GetOperator(s.GetDealer(index)).Credential.EpochKeys)
 		dealer := Require(c.GetOperator(s.GetDealer(index)).Keyring.NewDealer(s.Session, previousShare))
 		s.Dealers, s.Dealings = append(s.Dealers, dealer), append(s.Dealings, dealer.CreateDealing())
 		s.Receivers = append(s.Receivers, Require(member.Keyring.NewReceiver(s.Session)))

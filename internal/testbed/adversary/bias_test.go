@@ -91,7 +91,7 @@ func selectValidShares(s *protocoltest.Session, honest, altered *protocol.Parsed
 
 func requireMalformed(t *testing.T, s *protocoltest.Session, dealing *protocol.Dealing, reason string) {
 	t.Helper()
-	_, evidence := s.Receivers[0].CheckDealing(s.SignDealing(dealing.Header.Dealer, dealing.Header.Constant, dealing.Body))
+	_, evidence := s.Receivers[0].CheckDealing(s.SignDealing(dealing.Header.Dealer, dealing.Header.Constant, dealing.Body), s.Signed.ExchangeProofs)
 	if evidence == nil {
 		t.Fatal("member 1 accepted the dealing")
 	}

@@ -1,0 +1,56 @@
+package dkg_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+)
+
+func TestRejectedVerdictDoesNotDiscardOtherEvidenceAgainstTheCulprit(t *testing.T) {
+	cluster := protocoltest.NewCluster(7, 7, 5)
+	h, s := newHarness(t, cluster), cluster.NewSession(group.Ed25519)
+	foreignDescriptor := *s.Descriptor
+	foreignDescriptor.ClusterID[0]++
+	foreign := *s
+	foreign.Session = protocoltest.Require(protocol.NewSession(&foreignDescriptor))
+
+	// The culprit's evidence against itself passes Judge, but the ledger rejects its cluster ID.
+	culprit := s.GetDealer(1).SigningKey
+	h.arbiter.HandleMessage(culprit, &message.EvidenceSubmission{Culprit: culprit, Evidence: *foreign.NewDealingEvidence(foreign.SignDealing(1, nil, nil))})
+	h.arbiter.HandleMessage(s.GetMember(2).SigningKey, &message.EvidenceSubmission{Culprit: culprit, Evidence: *s.NewDealingEvidence(s.SignDealing(1, nil, nil))})
+	h.loop.Advance(time.Second)
+	h.requireEjected(s, 0b1, protocol.OffenseMalformedDealing)
+}
+
+func TestReshareMemberIgnoresACombinationCheck(t *testing.T) {
+	cluster := protocoltest.NewCluster(14, 7, 5)
+	h, previous := newHarness(t, cluster), cluster.NewSession(group.Ed25519)
+	s := cluster.NewReshare(previous, previous.IssueUnanimous(), 7)
+	// The check is computed from the valid dealing, and the update carries an invalid one.
+	weights := protocoltest.Require(protocol.DrawCheckWeights(protocoltest.NewRandom("weights"), 1))
+	checks := s.NewCombinationChecks([]*protocol.ParsedDealing{protocoltest.Require(s.ParseDealing(s.Dealings[0]))}, weights)
+	update := &message.DisputeUpdate{Signed: s.Signed, Held: 0b1, Dealings: []protocol.Dealing{*s.CorruptShares(1, 0b1, 1)}, Check: &checks[0]}
+	h.members[s.GetMember(1).SigningKey].HandleMessage(h.leader, update)
+	h.loop.Advance(time.Second)
+	h.requireEjected(s, 0b1, protocol.OffenseInvalidShare)
+}
+
+func TestCoordinatorCannotSuppressAComplaintByRemovingExchangeProofs(t *testing.T) {
+	runVariants(t, func(t *testing.T, h *harness, s *protocoltest.Session) {
+		s.Dealings[0] = s.CorruptShares(1, 0b10, 1)
+		stripped := *s.Signed
+		stripped.ExchangeProofs = nil
+		h.filter = func(e *envelope) {
+			if _, isRequest := e.Message.(*message.DealRequest); isRequest {
+				e.Message = &message.DealRequest{Signed: &stripped}
+			}
+			substituteDealings(s, e)
+		}
+		h.requireKey(s, allSeven&^0b1)
+		h.requireEjected(s, 0b1, protocol.OffenseInvalidShare)
+	})
+}
