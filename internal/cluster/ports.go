@@ -14,13 +14,13 @@ import (
 
 // A local cluster takes its ports in blocks. It reserves a block by listening on the block's first
 // port for as long as it is open, so concurrent clusters never choose the same port, even while a
-// node is down. The range lies below the default ephemeral ports of Linux and macOS, so the kernel
+// node is down. The range lies below the ephemeral ports, which some hosts start at 16384, so the kernel
 // does not give a stopped node's port to an outgoing connection.
 const (
 	loopbackHost   = "127.0.0.1"
 	portBlockSize  = 32
 	firstPortBlock = 10240 / portBlockSize
-	portBlockCount = 32768/portBlockSize - firstPortBlock
+	portBlockCount = 16384/portBlockSize - firstPortBlock
 )
 
 var loopbackAddressPattern = regexp.MustCompile(regexp.QuoteMeta(loopbackHost) + `:\d+`)

@@ -68,7 +68,7 @@ func (n *Node) describeRejoin() string {
 	}
 	if n.rejoin.refused {
 		return fmt.Sprintf("waiting for %d disks that hold this cluster's history, but only %d of %d do; "+
-			"reattach the missing disks, or run `keyforge referee restore` and `keyforge referee recover --accept-loss`",
+			"reattach the missing disks, or run `keyforge referee restore` and `keyforge referee recover --from-backup`",
 			QuorumSize, n.rejoin.initializedCount, ReplicaCount)
 	}
 	return "comparing logs with the other replicas"
