@@ -1,0 +1,109 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
+)
+
+const (
+	requestCount = 12
+	// vaultCount is small enough that some requests name the same vault.
+	vaultCount     = 12
+	readCount      = 100
+	attemptTimeout = 5 * time.Second
+	maxRetryDelay  = 400 * time.Millisecond
+)
+
+// request is a client's call, which it retries until a referee acknowledges it.
+type request struct {
+	owner ledger.Owner
+	curve group.ID
+	// minGeneration is 0 for a create. A reshare requests that generation.
+	minGeneration uint32
+}
+
+func (s *simulation) scheduleClients() {
+	for range requestCount {
+		owner := ledger.Owner{Tenant: drawElement(s, s.genesis.Tenants).Name, VaultID: fmt.Sprint("vault-", s.random.IntN(vaultCount))}
+		r, start := request{owner: owner, curve: drawElement(s, protocoltest.Curves)}, s.drawDuration(faultDuration)
+		s.requestTimes = append(s.requestTimes, start)
+		s.pendingRequestCount++
+		s.clock.Schedule(start, func() { s.attemptRequest(r) })
+	}
+	for range readCount {
+		s.clock.Schedule(s.drawDuration(faultDuration), s.readLedger)
+	}
+}
+
+func (s *simulation) attemptRequest(r request) {
+	p := s.findLeader().process
+	retry := func() { s.clock.Schedule(s.drawDuration(maxRetryDelay), func() { s.attemptRequest(r) }) }
+	if p == nil {
+		retry()
+		return
+	}
+	isFinished, cancel := false, func() {}
+	timeout := s.clock.Schedule(attemptTimeout, func() {
+		isFinished = true
+		p.Schedule(0, func() { cancel() })
+		retry()
+	})
+	done := func(err error) {
+		if isFinished {
+			return
+		}
+		isFinished = true
+		timeout.Stop()
+		s.logger.Debug("response", "node", p.node.name, "vault", r.owner, "generation", r.minGeneration, "error", err)
+		if err != nil {
+			retry()
+		} else {
+			s.finishRequest(r, p)
+		}
+	}
+	p.Schedule(0, func() {
+		if r.minGeneration == 0 {
+			cancel = p.referee.CreateKey(r.owner, r.curve, admission.PriorityLive, done)
+		} else {
+			cancel = p.referee.ReshareKey(r.owner, r.minGeneration-1, done)
+		}
+	})
+}
+
+// finishRequest records the key that p has acknowledged, and sometimes continues with a reshare.
+func (s *simulation) finishRequest(r request, p *process) {
+	s.monitorReferee(p.node)
+	s.reportViolation(s.history.acknowledgeKey(p.getView(), r.owner, r.minGeneration))
+	if !s.drawBool(0.2) {
+		s.pendingRequestCount--
+		return
+	}
+	r.minGeneration++
+	s.clock.Schedule(s.drawDuration(time.Second), func() { s.attemptRequest(r) })
+}
+
+// readLedger checks that a linearizable read shows all that any client saw before the read started.
+func (s *simulation) readLedger() {
+	p, expected := drawElement(s, s.referees).process, s.history.acknowledged
+	if p == nil {
+		return
+	}
+	p.Schedule(0, func() {
+		p.referee.RequestReadBarrier(func(err error) {
+			if err != nil {
+				return
+			}
+			s.result.Reads++
+			s.monitorReferee(p.node)
+			if err := expected.checkView(p.getView()); err != nil {
+				s.reportViolation(fmt.Errorf("linearizable read from %s: %w", p.node.name, err))
+			}
+			s.history.acknowledgeView(p.getView())
+		})
+	})
+}

@@ -1,0 +1,122 @@
+package simulation
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+
+	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/operator/sharestore"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/replication"
+)
+
+// checkConvergence returns the first liveness condition that does not hold yet.
+func (s *simulation) checkConvergence() error {
+	for _, n := range s.nodes {
+		if n.process == nil {
+			return fmt.Errorf("%s is down", n.name)
+		}
+	}
+	for _, n := range s.referees {
+		if reason := n.process.referee.GetReplica().GetStatus().WaitingFor; reason != "" {
+			return fmt.Errorf("%s is %s", n.name, reason)
+		}
+		if size := n.process.getView().Size; size != uint64(len(s.history.entries)) {
+			return fmt.Errorf("%s has %d ledger entries, expected %d", n.name, size, len(s.history.entries))
+		}
+	}
+	view := s.referees[0].process.getView()
+	if s.pendingRequestCount > 0 || view.Counters.OpenSessions > 0 {
+		return fmt.Errorf("%d requests are pending and %d sessions are open", s.pendingRequestCount, view.Counters.OpenSessions)
+	}
+	return s.visitCurrentKeys(view, func(key *ledger.Key) error {
+		return s.visitHonestShares(key, func(*node, *sharestore.Entry) error { return nil })
+	})
+}
+
+// checkFinalState runs the checks that need a converged cluster.
+func (s *simulation) checkFinalState() error {
+	view := s.referees[0].process.getView()
+	result, counters := &s.result, view.Counters
+	result.Keys, result.Reshares, result.Verdicts = counters.Keys, counters.Reshares, uint64(len(view.Registry.Verdicts))
+	result.Disputed, result.Aborted = counters.DisputedSessions, counters.AbortedSessions
+	expectedRows := readLedgerRows(s.referees[0].disk.getStorage().State)
+	for _, n := range s.referees {
+		if err := s.history.acknowledged.checkView(n.process.getView()); err != nil {
+			return fmt.Errorf("final ledger of %s: %w", n.name, err)
+		}
+		if !maps.EqualFunc(readLedgerRows(n.disk.getStorage().State), expectedRows, bytes.Equal) {
+			return fmt.Errorf("the state stores of %s and %s differ", n.name, s.referees[0].name)
+		}
+	}
+	return s.visitCurrentKeys(view, s.checkShares)
+}
+
+func readLedgerRows(store kv.Reader) map[string][]byte {
+	rows := make(map[string][]byte)
+	_ = store.Scan(nil, []byte{replication.ReservedKeyPrefix}, func(key, value []byte) (bool, error) { // Only the visitor can fail.
+		rows[string(key)] = bytes.Clone(value)
+		return true, nil
+	})
+	return rows
+}
+
+func (s *simulation) visitCurrentKeys(view *ledger.View, visit func(*ledger.Key) error) error {
+	for _, tenant := range s.genesis.Tenants {
+		for _, vault := range protocoltest.Require(view.ListVaults(tenant.Name, "", vaultCount)) {
+			if err := visit(protocoltest.Require(view.GetKey(vault.GetCurrentGeneration()))); err != nil {
+				return fmt.Errorf("generation %d of vault %v: %w", len(vault.Generations)-1, vault.Owner, err)
+			}
+		}
+	}
+	return nil
+}
+
+// visitHonestShares fails unless every honest member's database holds a share of that generation.
+func (s *simulation) visitHonestShares(key *ledger.Key, visit func(*node, *sharestore.Entry) error) error {
+	for index, member := range key.Session.Members {
+		n := s.operators[member.Operator]
+		if n == s.coalition.cheater {
+			continue
+		}
+		store := protocoltest.Require(sharestore.Open(n.disk[0].Clone(), sharestore.Owner{ClusterID: s.genesis.ClusterID, SigningKey: n.key}))
+		entry := protocoltest.Require(store.GetEntry(key.Record.PublicKey))
+		if entry == nil || entry.SessionID != key.Session.ID || int(entry.Index) != index+1 || entry.State != sharestore.StateStored {
+			return fmt.Errorf("%s stores no share with index %d", n.name, index+1)
+		}
+		if err := visit(n, entry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkShares verifies the record, and each honest member's share against its commitments.
+func (s *simulation) checkShares(key *ledger.Key) error {
+	session := protocoltest.Require(protocol.NewSession(key.Descriptor))
+	if err := session.VerifyKeyRecord(key.Record, s.genesis.VRFKey); err != nil {
+		return err
+	}
+	commitments := protocoltest.Require(session.DecodeCommitments(&key.Record.Transcript))
+	return s.visitHonestShares(key, func(n *node, entry *sharestore.Entry) error {
+		keys := n.readKeyFile()
+		for _, epoch := range keys.Epochs {
+			if epoch.Epoch != entry.Epoch {
+				continue
+			}
+			share, err := entry.OpenShare(protocol.NewKeyring(s.genesis.ClusterID, keys.SigningKey, epoch.Epoch, protocol.EpochSecret(epoch.Secret)))
+			if err != nil {
+				return fmt.Errorf("decrypt the share of %s: %w", n.name, err)
+			}
+			if !commitments.VerifyShare(session.Group, int(entry.Index), share) {
+				return fmt.Errorf("the share of %s does not match the commitments", n.name)
+			}
+			s.result.Shares++
+			return nil
+		}
+		return fmt.Errorf("the key file of %s lacks epoch %d", n.name, entry.Epoch)
+	})
+}

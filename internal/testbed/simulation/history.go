@@ -1,0 +1,144 @@
+package simulation
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+)
+
+// history is what the run has observed. Every replica must agree with it.
+type history struct {
+	// entries holds each ledger entry as the first replica applied it.
+	entries      [][]byte
+	verdicts     []ledger.Verdict
+	acknowledged acknowledgedState
+}
+
+// acknowledgedState is what clients have seen. A copy is a snapshot, because keys is append-only.
+type acknowledgedState struct {
+	ledgerSize   uint64
+	verdictCount int
+	keys         []acknowledgedKey
+}
+
+type acknowledgedKey struct {
+	owner      ledger.Owner
+	generation uint32
+	publicKey  []byte
+}
+
+func (p *process) getView() *ledger.View { return p.referee.GetLedger().GetView() }
+
+// monitorReferee compares a rejoined replica with the history. It does nothing for any other node.
+func (s *simulation) monitorReferee(n *node) {
+	p := n.process
+	if p == nil || p.referee == nil || !p.referee.GetReplica().GetStatus().Running {
+		return
+	}
+	n.isDamaged = false
+	view := p.getView()
+	if view.Size == p.checkedSize {
+		return
+	}
+	err := s.history.compareEntries(view, p.checkedSize)
+	if err == nil {
+		err = s.checkVerdicts(view)
+	}
+	if p.checkedSize = view.Size; err != nil {
+		s.reportViolation(fmt.Errorf("ledger of %s: %w", n.name, err))
+	}
+}
+
+// compareEntries compares the entries from startIndex with the history, and appends the new ones to it.
+func (h *history) compareEntries(view *ledger.View, startIndex uint64) error {
+	for index := startIndex; index < view.Size; index++ {
+		entry, err := view.GetEntry(index)
+		switch {
+		case err != nil:
+			return err
+		case index == uint64(len(h.entries)):
+			h.entries = append(h.entries, entry)
+		case !bytes.Equal(entry, h.entries[index]):
+			return fmt.Errorf("entry %d differs from the one that was applied first", index)
+		}
+	}
+	return nil
+}
+
+// checkVerdicts requires one order of verdicts, and stored evidence against the cheater for each.
+func (s *simulation) checkVerdicts(view *ledger.View) error {
+	h := &s.history
+	for index, verdict := range view.Registry.Verdicts {
+		if index < len(h.verdicts) {
+			if *verdict != h.verdicts[index] {
+				return fmt.Errorf("verdict %d is %+v, expected %+v", index, *verdict, h.verdicts[index])
+			}
+			continue
+		}
+		h.verdicts = append(h.verdicts, *verdict)
+		ejected := s.operators[verdict.Operator]
+		if ejected != s.coalition.cheater {
+			return fmt.Errorf("honest operator %s was ejected for %v at ledger index %d", ejected.name, verdict.Offense, verdict.LedgerIndex)
+		}
+		evidence, err := view.GetEvidence(verdict.LedgerIndex)
+		if err != nil {
+			return err
+		}
+		if judged, err := evidence.Judge(); err != nil {
+			return fmt.Errorf("evidence at ledger index %d: %w", verdict.LedgerIndex, err)
+		} else if judged.Culprit.SigningKey != ejected.key {
+			return fmt.Errorf("evidence at ledger index %d convicts %s, expected %s", verdict.LedgerIndex, judged.Culprit.SigningKey, ejected.key)
+		}
+	}
+	return nil
+}
+
+func readPublicKey(view *ledger.View, owner ledger.Owner, generation uint32) ([]byte, error) {
+	vault, err := view.FindVault(owner)
+	if err != nil {
+		return nil, err
+	}
+	if int(generation) >= len(vault.Generations) {
+		return nil, fmt.Errorf("vault %v has %d generations, expected at least %d", owner, len(vault.Generations), generation+1)
+	}
+	record, err := view.GetKeyRecord(vault.GetCurrentGeneration().IssueIndex)
+	if err != nil {
+		return nil, err
+	}
+	return record.PublicKey, nil
+}
+
+// acknowledgeKey records the key that a client receives from view.
+func (h *history) acknowledgeKey(view *ledger.View, owner ledger.Owner, generation uint32) error {
+	publicKey, err := readPublicKey(view, owner, generation)
+	if err != nil {
+		return fmt.Errorf("acknowledged request: %w", err)
+	}
+	h.acknowledged.keys = append(h.acknowledged.keys, acknowledgedKey{owner, generation, publicKey})
+	h.acknowledgeView(view)
+	return nil
+}
+
+func (h *history) acknowledgeView(view *ledger.View) {
+	a := &h.acknowledged
+	a.ledgerSize, a.verdictCount = max(a.ledgerSize, view.Size), max(a.verdictCount, len(view.Registry.Verdicts))
+}
+
+// checkView requires that view holds all of the acknowledged state.
+func (a acknowledgedState) checkView(view *ledger.View) error {
+	if verdictCount := len(view.Registry.Verdicts); view.Size < a.ledgerSize || verdictCount < a.verdictCount {
+		return fmt.Errorf("%d entries and %d verdicts, expected at least %d and %d", view.Size, verdictCount, a.ledgerSize, a.verdictCount)
+	}
+	for _, key := range a.keys {
+		publicKey, err := readPublicKey(view, key.owner, key.generation)
+		if err != nil {
+			return fmt.Errorf("acknowledged key is missing: %w", err)
+		}
+		if !slices.Equal(publicKey, key.publicKey) {
+			return fmt.Errorf("the key of vault %v is %x, expected the acknowledged %x", key.owner, publicKey, key.publicKey)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,127 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+const (
+	minMessageDelay = 500 * time.Microsecond
+	// maxReorderDelay bounds the time by which a reordered or duplicated message is late.
+	maxReorderDelay = 3 * time.Second
+)
+
+// conditions apply to every link. The zero value delivers each message once and in order.
+type conditions struct {
+	lossRate, duplicationRate, reorderRate float64
+	maxJitter                              time.Duration
+}
+
+type network struct {
+	conditions
+	links []*link
+}
+
+// link joins two nodes. Its arrays are indexed by the sending end.
+type link struct {
+	ends [2]*node
+	// connection is nil while the link is disconnected.
+	connection *connection
+	// blockedUntil is when the partition of one direction ends.
+	blockedUntil [2]time.Duration
+	// disconnectTime is when the ends detect a partition, if it still lasts.
+	disconnectTime time.Duration
+}
+
+type connection struct {
+	processes   [2]*process
+	lastArrival [2]time.Duration
+}
+
+func (l *link) findEnd(n *node) int {
+	if l.ends[0] == n {
+		return 0
+	}
+	return 1
+}
+
+// createLinks joins the referees with all nodes, and the coordinators with the operators.
+func (s *simulation) createLinks() {
+	for index, first := range s.nodes {
+		for _, second := range s.nodes[index+1:] {
+			if first.role == roleReferee || first.role != second.role {
+				l := &link{ends: [2]*node{first, second}}
+				first.links[second.key], second.links[first.key] = l, l
+				s.network.links = append(s.network.links, l)
+			}
+		}
+	}
+}
+
+// updateLinks closes broken connections and redials, each after a random delay.
+func (s *simulation) updateLinks() {
+	now := s.clock.Now()
+	for _, l := range s.network.links {
+		processes := [2]*process{l.ends[0].process, l.ends[1].process}
+		isBlocked := now < max(l.blockedUntil[0], l.blockedUntil[1])
+		switch {
+		case l.connection != nil:
+			if (l.connection.processes != processes || isBlocked && now >= l.disconnectTime) && s.drawBool(0.7) {
+				l.closeConnection()
+			}
+		case processes[0] != nil && processes[1] != nil && !isBlocked && s.drawBool(0.7):
+			l.connection = &connection{processes: processes}
+			l.notifyEnds(message.Handler.HandleConnect)
+		}
+	}
+}
+
+func (l *link) closeConnection() {
+	if l.connection != nil {
+		l.notifyEnds(message.Handler.HandleDisconnect)
+		l.connection = nil
+	}
+}
+
+func (l *link) notifyEnds(notify func(message.Handler, signature.PublicKey)) {
+	for end, p := range l.connection.processes {
+		p.Schedule(0, func() { notify(p.handler, l.ends[1-end].key) })
+	}
+}
+
+func (s *simulation) sendMessage(from *process, to signature.PublicKey, m message.Message) {
+	l := from.node.links[to]
+	if l == nil || l.connection == nil || !from.isRunning() {
+		return
+	}
+	end, current, now := l.findEnd(from.node), l.connection, s.clock.Now()
+	encoded := message.Append(nil, m)
+	s.result.Messages++
+	for _, field := range [][]byte{binary.BigEndian.AppendUint64(nil, uint64(now)), from.node.key[:4], to[:4], encoded} {
+		s.trace.Write(field)
+	}
+	if current.processes[end] != from || now < l.blockedUntil[end] || s.drawBool(s.network.lossRate) {
+		return
+	}
+	deliver := func() {
+		decoded, err := message.Decode(encoded)
+		if err != nil {
+			s.reportViolation(fmt.Errorf("decode a %T from %s: %w", m, from.node.name, err))
+		} else if receiver := current.processes[1-end]; l.connection == current {
+			receiver.Schedule(0, func() { receiver.handler.HandleMessage(from.node.key, decoded) })
+		}
+	}
+	if s.drawBool(s.network.duplicationRate) {
+		s.clock.Schedule(minMessageDelay+s.drawDuration(maxReorderDelay), deliver)
+	}
+	if s.drawBool(s.network.reorderRate) {
+		s.clock.Schedule(minMessageDelay+s.drawDuration(maxReorderDelay), deliver)
+		return
+	}
+	current.lastArrival[end] = max(current.lastArrival[end], now+minMessageDelay+s.drawDuration(minMessageDelay+s.network.maxJitter))
+	s.clock.Schedule(current.lastArrival[end]-now, deliver)
+}

@@ -1,0 +1,183 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/coordinator"
+	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/operator"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/referee"
+	"github.com/fuller-keyforge/keyforge/internal/replication"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/adversary"
+)
+
+const defaultMaxOffloadDelay = 2 * time.Millisecond
+
+type role int
+
+const (
+	roleReferee role = iota
+	roleCoordinator
+	roleOperator
+)
+
+// disk holds a referee's log and state stores, an operator's database, or nothing for a coordinator.
+type disk []*kv.Memory
+
+func newEmptyDisk(storeCount int) (d disk) {
+	for range storeCount {
+		d = append(d, kv.NewMemory())
+	}
+	return d
+}
+
+func (d disk) cloneStores() (clone disk) {
+	for _, store := range d {
+		clone = append(clone, store.Clone())
+	}
+	return clone
+}
+
+func (d disk) getStorage() replication.Storage { return replication.Storage{Log: d[0], State: d[1]} }
+
+// node is the state of one machine, which outlives its processes.
+type node struct {
+	name string
+	role role
+	key  signature.PublicKey
+	// keyFile is the encoded key file. No fault damages it.
+	keyFile []byte
+	disk    disk
+	// oldDisks holds earlier copies of disk.
+	oldDisks []disk
+	// isDamaged is set from the replacement of a referee's disk until the replica has rejoined.
+	isDamaged bool
+	// process is nil while the node is down.
+	process         *process
+	links           map[signature.PublicKey]*link
+	wallClockOffset time.Duration
+	maxOffloadDelay time.Duration
+}
+
+func (n *node) readKeyFile() *identity.KeyFile {
+	return protocoltest.Require(identity.DecodeKeyFile(n.keyFile))
+}
+
+func (n *node) updateKeyFile(update func(*identity.KeyFile) error) (*identity.KeyFile, error) {
+	keys := n.readKeyFile()
+	if err := update(keys); err != nil {
+		return nil, err
+	}
+	n.keyFile = protocoltest.Require(keys.Encode())
+	return keys, nil
+}
+
+func (s *simulation) createNodes() {
+	s.genesis = protocoltest.NewCluster(operatorCount, committeeSize, threshold).Genesis
+	s.genesis.ProtocolVersion = protocol.Version(1 + s.random.IntN(int(protocol.LatestVersion)))
+	secret := identity.Secret(protocol.ComputeDigest("simulation-referee-secret", fmt.Append(nil, s.result.Seed)))
+	s.genesis.VRFKey = (&identity.KeyFile{RefereeSecret: &secret}).DeriveVRFKey().Public()
+	if s.drawBool(0.5) {
+		// These limits make log compaction and state transfers in several chunks frequent.
+		s.limits = replication.Limits{MinLogBytes: 1 << 10, MaxLogBytes: 8 << 10, ChunkBytes: 4 << 10}
+	}
+	for _, party := range s.genesis.Referees {
+		n := s.addNode(party.Name, roleReferee, 2, &secret)
+		s.reportViolation(referee.Bootstrap(n.disk.getStorage(), s.genesis))
+		s.referees = append(s.referees, n)
+	}
+	for _, party := range s.genesis.Coordinators {
+		s.coordinators = append(s.coordinators, s.addNode(party.Name, roleCoordinator, 0, nil))
+	}
+	for _, admission := range s.genesis.Operators {
+		s.operators = append(s.operators, s.addNode(admission.Name, roleOperator, 1, nil))
+	}
+}
+
+func (s *simulation) addNode(name string, role role, storeCount int, refereeSecret *identity.Secret) *node {
+	keys := identity.KeyFile{SigningKey: protocoltest.NewKey(name), RefereeSecret: refereeSecret}
+	n := &node{name: name, role: role, key: keys.SigningKey.Public(), keyFile: protocoltest.Require(keys.Encode()),
+		disk: newEmptyDisk(storeCount), links: make(map[signature.PublicKey]*link), maxOffloadDelay: defaultMaxOffloadDelay}
+	s.nodes = append(s.nodes, n)
+	return n
+}
+
+// startNode does nothing if the node is up.
+func (s *simulation) startNode(n *node) {
+	if n.process != nil {
+		return
+	}
+	p := &process{simulation: s, node: n, origin: s.clock.Now()}
+	n.process = p
+	logger := s.logger.With("node", n.name)
+	logger.Info("start")
+	if err := p.createHandler(logger); err != nil {
+		s.reportViolation(fmt.Errorf("start %s: %w", n.name, err))
+		n.process = nil
+	}
+}
+
+// createHandler connects the role's state machine to the process, as its daemon does.
+func (p *process) createHandler(logger *slog.Logger) (err error) {
+	s, n := p.simulation, p.node
+	random := protocoltest.NewRandom(fmt.Sprint(s.random.Uint64()))
+	var sender message.Sender = p
+	interceptor := s.coalition.newInterceptor(adversary.Options{Name: n.name, Genesis: s.genesis, Loop: p, Network: p, Logger: logger})
+	if interceptor != nil {
+		sender = interceptor
+	}
+	switch n.role {
+	case roleReferee:
+		p.referee, err = referee.NewNode(referee.Options{Genesis: s.genesis, Keys: n.readKeyFile(), Storage: n.disk.getStorage(),
+			Loop: p, Sender: sender, Random: random, WallClock: p.readWallClock, Logger: logger,
+			Settings: referee.Settings{Replication: s.limits}, OnFailure: p.handleFailure})
+		if p.handler = p.referee; err == nil {
+			err = p.referee.Start()
+		}
+	case roleCoordinator:
+		p.handler = coordinator.NewNode(coordinator.Options{Genesis: s.genesis, Loop: p, Sender: sender, Random: random, Logger: logger})
+	case roleOperator:
+		p.operator, err = operator.NewNode(context.Background(), operator.Options{Name: n.name, Genesis: s.genesis, Keys: n.readKeyFile(),
+			UpdateKeyFile: n.updateKeyFile, Database: n.disk[0], Loop: p, Sender: sender, Random: random,
+			WallClock: p.readWallClock, Logger: logger, OnFailure: p.handleFailure})
+		p.handler = p.operator
+	}
+	if interceptor != nil && err == nil {
+		p.handler = interceptor.WrapHandler(p.handler)
+	}
+	return err
+}
+
+// handleFailure turns an injected write failure into a crash. Any other failure is a violation.
+func (p *process) handleFailure(err error) {
+	s := p.simulation
+	if !errors.Is(err, kv.ErrWriteFailed) {
+		s.reportViolation(fmt.Errorf("%s failed: %w", p.node.name, err))
+	} else if p.isRunning() {
+		s.restartNode(p.node, s.drawDuration(time.Second))
+	}
+}
+
+// crashNode simulates a power loss: each store loses a random suffix of its unsynced commits.
+func (s *simulation) crashNode(n *node) {
+	s.logger.Info("crash", "node", n.name)
+	s.monitorReferee(n)
+	n.process = nil
+	for index, store := range n.disk {
+		n.disk[index] = store.Crash(s.random.IntN(store.CountUnsynced() + 1))
+	}
+}
+
+func (s *simulation) restartNode(n *node, downtime time.Duration) {
+	s.crashNode(n)
+	s.clock.Schedule(downtime, func() { s.startNode(n) })
+}

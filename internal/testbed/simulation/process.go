@@ -1,0 +1,65 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/operator"
+	"github.com/fuller-keyforge/keyforge/internal/referee"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+// process is one boot of a node. It implements eventloop.Loop and message.Sender.
+type process struct {
+	simulation *simulation
+	node       *node
+	handler    message.Handler
+	// referee or operator is set if the node has that role.
+	referee  *referee.Node
+	operator *operator.Node
+
+	// timers trails the process's monotonic clock, which is zero at the simulation time origin.
+	timers      eventloop.Virtual
+	origin      time.Duration
+	pausedUntil time.Duration
+	// checkedSize is the number of ledger entries that were compared with the history.
+	checkedSize uint64
+}
+
+func (p *process) isRunning() bool { return p.node.process == p }
+
+// Now implements eventloop.Loop.
+func (p *process) Now() time.Duration { return p.simulation.clock.Now() - p.origin }
+
+// Schedule implements eventloop.Loop. A pause defers the callback, and a crash drops it.
+func (p *process) Schedule(delay time.Duration, callback func()) eventloop.Timer {
+	delay = max(delay, 0)
+	p.simulation.clock.Schedule(delay, p.runDueTimers)
+	return p.timers.Schedule(p.Now()+delay-p.timers.Now(), callback)
+}
+
+// Offload implements eventloop.Loop. Random delays reorder concurrent work.
+func (p *process) Offload(work, done func()) {
+	p.Schedule(p.simulation.drawDuration(p.node.maxOffloadDelay), func() {
+		work()
+		p.Schedule(p.simulation.drawDuration(p.node.maxOffloadDelay/4), done)
+	})
+}
+
+// Send implements message.Sender.
+func (p *process) Send(to signature.PublicKey, m message.Message) { p.simulation.sendMessage(p, to, m) }
+
+func (p *process) runDueTimers() {
+	for p.isRunning() && p.simulation.clock.Now() >= p.pausedUntil && p.timers.Step(p.Now()) {
+	}
+}
+
+func (p *process) pauseFor(duration time.Duration) {
+	p.pausedUntil = max(p.pausedUntil, p.simulation.clock.Now()+duration)
+	p.simulation.clock.Schedule(duration, p.runDueTimers)
+}
+
+func (p *process) readWallClock() time.Time {
+	return startTime.Add(p.simulation.clock.Now() + p.node.wallClockOffset)
+}

@@ -1,0 +1,157 @@
+// Package simulation runs the production state machines of a whole cluster on one thread, with a
+// virtual clock, in-memory disks and an in-memory network. A seed determines the faults and every
+// other choice, so a run can be replayed. docs/testing.md lists the faults and the checks.
+package simulation
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"hash"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/replication"
+)
+
+const (
+	operatorCount = 6
+	committeeSize = 4
+	threshold     = 3
+	// faultDuration is the virtual time during which faults and client requests start.
+	faultDuration = 30 * time.Second
+	// convergenceTimeout is the virtual time after the last fault within which the cluster must converge.
+	convergenceTimeout = 90 * time.Second
+	// monitorInterval separates the comparisons of the replicas' ledgers.
+	monitorInterval = 100 * time.Millisecond
+)
+
+// startTime is the wall clock time at which every run starts.
+var startTime = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// Counters measure what runs have exercised.
+type Counters struct {
+	Faults, Messages, Reads, Keys, Reshares, Disputed, Aborted, Verdicts, Shares uint64
+}
+
+// Result describes one run.
+type Result struct {
+	Seed uint64
+	// Violation is the first failed check, or nil.
+	Violation error
+	// TraceDigest covers the time, the link and the content of every message.
+	TraceDigest protocol.Digest
+	// ConvergenceTime is the virtual time from the end of the faults until all final checks held.
+	ConvergenceTime time.Duration
+	Counters
+}
+
+// simulation is the state of one run.
+type simulation struct {
+	clock   eventloop.Virtual
+	random  *rand.Rand
+	logger  *slog.Logger
+	trace   hash.Hash
+	genesis *protocol.Genesis
+	limits  replication.Limits
+	result  Result
+
+	// nodes is the concatenation of the three roles.
+	nodes, referees, coordinators, operators []*node
+
+	network   network
+	coalition coalition
+	history   history
+	// requestTimes holds the start times of the client requests.
+	requestTimes []time.Duration
+	// pendingRequestCount is the number of client requests without an acknowledgement.
+	pendingRequestCount int
+}
+
+// RunSeed runs the simulation of seed. It writes the faults and all nodes' logs to logOutput, unless that is nil.
+func RunSeed(seed uint64, logOutput io.Writer) Result {
+	s := newSimulation(seed, logOutput)
+	s.scheduleFaults()
+	return s.runToCompletion()
+}
+
+func newSimulation(seed uint64, logOutput io.Writer) *simulation {
+	s := &simulation{random: rand.New(protocoltest.NewRandom(fmt.Sprint("simulation-", seed))), trace: sha256.New(), result: Result{Seed: seed}}
+	s.logger = s.newLogger(logOutput)
+	s.createNodes()
+	s.createLinks()
+	s.drawCheater()
+	s.scheduleClients()
+	return s
+}
+
+func (s *simulation) newLogger(output io.Writer) *slog.Logger {
+	if output == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	replaceTime := func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			return slog.Duration(slog.TimeKey, s.clock.Now())
+		}
+		return attribute
+	}
+	return slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: replaceTime}))
+}
+
+func (s *simulation) runToCompletion() (result Result) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.reportViolation(fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
+		}
+		s.result.TraceDigest = protocol.Digest(s.trace.Sum(nil))
+		result = s.result
+	}()
+	for _, n := range s.nodes {
+		s.startNode(n)
+	}
+	for s.result.Violation == nil && s.clock.Now() < faultDuration {
+		s.advanceClock()
+	}
+	s.endFaults()
+	for s.result.Violation == nil {
+		s.advanceClock()
+		s.result.ConvergenceTime = s.clock.Now() - faultDuration
+		if err := s.checkConvergence(); err == nil {
+			s.reportViolation(s.checkFinalState())
+			break
+		} else if s.result.ConvergenceTime >= convergenceTimeout {
+			s.reportViolation(fmt.Errorf("no convergence within %v of the last fault: %w", convergenceTimeout, err))
+		}
+	}
+	return s.result
+}
+
+func (s *simulation) advanceClock() {
+	s.updateLinks()
+	s.clock.Advance(monitorInterval)
+	for _, n := range s.referees {
+		s.monitorReferee(n)
+	}
+}
+
+// reportViolation ends the run, unless err is nil.
+func (s *simulation) reportViolation(err error) {
+	if err != nil && s.result.Violation == nil {
+		s.logger.Error("violation", "error", err)
+		s.result.Violation = fmt.Errorf("at %v: %w", s.clock.Now(), err)
+	}
+}
+
+// drawDuration returns a uniform duration in [0, limit].
+func (s *simulation) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(s.random.Int64N(int64(limit) + 1))
+}
+
+func (s *simulation) drawBool(probability float64) bool { return s.random.Float64() < probability }
+
+func drawElement[T any](s *simulation, elements []T) T { return elements[s.random.IntN(len(elements))] }

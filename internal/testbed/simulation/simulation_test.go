@@ -1,0 +1,52 @@
+package simulation
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestSeedsKeepPromises(t *testing.T) {
+	seedCount := uint64(12)
+	if testing.Short() {
+		seedCount = 2
+	}
+	for seed := uint64(1); seed <= seedCount; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			if result := RunSeed(seed, nil); result.Violation != nil || result.Keys == 0 || result.Shares == 0 {
+				t.Fatalf("result is %+v, expected keys, shares and no violation", result)
+			}
+		})
+	}
+}
+
+func TestSeedDeterminesRun(t *testing.T) {
+	t.Parallel()
+	first, second, other := RunSeed(7, nil), RunSeed(7, nil), RunSeed(8, nil)
+	if first != second {
+		t.Errorf("the second run of seed 7 is %+v, expected %+v", second, first)
+	}
+	if first.TraceDigest == other.TraceDigest {
+		t.Error("seeds 7 and 8 have the same trace digest")
+	}
+}
+
+func TestChecksDetectViolations(t *testing.T) {
+	for expectedError, corrupt := range map[string]func(*simulation){
+		"differs from the one that was applied first": func(s *simulation) {
+			s.history.entries[1] = nil
+			s.referees[0].process.checkedSize = 0
+		},
+		"expected the acknowledged": func(s *simulation) { s.history.acknowledged.keys[0].publicKey = nil },
+	} {
+		t.Run(expectedError, func(t *testing.T) {
+			t.Parallel()
+			s := newSimulation(1, nil)
+			s.clock.Schedule(faultDuration, func() { corrupt(s) })
+			if err := s.runToCompletion().Violation; err == nil || !strings.Contains(err.Error(), expectedError) {
+				t.Fatalf("violation is %v, expected %q", err, expectedError)
+			}
+		})
+	}
+}

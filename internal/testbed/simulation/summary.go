@@ -1,0 +1,30 @@
+package simulation
+
+import "time"
+
+// Summary is the total of several runs.
+type Summary struct {
+	SeedCount, ViolationCount uint64
+	// MaxConvergenceTime covers the runs without a violation.
+	MaxConvergenceTime time.Duration
+	Counters
+}
+
+// AddResult adds one run to the totals.
+func (s *Summary) AddResult(result Result) {
+	s.SeedCount++
+	if result.Violation != nil {
+		s.ViolationCount++
+	} else {
+		s.MaxConvergenceTime = max(s.MaxConvergenceTime, result.ConvergenceTime)
+	}
+	s.Faults += result.Faults
+	s.Messages += result.Messages
+	s.Reads += result.Reads
+	s.Keys += result.Keys
+	s.Reshares += result.Reshares
+	s.Disputed += result.Disputed
+	s.Aborted += result.Aborted
+	s.Verdicts += result.Verdicts
+	s.Shares += result.Shares
+}
