@@ -124,7 +124,7 @@ func TestOpenClustersNeverSharePorts(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, port := range ports {
-			if seen[port] || port >= 32768 {
+			if seen[port] || port >= 16384 {
 				t.Fatalf("port %d is repeated or ephemeral", port)
 			}
 			seen[port] = true

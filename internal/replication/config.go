@@ -4,7 +4,7 @@
 // A Node is deterministic: it reaches the world only through the ports in its Config.
 // All its methods must be called inside Config.Loop, and it invokes all callbacks
 // there, never before the method that registered them has returned.
-// docs/replication.md specifies the rejoin rule.
+// docs/referee.md specifies the rejoin rule.
 package replication
 
 import (
