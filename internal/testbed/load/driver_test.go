@@ -39,7 +39,10 @@ func findKey(keys []*client.Key, vaultID string) *client.Key {
 }
 
 func (r *fakeReferee) CreateKey(ctx context.Context, vaultID string, options client.CreateOptions) (*client.Key, error) {
-	if r.bug == "never answers" {
+	r.mutex.Lock()
+	isSilent := r.bug == "never answers"
+	r.mutex.Unlock()
+	if isSilent {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
