@@ -143,7 +143,7 @@ func invokePinned[Response pinnedResponse](ctx context.Context, c *Client, call 
 	var pinned *ledger.Checkpoint
 	response, err := invoke(ctx, c.replicas, func(service serviceClient) (Response, error) {
 		pinned = c.pin.latest.Load()
-		return call(service, &keyforgev1.Pin{Size: pinned.Size})
+		return call(service, &keyforgev1.Pin{Size: pinned.Size, Root: pinned.Root[:]})
 	})
 	if err != nil {
 		return response, err

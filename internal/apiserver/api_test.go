@@ -111,6 +111,13 @@ func TestSDKRefusesALedgerThatDoesNotExtendItsPin(t *testing.T) {
 		restored.issueKey(ledger.Owner{Tenant: "alice", VaultID: vaultID}, vaultID, group.Ed25519)
 		_, err = alice.GetKey(t.Context(), vaultID)
 		requireError(t, err, client.ErrLedgerDiverged, "does not extend")
+
+		size = restored.fixture.GetView().Size
+		_, err = alice.CreateKey(t.Context(), "v", client.CreateOptions{})
+		requireError(t, err, client.ErrLedgerDiverged, "does not extend")
+		if actual := restored.fixture.GetView().Size; actual != size {
+			t.Fatalf("a ledger that has regrown to the pinned size issued a second key: its size changed from %d to %d", size, actual)
+		}
 	}
 }
 

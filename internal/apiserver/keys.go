@@ -87,12 +87,10 @@ func (s *server) createKey(ctx context.Context, request *keyforgev1.CreateKeyReq
 	if err != nil {
 		return nil, newArgumentRefusal("%v", err)
 	}
-	view := s.Backend.GetView()
-	if request.GetPin().GetSize() > view.Size {
-		// A ledger that has lost records must not issue a second key for the vault.
-		if view, _, err = s.readLedger(ctx, request.GetPin()); err != nil {
-			return nil, err
-		}
+	// A ledger that has lost records must not issue a second key for the vault, even after it has regrown.
+	view, err := s.checkPin(ctx, request.GetPin())
+	if err != nil {
+		return nil, err
 	}
 	var vault issuedVault
 	if vault.Vault, err = s.getVault(view, owner); err != nil {

@@ -8,6 +8,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -24,7 +25,7 @@ type signedView struct {
 	view       *ledger.View
 	checkpoint *ledger.Checkpoint
 	encoded    []byte
-	proofs     sync.Map // From a pinned size to its *keyforgev1.LedgerProof.
+	proofs     sync.Map // From a pinnedCheckpoint to its *keyforgev1.LedgerProof.
 }
 
 func (s *server) waitForReadBarrier(ctx context.Context) error {
@@ -68,28 +69,71 @@ func (s *server) proveView(view *ledger.View, pin *keyforgev1.Pin) (*keyforgev1.
 	if pin == nil {
 		return nil, nil
 	}
-	if pin.GetSize() > view.Size {
-		return nil, newRefusal(keyforgev1.Reason_REASON_LEDGER_BEHIND,
-			"the ledger has %d entries, but this client has seen %d: the referee was restored from a stale backup", view.Size, pin.GetSize())
+	pinned, err := parsePin(pin)
+	if err != nil {
+		return nil, err
 	}
 	signed, err := s.signView(view)
 	if err != nil {
 		return nil, err
 	}
-	if cached, found := signed.proofs.Load(pin.GetSize()); found {
+	if cached, found := signed.proofs.Load(pinned); found {
 		return cached.(*keyforgev1.LedgerProof), nil
 	}
 	proof := &keyforgev1.LedgerProof{Checkpoint: signed.encoded}
-	if pin.GetSize() > 0 {
-		if proof.ConsistencyProof, err = view.ProveConsistency(pin.GetSize()); err != nil {
-			return nil, err
-		}
+	if proof.ConsistencyProof, err = proveExtension(view, pinned); err != nil {
+		return nil, err
 	}
 	// Clients pin recent sizes, so caching only those bounds the map.
-	if view.Size-pin.GetSize() < maxCachedProofAge {
-		signed.proofs.Store(pin.GetSize(), proof)
+	if view.Size-pinned.size < maxCachedProofAge {
+		signed.proofs.Store(pinned, proof)
 	}
 	return proof, nil
+}
+
+// checkPin returns a view that extends pin. It waits for a read barrier only if the local ledger is shorter than pin.
+func (s *server) checkPin(ctx context.Context, pin *keyforgev1.Pin) (*ledger.View, error) {
+	pinned, err := parsePin(pin)
+	if err == nil && pinned.size > s.Backend.GetView().Size {
+		err = s.waitForReadBarrier(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	view := s.Backend.GetView()
+	_, err = proveExtension(view, pinned)
+	return view, err
+}
+
+// pinnedCheckpoint is a validated Pin. The zero value pins nothing.
+type pinnedCheckpoint struct {
+	size uint64
+	root protocol.Digest
+}
+
+func parsePin(pin *keyforgev1.Pin) (pinned pinnedCheckpoint, err error) {
+	if pin.GetSize() == 0 {
+		return pinned, nil
+	}
+	if len(pin.GetRoot()) != len(pinned.root) {
+		return pinned, newArgumentRefusal("pin.root has %d bytes, expected %d", len(pin.GetRoot()), len(pinned.root))
+	}
+	return pinnedCheckpoint{pin.GetSize(), protocol.Digest(pin.GetRoot())}, nil
+}
+
+// proveExtension returns the consistency proof from pinned to view, or a refusal if view does not extend pinned.
+func proveExtension(view *ledger.View, pinned pinnedCheckpoint) (ledger.Proof, error) {
+	if pinned.size == 0 {
+		return nil, nil
+	}
+	if pinned.size <= view.Size {
+		proof, err := view.ProveConsistency(pinned.size)
+		if err != nil || view.ComputeCheckpoint().VerifyConsistency(&ledger.Checkpoint{Size: pinned.size, Root: pinned.root}, proof) == nil {
+			return proof, err
+		}
+	}
+	return nil, newRefusal(keyforgev1.Reason_REASON_LEDGER_BEHIND,
+		"the ledger of %d entries does not extend the %d that this client has seen: the referee was restored from a stale backup", view.Size, pinned.size)
 }
 
 func parsePageSize(requested uint32) (int, error) {

@@ -21,11 +21,14 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Pin asks for proof that the ledger extends the caller's latest checkpoint.
+// Pin is the caller's latest checkpoint. A ledger that extends it responds with a
+// proof. Any other ledger refuses the request with REASON_LEDGER_BEHIND, and changes nothing.
 type Pin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Size of that checkpoint, or 0 if the caller has none.
-	Size          uint64 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	Size uint64 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	// Its 32-byte root hash. Required unless size is 0.
+	Root          []byte `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -65,6 +68,13 @@ func (x *Pin) GetSize() uint64 {
 		return x.Size
 	}
 	return 0
+}
+
+func (x *Pin) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
 }
 
 // LedgerProof is returned when the request has a pin.
@@ -205,9 +215,10 @@ var File_keyforge_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_keyforge_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18keyforge/v1/ledger.proto\x12\vkeyforge.v1\"\x19\n" +
+	"\x18keyforge/v1/ledger.proto\x12\vkeyforge.v1\"-\n" +
 	"\x03Pin\x12\x12\n" +
-	"\x04size\x18\x01 \x01(\x04R\x04size\"Z\n" +
+	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"Z\n" +
 	"\vLedgerProof\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\fR\n" +
