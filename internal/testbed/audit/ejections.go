@@ -169,6 +169,9 @@ type ExclusionCount struct{ DrawnCount, ExcludedCount int }
 
 // CountExclusions counts the honest members of one key. A member is excluded only if it was running.
 func CountExclusions(key *client.Key, isHonest, isRunning func(operator string) bool) (count ExclusionCount) {
+	if key.Generation > 0 {
+		return count // Its qualified set refers to the previous committee.
+	}
 	for position, name := range key.Committee {
 		if isHonest(name) {
 			count.DrawnCount++

@@ -27,6 +27,7 @@ type benchFlags struct {
 	curve, faultMode                                         string
 	operatorCount, coordinatorCount, concurrency, faultCount int
 	readsPerSecond                                           float64
+	isReshare                                                bool
 }
 
 func newBenchCommand() *cobra.Command {
@@ -61,6 +62,7 @@ The last line is: keys_per_hour=N p99_ms=N cpu_ms_per_key=N`,
 	set.IntVar(&flags.faultCount, "faulty-per-committee", 0, "number of faulty members in every committee")
 	set.StringVar(&flags.faultMode, "fault-mode", "silent", "what faulty members do: silent, or flood (accuse every honest dealer)")
 	set.Float64Var(&flags.readsPerSecond, "reads-per-second", 0, "rate of linearizable key reads beside the creates")
+	set.BoolVar(&flags.isReshare, "reshare", false, "measure reshares of the keys that the first half of the warmup creates")
 	return cmd
 }
 
@@ -82,5 +84,11 @@ func (f *benchFlags) buildScenario() (*scenario.Scenario, error) {
 	}
 	s.Phases = []scenario.Phase{{Duration: scenario.Seconds((f.warmup + f.duration).Seconds()),
 		Concurrency: cmp.Or(f.concurrency, concurrencyPerCore*runtime.NumCPU()), ReadsPerSecond: f.readsPerSecond, ReadZipf: 1.1}}
+	if f.isReshare {
+		creates, reshares := s.Phases[0], s.Phases[0]
+		creates.Duration = scenario.Seconds(f.warmup.Seconds() / 2)
+		reshares.Duration, reshares.Concurrency, reshares.ReshareConcurrency = reshares.Duration-creates.Duration, 0, creates.Concurrency
+		s.Phases = []scenario.Phase{creates, reshares}
+	}
 	return s, command.WithExitStatus(command.ExitUsage, s.Validate())
 }

@@ -31,6 +31,15 @@ func TestBenchPrintsSummaryLast(t *testing.T) {
 	}
 }
 
+func TestScenarioResharesItsKeys(t *testing.T) {
+	scenarioPath := filepath.Join(t.TempDir(), "scenario.json")
+	requireNoError(t, os.WriteFile(scenarioPath, []byte(`{"cluster": {"operators": 40}, "expect": {"keys_issued": {"min": 2}, "keys_not_issued": {"max": 0}},
+		"phases": [{"duration_s": 4, "burst": 1, "reshare_concurrency": 1}]}`), 0o600))
+	if output, err := runProgram(newTestContext(t), programs.Testbed, "run", scenarioPath, "--report", scenarioPath+".report"); err != nil {
+		t.Fatalf("output %s, error %v", output, err)
+	}
+}
+
 func TestLoadAndShareAuditOfRunningCluster(t *testing.T) {
 	ctx, c := startCluster(t)
 	scenarioPath := filepath.Join(t.TempDir(), "scenario.json")

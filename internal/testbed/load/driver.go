@@ -24,6 +24,7 @@ const latestKeyReadFraction = 0.1
 type Service interface {
 	CreateKey(ctx context.Context, vaultID string, options client.CreateOptions) (*client.Key, error)
 	GetKey(ctx context.Context, vaultID string) (*client.Key, error)
+	ReshareKey(ctx context.Context, vaultID string) (*client.Key, error)
 	ListKeys(ctx context.Context, afterVaultID string) iter.Seq2[*client.Key, error]
 	ListVerdicts(ctx context.Context, afterLedgerIndex uint64) iter.Seq2[client.Verdict, error]
 }
@@ -34,7 +35,7 @@ type Tenant struct {
 	Service Service
 }
 
-// Request is the creation of one vault's key. Times are those of the recorder.
+// Request is the creation or a reshare of one vault's key. Times are those of the recorder.
 type Request struct {
 	Vault history.Vault
 	Curve string
@@ -75,6 +76,8 @@ type Driver struct {
 	vaultCounts []int
 	issued      []*Request
 	result      Result
+	// resharedCount is the number of leading elements of issued whose reshare has been requested.
+	resharedCount int
 }
 
 // NewDriver returns a driver whose schedule is relative to the start time of recorder. The first
@@ -109,6 +112,9 @@ func (d *Driver) runPhase(ctx context.Context, index int, start, end time.Durati
 	}
 	for worker := range phase.Concurrency {
 		d.outstanding.Go(func() { d.runClosedLoop(ctx, newRandom(3+worker), index, end) })
+	}
+	for range phase.ReshareConcurrency {
+		d.outstanding.Go(func() { d.runReshareLoop(ctx, index, end) })
 	}
 	var generators sync.WaitGroup
 	generators.Go(func() { d.scheduleCreates(ctx, newRandom(0), index, start, end) })

@@ -24,6 +24,7 @@ const (
 
 // fakeReferee serves one tenant from memory. Each bug that it knows is selected by name.
 type fakeReferee struct {
+	Service    // Nil: no test reshares.
 	bug        string
 	mutex      sync.Mutex
 	ledgerSize uint64

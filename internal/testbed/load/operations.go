@@ -42,6 +42,11 @@ func (d *Driver) createKey(ctx context.Context, request *Request) error {
 		operation.SetKey(key)
 		return nil
 	})
+	return d.completeRequest(request, key, err)
+}
+
+// completeRequest records the result of one call of request, and returns err.
+func (d *Driver) completeRequest(request *Request, key *client.Key, err error) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if err != nil {

@@ -82,6 +82,8 @@ type Phase struct {
 	CreatesPerSecond float64 `json:"creates_per_s"`
 	// Concurrency makes the phase a closed loop with this many outstanding creates.
 	Concurrency int `json:"concurrency,omitempty"`
+	// ReshareConcurrency adds a closed loop with this many outstanding reshares of the run's keys.
+	ReshareConcurrency int `json:"reshare_concurrency,omitempty"`
 	// SaturationFraction sets the create rate relative to the rate of the latest closed-loop phase.
 	SaturationFraction float64 `json:"saturation_fraction,omitempty"`
 	Arrival            Arrival `json:"arrival"`

@@ -118,6 +118,7 @@ func (p *Phase) validate() error {
 		checkRange("duration_s", p.Duration, 0.001, maxSeconds),
 		checkRange("creates_per_s", p.CreatesPerSecond, 0, maxRequestCount),
 		checkRange("concurrency", p.Concurrency, 0, maxRequestCount),
+		checkRange("reshare_concurrency", p.ReshareConcurrency, 0, maxRequestCount),
 		checkRange("saturation_fraction", p.SaturationFraction, 0, 100),
 		checkChoice("arrival", cmp.Or(p.Arrival, Poisson), Poisson, Uniform),
 		checkRange("burst", p.Burst, 0, maxRequestCount),
