@@ -6,7 +6,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"math"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,6 +25,18 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/vss"
 )
 
+// selectOperators returns the operators with these names.
+func selectOperators(c *localcluster.Cluster, names []string) []*cluster.Node {
+	return slices.DeleteFunc(c.ListNodes(cluster.RoleOperator), func(node *cluster.Node) bool { return !slices.Contains(names, node.Name) })
+}
+
+func requireNoVerdicts(t *testing.T, ctx context.Context, c *localcluster.Cluster) {
+	t.Helper()
+	for verdict, err := range c.Administrator.ListVerdicts(ctx, 0) {
+		t.Errorf("verdict %+v, error %v; expected no verdicts", verdict, err)
+	}
+}
+
 // requireValidShares waits until every operator has stored its share of keys.
 func requireValidShares(t *testing.T, ctx context.Context, c *localcluster.Cluster, keys ...*client.Key) {
 	t.Helper()
@@ -35,7 +50,7 @@ func requireValidShares(t *testing.T, ctx context.Context, c *localcluster.Clust
 }
 
 func TestExportedSharesInterpolateWhileRefereeIsDown(t *testing.T) {
-	ctx, c := startCluster(t)
+	ctx, c := startClusterWithPool(t, *poolSize)
 	groups := []group.Group{group.Ed25519Group, group.Secp256k1Group}
 	var keys []*client.Key
 	for _, g := range groups {
@@ -55,7 +70,7 @@ func TestExportedSharesInterpolateWhileRefereeIsDown(t *testing.T) {
 		}
 		var indices []int
 		var shares []group.Scalar
-		for _, node := range c.ListNodes(cluster.RoleOperator) {
+		for _, node := range selectOperators(c, key.Committee) {
 			exported, err := runKeyforge[control.Share](ctx, "share", "export", key.PublicKey.String(), "--config", node.Config)
 			requireNoError(t, err)
 			share, err := g.DecodeScalar(exported.Share)
@@ -74,7 +89,7 @@ func TestExportedSharesInterpolateWhileRefereeIsDown(t *testing.T) {
 }
 
 func TestConcurrentAndRepeatedCreatesReturnOneKey(t *testing.T) {
-	ctx, c := startCluster(t)
+	ctx, c := startClusterWithPool(t, *poolSize)
 	keys := make([]*client.Key, 9)
 	var creates errgroup.Group
 	creates.SetLimit(len(keys) - 1) // The last create starts after another has finished.
@@ -133,14 +148,53 @@ func TestTenKilledMembersAreToleratedAndElevenAreNot(t *testing.T) {
 	second, err := runKeyforge[*client.Key](ctx, arguments...)
 	requireNoError(t, err)
 	requireValidShares(t, ctx, c, first, second)
-	for verdict, err := range c.Administrator.ListVerdicts(ctx, 0) {
-		t.Errorf("verdict %+v, error %v; expected no verdicts", verdict, err)
+	requireNoVerdicts(t, ctx, c)
+}
+
+func TestKeyIsIssuedWithTenMembersKilledAfterTheDraw(t *testing.T) {
+	ctx, c := startClusterWithPool(t, *poolSize)
+	// The committee is unknown before the draw, so the whole pool is paused until the kill.
+	var resumptions []func() error
+	for _, node := range c.ListNodes(cluster.RoleOperator) {
+		resume, err := c.PauseNode(node)
+		requireNoError(t, err)
+		resumptions = append(resumptions, resume)
 	}
+	var key *client.Key
+	var create errgroup.Group
+	create.Go(func() (err error) {
+		key, err = c.Administrator.CreateKey(ctx, "vault", client.CreateOptions{})
+		return err
+	})
+	var committee []string
+	for ; len(committee) == 0; time.Sleep(5 * time.Millisecond) {
+		requireNoError(t, ctx.Err())
+		session, _ := c.Administrator.GetVaultSession(ctx, "vault")
+		for _, member := range session.GetMembers() {
+			committee = append(committee, member.GetOperator())
+		}
+	}
+	victims := selectOperators(c, committee[:10])
+	requireNoError(t, c.KillNodes(victims))
+	for _, resume := range resumptions {
+		requireNoError(t, resume())
+	}
+	requireNoError(t, create.Wait())
+	if !slices.Equal(key.Committee, committee) || len(key.Qualified) != 21 || key.Qualified[0] != 11 {
+		t.Fatalf("committee %v has qualified dealers %v, expected indices 11 to 31 of %v", key.Committee, key.Qualified, committee)
+	}
+	requireNoError(t, c.RestartNodes(victims))
+	requireValidShares(t, ctx, c, key)
+	requireNoVerdicts(t, ctx, c)
 }
 
 func TestInvalidShareEjectsItsDealer(t *testing.T) {
-	result := runScenario(t, 32, `"phases": [{"duration_s": 1, "burst": 3, "verdict_reads_per_s": 20}],
-		"adversaries": [{"behavior": "invalid-share", "operators": 1}]`)
+	// The pool must still fill a committee after the ejection.
+	operatorCount := max(*poolSize, 32)
+	// No committee includes the cheater with a probability below 1e-4.
+	createCount := int(math.Ceil(math.Log(1e-4) / math.Log(1-31/float64(operatorCount))))
+	result := runScenario(t, operatorCount, fmt.Sprintf(`"phases": [{"duration_s": 1, "burst": %d, "verdict_reads_per_s": 20}],
+		"adversaries": [{"behavior": "invalid-share", "operators": 1}]`, createCount))
 	requireAllKeysWithoutViolations(t, result)
 	if result.EjectedCheaters != 1 || result.Injected["invalid-share"] == 0 {
 		t.Fatalf("%d cheaters ejected after %v, expected 1", result.EjectedCheaters, result.Injected)
@@ -148,7 +202,7 @@ func TestInvalidShareEjectsItsDealer(t *testing.T) {
 }
 
 func TestKeysSurviveKillsOfLeaderAndOfEveryProcess(t *testing.T) {
-	result := runScenario(t, 31, `"phases": [{"duration_s": 5, "concurrency": 2, "retry_fraction": 0.3, "reads_per_s": 20, "verdict_reads_per_s": 5}],
+	result := runScenario(t, *poolSize, `"phases": [{"duration_s": 5, "concurrency": 2, "retry_fraction": 0.3, "reads_per_s": 20, "verdict_reads_per_s": 5}],
 		"faults": [{"at_s": 1, "action": "kill", "target": "referee-leader", "duration_s": 1, "disk": "old"},
 			{"at_s": 3.5, "action": "kill", "target": "all", "duration_s": 0}]`)
 	requireAllKeysWithoutViolations(t, result)

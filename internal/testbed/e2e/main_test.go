@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
 	"os"
@@ -27,7 +28,10 @@ import (
 // testTimeout only ends a test that hangs.
 const testTimeout = 2 * time.Minute
 
-var programs localcluster.Programs
+var (
+	programs localcluster.Programs
+	poolSize = flag.Int("operators", 31, "pool size of the tests that do not need every operator in every committee")
+)
 
 // TestMain installs this test binary as both programs. That needs no build, and runs the nodes under
 // the race detector whenever the tests are.
@@ -84,9 +88,13 @@ func parseScenario(t *testing.T, operatorCount int, fields string) *scenario.Sce
 
 // startCluster starts a pool of 31, so that every operator is in every committee.
 func startCluster(t *testing.T, adversaries ...scenario.Adversary) (context.Context, *localcluster.Cluster) {
+	return startClusterWithPool(t, 31, adversaries...)
+}
+
+func startClusterWithPool(t *testing.T, operatorCount int, adversaries ...scenario.Adversary) (context.Context, *localcluster.Cluster) {
 	ctx := newTestContext(t)
 	s := scenario.NewDefault()
-	s.Cluster.Operators, s.Adversaries = 31, adversaries
+	s.Cluster.Operators, s.Adversaries = operatorCount, adversaries
 	c, err := localcluster.Start(ctx, s, localcluster.Options{Programs: programs})
 	requireNoError(t, err)
 	t.Cleanup(func() {
