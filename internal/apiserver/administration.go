@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"net/http"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -13,7 +14,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-const backupChunkSize = 256 << 10
+const (
+	backupChunkSize = 256 << 10
+	// inventoryTimeout covers an operator's scan of all its shares.
+	inventoryTimeout = 5 * time.Minute
+)
 
 func requireAdministrator(ctx context.Context) error {
 	if !getCaller(ctx).isAdministrator {
@@ -80,4 +85,12 @@ func (s *server) RecoverReplica(ctx context.Context, request *keyforgev1.Recover
 		recovery.Intact = append(recovery.Intact, idByName[name])
 	}
 	return new(keyforgev1.RecoverReplicaResponse), s.Backend.RecoverReplica(recovery)
+}
+
+// ListMissingKeys implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) ListMissingKeys(ctx context.Context, _ *keyforgev1.ListMissingKeysRequest) (*keyforgev1.ListMissingKeysResponse, error) {
+	if err := requireAdministrator(ctx); err != nil {
+		return nil, err
+	}
+	return s.Backend.ListMissingKeys(ctx, getResponseTimeout(ctx, inventoryTimeout))
 }

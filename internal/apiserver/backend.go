@@ -49,6 +49,8 @@ type Backend interface {
 	WriteBackup(output io.Writer) error
 	// RecoverReplica applies an administrator's recovery. A recovery that the replica refuses is a Refusal.
 	RecoverReplica(recovery replication.Recovery) error
+	// ListMissingKeys asks the operators for the keys that the local ledger lacks, and waits at most timeout for them.
+	ListMissingKeys(ctx context.Context, timeout time.Duration) (*keyforgev1.ListMissingKeysResponse, error)
 
 	LeaderBackend
 }

@@ -61,7 +61,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 		ownIndex: findParty(options.Genesis.Referees, options.Keys.SigningKey.Public())}
 	s.renderedKeys, _ = lru.New[uint64, *keyforgev1.Key](renderedKeyCount) // Fails only for a size below 1.
 	defer s.peers.closeLinks()
-	if s.identity, err = identity.New(options.Keys.SigningKey, options.Settings.APIHosts...); err != nil {
+	if s.identity, err = identity.NewWithRenewalInterval(options.Keys.SigningKey, time.Duration(options.Settings.CertificateRenewalInterval), options.Settings.APIHosts...); err != nil {
 		return errors.Join(err, listener.Close())
 	}
 	routes := http.NewServeMux()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -74,7 +75,8 @@ func newRecoverCommand() *cobra.Command {
 If a replica is gone for good, name at least three whose disks have lost no write with --intact.
 Naming a disk that was restored or rolled back can lose issued keys.
 
-If fewer than three disks survive, restore a backup, start all five replicas and use --from-backup.`}
+If fewer than three disks survive, restore a backup, start all five replicas and use --from-backup.
+It prints the keys that the operators hold and the backup lacks.`}
 	cmd.Flags().StringSliceVar(&intact, "intact", nil, "replicas whose disks have lost no write")
 	cmd.Flags().BoolVar(&fromBackup, "from-backup", false, "continue from the longest ledger that any of the five replicas holds")
 	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "confirm --from-backup, although later records may be lost")
@@ -85,17 +87,23 @@ If fewer than three disks survive, restore a backup, start all five replicas and
 		request := &keyforgev1.RecoverReplicaRequest{Intact: intact}
 		var targets []int
 		var ledgerSize uint64
+		var longestEndpoint int
 		for endpoint := range call.client.GetEndpointCount() {
 			probe, cancel := context.WithTimeout(ctx, replicaProbeTimeout)
 			status, err := call.client.GetReplicaStatus(probe, endpoint)
 			if cancel(); err == nil && (fromBackup || slices.Contains(intact, status.GetReplica())) {
-				targets, ledgerSize = append(targets, endpoint), max(ledgerSize, status.GetLedgerSize())
+				if targets = append(targets, endpoint); status.GetLedgerSize() > ledgerSize {
+					ledgerSize, longestEndpoint = status.GetLedgerSize(), endpoint
+				}
 			}
 		}
 		if expected := cmp.Or(len(intact), protocol.RefereeCount); len(targets) != expected {
 			return fmt.Errorf("%d of the %d required replicas respond; check their names, and start them", len(targets), expected)
 		}
 		if fromBackup {
+			if err := printMissingKeys(ctx, call, longestEndpoint); err != nil {
+				return err
+			}
 			if !acceptLoss {
 				return describeLoss(ledgerSize, call.client.GetPinnedSize())
 			}
@@ -108,6 +116,9 @@ If fewer than three disks survive, restore a backup, start all five replicas and
 		if err := errors.Join(errs...); err != nil {
 			return err
 		}
+		if call.json {
+			return nil
+		}
 		_, err := fmt.Fprintf(call.stdout, "%d replicas are rejoining; follow them with `keyforge status`.\n", len(targets))
 		return err
 	})
@@ -119,4 +130,28 @@ func describeLoss(ledgerSize, pinnedSize uint64) error {
 		known = fmt.Sprintf("this profile has seen %d more, up to index %d", pinnedSize-ledgerSize, pinnedSize-1)
 	}
 	return fmt.Errorf("the replicas hold %d ledger entries, and any keys and verdicts from that index on would be lost: %s; use a newer backup, or repeat with --accept-loss", ledgerSize, known)
+}
+
+func printMissingKeys(ctx context.Context, call *clientInvocation, endpoint int) error {
+	ctx, cancel := context.WithTimeout(ctx, call.timeout/2) // A silent operator must leave time for the recovery.
+	defer cancel()
+	missing, err := call.client.ListMissingKeys(ctx, endpoint)
+	if err != nil {
+		return fmt.Errorf("list the keys that the replicas lack: %w", err)
+	}
+	return call.printMessage(missing, func() string {
+		var text strings.Builder
+		fmt.Fprintf(&text, "%d of %d operators responded. They hold %d keys or reshares that the replicas lack.\n",
+			missing.GetRespondingOperatorCount(), missing.GetOperatorCount(), len(missing.GetKeys()))
+		for _, key := range missing.GetKeys() {
+			fmt.Fprintf(&text, "  %s  generation %d, ledger index %d, %d holders\n", key.GetPublicKey(), key.GetGeneration(), key.GetLedgerIndex(), key.GetHolderCount())
+		}
+		if missing.GetTruncated() {
+			text.WriteString("The list has reached its limit: more keys may be missing.\n")
+		}
+		if missing.GetRespondingOperatorCount() < missing.GetOperatorCount() {
+			text.WriteString("The other operators may hold more. Wait until they have connected, or raise --timeout.\n")
+		}
+		return text.String()
+	})
 }

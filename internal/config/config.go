@@ -22,6 +22,9 @@ type Node struct {
 	MaxProcs   uint16    `toml:"max_procs,omitempty" usage:"threads that run Go code at once (default: 1 for an operator, otherwise all cores)"`
 	Log        Log       `toml:"log,omitempty"`
 	Telemetry  Telemetry `toml:"telemetry,omitempty"`
+	// MaxProtocolVersion holds the cluster at an older version during an upgrade, so that it can be rolled back.
+	MaxProtocolVersion         uint8    `toml:"max_protocol_version,omitempty" usage:"highest protocol version to advertise (default: the latest of this build)"`
+	CertificateRenewalInterval Duration `toml:"certificate_renewal_interval,omitempty" usage:"age at which the TLS certificate and its key are replaced (default 24h)"`
 }
 
 // Log configures the structured log on standard error.
@@ -72,8 +75,6 @@ type Coordinator struct {
 type Operator struct {
 	Node
 	DataDirectory string `toml:"data_directory" kind:"path" usage:"directory of the encrypted shares and unsent evidence"`
-	// MaxProtocolVersion holds the pool at an older version during an upgrade, so that it can be rolled back.
-	MaxProtocolVersion uint8 `toml:"max_protocol_version,omitempty" usage:"highest protocol version to advertise and take part in (default: the latest of this build)"`
 	// EpochRotationInterval bounds what a stolen key file reveals. It is off by default because each rotation
 	// reshares every key that the operator holds. Set it when the pool has that capacity: see journal/operator-epochs.md.
 	EpochRotationInterval Duration `toml:"epoch_rotation_interval,omitempty" usage:"age at which the epoch secret is replaced, such as 2160h (default: only on request)"`

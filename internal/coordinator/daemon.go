@@ -48,6 +48,7 @@ func RunWithMiddleware(ctx context.Context, settings *config.Coordinator, t *tel
 
 	node := NewNode(Options{
 		Genesis: shell.Genesis, Loop: shell.Loop, Sender: shell.Sender, Random: rand.Reader, Logger: t.Logger,
+		MaxVersion: protocol.Version(settings.MaxProtocolVersion),
 		OnDirectory: func(directory *message.Directory) {
 			shell.ApplyDirectory(directory)
 			for _, removed := range operators.replaceKeys(directory.Operators) {

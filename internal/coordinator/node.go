@@ -3,6 +3,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"log/slog"
@@ -25,6 +26,8 @@ type Options struct {
 	Logger *slog.Logger
 	// OnDirectory, if set, receives the operators that may connect and the addresses that the ledger holds.
 	OnDirectory func(*message.Directory)
+	// MaxVersion is the highest protocol version to advertise. Zero selects protocol.LatestVersion.
+	MaxVersion protocol.Version
 }
 
 // Node is a dkg.Coordinator that follows the referee leader. It implements message.Handler.
@@ -39,7 +42,7 @@ func NewNode(options Options) *Node {
 	return &Node{
 		link: leaderlink.New(leaderlink.Options{
 			Loop: options.Loop, Sender: options.Sender, Referees: options.Genesis.Referees,
-			LatestVersion: protocol.LatestVersion, OnDirectory: options.OnDirectory,
+			LatestVersion: min(cmp.Or(options.MaxVersion, protocol.LatestVersion), protocol.LatestVersion), OnDirectory: options.OnDirectory,
 		}),
 		sessions: dkg.NewCoordinator(dkg.CoordinatorConfig{Genesis: options.Genesis, Loop: options.Loop, Sender: options.Sender, Random: options.Random, Logger: options.Logger}),
 	}

@@ -5,6 +5,7 @@ package daemon
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/config"
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
@@ -74,7 +75,7 @@ func Open(options Options) (*Shell, error) {
 	if err := s.addPeers(options.Coordinators, s.Genesis.Coordinators, transport.RoleCoordinator); err != nil {
 		return nil, err
 	}
-	tlsIdentity, err := identity.New(s.Keys.SigningKey)
+	tlsIdentity, err := identity.NewWithRenewalInterval(s.Keys.SigningKey, time.Duration(options.Node.CertificateRenewalInterval))
 	if err != nil {
 		return nil, err
 	}

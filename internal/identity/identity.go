@@ -7,6 +7,7 @@
 package identity
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -23,8 +24,8 @@ import (
 )
 
 const (
-	// leafRenewalAge is the age at which the next handshake replaces the leaf and its key.
-	leafRenewalAge = 24 * time.Hour
+	defaultRenewalInterval = 24 * time.Hour
+	maxRenewalInterval     = 365 * 24 * time.Hour
 	// maxClockSkew is the clock difference between two peers that a handshake tolerates.
 	maxClockSkew = 72 * time.Hour
 )
@@ -35,6 +36,8 @@ type Identity struct {
 	root  *x509.Certificate
 	hosts []string
 	now   func() time.Time
+	// renewalInterval is the age at which the next handshake replaces the leaf and its key.
+	renewalInterval time.Duration
 
 	mutex    sync.Mutex
 	leaf     *tls.Certificate
@@ -44,6 +47,14 @@ type Identity struct {
 // New returns the identity of key. Its leaf certificates are valid for loopback and for hosts (DNS
 // names or IP addresses), which matters only to clients such as curl that check the host name.
 func New(key *signature.PrivateKey, hosts ...string) (*Identity, error) {
+	return NewWithRenewalInterval(key, 0, hosts...)
+}
+
+// NewWithRenewalInterval is New with the age at which a leaf is replaced. Zero selects 24 hours.
+func NewWithRenewalInterval(key *signature.PrivateKey, interval time.Duration, hosts ...string) (*Identity, error) {
+	if interval > maxRenewalInterval {
+		return nil, fmt.Errorf("certificate_renewal_interval is %v, expected at most %v", interval, maxRenewalInterval)
+	}
 	template := newPermanentTemplate("Keyforge root " + key.Public().String()[:16])
 	template.IsCA, template.MaxPathLenZero = true, true
 	template.KeyUsage = x509.KeyUsageCertSign
@@ -56,7 +67,7 @@ func New(key *signature.PrivateKey, hosts ...string) (*Identity, error) {
 		return nil, fmt.Errorf("parse root certificate: %w", err)
 	}
 	hosts = append([]string{"localhost", "127.0.0.1", "::1"}, hosts...)
-	return &Identity{key: key, root: root, hosts: hosts, now: time.Now}, nil
+	return &Identity{key: key, root: root, hosts: hosts, now: time.Now, renewalInterval: cmp.Or(interval, defaultRenewalInterval)}, nil
 }
 
 // newPermanentTemplate returns a template without expiry (RFC 5280, section 4.1.2.5). It has no
@@ -87,13 +98,13 @@ func (i *Identity) getLeaf() (*tls.Certificate, error) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	now := i.now().Round(0) // peers compare validity with the wall clock, not the monotonic clock
-	if age := now.Sub(i.issuedAt); i.leaf != nil && age >= 0 && age < leafRenewalAge {
+	if age := now.Sub(i.issuedAt); i.leaf != nil && age >= 0 && age < i.renewalInterval {
 		return i.leaf, nil
 	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: "Keyforge node"},
 		NotBefore:   now.Add(-maxClockSkew),
-		NotAfter:    now.Add(leafRenewalAge + maxClockSkew),
+		NotAfter:    now.Add(i.renewalInterval + maxClockSkew),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}

@@ -65,7 +65,7 @@ func TestLeavesRenewWithoutInterruptingConnections(t *testing.T) {
 		t.Fatal(err)
 	}
 	previous := firstClient.ConnectionState().PeerCertificates[0]
-	for _, step := range []time.Duration{time.Hour, leafRenewalAge, time.Hour, 10 * 365 * 24 * time.Hour, -30 * 24 * time.Hour} {
+	for _, step := range []time.Duration{time.Hour, defaultRenewalInterval, time.Hour, 10 * 365 * 24 * time.Hour, -30 * 24 * time.Hour} {
 		now = now.Add(step)
 		client, server, err := connect(t, clientConfig, serverConfig)
 		if err != nil {
@@ -88,7 +88,7 @@ func TestLeavesRenewWithoutInterruptingConnections(t *testing.T) {
 
 func TestWrongCertificatesAreRefused(t *testing.T) {
 	listener, victim, stale := newTestIdentity(t, 1), newTestIdentity(t, 2), newTestIdentity(t, 3)
-	stale.now = func() time.Time { return time.Now().Add(-leafRenewalAge - maxClockSkew - time.Minute) }
+	stale.now = func() time.Time { return time.Now().Add(-defaultRenewalInterval - maxClockSkew - time.Minute) }
 	ownLeaf, ownErr := newTestIdentity(t, 4).getLeaf()
 	expiredLeaf, expiredErr := stale.getLeaf()
 	if err := errors.Join(ownErr, expiredErr); err != nil {

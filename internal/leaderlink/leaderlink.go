@@ -26,7 +26,7 @@ type Options struct {
 	// OnLeader, if set, is called when the leader or its term changes, and when the leader reconnects.
 	// The leader may have lost every earlier message by then.
 	OnLeader func()
-	// OnDirectory, if set, receives each directory of the leader.
+	// OnDirectory, if set, receives each directory of the leader and, while there is none, of any replica.
 	OnDirectory func(*message.Directory)
 }
 
@@ -119,7 +119,7 @@ func (l *Link) HandleMessage(from signature.PublicKey, m message.Message) bool {
 			l.handleAnnouncement(from, m.Term)
 		}
 	case *message.Directory:
-		if l.IsLeader(from) {
+		if _, hasLeader := l.GetLeader(); l.IsLeader(from) || !hasLeader && l.FindReplica(from) >= 0 {
 			l.heartbeat.DirectoryRevision = m.Revision
 			l.options.OnDirectory(m)
 		}

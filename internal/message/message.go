@@ -64,6 +64,9 @@ var prototypes = map[byte]Message{
 	45: (*ApprovalRequest)(nil),
 	46: (*ApprovalResponse)(nil),
 	47: (*ReplicaReport)(nil),
+
+	64: (*InventoryRequest)(nil),
+	65: (*Inventory)(nil),
 }
 
 var typeBytes = func() map[reflect.Type]byte {

@@ -74,9 +74,10 @@ type Node struct {
 	syncer syncer
 
 	// otherLinks holds the connected peers that are not referee replicas.
-	otherLinks   map[signature.PublicKey]bool
-	lookups      []*lookup
-	isRecovering bool
+	otherLinks      map[signature.PublicKey]bool
+	lookups         []*lookup
+	isRecovering    bool
+	isListingShares bool
 }
 
 // NewNode loads the node's state from options.Database. It must be called inside the loop.
@@ -129,8 +130,12 @@ func (n *Node) HandleMessage(from signature.PublicKey, received message.Message)
 }
 
 func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, received message.Message) {
-	if batch, isBatch := received.(*message.OutcomeBatch); isBatch {
-		n.stream.handleBatch(replica, batch)
+	switch received := received.(type) { // A replica whose ledger is refused may still send these.
+	case *message.OutcomeBatch:
+		n.stream.handleBatch(replica, received)
+		return
+	case *message.InventoryRequest:
+		n.handleInventoryRequest(from, received)
 		return
 	}
 	if n.stream.checkReplica(replica) != nil || n.link.HandleMessage(from, received) {

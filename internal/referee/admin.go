@@ -68,6 +68,9 @@ func (l *leader) checkVersionSupport(version protocol.Version) error {
 		return newRefusal(keyforgev1.Reason_REASON_IN_PROGRESS, unavailableRetryDelay, "the new leader is still collecting the nodes' protocol versions")
 	}
 	var outdated []string
+	if l.settings.MaxVersion < version {
+		outdated = append(outdated, l.genesis.Referees[l.id-1].Name)
+	}
 	for position, report := range l.replicaReports {
 		if report != nil && report.LatestVersion < version {
 			outdated = append(outdated, l.genesis.Referees[position].Name)

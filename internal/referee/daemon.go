@@ -111,7 +111,7 @@ func Run(ctx context.Context, settings *config.Referee, t *telemetry.Telemetry) 
 
 func convertSettings(settings *config.Referee) Settings {
 	return Settings{MaxDisputes: int(settings.MaxDisputes), MinFreeDiskBytes: uint64(settings.MinFreeDiskMB) << 20,
-		MinLiveHolders: int(settings.Repair.MinLiveHolders), RepairRate: int(settings.Repair.Rate),
+		MinLiveHolders: int(settings.Repair.MinLiveHolders), RepairRate: int(settings.Repair.Rate), MaxVersion: protocol.Version(settings.MaxProtocolVersion),
 		LostAfter: time.Duration(settings.Repair.LostAfter), SampleInterval: time.Duration(settings.Repair.SampleInterval)}
 }
 

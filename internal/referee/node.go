@@ -72,6 +72,7 @@ type Node struct {
 	connected      map[signature.PublicKey]bool
 	budgets        map[signature.PublicKey]*peerBudgets
 	outcomes       *outcomeServer
+	inventory      inventoryCollector
 	verdictWaiters waiterList
 	isDiskLow      bool
 	isStopped      bool
@@ -208,6 +209,7 @@ func (n *Node) handleLeadershipChange(leadership replication.Leadership) {
 		n.leader = newLeader(n, leadership.Term)
 		n.leader.startTerm()
 	}
+	n.relayDirectoryToAll()
 }
 
 func (n *Node) endTerm() {
@@ -226,6 +228,7 @@ func (n *Node) HandleConnect(peer signature.PublicKey) {
 	if n.leader != nil {
 		n.leader.handleConnect(peer)
 	}
+	n.relayDirectory(peer)
 }
 
 // HandleDisconnect implements message.Handler.
@@ -266,6 +269,8 @@ func (n *Node) handleOperatorMessage(operator *ledger.Operator, received message
 	switch received := received.(type) {
 	case *message.OutcomeRequest:
 		n.outcomes.handleRequest(operator, received)
+	case *message.Inventory:
+		n.inventory.addResponse(operator.ID, received)
 	case *message.OutcomeQuery:
 		n.handleOutcomeQuery(operator.SigningKey, received)
 	default:
@@ -296,7 +301,7 @@ func (n *Node) handleReplicaMessage(from replication.ReplicaID, received message
 }
 
 func (n *Node) newReplicaReport() *message.ReplicaReport {
-	return &message.ReplicaReport{LatestVersion: protocol.LatestVersion, IsDiskLow: n.isDiskLow}
+	return &message.ReplicaReport{LatestVersion: n.settings.MaxVersion, IsDiskLow: n.isDiskLow}
 }
 
 func (n *Node) readRandom(buffer []byte) error {

@@ -24,7 +24,9 @@ type Settings struct {
 	LostAfter time.Duration
 	// SampleInterval separates the possession checks of random keys. The default is 10 seconds.
 	SampleInterval time.Duration
-	Replication    replication.Limits
+	// MaxVersion is the highest protocol version to advertise. The default is protocol.LatestVersion.
+	MaxVersion  protocol.Version
+	Replication replication.Limits
 }
 
 func (s Settings) applyDefaults(genesis *protocol.Genesis) (Settings, error) {
@@ -32,6 +34,7 @@ func (s Settings) applyDefaults(genesis *protocol.Genesis) (Settings, error) {
 	s.MaxDisputes = cmp.Or(s.MaxDisputes, 48)
 	s.MinFreeDiskBytes = cmp.Or(s.MinFreeDiskBytes, 1<<30)
 	s.MinLiveHolders = cmp.Or(s.MinLiveHolders, committeeSize-(committeeSize-threshold)/2)
+	s.MaxVersion = min(cmp.Or(s.MaxVersion, protocol.LatestVersion), protocol.LatestVersion)
 	s.RepairRate = cmp.Or(s.RepairRate, 100)
 	s.LostAfter = cmp.Or(s.LostAfter, 24*time.Hour)
 	s.SampleInterval = cmp.Or(s.SampleInterval, 10*time.Second)

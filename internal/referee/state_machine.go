@@ -108,10 +108,3 @@ func (m *stateMachine) HandleCommit() {
 		n.verdictWaiters.notifyWaiters(nil)
 	}
 }
-
-func (n *Node) publishAddresses() {
-	if registry := n.getView().Registry; n.options.OnDirectory != nil && !slices.Equal(n.addresses, registry.Addresses) {
-		n.addresses = registry.Addresses
-		n.options.OnDirectory(newDirectory(n.genesis, registry, false))
-	}
-}

@@ -76,6 +76,9 @@ const (
 	// KeyforgeServiceRecoverReplicaProcedure is the fully-qualified name of the KeyforgeService's
 	// RecoverReplica RPC.
 	KeyforgeServiceRecoverReplicaProcedure = "/keyforge.v1.KeyforgeService/RecoverReplica"
+	// KeyforgeServiceListMissingKeysProcedure is the fully-qualified name of the KeyforgeService's
+	// ListMissingKeys RPC.
+	KeyforgeServiceListMissingKeysProcedure = "/keyforge.v1.KeyforgeService/ListMissingKeys"
 )
 
 // KeyforgeServiceClient is a client for the keyforge.v1.KeyforgeService service.
@@ -110,6 +113,9 @@ type KeyforgeServiceClient interface {
 	BackUpReferee(context.Context, *BackUpRefereeRequest) (*connect.ServerStreamForClient[BackUpRefereeResponse], error)
 	// Lets the replica that is called rejoin without some of its peers. Administrators only.
 	RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error)
+	// Asks the operators for the keys that were issued or reshared after the last record of the replica
+	// that is called. It needs no quorum, and shows what a restored backup lacks. Administrators only.
+	ListMissingKeys(context.Context, *ListMissingKeysRequest) (*ListMissingKeysResponse, error)
 }
 
 // NewKeyforgeServiceClient constructs a client for the keyforge.v1.KeyforgeService service. By
@@ -213,6 +219,12 @@ func NewKeyforgeServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(keyforgeServiceMethods.ByName("RecoverReplica")),
 			connect.WithClientOptions(opts...),
 		),
+		listMissingKeys: connect.NewClient[ListMissingKeysRequest, ListMissingKeysResponse](
+			httpClient,
+			baseURL+KeyforgeServiceListMissingKeysProcedure,
+			connect.WithSchema(keyforgeServiceMethods.ByName("ListMissingKeys")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -233,6 +245,7 @@ type keyforgeServiceClient struct {
 	submitAdminAction *connect.Client[SubmitAdminActionRequest, SubmitAdminActionResponse]
 	backUpReferee     *connect.Client[BackUpRefereeRequest, BackUpRefereeResponse]
 	recoverReplica    *connect.Client[RecoverReplicaRequest, RecoverReplicaResponse]
+	listMissingKeys   *connect.Client[ListMissingKeysRequest, ListMissingKeysResponse]
 }
 
 // CreateKey calls keyforge.v1.KeyforgeService.CreateKey.
@@ -362,6 +375,15 @@ func (c *keyforgeServiceClient) RecoverReplica(ctx context.Context, req *Recover
 	return nil, err
 }
 
+// ListMissingKeys calls keyforge.v1.KeyforgeService.ListMissingKeys.
+func (c *keyforgeServiceClient) ListMissingKeys(ctx context.Context, req *ListMissingKeysRequest) (*ListMissingKeysResponse, error) {
+	response, err := c.listMissingKeys.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // KeyforgeServiceHandler is an implementation of the keyforge.v1.KeyforgeService service.
 type KeyforgeServiceHandler interface {
 	// Waits until the vault has a key. Idempotent on (tenant, vault_id).
@@ -394,6 +416,9 @@ type KeyforgeServiceHandler interface {
 	BackUpReferee(context.Context, *BackUpRefereeRequest, *connect.ServerStream[BackUpRefereeResponse]) error
 	// Lets the replica that is called rejoin without some of its peers. Administrators only.
 	RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error)
+	// Asks the operators for the keys that were issued or reshared after the last record of the replica
+	// that is called. It needs no quorum, and shows what a restored backup lacks. Administrators only.
+	ListMissingKeys(context.Context, *ListMissingKeysRequest) (*ListMissingKeysResponse, error)
 }
 
 // NewKeyforgeServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -493,6 +518,12 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 		connect.WithSchema(keyforgeServiceMethods.ByName("RecoverReplica")),
 		connect.WithHandlerOptions(opts...),
 	)
+	keyforgeServiceListMissingKeysHandler := connect.NewUnaryHandlerSimple(
+		KeyforgeServiceListMissingKeysProcedure,
+		svc.ListMissingKeys,
+		connect.WithSchema(keyforgeServiceMethods.ByName("ListMissingKeys")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/keyforge.v1.KeyforgeService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case KeyforgeServiceCreateKeyProcedure:
@@ -525,6 +556,8 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 			keyforgeServiceBackUpRefereeHandler.ServeHTTP(w, r)
 		case KeyforgeServiceRecoverReplicaProcedure:
 			keyforgeServiceRecoverReplicaHandler.ServeHTTP(w, r)
+		case KeyforgeServiceListMissingKeysProcedure:
+			keyforgeServiceListMissingKeysHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -592,4 +625,8 @@ func (UnimplementedKeyforgeServiceHandler) BackUpReferee(context.Context, *BackU
 
 func (UnimplementedKeyforgeServiceHandler) RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.RecoverReplica is not implemented"))
+}
+
+func (UnimplementedKeyforgeServiceHandler) ListMissingKeys(context.Context, *ListMissingKeysRequest) (*ListMissingKeysResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.ListMissingKeys is not implemented"))
 }

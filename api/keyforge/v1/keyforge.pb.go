@@ -1924,6 +1924,184 @@ func (*RecoverReplicaResponse) Descriptor() ([]byte, []int) {
 	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{30}
 }
 
+type ListMissingKeysRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMissingKeysRequest) Reset() {
+	*x = ListMissingKeysRequest{}
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMissingKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMissingKeysRequest) ProtoMessage() {}
+
+func (x *ListMissingKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMissingKeysRequest.ProtoReflect.Descriptor instead.
+func (*ListMissingKeysRequest) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{31}
+}
+
+type ListMissingKeysResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In ledger order. A key is listed if more operators report it than a committee may have liars.
+	Keys []*MissingKey `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Operators in the pool, by the replica's ledger.
+	OperatorCount uint32 `protobuf:"varint,2,opt,name=operator_count,json=operatorCount,proto3" json:"operator_count,omitempty"`
+	// Those of them that responded in time.
+	RespondingOperatorCount uint32 `protobuf:"varint,3,opt,name=responding_operator_count,json=respondingOperatorCount,proto3" json:"responding_operator_count,omitempty"`
+	// Set if there are more keys than one response holds.
+	Truncated     bool `protobuf:"varint,4,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMissingKeysResponse) Reset() {
+	*x = ListMissingKeysResponse{}
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMissingKeysResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMissingKeysResponse) ProtoMessage() {}
+
+func (x *ListMissingKeysResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMissingKeysResponse.ProtoReflect.Descriptor instead.
+func (*ListMissingKeysResponse) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ListMissingKeysResponse) GetKeys() []*MissingKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *ListMissingKeysResponse) GetOperatorCount() uint32 {
+	if x != nil {
+		return x.OperatorCount
+	}
+	return 0
+}
+
+func (x *ListMissingKeysResponse) GetRespondingOperatorCount() uint32 {
+	if x != nil {
+		return x.RespondingOperatorCount
+	}
+	return 0
+}
+
+func (x *ListMissingKeysResponse) GetTruncated() bool {
+	if x != nil {
+		return x.Truncated
+	}
+	return false
+}
+
+// MissingKey is the latest generation of a key that the operators hold and the ledger lacks.
+type MissingKey struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey   string                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	Generation  uint32                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	LedgerIndex uint64                 `protobuf:"varint,3,opt,name=ledger_index,json=ledgerIndex,proto3" json:"ledger_index,omitempty"`
+	// Operators that report a share of it.
+	HolderCount   uint32 `protobuf:"varint,4,opt,name=holder_count,json=holderCount,proto3" json:"holder_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissingKey) Reset() {
+	*x = MissingKey{}
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissingKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissingKey) ProtoMessage() {}
+
+func (x *MissingKey) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissingKey.ProtoReflect.Descriptor instead.
+func (*MissingKey) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *MissingKey) GetPublicKey() string {
+	if x != nil {
+		return x.PublicKey
+	}
+	return ""
+}
+
+func (x *MissingKey) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *MissingKey) GetLedgerIndex() uint64 {
+	if x != nil {
+		return x.LedgerIndex
+	}
+	return 0
+}
+
+func (x *MissingKey) GetHolderCount() uint32 {
+	if x != nil {
+		return x.HolderCount
+	}
+	return 0
+}
+
 var File_keyforge_v1_keyforge_proto protoreflect.FileDescriptor
 
 const file_keyforge_v1_keyforge_proto_rawDesc = "" +
@@ -2055,14 +2233,30 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x15RecoverReplicaRequest\x12\x16\n" +
 	"\x06intact\x18\x01 \x03(\tR\x06intact\x12!\n" +
 	"\frestart_term\x18\x02 \x01(\x04R\vrestartTerm\"\x18\n" +
-	"\x16RecoverReplicaResponse*\xb6\x01\n" +
+	"\x16RecoverReplicaResponse\"\x18\n" +
+	"\x16ListMissingKeysRequest\"\xc7\x01\n" +
+	"\x17ListMissingKeysResponse\x12+\n" +
+	"\x04keys\x18\x01 \x03(\v2\x17.keyforge.v1.MissingKeyR\x04keys\x12%\n" +
+	"\x0eoperator_count\x18\x02 \x01(\rR\roperatorCount\x12:\n" +
+	"\x19responding_operator_count\x18\x03 \x01(\rR\x17respondingOperatorCount\x12\x1c\n" +
+	"\ttruncated\x18\x04 \x01(\bR\ttruncated\"\x91\x01\n" +
+	"\n" +
+	"MissingKey\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x01 \x01(\tR\tpublicKey\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\rR\n" +
+	"generation\x12!\n" +
+	"\fledger_index\x18\x03 \x01(\x04R\vledgerIndex\x12!\n" +
+	"\fholder_count\x18\x04 \x01(\rR\vholderCount*\xb6\x01\n" +
 	"\fHolderResult\x12\x1d\n" +
 	"\x19HOLDER_RESULT_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14HOLDER_RESULT_PROVED\x10\x01\x12\x1d\n" +
 	"\x19HOLDER_RESULT_NO_RESPONSE\x10\x02\x12\x18\n" +
 	"\x14HOLDER_RESULT_FAILED\x10\x03\x12\x19\n" +
 	"\x15HOLDER_RESULT_EJECTED\x10\x04\x12\x19\n" +
-	"\x15HOLDER_RESULT_RETIRED\x10\x052\xe3\t\n" +
+	"\x15HOLDER_RESULT_RETIRED\x10\x052\xc1\n" +
+	"\n" +
 	"\x0fKeyforgeService\x12J\n" +
 	"\tCreateKey\x12\x1d.keyforge.v1.CreateKeyRequest\x1a\x1e.keyforge.v1.CreateKeyResponse\x12A\n" +
 	"\x06GetKey\x12\x1a.keyforge.v1.GetKeyRequest\x1a\x1b.keyforge.v1.GetKeyResponse\x12G\n" +
@@ -2080,7 +2274,8 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"GetSession\x12\x1e.keyforge.v1.GetSessionRequest\x1a\x1f.keyforge.v1.GetSessionResponse\x12b\n" +
 	"\x11SubmitAdminAction\x12%.keyforge.v1.SubmitAdminActionRequest\x1a&.keyforge.v1.SubmitAdminActionResponse\x12X\n" +
 	"\rBackUpReferee\x12!.keyforge.v1.BackUpRefereeRequest\x1a\".keyforge.v1.BackUpRefereeResponse0\x01\x12Y\n" +
-	"\x0eRecoverReplica\x12\".keyforge.v1.RecoverReplicaRequest\x1a#.keyforge.v1.RecoverReplicaResponseB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"
+	"\x0eRecoverReplica\x12\".keyforge.v1.RecoverReplicaRequest\x1a#.keyforge.v1.RecoverReplicaResponse\x12\\\n" +
+	"\x0fListMissingKeys\x12#.keyforge.v1.ListMissingKeysRequest\x1a$.keyforge.v1.ListMissingKeysResponseB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"
 
 var (
 	file_keyforge_v1_keyforge_proto_rawDescOnce sync.Once
@@ -2095,7 +2290,7 @@ func file_keyforge_v1_keyforge_proto_rawDescGZIP() []byte {
 }
 
 var file_keyforge_v1_keyforge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keyforge_v1_keyforge_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_keyforge_v1_keyforge_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_keyforge_v1_keyforge_proto_goTypes = []any{
 	(HolderResult)(0),                 // 0: keyforge.v1.HolderResult
 	(*Key)(nil),                       // 1: keyforge.v1.Key
@@ -2129,83 +2324,89 @@ var file_keyforge_v1_keyforge_proto_goTypes = []any{
 	(*BackUpRefereeResponse)(nil),     // 29: keyforge.v1.BackUpRefereeResponse
 	(*RecoverReplicaRequest)(nil),     // 30: keyforge.v1.RecoverReplicaRequest
 	(*RecoverReplicaResponse)(nil),    // 31: keyforge.v1.RecoverReplicaResponse
-	(*Pin)(nil),                       // 32: keyforge.v1.Pin
-	(*KeyCertificate)(nil),            // 33: keyforge.v1.KeyCertificate
-	(*LedgerProof)(nil),               // 34: keyforge.v1.LedgerProof
-	(*GetStatusRequest)(nil),          // 35: keyforge.v1.GetStatusRequest
-	(*GetSessionRequest)(nil),         // 36: keyforge.v1.GetSessionRequest
-	(*GetStatusResponse)(nil),         // 37: keyforge.v1.GetStatusResponse
-	(*GetSessionResponse)(nil),        // 38: keyforge.v1.GetSessionResponse
+	(*ListMissingKeysRequest)(nil),    // 32: keyforge.v1.ListMissingKeysRequest
+	(*ListMissingKeysResponse)(nil),   // 33: keyforge.v1.ListMissingKeysResponse
+	(*MissingKey)(nil),                // 34: keyforge.v1.MissingKey
+	(*Pin)(nil),                       // 35: keyforge.v1.Pin
+	(*KeyCertificate)(nil),            // 36: keyforge.v1.KeyCertificate
+	(*LedgerProof)(nil),               // 37: keyforge.v1.LedgerProof
+	(*GetStatusRequest)(nil),          // 38: keyforge.v1.GetStatusRequest
+	(*GetSessionRequest)(nil),         // 39: keyforge.v1.GetSessionRequest
+	(*GetStatusResponse)(nil),         // 40: keyforge.v1.GetStatusResponse
+	(*GetSessionResponse)(nil),        // 41: keyforge.v1.GetSessionResponse
 }
 var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	2,  // 0: keyforge.v1.CreateKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	32, // 1: keyforge.v1.CreateKeyRequest.pin:type_name -> keyforge.v1.Pin
+	35, // 1: keyforge.v1.CreateKeyRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 2: keyforge.v1.CreateKeyResponse.key:type_name -> keyforge.v1.Key
-	33, // 3: keyforge.v1.CreateKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	34, // 4: keyforge.v1.CreateKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	36, // 3: keyforge.v1.CreateKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	37, // 4: keyforge.v1.CreateKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	2,  // 5: keyforge.v1.GetKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	32, // 6: keyforge.v1.GetKeyRequest.pin:type_name -> keyforge.v1.Pin
+	35, // 6: keyforge.v1.GetKeyRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 7: keyforge.v1.GetKeyResponse.key:type_name -> keyforge.v1.Key
-	33, // 8: keyforge.v1.GetKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	34, // 9: keyforge.v1.GetKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	32, // 10: keyforge.v1.ListKeysRequest.pin:type_name -> keyforge.v1.Pin
+	36, // 8: keyforge.v1.GetKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	37, // 9: keyforge.v1.GetKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	35, // 10: keyforge.v1.ListKeysRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 11: keyforge.v1.ListKeysResponse.keys:type_name -> keyforge.v1.Key
-	33, // 12: keyforge.v1.ListKeysResponse.certificates:type_name -> keyforge.v1.KeyCertificate
-	34, // 13: keyforge.v1.ListKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	36, // 12: keyforge.v1.ListKeysResponse.certificates:type_name -> keyforge.v1.KeyCertificate
+	37, // 13: keyforge.v1.ListKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	2,  // 14: keyforge.v1.ReshareKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	32, // 15: keyforge.v1.ReshareKeyRequest.pin:type_name -> keyforge.v1.Pin
+	35, // 15: keyforge.v1.ReshareKeyRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 16: keyforge.v1.ReshareKeyResponse.key:type_name -> keyforge.v1.Key
-	33, // 17: keyforge.v1.ReshareKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	34, // 18: keyforge.v1.ReshareKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	36, // 17: keyforge.v1.ReshareKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	37, // 18: keyforge.v1.ReshareKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	13, // 19: keyforge.v1.CheckKeyResponse.holders:type_name -> keyforge.v1.Holder
 	0,  // 20: keyforge.v1.Holder.result:type_name -> keyforge.v1.HolderResult
-	32, // 21: keyforge.v1.ListVerdictsRequest.pin:type_name -> keyforge.v1.Pin
+	35, // 21: keyforge.v1.ListVerdictsRequest.pin:type_name -> keyforge.v1.Pin
 	14, // 22: keyforge.v1.ListVerdictsResponse.verdicts:type_name -> keyforge.v1.Verdict
-	34, // 23: keyforge.v1.ListVerdictsResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	37, // 23: keyforge.v1.ListVerdictsResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	17, // 24: keyforge.v1.GetCredentialsRequest.ids:type_name -> keyforge.v1.CredentialID
-	32, // 25: keyforge.v1.ExportEvidenceRequest.pin:type_name -> keyforge.v1.Pin
-	34, // 26: keyforge.v1.ExportEvidenceResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	32, // 27: keyforge.v1.ExportKeyRequest.pin:type_name -> keyforge.v1.Pin
-	34, // 28: keyforge.v1.ExportKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	32, // 29: keyforge.v1.ExportLedgerRequest.pin:type_name -> keyforge.v1.Pin
-	34, // 30: keyforge.v1.ExportLedgerResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	32, // 31: keyforge.v1.BackUpRefereeRequest.pin:type_name -> keyforge.v1.Pin
-	34, // 32: keyforge.v1.BackUpRefereeResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	3,  // 33: keyforge.v1.KeyforgeService.CreateKey:input_type -> keyforge.v1.CreateKeyRequest
-	5,  // 34: keyforge.v1.KeyforgeService.GetKey:input_type -> keyforge.v1.GetKeyRequest
-	7,  // 35: keyforge.v1.KeyforgeService.ListKeys:input_type -> keyforge.v1.ListKeysRequest
-	9,  // 36: keyforge.v1.KeyforgeService.ReshareKey:input_type -> keyforge.v1.ReshareKeyRequest
-	11, // 37: keyforge.v1.KeyforgeService.CheckKey:input_type -> keyforge.v1.CheckKeyRequest
-	15, // 38: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
-	18, // 39: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
-	20, // 40: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
-	22, // 41: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
-	24, // 42: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
-	35, // 43: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
-	36, // 44: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
-	26, // 45: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
-	28, // 46: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
-	30, // 47: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
-	4,  // 48: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
-	6,  // 49: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
-	8,  // 50: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
-	10, // 51: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
-	12, // 52: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
-	16, // 53: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
-	19, // 54: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
-	21, // 55: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
-	23, // 56: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
-	25, // 57: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
-	37, // 58: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
-	38, // 59: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
-	27, // 60: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
-	29, // 61: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
-	31, // 62: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
-	48, // [48:63] is the sub-list for method output_type
-	33, // [33:48] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	35, // 25: keyforge.v1.ExportEvidenceRequest.pin:type_name -> keyforge.v1.Pin
+	37, // 26: keyforge.v1.ExportEvidenceResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	35, // 27: keyforge.v1.ExportKeyRequest.pin:type_name -> keyforge.v1.Pin
+	37, // 28: keyforge.v1.ExportKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	35, // 29: keyforge.v1.ExportLedgerRequest.pin:type_name -> keyforge.v1.Pin
+	37, // 30: keyforge.v1.ExportLedgerResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	35, // 31: keyforge.v1.BackUpRefereeRequest.pin:type_name -> keyforge.v1.Pin
+	37, // 32: keyforge.v1.BackUpRefereeResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	34, // 33: keyforge.v1.ListMissingKeysResponse.keys:type_name -> keyforge.v1.MissingKey
+	3,  // 34: keyforge.v1.KeyforgeService.CreateKey:input_type -> keyforge.v1.CreateKeyRequest
+	5,  // 35: keyforge.v1.KeyforgeService.GetKey:input_type -> keyforge.v1.GetKeyRequest
+	7,  // 36: keyforge.v1.KeyforgeService.ListKeys:input_type -> keyforge.v1.ListKeysRequest
+	9,  // 37: keyforge.v1.KeyforgeService.ReshareKey:input_type -> keyforge.v1.ReshareKeyRequest
+	11, // 38: keyforge.v1.KeyforgeService.CheckKey:input_type -> keyforge.v1.CheckKeyRequest
+	15, // 39: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
+	18, // 40: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
+	20, // 41: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
+	22, // 42: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
+	24, // 43: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
+	38, // 44: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
+	39, // 45: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
+	26, // 46: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
+	28, // 47: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
+	30, // 48: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
+	32, // 49: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
+	4,  // 50: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
+	6,  // 51: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
+	8,  // 52: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
+	10, // 53: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
+	12, // 54: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
+	16, // 55: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
+	19, // 56: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
+	21, // 57: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
+	23, // 58: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
+	25, // 59: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
+	40, // 60: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
+	41, // 61: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
+	27, // 62: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
+	29, // 63: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
+	31, // 64: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
+	33, // 65: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
+	50, // [50:66] is the sub-list for method output_type
+	34, // [34:50] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_keyforge_v1_keyforge_proto_init() }
@@ -2221,7 +2422,7 @@ func file_keyforge_v1_keyforge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keyforge_v1_keyforge_proto_rawDesc), len(file_keyforge_v1_keyforge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
