@@ -53,8 +53,12 @@ func getOperatorState(operator *ledger.Operator) keyforgev1.OperatorState {
 		return keyforgev1.OperatorState_OPERATOR_STATE_EJECTED
 	case operator.Status == ledger.StatusRetired:
 		return keyforgev1.OperatorState_OPERATOR_STATE_RETIRED
+	case operator.Status == ledger.StatusRetiring:
+		return keyforgev1.OperatorState_OPERATOR_STATE_RETIRING
 	case operator.GetCurrentEpoch() == nil:
 		return keyforgev1.OperatorState_OPERATOR_STATE_UNREGISTERED
+	case operator.Availability == ledger.AvailabilityLost:
+		return keyforgev1.OperatorState_OPERATOR_STATE_LOST
 	case operator.Availability != ledger.AvailabilityOnline:
 		return keyforgev1.OperatorState_OPERATOR_STATE_OFFLINE
 	}

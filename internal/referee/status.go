@@ -58,6 +58,9 @@ func (n *Node) GetStatus() *keyforgev1.GetStatusResponse {
 	if l == nil {
 		return status
 	}
+	if names := l.listLowDiskReplicas(); len(names) > 0 && status.Ready {
+		addProblem("add disk space; no session opens once the leader or a second replica is affected", "free disk space on %s is below the watermark", formatNames(names))
+	}
 	if report := l.repair.report; report != nil && report.StrandedCount > 0 {
 		addProblem("bring lost operators back with their key files", "%d keys have fewer than %d holders and cannot be reshared", report.StrandedCount, n.genesis.Threshold)
 	}

@@ -130,6 +130,10 @@ const (
 	OperatorState_OPERATOR_STATE_RETIRED OperatorState = 4
 	// Removed permanently by a verdict.
 	OperatorState_OPERATOR_STATE_EJECTED OperatorState = 5
+	// No longer drawn. It becomes retired once no key's margin depends on its shares.
+	OperatorState_OPERATOR_STATE_RETIRING OperatorState = 6
+	// Offline for repair.lost_after, or failed a possession check. Its shares do not count as live. Not a verdict.
+	OperatorState_OPERATOR_STATE_LOST OperatorState = 7
 )
 
 // Enum value maps for OperatorState.
@@ -141,6 +145,8 @@ var (
 		3: "OPERATOR_STATE_OFFLINE",
 		4: "OPERATOR_STATE_RETIRED",
 		5: "OPERATOR_STATE_EJECTED",
+		6: "OPERATOR_STATE_RETIRING",
+		7: "OPERATOR_STATE_LOST",
 	}
 	OperatorState_value = map[string]int32{
 		"OPERATOR_STATE_UNSPECIFIED":  0,
@@ -149,6 +155,8 @@ var (
 		"OPERATOR_STATE_OFFLINE":      3,
 		"OPERATOR_STATE_RETIRED":      4,
 		"OPERATOR_STATE_EJECTED":      5,
+		"OPERATOR_STATE_RETIRING":     6,
+		"OPERATOR_STATE_LOST":         7,
 	}
 )
 
@@ -1239,14 +1247,16 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x15REASON_NO_COORDINATOR\x10\v\x12\x16\n" +
 	"\x12REASON_IN_PROGRESS\x10\f\x12\x14\n" +
 	"\x10REASON_DISK_FULL\x10\r\x12\x18\n" +
-	"\x14REASON_LEDGER_BEHIND\x10\x0e*\xbf\x01\n" +
+	"\x14REASON_LEDGER_BEHIND\x10\x0e*\xf5\x01\n" +
 	"\rOperatorState\x12\x1e\n" +
 	"\x1aOPERATOR_STATE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bOPERATOR_STATE_UNREGISTERED\x10\x01\x12\x19\n" +
 	"\x15OPERATOR_STATE_ONLINE\x10\x02\x12\x1a\n" +
 	"\x16OPERATOR_STATE_OFFLINE\x10\x03\x12\x1a\n" +
 	"\x16OPERATOR_STATE_RETIRED\x10\x04\x12\x1a\n" +
-	"\x16OPERATOR_STATE_EJECTED\x10\x05*\xb0\x01\n" +
+	"\x16OPERATOR_STATE_EJECTED\x10\x05\x12\x1b\n" +
+	"\x17OPERATOR_STATE_RETIRING\x10\x06\x12\x17\n" +
+	"\x13OPERATOR_STATE_LOST\x10\a*\xb0\x01\n" +
 	"\fSessionState\x12\x1d\n" +
 	"\x19SESSION_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14SESSION_STATE_QUEUED\x10\x01\x12\x16\n" +
