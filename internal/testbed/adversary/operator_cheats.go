@@ -21,7 +21,7 @@ func (o *operator) substituteDealing(s *operatorSession, honest *protocol.Dealin
 	}
 	behavior := s.group.Behavior
 	s.victims = o.selectShareVictims(s)
-	if s.victims == 0 && behavior != cheat.MalformedDealing && behavior != cheat.RogueKey {
+	if s.victims == 0 && behavior != cheat.MalformedDealing && behavior != cheat.RogueKey && behavior != cheat.WrongConstant {
 		s.dealing = honest
 		return honest
 	}
@@ -34,6 +34,8 @@ func (o *operator) substituteDealing(s *operatorSession, honest *protocol.Dealin
 	switch behavior {
 	case cheat.MalformedDealing:
 		s.dealing = createMalformedDealing(s.Session, parsed, s.drawVariant(malformedVariantCount))
+	case cheat.WrongConstant:
+		s.dealing = createMalformedDealing(s.Session, parsed, malformedPossession)
 	case cheat.RogueKey:
 		// The attack needs the other constant terms, which the leader serves in a dispute.
 		others, count := s.constants.computeSum(s.Group, s.GetAllIndices())

@@ -20,6 +20,7 @@ const (
 	InvalidJustification Behavior = "invalid-justification"
 	MalformedDealing     Behavior = "malformed-dealing"
 	RogueKey             Behavior = "rogue-key"
+	WrongConstant        Behavior = "wrong-constant"
 	BiasKey              Behavior = "bias-key"
 	PoisonAbsent         Behavior = "poison-absent"
 	// Garbage sends useless frames to every peer at line rate.
@@ -44,7 +45,7 @@ const (
 
 var (
 	provableBehaviors = []Behavior{InvalidShare, CancelingShares, Equivocate, FalseAccusation,
-		InvalidJustification, MalformedDealing, RogueKey, PoisonAbsent}
+		InvalidJustification, MalformedDealing, RogueKey, WrongConstant, PoisonAbsent}
 	unprovableBehaviors  = []Behavior{Silent, Late, AccusationFlood, WithholdAnswer, BiasKey, Garbage}
 	coordinatorBehaviors = []Behavior{Censor, AlterSums, SplitViews, FrameDealer, FrameAccuser, Stall}
 )
