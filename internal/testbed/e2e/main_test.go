@@ -38,6 +38,7 @@ var (
 func TestMain(m *testing.M) {
 	switch filepath.Base(os.Args[0]) {
 	case "keyforge":
+		handleSyncFailureSignal()
 		command.RunMain(cli.Run)
 	case "keyforge-testbed":
 		command.RunMain(testbedcli.Run)
