@@ -3,7 +3,6 @@ package apiserver
 import (
 	"bufio"
 	"context"
-	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
@@ -25,14 +24,6 @@ func requireAdministrator(ctx context.Context) error {
 		return newRefusal(keyforgev1.Reason_REASON_PERMISSION_DENIED, "this method needs an administrator's certificate")
 	}
 	return nil
-}
-
-func (s *server) readConsoleView(request *http.Request) (*ledger.View, error) {
-	if err := requireAdministrator(request.Context()); err != nil {
-		return nil, err
-	}
-	view, _, err := s.readLedger(request.Context(), nil)
-	return view, err
 }
 
 // SubmitAdminAction implements keyforgev1.KeyforgeServiceHandler.

@@ -67,7 +67,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 	routes := http.NewServeMux()
 	routes.Handle(keyforgev1.NewKeyforgeServiceHandler(s, connect.WithInterceptors(errorInterceptor{s}), connect.WithReadMaxBytes(maxRequestSize),
 		connect.WithCodec(jsonCodec{"json"}), connect.WithCodec(jsonCodec{"json; charset=utf-8"}), connect.WithCompression("gzip", nil, nil)))
-	routes.Handle(console.Path, console.NewHandler(s.readConsoleView))
+	routes.Handle(console.Path, s.newConsoleHandler())
 	httpServer := &http.Server{Handler: s.requireCaller(routes), TLSConfig: s.identity.NewServerConfig(), ReadHeaderTimeout: headerTimeout,
 		IdleTimeout: idleTimeout, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount},
 		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug), BaseContext: func(net.Listener) context.Context { return ctx }}

@@ -26,11 +26,6 @@ func formatVaultID(vaultID string) string {
 	return vaultID
 }
 
-// formatEnum turns the name of a protobuf enum value into lower-case words.
-func formatEnum(value fmt.Stringer, prefix string) string {
-	return strings.ReplaceAll(strings.ToLower(strings.TrimPrefix(value.String(), prefix)), "_", " ")
-}
-
 // printMessage prints message as JSON if --json is set, and the result of formatText otherwise.
 func (c *clientInvocation) printMessage(message proto.Message, formatText func() string) error {
 	if c.json {

@@ -11,6 +11,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
@@ -22,63 +23,116 @@ import (
 )
 
 func newConsoleCommand() *cobra.Command {
-	return newClientCommand(&cobra.Command{Use: "console", Short: "Open the referee's read-only web console through a local link", Args: cobra.NoArgs,
+	var port uint16
+	cmd := newClientCommand(&cobra.Command{
+		Use:   "console",
+		Short: "Open the referee's read-only web console through a local link",
 		Long: `Browsers cannot present Ed25519 client certificates, so this command relays the console to a secret
-loopback URL, with the profile's administrator certificate, until SIGINT.`}, readTimeout, serveConsole)
+loopback URL, with the profile's administrator certificate, until SIGINT.`,
+		Args: cobra.NoArgs,
+	}, readTimeout, func(ctx context.Context, call *clientInvocation) error { return serveConsole(ctx, call, port) })
+	cmd.Flags().Uint16Var(&port, "port", 0, "loopback `PORT` of the link (default: a free one)")
+	return cmd
 }
 
-// findReadyEndpoint returns the position of the first replica that can serve reads.
-func findReadyEndpoint(ctx context.Context, connection *client.Client) (int, error) {
-	for endpoint := range connection.GetEndpointCount() {
-		probe, cancel := context.WithTimeout(ctx, replicaProbeTimeout)
-		status, err := connection.GetReplicaStatus(probe, endpoint)
-		if cancel(); err == nil && status.GetLeader() != "" {
-			return endpoint, nil
-		}
+func serveConsole(ctx context.Context, call *clientInvocation, port uint16) error {
+	relay, err := newConsoleRelay(call)
+	if err != nil {
+		return err
 	}
-	return 0, fmt.Errorf("%w: no replica knows a leader; see `keyforge status`", client.ErrUnavailable)
+	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+	if err != nil {
+		return err
+	}
+	link := fmt.Sprintf("http://%s/%s/", listener.Addr(), relay.token)
+	if call.json {
+		err = printJSONLine(call.stdout, map[string]string{"url": link})
+	} else {
+		_, err = fmt.Fprintln(call.stdout, link)
+	}
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	server := &http.Server{ReadHeaderTimeout: readTimeout, Handler: relay}
+	context.AfterFunc(ctx, func() { _ = server.Close() }) // Serve reports the result.
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
 }
 
-func serveConsole(ctx context.Context, call *clientInvocation) error {
+// consoleRelay forwards GET /TOKEN/PAGE to a replica's console.
+type consoleRelay struct {
+	client    *client.Client
+	endpoints []string
+	transport *http.Transport
+	token     string
+	// endpointIndex is that of the replica that served last, which holds the scan of key margins.
+	endpointIndex atomic.Int64
+}
+
+func newConsoleRelay(call *clientInvocation) (*consoleRelay, error) {
 	path, _ := call.getProfilePath() // The client was opened from it.
 	profile, err := client.LoadProfile(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	genesis, err := protocol.ParseGenesis(profile.Genesis)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var refereeKeys []signature.PublicKey
 	for _, referee := range genesis.Referees {
 		refereeKeys = append(refereeKeys, referee.Key)
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	return &consoleRelay{client: call.client, endpoints: profile.Endpoints, token: rand.Text(), transport: &http.Transport{
+		TLSClientConfig: identity.NewClientConfig(profile.Certificate, refereeKeys), TLSHandshakeTimeout: call.timeout, ResponseHeaderTimeout: call.timeout}}, nil
+}
+
+func (r *consoleRelay) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	token, page, hasPage := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
+	if request.Method != http.MethodGet || subtle.ConstantTimeCompare([]byte(token), []byte(r.token)) != 1 || strings.ContainsAny(page, "/.") {
+		http.NotFound(response, request)
+		return
+	}
+	if !hasPage {
+		http.Redirect(response, request, "/"+r.token+"/", http.StatusFound)
+		return
+	}
+	endpoint, err := r.selectEndpoint(request.Context())
 	if err != nil {
-		return err
+		writeRelayError(response, request, err)
+		return
 	}
-	token, transport := rand.Text(), &http.Transport{TLSClientConfig: identity.NewClientConfig(profile.Certificate, refereeKeys)}
-	server := &http.Server{ReadHeaderTimeout: readTimeout, Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		presented, rest, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
-		if request.Method != http.MethodGet || subtle.ConstantTimeCompare([]byte(presented), []byte(token)) != 1 {
-			http.NotFound(response, request)
-			return
+	(&httputil.ReverseProxy{Transport: r.transport, ErrorHandler: writeRelayError, Rewrite: func(relayed *httputil.ProxyRequest) {
+		relayed.Out.URL, relayed.Out.Host = &url.URL{Scheme: "https", Host: endpoint, Path: console.Path + page, RawQuery: request.URL.RawQuery}, ""
+	}}).ServeHTTP(response, request)
+}
+
+// writeRelayError keeps the browser reloading, so that an open console recovers with the referee.
+func writeRelayError(response http.ResponseWriter, _ *http.Request, err error) {
+	response.Header().Set("Refresh", "5")
+	http.Error(response, fmt.Sprintf("No referee replica answers: %v\nThis page retries every 5 seconds.", err), http.StatusServiceUnavailable)
+}
+
+// selectEndpoint returns a replica that knows a leader or, if there is none, any replica that answers.
+func (r *consoleRelay) selectEndpoint(ctx context.Context) (endpoint string, err error) {
+	firstIndex := int(r.endpointIndex.Load())
+	for offset := range r.endpoints {
+		index := (firstIndex + offset) % len(r.endpoints)
+		probe, cancel := context.WithTimeout(ctx, replicaProbeTimeout)
+		status, probeErr := r.client.GetReplicaStatus(probe, index)
+		if cancel(); probeErr != nil {
+			err = probeErr
+			continue
 		}
-		endpoint, err := findReadyEndpoint(request.Context(), call.client)
-		if err != nil {
-			http.Error(response, err.Error(), http.StatusServiceUnavailable)
-			return
+		r.endpointIndex.Store(int64(index))
+		if endpoint = r.endpoints[index]; status.GetLeader() != "" {
+			break
 		}
-		(&httputil.ReverseProxy{Transport: transport, Rewrite: func(relayed *httputil.ProxyRequest) {
-			relayed.Out.URL, relayed.Out.Host = &url.URL{Scheme: "https", Host: profile.Endpoints[endpoint], Path: console.Path + rest}, ""
-		}}).ServeHTTP(response, request)
-	})}
-	context.AfterFunc(ctx, func() { _ = server.Close() }) // Serve reports the result.
-	if _, err := fmt.Fprintf(call.stdout, "http://%s/%s/\n", listener.Addr(), token); err != nil {
-		return errors.Join(err, listener.Close())
 	}
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
+	if endpoint == "" {
+		return "", err
 	}
-	return nil
+	return endpoint, nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/command"
 	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
 func newKeyCommand() *cobra.Command {
@@ -127,7 +128,7 @@ func formatKeyCheck(result *keyforgev1.CheckKeyResponse) string {
 		formatVaultID(result.GetVaultId()), result.GetGeneration(), result.GetProvedCount(), len(result.GetHolders()), result.GetThreshold())
 	for _, holder := range result.GetHolders() {
 		if holder.GetResult() != keyforgev1.HolderResult_HOLDER_RESULT_PROVED {
-			fmt.Fprintf(&text, "  %2d  %s  %s\n", holder.GetIndex(), holder.GetOperator(), formatEnum(holder.GetResult(), "HOLDER_RESULT_"))
+			fmt.Fprintf(&text, "  %2d  %s  %s\n", holder.GetIndex(), holder.GetOperator(), statustext.FormatEnum(holder.GetResult()))
 		}
 	}
 	if count := result.GetProvedCount(); count >= result.GetThreshold() && int(count) < len(result.GetHolders()) {

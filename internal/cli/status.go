@@ -14,6 +14,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
 // maxListedNameCount limits the names on one line of text. --json has all of them.
@@ -64,7 +65,7 @@ func formatStatus(status *keyforgev1.GetStatusResponse) string {
 	writeRow("operators", "%d online", len(namesByState[keyforgev1.OperatorState_OPERATOR_STATE_ONLINE]))
 	delete(namesByState, keyforgev1.OperatorState_OPERATOR_STATE_ONLINE)
 	for _, state := range slices.Sorted(maps.Keys(namesByState)) {
-		writeRow("", "%d %s: %s", len(namesByState[state]), formatEnum(state, "OPERATOR_STATE_"), formatNames(namesByState[state]))
+		writeRow("", "%d %s: %s", len(namesByState[state]), statustext.FormatEnum(state), formatNames(namesByState[state]))
 	}
 	if slowOperators := listSlowOperators(status.GetOperators()); len(slowOperators) > 0 {
 		writeRow("", "online but excluded from sessions: %s", formatNames(slowOperators))
@@ -143,16 +144,9 @@ func newSessionCommand() *cobra.Command {
 	return newCommandGroup("session", "Inspect key generation sessions", get)
 }
 
-var explanationByMemberState = map[keyforgev1.MemberState]string{
-	keyforgev1.MemberState_MEMBER_STATE_PENDING:      " (online; the referee has no dealing yet)",
-	keyforgev1.MemberState_MEMBER_STATE_EXCLUDED:     " (sent no dealing in time; this session only)",
-	keyforgev1.MemberState_MEMBER_STATE_DISQUALIFIED: " (dealt, but did not acknowledge or justify in time; this session only)",
-	keyforgev1.MemberState_MEMBER_STATE_EJECTED:      " (permanently, on evidence; see `keyforge verdict list`)",
-}
-
 func formatSession(session *keyforgev1.Session) string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "session       %s\nstate         %s", cmp.Or(session.GetSessionId(), "none yet"), formatEnum(session.GetState(), "SESSION_STATE_"))
+	fmt.Fprintf(&text, "session       %s\nstate         %s", cmp.Or(session.GetSessionId(), "none yet"), statustext.FormatEnum(session.GetState()))
 	if session.GetElapsedMs() > 0 {
 		fmt.Fprintf(&text, " for %s", time.Duration(session.GetElapsedMs())*time.Millisecond) //nolint:gosec // Far below 2^63.
 	}
@@ -165,8 +159,11 @@ func formatSession(session *keyforgev1.Session) string {
 		namesByState[member.GetState()] = append(namesByState[member.GetState()], member.GetOperator())
 	}
 	for _, state := range slices.Sorted(maps.Keys(namesByState)) {
-		names := namesByState[state]
-		fmt.Fprintf(&text, "%-14s%d%s: %s\n", formatEnum(state, "MEMBER_STATE_"), len(names), explanationByMemberState[state], strings.Join(names, " "))
+		names, explanation := namesByState[state], statustext.ExplainMemberState(state)
+		if explanation != "" {
+			explanation = " (" + explanation + ")"
+		}
+		fmt.Fprintf(&text, "%-14s%d%s: %s\n", statustext.FormatEnum(state), len(names), explanation, strings.Join(names, " "))
 	}
 	if session.GetProblem() != nil {
 		text.WriteString(formatProblem(session.GetProblem()))

@@ -1,64 +1,107 @@
-// Package console renders the referee's read-only web console from a ledger view. It has no scripts,
-// and shows no vault IDs. The API server authenticates its requests.
+// Package console renders the referee's read-only web console. It has no scripts, and shows no vault
+// IDs. The API server authenticates its requests.
 package console
 
 import (
 	"bytes"
-	_ "embed"
+	"context"
+	"embed"
 	"errors"
 	"fmt"
 	"html/template"
+	"io"
+	"log/slog"
 	"net/http"
 	"strconv"
+	"time"
 
+	"golang.org/x/text/language"
+	"golang.org/x/text/message"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/export"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
 // Path is the prefix of every console URL on the API port. Links are relative to it.
 const Path = "/console/"
 
-//go:embed page.html
-var pageSource string
+const htmlType = "text/html; charset=utf-8"
 
-// NewHandler serves the console. readView authorizes a request and returns a current view.
-func NewHandler(readView func(*http.Request) (*ledger.View, error)) http.Handler {
-	pageTemplate := template.Must(template.New("page").Parse(pageSource))
+//go:embed assets
+var assets embed.FS
+
+// Source is the replica that serves the console. Its methods are called concurrently.
+type Source interface {
+	// ReadView returns the local ledger. isCurrent is false if no quorum confirmed that it is complete.
+	ReadView(ctx context.Context) (view *ledger.View, isCurrent bool)
+	// ReadStatus returns the leader's status or, without a leader, the replica's own.
+	ReadStatus(ctx context.Context) (*keyforgev1.GetStatusResponse, error)
+	// FindSession returns the session with a hex ID, or nil if the replica cannot describe it.
+	FindSession(ctx context.Context, sessionID string) *keyforgev1.Session
+}
+
+type console struct {
+	source    Source
+	logger    *slog.Logger
+	getTime   func() time.Time
+	templates *template.Template
+	margins   marginScanner
+}
+
+// NewHandler serves the console. getTime is the wall clock.
+func NewHandler(source Source, logger *slog.Logger, getTime func() time.Time) http.Handler {
+	c := &console{source: source, logger: logger, getTime: getTime}
+	c.templates = template.Must(template.New("").Funcs(template.FuncMap{
+		"formatEnum": statustext.FormatEnum, "explainMemberState": statustext.ExplainMemberState, "explainOffense": explainOffense,
+		"formatNumber": formatNumber, "formatTime": func(t time.Time) string { return t.UTC().Format(time.DateTime) + " UTC" },
+	}).ParseFS(assets, "assets/*.html"))
 	routes := http.NewServeMux()
-	addRoute := func(pattern, contentType string, render func(*bytes.Buffer, *http.Request, *ledger.View) error) {
-		routes.HandleFunc("GET "+Path+pattern, func(response http.ResponseWriter, request *http.Request) {
-			view, err := readView(request)
-			if err != nil {
-				http.Error(response, err.Error(), http.StatusForbidden)
-				return
-			}
-			var body bytes.Buffer
-			switch err := render(&body, request, view); {
-			case errors.Is(err, ledger.ErrNotFound):
-				http.NotFound(response, request)
-			case err != nil:
-				http.Error(response, err.Error(), http.StatusInternalServerError)
-			default:
-				response.Header().Set("Content-Type", contentType)
-				response.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'")
-				response.Header().Set("Cache-Control", "no-store")
-				_, _ = body.WriteTo(response) // The client has gone.
-			}
-		})
-	}
-	addRoute("{$}", "text/html; charset=utf-8", func(output *bytes.Buffer, _ *http.Request, view *ledger.View) error {
-		content, err := buildPage(view)
-		if err != nil {
-			return err
-		}
-		return pageTemplate.Execute(output, content)
-	})
-	addRoute("evidence/{index}", "application/json", func(output *bytes.Buffer, request *http.Request, view *ledger.View) error {
-		index, err := strconv.ParseUint(request.PathValue("index"), 10, 64)
-		if err != nil {
-			return fmt.Errorf("%w: %w", ledger.ErrNotFound, err)
-		}
-		return export.WriteEvidence(output, view, index)
-	})
+	routes.Handle("GET "+Path+"{$}", c.newRoute(htmlType, c.renderOverview))
+	routes.Handle("GET "+Path+"verdict", c.newRoute(htmlType, c.renderVerdict))
+	routes.Handle("GET "+Path+"evidence", c.newRoute("application/json", c.renderEvidence))
 	return routes
 }
+
+// newRoute buffers the output of render, so that a failure yields an error status and no partial page.
+func (c *console) newRoute(contentType string, render func(io.Writer, *http.Request) error) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		var body bytes.Buffer
+		switch err := render(&body, request); {
+		case errors.Is(err, ledger.ErrNotFound):
+			http.Error(response, err.Error(), http.StatusNotFound)
+		case err != nil:
+			c.logger.Error("console request failed", "path", request.URL.Path, "error", err)
+			http.Error(response, "internal error; see the replica's log", http.StatusInternalServerError)
+		default:
+			header := response.Header()
+			header.Set("Content-Type", contentType)
+			header.Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; img-src data:; frame-ancestors 'none'")
+			header.Set("Cache-Control", "no-store")
+			header.Set("Referrer-Policy", "no-referrer")
+			header.Set("X-Content-Type-Options", "nosniff")
+			_, _ = body.WriteTo(response) // The client has disconnected.
+		}
+	}
+}
+
+func parseLedgerIndex(request *http.Request) (uint64, error) {
+	index, err := strconv.ParseUint(request.FormValue("index"), 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("ledger index %q: %w", request.FormValue("index"), ledger.ErrNotFound)
+	}
+	return index, nil
+}
+
+func (c *console) renderEvidence(output io.Writer, request *http.Request) error {
+	index, err := parseLedgerIndex(request)
+	if err != nil {
+		return err
+	}
+	view, _ := c.source.ReadView(request.Context())
+	return export.WriteEvidence(output, view, index)
+}
+
+// formatNumber separates thousands with commas.
+func formatNumber(number any) string { return message.NewPrinter(language.English).Sprint(number) }

@@ -2,7 +2,7 @@
 // runs the two FROST rounds with its parent over the IPC channel.
 import { once } from 'node:events';
 import type { NonceCommitments } from '@noble/curves/abstract/frost.js';
-import { runJsonCommand } from './cluster.ts';
+import { runJsonCommand } from '../cluster/dev-cluster.ts';
 import { buildPublicPackage, buildSecretPackage, type ExportedShare, getCiphersuite, type VaultKey } from './frost.ts';
 
 /** Round one. The reply is the signer's NonceCommitments. */

@@ -5,7 +5,7 @@ import { writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { after, before, describe, test } from 'node:test';
 import { verifySchnorr } from 'tiny-secp256k1';
-import { DevCluster } from './cluster.ts';
+import { DevCluster } from '../cluster/dev-cluster.ts';
 import type { VaultKey } from './frost.ts';
 import { signMessage } from './sign.ts';
 import { deriveTaprootOutput } from './taproot.ts';

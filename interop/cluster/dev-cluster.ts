@@ -11,8 +11,14 @@ import { promisify } from 'node:util';
 const runFile = promisify(execFile);
 const REPOSITORY_ROOT = fileURLToPath(new URL('../..', import.meta.url));
 
-interface ClusterFile {
-  nodes: { name: string; config: string }[];
+/** An entry of cluster.json. */
+export interface ClusterNode {
+  name: string;
+  role: 'referee' | 'coordinator' | 'operator';
+  failure_domain?: string;
+  api_address?: string;
+  config: string;
+  pid: number;
 }
 
 /** Runs a program that prints one JSON value, and parses that value. */
@@ -27,11 +33,23 @@ export class DevCluster {
   private constructor(readonly directory: string) {}
 
   /** Starts a cluster and resolves when it has printed its `ready` line. */
-  static async startCluster(operatorCount: number): Promise<DevCluster> {
+  static startCluster(operatorCount: number): Promise<DevCluster> {
+    return DevCluster.buildAndStart(['keyforge'], (cluster) => cluster.startProcess('--operators', String(operatorCount)));
+  }
+
+  /** Resumes the cluster of `keyforge-testbed demo`: 32 operators, of which one was ejected for an invalid share. */
+  static startClusterWithVerdict(): Promise<DevCluster> {
+    return DevCluster.buildAndStart(['keyforge', 'keyforge-testbed', 'keyforge-verify'], async (cluster) => {
+      await runFile(`${cluster.program}-testbed`, ['demo', '--dir', cluster.clusterDirectory]);
+      await cluster.startProcess();
+    });
+  }
+
+  private static async buildAndStart(programs: string[], start: (cluster: DevCluster) => Promise<void>): Promise<DevCluster> {
     const cluster = new DevCluster(await mkdtemp(join(tmpdir(), 'keyforge-')));
     try {
-      await runFile('go', ['build', '-o', cluster.program, './cmd/keyforge'], { cwd: REPOSITORY_ROOT });
-      await cluster.startProcess(operatorCount);
+      await runFile('go', ['build', '-o', cluster.directory, ...programs.map((name) => `./cmd/${name}`)], { cwd: REPOSITORY_ROOT });
+      await start(cluster);
     } catch (error) {
       await cluster.stopCluster();
       throw error;
@@ -44,12 +62,13 @@ export class DevCluster {
     return join(this.directory, 'keyforge');
   }
 
-  private get clusterDirectory(): string {
+  /** The directory of `keyforge dev`. */
+  get clusterDirectory(): string {
     return join(this.directory, 'cluster');
   }
 
-  private async startProcess(operatorCount: number): Promise<void> {
-    const args = ['dev', '--dir', this.clusterDirectory, '--operators', String(operatorCount)];
+  private async startProcess(...flags: string[]): Promise<void> {
+    const args = ['dev', '--dir', this.clusterDirectory, ...flags];
     const child = spawn(this.program, args, { stdio: ['ignore', 'pipe', 'inherit'] });
     this.process = child;
     for await (const line of createInterface({ input: child.stdout })) {
@@ -66,10 +85,14 @@ export class DevCluster {
     return runJsonCommand<T>(this.program, [...args, '--profile', join(this.clusterDirectory, 'client.toml')]);
   }
 
+  /** Returns the nodes of the current run. */
+  async listNodes(): Promise<ClusterNode[]> {
+    return (JSON.parse(await readFile(join(this.clusterDirectory, 'cluster.json'), 'utf8')) as { nodes: ClusterNode[] }).nodes;
+  }
+
   /** Returns the path of the configuration file of the node called name. */
   async findConfigFile(name: string): Promise<string> {
-    const { nodes } = JSON.parse(await readFile(join(this.clusterDirectory, 'cluster.json'), 'utf8')) as ClusterFile;
-    const node = nodes.find((candidate) => candidate.name === name);
+    const node = (await this.listNodes()).find((candidate) => candidate.name === name);
     if (node === undefined) throw new Error(`cluster.json has no node called ${name}`);
     return node.config;
   }

@@ -1,0 +1,79 @@
+package console
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+)
+
+func newFixture() *ledgertest.Fixture {
+	return ledgertest.NewFixture(ledgertest.NewCluster(8, 4, 3), kv.NewMemory())
+}
+
+func issueKeyAt(f *ledgertest.Fixture, closeTime time.Time, duration time.Duration) {
+	open := f.NewOpenCommand(fmt.Sprint("vault-", f.GetView().Size), protocoltest.Curves[0])
+	open.Time = ledger.NewTimestamp(closeTime.Add(-duration))
+	opened := f.CommitCommand(open).Session
+	session := f.LoadSession(protocoltest.Require(f.GetView().GetDescriptor(opened)), nil)
+	issue := ledgertest.NewIssueCommand(session, session.IssueUnanimous(), nil)
+	issue.Time = ledger.NewTimestamp(closeTime)
+	f.CommitCommand(issue)
+}
+
+func TestActivityCountsEachSessionInTheBucketInWhichItClosed(t *testing.T) {
+	f, now := newFixture(), ledgertest.Now.Add(2*time.Hour+30*time.Second)
+	issueKeyAt(f, now.Add(-time.Hour), time.Second) // Before the first bucket.
+	for _, duration := range []time.Duration{300, 100, 900} {
+		issueKeyAt(f, now.Add(-10*time.Minute), duration*time.Millisecond)
+	}
+	issueKeyAt(f, now.Add(-30*time.Second), time.Second) // Opens in one bucket and closes in the next.
+
+	buckets := protocoltest.Require(readActivity(f.GetView(), now, time.Minute))
+	for index, b := range buckets {
+		if expectedCount := map[int]int{49: 3, 59: 1}[index]; b.unanimousCount != expectedCount {
+			t.Errorf("bucket %d has %d sessions, expected %d", index, b.unanimousCount, expectedCount)
+		}
+	}
+	if median, tail := buckets[49].getQuantile(0.5), buckets[49].getQuantile(0.95); median != 300*time.Millisecond || tail != 900*time.Millisecond {
+		t.Errorf("the quantiles are %s and %s, expected 300ms and 900ms", median, tail)
+	}
+	rate := buildPlots(buckets, time.Minute)[0]
+	if top, bar := rate.ValueTicks[valueTickCount].Label, rate.Columns[49].Segments[0]; top != "200" || bar.Height != 90 {
+		t.Errorf("180 keys per hour have a height of %v%% of %s, expected 90%% of 200", bar.Height, top)
+	}
+}
+
+func TestMarginScanCoversEveryCurrentGenerationAcrossPageLoads(t *testing.T) {
+	const keyCount = 30
+	f, closureByVault := newFixture(), make(map[int]*ledger.Closure)
+	for number := range keyCount + 5 { // The last five are reshares.
+		closureByVault[number%keyCount] = f.IssueKey(fmt.Sprint("vault-", number%keyCount), protocoltest.Curves[0]).Closure
+	}
+	f.CommitBody(&ledger.SetAvailability{Transitions: []ledger.Transition{
+		{Operator: 0, Availability: ledger.AvailabilityOffline}, {Operator: 1, Availability: ledger.AvailabilityOffline}}})
+	var expectedMargins []int
+	expectedCounts := make(map[int]int)
+	for _, closure := range closureByVault {
+		margin := len(slices.DeleteFunc(slices.Clone(closure.Members), func(id ledger.EpochID) bool { return id.Operator < 2 })) - 3
+		expectedMargins = append(expectedMargins, margin)
+		expectedCounts[margin]++
+	}
+	slices.Sort(expectedMargins)
+
+	var scanner marginScanner
+	if partial := protocoltest.Require(scanner.advanceScan(f.GetView(), ledgertest.Now, 20)); partial.Scan != nil || partial.ProgressPercent >= 100 {
+		t.Fatalf("20 of 35 rows yield %+v, expected no result", partial)
+	}
+	scan := protocoltest.Require(scanner.advanceScan(f.GetView(), ledgertest.Now, 20)).Scan
+	if !maps.Equal(scan.KeyCountByMargin, expectedCounts) ||
+		!slices.EqualFunc(scan.Keys, expectedMargins[:listedKeyCount], func(key keyMargin, margin int) bool { return key.Margin == margin }) {
+		t.Errorf("the scan found %v and %+v, expected the margins %v", scan.KeyCountByMargin, scan.Keys, expectedMargins)
+	}
+}

@@ -1,0 +1,96 @@
+package console
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	valueTickCount = 4
+	timeTickCount  = 4
+)
+
+// plot is a chart of stacked bars. Positions are percentages of its area, from the top left.
+type plot struct {
+	Title                 string
+	Series                []series
+	Columns               []column
+	ValueTicks, TimeTicks []tick
+}
+
+// series is one layer of the bars. Class is the CSS class of its color.
+type series struct{ Name, Class string }
+
+type column struct {
+	X        float64
+	Tooltip  string
+	Segments []segment
+}
+
+type segment struct {
+	Y, Height float64
+	Class     string
+}
+
+type tick struct {
+	Position float64
+	Label    string
+}
+
+func buildPlots(buckets []bucket, bucketWidth time.Duration) []plot {
+	bucketsPerHour := float64(time.Hour) / float64(bucketWidth)
+	rate := plot{Title: "Keys and reshares per hour", Series: []series{{"unanimous", "primary"}, {"after a dispute", "caution"}, {"aborted sessions", "critical"}}}
+	rate.addColumns(buckets, func(b *bucket) ([]float64, string) {
+		return []float64{bucketsPerHour * float64(b.unanimousCount), bucketsPerHour * float64(b.disputedCount), bucketsPerHour * float64(b.abortedCount)},
+			fmt.Sprintf("%d unanimous, %d disputed, %d aborted", b.unanimousCount, b.disputedCount, b.abortedCount)
+	})
+	latency := plot{Title: "Session latency in milliseconds", Series: []series{{"median", "primary"}, {"95th percentile", "secondary"}}}
+	latency.addColumns(buckets, func(b *bucket) ([]float64, string) {
+		median, tail := b.getQuantile(0.5), b.getQuantile(0.95)
+		return []float64{float64(median.Milliseconds()), float64((tail - median).Milliseconds())},
+			fmt.Sprintf("median %s, 95th percentile %s, of %d sampled sessions", median, tail, len(b.durations))
+	})
+	return []plot{rate, latency}
+}
+
+// addColumns adds one column per bucket, and the axes. describeBucket returns one value per series.
+func (p *plot) addColumns(buckets []bucket, describeBucket func(*bucket) (values []float64, tooltip string)) {
+	var maxTotal float64
+	for index := range buckets {
+		values, _ := describeBucket(&buckets[index])
+		var total float64
+		for _, value := range values {
+			total += value
+		}
+		maxTotal = max(maxTotal, total)
+	}
+	step := roundTickStep(maxTotal / valueTickCount)
+	for index := range valueTickCount + 1 {
+		p.ValueTicks = append(p.ValueTicks, tick{100 - 100*float64(index)/valueTickCount, formatNumber(index * step)})
+	}
+	for index := range buckets {
+		values, tooltip := describeBucket(&buckets[index])
+		label := buckets[index].startTime.UTC().Format(time.TimeOnly)
+		c, y := column{X: 100 * float64(index) / bucketCount, Tooltip: label + " UTC: " + tooltip}, 100.0
+		for seriesIndex, value := range values {
+			if height := 100 * value / float64(step*valueTickCount); height > 0 {
+				y -= height
+				c.Segments = append(c.Segments, segment{y, height, p.Series[seriesIndex].Class})
+			}
+		}
+		if p.Columns = append(p.Columns, c); index%(bucketCount/timeTickCount) == 0 {
+			p.TimeTicks = append(p.TimeTicks, tick{c.X, label})
+		}
+	}
+}
+
+// roundTickStep returns the least of 1, 2, 3, 5, 10, 20, ... that is at least minStep.
+func roundTickStep(minStep float64) int {
+	for power := 1; ; power *= 10 {
+		for _, factor := range []int{1, 2, 3, 5} {
+			if float64(factor*power) >= minStep {
+				return factor * power
+			}
+		}
+	}
+}
