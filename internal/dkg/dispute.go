@@ -261,9 +261,23 @@ func (d *dispute) newAbort(reason AbortReason) Abort {
 	return abort
 }
 
+// trimReshareDealers drops justified dealers while more than t are qualified. Any t define the same key, and a
+// reshare stores each justification separately.
+func (d *dispute) trimReshareDealers(qualified protocol.IndexSet) protocol.IndexSet {
+	for dealer := range qualified.All() {
+		if qualified.Count() > int(d.session.Threshold) && d.findUnserved(&d.dealers[dealer-1]) != 0 {
+			qualified.Remove(dealer)
+		}
+	}
+	return qualified
+}
+
 // issueKey sums the qualified dealings and the justifications that some member still depends on.
 func (d *dispute) issueKey(qualified protocol.IndexSet) {
 	s := d.session
+	if s.IsReshare() {
+		qualified = d.trimReshareDealers(qualified)
+	}
 	record := &protocol.DisputeRecord{Ejected: d.ejectedMembers, ExcludedHeaders: d.listHeaders(s.GetAllIndices() &^ qualified)}
 	for member := range d.acknowledged.All() {
 		record.Acknowledgements = append(record.Acknowledgements, *d.acknowledgements[member-1])

@@ -227,7 +227,7 @@ func (m *Member) answerProposal(from signature.PublicKey, id protocol.SessionID,
 // checkJointProposal verifies no header's signature: the endorsement covers the headers, and the referee verifies them.
 func (m *Member) checkJointProposal(s *memberSession, proposal *message.JointProposal) *protocol.Transcript {
 	headers := proposal.Transcript.Headers
-	if !m.checkCombination(s, headers, &proposal.Check) || !s.UsesJointCheck() || len(headers) != len(s.Members) {
+	if !m.checkCombination(s, headers, &proposal.Check) || !s.UsesJointCheck() || !s.IsReshare() && len(headers) != len(s.Members) {
 		return nil
 	}
 	return &proposal.Transcript

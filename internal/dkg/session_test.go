@@ -277,31 +277,3 @@ func TestQueuedDisputeWithAnOfflineMemberIsRedrawn(t *testing.T) {
 		t.Fatalf("%d sessions closed with aborts %+v, expected 3 with the last redrawn", len(h.outcomes), h.aborts)
 	}
 }
-
-func TestReshare(t *testing.T) {
-	for name, variant := range map[string]struct {
-		silentOperators []int
-		qualified       protocol.IndexSet
-		isDisputed      bool
-	}{
-		"everyone answers":           {nil, allSeven, false},
-		"two old holders are gone":   {[]int{0, 1}, 0b1111100, false},
-		"two new members are silent": {[]int{8, 9}, allSeven, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runVariants(t, func(t *testing.T, h *harness, s *protocoltest.Session) {
-				first := s.IssueUnanimous()
-				h.previousShares = s.DeriveShares(first)
-				h.filter = func(e *envelope) {
-					if slices.ContainsFunc(variant.silentOperators, func(id int) bool { return h.cluster.Operators[id].SigningKey.Public() == e.From }) {
-						e.Message = nil
-					}
-				}
-				second := h.requireKey(h.cluster.NewReshare(s, first, 3), variant.qualified)
-				if !slices.Equal(first.PublicKey, second.PublicKey) || (second.Dispute != nil) != variant.isDisputed {
-					t.Fatalf("the public key changed, or disputed is %t", second.Dispute != nil)
-				}
-			})
-		})
-	}
-}

@@ -26,8 +26,9 @@ func TestRejectedVerdictDoesNotDiscardOtherEvidenceAgainstTheCulprit(t *testing.
 	h.requireEjected(s, 0b1, protocol.OffenseMalformedDealing)
 }
 
-func TestReshareMemberIgnoresACombinationCheck(t *testing.T) {
+func TestVersion1MemberIgnoresACombinationCheck(t *testing.T) {
 	cluster := protocoltest.NewCluster(14, 7, 5)
+	cluster.Genesis.ProtocolVersion = protocol.VersionFullCheck
 	h, previous := newHarness(t, cluster), cluster.NewSession(group.Ed25519)
 	s := cluster.NewReshare(previous, previous.IssueUnanimous(), 7)
 	// The check is computed from the valid dealing, and the update carries an invalid one.

@@ -18,7 +18,7 @@ type Version uint8
 const (
 	// VersionFullCheck has every member check every dealing.
 	VersionFullCheck Version = 1
-	// VersionJointCheck has every member check one joint share, except in a reshare.
+	// VersionJointCheck has every member check one joint share.
 	VersionJointCheck Version = 2
 	// LatestVersion is the highest version that this build implements.
 	LatestVersion = VersionJointCheck

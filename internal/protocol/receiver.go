@@ -136,6 +136,9 @@ func (r *Receiver) checkShare(transcript *Transcript, share group.Scalar) error 
 	if err != nil {
 		return err
 	}
+	if s.IsReshare() && !publicShare.Equal(s.previousCommitments[0]) {
+		return fmt.Errorf("session %s: the joint constant term is not the public key of generation %d", s.SessionID, s.Generation-1)
+	}
 	encoded, last := transcript.Commitments[s.Group.PointSize():], r.lastEvaluation.Load()
 	if last == nil || last.higherCommitments != string(encoded) {
 		higher, err := vss.DecodeCommitments(s.Group, encoded, int(s.Threshold)-1)

@@ -86,7 +86,7 @@ func (d *Descriptor) ComputeContext() Digest {
 func (d *Descriptor) IsReshare() bool { return d.Previous != nil }
 
 // UsesJointCheck reports whether members check the sum of the dealings instead of each one.
-func (d *Descriptor) UsesJointCheck() bool { return d.Version >= VersionJointCheck && !d.IsReshare() }
+func (d *Descriptor) UsesJointCheck() bool { return d.Version >= VersionJointCheck }
 
 // GetDealers returns the operators that deal, in index order.
 func (d *Descriptor) GetDealers() []Member {
