@@ -1,0 +1,11 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/internal/wire/wiretest"
+)
+
+func FuzzDecodeRows(f *testing.F) {
+	wiretest.FuzzDecoders(f, new(head), new(summary), new(Verdict), new(Operator), new(Tenant), new(Vault), new(Session), new(Closure), new(epochRow))
+}

@@ -1,0 +1,31 @@
+package message
+
+import (
+	"bytes"
+	"testing"
+)
+
+// findZeroEncoding returns the message whose fields are all zero or empty, or nil.
+func findZeroEncoding(typeByte byte) []byte {
+	for encoded := []byte{typeByte}; len(encoded) < 4096; encoded = append(encoded, 0) {
+		if _, err := Decode(encoded); err == nil {
+			return encoded
+		}
+	}
+	return nil
+}
+
+func FuzzDecode(f *testing.F) {
+	for typeByte, prototype := range prototypes {
+		seed := findZeroEncoding(typeByte)
+		if seed == nil {
+			f.Fatalf("no sequence of zeros decodes to a %T; add a seed for it", prototype)
+		}
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		if m, err := Decode(input); err == nil && !bytes.Equal(Append(nil, m), input) {
+			t.Fatalf("%x decodes to a %T that encodes to %x", input, m, Append(nil, m))
+		}
+	})
+}
