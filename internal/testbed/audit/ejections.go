@@ -83,7 +83,7 @@ func (a *EjectionAudit) Run() *EjectionResult {
 	verdictIndices := make(map[string]uint64)
 	for _, verdict := range a.Verdicts {
 		if _, isRepeated := verdictIndices[verdict.Operator]; isRepeated {
-			violations.addf("operator %s has a second verdict at ledger index %d", verdict.Operator, verdict.LedgerIndex)
+			violations.addViolation("operator %s has a second verdict at ledger index %d", verdict.Operator, verdict.LedgerIndex)
 			continue
 		}
 		verdictIndices[verdict.Operator] = verdict.LedgerIndex
@@ -92,12 +92,12 @@ func (a *EjectionAudit) Run() *EjectionResult {
 			continue
 		}
 		result.EjectedHonestCount++
-		violations.addf("operator %s did nothing provable, and was ejected for %s at ledger index %d", verdict.Operator, verdict.Offense, verdict.LedgerIndex)
+		violations.addViolation("operator %s did nothing provable, and was ejected for %s at ledger index %d", verdict.Operator, verdict.Offense, verdict.LedgerIndex)
 	}
 	for cheater, event := range firstCheats {
 		if _, isEjected := verdictIndices[cheater]; !isEjected {
 			result.NotEjected = append(result.NotEjected, cheater)
-			violations.addf("operator %s was not ejected for %s in session %s", cheater, event.Behavior, event.SessionID)
+			violations.addViolation("operator %s was not ejected for %s in session %s", cheater, event.Behavior, event.SessionID)
 		} else if observedTime, isObserved := a.ObservedTimes[cheater]; isObserved {
 			start := event.Time
 			for _, node := range append([]string{RefereeService}, event.Victims...) {
@@ -109,7 +109,7 @@ func (a *EjectionAudit) Run() *EjectionResult {
 	for _, key := range a.Keys {
 		for position, name := range key.Committee {
 			if index, isEjected := verdictIndices[name]; isEjected && index < key.LedgerIndex && isQualified(key, position) {
-				violations.addf("operator %s was ejected at ledger index %d, and is qualified in the key at ledger index %d", name, index, key.LedgerIndex)
+				violations.addViolation("operator %s was ejected at ledger index %d, and is qualified in the key at ledger index %d", name, index, key.LedgerIndex)
 			}
 		}
 	}
@@ -135,7 +135,7 @@ func (a *EjectionAudit) findFirstDetectableCheats(violations *violationList, res
 		isDelivered := event.Stage == cheat.StageDelivered
 		wasReceived := isDelivered && a.wasReceived(&event)
 		if wasReceived && isDealingQualified {
-			violations.addf("operator %s is qualified in session %s although its %s reached a connected honest member", event.Node, event.SessionID, event.Behavior)
+			violations.addViolation("operator %s is qualified in session %s although its %s reached a connected honest member", event.Node, event.SessionID, event.Behavior)
 		}
 		if isDealingQualified && event.Behavior == cheat.PoisonAbsent {
 			poisonedSessions[event.SessionID] = true

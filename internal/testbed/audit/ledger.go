@@ -74,12 +74,12 @@ func compareLedger(ctx context.Context, exporter Exporter, checker *verify.Check
 	}
 	var violations violationList
 	for _, key := range missingKeys {
-		violations.addf("the ledger lacks the key of vault %s at index %d", key.VaultID, key.LedgerIndex)
+		violations.addViolation("the ledger lacks the key of vault %s at index %d", key.VaultID, key.LedgerIndex)
 	}
 	// The ledger may have grown since the clients read it.
 	for position, verdict := range verdicts {
 		if position >= len(replayed.Verdicts) || replayed.Verdicts[position].LedgerIndex != verdict.LedgerIndex || !isConvictionOf(verdict, &replayed.Verdicts[position].Conviction) {
-			violations.addf("verdict %d of the ledger is not the one against %s at index %d", position+1, verdict.Operator, verdict.LedgerIndex)
+			violations.addViolation("verdict %d of the ledger is not the one against %s at index %d", position+1, verdict.Operator, verdict.LedgerIndex)
 		}
 	}
 	return violations.listSorted(), nil

@@ -81,7 +81,7 @@ func (a *ShareAudit) Run(ctx context.Context) (*ShareResult, error) {
 	for name, missing := range missingByOperator {
 		workers.Go(func() error {
 			if err := a.collectShares(ctx, a.Operators[name], missing); err != nil {
-				violations.addf("operator %s %v", name, err)
+				violations.addViolation("operator %s %v", name, err)
 			}
 			return ctx.Err()
 		})
@@ -100,7 +100,7 @@ func (a *ShareAudit) Run(ctx context.Context) (*ShareResult, error) {
 		}
 		workers.Go(func() (err error) {
 			if holderCounts[keyIndex], err = countValidShares(key, slots); err != nil {
-				violations.addf("the key of vault %s at ledger index %d: %v", key.VaultID, key.LedgerIndex, err)
+				violations.addViolation("the key of vault %s at ledger index %d: %v", key.VaultID, key.LedgerIndex, err)
 			}
 			if position >= 0 {
 				holderCounts[keyIndex] = superseded

@@ -13,7 +13,7 @@ import (
 
 const logFileName = "events.jsonl"
 
-// Stage says how far a cheat got.
+// Stage is the last completed step of a cheat.
 type Stage string
 
 // The stages. A node reports each at most once per session.

@@ -38,18 +38,18 @@ func (n *Network) serveConnection(inbound net.Conn, destination netip.AddrPort) 
 // then calls closeLink.
 func (n *Network) copyStream(ctx context.Context, closeLink func(), from, to net.Conn, sender, receiver netip.Addr) {
 	queue := newSegmentQueue()
-	defer context.AfterFunc(ctx, queue.close)()
+	defer context.AfterFunc(ctx, queue.closeQueue)()
 	n.goroutines.Go(func() {
 		buffer := make([]byte, readBufferSize)
 		for {
 			size, _ := from.Read(buffer) // A TCP read returns either data or an error.
-			if !queue.push(segment{data: bytes.Clone(buffer[:size]), due: time.Now().Add(n.getDelay(sender))}) || size == 0 {
+			if !queue.pushSegment(segment{data: bytes.Clone(buffer[:size]), due: time.Now().Add(n.getDelay(sender))}) || size == 0 {
 				return
 			}
 		}
 	})
 	for {
-		next, isOpen := queue.pop()
+		next, isOpen := queue.popSegment()
 		if !isOpen || sleepUntil(ctx, next.due) != nil || n.waitUntilConnected(ctx, sender, receiver) != nil {
 			return
 		}
@@ -92,7 +92,7 @@ type segmentQueue struct {
 
 func newSegmentQueue() *segmentQueue { return &segmentQueue{changed: sync.NewCond(new(sync.Mutex))} }
 
-func (q *segmentQueue) push(s segment) (isOpen bool) {
+func (q *segmentQueue) pushSegment(s segment) (isOpen bool) {
 	q.changed.L.Lock()
 	defer q.changed.L.Unlock()
 	for q.size >= windowSize && !q.isClosed {
@@ -103,7 +103,7 @@ func (q *segmentQueue) push(s segment) (isOpen bool) {
 	return !q.isClosed
 }
 
-func (q *segmentQueue) pop() (s segment, isOpen bool) {
+func (q *segmentQueue) popSegment() (s segment, isOpen bool) {
 	q.changed.L.Lock()
 	defer q.changed.L.Unlock()
 	for len(q.segments) == 0 && !q.isClosed {
@@ -118,7 +118,7 @@ func (q *segmentQueue) pop() (s segment, isOpen bool) {
 	return s, true
 }
 
-func (q *segmentQueue) close() {
+func (q *segmentQueue) closeQueue() {
 	q.changed.L.Lock()
 	defer q.changed.L.Unlock()
 	q.isClosed = true
