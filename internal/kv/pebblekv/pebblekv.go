@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fuller-keyforge/keyforge/internal/kv"
 )
@@ -46,8 +47,7 @@ type Options struct {
 // the cause and exits with status 1.
 type Store struct {
 	pebbleReader
-	db     *pebble.DB
-	logger *pebbleLogger
+	db *pebble.DB
 }
 
 // Open opens the store in directory and creates it if it does not exist.
@@ -64,6 +64,7 @@ func Open(directory string, options Options) (*Store, error) {
 	settings := buildPebbleSettings(options.Profile)
 	settings.ReadOnly = options.ReadOnly
 	settings.Logger = logger
+	settings.FS = failStopFS{vfs.Default, logger}
 	settings.EventListener = &pebble.EventListener{
 		BackgroundError: logger.reportBackgroundError,
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -77,7 +78,7 @@ func Open(directory string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w; if it is corrupt, move the data directory away and restart the node", directory, err)
 	}
-	return &Store{pebbleReader: pebbleReader{db}, db: db, logger: &logger}, nil
+	return &Store{pebbleReader: pebbleReader{db}, db: db}, nil
 }
 
 func buildPebbleSettings(profile Profile) *pebble.Options {
@@ -122,7 +123,7 @@ func buildPebbleSettings(profile Profile) *pebble.Options {
 // NewBatch implements kv.Store.
 func (p *Store) NewBatch() kv.Batch {
 	batch := p.db.NewIndexedBatch()
-	return &pebbleBatch{pebbleReader: pebbleReader{batch}, batch: batch, logger: p.logger}
+	return &pebbleBatch{pebbleReader: pebbleReader{batch}, batch: batch}
 }
 
 // NewSnapshot implements kv.Store.
@@ -132,7 +133,6 @@ func (p *Store) NewSnapshot() kv.Snapshot {
 
 // Sync implements kv.Store.
 func (p *Store) Sync() error {
-	defer p.logger.exitOnWritePanic()
 	return p.db.LogData(nil, pebble.Sync)
 }
 
@@ -200,9 +200,8 @@ func (s pebbleSnapshot) Close() {
 
 type pebbleBatch struct {
 	pebbleReader
-	batch  *pebble.Batch
-	logger *pebbleLogger
-	err    error
+	batch *pebble.Batch
+	err   error
 }
 
 func (b *pebbleBatch) Set(key, value []byte) {
@@ -228,7 +227,6 @@ func (b *pebbleBatch) Commit(durability kv.Durability) error {
 	if b.err != nil {
 		return b.err
 	}
-	defer b.logger.exitOnWritePanic()
 	return b.batch.Commit(&pebble.WriteOptions{Sync: bool(durability)})
 }
 
@@ -254,17 +252,6 @@ func (l pebbleLogger) Fatalf(format string, args ...any) {
 	l.logger.Error("storage failed; free disk space or replace the data directory, then restart the node",
 		"directory", l.directory, "error", fmt.Sprintf(format, args...))
 	os.Exit(1)
-}
-
-// exitOnWritePanic must be deferred. Pebble panics in a commit if an earlier unsynced write to its
-// write-ahead log has failed, or if it cannot create the next log file.
-func (l *pebbleLogger) exitOnWritePanic() {
-	if cause := recover(); cause != nil {
-		if err, isError := cause.(error); isError && errors.As(err, new(syscall.Errno)) {
-			l.Fatalf("%v", err)
-		}
-		panic(cause)
-	}
 }
 
 // reportBackgroundError stops the process on errors that Pebble would retry forever.

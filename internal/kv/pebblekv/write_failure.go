@@ -1,0 +1,47 @@
+package pebblekv
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+// failStopFS exits with the cause of the first failed write or sync. Pebble itself reports such a
+// failure of an unsynced commit by a panic in a later one, which cannot always be recovered.
+type failStopFS struct {
+	vfs.FS
+	logger pebbleLogger
+}
+
+func (f failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return f.wrapFile(f.FS.Create(name, category))
+}
+
+func (f failStopFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return f.wrapFile(f.FS.ReuseForWrite(oldName, newName, category))
+}
+
+func (f failStopFS) OpenDir(name string) (vfs.File, error) { return f.wrapFile(f.FS.OpenDir(name)) }
+
+func (f failStopFS) Unwrap() vfs.FS { return f.FS }
+
+func (f failStopFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
+	return failStopFile{file, f.logger}, f.logger.exitOnError(err)
+}
+
+type failStopFile struct {
+	vfs.File
+	logger pebbleLogger
+}
+
+func (f failStopFile) Write(data []byte) (int, error) {
+	count, err := f.File.Write(data)
+	return count, f.logger.exitOnError(err)
+}
+
+func (f failStopFile) Sync() error { return f.logger.exitOnError(f.File.Sync()) }
+
+func (f failStopFile) SyncData() error { return f.logger.exitOnError(f.File.SyncData()) }
+
+func (l pebbleLogger) exitOnError(err error) error {
+	if err != nil {
+		l.Fatalf("%v", err)
+	}
+	return err
+}
