@@ -60,6 +60,9 @@ type ArbiterConfig struct {
 	Loop        eventloop.Loop
 	Sender      message.Sender
 	Ledger      ArbiterLedger
+	// DelegateVerification, if set, calls done with another replica's result of BuildUnanimousRecord, or
+	// with nil, possibly before it returns. After nil, the arbiter verifies the certificate itself.
+	DelegateVerification func(session *protocol.Session, certificate *protocol.Certificate, done func(*protocol.KeyRecord))
 	// Random must be unpredictable to operators.
 	Random io.Reader
 	Logger *slog.Logger
@@ -296,11 +299,15 @@ func (a *Arbiter) issueKey(s *arbitratedSession, build func() (*protocol.KeyReco
 			a.resumeSession(s, err)
 			return
 		}
-		s.proposeClosing = func() {
-			a.config.Ledger.ProposeIssue(s.Session, record, recovery, func(err error) { a.resumeSession(s, err) })
-		}
-		a.continueSession(s)
+		a.proposeKey(s, record, recovery)
 	})
+}
+
+func (a *Arbiter) proposeKey(s *arbitratedSession, record *protocol.KeyRecord, recovery *protocol.Recovery) {
+	s.proposeClosing = func() {
+		a.config.Ledger.ProposeIssue(s.Session, record, recovery, func(err error) { a.resumeSession(s, err) })
+	}
+	a.continueSession(s)
 }
 
 func (a *Arbiter) abortSession(s *arbitratedSession, reason AbortReason) {

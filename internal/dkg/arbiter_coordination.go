@@ -173,13 +173,33 @@ func (a *Arbiter) handleCertificate(from signature.PublicKey, submission *messag
 	if source == nil || s.phase != PhaseCoordinated {
 		return
 	}
-	a.issueKey(s, func() (*protocol.KeyRecord, *protocol.Recovery, error) {
-		if err := s.VerifyUnanimousCertificate(&submission.Certificate); err != nil {
-			return nil, nil, err
+	s.phase = PhaseClosing
+	s.timer.stop()
+	handleRecord := func(record *protocol.KeyRecord) {
+		switch {
+		case s.phase != PhaseClosing:
+		case record != nil:
+			a.proposeKey(s, record, nil)
+		default:
+			a.issueKey(s, func() (*protocol.KeyRecord, *protocol.Recovery, error) {
+				record, err := BuildUnanimousRecord(s.Session, &submission.Certificate, a.config.VRFKey)
+				return record, nil, err
+			})
 		}
-		record, err := s.NewKeyRecord(&submission.Certificate, nil, a.config.VRFKey)
-		return record, nil, err
-	})
+	}
+	if a.config.DelegateVerification == nil {
+		handleRecord(nil)
+	} else {
+		a.config.DelegateVerification(s.Session, &submission.Certificate, handleRecord)
+	}
+}
+
+// BuildUnanimousRecord verifies a coordinator's certificate and returns its key record.
+func BuildUnanimousRecord(session *protocol.Session, certificate *protocol.Certificate, vrfKey *signature.PrivateKey) (*protocol.KeyRecord, error) {
+	if err := session.VerifyUnanimousCertificate(certificate); err != nil {
+		return nil, err
+	}
+	return session.NewKeyRecord(certificate, nil, vrfKey)
 }
 
 func (a *Arbiter) handleDisputeRequest(from signature.PublicKey, request *message.DisputeRequest) {

@@ -67,6 +67,9 @@ var prototypes = map[byte]Message{
 
 	64: (*InventoryRequest)(nil),
 	65: (*Inventory)(nil),
+
+	80: (*VerificationRequest)(nil),
+	81: (*VerificationResponse)(nil),
 }
 
 var typeBytes = func() map[reflect.Type]byte {

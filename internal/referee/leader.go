@@ -35,10 +35,11 @@ type leader struct {
 	// wasRefusing is whether checkAdmission failed at the last tick.
 	wasRefusing bool
 
-	pool       *poolMonitor
-	possession *possessionChecker
-	repair     *repairPlanner
-	recovery   *recoveryTracker
+	pool          *poolMonitor
+	possession    *possessionChecker
+	repair        *repairPlanner
+	recovery      *recoveryTracker
+	verifications *verificationDispatcher
 	// replicaReports holds the latest report of each connected follower, by position in the genesis.
 	replicaReports [protocol.RefereeCount]*message.ReplicaReport
 
@@ -48,8 +49,10 @@ type leader struct {
 func newLeader(n *Node, term uint64) *leader {
 	l := &leader{Node: n, term: term, limiter: admission.NewLimiter(),
 		requests: make(map[protocol.Digest]*request), sessions: make(map[protocol.SessionID]*openSession)}
+	l.verifications = newVerificationDispatcher(l)
 	l.arbiter = dkg.NewArbiter(dkg.ArbiterConfig{Genesis: n.genesis, VRFKey: n.vrfKey, MaxDisputes: n.settings.MaxDisputes,
-		Loop: n.loop, Sender: n.options.Sender, Ledger: arbiterLedger{l}, Random: n.options.Random, Logger: n.logger})
+		Loop: n.loop, Sender: n.options.Sender, Ledger: arbiterLedger{l}, Random: n.options.Random, Logger: n.logger,
+		DelegateVerification: l.verifications.delegateVerification})
 	l.pool, l.possession, l.repair, l.recovery = newPoolMonitor(l), newPossessionChecker(l), newRepairPlanner(l), newRecoveryTracker(l)
 	return l
 }

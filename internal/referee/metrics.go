@@ -17,7 +17,7 @@ type Counters struct {
 	CoordinatorStalls, AvailabilityTransitions uint64
 	PossessionChecks, PossessionFailures       uint64
 	DroppedMessages, SentOutcomes              uint64
-	PeakOpenSessions                           uint64
+	PeakOpenSessions, DelegatedVerifications   uint64
 }
 
 func (c *Counters) addArbiterStatistics(statistics dkg.Statistics) {
@@ -82,6 +82,7 @@ func (n *Node) listMetrics() []metric {
 		{"referee_possession_checks_total", "Possession checks of keys.", counters.PossessionChecks},
 		{"referee_possession_failures_total", "Holders that answered a possession check without a valid proof.", counters.PossessionFailures},
 		{"referee_dropped_messages_total", "Messages beyond a peer's budget.", counters.DroppedMessages},
+		{"referee_delegated_verifications_total", "Certificates that a follower verified for this replica.", counters.DelegatedVerifications},
 		{"referee_sent_outcomes_total", "Session outcomes that were sent to operators.", counters.SentOutcomes},
 	}
 	if l := n.leader; l != nil {

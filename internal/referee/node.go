@@ -292,6 +292,13 @@ func (n *Node) handleReplicaMessage(from replication.ReplicaID, received message
 	case *message.ReplicaReport:
 		if n.leader != nil {
 			n.leader.replicaReports[from-1] = received
+			n.leader.verifications.markResponsive(from)
+		}
+	case *message.VerificationRequest:
+		n.handleVerificationRequest(key, received)
+	case *message.VerificationResponse:
+		if n.leader != nil {
+			n.leader.verifications.handleResponse(from, received)
 		}
 	case *message.ApprovalResponse:
 		if n.leader != nil {

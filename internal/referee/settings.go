@@ -25,8 +25,11 @@ type Settings struct {
 	// SampleInterval separates the possession checks of random keys. The default is 10 seconds.
 	SampleInterval time.Duration
 	// MaxVersion is the highest protocol version to advertise. The default is protocol.LatestVersion.
-	MaxVersion  protocol.Version
-	Replication replication.Limits
+	MaxVersion protocol.Version
+	// AlwaysDelegateVerification makes followers verify certificates at any load. It costs each key a round
+	// trip (journal/referee-load.md), so only simulations set it, to reach that path with few keys.
+	AlwaysDelegateVerification bool
+	Replication                replication.Limits
 }
 
 func (s Settings) applyDefaults(genesis *protocol.Genesis) (Settings, error) {
