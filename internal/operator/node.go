@@ -8,7 +8,6 @@ package operator
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"log/slog"
@@ -96,7 +95,6 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 	}
 	n.host.node, n.epochs.node, n.stream.node, n.outbox.node, n.syncer.node = n, n, n, n, n
 	n.epochs.set = newEpochSet(options.Genesis.ClusterID, options.Keys, nil)
-	n.stream.preferred = int(binary.BigEndian.Uint16(n.signingKey[:])) % protocol.RefereeCount
 	n.link = leaderlink.New(leaderlink.Options{
 		Loop: n.loop, Sender: options.Sender, Referees: options.Genesis.Referees, LatestVersion: options.MaxVersion,
 		OnLeader: n.handleLeader, OnDirectory: options.OnDirectory,

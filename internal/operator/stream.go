@@ -35,7 +35,7 @@ type refusal struct {
 // commits each batch of shares together with the cursor.
 type outcomeStream struct {
 	node *Node
-	// preferred is the replica to use while it answers. It spreads the operators over the replicas.
+	// preferred is the replica to use while it answers.
 	preferred        int
 	preferredRetryAt time.Duration
 	replica          int
@@ -51,6 +51,18 @@ type outcomeStream struct {
 	failureCount int
 	timer        eventloop.Timer
 	refusals     [protocol.RefereeCount]refusal
+}
+
+// choosePreferredReplica spreads the operators evenly over the followers, because the leader is the
+// busiest replica. A change of the leader moves only the streams of the old and the new one.
+func (s *outcomeStream) choosePreferredReplica() int {
+	n := s.node
+	hash := int(binary.BigEndian.Uint16(n.signingKey[:]))
+	replica := hash % protocol.RefereeCount
+	if n.link.IsLeader(n.options.Genesis.Referees[replica].Key) {
+		replica += 1 + hash%(protocol.RefereeCount-1)
+	}
+	return replica % protocol.RefereeCount
 }
 
 // findReplica returns the first connected replica at or cyclically after start.
@@ -86,6 +98,7 @@ func (s *outcomeStream) sendRequest() {
 	n := s.node
 	eventloop.StopTimer(s.timer)
 	s.request, s.isProcessing = nil, false
+	s.preferred = s.choosePreferredReplica()
 	start := s.replica
 	if n.link.IsConnected(s.preferred) && n.loop.Now() >= s.preferredRetryAt {
 		start = s.preferred

@@ -70,6 +70,9 @@ func TestStreamFailsOverAndReturns(t *testing.T) {
 	if p.stream.replica != preferred {
 		t.Fatalf("the stream uses replica %d, expected %d", p.stream.replica, preferred)
 	}
+	if p.link.IsLeader(f.cluster.Genesis.Referees[preferred].Key) {
+		t.Fatalf("the stream prefers replica %d, which is the leader", preferred)
+	}
 
 	f.isSilent[preferred] = true
 	keys := f.issueKeys(1)
