@@ -63,6 +63,8 @@ type Node struct {
 	election   electionState
 	proposals  proposalQueue
 	reads      readQueue
+	// proposalTimer is set for minProposalInterval after each batch of proposals.
+	proposalTimer eventloop.Timer
 }
 
 // NewNode reads the storage. It invokes no callback.
@@ -128,6 +130,7 @@ func (n *Node) Stop() {
 	eventloop.StopTimer(n.tickTimer)
 	eventloop.StopTimer(n.advanceTimer)
 	eventloop.StopTimer(n.reads.timer)
+	eventloop.StopTimer(n.proposalTimer)
 	for _, p := range n.peers {
 		p.closeDonation()
 	}

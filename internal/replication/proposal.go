@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -17,6 +18,10 @@ const (
 
 // maxPendingProposalBytes bounds the commands that are proposed but not yet applied.
 const maxPendingProposalBytes = 64 << 20
+
+// minProposalInterval separates two batches of proposals. Each batch costs all replicas together 16
+// messages and five syncs, whatever its size. See journal/referee-load.md.
+const minProposalInterval = 10 * time.Millisecond
 
 type proposal struct {
 	data []byte
@@ -50,18 +55,22 @@ func (n *Node) Propose(command []byte, done func(result any, err error)) error {
 func (n *Node) enqueueProposal(data []byte, done func(any, error)) {
 	n.proposals.pending = append(n.proposals.pending, proposal{data, done})
 	n.proposals.byteCount += len(data) + entryOverheadBytes
-	if !n.log.queue.busy {
+	if !n.log.queue.busy && n.proposalTimer == nil {
 		n.scheduleAdvance()
 	}
 }
 
-// submitProposals passes the new proposals to Raft as one batch. It waits for the log
-// write in progress, which would delay them anyway, so batches grow with the load.
+// submitProposals passes the new proposals to Raft as one batch. It waits for minProposalInterval
+// and for the log write in progress, so batches grow with the load.
 func (n *Node) submitProposals() {
 	q := &n.proposals
-	if q.submittedCount == len(q.pending) || n.log.queue.busy {
+	if q.submittedCount == len(q.pending) || n.log.queue.busy || n.proposalTimer != nil {
 		return
 	}
+	n.proposalTimer = n.config.Loop.Schedule(minProposalInterval, func() {
+		n.proposalTimer = nil
+		n.advanceRaft()
+	})
 	batch := &raftpb.Message{Type: new(raftpb.MsgProp), From: new(uint64(n.config.ID))}
 	for _, p := range q.pending[q.submittedCount:] {
 		batch.Entries = append(batch.Entries, &raftpb.Entry{Data: p.data})
