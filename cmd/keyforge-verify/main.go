@@ -11,11 +11,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fuller-keyforge/keyforge/internal/command"
+	"github.com/fuller-keyforge/keyforge/internal/config"
 	"github.com/fuller-keyforge/keyforge/internal/fileio"
 	"github.com/fuller-keyforge/keyforge/verify"
 )
-
-const maxGenesisSize = 256 << 20
 
 func main() { command.RunMain(runProgram) }
 
@@ -84,7 +83,7 @@ func newCheckCommand(kind, summary string, check checkFunc) *cobra.Command {
 }
 
 func loadChecker(genesisPath string) (*verify.Checker, error) {
-	content, err := fileio.ReadFile(genesisPath, maxGenesisSize)
+	content, err := fileio.ReadFile(genesisPath, config.MaxGenesisSize)
 	if err != nil {
 		return nil, fmt.Errorf("read the genesis: %w", err)
 	}

@@ -112,7 +112,11 @@ func (s *server) findSessionByVault(ctx context.Context, request *keyforgev1.Get
 	if err != nil {
 		return nil, err
 	}
-	session, err := view.GetSession(vault.LastOpenIndex)
+	openIndex := vault.LastOpenIndex
+	if openIndex == 0 && vault.IsIssued() { // The latest session opened after the view.
+		openIndex = vault.GetCurrentGeneration().OpenIndex
+	}
+	session, err := view.GetSession(openIndex)
 	if err != nil {
 		return nil, convertNotFound(err, "vault %q has no session", owner.VaultID)
 	}
@@ -125,12 +129,18 @@ func DescribeSession(view *ledger.View, session *ledger.Session, getState func(p
 		Generation: session.Generation, Attempt: session.Attempt, Threshold: uint32(view.Genesis.Threshold)}
 	for position, member := range session.Members {
 		operator, state := view.Registry.Operators[member.Operator], keyforgev1.MemberState_MEMBER_STATE_EJECTED
-		if operator.Status != ledger.StatusEjected {
+		if !isEjectedFromSession(operator.Verdict, session) {
 			state = getState(protocol.Index(position+1), operator)
 		}
 		description.Members = append(description.Members, &keyforgev1.SessionMember{Index: uint32(position + 1), Operator: operator.Name, State: state})
 	}
 	return description
+}
+
+// isEjectedFromSession reports whether verdict, which may be nil, precedes the close of session. A
+// later verdict does not change how the session ended.
+func isEjectedFromSession(verdict *ledger.Verdict, session *ledger.Session) bool {
+	return verdict != nil && (session.CloseIndex == 0 || verdict.LedgerIndex < session.CloseIndex)
 }
 
 // describeRecordedSession lists the dealers, which in a reshare are the previous committee.
@@ -151,10 +161,12 @@ func describeRecordedSession(view *ledger.View, session *ledger.Session) (*keyfo
 	for _, dealer := range outcome.Descriptor.GetDealers() {
 		dealers.Members = append(dealers.Members, ledger.EpochID{Operator: dealer.Operator, Epoch: dealer.Epoch})
 	}
-	description := DescribeSession(view, &dealers, func(index protocol.Index, _ *ledger.Operator) keyforgev1.MemberState {
+	description := DescribeSession(view, &dealers, func(index protocol.Index, operator *ledger.Operator) keyforgev1.MemberState {
 		switch {
 		case qualified.Contains(index):
 			return keyforgev1.MemberState_MEMBER_STATE_QUALIFIED
+		case operator.Verdict != nil && operator.Verdict.SessionID == session.ID:
+			return keyforgev1.MemberState_MEMBER_STATE_EJECTED
 		case !dealt.Contains(index):
 			return keyforgev1.MemberState_MEMBER_STATE_EXCLUDED
 		case outcome.Record == nil:

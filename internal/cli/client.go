@@ -2,17 +2,12 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
-	"iter"
 	"os"
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/command"
@@ -109,56 +104,4 @@ func annotateExitStatus(err error) error {
 	default:
 		return err
 	}
-}
-
-// progressTimer ends a context when a long operation makes no progress for a timeout.
-type progressTimer struct {
-	timer   *time.Timer
-	timeout time.Duration
-}
-
-func withProgressTimeout(parent context.Context, timeout time.Duration) (context.Context, *progressTimer, context.CancelFunc) {
-	ctx, cancel := context.WithCancelCause(parent)
-	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
-	return ctx, &progressTimer{timer, timeout}, func() {
-		timer.Stop()
-		cancel(nil)
-	}
-}
-
-// writeProgress calls write, which may block on a slow reader of the output, and restarts the timeout.
-func (p *progressTimer) writeProgress(write func() error) error {
-	p.timer.Stop()
-	defer p.timer.Reset(p.timeout)
-	return write()
-}
-
-// printSequence prints each element of a listing. The timeout applies to each element.
-func printSequence[T any](ctx context.Context, timeout time.Duration, list func(context.Context) iter.Seq2[T, error], printElement func(T) error) error {
-	ctx, progress, cancel := withProgressTimeout(ctx, timeout)
-	defer cancel()
-	for element, err := range list(ctx) {
-		if err == nil {
-			err = progress.writeProgress(func() error { return printElement(element) })
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func printJSONLine(output io.Writer, value any) error {
-	encoder := json.NewEncoder(output)
-	encoder.SetEscapeHTML(false)
-	return encoder.Encode(value)
-}
-
-// printMessageLine prints message as the JSON API does.
-func printMessageLine(output io.Writer, message proto.Message) error {
-	encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
-	if err != nil {
-		return fmt.Errorf("encode %s: %w", proto.MessageName(message), err)
-	}
-	return printJSONLine(output, json.RawMessage(encoded))
 }

@@ -2,12 +2,14 @@ package cli
 
 import (
 	"encoding/csv"
+	"encoding/json"
 	"fmt"
 	"io"
 	"strconv"
 	"strings"
 	"unicode"
 
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fuller-keyforge/keyforge/client"
@@ -81,4 +83,19 @@ func (c *clientInvocation) newKeyRowPrinter(useCSV bool) func(*client.Key) error
 			return err
 		}
 	}
+}
+
+func printJSONLine(output io.Writer, value any) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(value)
+}
+
+// printMessageLine prints message as the JSON API does.
+func printMessageLine(output io.Writer, message proto.Message) error {
+	encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", proto.MessageName(message), err)
+	}
+	return printJSONLine(output, json.RawMessage(encoded))
 }

@@ -55,7 +55,7 @@ every party, so its keys must never protect anything of value.`,
 }
 
 func openOrCreateCluster(cmd *cobra.Command, directory string, spec cluster.Spec) (*cluster.Cluster, error) {
-	if !cluster.Exists(directory) {
+	if !cluster.ContainsCluster(directory) {
 		if spec.OperatorCount < cluster.DefaultCommitteeSize {
 			return nil, fmt.Errorf("--operators is %d, and a committee needs %d", spec.OperatorCount, cluster.DefaultCommitteeSize)
 		}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"io"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -54,18 +53,4 @@ func (c *clientInvocation) printFileResult(content []byte, err error) error {
 		_, err = c.stdout.Write(content)
 	}
 	return err
-}
-
-// progressWriter restarts a progress timeout at each write.
-type progressWriter struct {
-	output   io.Writer
-	progress *progressTimer
-}
-
-func (w progressWriter) Write(data []byte) (count int, err error) {
-	err = w.progress.writeProgress(func() error {
-		count, err = w.output.Write(data)
-		return err
-	})
-	return count, err
 }

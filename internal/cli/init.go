@@ -1,9 +1,7 @@
 package cli
 
 import (
-	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -11,7 +9,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/command"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
 
 func newInitCommand() *cobra.Command {
@@ -72,68 +69,4 @@ func collectApprovals(topology *cluster.Topology, approvalPaths, keyPaths []stri
 		approvals = append(approvals, proposal.Approve(key))
 	}
 	return approvals, nil
-}
-
-func newGenesisCommand() *cobra.Command {
-	return newCommandGroup("genesis", `Collect administrators' approvals for "keyforge init"`, &cobra.Command{
-		Use:   "propose TOPOLOGY",
-		Short: "Print the first pool, with a new cluster ID, for the administrators to approve",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, arguments []string) error {
-			topology, err := cluster.LoadTopology(arguments[0])
-			if err != nil {
-				return err
-			}
-			return printProposal(cmd, topology.Propose())
-		},
-	}, &cobra.Command{
-		Use:   "approve PROPOSAL PRIVATE_KEY",
-		Short: "Print an administrator's signatures of the admissions in a proposal",
-		Args:  cobra.ExactArgs(2),
-		RunE: func(cmd *cobra.Command, arguments []string) error {
-			proposal, err := cluster.ReadProposal(arguments[0])
-			if err != nil {
-				return err
-			}
-			key, err := identity.ReadPrivateKey(arguments[1])
-			if err != nil {
-				return err
-			}
-			cmd.PrintErrf("Approving %d operators for cluster %s.\n", len(proposal.Operators), proposal.ClusterID)
-			return printProposal(cmd, proposal.Approve(key))
-		},
-	})
-}
-
-func printProposal(cmd *cobra.Command, proposal *cluster.Proposal) error {
-	encoder := json.NewEncoder(cmd.OutOrStdout())
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(proposal)
-}
-
-func newCredentialsCommand() *cobra.Command {
-	var directory string
-	create := &cobra.Command{
-		Use:   "create NAME",
-		Short: "Generate the private key NAME.key and the public certificate NAME.crt",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, arguments []string) error {
-			name := arguments[0]
-			if err := protocol.ValidateName("name", name); err != nil {
-				return command.WithExitStatus(command.ExitUsage, err)
-			}
-			if err := os.MkdirAll(directory, 0o700); err != nil {
-				return err
-			}
-			prefix := filepath.Join(directory, name)
-			credentials, err := identity.CreateClientCredentials(name, prefix+".crt", prefix+".key")
-			if err != nil {
-				return err
-			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Created identity %s.\nKeep %s.key secret, and give %s.crt to the administrators.\n", credentials.Key.Public(), prefix, prefix)
-			return nil
-		},
-	}
-	create.Flags().StringVar(&directory, "dir", ".", "directory of the two files")
-	return newCommandGroup("credentials", "Manage the credentials of tenants and administrators", create)
 }

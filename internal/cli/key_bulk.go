@@ -23,6 +23,7 @@ const (
 	// bulkReorderWindow is the number of finished keys that may wait for an earlier line of the file.
 	bulkReorderWindow    = 4096
 	bulkProgressInterval = 2 * time.Second
+	bulkRateSampleCount  = 5
 )
 
 type bulkFlags struct {
@@ -74,7 +75,8 @@ func createKeysFromFile(ctx context.Context, call *clientInvocation, flags *bulk
 	}()
 
 	printKey := call.newKeyRowPrinter(flags.csv)
-	progress := bulkProgress{output: call.stderr, totalCount: len(vaults), startTime: time.Now()}
+	startTime := time.Now()
+	progress := bulkProgress{output: call.stderr, totalCount: len(vaults), samples: []progressSample{{time: startTime}}}
 	ticker := time.NewTicker(bulkProgressInterval)
 	defer ticker.Stop()
 	for request := range requests {
@@ -83,7 +85,7 @@ func createKeysFromFile(ctx context.Context, call *clientInvocation, flags *bulk
 			return err
 		}
 	}
-	progress.printProgress()
+	fmt.Fprintf(call.stderr, "%d of %d vaults have a key, after %s\n", progress.keyCount, len(vaults), time.Since(startTime).Round(time.Millisecond))
 	if progress.conflictCount > 0 {
 		return fmt.Errorf("%d of %d vaults already have a key on another curve", progress.conflictCount, len(vaults))
 	}
@@ -111,12 +113,18 @@ func startBulkRequests(ctx context.Context, connection *client.Client, vaults []
 	_ = workers.Wait() // Each request holds its own error.
 }
 
+type progressSample struct {
+	time     time.Time
+	keyCount int
+}
+
 type bulkProgress struct {
 	output        io.Writer
-	startTime     time.Time
 	totalCount    int
 	keyCount      int
 	conflictCount int
+	// samples holds the counts of the latest progress lines, oldest first.
+	samples []progressSample
 }
 
 func (p *bulkProgress) waitForRequest(request *bulkRequest, ticks <-chan time.Time) {
@@ -145,8 +153,10 @@ func (p *bulkProgress) printResult(request *bulkRequest, printKey func(*client.K
 	}
 }
 
+// printProgress uses the recent rate, because a resumed run first reads existing keys, which is much faster.
 func (p *bulkProgress) printProgress() {
-	rate := float64(p.keyCount) / time.Since(p.startTime).Seconds()
+	rate := float64(p.keyCount-p.samples[0].keyCount) / time.Since(p.samples[0].time).Seconds()
+	p.samples = append(p.samples[max(0, len(p.samples)+1-bulkRateSampleCount):], progressSample{time.Now(), p.keyCount})
 	line := fmt.Sprintf("%d of %d vaults have a key, %.0f per second", p.keyCount, p.totalCount, rate)
 	if remainingCount := p.totalCount - p.keyCount - p.conflictCount; remainingCount > 0 && rate > 0 {
 		line += fmt.Sprintf(", about %s left", time.Duration(float64(remainingCount)/rate+1)*time.Second)

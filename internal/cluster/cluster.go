@@ -85,15 +85,15 @@ type Cluster struct {
 	resources []io.Closer
 }
 
-// Exists reports whether directory holds a cluster or a bundle.
-func Exists(directory string) bool {
+// ContainsCluster reports whether directory holds a cluster or a bundle.
+func ContainsCluster(directory string) bool {
 	_, err := os.Stat(filepath.Join(directory, GenesisFileName))
 	return err == nil
 }
 
 // OpenBundle opens the bundle of one machine.
 func OpenBundle(directory string) (*Cluster, error) {
-	if !Exists(directory) {
+	if !ContainsCluster(directory) {
 		return nil, fmt.Errorf("%s is not a bundle: it has no %s", directory, GenesisFileName)
 	}
 	return openDirectory(directory, func(*Cluster) error { return nil })

@@ -13,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/config"
 	"github.com/fuller-keyforge/keyforge/internal/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee"
 )
@@ -87,7 +88,7 @@ func joinAddress(host string, port int) string { return net.JoinHostPort(host, s
 // checkFailureDomains returns an error unless a committee exists in which no failure domain has
 // more members than may fail.
 func checkFailureDomains(genesis *protocol.Genesis) error {
-	maxPerDomain := int(genesis.CommitteeSize) - int(genesis.Threshold)
+	maxPerDomain := ledger.GetDomainLimit(genesis)
 	counts := make(map[string]int)
 	eligibleCount := 0
 	for _, admission := range genesis.Operators {

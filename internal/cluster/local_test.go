@@ -29,7 +29,7 @@ func createTestCluster(t *testing.T, spec Spec) *Cluster {
 func expectError(t *testing.T, err error, expected string) {
 	t.Helper()
 	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("got %v, expected an error with %q", err, expected)
+		t.Errorf("received %v, expected an error with %q", err, expected)
 	}
 }
 
@@ -109,7 +109,7 @@ func TestCreateRefusesBadInputAndChangesNothing(t *testing.T) {
 	c.Close()
 	_, err = Create(directory, smallSpec)
 	expectError(t, err, "already contains genesis.json")
-	if !Exists(directory) {
+	if !ContainsCluster(directory) {
 		t.Fatal("the refused creation removed the cluster")
 	}
 }

@@ -104,7 +104,7 @@ func TestErrorsNameTheCause(t *testing.T) {
 	} {
 		path := writeTestFile(t, strings.Replace(validOperator, test.old, test.new, 1))
 		if _, err := LoadOperator(path, nil); err == nil || !strings.Contains(err.Error(), test.expected) || !strings.Contains(err.Error(), path) {
-			t.Errorf("got %v, expected the path and %q", err, test.expected)
+			t.Errorf("received %v, expected the path and %q", err, test.expected)
 		}
 	}
 }

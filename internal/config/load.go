@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -19,17 +18,17 @@ const MaxFileSize = 1 << 20
 
 // LoadReferee reads a referee's file. flags is nil or a set that RegisterFlags has filled.
 func LoadReferee(path string, flags *pflag.FlagSet) (*Referee, error) {
-	return load[Referee](path, flags)
+	return loadFile[Referee](path, flags)
 }
 
 // LoadCoordinator reads a coordinator's file. flags is nil or a set that RegisterFlags has filled.
 func LoadCoordinator(path string, flags *pflag.FlagSet) (*Coordinator, error) {
-	return load[Coordinator](path, flags)
+	return loadFile[Coordinator](path, flags)
 }
 
 // LoadOperator reads an operator's file. flags is nil or a set that RegisterFlags has filled.
 func LoadOperator(path string, flags *pflag.FlagSet) (*Operator, error) {
-	operator, err := load[Operator](path, flags)
+	operator, err := loadFile[Operator](path, flags)
 	if err == nil && operator.MaxProcs == 0 {
 		// Operators are packed many to a machine, where idle threads would spin on each other's cores.
 		operator.MaxProcs = 1
@@ -39,10 +38,10 @@ func LoadOperator(path string, flags *pflag.FlagSet) (*Operator, error) {
 
 // LoadProfile reads a client profile.
 func LoadProfile(path string) (*Profile, error) {
-	return load[Profile](path, nil)
+	return loadFile[Profile](path, nil)
 }
 
-func load[T any, P interface {
+func loadFile[T any, P interface {
 	*T
 	validate() error
 }](path string, flags *pflag.FlagSet) (*T, error) {
@@ -97,11 +96,12 @@ func decodeStrictly(content []byte, target any) error {
 	return err
 }
 
-// WriteFile writes value, one of this package's file types, to path as TOML.
+// WriteFile writes value, one of this package's file types, to path as TOML. After a nil return the
+// file survives a power loss.
 func WriteFile(path string, value any) error {
 	content, err := toml.Marshal(value)
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return os.WriteFile(path, content, 0o644)
+	return fileio.ReplaceFile(path, content, 0o644)
 }

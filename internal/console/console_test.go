@@ -30,8 +30,8 @@ func issueKeyAt(f *ledgertest.Fixture, closeTime time.Time, duration time.Durati
 func TestActivityCountsEachSessionInTheBucketInWhichItClosed(t *testing.T) {
 	f, now := newFixture(), ledgertest.Now.Add(2*time.Hour+30*time.Second)
 	issueKeyAt(f, now.Add(-time.Hour), time.Second) // Before the first bucket.
-	for _, duration := range []time.Duration{300, 100, 900} {
-		issueKeyAt(f, now.Add(-10*time.Minute), duration*time.Millisecond)
+	for _, milliseconds := range []int{300, 100, 900} {
+		issueKeyAt(f, now.Add(-10*time.Minute), time.Duration(milliseconds)*time.Millisecond)
 	}
 	issueKeyAt(f, now.Add(-30*time.Second), time.Second) // Opens in one bucket and closes in the next.
 

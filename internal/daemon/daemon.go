@@ -1,5 +1,5 @@
-// Package daemon is the I/O shell that the operator and the coordinator share: the genesis, the key
-// file, the event loop and the links.
+// Package daemon is the I/O shell that the referee, the coordinator and the operator share: the
+// genesis, the key file, the event loop and the links.
 package daemon
 
 import (
@@ -100,11 +100,13 @@ func (s *Shell) addPeers(configured []config.Peer, parties []protocol.Party, rol
 	return err
 }
 
-// ApplyDirectory moves the links to the peers whose address the ledger has changed.
+// ApplyDirectory moves the links to the peers whose address the ledger has changed. It must be
+// called inside the loop, and may precede Run.
 func (s *Shell) ApplyDirectory(directory *message.Directory) {
 	for _, endpoint := range directory.Endpoints {
 		if peer, found := s.peers[endpoint.Key]; found {
 			peer.Address = endpoint.Address
+			s.peers[endpoint.Key] = peer
 			s.Endpoint.Dial(peer)
 		}
 	}
@@ -115,9 +117,11 @@ func (s *Shell) Run(ctx context.Context, node message.Handler) {
 	if s.middleware != nil {
 		s.Loop.Do(func() { node = s.middleware.WrapHandler(node) })
 	}
-	for _, peer := range s.peers {
-		s.Endpoint.Dial(peer)
-	}
+	s.Loop.Do(func() {
+		for _, peer := range s.peers {
+			s.Endpoint.Dial(peer)
+		}
+	})
 	s.Endpoint.Run(ctx, transport.Serialize(s.Loop.Do, node))
 }
 

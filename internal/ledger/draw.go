@@ -56,9 +56,14 @@ func (d domainSizes) computeCapacity(domainLimit int) (capacity int) {
 	return capacity
 }
 
+// GetDomainLimit returns the most members that a committee takes from one failure domain.
+func GetDomainLimit(genesis *protocol.Genesis) int {
+	return max(int(genesis.CommitteeSize-genesis.Threshold), 1)
+}
+
 func newDrawPool(registry *Registry, isReshare bool) (*drawPool, error) {
 	genesis := registry.genesis
-	pool := &drawPool{committeeSize: int(genesis.CommitteeSize), domainLimit: max(int(genesis.CommitteeSize-genesis.Threshold), 1)}
+	pool := &drawPool{committeeSize: int(genesis.CommitteeSize), domainLimit: GetDomainLimit(genesis)}
 	maxDomainLimit := pool.domainLimit
 	if genesis.AcceptFailureDomainRisk {
 		maxDomainLimit = pool.committeeSize

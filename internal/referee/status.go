@@ -37,7 +37,7 @@ func (n *Node) GetStatus() *keyforgev1.GetStatusResponse {
 		status.Problems = append(status.Problems, &keyforgev1.Problem{Description: fmt.Sprintf(format, arguments...), Remedy: remedy})
 	}
 	if err := n.CheckReadiness(); err != nil {
-		addProblem("start or reconnect the replicas; if one is gone for good, see `keyforge referee recover`", "%v", err)
+		addProblem("start or reconnect the replicas; if one is permanently lost, see `keyforge referee recover`", "%v", err)
 	}
 	l := n.leader
 	if l != nil {

@@ -2,6 +2,7 @@ package vaultfile
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -35,10 +36,24 @@ func isVaultColumn(name string) bool {
 	return normalized == "vaultid" || normalized == "vaultids"
 }
 
+// columnNamePattern matches the normalized names that a column of vault IDs usually has.
+var columnNamePattern = regexp.MustCompile(`^((client|customer|account|wallet|vault|key|id|identifier|uuid|name|number|no|ref|reference|code|list)s?)+$`)
+
+// hasUnknownHeader reports whether the first cell is a usual column name, or the only one of its column without a digit.
+func hasUnknownHeader(rows []row) bool {
+	lacksDigit := func(candidate row) bool { return !strings.ContainsFunc(candidate.cells[0], unicode.IsDigit) }
+	return len(rows) > 0 && columnNamePattern.MatchString(normalizeColumnName(rows[0].cells[0])) ||
+		len(rows) > 2 && lacksDigit(rows[0]) && !slices.ContainsFunc(rows[1:], lacksDigit)
+}
+
 // findLayout returns the layout, and the rows below the header.
 func findLayout(rows []row) (*layout, []row, error) {
 	headerIndex := slices.IndexFunc(rows, func(candidate row) bool { return slices.ContainsFunc(candidate.cells, isVaultColumn) })
 	if headerIndex < 0 {
+		if hasUnknownHeader(rows) {
+			return nil, nil, fmt.Errorf("line %d: %q looks like a header or a title; replace it with vault_id or, if it is a vault, add the line vault_id above it",
+				rows[0].line, rows[0].cells[0])
+		}
 		return &layout{curveColumn: 1}, rows, nil
 	}
 	header := rows[headerIndex]

@@ -58,6 +58,9 @@ func TestParseAcceptsSavedForms(t *testing.T) {
 func TestParseNamesTheLineOfAnError(t *testing.T) {
 	for content, expected := range map[string]string{
 		"":                                    "no vaults",
+		"Vault Name\na\nb\n":                  `line 1: "Vault Name" looks like a header`,
+		"\nID\n":                              `line 2: "ID" looks like a header`,
+		"Tresor\nv-1\nv-2\n":                  `line 1: "Tresor" looks like a header`,
 		"vault_id,curve\n":                    "no vaults",
 		"a\n\nb,p256\n":                       `line 3: unknown curve "p256"`,
 		"a\nDoe, Jane\n":                      "quote a vault ID that contains a delimiter",
@@ -75,7 +78,8 @@ func TestParseNamesTheLineOfAnError(t *testing.T) {
 		"a\ncaf\xe9\n":                        "line 2: vault ID \"caf\\xe9\" is not valid UTF-8",
 		"a\n1.23457E+17\n":                    "line 2: vault ID \"1.23457E+17\" looks like a number",
 		"a\n'007\n":                           "line 2: vault ID \"'007\" starts with a spreadsheet's text marker",
-		"# vaults\na\n":                       "line 1: vault ID \"# vaults\" looks like a comment",
+		"a\n# vaults\n":                       `line 2: vault ID "# vaults" looks like a comment`,
+		"# vaults\na\n":                       `line 1: "# vaults" looks like a header or a title`,
 		"a\u200b\n":                           "line 1: vault ID \"a\\u200b\" contains an invisible",
 		"cafe\u0301\n":                        "line 1: vault ID \"cafe\\u0301\" has decomposed accents",
 		"a\n" + strings.Repeat("x", 257):      "257 bytes",

@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fuller-keyforge/keyforge/internal/command"
+	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+)
+
+func newCredentialsCommand() *cobra.Command {
+	var directory string
+	create := &cobra.Command{
+		Use:   "create NAME",
+		Short: "Generate the private key NAME.key and the public certificate NAME.crt",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			name := arguments[0]
+			if err := protocol.ValidateName("name", name); err != nil {
+				return command.WithExitStatus(command.ExitUsage, err)
+			}
+			if err := os.MkdirAll(directory, 0o700); err != nil {
+				return err
+			}
+			prefix := filepath.Join(directory, name)
+			credentials, err := identity.CreateClientCredentials(name, prefix+".crt", prefix+".key")
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Created identity %s.\nKeep %s.key secret, and give %s.crt to the administrators.\n", credentials.Key.Public(), prefix, prefix)
+			return nil
+		},
+	}
+	create.Flags().StringVar(&directory, "dir", ".", "directory of the two files")
+	return newCommandGroup("credentials", "Manage the credentials of tenants and administrators", create)
+}
