@@ -71,7 +71,11 @@ func Open(directory string, options Options) (*Store, error) {
 			logger.Fatalf("file %s is corrupt: %v", info.Path, info.Details)
 		},
 	}
-	db, err := pebble.Open(directory, settings)
+	var db *pebble.DB
+	err := verifyManifest(directory)
+	if err == nil {
+		db, err = pebble.Open(directory, settings)
+	}
 	if errors.Is(err, syscall.EAGAIN) {
 		return nil, fmt.Errorf("store %s is locked by another process; stop that process first: %w", directory, err)
 	}

@@ -1,6 +1,11 @@
 package pebblekv
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"path/filepath"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // failStopFS exits with the cause of the first failed write or sync. Pebble itself reports such a
 // failure of an unsynced commit by a panic in a later one, which cannot always be recovered.
@@ -10,7 +15,11 @@ type failStopFS struct {
 }
 
 func (f failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.wrapFile(f.FS.Create(name, category))
+	file, err := f.FS.Create(name, category)
+	if directory, base := filepath.Split(name); strings.HasPrefix(base, manifestPrefix) {
+		file = &manifestFile{File: file, directory: directory, checksum: manifestChecksum{Name: base}}
+	}
+	return f.wrapFile(file, err)
 }
 
 func (f failStopFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
