@@ -15,11 +15,11 @@ import (
 
 // The roles in every case.
 const (
-	dealer     protocol.Index    = 2
-	member     protocol.Index    = 3
-	bystander  protocol.Index    = 5
-	memberSet  protocol.IndexSet = 1 << (member - 1)
-	recipients                   = memberSet | 1<<(bystander-1)
+	dealer           protocol.Index    = 2
+	member           protocol.Index    = 3
+	uninvolvedMember protocol.Index    = 5
+	memberSet        protocol.IndexSet = 1 << (member - 1)
+	recipients                         = memberSet | 1<<(uninvolvedMember-1)
 )
 
 // caseBuilder adds the vectors of one session to a suite.
@@ -91,9 +91,9 @@ func (b *caseBuilder) addOffenses() {
 	b.addRejected("well-formed-dealing", b.NewDealingEvidence(honest), protocol.OffenseMalformedDealing, "well formed")
 
 	b.addAccepted("invalid-share", b.newComplaintEvidence(corrupt), protocol.OffenseInvalidShare)
-	b.addRejected("valid-share-blames-dealer", b.newComplaintEvidence(honest), protocol.OffenseInvalidShare, "does not convict operator")
+	b.addRejected("valid-share-accuses-dealer", b.newComplaintEvidence(honest), protocol.OffenseInvalidShare, "does not convict operator")
 	b.addAccepted("false-complaint", b.newComplaintEvidence(honest), protocol.OffenseFalseComplaint)
-	b.addRejected("true-complaint-blames-accuser", b.newComplaintEvidence(corrupt), protocol.OffenseFalseComplaint, "does not convict operator")
+	b.addRejected("true-complaint-accuses-accuser", b.newComplaintEvidence(corrupt), protocol.OffenseFalseComplaint, "does not convict operator")
 
 	b.addAccepted("invalid-share-receipt", b.newReceiptEvidence(corrupt, b.newReceipt(corrupt, recipients)), protocol.OffenseInvalidShare)
 	b.addAccepted("false-complaint-receipt", b.newReceiptEvidence(honest, b.newReceipt(honest, recipients)), protocol.OffenseFalseComplaint)
@@ -105,7 +105,7 @@ func (b *caseBuilder) addOffenses() {
 
 // addOffenseVariants adds the other ways to commit each offense.
 func (b *caseBuilder) addOffenseVariants() {
-	honest, other := b.getHonestDealing(), b.Dealings[bystander-1]
+	honest, other := b.getHonestDealing(), b.Dealings[uninvolvedMember-1]
 	constant, body, pointSize := honest.Header.Constant, honest.Body, b.Group.PointSize()
 	for name, dealing := range map[string]*protocol.Dealing{
 		"empty-body":           b.SignDealing(dealer, constant, nil),
@@ -123,17 +123,17 @@ func (b *caseBuilder) addOffenseVariants() {
 		"no-recipients": func(j *protocol.Justification) {
 			j.Receipt.Recipients, j.Receipt.PadTags = 0, nil
 		},
-		"copied-encryption": func(j *protocol.Justification) { j.Encryption = b.Justify(bystander, recipients).Encryption },
+		"copied-encryption": func(j *protocol.Justification) { j.Encryption = b.Justify(uninvolvedMember, recipients).Encryption },
 	} {
 		b.addAccepted("invalid-justification-"+name, b.newJustificationEvidence(modify), protocol.OffenseInvalidJustification)
 	}
 
 	// A wrong shared secret yields a wrong pad, under which a valid share looks invalid.
 	forged := b.newComplaintEvidence(honest)
-	forged.Complaint.SharedSecret = b.GetMember(bystander).ExchangeKey
+	forged.Complaint.SharedSecret = b.GetMember(uninvolvedMember).ExchangeKey
 	forged.Complaint.Signature = b.signAsMember(b.ComputeComplaintDigest(dealer, b.ComputeHeaderDigest(&honest.Header), forged.Complaint))
 	b.addAccepted("false-complaint-wrong-secret", forged, protocol.OffenseFalseComplaint)
-	b.addRejected("wrong-secret-blames-dealer", forged, protocol.OffenseInvalidShare, "does not convict operator")
+	b.addRejected("wrong-secret-accuses-dealer", forged, protocol.OffenseInvalidShare, "does not convict operator")
 }
 
 // addWrongConstant adds a reshare dealing that is valid except that it shares another secret.
@@ -144,12 +144,12 @@ func (b *caseBuilder) addWrongConstant() {
 	b.addAccepted("malformed-wrong-constant", b.NewDealingEvidence(b.SignDealing(dealer, constant, body)), protocol.OffenseMalformedDealing)
 }
 
-// addFramingAttempts recombines and alters authentic messages to blame an honest operator.
+// addFramingAttempts recombines and alters authentic messages to accuse an honest operator.
 // otherSession has the same committee.
 func (b *caseBuilder) addFramingAttempts(otherSession *protocoltest.Session) {
 	honest, corrupt := b.getHonestDealing(), b.CorruptShares(dealer, memberSet, 1)
 	b.addRejected("headers-of-two-sessions", b.NewEquivocationEvidence(honest.Header, otherSession.Dealings[dealer-1].Header), protocol.OffenseEquivocation, "invalid signature")
-	b.addRejected("headers-of-two-dealers", b.NewEquivocationEvidence(honest.Header, b.Dealings[bystander-1].Header), protocol.OffenseEquivocation, "do not conflict")
+	b.addRejected("headers-of-two-dealers", b.NewEquivocationEvidence(honest.Header, b.Dealings[uninvolvedMember-1].Header), protocol.OffenseEquivocation, "do not conflict")
 	forgedHeader := corrupt.Header
 	forgedHeader.Signature = b.signAsMember(b.ComputeHeaderDigest(&forgedHeader))
 	b.addRejected("header-signed-by-accuser", b.NewEquivocationEvidence(honest.Header, forgedHeader), protocol.OffenseEquivocation, "invalid signature")
@@ -192,16 +192,16 @@ func (b *caseBuilder) addFramingAttempts(otherSession *protocoltest.Session) {
 func (b *caseBuilder) addFileErrors() {
 	corrupt := b.CorruptShares(dealer, memberSet, 1)
 	evidence := b.newReceiptEvidence(corrupt, b.newReceipt(corrupt, recipients))
-	innocent := b.suite.cluster.GetOperator(b.GetMember(bystander)).Credential.Admission
+	honest := b.suite.cluster.GetOperator(b.GetMember(uninvolvedMember)).Credential.Admission
 	for _, c := range []struct {
 		name, reason string
 		modify       func(*export.EvidenceFile)
 	}{
 		{"other-offense", "the evidence proves", func(f *export.EvidenceFile) { f.Offense = protocol.OffenseEquivocation.String() }},
-		{"other-operator-name", "the admission names", func(f *export.EvidenceFile) { f.Operator = innocent.Name }},
+		{"other-operator-name", "the admission names", func(f *export.EvidenceFile) { f.Operator = honest.Name }},
 		{"other-session-id", "the descriptor has", func(f *export.EvidenceFile) { f.SessionID[0] ^= 1 }},
-		{"other-admission", "does not convict operator", func(f *export.EvidenceFile) { f.Operator, f.Admission = innocent.Name, innocent }},
-		{"renamed-admission", "invalid signature", func(f *export.EvidenceFile) { f.Operator, f.Admission.Name = innocent.Name, innocent.Name }},
+		{"other-admission", "does not convict operator", func(f *export.EvidenceFile) { f.Operator, f.Admission = honest.Name, honest }},
+		{"renamed-admission", "invalid signature", func(f *export.EvidenceFile) { f.Operator, f.Admission.Name = honest.Name, honest.Name }},
 		{"admission-below-quorum", "expected at least 2", func(f *export.EvidenceFile) { f.Admission.Approvals = f.Admission.Approvals[:1] }},
 		{"admission-repeats-signer", "repeated", func(f *export.EvidenceFile) { f.Admission.Approvals = slices.Repeat(f.Admission.Approvals[:1], 2) }},
 		{"descriptor-trailing-byte", "trailing", func(f *export.EvidenceFile) { f.Descriptor = append(f.Descriptor, 0) }},
@@ -216,7 +216,7 @@ func (b *caseBuilder) addFileErrors() {
 	valid, descriptor := string(encodeFile(b.newFile(evidence, protocol.OffenseInvalidShare))), hex.EncodeToString(wire.Encode(b.Descriptor))
 	for _, c := range []struct{ name, reason, original, replacement string }{
 		{"unknown-field", "unknown", `"body": "",`, `"body": "", "note": "",`},
-		{"duplicate-field", "twice", `"offense":`, `"operator": "` + innocent.Name + `", "offense":`},
+		{"duplicate-field", "twice", `"offense":`, `"operator": "` + honest.Name + `", "offense":`},
 		{"missing-field", "missing", `"body": "",`, ``},
 		{"null-field", "null", `"body": "",`, `"body": "", "justification": null,`},
 		{"field-name-case", "unknown", `"offense":`, `"Offense":`},

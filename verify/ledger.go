@@ -35,7 +35,7 @@ func (c *Checker) VerifyLedger(ctx context.Context, input io.Reader, scratchDire
 	if r.store, err = openScratchStore(scratchDirectory); err != nil {
 		return nil, err
 	}
-	defer r.store.close()
+	defer r.store.closeStore()
 	if r.ledger, err = ledger.Load(r.store, c.genesis); err != nil {
 		return nil, err
 	}
@@ -104,7 +104,7 @@ func (r *replay) replayEntry(entry []byte) error {
 		return err
 	}
 	result, err := r.ledger.Replay(r.store, record)
-	if err := errors.Join(err, result.Rejection, r.store.flush()); err != nil {
+	if err := errors.Join(err, result.Rejection, r.store.flushBatch()); err != nil {
 		return err
 	}
 	r.ledger.Publish()

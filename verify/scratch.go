@@ -41,7 +41,7 @@ func openScratchStore(directory string) (*scratchStore, error) {
 		return nil, fmt.Errorf("open the scratch file: %w", err)
 	}
 	if err := store.beginTransaction(); err != nil {
-		store.close()
+		store.closeStore()
 		return nil, fmt.Errorf("open the scratch file: %w", err)
 	}
 	return store, nil
@@ -55,8 +55,8 @@ func (s *scratchStore) beginTransaction() (err error) {
 	return err
 }
 
-// flush reports earlier write errors, and writes the buffer to the file if it is full.
-func (s *scratchStore) flush() error {
+// flushBatch reports earlier write errors, and writes the buffer to the file if it is full.
+func (s *scratchStore) flushBatch() error {
 	if s.writeErr == nil && s.bufferedBytes >= scratchBatchSize {
 		if s.writeErr = s.transaction.Commit(); s.writeErr == nil {
 			s.writeErr = s.beginTransaction()
@@ -69,7 +69,7 @@ func (s *scratchStore) flush() error {
 }
 
 // close ignores errors, because the file is discarded.
-func (s *scratchStore) close() {
+func (s *scratchStore) closeStore() {
 	if s.transaction != nil {
 		_ = s.transaction.Rollback()
 	}

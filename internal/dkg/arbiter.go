@@ -1,6 +1,7 @@
 package dkg
 
 import (
+	"errors"
 	"io"
 	"log/slog"
 	"time"
@@ -11,8 +12,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-// proposalRetryDelay separates a rejected proposal from the next attempt to close the session.
+// proposalRetryDelay separates a failed proposal from the next attempt.
 const proposalRetryDelay = 20 * time.Millisecond
+
+// ErrProposalNotDecided is wrapped by the error of a verdict that the ledger has neither applied nor rejected.
+var ErrProposalNotDecided = errors.New("the ledger has not decided on the proposal")
 
 // AbortReason says why a session ended without a key. No reason is an offense.
 type AbortReason uint8
@@ -97,6 +101,10 @@ type Arbiter struct {
 	pendingJudgments map[signature.PublicKey]int
 	// pendingVerdicts holds, by culprit, a queue of evidence whose first element is being proposed.
 	pendingVerdicts map[signature.PublicKey][]pendingVerdict
+	// falseAccusers lists the members that lost their evidence allowance. No honest member is ever among them.
+	falseAccusers map[signature.PublicKey]bool
+	// proposedHeaders holds the late headers whose proposals are in flight.
+	proposedHeaders map[message.HeaderID]*protocol.Header
 	isClosed        bool
 }
 
@@ -123,8 +131,8 @@ type arbitratedSession struct {
 	dispute     *dispute
 	// holdCount counts evidence for this session that is not yet judged and applied. It delays the closing.
 	holdCount int
-	// discredited lists the members whose invalid evidence no longer delays the closing.
-	discredited protocol.IndexSet
+	// accusations lists the evidence allowances that members have used.
+	accusations []accusation
 	// proposeClosing is set while a finished record waits for holdCount to reach zero.
 	proposeClosing func()
 }
@@ -132,7 +140,8 @@ type arbitratedSession struct {
 // NewArbiter returns an arbiter without sessions.
 func NewArbiter(config ArbiterConfig) *Arbiter {
 	a := &Arbiter{config: config, sessions: make(map[protocol.SessionID]*arbitratedSession),
-		pendingJudgments: make(map[signature.PublicKey]int), pendingVerdicts: make(map[signature.PublicKey][]pendingVerdict)}
+		pendingJudgments: make(map[signature.PublicKey]int), pendingVerdicts: make(map[signature.PublicKey][]pendingVerdict),
+		falseAccusers: make(map[signature.PublicKey]bool), proposedHeaders: make(map[message.HeaderID]*protocol.Header)}
 	for _, party := range config.Genesis.Coordinators {
 		a.coordinators = append(a.coordinators, &coordinatorState{Party: party})
 	}
@@ -161,7 +170,7 @@ func (a *Arbiter) FinishSession(id protocol.SessionID) {
 	if s := a.sessions[id]; s != nil {
 		a.releaseCoordinators(s, false)
 		a.leaveDispute(s)
-		s.timer.stop()
+		s.timer.stopTimer()
 		s.phase = phaseFinished
 		delete(a.sessions, id)
 		a.startQueuedDisputes()
@@ -172,7 +181,7 @@ func (a *Arbiter) FinishSession(id protocol.SessionID) {
 func (a *Arbiter) Close() {
 	a.isClosed = true
 	for _, s := range a.sessions {
-		s.timer.stop()
+		s.timer.stopTimer()
 		s.phase = phaseFinished
 	}
 	clear(a.sessions)
@@ -189,7 +198,7 @@ func (a *Arbiter) HandleEjection(operator signature.PublicKey) {
 			a.enterDispute(s)
 		} else if s.dispute != nil {
 			s.dispute.refreshEjected()
-			s.dispute.evaluate()
+			s.dispute.evaluateRounds()
 		}
 	}
 }
@@ -205,15 +214,15 @@ func (a *Arbiter) HandleMessage(from signature.PublicKey, received message.Messa
 	case *message.DisputeRequest:
 		a.handleDisputeRequest(from, received)
 	case *message.DealResponse:
-		if d := a.findDispute(received.SessionID, from); d != nil && protocol.FindIndex(d.session.GetDealers(), from) == received.Dealing.Header.Dealer {
+		if d := a.admitDisputeMessage(received.SessionID, from); d != nil && protocol.FindIndex(d.session.GetDealers(), from) == received.Dealing.Header.Dealer {
 			d.addDealings([]protocol.Dealing{received.Dealing})
 		}
 	case *message.AcknowledgementSubmission:
-		if d := a.findDispute(received.SessionID, from); d != nil {
+		if d := a.admitDisputeMessage(received.SessionID, from); d != nil {
 			d.addAcknowledgement(from, &received.Acknowledgement)
 		}
 	case *message.JustificationSubmission:
-		if d := a.findDispute(received.SessionID, from); d != nil {
+		if d := a.admitDisputeMessage(received.SessionID, from); d != nil {
 			d.addJustification(from, &received.Justification)
 		}
 	case *message.EvidenceSubmission:
@@ -227,14 +236,14 @@ func (a *Arbiter) HandleMessage(from signature.PublicKey, received message.Messa
 func (a *Arbiter) HandleConnect(peer signature.PublicKey) {
 	if coordinator := a.findCoordinator(peer); coordinator != nil {
 		coordinator.isConnected = true
-		coordinator.avoidUntil = max(coordinator.avoidUntil, a.config.Loop.Now()+coordinatorWarmUp)
+		coordinator.penaltyDeadline = max(coordinator.penaltyDeadline, a.config.Loop.Now()+coordinatorWarmUp)
 		return
 	}
 	if a.statistics.ActiveDisputes == 0 {
 		return
 	}
 	for _, s := range listByOpenIndex(a.sessions) {
-		if d := a.findDispute(s.SessionID, peer); d != nil && d.isAnnounced {
+		if d := a.admitDisputeMessage(s.SessionID, peer); d != nil && d.isAnnounced {
 			d.sendUpdate(peer, s.GetAllIndices(), true)
 		}
 	}
@@ -290,7 +299,7 @@ func (a *Arbiter) GetSessionStatus(id protocol.SessionID) (SessionStatus, bool) 
 // issueKey builds a record outside the loop and proposes it. If either step fails, the session continues as a dispute.
 func (a *Arbiter) issueKey(s *arbitratedSession, build func() (*protocol.KeyRecord, *protocol.Recovery, error)) {
 	s.phase = PhaseClosing
-	s.timer.stop()
+	s.timer.stopTimer()
 	var record *protocol.KeyRecord
 	var recovery *protocol.Recovery
 	var err error
@@ -312,7 +321,7 @@ func (a *Arbiter) proposeKey(s *arbitratedSession, record *protocol.KeyRecord, r
 
 func (a *Arbiter) abortSession(s *arbitratedSession, reason AbortReason) {
 	s.phase = PhaseClosing
-	s.timer.stop()
+	s.timer.stopTimer()
 	a.config.Ledger.ProposeAbort(s.Session, s.dispute.newAbort(reason), func(err error) { a.resumeSession(s, err) })
 }
 
@@ -320,7 +329,7 @@ func (a *Arbiter) abortSession(s *arbitratedSession, reason AbortReason) {
 func (a *Arbiter) continueSession(s *arbitratedSession) {
 	switch {
 	case s.phase == PhaseDisputed:
-		s.dispute.evaluate()
+		s.dispute.evaluateRounds()
 	case s.phase == PhaseClosing && s.holdCount == 0 && s.proposeClosing != nil:
 		propose := s.proposeClosing
 		s.proposeClosing = nil
@@ -334,10 +343,10 @@ func (a *Arbiter) resumeSession(s *arbitratedSession, err error) {
 		return
 	}
 	a.config.Logger.Info("session continues as a dispute", "session", s.SessionID, "reason", err)
-	s.timer.restart(a.config.Loop, proposalRetryDelay, func() {
+	s.timer.restartTimer(a.config.Loop, proposalRetryDelay, func() {
 		if s.dispute != nil && s.dispute.isActive {
 			s.phase = PhaseDisputed
-			s.dispute.evaluate()
+			s.dispute.evaluateRounds()
 		} else {
 			a.enterDispute(s)
 		}

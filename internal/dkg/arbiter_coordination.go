@@ -18,14 +18,12 @@ const (
 	// stalled, or that has just connected and may not have its operators' links yet.
 	stallPenalty      = 10 * time.Second
 	coordinatorWarmUp = time.Second
-	// redrawCheckInterval is how often a queued dispute looks for offline members.
-	redrawCheckInterval = 100 * time.Millisecond
 )
 
 type coordinatorState struct {
 	protocol.Party
-	isConnected bool
-	avoidUntil  time.Duration
+	isConnected     bool
+	penaltyDeadline time.Duration
 	// sessionCount includes its sessions that became disputes, so a coordinator that causes them gets fewer sessions.
 	sessionCount, disputeCount int
 	lastAssignment             uint64
@@ -75,7 +73,7 @@ func (a *Arbiter) chooseCoordinator(s *arbitratedSession) (best *coordinatorStat
 		if s.findAssignment(candidate.Key) != nil {
 			rank[0] = 1
 		}
-		if now < candidate.avoidUntil {
+		if now < candidate.penaltyDeadline {
 			rank[1] = 1
 		}
 		if candidate.isConnected && (best == nil || slices.Compare(rank[:], bestRank[:]) < 0) {
@@ -121,17 +119,17 @@ func (a *Arbiter) selectSkippedDealers(s *arbitratedSession) protocol.IndexSet {
 }
 
 // startStallTimer grants one extension to a coordinator that delivered other results meanwhile:
-// it is overloaded rather than dead, and a reassignment would add to the load.
+// it is overloaded rather than unreachable, and a reassignment would add to the load.
 func (a *Arbiter) startStallTimer(s *arbitratedSession, current *assignment, allowExtension bool) {
 	timeout := clampDuration(2*a.resultDelay.getUpperBound(), minStallTimeout, maxStallTimeout)
-	s.timer.restart(a.config.Loop, timeout, func() {
+	s.timer.restartTimer(a.config.Loop, timeout, func() {
 		now, coordinator := a.config.Loop.Now(), current.coordinator
 		if coordinator != nil {
 			if allowExtension && now-coordinator.lastResultTime < timeout/2 {
 				a.startStallTimer(s, current, false)
 				return
 			}
-			coordinator.avoidUntil = now + stallPenalty
+			coordinator.penaltyDeadline = now + stallPenalty
 			a.statistics.CoordinatorStalls++
 		}
 		a.assignCoordinator(s)
@@ -174,7 +172,7 @@ func (a *Arbiter) handleCertificate(from signature.PublicKey, submission *messag
 		return
 	}
 	s.phase = PhaseClosing
-	s.timer.stop()
+	s.timer.stopTimer()
 	handleRecord := func(record *protocol.KeyRecord) {
 		switch {
 		case s.phase != PhaseClosing:
@@ -215,82 +213,4 @@ func (a *Arbiter) handleDisputeRequest(from signature.PublicKey, request *messag
 	if s.phase == PhaseCoordinated {
 		a.enterDispute(s)
 	}
-}
-
-// enterDispute queues the session for a dispute slot.
-func (a *Arbiter) enterDispute(s *arbitratedSession) {
-	if s.dispute == nil {
-		s.dispute = newDispute(a, s)
-	}
-	s.phase = PhaseDisputeQueued
-	s.timer.stop()
-	a.releaseCoordinators(s, true)
-	a.disputeQueue = append(a.disputeQueue, s)
-	a.startQueuedDisputes()
-	if s.phase == PhaseDisputeQueued && s.allowRedraw {
-		a.checkRedraw(s)
-	}
-}
-
-// checkRedraw aborts a queued dispute once the ledger explains it by an offline member. When a failure
-// domain fails, nearly every open session has one, and a new session costs a tenth of a dispute.
-func (a *Arbiter) checkRedraw(s *arbitratedSession) {
-	if selectIndices(s.Members, a.config.Ledger.IsOffline) == 0 || s.dispute.pendingCount > 0 {
-		s.timer.restart(a.config.Loop, redrawCheckInterval, func() { a.checkRedraw(s) })
-		return
-	}
-	s.allowRedraw = false
-	a.leaveDispute(s)
-	a.abortSession(s, AbortMemberOffline)
-}
-
-func (a *Arbiter) startQueuedDisputes() {
-	for a.statistics.ActiveDisputes < a.config.MaxDisputes {
-		position := slices.IndexFunc(a.disputeQueue, func(s *arbitratedSession) bool {
-			coordinator := s.getCoordinator()
-			return coordinator == nil || 3*coordinator.disputeCount < 2*a.config.MaxDisputes
-		})
-		if position < 0 {
-			return
-		}
-		s := a.disputeQueue[position]
-		a.disputeQueue = slices.Delete(a.disputeQueue, position, position+1)
-		a.statistics.Disputes++
-		a.countDispute(s, 1)
-		s.phase = PhaseDisputed
-		s.dispute.start()
-	}
-}
-
-func (a *Arbiter) countDispute(s *arbitratedSession, change int) {
-	s.dispute.isActive = change > 0
-	a.statistics.ActiveDisputes += change
-	if coordinator := s.getCoordinator(); coordinator != nil {
-		coordinator.disputeCount += change
-	}
-}
-
-// leaveDispute frees the session's dispute slot or queue position.
-func (a *Arbiter) leaveDispute(s *arbitratedSession) {
-	if s.phase == PhaseDisputeQueued {
-		a.disputeQueue = slices.DeleteFunc(a.disputeQueue, func(queued *arbitratedSession) bool { return queued == s })
-	} else if s.dispute != nil && s.dispute.isActive {
-		a.statistics.Accusations += s.dispute.countAccusations()
-		a.countDispute(s, -1)
-	}
-}
-
-// findDispute returns the running dispute of a session if operator takes part and has budget left for one more message.
-func (a *Arbiter) findDispute(id protocol.SessionID, operator signature.PublicKey) *dispute {
-	s := a.sessions[id]
-	if s == nil || s.phase != PhaseDisputed {
-		return nil
-	}
-	if dealer, member := s.findRoles(operator); dealer == 0 && member == 0 {
-		return nil
-	}
-	if s.dispute.messageCounts[operator]++; s.dispute.messageCounts[operator] > disputeMessageBudget {
-		return nil
-	}
-	return s.dispute
 }

@@ -1,20 +1,20 @@
 package dkg
 
 import (
+	"errors"
+	"slices"
+
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-// maxPendingJudgments bounds one peer's evidence that is being judged or proposed. It covers evidence against
-// every faulty member of a committee at once. Operators resend what is dropped.
+// maxPendingJudgments bounds one peer's evidence and late headers that are being judged or proposed, apart from
+// evidence within its allowance. Operators resend what is dropped.
 const maxPendingJudgments = 24
 
-// offloadJudgment runs work for peer outside the loop, and reports false if the peer is over its limit.
-func (a *Arbiter) offloadJudgment(peer signature.PublicKey, work, done func()) bool {
-	if a.pendingJudgments[peer] >= maxPendingJudgments {
-		return false
-	}
+// offloadJudgment runs work for peer outside the loop.
+func (a *Arbiter) offloadJudgment(peer signature.PublicKey, work, done func()) {
 	a.pendingJudgments[peer]++
 	a.config.Loop.Offload(work, func() {
 		a.releaseJudgment(peer)
@@ -22,13 +22,27 @@ func (a *Arbiter) offloadJudgment(peer signature.PublicKey, work, done func()) b
 			done()
 		}
 	})
-	return true
 }
 
 func (a *Arbiter) releaseJudgment(peer signature.PublicKey) {
 	if a.pendingJudgments[peer]--; a.pendingJudgments[peer] == 0 {
 		delete(a.pendingJudgments, peer)
 	}
+}
+
+// accusation identifies one member's evidence against one dealer of a session.
+type accusation struct {
+	accuser signature.PublicKey
+	dealer  protocol.Index
+}
+
+// HasEvidenceAllowance reports whether submission is exempt from every limit, because dropping it could let a
+// cheater qualify. A member has one such submission per dealer of each open session, until one of them is false.
+func (a *Arbiter) HasEvidenceAllowance(from signature.PublicKey, submission *message.EvidenceSubmission) bool {
+	evidence := &submission.Evidence
+	s, dealer := a.sessions[evidence.Descriptor.SessionID], evidence.Header.Dealer
+	return s != nil && !a.falseAccusers[from] && protocol.FindIndex(s.Members, from) != 0 && s.GetAllIndices().Contains(dealer) &&
+		!slices.Contains(s.accusations, accusation{from, dealer}) && evidence.Descriptor.ComputeContext() == s.Context
 }
 
 func (a *Arbiter) handleEvidence(from signature.PublicKey, submission *message.EvidenceSubmission) {
@@ -43,40 +57,38 @@ func (a *Arbiter) handleEvidence(from signature.PublicKey, submission *message.E
 		return
 	}
 	// The session that the evidence names does not close until the verdict is applied.
-	var accuser protocol.Index
-	held := a.sessions[submission.Evidence.Descriptor.SessionID]
-	if held != nil {
-		if accuser = protocol.FindIndex(held.Members, from); accuser == 0 || held.discredited.Contains(accuser) {
-			held = nil
-		}
+	var held *arbitratedSession
+	if a.HasEvidenceAllowance(from, submission) {
+		held = a.sessions[submission.Evidence.Descriptor.SessionID]
+		held.accusations = append(held.accusations, accusation{from, submission.Evidence.Header.Dealer})
+		held.holdCount++
+	} else if a.pendingJudgments[from] >= maxPendingJudgments {
+		return
 	}
-	finish := func() {
-		isSettled := reportIfSettled()
+	finishJudgment := func() {
+		reportIfSettled()
 		if held != nil {
-			if !isSettled {
-				held.discredited.Add(accuser)
-			}
 			a.releaseHold(held)
 		}
 	}
 	var verdict protocol.Verdict
 	var err error
-	isStarted := a.offloadJudgment(from, func() { verdict, err = submission.Evidence.Judge() }, func() {
+	a.offloadJudgment(from, func() { verdict, err = submission.Evidence.Judge() }, func() {
+		if held != nil && (err != nil || verdict.Culprit.SigningKey != submission.Culprit) {
+			a.falseAccusers[from] = true
+		}
 		if err != nil {
 			a.config.Logger.Debug("refused evidence", "sender", from, "error", err)
-			finish()
+			finishJudgment()
 			return
 		}
 		// Queued evidence counts toward its sender's limit, which bounds the queue.
 		a.pendingJudgments[from]++
 		a.proposeVerdict(&submission.Evidence, verdict.Culprit.SigningKey, func() {
 			a.releaseJudgment(from)
-			finish()
+			finishJudgment()
 		})
 	})
-	if isStarted && held != nil {
-		held.holdCount++
-	}
 }
 
 func (a *Arbiter) releaseHold(s *arbitratedSession) {
@@ -111,8 +123,15 @@ func (a *Arbiter) proposeVerdict(evidence *protocol.Evidence, culprit signature.
 }
 
 func (a *Arbiter) proposeNextVerdict(culprit signature.PublicKey) {
+	if a.isClosed {
+		return
+	}
 	a.config.Ledger.ProposeVerdict(a.pendingVerdicts[culprit][0].evidence, func(err error) {
 		if a.isClosed {
+			return
+		}
+		if errors.Is(err, ErrProposalNotDecided) {
+			a.config.Loop.Schedule(proposalRetryDelay, func() { a.proposeNextVerdict(culprit) })
 			return
 		}
 		if err != nil {
@@ -127,39 +146,5 @@ func (a *Arbiter) proposeNextVerdict(culprit signature.PublicKey) {
 		for _, verdict := range finished {
 			verdict.done()
 		}
-	})
-}
-
-// handleLateHeader records the first header per closed session and dealer, and convicts on a second.
-func (a *Arbiter) handleLateHeader(from signature.PublicKey, late *message.LateHeader) {
-	if a.pendingJudgments[from] >= maxPendingJudgments {
-		return
-	}
-	descriptor, known := a.config.Ledger.FindHeader(late.SessionID, late.Header.Dealer)
-	if descriptor == nil || protocol.FindIndex(descriptor.Members, from) == 0 || known != nil && known.HasSameContent(&late.Header) {
-		return
-	}
-	var session *protocol.Session
-	var err error
-	convictOnConflict := func() bool {
-		_, known := a.config.Ledger.FindHeader(late.SessionID, late.Header.Dealer)
-		if known != nil && !known.HasSameContent(&late.Header) {
-			a.proposeVerdict(session.NewEquivocationEvidence(*known, late.Header), session.GetDealer(known.Dealer).SigningKey, func() {})
-		}
-		return known != nil
-	}
-	a.offloadJudgment(from, func() {
-		if session, err = protocol.NewSession(descriptor); err == nil {
-			err = session.VerifyHeader(&late.Header)
-		}
-	}, func() {
-		if err != nil || convictOnConflict() {
-			return
-		}
-		a.config.Ledger.ProposeLateHeader(session, late.Header, func(err error) {
-			if err != nil && !a.isClosed {
-				convictOnConflict() // Another header may have been recorded first.
-			}
-		})
 	})
 }

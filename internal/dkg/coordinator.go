@@ -163,11 +163,11 @@ func (c *Coordinator) handleAssignment(leader signature.PublicKey, assignment *m
 
 func (c *Coordinator) startPhase(s *coordinatedSession, phase coordinatorPhase, awaited protocol.IndexSet) {
 	s.phase, s.phaseStart, s.awaited, s.answered = phase, c.config.Loop.Now(), awaited, 0
-	s.timer.restart(c.config.Loop, coordinatorSessionTimeout, func() { c.removeSession(s) })
+	s.timer.restartTimer(c.config.Loop, coordinatorSessionTimeout, func() { c.removeSession(s) })
 }
 
 func (c *Coordinator) removeSession(s *coordinatedSession) {
-	s.timer.stop()
+	s.timer.stopTimer()
 	s.phase = phaseSubmitted
 	delete(c.sessions, s.SessionID)
 }
@@ -182,7 +182,7 @@ func (c *Coordinator) recordAnswer(s *coordinatedSession, index protocol.Index) 
 		elapsed := c.config.Loop.Now() - s.phaseStart
 		c.quorumDelay.addSample(min(elapsed, maxGracePeriod))
 		grace := clampDuration(max(3*elapsed, 2*c.quorumDelay.getUpperBound()), MinGracePeriod, maxGracePeriod)
-		s.timer.restart(c.config.Loop, grace, func() { c.finishPhase(s) })
+		s.timer.restartTimer(c.config.Loop, grace, func() { c.finishPhase(s) })
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 const disputeMessageBudget = 96
 
 // dispute collects and verifies the dealings, acknowledgements and justifications of one session.
-// Its evaluate method decides what follows from them.
+// Its evaluateRounds method decides what follows from them.
 type dispute struct {
 	arbiter *Arbiter
 	session *arbitratedSession
@@ -69,7 +69,7 @@ func (d *dispute) offloadVerification(work, done func()) {
 		if d.session.phase != phaseFinished {
 			done()
 			d.pendingCount--
-			d.evaluate()
+			d.evaluateRounds()
 		}
 	})
 }
@@ -144,7 +144,7 @@ func (d *dispute) addAcknowledgement(from signature.PublicKey, acknowledgement *
 	for dealer := range acknowledgement.Accepted.All() {
 		d.dealers[dealer-1].acceptedBy.Add(member)
 	}
-	d.evaluate()
+	d.evaluateRounds()
 }
 
 // addJustification verifies at most one justification per dealer. One for other recipients is stale, and ignored.
@@ -181,7 +181,7 @@ func (d *dispute) listDealings(dealers protocol.IndexSet) []protocol.Dealing {
 }
 
 // sendUpdate sends an operator those of the offered dealings that it has not accepted.
-// With repeatRequests, it also asks for a dealing or a justification that the operator still owes.
+// With repeatRequests, it also asks for a dealing or a justification that the operator has not sent.
 func (d *dispute) sendUpdate(operator signature.PublicKey, offered protocol.IndexSet, repeatRequests bool) {
 	s := d.session
 	update := &message.DisputeUpdate{Signed: s.signed, Held: d.served}

@@ -32,14 +32,14 @@ type disputeClock struct {
 	// It is zero until they have.
 	observedDelay                      time.Duration
 	retransmitTime, retransmitInterval time.Duration
-	// now is the time of the running evaluation, and wakeTime the earliest deadline that it found unexpired.
-	now, wakeTime time.Duration
+	// now is the time of the running evaluation, and nextDeadline the earliest deadline that it found unexpired.
+	now, nextDeadline time.Duration
 }
 
 // hasExpired reports whether deadline has passed, and otherwise arranges an evaluation for it.
 func (c *disputeClock) hasExpired(deadline time.Duration) bool {
 	if c.now < deadline {
-		c.wakeTime = min(c.wakeTime, deadline)
+		c.nextDeadline = min(c.nextDeadline, deadline)
 	}
 	return c.now >= deadline
 }
@@ -48,7 +48,7 @@ func (c *disputeClock) getComplaintWindow() time.Duration {
 	return clampDuration(2*c.observedDelay, MinComplaintWindow, maxComplaintWindow)
 }
 
-func (d *dispute) start() {
+func (d *dispute) startRounds() {
 	expectedDelay := d.arbiter.acknowledgementDelay.getUpperBound()
 	d.startTime = d.arbiter.config.Loop.Now()
 	d.abortTime = d.startTime + clampDuration(16*expectedDelay, minAbortTimeout, maxAbortTimeout)
@@ -56,11 +56,11 @@ func (d *dispute) start() {
 	d.retransmitTime = d.startTime + d.retransmitInterval
 	d.refreshEjected()
 	// Evaluating later keeps a closing from running inside the caller's iteration over the queue.
-	d.session.timer.restart(d.arbiter.config.Loop, 0, d.evaluate)
+	d.session.timer.restartTimer(d.arbiter.config.Loop, 0, d.evaluateRounds)
 }
 
-// evaluate sends what is due, closes the session if it can, and otherwise sets the timer to the next deadline.
-func (d *dispute) evaluate() {
+// evaluateRounds sends what is due, closes the session if it can, and otherwise sets the timer to the next deadline.
+func (d *dispute) evaluateRounds() {
 	s, loop := d.session, d.arbiter.config.Loop
 	if s.phase != PhaseDisputed || !d.isAnnounced && d.pendingCount > 0 {
 		return
@@ -69,16 +69,17 @@ func (d *dispute) evaluate() {
 		return
 	}
 	d.now = loop.Now()
-	d.wakeTime = d.now + maxAbortTimeout
+	d.nextDeadline = d.now + maxAbortTimeout
 	d.serveDealings()
 	qualified, isWaiting := d.advanceRounds()
 	isExpired := d.hasExpired(d.abortTime)
 	if d.pendingCount == 0 && s.holdCount == 0 {
-		if qualified.Count() >= int(s.Threshold) && (!isWaiting || isExpired) {
+		hasEnoughMembers := d.ejectedMembers.Count() <= s.GetFaultLimit()
+		if hasEnoughMembers && qualified.Count() >= int(s.Threshold) && (!isWaiting || isExpired) {
 			d.issueKey(qualified)
 			return
 		}
-		if isExpired || d.ejectedDealers.Count() > s.GetFaultLimit() || d.ejectedMembers.Count() > s.GetFaultLimit() {
+		if isExpired || d.ejectedDealers.Count() > s.GetFaultLimit() || !hasEnoughMembers {
 			d.arbiter.abortSession(s, AbortTooFewDealers)
 			return
 		}
@@ -89,24 +90,24 @@ func (d *dispute) evaluate() {
 		d.retransmitTime = d.now + d.retransmitInterval
 		d.hasExpired(d.retransmitTime)
 	}
-	s.timer.restart(loop, d.wakeTime-d.now, d.evaluate)
+	s.timer.restartTimer(loop, d.nextDeadline-d.now, d.evaluateRounds)
 }
 
 // serveDealings announces the dispute, and sends members the dealings that arrived since the last call.
 func (d *dispute) serveDealings() {
-	fresh := d.held &^ d.served
+	unsentDealers := d.held &^ d.served
 	missing, _ := d.findMissing()
-	if d.isAnnounced && (fresh == 0 || missing != 0 && !d.hasExpired(d.lastServeTime+serveInterval)) {
+	if d.isAnnounced && (unsentDealers == 0 || missing != 0 && !d.hasExpired(d.lastServeTime+serveInterval)) {
 		return
 	}
 	if d.served.Count() < int(d.session.Threshold) {
 		d.firstServeTime = d.now
 	}
-	for dealer := range fresh.All() {
+	for dealer := range unsentDealers.All() {
 		d.dealers[dealer-1].serveTime = d.now
 	}
 	d.served, d.lastServeTime = d.held, d.now
-	d.broadcastUpdate(fresh, !d.isAnnounced)
+	d.broadcastUpdate(unsentDealers, !d.isAnnounced)
 	d.isAnnounced = true
 }
 
@@ -180,7 +181,7 @@ func (d *dispute) advanceDealer(dealer protocol.Index, isAwaitingMember bool) (i
 	case state.recipients != 0:
 		return false, !d.hasExpired(state.requestTime + d.getJustificationTimeout())
 	}
-	// A justification costs more than the rest of the session, so stragglers get part of the window first.
+	// A justification costs more than the rest of the session, so late members get part of the window first.
 	grace := window / 8
 	if isAwaitingMember {
 		grace = window / 2

@@ -41,8 +41,13 @@ type harness struct {
 	verdicts       map[signature.PublicKey]protocol.Offense
 	outcomes       map[protocol.SessionID]*protocol.Outcome
 	aborts         map[protocol.SessionID]dkg.Abort
-	closeTime      time.Duration
-	messageCount   int
+	// cutOff lists the operators that receive no outcomes.
+	cutOff map[signature.PublicKey]bool
+	// undecidedVerdictCount is the number of verdict proposals that fail before one is applied.
+	undecidedVerdictCount int
+	lateHeaderCount       int
+	closeTime             time.Duration
+	messageCount          int
 }
 
 type endpoint struct {
@@ -69,6 +74,7 @@ func (h memberHost) GetKeyring(uint32) *protocol.Keyring { return h.keyring }
 func (h memberHost) ReportEvidence(submission *message.EvidenceSubmission) {
 	h.SendToLeader(submission)
 }
+func (h memberHost) HasCurrentOutcomes() bool       { return !h.cutOff[h.key] }
 func (h memberHost) SendToLeader(m message.Message) { h.Send(h.leader, m) }
 
 func (h memberHost) GetPreviousShare(reshare *protocol.Session) group.Scalar {
@@ -78,7 +84,7 @@ func (h memberHost) GetPreviousShare(reshare *protocol.Session) group.Scalar {
 func newHarness(t testing.TB, cluster *protocoltest.Cluster) *harness {
 	h := &harness{t: t, cluster: cluster, leader: cluster.Genesis.Referees[0].Key, filter: func(*envelope) {},
 		members: map[signature.PublicKey]*dkg.Member{}, handlers: map[signature.PublicKey]func(signature.PublicKey, message.Message){},
-		offline: map[signature.PublicKey]bool{}, verdicts: map[signature.PublicKey]protocol.Offense{},
+		offline: map[signature.PublicKey]bool{}, cutOff: map[signature.PublicKey]bool{}, verdicts: map[signature.PublicKey]protocol.Offense{},
 		outcomes: map[protocol.SessionID]*protocol.Outcome{}, aborts: map[protocol.SessionID]dkg.Abort{}}
 	for _, party := range cluster.Genesis.Coordinators {
 		h.handlers[party.Key] = dkg.NewCoordinator(dkg.CoordinatorConfig{Genesis: cluster.Genesis, Loop: &h.loop,
@@ -126,7 +132,7 @@ func (h *harness) FindHeader(id protocol.SessionID, dealer protocol.Index) (*pro
 	return &outcome.Descriptor, nil
 }
 
-func (h *harness) commit(apply func() error, done func(error)) {
+func (h *harness) commitRecord(apply func() error, done func(error)) {
 	h.loop.Schedule(2*linkDelay, func() { done(apply()) })
 }
 
@@ -138,12 +144,14 @@ func (h *harness) closeSession(outcome *protocol.Outcome) {
 	h.outcomes[id], h.closeTime = outcome, h.loop.Now()
 	h.arbiter.FinishSession(id)
 	for _, operator := range h.cluster.Operators {
-		h.members[operator.SigningKey.Public()].HandleOutcome(outcome)
+		if key := operator.SigningKey.Public(); !h.cutOff[key] {
+			h.members[key].HandleOutcome(outcome)
+		}
 	}
 }
 
 func (h *harness) ProposeIssue(session *protocol.Session, record *protocol.KeyRecord, recovery *protocol.Recovery, done func(error)) {
-	h.commit(func() error {
+	h.commitRecord(func() error {
 		for dealer := range record.GetQualified().All() {
 			if h.IsEjected(session.GetDealer(dealer).SigningKey) {
 				return errors.New("a qualified dealer is ejected")
@@ -155,7 +163,7 @@ func (h *harness) ProposeIssue(session *protocol.Session, record *protocol.KeyRe
 }
 
 func (h *harness) ProposeAbort(session *protocol.Session, abort dkg.Abort, done func(error)) {
-	h.commit(func() error {
+	h.commitRecord(func() error {
 		h.aborts[session.SessionID] = abort
 		h.closeSession(&protocol.Outcome{Descriptor: *session.Descriptor, AbortedHeaders: abort.Headers})
 		return nil
@@ -163,7 +171,11 @@ func (h *harness) ProposeAbort(session *protocol.Session, abort dkg.Abort, done 
 }
 
 func (h *harness) ProposeVerdict(evidence *protocol.Evidence, done func(error)) {
-	h.commit(func() error {
+	h.commitRecord(func() error {
+		if h.undecidedVerdictCount > 0 {
+			h.undecidedVerdictCount--
+			return dkg.ErrProposalNotDecided
+		}
 		if evidence.Descriptor.ClusterID != h.cluster.Genesis.ClusterID {
 			return errors.New("the evidence has another cluster ID")
 		}
@@ -175,7 +187,8 @@ func (h *harness) ProposeVerdict(evidence *protocol.Evidence, done func(error)) 
 }
 
 func (h *harness) ProposeLateHeader(session *protocol.Session, header protocol.Header, done func(error)) {
-	h.commit(func() error {
+	h.lateHeaderCount++
+	h.commitRecord(func() error {
 		if _, known := h.FindHeader(session.SessionID, header.Dealer); known != nil {
 			return errors.New("the ledger holds a header of this dealer")
 		}

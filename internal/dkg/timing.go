@@ -19,6 +19,9 @@ func (e *delayEstimator) addSample(sample time.Duration) {
 // getUpperBound returns a delay that few samples exceed.
 func (e *delayEstimator) getUpperBound() time.Duration { return e.mean + 4*e.deviation }
 
+// convertLoopTime returns a time of the event loop in the form that a rate.Limiter takes.
+func convertLoopTime(now time.Duration) time.Time { return time.Unix(0, int64(now)) }
+
 func clampDuration(value, floor, ceiling time.Duration) time.Duration {
 	return min(max(value, floor), ceiling)
 }
@@ -35,8 +38,8 @@ type deadlineTimer struct {
 	timer eventloop.Timer
 }
 
-func (t *deadlineTimer) restart(loop eventloop.Loop, delay time.Duration, callback func()) {
-	t.stop()
+func (t *deadlineTimer) restartTimer(loop eventloop.Loop, delay time.Duration, callback func()) {
+	t.stopTimer()
 	deadline := loop.Now() + delay
 	t.timer = loop.Schedule(delay, func() {
 		if lateness := loop.Now() - deadline; lateness > maxTimerLateness {
@@ -47,4 +50,4 @@ func (t *deadlineTimer) restart(loop eventloop.Loop, delay time.Duration, callba
 	})
 }
 
-func (t *deadlineTimer) stop() { eventloop.StopTimer(t.timer) }
+func (t *deadlineTimer) stopTimer() { eventloop.StopTimer(t.timer) }

@@ -55,3 +55,37 @@ func TestCoordinatorCannotSuppressAComplaintByRemovingExchangeProofs(t *testing.
 		h.requireEjected(s, 0b1, protocol.OffenseInvalidShare)
 	})
 }
+
+// answersDealRequest reports whether member 1 answers a coordinator's request.
+func (h *harness) answersDealRequest(coordinator int, signed *protocol.SignedDescriptor) bool {
+	previousCount := h.messageCount
+	h.members[signed.Descriptor.Members[0].SigningKey].HandleMessage(h.cluster.Genesis.Coordinators[coordinator].Key, &message.DealRequest{Signed: signed})
+	return h.messageCount > previousCount
+}
+
+func TestMemberRefusesAReplayedDescriptor(t *testing.T) {
+	cluster := protocoltest.NewCluster(7, 7, 5)
+	h, s := newHarness(t, cluster), cluster.NewSession(group.Ed25519)
+	h.requireKey(s, allSeven)
+	if h.answersDealRequest(0, s.Signed) || !h.answersDealRequest(0, cluster.NewSession(group.Ed25519).Signed) {
+		t.Fatal("expected a dealing for the new session and none for the closed one")
+	}
+}
+
+func TestForgedDescriptorsSuspendOnlyTheirCoordinator(t *testing.T) {
+	cluster := protocoltest.NewCluster(7, 7, 5)
+	h, s := newHarness(t, cluster), cluster.NewSession(group.Ed25519)
+	forged := *s.Signed
+	forged.Descriptor.SessionID[0]++
+	forged.Descriptor.OpenIndex = 1000
+	h.members[s.GetMember(1).SigningKey].HandleOutcome(&protocol.Outcome{LedgerIndex: 1})
+	for range 1100 {
+		h.answersDealRequest(0, &forged)
+	}
+	if h.answersDealRequest(0, s.Signed) || !h.answersDealRequest(1, s.Signed) {
+		t.Fatal("expected an answer to the second coordinator only")
+	}
+	if h.loop.Advance(time.Second); !h.answersDealRequest(0, s.Signed) {
+		t.Fatal("the first coordinator is still suspended after 1 s")
+	}
+}

@@ -47,6 +47,7 @@ var prototypes = map[byte]Message{
 	14: (*EvidenceSubmission)(nil),
 	15: (*EvidenceSettled)(nil),
 	16: (*LateHeader)(nil),
+	17: (*LateHeaderSettled)(nil),
 
 	32: (*LeaderAnnouncement)(nil),
 	33: (*Directory)(nil),

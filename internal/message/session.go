@@ -200,6 +200,7 @@ type EvidenceSettled struct {
 func (m *EvidenceSettled) Transcode(c *wire.Codec) { c.Fixed(m.Culprit[:]) }
 
 // LateHeader gives the leader a signed header that a session's closing record does not list.
+// An operator resends it until LateHeaderSettled.
 type LateHeader struct {
 	SessionID protocol.SessionID
 	Header    protocol.Header
@@ -209,4 +210,24 @@ type LateHeader struct {
 func (m *LateHeader) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	m.Header.Transcode(c)
+}
+
+// HeaderID names a dealer's header in one session.
+type HeaderID struct {
+	SessionID protocol.SessionID
+	Dealer    protocol.Index
+}
+
+// GetHeaderID returns the ID that settles the message.
+func (m *LateHeader) GetHeaderID() HeaderID { return HeaderID{m.SessionID, m.Header.Dealer} }
+
+// LateHeaderSettled (from the leader) says that the ledger holds the operator's late header, or a verdict against its dealer.
+type LateHeaderSettled struct {
+	HeaderID
+}
+
+// Transcode implements wire.Value.
+func (m *LateHeaderSettled) Transcode(c *wire.Codec) {
+	c.Fixed(m.SessionID[:])
+	wire.Uint(c, &m.Dealer)
 }

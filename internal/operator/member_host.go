@@ -63,5 +63,8 @@ func (h *memberHost) ReportEvidence(submission *message.EvidenceSubmission) {
 	h.node.outbox.addEvidence(submission)
 }
 
+// HasCurrentOutcomes implements dkg.MemberHost.
+func (h *memberHost) HasCurrentOutcomes() bool { return h.node.stream.isCaughtUp }
+
 // SendToLeader implements dkg.MemberHost.
 func (h *memberHost) SendToLeader(m message.Message) { h.node.link.SendToLeader(m) }

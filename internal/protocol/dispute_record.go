@@ -77,6 +77,9 @@ func (s *Session) verifyDisputedCertificate(certificate *Certificate, dispute *D
 	if len(certificate.Endorsements) > 0 || qualified&excluded != 0 || dispute.Ejected&^s.GetAllIndices() != 0 {
 		return errors.New("a disputed record has endorsements, a dealer that is both qualified and excluded, or an unknown ejected member")
 	}
+	if dispute.Ejected.Count() > s.GetFaultLimit() || !s.IsReshare() && qualified&dispute.Ejected != 0 {
+		return fmt.Errorf("members %v are ejected, expected at most %d and no qualified dealer", dispute.Ejected.ListIndices(), s.GetFaultLimit())
+	}
 	var headerDigests HeaderDigests
 	for position := range certificate.Headers {
 		header := &certificate.Headers[position]

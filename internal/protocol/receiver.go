@@ -22,7 +22,7 @@ var (
 type Receiver struct {
 	participant
 	pads []group.Scalar // By dealer, at position index-1.
-	// lastEvaluation spares the check of a record most of the work that its endorsement did.
+	// lastEvaluation caches most of the work of an endorsement for the check of the record.
 	lastEvaluation atomic.Pointer[evaluation]
 }
 

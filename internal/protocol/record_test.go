@@ -195,9 +195,9 @@ func TestEpochKeysCannotBeCopied(t *testing.T) {
 	keys, owner := cluster.Operators[0].Keyring.GetEpochKeys(), cluster.Operators[0].SigningKey.Public()
 	requireSuccess(t, keys.Verify(cluster.Genesis.ClusterID, owner))
 	requireError(t, keys.Verify(protocol.ClusterID{2}, owner), "invalid signature")
-	thief := cluster.Operators[1].SigningKey
-	clusterID, thiefKey := cluster.Genesis.ClusterID, thief.Public()
-	keys.Signature = thief.Sign(protocol.ComputeDigest("epoch", clusterID[:], thiefKey[:], []byte{1},
+	otherSigner := cluster.Operators[1].SigningKey
+	clusterID, thiefKey := cluster.Genesis.ClusterID, otherSigner.Public()
+	keys.Signature = otherSigner.Sign(protocol.ComputeDigest("epoch", clusterID[:], thiefKey[:], []byte{1},
 		keys.Keys[0], keys.Proofs[0], keys.Keys[1], keys.Proofs[1], keys.Keys[2], keys.Proofs[2]))
 	requireError(t, keys.Verify(clusterID, thiefKey), "invalid proof of possession")
 }

@@ -55,9 +55,9 @@ type JustifiedDealing struct {
 func (s *Session) NewRecovery(justified []JustifiedDealing) *Recovery {
 	recovery := new(Recovery)
 	if s.IsReshare() {
-		for _, one := range justified {
-			single := RecoveryGroup{Recipients: one.Receipt.Recipients}
-			single.Dealers.Add(one.Receipt.Dealer)
+		for _, dealing := range justified {
+			single := RecoveryGroup{Recipients: dealing.Receipt.Recipients}
+			single.Dealers.Add(dealing.Receipt.Dealer)
 			recovery.Groups = append(recovery.Groups, single)
 		}
 	} else {
@@ -73,9 +73,9 @@ func (s *Session) NewRecovery(justified []JustifiedDealing) *Recovery {
 
 func (r *Recovery) addRecipient(recipient Index, justified []JustifiedDealing) {
 	var dealers IndexSet
-	for _, one := range justified {
-		if one.Receipt.Recipients.Contains(recipient) {
-			dealers.Add(one.Receipt.Dealer)
+	for _, dealing := range justified {
+		if dealing.Receipt.Recipients.Contains(recipient) {
+			dealers.Add(dealing.Receipt.Dealer)
 		}
 	}
 	if dealers == 0 {
@@ -90,25 +90,25 @@ func (r *Recovery) addRecipient(recipient Index, justified []JustifiedDealing) {
 }
 
 func (s *Session) sumJustifications(target *RecoveryGroup, justified []JustifiedDealing) {
-	justified = slices.DeleteFunc(slices.Clone(justified), func(one JustifiedDealing) bool { return !target.Dealers.Contains(one.Receipt.Dealer) })
+	justified = slices.DeleteFunc(slices.Clone(justified), func(dealing JustifiedDealing) bool { return !target.Dealers.Contains(dealing.Receipt.Dealer) })
 	var sums vss.Commitments
 	appendSums := func(selectRow func(JustifiedDealing) []group.Point) {
 		for chunk := range pve.ChunkCount {
 			sum := s.Group.NewPoint()
-			for _, one := range justified {
-				sum.Add(sum, selectRow(one)[chunk])
+			for _, dealing := range justified {
+				sum.Add(sum, selectRow(dealing)[chunk])
 			}
 			sums = append(sums, sum)
 		}
 	}
-	appendSums(func(one JustifiedDealing) []group.Point { return one.Ciphertext.Randomizers })
+	appendSums(func(dealing JustifiedDealing) []group.Point { return dealing.Ciphertext.Randomizers })
 	for recipient := range target.Recipients.All() {
-		appendSums(func(one JustifiedDealing) []group.Point {
-			return one.Ciphertext.Chunks[one.Receipt.Recipients.CountBelow(recipient)]
+		appendSums(func(dealing JustifiedDealing) []group.Point {
+			return dealing.Ciphertext.Chunks[dealing.Receipt.Recipients.CountBelow(recipient)]
 		})
 		sum := s.Group.NewScalar()
-		for _, one := range justified {
-			sum.Add(sum, one.Dealing.Ciphertexts[recipient-1])
+		for _, dealing := range justified {
+			sum.Add(sum, dealing.Dealing.Ciphertexts[recipient-1])
 		}
 		target.Ciphertexts = sum.Append(target.Ciphertexts)
 	}

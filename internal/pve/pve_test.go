@@ -219,7 +219,7 @@ func TestInvalidStatementIsNotAnInvalidProof(t *testing.T) {
 		_, encryptErr := Encrypt(f.statement, f.shares, f.random)
 		_, verifyErr := Verify(f.statement, nil)
 		if !errors.Is(encryptErr, ErrInvalidStatement) || !errors.Is(verifyErr, ErrInvalidStatement) {
-			t.Errorf("%s: got %v and %v, expected ErrInvalidStatement", description, encryptErr, verifyErr)
+			t.Errorf("%s: received %v and %v, expected ErrInvalidStatement", description, encryptErr, verifyErr)
 		}
 	}
 }

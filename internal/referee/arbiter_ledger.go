@@ -80,7 +80,12 @@ func (a arbiterLedger) listMissingOperators(descriptor *protocol.Descriptor, dea
 
 func (a arbiterLedger) ProposeVerdict(evidence *protocol.Evidence, done func(error)) {
 	// The check keeps self-incriminating evidence of keys that were never admitted out of the Raft log.
-	a.checkAndPropose(a.newCommand(&ledger.Convict{Evidence: *evidence}), func(_ uint64, err error) { done(err) })
+	a.checkAndPropose(a.newCommand(&ledger.Convict{Evidence: *evidence}), func(_ uint64, err error) {
+		if _, isRejected := errors.AsType[*ledger.Rejection](err); err != nil && !isRejected {
+			err = fmt.Errorf("%w: %w", dkg.ErrProposalNotDecided, err)
+		}
+		done(err)
+	})
 }
 
 func (a arbiterLedger) ProposeLateHeader(session *protocol.Session, header protocol.Header, done func(error)) {

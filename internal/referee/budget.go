@@ -3,6 +3,8 @@ package referee
 import (
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
@@ -31,12 +33,12 @@ var budgetRates = [budgetClassCount]budgetRate{
 	budgetConfirmation: {perSecond: 2000, burst: 10_000},
 }
 
-// peerBudgets holds, by class, the time at which the peer's token bucket is full again.
-type peerBudgets [budgetClassCount]time.Duration
+// peerBudgets holds a peer's token bucket for each class that it has used.
+type peerBudgets [budgetClassCount]*rate.Limiter
 
 // chargeBudget reports whether the peer may have the message handled now. Budgets survive a reconnection.
 func (n *Node) chargeBudget(peer signature.PublicKey, received message.Message) bool {
-	class, tokenCount := n.classifyMessage(received)
+	class, tokenCount := n.classifyMessage(peer, received)
 	if tokenCount == 0 {
 		return true
 	}
@@ -45,22 +47,22 @@ func (n *Node) chargeBudget(peer signature.PublicKey, received message.Message) 
 		budgets = new(peerBudgets)
 		n.budgets[peer] = budgets
 	}
-	now, rate := n.loop.Now(), budgetRates[class]
-	fullTime := max(budgets[class], now) + rate.getRefillTime(tokenCount)
-	if fullTime-now > rate.getRefillTime(rate.burst) {
+	if budgets[class] == nil {
+		budgets[class] = rate.NewLimiter(budgetRates[class].perSecond, budgetRates[class].burst)
+	}
+	if !budgets[class].AllowN(time.Unix(0, int64(n.loop.Now())), tokenCount) {
 		n.counters.DroppedMessages++
 		return false
 	}
-	budgets[class] = fullTime
 	return true
 }
 
-func (n *Node) classifyMessage(received message.Message) (class budgetClass, tokenCount int) {
+func (n *Node) classifyMessage(peer signature.PublicKey, received message.Message) (class budgetClass, tokenCount int) {
 	switch received := received.(type) {
 	case *message.Heartbeat:
 		return budgetHeartbeat, 1
 	case *message.EvidenceSubmission:
-		if !isEjected(n.getView().Registry, received.Culprit) {
+		if !isEjected(n.getView().Registry, received.Culprit) && (n.leader == nil || !n.leader.arbiter.HasEvidenceAllowance(peer, received)) {
 			return budgetEvidence, 1
 		}
 	case *message.LateHeader:
@@ -76,8 +78,7 @@ func (n *Node) classifyMessage(received message.Message) (class budgetClass, tok
 }
 
 // budgetRate is the refill rate and the capacity of a token bucket.
-type budgetRate struct{ perSecond, burst int }
-
-func (r budgetRate) getRefillTime(tokenCount int) time.Duration {
-	return time.Duration(tokenCount) * time.Second / time.Duration(r.perSecond)
+type budgetRate struct {
+	perSecond rate.Limit
+	burst     int
 }

@@ -1,0 +1,102 @@
+package dkg
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+const (
+	// maxMemberSessions bounds a member's memory. Forgetting a session is as harmless as a restart.
+	maxMemberSessions = 2048
+	// A session whose outcome never arrives is dropped after maxExpiryCount checks, expiryInterval apart.
+	// A check counts only while the outcome stream is current, so a member that is cut off keeps the headers that it saw.
+	expiryInterval = time.Minute
+	maxExpiryCount = 3
+	// warningsPerSecond and warningBurst limit the log lines about refused sessions.
+	warningsPerSecond = 1
+	warningBurst      = 20
+)
+
+var errInvalidDescriptor = errors.New("invalid descriptor")
+
+// openCoordinatedSession is openSession for a coordinator, which may forge or replay descriptors. It returns nil on a refusal.
+func (m *Member) openCoordinatedSession(coordinator signature.PublicKey, signed *protocol.SignedDescriptor) *memberSession {
+	now := m.config.Loop.Now()
+	if !m.replayFilter.hasTokens(coordinator, now) || !m.replayFilter.admitDescriptor(coordinator, &signed.Descriptor, now) {
+		return nil
+	}
+	s, err := m.openSession(signed)
+	if errors.Is(err, errInvalidDescriptor) {
+		m.replayFilter.chargeToken(coordinator, now)
+	}
+	return s
+}
+
+// openSession returns the session of an authorized descriptor.
+func (m *Member) openSession(signed *protocol.SignedDescriptor) (*memberSession, error) {
+	if s, found := m.sessions.Get(signed.Descriptor.SessionID); found && s.Context == signed.Descriptor.ComputeContext() {
+		return s, nil
+	}
+	s, err := m.newSession(signed)
+	if err != nil {
+		if m.warningLimiter.AllowN(convertLoopTime(m.config.Loop.Now()), 1) {
+			m.config.Logger.Warn("refused a session", "session", signed.Descriptor.SessionID, "error", err)
+		}
+		return nil, err
+	}
+	m.sessions.Add(s.SessionID, s)
+	if !m.isExpiryScheduled {
+		m.expireSessions()
+	}
+	return s, nil
+}
+
+func (m *Member) expireSessions() {
+	if m.config.Host.HasCurrentOutcomes() {
+		for _, s := range m.sessions.Values() {
+			if s.expiryCount++; s.expiryCount == maxExpiryCount {
+				m.sessions.Remove(s.SessionID)
+			}
+		}
+	}
+	if m.isExpiryScheduled = m.sessions.Len() > 0; m.isExpiryScheduled {
+		m.config.Loop.Schedule(expiryInterval, m.expireSessions)
+	}
+}
+
+func (m *Member) newSession(signed *protocol.SignedDescriptor) (*memberSession, error) {
+	described, err := newDescribedSession(signed)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errInvalidDescriptor, err)
+	}
+	if described.Version > m.config.MaxVersion {
+		return nil, fmt.Errorf("protocol version %d exceeds this operator's maximum of %d", described.Version, m.config.MaxVersion)
+	}
+	if err := m.verifier.VerifyDescriptor(described.Session, signed); err != nil {
+		return nil, fmt.Errorf("%w: %w", errInvalidDescriptor, err)
+	}
+	s := &memberSession{describedSession: described, seenHeaders: make([]protocol.Header, len(described.Members)),
+		exchangeProofs: signed.ExchangeProofs, messageCounts: make(map[signature.PublicKey]int)}
+	if index := protocol.FindIndex(s.Members, m.config.SigningKey); index != 0 {
+		keyring, err := m.getKeyring(s.GetMember(index))
+		if err != nil {
+			return nil, err
+		}
+		if s.receiver, err = keyring.NewReceiver(s.Session); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+func (m *Member) getKeyring(self *protocol.Member) (*protocol.Keyring, error) {
+	keyring := m.config.Host.GetKeyring(self.Epoch)
+	if keyring == nil {
+		return nil, fmt.Errorf("the key file lacks epoch %d", self.Epoch)
+	}
+	return keyring, nil
+}
