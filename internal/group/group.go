@@ -25,6 +25,12 @@ var (
 
 // Group is a prime-order group with a fixed generator.
 type Group interface {
+	BasicOperations
+	BatchOperations
+}
+
+// BasicOperations are the operations of a Group that have a single result.
+type BasicOperations interface {
 	// ID returns the identifier of the group.
 	ID() ID
 	// PointSize returns the length in bytes of both point encodings.
@@ -107,8 +113,8 @@ type Point interface {
 
 // The supported groups.
 var (
-	Ed25519Group   Group = edwardsGroup{}
-	Secp256k1Group Group = secpGroup{}
+	Ed25519Group   Group = sequentialGroup{edwardsGroup{}}
+	Secp256k1Group Group = sequentialGroup{secpGroup{}}
 )
 
 // ID identifies a group in signed and stored data.

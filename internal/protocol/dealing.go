@@ -169,7 +169,7 @@ func (k *Keyring) NewDealer(session *Session, previousShare group.Scalar) (*Deal
 func (d *Dealer) CreateDealing() *Dealing {
 	s := d.Session
 	pointSize := s.Group.PointSize()
-	encoded := d.polynomial.Commit(s.Group).Append(make([]byte, 0, (len(d.polynomial)+1)*pointSize+(len(d.pads)+1)*group.ScalarSize))
+	encoded := s.Group.AppendPoints(make([]byte, 0, (len(d.polynomial)+1)*pointSize+(len(d.pads)+1)*group.ScalarSize), d.polynomial.Commit(s.Group))
 	constant := encoded[:pointSize:pointSize]
 	body := append(encoded[pointSize:], vss.ProvePossession(s.Group, s.ComputePossessionLabel(d.Index), d.polynomial[0], constant)...)
 	for position, pad := range d.pads {

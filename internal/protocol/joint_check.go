@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/vss"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -38,24 +39,41 @@ func DrawCheckWeights(random io.Reader, dealerCount int) ([]byte, error) {
 	return weights, nil
 }
 
-func (s *Session) decodeCheckWeights(encoded []byte) dealerWeights {
-	weights := make(dealerWeights, len(encoded)/checkWeightSize)
-	for position := range weights {
+func decodeCheckIntegers(encoded []byte) []uint64 {
+	integers := make([]uint64, len(encoded)/checkWeightSize)
+	for position := range integers {
 		var padded [8]byte
 		copy(padded[:], getElement(encoded, position, checkWeightSize))
-		weights[position] = s.Group.NewScalar().SetUint64(binary.LittleEndian.Uint64(padded[:]))
+		integers[position] = binary.LittleEndian.Uint64(padded[:])
+	}
+	return integers
+}
+
+func (s *Session) decodeCheckWeights(encoded []byte) dealerWeights {
+	integers := decodeCheckIntegers(encoded)
+	weights := make(dealerWeights, len(integers))
+	for position, integer := range integers {
+		weights[position] = s.Group.NewScalar().SetUint64(integer)
 	}
 	return weights
 }
 
-// NewCombinationChecks returns each member's check of dealings, at position index-1.
+// NewCombinationChecks returns each member's check of at least one dealing, at position index-1.
 func (s *Session) NewCombinationChecks(dealings []*ParsedDealing, encodedWeights []byte) []CombinationCheck {
 	weights := s.decodeCheckWeights(encodedWeights)
-	combined := &ParsedDealing{Commitments: weights.combineCommitments(s, dealings), Ciphertexts: make([]group.Scalar, len(s.Members))}
-	checks := make([]CombinationCheck, len(s.Members))
+	ciphertexts := make([]group.Scalar, len(s.Members))
 	for member := range s.GetAllIndices().All() {
-		combined.Ciphertexts[member-1] = weights.combineCiphertexts(s, dealings, member)
-		checks[member-1] = CombinationCheck{Weights: encodedWeights, PadCommitment: s.computePadCommitment(combined, member).Append(nil)}
+		ciphertexts[member-1] = weights.combineCiphertexts(s, dealings, member)
+	}
+	padCommitments := s.Group.MultiplyBaseEach(ciphertexts)
+	combined := vss.Commitments(s.Group.CombineRows(decodeCheckIntegers(encodedWeights), listCommitments(dealings)))
+	for position, publicShare := range combined.EvaluateEach(s.Group, s.GetAllIndices().ListIndices()) {
+		padCommitments[position].Subtract(padCommitments[position], publicShare)
+	}
+	encoded := s.Group.AppendPoints(nil, padCommitments)
+	checks := make([]CombinationCheck, len(s.Members))
+	for position := range checks {
+		checks[position] = CombinationCheck{Weights: encodedWeights, PadCommitment: getElement(encoded, position, s.Group.PointSize())}
 	}
 	return checks
 }

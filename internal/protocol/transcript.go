@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
@@ -95,8 +96,19 @@ func (w dealerWeights) combineScalars(g group.Group, scalars []group.Scalar) gro
 	return sum
 }
 
+func listCommitments(dealings []*ParsedDealing) [][]group.Point {
+	rows := make([][]group.Point, len(dealings))
+	for position, dealing := range dealings {
+		rows[position] = dealing.Commitments
+	}
+	return rows
+}
+
 // combineCommitments returns the weighted sum of the dealings' commitments.
 func (w dealerWeights) combineCommitments(s *Session, dealings []*ParsedDealing) vss.Commitments {
+	if w == nil {
+		return s.Group.CombineRows(slices.Repeat([]uint64{1}, len(dealings)), listCommitments(dealings))
+	}
 	combined := make(vss.Commitments, s.Threshold)
 	points := make([]group.Point, len(dealings))
 	for degree := range combined {
@@ -117,14 +129,14 @@ func (w dealerWeights) combineCiphertexts(s *Session, dealings []*ParsedDealing,
 	return w.combineScalars(s.Group, scalars)
 }
 
-// CombineDealings sums dealings, which must have valid indices in ascending order.
+// CombineDealings sums one or more dealings, which must have valid indices in ascending order.
 func (s *Session) CombineDealings(dealings []*ParsedDealing) Transcript {
 	transcript := Transcript{Headers: make([]Header, len(dealings))}
 	for position, dealing := range dealings {
 		transcript.Headers[position] = dealing.Header
 	}
 	weights := s.computeWeights(transcript.GetQualified())
-	transcript.Commitments = weights.combineCommitments(s, dealings).Append(nil)
+	transcript.Commitments = s.Group.AppendPoints(nil, weights.combineCommitments(s, dealings))
 	for member := range s.GetAllIndices().All() {
 		transcript.Ciphertexts = weights.combineCiphertexts(s, dealings, member).Append(transcript.Ciphertexts)
 	}

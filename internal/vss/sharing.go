@@ -5,7 +5,7 @@ package vss
 
 import (
 	"fmt"
-	"math/bits"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
 )
@@ -25,11 +25,7 @@ func (p Polynomial) Evaluate(g group.Group, index int) group.Scalar {
 
 // Commit returns the Feldman commitments to the coefficients.
 func (p Polynomial) Commit(g group.Group) Commitments {
-	commitments := make(Commitments, len(p))
-	for i, coefficient := range p {
-		commitments[i] = g.NewPoint().MultiplyBase(coefficient)
-	}
-	return commitments
+	return g.MultiplyBaseEach(p)
 }
 
 // Commitments holds each coefficient times the generator, constant term first.
@@ -41,13 +37,9 @@ func DecodeCommitments(g group.Group, encoded []byte, count int) (Commitments, e
 	if len(encoded)%size != 0 || len(encoded)/size != count {
 		return nil, fmt.Errorf("commitments are %d bytes, expected %d points of %d bytes", len(encoded), count, size)
 	}
-	commitments := make(Commitments, count)
-	for i := range commitments {
-		point, err := g.DecodePoint(encoded[i*size : (i+1)*size])
-		if err != nil {
-			return nil, fmt.Errorf("commitment %d: %w", i, err)
-		}
-		commitments[i] = point
+	commitments, err := g.DecodePoints(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("commitment %d: %w", len(commitments), err)
 	}
 	return commitments, nil
 }
@@ -60,30 +52,17 @@ func (c Commitments) Append(dst []byte) []byte {
 	return dst
 }
 
-// Evaluate returns the public share with the given non-negative index. Indices
-// are small and public, so Horner's rule with double-and-add needs about six
-// point additions per coefficient.
+// Evaluate returns the public share with the given non-negative index.
 func (c Commitments) Evaluate(g group.Group, index int) group.Point {
-	value := g.NewPoint()
 	if len(c) == 0 {
-		return value
+		return g.NewPoint()
 	}
-	if index == 0 {
-		return value.Set(c[0])
-	}
-	value.Set(c[len(c)-1])
-	addend := g.NewPoint()
-	for i := len(c) - 2; i >= 0; i-- {
-		addend.Set(value)
-		for bit := bits.Len(uint(index)) - 2; bit >= 0; bit-- {
-			value.Add(value, value)
-			if index>>bit&1 == 1 {
-				value.Add(value, addend)
-			}
-		}
-		value.Add(value, c[i])
-	}
-	return value
+	return c.EvaluateEach(g, []int{index})[0]
+}
+
+// EvaluateEach returns the public shares with the given non-negative indices. c must not be empty.
+func (c Commitments) EvaluateEach(g group.Group, indices []int) []group.Point {
+	return g.EvaluateEach(slices.Repeat([][]group.Point{c}, len(indices)), indices)
 }
 
 // VerifyShare reports whether share is the committed polynomial's value at index.
