@@ -1,6 +1,8 @@
 package group
 
 import (
+	"encoding/binary"
+	"slices"
 	"testing"
 
 	"filippo.io/edwards25519"
@@ -29,7 +31,24 @@ func BenchmarkOperations(b *testing.B) {
 		p, result := g.NewPoint().MultiplyBase(s), g.NewPoint()
 		wire, public := p.Append(nil), p.AppendPublic(nil)
 		table, shortTable := g.NewTable(p), NewShortTable(g, p, 24)
-		runBenchmarkCases(b, g.ID().String()+"/", []benchmarkCase{
+		scalars, weights, indices := make([]Scalar, 31), make([]uint64, 31), make([]int, 31)
+		for i := range scalars {
+			scalars[i] = NewTranscript(g, "benchmark").Append([]byte{byte(i)}).ComputeScalar()
+			weights[i], indices[i] = binary.LittleEndian.Uint64(scalars[i].Append(nil))>>16, i+1
+		}
+		points, shortScalars := g.MultiplyBaseEach(scalars), NewTranscript(g, "benchmark").ComputeWeights(31)
+		commitments, rows := g.AppendPoints(nil, points[:21]), slices.Repeat([][]Point{points[:21]}, 31)
+		runBenchmarkCases(b, getImplementationName(g)+"/", []benchmarkCase{
+			{"MultiplyBaseEach21", func() { g.MultiplyBaseEach(scalars[:21]) }},
+			{"MultiplyEach31", func() { g.MultiplyEach(scalars, points) }},
+			{"MultiplyMany2", func() { g.MultiplyMany(scalars[:2], points[:2]) }},
+			{"MultiplyMany31", func() { g.MultiplyMany(scalars, points) }},
+			{"MultiplyMany31Short", func() { g.MultiplyMany(shortScalars, points) }},
+			{"AppendPoints21", func() { g.AppendPoints(nil, points[:21]) }},
+			{"DecodePoints21", func() { _, _ = g.DecodePoints(commitments) }},
+			{"CombineRows31x21", func() { g.CombineRows(weights, rows) }},
+			{"EvaluateEach1", func() { g.EvaluateEach(rows[:1], []int{18}) }},
+			{"EvaluateEach31", func() { g.EvaluateEach(rows, indices) }},
 			{"Add", func() { result.Add(result, p) }},
 			{"MultiplyBase", func() { result.MultiplyBase(s) }},
 			{"Multiply", func() { result.Multiply(s, p) }},

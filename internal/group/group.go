@@ -10,6 +10,8 @@ package group
 import (
 	"errors"
 	"fmt"
+
+	"github.com/fuller-keyforge/keyforge/internal/group/simd"
 )
 
 // ScalarSize is the length in bytes of an encoded scalar in every group.
@@ -113,8 +115,8 @@ type Point interface {
 
 // The supported groups.
 var (
-	Ed25519Group   Group = sequentialGroup{edwardsGroup{}}
-	Secp256k1Group Group = sequentialGroup{secpGroup{}}
+	Ed25519Group   = selectImplementation(edwardsGroup{}, simd.Edwards25519, 8)
+	Secp256k1Group = selectImplementation(secpGroup{}, simd.Secp256k1, 1)
 )
 
 // ID identifies a group in signed and stored data.

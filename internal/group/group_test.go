@@ -16,11 +16,27 @@ import (
 	"pgregory.net/rapid"
 )
 
-var allGroups = []Group{Ed25519Group, Secp256k1Group}
+// allGroups holds each implementation that the CPU can run.
+var allGroups = slices.Compact([]Group{sequentialGroup{edwardsGroup{}}, Ed25519Group, sequentialGroup{secpGroup{}}, Secp256k1Group})
+
+func getImplementationName(g Group) string {
+	if _, isVector := g.(*vectorGroup); isVector {
+		return g.ID().String() + "-vector"
+	}
+	return g.ID().String() + "-library"
+}
+
+// newTorsionPoint subtracts two points, because DecodePoint refuses one of small order.
+func newTorsionPoint(g Group, torsion *curve.EdwardsPoint) Point {
+	generator := &edwardsPoint{*curve.ED25519_BASEPOINT_POINT}
+	plain, _ := g.DecodePoint(generator.Append(nil))
+	mixed, _ := g.DecodePoint(generator.Add(generator, &edwardsPoint{*torsion}).Append(nil))
+	return mixed.Subtract(mixed, plain)
+}
 
 func checkPerGroup(t *testing.T, property func(t *rapid.T, g Group)) {
 	for _, g := range allGroups {
-		t.Run(g.ID().String(), rapid.MakeCheck(func(t *rapid.T) { property(t, g) }))
+		t.Run(getImplementationName(g), rapid.MakeCheck(func(t *rapid.T) { property(t, g) }))
 	}
 }
 
@@ -64,7 +80,7 @@ func drawPoint(t *rapid.T, g Group) (Point, Scalar) {
 	logarithm := drawScalar(t, g)
 	point := g.NewPoint().MultiplyBase(logarithm)
 	if g.ID() == Ed25519 {
-		point.Add(point, &edwardsPoint{*rapid.SampledFrom(curve.EIGHT_TORSION[:]).Draw(t, "torsion")})
+		point.Add(point, newTorsionPoint(g, rapid.SampledFrom(curve.EIGHT_TORSION[:]).Draw(t, "torsion")))
 	}
 	return point, logarithm
 }
@@ -140,12 +156,13 @@ func TestMultiplyManyMatchesScalarArithmetic(t *testing.T) {
 
 func TestSecretProductsHaveNoTorsion(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		g := Ed25519Group
+		g := rapid.SampledFrom([]Group{sequentialGroup{edwardsGroup{}}, Ed25519Group}).Draw(t, "group")
 		p, _ := drawPoint(t, g)
 		s := drawScalar(t, g)
 		short := NewShortTable(g, p, 8).AddMultiple(g.NewPoint(), uint64(rapid.Byte().Draw(t, "value")), 8)
 		for i, product := range []Point{g.NewPoint().Multiply(s, p), g.NewTable(p).Multiply(s), short} {
-			if !getEdwardsPoint(product).IsTorsionFree() {
+			var decoded curve.EdwardsPoint
+			if err := decoded.UnmarshalBinary(product.Append(nil)); err != nil || !decoded.IsTorsionFree() {
 				t.Fatalf("product %d has a torsion component", i)
 			}
 		}

@@ -58,11 +58,8 @@ func (secpGroup) NewProgression(start, step Point) Progression {
 
 // convertToJacobian maps the identity to the all-zero point.
 func convertToJacobian(p Point) (converted dcrd.JacobianPoint) {
-	if !p.IsIdentity() {
-		encoded := getSecpPoint(p).UncompressedBytes()
-		converted.X.SetByteSlice(encoded[1:33])
-		converted.Y.SetByteSlice(encoded[33:])
-		converted.Z.SetInt(1)
+	if key, err := dcrd.ParsePubKey(p.AppendPublic(nil)); err == nil {
+		key.AsJacobian(&converted)
 	}
 	return converted
 }

@@ -1,0 +1,101 @@
+package group
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"pgregory.net/rapid"
+
+	"github.com/fuller-keyforge/keyforge/internal/group/simd"
+)
+
+func compareWithLibrary(t *testing.T, property func(t *rapid.T, vector *vectorGroup, library Group)) {
+	if !simd.IsSupported() {
+		t.Skip("the CPU lacks AVX-512 IFMA")
+	}
+	for _, id := range []ID{Ed25519, Secp256k1} {
+		g := &vectorGroups[id]
+		t.Run(id.String(), rapid.MakeCheck(func(t *rapid.T) { property(t, g, sequentialGroup{g.library}) }))
+	}
+}
+
+// A dealer that restarts on another CPU must repeat its dealing byte for byte, so
+// even the torsion components of the results must agree.
+func TestImplementationsProduceEqualWireEncodings(t *testing.T) {
+	compareWithLibrary(t, func(t *rapid.T, vector *vectorGroup, library Group) {
+		count := rapid.IntRange(2, 12).Draw(t, "count")
+		points, scalars := drawPoints(t, library, count)
+		for _, point := range points {
+			point.Add(point, library.NewPoint().MultiplyBase(NewTranscript(library, "not the identity").ComputeScalar()))
+		}
+		encoded, weights := library.AppendPoints(nil, points), rapid.SliceOfN(rapid.Uint64(), 2, 2).Draw(t, "weights")
+		indices := rapid.SliceOfN(rapid.IntRange(0, 64), 2, 2).Draw(t, "indices")
+		computeResults := func(g Group) []byte {
+			p, err := g.DecodePoints(encoded)
+			if err != nil {
+				t.Fatal(err)
+			}
+			s, rows := scalars[0], [][]Point{p, g.MultiplyEach(scalars, p)}
+			return g.AppendPoints(nil, slices.Concat(rows[1], g.MultiplyBaseEach(scalars), g.CombineRows(weights, rows), g.EvaluateEach(rows, indices), []Point{
+				g.MultiplyMany(scalars, p), g.NewTable(p[0]).Multiply(s), g.NewPoint().MultiplyBase(s), g.NewPoint().Multiply(s, p[0]),
+				g.NewPoint().Add(p[0], p[1]), g.NewPoint().Add(p[0], p[0]), g.NewPoint().Subtract(p[0], p[0]), g.NewPoint().Negate(p[0]),
+			}))
+		}
+		if actual, expected := computeResults(vector), computeResults(library); !bytes.Equal(actual, expected) {
+			t.Fatalf("the vector implementation returned %x, the library %x", actual, expected)
+		}
+	})
+}
+
+// listBoundaryEncodings returns points of small order, and coordinates near zero and near the field prime.
+func listBoundaryEncodings(id ID) (encodings [][]byte) {
+	for low := range 64 {
+		if id == Secp256k1 {
+			for prefix := range byte(8) {
+				encodings = append(encodings, slices.Concat([]byte{prefix}, make([]byte, 31), []byte{byte(low)}),
+					slices.Concat([]byte{prefix}, bytes.Repeat([]byte{0xff}, 27), []byte{0xfe, 0xff, 0xff, 0xfc, byte(low)}))
+			}
+			continue
+		}
+		torsion, _ := curve.EIGHT_TORSION[low%8].MarshalBinary()
+		for _, sign := range []byte{0, 0x80} {
+			encodings = append(encodings, slices.Concat([]byte{byte(low)}, make([]byte, 30), []byte{sign}),
+				slices.Concat([]byte{^byte(low)}, bytes.Repeat([]byte{0xff}, 30), []byte{0x7f | sign}), slices.Concat(torsion[:31], []byte{torsion[31] ^ sign}))
+		}
+	}
+	return encodings
+}
+
+func TestImplementationsAcceptTheSameEncodings(t *testing.T) {
+	boundaries := map[ID][][]byte{Ed25519: listBoundaryEncodings(Ed25519), Secp256k1: listBoundaryEncodings(Secp256k1)}
+	requireSameResult := func(t rapid.TB, vector, library Group, encoded []byte) {
+		actual, actualErr := vector.DecodePoints(encoded)
+		expected, expectedErr := library.DecodePoints(encoded)
+		if fmt.Sprint(actualErr) != fmt.Sprint(expectedErr) || !bytes.Equal(vector.AppendPublicPoints(nil, actual), library.AppendPublicPoints(nil, expected)) {
+			t.Fatalf("DecodePoints(%x) returned %d points and %v, the library %d and %v", encoded, len(actual), actualErr, len(expected), expectedErr)
+		}
+	}
+	compareWithLibrary(t, func(t *rapid.T, vector *vectorGroup, library Group) {
+		seed, size := rapid.Make[[32]byte]().Draw(t, "seed"), library.PointSize()
+		random := rand.NewChaCha8(seed)
+		valid := library.AppendPoints(nil, library.MultiplyBaseEach(NewTranscript(library, "points").Append(seed[:]).ComputeWeights(drawBatchSize(t))))
+		for range 10 {
+			inserted := slices.Clone(rapid.SampledFrom(boundaries[library.ID()]).Draw(t, "boundary"))
+			if rapid.Bool().Draw(t, "isRandom") {
+				inserted[0] = 2 | inserted[0]&1
+				_, _ = random.Read(inserted[size-32:])
+			}
+			offset := rapid.IntRange(0, len(valid)/size).Draw(t, "position") * size
+			requireSameResult(t, vector, library, slices.Concat(valid[:offset], inserted, valid[offset:]))
+		}
+	})
+	for id, encodings := range boundaries {
+		for _, encoded := range encodings {
+			requireSameResult(t, &vectorGroups[id], sequentialGroup{vectorGroups[id].library}, encoded)
+		}
+	}
+}
