@@ -10,12 +10,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )
 
-// coalition implements adversary.Coalition for at most one cheater, which continues after the faults end.
+// coalition implements adversary.Coalition. The cheaters continue after the faults end.
 type coalition struct {
 	simulation *simulation
-	// cheater is nil if every node is honest.
-	cheater *node
-	plan    cheat.Plan
+	plan       cheat.Plan
+	// mutationRate is the probability that a mutated copy precedes a cheater's message.
+	mutationRate float64
 }
 
 func (s *simulation) drawCheater() {
@@ -28,21 +28,31 @@ func (s *simulation) drawCheater() {
 		return
 	case 1:
 		candidates, behaviors = s.coordinators, cheat.ListCoordinatorBehaviors()
+	case 2: // Only the victim can detect these.
+		behaviors = []cheat.Behavior{cheat.InvalidShare, cheat.PoisonAbsent}
 	}
-	c.cheater = drawElement(s, candidates)
-	group := cheat.Group{Behavior: drawElement(s, behaviors), Nodes: []string{c.cheater.name},
-		StartSeconds: s.drawDuration(faultDuration / 2).Seconds(), Probability: drawElement(s, []float64{0.5, 1})}
-	c.plan = cheat.Plan{Seed: s.result.Seed, Groups: []cheat.Group{group}, StartTime: startTime}
-	s.logger.Info("cheater", "node", c.cheater.name, "behavior", group.Behavior)
+	c.plan, c.mutationRate = cheat.Plan{Seed: s.result.Seed, StartTime: startTime}, drawElement(s, []float64{0, 0, 0.3})
+	group := cheat.Group{Behavior: drawElement(s, behaviors), StartSeconds: s.drawDuration(faultDuration / 2).Seconds(),
+		Probability: drawElement(s, []float64{0.5, 1}), VictimCount: s.random.IntN(2)}
+	for _, index := range s.random.Perm(len(candidates))[:s.genesis.CommitteeSize-s.genesis.Threshold] {
+		candidates[index].isCheater, group.Nodes = true, append(group.Nodes, candidates[index].name)
+	}
+	c.plan.Groups = []cheat.Group{group}
+	if group.Behavior == cheat.Equivocate { // Whichever coordinator carries the session splits the dealings.
+		for _, n := range s.coordinators {
+			n.isCheater = true
+		}
+	}
+	s.logger.Info("cheaters", "nodes", group.Nodes, "behavior", group.Behavior, "mutation_rate", c.mutationRate)
 }
 
 // newInterceptor returns nil for an honest node.
-func (c *coalition) newInterceptor(options adversary.Options) adversary.Interceptor {
+func (c *coalition) newInterceptor(n *node, options adversary.Options) adversary.Interceptor {
 	options.Coalition = c
 	switch {
-	case c.cheater == nil || c.cheater.name != options.Name:
+	case !n.isCheater:
 		return nil
-	case c.cheater.role == roleCoordinator:
+	case n.role == roleCoordinator:
 		return adversary.NewCoordinator(options)
 	default:
 		return adversary.NewOperator(options)
@@ -65,13 +75,17 @@ func (c *coalition) GetTime() time.Time { return startTime.Add(c.simulation.cloc
 
 // LoadKeys implements adversary.Coalition.
 func (c *coalition) LoadKeys(name string) (*identity.KeyFile, error) {
-	if name != c.cheater.name {
-		return nil, fmt.Errorf("the keys of %s are not those of the cheater, %s", name, c.cheater.name)
+	for _, n := range c.simulation.nodes {
+		if n.name == name && n.isCheater {
+			return n.readKeyFile(), nil
+		}
 	}
-	return c.cheater.readKeyFile(), nil
+	return nil, fmt.Errorf("%s is not a cheater", name)
 }
 
 // ReportEvent implements adversary.Coalition.
 func (c *coalition) ReportEvent(event cheat.Event) {
+	isInvalidShare := slices.Contains([]cheat.Behavior{cheat.InvalidShare, cheat.CancelingShares, cheat.PoisonAbsent}, event.Behavior)
+	c.simulation.isNextDealingInvalid = isInvalidShare && event.Stage == cheat.StageInjected
 	c.simulation.logger.Info("cheat", "stage", event.Stage, "session", event.SessionID, "victims", event.Victims)
 }

@@ -42,6 +42,7 @@ func (s *simulation) scheduleClients() {
 
 func (s *simulation) attemptRequest(r request) {
 	p := s.findLeader().process
+	s.clock.Schedule(s.drawDuration(30*time.Millisecond), s.readLedger)
 	retry := func() { s.clock.Schedule(s.drawDuration(maxRetryDelay), func() { s.attemptRequest(r) }) }
 	if p == nil {
 		retry()
@@ -79,6 +80,8 @@ func (s *simulation) attemptRequest(r request) {
 func (s *simulation) finishRequest(r request, p *process) {
 	s.monitorReferee(p.node)
 	s.reportViolation(s.history.acknowledgeKey(p.getView(), r.owner, r.minGeneration))
+	s.readLedger()
+	s.clock.Schedule(s.drawDuration(2*minMessageDelay), s.readLedger)
 	if !s.drawBool(0.2) {
 		s.pendingRequestCount--
 		return

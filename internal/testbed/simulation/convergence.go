@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 
@@ -32,9 +33,9 @@ func (s *simulation) checkConvergence() error {
 	if s.pendingRequestCount > 0 || view.Counters.OpenSessions > 0 {
 		return fmt.Errorf("%d requests are pending and %d sessions are open", s.pendingRequestCount, view.Counters.OpenSessions)
 	}
-	return s.visitCurrentKeys(view, func(key *ledger.Key) error {
-		return s.visitHonestShares(key, func(*node, *sharestore.Entry) error { return nil })
-	})
+	return errors.Join(s.checkAccusedAreEjected(), s.visitCurrentKeys(view, func(key *ledger.Key) error {
+		return errors.Join(s.checkInvalidDealersAreEjected(key), s.visitHonestShares(key, func(*node, *sharestore.Entry) error { return nil }))
+	}))
 }
 
 // checkFinalState runs the checks that need a converged cluster.
@@ -79,7 +80,7 @@ func (s *simulation) visitCurrentKeys(view *ledger.View, visit func(*ledger.Key)
 func (s *simulation) visitHonestShares(key *ledger.Key, visit func(*node, *sharestore.Entry) error) error {
 	for index, member := range key.Session.Members {
 		n := s.operators[member.Operator]
-		if n == s.coalition.cheater {
+		if n.isCheater {
 			continue
 		}
 		store := protocoltest.Require(sharestore.Open(n.disk[0].Clone(), sharestore.Owner{ClusterID: s.genesis.ClusterID, SigningKey: n.key}))

@@ -31,6 +31,10 @@ var faultKinds = []faultKind{
 	{"pause", (*simulation).pauseProcess},
 	{"clock-jump", (*simulation).shiftClocks},
 	{"rotate-epoch", (*simulation).rotateEpoch},
+	{"crash-operator", (*simulation).crashOperator},
+	{"power-loss-at-acknowledgement", (*simulation).crashAtAcknowledgement},
+	{"roll-back-quorum", (*simulation).rollBackQuorum},
+	{"interrupt-accuser", (*simulation).interruptAccuser},
 }
 
 // scheduleFaults enables a random subset of the kinds, so that rare combinations dominate some runs.
@@ -131,6 +135,11 @@ func (s *simulation) crashAtWrite(target *node, _ time.Duration) {
 	}
 }
 
+// crashOperator makes a member absent from several sessions.
+func (s *simulation) crashOperator(_ *node, duration time.Duration) {
+	s.restartNode(drawElement(s, s.operators), s.limitDuration(attemptTimeout+duration))
+}
+
 // crashRole crashes all nodes with the role of target at once.
 func (s *simulation) crashRole(target *node, maxDowntime time.Duration) {
 	for _, n := range s.nodes {
@@ -163,6 +172,7 @@ func (s *simulation) replaceDisk(target *node, replacement disk, downtime time.D
 	}
 	if target.role != roleReferee || damagedCount < maxDamagedDiskCount {
 		s.restartNode(target, downtime)
+		s.discardAccusations(target, true)
 		target.disk, target.isDamaged = replacement, target.role == roleReferee
 	}
 }
@@ -199,9 +209,10 @@ func (s *simulation) rotateEpoch(*node, time.Duration) {
 	}
 }
 
-// endFaults cancels the write failures that have not occurred. All other faults end by faultDuration.
+// endFaults cancels the triggered faults and write failures that have not occurred. All other faults end by faultDuration.
 func (s *simulation) endFaults() {
 	s.logger.Info("faults end")
+	s.triggers = triggers{}
 	for _, n := range s.nodes {
 		for _, store := range n.disk {
 			store.FailAfter(math.MaxInt32)

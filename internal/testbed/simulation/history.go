@@ -67,7 +67,7 @@ func (h *history) compareEntries(view *ledger.View, startIndex uint64) error {
 	return nil
 }
 
-// checkVerdicts requires one order of verdicts, and stored evidence against the cheater for each.
+// checkVerdicts requires one order of verdicts, and stored evidence against a cheater for each.
 func (s *simulation) checkVerdicts(view *ledger.View) error {
 	h := &s.history
 	for index, verdict := range view.Registry.Verdicts {
@@ -79,7 +79,7 @@ func (s *simulation) checkVerdicts(view *ledger.View) error {
 		}
 		h.verdicts = append(h.verdicts, *verdict)
 		ejected := s.operators[verdict.Operator]
-		if ejected != s.coalition.cheater {
+		if !ejected.isCheater {
 			return fmt.Errorf("honest operator %s was ejected for %v at ledger index %d", ejected.name, verdict.Offense, verdict.LedgerIndex)
 		}
 		evidence, err := view.GetEvidence(verdict.LedgerIndex)

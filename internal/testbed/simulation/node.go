@@ -61,6 +61,7 @@ type node struct {
 	oldDisks []disk
 	// isDamaged is set from the replacement of a referee's disk until the replica has rejoined.
 	isDamaged bool
+	isCheater bool
 	// process is nil while the node is down.
 	process         *process
 	links           map[signature.PublicKey]*link
@@ -82,7 +83,12 @@ func (n *node) updateKeyFile(update func(*identity.KeyFile) error) (*identity.Ke
 }
 
 func (s *simulation) createNodes() {
-	s.genesis = protocoltest.NewCluster(operatorCount, committeeSize, threshold).Genesis
+	faultLimit := 1
+	if s.drawBool(0.125) { // Larger committees allow collusion, but are slower to simulate.
+		faultLimit = 2
+	}
+	committeeSize := 3*faultLimit + 1
+	s.genesis = protocoltest.NewCluster(committeeSize+2, committeeSize, committeeSize-faultLimit).Genesis
 	s.genesis.ProtocolVersion = protocol.Version(1 + s.random.IntN(int(protocol.LatestVersion)))
 	secret := identity.Secret(protocol.ComputeDigest("simulation-referee-secret", fmt.Append(nil, s.result.Seed)))
 	s.genesis.VRFKey = (&identity.KeyFile{RefereeSecret: &secret}).DeriveVRFKey().Public()
@@ -131,7 +137,7 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 	s, n := p.simulation, p.node
 	random := protocoltest.NewRandom(fmt.Sprint(s.random.Uint64()))
 	var sender message.Sender = p
-	interceptor := s.coalition.newInterceptor(adversary.Options{Name: n.name, Genesis: s.genesis, Loop: p, Network: p, Logger: logger})
+	interceptor := s.coalition.newInterceptor(n, adversary.Options{Name: n.name, Genesis: s.genesis, Loop: p, Network: p, Logger: logger})
 	if interceptor != nil {
 		sender = interceptor
 	}
@@ -172,6 +178,7 @@ func (s *simulation) crashNode(n *node) {
 	s.logger.Info("crash", "node", n.name)
 	s.monitorReferee(n)
 	n.process = nil
+	s.discardAccusations(n, false)
 	for index, store := range n.disk {
 		n.disk[index] = store.Crash(s.random.IntN(store.CountUnsynced() + 1))
 	}

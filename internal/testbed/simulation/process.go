@@ -25,6 +25,8 @@ type process struct {
 	pausedUntil time.Duration
 	// checkedSize is the number of ledger entries that were compared with the history.
 	checkedSize uint64
+	// offloadCount is the number of unfinished Offload calls.
+	offloadCount int
 }
 
 func (p *process) isRunning() bool { return p.node.process == p }
@@ -41,14 +43,27 @@ func (p *process) Schedule(delay time.Duration, callback func()) eventloop.Timer
 
 // Offload implements eventloop.Loop. Random delays reorder concurrent work.
 func (p *process) Offload(work, done func()) {
+	p.offloadCount++
 	p.Schedule(p.simulation.drawDuration(p.node.maxOffloadDelay), func() {
 		work()
-		p.Schedule(p.simulation.drawDuration(p.node.maxOffloadDelay/4), done)
+		p.Schedule(p.simulation.drawDuration(p.node.maxOffloadDelay/4), func() {
+			p.offloadCount--
+			done()
+		})
 	})
 }
 
 // Send implements message.Sender.
-func (p *process) Send(to signature.PublicKey, m message.Message) { p.simulation.sendMessage(p, to, m) }
+func (p *process) Send(to signature.PublicKey, m message.Message) {
+	s := p.simulation
+	s.observeMessage(p.node, m)
+	if p.node.isCheater && s.drawBool(s.coalition.mutationRate) {
+		if mutated := s.mutateMessage(m); mutated != nil {
+			s.sendMessage(p, to, mutated)
+		}
+	}
+	s.sendMessage(p, to, m)
+}
 
 func (p *process) runDueTimers() {
 	for p.isRunning() && p.simulation.clock.Now() >= p.pausedUntil && p.timers.Step(p.Now()) {

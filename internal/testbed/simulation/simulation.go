@@ -20,9 +20,6 @@ import (
 )
 
 const (
-	operatorCount = 6
-	committeeSize = 4
-	threshold     = 3
 	// faultDuration is the virtual time during which faults and client requests start.
 	faultDuration = 30 * time.Second
 	// convergenceTimeout is the virtual time after the last fault within which the cluster must converge.
@@ -67,6 +64,8 @@ type simulation struct {
 	network   network
 	coalition coalition
 	history   history
+	triggers
+	accountability
 	// requestTimes holds the start times of the client requests.
 	requestTimes []time.Duration
 	// pendingRequestCount is the number of client requests without an acknowledgement.
@@ -134,6 +133,7 @@ func (s *simulation) runToCompletion() (result Result) {
 func (s *simulation) advanceClock() {
 	s.updateLinks()
 	s.clock.Advance(monitorInterval)
+	s.markDurableAccusations()
 	for _, n := range s.referees {
 		s.monitorReferee(n)
 	}

@@ -1,0 +1,80 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+// accountability records the cheats that must end in a verdict.
+type accountability struct {
+	accusations []accusation
+	// invalidBodies holds the body digests of the dealings with an invalid share for an honest member.
+	invalidBodies []protocol.Digest
+	// isNextDealingInvalid is set from a cheater's report of such a dealing until it sends the dealing.
+	isNextDealingInvalid bool
+}
+
+// accusation is evidence that an honest operator holds.
+type accusation struct {
+	accuser *node
+	culprit signature.PublicKey
+	// isDurable is set once the accuser has finished all offloaded work, and so any sync of the evidence.
+	isDurable bool
+}
+
+// observeMessage sees each message before the network can drop it.
+func (s *simulation) observeMessage(sender *node, sent message.Message) {
+	switch m := sent.(type) {
+	case *message.DealResponse:
+		if s.isNextDealingInvalid {
+			s.invalidBodies, s.isNextDealingInvalid = append(s.invalidBodies, m.Dealing.Header.BodyDigest), false
+		}
+	case *message.EvidenceSubmission:
+		isKnown := slices.ContainsFunc(s.accusations, func(a accusation) bool { return a.accuser == sender && a.culprit == m.Culprit })
+		if !isKnown && !sender.isCheater {
+			s.accusations = append(s.accusations, accusation{accuser: sender, culprit: m.Culprit})
+			s.onAccusation.fireOnce(sender)
+		}
+	}
+}
+
+func (a *accountability) markDurableAccusations() {
+	for index, pending := range a.accusations {
+		if p := pending.accuser.process; p != nil && p.offloadCount == 0 {
+			a.accusations[index].isDurable = true
+		}
+	}
+}
+
+// discardAccusations drops the evidence that a crash, or the loss of its disk, may take from accuser.
+func (a *accountability) discardAccusations(accuser *node, isDiskLost bool) {
+	a.accusations = slices.DeleteFunc(a.accusations, func(a accusation) bool { return a.accuser == accuser && (isDiskLost || !a.isDurable) })
+}
+
+func (s *simulation) isEjected(operator signature.PublicKey) bool {
+	return slices.ContainsFunc(s.history.verdicts, func(verdict ledger.Verdict) bool { return s.operators[verdict.Operator].key == operator })
+}
+
+func (s *simulation) checkAccusedAreEjected() error {
+	for _, a := range s.accusations {
+		if !s.isEjected(a.culprit) {
+			return fmt.Errorf("%s found evidence against %s, which is not ejected", a.accuser.name, a.culprit)
+		}
+	}
+	return nil
+}
+
+// checkInvalidDealersAreEjected covers dealers that qualified because their victim was absent.
+func (s *simulation) checkInvalidDealersAreEjected(key *ledger.Key) error {
+	for _, header := range key.Record.Headers {
+		if slices.Contains(s.invalidBodies, header.BodyDigest) && !s.isEjected(key.Descriptor.GetDealers()[header.Dealer-1].SigningKey) {
+			return fmt.Errorf("qualified dealer %d dealt an invalid share and is not ejected", header.Dealer)
+		}
+	}
+	return nil
+}
