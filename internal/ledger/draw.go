@@ -108,6 +108,22 @@ func newDrawPool(registry *Registry, isReshare bool) (*drawPool, error) {
 	return pool, nil
 }
 
+// ComputeFreshHolderCount returns the fewest live holders that a reshare's committee can have, or 0 if none can be drawn.
+// It is below the committee size only if the pool needs lost operators to fill a committee.
+func (r *Registry) ComputeFreshHolderCount() int {
+	pool, err := r.getResharePool()
+	if err != nil {
+		return 0
+	}
+	liveCount := pool.committeeSize
+	for _, candidate := range pool.candidates {
+		if !r.Operators[candidate.Operator].IsLiveHolder() {
+			liveCount--
+		}
+	}
+	return liveCount
+}
+
 // listUnavailable returns the operators that are not online: lost before offline, then by the age of the transition.
 func listUnavailable(operators []*Operator) []*Operator {
 	unavailable := slices.DeleteFunc(slices.Clone(operators), func(o *Operator) bool { return o.Availability == AvailabilityOnline })

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -189,26 +188,16 @@ type Page struct {
 	NextIndex uint64
 }
 
-func (v *View) listClosures(startIndex uint64, limit int, isMatch func(*Closure) bool) (page Page, err error) {
+// ListOperatorClosures returns the next page of operator's outcome stream: at most limit (1 or more) sessions
+// that closed at startIndex or later and in which it was a member or dealer. GetOutcome expands each.
+func (v *View) ListOperatorClosures(operator protocol.OperatorID, startIndex uint64, limit int) (page Page, err error) {
 	page.NextIndex, err = v.ScanClosures(startIndex, MaxScanRowCount, func(closure *Closure) bool {
-		if isMatch(closure) {
+		if closure.HasParticipant(operator) {
 			page.Closures = append(page.Closures, closure)
 		}
 		return len(page.Closures) < limit
 	})
 	return page, err
-}
-
-// ListOperatorClosures returns the next page of operator's outcome stream: at most limit (1 or more) sessions
-// that closed at startIndex or later and in which it was a member or dealer. GetOutcome expands each.
-func (v *View) ListOperatorClosures(operator protocol.OperatorID, startIndex uint64, limit int) (Page, error) {
-	return v.listClosures(startIndex, limit, func(closure *Closure) bool { return closure.HasParticipant(operator) })
-}
-
-// ListEpochKeys returns the next page of the current generations that name epoch.
-// Resharing them all makes the epoch retirable.
-func (v *View) ListEpochKeys(epoch EpochID, startIndex uint64, limit int) (Page, error) {
-	return v.listClosures(startIndex, limit, func(closure *Closure) bool { return closure.IsCurrent() && slices.Contains(closure.Members, epoch) })
 }
 
 // ListRecoveryIndices returns at most limit issue indices, from startIndex on, whose recovery data is still stored.

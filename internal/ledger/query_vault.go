@@ -36,6 +36,21 @@ func (v *View) FindVault(owner Owner) (*Vault, error) {
 	return v.GetVault(protocol.Digest(hash))
 }
 
+// FindNextVault returns the first issued vault in the cyclic order of hashes from start on, or nil if there is none.
+func (v *View) FindNextVault(start protocol.Digest) (found *Vault, err error) {
+	visit := func(key, _ []byte) (bool, error) {
+		vault, err := v.GetVault(protocol.Digest(key[2:]))
+		if err == nil && vault.IsIssued() {
+			found = vault
+		}
+		return found == nil, err
+	}
+	if err = v.reader.Scan(tableVaults.newKey(start[:]), (tableVaults + 1).newKey(nil), visit); found == nil && err == nil {
+		err = v.reader.Scan(tableVaults.newKey(nil), tableVaults.newKey(start[:]), visit)
+	}
+	return found, err
+}
+
 // FindVaultByPublicKey returns the issued vault with an RFC 9591 public key, or ErrNotFound.
 func (v *View) FindVaultByPublicKey(publicKey []byte) (*Vault, error) {
 	openIndex, err := v.findIndex(tablePublicKeys.newKey(publicKey), "public key")

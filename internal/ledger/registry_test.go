@@ -118,9 +118,9 @@ func TestAnEpochRetiresOnlyWhenNothingNamesIt(t *testing.T) {
 	f.CommitBody(f.newUnsignedIssue(session))
 	reshare := f.commitOpen("vault")
 	f.requireRejection(t, retire, ledger.ErrEpochInUse) // Current generation.
-	requireEqual(t, "keys of the epoch", len(protocoltest.Require(f.GetView().ListEpochKeys(retire.EpochID, 0, 10)).Closures), 1)
+	requireEqual(t, "keys of the epoch", f.GetView().Registry.Operators[retire.Operator].FindEpoch(retire.Epoch).GetKeyCount(), 1)
 	f.CommitBody(f.newUnsignedIssue(reshare))
-	requireEqual(t, "keys of the epoch", len(protocoltest.Require(f.GetView().ListEpochKeys(retire.EpochID, 0, 10)).Closures), 0)
+	requireEqual(t, "keys of the epoch", f.GetView().Registry.Operators[retire.Operator].FindEpoch(retire.Epoch).GetKeyCount(), 0)
 	f.CommitBody(retire)
 	f.requireRejection(t, retire, ledger.ErrUnknownTarget)
 	requireEqual(t, "context after retirement", protocoltest.Require(f.GetView().GetDescriptor(session)).ComputeContext(), context)

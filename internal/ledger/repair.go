@@ -19,12 +19,11 @@ type RepairReport struct {
 	// KeyCountByLiveHolders is a histogram, indexed by the number of live holders.
 	KeyCountByLiveHolders []uint64
 	// Repairable lists keys below the margin that can be reshared, fewest live holders first, then oldest first.
-	// It is truncated to the scan's limit, and RepairableCount is the total.
+	// It is truncated to the scan's limit, and omits keys for which a fresh committee might have no more
+	// live holders. RepairableCount is the total without both restrictions.
 	Repairable      []EndangeredKey
 	RepairableCount uint64
-	// Stranded likewise lists the keys with fewer than t holders that are neither removed nor lost.
-	// They are kept apart so that they cannot starve the repair of the others.
-	Stranded      []EndangeredKey
+	// StrandedCount counts the keys with fewer than t holders that are neither removed nor lost.
 	StrandedCount uint64
 	// Retirements holds a record to propose for each retiring operator on which no key's margin depends.
 	Retirements []*CompleteRetirement
@@ -34,11 +33,13 @@ type RepairReport struct {
 // computed from the registry during the scan, so a departure rewrites no per-key state.
 // Scan again when View.HolderChangeIndex reaches ScanSize, and while keys or retiring operators remain.
 type RepairScan struct {
-	view                 *View
-	minLiveHolderCount   int
-	nextIndex            uint64
-	histogram            []uint64
-	repairable, stranded keyRanking
+	view                           *View
+	minLiveHolderCount             int
+	nextIndex                      uint64
+	histogram                      []uint64
+	freshHolderCount               int
+	repairable                     keyRanking
+	repairableCount, strandedCount uint64
 	// isNeeded is indexed by operator ID: an endangered key or an open session names the operator.
 	isNeeded []bool
 }
@@ -50,7 +51,7 @@ func (v *View) NewRepairScan(minLiveHolderCount, keyLimit int) (*RepairScan, err
 		return nil, err
 	}
 	scan := &RepairScan{view: v, minLiveHolderCount: minLiveHolderCount, histogram: make([]uint64, v.Genesis.CommitteeSize+1),
-		repairable: keyRanking{limit: keyLimit}, stranded: keyRanking{limit: keyLimit}, isNeeded: make([]bool, len(v.Registry.Operators))}
+		repairable: keyRanking{limit: keyLimit}, freshHolderCount: v.Registry.ComputeFreshHolderCount(), isNeeded: make([]bool, len(v.Registry.Operators))}
 	for _, session := range sessions {
 		scan.markNeeded(session.Members)
 	}
@@ -75,8 +76,7 @@ func (s *RepairScan) Advance() (*RepairReport, error) {
 		return nil, err
 	}
 	report := &RepairReport{ScanSize: s.view.Size, KeyCountByLiveHolders: s.histogram,
-		Repairable: s.repairable.listKeys(), RepairableCount: s.repairable.totalCount,
-		Stranded: s.stranded.listKeys(), StrandedCount: s.stranded.totalCount}
+		Repairable: s.repairable.listKeys(), RepairableCount: s.repairableCount, StrandedCount: s.strandedCount}
 	for _, operator := range s.view.Registry.Operators {
 		if operator.Status == StatusRetiring && !s.isNeeded[operator.ID] {
 			report.Retirements = append(report.Retirements, &CompleteRetirement{Operator: operator.ID, ScanSize: s.view.Size})
@@ -99,22 +99,20 @@ func (s *RepairScan) addKey(closure *Closure) {
 			dealerCount++
 		}
 	}
-	if dealerCount >= int(s.view.Genesis.Threshold) {
+	if dealerCount < int(s.view.Genesis.Threshold) {
+		s.strandedCount++
+	} else if s.repairableCount++; key.LiveHolderCount < s.freshHolderCount {
 		s.repairable.addKey(key)
-	} else {
-		s.stranded.addKey(key)
 	}
 }
 
 // keyRanking keeps the first limit keys of each live holder count.
 type keyRanking struct {
-	limit      int
-	totalCount uint64
-	buckets    [protocol.MaxCommitteeSize + 1][]EndangeredKey
+	limit   int
+	buckets [protocol.MaxCommitteeSize + 1][]EndangeredKey
 }
 
 func (r *keyRanking) addKey(key EndangeredKey) {
-	r.totalCount++
 	if bucket := &r.buckets[key.LiveHolderCount]; len(*bucket) < r.limit {
 		*bucket = append(*bucket, key)
 	}

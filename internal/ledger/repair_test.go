@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 )
 
@@ -39,7 +40,7 @@ func TestRepairRanksKeysByLiveHolders(t *testing.T) {
 	report := runRepairScan(f.GetView(), 7, keyLimit)
 	requireEqual(t, "repairable keys match", slices.Equal(report.Repairable, repairable[:keyLimit]), true)
 	requireEqual(t, "repairable count", int(report.RepairableCount), len(repairable))
-	requireEqual(t, "stranded keys match", slices.Equal(report.Stranded, keysByLiveHolders[4]), true)
+	requireEqual(t, "stranded count", int(report.StrandedCount), len(keysByLiveHolders[4]))
 	for liveCount, keys := range keysByLiveHolders {
 		requireEqual(t, fmt.Sprint("key count with ", liveCount, " live holders"), int(report.KeyCountByLiveHolders[liveCount]), len(keys))
 	}
@@ -67,4 +68,23 @@ func TestRetirementWaitsUntilNoMarginDependsOnTheOperator(t *testing.T) {
 	requireEqual(t, "repairable count", report.RepairableCount, 0)
 	f.CommitBody(report.Retirements[0])
 	requireEqual(t, "status", f.GetView().Registry.Operators[operator.ID].Status, ledger.StatusRetired)
+}
+
+func TestRepairOmitsKeysThatNoDrawImproves(t *testing.T) {
+	f := newFixture(7, 7, 5)
+	f.commitUnsignedKey("vault")
+	f.setAvailability(ledger.AvailabilityLost, 0, 1)
+	report := runRepairScan(f.GetView(), 6, 10)
+	requireEqual(t, "repairable count", report.RepairableCount, 1)
+	requireEqual(t, "listed key count", len(report.Repairable), 0)
+}
+
+func TestFindNextVaultWrapsAroundAndSkipsUnissuedVaults(t *testing.T) {
+	f := newFixture(4, 4, 3)
+	unissued := f.commitOpen("unissued").VaultHash
+	requireEqual(t, "vault of a ledger without keys", protocoltest.Require(f.GetView().FindNextVault(unissued)), nil)
+	issued := f.commitUnsignedKey("issued").VaultHash
+	for _, start := range []protocol.Digest{{}, unissued, issued, {0xff, 0xff, 0xff, 0xff}} {
+		requireEqual(t, "vault hash", protocoltest.Require(f.GetView().FindNextVault(start)).Hash, issued)
+	}
 }

@@ -130,8 +130,8 @@ func (n *Node) handleOutcomeResponse(response *message.OutcomeResponse) {
 func (n *Node) resolveOutcome(publicKey []byte, outcome *protocol.Outcome, callback ShareCallback) {
 	stored := n.readShare(publicKey)
 	switch {
-	// A ledger that was restored from a backup can lack a key, or its latest generation.
-	case stored != nil && (outcome == nil || outcome.Descriptor.SessionID == stored.SessionID || outcome.Descriptor.Generation < stored.Generation):
+	// A ledger that was restored from a backup can lack a key.
+	case stored != nil && (outcome == nil || outcome.Descriptor.SessionID == stored.SessionID):
 		callback(stored, nil)
 		return
 	case outcome == nil || outcome.Record == nil || !bytes.Equal(outcome.Record.PublicKey, publicKey):
@@ -142,6 +142,9 @@ func (n *Node) resolveOutcome(publicKey []byte, outcome *protocol.Outcome, callb
 	epochs := n.epochs.set
 	n.loop.Offload(func() { d = deriveShare(outcome, nil, n.signingKey, epochs) }, func() {
 		switch {
+		// A restored ledger can also name a superseded generation, whose epoch secret may be erased.
+		case d.share == nil && stored != nil && outcome.Descriptor.Generation < stored.Generation:
+			callback(stored, nil)
 		case d.entry == nil:
 			callback(nil, fmt.Errorf("%w: this operator is not in the current committee of key %x", control.ErrNotFound, publicKey))
 		case d.entry.State == sharestore.StateRecovering:

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/config"
@@ -19,6 +20,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/verify"
 )
 
+const stagingDirectoryName = "incomplete-restore"
+
 // BackupReport describes the ledger of a verified backup.
 type BackupReport struct {
 	*verify.LedgerReport
@@ -28,7 +31,38 @@ type BackupReport struct {
 
 // RestoreBackup fills the empty dataDirectory from the backup at path, and verifies its whole ledger.
 // The replica then counts as wiped, so it adopts any newer history that its peers hold.
+// The stores enter dataDirectory only once verified, so no replica starts from a refused backup.
 func RestoreBackup(ctx context.Context, settings *config.Referee, path, dataDirectory string) (_ *BackupReport, err error) {
+	if err := prepareEmptyDirectory(dataDirectory); err != nil {
+		return nil, err
+	}
+	stagingDirectory := filepath.Join(dataDirectory, stagingDirectoryName)
+	defer func() { err = errors.Join(err, os.RemoveAll(stagingDirectory)) }()
+	report, err := unpackBackup(ctx, settings, path, stagingDirectory)
+	if err != nil {
+		return nil, err
+	}
+	stores, err := os.ReadDir(stagingDirectory)
+	for _, store := range stores {
+		err = errors.Join(err, os.Rename(filepath.Join(stagingDirectory, store.Name()), filepath.Join(dataDirectory, store.Name())))
+	}
+	return report, errors.Join(err, fileio.SyncDirectory(dataDirectory))
+}
+
+func prepareEmptyDirectory(directory string) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if entry.Name() != "lost+found" {
+			return fmt.Errorf("data_directory %s contains %s, expected an empty directory; move its content away", directory, entry.Name())
+		}
+	}
+	return err
+}
+
+func unpackBackup(ctx context.Context, settings *config.Referee, path, dataDirectory string) (_ *BackupReport, err error) {
 	genesisFile, err := fileio.ReadFile(settings.Genesis, config.MaxGenesisSize)
 	if err != nil {
 		return nil, err
@@ -50,7 +84,7 @@ func RestoreBackup(ctx context.Context, settings *config.Referee, path, dataDire
 	}
 	defer func() { err = errors.Join(err, storage.Close()) }()
 	if err := replication.RestoreBackup(bufio.NewReader(backup), storage, genesis.ComputeDigest()); err != nil {
-		return nil, fmt.Errorf("restore %s to %s: %w", path, dataDirectory, err)
+		return nil, fmt.Errorf("restore %s: %w", path, err)
 	}
 	restored, err := ledger.Load(storage.State, genesis)
 	if err != nil {

@@ -225,7 +225,7 @@ func (p *possessionChecker) sampleKeys() {
 	now := p.loop.Now()
 	if now >= p.nextSampleTime {
 		p.nextSampleTime = now + p.settings.SampleInterval
-		p.checkRandomKey(0, func(protocol.OperatorID) bool { return true }, func(*ledger.Closure) {})
+		p.checkRandomKey()
 	}
 	probeCount := 0
 	for _, operator := range p.pool.registry.Operators {
@@ -238,18 +238,31 @@ func (p *possessionChecker) sampleKeys() {
 		} else if !state.isProven && now >= state.nextProbeTime && probeCount < maxProbeCount {
 			probeCount++
 			state.nextProbeTime = now + max(p.settings.SampleInterval, possessionTimeout)
-			p.checkRandomKey(state.failedIndex, func(id protocol.OperatorID) bool { return id == operator.ID }, func(closure *ledger.Closure) {
-				if closure.CloseIndex != state.failedIndex {
-					state.failedIndex = 0 // That generation is superseded, so any other one decides.
-				}
-			})
+			p.probeOperator(operator.ID, state)
 		}
 	}
 }
 
-// checkRandomKey challenges the selected members of the first current generation that has any, from
-// ledger index startIndex on, or from a random index if that is 0. It passes the generation to onFound first.
-func (p *possessionChecker) checkRandomKey(startIndex uint64, isSelected func(protocol.OperatorID) bool, onFound func(*ledger.Closure)) {
+func (p *possessionChecker) checkRandomKey() {
+	var start protocol.Digest
+	if err := p.readRandom(start[:]); err != nil {
+		p.stopOnError(err)
+		return
+	}
+	var vault *ledger.Vault
+	p.offloadRead(func(view *ledger.View) (err error) {
+		vault, err = view.FindNextVault(start)
+		return err
+	}, func() {
+		if vault != nil && len(p.checks) < maxCheckCount {
+			_ = p.startCheck(vault.GetCurrentGeneration(), func(protocol.OperatorID) bool { return true }, nil) // An error has stopped the node.
+		}
+	})
+}
+
+// probeOperator challenges a lost operator for the generation that it failed, or else for another one that it holds.
+func (p *possessionChecker) probeOperator(operator protocol.OperatorID, state *possessionState) {
+	startIndex := state.failedIndex
 	if startIndex == 0 {
 		var random [8]byte
 		if err := p.readRandom(random[:]); err != nil {
@@ -260,21 +273,24 @@ func (p *possessionChecker) checkRandomKey(startIndex uint64, isSelected func(pr
 	}
 	var found *ledger.Closure
 	p.offloadRead(func(view *ledger.View) (err error) {
-		found, err = findCurrentKey(view, startIndex, isSelected)
+		found, err = findCurrentKey(view, startIndex, operator)
 		return err
 	}, func() {
+		if state.failedIndex == startIndex && (found == nil || found.CloseIndex != startIndex) {
+			state.failedIndex = 0 // That generation is superseded, so any other one decides.
+		}
 		if found != nil && len(p.checks) < maxCheckCount {
-			onFound(found)
+			isSelected := func(id protocol.OperatorID) bool { return id == operator }
 			_ = p.startCheck(ledger.Generation{OpenIndex: found.OpenIndex, IssueIndex: found.CloseIndex}, isSelected, nil) // An error has stopped the node.
 		}
 	})
 }
 
-// findCurrentKey searches cyclically from index on, and returns nil if it finds no current generation with a selected member.
-func findCurrentKey(view *ledger.View, index uint64, isSelected func(protocol.OperatorID) bool) (found *ledger.Closure, err error) {
+// findCurrentKey searches cyclically from index on, and returns nil if it finds no current generation that operator holds.
+func findCurrentKey(view *ledger.View, index uint64, operator protocol.OperatorID) (found *ledger.Closure, err error) {
 	for pageCount := 0; pageCount < maxSearchPageCount && found == nil && err == nil; pageCount++ {
 		index, err = view.ScanClosures(index%view.Size, ledger.MaxScanRowCount, func(closure *ledger.Closure) bool {
-			if closure.IsCurrent() && slices.ContainsFunc(closure.Members, func(member ledger.EpochID) bool { return isSelected(member.Operator) }) {
+			if closure.IsCurrent() && findMember(closure.Members, operator) != 0 {
 				found = closure
 			}
 			return found == nil

@@ -18,6 +18,8 @@ const (
 	// A scan that leaves work behind is repeated after minRescanDelay, doubled for each scan without progress.
 	minRescanDelay = time.Second
 	maxRescanDelay = time.Minute
+	// idleScanFactor times a scan's duration is the shortest delay after one without progress.
+	idleScanFactor = 9
 	// maxEpochRetirementCount limits the RetireEpoch records in flight.
 	maxEpochRetirementCount = 64
 )
@@ -33,6 +35,8 @@ type repairPlanner struct {
 	isScanning           bool
 	// scanSize is the ledger size at the start of the last scan for endangered keys.
 	scanSize uint64
+	// freshHolderCount is the registry's at that time.
+	freshHolderCount int
 	// hasUnscannedKeys is set if sessions that were open at that time may have issued endangered keys since.
 	hasUnscannedKeys bool
 	// outdatedCursor is the ledger index at which the scan for outdated keys continues, or 0 between passes.
@@ -66,12 +70,16 @@ func (p *repairPlanner) planRepairs() {
 	mayBeEndangered := int(p.genesis.CommitteeSize)-absentCount < p.settings.MinLiveHolders
 	isRescanDue := len(p.endangered) == 0 && (p.runningCount == 0 || len(p.outdated) > 0) && now >= p.nextRescanTime
 	switch {
-	case (mayBeEndangered || needsRescan) && view.HolderChangeIndex >= p.scanSize,
+	case (mayBeEndangered || needsRescan) && p.hasPoolChanged(view),
 		(needsRescan || mayBeEndangered && p.hasUnscannedKeys) && isRescanDue:
 		p.scanEndangered(view)
 	case hasOutdatedKeys && len(p.outdated) < maxRepairCount && (p.outdatedCursor > 0 || len(p.outdated)+p.runningCount == 0 && now >= p.nextPassTime):
 		p.scanOutdated()
 	}
+}
+
+func (p *repairPlanner) hasPoolChanged(view *ledger.View) bool {
+	return view.HolderChangeIndex >= p.scanSize || view.Registry.ComputeFreshHolderCount() != p.freshHolderCount
 }
 
 func (p *repairPlanner) scanEndangered(view *ledger.View) {
@@ -80,28 +88,32 @@ func (p *repairPlanner) scanEndangered(view *ledger.View) {
 		p.stopOnError(err)
 		return
 	}
-	isChange := view.HolderChangeIndex >= p.scanSize
-	p.isScanning, p.scanSize = true, view.Size
+	isChange := p.hasPoolChanged(view)
+	p.isScanning, p.scanSize, p.freshHolderCount = true, view.Size, view.Registry.ComputeFreshHolderCount()
 	p.hasUnscannedKeys = slices.ContainsFunc(slices.Collect(maps.Values(p.sessions)), func(s *openSession) bool {
 		return view.Registry.CountLiveHolders(s.Members) < p.settings.MinLiveHolders
 	})
 	if p.rescanDelay = min(2*p.rescanDelay, maxRescanDelay); p.hasProgress || isChange {
 		p.rescanDelay, p.hasProgress = minRescanDelay, false
 	}
-	p.advanceScan(scan)
+	p.advanceScan(scan, p.loop.Now())
 }
 
-func (p *repairPlanner) advanceScan(scan *ledger.RepairScan) {
+func (p *repairPlanner) advanceScan(scan *ledger.RepairScan, startTime time.Duration) {
 	var report *ledger.RepairReport
 	p.offloadRead(func(*ledger.View) (err error) {
 		report, err = scan.Advance()
 		return err
 	}, func() {
 		if report == nil {
-			p.advanceScan(scan)
+			p.advanceScan(scan, startTime)
 			return
 		}
-		p.report, p.isScanning, p.nextRescanTime, p.endangered = report, false, p.loop.Now()+p.rescanDelay, nil
+		now, delay := p.loop.Now(), p.rescanDelay
+		if delay > minRescanDelay {
+			delay = max(delay, idleScanFactor*(now-startTime))
+		}
+		p.report, p.isScanning, p.nextRescanTime, p.endangered = report, false, now+delay, nil
 		for _, key := range report.Repairable {
 			p.endangered = append(p.endangered, key.Generation)
 		}
@@ -111,11 +123,12 @@ func (p *repairPlanner) advanceScan(scan *ledger.RepairScan) {
 	})
 }
 
-// isRotated reports whether a live holder has replaced the epoch, and waits to erase it.
+// isRotated reports whether an active operator has replaced the epoch. It either waits to erase the
+// secret or has lost it, in which case it fails possession checks until those keys have moved.
 func isRotated(registry *ledger.Registry, id ledger.EpochID) bool {
 	operator := registry.Operators[id.Operator]
 	current := operator.GetCurrentEpoch()
-	return operator.IsLiveHolder() && current != nil && current.Keys.Epoch != id.Epoch
+	return operator.Status == ledger.StatusActive && current != nil && current.Keys.Epoch != id.Epoch
 }
 
 func (p *repairPlanner) scanOutdated() {
