@@ -5,7 +5,9 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -17,10 +19,14 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/config"
 	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/replication"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
 	"github.com/fuller-keyforge/keyforge/internal/vss"
+	"github.com/fuller-keyforge/keyforge/verify"
 )
 
 const lifecyclePollInterval = 50 * time.Millisecond
@@ -45,6 +51,59 @@ func newLifecycle(ctx context.Context, t *testing.T, c *localcluster.Cluster) *l
 func (l *lifecycle) runAdmin(arguments ...string) error {
 	_, err := runProgram(l.ctx, programs.Keyforge, slices.Concat([]string{"admin"}, arguments, []string{"--profile", l.GetProfilePath()})...)
 	return err
+}
+
+// waitUntil repeats check until it returns nil.
+func (l *lifecycle) waitUntil(check func() error) {
+	l.Helper()
+	for err := check(); err != nil; err = check() {
+		if time.Sleep(lifecyclePollInterval); l.ctx.Err() != nil {
+			l.Fatalf("timeout: %v", err)
+		}
+	}
+}
+
+// readMetric returns the largest value that any referee process has reported.
+func (l *lifecycle) readMetric(name string) float64 {
+	return l.TakeSample().MetricMaxima["keyforge_"+name]
+}
+
+func (l *lifecycle) restartNodes(nodes ...*cluster.Node) {
+	l.Helper()
+	requireNoError(l.T, errors.Join(l.KillNodes(nodes), l.RestartNodes(nodes), l.WaitUntilReady(l.ctx, nodes)))
+}
+
+// stopOperators kills operators for the rest of the test.
+func (l *lifecycle) stopOperators(nodes []*cluster.Node) {
+	requireNoError(l.T, l.KillNodes(nodes))
+	for _, node := range nodes {
+		delete(l.operators, node.Name)
+	}
+}
+
+func (l *lifecycle) findLeader() (leader *cluster.Node) {
+	l.Helper()
+	l.waitUntil(func() error {
+		status, err := l.Administrator.GetStatus(l.ctx)
+		for _, leader = range l.ListNodes(cluster.RoleReferee) {
+			if leader.Name == status.GetLeader() && leader.Name == status.GetReplica() {
+				return nil
+			}
+		}
+		return errors.Join(errors.New("no leader responds"), err)
+	})
+	return leader
+}
+
+func (l *lifecycle) waitForGeneration(key *client.Key, generation uint32) {
+	l.Helper()
+	l.waitUntil(func() error {
+		current, err := l.Administrator.GetKey(l.ctx, key.VaultID)
+		if err == nil && current.Generation < generation {
+			return fmt.Errorf("%s is at generation %d, expected %d", key.VaultID, current.Generation, generation)
+		}
+		return err
+	})
 }
 
 func (l *lifecycle) waitForStatus(node *cluster.Node, isExpected func(*control.Status) bool) {
@@ -121,18 +180,10 @@ type sharing map[int]group.Scalar
 // after checking that at least minHolderCount of them exist and that they yield the first public key.
 func (l *lifecycle) requireUsableKey(issued *client.Key, minHolderCount int) (*client.Key, sharing) {
 	l.Helper()
-	g := protocoltest.Require(group.Get(protocoltest.Require(group.ParseID(issued.Curve))))
 	for {
 		key, err := l.Administrator.GetKey(l.ctx, issued.VaultID)
 		requireNoError(l.T, err)
-		shares := make(sharing)
-		for _, name := range key.Committee {
-			if node := l.operators[name]; node != nil {
-				if share, err := control.NewClient(node.DataDirectory).ExportShare(l.ctx, key.PublicKey); err == nil && share.Generation == key.Generation {
-					shares[share.Index] = protocoltest.Require(g.DecodeScalar(share.Share))
-				}
-			}
-		}
+		shares := l.exportShares(key)
 		if len(shares) >= minHolderCount && shares.yieldsKey(issued) {
 			return key, shares
 		}
@@ -141,6 +192,20 @@ func (l *lifecycle) requireUsableKey(issued *client.Key, minHolderCount int) (*c
 			l.Fatalf("generation %d of %s has %d holders, expected %d whose shares yield the issued public key; error %v", key.Generation, key.VaultID, len(shares), minHolderCount, err)
 		}
 	}
+}
+
+// exportShares returns the shares that running operators export for exactly the generation of key.
+func (l *lifecycle) exportShares(key *client.Key) sharing {
+	g := protocoltest.Require(group.Get(protocoltest.Require(group.ParseID(key.Curve))))
+	shares := make(sharing)
+	for _, name := range key.Committee {
+		if node := l.operators[name]; node != nil {
+			if share, err := control.NewClient(node.DataDirectory).ExportShare(l.ctx, key.PublicKey); err == nil && share.Generation == key.Generation {
+				shares[share.Index] = protocoltest.Require(g.DecodeScalar(share.Share))
+			}
+		}
+	}
+	return shares
 }
 
 // yieldsKey reports whether all shares together interpolate to the key's public key.
@@ -166,4 +231,25 @@ func (l *lifecycle) requireEjectedCheaters(expectedCount int) {
 	if count != expectedCount {
 		l.Fatalf("%d cheaters are ejected, expected %d", count, expectedCount)
 	}
+}
+
+func (l *lifecycle) waitForStoredShares(shareCount uint64) {
+	l.Helper()
+	for _, node := range l.operators {
+		l.waitForStatus(node, func(status *control.Status) bool { return status.ShareCount == shareCount })
+	}
+}
+
+// downloadLedger returns a copy of everything that a replica stores.
+func (l *lifecycle) downloadLedger() *ledger.View {
+	l.Helper()
+	var backup bytes.Buffer
+	requireNoError(l.T, l.Administrator.BackUpReferee(l.ctx, &backup))
+	storage := replication.Storage{Log: kv.NewMemory(), State: kv.NewMemory()}
+	requireNoError(l.T, replication.RestoreBackup(&backup, storage, l.Genesis.ComputeDigest()))
+	return protocoltest.Require(ledger.Load(storage.State, l.Genesis)).GetView()
+}
+
+func loadChecker(c *cluster.Cluster) *verify.Checker {
+	return protocoltest.Require(verify.NewChecker(protocoltest.Require(os.ReadFile(c.GetGenesisPath()))))
 }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/cluster"
-	"github.com/fuller-keyforge/keyforge/internal/config"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
@@ -44,9 +43,8 @@ func TestKeysSurviveReplacementOfWholePool(t *testing.T) {
 			l.waitForStatus(node, func(status *control.Status) bool {
 				return status.Membership == "retired" || status.Membership == "ejected"
 			})
-			delete(l.operators, node.Name)
 		}
-		requireNoError(t, c.KillNodes(leaving))
+		l.stopOperators(leaving)
 	}
 	// The default margin is 26. The ejection of the one provable cheater does not wait for a repair.
 	for _, key := range slices.Concat(keys, stopLoad()) {
@@ -125,21 +123,19 @@ func TestRollbackAndUpgradeUnderLoadFailNoRequest(t *testing.T) {
 	l := newLifecycle(ctx, t, c)
 	stopLoad := l.startLoad()
 	restartEveryNode := func(maxVersion uint8) {
-		for _, node := range l.operators {
-			settings := protocoltest.Require(config.LoadOperator(node.Config, nil))
-			settings.MaxProtocolVersion = maxVersion
-			requireNoError(t, config.WriteFile(node.Config, settings))
-		}
+		t.Setenv("KEYFORGE_MAX_PROTOCOL_VERSION", fmt.Sprint(maxVersion))
 		servers := slices.Collect(slices.Chunk(c.ListNodes(cluster.RoleReferee, cluster.RoleCoordinator), 1))
 		for _, nodes := range slices.AppendSeq(servers, slices.Chunk(c.ListNodes(cluster.RoleOperator), 8)) {
-			requireNoError(t, errors.Join(c.KillNodes(nodes), c.RestartNodes(nodes), c.WaitUntilReady(ctx, nodes)))
+			l.restartNodes(nodes...)
 		}
 	}
+	newer := protocoltest.Require(l.createKey(1))
 	requireNoError(t, l.runAdmin("set-protocol-version", "1"))
 	restartEveryNode(1)
+	protocoltest.Require(c.Administrator.ReshareKey(ctx, newer.VaultID))
 	older := protocoltest.Require(l.createKey(0))
-	if err := l.runAdmin("set-protocol-version", "2"); err == nil || !strings.Contains(err.Error(), "not supported by") {
-		t.Fatalf("selecting a version that the operators lack returned %v", err)
+	if err := l.runAdmin("set-protocol-version", "2"); err == nil || !strings.Contains(err.Error(), "not supported by referee-") {
+		t.Fatalf("selecting a version that the nodes lack returned %v", err)
 	}
 	restartEveryNode(2)
 	requireNoError(t, l.runAdmin("set-protocol-version", "2"))
@@ -147,7 +143,7 @@ func TestRollbackAndUpgradeUnderLoadFailNoRequest(t *testing.T) {
 		t.Fatalf("the protocol version is %d, expected 2", version)
 	}
 	protocoltest.Require(c.Administrator.ReshareKey(ctx, older.VaultID))
-	for _, key := range append(stopLoad(), older) {
+	for _, key := range append(stopLoad(), older, newer) {
 		l.requireUsableKey(key, 31)
 	}
 	l.requireEjectedCheaters(0)

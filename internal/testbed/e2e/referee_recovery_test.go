@@ -4,6 +4,8 @@ package e2e
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -14,6 +16,8 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/cluster"
+	"github.com/fuller-keyforge/keyforge/internal/config"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
 )
@@ -71,8 +75,10 @@ func TestBackupRestoresARefereeThatLostEveryDisk(t *testing.T) {
 	path, corrupt := filepath.Join(t.TempDir(), "backup"), slices.Clone(backup)
 	corrupt[len(corrupt)/2] ^= 1
 	requireNoError(t, os.WriteFile(path, corrupt, 0o600))
-	if _, err := runProgram(ctx, programs.Keyforge, "referee", "verify-backup", path, "--config", referees[0].Config); err == nil {
-		t.Fatal("a backup with a changed bit was accepted")
+	for _, name := range []string{"verify-backup", "restore"} {
+		if _, err := runProgram(ctx, programs.Keyforge, "referee", name, path, "--config", referees[0].Config); err == nil {
+			t.Fatalf("%s accepted a backup with a changed bit", name)
+		}
 	}
 	requireNoError(t, os.WriteFile(path, backup, 0o600))
 	output, err := runProgram(ctx, programs.Keyforge, "referee", "restore", path, "--config", referees[0].Config)
@@ -83,6 +89,62 @@ func TestBackupRestoresARefereeThatLostEveryDisk(t *testing.T) {
 	waitForOutput(t, ctx, c, "would be lost", "referee", "recover", "--from-backup")
 	waitForOutput(t, ctx, c, "5 replicas are rejoining", "referee", "recover", "--from-backup", "--accept-loss")
 	requireServiceResumes(t, ctx, c, key)
+}
+
+func TestStaleBackupNamesTheKeysThatItLacks(t *testing.T) {
+	ctx, c := startCluster(t)
+	l, referees := newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleReferee)
+	unchanged, reshared := protocoltest.Require(l.createKey(0)), protocoltest.Require(l.createKey(1))
+	path := filepath.Join(t.TempDir(), "backup")
+	requireNoError(t, os.WriteFile(path, protocoltest.Require(runProgram(ctx, programs.Keyforge, "referee", "backup", "--profile", c.GetProfilePath())), 0o600))
+	protocoltest.Require(c.Administrator.ReshareKey(ctx, reshared.VaultID))
+	missing := protocoltest.Require(runKeyforge[*client.Key](ctx, "key", "create", "missing", "--profile", c.GetProfilePath()))
+	l.waitForStoredShares(3)
+	restoreFirstReplica := func(wiped []*cluster.Node) {
+		requireNoError(t, c.KillNodes(wiped))
+		for _, node := range wiped {
+			requireNoError(t, c.ReplaceDisk(node, scenario.Empty))
+		}
+		protocoltest.Require(runProgram(ctx, programs.Keyforge, "referee", "restore", path, "--config", referees[0].Config))
+		requireNoError(t, c.RestartNodes(wiped))
+	}
+
+	// Beside intact peers, a stale backup loses nothing.
+	restoreFirstReplica(referees[:2])
+	requireNoError(t, c.WaitUntilReady(ctx, referees))
+	if keyCount := protocoltest.Require(c.Administrator.GetReplicaStatus(ctx, 0)).GetKeyCount(); keyCount != 3 {
+		t.Fatalf("the restored replica has %d keys, expected 3", keyCount)
+	}
+
+	restoreFirstReplica(referees)
+	waitForOutput(t, ctx, c, "31 of 31 operators responded. They hold 2 keys", "referee", "recover", "--from-backup")
+	output := string(protocoltest.Require(runProgram(ctx, programs.Keyforge, "referee", "recover", "--from-backup", "--accept-loss", "--profile", c.GetProfilePath())))
+	for generation, key := range []*client.Key{missing, reshared} {
+		if expected := fmt.Sprintf("%x  generation %d", []byte(key.PublicKey), generation); !strings.Contains(output, expected) {
+			t.Fatalf("recover printed %q, expected %q", output, expected)
+		}
+	}
+	requireNoError(t, c.WaitUntilReady(ctx, referees))
+	if _, err := c.Administrator.GetKey(ctx, missing.VaultID); !errors.Is(err, client.ErrLedgerDiverged) {
+		t.Fatalf("reading the lost key with a pinned checkpoint returned %v, expected ErrLedgerDiverged", err)
+	}
+
+	// Operators and clients accept the shorter ledger only when told to.
+	for _, node := range l.operators {
+		protocoltest.Require(runProgram(ctx, programs.Keyforge, "operator", "replay", "--reset-checkpoint", "--config", node.Config))
+	}
+	requireNoError(t, errors.Join(c.Administrator.Close(), os.Remove(protocoltest.Require(config.LoadProfile(c.GetProfilePath())).CheckpointFile)))
+	c.Administrator = protocoltest.Require(client.Open(c.GetProfilePath()))
+	requireServiceResumes(t, ctx, c, unchanged)
+	l.waitForStoredShares(4)
+	if !l.exportShares(missing).yieldsKey(missing) {
+		t.Fatal("the operators' shares of the lost key do not yield it")
+	}
+	l.requireUsableKey(reshared, 31)
+	waitForOutput(t, ctx, c, "31 of 31 holders proved possession", "key", "check", reshared.VaultID)
+	protocoltest.Require(c.Administrator.ReshareKey(ctx, reshared.VaultID))
+	l.requireUsableKey(reshared, 31)
+	l.requireEjectedCheaters(0)
 }
 
 func TestCorruptStoreStopsItsReplicaAndLosesNothing(t *testing.T) {
