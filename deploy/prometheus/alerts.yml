@@ -1,39 +1,99 @@
-# docs/referee.md gives the action for each alert.
+# Rules for one Keyforge cluster whose nodes are scraped as the job "keyforge". See docs/runbooks.md.
 groups:
   - name: keyforge
     rules:
+      # Every replica exports the ledger's totals, and one that catches up counts from zero. Their
+      # maximum therefore replaces increase(), which would report the catch-up as new events.
+      - record: keyforge:ledger_verdicts:max
+        expr: max(keyforge_ledger_verdicts_total)
+      - record: keyforge:ledger_unanimous_sessions:max
+        expr: max(keyforge_ledger_unanimous_sessions_total)
+      - record: keyforge:ledger_disputed_sessions:max
+        expr: max(keyforge_ledger_disputed_sessions_total)
+
       - alert: KeyforgeNoLeader
-        expr: sum(keyforge_referee_leader) < 1 or absent(keyforge_referee_leader)
+        expr: absent(keyforge_referee_leader == 1)
         for: 30s
         labels: {severity: critical}
-        annotations: {summary: "No referee replica leads"}
-      - alert: KeyforgeNodeNotReady
-        expr: keyforge_ready == 0
-        for: 2m
-        labels: {severity: warning}
-        annotations: {summary: "A node cannot serve"}
+        annotations:
+          summary: No referee replica leads, so no key can be created or read
+          runbook: docs/runbooks.md#keyforgenoleader
+      - alert: KeyforgeCannotIssue
+        expr: max(keyforge_referee_can_issue) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The leader refuses to open sessions
+          runbook: docs/runbooks.md#keyforgecannotissue
+      - alert: KeyforgeKeysStranded
+        expr: max(keyforge_referee_stranded_keys) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} keys have fewer holders than the threshold"
+          runbook: docs/runbooks.md#keyforgekeysstranded
       - alert: KeyforgeDiskLow
         expr: keyforge_referee_disk_low == 1
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "A replica's free disk space is below the watermark"}
-      - alert: KeyforgeSessionsAborted
-        expr: sum(increase(keyforge_referee_sessions_aborted_total[10m])) > 10
-        for: 0s
+        annotations:
+          summary: "Free disk space of the replica at {{ $labels.instance }} is below the watermark"
+          runbook: docs/runbooks.md#keyforgedisklow
+      - alert: KeyforgeNodeDown
+        expr: up{job="keyforge"} == 0
+        for: 2m
         labels: {severity: warning}
-        annotations: {summary: "Sessions end without a key"}
+        annotations:
+          summary: "The node at {{ $labels.instance }} does not answer"
+          runbook: docs/runbooks.md#keyforgenodedown
+      - alert: KeyforgeNodeNotReady
+        expr: keyforge_ready == 0 unless on (instance) keyforge_operator_membership{state=~"ejected|retired"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The node at {{ $labels.instance }} runs but cannot serve"
+          runbook: docs/runbooks.md#keyforgenodenotready
+      - alert: KeyforgeOperatorsOffline
+        expr: >
+          max(keyforge_ledger_offline_operators / (keyforge_ledger_offline_operators + keyforge_ledger_online_operators)
+          and keyforge_referee_leader == 1) >= 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the pool is offline"
+          runbook: docs/runbooks.md#keyforgeoperatorsoffline
       - alert: KeyforgeOperatorEjected
-        expr: max(keyforge_ledger_verdicts_total) > max(keyforge_ledger_verdicts_total offset 1h)
-        for: 0s
+        expr: keyforge:ledger_verdicts:max - min_over_time(keyforge:ledger_verdicts:max[1h]) > 0
         labels: {severity: warning}
-        annotations: {summary: "An operator was ejected in the last hour"}
+        annotations:
+          summary: "{{ $value }} operators were ejected in the last hour"
+          runbook: docs/runbooks.md#keyforgeoperatorejected
+      - alert: KeyforgeOperatorWarning
+        expr: keyforge_operator_warnings > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The operator at {{ $labels.instance }} reports a warning"
+          runbook: docs/runbooks.md#keyforgeoperatorwarning
+      - alert: KeyforgeDisputesFrequent
+        expr: >
+          keyforge:ledger_disputed_sessions:max - min_over_time(keyforge:ledger_disputed_sessions:max[10m])
+          > clamp_min((keyforge:ledger_unanimous_sessions:max - min_over_time(keyforge:ledger_unanimous_sessions:max[10m])) / 4, 2)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: More than a fifth of all sessions need a dispute
+          runbook: docs/runbooks.md#keyforgedisputesfrequent
+      - alert: KeyforgeSessionsAborted
+        expr: sum(increase(keyforge_referee_sessions_aborted_total[10m])) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: Sessions end without a key
+          runbook: docs/runbooks.md#keyforgesessionsaborted
       - alert: KeyforgeKeysEndangered
-        expr: keyforge_referee_endangered_keys > 0
+        expr: max(keyforge_referee_endangered_keys) > 0
         for: 1h
         labels: {severity: warning}
-        annotations: {summary: "Keys stay below the repair margin"}
-      - alert: KeyforgeKeysStranded
-        expr: keyforge_referee_stranded_keys > 0
-        for: 1m
-        labels: {severity: critical}
-        annotations: {summary: "Keys have fewer holders than the threshold"}
+        annotations:
+          summary: "{{ $value }} keys stay below the repair margin"
+          runbook: docs/runbooks.md#keyforgekeysendangered

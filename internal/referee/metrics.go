@@ -91,6 +91,7 @@ func (n *Node) listMetrics() []metric {
 			report = new(ledger.RepairReport)
 		}
 		metrics = append(metrics,
+			metric{"referee_can_issue", "1 if the pool and the disks allow new sessions.", encodeFlag(l.checkAdmission() == nil)},
 			metric{"referee_open_sessions", "Open sessions.", uint64(len(l.sessions))},
 			metric{"referee_session_limit", "Adaptive limit on open sessions.", uint64(l.limiter.GetLimit())},
 			metric{"referee_queued_requests", "Requests that wait for admission.", uint64(l.queue.Count())},

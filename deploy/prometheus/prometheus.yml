@@ -1,0 +1,9 @@
+# targets.json lists the telemetry.listen address of each node: [{"targets": ["10.0.1.1:7402", ...]}]
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+rule_files: [alerts.yml]
+scrape_configs:
+  - job_name: keyforge
+    file_sd_configs:
+      - files: [targets.json]

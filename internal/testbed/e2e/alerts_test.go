@@ -1,0 +1,107 @@
+//go:build linux
+
+package e2e
+
+import (
+	"context"
+	"crypto/rand"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/cluster"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
+)
+
+func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
+	program := os.Getenv("PROMETHEUS")
+	if program == "" {
+		t.Skip("set PROMETHEUS to the prometheus program; the test takes over a minute")
+	}
+	t.Setenv("KEYFORGE_REPAIR_LOST_AFTER", "3s")
+	ctx, s := t.Context(), scenario.NewDefault()
+	s.Cluster.Operators, s.Adversaries = 32, []scenario.Adversary{{Behavior: cheat.InvalidShare, Operators: 1}}
+	c, err := localcluster.Start(ctx, s, localcluster.Options{Programs: programs})
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, c.Stop()) })
+	referees := c.ListNodes(cluster.RoleReferee)
+	operators := slices.DeleteFunc(c.ListNodes(cluster.RoleOperator), func(node *cluster.Node) bool { return c.IsFixedCheater(node.Name) })
+	p := startPrometheus(t, program, c.Nodes)
+
+	requestKeys := func() {
+		limited, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		var requests sync.WaitGroup
+		for range 8 {
+			requests.Go(func() { _, _ = c.Administrator.CreateKey(limited, rand.Text(), client.CreateOptions{}) }) // Faults fail requests.
+		}
+		requests.Wait()
+	}
+	restartNodes := func(nodes []*cluster.Node) {
+		requireNoError(t, c.KillNodes(nodes))
+		requireNoError(t, c.RestartNodes(nodes))
+	}
+	checkOutage := func(nodes []*cluster.Node, applyLoad func(), expectedAlerts ...string) {
+		requireNoError(t, c.KillNodes(nodes))
+		p.waitUntilFiring(applyLoad, expectedAlerts...)
+		requireNoError(t, c.RestartNodes(nodes))
+		p.waitUntilClear()
+	}
+
+	requireNoError(t, c.UpdatePlan(func(plan *cheat.Plan) { plan.StartTime = time.Now() }))
+	p.waitUntilFiring(requestKeys, "KeyforgeOperatorEjected")
+	p.waitUntilClear()
+
+	checkOutage(c.ListNodes(cluster.RoleCoordinator), requestKeys, "KeyforgeNodeDown", "KeyforgeDisputesFrequent")
+	checkOutage(referees[:3], nil, "KeyforgeNoLeader", "KeyforgeNodeNotReady")
+	// The pool has no spare operator, so repair cannot restore the margin.
+	checkOutage(operators[:6], nil, "KeyforgeOperatorsOffline", "KeyforgeKeysEndangered")
+	checkOutage(operators[:11], nil, "KeyforgeKeysStranded", "KeyforgeCannotIssue")
+
+	// Sessions open before the leader notices that these members are paused.
+	var resumeFunctions []func() error
+	for _, node := range operators[:11] {
+		resume, err := c.PauseNode(node)
+		requireNoError(t, err)
+		resumeFunctions = append(resumeFunctions, resume)
+	}
+	p.waitUntilFiring(requestKeys, "KeyforgeSessionsAborted")
+	for _, resume := range resumeFunctions {
+		requireNoError(t, resume())
+	}
+	p.waitUntilClear()
+
+	t.Setenv("KEYFORGE_MIN_FREE_DISK_MB", "4000000000")
+	restartNodes(referees[:1])
+	p.waitUntilFiring(nil, "KeyforgeDiskLow")
+	requireNoError(t, os.Unsetenv("KEYFORGE_MIN_FREE_DISK_MB"))
+	restartNodes(referees[:1])
+	p.waitUntilClear()
+
+	// An operator starts with a key file from before its latest epoch.
+	swapKeyFile := func(content []byte) (previous []byte) {
+		requireNoError(t, c.KillNodes(operators[:1]))
+		previous = readFile(t, operators[0].KeyFile)
+		requireNoError(t, os.WriteFile(operators[0].KeyFile, content, 0o600))
+		requireNoError(t, c.RestartNodes(operators[:1]))
+		return previous
+	}
+	staleKeyFile := readFile(t, operators[0].KeyFile)
+	_, err = runProgram(ctx, programs.Keyforge, "operator", "rotate", "--config", operators[0].Config)
+	requireNoError(t, err)
+	currentKeyFile := swapKeyFile(staleKeyFile)
+	p.waitUntilFiring(nil, "KeyforgeOperatorWarning")
+	swapKeyFile(currentKeyFile)
+	p.waitUntilClear()
+
+	for _, name := range listAlertNames(t) {
+		if !slices.Contains(p.checkedAlerts, name) {
+			t.Errorf("no fault checks the alert %s", name)
+		}
+	}
+}
