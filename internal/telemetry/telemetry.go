@@ -53,7 +53,7 @@ func Start(node *config.Node, logOutput io.Writer) (*Telemetry, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := &slog.HandlerOptions{Level: level}
+	options := &slog.HandlerOptions{Level: level, ReplaceAttr: redactAttribute}
 	var handler slog.Handler = slog.NewTextHandler(logOutput, options)
 	if node.Log.Format == "json" {
 		handler = slog.NewJSONHandler(logOutput, options)
