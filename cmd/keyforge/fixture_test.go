@@ -1,0 +1,131 @@
+//go:build linux
+
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+const (
+	repositoryRoot = "../.."
+	// testTimeout only ends a test that hangs.
+	testTimeout = 5 * time.Minute
+)
+
+// programDirectory is shared by the tests, so that only the first one links the programs.
+var programDirectory string
+
+func TestMain(m *testing.M) {
+	var err error
+	if programDirectory, err = os.MkdirTemp("", "keyforge-programs-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(programDirectory)
+	m.Run()
+}
+
+// shell runs command lines in a temporary directory, with the built programs on PATH.
+type shell struct {
+	*testing.T
+	directory string
+}
+
+func newShell(t *testing.T) *shell {
+	if testing.Short() {
+		t.Skip("builds the programs and starts about 40 processes")
+	}
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", programDirectory, ".", "../keyforge-verify").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	return &shell{t, t.TempDir()}
+}
+
+func (s *shell) requireNoError(err error) {
+	s.Helper()
+	if err != nil {
+		s.Fatal(err)
+	}
+}
+
+// newCommand returns a command that receives SIGTERM when the test ends.
+func (s *shell) newCommand(script string) *exec.Cmd {
+	ctx, cancel := context.WithTimeout(s.Context(), testTimeout)
+	s.Cleanup(cancel)
+	command := exec.CommandContext(ctx, "sh", "-ec", script)
+	command.Dir, command.Stderr = s.directory, new(bytes.Buffer)
+	command.Env = append(os.Environ(), "PATH="+programDirectory+":"+os.Getenv("PATH"), "TMPDIR="+s.directory)
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	return command
+}
+
+func (s *shell) runScript(script string) string {
+	s.Helper()
+	command := s.newCommand(script)
+	output, err := command.Output()
+	if err != nil {
+		s.Fatalf("%s: %v\n%s", script, err, command.Stderr)
+	}
+	return string(output)
+}
+
+// startServers runs "dev" or "up" commands, and returns once all are ready. stop requires clean exits.
+func (s *shell) startServers(commandLines ...string) (stop func()) {
+	s.Helper()
+	outputByCommand := make(map[*exec.Cmd]*bufio.Reader)
+	for _, commandLine := range commandLines {
+		command := s.newCommand("exec " + commandLine)
+		output, err := command.StdoutPipe()
+		s.requireNoError(errors.Join(err, command.Start()))
+		s.Cleanup(func() { _ = command.Wait() })
+		outputByCommand[command] = bufio.NewReader(output)
+	}
+	for command, output := range outputByCommand {
+		if line, _ := output.ReadString('\n'); !strings.HasPrefix(line, "ready") {
+			s.Fatalf("%s printed %q and returned %v\n%s", command, line, errors.Join(command.Cancel(), command.Wait()), command.Stderr)
+		}
+	}
+	return func() {
+		for command := range outputByCommand {
+			if err := errors.Join(command.Cancel(), command.Wait()); err != nil {
+				s.Fatalf("%s: %v\n%s", command, err, command.Stderr)
+			}
+		}
+	}
+}
+
+func (s *shell) readProcessIDs(clusterDirectory string) (processIDs []int) {
+	s.Helper()
+	var manifest struct{ Nodes []struct{ PID int } }
+	content, err := os.ReadFile(filepath.Join(s.directory, clusterDirectory, "cluster.json"))
+	s.requireNoError(errors.Join(err, json.Unmarshal(content, &manifest)))
+	for _, node := range manifest.Nodes {
+		processIDs = append(processIDs, node.PID)
+	}
+	return processIDs
+}
+
+// findExample returns the first code block of a Markdown page that contains text.
+func (s *shell) findExample(page, text string) string {
+	s.Helper()
+	content, err := os.ReadFile(filepath.Join(repositoryRoot, page))
+	s.requireNoError(err)
+	for _, match := range regexp.MustCompile("(?s)```\\w*\n(.*?)```").FindAllStringSubmatch(string(content), -1) {
+		if strings.Contains(match[1], text) {
+			return match[1]
+		}
+	}
+	s.Fatalf("no code block of %s contains %q", page, text)
+	return ""
+}
