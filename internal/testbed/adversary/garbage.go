@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
+	"github.com/fuller-keyforge/keyforge/internal/transport"
 )
 
 // A burst has garbageRoundCount copies of each kind of message. Every peer is
@@ -16,6 +17,8 @@ import (
 const (
 	garbageInterval   = 10 * time.Millisecond
 	garbageRoundCount = 25
+	// maxGarbageQueueSize bounds the sender's memory. A peer reads less than this per garbageInterval.
+	maxGarbageQueueSize = 1 << 20
 )
 
 // HandleConnect implements message.Handler.
@@ -73,6 +76,9 @@ func (o *operator) sendGarbage() {
 		&message.LateHeader{SessionID: id, Header: header},
 	}
 	for _, peer := range o.peers {
+		if endpoint, hasQueues := o.Network.(*transport.Endpoint); hasQueues && endpoint.GetQueueSize(peer) > maxGarbageQueueSize {
+			continue
+		}
 		for _, m := range slices.Repeat(garbage, garbageRoundCount) {
 			o.Network.Send(peer, m)
 		}

@@ -58,7 +58,7 @@ func (p *port) Send(to signature.PublicKey, m message.Message) {
 
 func (p *port) GetKeyring(uint32) *protocol.Keyring          { return p.keyring }
 func (p *port) ReportEvidence(m *message.EvidenceSubmission) { p.SendToLeader(m) }
-func (p *port) HasCurrentOutcomes() bool { return true }
+func (p *port) HasCurrentOutcomes() bool                     { return true }
 
 func (p *port) SendToLeader(m message.Message) {
 	p.interceptor.Send(p.cluster.Genesis.Referees[0].Key, m)
