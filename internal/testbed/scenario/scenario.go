@@ -159,7 +159,7 @@ func Parse(content []byte) (*Scenario, error) {
 	decoder.DisallowUnknownFields()
 	parsed := NewDefault()
 	if err := decoder.Decode(parsed); err != nil {
-		return nil, err
+		return nil, describeJSONError(content, err)
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return nil, errors.New("data follows the JSON object")
@@ -171,6 +171,21 @@ func Parse(content []byte) (*Scenario, error) {
 		return nil, err
 	}
 	return parsed, nil
+}
+
+// describeJSONError adds the line number, where the decoder reports an offset.
+func describeJSONError(content []byte, err error) error {
+	var offset int64
+	if syntaxError, isSyntaxError := errors.AsType[*json.SyntaxError](err); isSyntaxError {
+		offset = syntaxError.Offset
+	} else if typeError, isTypeError := errors.AsType[*json.UnmarshalTypeError](err); isTypeError {
+		offset = typeError.Offset
+	} else if errors.Is(err, io.EOF) {
+		return errors.New("the file is empty, expected a JSON object")
+	} else {
+		return err
+	}
+	return fmt.Errorf("line %d: %w", 1+bytes.Count(content[:min(int(offset), len(content))], []byte("\n")), err)
 }
 
 // GetDuration returns the total duration of the phases.
