@@ -65,7 +65,7 @@ type EjectionResult struct {
 	// NotEjected names the cheaters whose provable cheat reached an honest member and that have no verdict.
 	NotEjected []string
 	// Latencies run from each cheater's first such cheat, or from the end of the last outage of the
-	// referee or of a victim after it, to the observed verdict.
+	// referee or of all victims after it, to the observed verdict.
 	Latencies []time.Duration
 	// QualifiedPoisonerKeyCount is the number of keys with a qualified dealer that poisoned an absent member's share.
 	QualifiedPoisonerKeyCount int
@@ -99,11 +99,7 @@ func (a *EjectionAudit) Run() *EjectionResult {
 			result.NotEjected = append(result.NotEjected, cheater)
 			violations.addViolation("operator %s was not ejected for %s in session %s", cheater, event.Behavior, event.SessionID)
 		} else if observedTime, isObserved := a.ObservedTimes[cheater]; isObserved {
-			start := event.Time
-			for _, node := range append([]string{RefereeService}, event.Victims...) {
-				start = a.Outages.findRecoveryTime(node, start, observedTime)
-			}
-			result.Latencies = append(result.Latencies, max(observedTime.Sub(start), 0))
+			result.Latencies = append(result.Latencies, a.computeLatency(&event, observedTime))
 		}
 	}
 	for _, key := range a.Keys {
@@ -115,6 +111,18 @@ func (a *EjectionAudit) Run() *EjectionResult {
 	}
 	result.Violations = violations.listSorted()
 	return result
+}
+
+// computeLatency starts when the referee and the first of the victims were available.
+func (a *EjectionAudit) computeLatency(event *cheat.Event, observedTime time.Time) (latency time.Duration) {
+	start := a.Outages.findRecoveryTime(RefereeService, event.Time, observedTime)
+	if len(event.Victims) == 0 {
+		return max(observedTime.Sub(start), 0)
+	}
+	for _, victim := range event.Victims {
+		latency = max(latency, observedTime.Sub(a.Outages.findRecoveryTime(victim, start, observedTime)))
+	}
+	return latency
 }
 
 // findFirstDetectableCheats returns, per cheater, the first provable cheat that an honest party must

@@ -73,4 +73,10 @@ func TestEjectionLatencyStartsWhenRefereeIsReachable(t *testing.T) {
 	if latencies := ejectionAudit.Run().Latencies; !slices.Equal(latencies, []time.Duration{time.Second}) {
 		t.Fatalf("latencies %v after the victim's return, expected [1s]", latencies)
 	}
+	for index := range ejectionAudit.Events {
+		ejectionAudit.Events[index].Victims = []string{"operator-2", "operator-3"}
+	}
+	if latencies := ejectionAudit.Run().Latencies; !slices.Equal(latencies, []time.Duration{3 * time.Second}) {
+		t.Fatalf("latencies %v with a second victim that had no outage, expected [3s]", latencies)
+	}
 }
