@@ -63,8 +63,8 @@ type Node struct {
 	election   electionState
 	proposals  proposalQueue
 	reads      readQueue
-	// proposalTimer is set for minProposalInterval after each batch of proposals.
-	proposalTimer eventloop.Timer
+	// These timers are set for minProposalInterval after each batch, and minHeartbeatInterval after each round.
+	proposalTimer, heartbeatTimer eventloop.Timer
 }
 
 // NewNode reads the storage. It invokes no callback.
@@ -131,6 +131,7 @@ func (n *Node) Stop() {
 	eventloop.StopTimer(n.advanceTimer)
 	eventloop.StopTimer(n.reads.timer)
 	eventloop.StopTimer(n.proposalTimer)
+	eventloop.StopTimer(n.heartbeatTimer)
 	for _, p := range n.peers {
 		p.closeDonation()
 	}

@@ -3,6 +3,8 @@ package replication
 import (
 	"fmt"
 	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 const (
@@ -36,6 +38,8 @@ type peer struct {
 
 	// donation is the last state transfer to boot. A delayed request cannot reopen it.
 	donation *donation
+	// unsentHeartbeat is the latest Raft heartbeat for boot that sendHeartbeats has not sent, or nil.
+	unsentHeartbeat *raftpb.Message
 }
 
 // getPeer returns nil unless id names another replica.
@@ -128,7 +132,7 @@ func (n *Node) confirmBoot(p *peer, boot nonce) {
 	p.boot, p.challenge = boot, n.drawNonce()
 	p.phase, p.grant, p.proposedTerm = phaseStopped, Position{}, 0
 	p.closeDonation()
-	p.donation = nil
+	p.donation, p.unsentHeartbeat = nil, nil
 	n.markUnreachable(p)
 	n.rejoin.poll = nil
 }

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,6 +16,8 @@ const (
 	chunksInFlight      = 8
 	// maxReadyRounds bounds the work of one loop callback while a backlog is applied.
 	maxReadyRounds = 4
+	// minHeartbeatInterval lets the reads of all replicas share one round of heartbeats. See journal/reads.md.
+	minHeartbeatInterval = 2 * time.Millisecond
 )
 
 func (n *Node) startRaft() {
@@ -134,6 +137,7 @@ func (n *Node) processReady(ready raft.Ready, mayContinue bool) {
 			n.deliverMessages(node, m)
 		}
 	}
+	n.sendHeartbeats()
 	n.confirmReads(ready.ReadStates)
 	n.updateLeadership()
 	if committed != nil && n.raft == node {
@@ -163,10 +167,34 @@ func (n *Node) deliverMessages(node *raft.RawNode, messages ...*raftpb.Message) 
 			n.stepRaft(m)
 			continue
 		}
+		if m.GetType() == raftpb.MsgHeartbeat {
+			p.unsentHeartbeat = m
+			continue
+		}
 		n.send(p, convertFromRaftMessage(m))
 		if m.GetType() == raftpb.MsgSnap {
 			// The follower catches up outside Raft. The leader resumes probing it.
 			node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+		}
+	}
+}
+
+// sendHeartbeats sends each follower its latest heartbeat, at most once per minHeartbeatInterval. Raft
+// broadcasts one per ReadIndex request, but the response to the latest confirms all earlier requests.
+func (n *Node) sendHeartbeats() {
+	if n.heartbeatTimer != nil || n.phase != phaseRunning {
+		return
+	}
+	for _, p := range n.peers {
+		if p.unsentHeartbeat == nil {
+			continue
+		}
+		n.send(p, convertFromRaftMessage(p.unsentHeartbeat))
+		if p.unsentHeartbeat = nil; n.heartbeatTimer == nil {
+			n.heartbeatTimer = n.config.Loop.Schedule(minHeartbeatInterval, func() {
+				n.heartbeatTimer = nil
+				n.sendHeartbeats()
+			})
 		}
 	}
 }

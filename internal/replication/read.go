@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"encoding/binary"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 const (
 	// maxPendingReads bounds the outstanding read barriers.
 	maxPendingReads = 1 << 16
-	// readTimeoutTicks outlasts an ordinary failover.
+	// readTimeoutTicks exceeds the duration of an ordinary failover.
 	readTimeoutTicks = 36
 	// readPipelineInterval separates ReadIndex requests while an earlier one is unanswered.
 	readPipelineInterval = 5 * time.Millisecond
@@ -97,16 +98,18 @@ func (n *Node) submitReads() {
 	}
 	q.sentSequence++
 	q.sentTime, q.requestDue = now, false
-	n.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, q.sentSequence))
+	// The leader responds to the current boot, even if an earlier one sent the request.
+	n.raft.ReadIndex(binary.BigEndian.AppendUint64(bytes.Clone(n.boot[:]), q.sentSequence))
 }
 
 func (n *Node) confirmReads(states []raft.ReadState) {
 	q := &n.reads
 	for _, state := range states {
-		if len(state.RequestCtx) != 8 {
+		encoded, isOwnRequest := bytes.CutPrefix(state.RequestCtx, n.boot[:])
+		if !isOwnRequest || len(encoded) != 8 {
 			continue
 		}
-		sequence := binary.BigEndian.Uint64(state.RequestCtx)
+		sequence := binary.BigEndian.Uint64(encoded)
 		q.confirmedSequence = max(q.confirmedSequence, sequence)
 		for ; q.confirmedCount < len(q.barriers) && q.barriers[q.confirmedCount].sequence <= sequence; q.confirmedCount++ {
 			q.barriers[q.confirmedCount].index = state.Index
