@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -30,7 +31,7 @@ const (
 // Config configures a Client.
 type Config struct {
 	// Endpoints lists the HOST:PORT of replicas' APIs. If it lists all five, in the order of the
-	// genesis, requests go straight to the leader. Otherwise they may be forwarded.
+	// genesis, the client finds the leader, and spreads concurrent creates and reads over the followers.
 	Endpoints []string
 	// Genesis is the content of the cluster's genesis file, which is the root of trust.
 	Genesis []byte
@@ -41,7 +42,7 @@ type Config struct {
 	// KeyCacheSize is the number of verified keys to remember. A cached key is still read from the
 	// referee every time, but its certificate is not transferred or verified again.
 	KeyCacheSize int
-	// SkipKeyVerification takes keys on the referee's word. It is for load generators, which verify afterwards.
+	// SkipKeyVerification returns keys without verifying certificates. It is for load generators, which verify afterwards.
 	SkipKeyVerification bool
 	// DialContext, if set, opens the network connections.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
@@ -72,6 +73,9 @@ type Client struct {
 	// verifier is nil if Config.SkipKeyVerification is set.
 	verifier *keyVerifier
 	keys     *lru.Cache[string, *Key]
+	reads    *readBatcher
+	// createCount and readCount are the numbers of running calls that wait for a session, and of GetKey.
+	createCount, readCount atomic.Int32
 }
 
 // Open returns a client for the profile at path.
@@ -102,6 +106,7 @@ func New(settings Config) (*Client, error) {
 	if client.pin, err = loadCheckpointPin(genesis, settings.CheckpointFile); err != nil {
 		return nil, err
 	}
+	client.reads = &readBatcher{replicas: client.replicas, pin: client.pin}
 	if !settings.SkipKeyVerification {
 		client.verifier = newKeyVerifier(genesis, client.replicas)
 	}
@@ -113,12 +118,12 @@ func New(settings Config) (*Client, error) {
 		if _, _, err := net.SplitHostPort(endpoint); err != nil {
 			return nil, fmt.Errorf("endpoint %q is not HOST:PORT: %w", endpoint, err)
 		}
-		client.replicas.links = append(client.replicas.links, apilink.New(apilink.Options{
+		client.replicas.links = append(client.replicas.links, &replicaLink{Link: apilink.New(apilink.Options{
 			Address:    endpoint,
 			TLS:        identity.NewClientConfig(settings.Certificate, refereeKeys),
 			Dial:       settings.DialContext,
 			OnResponse: client.replicas.followLeader,
-		}))
+		})})
 	}
 	return client, nil
 }

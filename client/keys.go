@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"iter"
 	"runtime"
 
@@ -33,7 +34,7 @@ func (c *Client) CreateKey(ctx context.Context, vaultID string, options CreateOp
 	if err != nil {
 		return nil, newArgumentError(err)
 	}
-	key, err := c.requestKey(ctx, vaultID, func(service serviceClient, query *keyforgev1.KeyQuery, pin *keyforgev1.Pin) (keyResponse, error) {
+	key, err := c.waitForKey(ctx, vaultID, func(service serviceClient, query *keyforgev1.KeyQuery, pin *keyforgev1.Pin) (keyResponse, error) {
 		return service.CreateKey(ctx, &keyforgev1.CreateKeyRequest{
 			VaultId: vaultID, Curve: options.Curve, LowPriority: options.LowPriority, Query: query, Pin: pin,
 		})
@@ -45,9 +46,21 @@ func (c *Client) CreateKey(ctx context.Context, vaultID string, options CreateOp
 }
 
 // GetKey returns the vault's key with its current committee, or ErrNotFound. The read is linearizable.
+// Concurrent calls share requests.
 func (c *Client) GetKey(ctx context.Context, vaultID string) (*Key, error) {
-	return c.requestKey(ctx, vaultID, func(service serviceClient, query *keyforgev1.KeyQuery, pin *keyforgev1.Pin) (keyResponse, error) {
-		return service.GetKey(ctx, &keyforgev1.GetKeyRequest{VaultId: vaultID, Query: query, Pin: pin})
+	isDirect := c.readCount.Add(1) <= maxDirectCallCount
+	defer c.readCount.Add(-1)
+	return c.requestKey(ctx, vaultID, func(query *keyforgev1.KeyQuery) (keyResult, error) {
+		if isDirect {
+			return invokePinned(ctx, c, func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.GetKeyResponse, error) {
+				return service.GetKey(ctx, &keyforgev1.GetKeyRequest{VaultId: vaultID, Query: query, Pin: pin})
+			})
+		}
+		result, err := c.reads.readKey(ctx, &keyforgev1.KeyLookup{VaultId: vaultID, Query: query})
+		if result.GetNotFound() {
+			return nil, &Error{Reason: keyforgev1.Reason_REASON_NOT_FOUND, Message: fmt.Sprintf("vault %q has no key", vaultID)}
+		}
+		return result, err
 	})
 }
 
@@ -57,7 +70,7 @@ func (c *Client) ReshareKey(ctx context.Context, vaultID string) (*Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	key, err := c.requestKey(ctx, vaultID, func(service serviceClient, query *keyforgev1.KeyQuery, pin *keyforgev1.Pin) (keyResponse, error) {
+	key, err := c.waitForKey(ctx, vaultID, func(service serviceClient, query *keyforgev1.KeyQuery, pin *keyforgev1.Pin) (keyResponse, error) {
 		return service.ReshareKey(ctx, &keyforgev1.ReshareKeyRequest{VaultId: vaultID, Generation: previous.Generation, Query: query, Pin: pin})
 	})
 	if err == nil && (key.Generation <= previous.Generation || !bytes.Equal(key.PublicKey, previous.PublicKey)) {
@@ -72,7 +85,7 @@ func (c *Client) CheckKey(ctx context.Context, vaultID string) (*keyforgev1.Chec
 	if err := protocol.ValidateVaultID(vaultID); err != nil {
 		return nil, newArgumentError(err)
 	}
-	return invoke(ctx, c.replicas, func(service serviceClient) (*keyforgev1.CheckKeyResponse, error) {
+	return invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.CheckKeyResponse, error) {
 		return service.CheckKey(ctx, &keyforgev1.CheckKeyRequest{VaultId: vaultID})
 	})
 }
@@ -134,14 +147,32 @@ func getElement[T any](list []*T, position int) *T {
 	return list[position]
 }
 
-type keyResponse interface {
-	pinnedResponse
+type keyResult interface {
 	GetKey() *keyforgev1.Key
 	GetCertificate() *keyforgev1.KeyCertificate
 }
 
-// requestKey makes a call that returns the key of vaultID, or confirms the cached one.
-func (c *Client) requestKey(ctx context.Context, vaultID string, call func(serviceClient, *keyforgev1.KeyQuery, *keyforgev1.Pin) (keyResponse, error)) (*Key, error) {
+type keyResponse interface {
+	pinnedResponse
+	keyResult
+}
+
+// waitForKey is requestKey for a call that waits for a session.
+func (c *Client) waitForKey(ctx context.Context, vaultID string, call func(serviceClient, *keyforgev1.KeyQuery, *keyforgev1.Pin) (keyResponse, error)) (*Key, error) {
+	choose := choosePreferred
+	if c.createCount.Add(1) > maxDirectCallCount {
+		choose = chooseFollower
+	}
+	defer c.createCount.Add(-1)
+	return c.requestKey(ctx, vaultID, func(query *keyforgev1.KeyQuery) (keyResult, error) {
+		return invokePinnedAt(ctx, c, choose, func(service serviceClient, pin *keyforgev1.Pin) (keyResponse, error) {
+			return call(service, query, pin)
+		})
+	})
+}
+
+// requestKey calls fetch, which returns the key of vaultID or confirms the cached one.
+func (c *Client) requestKey(ctx context.Context, vaultID string, fetch func(*keyforgev1.KeyQuery) (keyResult, error)) (*Key, error) {
 	if err := protocol.ValidateVaultID(vaultID); err != nil {
 		return nil, newArgumentError(err)
 	}
@@ -150,9 +181,7 @@ func (c *Client) requestKey(ctx context.Context, vaultID string, call func(servi
 	if isCached {
 		query.CachedLedgerIndex = cached.LedgerIndex
 	}
-	response, err := invokePinned(ctx, c, func(service serviceClient, pin *keyforgev1.Pin) (keyResponse, error) {
-		return call(service, query, pin)
-	})
+	response, err := fetch(query)
 	if err != nil {
 		return nil, err
 	}

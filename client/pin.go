@@ -58,7 +58,7 @@ func (p *checkpointPin) readCheckpoint() (*ledger.Checkpoint, error) {
 		err = checkpoint.Verify(p.genesis)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("checkpoint file %s: %w", p.path, err)
+		return nil, fmt.Errorf("checkpoint file %s: %w; if it is damaged or from another cluster, delete it, and the next response is pinned", p.path, err)
 	}
 	return checkpoint, nil
 }
@@ -124,7 +124,7 @@ func (p *checkpointPin) advanceCheckpoint(pinned *ledger.Checkpoint, proof *keyf
 	}
 	if pinned.Size > 0 {
 		if err := received.VerifyConsistency(pinned, proof.GetConsistencyProof()); err != nil {
-			return fmt.Errorf("%w: %w; the referee may have been restored from a stale backup", ErrLedgerDiverged, err)
+			return p.addResetAdvice(fmt.Errorf("%w: %w; the referee may have been restored from a stale backup", ErrLedgerDiverged, err))
 		}
 	}
 	for latest := p.latest.Load(); latest.Size < received.Size && !p.latest.CompareAndSwap(latest, received); {
@@ -134,17 +134,37 @@ func (p *checkpointPin) advanceCheckpoint(pinned *ledger.Checkpoint, proof *keyf
 	return nil
 }
 
+// addResetAdvice appends the next step to an ErrLedgerDiverged.
+func (p *checkpointPin) addResetAdvice(err error) error {
+	reset := "open a new client"
+	if p.path != "" {
+		reset = "delete " + p.path
+	}
+	return fmt.Errorf("%w; if the administrators confirm the restore, check which of your keys the ledger lacks, then %s", err, reset)
+}
+
 type pinnedResponse interface {
 	GetLedger() *keyforgev1.LedgerProof
 }
 
-// invokePinned is invoke for a call whose response must come from a ledger that extends the pinned checkpoint.
+func newPin(checkpoint *ledger.Checkpoint) *keyforgev1.Pin {
+	return &keyforgev1.Pin{Size: checkpoint.Size, Root: checkpoint.Root[:]}
+}
+
+// invokePinned is invokeWithRetry for a call whose response must come from a ledger that extends the pinned checkpoint.
 func invokePinned[Response pinnedResponse](ctx context.Context, c *Client, call func(serviceClient, *keyforgev1.Pin) (Response, error)) (Response, error) {
+	return invokePinnedAt(ctx, c, choosePreferred, call)
+}
+
+func invokePinnedAt[Response pinnedResponse](ctx context.Context, c *Client, choose replicaChooser, call func(serviceClient, *keyforgev1.Pin) (Response, error)) (Response, error) {
 	var pinned *ledger.Checkpoint
-	response, err := invoke(ctx, c.replicas, func(service serviceClient) (Response, error) {
+	response, err := repeatAttempts(ctx, c.replicas, func() (Response, int32, error) {
 		pinned = c.pin.latest.Load()
-		return call(service, &keyforgev1.Pin{Size: pinned.Size, Root: pinned.Root[:]})
+		return callReplica(c.replicas, choose, func(service serviceClient) (Response, error) { return call(service, newPin(pinned)) })
 	})
+	if errors.Is(err, ErrLedgerDiverged) {
+		err = c.pin.addResetAdvice(err)
+	}
 	if err != nil {
 		return response, err
 	}

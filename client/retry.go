@@ -5,16 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
-	"strconv"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/apilink"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
 
 const (
@@ -28,45 +24,6 @@ var ErrClosed = errors.New("the client is closed")
 
 type serviceClient = keyforgev1.KeyforgeServiceClient
 
-// replicaSet routes all requests to one replica: the leader if it is reachable, or else the last one that responded.
-type replicaSet struct {
-	links     []*apilink.Link
-	preferred atomic.Int32
-	closed    atomic.Bool
-}
-
-// followLeader prefers the leader that a response names, once there is a connection to it.
-// Until then the current replica keeps forwarding.
-func (s *replicaSet) followLeader(header http.Header) {
-	leader, err := strconv.ParseUint(header.Get(apilink.LeaderHeader), 10, 8)
-	if err != nil || len(s.links) != protocol.RefereeCount || leader >= protocol.RefereeCount {
-		return
-	}
-	if int32(leader) != s.preferred.Load() && s.links[leader].IsConnected() {
-		s.preferred.Store(int32(leader))
-	}
-}
-
-// failOver moves on from the replica at index, unless another request already has. It dials all
-// other replicas at once, so that a second unresponsive replica adds no second timeout.
-func (s *replicaSet) failOver(index int32) {
-	count := int32(len(s.links))
-	next := (index + 1) % count
-	for offset := count - 1; offset > 0; offset-- {
-		if candidate := (index + offset) % count; s.links[candidate].IsConnected() {
-			next = candidate
-		}
-	}
-	s.preferred.CompareAndSwap(index, next)
-}
-
-func (s *replicaSet) closeLinks() {
-	s.closed.Store(true)
-	for _, link := range s.links {
-		link.Close()
-	}
-}
-
 // retryState records the failures of one request.
 type retryState struct {
 	// cause is the most informative explanation so far.
@@ -77,12 +34,16 @@ type retryState struct {
 	backoff          time.Duration
 }
 
-// invoke repeats call until it succeeds, fails permanently or ctx ends. Every method of the API is idempotent.
-func invoke[Response any](ctx context.Context, replicas *replicaSet, call func(serviceClient) (Response, error)) (Response, error) {
+// invokeWithRetry is repeatAttempts for a call to the preferred replica.
+func invokeWithRetry[Response any](ctx context.Context, replicas *replicaSet, call func(serviceClient) (Response, error)) (Response, error) {
+	return repeatAttempts(ctx, replicas, func() (Response, int32, error) { return callReplica(replicas, choosePreferred, call) })
+}
+
+// repeatAttempts calls attempt until it succeeds, fails permanently or ctx ends. Every method of the API is idempotent.
+func repeatAttempts[Response any](ctx context.Context, replicas *replicaSet, attempt func() (response Response, replicaIndex int32, err error)) (Response, error) {
 	var state retryState
 	for {
-		index := replicas.preferred.Load()
-		response, err := call(replicas.links[index].Service)
+		response, index, err := attempt()
 		if err == nil {
 			return response, nil
 		}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -9,14 +10,18 @@ import (
 
 // GetStatus returns the leader's view of the cluster or, if no leader is reachable, that of another replica.
 func (c *Client) GetStatus(ctx context.Context) (*keyforgev1.GetStatusResponse, error) {
-	return invoke(ctx, c.replicas, func(service serviceClient) (*keyforgev1.GetStatusResponse, error) {
+	return invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.GetStatusResponse, error) {
 		return service.GetStatus(ctx, new(keyforgev1.GetStatusRequest))
 	})
 }
 
 // GetReplicaStatus returns the own view of the replica at a position in Config.Endpoints. It does not retry.
 func (c *Client) GetReplicaStatus(ctx context.Context, endpointIndex int) (*keyforgev1.GetStatusResponse, error) {
-	return c.replicas.links[endpointIndex].Service.GetStatus(ctx, &keyforgev1.GetStatusRequest{Local: true})
+	service, err := c.getEndpointService(endpointIndex)
+	if err != nil {
+		return nil, err
+	}
+	return service.GetStatus(ctx, &keyforgev1.GetStatusRequest{Local: true})
 }
 
 // GetSession returns the progress or outcome of the session with a hex ID.
@@ -36,28 +41,17 @@ func (c *Client) GetVaultSession(ctx context.Context, vaultID string) (*keyforge
 }
 
 func (c *Client) requestSession(ctx context.Context, request *keyforgev1.GetSessionRequest) (*keyforgev1.Session, error) {
-	response, err := invoke(ctx, c.replicas, func(service serviceClient) (*keyforgev1.GetSessionResponse, error) {
+	response, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.GetSessionResponse, error) {
 		return service.GetSession(ctx, request)
 	})
 	return response.GetSession(), err
 }
 
-// SubmitAdminAction commits an action file that a quorum of administrators signed with `keyforge admin`,
-// and returns its ledger index.
-func (c *Client) SubmitAdminAction(ctx context.Context, action []byte) (uint64, error) {
-	response, err := invoke(ctx, c.replicas, func(service serviceClient) (*keyforgev1.SubmitAdminActionResponse, error) {
-		return service.SubmitAdminAction(ctx, &keyforgev1.SubmitAdminActionRequest{Action: action})
-	})
-	return response.GetLedgerIndex(), err
-}
-
-// RecoverReplica sends an administrator's recovery to the replica at a position in Config.Endpoints. It does not retry.
-func (c *Client) RecoverReplica(ctx context.Context, endpointIndex int, request *keyforgev1.RecoverReplicaRequest) error {
-	_, err := c.replicas.links[endpointIndex].Service.RecoverReplica(ctx, request)
-	if refusal := parseRefusal(err); refusal != nil {
-		return refusal
+func (c *Client) getEndpointService(endpointIndex int) (serviceClient, error) {
+	if endpointIndex < 0 || endpointIndex >= len(c.replicas.links) {
+		return nil, newArgumentError(fmt.Errorf("endpointIndex is %d, expected 0 to %d", endpointIndex, len(c.replicas.links)-1))
 	}
-	return err
+	return c.replicas.links[endpointIndex].Service, nil
 }
 
 // GetEndpointCount returns the length of Config.Endpoints.

@@ -139,7 +139,7 @@ func (v *keyVerifier) fetchCredentials(ctx context.Context, members []protocol.M
 	for _, position := range missing {
 		request.Ids = append(request.Ids, &keyforgev1.CredentialID{OperatorId: uint32(members[position].Operator), Epoch: members[position].Epoch})
 	}
-	response, err := invoke(ctx, v.replicas, func(service serviceClient) (*keyforgev1.GetCredentialsResponse, error) {
+	response, err := invokeWithRetry(ctx, v.replicas, func(service serviceClient) (*keyforgev1.GetCredentialsResponse, error) {
 		return service.GetCredentials(ctx, request)
 	})
 	if err != nil {

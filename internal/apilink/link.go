@@ -26,6 +26,8 @@ const (
 	LeaderHeader = "Keyforge-Leader"
 	// MaxResponseSize limits one response message.
 	MaxResponseSize = 32 << 20
+	// MaxLookupCount limits the lookups of one GetKeys request.
+	MaxLookupCount = 64
 
 	// pingInterval is the time without a received frame after which the link sends a ping.
 	pingInterval = 300 * time.Millisecond

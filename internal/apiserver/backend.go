@@ -55,7 +55,8 @@ type Backend interface {
 	LeaderBackend
 }
 
-// LeaderBackend holds the methods that return ErrNotLeader on other replicas.
+// LeaderBackend holds the methods that return ErrNotLeader on other replicas. CreateKey and ReshareKey
+// do so only if they cannot relay the request to the leader.
 type LeaderBackend interface {
 	// CreateKey returns nil once the local ledger holds a key for the vault, on any curve. It opens
 	// sessions as needed and joins one that is already open. Sessions continue after ctx ends.

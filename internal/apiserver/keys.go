@@ -8,6 +8,7 @@ import (
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -56,12 +57,7 @@ func (s *server) waitForSession(ctx context.Context, owner ledger.Owner, pin *ke
 	defer cancel()
 	err := wait(limited)
 	if errors.Is(err, context.DeadlineExceeded) {
-		var session *keyforgev1.Session
-		if session, err = s.Backend.DescribeVault(owner); session != nil {
-			err = &Refusal{Reason: session.GetReason(), Message: formatProblem(session.GetProblem())}
-		} else if err == nil {
-			err = newRefusal(keyforgev1.Reason_REASON_IN_PROGRESS, "the session has just closed; repeat the request")
-		}
+		err = s.explainWait(ctx, owner)
 	}
 	if err != nil {
 		return issuedVault{}, err
@@ -71,6 +67,26 @@ func (s *server) waitForSession(ctx context.Context, owner ledger.Owner, pin *ke
 		found.proof, err = s.proveView(found.view, pin)
 	}
 	return found, err
+}
+
+// explainWait returns a refusal that says why the vault's request has not finished.
+func (s *server) explainWait(ctx context.Context, owner ledger.Owner) error {
+	session, err := s.Backend.DescribeVault(owner)
+	if errors.Is(err, ErrNotLeader) {
+		var response *keyforgev1.GetSessionResponse
+		// An error here must not reach the caller: REASON_NOT_FOUND would end its retries.
+		if response, err = forwardRequest(ctx, s, &keyforgev1.GetSessionRequest{VaultId: owner.VaultID}, serviceClient.GetSession); err != nil {
+			return s.newQuorumRefusal(err)
+		}
+		session = response.GetSession()
+	}
+	switch {
+	case err != nil:
+		return err
+	case session.GetReason() == keyforgev1.Reason_REASON_UNSPECIFIED:
+		return newRefusal(keyforgev1.Reason_REASON_IN_PROGRESS, "the session has just closed; repeat the request")
+	}
+	return &Refusal{Reason: session.GetReason(), Message: formatProblem(session.GetProblem())}
 }
 
 // CreateKey implements keyforgev1.KeyforgeServiceHandler.
@@ -121,6 +137,39 @@ func (s *server) GetKey(ctx context.Context, request *keyforgev1.GetKeyRequest) 
 	}
 	key, certificate, err := s.presentKey(vault.view, vault.Vault, request.GetQuery())
 	return &keyforgev1.GetKeyResponse{Key: key, Certificate: certificate, Ledger: vault.proof}, err
+}
+
+// GetKeys implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) GetKeys(ctx context.Context, request *keyforgev1.GetKeysRequest) (_ *keyforgev1.GetKeysResponse, err error) {
+	lookups := request.GetLookups()
+	if len(lookups) > apilink.MaxLookupCount {
+		return nil, newArgumentRefusal("lookups has %d elements, expected at most %d", len(lookups), apilink.MaxLookupCount)
+	}
+	owners := make([]ledger.Owner, len(lookups))
+	for position, lookup := range lookups {
+		if owners[position], err = getOwner(ctx, lookup.GetVaultId()); err != nil {
+			return nil, err
+		}
+	}
+	view, proof, err := s.readLedger(ctx, request.GetPin())
+	if err != nil {
+		return nil, err
+	}
+	response := &keyforgev1.GetKeysResponse{Results: make([]*keyforgev1.KeyResult, len(lookups)), Ledger: proof}
+	for position, lookup := range lookups {
+		vault, err := s.getVault(view, owners[position])
+		if err != nil {
+			return nil, err
+		}
+		result := &keyforgev1.KeyResult{NotFound: !vault.IsIssued()}
+		if vault.IsIssued() {
+			if result.Key, result.Certificate, err = s.presentKey(view, vault, lookup.GetQuery()); err != nil {
+				return nil, err
+			}
+		}
+		response.Results[position] = result
+	}
+	return response, nil
 }
 
 // ReshareKey implements keyforgev1.KeyforgeServiceHandler.

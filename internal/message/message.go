@@ -71,6 +71,9 @@ var prototypes = map[byte]Message{
 
 	80: (*VerificationRequest)(nil),
 	81: (*VerificationResponse)(nil),
+	82: (*KeyRequest)(nil),
+	83: (*KeyCancellation)(nil),
+	84: (*KeyResponse)(nil),
 }
 
 var typeBytes = func() map[reflect.Type]byte {

@@ -1,12 +1,16 @@
 package message
 
 import (
+	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-const maxReplicationSize = 64 << 20
+const (
+	maxReplicationSize = 64 << 20
+	maxTextSize        = 16 << 10
+)
 
 // Replication carries one message of the replication layer between referee replicas.
 type Replication struct {
@@ -74,4 +78,68 @@ type VerificationResponse struct {
 func (m *VerificationResponse) Transcode(c *wire.Codec) {
 	c.Fixed(m.Context[:])
 	wire.Optional(c, &m.Record)
+}
+
+// KeyRequest (from a follower) relays a client's request for one generation of a vault's key to the leader.
+type KeyRequest struct {
+	// ID is random.
+	ID              uint64
+	Tenant, VaultID string
+	Generation      uint32
+	Curve           group.ID
+	IsBulk          bool
+}
+
+// Transcode implements wire.Value.
+func (m *KeyRequest) Transcode(c *wire.Codec) {
+	wire.Uint(c, &m.ID)
+	c.String(&m.Tenant, maxTextSize)
+	c.String(&m.VaultID, maxTextSize)
+	wire.Uint(c, &m.Generation)
+	wire.Uint(c, &m.Curve)
+	c.Bool(&m.IsBulk)
+}
+
+// KeyCancellation says that the client of a KeyRequest no longer waits.
+type KeyCancellation struct {
+	ID uint64
+}
+
+// Transcode implements wire.Value.
+func (m *KeyCancellation) Transcode(c *wire.Codec) { wire.Uint(c, &m.ID) }
+
+// KeyResult is how a KeyRequest ended.
+type KeyResult uint8
+
+// The results of a KeyRequest.
+const (
+	// KeyResultNotLeader means that the receiver does not lead, or has stopped leading.
+	KeyResultNotLeader KeyResult = iota
+	// KeyResultIssued means that a session issued the generation while the request waited.
+	KeyResultIssued
+	// KeyResultExists means that the generation was issued earlier.
+	KeyResultExists
+	KeyResultRefused
+)
+
+// KeyResponse responds to a KeyRequest.
+type KeyResponse struct {
+	ID     uint64
+	Result KeyResult
+	// LedgerSize is the size of the sender's ledger.
+	LedgerSize uint64
+	// The remaining fields describe a refusal. Reason is a value of the API's Reason.
+	Reason       uint8
+	Message      string
+	RetryAfterMs uint32
+}
+
+// Transcode implements wire.Value.
+func (m *KeyResponse) Transcode(c *wire.Codec) {
+	wire.Uint(c, &m.ID)
+	wire.Uint(c, &m.Result)
+	wire.Uint(c, &m.LedgerSize)
+	wire.Uint(c, &m.Reason)
+	c.String(&m.Message, maxTextSize)
+	wire.Uint(c, &m.RetryAfterMs)
 }

@@ -32,6 +32,8 @@ type leader struct {
 	requests     map[protocol.Digest]*request
 	requestCount uint64
 	sessions     map[protocol.SessionID]*openSession
+	// relayed holds the cancel function of each relayed request, by the follower's position in the genesis and the ID.
+	relayed [protocol.RefereeCount]map[uint64]func()
 	// wasRefusing is whether checkAdmission failed at the last tick.
 	wasRefusing bool
 
@@ -49,6 +51,9 @@ type leader struct {
 func newLeader(n *Node, term uint64) *leader {
 	l := &leader{Node: n, term: term, limiter: admission.NewLimiter(),
 		requests: make(map[protocol.Digest]*request), sessions: make(map[protocol.SessionID]*openSession)}
+	for position := range l.relayed {
+		l.relayed[position] = make(map[uint64]func())
+	}
 	l.verifications = newVerificationDispatcher(l)
 	l.arbiter = dkg.NewArbiter(dkg.ArbiterConfig{Genesis: n.genesis, VRFKey: n.vrfKey, MaxDisputes: n.settings.MaxDisputes,
 		Loop: n.loop, Sender: n.options.Sender, Ledger: arbiterLedger{l}, Random: n.options.Random, Logger: n.logger,

@@ -16,7 +16,7 @@ type Counters struct {
 	Accusations, Justifications                uint64
 	CoordinatorStalls, AvailabilityTransitions uint64
 	PossessionChecks, PossessionFailures       uint64
-	DroppedMessages, SentOutcomes              uint64
+	DroppedMessages, SentOutcomes, RelayedKeys uint64
 	PeakOpenSessions, DelegatedVerifications   uint64
 }
 
@@ -83,6 +83,7 @@ func (n *Node) listMetrics() []metric {
 		{"referee_possession_failures_total", "Holders that answered a possession check without a valid proof.", counters.PossessionFailures},
 		{"referee_dropped_messages_total", "Messages beyond a peer's budget.", counters.DroppedMessages},
 		{"referee_delegated_verifications_total", "Certificates that a follower verified for this replica.", counters.DelegatedVerifications},
+		{"referee_relayed_keys_total", "Relayed requests that this follower completed with a new key.", counters.RelayedKeys},
 		{"referee_sent_outcomes_total", "Session outcomes that were sent to operators.", counters.SentOutcomes},
 	}
 	if l := n.leader; l != nil {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/apiserver"
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/kv"
@@ -36,7 +37,7 @@ type Options struct {
 	WallClock func() time.Time
 	Logger    *slog.Logger
 	Settings  Settings
-	// OnFailure is called once, when an error has stopped the node for good. The process must exit.
+	// OnFailure is called once, when an error has stopped the node permanently. The process must exit.
 	OnFailure func(error)
 	// OnDirectory, if set, receives the addresses that the ledger holds whenever they change.
 	OnDirectory func(*message.Directory)
@@ -73,6 +74,7 @@ type Node struct {
 	budgets        map[signature.PublicKey]*peerBudgets
 	outcomes       *outcomeServer
 	inventory      inventoryCollector
+	relay          *requestRelay
 	verdictWaiters waiterList
 	isDiskLow      bool
 	isStopped      bool
@@ -89,7 +91,7 @@ func Bootstrap(storage replication.Storage, genesis *protocol.Genesis) error {
 func NewNode(options Options) (*Node, error) {
 	n := &Node{options: options, genesis: options.Genesis, loop: options.Loop, logger: options.Logger,
 		connected: make(map[signature.PublicKey]bool), budgets: make(map[signature.PublicKey]*peerBudgets)}
-	n.outcomes = newOutcomeServer(n)
+	n.outcomes, n.relay = newOutcomeServer(n), newRequestRelay(n)
 	var err error
 	if n.settings, err = options.Settings.applyDefaults(n.genesis); err != nil {
 		return nil, err
@@ -213,6 +215,7 @@ func (n *Node) handleLeadershipChange(leadership replication.Leadership) {
 }
 
 func (n *Node) endTerm() {
+	n.relay.failRequests(apiserver.ErrNotLeader)
 	if l := n.leader; l != nil {
 		n.leader = nil
 		l.endTerm()
@@ -224,6 +227,7 @@ func (n *Node) HandleConnect(peer signature.PublicKey) {
 	n.connected[peer] = true
 	if id := n.findReplica(peer); id != 0 {
 		n.replica.HandleConnect(id)
+		n.resetRelay(id)
 	}
 	if n.leader != nil {
 		n.leader.handleConnect(peer)
@@ -236,6 +240,7 @@ func (n *Node) HandleDisconnect(peer signature.PublicKey) {
 	delete(n.connected, peer)
 	if id := n.findReplica(peer); id != 0 {
 		n.replica.HandleDisconnect(id)
+		n.resetRelay(id)
 	}
 	if operator := n.getView().Registry.FindOperatorByKey(peer); operator != nil {
 		n.outcomes.closeStreams(operator.ID)
@@ -294,6 +299,12 @@ func (n *Node) handleReplicaMessage(from replication.ReplicaID, received message
 			n.leader.replicaReports[from-1] = received
 			n.leader.verifications.markResponsive(from)
 		}
+	case *message.KeyRequest:
+		n.handleKeyRequest(from, received)
+	case *message.KeyCancellation:
+		n.cancelKeyRequest(from, received.ID)
+	case *message.KeyResponse:
+		n.relay.handleResponse(received)
 	case *message.VerificationRequest:
 		n.handleVerificationRequest(key, received)
 	case *message.VerificationResponse:

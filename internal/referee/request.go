@@ -51,6 +51,7 @@ type request struct {
 
 // CreateKey calls done(nil) once the local ledger holds a key for owner's vault, on any curve. Other
 // results are apiserver.ErrNotLeader and *apiserver.Refusal. After cancel, an open session continues.
+// A follower relays the request to the leader.
 func (n *Node) CreateKey(owner ledger.Owner, curve group.ID, priority admission.Priority, done func(error)) (cancel func()) {
 	return n.submitRequest(&request{vaultHash: n.computeVaultHash(owner), owner: owner, curve: curve, priority: priority}, done)
 }
@@ -67,8 +68,7 @@ func (n *Node) computeVaultHash(owner ledger.Owner) protocol.Digest {
 func (n *Node) submitRequest(submitted *request, done func(error)) (cancel func()) {
 	l := n.leader
 	if l == nil {
-		done(apiserver.ErrNotLeader)
-		return func() {}
+		return n.relay.relayRequest(submitted, done)
 	}
 	r, err := l.admitRequest(submitted)
 	if r == nil {

@@ -101,6 +101,7 @@ func (m *stateMachine) HandleCommit() {
 	n.ledger.Publish()
 	n.publishAddresses()
 	n.outcomes.handleCommit(results)
+	n.relay.finishAppliedRequests()
 	if n.leader != nil {
 		n.leader.handleCommit(results)
 	}

@@ -37,6 +37,8 @@ const (
 	KeyforgeServiceCreateKeyProcedure = "/keyforge.v1.KeyforgeService/CreateKey"
 	// KeyforgeServiceGetKeyProcedure is the fully-qualified name of the KeyforgeService's GetKey RPC.
 	KeyforgeServiceGetKeyProcedure = "/keyforge.v1.KeyforgeService/GetKey"
+	// KeyforgeServiceGetKeysProcedure is the fully-qualified name of the KeyforgeService's GetKeys RPC.
+	KeyforgeServiceGetKeysProcedure = "/keyforge.v1.KeyforgeService/GetKeys"
 	// KeyforgeServiceListKeysProcedure is the fully-qualified name of the KeyforgeService's ListKeys
 	// RPC.
 	KeyforgeServiceListKeysProcedure = "/keyforge.v1.KeyforgeService/ListKeys"
@@ -87,6 +89,8 @@ type KeyforgeServiceClient interface {
 	CreateKey(context.Context, *CreateKeyRequest) (*CreateKeyResponse, error)
 	// Returns the vault's key with its current committee.
 	GetKey(context.Context, *GetKeyRequest) (*GetKeyResponse, error)
+	// Is GetKey for several vaults, at one ledger size and at a fraction of the cost.
+	GetKeys(context.Context, *GetKeysRequest) (*GetKeysResponse, error)
 	// Returns one page of the tenant's keys, in byte order of vault_id.
 	ListKeys(context.Context, *ListKeysRequest) (*ListKeysResponse, error)
 	// Moves the key to a new committee and waits. The public key does not change.
@@ -139,6 +143,12 @@ func NewKeyforgeServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+KeyforgeServiceGetKeyProcedure,
 			connect.WithSchema(keyforgeServiceMethods.ByName("GetKey")),
+			connect.WithClientOptions(opts...),
+		),
+		getKeys: connect.NewClient[GetKeysRequest, GetKeysResponse](
+			httpClient,
+			baseURL+KeyforgeServiceGetKeysProcedure,
+			connect.WithSchema(keyforgeServiceMethods.ByName("GetKeys")),
 			connect.WithClientOptions(opts...),
 		),
 		listKeys: connect.NewClient[ListKeysRequest, ListKeysResponse](
@@ -232,6 +242,7 @@ func NewKeyforgeServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 type keyforgeServiceClient struct {
 	createKey         *connect.Client[CreateKeyRequest, CreateKeyResponse]
 	getKey            *connect.Client[GetKeyRequest, GetKeyResponse]
+	getKeys           *connect.Client[GetKeysRequest, GetKeysResponse]
 	listKeys          *connect.Client[ListKeysRequest, ListKeysResponse]
 	reshareKey        *connect.Client[ReshareKeyRequest, ReshareKeyResponse]
 	checkKey          *connect.Client[CheckKeyRequest, CheckKeyResponse]
@@ -260,6 +271,15 @@ func (c *keyforgeServiceClient) CreateKey(ctx context.Context, req *CreateKeyReq
 // GetKey calls keyforge.v1.KeyforgeService.GetKey.
 func (c *keyforgeServiceClient) GetKey(ctx context.Context, req *GetKeyRequest) (*GetKeyResponse, error) {
 	response, err := c.getKey.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetKeys calls keyforge.v1.KeyforgeService.GetKeys.
+func (c *keyforgeServiceClient) GetKeys(ctx context.Context, req *GetKeysRequest) (*GetKeysResponse, error) {
+	response, err := c.getKeys.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -390,6 +410,8 @@ type KeyforgeServiceHandler interface {
 	CreateKey(context.Context, *CreateKeyRequest) (*CreateKeyResponse, error)
 	// Returns the vault's key with its current committee.
 	GetKey(context.Context, *GetKeyRequest) (*GetKeyResponse, error)
+	// Is GetKey for several vaults, at one ledger size and at a fraction of the cost.
+	GetKeys(context.Context, *GetKeysRequest) (*GetKeysResponse, error)
 	// Returns one page of the tenant's keys, in byte order of vault_id.
 	ListKeys(context.Context, *ListKeysRequest) (*ListKeysResponse, error)
 	// Moves the key to a new committee and waits. The public key does not change.
@@ -438,6 +460,12 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 		KeyforgeServiceGetKeyProcedure,
 		svc.GetKey,
 		connect.WithSchema(keyforgeServiceMethods.ByName("GetKey")),
+		connect.WithHandlerOptions(opts...),
+	)
+	keyforgeServiceGetKeysHandler := connect.NewUnaryHandlerSimple(
+		KeyforgeServiceGetKeysProcedure,
+		svc.GetKeys,
+		connect.WithSchema(keyforgeServiceMethods.ByName("GetKeys")),
 		connect.WithHandlerOptions(opts...),
 	)
 	keyforgeServiceListKeysHandler := connect.NewUnaryHandlerSimple(
@@ -530,6 +558,8 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 			keyforgeServiceCreateKeyHandler.ServeHTTP(w, r)
 		case KeyforgeServiceGetKeyProcedure:
 			keyforgeServiceGetKeyHandler.ServeHTTP(w, r)
+		case KeyforgeServiceGetKeysProcedure:
+			keyforgeServiceGetKeysHandler.ServeHTTP(w, r)
 		case KeyforgeServiceListKeysProcedure:
 			keyforgeServiceListKeysHandler.ServeHTTP(w, r)
 		case KeyforgeServiceReshareKeyProcedure:
@@ -573,6 +603,10 @@ func (UnimplementedKeyforgeServiceHandler) CreateKey(context.Context, *CreateKey
 
 func (UnimplementedKeyforgeServiceHandler) GetKey(context.Context, *GetKeyRequest) (*GetKeyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.GetKey is not implemented"))
+}
+
+func (UnimplementedKeyforgeServiceHandler) GetKeys(context.Context, *GetKeysRequest) (*GetKeysResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.GetKeys is not implemented"))
 }
 
 func (UnimplementedKeyforgeServiceHandler) ListKeys(context.Context, *ListKeysRequest) (*ListKeysResponse, error) {

@@ -531,6 +531,225 @@ func (x *GetKeyResponse) GetLedger() *LedgerProof {
 	return nil
 }
 
+type GetKeysRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 64.
+	Lookups       []*KeyLookup `protobuf:"bytes,1,rep,name=lookups,proto3" json:"lookups,omitempty"`
+	Pin           *Pin         `protobuf:"bytes,2,opt,name=pin,proto3" json:"pin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetKeysRequest) Reset() {
+	*x = GetKeysRequest{}
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetKeysRequest) ProtoMessage() {}
+
+func (x *GetKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetKeysRequest.ProtoReflect.Descriptor instead.
+func (*GetKeysRequest) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GetKeysRequest) GetLookups() []*KeyLookup {
+	if x != nil {
+		return x.Lookups
+	}
+	return nil
+}
+
+func (x *GetKeysRequest) GetPin() *Pin {
+	if x != nil {
+		return x.Pin
+	}
+	return nil
+}
+
+type KeyLookup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VaultId       string                 `protobuf:"bytes,1,opt,name=vault_id,json=vaultId,proto3" json:"vault_id,omitempty"`
+	Query         *KeyQuery              `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyLookup) Reset() {
+	*x = KeyLookup{}
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyLookup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyLookup) ProtoMessage() {}
+
+func (x *KeyLookup) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyLookup.ProtoReflect.Descriptor instead.
+func (*KeyLookup) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *KeyLookup) GetVaultId() string {
+	if x != nil {
+		return x.VaultId
+	}
+	return ""
+}
+
+func (x *KeyLookup) GetQuery() *KeyQuery {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+type GetKeysResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of lookups.
+	Results       []*KeyResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	Ledger        *LedgerProof `protobuf:"bytes,2,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetKeysResponse) Reset() {
+	*x = GetKeysResponse{}
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetKeysResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetKeysResponse) ProtoMessage() {}
+
+func (x *GetKeysResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetKeysResponse.ProtoReflect.Descriptor instead.
+func (*GetKeysResponse) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GetKeysResponse) GetResults() []*KeyResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *GetKeysResponse) GetLedger() *LedgerProof {
+	if x != nil {
+		return x.Ledger
+	}
+	return nil
+}
+
+type KeyResult struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Key         *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Certificate *KeyCertificate        `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// The vault has no key.
+	NotFound      bool `protobuf:"varint,3,opt,name=not_found,json=notFound,proto3" json:"not_found,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyResult) Reset() {
+	*x = KeyResult{}
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyResult) ProtoMessage() {}
+
+func (x *KeyResult) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyResult.ProtoReflect.Descriptor instead.
+func (*KeyResult) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *KeyResult) GetKey() *Key {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *KeyResult) GetCertificate() *KeyCertificate {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *KeyResult) GetNotFound() bool {
+	if x != nil {
+		return x.NotFound
+	}
+	return false
+}
+
 type ListKeysRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Return keys with a greater vault_id. For the next page, pass the last one received.
@@ -546,7 +765,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[6]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +777,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[6]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +790,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{6}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListKeysRequest) GetAfterVaultId() string {
@@ -615,7 +834,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[7]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +846,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[7]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +859,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{7}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -684,7 +903,7 @@ type ReshareKeyRequest struct {
 
 func (x *ReshareKeyRequest) Reset() {
 	*x = ReshareKeyRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[8]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +915,7 @@ func (x *ReshareKeyRequest) String() string {
 func (*ReshareKeyRequest) ProtoMessage() {}
 
 func (x *ReshareKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[8]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +928,7 @@ func (x *ReshareKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshareKeyRequest.ProtoReflect.Descriptor instead.
 func (*ReshareKeyRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{8}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReshareKeyRequest) GetVaultId() string {
@@ -751,7 +970,7 @@ type ReshareKeyResponse struct {
 
 func (x *ReshareKeyResponse) Reset() {
 	*x = ReshareKeyResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[9]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +982,7 @@ func (x *ReshareKeyResponse) String() string {
 func (*ReshareKeyResponse) ProtoMessage() {}
 
 func (x *ReshareKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[9]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +995,7 @@ func (x *ReshareKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshareKeyResponse.ProtoReflect.Descriptor instead.
 func (*ReshareKeyResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{9}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReshareKeyResponse) GetKey() *Key {
@@ -809,7 +1028,7 @@ type CheckKeyRequest struct {
 
 func (x *CheckKeyRequest) Reset() {
 	*x = CheckKeyRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[10]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +1040,7 @@ func (x *CheckKeyRequest) String() string {
 func (*CheckKeyRequest) ProtoMessage() {}
 
 func (x *CheckKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[10]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +1053,7 @@ func (x *CheckKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeyRequest.ProtoReflect.Descriptor instead.
 func (*CheckKeyRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{10}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckKeyRequest) GetVaultId() string {
@@ -859,7 +1078,7 @@ type CheckKeyResponse struct {
 
 func (x *CheckKeyResponse) Reset() {
 	*x = CheckKeyResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[11]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +1090,7 @@ func (x *CheckKeyResponse) String() string {
 func (*CheckKeyResponse) ProtoMessage() {}
 
 func (x *CheckKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[11]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +1103,7 @@ func (x *CheckKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeyResponse.ProtoReflect.Descriptor instead.
 func (*CheckKeyResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{11}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckKeyResponse) GetVaultId() string {
@@ -934,7 +1153,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[12]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1165,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[12]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1178,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{12}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Holder) GetIndex() uint32 {
@@ -999,7 +1218,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[13]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1230,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[13]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1243,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{13}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Verdict) GetLedgerIndex() uint64 {
@@ -1077,7 +1296,7 @@ type ListVerdictsRequest struct {
 
 func (x *ListVerdictsRequest) Reset() {
 	*x = ListVerdictsRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[14]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1308,7 @@ func (x *ListVerdictsRequest) String() string {
 func (*ListVerdictsRequest) ProtoMessage() {}
 
 func (x *ListVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[14]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1321,7 @@ func (x *ListVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*ListVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{14}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListVerdictsRequest) GetAfterLedgerIndex() uint64 {
@@ -1145,7 +1364,7 @@ type ListVerdictsResponse struct {
 
 func (x *ListVerdictsResponse) Reset() {
 	*x = ListVerdictsResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[15]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1376,7 @@ func (x *ListVerdictsResponse) String() string {
 func (*ListVerdictsResponse) ProtoMessage() {}
 
 func (x *ListVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[15]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1389,7 @@ func (x *ListVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*ListVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{15}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListVerdictsResponse) GetVerdicts() []*Verdict {
@@ -1206,7 +1425,7 @@ type CredentialID struct {
 
 func (x *CredentialID) Reset() {
 	*x = CredentialID{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[16]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1437,7 @@ func (x *CredentialID) String() string {
 func (*CredentialID) ProtoMessage() {}
 
 func (x *CredentialID) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[16]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1450,7 @@ func (x *CredentialID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialID.ProtoReflect.Descriptor instead.
 func (*CredentialID) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{16}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CredentialID) GetOperatorId() uint32 {
@@ -1258,7 +1477,7 @@ type GetCredentialsRequest struct {
 
 func (x *GetCredentialsRequest) Reset() {
 	*x = GetCredentialsRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[17]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1489,7 @@ func (x *GetCredentialsRequest) String() string {
 func (*GetCredentialsRequest) ProtoMessage() {}
 
 func (x *GetCredentialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[17]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1502,7 @@ func (x *GetCredentialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCredentialsRequest.ProtoReflect.Descriptor instead.
 func (*GetCredentialsRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{17}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetCredentialsRequest) GetIds() []*CredentialID {
@@ -1303,7 +1522,7 @@ type GetCredentialsResponse struct {
 
 func (x *GetCredentialsResponse) Reset() {
 	*x = GetCredentialsResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[18]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1534,7 @@ func (x *GetCredentialsResponse) String() string {
 func (*GetCredentialsResponse) ProtoMessage() {}
 
 func (x *GetCredentialsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[18]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1547,7 @@ func (x *GetCredentialsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCredentialsResponse.ProtoReflect.Descriptor instead.
 func (*GetCredentialsResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{18}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetCredentialsResponse) GetCredentials() [][]byte {
@@ -1348,7 +1567,7 @@ type ExportEvidenceRequest struct {
 
 func (x *ExportEvidenceRequest) Reset() {
 	*x = ExportEvidenceRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[19]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1579,7 @@ func (x *ExportEvidenceRequest) String() string {
 func (*ExportEvidenceRequest) ProtoMessage() {}
 
 func (x *ExportEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[19]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1592,7 @@ func (x *ExportEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ExportEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{19}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ExportEvidenceRequest) GetLedgerIndex() uint64 {
@@ -1401,7 +1620,7 @@ type ExportEvidenceResponse struct {
 
 func (x *ExportEvidenceResponse) Reset() {
 	*x = ExportEvidenceResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[20]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1632,7 @@ func (x *ExportEvidenceResponse) String() string {
 func (*ExportEvidenceResponse) ProtoMessage() {}
 
 func (x *ExportEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[20]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1645,7 @@ func (x *ExportEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ExportEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{20}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExportEvidenceResponse) GetFile() string {
@@ -1453,7 +1672,7 @@ type ExportKeyRequest struct {
 
 func (x *ExportKeyRequest) Reset() {
 	*x = ExportKeyRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[21]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1684,7 @@ func (x *ExportKeyRequest) String() string {
 func (*ExportKeyRequest) ProtoMessage() {}
 
 func (x *ExportKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[21]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1697,7 @@ func (x *ExportKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportKeyRequest.ProtoReflect.Descriptor instead.
 func (*ExportKeyRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{21}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExportKeyRequest) GetVaultId() string {
@@ -1506,7 +1725,7 @@ type ExportKeyResponse struct {
 
 func (x *ExportKeyResponse) Reset() {
 	*x = ExportKeyResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[22]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1737,7 @@ func (x *ExportKeyResponse) String() string {
 func (*ExportKeyResponse) ProtoMessage() {}
 
 func (x *ExportKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[22]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1750,7 @@ func (x *ExportKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportKeyResponse.ProtoReflect.Descriptor instead.
 func (*ExportKeyResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{22}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExportKeyResponse) GetFile() string {
@@ -1557,7 +1776,7 @@ type ExportLedgerRequest struct {
 
 func (x *ExportLedgerRequest) Reset() {
 	*x = ExportLedgerRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[23]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1788,7 @@ func (x *ExportLedgerRequest) String() string {
 func (*ExportLedgerRequest) ProtoMessage() {}
 
 func (x *ExportLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[23]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1801,7 @@ func (x *ExportLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportLedgerRequest.ProtoReflect.Descriptor instead.
 func (*ExportLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{23}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExportLedgerRequest) GetPin() *Pin {
@@ -1604,7 +1823,7 @@ type ExportLedgerResponse struct {
 
 func (x *ExportLedgerResponse) Reset() {
 	*x = ExportLedgerResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[24]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1835,7 @@ func (x *ExportLedgerResponse) String() string {
 func (*ExportLedgerResponse) ProtoMessage() {}
 
 func (x *ExportLedgerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[24]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1848,7 @@ func (x *ExportLedgerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportLedgerResponse.ProtoReflect.Descriptor instead.
 func (*ExportLedgerResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{24}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExportLedgerResponse) GetChunk() []byte {
@@ -1656,7 +1875,7 @@ type SubmitAdminActionRequest struct {
 
 func (x *SubmitAdminActionRequest) Reset() {
 	*x = SubmitAdminActionRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[25]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1887,7 @@ func (x *SubmitAdminActionRequest) String() string {
 func (*SubmitAdminActionRequest) ProtoMessage() {}
 
 func (x *SubmitAdminActionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[25]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1900,7 @@ func (x *SubmitAdminActionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitAdminActionRequest.ProtoReflect.Descriptor instead.
 func (*SubmitAdminActionRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{25}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SubmitAdminActionRequest) GetAction() []byte {
@@ -1700,7 +1919,7 @@ type SubmitAdminActionResponse struct {
 
 func (x *SubmitAdminActionResponse) Reset() {
 	*x = SubmitAdminActionResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[26]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1931,7 @@ func (x *SubmitAdminActionResponse) String() string {
 func (*SubmitAdminActionResponse) ProtoMessage() {}
 
 func (x *SubmitAdminActionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[26]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1944,7 @@ func (x *SubmitAdminActionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitAdminActionResponse.ProtoReflect.Descriptor instead.
 func (*SubmitAdminActionResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{26}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SubmitAdminActionResponse) GetLedgerIndex() uint64 {
@@ -1744,7 +1963,7 @@ type BackUpRefereeRequest struct {
 
 func (x *BackUpRefereeRequest) Reset() {
 	*x = BackUpRefereeRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[27]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1975,7 @@ func (x *BackUpRefereeRequest) String() string {
 func (*BackUpRefereeRequest) ProtoMessage() {}
 
 func (x *BackUpRefereeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[27]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1988,7 @@ func (x *BackUpRefereeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackUpRefereeRequest.ProtoReflect.Descriptor instead.
 func (*BackUpRefereeRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{27}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BackUpRefereeRequest) GetPin() *Pin {
@@ -1791,7 +2010,7 @@ type BackUpRefereeResponse struct {
 
 func (x *BackUpRefereeResponse) Reset() {
 	*x = BackUpRefereeResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[28]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +2022,7 @@ func (x *BackUpRefereeResponse) String() string {
 func (*BackUpRefereeResponse) ProtoMessage() {}
 
 func (x *BackUpRefereeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[28]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +2035,7 @@ func (x *BackUpRefereeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackUpRefereeResponse.ProtoReflect.Descriptor instead.
 func (*BackUpRefereeResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{28}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BackUpRefereeResponse) GetChunk() []byte {
@@ -1846,7 +2065,7 @@ type RecoverReplicaRequest struct {
 
 func (x *RecoverReplicaRequest) Reset() {
 	*x = RecoverReplicaRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[29]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +2077,7 @@ func (x *RecoverReplicaRequest) String() string {
 func (*RecoverReplicaRequest) ProtoMessage() {}
 
 func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[29]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +2090,7 @@ func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{29}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RecoverReplicaRequest) GetIntact() []string {
@@ -1896,7 +2115,7 @@ type RecoverReplicaResponse struct {
 
 func (x *RecoverReplicaResponse) Reset() {
 	*x = RecoverReplicaResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[30]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2127,7 @@ func (x *RecoverReplicaResponse) String() string {
 func (*RecoverReplicaResponse) ProtoMessage() {}
 
 func (x *RecoverReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[30]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2140,7 @@ func (x *RecoverReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaResponse.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{30}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{34}
 }
 
 type ListMissingKeysRequest struct {
@@ -1932,7 +2151,7 @@ type ListMissingKeysRequest struct {
 
 func (x *ListMissingKeysRequest) Reset() {
 	*x = ListMissingKeysRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[31]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2163,7 @@ func (x *ListMissingKeysRequest) String() string {
 func (*ListMissingKeysRequest) ProtoMessage() {}
 
 func (x *ListMissingKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[31]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2176,7 @@ func (x *ListMissingKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMissingKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListMissingKeysRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{31}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{35}
 }
 
 type ListMissingKeysResponse struct {
@@ -1976,7 +2195,7 @@ type ListMissingKeysResponse struct {
 
 func (x *ListMissingKeysResponse) Reset() {
 	*x = ListMissingKeysResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[32]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2207,7 @@ func (x *ListMissingKeysResponse) String() string {
 func (*ListMissingKeysResponse) ProtoMessage() {}
 
 func (x *ListMissingKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[32]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2220,7 @@ func (x *ListMissingKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMissingKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListMissingKeysResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{32}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListMissingKeysResponse) GetKeys() []*MissingKey {
@@ -2046,7 +2265,7 @@ type MissingKey struct {
 
 func (x *MissingKey) Reset() {
 	*x = MissingKey{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[33]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2277,7 @@ func (x *MissingKey) String() string {
 func (*MissingKey) ProtoMessage() {}
 
 func (x *MissingKey) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[33]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2290,7 @@ func (x *MissingKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingKey.ProtoReflect.Descriptor instead.
 func (*MissingKey) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{33}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MissingKey) GetPublicKey() string {
@@ -2144,7 +2363,20 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x0eGetKeyResponse\x12\"\n" +
 	"\x03key\x18\x01 \x01(\v2\x10.keyforge.v1.KeyR\x03key\x12=\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1b.keyforge.v1.KeyCertificateR\vcertificate\x120\n" +
-	"\x06ledger\x18\x03 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"\x9a\x01\n" +
+	"\x06ledger\x18\x03 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"f\n" +
+	"\x0eGetKeysRequest\x120\n" +
+	"\alookups\x18\x01 \x03(\v2\x16.keyforge.v1.KeyLookupR\alookups\x12\"\n" +
+	"\x03pin\x18\x02 \x01(\v2\x10.keyforge.v1.PinR\x03pin\"S\n" +
+	"\tKeyLookup\x12\x19\n" +
+	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12+\n" +
+	"\x05query\x18\x02 \x01(\v2\x15.keyforge.v1.KeyQueryR\x05query\"u\n" +
+	"\x0fGetKeysResponse\x120\n" +
+	"\aresults\x18\x01 \x03(\v2\x16.keyforge.v1.KeyResultR\aresults\x120\n" +
+	"\x06ledger\x18\x02 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"\x8b\x01\n" +
+	"\tKeyResult\x12\"\n" +
+	"\x03key\x18\x01 \x01(\v2\x10.keyforge.v1.KeyR\x03key\x12=\n" +
+	"\vcertificate\x18\x02 \x01(\v2\x1b.keyforge.v1.KeyCertificateR\vcertificate\x12\x1b\n" +
+	"\tnot_found\x18\x03 \x01(\bR\bnotFound\"\x9a\x01\n" +
 	"\x0fListKeysRequest\x12$\n" +
 	"\x0eafter_vault_id\x18\x01 \x01(\tR\fafterVaultId\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12 \n" +
@@ -2255,11 +2487,11 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x19HOLDER_RESULT_NO_RESPONSE\x10\x02\x12\x18\n" +
 	"\x14HOLDER_RESULT_FAILED\x10\x03\x12\x19\n" +
 	"\x15HOLDER_RESULT_EJECTED\x10\x04\x12\x19\n" +
-	"\x15HOLDER_RESULT_RETIRED\x10\x052\xc1\n" +
-	"\n" +
+	"\x15HOLDER_RESULT_RETIRED\x10\x052\x87\v\n" +
 	"\x0fKeyforgeService\x12J\n" +
 	"\tCreateKey\x12\x1d.keyforge.v1.CreateKeyRequest\x1a\x1e.keyforge.v1.CreateKeyResponse\x12A\n" +
-	"\x06GetKey\x12\x1a.keyforge.v1.GetKeyRequest\x1a\x1b.keyforge.v1.GetKeyResponse\x12G\n" +
+	"\x06GetKey\x12\x1a.keyforge.v1.GetKeyRequest\x1a\x1b.keyforge.v1.GetKeyResponse\x12D\n" +
+	"\aGetKeys\x12\x1b.keyforge.v1.GetKeysRequest\x1a\x1c.keyforge.v1.GetKeysResponse\x12G\n" +
 	"\bListKeys\x12\x1c.keyforge.v1.ListKeysRequest\x1a\x1d.keyforge.v1.ListKeysResponse\x12M\n" +
 	"\n" +
 	"ReshareKey\x12\x1e.keyforge.v1.ReshareKeyRequest\x1a\x1f.keyforge.v1.ReshareKeyResponse\x12G\n" +
@@ -2290,7 +2522,7 @@ func file_keyforge_v1_keyforge_proto_rawDescGZIP() []byte {
 }
 
 var file_keyforge_v1_keyforge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keyforge_v1_keyforge_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_keyforge_v1_keyforge_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_keyforge_v1_keyforge_proto_goTypes = []any{
 	(HolderResult)(0),                 // 0: keyforge.v1.HolderResult
 	(*Key)(nil),                       // 1: keyforge.v1.Key
@@ -2299,114 +2531,127 @@ var file_keyforge_v1_keyforge_proto_goTypes = []any{
 	(*CreateKeyResponse)(nil),         // 4: keyforge.v1.CreateKeyResponse
 	(*GetKeyRequest)(nil),             // 5: keyforge.v1.GetKeyRequest
 	(*GetKeyResponse)(nil),            // 6: keyforge.v1.GetKeyResponse
-	(*ListKeysRequest)(nil),           // 7: keyforge.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),          // 8: keyforge.v1.ListKeysResponse
-	(*ReshareKeyRequest)(nil),         // 9: keyforge.v1.ReshareKeyRequest
-	(*ReshareKeyResponse)(nil),        // 10: keyforge.v1.ReshareKeyResponse
-	(*CheckKeyRequest)(nil),           // 11: keyforge.v1.CheckKeyRequest
-	(*CheckKeyResponse)(nil),          // 12: keyforge.v1.CheckKeyResponse
-	(*Holder)(nil),                    // 13: keyforge.v1.Holder
-	(*Verdict)(nil),                   // 14: keyforge.v1.Verdict
-	(*ListVerdictsRequest)(nil),       // 15: keyforge.v1.ListVerdictsRequest
-	(*ListVerdictsResponse)(nil),      // 16: keyforge.v1.ListVerdictsResponse
-	(*CredentialID)(nil),              // 17: keyforge.v1.CredentialID
-	(*GetCredentialsRequest)(nil),     // 18: keyforge.v1.GetCredentialsRequest
-	(*GetCredentialsResponse)(nil),    // 19: keyforge.v1.GetCredentialsResponse
-	(*ExportEvidenceRequest)(nil),     // 20: keyforge.v1.ExportEvidenceRequest
-	(*ExportEvidenceResponse)(nil),    // 21: keyforge.v1.ExportEvidenceResponse
-	(*ExportKeyRequest)(nil),          // 22: keyforge.v1.ExportKeyRequest
-	(*ExportKeyResponse)(nil),         // 23: keyforge.v1.ExportKeyResponse
-	(*ExportLedgerRequest)(nil),       // 24: keyforge.v1.ExportLedgerRequest
-	(*ExportLedgerResponse)(nil),      // 25: keyforge.v1.ExportLedgerResponse
-	(*SubmitAdminActionRequest)(nil),  // 26: keyforge.v1.SubmitAdminActionRequest
-	(*SubmitAdminActionResponse)(nil), // 27: keyforge.v1.SubmitAdminActionResponse
-	(*BackUpRefereeRequest)(nil),      // 28: keyforge.v1.BackUpRefereeRequest
-	(*BackUpRefereeResponse)(nil),     // 29: keyforge.v1.BackUpRefereeResponse
-	(*RecoverReplicaRequest)(nil),     // 30: keyforge.v1.RecoverReplicaRequest
-	(*RecoverReplicaResponse)(nil),    // 31: keyforge.v1.RecoverReplicaResponse
-	(*ListMissingKeysRequest)(nil),    // 32: keyforge.v1.ListMissingKeysRequest
-	(*ListMissingKeysResponse)(nil),   // 33: keyforge.v1.ListMissingKeysResponse
-	(*MissingKey)(nil),                // 34: keyforge.v1.MissingKey
-	(*Pin)(nil),                       // 35: keyforge.v1.Pin
-	(*KeyCertificate)(nil),            // 36: keyforge.v1.KeyCertificate
-	(*LedgerProof)(nil),               // 37: keyforge.v1.LedgerProof
-	(*GetStatusRequest)(nil),          // 38: keyforge.v1.GetStatusRequest
-	(*GetSessionRequest)(nil),         // 39: keyforge.v1.GetSessionRequest
-	(*GetStatusResponse)(nil),         // 40: keyforge.v1.GetStatusResponse
-	(*GetSessionResponse)(nil),        // 41: keyforge.v1.GetSessionResponse
+	(*GetKeysRequest)(nil),            // 7: keyforge.v1.GetKeysRequest
+	(*KeyLookup)(nil),                 // 8: keyforge.v1.KeyLookup
+	(*GetKeysResponse)(nil),           // 9: keyforge.v1.GetKeysResponse
+	(*KeyResult)(nil),                 // 10: keyforge.v1.KeyResult
+	(*ListKeysRequest)(nil),           // 11: keyforge.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),          // 12: keyforge.v1.ListKeysResponse
+	(*ReshareKeyRequest)(nil),         // 13: keyforge.v1.ReshareKeyRequest
+	(*ReshareKeyResponse)(nil),        // 14: keyforge.v1.ReshareKeyResponse
+	(*CheckKeyRequest)(nil),           // 15: keyforge.v1.CheckKeyRequest
+	(*CheckKeyResponse)(nil),          // 16: keyforge.v1.CheckKeyResponse
+	(*Holder)(nil),                    // 17: keyforge.v1.Holder
+	(*Verdict)(nil),                   // 18: keyforge.v1.Verdict
+	(*ListVerdictsRequest)(nil),       // 19: keyforge.v1.ListVerdictsRequest
+	(*ListVerdictsResponse)(nil),      // 20: keyforge.v1.ListVerdictsResponse
+	(*CredentialID)(nil),              // 21: keyforge.v1.CredentialID
+	(*GetCredentialsRequest)(nil),     // 22: keyforge.v1.GetCredentialsRequest
+	(*GetCredentialsResponse)(nil),    // 23: keyforge.v1.GetCredentialsResponse
+	(*ExportEvidenceRequest)(nil),     // 24: keyforge.v1.ExportEvidenceRequest
+	(*ExportEvidenceResponse)(nil),    // 25: keyforge.v1.ExportEvidenceResponse
+	(*ExportKeyRequest)(nil),          // 26: keyforge.v1.ExportKeyRequest
+	(*ExportKeyResponse)(nil),         // 27: keyforge.v1.ExportKeyResponse
+	(*ExportLedgerRequest)(nil),       // 28: keyforge.v1.ExportLedgerRequest
+	(*ExportLedgerResponse)(nil),      // 29: keyforge.v1.ExportLedgerResponse
+	(*SubmitAdminActionRequest)(nil),  // 30: keyforge.v1.SubmitAdminActionRequest
+	(*SubmitAdminActionResponse)(nil), // 31: keyforge.v1.SubmitAdminActionResponse
+	(*BackUpRefereeRequest)(nil),      // 32: keyforge.v1.BackUpRefereeRequest
+	(*BackUpRefereeResponse)(nil),     // 33: keyforge.v1.BackUpRefereeResponse
+	(*RecoverReplicaRequest)(nil),     // 34: keyforge.v1.RecoverReplicaRequest
+	(*RecoverReplicaResponse)(nil),    // 35: keyforge.v1.RecoverReplicaResponse
+	(*ListMissingKeysRequest)(nil),    // 36: keyforge.v1.ListMissingKeysRequest
+	(*ListMissingKeysResponse)(nil),   // 37: keyforge.v1.ListMissingKeysResponse
+	(*MissingKey)(nil),                // 38: keyforge.v1.MissingKey
+	(*Pin)(nil),                       // 39: keyforge.v1.Pin
+	(*KeyCertificate)(nil),            // 40: keyforge.v1.KeyCertificate
+	(*LedgerProof)(nil),               // 41: keyforge.v1.LedgerProof
+	(*GetStatusRequest)(nil),          // 42: keyforge.v1.GetStatusRequest
+	(*GetSessionRequest)(nil),         // 43: keyforge.v1.GetSessionRequest
+	(*GetStatusResponse)(nil),         // 44: keyforge.v1.GetStatusResponse
+	(*GetSessionResponse)(nil),        // 45: keyforge.v1.GetSessionResponse
 }
 var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	2,  // 0: keyforge.v1.CreateKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	35, // 1: keyforge.v1.CreateKeyRequest.pin:type_name -> keyforge.v1.Pin
+	39, // 1: keyforge.v1.CreateKeyRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 2: keyforge.v1.CreateKeyResponse.key:type_name -> keyforge.v1.Key
-	36, // 3: keyforge.v1.CreateKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	37, // 4: keyforge.v1.CreateKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	40, // 3: keyforge.v1.CreateKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	41, // 4: keyforge.v1.CreateKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	2,  // 5: keyforge.v1.GetKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	35, // 6: keyforge.v1.GetKeyRequest.pin:type_name -> keyforge.v1.Pin
+	39, // 6: keyforge.v1.GetKeyRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 7: keyforge.v1.GetKeyResponse.key:type_name -> keyforge.v1.Key
-	36, // 8: keyforge.v1.GetKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	37, // 9: keyforge.v1.GetKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	35, // 10: keyforge.v1.ListKeysRequest.pin:type_name -> keyforge.v1.Pin
-	1,  // 11: keyforge.v1.ListKeysResponse.keys:type_name -> keyforge.v1.Key
-	36, // 12: keyforge.v1.ListKeysResponse.certificates:type_name -> keyforge.v1.KeyCertificate
-	37, // 13: keyforge.v1.ListKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	2,  // 14: keyforge.v1.ReshareKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	35, // 15: keyforge.v1.ReshareKeyRequest.pin:type_name -> keyforge.v1.Pin
-	1,  // 16: keyforge.v1.ReshareKeyResponse.key:type_name -> keyforge.v1.Key
-	36, // 17: keyforge.v1.ReshareKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	37, // 18: keyforge.v1.ReshareKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	13, // 19: keyforge.v1.CheckKeyResponse.holders:type_name -> keyforge.v1.Holder
-	0,  // 20: keyforge.v1.Holder.result:type_name -> keyforge.v1.HolderResult
-	35, // 21: keyforge.v1.ListVerdictsRequest.pin:type_name -> keyforge.v1.Pin
-	14, // 22: keyforge.v1.ListVerdictsResponse.verdicts:type_name -> keyforge.v1.Verdict
-	37, // 23: keyforge.v1.ListVerdictsResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	17, // 24: keyforge.v1.GetCredentialsRequest.ids:type_name -> keyforge.v1.CredentialID
-	35, // 25: keyforge.v1.ExportEvidenceRequest.pin:type_name -> keyforge.v1.Pin
-	37, // 26: keyforge.v1.ExportEvidenceResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	35, // 27: keyforge.v1.ExportKeyRequest.pin:type_name -> keyforge.v1.Pin
-	37, // 28: keyforge.v1.ExportKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	35, // 29: keyforge.v1.ExportLedgerRequest.pin:type_name -> keyforge.v1.Pin
-	37, // 30: keyforge.v1.ExportLedgerResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	35, // 31: keyforge.v1.BackUpRefereeRequest.pin:type_name -> keyforge.v1.Pin
-	37, // 32: keyforge.v1.BackUpRefereeResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	34, // 33: keyforge.v1.ListMissingKeysResponse.keys:type_name -> keyforge.v1.MissingKey
-	3,  // 34: keyforge.v1.KeyforgeService.CreateKey:input_type -> keyforge.v1.CreateKeyRequest
-	5,  // 35: keyforge.v1.KeyforgeService.GetKey:input_type -> keyforge.v1.GetKeyRequest
-	7,  // 36: keyforge.v1.KeyforgeService.ListKeys:input_type -> keyforge.v1.ListKeysRequest
-	9,  // 37: keyforge.v1.KeyforgeService.ReshareKey:input_type -> keyforge.v1.ReshareKeyRequest
-	11, // 38: keyforge.v1.KeyforgeService.CheckKey:input_type -> keyforge.v1.CheckKeyRequest
-	15, // 39: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
-	18, // 40: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
-	20, // 41: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
-	22, // 42: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
-	24, // 43: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
-	38, // 44: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
-	39, // 45: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
-	26, // 46: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
-	28, // 47: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
-	30, // 48: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
-	32, // 49: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
-	4,  // 50: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
-	6,  // 51: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
-	8,  // 52: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
-	10, // 53: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
-	12, // 54: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
-	16, // 55: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
-	19, // 56: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
-	21, // 57: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
-	23, // 58: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
-	25, // 59: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
-	40, // 60: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
-	41, // 61: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
-	27, // 62: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
-	29, // 63: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
-	31, // 64: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
-	33, // 65: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
-	50, // [50:66] is the sub-list for method output_type
-	34, // [34:50] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	40, // 8: keyforge.v1.GetKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	41, // 9: keyforge.v1.GetKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	8,  // 10: keyforge.v1.GetKeysRequest.lookups:type_name -> keyforge.v1.KeyLookup
+	39, // 11: keyforge.v1.GetKeysRequest.pin:type_name -> keyforge.v1.Pin
+	2,  // 12: keyforge.v1.KeyLookup.query:type_name -> keyforge.v1.KeyQuery
+	10, // 13: keyforge.v1.GetKeysResponse.results:type_name -> keyforge.v1.KeyResult
+	41, // 14: keyforge.v1.GetKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	1,  // 15: keyforge.v1.KeyResult.key:type_name -> keyforge.v1.Key
+	40, // 16: keyforge.v1.KeyResult.certificate:type_name -> keyforge.v1.KeyCertificate
+	39, // 17: keyforge.v1.ListKeysRequest.pin:type_name -> keyforge.v1.Pin
+	1,  // 18: keyforge.v1.ListKeysResponse.keys:type_name -> keyforge.v1.Key
+	40, // 19: keyforge.v1.ListKeysResponse.certificates:type_name -> keyforge.v1.KeyCertificate
+	41, // 20: keyforge.v1.ListKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	2,  // 21: keyforge.v1.ReshareKeyRequest.query:type_name -> keyforge.v1.KeyQuery
+	39, // 22: keyforge.v1.ReshareKeyRequest.pin:type_name -> keyforge.v1.Pin
+	1,  // 23: keyforge.v1.ReshareKeyResponse.key:type_name -> keyforge.v1.Key
+	40, // 24: keyforge.v1.ReshareKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	41, // 25: keyforge.v1.ReshareKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	17, // 26: keyforge.v1.CheckKeyResponse.holders:type_name -> keyforge.v1.Holder
+	0,  // 27: keyforge.v1.Holder.result:type_name -> keyforge.v1.HolderResult
+	39, // 28: keyforge.v1.ListVerdictsRequest.pin:type_name -> keyforge.v1.Pin
+	18, // 29: keyforge.v1.ListVerdictsResponse.verdicts:type_name -> keyforge.v1.Verdict
+	41, // 30: keyforge.v1.ListVerdictsResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	21, // 31: keyforge.v1.GetCredentialsRequest.ids:type_name -> keyforge.v1.CredentialID
+	39, // 32: keyforge.v1.ExportEvidenceRequest.pin:type_name -> keyforge.v1.Pin
+	41, // 33: keyforge.v1.ExportEvidenceResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	39, // 34: keyforge.v1.ExportKeyRequest.pin:type_name -> keyforge.v1.Pin
+	41, // 35: keyforge.v1.ExportKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	39, // 36: keyforge.v1.ExportLedgerRequest.pin:type_name -> keyforge.v1.Pin
+	41, // 37: keyforge.v1.ExportLedgerResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	39, // 38: keyforge.v1.BackUpRefereeRequest.pin:type_name -> keyforge.v1.Pin
+	41, // 39: keyforge.v1.BackUpRefereeResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	38, // 40: keyforge.v1.ListMissingKeysResponse.keys:type_name -> keyforge.v1.MissingKey
+	3,  // 41: keyforge.v1.KeyforgeService.CreateKey:input_type -> keyforge.v1.CreateKeyRequest
+	5,  // 42: keyforge.v1.KeyforgeService.GetKey:input_type -> keyforge.v1.GetKeyRequest
+	7,  // 43: keyforge.v1.KeyforgeService.GetKeys:input_type -> keyforge.v1.GetKeysRequest
+	11, // 44: keyforge.v1.KeyforgeService.ListKeys:input_type -> keyforge.v1.ListKeysRequest
+	13, // 45: keyforge.v1.KeyforgeService.ReshareKey:input_type -> keyforge.v1.ReshareKeyRequest
+	15, // 46: keyforge.v1.KeyforgeService.CheckKey:input_type -> keyforge.v1.CheckKeyRequest
+	19, // 47: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
+	22, // 48: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
+	24, // 49: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
+	26, // 50: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
+	28, // 51: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
+	42, // 52: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
+	43, // 53: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
+	30, // 54: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
+	32, // 55: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
+	34, // 56: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
+	36, // 57: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
+	4,  // 58: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
+	6,  // 59: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
+	9,  // 60: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
+	12, // 61: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
+	14, // 62: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
+	16, // 63: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
+	20, // 64: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
+	23, // 65: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
+	25, // 66: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
+	27, // 67: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
+	29, // 68: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
+	44, // 69: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
+	45, // 70: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
+	31, // 71: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
+	33, // 72: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
+	35, // 73: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
+	37, // 74: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
+	58, // [58:75] is the sub-list for method output_type
+	41, // [41:58] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_keyforge_v1_keyforge_proto_init() }
@@ -2422,7 +2667,7 @@ func file_keyforge_v1_keyforge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keyforge_v1_keyforge_proto_rawDesc), len(file_keyforge_v1_keyforge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

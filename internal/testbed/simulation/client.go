@@ -43,6 +43,9 @@ func (s *simulation) scheduleClients() {
 func (s *simulation) attemptRequest(r request) {
 	p := s.findLeader().process
 	s.clock.Schedule(s.drawDuration(30*time.Millisecond), s.readLedger)
+	if s.drawBool(0.5) {
+		p = drawElement(s, s.referees).process // A follower relays the request.
+	}
 	retry := func() { s.clock.Schedule(s.drawDuration(maxRetryDelay), func() { s.attemptRequest(r) }) }
 	if p == nil {
 		retry()

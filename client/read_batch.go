@@ -1,0 +1,94 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/apilink"
+)
+
+const (
+	// readBatchDelay is how long a batch collects reads. See journal/reads.md.
+	readBatchDelay = 2 * time.Millisecond
+	// readBatchTimeout exceeds the time in which a replica without a quorum refuses a read.
+	readBatchTimeout = 10 * time.Second
+)
+
+// readBatcher combines concurrent key reads into GetKeys requests. A read joins only a batch that has
+// not been sent, so it remains linearizable.
+type readBatcher struct {
+	replicas *replicaSet
+	pin      *checkpointPin
+	mutex    sync.Mutex
+	// unsent is the batch that collects reads, or nil.
+	unsent *readBatch
+}
+
+type readBatch struct {
+	lookups []*keyforgev1.KeyLookup
+	done    chan struct{}
+	// The remaining fields are valid once done is closed.
+	results      []*keyforgev1.KeyResult
+	replicaIndex int32
+	// callError may be retried, and verificationError must not be.
+	callError, verificationError error
+}
+
+// readKey retries like a single request: each attempt joins a new batch.
+func (b *readBatcher) readKey(ctx context.Context, lookup *keyforgev1.KeyLookup) (*keyforgev1.KeyResult, error) {
+	var position int
+	batch, err := repeatAttempts(ctx, b.replicas, func() (batch *readBatch, _ int32, _ error) {
+		batch, position = b.addLookup(lookup)
+		select {
+		case <-batch.done:
+			return batch, batch.replicaIndex, batch.callError
+		case <-ctx.Done():
+			return nil, 0, ctx.Err()
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	if batch.verificationError != nil {
+		return nil, batch.verificationError
+	}
+	return batch.results[position], nil
+}
+
+func (b *readBatcher) addLookup(lookup *keyforgev1.KeyLookup) (batch *readBatch, position int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.unsent == nil || len(b.unsent.lookups) == apilink.MaxLookupCount {
+		created := &readBatch{done: make(chan struct{})}
+		b.unsent = created
+		time.AfterFunc(readBatchDelay, func() { b.sendBatch(created) })
+	}
+	b.unsent.lookups = append(b.unsent.lookups, lookup)
+	return b.unsent, len(b.unsent.lookups) - 1
+}
+
+func (b *readBatcher) sendBatch(batch *readBatch) {
+	defer close(batch.done)
+	b.mutex.Lock()
+	if b.unsent == batch {
+		b.unsent = nil
+	}
+	b.mutex.Unlock()
+
+	ctx, cancel := context.WithTimeout(context.Background(), readBatchTimeout)
+	defer cancel()
+	pinned := b.pin.latest.Load()
+	response, index, err := callReplica(b.replicas, chooseFollower, func(service serviceClient) (*keyforgev1.GetKeysResponse, error) {
+		return service.GetKeys(ctx, &keyforgev1.GetKeysRequest{Lookups: batch.lookups, Pin: newPin(pinned)})
+	})
+	batch.results, batch.replicaIndex, batch.callError = response.GetResults(), index, err
+	switch {
+	case err != nil:
+	case len(batch.results) != len(batch.lookups):
+		batch.verificationError = newVerificationError("requested %d keys, received %d results", len(batch.lookups), len(batch.results))
+	default:
+		batch.verificationError = b.pin.advanceCheckpoint(pinned, response.GetLedger())
+	}
+}
