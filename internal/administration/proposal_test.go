@@ -35,7 +35,7 @@ func TestSignaturesAccumulateInAnyOrder(t *testing.T) {
 	if err := proposal.Changes[0].body.(*ledger.Admit).Admission.Verify(proposal.genesis); err != nil || !slices.Equal(proposal.ListSigners(), []string{"alice", "carol"}) {
 		t.Fatalf("signers are %v, error %v", proposal.ListSigners(), err)
 	}
-	if proposal.Approve(protocoltest.NewKey("stranger")) == nil {
+	if proposal.Approve(protocoltest.NewKey("unknown-key")) == nil {
 		t.Error("a key that the genesis does not list can approve")
 	}
 	if description := proposal.Changes[1].Describe(); !strings.Contains(description, `leaving\x1b[2K`) {

@@ -146,7 +146,8 @@ func newOperatorRestoreCommand() *cobra.Command {
 		keys := restored
 		if err = identity.CreateKeyFile(keyPath, restored); errors.Is(err, fs.ErrExist) {
 			if keys, err = identity.UpdateKeyFile(keyPath, func(keys *identity.KeyFile) error { return backup.MergeEpochs(keys, restored) }); err != nil {
-				return fmt.Errorf("cannot add to the existing key file; move it away to restore the backup alone: %w", err)
+				return fmt.Errorf("cannot add to the existing key file: %w; restore to another --key-file, and keep both files, "+
+					"because each may hold the only secret of some shares", err)
 			}
 		}
 		if err != nil {

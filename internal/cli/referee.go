@@ -72,7 +72,7 @@ func newRecoverCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "recover (--intact NAME,NAME,NAME | --from-backup)", Short: "Let waiting replicas start without their missing peers", Args: cobra.NoArgs,
 		Long: `After all replicas have stopped, each one waits until it has compared logs with all four peers.
 
-If a replica is gone for good, name at least three whose disks have lost no write with --intact.
+If a replica is permanently lost, name at least three whose disks have lost no write with --intact.
 Naming a disk that was restored or rolled back can lose issued keys.
 
 If fewer than three disks survive, restore a backup, start all five replicas and use --from-backup.

@@ -213,8 +213,9 @@ func ValidateAddress(key, address string) error {
 
 // Repair configures a referee's automatic resharing. A zero value selects its default.
 type Repair struct {
-	MinLiveHolders uint     `toml:"min_live_holders,omitempty" usage:"live holders below which a key is reshared (default 26 of 31)"`
-	Rate           uint     `toml:"rate,omitempty" usage:"limit on automatic reshares per second (default 100)"`
-	LostAfter      Duration `toml:"lost_after,omitempty" usage:"time offline after which an operator's shares stop counting (default 24h)"`
-	SampleInterval Duration `toml:"sample_interval,omitempty" usage:"time between possession checks of random keys (default 10s)"`
+	MinLiveHolders   uint     `toml:"min_live_holders,omitempty" usage:"live holders below which a key is reshared (default 26 of 31)"`
+	Rate             uint     `toml:"rate,omitempty" usage:"limit on automatic reshares per second (default 100)"`
+	LostAfter        Duration `toml:"lost_after,omitempty" usage:"time offline after which an operator's shares stop counting (default 24h)"`
+	SampleInterval   Duration `toml:"sample_interval,omitempty" usage:"time between possession checks of random keys (default 10s)"`
+	MinGenerationAge Duration `toml:"min_generation_age,omitempty" usage:"time between reshares of a key for rotations of a minority of the pool (default 2160h)"`
 }

@@ -27,7 +27,7 @@ func NewClientCredentials(name string, key *signature.PrivateKey) (*ClientCreden
 	template := newPermanentTemplate(name)
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
-	signer := newSigner(key)
+	signer := key.Signer()
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, signer.Public(), signer)
 	if err != nil {
 		return nil, fmt.Errorf("create certificate for %q: %w", name, err)
@@ -65,17 +65,11 @@ func LoadClientCredentials(certificatePath, privateKeyPath string) (*ClientCrede
 	if err != nil {
 		return nil, err
 	}
-	signer := newSigner(key)
+	signer := key.Signer()
 	if !signer.Public().(ed25519.PublicKey).Equal(certificate.PublicKey) {
 		return nil, fmt.Errorf("the certificate %s does not belong to the private key %s", certificatePath, privateKeyPath)
 	}
 	return &ClientCredentials{key, tls.Certificate{Certificate: [][]byte{certificate.Raw}, PrivateKey: signer}}, nil
-}
-
-// newSigner returns key as the type that crypto/x509 can marshal.
-func newSigner(key *signature.PrivateKey) ed25519.PrivateKey {
-	seed := key.Seed()
-	return ed25519.NewKeyFromSeed(seed[:])
 }
 
 // ReadPrivateKey reads a PEM file with a PKCS #8 Ed25519 private key.

@@ -23,8 +23,8 @@ func newTestIdentity(t *testing.T, seed byte, hosts ...string) *Identity {
 	return result
 }
 
-// connect runs both sides of a handshake over loopback.
-func connect(t *testing.T, clientConfig, serverConfig *tls.Config) (client, server *tls.Conn, err error) {
+// connectPeers runs both sides of a handshake over loopback.
+func connectPeers(t *testing.T, clientConfig, serverConfig *tls.Config) (client, server *tls.Conn, err error) {
 	t.Helper()
 	listener, err := tls.Listen("tcp", "127.0.0.1:0", serverConfig)
 	if err != nil {
@@ -60,14 +60,14 @@ func TestLeavesRenewWithoutInterruptingConnections(t *testing.T) {
 	now := time.Now()
 	dialer.now, listener.now = func() time.Time { return now }, func() time.Time { return now }
 	clientConfig, serverConfig := dialer.NewDialConfig(listener.GetPublicKey()), listener.NewServerConfig()
-	firstClient, firstServer, err := connect(t, clientConfig, serverConfig)
+	firstClient, firstServer, err := connectPeers(t, clientConfig, serverConfig)
 	if err != nil {
 		t.Fatal(err)
 	}
 	previous := firstClient.ConnectionState().PeerCertificates[0]
 	for _, step := range []time.Duration{time.Hour, defaultRenewalInterval, time.Hour, 10 * 365 * 24 * time.Hour, -30 * 24 * time.Hour} {
 		now = now.Add(step)
-		client, server, err := connect(t, clientConfig, serverConfig)
+		client, server, err := connectPeers(t, clientConfig, serverConfig)
 		if err != nil {
 			t.Fatalf("after a step of %s: %v", step, err)
 		}
@@ -108,8 +108,8 @@ func TestWrongCertificatesAreRefused(t *testing.T) {
 		"check both clocks":              NewClientConfig(*expiredLeaf, []signature.PublicKey{listener.GetPublicKey()}),
 		"unsupported versions":           oldVersion,
 	} {
-		if _, _, err := connect(t, clientConfig, listener.NewServerConfig()); err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("got %v, expected %q", err, expected)
+		if _, _, err := connectPeers(t, clientConfig, listener.NewServerConfig()); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("received %v, expected %q", err, expected)
 		}
 	}
 }
@@ -130,7 +130,7 @@ func TestStandardClientVerifiesHostAndRoot(t *testing.T) {
 	roots.AppendCertsFromPEM(newTestIdentity(t, 1).EncodeRootCertificate())
 	serverConfig := newTestIdentity(t, 1, "referee.example").NewServerConfig()
 	for _, serverName := range []string{"referee.example", "127.0.0.1"} {
-		_, server, err := connect(t, &tls.Config{RootCAs: roots, ServerName: serverName, Certificates: []tls.Certificate{certificate}}, serverConfig)
+		_, server, err := connectPeers(t, &tls.Config{RootCAs: roots, ServerName: serverName, Certificates: []tls.Certificate{certificate}}, serverConfig)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -152,7 +152,7 @@ func TestClientCredentialFiles(t *testing.T) {
 	}
 	for expected, paths := range map[string][2]string{"does not belong": {"a.crt", "b.key"}, `type "CERTIFICATE"`: {"a.key", "a.crt"}} {
 		if _, err := LoadClientCredentials(paths[0], paths[1]); err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("got %v, expected %q", err, expected)
+			t.Errorf("received %v, expected %q", err, expected)
 		}
 	}
 }

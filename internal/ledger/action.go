@@ -56,7 +56,7 @@ func (s *SignedAction) ComputeDigest(clusterID protocol.ClusterID) protocol.Dige
 	return protocol.ComputeDigest("action", clusterID[:], wire.Encode(&unsigned))
 }
 
-func (s *SignedAction) prepare(view *View, command *Command) (mutation, error) {
+func (s *SignedAction) prepareMutation(view *View, command *Command) (mutation, error) {
 	digest := s.ComputeDigest(view.Genesis.ClusterID)
 	if err := view.Genesis.VerifyAdministratorQuorum(digest, s.Approvals); err != nil {
 		return nil, newRejection(ErrInvalid, "%v", err)
@@ -236,7 +236,7 @@ func (s *SetProtocolVersion) Describe() string {
 }
 
 // prepareAction accepts versions that this build lacks, because replicas of different builds must agree.
-// View.Check refuses them.
+// View.CheckCommand refuses them.
 func (s *SetProtocolVersion) prepareAction(*View) (mutation, error) {
 	if s.Version == 0 {
 		return nil, newRejection(ErrInvalid, "protocol version is 0, expected at least 1")

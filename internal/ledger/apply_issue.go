@@ -4,7 +4,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
 
-func (i *Issue) prepare(view *View, command *Command) (mutation, error) {
+func (i *Issue) prepareMutation(view *View, command *Command) (mutation, error) {
 	session, err := view.loadClosingSession(i.SessionID)
 	if err != nil {
 		return nil, err
@@ -63,8 +63,8 @@ func (i *Issue) checkDealers(view *View, session *closingSession) error {
 	if i.Key.Dispute == nil {
 		return nil
 	}
-	if innocent := i.Key.Dispute.Ejected &^ view.Registry.CollectEjected(session.Members); innocent != 0 {
-		return newRejection(ErrInvalid, "the record of session %s lists members %v as ejected, but they have no verdict", i.SessionID, innocent.ListIndices())
+	if membersWithoutVerdict := i.Key.Dispute.Ejected &^ view.Registry.CollectEjected(session.Members); membersWithoutVerdict != 0 {
+		return newRejection(ErrInvalid, "the record of session %s lists members %v as ejected, but they have no verdict", i.SessionID, membersWithoutVerdict.ListIndices())
 	}
 	return nil
 }
@@ -105,7 +105,7 @@ func (t *transaction) deleteRecovery(issueIndex uint64, size int) {
 	}
 }
 
-func (r *ReleaseRecovery) prepare(view *View, command *Command) (mutation, error) {
+func (r *ReleaseRecovery) prepareMutation(view *View, command *Command) (mutation, error) {
 	sizes, hasEffect := make([]int, len(r.IssueIndices)), command.isReplay
 	for position, issueIndex := range r.IssueIndices {
 		if issueIndex >= view.Size || position > 0 && issueIndex <= r.IssueIndices[position-1] {

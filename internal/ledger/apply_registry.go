@@ -9,7 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-func (a *Admit) prepare(view *View, _ *Command) (mutation, error) {
+func (a *Admit) prepareMutation(view *View, _ *Command) (mutation, error) {
 	if err := view.Registry.checkAdmission(&a.Admission); err != nil {
 		return nil, err
 	}
@@ -18,7 +18,7 @@ func (a *Admit) prepare(view *View, _ *Command) (mutation, error) {
 	}, nil
 }
 
-func (r *CompleteRetirement) prepare(view *View, _ *Command) (mutation, error) {
+func (r *CompleteRetirement) prepareMutation(view *View, _ *Command) (mutation, error) {
 	operator, err := view.Registry.requireOperator(r.Operator)
 	switch {
 	case err != nil:
@@ -33,7 +33,7 @@ func (r *CompleteRetirement) prepare(view *View, _ *Command) (mutation, error) {
 	return func(t *transaction) { t.putOperator(&updated) }, nil
 }
 
-func (r *RegisterEpoch) prepare(view *View, _ *Command) (mutation, error) {
+func (r *RegisterEpoch) prepareMutation(view *View, _ *Command) (mutation, error) {
 	operator, err := view.Registry.requireOperator(r.Operator)
 	if err != nil {
 		return nil, err
@@ -93,7 +93,7 @@ func cloneEpochKeys(keys protocol.EpochKeys) protocol.EpochKeys {
 	return keys
 }
 
-func (r *RetireEpoch) prepare(view *View, _ *Command) (mutation, error) {
+func (r *RetireEpoch) prepareMutation(view *View, _ *Command) (mutation, error) {
 	operator, err := view.Registry.requireOperator(r.Operator)
 	if err != nil {
 		return nil, err
@@ -117,7 +117,7 @@ func (r *RetireEpoch) prepare(view *View, _ *Command) (mutation, error) {
 	}, nil
 }
 
-func (s *SetAvailability) prepare(view *View, command *Command) (mutation, error) {
+func (s *SetAvailability) prepareMutation(view *View, command *Command) (mutation, error) {
 	hasEffect := false
 	for _, transition := range s.Transitions {
 		operator, err := view.Registry.requireOperator(transition.Operator)
@@ -142,7 +142,7 @@ func (s *SetAvailability) prepare(view *View, command *Command) (mutation, error
 	}, nil
 }
 
-func (v *Convict) prepare(view *View, command *Command) (mutation, error) {
+func (v *Convict) prepareMutation(view *View, command *Command) (mutation, error) {
 	descriptor := &v.Evidence.Descriptor
 	if descriptor.ClusterID != view.Genesis.ClusterID || descriptor.Version > view.highestVersion {
 		return nil, newRejection(ErrInvalid, "the evidence is for cluster %s and protocol version %d, which this ledger has not run", descriptor.ClusterID, descriptor.Version)

@@ -7,7 +7,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
 
-func (o *Open) prepare(view *View, command *Command) (mutation, error) {
+func (o *Open) prepareMutation(view *View, command *Command) (mutation, error) {
 	vault, err := view.GetVault(o.VaultHash)
 	if err != nil {
 		return nil, err
@@ -170,7 +170,7 @@ func (r *Registry) transferKeyReferences(closure *Closure) {
 	}
 }
 
-func (a *Abort) prepare(view *View, _ *Command) (mutation, error) {
+func (a *Abort) prepareMutation(view *View, _ *Command) (mutation, error) {
 	session, err := view.loadClosingSession(a.SessionID)
 	if err != nil {
 		return nil, err
@@ -185,7 +185,7 @@ func (a *Abort) prepare(view *View, _ *Command) (mutation, error) {
 	}, nil
 }
 
-func (l *LateHeader) prepare(view *View, _ *Command) (mutation, error) {
+func (l *LateHeader) prepareMutation(view *View, _ *Command) (mutation, error) {
 	session, err := view.requireSession(l.SessionID)
 	if err != nil {
 		return nil, err

@@ -10,7 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-// skipDivisor limits skipped operators to a fifth of the pool: skipping honest operators raises the liars' share.
+// skipDivisor limits skipped operators to a fifth of the pool: skipping honest operators raises the fraction of faulty ones.
 const skipDivisor = 5
 
 func (o *Open) computeDrawInput(clusterID protocol.ClusterID) []byte {

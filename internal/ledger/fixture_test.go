@@ -75,12 +75,12 @@ func (f fixture) newRegistration(operator protocol.OperatorID, epoch uint32) *le
 	return &ledger.RegisterEpoch{Operator: operator, Keys: protocol.NewKeyring(f.Genesis.ClusterID, keys.SigningKey, epoch, keys.Secret).GetEpochKeys()}
 }
 
-// requireCommandRejection also checks that Check predicts the rejection and that nothing changes.
+// requireCommandRejection also checks that CheckCommand predicts the rejection and that nothing changes.
 func (f fixture) requireCommandRejection(t reporter, command *ledger.Command, cause error) {
 	t.Helper()
 	before, rowsBefore := f.GetView(), listRows(f.Store)
-	if predicted, result := before.Check(command), f.SubmitCommand(command); !errors.Is(predicted, cause) || !errors.Is(result.Rejection, cause) {
-		t.Fatalf("%T: Check returns %v and Apply %v, expected %v", command.Body, predicted, result.Rejection, cause)
+	if predicted, result := before.CheckCommand(command), f.SubmitCommand(command); !errors.Is(predicted, cause) || !errors.Is(result.Rejection, cause) {
+		t.Fatalf("%T: CheckCommand returns %v and Apply %v, expected %v", command.Body, predicted, result.Rejection, cause)
 	}
 	if after := f.GetView(); after.Size != before.Size || after.Registry != before.Registry || !slices.Equal(listRows(f.Store), rowsBefore) {
 		t.Fatalf("a rejected %T changed the ledger", command.Body)

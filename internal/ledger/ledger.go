@@ -90,7 +90,7 @@ func (l *Ledger) Replay(batch Batch, record Record) (Result, error) {
 func (l *Ledger) applyCommand(batch Batch, command *Command) (Result, error) {
 	view := &l.applied
 	view.reader = batch
-	applyBody, err := command.Body.prepare(view, command)
+	applyBody, err := command.Body.prepareMutation(view, command)
 	if _, isRejection := errors.AsType[*Rejection](err); isRejection {
 		return Result{Command: command, Rejection: err}, nil
 	}
@@ -105,10 +105,10 @@ func (l *Ledger) applyCommand(batch Batch, command *Command) (Result, error) {
 	return t.result, nil
 }
 
-// Check returns the *Rejection that command would meet at this view, or nil, or a storage error.
+// CheckCommand returns the *Rejection that command would meet at this view, or nil, or a storage error.
 // A leader uses it to keep invalid input out of the Raft log. It verifies what Apply verifies, and also
 // refuses protocol versions that this build does not implement.
-func (v *View) Check(command *Command) error {
+func (v *View) CheckCommand(command *Command) error {
 	decoded := new(Command)
 	if err := wire.Decode(wire.Encode(command), decoded); err != nil {
 		return newRejection(ErrInvalid, "%v", err)
@@ -118,10 +118,10 @@ func (v *View) Check(command *Command) error {
 			return newRejection(ErrInvalid, "protocol version is %d, this build supports 1 to %d; upgrade every node first", action.Version, protocol.LatestVersion)
 		}
 	}
-	_, err := decoded.Body.prepare(v, decoded)
+	_, err := decoded.Body.prepareMutation(v, decoded)
 	return err
 }
 
-func (*Genesis) prepare(*View, *Command) (mutation, error) {
+func (*Genesis) prepareMutation(*View, *Command) (mutation, error) {
 	return nil, newRejection(ErrInvalid, "a genesis record is valid only at index 0")
 }

@@ -13,7 +13,7 @@ import (
 // summaryInterval is the number of entries between summaries, and so bounds the rows that Load scans.
 const summaryInterval = 1024
 
-// summary is derived state as of one ledger size. Storing it periodically spares a write per member and key.
+// summary is derived state as of one ledger size. Storing it periodically avoids a write per member and key.
 type summary struct {
 	size        uint64
 	openIndices []uint64

@@ -38,8 +38,8 @@ func (t Timestamp) String() string { return t.ToTime().Format("2006-01-02T15:04:
 // Body is the content of a record: a pointer to one of the types in bodyVariants.
 type Body interface {
 	wire.Value
-	// prepare checks the body against view without changing anything, and returns its effect.
-	prepare(view *View, command *Command) (mutation, error)
+	// prepareMutation checks the body against view without changing anything, and returns its effect.
+	prepareMutation(view *View, command *Command) (mutation, error)
 }
 
 // bodyVariants lists the record kinds. A kind's number is its index plus 1.

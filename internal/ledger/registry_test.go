@@ -85,7 +85,7 @@ func TestUnsupportedVersionsNeverMakeReplicasDiverge(t *testing.T) {
 	f.requireRejection(t, evidence, ledger.ErrInvalid)
 
 	upgrade := ledger.NewCommand(ledgertest.Now, f.SignAction(&ledger.SetProtocolVersion{Version: futureVersion}))
-	requireEqual(t, "refusal by Check", errors.Is(f.GetView().Check(upgrade), ledger.ErrInvalid), true)
+	requireEqual(t, "refusal by Check", errors.Is(f.GetView().CheckCommand(upgrade), ledger.ErrInvalid), true)
 	f.CommitCommand(upgrade)
 	requireEqual(t, "version of a new session", f.commitOpen("new").Version, futureVersion)
 	requireEqual(t, "version of an old session", protocoltest.Require(f.GetView().FindSession(old.SessionID)).Version, protocol.VersionFullCheck)

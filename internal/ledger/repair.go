@@ -6,8 +6,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
 
-// EndangeredKey is a current generation with too few live holders. View.GetSession(OpenIndex) names its vault.
-type EndangeredKey struct {
+// RepairCandidate is a current generation with too few live holders. View.GetSession(OpenIndex) names its vault.
+type RepairCandidate struct {
 	Generation
 	LiveHolderCount int
 }
@@ -16,15 +16,13 @@ type EndangeredKey struct {
 type RepairReport struct {
 	// ScanSize is the ledger size that the report describes.
 	ScanSize uint64
-	// KeyCountByLiveHolders is a histogram, indexed by the number of live holders.
-	KeyCountByLiveHolders []uint64
 	// Repairable lists keys below the margin that can be reshared, fewest live holders first, then oldest first.
 	// It is truncated to the scan's limit, and omits keys for which a fresh committee might have no more
 	// live holders. RepairableCount is the total without both restrictions.
-	Repairable      []EndangeredKey
+	Repairable      []RepairCandidate
 	RepairableCount uint64
-	// StrandedCount counts the keys with fewer than t holders that are neither removed nor lost.
-	StrandedCount uint64
+	// BelowThresholdCount counts the keys with fewer than t holders that are neither removed nor lost.
+	BelowThresholdCount uint64
 	// Retirements holds a record to propose for each retiring operator on which no key's margin depends.
 	Retirements []*CompleteRetirement
 }
@@ -33,14 +31,13 @@ type RepairReport struct {
 // computed from the registry during the scan, so a departure rewrites no per-key state.
 // Scan again when View.HolderChangeIndex reaches ScanSize, and while keys or retiring operators remain.
 type RepairScan struct {
-	view                           *View
-	minLiveHolderCount             int
-	nextIndex                      uint64
-	histogram                      []uint64
-	freshHolderCount               int
-	repairable                     keyRanking
-	repairableCount, strandedCount uint64
-	// isNeeded is indexed by operator ID: an endangered key or an open session names the operator.
+	view                                 *View
+	minLiveHolderCount                   int
+	nextIndex                            uint64
+	freshHolderCount                     int
+	repairable                           keyRanking
+	repairableCount, belowThresholdCount uint64
+	// isNeeded is indexed by operator ID: a key below the margin or an open session names the operator.
 	isNeeded []bool
 }
 
@@ -50,7 +47,7 @@ func (v *View) NewRepairScan(minLiveHolderCount, keyLimit int) (*RepairScan, err
 	if err != nil {
 		return nil, err
 	}
-	scan := &RepairScan{view: v, minLiveHolderCount: minLiveHolderCount, histogram: make([]uint64, v.Genesis.CommitteeSize+1),
+	scan := &RepairScan{view: v, minLiveHolderCount: minLiveHolderCount,
 		repairable: keyRanking{limit: keyLimit}, freshHolderCount: v.Registry.ComputeFreshHolderCount(), isNeeded: make([]bool, len(v.Registry.Operators))}
 	for _, session := range sessions {
 		scan.markNeeded(session.Members)
@@ -64,8 +61,8 @@ func (s *RepairScan) markNeeded(committee []EpochID) {
 	}
 }
 
-// Advance reads at most MaxScanRowCount closures. It returns the report once the scan is complete, and nil before.
-func (s *RepairScan) Advance() (*RepairReport, error) {
+// ScanNextPage reads at most MaxScanRowCount closures. It returns the report once the scan is complete, and nil before.
+func (s *RepairScan) ScanNextPage() (*RepairReport, error) {
 	nextIndex, err := s.view.ScanClosures(s.nextIndex, MaxScanRowCount, func(closure *Closure) bool {
 		if closure.IsCurrent() {
 			s.addKey(closure)
@@ -75,8 +72,7 @@ func (s *RepairScan) Advance() (*RepairReport, error) {
 	if s.nextIndex = nextIndex; err != nil || nextIndex < s.view.Size {
 		return nil, err
 	}
-	report := &RepairReport{ScanSize: s.view.Size, KeyCountByLiveHolders: s.histogram,
-		Repairable: s.repairable.listKeys(), RepairableCount: s.repairableCount, StrandedCount: s.strandedCount}
+	report := &RepairReport{ScanSize: s.view.Size, Repairable: s.repairable.listKeys(), RepairableCount: s.repairableCount, BelowThresholdCount: s.belowThresholdCount}
 	for _, operator := range s.view.Registry.Operators {
 		if operator.Status == StatusRetiring && !s.isNeeded[operator.ID] {
 			report.Retirements = append(report.Retirements, &CompleteRetirement{Operator: operator.ID, ScanSize: s.view.Size})
@@ -87,8 +83,7 @@ func (s *RepairScan) Advance() (*RepairReport, error) {
 
 func (s *RepairScan) addKey(closure *Closure) {
 	registry := s.view.Registry
-	key := EndangeredKey{Generation{closure.OpenIndex, closure.CloseIndex}, registry.CountLiveHolders(closure.Members)}
-	s.histogram[key.LiveHolderCount]++
+	key := RepairCandidate{Generation{closure.OpenIndex, closure.CloseIndex}, registry.CountLiveHolders(closure.Members)}
 	if key.LiveHolderCount >= s.minLiveHolderCount {
 		return
 	}
@@ -100,7 +95,7 @@ func (s *RepairScan) addKey(closure *Closure) {
 		}
 	}
 	if dealerCount < int(s.view.Genesis.Threshold) {
-		s.strandedCount++
+		s.belowThresholdCount++
 	} else if s.repairableCount++; key.LiveHolderCount < s.freshHolderCount {
 		s.repairable.addKey(key)
 	}
@@ -109,16 +104,16 @@ func (s *RepairScan) addKey(closure *Closure) {
 // keyRanking keeps the first limit keys of each live holder count.
 type keyRanking struct {
 	limit   int
-	buckets [protocol.MaxCommitteeSize + 1][]EndangeredKey
+	buckets [protocol.MaxCommitteeSize + 1][]RepairCandidate
 }
 
-func (r *keyRanking) addKey(key EndangeredKey) {
+func (r *keyRanking) addKey(key RepairCandidate) {
 	if bucket := &r.buckets[key.LiveHolderCount]; len(*bucket) < r.limit {
 		*bucket = append(*bucket, key)
 	}
 }
 
-func (r *keyRanking) listKeys() []EndangeredKey {
+func (r *keyRanking) listKeys() []RepairCandidate {
 	keys := slices.Concat(r.buckets[:]...)
 	return keys[:min(len(keys), r.limit)]
 }

@@ -13,7 +13,7 @@ import (
 func runRepairScan(view *ledger.View, minLiveHolderCount, keyLimit int) (report *ledger.RepairReport) {
 	scan := protocoltest.Require(view.NewRepairScan(minLiveHolderCount, keyLimit))
 	for report == nil {
-		report = protocoltest.Require(scan.Advance())
+		report = protocoltest.Require(scan.ScanNextPage())
 	}
 	return report
 }
@@ -30,20 +30,17 @@ func TestRepairRanksKeysByLiveHolders(t *testing.T) {
 	}
 	f.setAvailability(ledger.AvailabilityLost, 0, 1, 2)
 	f.setAvailability(ledger.AvailabilityOffline, 3)
-	var keysByLiveHolders [8][]ledger.EndangeredKey
+	var keysByLiveHolders [8][]ledger.RepairCandidate
 	for _, session := range sessions {
 		liveCount := len(slices.DeleteFunc(session.Members, func(member ledger.EpochID) bool { return member.Operator < 3 }))
-		key := ledger.EndangeredKey{Generation: ledger.Generation{OpenIndex: session.OpenIndex, IssueIndex: session.CloseIndex}, LiveHolderCount: liveCount}
+		key := ledger.RepairCandidate{Generation: ledger.Generation{OpenIndex: session.OpenIndex, IssueIndex: session.CloseIndex}, LiveHolderCount: liveCount}
 		keysByLiveHolders[liveCount] = append(keysByLiveHolders[liveCount], key)
 	}
 	repairable, keyLimit := slices.Concat(keysByLiveHolders[5:7]...), len(keysByLiveHolders[5])+10
 	report := runRepairScan(f.GetView(), 7, keyLimit)
 	requireEqual(t, "repairable keys match", slices.Equal(report.Repairable, repairable[:keyLimit]), true)
 	requireEqual(t, "repairable count", int(report.RepairableCount), len(repairable))
-	requireEqual(t, "stranded count", int(report.StrandedCount), len(keysByLiveHolders[4]))
-	for liveCount, keys := range keysByLiveHolders {
-		requireEqual(t, fmt.Sprint("key count with ", liveCount, " live holders"), int(report.KeyCountByLiveHolders[liveCount]), len(keys))
-	}
+	requireEqual(t, "count below the threshold", int(report.BelowThresholdCount), len(keysByLiveHolders[4]))
 }
 
 func TestRetirementWaitsUntilNoMarginDependsOnTheOperator(t *testing.T) {

@@ -47,7 +47,7 @@ func (n *Node) SubmitAdminAction(body ledger.Body, done func(index uint64, err e
 func (l *leader) checkAndPropose(command *ledger.Command, done func(index uint64, err error)) {
 	view := l.getView()
 	var err error
-	l.loop.Offload(func() { err = view.Check(command) }, func() {
+	l.loop.Offload(func() { err = view.CheckCommand(command) }, func() {
 		switch {
 		case l.isEnded:
 			done(0, replication.ErrNotLeader)

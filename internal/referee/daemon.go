@@ -112,7 +112,8 @@ func Run(ctx context.Context, settings *config.Referee, t *telemetry.Telemetry) 
 func convertSettings(settings *config.Referee) Settings {
 	return Settings{MaxDisputes: int(settings.MaxDisputes), MinFreeDiskBytes: uint64(settings.MinFreeDiskMB) << 20,
 		MinLiveHolders: int(settings.Repair.MinLiveHolders), RepairRate: int(settings.Repair.Rate), MaxVersion: protocol.Version(settings.MaxProtocolVersion),
-		LostAfter: time.Duration(settings.Repair.LostAfter), SampleInterval: time.Duration(settings.Repair.SampleInterval)}
+		LostAfter: time.Duration(settings.Repair.LostAfter), SampleInterval: time.Duration(settings.Repair.SampleInterval),
+		MinGenerationAge: time.Duration(settings.Repair.MinGenerationAge)}
 }
 
 // authorizePeer is safe outside the loop. Removed operators may still connect, to learn their status.

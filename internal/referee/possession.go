@@ -18,13 +18,20 @@ import (
 
 const (
 	possessionTimeout = 3 * time.Second
-	maxCheckCount     = 256
+	// maxCheckCount limits the running checks of one requester.
+	maxCheckCount = 32
 	// maxSilenceCount is the number of background checks in a row that a reachable operator may leave unanswered.
 	maxSilenceCount = 3
 	// maxProbeCount limits the lost operators that one maintenance step challenges.
 	maxProbeCount = 8
 	// maxSearchPageCount bounds the search for a key to challenge, in pages of ledger.MaxScanRowCount closures.
 	maxSearchPageCount = 16
+)
+
+// A check's requester is a tenant's name or one of these, which are not valid names.
+const (
+	samplingRequester = "/sampling"
+	recoveryRequester = "/recovery"
 )
 
 // CheckResult is the result of a possession check of one generation.
@@ -53,6 +60,7 @@ type possessionChecker struct {
 }
 
 type possessionCheck struct {
+	requester   string
 	challenge   *message.PossessionChallenge
 	session     *ledger.Session
 	group       group.Group
@@ -83,14 +91,24 @@ func (n *Node) CheckKey(owner ledger.Owner, done func(CheckResult, error)) {
 		n.stopOnError(err)
 	case !vault.IsIssued():
 		err = newRefusal(keyforgev1.Reason_REASON_NOT_FOUND, 0, "the vault has no key")
-	case len(p.checks) >= maxCheckCount:
-		err = newRefusal(keyforgev1.Reason_REASON_OVERLOADED, unavailableRetryDelay, "%d possession checks are running, which is the limit", maxCheckCount)
+	case !p.hasCapacity(owner.Tenant):
+		err = newRefusal(keyforgev1.Reason_REASON_OVERLOADED, unavailableRetryDelay, "%d possession checks of this tenant are running, which is the limit", maxCheckCount)
 	default:
-		err = p.startCheck(vault.GetCurrentGeneration(), func(protocol.OperatorID) bool { return true }, done)
+		err = p.startCheck(owner.Tenant, vault.GetCurrentGeneration(), func(protocol.OperatorID) bool { return true }, done)
 	}
 	if err != nil {
 		done(CheckResult{}, err)
 	}
+}
+
+func (p *possessionChecker) hasCapacity(requester string) bool {
+	checkCount := 0
+	for _, check := range p.checks {
+		if check.requester == requester {
+			checkCount++
+		}
+	}
+	return checkCount < maxCheckCount
 }
 
 func loadCheck(view *ledger.View, generation ledger.Generation) (*possessionCheck, error) {
@@ -112,7 +130,7 @@ func loadCheck(view *ledger.View, generation ledger.Generation) (*possessionChec
 }
 
 // startCheck challenges the selected members of a generation. After an error it does not call done.
-func (p *possessionChecker) startCheck(generation ledger.Generation, isSelected func(protocol.OperatorID) bool, done func(CheckResult, error)) error {
+func (p *possessionChecker) startCheck(requester string, generation ledger.Generation, isSelected func(protocol.OperatorID) bool, done func(CheckResult, error)) error {
 	check, err := loadCheck(p.getView(), generation)
 	if err == nil {
 		err = p.readRandom(check.challenge.Nonce[:])
@@ -127,7 +145,7 @@ func (p *possessionChecker) startCheck(generation ledger.Generation, isSelected 
 			p.sendMessage(operator.SigningKey, check.challenge)
 		}
 	}
-	check.done, p.checks = done, append(p.checks, check)
+	check.requester, check.done, p.checks = requester, done, append(p.checks, check)
 	check.timer = p.loop.Schedule(possessionTimeout, func() { p.finishCheck(check) })
 	if check.awaited == 0 {
 		p.finishCheck(check)
@@ -254,8 +272,8 @@ func (p *possessionChecker) checkRandomKey() {
 		vault, err = view.FindNextVault(start)
 		return err
 	}, func() {
-		if vault != nil && len(p.checks) < maxCheckCount {
-			_ = p.startCheck(vault.GetCurrentGeneration(), func(protocol.OperatorID) bool { return true }, nil) // An error has stopped the node.
+		if vault != nil && p.hasCapacity(samplingRequester) {
+			_ = p.startCheck(samplingRequester, vault.GetCurrentGeneration(), func(protocol.OperatorID) bool { return true }, nil) // An error has stopped the node.
 		}
 	})
 }
@@ -279,9 +297,9 @@ func (p *possessionChecker) probeOperator(operator protocol.OperatorID, state *p
 		if state.failedIndex == startIndex && (found == nil || found.CloseIndex != startIndex) {
 			state.failedIndex = 0 // That generation is superseded, so any other one decides.
 		}
-		if found != nil && len(p.checks) < maxCheckCount {
+		if found != nil && p.hasCapacity(samplingRequester) {
 			isSelected := func(id protocol.OperatorID) bool { return id == operator }
-			_ = p.startCheck(ledger.Generation{OpenIndex: found.OpenIndex, IssueIndex: found.CloseIndex}, isSelected, nil) // An error has stopped the node.
+			_ = p.startCheck(samplingRequester, ledger.Generation{OpenIndex: found.OpenIndex, IssueIndex: found.CloseIndex}, isSelected, nil) // An error has stopped the node.
 		}
 	})
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// maxTrackedRecoveries bounds the disputed keys whose confirmations the leader remembers.
 	maxTrackedRecoveries = 1 << 15
-	// recoverySweepInterval separates the reminders for keys whose confirmations were lost or forgotten.
+	// recoverySweepInterval separates the passes over the keys whose confirmations were lost or forgotten.
 	recoverySweepInterval = time.Second
 )
 
@@ -54,8 +54,70 @@ func (t *recoveryTracker) trackRecovery(session *ledger.Session, record *protoco
 }
 
 func (t *recoveryTracker) handleConfirmation(operator protocol.OperatorID, sessions []protocol.SessionID) {
+	isSender := func(recipient protocol.OperatorID) bool { return recipient == operator }
+	var untracked []protocol.SessionID
 	for _, id := range sessions {
-		t.removeRecipients(id, func(recipient protocol.OperatorID) bool { return recipient == operator })
+		if !t.tracked.Contains(id) {
+			untracked = append(untracked, id)
+		}
+		t.removeRecipients(id, isSender)
+	}
+	if len(untracked) == 0 {
+		return
+	}
+	var keys []*ledger.Key
+	t.offloadRead(func(view *ledger.View) error {
+		for _, id := range untracked {
+			key, err := findKeyWithRecovery(view, id)
+			if err != nil {
+				return err
+			}
+			if key != nil {
+				keys = append(keys, key)
+			}
+		}
+		return nil
+	}, func() {
+		for _, key := range keys {
+			t.resumeTracking(key, isSender)
+		}
+	})
+}
+
+// findKeyWithRecovery returns the key of a session, without its descriptor, or nil unless it has recovery data.
+func findKeyWithRecovery(view *ledger.View, id protocol.SessionID) (*ledger.Key, error) {
+	session, err := view.FindSession(id)
+	if errors.Is(err, ledger.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if indices, err := view.ListRecoveryIndices(session.CloseIndex, 1); err != nil || !slices.Contains(indices, session.CloseIndex) {
+		return nil, err
+	}
+	return loadIssuedKey(view, session.CloseIndex)
+}
+
+func loadIssuedKey(view *ledger.View, issueIndex uint64) (*ledger.Key, error) {
+	record, err := view.GetRecord(issueIndex)
+	if err != nil {
+		return nil, err
+	}
+	issue, isIssue := record.Body.(*ledger.Issue)
+	if !isIssue {
+		return nil, errors.New("recovery data belongs to a record that is not an issued key")
+	}
+	session, err := view.FindSession(issue.SessionID)
+	return &ledger.Key{Session: session, Record: &issue.Key}, err
+}
+
+// resumeTracking challenges the key's other recipients, whose confirmations may be lost. They confirm with their proofs.
+func (t *recoveryTracker) resumeTracking(key *ledger.Key, hasConfirmed func(protocol.OperatorID) bool) {
+	tracked := t.trackRecovery(key.Session, key.Record)
+	t.removeRecipients(key.Session.ID, hasConfirmed)
+	if len(tracked.unconfirmed) > 0 && t.possession.hasCapacity(recoveryRequester) {
+		isUnconfirmed := func(id protocol.OperatorID) bool { return slices.Contains(tracked.unconfirmed, id) }
+		_ = t.possession.startCheck(recoveryRequester, tracked.generation, isUnconfirmed, func(CheckResult, error) {}) // An error has stopped the node.
 	}
 }
 
@@ -83,42 +145,25 @@ func (t *recoveryTracker) releaseConfirmed() {
 	t.releasable = nil
 }
 
-// sweepUnconfirmed challenges the recipients of the next key that still has recovery data. They confirm with their proofs.
+// sweepUnconfirmed resumes the tracking of the next key that still has recovery data.
 func (t *recoveryTracker) sweepUnconfirmed() {
 	if t.loop.Now() < t.nextSweepTime {
 		return
 	}
-	t.nextSweepTime = t.loop.Now() + recoverySweepInterval
-	var session *ledger.Session
-	var issue *ledger.Issue
+	var key *ledger.Key
 	cursor := t.sweepCursor
 	t.offloadRead(func(view *ledger.View) error {
 		indices, err := view.ListRecoveryIndices(cursor, 1)
-		if err != nil || len(indices) == 0 {
-			return err
+		if err == nil && len(indices) > 0 {
+			key, err = loadIssuedKey(view, indices[0])
 		}
-		record, err := view.GetRecord(indices[0])
-		if err != nil {
-			return err
-		}
-		if issue, _ = record.Body.(*ledger.Issue); issue == nil {
-			return errors.New("recovery data belongs to a record that is not an issued key")
-		}
-		session, err = view.FindSession(issue.SessionID)
 		return err
 	}, func() {
-		if t.sweepCursor = 0; session == nil {
+		if key == nil {
+			t.sweepCursor, t.nextSweepTime = 0, t.loop.Now()+recoverySweepInterval
 			return
 		}
-		t.sweepCursor = session.CloseIndex + 1
-		tracked := t.trackRecovery(session, &issue.Key)
-		t.removeRecipients(session.ID, func(protocol.OperatorID) bool { return false })
-		if len(tracked.unconfirmed) == 0 {
-			return
-		}
-		isUnconfirmed := func(id protocol.OperatorID) bool { return slices.Contains(tracked.unconfirmed, id) }
-		if err := t.possession.startCheck(tracked.generation, isUnconfirmed, func(CheckResult, error) {}); err != nil {
-			t.logger.Debug("cannot challenge the recipients of recovery data", "session", session.ID, "error", err)
-		}
+		t.sweepCursor = key.Session.CloseIndex + 1
+		t.resumeTracking(key, func(protocol.OperatorID) bool { return false })
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/referee/liveness"
 )
@@ -20,24 +21,22 @@ const (
 	maxRescanDelay = time.Minute
 	// idleScanFactor times a scan's duration is the shortest delay after one without progress.
 	idleScanFactor = 9
-	// maxEpochRetirementCount limits the RetireEpoch records in flight.
-	maxEpochRetirementCount = 64
 )
 
 // repairPlanner reshares keys that have too few live holders, and then keys that name an old epoch.
 // It also completes the retirements of operators and epochs that this makes possible.
 type repairPlanner struct {
 	*leader
-	// report is that of the last scan for endangered keys, or nil.
+	// report is that of the last scan for keys below the margin, or nil.
 	report *ledger.RepairReport
-	// endangered lists the rest of its keys, fewest live holders first, and outdated keys that name an old epoch.
-	endangered, outdated []ledger.Generation
-	isScanning           bool
-	// scanSize is the ledger size at the start of the last scan for endangered keys.
+	// belowMargin lists the rest of its keys, fewest live holders first, and outdated keys that name an old epoch.
+	belowMargin, outdated []ledger.Generation
+	isScanning            bool
+	// scanSize is the ledger size at the start of the last scan for keys below the margin.
 	scanSize uint64
 	// freshHolderCount is the registry's at that time.
 	freshHolderCount int
-	// hasUnscannedKeys is set if sessions that were open at that time may have issued endangered keys since.
+	// hasUnscannedKeys is set if sessions that were open at that time may have issued keys below the margin since.
 	hasUnscannedKeys bool
 	// outdatedCursor is the ledger index at which the scan for outdated keys continues, or 0 between passes.
 	outdatedCursor                uint64
@@ -45,12 +44,18 @@ type repairPlanner struct {
 	rescanDelay                   time.Duration
 	runningCount, retirementCount int
 	hasProgress                   bool
+	// passRepairCount is Counters.Repairs at the start of the pass for outdated keys, and passStartTime that time.
+	passRepairCount uint64
+	passStartTime   time.Duration
+	// retiredEpochCounts counts the epochs that this term has retired, by operator.
+	retiredEpochCounts map[protocol.OperatorID]int
+	termStartTime      time.Duration
 	// nextStartTime spaces repairs at Settings.RepairRate.
 	nextStartTime time.Duration
 }
 
 func newRepairPlanner(l *leader) *repairPlanner {
-	return &repairPlanner{leader: l, rescanDelay: minRescanDelay}
+	return &repairPlanner{leader: l, rescanDelay: minRescanDelay, retiredEpochCounts: make(map[protocol.OperatorID]int), termStartTime: l.loop.Now()}
 }
 
 // planRepairs starts the scan that is due, if any.
@@ -60,19 +65,19 @@ func (p *repairPlanner) planRepairs() {
 		return
 	}
 	view, now := p.getView(), p.loop.Now()
-	needsRescan, absentCount := p.report != nil && p.report.RepairableCount+p.report.StrandedCount > 0, 0
+	needsRescan, absentCount := p.report != nil && p.report.RepairableCount+p.report.BelowThresholdCount > 0, 0
 	for _, operator := range view.Registry.Operators {
 		needsRescan = needsRescan || operator.Status == ledger.StatusRetiring
 		if !operator.IsLiveHolder() && slices.ContainsFunc(operator.Epochs, (*ledger.Epoch).IsReferenced) {
 			absentCount++
 		}
 	}
-	mayBeEndangered := int(p.genesis.CommitteeSize)-absentCount < p.settings.MinLiveHolders
-	isRescanDue := len(p.endangered) == 0 && (p.runningCount == 0 || len(p.outdated) > 0) && now >= p.nextRescanTime
+	mayBeBelowMargin := int(p.genesis.CommitteeSize)-absentCount < p.settings.MinLiveHolders
+	isRescanDue := len(p.belowMargin) == 0 && (p.runningCount == 0 || len(p.outdated) > 0) && now >= p.nextRescanTime
 	switch {
-	case (mayBeEndangered || needsRescan) && p.hasPoolChanged(view),
-		(needsRescan || mayBeEndangered && p.hasUnscannedKeys) && isRescanDue:
-		p.scanEndangered(view)
+	case (mayBeBelowMargin || needsRescan) && p.hasPoolChanged(view),
+		(needsRescan || mayBeBelowMargin && p.hasUnscannedKeys) && isRescanDue:
+		p.scanMargins(view)
 	case hasOutdatedKeys && len(p.outdated) < maxRepairCount && (p.outdatedCursor > 0 || len(p.outdated)+p.runningCount == 0 && now >= p.nextPassTime):
 		p.scanOutdated()
 	}
@@ -82,7 +87,7 @@ func (p *repairPlanner) hasPoolChanged(view *ledger.View) bool {
 	return view.HolderChangeIndex >= p.scanSize || view.Registry.ComputeFreshHolderCount() != p.freshHolderCount
 }
 
-func (p *repairPlanner) scanEndangered(view *ledger.View) {
+func (p *repairPlanner) scanMargins(view *ledger.View) {
 	scan, err := view.NewRepairScan(p.settings.MinLiveHolders, maxRepairListLength)
 	if err != nil {
 		p.stopOnError(err)
@@ -102,7 +107,7 @@ func (p *repairPlanner) scanEndangered(view *ledger.View) {
 func (p *repairPlanner) advanceScan(scan *ledger.RepairScan, startTime time.Duration) {
 	var report *ledger.RepairReport
 	p.offloadRead(func(*ledger.View) (err error) {
-		report, err = scan.Advance()
+		report, err = scan.ScanNextPage()
 		return err
 	}, func() {
 		if report == nil {
@@ -113,9 +118,9 @@ func (p *repairPlanner) advanceScan(scan *ledger.RepairScan, startTime time.Dura
 		if delay > minRescanDelay {
 			delay = max(delay, idleScanFactor*(now-startTime))
 		}
-		p.report, p.isScanning, p.nextRescanTime, p.endangered = report, false, now+delay, nil
+		p.report, p.isScanning, p.nextRescanTime, p.belowMargin = report, false, now+delay, nil
 		for _, key := range report.Repairable {
-			p.endangered = append(p.endangered, key.Generation)
+			p.belowMargin = append(p.belowMargin, key.Generation)
 		}
 		for _, retirement := range report.Retirements {
 			p.proposeRecord(retirement, func(error) {}) // The next scan repeats a stale one.
@@ -123,60 +128,12 @@ func (p *repairPlanner) advanceScan(scan *ledger.RepairScan, startTime time.Dura
 	})
 }
 
-// isRotated reports whether an active operator has replaced the epoch. It either waits to erase the
-// secret or has lost it, in which case it fails possession checks until those keys have moved.
-func isRotated(registry *ledger.Registry, id ledger.EpochID) bool {
-	operator := registry.Operators[id.Operator]
-	current := operator.GetCurrentEpoch()
-	return operator.Status == ledger.StatusActive && current != nil && current.Keys.Epoch != id.Epoch
-}
-
-func (p *repairPlanner) scanOutdated() {
-	var found []ledger.Generation
-	cursor := p.outdatedCursor
-	p.isScanning = true
-	p.offloadRead(func(view *ledger.View) (err error) {
-		cursor, err = view.ScanClosures(cursor, ledger.MaxScanRowCount, func(closure *ledger.Closure) bool {
-			if closure.IsCurrent() && slices.ContainsFunc(closure.Members, func(id ledger.EpochID) bool { return isRotated(view.Registry, id) }) {
-				found = append(found, ledger.Generation{OpenIndex: closure.OpenIndex, IssueIndex: closure.CloseIndex})
-			}
-			return true
-		})
-		if cursor >= view.Size {
-			cursor = 0
-		}
-		return err
-	}, func() {
-		p.isScanning, p.outdatedCursor, p.nextPassTime = false, cursor, p.loop.Now()+minRescanDelay
-		p.outdated = append(p.outdated, found...)
-	})
-}
-
-// retireEpochs proposes to retire each replaced epoch that nothing names, and reports whether keys still name one.
-func (p *repairPlanner) retireEpochs() (hasOutdatedKeys bool) {
-	registry, canPropose := p.getView().Registry, p.retirementCount == 0
-	for _, operator := range registry.Operators {
-		if len(operator.Epochs) == 0 || len(operator.Epochs) == 1 && !operator.IsRemoved() {
-			continue
-		}
-		oldest := operator.Epochs[0]
-		id := ledger.EpochID{Operator: operator.ID, Epoch: oldest.Keys.Epoch}
-		if oldest.IsReferenced() {
-			hasOutdatedKeys = hasOutdatedKeys || isRotated(registry, id)
-		} else if canPropose && p.retirementCount < maxEpochRetirementCount {
-			p.retirementCount++
-			p.proposeRecord(&ledger.RetireEpoch{EpochID: id}, func(error) { p.retirementCount-- })
-		}
-	}
-	return hasOutdatedKeys
-}
-
 // startRepairs queues reshares at the configured rate, behind all client requests.
 func (p *repairPlanner) startRepairs() {
 	now := p.loop.Now()
 	p.nextStartTime = max(p.nextStartTime, now-liveness.TickInterval)
-	for p.nextStartTime <= now && p.runningCount < maxRepairCount && len(p.endangered)+len(p.outdated) > 0 {
-		source := &p.endangered
+	for p.nextStartTime <= now && p.runningCount < maxRepairCount && len(p.belowMargin)+len(p.outdated) > 0 {
+		source := &p.belowMargin
 		if len(*source) == 0 {
 			source = &p.outdated
 		}

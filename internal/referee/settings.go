@@ -24,6 +24,8 @@ type Settings struct {
 	LostAfter time.Duration
 	// SampleInterval separates the possession checks of random keys. The default is 10 seconds.
 	SampleInterval time.Duration
+	// MinGenerationAge limits how often rotations of a minority of the pool reshare a key. The default is 90 days.
+	MinGenerationAge time.Duration
 	// MaxVersion is the highest protocol version to advertise. The default is protocol.LatestVersion.
 	MaxVersion protocol.Version
 	// AlwaysDelegateVerification makes followers verify certificates at any load. It costs each key a round
@@ -38,6 +40,7 @@ func (s Settings) applyDefaults(genesis *protocol.Genesis) (Settings, error) {
 	s.MinFreeDiskBytes = cmp.Or(s.MinFreeDiskBytes, 1<<30)
 	s.MinLiveHolders = cmp.Or(s.MinLiveHolders, committeeSize-(committeeSize-threshold)/2)
 	s.MaxVersion = min(cmp.Or(s.MaxVersion, protocol.LatestVersion), protocol.LatestVersion)
+	s.MinGenerationAge = cmp.Or(s.MinGenerationAge, 90*24*time.Hour)
 	s.RepairRate = cmp.Or(s.RepairRate, 100)
 	s.LostAfter = cmp.Or(s.LostAfter, 24*time.Hour)
 	s.SampleInterval = cmp.Or(s.SampleInterval, 10*time.Second)

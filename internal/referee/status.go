@@ -61,8 +61,8 @@ func (n *Node) GetStatus() *keyforgev1.GetStatusResponse {
 	if names := l.listLowDiskReplicas(); len(names) > 0 && status.Ready {
 		addProblem("add disk space; no session opens once the leader or a second replica is affected", "free disk space on %s is below the watermark", formatNames(names))
 	}
-	if report := l.repair.report; report != nil && report.StrandedCount > 0 {
-		addProblem("bring lost operators back with their key files", "%d keys have fewer than %d holders and cannot be reshared", report.StrandedCount, n.genesis.Threshold)
+	if report := l.repair.report; report != nil && report.BelowThresholdCount > 0 {
+		addProblem("bring lost operators back with their key files", "%d keys have fewer than %d holders and cannot be reshared", report.BelowThresholdCount, n.genesis.Threshold)
 	}
 	if report := l.repair.report; report != nil && report.RepairableCount > 0 {
 		addProblem("repair is running; admit operators if it does not progress", "%d keys have fewer than %d live holders", report.RepairableCount, n.settings.MinLiveHolders)

@@ -2181,7 +2181,7 @@ func (*ListMissingKeysRequest) Descriptor() ([]byte, []int) {
 
 type ListMissingKeysResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In ledger order. A key is listed if more operators report it than a committee may have liars.
+	// In ledger order. A key is listed if more operators report it than a committee may have faulty members.
 	Keys []*MissingKey `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Operators in the pool, by the replica's ledger.
 	OperatorCount uint32 `protobuf:"varint,2,opt,name=operator_count,json=operatorCount,proto3" json:"operator_count,omitempty"`

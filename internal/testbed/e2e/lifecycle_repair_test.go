@@ -18,7 +18,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
 )
 
-// repairObservationTime covers several of the leader's scans, in tests that expect no reshare.
+// repairObservationTime covers several of the leader's scans, in tests that expect no further reshare.
 const repairObservationTime = 2 * time.Second
 
 func (l *lifecycle) waitForOperatorState(expected keyforgev1.OperatorState, nodes ...*cluster.Node) {
@@ -34,11 +34,11 @@ func (l *lifecycle) waitForOperatorState(expected keyforgev1.OperatorState, node
 	})
 }
 
-func (l *lifecycle) requireNoReshare(reason string) {
+func (l *lifecycle) requireReshareCount(expected float64, reason string) {
 	l.Helper()
 	time.Sleep(repairObservationTime)
-	if count := l.readMetric("ledger_reshares_total"); count > 0 {
-		l.Fatalf("the referee committed %v reshares although %s", count, reason)
+	if count := l.readMetric("ledger_reshares_total"); count != expected {
+		l.Fatalf("the referee committed %v reshares, expected %v because %s", count, expected, reason)
 	}
 }
 
@@ -50,7 +50,7 @@ func TestKeyBelowItsMarginIsRepairedOnceThePoolAllows(t *testing.T) {
 	l.stopOperators(lost)
 	waitForOutput(t, ctx, c, "1 keys have fewer than 26 live holders", "status")
 	waitForOutput(t, ctx, c, "25 of 31 holders proved possession", "key", "check", key.VaultID)
-	l.requireNoReshare("every committee includes the 6 lost operators")
+	l.requireReshareCount(0, "every committee includes the 6 lost operators")
 
 	l.joinOperators("replacement", 1)
 	l.waitForGeneration(key, 1)
@@ -98,7 +98,7 @@ func TestStolenKeyFileIsRetiredAndItsShareSuperseded(t *testing.T) {
 	requireNoError(t, l.runAdmin("retire", "--immediate", stolen.Name))
 	l.waitForOperatorState(keyforgev1.OperatorState_OPERATOR_STATE_RETIRED, stolen)
 	l.joinOperators("successor", 1)
-	l.requireNoReshare("one departure leaves the key 30 live holders")
+	l.requireReshareCount(0, "one departure leaves the key 30 live holders")
 
 	protocoltest.Require(runProgram(ctx, programs.Keyforge, "key", "reshare", key.VaultID, "--profile", c.GetProfilePath()))
 	current, shares := l.requireUsableKey(key, 31)
@@ -110,4 +110,15 @@ func TestStolenKeyFileIsRetiredAndItsShareSuperseded(t *testing.T) {
 		t.Fatal("the stolen share combines with those of the new generation")
 	}
 	l.requireEjectedCheaters(0)
+}
+
+func TestOneOperatorCannotRedrawACommitteeWithoutLimit(t *testing.T) {
+	ctx, c := startCluster(t)
+	l, rotating := newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleOperator)[0]
+	key := protocoltest.Require(l.createKey(0))
+	for rotationCount := uint32(1); rotationCount <= 4; rotationCount++ {
+		protocoltest.Require(runProgram(ctx, programs.Keyforge, "operator", "rotate", "--config", rotating.Config))
+		l.waitForGeneration(key, min(rotationCount, 3))
+	}
+	l.requireReshareCount(3, "the fourth generation is younger than repair.min_generation_age")
 }
