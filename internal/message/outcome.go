@@ -69,23 +69,28 @@ func (m *OutcomeBatch) Transcode(c *wire.Codec) {
 
 // OutcomeQuery asks any replica for the current generation of a key. The read is linearizable.
 type OutcomeQuery struct {
+	// QueryID is random, so that a delayed response to an earlier query cannot answer this one.
+	QueryID [8]byte
 	// PublicKey has the RFC 9591 encoding.
 	PublicKey []byte
 }
 
 // Transcode implements wire.Value.
-func (m *OutcomeQuery) Transcode(c *wire.Codec) { c.Bytes(&m.PublicKey, maxPublicKeySize) }
+func (m *OutcomeQuery) Transcode(c *wire.Codec) {
+	c.Fixed(m.QueryID[:])
+	c.Bytes(&m.PublicKey, maxPublicKeySize)
+}
 
 // OutcomeResponse responds to an OutcomeQuery.
 type OutcomeResponse struct {
-	PublicKey []byte
+	QueryID [8]byte
 	// Outcome is nil if the ledger has no such key. Its members may not include the operator.
 	Outcome *protocol.Outcome
 }
 
 // Transcode implements wire.Value.
 func (m *OutcomeResponse) Transcode(c *wire.Codec) {
-	c.Bytes(&m.PublicKey, maxPublicKeySize)
+	c.Fixed(m.QueryID[:])
 	wire.Optional(c, &m.Outcome)
 }
 

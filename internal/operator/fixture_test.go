@@ -130,7 +130,7 @@ func (f *fixture) handleMessage(to signature.PublicKey, received message.Message
 	case *message.OutcomeRequest:
 		f.answerPoll(replica, *received, f.loop.Now()+message.OutcomePollTimeout)
 	case *message.OutcomeQuery:
-		response := &message.OutcomeResponse{PublicKey: received.PublicKey}
+		response := &message.OutcomeResponse{QueryID: received.QueryID}
 		for _, outcome := range f.outcomes {
 			if outcome.Record != nil && bytes.Equal(outcome.Record.PublicKey, received.PublicKey) {
 				response.Outcome = outcome

@@ -3,6 +3,7 @@ package operator
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -36,6 +37,7 @@ type ShareCallback func(*Share, error)
 // lookup is a request that waits for a key's current record. Its result is never stored, so that
 // the outcome stream alone orders the writes to the share store.
 type lookup struct {
+	queryID   [8]byte
 	publicKey []byte
 	callback  ShareCallback
 	deadline  time.Duration
@@ -87,6 +89,10 @@ func (n *Node) fetchShare(publicKey []byte, timeout time.Duration, callback Shar
 		return
 	}
 	l := &lookup{publicKey: publicKey, callback: callback, deadline: n.loop.Now() + timeout, replica: n.stream.replica}
+	if _, err := io.ReadFull(n.options.Random, l.queryID[:]); err != nil {
+		callback(nil, fmt.Errorf("%w: generate a query ID: %w", control.ErrUnavailable, err))
+		return
+	}
 	n.lookups = append(n.lookups, l)
 	n.sendQuery(l)
 }
@@ -102,29 +108,21 @@ func (n *Node) sendQuery(l *lookup) {
 		return
 	}
 	if replica, found := n.stream.findReplica(l.replica); found {
-		n.options.Sender.Send(n.options.Genesis.Referees[replica].Key, &message.OutcomeQuery{PublicKey: l.publicKey})
+		n.options.Sender.Send(n.options.Genesis.Referees[replica].Key, &message.OutcomeQuery{QueryID: l.queryID, PublicKey: l.publicKey})
 		l.replica = replica + 1
 	}
 	l.timer = n.loop.Schedule(queryRetryInterval, func() { n.sendQuery(l) })
 }
 
 func (n *Node) handleOutcomeResponse(response *message.OutcomeResponse) {
-	var answered []*lookup
-	n.lookups = slices.DeleteFunc(n.lookups, func(l *lookup) bool {
-		isAnswered := bytes.Equal(l.publicKey, response.PublicKey)
-		if isAnswered {
-			l.timer.Stop()
-			answered = append(answered, l)
-		}
-		return isAnswered
-	})
-	if len(answered) > 0 {
-		n.resolveOutcome(response.PublicKey, response.Outcome, func(share *Share, err error) {
-			for _, l := range answered {
-				l.callback(share, err)
-			}
-		})
+	position := slices.IndexFunc(n.lookups, func(l *lookup) bool { return l.queryID == response.QueryID })
+	if position < 0 {
+		return
 	}
+	l := n.lookups[position]
+	l.timer.Stop()
+	n.lookups = slices.Delete(n.lookups, position, position+1)
+	n.resolveOutcome(l.publicKey, response.Outcome, l.callback)
 }
 
 func (n *Node) resolveOutcome(publicKey []byte, outcome *protocol.Outcome, callback ShareCallback) {

@@ -72,6 +72,18 @@ func TestReshareDealsFromStoredOrFetchedShare(t *testing.T) {
 	}
 }
 
+func TestDelayedResponseDoesNotAnswerALaterLookup(t *testing.T) {
+	f := newFixture(t)
+	issued := f.issueKeys(1)[0]
+	p := f.startProcess(kv.NewMemory())
+	f.loop.Advance(time.Second)
+	f.requireValidShare(issued, protocoltest.Require(p.exportShare(issued)))
+	delayed := &message.OutcomeResponse{QueryID: listReceived[*message.OutcomeQuery](f)[0].QueryID, Outcome: f.outcomes[0]}
+	reshared := f.commitUnanimous(f.cluster.NewReshare(issued.session, issued.record, 0))
+	f.sendFromReplica(1, delayed)
+	f.requireValidShare(reshared, protocoltest.Require(p.exportShare(issued)))
+}
+
 func TestEvidenceIsResentUntilSettled(t *testing.T) {
 	f := newFixture(t)
 	p := f.startProcess(kv.NewMemory())

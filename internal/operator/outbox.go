@@ -62,7 +62,8 @@ func (o *evidenceOutbox) loadCulprits() error {
 	})
 }
 
-// addEvidence sends submission and syncs it in place of earlier evidence against the same culprit.
+// addEvidence sends submission and stores it instead of earlier evidence against the same culprit.
+// The sync starts at once but completes after the call, and a power loss before that loses the stored copy.
 // It is always sent, because the leader keeps the session that it names open until the verdict.
 func (o *evidenceOutbox) addEvidence(submission *message.EvidenceSubmission) {
 	n := o.node

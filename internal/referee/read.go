@@ -35,7 +35,7 @@ func (n *Node) serveLinearizableRead(peer signature.PublicKey, read func(*ledger
 
 func (n *Node) handleOutcomeQuery(operator signature.PublicKey, query *message.OutcomeQuery) {
 	n.serveLinearizableRead(operator, func(view *ledger.View) (message.Message, error) {
-		response := &message.OutcomeResponse{PublicKey: query.PublicKey}
+		response := &message.OutcomeResponse{QueryID: query.QueryID}
 		vault, err := view.FindVaultByPublicKey(query.PublicKey)
 		if errors.Is(err, ledger.ErrNotFound) {
 			return response, nil
