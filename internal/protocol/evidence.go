@@ -155,7 +155,9 @@ func (s *Session) judgeDealing(dealing *Dealing, complaint *Complaint, justifica
 		return Verdict{}, fmt.Errorf("a malformed dealing must be submitted alone: %w", err)
 	case complaint != nil:
 		return s.judgeComplaint(dealer, s.ComputeHeaderDigest(&dealing.Header), complaint, func(padCommitment group.Point) bool {
-			return padCommitment.Equal(s.computePadCommitment(parsed, complaint.Accuser))
+			var accuser IndexSet
+			accuser.Add(complaint.Accuser)
+			return padCommitment.Equal(s.computePadCommitments(parsed, accuser)[0])
 		})
 	}
 	switch _, err = s.VerifyJustification(parsed, justification); {
@@ -175,7 +177,7 @@ func (s *Session) judgeReceipt(header *Header, receipt *Receipt, complaint *Comp
 		return Verdict{}, fmt.Errorf("accuser %d is not a recipient of the receipt", complaint.Accuser)
 	}
 	return s.judgeComplaint(header.Dealer, s.ComputeReceiptDigest(header, receipt), complaint, func(padCommitment group.Point) bool {
-		return s.hasPadTag(receipt, complaint.Accuser, padCommitment)
+		return s.hasPadTag(receipt, complaint.Accuser, padCommitment.AppendPublic(nil))
 	})
 }
 

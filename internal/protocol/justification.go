@@ -67,13 +67,14 @@ func (s *Session) validateReceipt(receipt *Receipt) error {
 	return s.validateRecipients(receipt.Recipients)
 }
 
-func (s *Session) computePadTag(dealer, recipient Index, padCommitment group.Point) []byte {
-	digest := s.computeDigest("pad-tag", dealer, encodeInteger(recipient), padCommitment.AppendPublic(nil))
+// computePadTag takes the public encoding of the pad's commitment.
+func (s *Session) computePadTag(dealer, recipient Index, padCommitment []byte) []byte {
+	digest := s.computeDigest("pad-tag", dealer, encodeInteger(recipient), padCommitment)
 	return digest[:PadTagSize]
 }
 
-// hasPadTag reports whether a validated receipt lists padCommitment for one of its recipients.
-func (s *Session) hasPadTag(receipt *Receipt, recipient Index, padCommitment group.Point) bool {
+// hasPadTag reports whether a validated receipt lists the publicly encoded padCommitment for one of its recipients.
+func (s *Session) hasPadTag(receipt *Receipt, recipient Index, padCommitment []byte) bool {
 	listed := getElement(receipt.PadTags, receipt.Recipients.CountBelow(recipient), PadTagSize)
 	return bytes.Equal(listed, s.computePadTag(receipt.Dealer, recipient, padCommitment))
 }
@@ -103,15 +104,20 @@ func (s *Session) ComputeJustificationDigest(header *Header, justification *Just
 // NewEncryptionStatement returns what a justification of dealing with this receipt proves.
 func (s *Session) NewEncryptionStatement(dealing *ParsedDealing, receipt *Receipt) (*pve.Statement, error) {
 	label := s.ComputeReceiptDigest(&dealing.Header, receipt)
-	statement := &pve.Statement{Group: s.Group, Label: label[:], Commitments: dealing.Commitments, Indices: receipt.Recipients.ListIndices()}
+	var encodedKeys []byte
 	for recipient := range receipt.Recipients.All() {
-		key, err := s.Group.DecodePoint(s.GetMember(recipient).EncryptionKey)
-		if err != nil {
-			return nil, fmt.Errorf("encryption key of member %d: %w", recipient, err)
+		key := s.GetMember(recipient).EncryptionKey
+		if len(key) != s.Group.PointSize() {
+			return nil, fmt.Errorf("encryption key of member %d has %d bytes, expected %d", recipient, len(key), s.Group.PointSize())
 		}
-		statement.Keys = append(statement.Keys, key)
+		encodedKeys = append(encodedKeys, key...)
 	}
-	return statement, nil
+	indices := receipt.Recipients.ListIndices()
+	keys, err := s.Group.DecodePoints(encodedKeys)
+	if err != nil {
+		return nil, fmt.Errorf("encryption key of member %d: %w", indices[len(keys)], err)
+	}
+	return &pve.Statement{Group: s.Group, Label: label[:], Commitments: dealing.Commitments, Indices: indices, Keys: keys}, nil
 }
 
 // VerifyJustification checks the signatures and the content of a justification of a valid dealing.
@@ -135,8 +141,9 @@ func (s *Session) validateJustification(dealing *ParsedDealing, justification *J
 	if err != nil {
 		return nil, err
 	}
+	padCommitments := s.encodePadCommitments(dealing, receipt.Recipients)
 	for recipient := range receipt.Recipients.All() {
-		if !s.hasPadTag(receipt, recipient, s.computePadCommitment(dealing, recipient)) {
+		if !s.hasPadTag(receipt, recipient, getElement(padCommitments, receipt.Recipients.CountBelow(recipient), s.Group.PointSize())) {
 			return nil, fmt.Errorf("%w: the pad tag of member %d does not match the dealing", ErrInvalidJustification, recipient)
 		}
 	}
@@ -147,17 +154,30 @@ func (s *Session) validateJustification(dealing *ParsedDealing, justification *J
 	return ciphertext, nil
 }
 
-// computePadCommitment returns the commitment to the only pad under which member's encrypted share is valid.
-func (s *Session) computePadCommitment(dealing *ParsedDealing, member Index) group.Point {
-	commitment := s.Group.NewPoint().MultiplyBase(dealing.Ciphertexts[member-1])
-	return commitment.Subtract(commitment, dealing.Commitments.Evaluate(s.Group, int(member)))
+// encodePadCommitments concatenates, for each of members, the public encoding of the commitment to the only pad
+// under which its encrypted share is valid.
+func (s *Session) encodePadCommitments(dealing *ParsedDealing, members IndexSet) []byte {
+	return s.Group.AppendPublicPoints(nil, s.computePadCommitments(dealing, members))
+}
+
+func (s *Session) computePadCommitments(dealing *ParsedDealing, members IndexSet) []group.Point {
+	ciphertexts := make([]group.Scalar, 0, members.Count())
+	for member := range members.All() {
+		ciphertexts = append(ciphertexts, dealing.Ciphertexts[member-1])
+	}
+	commitments := s.Group.MultiplyBaseEach(ciphertexts)
+	for position, publicShare := range dealing.Commitments.EvaluateEach(s.Group, members.ListIndices()) {
+		commitments[position].Subtract(commitments[position], publicShare)
+	}
+	return commitments
 }
 
 // NewReceipt returns the unsigned receipt that is consistent with dealing, for valid recipients.
 func (s *Session) NewReceipt(dealing *ParsedDealing, recipients IndexSet) Receipt {
-	receipt := Receipt{Dealer: dealing.Header.Dealer, Recipients: recipients}
+	receipt, padCommitments := Receipt{Dealer: dealing.Header.Dealer, Recipients: recipients}, s.encodePadCommitments(dealing, recipients)
 	for recipient := range recipients.All() {
-		receipt.PadTags = append(receipt.PadTags, s.computePadTag(receipt.Dealer, recipient, s.computePadCommitment(dealing, recipient))...)
+		padCommitment := getElement(padCommitments, recipients.CountBelow(recipient), s.Group.PointSize())
+		receipt.PadTags = append(receipt.PadTags, s.computePadTag(receipt.Dealer, recipient, padCommitment)...)
 	}
 	return receipt
 }

@@ -178,9 +178,19 @@ func (r *Receiver) listInvalidReceipts(record *KeyRecord) (found []*Evidence) {
 		return nil
 	}
 	qualified := record.GetQualified()
+	var receipts []Receipt
+	var pads []group.Scalar
 	for _, receipt := range record.Dispute.Receipts {
-		if !receipt.Recipients.Contains(r.Index) || !qualified.Contains(receipt.Dealer) || s.validateReceipt(&receipt) != nil ||
-			s.hasPadTag(&receipt, r.Index, s.Group.NewPoint().MultiplyBase(r.pads[receipt.Dealer-1])) {
+		if receipt.Recipients.Contains(r.Index) && qualified.Contains(receipt.Dealer) && s.validateReceipt(&receipt) == nil {
+			receipts, pads = append(receipts, receipt), append(pads, r.pads[receipt.Dealer-1])
+		}
+	}
+	if len(receipts) == 0 {
+		return nil
+	}
+	padCommitments := s.Group.AppendPublicPoints(nil, s.Group.MultiplyBaseEach(pads))
+	for position, receipt := range receipts {
+		if s.hasPadTag(&receipt, r.Index, getElement(padCommitments, position, s.Group.PointSize())) {
 			continue
 		}
 		if header := &record.Headers[qualified.CountBelow(receipt.Dealer)]; s.authenticateReceipt(header, &receipt) == nil {

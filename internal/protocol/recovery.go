@@ -8,7 +8,6 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/pve"
-	"github.com/fuller-keyforge/keyforge/internal/vss"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -90,29 +89,22 @@ func (r *Recovery) addRecipient(recipient Index, justified []JustifiedDealing) {
 }
 
 func (s *Session) sumJustifications(target *RecoveryGroup, justified []JustifiedDealing) {
-	justified = slices.DeleteFunc(slices.Clone(justified), func(dealing JustifiedDealing) bool { return !target.Dealers.Contains(dealing.Receipt.Dealer) })
-	var sums vss.Commitments
-	appendSums := func(selectRow func(JustifiedDealing) []group.Point) {
-		for chunk := range pve.ChunkCount {
-			sum := s.Group.NewPoint()
-			for _, dealing := range justified {
-				sum.Add(sum, selectRow(dealing)[chunk])
-			}
-			sums = append(sums, sum)
+	var rows [][]group.Point
+	var dealings []*ParsedDealing
+	for _, dealing := range justified {
+		if !target.Dealers.Contains(dealing.Receipt.Dealer) {
+			continue
 		}
+		row := slices.Clone(dealing.Ciphertext.Randomizers)
+		for recipient := range target.Recipients.All() {
+			row = append(row, dealing.Ciphertext.Chunks[dealing.Receipt.Recipients.CountBelow(recipient)]...)
+		}
+		rows, dealings = append(rows, row), append(dealings, dealing.Dealing)
 	}
-	appendSums(func(dealing JustifiedDealing) []group.Point { return dealing.Ciphertext.Randomizers })
+	target.Points = s.Group.AppendPoints(nil, s.Group.CombineRows(slices.Repeat([]uint64{1}, len(rows)), rows))
 	for recipient := range target.Recipients.All() {
-		appendSums(func(dealing JustifiedDealing) []group.Point {
-			return dealing.Ciphertext.Chunks[dealing.Receipt.Recipients.CountBelow(recipient)]
-		})
-		sum := s.Group.NewScalar()
-		for _, dealing := range justified {
-			sum.Add(sum, dealing.Dealing.Ciphertexts[recipient-1])
-		}
-		target.Ciphertexts = sum.Append(target.Ciphertexts)
+		target.Ciphertexts = dealerWeights(nil).combineCiphertexts(s, dealings, recipient).Append(target.Ciphertexts)
 	}
-	target.Points = sums.Append(nil)
 }
 
 // RecoverShare returns the member's share when DeriveShare reports ErrShareNeedsRecovery.

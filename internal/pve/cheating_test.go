@@ -47,8 +47,10 @@ func (c *cheater) carryInto(chunk int, carry int64) {
 // proveWithMask completes the proof with equal masks and no rejection sampling.
 func (c *cheater) proveWithMask(mask uint64) []byte {
 	p := c.prover
-	p.appendCiphertext(func(sum group.Point, recipient, chunk int) {
-		sum.Add(sum, p.group.NewPoint().MultiplyBase(c.plaintexts[recipient][chunk]))
+	p.appendCiphertext(func(points []group.Point) {
+		for position, point := range points {
+			point.Add(point, p.group.NewPoint().MultiplyBase(c.plaintexts[position/ChunkCount][position%ChunkCount]))
+		}
 	})
 	var masks [repetitionCount]uint64
 	for k := range masks {

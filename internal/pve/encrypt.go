@@ -5,24 +5,23 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
 )
 
 // proverTables holds the precomputed multiples of the fixed generators.
 type proverTables struct {
-	base       *group.ShortTable
-	columns    []*group.ShortTable
-	generators []group.Table
+	base     *group.ShortTable
+	columns  []*group.ShortTable
+	blinding group.Table
 }
 
 var getProverTables = cachePerGroup(func(g group.Group) *proverTables {
-	tables := &proverTables{base: group.NewShortTable(g, g.NewPoint().MultiplyBase(g.NewScalar().SetUint64(1)), chunkBits)}
-	for b, generator := range getGenerators(g) {
-		tables.generators = append(tables.generators, g.NewTable(generator))
-		if b < columnCount {
-			tables.columns = append(tables.columns, group.NewShortTable(g, generator, getRangeBits(MaxRecipientCount)))
-		}
+	generators := getGenerators(g)
+	tables := &proverTables{base: group.NewShortTable(g, g.NewPoint().MultiplyBase(g.NewScalar().SetUint64(1)), chunkBits), blinding: g.NewTable(generators[columnCount])}
+	for _, generator := range generators[:columnCount] {
+		tables.columns = append(tables.columns, group.NewShortTable(g, generator, getRangeBits(MaxRecipientCount)))
 	}
 	return tables
 })
@@ -39,8 +38,12 @@ func Encrypt(s *Statement, shares []group.Scalar, random io.Reader) ([]byte, err
 	for i, share := range shares {
 		chunks[i] = splitShare(share)
 	}
-	p.appendCiphertext(func(sum group.Point, recipient, chunk int) {
-		p.tables.base.AddMultiple(sum, chunks[recipient][chunk], chunkBits)
+	p.appendCiphertext(func(points []group.Point) {
+		values := make([]uint64, 0, len(points))
+		for i := range chunks {
+			values = append(values, chunks[i][:]...)
+		}
+		addMultiples(p.tables.base, points, values, chunkBits)
 	})
 	// Rejection sampling: an accepted response is uniform in [maxSum, 2^K)
 	// whatever the chunks are, and so is the number of attempts.
@@ -70,7 +73,7 @@ type prover struct {
 	group      group.Group
 	tables     *proverTables
 	rangeBits  int
-	keys       []group.Table
+	keys       []group.Point
 	stream     *sha3.SHAKE
 	transcript *group.Transcript
 	encoded    []byte
@@ -105,13 +108,13 @@ func newProver(s *Statement, shares []group.Scalar, random io.Reader) (*prover, 
 		group:      s.Group,
 		tables:     getProverTables(s.Group),
 		rangeBits:  getRangeBits(len(shares)),
+		keys:       s.Keys,
 		stream:     sha3.NewSHAKE256(),
 		transcript: transcript,
 		encoded:    make([]byte, 0, GetEncodedSize(s.Group, len(shares))),
 	}
-	for i, share := range shares {
+	for _, share := range shares {
 		hedge.Append(share.Append(nil))
-		p.keys = append(p.keys, s.Group.NewTable(s.Keys[i]))
 	}
 	_, _ = p.stream.Write(hedge.ComputeDigest()[:]) // SHAKE returns no errors
 	p.randomness = p.drawScalars(ChunkCount)
@@ -138,30 +141,28 @@ func (p *prover) drawMasks() *[repetitionCount]uint64 {
 	return &masks
 }
 
-// appendCiphertext appends R and C. addChunk adds a chunk times G to sum.
-func (p *prover) appendCiphertext(addChunk func(sum group.Point, recipient, chunk int)) {
-	for _, r := range p.randomness {
-		p.encoded = p.group.NewPoint().MultiplyBase(r).Append(p.encoded)
+// appendCiphertext appends R and C. addChunks adds each chunk times G to its point, in the order of C.
+func (p *prover) appendCiphertext(addChunks func(points []group.Point)) {
+	points := p.group.MultiplyBaseEach(p.randomness)
+	for _, row := range multiplyOuter(p.group, p.randomness, p.keys) {
+		points = append(points, row...)
 	}
-	for i, key := range p.keys {
-		for j, r := range p.randomness {
-			point := key.Multiply(r)
-			addChunk(point, i, j)
-			p.encoded = point.Append(p.encoded)
-		}
-	}
+	addChunks(points[ChunkCount:])
+	p.encoded = p.group.AppendPoints(p.encoded, points)
 	p.transcript.Append(p.encoded)
 }
 
 func (p *prover) commitMasks(masks *[repetitionCount]uint64) *rangeAttempt {
 	attempt := &rangeAttempt{masks: masks, blindings: p.drawScalars(rowCount)}
-	for a, blinding := range attempt.blindings {
-		commitment := p.tables.generators[columnCount].Multiply(blinding)
-		for b, table := range p.tables.columns {
-			table.AddMultiple(commitment, masks[a*columnCount+b], p.rangeBits)
+	commitments := multiplyEach(p.tables.blinding, attempt.blindings)
+	column := make([]uint64, rowCount)
+	for b, table := range p.tables.columns {
+		for a := range column {
+			column[a] = masks[a*columnCount+b]
 		}
-		attempt.commitments = commitment.Append(attempt.commitments)
+		addMultiples(table, commitments, column, p.rangeBits)
 	}
+	attempt.commitments = p.group.AppendPoints(nil, commitments)
 	attempt.transcript = p.transcript.Clone().Append(attempt.commitments)
 	attempt.challenges = deriveRangeChallenges(attempt.transcript, len(p.keys))
 	return attempt
@@ -218,17 +219,39 @@ func (p *prover) finishProof(attempt *rangeAttempt, responses *[repetitionCount]
 }
 
 // commitNonces returns the encodings of D, U and T.
-func (p *prover) commitNonces(recipientNonces, generatorNonces, columnWeights []group.Scalar) (encoded []byte) {
+func (p *prover) commitNonces(recipientNonces, generatorNonces, columnWeights []group.Scalar) []byte {
 	g := p.group
-	plaintextPoint := g.NewPoint().MultiplyBase(computeInnerProduct(g, columnWeights, generatorNonces))
-	plaintextPoint.Negate(plaintextPoint)
-	for i, nonce := range recipientNonces {
-		encoded = g.NewPoint().MultiplyBase(nonce).Append(encoded)
-		plaintextPoint.Add(plaintextPoint, p.keys[i].Multiply(nonce))
+	points := g.MultiplyBaseEach(append(slices.Clip(recipientNonces), computeInnerProduct(g, columnWeights, generatorNonces)))
+	plaintextPoint := sumSecretProducts(g, recipientNonces, p.keys)
+	plaintextPoint.Subtract(plaintextPoint, points[len(recipientNonces)])
+	return g.AppendPoints(nil, append(points[:len(recipientNonces)], sumSecretProducts(g, generatorNonces, getGenerators(g)), plaintextPoint))
+}
+
+// sumSecretProducts is Group.MultiplyMany in constant time.
+func sumSecretProducts(g group.Group, scalars []group.Scalar, points []group.Point) group.Point {
+	sum := g.NewPoint()
+	for _, product := range g.MultiplyEach(scalars, points) {
+		sum.Add(sum, product)
 	}
-	maskPoint := g.NewPoint()
-	for b, nonce := range generatorNonces {
-		maskPoint.Add(maskPoint, p.tables.generators[b].Multiply(nonce))
+	return sum
+}
+
+func multiplyOuter(g group.Group, scalars []group.Scalar, points []group.Point) (rows [][]group.Point) {
+	for _, point := range points {
+		rows = append(rows, multiplyEach(g.NewTable(point), scalars))
 	}
-	return plaintextPoint.Append(maskPoint.Append(encoded))
+	return rows
+}
+
+func multiplyEach(table group.Table, scalars []group.Scalar) (products []group.Point) {
+	for _, scalar := range scalars {
+		products = append(products, table.Multiply(scalar))
+	}
+	return products
+}
+
+func addMultiples(table *group.ShortTable, sums []group.Point, values []uint64, bitCount int) {
+	for i, sum := range sums {
+		table.AddMultiple(sum, values[i], bitCount)
+	}
 }

@@ -98,10 +98,7 @@ func (s *Statement) startTranscript() (*group.Transcript, error) {
 	if len(s.Commitments) == 0 {
 		return nil, fmt.Errorf("%w: no commitments", ErrInvalidStatement)
 	}
-	var commitments, indices, keys []byte
-	for _, commitment := range s.Commitments {
-		commitments = commitment.AppendPublic(commitments)
-	}
+	var indices []byte
 	for i, index := range s.Indices {
 		if index < 1 || index > 0xffff || slices.Contains(s.Indices[:i], index) {
 			return nil, fmt.Errorf("%w: index %d is repeated or outside 1 to 65535", ErrInvalidStatement, index)
@@ -110,9 +107,10 @@ func (s *Statement) startTranscript() (*group.Transcript, error) {
 			return nil, fmt.Errorf("%w: the key for index %d is the identity", ErrInvalidStatement, index)
 		}
 		indices = binary.BigEndian.AppendUint16(indices, uint16(index))
-		keys = s.Keys[i].AppendPublic(keys)
 	}
-	return group.NewTranscript(s.Group, transcriptDomain).Append(s.Label, commitments, indices, keys), nil
+	points := s.Group.AppendPublicPoints(nil, slices.Concat([]group.Point(s.Commitments), s.Keys))
+	commitmentsSize := len(s.Commitments) * s.Group.PointSize()
+	return group.NewTranscript(s.Group, transcriptDomain).Append(s.Label, points[:commitmentsSize], indices, points[commitmentsSize:]), nil
 }
 
 // rangeChallenges holds the bits e, one per chunk and repetition.

@@ -57,14 +57,14 @@ func decodeProof(g group.Group, transcript *group.Transcript, encoded []byte, re
 	}
 	p, pointSize := new(proof), g.PointSize()
 
-	points, err := decodeElements("ciphertext point", readSection(ChunkCount*(1+recipientCount)*pointSize), pointSize, g.DecodePoint)
+	points, err := decodePoints(g, "ciphertext point", readSection(ChunkCount*(1+recipientCount)*pointSize))
 	if err != nil {
 		return nil, err
 	}
 	rows := slices.Collect(slices.Chunk(points, ChunkCount))
 	p.ciphertext = Ciphertext{Randomizers: rows[0], Chunks: rows[1:]}
 
-	if p.maskCommitments, err = decodeElements("mask commitment", readSection(rowCount*pointSize), pointSize, g.DecodePoint); err != nil {
+	if p.maskCommitments, err = decodePoints(g, "mask commitment", readSection(rowCount*pointSize)); err != nil {
 		return nil, err
 	}
 	challenges := deriveRangeChallenges(transcript, recipientCount)
@@ -85,7 +85,7 @@ func decodeProof(g group.Group, transcript *group.Transcript, encoded []byte, re
 	}
 	p.weights = deriveCombination(g, transcript, challenges, recipientCount)
 
-	if points, err = decodeElements("nonce point", readSection((recipientCount+2)*pointSize), pointSize, g.DecodePoint); err != nil {
+	if points, err = decodePoints(g, "nonce point", readSection((recipientCount+2)*pointSize)); err != nil {
 		return nil, err
 	}
 	p.recipientNonces, p.maskNonce, p.plaintextNonce = points[:recipientCount], points[recipientCount], points[recipientCount+1]
@@ -98,6 +98,14 @@ func decodeProof(g group.Group, transcript *group.Transcript, encoded []byte, re
 	p.recipientResponses, p.generatorResponses = responses[:recipientCount], responses[recipientCount:]
 	p.equationWeights = transcript.ComputeWeights(recipientCount + 1)
 	return p, nil
+}
+
+func decodePoints(g group.Group, name string, section []byte) ([]group.Point, error) {
+	points, err := g.DecodePoints(section)
+	if err != nil {
+		return nil, fmt.Errorf("%s %d: %w", name, len(points), err)
+	}
+	return points, nil
 }
 
 func decodeElements[T any](name string, section []byte, size int, decode func([]byte) (T, error)) ([]T, error) {
