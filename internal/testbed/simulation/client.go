@@ -83,6 +83,7 @@ func (s *simulation) attemptRequest(r request) {
 func (s *simulation) finishRequest(r request, p *process) {
 	s.monitorReferee(p.node)
 	s.reportViolation(s.history.acknowledgeKey(p.getView(), r.owner, r.minGeneration))
+	s.onAcknowledgement.fireOnce(p.node)
 	s.readLedger()
 	s.clock.Schedule(s.drawDuration(2*minMessageDelay), s.readLedger)
 	if !s.drawBool(0.2) {
