@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"math"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/cluster"
@@ -125,7 +126,8 @@ func reportResources(output *report.Report, c *localcluster.Cluster, first, last
 		megabytes := float64(last.UsageByNode[node.Name].PeakRSSBytes) / 1e6
 		combineByRole(&output.CPUPerKey, node.Role, getCPUPerKey(node.Name), add)
 		combineByRole(&output.PeakRSS, node.Role, megabytes, add)
-		combineByRole(&output.PeakNodeRSS, node.Role, megabytes, func(a, b float64) float64 { return max(a, b) })
+		combineByRole(&output.PeakNodeRSS, node.Role, megabytes, math.Max)
+		combineByRole(&output.PrivateNodeRSS, node.Role, float64(last.UsageByNode[node.Name].PrivateRSSBytes)/1e6, math.Max)
 	}
 	output.TestbedCPUPerKey = getCPUPerKey(localcluster.TestbedName)
 	getIncrease := func(metric string) int { return int(last.MetricSums[metric] - first.MetricSums[metric]) }

@@ -43,8 +43,10 @@ type Report struct {
 	// TestbedCPUPerKey covers the testbed's own process, which includes the SDK and the proxies.
 	TestbedCPUPerKey float64 `json:"testbed_cpu_ms_per_key"`
 	// PeakRSS sums the peaks of the nodes, and PeakNodeRSS is the highest of them.
-	PeakRSS           ByRole   `json:"peak_rss_mb"`
-	PeakNodeRSS       ByRole   `json:"peak_node_rss_mb"`
+	PeakRSS     ByRole `json:"peak_rss_mb"`
+	PeakNodeRSS ByRole `json:"peak_node_rss_mb"`
+	// PrivateNodeRSS is the highest resident set at the end, without the shared pages of the executable.
+	PrivateNodeRSS    ByRole   `json:"private_node_rss_mb"`
 	LedgerBytesPerKey float64  `json:"ledger_bytes_per_key"`
 	RaftEntriesPerKey float64  `json:"raft_entries_per_key"`
 	Sessions          Sessions `json:"sessions"`

@@ -3,6 +3,7 @@ package usage
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -19,6 +20,9 @@ type Usage struct {
 	CPUTime time.Duration
 	// PeakRSSBytes is the largest resident set of any one of the processes.
 	PeakRSSBytes int64
+	// PrivateRSSBytes is the largest resident set at a process's last sample, without the pages of the
+	// executable, which all nodes of a machine share.
+	PrivateRSSBytes int64
 }
 
 // ReadProcess returns the usage of a process since its start.
@@ -29,15 +33,21 @@ func ReadProcess(pid int) (Usage, error) {
 	if err := unix.ClockGettime(int32(^pid<<3|schedulerClock), &cpuTime); err != nil {
 		return Usage{}, fmt.Errorf("read the CPU clock of process %d: %w", pid, err)
 	}
-	field, err := readStatusField(pid, "VmHWM")
+	peak, peakErr := readStatusBytes(pid, "VmHWM")
+	private, privateErr := readStatusBytes(pid, "RssAnon")
+	return Usage{CPUTime: time.Duration(cpuTime.Nano()), PeakRSSBytes: peak, PrivateRSSBytes: private}, errors.Join(peakErr, privateErr)
+}
+
+func readStatusBytes(pid int, name string) (int64, error) {
+	field, err := readStatusField(pid, name)
 	if err != nil {
-		return Usage{}, err
+		return 0, err
 	}
 	kibibytes, err := strconv.ParseInt(strings.TrimSuffix(field, " kB"), 10, 64)
 	if err != nil {
-		return Usage{}, fmt.Errorf("VmHWM of process %d: %w", pid, err)
+		return 0, fmt.Errorf("%s of process %d: %w", name, pid, err)
 	}
-	return Usage{CPUTime: time.Duration(cpuTime.Nano()), PeakRSSBytes: kibibytes << 10}, nil
+	return kibibytes << 10, nil
 }
 
 func readStatusField(pid int, name string) (string, error) {
@@ -119,7 +129,7 @@ func (m *Meter) GetUsageByNode() map[string]Usage {
 	totals := make(map[string]Usage)
 	for key, sample := range m.samples {
 		total := totals[key.node]
-		totals[key.node] = Usage{total.CPUTime + sample.CPUTime, max(total.PeakRSSBytes, sample.PeakRSSBytes)}
+		totals[key.node] = Usage{total.CPUTime + sample.CPUTime, max(total.PeakRSSBytes, sample.PeakRSSBytes), max(total.PrivateRSSBytes, sample.PrivateRSSBytes)}
 	}
 	return totals
 }
