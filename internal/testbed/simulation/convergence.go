@@ -67,7 +67,7 @@ func readLedgerRows(store kv.Reader) map[string][]byte {
 
 func (s *simulation) visitCurrentKeys(view *ledger.View, visit func(*ledger.Key) error) error {
 	for _, tenant := range s.genesis.Tenants {
-		for _, vault := range protocoltest.Require(view.ListVaults(tenant.Name, "", vaultCount)) {
+		for _, vault := range protocoltest.Require(view.ListVaults(tenant.Name, "", int(view.Counters.Keys))) {
 			if err := visit(protocoltest.Require(view.GetKey(vault.GetCurrentGeneration()))); err != nil {
 				return fmt.Errorf("generation %d of vault %v: %w", len(vault.Generations)-1, vault.Owner, err)
 			}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -125,4 +126,25 @@ func TestKeySurvivesPowerLossAtItsAcknowledgement(t *testing.T) {
 		}
 	})
 	s.requirePromises(t)
+}
+
+// The final checks verify that each key is the sum over its recorded dealers, and that all shares match it.
+func TestMemberThatCrashesAtEachStepIsCountedAtMostOnce(t *testing.T) {
+	s := newHonestSimulation(t)
+	for step := range 24 {
+		r := request{owner: ledger.Owner{Tenant: s.genesis.Tenants[0].Name, VaultID: fmt.Sprint("step-", step)}, curve: group.Ed25519}
+		start := time.Duration(3+step) * time.Second
+		s.pendingRequestCount++
+		s.clock.Schedule(start, func() { s.attemptRequest(r) })
+		s.clock.Schedule(start+time.Duration(step)*time.Millisecond, func() {
+			view := s.findLeader().process.getView()
+			if vault, err := view.FindVault(r.owner); err == nil {
+				member := protocoltest.Require(view.GetSession(vault.LastOpenIndex)).Members[0]
+				s.restartNode(s.operators[member.Operator], 700*time.Millisecond)
+			}
+		})
+	}
+	if result := s.requirePromises(t); result.Disputed == 0 || result.Keys < 24 {
+		t.Fatalf("result is %+v, expected at least 24 keys, some of them disputed", result)
+	}
 }
