@@ -25,13 +25,13 @@ groups:
         annotations:
           summary: The leader refuses to open sessions
           runbook: docs/runbooks.md#keyforgecannotissue
-      - alert: KeyforgeKeysStranded
-        expr: max(keyforge_referee_stranded_keys) > 0
+      - alert: KeyforgeKeysBelowThreshold
+        expr: max(keyforge_referee_keys_below_threshold) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} keys have fewer holders than the threshold"
-          runbook: docs/runbooks.md#keyforgekeysstranded
+          runbook: docs/runbooks.md#keyforgekeysbelowthreshold
       - alert: KeyforgeDiskLow
         expr: keyforge_referee_disk_low == 1
         for: 1m
@@ -90,10 +90,10 @@ groups:
         annotations:
           summary: Sessions end without a key
           runbook: docs/runbooks.md#keyforgesessionsaborted
-      - alert: KeyforgeKeysEndangered
-        expr: max(keyforge_referee_endangered_keys) > 0
+      - alert: KeyforgeKeysBelowMargin
+        expr: max(keyforge_referee_keys_below_margin) > 0
         for: 1h
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} keys stay below the repair margin"
-          runbook: docs/runbooks.md#keyforgekeysendangered
+          runbook: docs/runbooks.md#keyforgekeysbelowmargin

@@ -27,13 +27,14 @@ func (s *server) GetStatus(ctx context.Context, request *keyforgev1.GetStatusReq
 	for index, referee := range status.GetReferees() {
 		referee.Address, _ = s.getAPIAddress(index) // An unknown address stays empty.
 	}
-	exclusionCounts := make(map[string]uint64)
+	countsByName := make(map[string]*keyforgev1.OperatorStatus)
 	for _, operator := range status.GetOperators() {
-		exclusionCounts[operator.GetName()] = operator.GetExclusionCount()
+		countsByName[operator.GetName()] = operator
 	}
 	status.Operators = nil
 	for _, operator := range view.Registry.Operators {
-		entry := &keyforgev1.OperatorStatus{Name: operator.Name, FailureDomain: operator.FailureDomain, State: getOperatorState(operator), ExclusionCount: exclusionCounts[operator.Name]}
+		entry := &keyforgev1.OperatorStatus{Name: operator.Name, FailureDomain: operator.FailureDomain, State: getOperatorState(operator),
+			ExclusionCount: countsByName[operator.Name].GetExclusionCount(), LateDealingCount: countsByName[operator.Name].GetLateDealingCount()}
 		if epoch := operator.GetCurrentEpoch(); epoch != nil {
 			entry.Epoch = epoch.Keys.Epoch
 		}

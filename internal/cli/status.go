@@ -64,7 +64,7 @@ func formatStatus(status *keyforgev1.GetStatusResponse) string {
 		writeRow("", "%d %s: %s", len(namesByState[state]), statustext.FormatEnum(state), statustext.FormatNames(namesByState[state]))
 	}
 	if slowOperators := listSlowOperators(status.GetOperators()); len(slowOperators) > 0 {
-		writeRow("", "online but excluded from sessions: %s", statustext.FormatNames(slowOperators))
+		writeRow("", "slow in this term: %s", statustext.FormatNames(slowOperators))
 	}
 	for _, problem := range status.GetProblems() {
 		text.WriteString(formatProblem(problem))
@@ -72,13 +72,13 @@ func formatStatus(status *keyforgev1.GetStatusResponse) string {
 	return text.String()
 }
 
-// listSlowOperators returns the online operators that missed sessions, most often first.
+// listSlowOperators returns the online operators that dealt late or were excluded, most often first.
 func listSlowOperators(operators []*keyforgev1.OperatorStatus) (descriptions []string) {
 	for _, operator := range slices.SortedStableFunc(slices.Values(operators), func(first, second *keyforgev1.OperatorStatus) int {
-		return cmp.Compare(second.GetExclusionCount(), first.GetExclusionCount())
+		return cmp.Compare(second.GetLateDealingCount()+second.GetExclusionCount(), first.GetLateDealingCount()+first.GetExclusionCount())
 	}) {
-		if operator.GetExclusionCount() > 0 && operator.GetState() == keyforgev1.OperatorState_OPERATOR_STATE_ONLINE {
-			descriptions = append(descriptions, fmt.Sprintf("%s (%d)", operator.GetName(), operator.GetExclusionCount()))
+		if operator.GetLateDealingCount()+operator.GetExclusionCount() > 0 && operator.GetState() == keyforgev1.OperatorState_OPERATOR_STATE_ONLINE {
+			descriptions = append(descriptions, fmt.Sprintf("%s (%d late, %d excluded)", operator.GetName(), operator.GetLateDealingCount(), operator.GetExclusionCount()))
 		}
 	}
 	return descriptions

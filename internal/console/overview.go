@@ -33,7 +33,7 @@ type domain struct {
 	Operators []*keyforgev1.OperatorStatus
 	// UnavailableCount counts offline, lost and unregistered operators, and RetiredCount includes retiring ones.
 	OnlineCount, UnavailableCount, RetiredCount, EjectedCount int
-	ExclusionCount                                            uint64
+	LateDealingCount, ExclusionCount                          uint64
 }
 
 func (c *console) renderOverview(output io.Writer, request *http.Request) (err error) {
@@ -68,6 +68,7 @@ func listDomains(operators []*keyforgev1.OperatorStatus) []*domain {
 	for _, operator := range operators {
 		d := cmp.Or(domainByName[operator.GetFailureDomain()], &domain{Name: operator.GetFailureDomain()})
 		domainByName[d.Name], d.Operators = d, append(d.Operators, operator)
+		d.LateDealingCount += operator.GetLateDealingCount()
 		d.ExclusionCount += operator.GetExclusionCount()
 		switch operator.GetState() {
 		case keyforgev1.OperatorState_OPERATOR_STATE_ONLINE:

@@ -67,6 +67,8 @@ type ArbiterConfig struct {
 	// DelegateVerification, if set, calls done with another replica's result of BuildUnanimousRecord, or
 	// with nil, possibly before it returns. After nil, the arbiter verifies the certificate itself.
 	DelegateVerification func(session *protocol.Session, certificate *protocol.Certificate, done func(*protocol.KeyRecord))
+	// OnMissingDealings, if set, receives the dealers that a coordinator's dispute request omits. It is for diagnostics only.
+	OnMissingDealings func(session *protocol.Session, dealers protocol.IndexSet)
 	// Random must be unpredictable to operators.
 	Random io.Reader
 	Logger *slog.Logger

@@ -206,6 +206,15 @@ func (a *Arbiter) handleDisputeRequest(from signature.PublicKey, request *messag
 		return
 	}
 	source.hasDisputeRequest = true
+	if report := a.config.OnMissingDealings; report != nil && s.phase == PhaseCoordinated {
+		var missing protocol.IndexSet
+		for dealer := range s.GetAllIndices().All() {
+			if !slices.ContainsFunc(request.Dealings, func(dealing protocol.Dealing) bool { return dealing.Header.Dealer == dealer }) {
+				missing.Add(dealer)
+			}
+		}
+		report(s.Session, missing)
+	}
 	if s.dispute == nil {
 		s.dispute = newDispute(a, s)
 	}

@@ -97,8 +97,8 @@ func (n *Node) listMetrics() []metric {
 			metric{"referee_session_limit", "Adaptive limit on open sessions.", uint64(l.limiter.GetLimit())},
 			metric{"referee_queued_requests", "Requests that wait for admission.", uint64(l.queue.Count())},
 			metric{"referee_open_disputes", "Disputes that are running or queued.", uint64(statistics.ActiveDisputes + statistics.QueuedDisputes)},
-			metric{"referee_endangered_keys", "Keys below the repair margin that can be reshared.", report.RepairableCount},
-			metric{"referee_stranded_keys", "Keys with fewer holders than the threshold.", report.BelowThresholdCount})
+			metric{"referee_keys_below_margin", "Keys below the repair margin that can be reshared.", report.RepairableCount},
+			metric{"referee_keys_below_threshold", "Keys with fewer holders than the threshold.", report.BelowThresholdCount})
 	}
 	return metrics
 }

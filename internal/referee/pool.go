@@ -40,6 +40,7 @@ type operatorState struct {
 	latestVersion  protocol.Version
 	isRegistering  bool
 	exclusionCount uint64
+	lateDealings   lateDealings
 	possession     possessionState
 }
 

@@ -73,10 +73,19 @@ func (n *Node) GetStatus() *keyforgev1.GetStatusResponse {
 	statistics := l.arbiter.GetStatistics()
 	status.OpenSessionCount, status.QueuedRequestCount = uint32(len(l.sessions)), uint32(l.queue.Count())
 	status.DisputedSessionCount = uint32(statistics.ActiveDisputes + statistics.QueuedDisputes)
+	var slowNames []string
 	for _, operator := range l.pool.registry.Operators {
-		if count := l.pool.operators[operator.ID].exclusionCount; count > 0 {
-			status.Operators = append(status.Operators, &keyforgev1.OperatorStatus{Name: operator.Name, ExclusionCount: count})
+		state := l.pool.operators[operator.ID]
+		if state.exclusionCount+state.lateDealings.totalCount > 0 {
+			status.Operators = append(status.Operators, &keyforgev1.OperatorStatus{Name: operator.Name, ExclusionCount: state.exclusionCount, LateDealingCount: state.lateDealings.totalCount})
 		}
+		if state.lateDealings.isFrequent(l.loop.Now()) && operator.IsDrawable() && !isUnavailable(operator) {
+			slowNames = append(slowNames, operator.Name)
+		}
+	}
+	if len(slowNames) > 0 {
+		addProblem("ask them to check their CPU load and their links to the coordinators; being slow ejects nobody",
+			"%d online operators have repeatedly dealt too late, which causes disputes: %s", len(slowNames), formatNames(slowNames))
 	}
 	return status
 }
@@ -134,11 +143,13 @@ func (l *leader) describeSession(s *openSession) *keyforgev1.Session {
 		description.State = keyforgev1.SessionState_SESSION_STATE_DISPUTED
 		description.Problem.Description = fmt.Sprintf("session %s is in its complaint and justification rounds", s.ID)
 	}
-	if progress.MissingMembers.Count() > len(s.Members)-int(l.genesis.Threshold) {
-		var names []string
-		for index := range progress.MissingMembers.All() {
-			names = append(names, description.Members[index-1].GetOperator())
+	var names []string
+	for position, member := range description.GetMembers() {
+		if progress.MissingMembers.Contains(protocol.Index(position+1)) || member.GetState() == keyforgev1.MemberState_MEMBER_STATE_OFFLINE {
+			names = append(names, member.GetOperator())
 		}
+	}
+	if len(names) > len(s.Members)-int(l.genesis.Threshold) {
 		description.Reason = keyforgev1.Reason_REASON_TOO_FEW_OPERATORS
 		description.Problem = &keyforgev1.Problem{Remedy: "check those operators; the session is redrawn if they stay silent",
 			Description: fmt.Sprintf("session %s needs %d members, and %d have not answered: %s", s.ID, l.genesis.Threshold, len(names), formatNames(names))}

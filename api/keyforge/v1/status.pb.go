@@ -7,11 +7,12 @@
 package keyforgev1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -735,8 +736,10 @@ type OperatorStatus struct {
 	Epoch         uint32                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Sessions that closed without this operator in the qualified set, since the leader's election.
 	ExclusionCount uint64 `protobuf:"varint,5,opt,name=exclusion_count,json=exclusionCount,proto3" json:"exclusion_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Key generations that became disputes while their coordinator lacked this operator's dealing, since the leader's election.
+	LateDealingCount uint64 `protobuf:"varint,6,opt,name=late_dealing_count,json=lateDealingCount,proto3" json:"late_dealing_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OperatorStatus) Reset() {
@@ -800,6 +803,13 @@ func (x *OperatorStatus) GetEpoch() uint32 {
 func (x *OperatorStatus) GetExclusionCount() uint64 {
 	if x != nil {
 		return x.ExclusionCount
+	}
+	return 0
+}
+
+func (x *OperatorStatus) GetLateDealingCount() uint64 {
+	if x != nil {
+		return x.LateDealingCount
 	}
 	return 0
 }
@@ -1192,13 +1202,14 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
-	"\tconnected\x18\x03 \x01(\bR\tconnected\"\xbc\x01\n" +
+	"\tconnected\x18\x03 \x01(\bR\tconnected\"\xea\x01\n" +
 	"\x0eOperatorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0efailure_domain\x18\x02 \x01(\tR\rfailureDomain\x120\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x1a.keyforge.v1.OperatorStateR\x05state\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\rR\x05epoch\x12'\n" +
-	"\x0fexclusion_count\x18\x05 \x01(\x04R\x0eexclusionCount\"[\n" +
+	"\x0fexclusion_count\x18\x05 \x01(\x04R\x0eexclusionCount\x12,\n" +
+	"\x12late_dealing_count\x18\x06 \x01(\x04R\x10lateDealingCount\"[\n" +
 	"\fTenantStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

@@ -60,8 +60,8 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 	checkOutage(c.ListNodes(cluster.RoleCoordinator), requestKeys, "KeyforgeNodeDown", "KeyforgeDisputesFrequent")
 	checkOutage(referees[:3], nil, "KeyforgeNoLeader", "KeyforgeNodeNotReady")
 	// The pool has no spare operator, so repair cannot restore the margin.
-	checkOutage(operators[:6], nil, "KeyforgeOperatorsOffline", "KeyforgeKeysEndangered")
-	checkOutage(operators[:11], nil, "KeyforgeKeysStranded", "KeyforgeCannotIssue")
+	checkOutage(operators[:6], nil, "KeyforgeOperatorsOffline", "KeyforgeKeysBelowMargin")
+	checkOutage(operators[:11], nil, "KeyforgeKeysBelowThreshold", "KeyforgeCannotIssue")
 
 	// Sessions open before the leader notices that these members are paused.
 	var resumeFunctions []func() error
