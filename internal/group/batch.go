@@ -20,6 +20,10 @@ type BatchOperations interface {
 	MultiplyBaseEach(scalars []Scalar) []Point
 	// MultiplyEach returns scalars[i] times points[i].
 	MultiplyEach(scalars []Scalar, points []Point) []Point
+	// MultiplyOuter returns scalars[j] times points[i] at [i][j]. It suits ten or more scalars.
+	MultiplyOuter(scalars []Scalar, points []Point) [][]Point
+	// NewShortTable prepares p, which must not be the identity, for multipliers below 2^maxBits.
+	NewShortTable(p Point, maxBits int) ShortTable
 	// CombineRows returns, for each column, the sum of weights[i] * rows[i][column].
 	// There must be at least one row. The running time depends on weights.
 	CombineRows(weights []uint64, rows [][]Point) []Point
@@ -72,6 +76,22 @@ func (g sequentialGroup) MultiplyEach(scalars []Scalar, points []Point) []Point 
 		products[i] = g.NewPoint().Multiply(s, points[i])
 	}
 	return products
+}
+
+func multiplySequentially(table Table, scalars []Scalar) []Point {
+	products := make([]Point, len(scalars))
+	for i, s := range scalars {
+		products[i] = table.Multiply(s)
+	}
+	return products
+}
+
+func (g sequentialGroup) MultiplyOuter(scalars []Scalar, points []Point) [][]Point {
+	rows := make([][]Point, len(points))
+	for i, p := range points {
+		rows[i] = g.NewTable(p).MultiplyEach(scalars)
+	}
+	return rows
 }
 
 func (g sequentialGroup) CombineRows(weights []uint64, rows [][]Point) []Point {

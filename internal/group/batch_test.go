@@ -35,6 +35,30 @@ func TestBatchMultiplicationMatchesIndependentLibraries(t *testing.T) {
 	})
 }
 
+func TestTableProductsMatchIndependentLibraries(t *testing.T) {
+	checkPerGroup(t, func(t *rapid.T, g Group) {
+		points, logarithms := drawPoints(t, g, 2)
+		sums, scalars := drawPoints(t, g, drawBatchSize(t))
+		outer, products := g.MultiplyOuter(scalars, points), g.NewTable(points[0]).MultiplyEach(scalars)
+		for j, s := range scalars {
+			requireLogarithm(t, g, "Table.MultiplyEach", products[j], g.NewScalar().Multiply(s, logarithms[0]))
+			for i, logarithm := range logarithms {
+				requireLogarithm(t, g, "MultiplyOuter", outer[i][j], g.NewScalar().Multiply(s, logarithm))
+			}
+		}
+		if points[0].IsIdentity() {
+			return
+		}
+		bitCount := rapid.IntRange(1, 64).Draw(t, "bitCount")
+		values := rapid.SliceOfN(rapid.Uint64Max(1<<bitCount-1), len(sums), len(sums)).Draw(t, "values")
+		g.NewShortTable(points[0], 64).AddMultiples(sums, values, bitCount)
+		for i, value := range values {
+			expected := g.NewScalar().SetUint64(value)
+			requireLogarithm(t, g, "AddMultiples", sums[i], expected.Multiply(expected, logarithms[0]).Add(expected, scalars[i]))
+		}
+	})
+}
+
 func TestBatchEncodingMatchesSingleEncoding(t *testing.T) {
 	checkPerGroup(t, func(t *rapid.T, g Group) {
 		points, _ := drawPoints(t, g, drawBatchSize(t))

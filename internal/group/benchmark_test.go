@@ -30,7 +30,7 @@ func BenchmarkOperations(b *testing.B) {
 		s := NewTranscript(g, "benchmark").ComputeScalar()
 		p, result := g.NewPoint().MultiplyBase(s), g.NewPoint()
 		wire, public := p.Append(nil), p.AppendPublic(nil)
-		table, shortTable := g.NewTable(p), NewShortTable(g, p, 24)
+		table, shortTable := g.NewTable(p), g.NewShortTable(p, 48)
 		scalars, weights, indices := make([]Scalar, 31), make([]uint64, 31), make([]int, 31)
 		for i := range scalars {
 			scalars[i] = NewTranscript(g, "benchmark").Append([]byte{byte(i)}).ComputeScalar()
@@ -54,7 +54,7 @@ func BenchmarkOperations(b *testing.B) {
 			{"Multiply", func() { result.Multiply(s, p) }},
 			{"NewTable", func() { g.NewTable(p) }},
 			{"Table.Multiply", func() { table.Multiply(s) }},
-			{"AddMultiple24", func() { shortTable.AddMultiple(result, 0xabcdef, 24) }},
+			{"AddMultiples31", func() { shortTable.AddMultiples(points, weights, 48) }},
 			{"Append", func() { p.Append(nil) }},
 			{"DecodePoint", func() { _, _ = g.DecodePoint(wire) }},
 			{"DecodePublicPoint", func() { _, _ = g.DecodePublicPoint(public) }},

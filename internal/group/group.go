@@ -64,6 +64,8 @@ type BasicOperations interface {
 type Table interface {
 	// Multiply returns s times the point.
 	Multiply(s Scalar) Point
+	// MultiplyEach returns each scalar times the point.
+	MultiplyEach(scalars []Scalar) []Point
 }
 
 // Progression is an arithmetic progression of points, for discrete logarithm

@@ -132,10 +132,6 @@ func TestPointArithmeticMatchesIndependentLibraries(t *testing.T) {
 		product := g.NewScalar().Multiply(s, a)
 		requireLogarithm(t, g, "Table.Multiply", g.NewTable(p).Multiply(s), product)
 		requireLogarithm(t, g, "Multiply with aliasing", p.Multiply(s, p), product)
-
-		value := rapid.Uint64Max(1<<40-1).Draw(t, "value")
-		product.Multiply(product, g.NewScalar().SetUint64(value))
-		requireLogarithm(t, g, "AddMultiple", NewShortTable(g, p, 45).AddMultiple(q, value, 40), b.Add(b, product))
 	})
 }
 
@@ -159,7 +155,10 @@ func TestSecretProductsHaveNoTorsion(t *testing.T) {
 		g := rapid.SampledFrom([]Group{sequentialGroup{edwardsGroup{}}, Ed25519Group}).Draw(t, "group")
 		p, _ := drawPoint(t, g)
 		s := drawScalar(t, g)
-		short := NewShortTable(g, p, 8).AddMultiple(g.NewPoint(), uint64(rapid.Byte().Draw(t, "value")), 8)
+		short := g.NewPoint()
+		if !p.IsIdentity() {
+			g.NewShortTable(p, 8).AddMultiples([]Point{short}, []uint64{uint64(rapid.Byte().Draw(t, "value"))}, 8)
+		}
 		for i, product := range []Point{g.NewPoint().Multiply(s, p), g.NewTable(p).Multiply(s), short} {
 			var decoded curve.EdwardsPoint
 			if err := decoded.UnmarshalBinary(product.Append(nil)); err != nil || !decoded.IsTorsionFree() {

@@ -3,6 +3,7 @@ package group
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/fuller-keyforge/keyforge/internal/group/simd"
@@ -170,6 +171,19 @@ func (g *vectorGroup) MultiplyEach(scalars []Scalar, points []Point) []Point {
 	return products
 }
 
+// MultiplyOuter builds no tables: one costs as much as 25 products.
+func (g *vectorGroup) MultiplyOuter(scalars []Scalar, points []Point) [][]Point {
+	repeated := make([]Point, len(points)*len(scalars))
+	for i := range repeated {
+		repeated[i] = points[i/len(scalars)]
+	}
+	products, rows := g.MultiplyEach(slices.Repeat(scalars, len(points)), repeated), make([][]Point, len(points))
+	for i := range rows {
+		rows[i] = slices.Clip(products[i*len(scalars) : (i+1)*len(scalars)])
+	}
+	return rows
+}
+
 func (g *vectorGroup) CombineRows(weights []uint64, rows [][]Point) []Point {
 	requireEqualLengths(len(weights), len(rows))
 	sums, values := g.allocatePoints(len(rows[0]))
@@ -189,27 +203,4 @@ func requireEqualLengths(first, second int) {
 	if first != second {
 		panic(fmt.Sprintf("group: parallel slices have the lengths %d and %d", first, second))
 	}
-}
-
-type vectorTable struct {
-	group *vectorGroup
-	// multiples is nil for the identity.
-	multiples *simd.Table
-}
-
-func (g *vectorGroup) NewTable(p Point) Table { return g.newTable(p) }
-
-func (g *vectorGroup) newTable(p Point) vectorTable {
-	if p.IsIdentity() {
-		return vectorTable{group: g}
-	}
-	return vectorTable{g, g.curve.NewTable(g.getValue(p))}
-}
-
-func (t vectorTable) Multiply(s Scalar) Point {
-	g, product := t.group, t.group.NewPoint()
-	if t.multiples != nil {
-		t.multiples.MultiplyOne(g.getValue(product), &g.convertScalars(g.tableFactor, g.tableOffset, s)[0])
-	}
-	return product
 }

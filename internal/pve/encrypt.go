@@ -12,16 +12,16 @@ import (
 
 // proverTables holds the precomputed multiples of the fixed generators.
 type proverTables struct {
-	base     *group.ShortTable
-	columns  []*group.ShortTable
+	base     group.ShortTable
+	columns  []group.ShortTable
 	blinding group.Table
 }
 
 var getProverTables = cachePerGroup(func(g group.Group) *proverTables {
 	generators := getGenerators(g)
-	tables := &proverTables{base: group.NewShortTable(g, g.NewPoint().MultiplyBase(g.NewScalar().SetUint64(1)), chunkBits), blinding: g.NewTable(generators[columnCount])}
+	tables := &proverTables{base: g.NewShortTable(g.NewPoint().MultiplyBase(g.NewScalar().SetUint64(1)), chunkBits), blinding: g.NewTable(generators[columnCount])}
 	for _, generator := range generators[:columnCount] {
-		tables.columns = append(tables.columns, group.NewShortTable(g, generator, getRangeBits(MaxRecipientCount)))
+		tables.columns = append(tables.columns, g.NewShortTable(generator, getRangeBits(MaxRecipientCount)))
 	}
 	return tables
 })
@@ -43,7 +43,7 @@ func Encrypt(s *Statement, shares []group.Scalar, random io.Reader) ([]byte, err
 		for i := range chunks {
 			values = append(values, chunks[i][:]...)
 		}
-		addMultiples(p.tables.base, points, values, chunkBits)
+		p.tables.base.AddMultiples(points, values, chunkBits)
 	})
 	// Rejection sampling: an accepted response is uniform in [maxSum, 2^K)
 	// whatever the chunks are, and so is the number of attempts.
@@ -144,7 +144,7 @@ func (p *prover) drawMasks() *[repetitionCount]uint64 {
 // appendCiphertext appends R and C. addChunks adds each chunk times G to its point, in the order of C.
 func (p *prover) appendCiphertext(addChunks func(points []group.Point)) {
 	points := p.group.MultiplyBaseEach(p.randomness)
-	for _, row := range multiplyOuter(p.group, p.randomness, p.keys) {
+	for _, row := range p.group.MultiplyOuter(p.randomness, p.keys) {
 		points = append(points, row...)
 	}
 	addChunks(points[ChunkCount:])
@@ -154,13 +154,13 @@ func (p *prover) appendCiphertext(addChunks func(points []group.Point)) {
 
 func (p *prover) commitMasks(masks *[repetitionCount]uint64) *rangeAttempt {
 	attempt := &rangeAttempt{masks: masks, blindings: p.drawScalars(rowCount)}
-	commitments := multiplyEach(p.tables.blinding, attempt.blindings)
+	commitments := p.tables.blinding.MultiplyEach(attempt.blindings)
 	column := make([]uint64, rowCount)
 	for b, table := range p.tables.columns {
 		for a := range column {
 			column[a] = masks[a*columnCount+b]
 		}
-		addMultiples(table, commitments, column, p.rangeBits)
+		table.AddMultiples(commitments, column, p.rangeBits)
 	}
 	attempt.commitments = p.group.AppendPoints(nil, commitments)
 	attempt.transcript = p.transcript.Clone().Append(attempt.commitments)
@@ -234,24 +234,4 @@ func sumSecretProducts(g group.Group, scalars []group.Scalar, points []group.Poi
 		sum.Add(sum, product)
 	}
 	return sum
-}
-
-func multiplyOuter(g group.Group, scalars []group.Scalar, points []group.Point) (rows [][]group.Point) {
-	for _, point := range points {
-		rows = append(rows, multiplyEach(g.NewTable(point), scalars))
-	}
-	return rows
-}
-
-func multiplyEach(table group.Table, scalars []group.Scalar) (products []group.Point) {
-	for _, scalar := range scalars {
-		products = append(products, table.Multiply(scalar))
-	}
-	return products
-}
-
-func addMultiples(table *group.ShortTable, sums []group.Point, values []uint64, bitCount int) {
-	for i, sum := range sums {
-		table.AddMultiple(sum, values[i], bitCount)
-	}
 }

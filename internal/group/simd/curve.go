@@ -161,13 +161,18 @@ func (p *Point) SetIf(condition int, q *Point) {
 }
 
 // AddPoints stores p + q.
-func (c *Curve) AddPoints(sum, p, q *Point) {
+func (c *Curve) AddPoints(sum, p, q *Point) { c.AddEach([]*Point{sum}, []*Point{p}, []*Point{q}) }
+
+// AddEach stores left[i] + right[i].
+func (c *Curve) AddEach(sums, left, right []*Point) {
 	w := acquireWorkspace(2)
 	defer workspacePool.Put(w)
-	c.loadVector(&w.vectors[0], p)
-	c.loadVector(&w.vectors[1], q)
-	c.addVectors(w.temporaries, &w.vectors[0], &w.vectors[0], &w.vectors[1])
-	c.storeVector(&w.vectors[0], sum)
+	for position := range countVectors(len(sums)) {
+		c.loadVector(&w.vectors[0], getLanes(left, position)...)
+		c.loadVector(&w.vectors[1], getLanes(right, position)...)
+		c.addVectors(w.temporaries, &w.vectors[0], &w.vectors[0], &w.vectors[1])
+		c.storeVector(&w.vectors[0], getLanes(sums, position)...)
+	}
 }
 
 // NegatePoint stores -p.

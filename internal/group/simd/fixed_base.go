@@ -70,15 +70,21 @@ func (s *Scalar) getOddDigit(window int) (index uint8, sign laneMask) {
 	return (digit ^ -isNegative) & (tableEntryCount - 1), laneMask(isNegative)
 }
 
-// MultiplyEach stores the product for each scalar. A lane computes one product.
+// MultiplyEach stores the product for each scalar.
 func (t *Table) MultiplyEach(products []*Point, scalars []Scalar) {
+	t.SumWindows(products, &t.curve.identity, scalars, TableBits)
+}
+
+// SumWindows stores start + (2k - 2^b + 1) * P for each scalar k below 2^b, where b
+// is bitCount rounded up to whole windows. A lane computes one sum.
+func (t *Table) SumWindows(products []*Point, start *Point, scalars []Scalar, bitCount int) {
 	c, w := t.curve, acquireWorkspace(1+countVectors(len(scalars)))
 	defer workspacePool.Put(w)
 	addend, sums := &w.vectors[0], w.vectors[1:]
 	for position := range sums {
-		c.loadVector(&sums[position], &c.identity)
+		c.loadVector(&sums[position], start)
 	}
-	for window := range tableWindowCount {
+	for window := range (bitCount + tableWindowBits - 1) / tableWindowBits {
 		coordinates := t.getWindow(window)
 		for position := range sums {
 			var indices laneIndices
