@@ -68,6 +68,8 @@ type memberSession struct {
 	exchangeProofs protocol.ExchangeProofs
 	// seenHeaders holds the first header of each dealer, at position index-1. Its signature is verified only on a conflict.
 	seenHeaders []protocol.Header
+	// endorsed is the transcript that the member endorsed last, or nil.
+	endorsed *protocol.Transcript
 	// accepted lists the dealers whose dealings gave a valid share, and acceptedDigests their headers.
 	accepted        protocol.IndexSet
 	acceptedDigests *protocol.HeaderDigests
@@ -156,6 +158,7 @@ func (m *Member) answerProposal(from signature.PublicKey, id protocol.SessionID,
 		}
 		if transcript := check(s); transcript != nil {
 			if endorsement, err := s.receiver.EndorseTranscript(transcript); err == nil {
+				s.endorsed = transcript
 				m.config.Sender.Send(from, &message.Endorsement{SessionID: id, Signature: endorsement})
 				return
 			}
@@ -208,6 +211,14 @@ func (m *Member) checkDealing(s *memberSession, dealing *protocol.Dealing) *prot
 		m.reportEvidence(s, evidence)
 	}
 	return parsed
+}
+
+// ExpandOutcome returns nil unless the member still has the transcript that the outcome omits.
+func (m *Member) ExpandOutcome(abbreviated *protocol.AbbreviatedOutcome) *protocol.Outcome {
+	if s, found := m.sessions.Peek(abbreviated.SessionID); found && s.endorsed != nil {
+		return s.ExpandOutcome(abbreviated, s.endorsed)
+	}
+	return nil
 }
 
 // FindReceiver returns the receiver that took part in the session with this descriptor, or nil.

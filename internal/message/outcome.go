@@ -33,6 +33,8 @@ type OutcomeRequest struct {
 	After uint64
 	// PinnedSize is the size of the operator's latest checkpoint, or 0.
 	PinnedSize uint64
+	// AcceptsAbbreviated allows OutcomeBatch.Abbreviated.
+	AcceptsAbbreviated bool
 }
 
 // Transcode implements wire.Value.
@@ -40,6 +42,7 @@ func (m *OutcomeRequest) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.StreamID)
 	wire.Uint(c, &m.After)
 	wire.Uint(c, &m.PinnedSize)
+	c.Bool(&m.AcceptsAbbreviated)
 }
 
 // OutcomeBatch holds all of an operator's outcomes whose ledger index is above Request.After and at most Through.
@@ -50,6 +53,8 @@ type OutcomeBatch struct {
 	HasMore bool
 	// Outcomes holds encodings of protocol.Outcome in ledger order. A replica encodes each one once for all members.
 	Outcomes [][]byte
+	// Abbreviated holds the other outcomes. An operator that cannot expand one repeats the request without AcceptsAbbreviated.
+	Abbreviated []protocol.AbbreviatedOutcome
 	// Checkpoint is the encoding of a signed ledger checkpoint. It is empty in most batches:
 	// a stream carries one in its first batch, and then every few seconds if the ledger has grown.
 	Checkpoint []byte
@@ -63,6 +68,7 @@ func (m *OutcomeBatch) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.Through)
 	c.Bool(&m.HasMore)
 	wire.ListFunc(c, &m.Outcomes, MaxOutcomeBatchCount, func(outcome *[]byte, c *wire.Codec) { c.Bytes(outcome, maxOutcomeSize) })
+	wire.List(c, &m.Abbreviated, MaxOutcomeBatchCount)
 	c.Bytes(&m.Checkpoint, maxCheckpointSize)
 	c.Bytes(&m.ConsistencyProof, maxConsistencyProofSize)
 }

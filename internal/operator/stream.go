@@ -1,9 +1,12 @@
 package operator
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
@@ -47,6 +50,10 @@ type outcomeStream struct {
 	requestTime  time.Duration
 	isProcessing bool
 	isCaughtUp   bool
+	// needsFullOutcomes is set from an abbreviated outcome that the member cannot expand until the stream has caught up.
+	needsFullOutcomes bool
+	// hadLeader is whether a leader was known at requestTime. Without one, no replica responds.
+	hadLeader bool
 	// failureCount is the number of consecutive requests that timed out or whose batch was refused.
 	failureCount int
 	timer        eventloop.Timer
@@ -100,7 +107,7 @@ func (s *outcomeStream) sendRequest() {
 	s.request, s.isProcessing = nil, false
 	s.preferred = s.choosePreferredReplica()
 	start := s.replica
-	if n.link.IsConnected(s.preferred) && n.loop.Now() >= s.preferredRetryAt {
+	if s.failureCount == 0 && n.link.IsConnected(s.preferred) && n.loop.Now() >= s.preferredRetryAt {
 		start = s.preferred
 	}
 	replica, found := s.findReplica(start)
@@ -116,7 +123,8 @@ func (s *outcomeStream) sendRequest() {
 		s.replica, s.streamID, s.isVerified = replica, binary.BigEndian.Uint64(random[:])|1, false
 	}
 	position := n.shares.GetPosition()
-	s.request = &message.OutcomeRequest{StreamID: s.streamID, After: position.Cursor, PinnedSize: position.PinnedSize}
+	s.request = &message.OutcomeRequest{StreamID: s.streamID, After: position.Cursor, PinnedSize: position.PinnedSize, AcceptsAbbreviated: !s.needsFullOutcomes}
+	_, s.hadLeader = n.link.GetLeader()
 	s.requestTime = n.loop.Now()
 	n.options.Sender.Send(n.options.Genesis.Referees[replica].Key, s.request)
 	s.timer = n.loop.Schedule(pollTimeout, s.switchReplica)
@@ -124,7 +132,7 @@ func (s *outcomeStream) sendRequest() {
 
 func (s *outcomeStream) switchReplica() {
 	s.failureCount++
-	if s.replica == s.preferred {
+	if s.replica == s.preferred && s.hadLeader {
 		s.preferredRetryAt = s.node.loop.Now() + preferredRetryDelay
 	}
 	s.replica, s.streamID, s.isCaughtUp = (s.replica+1)%protocol.RefereeCount, 0, false
@@ -145,23 +153,28 @@ func (s *outcomeStream) handleBatch(replica int, batch *message.OutcomeBatch) {
 		return
 	}
 	s.isVerified, s.failureCount, s.refusals[replica] = true, 0, refusal{}
-	if len(batch.Outcomes) == 0 {
+	outcomes, err := s.listOutcomes(batch)
+	switch {
+	case errors.Is(err, errMissingTranscript) && request.AcceptsAbbreviated:
+		s.needsFullOutcomes, s.isCaughtUp = true, false
+		s.sendRequest()
+		return
+	case err != nil:
+		s.refuseBatch(err)
+		return
+	case len(outcomes) == 0:
 		s.commitBatch(batch, position, nil)
 		return
 	}
-	outcomes, receivers := make([]protocol.Outcome, len(batch.Outcomes)), make([]*protocol.Receiver, len(batch.Outcomes))
-	for index, encoded := range batch.Outcomes {
-		if err := wire.Decode(encoded, &outcomes[index]); err != nil {
-			s.refuseBatch(err)
-			return
-		}
-		receivers[index] = n.member.FindReceiver(&outcomes[index].Descriptor)
+	receivers := make([]*protocol.Receiver, len(outcomes))
+	for index, outcome := range outcomes {
+		receivers[index] = n.member.FindReceiver(&outcome.Descriptor)
 	}
 	derivations, epochs := make([]*derivation, len(outcomes)), n.epochs.set
 	s.isProcessing = true
 	n.loop.Offload(func() {
 		for index := range outcomes {
-			derivations[index] = deriveShare(&outcomes[index], receivers[index], n.signingKey, epochs)
+			derivations[index] = deriveShare(outcomes[index], receivers[index], n.signingKey, epochs)
 		}
 	}, func() {
 		if s.request == request {
@@ -169,6 +182,28 @@ func (s *outcomeStream) handleBatch(replica int, batch *message.OutcomeBatch) {
 			s.commitBatch(batch, position, derivations)
 		}
 	})
+}
+
+var errMissingTranscript = errors.New("an abbreviated outcome omits a transcript that the member does not have")
+
+// listOutcomes decodes and expands the batch's outcomes, and returns them in ledger order.
+func (s *outcomeStream) listOutcomes(batch *message.OutcomeBatch) (outcomes []*protocol.Outcome, err error) {
+	for _, encoded := range batch.Outcomes {
+		outcome := new(protocol.Outcome)
+		if err := wire.Decode(encoded, outcome); err != nil {
+			return nil, err
+		}
+		outcomes = append(outcomes, outcome)
+	}
+	for index := range batch.Abbreviated {
+		outcome := s.node.member.ExpandOutcome(&batch.Abbreviated[index])
+		if outcome == nil {
+			return nil, errMissingTranscript
+		}
+		outcomes = append(outcomes, outcome)
+	}
+	slices.SortFunc(outcomes, func(a, b *protocol.Outcome) int { return cmp.Compare(a.LedgerIndex, b.LedgerIndex) })
+	return outcomes, nil
 }
 
 func (s *outcomeStream) refuseBatch(cause error) {
@@ -212,6 +247,7 @@ func (s *outcomeStream) commitBatch(batch *message.OutcomeBatch, position shares
 		n.link.SendToLeader(&message.ShareConfirmation{Sessions: confirmed})
 	}
 	s.request, s.isCaughtUp = nil, !batch.HasMore
+	s.needsFullOutcomes = s.needsFullOutcomes && batch.HasMore
 	if delay := s.requestTime + minPollInterval - n.loop.Now(); delay > 0 && !batch.HasMore {
 		s.timer = n.loop.Schedule(delay, s.sendRequest)
 	} else {

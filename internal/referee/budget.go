@@ -33,6 +33,9 @@ var budgetRates = [budgetClassCount]budgetRate{
 	budgetConfirmation: {perSecond: 2000, burst: 10_000},
 }
 
+// removedQueryTokenCount is the cost of a query by an ejected or retired operator.
+const removedQueryTokenCount = 100
+
 // peerBudgets holds a peer's token bucket for each class that it has used.
 type peerBudgets [budgetClassCount]*rate.Limiter
 
@@ -70,6 +73,9 @@ func (n *Node) classifyMessage(peer signature.PublicKey, received message.Messag
 	case *message.EpochRegistration:
 		return budgetEpoch, 1
 	case *message.OutcomeQuery:
+		if operator := n.getView().Registry.FindOperatorByKey(peer); operator != nil && operator.IsRemoved() {
+			return budgetQuery, removedQueryTokenCount
+		}
 		return budgetQuery, 1
 	case *message.ShareConfirmation:
 		return budgetConfirmation, len(received.Sessions)

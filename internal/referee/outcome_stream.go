@@ -4,31 +4,27 @@ import (
 	"slices"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
-	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 const (
 	// minBatchInterval follows a batch with outcomes, so that a busy operator gets several per message and sync.
 	minBatchInterval   = 200 * time.Millisecond
 	checkpointInterval = 5 * time.Second
-	maxBatchBytes      = 1 << 20
-	// An operator's next batch, on any of its streams, waits batchPause plus outcomePause per outcome.
+	// An operator's next batch, on any of its streams, waits batchPause, plus outcomePause per outcome,
+	// plus scanPause per ledger entry that a scan has passed.
 	batchPause   = 5 * time.Millisecond
 	outcomePause = 200 * time.Microsecond
+	scanPause    = 5 * time.Microsecond
+	maxScanPause = 2 * ledger.MaxScanRowCount * scanPause
 	// maxStreamCount allows an operator to run more than once.
 	maxStreamCount = 4
 	// maxRecentCount bounds the closures that memory lists per operator. Older ones need a scan of the ledger.
 	maxRecentCount = 2 * message.MaxOutcomeBatchCount
-	// The cache of encoded outcomes covers several batch intervals at the peak rate.
-	outcomeCacheSize      = 1024
-	maxCachedOutcomeBytes = 64 << 10
 )
 
 // outcomeServer serves the operators' outcome streams, on every replica.
@@ -37,8 +33,7 @@ type outcomeServer struct {
 	// loadedSize is the ledger size at the last Load, or 0 while the replica has no state.
 	loadedSize  uint64
 	subscribers []*subscriber // By operator ID.
-	// encoded holds recent outcomes by close index. It is used outside the loop.
-	encoded *lru.Cache[uint64, []byte]
+	cache       outcomeCache
 }
 
 type subscriber struct {
@@ -54,6 +49,8 @@ type subscriber struct {
 
 type closureIndices struct {
 	openIndex, closeIndex uint64
+	// canAbbreviate is set for a unanimous session that is not a reshare: all its participants have endorsed the transcript.
+	canAbbreviate bool
 }
 
 type stream struct {
@@ -69,8 +66,7 @@ type stream struct {
 }
 
 func newOutcomeServer(n *Node) *outcomeServer {
-	encoded, _ := lru.New[uint64, []byte](outcomeCacheSize) // Fails only for a size below 1.
-	return &outcomeServer{Node: n, encoded: encoded}
+	return &outcomeServer{Node: n, cache: newOutcomeCache()}
 }
 
 // resetStreams drops all state after the ledger was replaced. Operators repeat their requests.
@@ -79,7 +75,7 @@ func (o *outcomeServer) resetStreams(loadedSize uint64) {
 		o.closeStreams(protocol.OperatorID(id))
 	}
 	o.subscribers, o.loadedSize = nil, loadedSize
-	o.encoded.Purge()
+	o.cache = newOutcomeCache()
 }
 
 func (o *outcomeServer) getSubscriber(id protocol.OperatorID) *subscriber {
@@ -147,7 +143,7 @@ func (sub *subscriber) addClosure(closure *ledger.Closure) {
 		sub.recentStart = sub.recent[maxRecentCount/2-1].closeIndex + 1
 		sub.recent = slices.Delete(sub.recent, 0, maxRecentCount/2)
 	}
-	sub.recent = append(sub.recent, closureIndices{closure.OpenIndex, closure.CloseIndex})
+	sub.recent = append(sub.recent, closureIndices{closure.OpenIndex, closure.CloseIndex, closure.State == ledger.SessionUnanimous && len(closure.PreviousMembers) == 0})
 }
 
 func (sub *subscriber) hasClosureAfter(index uint64) bool {
@@ -205,7 +201,7 @@ func (o *outcomeServer) answerRequest(sub *subscriber, s *stream) {
 
 func (o *outcomeServer) sendBatch(sub *subscriber, s *stream, request *message.OutcomeRequest) {
 	view, now := o.getView(), o.loop.Now()
-	read := &batchRead{view: view, cache: o.encoded, operator: sub.id, batch: &message.OutcomeBatch{Request: *request}, needsScan: sub.needsScan(request.After)}
+	read := &batchRead{view: view, cache: o.cache, operator: sub.id, batch: &message.OutcomeBatch{Request: *request}, needsScan: sub.needsScan(request.After)}
 	if start := slices.IndexFunc(sub.recent, func(c closureIndices) bool { return c.closeIndex > request.After }); start >= 0 && !read.needsScan {
 		read.closures = slices.Clone(sub.recent[start:])
 	}
@@ -215,92 +211,26 @@ func (o *outcomeServer) sendBatch(sub *subscriber, s *stream, request *message.O
 	s.isStarted = true
 	var err error
 	o.loop.Offload(func() { err = read.fillBatch() }, func() {
+		batch := read.batch
+		outcomeCount := len(batch.Outcomes) + len(batch.Abbreviated)
 		if err != nil {
 			o.stopOnError(err)
 		} else if slices.Contains(sub.streams, s) {
-			o.sendMessage(sub.key, read.batch)
-			o.counters.SentOutcomes += uint64(len(read.batch.Outcomes))
-			if len(read.batch.Outcomes) > 0 && !read.batch.HasMore {
+			o.sendMessage(sub.key, batch)
+			o.counters.SentOutcomes += uint64(outcomeCount)
+			if outcomeCount > 0 && !batch.HasMore {
 				s.nextBatchTime = now + minBatchInterval
 			}
 		}
-		o.finishRead(sub, len(read.batch.Outcomes))
+		pause := time.Duration(outcomeCount) * outcomePause
+		if read.needsScan && batch.Through > request.After {
+			pause += min(time.Duration(batch.Through-request.After)*scanPause, maxScanPause)
+		}
+		o.finishRead(sub, pause)
 	})
 }
 
-func (o *outcomeServer) finishRead(sub *subscriber, outcomeCount int) {
-	sub.isReading, sub.readyTime = false, o.loop.Now()+batchPause+time.Duration(outcomeCount)*outcomePause
+func (o *outcomeServer) finishRead(sub *subscriber, extraPause time.Duration) {
+	sub.isReading, sub.readyTime = false, o.loop.Now()+batchPause+extraPause
 	o.serveStreams(sub)
-}
-
-// batchRead is the part of answering a request that runs outside the loop.
-type batchRead struct {
-	view     *ledger.View
-	cache    *lru.Cache[uint64, []byte]
-	operator protocol.OperatorID
-	// closures lists all of the operator's closures after the request's position, unless needsScan is set.
-	closures  []closureIndices
-	needsScan bool
-	// checkpointKey is nil if the batch carries no checkpoint.
-	checkpointKey *signature.PrivateKey
-	batch         *message.OutcomeBatch
-}
-
-func (r *batchRead) fillBatch() error {
-	batch := r.batch
-	batch.Through = r.view.Size - 1
-	if r.needsScan {
-		page, err := r.view.ListOperatorClosures(r.operator, batch.Request.After+1, message.MaxOutcomeBatchCount)
-		if err != nil {
-			return err
-		}
-		for _, closure := range page.Closures {
-			r.closures = append(r.closures, closureIndices{closure.OpenIndex, closure.CloseIndex})
-		}
-		batch.Through = min(batch.Through, page.NextIndex-1)
-	}
-	byteCount := 0
-	for _, closure := range r.closures {
-		if len(batch.Outcomes) == message.MaxOutcomeBatchCount || byteCount >= maxBatchBytes {
-			batch.Through = closure.closeIndex - 1
-			break
-		}
-		encoded, err := r.encodeOutcome(closure)
-		if err != nil {
-			return err
-		}
-		batch.Outcomes, byteCount = append(batch.Outcomes, encoded), byteCount+len(encoded)
-	}
-	batch.HasMore = batch.Through < r.view.Size-1
-	if r.checkpointKey == nil {
-		return nil
-	}
-	return r.addCheckpoint()
-}
-
-func (r *batchRead) encodeOutcome(closure closureIndices) ([]byte, error) {
-	if encoded, found := r.cache.Get(closure.closeIndex); found {
-		return encoded, nil
-	}
-	outcome, err := r.view.GetOutcome(closure.openIndex)
-	if err != nil {
-		return nil, err
-	}
-	encoded := wire.Append(make([]byte, 0, 13<<10), outcome)
-	if !r.needsScan && len(encoded) <= maxCachedOutcomeBytes {
-		r.cache.Add(closure.closeIndex, encoded)
-	}
-	return encoded, nil
-}
-
-func (r *batchRead) addCheckpoint() error {
-	checkpoint, err := r.view.SignCheckpoint(r.checkpointKey)
-	if err != nil {
-		return err
-	}
-	r.batch.Checkpoint = wire.Encode(checkpoint)
-	if pinnedSize := r.batch.Request.PinnedSize; pinnedSize > 0 && pinnedSize <= r.view.Size {
-		r.batch.ConsistencyProof, err = r.view.ProveConsistency(pinnedSize)
-	}
-	return err
 }
