@@ -13,7 +13,7 @@ import (
 
 const (
 	// minBatchInterval follows a batch with outcomes, so that a busy operator gets several per message and sync.
-	minBatchInterval   = 200 * time.Millisecond
+	minBatchInterval   = 500 * time.Millisecond
 	checkpointInterval = 5 * time.Second
 	// An operator's next batch, on any of its streams, waits batchPause, plus outcomePause per outcome,
 	// plus scanPause per ledger entry that a scan has passed.
