@@ -10,6 +10,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"sync/atomic"
 
@@ -46,6 +47,15 @@ type Config struct {
 	SkipKeyVerification bool
 	// DialContext, if set, opens the network connections.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// Format implements fmt.Formatter. It omits Certificate, which holds the private key.
+func (c Config) Format(state fmt.State, _ rune) { fmt.Fprint(state, c.LogValue()) }
+
+// LogValue implements slog.LogValuer. It omits Certificate, which holds the private key.
+func (c Config) LogValue() slog.Value {
+	return slog.GroupValue(slog.Any("endpoints", c.Endpoints), slog.String("checkpoint_file", c.CheckpointFile),
+		slog.Int("key_cache_size", c.KeyCacheSize), slog.Bool("skip_key_verification", c.SkipKeyVerification))
 }
 
 // LoadProfile reads a profile, such as the client.toml that `keyforge dev` writes, and the files that it names.

@@ -44,7 +44,6 @@ var classByReason = map[keyforgev1.Reason]error{
 	keyforgev1.Reason_REASON_QUEUED:            ErrOverloaded,
 	keyforgev1.Reason_REASON_DISK_FULL:         ErrOverloaded,
 	keyforgev1.Reason_REASON_TOO_FEW_OPERATORS: ErrIncomplete,
-	keyforgev1.Reason_REASON_NO_COORDINATOR:    ErrIncomplete,
 	keyforgev1.Reason_REASON_IN_PROGRESS:       ErrIncomplete,
 	keyforgev1.Reason_REASON_LEDGER_BEHIND:     ErrLedgerDiverged,
 }

@@ -36,8 +36,13 @@ func (s *server) authenticateRequest(request *http.Request) (caller, error) {
 			return caller{}, newRefusal(keyforgev1.Reason_REASON_UNAUTHENTICATED, "header %s: %v", callerHeader, err)
 		}
 	}
-	if s.resolveCaller(&origin, s.Backend.GetView()) == nil {
-		return origin, nil
+	view := s.Backend.GetView()
+	if err := s.resolveCaller(&origin, view); err == nil || view.Registry.FindTenantByKey(origin.key) != nil {
+		return origin, err // A revocation is permanent.
+	}
+	if !s.unknownKeys.Allow() {
+		return caller{}, &Refusal{Reason: keyforgev1.Reason_REASON_OVERLOADED, RetryAfter: callerRetryDelay,
+			Message: "this replica does not know the client certificate, and receives too many such requests to check them all"}
 	}
 	// The tenant may have been added by a record that this replica has not applied yet.
 	if err := s.waitForReadBarrier(request.Context()); err != nil {

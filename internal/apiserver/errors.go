@@ -24,7 +24,6 @@ var codeByReason = map[keyforgev1.Reason]connect.Code{
 	keyforgev1.Reason_REASON_OVERLOADED:        connect.CodeResourceExhausted,
 	keyforgev1.Reason_REASON_QUEUED:            connect.CodeResourceExhausted,
 	keyforgev1.Reason_REASON_TOO_FEW_OPERATORS: connect.CodeUnavailable,
-	keyforgev1.Reason_REASON_NO_COORDINATOR:    connect.CodeUnavailable,
 	keyforgev1.Reason_REASON_IN_PROGRESS:       connect.CodeUnavailable,
 	keyforgev1.Reason_REASON_DISK_FULL:         connect.CodeResourceExhausted,
 	keyforgev1.Reason_REASON_LEDGER_BEHIND:     connect.CodeDataLoss,

@@ -30,7 +30,7 @@ func (s *server) ListVerdicts(ctx context.Context, request *keyforgev1.ListVerdi
 	if wait > maxVerdictWait {
 		return nil, newArgumentRefusal("wait_ms is %d, expected at most %d", request.GetWaitMs(), maxVerdictWait.Milliseconds())
 	}
-	// The wait is sliced, so that a replica that loses its quorum fails the next read and the caller moves on.
+	// The wait is sliced, so that a replica that loses its quorum fails the next read and the caller fails over.
 	for deadline := time.Now().Add(getResponseTimeout(ctx, wait)); ; {
 		view, proof, err := s.readLedger(ctx, request.GetPin())
 		if err != nil {

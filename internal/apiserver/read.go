@@ -47,6 +47,9 @@ func (s *server) readLedger(ctx context.Context, pin *keyforgev1.Pin) (*ledger.V
 	if err := s.resolveCaller(&origin, view); err != nil {
 		return nil, nil, err
 	}
+	if tenant := getCaller(ctx).tenant; tenant != "" && origin.tenant != tenant {
+		return nil, nil, newRefusal(keyforgev1.Reason_REASON_UNAUTHENTICATED, "the certificate of tenant %s is revoked", tenant)
+	}
 	proof, err := s.proveView(view, pin)
 	return view, proof, err
 }

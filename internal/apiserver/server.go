@@ -9,11 +9,14 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/net/netutil"
+	"golang.org/x/time/rate"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/apilink"
@@ -53,38 +56,46 @@ type server struct {
 	// checkpoint is that of the view that was last signed.
 	checkpoint   atomic.Pointer[signedView]
 	renderedKeys *lru.Cache[uint64, *keyforgev1.Key] // By ledger index.
+	memory       callerMemory
+	unknownKeys  *rate.Limiter
+	// handlers is read-locked by each running handler, and write-locked permanently when Serve returns.
+	handlers sync.RWMutex
 }
 
 // Serve answers requests on listener until ctx ends, and closes it.
 func Serve(ctx context.Context, listener net.Listener, options Options) (err error) {
 	s := &server{Options: options, vaultHashKey: options.Keys.DeriveVaultHashKey(), peers: peerLinks{linkByIndex: make(map[int]*apilink.Link)},
-		ownIndex: findParty(options.Genesis.Referees, options.Keys.SigningKey.Public())}
+		ownIndex: findParty(options.Genesis.Referees, options.Keys.SigningKey.Public()), unknownKeys: rate.NewLimiter(unknownKeyRate, unknownKeyRate)}
 	s.renderedKeys, _ = lru.New[uint64, *keyforgev1.Key](renderedKeyCount) // Fails only for a size below 1.
 	defer s.peers.closeLinks()
 	if s.identity, err = identity.NewWithRenewalInterval(options.Keys.SigningKey, time.Duration(options.Settings.CertificateRenewalInterval), options.Settings.APIHosts...); err != nil {
 		return errors.Join(err, listener.Close())
 	}
 	routes := http.NewServeMux()
-	routes.Handle(keyforgev1.NewKeyforgeServiceHandler(s, connect.WithInterceptors(errorInterceptor{s}), connect.WithReadMaxBytes(maxRequestSize),
-		connect.WithCodec(jsonCodec{"json"}), connect.WithCodec(jsonCodec{"json; charset=utf-8"}), connect.WithCompression("gzip", nil, nil)))
+	path, service := keyforgev1.NewKeyforgeServiceHandler(s, connect.WithInterceptors(errorInterceptor{s}), connect.WithReadMaxBytes(maxRequestSize),
+		connect.WithCodec(jsonCodec{"json"}), connect.WithCodec(jsonCodec{"json; charset=utf-8"}), connect.WithCompression("gzip", nil, nil))
+	routes.Handle(path, service)
+	routes.Handle(keyforgev1.KeyforgeServiceExportLedgerProcedure, extendWriteTimeout(service))
+	routes.Handle(keyforgev1.KeyforgeServiceBackUpRefereeProcedure, extendWriteTimeout(service))
 	routes.Handle(console.Path, s.newConsoleHandler())
 	httpServer := &http.Server{Handler: s.requireCaller(routes), TLSConfig: s.identity.NewServerConfig(), ReadHeaderTimeout: headerTimeout,
-		IdleTimeout: idleTimeout, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount},
+		WriteTimeout: writeTimeout, IdleTimeout: idleTimeout, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount},
 		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug), BaseContext: func(net.Listener) context.Context { return ctx }}
 	stopped := make(chan struct{})
 	context.AfterFunc(ctx, func() {
 		defer close(stopped)
-		// Handlers read the store, so they must end before the caller closes it. Their contexts are canceled.
 		shutdown, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 		defer cancel()
 		if httpServer.Shutdown(shutdown) != nil {
 			_ = httpServer.Close() // Only reports the listener, which Shutdown has closed.
 		}
 	})
-	if err := httpServer.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+	if err := httpServer.ServeTLS(netutil.LimitListener(listener, maxConnectionCount), "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve the API: %w", err)
 	}
 	<-stopped
+	// Handlers read the store, so they must end before the caller closes it. Their contexts are canceled.
+	s.handlers.Lock()
 	return nil
 }
 
@@ -110,18 +121,28 @@ func (s *server) getAPIAddress(index int) (string, error) {
 	return "", fmt.Errorf("%w (the configuration has no api_address of %s)", errNoLeader, name)
 }
 
-// requireCaller authenticates every request, and names the leader in every response.
+// requireCaller authenticates and limits every request, and names the leader in every response.
 func (s *server) requireCaller(next http.Handler) http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if !s.handlers.TryRLock() {
+			response.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		defer s.handlers.RUnlock()
 		if leader, isKnown := s.Backend.GetLeader(); isKnown {
 			response.Header().Set(apilink.LeaderHeader, strconv.Itoa(leader))
 		}
 		authenticated, err := s.authenticateRequest(request)
+		byteCount := estimateRequestBytes(request.URL.Path)
+		if err == nil {
+			err = s.memory.reserveBytes(authenticated.key, byteCount)
+		}
 		if err != nil {
-			_ = errorWriter.Write(response, request, s.encodeError(request.URL.Path, err)) // The client has gone.
+			_ = errorWriter.Write(response, request, s.encodeError(request.URL.Path, err)) // The client has disconnected.
 			return
 		}
+		defer s.memory.releaseBytes(authenticated.key, byteCount)
 		next.ServeHTTP(response, request.WithContext(context.WithValue(request.Context(), callerContextKey{}, authenticated)))
 	})
 }

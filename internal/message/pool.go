@@ -17,7 +17,8 @@ const (
 )
 
 const (
-	maxAddressSize   = 256
+	// MaxAddressSize limits a HOST:PORT address, in bytes.
+	MaxAddressSize   = 262
 	maxEndpointCount = 10_000
 )
 
@@ -39,11 +40,11 @@ type Endpoint struct {
 // Transcode implements wire.Value.
 func (e *Endpoint) Transcode(c *wire.Codec) {
 	c.Fixed(e.Key[:])
-	c.String(&e.Address, maxAddressSize)
+	c.String(&e.Address, MaxAddressSize)
 }
 
 // Directory lists the addresses that the ledger holds, which override a peer's configuration.
-// The leader sends it to a peer whose Heartbeat names a lower revision.
+// The leader sends it to a peer whose Heartbeat names another revision, which is a hash of the content.
 type Directory struct {
 	Revision  uint64
 	Endpoints []Endpoint

@@ -42,6 +42,7 @@ type operatorState struct {
 	exclusionCount uint64
 	lateDealings   lateDealings
 	possession     possessionState
+	damper         liveness.Damper
 }
 
 func newPoolMonitor(l *leader) *poolMonitor {
@@ -171,6 +172,9 @@ func (p *poolMonitor) updateAvailability() {
 			continue
 		}
 		if availability := p.computeAvailability(operator, version, lostBefore); availability != operator.Availability {
+			if operator.Availability == ledger.AvailabilityOnline {
+				p.operators[operator.ID].damper.RecordOffline(p.loop.Now())
+			}
 			transitions = append(transitions, ledger.Transition{Operator: operator.ID, Availability: availability})
 		}
 	}
@@ -188,7 +192,7 @@ func (p *poolMonitor) updateAvailability() {
 func (p *poolMonitor) computeAvailability(operator *ledger.Operator, version protocol.Version, lostBefore ledger.Timestamp) ledger.Availability {
 	state, link := p.operators[operator.ID], p.detector.GetState(operator.ID)
 	// An operator that lacks the cluster's protocol version takes part in no session, so draws must skip it.
-	isUsable := link == liveness.Online && state.latestVersion >= version
+	isUsable := link == liveness.Online && state.latestVersion >= version && state.damper.IsReturnAllowed(p.loop.Now())
 	isLost := operator.Availability == ledger.AvailabilityLost
 	switch {
 	case link == liveness.Unknown:

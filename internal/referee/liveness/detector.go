@@ -39,7 +39,7 @@ const (
 // Detector tracks the operators for one leader term.
 //
 // It measures silence on a clock that stops while the leader itself is not running, so a paused or
-// starved leader blames nobody. The timeout grows with the mean lateness of all heartbeats, which
+// starved leader marks no operator offline. The timeout grows with the mean lateness of all heartbeats, which
 // reflects a starved machine, and with the operator's own recent peak, which prevents flapping.
 type Detector struct {
 	operators []operatorState // By ID.
