@@ -125,11 +125,22 @@ func (n *Node) handleOutcomeResponse(response *message.OutcomeResponse) {
 	n.resolveOutcome(l.publicKey, response.Outcome, l.callback)
 }
 
+// matchesOutcome checks the share against the recorded commitments. The session ID does not identify a
+// sharing: a ledger that was restored from a stale backup repeats a lost reshare under the same one.
+func (s *Share) matchesOutcome(outcome *protocol.Outcome) bool {
+	session, err := protocol.NewSession(&outcome.Descriptor)
+	if err != nil || outcome.Record == nil || session.SessionID != s.SessionID || session.Curve != s.Curve {
+		return false
+	}
+	commitments, err := session.DecodeCommitments(&outcome.Record.Transcript)
+	return err == nil && commitments.VerifyShare(session.Group, int(s.Index), s.Value)
+}
+
 func (n *Node) resolveOutcome(publicKey []byte, outcome *protocol.Outcome, callback ShareCallback) {
 	stored := n.readShare(publicKey)
 	switch {
 	// A ledger that was restored from a backup can lack a key.
-	case stored != nil && (outcome == nil || outcome.Descriptor.SessionID == stored.SessionID):
+	case stored != nil && (outcome == nil || stored.matchesOutcome(outcome)):
 		callback(stored, nil)
 		return
 	case outcome == nil || outcome.Record == nil || !bytes.Equal(outcome.Record.PublicKey, publicKey):

@@ -120,6 +120,22 @@ func TestShareIsErasedOnlyAfterReshareCommits(t *testing.T) {
 	p.requireShares()
 }
 
+func TestExportIgnoresTheShareOfALostReshareWithTheSameSessionID(t *testing.T) {
+	f := newFixture(t)
+	issued := f.issueKeys(1)[0]
+	lost := f.commitUnanimous(f.cluster.NewReshare(issued.session, issued.record, 0))
+	p := f.startProcess(kv.NewMemory())
+	f.loop.Advance(time.Second)
+	p.requireShares(lost)
+
+	// A ledger that was restored from a stale backup repeats the reshare. The stream has not delivered it yet.
+	repeated := f.commitUnanimous(f.cluster.NewReshare(issued.session, issued.record, 0))
+	if repeated.session.SessionID != lost.session.SessionID {
+		t.Fatal("the two reshares have different session IDs")
+	}
+	f.requireValidShare(repeated, protocoltest.Require(p.exportShare(repeated)))
+}
+
 func TestExportWhileRefereeIsDown(t *testing.T) {
 	f := newFixture(t)
 	stored := f.issueKeys(1)[0]
