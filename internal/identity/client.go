@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"log/slog"
 
 	"github.com/fuller-keyforge/keyforge/internal/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
@@ -20,6 +21,14 @@ type ClientCredentials struct {
 	Key *signature.PrivateKey
 	// Certificate is self-signed by Key.
 	Certificate tls.Certificate
+}
+
+// Format implements fmt.Formatter. It omits the private key, which Certificate also holds.
+func (c ClientCredentials) Format(state fmt.State, _ rune) { fmt.Fprint(state, c.LogValue()) }
+
+// LogValue implements slog.LogValuer.
+func (ClientCredentials) LogValue() slog.Value {
+	return slog.StringValue("[redacted client credentials]")
 }
 
 // NewClientCredentials returns key with a self-signed certificate whose common name is name.

@@ -23,8 +23,6 @@ type Reader interface {
 	// Scan visits the keys in [start, end) in ascending order and returns the first
 	// error of visit. A nil bound is unbounded.
 	Scan(start, end []byte, visit Visitor) error
-	// ScanReverse is Scan in descending order.
-	ScanReverse(start, end []byte, visit Visitor) error
 }
 
 // Writer buffers mutations. It copies its arguments. Errors are reported by

@@ -44,11 +44,8 @@ func checkReader(t *rapid.T, reader kv.Reader, model map[string]string) {
 		}
 	}
 	limit := rapid.IntRange(1, 40).Draw(t, "limit")
-	for _, scan := range []func([]byte, []byte, kv.Visitor) error{reader.Scan, reader.ScanReverse} {
-		if actual := listPairs(t, scan, start, end, limit); !slices.Equal(actual, expected[:min(limit, len(expected))]) {
-			t.Fatalf("scan of [%q, %q) returned %q, expected a prefix of %q", start, end, actual, expected)
-		}
-		slices.Reverse(expected)
+	if actual := listPairs(t, reader.Scan, start, end, limit); !slices.Equal(actual, expected[:min(limit, len(expected))]) {
+		t.Fatalf("scan of [%q, %q) returned %q, expected a prefix of %q", start, end, actual, expected)
 	}
 }
 
@@ -157,12 +154,9 @@ func TestPebbleReopens(t *testing.T) {
 	if err := errors.Join(commitKey(store, "a", kv.Sync), store.Close()); err != nil {
 		t.Fatal(err)
 	}
-	reopened := openTestPebble(t, directory, pebblekv.Options{ReadOnly: true})
+	reopened := openTestPebble(t, directory, pebblekv.Options{})
 	if _, err := reopened.Get([]byte("a")); err != nil {
 		t.Error(err)
-	}
-	if commitKey(reopened, "b", kv.Sync) == nil {
-		t.Error("a read-only store accepted a write")
 	}
 }
 

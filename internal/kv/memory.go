@@ -120,12 +120,7 @@ func (r memoryReader) Get(key []byte) ([]byte, error) {
 }
 
 func (r memoryReader) Scan(start, end []byte, visit Visitor) error {
-	_, err := r().walk(start, end, false, visit)
-	return err
-}
-
-func (r memoryReader) ScanReverse(start, end []byte, visit Visitor) error {
-	_, err := r().walk(start, end, true, visit)
+	_, err := r().traverseRange(start, end, visit)
 	return err
 }
 

@@ -91,24 +91,20 @@ func (t *treap) join(above *treap) *treap {
 	}
 }
 
-func (t *treap) walk(start, end []byte, reverse bool, visit Visitor) (more bool, err error) {
+func (t *treap) traverseRange(start, end []byte, visit Visitor) (more bool, err error) {
 	switch {
 	case t == nil:
 		return true, nil
 	case t.key < string(start):
-		return t.right.walk(start, end, reverse, visit)
+		return t.right.traverseRange(start, end, visit)
 	case end != nil && t.key >= string(end):
-		return t.left.walk(start, end, reverse, visit)
+		return t.left.traverseRange(start, end, visit)
 	}
-	first, second := t.left, t.right
-	if reverse {
-		first, second = second, first
-	}
-	if more, err := first.walk(start, end, reverse, visit); !more || err != nil {
+	if more, err := t.left.traverseRange(start, end, visit); !more || err != nil {
 		return false, err
 	}
 	if more, err := visit([]byte(t.key), t.value); !more || err != nil {
 		return false, err
 	}
-	return second.walk(start, end, reverse, visit)
+	return t.right.traverseRange(start, end, visit)
 }

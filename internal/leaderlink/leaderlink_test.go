@@ -9,7 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-var first, second, stranger = signature.PublicKey{1}, signature.PublicKey{2}, signature.PublicKey{9}
+var first, second, unknownPeer = signature.PublicKey{1}, signature.PublicKey{2}, signature.PublicKey{9}
 
 type fixture struct {
 	*Link
@@ -44,7 +44,7 @@ func TestFollowsHighestTerm(t *testing.T) {
 	f.announceLeader(second, 2)
 	f.announceLeader(first, 1)
 	f.announceLeader(second, 2)
-	f.announceLeader(stranger, 3)
+	f.announceLeader(unknownPeer, 3)
 	f.loop.Advance(3 * message.HeartbeatInterval)
 	if !f.IsLeader(second) || f.leaderCount != 2 || len(f.heartbeats[first]) != 1 || len(f.heartbeats[second]) != 4 {
 		t.Fatalf("leader is %s after %d changes, with heartbeats %v", f.leader, f.leaderCount, f.heartbeats)

@@ -3,6 +3,7 @@ package message
 import (
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
@@ -16,11 +17,7 @@ const (
 	AnnouncementInterval = time.Second
 )
 
-const (
-	// MaxAddressSize limits a HOST:PORT address, in bytes.
-	MaxAddressSize   = 262
-	maxEndpointCount = 10_000
-)
+const maxEndpointCount = 10_000
 
 // LeaderAnnouncement tells a peer that the sender leads the referee. Peers follow the highest
 // term, and send a Heartbeat at once when it increases.
@@ -40,7 +37,7 @@ type Endpoint struct {
 // Transcode implements wire.Value.
 func (e *Endpoint) Transcode(c *wire.Codec) {
 	c.Fixed(e.Key[:])
-	c.String(&e.Address, MaxAddressSize)
+	c.String(&e.Address, ledger.MaxAddressSize)
 }
 
 // Directory lists the addresses that the ledger holds, which override a peer's configuration.

@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
+	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
 // SubmitAdminAction commits a *ledger.Admit or a *ledger.SignedAction, and passes its ledger index to
@@ -87,7 +88,7 @@ func (l *leader) checkVersionSupport(version protocol.Version) error {
 		}
 	}
 	if len(outdated) > 0 {
-		return newRefusal(keyforgev1.Reason_REASON_REJECTED, 0, "protocol version %d is not supported by %s; upgrade or retire them first", version, formatNames(outdated))
+		return newRefusal(keyforgev1.Reason_REASON_REJECTED, 0, "protocol version %d is not supported by %s; upgrade or retire them first", version, statustext.FormatNames(outdated))
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
 // arbiterLedger implements dkg.ArbiterLedger.
@@ -57,7 +58,7 @@ func (a arbiterLedger) ProposeAbort(session *protocol.Session, abort dkg.Abort, 
 	if abort.Reason == dkg.AbortTooFewDealers {
 		reason = fmt.Sprintf("fewer than %d dealers qualified in time", session.Threshold)
 		if missing := a.listMissingOperators(session.Descriptor, abort.MissingDealers, abort.MissingMembers); len(missing) > 0 {
-			reason += fmt.Sprintf("; %d operators did not respond: %s", len(missing), formatNames(missing))
+			reason += fmt.Sprintf("; %d operators did not respond: %s", len(missing), statustext.FormatNames(missing))
 		}
 	}
 	a.proposeRecord(newAbort(session.SessionID, reason, abort.Headers), done)

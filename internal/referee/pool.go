@@ -1,16 +1,12 @@
 package referee
 
 import (
-	"encoding/binary"
-	"errors"
-	"math"
-
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
-	"github.com/fuller-keyforge/keyforge/internal/wire"
+	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
 // settledPercent of the operators that the ledger shows online must reach a new leader before it opens sessions.
@@ -85,47 +81,6 @@ func (p *poolMonitor) handleRegistry(registry *ledger.Registry) {
 			p.sendMessage(coordinator.Key, p.coordinatorDirectory)
 		}
 	}
-}
-
-func newDirectory(genesis *protocol.Genesis, registry *ledger.Registry, includeOperators bool) *message.Directory {
-	directory := new(message.Directory)
-	for _, moved := range registry.Addresses {
-		for _, parties := range [...][]protocol.Party{genesis.Referees, genesis.Coordinators} {
-			for _, party := range parties {
-				if party.Name == moved.Node {
-					directory.Endpoints = append(directory.Endpoints, message.Endpoint{Key: party.Key, Address: moved.Address})
-				}
-			}
-		}
-	}
-	if includeOperators {
-		for _, operator := range registry.Operators {
-			if !operator.IsRemoved() {
-				directory.Operators = append(directory.Operators, operator.SigningKey)
-			}
-		}
-	}
-	digest := protocol.ComputeDigest("directory", wire.Encode(directory))
-	directory.Revision = binary.BigEndian.Uint64(digest[:]) | 1
-	return directory
-}
-
-var membershipByStatus = [...]message.Membership{
-	ledger.StatusActive:   message.MembershipActive,
-	ledger.StatusRetiring: message.MembershipRetiring,
-	ledger.StatusRetired:  message.MembershipRetired,
-	ledger.StatusEjected:  message.MembershipEjected,
-}
-
-func newRegistration(operator *ledger.Operator) message.Registration {
-	registration := message.Registration{Membership: membershipByStatus[operator.Status]}
-	if current := operator.GetCurrentEpoch(); current != nil {
-		registration.Epoch, registration.RetiredEpoch = current.Keys.Epoch, max(operator.Epochs[0].Keys.Epoch, 1)-1
-		copy(registration.ExchangeKey[:], current.Keys.Keys[0])
-	} else if operator.IsRemoved() {
-		registration.RetiredEpoch = math.MaxUint32
-	}
-	return registration
 }
 
 func (p *poolMonitor) handleOperatorHeartbeat(operator *ledger.Operator, heartbeat *message.Heartbeat) {
@@ -216,7 +171,7 @@ func (p *poolMonitor) logTransitions(transitions []ledger.Transition) {
 	}
 	for availability, names := range operators {
 		if len(names) > 0 {
-			p.logger.Info("availability changed", "availability", ledger.Availability(availability).String(), "operators", formatNames(names))
+			p.logger.Info("availability changed", "availability", ledger.Availability(availability).String(), "operators", statustext.FormatNames(names))
 		}
 	}
 }
@@ -234,21 +189,6 @@ func (p *poolMonitor) checkSettled() bool {
 	}
 	p.isSettled = !p.detector.IsInGrace() || reachableCount >= int(p.genesis.Threshold) && 100*reachableCount >= settledPercent*p.onlineCount
 	return p.isSettled
-}
-
-// registerEpoch verifies the keys outside the loop, so that invalid ones never reach the Raft log.
-func (p *poolMonitor) registerEpoch(operator *ledger.Operator, keys protocol.EpochKeys) {
-	state := p.operators[operator.ID]
-	if state.isRegistering {
-		return
-	}
-	state.isRegistering = true
-	p.checkAndPropose(p.newCommand(&ledger.RegisterEpoch{Operator: operator.ID, Keys: keys}), func(_ uint64, err error) {
-		state.isRegistering = false
-		if _, isRejection := errors.AsType[*ledger.Rejection](err); isRejection && !errors.Is(err, ledger.ErrAlreadyApplied) {
-			p.logger.Warn("refused an epoch", "operator", operator.Name, "epoch", keys.Epoch, "error", err)
-		}
-	})
 }
 
 func isEjected(registry *ledger.Registry, key signature.PublicKey) bool {

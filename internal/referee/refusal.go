@@ -3,13 +3,13 @@ package referee
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/apiserver"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
+	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
 // Delays that refusals ask clients to wait.
@@ -20,18 +20,8 @@ const (
 	diskRetryDelay        = 5 * time.Second
 )
 
-// maxListedNameCount is the most names in one message. It covers one more than the fault limit of 21 of 31.
-const maxListedNameCount = 12
-
 func newRefusal(reason keyforgev1.Reason, retryAfter time.Duration, format string, arguments ...any) *apiserver.Refusal {
 	return &apiserver.Refusal{Reason: reason, Message: fmt.Sprintf(format, arguments...), RetryAfter: retryAfter}
-}
-
-func formatNames(names []string) string {
-	if len(names) > maxListedNameCount {
-		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedNameCount], ", "), len(names)-maxListedNameCount)
-	}
-	return strings.Join(names, ", ")
 }
 
 // convertError translates an error of the replication layer or the ledger to what apiserver.Backend returns.
@@ -55,14 +45,14 @@ func (l *leader) checkAdmission() *apiserver.Refusal {
 	// One follower with a full disk stops by itself and costs only redundancy.
 	if names := l.listLowDiskReplicas(); l.isDiskLow || len(names) > 1 {
 		return newRefusal(keyforgev1.Reason_REASON_DISK_FULL, diskRetryDelay,
-			"free disk space on %s is below the watermark, and the rest is kept for verdicts; add disk space", formatNames(names))
+			"free disk space on %s is below the watermark, and the rest is kept for verdicts; add disk space", statustext.FormatNames(names))
 	}
 	if err := l.pool.registry.CheckPool(); err != nil {
 		return newRefusal(keyforgev1.Reason_REASON_TOO_FEW_OPERATORS, unavailableRetryDelay, "%v; start the admitted operators, or admit more", err)
 	}
 	if l.pool.checkSettled() && l.pool.onlineCount < int(l.genesis.Threshold) {
 		return newRefusal(keyforgev1.Reason_REASON_TOO_FEW_OPERATORS, unavailableRetryDelay, "%d operators are online, a session needs %d; unreachable: %s",
-			l.pool.onlineCount, l.genesis.Threshold, formatNames(l.pool.listUnavailableOperators()))
+			l.pool.onlineCount, l.genesis.Threshold, statustext.FormatNames(l.pool.listUnavailableOperators()))
 	}
 	return nil
 }

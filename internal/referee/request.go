@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
+	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
 const (
@@ -253,7 +254,7 @@ func (l *leader) checkDealers(vault *ledger.Vault) error {
 	unreachable := l.pool.listUnreachable(current.Members)
 	if dealerCount := len(current.Members) - len(unreachable); dealerCount < int(l.genesis.Threshold) {
 		return newRefusal(keyforgev1.Reason_REASON_TOO_FEW_OPERATORS, unavailableRetryDelay,
-			"%d holders of the key are reachable, a reshare needs %d; unreachable or removed: %s", dealerCount, l.genesis.Threshold, formatNames(unreachable))
+			"%d holders of the key are reachable, a reshare needs %d; unreachable or removed: %s", dealerCount, l.genesis.Threshold, statustext.FormatNames(unreachable))
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
+	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
 // abortRetryDelay separates attempts to abort a session that the arbiter does not run.
@@ -56,7 +57,7 @@ func (l *leader) startSession(opened *ledger.Session, isResumed bool) {
 	l.counters.PeakOpenSessions = max(l.counters.PeakOpenSessions, uint64(len(l.sessions)))
 	// A draw skips only a fifth of the pool, so it can yield a committee that is known to fail.
 	if unreachable := l.pool.listUnreachable(s.Members); len(s.Members)-len(unreachable) < int(l.genesis.Threshold) {
-		l.abortSession(s, fmt.Sprintf("%d of %d members are unreachable: %s", len(unreachable), len(s.Members), formatNames(unreachable)))
+		l.abortSession(s, fmt.Sprintf("%d of %d members are unreachable: %s", len(unreachable), len(s.Members), statustext.FormatNames(unreachable)))
 		return
 	}
 	view := l.getView()

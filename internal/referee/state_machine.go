@@ -44,11 +44,6 @@ func (s *ledgerStore) Scan(start, end []byte, visit kv.Visitor) error {
 	return s.runRead(func(reader kv.Reader) error { return reader.Scan(start, end, visit) })
 }
 
-// ScanReverse implements kv.Reader.
-func (s *ledgerStore) ScanReverse(start, end []byte, visit kv.Visitor) error {
-	return s.runRead(func(reader kv.Reader) error { return reader.ScanReverse(start, end, visit) })
-}
-
 // openLedger loads the stored state or, if the disk holds no complete one, the genesis state.
 // The registry can then authorize peers, but reads fail until the replica calls Load.
 func (n *Node) openLedger() (err error) {

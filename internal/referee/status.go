@@ -9,6 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
 // CheckReadiness returns the reason why the replica cannot serve, or nil.
@@ -50,16 +51,16 @@ func (n *Node) GetStatus() *keyforgev1.GetStatusResponse {
 	status.Referees, referees = n.listNodeStatuses(n.genesis.Referees)
 	status.Coordinators, coordinators = n.listNodeStatuses(n.genesis.Coordinators)
 	if len(referees) > 0 {
-		addProblem("start them or check the network; the referee needs 3 of 5", "replicas are unreachable: %s", formatNames(referees))
+		addProblem("start them or check the network; the referee needs 3 of 5", "replicas are unreachable: %s", statustext.FormatNames(referees))
 	}
 	if len(coordinators) > 0 {
-		addProblem("start them or check the network; without any, every session is a dispute", "coordinators are unreachable: %s", formatNames(coordinators))
+		addProblem("start them or check the network; without any, every session is a dispute", "coordinators are unreachable: %s", statustext.FormatNames(coordinators))
 	}
 	if l == nil {
 		return status
 	}
 	if names := l.listLowDiskReplicas(); len(names) > 0 && status.Ready {
-		addProblem("add disk space; no session opens once the leader or a second replica is affected", "free disk space on %s is below the watermark", formatNames(names))
+		addProblem("add disk space; no session opens once the leader or a second replica is affected", "free disk space on %s is below the watermark", statustext.FormatNames(names))
 	}
 	if report := l.repair.report; report != nil && report.BelowThresholdCount > 0 {
 		addProblem("bring lost operators back with their key files", "%d keys have fewer than %d holders and cannot be reshared", report.BelowThresholdCount, n.genesis.Threshold)
@@ -68,7 +69,7 @@ func (n *Node) GetStatus() *keyforgev1.GetStatusResponse {
 		addProblem("repair is running; admit operators if it does not progress", "%d keys have fewer than %d live holders", report.RepairableCount, n.settings.MinLiveHolders)
 	}
 	if offline := l.pool.listUnavailableOperators(); len(offline) > 0 {
-		addProblem("ask them to check `keyforge operator status`; being offline ejects nobody", "%d operators are offline: %s", len(offline), formatNames(offline))
+		addProblem("ask them to check `keyforge operator status`; being offline ejects nobody", "%d operators are offline: %s", len(offline), statustext.FormatNames(offline))
 	}
 	statistics := l.arbiter.GetStatistics()
 	status.OpenSessionCount, status.QueuedRequestCount = uint32(len(l.sessions)), uint32(l.queue.Count())
@@ -85,7 +86,7 @@ func (n *Node) GetStatus() *keyforgev1.GetStatusResponse {
 	}
 	if len(slowNames) > 0 {
 		addProblem("ask them to check their CPU load and their links to the coordinators; being slow ejects nobody",
-			"%d online operators have repeatedly dealt too late, which causes disputes: %s", len(slowNames), formatNames(slowNames))
+			"%d online operators have repeatedly dealt too late, which causes disputes: %s", len(slowNames), statustext.FormatNames(slowNames))
 	}
 	return status
 }
@@ -152,7 +153,7 @@ func (l *leader) describeSession(s *openSession) *keyforgev1.Session {
 	if len(names) > len(s.Members)-int(l.genesis.Threshold) {
 		description.Reason = keyforgev1.Reason_REASON_TOO_FEW_OPERATORS
 		description.Problem = &keyforgev1.Problem{Remedy: "check those operators; the session is redrawn if they stay silent",
-			Description: fmt.Sprintf("session %s needs %d members, and %d have not answered: %s", s.ID, l.genesis.Threshold, len(names), formatNames(names))}
+			Description: fmt.Sprintf("session %s needs %d members, and %d have not answered: %s", s.ID, l.genesis.Threshold, len(names), statustext.FormatNames(names))}
 	}
 	return description
 }

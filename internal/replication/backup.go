@@ -56,12 +56,6 @@ func WriteBackup(output io.Writer, snapshot kv.Reader, clusterID [32]byte) error
 	return chain.writeFrame(output, &pairList{})
 }
 
-// CheckBackup reads a whole backup and checks its cluster, hashes and completeness.
-func CheckBackup(input io.Reader, clusterID [32]byte) error {
-	_, err := readBackup(input, clusterID, func(pairList) error { return nil })
-	return err
-}
-
 // RestoreBackup fills empty storage from a backup. The replica starts with that state, but
 // counts as wiped until it has rejoined, so a stale backup cannot replace newer history.
 // After an error the storage holds no valid state.

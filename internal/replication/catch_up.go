@@ -39,10 +39,10 @@ func (n *Node) startCatchUp(next *catchUp) {
 func (n *Node) requestEntriesAfter(previous Position) {
 	c := n.catchUp
 	c.requestID, c.transfer = 0, nil
-	if n.log.covers(c.target) {
+	if n.log.coversPosition(c.target) {
 		n.log.initialized = true
 		n.log.raiseTerm(max(c.term, n.log.getLast().Term))
-		n.log.flush(n.startRaft)
+		n.log.flushWrites(n.startRaft)
 		return
 	}
 	c.requestID, c.previous, c.idleTicks = n.allocateRequestID(), previous, 0
@@ -51,9 +51,9 @@ func (n *Node) requestEntriesAfter(previous Position) {
 
 func (n *Node) sendCatchUpRequest() {
 	if c := n.catchUp; c.transfer != nil {
-		n.send(c.donor, &stateRequest{id: c.requestID, sequence: c.transfer.durableCount, retransmit: true})
+		n.sendMessage(c.donor, &stateRequest{id: c.requestID, sequence: c.transfer.durableCount, retransmit: true})
 	} else {
-		n.send(c.donor, &logRequest{id: c.requestID, previous: c.previous, target: c.target})
+		n.sendMessage(c.donor, &logRequest{id: c.requestID, previous: c.previous, target: c.target})
 	}
 }
 
@@ -65,7 +65,7 @@ func (n *Node) tickCatchUp() {
 	if c.idleTicks++; c.idleTicks%retransmitTicks != 0 && c.idleTicks < donorTimeoutTicks {
 		return
 	}
-	// A state transfer is expensive to repeat, so it outlasts an outage of its donor's link.
+	// A state transfer is expensive to repeat, so it resumes after an outage of its donor's link.
 	resumable := c.transfer != nil && c.transfer.durableCount > 0
 	if c.idleTicks >= donorTimeoutTicks || !resumable && !n.isReachable(c.donor) || c.transfer != nil && c.transfer.donorBoot != c.donor.boot {
 		n.replaceDonor()
@@ -108,12 +108,12 @@ func (n *Node) handleLogResponse(m *logResponse) {
 		}
 	case logMismatch:
 		if c.previous == n.applied {
-			n.fail(newDivergenceError(n.applied))
+			n.stopOnError(newDivergenceError(n.applied))
 		} else {
 			n.requestEntriesAfter(n.applied)
 		}
 	case logCompacted:
-		if n.log.contains(m.compacted) {
+		if n.log.containsPosition(m.compacted) {
 			n.requestEntriesAfter(m.compacted)
 		} else {
 			n.startTransfer()
@@ -124,37 +124,37 @@ func (n *Node) handleLogResponse(m *logResponse) {
 func (n *Node) storeEntries(entries []entry) {
 	c := n.catchUp
 	previous := c.previous
-	for len(entries) > 0 && n.log.contains(Position{Term: entries[0].term, Index: previous.Index + 1}) {
+	for len(entries) > 0 && n.log.containsPosition(Position{Term: entries[0].term, Index: previous.Index + 1}) {
 		previous, entries = n.log.getPosition(previous.Index+1), entries[1:]
 	}
 	if len(entries) > 0 {
 		if previous.Index < n.applied.Index {
-			n.fail(newDivergenceError(n.applied))
+			n.stopOnError(newDivergenceError(n.applied))
 			return
 		}
 		n.log.appendEntries(previous.Index+1, entries)
 		previous = n.log.getLast()
 	}
 	c.requestID = 0
-	n.log.flush(func() { n.requestEntriesAfter(previous) })
+	n.log.flushWrites(func() { n.requestEntriesAfter(previous) })
 }
 
 // handleLogRequest is the donor's side. A donor need not be running.
 func (n *Node) handleLogRequest(from *peer, m *logRequest) {
 	response := &logResponse{id: m.id, compacted: n.log.compacted}
 	switch {
-	case !n.log.covers(m.target):
+	case !n.log.coversPosition(m.target):
 		response.result = logTargetMissing
 	case m.previous.Index < n.log.compacted.Index:
 		response.result = logCompacted
-	case !n.log.contains(m.previous) || m.previous.Index >= m.target.Index:
+	case !n.log.containsPosition(m.previous) || m.previous.Index >= m.target.Index:
 		response.result = logMismatch
 	default:
 		var err error
 		if response.entries, err = n.log.readEntries(m.previous.Index+1, m.target.Index+1, n.config.Limits.ChunkBytes); err != nil {
-			n.fail(err)
+			n.stopOnError(err)
 			return
 		}
 	}
-	n.send(from, response)
+	n.sendMessage(from, response)
 }

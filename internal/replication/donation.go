@@ -83,7 +83,7 @@ func (n *Node) sendNextChunk(to *peer, d *donation) {
 			return
 		}
 		if err != nil {
-			n.fail(fmt.Errorf("read the state for %s: %w", n.getName(to.id), err))
+			n.stopOnError(fmt.Errorf("read the state for %s: %w", n.getName(to.id), err))
 			return
 		}
 		if chunk.final {

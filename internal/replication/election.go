@@ -19,8 +19,8 @@ const (
 // electionState replaces the election timer of the Raft library, whose randomness
 // cannot be seeded. Only a leader calls Tick; followers call ForgetLeader and Campaign.
 type electionState struct {
-	// heardTick is the time of the last message from the leader.
-	heardTick uint64
+	// lastLeaderMessageTick is the time of the last message from the leader.
+	lastLeaderMessageTick uint64
 	// campaignTick is the time of the next campaign while no leader is known.
 	campaignTick uint64
 	// scale multiplies the timeouts, and was last changed at scaleTick.
@@ -40,7 +40,7 @@ func (n *Node) tickElection() {
 		n.postponeCampaign()
 		n.raft.Tick()
 	case status.Lead != raft.None:
-		if n.tickCount > e.heardTick+e.scale*leaderTimeoutTicks {
+		if n.tickCount > e.lastLeaderMessageTick+e.scale*leaderTimeoutTicks {
 			e.suspect, e.suspectTick = ReplicaID(status.Lead), n.tickCount
 			n.forgetLeader(e.suspect)
 		}
@@ -72,7 +72,7 @@ func (n *Node) observeRaftMessage(from ReplicaID, m *raftMessage) {
 	}
 	status := n.raft.BasicStatus()
 	if ReplicaID(status.Lead) == from && m.term == status.GetTerm() {
-		e.heardTick = n.tickCount
+		e.lastLeaderMessageTick = n.tickCount
 	}
 	// n.log still holds the term and vote from before m. An election needs time to finish.
 	if status.GetVote() != raft.None && (status.GetTerm() != n.log.term || ReplicaID(status.GetVote()) != n.log.vote) ||

@@ -45,7 +45,7 @@ func TestEveryDamagedBackupIsRefused(t *testing.T) {
 			t.Fatalf("the damaged backup %x left a valid state", input)
 		}
 	}
-	if err := CheckBackup(bytes.NewReader(backup), [32]byte{2}); err == nil || !strings.Contains(err.Error(), "belongs to cluster") {
+	if err := checkBackup(bytes.NewReader(backup), [32]byte{2}); err == nil || !strings.Contains(err.Error(), "belongs to cluster") {
 		t.Fatalf("the backup of another cluster returned %v", err)
 	}
 }
@@ -53,10 +53,10 @@ func TestEveryDamagedBackupIsRefused(t *testing.T) {
 func FuzzRestoreBackup(f *testing.F) {
 	f.Add(newTestCluster(f, 1, Limits{}).takeBackup(1))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		checkErr := CheckBackup(bytes.NewReader(input), testClusterID)
+		checkErr := checkBackup(bytes.NewReader(input), testClusterID)
 		restoreErr := RestoreBackup(bytes.NewReader(input), newEmptyDisk().getStorage(), testClusterID)
 		if (checkErr == nil) != (restoreErr == nil) {
-			t.Fatalf("CheckBackup returned %v, but RestoreBackup returned %v", checkErr, restoreErr)
+			t.Fatalf("checkBackup returned %v, but RestoreBackup returned %v", checkErr, restoreErr)
 		}
 	})
 }
@@ -77,4 +77,9 @@ func FuzzDecodeMessage(f *testing.F) {
 			t.Fatalf("%x decodes and encodes to %x", input, e.encode())
 		}
 	})
+}
+
+func checkBackup(input *bytes.Reader, clusterID [32]byte) error {
+	_, err := readBackup(input, clusterID, func(pairList) error { return nil })
+	return err
 }

@@ -237,9 +237,9 @@ func (c *testCluster) updateDamage(r *testReplica) {
 	}
 }
 
-// partition blocks all links between the given replicas and the others.
-func (c *testCluster) partition(side ...ReplicaID) {
-	c.heal()
+// partitionNetwork blocks all links between the given replicas and the others.
+func (c *testCluster) partitionNetwork(side ...ReplicaID) {
+	c.removePartition()
 	var inside [ReplicaCount + 1]bool
 	for _, id := range side {
 		inside[id] = true
@@ -251,7 +251,7 @@ func (c *testCluster) partition(side ...ReplicaID) {
 	}
 }
 
-func (c *testCluster) heal() { c.blocked = [ReplicaCount + 1][ReplicaCount + 1]bool{} }
+func (c *testCluster) removePartition() { c.blocked = [ReplicaCount + 1][ReplicaCount + 1]bool{} }
 
 func (c *testCluster) sendMessage(from, to ReplicaID, message []byte) {
 	var e envelope
@@ -303,8 +303,8 @@ func (c *testCluster) checkLeadership(r *testReplica, l Leadership) {
 	c.leaders[l.Term] = l.Leader
 }
 
-// propose submits a new command. The result becomes true when it is acknowledged.
-func (c *testCluster) propose(id ReplicaID) *bool {
+// proposeCommand submits a new command. The result becomes true when it is acknowledged.
+func (c *testCluster) proposeCommand(id ReplicaID) *bool {
 	acknowledged := new(bool)
 	c.commandCount++
 	command := fmt.Sprintf("%d-%*s", c.commandCount, c.random.IntN(200), "")
@@ -323,8 +323,8 @@ func (c *testCluster) propose(id ReplicaID) *bool {
 	return acknowledged
 }
 
-// read requests a barrier and checks linearizability. The result becomes true when it succeeds.
-func (c *testCluster) read(id ReplicaID) *bool {
+// readState requests a barrier and checks linearizability. The result becomes true when it succeeds.
+func (c *testCluster) readState(id ReplicaID) *bool {
 	succeeded := new(bool)
 	r, expected := c.getReplica(id), c.acknowledgedCount
 	r.node.RequestReadBarrier(func(err error) {
@@ -378,7 +378,7 @@ func (c *testCluster) waitForLeader(candidates ...ReplicaID) ReplicaID {
 func (c *testCluster) commitCommands(leader ReplicaID, count int) {
 	c.t.Helper()
 	for range count {
-		acknowledged := c.propose(leader)
+		acknowledged := c.proposeCommand(leader)
 		c.waitUntil("a command is acknowledged", 5*time.Second, func() bool { return *acknowledged })
 	}
 }
@@ -401,11 +401,11 @@ func (c *testCluster) waitForConvergence(ids ...ReplicaID) {
 	}
 	retry("a command commits", func() {
 		if leader := c.findLeader(ids...); leader != 0 {
-			succeeded = c.propose(leader)
+			succeeded = c.proposeCommand(leader)
 		}
 	})
 	for _, id := range ids {
-		retry(fmt.Sprintf("replica %d serves a read", id), func() { succeeded = c.read(id) })
+		retry(fmt.Sprintf("replica %d serves a read", id), func() { succeeded = c.readState(id) })
 		c.checkStore(c.getReplica(id))
 	}
 }

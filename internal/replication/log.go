@@ -72,7 +72,7 @@ func (e *entry) Transcode(c *wire.Codec) {
 
 func (e *entry) getSize() uint64 { return uint64(len(e.data)) + entryOverheadBytes }
 
-// replicaLog is the Raft log. Changes are visible at once, and durable after flush.
+// replicaLog is the Raft log. Changes are visible at once, and durable after flushWrites.
 type replicaLog struct {
 	logMetadata
 	queue      *writeQueue
@@ -124,14 +124,14 @@ func (l *replicaLog) countSegmentsThrough(index uint64) int {
 
 func (l *replicaLog) getLast() Position { return l.getPosition(l.lastIndex) }
 
-func (l *replicaLog) contains(position Position) bool {
+func (l *replicaLog) containsPosition(position Position) bool {
 	return position.Index >= l.compacted.Index && position.Index <= l.lastIndex && l.getPosition(position.Index) == position
 }
 
-// covers reports whether the log and the state together hold every entry through
+// coversPosition reports whether the log and the state together hold every entry through
 // position that is or will be committed.
-func (l *replicaLog) covers(position Position) bool {
-	return position.Index < l.compacted.Index || l.contains(position)
+func (l *replicaLog) coversPosition(position Position) bool {
+	return position.Index < l.compacted.Index || l.containsPosition(position)
 }
 
 func (l *replicaLog) countBytes() (total uint64) {
@@ -191,7 +191,7 @@ func (l *replicaLog) appendEntries(firstIndex uint64, entries []entry) {
 	}
 	l.cache = append(l.cache, entries...)
 	changed := slices.Clone(l.segments[firstChanged:])
-	l.queue.add(func(writer kv.Writer) {
+	l.queue.addMutation(func(writer kv.Writer) {
 		for offset, e := range entries {
 			writer.Set(encodeLogKey(entryPrefix, firstIndex+uint64(offset)), e.data)
 		}
@@ -200,7 +200,7 @@ func (l *replicaLog) appendEntries(firstIndex uint64, entries []entry) {
 		}
 	})
 	l.unwrittenCount += len(entries)
-	l.flush(func() {
+	l.flushWrites(func() {
 		l.unwrittenCount -= len(entries)
 		for l.cacheBytes > chunksInCache*l.chunkBytes && len(l.cache) > l.unwrittenCount {
 			l.evictOldest()
@@ -226,22 +226,22 @@ func (l *replicaLog) truncateFrom(index uint64) {
 
 func (l *replicaLog) deleteRange(start, end uint64) {
 	if start < end {
-		l.queue.add(func(writer kv.Writer) {
+		l.queue.addMutation(func(writer kv.Writer) {
 			writer.DeleteRange(encodeLogKey(entryPrefix, start), encodeLogKey(entryPrefix, end))
 			writer.DeleteRange(encodeLogKey(segmentPrefix, start), encodeLogKey(segmentPrefix, end))
 		})
 	}
 }
 
-// reset empties the log and continues it after position.
-func (l *replicaLog) reset(position Position) {
+// resetEntries empties the log and continues it after position.
+func (l *replicaLog) resetEntries(position Position) {
 	l.truncateFrom(l.compacted.Index + 1)
 	l.compacted, l.lastIndex = position, position.Index
 }
 
-// compact drops the oldest segments, within limits. Entries after appliedIndex always
+// compactSegments drops the oldest segments, within limits. Entries after appliedIndex always
 // stay, and those after neededIndex stay unless the log exceeds limits.MaxLogBytes.
-func (l *replicaLog) compact(appliedIndex, neededIndex uint64, limits Limits) {
+func (l *replicaLog) compactSegments(appliedIndex, neededIndex uint64, limits Limits) {
 	start, total := l.compacted.Index+1, l.countBytes()
 	for len(l.segments) > 1 {
 		oldest, last := l.segments[0], l.segments[1].first.Index-1
@@ -256,7 +256,7 @@ func (l *replicaLog) compact(appliedIndex, neededIndex uint64, limits Limits) {
 		l.evictOldest()
 	}
 	l.deleteRange(start, l.compacted.Index+1)
-	l.flush(func() {})
+	l.flushWrites(func() {})
 }
 
 // raiseTerm moves to term, without a vote, unless the current term is at least as high.
@@ -266,12 +266,12 @@ func (l *replicaLog) raiseTerm(term uint64) {
 	}
 }
 
-// flush calls done once all changes so far are durable.
-func (l *replicaLog) flush(done func()) {
+// flushWrites calls done once all changes so far are durable.
+func (l *replicaLog) flushWrites(done func()) {
 	if l.logMetadata != l.queuedMetadata {
 		l.queuedMetadata = l.logMetadata
 		encoded := wire.Encode(&l.logMetadata)
-		l.queue.add(func(writer kv.Writer) { writer.Set(logMetadataKey, encoded) })
+		l.queue.addMutation(func(writer kv.Writer) { writer.Set(logMetadataKey, encoded) })
 	}
-	l.queue.flush(done)
+	l.queue.flushWrites(done)
 }

@@ -28,7 +28,7 @@ func checkModels(t *testing.T, models map[string]model) {
 	for name, m := range models {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			stateCount, counterexample := m.check()
+			stateCount, counterexample := m.checkModel()
 			t.Logf("%d states; counterexample: %s", stateCount, strings.Join(counterexample, "; "))
 			if (counterexample == nil) != (m.mutation == mutationNone) {
 				t.Fatal("expected a counterexample exactly if a clause of the rule is removed")
@@ -136,9 +136,9 @@ func (r *modelReplica) computeHash() (hash uint64) {
 	return hash
 }
 
-// check explores every reachable state depth first. It returns their number, and the
+// checkModel explores every reachable state depth first. It returns their number, and the
 // steps to the first violation, if there is one.
-func (m *model) check() (stateCount int, counterexample []string) {
+func (m *model) checkModel() (stateCount int, counterexample []string) {
 	seed, visited := maphash.MakeSeed(), map[uint64]struct{}{}
 	var explore modelVisitor
 	explore = func(s *modelState, action string, replica, peer int) {

@@ -92,8 +92,8 @@ func NewNode(config Config) (*Node, error) {
 
 func (n *Node) loadStorage() (err error) {
 	config := &n.config
-	n.stateWrites = &writeQueue{loop: config.Loop, store: config.Storage.State, onCommit: func() {}, onFailure: n.fail}
-	logWrites := &writeQueue{loop: config.Loop, store: config.Storage.Log, onCommit: n.advanceRaft, onFailure: n.fail}
+	n.stateWrites = &writeQueue{loop: config.Loop, store: config.Storage.State, onCommit: func() {}, onFailure: n.stopOnError}
+	logWrites := &writeQueue{loop: config.Loop, store: config.Storage.Log, onCommit: n.advanceRaft, onFailure: n.stopOnError}
 	if n.log, err = openLog(logWrites, config.ClusterID, config.Limits.ChunkBytes); err != nil {
 		return err
 	}
@@ -103,9 +103,9 @@ func (n *Node) loadStorage() (err error) {
 	if n.applied.Index < n.log.compacted.Index {
 		return fmt.Errorf("the state ends at entry %d, but the log starts after entry %d", n.applied.Index, n.log.compacted.Index)
 	}
-	if !n.log.contains(n.applied) {
+	if !n.log.containsPosition(n.applied) {
 		// The state comes from a backup, or from a transfer that was interrupted at its last step.
-		n.log.reset(n.applied)
+		n.log.resetEntries(n.applied)
 	}
 	return nil
 }
@@ -137,7 +137,7 @@ func (n *Node) Stop() {
 	}
 }
 
-func (n *Node) fail(err error) {
+func (n *Node) stopOnError(err error) {
 	if n.phase != phaseStopped {
 		n.Stop()
 		n.config.OnFailure(fmt.Errorf("replica %s stopped: %w", n.getName(n.config.ID), err))
@@ -147,7 +147,7 @@ func (n *Node) fail(err error) {
 func (n *Node) enterPhase(next phase) {
 	n.phase = next
 	for _, p := range n.peers {
-		n.announce(p)
+		n.sendAnnouncement(p)
 	}
 }
 
@@ -173,7 +173,7 @@ func (n *Node) HandleMessage(from ReplicaID, message []byte) {
 	case *raftMessage:
 		n.handleRaftMessage(p, m)
 	case *pollRequest:
-		n.send(p, n.describeLog(m.id))
+		n.sendMessage(p, n.describeLog(m.id))
 	case *pollResponse:
 		n.handlePollResponse(p, m)
 	case *logRequest:
@@ -187,7 +187,7 @@ func (n *Node) HandleMessage(from ReplicaID, message []byte) {
 	}
 }
 
-func (n *Node) send(to *peer, content body) {
+func (n *Node) sendMessage(to *peer, content body) {
 	e := envelope{senderBoot: n.boot, receiverBoot: to.boot, body: content}
 	n.config.Send(to.id, e.encode())
 }
@@ -196,7 +196,7 @@ func (n *Node) handleTick() {
 	n.tickTimer = n.config.Loop.Schedule(tickInterval, n.handleTick)
 	if n.tickCount++; n.tickCount%announcementTicks == 0 {
 		for _, p := range n.peers {
-			n.announce(p)
+			n.sendAnnouncement(p)
 			n.expireDonation(p)
 		}
 		n.retryRejoin()
@@ -222,7 +222,7 @@ func (n *Node) compactLog() {
 	for _, p := range n.peers {
 		neededIndex = min(neededIndex, p.appliedIndex)
 	}
-	n.log.compact(n.syncedIndex, neededIndex, n.config.Limits)
+	n.log.compactSegments(n.syncedIndex, neededIndex, n.config.Limits)
 	if index := n.applied.Index; index > n.syncedIndex && !n.stateWrites.busy {
 		n.stateWrites.requestSync(func() { n.syncedIndex = index })
 	}

@@ -26,7 +26,7 @@ func startCluster(t *testing.T, seed uint64, limits Limits) (*testCluster, []Rep
 
 func (c *testCluster) requireWaiting(id ReplicaID, expected string) {
 	c.t.Helper()
-	succeeded := c.read(id)
+	succeeded := c.readState(id)
 	c.clock.Advance(5 * time.Second)
 	if status := c.getReplica(id).node.GetStatus(); *succeeded || !strings.Contains(status.WaitingFor, expected) {
 		c.t.Fatalf("replica %d has status %+v and read result %v, expected it to wait for %q", id, status, *succeeded, expected)
@@ -71,7 +71,7 @@ func TestStarvedReplicasStopElecting(t *testing.T) {
 	for c.clock.Now() < 5*time.Minute {
 		for _, r := range c.replicas {
 			if r.pausedUntil <= c.clock.Now() {
-				c.propose(r.id)
+				c.proposeCommand(r.id)
 				if c.random.IntN(10) == 0 {
 					r.pausedUntil = c.clock.Now() + c.drawDuration(1500*time.Millisecond)
 				}
@@ -88,9 +88,9 @@ func TestStarvedReplicasStopElecting(t *testing.T) {
 func TestIsolatedFollowerDoesNotDisturbLeader(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	before := c.getReplica(ids[0]).node.GetStatus().Leadership
-	c.partition(ids[1])
+	c.partitionNetwork(ids[1])
 	c.requireWaiting(ids[1], "waiting for a leader")
-	c.heal()
+	c.removePartition()
 	c.waitForConvergence(ids...)
 	if after := c.getReplica(ids[0]).node.GetStatus().Leadership; after != before {
 		t.Fatalf("leadership changed from %+v to %+v", before, after)
@@ -99,7 +99,7 @@ func TestIsolatedFollowerDoesNotDisturbLeader(t *testing.T) {
 
 func TestIsolatedLeaderFailsProposalsAndReads(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
-	c.partition(ids[0], ids[1])
+	c.partitionNetwork(ids[0], ids[1])
 	node := c.getReplica(ids[0]).node
 	var proposalErr, readErr error
 	if err := node.Propose([]byte("lost"), func(_ any, err error) { proposalErr = err }); err != nil {
@@ -142,7 +142,7 @@ func TestConcurrentReadsShareOneRequest(t *testing.T) {
 	}
 	var last *bool
 	for range 1000 {
-		last = c.read(ids[1])
+		last = c.readState(ids[1])
 	}
 	c.waitUntil("the reads succeed", time.Second, func() bool { return *last })
 	if requestCount != 1 {
@@ -190,11 +190,11 @@ func TestLogIsBoundedAndKeptForAbsentReplica(t *testing.T) {
 
 func TestLaggingFollowerCopiesStateWithoutQuorum(t *testing.T) {
 	c, ids := startCluster(t, 1, smallLimits)
-	c.partition(ids[1])
+	c.partitionNetwork(ids[1])
 	c.commitCommands(ids[0], 300)
 	c.clock.Advance(time.Second)
 	c.crashReplicas(ids[3], ids[4])
-	c.heal()
+	c.removePartition()
 	c.waitForConvergence(ids[:3]...)
 	if count := c.getReplica(ids[1]).machine.loadCount; count != 2 {
 		t.Fatalf("the follower loaded its state %d times, expected 2", count)
@@ -288,7 +288,7 @@ func TestDamagedStorageIsRefused(t *testing.T) {
 
 func TestMissingLogEntryStopsLeader(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{ChunkBytes: 64})
-	c.partition(ids[1])
+	c.partitionNetwork(ids[1])
 	c.commitCommands(ids[0], 50)
 	leader := c.getReplica(ids[0])
 	batch := leader.disk.log.NewBatch()
@@ -296,7 +296,7 @@ func TestMissingLogEntryStopsLeader(t *testing.T) {
 	if err := batch.Commit(kv.Sync); err != nil {
 		t.Fatal(err)
 	}
-	c.heal()
+	c.removePartition()
 	c.waitForConvergence(ids[1:]...)
 	if leader.failure == nil || !strings.Contains(leader.failure.Error(), "is missing from the disk") {
 		t.Fatalf("the leader reported %v", leader.failure)

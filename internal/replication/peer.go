@@ -66,7 +66,7 @@ func (n *Node) countRunningPeers() (count int) {
 // HandleConnect reports a new link to a peer. It is an optional hint that speeds up a rejoin.
 func (n *Node) HandleConnect(id ReplicaID) {
 	if p := n.getPeer(id); p != nil && n.phase != phaseStopped {
-		n.announce(p)
+		n.sendAnnouncement(p)
 	}
 }
 
@@ -89,15 +89,15 @@ func (n *Node) markUnreachable(p *peer) {
 	}
 }
 
-func (n *Node) announce(p *peer) {
-	n.send(p, &announcement{challenge: p.challenge, echo: p.echo, phase: n.phase, appliedIndex: n.applied.Index, grant: p.grant})
+func (n *Node) sendAnnouncement(p *peer) {
+	n.sendMessage(p, &announcement{challenge: p.challenge, echo: p.echo, phase: n.phase, appliedIndex: n.applied.Index, grant: p.grant})
 }
 
 func (n *Node) handleAnnouncement(p *peer, e *envelope, m *announcement) {
 	addressed := e.receiverBoot == n.boot
 	if m.superseded {
 		if addressed {
-			n.fail(fmt.Errorf("%s has seen a second process with this replica's key; run exactly one", n.getName(p.id)))
+			n.stopOnError(fmt.Errorf("%s has seen a second process with this replica's key; run exactly one", n.getName(p.id)))
 		}
 		return
 	}
@@ -112,7 +112,7 @@ func (n *Node) handleAnnouncement(p *peer, e *envelope, m *announcement) {
 		n.confirmBoot(p, e.senderBoot)
 	}
 	if !known || !addressed {
-		n.announce(p)
+		n.sendAnnouncement(p)
 	}
 	if e.senderBoot != p.boot || !addressed {
 		return

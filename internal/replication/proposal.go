@@ -89,13 +89,13 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) {
 		position = Position{Term: e.GetTerm(), Index: e.GetIndex()}
 		var err error
 		if results[offset], err = n.applyEntry(batch, position, e.GetData()); err != nil {
-			n.fail(fmt.Errorf("apply log entry %d: %w", position.Index, err))
+			n.stopOnError(fmt.Errorf("apply log entry %d: %w", position.Index, err))
 			return
 		}
 	}
 	writeStateMarker(batch, n.config.ClusterID, position)
 	if err := batch.Commit(kv.NoSync); err != nil {
-		n.fail(fmt.Errorf("write the state to disk: %w", err))
+		n.stopOnError(fmt.Errorf("write the state to disk: %w", err))
 		return
 	}
 	n.applied = position

@@ -39,7 +39,7 @@ func (n *Node) startRaft() {
 		Logger:                    raftLogger{n.config.Logger},
 	})
 	if err != nil {
-		n.fail(fmt.Errorf("start Raft: %w", err))
+		n.stopOnError(fmt.Errorf("start Raft: %w", err))
 		return
 	}
 	n.config.Logger.Info("replica is running", "term", n.log.term, "applied_index", n.applied.Index, "last_index", n.log.lastIndex)
@@ -54,7 +54,7 @@ func (n *Node) handleRaftMessage(from *peer, m *raftMessage) {
 	if n.phase != phaseRunning {
 		return
 	}
-	if m.getType() == raftpb.MsgSnap && !n.log.covers(m.position) {
+	if m.getType() == raftpb.MsgSnap && !n.log.coversPosition(m.position) {
 		// The replica has not restarted, so it needs no rejoin: the other two members of
 		// the leader's quorum may be down.
 		n.raft = nil
@@ -110,7 +110,7 @@ func (n *Node) recoverStorageFailure() {
 	switch cause := recover().(type) {
 	case nil:
 	case storageFailure:
-		n.fail(fmt.Errorf("read the log: %w", cause.err))
+		n.stopOnError(fmt.Errorf("read the log: %w", cause.err))
 	default:
 		panic(cause)
 	}
@@ -130,7 +130,7 @@ func (n *Node) processReady(ready raft.Ready, mayContinue bool) {
 	for _, m := range ready.Messages {
 		switch m.GetTo() {
 		case raft.LocalAppendThread:
-			n.log.flush(func() { n.deliverMessages(node, m.GetResponses()...) })
+			n.log.flushWrites(func() { n.deliverMessages(node, m.GetResponses()...) })
 		case raft.LocalApplyThread:
 			committed = m
 		default:
@@ -171,7 +171,7 @@ func (n *Node) deliverMessages(node *raft.RawNode, messages ...*raftpb.Message) 
 			p.unsentHeartbeat = m
 			continue
 		}
-		n.send(p, convertFromRaftMessage(m))
+		n.sendMessage(p, convertFromRaftMessage(m))
 		if m.GetType() == raftpb.MsgSnap {
 			// The follower catches up outside Raft. The leader resumes probing it.
 			node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
@@ -189,7 +189,7 @@ func (n *Node) sendHeartbeats() {
 		if p.unsentHeartbeat == nil {
 			continue
 		}
-		n.send(p, convertFromRaftMessage(p.unsentHeartbeat))
+		n.sendMessage(p, convertFromRaftMessage(p.unsentHeartbeat))
 		if p.unsentHeartbeat = nil; n.heartbeatTimer == nil {
 			n.heartbeatTimer = n.config.Loop.Schedule(minHeartbeatInterval, func() {
 				n.heartbeatTimer = nil

@@ -42,7 +42,7 @@ func runFaultSchedule(t *testing.T, seed uint64) *testCluster {
 			s.injectFault()
 		}
 	}
-	s.heal()
+	s.removePartition()
 	s.lossRate, s.lateRate = 0, 0
 	for _, r := range s.replicas {
 		r.disk.log.FailAfter(1 << 30)
@@ -73,10 +73,10 @@ func (s *faultSchedule) superviseReplica(r *testReplica) {
 		s.crashReplicas(r.id)
 	case r.pausedUntil <= s.clock.Now():
 		for range s.random.IntN(3) {
-			s.propose(r.id)
+			s.proposeCommand(r.id)
 		}
 		if s.random.IntN(4) == 0 {
-			s.read(r.id)
+			s.readState(r.id)
 		}
 	}
 }
@@ -109,7 +109,7 @@ func (s *faultSchedule) injectFault() {
 	case 7, 8:
 		s.oldDisks[id-1] = append(s.oldDisks[id-1], r.disk.clone())
 	case 9, 10:
-		s.partition(id, other)
+		s.partitionNetwork(id, other)
 	case 11:
 		for range 6 {
 			s.blocked[1+s.random.IntN(ReplicaCount)][1+s.random.IntN(ReplicaCount)] = true
@@ -117,7 +117,7 @@ func (s *faultSchedule) injectFault() {
 	case 12:
 		r.pausedUntil = max(r.pausedUntil, s.clock.Now()+s.drawDuration(3*time.Second))
 	default:
-		s.heal()
+		s.removePartition()
 	}
 }
 

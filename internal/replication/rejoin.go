@@ -70,7 +70,7 @@ func (n *Node) proposeRejoins() {
 		n.enqueueProposal(append([]byte{entryRejoin, byte(p.id)}, boot[:]...), func(result any, _ error) {
 			if position, committed := result.(Position); committed && p.boot == boot {
 				p.grant = position
-				n.announce(p)
+				n.sendAnnouncement(p)
 			}
 		})
 	}
@@ -85,7 +85,7 @@ func (n *Node) continueRejoin(p *peer, grant Position) {
 			n.retryRejoin()
 		}
 	case grant.Index <= n.applied.Index:
-		n.fail(newDivergenceError(n.applied))
+		n.stopOnError(newDivergenceError(n.applied))
 	default:
 		n.config.Logger.Info("warm rejoin", "granted_by", n.getName(p.id), "term", grant.Term, "index", grant.Index)
 		n.startCatchUp(&catchUp{target: grant, term: grant.Term, donor: p})
@@ -110,7 +110,7 @@ func (n *Node) retryRejoin() {
 	}
 	for _, p := range peers {
 		if n.rejoin.poll.responses[p.id-1] == nil {
-			n.send(p, &pollRequest{id: n.rejoin.poll.id})
+			n.sendMessage(p, &pollRequest{id: n.rejoin.poll.id})
 		}
 	}
 }

@@ -41,14 +41,14 @@ func TestWipedFollowerRejoins(t *testing.T) {
 // Stock Raft elects a leader without the committed entry in this schedule.
 func TestWipedReplicaDoesNotJoinStaleMajority(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
-	c.partition(ids[:3]...)
+	c.partitionNetwork(ids[:3]...)
 	c.commitCommands(ids[0], 1)
 	c.replaceDisk(ids[2], newEmptyDisk())
-	c.partition(ids[:2]...)
+	c.partitionNetwork(ids[:2]...)
 	c.startReplicas(ids[2])
 	c.requireWaiting(ids[2], testNames[ids[0]-1])
 	c.requireWaiting(ids[3], "waiting for a leader")
-	c.heal()
+	c.removePartition()
 	c.waitForConvergence(ids...)
 }
 
@@ -57,7 +57,7 @@ func TestLeaderAndFollowerLoseTheirDisks(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c, ids := startCluster(t, 1, smallLimits)
 			oldDisk := c.getReplica(ids[0]).disk.clone()
-			c.partition(ids[:3]...)
+			c.partitionNetwork(ids[:3]...)
 			c.commitCommands(ids[0], 100)
 			if restartsAll {
 				c.crashReplicas(ids[2:]...)
@@ -66,9 +66,9 @@ func TestLeaderAndFollowerLoseTheirDisks(t *testing.T) {
 			c.replaceDisk(ids[0], oldDisk)
 			c.replaceDisk(ids[1], newEmptyDisk())
 			c.startReplicas(ids[:2]...)
-			c.partition(ids[2])
+			c.partitionNetwork(ids[2])
 			c.requireWaiting(ids[0], "waiting for "+testNames[ids[2]-1])
-			c.heal()
+			c.removePartition()
 			c.waitForConvergence(ids...)
 		})
 	}
@@ -85,8 +85,8 @@ func TestAcknowledgementOfEarlierBootIsDropped(t *testing.T) {
 		}
 		return false
 	}
-	c.partition(ids[:3]...)
-	acknowledged := c.propose(ids[0])
+	c.partitionNetwork(ids[:3]...)
+	acknowledged := c.proposeCommand(ids[0])
 	c.clock.Advance(300 * time.Millisecond)
 	c.intercept = nil
 	c.replaceDisk(ids[2], newEmptyDisk())
@@ -99,7 +99,7 @@ func TestAcknowledgementOfEarlierBootIsDropped(t *testing.T) {
 	if len(delayed) < 2 || *acknowledged {
 		t.Fatalf("after %d delayed messages, the command is acknowledged: %v", len(delayed), *acknowledged)
 	}
-	c.heal()
+	c.removePartition()
 	c.waitForConvergence(ids...)
 }
 
@@ -109,7 +109,7 @@ func TestPowerLossOfAllReplicas(t *testing.T) {
 		c, ids := startCluster(t, seed, Limits{})
 		c.delay = 40 * time.Millisecond
 		c.commitCommands(ids[0], 5)
-		c.propose(ids[0])
+		c.proposeCommand(ids[0])
 		c.clock.Advance(c.drawDuration(100 * time.Millisecond))
 		c.crashReplicas(ids...)
 		c.startReplicas(ids...)

@@ -21,8 +21,8 @@ type transfer struct {
 	startTime time.Duration
 	// applied is the position of the donor's snapshot, once the first chunk has arrived.
 	applied Position
-	// early holds the chunks that arrived before their predecessors.
-	early                     map[uint64]*stateChunk
+	// outOfOrderChunks holds the chunks that arrived before their predecessors.
+	outOfOrderChunks          map[uint64]*stateChunk
 	queuedCount, durableCount uint64
 	byteCount                 uint64
 }
@@ -33,17 +33,17 @@ func (n *Node) startTransfer() {
 	c.requestID = 0
 	loaded := n.applied.Index > 0
 	n.applied = Position{}
-	n.log.reset(Position{})
+	n.log.resetEntries(Position{})
 	if loaded {
 		n.config.StateMachine.Unload()
 	}
 	// The log is emptied first, because a log without its state is reported as corruption.
-	n.log.flush(func() {
-		n.stateWrites.add(func(writer kv.Writer) {
+	n.log.flushWrites(func() {
+		n.stateWrites.addMutation(func(writer kv.Writer) {
 			writer.DeleteRange([]byte{0}, kv.ComputePrefixEnd(stateMarkerKey))
 		})
-		n.stateWrites.flush(func() {
-			c.transfer = &transfer{donorBoot: c.donor.boot, startTime: n.config.Loop.Now(), early: map[uint64]*stateChunk{}}
+		n.stateWrites.flushWrites(func() {
+			c.transfer = &transfer{donorBoot: c.donor.boot, startTime: n.config.Loop.Now(), outOfOrderChunks: map[uint64]*stateChunk{}}
 			c.requestID, c.idleTicks = n.allocateRequestID(), 0
 			n.sendCatchUpRequest()
 		})
@@ -62,9 +62,9 @@ func (n *Node) handleStateChunk(m *stateChunk) {
 	if m.applied != t.applied || m.sequence < t.queuedCount || m.sequence >= t.durableCount+transferWindow {
 		return
 	}
-	t.early[m.sequence] = m
-	for chunk := t.early[t.queuedCount]; chunk != nil; chunk = t.early[t.queuedCount] {
-		delete(t.early, t.queuedCount)
+	t.outOfOrderChunks[m.sequence] = m
+	for chunk := t.outOfOrderChunks[t.queuedCount]; chunk != nil; chunk = t.outOfOrderChunks[t.queuedCount] {
+		delete(t.outOfOrderChunks, t.queuedCount)
 		t.queuedCount++
 		n.storeChunk(c, chunk)
 	}
@@ -73,18 +73,18 @@ func (n *Node) handleStateChunk(m *stateChunk) {
 func (n *Node) storeChunk(c *catchUp, chunk *stateChunk) {
 	t, clusterID := c.transfer, n.config.ClusterID
 	c.idleTicks = 0
-	n.stateWrites.add(chunk.pairs.writeTo)
+	n.stateWrites.addMutation(chunk.pairs.writeTo)
 	if chunk.final {
 		c.requestID = 0
-		n.stateWrites.add(func(writer kv.Writer) { writeStateMarker(writer, clusterID, chunk.applied) })
+		n.stateWrites.addMutation(func(writer kv.Writer) { writeStateMarker(writer, clusterID, chunk.applied) })
 	}
-	n.stateWrites.flush(func() {
+	n.stateWrites.flushWrites(func() {
 		if c.transfer != t {
 			return
 		}
 		t.durableCount++
 		t.byteCount += chunk.pairs.getSize()
-		n.send(c.donor, &stateRequest{id: chunk.id, sequence: t.durableCount})
+		n.sendMessage(c.donor, &stateRequest{id: chunk.id, sequence: t.durableCount})
 		if chunk.final {
 			n.finishTransfer(t)
 		}
@@ -94,10 +94,10 @@ func (n *Node) storeChunk(c *catchUp, chunk *stateChunk) {
 func (n *Node) finishTransfer(t *transfer) {
 	n.config.Logger.Info("copied the state", "bytes", t.byteCount, "duration", n.config.Loop.Now()-t.startTime, "applied_index", t.applied.Index)
 	n.applied, n.syncedIndex = t.applied, t.applied.Index
-	n.log.reset(t.applied)
+	n.log.resetEntries(t.applied)
 	if err := n.config.StateMachine.Load(); err != nil {
-		n.fail(fmt.Errorf("load the copied state: %w", err))
+		n.stopOnError(fmt.Errorf("load the copied state: %w", err))
 		return
 	}
-	n.log.flush(func() { n.requestEntriesAfter(t.applied) })
+	n.log.flushWrites(func() { n.requestEntriesAfter(t.applied) })
 }

@@ -21,14 +21,14 @@ type writeQueue struct {
 	stopped   bool
 }
 
-// add queues a mutation, which must capture only immutable data. Mutations that are
+// addMutation queues a mutation, which must capture only immutable data. Mutations that are
 // added before the same flush are committed atomically.
-func (q *writeQueue) add(mutation func(kv.Writer)) {
+func (q *writeQueue) addMutation(mutation func(kv.Writer)) {
 	q.mutations = append(q.mutations, mutation)
 }
 
-// flush calls done once all queued mutations are durable: immediately if there are none.
-func (q *writeQueue) flush(done func()) {
+// flushWrites calls done once all queued mutations are durable: immediately if there are none.
+func (q *writeQueue) flushWrites(done func()) {
 	q.callbacks = append(q.callbacks, done)
 	if !q.busy {
 		q.commitNextGroup()
@@ -73,6 +73,6 @@ func (q *writeQueue) runCallbacks(callbacks []func()) {
 
 // requestSync calls done once all earlier commits to the store, through the queue or not, are durable.
 func (q *writeQueue) requestSync(done func()) {
-	q.add(func(kv.Writer) {})
-	q.flush(done)
+	q.addMutation(func(kv.Writer) {})
+	q.flushWrites(done)
 }

@@ -7,12 +7,11 @@
 package keyforgev1
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -44,7 +43,6 @@ const (
 	Reason_REASON_QUEUED Reason = 9
 	// Too few operators are registered or reachable to complete a session.
 	Reason_REASON_TOO_FEW_OPERATORS Reason = 10
-	Reason_REASON_NO_COORDINATOR    Reason = 11
 	// The session is open and within its deadlines.
 	Reason_REASON_IN_PROGRESS Reason = 12
 	// The referee's disk is above its watermark.
@@ -67,7 +65,6 @@ var (
 		8:  "REASON_OVERLOADED",
 		9:  "REASON_QUEUED",
 		10: "REASON_TOO_FEW_OPERATORS",
-		11: "REASON_NO_COORDINATOR",
 		12: "REASON_IN_PROGRESS",
 		13: "REASON_DISK_FULL",
 		14: "REASON_LEDGER_BEHIND",
@@ -84,7 +81,6 @@ var (
 		"REASON_OVERLOADED":        8,
 		"REASON_QUEUED":            9,
 		"REASON_TOO_FEW_OPERATORS": 10,
-		"REASON_NO_COORDINATOR":    11,
 		"REASON_IN_PROGRESS":       12,
 		"REASON_DISK_FULL":         13,
 		"REASON_LEDGER_BEHIND":     14,
@@ -1241,7 +1237,7 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\rSessionMember\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12.\n" +
-	"\x05state\x18\x03 \x01(\x0e2\x18.keyforge.v1.MemberStateR\x05state*\xfe\x02\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x18.keyforge.v1.MemberStateR\x05state*\xe3\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REASON_INVALID_ARGUMENT\x10\x01\x12\x1a\n" +
@@ -1254,8 +1250,7 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x11REASON_OVERLOADED\x10\b\x12\x11\n" +
 	"\rREASON_QUEUED\x10\t\x12\x1c\n" +
 	"\x18REASON_TOO_FEW_OPERATORS\x10\n" +
-	"\x12\x19\n" +
-	"\x15REASON_NO_COORDINATOR\x10\v\x12\x16\n" +
+	"\x12\x16\n" +
 	"\x12REASON_IN_PROGRESS\x10\f\x12\x14\n" +
 	"\x10REASON_DISK_FULL\x10\r\x12\x18\n" +
 	"\x14REASON_LEDGER_BEHIND\x10\x0e*\xf5\x01\n" +

@@ -36,8 +36,6 @@ const (
 // Options configures Open.
 type Options struct {
 	Profile Profile
-	// ReadOnly opens an existing store without modifying it.
-	ReadOnly bool
 	// Logger receives Pebble's errors. Nil selects slog.Default.
 	Logger *slog.Logger
 }
@@ -56,13 +54,10 @@ func Open(directory string, options Options) (*Store, error) {
 	if logger.logger == nil {
 		logger.logger = slog.Default()
 	}
-	if !options.ReadOnly {
-		if err := os.MkdirAll(directory, 0o700); err != nil {
-			return nil, fmt.Errorf("create store directory: %w", err)
-		}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, fmt.Errorf("create store directory: %w", err)
 	}
 	settings := buildPebbleSettings(options.Profile)
-	settings.ReadOnly = options.ReadOnly
 	settings.Logger = logger
 	settings.FS = failStopFS{vfs.Default, logger}
 	settings.EventListener = &pebble.EventListener{
@@ -161,15 +156,7 @@ func (r pebbleReader) Get(key []byte) ([]byte, error) {
 	return value, closer.Close()
 }
 
-func (r pebbleReader) Scan(start, end []byte, visit kv.Visitor) error {
-	return r.iterate(start, end, (*pebble.Iterator).First, (*pebble.Iterator).Next, visit)
-}
-
-func (r pebbleReader) ScanReverse(start, end []byte, visit kv.Visitor) error {
-	return r.iterate(start, end, (*pebble.Iterator).Last, (*pebble.Iterator).Prev, visit)
-}
-
-func (r pebbleReader) iterate(start, end []byte, seek, advance func(*pebble.Iterator) bool, visit kv.Visitor) (err error) {
+func (r pebbleReader) Scan(start, end []byte, visit kv.Visitor) (err error) {
 	if end != nil && bytes.Compare(start, end) >= 0 {
 		return nil
 	}
@@ -182,7 +169,7 @@ func (r pebbleReader) iterate(start, end []byte, seek, advance func(*pebble.Iter
 			err = closeErr
 		}
 	}()
-	for valid := seek(iterator); valid; valid = advance(iterator) {
+	for valid := iterator.First(); valid; valid = iterator.Next() {
 		value, err := iterator.ValueAndErr()
 		if err != nil {
 			return err

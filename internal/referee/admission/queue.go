@@ -32,7 +32,7 @@ const (
 // rotationLength is the number of removals in which each lower priority is served first once, so that none starves.
 const rotationLength = 16
 
-// Queue serves priorities in order, the tenants of one priority in turn, and one tenant's requests
+// Queue serves priorities in order, the tenants of one priority round-robin, and one tenant's requests
 // in order of arrival. The zero value is empty.
 type Queue[T any] struct {
 	classes      [priorityCount]class[T]
@@ -41,15 +41,15 @@ type Queue[T any] struct {
 
 type class[T any] struct {
 	tenants map[string]*tenantQueue[T]
-	// turns holds the *tenantQueue of each tenant with requests. The front is served next.
-	turns  list.List
-	length int
+	// roundRobin holds the *tenantQueue of each tenant with requests. The front is served next.
+	roundRobin list.List
+	length     int
 }
 
 type tenantQueue[T any] struct {
-	name    string
-	turn    *list.Element
-	entries list.List
+	name              string
+	roundRobinElement *list.Element
+	entries           list.List
 }
 
 // Entry is a queued request.
@@ -75,7 +75,7 @@ func (q *Queue[T]) Push(priority Priority, tenant string, value T) *Entry[T] {
 			c.tenants = make(map[string]*tenantQueue[T])
 		}
 		queue = &tenantQueue[T]{name: tenant}
-		queue.turn = c.turns.PushBack(queue)
+		queue.roundRobinElement = c.roundRobin.PushBack(queue)
 		c.tenants[tenant] = queue
 	}
 	entry := &Entry[T]{value: value, class: c, tenant: queue}
@@ -84,7 +84,7 @@ func (q *Queue[T]) Push(priority Priority, tenant string, value T) *Entry[T] {
 	return entry
 }
 
-// PushFront is Push for a request that has already waited its turn. It precedes the tenant's others.
+// PushFront is Push for a request that was dequeued before. It precedes the tenant's others.
 func (q *Queue[T]) PushFront(priority Priority, tenant string, value T) *Entry[T] {
 	entry := q.Push(priority, tenant, value)
 	entry.tenant.entries.MoveToFront(entry.element)
@@ -102,8 +102,8 @@ func (q *Queue[T]) Pop() (T, bool) {
 		if c.length == 0 {
 			continue
 		}
-		queue := c.turns.Front().Value.(*tenantQueue[T])
-		c.turns.MoveToBack(queue.turn)
+		queue := c.roundRobin.Front().Value.(*tenantQueue[T])
+		c.roundRobin.MoveToBack(queue.roundRobinElement)
 		entry := queue.entries.Front().Value.(*Entry[T])
 		entry.Remove()
 		q.removalCount++
@@ -118,7 +118,7 @@ func (e *Entry[T]) Remove() {
 	e.tenant.entries.Remove(e.element)
 	e.class.length--
 	if e.tenant.entries.Len() == 0 {
-		e.class.turns.Remove(e.tenant.turn)
+		e.class.roundRobin.Remove(e.tenant.roundRobinElement)
 		delete(e.class.tenants, e.tenant.name)
 	}
 }
