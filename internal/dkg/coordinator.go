@@ -36,6 +36,7 @@ type Coordinator struct {
 	config      CoordinatorConfig
 	sessions    map[protocol.SessionID]*coordinatedSession
 	quorumDelay delayEstimator
+	absences    *absencePredictor
 }
 
 type coordinatorPhase uint8
@@ -53,6 +54,8 @@ type coordinatedSession struct {
 	phase      coordinatorPhase
 	phaseStart time.Duration
 	timer      deadlineTimer
+	// graceDeadline is the end of the latest grace period.
+	graceDeadline time.Duration
 	// awaited and answered list the dealers or members that the current phase needs and has heard from.
 	awaited, answered protocol.IndexSet
 	dealings          []*protocol.Dealing // At position index-1.
@@ -64,7 +67,7 @@ type coordinatedSession struct {
 
 // NewCoordinator returns a coordinator without sessions.
 func NewCoordinator(config CoordinatorConfig) *Coordinator {
-	return &Coordinator{config: config, sessions: make(map[protocol.SessionID]*coordinatedSession)}
+	return &Coordinator{config: config, sessions: make(map[protocol.SessionID]*coordinatedSession), absences: newAbsencePredictor(config.Loop)}
 }
 
 // GetSessionCount returns the number of sessions that the leader has not released.
@@ -85,6 +88,7 @@ func (c *Coordinator) HandleMessage(from signature.PublicKey, received message.M
 			c.removeSession(s)
 		}
 	case *message.DealResponse:
+		c.absences.recordLateAnswer(phaseID{phaseDealing, received.SessionID}, from)
 		if s := c.sessions[received.SessionID]; s != nil && s.phase == phaseDealing {
 			if dealer := protocol.FindIndex(s.GetDealers(), from); dealer == received.Dealing.Header.Dealer && s.isAwaiting(dealer) {
 				s.dealings[dealer-1] = &received.Dealing
@@ -92,6 +96,7 @@ func (c *Coordinator) HandleMessage(from signature.PublicKey, received message.M
 			}
 		}
 	case *message.Endorsement:
+		c.absences.recordLateAnswer(phaseID{phaseEndorsing, received.SessionID}, from)
 		if s, member := c.findEndorser(received.SessionID, from); s != nil {
 			s.certificate.Endorsements[member-1] = received.Signature
 			c.recordAnswer(s, member)
@@ -172,21 +177,24 @@ func (c *Coordinator) removeSession(s *coordinatedSession) {
 	delete(c.sessions, s.SessionID)
 }
 
-// recordAnswer ends the phase with the last answer, and starts the grace period with the t-th.
+// recordAnswer ends the phase with the last expected answer, and starts the grace period with the t-th.
 // The honest members alone supply t answers, so faulty ones cannot stretch the grace period.
 func (c *Coordinator) recordAnswer(s *coordinatedSession, index protocol.Index) {
 	s.answered.Add(index)
-	if s.answered == s.awaited {
-		c.finishPhase(s)
-	} else if s.answered.Count() == int(s.Threshold) {
+	if s.answered.Count() == int(s.Threshold) {
 		elapsed := c.config.Loop.Now() - s.phaseStart
 		c.quorumDelay.addSample(min(elapsed, maxGracePeriod))
 		grace := clampDuration(max(3*elapsed, 2*c.quorumDelay.getUpperBound()), MinGracePeriod, maxGracePeriod)
+		s.graceDeadline = c.config.Loop.Now() + grace
 		s.timer.restartTimer(c.config.Loop, grace, func() { c.finishPhase(s) })
+	}
+	if s.answered == s.awaited || s.answered.Count() >= int(s.Threshold) && !c.absences.expectsAnswers(s) {
+		c.finishPhase(s)
 	}
 }
 
 func (c *Coordinator) finishPhase(s *coordinatedSession) {
+	c.absences.observePhase(s, s.graceDeadline)
 	isComplete := s.answered == s.GetAllIndices()
 	switch {
 	case s.phase == phaseDealing && (isComplete || s.IsReshare() && s.answered.Count() >= int(s.Threshold)):
