@@ -122,7 +122,7 @@ func (o *operator) handleUpdate(s *operatorSession, leader signature.PublicKey, 
 		return
 	case cheat.AccusationFlood:
 		o.reportStage(s, cheat.StageInjected)
-		accused = s.honestDealers
+		update.Held &^= s.honestDealers // Unlike a removed dealing, this keeps the combination check valid.
 	case cheat.WithholdAnswer, cheat.InvalidJustification:
 		accused = s.selectDealers(s.group) // The leader then asks the group for justifications.
 	case cheat.BiasKey:
