@@ -76,7 +76,11 @@ func (m *Member) newSession(signed *protocol.SignedDescriptor) (*memberSession, 
 	if described.Version > m.config.MaxVersion {
 		return nil, fmt.Errorf("protocol version %d exceeds this operator's maximum of %d", described.Version, m.config.MaxVersion)
 	}
-	if err := m.verifier.VerifyDescriptor(described.Session, signed); err != nil {
+	verifyDescriptor := m.verifier.VerifyDescriptor
+	if protocol.FindIndex(described.GetDealers(), m.config.SigningKey) == 0 {
+		verifyDescriptor = m.verifier.VerifyOpening
+	}
+	if err := verifyDescriptor(described.Session, signed); err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalidDescriptor, err)
 	}
 	s := &memberSession{describedSession: described, seenHeaders: make([]protocol.Header, len(described.Members)),

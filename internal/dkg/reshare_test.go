@@ -112,6 +112,18 @@ func TestReshareMembersRefuseASharingOfAnotherKey(t *testing.T) {
 	})
 }
 
+func TestOldMemberDealsOnlyToAdmittedOperators(t *testing.T) {
+	cluster := protocoltest.NewCluster(10, 7, 5)
+	h := newHarness(t, cluster)
+	s := h.prepareReshare(cluster.NewSession(group.Ed25519), 3) // Its member 1 is also a dealer.
+	unadmitted := *s.Signed
+	unadmitted.Credentials = slices.Clone(unadmitted.Credentials)
+	unadmitted.Credentials[6].Admission.Approvals = nil
+	if h.answersDealRequest(0, &unadmitted) || !h.answersDealRequest(0, s.Signed) {
+		t.Fatal("expected a dealing only with every admission")
+	}
+}
+
 // BenchmarkReshare measures the computation of all roles for one 21-of-31 reshare between disjoint committees.
 func BenchmarkReshare(b *testing.B) {
 	for _, curve := range protocoltest.Curves {

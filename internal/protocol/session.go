@@ -199,6 +199,17 @@ func ComputeApprovalDigest(context Digest) Digest { return ComputeDigest("descri
 // VerifyDescriptor checks that the referee opened the session and, for a reshare, that every new member was admitted.
 // The session must have been created from signed.Descriptor.
 func (v *CredentialVerifier) VerifyDescriptor(session *Session, signed *SignedDescriptor) error {
+	if err := v.VerifyOpening(session, signed); err != nil || !session.IsReshare() {
+		return err
+	}
+	if err := v.VerifyCommittee(session, signed.Credentials); err != nil {
+		return fmt.Errorf("descriptor of session %s: %w", session.SessionID, err)
+	}
+	return nil
+}
+
+// VerifyOpening is VerifyDescriptor without the admissions, for an operator that does not deal.
+func (v *CredentialVerifier) VerifyOpening(session *Session, signed *SignedDescriptor) error {
 	if session.ClusterID != v.genesis.ClusterID || session.Threshold != v.genesis.Threshold || len(session.Members) != int(v.genesis.CommitteeSize) {
 		return fmt.Errorf("session %s has another cluster ID, threshold or committee size than the genesis", session.SessionID)
 	}
@@ -206,11 +217,7 @@ func (v *CredentialVerifier) VerifyDescriptor(session *Session, signed *SignedDe
 	if session.IsReshare() {
 		quorum = ReshareQuorum
 	}
-	err := VerifyApprovals(v.genesis.Referees, quorum, ComputeApprovalDigest(session.Context), signed.Approvals)
-	if err == nil && session.IsReshare() {
-		err = v.VerifyCommittee(session, signed.Credentials)
-	}
-	if err != nil {
+	if err := VerifyApprovals(v.genesis.Referees, quorum, ComputeApprovalDigest(session.Context), signed.Approvals); err != nil {
 		return fmt.Errorf("descriptor of session %s: %w", session.SessionID, err)
 	}
 	return nil
