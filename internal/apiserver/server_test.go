@@ -38,11 +38,19 @@ type service struct {
 	endpoints []string
 	// isStalled keeps sessions open.
 	isStalled atomic.Bool
+	// onReadBarrier, if set, runs in each read barrier of the replica at index.
+	onReadBarrier atomic.Pointer[func(ctx context.Context, index int) error]
 }
 
-func (b fixtureBackend) GetView() *ledger.View                  { return b.fixture.GetView() }
-func (fixtureBackend) GetLeader() (int, bool)                   { return 0, true }
-func (fixtureBackend) WaitForReadBarrier(context.Context) error { return nil }
+func (b fixtureBackend) GetView() *ledger.View { return b.fixture.GetView() }
+func (fixtureBackend) GetLeader() (int, bool)  { return 0, true }
+
+func (b fixtureBackend) WaitForReadBarrier(ctx context.Context) error {
+	if hook := b.onReadBarrier.Load(); hook != nil {
+		return (*hook)(ctx, b.index)
+	}
+	return nil
+}
 
 func (fixtureBackend) WaitForVerdict(ctx context.Context, _ uint64) error {
 	<-ctx.Done()
@@ -113,9 +121,12 @@ func startService(t *testing.T) *service {
 	return s
 }
 
-// openClient knows only a follower, so that its creates are forwarded.
+// openClient by default knows only a follower, so that its creates are forwarded.
 func (s *service) openClient(t *testing.T, name string, settings client.Config) *client.Client {
-	settings.Endpoints, settings.Genesis = s.endpoints[1:2], protocoltest.Require(json.Marshal(s.fixture.Genesis))
+	if settings.Endpoints == nil {
+		settings.Endpoints = s.endpoints[1:2]
+	}
+	settings.Genesis = protocoltest.Require(json.Marshal(s.fixture.Genesis))
 	settings.Certificate = protocoltest.Require(identity.NewClientCredentials(name, protocoltest.NewKey(name))).Certificate
 	opened := protocoltest.Require(client.New(settings))
 	t.Cleanup(func() { _ = opened.Close() })

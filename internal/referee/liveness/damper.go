@@ -4,7 +4,8 @@ import "time"
 
 const (
 	minReturnDelay = 250 * time.Millisecond
-	maxReturnDelay = 30 * time.Second
+	// MaxReturnDelay limits a flapping operator to 5,760 records a day.
+	MaxReturnDelay = 30 * time.Second
 	// stablePeriod is how long an operator must stay online for its delay to be reset.
 	stablePeriod = 30 * time.Second
 )
@@ -20,7 +21,7 @@ func (d *Damper) RecordOffline(now time.Duration) {
 	if now-d.returnTime > stablePeriod {
 		d.nextDelay = 0
 	}
-	d.returnTime, d.nextDelay = now+d.nextDelay, min(max(2*d.nextDelay, minReturnDelay), maxReturnDelay)
+	d.returnTime, d.nextDelay = now+d.nextDelay, min(max(2*d.nextDelay, minReturnDelay), MaxReturnDelay)
 }
 
 // IsReturnAllowed reports whether the operator may be marked online.

@@ -30,6 +30,14 @@ type accusation struct {
 // observeMessage sees each message before the network can drop it.
 func (s *simulation) observeMessage(sender *node, sent message.Message) {
 	switch m := sent.(type) {
+	case *message.KeyRequest:
+		s.result.Relayed++
+	case *message.VerificationResponse:
+		if m.Record != nil {
+			s.result.Delegated++
+		}
+	case *message.OutcomeBatch:
+		s.result.Abbreviated += uint64(len(m.Abbreviated))
 	case *message.DealResponse:
 		if s.isNextDealingInvalid {
 			s.invalidBodies, s.isNextDealingInvalid = append(s.invalidBodies, m.Dealing.Header.BodyDigest), false

@@ -34,6 +34,8 @@ var startTime = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 // Counters measure what runs have exercised.
 type Counters struct {
 	Faults, Messages, Reads, Keys, Reshares, Disputed, Aborted, Verdicts, Shares uint64
+	// These count relayed key requests, certificates that followers accepted, and abbreviated outcomes.
+	Relayed, Delegated, Abbreviated uint64
 }
 
 // Result describes one run.

@@ -27,4 +27,7 @@ func (s *Summary) AddResult(result Result) {
 	s.Aborted += result.Aborted
 	s.Verdicts += result.Verdicts
 	s.Shares += result.Shares
+	s.Relayed += result.Relayed
+	s.Delegated += result.Delegated
+	s.Abbreviated += result.Abbreviated
 }

@@ -1,0 +1,148 @@
+package apiserver_test
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/apiserver"
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+// openService returns a client without the SDK's retries and checks, for a follower.
+func (s *service) openService(t *testing.T, name string) keyforgev1.KeyforgeServiceClient {
+	certificate := protocoltest.Require(identity.NewClientCredentials(name, protocoltest.NewKey(name))).Certificate
+	link := apilink.New(apilink.Options{Address: s.endpoints[1], TLS: identity.NewClientConfig(certificate, []signature.PublicKey{s.fixture.Genesis.Referees[1].Key})})
+	t.Cleanup(link.Close)
+	for !link.IsConnected() {
+		time.Sleep(time.Millisecond)
+	}
+	return link.Service
+}
+
+func getReason(err error) keyforgev1.Reason {
+	detail, _ := apilink.ParseRefusal(err)
+	return detail.GetReason()
+}
+
+func TestConcurrentReadsAreBatchedAndFailOverBetweenFollowers(t *testing.T) {
+	s := startService(t)
+	alice := s.openClient(t, "alice", client.Config{Endpoints: s.endpoints})
+	expected := make(map[string]*client.Key)
+	for _, vaultID := range []string{"0", "1", "2"} {
+		expected[vaultID] = protocoltest.Require(s.openClient(t, "alice", client.Config{}).CreateKey(t.Context(), vaultID, client.CreateOptions{}))
+	}
+	s.issueKey(ledger.Owner{Tenant: "bob", VaultID: "3"}, "3", group.Ed25519)
+
+	// The leader holds the direct reads until a follower serves a batch, and the first batch is refused.
+	var batchCount atomic.Int32
+	followerServed, markServed := context.WithCancel(t.Context())
+	defer markServed()
+	s.onReadBarrier.Store(new(func(_ context.Context, index int) error {
+		if index == 0 {
+			<-followerServed.Done()
+		} else if batchCount.Add(1) == 1 {
+			return &apiserver.Refusal{Reason: keyforgev1.Reason_REASON_NO_QUORUM}
+		}
+		markServed()
+		return nil
+	}))
+	const readCount = 400
+	var readers sync.WaitGroup
+	for number := range readCount {
+		readers.Go(func() {
+			vaultID := fmt.Sprint(number % 4)
+			if key, err := alice.GetKey(t.Context(), vaultID); expected[vaultID] == nil {
+				requireError(t, err, client.ErrNotFound, `"3" has no key`)
+			} else if !reflect.DeepEqual(key, expected[vaultID]) {
+				t.Errorf("vault %s has key %+v and error %v, expected %+v", vaultID, key, err, expected[vaultID])
+			}
+		})
+	}
+	if readers.Wait(); batchCount.Load() > readCount/2 {
+		t.Errorf("%d reads took %d requests", readCount, batchCount.Load())
+	}
+}
+
+func TestGetKeysRefusesInvalidRequests(t *testing.T) {
+	service := startService(t).openService(t, "alice")
+	lookups := slices.Repeat([]*keyforgev1.KeyLookup{{VaultId: "v"}}, apilink.MaxLookupCount+1)
+	for request, expected := range map[*keyforgev1.GetKeysRequest]keyforgev1.Reason{
+		{Lookups: lookups}:                                                            keyforgev1.Reason_REASON_INVALID_ARGUMENT,
+		{Lookups: []*keyforgev1.KeyLookup{{}}}:                                        keyforgev1.Reason_REASON_INVALID_ARGUMENT,
+		{Lookups: lookups[1:], Pin: &keyforgev1.Pin{Size: 1}}:                         keyforgev1.Reason_REASON_INVALID_ARGUMENT,
+		{Lookups: lookups[1:], Pin: &keyforgev1.Pin{Size: 1, Root: make([]byte, 32)}}: keyforgev1.Reason_REASON_LEDGER_BEHIND,
+	} {
+		if _, err := service.GetKeys(t.Context(), request); getReason(err) != expected {
+			t.Errorf("%d lookups with pin %v returned %v, expected %v", len(request.GetLookups()), request.GetPin(), err, expected)
+		}
+	}
+}
+
+func TestConcurrentListingsAreLimitedPerCaller(t *testing.T) {
+	s := startService(t)
+	alice, bob := s.openService(t, "alice"), s.openService(t, "bob")
+	entered, released := make(chan struct{}), make(chan struct{})
+	s.onReadBarrier.Store(new(func(context.Context, int) error {
+		entered <- struct{}{}
+		<-released
+		return nil
+	}))
+	listKeys := func(service keyforgev1.KeyforgeServiceClient) {
+		if _, err := service.ListKeys(t.Context(), new(keyforgev1.ListKeysRequest)); err != nil {
+			t.Error(err)
+		}
+	}
+	var listings sync.WaitGroup
+	for range 16 {
+		listings.Go(func() { listKeys(alice) })
+		<-entered
+	}
+	s.onReadBarrier.Store(nil)
+	if _, err := alice.ListKeys(t.Context(), new(keyforgev1.ListKeysRequest)); getReason(err) != keyforgev1.Reason_REASON_OVERLOADED {
+		t.Errorf("the 17th listing returned %v, expected REASON_OVERLOADED", err)
+	}
+	listKeys(bob)
+	close(released)
+	listings.Wait()
+	listKeys(alice)
+}
+
+func TestUnknownCertificatesGetALimitedNumberOfReadBarriers(t *testing.T) {
+	s := startService(t)
+	unknown := s.openService(t, "carol")
+	var barrierCount atomic.Int32
+	s.onReadBarrier.Store(new(func(context.Context, int) error { barrierCount.Add(1); return nil }))
+	startTime := time.Now()
+	for range 500 {
+		if _, err := unknown.GetKey(t.Context(), &keyforgev1.GetKeyRequest{VaultId: "v"}); err == nil {
+			t.Fatal("an unknown certificate was accepted")
+		}
+	}
+	if count, limit := float64(barrierCount.Load()), 100*(1+time.Since(startTime).Seconds()); count == 0 || count > limit {
+		t.Errorf("the requests caused %.0f read barriers, expected 1 to %.0f", count, limit)
+	}
+}
+
+func TestRevocationBehindTheBarrierRefusesAnAdministratorsVaults(t *testing.T) {
+	s := startService(t)
+	name := s.fixture.Genesis.Administrators[0].Name
+	s.addTenant(name)
+	s.issueKey(ledger.Owner{Tenant: name, VaultID: "v"}, "v", group.Ed25519)
+	revokeTenant := sync.OnceFunc(func() { s.fixture.CommitBody(s.fixture.SignAction(&ledger.RevokeTenant{Name: name})) })
+	s.onReadBarrier.Store(new(func(context.Context, int) error { revokeTenant(); return nil }))
+	_, err := s.openClient(t, name, client.Config{}).GetKey(t.Context(), "v")
+	requireError(t, err, client.ErrAccessDenied, "revoked")
+}

@@ -1,0 +1,80 @@
+package replication
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// countMessages runs start 1,000 times in 100 ms, waits for the results, and returns the number of
+// Raft messages to receiver that isCounted accepts.
+func (c *testCluster) countMessages(receiver ReplicaID, isCounted func(*raftMessage) bool, start func(index int) *bool) (count int) {
+	c.intercept = func(_, to ReplicaID, content body, _ func()) bool {
+		if m, isRaft := content.(*raftMessage); isRaft && to == receiver && isCounted(m) {
+			count++
+		}
+		return false
+	}
+	var results []*bool
+	for index := range 1000 {
+		results = append(results, start(index))
+		c.clock.Advance(100 * time.Microsecond)
+	}
+	c.intercept = nil
+	c.clock.Advance(2 * minProposalInterval)
+	if index := slices.IndexFunc(results, func(isDone *bool) bool { return !*isDone }); index >= 0 {
+		c.t.Fatalf("request %d did not succeed", index)
+	}
+	return count
+}
+
+func TestProposalsShareAppends(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	count := c.countMessages(ids[1], func(m *raftMessage) bool { return len(m.entries) > 0 }, func(int) *bool { return c.proposeCommand(ids[0]) })
+	if limit := int(100*time.Millisecond/minProposalInterval) + 1; count > limit {
+		t.Fatalf("a follower received %d appends, expected at most %d", count, limit)
+	}
+}
+
+func TestReadsOfAllReplicasShareHeartbeats(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	count := c.countMessages(ids[1], func(m *raftMessage) bool { return m.getType() == raftpb.MsgHeartbeat },
+		func(index int) *bool { return c.readState(ids[index%ReplicaCount]) })
+	if limit := int(100*time.Millisecond/minHeartbeatInterval) + 1; count > limit {
+		t.Fatalf("a follower received %d heartbeats, expected at most %d", count, limit)
+	}
+}
+
+func TestReadIndexOfAnEarlierBootConfirmsNothing(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	var responses []*raftMessage
+	isWithholding := false
+	c.intercept = func(_, _ ReplicaID, content body, _ func()) bool {
+		m, isRaft := content.(*raftMessage)
+		if isRaft && m.getType() == raftpb.MsgReadIndexResp {
+			responses = append(responses, m)
+			return isWithholding
+		}
+		return false
+	}
+	for range 1000 { // The earlier boot reaches a higher sequence than the next one does.
+		c.readState(ids[1])
+		c.clock.Advance(2*readPipelineInterval)
+	}
+	stale := responses[len(responses)-1]
+	c.crashReplicas(ids[1])
+	c.startReplicas(ids[1])
+	c.waitForConvergence(allReplicas...)
+	isWithholding = true
+	isConfirmed := c.readState(ids[1])
+	c.clock.Advance(tickInterval)
+	node := c.getReplica(ids[1]).node
+	if node.handleRaftMessage(node.getPeer(ids[0]), stale); *isConfirmed {
+		t.Fatal("the response to the earlier boot confirmed the read")
+	}
+	if node.handleRaftMessage(node.getPeer(ids[0]), responses[len(responses)-1]); !*isConfirmed {
+		t.Fatal("the response to this boot did not confirm the read")
+	}
+}
