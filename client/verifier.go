@@ -1,9 +1,11 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -82,20 +84,18 @@ func (v *keyVerifier) verifyRecord(certificate *keyforgev1.KeyCertificate) (*pro
 	if err != nil {
 		return nil, nil, err
 	}
+	encoded := Hex(session.Group.AppendPublicPoints(nil, commitments))
 	key := &Key{
 		VaultID:     certificate.GetVaultId(),
 		Curve:       descriptor.Curve.String(),
-		PublicKey:   commitments[0].AppendPublic(nil),
+		PublicKey:   bytes.Clone(record.PublicKey),
 		Threshold:   int(descriptor.Threshold),
 		Qualified:   record.GetQualified().ListIndices(),
-		Commitments: make([]Hex, len(commitments)),
+		Commitments: slices.Collect(slices.Chunk(encoded, len(encoded)/len(commitments))),
 		LedgerIndex: certificate.GetLedgerIndex(),
 		Generation:  descriptor.Generation,
 		SessionID:   descriptor.SessionID.String(),
 		Disputed:    record.Dispute != nil,
-	}
-	for position, point := range commitments {
-		key.Commitments[position] = point.AppendPublic(nil)
 	}
 	return session, key, nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"slices"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -267,8 +268,9 @@ func renderKey(view *ledger.View, vault *ledger.Vault, key *ledger.Key) (*keyfor
 	for dealer := range key.Record.GetQualified().All() {
 		rendered.Qualified = append(rendered.Qualified, uint32(dealer))
 	}
-	for _, point := range commitments {
-		rendered.Commitments = append(rendered.Commitments, hex.EncodeToString(point.AppendPublic(nil)))
+	encoded := session.Group.AppendPublicPoints(nil, commitments)
+	for point := range slices.Chunk(encoded, len(encoded)/len(commitments)) {
+		rendered.Commitments = append(rendered.Commitments, hex.EncodeToString(point))
 	}
 	return rendered, nil
 }
