@@ -1,7 +1,6 @@
 package dkg
 
 import (
-	"errors"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/message"
@@ -30,8 +29,11 @@ type dispute struct {
 	checks         []protocol.CombinationCheck
 	checkedDealers protocol.IndexSet
 	// pendingCount counts running verifications. No deadline takes effect before they end.
-	pendingCount  int
-	messageCounts map[signature.PublicKey]int
+	pendingCount int
+	// unverified holds the justifications of the next batch, the first of which arrived at batchStartTime.
+	unverified     []*protocol.JustificationCheck
+	batchStartTime time.Duration
+	messageCounts  map[signature.PublicKey]int
 	disputeClock
 }
 
@@ -145,31 +147,6 @@ func (d *dispute) addAcknowledgement(from signature.PublicKey, acknowledgement *
 		d.dealers[dealer-1].acceptedBy.Add(member)
 	}
 	d.evaluateRounds()
-}
-
-// addJustification verifies at most one justification per dealer. One for other recipients is stale, and ignored.
-func (d *dispute) addJustification(from signature.PublicKey, justification *protocol.Justification) {
-	s, receipt := d.session, &justification.Receipt
-	if receipt.Dealer == 0 || receipt.Dealer != protocol.FindIndex(s.GetDealers(), from) {
-		return
-	}
-	state := &d.dealers[receipt.Dealer-1]
-	if state.recipients == 0 || state.hasAnswered || state.recipients&^receipt.Recipients != 0 {
-		return
-	}
-	state.hasAnswered = true
-	d.arbiter.statistics.Justifications++
-	justified := &protocol.JustifiedDealing{Dealing: state.dealing, Receipt: *receipt}
-	var err error
-	d.offloadVerification(func() { justified.Ciphertext, err = s.VerifyJustification(justified.Dealing, justification) }, func() {
-		if err == nil {
-			state.justification = justified
-		} else if errors.Is(err, protocol.ErrInvalidJustification) {
-			evidence := s.NewDealingEvidence(state.dealing.Dealing)
-			evidence.Justification = justification
-			d.arbiter.convictDealer(s, evidence)
-		}
-	})
 }
 
 func (d *dispute) listDealings(dealers protocol.IndexSet) []protocol.Dealing {

@@ -71,9 +71,10 @@ func (d *dispute) evaluateRounds() {
 	d.now = loop.Now()
 	d.nextDeadline = d.now + maxAbortTimeout
 	d.serveDealings()
+	d.verifyDueJustifications()
 	qualified, isWaiting := d.advanceRounds()
 	isExpired := d.hasExpired(d.abortTime)
-	if d.pendingCount == 0 && s.holdCount == 0 {
+	if d.pendingCount == 0 && len(d.unverified) == 0 && s.holdCount == 0 {
 		hasEnoughMembers := d.ejectedMembers.Count() <= s.GetFaultLimit()
 		if hasEnoughMembers && qualified.Count() >= int(s.Threshold) && (!isWaiting || isExpired) {
 			d.issueKey(qualified)

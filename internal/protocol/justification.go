@@ -103,63 +103,35 @@ func (s *Session) ComputeJustificationDigest(header *Header, justification *Just
 
 // NewEncryptionStatement returns what a justification of dealing with this receipt proves.
 func (s *Session) NewEncryptionStatement(dealing *ParsedDealing, receipt *Receipt) (*pve.Statement, error) {
+	keys, err := s.decodeEncryptionKeys(receipt.Recipients)
+	if err != nil {
+		return nil, err
+	}
+	return s.newStatement(dealing, receipt, keys), nil
+}
+
+func (s *Session) newStatement(dealing *ParsedDealing, receipt *Receipt, keys []group.Point) *pve.Statement {
 	label := s.ComputeReceiptDigest(&dealing.Header, receipt)
-	var encodedKeys []byte
-	for recipient := range receipt.Recipients.All() {
-		key := s.GetMember(recipient).EncryptionKey
+	return &pve.Statement{Group: s.Group, Label: label[:], Commitments: dealing.Commitments, Indices: receipt.Recipients.ListIndices(), Keys: keys}
+}
+
+func (s *Session) decodeEncryptionKeys(members IndexSet) ([]group.Point, error) {
+	var encoded []byte
+	for member := range members.All() {
+		key := s.GetMember(member).EncryptionKey
 		if len(key) != s.Group.PointSize() {
-			return nil, fmt.Errorf("encryption key of member %d has %d bytes, expected %d", recipient, len(key), s.Group.PointSize())
+			return nil, fmt.Errorf("encryption key of member %d has %d bytes, expected %d", member, len(key), s.Group.PointSize())
 		}
-		encodedKeys = append(encodedKeys, key...)
+		encoded = append(encoded, key...)
 	}
-	indices := receipt.Recipients.ListIndices()
-	keys, err := s.Group.DecodePoints(encodedKeys)
+	keys, err := s.Group.DecodePoints(encoded)
 	if err != nil {
-		return nil, fmt.Errorf("encryption key of member %d: %w", indices[len(keys)], err)
+		return nil, fmt.Errorf("encryption key of member %d: %w", members.ListIndices()[len(keys)], err)
 	}
-	return &pve.Statement{Group: s.Group, Label: label[:], Commitments: dealing.Commitments, Indices: indices, Keys: keys}, nil
+	return keys, nil
 }
 
-// VerifyJustification checks the signatures and the content of a justification of a valid dealing.
-func (s *Session) VerifyJustification(dealing *ParsedDealing, justification *Justification) (*pve.Ciphertext, error) {
-	header := &dealing.Header
-	if err := s.authenticateReceipt(header, &justification.Receipt); err != nil {
-		return nil, err
-	}
-	if !signature.Verify(s.GetDealer(header.Dealer).SigningKey, s.ComputeJustificationDigest(header, justification), justification.Signature) {
-		return nil, fmt.Errorf("the justification of dealer %d has an invalid signature", header.Dealer)
-	}
-	return s.validateJustification(dealing, justification)
-}
-
-func (s *Session) validateJustification(dealing *ParsedDealing, justification *Justification) (*pve.Ciphertext, error) {
-	receipt := &justification.Receipt
-	if err := s.validateReceipt(receipt); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidJustification, err)
-	}
-	statement, err := s.NewEncryptionStatement(dealing, receipt)
-	if err != nil {
-		return nil, err
-	}
-	padCommitments := s.encodePadCommitments(dealing, receipt.Recipients)
-	for recipient := range receipt.Recipients.All() {
-		if !s.hasPadTag(receipt, recipient, getElement(padCommitments, receipt.Recipients.CountBelow(recipient), s.Group.PointSize())) {
-			return nil, fmt.Errorf("%w: the pad tag of member %d does not match the dealing", ErrInvalidJustification, recipient)
-		}
-	}
-	ciphertext, err := pve.Verify(statement, justification.Encryption)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidJustification, err)
-	}
-	return ciphertext, nil
-}
-
-// encodePadCommitments concatenates, for each of members, the public encoding of the commitment to the only pad
-// under which its encrypted share is valid.
-func (s *Session) encodePadCommitments(dealing *ParsedDealing, members IndexSet) []byte {
-	return s.Group.AppendPublicPoints(nil, s.computePadCommitments(dealing, members))
-}
-
+// computePadCommitments returns, for each of members, the commitment to the only pad under which its encrypted share is valid.
 func (s *Session) computePadCommitments(dealing *ParsedDealing, members IndexSet) []group.Point {
 	ciphertexts := make([]group.Scalar, 0, members.Count())
 	for member := range members.All() {
@@ -174,7 +146,11 @@ func (s *Session) computePadCommitments(dealing *ParsedDealing, members IndexSet
 
 // NewReceipt returns the unsigned receipt that is consistent with dealing, for valid recipients.
 func (s *Session) NewReceipt(dealing *ParsedDealing, recipients IndexSet) Receipt {
-	receipt, padCommitments := Receipt{Dealer: dealing.Header.Dealer, Recipients: recipients}, s.encodePadCommitments(dealing, recipients)
+	return s.tagPadCommitments(dealing.Header.Dealer, recipients, s.computePadCommitments(dealing, recipients))
+}
+
+func (s *Session) tagPadCommitments(dealer Index, recipients IndexSet, commitments []group.Point) Receipt {
+	receipt, padCommitments := Receipt{Dealer: dealer, Recipients: recipients}, s.Group.AppendPublicPoints(nil, commitments)
 	for recipient := range recipients.All() {
 		padCommitment := getElement(padCommitments, recipients.CountBelow(recipient), s.Group.PointSize())
 		receipt.PadTags = append(receipt.PadTags, s.computePadTag(receipt.Dealer, recipient, padCommitment)...)
@@ -193,14 +169,16 @@ func (d *Dealer) CreateJustification(dealing *Dealing, recipients IndexSet, rand
 	if err != nil {
 		return nil, err
 	}
-	justification := &Justification{Receipt: s.NewReceipt(parsed, recipients)}
+	// pad * G equals the pad commitment of NewReceipt if the share matches the commitments, which pve.Verify checks below.
+	var shares, pads []group.Scalar
+	for recipient := range recipients.All() {
+		share := d.polynomial.Evaluate(s.Group, int(recipient))
+		shares, pads = append(shares, share), append(pads, s.Group.NewScalar().Subtract(parsed.Ciphertexts[recipient-1], share))
+	}
+	justification := &Justification{Receipt: s.tagPadCommitments(dealing.Header.Dealer, recipients, s.Group.MultiplyBaseEach(pads))}
 	statement, err := s.NewEncryptionStatement(parsed, &justification.Receipt)
 	if err != nil {
 		return nil, err
-	}
-	shares := make([]group.Scalar, len(statement.Indices))
-	for position, index := range statement.Indices {
-		shares[position] = d.polynomial.Evaluate(s.Group, index)
 	}
 	if justification.Encryption, err = pve.Encrypt(statement, shares, random); err != nil {
 		return nil, err

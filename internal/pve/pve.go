@@ -39,6 +39,7 @@ const (
 	transcriptDomain = "keyforge/v1/pve"
 	generatorDomain  = "keyforge/v1/pve/generator"
 	randomnessDomain = "keyforge/v1/pve/randomness"
+	batchDomain      = "keyforge/v1/pve/batch"
 	blindingDomain   = "keyforge/v1/pve/blinding"
 )
 

@@ -27,6 +27,24 @@ type proof struct {
 // Verify checks the output of Encrypt against the statement and returns its
 // ciphertext. The result is a deterministic function of the arguments.
 func Verify(s *Statement, encoded []byte) (*Ciphertext, error) {
+	claim, err := DecodeClaim(s, encoded)
+	if err != nil {
+		return nil, err
+	}
+	ciphertexts, errs := VerifyClaims([]*Claim{claim})
+	return ciphertexts[0], errs[0]
+}
+
+// Claim is an output of Encrypt that has passed every check except its equation.
+type Claim struct {
+	ciphertext Ciphertext
+	equation   pointSum
+	// digest covers the statement and the whole encoding.
+	digest *[64]byte
+}
+
+// DecodeClaim is the first half of Verify, and VerifyClaims the second.
+func DecodeClaim(s *Statement, encoded []byte) (*Claim, error) {
 	transcript, err := s.startTranscript()
 	if err != nil {
 		return nil, err
@@ -35,14 +53,52 @@ func Verify(s *Statement, encoded []byte) (*Ciphertext, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidProof, err)
 	}
-	sum := &pointSum{group: s.Group, base: s.Group.NewScalar()}
-	p.addRandomizerEquations(sum)
-	p.addMaskEquation(sum)
-	p.addPlaintextEquation(sum, s)
-	if !sum.isIdentity() {
-		return nil, fmt.Errorf("%w: the ciphertext is not proven to hold the committed shares", ErrInvalidProof)
+	claim := &Claim{ciphertext: p.ciphertext, equation: pointSum{group: s.Group, base: s.Group.NewScalar()}, digest: transcript.ComputeDigest()}
+	p.addRandomizerEquations(&claim.equation)
+	p.addMaskEquation(&claim.equation)
+	p.addPlaintextEquation(&claim.equation, s)
+	return claim, nil
+}
+
+// VerifyClaims returns each claim's ciphertext or error. The claims must be of one group. It checks a random
+// linear combination of their equations, and single equations only if that fails.
+func VerifyClaims(claims []*Claim) ([]*Ciphertext, []error) {
+	ciphertexts, errs := make([]*Ciphertext, len(claims)), make([]error, len(claims))
+	areAllValid := len(claims) > 1 && combineEquations(claims).isIdentity()
+	for position, claim := range claims {
+		if areAllValid || claim.equation.isIdentity() {
+			ciphertexts[position] = new(claim.ciphertext)
+		} else {
+			errs[position] = fmt.Errorf("%w: the ciphertext is not proven to hold the committed shares", ErrInvalidProof)
+		}
 	}
-	return &p.ciphertext, nil
+	return ciphertexts, errs
+}
+
+// combineEquations uses 128-bit weights that depend on every claim, so that errors cannot cancel.
+// A point that several statements share has one term.
+func combineEquations(claims []*Claim) *pointSum {
+	g := claims[0].equation.group
+	transcript := group.NewTranscript(g, batchDomain)
+	for _, claim := range claims {
+		transcript.Append(claim.digest[:])
+	}
+	combined, product := &pointSum{group: g, base: g.NewScalar()}, g.NewScalar()
+	coefficients := make(map[group.Point]group.Scalar, len(claims[0].equation.points))
+	for position, weight := range transcript.ComputeWeights(len(claims)) {
+		equation := &claims[position].equation
+		combined.base.Add(combined.base, product.Multiply(weight, equation.base))
+		for term, point := range equation.points {
+			if coefficient, found := coefficients[point]; found {
+				coefficient.Add(coefficient, product.Multiply(weight, equation.scalars[term]))
+				continue
+			}
+			if combined.addTerm(weight, equation.scalars[term], point); position == 0 {
+				coefficients[point] = combined.scalars[len(combined.scalars)-1]
+			}
+		}
+	}
+	return combined
 }
 
 func decodeProof(g group.Group, transcript *group.Transcript, encoded []byte, recipientCount int) (*proof, error) {

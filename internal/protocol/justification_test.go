@@ -1,0 +1,83 @@
+package protocol_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+)
+
+func newJustificationChecks(s *protocoltest.Session, dealers, recipients protocol.IndexSet) (checks []*protocol.JustificationCheck) {
+	for dealer := range dealers.All() {
+		checks = append(checks, &protocol.JustificationCheck{Dealing: protocoltest.Require(s.ParseDealing(s.Dealings[dealer-1])), Justification: s.Justify(dealer, recipients)})
+	}
+	return checks
+}
+
+// shiftLastResponse adds difference to h_8 and signs the result. The equation is then off by a multiple of H_8 alone.
+func shiftLastResponse(s *protocoltest.Session, check *protocol.JustificationCheck, difference group.Scalar) {
+	justification := check.Justification
+	field := justification.Encryption[len(justification.Encryption)-group.ScalarSize:]
+	response := protocoltest.Require(s.Group.DecodeScalar(field))
+	response.Add(response, difference).Append(field[:0])
+	justification.Signature = s.SignAsDealer(justification.Receipt.Dealer, s.ComputeJustificationDigest(&check.Dealing.Header, justification))
+}
+
+func TestBatchVerificationNamesExactlyTheInvalidJustifications(t *testing.T) {
+	for _, curve := range protocoltest.Curves {
+		s := protocoltest.NewCluster(7, 7, 5).NewSession(curve)
+		one := s.Group.NewScalar().SetUint64(1)
+		for name, variant := range map[string]struct {
+			alter                func([]*protocol.JustificationCheck)
+			invalid, unauthentic protocol.IndexSet
+		}{
+			"all valid":     {func([]*protocol.JustificationCheck) {}, 0, 0},
+			"first invalid": {func(checks []*protocol.JustificationCheck) { shiftLastResponse(s, checks[0], one) }, 0b1, 0},
+			"opposite errors in a shared generator": {func(checks []*protocol.JustificationCheck) {
+				shiftLastResponse(s, checks[1], one)
+				shiftLastResponse(s, checks[4], s.Group.NewScalar().Negate(one))
+			}, 0b10010, 0},
+			"undecodable before invalid": {func(checks []*protocol.JustificationCheck) {
+				checks[0].Justification.Encryption = checks[0].Justification.Encryption[1:]
+				shiftLastResponse(s, checks[0], one)
+				shiftLastResponse(s, checks[2], one)
+			}, 0b101, 0},
+			"unsigned encryption": {func(checks []*protocol.JustificationCheck) { checks[3].Justification.Encryption[40] ^= 1 }, 0, 0b1000},
+			"unsigned receipt":    {func(checks []*protocol.JustificationCheck) { checks[1].Justification.Receipt.Signature[40] ^= 1 }, 0, 0b10},
+		} {
+			checks := append(newJustificationChecks(s, 0b1111, 0b1100000), newJustificationChecks(s, 0b10000, 0b1000000)...)
+			variant.alter(checks)
+			s.VerifyJustifications(checks)
+			for _, check := range checks {
+				dealer := check.Dealing.Header.Dealer
+				isValid := !(variant.invalid | variant.unauthentic).Contains(dealer)
+				if (check.Err == nil) != isValid || (check.Ciphertext != nil) != isValid || errors.Is(check.Err, protocol.ErrInvalidJustification) != variant.invalid.Contains(dealer) {
+					t.Errorf("%v, %s: dealer %d has the error %v", curve, name, dealer, check.Err)
+				}
+			}
+		}
+	}
+}
+
+// BenchmarkVerifyJustifications measures the leader's verification of 21 justifications for 10 recipients.
+func BenchmarkVerifyJustifications(b *testing.B) {
+	for _, curve := range protocoltest.Curves {
+		s := protocoltest.NewCluster(31, 31, 21).NewSession(curve)
+		checks := newJustificationChecks(s, protocol.NewIndexRange(21), s.GetAllIndices()&^protocol.NewIndexRange(21))
+		for _, batchSize := range []int{1, 7, 21} {
+			b.Run(fmt.Sprintf("%v/batch=%d", curve, batchSize), func(b *testing.B) {
+				for b.Loop() {
+					for batch := range slices.Chunk(checks, batchSize) {
+						if s.VerifyJustifications(batch); batch[0].Err != nil {
+							b.Fatal(batch[0].Err)
+						}
+					}
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package protocol
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/pve"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+// JustificationCheck is a justification of a valid dealing, and the result of its verification.
+type JustificationCheck struct {
+	Dealing       *ParsedDealing
+	Justification *Justification
+	// VerifyJustifications sets either Ciphertext or Err.
+	Ciphertext *pve.Ciphertext
+	Err        error
+}
+
+// VerifyJustification checks the signatures and the content of a justification of a valid dealing.
+func (s *Session) VerifyJustification(dealing *ParsedDealing, justification *Justification) (*pve.Ciphertext, error) {
+	check := &JustificationCheck{Dealing: dealing, Justification: justification}
+	s.VerifyJustifications([]*JustificationCheck{check})
+	return check.Ciphertext, check.Err
+}
+
+// VerifyJustifications gives each check the result of VerifyJustification, at a lower cost if all are valid.
+func (s *Session) VerifyJustifications(checks []*JustificationCheck) {
+	areAllAuthentic := len(checks) > 1 && s.authenticateJustifications(checks)
+	keysByRecipients := make(map[IndexSet][]group.Point)
+	var claims []*pve.Claim
+	var decoded []*JustificationCheck
+	for _, check := range checks {
+		if !areAllAuthentic {
+			if check.Err = s.authenticateJustification(&check.Dealing.Header, check.Justification); check.Err != nil {
+				continue
+			}
+		}
+		var claim *pve.Claim
+		if claim, check.Err = s.decodeJustification(check, keysByRecipients); check.Err == nil {
+			claims, decoded = append(claims, claim), append(decoded, check)
+		}
+	}
+	ciphertexts, errs := pve.VerifyClaims(claims)
+	for position, check := range decoded {
+		if check.Ciphertext = ciphertexts[position]; errs[position] != nil {
+			check.Err = fmt.Errorf("%w: %w", ErrInvalidJustification, errs[position])
+		}
+	}
+}
+
+func (s *Session) authenticateJustification(header *Header, justification *Justification) error {
+	if err := s.authenticateReceipt(header, &justification.Receipt); err != nil {
+		return err
+	}
+	if !signature.Verify(s.GetDealer(header.Dealer).SigningKey, s.ComputeJustificationDigest(header, justification), justification.Signature) {
+		return fmt.Errorf("the justification of dealer %d has an invalid signature", header.Dealer)
+	}
+	return nil
+}
+
+// authenticateJustifications reports whether authenticateJustification accepts every check.
+func (s *Session) authenticateJustifications(checks []*JustificationCheck) bool {
+	var batch signature.Batch
+	for _, check := range checks {
+		header, receipt := &check.Dealing.Header, &check.Justification.Receipt
+		if receipt.Dealer != header.Dealer {
+			return false
+		}
+		key := s.GetDealer(header.Dealer).SigningKey
+		batch.Add(key, s.ComputeReceiptDigest(header, receipt), receipt.Signature)
+		batch.Add(key, s.ComputeJustificationDigest(header, check.Justification), check.Justification.Signature)
+	}
+	return batch.Verify()
+}
+
+// decodeJustification checks an authentic justification up to the equation of its encryption. keysByRecipients is a cache.
+func (s *Session) decodeJustification(check *JustificationCheck, keysByRecipients map[IndexSet][]group.Point) (*pve.Claim, error) {
+	receipt := &check.Justification.Receipt
+	if err := s.validateReceipt(receipt); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidJustification, err)
+	}
+	recipients := receipt.Recipients
+	if keysByRecipients[recipients] == nil {
+		keys, err := s.decodeEncryptionKeys(recipients)
+		if err != nil {
+			return nil, err
+		}
+		keysByRecipients[recipients] = keys
+	}
+	expected := s.NewReceipt(check.Dealing, recipients)
+	for position, recipient := range recipients.ListIndices() {
+		if !bytes.Equal(getElement(receipt.PadTags, position, PadTagSize), getElement(expected.PadTags, position, PadTagSize)) {
+			return nil, fmt.Errorf("%w: the pad tag of member %d does not match the dealing", ErrInvalidJustification, recipient)
+		}
+	}
+	claim, err := pve.DecodeClaim(s.newStatement(check.Dealing, receipt, keysByRecipients[recipients]), check.Justification.Encryption)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidJustification, err)
+	}
+	return claim, nil
+}
