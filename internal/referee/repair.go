@@ -16,6 +16,12 @@ const (
 	maxRepairListLength = 1 << 16
 	// maxRepairCount limits the repairs that are queued or open at once.
 	maxRepairCount = 128
+	// backgroundRepairCount is that limit for clientActivityTimeout after a client's request, because
+	// repairs that saturate the cluster delay every session. See journal/repair-policy.md.
+	backgroundRepairCount = 4
+	clientActivityTimeout = 5 * time.Second
+	// A key with at most urgentSpareHolderCount live holders above the threshold is exempt from it.
+	urgentSpareHolderCount = 1
 	// A scan that leaves work behind is repeated after minRescanDelay, doubled for each scan without progress.
 	minRescanDelay = time.Second
 	maxRescanDelay = time.Minute
@@ -29,9 +35,11 @@ type repairPlanner struct {
 	*leader
 	// report is that of the last scan for keys below the margin, or nil.
 	report *ledger.RepairReport
-	// belowMargin lists the rest of its keys, fewest live holders first, and outdated keys that name an old epoch.
-	belowMargin, outdated []ledger.Generation
-	isScanning            bool
+	// belowMargin lists the rest of its keys, fewest live holders first.
+	belowMargin []ledger.RepairCandidate
+	// outdated lists keys that name an old epoch.
+	outdated   []ledger.Generation
+	isScanning bool
 	// scanSize is the ledger size at the start of the last scan for keys below the margin.
 	scanSize uint64
 	// freshHolderCount is the registry's at that time.
@@ -52,6 +60,9 @@ type repairPlanner struct {
 	termStartTime      time.Duration
 	// nextStartTime spaces repairs at Settings.RepairRate.
 	nextStartTime time.Duration
+	// knownRequestCount is leader.requestCount after the last repair was queued. Any later request is a client's.
+	knownRequestCount uint64
+	clientActivityEnd time.Duration
 }
 
 func newRepairPlanner(l *leader) *repairPlanner {
@@ -118,10 +129,7 @@ func (p *repairPlanner) advanceScan(scan *ledger.RepairScan, startTime time.Dura
 		if delay > minRescanDelay {
 			delay = max(delay, idleScanFactor*(now-startTime))
 		}
-		p.report, p.isScanning, p.nextRescanTime, p.belowMargin = report, false, now+delay, nil
-		for _, key := range report.Repairable {
-			p.belowMargin = append(p.belowMargin, key.Generation)
-		}
+		p.report, p.isScanning, p.nextRescanTime, p.belowMargin = report, false, now+delay, report.Repairable
 		for _, retirement := range report.Retirements {
 			p.proposeRecord(retirement, func(error) {}) // The next scan repeats a stale one.
 		}
@@ -132,19 +140,31 @@ func (p *repairPlanner) advanceScan(scan *ledger.RepairScan, startTime time.Dura
 func (p *repairPlanner) startRepairs() {
 	now := p.loop.Now()
 	p.nextStartTime = max(p.nextStartTime, now-liveness.TickInterval)
-	for p.nextStartTime <= now && p.runningCount < maxRepairCount && len(p.belowMargin)+len(p.outdated) > 0 {
-		source := &p.belowMargin
-		if len(*source) == 0 {
-			source = &p.outdated
+	if p.requestCount > p.knownRequestCount {
+		p.clientActivityEnd = now + clientActivityTimeout
+	}
+	for p.nextStartTime <= now && p.runningCount < p.getRepairLimit() && len(p.belowMargin)+len(p.outdated) > 0 {
+		var generation ledger.Generation
+		if len(p.belowMargin) > 0 {
+			generation, p.belowMargin = p.belowMargin[0].Generation, p.belowMargin[1:]
+		} else {
+			generation, p.outdated = p.outdated[0], p.outdated[1:]
 		}
-		generation := (*source)[0]
-		*source = (*source)[1:]
 		p.nextStartTime += time.Second / time.Duration(p.settings.RepairRate)
 		if err := p.startRepair(generation); err != nil {
 			p.stopOnError(err)
 			return
 		}
 	}
+	p.knownRequestCount = p.requestCount
+}
+
+func (p *repairPlanner) getRepairLimit() int {
+	isUrgent := len(p.belowMargin) > 0 && p.belowMargin[0].LiveHolderCount <= int(p.genesis.Threshold)+urgentSpareHolderCount
+	if isUrgent || p.loop.Now() >= p.clientActivityEnd {
+		return maxRepairCount
+	}
+	return backgroundRepairCount
 }
 
 func (p *repairPlanner) startRepair(generation ledger.Generation) error {
