@@ -15,4 +15,4 @@ The ledger plus 21 epoch secrets gives a key, so old secrets must be erased. An 
 
 A rotation reshares every key of the operator. Measured once: 300 operators and 3,000 keys on one 32-core machine that other work kept at a load average of 33. All operators rotated together. The first secret was erased 73 s later, and 163 of the 300 were gone when the run was stopped 2 s after that. An operator waits for the last of its keys, so the erasures come together at the end. That is about 40 keys a second, with 27 sessions aborted and retried, the first ones 12 s after the rotation; the figure says little about an idle machine.
 
-If operators rotate on independent schedules, each key is reshared once per member, 31 times per interval instead of once. A default interval would impose that load unannounced, so `epoch_rotation_interval` is opt-in, and the manual recommends rotating together.
+If operators rotate on independent schedules, each key is reshared once per member, 31 times per interval instead of once, up to the limit in [repair-policy.md](repair-policy.md). A default interval would impose that load unannounced, so `epoch_rotation_interval` is opt-in, and the manual recommends rotating together.

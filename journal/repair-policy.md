@@ -1,0 +1,60 @@
+# When and how fast keys are reshared
+
+## Problem
+
+If a tenth of the operators leave each year, nearly a fifth of three-year-old keys fall below 21 holders. Resharing fixes that, but each reshare costs as much storage as a key, competes with clients, and is a new draw for faulty operators.
+
+## The margin
+
+A simulation of the rule alone: 300 operators, 3,000 keys, 30 random departures and admissions a year, immediate repair, no failure domains. Years 11 to 20, two seeds.
+
+| reshare below | reshares per key and year | most keys moved by one departure | keys below 21 if 30 more operators disappear at once |
+|---|---|---|---|
+| 31 (every departure) | 3.12, 3.08 | 12.9% | 0.002%, 0.003% |
+| 29 | 1.00, 1.01 | 4.6% | 0.04%, 0.03% |
+| 28 | 0.74, 0.72 | 4.0% | 0.10%, 0.11% |
+| **26** | 0.48, 0.48 | 2.6% | 0.88%, 0.80% |
+| 24 | 0.35, 0.35 | 2.3% | 5.0%, 4.5% |
+| 22 | 0.25, 0.26 | 2.0% | 17%, 17% |
+
+Below 26 the saving is small and the risk grows sixfold in two steps. 28 is defensible too. The default stays at 26 because operators that disappear together usually return with their key files, and every reshare is stored forever.
+
+## Repair beside live requests
+
+The first design gave repairs a lower priority in the admission queue and a rate of 100 a second. The guess was that priority protects clients. It only orders the queue: repairs still fill the admission limit, which aims at 200 ms of queueing.
+
+300 operators on 12 cores of a machine with a load average near 200; 5,000 keys to move; 4 creates a second, 24 per measurement. The limit was switched inside one running cluster, in three alternating rounds.
+
+| repairs at a time | median create, ms | 95th percentile, ms | reshares a second |
+|---|---|---|---|
+| 0 | 59 (still draining), 40, 25 | 314, 53, 31 | 4, 0, 0 |
+| 1 | 49, 36, 38 | 62, 53, 51 | 18, 19, 18 |
+| 2 | 53, 42, 40 | 72, 63, 64 | 26, 32, 29 |
+| **4** | 78, 47, 58 | 112, 74, 89 | 38, 44, 41 |
+| 128, as in e662fbe | 283, 234, 201 | 410, 498, 348 | 53, 72, 85 |
+
+Four keeps about 60% of the rate for a tenth of the added delay, and is less sensitive than two to repairs that wait for a timeout. The limit applies only for 5 s after a client's request, and not to keys with 22 or fewer live holders. The finished code measured medians of 83, 65 and 442 ms, against 25 ms afterwards, under the same outside load; the cause of the third was not isolated. In that run all 300 operators rotated with 3,000 keys, and every old secret was erased after 57 s.
+
+## Rotation as a source of draws
+
+A review reshared one key ten times in 20 s by rotating one operator. Faulty operators can repeat that until a committee has none of them, or 11, who can then block every later reshare. Computed from the hypergeometric distribution:
+
+| fraction of keys that end with 11 or more | 15 faulty of 300 | 30 | 60 |
+|---|---|---|---|
+| One draw | 2.4e-9 | 3.5e-5 | 0.025 |
+| Unlimited draws, as in b646027 | 1.3e-8 | 1.1e-3 | 0.98 |
+| 3 at once, then one per 30 days: 40 in three years | 1.3e-8 | 8.0e-4 | 0.64 |
+| **3 at once, then one per 90 days: 16** | 1.2e-8 | 4.4e-4 | 0.34 |
+
+The limit also bounds the storage that rotations add. It does not apply to an epoch number that most of the pool has passed. Without that exception, a joint rotation that takes some minutes would use up a key's draws and leave the last operators' secrets alive for 90 days. Its price: each joint rotation gives every faulty operator one more rotation to time as it likes.
+
+Rejected on paper:
+
+- **Keep the committee, and fill only its vacant seats.** Faulty operators never leave and honest ones do, so seats only ever change in their favor. With 30 faulty operators their expected fraction of a committee grows from 10% to 19% in ten years, which is worse than unlimited draws.
+- **A budget per operator.** 60 operators with 16 rotations each still get about 100 draws per key.
+
+## Bugs that tests on real processes found
+
+- With 6 of 31 operators lost, every fresh committee contained the same 6, and repair never ended: 24 reshares of one key in 30 s. A key is now listed only if any draw gives it more live holders.
+- An operator that restored an old key file failed a possession check and became lost. Keys were moved off replaced epochs only for live holders, so it stayed lost. `TestSamplingFindsAnOperatorThatLostItsShares` timed out after 120 s, and now takes 7 s.
+- Found by reading: sampling searched 65,536 sessions from a random ledger index, so after k rotations of a large ledger only one sample in k + 1 found a current key. It now seeks a random vault hash.
