@@ -22,6 +22,8 @@ import (
 const (
 	MaxFileSize   = 256 << 20
 	MaxVaultCount = 1_000_000
+	// maxLineCount bounds the memory of a file that has far too many short rows.
+	maxLineCount = 3 * MaxVaultCount
 )
 
 const delimiters = ",;\t|"
@@ -85,6 +87,9 @@ func Parse(content []byte, defaultCurve group.ID) ([]Vault, error) {
 
 // readRows returns the rows that have at least one non-empty cell.
 func readRows(text string) ([]row, error) {
+	if lineCount := strings.Count(text, "\n"); lineCount > maxLineCount {
+		return nil, fmt.Errorf("%d lines, expected at most %d lines and %d vaults; split the file", lineCount, maxLineCount, MaxVaultCount)
+	}
 	// Excel names the delimiter on a first line such as "sep=;".
 	delimiter := detectDelimiter(text)
 	if first, rest, _ := strings.Cut(text, "\n"); len(first) == len("sep=;") && strings.HasPrefix(first, "sep=") {

@@ -90,6 +90,12 @@ func TestParseNamesTheLineOfAnError(t *testing.T) {
 	}
 }
 
+func TestParseRefusesTooManyLines(t *testing.T) {
+	if _, err := Parse(bytes.Repeat([]byte("a\r"), maxLineCount+1), group.Ed25519); err == nil || !strings.Contains(err.Error(), "3000001 lines") {
+		t.Errorf("received error %v, expected the line count", err)
+	}
+}
+
 func TestMarkAsText(t *testing.T) {
 	for _, vaultID := range []string{"007", "=1+1", "+1", "-1", "@SUM(A1)", "1e5", "SEPT2", "mar-1", "TRUE", "'a"} {
 		if actual := MarkAsText(vaultID); actual != "'"+vaultID {
