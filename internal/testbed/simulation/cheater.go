@@ -10,12 +10,14 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )
 
-// coalition implements adversary.Coalition. The cheaters continue after the faults end.
+// coalition implements adversary.Coalition. The cheaters may continue after the faults end.
 type coalition struct {
 	simulation *simulation
 	plan       cheat.Plan
 	// mutationRate is the probability that a mutated copy precedes a cheater's message.
 	mutationRate float64
+	// cheatsOnce keeps a later conviction from hiding lost evidence.
+	cheatsOnce bool
 }
 
 func (s *simulation) drawCheater() {
@@ -37,6 +39,7 @@ func (s *simulation) drawCheater() {
 	for _, index := range s.random.Perm(len(candidates))[:s.genesis.CommitteeSize-s.genesis.Threshold] {
 		candidates[index].isCheater, group.Nodes = true, append(group.Nodes, candidates[index].name)
 	}
+	c.cheatsOnce = s.drawBool(0.5)
 	c.plan.Groups = []cheat.Group{group}
 	if group.Behavior == cheat.Equivocate { // Whichever coordinator carries the session splits the dealings.
 		for _, n := range s.coordinators {
@@ -87,5 +90,8 @@ func (c *coalition) LoadKeys(name string) (*identity.KeyFile, error) {
 func (c *coalition) ReportEvent(event cheat.Event) {
 	isInvalidShare := slices.Contains([]cheat.Behavior{cheat.InvalidShare, cheat.CancelingShares, cheat.PoisonAbsent}, event.Behavior)
 	c.simulation.isNextDealingInvalid = isInvalidShare && event.Stage == cheat.StageInjected
+	if c.cheatsOnce && event.Behavior.IsProvable() {
+		c.simulation.clock.Schedule(monitorInterval, func() { c.plan.Groups[0].Probability = 0 })
+	}
 	c.simulation.logger.Info("cheat", "stage", event.Stage, "session", event.SessionID, "victims", event.Victims)
 }

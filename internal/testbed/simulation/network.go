@@ -13,6 +13,8 @@ const (
 	minMessageDelay = 500 * time.Microsecond
 	// maxReorderDelay bounds the time by which a reordered or duplicated message is late.
 	maxReorderDelay = 3 * time.Second
+	// maxMessageCount ends a run in which messages multiply. An average run has about 11,000.
+	maxMessageCount = 1_000_000
 )
 
 // conditions apply to every link. The zero value delivers each message once and in order.
@@ -100,7 +102,10 @@ func (s *simulation) sendMessage(from *process, to signature.PublicKey, m messag
 	}
 	end, current, now := l.findEnd(from.node), l.connection, s.clock.Now()
 	encoded := message.Append(nil, m)
-	s.result.Messages++
+	if s.result.Messages++; s.result.Messages > maxMessageCount {
+		s.reportViolation(fmt.Errorf("more than %d messages, the last a %T from %s", maxMessageCount, m, from.node.name))
+		return
+	}
 	for _, field := range [][]byte{binary.BigEndian.AppendUint64(nil, uint64(now)), from.node.key[:4], to[:4], encoded} {
 		s.trace.Write(field)
 	}
