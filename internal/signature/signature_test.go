@@ -129,6 +129,18 @@ func TestUnreducedResponseAndInvalidKeyAreRejected(t *testing.T) {
 	requireVerdict(t, PublicKey{2}, [32]byte{}, Signature{1}, false) // y = 2 is not on the curve
 }
 
+// Swapping two responses keeps their sum, so only distinct weights expose it.
+func TestBatchRejectsErrorsThatCancel(t *testing.T) {
+	key := NewPrivateKey([32]byte{1})
+	first, second := key.Sign([32]byte{1}), key.Sign([32]byte{2})
+	var batch Batch
+	batch.Add(key.Public(), [32]byte{1}, Signature(slices.Concat(first[:32], second[32:])))
+	batch.Add(key.Public(), [32]byte{2}, Signature(slices.Concat(second[:32], first[32:])))
+	if batch.Verify() {
+		t.Fatal("a batch with swapped responses was accepted")
+	}
+}
+
 func TestEmptyBatchIsValid(t *testing.T) {
 	if !new(Batch).Verify() {
 		t.Fatal("an empty batch was rejected")

@@ -1,8 +1,6 @@
 package signature
 
 import (
-	"crypto/rand"
-
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
@@ -34,29 +32,4 @@ func expandKey(key PublicKey) *ed25519.ExpandedPublicKey {
 func Verify(key PublicKey, digest [32]byte, s Signature) bool {
 	expanded := expandKey(key)
 	return expanded != nil && ed25519.VerifyExpandedWithOptions(expanded, digest[:], s[:], zip215Options)
-}
-
-// Batch verifies several signatures at about half the cost of Verify, and
-// accepts the same signatures. The zero value is an empty batch.
-type Batch struct {
-	verifier      *ed25519.BatchVerifier
-	hasInvalidKey bool
-}
-
-// Add appends a signature to the batch.
-func (b *Batch) Add(key PublicKey, digest [32]byte, s Signature) {
-	expanded := expandKey(key)
-	if expanded == nil {
-		b.hasInvalidKey = true
-		return
-	}
-	if b.verifier == nil {
-		b.verifier = ed25519.NewBatchVerifier()
-	}
-	b.verifier.AddExpandedWithOptions(expanded, digest[:], s[:], zip215Options)
-}
-
-// Verify reports whether every signature is valid. An empty batch is valid.
-func (b *Batch) Verify() bool {
-	return !b.hasInvalidKey && (b.verifier == nil || b.verifier.VerifyBatchOnly(rand.Reader))
 }
