@@ -128,8 +128,17 @@ func (s *Session) ComputePossessionLabel(dealer Index) []byte {
 }
 
 func (s *Session) checkResharedConstant(dealer Index, constant group.Point) error {
-	if s.IsReshare() && !constant.Equal(s.previousCommitments.Evaluate(s.Group, int(dealer))) {
-		return fmt.Errorf("the constant term of dealer %d is not its public share of generation %d", dealer, s.Generation-1)
+	return s.checkResharedConstants([]int{int(dealer)}, []group.Point{constant})
+}
+
+func (s *Session) checkResharedConstants(dealers []int, constants []group.Point) error {
+	if !s.IsReshare() {
+		return nil
+	}
+	for position, publicShare := range s.previousCommitments.EvaluateEach(s.Group, dealers) {
+		if !constants[position].Equal(publicShare) {
+			return fmt.Errorf("the constant term of dealer %d is not its public share of generation %d", dealers[position], s.Generation-1)
+		}
 	}
 	return nil
 }

@@ -217,26 +217,22 @@ func (s *Session) verifyDealers(certificate *Certificate, batch *signature.Batch
 		return err
 	}
 	var labels, encodedConstants [][]byte
-	var constants []group.Point
 	for position := range certificate.Headers {
 		header := &certificate.Headers[position]
-		constant, err := s.Group.DecodePoint(header.Constant)
-		if err != nil {
-			return fmt.Errorf("constant term of dealer %d: %w", header.Dealer, err)
-		}
-		if err := s.checkResharedConstant(header.Dealer, constant); err != nil {
-			return err
-		}
 		batch.Add(s.GetDealer(header.Dealer).SigningKey, s.ComputeHeaderDigest(header), header.Signature)
 		labels = append(labels, s.ComputePossessionLabel(header.Dealer))
 		encodedConstants = append(encodedConstants, header.Constant)
-		constants = append(constants, constant)
 	}
 	if !vss.VerifyAggregatePossession(s.Group, labels, encodedConstants, certificate.Possession) {
 		return errors.New("the aggregate proof of possession is invalid")
 	}
-	jointConstant, err := s.decodeConstant(certificate.Commitments)
+	// The valid proof implies that each constant term is one point.
+	points, err := s.Group.DecodePoints(append(slices.Concat(encodedConstants...), certificate.Commitments[:s.Group.PointSize()]...))
 	if err != nil {
+		return fmt.Errorf("joint constant term: %w", err)
+	}
+	constants, jointConstant := points[:len(labels)], points[len(labels)]
+	if err := s.checkResharedConstants(certificate.GetQualified().ListIndices(), constants); err != nil {
 		return err
 	}
 	if !jointConstant.Equal(s.computeWeights(certificate.GetQualified()).combinePoints(s.Group, constants)) {

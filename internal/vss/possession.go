@@ -2,6 +2,7 @@ package vss
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
 )
@@ -67,22 +68,20 @@ func VerifyAggregatePossession(g group.Group, labels, publics [][]byte, aggregat
 	if err != nil {
 		return false
 	}
-	scalars := make([]group.Scalar, 0, 2*count)
-	points := make([]group.Point, 0, 2*count)
-	for i, weight := range computeAggregateWeights(g, labels, publics, noncePoints) {
-		encodedNonce := noncePoints[i*size : (i+1)*size]
-		noncePoint, err := g.DecodePoint(encodedNonce)
-		if err != nil {
-			return false
-		}
-		public, err := g.DecodePoint(publics[i])
-		if err != nil {
-			return false
-		}
-		challenge := computePossessionChallenge(g, labels[i], publics[i], encodedNonce)
-		scalars = append(scalars, weight, challenge.Multiply(challenge, weight))
-		points = append(points, noncePoint, public)
+	if slices.ContainsFunc(publics, func(public []byte) bool { return len(public) != size }) {
+		return false
 	}
+	points, err := g.DecodePoints(append(slices.Concat(publics...), noncePoints...))
+	if err != nil {
+		return false
+	}
+	weights := computeAggregateWeights(g, labels, publics, noncePoints)
+	scalars := make([]group.Scalar, 0, 2*count)
+	for i, weight := range weights {
+		challenge := computePossessionChallenge(g, labels[i], publics[i], noncePoints[i*size:(i+1)*size])
+		scalars = append(scalars, challenge.Multiply(challenge, weight))
+	}
+	scalars = append(scalars, weights...)
 	return g.MultiplyMany(scalars, points).Equal(g.NewPoint().MultiplyBase(response))
 }
 
