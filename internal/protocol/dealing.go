@@ -181,9 +181,8 @@ func (d *Dealer) CreateDealing() *Dealing {
 	encoded := s.Group.AppendPoints(make([]byte, 0, (len(d.polynomial)+1)*pointSize+(len(d.pads)+1)*group.ScalarSize), d.polynomial.Commit(s.Group))
 	constant := encoded[:pointSize:pointSize]
 	body := append(encoded[pointSize:], vss.ProvePossession(s.Group, s.ComputePossessionLabel(d.Index), d.polynomial[0], constant)...)
-	for position, pad := range d.pads {
-		share := d.polynomial.Evaluate(s.Group, position+1)
-		body = share.Add(share, pad).Append(body)
+	for position, share := range d.polynomial.ListShares(s.Group, len(d.pads)) {
+		body = share.Add(share, d.pads[position]).Append(body)
 	}
 	header := Header{Dealer: d.Index, Constant: constant, BodyDigest: ComputeBodyDigest(body)}
 	header.Signature = d.keyring.signingKey.Sign(s.ComputeHeaderDigest(&header))

@@ -23,6 +23,32 @@ func (p Polynomial) Evaluate(g group.Group, index int) group.Scalar {
 	return value
 }
 
+// ListShares returns the shares with the indices 1 to count. It converts p to
+// its forward differences at zero, after which each share costs only additions.
+func (p Polynomial) ListShares(g group.Group, count int) []group.Scalar {
+	differences := make([]group.Scalar, len(p))
+	for i, coefficient := range p {
+		differences[i] = g.NewScalar().Set(coefficient)
+	}
+	// Dividing by x - k leaves Newton's coefficient k, which is difference k over k!.
+	x, factorial, product := g.NewScalar(), g.NewScalar().SetUint64(1), g.NewScalar()
+	for k := 1; k < len(p); k++ {
+		x.SetUint64(uint64(k))
+		for i := len(p) - 2; i >= k; i-- {
+			differences[i].Add(differences[i], product.Multiply(differences[i+1], x))
+		}
+		differences[k].Multiply(differences[k], factorial.Multiply(factorial, x))
+	}
+	shares := make([]group.Scalar, count)
+	for position := range shares {
+		for i := range min(len(p)-1, count-position) {
+			differences[i].Add(differences[i], differences[i+1])
+		}
+		shares[position] = g.NewScalar().Set(differences[0])
+	}
+	return shares
+}
+
 // Commit returns the Feldman commitments to the coefficients.
 func (p Polynomial) Commit(g group.Group) Commitments {
 	return g.MultiplyBaseEach(p)

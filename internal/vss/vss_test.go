@@ -57,6 +57,17 @@ func TestSharesMatchCommitments(t *testing.T) {
 	})
 }
 
+func TestListSharesMatchesEvaluate(t *testing.T) {
+	checkPerGroup(t, func(t *rapid.T, g group.Group) {
+		polynomial := drawPolynomial(t, g, 1, 64)
+		for position, share := range polynomial.ListShares(g, rapid.IntRange(1, 64).Draw(t, "count")) {
+			if !share.Equal(polynomial.Evaluate(g, position+1)) {
+				t.Fatalf("share %d differs from the value of the polynomial", position+1)
+			}
+		}
+	})
+}
+
 func TestInterpolationNeedsThreshold(t *testing.T) {
 	checkPerGroup(t, func(t *rapid.T, g group.Group) {
 		polynomial := drawPolynomial(t, g, 1, 21)
