@@ -9,12 +9,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"log/slog"
 	"os"
 	"path/filepath"
 
 	"github.com/fuller-keyforge/keyforge/internal/fileio"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -22,11 +21,10 @@ const (
 	keyFileVersion = 1
 	// MaxKeyFileSize is the size limit of a key file in bytes: enough for about 7,000 epochs.
 	MaxKeyFileSize = 1 << 20
-	redacted       = "[redacted]"
 )
 
 // Secret is 32 secret bytes. It is redacted in fmt, slog and JSON output.
-type Secret [32]byte
+type Secret = protocol.Secret
 
 // GenerateSecret returns a uniformly random secret.
 func GenerateSecret() Secret {
@@ -34,15 +32,6 @@ func GenerateSecret() Secret {
 	rand.Read(secret[:])
 	return secret
 }
-
-// Format implements fmt.Formatter.
-func (Secret) Format(state fmt.State, _ rune) { _, _ = io.WriteString(state, redacted) }
-
-// LogValue implements slog.LogValuer.
-func (Secret) LogValue() slog.Value { return slog.StringValue(redacted) }
-
-// MarshalText implements encoding.TextMarshaler.
-func (Secret) MarshalText() ([]byte, error) { return []byte(redacted), nil }
 
 // EpochSecret is an operator's secret for one epoch.
 type EpochSecret struct {

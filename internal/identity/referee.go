@@ -9,15 +9,15 @@ import (
 
 // DeriveVRFKey returns the key of committee draws and key offsets. It requires RefereeSecret.
 func (k *KeyFile) DeriveVRFKey() *signature.PrivateKey {
-	return signature.NewPrivateKey(k.RefereeSecret.deriveSubkey("keyforge/v1/vrf-key"))
+	return signature.NewPrivateKey(deriveSubkey(k.RefereeSecret, "keyforge/v1/vrf-key"))
 }
 
 // DeriveVaultHashKey returns the key that hides vault IDs in the ledger. It requires RefereeSecret.
 func (k *KeyFile) DeriveVaultHashKey() Secret {
-	return k.RefereeSecret.deriveSubkey("keyforge/v1/vault-hash-key")
+	return deriveSubkey(k.RefereeSecret, "keyforge/v1/vault-hash-key")
 }
 
-func (s Secret) deriveSubkey(label string) Secret {
+func deriveSubkey(s *Secret, label string) Secret {
 	mac := hmac.New(sha256.New, s[:])
 	mac.Write([]byte(label))
 	return Secret(mac.Sum(nil))

@@ -16,7 +16,7 @@ import (
 func BenchmarkOutcome(b *testing.B) {
 	cluster := protocoltest.NewCluster(31, 31, 21)
 	self := cluster.Operators[15]
-	epochs := newEpochSet(cluster.Genesis.ClusterID, &identity.KeyFile{SigningKey: self.SigningKey, Epochs: []identity.EpochSecret{{Epoch: 1, Secret: identity.Secret(self.Secret)}}}, nil)
+	epochs := newEpochSet(cluster.Genesis.ClusterID, &identity.KeyFile{SigningKey: self.SigningKey, Epochs: []identity.EpochSecret{{Epoch: 1, Secret: self.Secret}}}, nil)
 	var derived *derivation
 	for _, curve := range protocoltest.Curves {
 		session := cluster.NewSession(curve)

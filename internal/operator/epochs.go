@@ -69,7 +69,7 @@ func (s epochSet) findUnregistered(registered uint32) *epoch {
 func newEpochSet(clusterID protocol.ClusterID, keys *identity.KeyFile, previous epochSet) epochSet {
 	var set epochSet
 	for _, stored := range keys.Epochs {
-		keyring := protocol.NewKeyring(clusterID, keys.SigningKey, stored.Epoch, protocol.EpochSecret(stored.Secret))
+		keyring := protocol.NewKeyring(clusterID, keys.SigningKey, stored.Epoch, stored.Secret)
 		exchangeKey := [32]byte(keyring.GetEpochKeys().Keys[0])
 		if previous.hasEpoch(stored.Epoch, exchangeKey) {
 			keyring = previous.findKeyring(stored.Epoch)

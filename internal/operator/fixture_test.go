@@ -79,7 +79,7 @@ func (k *keyFile) listEpochs() (epochs []uint32) {
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{T: t, cluster: protocoltest.NewCluster(6, 4, 3), term: 1}
 	self := f.cluster.Operators[0]
-	keys := identity.KeyFile{SigningKey: self.SigningKey, Epochs: []identity.EpochSecret{{Epoch: 1, Secret: identity.Secret(self.Secret)}}}
+	keys := identity.KeyFile{SigningKey: self.SigningKey, Epochs: []identity.EpochSecret{{Epoch: 1, Secret: self.Secret}}}
 	f.keyFile = &keyFile{content: protocoltest.Require(keys.Encode())}
 	f.registration = message.Registration{Membership: message.MembershipActive, Epoch: 1, ExchangeKey: [32]byte(self.Credential.EpochKeys.Keys[0])}
 	f.announceLeader()

@@ -4,39 +4,30 @@ import (
 	"crypto/sha512"
 	"fmt"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/vss"
 )
 
-// pairKeyCacheSize covers every peer in a pool of several thousand operators.
-const pairKeyCacheSize = 8192
-
 // EpochSecret is the random seed of all of an operator's keys for one epoch, other than its signing key.
-type EpochSecret [32]byte
-
-// Format implements fmt.Formatter, so that the secret is never printed.
-func (EpochSecret) Format(state fmt.State, _ rune) { _, _ = state.Write([]byte("[redacted]")) }
+type EpochSecret = Secret
 
 // Keyring holds an operator's private keys for one epoch. It is safe for concurrent use.
 type Keyring struct {
 	clusterID  ClusterID
 	signingKey *signature.PrivateKey
 	secret     EpochSecret
-	dealingKey Digest
+	dealingKey Secret
 	scalars    [purposeCount]group.Scalar
 	public     EpochKeys
-	pairKeys   *lru.Cache[[32]byte, Digest] // By the peer's Diffie-Hellman key.
+	pairKeys   pairKeyCache
 }
 
 // NewKeyring derives the keys of an epoch. The result is a deterministic function of the arguments.
 func NewKeyring(clusterID ClusterID, signingKey *signature.PrivateKey, epoch uint32, secret EpochSecret) *Keyring {
 	k := &Keyring{clusterID: clusterID, signingKey: signingKey, secret: secret, public: EpochKeys{Epoch: epoch}}
-	k.pairKeys, _ = lru.New[[32]byte, Digest](pairKeyCacheSize) // Fails only for a size below 1.
 	k.dealingKey = k.DeriveKey("dealing")
-	scalarSeed := Digest(k.DeriveKey("scalars"))
+	scalarSeed := k.DeriveKey("scalars")
 	for purpose, g := range groupByPurpose {
 		k.scalars[purpose] = deriveScalar(g, "epoch-key", &scalarSeed, &Digest{}, byte(purpose), 0)
 		k.public.Keys[purpose] = g.NewPoint().MultiplyBase(k.scalars[purpose]).Append(nil)
@@ -56,12 +47,12 @@ func (k *Keyring) Format(state fmt.State, _ rune) {
 func (k *Keyring) GetEpochKeys() EpochKeys { return k.public }
 
 // DeriveKey returns an independent secret key for purpose, which is lost when the epoch secret is erased.
-func (k *Keyring) DeriveKey(purpose string) [32]byte {
-	return ComputeDigest("derived-key", k.secret[:], k.clusterID[:], encodeInteger(k.public.Epoch), []byte(purpose))
+func (k *Keyring) DeriveKey(purpose string) Secret {
+	return Secret(ComputeDigest("derived-key", k.secret[:], k.clusterID[:], encodeInteger(k.public.Epoch), []byte(purpose)))
 }
 
 // deriveScalar hashes fixed-size inputs to a uniform scalar. The input fits one SHA-512 block.
-func deriveScalar(g group.Group, tag string, key, context *Digest, first, second byte) group.Scalar {
+func deriveScalar(g group.Group, tag string, key *Secret, context *Digest, first, second byte) group.Scalar {
 	const prefix = "keyforge/v1/"
 	input := append(make([]byte, 0, 128), byte(len(prefix)+len(tag)))
 	input = append(append(input, prefix...), tag...)
@@ -70,35 +61,8 @@ func deriveScalar(g group.Group, tag string, key, context *Digest, first, second
 	return g.ReduceScalar(&wide)
 }
 
-func derivePairKey(sharedSecret group.Point) Digest {
-	return ComputeDigest("pair-key", sharedSecret.AppendPublic(nil))
-}
-
-func decodeExchangeKey(member *Member) (group.Point, error) {
-	point, err := group.Ed25519Group.DecodePoint(member.ExchangeKey)
-	if err != nil {
-		return nil, fmt.Errorf("exchange key of operator %d: %w", member.Operator, err)
-	}
-	return point, nil
-}
-
-func (k *Keyring) getPairKey(peer *Member) (Digest, error) {
-	if len(peer.ExchangeKey) == group.Ed25519Group.PointSize() {
-		if pairKey, found := k.pairKeys.Get([32]byte(peer.ExchangeKey)); found {
-			return pairKey, nil
-		}
-	}
-	point, err := decodeExchangeKey(peer)
-	if err != nil {
-		return Digest{}, err
-	}
-	pairKey := derivePairKey(point.Multiply(k.scalars[purposeExchange], point))
-	k.pairKeys.Add([32]byte(peer.ExchangeKey), pairKey)
-	return pairKey, nil
-}
-
 // derivePad returns the scalar that encrypts dealer's share for member.
-func (s *Session) derivePad(pairKey *Digest, dealer, member Index) group.Scalar {
+func (s *Session) derivePad(pairKey *Secret, dealer, member Index) group.Scalar {
 	return deriveScalar(s.Group, "pad", pairKey, &s.Context, byte(dealer), byte(member))
 }
 
@@ -120,17 +84,17 @@ func (k *Keyring) newParticipant(session *Session, committee []Member) (particip
 
 // derivePads returns the pads that the participant shares with each operator of peers, at position index-1.
 func (p *participant) derivePads(peers []Member, isDealer bool) ([]group.Scalar, error) {
+	pairKeys, err := p.keyring.pairKeys.listPairKeys(p.keyring.scalars[purposeExchange], peers)
+	if err != nil {
+		return nil, err
+	}
 	pads := make([]group.Scalar, len(peers))
 	for position := range peers {
-		pairKey, err := p.keyring.getPairKey(&peers[position])
-		if err != nil {
-			return nil, err
-		}
 		dealer, member := Index(position+1), p.Index
 		if isDealer {
 			dealer, member = member, dealer
 		}
-		pads[position] = p.Session.derivePad(&pairKey, dealer, member)
+		pads[position] = p.Session.derivePad(&pairKeys[position], dealer, member)
 	}
 	return pads, nil
 }

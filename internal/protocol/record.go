@@ -63,7 +63,7 @@ func (s *Session) DeriveOffset(record *KeyRecord) (group.Scalar, error) {
 	if err != nil {
 		return nil, fmt.Errorf("offset proof: %w", err)
 	}
-	seed := ComputeDigest("offset-seed", output[:])
+	seed := Secret(ComputeDigest("offset-seed", output[:]))
 	return deriveScalar(s.Group, "offset", &seed, &s.Context, 0, 0), nil
 }
 

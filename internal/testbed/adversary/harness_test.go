@@ -114,7 +114,7 @@ func (h *harness) LoadKeys(name string) (*identity.KeyFile, error) {
 	keys := &identity.KeyFile{SigningKey: protocoltest.NewKey(name)}
 	if strings.HasPrefix(name, "operator") {
 		operator := h.cluster.GetOperator(&protocol.Member{SigningKey: keys.SigningKey.Public()})
-		keys.Epochs = []identity.EpochSecret{{Epoch: 1, Secret: identity.Secret(operator.Secret)}}
+		keys.Epochs = []identity.EpochSecret{{Epoch: 1, Secret: operator.Secret}}
 	}
 	return keys, nil
 }

@@ -186,7 +186,7 @@ func (o *operator) loadKeyring(epoch uint32) (*protocol.Keyring, *signature.Priv
 	}
 	for _, stored := range keys.Epochs {
 		if stored.Epoch == epoch {
-			return protocol.NewKeyring(o.Genesis.ClusterID, keys.SigningKey, epoch, protocol.EpochSecret(stored.Secret)), keys.SigningKey, nil
+			return protocol.NewKeyring(o.Genesis.ClusterID, keys.SigningKey, epoch, stored.Secret), keys.SigningKey, nil
 		}
 	}
 	return nil, nil, fmt.Errorf("the key file of %s lacks epoch %d", o.Name, epoch)

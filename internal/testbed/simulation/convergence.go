@@ -108,7 +108,7 @@ func (s *simulation) checkShares(key *ledger.Key) error {
 			if epoch.Epoch != entry.Epoch {
 				continue
 			}
-			share, err := entry.OpenShare(protocol.NewKeyring(s.genesis.ClusterID, keys.SigningKey, epoch.Epoch, protocol.EpochSecret(epoch.Secret)))
+			share, err := entry.OpenShare(protocol.NewKeyring(s.genesis.ClusterID, keys.SigningKey, epoch.Epoch, epoch.Secret))
 			if err != nil {
 				return fmt.Errorf("decrypt the share of %s: %w", n.name, err)
 			}
