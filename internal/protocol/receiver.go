@@ -132,20 +132,22 @@ func (r *Receiver) decryptRecordedShare(record *KeyRecord) (group.Scalar, error)
 
 func (r *Receiver) checkShare(transcript *Transcript, share group.Scalar) error {
 	s := r.Session
-	publicShare, err := s.decodeConstant(transcript.Commitments)
+	encoded, last := transcript.Commitments[s.Group.PointSize():], r.lastEvaluation.Load()
+	isEvaluated, count := last != nil && last.higherCommitments == string(encoded), int(s.Threshold)
+	if isEvaluated {
+		count = 1
+	}
+	commitments, err := vss.DecodeCommitments(s.Group, transcript.Commitments[:count*s.Group.PointSize()], count)
 	if err != nil {
 		return err
 	}
+	publicShare := commitments[0]
 	if s.IsReshare() && !publicShare.Equal(s.previousCommitments[0]) {
 		return fmt.Errorf("session %s: the joint constant term is not the public key of generation %d", s.SessionID, s.Generation-1)
 	}
-	encoded, last := transcript.Commitments[s.Group.PointSize():], r.lastEvaluation.Load()
-	if last == nil || last.higherCommitments != string(encoded) {
-		higher, err := vss.DecodeCommitments(s.Group, encoded, int(s.Threshold)-1)
-		if err != nil {
-			return err
-		}
-		last = &evaluation{higherCommitments: string(encoded), value: append(vss.Commitments{s.Group.NewPoint()}, higher...).Evaluate(s.Group, int(r.Index))}
+	if !isEvaluated {
+		commitments[0] = s.Group.NewPoint()
+		last = &evaluation{higherCommitments: string(encoded), value: commitments.Evaluate(s.Group, int(r.Index))}
 		r.lastEvaluation.Store(last)
 	}
 	if !publicShare.Add(publicShare, last.value).Equal(s.Group.NewPoint().MultiplyBase(share)) {
