@@ -7,7 +7,7 @@ import (
 
 // BatchOperations apply one operation to many points. Each returns what a loop
 // over the single operation returns, and is several times faster on a CPU with
-// AVX-512 IFMA. Parallel slices must have equal lengths.
+// AVX2. Parallel slices must have equal lengths.
 type BatchOperations interface {
 	// DecodePoints applies DecodePoint to concatenated wire encodings. With an
 	// error it returns the points before the first invalid one.

@@ -15,7 +15,7 @@ import (
 
 func compareWithLibrary(t *testing.T, property func(t *rapid.T, vector *vectorGroup, library Group)) {
 	if !simd.IsSupported() {
-		t.Skip("the CPU lacks AVX-512 IFMA")
+		t.Skip("the CPU lacks AVX2")
 	}
 	for _, id := range []ID{Ed25519, Secp256k1} {
 		g := &vectorGroups[id]

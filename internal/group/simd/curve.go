@@ -1,6 +1,6 @@
-// Package simd computes on eight points of edwards25519 or secp256k1 at once,
-// one per lane of the AVX-512 IFMA instructions. Only package group uses it, and
-// tests it against independent libraries. journal/vector-arithmetic.md has the design.
+// Package simd computes on several points of edwards25519 or secp256k1 at once,
+// one per lane: eight with AVX-512 IFMA and four with AVX2. Only package group uses it,
+// and tests it against independent libraries. journal/vector-arithmetic.md has the design.
 //
 // The addition formulas are complete: they have no exceptional inputs.
 // Operations are constant-time unless their documentation says otherwise, and a
@@ -110,9 +110,7 @@ func (c *Curve) loadVector(v *vector, points ...*Point) {
 
 func (c *Curve) storeLane(p *Point, v *vector, lane int) {
 	for i := range c.coordinateCount {
-		for limb := range limbCount {
-			p[i][limb] = v[i][limb][lane]
-		}
+		v[i].readLane(&p[i], lane)
 	}
 }
 

@@ -7,47 +7,20 @@ import (
 	"slices"
 )
 
-const (
-	laneCount   = 8
-	limbCount   = 5
-	limbBits    = 52
-	limbMask    = 1<<limbBits - 1
-	elementSize = limbCount * laneCount * 8
-)
-
-// laneMask is a set of lanes. Bit i stands for lane i.
-type laneMask uint8
-
-const allLanes laneMask = 1<<laneCount - 1
-
-// laneIndices holds one table index per lane, in the byte of that number.
-type laneIndices uint64
-
-// withLane sets the index of a lane that was zero.
-func (i laneIndices) withLane(lane int, index uint8) laneIndices {
-	return i | laneIndices(index)<<(8*lane)
-}
-
-// limbs is a field element in radix 2^52, least significant limb first. The
-// first four limbs are below 2^52 and the last is below 2^49, so the value may
-// exceed the modulus. Every kernel requires and preserves these bounds.
-type limbs [limbCount]uint64
-
-// element holds the limbs of one field element per lane.
-type element [limbCount][laneCount]uint64
-
-// elementTable holds the limbs of 16 field elements.
-type elementTable [limbCount][16]uint64
-
 var zeroElement element
 
-// field is the integers modulo p = 2^modulusBits - deficit. The kernels read its first four members.
+// field is the integers modulo p = 2^modulusBits - deficit.
 type field struct {
 	limbMask, topMask uint64
 	// overflow is 2^256 mod p. It must be below 2^33.
 	overflow uint64
 	// bias is a multiple of p whose limbs exceed those of every element.
-	bias        [limbCount]uint64
+	bias [limbCount]uint64
+	// The AVX2 kernels read these constants, each in four lanes. halfWrap is 2^260 mod p.
+	halfMask, halfTopMask  [4]uint64
+	halfOverflow, halfWrap [2][4]uint64
+	halfBias               [2 * limbCount][4]uint64
+
 	modulusBits uint
 	deficit     uint64
 }
@@ -55,10 +28,18 @@ type field struct {
 func newField(modulusBits uint, deficit uint64) *field {
 	const topMask = 1<<(256-4*limbBits) - 1
 	overflow := deficit << (256 - modulusBits)
-	return &field{
+	repeatValue := func(value uint64) [4]uint64 { return [4]uint64{value, value, value, value} }
+	f := &field{
 		limbMask: limbMask, topMask: topMask, overflow: overflow, modulusBits: modulusBits, deficit: deficit,
-		bias: [limbCount]uint64{4 * (1<<limbBits - overflow), 4 * limbMask, 4 * limbMask, 4 * limbMask, 4 * topMask},
+		bias:     [limbCount]uint64{4 * (1<<limbBits - overflow), 4 * limbMask, 4 * limbMask, 4 * limbMask, 4 * topMask},
+		halfMask: repeatValue(halfMask), halfTopMask: repeatValue(topMask >> halfBits),
+		halfOverflow: [2][4]uint64{repeatValue(overflow & halfMask), repeatValue(overflow >> halfBits)},
+		halfWrap:     [2][4]uint64{repeatValue(16 * overflow & halfMask), repeatValue(16 * overflow >> halfBits)},
 	}
+	for i, limb := range f.bias {
+		f.halfBias[2*i], f.halfBias[2*i+1] = repeatValue(4*(limb/4&halfMask)), repeatValue(4*(limb/4>>halfBits))
+	}
+	return f
 }
 
 // decodeLimbs reads a little-endian integer.
@@ -83,10 +64,8 @@ func newConstant(hexadecimal string) *element {
 	var encoded [32]byte
 	slices.Reverse(value.FillBytes(encoded[:]))
 	constant := new(element)
-	for i, limb := range decodeLimbs(&encoded) {
-		for lane := range laneCount {
-			constant[i][lane] = limb
-		}
+	for lane := range laneCount {
+		constant.writeLane(decodeLimbs(&encoded), lane)
 	}
 	return constant
 }
@@ -94,7 +73,9 @@ func newConstant(hexadecimal string) *element {
 // reduceLane returns the value of one lane as an integer below p.
 func (f *field) reduceLane(e *element, lane int) limbs {
 	shift := (f.modulusBits - 4*limbBits) % 64
-	l0, l1, l2, l3, l4 := e[0][lane], e[1][lane], e[2][lane], e[3][lane], e[4][lane]
+	var l limbs
+	e.readLane(&l, lane)
+	l0, l1, l2, l3, l4 := l[0], l[1], l[2], l[3], l[4]
 	l0 += l4 >> shift * f.deficit
 	l4 &= 1<<shift - 1
 	// The value is now below 2p. It is at least p exactly if adding deficit carries out of the modulus's bits.

@@ -2,14 +2,18 @@ package simd
 
 import (
 	"math/big"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 )
 
+// maxHalfExcess is how far a half limb of the AVX2 kernels may exceed halfMask.
+const maxHalfExcess = 1 << 18
+
 func checkPerCurve(t *testing.T, property func(t *rapid.T, c *Curve, modulus *big.Int)) {
 	if !IsSupported() {
-		t.Skip("the CPU lacks AVX-512 IFMA")
+		t.Skip("the CPU lacks AVX2")
 	}
 	for hexadecimal, c := range map[string]*Curve{
 		"7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffed": Edwards25519,
@@ -24,6 +28,7 @@ func checkPerCurve(t *testing.T, property func(t *rapid.T, c *Curve, modulus *bi
 func drawElement(t *rapid.T, f *field) *element {
 	e := new(element)
 	for lane := range laneCount {
+		var l limbs
 		isNearModulus := rapid.Bool().Draw(t, "isNearModulus")
 		for i := range limbCount {
 			maximum, boundaries := uint64(limbMask), []uint64{0, -f.deficit, -f.overflow, -(2 * f.overflow)}
@@ -32,11 +37,17 @@ func drawElement(t *rapid.T, f *field) *element {
 			}
 			switch {
 			case isNearModulus && i > 0 && i < limbCount-1:
-				e[i][lane] = maximum
+				l[i] = maximum
 			case isNearModulus || rapid.Bool().Draw(t, "isBoundary"):
-				e[i][lane] = (rapid.SampledFrom(boundaries).Draw(t, "boundary") + rapid.Uint64Max(2).Draw(t, "distance") - 1) & maximum
+				l[i] = (rapid.SampledFrom(boundaries).Draw(t, "boundary") + rapid.Uint64Max(2).Draw(t, "distance") - 1) & maximum
 			default: // The multiplier spreads rapid's mostly short integers over all bits.
-				e[i][lane] = rapid.Uint64().Draw(t, "limb") * 0x9e3779b97f4a7c15 & maximum
+				l[i] = rapid.Uint64().Draw(t, "limb") * 0x9e3779b97f4a7c15 & maximum
+			}
+		}
+		e.writeLane(l, lane)
+		if !hasIFMA && rapid.Bool().Draw(t, "hasExcess") {
+			for half := range 2*limbCount - 1 {
+				e[4*half+lane] += rapid.SampledFrom([]uint64{0, 1, maxHalfExcess}).Draw(t, "excess")
 			}
 		}
 	}
@@ -53,10 +64,15 @@ func convertLimbs(l limbs) *big.Int {
 
 // convertLane also checks the bounds of the limbs.
 func convertLane(t *rapid.T, e *element, lane int) *big.Int {
-	l := limbs{e[0][lane], e[1][lane], e[2][lane], e[3][lane], e[4][lane]}
-	if l[0]|l[1]|l[2]|l[3] > limbMask || l[4] >= 1<<49 {
-		t.Fatalf("the limbs %x exceed their bounds", l)
+	maximum, topMaximum := uint64(limbMask), uint64(1<<49-1)
+	if !hasIFMA {
+		maximum, topMaximum = halfMask+maxHalfExcess, 1<<23-1
 	}
+	if slices.Max(e[:]) > maximum || slices.Max(e[len(e)-laneCount:]) > topMaximum {
+		t.Fatalf("the limbs %x exceed their bounds", *e)
+	}
+	var l limbs
+	e.readLane(&l, lane)
 	return convertLimbs(l)
 }
 
@@ -87,7 +103,8 @@ func TestFieldArithmeticMatchesBigInt(t *testing.T) {
 			requireValue("scaleElement", &scaled, new(big.Int).Mul(x, new(big.Int).SetUint64(factor)))
 			requireValue("addElements", &sum, new(big.Int).Add(x, y))
 			requireValue("subtractElements", &difference, new(big.Int).Sub(x, y))
-			if f.isReduced(&limbs{a[0][lane], a[1][lane], a[2][lane], a[3][lane], a[4][lane]}) != (x.Cmp(modulus) < 0) {
+			var l limbs
+			if a.readLane(&l, lane); f.isReduced(&l) != (x.Cmp(modulus) < 0) {
 				t.Fatalf("isReduced is wrong for %x", x)
 			}
 		}
@@ -130,7 +147,7 @@ func TestRecodedDigitsSumToTheScalar(t *testing.T) {
 // BenchmarkKernels times four independent calls, so that it measures throughput instead of latency.
 func BenchmarkKernels(b *testing.B) {
 	if !IsSupported() {
-		b.Skip("the CPU lacks AVX-512 IFMA")
+		b.Skip("the CPU lacks AVX2")
 	}
 	values := acquireWorkspace(0).roots
 	for name, kernel := range map[string]func(*element){

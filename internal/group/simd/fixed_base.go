@@ -45,9 +45,9 @@ func (c *Curve) NewTable(p *Point) *Table {
 		for lane := range min(laneCount, tableWindowCount-firstWindow) {
 			window := table.getWindow(firstWindow + lane)
 			for coordinate := range window {
-				for limb := range limbCount {
-					window[coordinate][limb][i%tableEntryCount] = entries[i][coordinate][limb][lane]
-				}
+				var value limbs
+				entries[i][coordinate].readLane(&value, lane)
+				window[coordinate].writeEntry(&value, uint(i)%tableEntryCount)
 			}
 		}
 	}
@@ -92,7 +92,7 @@ func (t *Table) SumWindows(products []*Point, start *Point, scalars []Scalar, bi
 			lanes := getLanes(scalars, position)
 			for lane := range lanes {
 				index, sign := lanes[lane].getOddDigit(window)
-				indices, negated = indices.withLane(lane, index), negated|sign<<lane
+				indices, negated = indices.setLane(lane, index), negated|sign<<lane
 			}
 			for i := range coordinates {
 				lookUpElement(&addend[i], &coordinates[i], indices)
@@ -121,7 +121,7 @@ func (t *Table) MultiplyOne(product *Point, s *Scalar) {
 			negated |= sign << lane
 			coordinates := t.getWindow(window)
 			for i := range coordinates {
-				lookUpElement(entry, &coordinates[i], laneIndices(0).withLane(lane, index))
+				lookUpElement(entry, &coordinates[i], laneIndices(0).setLane(lane, index))
 				selectElement(&addend[i], entry, &addend[i], 1<<lane)
 			}
 		}

@@ -4,8 +4,10 @@ package simd
 
 import "golang.org/x/sys/cpu"
 
+var hasIFMA = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA
+
 // IsSupported reports whether the CPU can run this package. If not, its arithmetic must not be called.
-func IsSupported() bool { return cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA }
+func IsSupported() bool { return cpu.X86.HasAVX2 }
 
 // In every kernel, result may alias an argument.
 
@@ -43,3 +45,21 @@ func lookUpElement(result *element, table *elementTable, indices laneIndices)
 //
 //go:noescape
 func lookUpMultiple(result *element, multiples *multipleTable, coordinate int, indices laneIndices)
+
+// Without IFMA, each kernel jumps to its AVX2 version.
+
+func multiplyElementsAVX2(f *field, result, a, b *element)
+func squareElementAVX2(f *field, result, a *element)
+func scaleElementAVX2(f *field, result, a *element, factor uint64)
+func addElementsAVX2(f *field, result, a, b *element)
+func subtractElementsAVX2(f *field, result, a, b *element)
+func selectElementAVX2(result, ifSet, ifClear *element, mask laneMask)
+func setLanesAVX2(result *element, value *limbs, mask laneMask)
+func lookUpElementAVX2(result *element, table *elementTable, indices laneIndices)
+func lookUpMultipleAVX2(result *element, multiples *multipleTable, coordinate int, indices laneIndices)
+
+// Linters cannot see the references in assembly.
+var _ = []any{
+	multiplyElementsAVX2, squareElementAVX2, scaleElementAVX2, addElementsAVX2, subtractElementsAVX2,
+	selectElementAVX2, setLanesAVX2, lookUpElementAVX2, lookUpMultipleAVX2,
+}

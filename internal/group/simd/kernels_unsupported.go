@@ -2,6 +2,8 @@
 
 package simd
 
+const hasIFMA = false
+
 const unsupportedMessage = "simd: arithmetic was called although IsSupported is false"
 
 // IsSupported reports whether the CPU can run this package. If not, its arithmetic must not be called.

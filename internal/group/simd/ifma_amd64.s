@@ -3,8 +3,15 @@
 #include "textflag.h"
 #include "go_asm.h"
 
-// The kernels use only Z16 to Z31, which no SSE instruction can address, so
-// they need no VZEROUPPER. No branch or address depends on an element or a mask.
+// The AVX-512 IFMA kernels. They use only Z16 to Z31, which no SSE instruction
+// can address, so they need no VZEROUPPER. No branch or address depends on an
+// element, a mask or an index.
+
+// REQUIRE_IFMA dispatches here because a Go function with two calls is not inlined.
+#define REQUIRE_IFMA(otherwise) \
+	CMPB ·hasIFMA(SB), $0 \
+	JNE  2(PC)            \
+	JMP  otherwise
 
 #define LOAD(pointer, l0, l1, l2, l3, l4) \
 	VMOVDQU64 0(pointer), l0   \
@@ -107,6 +114,7 @@
 
 // func multiplyElements(f *field, result, a, b *element)
 TEXT ·multiplyElements(SB), NOSPLIT, $0-32
+	REQUIRE_IFMA(·multiplyElementsAVX2(SB))
 	MOVQ f+0(FP), DX
 	MOVQ result+8(FP), DI
 	MOVQ a+16(FP), AX
@@ -125,6 +133,7 @@ TEXT ·multiplyElements(SB), NOSPLIT, $0-32
 
 // func squareElement(f *field, result, a *element)
 TEXT ·squareElement(SB), NOSPLIT, $0-24
+	REQUIRE_IFMA(·squareElementAVX2(SB))
 	MOVQ f+0(FP), DX
 	MOVQ result+8(FP), DI
 	MOVQ a+16(FP), AX
@@ -160,6 +169,7 @@ TEXT ·squareElement(SB), NOSPLIT, $0-24
 
 // func scaleElement(f *field, result, a *element, factor uint64)
 TEXT ·scaleElement(SB), NOSPLIT, $0-32
+	REQUIRE_IFMA(·scaleElementAVX2(SB))
 	MOVQ         f+0(FP), DX
 	MOVQ         result+8(FP), DI
 	MOVQ         a+16(FP), AX
@@ -176,6 +186,7 @@ TEXT ·scaleElement(SB), NOSPLIT, $0-32
 
 // func addElements(f *field, result, a, b *element)
 TEXT ·addElements(SB), NOSPLIT, $0-32
+	REQUIRE_IFMA(·addElementsAVX2(SB))
 	MOVQ f+0(FP), DX
 	MOVQ result+8(FP), DI
 	MOVQ a+16(FP), AX
@@ -188,6 +199,7 @@ TEXT ·addElements(SB), NOSPLIT, $0-32
 
 // func subtractElements(f *field, result, a, b *element)
 TEXT ·subtractElements(SB), NOSPLIT, $0-32
+	REQUIRE_IFMA(·subtractElementsAVX2(SB))
 	MOVQ f+0(FP), DX
 	MOVQ result+8(FP), DI
 	MOVQ a+16(FP), AX
@@ -205,6 +217,7 @@ TEXT ·subtractElements(SB), NOSPLIT, $0-32
 
 // func selectElement(result, ifSet, ifClear *element, mask laneMask)
 TEXT ·selectElement(SB), NOSPLIT, $0-25
+	REQUIRE_IFMA(·selectElementAVX2(SB))
 	MOVQ      result+0(FP), DI
 	MOVQ      ifSet+8(FP), AX
 	MOVQ      ifClear+16(FP), BX
@@ -217,6 +230,7 @@ TEXT ·selectElement(SB), NOSPLIT, $0-25
 
 // func setLanes(result *element, value *limbs, mask laneMask)
 TEXT ·setLanes(SB), NOSPLIT, $0-17
+	REQUIRE_IFMA(·setLanesAVX2(SB))
 	MOVQ         result+0(FP), DI
 	MOVQ         value+8(FP), AX
 	MOVBLZX      mask+16(FP), CX
@@ -237,6 +251,7 @@ TEXT ·setLanes(SB), NOSPLIT, $0-17
 
 // func lookUpElement(result *element, table *elementTable, indices laneIndices)
 TEXT ·lookUpElement(SB), NOSPLIT, $0-24
+	REQUIRE_IFMA(·lookUpElementAVX2(SB))
 	MOVQ      result+0(FP), DI
 	MOVQ      table+8(FP), AX
 	MOVQ      indices+16(FP), BX
@@ -252,6 +267,7 @@ TEXT ·lookUpElement(SB), NOSPLIT, $0-24
 
 // func lookUpMultiple(result *element, multiples *multipleTable, coordinate int, indices laneIndices)
 TEXT ·lookUpMultiple(SB), NOSPLIT, $0-32
+	REQUIRE_IFMA(·lookUpMultipleAVX2(SB))
 	MOVQ         result+0(FP), DI
 	MOVQ         coordinate+16(FP), AX
 	IMULQ        $const_elementSize, AX
