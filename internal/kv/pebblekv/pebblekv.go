@@ -89,6 +89,9 @@ func buildPebbleSettings(profile Profile) *pebble.Options {
 	}
 	settings.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	if profile == ProfileSmall {
+		// This is the default scheduler without its 100 ms ticker, which only watches for a higher
+		// concurrency limit. The limit here is always 1 (journal/large-pools.md).
+		settings.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 		return settings
 	}
 	settings.CacheSize = 256 << 20
