@@ -37,13 +37,16 @@ func TestBatchMultiplicationMatchesIndependentLibraries(t *testing.T) {
 
 func TestTableProductsMatchIndependentLibraries(t *testing.T) {
 	checkPerGroup(t, func(t *rapid.T, g Group) {
-		points, logarithms := drawPoints(t, g, 2)
+		points, logarithms := drawPoints(t, g, rapid.IntRange(1, 11).Draw(t, "pointCount"))
 		sums, scalars := drawPoints(t, g, drawBatchSize(t))
 		outer, products := g.MultiplyOuter(scalars, points), g.NewTable(points[0]).MultiplyEach(scalars)
 		for j, s := range scalars {
 			requireLogarithm(t, g, "Table.MultiplyEach", products[j], g.NewScalar().Multiply(s, logarithms[0]))
+			requireLogarithm(t, g, "MultiplyOuter", outer[0][j], g.NewScalar().Multiply(s, logarithms[0]))
 			for i, logarithm := range logarithms {
-				requireLogarithm(t, g, "MultiplyOuter", outer[i][j], g.NewScalar().Multiply(s, logarithm))
+				if !outer[i][j].Equal(g.NewPoint().MultiplyBase(g.NewScalar().Multiply(s, logarithm))) {
+					t.Fatalf("MultiplyOuter returned a wrong product at [%d][%d]", i, j)
+				}
 			}
 		}
 		if points[0].IsIdentity() {

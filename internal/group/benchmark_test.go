@@ -37,10 +37,20 @@ func BenchmarkOperations(b *testing.B) {
 			weights[i], indices[i] = binary.LittleEndian.Uint64(scalars[i].Append(nil))>>16, i+1
 		}
 		points, shortScalars := g.MultiplyBaseEach(scalars), NewTranscript(g, "benchmark").ComputeWeights(31)
+		manyScalars := NewTranscript(g, "benchmark").ComputeWeights(1200)
+		for _, weight := range manyScalars {
+			weight.Multiply(weight, s)
+		}
+		manyPoints := g.MultiplyBaseEach(manyScalars)
 		commitments, rows := g.AppendPoints(nil, points[:21]), slices.Repeat([][]Point{points[:21]}, 31)
 		runBenchmarkCases(b, getImplementationName(g)+"/", []benchmarkCase{
 			{"MultiplyBaseEach21", func() { g.MultiplyBaseEach(scalars[:21]) }},
 			{"MultiplyEach31", func() { g.MultiplyEach(scalars, points) }},
+			{"MultiplyOuter11x10", func() { g.MultiplyOuter(scalars[:11], points[:10]) }},
+			{"MultiplyMany62", func() { g.MultiplyMany(manyScalars[:62], manyPoints[:62]) }},
+			{"MultiplyMany100", func() { g.MultiplyMany(manyScalars[:100], manyPoints[:100]) }},
+			{"MultiplyMany189", func() { g.MultiplyMany(manyScalars[:189], manyPoints[:189]) }},
+			{"MultiplyMany1200", func() { g.MultiplyMany(manyScalars, manyPoints) }},
 			{"MultiplyMany2", func() { g.MultiplyMany(scalars[:2], points[:2]) }},
 			{"MultiplyMany31", func() { g.MultiplyMany(scalars, points) }},
 			{"MultiplyMany31Short", func() { g.MultiplyMany(shortScalars, points) }},

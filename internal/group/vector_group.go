@@ -173,11 +173,9 @@ func (g *vectorGroup) MultiplyEach(scalars []Scalar, points []Point) []Point {
 
 // MultiplyOuter builds no tables: one costs as much as 25 products.
 func (g *vectorGroup) MultiplyOuter(scalars []Scalar, points []Point) [][]Point {
-	repeated := make([]Point, len(points)*len(scalars))
-	for i := range repeated {
-		repeated[i] = points[i/len(scalars)]
-	}
-	products, rows := g.MultiplyEach(slices.Repeat(scalars, len(points)), repeated), make([][]Point, len(points))
+	products, values := g.allocatePoints(len(points) * len(scalars))
+	g.curve.MultiplyOuter(values, g.convertScalars(g.inverseCofactor, nil, scalars...), g.getValues(points))
+	rows := make([][]Point, len(points))
 	for i := range rows {
 		rows[i] = slices.Clip(products[i*len(scalars) : (i+1)*len(scalars)])
 	}

@@ -40,7 +40,7 @@ func TestImplementationsProduceEqualWireEncodings(t *testing.T) {
 				t.Fatal(err)
 			}
 			s, rows := scalars[0], [][]Point{p, g.MultiplyEach(scalars, p)}
-			return g.AppendPoints(nil, slices.Concat(rows[1], g.MultiplyBaseEach(scalars), g.CombineRows(weights, rows), g.EvaluateEach(rows, indices), []Point{
+			return g.AppendPoints(nil, slices.Concat(rows[1], slices.Concat(g.MultiplyOuter(scalars[:2], p)...), g.MultiplyBaseEach(scalars), g.CombineRows(weights, rows), g.EvaluateEach(rows, indices), []Point{
 				g.MultiplyMany(scalars, p), g.NewTable(p[0]).Multiply(s), g.NewPoint().MultiplyBase(s), g.NewPoint().Multiply(s, p[0]),
 				g.NewPoint().Add(p[0], p[1]), g.NewPoint().Add(p[0], p[0]), g.NewPoint().Subtract(p[0], p[0]), g.NewPoint().Negate(p[0]),
 			}))

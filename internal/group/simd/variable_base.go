@@ -43,8 +43,13 @@ func recodeScalars(scalars []Scalar) (digits [digitCount]digitVector) {
 }
 
 func (c *Curve) fillMultiples(t *temporaries, multiples *multipleTable, points []*Point) {
-	c.loadVector(&multiples[0], &c.identity)
 	c.loadVector(&multiples[1], points...)
+	c.completeMultiples(t, multiples)
+}
+
+// completeMultiples computes the other entries from entry 1.
+func (c *Curve) completeMultiples(t *temporaries, multiples *multipleTable) {
+	c.loadVector(&multiples[0], &c.identity)
 	for i := 2; i < multipleCount; i++ {
 		if i%2 == 0 {
 			c.doubleVector(t, &multiples[i], &multiples[i/2])
