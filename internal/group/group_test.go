@@ -137,7 +137,7 @@ func TestPointArithmeticMatchesIndependentLibraries(t *testing.T) {
 
 func TestMultiplyManyMatchesScalarArithmetic(t *testing.T) {
 	checkPerGroup(t, func(t *rapid.T, g Group) {
-		// curve25519-voi changes algorithm at 190 points.
+		// Package simd changes algorithm at 100 points, and curve25519-voi at 190.
 		count := rapid.SampledFrom([]int{0, 1, 2, 3, 31, 200}).Draw(t, "count")
 		scalars, points, sum := make([]Scalar, count), make([]Point, count), g.NewScalar()
 		for i := range count {

@@ -99,3 +99,27 @@ func TestImplementationsAcceptTheSameEncodings(t *testing.T) {
 		}
 	}
 }
+
+// The counts select every window size of the bucket method. The points repeat, cancel and include the identity.
+func TestBucketSumsMatchTheLibrary(t *testing.T) {
+	if !simd.IsSupported() {
+		t.Skip("the CPU lacks AVX2")
+	}
+	for _, id := range []ID{Ed25519, Secp256k1} {
+		for _, count := range []int{100, 189, 301, 599, 1203, 3605, 9001} {
+			computeSum := func(g Group) []byte {
+				scalars, factor := NewTranscript(g, "scalars").ComputeWeights(count), NewTranscript(g, "factor").ComputeScalar()
+				for _, s := range scalars[count/8:] {
+					s.Multiply(s, factor)
+				}
+				distinct := g.MultiplyBaseEach(scalars[:20])
+				distinct = append(distinct, g.NewPoint(), g.NewPoint().Negate(distinct[0]), distinct[0])
+				scalars[0], scalars[2] = g.NewScalar(), g.NewScalar().Negate(scalars[1].SetUint64(1))
+				return g.MultiplyMany(scalars, slices.Repeat(distinct, count/len(distinct)+1)[:count]).Append(nil)
+			}
+			if actual, expected := computeSum(&vectorGroups[id]), computeSum(sequentialGroup{vectorGroups[id].library}); !bytes.Equal(actual, expected) {
+				t.Errorf("%v, %d points: the vector implementation returned %x, the library %x", id, count, actual, expected)
+			}
+		}
+	}
+}

@@ -64,6 +64,16 @@ func (e *element) writeLane(l limbs, lane int) {
 	}
 }
 
+// copyLane copies one public lane of source to a public lane of e.
+func (e *element) copyLane(lane int, source *element, sourceLane int) {
+	i, j := lane&7, sourceLane&7
+	e[i], e[8+i], e[16+i], e[24+i], e[32+i] = source[j], source[8+j], source[16+j], source[24+j], source[32+j]
+	if !hasIFMA {
+		i, j = i|4, j|4
+		e[i], e[8+i], e[16+i], e[24+i], e[32+i] = source[j], source[8+j], source[16+j], source[24+j], source[32+j]
+	}
+}
+
 // writeEntry sets an entry that was zero.
 func (t *elementTable) writeEntry(l *limbs, entry uint) {
 	for i, limb := range l {

@@ -85,8 +85,12 @@ func (c *Curve) MultiplyEach(products []*Point, scalars []Scalar, points []*Poin
 	}
 }
 
-// SumProducts stores the sum of scalars[i] * points[i], in variable time. It reorders both slices.
+// SumProducts stores the sum of scalars[i] * points[i], in variable time. It overwrites both slices.
 func (c *Curve) SumProducts(sum *Point, scalars []Scalar, points []*Point) {
+	if len(points) >= minBucketPointCount {
+		c.sumBuckets(sum, scalars, points)
+		return
+	}
 	// A vector costs as much as its longest scalar, so those of at most 128 bits go together.
 	longCount := 0
 	for i := range scalars {
