@@ -102,6 +102,17 @@ func (edwardsGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
 	return sum
 }
 
+// SumSecretProducts removes torsion components for the reason given at edwardsPoint.Multiply.
+func (edwardsGroup) SumSecretProducts(scalars []Scalar, points []Point) Point {
+	quotients, cleared := make([]*voiscalar.Scalar, len(scalars)), make([]*curve.EdwardsPoint, len(points))
+	for i, s := range scalars {
+		quotients[i], cleared[i] = divideByCofactor(new(voiscalar.Scalar), s), new(curve.EdwardsPoint).MulByCofactor(getEdwardsPoint(points[i]))
+	}
+	sum := new(edwardsPoint)
+	sum.value.MultiscalarMul(quotients, cleared)
+	return sum
+}
+
 // edwardsTable holds multiples of 8X for the reason given at edwardsPoint.Multiply.
 type edwardsTable struct{ multiples *curve.EdwardsBasepointTable }
 

@@ -54,6 +54,8 @@ type BasicOperations interface {
 	// MultiplyMany returns the sum of scalars[i] * points[i] in variable time.
 	// It is faster for short scalars. The slices must have equal lengths.
 	MultiplyMany(scalars []Scalar, points []Point) Point
+	// SumSecretProducts is MultiplyMany in constant time.
+	SumSecretProducts(scalars []Scalar, points []Point) Point
 	// NewTable prepares p for repeated multiplication.
 	NewTable(p Point) Table
 	// NewProgression enumerates start, start + step, start + 2*step and so on.

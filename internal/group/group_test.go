@@ -137,7 +137,7 @@ func TestPointArithmeticMatchesIndependentLibraries(t *testing.T) {
 
 func TestMultiplyManyMatchesScalarArithmetic(t *testing.T) {
 	checkPerGroup(t, func(t *rapid.T, g Group) {
-		// Package simd changes algorithm at 100 points, and curve25519-voi at 190.
+		// Package simd changes algorithm at 128 points, and curve25519-voi at 190.
 		count := rapid.SampledFrom([]int{0, 1, 2, 3, 31, 200}).Draw(t, "count")
 		scalars, points, sum := make([]Scalar, count), make([]Point, count), g.NewScalar()
 		for i := range count {
@@ -147,6 +147,7 @@ func TestMultiplyManyMatchesScalarArithmetic(t *testing.T) {
 			sum.Add(sum, logarithm.Multiply(logarithm, scalars[i]))
 		}
 		requireLogarithm(t, g, "MultiplyMany", g.MultiplyMany(scalars, points), sum)
+		requireLogarithm(t, g, "SumSecretProducts", g.SumSecretProducts(scalars, points), sum)
 	})
 }
 
@@ -159,7 +160,8 @@ func TestSecretProductsHaveNoTorsion(t *testing.T) {
 		if !p.IsIdentity() {
 			g.NewShortTable(p, 8).AddMultiples([]Point{short}, []uint64{uint64(rapid.Byte().Draw(t, "value"))}, 8)
 		}
-		for i, product := range []Point{g.NewPoint().Multiply(s, p), g.NewTable(p).Multiply(s), short} {
+		for i, product := range []Point{g.NewPoint().Multiply(s, p), g.NewTable(p).Multiply(s), short,
+			g.MultiplyOuter([]Scalar{s}, []Point{p})[0][0], g.SumSecretProducts([]Scalar{s}, []Point{p})} {
 			var decoded curve.EdwardsPoint
 			if err := decoded.UnmarshalBinary(product.Append(nil)); err != nil || !decoded.IsTorsionFree() {
 				t.Fatalf("product %d has a torsion component", i)

@@ -70,7 +70,7 @@ func (secpGroup) ReduceScalar(wide *[64]byte) Scalar {
 	return s
 }
 
-func (secpGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
+func getSecpTerms(scalars []Scalar, points []Point) ([]*secp256k1.Scalar, []*secp256k1.Point) {
 	scalarPointers := make([]*secp256k1.Scalar, len(scalars))
 	for i, s := range scalars {
 		scalarPointers[i] = getSecpScalar(s)
@@ -79,8 +79,18 @@ func (secpGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
 	for i, p := range points {
 		pointPointers[i] = getSecpPoint(p)
 	}
+	return scalarPointers, pointPointers
+}
+
+func (secpGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
 	sum := new(secpPoint)
-	sum.value.MultiScalarMultVartime(scalarPointers, pointPointers)
+	sum.value.MultiScalarMultVartime(getSecpTerms(scalars, points))
+	return sum
+}
+
+func (secpGroup) SumSecretProducts(scalars []Scalar, points []Point) Point {
+	sum := new(secpPoint)
+	sum.value.MultiScalarMult(getSecpTerms(scalars, points))
 	return sum
 }
 

@@ -157,6 +157,13 @@ func (g *vectorGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
 	return sum
 }
 
+func (g *vectorGroup) SumSecretProducts(scalars []Scalar, points []Point) Point {
+	requireEqualLengths(len(scalars), len(points))
+	sum := g.NewPoint()
+	g.curve.SumSecretProducts(g.getValue(sum), g.convertScalars(g.inverseCofactor, nil, scalars...), g.getValues(points))
+	return sum
+}
+
 func (g *vectorGroup) MultiplyBaseEach(scalars []Scalar) []Point {
 	products, values := g.allocatePoints(len(scalars))
 	g.getBaseTable().multiples.MultiplyEach(values, g.convertScalars(g.tableFactor, g.tableOffset, scalars...))

@@ -41,7 +41,7 @@ func TestImplementationsProduceEqualWireEncodings(t *testing.T) {
 			}
 			s, rows := scalars[0], [][]Point{p, g.MultiplyEach(scalars, p)}
 			return g.AppendPoints(nil, slices.Concat(rows[1], slices.Concat(g.MultiplyOuter(scalars[:2], p)...), g.MultiplyBaseEach(scalars), g.CombineRows(weights, rows), g.EvaluateEach(rows, indices), []Point{
-				g.MultiplyMany(scalars, p), g.NewTable(p[0]).Multiply(s), g.NewPoint().MultiplyBase(s), g.NewPoint().Multiply(s, p[0]),
+				g.MultiplyMany(scalars, p), g.SumSecretProducts(scalars, p), g.NewTable(p[0]).Multiply(s), g.NewPoint().MultiplyBase(s), g.NewPoint().Multiply(s, p[0]),
 				g.NewPoint().Add(p[0], p[1]), g.NewPoint().Add(p[0], p[0]), g.NewPoint().Subtract(p[0], p[0]), g.NewPoint().Negate(p[0]),
 			}))
 		}
@@ -100,13 +100,13 @@ func TestImplementationsAcceptTheSameEncodings(t *testing.T) {
 	}
 }
 
-// The counts select every window size of the bucket method. The points repeat, cancel and include the identity.
+// The counts select different window sizes of the bucket method. The points repeat, cancel and include the identity.
 func TestBucketSumsMatchTheLibrary(t *testing.T) {
 	if !simd.IsSupported() {
 		t.Skip("the CPU lacks AVX2")
 	}
 	for _, id := range []ID{Ed25519, Secp256k1} {
-		for _, count := range []int{100, 189, 301, 599, 1203, 3605, 9001} {
+		for _, count := range []int{128, 189, 301, 599, 1203, 3605, 9001} {
 			computeSum := func(g Group) []byte {
 				scalars, factor := NewTranscript(g, "scalars").ComputeWeights(count), NewTranscript(g, "factor").ComputeScalar()
 				for _, s := range scalars[count/8:] {

@@ -222,16 +222,7 @@ func (p *prover) finishProof(attempt *rangeAttempt, responses *[repetitionCount]
 func (p *prover) commitNonces(recipientNonces, generatorNonces, columnWeights []group.Scalar) []byte {
 	g := p.group
 	points := g.MultiplyBaseEach(append(slices.Clip(recipientNonces), computeInnerProduct(g, columnWeights, generatorNonces)))
-	plaintextPoint := sumSecretProducts(g, recipientNonces, p.keys)
+	plaintextPoint := g.SumSecretProducts(recipientNonces, p.keys)
 	plaintextPoint.Subtract(plaintextPoint, points[len(recipientNonces)])
-	return g.AppendPoints(nil, append(points[:len(recipientNonces)], sumSecretProducts(g, generatorNonces, getGenerators(g)), plaintextPoint))
-}
-
-// sumSecretProducts is Group.MultiplyMany in constant time.
-func sumSecretProducts(g group.Group, scalars []group.Scalar, points []group.Point) group.Point {
-	sum := g.NewPoint()
-	for _, product := range g.MultiplyEach(scalars, points) {
-		sum.Add(sum, product)
-	}
-	return sum
+	return g.AppendPoints(nil, append(points[:len(recipientNonces)], g.SumSecretProducts(generatorNonces, getGenerators(g)), plaintextPoint))
 }

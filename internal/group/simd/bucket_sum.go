@@ -7,7 +7,7 @@ import (
 
 const (
 	// minBucketPointCount is the size from which the bucket method is faster than tables of multiples.
-	minBucketPointCount = 100
+	minBucketPointCount = 128
 	maxBucketBits       = 10
 )
 

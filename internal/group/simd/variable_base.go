@@ -100,6 +100,16 @@ func (c *Curve) SumProducts(sum *Point, scalars []Scalar, points []*Point) {
 			longCount++
 		}
 	}
+	c.sumInterleaved(sum, scalars, points, false)
+}
+
+// SumSecretProducts stores the sum of scalars[i] times the cofactor times points[i].
+func (c *Curve) SumSecretProducts(sum *Point, scalars []Scalar, points []*Point) {
+	c.sumInterleaved(sum, scalars, points, true)
+}
+
+// sumInterleaved is Straus's method. If isSecret, it keeps leading zero digits and multiplies by the cofactor.
+func (c *Curve) sumInterleaved(sum *Point, scalars []Scalar, points []*Point, isSecret bool) {
 	w := acquireWorkspace(2 + multipleCount + digitCount)
 	defer workspacePool.Put(w)
 	t, total, addend, multiples := w.temporaries, &w.vectors[0], &w.vectors[1], (*multipleTable)(w.vectors[2:])
@@ -107,7 +117,7 @@ func (c *Curve) SumProducts(sum *Point, scalars []Scalar, points []*Point) {
 	for position := range countVectors(len(scalars)) {
 		c.fillMultiples(t, multiples, getLanes(points, position))
 		digits, length := recodeScalars(getLanes(scalars, position)), digitCount
-		for length > 0 && digits[length-1].magnitudes == 0 {
+		for !isSecret && length > 0 && digits[length-1].magnitudes == 0 {
 			length--
 		}
 		for i, digit := range digits[:length] {
@@ -124,6 +134,9 @@ func (c *Curve) SumProducts(sum *Point, scalars []Scalar, points []*Point) {
 	for i := len(digitSums) - 1; i >= 0; i-- {
 		c.doubleRepeatedly(t, total, digitBits)
 		c.addVectors(t, total, total, &digitSums[i])
+	}
+	if isSecret {
+		c.doubleRepeatedly(t, total, c.cofactorBits)
 	}
 	c.sumLanes(t, sum, total, addend)
 }
