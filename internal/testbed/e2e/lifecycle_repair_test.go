@@ -87,6 +87,7 @@ func TestSamplingFindsAnOperatorThatLostItsShares(t *testing.T) {
 }
 
 func TestStolenKeyFileIsRetiredAndItsShareSuperseded(t *testing.T) {
+	t.Parallel()
 	ctx, c := startCluster(t)
 	l, stolen := newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleOperator)[0]
 	key := protocoltest.Require(l.createKey(0))
@@ -113,6 +114,7 @@ func TestStolenKeyFileIsRetiredAndItsShareSuperseded(t *testing.T) {
 }
 
 func TestOneOperatorCannotRedrawACommitteeWithoutLimit(t *testing.T) {
+	t.Parallel()
 	ctx, c := startCluster(t)
 	l, rotating := newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleOperator)[0]
 	key := protocoltest.Require(l.createKey(0))
