@@ -82,7 +82,7 @@ func (c *Curve) prepareAddends(w *workspace, addends []vector, scalars []Scalar,
 			}
 		}
 	}
-	c.convertToAffine(w, addends)
+	c.convertToAffine(w, addends, false)
 	for position := range addends {
 		c.convertToAddend(w.temporaries, &addends[position])
 	}

@@ -50,7 +50,7 @@ type formulas interface {
 	parseEncoding(encoded []byte) (coordinate limbs, parity uint8, isValid bool)
 	// decompressBlock completes at most blockSize vectors whose X holds the
 	// transmitted coordinate, and returns the lanes that are curve points.
-	decompressBlock(t *temporaries, block []vector, roots []element, parities [blockSize]laneMask) [blockSize]laneMask
+	decompressBlock(t *temporaries, block []vector, roots []element, parities [blockSize]laneMask, isUniform bool) [blockSize]laneMask
 	// appendEncoding appends the encoding of reduced affine coordinates, which are zero if Z was.
 	appendEncoding(dst []byte, x, y limbs) []byte
 }

@@ -1,17 +1,19 @@
 package simd
 
+import edwardsfield "filippo.io/edwards25519/field"
+
 var (
 	edwardsField         = newField(255, 19)
 	edwardsD             = newConstant("52036cee2b6ffe738cc740797779e89800700a4d4141d8ab75eb4dca135978a3")
 	edwardsTwiceD        = newConstant("2406d9dc56dffce7198e80f2eef3d13000e0149a8283b156ebd69b9426b2f159")
 	squareRootOfMinusOne = newConstant("2b8324804fc1df0b2b4d00993dfbd7a72f431806ad2fe478c4ee1b274a0ea0b0")
 	// edwardsRootExponent is (p - 5) / 8.
-	edwardsRootExponent = exponent{250, "01"}
+	edwardsRootExponent = exponent{250, "01", (*edwardsfield.Element).Pow22523}
 )
 
 // Edwards25519 is the curve -x² + y² = 1 + dx²y² with the encoding of RFC 8032.
 var Edwards25519 = &Curve{
-	formulas: edwardsFormulas{}, field: edwardsField, inverseExponent: exponent{250, "01011"},
+	formulas: edwardsFormulas{}, field: edwardsField, inverseExponent: exponent{250, "01011", (*edwardsfield.Element).Invert},
 	identity: Point{coordinateY: {1}, coordinateZ: {1}}, coordinateCount: 4, addendCount: 3, encodingSize: 32, cofactorBits: 3,
 }
 
@@ -114,7 +116,7 @@ func (edwardsFormulas) parseEncoding(encoded []byte) (limbs, uint8, bool) {
 
 // decompressBlock solves vx² = u for u = y² - 1 and v = dy² + 1. The candidate
 // x = u(uv)^((p-5)/8) gives vx² = ±u if there is a solution.
-func (edwardsFormulas) decompressBlock(t *temporaries, block []vector, roots []element, parities [blockSize]laneMask) (valid [blockSize]laneMask) {
+func (edwardsFormulas) decompressBlock(t *temporaries, block []vector, roots []element, parities [blockSize]laneMask, isUniform bool) (valid [blockSize]laneMask) {
 	f := edwardsField
 	for i := range block {
 		y, u, v := &block[i][coordinateY], &block[i][coordinateZ], &block[i][coordinateT]
@@ -125,7 +127,7 @@ func (edwardsFormulas) decompressBlock(t *temporaries, block []vector, roots []e
 		addElements(f, v, v, oneElement)
 		multiplyElements(f, &roots[i], u, v)
 	}
-	f.raiseElements(t, roots, edwardsRootExponent)
+	f.raiseElements(t, roots, edwardsRootExponent, isUniform)
 	for i := range block {
 		p, product, other := &block[i], &t[0], &t[1]
 		x, u, v := &p[coordinateX], &p[coordinateZ], &p[coordinateT]

@@ -23,7 +23,7 @@ func (c *Curve) DecodePoints(points []*Point, encoded []byte) (validCount int) {
 				canonical[position] |= 1 << lane
 			}
 		}
-		onCurve := c.decompressBlock(w.temporaries, block, w.roots[:len(block)], parities)
+		onCurve := c.decompressBlock(w.temporaries, block, w.roots[:len(block)], parities, len(outputs) == 1)
 		for position := range block {
 			valid := canonical[position] & onCurve[position] &^ c.findSmallOrderLanes(w.temporaries, &block[position])
 			lanes, count := getLanes(outputs, position), bits.TrailingZeros8(uint8(^valid))
@@ -53,7 +53,7 @@ func (c *Curve) appendMultiples(dst []byte, points []*Point, doublingCount int) 
 		c.loadVector(&w.vectors[position], getLanes(points, position)...)
 		c.doubleRepeatedly(w.temporaries, &w.vectors[position], doublingCount)
 	}
-	c.convertToAffine(w, w.vectors)
+	c.convertToAffine(w, w.vectors, len(points) == 1)
 	dst = slices.Grow(dst, len(points)*c.encodingSize)
 	for i := range points {
 		v, lane := &w.vectors[i/laneCount], i%laneCount
@@ -64,7 +64,7 @@ func (c *Curve) appendMultiples(dst []byte, points []*Point, doublingCount int) 
 
 // convertToAffine divides X and Y by Z, or clears them where Z is zero. It
 // overwrites Z and T. All vectors share one inversion: T holds the product of the preceding Z.
-func (c *Curve) convertToAffine(w *workspace, vectors []vector) {
+func (c *Curve) convertToAffine(w *workspace, vectors []vector, isUniform bool) {
 	f, product := c.field, &w.roots[0]
 	*product = *oneElement
 	for i := range vectors {
@@ -74,7 +74,7 @@ func (c *Curve) convertToAffine(w *workspace, vectors []vector) {
 		selectElement(&v[coordinateT], &zeroElement, product, zeroLanes)
 		multiplyElements(f, product, product, &v[coordinateZ])
 	}
-	f.raiseElements(w.temporaries, w.roots[:1], c.inverseExponent)
+	f.raiseElements(w.temporaries, w.roots[:1], c.inverseExponent, isUniform)
 	for i := len(vectors) - 1; i >= 0; i-- {
 		v, inverse := &vectors[i], &vectors[i][coordinateT]
 		multiplyElements(f, inverse, inverse, product)

@@ -5,6 +5,8 @@ import (
 	"math/big"
 	"math/bits"
 	"slices"
+
+	edwardsfield "filippo.io/edwards25519/field"
 )
 
 var zeroElement element
@@ -122,11 +124,20 @@ func (f *field) negateLanes(e, temporary *element, mask laneMask) {
 type exponent struct {
 	leadingOnes uint
 	suffix      string
+	// raiseOne, if set, computes the power of one element in under half the time of a vector.
+	raiseOne func(power, base *edwardsfield.Element) *edwardsfield.Element
 }
 
 // raiseElements replaces at most blockSize values by their powers. It alternates
-// between them, because a squaring's latency is three times its cost.
-func (f *field) raiseElements(t *temporaries, values []element, e exponent) {
+// between them, because a squaring's latency is up to twice its cost.
+// isUniform promises a single value whose lanes are equal.
+func (f *field) raiseElements(t *temporaries, values []element, e exponent, isUniform bool) {
+	if isUniform && e.raiseOne != nil {
+		encoded := encodeLimbs(f.reduceLane(&values[0], 0))
+		base, _ := new(edwardsfield.Element).SetBytes(encoded[:]) // Fails only for a length other than 32.
+		setLanes(&values[0], new(decodeLimbs((*[32]byte)(e.raiseOne(new(edwardsfield.Element), base).Bytes()))), allLanes)
+		return
+	}
 	bases, previous := t[:len(values)], t[blockSize:][:len(values)]
 	squareValues := func(count uint) {
 		for range count {

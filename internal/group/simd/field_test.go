@@ -115,7 +115,7 @@ func TestInversionMatchesBigInt(t *testing.T) {
 	checkPerCurve(t, func(t *rapid.T, c *Curve, modulus *big.Int) {
 		a := drawElement(t, c.field)
 		inverses := []element{*a}
-		c.field.raiseElements(new(temporaries), inverses, c.inverseExponent)
+		c.field.raiseElements(new(temporaries), inverses, c.inverseExponent, false)
 		for lane := range laneCount {
 			expected := new(big.Int).Exp(convertLane(t, a, lane), new(big.Int).Sub(modulus, big.NewInt(2)), modulus)
 			if actual := convertLimbs(c.field.reduceLane(&inverses[0], lane)); actual.Cmp(expected) != 0 {

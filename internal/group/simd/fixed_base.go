@@ -37,7 +37,7 @@ func (c *Curve) NewTable(p *Point) *Table {
 			c.addVectors(t, &entries[i], &entries[i-1], step)
 		}
 	}
-	c.convertToAffine(w, entries)
+	c.convertToAffine(w, entries, false)
 	table := &Table{curve: c, coordinates: make([]elementTable, tableWindowCount*c.addendCount)}
 	for i := range entries {
 		c.convertToAddend(t, &entries[i])

@@ -9,12 +9,12 @@ var (
 	secpField = newField(256, 1<<32+977)
 	secpB     = newConstant("7")
 	// secpRootExponent is (p + 1) / 4.
-	secpRootExponent = exponent{223, "0" + "1111111111111111111111" + "00001100"}
+	secpRootExponent = exponent{223, "0" + "1111111111111111111111" + "00001100", nil}
 )
 
 // Secp256k1 is the curve y² = x³ + 7 with the compressed encoding of SEC 1. The identity is encoded as 33 zero bytes.
 var Secp256k1 = &Curve{
-	formulas: secpFormulas{}, field: secpField, inverseExponent: exponent{223, "0" + "1111111111111111111111" + "0000101101"},
+	formulas: secpFormulas{}, field: secpField, inverseExponent: exponent{223, "0" + "1111111111111111111111" + "0000101101", nil},
 	identity: Point{coordinateY: {1}}, coordinateCount: 3, addendCount: 2, encodingSize: 33,
 }
 
@@ -107,7 +107,7 @@ func (secpFormulas) parseEncoding(encoded []byte) (limbs, uint8, bool) {
 	return decodeLimbs(&x), encoded[0] & 1, encoded[0]&^1 == 2
 }
 
-func (secpFormulas) decompressBlock(t *temporaries, block []vector, roots []element, parities [blockSize]laneMask) (valid [blockSize]laneMask) {
+func (secpFormulas) decompressBlock(t *temporaries, block []vector, roots []element, parities [blockSize]laneMask, isUniform bool) (valid [blockSize]laneMask) {
 	f := secpField
 	for i := range block {
 		x, square := &block[i][coordinateX], &block[i][coordinateZ]
@@ -116,7 +116,7 @@ func (secpFormulas) decompressBlock(t *temporaries, block []vector, roots []elem
 		addElements(f, square, square, secpB)
 		roots[i] = *square
 	}
-	f.raiseElements(t, roots, secpRootExponent)
+	f.raiseElements(t, roots, secpRootExponent, isUniform)
 	for i := range block {
 		y, difference := &roots[i], &t[0]
 		squareElement(f, difference, y)
