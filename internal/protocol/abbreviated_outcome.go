@@ -30,7 +30,7 @@ func (a *AbbreviatedOutcome) Transcode(c *wire.Codec) {
 }
 
 func computeOmittedDigest(context Digest, transcript *Transcript) Digest {
-	return ComputeDigest("abbreviated-outcome", context[:], wire.Append(make([]byte, 0, 8<<10), transcript))
+	return computeValueDigest("abbreviated-outcome", transcript, context[:])
 }
 
 // AbbreviateOutcome requires an outcome with a record.

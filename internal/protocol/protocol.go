@@ -9,6 +9,9 @@ import (
 	"fmt"
 	"iter"
 	"math/bits"
+	"sync"
+
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 // Version selects how the members of a session check a unanimous transcript.
@@ -58,6 +61,17 @@ func ComputeDigest(tag string, fields ...[]byte) Digest {
 	var digest Digest
 	hash.Sum(digest[:0])
 	return digest
+}
+
+// encodingBuffers holds the encodings that exist only to be hashed.
+var encodingBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// computeValueDigest is ComputeDigest of fields followed by the encoding of value.
+func computeValueDigest(tag string, value wire.Value, fields ...[]byte) Digest {
+	buffer := encodingBuffers.Get().(*[]byte)
+	defer encodingBuffers.Put(buffer)
+	*buffer = wire.Append((*buffer)[:0], value)
+	return ComputeDigest(tag, append(fields, *buffer)...)
 }
 
 // encodeInteger returns an integer as a digest field.

@@ -33,7 +33,7 @@ func (r *KeyRecord) Transcode(c *wire.Codec) {
 
 // ComputeDigest returns the hash of the whole record.
 func (r *KeyRecord) ComputeDigest() Digest {
-	return ComputeDigest("key-record", wire.Append(make([]byte, 0, 10<<10), r))
+	return computeValueDigest("key-record", r)
 }
 
 // ListKnownHeaders returns every header that the referee held when it closed the session.

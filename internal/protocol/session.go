@@ -79,7 +79,7 @@ func (d *Descriptor) Transcode(c *wire.Codec) {
 
 // ComputeContext returns the session context, which every signature, proof and pad of the session binds.
 func (d *Descriptor) ComputeContext() Digest {
-	return ComputeDigest("context", wire.Append(make([]byte, 0, 128*(len(d.Members)+1)), d))
+	return computeValueDigest("context", d)
 }
 
 // IsReshare reports whether the session moves an existing key to a new committee.
