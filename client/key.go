@@ -2,11 +2,11 @@ package client
 
 import (
 	"bytes"
-	"encoding/hex"
 	"errors"
 	"slices"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 // Curve names.
@@ -16,18 +16,7 @@ const (
 )
 
 // Hex is a byte string that prints and marshals as hexadecimal.
-type Hex []byte
-
-func (h Hex) String() string { return hex.EncodeToString(h) }
-
-// MarshalText implements encoding.TextMarshaler.
-func (h Hex) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (h *Hex) UnmarshalText(text []byte) (err error) {
-	*h, err = hex.AppendDecode(nil, text)
-	return err
-}
+type Hex = wire.Hex
 
 // Key is one generation of a vault's threshold key. Points have RFC 9591 encodings.
 type Key struct {

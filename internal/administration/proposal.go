@@ -3,7 +3,6 @@
 package administration
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/hex"
 	"encoding/json"
@@ -101,9 +100,7 @@ func NewProposal(genesis *protocol.Genesis, changes []*Change) *Proposal {
 // ParseProposal decodes a proposal for the cluster of genesis, and verifies every signature that it has.
 func ParseProposal(genesis *protocol.Genesis, content []byte) (*Proposal, error) {
 	p := &Proposal{genesis: genesis}
-	decoder := json.NewDecoder(bytes.NewReader(content))
-	decoder.DisallowUnknownFields()
-	switch err := decoder.Decode(p); {
+	switch err := wire.DecodeJSON(content, p); {
 	case err != nil:
 		return nil, fmt.Errorf("invalid proposal: %w", err)
 	case p.FormatVersion != formatVersion:
@@ -129,7 +126,7 @@ func (p *Proposal) Encode() ([]byte, error) {
 
 // Approve signs every change with an administrator's key. Signing again has no effect.
 func (p *Proposal) Approve(key *signature.PrivateKey) error {
-	signer := slices.IndexFunc(p.genesis.Administrators, func(party protocol.Party) bool { return party.Key == key.Public() })
+	signer := protocol.FindParty(p.genesis.Administrators, key.Public())
 	if signer < 0 {
 		return fmt.Errorf("key %s is not an administrator's key of the genesis", key.Public())
 	}

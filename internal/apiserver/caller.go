@@ -30,7 +30,7 @@ func (s *server) authenticateRequest(request *http.Request) (caller, error) {
 	if err != nil {
 		return caller{}, newRefusal(keyforgev1.Reason_REASON_UNAUTHENTICATED, "client certificate: %v", err)
 	}
-	origin := caller{key: key, isForwarded: findParty(s.Genesis.Referees, key) >= 0}
+	origin := caller{key: key, isForwarded: protocol.FindParty(s.Genesis.Referees, key) >= 0}
 	if origin.isForwarded {
 		if err := origin.key.UnmarshalText([]byte(request.Header.Get(callerHeader))); err != nil {
 			return caller{}, newRefusal(keyforgev1.Reason_REASON_UNAUTHENTICATED, "header %s: %v", callerHeader, err)
@@ -53,7 +53,7 @@ func (s *server) authenticateRequest(request *http.Request) (caller, error) {
 
 // resolveCaller sets the rights that view grants to the caller's key, and fails if there are none.
 func (s *server) resolveCaller(origin *caller, view *ledger.View) error {
-	origin.isAdministrator, origin.tenant = findParty(s.Genesis.Administrators, origin.key) >= 0, ""
+	origin.isAdministrator, origin.tenant = protocol.FindParty(s.Genesis.Administrators, origin.key) >= 0, ""
 	tenant := view.Registry.FindTenantByKey(origin.key)
 	switch {
 	case tenant != nil && !tenant.IsRevoked:

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -24,7 +23,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/console"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
 const (
@@ -65,7 +63,7 @@ type server struct {
 // Serve answers requests on listener until ctx ends, and closes it.
 func Serve(ctx context.Context, listener net.Listener, options Options) (err error) {
 	s := &server{Options: options, vaultHashKey: options.Keys.DeriveVaultHashKey(), peers: peerLinks{linkByIndex: make(map[int]*apilink.Link)},
-		ownIndex: findParty(options.Genesis.Referees, options.Keys.SigningKey.Public()), unknownKeys: rate.NewLimiter(unknownKeyRate, unknownKeyRate)}
+		ownIndex: protocol.FindParty(options.Genesis.Referees, options.Keys.SigningKey.Public()), unknownKeys: rate.NewLimiter(unknownKeyRate, unknownKeyRate)}
 	s.renderedKeys, _ = lru.New[uint64, *keyforgev1.Key](renderedKeyCount) // Fails only for a size below 1.
 	defer s.peers.closeLinks()
 	if s.identity, err = identity.NewWithRenewalInterval(options.Keys.SigningKey, time.Duration(options.Settings.CertificateRenewalInterval), options.Settings.APIHosts...); err != nil {
@@ -97,10 +95,6 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 	// Handlers read the store, so they must end before the caller closes it. Their contexts are canceled.
 	s.handlers.Lock()
 	return nil
-}
-
-func findParty(parties []protocol.Party, key signature.PublicKey) int {
-	return slices.IndexFunc(parties, func(party protocol.Party) bool { return party.Key == key })
 }
 
 func (s *server) getReplicaName(index int) string { return s.Genesis.Referees[index].Name }

@@ -1,13 +1,13 @@
 package cluster
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"path/filepath"
 
 	"github.com/fuller-keyforge/keyforge/internal/config"
 	"github.com/fuller-keyforge/keyforge/internal/fileio"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 // readJSON strictly decodes the file at path. description names the expected content in errors.
@@ -16,9 +16,7 @@ func readJSON(path, description string, target any) error {
 	if err != nil {
 		return err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(content))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(target); err != nil {
+	if err := wire.DecodeJSON(content, target); err != nil {
 		return fmt.Errorf("%s is not %s: %w", path, description, err)
 	}
 	return nil

@@ -52,7 +52,7 @@ func (p *Proposal) Approve(key *signature.PrivateKey) *Proposal {
 func applyApprovals(genesis *protocol.Genesis, approvals []*Proposal) error {
 	bySigner := make([]*Proposal, len(genesis.Administrators))
 	for _, approval := range approvals {
-		signer := slices.IndexFunc(genesis.Administrators, func(party protocol.Party) bool { return party.Key == approval.Signer })
+		signer := protocol.FindParty(genesis.Administrators, approval.Signer)
 		isSamePool := slices.EqualFunc(genesis.Operators, approval.Operators, func(admission protocol.Admission, request protocol.JoinRequest) bool {
 			return admission.JoinRequest == request
 		})

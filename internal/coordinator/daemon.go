@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -36,7 +35,7 @@ func RunWithMiddleware(ctx context.Context, settings *config.Coordinator, t *tel
 	}
 	defer shell.Close()
 	key := shell.Keys.SigningKey.Public()
-	if !slices.ContainsFunc(shell.Genesis.Coordinators, func(party protocol.Party) bool { return party.Key == key }) {
+	if !protocol.ContainsParty(shell.Genesis.Coordinators, key) {
 		return fmt.Errorf("the genesis lists no coordinator with key %s: check key_file and genesis", key)
 	}
 	// The first admissions apply until the leader sends a directory, so that operators connect without delay.

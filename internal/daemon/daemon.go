@@ -4,7 +4,9 @@ package daemon
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/config"
@@ -93,11 +95,15 @@ func Open(options Options) (*Shell, error) {
 }
 
 func (s *Shell) addPeers(configured []config.Peer, parties []protocol.Party, role transport.Role) error {
-	peers, err := transport.ResolvePeers(configured, parties, role)
-	for _, peer := range peers {
-		s.peers[peer.Key] = peer
+	for _, entry := range configured {
+		position := slices.IndexFunc(parties, func(party protocol.Party) bool { return party.Name == entry.Name })
+		if position < 0 {
+			return fmt.Errorf("the configuration names %s %q, which the genesis does not list", role, entry.Name)
+		}
+		key := parties[position].Key
+		s.peers[key] = transport.Peer{Name: entry.Name, Key: key, Role: role, Address: entry.Address}
 	}
-	return err
+	return nil
 }
 
 // ApplyDirectory moves the links to the peers whose address the ledger has changed. It must be

@@ -77,7 +77,7 @@ func (c *Coordinator) GetSessionCount() int { return len(c.sessions) }
 func (c *Coordinator) HandleMessage(from signature.PublicKey, received message.Message) {
 	switch received := received.(type) {
 	case *message.Assignment:
-		if containsParty(c.config.Genesis.Referees, from) {
+		if protocol.ContainsParty(c.config.Genesis.Referees, from) {
 			c.handleAssignment(from, received)
 		}
 	case *message.Release:

@@ -101,14 +101,14 @@ func (m *Member) HandleMessage(from signature.PublicKey, received message.Messag
 	case *message.JointProposal:
 		m.answerProposal(from, received.SessionID, func(s *memberSession) *protocol.Transcript { return m.checkJointProposal(s, received) })
 	case *message.DisputeUpdate:
-		if !containsParty(m.config.Genesis.Referees, from) {
+		if !protocol.ContainsParty(m.config.Genesis.Referees, from) {
 			return
 		}
 		if s, err := m.openSession(received.Signed); err == nil {
 			m.handleDisputeUpdate(s, from, received)
 		}
 	case *message.LateHeaderSettled:
-		if containsParty(m.config.Genesis.Referees, from) {
+		if protocol.ContainsParty(m.config.Genesis.Referees, from) {
 			m.lateHeaders.removeHeader(received.HeaderID)
 		}
 	}

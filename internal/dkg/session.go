@@ -60,7 +60,3 @@ func selectIndices(committee []protocol.Member, predicate func(signature.PublicK
 	}
 	return selected
 }
-
-func containsParty(parties []protocol.Party, key signature.PublicKey) bool {
-	return slices.ContainsFunc(parties, func(party protocol.Party) bool { return party.Key == key })
-}

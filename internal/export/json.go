@@ -4,7 +4,6 @@ package export
 
 import (
 	"bytes"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,21 +11,14 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 const maxJSONDepth = 16
 
 // Hex is a byte string that appears in JSON as lowercase hexadecimal digits.
-type Hex []byte
-
-// MarshalText implements encoding.TextMarshaler.
-func (h Hex) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (h *Hex) UnmarshalText(text []byte) (err error) {
-	*h, err = hex.AppendDecode(nil, text)
-	return err
-}
+type Hex = wire.Hex
 
 // WriteJSON writes an evidence or key file.
 func WriteJSON(output io.Writer, file any) error {

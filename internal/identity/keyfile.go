@@ -1,7 +1,6 @@
 package identity
 
 import (
-	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -15,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 const (
@@ -115,9 +115,7 @@ func (k *KeyFile) Encode() ([]byte, error) {
 // DecodeKeyFile is the inverse of Encode.
 func DecodeKeyFile(content []byte) (*KeyFile, error) {
 	var stored storedKeyFile
-	decoder := json.NewDecoder(bytes.NewReader(content))
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(&stored)
+	err := wire.DecodeJSON(content, &stored)
 	switch {
 	case stored.Version > keyFileVersion:
 		return nil, fmt.Errorf("key file version is %d, but this program supports only %d: upgrade keyforge", stored.Version, keyFileVersion)

@@ -3,7 +3,6 @@
 package leaderlink
 
 import (
-	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
@@ -61,7 +60,7 @@ func New(options Options) *Link {
 
 // FindReplica returns the position of key in Options.Referees, or -1.
 func (l *Link) FindReplica(key signature.PublicKey) int {
-	return slices.IndexFunc(l.options.Referees, func(party protocol.Party) bool { return party.Key == key })
+	return protocol.FindParty(l.options.Referees, key)
 }
 
 // IsConnected reports whether the replica at position has a link.

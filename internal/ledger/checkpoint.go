@@ -26,7 +26,7 @@ type Checkpoint struct {
 
 // Transcode implements wire.Value.
 func (p *Checkpoint) Transcode(c *wire.Codec) {
-	transcodeFormatVersion(c)
+	c.Version(FormatVersion)
 	wire.Uint(c, &p.Size)
 	c.Fixed(p.Root[:])
 	wire.List(c, &p.Approvals, protocol.RefereeCount)
@@ -38,7 +38,7 @@ func (p *Checkpoint) computeDigest(clusterID protocol.ClusterID) protocol.Digest
 
 // SignCheckpoint returns the view's checkpoint, signed with a replica's identity key.
 func (v *View) SignCheckpoint(key *signature.PrivateKey) (*Checkpoint, error) {
-	signer := slices.IndexFunc(v.Genesis.Referees, func(party protocol.Party) bool { return party.Key == key.Public() })
+	signer := protocol.FindParty(v.Genesis.Referees, key.Public())
 	if signer < 0 {
 		return nil, fmt.Errorf("key %s is not a referee key of the genesis", key.Public())
 	}

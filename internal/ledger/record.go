@@ -68,7 +68,7 @@ type Record struct {
 
 // Transcode implements wire.Value.
 func (r *Record) Transcode(c *wire.Codec) {
-	transcodeFormatVersion(c)
+	c.Version(FormatVersion)
 	wire.Uint(c, &r.Time)
 	transcodeVariant(c, bodyVariants, &r.Body)
 }
@@ -263,14 +263,6 @@ func (r *ReleaseRecovery) Transcode(c *wire.Codec) {
 
 func transcodeIndices(c *wire.Codec, indices *[]uint64, limit int) {
 	wire.ListFunc(c, indices, limit, func(index *uint64, c *wire.Codec) { wire.Uint(c, index) })
-}
-
-func transcodeFormatVersion(c *wire.Codec) {
-	version := uint8(FormatVersion)
-	wire.Uint(c, &version)
-	if version != FormatVersion {
-		c.Fail("format version is %d, this build reads %d", version, FormatVersion)
-	}
 }
 
 // variant is one concrete type of the tagged union U.

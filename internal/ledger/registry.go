@@ -149,9 +149,8 @@ func (r *Registry) checkNewIdentity(key signature.PublicKey) error {
 	if err := signature.ValidatePublicKey(key); err != nil {
 		return newRejection(ErrInvalid, "key %s: %v", key, err)
 	}
-	hasKey := func(party protocol.Party) bool { return party.Key == key }
 	if r.FindOperatorByKey(key) != nil || r.tenantsByKey[key] != nil || key == r.genesis.VRFKey ||
-		slices.ContainsFunc(r.genesis.Referees, hasKey) || slices.ContainsFunc(r.genesis.Coordinators, hasKey) {
+		protocol.ContainsParty(r.genesis.Referees, key) || protocol.ContainsParty(r.genesis.Coordinators, key) {
 		return newRejection(ErrDuplicate, "key %s already belongs to an operator, tenant, referee or coordinator", key)
 	}
 	return nil
@@ -168,7 +167,7 @@ func (r *Registry) checkAdmission(admission *protocol.Admission) error {
 	default:
 		return newRejection(ErrDuplicate, "an operator named %s exists and is %s; join with a new name and key", admission.Name, operator.Status)
 	}
-	if slices.ContainsFunc(r.genesis.Administrators, func(party protocol.Party) bool { return party.Key == admission.SigningKey }) {
+	if protocol.ContainsParty(r.genesis.Administrators, admission.SigningKey) {
 		return newRejection(ErrDuplicate, "key %s belongs to an administrator", admission.SigningKey)
 	}
 	if len(r.Operators) >= protocol.MaxPoolSize {

@@ -33,7 +33,7 @@ type head struct {
 }
 
 func (h *head) Transcode(c *wire.Codec) {
-	transcodeFormatVersion(c)
+	c.Version(FormatVersion)
 	c.Fixed(h.genesisDigest[:])
 	wire.Uint(c, &h.ProtocolVersion)
 	wire.Uint(c, &h.highestVersion)

@@ -110,7 +110,7 @@ func (f *fixture) sendToOperator(from signature.PublicKey, m message.Message) {
 }
 
 func (f *fixture) handleMessage(to signature.PublicKey, received message.Message) {
-	replica := slices.IndexFunc(f.cluster.Genesis.Referees, func(party protocol.Party) bool { return party.Key == to })
+	replica := protocol.FindParty(f.cluster.Genesis.Referees, to)
 	if replica >= 0 && f.isSilent[replica] {
 		return
 	}

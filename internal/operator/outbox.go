@@ -30,10 +30,7 @@ type storedEvidence struct {
 
 // Transcode implements wire.Value.
 func (s storedEvidence) Transcode(c *wire.Codec) {
-	version := uint8(evidenceFormatVersion)
-	if wire.Uint(c, &version); version != evidenceFormatVersion {
-		c.Fail("format version is %d, this build reads %d", version, evidenceFormatVersion)
-	}
+	c.Version(evidenceFormatVersion)
 	s.submission.Transcode(c)
 }
 

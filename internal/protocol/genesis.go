@@ -1,10 +1,9 @@
 package protocol
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
@@ -29,6 +28,16 @@ type Party struct {
 func (p *Party) Transcode(c *wire.Codec) {
 	c.String(&p.Name, MaxNameSize)
 	c.Fixed(p.Key[:])
+}
+
+// FindParty returns the position of the party with key, or -1.
+func FindParty(parties []Party, key signature.PublicKey) int {
+	return slices.IndexFunc(parties, func(party Party) bool { return party.Key == key })
+}
+
+// ContainsParty reports whether one of parties has key.
+func ContainsParty(parties []Party, key signature.PublicKey) bool {
+	return FindParty(parties, key) >= 0
 }
 
 // Genesis is a cluster's root of trust. It never changes.
@@ -73,10 +82,8 @@ func (g *Genesis) ComputeDigest() Digest { return ComputeDigest("genesis", wire.
 
 // ParseGenesis decodes and validates a genesis file.
 func ParseGenesis(data []byte) (*Genesis, error) {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
 	genesis := new(Genesis)
-	if err := decoder.Decode(genesis); err != nil {
+	if err := wire.DecodeJSON(data, genesis); err != nil {
 		return nil, fmt.Errorf("invalid genesis: %w", err)
 	}
 	if err := genesis.Validate(); err != nil {

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
-	"fmt"
 	"iter"
 	"math/bits"
 	"sync"
@@ -85,23 +84,13 @@ func DeriveSessionID(vaultHash Digest, generation, attempt uint32) SessionID {
 	return SessionID(digest[:len(SessionID{})])
 }
 
-func decodeHex(destination, text []byte, name string) error {
-	if len(text) != 2*len(destination) {
-		return fmt.Errorf("%s has %d characters, expected %d hexadecimal digits", name, len(text), 2*len(destination))
-	}
-	if _, err := hex.Decode(destination, text); err != nil {
-		return fmt.Errorf("%s: %w", name, err)
-	}
-	return nil
-}
-
 func (d Digest) String() string { return hex.EncodeToString(d[:]) }
 
 // MarshalText implements encoding.TextMarshaler.
 func (d Digest) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (d *Digest) UnmarshalText(text []byte) error { return decodeHex(d[:], text, "digest") }
+func (d *Digest) UnmarshalText(text []byte) error { return wire.DecodeHex(d[:], text, "digest") }
 
 func (id ClusterID) String() string { return hex.EncodeToString(id[:]) }
 
@@ -109,7 +98,9 @@ func (id ClusterID) String() string { return hex.EncodeToString(id[:]) }
 func (id ClusterID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (id *ClusterID) UnmarshalText(text []byte) error { return decodeHex(id[:], text, "cluster ID") }
+func (id *ClusterID) UnmarshalText(text []byte) error {
+	return wire.DecodeHex(id[:], text, "cluster ID")
+}
 
 func (id SessionID) String() string { return hex.EncodeToString(id[:]) }
 
@@ -117,7 +108,9 @@ func (id SessionID) String() string { return hex.EncodeToString(id[:]) }
 func (id SessionID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (id *SessionID) UnmarshalText(text []byte) error { return decodeHex(id[:], text, "session ID") }
+func (id *SessionID) UnmarshalText(text []byte) error {
+	return wire.DecodeHex(id[:], text, "session ID")
+}
 
 // Index is a position in a committee, from 1 to its size. It is also the share's evaluation point.
 type Index uint8

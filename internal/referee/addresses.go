@@ -3,6 +3,7 @@ package referee
 import (
 	"slices"
 
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -21,7 +22,7 @@ func (n *Node) relayDirectory(peer signature.PublicKey) {
 	registry := n.getView().Registry
 	isFollower := n.leadership.Leader != 0 && n.leadership.Leader != n.id
 	if isFollower && len(registry.Addresses) > 0 && n.connected[peer] && n.findReplica(peer) == 0 {
-		n.sendMessage(peer, newDirectory(n.genesis, registry, findParty(n.genesis.Coordinators, peer) >= 0))
+		n.sendMessage(peer, newDirectory(n.genesis, registry, protocol.FindParty(n.genesis.Coordinators, peer) >= 0))
 	}
 }
 

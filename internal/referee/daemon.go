@@ -121,7 +121,7 @@ func (n *Node) authorizePeer(key signature.PublicKey) (transport.Role, error) {
 	switch {
 	case n.findReplica(key) != 0:
 		return transport.RoleReferee, nil
-	case findParty(n.genesis.Coordinators, key) >= 0:
+	case protocol.FindParty(n.genesis.Coordinators, key) >= 0:
 		return transport.RoleCoordinator, nil
 	case n.getView().Registry.FindOperatorByKey(key) != nil:
 		return transport.RoleOperator, nil

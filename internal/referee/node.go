@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/apiserver"
@@ -193,12 +192,7 @@ func (n *Node) sendMessage(to signature.PublicKey, m message.Message) { n.option
 
 // findReplica returns the ID of the replica with key, or 0.
 func (n *Node) findReplica(key signature.PublicKey) replication.ReplicaID {
-	return replication.ReplicaID(findParty(n.genesis.Referees, key) + 1)
-}
-
-// findParty returns the position of key in parties, or -1.
-func findParty(parties []protocol.Party, key signature.PublicKey) int {
-	return slices.IndexFunc(parties, func(party protocol.Party) bool { return party.Key == key })
+	return replication.ReplicaID(protocol.FindParty(n.genesis.Referees, key) + 1)
 }
 
 func (n *Node) handleLeadershipChange(leadership replication.Leadership) {
@@ -260,7 +254,7 @@ func (n *Node) HandleMessage(from signature.PublicKey, received message.Message)
 		return
 	}
 	operator := n.getView().Registry.FindOperatorByKey(from)
-	if operator == nil && findParty(n.genesis.Coordinators, from) < 0 || !n.chargeBudget(from, received) {
+	if operator == nil && protocol.FindParty(n.genesis.Coordinators, from) < 0 || !n.chargeBudget(from, received) {
 		return
 	}
 	if operator != nil {

@@ -95,7 +95,7 @@ func (p *poolMonitor) handleOperatorHeartbeat(operator *ledger.Operator, heartbe
 }
 
 func (p *poolMonitor) handleCoordinatorHeartbeat(coordinator signature.PublicKey, heartbeat *message.Heartbeat) {
-	p.coordinatorVersions[findParty(p.genesis.Coordinators, coordinator)] = heartbeat.LatestVersion
+	p.coordinatorVersions[protocol.FindParty(p.genesis.Coordinators, coordinator)] = heartbeat.LatestVersion
 	if heartbeat.DirectoryRevision != p.coordinatorDirectory.Revision {
 		p.sendMessage(coordinator, p.coordinatorDirectory)
 	}
@@ -104,7 +104,7 @@ func (p *poolMonitor) handleCoordinatorHeartbeat(coordinator signature.PublicKey
 func (p *poolMonitor) handleDisconnect(peer signature.PublicKey) {
 	if operator := p.registry.FindOperatorByKey(peer); operator != nil {
 		p.detector.RecordDisconnect(operator.ID)
-	} else if position := findParty(p.genesis.Coordinators, peer); position >= 0 {
+	} else if position := protocol.FindParty(p.genesis.Coordinators, peer); position >= 0 {
 		p.coordinatorVersions[position] = 0
 	}
 }

@@ -61,7 +61,7 @@ func TestReadIndexOfAnEarlierBootConfirmsNothing(t *testing.T) {
 	}
 	for range 1000 { // The earlier boot reaches a higher sequence than the next one does.
 		c.readState(ids[1])
-		c.clock.Advance(2*readPipelineInterval)
+		c.clock.Advance(2 * readPipelineInterval)
 	}
 	stale := responses[len(responses)-1]
 	c.crashReplicas(ids[1])

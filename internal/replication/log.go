@@ -37,7 +37,7 @@ type logMetadata struct {
 }
 
 func (m *logMetadata) Transcode(c *wire.Codec) {
-	transcodeVersion(c)
+	c.Version(formatVersion)
 	c.Fixed(m.clusterID[:])
 	c.Bool(&m.initialized)
 	wire.Uint(c, &m.term)

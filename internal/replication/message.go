@@ -65,7 +65,7 @@ type envelope struct {
 }
 
 func (e *envelope) Transcode(c *wire.Codec) {
-	transcodeVersion(c)
+	c.Version(formatVersion)
 	c.Fixed(e.senderBoot[:])
 	c.Fixed(e.receiverBoot[:])
 	var kind messageKind

@@ -109,7 +109,7 @@ type stateMarker struct {
 }
 
 func (m *stateMarker) Transcode(c *wire.Codec) {
-	transcodeVersion(c)
+	c.Version(formatVersion)
 	c.Fixed(m.clusterID[:])
 	m.applied.Transcode(c)
 }
@@ -144,11 +144,4 @@ func checkClusterID(stored, expected [32]byte) error {
 		return fmt.Errorf("the data belongs to cluster %x, but the genesis names cluster %x; check both paths", stored, expected)
 	}
 	return nil
-}
-
-func transcodeVersion(c *wire.Codec) {
-	version := uint8(formatVersion)
-	if wire.Uint(c, &version); version != formatVersion {
-		c.Fail("replication format version is %d, but this build supports %d", version, formatVersion)
-	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 // PublicKey is an RFC 8032 public key. Its text form is hexadecimal.
@@ -68,7 +69,7 @@ func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
 func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (k *PublicKey) UnmarshalText(text []byte) error { return decodeHex("public key", k[:], text) }
+func (k *PublicKey) UnmarshalText(text []byte) error { return wire.DecodeHex(k[:], text, "public key") }
 
 // String returns the signature in hexadecimal.
 func (s Signature) String() string { return hex.EncodeToString(s[:]) }
@@ -77,17 +78,4 @@ func (s Signature) String() string { return hex.EncodeToString(s[:]) }
 func (s Signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (s *Signature) UnmarshalText(text []byte) error { return decodeHex("signature", s[:], text) }
-
-// decodeHex fills dst from text, and leaves it unchanged on error.
-func decodeHex(name string, dst, text []byte) error {
-	if len(text) != 2*len(dst) {
-		return fmt.Errorf("%s has %d characters, expected %d hexadecimal digits", name, len(text), 2*len(dst))
-	}
-	decoded, err := hex.AppendDecode(nil, text)
-	if err != nil {
-		return fmt.Errorf("%s is not hexadecimal: %w", name, err)
-	}
-	copy(dst, decoded)
-	return nil
-}
+func (s *Signature) UnmarshalText(text []byte) error { return wire.DecodeHex(s[:], text, "signature") }

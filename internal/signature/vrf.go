@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/ecvrf"
+
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 // VRFProof is a proof of ECVRF-EDWARDS25519-SHA512-ELL2 (RFC 9381). Its text
@@ -35,4 +37,4 @@ func (p VRFProof) ComputeOutput() ([64]byte, error) {
 func (p VRFProof) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, p[:]), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (p *VRFProof) UnmarshalText(text []byte) error { return decodeHex("VRF proof", p[:], text) }
+func (p *VRFProof) UnmarshalText(text []byte) error { return wire.DecodeHex(p[:], text, "VRF proof") }

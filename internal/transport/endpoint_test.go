@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/config"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
@@ -226,15 +225,4 @@ func TestIdleConnectionsCannotOccupyAllHandshakeSlots(t *testing.T) {
 	}
 	dialRaw(t, server, 2)
 	server.waitForLog(t, errEvicted.Error())
-}
-
-func TestResolvePeers(t *testing.T) {
-	parties := []protocol.Party{{Name: "a", Key: signature.PublicKey{1}}, {Name: "b", Key: signature.PublicKey{2}}}
-	peers, err := ResolvePeers([]config.Peer{{Name: "b", Address: "127.0.0.1:1"}}, parties, RoleReferee)
-	if expected := (Peer{"b", parties[1].Key, RoleReferee, "127.0.0.1:1"}); err != nil || peers[0] != expected {
-		t.Fatalf("got %v, %v; expected %v", peers, err, expected)
-	}
-	if _, err := ResolvePeers([]config.Peer{{Name: "c"}}, parties, RoleReferee); err == nil || !strings.Contains(err.Error(), `referee "c"`) {
-		t.Fatalf("unknown name returned %v", err)
-	}
 }

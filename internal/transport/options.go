@@ -1,14 +1,12 @@
 package transport
 
 import (
-	"fmt"
 	"log/slog"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
-	"github.com/fuller-keyforge/keyforge/internal/config"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
@@ -54,24 +52,6 @@ type Peer struct {
 	Key     signature.PublicKey
 	Role    Role
 	Address string
-}
-
-// ResolvePeers pairs each configured address with the identity key that parties, a list of the
-// genesis, has under the same name.
-func ResolvePeers(configured []config.Peer, parties []protocol.Party, role Role) ([]Peer, error) {
-	keys := make(map[string]signature.PublicKey, len(parties))
-	for _, party := range parties {
-		keys[party.Name] = party.Key
-	}
-	peers := make([]Peer, len(configured))
-	for index, entry := range configured {
-		key, ok := keys[entry.Name]
-		if !ok {
-			return nil, fmt.Errorf("the configuration names %s %q, which the genesis does not list", role, entry.Name)
-		}
-		peers[index] = Peer{Name: entry.Name, Key: key, Role: role, Address: entry.Address}
-	}
-	return peers, nil
 }
 
 // Options configures an Endpoint.

@@ -1,4 +1,5 @@
 // Package wire is the canonical binary encoding of every signed, stored and transmitted structure.
+// It also has the hexadecimal and JSON decoding that text files share.
 //
 // A structure describes its layout once, in a Transcode method that serves both directions.
 // Integers are minimal unsigned LEB128. Byte strings and lists start with their length.
@@ -124,6 +125,14 @@ func (c *Codec) Bool(field *bool) {
 			c.Fail("flag is %d, expected 0 or 1", value)
 		}
 		*field = value == 1
+	}
+}
+
+// Version transcodes a format version, and refuses any other than supported.
+func (c *Codec) Version(supported uint8) {
+	version := supported
+	if Uint(c, &version); version != supported {
+		c.Fail("format version is %d, this build reads %d", version, supported)
 	}
 }
 

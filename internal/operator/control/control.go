@@ -10,6 +10,7 @@ import (
 	"log/slog"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 // Errors that keep their identity across the socket.
@@ -41,16 +42,7 @@ type Service interface {
 }
 
 // Hex is a byte string that is hexadecimal in JSON.
-type Hex []byte
-
-// MarshalText implements encoding.TextMarshaler.
-func (h Hex) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (h *Hex) UnmarshalText(text []byte) (err error) {
-	*h, err = hex.AppendDecode(nil, text)
-	return err
-}
+type Hex = wire.Hex
 
 // ParsePublicKey decodes a hexadecimal RFC 9591 public key of either curve. It checks only the length.
 func ParsePublicKey(text string) ([]byte, error) {

@@ -169,10 +169,7 @@ type metadata struct {
 
 // Transcode implements wire.Value.
 func (m *metadata) Transcode(c *wire.Codec) {
-	version := uint8(formatVersion)
-	if wire.Uint(c, &version); version != formatVersion {
-		c.Fail("format version is %d, this build reads %d", version, formatVersion)
-	}
+	c.Version(formatVersion)
 	c.Fixed(m.owner.ClusterID[:])
 	c.Fixed(m.owner.SigningKey[:])
 	wire.Uint(c, &m.position.Cursor)
