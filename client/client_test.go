@@ -22,7 +22,7 @@ func TestConfigAndCredentialsPrintNoPrivateKey(t *testing.T) {
 		slog.New(slog.NewTextHandler(&output, nil)).Info("", "value", value)
 		slog.New(slog.NewJSONHandler(&output, nil)).Info("", "value", value)
 	}
-	seed := credentials.Key.Seed()
+	seed := credentials.Key.GetSeed()
 	prefix := seed[:6]
 	for _, encoded := range []string{strings.Trim(fmt.Sprintf("%d", prefix), "[]"), strings.Trim(fmt.Sprintf("%#v", prefix)[6:], "{}"),
 		string(prefix), hex.EncodeToString(prefix), base64.StdEncoding.EncodeToString(prefix)} {

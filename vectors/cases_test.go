@@ -106,7 +106,7 @@ func (b *caseBuilder) addOffenses() {
 // addOffenseVariants adds the other ways to commit each offense.
 func (b *caseBuilder) addOffenseVariants() {
 	honest, other := b.getHonestDealing(), b.Dealings[uninvolvedMember-1]
-	constant, body, pointSize := honest.Header.Constant, honest.Body, b.Group.PointSize()
+	constant, body, pointSize := honest.Header.Constant, honest.Body, b.Group.GetPointSize()
 	for name, dealing := range map[string]*protocol.Dealing{
 		"empty-body":           b.SignDealing(dealer, constant, nil),
 		"rogue-key":            b.SignDealing(dealer, other.Header.Constant, body),
@@ -140,7 +140,7 @@ func (b *caseBuilder) addOffenseVariants() {
 func (b *caseBuilder) addWrongConstant() {
 	secret := b.Group.NewScalar().SetUint64(7)
 	constant, body := b.Group.NewPoint().MultiplyBase(secret).Append(nil), slices.Clone(b.getHonestDealing().Body)
-	copy(body[(int(b.Threshold)-1)*b.Group.PointSize():], vss.ProvePossession(b.Group, b.ComputePossessionLabel(dealer), secret, constant))
+	copy(body[(int(b.Threshold)-1)*b.Group.GetPointSize():], vss.ProvePossession(b.Group, b.ComputePossessionLabel(dealer), secret, constant))
 	b.addAccepted("malformed-wrong-constant", b.NewDealingEvidence(b.SignDealing(dealer, constant, body)), protocol.OffenseMalformedDealing)
 }
 

@@ -70,7 +70,7 @@ var getHistory = sync.OnceValue(func() *history {
 	keyring := protocol.NewKeyring(f.Genesis.ClusterID, protocoltest.NewKey("joiner"), 1, protocol.EpochSecret{1})
 	f.CommitBody(&ledger.RegisterEpoch{Operator: joinerID, Keys: keyring.GetEpochKeys()})
 	for _, action := range []ledger.Action{
-		&ledger.AddTenant{Party: protocol.Party{Name: "acme", Key: protocoltest.NewKey("acme").Public()}},
+		&ledger.AddTenant{Party: protocol.Party{Name: "acme", Key: protocoltest.NewKey("acme").GetPublicKey()}},
 		&ledger.RevokeTenant{Name: "acme"},
 		&ledger.SetAddress{Node: "coordinator-1", Address: "coordinator.example:7000"},
 		&ledger.SetProtocolVersion{Version: protocol.VersionFullCheck},

@@ -126,9 +126,9 @@ func (p *Proposal) Encode() ([]byte, error) {
 
 // Approve signs every change with an administrator's key. Signing again has no effect.
 func (p *Proposal) Approve(key *signature.PrivateKey) error {
-	signer := protocol.FindParty(p.genesis.Administrators, key.Public())
+	signer := protocol.FindParty(p.genesis.Administrators, key.GetPublicKey())
 	if signer < 0 {
-		return fmt.Errorf("key %s is not an administrator's key of the genesis", key.Public())
+		return fmt.Errorf("key %s is not an administrator's key of the genesis", key.GetPublicKey())
 	}
 	for _, change := range p.Changes {
 		if position, found := change.findApproval(signer); !found {

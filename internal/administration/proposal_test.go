@@ -13,7 +13,7 @@ import (
 func newTestProposal() *Proposal {
 	genesis := &protocol.Genesis{ClusterID: protocol.ClusterID{1}, AdministratorQuorum: 2}
 	for _, name := range []string{"alice", "bob", "carol"} {
-		genesis.Administrators = append(genesis.Administrators, protocol.Party{Name: name, Key: protocoltest.NewKey(name).Public()})
+		genesis.Administrators = append(genesis.Administrators, protocol.Party{Name: name, Key: protocoltest.NewKey(name).GetPublicKey()})
 	}
 	return NewProposal(genesis, []*Change{
 		NewAdmission(protocol.NewJoinRequest("joining", "east", protocoltest.NewKey("joining"))),

@@ -63,7 +63,7 @@ type server struct {
 // Serve answers requests on listener until ctx ends, and closes it.
 func Serve(ctx context.Context, listener net.Listener, options Options) (err error) {
 	s := &server{Options: options, vaultHashKey: options.Keys.DeriveVaultHashKey(), peers: peerLinks{linkByIndex: make(map[int]*apilink.Link)},
-		ownIndex: protocol.FindParty(options.Genesis.Referees, options.Keys.SigningKey.Public()), unknownKeys: rate.NewLimiter(unknownKeyRate, unknownKeyRate)}
+		ownIndex: protocol.FindParty(options.Genesis.Referees, options.Keys.SigningKey.GetPublicKey()), unknownKeys: rate.NewLimiter(unknownKeyRate, unknownKeyRate)}
 	s.renderedKeys, _ = lru.New[uint64, *keyforgev1.Key](renderedKeyCount) // Fails only for a size below 1.
 	defer s.peers.closeLinks()
 	if s.identity, err = identity.NewWithRenewalInterval(options.Keys.SigningKey, time.Duration(options.Settings.CertificateRenewalInterval), options.Settings.APIHosts...); err != nil {

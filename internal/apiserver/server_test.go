@@ -89,7 +89,7 @@ func (s *service) issueKey(owner ledger.Owner, boundVaultID string, curve group.
 }
 
 func (s *service) addTenant(name string) {
-	s.fixture.CommitBody(s.fixture.SignAction(&ledger.AddTenant{Party: protocol.Party{Name: name, Key: protocoltest.NewKey(name).Public()}}))
+	s.fixture.CommitBody(s.fixture.SignAction(&ledger.AddTenant{Party: protocol.Party{Name: name, Key: protocoltest.NewKey(name).GetPublicKey()}}))
 }
 
 // startService has the tenants alice and bob. Every call returns a new ledger of the same genesis.

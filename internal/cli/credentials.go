@@ -31,7 +31,7 @@ func newCredentialsCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Created identity %s.\nKeep %s.key secret, and give %s.crt to the administrators.\n", credentials.Key.Public(), prefix, prefix)
+			fmt.Fprintf(cmd.OutOrStdout(), "Created identity %s.\nKeep %s.key secret, and give %s.crt to the administrators.\n", credentials.Key.GetPublicKey(), prefix, prefix)
 			return nil
 		},
 	}

@@ -29,7 +29,7 @@ func TestOperatorInitKeepsExistingKey(t *testing.T) {
 	if mode := protocoltest.Require(os.Stat(keyPath)).Mode().Perm(); mode != 0o600 {
 		t.Errorf("the key file has mode %o", mode)
 	}
-	signingKey := protocoltest.Require(identity.ReadKeyFile(keyPath)).SigningKey.Public()
+	signingKey := protocoltest.Require(identity.ReadKeyFile(keyPath)).SigningKey.GetPublicKey()
 	requireOperatorOutput(t, 0, keyPath, "operator", "init", "--name", "acme-002", "--failure-domain", "west", "--dir", directory)
 	if request := protocoltest.Require(cluster.ReadJoinRequest(filepath.Join(directory, "acme-002.join.json"))); request.SigningKey != signingKey || request.FailureDomain != "west" {
 		t.Errorf("the join request is %+v, expected signing key %s", request, signingKey)

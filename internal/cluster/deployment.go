@@ -61,7 +61,7 @@ func generateClusterID() protocol.ClusterID {
 func newDeployment(genesis protocol.Genesis) *deployment {
 	d := &deployment{genesis: &genesis, refereeSecret: identity.GenerateSecret()}
 	genesis.FormatVersion = protocol.GenesisFormatVersion
-	genesis.VRFKey = (&identity.KeyFile{RefereeSecret: &d.refereeSecret}).DeriveVRFKey().Public()
+	genesis.VRFKey = (&identity.KeyFile{RefereeSecret: &d.refereeSecret}).DeriveVRFKey().GetPublicKey()
 	return d
 }
 
@@ -72,7 +72,7 @@ func (d *deployment) addNode(node *plannedNode) {
 		return
 	}
 	node.keys = identity.GenerateKeyFile()
-	party := protocol.Party{Name: node.name, Key: node.keys.SigningKey.Public()}
+	party := protocol.Party{Name: node.name, Key: node.keys.SigningKey.GetPublicKey()}
 	peer := config.Peer{Name: node.name, Address: joinAddress(node.host, node.linkPort)}
 	if node.role == RoleReferee {
 		node.keys.RefereeSecret = &d.refereeSecret

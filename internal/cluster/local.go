@@ -196,7 +196,7 @@ func (c *Cluster) createTenant(d *deployment, name string) (*identity.ClientCred
 	if err != nil {
 		return nil, err
 	}
-	d.genesis.Tenants = append(d.genesis.Tenants, protocol.Party{Name: name, Key: credentials.Key.Public()})
+	d.genesis.Tenants = append(d.genesis.Tenants, protocol.Party{Name: name, Key: credentials.Key.GetPublicKey()})
 	if name == administratorName {
 		return credentials, d.writeProfile(c.GetProfilePath(), GenesisFileName, clientsDirectoryName, name)
 	}

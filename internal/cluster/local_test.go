@@ -75,7 +75,7 @@ func TestCreateWritesAConsistentCluster(t *testing.T) {
 	for index, node := range c.ListNodes(RoleOperator) {
 		keys, err := identity.ReadKeyFile(node.KeyFile)
 		admission := c.Genesis.Operators[index]
-		if err := errors.Join(err, admission.Verify(c.Genesis)); err != nil || keys.SigningKey.Public() != admission.SigningKey {
+		if err := errors.Join(err, admission.Verify(c.Genesis)); err != nil || keys.SigningKey.GetPublicKey() != admission.SigningKey {
 			t.Fatalf("%s does not match its admission: %v", node.Name, err)
 		}
 		if strings.HasPrefix(node.KeyFile, node.DataDirectory) {
@@ -83,7 +83,7 @@ func TestCreateWritesAConsistentCluster(t *testing.T) {
 		}
 	}
 	for _, node := range c.ListNodes(RoleReferee) {
-		if keys, err := identity.ReadKeyFile(node.KeyFile); err != nil || keys.DeriveVRFKey().Public() != c.Genesis.VRFKey {
+		if keys, err := identity.ReadKeyFile(node.KeyFile); err != nil || keys.DeriveVRFKey().GetPublicKey() != c.Genesis.VRFKey {
 			t.Fatalf("%s does not hold the VRF key: %v", node.Name, err)
 		}
 	}

@@ -40,7 +40,7 @@ func ReadProposal(path string) (*Proposal, error) {
 
 // Approve returns a copy of the proposal in which key has signed every admission.
 func (p *Proposal) Approve(key *signature.PrivateKey) *Proposal {
-	approval := &Proposal{FormatVersion: p.FormatVersion, ClusterID: p.ClusterID, Operators: p.Operators, Signer: key.Public()}
+	approval := &Proposal{FormatVersion: p.FormatVersion, ClusterID: p.ClusterID, Operators: p.Operators, Signer: key.GetPublicKey()}
 	for _, request := range p.Operators {
 		admission := protocol.Admission{JoinRequest: request}
 		approval.Signatures = append(approval.Signatures, key.Sign(admission.ComputeDigest(p.ClusterID)))

@@ -34,7 +34,7 @@ func RunWithMiddleware(ctx context.Context, settings *config.Coordinator, t *tel
 		return err
 	}
 	defer shell.Close()
-	key := shell.Keys.SigningKey.Public()
+	key := shell.Keys.SigningKey.GetPublicKey()
 	if !protocol.ContainsParty(shell.Genesis.Coordinators, key) {
 		return fmt.Errorf("the genesis lists no coordinator with key %s: check key_file and genesis", key)
 	}

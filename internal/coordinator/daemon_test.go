@@ -81,7 +81,7 @@ func TestDaemonFollowsLeaderAndStartsSessions(t *testing.T) {
 }
 
 func TestDaemonRefusesUnlistedKey(t *testing.T) {
-	settings := writeSettings(t, protocoltest.NewCluster(4, 4, 3), "stranger")
+	settings := writeSettings(t, protocoltest.NewCluster(4, 4, 3), "unknown-coordinator")
 	if err := Run(t.Context(), settings, telemetry.New(slog.New(slog.DiscardHandler))); err == nil || !strings.Contains(err.Error(), "lists no coordinator") {
 		t.Fatalf("error is %v", err)
 	}

@@ -98,7 +98,7 @@ func newHarness(t testing.TB, cluster *protocoltest.Cluster) *harness {
 }
 
 func (h *harness) restartMember(operator *protocoltest.Operator) {
-	host := memberHost{endpoint{h, operator.SigningKey.Public()}, operator.Keyring}
+	host := memberHost{endpoint{h, operator.SigningKey.GetPublicKey()}, operator.Keyring}
 	h.members[host.key] = dkg.NewMember(dkg.MemberConfig{Genesis: h.cluster.Genesis, SigningKey: host.key, MaxVersion: protocol.LatestVersion,
 		Loop: &h.loop, Sender: host, Host: host, Random: protocoltest.NewRandom(host.key.String()), Logger: slog.New(slog.DiscardHandler)})
 	h.handlers[host.key] = h.members[host.key].HandleMessage
@@ -144,7 +144,7 @@ func (h *harness) closeSession(outcome *protocol.Outcome) {
 	h.outcomes[id], h.closeTime = outcome, h.loop.Now()
 	h.arbiter.FinishSession(id)
 	for _, operator := range h.cluster.Operators {
-		if key := operator.SigningKey.Public(); !h.cutOff[key] {
+		if key := operator.SigningKey.GetPublicKey(); !h.cutOff[key] {
 			h.members[key].HandleOutcome(outcome)
 		}
 	}

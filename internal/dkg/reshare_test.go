@@ -45,7 +45,7 @@ func TestReshare(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runReshareVariants(t, func(t *testing.T, h *harness, s *protocoltest.Session) {
 				h.filter = func(e *envelope) {
-					if slices.ContainsFunc(variant.silentOperators, func(id int) bool { return h.cluster.Operators[id].SigningKey.Public() == e.From }) {
+					if slices.ContainsFunc(variant.silentOperators, func(id int) bool { return h.cluster.Operators[id].SigningKey.GetPublicKey() == e.From }) {
 						e.Message = nil
 					}
 				}
@@ -71,7 +71,7 @@ func (h *harness) shiftDealing(s *protocoltest.Session, dealer protocol.Index, d
 	g, body := s.Group, s.Dealings[dealer-1].Body
 	secret := g.NewScalar().Add(h.previousShares[dealer-1], difference)
 	constant := g.NewPoint().MultiplyBase(secret).Append(nil)
-	s.Dealings[dealer-1] = s.SignDealing(dealer, constant, slices.Concat(body[:int(s.Threshold-1)*g.PointSize()],
+	s.Dealings[dealer-1] = s.SignDealing(dealer, constant, slices.Concat(body[:int(s.Threshold-1)*g.GetPointSize()],
 		vss.ProvePossession(g, s.ComputePossessionLabel(dealer), secret, constant), shiftCiphertexts(g, body[len(body)-len(s.Members)*group.ScalarSize:], difference)))
 }
 

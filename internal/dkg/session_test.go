@@ -103,7 +103,7 @@ func TestCheatingDealersAreDisqualifiedAndEjected(t *testing.T) {
 		}, 0b1, protocol.OffenseMalformedDealing},
 		"invalid proof of possession": {func(s *protocoltest.Session) {
 			body := slices.Clone(s.Dealings[0].Body)
-			body[5*s.Group.PointSize()+10] ^= 1
+			body[5*s.Group.GetPointSize()+10] ^= 1
 			s.Dealings[0] = s.SignDealing(1, s.Dealings[0].Header.Constant, body)
 		}, 0b1, protocol.OffenseMalformedDealing},
 	} {

@@ -37,8 +37,8 @@ type BatchOperations interface {
 type sequentialGroup struct{ BasicOperations }
 
 func (g sequentialGroup) DecodePoints(encoded []byte) ([]Point, error) {
-	points := make([]Point, 0, len(encoded)/g.PointSize())
-	for element := range slices.Chunk(encoded, g.PointSize()) {
+	points := make([]Point, 0, len(encoded)/g.GetPointSize())
+	for element := range slices.Chunk(encoded, g.GetPointSize()) {
 		point, err := g.DecodePoint(element)
 		if err != nil {
 			return points, err

@@ -81,7 +81,7 @@ func TestBatchEncodingMatchesSingleEncoding(t *testing.T) {
 			t.Fatalf("DecodePoints returned %v for a trailing byte, expected ErrInvalidPoint", err)
 		}
 		position := rapid.IntRange(0, len(points)).Draw(t, "position")
-		prefix, err := g.DecodePoints(slices.Insert(wire, position*g.PointSize(), g.NewPoint().Append(nil)...))
+		prefix, err := g.DecodePoints(slices.Insert(wire, position*g.GetPointSize(), g.NewPoint().Append(nil)...))
 		if !errors.Is(err, ErrIdentity) || len(prefix) != position {
 			t.Fatalf("DecodePoints returned %d points and %v, expected ErrIdentity for point %d", len(prefix), err, position)
 		}

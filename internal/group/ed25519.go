@@ -28,8 +28,8 @@ var inverseCofactor = func() *edwardsScalar {
 	return inverse
 }()
 
-func (edwardsGroup) ID() ID            { return Ed25519 }
-func (edwardsGroup) PointSize() int    { return curve.CompressedPointSize }
+func (edwardsGroup) GetID() ID         { return Ed25519 }
+func (edwardsGroup) GetPointSize() int { return curve.CompressedPointSize }
 func (edwardsGroup) NewScalar() Scalar { return new(edwardsScalar) }
 
 func (edwardsGroup) NewPoint() Point {

@@ -33,10 +33,10 @@ type Group interface {
 
 // BasicOperations are the operations of a Group that have a single result.
 type BasicOperations interface {
-	// ID returns the identifier of the group.
-	ID() ID
-	// PointSize returns the length in bytes of both point encodings.
-	PointSize() int
+	// GetID returns the identifier of the group.
+	GetID() ID
+	// GetPointSize returns the length in bytes of both point encodings.
+	GetPointSize() int
 	// NewScalar returns zero.
 	NewScalar() Scalar
 	// NewPoint returns the identity.
@@ -108,12 +108,12 @@ type Point interface {
 	MultiplyBase(s Scalar) Point
 	Equal(q Point) bool
 	IsIdentity() bool
-	// Append appends the wire encoding, PointSize bytes even for the identity.
+	// Append appends the wire encoding, GetPointSize bytes even for the identity.
 	// An Ed25519 element has eight wire encodings, so different bytes do not
 	// imply different elements. Append returns the bytes that DecodePoint parsed.
 	Append(dst []byte) []byte
 	// AppendPublic appends the RFC 9591 encoding, which is unique per element.
-	// It writes PointSize bytes even for the identity.
+	// It writes GetPointSize bytes even for the identity.
 	AppendPublic(dst []byte) []byte
 }
 

@@ -21,9 +21,9 @@ var allGroups = slices.Compact([]Group{sequentialGroup{edwardsGroup{}}, Ed25519G
 
 func getImplementationName(g Group) string {
 	if _, isVector := g.(*vectorGroup); isVector {
-		return g.ID().String() + "-vector"
+		return g.GetID().String() + "-vector"
 	}
-	return g.ID().String() + "-library"
+	return g.GetID().String() + "-library"
 }
 
 // newTorsionPoint subtracts two points, because DecodePoint refuses one of small order.
@@ -41,7 +41,7 @@ func checkPerGroup(t *testing.T, property func(t *rapid.T, g Group)) {
 }
 
 func getOrder(g Group) *big.Int {
-	if g.ID() == Secp256k1 {
+	if g.GetID() == Secp256k1 {
 		return dcrd.Params().N
 	}
 	order, _ := new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
@@ -56,7 +56,7 @@ func convertToInteger(s Scalar) *big.Int {
 
 func encodeInteger(g Group, value *big.Int, size int) []byte {
 	encoded := value.FillBytes(make([]byte, size))
-	if g.ID() == Ed25519 {
+	if g.GetID() == Ed25519 {
 		slices.Reverse(encoded)
 	}
 	return encoded
@@ -79,7 +79,7 @@ func drawScalar(t *rapid.T, g Group) Scalar {
 func drawPoint(t *rapid.T, g Group) (Point, Scalar) {
 	logarithm := drawScalar(t, g)
 	point := g.NewPoint().MultiplyBase(logarithm)
-	if g.ID() == Ed25519 {
+	if g.GetID() == Ed25519 {
 		point.Add(point, newTorsionPoint(g, rapid.SampledFrom(curve.EIGHT_TORSION[:]).Draw(t, "torsion")))
 	}
 	return point, logarithm
@@ -87,8 +87,8 @@ func drawPoint(t *rapid.T, g Group) (Point, Scalar) {
 
 // requireLogarithm compares a point with the result of an independent library.
 func requireLogarithm(t *rapid.T, g Group, operation string, point Point, logarithm Scalar) {
-	expected := make([]byte, g.PointSize())
-	if g.ID() == Ed25519 {
+	expected := make([]byte, g.GetPointSize())
+	if g.GetID() == Ed25519 {
 		s, _ := edwards25519.NewScalar().SetCanonicalBytes(logarithm.Append(nil))
 		expected = new(edwards25519.Point).ScalarBaseMult(s).Bytes()
 	} else if !logarithm.IsZero() {
@@ -217,7 +217,7 @@ func TestScalarsPrintRedacted(t *testing.T) {
 func TestIDTextRoundTrip(t *testing.T) {
 	for _, g := range allGroups {
 		var id ID
-		if text, _ := g.ID().MarshalText(); id.UnmarshalText(text) != nil || id != g.ID() {
+		if text, _ := g.GetID().MarshalText(); id.UnmarshalText(text) != nil || id != g.GetID() {
 			t.Errorf("%q parsed as %d", text, id)
 		}
 	}
@@ -231,9 +231,9 @@ func TestIDTextRoundTrip(t *testing.T) {
 
 // decodeReferencePoint reports which decoder must accept encoded, by an independent library.
 func decodeReferencePoint(g Group, encoded []byte) (isWire, isPublic bool) {
-	if g.ID() == Secp256k1 {
+	if g.GetID() == Secp256k1 {
 		_, err := dcrd.ParsePubKey(encoded)
-		isValid := err == nil && len(encoded) == g.PointSize()
+		isValid := err == nil && len(encoded) == g.GetPointSize()
 		return isValid, isValid
 	}
 	identity := edwards25519.NewIdentityPoint()
@@ -269,18 +269,18 @@ func FuzzDecode(f *testing.F) {
 		for _, g := range allGroups {
 			isWire, isPublic := decodeReferencePoint(g, encoded)
 			if point, err := g.DecodePoint(encoded); (err == nil) != isWire || isWire && !bytes.Equal(point.Append(nil), encoded) {
-				t.Errorf("%s: DecodePoint(%x) returned %v, reference validity is %t", g.ID(), encoded, err, isWire)
+				t.Errorf("%s: DecodePoint(%x) returned %v, reference validity is %t", g.GetID(), encoded, err, isWire)
 			}
 			if point, err := g.DecodePublicPoint(encoded); (err == nil) != isPublic || isPublic && !bytes.Equal(point.AppendPublic(nil), encoded) {
-				t.Errorf("%s: DecodePublicPoint(%x) returned %v, reference validity is %t", g.ID(), encoded, err, isPublic)
+				t.Errorf("%s: DecodePublicPoint(%x) returned %v, reference validity is %t", g.GetID(), encoded, err, isPublic)
 			}
 			bigEndian := bytes.Clone(encoded)
-			if g.ID() == Ed25519 {
+			if g.GetID() == Ed25519 {
 				slices.Reverse(bigEndian)
 			}
 			isScalar := len(encoded) == ScalarSize && new(big.Int).SetBytes(bigEndian).Cmp(getOrder(g)) < 0
 			if s, err := g.DecodeScalar(encoded); (err == nil) != isScalar || isScalar && !bytes.Equal(s.Append(nil), encoded) {
-				t.Errorf("%s: DecodeScalar(%x) returned %v, reference validity is %t", g.ID(), encoded, err, isScalar)
+				t.Errorf("%s: DecodeScalar(%x) returned %v, reference validity is %t", g.GetID(), encoded, err, isScalar)
 			}
 		}
 	})

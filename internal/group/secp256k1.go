@@ -25,8 +25,8 @@ var secpWordModulus = func() *secp256k1.Scalar {
 	return s.Square(s).Square(s).Square(s)
 }()
 
-func (secpGroup) ID() ID            { return Secp256k1 }
-func (secpGroup) PointSize() int    { return secp256k1.CompressedPointSize }
+func (secpGroup) GetID() ID         { return Secp256k1 }
+func (secpGroup) GetPointSize() int { return secp256k1.CompressedPointSize }
 func (secpGroup) NewScalar() Scalar { return new(secpScalar) }
 
 func (secpGroup) NewPoint() Point {

@@ -17,7 +17,7 @@ type Transcript struct {
 // NewTranscript starts a transcript with the domain and the one-byte group ID.
 func NewTranscript(g Group, domain string) *Transcript {
 	transcript := &Transcript{group: g, fields: make([]byte, 0, 256)}
-	return transcript.Append([]byte(domain), []byte{byte(g.ID())})
+	return transcript.Append([]byte(domain), []byte{byte(g.GetID())})
 }
 
 // Append adds fields to the transcript and returns the receiver.

@@ -35,8 +35,8 @@ func selectImplementation(library BasicOperations, curve *simd.Curve, cofactor u
 	for range simd.TableBits {
 		offset.Add(offset, offset)
 	}
-	g := &vectorGroups[library.ID()]
-	*g = vectorGroup{library: library, id: library.ID(), curve: curve, inverseCofactor: library.NewScalar().Invert(newInteger(cofactor))}
+	g := &vectorGroups[library.GetID()]
+	*g = vectorGroup{library: library, id: library.GetID(), curve: curve, inverseCofactor: library.NewScalar().Invert(newInteger(cofactor))}
 	g.tableFactor = library.NewScalar().Multiply(g.inverseCofactor, half)
 	g.tableOffset = offset.Subtract(offset, newInteger(1)).Multiply(offset, half)
 	g.getBaseTable = sync.OnceValue(func() vectorTable {
@@ -46,8 +46,8 @@ func selectImplementation(library BasicOperations, curve *simd.Curve, cofactor u
 	return g
 }
 
-func (g *vectorGroup) ID() ID                             { return g.id }
-func (g *vectorGroup) PointSize() int                     { return g.library.PointSize() }
+func (g *vectorGroup) GetID() ID                          { return g.id }
+func (g *vectorGroup) GetPointSize() int                  { return g.library.GetPointSize() }
 func (g *vectorGroup) NewScalar() Scalar                  { return g.library.NewScalar() }
 func (g *vectorGroup) ReduceScalar(wide *[64]byte) Scalar { return g.library.ReduceScalar(wide) }
 func (g *vectorGroup) NewPoint() Point                    { return &vectorPoint{g.curve.GetIdentity(), g.id} }
@@ -112,14 +112,14 @@ func (g *vectorGroup) convertScalars(factor, offset Scalar, scalars ...Scalar) [
 
 func (g *vectorGroup) DecodePoint(encoded []byte) (Point, error) {
 	point := &vectorPoint{id: g.id}
-	if len(encoded) != g.PointSize() || g.curve.DecodePoints([]*simd.Point{&point.value}, encoded) != 1 {
+	if len(encoded) != g.GetPointSize() || g.curve.DecodePoints([]*simd.Point{&point.value}, encoded) != 1 {
 		return nil, g.explainRefusal(encoded)
 	}
 	return point, nil
 }
 
 func (g *vectorGroup) DecodePoints(encoded []byte) ([]Point, error) {
-	size := g.PointSize()
+	size := g.GetPointSize()
 	points, values := g.allocatePoints(len(encoded) / size)
 	validCount := g.curve.DecodePoints(values, encoded)
 	if rest := encoded[validCount*size:]; len(rest) > 0 {

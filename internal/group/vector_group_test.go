@@ -80,11 +80,11 @@ func TestImplementationsAcceptTheSameEncodings(t *testing.T) {
 		}
 	}
 	compareWithLibrary(t, func(t *rapid.T, vector *vectorGroup, library Group) {
-		seed, size := rapid.Make[[32]byte]().Draw(t, "seed"), library.PointSize()
+		seed, size := rapid.Make[[32]byte]().Draw(t, "seed"), library.GetPointSize()
 		random := rand.NewChaCha8(seed)
 		valid := library.AppendPoints(nil, library.MultiplyBaseEach(NewTranscript(library, "points").Append(seed[:]).ComputeWeights(drawBatchSize(t))))
 		for range 10 {
-			inserted := slices.Clone(rapid.SampledFrom(boundaries[library.ID()]).Draw(t, "boundary"))
+			inserted := slices.Clone(rapid.SampledFrom(boundaries[library.GetID()]).Draw(t, "boundary"))
 			if rapid.Bool().Draw(t, "isRandom") {
 				inserted[0] = 2 | inserted[0]&1
 				_, _ = random.Read(inserted[size-32:])

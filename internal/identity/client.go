@@ -36,7 +36,7 @@ func NewClientCredentials(name string, key *signature.PrivateKey) (*ClientCreden
 	template := newPermanentTemplate(name)
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
-	signer := key.Signer()
+	signer := key.GetSigner()
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, signer.Public(), signer)
 	if err != nil {
 		return nil, fmt.Errorf("create certificate for %q: %w", name, err)
@@ -74,7 +74,7 @@ func LoadClientCredentials(certificatePath, privateKeyPath string) (*ClientCrede
 	if err != nil {
 		return nil, err
 	}
-	signer := key.Signer()
+	signer := key.GetSigner()
 	if !signer.Public().(ed25519.PublicKey).Equal(certificate.PublicKey) {
 		return nil, fmt.Errorf("the certificate %s does not belong to the private key %s", certificatePath, privateKeyPath)
 	}

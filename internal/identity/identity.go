@@ -55,10 +55,10 @@ func NewWithRenewalInterval(key *signature.PrivateKey, interval time.Duration, h
 	if interval > maxRenewalInterval {
 		return nil, fmt.Errorf("certificate_renewal_interval is %v, expected at most %v", interval, maxRenewalInterval)
 	}
-	template := newPermanentTemplate("Keyforge root " + key.Public().String()[:16])
+	template := newPermanentTemplate("Keyforge root " + key.GetPublicKey().String()[:16])
 	template.IsCA, template.MaxPathLenZero = true, true
 	template.KeyUsage = x509.KeyUsageCertSign
-	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Signer().Public(), key.Signer())
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.GetSigner().Public(), key.GetSigner())
 	if err != nil {
 		return nil, fmt.Errorf("create root certificate: %w", err)
 	}
@@ -83,7 +83,7 @@ func newPermanentTemplate(commonName string) *x509.Certificate {
 }
 
 // GetPublicKey returns the identity key.
-func (i *Identity) GetPublicKey() signature.PublicKey { return i.key.Public() }
+func (i *Identity) GetPublicKey() signature.PublicKey { return i.key.GetPublicKey() }
 
 // EncodeRootCertificate returns the root certificate as PEM, for use with curl's --cacert.
 func (i *Identity) EncodeRootCertificate() []byte { return encodeCertificate(i.root.Raw) }
@@ -117,7 +117,7 @@ func (i *Identity) getLeaf() (*tls.Certificate, error) {
 	}
 	seed := GenerateSecret()
 	leafKey := ed25519.NewKeyFromSeed(seed[:])
-	encoded, err := x509.CreateCertificate(rand.Reader, template, i.root, leafKey.Public(), i.key.Signer())
+	encoded, err := x509.CreateCertificate(rand.Reader, template, i.root, leafKey.Public(), i.key.GetSigner())
 	if err != nil {
 		return nil, fmt.Errorf("create leaf certificate for hosts %q: %w", i.hosts, err)
 	}

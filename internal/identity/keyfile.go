@@ -100,7 +100,7 @@ func (s *storedKeyFile) computeChecksum() hexBytes {
 
 // Encode returns the file's stored form, which contains the secrets in plaintext.
 func (k *KeyFile) Encode() ([]byte, error) {
-	stored := storedKeyFile{Version: keyFileVersion, SigningSeed: k.SigningKey.Seed(), RefereeSecret: (*hexBytes)(k.RefereeSecret)}
+	stored := storedKeyFile{Version: keyFileVersion, SigningSeed: k.SigningKey.GetSeed(), RefereeSecret: (*hexBytes)(k.RefereeSecret)}
 	for _, epoch := range k.Epochs {
 		stored.Epochs = append(stored.Epochs, storedEpoch{epoch.Epoch, hexBytes(epoch.Secret), epoch.CreatedAt})
 	}

@@ -34,10 +34,10 @@ func TestKeyFileIsPrivateAndNeverOverwritten(t *testing.T) {
 		t.Fatalf("stat returned %v, %v", info, err)
 	}
 	keys, err := ReadKeyFile(path)
-	if err != nil || keys.SigningKey.Public() != expected.SigningKey.Public() || *keys.RefereeSecret != *expected.RefereeSecret || !slices.Equal(keys.Epochs, expected.Epochs) {
+	if err != nil || keys.SigningKey.GetPublicKey() != expected.SigningKey.GetPublicKey() || *keys.RefereeSecret != *expected.RefereeSecret || !slices.Equal(keys.Epochs, expected.Epochs) {
 		t.Fatalf("read %v, %v", keys, err)
 	}
-	if keys.DeriveVRFKey().Seed() == keys.DeriveVaultHashKey() {
+	if keys.DeriveVRFKey().GetSeed() == keys.DeriveVaultHashKey() {
 		t.Fatal("the VRF key equals the vault hash key")
 	}
 }

@@ -134,7 +134,7 @@ func TestStandardClientVerifiesHostAndRoot(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		expectPeerKey(t, server, created.Key.Public())
+		expectPeerKey(t, server, created.Key.GetPublicKey())
 	}
 }
 
@@ -147,8 +147,8 @@ func TestClientCredentialFiles(t *testing.T) {
 	if err := errors.Join(firstErr, secondErr, loadErr, readErr); err != nil {
 		t.Fatal(err)
 	}
-	if key != created.Key.Public() || key != loaded.Key.Public() {
-		t.Fatalf("keys differ: %s, %s, %s", key, created.Key.Public(), loaded.Key.Public())
+	if key != created.Key.GetPublicKey() || key != loaded.Key.GetPublicKey() {
+		t.Fatalf("keys differ: %s, %s, %s", key, created.Key.GetPublicKey(), loaded.Key.GetPublicKey())
 	}
 	for expected, paths := range map[string][2]string{"does not belong": {"a.crt", "b.key"}, `type "CERTIFICATE"`: {"a.key", "a.crt"}} {
 		if _, err := LoadClientCredentials(paths[0], paths[1]); err == nil || !strings.Contains(err.Error(), expected) {

@@ -38,9 +38,9 @@ func (p *Checkpoint) computeDigest(clusterID protocol.ClusterID) protocol.Digest
 
 // SignCheckpoint returns the view's checkpoint, signed with a replica's identity key.
 func (v *View) SignCheckpoint(key *signature.PrivateKey) (*Checkpoint, error) {
-	signer := protocol.FindParty(v.Genesis.Referees, key.Public())
+	signer := protocol.FindParty(v.Genesis.Referees, key.GetPublicKey())
 	if signer < 0 {
-		return nil, fmt.Errorf("key %s is not a referee key of the genesis", key.Public())
+		return nil, fmt.Errorf("key %s is not a referee key of the genesis", key.GetPublicKey())
 	}
 	checkpoint := v.ComputeCheckpoint()
 	checkpoint.Approvals = []protocol.Approval{{Signer: uint8(signer), Signature: key.Sign(checkpoint.computeDigest(v.Genesis.ClusterID))}}

@@ -44,8 +44,8 @@ func TestLoadRefusesAnInvalidOrForeignGenesis(t *testing.T) {
 
 func TestActionsApplyOnceAndOnlyWithAQuorum(t *testing.T) {
 	f := newFixture(4, 4, 3)
-	first := protocol.Party{Name: "acme", Key: protocoltest.NewKey("first").Public()}
-	second := protocol.Party{Name: "acme", Key: protocoltest.NewKey("second").Public()}
+	first := protocol.Party{Name: "acme", Key: protocoltest.NewKey("first").GetPublicKey()}
+	second := protocol.Party{Name: "acme", Key: protocoltest.NewKey("second").GetPublicKey()}
 	add, revoke := f.SignAction(&ledger.AddTenant{Party: first}), f.SignAction(&ledger.RevokeTenant{Name: "acme"})
 	belowQuorum, substituted, extended := *add, *add, *add
 	belowQuorum.Approvals, substituted.Action, extended.Expiry = add.Approvals[:1], &ledger.AddTenant{Party: second}, add.Expiry+1

@@ -26,7 +26,7 @@ func BenchmarkOutcome(b *testing.B) {
 			if err := wire.Decode(encoded, outcome); err != nil {
 				b.Fatal(err)
 			}
-			derived = deriveShare(outcome, nil, self.SigningKey.Public(), epochs)
+			derived = deriveShare(outcome, nil, self.SigningKey.GetPublicKey(), epochs)
 		}
 		derive()
 		b.Run("derive/"+curve.String(), func(b *testing.B) {

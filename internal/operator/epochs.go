@@ -183,7 +183,7 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 	}
 	var isReplacement bool
 	update := func(keys *identity.KeyFile) error {
-		if keys.SigningKey.Public() != options.Keys.SigningKey.Public() {
+		if keys.SigningKey.GetPublicKey() != options.Keys.SigningKey.GetPublicKey() {
 			return errors.New("its signing key has changed since the daemon started")
 		}
 		stored := newEpochSet(options.Genesis.ClusterID, keys, nil)

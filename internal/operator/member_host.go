@@ -39,7 +39,7 @@ func (h *memberHost) GetPreviousShare(reshare *protocol.Session) group.Scalar {
 	if h.delivery.fetchedShare != nil {
 		return h.delivery.fetchedShare.Value
 	}
-	constant, err := reshare.Group.DecodePoint(reshare.Previous.Commitments[:reshare.Group.PointSize()])
+	constant, err := reshare.Group.DecodePoint(reshare.Previous.Commitments[:reshare.Group.GetPointSize()])
 	if err != nil {
 		return nil
 	}

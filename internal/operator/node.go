@@ -90,7 +90,7 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		options.RunSlowTask = func(task func()) { task() }
 	}
 	n := &Node{
-		options: options, loop: options.Loop, logger: options.Logger, signingKey: options.Keys.SigningKey.Public(),
+		options: options, loop: options.Loop, logger: options.Logger, signingKey: options.Keys.SigningKey.GetPublicKey(),
 		ctx: ctx, otherLinks: make(map[signature.PublicKey]bool),
 	}
 	n.host.node, n.epochs.node, n.stream.node, n.outbox.node, n.syncer.node = n, n, n, n, n

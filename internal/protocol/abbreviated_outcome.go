@@ -47,7 +47,7 @@ func AbbreviateOutcome(outcome *Outcome) *AbbreviatedOutcome {
 // The result's record lacks the endorsements and the proof of possession, which a member does not use.
 func (s *Session) ExpandOutcome(abbreviated *AbbreviatedOutcome, endorsed *Transcript) *Outcome {
 	record := &KeyRecord{PublicKey: abbreviated.PublicKey, Certificate: Certificate{Transcript: *endorsed}, OffsetProof: abbreviated.OffsetProof}
-	record.Commitments = slices.Concat(abbreviated.Constant, endorsed.Commitments[s.Group.PointSize():])
+	record.Commitments = slices.Concat(abbreviated.Constant, endorsed.Commitments[s.Group.GetPointSize():])
 	if computeOmittedDigest(s.Context, &record.Transcript) != abbreviated.OmittedDigest {
 		return nil
 	}

@@ -21,7 +21,7 @@ type JoinRequest struct {
 
 // NewJoinRequest signs a join request.
 func NewJoinRequest(name, failureDomain string, key *signature.PrivateKey) JoinRequest {
-	request := JoinRequest{Name: name, FailureDomain: failureDomain, SigningKey: key.Public()}
+	request := JoinRequest{Name: name, FailureDomain: failureDomain, SigningKey: key.GetPublicKey()}
 	request.Signature = key.Sign(request.computeDigest())
 	return request
 }

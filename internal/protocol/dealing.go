@@ -84,7 +84,7 @@ type ParsedDealing struct {
 
 // ParseDealing decodes a dealing. It checks no signature or proof.
 func (s *Session) ParseDealing(dealing *Dealing) (*ParsedDealing, error) {
-	pointSize := s.Group.PointSize()
+	pointSize := s.Group.GetPointSize()
 	commitmentsEnd := (int(s.Threshold) - 1) * pointSize
 	possessionEnd := commitmentsEnd + pointSize + group.ScalarSize
 	if size := possessionEnd + len(s.Members)*group.ScalarSize; len(dealing.Body) != size || len(dealing.Header.Constant) != pointSize {
@@ -177,7 +177,7 @@ func (k *Keyring) NewDealer(session *Session, previousShare group.Scalar) (*Deal
 // CreateDealing returns the dealing, which is the same byte for byte on every call, after any restart.
 func (d *Dealer) CreateDealing() *Dealing {
 	s := d.Session
-	pointSize := s.Group.PointSize()
+	pointSize := s.Group.GetPointSize()
 	encoded := s.Group.AppendPoints(make([]byte, 0, (len(d.polynomial)+1)*pointSize+(len(d.pads)+1)*group.ScalarSize), d.polynomial.Commit(s.Group))
 	constant := encoded[:pointSize:pointSize]
 	body := append(encoded[pointSize:], vss.ProvePossession(s.Group, s.ComputePossessionLabel(d.Index), d.polynomial[0], constant)...)

@@ -70,7 +70,7 @@ func TestFalseComplaintConvictsTheAccuser(t *testing.T) {
 
 func TestMalformedDealingsConvictTheDealer(t *testing.T) {
 	runOnCurves(t, func(t *testing.T, cluster *protocoltest.Cluster, s *protocoltest.Session) {
-		honest, pointSize := s.Dealings[0], s.Group.PointSize()
+		honest, pointSize := s.Dealings[0], s.Group.GetPointSize()
 		constant, body := honest.Header.Constant, honest.Body
 		for name, dealing := range map[string]*protocol.Dealing{
 			"raised threshold":     s.SignDealing(1, constant, slices.Concat(constant, body)),
@@ -135,7 +135,7 @@ func FuzzEvidenceNeverConvictsAnHonestOperator(f *testing.F) {
 		}
 		verdict, err := evidence.Judge()
 		for _, honest := range cluster.Operators[1:] {
-			if err == nil && verdict.Culprit.SigningKey == honest.SigningKey.Public() {
+			if err == nil && verdict.Culprit.SigningKey == honest.SigningKey.GetPublicKey() {
 				t.Fatalf("convicted an honest operator: %s", verdict.Explanation)
 			}
 		}

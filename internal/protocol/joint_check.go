@@ -73,7 +73,7 @@ func (s *Session) NewCombinationChecks(dealings []*ParsedDealing, encodedWeights
 	encoded := s.Group.AppendPoints(nil, padCommitments)
 	checks := make([]CombinationCheck, len(s.Members))
 	for position := range checks {
-		checks[position] = CombinationCheck{Weights: encodedWeights, PadCommitment: getElement(encoded, position, s.Group.PointSize())}
+		checks[position] = CombinationCheck{Weights: encodedWeights, PadCommitment: getElement(encoded, position, s.Group.GetPointSize())}
 	}
 	return checks
 }

@@ -119,8 +119,8 @@ func (s *Session) decodeEncryptionKeys(members IndexSet) ([]group.Point, error) 
 	var encoded []byte
 	for member := range members.All() {
 		key := s.GetMember(member).EncryptionKey
-		if len(key) != s.Group.PointSize() {
-			return nil, fmt.Errorf("encryption key of member %d has %d bytes, expected %d", member, len(key), s.Group.PointSize())
+		if len(key) != s.Group.GetPointSize() {
+			return nil, fmt.Errorf("encryption key of member %d has %d bytes, expected %d", member, len(key), s.Group.GetPointSize())
 		}
 		encoded = append(encoded, key...)
 	}
@@ -152,7 +152,7 @@ func (s *Session) NewReceipt(dealing *ParsedDealing, recipients IndexSet) Receip
 func (s *Session) tagPadCommitments(dealer Index, recipients IndexSet, commitments []group.Point) Receipt {
 	receipt, padCommitments := Receipt{Dealer: dealer, Recipients: recipients}, s.Group.AppendPublicPoints(nil, commitments)
 	for recipient := range recipients.All() {
-		padCommitment := getElement(padCommitments, recipients.CountBelow(recipient), s.Group.PointSize())
+		padCommitment := getElement(padCommitments, recipients.CountBelow(recipient), s.Group.GetPointSize())
 		receipt.PadTags = append(receipt.PadTags, s.computePadTag(receipt.Dealer, recipient, padCommitment)...)
 	}
 	return receipt

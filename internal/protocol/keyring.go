@@ -31,10 +31,10 @@ func NewKeyring(clusterID ClusterID, signingKey *signature.PrivateKey, epoch uin
 	for purpose, g := range groupByPurpose {
 		k.scalars[purpose] = deriveScalar(g, "epoch-key", &scalarSeed, &Digest{}, byte(purpose), 0)
 		k.public.Keys[purpose] = g.NewPoint().MultiplyBase(k.scalars[purpose]).Append(nil)
-		label := k.public.computeProofLabel(clusterID, signingKey.Public(), keyPurpose(purpose))
+		label := k.public.computeProofLabel(clusterID, signingKey.GetPublicKey(), keyPurpose(purpose))
 		k.public.Proofs[purpose] = vss.ProvePossession(g, label, k.scalars[purpose], k.public.Keys[purpose])
 	}
-	k.public.Signature = signingKey.Sign(k.public.computeDigest(clusterID, signingKey.Public()))
+	k.public.Signature = signingKey.Sign(k.public.computeDigest(clusterID, signingKey.GetPublicKey()))
 	return k
 }
 
@@ -75,7 +75,7 @@ type participant struct {
 
 // newParticipant requires that committee names exactly the keys of this keyring.
 func (k *Keyring) newParticipant(session *Session, committee []Member) (participant, error) {
-	index := FindIndex(committee, k.signingKey.Public())
+	index := FindIndex(committee, k.signingKey.GetPublicKey())
 	if index == 0 || session.ClusterID != k.clusterID || !k.public.isNamedBy(&committee[index-1], session.Curve) {
 		return participant{}, fmt.Errorf("session %s does not name this operator's keys of epoch %d", session.SessionID, k.public.Epoch)
 	}

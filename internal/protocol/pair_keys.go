@@ -47,8 +47,8 @@ func (c *pairKeyCache) listPairKeys(secret group.Scalar, peers []Member) ([]Secr
 	var encoded []byte
 	for position := range peers {
 		peer := &peers[position]
-		if len(peer.ExchangeKey) != g.PointSize() {
-			return nil, newExchangeKeyError(peer, fmt.Errorf("%w: length is %d bytes, expected %d", group.ErrInvalidPoint, len(peer.ExchangeKey), g.PointSize()))
+		if len(peer.ExchangeKey) != g.GetPointSize() {
+			return nil, newExchangeKeyError(peer, fmt.Errorf("%w: length is %d bytes, expected %d", group.ErrInvalidPoint, len(peer.ExchangeKey), g.GetPointSize()))
 		}
 		var found bool
 		if pairKeys[position], found = c.keys[[32]byte(peer.ExchangeKey)]; !found {
@@ -67,7 +67,7 @@ func (c *pairKeyCache) listPairKeys(secret group.Scalar, peers []Member) ([]Secr
 		c.keys = make(map[[32]byte]Secret)
 	}
 	for number, position := range missing {
-		pairKeys[position] = hashPairKey(getElement(encoded, number, g.PointSize()))
+		pairKeys[position] = hashPairKey(getElement(encoded, number, g.GetPointSize()))
 		c.keys[[32]byte(peers[position].ExchangeKey)] = pairKeys[position]
 	}
 	return pairKeys, nil

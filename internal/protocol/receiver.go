@@ -132,12 +132,12 @@ func (r *Receiver) decryptRecordedShare(record *KeyRecord) (group.Scalar, error)
 
 func (r *Receiver) checkShare(transcript *Transcript, share group.Scalar) error {
 	s := r.Session
-	encoded, last := transcript.Commitments[s.Group.PointSize():], r.lastEvaluation.Load()
+	encoded, last := transcript.Commitments[s.Group.GetPointSize():], r.lastEvaluation.Load()
 	isEvaluated, count := last != nil && last.higherCommitments == string(encoded), int(s.Threshold)
 	if isEvaluated {
 		count = 1
 	}
-	commitments, err := vss.DecodeCommitments(s.Group, transcript.Commitments[:count*s.Group.PointSize()], count)
+	commitments, err := vss.DecodeCommitments(s.Group, transcript.Commitments[:count*s.Group.GetPointSize()], count)
 	if err != nil {
 		return err
 	}
@@ -192,7 +192,7 @@ func (r *Receiver) listInvalidReceipts(record *KeyRecord) (found []*Evidence) {
 	}
 	padCommitments := s.Group.AppendPublicPoints(nil, s.Group.MultiplyBaseEach(pads))
 	for position, receipt := range receipts {
-		if s.hasPadTag(&receipt, r.Index, getElement(padCommitments, position, s.Group.PointSize())) {
+		if s.hasPadTag(&receipt, r.Index, getElement(padCommitments, position, s.Group.GetPointSize())) {
 			continue
 		}
 		if header := &record.Headers[qualified.CountBelow(receipt.Dealer)]; s.authenticateReceipt(header, &receipt) == nil {

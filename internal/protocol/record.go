@@ -74,7 +74,7 @@ func (s *Session) shiftConstant(commitments []byte, offset group.Point) ([]byte,
 		return nil, nil, err
 	}
 	constant.Add(constant, offset)
-	return append(constant.Append(make([]byte, 0, len(commitments))), commitments[s.Group.PointSize():]...), constant, nil
+	return append(constant.Append(make([]byte, 0, len(commitments))), commitments[s.Group.GetPointSize():]...), constant, nil
 }
 
 // NewKeyRecord adds the offset to a verified certificate. The record must stay inside the referee until it is committed.

@@ -192,11 +192,11 @@ func TestReshareNeedsThreeReplicasAndAdmittedMembers(t *testing.T) {
 
 func TestEpochKeysCannotBeCopied(t *testing.T) {
 	cluster := protocoltest.NewCluster(4, 4, 3)
-	keys, owner := cluster.Operators[0].Keyring.GetEpochKeys(), cluster.Operators[0].SigningKey.Public()
+	keys, owner := cluster.Operators[0].Keyring.GetEpochKeys(), cluster.Operators[0].SigningKey.GetPublicKey()
 	requireSuccess(t, keys.Verify(cluster.Genesis.ClusterID, owner))
 	requireError(t, keys.Verify(protocol.ClusterID{2}, owner), "invalid signature")
 	otherSigner := cluster.Operators[1].SigningKey
-	clusterID, thiefKey := cluster.Genesis.ClusterID, otherSigner.Public()
+	clusterID, thiefKey := cluster.Genesis.ClusterID, otherSigner.GetPublicKey()
 	keys.Signature = otherSigner.Sign(protocol.ComputeDigest("epoch", clusterID[:], thiefKey[:], []byte{1},
 		keys.Keys[0], keys.Proofs[0], keys.Keys[1], keys.Proofs[1], keys.Keys[2], keys.Proofs[2]))
 	requireError(t, keys.Verify(clusterID, thiefKey), "invalid proof of possession")

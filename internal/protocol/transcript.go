@@ -56,7 +56,7 @@ func (s *Session) ValidateTranscript(transcript *Transcript) error {
 	switch {
 	case len(transcript.Headers) < int(s.Threshold):
 		return fmt.Errorf("%d qualified dealers, expected at least %d", len(transcript.Headers), s.Threshold)
-	case len(transcript.Commitments) != int(s.Threshold)*s.Group.PointSize():
+	case len(transcript.Commitments) != int(s.Threshold)*s.Group.GetPointSize():
 		return fmt.Errorf("the joint commitments have %d bytes, expected %d points", len(transcript.Commitments), s.Threshold)
 	case len(transcript.Ciphertexts) != len(s.Members)*group.ScalarSize:
 		return fmt.Errorf("the joint ciphertexts have %d bytes, expected %d scalars", len(transcript.Ciphertexts), len(s.Members))
@@ -227,7 +227,7 @@ func (s *Session) verifyDealers(certificate *Certificate, batch *signature.Batch
 		return errors.New("the aggregate proof of possession is invalid")
 	}
 	// The valid proof implies that each constant term is one point.
-	points, err := s.Group.DecodePoints(append(slices.Concat(encodedConstants...), certificate.Commitments[:s.Group.PointSize()]...))
+	points, err := s.Group.DecodePoints(append(slices.Concat(encodedConstants...), certificate.Commitments[:s.Group.GetPointSize()]...))
 	if err != nil {
 		return fmt.Errorf("joint constant term: %w", err)
 	}
@@ -242,7 +242,7 @@ func (s *Session) verifyDealers(certificate *Certificate, batch *signature.Batch
 }
 
 func (s *Session) decodeConstant(commitments []byte) (group.Point, error) {
-	constant, err := s.Group.DecodePoint(commitments[:s.Group.PointSize()])
+	constant, err := s.Group.DecodePoint(commitments[:s.Group.GetPointSize()])
 	if err != nil {
 		return nil, fmt.Errorf("joint constant term: %w", err)
 	}

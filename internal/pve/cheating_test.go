@@ -153,12 +153,12 @@ func BenchmarkDecryptUnderAttack(b *testing.B) {
 			expected.Add(expected, c.shares[0])
 		}
 		f := newFixture(g, 0, recipientCount)
-		b.Run(g.ID().String()+"/oversized", func(b *testing.B) {
+		b.Run(g.GetID().String()+"/oversized", func(b *testing.B) {
 			for b.Loop() {
 				f.requireShare(b, sum, 0, dealerCount, expected)
 			}
 		})
-		b.Run(g.ID().String()+"/bound", func(b *testing.B) {
+		b.Run(g.GetID().String()+"/bound", func(b *testing.B) {
 			for b.Loop() {
 				_, err := Decrypt(b.Context(), g, expected, sum.Randomizers, sum.Chunks[0], dealerCount, recipientCount)
 				if !errors.Is(err, ErrChunkOutOfRange) {

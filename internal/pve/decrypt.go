@@ -27,10 +27,10 @@ var ErrChunkOutOfRange = errors.New("a chunk lies outside the proven range")
 // accepts the identity: colluding dealers can choose randomizers that cancel,
 // and refusing their sum would lock the recipient out of its share.
 func DecodeSum(g group.Group, encoded []byte, count int) ([]group.Point, error) {
-	if len(encoded) != count*g.PointSize() {
-		return nil, fmt.Errorf("summed ciphertext is %d bytes, expected %d points of %d bytes", len(encoded), count, g.PointSize())
+	if len(encoded) != count*g.GetPointSize() {
+		return nil, fmt.Errorf("summed ciphertext is %d bytes, expected %d points of %d bytes", len(encoded), count, g.GetPointSize())
 	}
-	return decodeElements("summed ciphertext point", encoded, g.PointSize(), func(field []byte) (group.Point, error) {
+	return decodeElements("summed ciphertext point", encoded, g.GetPointSize(), func(field []byte) (group.Point, error) {
 		point, err := g.DecodePoint(field)
 		if errors.Is(err, group.ErrIdentity) {
 			return g.NewPoint(), nil

@@ -75,7 +75,7 @@ type Ciphertext struct {
 func GetEncodedSize(g group.Group, recipientCount int) int {
 	pointCount := ChunkCount*(1+recipientCount) + rowCount + recipientCount + 2
 	scalarCount := recipientCount + 1 + columnCount
-	return pointCount*g.PointSize() + repetitionCount*rangeResponseSize + scalarCount*group.ScalarSize
+	return pointCount*g.GetPointSize() + repetitionCount*rangeResponseSize + scalarCount*group.ScalarSize
 }
 
 // getMaxChunkSum returns the largest sum of an honest ciphertext's chunks.
@@ -110,7 +110,7 @@ func (s *Statement) startTranscript() (*group.Transcript, error) {
 		indices = binary.BigEndian.AppendUint16(indices, uint16(index))
 	}
 	points := s.Group.AppendPublicPoints(nil, slices.Concat([]group.Point(s.Commitments), s.Keys))
-	commitmentsSize := len(s.Commitments) * s.Group.PointSize()
+	commitmentsSize := len(s.Commitments) * s.Group.GetPointSize()
 	return group.NewTranscript(s.Group, transcriptDomain).Append(s.Label, points[:commitmentsSize], indices, points[commitmentsSize:]), nil
 }
 
@@ -182,9 +182,9 @@ func computeInnerProduct(g group.Group, left, right []group.Scalar) group.Scalar
 func cachePerGroup[T any](build func(group.Group) T) func(group.Group) T {
 	builders := make(map[group.ID]func() T)
 	for _, g := range []group.Group{group.Ed25519Group, group.Secp256k1Group} {
-		builders[g.ID()] = sync.OnceValue(func() T { return build(g) })
+		builders[g.GetID()] = sync.OnceValue(func() T { return build(g) })
 	}
-	return func(g group.Group) T { return builders[g.ID()]() }
+	return func(g group.Group) T { return builders[g.GetID()]() }
 }
 
 // getGenerators returns H: one generator per mask column, then the blinding
@@ -193,7 +193,7 @@ var getGenerators = cachePerGroup(func(g group.Group) []group.Point {
 	var generators []group.Point
 	for counter := uint32(0); len(generators) <= columnCount; counter++ {
 		digest := group.NewTranscript(g, generatorDomain).Append(binary.BigEndian.AppendUint32(nil, counter)).ComputeDigest()
-		if point, err := g.DecodePoint(digest[:g.PointSize()]); err == nil {
+		if point, err := g.DecodePoint(digest[:g.GetPointSize()]); err == nil {
 			generators = append(generators, point)
 		}
 	}

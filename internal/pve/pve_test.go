@@ -19,7 +19,7 @@ var allGroups = []group.Group{group.Ed25519Group, group.Secp256k1Group}
 
 func runPerGroup(t *testing.T, test func(t *testing.T, g group.Group)) {
 	for _, g := range allGroups {
-		t.Run(g.ID().String(), func(t *testing.T) {
+		t.Run(g.GetID().String(), func(t *testing.T) {
 			t.Parallel()
 			test(t, g)
 		})
@@ -277,7 +277,7 @@ func BenchmarkJustification(b *testing.B) {
 				{"verify", func(b *testing.B) { f.requireValid(b, encoded) }},
 				{"decrypt", func(b *testing.B) { f.requireShare(b, ciphertext, 0, 21, f.shares[0]) }},
 			} {
-				b.Run(fmt.Sprintf("%s/%d/%s", g.ID(), recipientCount, operation.name), func(b *testing.B) {
+				b.Run(fmt.Sprintf("%s/%d/%s", g.GetID(), recipientCount, operation.name), func(b *testing.B) {
 					for b.Loop() {
 						operation.run(b)
 					}

@@ -40,7 +40,7 @@ func TestEncodingMatchesVectors(t *testing.T) {
 		s, encoded := f.statement, f.encryptShares(t)
 		f.requireValid(t, encoded)
 		vectors = append(vectors, vector{
-			Curve: g.ID(), Generators: encodePoints(getGenerators(g)), Label: hex.EncodeToString(s.Label),
+			Curve: g.GetID(), Generators: encodePoints(getGenerators(g)), Label: hex.EncodeToString(s.Label),
 			Commitments: encodePoints(s.Commitments), Indices: s.Indices, Keys: encodePoints(s.Keys), Encryption: hex.EncodeToString(encoded),
 		})
 	}

@@ -111,7 +111,7 @@ func decodeProof(g group.Group, transcript *group.Transcript, encoded []byte, re
 		transcript.Append(section)
 		return section
 	}
-	p, pointSize := new(proof), g.PointSize()
+	p, pointSize := new(proof), g.GetPointSize()
 
 	points, err := decodePoints(g, "ciphertext point", readSection(ChunkCount*(1+recipientCount)*pointSize))
 	if err != nil {

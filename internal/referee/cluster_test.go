@@ -68,7 +68,7 @@ func startCluster(t *testing.T, settings Settings) *testCluster {
 	t.Parallel()
 	c := &testCluster{T: t, genesis: protocoltest.NewCluster(4, 4, 3).Genesis, handlers: make(map[signature.PublicKey]message.Handler)}
 	secret, logger := new(identity.Secret), slog.New(slog.DiscardHandler)
-	c.genesis.VRFKey = (&identity.KeyFile{RefereeSecret: secret}).DeriveVRFKey().Public()
+	c.genesis.VRFKey = (&identity.KeyFile{RefereeSecret: secret}).DeriveVRFKey().GetPublicKey()
 	for _, party := range c.genesis.Referees {
 		storage := replication.Storage{Log: kv.NewMemory(), State: kv.NewMemory()}
 		c.requireSuccess(Bootstrap(storage, c.genesis))
@@ -126,7 +126,7 @@ func (c *testCluster) requireEqual(description string, actual, expected int) {
 	}
 }
 
-func getIdentityKey(n *Node) signature.PublicKey { return n.options.Keys.SigningKey.Public() }
+func getIdentityKey(n *Node) signature.PublicKey { return n.options.Keys.SigningKey.GetPublicKey() }
 
 // listSent returns the messages of type M so far.
 func listSent[M message.Message](c *testCluster) (contents []M) {

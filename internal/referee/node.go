@@ -117,13 +117,13 @@ func NewNode(options Options) (*Node, error) {
 
 func (n *Node) loadKeys() error {
 	keys := n.options.Keys
-	if n.id = n.findReplica(keys.SigningKey.Public()); n.id == 0 {
-		return fmt.Errorf("the genesis lists no referee with key %s: check key_file and genesis", keys.SigningKey.Public())
+	if n.id = n.findReplica(keys.SigningKey.GetPublicKey()); n.id == 0 {
+		return fmt.Errorf("the genesis lists no referee with key %s: check key_file and genesis", keys.SigningKey.GetPublicKey())
 	}
 	if keys.RefereeSecret == nil {
 		return errors.New("the key file has no referee secret: check key_file")
 	}
-	if n.vrfKey, n.vaultHashKey = keys.DeriveVRFKey(), keys.DeriveVaultHashKey(); n.vrfKey.Public() != n.genesis.VRFKey {
+	if n.vrfKey, n.vaultHashKey = keys.DeriveVRFKey(), keys.DeriveVaultHashKey(); n.vrfKey.GetPublicKey() != n.genesis.VRFKey {
 		return errors.New("the referee secret does not match vrf_key of the genesis: check key_file and genesis")
 	}
 	return nil

@@ -34,7 +34,7 @@ func (b *Batch) Verify() bool {
 	g, count := group.Ed25519Group, len(b.entries)
 	random := make([]byte, count*batchWeightSize)
 	rand.Read(random)
-	encoded, factors := make([]byte, 0, 2*count*g.PointSize()), make([]group.Scalar, 0, 2*count)
+	encoded, factors := make([]byte, 0, 2*count*g.GetPointSize()), make([]group.Scalar, 0, 2*count)
 	keyFactors, baseFactor := make(map[PublicKey]group.Scalar, count), g.NewScalar()
 	for i := range b.entries {
 		entry := &b.entries[i]

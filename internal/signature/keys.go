@@ -34,19 +34,19 @@ func NewPrivateKey(seed [32]byte) *PrivateKey {
 	return &PrivateKey{key: &pointer}
 }
 
-// Public returns the public key.
-func (k *PrivateKey) Public() PublicKey { return PublicKey((**k.key)[ed25519.SeedSize:]) }
+// GetPublicKey returns the public key.
+func (k *PrivateKey) GetPublicKey() PublicKey { return PublicKey((**k.key)[ed25519.SeedSize:]) }
 
-// Seed returns the secret from which NewPrivateKey recreates the key.
-func (k *PrivateKey) Seed() [32]byte { return [32]byte((**k.key)[:ed25519.SeedSize]) }
+// GetSeed returns the secret from which NewPrivateKey recreates the key.
+func (k *PrivateKey) GetSeed() [32]byte { return [32]byte((**k.key)[:ed25519.SeedSize]) }
 
 // Sign returns the deterministic signature of the message digest.
 func (k *PrivateKey) Sign(digest [32]byte) Signature {
 	return Signature(ed25519.Sign(**k.key, digest[:]))
 }
 
-// Signer returns the key as the type that crypto/x509 and crypto/tls accept.
-func (k *PrivateKey) Signer() crypto.Signer { return stded25519.NewKeyFromSeed((*k.key).Seed()) }
+// GetSigner returns the key as the type that crypto/x509 and crypto/tls accept.
+func (k *PrivateKey) GetSigner() crypto.Signer { return stded25519.NewKeyFromSeed((*k.key).Seed()) }
 
 // Format implements fmt.Formatter.
 func (PrivateKey) Format(state fmt.State, _ rune) {

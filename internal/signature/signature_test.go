@@ -65,9 +65,9 @@ func requireVerdict(t rapid.TB, key PublicKey, digest [32]byte, s Signature, exp
 	var single, mixed Batch
 	single.Add(key, digest, s)
 	other := NewPrivateKey([32]byte{9})
-	mixed.Add(other.Public(), digest, other.Sign(digest))
+	mixed.Add(other.GetPublicKey(), digest, other.Sign(digest))
 	mixed.Add(key, digest, s)
-	mixed.Add(other.Public(), [32]byte{}, other.Sign([32]byte{}))
+	mixed.Add(other.GetPublicKey(), [32]byte{}, other.Sign([32]byte{}))
 	verdicts := []bool{Verify(key, digest, s), single.Verify(), mixed.Verify(), verifyReference(key, digest, s)}
 	if slices.Contains(verdicts, !expected) {
 		t.Fatalf("key %s, signature %s: single, batched, mixed and reference verdicts are %v, expected %t", key, s, verdicts, expected)
@@ -79,13 +79,13 @@ func TestSignaturesMatchStandardLibrary(t *testing.T) {
 		seed, digest := rapid.Make[[32]byte]().Draw(t, "seed"), rapid.Make[[32]byte]().Draw(t, "digest")
 		key := NewPrivateKey(seed)
 		s := key.Sign(digest)
-		if !bytes.Equal(s[:], ed25519.Sign(key.Signer().(ed25519.PrivateKey), digest[:])) || key.Seed() != seed || ValidatePublicKey(key.Public()) != nil {
+		if !bytes.Equal(s[:], ed25519.Sign(key.GetSigner().(ed25519.PrivateKey), digest[:])) || key.GetSeed() != seed || ValidatePublicKey(key.GetPublicKey()) != nil {
 			t.Fatal("the key or signature differs from crypto/ed25519")
 		}
-		requireVerdict(t, key.Public(), digest, s, true)
+		requireVerdict(t, key.GetPublicKey(), digest, s, true)
 		bit := rapid.IntRange(0, 511).Draw(t, "bit")
 		s[bit/8] ^= 1 << (bit % 8)
-		requireVerdict(t, key.Public(), digest, s, false)
+		requireVerdict(t, key.GetPublicKey(), digest, s, false)
 	})
 }
 
@@ -134,8 +134,8 @@ func TestBatchRejectsErrorsThatCancel(t *testing.T) {
 	key := NewPrivateKey([32]byte{1})
 	first, second := key.Sign([32]byte{1}), key.Sign([32]byte{2})
 	var batch Batch
-	batch.Add(key.Public(), [32]byte{1}, Signature(slices.Concat(first[:32], second[32:])))
-	batch.Add(key.Public(), [32]byte{2}, Signature(slices.Concat(second[:32], first[32:])))
+	batch.Add(key.GetPublicKey(), [32]byte{1}, Signature(slices.Concat(first[:32], second[32:])))
+	batch.Add(key.GetPublicKey(), [32]byte{2}, Signature(slices.Concat(second[:32], first[32:])))
 	if batch.Verify() {
 		t.Fatal("a batch with swapped responses was accepted")
 	}
@@ -156,10 +156,10 @@ func TestVRFMatchesRFC9381(t *testing.T) {
 	if err != nil || hex.EncodeToString(output[:]) != expected {
 		t.Fatalf("output is %x with error %v, expected %s", output, err, expected)
 	}
-	if !VerifyVRF(key.Public(), nil, proof) {
+	if !VerifyVRF(key.GetPublicKey(), nil, proof) {
 		t.Fatal("a valid proof was rejected")
 	}
-	if VerifyVRF(key.Public(), []byte{0}, proof) || VerifyVRF(NewPrivateKey([32]byte{}).Public(), nil, proof) {
+	if VerifyVRF(key.GetPublicKey(), []byte{0}, proof) || VerifyVRF(NewPrivateKey([32]byte{}).GetPublicKey(), nil, proof) {
 		t.Fatal("the proof was accepted for another input or key")
 	}
 }
@@ -177,7 +177,7 @@ func TestPrivateKeyPrintsRedacted(t *testing.T) {
 
 func FuzzVerify(f *testing.F) {
 	key := NewPrivateKey([32]byte{1})
-	f.Add([]byte(key.Public().String()), []byte(key.Sign([32]byte{}).String()))
+	f.Add([]byte(key.GetPublicKey().String()), []byte(key.Sign([32]byte{}).String()))
 	f.Fuzz(func(t *testing.T, keyText, signatureText []byte) {
 		var public PublicKey
 		var s Signature

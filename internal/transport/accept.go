@@ -28,9 +28,9 @@ type handshakeSlot struct {
 	cancel context.CancelCauseFunc
 }
 
-// acquire ends the slot's previous handshake, which is the oldest, and returns the context of the
+// acquireSlot ends the slot's previous handshake, which is the oldest, and returns the context of the
 // next one. Eviction keeps idle connections from occupying all slots for the whole timeout.
-func (s *handshakeSlot) acquire(parent context.Context) (context.Context, context.CancelCauseFunc) {
+func (s *handshakeSlot) acquireSlot(parent context.Context) (context.Context, context.CancelCauseFunc) {
 	if s.done != nil {
 		select {
 		case <-s.done:
@@ -55,7 +55,7 @@ func (e *Endpoint) acceptLinks() {
 			sleepUnlessDone(e.ctx, acceptRetryDelay)
 			continue
 		}
-		ctx, releaseSlot := slots[index].acquire(e.ctx)
+		ctx, releaseSlot := slots[index].acquireSlot(e.ctx)
 		e.goroutines.Go(func() {
 			l, err := e.acceptLink(ctx, tcpConn, config)
 			releaseSlot(nil)

@@ -184,7 +184,7 @@ func (e *Endpoint) Disconnect(key signature.PublicKey) {
 	if peer := e.peers[key]; peer != nil {
 		peer.stopDialing()
 		for _, l := range peer.links {
-			l.abort(errDisconnected)
+			l.abortLink(errDisconnected)
 		}
 	}
 }

@@ -16,7 +16,7 @@ import (
 const (
 	// maxSilentTicks is the number of consecutive keepalive intervals without input that close a
 	// link. A live peer sends at least once in every two. Counting ticks instead of elapsed time
-	// keeps a process that was itself paused from blaming its peers.
+	// keeps a process that was itself paused from closing its links as idle.
 	maxSilentTicks = 4
 	// minThrottleDelay bounds the timer wake-ups that a peer above its rate limit causes.
 	minThrottleDelay = 10 * time.Millisecond
@@ -63,8 +63,8 @@ func (e *Endpoint) newLink(peer *peerState, conn *tls.Conn, socket *socket, remo
 	return l
 }
 
-// abort closes the link without waiting for the peer or the handler. The first cause is kept.
-func (l *link) abort(cause error) {
+// abortLink closes the link without waiting for the peer or the handler. The first cause is kept.
+func (l *link) abortLink(cause error) {
 	l.cancel(cause)
 	l.socket.Close()
 }
@@ -72,8 +72,8 @@ func (l *link) abort(cause error) {
 // exchangeFrames runs the link's reader and writer until it fails, and returns the cause.
 func (l *link) exchangeFrames() error {
 	var writer sync.WaitGroup
-	writer.Go(func() { l.abort(l.writeBatches()) })
-	l.abort(l.readMessages())
+	writer.Go(func() { l.abortLink(l.writeBatches()) })
+	l.abortLink(l.readMessages())
 	l.mutex.Lock()
 	l.writerWakeUp.Signal()
 	l.mutex.Unlock()
@@ -141,7 +141,7 @@ func (l *link) checkLiveness() {
 	if l.hasReceived.Swap(false) || !l.socket.isReading.Load() {
 		l.silentTicks = 0
 	} else if l.silentTicks++; l.silentTicks >= maxSilentTicks {
-		l.abort(fmt.Errorf("the peer sent nothing for %s", maxSilentTicks*l.endpoint.options.keepaliveInterval))
+		l.abortLink(fmt.Errorf("the peer sent nothing for %s", maxSilentTicks*l.endpoint.options.keepaliveInterval))
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxLinksPerPeer admits two copies of an operator, each with one link not yet detected as dead.
+	// maxLinksPerPeer admits two copies of an operator, each with one link not yet detected as closed.
 	maxLinksPerPeer = 4
 	// burstsPerSecond sets a peer's burst to a quarter of a second of its rate.
 	burstsPerSecond = 4
@@ -99,7 +99,7 @@ func (e *Endpoint) listLinks() []*link {
 
 // serveLink registers l, delivers its messages until it fails or ctx is done, and returns the cause.
 func (e *Endpoint) serveLink(ctx context.Context, l *link) error {
-	defer context.AfterFunc(ctx, func() { l.abort(errDisconnected) })()
+	defer context.AfterFunc(ctx, func() { l.abortLink(errDisconnected) })()
 	openLinks := e.metrics.openLinks.WithLabelValues(l.peer.role.String())
 	openLinks.Inc()
 	defer openLinks.Dec()
@@ -118,13 +118,13 @@ func (e *Endpoint) addLink(l *link) {
 	e.mutex.Lock()
 	peer.links = append(slices.Clone(peer.links), l)
 	if excess := len(peer.links) - maxLinksPerPeer; excess > 0 {
-		peer.links[excess-1].abort(errReplaced)
+		peer.links[excess-1].abortLink(errReplaced)
 	}
 	e.mutex.Unlock()
 	if !l.isDialed {
 		// A Disconnect between the handshake's authorization and the registration has missed l.
 		if _, err := e.options.Authorize(peer.key); err != nil {
-			l.abort(err)
+			l.abortLink(err)
 			return
 		}
 	}

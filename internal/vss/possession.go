@@ -18,7 +18,7 @@ const (
 // hashed as given. label binds the context, the author and the purpose.
 func ProvePossession(g group.Group, label []byte, secret group.Scalar, public []byte) []byte {
 	nonce := group.NewTranscript(g, possessionNonceDomain).Append(secret.Append(nil), label, public).ComputeScalar()
-	proof := g.NewPoint().MultiplyBase(nonce).Append(make([]byte, 0, g.PointSize()+group.ScalarSize))
+	proof := g.NewPoint().MultiplyBase(nonce).Append(make([]byte, 0, g.GetPointSize()+group.ScalarSize))
 	response := computePossessionChallenge(g, label, public, proof)
 	return response.Multiply(response, secret).Add(response, nonce).Append(proof)
 }
@@ -37,7 +37,7 @@ func AggregatePossession(g group.Group, labels, publics, proofs [][]byte) ([]byt
 		return nil, fmt.Errorf("cannot aggregate %d proofs for %d labels and %d public keys: expected equal, positive counts",
 			len(proofs), len(labels), len(publics))
 	}
-	size := g.PointSize()
+	size := g.GetPointSize()
 	aggregate := make([]byte, 0, len(proofs)*size+group.ScalarSize)
 	for i, proof := range proofs {
 		if len(proof) != size+group.ScalarSize {
@@ -59,7 +59,7 @@ func AggregatePossession(g group.Group, labels, publics, proofs [][]byte) ([]byt
 // VerifyAggregatePossession reports whether aggregate shows knowledge of the
 // discrete logarithm of every wire point in publics.
 func VerifyAggregatePossession(g group.Group, labels, publics [][]byte, aggregate []byte) bool {
-	size, count := g.PointSize(), len(publics)
+	size, count := g.GetPointSize(), len(publics)
 	if count == 0 || len(labels) != count || len(aggregate) != count*size+group.ScalarSize {
 		return false
 	}

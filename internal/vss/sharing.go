@@ -59,7 +59,7 @@ type Commitments []group.Point
 
 // DecodeCommitments parses exactly count concatenated wire points.
 func DecodeCommitments(g group.Group, encoded []byte, count int) (Commitments, error) {
-	size := g.PointSize()
+	size := g.GetPointSize()
 	if len(encoded)%size != 0 || len(encoded)/size != count {
 		return nil, fmt.Errorf("commitments are %d bytes, expected %d points of %d bytes", len(encoded), count, size)
 	}

@@ -15,7 +15,7 @@ var allGroups = []group.Group{group.Ed25519Group, group.Secp256k1Group}
 
 func checkPerGroup(t *testing.T, property func(t *rapid.T, g group.Group)) {
 	for _, g := range allGroups {
-		t.Run(g.ID().String(), rapid.MakeCheck(func(t *rapid.T) { property(t, g) }))
+		t.Run(g.GetID().String(), rapid.MakeCheck(func(t *rapid.T) { property(t, g) }))
 	}
 }
 
@@ -88,9 +88,9 @@ func TestInterpolationNeedsThreshold(t *testing.T) {
 func TestDecodeCommitmentsRequiresExactCount(t *testing.T) {
 	for _, g := range allGroups {
 		encoded := derivePolynomial(g, 1, 22).Commit(g).Append(nil)
-		for _, size := range []int{0, 20 * g.PointSize(), 21*g.PointSize() + 1, 22 * g.PointSize()} {
+		for _, size := range []int{0, 20 * g.GetPointSize(), 21*g.GetPointSize() + 1, 22 * g.GetPointSize()} {
 			if _, err := DecodeCommitments(g, encoded[:size], 21); err == nil {
-				t.Errorf("%s: %d bytes were accepted as 21 commitments", g.ID(), size)
+				t.Errorf("%s: %d bytes were accepted as 21 commitments", g.GetID(), size)
 			}
 		}
 	}
@@ -136,7 +136,7 @@ func TestAggregateRequiresEveryProof(t *testing.T) {
 			t.Fatal("a valid aggregate was rejected")
 		}
 		// Swapped responses have the same unweighted sum.
-		size := g.PointSize()
+		size := g.GetPointSize()
 		proofs[0], proofs[1] = slices.Concat(proofs[0][:size], proofs[1][size:]), slices.Concat(proofs[1][:size], proofs[0][size:])
 		if isAccepted() {
 			t.Fatal("two invalid proofs canceled")

@@ -26,7 +26,7 @@ func NewCluster(operatorCount, committeeSize, threshold int) *protocoltest.Clust
 	genesis := cluster.Genesis
 	genesis.ProtocolVersion, genesis.AdministratorQuorum = protocol.VersionFullCheck, 2
 	for _, name := range []string{"administrator-2", "administrator-3"} {
-		genesis.Administrators = append(genesis.Administrators, protocol.Party{Name: name, Key: protocoltest.NewKey(name).Public()})
+		genesis.Administrators = append(genesis.Administrators, protocol.Party{Name: name, Key: protocoltest.NewKey(name).GetPublicKey()})
 	}
 	for id, operator := range cluster.Operators {
 		genesis.Operators[id] = NewAdmission(genesis, operator.Credential.Admission.Name, operator.Credential.Admission.FailureDomain)

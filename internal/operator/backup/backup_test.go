@@ -28,7 +28,7 @@ func TestBackupRoundTrip(t *testing.T) {
 		t.Fatal("the backup contains a plaintext secret")
 	}
 	restored, err := Decrypt(ciphertext, passphrase)
-	if err != nil || restored.SigningKey.Public() != keys.SigningKey.Public() || !slices.Equal(restored.Epochs, keys.Epochs) {
+	if err != nil || restored.SigningKey.GetPublicKey() != keys.SigningKey.GetPublicKey() || !slices.Equal(restored.Epochs, keys.Epochs) {
 		t.Fatalf("restored %v, error %v", restored, err)
 	}
 	if _, err := Decrypt(ciphertext, "another passphrase"); !errors.Is(err, ErrWrongPassphrase) {

@@ -27,7 +27,7 @@ type Client struct {
 // NewClient returns a client for the daemon of dataDirectory.
 func NewClient(dataDirectory string) *Client {
 	dialSocket := func(ctx context.Context, _, _ string) (net.Conn, error) {
-		return withSocketAddress(dataDirectory, func(address string) (net.Conn, error) {
+		return callWithSocketAddress(dataDirectory, func(address string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "unix", address)
 		})
 	}

@@ -39,7 +39,7 @@ func Listen(dataDirectory string) (net.Listener, error) {
 	if err := errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700)); err != nil {
 		return nil, fmt.Errorf("create the control socket: %w", err)
 	}
-	listener, err := withSocketAddress(dataDirectory, func(address string) (*net.UnixListener, error) {
+	listener, err := callWithSocketAddress(dataDirectory, func(address string) (*net.UnixListener, error) {
 		return net.ListenUnix("unix", &net.UnixAddr{Name: address, Net: "unix"})
 	})
 	if err != nil {

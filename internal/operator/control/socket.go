@@ -15,9 +15,9 @@ const (
 	maxSocketPathSize = 103
 )
 
-// withSocketAddress calls use with an address for the socket of dataDirectory that fits sockaddr_un.
+// callWithSocketAddress calls use with an address for the socket of dataDirectory that fits sockaddr_un.
 // On Linux a longer path is reached through a descriptor of its directory.
-func withSocketAddress[T any](dataDirectory string, use func(address string) (T, error)) (result T, err error) {
+func callWithSocketAddress[T any](dataDirectory string, use func(address string) (T, error)) (result T, err error) {
 	directoryPath := filepath.Join(dataDirectory, socketDirectoryName)
 	path := filepath.Join(directoryPath, socketName)
 	if len(path) <= maxSocketPathSize {

@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	testOwner   = Owner{ClusterID: protocol.ClusterID{1}, SigningKey: protocoltest.NewKey("operator").Public()}
+	testOwner   = Owner{ClusterID: protocol.ClusterID{1}, SigningKey: protocoltest.NewKey("operator").GetPublicKey()}
 	testKeyring = protocol.NewKeyring(testOwner.ClusterID, protocoltest.NewKey("operator"), 1, protocol.EpochSecret{1})
 	testShare   = group.Ed25519Group.ReduceScalar(&[64]byte{0: 7, 63: 9})
 )

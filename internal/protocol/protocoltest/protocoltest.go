@@ -53,7 +53,7 @@ type Cluster struct {
 func newParties(role string, count int) (parties []protocol.Party) {
 	for position := range count {
 		name := fmt.Sprintf("%s-%d", role, position+1)
-		parties = append(parties, protocol.Party{Name: name, Key: NewKey(name).Public()})
+		parties = append(parties, protocol.Party{Name: name, Key: NewKey(name).GetPublicKey()})
 	}
 	return parties
 }
@@ -63,7 +63,7 @@ func NewCluster(operatorCount, committeeSize, threshold int) *Cluster {
 	c := &Cluster{VRFKey: NewKey("vrf"), byKey: make(map[signature.PublicKey]*Operator)}
 	c.Genesis = &protocol.Genesis{FormatVersion: protocol.GenesisFormatVersion, ClusterID: protocol.ClusterID{1},
 		ProtocolVersion: protocol.LatestVersion, CommitteeSize: uint8(committeeSize), Threshold: uint8(threshold),
-		Referees: newParties("referee", protocol.RefereeCount), VRFKey: c.VRFKey.Public(), Coordinators: newParties("coordinator", 2),
+		Referees: newParties("referee", protocol.RefereeCount), VRFKey: c.VRFKey.GetPublicKey(), Coordinators: newParties("coordinator", 2),
 		Administrators: newParties("administrator", 1), AdministratorQuorum: 1, Tenants: newParties("tenant", 2)}
 	administrator := NewKey(c.Genesis.Administrators[0].Name)
 	for _, party := range newParties("operator", operatorCount) {
@@ -100,7 +100,7 @@ func (c *Cluster) newDescriptor(curve group.ID, firstOperator int) *protocol.Des
 	for position := range int(c.Genesis.CommitteeSize) {
 		id := (firstOperator + position) % len(c.Operators)
 		operator := c.Operators[id]
-		descriptor.Members = append(descriptor.Members, operator.Credential.EpochKeys.NewMember(protocol.OperatorID(id), operator.SigningKey.Public(), curve))
+		descriptor.Members = append(descriptor.Members, operator.Credential.EpochKeys.NewMember(protocol.OperatorID(id), operator.SigningKey.GetPublicKey(), curve))
 	}
 	return descriptor
 }

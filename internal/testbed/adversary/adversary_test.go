@@ -184,7 +184,7 @@ func TestGroupIsHonestBeforeItsStartAndOutsideItsProbability(t *testing.T) {
 func TestGarbageProvesNothing(t *testing.T) {
 	cluster := protocoltest.NewCluster(7, 7, 5)
 	h := newHarness(t, cluster, 1, cheat.Group{Behavior: cheat.Garbage, Nodes: cheaterNames[:1], Probability: 1})
-	sender := h.handlers[cluster.Operators[1].SigningKey.Public()]
+	sender := h.handlers[cluster.Operators[1].SigningKey.GetPublicKey()]
 	sender.HandleConnect(cluster.Genesis.Referees[0].Key)
 	h.requireKey(cluster.NewSession(group.Ed25519))
 	if h.sentCount < 10_000 || len(h.verdicts) > 0 || len(h.events) != 1 {

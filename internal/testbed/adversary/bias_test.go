@@ -18,7 +18,7 @@ var biasSessionCount = flag.Int("bias-sessions", 200, "number of complete sessio
 type biasCounter struct{ keyCount, withOffset, withoutOffset int }
 
 func (c *biasCounter) addKey(s *protocol.Session, record *protocol.KeyRecord) {
-	key := protocoltest.Require(s.Group.DecodePoint(record.Commitments[:s.Group.PointSize()]))
+	key := protocoltest.Require(s.Group.DecodePoint(record.Commitments[:s.Group.GetPointSize()]))
 	key.Subtract(key, s.Group.NewPoint().MultiplyBase(protocoltest.Require(s.DeriveOffset(record))))
 	c.keyCount++
 	if HasTargetBit(record.PublicKey) {

@@ -14,7 +14,7 @@ import (
 // encodeDealing is the inverse of Session.ParseDealing for a modified dealing.
 // The result keeps the old signature.
 func encodeDealing(s *protocol.Session, parsed *protocol.ParsedDealing) *protocol.Dealing {
-	encoded, pointSize := parsed.Commitments.Append(nil), s.Group.PointSize()
+	encoded, pointSize := parsed.Commitments.Append(nil), s.Group.GetPointSize()
 	body := appendScalars(slices.Concat(encoded[pointSize:], parsed.Possession), parsed.Ciphertexts)
 	dealing := &protocol.Dealing{Header: parsed.Header, Body: body}
 	dealing.Header.Constant, dealing.Header.BodyDigest = encoded[:pointSize], protocol.ComputeBodyDigest(body)

@@ -79,7 +79,7 @@ func newHarness(t *testing.T, cluster *protocoltest.Cluster, seed uint64, groups
 	h.plan = cheat.Plan{Seed: seed, Groups: groups, StartTime: h.GetTime()}
 	genesis, logger := cluster.Genesis, slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	newPort := func(name string, newInterceptor func(Options) Interceptor) *port {
-		p := &port{harness: h, key: protocoltest.NewKey(name).Public()}
+		p := &port{harness: h, key: protocoltest.NewKey(name).GetPublicKey()}
 		h.names[p.key] = name
 		p.interceptor = newInterceptor(Options{Name: name, Genesis: genesis, Loop: &h.loop, Network: p, Coalition: h, Logger: logger})
 		return p
@@ -113,7 +113,7 @@ func (h *harness) LoadKeys(name string) (*identity.KeyFile, error) {
 	}
 	keys := &identity.KeyFile{SigningKey: protocoltest.NewKey(name)}
 	if strings.HasPrefix(name, "operator") {
-		operator := h.cluster.GetOperator(&protocol.Member{SigningKey: keys.SigningKey.Public()})
+		operator := h.cluster.GetOperator(&protocol.Member{SigningKey: keys.SigningKey.GetPublicKey()})
 		keys.Epochs = []identity.EpochSecret{{Epoch: 1, Secret: operator.Secret}}
 	}
 	return keys, nil

@@ -47,7 +47,7 @@ func getOperatorName(position int) string { return fmt.Sprint("operator-", posit
 func newFixture() *fixture {
 	f := new(fixture)
 	for number, g := range []group.Group{group.Ed25519Group, group.Secp256k1Group} {
-		key := &client.Key{VaultID: fmt.Sprint("vault-", number), SessionID: fmt.Sprint("session-", number), Curve: g.ID().String(), Threshold: threshold, LedgerIndex: uint64(10 + number)}
+		key := &client.Key{VaultID: fmt.Sprint("vault-", number), SessionID: fmt.Sprint("session-", number), Curve: g.GetID().String(), Threshold: threshold, LedgerIndex: uint64(10 + number)}
 		polynomial := make(vss.Polynomial, threshold)
 		for degree := range polynomial {
 			var wide [64]byte

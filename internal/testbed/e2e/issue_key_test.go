@@ -54,7 +54,7 @@ func TestExportedSharesInterpolateWhileRefereeIsDown(t *testing.T) {
 	groups := []group.Group{group.Ed25519Group, group.Secp256k1Group}
 	var keys []*client.Key
 	for _, g := range groups {
-		key, err := runKeyforge[*client.Key](ctx, "key", "create", g.ID().String(), "--curve", g.ID().String(), "--profile", c.GetProfilePath())
+		key, err := runKeyforge[*client.Key](ctx, "key", "create", g.GetID().String(), "--curve", g.GetID().String(), "--profile", c.GetProfilePath())
 		requireNoError(t, err)
 		keys = append(keys, key)
 	}

@@ -24,7 +24,7 @@ import (
 func (l *lifecycle) readCertificateKey(node *cluster.Node, address string) string {
 	l.Helper()
 	certificate := protocoltest.Require(client.LoadProfile(l.GetProfilePath())).Certificate
-	serverKey := protocoltest.Require(identity.ReadKeyFile(node.KeyFile)).SigningKey.Public()
+	serverKey := protocoltest.Require(identity.ReadKeyFile(node.KeyFile)).SigningKey.GetPublicKey()
 	dialer := tls.Dialer{Config: identity.NewClientConfig(certificate, []signature.PublicKey{serverKey})}
 	connection, err := dialer.DialContext(l.ctx, "tcp", address)
 	requireNoError(l.T, err)

@@ -91,7 +91,7 @@ func (s *simulation) createNodes() {
 	s.genesis = protocoltest.NewCluster(committeeSize+2, committeeSize, committeeSize-faultLimit).Genesis
 	s.genesis.ProtocolVersion = protocol.Version(1 + s.random.IntN(int(protocol.LatestVersion)))
 	secret := identity.Secret(protocol.ComputeDigest("simulation-referee-secret", fmt.Append(nil, s.result.Seed)))
-	s.genesis.VRFKey = (&identity.KeyFile{RefereeSecret: &secret}).DeriveVRFKey().Public()
+	s.genesis.VRFKey = (&identity.KeyFile{RefereeSecret: &secret}).DeriveVRFKey().GetPublicKey()
 	if s.drawBool(0.5) {
 		// These limits make log compaction and state transfers in several chunks frequent.
 		s.limits = replication.Limits{MinLogBytes: 1 << 10, MaxLogBytes: 8 << 10, ChunkBytes: 4 << 10}
@@ -111,7 +111,7 @@ func (s *simulation) createNodes() {
 
 func (s *simulation) addNode(name string, role role, storeCount int, refereeSecret *identity.Secret) *node {
 	keys := identity.KeyFile{SigningKey: protocoltest.NewKey(name), RefereeSecret: refereeSecret}
-	n := &node{name: name, role: role, key: keys.SigningKey.Public(), keyFile: protocoltest.Require(keys.Encode()),
+	n := &node{name: name, role: role, key: keys.SigningKey.GetPublicKey(), keyFile: protocoltest.Require(keys.Encode()),
 		disk: newEmptyDisk(storeCount), links: make(map[signature.PublicKey]*link), maxOffloadDelay: defaultMaxOffloadDelay}
 	s.nodes = append(s.nodes, n)
 	return n
