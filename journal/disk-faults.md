@@ -5,7 +5,7 @@ and every corrupt file through its `Fatalf` or an error.
 
 Method: a cluster of 31 operators under 12 creates and 50 reads a second. One store at a time (Raft log, state,
 operator database) was put on a 200 MB tmpfs that was then filled. Then one random bit was flipped in its newest
-write-ahead log, table, blob file, manifest or options file. Of 26 flips, 12 trials stopped the node with an error. In
+write-ahead log, table, blob file, manifest or options file. Of 25 trials, 11 stopped the node with an error. In
 the others it ran: the bit was in data that was not read, in a tail that Pebble treats as a torn write, or in the
 options file. All 2,415 requests succeeded, and all 120,435 shares verified. The assumption was wrong twice.
 
