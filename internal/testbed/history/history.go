@@ -4,9 +4,11 @@ package history
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
+	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -59,9 +61,23 @@ type Operation struct {
 
 // SetKey records key as the result of the operation.
 func (o *Operation) SetKey(key *client.Key) {
-	encoded, _ := json.Marshal(key) // No field of a key can fail to encode.
+	encoded := make([]byte, 0, 2<<10)
+	for _, text := range append([]string{key.VaultID, key.Curve, key.SessionID, strconv.FormatBool(key.Disputed)}, key.Committee...) {
+		encoded = appendField(encoded, text)
+	}
+	encoded = appendField(encoded, key.PublicKey)
+	for _, point := range key.Commitments {
+		encoded = appendField(encoded, point)
+	}
+	for _, number := range append([]int{len(key.Committee), len(key.Commitments), key.Threshold, int(key.Generation), int(key.LedgerIndex)}, key.Qualified...) {
+		encoded = binary.AppendVarint(encoded, int64(number))
+	}
 	digest := sha256.Sum256(encoded)
 	o.Key = KeyState{key.PublicKey.String(), key.Generation, key.LedgerIndex, hex.EncodeToString(digest[:12])}
+}
+
+func appendField[T ~string | ~[]byte](encoded []byte, field T) []byte {
+	return append(binary.AppendUvarint(encoded, uint64(len(field))), field...)
 }
 
 // SetError records that the outcome of the operation is unknown.
@@ -70,11 +86,15 @@ func (o *Operation) SetError(err error) {
 	o.IsResponseInvalid = errors.Is(err, client.ErrVerification) || errors.Is(err, client.ErrLedgerDiverged)
 }
 
+const chunkLength = 1024
+
 // Recorder collects operations. It is safe for concurrent use.
 type Recorder struct {
-	startTime  time.Time
-	mutex      sync.Mutex
-	operations []Operation
+	startTime time.Time
+	mutex     sync.Mutex
+	// Growing one slice of all operations would delay every concurrent call, and so its measured latency.
+	fullChunks [][]Operation
+	lastChunk  []Operation
 }
 
 // NewRecorder returns a recorder whose clock starts now.
@@ -90,14 +110,16 @@ func (r *Recorder) GetElapsed() time.Duration { return time.Since(r.startTime) }
 func (r *Recorder) Append(operation Operation) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.operations = append(r.operations, operation)
+	if r.lastChunk = append(r.lastChunk, operation); len(r.lastChunk) == chunkLength {
+		r.fullChunks, r.lastChunk = append(r.fullChunks, r.lastChunk), make([]Operation, 0, chunkLength)
+	}
 }
 
 // ListOperations returns the operations recorded so far. The caller must not modify them.
 func (r *Recorder) ListOperations() []Operation {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.operations[:len(r.operations):len(r.operations)]
+	return append(slices.Concat(r.fullChunks...), r.lastChunk...)
 }
 
 // SleepUntil waits until the recorder's clock reaches deadline, and reports whether ctx is still live.
