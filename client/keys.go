@@ -176,7 +176,7 @@ func (c *Client) requestKey(ctx context.Context, vaultID string, fetch func(*key
 	if err := protocol.ValidateVaultID(vaultID); err != nil {
 		return nil, newArgumentError(err)
 	}
-	query := &keyforgev1.KeyQuery{Certificate: c.verifier != nil}
+	query := &keyforgev1.KeyQuery{Certificate: c.verifier != nil, Credentials: c.verifier != nil && c.verifier.isCacheCold()}
 	cached, isCached := c.keys.Get(vaultID)
 	if isCached {
 		query.CachedLedgerIndex = cached.LedgerIndex

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -15,15 +16,20 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-const credentialCacheSize = 8192
+const (
+	credentialCacheSize = 8192
+	// warmHitCount is the number of consecutive committees without a new credential after which requests
+	// stop asking for attached credentials.
+	warmHitCount = 64
+)
 
 type credentialID struct {
 	operator protocol.OperatorID
 	epoch    uint32
 }
 
-// keyVerifier turns certificates into keys. Certificates omit the members' credentials, which are
-// larger than the record and recur in many keys; the verifier fetches and verifies each one once.
+// keyVerifier turns certificates into keys. The members' credentials are larger than the record and
+// recur in many keys, so it verifies each one once, and has them attached only while its cache is cold.
 type keyVerifier struct {
 	genesis     *protocol.Genesis
 	replicas    *replicaSet
@@ -31,7 +37,10 @@ type keyVerifier struct {
 	credentials *lru.Cache[credentialID, *protocol.Credential]
 	// coldMutex serializes the verification of fetched credentials, which concurrent requests would duplicate.
 	coldMutex sync.Mutex
+	hitCount  atomic.Uint64
 }
+
+func (v *keyVerifier) isCacheCold() bool { return v.hitCount.Load() < warmHitCount }
 
 func newKeyVerifier(genesis *protocol.Genesis, replicas *replicaSet) *keyVerifier {
 	credentials, _ := lru.New[credentialID, *protocol.Credential](credentialCacheSize) // Fails only for a size below 1.
@@ -44,11 +53,12 @@ func (v *keyVerifier) verifyCertificate(ctx context.Context, certificate *keyfor
 	if err != nil {
 		return nil, newVerificationError("certificate of vault %q: %w", certificate.GetVaultId(), err)
 	}
-	if key.Committee, err = v.verifyCommittee(ctx, session, session.Members); err != nil {
+	attached := certificate.GetCredentials()
+	if key.Committee, err = v.verifyCommittee(ctx, session, session.Members, attached); err != nil {
 		return nil, err
 	}
 	if session.IsReshare() {
-		if _, err = v.verifyCommittee(ctx, session, session.GetDealers()); err != nil {
+		if _, err = v.verifyCommittee(ctx, session, session.GetDealers(), attached[min(len(session.Members), len(attached)):]); err != nil {
 			return nil, err
 		}
 	}
@@ -101,7 +111,8 @@ func (v *keyVerifier) verifyRecord(certificate *keyforgev1.KeyCertificate) (*pro
 }
 
 // verifyCommittee checks that the administrators admitted members, and returns their names.
-func (v *keyVerifier) verifyCommittee(ctx context.Context, session *protocol.Session, members []protocol.Member) ([]string, error) {
+// attached starts with the members' encoded credentials, or is empty.
+func (v *keyVerifier) verifyCommittee(ctx context.Context, session *protocol.Session, members []protocol.Member, attached [][]byte) ([]string, error) {
 	credentials := make([]protocol.Credential, len(members))
 	var missing []int
 	for position, member := range members {
@@ -111,9 +122,16 @@ func (v *keyVerifier) verifyCommittee(ctx context.Context, session *protocol.Ses
 			missing = append(missing, position)
 		}
 	}
-	if len(missing) > 0 {
-		if err := v.fetchCredentials(ctx, members, missing, credentials); err != nil {
+	if v.hitCount.Add(1); len(missing) > 0 {
+		v.hitCount.Store(0)
+		encoded, err := v.fetchCredentials(ctx, members, missing, attached)
+		if err != nil {
 			return nil, err
+		}
+		for encodedPosition, position := range missing {
+			if err := wire.Decode(encoded[encodedPosition], &credentials[position]); err != nil {
+				return nil, newVerificationError("credential of member %d: %w", position+1, err)
+			}
 		}
 		v.coldMutex.Lock()
 		defer v.coldMutex.Unlock()
@@ -133,8 +151,14 @@ func (v *keyVerifier) verifyCommittee(ctx context.Context, session *protocol.Ses
 	return names, nil
 }
 
-// fetchCredentials fills in credentials at the positions in missing.
-func (v *keyVerifier) fetchCredentials(ctx context.Context, members []protocol.Member, missing []int, credentials []protocol.Credential) error {
+// fetchCredentials returns the encoded credentials of the members at the positions in missing.
+func (v *keyVerifier) fetchCredentials(ctx context.Context, members []protocol.Member, missing []int, attached [][]byte) (encoded [][]byte, err error) {
+	if len(attached) >= len(members) {
+		for _, position := range missing {
+			encoded = append(encoded, attached[position])
+		}
+		return encoded, nil
+	}
 	request := new(keyforgev1.GetCredentialsRequest)
 	for _, position := range missing {
 		request.Ids = append(request.Ids, &keyforgev1.CredentialID{OperatorId: uint32(members[position].Operator), Epoch: members[position].Epoch})
@@ -143,15 +167,10 @@ func (v *keyVerifier) fetchCredentials(ctx context.Context, members []protocol.M
 		return service.GetCredentials(ctx, request)
 	})
 	if err != nil {
-		return fmt.Errorf("fetch the committee's credentials: %w", err)
+		return nil, fmt.Errorf("fetch the committee's credentials: %w", err)
 	}
 	if len(response.GetCredentials()) != len(missing) {
-		return newVerificationError("requested %d credentials, received %d", len(missing), len(response.GetCredentials()))
+		return nil, newVerificationError("requested %d credentials, received %d", len(missing), len(response.GetCredentials()))
 	}
-	for responsePosition, position := range missing {
-		if err := wire.Decode(response.GetCredentials()[responsePosition], &credentials[position]); err != nil {
-			return newVerificationError("credential of member %d: %w", position+1, err)
-		}
-	}
-	return nil
+	return response.GetCredentials(), nil
 }

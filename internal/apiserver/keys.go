@@ -164,7 +164,8 @@ func (s *server) GetKeys(ctx context.Context, request *keyforgev1.GetKeysRequest
 		}
 		result := &keyforgev1.KeyResult{NotFound: !vault.IsIssued()}
 		if vault.IsIssued() {
-			if result.Key, result.Certificate, err = s.presentKey(view, vault, lookup.GetQuery()); err != nil {
+			query := &keyforgev1.KeyQuery{Certificate: lookup.GetQuery().GetCertificate(), CachedLedgerIndex: lookup.GetQuery().GetCachedLedgerIndex()}
+			if result.Key, result.Certificate, err = s.presentKey(view, vault, query); err != nil {
 				return nil, err
 			}
 		}
@@ -240,8 +241,12 @@ func (s *server) presentKey(view *ledger.View, vault *ledger.Vault, query *keyfo
 	}
 	if query.GetCertificate() {
 		salt := s.deriveSalt(vault.Owner)
-		return nil, &keyforgev1.KeyCertificate{VaultId: vault.Owner.VaultID, LedgerIndex: generation.IssueIndex, VaultSalt: salt[:],
-			SessionDescriptor: wire.Append(make([]byte, 0, 4<<10), key.Descriptor), Record: wire.Append(make([]byte, 0, 9<<10), key.Record)}, nil
+		certificate := &keyforgev1.KeyCertificate{VaultId: vault.Owner.VaultID, LedgerIndex: generation.IssueIndex, VaultSalt: salt[:],
+			SessionDescriptor: wire.Append(make([]byte, 0, 4<<10), key.Descriptor), Record: wire.Append(make([]byte, 0, 9<<10), key.Record)}
+		if query.GetCredentials() {
+			certificate.Credentials, err = encodeCredentials(view, listCredentialIDs(key.Descriptor))
+		}
+		return nil, certificate, err
 	}
 	rendered, err := renderKey(view, vault, key)
 	if err == nil {

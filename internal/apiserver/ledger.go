@@ -10,15 +10,9 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/export"
-	"github.com/fuller-keyforge/keyforge/internal/ledger"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-const (
-	maxVerdictWait     = 30 * time.Second
-	maxCredentialCount = 256
-)
+const maxVerdictWait = 30 * time.Second
 
 // ListVerdicts implements keyforgev1.KeyforgeServiceHandler.
 func (s *server) ListVerdicts(ctx context.Context, request *keyforgev1.ListVerdictsRequest) (*keyforgev1.ListVerdictsResponse, error) {
@@ -52,26 +46,6 @@ func (s *server) ListVerdicts(ctx context.Context, request *keyforgev1.ListVerdi
 		}
 		return response, nil
 	}
-}
-
-// GetCredentials implements keyforgev1.KeyforgeServiceHandler.
-func (s *server) GetCredentials(ctx context.Context, request *keyforgev1.GetCredentialsRequest) (*keyforgev1.GetCredentialsResponse, error) {
-	if count := len(request.GetIds()); count > maxCredentialCount {
-		return nil, newArgumentRefusal("ids has %d elements, expected at most %d", count, maxCredentialCount)
-	}
-	view, _, err := s.readLedger(ctx, nil)
-	if err != nil {
-		return nil, err
-	}
-	response := new(keyforgev1.GetCredentialsResponse)
-	for _, id := range request.GetIds() {
-		credential, err := view.GetCredential(ledger.EpochID{Operator: protocol.OperatorID(id.GetOperatorId()), Epoch: id.GetEpoch()})
-		if err != nil {
-			return nil, convertNotFound(err, "operator %d has no epoch %d", id.GetOperatorId(), id.GetEpoch())
-		}
-		response.Credentials = append(response.Credentials, wire.Encode(&credential))
-	}
-	return response, nil
 }
 
 // ExportEvidence implements keyforgev1.KeyforgeServiceHandler.

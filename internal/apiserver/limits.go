@@ -25,7 +25,7 @@ func estimateRequestBytes(procedure string) int {
 	switch procedure {
 	case keyforgev1.KeyforgeServiceCreateKeyProcedure, keyforgev1.KeyforgeServiceGetKeyProcedure,
 		keyforgev1.KeyforgeServiceReshareKeyProcedure, keyforgev1.KeyforgeServiceGetSessionProcedure:
-		return 16 << 10
+		return 32 << 10
 	case keyforgev1.KeyforgeServiceListKeysProcedure, keyforgev1.KeyforgeServiceExportLedgerProcedure, keyforgev1.KeyforgeServiceBackUpRefereeProcedure:
 		return 16 << 20
 	default:

@@ -146,3 +146,26 @@ func TestRevocationBehindTheBarrierRefusesAnAdministratorsVaults(t *testing.T) {
 	_, err := s.openClient(t, name, client.Config{}).GetKey(t.Context(), "v")
 	requireError(t, err, client.ErrAccessDenied, "revoked")
 }
+
+func TestColdClientVerifiesAKeyWithOneReadBarrier(t *testing.T) {
+	s := startService(t)
+	session := s.issueKey(ledger.Owner{Tenant: "alice", VaultID: "v"}, "v", group.Ed25519)
+	service := s.openService(t, "alice")
+	query := &keyforgev1.KeyQuery{Certificate: true, Credentials: true}
+	attached := protocoltest.Require(service.GetKey(t.Context(), &keyforgev1.GetKeyRequest{VaultId: "v", Query: query})).GetCertificate().GetCredentials()
+	var barrierCount atomic.Int32
+	s.onReadBarrier.Store(new(func(context.Context, int) error { barrierCount.Add(1); return nil }))
+	protocoltest.Require(s.openClient(t, "alice", client.Config{}).GetKey(t.Context(), "v"))
+
+	request := new(keyforgev1.GetCredentialsRequest)
+	for _, member := range session.Members {
+		request.Ids = append(request.Ids, &keyforgev1.CredentialID{OperatorId: uint32(member.Operator), Epoch: member.Epoch})
+	}
+	if fetched := protocoltest.Require(service.GetCredentials(t.Context(), request)).GetCredentials(); !reflect.DeepEqual(fetched, attached) || barrierCount.Load() != 1 {
+		t.Fatalf("%d attached and %d fetched credentials took %d barriers, expected equal lists and 1", len(attached), len(fetched), barrierCount.Load())
+	}
+	request.Ids[0].Epoch++
+	if _, err := service.GetCredentials(t.Context(), request); getReason(err) != keyforgev1.Reason_REASON_NOT_FOUND || barrierCount.Load() != 2 {
+		t.Fatalf("an unknown epoch returned %v after %d barriers, expected REASON_NOT_FOUND after 2", err, barrierCount.Load())
+	}
+}

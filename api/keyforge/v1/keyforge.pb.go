@@ -224,8 +224,10 @@ type KeyQuery struct {
 	// ledger_index of a generation that the caller has verified. If that
 	// generation is current, neither key nor certificate is returned.
 	CachedLedgerIndex uint64 `protobuf:"varint,2,opt,name=cached_ledger_index,json=cachedLedgerIndex,proto3" json:"cached_ledger_index,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Attach the operators' credentials to the certificate, which saves a call of GetCredentials. GetKeys ignores it.
+	Credentials   bool `protobuf:"varint,3,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeyQuery) Reset() {
@@ -270,6 +272,13 @@ func (x *KeyQuery) GetCachedLedgerIndex() uint64 {
 		return x.CachedLedgerIndex
 	}
 	return 0
+}
+
+func (x *KeyQuery) GetCredentials() bool {
+	if x != nil {
+		return x.Credentials
+	}
+	return false
 }
 
 type CreateKeyRequest struct {
@@ -2342,10 +2351,11 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\n" +
 	"session_id\x18\n" +
 	" \x01(\tR\tsessionId\x12\x1a\n" +
-	"\bdisputed\x18\v \x01(\bR\bdisputed\"\\\n" +
+	"\bdisputed\x18\v \x01(\bR\bdisputed\"~\n" +
 	"\bKeyQuery\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\bR\vcertificate\x12.\n" +
-	"\x13cached_ledger_index\x18\x02 \x01(\x04R\x11cachedLedgerIndex\"\xb7\x01\n" +
+	"\x13cached_ledger_index\x18\x02 \x01(\x04R\x11cachedLedgerIndex\x12 \n" +
+	"\vcredentials\x18\x03 \x01(\bR\vcredentials\"\xb7\x01\n" +
 	"\x10CreateKeyRequest\x12\x19\n" +
 	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12\x14\n" +
 	"\x05curve\x18\x02 \x01(\tR\x05curve\x12!\n" +

@@ -141,7 +141,9 @@ type KeyCertificate struct {
 	SessionDescriptor []byte                 `protobuf:"bytes,3,opt,name=session_descriptor,json=sessionDescriptor,proto3" json:"session_descriptor,omitempty"`
 	Record            []byte                 `protobuf:"bytes,4,opt,name=record,proto3" json:"record,omitempty"`
 	// With vault_id, opens the vault hash in the descriptor.
-	VaultSalt     []byte `protobuf:"bytes,5,opt,name=vault_salt,json=vaultSalt,proto3" json:"vault_salt,omitempty"`
+	VaultSalt []byte `protobuf:"bytes,5,opt,name=vault_salt,json=vaultSalt,proto3" json:"vault_salt,omitempty"`
+	// Empty unless requested. Those of the members in index order, then those of a reshare's dealers.
+	Credentials   [][]byte `protobuf:"bytes,6,rep,name=credentials,proto3" json:"credentials,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +213,13 @@ func (x *KeyCertificate) GetVaultSalt() []byte {
 	return nil
 }
 
+func (x *KeyCertificate) GetCredentials() [][]byte {
+	if x != nil {
+		return x.Credentials
+	}
+	return nil
+}
+
 var File_keyforge_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_keyforge_v1_ledger_proto_rawDesc = "" +
@@ -223,14 +232,15 @@ const file_keyforge_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\fR\n" +
 	"checkpoint\x12+\n" +
-	"\x11consistency_proof\x18\x02 \x01(\fR\x10consistencyProof\"\xb4\x01\n" +
+	"\x11consistency_proof\x18\x02 \x01(\fR\x10consistencyProof\"\xd6\x01\n" +
 	"\x0eKeyCertificate\x12\x19\n" +
 	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12!\n" +
 	"\fledger_index\x18\x02 \x01(\x04R\vledgerIndex\x12-\n" +
 	"\x12session_descriptor\x18\x03 \x01(\fR\x11sessionDescriptor\x12\x16\n" +
 	"\x06record\x18\x04 \x01(\fR\x06record\x12\x1d\n" +
 	"\n" +
-	"vault_salt\x18\x05 \x01(\fR\tvaultSaltB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"
+	"vault_salt\x18\x05 \x01(\fR\tvaultSalt\x12 \n" +
+	"\vcredentials\x18\x06 \x03(\fR\vcredentialsB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"
 
 var (
 	file_keyforge_v1_ledger_proto_rawDescOnce sync.Once
