@@ -23,13 +23,14 @@ const (
 type recoveryTracker struct {
 	*leader
 	tracked *simplelru.LRU[protocol.SessionID, *trackedRecovery]
-	// releasable lists the issue indices for the next ReleaseRecovery.
-	releasable    []uint64
+	// releasable lists the keys for the next ReleaseRecovery. They stay tracked until it is applied, so that the sweep does not repeat it.
+	releasable    []*trackedRecovery
 	sweepCursor   uint64
 	nextSweepTime time.Duration
 }
 
 type trackedRecovery struct {
+	sessionID  protocol.SessionID
 	generation ledger.Generation
 	// unconfirmed lists the recipients that have not confirmed.
 	unconfirmed []protocol.OperatorID
@@ -45,7 +46,7 @@ func (t *recoveryTracker) trackRecovery(session *ledger.Session, record *protoco
 	if tracked, found := t.tracked.Get(session.ID); found || record.Dispute == nil || len(record.Dispute.Receipts) == 0 {
 		return tracked
 	}
-	tracked := &trackedRecovery{generation: ledger.Generation{OpenIndex: session.OpenIndex, IssueIndex: session.CloseIndex}}
+	tracked := &trackedRecovery{sessionID: session.ID, generation: ledger.Generation{OpenIndex: session.OpenIndex, IssueIndex: session.CloseIndex}}
 	for recipient := range record.Dispute.GetRecipients().All() {
 		tracked.unconfirmed = append(tracked.unconfirmed, session.Members[recipient-1].Operator)
 	}
@@ -124,7 +125,7 @@ func (t *recoveryTracker) resumeTracking(key *ledger.Key, hasConfirmed func(prot
 // removeRecipients also removes those that are ejected or retired.
 func (t *recoveryTracker) removeRecipients(id protocol.SessionID, hasConfirmed func(protocol.OperatorID) bool) {
 	tracked, found := t.tracked.Peek(id)
-	if !found {
+	if !found || len(tracked.unconfirmed) == 0 {
 		return
 	}
 	operators := t.getView().Registry.Operators
@@ -132,15 +133,22 @@ func (t *recoveryTracker) removeRecipients(id protocol.SessionID, hasConfirmed f
 		return hasConfirmed(recipient) || operators[recipient].IsRemoved()
 	})
 	if len(tracked.unconfirmed) == 0 {
-		t.tracked.Remove(id)
-		t.releasable = append(t.releasable, tracked.generation.IssueIndex)
+		t.releasable = append(t.releasable, tracked)
 	}
 }
 
 func (t *recoveryTracker) releaseConfirmed() {
-	slices.Sort(t.releasable)
-	for batch := range slices.Chunk(slices.Compact(t.releasable), ledger.MaxBatchSize) {
-		t.proposeRecord(&ledger.ReleaseRecovery{IssueIndices: batch}, func(error) {}) // The sweep repeats a failed release.
+	for batch := range slices.Chunk(t.releasable, ledger.MaxBatchSize) {
+		var issueIndices []uint64
+		for _, tracked := range batch {
+			issueIndices = append(issueIndices, tracked.generation.IssueIndex)
+		}
+		slices.Sort(issueIndices)
+		t.proposeRecord(&ledger.ReleaseRecovery{IssueIndices: slices.Compact(issueIndices)}, func(error) {
+			for _, tracked := range batch {
+				t.tracked.Remove(tracked.sessionID) // The sweep repeats a failed release.
+			}
+		})
 	}
 	t.releasable = nil
 }
