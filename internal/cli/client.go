@@ -29,6 +29,7 @@ type clientFlags struct {
 // clientInvocation is one run of a client command.
 type clientInvocation struct {
 	*clientFlags
+	settings  client.Config
 	client    *client.Client
 	arguments []string
 	stdout    io.Writer
@@ -65,11 +66,16 @@ func newClientCommand(cmd *cobra.Command, defaultTimeout time.Duration, run func
 		if err != nil {
 			return err
 		}
-		connection, err := client.Open(path)
+		settings, err := client.LoadProfile(path)
 		if err != nil {
 			return err
 		}
-		err = run(cmd.Context(), &clientInvocation{flags, connection, arguments, cmd.OutOrStdout(), cmd.ErrOrStderr()})
+		settings.KeyCacheSize = 1 // No command reads a key again after another one.
+		connection, err := client.New(settings)
+		if err != nil {
+			return err
+		}
+		err = run(cmd.Context(), &clientInvocation{flags, settings, connection, arguments, cmd.OutOrStdout(), cmd.ErrOrStderr()})
 		if closeErr := connection.Close(); closeErr != nil {
 			cmd.PrintErrln("warning:", closeErr)
 		}

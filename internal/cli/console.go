@@ -72,11 +72,7 @@ type consoleRelay struct {
 }
 
 func newConsoleRelay(call *clientInvocation) (*consoleRelay, error) {
-	path, _ := call.getProfilePath() // The client was opened from it.
-	profile, err := client.LoadProfile(path)
-	if err != nil {
-		return nil, err
-	}
+	profile := call.settings
 	genesis, err := protocol.ParseGenesis(profile.Genesis)
 	if err != nil {
 		return nil, err
