@@ -1,0 +1,34 @@
+# Console and alerts
+
+## Problem
+
+An administrator needs to see whether keys are being issued, which failure domain is down, which keys that endangers, and why an operator was ejected. The first console (482dbea) had never been opened in a browser. It showed no health, failed without a quorum, plotted only the last 2,000 sessions, and searched only the oldest 200,000 sessions for low margins. 384f342 replaced it.
+
+## Decisions
+
+The alternatives were not built, except where a commit is named.
+
+| question | chosen | alternative |
+|---|---|---|
+| Authentication | The administrator's certificate, through a loopback relay with a random token | Passwords or sessions on the referee: a second kind of credential to store and revoke |
+| Source of the plots | The ledger: a binary search per bucket boundary, exact counts from closures, and at most 40 sampled durations per bucket | A ring buffer in the leader: empty after every restart or election, which is when it is needed |
+| Margins | Every current key, at most 2^20 rows per page load, resumed by the next load | A fixed prefix (482dbea) is wrong once those keys are reshared. The leader's repair report ignores offline holders for 24 hours |
+| Explaining a verdict | The evidence is judged again on the verdict's own page | Judging 50 verdicts at each reload (482dbea) |
+
+An overview takes 45 ms on an empty ledger and 310 to 450 ms with 101,000 keys, all inside the plotted period, on a loaded machine. The plots' cost grows with the sessions in the period, not with the ledger. A day at a million keys an hour would exceed the relay's default timeout in the 24-hour view.
+
+## What the screenshots showed
+
+- The two plots were misaligned when one legend wrapped, and "margin 5: 1" was unreadable. Both were changed.
+- With five failure domains, two ejections and one domain offline, 5 of 765 keys had 20 online holders. The cap of 10 members per domain leaves no room for another absence. With ten domains, 30 of 101,175 keys reached the cap in the failed one. The deployment guide now recommends ten.
+
+## Slow operators
+
+The status counted only exclusions. An operator that was paused for 150 ms at a time turned 8 of 8 sessions into disputes, dealt during each dispute, and so was never named. The leader now also counts the dealings that a coordinator's dispute request lacks. An operator that deals in time and acknowledges late is still not named.
+
+## Alerts
+
+The first rules had only been syntax-checked. `scripts/check-alerts` now causes each fault under a real Prometheus, with shortened durations: 12 alerts fire and clear in 76 s.
+
+- The ejection rule compared with `offset 1h`, so it could not fire in Prometheus's first hour. It now uses the minimum over the hour.
+- A dead node exports no `keyforge_ready`, so no rule covered it. Nor did any cover an offline pool or a leader that refuses sessions.
