@@ -60,7 +60,7 @@ func newFixture() *fixture {
 		key.PublicKey = key.Commitments[0]
 		for position := range committeeSize {
 			key.Committee, key.Qualified = append(key.Committee, getOperatorName(position)), append(key.Qualified, position+1)
-			f.operators[position].shares = append(f.operators[position].shares, control.Share{PublicKey: control.Hex(key.PublicKey),
+			f.operators[position].shares = append(f.operators[position].shares, control.Share{PublicKey: key.PublicKey,
 				LedgerIndex: key.LedgerIndex, Index: position + 1, Share: polynomial.Evaluate(g, position+1).Append(nil)})
 		}
 		f.keys = append(f.keys, key)
