@@ -78,6 +78,7 @@
 #define START_PRODUCT \
 	LEAQ    31(SP), SI                         \
 	ANDQ    $~31, SI                           \
+	MOVQ    field_halfWrap+32(DX), CX          \
 	VMOVDQU field_halfMask(DX), HALF_MASK      \
 	VPXOR   LOW_CARRY, LOW_CARRY, LOW_CARRY    \
 	VPXOR   HIGH_CARRY, HIGH_CARRY, HIGH_CARRY \
@@ -93,6 +94,7 @@
 
 // REDUCE_COLUMNS stores half limb i, from column i in LOW and column i + 10 in
 // HIGH. Both are below 2^56. HIGH is carried and multiplied by 2^260 mod p.
+// The upper half of that constant, in CX, is zero for edwards25519 and then skipped.
 #define REDUCE_COLUMNS(i) \
 	VPADDQ  HIGH_CARRY, HIGH, HIGH                       \
 	VPSRLQ  $26, HIGH, HIGH_CARRY                        \
@@ -100,6 +102,8 @@
 	MULTIPLY_ADD(field_halfWrap+0(DX), HIGH, LOW)        \
 	VPADDQ  LOW_CARRY, LOW, LOW                          \
 	VPSRLQ  $26, LOW, LOW_CARRY                          \
+	TESTQ   CX, CX                                       \
+	JEQ     3(PC)                                        \
 	MULTIPLY_ADD(field_halfWrap+32(DX), HIGH, LOW_CARRY) \
 	VPAND   HALF_MASK, LOW, LOW                          \
 	VMOVDQU LOW, HALF(i, DI)
