@@ -14,6 +14,12 @@ type BatchOperations interface {
 	DecodePoints(encoded []byte) ([]Point, error)
 	// AppendPoints appends the wire encoding of each point.
 	AppendPoints(dst []byte, points []Point) []byte
+	// AppendHintedPoints is AppendPoints that also returns hints: either none, or
+	// the HintSize bytes of the coordinate that each encoding omits.
+	AppendHintedPoints(dst []byte, points []Point) (extended, hints []byte)
+	// DecodeHintedPoints returns what DecodePoints returns, whatever hints holds.
+	// Correct hints make it several times faster.
+	DecodeHintedPoints(encoded, hints []byte) ([]Point, error)
 	// AppendPublicPoints appends the RFC 9591 encoding of each point.
 	AppendPublicPoints(dst []byte, points []Point) []byte
 	// MultiplyBaseEach returns scalars[i] times the generator.
@@ -53,6 +59,15 @@ func (sequentialGroup) AppendPoints(dst []byte, points []Point) []byte {
 		dst = point.Append(dst)
 	}
 	return dst
+}
+
+// AppendHintedPoints returns no hints, because curve25519-voi hides its coordinates.
+func (g sequentialGroup) AppendHintedPoints(dst []byte, points []Point) (extended, hints []byte) {
+	return g.AppendPoints(dst, points), nil
+}
+
+func (g sequentialGroup) DecodeHintedPoints(encoded, _ []byte) ([]Point, error) {
+	return g.DecodePoints(encoded)
 }
 
 func (sequentialGroup) AppendPublicPoints(dst []byte, points []Point) []byte {

@@ -17,6 +17,9 @@ import (
 // ScalarSize is the length in bytes of an encoded scalar in every group.
 const ScalarSize = 32
 
+// HintSize is the length in bytes of the decoding hint of one point.
+const HintSize = simd.HintSize
+
 // Errors wrapped by the decoding functions.
 var (
 	ErrInvalidScalar = errors.New("invalid scalar")

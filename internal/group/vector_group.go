@@ -119,8 +119,15 @@ func (g *vectorGroup) DecodePoint(encoded []byte) (Point, error) {
 }
 
 func (g *vectorGroup) DecodePoints(encoded []byte) ([]Point, error) {
+	return g.DecodeHintedPoints(encoded, nil)
+}
+
+func (g *vectorGroup) DecodeHintedPoints(encoded, hints []byte) ([]Point, error) {
 	size := g.GetPointSize()
 	points, values := g.allocatePoints(len(encoded) / size)
+	if g.curve.DecodeHintedPoints(values, encoded, hints) {
+		return points, nil
+	}
 	validCount := g.curve.DecodePoints(values, encoded)
 	if rest := encoded[validCount*size:]; len(rest) > 0 {
 		return points[:validCount], g.explainRefusal(rest[:min(size, len(rest))])
@@ -144,6 +151,10 @@ func (g *vectorGroup) DecodePublicPoint(encoded []byte) (Point, error) {
 
 func (g *vectorGroup) AppendPoints(dst []byte, points []Point) []byte {
 	return g.curve.AppendPoints(dst, g.getValues(points)...)
+}
+
+func (g *vectorGroup) AppendHintedPoints(dst []byte, points []Point) (extended, hints []byte) {
+	return g.curve.AppendHintedPoints(dst, g.getValues(points))
 }
 
 func (g *vectorGroup) AppendPublicPoints(dst []byte, points []Point) []byte {

@@ -3,6 +3,7 @@ package group
 import (
 	"bytes"
 	"fmt"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -49,6 +50,49 @@ func TestImplementationsProduceEqualWireEncodings(t *testing.T) {
 			t.Fatalf("the vector implementation returned %x, the library %x", actual, expected)
 		}
 	})
+}
+
+func TestHintsNeverChangeTheDecodedPoints(t *testing.T) {
+	compareWithLibrary(t, func(t *rapid.T, vector *vectorGroup, library Group) {
+		points := vector.MultiplyBaseEach(NewTranscript(library, "points").ComputeWeights(1 + drawBatchSize(t)))
+		encoded, hints := vector.AppendHintedPoints(nil, points)
+		if _, values := vector.allocatePoints(len(points)); !vector.curve.DecodeHintedPoints(values, encoded, hints) {
+			t.Fatal("correct hints were refused")
+		}
+		position := rapid.IntRange(0, len(points)-1).Draw(t, "position")
+		points[position], _ = drawPoint(t, vector) // Often of small order.
+		encoded, hints = vector.AppendHintedPoints(nil, points)
+		points[position].Negate(points[position])
+		_, negatedHints := vector.AppendHintedPoints(nil, points)
+		flipBit := func(data []byte, size int) []byte {
+			flipped, bit := slices.Clone(data), rapid.IntRange(0, 8*size-1).Draw(t, "bit")
+			flipped[position*size+bit/8] ^= 1 << (bit % 8)
+			return flipped
+		}
+		// On Ed25519, 2p - x fits a hint, satisfies the curve equation and has the parity of x.
+		unreducedHints := slices.Clone(negatedHints)
+		if hint := unreducedHints[position*HintSize:][:HintSize]; library.GetID() == Ed25519 {
+			slices.Reverse(hint)
+			value := new(big.Int).SetBytes(hint)
+			slices.Reverse(value.SetBit(value, 255, 1).Sub(value, big.NewInt(19)).FillBytes(hint))
+		}
+		for _, input := range [][]byte{encoded, flipBit(encoded, library.GetPointSize()), append(slices.Clone(encoded), 2)} {
+			expected, expectedErr := library.DecodePoints(input)
+			expectedEncoding := encodeWithDoubles(library, expected)
+			for number, hints := range [][]byte{hints, negatedHints, unreducedHints, flipBit(hints, HintSize), hints[1:], make([]byte, len(hints))} {
+				actual, err := vector.DecodeHintedPoints(input, hints)
+				if fmt.Sprint(err) != fmt.Sprint(expectedErr) || !bytes.Equal(encodeWithDoubles(vector, actual), expectedEncoding) {
+					t.Fatalf("with hints %d, decoding returned %d points and %v, the library %d and %v", number, len(actual), err, len(expected), expectedErr)
+				}
+			}
+		}
+	})
+}
+
+// encodeWithDoubles also encodes sums, which depend on all projective coordinates.
+func encodeWithDoubles(g Group, points []Point) []byte {
+	encoded := g.AppendPoints(nil, points)
+	return g.AppendPoints(encoded, g.CombineRows([]uint64{2}, [][]Point{points}))
 }
 
 // listBoundaryEncodings returns points of small order, and coordinates near zero and near the field prime.

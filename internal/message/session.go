@@ -57,6 +57,7 @@ type DealResponse struct {
 func (m *DealResponse) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	m.Dealing.Transcode(c)
+	m.Dealing.Hints.Transcode(c)
 }
 
 // FullProposal (from a coordinator) asks a member to check every dealing and endorse their sum.
@@ -82,6 +83,7 @@ type JointProposal struct {
 func (m *JointProposal) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	m.Transcript.Transcode(c)
+	m.Transcript.Hints.Transcode(c)
 	m.Check.Transcode(c)
 }
 

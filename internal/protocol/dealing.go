@@ -48,12 +48,23 @@ func (s *Session) VerifyHeader(header *Header) error {
 	return nil
 }
 
+// DecodingHints hold the coordinates that the encodings of commitments omit. They only make
+// decoding faster, so they are optional, unsigned and never stored (journal/point-encoding.md).
+type DecodingHints []byte
+
+// Transcode implements wire.Value.
+func (h *DecodingHints) Transcode(c *wire.Codec) {
+	c.Bytes((*[]byte)(h), MaxCommitteeSize*group.HintSize)
+}
+
 // Dealing is one dealer's Feldman sharing.
 type Dealing struct {
 	Header Header
 	// Body concatenates the other t-1 commitments, a proof of possession of the constant term, and n encrypted shares.
 	// It stays opaque until ParseDealing, so that a malformed body can serve as evidence.
 	Body []byte
+	// Hints are not part of the encoding. A message may carry them beside it.
+	Hints DecodingHints
 }
 
 // Transcode implements wire.Value.
@@ -92,7 +103,7 @@ func (s *Session) ParseDealing(dealing *Dealing) (*ParsedDealing, error) {
 			len(dealing.Body), len(dealing.Header.Constant), size, pointSize)
 	}
 	encoded := append(append(make([]byte, 0, pointSize+commitmentsEnd), dealing.Header.Constant...), dealing.Body[:commitmentsEnd]...)
-	commitments, err := vss.DecodeCommitments(s.Group, encoded, int(s.Threshold))
+	commitments, err := vss.DecodeHintedCommitments(s.Group, encoded, dealing.Hints, int(s.Threshold))
 	if err != nil {
 		return nil, err
 	}
@@ -178,7 +189,7 @@ func (k *Keyring) NewDealer(session *Session, previousShare group.Scalar) (*Deal
 func (d *Dealer) CreateDealing() *Dealing {
 	s := d.Session
 	pointSize := s.Group.GetPointSize()
-	encoded := s.Group.AppendPoints(make([]byte, 0, (len(d.polynomial)+1)*pointSize+(len(d.pads)+1)*group.ScalarSize), d.polynomial.Commit(s.Group))
+	encoded, hints := s.Group.AppendHintedPoints(make([]byte, 0, (len(d.polynomial)+1)*pointSize+(len(d.pads)+1)*group.ScalarSize), d.polynomial.Commit(s.Group))
 	constant := encoded[:pointSize:pointSize]
 	body := append(encoded[pointSize:], vss.ProvePossession(s.Group, s.ComputePossessionLabel(d.Index), d.polynomial[0], constant)...)
 	for position, share := range d.polynomial.ListShares(s.Group, len(d.pads)) {
@@ -186,5 +197,5 @@ func (d *Dealer) CreateDealing() *Dealing {
 	}
 	header := Header{Dealer: d.Index, Constant: constant, BodyDigest: ComputeBodyDigest(body)}
 	header.Signature = d.keyring.signingKey.Sign(s.ComputeHeaderDigest(&header))
-	return &Dealing{Header: header, Body: body}
+	return &Dealing{Header: header, Body: body, Hints: hints}
 }

@@ -137,7 +137,7 @@ func (r *Receiver) checkShare(transcript *Transcript, share group.Scalar) error 
 	if isEvaluated {
 		count = 1
 	}
-	commitments, err := vss.DecodeCommitments(s.Group, transcript.Commitments[:count*s.Group.GetPointSize()], count)
+	commitments, err := vss.DecodeHintedCommitments(s.Group, transcript.Commitments[:count*s.Group.GetPointSize()], transcript.Hints, count)
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,8 @@ type Transcript struct {
 	Commitments []byte
 	// Ciphertexts concatenates the n joint encrypted shares.
 	Ciphertexts []byte
+	// Hints are not part of the encoding. A message may carry them beside it.
+	Hints DecodingHints
 }
 
 // Transcode implements wire.Value.
@@ -136,7 +138,7 @@ func (s *Session) CombineDealings(dealings []*ParsedDealing) Transcript {
 		transcript.Headers[position] = dealing.Header
 	}
 	weights := s.computeWeights(transcript.GetQualified())
-	transcript.Commitments = s.Group.AppendPoints(nil, weights.combineCommitments(s, dealings))
+	transcript.Commitments, transcript.Hints = s.Group.AppendHintedPoints(nil, weights.combineCommitments(s, dealings))
 	for member := range s.GetAllIndices().All() {
 		transcript.Ciphertexts = weights.combineCiphertexts(s, dealings, member).Append(transcript.Ciphertexts)
 	}

@@ -59,11 +59,16 @@ type Commitments []group.Point
 
 // DecodeCommitments parses exactly count concatenated wire points.
 func DecodeCommitments(g group.Group, encoded []byte, count int) (Commitments, error) {
+	return DecodeHintedCommitments(g, encoded, nil, count)
+}
+
+// DecodeHintedCommitments is DecodeCommitments with the untrusted hints of group.BatchOperations.
+func DecodeHintedCommitments(g group.Group, encoded, hints []byte, count int) (Commitments, error) {
 	size := g.GetPointSize()
 	if len(encoded)%size != 0 || len(encoded)/size != count {
 		return nil, fmt.Errorf("commitments are %d bytes, expected %d points of %d bytes", len(encoded), count, size)
 	}
-	commitments, err := g.DecodePoints(encoded)
+	commitments, err := g.DecodeHintedPoints(encoded, hints)
 	if err != nil {
 		return nil, fmt.Errorf("commitment %d: %w", len(commitments), err)
 	}

@@ -51,6 +51,8 @@ type formulas interface {
 	// decompressBlock completes at most blockSize vectors whose X holds the
 	// transmitted coordinate, and returns the lanes that are curve points.
 	decompressBlock(t *temporaries, block []vector, roots []element, parities [blockSize]laneMask, isUniform bool) [blockSize]laneMask
+	// completeAffineVector sets the coordinates other than X and Y, and returns the lanes that are curve points.
+	completeAffineVector(t *temporaries, p *vector) laneMask
 	// appendEncoding appends the encoding of reduced affine coordinates, which are zero if Z was.
 	appendEncoding(dst []byte, x, y limbs) []byte
 }
@@ -65,6 +67,8 @@ type Curve struct {
 	addendCount     int // The number of coordinates of an addend.
 	encodingSize    int
 	cofactorBits    int
+	// An encoding holds one affine coordinate, and only the parity of the other.
+	encodedCoordinate, omittedCoordinate int
 }
 
 var oneElement = newConstant("1")

@@ -15,6 +15,7 @@ var (
 var Edwards25519 = &Curve{
 	formulas: edwardsFormulas{}, field: edwardsField, inverseExponent: exponent{250, "01011", (*edwardsfield.Element).Invert},
 	identity: Point{coordinateY: {1}, coordinateZ: {1}}, coordinateCount: 4, addendCount: 3, encodingSize: 32, cofactorBits: 3,
+	encodedCoordinate: coordinateY, omittedCoordinate: coordinateX,
 }
 
 // edwardsFormulas follow RFC 8032, sections 5.1.3 and 5.1.4, and its names A to H.
@@ -146,6 +147,20 @@ func (edwardsFormulas) decompressBlock(t *temporaries, block []vector, roots []e
 		multiplyElements(f, &p[coordinateT], x, &p[coordinateY])
 	}
 	return valid
+}
+
+func (edwardsFormulas) completeAffineVector(t *temporaries, p *vector) laneMask {
+	f, left, right := edwardsField, &t[0], &t[1]
+	p[coordinateZ] = *oneElement
+	multiplyElements(f, &p[coordinateT], &p[coordinateX], &p[coordinateY])
+	squareElement(f, left, &p[coordinateY])
+	squareElement(f, &t[2], &p[coordinateX])
+	squareElement(f, right, &p[coordinateT])
+	subtractElements(f, left, left, &t[2])
+	multiplyElements(f, right, right, edwardsD)
+	subtractElements(f, left, left, oneElement)
+	subtractElements(f, left, left, right)
+	return f.findZeroLanes(left)
 }
 
 func (edwardsFormulas) appendEncoding(dst []byte, x, y limbs) []byte {

@@ -38,15 +38,22 @@ func (c *Curve) DecodePoints(points []*Point, encoded []byte) (validCount int) {
 
 // AppendPoints appends the encoding of each point.
 func (c *Curve) AppendPoints(dst []byte, points ...*Point) []byte {
-	return c.appendMultiples(dst, points, 0)
+	return c.appendMultiples(dst, points, 0, nil)
 }
 
 // AppendCofactorMultiples appends the encoding of the cofactor times each point.
 func (c *Curve) AppendCofactorMultiples(dst []byte, points ...*Point) []byte {
-	return c.appendMultiples(dst, points, c.cofactorBits)
+	return c.appendMultiples(dst, points, c.cofactorBits, nil)
 }
 
-func (c *Curve) appendMultiples(dst []byte, points []*Point, doublingCount int) []byte {
+// AppendHintedPoints is AppendPoints that also returns the hints for DecodeHintedPoints.
+func (c *Curve) AppendHintedPoints(dst []byte, points []*Point) (extended, hints []byte) {
+	hints = make([]byte, len(points)*HintSize)
+	return c.appendMultiples(dst, points, 0, hints), hints
+}
+
+// appendMultiples also fills hints, unless that is nil.
+func (c *Curve) appendMultiples(dst []byte, points []*Point, doublingCount int, hints []byte) []byte {
 	w := acquireWorkspace(countVectors(len(points)))
 	defer workspacePool.Put(w)
 	for position := range w.vectors {
@@ -57,7 +64,11 @@ func (c *Curve) appendMultiples(dst []byte, points []*Point, doublingCount int) 
 	dst = slices.Grow(dst, len(points)*c.encodingSize)
 	for i := range points {
 		v, lane := &w.vectors[i/laneCount], i%laneCount
-		dst = c.appendEncoding(dst, c.field.reduceLane(&v[coordinateX], lane), c.field.reduceLane(&v[coordinateY], lane))
+		affine := [...]limbs{c.field.reduceLane(&v[coordinateX], lane), c.field.reduceLane(&v[coordinateY], lane)}
+		dst = c.appendEncoding(dst, affine[coordinateX], affine[coordinateY])
+		if hints != nil {
+			*(*[HintSize]byte)(hints[i*HintSize:]) = encodeLimbs(affine[c.omittedCoordinate])
+		}
 	}
 	return dst
 }

@@ -16,6 +16,7 @@ var (
 var Secp256k1 = &Curve{
 	formulas: secpFormulas{}, field: secpField, inverseExponent: exponent{223, "0" + "1111111111111111111111" + "0000101101", nil},
 	identity: Point{coordinateY: {1}}, coordinateCount: 3, addendCount: 2, encodingSize: 33,
+	encodedCoordinate: coordinateX, omittedCoordinate: coordinateY,
 }
 
 // secpFormulas are those of Renes, Costello and Batina (ePrint 2015/1060) for a = 0. An addend is (x, y).
@@ -107,25 +108,32 @@ func (secpFormulas) parseEncoding(encoded []byte) (limbs, uint8, bool) {
 	return decodeLimbs(&x), encoded[0] & 1, encoded[0]&^1 == 2
 }
 
-func (secpFormulas) decompressBlock(t *temporaries, block []vector, roots []element, parities [blockSize]laneMask, isUniform bool) (valid [blockSize]laneMask) {
+func (s secpFormulas) decompressBlock(t *temporaries, block []vector, roots []element, parities [blockSize]laneMask, isUniform bool) (valid [blockSize]laneMask) {
 	f := secpField
 	for i := range block {
-		x, square := &block[i][coordinateX], &block[i][coordinateZ]
+		x, square := &block[i][coordinateX], &roots[i]
 		squareElement(f, square, x)
 		multiplyElements(f, square, square, x)
 		addElements(f, square, square, secpB)
-		roots[i] = *square
 	}
 	f.raiseElements(t, roots, secpRootExponent, isUniform)
 	for i := range block {
-		y, difference := &roots[i], &t[0]
-		squareElement(f, difference, y)
-		subtractElements(f, difference, difference, &block[i][coordinateZ])
-		valid[i] = f.findZeroLanes(difference)
-		f.negateLanes(y, difference, f.findOddLanes(y)^parities[i])
-		block[i][coordinateY], block[i][coordinateZ] = *y, *oneElement
+		f.negateLanes(&roots[i], &t[0], f.findOddLanes(&roots[i])^parities[i])
+		block[i][coordinateY] = roots[i]
+		valid[i] = s.completeAffineVector(t, &block[i])
 	}
 	return valid
+}
+
+func (secpFormulas) completeAffineVector(t *temporaries, p *vector) laneMask {
+	f, left, right := secpField, &t[0], &t[1]
+	p[coordinateZ] = *oneElement
+	squareElement(f, right, &p[coordinateX])
+	squareElement(f, left, &p[coordinateY])
+	multiplyElements(f, right, right, &p[coordinateX])
+	subtractElements(f, left, left, secpB)
+	subtractElements(f, left, left, right)
+	return f.findZeroLanes(left)
 }
 
 func (secpFormulas) appendEncoding(dst []byte, x, y limbs) []byte {
