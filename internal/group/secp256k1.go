@@ -83,6 +83,9 @@ func getSecpTerms(scalars []Scalar, points []Point) ([]*secp256k1.Scalar, []*sec
 }
 
 func (secpGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
+	if len(points) >= minBucketPointCount {
+		return sumSecpBuckets(scalars, points)
+	}
 	sum := new(secpPoint)
 	sum.value.MultiScalarMultVartime(getSecpTerms(scalars, points))
 	return sum
