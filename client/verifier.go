@@ -12,6 +12,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
@@ -94,7 +95,7 @@ func (v *keyVerifier) verifyRecord(certificate *keyforgev1.KeyCertificate) (*pro
 	if err != nil {
 		return nil, nil, err
 	}
-	encoded := Hex(session.Group.AppendPublicPoints(nil, commitments))
+	encoded := Hex(group.AppendPublicPoints(nil, commitments))
 	key := &Key{
 		VaultID:     certificate.GetVaultId(),
 		Curve:       descriptor.Curve.String(),

@@ -273,7 +273,7 @@ func renderKey(view *ledger.View, vault *ledger.Vault, key *ledger.Key) (*keyfor
 	for dealer := range key.Record.GetQualified().All() {
 		rendered.Qualified = append(rendered.Qualified, uint32(dealer))
 	}
-	encoded := session.Group.AppendPublicPoints(nil, commitments)
+	encoded := group.AppendPublicPoints(nil, commitments)
 	for point := range slices.Chunk(encoded, len(encoded)/len(commitments)) {
 		rendered.Commitments = append(rendered.Commitments, hex.EncodeToString(point))
 	}

@@ -12,12 +12,26 @@ type additionChain []additionStep
 // additionStep adds register source to register target, which may be the same.
 type additionStep struct{ target, source int }
 
-func (c additionChain) listSteps(yield func(target, source int) bool) {
-	for _, step := range c {
-		if !yield(step.target, step.source) {
-			return
+// CombineRows returns, for each column, the sum of weights[i] * rows[i][column].
+// There must be one weight per row, and at least one row. The running time depends on weights.
+func CombineRows(g Group, weights []uint64, rows [][]Point) []Point {
+	chain := buildAdditionChain(weights)
+	registers := make([]Point, len(rows)+1)
+	for i := range rows {
+		registers[i] = g.NewPoint()
+	}
+	sums := make([]Point, len(rows[0]))
+	for column := range sums {
+		for i, row := range rows {
+			registers[i].Set(row[column])
+		}
+		sums[column] = g.NewPoint()
+		registers[len(rows)] = sums[column]
+		for _, step := range chain {
+			registers[step.target].Add(registers[step.target], registers[step.source])
 		}
 	}
+	return sums
 }
 
 // buildAdditionChain uses the method of Bos and Coster: for the two largest

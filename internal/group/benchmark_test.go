@@ -30,23 +30,21 @@ func BenchmarkOperations(b *testing.B) {
 		s := NewTranscript(g, "benchmark").ComputeScalar()
 		p, result := g.NewPoint().MultiplyBase(s), g.NewPoint()
 		wire, public := p.Append(nil), p.AppendPublic(nil)
-		table, shortTable := g.NewTable(p), g.NewShortTable(p, 48)
-		scalars, weights, indices := make([]Scalar, 31), make([]uint64, 31), make([]int, 31)
+		table, shortTable := g.NewTable(p), NewShortTable(g, p, 48)
+		scalars, weights := make([]Scalar, 31), make([]uint64, 31)
 		for i := range scalars {
 			scalars[i] = NewTranscript(g, "benchmark").Append([]byte{byte(i)}).ComputeScalar()
-			weights[i], indices[i] = binary.LittleEndian.Uint64(scalars[i].Append(nil))>>16, i+1
+			weights[i] = binary.LittleEndian.Uint64(scalars[i].Append(nil)) >> 16
 		}
-		points, shortScalars := g.MultiplyBaseEach(scalars), NewTranscript(g, "benchmark").ComputeWeights(31)
+		points, shortScalars := MultiplyBaseEach(g, scalars), NewTranscript(g, "benchmark").ComputeWeights(31)
 		manyScalars := NewTranscript(g, "benchmark").ComputeWeights(1200)
 		for _, weight := range manyScalars {
 			weight.Multiply(weight, s)
 		}
-		manyPoints := g.MultiplyBaseEach(manyScalars)
-		commitments, rows := g.AppendPoints(nil, points[:21]), slices.Repeat([][]Point{points[:21]}, 31)
-		runBenchmarkCases(b, getImplementationName(g)+"/", []benchmarkCase{
-			{"MultiplyBaseEach21", func() { g.MultiplyBaseEach(scalars[:21]) }},
-			{"MultiplyEach31", func() { g.MultiplyEach(scalars, points) }},
-			{"MultiplyOuter11x10", func() { g.MultiplyOuter(scalars[:11], points[:10]) }},
+		manyPoints := MultiplyBaseEach(g, manyScalars)
+		rows := slices.Repeat([][]Point{points[:21]}, 31)
+		runBenchmarkCases(b, g.GetID().String()+"/", []benchmarkCase{
+			{"MultiplyOuter11x10", func() { MultiplyOuter(g, scalars[:11], points[:10]) }},
 			{"MultiplyMany62", func() { g.MultiplyMany(manyScalars[:62], manyPoints[:62]) }},
 			{"MultiplyMany100", func() { g.MultiplyMany(manyScalars[:100], manyPoints[:100]) }},
 			{"MultiplyMany189", func() { g.MultiplyMany(manyScalars[:189], manyPoints[:189]) }},
@@ -54,11 +52,7 @@ func BenchmarkOperations(b *testing.B) {
 			{"MultiplyMany2", func() { g.MultiplyMany(scalars[:2], points[:2]) }},
 			{"MultiplyMany31", func() { g.MultiplyMany(scalars, points) }},
 			{"MultiplyMany31Short", func() { g.MultiplyMany(shortScalars, points) }},
-			{"AppendPoints21", func() { g.AppendPoints(nil, points[:21]) }},
-			{"DecodePoints21", func() { _, _ = g.DecodePoints(commitments) }},
-			{"CombineRows31x21", func() { g.CombineRows(weights, rows) }},
-			{"EvaluateEach1", func() { g.EvaluateEach(rows[:1], []int{18}) }},
-			{"EvaluateEach31", func() { g.EvaluateEach(rows, indices) }},
+			{"CombineRows31x21", func() { CombineRows(g, weights, rows) }},
 			{"Add", func() { result.Add(result, p) }},
 			{"MultiplyBase", func() { result.MultiplyBase(s) }},
 			{"Multiply", func() { result.Multiply(s, p) }},

@@ -128,8 +128,6 @@ func (t edwardsTable) Multiply(s Scalar) Point {
 	return product
 }
 
-func (t edwardsTable) MultiplyEach(scalars []Scalar) []Point { return multiplySequentially(t, scalars) }
-
 func getEdwardsScalar(s Scalar) *edwards25519.Scalar { return &s.(*edwardsScalar).value }
 func getEdwardsPoint(p Point) *curve.EdwardsPoint    { return &p.(*edwardsPoint).value }
 

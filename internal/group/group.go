@@ -10,15 +10,10 @@ package group
 import (
 	"errors"
 	"fmt"
-
-	"github.com/fuller-keyforge/keyforge/internal/group/simd"
 )
 
 // ScalarSize is the length in bytes of an encoded scalar in every group.
 const ScalarSize = 32
-
-// HintSize is the length in bytes of the decoding hint of one point.
-const HintSize = simd.HintSize
 
 // Errors wrapped by the decoding functions.
 var (
@@ -30,12 +25,6 @@ var (
 
 // Group is a prime-order group with a fixed generator.
 type Group interface {
-	BasicOperations
-	BatchOperations
-}
-
-// BasicOperations are the operations of a Group that have a single result.
-type BasicOperations interface {
 	// GetID returns the identifier of the group.
 	GetID() ID
 	// GetPointSize returns the length in bytes of both point encodings.
@@ -69,8 +58,6 @@ type BasicOperations interface {
 type Table interface {
 	// Multiply returns s times the point.
 	Multiply(s Scalar) Point
-	// MultiplyEach returns each scalar times the point.
-	MultiplyEach(scalars []Scalar) []Point
 }
 
 // Progression is an arithmetic progression of points, for discrete logarithm
@@ -122,8 +109,8 @@ type Point interface {
 
 // The supported groups.
 var (
-	Ed25519Group   = selectImplementation(edwardsGroup{}, simd.Edwards25519, 8)
-	Secp256k1Group = selectImplementation(secpGroup{}, simd.Secp256k1, 1)
+	Ed25519Group   Group = edwardsGroup{}
+	Secp256k1Group Group = secpGroup{}
 )
 
 // ID identifies a group in signed and stored data.

@@ -16,27 +16,11 @@ import (
 	"pgregory.net/rapid"
 )
 
-// allGroups holds each implementation that the CPU can run.
-var allGroups = slices.Compact([]Group{sequentialGroup{edwardsGroup{}}, Ed25519Group, sequentialGroup{secpGroup{}}, Secp256k1Group})
-
-func getImplementationName(g Group) string {
-	if _, isVector := g.(*vectorGroup); isVector {
-		return g.GetID().String() + "-vector"
-	}
-	return g.GetID().String() + "-library"
-}
-
-// newTorsionPoint subtracts two points, because DecodePoint refuses one of small order.
-func newTorsionPoint(g Group, torsion *curve.EdwardsPoint) Point {
-	generator := &edwardsPoint{*curve.ED25519_BASEPOINT_POINT}
-	plain, _ := g.DecodePoint(generator.Append(nil))
-	mixed, _ := g.DecodePoint(generator.Add(generator, &edwardsPoint{*torsion}).Append(nil))
-	return mixed.Subtract(mixed, plain)
-}
+var allGroups = []Group{Ed25519Group, Secp256k1Group}
 
 func checkPerGroup(t *testing.T, property func(t *rapid.T, g Group)) {
 	for _, g := range allGroups {
-		t.Run(getImplementationName(g), rapid.MakeCheck(func(t *rapid.T) { property(t, g) }))
+		t.Run(g.GetID().String(), rapid.MakeCheck(func(t *rapid.T) { property(t, g) }))
 	}
 }
 
@@ -80,7 +64,7 @@ func drawPoint(t *rapid.T, g Group) (Point, Scalar) {
 	logarithm := drawScalar(t, g)
 	point := g.NewPoint().MultiplyBase(logarithm)
 	if g.GetID() == Ed25519 {
-		point.Add(point, newTorsionPoint(g, rapid.SampledFrom(curve.EIGHT_TORSION[:]).Draw(t, "torsion")))
+		point.Add(point, &edwardsPoint{*rapid.SampledFrom(curve.EIGHT_TORSION[:]).Draw(t, "torsion")})
 	}
 	return point, logarithm
 }
@@ -137,7 +121,7 @@ func TestPointArithmeticMatchesIndependentLibraries(t *testing.T) {
 
 func TestMultiplyManyMatchesScalarArithmetic(t *testing.T) {
 	checkPerGroup(t, func(t *rapid.T, g Group) {
-		// Package simd changes algorithm at 128 points, and curve25519-voi at 190.
+		// curve25519-voi changes algorithm at 190 points.
 		count := rapid.SampledFrom([]int{0, 1, 2, 3, 31, 200}).Draw(t, "count")
 		scalars, points, sum := make([]Scalar, count), make([]Point, count), g.NewScalar()
 		for i := range count {
@@ -153,15 +137,13 @@ func TestMultiplyManyMatchesScalarArithmetic(t *testing.T) {
 
 func TestSecretProductsHaveNoTorsion(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		g := rapid.SampledFrom([]Group{sequentialGroup{edwardsGroup{}}, Ed25519Group}).Draw(t, "group")
+		g := Ed25519Group
 		p, _ := drawPoint(t, g)
 		s := drawScalar(t, g)
 		short := g.NewPoint()
-		if !p.IsIdentity() {
-			g.NewShortTable(p, 8).AddMultiples([]Point{short}, []uint64{uint64(rapid.Byte().Draw(t, "value"))}, 8)
-		}
+		NewShortTable(g, p, 8).AddMultiples([]Point{short}, []uint64{uint64(rapid.Byte().Draw(t, "value"))}, 8)
 		for i, product := range []Point{g.NewPoint().Multiply(s, p), g.NewTable(p).Multiply(s), short,
-			g.MultiplyOuter([]Scalar{s}, []Point{p})[0][0], g.SumSecretProducts([]Scalar{s}, []Point{p})} {
+			MultiplyOuter(g, []Scalar{s}, []Point{p})[0][0], g.SumSecretProducts([]Scalar{s}, []Point{p})} {
 			var decoded curve.EdwardsPoint
 			if err := decoded.UnmarshalBinary(product.Append(nil)); err != nil || !decoded.IsTorsionFree() {
 				t.Fatalf("product %d has a torsion component", i)

@@ -108,8 +108,6 @@ func (secpGroup) NewTable(p Point) Table {
 
 func (t *secpTable) Multiply(s Scalar) Point { return new(secpPoint).Multiply(s, &t.point) }
 
-func (t *secpTable) MultiplyEach(scalars []Scalar) []Point { return multiplySequentially(t, scalars) }
-
 func getSecpScalar(s Scalar) *secp256k1.Scalar { return &s.(*secpScalar).value }
 func getSecpPoint(p Point) *secp256k1.Point    { return &p.(*secpPoint).value }
 

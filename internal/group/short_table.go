@@ -8,20 +8,15 @@ const shortWindowBits = 3
 
 // ShortTable multiplies one fixed point by short secret integers in constant
 // time. It is safe for concurrent use.
-type ShortTable interface {
-	// AddMultiples adds values[i] times the point to sums[i], which must be distinct.
-	// Each value must be below 2^bitCount. The running time does not depend on values.
-	AddMultiples(sums []Point, values []uint64, bitCount int)
-}
-
-type sequentialShortTable struct {
+type ShortTable struct {
 	group Group
 	// windows[w][d] is d * 2^(w*shortWindowBits) times the point.
 	windows [][1 << shortWindowBits]Point
 }
 
-func (g sequentialGroup) NewShortTable(p Point, maxBits int) ShortTable {
-	table := &sequentialShortTable{group: g, windows: make([][1 << shortWindowBits]Point, countWindows(maxBits))}
+// NewShortTable prepares p for multipliers below 2^maxBits.
+func NewShortTable(g Group, p Point, maxBits int) *ShortTable {
+	table := &ShortTable{group: g, windows: make([][1 << shortWindowBits]Point, countWindows(maxBits))}
 	// Multiply removes a torsion component, through which the encoding of a
 	// product would reveal the low bits of the multiplier.
 	base := g.NewPoint().Multiply(g.NewScalar().SetUint64(1), p)
@@ -36,13 +31,15 @@ func (g sequentialGroup) NewShortTable(p Point, maxBits int) ShortTable {
 	return table
 }
 
-func (t *sequentialShortTable) AddMultiples(sums []Point, values []uint64, bitCount int) {
+// AddMultiples adds values[i] times the point to sums[i]. Each value must be
+// below 2^bitCount. The running time does not depend on values.
+func (t *ShortTable) AddMultiples(sums []Point, values []uint64, bitCount int) {
 	for i, value := range values {
 		t.addMultiple(sums[i], value, bitCount)
 	}
 }
 
-func (t *sequentialShortTable) addMultiple(sum Point, value uint64, bitCount int) {
+func (t *ShortTable) addMultiple(sum Point, value uint64, bitCount int) {
 	selected := t.group.NewPoint()
 	for _, window := range t.windows[:countWindows(bitCount)] {
 		digit := uint8(value & (1<<shortWindowBits - 1))

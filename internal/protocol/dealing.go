@@ -189,7 +189,7 @@ func (k *Keyring) NewDealer(session *Session, previousShare group.Scalar) (*Deal
 func (d *Dealer) CreateDealing() *Dealing {
 	s := d.Session
 	pointSize := s.Group.GetPointSize()
-	encoded, hints := s.Group.AppendHintedPoints(make([]byte, 0, (len(d.polynomial)+1)*pointSize+(len(d.pads)+1)*group.ScalarSize), d.polynomial.Commit(s.Group))
+	encoded, hints := group.AppendHintedPoints(make([]byte, 0, (len(d.polynomial)+1)*pointSize+(len(d.pads)+1)*group.ScalarSize), d.polynomial.Commit(s.Group))
 	constant := encoded[:pointSize:pointSize]
 	body := append(encoded[pointSize:], vss.ProvePossession(s.Group, s.ComputePossessionLabel(d.Index), d.polynomial[0], constant)...)
 	for position, share := range d.polynomial.ListShares(s.Group, len(d.pads)) {

@@ -65,12 +65,12 @@ func (s *Session) NewCombinationChecks(dealings []*ParsedDealing, encodedWeights
 	for member := range s.GetAllIndices().All() {
 		ciphertexts[member-1] = weights.combineCiphertexts(s, dealings, member)
 	}
-	padCommitments := s.Group.MultiplyBaseEach(ciphertexts)
-	combined := vss.Commitments(s.Group.CombineRows(decodeCheckIntegers(encodedWeights), listCommitments(dealings)))
+	padCommitments := group.MultiplyBaseEach(s.Group, ciphertexts)
+	combined := vss.Commitments(group.CombineRows(s.Group, decodeCheckIntegers(encodedWeights), listCommitments(dealings)))
 	for position, publicShare := range combined.EvaluateEach(s.Group, s.GetAllIndices().ListIndices()) {
 		padCommitments[position].Subtract(padCommitments[position], publicShare)
 	}
-	encoded := s.Group.AppendPoints(nil, padCommitments)
+	encoded := group.AppendPoints(nil, padCommitments)
 	checks := make([]CombinationCheck, len(s.Members))
 	for position := range checks {
 		checks[position] = CombinationCheck{Weights: encodedWeights, PadCommitment: getElement(encoded, position, s.Group.GetPointSize())}

@@ -124,7 +124,7 @@ func (s *Session) decodeEncryptionKeys(members IndexSet) ([]group.Point, error) 
 		}
 		encoded = append(encoded, key...)
 	}
-	keys, err := s.Group.DecodePoints(encoded)
+	keys, err := group.DecodePoints(s.Group, encoded)
 	if err != nil {
 		return nil, fmt.Errorf("encryption key of member %d: %w", members.ListIndices()[len(keys)], err)
 	}
@@ -137,7 +137,7 @@ func (s *Session) computePadCommitments(dealing *ParsedDealing, members IndexSet
 	for member := range members.All() {
 		ciphertexts = append(ciphertexts, dealing.Ciphertexts[member-1])
 	}
-	commitments := s.Group.MultiplyBaseEach(ciphertexts)
+	commitments := group.MultiplyBaseEach(s.Group, ciphertexts)
 	for position, publicShare := range dealing.Commitments.EvaluateEach(s.Group, members.ListIndices()) {
 		commitments[position].Subtract(commitments[position], publicShare)
 	}
@@ -150,7 +150,7 @@ func (s *Session) NewReceipt(dealing *ParsedDealing, recipients IndexSet) Receip
 }
 
 func (s *Session) tagPadCommitments(dealer Index, recipients IndexSet, commitments []group.Point) Receipt {
-	receipt, padCommitments := Receipt{Dealer: dealer, Recipients: recipients}, s.Group.AppendPublicPoints(nil, commitments)
+	receipt, padCommitments := Receipt{Dealer: dealer, Recipients: recipients}, group.AppendPublicPoints(nil, commitments)
 	for recipient := range recipients.All() {
 		padCommitment := getElement(padCommitments, recipients.CountBelow(recipient), s.Group.GetPointSize())
 		receipt.PadTags = append(receipt.PadTags, s.computePadTag(receipt.Dealer, recipient, padCommitment)...)
@@ -175,7 +175,7 @@ func (d *Dealer) CreateJustification(dealing *Dealing, recipients IndexSet, rand
 		share := d.polynomial.Evaluate(s.Group, int(recipient))
 		shares, pads = append(shares, share), append(pads, s.Group.NewScalar().Subtract(parsed.Ciphertexts[recipient-1], share))
 	}
-	justification := &Justification{Receipt: s.tagPadCommitments(dealing.Header.Dealer, recipients, s.Group.MultiplyBaseEach(pads))}
+	justification := &Justification{Receipt: s.tagPadCommitments(dealing.Header.Dealer, recipients, group.MultiplyBaseEach(s.Group, pads))}
 	statement, err := s.NewEncryptionStatement(parsed, &justification.Receipt)
 	if err != nil {
 		return nil, err

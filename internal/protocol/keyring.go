@@ -84,17 +84,17 @@ func (k *Keyring) newParticipant(session *Session, committee []Member) (particip
 
 // derivePads returns the pads that the participant shares with each operator of peers, at position index-1.
 func (p *participant) derivePads(peers []Member, isDealer bool) ([]group.Scalar, error) {
-	pairKeys, err := p.keyring.pairKeys.listPairKeys(p.keyring.scalars[purposeExchange], peers)
-	if err != nil {
-		return nil, err
-	}
 	pads := make([]group.Scalar, len(peers))
 	for position := range peers {
+		pairKey, err := p.keyring.pairKeys.getPairKey(p.keyring.scalars[purposeExchange], &peers[position])
+		if err != nil {
+			return nil, err
+		}
 		dealer, member := Index(position+1), p.Index
 		if isDealer {
 			dealer, member = member, dealer
 		}
-		pads[position] = p.Session.derivePad(&pairKeys[position], dealer, member)
+		pads[position] = p.Session.derivePad(&pairKey, dealer, member)
 	}
 	return pads, nil
 }

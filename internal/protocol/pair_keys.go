@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
@@ -18,57 +17,35 @@ type pairKeyCache struct {
 	keys  map[[32]byte]Secret
 }
 
-func hashPairKey(publicEncoding []byte) Secret {
-	return Secret(ComputeDigest("pair-key", publicEncoding))
-}
-
 func derivePairKey(sharedSecret group.Point) Secret {
-	return hashPairKey(sharedSecret.AppendPublic(nil))
+	return Secret(ComputeDigest("pair-key", sharedSecret.AppendPublic(nil)))
 }
 
 func decodeExchangeKey(member *Member) (group.Point, error) {
 	point, err := group.Ed25519Group.DecodePoint(member.ExchangeKey)
 	if err != nil {
-		return nil, newExchangeKeyError(member, err)
+		return nil, fmt.Errorf("exchange key of operator %d: %w", member.Operator, err)
 	}
 	return point, nil
 }
 
-func newExchangeKeyError(member *Member, cause error) error {
-	return fmt.Errorf("exchange key of operator %d: %w", member.Operator, cause)
-}
-
-// listPairKeys returns the key that the holder of secret shares with each peer. It computes the missing ones in one batch.
-func (c *pairKeyCache) listPairKeys(secret group.Scalar, peers []Member) ([]Secret, error) {
+// getPairKey returns the key that the holder of secret shares with peer.
+func (c *pairKeyCache) getPairKey(secret group.Scalar, peer *Member) (Secret, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	g, pairKeys := group.Ed25519Group, make([]Secret, len(peers))
-	var missing []int
-	var encoded []byte
-	for position := range peers {
-		peer := &peers[position]
-		if len(peer.ExchangeKey) != g.GetPointSize() {
-			return nil, newExchangeKeyError(peer, fmt.Errorf("%w: length is %d bytes, expected %d", group.ErrInvalidPoint, len(peer.ExchangeKey), g.GetPointSize()))
-		}
-		var found bool
-		if pairKeys[position], found = c.keys[[32]byte(peer.ExchangeKey)]; !found {
-			missing, encoded = append(missing, position), append(encoded, peer.ExchangeKey...)
+	if len(peer.ExchangeKey) == group.Ed25519Group.GetPointSize() {
+		if pairKey, found := c.keys[[32]byte(peer.ExchangeKey)]; found {
+			return pairKey, nil
 		}
 	}
-	if len(missing) == 0 {
-		return pairKeys, nil
-	}
-	points, err := g.DecodePoints(encoded)
+	point, err := decodeExchangeKey(peer)
 	if err != nil {
-		return nil, newExchangeKeyError(&peers[missing[len(points)]], err)
+		return Secret{}, err
 	}
-	encoded = g.AppendPublicPoints(encoded[:0], g.MultiplyEach(slices.Repeat([]group.Scalar{secret}, len(points)), points))
-	if c.keys == nil || len(c.keys)+len(missing) > maxPairKeyCount {
+	if c.keys == nil || len(c.keys) >= maxPairKeyCount {
 		c.keys = make(map[[32]byte]Secret)
 	}
-	for number, position := range missing {
-		pairKeys[position] = hashPairKey(getElement(encoded, number, g.GetPointSize()))
-		c.keys[[32]byte(peers[position].ExchangeKey)] = pairKeys[position]
-	}
-	return pairKeys, nil
+	pairKey := derivePairKey(point.Multiply(secret, point))
+	c.keys[[32]byte(peer.ExchangeKey)] = pairKey
+	return pairKey, nil
 }

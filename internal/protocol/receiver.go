@@ -190,7 +190,7 @@ func (r *Receiver) listInvalidReceipts(record *KeyRecord) (found []*Evidence) {
 	if len(receipts) == 0 {
 		return nil
 	}
-	padCommitments := s.Group.AppendPublicPoints(nil, s.Group.MultiplyBaseEach(pads))
+	padCommitments := group.AppendPublicPoints(nil, group.MultiplyBaseEach(s.Group, pads))
 	for position, receipt := range receipts {
 		if s.hasPadTag(&receipt, r.Index, getElement(padCommitments, position, s.Group.GetPointSize())) {
 			continue

@@ -101,7 +101,7 @@ func (s *Session) sumJustifications(target *RecoveryGroup, justified []Justified
 		}
 		rows, dealings = append(rows, row), append(dealings, dealing.Dealing)
 	}
-	target.Points = s.Group.AppendPoints(nil, s.Group.CombineRows(slices.Repeat([]uint64{1}, len(rows)), rows))
+	target.Points = group.AppendPoints(nil, group.CombineRows(s.Group, slices.Repeat([]uint64{1}, len(rows)), rows))
 	for recipient := range target.Recipients.All() {
 		target.Ciphertexts = dealerWeights(nil).combineCiphertexts(s, dealings, recipient).Append(target.Ciphertexts)
 	}

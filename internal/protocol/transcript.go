@@ -109,7 +109,7 @@ func listCommitments(dealings []*ParsedDealing) [][]group.Point {
 // combineCommitments returns the weighted sum of the dealings' commitments.
 func (w dealerWeights) combineCommitments(s *Session, dealings []*ParsedDealing) vss.Commitments {
 	if w == nil {
-		return s.Group.CombineRows(slices.Repeat([]uint64{1}, len(dealings)), listCommitments(dealings))
+		return group.CombineRows(s.Group, slices.Repeat([]uint64{1}, len(dealings)), listCommitments(dealings))
 	}
 	combined := make(vss.Commitments, s.Threshold)
 	points := make([]group.Point, len(dealings))
@@ -138,7 +138,7 @@ func (s *Session) CombineDealings(dealings []*ParsedDealing) Transcript {
 		transcript.Headers[position] = dealing.Header
 	}
 	weights := s.computeWeights(transcript.GetQualified())
-	transcript.Commitments, transcript.Hints = s.Group.AppendHintedPoints(nil, weights.combineCommitments(s, dealings))
+	transcript.Commitments, transcript.Hints = group.AppendHintedPoints(nil, weights.combineCommitments(s, dealings))
 	for member := range s.GetAllIndices().All() {
 		transcript.Ciphertexts = weights.combineCiphertexts(s, dealings, member).Append(transcript.Ciphertexts)
 	}
@@ -229,7 +229,7 @@ func (s *Session) verifyDealers(certificate *Certificate, batch *signature.Batch
 		return errors.New("the aggregate proof of possession is invalid")
 	}
 	// The valid proof implies that each constant term is one point.
-	points, err := s.Group.DecodePoints(append(slices.Concat(encodedConstants...), certificate.Commitments[:s.Group.GetPointSize()]...))
+	points, err := group.DecodePoints(s.Group, append(slices.Concat(encodedConstants...), certificate.Commitments[:s.Group.GetPointSize()]...))
 	if err != nil {
 		return fmt.Errorf("joint constant term: %w", err)
 	}

@@ -12,16 +12,16 @@ import (
 
 // proverTables holds the precomputed multiples of the fixed generators.
 type proverTables struct {
-	base     group.ShortTable
-	columns  []group.ShortTable
+	base     *group.ShortTable
+	columns  []*group.ShortTable
 	blinding group.Table
 }
 
 var getProverTables = cachePerGroup(func(g group.Group) *proverTables {
 	generators := getGenerators(g)
-	tables := &proverTables{base: g.NewShortTable(g.NewPoint().MultiplyBase(g.NewScalar().SetUint64(1)), chunkBits), blinding: g.NewTable(generators[columnCount])}
+	tables := &proverTables{base: group.NewShortTable(g, g.NewPoint().MultiplyBase(g.NewScalar().SetUint64(1)), chunkBits), blinding: g.NewTable(generators[columnCount])}
 	for _, generator := range generators[:columnCount] {
-		tables.columns = append(tables.columns, g.NewShortTable(generator, getRangeBits(MaxRecipientCount)))
+		tables.columns = append(tables.columns, group.NewShortTable(g, generator, getRangeBits(MaxRecipientCount)))
 	}
 	return tables
 })
@@ -143,18 +143,18 @@ func (p *prover) drawMasks() *[repetitionCount]uint64 {
 
 // appendCiphertext appends R and C. addChunks adds each chunk times G to its point, in the order of C.
 func (p *prover) appendCiphertext(addChunks func(points []group.Point)) {
-	points := p.group.MultiplyBaseEach(p.randomness)
-	for _, row := range p.group.MultiplyOuter(p.randomness, p.keys) {
+	points := group.MultiplyBaseEach(p.group, p.randomness)
+	for _, row := range group.MultiplyOuter(p.group, p.randomness, p.keys) {
 		points = append(points, row...)
 	}
 	addChunks(points[ChunkCount:])
-	p.encoded = p.group.AppendPoints(p.encoded, points)
+	p.encoded = group.AppendPoints(p.encoded, points)
 	p.transcript.Append(p.encoded)
 }
 
 func (p *prover) commitMasks(masks *[repetitionCount]uint64) *rangeAttempt {
 	attempt := &rangeAttempt{masks: masks, blindings: p.drawScalars(rowCount)}
-	commitments := p.tables.blinding.MultiplyEach(attempt.blindings)
+	commitments := group.MultiplyEach(p.tables.blinding, attempt.blindings)
 	column := make([]uint64, rowCount)
 	for b, table := range p.tables.columns {
 		for a := range column {
@@ -162,7 +162,7 @@ func (p *prover) commitMasks(masks *[repetitionCount]uint64) *rangeAttempt {
 		}
 		table.AddMultiples(commitments, column, p.rangeBits)
 	}
-	attempt.commitments = p.group.AppendPoints(nil, commitments)
+	attempt.commitments = group.AppendPoints(nil, commitments)
 	attempt.transcript = p.transcript.Clone().Append(attempt.commitments)
 	attempt.challenges = deriveRangeChallenges(attempt.transcript, len(p.keys))
 	return attempt
@@ -221,8 +221,8 @@ func (p *prover) finishProof(attempt *rangeAttempt, responses *[repetitionCount]
 // commitNonces returns the encodings of D, U and T.
 func (p *prover) commitNonces(recipientNonces, generatorNonces, columnWeights []group.Scalar) []byte {
 	g := p.group
-	points := g.MultiplyBaseEach(append(slices.Clip(recipientNonces), computeInnerProduct(g, columnWeights, generatorNonces)))
+	points := group.MultiplyBaseEach(g, append(slices.Clip(recipientNonces), computeInnerProduct(g, columnWeights, generatorNonces)))
 	plaintextPoint := g.SumSecretProducts(recipientNonces, p.keys)
 	plaintextPoint.Subtract(plaintextPoint, points[len(recipientNonces)])
-	return g.AppendPoints(nil, append(points[:len(recipientNonces)], g.SumSecretProducts(generatorNonces, getGenerators(g)), plaintextPoint))
+	return group.AppendPoints(nil, append(points[:len(recipientNonces)], g.SumSecretProducts(generatorNonces, getGenerators(g)), plaintextPoint))
 }

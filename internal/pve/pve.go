@@ -109,7 +109,7 @@ func (s *Statement) startTranscript() (*group.Transcript, error) {
 		}
 		indices = binary.BigEndian.AppendUint16(indices, uint16(index))
 	}
-	points := s.Group.AppendPublicPoints(nil, slices.Concat([]group.Point(s.Commitments), s.Keys))
+	points := group.AppendPublicPoints(nil, slices.Concat([]group.Point(s.Commitments), s.Keys))
 	commitmentsSize := len(s.Commitments) * s.Group.GetPointSize()
 	return group.NewTranscript(s.Group, transcriptDomain).Append(s.Label, points[:commitmentsSize], indices, points[commitmentsSize:]), nil
 }

@@ -157,7 +157,7 @@ func decodeProof(g group.Group, transcript *group.Transcript, encoded []byte, re
 }
 
 func decodePoints(g group.Group, name string, section []byte) ([]group.Point, error) {
-	points, err := g.DecodePoints(section)
+	points, err := group.DecodePoints(g, section)
 	if err != nil {
 		return nil, fmt.Errorf("%s %d: %w", name, len(points), err)
 	}

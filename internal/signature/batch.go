@@ -58,7 +58,7 @@ func (b *Batch) Verify() bool {
 			encoded, factors = append(encoded, entry.key[:]...), append(factors, challenge)
 		}
 	}
-	points, err := g.DecodePoints(encoded)
+	points, err := group.DecodePoints(g, encoded)
 	if err != nil { // ZIP 215 also accepts non-canonical and small-order points, which are no wire points.
 		return !slices.ContainsFunc(b.entries, func(e batchEntry) bool { return !Verify(e.key, e.digest, e.signature) })
 	}

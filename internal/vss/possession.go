@@ -71,7 +71,7 @@ func VerifyAggregatePossession(g group.Group, labels, publics [][]byte, aggregat
 	if slices.ContainsFunc(publics, func(public []byte) bool { return len(public) != size }) {
 		return false
 	}
-	points, err := g.DecodePoints(append(slices.Concat(publics...), noncePoints...))
+	points, err := group.DecodePoints(g, append(slices.Concat(publics...), noncePoints...))
 	if err != nil {
 		return false
 	}

@@ -5,6 +5,7 @@ package vss
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
@@ -51,7 +52,7 @@ func (p Polynomial) ListShares(g group.Group, count int) []group.Scalar {
 
 // Commit returns the Feldman commitments to the coefficients.
 func (p Polynomial) Commit(g group.Group) Commitments {
-	return g.MultiplyBaseEach(p)
+	return group.MultiplyBaseEach(g, p)
 }
 
 // Commitments holds each coefficient times the generator, constant term first.
@@ -68,7 +69,7 @@ func DecodeHintedCommitments(g group.Group, encoded, hints []byte, count int) (C
 	if len(encoded)%size != 0 || len(encoded)/size != count {
 		return nil, fmt.Errorf("commitments are %d bytes, expected %d points of %d bytes", len(encoded), count, size)
 	}
-	commitments, err := g.DecodeHintedPoints(encoded, hints)
+	commitments, err := group.DecodeHintedPoints(g, encoded, hints)
 	if err != nil {
 		return nil, fmt.Errorf("commitment %d: %w", len(commitments), err)
 	}
@@ -83,17 +84,43 @@ func (c Commitments) Append(dst []byte) []byte {
 	return dst
 }
 
-// Evaluate returns the public share with the given non-negative index.
+// Evaluate returns the public share with the given non-negative index. Indices
+// are small and public, so Horner's rule with double-and-add needs about six
+// point additions per coefficient.
 func (c Commitments) Evaluate(g group.Group, index int) group.Point {
+	value, temporary := g.NewPoint(), g.NewPoint()
 	if len(c) == 0 {
-		return g.NewPoint()
+		return value
 	}
-	return c.EvaluateEach(g, []int{index})[0]
+	if index == 0 {
+		return value.Set(c[0])
+	}
+	value.Set(c[len(c)-1])
+	for _, commitment := range slices.Backward(c[:len(c)-1]) {
+		scalePoint(value, temporary, index).Add(value, commitment)
+	}
+	return value
 }
 
-// EvaluateEach returns the public shares with the given non-negative indices. c must not be empty.
+// scalePoint multiplies point by a small positive factor and returns it. It overwrites temporary.
+func scalePoint(point, temporary group.Point, factor int) group.Point {
+	temporary.Set(point)
+	for bit := bits.Len(uint(factor)) - 2; bit >= 0; bit-- {
+		point.Add(point, point)
+		if factor>>bit&1 == 1 {
+			point.Add(point, temporary)
+		}
+	}
+	return point
+}
+
+// EvaluateEach returns the public shares with the given non-negative indices.
 func (c Commitments) EvaluateEach(g group.Group, indices []int) []group.Point {
-	return g.EvaluateEach(slices.Repeat([][]group.Point{c}, len(indices)), indices)
+	values := make([]group.Point, len(indices))
+	for position, index := range indices {
+		values[position] = c.Evaluate(g, index)
+	}
+	return values
 }
 
 // VerifyShare reports whether share is the committed polynomial's value at index.
