@@ -63,7 +63,7 @@ func DecodeCommitments(g group.Group, encoded []byte, count int) (Commitments, e
 	return DecodeHintedCommitments(g, encoded, nil, count)
 }
 
-// DecodeHintedCommitments is DecodeCommitments with the untrusted hints of group.BatchOperations.
+// DecodeHintedCommitments is DecodeCommitments with the untrusted hints of group.DecodeHintedPoints.
 func DecodeHintedCommitments(g group.Group, encoded, hints []byte, count int) (Commitments, error) {
 	size := g.GetPointSize()
 	if len(encoded)%size != 0 || len(encoded)/size != count {
