@@ -12,33 +12,18 @@ import (
 
 const (
 	maxBatchBytes = 1 << 20
-	// The caches cover several batch intervals at the peak rate.
-	encodedCacheSize      = 1024
-	abbreviatedCacheSize  = 8192
+	// The cache of encoded outcomes covers several batch intervals at the peak rate of disputes and reshares.
+	outcomeCacheSize      = 1024
 	maxCachedOutcomeBytes = 64 << 10
 )
-
-// outcomeCache holds recent outcomes by close index, so that a replica reads each once for all members.
-// It is safe for concurrent use.
-type outcomeCache struct {
-	encoded     *lru.Cache[uint64, []byte]
-	abbreviated *lru.Cache[uint64, *protocol.AbbreviatedOutcome]
-}
-
-func newOutcomeCache() (cache outcomeCache) {
-	// New fails only for a size below 1.
-	cache.encoded, _ = lru.New[uint64, []byte](encodedCacheSize)
-	cache.abbreviated, _ = lru.New[uint64, *protocol.AbbreviatedOutcome](abbreviatedCacheSize)
-	return cache
-}
 
 // batchRead is the part of answering a request that runs outside the loop.
 type batchRead struct {
 	view     *ledger.View
-	cache    outcomeCache
+	cache    *lru.Cache[uint64, []byte]
 	operator protocol.OperatorID
 	// closures lists all of the operator's closures after the request's position, unless needsScan is set.
-	closures  []closureIndices
+	closures  []listedClosure
 	needsScan bool
 	// checkpointKey is nil if the batch carries no checkpoint.
 	checkpointKey *signature.PrivateKey
@@ -54,7 +39,7 @@ func (r *batchRead) fillBatch() error {
 			return err
 		}
 		for _, closure := range page.Closures {
-			r.closures = append(r.closures, closureIndices{openIndex: closure.OpenIndex, closeIndex: closure.CloseIndex})
+			r.closures = append(r.closures, listedClosure{openIndex: closure.OpenIndex, closeIndex: closure.CloseIndex})
 		}
 		batch.Through = min(batch.Through, page.NextIndex-1)
 	}
@@ -64,10 +49,8 @@ func (r *batchRead) fillBatch() error {
 			batch.Through = closure.closeIndex - 1
 			break
 		}
-		if closure.canAbbreviate && batch.Request.AcceptsAbbreviated {
-			if err := r.addAbbreviatedOutcome(closure); err != nil {
-				return err
-			}
+		if closure.abbreviated != nil && batch.Request.AcceptsAbbreviated {
+			batch.Abbreviated = append(batch.Abbreviated, *closure.abbreviated)
 			continue
 		}
 		encoded, err := r.encodeOutcome(closure)
@@ -83,22 +66,8 @@ func (r *batchRead) fillBatch() error {
 	return r.addCheckpoint()
 }
 
-func (r *batchRead) addAbbreviatedOutcome(closure closureIndices) error {
-	abbreviated, found := r.cache.abbreviated.Get(closure.closeIndex)
-	if !found {
-		outcome, err := r.view.GetOutcome(closure.openIndex)
-		if err != nil {
-			return err
-		}
-		abbreviated = protocol.AbbreviateOutcome(outcome)
-		r.cache.abbreviated.Add(closure.closeIndex, abbreviated)
-	}
-	r.batch.Abbreviated = append(r.batch.Abbreviated, *abbreviated)
-	return nil
-}
-
-func (r *batchRead) encodeOutcome(closure closureIndices) ([]byte, error) {
-	if encoded, found := r.cache.encoded.Get(closure.closeIndex); found {
+func (r *batchRead) encodeOutcome(closure listedClosure) ([]byte, error) {
+	if encoded, found := r.cache.Get(closure.closeIndex); found {
 		return encoded, nil
 	}
 	outcome, err := r.view.GetOutcome(closure.openIndex)
@@ -107,7 +76,7 @@ func (r *batchRead) encodeOutcome(closure closureIndices) ([]byte, error) {
 	}
 	encoded := wire.Append(make([]byte, 0, 13<<10), outcome)
 	if !r.needsScan && len(encoded) <= maxCachedOutcomeBytes {
-		r.cache.encoded.Add(closure.closeIndex, encoded)
+		r.cache.Add(closure.closeIndex, encoded)
 	}
 	return encoded, nil
 }

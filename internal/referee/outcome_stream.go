@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
@@ -33,24 +35,25 @@ type outcomeServer struct {
 	// loadedSize is the ledger size at the last Load, or 0 while the replica has no state.
 	loadedSize  uint64
 	subscribers []*subscriber // By operator ID.
-	cache       outcomeCache
+	// cache holds recent encoded outcomes by close index. It is used outside the loop.
+	cache *lru.Cache[uint64, []byte]
 }
 
 type subscriber struct {
 	id  protocol.OperatorID
 	key signature.PublicKey
 	// recent lists all of the operator's closures from ledger index recentStart on.
-	recent      []closureIndices
+	recent      []listedClosure
 	recentStart uint64
 	streams     []*stream
 	isReading   bool
 	readyTime   time.Duration
 }
 
-type closureIndices struct {
+type listedClosure struct {
 	openIndex, closeIndex uint64
-	// canAbbreviate is set for a unanimous session that is not a reshare: all its participants have endorsed the transcript.
-	canAbbreviate bool
+	// abbreviated is nil unless abbreviateOutcome has returned it.
+	abbreviated *protocol.AbbreviatedOutcome
 }
 
 type stream struct {
@@ -66,7 +69,8 @@ type stream struct {
 }
 
 func newOutcomeServer(n *Node) *outcomeServer {
-	return &outcomeServer{Node: n, cache: newOutcomeCache()}
+	cache, _ := lru.New[uint64, []byte](outcomeCacheSize) // Fails only for a size below 1.
+	return &outcomeServer{Node: n, cache: cache}
 }
 
 // resetStreams drops all state after the ledger was replaced. Operators repeat their requests.
@@ -75,7 +79,7 @@ func (o *outcomeServer) resetStreams(loadedSize uint64) {
 		o.closeStreams(protocol.OperatorID(id))
 	}
 	o.subscribers, o.loadedSize = nil, loadedSize
-	o.cache = newOutcomeCache()
+	o.cache.Purge()
 }
 
 func (o *outcomeServer) getSubscriber(id protocol.OperatorID) *subscriber {
@@ -121,10 +125,11 @@ func (o *outcomeServer) handleCommit(results []ledger.Result) {
 		if closure == nil {
 			continue
 		}
+		abbreviated := o.abbreviateOutcome(&results[position])
 		for _, committee := range [...][]ledger.EpochID{closure.Members, closure.PreviousMembers} {
 			for _, member := range committee {
 				sub := o.getSubscriber(member.Operator)
-				if sub.addClosure(closure); len(sub.streams) > 0 {
+				if sub.addClosure(closure, abbreviated); len(sub.streams) > 0 {
 					waiting = append(waiting, sub)
 				}
 			}
@@ -135,7 +140,22 @@ func (o *outcomeServer) handleCommit(results []ledger.Result) {
 	}
 }
 
-func (sub *subscriber) addClosure(closure *ledger.Closure) {
+// abbreviateOutcome uses the record while it is still in memory. It returns nil unless a member has a stream
+// here and all participants have endorsed the transcript, as in a unanimous session that is not a reshare.
+func (o *outcomeServer) abbreviateOutcome(result *ledger.Result) *protocol.AbbreviatedOutcome {
+	hasStream := func(member ledger.EpochID) bool { return len(o.getSubscriber(member.Operator).streams) > 0 }
+	if result.Closure.State != ledger.SessionUnanimous || result.Session.Generation > 0 || !slices.ContainsFunc(result.Closure.Members, hasStream) {
+		return nil
+	}
+	descriptor, err := o.getView().GetDescriptor(result.Session)
+	if err != nil {
+		o.stopOnError(err)
+		return nil
+	}
+	return protocol.AbbreviateOutcome(&protocol.Outcome{LedgerIndex: result.Index, Descriptor: *descriptor, Record: &result.Command.Body.(*ledger.Issue).Key})
+}
+
+func (sub *subscriber) addClosure(closure *ledger.Closure, abbreviated *protocol.AbbreviatedOutcome) {
 	if sub.hasClosureAfter(closure.CloseIndex - 1) {
 		return // The operator is both a dealer and a member.
 	}
@@ -143,7 +163,7 @@ func (sub *subscriber) addClosure(closure *ledger.Closure) {
 		sub.recentStart = sub.recent[maxRecentCount/2-1].closeIndex + 1
 		sub.recent = slices.Delete(sub.recent, 0, maxRecentCount/2)
 	}
-	sub.recent = append(sub.recent, closureIndices{closure.OpenIndex, closure.CloseIndex, closure.State == ledger.SessionUnanimous && len(closure.PreviousMembers) == 0})
+	sub.recent = append(sub.recent, listedClosure{closure.OpenIndex, closure.CloseIndex, abbreviated})
 }
 
 func (sub *subscriber) hasClosureAfter(index uint64) bool {
@@ -202,7 +222,7 @@ func (o *outcomeServer) answerRequest(sub *subscriber, s *stream) {
 func (o *outcomeServer) sendBatch(sub *subscriber, s *stream, request *message.OutcomeRequest) {
 	view, now := o.getView(), o.loop.Now()
 	read := &batchRead{view: view, cache: o.cache, operator: sub.id, batch: &message.OutcomeBatch{Request: *request}, needsScan: sub.needsScan(request.After)}
-	if start := slices.IndexFunc(sub.recent, func(c closureIndices) bool { return c.closeIndex > request.After }); start >= 0 && !read.needsScan {
+	if start := slices.IndexFunc(sub.recent, func(c listedClosure) bool { return c.closeIndex > request.After }); start >= 0 && !read.needsScan {
 		read.closures = slices.Clone(sub.recent[start:])
 	}
 	if !s.isStarted || now >= s.nextCheckpointTime && view.Size != request.PinnedSize {
