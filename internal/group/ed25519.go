@@ -2,6 +2,7 @@ package group
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"filippo.io/edwards25519"
 	"github.com/oasisprotocol/curve25519-voi/curve"
@@ -26,6 +27,14 @@ var inverseCofactor = func() *edwardsScalar {
 	inverse := new(edwardsScalar)
 	inverse.Invert(inverse.SetUint64(8))
 	return inverse
+}()
+
+// smallOrderEncodings holds the eight wire encodings of the identity.
+var smallOrderEncodings = func() (encodings []curve.CompressedEdwardsY) {
+	for _, point := range curve.EIGHT_TORSION {
+		encodings = append(encodings, *new(curve.CompressedEdwardsY).SetEdwardsPoint(point))
+	}
+	return encodings
 }()
 
 func (edwardsGroup) GetID() ID         { return Ed25519 }
@@ -61,7 +70,7 @@ func (edwardsGroup) DecodePoint(encoded []byte) (Point, error) {
 	if _, err := point.value.SetCompressedY(compressed); err != nil {
 		return nil, errPointEncoding
 	}
-	if point.IsIdentity() {
+	if slices.Contains(smallOrderEncodings, *compressed) {
 		return nil, ErrIdentity
 	}
 	return point, nil

@@ -167,6 +167,17 @@ func TestEncodingsRoundTrip(t *testing.T) {
 	})
 }
 
+func TestEveryEncodingOfTheIdentityIsRefused(t *testing.T) {
+	encoded, _ := hex.DecodeString("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05") // Of order 8.
+	step, _ := new(edwards25519.Point).SetBytes(encoded)
+	multiple := edwards25519.NewIdentityPoint()
+	for range 8 {
+		if _, err := Ed25519Group.DecodePoint(multiple.Add(multiple, step).Bytes()); !errors.Is(err, ErrIdentity) {
+			t.Errorf("DecodePoint(%x) returned %v, expected ErrIdentity", multiple.Bytes(), err)
+		}
+	}
+}
+
 func TestProgressionFingerprintsIgnoreSign(t *testing.T) {
 	checkPerGroup(t, func(t *rapid.T, g Group) {
 		step, logarithm := drawPoint(t, g)
