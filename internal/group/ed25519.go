@@ -215,6 +215,17 @@ func (v *edwardsPoint) Negate(p Point) Point {
 	return v
 }
 
+func (v *edwardsPoint) MultiplyByPowerOfTwo(exponent int, p Point) Point {
+	v.Set(p)
+	for range exponent / 3 { // The library exports no single doubling.
+		v.value.MulByCofactor(&v.value)
+	}
+	for range exponent % 3 {
+		v.value.Add(&v.value, &v.value)
+	}
+	return v
+}
+
 // Multiply removes the torsion component of p by computing (s/8) * (8p).
 // Otherwise the wire encoding of the product would reveal s modulo 8 to
 // whoever chose p.

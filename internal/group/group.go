@@ -94,6 +94,8 @@ type Point interface {
 	Add(p, q Point) Point
 	Subtract(p, q Point) Point
 	Negate(p Point) Point
+	// MultiplyByPowerOfTwo doubles p exponent times. The running time depends on exponent.
+	MultiplyByPowerOfTwo(exponent int, p Point) Point
 	Multiply(s Scalar, p Point) Point
 	MultiplyBase(s Scalar) Point
 	Equal(q Point) bool

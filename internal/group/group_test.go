@@ -108,6 +108,8 @@ func TestPointArithmeticMatchesIndependentLibraries(t *testing.T) {
 		requireLogarithm(t, g, "Add", g.NewPoint().Add(p, q), g.NewScalar().Add(a, b))
 		requireLogarithm(t, g, "Subtract", g.NewPoint().Subtract(p, q), g.NewScalar().Subtract(a, b))
 		requireLogarithm(t, g, "Negate", g.NewPoint().Negate(p), g.NewScalar().Negate(a))
+		exponent := rapid.IntRange(0, 8).Draw(t, "exponent")
+		requireLogarithm(t, g, "MultiplyByPowerOfTwo", g.NewPoint().MultiplyByPowerOfTwo(exponent, p), g.NewScalar().Multiply(a, g.NewScalar().SetUint64(1<<exponent)))
 		requireLogarithm(t, g, "SetIf(0)", g.NewPoint().Set(p).SetIf(0, q), a)
 		requireLogarithm(t, g, "SetIf(1)", g.NewPoint().Set(p).SetIf(1, q), b)
 		if p.Equal(q) != a.Equal(b) || p.IsIdentity() != a.IsZero() || !p.Equal(g.NewPoint().MultiplyBase(a)) {

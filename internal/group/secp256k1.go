@@ -181,6 +181,14 @@ func (v *secpPoint) Negate(p Point) Point {
 	return v
 }
 
+func (v *secpPoint) MultiplyByPowerOfTwo(exponent int, p Point) Point {
+	v.Set(p)
+	for range exponent {
+		v.value.Double(&v.value)
+	}
+	return v
+}
+
 func (v *secpPoint) Multiply(s Scalar, p Point) Point {
 	v.value.ScalarMult(getSecpScalar(s), getSecpPoint(p))
 	return v

@@ -88,7 +88,7 @@ func (c Commitments) Append(dst []byte) []byte {
 // are small and public, so Horner's rule with double-and-add needs about six
 // point additions per coefficient.
 func (c Commitments) Evaluate(g group.Group, index int) group.Point {
-	value, temporary := g.NewPoint(), g.NewPoint()
+	value, product := g.NewPoint(), g.NewPoint()
 	if len(c) == 0 {
 		return value
 	}
@@ -97,21 +97,24 @@ func (c Commitments) Evaluate(g group.Group, index int) group.Point {
 	}
 	value.Set(c[len(c)-1])
 	for _, commitment := range slices.Backward(c[:len(c)-1]) {
-		scalePoint(value, temporary, index).Add(value, commitment)
+		value.Add(scalePoint(product, value, index), commitment)
 	}
 	return value
 }
 
-// scalePoint multiplies point by a small positive factor and returns it. It overwrites temporary.
-func scalePoint(point, temporary group.Point, factor int) group.Point {
-	temporary.Set(point)
-	for bit := bits.Len(uint(factor)) - 2; bit >= 0; bit-- {
-		point.Add(point, point)
-		if factor>>bit&1 == 1 {
-			point.Add(point, temporary)
-		}
+// scalePoint stores a small positive factor times point in product, which must be another variable.
+// It uses signed binary digits, so that 31 costs one subtraction instead of four additions.
+func scalePoint(product, point group.Point, factor int) group.Point {
+	switch exponent := bits.TrailingZeros(uint(factor)); {
+	case factor == 1:
+		return product.Set(point)
+	case exponent > 0:
+		return product.MultiplyByPowerOfTwo(exponent, scalePoint(product, point, factor>>exponent))
+	case factor%8 == 7:
+		return product.Subtract(scalePoint(product, point, factor+1), point)
+	default:
+		return product.Add(scalePoint(product, point, factor-1), point)
 	}
-	return point
 }
 
 // EvaluateEach returns the public shares with the given non-negative indices.
