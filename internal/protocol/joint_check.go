@@ -67,7 +67,7 @@ func (s *Session) NewCombinationChecks(dealings []*ParsedDealing, encodedWeights
 	}
 	padCommitments := group.MultiplyBaseEach(s.Group, ciphertexts)
 	combined := vss.Commitments(group.CombineRows(s.Group, decodeCheckIntegers(encodedWeights), listCommitments(dealings)))
-	for position, publicShare := range combined.EvaluateEach(s.Group, s.GetAllIndices().ListIndices()) {
+	for position, publicShare := range combined.ListPublicShares(s.Group, len(s.Members)) {
 		padCommitments[position].Subtract(padCommitments[position], publicShare)
 	}
 	encoded := group.AppendPoints(nil, padCommitments)

@@ -24,30 +24,15 @@ func (p Polynomial) Evaluate(g group.Group, index int) group.Scalar {
 	return value
 }
 
-// ListShares returns the shares with the indices 1 to count. It converts p to
-// its forward differences at zero, after which each share costs only additions.
+// ListShares returns the shares with the indices 1 to count.
 func (p Polynomial) ListShares(g group.Group, count int) []group.Scalar {
-	differences := make([]group.Scalar, len(p))
-	for i, coefficient := range p {
-		differences[i] = g.NewScalar().Set(coefficient)
+	factors := make([]group.Scalar, len(p))
+	for factor := range factors {
+		factors[factor] = g.NewScalar().SetUint64(uint64(factor))
 	}
-	// Dividing by x - k leaves Newton's coefficient k, which is difference k over k!.
-	x, factorial, product := g.NewScalar(), g.NewScalar().SetUint64(1), g.NewScalar()
-	for k := 1; k < len(p); k++ {
-		x.SetUint64(uint64(k))
-		for i := len(p) - 2; i >= k; i-- {
-			differences[i].Add(differences[i], product.Multiply(differences[i+1], x))
-		}
-		differences[k].Multiply(differences[k], factorial.Multiply(factorial, x))
-	}
-	shares := make([]group.Scalar, count)
-	for position := range shares {
-		for i := range min(len(p)-1, count-position) {
-			differences[i].Add(differences[i], differences[i+1])
-		}
-		shares[position] = g.NewScalar().Set(differences[0])
-	}
-	return shares
+	return tabulatePolynomial(p, count, g.NewScalar, func(product, value group.Scalar, factor int) group.Scalar {
+		return product.Multiply(value, factors[factor])
+	})
 }
 
 // Commit returns the Feldman commitments to the coefficients.
@@ -124,6 +109,11 @@ func (c Commitments) EvaluateEach(g group.Group, indices []int) []group.Point {
 		values[position] = c.Evaluate(g, index)
 	}
 	return values
+}
+
+// ListPublicShares returns the public shares with the indices 1 to count.
+func (c Commitments) ListPublicShares(g group.Group, count int) []group.Point {
+	return tabulatePolynomial(c, count, g.NewPoint, scalePoint)
 }
 
 // VerifyShare reports whether share is the committed polynomial's value at index.

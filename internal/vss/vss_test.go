@@ -60,8 +60,10 @@ func TestSharesMatchCommitments(t *testing.T) {
 func TestListSharesMatchesEvaluate(t *testing.T) {
 	checkPerGroup(t, func(t *rapid.T, g group.Group) {
 		polynomial := drawPolynomial(t, g, 1, 64)
-		for position, share := range polynomial.ListShares(g, rapid.IntRange(1, 64).Draw(t, "count")) {
-			if !share.Equal(polynomial.Evaluate(g, position+1)) {
+		count := rapid.IntRange(1, 64).Draw(t, "count")
+		shares, publicShares := polynomial.ListShares(g, count), polynomial.Commit(g).ListPublicShares(g, count)
+		for position := range count {
+			if expected := polynomial.Evaluate(g, position+1); !shares[position].Equal(expected) || !publicShares[position].Equal(g.NewPoint().MultiplyBase(expected)) {
 				t.Fatalf("share %d differs from the value of the polynomial", position+1)
 			}
 		}
