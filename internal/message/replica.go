@@ -88,6 +88,8 @@ type KeyRequest struct {
 	Generation      uint32
 	Curve           group.ID
 	IsBulk          bool
+	// DrawProof is that of the generation's first attempt. It saves the leader the computation.
+	DrawProof signature.VRFProof
 }
 
 // Transcode implements wire.Value.
@@ -98,6 +100,7 @@ func (m *KeyRequest) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.Generation)
 	wire.Uint(c, &m.Curve)
 	c.Bool(&m.IsBulk)
+	c.Fixed(m.DrawProof[:])
 }
 
 // KeyCancellation says that the client of a KeyRequest no longer waits.

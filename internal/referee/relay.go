@@ -48,8 +48,13 @@ func (r *requestRelay) relayRequest(submitted *request, done func(error)) (cance
 	id, leaderKey := binary.BigEndian.Uint64(random[:]), r.genesis.Referees[r.leadership.Leader-1].Key
 	r.pending[id] = done
 	r.scheduleCheck()
-	r.sendMessage(leaderKey, &message.KeyRequest{ID: id, Tenant: submitted.owner.Tenant, VaultID: submitted.owner.VaultID,
-		Generation: submitted.generation, Curve: submitted.curve, IsBulk: submitted.priority == admission.PriorityBulk})
+	open := &ledger.Open{VaultHash: submitted.vaultHash, Generation: submitted.generation, Curve: submitted.curve}
+	r.loop.Offload(func() { open.ProveDraw(r.genesis.ClusterID, r.vrfKey) }, func() {
+		if r.pending[id] != nil {
+			r.sendMessage(leaderKey, &message.KeyRequest{ID: id, Tenant: submitted.owner.Tenant, VaultID: submitted.owner.VaultID,
+				Generation: open.Generation, Curve: open.Curve, IsBulk: submitted.priority == admission.PriorityBulk, DrawProof: open.DrawProof})
+		}
+	})
 	return func() {
 		if r.pending[id] != nil {
 			delete(r.pending, id)
@@ -134,7 +139,8 @@ func (n *Node) handleKeyRequest(from replication.ReplicaID, received *message.Ke
 		return
 	}
 	owner := ledger.Owner{Tenant: received.Tenant, VaultID: received.VaultID}
-	submitted := &request{vaultHash: n.computeVaultHash(owner), owner: owner, generation: received.Generation, curve: received.Curve}
+	submitted := &request{vaultHash: n.computeVaultHash(owner), owner: owner, generation: received.Generation, curve: received.Curve,
+		firstDrawProof: &received.DrawProof}
 	if received.IsBulk {
 		submitted.priority = admission.PriorityBulk
 	}

@@ -7,7 +7,9 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/apiserver"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 )
 
 func TestRelayedCreateWaitsForTheLocalLedger(t *testing.T) {
@@ -95,4 +97,22 @@ func TestRelayedRequestSucceedsAfterAFailover(t *testing.T) {
 	c.loop.Advance(time.Second)
 	c.requireSuccess(c.waitForCall(c.startCreate(c.followers[3], "vault"), 5*time.Second))
 	c.requireEqual("the key count", int(c.followers[3].getView().Counters.Keys), 1)
+}
+
+func TestRelayedDrawProofServesOnlyTheFirstAttempt(t *testing.T) {
+	c := startCluster(t, Settings{})
+	c.intercept = func(m *testMessage) { m.isDropped = hasType[*message.Assignment](m) }
+	call := c.startCreate(c.followers[0], "vault")
+	c.loop.Advance(100 * time.Millisecond)
+	c.intercept = nil
+	c.leader.leader.abortSession(c.leader.leader.listRequests()[0].session, "test")
+	c.requireSuccess(c.waitForCall(call, time.Second))
+	view, openCount := c.leader.getView(), 0
+	for index := range view.Size {
+		if open, isOpen := protocoltest.Require(view.GetRecord(index)).Body.(*ledger.Open); isOpen {
+			openCount++
+			c.requireSuccess(open.VerifyDraw(c.genesis))
+		}
+	}
+	c.requireEqual("openCount", openCount, 2)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
@@ -35,6 +36,8 @@ type request struct {
 	generation uint32
 	curve      group.ID
 	priority   admission.Priority
+	// firstDrawProof, if set, is the draw proof of the generation's attempt 0, from a follower.
+	firstDrawProof *signature.VRFProof
 	// sequence orders requests by arrival.
 	sequence uint64
 	waiters  waiterList
@@ -224,24 +227,31 @@ func (l *leader) proposeOpen(r *request) error {
 	open := vault.PlanOpen(r.curve)
 	r.attemptCount++
 	r.permit = l.limiter.Acquire(l.loop.Now())
-	l.loop.Offload(func() { open.ProveDraw(l.genesis.ClusterID, l.vrfKey) }, func() {
-		if l.isEnded {
-			return
-		}
-		command := l.newCommand(open)
-		if open.Generation == 0 {
-			command.Owner = &r.owner
-		}
-		l.proposeCommand(command, func(_ uint64, err error) {
-			if errors.Is(err, ledger.ErrNoCommittee) {
-				err = newRefusal(keyforgev1.Reason_REASON_TOO_FEW_OPERATORS, unavailableRetryDelay, "%v", err)
-			}
-			if err != nil && !l.isEnded {
-				l.finishRequest(r, convertError(err))
-			}
-		})
-	})
+	if r.firstDrawProof != nil && open.Generation == r.generation && open.Attempt == 0 {
+		open.DrawProof = *r.firstDrawProof
+		l.proposeProvenOpen(r, open)
+	} else {
+		l.loop.Offload(func() { open.ProveDraw(l.genesis.ClusterID, l.vrfKey) }, func() { l.proposeProvenOpen(r, open) })
+	}
 	return nil
+}
+
+func (l *leader) proposeProvenOpen(r *request, open *ledger.Open) {
+	if l.isEnded {
+		return
+	}
+	command := l.newCommand(open)
+	if open.Generation == 0 {
+		command.Owner = &r.owner
+	}
+	l.proposeCommand(command, func(_ uint64, err error) {
+		if errors.Is(err, ledger.ErrNoCommittee) {
+			err = newRefusal(keyforgev1.Reason_REASON_TOO_FEW_OPERATORS, unavailableRetryDelay, "%v", err)
+		}
+		if err != nil && !l.isEnded {
+			l.finishRequest(r, convertError(err))
+		}
+	})
 }
 
 // checkDealers refuses a reshare for which too few of the current holders are reachable.
