@@ -90,6 +90,7 @@ func Bootstrap(storage replication.Storage, genesis *protocol.Genesis) error {
 func NewNode(options Options) (*Node, error) {
 	n := &Node{options: options, genesis: options.Genesis, loop: options.Loop, logger: options.Logger,
 		connected: make(map[signature.PublicKey]bool), budgets: make(map[signature.PublicKey]*peerBudgets)}
+	n.options.Sender = newCoalescingSender(n)
 	n.outcomes, n.relay = newOutcomeServer(n), newRequestRelay(n)
 	var err error
 	if n.settings, err = options.Settings.applyDefaults(n.genesis); err != nil {

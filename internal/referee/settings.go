@@ -28,10 +28,10 @@ type Settings struct {
 	MinGenerationAge time.Duration
 	// MaxVersion is the highest protocol version to advertise. The default is protocol.LatestVersion.
 	MaxVersion protocol.Version
-	// AlwaysDelegateVerification makes followers verify certificates at any load. It costs each key a round
-	// trip (journal/referee-load.md), so only simulations set it, to reach that path with few keys.
-	AlwaysDelegateVerification bool
-	Replication                replication.Limits
+	// AssumeHighLoad delegates verifications and coalesces messages at any load. That relieves the leader but
+	// delays each key (journal/referee-load.md), so only tests set it, to reach those paths with few keys.
+	AssumeHighLoad bool
+	Replication    replication.Limits
 }
 
 func (s Settings) applyDefaults(genesis *protocol.Genesis) (Settings, error) {

@@ -70,7 +70,7 @@ func (d *verificationDispatcher) delegateVerification(session *protocol.Session,
 func (d *verificationDispatcher) acquireLocalToken() bool {
 	now := d.loop.Now()
 	fullTime := max(d.localFullTime, now) + localVerificationInterval
-	if d.settings.AlwaysDelegateVerification || fullTime-now > localVerificationBurst*localVerificationInterval {
+	if d.settings.AssumeHighLoad || fullTime-now > localVerificationBurst*localVerificationInterval {
 		return false
 	}
 	d.localFullTime = fullTime

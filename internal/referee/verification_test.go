@@ -32,7 +32,7 @@ func TestLeaderDelegatesOnlyCertificatesBeyondItsBurst(t *testing.T) {
 }
 
 func TestDelegatedInvalidCertificateIssuesNoUnanimousKey(t *testing.T) {
-	c := startCluster(t, Settings{AlwaysDelegateVerification: true})
+	c := startCluster(t, Settings{AssumeHighLoad: true})
 	c.intercept = func(m *testMessage) {
 		if submission, isCertificate := m.content.(*message.CertificateSubmission); isCertificate {
 			submission.Certificate.Endorsements[0][40]++
@@ -46,7 +46,7 @@ func TestDelegatedInvalidCertificateIssuesNoUnanimousKey(t *testing.T) {
 }
 
 func TestUnresponsiveFollowersAreSkippedUntilTheyReport(t *testing.T) {
-	c := startCluster(t, Settings{AlwaysDelegateVerification: true})
+	c := startCluster(t, Settings{AssumeHighLoad: true})
 	c.intercept = func(m *testMessage) {
 		m.isDropped = hasType[*message.VerificationResponse](m) || hasType[*message.ReplicaReport](m)
 	}

@@ -145,7 +145,7 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 	case roleReferee:
 		p.referee, err = referee.NewNode(referee.Options{Genesis: s.genesis, Keys: n.readKeyFile(), Storage: n.disk.getStorage(),
 			Loop: p, Sender: sender, Random: random, WallClock: p.readWallClock, Logger: logger,
-			Settings: referee.Settings{Replication: s.limits, AlwaysDelegateVerification: s.result.Seed%2 == 0}, OnFailure: p.handleFailure})
+			Settings: referee.Settings{Replication: s.limits, AssumeHighLoad: s.result.Seed%2 == 0}, OnFailure: p.handleFailure})
 		if p.handler = p.referee; err == nil {
 			err = p.referee.Start()
 		}
