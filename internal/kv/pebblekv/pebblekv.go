@@ -94,7 +94,8 @@ func buildPebbleSettings(profile Profile) *pebble.Options {
 		settings.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 		return settings
 	}
-	settings.CacheSize = 256 << 20
+	// Pebble reserves the two memtables from the cache, which leaves 32 MiB for blocks (journal/referee-load.md).
+	settings.CacheSize = 96 << 20
 	settings.MemTableSize = 32 << 20
 	if profile == ProfileLog {
 		settings.CacheSize = 16 << 20
