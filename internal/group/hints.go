@@ -6,8 +6,7 @@ import (
 	"gitlab.com/yawning/secp256k1-voi"
 )
 
-// HintSize is the length in bytes of a decoding hint: the y coordinate of a secp256k1 point.
-// Ed25519 points have none, because curve25519-voi neither shows nor accepts coordinates.
+// HintSize is the length in bytes of a decoding hint: the coordinate that a point's encoding omits.
 const HintSize = secp256k1.CoordSize
 
 // The first bytes of SEC 1 encodings. The compressed one also has the parity of y.
@@ -17,6 +16,7 @@ const (
 )
 
 // AppendHintedPoints is AppendPoints that also returns hints for DecodeHintedPoints.
+// It returns none for Ed25519, because curve25519-voi neither shows nor accepts coordinates.
 func AppendHintedPoints(dst []byte, points []Point) (extended, hints []byte) {
 	for i, point := range points {
 		secp, isSecp := point.(*secpPoint)
@@ -29,6 +29,15 @@ func AppendHintedPoints(dst []byte, points []Point) (extended, hints []byte) {
 		hints = append(slices.Grow(hints, (len(points)-i)*HintSize), y...)
 	}
 	return dst, hints
+}
+
+// EncodeBroadcastPoints returns wire encodings, and hints for SumEncodedPowers. Ed25519 hints
+// cost as much as one decoding, so they pay only for several receivers.
+func EncodeBroadcastPoints(g Group, points []Point) (encoded, hints []byte) {
+	if encoded, hints = AppendHintedPoints(nil, points); g.GetID() == Ed25519 {
+		hints = computeEdwardsHints(encoded)
+	}
+	return encoded, hints
 }
 
 // DecodeHintedPoints returns what DecodePoints returns, whatever hints holds. With

@@ -17,21 +17,29 @@ func requireUnchangedDecoding(t rapid.TB, g Group, encoded, hints []byte) {
 	if fmt.Sprint(err) != fmt.Sprint(expectedErr) || !slices.EqualFunc(actual, expected, Point.Equal) {
 		t.Fatalf("hints %x changed the decoding of %x; the error is %v, expected %v", hints, encoded, err, expectedErr)
 	}
+	const base = 23
+	if sum, err := SumEncodedPowers(g, encoded, hints, base); fmt.Sprint(err) != fmt.Sprint(expectedErr) ||
+		err == nil && !bytes.Equal(sum.Append(nil), SumPowers(g, expected, base).Append(nil)) {
+		t.Fatalf("hints %x changed the sum of %x; the error is %v, expected %v", hints, encoded, err, expectedErr)
+	}
 }
 
 func TestHintsNeverChangeTheDecodedPoints(t *testing.T) {
 	checkPerGroup(t, func(t *rapid.T, g Group) {
 		points, _ := drawPoints(t, g, rapid.IntRange(1, 3).Draw(t, "count"))
-		encoded, hints := AppendHintedPoints(nil, points)
+		encoded, hints := EncodeBroadcastPoints(g, points)
 		if !bytes.Equal(encoded, AppendPoints(nil, points)) {
-			t.Fatal("AppendHintedPoints and AppendPoints disagree")
+			t.Fatal("EncodeBroadcastPoints and AppendPoints disagree")
 		}
 		if key, err := dcrd.ParsePubKey(encoded[:g.GetPointSize()]); err == nil && !slices.ContainsFunc(points, Point.IsIdentity) &&
 			(len(hints) != len(points)*HintSize || !bytes.HasSuffix(key.SerializeUncompressed(), hints[:HintSize])) {
 			t.Fatalf("hints %x are not the y coordinates", hints)
 		}
+		if g.GetID() == Ed25519 && !slices.ContainsFunc(points, Point.IsIdentity) && decodeHintedEdwardsPoints(encoded, hints) == nil {
+			t.Fatalf("the correct hints %x were refused", hints)
+		}
 		points[0].Negate(points[0])
-		_, negatedHints := AppendHintedPoints(nil, points)
+		_, negatedHints := EncodeBroadcastPoints(g, points)
 		listVariants := func(data []byte) [][]byte {
 			if len(data) == 0 {
 				return [][]byte{nil}
@@ -56,4 +64,10 @@ func TestHintDoesNotAdmitAnUnreducedCoordinate(t *testing.T) {
 	}
 	_, hints := AppendHintedPoints(nil, points)
 	requireUnchangedDecoding(t, Secp256k1Group, encodeCoordinate(new(big.Int).Add(dcrd.Params().P, big.NewInt(1))), hints)
+
+	unreduced := slices.Concat([]byte{0xf0}, bytes.Repeat([]byte{0xff}, 30), []byte{0x7f}) // y = p + 3
+	if hints = computeEdwardsHints(unreduced); hints == nil {
+		t.Fatal("y = 3 is not on the curve")
+	}
+	requireUnchangedDecoding(t, Ed25519Group, unreduced, hints)
 }

@@ -132,22 +132,21 @@ func (r *Receiver) decryptRecordedShare(record *KeyRecord) (group.Scalar, error)
 
 func (r *Receiver) checkShare(transcript *Transcript, share group.Scalar) error {
 	s := r.Session
-	encoded, last := transcript.Commitments[s.Group.GetPointSize():], r.lastEvaluation.Load()
-	isEvaluated, count := last != nil && last.higherCommitments == string(encoded), int(s.Threshold)
-	if isEvaluated {
-		count = 1
-	}
-	commitments, err := vss.DecodeHintedCommitments(s.Group, transcript.Commitments[:count*s.Group.GetPointSize()], transcript.Hints, count)
+	publicShare, err := s.decodeConstant(transcript.Commitments)
 	if err != nil {
 		return err
 	}
-	publicShare := commitments[0]
 	if s.IsReshare() && !publicShare.Equal(s.previousCommitments[0]) {
 		return fmt.Errorf("session %s: the joint constant term is not the public key of generation %d", s.SessionID, s.Generation-1)
 	}
-	if !isEvaluated {
-		commitments[0] = s.Group.NewPoint()
-		last = &evaluation{higherCommitments: string(encoded), value: commitments.Evaluate(s.Group, int(r.Index))}
+	encoded, last := transcript.Commitments[s.Group.GetPointSize():], r.lastEvaluation.Load()
+	if last == nil || last.higherCommitments != string(encoded) {
+		hints := transcript.Hints[min(len(transcript.Hints), group.HintSize):]
+		value, err := group.SumEncodedPowers(s.Group, encoded, hints, int(r.Index))
+		if err != nil {
+			return fmt.Errorf("joint commitments: %w", err)
+		}
+		last = &evaluation{higherCommitments: string(encoded), value: value}
 		r.lastEvaluation.Store(last)
 	}
 	if !publicShare.Add(publicShare, last.value).Equal(s.Group.NewPoint().MultiplyBase(share)) {

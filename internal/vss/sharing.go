@@ -5,8 +5,6 @@ package vss
 
 import (
 	"fmt"
-	"math/bits"
-	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
 )
@@ -69,37 +67,16 @@ func (c Commitments) Append(dst []byte) []byte {
 	return dst
 }
 
-// Evaluate returns the public share with the given non-negative index. Indices
-// are small and public, so Horner's rule with double-and-add needs about six
-// point additions per coefficient.
+// Evaluate returns the public share with the given non-negative index.
 func (c Commitments) Evaluate(g group.Group, index int) group.Point {
-	value, product := g.NewPoint(), g.NewPoint()
 	if len(c) == 0 {
-		return value
+		return g.NewPoint()
 	}
 	if index == 0 {
-		return value.Set(c[0])
+		return g.NewPoint().Set(c[0])
 	}
-	value.Set(c[len(c)-1])
-	for _, commitment := range slices.Backward(c[:len(c)-1]) {
-		value.Add(scalePoint(product, value, index), commitment)
-	}
-	return value
-}
-
-// scalePoint stores a small positive factor times point in product, which must be another variable.
-// It uses signed binary digits, so that 31 costs one subtraction instead of four additions.
-func scalePoint(product, point group.Point, factor int) group.Point {
-	switch exponent := bits.TrailingZeros(uint(factor)); {
-	case factor == 1:
-		return product.Set(point)
-	case exponent > 0:
-		return product.MultiplyByPowerOfTwo(exponent, scalePoint(product, point, factor>>exponent))
-	case factor%8 == 7:
-		return product.Subtract(scalePoint(product, point, factor+1), point)
-	default:
-		return product.Add(scalePoint(product, point, factor-1), point)
-	}
+	value := group.SumPowers(g, c[1:], index)
+	return value.Add(value, c[0])
 }
 
 // EvaluateEach returns the public shares with the given non-negative indices.
@@ -113,7 +90,7 @@ func (c Commitments) EvaluateEach(g group.Group, indices []int) []group.Point {
 
 // ListPublicShares returns the public shares with the indices 1 to count.
 func (c Commitments) ListPublicShares(g group.Group, count int) []group.Point {
-	return tabulatePolynomial(c, count, g.NewPoint, scalePoint)
+	return tabulatePolynomial(c, count, g.NewPoint, group.ScalePoint)
 }
 
 // VerifyShare reports whether share is the committed polynomial's value at index.
