@@ -1,5 +1,5 @@
 import assert from 'node:assert/strict';
-import { spawnSync } from 'node:child_process';
+import { execFileSync, spawnSync } from 'node:child_process';
 import { randomBytes } from 'node:crypto';
 import { writeFileSync } from 'node:fs';
 import { join } from 'node:path';
@@ -7,7 +7,6 @@ import { after, before, describe, test } from 'node:test';
 import { verifySchnorr } from 'tiny-secp256k1';
 import { DevCluster } from '../cluster/dev-cluster.ts';
 import type { VaultKey } from './frost.ts';
-import { signMessage } from './sign.ts';
 import { deriveTaprootOutput } from './taproot.ts';
 
 const OPERATOR_COUNT = 40;
@@ -40,7 +39,14 @@ describe('exported shares sign with FROST', { timeout: 900_000 }, () => {
   async function checkSignature(issuedKey: VaultKey, currentKey: VaultKey, signerNames: string[]): Promise<void> {
     const configFiles = await Promise.all(signerNames.map((name) => cluster.findConfigFile(name)));
     const message = randomBytes(32);
-    const signature = await signMessage(cluster.program, configFiles, currentKey, message);
+    const keyFile = join(cluster.directory, 'key.json');
+    const messageFile = join(cluster.directory, 'message.bin');
+    writeFileSync(keyFile, JSON.stringify(currentKey));
+    writeFileSync(messageFile, message);
+    const signature = execFileSync('npx', ['tsx', 'signing/command.ts', keyFile, messageFile, ...configFiles], {
+      cwd: new URL('..', import.meta.url),
+      env: { ...process.env, KEYFORGE_PROGRAM: cluster.program },
+    });
     const verifySignature = (signed: Uint8Array): boolean =>
       issuedKey.curve === 'ed25519'
         ? verifyWithOpenSsl(cluster.directory, issuedKey.public_key, signed, signature)
