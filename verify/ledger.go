@@ -28,10 +28,21 @@ func (c *Checker) VerifyLedger(ctx context.Context, input io.Reader, scratchDire
 	if err != nil {
 		return nil, err
 	}
-	r := &replay{Checker: c, report: &LedgerReport{Changes: []Change{}, Verdicts: []Verdict{}}}
-	if r.report.Checkpoint, err = c.verifyCheckpoint(&reader.Checkpoint); err != nil {
+	checkpoint, err := c.verifyCheckpoint(&reader.Checkpoint)
+	if err != nil {
 		return nil, err
 	}
+	report, err := c.VerifyEntries(ctx, reader.ReadEntry, reader.Checkpoint.Root, scratchDirectory)
+	if err == nil {
+		report.Checkpoint = checkpoint
+	}
+	return report, err
+}
+
+// VerifyEntries is VerifyLedger without a signed checkpoint, so the caller must trust expectedRoot.
+// readEntry returns the encoded records from index 0 on, and then io.EOF.
+func (c *Checker) VerifyEntries(ctx context.Context, readEntry func() ([]byte, error), expectedRoot [32]byte, scratchDirectory string) (_ *LedgerReport, err error) {
+	r := &replay{Checker: c, report: &LedgerReport{Changes: []Change{}, Verdicts: []Verdict{}}}
 	if r.store, err = openScratchStore(scratchDirectory); err != nil {
 		return nil, err
 	}
@@ -41,7 +52,7 @@ func (c *Checker) VerifyLedger(ctx context.Context, input io.Reader, scratchDire
 	}
 	r.workers, ctx = errgroup.WithContext(ctx)
 	r.workers.SetLimit(2 * runtime.GOMAXPROCS(0))
-	replayErr := r.replayEntries(ctx, reader)
+	replayErr := r.replayEntries(ctx, readEntry)
 	// A worker's error is about an earlier entry than the replay's, which may be only the cancellation.
 	if err := r.workers.Wait(); err != nil {
 		return nil, err
@@ -50,8 +61,8 @@ func (c *Checker) VerifyLedger(ctx context.Context, input io.Reader, scratchDire
 		return nil, replayErr
 	}
 	view := r.ledger.GetView()
-	if root := view.ComputeCheckpoint().Root; root != reader.Checkpoint.Root {
-		return nil, fmt.Errorf("the entries have the Merkle root %s, the signed checkpoint has %s", root, reader.Checkpoint.Root)
+	if root := view.ComputeCheckpoint().Root; root != expectedRoot {
+		return nil, fmt.Errorf("the entries have the Merkle root %s, the signed checkpoint has %x", root, expectedRoot)
 	}
 	counters, report := view.Counters, r.report
 	report.KeyCount, report.ReshareCount = counters.Keys, counters.Reshares
@@ -69,9 +80,9 @@ type replay struct {
 	report  *LedgerReport
 }
 
-func (r *replay) replayEntries(ctx context.Context, reader *export.LedgerReader) error {
+func (r *replay) replayEntries(ctx context.Context, readEntry func() ([]byte, error)) error {
 	for index := uint64(0); ctx.Err() == nil; index++ {
-		entry, err := reader.ReadEntry()
+		entry, err := readEntry()
 		if errors.Is(err, io.EOF) {
 			return nil
 		}

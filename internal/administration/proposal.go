@@ -47,7 +47,7 @@ func newAdmissionChange(admit *ledger.Admit) *Change {
 // NewAction returns the change that commits action.
 func NewAction(action *ledger.SignedAction) *Change {
 	return &Change{body: action, approvals: &action.Approvals, computeDigest: action.ComputeDigest,
-		description: fmt.Sprintf("%s (signatures expire at %s)", action.Action.Describe(), action.Expiry)}
+		description: action.Action.Describe()}
 }
 
 // Describe says what the administrators did once the change is committed. It derives the text from the
@@ -55,6 +55,12 @@ func NewAction(action *ledger.SignedAction) *Change {
 func (c *Change) Describe() string {
 	quoted := strconv.QuoteToASCII(c.description)
 	return strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`)
+}
+
+// GetSignedAction returns the change's action, or nil for an admission.
+func (c *Change) GetSignedAction() *ledger.SignedAction {
+	signed, _ := c.body.(*ledger.SignedAction)
+	return signed
 }
 
 // Encode returns the argument of the API's SubmitAdminAction.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"crypto/rand"
+	"fmt"
 	"strconv"
 	"time"
 
@@ -34,6 +35,9 @@ func newAdmitCommand() *cobra.Command {
 		Use: "admit JOIN_REQUEST...", Short: `Admit operators, by the files that "keyforge operator init" wrote`, Args: cobra.MinimumNArgs(1),
 	}, func(paths []string) (changes []*administration.Change, err error) {
 		for _, path := range paths {
+			if _, err := identity.ReadKeyFile(path); err == nil {
+				return nil, fmt.Errorf("%s is a secret key file, expected NAME.join.json; its operator has disclosed it and must generate a new one", path)
+			}
 			request, err := cluster.ReadJoinRequest(path)
 			if err != nil {
 				return nil, err

@@ -4,19 +4,22 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/administration"
 	"github.com/fuller-keyforge/keyforge/internal/command"
 	"github.com/fuller-keyforge/keyforge/internal/config"
 	"github.com/fuller-keyforge/keyforge/internal/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
 
-// adminInvocation is one run of an administrator's command. Only submitProposal uses the network.
+// adminInvocation is one run of an administrator's command. Only submitProposal needs the network.
 type adminInvocation struct {
 	*clientInvocation
 	genesis  *protocol.Genesis
@@ -51,6 +54,9 @@ func newChangeCommand(cmd *cobra.Command, build func(arguments []string) ([]*adm
 		}
 		proposal := administration.NewProposal(call.genesis, changes)
 		if *outputPath != "" {
+			if err := call.checkTargets(ctx, changes); err != nil {
+				return command.WithExitStatus(command.ExitUsage, err)
+			}
 			return call.approveAndWrite(proposal, func(content []byte) error { return fileio.CreateFile(*outputPath, content, 0o644) })
 		}
 		if err := call.approveProposal(proposal); err != nil {
@@ -62,6 +68,37 @@ func newChangeCommand(cmd *cobra.Command, build func(arguments []string) ([]*adm
 		}
 		return call.submitProposal(ctx, proposal)
 	})
+}
+
+// checkTargets refuses unknown nodes and operators before other administrators sign.
+func (c *adminInvocation) checkTargets(ctx context.Context, changes []*administration.Change) error {
+	var operatorNames []string
+	for _, change := range changes {
+		if signed := change.GetSignedAction(); signed != nil {
+			switch action := signed.Action.(type) {
+			case *ledger.SetAddress:
+				return action.Validate(c.genesis)
+			case *ledger.Retire:
+				operatorNames = append(operatorNames, action.Operator)
+			}
+		}
+	}
+	if len(operatorNames) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(c.timeout, readTimeout))
+	defer cancel()
+	status, err := c.client.GetStatus(ctx)
+	if err != nil {
+		_, err = fmt.Fprintln(c.stderr, "warning: cannot check the operator names:", err) // The signing key may be kept offline.
+		return err
+	}
+	for _, name := range operatorNames {
+		if !slices.ContainsFunc(status.GetOperators(), func(operator *keyforgev1.OperatorStatus) bool { return operator.GetName() == name }) {
+			return fmt.Errorf("no operator is named %q", name)
+		}
+	}
+	return nil
 }
 
 // newProposalCommand makes cmd read the proposal that its argument names.
@@ -133,7 +170,11 @@ func (c *adminInvocation) approveAndWrite(proposal *administration.Proposal, wri
 func (c *adminInvocation) printProposal(proposal *administration.Proposal) error {
 	var descriptions []string
 	for _, change := range proposal.Changes {
-		descriptions = append(descriptions, change.Describe())
+		description := change.Describe()
+		if signed := change.GetSignedAction(); signed != nil {
+			description += fmt.Sprintf(" (signatures expire at %s)", signed.Expiry)
+		}
+		descriptions = append(descriptions, description)
 	}
 	signers, missingCount := proposal.ListSigners(), proposal.CountMissingSignatures()
 	if c.json {

@@ -122,7 +122,12 @@ func newOperatorReplayCommand() *cobra.Command {
 	cmd := newControlCommand(&cobra.Command{
 		Use: "replay --config FILE", Short: "Derive all shares from the ledger again, keeping the stored ones meanwhile", Args: cobra.NoArgs,
 	}, func(ctx context.Context, call *controlInvocation) error {
-		return call.printStatus(call.client.ReplayOutcomes(ctx, resetCheckpoint))
+		status, err := call.client.ReplayOutcomes(ctx, resetCheckpoint)
+		if err != nil || call.json {
+			return call.printStatus(status, err)
+		}
+		_, err = fmt.Fprintf(call.stdout, "%s: the replay has started; follow it with `keyforge operator status`\n", status.Name)
+		return err
 	})
 	cmd.Flags().BoolVar(&resetCheckpoint, "reset-checkpoint", false, "forget the pinned checkpoint, to accept a ledger that was restored from a backup")
 	return cmd

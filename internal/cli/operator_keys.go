@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/fuller-keyforge/keyforge/internal/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/command"
 	"github.com/fuller-keyforge/keyforge/internal/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
@@ -30,13 +31,16 @@ func newOperatorInitCommand() *cobra.Command {
 		Short: "Generate an operator's key file and join request",
 		Long: `Write NAME.key.json, which is secret, and NAME.join.json, which goes to the administrators.
 
-An existing key file is never replaced: the join request is then signed with its key.`,
+An existing key file is never replaced: the join request is then signed with its key.
+
+With --template, DIR becomes a bundle that "keyforge up" runs.`,
 		Args: cobra.NoArgs,
 	}
 	name := cmd.Flags().String("name", "", "the operator's name in the pool (required)")
 	failureDomain := cmd.Flags().String("failure-domain", "", "name shared by all operators that can fail together (required)")
 	directory := cmd.Flags().String("dir", ".", "output directory")
 	count := cmd.Flags().Int("count", 0, "generate this many operators, named NAME-001, NAME-002 and so on")
+	templatePath := cmd.Flags().String("template", "", "operator configuration `FILE` from which to write DIR/operators/NAME/config.toml")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *count < 0 || *count > maxOperatorInitCount {
 			return command.NewUsageError("--count is %d, expected 1 to %d", *count, maxOperatorInitCount)
@@ -56,6 +60,11 @@ An existing key file is never replaced: the join request is then signed with its
 			keyPath, requestPath := prefix+".key.json", prefix+".join.json"
 			if err := initializeOperator(name, *failureDomain, keyPath, requestPath); err != nil {
 				return err
+			}
+			if *templatePath != "" {
+				if err := cluster.AddOperator(*directory, name, filepath.Base(keyPath), *templatePath); err != nil {
+					return err
+				}
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s: keep %s secret; send %s to the administrators\n", name, keyPath, requestPath)
 		}

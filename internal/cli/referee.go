@@ -31,39 +31,55 @@ func newRefereeCommand() *cobra.Command {
 			backupTimeout, func(ctx context.Context, call *clientInvocation) error {
 				return call.client.BackUpReferee(ctx, call.stdout)
 			}),
-		newRestoreCommand("verify-backup", "Verify every record of a backup, in a temporary directory", true),
-		newRestoreCommand("restore", "Fill a stopped replica's empty data directory from a backup, and verify it", false),
-		newRecoverCommand())
+		newVerifyBackupCommand(), newRestoreCommand(), newRecoverCommand())
 }
 
-func newRestoreCommand(name, description string, isTemporary bool) *cobra.Command {
-	var path string
-	cmd := &cobra.Command{Use: name + " BACKUP --config FILE", Short: description, Args: cobra.ExactArgs(1)}
-	cmd.Flags().StringVar(&path, "config", "", "configuration `FILE` of a replica (required)")
+func newVerifyBackupCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "verify-backup BACKUP --genesis FILE", Short: "Verify every record of a backup, in a temporary directory", Args: cobra.ExactArgs(1)}
+	genesisPath := cmd.Flags().String("genesis", "", "genesis `FILE` of the cluster (required)")
 	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
-		if path == "" {
+		if *genesisPath == "" {
+			return command.NewUsageError("--genesis is required")
+		}
+		directory, err := os.MkdirTemp("", "keyforge-backup-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(directory)
+		return restoreBackup(cmd, *genesisPath, arguments[0], directory)
+	}
+	return cmd
+}
+
+func newRestoreCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "restore BACKUP --config FILE", Short: "Fill a stopped replica's empty data directory from a backup, and verify it", Args: cobra.ExactArgs(1)}
+	path := cmd.Flags().String("config", "", "configuration `FILE` of the replica (required)")
+	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
+		if *path == "" {
 			return command.NewUsageError("--config is required")
 		}
-		settings, err := config.LoadReferee(path, nil)
+		settings, err := config.LoadReferee(*path, nil)
 		if err != nil {
 			return err
 		}
-		directory := settings.DataDirectory
-		if isTemporary {
-			if directory, err = os.MkdirTemp("", "keyforge-backup-"); err != nil {
-				return err
-			}
-			defer os.RemoveAll(directory)
-		}
-		report, err := referee.RestoreBackup(cmd.Context(), settings, arguments[0], directory)
-		if err != nil {
+		if err := restoreBackup(cmd, settings.Genesis, arguments[0], settings.DataDirectory); err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "The backup is valid: %d ledger entries, %d keys and %d verdicts.\nIt lacks every record from ledger index %d on, that is, after %s. A restored replica copies those from its peers.\n",
-			report.Checkpoint.Size, report.KeyCount, len(report.Verdicts), report.Checkpoint.Size, report.LastRecordTime.Format(time.RFC3339))
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Restored into %s. Start the replica: it copies later records from its peers.\n"+
+			"If fewer than three disks survive, start all five and run `keyforge referee recover --from-backup`.\n", settings.DataDirectory)
 		return err
 	}
 	return cmd
+}
+
+func restoreBackup(cmd *cobra.Command, genesisPath, backupPath, directory string) error {
+	report, err := referee.RestoreBackup(cmd.Context(), genesisPath, backupPath, directory)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "The backup is valid: %d ledger entries, %d keys and %d verdicts.\nIt lacks every record from ledger index %d on, that is, after %s.\n",
+		report.EntryCount, report.KeyCount, len(report.Verdicts), report.EntryCount, report.LastRecordTime.Format(time.RFC3339))
+	return err
 }
 
 func newRecoverCommand() *cobra.Command {
@@ -88,17 +104,20 @@ It prints the keys that the operators hold and the backup lacks.`}
 		var targets []int
 		var ledgerSize uint64
 		var longestEndpoint int
+		var probeErrors []error
 		for endpoint := range call.client.GetEndpointCount() {
 			probe, cancel := context.WithTimeout(ctx, replicaProbeTimeout)
 			status, err := call.client.GetReplicaStatus(probe, endpoint)
-			if cancel(); err == nil && (fromBackup || slices.Contains(intact, status.GetReplica())) {
+			if cancel(); err != nil {
+				probeErrors = append(probeErrors, fmt.Errorf("endpoint %d of the profile does not respond; start its replica or correct its address: %w", endpoint+1, err))
+			} else if fromBackup || slices.Contains(intact, status.GetReplica()) {
 				if targets = append(targets, endpoint); status.GetLedgerSize() > ledgerSize {
 					ledgerSize, longestEndpoint = status.GetLedgerSize(), endpoint
 				}
 			}
 		}
 		if expected := cmp.Or(len(intact), protocol.RefereeCount); len(targets) != expected {
-			return fmt.Errorf("%d of the %d required replicas respond; check their names, and start them", len(targets), expected)
+			return errors.Join(fmt.Errorf("%d of the required replicas (%s) respond, expected %d", len(targets), cmp.Or(strings.Join(intact, ", "), "all"), expected), errors.Join(probeErrors...))
 		}
 		if fromBackup {
 			if err := printMissingKeys(ctx, call, longestEndpoint); err != nil {
@@ -118,6 +137,10 @@ It prints the keys that the operators hold and the backup lacks.`}
 		}
 		if call.json {
 			return nil
+		}
+		if fromBackup {
+			fmt.Fprintln(call.stdout, "Operators that saw a lost record stay offline until they run `keyforge operator replay --reset-checkpoint`.\n"+
+				"Such clients must delete their checkpoint_file. Then submit every proposal since the backup again.")
 		}
 		_, err := fmt.Fprintf(call.stdout, "%d replicas are rejoining; follow them with `keyforge status`.\n", len(targets))
 		return err

@@ -200,21 +200,32 @@ func (s *SetAddress) Describe() string {
 	return fmt.Sprintf("moved node %s to %q", s.Node, s.Address)
 }
 
-func (s *SetAddress) prepareAction(view *View) (mutation, error) {
+// Validate checks the node name and the addresses.
+func (s *SetAddress) Validate(genesis *protocol.Genesis) error {
 	isNode := func(party protocol.Party) bool { return party.Name == s.Node }
 	addresses := []string{s.Address}
 	switch {
-	case slices.ContainsFunc(view.Genesis.Referees, isNode):
+	case slices.ContainsFunc(genesis.Referees, isNode):
+		if s.APIAddress == "" {
+			return newRejection(ErrInvalid, "replica %s needs an API address", s.Node)
+		}
 		addresses = append(addresses, s.APIAddress)
-	case !slices.ContainsFunc(view.Genesis.Coordinators, isNode):
-		return nil, newRejection(ErrUnknownTarget, "no referee or coordinator is named %q", s.Node)
+	case !slices.ContainsFunc(genesis.Coordinators, isNode):
+		return newRejection(ErrUnknownTarget, "no referee or coordinator is named %q", s.Node)
 	case s.APIAddress != "":
-		return nil, newRejection(ErrInvalid, "coordinator %s has no API address", s.Node)
+		return newRejection(ErrInvalid, "coordinator %s has no API address", s.Node)
 	}
 	for _, address := range addresses {
 		if host, port, err := net.SplitHostPort(address); err != nil || host == "" || port == "" {
-			return nil, newRejection(ErrInvalid, "address %q of node %s is not host:port", address, s.Node)
+			return newRejection(ErrInvalid, "address %q of node %s is not host:port", address, s.Node)
 		}
+	}
+	return nil
+}
+
+func (s *SetAddress) prepareAction(view *View) (mutation, error) {
+	if err := s.Validate(view.Genesis); err != nil {
+		return nil, err
 	}
 	return func(t *transaction) {
 		t.writeRow(tableAddresses.newKey([]byte(s.Node)), s)

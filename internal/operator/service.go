@@ -2,7 +2,9 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
@@ -10,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/transport"
 )
 
 const rotationPollInterval = 50 * time.Millisecond
@@ -50,6 +53,10 @@ func (s service) GetStatus(context.Context) (*control.Status, error) {
 	}
 	s.addLinkErrors(status.Referees, s.node.options.Genesis.Referees)
 	s.addLinkErrors(status.Coordinators, s.node.options.Genesis.Coordinators)
+	isRefused := func(replica protocol.Party) bool { return errors.Is(s.checkLink(replica.Key), transport.ErrRefused) }
+	if status.Membership == membershipNames[0] && slices.ContainsFunc(s.node.options.Genesis.Referees, isRefused) {
+		status.Reason = `the referee refuses this operator: send its join request to the administrators, for "keyforge admin admit", and check the genesis`
+	}
 	return status, nil
 }
 

@@ -12,9 +12,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/config"
-	"github.com/fuller-keyforge/keyforge/internal/export"
 	"github.com/fuller-keyforge/keyforge/internal/fileio"
-	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
 	"github.com/fuller-keyforge/keyforge/verify"
@@ -25,6 +23,7 @@ const stagingDirectoryName = "incomplete-restore"
 // BackupReport describes the ledger of a verified backup.
 type BackupReport struct {
 	*verify.LedgerReport
+	EntryCount uint64
 	// LastRecordTime is when the last record was proposed. Later keys are not in the backup.
 	LastRecordTime time.Time
 }
@@ -32,13 +31,13 @@ type BackupReport struct {
 // RestoreBackup fills the empty dataDirectory from the backup at path, and verifies its whole ledger.
 // The replica then counts as wiped, so it adopts any newer history that its peers hold.
 // The stores enter dataDirectory only once verified, so no replica starts from a refused backup.
-func RestoreBackup(ctx context.Context, settings *config.Referee, path, dataDirectory string) (_ *BackupReport, err error) {
+func RestoreBackup(ctx context.Context, genesisPath, path, dataDirectory string) (_ *BackupReport, err error) {
 	if err := prepareEmptyDirectory(dataDirectory); err != nil {
 		return nil, err
 	}
 	stagingDirectory := filepath.Join(dataDirectory, stagingDirectoryName)
 	defer func() { err = errors.Join(err, os.RemoveAll(stagingDirectory)) }()
-	report, err := unpackBackup(ctx, settings, path, stagingDirectory)
+	report, err := unpackBackup(ctx, genesisPath, path, stagingDirectory)
 	if err != nil {
 		return nil, err
 	}
@@ -62,15 +61,14 @@ func prepareEmptyDirectory(directory string) error {
 	return err
 }
 
-func unpackBackup(ctx context.Context, settings *config.Referee, path, dataDirectory string) (_ *BackupReport, err error) {
-	genesisFile, err := fileio.ReadFile(settings.Genesis, config.MaxGenesisSize)
+func unpackBackup(ctx context.Context, genesisPath, path, dataDirectory string) (_ *BackupReport, err error) {
+	genesisFile, err := fileio.ReadFile(genesisPath, config.MaxGenesisSize)
 	if err != nil {
 		return nil, err
 	}
-	genesis, genesisErr := config.LoadGenesis(settings.Genesis)
+	genesis, genesisErr := config.LoadGenesis(genesisPath)
 	checker, checkerErr := verify.NewChecker(genesisFile)
-	keys, keysErr := identity.ReadKeyFile(settings.KeyFile)
-	if err := errors.Join(genesisErr, checkerErr, keysErr); err != nil {
+	if err := errors.Join(genesisErr, checkerErr); err != nil {
 		return nil, err
 	}
 	backup, err := os.Open(path)
@@ -91,19 +89,16 @@ func unpackBackup(ctx context.Context, settings *config.Referee, path, dataDirec
 		return nil, err
 	}
 	view := restored.GetView()
-	last, recordErr := view.GetRecord(view.Size - 1)
-	checkpoint, checkpointErr := view.SignCheckpoint(keys.SigningKey)
-	if err := errors.Join(recordErr, checkpointErr); err != nil {
+	last, err := view.GetRecord(view.Size - 1)
+	if err != nil {
 		return nil, err
 	}
-	reader, writer := io.Pipe()
-	exported := make(chan struct{})
-	go func() {
-		defer close(exported)
-		writer.CloseWithError(export.WriteLedger(writer, view, checkpoint))
-	}()
-	report, err := checker.VerifyLedger(ctx, reader, dataDirectory)
-	reader.CloseWithError(err)
-	<-exported
-	return &BackupReport{LedgerReport: report, LastRecordTime: last.Time.ToTime()}, err
+	var readCount uint64
+	report, err := checker.VerifyEntries(ctx, func() ([]byte, error) {
+		if readCount++; readCount > view.Size {
+			return nil, io.EOF
+		}
+		return view.GetEntry(readCount - 1)
+	}, view.ComputeCheckpoint().Root, dataDirectory)
+	return &BackupReport{LedgerReport: report, EntryCount: view.Size, LastRecordTime: last.Time.ToTime()}, err
 }

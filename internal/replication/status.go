@@ -68,7 +68,7 @@ func (n *Node) describeRejoin() string {
 	}
 	if n.rejoin.refused {
 		return fmt.Sprintf("waiting for %d disks that hold this cluster's history, but only %d of %d do; "+
-			"reattach the missing disks, or run `keyforge referee restore` and `keyforge referee recover --from-backup`",
+			"reattach the missing disks, or run `keyforge referee recover --from-backup`; a disk from `keyforge referee restore` counts only then",
 			QuorumSize, n.rejoin.initializedCount, ReplicaCount)
 	}
 	return "comparing logs with the other replicas"

@@ -24,7 +24,8 @@ const (
 	dialFailureLogInterval = time.Minute
 )
 
-var errRefused = errors.New("the peer refused the link")
+// ErrRefused is wrapped by the error of a link whose peer answered and refused it.
+var ErrRefused = errors.New("the peer refused the link")
 
 // redialUntilDone keeps one link to target open until ctx is done.
 func (e *Endpoint) redialUntilDone(ctx context.Context, target Peer, peer *peerState) {
@@ -53,7 +54,7 @@ func (e *Endpoint) redialUntilDone(ctx context.Context, target Peer, peer *peerS
 			peer.lastError = fmt.Errorf("%s at %s: %w", target.Name, target.Address, err)
 			e.mutex.Unlock()
 			failureLog.Do(func() { logger.Warn("cannot establish a link; retrying", "error", err) })
-			if errors.Is(err, errRefused) {
+			if errors.Is(err, ErrRefused) {
 				maxDelay = maxRefusedRedialDelay
 			}
 		}
@@ -84,7 +85,7 @@ func (e *Endpoint) dialLink(ctx context.Context, target Peer, peer *peerState) (
 			return nil, err
 		}
 		if remote.Refusal != "" {
-			return nil, fmt.Errorf("%w: %q", errRefused, remote.Refusal)
+			return nil, fmt.Errorf("%w: %q", ErrRefused, remote.Refusal)
 		}
 		if err := e.checkClusterID(remote); err != nil {
 			return nil, err

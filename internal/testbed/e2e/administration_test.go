@@ -8,7 +8,9 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/config"
+	"github.com/fuller-keyforge/keyforge/internal/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 )
 
@@ -42,4 +44,30 @@ func TestTenantIsAddedByProposalAndRevoked(t *testing.T) {
 	if createKey() == nil {
 		t.Fatal("a revoked tenant has access after its admission is replayed")
 	}
+}
+
+func TestAdministrationErrorsNameTheirCause(t *testing.T) {
+	t.Parallel()
+	ctx, c := startCluster(t)
+	l, directory := newLifecycle(ctx, t, c), t.TempDir()
+	protocoltest.Require(runProgram(ctx, programs.Keyforge, "operator", "init", "--name", "acme", "--failure-domain", "acme", "--dir", directory,
+		"--template", c.ListNodes(cluster.RoleOperator)[0].Config))
+	for expected, arguments := range map[string][]string{
+		"no operator is named":      {"retire", "operator-1"},
+		"no referee or coordinator": {"set-address", "referee3", c.Nodes[2].Address},
+		"needs an API address":      {"set-address", "referee-3", c.Nodes[2].Address},
+		"is a secret key file":      {"admit", filepath.Join(directory, "acme.key.json")},
+	} {
+		if err := l.runAdmin(append(arguments, "--output", filepath.Join(directory, "proposal.json"))...); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("admin %v returned %v, expected %q", arguments, err, expected)
+		}
+	}
+
+	bundle := protocoltest.Require(cluster.OpenBundle(directory))
+	defer bundle.Close()
+	process := protocoltest.Require(cluster.NewSupervisor(bundle, programs.Keyforge).Start(bundle.Nodes[0]))
+	defer func() { requireNoError(t, process.Kill()) }()
+	l.waitForStatus(process.Node, func(status *control.Status) bool { return strings.Contains(status.Reason, "admin admit") })
+	requireNoError(t, l.runAdmin("admit", filepath.Join(directory, "acme.join.json")))
+	l.waitForStatus(process.Node, func(status *control.Status) bool { return status.Ready })
 }

@@ -73,7 +73,7 @@ func TestDataDirectoriesOfFormat1StayUsable(t *testing.T) {
 	if report, err := loadChecker(l.Cluster.Cluster).VerifyLedger(ctx, &export, t.TempDir()); err != nil || int(report.KeyCount) != len(keys)+1 || len(report.Verdicts) != 1 {
 		t.Fatalf("the checker reports %v with error %v, expected %d keys and 1 verdict", report, err, len(keys)+1)
 	}
-	protocoltest.Require(runProgram(ctx, programs.Keyforge, "referee", "verify-backup", filepath.Join(directory, archivedRefereeBackupName), "--config", l.Nodes[0].Config))
+	protocoltest.Require(runProgram(ctx, programs.Keyforge, "referee", "verify-backup", filepath.Join(directory, archivedRefereeBackupName), "--genesis", l.GetGenesisPath()))
 	protocoltest.Require(runProgram(ctx, programs.Keyforge, "operator", "restore", filepath.Join(directory, archivedOperatorBackupName),
 		"--key-file", filepath.Join(t.TempDir(), "key.json"), "--passphrase-file", filepath.Join(directory, archivedPassphraseName)))
 }

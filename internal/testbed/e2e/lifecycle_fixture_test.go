@@ -17,7 +17,6 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/cluster"
-	"github.com/fuller-keyforge/keyforge/internal/config"
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/kv"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
@@ -122,23 +121,19 @@ func (l *lifecycle) waitForStatus(node *cluster.Node, isExpected func(*control.S
 // joinOperators initializes, admits and starts operators in a new failure domain, as their owner would.
 func (l *lifecycle) joinOperators(domain string, count int) {
 	directory := l.TempDir()
-	_, err := runProgram(l.ctx, programs.Keyforge, "operator", "init", "--name", domain, "--failure-domain", domain, "--count", fmt.Sprint(count), "--dir", directory)
+	_, err := runProgram(l.ctx, programs.Keyforge, "operator", "init", "--name", domain, "--failure-domain", domain, "--count", fmt.Sprint(count), "--dir", directory,
+		"--template", l.ListNodes(cluster.RoleOperator)[0].Config)
 	requireNoError(l.T, err)
 	requireNoError(l.T, l.runAdmin(append([]string{"admit"}, protocoltest.Require(filepath.Glob(filepath.Join(directory, "*.join.json")))...)...))
-	settings := protocoltest.Require(config.LoadOperator(l.ListNodes(cluster.RoleOperator)[0].Config, nil))
-	var joined []*cluster.Node
-	for number := range count {
-		name := fmt.Sprintf("%s-%03d", domain, number+1)
-		prefix := filepath.Join(directory, name)
-		node := &cluster.Node{Name: name, Config: prefix + ".toml", DataDirectory: prefix}
-		settings.Name, settings.KeyFile, settings.DataDirectory, settings.Telemetry = name, prefix+".key.json", prefix, config.Telemetry{}
-		requireNoError(l.T, config.WriteFile(node.Config, settings))
+	bundle := protocoltest.Require(cluster.OpenBundle(directory))
+	defer bundle.Close()
+	for _, node := range bundle.Nodes {
 		process := exec.CommandContext(l.ctx, programs.Keyforge, "operator", "run", "--config", node.Config)
 		requireNoError(l.T, process.Start())
 		l.Cleanup(func() { _ = process.Wait() }) // The end of the test's context kills it.
-		l.operators[name], joined = node, append(joined, node)
+		l.operators[node.Name] = node
 	}
-	for _, node := range joined {
+	for _, node := range bundle.Nodes {
 		l.waitForStatus(node, func(status *control.Status) bool { return status.Ready })
 	}
 }

@@ -75,9 +75,9 @@ func TestBackupRestoresARefereeThatLostEveryDisk(t *testing.T) {
 	path, corrupt := filepath.Join(t.TempDir(), "backup"), slices.Clone(backup)
 	corrupt[len(corrupt)/2] ^= 1
 	requireNoError(t, os.WriteFile(path, corrupt, 0o600))
-	for _, name := range []string{"verify-backup", "restore"} {
-		if _, err := runProgram(ctx, programs.Keyforge, "referee", name, path, "--config", referees[0].Config); err == nil {
-			t.Fatalf("%s accepted a backup with a changed bit", name)
+	for name, flag := range map[string]string{"verify-backup": "--genesis=" + c.GetGenesisPath(), "restore": "--config=" + referees[0].Config} {
+		if _, err := runProgram(ctx, programs.Keyforge, "referee", name, path, flag); err == nil || !strings.Contains(err.Error(), "is damaged") {
+			t.Fatalf("%s of a backup with a changed bit returned %v", name, err)
 		}
 	}
 	requireNoError(t, os.WriteFile(path, backup, 0o600))
