@@ -1,18 +1,22 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fuller-keyforge/keyforge/internal/cluster"
+	"github.com/fuller-keyforge/keyforge/internal/config"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
 
 func newGenesisCommand() *cobra.Command {
 	return newCommandGroup("genesis", `Collect administrators' approvals for "keyforge init"`, &cobra.Command{
 		Use:   "propose TOPOLOGY",
-		Short: "Print the first pool, with a new cluster ID, for the administrators to approve",
+		Short: "Print the parameters and the first pool, with a new cluster ID, for the administrators to approve",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			topology, err := cluster.LoadTopology(arguments[0])
@@ -34,10 +38,43 @@ func newGenesisCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			cmd.PrintErrf("Approving %d operators for cluster %s.\n", len(proposal.Operators), proposal.ClusterID)
+			if protocol.FindParty(proposal.Parameters.Administrators, key.GetPublicKey()) < 0 {
+				return fmt.Errorf("%s is not the key of an administrator in %s", arguments[1], arguments[0])
+			}
+			cmd.PrintErrf("Approving:\n%s", formatGenesisProposal(proposal))
 			return printProposal(cmd, proposal.Approve(key))
 		},
+	}, &cobra.Command{
+		Use:   "check GENESIS PROPOSAL",
+		Short: "Check that a genesis has the parameters and the pool of your copy of the proposal",
+		Args:  cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			genesis, genesisErr := config.LoadGenesis(arguments[0])
+			proposal, proposalErr := cluster.ReadProposal(arguments[1])
+			if err := cmp.Or(genesisErr, proposalErr); err != nil {
+				return err
+			}
+			if err := proposal.CompareGenesis(genesis); err != nil {
+				return fmt.Errorf("%s does not match %s: %w", arguments[0], arguments[1], err)
+			}
+			_, err := fmt.Fprintf(cmd.OutOrStdout(), "The genesis matches:\n%sdigest         %s\n", formatGenesisProposal(proposal), genesis.ComputeDigest())
+			return err
+		},
 	})
+}
+
+func formatGenesisProposal(proposal *cluster.Proposal) string {
+	parameters := proposal.Parameters
+	text := fmt.Sprintf("cluster        %s, protocol version %d, threshold %d of %d\npool           %d operators, accept_failure_domain_risk = %t\nquorum         %d of %d administrators\n",
+		proposal.ClusterID, parameters.ProtocolVersion, parameters.Threshold, parameters.CommitteeSize,
+		len(proposal.Operators), parameters.AcceptFailureDomainRisk, parameters.AdministratorQuorum, len(parameters.Administrators))
+	for _, party := range parameters.Administrators {
+		text += fmt.Sprintf("administrator  %s  %q\n", party.Key, party.Name)
+	}
+	for _, party := range parameters.Tenants {
+		text += fmt.Sprintf("tenant         %s  %q\n", party.Key, party.Name)
+	}
+	return text
 }
 
 func printProposal(cmd *cobra.Command, proposal *cluster.Proposal) error {

@@ -24,9 +24,10 @@ const (
 	maxPort                = 65535
 
 	defaultKeyDirectory = "keys"
+	maxHostNameSize     = 253
 )
 
-var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,252}$`)
+var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]*$`)
 
 // Topology is the content of a topology file: who takes part in a new cluster, and on which
 // machines. It refers to public files only. docs/deployment.md describes each key.
@@ -149,7 +150,7 @@ func (m *Machine) isServer() bool { return m.Referee || m.Coordinators > 0 }
 
 func (m *Machine) validate() error {
 	for _, host := range []string{m.Host, m.ListenHost, m.TelemetryHost} {
-		if host != "" && net.ParseIP(host) == nil && !hostNamePattern.MatchString(host) {
+		if host != "" && net.ParseIP(host) == nil && (len(host) > maxHostNameSize || !hostNamePattern.MatchString(host)) {
 			return fmt.Errorf("%q is not a host: expected a DNS name or an IP address, without a port", host)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -96,7 +97,7 @@ func TestWriteBundles(t *testing.T) {
 	approval := proposal.Approve(keys["c"])
 	for expected, approvals := range map[string][]*Proposal{
 		"the quorum is 2":             {approval},
-		"expected at least 2":         {approval, approval},
+		"two approvals are from c":    {approval, approval},
 		"is not an administrator's":   {approval, proposal.Approve(keys["t"])},
 		"a approved another proposal": {approval, topology.Propose().Approve(keys["a"])},
 		"0 signatures for 4":          {approval, proposal},
@@ -108,6 +109,10 @@ func TestWriteBundles(t *testing.T) {
 	}
 
 	approvals := []*Proposal{approval, proposal.Approve(keys["a"])}
+	changed := *topology
+	changed.AdministratorQuorum, changed.Tenants = 1, nil
+	changed.Administrators = slices.Concat(topology.Administrators, topology.Tenants)
+	expectError(t, changed.WriteBundles("output", approvals), "differs in administrator_quorum, administrators, tenants;")
 	if err := topology.WriteBundles("output", approvals); err != nil {
 		t.Fatal(err)
 	}
