@@ -5,6 +5,7 @@ package e2e
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"os"
 	"slices"
 	"sync"
@@ -83,7 +84,8 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 	restartNodes(referees[:1])
 	p.waitUntilClear()
 
-	// An operator starts with a key file from before its latest epoch.
+	// An operator starts with a key file from before its latest epoch. Reshares would end its warning
+	// within seconds, so too few other operators run for them.
 	swapKeyFile := func(content []byte) (previous []byte) {
 		requireNoError(t, c.KillNodes(operators[:1]))
 		previous = readFile(t, operators[0].KeyFile)
@@ -94,9 +96,12 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 	staleKeyFile := readFile(t, operators[0].KeyFile)
 	_, err = runProgram(ctx, programs.Keyforge, "operator", "rotate", "--config", operators[0].Config)
 	requireNoError(t, err)
+	_, err = c.Administrator.CreateKey(ctx, "key-of-the-latest-epoch", client.CreateOptions{})
+	requireNoError(t, errors.Join(err, c.KillNodes(operators[1:12])))
 	currentKeyFile := swapKeyFile(staleKeyFile)
 	p.waitUntilFiring(nil, "KeyforgeOperatorWarning")
 	swapKeyFile(currentKeyFile)
+	requireNoError(t, c.RestartNodes(operators[1:12]))
 	p.waitUntilClear()
 
 	for _, name := range listAlertNames(t) {
