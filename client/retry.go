@@ -110,7 +110,7 @@ func (s *retryState) recordConnectionError(replicas *replicaSet, index int32, er
 	}
 	// A running replica's account of the missing quorum says more than a refused connection.
 	if refusal, ok := errors.AsType[*Error](s.cause); !ok || !errors.Is(refusal, ErrUnavailable) {
-		s.cause = fmt.Errorf("%w: %s: %w", ErrUnavailable, address, err)
+		s.cause = fmt.Errorf("%w: none of the %d endpoints responded; last error: %s: %w", ErrUnavailable, len(replicas.links), address, err)
 	}
 	return nil
 }

@@ -103,8 +103,10 @@ func TestDeploymentGuide(t *testing.T) {
 		commandLines = append(commandLines, "keyforge up "+machine)
 	}
 	defer s.startServers(commandLines...)()
-	s.runScript("cp custody.crt custody.key cluster/clients")
 	issued := s.runScript(s.findExample(page, "keyforge status"))
+	if output := s.runScript("! keyforge console --profile cluster/clients/custody.toml 2>&1"); !strings.Contains(output, "administrator") {
+		t.Errorf("the console printed %q for a tenant, expected a refusal", output)
+	}
 
 	// Unless "up" restarts these replicas, no quorum remains.
 	for _, machine := range machines[:3] {

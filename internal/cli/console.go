@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/subtle"
 	"errors"
@@ -76,6 +77,10 @@ func newConsoleRelay(call *clientInvocation) (*consoleRelay, error) {
 	genesis, err := protocol.ParseGenesis(profile.Genesis)
 	if err != nil {
 		return nil, err
+	}
+	key := signature.PublicKey(profile.Certificate.PrivateKey.(ed25519.PrivateKey).Public().(ed25519.PublicKey))
+	if protocol.FindParty(genesis.Administrators, key) < 0 {
+		return nil, fmt.Errorf("%w: the console needs an administrator's profile", client.ErrAccessDenied)
 	}
 	var refereeKeys []signature.PublicKey
 	for _, referee := range genesis.Referees {

@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -35,6 +38,8 @@ The whole file is checked before the first request. To resume an interrupted run
 			switch isBulk := cmd.Flags().Changed("file"); {
 			case isBulk && len(arguments) > 0, !isBulk && len(arguments) != 1:
 				return fmt.Errorf("expected either one VAULT_ID or --file, received %d arguments", len(arguments))
+			case !isBulk && isVaultFileName(arguments[0]):
+				return fmt.Errorf("%q is a file: pass it with --file, or run in another directory if it is a vault ID", arguments[0])
 			case !isBulk && (cmd.Flags().Changed("csv") || cmd.Flags().Changed("concurrency")):
 				return fmt.Errorf("--csv and --concurrency need --file")
 			}
@@ -58,6 +63,15 @@ The whole file is checked before the first request. To resume an interrupted run
 	addCSVFlag(cmd, &bulk.csv)
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("curve", cobra.FixedCompletions([]string{client.Ed25519, client.Secp256k1}, cobra.ShellCompDirectiveNoFileComp)))
 	return cmd
+}
+
+// isVaultFileName detects an omitted --file, which would create a permanent key for the file's name.
+func isVaultFileName(argument string) bool {
+	if !slices.Contains([]string{".csv", ".tsv", ".txt"}, strings.ToLower(filepath.Ext(argument))) {
+		return false
+	}
+	_, err := os.Stat(argument)
+	return err == nil
 }
 
 func newKeyGetCommand() *cobra.Command {

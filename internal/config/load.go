@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"reflect"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -66,7 +67,7 @@ func DecodeFile(path string, target any) error {
 		return err
 	}
 	if err := decodeStrictly(content, target); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return fmt.Errorf("%s is not a valid %s file: %w", path, strings.ToLower(reflect.TypeOf(target).Elem().Name()), err)
 	}
 	directory, err := filepath.Abs(filepath.Dir(path))
 	if err != nil {

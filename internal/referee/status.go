@@ -1,8 +1,11 @@
 package referee
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/apiserver"
@@ -50,7 +53,7 @@ func (n *Node) GetStatus() *keyforgev1.GetStatusResponse {
 	var referees, coordinators []string
 	status.Referees, referees = n.listNodeStatuses(n.genesis.Referees)
 	status.Coordinators, coordinators = n.listNodeStatuses(n.genesis.Coordinators)
-	if len(referees) > 0 {
+	if len(referees) > 0 && n.CheckReadiness() == nil { // Otherwise the first problem names them.
 		addProblem("start them or check the network; the referee needs 3 of 5", "replicas are unreachable: %s", statustext.FormatNames(referees))
 	}
 	if len(coordinators) > 0 {
@@ -68,8 +71,9 @@ func (n *Node) GetStatus() *keyforgev1.GetStatusResponse {
 	if report := l.repair.report; report != nil && report.RepairableCount > 0 {
 		addProblem("repair is running; admit operators if it does not progress", "%d keys have fewer than %d live holders", report.RepairableCount, n.settings.MinLiveHolders)
 	}
-	if offline := l.pool.listUnavailableOperators(); len(offline) > 0 {
-		addProblem("ask them to check `keyforge operator status`; being offline ejects nobody", "%d operators are offline: %s", len(offline), statustext.FormatNames(offline))
+	if offlineCount, domains := describeOfflineDomains(l.pool.registry); offlineCount > 0 {
+		addProblem("ask their owners to run `keyforge operator status`. Nobody is ejected for this, but their keys have fewer signers; `keyforge console` shows the margins",
+			"%d operators are offline, by failure domain: %s", offlineCount, statustext.FormatNames(domains))
 	}
 	statistics := l.arbiter.GetStatistics()
 	status.OpenSessionCount, status.QueuedRequestCount = uint32(len(l.sessions)), uint32(l.queue.Count())
@@ -89,6 +93,26 @@ func (n *Node) GetStatus() *keyforgev1.GetStatusResponse {
 			"%d online operators have repeatedly dealt too late, which causes disputes: %s", len(slowNames), statustext.FormatNames(slowNames))
 	}
 	return status
+}
+
+// describeOfflineDomains lists the failure domains that have offline operators, with the most first.
+func describeOfflineDomains(registry *ledger.Registry) (offlineCount int, descriptions []string) {
+	sizeByDomain, offlineCountByDomain := make(map[string]int), make(map[string]int)
+	for _, operator := range registry.Operators {
+		if !operator.IsDrawable() {
+			continue
+		}
+		if sizeByDomain[operator.FailureDomain]++; isUnavailable(operator) {
+			offlineCountByDomain[operator.FailureDomain]++
+			offlineCount++
+		}
+	}
+	for _, domain := range slices.SortedFunc(maps.Keys(offlineCountByDomain), func(a, b string) int {
+		return cmp.Or(cmp.Compare(offlineCountByDomain[b], offlineCountByDomain[a]), cmp.Compare(a, b))
+	}) {
+		descriptions = append(descriptions, fmt.Sprintf("%d of %d in %s", offlineCountByDomain[domain], sizeByDomain[domain], domain))
+	}
+	return offlineCount, descriptions
 }
 
 // DescribeVault returns the vault's queued request or open session, or nil.

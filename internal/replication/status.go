@@ -63,7 +63,7 @@ func (n *Node) describeRejoin() string {
 		return "waiting for the running replicas to elect a leader and commit this replica's rejoin"
 	}
 	if text := n.describeUnreachable(n.listPolledPeers(), "waiting for %s: "); text != "" {
-		return text + "while fewer than three replicas run, a restarted replica must compare its disk with all others; " +
+		return text + "at the first start, and after three or more replicas have stopped, all five must compare their disks; " +
 			"start the missing replicas, even with empty disks, or run `keyforge referee recover` to vouch for three intact disks"
 	}
 	if n.rejoin.refused {

@@ -88,7 +88,7 @@ describe('the console in a browser', { timeout: 300_000 }, () => {
     await reloadUntilCount(getSection('Margins').getByRole('row', { name: cells }), 1);
     await reloadUntilCount(getSection('Pool').getByTitle(/: offline/), failed.length);
     assert.ok((await getSection('Pool').getByRole('row').nth(1).innerText()).startsWith(domain));
-    assert.ok((await getSection('Problems').innerText()).includes(`${failed.length} operators are offline`));
+    assert.ok((await getSection('Problems').innerText()).includes(`${failed.length} of ${failed.length} in ${domain}`));
     await saveScreenshot('failed-domain');
   });
 

@@ -92,6 +92,7 @@ func checkBulkResumption(t *testing.T, ctx context.Context, c *localcluster.Clus
 		content = fmt.Appendf(content, "bulk-%02d;\r\n", number)
 	}
 	requireNoError(t, os.WriteFile(path, content, 0o600))
+	requireClientOutput(t, ctx, c, command.ExitUsage, "--file", "key", "create", path)
 	arguments := []string{"key", "create", "--file", path, "--concurrency", "2"}
 	process := exec.CommandContext(ctx, programs.Keyforge, append(arguments, "--profile", c.GetProfilePath())...)
 	stdout, err := process.StdoutPipe()
