@@ -48,7 +48,11 @@ func (f *replayFilter) admitDescriptor(coordinator signature.PublicKey, descript
 	if openIndex, found := f.closed.Peek(descriptor.SessionID); found && openIndex == descriptor.OpenIndex {
 		return false
 	}
-	return f.horizon != 0 && descriptor.OpenIndex > f.horizon || f.chargeToken(coordinator, now)
+	return !f.mayBeReplayed(descriptor) || f.chargeToken(coordinator, now)
+}
+
+func (f *replayFilter) mayBeReplayed(descriptor *protocol.Descriptor) bool {
+	return f.horizon == 0 || descriptor.OpenIndex <= f.horizon
 }
 
 func (f *replayFilter) hasTokens(coordinator signature.PublicKey, now time.Duration) bool {

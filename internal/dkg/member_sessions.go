@@ -29,6 +29,10 @@ func (m *Member) openCoordinatedSession(coordinator signature.PublicKey, signed 
 	if !m.replayFilter.hasTokens(coordinator, now) || !m.replayFilter.admitDescriptor(coordinator, &signed.Descriptor, now) {
 		return nil
 	}
+	// Replays must not evict a session, which would lose the headers that the member has seen.
+	if m.replayFilter.mayBeReplayed(&signed.Descriptor) && m.sessions.Len() >= maxMemberSessions/2 && !m.sessions.Contains(signed.Descriptor.SessionID) {
+		return nil
+	}
 	s, err := m.openSession(signed)
 	if errors.Is(err, errInvalidDescriptor) {
 		m.replayFilter.chargeToken(coordinator, now)
@@ -73,11 +77,15 @@ func (m *Member) newSession(signed *protocol.SignedDescriptor) (*memberSession, 
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalidDescriptor, err)
 	}
+	dealer, member := described.findRoles(m.config.SigningKey)
+	if dealer == 0 && member == 0 {
+		return nil, fmt.Errorf("%w: this operator is neither a dealer nor a member", errInvalidDescriptor)
+	}
 	if described.Version > m.config.MaxVersion {
 		return nil, fmt.Errorf("protocol version %d exceeds this operator's maximum of %d", described.Version, m.config.MaxVersion)
 	}
 	verifyDescriptor := m.verifier.VerifyDescriptor
-	if protocol.FindIndex(described.GetDealers(), m.config.SigningKey) == 0 {
+	if dealer == 0 {
 		verifyDescriptor = m.verifier.VerifyOpening
 	}
 	if err := verifyDescriptor(described.Session, signed); err != nil {
@@ -85,8 +93,8 @@ func (m *Member) newSession(signed *protocol.SignedDescriptor) (*memberSession, 
 	}
 	s := &memberSession{describedSession: described, seenHeaders: make([]protocol.Header, len(described.Members)),
 		exchangeProofs: signed.ExchangeProofs, messageCounts: make(map[signature.PublicKey]int)}
-	if index := protocol.FindIndex(s.Members, m.config.SigningKey); index != 0 {
-		keyring, err := m.getKeyring(s.GetMember(index))
+	if member != 0 {
+		keyring, err := m.getKeyring(s.GetMember(member))
 		if err != nil {
 			return nil, err
 		}

@@ -89,3 +89,21 @@ func TestForgedDescriptorsSuspendOnlyTheirCoordinator(t *testing.T) {
 		t.Fatal("the first coordinator is still suspended after 1 s")
 	}
 }
+
+func TestReplayedDescriptorsCannotEvictSessions(t *testing.T) {
+	cluster := protocoltest.NewCluster(8, 7, 5)
+	h, s := newHarness(t, cluster), cluster.NewSession(group.Ed25519)
+	member, nonMember := h.members[s.GetMember(1).SigningKey], h.members[cluster.Genesis.Operators[7].SigningKey]
+	refereeKey := protocoltest.NewKey(cluster.Genesis.Referees[0].Name)
+	// Both coordinators replay valid descriptors, which exceeds the limit of either.
+	for attempt := range uint32(1100) {
+		replayed := *s.Signed
+		replayed.Descriptor.SessionID = protocol.DeriveSessionID(s.VaultHash, 0, attempt)
+		replayed.Approvals = []protocol.Approval{{Signature: refereeKey.Sign(protocol.ComputeApprovalDigest(replayed.Descriptor.ComputeContext()))}}
+		member.HandleMessage(cluster.Genesis.Coordinators[attempt%2].Key, &message.DealRequest{Signed: &replayed})
+		nonMember.HandleMessage(cluster.Genesis.Coordinators[attempt%2].Key, &message.DealRequest{Signed: &replayed})
+	}
+	if member.GetSessionCount() != 1024 || nonMember.GetSessionCount() != 0 {
+		t.Fatalf("the member holds %d sessions and the other operator %d, expected half of the limit (1024) and 0", member.GetSessionCount(), nonMember.GetSessionCount())
+	}
+}
