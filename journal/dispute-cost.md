@@ -65,6 +65,10 @@ A short grace period serves the attack and taxes every honest session. The chose
 
 Liars can train it and then answer first, so that one dispute per coordinator starts without the slowest honest dealers. The leader asks those directly, and their complaint window is whole (`TestEarlyDisputeKeepsTheVictimsComplaintWindow`). Liars that let one session in 16 pass keep the grace period in force, and those that deal and then fall silent add the 100 ms extension.
 
+## Result
+
+Commit 8217464, one 10 s run each on the same kind of machine, 36 requests outstanding: 213,120 keys an hour at a p99 of 801 ms and 363 ms of CPU per key with silent members, and 189,000 at 988 ms and 400 ms under a flood. The flood misses the target by 5%. Of the options below, only dropping the dealers' own verification would clearly close that gap.
+
 ## Options not taken
 
 | option | outcome |
