@@ -33,7 +33,7 @@ The first design gave repairs a lower priority in the admission queue and a rate
 | **4** | 78, 47, 58 | 112, 74, 89 | 38, 44, 41 |
 | 128, as in e662fbe | 283, 234, 201 | 410, 498, 348 | 53, 72, 85 |
 
-Four keeps about 60% of the rate for a tenth of the added delay, and is less sensitive than two to repairs that wait for a timeout. The limit applies only for 5 s after a client's request, and not to keys with 22 or fewer live holders. The finished code measured medians of 83, 65 and 442 ms, against 25 ms afterwards, under the same outside load; the cause of the third was not isolated. In that run all 300 operators rotated with 3,000 keys, and every old secret was erased after 57 s.
+Four keeps about 60% of the rate for a tenth of the added delay, and is less sensitive than two to repairs that wait for a timeout. The limit applies only for 5 s after a client's request, and not to keys with 22 or fewer live holders. The finished code measured medians of 83, 65 and 442 ms, against 25 ms afterwards, under the same outside load; the cause of the third was not isolated. A second run, at a load average of 100, gave 60, 60 and 54 ms against 33 ms. In both all 300 operators rotated with 3,000 keys, and every old secret was erased after 57 and 59 s.
 
 ## Rotation as a source of draws
 

@@ -122,22 +122,30 @@ func TestRollbackAndUpgradeUnderLoadFailNoRequest(t *testing.T) {
 	ctx, c := startCluster(t)
 	l := newLifecycle(ctx, t, c)
 	stopLoad := l.startLoad()
-	restartEveryNode := func(maxVersion uint8) {
+	roles := []cluster.Role{cluster.RoleReferee, cluster.RoleCoordinator, cluster.RoleOperator}
+	restartRole := func(role cluster.Role, maxVersion uint8) {
 		t.Setenv("KEYFORGE_MAX_PROTOCOL_VERSION", fmt.Sprint(maxVersion))
-		servers := slices.Collect(slices.Chunk(c.ListNodes(cluster.RoleReferee, cluster.RoleCoordinator), 1))
-		for _, nodes := range slices.AppendSeq(servers, slices.Chunk(c.ListNodes(cluster.RoleOperator), 8)) {
+		batchSize := 1
+		if role == cluster.RoleOperator {
+			batchSize = 8
+		}
+		for nodes := range slices.Chunk(c.ListNodes(role), batchSize) {
 			l.restartNodes(nodes...)
 		}
 	}
 	newer := protocoltest.Require(l.createKey(1))
 	requireNoError(t, l.runAdmin("set-protocol-version", "1"))
-	restartEveryNode(1)
+	for _, role := range roles {
+		restartRole(role, 1)
+	}
 	protocoltest.Require(c.Administrator.ReshareKey(ctx, newer.VaultID))
 	older := protocoltest.Require(l.createKey(0))
-	if err := l.runAdmin("set-protocol-version", "2"); err == nil || !strings.Contains(err.Error(), "not supported by referee-") {
-		t.Fatalf("selecting a version that the nodes lack returned %v", err)
+	for _, role := range roles {
+		if err := l.runAdmin("set-protocol-version", "2"); err == nil || !strings.Contains(err.Error(), "not supported by "+string(role)) {
+			t.Fatalf("selecting a version that each %s lacks returned %v", role, err)
+		}
+		restartRole(role, 2)
 	}
-	restartEveryNode(2)
 	requireNoError(t, l.runAdmin("set-protocol-version", "2"))
 	if version := protocoltest.Require(c.Administrator.GetStatus(ctx)).GetProtocolVersion(); version != 2 {
 		t.Fatalf("the protocol version is %d, expected 2", version)
