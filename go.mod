@@ -29,6 +29,8 @@ require go.etcd.io/bbolt v1.5.0
 
 require golang.org/x/net v0.59.0
 
+require maragu.dev/gomponents v1.4.0
+
 require (
 	filippo.io/hpke v0.4.0 // indirect
 	github.com/DataDog/zstd v1.5.7 // indirect

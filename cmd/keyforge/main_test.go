@@ -27,6 +27,23 @@ func TestForbiddenPackagesAreNotLinked(t *testing.T) {
 	}
 }
 
+// A reachable call of a method by reflection, as in text/template, makes the linker keep every
+// exported method. That adds megabytes to the resident size of each operator.
+func TestLinkerRemovesUnusedMethods(t *testing.T) {
+	if testing.Short() {
+		t.Skip("links the program")
+	}
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-ldflags=-dumpdep -s -w", "-o", t.TempDir(), ".").CombinedOutput()
+	if err != nil || !strings.Contains(string(output), "main.main") {
+		t.Fatalf("the linker printed no dependencies: error %v, output %.500s", err, output)
+	}
+	for line := range strings.Lines(string(output)) {
+		if strings.Contains(line, "<ReflectMethod>") {
+			t.Fatalf("a function calls methods by reflection: %s", line)
+		}
+	}
+}
+
 func TestDemoPrintsAKeyAndLeavesNoFile(t *testing.T) {
 	s := newShell(t)
 	if output := s.runScript("keyforge demo"); !regexp.MustCompile(`public key +[0-9a-f]{64}\n`).MatchString(output) {

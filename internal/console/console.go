@@ -5,32 +5,23 @@ package console
 import (
 	"bytes"
 	"context"
-	"embed"
 	"errors"
 	"fmt"
-	"html/template"
 	"io"
 	"log/slog"
 	"net/http"
 	"strconv"
 	"time"
 
-	"golang.org/x/text/language"
-	"golang.org/x/text/message"
-
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/export"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
-	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
 // Path is the prefix of every console URL on the API port. Links are relative to it.
 const Path = "/console/"
 
 const htmlType = "text/html; charset=utf-8"
-
-//go:embed assets
-var assets embed.FS
 
 // Source is the replica that serves the console. Its methods are called concurrently.
 type Source interface {
@@ -43,20 +34,15 @@ type Source interface {
 }
 
 type console struct {
-	source    Source
-	logger    *slog.Logger
-	getTime   func() time.Time
-	templates *template.Template
-	margins   marginScanner
+	source  Source
+	logger  *slog.Logger
+	getTime func() time.Time
+	margins marginScanner
 }
 
 // NewHandler serves the console. getTime is the wall clock.
 func NewHandler(source Source, logger *slog.Logger, getTime func() time.Time) http.Handler {
 	c := &console{source: source, logger: logger, getTime: getTime}
-	c.templates = template.Must(template.New("").Funcs(template.FuncMap{
-		"formatEnum": statustext.FormatEnum, "explainMemberState": statustext.ExplainMemberState, "explainOffense": explainOffense,
-		"formatNumber": formatNumber, "formatTime": func(t time.Time) string { return t.UTC().Format(time.DateTime) + " UTC" },
-	}).ParseFS(assets, "assets/*.html"))
 	routes := http.NewServeMux()
 	routes.Handle("GET "+Path+"{$}", c.newRoute(htmlType, c.renderOverview))
 	routes.Handle("GET "+Path+"verdict", c.newRoute(htmlType, c.renderVerdict))
@@ -102,6 +88,3 @@ func (c *console) renderEvidence(output io.Writer, request *http.Request) error 
 	view, _ := c.source.ReadView(request.Context())
 	return export.WriteEvidence(output, view, index)
 }
-
-// formatNumber separates thousands with commas.
-func formatNumber(number any) string { return message.NewPrinter(language.English).Sprint(number) }

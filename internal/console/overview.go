@@ -13,13 +13,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 )
 
-// overview is the data of overview.html.
+// overview is the data of the main page.
 type overview struct {
 	*ledger.View
 	IsCurrent bool
 	Time      time.Time
 	Status    *keyforgev1.GetStatusResponse
-	Windows   []window
 	Window    window
 	Plots     []plot
 	Domains   []*domain
@@ -42,7 +41,7 @@ func (c *console) renderOverview(output io.Writer, request *http.Request) (err e
 	if windowIndex < 0 {
 		return fmt.Errorf("window %q: %w", windowName, ledger.ErrNotFound)
 	}
-	page := overview{Windows: windows, Window: windows[windowIndex]}
+	page := overview{Window: windows[windowIndex]}
 	if page.Status, err = c.source.ReadStatus(request.Context()); err != nil {
 		return err
 	}
@@ -59,7 +58,7 @@ func (c *console) renderOverview(output io.Writer, request *http.Request) (err e
 	for _, recorded := range slices.Backward(page.Registry.Verdicts) {
 		page.Verdicts = append(page.Verdicts, newVerdict(page.View, recorded))
 	}
-	return c.templates.ExecuteTemplate(output, "overview.html", page)
+	return page.buildPage().Render(output)
 }
 
 // listDomains returns the domains with the most unavailable operators first.

@@ -3,6 +3,9 @@ package console
 import (
 	"fmt"
 	"time"
+
+	g "maragu.dev/gomponents"
+	h "maragu.dev/gomponents/html"
 )
 
 const (
@@ -93,4 +96,26 @@ func roundTickStep(minStep float64) int {
 			}
 		}
 	}
+}
+
+func buildPercentAttribute(name string, value float64) g.Node {
+	return g.Attr(name, fmt.Sprintf("%.2f%%", value))
+}
+
+func buildFigure(p plot) g.Node {
+	valueAxis := g.Map(p.ValueTicks, func(t tick) g.Node {
+		return g.Group{g.El("line", g.Attr("x2", "100%"), buildPercentAttribute("y1", t.Position), buildPercentAttribute("y2", t.Position)),
+			g.El("text", g.Attr("x", "-6"), buildPercentAttribute("y", t.Position), g.Attr("dy", "4"), g.Attr("text-anchor", "end"), g.Text(t.Label))}
+	})
+	timeAxis := g.Map(p.TimeTicks, func(t tick) g.Node {
+		return g.El("text", buildPercentAttribute("x", t.Position), g.Attr("y", "100%"), g.Attr("dy", "16"), g.Text(t.Label))
+	})
+	columns := g.Map(p.Columns, func(c column) g.Node {
+		horizontal := g.Group{buildPercentAttribute("x", c.X), buildPercentAttribute("width", 84.0/bucketCount)}
+		return g.El("g", h.TitleEl(g.Text(c.Tooltip)), g.El("rect", horizontal, h.Height("100%")), g.Map(c.Segments, func(s segment) g.Node {
+			return g.El("rect", h.Class(s.Class), horizontal, buildPercentAttribute("y", s.Y), buildPercentAttribute("height", s.Height))
+		}))
+	})
+	return h.Figure(h.FigCaption(h.H3(g.Text(p.Title)), buildLegend(p.Series)),
+		h.Div(h.Class("area"), h.SVG(h.Role("img"), h.Aria("label", p.Title), valueAxis, timeAxis, columns)))
 }

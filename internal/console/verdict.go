@@ -1,12 +1,20 @@
 package console
 
 import (
+	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
+	"strings"
+
+	g "maragu.dev/gomponents"
+	h "maragu.dev/gomponents/html"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
 type verdict struct {
@@ -16,16 +24,6 @@ type verdict struct {
 
 func newVerdict(view *ledger.View, recorded *ledger.Verdict) verdict {
 	return verdict{recorded, view.Registry.Operators[recorded.Operator]}
-}
-
-// verdictPage is the data of verdict.html.
-type verdictPage struct {
-	verdict
-	// Finding is the result of judging the stored evidence again.
-	Finding string
-	// Session is nil while the session is open on another replica.
-	Session      *keyforgev1.Session
-	NamesByState map[keyforgev1.MemberState][]string
 }
 
 func (c *console) renderVerdict(output io.Writer, request *http.Request) error {
@@ -42,13 +40,44 @@ func (c *console) renderVerdict(output io.Writer, request *http.Request) error {
 	if err != nil {
 		return err
 	}
-	page := verdictPage{verdict: newVerdict(view, view.Registry.ListVerdicts(index-1, 1)[0]), Finding: judged.Explanation,
-		NamesByState: make(map[keyforgev1.MemberState][]string)}
-	page.Session = c.source.FindSession(request.Context(), page.SessionID.String())
-	for _, member := range page.Session.GetMembers() {
-		page.NamesByState[member.GetState()] = append(page.NamesByState[member.GetState()], member.GetOperator())
+	v := newVerdict(view, view.Registry.ListVerdicts(index-1, 1)[0])
+	return v.buildPage(judged.Explanation, c.source.FindSession(request.Context(), v.SessionID.String())).Render(output)
+}
+
+// buildPage shows finding, the result of judging the stored evidence again. session may be nil.
+func (v verdict) buildPage(finding string, session *keyforgev1.Session) g.Node {
+	return buildDocument(fmt.Sprintf("Verdict %d: Keyforge console", v.LedgerIndex), nil,
+		h.Header(h.H1(g.Textf("%s was ejected for %s", v.Culprit.Name, v.Offense)), h.A(h.Href("./"), g.Text("Overview"))),
+		h.Main(
+			buildSection("Verdict", buildHeading("What the evidence proves", nil),
+				h.P(g.Text(explainOffense(v.Offense)+" An honest operator never signs that, however slow or disconnected it is.")),
+				h.Dl(h.Class("fields"),
+					buildField("Finding", g.Text(finding)),
+					buildField("Operator", g.Textf("%s, of failure domain %s", v.Culprit.Name, v.Culprit.FailureDomain)),
+					buildField("Signing key", h.Code(g.Text(v.Culprit.SigningKey.String()))),
+					buildField("Recorded", g.Textf("%s, at ledger index %d", formatTime(v.Time.ToTime()), v.LedgerIndex)))),
+			buildSection("Session", buildHeading("Session", nil),
+				h.Dl(h.Class("fields"), buildField("ID", h.Code(g.Text(v.SessionID.String()))), buildSessionFields(session))),
+			buildSection("Evidence", buildHeading("Verify it yourself", nil),
+				h.P(buildEvidenceLink(v.LedgerIndex, "Download the evidence"), g.Text(". It holds no vault ID, and checking it needs only the genesis file:")),
+				h.Pre(g.Textf("keyforge-verify evidence %s --genesis genesis.json", formatEvidenceFileName(v.LedgerIndex))))))
+}
+
+func buildSessionFields(session *keyforgev1.Session) g.Group {
+	if session == nil {
+		return nil
 	}
-	return c.templates.ExecuteTemplate(output, "verdict.html", page)
+	fields := g.Group{buildField("State", g.Textf("%s; %s, generation %d", statustext.FormatEnum(session.GetState()), session.GetCurve(), session.GetGeneration()))}
+	namesByState := make(map[keyforgev1.MemberState][]string)
+	for _, member := range session.GetMembers() {
+		namesByState[member.GetState()] = append(namesByState[member.GetState()], member.GetOperator())
+	}
+	for _, state := range slices.Sorted(maps.Keys(namesByState)) {
+		names, explanation := namesByState[state], statustext.ExplainMemberState(state)
+		fields = append(fields, buildField(fmt.Sprint(len(names), " ", statustext.FormatEnum(state)),
+			g.Text(strings.Join(names, ", ")), g.If(explanation != "", h.Small(g.Textf(" (%s)", explanation)))))
+	}
+	return fields
 }
 
 func explainOffense(offense protocol.Offense) string {
