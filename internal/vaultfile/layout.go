@@ -2,7 +2,6 @@ package vaultfile
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -37,12 +36,12 @@ func isVaultColumn(name string) bool {
 }
 
 // columnNamePattern matches the normalized names that a column of vault IDs usually has.
-var columnNamePattern = regexp.MustCompile(`^((client|customer|account|wallet|vault|key|id|identifier|uuid|name|number|no|ref|reference|code|list)s?)+$`)
+var columnNamePattern = compileLazily(`^((client|customer|account|wallet|vault|key|id|identifier|uuid|name|number|no|ref|reference|code|list)s?)+$`)
 
 // hasUnknownHeader reports whether the first cell is a usual column name, or the only one of its column without a digit.
 func hasUnknownHeader(rows []row) bool {
 	lacksDigit := func(candidate row) bool { return !strings.ContainsFunc(candidate.cells[0], unicode.IsDigit) }
-	return len(rows) > 0 && columnNamePattern.MatchString(normalizeColumnName(rows[0].cells[0])) ||
+	return len(rows) > 0 && columnNamePattern().MatchString(normalizeColumnName(rows[0].cells[0])) ||
 		len(rows) > 2 && lacksDigit(rows[0]) && !slices.ContainsFunc(rows[1:], lacksDigit)
 }
 
