@@ -17,6 +17,21 @@ The alternatives were not built, except where a commit is named.
 
 An overview takes 45 ms on an empty ledger and 310 to 450 ms with 101,000 keys, all inside the plotted period, on a loaded machine. The plots' cost grows with the sessions in the period, not with the ledger. A day at a million keys an hour would exceed the relay's default timeout in the 24-hour view.
 
+## Rendering and the operator's memory
+
+Operators run the same program, and most of an idle operator's resident size is the mapped executable. `html/template` (384f342) calls methods by reflection, which makes the linker keep every exported method. gomponents escapes text without reflection, and a test keeps reflective calls out.
+
+300 idle operators, three alternating runs of each build, in MiB:
+
+| build | program, MB | largest peak | mean resident | mean anonymous |
+|---|---|---|---|---|
+| `html/template` | 44.5 | 30.8-31.4 | 30.2-30.3 | 6.6 |
+| gomponents, and 88 KB of patterns compiled lazily (chosen) | 37.3 | 27.8-27.9 | 27.3-27.4 | 6.4 |
+| The same, with `debug.FreeOSMemory` after 4 s | | 27.6-27.7 | 26.4-26.5 | 5.5-5.6 |
+| The chosen one, built with cgo | | 32.9-33.0 | 32.3 | 6.5 |
+
+`FreeOSMemory` was not kept: it hardly changes the peak.
+
 ## What the screenshots showed
 
 - The two plots were misaligned when one legend wrapped, and "margin 5: 1" was unreadable. Both were changed.
@@ -32,3 +47,4 @@ The first rules had only been syntax-checked. `scripts/check-alerts` now causes 
 
 - The ejection rule compared with `offset 1h`, so it could not fire in Prometheus's first hour. It now uses the minimum over the hour.
 - A dead node exports no `keyforge_ready`, so no rule covered it. Nor did any cover an offline pool or a leader that refuses sessions.
+- The first fault for the operator warning, a stale key file, passed once and then failed. Reshares end that warning within 2 s, so the test now also stops enough operators to prevent them.

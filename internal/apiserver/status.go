@@ -170,7 +170,8 @@ func describeRecordedSession(view *ledger.View, session *ledger.Session) (*keyfo
 			return keyforgev1.MemberState_MEMBER_STATE_EJECTED
 		case !dealt.Contains(index):
 			return keyforgev1.MemberState_MEMBER_STATE_EXCLUDED
-		case outcome.Record == nil:
+		case outcome.Record == nil, session.Generation > 0 && qualified.Count() == int(view.Genesis.Threshold):
+			// A reshare omits the dealers that it does not need, so the record does not show who failed.
 			return keyforgev1.MemberState_MEMBER_STATE_DEALT
 		}
 		return keyforgev1.MemberState_MEMBER_STATE_DISQUALIFIED

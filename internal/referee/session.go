@@ -145,6 +145,9 @@ func classifySession(closure *ledger.Closure) admission.Kind {
 func (l *leader) countExclusions(closure *ledger.Closure, qualified protocol.IndexSet) {
 	dealers := closure.Members
 	if len(closure.PreviousMembers) > 0 {
+		if qualified.Count() == int(l.genesis.Threshold) { // The record may omit dealers that were in time.
+			return
+		}
 		dealers = closure.PreviousMembers
 	}
 	for dealer := range (protocol.NewIndexRange(len(dealers)) &^ qualified).All() {

@@ -252,7 +252,7 @@ const (
 	MemberState_MEMBER_STATE_PENDING MemberState = 1
 	// Open session: offline, and the referee has no dealing from it.
 	MemberState_MEMBER_STATE_OFFLINE MemberState = 2
-	// Open session: the referee has its dealing.
+	// The referee has its dealing, and the session is open, was aborted, or is a reshare that did not need it.
 	MemberState_MEMBER_STATE_DEALT MemberState = 3
 	// In the qualified set.
 	MemberState_MEMBER_STATE_QUALIFIED MemberState = 4
