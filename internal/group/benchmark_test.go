@@ -1,6 +1,7 @@
 package group
 
 import (
+	"crypto/sha512"
 	"encoding/binary"
 	"slices"
 	"testing"
@@ -54,6 +55,8 @@ func BenchmarkOperations(b *testing.B) {
 			{"MultiplyMany31Short", func() { g.MultiplyMany(shortScalars, points) }},
 			{"CombineRows31x21", func() { CombineRows(g, weights, rows) }},
 			{"Add", func() { result.Add(result, p) }},
+			{"HashToScalar", func() { g.ReduceScalar(new(sha512.Sum512(wire))) }},
+			{"ScalarMultiplyAdd", func() { scalars[0].Multiply(scalars[0], s).Add(scalars[0], s) }},
 			{"MultiplyBase", func() { result.MultiplyBase(s) }},
 			{"Multiply", func() { result.Multiply(s, p) }},
 			{"NewTable", func() { g.NewTable(p) }},
