@@ -46,6 +46,21 @@ Uncompressed points decode 20 times faster on both curves, saving 3.3 µs per Ed
 - curve25519-voi has no constructor from coordinates. filippo's library has one, but no precomputed tables for other points and no AVX2 arithmetic.
 - The joint check removes most decoding: a member then decodes 21 points per key instead of 651, and the saving falls from 2.2 ms to 0.07 ms.
 
+## Hints: uncompressed points without a format change
+
+After the joint check, a key still took 1,302 square roots, half in the coordinator and half in the members: a sixth of its computation. Messages now carry the omitted coordinates as unsigned *hints*, 672 bytes beside 21 commitments. The receiver checks the curve equation and the parity, and computes the square root if a hint is wrong or missing. Signed bytes, the ledger and the set of valid points are unchanged, and an outside checker never sees a hint.
+
+`BenchmarkUnanimousSteps`, µs, best of 15 to 21 alternating runs. `Receive` runs 31 times per key.
+
+| hints | coordinator (`Combine`) | member (`Receive`) | per key |
+|---|---|---|---|
+| secp256k1, both directions (c8a6eac) | 9,329 to 5,576 | 284 to 171 | 7.2 ms less |
+| Ed25519, coordinator to members (d0b3aa6) | 3,600 to 3,614 | 136 to 96 | 1.2 ms less |
+
+curve25519-voi neither shows nor accepts coordinates. The coordinator therefore decodes the joint commitments once more with filippo's library, and a member evaluates them in that library and converts only the result.
+
+An Ed25519 dealer sends no hints, because each would cost it the square root that it saves the coordinator. Dealing with filippo's library would give free hints and one shared inversion, but its fixed-base multiplication takes 13 µs against 7.3. That is about 70 µs more per dealer, to save the coordinator 60 (computed, not built).
+
 ## A mistake
 
 `DecodePoint` refuses the identity, which is right for a dealer's commitment. The stored sum of several dealers' ciphertexts used the same decoder. Two colluding dealers can pick randomizers r and −r, pass verification, and make the sum undecodable, locking a recipient out of its share. Sums now go through `pve.DecodeSum`; `TestCancelingRandomizersDecrypt` is the regression test.

@@ -1,0 +1,31 @@
+# Cost of a large pool
+
+## Problem
+
+A key has 31 members whatever the pool's size, so its CPU should not depend on that size. The target for 3,000 operators is 1.5 times the CPU per key of 300. The first run, on 32 Zen 3 cores after a 5 s warm-up, took 259 ms against 65 to 71: 3.7 to 4 times.
+
+## Causes
+
+- **Pair keys.** An operator computes one Diffie-Hellman key per peer, about 30 µs. Until it has met them, a session costs it 1 ms more. For 3,000 operators that is 270 core-seconds in all (computed), again after a restart or an epoch rotation, and 95% of it falls on the first 29,000 keys.
+- **Idle work.** An idle operator used 2.5 ms of CPU a second, or 7.6 cores for 3,000, before the other ends of its nine links.
+- **Less batching.** Each operator has a tenth of the sessions, so fewer messages share a wake-up. This part was not measured alone.
+
+## Options
+
+An idle cluster of 60 operators and 4 coordinators, read from `/proc/PID/task/*/schedstat` over 15 s. The variants ran side by side, twice. Figures are per operator and second.
+
+| variant | thread wake-ups | operator CPU, µs | coordinators' CPU, µs |
+|---|---|---|---|
+| before | 64 | 2,534, 2,529 | 403, 395 |
+| without Pebble's compaction ticker (dd6ddce, kept) | 27 | 1,455, 1,423 | 394, 398 |
+| also a keepalive every 2 s instead of 1 s (not kept) | 23 | 1,286, 1,154 | 254, 222 |
+
+**Wrong guess.** We expected heartbeats and keepalives to dominate. A system call trace showed a 100 ms timer: Pebble's compaction scheduler polls for a higher concurrency limit, which an operator's store never has. A Go timer costs three to four thread wake-ups, because it also wakes the runtime's monitor.
+
+Slower keepalives would save about 4% of a 32-core machine with 3,000 operators. They also cut the stall that an idle link survives from 3 s to 2 s, on exactly the machines that stall. Slower heartbeats would delay the detection of a failed operator, during which its sessions become disputes. Both stay.
+
+The pair key cache is a map without pointers, which the garbage collector does not scan. Computing missing keys in one batch was about three times faster than the library, but only with the [removed vector arithmetic](vector-arithmetic.md).
+
+## Result
+
+After a 60 s warm-up, 3,000 operators took 86.9 ms per key against 47.9 for 300: **1.8 times, which misses the target.** That is one run, at cdbbbc4, which still had the vector arithmetic. Of the 39 ms between them, idle work explains about 20: roughly 2 ms a second at both ends, times 3,000, over 305 keys a second. That share is a cost per operator and second, so it shrinks when a larger pool also has more machines.
