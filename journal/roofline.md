@@ -47,6 +47,8 @@ A saturated machine does not run at the best speed: with all cores busy, the med
 
 Real processes are 1.05 to 1.4 times the second bound, and 1.5 to 2.0 times the first. An operator's profile just before d0b3aa6 had 30% in fixed-base multiplication, 19% in encoding and decoding, 8% in signatures, 7% in allocation and 4% in system calls. Under load, messages share writes and wake-ups, so little remains to gain in the transport.
 
+On 32 quiet Zen 3 cores with 300 operators, d0b3aa6 issued 1.74, 1.78 and 1.70 million Ed25519 keys an hour at 52.5, 51.5 and 52.8 ms. That misses the target of 2 million, and is 1.6 times the second bound, which is computed for the faster Zen 5.
+
 ## What would lower it
 
 - **Arithmetic on several points at once** halves the cryptography. It was built and [removed](vector-arithmetic.md).
