@@ -27,7 +27,9 @@ type poolMonitor struct {
 	// coordinatorVersions holds the latest protocol version of each connected coordinator, by position in the genesis.
 	coordinatorVersions []protocol.Version
 	isProposing         bool
-	isSettled           bool
+	// isFailureSuspected is the result of checkFailureSuspected at the last tick.
+	isFailureSuspected bool
+	isSettled          bool
 }
 
 // operatorState is what the leader has learned about an operator during its term.
@@ -116,6 +118,7 @@ func (p *poolMonitor) isReachable(id protocol.OperatorID) bool {
 // updateAvailability proposes one record with every operator whose availability in the ledger is out of date.
 func (p *poolMonitor) updateAvailability() {
 	p.detector.Tick(p.loop.Now())
+	p.isFailureSuspected = p.checkFailureSuspected()
 	if p.isProposing {
 		return
 	}
@@ -142,6 +145,18 @@ func (p *poolMonitor) updateAvailability() {
 			p.logTransitions(transitions)
 		}
 	})
+}
+
+// checkFailureSuspected reports whether the average new committee would have an overdue member, as it
+// does between the failure of a failure domain and the record that marks its operators offline.
+func (p *poolMonitor) checkFailureSuspected() bool {
+	overdueCount := 0
+	for _, operator := range p.registry.Operators {
+		if operator.IsDrawable() && operator.Availability == ledger.AvailabilityOnline && p.detector.IsOverdue(operator.ID) {
+			overdueCount++
+		}
+	}
+	return overdueCount*int(p.genesis.CommitteeSize) >= p.onlineCount
 }
 
 func (p *poolMonitor) computeAvailability(operator *ledger.Operator, version protocol.Version, lostBefore ledger.Timestamp) ledger.Availability {

@@ -196,9 +196,10 @@ func (l *leader) refuseWaitersIfUnavailable() {
 	l.wasRefusing = refusal != nil
 }
 
-// openSessions admits queued requests up to the limit.
+// openSessions admits queued requests up to the limit. While a failure is suspected it applies the lowest
+// limit, because most new sessions would become disputes. See journal/admission.md.
 func (l *leader) openSessions() {
-	for l.queue.Count() > 0 && l.limiter.HasCapacity() && l.pool.checkSettled() {
+	for l.queue.Count() > 0 && l.limiter.HasCapacity() && l.pool.checkSettled() && (!l.pool.isFailureSuspected || l.limiter.CountActive() < admission.MinLimit) {
 		r, _ := l.queue.Pop()
 		r.entry = nil
 		if r.waiters.countWaiters() == 0 && l.loop.Now() >= r.expiry {

@@ -58,3 +58,21 @@ func TestWaitingRequestIsRefusedOnceTooFewOperatorsAreOnline(t *testing.T) {
 		t.Fatalf("the refusal %q does not name the offline operators", refusal.Message)
 	}
 }
+
+func TestFewSessionsOpenWhileAFailureIsSuspected(t *testing.T) {
+	c := startCluster(t, Settings{})
+	for heartbeatCount := len(listSent[*message.Heartbeat](c)); len(listSent[*message.Heartbeat](c)) == heartbeatCount; {
+		c.loop.Advance(testNetworkDelay)
+	}
+	c.intercept = func(m *testMessage) {
+		m.isDropped = m.from == c.genesis.Operators[0].SigningKey || hasType[*message.Assignment](m)
+	}
+	c.loop.Advance(2 * message.HeartbeatInterval)
+	for index := range admission.InitialLimit {
+		c.startCreate(c.leader, fmt.Sprint(index))
+	}
+	c.loop.Advance(100 * time.Millisecond)
+	c.requireEqual("the session count while the operator is overdue", len(c.leader.leader.sessions), admission.MinLimit)
+	c.loop.Advance(600 * time.Millisecond)
+	c.requireEqual("the session count once it is offline", len(c.leader.leader.sessions), admission.InitialLimit)
+}

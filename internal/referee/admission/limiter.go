@@ -77,17 +77,18 @@ func NewLimiter() *Limiter { return &Limiter{limit: InitialLimit, meanLatency: m
 // GetLimit returns the current limit.
 func (l *Limiter) GetLimit() int { return l.limit }
 
-func (l *Limiter) countActive() int { return l.running.Len() + max(l.stalledCount-maxStalledCount, 0) }
+// CountActive returns the number of sessions that count against the limit.
+func (l *Limiter) CountActive() int { return l.running.Len() + max(l.stalledCount-maxStalledCount, 0) }
 
 // HasCapacity reports whether another session may start.
-func (l *Limiter) HasCapacity() bool { return l.countActive() < l.limit }
+func (l *Limiter) HasCapacity() bool { return l.CountActive() < l.limit }
 
 // Acquire counts a session that starts at now. It does not check HasCapacity, because a new leader
 // inherits open sessions.
 func (l *Limiter) Acquire(now time.Duration) *Permit {
 	permit := &Permit{start: now, roundNumber: l.roundNumber}
 	permit.element = l.running.PushBack(permit)
-	l.window.peakCount = max(l.window.peakCount, l.countActive())
+	l.window.peakCount = max(l.window.peakCount, l.CountActive())
 	return permit
 }
 
@@ -172,7 +173,7 @@ func (l *Limiter) adjustLimit(sampleCount int) {
 	}
 	l.meanLatency = medianSum / time.Duration(sampleCount)
 	l.roundNumber++
-	l.window = window{peakCount: min(l.countActive(), l.limit)}
+	l.window = window{peakCount: min(l.CountActive(), l.limit)}
 }
 
 // computeTarget returns the median latency to aim for. It leaves half of the time between baseline

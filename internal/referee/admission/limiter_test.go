@@ -109,7 +109,7 @@ func TestStalledSessionsReleaseBoundedCapacity(t *testing.T) {
 	for _, permit := range permits {
 		limiter.Cancel(permit)
 	}
-	if count := limiter.countActive(); count != 0 || limiter.stalledCount != 0 {
+	if count := limiter.CountActive(); count != 0 || limiter.stalledCount != 0 {
 		t.Fatalf("%d active and %d stalled sessions remain, expected none", count, limiter.stalledCount)
 	}
 }

@@ -19,6 +19,8 @@ const (
 	// MaxSilenceTimeout caps the silence that an operator with late heartbeats is allowed.
 	MaxSilenceTimeout = 5 * time.Second
 
+	// overdueMargin is how long before its silence timeout an operator is overdue.
+	overdueMargin = 550 * time.Millisecond
 	// poolLatenessFactor scales the mean lateness of all heartbeats to a bound on that of one.
 	poolLatenessFactor = 8
 	poolLatenessWeight = 128
@@ -94,9 +96,18 @@ func (d *Detector) IsInGrace() bool { return d.clock < ElectionGrace }
 // GetState returns the state of an operator as of the last Tick.
 func (d *Detector) GetState(id protocol.OperatorID) State {
 	operator := d.getOperator(id)
-	timeout := min(MinSilenceTimeout+max(poolLatenessFactor*d.meanLateness, operator.peakLateness), MaxSilenceTimeout)
-	if operator.link == Unknown && !d.IsInGrace() || operator.link == Online && d.clock-operator.lastHeartbeat > timeout {
+	if operator.link == Unknown && !d.IsInGrace() || operator.link == Online && d.clock-operator.lastHeartbeat > d.computeTimeout(operator) {
 		return Offline
 	}
 	return operator.link
+}
+
+// IsOverdue reports whether an operator's link has closed, or it has missed a heartbeat by more than is usual.
+func (d *Detector) IsOverdue(id protocol.OperatorID) bool {
+	operator := d.getOperator(id)
+	return operator.link == Offline || operator.link == Online && d.clock-operator.lastHeartbeat > d.computeTimeout(operator)-overdueMargin
+}
+
+func (d *Detector) computeTimeout(operator *operatorState) time.Duration {
+	return min(MinSilenceTimeout+max(poolLatenessFactor*d.meanLateness, operator.peakLateness), MaxSilenceTimeout)
 }
