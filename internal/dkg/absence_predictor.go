@@ -65,6 +65,11 @@ func (p *absencePredictor) expectsAnswers(s *coordinatedSession) bool {
 	return (s.awaited &^ s.answered).Count() > slices.Min(p.getHistory(s).missingCounts[:])
 }
 
+// hasRecentAbsence reports whether a recent phase like the session's current one has lacked an answer.
+func (p *absencePredictor) hasRecentAbsence(s *coordinatedSession) bool {
+	return slices.Max(p.getHistory(s).missingCounts[:]) > 0
+}
+
 // observePhase takes the session's current phase, which is ending, and samples the answers that it lacks at graceDeadline.
 func (p *absencePredictor) observePhase(s *coordinatedSession, graceDeadline time.Duration) {
 	history, id, unanswered := p.getHistory(s), phaseID{s.phase, s.SessionID}, s.awaited&^s.answered

@@ -64,6 +64,8 @@ type ArbiterConfig struct {
 	Loop        eventloop.Loop
 	Sender      message.Sender
 	Ledger      ArbiterLedger
+	// IsFailureSuspected, if set, reports whether many operators are overdue but not marked offline yet.
+	IsFailureSuspected func() bool
 	// DelegateVerification, if set, calls done with another replica's result of BuildUnanimousRecord, or
 	// with nil, possibly before it returns. After nil, the arbiter verifies the certificate itself.
 	DelegateVerification func(session *protocol.Session, certificate *protocol.Certificate, done func(*protocol.KeyRecord))

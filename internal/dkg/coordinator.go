@@ -15,6 +15,10 @@ const (
 	// MinGracePeriod is the least time that a coordinator waits for the remaining answers once it has t.
 	MinGracePeriod = 75 * time.Millisecond
 	maxGracePeriod = 3 * time.Second
+	// busyGracePeriod replaces MinGracePeriod from busySessionCount sessions on, while all recent phases were
+	// complete. A late member is then most likely waiting for a processor, and a dispute would add to the load.
+	busyGracePeriod  = 600 * time.Millisecond
+	busySessionCount = 4
 	// coordinatorSessionTimeout drops a session that the leader never released.
 	coordinatorSessionTimeout = 30 * time.Second
 	maxCoordinatorSessions    = 16384
@@ -185,6 +189,9 @@ func (c *Coordinator) recordAnswer(s *coordinatedSession, index protocol.Index) 
 		elapsed := c.config.Loop.Now() - s.phaseStart
 		c.quorumDelay.addSample(min(elapsed, maxGracePeriod))
 		grace := clampDuration(max(3*elapsed, 2*c.quorumDelay.getUpperBound()), MinGracePeriod, maxGracePeriod)
+		if len(c.sessions) >= busySessionCount && !c.absences.hasRecentAbsence(s) {
+			grace = max(grace, busyGracePeriod)
+		}
 		s.graceDeadline = c.config.Loop.Now() + grace
 		s.timer.restartTimer(c.config.Loop, grace, func() { c.finishPhase(s) })
 	}

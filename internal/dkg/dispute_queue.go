@@ -11,6 +11,9 @@ import (
 // redrawCheckInterval is how often a queued dispute looks for offline members.
 const redrawCheckInterval = 100 * time.Millisecond
 
+// suspectedFailureDisputeCount limits disputes while many operators are about to be marked offline, so that checkRedraw takes the rest.
+const suspectedFailureDisputeCount = 6
+
 // enterDispute queues the session for a dispute slot.
 func (a *Arbiter) enterDispute(s *arbitratedSession) {
 	if s.dispute == nil {
@@ -39,10 +42,14 @@ func (a *Arbiter) checkRedraw(s *arbitratedSession) {
 }
 
 func (a *Arbiter) startQueuedDisputes() {
-	for a.statistics.ActiveDisputes < a.config.MaxDisputes {
+	maxDisputes := a.config.MaxDisputes
+	if a.config.IsFailureSuspected != nil && a.config.IsFailureSuspected() {
+		maxDisputes = min(maxDisputes, suspectedFailureDisputeCount)
+	}
+	for a.statistics.ActiveDisputes < maxDisputes {
 		position := slices.IndexFunc(a.disputeQueue, func(s *arbitratedSession) bool {
 			coordinator := s.getCoordinator()
-			return coordinator == nil || 3*coordinator.disputeCount < 2*a.config.MaxDisputes
+			return coordinator == nil || 3*coordinator.disputeCount < 2*maxDisputes
 		})
 		if position < 0 {
 			return

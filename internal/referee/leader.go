@@ -57,7 +57,7 @@ func newLeader(n *Node, term uint64) *leader {
 	l.verifications = newVerificationDispatcher(l)
 	l.arbiter = dkg.NewArbiter(dkg.ArbiterConfig{Genesis: n.genesis, VRFKey: n.vrfKey, MaxDisputes: n.settings.MaxDisputes,
 		Loop: n.loop, Sender: n.options.Sender, Ledger: arbiterLedger{l}, Random: n.options.Random, Logger: n.logger,
-		OnMissingDealings: l.countLateDealings, DelegateVerification: l.verifications.delegateVerification})
+		OnMissingDealings: l.countLateDealings, DelegateVerification: l.verifications.delegateVerification, IsFailureSuspected: func() bool { return l.pool.suspicion.IsActive() }})
 	l.pool, l.possession, l.repair, l.recovery = newPoolMonitor(l), newPossessionChecker(l), newRepairPlanner(l), newRecoveryTracker(l)
 	return l
 }

@@ -27,9 +27,8 @@ type poolMonitor struct {
 	// coordinatorVersions holds the latest protocol version of each connected coordinator, by position in the genesis.
 	coordinatorVersions []protocol.Version
 	isProposing         bool
-	// isFailureSuspected is the result of checkFailureSuspected at the last tick.
-	isFailureSuspected bool
-	isSettled          bool
+	suspicion           liveness.Suspicion
+	isSettled           bool
 }
 
 // operatorState is what the leader has learned about an operator during its term.
@@ -118,7 +117,7 @@ func (p *poolMonitor) isReachable(id protocol.OperatorID) bool {
 // updateAvailability proposes one record with every operator whose availability in the ledger is out of date.
 func (p *poolMonitor) updateAvailability() {
 	p.detector.Tick(p.loop.Now())
-	p.isFailureSuspected = p.checkFailureSuspected()
+	p.suspicion.Tick(p.checkFailureSuspected())
 	if p.isProposing {
 		return
 	}

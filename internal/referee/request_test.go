@@ -76,3 +76,31 @@ func TestFewSessionsOpenWhileAFailureIsSuspected(t *testing.T) {
 	c.loop.Advance(600 * time.Millisecond)
 	c.requireEqual("the session count once it is offline", len(c.leader.leader.sessions), admission.InitialLimit)
 }
+
+func TestStalledMemberOfABusyClusterCausesNoDispute(t *testing.T) {
+	c := startCluster(t, Settings{})
+	c.intercept = func(m *testMessage) {
+		if m.from == c.genesis.Operators[0].SigningKey && hasType[*message.DealResponse](m) {
+			m.delay = 400 * time.Millisecond
+		}
+	}
+	c.createKeys(c.leader, admission.InitialLimit)
+	c.requireEqual("the dispute count of the busy cluster", int(c.leader.leader.arbiter.GetStatistics().Disputes), 0)
+	c.loop.Advance(time.Second)
+	c.createKeys(c.leader, 1)
+	c.requireEqual("the dispute count of the idle cluster", int(c.leader.leader.arbiter.GetStatistics().Disputes), 1)
+}
+
+func TestFewDisputesRunWhileAFailureIsSuspected(t *testing.T) {
+	c := startCluster(t, Settings{})
+	c.intercept = func(m *testMessage) { m.isDropped = m.from == c.genesis.Operators[0].SigningKey }
+	var calls []*testCall
+	for index := range admission.InitialLimit {
+		calls = append(calls, c.startCreate(c.leader, fmt.Sprint(index)))
+	}
+	c.loop.Advance(700 * time.Millisecond)
+	c.requireEqual("ActiveDisputes", c.leader.leader.arbiter.GetStatistics().ActiveDisputes, 6)
+	for _, call := range calls {
+		c.requireSuccess(c.waitForCall(call, 2*time.Second))
+	}
+}
