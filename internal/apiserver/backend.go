@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
 // ErrNotLeader is returned by a leader-only method of Backend when the replica is not the leader, or
@@ -60,9 +61,9 @@ type Backend interface {
 type LeaderBackend interface {
 	// CreateKey returns nil once the local ledger holds a key for the vault, on any curve. It opens
 	// sessions as needed and joins one that is already open. Sessions continue after ctx ends.
-	CreateKey(ctx context.Context, vault ledger.Owner, curve group.ID, lowPriority bool) error
+	CreateKey(ctx context.Context, tenantKey signature.PublicKey, vault ledger.Owner, curve group.ID, lowPriority bool) error
 	// ReshareKey returns nil once the local ledger holds a generation of the vault's key above generation.
-	ReshareKey(ctx context.Context, vault ledger.Owner, generation uint32) error
+	ReshareKey(ctx context.Context, tenantKey signature.PublicKey, vault ledger.Owner, generation uint32) error
 	// CheckKey challenges the committee of the vault's current generation. It returns that generation, the
 	// members that proved possession, and those that responded without a valid proof.
 	CheckKey(ctx context.Context, vault ledger.Owner) (generation uint32, proved, failed protocol.IndexSet, err error)

@@ -63,9 +63,9 @@ func (s *server) waitForSession(ctx context.Context, owner ledger.Owner, pin *ke
 	if err != nil {
 		return issuedVault{}, err
 	}
-	found := issuedVault{view: s.Backend.GetView()}
-	if found.Vault, err = s.getVault(found.view, owner); err == nil {
-		found.proof, err = s.proveView(found.view, pin)
+	var found issuedVault
+	if found.view, found.proof, err = s.readLocalLedger(ctx, pin); err == nil {
+		found.Vault, err = s.getVault(found.view, owner)
 	}
 	return found, err
 }
@@ -117,7 +117,7 @@ func (s *server) createKey(ctx context.Context, request *keyforgev1.CreateKeyReq
 		vault, err = s.readVault(ctx, owner.VaultID, request.GetPin())
 	} else {
 		vault, err = s.waitForSession(ctx, owner, request.GetPin(), func(ctx context.Context) error {
-			return s.Backend.CreateKey(ctx, owner, curve, request.GetLowPriority())
+			return s.Backend.CreateKey(ctx, getCaller(ctx).key, owner, curve, request.GetLowPriority())
 		})
 	}
 	if err != nil {
@@ -186,7 +186,7 @@ func (s *server) ReshareKey(ctx context.Context, request *keyforgev1.ReshareKeyR
 		}
 		owner := vault.Owner
 		vault, err = s.waitForSession(ctx, owner, request.GetPin(), func(ctx context.Context) error {
-			return s.Backend.ReshareKey(ctx, owner, request.GetGeneration())
+			return s.Backend.ReshareKey(ctx, getCaller(ctx).key, owner, request.GetGeneration())
 		})
 		if err != nil {
 			return nil, err

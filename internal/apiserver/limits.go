@@ -1,6 +1,8 @@
 package apiserver
 
 import (
+	"context"
+	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -19,6 +21,18 @@ const (
 	// unknownKeyRate limits the read barriers per second, and their burst, for keys that the local ledger lacks.
 	unknownKeyRate = 100
 )
+
+type authenticationTimerKey struct{}
+
+// startAuthenticationTimer closes the connection unless a request on it authenticates within headerTimeout.
+// TLS accepts any self-signed certificate, so idle connections of unknown peers could otherwise hold every slot.
+func startAuthenticationTimer(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, authenticationTimerKey{}, time.AfterFunc(headerTimeout, func() { _ = connection.Close() }))
+}
+
+func stopAuthenticationTimer(ctx context.Context) {
+	ctx.Value(authenticationTimerKey{}).(*time.Timer).Stop()
+}
 
 // estimateRequestBytes returns the memory that a request holds until its caller has read the response.
 func estimateRequestBytes(procedure string) int {

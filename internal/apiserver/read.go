@@ -43,6 +43,11 @@ func (s *server) readLedger(ctx context.Context, pin *keyforgev1.Pin) (*ledger.V
 	if err := s.waitForReadBarrier(ctx); err != nil {
 		return nil, nil, err
 	}
+	return s.readLocalLedger(ctx, pin)
+}
+
+// readLocalLedger is readLedger for a replica that is known to be current. It checks the caller's rights again.
+func (s *server) readLocalLedger(ctx context.Context, pin *keyforgev1.Pin) (*ledger.View, *keyforgev1.LedgerProof, error) {
 	view, origin := s.Backend.GetView(), getCaller(ctx)
 	if err := s.resolveCaller(&origin, view); err != nil {
 		return nil, nil, err

@@ -2,7 +2,10 @@ package apiserver_test
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
+	"io"
 	"reflect"
 	"slices"
 	"sync"
@@ -167,5 +170,33 @@ func TestColdClientVerifiesAKeyWithOneReadBarrier(t *testing.T) {
 	request.Ids[0].Epoch++
 	if _, err := service.GetCredentials(t.Context(), request); getReason(err) != keyforgev1.Reason_REASON_NOT_FOUND || barrierCount.Load() != 2 {
 		t.Fatalf("an unknown epoch returned %v after %d barriers, expected REASON_NOT_FOUND after 2", err, barrierCount.Load())
+	}
+}
+
+func TestOnlyAuthenticatedConnectionsStayOpen(t *testing.T) {
+	t.Parallel()
+	s := startService(t)
+	sendRequest := func(connection *tls.Conn) error {
+		_, err := io.WriteString(connection, "GET /unknown HTTP/1.1\r\nHost: referee\r\n\r\n")
+		if err == nil {
+			_, err = connection.Read(make([]byte, 4096))
+		}
+		return err
+	}
+	openConnection := func(name string) *tls.Conn {
+		certificate := protocoltest.Require(identity.NewClientCredentials(name, protocoltest.NewKey(name))).Certificate
+		connection := protocoltest.Require(tls.Dial("tcp", s.endpoints[1], identity.NewClientConfig(certificate, []signature.PublicKey{s.fixture.Genesis.Referees[1].Key})))
+		t.Cleanup(func() { _ = connection.Close() })
+		if err := errors.Join(connection.SetDeadline(time.Now().Add(time.Minute)), sendRequest(connection)); err != nil {
+			t.Fatal(err)
+		}
+		return connection
+	}
+	tenant, unknown := openConnection("alice"), openConnection("carol")
+	if _, err := io.Copy(io.Discard, unknown); err != nil {
+		t.Fatalf("the unknown peer's connection ended with %v, expected the server to close it", err)
+	}
+	if err := sendRequest(tenant); err != nil {
+		t.Fatalf("the tenant's connection failed: %v", err)
 	}
 }

@@ -78,7 +78,8 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 	routes.Handle(console.Path, s.newConsoleHandler())
 	httpServer := &http.Server{Handler: s.requireCaller(routes), TLSConfig: s.identity.NewServerConfig(), ReadHeaderTimeout: headerTimeout,
 		WriteTimeout: writeTimeout, IdleTimeout: idleTimeout, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount},
-		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug), BaseContext: func(net.Listener) context.Context { return ctx }}
+		ConnContext: startAuthenticationTimer,
+		ErrorLog:    slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug), BaseContext: func(net.Listener) context.Context { return ctx }}
 	stopped := make(chan struct{})
 	context.AfterFunc(ctx, func() {
 		defer close(stopped)
@@ -130,6 +131,7 @@ func (s *server) requireCaller(next http.Handler) http.Handler {
 		authenticated, err := s.authenticateRequest(request)
 		byteCount := estimateRequestBytes(request.URL.Path)
 		if err == nil {
+			stopAuthenticationTimer(request.Context())
 			err = s.memory.reserveBytes(authenticated.key, byteCount)
 		}
 		if err != nil {

@@ -21,6 +21,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
 // fixtureBackend is one replica of a ledger fixture that all replicas share. Replica 0 is the leader.
@@ -61,7 +62,7 @@ func (fixtureBackend) DescribeVault(ledger.Owner) (*keyforgev1.Session, error) {
 	return &keyforgev1.Session{Reason: keyforgev1.Reason_REASON_TOO_FEW_OPERATORS, Problem: &keyforgev1.Problem{Description: "2 of 3 dealers"}}, nil
 }
 
-func (b fixtureBackend) CreateKey(ctx context.Context, owner ledger.Owner, curve group.ID, _ bool) error {
+func (b fixtureBackend) CreateKey(ctx context.Context, _ signature.PublicKey, owner ledger.Owner, curve group.ID, _ bool) error {
 	if b.index != 0 {
 		return apiserver.ErrNotLeader
 	}

@@ -84,6 +84,7 @@ func (m *VerificationResponse) Transcode(c *wire.Codec) {
 type KeyRequest struct {
 	// ID is random.
 	ID              uint64
+	TenantKey       signature.PublicKey
 	Tenant, VaultID string
 	Generation      uint32
 	Curve           group.ID
@@ -95,6 +96,7 @@ type KeyRequest struct {
 // Transcode implements wire.Value.
 func (m *KeyRequest) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.ID)
+	c.Fixed(m.TenantKey[:])
 	c.String(&m.Tenant, maxTextSize)
 	c.String(&m.VaultID, maxTextSize)
 	wire.Uint(c, &m.Generation)
@@ -118,10 +120,8 @@ type KeyResult uint8
 const (
 	// KeyResultNotLeader means that the receiver does not lead, or has stopped leading.
 	KeyResultNotLeader KeyResult = iota
-	// KeyResultIssued means that a session issued the generation while the request waited.
+	// KeyResultIssued means that a ledger of LedgerSize holds the generation, and every record that was committed before the request.
 	KeyResultIssued
-	// KeyResultExists means that the generation was issued earlier.
-	KeyResultExists
 	KeyResultRefused
 )
 

@@ -13,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
 var errStopping = newRefusal(keyforgev1.Reason_REASON_NO_QUORUM, 0, "the replica is stopping")
@@ -98,16 +99,16 @@ func (b *backend) RecoverReplica(recovery replication.Recovery) (err error) {
 	return nil
 }
 
-func (b *backend) CreateKey(ctx context.Context, owner ledger.Owner, curve group.ID, lowPriority bool) error {
+func (b *backend) CreateKey(ctx context.Context, tenantKey signature.PublicKey, owner ledger.Owner, curve group.ID, lowPriority bool) error {
 	var priority admission.Priority
 	if lowPriority {
 		priority = admission.PriorityBulk
 	}
-	return b.waitForCompletion(ctx, func(done func(error)) func() { return b.node.CreateKey(owner, curve, priority, done) })
+	return b.waitForCompletion(ctx, func(done func(error)) func() { return b.node.CreateKey(tenantKey, owner, curve, priority, done) })
 }
 
-func (b *backend) ReshareKey(ctx context.Context, owner ledger.Owner, generation uint32) error {
-	return b.waitForCompletion(ctx, func(done func(error)) func() { return b.node.ReshareKey(owner, generation, done) })
+func (b *backend) ReshareKey(ctx context.Context, tenantKey signature.PublicKey, owner ledger.Owner, generation uint32) error {
+	return b.waitForCompletion(ctx, func(done func(error)) func() { return b.node.ReshareKey(tenantKey, owner, generation, done) })
 }
 
 func (b *backend) CheckKey(ctx context.Context, owner ledger.Owner) (generation uint32, proved, failed protocol.IndexSet, err error) {

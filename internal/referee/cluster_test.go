@@ -158,7 +158,7 @@ func (c *testCluster) getOwner(vaultID string) ledger.Owner {
 
 func (c *testCluster) startCreate(n *Node, vaultID string) *testCall {
 	call, owner := new(testCall), c.getOwner(vaultID)
-	call.cancel = n.CreateKey(owner, group.Ed25519, admission.PriorityLive, func(err error) {
+	call.cancel = n.CreateKey(c.genesis.Tenants[0].Key, owner, group.Ed25519, admission.PriorityLive, func(err error) {
 		if call.isFinished {
 			c.Errorf("the create of %s finished twice", vaultID)
 		}

@@ -14,6 +14,17 @@ func (n *Node) RequestReadBarrier(done func(error)) {
 	n.replica.RequestReadBarrier(func(err error) { done(convertError(err)) })
 }
 
+// prependReadBarrier returns a callback that passes an error to done at once, and success after a read barrier.
+func (n *Node) prependReadBarrier(done func(error)) func(error) {
+	return func(err error) {
+		if err != nil {
+			done(err)
+		} else {
+			n.RequestReadBarrier(done)
+		}
+	}
+}
+
 // serveLinearizableRead runs read outside the loop after a read barrier, and sends its result, unless
 // that is nil, to peer. It sends nothing without a quorum: the peer retries.
 func (n *Node) serveLinearizableRead(peer signature.PublicKey, read func(*ledger.View) (message.Message, error)) {

@@ -13,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
 // relayCheckInterval separates the read barriers by which a follower with relayed requests
@@ -35,7 +36,7 @@ func newRequestRelay(n *Node) *requestRelay {
 }
 
 // relayRequest is submitRequest on a replica that does not lead.
-func (r *requestRelay) relayRequest(submitted *request, done func(error)) (cancel func()) {
+func (r *requestRelay) relayRequest(tenantKey signature.PublicKey, submitted *request, done func(error)) (cancel func()) {
 	var random [8]byte
 	err := apiserver.ErrNotLeader
 	if r.leadership.Leader != 0 && !r.isStopped {
@@ -51,7 +52,7 @@ func (r *requestRelay) relayRequest(submitted *request, done func(error)) (cance
 	open := &ledger.Open{VaultHash: submitted.vaultHash, Generation: submitted.generation, Curve: submitted.curve}
 	r.loop.Offload(func() { open.ProveDraw(r.genesis.ClusterID, r.vrfKey) }, func() {
 		if r.pending[id] != nil {
-			r.sendMessage(leaderKey, &message.KeyRequest{ID: id, Tenant: submitted.owner.Tenant, VaultID: submitted.owner.VaultID,
+			r.sendMessage(leaderKey, &message.KeyRequest{ID: id, TenantKey: tenantKey, Tenant: submitted.owner.Tenant, VaultID: submitted.owner.VaultID,
 				Generation: open.Generation, Curve: open.Curve, IsBulk: submitted.priority == admission.PriorityBulk, DrawProof: open.DrawProof})
 		}
 	})
@@ -83,9 +84,6 @@ func (r *requestRelay) handleResponse(response *message.KeyResponse) {
 	case message.KeyResultIssued:
 		r.unapplied = append(r.unapplied, response)
 		r.finishAppliedRequests()
-	case message.KeyResultExists:
-		// The sender may be a deposed leader that lacks a later generation.
-		r.RequestReadBarrier(func(err error) { r.finishRequest(response.ID, err) })
 	case message.KeyResultRefused:
 		retryAfter := time.Duration(response.RetryAfterMs) * time.Millisecond
 		r.finishRequest(response.ID, newRefusal(keyforgev1.Reason(response.Reason), retryAfter, "%s", response.Message))
@@ -144,8 +142,8 @@ func (n *Node) handleKeyRequest(from replication.ReplicaID, received *message.Ke
 	if received.IsBulk {
 		submitted.priority = admission.PriorityBulk
 	}
-	success, isFinished := message.KeyResultExists, false
-	cancel := n.submitRequest(submitted, func(err error) {
+	isFinished := false
+	cancel := n.submitRequest(received.TenantKey, submitted, func(err error) {
 		isFinished = true
 		delete(l.relayed[from-1], received.ID)
 		response := &message.KeyResponse{ID: received.ID, LedgerSize: n.getView().Size}
@@ -153,11 +151,11 @@ func (n *Node) handleKeyRequest(from replication.ReplicaID, received *message.Ke
 			response.Result, response.Reason = message.KeyResultRefused, uint8(refusal.Reason)
 			response.Message, response.RetryAfterMs = refusal.Message, uint32(refusal.RetryAfter.Milliseconds())
 		} else if err == nil {
-			response.Result = success
+			response.Result = message.KeyResultIssued
 		}
 		n.sendMessage(follower, response)
 	})
-	if success = message.KeyResultIssued; !isFinished {
+	if !isFinished {
 		l.relayed[from-1][received.ID] = cancel
 	}
 }

@@ -8,6 +8,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/apiserver"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 )
@@ -34,7 +35,7 @@ func TestRelayedCreateOfAnExistingKeyShowsItsLatestGeneration(t *testing.T) {
 		}
 	}
 	c.requireSuccess(c.waitForCall(c.startCreate(c.leader, "vault"), time.Second))
-	c.leader.ReshareKey(c.getOwner("vault"), 0, c.requireSuccess)
+	c.leader.ReshareKey(c.genesis.Tenants[0].Key, c.getOwner("vault"), 0, c.requireSuccess)
 	c.loop.Advance(100 * time.Millisecond)
 	c.requireEqual("the leader's reshare count", int(c.leader.getView().Counters.Reshares), 1)
 	c.requireEqual("the follower's key count", int(follower.getView().Counters.Keys), 0)
@@ -115,4 +116,62 @@ func TestRelayedDrawProofServesOnlyTheFirstAttempt(t *testing.T) {
 		}
 	}
 	c.requireEqual("openCount", openCount, 2)
+}
+
+func TestRevokedTenantCannotCreateThroughALaggingFollower(t *testing.T) {
+	c := startCluster(t, Settings{})
+	follower, tenant := c.followers[0], c.genesis.Tenants[0]
+	c.intercept = func(m *testMessage) {
+		if m.to == getIdentityKey(follower) && hasType[*message.Replication](m) {
+			m.delay = 200 * time.Millisecond
+		}
+	}
+	action := &ledger.SignedAction{Expiry: ledger.NewTimestamp(c.readWallClock().Add(time.Hour)), Action: &ledger.RevokeTenant{Name: tenant.Name}}
+	action.Approvals = ledgertest.SignAsQuorum(c.genesis, action.ComputeDigest(c.genesis.ClusterID))
+	c.leader.leader.proposeRecord(action, c.requireSuccess)
+	c.loop.Advance(30 * time.Millisecond)
+	if !c.leader.getView().Registry.FindTenantByKey(tenant.Key).IsRevoked || follower.getView().Registry.FindTenantByKey(tenant.Key).IsRevoked {
+		t.Fatal("expected the revocation on the leader only")
+	}
+	// apiserver authenticates with the follower's view, and then makes this call.
+	c.requireRefusal(c.waitForCall(c.startCreate(follower, "vault"), time.Second), keyforgev1.Reason_REASON_UNAUTHENTICATED)
+}
+
+func TestCreateOnADeposedLeaderReturnsTheLatestGeneration(t *testing.T) {
+	c := startCluster(t, Settings{})
+	isMinority := func(key [32]byte) bool {
+		return key == getIdentityKey(c.leader) || key == getIdentityKey(c.followers[0])
+	}
+	c.startCreate(c.leader, "vault")
+	for len(listSent[*message.CertificateSubmission](c)) == 0 {
+		c.loop.Step(time.Hour)
+	}
+	var partitionTime time.Duration
+	c.intercept = func(m *testMessage) {
+		if r, ok := m.content.(*message.Replication); ok && partitionTime == 0 && len(r.Payload) > 800 {
+			partitionTime = c.loop.Now()
+		}
+		if partitionTime != 0 && c.loop.Now() > partitionTime && isMinority(m.from) != isMinority(m.to) {
+			m.delay, m.isDropped = 1400*time.Millisecond, c.loop.Now() > partitionTime+5*time.Millisecond
+		}
+	}
+	for partitionTime == 0 {
+		c.loop.Step(time.Hour)
+	}
+	isRequested, isReshared := false, false
+	for !isReshared && c.loop.Step(partitionTime+1390*time.Millisecond) {
+		for _, n := range c.followers[1:] {
+			if n.leader != nil && !isRequested {
+				isRequested = true
+				n.ReshareKey(c.genesis.Tenants[0].Key, c.getOwner("vault"), 0, func(err error) { c.requireSuccess(err); isReshared = true })
+			}
+		}
+	}
+	if !isReshared || c.leader.leader == nil {
+		t.Fatal("expected a reshare by the new leader before the old one steps down")
+	}
+	call := c.startCreate(c.followers[0], "vault")
+	if err := c.waitForCall(call, 5*time.Second); err == nil && isReshared && call.generationCount != 2 {
+		t.Fatal("a create that started after generation 1 was acknowledged returned generation 0")
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/referee/liveness"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
 const (
@@ -178,7 +179,7 @@ func (p *repairPlanner) startRepair(generation ledger.Generation) error {
 		return err
 	}
 	p.runningCount++
-	p.submitRequest(&request{vaultHash: vault.Hash, owner: vault.Owner, generation: session.Generation + 1, priority: admission.PriorityRepair}, func(err error) {
+	p.submitRequest(signature.PublicKey{}, &request{vaultHash: vault.Hash, owner: vault.Owner, generation: session.Generation + 1, priority: admission.PriorityRepair}, func(err error) {
 		if p.runningCount--; err == nil {
 			p.hasProgress = true
 			p.counters.Repairs++

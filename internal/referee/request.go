@@ -55,26 +55,31 @@ type request struct {
 
 // CreateKey calls done(nil) once the local ledger holds a key for owner's vault, on any curve. Other
 // results are apiserver.ErrNotLeader and *apiserver.Refusal. After cancel, an open session continues.
-// A follower relays the request to the leader.
-func (n *Node) CreateKey(owner ledger.Owner, curve group.ID, priority admission.Priority, done func(error)) (cancel func()) {
-	return n.submitRequest(&request{vaultHash: n.computeVaultHash(owner), owner: owner, curve: curve, priority: priority}, done)
+// A follower relays the request to the leader, which refuses it if tenantKey, the caller's key, is revoked.
+func (n *Node) CreateKey(tenantKey signature.PublicKey, owner ledger.Owner, curve group.ID, priority admission.Priority, done func(error)) (cancel func()) {
+	return n.submitRequest(tenantKey, &request{vaultHash: n.computeVaultHash(owner), owner: owner, curve: curve, priority: priority}, done)
 }
 
 // ReshareKey is like CreateKey, for a generation of the vault's key above generation.
-func (n *Node) ReshareKey(owner ledger.Owner, generation uint32, done func(error)) (cancel func()) {
-	return n.submitRequest(&request{vaultHash: n.computeVaultHash(owner), owner: owner, generation: max(generation+1, generation)}, done)
+func (n *Node) ReshareKey(tenantKey signature.PublicKey, owner ledger.Owner, generation uint32, done func(error)) (cancel func()) {
+	return n.submitRequest(tenantKey, &request{vaultHash: n.computeVaultHash(owner), owner: owner, generation: max(generation+1, generation)}, done)
 }
 
 func (n *Node) computeVaultHash(owner ledger.Owner) protocol.Digest {
 	return protocol.ComputeVaultHash(protocol.DeriveVaultSalt(n.vaultHashKey, owner.Tenant, owner.VaultID), owner.VaultID)
 }
 
-func (n *Node) submitRequest(submitted *request, done func(error)) (cancel func()) {
+// submitRequest receives a zero tenantKey for the referee's own reshares.
+func (n *Node) submitRequest(tenantKey signature.PublicKey, submitted *request, done func(error)) (cancel func()) {
 	l := n.leader
 	if l == nil {
-		return n.relay.relayRequest(submitted, done)
+		return n.relay.relayRequest(tenantKey, submitted, done)
 	}
-	r, err := l.admitRequest(submitted)
+	r, err := l.admitRequest(tenantKey, submitted)
+	if r != submitted {
+		// Only a record that is proposed after this call shows that no later leader has issued a later generation.
+		done = n.prependReadBarrier(done)
+	}
 	if r == nil {
 		if _, isRefusal := errors.AsType[*apiserver.Refusal](err); isRefusal {
 			n.counters.RefusedRequests++
@@ -92,7 +97,11 @@ func (n *Node) submitRequest(submitted *request, done func(error)) (cancel func(
 
 // admitRequest returns the request to wait for, which may be an earlier one. It returns neither a
 // request nor an error if the generation exists.
-func (l *leader) admitRequest(submitted *request) (*request, error) {
+func (l *leader) admitRequest(tenantKey signature.PublicKey, submitted *request) (*request, error) {
+	// The follower that authenticated the caller may not have applied the revocation.
+	if tenant := l.getView().Registry.FindTenantByKey(tenantKey); tenant != nil && tenant.IsRevoked {
+		return nil, newRefusal(keyforgev1.Reason_REASON_UNAUTHENTICATED, 0, "the certificate of tenant %s is revoked", tenant.Name)
+	}
 	vault, err := l.getView().GetVault(submitted.vaultHash)
 	if err != nil {
 		l.stopOnError(err)

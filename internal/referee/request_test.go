@@ -32,7 +32,7 @@ func TestFullQueueRefusesOnlyItsTenant(t *testing.T) {
 		t.Errorf("RetryAfter is %v, expected at least %v", refusal.RetryAfter, minOverloadRetryDelay)
 	}
 	isIssued := false
-	c.leader.CreateKey(ledger.Owner{Tenant: c.genesis.Tenants[1].Name, VaultID: "vault"}, group.Ed25519, admission.PriorityLive, func(err error) { isIssued = err == nil })
+	c.leader.CreateKey(c.genesis.Tenants[1].Key, ledger.Owner{Tenant: c.genesis.Tenants[1].Name, VaultID: "vault"}, group.Ed25519, admission.PriorityLive, func(err error) { isIssued = err == nil })
 	if c.loop.Advance(50 * time.Millisecond); !isIssued {
 		t.Fatal("the other tenant's request waits behind the full queue")
 	}

@@ -72,9 +72,9 @@ func (s *simulation) attemptRequest(r request) {
 	}
 	p.Schedule(0, func() {
 		if r.minGeneration == 0 {
-			cancel = p.referee.CreateKey(r.owner, r.curve, admission.PriorityLive, done)
+			cancel = p.referee.CreateKey(protocoltest.NewKey(r.owner.Tenant).GetPublicKey(), r.owner, r.curve, admission.PriorityLive, done)
 		} else {
-			cancel = p.referee.ReshareKey(r.owner, r.minGeneration-1, done)
+			cancel = p.referee.ReshareKey(protocoltest.NewKey(r.owner.Tenant).GetPublicKey(), r.owner, r.minGeneration-1, done)
 		}
 	})
 }

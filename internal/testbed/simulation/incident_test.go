@@ -89,7 +89,7 @@ func TestSessionAbortsWithoutMessagesAndStaysAbortedAfterRestarts(t *testing.T) 
 		}
 	}
 	s.clock.Schedule(3*time.Second, func() {
-		s.findLeader().process.referee.CreateKey(owner, group.Ed25519, admission.PriorityLive, func(error) {})
+		s.findLeader().process.referee.CreateKey(protocoltest.NewKey(owner.Tenant).GetPublicKey(), owner, group.Ed25519, admission.PriorityLive, func(error) {})
 		for _, n := range slices.Concat(s.coordinators, s.operators) {
 			n.process.pauseFor(s.limitDuration(faultDuration))
 		}
