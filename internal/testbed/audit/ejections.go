@@ -15,7 +15,7 @@ const deliveryMargin = 2 * time.Second
 // Outage is a period in which a node was killed, paused, partitioned, slowed or catching up.
 type Outage struct {
 	Start time.Time
-	// FaultEnd is when the testbed undid the fault. It is zero for RefereeService.
+	// FaultEnd is when the testbed undid the fault. It is zero if RefereeService recovered before that.
 	FaultEnd time.Time
 	// End is when the testbed saw that the node had recovered.
 	End time.Time
@@ -33,7 +33,7 @@ func (o Outages) HasOutage(node string, start, end time.Time) bool {
 }
 
 // findRecoveryTime returns the latest end of an outage of the node in (start, end], or else start.
-// A returning victim can convict before the testbed sees it ready, so the end of its fault counts too.
+// A verdict can precede the testbed's observation of the recovery, so the end of the fault counts too.
 func (o Outages) findRecoveryTime(node string, start, end time.Time) time.Time {
 	for _, outage := range o[node] {
 		for _, candidate := range []time.Time{outage.FaultEnd, outage.End} {

@@ -136,7 +136,7 @@ func (i *Injector) startFault(fault *scenario.Fault, nodes []*cluster.Node) erro
 	i.logger.Info("fault started", "at", start.Round(time.Millisecond), "action", fault.Action, "target", fault.Target,
 		"disk", fault.Disk, "node_count", len(nodes), "first_node", nodes[0].Name)
 	if nodes[0].Role == cluster.RoleReferee {
-		i.goroutines.Go(func() { i.measureRefereeOutage(start) })
+		i.goroutines.Go(func() { i.measureRefereeOutage(fault, start) })
 	}
 	i.goroutines.Go(func() {
 		if fault.Duration != nil {
@@ -234,10 +234,14 @@ func (i *Injector) reserveRefereeDisks(fault *scenario.Fault, nodes []*cluster.N
 }
 
 // measureRefereeOutage records the time from start until the referee answers a linearizable read.
-func (i *Injector) measureRefereeOutage(start time.Duration) {
+func (i *Injector) measureRefereeOutage(fault *scenario.Fault, start time.Duration) {
 	// The vault does not exist. Any other error means that the referee never recovered, which waitForRecovery reports.
 	_, _ = i.cluster.Administrator.GetKey(i.recoveries, "outage-probe")
-	i.recordOutage(audit.RefereeService, start, time.Time{})
+	var faultEnd time.Time
+	if fault.Duration != nil && start+fault.Duration.ToDuration() <= i.clock.GetElapsed() {
+		faultEnd = i.clock.GetStartTime().Add(start + fault.Duration.ToDuration())
+	}
+	i.recordOutage(audit.RefereeService, start, faultEnd)
 }
 
 func (i *Injector) recordOutage(name string, start time.Duration, faultEnd time.Time) {
