@@ -18,18 +18,38 @@ func DecodePoints(g Group, encoded []byte) ([]Point, error) {
 
 // AppendPoints appends the wire encoding of each point.
 func AppendPoints(dst []byte, points []Point) []byte {
+	if hasEdwardsPoints(points) {
+		dst, _ = appendEdwardsPoints(dst, points)
+		return dst
+	}
+	return appendEachPoint(dst, points)
+}
+
+func appendEachPoint(dst []byte, points []Point) []byte {
 	for _, point := range points {
 		dst = point.Append(dst)
 	}
 	return dst
 }
 
+// hasEdwardsPoints takes points of one group.
+func hasEdwardsPoints(points []Point) (isEdwards bool) {
+	if len(points) > 0 {
+		_, isEdwards = points[0].(*edwardsPoint)
+	}
+	return isEdwards
+}
+
 // AppendPublicPoints appends the RFC 9591 encoding of each point.
 func AppendPublicPoints(dst []byte, points []Point) []byte {
-	for _, point := range points {
-		dst = point.AppendPublic(dst)
+	if hasEdwardsPoints(points) {
+		const cofactorBits = 3
+		points = slices.Clone(points)
+		for i, point := range points {
+			points[i] = new(edwardsPoint).MultiplyByPowerOfTwo(cofactorBits, point)
+		}
 	}
-	return dst
+	return AppendPoints(dst, points)
 }
 
 // MultiplyBaseEach returns each scalar times the generator.

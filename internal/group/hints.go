@@ -16,14 +16,15 @@ const (
 )
 
 // AppendHintedPoints is AppendPoints that also returns hints for DecodeHintedPoints.
-// It returns none for Ed25519, because curve25519-voi neither shows nor accepts coordinates.
 func AppendHintedPoints(dst []byte, points []Point) (extended, hints []byte) {
+	if hasEdwardsPoints(points) {
+		return appendEdwardsPoints(dst, points)
+	}
 	for i, point := range points {
-		secp, isSecp := point.(*secpPoint)
-		if !isSecp || secp.IsIdentity() {
+		if point.IsIdentity() {
 			return AppendPoints(dst, points[i:]), nil
 		}
-		uncompressed := secp.value.UncompressedBytes()
+		uncompressed := point.(*secpPoint).value.UncompressedBytes()
 		x, y := uncompressed[1:secp256k1.CompressedPointSize], uncompressed[secp256k1.CompressedPointSize:]
 		dst = append(append(dst, compressedPrefix|y[HintSize-1]&1), x...)
 		hints = append(slices.Grow(hints, (len(points)-i)*HintSize), y...)
@@ -31,33 +32,34 @@ func AppendHintedPoints(dst []byte, points []Point) (extended, hints []byte) {
 	return dst, hints
 }
 
-// EncodeBroadcastPoints returns wire encodings, and hints for SumEncodedPowers. Ed25519 hints
-// cost as much as one decoding, so they pay only for several receivers.
-func EncodeBroadcastPoints(g Group, points []Point) (encoded, hints []byte) {
-	if encoded, hints = AppendHintedPoints(nil, points); g.GetID() == Ed25519 {
-		hints = computeEdwardsHints(encoded)
-	}
-	return encoded, hints
-}
-
 // DecodeHintedPoints returns what DecodePoints returns, whatever hints holds. With
 // correct hints it checks the curve equation instead of computing square roots.
 func DecodeHintedPoints(g Group, encoded, hints []byte) ([]Point, error) {
-	count := len(hints) / HintSize
-	if g.GetID() != Secp256k1 || len(encoded) != count*secp256k1.CompressedPointSize {
+	count, pointSize := len(hints)/HintSize, g.GetPointSize()
+	if len(encoded) != count*pointSize {
 		return DecodePoints(g, encoded)
+	}
+	decodePoint := decodeHintedSecpPoint
+	if g.GetID() == Ed25519 {
+		decodePoint = decodeHintedEdwardsPoint
 	}
 	points := make([]Point, count)
 	for i := range points {
-		compressed, y := encoded[i*secp256k1.CompressedPointSize:], hints[i*HintSize:]
-		uncompressed := [secp256k1.UncompressedPointSize]byte{uncompressedPrefix}
-		copy(uncompressed[1:secp256k1.CompressedPointSize], compressed[1:])
-		copy(uncompressed[secp256k1.CompressedPointSize:], y)
-		point := new(secpPoint)
-		if _, err := point.value.SetUncompressedBytes(uncompressed[:]); err != nil || compressed[0] != compressedPrefix|y[HintSize-1]&1 {
+		if points[i] = decodePoint(encoded[i*pointSize:][:pointSize], hints[i*HintSize:][:HintSize]); points[i] == nil {
 			return DecodePoints(g, encoded)
 		}
-		points[i] = point
 	}
 	return points, nil
+}
+
+// decodeHintedSecpPoint returns nil unless y completes compressed to the point that DecodePoint returns.
+func decodeHintedSecpPoint(compressed, y []byte) Point {
+	uncompressed := [secp256k1.UncompressedPointSize]byte{uncompressedPrefix}
+	copy(uncompressed[1:], compressed[1:])
+	copy(uncompressed[secp256k1.CompressedPointSize:], y)
+	point := new(secpPoint)
+	if _, err := point.value.SetUncompressedBytes(uncompressed[:]); err != nil || compressed[0] != compressedPrefix|y[HintSize-1]&1 {
+		return nil
+	}
+	return point
 }

@@ -7,39 +7,46 @@ import (
 	"slices"
 	"testing"
 
+	"filippo.io/edwards25519"
 	dcrd "github.com/decred/dcrd/dcrec/secp256k1/v4"
 	"pgregory.net/rapid"
 )
 
+// computeEdwardsHints returns the x coordinates of encoded points, or nil if one is not on the curve.
+func computeEdwardsHints(encoded []byte) (hints []byte) {
+	for element := range slices.Chunk(encoded, Ed25519Group.GetPointSize()) {
+		point, err := new(edwards25519.Point).SetBytes(element)
+		if err != nil {
+			return nil
+		}
+		x, _, _, _ := point.ExtendedCoordinates() // SetBytes sets Z to 1.
+		hints = append(hints, x.Bytes()...)
+	}
+	return hints
+}
+
 func requireUnchangedDecoding(t rapid.TB, g Group, encoded, hints []byte) {
 	expected, expectedErr := DecodePoints(g, encoded)
 	actual, err := DecodeHintedPoints(g, encoded, hints)
-	if fmt.Sprint(err) != fmt.Sprint(expectedErr) || !slices.EqualFunc(actual, expected, Point.Equal) {
+	if fmt.Sprint(err) != fmt.Sprint(expectedErr) || !slices.EqualFunc(actual, expected, Point.Equal) ||
+		!bytes.Equal(appendEachPoint(nil, actual), appendEachPoint(nil, expected)) {
 		t.Fatalf("hints %x changed the decoding of %x; the error is %v, expected %v", hints, encoded, err, expectedErr)
-	}
-	const base = 23
-	if sum, err := SumEncodedPowers(g, encoded, hints, base); fmt.Sprint(err) != fmt.Sprint(expectedErr) ||
-		err == nil && !bytes.Equal(sum.Append(nil), SumPowers(g, expected, base).Append(nil)) {
-		t.Fatalf("hints %x changed the sum of %x; the error is %v, expected %v", hints, encoded, err, expectedErr)
 	}
 }
 
 func TestHintsNeverChangeTheDecodedPoints(t *testing.T) {
 	checkPerGroup(t, func(t *rapid.T, g Group) {
 		points, _ := drawPoints(t, g, rapid.IntRange(1, 3).Draw(t, "count"))
-		encoded, hints := EncodeBroadcastPoints(g, points)
+		encoded, hints := AppendHintedPoints(nil, points)
 		if !bytes.Equal(encoded, AppendPoints(nil, points)) {
-			t.Fatal("EncodeBroadcastPoints and AppendPoints disagree")
+			t.Fatal("AppendHintedPoints and AppendPoints disagree")
 		}
 		if key, err := dcrd.ParsePubKey(encoded[:g.GetPointSize()]); err == nil && !slices.ContainsFunc(points, Point.IsIdentity) &&
 			(len(hints) != len(points)*HintSize || !bytes.HasSuffix(key.SerializeUncompressed(), hints[:HintSize])) {
 			t.Fatalf("hints %x are not the y coordinates", hints)
 		}
-		if g.GetID() == Ed25519 && !slices.ContainsFunc(points, Point.IsIdentity) && decodeHintedEdwardsPoints(encoded, hints) == nil {
-			t.Fatalf("the correct hints %x were refused", hints)
-		}
 		points[0].Negate(points[0])
-		_, negatedHints := EncodeBroadcastPoints(g, points)
+		_, negatedHints := AppendHintedPoints(nil, points)
 		listVariants := func(data []byte) [][]byte {
 			if len(data) == 0 {
 				return [][]byte{nil}

@@ -142,11 +142,11 @@ func (r *Receiver) checkShare(transcript *Transcript, share group.Scalar) error 
 	encoded, last := transcript.Commitments[s.Group.GetPointSize():], r.lastEvaluation.Load()
 	if last == nil || last.higherCommitments != string(encoded) {
 		hints := transcript.Hints[min(len(transcript.Hints), group.HintSize):]
-		value, err := group.SumEncodedPowers(s.Group, encoded, hints, int(r.Index))
+		points, err := group.DecodeHintedPoints(s.Group, encoded, hints)
 		if err != nil {
 			return fmt.Errorf("joint commitments: %w", err)
 		}
-		last = &evaluation{higherCommitments: string(encoded), value: value}
+		last = &evaluation{higherCommitments: string(encoded), value: group.SumPowers(s.Group, points, int(r.Index))}
 		r.lastEvaluation.Store(last)
 	}
 	if !publicShare.Add(publicShare, last.value).Equal(s.Group.NewPoint().MultiplyBase(share)) {

@@ -138,7 +138,7 @@ func (s *Session) CombineDealings(dealings []*ParsedDealing) Transcript {
 		transcript.Headers[position] = dealing.Header
 	}
 	weights := s.computeWeights(transcript.GetQualified())
-	transcript.Commitments, transcript.Hints = group.EncodeBroadcastPoints(s.Group, weights.combineCommitments(s, dealings))
+	transcript.Commitments, transcript.Hints = group.AppendHintedPoints(nil, weights.combineCommitments(s, dealings))
 	for member := range s.GetAllIndices().All() {
 		transcript.Ciphertexts = weights.combineCiphertexts(s, dealings, member).Append(transcript.Ciphertexts)
 	}

@@ -60,12 +60,7 @@ func DecodeHintedCommitments(g group.Group, encoded, hints []byte, count int) (C
 }
 
 // Append appends the wire encoding of every commitment.
-func (c Commitments) Append(dst []byte) []byte {
-	for _, point := range c {
-		dst = point.Append(dst)
-	}
-	return dst
-}
+func (c Commitments) Append(dst []byte) []byte { return group.AppendPoints(dst, c) }
 
 // Evaluate returns the public share with the given non-negative index.
 func (c Commitments) Evaluate(g group.Group, index int) group.Point {
