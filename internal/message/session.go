@@ -178,6 +178,7 @@ type JustificationSubmission struct {
 func (m *JustificationSubmission) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	m.Justification.Transcode(c)
+	c.Bytes(&m.Justification.Hints, protocol.MaxJustificationSize)
 }
 
 // EvidenceSubmission carries evidence to the leader. An operator resends it until EvidenceSettled.

@@ -86,6 +86,8 @@ type Justification struct {
 	// Encryption is a verifiable encryption of each recipient's share.
 	Encryption []byte
 	Signature  signature.Signature
+	// Hints are those of pve.EncryptHinted. They are not part of the encoding. A message may carry them beside it.
+	Hints []byte
 }
 
 // Transcode implements wire.Value.
@@ -169,7 +171,7 @@ func (d *Dealer) CreateJustification(dealing *Dealing, recipients IndexSet, rand
 	if err != nil {
 		return nil, err
 	}
-	// pad * G equals the pad commitment of NewReceipt if the share matches the commitments, which pve.Verify checks below.
+	// pad * G equals the pad commitment of NewReceipt if the share matches the commitments, which pve.VerifyHinted checks below.
 	var shares, pads []group.Scalar
 	for recipient := range recipients.All() {
 		share := d.polynomial.Evaluate(s.Group, int(recipient))
@@ -180,10 +182,10 @@ func (d *Dealer) CreateJustification(dealing *Dealing, recipients IndexSet, rand
 	if err != nil {
 		return nil, err
 	}
-	if justification.Encryption, err = pve.Encrypt(statement, shares, random); err != nil {
+	if justification.Encryption, justification.Hints, err = pve.EncryptHinted(statement, shares, random); err != nil {
 		return nil, err
 	}
-	if _, err := pve.Verify(statement, justification.Encryption); err != nil {
+	if _, err := pve.VerifyHinted(statement, justification.Encryption, justification.Hints); err != nil {
 		return nil, fmt.Errorf("verify own justification: %w", err)
 	}
 	justification.Receipt.Signature = d.keyring.signingKey.Sign(s.ComputeReceiptDigest(&dealing.Header, &justification.Receipt))

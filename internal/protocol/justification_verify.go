@@ -95,7 +95,7 @@ func (s *Session) decodeJustification(check *JustificationCheck, keysByRecipient
 			return nil, fmt.Errorf("%w: the pad tag of member %d does not match the dealing", ErrInvalidJustification, recipient)
 		}
 	}
-	claim, err := pve.DecodeClaim(s.newStatement(check.Dealing, receipt, keysByRecipients[recipients]), check.Justification.Encryption)
+	claim, err := pve.DecodeClaim(s.newStatement(check.Dealing, receipt, keysByRecipients[recipients]), check.Justification.Encryption, check.Justification.Hints)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidJustification, err)
 	}

@@ -11,7 +11,7 @@ func TestCombinedEquationHoldsUnlessErrorsAreAdded(t *testing.T) {
 		var claims []*Claim
 		for seed := range byte(3) {
 			f := newFixture(g, seed, 2)
-			claim, err := DecodeClaim(f.statement, f.encryptShares(t))
+			claim, err := DecodeClaim(f.statement, f.encryptShares(t), nil)
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -30,9 +30,15 @@ var getProverTables = cachePerGroup(func(g group.Group) *proverTables {
 // proof. It does not compare the shares with the commitments: call Verify
 // before signing the result.
 func Encrypt(s *Statement, shares []group.Scalar, random io.Reader) ([]byte, error) {
+	encoded, _, err := EncryptHinted(s, shares, random)
+	return encoded, err
+}
+
+// EncryptHinted is Encrypt that also returns the decoding hints of all points, in their order.
+func EncryptHinted(s *Statement, shares []group.Scalar, random io.Reader) (encoded, hints []byte, err error) {
 	p, err := newProver(s, shares, random)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	chunks := make([][ChunkCount]uint64, len(shares))
 	for i, share := range shares {
@@ -56,7 +62,8 @@ func Encrypt(s *Statement, shares []group.Scalar, random io.Reader) ([]byte, err
 			violations |= (response - maxSum | response) >> p.rangeBits
 		}
 		if violations == 0 {
-			return p.finishProof(attempt, responses), nil
+			encoded = p.finishProof(attempt, responses)
+			return encoded, p.hints, nil
 		}
 	}
 }
@@ -77,6 +84,7 @@ type prover struct {
 	stream     *sha3.SHAKE
 	transcript *group.Transcript
 	encoded    []byte
+	hints      []byte
 	randomness []group.Scalar // r
 }
 
@@ -85,6 +93,7 @@ type rangeAttempt struct {
 	masks       *[repetitionCount]uint64 // sigma
 	blindings   []group.Scalar           // beta
 	commitments []byte                   // V
+	hints       []byte
 	transcript  *group.Transcript
 	challenges  rangeChallenges
 }
@@ -148,7 +157,7 @@ func (p *prover) appendCiphertext(addChunks func(points []group.Point)) {
 		points = append(points, row...)
 	}
 	addChunks(points[ChunkCount:])
-	p.encoded = group.AppendPoints(p.encoded, points)
+	p.encoded, p.hints = group.AppendHintedPoints(p.encoded, points)
 	p.transcript.Append(p.encoded)
 }
 
@@ -162,7 +171,7 @@ func (p *prover) commitMasks(masks *[repetitionCount]uint64) *rangeAttempt {
 		}
 		table.AddMultiples(commitments, column, p.rangeBits)
 	}
-	attempt.commitments = group.AppendPoints(nil, commitments)
+	attempt.commitments, attempt.hints = group.AppendHintedPoints(nil, commitments)
 	attempt.transcript = p.transcript.Clone().Append(attempt.commitments)
 	attempt.challenges = deriveRangeChallenges(attempt.transcript, len(p.keys))
 	return attempt
@@ -209,7 +218,8 @@ func (p *prover) finishProof(attempt *rangeAttempt, responses *[repetitionCount]
 	witnesses = append(witnesses, computeInnerProduct(g, weights.rows, attempt.blindings))
 
 	nonces := p.drawScalars(len(witnesses))
-	noncePoints := p.commitNonces(nonces[:len(p.keys)], nonces[len(p.keys):], weights.columns)
+	noncePoints, nonceHints := p.commitNonces(nonces[:len(p.keys)], nonces[len(p.keys):], weights.columns)
+	p.hints = slices.Concat(p.hints, attempt.hints, nonceHints)
 	challenge := transcript.Append(noncePoints).ComputeScalar()
 	encoded := append(append(append(p.encoded, attempt.commitments...), encodedResponses...), noncePoints...)
 	for i, witness := range witnesses {
@@ -219,10 +229,10 @@ func (p *prover) finishProof(attempt *rangeAttempt, responses *[repetitionCount]
 }
 
 // commitNonces returns the encodings of D, U and T.
-func (p *prover) commitNonces(recipientNonces, generatorNonces, columnWeights []group.Scalar) []byte {
+func (p *prover) commitNonces(recipientNonces, generatorNonces, columnWeights []group.Scalar) (encoded, hints []byte) {
 	g := p.group
 	points := group.MultiplyBaseEach(g, append(slices.Clip(recipientNonces), computeInnerProduct(g, columnWeights, generatorNonces)))
 	plaintextPoint := g.SumSecretProducts(recipientNonces, p.keys)
 	plaintextPoint.Subtract(plaintextPoint, points[len(recipientNonces)])
-	return group.AppendPoints(nil, append(points[:len(recipientNonces)], g.SumSecretProducts(generatorNonces, getGenerators(g)), plaintextPoint))
+	return group.AppendHintedPoints(nil, append(points[:len(recipientNonces)], g.SumSecretProducts(generatorNonces, getGenerators(g)), plaintextPoint))
 }

@@ -27,7 +27,12 @@ type proof struct {
 // Verify checks the output of Encrypt against the statement and returns its
 // ciphertext. The result is a deterministic function of the arguments.
 func Verify(s *Statement, encoded []byte) (*Ciphertext, error) {
-	claim, err := DecodeClaim(s, encoded)
+	return VerifyHinted(s, encoded, nil)
+}
+
+// VerifyHinted returns what Verify returns, whatever hints holds. The hints of EncryptHinted make it faster.
+func VerifyHinted(s *Statement, encoded, hints []byte) (*Ciphertext, error) {
+	claim, err := DecodeClaim(s, encoded, hints)
 	if err != nil {
 		return nil, err
 	}
@@ -43,13 +48,13 @@ type Claim struct {
 	digest *[64]byte
 }
 
-// DecodeClaim is the first half of Verify, and VerifyClaims the second.
-func DecodeClaim(s *Statement, encoded []byte) (*Claim, error) {
+// DecodeClaim is the first half of VerifyHinted, and VerifyClaims the second.
+func DecodeClaim(s *Statement, encoded, hints []byte) (*Claim, error) {
 	transcript, err := s.startTranscript()
 	if err != nil {
 		return nil, err
 	}
-	p, err := decodeProof(s.Group, transcript, encoded, len(s.Indices))
+	p, err := decodeProof(s.Group, transcript, encoded, hints, len(s.Indices))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidProof, err)
 	}
@@ -101,7 +106,7 @@ func combineEquations(claims []*Claim) *pointSum {
 	return combined
 }
 
-func decodeProof(g group.Group, transcript *group.Transcript, encoded []byte, recipientCount int) (*proof, error) {
+func decodeProof(g group.Group, transcript *group.Transcript, encoded, hints []byte, recipientCount int) (*proof, error) {
 	if expected := GetEncodedSize(g, recipientCount); len(encoded) != expected {
 		return nil, fmt.Errorf("length is %d bytes, expected %d for %d recipients", len(encoded), expected, recipientCount)
 	}
@@ -112,15 +117,24 @@ func decodeProof(g group.Group, transcript *group.Transcript, encoded []byte, re
 		return section
 	}
 	p, pointSize := new(proof), g.GetPointSize()
+	decodePoints := func(name string, section []byte) ([]group.Point, error) {
+		hintSize := min(len(hints), len(section)/pointSize*group.HintSize)
+		points, err := group.DecodeHintedPoints(g, section, hints[:hintSize])
+		if err != nil {
+			return nil, fmt.Errorf("%s %d: %w", name, len(points), err)
+		}
+		hints = hints[hintSize:]
+		return points, nil
+	}
 
-	points, err := decodePoints(g, "ciphertext point", readSection(ChunkCount*(1+recipientCount)*pointSize))
+	points, err := decodePoints("ciphertext point", readSection(ChunkCount*(1+recipientCount)*pointSize))
 	if err != nil {
 		return nil, err
 	}
 	rows := slices.Collect(slices.Chunk(points, ChunkCount))
 	p.ciphertext = Ciphertext{Randomizers: rows[0], Chunks: rows[1:]}
 
-	if p.maskCommitments, err = decodePoints(g, "mask commitment", readSection(rowCount*pointSize)); err != nil {
+	if p.maskCommitments, err = decodePoints("mask commitment", readSection(rowCount*pointSize)); err != nil {
 		return nil, err
 	}
 	challenges := deriveRangeChallenges(transcript, recipientCount)
@@ -141,7 +155,7 @@ func decodeProof(g group.Group, transcript *group.Transcript, encoded []byte, re
 	}
 	p.weights = deriveCombination(g, transcript, challenges, recipientCount)
 
-	if points, err = decodePoints(g, "nonce point", readSection((recipientCount+2)*pointSize)); err != nil {
+	if points, err = decodePoints("nonce point", readSection((recipientCount+2)*pointSize)); err != nil {
 		return nil, err
 	}
 	p.recipientNonces, p.maskNonce, p.plaintextNonce = points[:recipientCount], points[recipientCount], points[recipientCount+1]
@@ -154,14 +168,6 @@ func decodeProof(g group.Group, transcript *group.Transcript, encoded []byte, re
 	p.recipientResponses, p.generatorResponses = responses[:recipientCount], responses[recipientCount:]
 	p.equationWeights = transcript.ComputeWeights(recipientCount + 1)
 	return p, nil
-}
-
-func decodePoints(g group.Group, name string, section []byte) ([]group.Point, error) {
-	points, err := group.DecodePoints(g, section)
-	if err != nil {
-		return nil, fmt.Errorf("%s %d: %w", name, len(points), err)
-	}
-	return points, nil
 }
 
 func decodeElements[T any](name string, section []byte, size int, decode func([]byte) (T, error)) ([]T, error) {
