@@ -67,7 +67,7 @@ Liars can train it and then answer first, so that one dispute per coordinator st
 
 ## Result
 
-Commit 8217464, one 10 s run each on the same kind of machine, 36 requests outstanding: 213,120 keys an hour at a p99 of 801 ms and 363 ms of CPU per key with silent members, and 189,000 at 988 ms and 400 ms under a flood. The flood misses the target by 5%. Of the options below, only dropping the dealers' own verification would clearly close that gap.
+Commit 8217464, one 10 s run each on the same kind of machine, 36 requests outstanding: 213,120 keys an hour at a p99 of 801 ms and 363 ms of CPU per key with silent members, and 189,000 at 988 ms and 400 ms under a flood. The flood misses the target by 5%. Of the options below, only dropping the dealers' own verification would clearly close that gap. [Hints and batch encoding](process-overhead.md) came later.
 
 ## Options not taken
 

@@ -61,6 +61,8 @@ curve25519-voi neither shows nor accepts coordinates. The coordinator therefore 
 
 An Ed25519 dealer sends no hints, because each would cost it the square root that it saves the coordinator. Dealing with filippo's library would give free hints and one shared inversion, but its fixed-base multiplication takes 13 µs against 7.3. That is about 70 µs more per dealer, to save the coordinator 60 (computed, not built).
 
+Commit d221e0b later replaced both arrangements by direct access to the coordinates: see [process-overhead.md](process-overhead.md).
+
 ## A mistake
 
 `DecodePoint` refuses the identity, which is right for a dealer's commitment. The stored sum of several dealers' ciphertexts used the same decoder. Two colluding dealers can pick randomizers r and −r, pass verification, and make the sum undecodable, locking a recipient out of its share. Sums now go through `pve.DecodeSum`; `TestCancelingRandomizersDecrypt` is the regression test.

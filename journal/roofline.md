@@ -52,5 +52,5 @@ On 32 quiet Zen 3 cores with 300 operators, d0b3aa6 issued 1.74, 1.78 and 1.70 m
 ## What would lower it
 
 - **Arithmetic on several points at once** halves the cryptography. It was built and [removed](vector-arithmetic.md).
-- **A library with both fast tables and visible coordinates** would share one inversion among a dealer's 22 encodings, and spare the coordinator its square roots: 3 ms on either curve (computed). See [point-encoding.md](point-encoding.md).
+- **A library with both fast tables and visible coordinates** would share one inversion among a dealer's 22 encodings, and spare the coordinator its square roots: 3 ms on either curve (computed). This was later [done for Ed25519](process-overhead.md).
 - **651 commitments per key** are inherent in Feldman sharing by all 31 dealers.
