@@ -31,17 +31,17 @@ The last two honest figures are of the same code, and show the noise. Two cluste
 
 ## Options not taken
 
-Four clusters of 60 operators side by side on 12 busy cores, three times for 8 s, at 2a551dc. CPU in ms per honest key:
+Four clusters of 60 operators side by side on 12 busy cores, four times for 8 s, at 2a551dc. CPU in ms per honest key:
 
-| variant | total | referee | coordinator | operators |
+| variant | total | referee, mean | coordinator, mean | operators, mean |
 |---|---|---|---|---|
-| unchanged | 64.7, 60.8, 60.0 | 21.1, 19.9, 19.5 | 7.7, 7.4, 7.5 | 35.9, 33.5, 33.0 |
-| profile-guided optimization | 64.9, 62.5, 62.4 | 20.6, 19.8, 19.9 | 8.2, 7.5, 7.6 | 36.2, 35.1, 35.0 |
-| `GOGC=400` | 63.6, 59.7, 57.3 | 20.0, 18.0, 17.2 | 7.3, 7.2, 6.9 | 36.3, 34.5, 33.2 |
-| `GODEBUG=memprofilerate=0` | 65.2, 60.1, 60.0 | 21.1, 19.3, 19.5 | 8.0, 7.5, 7.4 | 36.1, 33.3, 33.1 |
+| unchanged | 64.7, 60.8, 60.0, 59.2 | 19.8 | 7.5 | 33.9 |
+| profile-guided optimization | 64.9, 62.5, 62.4, 57.9 | 19.7 | 7.6 | 34.6 |
+| `GOGC=400` | 63.6, 59.7, 57.3, 59.8 | 18.3 | 7.1 | 34.7 |
+| `GODEBUG=memprofilerate=0` | 65.2, 60.1, 60.0, 55.5 | 19.3 | 7.5 | 33.4 |
 
 - **Profile-guided optimization** used the merged profiles of all roles from an honest run and a flood. It gained nothing, probably because most time is in the libraries' assembly and in the kernel. Its first build took 249 s of CPU, and the executable grew by 0.7 MB.
-- **Fewer collections** save 2 to 5%, mostly in referees, whose peak RSS grows from 73 to 123 MB. We left that trade to whoever sets `GOGC`.
+- **Fewer collections** save about 2%, mostly in referees, whose peak RSS grows from 73 to 123 MB. We left that trade to whoever sets `GOGC`.
 - **Signed 4-bit windows** in `ShortTable` take 2.5 µs instead of 3.2 for 40 bits, before the addition that the last carry needs. That is about 2% of a dispute's computation, for more constant-time code.
 - **Fixed-base tables for the dealer's own verification** would cover 9 of its 189 points. Not built.
 - **Session setup and pads**, 12% and 8% of an operator, contain the descriptor's signature (5%) and the pair keys (4.5%, half of it their first computation). Neither can be dropped.
