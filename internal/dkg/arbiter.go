@@ -64,7 +64,7 @@ type ArbiterConfig struct {
 	Loop        eventloop.Loop
 	Sender      message.Sender
 	Ledger      ArbiterLedger
-	// IsFailureSuspected, if set, reports whether many operators are overdue but not marked offline yet.
+	// IsFailureSuspected, if set, reports whether many operators are overdue or have just been marked offline.
 	IsFailureSuspected func() bool
 	// DelegateVerification, if set, calls done with another replica's result of BuildUnanimousRecord, or
 	// with nil, possibly before it returns. After nil, the arbiter verifies the certificate itself.

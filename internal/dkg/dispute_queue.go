@@ -11,7 +11,7 @@ import (
 // redrawCheckInterval is how often a queued dispute looks for offline members.
 const redrawCheckInterval = 100 * time.Millisecond
 
-// suspectedFailureDisputeCount limits disputes while many operators are about to be marked offline, so that checkRedraw takes the rest.
+// suspectedFailureDisputeCount limits disputes while many operators are going offline, so that checkRedraw takes the rest.
 const suspectedFailureDisputeCount = 6
 
 // enterDispute queues the session for a dispute slot.

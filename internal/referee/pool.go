@@ -1,6 +1,8 @@
 package referee
 
 import (
+	"time"
+
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -11,6 +13,9 @@ import (
 
 // settledPercent of the operators that the ledger shows online must reach a new leader before it opens sessions.
 const settledPercent = 90
+
+// newlyOfflinePeriod covers the grace periods of the sessions that were open when an operator was marked offline.
+const newlyOfflinePeriod = 1500 * time.Millisecond
 
 // poolMonitor keeps the ledger's availabilities in line with heartbeats, registers epochs, and tells
 // operators and coordinators what the registry says about them.
@@ -28,18 +33,21 @@ type poolMonitor struct {
 	coordinatorVersions []protocol.Version
 	isProposing         bool
 	suspicion           liveness.Suspicion
+	// drawsOverdueMembers is set while suspicion is active and new draws do not skip its operators yet.
+	drawsOverdueMembers bool
 	isSettled           bool
 }
 
 // operatorState is what the leader has learned about an operator during its term.
 type operatorState struct {
 	// latestVersion is 0 before the first heartbeat.
-	latestVersion  protocol.Version
-	isRegistering  bool
-	exclusionCount uint64
-	lateDealings   lateDealings
-	possession     possessionState
-	damper         liveness.Damper
+	latestVersion     protocol.Version
+	isRegistering     bool
+	exclusionCount    uint64
+	lateDealings      lateDealings
+	possession        possessionState
+	damper            liveness.Damper
+	newlyOfflineUntil time.Duration
 }
 
 func newPoolMonitor(l *leader) *poolMonitor {
@@ -117,7 +125,7 @@ func (p *poolMonitor) isReachable(id protocol.OperatorID) bool {
 // updateAvailability proposes one record with every operator whose availability in the ledger is out of date.
 func (p *poolMonitor) updateAvailability() {
 	p.detector.Tick(p.loop.Now())
-	p.suspicion.Tick(p.checkFailureSuspected())
+	p.updateSuspicion()
 	if p.isProposing {
 		return
 	}
@@ -131,6 +139,7 @@ func (p *poolMonitor) updateAvailability() {
 		if availability := p.computeAvailability(operator, version, lostBefore); availability != operator.Availability {
 			if operator.Availability == ledger.AvailabilityOnline {
 				p.operators[operator.ID].damper.RecordOffline(p.loop.Now())
+				p.operators[operator.ID].newlyOfflineUntil = p.loop.Now() + newlyOfflinePeriod
 			}
 			transitions = append(transitions, ledger.Transition{Operator: operator.ID, Availability: availability})
 		}
@@ -146,16 +155,22 @@ func (p *poolMonitor) updateAvailability() {
 	})
 }
 
-// checkFailureSuspected reports whether the average new committee would have an overdue member, as it
-// does between the failure of a failure domain and the record that marks its operators offline.
-func (p *poolMonitor) checkFailureSuspected() bool {
-	overdueCount := 0
+// updateSuspicion suspects a failure if the average committee has a member that is overdue or has just
+// been marked offline, as after the loss of a failure domain.
+func (p *poolMonitor) updateSuspicion() {
+	overdueCount, newlyOfflineCount := 0, 0
 	for _, operator := range p.registry.Operators {
-		if operator.IsDrawable() && operator.Availability == ledger.AvailabilityOnline && p.detector.IsOverdue(operator.ID) {
+		switch isOnline := operator.Availability == ledger.AvailabilityOnline; {
+		case !operator.IsDrawable():
+		case isOnline && p.detector.IsOverdue(operator.ID):
 			overdueCount++
+		case !isOnline && p.loop.Now() < p.operators[operator.ID].newlyOfflineUntil:
+			newlyOfflineCount++
 		}
 	}
-	return overdueCount*int(p.genesis.CommitteeSize) >= p.onlineCount
+	committeeSize := int(p.genesis.CommitteeSize)
+	p.suspicion.Tick((overdueCount+newlyOfflineCount)*committeeSize >= max(p.onlineCount, 1))
+	p.drawsOverdueMembers = p.suspicion.IsActive() && overdueCount*committeeSize >= p.onlineCount
 }
 
 func (p *poolMonitor) computeAvailability(operator *ledger.Operator, version protocol.Version, lostBefore ledger.Timestamp) ledger.Availability {

@@ -208,7 +208,7 @@ func (l *leader) refuseWaitersIfUnavailable() {
 // openSessions admits queued requests up to the limit. While a failure is suspected it applies the lowest
 // limit, because most new sessions would become disputes. See journal/admission.md.
 func (l *leader) openSessions() {
-	for l.queue.Count() > 0 && l.limiter.HasCapacity() && l.pool.checkSettled() && (!l.pool.suspicion.IsActive() || l.limiter.CountActive() < admission.MinLimit) {
+	for l.queue.Count() > 0 && l.limiter.HasCapacity() && l.pool.checkSettled() && (!l.pool.drawsOverdueMembers || l.limiter.CountActive() < admission.MinLimit) {
 		r, _ := l.queue.Pop()
 		r.entry = nil
 		if r.waiters.countWaiters() == 0 && l.loop.Now() >= r.expiry {

@@ -1,8 +1,6 @@
 package liveness
 
 const (
-	// suspicionHoldTicks exceeds the interval at which a queued dispute looks for offline members.
-	suspicionHoldTicks = 4
 	// An active tick adds activeTickCost to a debt that every tick reduces by one. Operators that delay their
 	// heartbeats on purpose can therefore keep a suspicion active for 3 s at once, and a fifth of the time.
 	activeTickCost = 5
@@ -11,17 +9,14 @@ const (
 
 // Suspicion says whether the leader acts on a suspected failure of many operators. The zero value is inactive.
 type Suspicion struct {
-	remainingTicks, debt int
-	isActive             bool
+	debt     int
+	isActive bool
 }
 
 // Tick must be called every TickInterval.
 func (s *Suspicion) Tick(isSuspected bool) {
-	s.remainingTicks, s.debt = max(s.remainingTicks-1, 0), max(s.debt-1, 0)
-	if isSuspected {
-		s.remainingTicks = suspicionHoldTicks
-	}
-	if s.isActive = s.remainingTicks > 0 && s.debt < maxDebt; s.isActive {
+	s.debt = max(s.debt-1, 0)
+	if s.isActive = isSuspected && s.debt < maxDebt; s.isActive {
 		s.debt += activeTickCost
 	}
 }

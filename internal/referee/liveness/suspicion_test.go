@@ -7,7 +7,7 @@ func TestPermanentSuspicionIsActiveForAFifthOfTheTime(t *testing.T) {
 	for _, step := range []struct {
 		isSuspected              bool
 		tickCount, expectedCount int
-	}{{true, 60, 60}, {true, 1000, 200}, {false, 1000, 1}, {true, 1, 1}, {false, 1000, suspicionHoldTicks - 1}} {
+	}{{true, 60, 60}, {true, 1000, 200}, {false, 1000, 0}, {true, 60, 60}} {
 		activeCount := 0
 		for range step.tickCount {
 			if suspicion.Tick(step.isSuspected); suspicion.IsActive() {
