@@ -13,7 +13,7 @@ A link now opens up to 8 connections, another one whenever all have 64 requests 
 | 1 (two runs) | 434, 2,590 | 1,231, 5,066 | 727, 3,184 |
 | up to 8 (three runs) | 5.8, 6.8, 9.8 | 247, 391, 465 | 23, 26, 26 |
 
-The rate is now sustained, but the p99 target of 20 ms is missed. The referees use about 0.35 ms of CPU per read with either design; that has not been profiled. All reads go to the leader. Spreading them over followers has not been tried.
+The rate was then sustained, but the p99 target of 20 ms was missed. The referees used about 0.35 ms of CPU per read with either design. [reads.md](reads.md) has the next steps.
 
 ## Detecting a paused replica
 

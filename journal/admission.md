@@ -1,0 +1,49 @@
+# Admission control
+
+## Problem
+
+Overload makes honest members late, a late member causes a dispute, and a dispute costs ten times as much as a unanimous session. Without a limit on open sessions, overload therefore increases itself.
+
+## An adaptive limit
+
+No constant fits. `TestLimitConvergesToPeakRateWithBoundedLatency` models a cluster as shared processors plus a fixed delay, and the limit settles between 9 and 849:
+
+| modeled cluster | limit | share of the nominal peak rate | p99, ms |
+|---|---|---|---|
+| 32 cores, honest | 248 | 103% | 278 |
+| 32 cores, every session disputed | 44 | 104% | 795 |
+| 32 cores, 600 ms of network delay | 849 | 96% | 848 |
+| 2 cores | 9 | 96% | 762 |
+
+The limit is scaled by the ratio of a target to the median latency. The target is the idle latency plus 200 ms. The idle latency may rise only in a window with at most four sessions, because queueing would otherwise raise its own target. Unanimous and disputed sessions have separate idle latencies.
+
+The `overload` scenario offers three times the saturation rate for 10 s. On 12 shared cores the cluster kept 99% of that rate, with 31 disputes in 7,358 sessions. The flooding tenant waited up to 21.5 s, and the other tenant up to 1.2 s.
+
+`max_disputes` went from 96 to 48 in 6b0e121, together with a longer justification timeout that keeps starved honest dealers qualified. No measurement of that step alone was recorded. The model's 44 for 32 cores agrees with it.
+
+## Losing a failure domain
+
+`failover-partition` offers half the saturation rate. When the unanimous case became faster, it missed its limit of 3 s (3,385 ms on shared cores). In the second before partitioned operators are marked offline, nearly every new session becomes a dispute, and disputes had not become cheaper.
+
+Three rules answer this:
+
+1. While the average committee would have an overdue member, at most four sessions are open (8a98ab6). Alone, this took the scenario from 88 disputes to 49, and to 3,100 ms: not enough.
+2. Meanwhile at most six disputes run, so the others are redrawn once their members are offline (8556bad).
+3. A busy coordinator without recent absences waits 600 ms (8556bad), so its disputes start after the suspicion does.
+
+30 of 300 operators partitioned at 110 creates a second, on 12 shared cores, alternately:
+
+| | disputes | slowest create, ms |
+|---|---|---|
+| before | 58, 72, 93 | 3,264, 4,548, 4,796 |
+| all three rules | 12, 20, 23 | 1,666, 2,114, 2,325 |
+
+Rules 2 and 3 were not measured separately.
+
+**What failed.** Rule 2 first ended 200 ms after the operators were marked offline. Killed operators are marked within 50 ms, so with rule 3 their disputes started too late for it, and `failover` redrew nothing. It now lasts 1.5 s. With the domain killed, disputes went from 14, 19 and 45 without the rules to 6, 10 and 13. That machine was too loaded for its latencies to mean anything.
+
+Operators can cause a suspicion by delaying heartbeats, so it is active for at most 3 s at once and a fifth of the time. A redraw still applies only to a request's first attempt.
+
+## Disputes without a fault
+
+Saturated honest runs had 0.2 to 8% disputes. Logging each expired grace period for 85 s showed one to four operators missing, different ones each time and in bursts, after grace periods of 130 to 490 ms. That fits operators that wait for a processor, and is the other reason for rule 3. One absence restores the short grace period for the next 16 phases, so members that are always silent do not get the longer one.

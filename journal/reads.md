@@ -1,0 +1,45 @@
+# Linearizable reads
+
+## Problem
+
+The target is 20,000 reads a second at a p99 under 20 ms, beside the main load. At ff83456 the SDK sent every read to the leader as its own HTTP/2 request, at 0.35 ms of referee CPU each. Leases are excluded: a paused leader would serve stale reads.
+
+## Options
+
+20,000 reads a second beside one create at a time, with 40 operators, on 12 cores of a machine at a load average of 80 to 140. Each row is e2e1fef with one edit, in three alternating rounds. CPU includes about 30 keys a second.
+
+| variant | referee cores, all five | leader | read p50, ms |
+|---|---|---|---|
+| single requests to the leader | no create finished in 10 s | | |
+| single requests spread over the followers | did not keep up | | 18,600 to 29,100 |
+| SDK batches of 2 ms to the followers, a heartbeat round per ReadIndex | 3.1, 3.9, 4.3 | 0.9, 1.4, 1.5 | 5.7, 5.7, 10.6 |
+| the same with at most one round per 2 ms (chosen) | 2.8, 3.1, 3.5 | 0.7, 0.8, 0.9 | 7.3, 7.4, 11.8 |
+
+**Wrong guess.** Spreading alone was expected to suffice. It did not, and the referees used under 2.4 cores while the reads queued, so the limit was outside them. In a batch, a read takes about 0.02 ms of the API server, a third of it the vault's row.
+
+Raft broadcasts a heartbeat for each ReadIndex request, but a response confirms all earlier requests, so the leader sends each follower only the latest. That costs 1.6 ms of latency and saves up to 0.6 cores on a machine that may have two.
+
+A read joins only a batch that has not been sent, so its barrier starts after the call. A client with at most four concurrent reads still sends them singly to the leader, which saves the delay and a round trip. Clients without the SDK must call `GetKeys` to get the saving.
+
+## Result
+
+`bench --reads-per-second 20000` on 32 Zen 3 cores with 300 operators, one run each, with 5 to 7% steal time:
+
+| concurrent creates | commit | keys an hour | read p50, ms | read p99, ms |
+|---|---|---|---|---|
+| 128 | ff83456 | 260,640 | 311 | 4,830 |
+| 128 | 8217464 | 1,317,960 | 14.6 | 73.8 |
+| 8 | ff83456 | 116,640 | 21.1 | 624 |
+| 8 | 8217464 | 672,480 | 8.4 | 24.7 |
+
+The rate is met and the p99 is missed. A read crosses six process boundaries, and on one machine each competes with 300 operators for a processor. That is the likely cause; it has not been confirmed on separate machines.
+
+The load generator also distorted the figure. It spent 27% of its CPU on a JSON fingerprint of each key, and copied its history under a lock. The saturated p99 was 202 ms in a run before both were fixed.
+
+## Credentials
+
+At an 80 ms round trip, a create with an unknown committee member took two more round trips for `GetCredentials`. A client with a cold cache now asks for the credentials with the certificate (0ec4f61). The median of 32 creates with 60 operators fell from 674 to 537 ms.
+
+## The pin
+
+A request's pin first carried only a size, and the client checked the proof in the response. That is too late for a create: a restored ledger that had regrown past the pin had already issued a second key. The pin now carries the root hash, which the replica checks first (ac27cd0).
