@@ -29,6 +29,24 @@ For 21 points, encoding fell from 57 to 5.9 µs and decoding from 64 to 5.0 µs 
 
 The last two honest figures are of the same code, and show the noise. Two clusters of 60 operators, side by side on 12 busy cores, took 67.1 and 66.9 ms per honest key before and 57.3 and 61.6 after.
 
+## Result
+
+Three alternating runs on 32 quiet Zen 3 cores with 300 operators: `scripts/measure.sh ed25519:256 flood:40`.
+
+| workload and commit | thousand keys an hour | p99, ms | CPU per key, ms |
+|---|---|---|---|
+| honest, fe89ebc | 1,675, 1,885, 1,945 | 953, 811, 768 | 53.8, 49.1, 47.9 |
+| **honest, 2a551dc** | 2,250, 2,362, 2,424 | 685, 620, 604 | 42.0, 40.5, 39.7 |
+| the same with twice the coordinator and referee threads (not kept) | 2,323, 2,577, 2,436 | 642, 593, 632 | 42.4, 38.7, 40.9 |
+| flood, fe89ebc | 194, 214, 220 | 1,052, 1,008, 919 | 399, 381, 374 |
+| **flood, 2a551dc** | 252, 295, 275 | 796, 641, 704 | 318, 289, 304 |
+
+Both targets are met. In the best honest runs, the coordinators fell from 9.5 to 5.7 ms and the operators from 31.2 to 27.4.
+
+**Unused cores.** The nodes use about 26.5 of the 32 cores. The load generator takes 0.3, and 15% of the machine is idle, although the sampled run queue was 94 to 211. We suspected the thread limits of a local cluster, but doubling them only lowered idle time to 11 to 13%, for a gain within the spread of the runs. We did not find the cause of the rest.
+
+**Large pools.** At 579b2d8, before these changes, 3,000 operators took 92.6 ms per key, 1.77 times as much as 300. Nothing here lowers [that difference](large-pools.md) of 40 ms, so the ratio should now be about 2 (computed), against a target of 1.5.
+
 ## Options not taken
 
 Four clusters of 60 operators side by side on 12 busy cores, four times for 8 s, at 2a551dc. CPU in ms per honest key:
