@@ -42,8 +42,12 @@ Rules 2 and 3 were not measured separately.
 
 **What failed.** Rule 2 first ended 200 ms after the operators were marked offline. Killed operators are marked within 50 ms, so with rule 3 their disputes started too late for it, and `failover` redrew nothing. It now lasts 1.5 s. With the domain killed, disputes went from 14, 19 and 45 without the rules to 6, 10 and 13. That machine was too loaded for its latencies to mean anything.
 
+On 32 quiet cores, the slowest create of `failover-partition` went from 2,778 ms (d6fa17d) to 1,339 ms (7870ae6), and that of `failover` from 720 to 1,041 ms, in one run each.
+
 Operators can cause a suspicion by delaying heartbeats, so it is active for at most 3 s at once and a fifth of the time. A redraw still applies only to a request's first attempt.
 
 ## Disputes without a fault
 
 Saturated honest runs had 0.2 to 8% disputes. Logging each expired grace period for 85 s showed one to four operators missing, different ones each time and in bursts, after grace periods of 130 to 490 ms. That fits operators that wait for a processor, and is the other reason for rule 3. One absence restores the short grace period for the next 16 phases, so members that are always silent do not get the longer one.
+
+Three alternating 32-core runs had 6, 8 and 18 disputes before these rules (95ced74), and none after (579b2d8).

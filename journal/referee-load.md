@@ -45,7 +45,7 @@ With these changes (ca8b7e5, which also had the vector arithmetic that was later
 
 ## What remains
 
-At saturation on 32 quiet Zen 3 cores, the five replicas took 11.0 ms per key at ff83456 and 8.2 at d0b3aa6 (best of three each). The target of 5 ms is missed. Apart from verification (18 to 28%), the profile is flat: socket I/O 11%, store reads 9%, the API 8%, the scheduler 8%, write-ahead logs 5%. The leader also still receives 1,000 heartbeats a second.
+At saturation on 32 quiet Zen 3 cores, the five replicas took 11.0 ms per key at ff83456 and 8.2 at d0b3aa6 (best of three each, 192 concurrent creates), and 6.6 at 2a551dc (256 concurrent creates, in a later run). The target of 5 ms is missed. Apart from verification (18 to 28%), the profile is flat: socket I/O 11%, store reads 9%, the API 8%, the scheduler 8%, write-ahead logs 5%. The leader also still receives 1,000 heartbeats a second.
 
 ## Memory
 
