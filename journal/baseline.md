@@ -34,3 +34,15 @@ drand/kyber ran after each of the six runs: 8,470 to 10,313 ms of CPU per key wh
   workload.
 - "AMD EPYC" names two processors. The peer took 4,889 ms on the Zen 5 development machine and at least
   8,470 ms on this Zen 3 one. Only figures from one alternating series are comparable.
+
+## Result
+
+99bd933 against `baseline`, alternating on one Zen 3 machine, with `DURATION=10 scripts/measure.sh`. Steal
+time was 8% in the first baseline run, and at most 2% in every run of 99bd933.
+
+| workload | `baseline`, thousand keys an hour | its p99, ms | its CPU per key, ms | 99bd933, thousand keys an hour | ratio of medians |
+|---|---|---|---|---|---|
+| `ed25519:256` | 211; 240; 264 | 8,580; 7,008; 6,380 | 459; 419; 401 | 2,086; 2,289; 2,385 | 9.5 |
+| `secp256k1:128` | 136 (one run) | 6,225 | 764 | 1,129; 1,231; 1,253 | 9.0 |
+| `silent:40` | 146 (one run) | 1,451 | 578 | 256; 292; 316 | 2.0 |
+| `flood:40` | 95; 108; 111 | 2,895; 2,353; 2,105 | 972; 898; 896 | 249; 257; 288 | 2.4 |

@@ -25,11 +25,11 @@ run_peak() {
 run_workload() {
 	local name=$1 concurrency=$2
 	case $name in
-	ed25519) run_bench --concurrency "${concurrency:-192}" ;;
+	ed25519) run_bench --concurrency "${concurrency:-256}" ;;
 	secp256k1) run_bench --concurrency "${concurrency:-128}" --curve secp256k1 ;;
-	silent | flood) run_bench --concurrency "${concurrency:-36}" --faulty-per-committee 10 --fault-mode "$name" ;;
-	reads) run_bench --concurrency "${concurrency:-192}" --reads-per-second 20000 ;;
-	pool-3000) run_bench --concurrency "${concurrency:-192}" --operators 3000 --warmup 60s ;;
+	silent | flood) run_bench --concurrency "${concurrency:-40}" --faulty-per-committee 10 --fault-mode "$name" ;;
+	reads) run_bench --concurrency "${concurrency:-256}" --reads-per-second 20000 ;;
+	pool-3000) run_bench --concurrency "${concurrency:-256}" --operators 3000 --warmup 60s ;;
 	reshare) run_bench --concurrency "${concurrency:-64}" --reshare --warmup 12s ;;
 	peak-honest) run_peak . ;;
 	peak-silent) run_peak '.adversaries = [{behavior: "silent", per_committee: 10}]' ;;
