@@ -43,6 +43,8 @@ With these changes (ca8b7e5, which also had the vector arithmetic that was later
 | at once | 4.7, 4.8, 5.0 | 1.5 | 1.53, 1.53, 1.62 |
 | deferred | 3.8, 3.9, 3.9 | 1.0 | 1.18, 1.28, 1.34 |
 
+At 99bd933, three alternating runs gave 1.44-1.64, 2.48-2.69 and 3.19-3.53 million keys an hour on 3, 6 and 12 pool machines, without a dispute ([scaling.md](../docs/scaling.md)). The bottleneck has moved to the followers, which are 3-21% idle while the leader is 22-34% idle. The ratio stayed near 2, because the operators became faster too: 3 times 1.6 million would leave each 2-core referee 1.5 ms per key, kernel and tunnel included, and a follower takes about 2.0.
+
 ## What remains
 
 At saturation on 32 quiet Zen 3 cores, the five replicas took 11.0 ms per key at ff83456 and 8.2 at d0b3aa6 (best of three each, 192 concurrent creates), and 6.6 at 2a551dc (256 concurrent creates, in a later run). The target of 5 ms is missed. Apart from verification (18 to 28%), the profile is flat: socket I/O 11%, store reads 9%, the API 8%, the scheduler 8%, write-ahead logs 5%. The leader also still receives 1,000 heartbeats a second.
@@ -56,6 +58,8 @@ A follower's peak RSS grew from about 460 MB at 100,000 keys to about 590 MB at 
 | 256 MiB, 32 MiB | 75 MB | 209 MB | 177 s |
 | 96 MiB, 32 MiB (chosen) | 74 MB | 107 MB | 168 s |
 | 64 MiB, 16 MiB | 39 MB | 74 MB | 193 s |
+
+With real keys and the smaller cache (95ced74, 2-core referees), peak RSS at saturation grew 1.21 times on followers and 1.20 times on the leader; before, it grew 1.3 and 1.46 times. Latencies measured 5 s after the fill were 1.26 to 1.5 times those at 100,000 keys. Restarted and compared alternately, the same stores showed no difference. Pending compaction is the likely cause, since a store shrank from 13.1 to 9.4 GiB in between, but machine drift over the 30 minutes of the fill was not excluded.
 
 ## Bugs on the way
 

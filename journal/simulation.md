@@ -64,5 +64,9 @@ What changed between the versions:
 - One seed in eight has a committee of 7 with two colluding cheaters, and cheaters also send mutated messages.
 - One planted bug made messages multiply without end, so a run now fails at a million messages.
 
+Seeds 1 to 100,000 at 99bd933 had no violation: 2.05 million faults, 960,000 keys, 647,000 reshares and 34,000
+ejections, in 14 core-hours. The slowest convergence after the last fault took 48 virtual seconds, of 90 allowed; in
+seven of the ten blocks of 10,000 seeds it was under 15. The slow seeds were not analyzed.
+
 Limits: the simulation has found no real bug. It replaces Pebble, where tests on real processes found
 [two](disk-faults.md).
