@@ -29,3 +29,5 @@ The pair key cache is a map without pointers, which the garbage collector does n
 ## Result
 
 After a 60 s warm-up, 3,000 operators took 86.9 ms per key against 47.9 for 300: **1.8 times, which misses the target.** That is one run, at cdbbbc4, which still had the vector arithmetic. Of the 39 ms between them, idle work explains about 20: roughly 2 ms a second at both ends, times 3,000, over 305 keys a second. That share is a cost per operator and second, so it shrinks when a larger pool also has more machines.
+
+At 99bd933, without the vector arithmetic, three runs took 78.1, 75.9 and 94.8 ms (1%, 0% and 5% steal time). The one run with 300 operators on that host took 47.7 ms at 5% steal time, and quiet runs on another host 40 to 44 ms. At equal steal time the ratio is about 1.9.
