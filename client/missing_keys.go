@@ -9,7 +9,11 @@ import (
 // ListMissingKeys returns the keys that operators hold and that the replica at a position in
 // Config.Endpoints lacks. It is for administrators, needs no quorum, and does not retry.
 func (c *Client) ListMissingKeys(ctx context.Context, endpointIndex int) (*keyforgev1.ListMissingKeysResponse, error) {
-	response, err := c.replicas.links[endpointIndex].Service.ListMissingKeys(ctx, new(keyforgev1.ListMissingKeysRequest))
+	service, err := c.getEndpointService(endpointIndex)
+	if err != nil {
+		return nil, err
+	}
+	response, err := service.ListMissingKeys(ctx, new(keyforgev1.ListMissingKeysRequest))
 	if refusal := parseRefusal(err); refusal != nil {
 		return nil, refusal
 	}
