@@ -32,9 +32,7 @@ func sumSecpBuckets(scalars []Scalar, points []Point) Point {
 				buckets[-digit-1].addPoint(negated.Negate(getSecpPoint(p)))
 			}
 		}
-		for range digitBits {
-			sum.value.Double(&sum.value)
-		}
+		sum.MultiplyByPowerOfTwo(digitBits, sum)
 		var running secpBucket
 		for k := len(buckets) - 1; k >= 0; k-- {
 			if buckets[k].isUsed {
