@@ -15,7 +15,7 @@ func (c *Client) SubmitAdminAction(ctx context.Context, action []byte) (uint64, 
 	return response.GetLedgerIndex(), err
 }
 
-// RecoverReplica sends an administrator's recovery to the replica at a position in Config.Endpoints. It does not retry.
+// RecoverReplica sends an administrator's recovery to the replica at an index in Config.Endpoints. It does not retry.
 func (c *Client) RecoverReplica(ctx context.Context, endpointIndex int, request *keyforgev1.RecoverReplicaRequest) error {
 	service, err := c.getEndpointService(endpointIndex)
 	if err != nil {

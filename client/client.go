@@ -121,8 +121,8 @@ func New(settings Config) (*Client, error) {
 		client.verifier = newKeyVerifier(genesis, client.replicas)
 	}
 	refereeKeys := make([]signature.PublicKey, len(genesis.Referees))
-	for position, referee := range genesis.Referees {
-		refereeKeys[position] = referee.Key
+	for index, referee := range genesis.Referees {
+		refereeKeys[index] = referee.Key
 	}
 	for _, endpoint := range settings.Endpoints {
 		if _, _, err := net.SplitHostPort(endpoint); err != nil {

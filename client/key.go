@@ -25,7 +25,7 @@ type Key struct {
 	PublicKey Hex    `json:"public_key"`
 	// Threshold is the number of shares that determine the private key.
 	Threshold int `json:"threshold"`
-	// Committee lists operator names. The member at position i holds share index i+1.
+	// Committee lists operator names. The member at index i holds share index i+1.
 	Committee []string `json:"committee"`
 	// Qualified lists the indices of the qualified dealers. After a reshare they refer to the previous committee.
 	Qualified []int `json:"qualified"`
@@ -48,8 +48,8 @@ func cloneKey(key *Key) *Key {
 	clone.Qualified = slices.Clone(key.Qualified)
 	clone.Commitments = make([]Hex, len(key.Commitments))
 	points := slices.Concat(key.Commitments...)
-	for position, point := range key.Commitments {
-		clone.Commitments[position], points = points[:len(point):len(point)], points[len(point):]
+	for index, point := range key.Commitments {
+		clone.Commitments[index], points = points[:len(point):len(point)], points[len(point):]
 	}
 	return &clone
 }
@@ -74,8 +74,8 @@ func convertKey(message *keyforgev1.Key) (*Key, error) {
 		key.Qualified = append(key.Qualified, int(index))
 	}
 	err := key.PublicKey.UnmarshalText([]byte(message.GetPublicKey()))
-	for position, point := range message.GetCommitments() {
-		err = errors.Join(err, key.Commitments[position].UnmarshalText([]byte(point)))
+	for index, point := range message.GetCommitments() {
+		err = errors.Join(err, key.Commitments[index].UnmarshalText([]byte(point)))
 	}
 	if err != nil {
 		return nil, newVerificationError("key of vault %q: %w", key.VaultID, err)

@@ -121,30 +121,30 @@ func (c *Client) readKeyPage(ctx context.Context, afterVaultID string) (keys []*
 	keys = make([]*Key, max(len(page.GetKeys()), len(page.GetCertificates())))
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(runtime.GOMAXPROCS(0))
-	for position := range keys {
+	for index := range keys {
 		workers.Go(func() (err error) {
-			keys[position], err = c.acceptKey(ctx, getElement(page.GetKeys(), position), getElement(page.GetCertificates(), position))
+			keys[index], err = c.acceptKey(ctx, getElement(page.GetKeys(), index), getElement(page.GetCertificates(), index))
 			return err
 		})
 	}
 	if err := workers.Wait(); err != nil {
 		return nil, false, err
 	}
-	for position, key := range keys {
+	for index, key := range keys {
 		if key.VaultID <= afterVaultID {
 			return nil, false, newVerificationError("the listing has vault %q after vault %q", key.VaultID, afterVaultID)
 		}
-		keys[position], afterVaultID = cloneKey(key), key.VaultID
+		keys[index], afterVaultID = cloneKey(key), key.VaultID
 	}
 	return keys, page.GetHasMore() && len(keys) > 0, nil
 }
 
-// getElement returns nil for a position beyond the list.
-func getElement[T any](list []*T, position int) *T {
-	if position >= len(list) {
+// getElement returns nil for an index beyond the list.
+func getElement[T any](list []*T, index int) *T {
+	if index >= len(list) {
 		return nil
 	}
-	return list[position]
+	return list[index]
 }
 
 type keyResult interface {

@@ -6,7 +6,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 )
 
-// ListMissingKeys returns the keys that operators hold and that the replica at a position in
+// ListMissingKeys returns the keys that operators hold and that the replica at an index in
 // Config.Endpoints lacks. It is for administrators, needs no quorum, and does not retry.
 func (c *Client) ListMissingKeys(ctx context.Context, endpointIndex int) (*keyforgev1.ListMissingKeysResponse, error) {
 	service, err := c.getEndpointService(endpointIndex)

@@ -38,9 +38,9 @@ type readBatch struct {
 
 // readKey retries like a single request: each attempt joins a new batch.
 func (b *readBatcher) readKey(ctx context.Context, lookup *keyforgev1.KeyLookup) (*keyforgev1.KeyResult, error) {
-	var position int
+	var index int
 	batch, err := repeatAttempts(ctx, b.replicas, func() (batch *readBatch, _ int32, _ error) {
-		batch, position = b.addLookup(lookup)
+		batch, index = b.addLookup(lookup)
 		select {
 		case <-batch.done:
 			return batch, batch.replicaIndex, batch.callError
@@ -54,10 +54,10 @@ func (b *readBatcher) readKey(ctx context.Context, lookup *keyforgev1.KeyLookup)
 	if batch.verificationError != nil {
 		return nil, batch.verificationError
 	}
-	return batch.results[position], nil
+	return batch.results[index], nil
 }
 
-func (b *readBatcher) addLookup(lookup *keyforgev1.KeyLookup) (batch *readBatch, position int) {
+func (b *readBatcher) addLookup(lookup *keyforgev1.KeyLookup) (batch *readBatch, index int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.unsent == nil || len(b.unsent.lookups) == apilink.MaxLookupCount {

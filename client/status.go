@@ -15,7 +15,7 @@ func (c *Client) GetStatus(ctx context.Context) (*keyforgev1.GetStatusResponse, 
 	})
 }
 
-// GetReplicaStatus returns the own view of the replica at a position in Config.Endpoints. It does not retry.
+// GetReplicaStatus returns the own view of the replica at an index in Config.Endpoints. It does not retry.
 func (c *Client) GetReplicaStatus(ctx context.Context, endpointIndex int) (*keyforgev1.GetStatusResponse, error) {
 	service, err := c.getEndpointService(endpointIndex)
 	if err != nil {

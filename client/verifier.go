@@ -116,11 +116,11 @@ func (v *keyVerifier) verifyRecord(certificate *keyforgev1.KeyCertificate) (*pro
 func (v *keyVerifier) verifyCommittee(ctx context.Context, session *protocol.Session, members []protocol.Member, attached [][]byte) ([]string, error) {
 	credentials := make([]protocol.Credential, len(members))
 	var missing []int
-	for position, member := range members {
+	for index, member := range members {
 		if cached, found := v.credentials.Get(credentialID{member.Operator, member.Epoch}); found {
-			credentials[position] = *cached
+			credentials[index] = *cached
 		} else {
-			missing = append(missing, position)
+			missing = append(missing, index)
 		}
 	}
 	if v.hitCount.Add(1); len(missing) > 0 {
@@ -129,9 +129,9 @@ func (v *keyVerifier) verifyCommittee(ctx context.Context, session *protocol.Ses
 		if err != nil {
 			return nil, err
 		}
-		for encodedPosition, position := range missing {
-			if err := wire.Decode(encoded[encodedPosition], &credentials[position]); err != nil {
-				return nil, newVerificationError("credential of member %d: %w", position+1, err)
+		for encodedIndex, index := range missing {
+			if err := wire.Decode(encoded[encodedIndex], &credentials[index]); err != nil {
+				return nil, newVerificationError("credential of member %d: %w", index+1, err)
 			}
 		}
 		v.coldMutex.Lock()
@@ -141,28 +141,28 @@ func (v *keyVerifier) verifyCommittee(ctx context.Context, session *protocol.Ses
 	if err := v.admissions.VerifyCommittee(committee, credentials); err != nil {
 		return nil, newVerificationError("committee of session %s: %w", session.SessionID, err)
 	}
-	for _, position := range missing {
-		credential := credentials[position]
-		v.credentials.Add(credentialID{members[position].Operator, members[position].Epoch}, &credential)
+	for _, index := range missing {
+		credential := credentials[index]
+		v.credentials.Add(credentialID{members[index].Operator, members[index].Epoch}, &credential)
 	}
 	names := make([]string, len(members))
-	for position := range credentials {
-		names[position] = credentials[position].Admission.Name
+	for index := range credentials {
+		names[index] = credentials[index].Admission.Name
 	}
 	return names, nil
 }
 
-// fetchCredentials returns the encoded credentials of the members at the positions in missing.
+// fetchCredentials returns the encoded credentials of the members at the indices in missing.
 func (v *keyVerifier) fetchCredentials(ctx context.Context, members []protocol.Member, missing []int, attached [][]byte) (encoded [][]byte, err error) {
 	if len(attached) >= len(members) {
-		for _, position := range missing {
-			encoded = append(encoded, attached[position])
+		for _, index := range missing {
+			encoded = append(encoded, attached[index])
 		}
 		return encoded, nil
 	}
 	request := new(keyforgev1.GetCredentialsRequest)
-	for _, position := range missing {
-		request.Ids = append(request.Ids, &keyforgev1.CredentialID{OperatorId: uint32(members[position].Operator), Epoch: members[position].Epoch})
+	for _, index := range missing {
+		request.Ids = append(request.Ids, &keyforgev1.CredentialID{OperatorId: uint32(members[index].Operator), Epoch: members[index].Epoch})
 	}
 	response, err := invokeWithRetry(ctx, v.replicas, func(service serviceClient) (*keyforgev1.GetCredentialsResponse, error) {
 		return service.GetCredentials(ctx, request)

@@ -231,8 +231,8 @@ func (b *caseBuilder) addFileErrors() {
 	foreign.ClusterID[0]++
 	session := protocoltest.Require(protocol.NewSession(&foreign))
 	headers := [2]protocol.Header{b.getHonestDealing().Header, corrupt.Header}
-	for position := range headers {
-		headers[position].Signature = b.SignAsDealer(dealer, session.ComputeHeaderDigest(&headers[position]))
+	for index := range headers {
+		headers[index].Signature = b.SignAsDealer(dealer, session.ComputeHeaderDigest(&headers[index]))
 	}
 	b.suite.addRejected("file-other-cluster", encodeFile(b.newFile(session.NewEquivocationEvidence(headers[0], headers[1]), protocol.OffenseEquivocation)), "is from cluster")
 }

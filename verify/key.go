@@ -138,11 +138,11 @@ func (k *keyChain) verifyCommittee(session *protocol.Session, encoded []export.H
 		return nil, fmt.Errorf("%d credentials for %d members", len(encoded), len(session.Members))
 	}
 	credentials := make([]protocol.Credential, len(encoded))
-	for position := range credentials {
-		if err := wire.Decode(encoded[position], &credentials[position]); err != nil {
-			return nil, fmt.Errorf("member %d: %w", position+1, err)
+	for index := range credentials {
+		if err := wire.Decode(encoded[index], &credentials[index]); err != nil {
+			return nil, fmt.Errorf("member %d: %w", index+1, err)
 		}
-		names = append(names, credentials[position].Admission.Name)
+		names = append(names, credentials[index].Admission.Name)
 	}
 	return names, k.credentials.VerifyCommittee(session, credentials)
 }

@@ -141,8 +141,8 @@ func (r *replay) replayEntry(entry []byte) error {
 }
 
 func verifyHeaders(session *protocol.Session, headers []protocol.Header) error {
-	for position := range headers {
-		if err := session.VerifyHeader(&headers[position]); err != nil {
+	for index := range headers {
+		if err := session.VerifyHeader(&headers[index]); err != nil {
 			return err
 		}
 	}

@@ -116,9 +116,9 @@ func ParseProposal(genesis *protocol.Genesis, content []byte) (*Proposal, error)
 	case len(p.Changes) == 0 || slices.Contains(p.Changes, nil):
 		return nil, errors.New("invalid proposal: changes is empty or has a null element")
 	}
-	for position, change := range p.Changes {
+	for index, change := range p.Changes {
 		if err := protocol.VerifyApprovals(genesis.Administrators, 0, change.computeDigest(p.ClusterID), *change.approvals); err != nil {
-			return nil, fmt.Errorf("change %d: %w", position+1, err)
+			return nil, fmt.Errorf("change %d: %w", index+1, err)
 		}
 	}
 	return p, nil
@@ -137,15 +137,15 @@ func (p *Proposal) Approve(key *signature.PrivateKey) error {
 		return fmt.Errorf("key %s is not an administrator's key of the genesis", key.GetPublicKey())
 	}
 	for _, change := range p.Changes {
-		if position, found := change.findApproval(signer); !found {
+		if index, found := change.findApproval(signer); !found {
 			approval := protocol.Approval{Signer: uint8(signer), Signature: key.Sign(change.computeDigest(p.ClusterID))}
-			*change.approvals = slices.Insert(*change.approvals, position, approval)
+			*change.approvals = slices.Insert(*change.approvals, index, approval)
 		}
 	}
 	return nil
 }
 
-func (c *Change) findApproval(signer int) (position int, found bool) {
+func (c *Change) findApproval(signer int) (index int, found bool) {
 	return slices.BinarySearchFunc(*c.approvals, signer, func(approval protocol.Approval, signer int) int { return cmp.Compare(int(approval.Signer), signer) })
 }
 

@@ -23,13 +23,13 @@ func newTestProposal() *Proposal {
 
 func TestSignaturesAccumulateInAnyOrder(t *testing.T) {
 	proposal := newTestProposal()
-	for position, name := range []string{"carol", "carol", "alice"} {
+	for index, name := range []string{"carol", "carol", "alice"} {
 		if err := proposal.Approve(protocoltest.NewKey(name)); err != nil {
 			t.Fatal(err)
 		}
 		proposal = protocoltest.Require(ParseProposal(proposal.genesis, protocoltest.Require(proposal.Encode())))
-		if actual, expected := proposal.CountMissingSignatures(), 1-position/2; actual != expected {
-			t.Fatalf("%d signatures are missing after approval %d, expected %d", actual, position+1, expected)
+		if actual, expected := proposal.CountMissingSignatures(), 1-index/2; actual != expected {
+			t.Fatalf("%d signatures are missing after approval %d, expected %d", actual, index+1, expected)
 		}
 	}
 	if err := proposal.Changes[0].body.(*ledger.Admit).Admission.Verify(proposal.genesis); err != nil || !slices.Equal(proposal.ListSigners(), []string{"alice", "carol"}) {

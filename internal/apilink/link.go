@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// LeaderHeader is the response header with the leader's position in the genesis, if one is known.
+	// LeaderHeader is the response header with the leader's index in the genesis, if one is known.
 	LeaderHeader = "Keyforge-Leader"
 	// MaxResponseSize limits one response message.
 	MaxResponseSize = 32 << 20

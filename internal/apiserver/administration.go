@@ -66,8 +66,8 @@ func (s *server) RecoverReplica(ctx context.Context, request *keyforgev1.Recover
 	}
 	recovery := replication.Recovery{RestartTerm: request.GetRestartTerm()}
 	idByName := make(map[string]replication.ReplicaID)
-	for position, referee := range s.Genesis.Referees {
-		idByName[referee.Name] = replication.ReplicaID(position + 1)
+	for index, referee := range s.Genesis.Referees {
+		idByName[referee.Name] = replication.ReplicaID(index + 1)
 	}
 	for _, name := range request.GetIntact() {
 		if idByName[name] == 0 {

@@ -36,7 +36,7 @@ func (r *Refusal) Error() string { return r.Message }
 type Backend interface {
 	// GetView returns the local ledger, which may be behind.
 	GetView() *ledger.View
-	// GetLeader returns the leader's position in Genesis.Referees, if the replica knows a leader.
+	// GetLeader returns the leader's index in Genesis.Referees, if the replica knows a leader.
 	GetLeader() (index int, known bool)
 	// WaitForReadBarrier returns once the local ledger holds every record that was committed before the call.
 	WaitForReadBarrier(ctx context.Context) error

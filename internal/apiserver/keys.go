@@ -147,8 +147,8 @@ func (s *server) GetKeys(ctx context.Context, request *keyforgev1.GetKeysRequest
 		return nil, newArgumentRefusal("lookups has %d elements, expected at most %d", len(lookups), apilink.MaxLookupCount)
 	}
 	owners := make([]ledger.Owner, len(lookups))
-	for position, lookup := range lookups {
-		if owners[position], err = getOwner(ctx, lookup.GetVaultId()); err != nil {
+	for index, lookup := range lookups {
+		if owners[index], err = getOwner(ctx, lookup.GetVaultId()); err != nil {
 			return nil, err
 		}
 	}
@@ -157,8 +157,8 @@ func (s *server) GetKeys(ctx context.Context, request *keyforgev1.GetKeysRequest
 		return nil, err
 	}
 	response := &keyforgev1.GetKeysResponse{Results: make([]*keyforgev1.KeyResult, len(lookups)), Ledger: proof}
-	for position, lookup := range lookups {
-		vault, err := s.getVault(view, owners[position])
+	for index, lookup := range lookups {
+		vault, err := s.getVault(view, owners[index])
 		if err != nil {
 			return nil, err
 		}
@@ -169,7 +169,7 @@ func (s *server) GetKeys(ctx context.Context, request *keyforgev1.GetKeysRequest
 				return nil, err
 			}
 		}
-		response.Results[position] = result
+		response.Results[index] = result
 	}
 	return response, nil
 }
@@ -304,8 +304,8 @@ func (s *server) checkKey(ctx context.Context, request *keyforgev1.CheckKeyReque
 		return nil, err
 	}
 	response := &keyforgev1.CheckKeyResponse{VaultId: request.GetVaultId(), Generation: generation, Threshold: uint32(s.Genesis.Threshold)}
-	for position, member := range session.Members {
-		index, operator := protocol.Index(position+1), view.Registry.Operators[member.Operator]
+	for sliceIndex, member := range session.Members {
+		index, operator := protocol.Index(sliceIndex+1), view.Registry.Operators[member.Operator]
 		holder := &keyforgev1.Holder{Index: uint32(index), Operator: operator.Name, Result: keyforgev1.HolderResult_HOLDER_RESULT_NO_RESPONSE}
 		switch {
 		case operator.Status == ledger.StatusEjected:

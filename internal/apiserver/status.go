@@ -128,12 +128,12 @@ func (s *server) findSessionByVault(ctx context.Context, request *keyforgev1.Get
 func DescribeSession(view *ledger.View, session *ledger.Session, getState func(protocol.Index, *ledger.Operator) keyforgev1.MemberState) *keyforgev1.Session {
 	description := &keyforgev1.Session{SessionId: session.ID.String(), State: keyforgev1.SessionState_SESSION_STATE_OPEN, Curve: session.Curve.String(),
 		Generation: session.Generation, Attempt: session.Attempt, Threshold: uint32(view.Genesis.Threshold)}
-	for position, member := range session.Members {
+	for index, member := range session.Members {
 		operator, state := view.Registry.Operators[member.Operator], keyforgev1.MemberState_MEMBER_STATE_EJECTED
 		if !isEjectedFromSession(operator.Verdict, session) {
-			state = getState(protocol.Index(position+1), operator)
+			state = getState(protocol.Index(index+1), operator)
 		}
-		description.Members = append(description.Members, &keyforgev1.SessionMember{Index: uint32(position + 1), Operator: operator.Name, State: state})
+		description.Members = append(description.Members, &keyforgev1.SessionMember{Index: uint32(index + 1), Operator: operator.Name, State: state})
 	}
 	return description
 }

@@ -72,19 +72,19 @@ func findFirstIndex(view *ledger.View, startTime time.Time, endIndex uint64) (fi
 
 func (b *bucket) addSessions(view *ledger.View, startIndex, endIndex uint64) error {
 	var issued []ledger.Generation
-	_, err := view.ScanClosures(startIndex, math.MaxInt, func(closure *ledger.Closure) bool {
+	_, err := view.ScanClosedSessions(startIndex, math.MaxInt, func(closed *ledger.ClosedSession) bool {
 		switch {
-		case closure.CloseIndex >= endIndex:
+		case closed.CloseIndex >= endIndex:
 			return false
-		case !closure.State.IsIssued():
+		case !closed.State.IsIssued():
 			b.abortedCount++
 			return true
-		case closure.State == ledger.SessionUnanimous:
+		case closed.State == ledger.SessionUnanimous:
 			b.unanimousCount++
 		default:
 			b.disputedCount++
 		}
-		issued = append(issued, ledger.Generation{OpenIndex: closure.OpenIndex, IssueIndex: closure.CloseIndex})
+		issued = append(issued, ledger.Generation{OpenIndex: closed.OpenIndex, IssueIndex: closed.CloseIndex})
 		return true
 	})
 	if err != nil {

@@ -52,16 +52,16 @@ func TestActivityCountsEachSessionInTheBucketInWhichItClosed(t *testing.T) {
 
 func TestMarginScanCoversEveryCurrentGenerationAcrossPageLoads(t *testing.T) {
 	const keyCount = 30
-	f, closureByVault := newFixture(), make(map[int]*ledger.Closure)
+	f, closedByVault := newFixture(), make(map[int]*ledger.ClosedSession)
 	for number := range keyCount + 5 { // The last five are reshares.
-		closureByVault[number%keyCount] = f.IssueKey(fmt.Sprint("vault-", number%keyCount), protocoltest.Curves[0]).Closure
+		closedByVault[number%keyCount] = f.IssueKey(fmt.Sprint("vault-", number%keyCount), protocoltest.Curves[0]).ClosedSession
 	}
 	f.CommitBody(&ledger.SetAvailability{Transitions: []ledger.Transition{
 		{Operator: 0, Availability: ledger.AvailabilityOffline}, {Operator: 1, Availability: ledger.AvailabilityOffline}}})
 	var expectedMargins []int
 	expectedCounts := make(map[int]int)
-	for _, closure := range closureByVault {
-		margin := len(slices.DeleteFunc(slices.Clone(closure.Members), func(id ledger.EpochID) bool { return id.Operator < 2 })) - 3
+	for _, closed := range closedByVault {
+		margin := len(slices.DeleteFunc(slices.Clone(closed.Members), func(id ledger.EpochID) bool { return id.Operator < 2 })) - 3
 		expectedMargins = append(expectedMargins, margin)
 		expectedCounts[margin]++
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxMarginRowCount limits the closures that one page load reads. A larger ledger takes several loads.
+	// maxMarginRowCount limits the closed sessions that one page load reads. A larger ledger takes several loads.
 	maxMarginRowCount = 1 << 20
 	listedKeyCount    = 10
 )
@@ -52,15 +52,15 @@ type marginScanner struct {
 	running, complete *marginScan
 }
 
-// advanceScan reads at most rowLimit closures. It starts a scan of view unless an earlier one is incomplete.
+// advanceScan reads at most rowLimit closed sessions. It starts a scan of view unless an earlier one is incomplete.
 func (m *marginScanner) advanceScan(view *ledger.View, now time.Time, rowLimit int) (margins, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	scan := cmp.Or(m.running, &marginScan{Time: now, view: view, KeyCountByMargin: make(map[int]int)})
 	m.running = nil // A failed scan is discarded.
-	nextIndex, err := scan.view.ScanClosures(scan.nextIndex, rowLimit, func(closure *ledger.Closure) bool {
-		if closure.IsCurrent() {
-			scan.addKey(closure)
+	nextIndex, err := scan.view.ScanClosedSessions(scan.nextIndex, rowLimit, func(closed *ledger.ClosedSession) bool {
+		if closed.IsCurrent() {
+			scan.addKey(closed)
 		}
 		return true
 	})
@@ -82,15 +82,15 @@ func (m *marginScanner) advanceScan(view *ledger.View, now time.Time, rowLimit i
 	return margins{scan, 100}, nil
 }
 
-func (s *marginScan) addKey(closure *ledger.Closure) {
-	key := keyMargin{LedgerIndex: closure.CloseIndex, LiveCount: s.view.Registry.CountLiveHolders(closure.Members)}
-	for _, member := range closure.Members {
+func (s *marginScan) addKey(closed *ledger.ClosedSession) {
+	key := keyMargin{LedgerIndex: closed.CloseIndex, LiveCount: s.view.Registry.CountLiveHolders(closed.Members)}
+	for _, member := range closed.Members {
 		if operator := s.view.Registry.Operators[member.Operator]; !operator.IsRemoved() && operator.Availability == ledger.AvailabilityOnline {
 			key.OnlineCount++
 		}
 	}
 	key.Margin = key.OnlineCount - int(s.view.Genesis.Threshold)
-	if s.KeyCountByMargin[key.Margin]++; min(key.OnlineCount, key.LiveCount) == len(closure.Members) {
+	if s.KeyCountByMargin[key.Margin]++; min(key.OnlineCount, key.LiveCount) == len(closed.Members) {
 		return
 	}
 	rank := sort.Search(len(s.Keys), func(index int) bool {

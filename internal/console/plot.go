@@ -13,7 +13,7 @@ const (
 	timeTickCount  = 4
 )
 
-// plot is a chart of stacked bars. Positions are percentages of its area, from the top left.
+// plot is a chart of stacked bars. Offsets are percentages of its area, from the top left.
 type plot struct {
 	Title                 string
 	Series                []series
@@ -36,8 +36,8 @@ type segment struct {
 }
 
 type tick struct {
-	Position float64
-	Label    string
+	Offset float64
+	Label  string
 }
 
 func buildPlots(buckets []bucket, bucketWidth time.Duration) []plot {
@@ -104,11 +104,11 @@ func buildPercentAttribute(name string, value float64) g.Node {
 
 func buildFigure(p plot) g.Node {
 	valueAxis := g.Map(p.ValueTicks, func(t tick) g.Node {
-		return g.Group{g.El("line", g.Attr("x2", "100%"), buildPercentAttribute("y1", t.Position), buildPercentAttribute("y2", t.Position)),
-			g.El("text", g.Attr("x", "-6"), buildPercentAttribute("y", t.Position), g.Attr("dy", "4"), g.Attr("text-anchor", "end"), g.Text(t.Label))}
+		return g.Group{g.El("line", g.Attr("x2", "100%"), buildPercentAttribute("y1", t.Offset), buildPercentAttribute("y2", t.Offset)),
+			g.El("text", g.Attr("x", "-6"), buildPercentAttribute("y", t.Offset), g.Attr("dy", "4"), g.Attr("text-anchor", "end"), g.Text(t.Label))}
 	})
 	timeAxis := g.Map(p.TimeTicks, func(t tick) g.Node {
-		return g.El("text", buildPercentAttribute("x", t.Position), g.Attr("y", "100%"), g.Attr("dy", "16"), g.Text(t.Label))
+		return g.El("text", buildPercentAttribute("x", t.Offset), g.Attr("y", "100%"), g.Attr("dy", "16"), g.Text(t.Label))
 	})
 	columns := g.Map(p.Columns, func(c column) g.Node {
 		horizontal := g.Group{buildPercentAttribute("x", c.X), buildPercentAttribute("width", 84.0/bucketCount)}

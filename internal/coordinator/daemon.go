@@ -26,47 +26,47 @@ func Run(ctx context.Context, settings *config.Coordinator, t *telemetry.Telemet
 // RunWithMiddleware is Run with the node's messages passing through middleware, unless that is nil.
 func RunWithMiddleware(ctx context.Context, settings *config.Coordinator, t *telemetry.Telemetry, middleware daemon.Middleware) error {
 	var operators operatorSet
-	shell, err := daemon.Open(daemon.Options{
+	process, err := daemon.Open(daemon.Options{
 		Node: &settings.Node, Telemetry: t, Referees: settings.Referees,
 		Listen: settings.Listen, Authorize: operators.authorizePeer, Middleware: middleware,
 	})
 	if err != nil {
 		return err
 	}
-	defer shell.Close()
-	key := shell.Keys.SigningKey.GetPublicKey()
-	if !protocol.ContainsParty(shell.Genesis.Coordinators, key) {
+	defer process.Close()
+	key := process.Keys.SigningKey.GetPublicKey()
+	if !protocol.ContainsParty(process.Genesis.Coordinators, key) {
 		return fmt.Errorf("the genesis lists no coordinator with key %s: check key_file and genesis", key)
 	}
 	// The first admissions apply until the leader sends a directory, so that operators connect without delay.
 	var admitted []signature.PublicKey
-	for _, admission := range shell.Genesis.Operators {
+	for _, admission := range process.Genesis.Operators {
 		admitted = append(admitted, admission.SigningKey)
 	}
 	operators.replaceKeys(admitted)
 
 	node := NewNode(Options{
-		Genesis: shell.Genesis, Loop: shell.Loop, Sender: shell.Sender, Random: rand.Reader, Logger: t.Logger,
+		Genesis: process.Genesis, Loop: process.Loop, Sender: process.Sender, Random: rand.Reader, Logger: t.Logger,
 		MaxVersion: protocol.Version(settings.MaxProtocolVersion),
 		OnDirectory: func(directory *message.Directory) {
-			shell.ApplyDirectory(directory)
+			process.ApplyDirectory(directory)
 			for _, removed := range operators.replaceKeys(directory.Operators) {
-				shell.Endpoint.Disconnect(removed)
+				process.Endpoint.Disconnect(removed)
 			}
 		},
 	})
 	t.SetReadinessCheck(func() error {
 		err := errors.New("the coordinator is stopping")
-		shell.Loop.Do(func() { err = node.CheckReadiness() })
+		process.Loop.Do(func() { err = node.CheckReadiness() })
 		return err
 	})
 	t.Registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "keyforge_coordinator_open_sessions", Help: "Sessions that the referee leader has not released.",
 	}, func() (count float64) {
-		shell.Loop.Do(func() { count = float64(node.GetSessionCount()) })
+		process.Loop.Do(func() { count = float64(node.GetSessionCount()) })
 		return count
 	}))
-	shell.Run(ctx, node)
+	process.Run(ctx, node)
 	return nil
 }
 

@@ -1,4 +1,4 @@
-// Package daemon is the I/O shell that the referee, the coordinator and the operator share: the
+// Package daemon is the I/O runtime that the referee, the coordinator and the operator share: the
 // genesis, the key file, the event loop and the links.
 package daemon
 
@@ -37,7 +37,7 @@ type Middleware interface {
 	WrapHandler(node message.Handler) message.Handler
 }
 
-// Options configures a Shell.
+// Options configures a Process.
 type Options struct {
 	Node      *config.Node
 	Telemetry *telemetry.Telemetry
@@ -50,8 +50,8 @@ type Options struct {
 	Middleware Middleware
 }
 
-// Shell connects one state machine to the network.
-type Shell struct {
+// Process connects one state machine to the network.
+type Process struct {
 	Environment
 	// Sender is the one that the state machine must use.
 	Sender     message.Sender
@@ -61,8 +61,8 @@ type Shell struct {
 }
 
 // Open reads the genesis and the key file, and binds options.Listen. The caller must call Close.
-func Open(options Options) (*Shell, error) {
-	s := &Shell{middleware: options.Middleware, peers: make(map[signature.PublicKey]transport.Peer)}
+func Open(options Options) (*Process, error) {
+	s := &Process{middleware: options.Middleware, peers: make(map[signature.PublicKey]transport.Peer)}
 	s.Loop, s.Logger = eventloop.NewReal(), options.Telemetry.Logger
 	var err error
 	if s.Genesis, err = config.LoadGenesis(options.Node.Genesis); err != nil {
@@ -94,13 +94,13 @@ func Open(options Options) (*Shell, error) {
 	return s, nil
 }
 
-func (s *Shell) addPeers(configured []config.Peer, parties []protocol.Party, role transport.Role) error {
+func (s *Process) addPeers(configured []config.Peer, parties []protocol.Party, role transport.Role) error {
 	for _, entry := range configured {
-		position := slices.IndexFunc(parties, func(party protocol.Party) bool { return party.Name == entry.Name })
-		if position < 0 {
+		index := slices.IndexFunc(parties, func(party protocol.Party) bool { return party.Name == entry.Name })
+		if index < 0 {
 			return fmt.Errorf("the configuration names %s %q, which the genesis does not list", role, entry.Name)
 		}
-		key := parties[position].Key
+		key := parties[index].Key
 		s.peers[key] = transport.Peer{Name: entry.Name, Key: key, Role: role, Address: entry.Address}
 	}
 	return nil
@@ -108,7 +108,7 @@ func (s *Shell) addPeers(configured []config.Peer, parties []protocol.Party, rol
 
 // ApplyDirectory moves the links to the peers whose address the ledger has changed. It must be
 // called inside the loop, and may precede Run.
-func (s *Shell) ApplyDirectory(directory *message.Directory) {
+func (s *Process) ApplyDirectory(directory *message.Directory) {
 	for _, endpoint := range directory.Endpoints {
 		if peer, found := s.peers[endpoint.Key]; found {
 			peer.Address = endpoint.Address
@@ -119,7 +119,7 @@ func (s *Shell) ApplyDirectory(directory *message.Directory) {
 }
 
 // Run dials the peers and delivers link events to node, inside the loop, until ctx ends.
-func (s *Shell) Run(ctx context.Context, node message.Handler) {
+func (s *Process) Run(ctx context.Context, node message.Handler) {
 	if s.middleware != nil {
 		s.Loop.Do(func() { node = s.middleware.WrapHandler(node) })
 	}
@@ -132,7 +132,7 @@ func (s *Shell) Run(ctx context.Context, node message.Handler) {
 }
 
 // Close closes the links and the loop, and waits for offloaded work. It may be called more than once.
-func (s *Shell) Close() {
+func (s *Process) Close() {
 	s.Endpoint.Close()
 	s.Loop.Close()
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func TestAddPeersResolvesNamesInTheGenesis(t *testing.T) {
-	s, key := &Shell{peers: make(map[signature.PublicKey]transport.Peer)}, signature.PublicKey{2}
+	s, key := &Process{peers: make(map[signature.PublicKey]transport.Peer)}, signature.PublicKey{2}
 	parties := []protocol.Party{{Name: "a", Key: signature.PublicKey{1}}, {Name: "b", Key: key}}
 	err := s.addPeers([]config.Peer{{Name: "b", Address: "127.0.0.1:1"}}, parties, transport.RoleReferee)
 	if expected := (transport.Peer{Name: "b", Key: key, Role: transport.RoleReferee, Address: "127.0.0.1:1"}); err != nil || s.peers[key] != expected {

@@ -46,7 +46,7 @@ func TestOneMispredictionExcludesNobodyAndRestoresTheGracePeriod(t *testing.T) {
 	}
 }
 
-// The liars train the coordinators by silence, then deal first, so that the dispute starts without their slow victims.
+// The faulty members train the coordinators by silence, then deal first, so that the dispute starts without their slow victims.
 func TestEarlyDisputeKeepsTheVictimsComplaintWindow(t *testing.T) {
 	h := newTrainedHarness(t)
 	s := h.cluster.NewSession(group.Ed25519)

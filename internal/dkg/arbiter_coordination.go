@@ -40,11 +40,11 @@ type assignment struct {
 }
 
 func (a *Arbiter) findCoordinator(key signature.PublicKey) *coordinatorState {
-	position := slices.IndexFunc(a.coordinators, func(c *coordinatorState) bool { return c.Key == key })
-	if position < 0 {
+	index := slices.IndexFunc(a.coordinators, func(c *coordinatorState) bool { return c.Key == key })
+	if index < 0 {
 		return nil
 	}
-	return a.coordinators[position]
+	return a.coordinators[index]
 }
 
 func (s *arbitratedSession) getCoordinator() *coordinatorState {

@@ -62,8 +62,8 @@ type coordinatedSession struct {
 	graceDeadline time.Duration
 	// awaited and answered list the dealers or members that the current phase needs and has heard from.
 	awaited, answered protocol.IndexSet
-	dealings          []*protocol.Dealing // At position index-1.
-	proposals         []message.Message   // At position index-1.
+	dealings          []*protocol.Dealing // By member index - 1.
+	proposals         []message.Message   // By member index - 1.
 	certificate       protocol.Certificate
 	// result is the certificate or the dispute request that was sent to the leader.
 	result message.Message
@@ -243,8 +243,8 @@ func (c *Coordinator) propose(s *coordinatedSession) {
 		}
 		s.certificate, s.proposals = certificate, proposals
 		c.startPhase(s, phaseEndorsing, s.GetAllIndices())
-		for position, proposal := range proposals {
-			c.config.Sender.Send(s.Members[position].SigningKey, proposal)
+		for index, proposal := range proposals {
+			c.config.Sender.Send(s.Members[index].SigningKey, proposal)
 		}
 	})
 }
@@ -252,8 +252,8 @@ func (c *Coordinator) propose(s *coordinatedSession) {
 // buildProposals returns the certificate without its signatures, and each member's proposal.
 func buildProposals(session *protocol.Session, dealings []protocol.Dealing, checkWeights []byte) (certificate protocol.Certificate, proposals []message.Message, err error) {
 	parsed := make([]*protocol.ParsedDealing, len(dealings))
-	for position := range dealings {
-		if parsed[position], err = session.ParseDealing(&dealings[position]); err != nil {
+	for index := range dealings {
+		if parsed[index], err = session.ParseDealing(&dealings[index]); err != nil {
 			return certificate, nil, err
 		}
 	}

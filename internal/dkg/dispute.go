@@ -18,14 +18,14 @@ type dispute struct {
 	session *arbitratedSession
 	// isActive is set while the dispute occupies a slot.
 	isActive bool
-	dealers  []dealerState // At position index-1.
+	dealers  []dealerState // By member index - 1.
 	// held lists the dealers with a valid dealing, and served those of them that members were sent.
 	held, served                   protocol.IndexSet
 	headerDigests                  protocol.HeaderDigests
-	acknowledgements               []*protocol.Acknowledgement // At position index-1.
+	acknowledgements               []*protocol.Acknowledgement // By member index - 1.
 	acknowledged                   protocol.IndexSet           // The members that sent any acknowledgement.
 	ejectedDealers, ejectedMembers protocol.IndexSet
-	// checks holds each member's combination check of checkedDealers, at position index-1.
+	// checks holds each member's combination check of checkedDealers, by member index - 1.
 	checks         []protocol.CombinationCheck
 	checkedDealers protocol.IndexSet
 	// pendingCount counts running verifications. No deadline takes effect before they end.
@@ -80,8 +80,8 @@ func (d *dispute) offloadVerification(work, done func()) {
 func (d *dispute) addDealings(dealings []protocol.Dealing) {
 	s := d.session
 	var unknown []*protocol.Dealing
-	for position := range dealings {
-		dealing := &dealings[position]
+	for index := range dealings {
+		dealing := &dealings[index]
 		if dealer := dealing.Header.Dealer; s.GetAllIndices().Contains(dealer) && (!d.held.Contains(dealer) || !d.dealers[dealer-1].header.HasSameContent(&dealing.Header)) {
 			unknown = append(unknown, dealing)
 		}
@@ -91,15 +91,15 @@ func (d *dispute) addDealings(dealings []protocol.Dealing) {
 	}
 	isAuthentic, parsed := make([]bool, len(unknown)), make([]*protocol.ParsedDealing, len(unknown))
 	d.offloadVerification(func() {
-		for position, dealing := range unknown {
-			if isAuthentic[position] = s.AuthenticateDealing(dealing) == nil; isAuthentic[position] {
-				parsed[position], _ = s.ValidateDealing(dealing) // The evidence states the reason.
+		for index, dealing := range unknown {
+			if isAuthentic[index] = s.AuthenticateDealing(dealing) == nil; isAuthentic[index] {
+				parsed[index], _ = s.ValidateDealing(dealing) // The evidence states the reason.
 			}
 		}
 	}, func() {
-		for position, dealing := range unknown {
-			if isAuthentic[position] {
-				d.recordDealing(dealing, parsed[position])
+		for index, dealing := range unknown {
+			if isAuthentic[index] {
+				d.recordDealing(dealing, parsed[index])
 			}
 		}
 	})

@@ -47,15 +47,15 @@ func (a *Arbiter) startQueuedDisputes() {
 		maxDisputes = min(maxDisputes, suspectedFailureDisputeCount)
 	}
 	for a.statistics.ActiveDisputes < maxDisputes {
-		position := slices.IndexFunc(a.disputeQueue, func(s *arbitratedSession) bool {
+		index := slices.IndexFunc(a.disputeQueue, func(s *arbitratedSession) bool {
 			coordinator := s.getCoordinator()
 			return coordinator == nil || 3*coordinator.disputeCount < 2*maxDisputes
 		})
-		if position < 0 {
+		if index < 0 {
 			return
 		}
-		s := a.disputeQueue[position]
-		a.disputeQueue = slices.Delete(a.disputeQueue, position, position+1)
+		s := a.disputeQueue[index]
+		a.disputeQueue = slices.Delete(a.disputeQueue, index, index+1)
 		a.statistics.Disputes++
 		a.countDispute(s, 1)
 		s.phase = PhaseDisputed
@@ -71,7 +71,7 @@ func (a *Arbiter) countDispute(s *arbitratedSession, change int) {
 	}
 }
 
-// leaveDispute frees the session's dispute slot or queue position.
+// leaveDispute frees the session's dispute slot or queue entry.
 func (a *Arbiter) leaveDispute(s *arbitratedSession) {
 	if s.phase == PhaseDisputeQueued {
 		a.disputeQueue = slices.DeleteFunc(a.disputeQueue, func(queued *arbitratedSession) bool { return queued == s })

@@ -66,7 +66,7 @@ type memberSession struct {
 	dealing     *protocol.Dealing
 	// exchangeProofs is replaced by the leader's in a dispute, since a coordinator may omit or alter it.
 	exchangeProofs protocol.ExchangeProofs
-	// seenHeaders holds the first header of each dealer, at position index-1. Its signature is verified only on a conflict.
+	// seenHeaders holds the first header of each dealer, by member index - 1. Its signature is verified only on a conflict.
 	seenHeaders []protocol.Header
 	// endorsed is the transcript that the member endorsed last, or nil.
 	endorsed *protocol.Transcript
@@ -179,8 +179,8 @@ func (m *Member) checkJointProposal(s *memberSession, proposal *message.JointPro
 // checkCombination compares all headers with those seen before, and tests their dealers' shares together.
 func (m *Member) checkCombination(s *memberSession, headers []protocol.Header, check *protocol.CombinationCheck) bool {
 	isAcceptable := true
-	for position := range headers {
-		isAcceptable = m.compareHeader(s, &headers[position]) && isAcceptable
+	for index := range headers {
+		isAcceptable = m.compareHeader(s, &headers[index]) && isAcceptable
 	}
 	return isAcceptable && s.receiver.VerifyCombination(headers, check) == nil
 }
@@ -188,8 +188,8 @@ func (m *Member) checkCombination(s *memberSession, headers []protocol.Header, c
 func (m *Member) checkFullProposal(s *memberSession, proposal *message.FullProposal) *protocol.Transcript {
 	var valid []*protocol.ParsedDealing
 	var previous protocol.Index
-	for position := range proposal.Dealings {
-		dealing := &proposal.Dealings[position]
+	for index := range proposal.Dealings {
+		dealing := &proposal.Dealings[index]
 		if parsed := m.checkDealing(s, dealing); parsed != nil && dealing.Header.Dealer > previous {
 			valid, previous = append(valid, parsed), dealing.Header.Dealer
 		}

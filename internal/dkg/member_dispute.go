@@ -15,8 +15,8 @@ func (m *Member) handleDisputeUpdate(s *memberSession, leader signature.PublicKe
 	if s.receiver != nil && len(update.Dealings) > 0 {
 		s.exchangeProofs = bytes.Clone(update.Signed.ExchangeProofs) // The original keeps its whole message in memory.
 		// Earlier evidence may have gone to another leader, or have been lost. It must precede the acknowledgement.
-		for position := range update.Dealings {
-			if submission := s.evidence[update.Dealings[position].Header.Dealer]; submission != nil {
+		for index := range update.Dealings {
+			if submission := s.evidence[update.Dealings[index].Header.Dealer]; submission != nil {
 				m.config.Sender.Send(leader, submission)
 			}
 		}
@@ -44,13 +44,13 @@ func (m *Member) answerDealings(s *memberSession, update *message.DisputeUpdate)
 	areAllValid := false
 	if update.Check != nil && s.UsesJointCheck() {
 		headers := make([]protocol.Header, len(update.Dealings))
-		for position := range headers {
-			headers[position] = update.Dealings[position].Header
+		for index := range headers {
+			headers[index] = update.Dealings[index].Header
 		}
 		areAllValid = m.checkCombination(s, headers, update.Check)
 	}
-	for position := range update.Dealings {
-		dealing := &update.Dealings[position]
+	for index := range update.Dealings {
+		dealing := &update.Dealings[index]
 		dealer, digest := dealing.Header.Dealer, s.ComputeHeaderDigest(&dealing.Header)
 		if s.accepted.Contains(dealer) && s.acceptedDigests[dealer-1] == digest {
 			continue

@@ -59,9 +59,9 @@ func (m *Member) HandleOutcome(outcome *protocol.Outcome) {
 	m.sessions.Remove(s.SessionID)
 	unlisted := s.GetAllIndices()
 	known := outcome.ListKnownHeaders()
-	for position := range known {
-		m.compareHeader(s, &known[position])
-		unlisted.Remove(known[position].Dealer)
+	for index := range known {
+		m.compareHeader(s, &known[index])
+		unlisted.Remove(known[index].Dealer)
 	}
 	for dealer := range unlisted.All() {
 		if header := &s.seenHeaders[dealer-1]; header.Dealer != 0 && s.evidence[dealer] == nil && s.VerifyHeader(header) == nil {

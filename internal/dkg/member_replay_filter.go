@@ -23,22 +23,22 @@ const (
 type replayFilter struct {
 	// closed maps recently closed sessions to their open indices.
 	closed *simplelru.LRU[protocol.SessionID, uint64]
-	// horizon is a ledger index such that closed lists every session that opened later and whose outcome has arrived.
+	// lowWatermark is a ledger index such that closed lists every session that opened later and whose outcome has arrived.
 	// It is 0 before the first outcome.
-	horizon  uint64
-	limiters map[signature.PublicKey]*rate.Limiter
+	lowWatermark uint64
+	limiters     map[signature.PublicKey]*rate.Limiter
 }
 
 func newReplayFilter() *replayFilter {
 	f := &replayFilter{limiters: make(map[signature.PublicKey]*rate.Limiter)}
 	// NewLRU fails only for a size below 1.
-	f.closed, _ = simplelru.NewLRU(maxClosedSessions, func(_ protocol.SessionID, openIndex uint64) { f.horizon = max(f.horizon, openIndex) })
+	f.closed, _ = simplelru.NewLRU(maxClosedSessions, func(_ protocol.SessionID, openIndex uint64) { f.lowWatermark = max(f.lowWatermark, openIndex) })
 	return f
 }
 
 func (f *replayFilter) recordOutcome(outcome *protocol.Outcome) {
-	if f.horizon == 0 {
-		f.horizon = outcome.LedgerIndex
+	if f.lowWatermark == 0 {
+		f.lowWatermark = outcome.LedgerIndex
 	}
 	f.closed.Add(outcome.Descriptor.SessionID, outcome.Descriptor.OpenIndex)
 }
@@ -52,7 +52,7 @@ func (f *replayFilter) admitDescriptor(coordinator signature.PublicKey, descript
 }
 
 func (f *replayFilter) mayBeReplayed(descriptor *protocol.Descriptor) bool {
-	return f.horizon == 0 || descriptor.OpenIndex <= f.horizon
+	return f.lowWatermark == 0 || descriptor.OpenIndex <= f.lowWatermark
 }
 
 func (f *replayFilter) hasTokens(coordinator signature.PublicKey, now time.Duration) bool {

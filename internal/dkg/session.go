@@ -53,9 +53,9 @@ func (s *describedSession) findRoles(operator signature.PublicKey) (dealer, memb
 
 // selectIndices returns the indices of the operators in committee that satisfy predicate.
 func selectIndices(committee []protocol.Member, predicate func(signature.PublicKey) bool) (selected protocol.IndexSet) {
-	for position := range committee {
-		if predicate(committee[position].SigningKey) {
-			selected.Add(protocol.Index(position + 1))
+	for index := range committee {
+		if predicate(committee[index].SigningKey) {
+			selected.Add(protocol.Index(index + 1))
 		}
 	}
 	return selected

@@ -67,8 +67,8 @@ func TestAccusationFloodCostsOneJustificationPerDealer(t *testing.T) {
 	h, s := newHarness(t, cluster), cluster.NewSession(group.Ed25519)
 	flooders := protocol.NewIndexRange(10)
 	var digests protocol.HeaderDigests
-	for position, dealing := range s.Dealings {
-		digests[position] = s.ComputeHeaderDigest(&dealing.Header)
+	for index, dealing := range s.Dealings {
+		digests[index] = s.ComputeHeaderDigest(&dealing.Header)
 	}
 	h.filter = func(e *envelope) {
 		if !isSentBy(s, e, flooders) {

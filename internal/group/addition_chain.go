@@ -45,8 +45,8 @@ func buildAdditionChain(weights []uint64) additionChain {
 	terms := make([]term, 0, len(weights)) // Non-zero, in ascending order of weight.
 	insertTerm := func(inserted term) {
 		if inserted.weight != 0 {
-			position, _ := slices.BinarySearchFunc(terms, inserted, func(a, b term) int { return cmp.Compare(a.weight, b.weight) })
-			terms = slices.Insert(terms, position, inserted)
+			index, _ := slices.BinarySearchFunc(terms, inserted, func(a, b term) int { return cmp.Compare(a.weight, b.weight) })
+			terms = slices.Insert(terms, index, inserted)
 		}
 	}
 	for register, weight := range weights {

@@ -64,10 +64,10 @@ func TestBatchEncodingMatchesSingleEncoding(t *testing.T) {
 		if _, err := DecodePoints(g, append(wire, 2)); !errors.Is(err, ErrInvalidPoint) {
 			t.Fatalf("DecodePoints returned %v for a trailing byte, expected ErrInvalidPoint", err)
 		}
-		position := rapid.IntRange(0, len(points)).Draw(t, "position")
-		prefix, err := DecodePoints(g, slices.Insert(wire, position*g.GetPointSize(), g.NewPoint().Append(nil)...))
-		if !errors.Is(err, ErrIdentity) || len(prefix) != position {
-			t.Fatalf("DecodePoints returned %d points and %v, expected ErrIdentity for point %d", len(prefix), err, position)
+		index := rapid.IntRange(0, len(points)).Draw(t, "index")
+		prefix, err := DecodePoints(g, slices.Insert(wire, index*g.GetPointSize(), g.NewPoint().Append(nil)...))
+		if !errors.Is(err, ErrIdentity) || len(prefix) != index {
+			t.Fatalf("DecodePoints returned %d points and %v, expected ErrIdentity for point %d", len(prefix), err, index)
 		}
 	})
 }

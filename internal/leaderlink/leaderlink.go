@@ -32,7 +32,7 @@ type Options struct {
 // Link is a node's view of the referee replicas. Its methods must be called inside the loop.
 type Link struct {
 	options     Options
-	isConnected []bool // By position in options.Referees.
+	isConnected []bool // By index in options.Referees.
 
 	leader           signature.PublicKey
 	hasLeader        bool
@@ -58,13 +58,13 @@ func New(options Options) *Link {
 	}
 }
 
-// FindReplica returns the position of key in Options.Referees, or -1.
+// FindReplica returns the index of key in Options.Referees, or -1.
 func (l *Link) FindReplica(key signature.PublicKey) int {
 	return protocol.FindParty(l.options.Referees, key)
 }
 
-// IsConnected reports whether the replica at position has a link.
-func (l *Link) IsConnected(position int) bool { return l.isConnected[position] }
+// IsConnected reports whether the replica at index has a link.
+func (l *Link) IsConnected(index int) bool { return l.isConnected[index] }
 
 // GetLeader returns the leader, if it is connected and has announced itself recently.
 func (l *Link) GetLeader() (signature.PublicKey, bool) {
@@ -88,16 +88,16 @@ func (l *Link) SetRegistration(registration message.Registration) {
 
 // HandleConnect records a new link to peer.
 func (l *Link) HandleConnect(peer signature.PublicKey) {
-	if position := l.FindReplica(peer); position >= 0 {
-		l.isConnected[position] = true
+	if index := l.FindReplica(peer); index >= 0 {
+		l.isConnected[index] = true
 		l.ForgetLeader(peer) // If peer still leads, it announces that on the new link.
 	}
 }
 
 // HandleDisconnect records the loss of the link to peer.
 func (l *Link) HandleDisconnect(peer signature.PublicKey) {
-	if position := l.FindReplica(peer); position >= 0 {
-		l.isConnected[position] = false
+	if index := l.FindReplica(peer); index >= 0 {
+		l.isConnected[index] = false
 		l.ForgetLeader(peer)
 	}
 }

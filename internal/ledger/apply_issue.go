@@ -32,7 +32,7 @@ func (i *Issue) prepareMutation(view *View, command *Command) (mutation, error) 
 		} else {
 			counters.Reshares++
 			session.previous.SupersededIndex = t.index
-			t.writeRow(tableClosures.newIndexKey(session.Previous.IssueIndex), &session.previous)
+			t.writeRow(tableClosedSessions.newIndexKey(session.Previous.IssueIndex), &session.previous)
 			t.deleteRecovery(session.Previous.IssueIndex, len(supersededRecovery))
 		}
 		if command.Recovery != nil {
@@ -107,22 +107,22 @@ func (t *transaction) deleteRecovery(issueIndex uint64, size int) {
 
 func (r *ReleaseRecovery) prepareMutation(view *View, command *Command) (mutation, error) {
 	sizes, hasEffect := make([]int, len(r.IssueIndices)), command.isReplay
-	for position, issueIndex := range r.IssueIndices {
-		if issueIndex >= view.Size || position > 0 && issueIndex <= r.IssueIndices[position-1] {
+	for index, issueIndex := range r.IssueIndices {
+		if issueIndex >= view.Size || index > 0 && issueIndex <= r.IssueIndices[index-1] {
 			return nil, newRejection(ErrInvalid, "issue index %d is out of range or not in ascending order", issueIndex)
 		}
 		recovery, err := view.findValue(tableRecoveries.newIndexKey(issueIndex))
 		if err != nil {
 			return nil, err
 		}
-		sizes[position], hasEffect = len(recovery), hasEffect || recovery != nil
+		sizes[index], hasEffect = len(recovery), hasEffect || recovery != nil
 	}
 	if !hasEffect {
 		return nil, newRejection(ErrAlreadyApplied, "none of the %d keys has recovery data", len(r.IssueIndices))
 	}
 	return func(t *transaction) {
-		for position, issueIndex := range r.IssueIndices {
-			t.deleteRecovery(issueIndex, sizes[position])
+		for index, issueIndex := range r.IssueIndices {
+			t.deleteRecovery(issueIndex, sizes[index])
 		}
 	}, nil
 }

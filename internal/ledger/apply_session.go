@@ -111,8 +111,8 @@ func (v *View) requireSession(id protocol.SessionID) (*Session, error) {
 type closingSession struct {
 	*Session
 	vault *Vault
-	// previous is the closure of the generation that a reshare replaces, and empty otherwise.
-	previous Closure
+	// previous is the closed session of the generation that a reshare replaces, and empty otherwise.
+	previous ClosedSession
 }
 
 func (v *View) loadClosingSession(id protocol.SessionID) (*closingSession, error) {
@@ -126,7 +126,7 @@ func (v *View) loadClosingSession(id protocol.SessionID) (*closingSession, error
 	closing := &closingSession{Session: session}
 	// A vault has one open session, so the generation that it replaces is still current.
 	if closing.vault, err = v.GetVault(session.VaultHash); err == nil && session.Generation > 0 {
-		err = v.readRow(tableClosures.newIndexKey(session.Previous.IssueIndex), &closing.previous)
+		err = v.readRow(tableClosedSessions.newIndexKey(session.Previous.IssueIndex), &closing.previous)
 	}
 	return closing, err
 }
@@ -140,8 +140,8 @@ func (s *closingSession) getDealers() []EpochID {
 
 func (s *closingSession) checkHeaderOrder(headers []protocol.Header) error {
 	var previous protocol.Index
-	for position := range headers {
-		dealer := headers[position].Dealer
+	for index := range headers {
+		dealer := headers[index].Dealer
 		if dealer <= previous || int(dealer) > len(s.Members) {
 			return newRejection(ErrInvalid, "dealer index %d of session %s is out of range or not in ascending order", dealer, s.ID)
 		}
@@ -152,21 +152,21 @@ func (s *closingSession) checkHeaderOrder(headers []protocol.Header) error {
 
 func (t *transaction) closeSession(s *closingSession, state SessionState) {
 	s.State, s.CloseIndex, s.vault.HasOpenSession = state, t.index, false
-	closure := &Closure{CloseIndex: t.index, OpenIndex: s.OpenIndex, State: state, Members: s.Members, PreviousMembers: s.previous.Members}
+	closed := &ClosedSession{CloseIndex: t.index, OpenIndex: s.OpenIndex, State: state, Members: s.Members, PreviousMembers: s.previous.Members}
 	t.writeRow(tableSessions.newIndexKey(s.OpenIndex), s.Session)
 	t.writeRow(tableVaults.newKey(s.VaultHash[:]), s.vault)
-	t.insertRow(tableClosures.newIndexKey(t.index), closure)
-	t.view.Registry.transferKeyReferences(closure)
+	t.insertRow(tableClosedSessions.newIndexKey(t.index), closed)
+	t.view.Registry.transferKeyReferences(closed)
 	t.view.Registry.addReferences(s.Members, 0, -1)
 	t.view.Counters.OpenSessions--
-	t.result.Session, t.result.Closure = s.Session, closure
+	t.result.Session, t.result.ClosedSession = s.Session, closed
 }
 
 // transferKeyReferences moves an issued key's references from its previous committee to the new one.
-func (r *Registry) transferKeyReferences(closure *Closure) {
-	if closure.State.IsIssued() {
-		r.addReferences(closure.Members, 1, 0)
-		r.addReferences(closure.PreviousMembers, -1, 0)
+func (r *Registry) transferKeyReferences(closed *ClosedSession) {
+	if closed.State.IsIssued() {
+		r.addReferences(closed.Members, 1, 0)
+		r.addReferences(closed.PreviousMembers, -1, 0)
 	}
 }
 

@@ -134,16 +134,16 @@ func listUnavailable(operators []*Operator) []*Operator {
 }
 
 // drawCommittee takes candidates in the order of a Fisher-Yates shuffle, passing over those whose domain is
-// full. It stores only the swapped positions, so its cost does not depend on the pool size.
+// full. It stores only the swapped indices, so its cost does not depend on the pool size.
 func (p *drawPool) drawCommittee(seed *[64]byte) []EpochID {
 	const wordsPerBlock = len(protocol.Digest{}) / 8
 	committee := make([]EpochID, 0, p.committeeSize)
 	swapped := make(map[int]int, p.committeeSize)
-	resolvePosition := func(position int) int {
-		if original, found := swapped[position]; found {
+	resolveIndex := func(index int) int {
+		if original, found := swapped[index]; found {
 			return original
 		}
-		return position
+		return index
 	}
 	sizes := domainSizes{}
 	var block protocol.Digest
@@ -153,9 +153,9 @@ func (p *drawPool) drawCommittee(seed *[64]byte) []EpochID {
 		}
 		// The modulo bias is below 2^-47 for the largest pool.
 		word := binary.BigEndian.Uint64(block[step%wordsPerBlock*8:])
-		position := step + int(word%uint64(len(p.candidates)-step))
-		drawn := &p.candidates[resolvePosition(position)]
-		swapped[position] = resolvePosition(step)
+		index := step + int(word%uint64(len(p.candidates)-step))
+		drawn := &p.candidates[resolveIndex(index)]
+		swapped[index] = resolveIndex(step)
 		if sizes[drawn.domain] < p.domainLimit {
 			sizes[drawn.domain]++
 			committee = append(committee, drawn.EpochID)

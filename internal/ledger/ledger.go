@@ -33,8 +33,8 @@ type Result struct {
 	Index uint64
 	// Session is the new state of the session of an Open, Issue or Abort.
 	Session *Session
-	// Closure is set by an Issue or Abort.
-	Closure *Closure
+	// ClosedSession is set by an Issue or Abort.
+	ClosedSession *ClosedSession
 	// Verdict is set by a Convict.
 	Verdict *Verdict
 }

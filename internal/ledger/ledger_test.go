@@ -26,15 +26,15 @@ func TestProofsLinkEveryEntryAndCheckpoint(t *testing.T) {
 		f.commitOpen(fmt.Sprint(number))
 		checkpoints, views = append(checkpoints, f.SignCheckpoint()), append(views, f.GetView())
 	}
-	for position, view := range views {
-		checkpoint := checkpoints[position+1]
+	for sliceIndex, view := range views {
+		checkpoint := checkpoints[sliceIndex+1]
 		requireEqual(t, "signature error", checkpoint.Verify(f.Genesis), nil)
 		for index := range view.Size {
 			entry, proof := protocoltest.Require(view.GetEntry(index)), protocoltest.Require(view.ProveInclusion(index))
 			requireEqual(t, "inclusion error", checkpoint.VerifyInclusion(index, entry, proof), nil)
 			requireEqual(t, "refusal of another index", checkpoint.VerifyInclusion(index+1, entry, proof) != nil, true)
 		}
-		for _, older := range checkpoints[:position+2] {
+		for _, older := range checkpoints[:sliceIndex+2] {
 			proof, forked := protocoltest.Require(view.ProveConsistency(older.Size)), *older
 			forked.Root[0] ^= 1
 			requireEqual(t, "consistency error", checkpoint.VerifyConsistency(older, proof), nil)
@@ -106,9 +106,9 @@ func requireDerivedState(t reporter, view *ledger.View, sessions []*ledger.Sessi
 		}
 		var stream []uint64
 		for page := (ledger.Page{}); page.NextIndex < view.Size; {
-			page = protocoltest.Require(view.ListOperatorClosures(operator.ID, page.NextIndex, 2))
-			for _, closure := range page.Closures {
-				stream = append(stream, closure.CloseIndex)
+			page = protocoltest.Require(view.ListOperatorClosedSessions(operator.ID, page.NextIndex, 2))
+			for _, closed := range page.ClosedSessions {
+				stream = append(stream, closed.CloseIndex)
 			}
 		}
 		requireEqual(t, "outcome stream", fmt.Sprint(stream), fmt.Sprint(slices.Compact(slices.Sorted(slices.Values(streams[operator.ID])))))

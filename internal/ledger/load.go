@@ -124,8 +124,8 @@ func (v *View) loadReferences() error {
 	for _, session := range sessions {
 		v.Registry.addReferences(session.Members, 0, 1)
 	}
-	_, err = v.ScanClosures(v.summary.size, summaryInterval, func(closure *Closure) bool {
-		v.Registry.transferKeyReferences(closure)
+	_, err = v.ScanClosedSessions(v.summary.size, summaryInterval, func(closed *ClosedSession) bool {
+		v.Registry.transferKeyReferences(closed)
 		return true
 	})
 	return err

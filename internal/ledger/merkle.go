@@ -15,9 +15,9 @@ type frontier [64]tlog.Hash
 // ReadHashes implements tlog.HashReader for the last complete subtree of each level.
 func (f *frontier) ReadHashes(storedIndices []int64) ([]tlog.Hash, error) {
 	hashes := make([]tlog.Hash, len(storedIndices))
-	for position, storedIndex := range storedIndices {
+	for index, storedIndex := range storedIndices {
 		level, _ := tlog.SplitStoredHashIndex(storedIndex)
-		hashes[position] = f[level]
+		hashes[index] = f[level]
 	}
 	return hashes, nil
 }
@@ -33,9 +33,9 @@ func (v *View) encodeGenesisEntry() []byte {
 	return wire.Encode(&Record{Body: &Genesis{Digest: v.genesisDigest}})
 }
 
-// readSubtreeHash returns the hash of the complete subtree with the given position in its level.
-func (v *View) readSubtreeHash(level int, position uint64) (tlog.Hash, error) {
-	lastIndex := (position+1)<<level - 1
+// readSubtreeHash returns the hash of the complete subtree with the given index in its level.
+func (v *View) readSubtreeHash(level int, index uint64) (tlog.Hash, error) {
+	lastIndex := (index+1)<<level - 1
 	if lastIndex == 0 {
 		return tlog.RecordHash(v.encodeGenesisEntry()), nil
 	}
@@ -53,10 +53,10 @@ func (v *View) readSubtreeHash(level int, position uint64) (tlog.Hash, error) {
 func (v *View) readStoredHashes(storedIndices []int64) (hashes []tlog.Hash, err error) {
 	hashes = make([]tlog.Hash, len(storedIndices))
 	for index, storedIndex := range storedIndices {
-		level, position := tlog.SplitStoredHashIndex(storedIndex)
-		if uint64(position)+1 == v.Size>>level {
+		level, subtreeIndex := tlog.SplitStoredHashIndex(storedIndex)
+		if uint64(subtreeIndex)+1 == v.Size>>level {
 			hashes[index] = v.frontier[level]
-		} else if hashes[index], err = v.readSubtreeHash(level, uint64(position)); err != nil {
+		} else if hashes[index], err = v.readSubtreeHash(level, uint64(subtreeIndex)); err != nil {
 			return nil, err
 		}
 	}

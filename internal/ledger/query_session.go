@@ -7,7 +7,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
 
-// MaxScanRowCount is the most closures that one call of a List method reads, which takes a few milliseconds.
+// MaxScanRowCount is the most closed sessions that one call of a List method reads, which takes a few milliseconds.
 const MaxScanRowCount = 4096
 
 // GetSession returns the session that the record at openIndex opened, or ErrNotFound.
@@ -85,12 +85,12 @@ func (v *View) GetDescriptor(session *Session) (*protocol.Descriptor, error) {
 
 func (v *View) expandMembers(committee []EpochID, curve group.ID) ([]protocol.Member, error) {
 	members := make([]protocol.Member, len(committee))
-	for position, id := range committee {
+	for index, id := range committee {
 		operator, keys, err := v.getEpochKeys(id)
 		if err != nil {
 			return nil, err
 		}
-		members[position] = keys.NewMember(id.Operator, operator.SigningKey, curve)
+		members[index] = keys.NewMember(id.Operator, operator.SigningKey, curve)
 	}
 	return members, nil
 }
@@ -160,22 +160,22 @@ func (v *View) FindHeader(session *Session, dealer protocol.Index) (*protocol.He
 	return nil, fmt.Errorf("header of dealer %d in session %s: %w", dealer, session.ID, ErrNotFound)
 }
 
-// ScanClosures visits at most rowLimit closures from ledger index startIndex on, until visit returns false.
+// ScanClosedSessions visits at most rowLimit closed sessions from ledger index startIndex on, until visit returns false.
 // It returns the index at which to resume, which is at least Size once the scan is complete.
-func (v *View) ScanClosures(startIndex uint64, rowLimit int, visit func(*Closure) bool) (nextIndex uint64, err error) {
+func (v *View) ScanClosedSessions(startIndex uint64, rowLimit int, visit func(*ClosedSession) bool) (nextIndex uint64, err error) {
 	if startIndex >= v.Size {
 		return startIndex, nil
 	}
 	nextIndex = v.Size
-	err = scanRows(v, tableClosures.newIndexKey(startIndex), tableClosures.newIndexKey(v.Size), func(closure *Closure) bool {
-		if closure.SupersededIndex >= v.Size {
-			closure.SupersededIndex = 0
+	err = scanRows(v, tableClosedSessions.newIndexKey(startIndex), tableClosedSessions.newIndexKey(v.Size), func(closed *ClosedSession) bool {
+		if closed.SupersededIndex >= v.Size {
+			closed.SupersededIndex = 0
 		}
 		rowLimit--
-		if visit(closure) && rowLimit > 0 {
+		if visit(closed) && rowLimit > 0 {
 			return true
 		}
-		nextIndex = closure.CloseIndex + 1
+		nextIndex = closed.CloseIndex + 1
 		return false
 	})
 	return nextIndex, err
@@ -183,19 +183,19 @@ func (v *View) ScanClosures(startIndex uint64, rowLimit int, visit func(*Closure
 
 // Page is one step of a resumable scan. It can be empty although the scan is incomplete.
 type Page struct {
-	Closures []*Closure
+	ClosedSessions []*ClosedSession
 	// NextIndex is the start index of the next page. The scan has caught up once it reaches View.Size.
 	NextIndex uint64
 }
 
-// ListOperatorClosures returns the next page of operator's outcome stream: at most limit (1 or more) sessions
+// ListOperatorClosedSessions returns the next page of operator's outcome stream: at most limit (1 or more) sessions
 // that closed at startIndex or later and in which it was a member or dealer. GetOutcome expands each.
-func (v *View) ListOperatorClosures(operator protocol.OperatorID, startIndex uint64, limit int) (page Page, err error) {
-	page.NextIndex, err = v.ScanClosures(startIndex, MaxScanRowCount, func(closure *Closure) bool {
-		if closure.HasParticipant(operator) {
-			page.Closures = append(page.Closures, closure)
+func (v *View) ListOperatorClosedSessions(operator protocol.OperatorID, startIndex uint64, limit int) (page Page, err error) {
+	page.NextIndex, err = v.ScanClosedSessions(startIndex, MaxScanRowCount, func(closed *ClosedSession) bool {
+		if closed.HasParticipant(operator) {
+			page.ClosedSessions = append(page.ClosedSessions, closed)
 		}
-		return len(page.Closures) < limit
+		return len(page.ClosedSessions) < limit
 	})
 	return page, err
 }

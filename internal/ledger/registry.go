@@ -23,7 +23,7 @@ func (t *Tenant) Transcode(c *wire.Codec) {
 	c.Bool(&t.IsRevoked)
 }
 
-// Registry holds the parties at one ledger position. It is immutable, and a change replaces it,
+// Registry holds the parties at one ledger index. It is immutable, and a change replaces it,
 // so comparing pointers detects changes. Callers must not modify its slices.
 type Registry struct {
 	// Operators is indexed by OperatorID, and includes removed operators.
@@ -109,9 +109,9 @@ func (r *Registry) ListVerdicts(afterIndex uint64, limit int) []*Verdict {
 
 // CollectEjected returns the indices of the ejected operators of a committee.
 func (r *Registry) CollectEjected(committee []EpochID) (ejected protocol.IndexSet) {
-	for position, member := range committee {
+	for index, member := range committee {
 		if r.Operators[member.Operator].Status == StatusEjected {
-			ejected.Add(protocol.Index(position + 1))
+			ejected.Add(protocol.Index(index + 1))
 		}
 	}
 	return ejected

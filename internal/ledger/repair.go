@@ -61,11 +61,11 @@ func (s *RepairScan) markNeeded(committee []EpochID) {
 	}
 }
 
-// ScanNextPage reads at most MaxScanRowCount closures. It returns the report once the scan is complete, and nil before.
+// ScanNextPage reads at most MaxScanRowCount closed sessions. It returns the report once the scan is complete, and nil before.
 func (s *RepairScan) ScanNextPage() (*RepairReport, error) {
-	nextIndex, err := s.view.ScanClosures(s.nextIndex, MaxScanRowCount, func(closure *Closure) bool {
-		if closure.IsCurrent() {
-			s.addKey(closure)
+	nextIndex, err := s.view.ScanClosedSessions(s.nextIndex, MaxScanRowCount, func(closed *ClosedSession) bool {
+		if closed.IsCurrent() {
+			s.addKey(closed)
 		}
 		return true
 	})
@@ -81,15 +81,15 @@ func (s *RepairScan) ScanNextPage() (*RepairReport, error) {
 	return report, nil
 }
 
-func (s *RepairScan) addKey(closure *Closure) {
+func (s *RepairScan) addKey(closed *ClosedSession) {
 	registry := s.view.Registry
-	key := RepairCandidate{Generation{closure.OpenIndex, closure.CloseIndex}, registry.CountLiveHolders(closure.Members)}
+	key := RepairCandidate{Generation{closed.OpenIndex, closed.CloseIndex}, registry.CountLiveHolders(closed.Members)}
 	if key.LiveHolderCount >= s.minLiveHolderCount {
 		return
 	}
-	s.markNeeded(closure.Members)
+	s.markNeeded(closed.Members)
 	dealerCount := 0
-	for _, member := range closure.Members {
+	for _, member := range closed.Members {
 		if operator := registry.Operators[member.Operator]; !operator.IsRemoved() && operator.Availability != AvailabilityLost {
 			dealerCount++
 		}

@@ -113,9 +113,9 @@ func (s *Session) Transcode(c *wire.Codec) {
 	}
 }
 
-// Closure summarizes a closed session in about 100 bytes. Outcome streams and repair scans read
-// closures in ledger order, which replaces an index row per member.
-type Closure struct {
+// ClosedSession summarizes a closed session in about 100 bytes. Outcome streams and repair scans read
+// closed sessions in ledger order, which replaces an index row per member.
+type ClosedSession struct {
 	CloseIndex uint64
 	OpenIndex  uint64
 	State      SessionState
@@ -127,7 +127,7 @@ type Closure struct {
 }
 
 // Transcode implements wire.Value.
-func (r *Closure) Transcode(c *wire.Codec) {
+func (r *ClosedSession) Transcode(c *wire.Codec) {
 	wire.Uint(c, &r.CloseIndex)
 	wire.Uint(c, &r.OpenIndex)
 	wire.Uint(c, &r.State)
@@ -137,10 +137,10 @@ func (r *Closure) Transcode(c *wire.Codec) {
 }
 
 // IsCurrent reports whether the session issued its key's current generation.
-func (r *Closure) IsCurrent() bool { return r.State.IsIssued() && r.SupersededIndex == 0 }
+func (r *ClosedSession) IsCurrent() bool { return r.State.IsIssued() && r.SupersededIndex == 0 }
 
 // HasParticipant reports whether operator was a member or a dealer.
-func (r *Closure) HasParticipant(operator protocol.OperatorID) bool {
+func (r *ClosedSession) HasParticipant(operator protocol.OperatorID) bool {
 	for _, committee := range [...][]EpochID{r.Members, r.PreviousMembers} {
 		for _, member := range committee {
 			if member.Operator == operator {

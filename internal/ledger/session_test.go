@@ -91,14 +91,14 @@ func TestReshareAppendsAGeneration(t *testing.T) {
 	requireEqual(t, "first issue index", vault.Generations[0].IssueIndex, issued.Index)
 	requireEqual(t, "context", protocoltest.Require(f.GetView().GetKey(vault.Generations[1])).Descriptor.ComputeContext(), reshare.Context)
 	for _, dealer := range issued.Session.Members {
-		page := protocoltest.Require(f.GetView().ListOperatorClosures(dealer.Operator, 0, 10))
-		requireEqual(t, "closure count", len(page.Closures), 2)
-		requireEqual(t, "superseded index", page.Closures[0].SupersededIndex, reshared.Index)
+		page := protocoltest.Require(f.GetView().ListOperatorClosedSessions(dealer.Operator, 0, 10))
+		requireEqual(t, "closed session count", len(page.ClosedSessions), 2)
+		requireEqual(t, "superseded index", page.ClosedSessions[0].SupersededIndex, reshared.Index)
 	}
 
 	requireEqual(t, "generation count in the older view", len(protocoltest.Require(before.GetVault(vault.Hash)).Generations), 1)
 	requireEqual(t, "state in the older view", protocoltest.Require(before.FindSession(reshare.SessionID)).State, ledger.SessionOpen)
-	requireEqual(t, "currency in the older view", protocoltest.Require(before.ListOperatorClosures(issued.Session.Members[0].Operator, 0, 10)).Closures[0].IsCurrent(), true)
+	requireEqual(t, "currency in the older view", protocoltest.Require(before.ListOperatorClosedSessions(issued.Session.Members[0].Operator, 0, 10)).ClosedSessions[0].IsCurrent(), true)
 	requireEqual(t, "ErrNotFound from GetOutcome", isNotFound(before.GetOutcome(reshare.OpenIndex)), true)
 	requireEqual(t, "ErrNotFound from GetEntry", isNotFound(before.GetEntry(reshared.Index)), true)
 }
@@ -118,8 +118,8 @@ func TestRecoveryDataIsDroppedByAReleaseOrTheNextGeneration(t *testing.T) {
 	f.requireRejection(t, release, ledger.ErrAlreadyApplied)
 	f.requireRejection(t, &ledger.ReleaseRecovery{IssueIndices: []uint64{sessions[2].CloseIndex, sessions[2].CloseIndex}}, ledger.ErrInvalid)
 	f.IssueKey("reshared", group.Ed25519)
-	for position, session := range sessions {
-		requireEqual(t, "presence of recovery data", protocoltest.Require(f.GetView().GetOutcome(session.OpenIndex)).Recovery != nil, position == 2)
+	for index, session := range sessions {
+		requireEqual(t, "presence of recovery data", protocoltest.Require(f.GetView().GetOutcome(session.OpenIndex)).Recovery != nil, index == 2)
 	}
 	requireEqual(t, "recovery indices", fmt.Sprint(protocoltest.Require(f.GetView().ListRecoveryIndices(0, 10))), fmt.Sprint([]uint64{sessions[2].CloseIndex}))
 }

@@ -147,8 +147,8 @@ func (v *View) GetCredential(id EpochID) (protocol.Credential, error) {
 // ListCredentials returns the credentials of a committee, in index order.
 func (v *View) ListCredentials(committee []EpochID) (credentials []protocol.Credential, err error) {
 	credentials = make([]protocol.Credential, len(committee))
-	for position, member := range committee {
-		if credentials[position], err = v.GetCredential(member); err != nil {
+	for index, member := range committee {
+		if credentials[index], err = v.GetCredential(member); err != nil {
 			return nil, err
 		}
 	}

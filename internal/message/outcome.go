@@ -10,7 +10,7 @@ import (
 // Limits of the outcome stream.
 const (
 	// OutcomePollTimeout is how long a replica holds an OutcomeRequest before it sends an empty batch.
-	// A replica that has no leader, or has not applied the requested position, does not respond.
+	// A replica that has no leader, or has not applied the requested index, does not respond.
 	OutcomePollTimeout = 2 * time.Second
 	// MaxOutcomeBatchCount is the most outcomes in one OutcomeBatch.
 	MaxOutcomeBatchCount = 64

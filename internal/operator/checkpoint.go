@@ -11,27 +11,27 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-// advancePosition returns the position after batch. It fails if the batch has a checkpoint that does
+// advanceProgress returns the progress after batch. It fails if the batch has a checkpoint that does
 // not extend the pinned one, or has none although requireCheckpoint is set.
-func advancePosition(genesis *protocol.Genesis, position sharestore.Position, batch *message.OutcomeBatch, requireCheckpoint bool) (sharestore.Position, error) {
-	if batch.Through < position.Cursor {
-		return position, fmt.Errorf("a batch ends at ledger index %d, before the cursor at %d", batch.Through, position.Cursor)
+func advanceProgress(genesis *protocol.Genesis, progress sharestore.Progress, batch *message.OutcomeBatch, requireCheckpoint bool) (sharestore.Progress, error) {
+	if batch.Through < progress.Cursor {
+		return progress, fmt.Errorf("a batch ends at ledger index %d, before the cursor at %d", batch.Through, progress.Cursor)
 	}
-	position.Cursor = batch.Through
+	progress.Cursor = batch.Through
 	if len(batch.Checkpoint) == 0 {
 		if requireCheckpoint {
-			return position, errors.New("the first batch of a stream has no checkpoint")
+			return progress, errors.New("the first batch of a stream has no checkpoint")
 		}
-		return position, nil
+		return progress, nil
 	}
 	var checkpoint ledger.Checkpoint
 	err := wire.Decode(batch.Checkpoint, &checkpoint)
 	if err == nil {
 		err = checkpoint.Verify(genesis)
 	}
-	if err == nil && position.PinnedSize > 0 {
-		err = checkpoint.VerifyConsistency(&ledger.Checkpoint{Size: position.PinnedSize, Root: position.PinnedRoot}, batch.ConsistencyProof)
+	if err == nil && progress.PinnedSize > 0 {
+		err = checkpoint.VerifyConsistency(&ledger.Checkpoint{Size: progress.PinnedSize, Root: progress.PinnedRoot}, batch.ConsistencyProof)
 	}
-	position.PinnedSize, position.PinnedRoot = checkpoint.Size, checkpoint.Root
-	return position, err
+	progress.PinnedSize, progress.PinnedRoot = checkpoint.Size, checkpoint.Root
+	return progress, err
 }

@@ -74,12 +74,12 @@ func TestForkedLedgerIsRefusedUntilReset(t *testing.T) {
 func TestBatchNeedsSignedCheckpoint(t *testing.T) {
 	f := newFixture(t)
 	batch := new(message.OutcomeBatch)
-	if _, err := advancePosition(f.cluster.Genesis, sharestore.Position{}, batch, true); err == nil {
+	if _, err := advanceProgress(f.cluster.Genesis, sharestore.Progress{}, batch, true); err == nil {
 		t.Error("a first batch without a checkpoint is accepted")
 	}
 	f.addCheckpoint(batch)
 	batch.Checkpoint[len(batch.Checkpoint)-40] ^= 1
-	if _, err := advancePosition(f.cluster.Genesis, sharestore.Position{}, batch, false); err == nil {
+	if _, err := advanceProgress(f.cluster.Genesis, sharestore.Progress{}, batch, false); err == nil {
 		t.Error("a checkpoint with an invalid signature is accepted")
 	}
 }

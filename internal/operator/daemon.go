@@ -29,36 +29,36 @@ func Run(ctx context.Context, settings *config.Operator, t *telemetry.Telemetry)
 // RunWithMiddleware is Run with the node's messages passing through middleware, unless that is nil.
 func RunWithMiddleware(ctx context.Context, settings *config.Operator, t *telemetry.Telemetry, middleware daemon.Middleware) (err error) {
 	tuneGarbageCollector()
-	shell, err := daemon.Open(daemon.Options{
+	process, err := daemon.Open(daemon.Options{
 		Node: &settings.Node, Telemetry: t, Referees: settings.Referees, Coordinators: settings.Coordinators, Middleware: middleware,
 	})
 	if err != nil {
 		return err
 	}
-	shell.Genesis.Operators = nil // An operator never reads the admissions, which grow with the pool.
+	process.Genesis.Operators = nil // An operator never reads the admissions, which grow with the pool.
 	// The database's lock keeps a second daemon out of the data directory.
 	database, err := pebblekv.Open(filepath.Join(settings.DataDirectory, databaseDirectoryName), pebblekv.Options{Profile: pebblekv.ProfileSmall, Logger: t.Logger})
 	if err != nil {
-		shell.Close()
+		process.Close()
 		return err
 	}
 	ctx, stop := context.WithCancel(ctx)
 	var failure error
 	defer func() {
 		stop()
-		shell.Close()
+		process.Close()
 		err = errors.Join(err, failure, database.Close())
 	}()
 
 	var node *Node
-	shell.Loop.Do(func() {
+	process.Loop.Do(func() {
 		node, err = NewNode(ctx, Options{
-			Name: settings.Name, Genesis: shell.Genesis, Keys: shell.Keys, Database: database,
+			Name: settings.Name, Genesis: process.Genesis, Keys: process.Keys, Database: database,
 			UpdateKeyFile: func(update func(*identity.KeyFile) error) (*identity.KeyFile, error) {
 				return identity.UpdateKeyFile(settings.KeyFile, update)
 			},
-			Loop: shell.Loop, Sender: shell.Sender, Random: rand.Reader, WallClock: time.Now, Logger: t.Logger,
-			OnDirectory: shell.ApplyDirectory, RunSlowTask: runOnExtraProcessor,
+			Loop: process.Loop, Sender: process.Sender, Random: rand.Reader, WallClock: time.Now, Logger: t.Logger,
+			OnDirectory: process.ApplyDirectory, RunSlowTask: runOnExtraProcessor,
 			MaxVersion: protocol.Version(settings.MaxProtocolVersion), RotationInterval: time.Duration(settings.EpochRotationInterval),
 			OnFailure: func(cause error) {
 				failure = fmt.Errorf("%w; the operator stopped: repair the disk and restart it, with an empty data_directory if that is damaged", cause)
@@ -73,7 +73,7 @@ func RunWithMiddleware(ctx context.Context, settings *config.Operator, t *teleme
 	if err != nil {
 		return err
 	}
-	local := service{loop: shell.Loop, node: node, checkLink: shell.Endpoint.CheckLink}
+	local := service{loop: process.Loop, node: node, checkLink: process.Endpoint.CheckLink}
 	t.SetReadinessCheck(local.checkReadiness)
 	t.Registry.MustRegister(newStatusCollector(local.readStatus))
 	served := make(chan error, 1)
@@ -81,6 +81,6 @@ func RunWithMiddleware(ctx context.Context, settings *config.Operator, t *teleme
 		served <- control.Serve(ctx, listener, local)
 		stop()
 	}()
-	shell.Run(ctx, node)
+	process.Run(ctx, node)
 	return <-served
 }

@@ -37,8 +37,8 @@ func (e *epoch) getNumber() uint32 { return e.keyring.GetEpochKeys().Epoch }
 type epochSet []*epoch
 
 func (s epochSet) findEpoch(number uint32) *epoch {
-	if position := slices.IndexFunc(s, func(e *epoch) bool { return e.getNumber() == number }); position >= 0 {
-		return s[position]
+	if index := slices.IndexFunc(s, func(e *epoch) bool { return e.getNumber() == number }); index >= 0 {
+		return s[index]
 	}
 	return nil
 }

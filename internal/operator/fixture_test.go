@@ -36,7 +36,7 @@ type fixture struct {
 	leader       int
 	term         uint64
 	registration message.Registration
-	// outcomes holds the ledger: the outcome at position i has ledger index i+1.
+	// outcomes holds the ledger: the outcome at slice index i has ledger index i+1.
 	outcomes []*protocol.Outcome
 	// isSilent lists the replicas that keep their links and answer nothing.
 	isSilent [protocol.RefereeCount]bool
@@ -176,8 +176,8 @@ func (f *fixture) commitUnanimous(session *protocoltest.Session) issuedKey {
 
 // issueKeys issues keys on alternating curves.
 func (f *fixture) issueKeys(count int) (keys []issuedKey) {
-	for position := range count {
-		keys = append(keys, f.commitUnanimous(f.cluster.NewSession(protocoltest.Curves[position%2])))
+	for index := range count {
+		keys = append(keys, f.commitUnanimous(f.cluster.NewSession(protocoltest.Curves[index%2])))
 	}
 	return keys
 }

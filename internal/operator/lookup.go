@@ -115,13 +115,13 @@ func (n *Node) sendQuery(l *lookup) {
 }
 
 func (n *Node) handleOutcomeResponse(response *message.OutcomeResponse) {
-	position := slices.IndexFunc(n.lookups, func(l *lookup) bool { return l.queryID == response.QueryID })
-	if position < 0 {
+	index := slices.IndexFunc(n.lookups, func(l *lookup) bool { return l.queryID == response.QueryID })
+	if index < 0 {
 		return
 	}
-	l := n.lookups[position]
+	l := n.lookups[index]
 	l.timer.Stop()
-	n.lookups = slices.Delete(n.lookups, position, position+1)
+	n.lookups = slices.Delete(n.lookups, index, index+1)
 	n.resolveOutcome(l.publicKey, response.Outcome, l.callback)
 }
 

@@ -79,12 +79,12 @@ func (o *evidenceOutbox) addEvidence(submission *message.EvidenceSubmission) {
 }
 
 func (o *evidenceOutbox) handleSettled(culprit signature.PublicKey) {
-	position := slices.Index(o.culprits, culprit)
-	if position < 0 {
+	index := slices.Index(o.culprits, culprit)
+	if index < 0 {
 		return
 	}
 	o.node.logger.Info("the referee has ejected a culprit", "culprit", culprit)
-	o.culprits = slices.Delete(o.culprits, position, position+1)
+	o.culprits = slices.Delete(o.culprits, index, index+1)
 	batch := o.node.options.Database.NewBatch()
 	batch.Delete(buildEvidenceKey(culprit))
 	o.commitBatch(batch)

@@ -61,9 +61,9 @@ func (s service) GetStatus(context.Context) (*control.Status, error) {
 }
 
 func (s service) addLinkErrors(links []control.Link, parties []protocol.Party) {
-	for position, party := range parties {
-		if err := s.checkLink(party.Key); err != nil && !links[position].Connected {
-			links[position].Error = err.Error()
+	for index, party := range parties {
+		if err := s.checkLink(party.Key); err != nil && !links[index].Connected {
+			links[index].Error = err.Error()
 		}
 	}
 }

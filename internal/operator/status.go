@@ -84,7 +84,7 @@ func (n *Node) GetStatus() *control.Status {
 		Name: n.options.Name, SigningKey: n.signingKey.String(), Membership: membershipNames[registration.Membership],
 		Ready: true, MaxProtocolVersion: int(n.options.MaxVersion),
 		CurrentEpoch: registration.Epoch, StoredEpochs: []uint32{}, MissingEpochs: n.epochs.listMissingEpochs(),
-		LedgerIndex: n.shares.GetPosition().Cursor, CaughtUp: n.stream.isCaughtUp,
+		LedgerIndex: n.shares.GetProgress().Cursor, CaughtUp: n.stream.isCaughtUp,
 		ShareCount: counts.stored, RecoveringShareCount: counts.recovering, LostShareCount: counts.lost,
 		OpenSessionCount: n.member.GetSessionCount(), PendingEvidenceCount: len(n.outbox.culprits),
 	}

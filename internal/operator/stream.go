@@ -122,8 +122,8 @@ func (s *outcomeStream) sendRequest() {
 		}
 		s.replica, s.streamID, s.isVerified = replica, binary.BigEndian.Uint64(random[:])|1, false
 	}
-	position := n.shares.GetPosition()
-	s.request = &message.OutcomeRequest{StreamID: s.streamID, After: position.Cursor, PinnedSize: position.PinnedSize, AcceptsAbbreviated: !s.needsFullOutcomes}
+	progress := n.shares.GetProgress()
+	s.request = &message.OutcomeRequest{StreamID: s.streamID, After: progress.Cursor, PinnedSize: progress.PinnedSize, AcceptsAbbreviated: !s.needsFullOutcomes}
 	_, s.hadLeader = n.link.GetLeader()
 	s.requestTime = n.loop.Now()
 	n.options.Sender.Send(n.options.Genesis.Referees[replica].Key, s.request)
@@ -147,7 +147,7 @@ func (s *outcomeStream) handleBatch(replica int, batch *message.OutcomeBatch) {
 		return
 	}
 	s.timer.Stop()
-	position, err := advancePosition(n.options.Genesis, n.shares.GetPosition(), batch, !s.isVerified)
+	progress, err := advanceProgress(n.options.Genesis, n.shares.GetProgress(), batch, !s.isVerified)
 	if err != nil {
 		s.refuseBatch(err)
 		return
@@ -163,7 +163,7 @@ func (s *outcomeStream) handleBatch(replica int, batch *message.OutcomeBatch) {
 		s.refuseBatch(err)
 		return
 	case len(outcomes) == 0:
-		s.commitBatch(batch, position, nil)
+		s.commitBatch(batch, progress, nil)
 		return
 	}
 	receivers := make([]*protocol.Receiver, len(outcomes))
@@ -179,7 +179,7 @@ func (s *outcomeStream) handleBatch(replica int, batch *message.OutcomeBatch) {
 	}, func() {
 		if s.request == request {
 			s.isProcessing = false
-			s.commitBatch(batch, position, derivations)
+			s.commitBatch(batch, progress, derivations)
 		}
 	})
 }
@@ -218,7 +218,7 @@ func (s *outcomeStream) refuseBatch(cause error) {
 	s.timer = n.loop.Schedule(refusalDelay, s.switchReplica)
 }
 
-func (s *outcomeStream) commitBatch(batch *message.OutcomeBatch, position sharestore.Position, derivations []*derivation) {
+func (s *outcomeStream) commitBatch(batch *message.OutcomeBatch, progress sharestore.Progress, derivations []*derivation) {
 	n := s.node
 	// Evidence is written before the cursor passes its outcome, so that a crash cannot lose only the evidence.
 	var confirmed []protocol.SessionID
@@ -232,8 +232,8 @@ func (s *outcomeStream) commitBatch(batch *message.OutcomeBatch, position shares
 			confirmed = append(confirmed, d.entry.SessionID)
 		}
 	}
-	if position != n.shares.GetPosition() && !n.updateShares(func(t *sharestore.Transaction) error {
-		t.Position = position
+	if progress != n.shares.GetProgress() && !n.updateShares(func(t *sharestore.Transaction) error {
+		t.Progress = progress
 		for _, d := range derivations {
 			if err := n.storeDerivation(t, d); err != nil {
 				return err
@@ -265,7 +265,7 @@ func (s *outcomeStream) rewindForRestoredEpochs() {
 	for _, usage := range s.node.shares.ListEpochUsage() {
 		if usage.MissingSince > 0 && s.node.epochs.set.hasEpoch(usage.Epoch, usage.MissingKey) {
 			s.rewindStream(func(t *sharestore.Transaction) {
-				t.Position.Cursor = min(t.Position.Cursor, usage.MissingSince-1)
+				t.Progress.Cursor = min(t.Progress.Cursor, usage.MissingSince-1)
 				restored := t.GetEpochUsage(usage.Epoch)
 				restored.MissingKey, restored.MissingSince = [32]byte{}, 0
 			})
@@ -273,7 +273,7 @@ func (s *outcomeStream) rewindForRestoredEpochs() {
 	}
 }
 
-// rewindStream commits a change of the position and continues from there.
+// rewindStream commits a change of the progress and continues from there.
 func (s *outcomeStream) rewindStream(change func(*sharestore.Transaction)) {
 	if s.node.updateShares(func(t *sharestore.Transaction) error { change(t); return nil }) {
 		s.streamID, s.isCaughtUp = 0, false
@@ -286,9 +286,9 @@ func (s *outcomeStream) rewindStream(change func(*sharestore.Transaction)) {
 func (n *Node) ReplayOutcomes(resetCheckpoint bool) {
 	clear(n.stream.refusals[:])
 	n.stream.rewindStream(func(t *sharestore.Transaction) {
-		t.Position.Cursor = 0
+		t.Progress.Cursor = 0
 		if resetCheckpoint {
-			t.Position = sharestore.Position{}
+			t.Progress = sharestore.Progress{}
 		}
 	})
 }

@@ -81,7 +81,7 @@ func (a *Admission) Verify(genesis *Genesis) error {
 	return nil
 }
 
-// keyPurpose is the position of a key in EpochKeys.Keys.
+// keyPurpose is the index of a key in EpochKeys.Keys.
 type keyPurpose uint8
 
 // purposeExchange is the Diffie-Hellman key. The encryption key for a curve has the curve's ID as its purpose.

@@ -29,10 +29,10 @@ func (v *CredentialVerifier) VerifyCommittee(session *Session, credentials []Cre
 		return fmt.Errorf("%d credentials for %d members", len(credentials), len(session.Members))
 	}
 	var encoded []byte
-	for position := range credentials {
-		credential, member := &credentials[position], &session.Members[position]
+	for index := range credentials {
+		credential, member := &credentials[index], &session.Members[index]
 		if credential.Admission.SigningKey != member.SigningKey || !credential.EpochKeys.isNamedBy(member, session.Curve) {
-			return fmt.Errorf("the credential of operator %q does not match the keys of member %d", credential.Admission.Name, position+1)
+			return fmt.Errorf("the credential of operator %q does not match the keys of member %d", credential.Admission.Name, index+1)
 		}
 		encoded = wire.Append(encoded[:0], credential)
 		digest := ComputeDigest("credential", encoded)
@@ -40,7 +40,7 @@ func (v *CredentialVerifier) VerifyCommittee(session *Session, credentials []Cre
 			continue
 		}
 		if err := credential.Verify(v.genesis); err != nil {
-			return fmt.Errorf("member %d: %w", position+1, err)
+			return fmt.Errorf("member %d: %w", index+1, err)
 		}
 		v.verified.Add(digest, struct{}{})
 	}

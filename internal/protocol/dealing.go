@@ -89,7 +89,7 @@ type ParsedDealing struct {
 	*Dealing
 	Commitments vss.Commitments
 	Possession  []byte
-	// Ciphertexts holds each member's encrypted share, at position index-1.
+	// Ciphertexts holds each member's encrypted share, by member index - 1.
 	Ciphertexts []group.Scalar
 }
 
@@ -109,9 +109,9 @@ func (s *Session) ParseDealing(dealing *Dealing) (*ParsedDealing, error) {
 	}
 	parsed := &ParsedDealing{Dealing: dealing, Commitments: commitments, Possession: dealing.Body[commitmentsEnd:possessionEnd],
 		Ciphertexts: make([]group.Scalar, len(s.Members))}
-	for position := range parsed.Ciphertexts {
-		if parsed.Ciphertexts[position], err = s.Group.DecodeScalar(getElement(dealing.Body[possessionEnd:], position, group.ScalarSize)); err != nil {
-			return nil, fmt.Errorf("encrypted share %d: %w", position+1, err)
+	for index := range parsed.Ciphertexts {
+		if parsed.Ciphertexts[index], err = s.Group.DecodeScalar(getElement(dealing.Body[possessionEnd:], index, group.ScalarSize)); err != nil {
+			return nil, fmt.Errorf("encrypted share %d: %w", index+1, err)
 		}
 	}
 	return parsed, nil
@@ -146,9 +146,9 @@ func (s *Session) checkResharedConstants(dealers []int, constants []group.Point)
 	if !s.IsReshare() {
 		return nil
 	}
-	for position, publicShare := range s.previousCommitments.EvaluateEach(s.Group, dealers) {
-		if !constants[position].Equal(publicShare) {
-			return fmt.Errorf("the constant term of dealer %d is not its public share of generation %d", dealers[position], s.Generation-1)
+	for index, publicShare := range s.previousCommitments.EvaluateEach(s.Group, dealers) {
+		if !constants[index].Equal(publicShare) {
+			return fmt.Errorf("the constant term of dealer %d is not its public share of generation %d", dealers[index], s.Generation-1)
 		}
 	}
 	return nil
@@ -192,8 +192,8 @@ func (d *Dealer) CreateDealing() *Dealing {
 	encoded, hints := group.AppendHintedPoints(make([]byte, 0, (len(d.polynomial)+1)*pointSize+(len(d.pads)+1)*group.ScalarSize), d.polynomial.Commit(s.Group))
 	constant := encoded[:pointSize:pointSize]
 	body := append(encoded[pointSize:], vss.ProvePossession(s.Group, s.ComputePossessionLabel(d.Index), d.polynomial[0], constant)...)
-	for position, share := range d.polynomial.ListShares(s.Group, len(d.pads)) {
-		body = share.Add(share, d.pads[position]).Append(body)
+	for index, share := range d.polynomial.ListShares(s.Group, len(d.pads)) {
+		body = share.Add(share, d.pads[index]).Append(body)
 	}
 	header := Header{Dealer: d.Index, Constant: constant, BodyDigest: ComputeBodyDigest(body)}
 	header.Signature = d.keyring.signingKey.Sign(s.ComputeHeaderDigest(&header))

@@ -23,7 +23,7 @@ func (a *Acknowledgement) Transcode(c *wire.Codec) {
 	c.Fixed(a.Signature[:])
 }
 
-// HeaderDigests maps each dealer, at position index-1, to the digest of its header.
+// HeaderDigests maps each dealer, by member index - 1, to the digest of its header.
 type HeaderDigests [MaxCommitteeSize]Digest
 
 // ComputeAcknowledgementDigest returns what member signs to accept the headers of the given dealers.
@@ -60,8 +60,8 @@ func (r *DisputeRecord) Transcode(c *wire.Codec) {
 
 // GetRecipients returns the members that may need the Recovery.
 func (r *DisputeRecord) GetRecipients() (recipients IndexSet) {
-	for position := range r.Receipts {
-		recipients |= r.Receipts[position].Recipients
+	for index := range r.Receipts {
+		recipients |= r.Receipts[index].Recipients
 	}
 	return recipients
 }
@@ -81,12 +81,12 @@ func (s *Session) verifyDisputedCertificate(certificate *Certificate, dispute *D
 		return fmt.Errorf("members %v are ejected, expected at most %d and no qualified dealer", dispute.Ejected.ListIndices(), s.GetFaultLimit())
 	}
 	var headerDigests HeaderDigests
-	for position := range certificate.Headers {
-		header := &certificate.Headers[position]
+	for index := range certificate.Headers {
+		header := &certificate.Headers[index]
 		headerDigests[header.Dealer-1] = s.ComputeHeaderDigest(header)
 	}
-	for position := range dispute.ExcludedHeaders {
-		header := &dispute.ExcludedHeaders[position]
+	for index := range dispute.ExcludedHeaders {
+		header := &dispute.ExcludedHeaders[index]
 		headerDigests[header.Dealer-1] = s.ComputeHeaderDigest(header)
 		batch.Add(s.GetDealer(header.Dealer).SigningKey, headerDigests[header.Dealer-1], header.Signature)
 	}
@@ -104,8 +104,8 @@ func (s *Session) verifyDisputedCertificate(certificate *Certificate, dispute *D
 		}
 	}
 	previous = 0
-	for position := range dispute.Receipts {
-		receipt := &dispute.Receipts[position]
+	for index := range dispute.Receipts {
+		receipt := &dispute.Receipts[index]
 		if receipt.Dealer <= previous || !qualified.Contains(receipt.Dealer) || s.validateReceipt(receipt) != nil {
 			return fmt.Errorf("the receipt of dealer %d is out of order, malformed or not from a qualified dealer", receipt.Dealer)
 		}

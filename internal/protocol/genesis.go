@@ -30,7 +30,7 @@ func (p *Party) Transcode(c *wire.Codec) {
 	c.Fixed(p.Key[:])
 }
 
-// FindParty returns the position of the party with key, or -1.
+// FindParty returns the index of the party with key, or -1.
 func FindParty(parties []Party, key signature.PublicKey) int {
 	return slices.IndexFunc(parties, func(party Party) bool { return party.Key == key })
 }
@@ -144,9 +144,9 @@ func ValidateName(field, name string) error {
 	if name == "" || len(name) > MaxNameSize {
 		return fmt.Errorf("%s has %d bytes, expected 1 to %d", field, len(name), MaxNameSize)
 	}
-	for position, character := range name {
+	for index, character := range name {
 		isAlphanumeric := 'a' <= character && character <= 'z' || 'A' <= character && character <= 'Z' || '0' <= character && character <= '9'
-		if !isAlphanumeric && (position == 0 || character != '-' && character != '_' && character != '.') {
+		if !isAlphanumeric && (index == 0 || character != '-' && character != '_' && character != '.') {
 			return fmt.Errorf("%s %q must start with an ASCII letter or digit and contain only letters, digits, '-', '_' and '.'", field, name)
 		}
 	}
@@ -155,7 +155,7 @@ func ValidateName(field, name string) error {
 
 // Approval is the signature of one of the parties in a list of the genesis.
 type Approval struct {
-	// Signer is the position in that list, from 0.
+	// Signer is the index in that list, from 0.
 	Signer    uint8               `json:"signer"`
 	Signature signature.Signature `json:"signature"`
 }
@@ -171,8 +171,8 @@ func VerifyApprovals(signers []Party, quorum int, digest Digest, approvals []App
 	if len(approvals) < quorum {
 		return fmt.Errorf("%d signatures, expected at least %d", len(approvals), quorum)
 	}
-	for position, approval := range approvals {
-		if int(approval.Signer) >= len(signers) || position > 0 && approval.Signer <= approvals[position-1].Signer {
+	for index, approval := range approvals {
+		if int(approval.Signer) >= len(signers) || index > 0 && approval.Signer <= approvals[index-1].Signer {
 			return fmt.Errorf("signer %d is unknown, repeated or not in ascending order", approval.Signer)
 		}
 		if signer := signers[approval.Signer]; !signature.Verify(signer.Key, digest, approval.Signature) {

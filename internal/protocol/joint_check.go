@@ -41,10 +41,10 @@ func DrawCheckWeights(random io.Reader, dealerCount int) ([]byte, error) {
 
 func decodeCheckIntegers(encoded []byte) []uint64 {
 	integers := make([]uint64, len(encoded)/checkWeightSize)
-	for position := range integers {
+	for index := range integers {
 		var padded [8]byte
-		copy(padded[:], getElement(encoded, position, checkWeightSize))
-		integers[position] = binary.LittleEndian.Uint64(padded[:])
+		copy(padded[:], getElement(encoded, index, checkWeightSize))
+		integers[index] = binary.LittleEndian.Uint64(padded[:])
 	}
 	return integers
 }
@@ -52,13 +52,13 @@ func decodeCheckIntegers(encoded []byte) []uint64 {
 func (s *Session) decodeCheckWeights(encoded []byte) dealerWeights {
 	integers := decodeCheckIntegers(encoded)
 	weights := make(dealerWeights, len(integers))
-	for position, integer := range integers {
-		weights[position] = s.Group.NewScalar().SetUint64(integer)
+	for index, integer := range integers {
+		weights[index] = s.Group.NewScalar().SetUint64(integer)
 	}
 	return weights
 }
 
-// NewCombinationChecks returns each member's check of at least one dealing, at position index-1.
+// NewCombinationChecks returns each member's check of at least one dealing, by member index - 1.
 func (s *Session) NewCombinationChecks(dealings []*ParsedDealing, encodedWeights []byte) []CombinationCheck {
 	weights := s.decodeCheckWeights(encodedWeights)
 	ciphertexts := make([]group.Scalar, len(s.Members))
@@ -67,13 +67,13 @@ func (s *Session) NewCombinationChecks(dealings []*ParsedDealing, encodedWeights
 	}
 	padCommitments := group.MultiplyBaseEach(s.Group, ciphertexts)
 	combined := vss.Commitments(group.CombineRows(s.Group, decodeCheckIntegers(encodedWeights), listCommitments(dealings)))
-	for position, publicShare := range combined.ListPublicShares(s.Group, len(s.Members)) {
-		padCommitments[position].Subtract(padCommitments[position], publicShare)
+	for index, publicShare := range combined.ListPublicShares(s.Group, len(s.Members)) {
+		padCommitments[index].Subtract(padCommitments[index], publicShare)
 	}
 	encoded := group.AppendPoints(nil, padCommitments)
 	checks := make([]CombinationCheck, len(s.Members))
-	for position := range checks {
-		checks[position] = CombinationCheck{Weights: encodedWeights, PadCommitment: getElement(encoded, position, s.Group.GetPointSize())}
+	for index := range checks {
+		checks[index] = CombinationCheck{Weights: encodedWeights, PadCommitment: getElement(encoded, index, s.Group.GetPointSize())}
 	}
 	return checks
 }

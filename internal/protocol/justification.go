@@ -140,8 +140,8 @@ func (s *Session) computePadCommitments(dealing *ParsedDealing, members IndexSet
 		ciphertexts = append(ciphertexts, dealing.Ciphertexts[member-1])
 	}
 	commitments := group.MultiplyBaseEach(s.Group, ciphertexts)
-	for position, publicShare := range dealing.Commitments.EvaluateEach(s.Group, members.ListIndices()) {
-		commitments[position].Subtract(commitments[position], publicShare)
+	for index, publicShare := range dealing.Commitments.EvaluateEach(s.Group, members.ListIndices()) {
+		commitments[index].Subtract(commitments[index], publicShare)
 	}
 	return commitments
 }

@@ -43,9 +43,9 @@ func (s *Session) VerifyJustifications(checks []*JustificationCheck) {
 		}
 	}
 	ciphertexts, errs := pve.VerifyClaims(claims)
-	for position, check := range decoded {
-		if check.Ciphertext = ciphertexts[position]; errs[position] != nil {
-			check.Err = fmt.Errorf("%w: %w", ErrInvalidJustification, errs[position])
+	for index, check := range decoded {
+		if check.Ciphertext = ciphertexts[index]; errs[index] != nil {
+			check.Err = fmt.Errorf("%w: %w", ErrInvalidJustification, errs[index])
 		}
 	}
 }
@@ -90,8 +90,8 @@ func (s *Session) decodeJustification(check *JustificationCheck, keysByRecipient
 		keysByRecipients[recipients] = keys
 	}
 	expected := s.NewReceipt(check.Dealing, recipients)
-	for position, recipient := range recipients.ListIndices() {
-		if !bytes.Equal(getElement(receipt.PadTags, position, PadTagSize), getElement(expected.PadTags, position, PadTagSize)) {
+	for index, recipient := range recipients.ListIndices() {
+		if !bytes.Equal(getElement(receipt.PadTags, index, PadTagSize), getElement(expected.PadTags, index, PadTagSize)) {
 			return nil, fmt.Errorf("%w: the pad tag of member %d does not match the dealing", ErrInvalidJustification, recipient)
 		}
 	}

@@ -82,19 +82,19 @@ func (k *Keyring) newParticipant(session *Session, committee []Member) (particip
 	return participant{Session: session, Index: index, keyring: k}, nil
 }
 
-// derivePads returns the pads that the participant shares with each operator of peers, at position index-1.
+// derivePads returns the pads that the participant shares with each operator of peers, by member index - 1.
 func (p *participant) derivePads(peers []Member, isDealer bool) ([]group.Scalar, error) {
 	pads := make([]group.Scalar, len(peers))
-	for position := range peers {
-		pairKey, err := p.keyring.pairKeys.getPairKey(p.keyring.scalars[purposeExchange], &peers[position])
+	for index := range peers {
+		pairKey, err := p.keyring.pairKeys.getPairKey(p.keyring.scalars[purposeExchange], &peers[index])
 		if err != nil {
 			return nil, err
 		}
-		dealer, member := Index(position+1), p.Index
+		dealer, member := Index(index+1), p.Index
 		if isDealer {
 			dealer, member = member, dealer
 		}
-		pads[position] = p.Session.derivePad(&pairKey, dealer, member)
+		pads[index] = p.Session.derivePad(&pairKey, dealer, member)
 	}
 	return pads, nil
 }

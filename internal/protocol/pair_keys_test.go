@@ -13,8 +13,8 @@ func TestPairKeyCacheIsCorrectAndBounded(t *testing.T) {
 	g, cache := group.Ed25519Group, new(pairKeyCache)
 	secrets := group.NewTranscript(g, "test").ComputeWeights(12)
 	points, peers := group.MultiplyBaseEach(g, secrets), make([]Member, len(secrets))
-	for position, point := range points {
-		peers[position] = Member{Operator: OperatorID(position), ExchangeKey: point.Append(nil)}
+	for index, point := range points {
+		peers[index] = Member{Operator: OperatorID(index), ExchangeKey: point.Append(nil)}
 	}
 	requirePairKeys := func(peers []Member, expectedCacheSize int) {
 		for _, peer := range peers {

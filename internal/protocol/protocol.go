@@ -44,7 +44,7 @@ type ClusterID [16]byte
 // SessionID identifies one attempt to create or reshare one key.
 type SessionID [16]byte
 
-// OperatorID is an operator's position in the order of admission.
+// OperatorID is an operator's index in the order of admission.
 type OperatorID uint32
 
 // ComputeDigest hashes a domain separation tag and fields, each prefixed with its length.
@@ -112,7 +112,7 @@ func (id *SessionID) UnmarshalText(text []byte) error {
 	return wire.DecodeHex(id[:], text, "session ID")
 }
 
-// Index is a position in a committee, from 1 to its size. It is also the share's evaluation point.
+// Index identifies a member of a committee, from 1 to its size. It is also the share's evaluation point.
 type Index uint8
 
 // IndexSet is a set of indices. Bit i-1 stands for index i.
@@ -133,7 +133,7 @@ func (s *IndexSet) Remove(index Index) { *s &^= 1 << (index - 1) }
 // Count returns the number of indices.
 func (s IndexSet) Count() int { return bits.OnesCount64(uint64(s)) }
 
-// CountBelow returns the number of indices below index, which is its position in a list ordered like the set.
+// CountBelow returns the number of indices below index, which is its offset in a list ordered like the set.
 func (s IndexSet) CountBelow(index Index) int { return (s & NewIndexRange(int(index)-1)).Count() }
 
 // All iterates in ascending order.
@@ -155,6 +155,6 @@ func (s IndexSet) ListIndices() []int {
 }
 
 // getElement returns one element of a concatenation of elements of the given size.
-func getElement(concatenation []byte, position, size int) []byte {
-	return concatenation[position*size : (position+1)*size]
+func getElement(concatenation []byte, index, size int) []byte {
+	return concatenation[index*size : (index+1)*size]
 }

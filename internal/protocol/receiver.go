@@ -21,7 +21,7 @@ var (
 // Receiver is an operator in its role as a member that receives a share. It is safe for concurrent use.
 type Receiver struct {
 	participant
-	pads []group.Scalar // By dealer, at position index-1.
+	pads []group.Scalar // By dealer index - 1.
 	// lastEvaluation caches most of the work of an endorsement for the check of the record.
 	lastEvaluation atomic.Pointer[evaluation]
 }
@@ -190,8 +190,8 @@ func (r *Receiver) listInvalidReceipts(record *KeyRecord) (found []*Evidence) {
 		return nil
 	}
 	padCommitments := group.AppendPublicPoints(nil, group.MultiplyBaseEach(s.Group, pads))
-	for position, receipt := range receipts {
-		if s.hasPadTag(&receipt, r.Index, getElement(padCommitments, position, s.Group.GetPointSize())) {
+	for index, receipt := range receipts {
+		if s.hasPadTag(&receipt, r.Index, getElement(padCommitments, index, s.Group.GetPointSize())) {
 			continue
 		}
 		if header := &record.Headers[qualified.CountBelow(receipt.Dealer)]; s.authenticateReceipt(header, &receipt) == nil {

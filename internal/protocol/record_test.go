@@ -71,12 +71,12 @@ func TestProductionSizeRecords(t *testing.T) {
 func TestEveryByteOfAUnanimousRecordIsVerified(t *testing.T) {
 	runOnCurves(t, func(t *testing.T, cluster *protocoltest.Cluster, s *protocoltest.Session) {
 		encoded := wire.Encode(s.IssueUnanimous())
-		for position := range encoded {
+		for index := range encoded {
 			changed := slices.Clone(encoded)
-			changed[position] ^= 1 << (position % 8)
+			changed[index] ^= 1 << (index % 8)
 			var record protocol.KeyRecord
 			if wire.Decode(changed, &record) == nil && s.VerifyKeyRecord(&record, cluster.Genesis.VRFKey) == nil {
-				t.Fatalf("accepted a record with byte %d changed", position)
+				t.Fatalf("accepted a record with byte %d changed", index)
 			}
 		}
 	})
@@ -132,8 +132,8 @@ func requireRecovery(t *testing.T, cluster *protocoltest.Cluster, s *protocoltes
 	if len(found) != 2 || len(s.Receivers[5].AuditReceipts(record, s.Signed.ExchangeProofs)) != 0 {
 		t.Fatalf("the victim found %d offenses, expected 2, and none for member 6", len(found))
 	}
-	for position, evidence := range found {
-		requireVerdict(t, evidence, protocol.OffenseInvalidShare, s.GetDealer(protocol.Index(position+1)))
+	for index, evidence := range found {
+		requireVerdict(t, evidence, protocol.OffenseInvalidShare, s.GetDealer(protocol.Index(index+1)))
 	}
 }
 

@@ -64,8 +64,8 @@ func (s *Session) NewRecovery(justified []JustifiedDealing) *Recovery {
 			recovery.addRecipient(recipient, justified)
 		}
 	}
-	for position := range recovery.Groups {
-		s.sumJustifications(&recovery.Groups[position], justified)
+	for index := range recovery.Groups {
+		s.sumJustifications(&recovery.Groups[index], justified)
 	}
 	return recovery
 }
@@ -80,12 +80,12 @@ func (r *Recovery) addRecipient(recipient Index, justified []JustifiedDealing) {
 	if dealers == 0 {
 		return
 	}
-	position := slices.IndexFunc(r.Groups, func(g RecoveryGroup) bool { return g.Dealers == dealers })
-	if position < 0 {
-		position = len(r.Groups)
+	index := slices.IndexFunc(r.Groups, func(g RecoveryGroup) bool { return g.Dealers == dealers })
+	if index < 0 {
+		index = len(r.Groups)
 		r.Groups = append(r.Groups, RecoveryGroup{Dealers: dealers})
 	}
-	r.Groups[position].Recipients.Add(recipient)
+	r.Groups[index].Recipients.Add(recipient)
 }
 
 func (s *Session) sumJustifications(target *RecoveryGroup, justified []JustifiedDealing) {
@@ -124,8 +124,8 @@ func (r *Receiver) RecoverShare(ctx context.Context, record *KeyRecord, recovery
 	}
 	qualified := record.GetQualified()
 	weights := s.computeWeights(qualified)
-	for position := range recovery.Groups {
-		source := &recovery.Groups[position]
+	for index := range recovery.Groups {
+		source := &recovery.Groups[index]
 		if !source.Recipients.Contains(r.Index) || source.Dealers&invalidDealers == 0 {
 			continue
 		}
@@ -147,7 +147,7 @@ func (r *Receiver) RecoverShare(ctx context.Context, record *KeyRecord, recovery
 // computeCorrection returns the verifiably encrypted sum of shares minus the ordinary one.
 func (r *Receiver) computeCorrection(ctx context.Context, source *RecoveryGroup) (group.Scalar, error) {
 	s := r.Session
-	recipientCount, position := source.Recipients.Count(), source.Recipients.CountBelow(r.Index)
+	recipientCount, index := source.Recipients.Count(), source.Recipients.CountBelow(r.Index)
 	if len(source.Ciphertexts) != recipientCount*group.ScalarSize || source.Dealers&^s.GetAllIndices() != 0 {
 		return nil, errors.New("a recovery group has the wrong size or an unknown dealer")
 	}
@@ -155,11 +155,11 @@ func (r *Receiver) computeCorrection(ctx context.Context, source *RecoveryGroup)
 	if err != nil {
 		return nil, err
 	}
-	ciphertext, err := s.Group.DecodeScalar(getElement(source.Ciphertexts, position, group.ScalarSize))
+	ciphertext, err := s.Group.DecodeScalar(getElement(source.Ciphertexts, index, group.ScalarSize))
 	if err != nil {
 		return nil, err
 	}
-	chunks := points[(position+1)*pve.ChunkCount:][:pve.ChunkCount]
+	chunks := points[(index+1)*pve.ChunkCount:][:pve.ChunkCount]
 	correction, err := pve.Decrypt(ctx, s.Group, r.keyring.scalars[s.Curve], points[:pve.ChunkCount], chunks, source.Dealers.Count(), s.GetFaultLimit())
 	if err != nil {
 		return nil, err

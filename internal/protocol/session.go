@@ -98,9 +98,9 @@ func (d *Descriptor) GetDealers() []Member {
 
 // FindIndex returns the index of the member with signingKey, or 0 if there is none.
 func FindIndex(members []Member, signingKey signature.PublicKey) Index {
-	for position := range members {
-		if members[position].SigningKey == signingKey {
-			return Index(position + 1)
+	for index := range members {
+		if members[index].SigningKey == signingKey {
+			return Index(index + 1)
 		}
 	}
 	return 0
@@ -144,8 +144,8 @@ func (s *Session) parseDescriptor() (err error) {
 }
 
 func hasDuplicateMember(members []Member) bool {
-	for position := range members {
-		if FindIndex(members[:position], members[position].SigningKey) != 0 {
+	for index := range members {
+		if FindIndex(members[:index], members[index].SigningKey) != 0 {
 			return true
 		}
 	}

@@ -34,8 +34,8 @@ func (t *Transcript) Transcode(c *wire.Codec) {
 func (t *Transcript) GetQualified() IndexSet { return collectDealers(t.Headers) }
 
 func collectDealers(headers []Header) (dealers IndexSet) {
-	for position := range headers {
-		dealers.Add(headers[position].Dealer)
+	for index := range headers {
+		dealers.Add(headers[index].Dealer)
 	}
 	return dealers
 }
@@ -43,8 +43,8 @@ func collectDealers(headers []Header) (dealers IndexSet) {
 // validateHeaderOrder checks that headers have valid, strictly ascending indices.
 func (s *Session) validateHeaderOrder(headers []Header) error {
 	var previous Index
-	for position := range headers {
-		dealer := headers[position].Dealer
+	for index := range headers {
+		dealer := headers[index].Dealer
 		if dealer <= previous || int(dealer) > len(s.Members) {
 			return fmt.Errorf("dealer index %d is out of range or not in ascending order", dealer)
 		}
@@ -89,9 +89,9 @@ func (w dealerWeights) combinePoints(g group.Group, points []group.Point) group.
 
 func (w dealerWeights) combineScalars(g group.Group, scalars []group.Scalar) group.Scalar {
 	sum, product := g.NewScalar(), g.NewScalar()
-	for position, scalar := range scalars {
+	for index, scalar := range scalars {
 		if w != nil {
-			scalar = product.Multiply(scalar, w[position])
+			scalar = product.Multiply(scalar, w[index])
 		}
 		sum.Add(sum, scalar)
 	}
@@ -100,8 +100,8 @@ func (w dealerWeights) combineScalars(g group.Group, scalars []group.Scalar) gro
 
 func listCommitments(dealings []*ParsedDealing) [][]group.Point {
 	rows := make([][]group.Point, len(dealings))
-	for position, dealing := range dealings {
-		rows[position] = dealing.Commitments
+	for index, dealing := range dealings {
+		rows[index] = dealing.Commitments
 	}
 	return rows
 }
@@ -114,8 +114,8 @@ func (w dealerWeights) combineCommitments(s *Session, dealings []*ParsedDealing)
 	combined := make(vss.Commitments, s.Threshold)
 	points := make([]group.Point, len(dealings))
 	for degree := range combined {
-		for position, dealing := range dealings {
-			points[position] = dealing.Commitments[degree]
+		for index, dealing := range dealings {
+			points[index] = dealing.Commitments[degree]
 		}
 		combined[degree] = w.combinePoints(s.Group, points)
 	}
@@ -125,8 +125,8 @@ func (w dealerWeights) combineCommitments(s *Session, dealings []*ParsedDealing)
 // combineCiphertexts returns the weighted sum of the dealings' encrypted shares for member.
 func (w dealerWeights) combineCiphertexts(s *Session, dealings []*ParsedDealing, member Index) group.Scalar {
 	scalars := make([]group.Scalar, len(dealings))
-	for position, dealing := range dealings {
-		scalars[position] = dealing.Ciphertexts[member-1]
+	for index, dealing := range dealings {
+		scalars[index] = dealing.Ciphertexts[member-1]
 	}
 	return w.combineScalars(s.Group, scalars)
 }
@@ -134,8 +134,8 @@ func (w dealerWeights) combineCiphertexts(s *Session, dealings []*ParsedDealing,
 // CombineDealings sums one or more dealings, which must have valid indices in ascending order.
 func (s *Session) CombineDealings(dealings []*ParsedDealing) Transcript {
 	transcript := Transcript{Headers: make([]Header, len(dealings))}
-	for position, dealing := range dealings {
-		transcript.Headers[position] = dealing.Header
+	for index, dealing := range dealings {
+		transcript.Headers[index] = dealing.Header
 	}
 	weights := s.computeWeights(transcript.GetQualified())
 	transcript.Commitments, transcript.Hints = group.AppendHintedPoints(nil, weights.combineCommitments(s, dealings))
@@ -159,8 +159,8 @@ func (s *Session) AggregatePossession(dealings []*ParsedDealing) ([]byte, error)
 // concatenateHeaderDigests returns the digests of headers as one digest field.
 func (s *Session) concatenateHeaderDigests(headers []Header) []byte {
 	digests := make([]byte, 0, len(headers)*len(Digest{}))
-	for position := range headers {
-		digest := s.ComputeHeaderDigest(&headers[position])
+	for index := range headers {
+		digest := s.ComputeHeaderDigest(&headers[index])
 		digests = append(digests, digest[:]...)
 	}
 	return digests
@@ -219,8 +219,8 @@ func (s *Session) verifyDealers(certificate *Certificate, batch *signature.Batch
 		return err
 	}
 	var labels, encodedConstants [][]byte
-	for position := range certificate.Headers {
-		header := &certificate.Headers[position]
+	for index := range certificate.Headers {
+		header := &certificate.Headers[index]
 		batch.Add(s.GetDealer(header.Dealer).SigningKey, s.ComputeHeaderDigest(header), header.Signature)
 		labels = append(labels, s.ComputePossessionLabel(header.Dealer))
 		encodedConstants = append(encodedConstants, header.Constant)

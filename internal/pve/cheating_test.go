@@ -48,8 +48,8 @@ func (c *cheater) carryInto(chunk int, carry int64) {
 func (c *cheater) proveWithMask(mask uint64) []byte {
 	p := c.prover
 	p.appendCiphertext(func(points []group.Point) {
-		for position, point := range points {
-			point.Add(point, p.group.NewPoint().MultiplyBase(c.plaintexts[position/ChunkCount][position%ChunkCount]))
+		for index, point := range points {
+			point.Add(point, p.group.NewPoint().MultiplyBase(c.plaintexts[index/ChunkCount][index%ChunkCount]))
 		}
 	})
 	var masks [repetitionCount]uint64

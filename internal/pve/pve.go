@@ -65,9 +65,9 @@ type Statement struct {
 
 // Ciphertext is a chunked multi-recipient ElGamal ciphertext.
 type Ciphertext struct {
-	// Randomizers holds one point per chunk position.
+	// Randomizers holds one point per chunk index.
 	Randomizers []group.Point
-	// Chunks is indexed by recipient, then by chunk position.
+	// Chunks is indexed by recipient, then by chunk index.
 	Chunks [][]group.Point
 }
 

@@ -70,11 +70,11 @@ func DecodeClaim(s *Statement, encoded, hints []byte) (*Claim, error) {
 func VerifyClaims(claims []*Claim) ([]*Ciphertext, []error) {
 	ciphertexts, errs := make([]*Ciphertext, len(claims)), make([]error, len(claims))
 	areAllValid := len(claims) > 1 && combineEquations(claims).isIdentity()
-	for position, claim := range claims {
+	for index, claim := range claims {
 		if areAllValid || claim.equation.isIdentity() {
-			ciphertexts[position] = new(claim.ciphertext)
+			ciphertexts[index] = new(claim.ciphertext)
 		} else {
-			errs[position] = fmt.Errorf("%w: the ciphertext is not proven to hold the committed shares", ErrInvalidProof)
+			errs[index] = fmt.Errorf("%w: the ciphertext is not proven to hold the committed shares", ErrInvalidProof)
 		}
 	}
 	return ciphertexts, errs
@@ -90,15 +90,15 @@ func combineEquations(claims []*Claim) *pointSum {
 	}
 	combined, product := &pointSum{group: g, base: g.NewScalar()}, g.NewScalar()
 	coefficients := make(map[group.Point]group.Scalar, len(claims[0].equation.points))
-	for position, weight := range transcript.ComputeWeights(len(claims)) {
-		equation := &claims[position].equation
+	for index, weight := range transcript.ComputeWeights(len(claims)) {
+		equation := &claims[index].equation
 		combined.base.Add(combined.base, product.Multiply(weight, equation.base))
 		for term, point := range equation.points {
 			if coefficient, found := coefficients[point]; found {
 				coefficient.Add(coefficient, product.Multiply(weight, equation.scalars[term]))
 				continue
 			}
-			if combined.addTerm(weight, equation.scalars[term], point); position == 0 {
+			if combined.addTerm(weight, equation.scalars[term], point); index == 0 {
 				coefficients[point] = combined.scalars[len(combined.scalars)-1]
 			}
 		}

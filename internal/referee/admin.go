@@ -72,14 +72,14 @@ func (l *leader) checkVersionSupport(version protocol.Version) error {
 	if l.settings.MaxVersion < version {
 		outdated = append(outdated, l.genesis.Referees[l.id-1].Name)
 	}
-	for position, report := range l.replicaReports {
+	for index, report := range l.replicaReports {
 		if report != nil && report.LatestVersion < version {
-			outdated = append(outdated, l.genesis.Referees[position].Name)
+			outdated = append(outdated, l.genesis.Referees[index].Name)
 		}
 	}
-	for position, latest := range l.pool.coordinatorVersions {
+	for index, latest := range l.pool.coordinatorVersions {
 		if latest != 0 && latest < version {
-			outdated = append(outdated, l.genesis.Coordinators[position].Name)
+			outdated = append(outdated, l.genesis.Coordinators[index].Name)
 		}
 	}
 	for _, operator := range l.pool.registry.Operators {

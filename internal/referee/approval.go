@@ -15,15 +15,15 @@ import (
 
 const approvalRetryInterval = 500 * time.Millisecond
 
-func findApproval(approvals []protocol.Approval, signer uint8) (position int, found bool) {
+func findApproval(approvals []protocol.Approval, signer uint8) (index int, found bool) {
 	return slices.BinarySearchFunc(approvals, signer, func(approval protocol.Approval, signer uint8) int { return cmp.Compare(approval.Signer, signer) })
 }
 
 // requestApprovals asks the replicas that have not signed a reshare's descriptor, until enough have.
 func (l *leader) requestApprovals(s *openSession) {
 	request := &message.ApprovalRequest{SessionID: s.ID}
-	for position, party := range l.genesis.Referees {
-		if _, found := findApproval(s.signed.Approvals, uint8(position)); !found {
+	for index, party := range l.genesis.Referees {
+		if _, found := findApproval(s.signed.Approvals, uint8(index)); !found {
 			l.sendMessage(party.Key, request)
 		}
 	}
@@ -35,11 +35,11 @@ func (l *leader) handleApproval(from replication.ReplicaID, response *message.Ap
 	if s == nil || s.signed == nil {
 		return
 	}
-	position, found := findApproval(s.signed.Approvals, signer)
+	index, found := findApproval(s.signed.Approvals, signer)
 	if found || !signature.Verify(l.genesis.Referees[signer].Key, s.approvalDigest, response.Signature) {
 		return
 	}
-	s.signed.Approvals = slices.Insert(s.signed.Approvals, position, protocol.Approval{Signer: signer, Signature: response.Signature})
+	s.signed.Approvals = slices.Insert(s.signed.Approvals, index, protocol.Approval{Signer: signer, Signature: response.Signature})
 	if len(s.signed.Approvals) >= protocol.ReshareQuorum {
 		l.arbitrateSession(s)
 	}

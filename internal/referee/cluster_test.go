@@ -94,12 +94,12 @@ func startCluster(t *testing.T, settings Settings) *testCluster {
 		c.connectNode(admitted.SigningKey, slices.Concat(c.genesis.Referees, c.genesis.Coordinators))
 	}
 	c.loop.Advance(5 * time.Second)
-	position := slices.IndexFunc(c.followers, func(n *Node) bool { return n.leader != nil })
-	if position < 0 {
+	index := slices.IndexFunc(c.followers, func(n *Node) bool { return n.leader != nil })
+	if index < 0 {
 		t.Fatal("no replica leads")
 	}
-	c.leader = c.followers[position]
-	c.followers = slices.Delete(c.followers, position, position+1)
+	c.leader = c.followers[index]
+	c.followers = slices.Delete(c.followers, index, index+1)
 	return c
 }
 

@@ -44,20 +44,20 @@ func Run(ctx context.Context, settings *config.Referee, t *telemetry.Telemetry) 
 	}
 	defer func() { err = errors.Join(err, storage.Close()) }()
 	var current atomic.Pointer[Node]
-	shell, err := daemon.Open(daemon.Options{Node: &settings.Node, Telemetry: t, Referees: settings.Referees, Listen: settings.Listen,
+	process, err := daemon.Open(daemon.Options{Node: &settings.Node, Telemetry: t, Referees: settings.Referees, Listen: settings.Listen,
 		Authorize: func(key signature.PublicKey) (transport.Role, error) { return current.Load().authorizePeer(key) }})
 	if err != nil {
 		return err
 	}
-	defer shell.Close()
+	defer process.Close()
 
 	failures := make(chan error, 1)
-	api := &backend{loop: shell.Loop}
+	api := &backend{loop: process.Loop}
 	durations := prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "keyforge_referee_session_duration_seconds",
 		Help: "Time from the opening of a session to its closing record.", Buckets: prometheus.ExponentialBuckets(0.005, 2, 13)}, []string{"outcome"})
-	node, err := NewNode(Options{Genesis: shell.Genesis, Keys: shell.Keys, Storage: storage, Loop: shell.Loop, Sender: shell.Sender,
+	node, err := NewNode(Options{Genesis: process.Genesis, Keys: process.Keys, Storage: storage, Loop: process.Loop, Sender: process.Sender,
 		Random: rand.Reader, WallClock: time.Now, Logger: t.Logger, Settings: convertSettings(settings),
-		OnFailure: func(err error) { failures <- err }, OnDirectory: shell.ApplyDirectory, OnLeadershipChange: api.setLeadership,
+		OnFailure: func(err error) { failures <- err }, OnDirectory: process.ApplyDirectory, OnLeadershipChange: api.setLeadership,
 		OnSessionClosed: func(state ledger.SessionState, duration time.Duration) {
 			durations.WithLabelValues(state.String()).Observe(duration.Seconds())
 		}})
@@ -70,25 +70,25 @@ func Run(ctx context.Context, settings *config.Referee, t *telemetry.Telemetry) 
 	if err != nil {
 		return fmt.Errorf("api_listen: %w", err)
 	}
-	t.Registry.MustRegister(durations, collector{node, shell.Loop})
+	t.Registry.MustRegister(durations, collector{node, process.Loop})
 	t.SetReadinessCheck(func() (err error) {
 		err = errStopping
-		shell.Loop.Do(func() { err = node.CheckReadiness() })
+		process.Loop.Do(func() { err = node.CheckReadiness() })
 		return err
 	})
-	shell.Loop.Do(func() { err = node.Start() })
+	process.Loop.Do(func() { err = node.Start() })
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	defer shell.Loop.Do(node.Stop)
+	defer process.Loop.Do(node.Stop)
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
-		shell.Run(ctx, node)
+		process.Run(ctx, node)
 		return nil
 	})
 	tasks.Go(func() error {
-		return apiserver.Serve(ctx, listener, apiserver.Options{Backend: api, Genesis: shell.Genesis, Keys: shell.Keys, Settings: settings, Logger: t.Logger})
+		return apiserver.Serve(ctx, listener, apiserver.Options{Backend: api, Genesis: process.Genesis, Keys: process.Keys, Settings: settings, Logger: t.Logger})
 	})
 	tasks.Go(func() error {
 		for ticks := time.Tick(diskCheckInterval); ; {
@@ -96,7 +96,7 @@ func Run(ctx context.Context, settings *config.Referee, t *telemetry.Telemetry) 
 			if err := unix.Statfs(settings.DataDirectory, &usage); err != nil {
 				return fmt.Errorf("read the free space of %s: %w", settings.DataDirectory, err)
 			}
-			shell.Loop.Do(func() { node.SetFreeDiskSpace(usage.Bavail * uint64(usage.Bsize)) })
+			process.Loop.Do(func() { node.SetFreeDiskSpace(usage.Bavail * uint64(usage.Bsize)) })
 			select {
 			case err := <-failures:
 				return err

@@ -32,7 +32,7 @@ type leader struct {
 	requests     map[protocol.Digest]*request
 	requestCount uint64
 	sessions     map[protocol.SessionID]*openSession
-	// relayed holds the cancel function of each relayed request, by the follower's position in the genesis and the ID.
+	// relayed holds the cancel function of each relayed request, by the follower's index in the genesis and the ID.
 	relayed [protocol.RefereeCount]map[uint64]func()
 	// wasRefusing is whether checkAdmission failed at the last tick.
 	wasRefusing bool
@@ -42,7 +42,7 @@ type leader struct {
 	repair        *repairPlanner
 	recovery      *recoveryTracker
 	verifications *verificationDispatcher
-	// replicaReports holds the latest report of each connected follower, by position in the genesis.
+	// replicaReports holds the latest report of each connected follower, by index in the genesis.
 	replicaReports [protocol.RefereeCount]*message.ReplicaReport
 
 	nextAnnouncement, nextMaintenance time.Duration
@@ -51,8 +51,8 @@ type leader struct {
 func newLeader(n *Node, term uint64) *leader {
 	l := &leader{Node: n, term: term, limiter: admission.NewLimiter(),
 		requests: make(map[protocol.Digest]*request), sessions: make(map[protocol.SessionID]*openSession)}
-	for position := range l.relayed {
-		l.relayed[position] = make(map[uint64]func())
+	for index := range l.relayed {
+		l.relayed[index] = make(map[uint64]func())
 	}
 	l.verifications = newVerificationDispatcher(l)
 	l.arbiter = dkg.NewArbiter(dkg.ArbiterConfig{Genesis: n.genesis, VRFKey: n.vrfKey, MaxDisputes: n.settings.MaxDisputes,
@@ -164,9 +164,9 @@ func (l *leader) handleOperatorMessage(operator *ledger.Operator, received messa
 // handleCommit reacts to the records of one committed batch. The view already shows all of them.
 func (l *leader) handleCommit(results []ledger.Result) {
 	l.pool.handleRegistry(l.getView().Registry)
-	for position := range results {
-		switch result := &results[position]; {
-		case result.Closure != nil:
+	for index := range results {
+		switch result := &results[index]; {
+		case result.ClosedSession != nil:
 			l.finishSession(result)
 		case result.Session != nil:
 			l.startSession(result.Session, false)

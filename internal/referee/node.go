@@ -107,8 +107,8 @@ func NewNode(options Options) (*Node, error) {
 			n.sendMessage(n.genesis.Referees[to-1].Key, &message.Replication{Payload: payload})
 		},
 	}
-	for position, party := range n.genesis.Referees {
-		config.Names[position] = party.Name
+	for index, party := range n.genesis.Referees {
+		config.Names[index] = party.Name
 	}
 	if n.replica, err = replication.NewNode(config); err != nil {
 		return nil, err

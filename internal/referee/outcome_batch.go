@@ -22,9 +22,9 @@ type batchRead struct {
 	view     *ledger.View
 	cache    *lru.Cache[uint64, []byte]
 	operator protocol.OperatorID
-	// closures lists all of the operator's closures after the request's position, unless needsScan is set.
-	closures  []listedClosure
-	needsScan bool
+	// closedSessions lists all of the operator's closed sessions after the request's cursor, unless needsScan is set.
+	closedSessions []listedClosedSession
+	needsScan      bool
 	// checkpointKey is nil if the batch carries no checkpoint.
 	checkpointKey *signature.PrivateKey
 	batch         *message.OutcomeBatch
@@ -34,26 +34,26 @@ func (r *batchRead) fillBatch() error {
 	batch := r.batch
 	batch.Through = r.view.Size - 1
 	if r.needsScan {
-		page, err := r.view.ListOperatorClosures(r.operator, batch.Request.After+1, message.MaxOutcomeBatchCount)
+		page, err := r.view.ListOperatorClosedSessions(r.operator, batch.Request.After+1, message.MaxOutcomeBatchCount)
 		if err != nil {
 			return err
 		}
-		for _, closure := range page.Closures {
-			r.closures = append(r.closures, listedClosure{openIndex: closure.OpenIndex, closeIndex: closure.CloseIndex})
+		for _, closed := range page.ClosedSessions {
+			r.closedSessions = append(r.closedSessions, listedClosedSession{openIndex: closed.OpenIndex, closeIndex: closed.CloseIndex})
 		}
 		batch.Through = min(batch.Through, page.NextIndex-1)
 	}
 	byteCount := 0
-	for position, closure := range r.closures {
-		if position == message.MaxOutcomeBatchCount || byteCount >= maxBatchBytes {
-			batch.Through = closure.closeIndex - 1
+	for index, closed := range r.closedSessions {
+		if index == message.MaxOutcomeBatchCount || byteCount >= maxBatchBytes {
+			batch.Through = closed.closeIndex - 1
 			break
 		}
-		if closure.abbreviated != nil && batch.Request.AcceptsAbbreviated {
-			batch.Abbreviated = append(batch.Abbreviated, *closure.abbreviated)
+		if closed.abbreviated != nil && batch.Request.AcceptsAbbreviated {
+			batch.Abbreviated = append(batch.Abbreviated, *closed.abbreviated)
 			continue
 		}
-		encoded, err := r.encodeOutcome(closure)
+		encoded, err := r.encodeOutcome(closed)
 		if err != nil {
 			return err
 		}
@@ -66,17 +66,17 @@ func (r *batchRead) fillBatch() error {
 	return r.addCheckpoint()
 }
 
-func (r *batchRead) encodeOutcome(closure listedClosure) ([]byte, error) {
-	if encoded, found := r.cache.Get(closure.closeIndex); found {
+func (r *batchRead) encodeOutcome(closed listedClosedSession) ([]byte, error) {
+	if encoded, found := r.cache.Get(closed.closeIndex); found {
 		return encoded, nil
 	}
-	outcome, err := r.view.GetOutcome(closure.openIndex)
+	outcome, err := r.view.GetOutcome(closed.openIndex)
 	if err != nil {
 		return nil, err
 	}
 	encoded := wire.Append(make([]byte, 0, 13<<10), outcome)
 	if !r.needsScan && len(encoded) <= maxCachedOutcomeBytes {
-		r.cache.Add(closure.closeIndex, encoded)
+		r.cache.Add(closed.closeIndex, encoded)
 	}
 	return encoded, nil
 }

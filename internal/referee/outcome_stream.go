@@ -25,7 +25,7 @@ const (
 	maxScanPause = 2 * ledger.MaxScanRowCount * scanPause
 	// maxStreamCount allows an operator to run more than once.
 	maxStreamCount = 4
-	// maxRecentCount bounds the closures that memory lists per operator. Older ones need a scan of the ledger.
+	// maxRecentCount bounds the closed sessions that memory lists per operator. Older ones need a scan of the ledger.
 	maxRecentCount = 2 * message.MaxOutcomeBatchCount
 )
 
@@ -42,15 +42,15 @@ type outcomeServer struct {
 type subscriber struct {
 	id  protocol.OperatorID
 	key signature.PublicKey
-	// recent lists all of the operator's closures from ledger index recentStart on.
-	recent      []listedClosure
+	// recent lists all of the operator's closed sessions from ledger index recentStart on.
+	recent      []listedClosedSession
 	recentStart uint64
 	streams     []*stream
 	isReading   bool
 	readyTime   time.Duration
 }
 
-type listedClosure struct {
+type listedClosedSession struct {
 	openIndex, closeIndex uint64
 	// abbreviated is nil unless abbreviateOutcome has returned it.
 	abbreviated *protocol.AbbreviatedOutcome
@@ -106,9 +106,9 @@ func (o *outcomeServer) handleRequest(operator *ledger.Operator, request *messag
 	sub := o.getSubscriber(operator.ID)
 	sub.key = operator.SigningKey
 	s := &stream{id: request.StreamID}
-	if position := slices.IndexFunc(sub.streams, func(s *stream) bool { return s.id == request.StreamID }); position >= 0 {
-		s = sub.streams[position]
-		sub.streams = slices.Delete(sub.streams, position, position+1)
+	if index := slices.IndexFunc(sub.streams, func(s *stream) bool { return s.id == request.StreamID }); index >= 0 {
+		s = sub.streams[index]
+		sub.streams = slices.Delete(sub.streams, index, index+1)
 	} else if len(sub.streams) == maxStreamCount {
 		sub.streams[0].cancelTimer()
 		sub.streams = slices.Delete(sub.streams, 0, 1)
@@ -120,16 +120,16 @@ func (o *outcomeServer) handleRequest(operator *ledger.Operator, request *messag
 
 func (o *outcomeServer) handleCommit(results []ledger.Result) {
 	var waiting []*subscriber
-	for position := range results {
-		closure := results[position].Closure
-		if closure == nil {
+	for index := range results {
+		closed := results[index].ClosedSession
+		if closed == nil {
 			continue
 		}
-		abbreviated := o.abbreviateOutcome(&results[position])
-		for _, committee := range [...][]ledger.EpochID{closure.Members, closure.PreviousMembers} {
+		abbreviated := o.abbreviateOutcome(&results[index])
+		for _, committee := range [...][]ledger.EpochID{closed.Members, closed.PreviousMembers} {
 			for _, member := range committee {
 				sub := o.getSubscriber(member.Operator)
-				if sub.addClosure(closure, abbreviated); len(sub.streams) > 0 {
+				if sub.addClosedSession(closed, abbreviated); len(sub.streams) > 0 {
 					waiting = append(waiting, sub)
 				}
 			}
@@ -144,7 +144,7 @@ func (o *outcomeServer) handleCommit(results []ledger.Result) {
 // here and all participants have endorsed the transcript, as in a unanimous session that is not a reshare.
 func (o *outcomeServer) abbreviateOutcome(result *ledger.Result) *protocol.AbbreviatedOutcome {
 	hasStream := func(member ledger.EpochID) bool { return len(o.getSubscriber(member.Operator).streams) > 0 }
-	if result.Closure.State != ledger.SessionUnanimous || result.Session.Generation > 0 || !slices.ContainsFunc(result.Closure.Members, hasStream) {
+	if result.ClosedSession.State != ledger.SessionUnanimous || result.Session.Generation > 0 || !slices.ContainsFunc(result.ClosedSession.Members, hasStream) {
 		return nil
 	}
 	descriptor, err := o.getView().GetDescriptor(result.Session)
@@ -155,18 +155,18 @@ func (o *outcomeServer) abbreviateOutcome(result *ledger.Result) *protocol.Abbre
 	return protocol.AbbreviateOutcome(&protocol.Outcome{LedgerIndex: result.Index, Descriptor: *descriptor, Record: &result.Command.Body.(*ledger.Issue).Key})
 }
 
-func (sub *subscriber) addClosure(closure *ledger.Closure, abbreviated *protocol.AbbreviatedOutcome) {
-	if sub.hasClosureAfter(closure.CloseIndex - 1) {
+func (sub *subscriber) addClosedSession(closed *ledger.ClosedSession, abbreviated *protocol.AbbreviatedOutcome) {
+	if sub.hasClosedSessionAfter(closed.CloseIndex - 1) {
 		return // The operator is both a dealer and a member.
 	}
 	if len(sub.recent) == maxRecentCount {
 		sub.recentStart = sub.recent[maxRecentCount/2-1].closeIndex + 1
 		sub.recent = slices.Delete(sub.recent, 0, maxRecentCount/2)
 	}
-	sub.recent = append(sub.recent, listedClosure{closure.OpenIndex, closure.CloseIndex, abbreviated})
+	sub.recent = append(sub.recent, listedClosedSession{closed.OpenIndex, closed.CloseIndex, abbreviated})
 }
 
-func (sub *subscriber) hasClosureAfter(index uint64) bool {
+func (sub *subscriber) hasClosedSessionAfter(index uint64) bool {
 	return len(sub.recent) > 0 && sub.recent[len(sub.recent)-1].closeIndex > index
 }
 
@@ -185,7 +185,7 @@ func (o *outcomeServer) serveStreams(sub *subscriber) {
 			continue
 		}
 		dueTime := s.deadline
-		if !s.isStarted || sub.needsScan(s.request.After) || sub.hasClosureAfter(s.request.After) {
+		if !s.isStarted || sub.needsScan(s.request.After) || sub.hasClosedSessionAfter(s.request.After) {
 			dueTime = min(dueTime, max(sub.readyTime, s.nextBatchTime))
 		}
 		if dueTime <= now {
@@ -222,8 +222,8 @@ func (o *outcomeServer) answerRequest(sub *subscriber, s *stream) {
 func (o *outcomeServer) sendBatch(sub *subscriber, s *stream, request *message.OutcomeRequest) {
 	view, now := o.getView(), o.loop.Now()
 	read := &batchRead{view: view, cache: o.cache, operator: sub.id, batch: &message.OutcomeBatch{Request: *request}, needsScan: sub.needsScan(request.After)}
-	if start := slices.IndexFunc(sub.recent, func(c listedClosure) bool { return c.closeIndex > request.After }); start >= 0 && !read.needsScan {
-		read.closures = slices.Clone(sub.recent[start:])
+	if start := slices.IndexFunc(sub.recent, func(c listedClosedSession) bool { return c.closeIndex > request.After }); start >= 0 && !read.needsScan {
+		read.closedSessions = slices.Clone(sub.recent[start:])
 	}
 	if !s.isStarted || now >= s.nextCheckpointTime && view.Size != request.PinnedSize {
 		read.checkpointKey, s.nextCheckpointTime = o.options.Keys.SigningKey, now+checkpointInterval

@@ -56,7 +56,7 @@ func TestRepeatedScansArePacedByTheirLength(t *testing.T) {
 	c.createKeys(c.leader, 4)
 	c.loop.Advance(time.Second)
 	server, view := c.leader.outcomes, c.leader.getView()
-	server.resetStreams(view.Size) // As after a restart, memory lists no closure.
+	server.resetStreams(view.Size) // As after a restart, memory lists no closed session.
 	server.handleRequest(view.Registry.Operators[0], &message.OutcomeRequest{StreamID: 2})
 	c.loop.Advance(0)
 	expected := batchPause + 4*outcomePause + time.Duration(view.Size-1)*scanPause

@@ -29,7 +29,7 @@ type poolMonitor struct {
 	onlineCount, liveCount int
 	// operators is indexed by operator ID.
 	operators []*operatorState
-	// coordinatorVersions holds the latest protocol version of each connected coordinator, by position in the genesis.
+	// coordinatorVersions holds the latest protocol version of each connected coordinator, by index in the genesis.
 	coordinatorVersions []protocol.Version
 	isProposing         bool
 	suspicion           liveness.Suspicion
@@ -113,8 +113,8 @@ func (p *poolMonitor) handleCoordinatorHeartbeat(coordinator signature.PublicKey
 func (p *poolMonitor) handleDisconnect(peer signature.PublicKey) {
 	if operator := p.registry.FindOperatorByKey(peer); operator != nil {
 		p.detector.RecordDisconnect(operator.ID)
-	} else if position := protocol.FindParty(p.genesis.Coordinators, peer); position >= 0 {
-		p.coordinatorVersions[position] = 0
+	} else if index := protocol.FindParty(p.genesis.Coordinators, peer); index >= 0 {
+		p.coordinatorVersions[index] = 0
 	}
 }
 

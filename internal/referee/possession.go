@@ -24,7 +24,7 @@ const (
 	maxSilenceCount = 3
 	// maxProbeCount limits the lost operators that one maintenance step challenges.
 	maxProbeCount = 8
-	// maxSearchPageCount bounds the search for a key to challenge, in pages of ledger.MaxScanRowCount closures.
+	// maxSearchPageCount bounds the search for a key to challenge, in pages of ledger.MaxScanRowCount closed sessions.
 	maxSearchPageCount = 16
 )
 
@@ -139,9 +139,9 @@ func (p *possessionChecker) startCheck(requester string, generation ledger.Gener
 		p.stopOnError(err)
 		return err
 	}
-	for position, member := range check.session.Members {
+	for index, member := range check.session.Members {
 		if operator := p.pool.registry.Operators[member.Operator]; isSelected(operator.ID) && !operator.IsRemoved() && p.pool.detector.GetState(operator.ID) != liveness.Offline {
-			check.awaited.Add(protocol.Index(position + 1))
+			check.awaited.Add(protocol.Index(index + 1))
 			p.sendMessage(operator.SigningKey, check.challenge)
 		}
 	}
@@ -160,11 +160,11 @@ func findMember(committee []ledger.EpochID, operator protocol.OperatorID) protoc
 
 // handleProof verifies the first response of each challenged member.
 func (p *possessionChecker) handleProof(operator protocol.OperatorID, proof *message.PossessionProof) {
-	position := slices.IndexFunc(p.checks, func(check *possessionCheck) bool { return check.challenge.Nonce == proof.Nonce })
-	if position < 0 {
+	index := slices.IndexFunc(p.checks, func(check *possessionCheck) bool { return check.challenge.Nonce == proof.Nonce })
+	if index < 0 {
 		return
 	}
-	check := p.checks[position]
+	check := p.checks[index]
 	member := findMember(check.session.Members, operator)
 	if member == 0 || !check.awaited.Contains(member) {
 		return
@@ -185,11 +185,11 @@ func (p *possessionChecker) handleProof(operator protocol.OperatorID, proof *mes
 }
 
 func (p *possessionChecker) finishCheck(check *possessionCheck) {
-	position := slices.Index(p.checks, check)
-	if position < 0 {
+	index := slices.Index(p.checks, check)
+	if index < 0 {
 		return
 	}
-	p.checks = slices.Delete(p.checks, position, position+1)
+	p.checks = slices.Delete(p.checks, index, index+1)
 	check.timer.Stop()
 	p.counters.PossessionChecks++
 	// Holders erase a superseded share, so only a check of the current generation says anything about them.
@@ -206,8 +206,8 @@ func (p *possessionChecker) finishCheck(check *possessionCheck) {
 func (p *possessionChecker) recordResults(check *possessionCheck) {
 	// Silence counts only if most members answered, which rules out the leader's own links and overload.
 	isSilenceCounted := check.done == nil && check.result.Proved.Count() >= int(p.genesis.Threshold)
-	for position, member := range check.session.Members {
-		index, state := protocol.Index(position+1), &p.pool.operators[member.Operator].possession
+	for sliceIndex, member := range check.session.Members {
+		index, state := protocol.Index(sliceIndex+1), &p.pool.operators[member.Operator].possession
 		hasFailed := check.result.Failed.Contains(index)
 		switch {
 		case check.result.Proved.Contains(index):
@@ -289,7 +289,7 @@ func (p *possessionChecker) probeOperator(operator protocol.OperatorID, state *p
 		}
 		startIndex = binary.BigEndian.Uint64(random[:]) % p.getView().Size
 	}
-	var found *ledger.Closure
+	var found *ledger.ClosedSession
 	p.offloadRead(func(view *ledger.View) (err error) {
 		found, err = findCurrentKey(view, startIndex, operator)
 		return err
@@ -305,11 +305,11 @@ func (p *possessionChecker) probeOperator(operator protocol.OperatorID, state *p
 }
 
 // findCurrentKey searches cyclically from index on, and returns nil if it finds no current generation that operator holds.
-func findCurrentKey(view *ledger.View, index uint64, operator protocol.OperatorID) (found *ledger.Closure, err error) {
+func findCurrentKey(view *ledger.View, index uint64, operator protocol.OperatorID) (found *ledger.ClosedSession, err error) {
 	for pageCount := 0; pageCount < maxSearchPageCount && found == nil && err == nil; pageCount++ {
-		index, err = view.ScanClosures(index%view.Size, ledger.MaxScanRowCount, func(closure *ledger.Closure) bool {
-			if closure.IsCurrent() && findMember(closure.Members, operator) != 0 {
-				found = closure
+		index, err = view.ScanClosedSessions(index%view.Size, ledger.MaxScanRowCount, func(closed *ledger.ClosedSession) bool {
+			if closed.IsCurrent() && findMember(closed.Members, operator) != 0 {
+				found = closed
 			}
 			return found == nil
 		})

@@ -58,9 +58,9 @@ func (l *leader) checkAdmission() *apiserver.Refusal {
 }
 
 func (l *leader) listLowDiskReplicas() (names []string) {
-	for position, report := range l.replicaReports {
-		if report != nil && report.IsDiskLow || position == int(l.id-1) && l.isDiskLow {
-			names = append(names, l.genesis.Referees[position].Name)
+	for index, report := range l.replicaReports {
+		if report != nil && report.IsDiskLow || index == int(l.id-1) && l.isDiskLow {
+			names = append(names, l.genesis.Referees[index].Name)
 		}
 	}
 	return names

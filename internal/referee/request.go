@@ -23,7 +23,7 @@ const (
 	maxAttemptCount = 5
 	// minReopenDelay follows the second abort, and doubles with each later one. The first is followed by no delay.
 	minReopenDelay = 100 * time.Millisecond
-	// abandonedRequestTimeout is how long a request without waiters keeps its position, for its client's retry.
+	// abandonedRequestTimeout is how long a request without waiters stays queued, for its client's retry.
 	abandonedRequestTimeout = 5 * time.Second
 	maxWaiterCount          = 1024
 )

@@ -50,9 +50,9 @@ func newRotationPolicy(view *ledger.View, openedBefore time.Time) rotationPolicy
 	return policy
 }
 
-func (r rotationPolicy) isReshareDue(closure *ledger.Closure) (bool, error) {
+func (r rotationPolicy) isReshareDue(closed *ledger.ClosedSession) (bool, error) {
 	hasRotatedHolder := false
-	for _, member := range closure.Members {
+	for _, member := range closed.Members {
 		if isRotated(r.view.Registry, member) {
 			if member.Epoch < r.majorityEpoch {
 				return true, nil
@@ -63,7 +63,7 @@ func (r rotationPolicy) isReshareDue(closure *ledger.Closure) (bool, error) {
 	if !hasRotatedHolder {
 		return false, nil
 	}
-	session, err := r.view.GetSession(closure.OpenIndex)
+	session, err := r.view.GetSession(closed.OpenIndex)
 	return err == nil && (session.Generation < unrestrictedGenerationCount || session.OpenTime <= r.openedBefore), err
 }
 
@@ -75,21 +75,21 @@ func (p *repairPlanner) scanOutdated() {
 		p.passStartTime, p.passRepairCount = p.loop.Now(), p.counters.Repairs
 	}
 	p.offloadRead(func(view *ledger.View) (err error) {
-		var current []*ledger.Closure
-		if cursor, err = view.ScanClosures(cursor, ledger.MaxScanRowCount, func(closure *ledger.Closure) bool {
-			if closure.IsCurrent() {
-				current = append(current, closure)
+		var current []*ledger.ClosedSession
+		if cursor, err = view.ScanClosedSessions(cursor, ledger.MaxScanRowCount, func(closed *ledger.ClosedSession) bool {
+			if closed.IsCurrent() {
+				current = append(current, closed)
 			}
 			return true
 		}); cursor >= view.Size {
 			cursor = 0
 		}
 		policy := newRotationPolicy(view, openedBefore)
-		for _, closure := range current {
-			if isDue, err := policy.isReshareDue(closure); err != nil {
+		for _, closed := range current {
+			if isDue, err := policy.isReshareDue(closed); err != nil {
 				return err
 			} else if isDue {
-				found = append(found, ledger.Generation{OpenIndex: closure.OpenIndex, IssueIndex: closure.CloseIndex})
+				found = append(found, ledger.Generation{OpenIndex: closed.OpenIndex, IssueIndex: closed.CloseIndex})
 			}
 		}
 		return err

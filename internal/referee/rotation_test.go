@@ -14,9 +14,9 @@ import (
 
 func TestMinorityRotationsCauseALimitedNumberOfDraws(t *testing.T) {
 	f := ledgertest.NewFixture(ledgertest.NewCluster(4, 4, 3), kv.NewMemory())
-	var generations []*ledger.Closure
+	var generations []*ledger.ClosedSession
 	for range unrestrictedGenerationCount + 1 {
-		generations = append(generations, f.IssueKey("vault", group.Ed25519).Closure)
+		generations = append(generations, f.IssueKey("vault", group.Ed25519).ClosedSession)
 	}
 	rotateEpoch := func(id protocol.OperatorID) {
 		keyring := protocol.NewKeyring(f.Genesis.ClusterID, f.Operators[id].SigningKey, 2, f.Operators[id].Secret)

@@ -117,7 +117,7 @@ func (l *leader) finishSession(result *ledger.Result) {
 	delete(l.sessions, s.ID)
 	l.arbiter.FinishSession(s.ID)
 	if observe := l.options.OnSessionClosed; observe != nil {
-		observe(result.Closure.State, now-s.startTime)
+		observe(result.ClosedSession.State, now-s.startTime)
 	}
 	switch body := result.Command.Body.(type) {
 	case *ledger.Abort:
@@ -125,30 +125,30 @@ func (l *leader) finishSession(result *ledger.Result) {
 		l.logger.Info("session aborted", "session", s.ID, "attempt", s.Attempt, "reason", body.Reason)
 		l.reopenRequest(r, body.Reason)
 	case *ledger.Issue:
-		l.countExclusions(result.Closure, body.Key.GetQualified())
+		l.countExclusions(result.ClosedSession, body.Key.GetQualified())
 		l.recovery.trackRecovery(result.Session, &body.Key)
 		if !s.isResumed {
-			l.limiter.Release(r.permit, classifySession(result.Closure), now)
+			l.limiter.Release(r.permit, classifySession(result.ClosedSession), now)
 			r.permit = nil
 		}
 		l.finishRequest(r, nil)
 	}
 }
 
-func classifySession(closure *ledger.Closure) admission.Kind {
-	if closure.State == ledger.SessionDisputed {
+func classifySession(closed *ledger.ClosedSession) admission.Kind {
+	if closed.State == ledger.SessionDisputed {
 		return admission.KindDisputed
 	}
 	return admission.KindUnanimous
 }
 
-func (l *leader) countExclusions(closure *ledger.Closure, qualified protocol.IndexSet) {
-	dealers := closure.Members
-	if len(closure.PreviousMembers) > 0 {
+func (l *leader) countExclusions(closed *ledger.ClosedSession, qualified protocol.IndexSet) {
+	dealers := closed.Members
+	if len(closed.PreviousMembers) > 0 {
 		if qualified.Count() == int(l.genesis.Threshold) { // The record may omit dealers that were in time.
 			return
 		}
-		dealers = closure.PreviousMembers
+		dealers = closed.PreviousMembers
 	}
 	for dealer := range (protocol.NewIndexRange(len(dealers)) &^ qualified).All() {
 		l.pool.operators[dealers[dealer-1].Operator].exclusionCount++

@@ -169,8 +169,8 @@ func (l *leader) describeSession(s *openSession) *keyforgev1.Session {
 		description.Problem.Description = fmt.Sprintf("session %s is in its complaint and justification rounds", s.ID)
 	}
 	var names []string
-	for position, member := range description.GetMembers() {
-		if progress.MissingMembers.Contains(protocol.Index(position+1)) || member.GetState() == keyforgev1.MemberState_MEMBER_STATE_OFFLINE {
+	for index, member := range description.GetMembers() {
+		if progress.MissingMembers.Contains(protocol.Index(index+1)) || member.GetState() == keyforgev1.MemberState_MEMBER_STATE_OFFLINE {
 			names = append(names, member.GetOperator())
 		}
 	}

@@ -26,9 +26,9 @@ type verificationDispatcher struct {
 	*leader
 	// pending is indexed by session context.
 	pending   map[protocol.Digest]*delegatedVerification
-	followers [protocol.RefereeCount]followerLoad // By position in the genesis.
-	// lastPosition is that of the follower that was chosen last.
-	lastPosition int
+	followers [protocol.RefereeCount]followerLoad // By index in the genesis.
+	// lastIndex is that of the follower that was chosen last.
+	lastIndex int
 	// localFullTime is when the token bucket of local verifications is full again.
 	localFullTime time.Duration
 }
@@ -52,19 +52,19 @@ func newVerificationDispatcher(l *leader) *verificationDispatcher {
 
 // delegateVerification implements dkg.ArbiterConfig.DelegateVerification.
 func (d *verificationDispatcher) delegateVerification(session *protocol.Session, certificate *protocol.Certificate, done func(*protocol.KeyRecord)) {
-	position, found := d.chooseFollower()
+	index, found := d.chooseFollower()
 	if !found || d.pending[session.Context] != nil || d.acquireLocalToken() {
 		done(nil)
 		return
 	}
-	d.lastPosition = position
-	follower := &d.followers[position]
+	d.lastIndex = index
+	follower := &d.followers[index]
 	follower.pendingCount++
 	d.pending[session.Context] = &delegatedVerification{follower: follower, finish: done, timer: d.loop.Schedule(verificationTimeout, func() {
 		follower.isUnresponsive = true
 		d.finishVerification(session.Context, nil)
 	})}
-	d.sendMessage(d.genesis.Referees[position].Key, &message.VerificationRequest{Descriptor: *session.Descriptor, Certificate: *certificate})
+	d.sendMessage(d.genesis.Referees[index].Key, &message.VerificationRequest{Descriptor: *session.Descriptor, Certificate: *certificate})
 }
 
 func (d *verificationDispatcher) acquireLocalToken() bool {
@@ -80,10 +80,10 @@ func (d *verificationDispatcher) acquireLocalToken() bool {
 // chooseFollower returns the responsive follower with the fewest pending verifications, and breaks ties round-robin.
 func (d *verificationDispatcher) chooseFollower() (chosen int, found bool) {
 	for offset := range protocol.RefereeCount {
-		position := (d.lastPosition + 1 + offset) % protocol.RefereeCount
-		follower := &d.followers[position]
-		if d.replicaReports[position] != nil && !follower.isUnresponsive && (!found || follower.pendingCount < d.followers[chosen].pendingCount) {
-			chosen, found = position, true
+		index := (d.lastIndex + 1 + offset) % protocol.RefereeCount
+		follower := &d.followers[index]
+		if d.replicaReports[index] != nil && !follower.isUnresponsive && (!found || follower.pendingCount < d.followers[chosen].pendingCount) {
+			chosen, found = index, true
 		}
 	}
 	return chosen, found

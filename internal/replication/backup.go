@@ -27,7 +27,7 @@ var ErrBackupDamaged = errors.New("the backup is damaged")
 // WriteBackup writes the state in snapshot, which must be a snapshot of Storage.State.
 // It may run outside the loop, beside a running Node.
 func WriteBackup(output io.Writer, snapshot kv.Reader, clusterID [32]byte) error {
-	applied, err := readAppliedPosition(snapshot, clusterID)
+	applied, err := readAppliedEntryID(snapshot, clusterID)
 	if err != nil {
 		return err
 	}
@@ -78,33 +78,33 @@ func RestoreBackup(input io.Reader, storage Storage, clusterID [32]byte) error {
 	return batch.Commit(kv.Sync)
 }
 
-func readBackup(input io.Reader, clusterID [32]byte, visit func(pairList) error) (Position, error) {
+func readBackup(input io.Reader, clusterID [32]byte, visit func(pairList) error) (EntryID, error) {
 	magic := make([]byte, len(backupMagic))
 	if _, err := io.ReadFull(input, magic); err != nil || string(magic) != backupMagic {
-		return Position{}, errors.Join(errors.New("the input is not a Keyforge referee backup"), ignoreEOF(err))
+		return EntryID{}, errors.Join(errors.New("the input is not a Keyforge referee backup"), ignoreEOF(err))
 	}
 	var chain hashChain
 	var marker stateMarker
 	if err := chain.readFrame(input, &marker); err != nil {
-		return Position{}, err
+		return EntryID{}, err
 	}
 	if err := checkClusterID(marker.clusterID, clusterID); err != nil {
-		return Position{}, err
+		return EntryID{}, err
 	}
 	for {
 		var pairs pairList
 		if err := chain.readFrame(input, &pairs); err != nil {
-			return Position{}, err
+			return EntryID{}, err
 		}
 		if len(pairs) == 0 {
 			break
 		}
 		if err := visit(pairs); err != nil {
-			return Position{}, err
+			return EntryID{}, err
 		}
 	}
 	if count, err := io.ReadFull(input, magic[:1]); count > 0 || ignoreEOF(err) != nil {
-		return Position{}, errors.Join(fmt.Errorf("%w: it does not end after its last frame", ErrBackupDamaged), err)
+		return EntryID{}, errors.Join(fmt.Errorf("%w: it does not end after its last frame", ErrBackupDamaged), err)
 	}
 	return marker.applied, nil
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/kv"
 )
 
-// ReplicaID identifies a replica: its position in the genesis plus one. Zero means none.
+// ReplicaID identifies a replica: its index in the genesis plus one. Zero means none.
 type ReplicaID uint8
 
 const (

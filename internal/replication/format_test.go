@@ -65,8 +65,8 @@ func FuzzDecodeMessage(f *testing.F) {
 	entries := []entry{{term: 2, data: []byte("command")}}
 	for _, content := range []body{
 		&raftMessage{messageType: 3, term: 2, entries: entries}, &announcement{phase: phaseRunning},
-		&pollRequest{id: 1}, &pollResponse{id: 1, last: genesisPosition},
-		&logRequest{id: 1, target: genesisPosition}, &logResponse{id: 1, entries: entries},
+		&pollRequest{id: 1}, &pollResponse{id: 1, last: genesisEntryID},
+		&logRequest{id: 1, target: genesisEntryID}, &logResponse{id: 1, entries: entries},
 		&stateRequest{id: 1}, &stateChunk{id: 1, pairs: pairList{{countKey, []byte{1}}}},
 	} {
 		f.Add((&envelope{body: content}).encode())

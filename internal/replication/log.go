@@ -32,7 +32,7 @@ type logMetadata struct {
 	term        uint64
 	vote        ReplicaID
 	// compacted precedes the first stored entry. It is zero while there is no state.
-	compacted Position
+	compacted EntryID
 	lastIndex uint64
 }
 
@@ -49,7 +49,7 @@ func (m *logMetadata) Transcode(c *wire.Codec) {
 // segment describes consecutive entries of one term. It is the unit of compaction, and
 // lets a replica start without reading its entries.
 type segment struct {
-	first Position
+	first EntryID
 	// byteCount includes entries that were truncated after they were appended.
 	byteCount uint64
 }
@@ -110,28 +110,28 @@ func encodeLogKey(prefix byte, index uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{prefix}, index)
 }
 
-// getPosition requires an index from compacted.Index to lastIndex.
-func (l *replicaLog) getPosition(index uint64) Position {
+// getEntryID requires an index from compacted.Index to lastIndex.
+func (l *replicaLog) getEntryID(index uint64) EntryID {
 	if index == l.compacted.Index {
 		return l.compacted
 	}
-	return Position{Term: l.segments[l.countSegmentsThrough(index)-1].first.Term, Index: index}
+	return EntryID{Term: l.segments[l.countSegmentsThrough(index)-1].first.Term, Index: index}
 }
 
 func (l *replicaLog) countSegmentsThrough(index uint64) int {
 	return sort.Search(len(l.segments), func(i int) bool { return l.segments[i].first.Index > index })
 }
 
-func (l *replicaLog) getLast() Position { return l.getPosition(l.lastIndex) }
+func (l *replicaLog) getLast() EntryID { return l.getEntryID(l.lastIndex) }
 
-func (l *replicaLog) containsPosition(position Position) bool {
-	return position.Index >= l.compacted.Index && position.Index <= l.lastIndex && l.getPosition(position.Index) == position
+func (l *replicaLog) containsEntryID(entryID EntryID) bool {
+	return entryID.Index >= l.compacted.Index && entryID.Index <= l.lastIndex && l.getEntryID(entryID.Index) == entryID
 }
 
-// coversPosition reports whether the log and the state together hold every entry through
-// position that is or will be committed.
-func (l *replicaLog) coversPosition(position Position) bool {
-	return position.Index < l.compacted.Index || l.containsPosition(position)
+// coversEntryID reports whether the log and the state together hold every entry through
+// entryID that is or will be committed.
+func (l *replicaLog) coversEntryID(entryID EntryID) bool {
+	return entryID.Index < l.compacted.Index || l.containsEntryID(entryID)
 }
 
 func (l *replicaLog) countBytes() (total uint64) {
@@ -159,7 +159,7 @@ func (l *replicaLog) readEntries(start, end, maxBytes uint64) ([]entry, error) {
 			if !bytes.Equal(key, encodeLogKey(entryPrefix, start)) {
 				return false, nil
 			}
-			if more = collect(entry{term: l.getPosition(start).Term, data: bytes.Clone(value)}); more {
+			if more = collect(entry{term: l.getEntryID(start).Term, data: bytes.Clone(value)}); more {
 				start++
 			}
 			return more, nil
@@ -184,7 +184,7 @@ func (l *replicaLog) appendEntries(firstIndex uint64, entries []entry) {
 	for _, e := range entries {
 		l.lastIndex++
 		if last := len(l.segments) - 1; last < 0 || l.segments[last].first.Term != e.term || l.segments[last].byteCount >= chunksPerSegment*l.chunkBytes {
-			l.segments = append(l.segments, segment{first: Position{Term: e.term, Index: l.lastIndex}})
+			l.segments = append(l.segments, segment{first: EntryID{Term: e.term, Index: l.lastIndex}})
 		}
 		l.segments[len(l.segments)-1].byteCount += e.getSize()
 		l.cacheBytes += e.getSize()
@@ -233,10 +233,10 @@ func (l *replicaLog) deleteRange(start, end uint64) {
 	}
 }
 
-// resetEntries empties the log and continues it after position.
-func (l *replicaLog) resetEntries(position Position) {
+// resetEntries empties the log and continues it after entryID.
+func (l *replicaLog) resetEntries(entryID EntryID) {
 	l.truncateFrom(l.compacted.Index + 1)
-	l.compacted, l.lastIndex = position, position.Index
+	l.compacted, l.lastIndex = entryID, entryID.Index
 }
 
 // compactSegments drops the oldest segments, within limits. Entries after appliedIndex always
@@ -248,7 +248,7 @@ func (l *replicaLog) compactSegments(appliedIndex, neededIndex uint64, limits Li
 		if last > appliedIndex || total-oldest.byteCount < limits.MinLogBytes || last > neededIndex && total <= limits.MaxLogBytes {
 			break
 		}
-		l.compacted = Position{Term: oldest.first.Term, Index: last}
+		l.compacted = EntryID{Term: oldest.first.Term, Index: last}
 		l.segments = l.segments[1:]
 		total -= oldest.byteCount
 	}

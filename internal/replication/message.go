@@ -108,8 +108,8 @@ func sumEntrySizes(entries []entry) (total uint64) {
 type raftMessage struct {
 	messageType uint8
 	term        uint64
-	// position is LogTerm and Index, or the position of a snapshot.
-	position   Position
+	// entryID is LogTerm and Index, or the entry ID of a snapshot.
+	entryID    EntryID
 	commit     uint64
 	reject     bool
 	rejectHint uint64
@@ -124,7 +124,7 @@ func (m *raftMessage) getType() raftpb.MessageType { return raftpb.MessageType(m
 func (m *raftMessage) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.messageType)
 	wire.Uint(c, &m.term)
-	m.position.Transcode(c)
+	m.entryID.Transcode(c)
 	wire.Uint(c, &m.commit)
 	c.Bool(&m.reject)
 	wire.Uint(c, &m.rejectHint)
@@ -148,7 +148,7 @@ type announcement struct {
 	phase        phase
 	appliedIndex uint64
 	// grant is the committed rejoin entry for the receiver's boot, or zero.
-	grant Position
+	grant EntryID
 }
 
 func (*announcement) getKind() messageKind { return kindAnnouncement }
@@ -177,7 +177,7 @@ type pollResponse struct {
 	id          uint64
 	initialized bool
 	term        uint64
-	last        Position
+	last        EntryID
 }
 
 func (*pollResponse) getKind() messageKind { return kindPollResponse }
@@ -192,7 +192,7 @@ func (m *pollResponse) Transcode(c *wire.Codec) {
 // logRequest asks for the entries that follow previous in the log that leads to target.
 type logRequest struct {
 	id               uint64
-	previous, target Position
+	previous, target EntryID
 }
 
 func (*logRequest) getKind() messageKind { return kindLogRequest }
@@ -208,18 +208,18 @@ type logResult uint8
 const (
 	// logEntries means that the response holds entries.
 	logEntries logResult = iota
-	// logTargetMissing means that the donor does not cover the target.
+	// logTargetMissing means that the source does not cover the target.
 	logTargetMissing
-	// logMismatch means that the donor's log does not contain the previous position.
+	// logMismatch means that the source's log does not contain the previous entry ID.
 	logMismatch
-	// logCompacted means that the donor has dropped the entry after the previous position.
+	// logCompacted means that the source has dropped the entry after the previous entry ID.
 	logCompacted
 )
 
 type logResponse struct {
 	id        uint64
 	result    logResult
-	compacted Position
+	compacted EntryID
 	entries   []entry
 }
 
@@ -233,11 +233,11 @@ func (m *logResponse) Transcode(c *wire.Codec) {
 }
 
 // stateRequest starts a state transfer, or acknowledges that the chunks before sequence
-// are durable, which lets the donor send up to transferWindow chunks from there.
+// are durable, which lets the source send up to transferWindow chunks from there.
 type stateRequest struct {
 	id       uint64
 	sequence uint64
-	// retransmit asks the donor to send again from sequence.
+	// retransmit asks the source to send again from sequence.
 	retransmit bool
 }
 
@@ -249,11 +249,11 @@ func (m *stateRequest) Transcode(c *wire.Codec) {
 	c.Bool(&m.retransmit)
 }
 
-// stateChunk is a part of the donor's state at the position applied.
+// stateChunk is a part of the source's state at the entry ID applied.
 type stateChunk struct {
 	id       uint64
 	sequence uint64
-	applied  Position
+	applied  EntryID
 	final    bool
 	pairs    pairList
 }

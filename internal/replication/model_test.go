@@ -297,7 +297,7 @@ func (m *model) visitCatchUpStep(s *modelState, i int, visit modelVisitor) {
 	}
 }
 
-// visitTransferStart models a donor that has compacted all committed entries.
+// visitTransferStart models a source that has compacted all committed entries.
 func (m *model) visitTransferStart(s *modelState, i int, visit modelVisitor) {
 	next := *s
 	r := &next.replicas[i]

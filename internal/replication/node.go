@@ -48,7 +48,7 @@ type Node struct {
 	log         *replicaLog
 	stateWrites *writeQueue
 	// applied is the last entry in the state. It is zero while there is no complete state.
-	applied Position
+	applied EntryID
 	// syncedIndex is an applied index that is durable in the state.
 	syncedIndex uint64
 
@@ -97,13 +97,13 @@ func (n *Node) loadStorage() (err error) {
 	if n.log, err = openLog(logWrites, config.ClusterID, config.Limits.ChunkBytes); err != nil {
 		return err
 	}
-	if n.applied, err = readAppliedPosition(config.Storage.State, config.ClusterID); err != nil {
+	if n.applied, err = readAppliedEntryID(config.Storage.State, config.ClusterID); err != nil {
 		return err
 	}
 	if n.applied.Index < n.log.compacted.Index {
 		return fmt.Errorf("the state ends at entry %d, but the log starts after entry %d", n.applied.Index, n.log.compacted.Index)
 	}
-	if !n.log.containsPosition(n.applied) {
+	if !n.log.containsEntryID(n.applied) {
 		// The state comes from a backup, or from a transfer that was interrupted at its last step.
 		n.log.resetEntries(n.applied)
 	}
@@ -133,7 +133,7 @@ func (n *Node) Stop() {
 	eventloop.StopTimer(n.proposalTimer)
 	eventloop.StopTimer(n.heartbeatTimer)
 	for _, p := range n.peers {
-		p.closeDonation()
+		p.closeOutgoingTransfer()
 	}
 }
 
@@ -197,7 +197,7 @@ func (n *Node) handleTick() {
 	if n.tickCount++; n.tickCount%announcementTicks == 0 {
 		for _, p := range n.peers {
 			n.sendAnnouncement(p)
-			n.expireDonation(p)
+			n.expireOutgoingTransfer(p)
 		}
 		n.retryRejoin()
 		n.compactLog()

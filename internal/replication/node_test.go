@@ -201,7 +201,7 @@ func TestLaggingFollowerCopiesStateWithoutQuorum(t *testing.T) {
 	}
 }
 
-func TestTransferSurvivesLossOfDonor(t *testing.T) {
+func TestTransferSurvivesLossOfSource(t *testing.T) {
 	c, ids := startCluster(t, 1, smallLimits)
 	c.commitCommands(ids[0], 300)
 	c.replaceDisk(ids[1], newEmptyDisk())

@@ -33,11 +33,11 @@ type peer struct {
 
 	// grant is the committed rejoin entry for boot. proposedTerm is the term in which the
 	// local replica last proposed one.
-	grant        Position
+	grant        EntryID
 	proposedTerm uint64
 
-	// donation is the last state transfer to boot. A delayed request cannot reopen it.
-	donation *donation
+	// outgoingTransfer is the last state transfer to boot. A delayed request cannot reopen it.
+	outgoingTransfer *outgoingTransfer
 	// unsentHeartbeat is the latest Raft heartbeat for boot that sendHeartbeats has not sent, or nil.
 	unsentHeartbeat *raftpb.Message
 }
@@ -130,9 +130,9 @@ func (n *Node) confirmBoot(p *peer, boot nonce) {
 		p.supersededBoots = append(p.supersededBoots[max(len(p.supersededBoots)+1-maxSupersededBoots, 0):], p.boot)
 	}
 	p.boot, p.challenge = boot, n.drawNonce()
-	p.phase, p.grant, p.proposedTerm = phaseStopped, Position{}, 0
-	p.closeDonation()
-	p.donation, p.unsentHeartbeat = nil, nil
+	p.phase, p.grant, p.proposedTerm = phaseStopped, EntryID{}, 0
+	p.closeOutgoingTransfer()
+	p.outgoingTransfer, p.unsentHeartbeat = nil, nil
 	n.markUnreachable(p)
 	n.rejoin.poll = nil
 }

@@ -84,21 +84,21 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) {
 	batch := n.config.Storage.State.NewBatch()
 	defer batch.Close()
 	results := make([]any, len(entries))
-	var position Position
+	var entryID EntryID
 	for offset, e := range entries {
-		position = Position{Term: e.GetTerm(), Index: e.GetIndex()}
+		entryID = EntryID{Term: e.GetTerm(), Index: e.GetIndex()}
 		var err error
-		if results[offset], err = n.applyEntry(batch, position, e.GetData()); err != nil {
-			n.stopOnError(fmt.Errorf("apply log entry %d: %w", position.Index, err))
+		if results[offset], err = n.applyEntry(batch, entryID, e.GetData()); err != nil {
+			n.stopOnError(fmt.Errorf("apply log entry %d: %w", entryID.Index, err))
 			return
 		}
 	}
-	writeStateMarker(batch, n.config.ClusterID, position)
+	writeStateMarker(batch, n.config.ClusterID, entryID)
 	if err := batch.Commit(kv.NoSync); err != nil {
 		n.stopOnError(fmt.Errorf("write the state to disk: %w", err))
 		return
 	}
-	n.applied = position
+	n.applied = entryID
 	n.config.StateMachine.HandleCommit()
 	// A ready leader has applied the first entry of its term, so the rest are its proposals.
 	for _, result := range results {
@@ -111,10 +111,10 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) {
 	}
 }
 
-func (n *Node) applyEntry(batch kv.ReadWriter, position Position, data []byte) (any, error) {
+func (n *Node) applyEntry(batch kv.ReadWriter, entryID EntryID, data []byte) (any, error) {
 	switch {
 	case len(data) == 0 || data[0] == entryRejoin:
-		return position, nil
+		return entryID, nil
 	case data[0] == entryCommand:
 		return n.config.StateMachine.Apply(batch, data[1:])
 	default:

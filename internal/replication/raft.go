@@ -54,11 +54,11 @@ func (n *Node) handleRaftMessage(from *peer, m *raftMessage) {
 	if n.phase != phaseRunning {
 		return
 	}
-	if m.getType() == raftpb.MsgSnap && !n.log.coversPosition(m.position) {
+	if m.getType() == raftpb.MsgSnap && !n.log.coversEntryID(m.entryID) {
 		// The replica has not restarted, so it needs no rejoin: the other two members of
 		// the leader's quorum may be down.
 		n.raft = nil
-		n.startCatchUp(&catchUp{target: m.position, term: m.term, donor: from})
+		n.startCatchUp(&catchUp{target: m.entryID, term: m.term, source: from})
 		n.setLeadership(Leadership{Term: n.log.term})
 		return
 	}

@@ -38,7 +38,7 @@ func (s raftStorage) Term(index uint64) (uint64, error) {
 	case index > log.lastIndex:
 		return 0, raft.ErrUnavailable
 	default:
-		return log.getPosition(index).Term, nil
+		return log.getEntryID(index).Term, nil
 	}
 }
 
@@ -46,7 +46,7 @@ func (s raftStorage) LastIndex() (uint64, error) { return s.node.log.lastIndex, 
 
 func (s raftStorage) FirstIndex() (uint64, error) { return s.node.log.compacted.Index + 1, nil }
 
-// Snapshot carries no data: its receiver catches up to the position outside Raft.
+// Snapshot carries no data: its receiver catches up to the entry ID outside Raft.
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 	return newSnapshot(s.node.log.compacted), nil
 }
@@ -64,9 +64,9 @@ func newMembership() *raftpb.ConfState {
 	return membership
 }
 
-func newSnapshot(position Position) *raftpb.Snapshot {
+func newSnapshot(entryID EntryID) *raftpb.Snapshot {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
-		ConfState: newMembership(), Index: new(position.Index), Term: new(position.Term),
+		ConfState: newMembership(), Index: new(entryID.Index), Term: new(entryID.Term),
 	}}
 }
 
@@ -89,13 +89,13 @@ func convertFromRaftEntries(entries []*raftpb.Entry) []entry {
 func convertFromRaftMessage(m *raftpb.Message) *raftMessage {
 	converted := &raftMessage{
 		messageType: uint8(m.GetType()), term: m.GetTerm(), commit: m.GetCommit(),
-		position: Position{Term: m.GetLogTerm(), Index: m.GetIndex()},
-		reject:   m.GetReject(), rejectHint: m.GetRejectHint(),
+		entryID: EntryID{Term: m.GetLogTerm(), Index: m.GetIndex()},
+		reject:  m.GetReject(), rejectHint: m.GetRejectHint(),
 		context: m.GetContext(), entries: convertFromRaftEntries(m.GetEntries()),
 	}
 	if m.GetType() == raftpb.MsgSnap {
 		metadata := m.GetSnapshot().GetMetadata()
-		converted.position = Position{Term: metadata.GetTerm(), Index: metadata.GetIndex()}
+		converted.entryID = EntryID{Term: metadata.GetTerm(), Index: metadata.GetIndex()}
 	}
 	return converted
 }
@@ -103,11 +103,11 @@ func convertFromRaftMessage(m *raftpb.Message) *raftMessage {
 func convertToRaftMessage(from, to ReplicaID, m *raftMessage) *raftpb.Message {
 	converted := &raftpb.Message{
 		Type: new(m.getType()), From: new(uint64(from)), To: new(uint64(to)), Term: &m.term, Commit: &m.commit,
-		LogTerm: &m.position.Term, Index: &m.position.Index, Reject: &m.reject, RejectHint: &m.rejectHint,
-		Context: m.context, Entries: convertToRaftEntries(m.position.Index+1, m.entries),
+		LogTerm: &m.entryID.Term, Index: &m.entryID.Index, Reject: &m.reject, RejectHint: &m.rejectHint,
+		Context: m.context, Entries: convertToRaftEntries(m.entryID.Index+1, m.entries),
 	}
 	if m.getType() == raftpb.MsgSnap {
-		converted.Snapshot = newSnapshot(m.position)
+		converted.Snapshot = newSnapshot(m.entryID)
 	}
 	return converted
 }

@@ -68,8 +68,8 @@ func (n *Node) proposeRejoins() {
 		p.proposedTerm = n.leadership.Term
 		boot := p.boot
 		n.enqueueProposal(append([]byte{entryRejoin, byte(p.id)}, boot[:]...), func(result any, _ error) {
-			if position, committed := result.(Position); committed && p.boot == boot {
-				p.grant = position
+			if entryID, committed := result.(EntryID); committed && p.boot == boot {
+				p.grant = entryID
 				n.sendAnnouncement(p)
 			}
 		})
@@ -77,7 +77,7 @@ func (n *Node) proposeRejoins() {
 }
 
 // continueRejoin reacts to an announcement of p, which may grant a warm rejoin.
-func (n *Node) continueRejoin(p *peer, grant Position) {
+func (n *Node) continueRejoin(p *peer, grant EntryID) {
 	switch {
 	case n.phase != phaseRejoining:
 	case grant.Index == 0:
@@ -88,7 +88,7 @@ func (n *Node) continueRejoin(p *peer, grant Position) {
 		n.stopOnError(newDivergenceError(n.applied))
 	default:
 		n.config.Logger.Info("warm rejoin", "granted_by", n.getName(p.id), "term", grant.Term, "index", grant.Index)
-		n.startCatchUp(&catchUp{target: grant, term: grant.Term, donor: p})
+		n.startCatchUp(&catchUp{target: grant, term: grant.Term, source: p})
 	}
 }
 
@@ -141,7 +141,7 @@ func (n *Node) handlePollResponse(from *peer, m *pollResponse) {
 			initializedCount++
 		}
 		if response.last.IsAfter(next.target) {
-			next.target, next.donor = response.last, p
+			next.target, next.source = response.last, p
 		}
 		next.term = max(next.term, response.term)
 	}
@@ -155,7 +155,7 @@ func (n *Node) handlePollResponse(from *peer, m *pollResponse) {
 	n.startCatchUp(next)
 }
 
-func newDivergenceError(applied Position) error {
+func newDivergenceError(applied EntryID) error {
 	return fmt.Errorf("this disk has applied entry %d of term %d, which the cluster does not have; "+
 		"the cluster was restored from an older backup, so keep this data directory and start the replica with an empty one",
 		applied.Index, applied.Term)

@@ -40,12 +40,12 @@ func (n *Node) describeWait() string {
 		return n.describeRejoin()
 	case phaseCatchingUp:
 		switch c := n.catchUp; {
-		case c.donor == nil:
+		case c.source == nil:
 			return "waiting for the disk to record the rejoin"
 		case c.transfer != nil:
-			return fmt.Sprintf("copying the state from %s: %d MiB so far", n.getName(c.donor.id), c.transfer.byteCount>>20)
+			return fmt.Sprintf("copying the state from %s: %d MiB so far", n.getName(c.source.id), c.transfer.byteCount>>20)
 		default:
-			return fmt.Sprintf("copying the log from %s: entry %d of %d", n.getName(c.donor.id), c.previous.Index, c.target.Index)
+			return fmt.Sprintf("copying the log from %s: entry %d of %d", n.getName(c.source.id), c.previous.Index, c.target.Index)
 		}
 	case phaseRunning:
 		if n.leadership.Leader != 0 {

@@ -19,25 +19,25 @@ var (
 	stateEnd = []byte{ReservedKeyPrefix}
 	// stateMarkerKey holds the stateMarker. It is absent unless the state is complete.
 	stateMarkerKey = []byte{ReservedKeyPrefix, 'm'}
-	// genesisPosition precedes the first log entry. It is not zero, so a replica with an
+	// genesisEntryID precedes the first log entry. It is not zero, so a replica with an
 	// empty disk obtains the initial state by state transfer.
-	genesisPosition = Position{Term: 1, Index: 1}
+	genesisEntryID = EntryID{Term: 1, Index: 1}
 )
 
-// Position identifies a log entry, and with it all earlier entries.
-type Position struct {
+// EntryID identifies a log entry, and with it all earlier entries.
+type EntryID struct {
 	Term  uint64 `json:"term"`
 	Index uint64 `json:"index"`
 }
 
 // Transcode implements wire.Value.
-func (p *Position) Transcode(c *wire.Codec) {
+func (p *EntryID) Transcode(c *wire.Codec) {
 	wire.Uint(c, &p.Term)
 	wire.Uint(c, &p.Index)
 }
 
 // IsAfter reports whether a log that ends at p is more up to date than one that ends at other.
-func (p Position) IsAfter(other Position) bool {
+func (p EntryID) IsAfter(other EntryID) bool {
 	return p.Term > other.Term || p.Term == other.Term && p.Index > other.Index
 }
 
@@ -90,14 +90,14 @@ func Bootstrap(storage Storage, clusterID [32]byte, writeGenesis func(kv.ReadWri
 	if err := writeGenesis(state); err != nil {
 		return err
 	}
-	writeStateMarker(state, clusterID, genesisPosition)
+	writeStateMarker(state, clusterID, genesisEntryID)
 	if err := state.Commit(kv.Sync); err != nil {
 		return err
 	}
 	log := storage.Log.NewBatch()
 	log.Set(logMetadataKey, wire.Encode(&logMetadata{
 		clusterID: clusterID, initialized: true,
-		term: genesisPosition.Term, compacted: genesisPosition, lastIndex: genesisPosition.Index,
+		term: genesisEntryID.Term, compacted: genesisEntryID, lastIndex: genesisEntryID.Index,
 	}))
 	return log.Commit(kv.Sync)
 }
@@ -105,7 +105,7 @@ func Bootstrap(storage Storage, clusterID [32]byte, writeGenesis func(kv.ReadWri
 // stateMarker names the last entry applied to Storage.State.
 type stateMarker struct {
 	clusterID [32]byte
-	applied   Position
+	applied   EntryID
 }
 
 func (m *stateMarker) Transcode(c *wire.Codec) {
@@ -114,15 +114,15 @@ func (m *stateMarker) Transcode(c *wire.Codec) {
 	m.applied.Transcode(c)
 }
 
-func writeStateMarker(writer kv.Writer, clusterID [32]byte, applied Position) {
+func writeStateMarker(writer kv.Writer, clusterID [32]byte, applied EntryID) {
 	writer.Set(stateMarkerKey, wire.Encode(&stateMarker{clusterID, applied}))
 }
 
-// readAppliedPosition returns the zero Position if state is empty or incomplete.
-func readAppliedPosition(state kv.Reader, clusterID [32]byte) (Position, error) {
+// readAppliedEntryID returns the zero EntryID if state is empty or incomplete.
+func readAppliedEntryID(state kv.Reader, clusterID [32]byte) (EntryID, error) {
 	marker := stateMarker{clusterID: clusterID}
 	if err := readRecord(state, stateMarkerKey, &marker); err != nil {
-		return Position{}, err
+		return EntryID{}, err
 	}
 	return marker.applied, checkClusterID(marker.clusterID, clusterID)
 }

@@ -17,10 +17,10 @@ const transferWindow = 8
 // replica holds that entry, and with it everything that this replica helped to commit.
 // The term and vote are kept. After a crash the state has no marker and is copied again.
 type transfer struct {
-	donorBoot nonce
-	startTime time.Duration
-	// applied is the position of the donor's snapshot, once the first chunk has arrived.
-	applied Position
+	sourceBoot nonce
+	startTime  time.Duration
+	// applied is the entry ID of the source's snapshot, once the first chunk has arrived.
+	applied EntryID
 	// outOfOrderChunks holds the chunks that arrived before their predecessors.
 	outOfOrderChunks          map[uint64]*stateChunk
 	queuedCount, durableCount uint64
@@ -29,11 +29,11 @@ type transfer struct {
 
 func (n *Node) startTransfer() {
 	c := n.catchUp
-	n.config.Logger.Info("copying the state", "donor", n.getName(c.donor.id))
+	n.config.Logger.Info("copying the state", "source", n.getName(c.source.id))
 	c.requestID = 0
 	loaded := n.applied.Index > 0
-	n.applied = Position{}
-	n.log.resetEntries(Position{})
+	n.applied = EntryID{}
+	n.log.resetEntries(EntryID{})
 	if loaded {
 		n.config.StateMachine.Unload()
 	}
@@ -43,7 +43,7 @@ func (n *Node) startTransfer() {
 			writer.DeleteRange([]byte{0}, kv.ComputePrefixEnd(stateMarkerKey))
 		})
 		n.stateWrites.flushWrites(func() {
-			c.transfer = &transfer{donorBoot: c.donor.boot, startTime: n.config.Loop.Now(), outOfOrderChunks: map[uint64]*stateChunk{}}
+			c.transfer = &transfer{sourceBoot: c.source.boot, startTime: n.config.Loop.Now(), outOfOrderChunks: map[uint64]*stateChunk{}}
 			c.requestID, c.idleTicks = n.allocateRequestID(), 0
 			n.sendCatchUpRequest()
 		})
@@ -84,7 +84,7 @@ func (n *Node) storeChunk(c *catchUp, chunk *stateChunk) {
 		}
 		t.durableCount++
 		t.byteCount += chunk.pairs.getSize()
-		n.sendMessage(c.donor, &stateRequest{id: chunk.id, sequence: t.durableCount})
+		n.sendMessage(c.source, &stateRequest{id: chunk.id, sequence: t.durableCount})
 		if chunk.final {
 			n.finishTransfer(t)
 		}

@@ -22,11 +22,11 @@ func tabulatePolynomial[T summand[T]](coefficients []T, count int, newZero func(
 		differences[0].Set(coefficient)
 	}
 	values := make([]T, count)
-	for position := range values {
-		for k := range min(len(differences)-1, count-position) {
+	for index := range values {
+		for k := range min(len(differences)-1, count-index) {
 			differences[k].Add(differences[k], differences[k+1])
 		}
-		values[position] = newZero().Set(differences[0])
+		values[index] = newZero().Set(differences[0])
 	}
 	return values
 }

@@ -77,8 +77,8 @@ func (c Commitments) Evaluate(g group.Group, index int) group.Point {
 // EvaluateEach returns the public shares with the given non-negative indices.
 func (c Commitments) EvaluateEach(g group.Group, indices []int) []group.Point {
 	values := make([]group.Point, len(indices))
-	for position, index := range indices {
-		values[position] = c.Evaluate(g, index)
+	for sliceIndex, index := range indices {
+		values[sliceIndex] = c.Evaluate(g, index)
 	}
 	return values
 }

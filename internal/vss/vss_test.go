@@ -62,9 +62,9 @@ func TestListSharesMatchesEvaluate(t *testing.T) {
 		polynomial := drawPolynomial(t, g, 1, 64)
 		count := rapid.IntRange(1, 64).Draw(t, "count")
 		shares, publicShares := polynomial.ListShares(g, count), polynomial.Commit(g).ListPublicShares(g, count)
-		for position := range count {
-			if expected := polynomial.Evaluate(g, position+1); !shares[position].Equal(expected) || !publicShares[position].Equal(g.NewPoint().MultiplyBase(expected)) {
-				t.Fatalf("share %d differs from the value of the polynomial", position+1)
+		for index := range count {
+			if expected := polynomial.Evaluate(g, index+1); !shares[index].Equal(expected) || !publicShares[index].Equal(g.NewPoint().MultiplyBase(expected)) {
+				t.Fatalf("share %d differs from the value of the polynomial", index+1)
 			}
 		}
 	})

@@ -75,11 +75,11 @@ func MergeEpochs(keys, restored *identity.KeyFile) error {
 		return fmt.Errorf("the backup has signing key %s, the key file has %s", restored.SigningKey.GetPublicKey(), keys.SigningKey.GetPublicKey())
 	}
 	for _, epoch := range restored.Epochs {
-		position, found := slices.BinarySearchFunc(keys.Epochs, epoch, func(a, b identity.EpochSecret) int { return cmp.Compare(a.Epoch, b.Epoch) })
+		index, found := slices.BinarySearchFunc(keys.Epochs, epoch, func(a, b identity.EpochSecret) int { return cmp.Compare(a.Epoch, b.Epoch) })
 		switch {
 		case !found:
-			keys.Epochs = slices.Insert(keys.Epochs, position, epoch)
-		case keys.Epochs[position].Secret != epoch.Secret:
+			keys.Epochs = slices.Insert(keys.Epochs, index, epoch)
+		case keys.Epochs[index].Secret != epoch.Secret:
 			return fmt.Errorf("the backup and the key file have different secrets for epoch %d", epoch.Epoch)
 		}
 	}

@@ -108,7 +108,7 @@ type Status struct {
 	// MissingEpochs lists the epochs that the ledger still uses and the key file lacks.
 	MissingEpochs []uint32 `json:"missing_epochs,omitempty"`
 
-	// LedgerIndex is the position through which outcomes have been processed.
+	// LedgerIndex is the index through which outcomes have been processed.
 	LedgerIndex uint64 `json:"ledger_index"`
 	// CaughtUp is true if a replica is connected and has no further outcomes for this operator.
 	CaughtUp bool `json:"caught_up"`

@@ -130,8 +130,8 @@ type Owner struct {
 	SigningKey signature.PublicKey
 }
 
-// Position is the operator's progress in the outcome stream.
-type Position struct {
+// Progress is the operator's progress in the outcome stream.
+type Progress struct {
 	// Cursor is the ledger index through which outcomes have been applied.
 	Cursor uint64
 	// PinnedSize and PinnedRoot are those of the latest verified checkpoint, or zero.
@@ -163,7 +163,7 @@ func (u *EpochUsage) Transcode(c *wire.Codec) {
 // metadata is written by every commit, so that it always matches the entries.
 type metadata struct {
 	owner    Owner
-	position Position
+	progress Progress
 	epochs   []EpochUsage // In ascending order of epoch, without epochs that have no entries.
 }
 
@@ -172,8 +172,8 @@ func (m *metadata) Transcode(c *wire.Codec) {
 	c.Version(formatVersion)
 	c.Fixed(m.owner.ClusterID[:])
 	c.Fixed(m.owner.SigningKey[:])
-	wire.Uint(c, &m.position.Cursor)
-	wire.Uint(c, &m.position.PinnedSize)
-	c.Fixed(m.position.PinnedRoot[:])
+	wire.Uint(c, &m.progress.Cursor)
+	wire.Uint(c, &m.progress.PinnedSize)
+	c.Fixed(m.progress.PinnedRoot[:])
 	wire.List(c, &m.epochs, maxEpochCount)
 }

@@ -1,4 +1,4 @@
-// Package sharestore keeps an operator's encrypted shares and its position in the outcome stream.
+// Package sharestore keeps an operator's encrypted shares and its progress in the outcome stream.
 //
 // Everything in the store can be recomputed from the key file and the ledger, so commits are not
 // synced. They are atomic and ordered: after a crash the cursor never exceeds the stored shares.
@@ -44,8 +44,8 @@ func Open(database kv.Store, owner Owner) (*Store, error) {
 	return s, nil
 }
 
-// GetPosition returns the committed position.
-func (s *Store) GetPosition() Position { return s.metadata.position }
+// GetProgress returns the committed progress.
+func (s *Store) GetProgress() Progress { return s.metadata.progress }
 
 // ListEpochUsage returns the epochs that have entries, in ascending order. The caller must not modify the result.
 func (s *Store) ListEpochUsage() []EpochUsage { return s.metadata.epochs }
@@ -75,12 +75,12 @@ func (s *Store) FindRecovery() (outcome *protocol.Outcome, err error) {
 
 // Update commits the changes that update makes, atomically and without a sync, unless update fails.
 func (s *Store) Update(update func(*Transaction) error) error {
-	t := &Transaction{Position: s.metadata.position, batch: s.database.NewBatch(), epochs: slices.Clone(s.metadata.epochs)}
+	t := &Transaction{Progress: s.metadata.progress, batch: s.database.NewBatch(), epochs: slices.Clone(s.metadata.epochs)}
 	defer t.batch.Close()
 	if err := update(t); err != nil {
 		return err
 	}
-	updated := metadata{owner: s.metadata.owner, position: t.Position}
+	updated := metadata{owner: s.metadata.owner, progress: t.Progress}
 	updated.epochs = slices.DeleteFunc(t.epochs, func(usage EpochUsage) bool { return usage.EntryCounts == [stateCount]uint64{} })
 	t.batch.Set(metadataKey, wire.Encode(&updated))
 	if err := t.batch.Commit(kv.NoSync); err != nil {
@@ -92,19 +92,19 @@ func (s *Store) Update(update func(*Transaction) error) error {
 
 // Transaction is an uncommitted change of a Store.
 type Transaction struct {
-	// Position is committed with the entries.
-	Position Position
+	// Progress is committed with the entries.
+	Progress Progress
 	batch    kv.Batch
 	epochs   []EpochUsage
 }
 
 // GetEpochUsage returns the modifiable usage of epoch. It is valid until the next call on t.
 func (t *Transaction) GetEpochUsage(epoch uint32) *EpochUsage {
-	position, found := slices.BinarySearchFunc(t.epochs, epoch, func(usage EpochUsage, epoch uint32) int { return cmp.Compare(usage.Epoch, epoch) })
+	index, found := slices.BinarySearchFunc(t.epochs, epoch, func(usage EpochUsage, epoch uint32) int { return cmp.Compare(usage.Epoch, epoch) })
 	if !found {
-		t.epochs = slices.Insert(t.epochs, position, EpochUsage{Epoch: epoch})
+		t.epochs = slices.Insert(t.epochs, index, EpochUsage{Epoch: epoch})
 	}
-	return &t.epochs[position]
+	return &t.epochs[index]
 }
 
 // PutEntry stores entry, unless the store has a later generation of its key or already holds its share.

@@ -74,10 +74,10 @@ func TestFailedUpdateChangesNothing(t *testing.T) {
 	store := protocoltest.Require(Open(kv.NewMemory(), testOwner))
 	entry, cause := newStoredEntry(t), errors.New("cause")
 	err := store.Update(func(transaction *Transaction) error {
-		transaction.Position.Cursor = 5
+		transaction.Progress.Cursor = 5
 		return errors.Join(transaction.PutEntry(entry, nil), cause)
 	})
-	if !errors.Is(err, cause) || store.GetPosition().Cursor != 0 || len(store.ListEpochUsage()) != 0 || protocoltest.Require(store.GetEntry(entry.PublicKey)) != nil {
+	if !errors.Is(err, cause) || store.GetProgress().Cursor != 0 || len(store.ListEpochUsage()) != 0 || protocoltest.Require(store.GetEntry(entry.PublicKey)) != nil {
 		t.Fatalf("Update returned %v and left metadata %+v", err, store.metadata)
 	}
 }

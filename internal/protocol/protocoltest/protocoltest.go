@@ -51,8 +51,8 @@ type Cluster struct {
 }
 
 func newParties(role string, count int) (parties []protocol.Party) {
-	for position := range count {
-		name := fmt.Sprintf("%s-%d", role, position+1)
+	for index := range count {
+		name := fmt.Sprintf("%s-%d", role, index+1)
 		parties = append(parties, protocol.Party{Name: name, Key: NewKey(name).GetPublicKey()})
 	}
 	return parties
@@ -85,9 +85,9 @@ func (c *Cluster) GetOperator(member *protocol.Member) *Operator { return c.byKe
 type Session struct {
 	*protocol.Session
 	Signed    *protocol.SignedDescriptor
-	Dealers   []*protocol.Dealer   // At position index-1.
-	Receivers []*protocol.Receiver // At position index-1.
-	// Dealings holds the honest dealings, at position index-1. Tests may replace them.
+	Dealers   []*protocol.Dealer   // By member index - 1.
+	Receivers []*protocol.Receiver // By member index - 1.
+	// Dealings holds the honest dealings, by member index - 1. Tests may replace them.
 	Dealings []*protocol.Dealing
 	cluster  *Cluster
 }
@@ -97,8 +97,8 @@ func (c *Cluster) newDescriptor(curve group.ID, firstOperator int) *protocol.Des
 	descriptor := &protocol.Descriptor{ClusterID: c.Genesis.ClusterID, Version: c.Genesis.ProtocolVersion, OpenIndex: c.openIndex,
 		VaultHash: protocol.ComputeDigest("test-vault", fmt.Append(nil, c.openIndex)), Curve: curve, Threshold: c.Genesis.Threshold}
 	descriptor.SessionID = protocol.DeriveSessionID(descriptor.VaultHash, 0, 0)
-	for position := range int(c.Genesis.CommitteeSize) {
-		id := (firstOperator + position) % len(c.Operators)
+	for index := range int(c.Genesis.CommitteeSize) {
+		id := (firstOperator + index) % len(c.Operators)
 		operator := c.Operators[id]
 		descriptor.Members = append(descriptor.Members, operator.Credential.EpochKeys.NewMember(protocol.OperatorID(id), operator.SigningKey.GetPublicKey(), curve))
 	}
@@ -219,7 +219,7 @@ func (s *Session) IssueDisputed(qualified, absent protocol.IndexSet) (*protocol.
 	return Require(s.NewKeyRecord(certificate, dispute, s.cluster.VRFKey)), recovery
 }
 
-// DeriveShares returns every member's ordinary share, at position index-1.
+// DeriveShares returns every member's ordinary share, by member index - 1.
 func (s *Session) DeriveShares(record *protocol.KeyRecord) []group.Scalar {
 	var shares []group.Scalar
 	for _, receiver := range s.Receivers {

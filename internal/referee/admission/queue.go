@@ -94,8 +94,8 @@ func (q *Queue[T]) PushFront(priority Priority, tenant string, value T) *Entry[T
 // Pop removes and returns the next request, or reports false if the queue is empty.
 func (q *Queue[T]) Pop() (T, bool) {
 	preferred := PriorityLive
-	if position := (q.removalCount + 1) % rotationLength; position < priorityCount {
-		preferred = Priority(position)
+	if index := (q.removalCount + 1) % rotationLength; index < priorityCount {
+		preferred = Priority(index)
 	}
 	for _, priority := range [...]Priority{preferred, PriorityLive, PriorityRepair, PriorityBulk} {
 		c := &q.classes[priority]

@@ -115,20 +115,20 @@ func TestHoldersRefuseAnUnauthorizedReshare(t *testing.T) {
 	coordinators := c.ListNodes(cluster.RoleCoordinator)[:1]
 	requireNoError(t, c.KillNodes(coordinators))
 	settings := protocoltest.Require(config.LoadCoordinator(coordinators[0].Config, nil))
-	shell := protocoltest.Require(daemon.Open(daemon.Options{Node: &settings.Node, Listen: settings.Listen,
+	process := protocoltest.Require(daemon.Open(daemon.Options{Node: &settings.Node, Listen: settings.Listen,
 		Telemetry: &telemetry.Telemetry{Logger: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry()},
 		Authorize: func(signature.PublicKey) (transport.Role, error) { return transport.RoleOperator, nil }}))
-	defer shell.Close()
-	requester.sender = shell.Sender
+	defer process.Close()
+	requester.sender = process.Sender
 	var running sync.WaitGroup
 	defer running.Wait()
 	runContext, stop := context.WithCancel(ctx)
 	defer stop()
-	running.Go(func() { shell.Run(runContext, requester) })
+	running.Go(func() { process.Run(runContext, requester) })
 
 	authorized := requester.descriptors[len(variants)-1].Descriptor.SessionID
 	l.waitUntil(func() (err error) {
-		shell.Loop.Do(func() {
+		process.Loop.Do(func() {
 			if count := requester.dealingCounts[authorized]; count < 31 {
 				err = fmt.Errorf("the authorized reshare has %d dealings, expected 31", count)
 			} else if len(requester.dealingCounts) > 1 {

@@ -7,10 +7,10 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/kv"
 )
 
-// donation is the sending side of a state transfer: go-back-N over one snapshot.
-type donation struct {
+// outgoingTransfer is the sending side of a state transfer: go-back-N over one snapshot.
+type outgoingTransfer struct {
 	id      uint64
-	applied Position
+	applied EntryID
 	// startKeys holds the first key of each chunk from acknowledgedCount on, as far as known.
 	startKeys                    [][]byte
 	acknowledgedCount, sentCount uint64
@@ -24,8 +24,8 @@ type donation struct {
 	snapshot kv.Snapshot
 }
 
-func (p *peer) closeDonation() {
-	if d := p.donation; d != nil && d.snapshot != nil {
+func (p *peer) closeOutgoingTransfer() {
+	if d := p.outgoingTransfer; d != nil && d.snapshot != nil {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		d.snapshot.Close()
@@ -33,33 +33,33 @@ func (p *peer) closeDonation() {
 	}
 }
 
-func (n *Node) expireDonation(p *peer) {
-	if p.donation != nil && n.tickCount > p.donation.expiryTick {
-		p.closeDonation()
+func (n *Node) expireOutgoingTransfer(p *peer) {
+	if p.outgoingTransfer != nil && n.tickCount > p.outgoingTransfer.expiryTick {
+		p.closeOutgoingTransfer()
 	}
 }
 
 func (n *Node) handleStateRequest(from *peer, m *stateRequest) {
-	if (from.donation == nil || m.id > from.donation.id) && m.sequence == 0 && n.applied.Index > 0 {
-		from.closeDonation()
-		from.donation = &donation{id: m.id, applied: n.applied, startKeys: [][]byte{nil}, snapshot: n.config.Storage.State.NewSnapshot()}
+	if (from.outgoingTransfer == nil || m.id > from.outgoingTransfer.id) && m.sequence == 0 && n.applied.Index > 0 {
+		from.closeOutgoingTransfer()
+		from.outgoingTransfer = &outgoingTransfer{id: m.id, applied: n.applied, startKeys: [][]byte{nil}, snapshot: n.config.Storage.State.NewSnapshot()}
 	}
-	d := from.donation
+	d := from.outgoingTransfer
 	if d == nil || d.snapshot == nil || m.id != d.id || m.sequence < d.acknowledgedCount || m.sequence-d.acknowledgedCount >= uint64(len(d.startKeys)) {
 		return
 	}
 	d.startKeys = d.startKeys[m.sequence-d.acknowledgedCount:]
-	d.acknowledgedCount, d.expiryTick = m.sequence, n.tickCount+2*donorTimeoutTicks
+	d.acknowledgedCount, d.expiryTick = m.sequence, n.tickCount+2*sourceTimeoutTicks
 	if m.retransmit || d.sentCount < m.sequence {
 		d.sentCount = m.sequence
 	}
 	if d.chunkCount > 0 && m.sequence == d.chunkCount {
-		from.closeDonation()
+		from.closeOutgoingTransfer()
 	}
 	n.sendNextChunk(from, d)
 }
 
-func (n *Node) sendNextChunk(to *peer, d *donation) {
+func (n *Node) sendNextChunk(to *peer, d *outgoingTransfer) {
 	sequence := d.sentCount
 	if d.snapshot == nil || d.reading || sequence >= d.acknowledgedCount+transferWindow || d.chunkCount > 0 && sequence >= d.chunkCount {
 		return
