@@ -74,7 +74,8 @@ func (b *caseBuilder) newReceiptEvidence(dealing *protocol.Dealing, receipt *pro
 func (b *caseBuilder) newJustificationEvidence(modify func(*protocol.Justification)) *protocol.Evidence {
 	evidence, justification := b.NewDealingEvidence(b.getHonestDealing()), b.Justify(dealer, recipients)
 	modify(justification)
-	justification.Receipt.Signature = b.SignAsDealer(dealer, b.ComputeReceiptDigest(&evidence.Header, &justification.Receipt))
+	justification.Receipt.Signature = b.SignAsDealer(dealer, b.ComputeReceiptDigest(&evidence.Header,
+		&justification.Receipt))
 	justification.Signature = b.SignAsDealer(dealer, b.ComputeJustificationDigest(&evidence.Header, justification))
 	evidence.Justification = justification
 	return evidence
@@ -84,23 +85,29 @@ func (b *caseBuilder) newJustificationEvidence(modify func(*protocol.Justificati
 func (b *caseBuilder) addOffenses() {
 	honest, corrupt := b.getHonestDealing(), b.CorruptShares(dealer, memberSet, 1)
 	b.addAccepted("equivocation", b.NewEquivocationEvidence(honest.Header, corrupt.Header), protocol.OffenseEquivocation)
-	b.addRejected("same-header-twice", b.NewEquivocationEvidence(honest.Header, honest.Header), protocol.OffenseEquivocation, "do not conflict")
+	b.addRejected("same-header-twice", b.NewEquivocationEvidence(honest.Header, honest.Header),
+		protocol.OffenseEquivocation, "do not conflict")
 
 	raised := b.SignDealing(dealer, honest.Header.Constant, slices.Concat(honest.Header.Constant, honest.Body))
 	b.addAccepted("malformed-raised-threshold", b.NewDealingEvidence(raised), protocol.OffenseMalformedDealing)
 	b.addRejected("well-formed-dealing", b.NewDealingEvidence(honest), protocol.OffenseMalformedDealing, "well formed")
 
 	b.addAccepted("invalid-share", b.newComplaintEvidence(corrupt), protocol.OffenseInvalidShare)
-	b.addRejected("valid-share-accuses-dealer", b.newComplaintEvidence(honest), protocol.OffenseInvalidShare, "does not convict operator")
+	b.addRejected("valid-share-accuses-dealer", b.newComplaintEvidence(honest), protocol.OffenseInvalidShare,
+		"does not convict operator")
 	b.addAccepted("false-complaint", b.newComplaintEvidence(honest), protocol.OffenseFalseComplaint)
-	b.addRejected("true-complaint-accuses-accuser", b.newComplaintEvidence(corrupt), protocol.OffenseFalseComplaint, "does not convict operator")
+	b.addRejected("true-complaint-accuses-accuser", b.newComplaintEvidence(corrupt), protocol.OffenseFalseComplaint,
+		"does not convict operator")
 
-	b.addAccepted("invalid-share-receipt", b.newReceiptEvidence(corrupt, b.newReceipt(corrupt, recipients)), protocol.OffenseInvalidShare)
-	b.addAccepted("false-complaint-receipt", b.newReceiptEvidence(honest, b.newReceipt(honest, recipients)), protocol.OffenseFalseComplaint)
+	b.addAccepted("invalid-share-receipt", b.newReceiptEvidence(corrupt, b.newReceipt(corrupt, recipients)),
+		protocol.OffenseInvalidShare)
+	b.addAccepted("false-complaint-receipt", b.newReceiptEvidence(honest, b.newReceipt(honest, recipients)),
+		protocol.OffenseFalseComplaint)
 
 	invalid := b.newJustificationEvidence(func(j *protocol.Justification) { j.Encryption[len(j.Encryption)-2] ^= 1 })
 	b.addAccepted("invalid-justification", invalid, protocol.OffenseInvalidJustification)
-	b.addRejected("valid-justification", b.newJustificationEvidence(func(*protocol.Justification) {}), protocol.OffenseInvalidJustification, "is valid")
+	b.addRejected("valid-justification", b.newJustificationEvidence(func(*protocol.Justification) {}),
+		protocol.OffenseInvalidJustification, "is valid")
 }
 
 // addOffenseVariants adds the other ways to commit each offense.
@@ -108,12 +115,15 @@ func (b *caseBuilder) addOffenseVariants() {
 	honest, other := b.getHonestDealing(), b.Dealings[uninvolvedMember-1]
 	constant, body, pointSize := honest.Header.Constant, honest.Body, b.Group.GetPointSize()
 	for name, dealing := range map[string]*protocol.Dealing{
-		"empty-body":           b.SignDealing(dealer, constant, nil),
-		"rogue-key":            b.SignDealing(dealer, other.Header.Constant, body),
-		"copied-dealing":       b.SignDealing(dealer, other.Header.Constant, other.Body),
-		"identity-commitment":  b.SignDealing(dealer, constant, slices.Concat(b.Group.NewPoint().Append(nil), body[pointSize:])),
-		"non-canonical-point":  b.SignDealing(dealer, constant, slices.Concat(slices.Repeat([]byte{0xff}, pointSize), body[pointSize:])),
-		"non-canonical-scalar": b.SignDealing(dealer, constant, slices.Concat(body[:len(body)-group.ScalarSize], slices.Repeat([]byte{0xff}, group.ScalarSize))),
+		"empty-body":     b.SignDealing(dealer, constant, nil),
+		"rogue-key":      b.SignDealing(dealer, other.Header.Constant, body),
+		"copied-dealing": b.SignDealing(dealer, other.Header.Constant, other.Body),
+		"identity-commitment": b.SignDealing(dealer, constant, slices.Concat(b.Group.NewPoint().Append(nil),
+			body[pointSize:])),
+		"non-canonical-point": b.SignDealing(dealer, constant, slices.Concat(slices.Repeat([]byte{0xff}, pointSize),
+			body[pointSize:])),
+		"non-canonical-scalar": b.SignDealing(dealer, constant, slices.Concat(body[:len(body)-group.ScalarSize],
+			slices.Repeat([]byte{0xff}, group.ScalarSize))),
 	} {
 		b.addAccepted("malformed-"+name, b.NewDealingEvidence(dealing), protocol.OffenseMalformedDealing)
 	}
@@ -123,7 +133,9 @@ func (b *caseBuilder) addOffenseVariants() {
 		"no-recipients": func(j *protocol.Justification) {
 			j.Receipt.Recipients, j.Receipt.PadTags = 0, nil
 		},
-		"copied-encryption": func(j *protocol.Justification) { j.Encryption = b.Justify(uninvolvedMember, recipients).Encryption },
+		"copied-encryption": func(j *protocol.Justification) {
+			j.Encryption = b.Justify(uninvolvedMember, recipients).Encryption
+		},
 	} {
 		b.addAccepted("invalid-justification-"+name, b.newJustificationEvidence(modify), protocol.OffenseInvalidJustification)
 	}
@@ -131,7 +143,8 @@ func (b *caseBuilder) addOffenseVariants() {
 	// A wrong shared secret yields a wrong pad, under which a valid share looks invalid.
 	forged := b.newComplaintEvidence(honest)
 	forged.Complaint.SharedSecret = b.GetMember(uninvolvedMember).ExchangeKey
-	forged.Complaint.Signature = b.signAsMember(b.ComputeComplaintDigest(dealer, b.ComputeHeaderDigest(&honest.Header), forged.Complaint))
+	forged.Complaint.Signature = b.signAsMember(b.ComputeComplaintDigest(dealer, b.ComputeHeaderDigest(&honest.Header),
+		forged.Complaint))
 	b.addAccepted("false-complaint-wrong-secret", forged, protocol.OffenseFalseComplaint)
 	b.addRejected("wrong-secret-accuses-dealer", forged, protocol.OffenseInvalidShare, "does not convict operator")
 }
@@ -140,26 +153,34 @@ func (b *caseBuilder) addOffenseVariants() {
 func (b *caseBuilder) addWrongConstant() {
 	secret := b.Group.NewScalar().SetUint64(7)
 	constant, body := b.Group.NewPoint().MultiplyBase(secret).Append(nil), slices.Clone(b.getHonestDealing().Body)
-	copy(body[(int(b.Threshold)-1)*b.Group.GetPointSize():], vss.ProvePossession(b.Group, b.ComputePossessionLabel(dealer), secret, constant))
-	b.addAccepted("malformed-wrong-constant", b.NewDealingEvidence(b.SignDealing(dealer, constant, body)), protocol.OffenseMalformedDealing)
+	copy(body[(int(b.Threshold)-1)*b.Group.GetPointSize():], vss.ProvePossession(b.Group, b.ComputePossessionLabel(dealer),
+		secret, constant))
+	b.addAccepted("malformed-wrong-constant", b.NewDealingEvidence(b.SignDealing(dealer, constant, body)),
+		protocol.OffenseMalformedDealing)
 }
 
 // addFramingAttempts recombines and alters authentic messages to accuse an honest operator.
 // otherSession has the same committee.
 func (b *caseBuilder) addFramingAttempts(otherSession *protocoltest.Session) {
 	honest, corrupt := b.getHonestDealing(), b.CorruptShares(dealer, memberSet, 1)
-	b.addRejected("headers-of-two-sessions", b.NewEquivocationEvidence(honest.Header, otherSession.Dealings[dealer-1].Header), protocol.OffenseEquivocation, "invalid signature")
-	b.addRejected("headers-of-two-dealers", b.NewEquivocationEvidence(honest.Header, b.Dealings[uninvolvedMember-1].Header), protocol.OffenseEquivocation, "do not conflict")
+	b.addRejected("headers-of-two-sessions", b.NewEquivocationEvidence(honest.Header,
+		otherSession.Dealings[dealer-1].Header), protocol.OffenseEquivocation, "invalid signature")
+	b.addRejected("headers-of-two-dealers", b.NewEquivocationEvidence(honest.Header,
+		b.Dealings[uninvolvedMember-1].Header), protocol.OffenseEquivocation, "do not conflict")
 	forgedHeader := corrupt.Header
 	forgedHeader.Signature = b.signAsMember(b.ComputeHeaderDigest(&forgedHeader))
-	b.addRejected("header-signed-by-accuser", b.NewEquivocationEvidence(honest.Header, forgedHeader), protocol.OffenseEquivocation, "invalid signature")
+	b.addRejected("header-signed-by-accuser", b.NewEquivocationEvidence(honest.Header, forgedHeader),
+		protocol.OffenseEquivocation, "invalid signature")
 
-	b.addRejected("truncated-body", b.NewDealingEvidence(&protocol.Dealing{Header: honest.Header, Body: honest.Body[1:]}), protocol.OffenseMalformedDealing, "does not match its header")
-	b.addRejected("omitted-body", b.NewDealingEvidence(&protocol.Dealing{Header: honest.Header}), protocol.OffenseMalformedDealing, "does not match its header")
+	b.addRejected("truncated-body", b.NewDealingEvidence(&protocol.Dealing{Header: honest.Header, Body: honest.Body[1:]}),
+		protocol.OffenseMalformedDealing, "does not match its header")
+	b.addRejected("omitted-body", b.NewDealingEvidence(&protocol.Dealing{Header: honest.Header}),
+		protocol.OffenseMalformedDealing, "does not match its header")
 	raised := b.NewDealingEvidence(honest)
 	raised.Descriptor.Threshold++
 	b.addRejected("descriptor-with-other-threshold", raised, protocol.OffenseMalformedDealing, "invalid signature")
-	b.addRejected("substituted-body", b.newComplaintEvidence(&protocol.Dealing{Header: honest.Header, Body: corrupt.Body}), protocol.OffenseInvalidShare, "does not match its header")
+	b.addRejected("substituted-body", b.newComplaintEvidence(&protocol.Dealing{Header: honest.Header, Body: corrupt.Body}),
+		protocol.OffenseInvalidShare, "does not match its header")
 
 	moved := b.NewDealingEvidence(honest)
 	moved.Complaint = b.newComplaintEvidence(corrupt).Complaint
@@ -170,12 +191,15 @@ func (b *caseBuilder) addFramingAttempts(otherSession *protocoltest.Session) {
 
 	validTags := b.newReceipt(honest, recipients)
 	validTags.Signature = b.SignAsDealer(dealer, b.ComputeReceiptDigest(&corrupt.Header, validTags))
-	movedToReceipt := &protocol.Evidence{Descriptor: *b.Descriptor, Header: corrupt.Header, Receipt: validTags, Complaint: moved.Complaint}
+	movedToReceipt := &protocol.Evidence{Descriptor: *b.Descriptor, Header: corrupt.Header, Receipt: validTags,
+		Complaint: moved.Complaint}
 	b.addRejected("complaint-moved-to-receipt", movedToReceipt, protocol.OffenseFalseComplaint, "invalid signature")
 	alteredTags := b.newReceipt(honest, recipients)
 	alteredTags.PadTags[0] ^= 1
-	b.addRejected("altered-pad-tag", b.newReceiptEvidence(honest, alteredTags), protocol.OffenseInvalidShare, "not signed by dealer")
-	b.addRejected("accuser-not-a-recipient", b.newReceiptEvidence(honest, b.newReceipt(honest, recipients&^memberSet)), protocol.OffenseInvalidShare, "not a recipient")
+	b.addRejected("altered-pad-tag", b.newReceiptEvidence(honest, alteredTags), protocol.OffenseInvalidShare,
+		"not signed by dealer")
+	b.addRejected("accuser-not-a-recipient", b.newReceiptEvidence(honest, b.newReceipt(honest, recipients&^memberSet)),
+		protocol.OffenseInvalidShare, "not a recipient")
 
 	tampered := b.newJustificationEvidence(func(*protocol.Justification) {})
 	tampered.Justification.Encryption[0] ^= 1
@@ -197,13 +221,23 @@ func (b *caseBuilder) addFileErrors() {
 		name, reason string
 		modify       func(*export.EvidenceFile)
 	}{
-		{"other-offense", "the evidence proves", func(f *export.EvidenceFile) { f.Offense = protocol.OffenseEquivocation.String() }},
+		{"other-offense", "the evidence proves", func(f *export.EvidenceFile) {
+			f.Offense = protocol.OffenseEquivocation.String()
+		}},
 		{"other-operator-name", "the admission names", func(f *export.EvidenceFile) { f.Operator = honest.Name }},
 		{"other-session-id", "the descriptor has", func(f *export.EvidenceFile) { f.SessionID[0] ^= 1 }},
-		{"other-admission", "does not convict operator", func(f *export.EvidenceFile) { f.Operator, f.Admission = honest.Name, honest }},
-		{"renamed-admission", "invalid signature", func(f *export.EvidenceFile) { f.Operator, f.Admission.Name = honest.Name, honest.Name }},
-		{"admission-below-quorum", "expected at least 2", func(f *export.EvidenceFile) { f.Admission.Approvals = f.Admission.Approvals[:1] }},
-		{"admission-repeats-signer", "repeated", func(f *export.EvidenceFile) { f.Admission.Approvals = slices.Repeat(f.Admission.Approvals[:1], 2) }},
+		{"other-admission", "does not convict operator", func(f *export.EvidenceFile) {
+			f.Operator, f.Admission = honest.Name, honest
+		}},
+		{"renamed-admission", "invalid signature", func(f *export.EvidenceFile) {
+			f.Operator, f.Admission.Name = honest.Name, honest.Name
+		}},
+		{"admission-below-quorum", "expected at least 2", func(f *export.EvidenceFile) {
+			f.Admission.Approvals = f.Admission.Approvals[:1]
+		}},
+		{"admission-repeats-signer", "repeated", func(f *export.EvidenceFile) {
+			f.Admission.Approvals = slices.Repeat(f.Admission.Approvals[:1], 2)
+		}},
 		{"descriptor-trailing-byte", "trailing", func(f *export.EvidenceFile) { f.Descriptor = append(f.Descriptor, 0) }},
 		{"recipients-out-of-order", "ascending", func(f *export.EvidenceFile) { slices.Reverse(f.Receipt.Recipients) }},
 		{"unknown-format", "field format", func(f *export.EvidenceFile) { f.Format = "keyforge-evidence/2" }},
@@ -213,7 +247,8 @@ func (b *caseBuilder) addFileErrors() {
 		b.suite.addRejected("file-"+c.name, encodeFile(file), c.reason)
 	}
 
-	valid, descriptor := string(encodeFile(b.newFile(evidence, protocol.OffenseInvalidShare))), hex.EncodeToString(wire.Encode(b.Descriptor))
+	valid, descriptor := string(encodeFile(b.newFile(evidence, protocol.OffenseInvalidShare))),
+		hex.EncodeToString(wire.Encode(b.Descriptor))
 	for _, c := range []struct{ name, reason, original, replacement string }{
 		{"unknown-field", "unknown", `"body": "",`, `"body": "", "note": "",`},
 		{"duplicate-field", "twice", `"offense":`, `"operator": "` + honest.Name + `", "offense":`},
@@ -234,5 +269,6 @@ func (b *caseBuilder) addFileErrors() {
 	for index := range headers {
 		headers[index].Signature = b.SignAsDealer(dealer, session.ComputeHeaderDigest(&headers[index]))
 	}
-	b.suite.addRejected("file-other-cluster", encodeFile(b.newFile(session.NewEquivocationEvidence(headers[0], headers[1]), protocol.OffenseEquivocation)), "is from cluster")
+	b.suite.addRejected("file-other-cluster", encodeFile(b.newFile(session.NewEquivocationEvidence(headers[0], headers[1]),
+		protocol.OffenseEquivocation)), "is from cluster")
 }

@@ -23,7 +23,8 @@ import (
 
 var (
 	shouldUpdate = flag.Bool("update", false, "rewrite the evidence vectors")
-	isExhaustive = flag.Bool("exhaustive", false, "change every byte of every accepted vector, instead of a sample of each long field")
+	isExhaustive = flag.Bool("exhaustive", false,
+		"change every byte of every accepted vector, instead of a sample of each long field")
 )
 
 // vector is one element of manifest.json.
@@ -50,7 +51,8 @@ func encodeFile(file any) []byte {
 
 func (s *suite) addAccepted(name string, file *export.EvidenceFile) {
 	path := "evidence/accepted/" + name + ".json"
-	s.vectors, s.files[path] = append(s.vectors, vector{File: path, IsAccepted: true, Operator: file.Operator, Offense: file.Offense}), encodeFile(file)
+	s.vectors, s.files[path] = append(s.vectors, vector{File: path, IsAccepted: true, Operator: file.Operator,
+		Offense: file.Offense}), encodeFile(file)
 }
 
 func (s *suite) addRejected(name string, content []byte, reason string) {
@@ -71,13 +73,16 @@ var getSuite = sync.OnceValue(func() *suite {
 			key.addFileErrors()
 		}
 
-		reshare := &caseBuilder{Session: cluster.NewReshare(key.Session, key.IssueUnanimous(), 4), suite: s, prefix: key.prefix + "reshare-"}
+		reshare := &caseBuilder{Session: cluster.NewReshare(key.Session, key.IssueUnanimous(), 4), suite: s,
+			prefix: key.prefix + "reshare-"}
 		reshare.addOffenses()
 		reshare.addWrongConstant()
 
 		// The operators and their admissions do not depend on the committee size.
-		full := &caseBuilder{Session: ledgertest.NewCluster(operatorCount, 31, 21).NewSession(curve), suite: s, prefix: key.prefix + "31-members-"}
-		full.addAccepted("invalid-share", full.newComplaintEvidence(full.CorruptShares(dealer, memberSet, 1)), protocol.OffenseInvalidShare)
+		full := &caseBuilder{Session: ledgertest.NewCluster(operatorCount, 31, 21).NewSession(curve), suite: s,
+			prefix: key.prefix + "31-members-"}
+		full.addAccepted("invalid-share", full.newComplaintEvidence(full.CorruptShares(dealer, memberSet, 1)),
+			protocol.OffenseInvalidShare)
 		evidence := full.NewDealingEvidence(full.getHonestDealing())
 		evidence.Justification = full.Justify(dealer, protocol.NewIndexRange(10)<<21)
 		full.addRejected("valid-justification", evidence, protocol.OffenseInvalidJustification, "is valid")
@@ -100,7 +105,8 @@ func TestPublishedFilesMatchTheGenerator(t *testing.T) {
 			}
 		}
 		if actual, err := os.ReadFile(path); err != nil || !bytes.Equal(actual, expected) {
-			t.Errorf("%s differs from the generator's output (read error: %v); if the format change is intended, run go test ./vectors -update", path, err)
+			t.Errorf("%s differs from the generator's output (read error: %v); if the format change is intended, run go test "+
+				"./vectors -update", path, err)
 		}
 	}
 	for _, path := range protocoltest.Require(fs.Glob(os.DirFS("."), "evidence/*/*")) {
@@ -147,7 +153,8 @@ func TestChangingAnyByteIsRefused(t *testing.T) {
 	}
 }
 
-// selectOffsets returns every offset with -exhaustive. Otherwise it returns, for each line, the last byte of its value and one random byte.
+// selectOffsets returns every offset with -exhaustive. Otherwise it returns, for each line, the last byte of its value
+// and one random byte.
 func selectOffsets(seed string, content []byte) (offsets []int) {
 	random, start := protocoltest.NewRandom(seed), 0
 	for line := range bytes.Lines(content) {

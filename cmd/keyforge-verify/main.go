@@ -26,11 +26,13 @@ func runProgram(ctx context.Context, arguments []string, stdout, stderr io.Write
 			"FILE may be - for standard input. The exit status is 0 if the file is valid, 1 if not, and 2 for a usage error.",
 	}
 	var scratchDirectory string
-	ledgerCommand := newCheckCommand("ledger", "Replay the output of `keyforge ledger export`: checkpoint, draws, keys and verdicts",
+	ledgerCommand := newCheckCommand("ledger",
+		"Replay the output of `keyforge ledger export`: checkpoint, draws, keys and verdicts",
 		func(ctx context.Context, checker *verify.Checker, input io.Reader) (fmt.Stringer, error) {
 			return checker.VerifyLedger(ctx, input, scratchDirectory)
 		})
-	ledgerCommand.Flags().StringVar(&scratchDirectory, "scratch-directory", "", "directory for a temporary file of about the export's size (default $TMPDIR)")
+	ledgerCommand.Flags().StringVar(&scratchDirectory, "scratch-directory", "",
+		"directory for a temporary file of about the export's size (default $TMPDIR)")
 	root.AddCommand(
 		newCheckCommand("evidence", "Judge the output of `keyforge evidence export`",
 			func(_ context.Context, checker *verify.Checker, input io.Reader) (fmt.Stringer, error) {
@@ -50,7 +52,8 @@ type checkFunc func(ctx context.Context, checker *verify.Checker, input io.Reade
 
 func newCheckCommand(kind, summary string, check checkFunc) *cobra.Command {
 	cmd := &cobra.Command{Use: kind + " FILE --genesis FILE", Short: summary, Args: cobra.ExactArgs(1)}
-	genesisPath := cmd.Flags().String("genesis", "", "genesis file of the cluster, obtained from a source that you trust (required)")
+	genesisPath := cmd.Flags().String("genesis", "",
+		"genesis file of the cluster, obtained from a source that you trust (required)")
 	printsJSON := cmd.Flags().Bool("json", false, "print the report as JSON")
 	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
 		if *genesisPath == "" {

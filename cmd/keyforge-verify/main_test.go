@@ -16,11 +16,14 @@ func TestExitStatusAndOutput(t *testing.T) {
 		arguments, expectedOutput string
 		expectedStatus            int
 	}{
-		{"evidence evidence/accepted/ed25519-invalid-share.json --genesis genesis.json", "Operator operator-2 ", command.ExitSuccess},
-		{"evidence evidence/accepted/ed25519-false-complaint.json --genesis genesis.json --json", `"offense":"false-complaint"`, command.ExitSuccess},
+		{"evidence evidence/accepted/ed25519-invalid-share.json --genesis genesis.json", "Operator operator-2 ",
+			command.ExitSuccess},
+		{"evidence evidence/accepted/ed25519-false-complaint.json --genesis genesis.json --json",
+			`"offense":"false-complaint"`, command.ExitSuccess},
 		{"key v1/key.json --genesis v1/genesis.json", "The key is valid.", command.ExitSuccess},
 		{"ledger v1/ledger.jsonl --genesis v1/genesis.json", "Keys: 2.", command.ExitSuccess},
-		{"evidence evidence/rejected/ed25519-well-formed-dealing.json --genesis genesis.json", "convicts nobody", command.ExitFailure},
+		{"evidence evidence/rejected/ed25519-well-formed-dealing.json --genesis genesis.json", "convicts nobody",
+			command.ExitFailure},
 		{"evidence v1/key.json --genesis genesis.json", "check the kind of file", command.ExitFailure},
 		{"key absent.json --genesis genesis.json", "absent.json", command.ExitFailure},
 		{"key v1/key.json --genesis manifest.json", "invalid genesis", command.ExitFailure},
@@ -29,8 +32,10 @@ func TestExitStatusAndOutput(t *testing.T) {
 		{"key --genesis genesis.json", "--help", command.ExitUsage},
 	} {
 		var output bytes.Buffer
-		if status := runProgram(t.Context(), strings.Fields(c.arguments), &output, &output); status != c.expectedStatus || !strings.Contains(output.String(), c.expectedOutput) {
-			t.Errorf("%s: status is %d with output %q, expected %d with %q", c.arguments, status, output.String(), c.expectedStatus, c.expectedOutput)
+		if status := runProgram(t.Context(), strings.Fields(c.arguments), &output, &output); status != c.expectedStatus ||
+			!strings.Contains(output.String(), c.expectedOutput) {
+			t.Errorf("%s: status is %d with output %q, expected %d with %q", c.arguments, status, output.String(),
+				c.expectedStatus, c.expectedOutput)
 		}
 	}
 }
@@ -40,7 +45,8 @@ func TestNoDaemonOrStorageEngineIsLinked(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	forbidden := regexp.MustCompile(`(?m)^.*(pebble|/raft|connectrpc|keyforge/internal/(referee|operator|coordinator|replication|transport|dkg)).*$`)
+	forbidden := regexp.MustCompile(
+		`(?m)^.*(pebble|/raft|connectrpc|keyforge/internal/(referee|operator|coordinator|replication|transport|dkg)).*$`)
 	if packages := forbidden.FindAllString(string(output), -1); len(packages) > 0 {
 		t.Errorf("the checker imports %v", packages)
 	}

@@ -46,7 +46,8 @@ func newShell(t *testing.T) *shell {
 	if testing.Short() {
 		t.Skip("builds the programs and starts about 40 processes")
 	}
-	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", programDirectory, ".", "../keyforge-verify").CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", programDirectory, ".",
+		"../keyforge-verify").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
 	return &shell{t, t.TempDir()}
@@ -93,7 +94,8 @@ func (s *shell) startServers(commandLines ...string) (stop func()) {
 	}
 	for command, output := range outputByCommand {
 		if line, _ := output.ReadString('\n'); !strings.HasPrefix(line, "ready") {
-			s.Fatalf("%s printed %q and returned %v\n%s", command, line, errors.Join(command.Cancel(), command.Wait()), command.Stderr)
+			s.Fatalf("%s printed %q and returned %v\n%s", command, line, errors.Join(command.Cancel(), command.Wait()),
+				command.Stderr)
 		}
 	}
 	return func() {

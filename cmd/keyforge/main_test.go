@@ -21,7 +21,8 @@ func TestForbiddenPackagesAreNotLinked(t *testing.T) {
 		repositoryRoot + "/client": `pebble|/raft|keyforge/internal/(testbed|referee|operator|coordinator|replication|dkg)`,
 	} {
 		output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", directory).Output()
-		if packages := regexp.MustCompile(`.*(`+pattern+`).*`).FindAllString(string(output), -1); err != nil || len(packages) > 0 {
+		if packages := regexp.MustCompile(`.*(`+pattern+`).*`).FindAllString(string(output), -1); err != nil ||
+			len(packages) > 0 {
 			t.Errorf("%s imports %v; error %v", directory, packages, err)
 		}
 	}
@@ -33,7 +34,8 @@ func TestLinkerRemovesUnusedMethods(t *testing.T) {
 	if testing.Short() {
 		t.Skip("links the program")
 	}
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-ldflags=-dumpdep -s -w", "-o", t.TempDir(), ".").CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-ldflags=-dumpdep -s -w", "-o", t.TempDir(),
+		".").CombinedOutput()
 	if err != nil || !strings.Contains(string(output), "main.main") {
 		t.Fatalf("the linker printed no dependencies: error %v, output %.500s", err, output)
 	}
@@ -56,7 +58,8 @@ func TestDemoPrintsAKeyAndLeavesNoFile(t *testing.T) {
 
 func TestQuickstartAndResumption(t *testing.T) {
 	s := newShell(t)
-	example := strings.NewReplacer("bin/keyforge", "keyforge", "/tmp/", "").Replace(s.findExample("README.md", "keyforge dev"))
+	example := strings.NewReplacer("bin/keyforge", "keyforge", "/tmp/", "").Replace(s.findExample("README.md",
+		"keyforge dev"))
 	_, clientScript, _ := strings.Cut(example, "# In another terminal:")
 	stop := s.startServers(regexp.MustCompile(`keyforge dev[^#\n]*`).FindString(example) + " --operators 31")
 	if output := s.runScript(clientScript); !strings.Contains(output, "The key is valid.") {
@@ -96,7 +99,8 @@ func TestDeploymentGuide(t *testing.T) {
 	const page = "docs/deployment.md"
 	s, firstPort := newShell(t), reservePortRange(t)
 	for _, rack := range []string{"rack1", "rack2", "rack3", "rack4"} {
-		s.runScript(strings.NewReplacer("rack1", rack, "--count 30", "--count 8", "/var/lib/keyforge", rack).Replace(s.findExample(page, "operator init")))
+		s.runScript(strings.NewReplacer("rack1", rack, "--count 30", "--count 8", "/var/lib/keyforge",
+			rack).Replace(s.findExample(page, "operator init")))
 	}
 	for _, name := range []string{"alice", "bob", "carol", "custody"} {
 		s.runScript(strings.ReplaceAll(s.findExample(page, "credentials create"), "alice", name))
@@ -106,7 +110,8 @@ func TestDeploymentGuide(t *testing.T) {
 	topology := machinePattern.ReplaceAllStringFunc(s.findExample(page, "machines = ["), func(match string) string {
 		name := machinePattern.FindStringSubmatch(match)[1]
 		machines = append(machines, name)
-		return fmt.Sprintf(`{name = %q, host = "127.0.0.1", listen_host = "127.0.0.1", first_port = %d`, name, firstPort+12*len(machines))
+		return fmt.Sprintf(`{name = %q, host = "127.0.0.1", listen_host = "127.0.0.1", first_port = %d`, name,
+			firstPort+12*len(machines))
 	})
 	if strings.Count(topology, `host = "`) != strings.Count(topology, `host = "127.0.0.1"`) {
 		t.Fatalf("the topology has a host other than loopback:\n%s", topology)
@@ -121,7 +126,8 @@ func TestDeploymentGuide(t *testing.T) {
 	}
 	defer s.startServers(commandLines...)()
 	issued := s.runScript(s.findExample(page, "keyforge status"))
-	if output := s.runScript("! keyforge console --profile cluster/clients/custody.toml 2>&1"); !strings.Contains(output, "administrator") {
+	if output := s.runScript("! keyforge console --profile cluster/clients/custody.toml 2>&1"); !strings.Contains(output,
+		"administrator") {
 		t.Errorf("the console printed %q for a tenant, expected a refusal", output)
 	}
 
@@ -129,7 +135,8 @@ func TestDeploymentGuide(t *testing.T) {
 	for _, machine := range machines[:3] {
 		s.requireNoError(syscall.Kill(s.readProcessIDs(machine)[0], syscall.SIGKILL))
 	}
-	if read := s.runScript("keyforge key get vault-1 --timeout 2m --profile cluster/clients/custody.toml"); !strings.Contains(issued, read) {
+	if read := s.runScript(
+		"keyforge key get vault-1 --timeout 2m --profile cluster/clients/custody.toml"); !strings.Contains(issued, read) {
 		t.Errorf("the key changed from %s to %s", issued, read)
 	}
 }

@@ -41,7 +41,8 @@ func NewAdmission(request protocol.JoinRequest) *Change {
 func newAdmissionChange(admit *ledger.Admit) *Change {
 	admission := &admit.Admission
 	return &Change{body: admit, approvals: &admission.Approvals, computeDigest: admission.ComputeDigest,
-		description: fmt.Sprintf("admitted operator %s in failure domain %s with key %s", admission.Name, admission.FailureDomain, admission.SigningKey)}
+		description: fmt.Sprintf("admitted operator %s in failure domain %s with key %s", admission.Name,
+			admission.FailureDomain, admission.SigningKey)}
 }
 
 // NewAction returns the change that commits action.
@@ -117,7 +118,8 @@ func ParseProposal(genesis *protocol.Genesis, content []byte) (*Proposal, error)
 		return nil, errors.New("invalid proposal: changes is empty or has a null element")
 	}
 	for index, change := range p.Changes {
-		if err := protocol.VerifyApprovals(genesis.Administrators, 0, change.computeDigest(p.ClusterID), *change.approvals); err != nil {
+		if err := protocol.VerifyApprovals(genesis.Administrators, 0, change.computeDigest(p.ClusterID),
+			*change.approvals); err != nil {
 			return nil, fmt.Errorf("change %d: %w", index+1, err)
 		}
 	}
@@ -146,14 +148,19 @@ func (p *Proposal) Approve(key *signature.PrivateKey) error {
 }
 
 func (c *Change) findApproval(signer int) (index int, found bool) {
-	return slices.BinarySearchFunc(*c.approvals, signer, func(approval protocol.Approval, signer int) int { return cmp.Compare(int(approval.Signer), signer) })
+	return slices.BinarySearchFunc(*c.approvals, signer, func(approval protocol.Approval, signer int) int {
+		return cmp.Compare(int(approval.Signer), signer)
+	})
 }
 
 // ListSigners returns the names of the administrators who have signed every change.
 func (p *Proposal) ListSigners() []string {
 	names := []string{}
 	for signer, administrator := range p.genesis.Administrators {
-		if !slices.ContainsFunc(p.Changes, func(change *Change) bool { _, found := change.findApproval(signer); return !found }) {
+		if !slices.ContainsFunc(p.Changes, func(change *Change) bool {
+			_, found := change.findApproval(signer)
+			return !found
+		}) {
 			names = append(names, administrator.Name)
 		}
 	}

@@ -13,7 +13,8 @@ import (
 func newTestProposal() *Proposal {
 	genesis := &protocol.Genesis{ClusterID: protocol.ClusterID{1}, AdministratorQuorum: 2}
 	for _, name := range []string{"alice", "bob", "carol"} {
-		genesis.Administrators = append(genesis.Administrators, protocol.Party{Name: name, Key: protocoltest.NewKey(name).GetPublicKey()})
+		genesis.Administrators = append(genesis.Administrators,
+			protocol.Party{Name: name, Key: protocoltest.NewKey(name).GetPublicKey()})
 	}
 	return NewProposal(genesis, []*Change{
 		NewAdmission(protocol.NewJoinRequest("joining", "east", protocoltest.NewKey("joining"))),
@@ -32,7 +33,8 @@ func TestSignaturesAccumulateInAnyOrder(t *testing.T) {
 			t.Fatalf("%d signatures are missing after approval %d, expected %d", actual, index+1, expected)
 		}
 	}
-	if err := proposal.Changes[0].body.(*ledger.Admit).Admission.Verify(proposal.genesis); err != nil || !slices.Equal(proposal.ListSigners(), []string{"alice", "carol"}) {
+	if err := proposal.Changes[0].body.(*ledger.Admit).Admission.Verify(proposal.genesis); err != nil ||
+		!slices.Equal(proposal.ListSigners(), []string{"alice", "carol"}) {
 		t.Fatalf("signers are %v, error %v", proposal.ListSigners(), err)
 	}
 	if proposal.Approve(protocoltest.NewKey("unknown-key")) == nil {
@@ -45,11 +47,13 @@ func TestSignaturesAccumulateInAnyOrder(t *testing.T) {
 
 func TestInvalidProposalsAreRefused(t *testing.T) {
 	for expected, modify := range map[string]func(*Proposal){
-		"format_version is 2":           func(p *Proposal) { p.FormatVersion++ },
-		"is for cluster":                func(p *Proposal) { p.ClusterID[0]++ },
-		"null element":                  func(p *Proposal) { p.Changes[0] = nil },
-		"signature of bob":              func(p *Proposal) { p.Changes[1].body.(*ledger.SignedAction).Expiry++ },
-		"join request":                  func(p *Proposal) { p.Changes[0].body.(*ledger.Admit).Admission.FailureDomain = "west" },
+		"format_version is 2": func(p *Proposal) { p.FormatVersion++ },
+		"is for cluster":      func(p *Proposal) { p.ClusterID[0]++ },
+		"null element":        func(p *Proposal) { p.Changes[0] = nil },
+		"signature of bob":    func(p *Proposal) { p.Changes[1].body.(*ledger.SignedAction).Expiry++ },
+		"join request": func(p *Proposal) {
+			p.Changes[0].body.(*ledger.Admit).Admission.FailureDomain = "west"
+		},
 		"not an administrator's change": func(p *Proposal) { p.Changes[0].body = new(ledger.RetireEpoch) },
 	} {
 		proposal := newTestProposal()
@@ -57,7 +61,8 @@ func TestInvalidProposalsAreRefused(t *testing.T) {
 			t.Fatal(err)
 		}
 		modify(proposal)
-		if _, err := ParseProposal(proposal.genesis, protocoltest.Require(proposal.Encode())); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := ParseProposal(proposal.genesis, protocoltest.Require(proposal.Encode())); err == nil ||
+			!strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected one with %q", err, expected)
 		}
 	}

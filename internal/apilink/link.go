@@ -159,8 +159,10 @@ func (l *Link) waitForConnection(ctx context.Context) (*http.ClientConn, error) 
 // Only the first connection is ever waited for.
 func (l *Link) selectDialAttempt() *dialAttempt {
 	selected := l.getDialAttempt(0)
-	for index := 1; index < maxConnectionCount && selected.isConnected() && selected.connection.InFlight() >= busyRequestCount; index++ {
-		if other := l.getDialAttempt(index); other.isConnected() && other.connection.InFlight() < selected.connection.InFlight() {
+	for index := 1; index < maxConnectionCount && selected.isConnected() &&
+		selected.connection.InFlight() >= busyRequestCount; index++ {
+		if other := l.getDialAttempt(index); other.isConnected() &&
+			other.connection.InFlight() < selected.connection.InFlight() {
 			selected = other
 		}
 	}

@@ -16,7 +16,9 @@ const BundlesDirectoryName = "machines"
 // client. approvals must come from a quorum of administrators. After an error nothing is left.
 func (t *Topology) WriteBundles(outputDirectory string, approvals []*Proposal) error {
 	if len(approvals) < int(t.AdministratorQuorum) {
-		return fmt.Errorf("%d administrators approved the pool and the quorum is %d: pass --administrator-key or --approval for each", len(approvals), t.AdministratorQuorum)
+		return fmt.Errorf(
+			"%d administrators approved the pool and the quorum is %d: pass --administrator-key or --approval for each",
+			len(approvals), t.AdministratorQuorum)
 	}
 	d := t.planDeployment(approvals[0].ClusterID, filepath.Join(outputDirectory, BundlesDirectoryName))
 	if err := applyApprovals(d.genesis, approvals); err != nil {
@@ -42,7 +44,8 @@ func (t *Topology) writeOutput(d *deployment, outputDirectory string) error {
 		return err
 	}
 	for _, client := range slices.Concat(t.Administrators, t.Tenants) {
-		if err := d.writeProfile(filepath.Join(clientsDirectory, client.Name+".toml"), GenesisFileName, ".", client.Name); err != nil {
+		if err := d.writeProfile(filepath.Join(clientsDirectory, client.Name+".toml"), GenesisFileName, ".",
+			client.Name); err != nil {
 			return err
 		}
 	}

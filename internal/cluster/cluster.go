@@ -172,7 +172,8 @@ func (c *Cluster) readNodes() (err error) {
 }
 
 func readNode(role Role, directory string) (*Node, error) {
-	node := &Node{Role: role, Config: filepath.Join(directory, configFileName), LogFile: filepath.Join(directory, logFileName)}
+	node := &Node{Role: role, Config: filepath.Join(directory, configFileName), LogFile: filepath.Join(directory,
+		logFileName)}
 	var common config.Node
 	var err error
 	switch role {

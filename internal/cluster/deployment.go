@@ -97,7 +97,8 @@ func checkFailureDomains(genesis *protocol.Genesis) error {
 		}
 	}
 	if eligibleCount < int(genesis.CommitteeSize) {
-		return fmt.Errorf("with at most %d members per failure domain, the pool's %d failure domains supply %d members and a committee needs %d",
+		return fmt.Errorf("with at most %d members per failure domain, the pool's %d failure domains supply %d members "+
+			"and a committee needs %d",
 			maxPerDomain, len(counts), eligibleCount, genesis.CommitteeSize)
 	}
 	return nil
@@ -151,7 +152,8 @@ func (d *deployment) buildConfig(node *plannedNode) any {
 	case RoleCoordinator:
 		return &config.Coordinator{Node: common, Listen: listen, Referees: d.listRefereeLinks()}
 	default:
-		return &config.Operator{Node: common, DataDirectory: dataDirectoryName, Referees: d.listRefereeLinks(), Coordinators: d.coordinators}
+		return &config.Operator{Node: common, DataDirectory: dataDirectoryName, Referees: d.listRefereeLinks(),
+			Coordinators: d.coordinators}
 	}
 }
 
@@ -168,7 +170,8 @@ func (d *deployment) listRefereeLinks() []config.Peer {
 // and to NAME.crt, NAME.key and NAME.checkpoint in credentialDirectory, all relative to path.
 func (d *deployment) writeProfile(path, genesisPath, credentialDirectory, name string) error {
 	prefix := filepath.Join(credentialDirectory, name)
-	profile := &config.Profile{Genesis: genesisPath, Certificate: prefix + ".crt", PrivateKey: prefix + ".key", CheckpointFile: prefix + ".checkpoint"}
+	profile := &config.Profile{Genesis: genesisPath, Certificate: prefix + ".crt", PrivateKey: prefix + ".key",
+		CheckpointFile: prefix + ".checkpoint"}
 	for _, peer := range d.referees {
 		profile.Endpoints = append(profile.Endpoints, peer.APIAddress)
 	}

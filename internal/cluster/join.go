@@ -11,7 +11,8 @@ import (
 )
 
 // AddOperator adds an operator to the bundle in directory, which it creates if necessary. keyPath is relative to
-// directory. The genesis and the settings come from the configuration at templatePath. An existing configuration is kept.
+// directory. The genesis and the settings come from the configuration at templatePath. An existing configuration is
+// kept.
 func AddOperator(directory, name, keyPath, templatePath string) error {
 	var settings config.Operator
 	if err := config.DecodeFile(templatePath, &settings); err != nil {

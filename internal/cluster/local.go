@@ -81,7 +81,8 @@ func Create(directory string, spec Spec) (*Cluster, error) {
 		}
 		for _, name := range created {
 			if _, err := os.Lstat(filepath.Join(c.Directory, name)); !errors.Is(err, fs.ErrNotExist) {
-				return fmt.Errorf("cannot create a cluster in %s, which already contains %s: use an empty directory", c.Directory, name)
+				return fmt.Errorf("cannot create a cluster in %s, which already contains %s: use an empty directory", c.Directory,
+					name)
 			}
 		}
 		err := c.writeLocalCluster(spec)
@@ -139,7 +140,8 @@ func (c *Cluster) writeLocalCluster(spec Spec) error {
 	}
 	for index := range d.genesis.Operators {
 		admission := &d.genesis.Operators[index]
-		admission.Approvals = []protocol.Approval{{Signature: administrator.Key.Sign(admission.ComputeDigest(d.genesis.ClusterID))}}
+		admission.Approvals = []protocol.Approval{
+			{Signature: administrator.Key.Sign(admission.ComputeDigest(d.genesis.ClusterID))}}
 	}
 	d.genesis.AcceptFailureDomainRisk = checkFailureDomains(d.genesis) != nil
 	if err := d.genesis.Validate(); err != nil {
@@ -162,7 +164,8 @@ func (c *Cluster) planLocalNodes(d *deployment, spec Spec) error {
 	}
 	planNode := func(role Role, index, count, maxProcs int) *plannedNode {
 		return &plannedNode{
-			name: formatName(string(role), index, count), role: role, root: c.Directory, host: loopbackHost, listenHost: loopbackHost,
+			name: formatName(string(role), index, count), role: role, root: c.Directory, host: loopbackHost,
+			listenHost:       loopbackHost,
 			telemetryAddress: joinAddress(loopbackHost, takePort()), maxProcs: min(maxProcs, runtime.GOMAXPROCS(0)),
 		}
 	}
@@ -181,7 +184,8 @@ func (c *Cluster) planLocalNodes(d *deployment, spec Spec) error {
 		node.keys = identity.GenerateKeyFile()
 		d.addNode(node)
 		failureDomain := formatName("domain", index%spec.FailureDomainCount, spec.FailureDomainCount)
-		d.genesis.Operators = append(d.genesis.Operators, protocol.Admission{JoinRequest: protocol.NewJoinRequest(node.name, failureDomain, node.keys.SigningKey)})
+		d.genesis.Operators = append(d.genesis.Operators, protocol.Admission{JoinRequest: protocol.NewJoinRequest(node.name,
+			failureDomain, node.keys.SigningKey)})
 	}
 	return nil
 }

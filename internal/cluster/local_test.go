@@ -75,7 +75,8 @@ func TestCreateWritesAConsistentCluster(t *testing.T) {
 	for index, node := range c.ListNodes(RoleOperator) {
 		keys, err := identity.ReadKeyFile(node.KeyFile)
 		admission := c.Genesis.Operators[index]
-		if err := errors.Join(err, admission.Verify(c.Genesis)); err != nil || keys.SigningKey.GetPublicKey() != admission.SigningKey {
+		if err := errors.Join(err, admission.Verify(c.Genesis)); err != nil ||
+			keys.SigningKey.GetPublicKey() != admission.SigningKey {
 			t.Fatalf("%s does not match its admission: %v", node.Name, err)
 		}
 		if strings.HasPrefix(node.KeyFile, node.DataDirectory) {
@@ -83,7 +84,8 @@ func TestCreateWritesAConsistentCluster(t *testing.T) {
 		}
 	}
 	for _, node := range c.ListNodes(RoleReferee) {
-		if keys, err := identity.ReadKeyFile(node.KeyFile); err != nil || keys.DeriveVRFKey().GetPublicKey() != c.Genesis.VRFKey {
+		if keys, err := identity.ReadKeyFile(node.KeyFile); err != nil ||
+			keys.DeriveVRFKey().GetPublicKey() != c.Genesis.VRFKey {
 			t.Fatalf("%s does not hold the VRF key: %v", node.Name, err)
 		}
 	}
@@ -140,7 +142,8 @@ func TestOpenMovesPortsThatAnotherClusterReserved(t *testing.T) {
 	releaseDirectory(original)
 	const comment = "# kept\n"
 	content, err := os.ReadFile(original.Nodes[0].Config)
-	if err := errors.Join(err, os.WriteFile(original.Nodes[0].Config, append([]byte(comment), content...), 0o600)); err != nil {
+	if err := errors.Join(err, os.WriteFile(original.Nodes[0].Config, append([]byte(comment), content...),
+		0o600)); err != nil {
 		t.Fatal(err)
 	}
 

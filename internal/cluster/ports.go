@@ -55,7 +55,8 @@ candidates:
 		c.resources = append(c.resources, reservation)
 		return base, nil
 	}
-	return 0, fmt.Errorf("no %d consecutive loopback ports are free between %d and %d: stop another cluster, or raise the limit on open files",
+	return 0, fmt.Errorf("no %d consecutive loopback ports are free between %d and %d: stop another cluster, or raise "+
+		"the limit on open files",
 		portBlockSize, firstPortBlock*portBlockSize, (firstPortBlock+portBlockCount)*portBlockSize-1)
 }
 

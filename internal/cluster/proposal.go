@@ -37,10 +37,13 @@ type Proposal struct {
 
 // Propose returns the topology's parameters and pool with a new cluster ID.
 func (t *Topology) Propose() *Proposal {
-	return &Proposal{FormatVersion: proposalFormatVersion, ClusterID: generateClusterID(), Operators: t.listJoinRequests(), Parameters: Parameters{
-		ProtocolVersion: t.ProtocolVersion, CommitteeSize: t.CommitteeSize, Threshold: t.Threshold, AcceptFailureDomainRisk: t.AcceptFailureDomainRisk,
-		AdministratorQuorum: t.AdministratorQuorum, Administrators: listParties(t.Administrators), Tenants: listParties(t.Tenants),
-	}}
+	return &Proposal{FormatVersion: proposalFormatVersion, ClusterID: generateClusterID(), Operators: t.listJoinRequests(),
+		Parameters: Parameters{
+			ProtocolVersion: t.ProtocolVersion, CommitteeSize: t.CommitteeSize, Threshold: t.Threshold,
+			AcceptFailureDomainRisk: t.AcceptFailureDomainRisk,
+			AdministratorQuorum:     t.AdministratorQuorum, Administrators: listParties(t.Administrators),
+			Tenants: listParties(t.Tenants),
+		}}
 }
 
 // ReadProposal reads a proposal or an approval.
@@ -50,14 +53,16 @@ func ReadProposal(path string) (*Proposal, error) {
 		return nil, err
 	}
 	if proposal.FormatVersion != proposalFormatVersion {
-		return nil, fmt.Errorf("%s: format_version is %d, this build reads %d", path, proposal.FormatVersion, proposalFormatVersion)
+		return nil, fmt.Errorf("%s: format_version is %d, this build reads %d", path, proposal.FormatVersion,
+			proposalFormatVersion)
 	}
 	return proposal, nil
 }
 
 // Approve returns a copy of the proposal in which key has signed every admission.
 func (p *Proposal) Approve(key *signature.PrivateKey) *Proposal {
-	approval := &Proposal{FormatVersion: p.FormatVersion, ClusterID: p.ClusterID, Parameters: p.Parameters, Operators: p.Operators, Signer: key.GetPublicKey()}
+	approval := &Proposal{FormatVersion: p.FormatVersion, ClusterID: p.ClusterID, Parameters: p.Parameters,
+		Operators: p.Operators, Signer: key.GetPublicKey()}
 	for _, request := range p.Operators {
 		admission := protocol.Admission{JoinRequest: request}
 		approval.Signatures = append(approval.Signatures, key.Sign(admission.ComputeDigest(p.ClusterID)))
@@ -76,7 +81,8 @@ func (p *Proposal) CompareGenesis(genesis *protocol.Genesis) error {
 		"administrator_quorum":       genesis.AdministratorQuorum == p.Parameters.AdministratorQuorum,
 		"administrators":             slices.Equal(genesis.Administrators, p.Parameters.Administrators),
 		"tenants":                    slices.Equal(genesis.Tenants, p.Parameters.Tenants),
-		"operators": slices.EqualFunc(genesis.Operators, p.Operators, func(admission protocol.Admission, request protocol.JoinRequest) bool {
+		"operators": slices.EqualFunc(genesis.Operators, p.Operators, func(admission protocol.Admission,
+			request protocol.JoinRequest) bool {
 			return admission.JoinRequest == request
 		}),
 	}
@@ -94,13 +100,17 @@ func applyApprovals(genesis *protocol.Genesis, approvals []*Proposal) error {
 		difference := approval.CompareGenesis(genesis)
 		switch {
 		case len(approval.Signatures) != len(approval.Operators):
-			return fmt.Errorf("an approval has %d signatures for %d operators: pass the output of \"keyforge genesis approve\"", len(approval.Signatures), len(approval.Operators))
+			return fmt.Errorf("an approval has %d signatures for %d operators: pass the output of \"keyforge genesis approve\"",
+				len(approval.Signatures), len(approval.Operators))
 		case signer < 0:
 			return fmt.Errorf("the key %s is not an administrator's in the topology", approval.Signer)
 		case difference != nil:
-			return fmt.Errorf("%s approved another proposal: %w; all administrators must approve one proposal of the current topology", genesis.Administrators[signer].Name, difference)
+			return fmt.Errorf(
+				"%s approved another proposal: %w; all administrators must approve one proposal of the current topology",
+				genesis.Administrators[signer].Name, difference)
 		case bySigner[signer] != nil:
-			return fmt.Errorf("two approvals are from %s: each must come from another administrator", genesis.Administrators[signer].Name)
+			return fmt.Errorf("two approvals are from %s: each must come from another administrator",
+				genesis.Administrators[signer].Name)
 		}
 		bySigner[signer] = approval
 	}
@@ -108,7 +118,8 @@ func applyApprovals(genesis *protocol.Genesis, approvals []*Proposal) error {
 		admission := &genesis.Operators[index]
 		for signer, approval := range bySigner {
 			if approval != nil {
-				admission.Approvals = append(admission.Approvals, protocol.Approval{Signer: uint8(signer), Signature: approval.Signatures[index]})
+				admission.Approvals = append(admission.Approvals, protocol.Approval{Signer: uint8(signer),
+					Signature: approval.Signatures[index]})
 			}
 		}
 		if err := admission.Verify(genesis); err != nil {

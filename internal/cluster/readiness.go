@@ -93,7 +93,8 @@ func (p *Process) DescribeExit() error {
 	if p.State.ExitCode() <= 0 { // a signal ended it, so its log explains nothing
 		return fmt.Errorf("%s (pid %d) exited (%s)", p.Node.Name, p.PID, p.State)
 	}
-	return fmt.Errorf("%s (pid %d) exited (%s); %s ends with:\n%s", p.Node.Name, p.PID, p.State, p.Node.LogFile, readLogTail(p.Node.LogFile))
+	return fmt.Errorf("%s (pid %d) exited (%s); %s ends with:\n%s", p.Node.Name, p.PID, p.State, p.Node.LogFile,
+		readLogTail(p.Node.LogFile))
 }
 
 // readLogTail returns the last lines of the file at path, or the text of the error that prevents it.

@@ -66,7 +66,8 @@ func (p *Process) Stop() error {
 	case <-p.Exited:
 		return nil
 	case <-time.After(stopTimeout):
-		return errors.Join(fmt.Errorf("%s did not exit within %s of SIGTERM and was killed", p.Node.Name, stopTimeout), p.Kill())
+		return errors.Join(fmt.Errorf("%s did not exit within %s of SIGTERM and was killed", p.Node.Name, stopTimeout),
+			p.Kill())
 	}
 }
 

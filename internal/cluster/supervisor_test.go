@@ -70,7 +70,8 @@ func TestWaitUntilReadyReportsTheReason(t *testing.T) {
 	defer listener.Close()
 	var status atomic.Int32
 	status.Store(http.StatusServiceUnavailable)
-	go http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { //nolint:errcheck // ends when listener closes
+	//nolint:errcheck // ends when listener closes
+	go http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "no leader", int(status.Load()))
 	}))
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)

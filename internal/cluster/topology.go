@@ -227,7 +227,8 @@ func (t *Topology) planDeployment(clusterID protocol.ClusterID, bundlesDirectory
 	for _, machine := range t.Machines {
 		planNode := func(name string, role Role, telemetryPort int) *plannedNode {
 			return &plannedNode{
-				name: name, role: role, root: filepath.Join(bundlesDirectory, machine.Name), host: machine.Host, listenHost: machine.ListenHost,
+				name: name, role: role, root: filepath.Join(bundlesDirectory, machine.Name), host: machine.Host,
+				listenHost:       machine.ListenHost,
 				telemetryAddress: joinAddress(cmp.Or(machine.TelemetryHost, loopbackHost), telemetryPort),
 			}
 		}

@@ -42,7 +42,8 @@ func prepareInputs(t *testing.T) map[string]*signature.PrivateKey {
 		keys[name] = credentials.Key
 	}
 	for index := range 5 {
-		request := protocol.NewJoinRequest(fmt.Sprint("operator-", index), fmt.Sprint("domain-", index%4), identity.GenerateKeyFile().SigningKey)
+		request := protocol.NewJoinRequest(fmt.Sprint("operator-", index), fmt.Sprint("domain-", index%4),
+			identity.GenerateKeyFile().SigningKey)
 		err := writeJSON(request, request.Name+".join.json", ".")
 		request.FailureDomain = "altered"
 		if err := errors.Join(err, writeJSON(request, "altered.join.json", ".")); err != nil {
@@ -53,7 +54,8 @@ func prepareInputs(t *testing.T) map[string]*signature.PrivateKey {
 }
 
 func loadTestTopology(t *testing.T, replacements ...string) (*Topology, error) {
-	if err := os.WriteFile("topology.toml", []byte(strings.NewReplacer(replacements...).Replace(testTopology)), 0o600); err != nil {
+	if err := os.WriteFile("topology.toml", []byte(strings.NewReplacer(replacements...).Replace(testTopology)),
+		0o600); err != nil {
 		t.Fatal(err)
 	}
 	return LoadTopology("topology.toml")
@@ -82,7 +84,8 @@ func TestLoadTopologyNamesTheProblem(t *testing.T) {
 		_, err := loadTestTopology(t, test.old, test.new)
 		expectError(t, err, test.expected)
 	}
-	if _, err := loadTestTopology(t, "[0-3]", "[0124]", "threshold = 3", "threshold = 3\naccept_failure_domain_risk = true"); err != nil {
+	if _, err := loadTestTopology(t, "[0-3]", "[0124]", "threshold = 3",
+		"threshold = 3\naccept_failure_domain_risk = true"); err != nil {
 		t.Errorf("the accepted risk was refused: %v", err)
 	}
 }

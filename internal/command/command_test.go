@@ -51,7 +51,8 @@ func TestExitStatuses(t *testing.T) {
 		var output bytes.Buffer
 		status := Execute(t.Context(), newTestRoot(), strings.Fields(test.arguments), &output, &output)
 		if status != test.expectedStatus || !strings.Contains(output.String(), test.expectedText) {
-			t.Errorf("%q exited with %d and printed %q; expected %d and %q", test.arguments, status, &output, test.expectedStatus, test.expectedText)
+			t.Errorf("%q exited with %d and printed %q; expected %d and %q", test.arguments, status, &output,
+				test.expectedStatus, test.expectedText)
 		}
 	}
 }

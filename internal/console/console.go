@@ -63,7 +63,8 @@ func (c *console) newRoute(contentType string, render func(io.Writer, *http.Requ
 		default:
 			header := response.Header()
 			header.Set("Content-Type", contentType)
-			header.Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; img-src data:; frame-ancestors 'none'")
+			header.Set("Content-Security-Policy",
+				"default-src 'none'; style-src 'unsafe-inline'; img-src data:; frame-ancestors 'none'")
 			header.Set("Cache-Control", "no-store")
 			header.Set("Referrer-Policy", "no-referrer")
 			header.Set("X-Content-Type-Options", "nosniff")

@@ -41,7 +41,8 @@ func TestActivityCountsEachSessionInTheBucketInWhichItClosed(t *testing.T) {
 			t.Errorf("bucket %d has %d sessions, expected %d", index, b.unanimousCount, expectedCount)
 		}
 	}
-	if median, tail := buckets[49].getQuantile(0.5), buckets[49].getQuantile(0.95); median != 300*time.Millisecond || tail != 900*time.Millisecond {
+	if median, tail := buckets[49].getQuantile(0.5), buckets[49].getQuantile(0.95); median != 300*time.Millisecond ||
+		tail != 900*time.Millisecond {
 		t.Errorf("the quantiles are %s and %s, expected 300ms and 900ms", median, tail)
 	}
 	rate := buildPlots(buckets, time.Minute)[0]
@@ -54,26 +55,32 @@ func TestMarginScanCoversEveryCurrentGenerationAcrossPageLoads(t *testing.T) {
 	const keyCount = 30
 	f, closedByVault := newFixture(), make(map[int]*ledger.ClosedSession)
 	for number := range keyCount + 5 { // The last five are reshares.
-		closedByVault[number%keyCount] = f.IssueKey(fmt.Sprint("vault-", number%keyCount), protocoltest.Curves[0]).ClosedSession
+		closedByVault[number%keyCount] = f.IssueKey(fmt.Sprint("vault-", number%keyCount),
+			protocoltest.Curves[0]).ClosedSession
 	}
 	f.CommitBody(&ledger.SetAvailability{Transitions: []ledger.Transition{
 		{Operator: 0, Availability: ledger.AvailabilityOffline}, {Operator: 1, Availability: ledger.AvailabilityOffline}}})
 	var expectedMargins []int
 	expectedCounts := make(map[int]int)
 	for _, closed := range closedByVault {
-		margin := len(slices.DeleteFunc(slices.Clone(closed.Members), func(id ledger.EpochID) bool { return id.Operator < 2 })) - 3
+		margin := len(slices.DeleteFunc(slices.Clone(closed.Members), func(id ledger.EpochID) bool {
+			return id.Operator < 2
+		})) - 3
 		expectedMargins = append(expectedMargins, margin)
 		expectedCounts[margin]++
 	}
 	slices.Sort(expectedMargins)
 
 	var scanner marginScanner
-	if partial := protocoltest.Require(scanner.advanceScan(f.GetView(), ledgertest.Now, 20)); partial.Scan != nil || partial.ProgressPercent >= 100 {
+	if partial := protocoltest.Require(scanner.advanceScan(f.GetView(), ledgertest.Now, 20)); partial.Scan != nil ||
+		partial.ProgressPercent >= 100 {
 		t.Fatalf("20 of 35 rows yield %+v, expected no result", partial)
 	}
 	scan := protocoltest.Require(scanner.advanceScan(f.GetView(), ledgertest.Now, 20)).Scan
 	if !maps.Equal(scan.KeyCountByMargin, expectedCounts) ||
-		!slices.EqualFunc(scan.Keys, expectedMargins[:listedKeyCount], func(key keyMargin, margin int) bool { return key.Margin == margin }) {
+		!slices.EqualFunc(scan.Keys, expectedMargins[:listedKeyCount], func(key keyMargin, margin int) bool {
+			return key.Margin == margin
+		}) {
 		t.Errorf("the scan found %v and %+v, expected the margins %v", scan.KeyCountByMargin, scan.Keys, expectedMargins)
 	}
 }

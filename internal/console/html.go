@@ -41,7 +41,9 @@ func buildMarker(class, tooltip string) g.Node {
 }
 
 func buildLegend(entries []series) g.Node {
-	return h.Div(h.Class("legend"), g.Map(entries, func(entry series) g.Node { return h.Span(buildMarker(entry.Class, ""), g.Text(entry.Name)) }))
+	return h.Div(h.Class("legend"), g.Map(entries, func(entry series) g.Node {
+		return h.Span(buildMarker(entry.Class, ""), g.Text(entry.Name))
+	}))
 }
 
 func buildHeaderCells(names ...string) g.Node {
@@ -65,7 +67,8 @@ func formatEvidenceFileName(ledgerIndex uint64) string {
 }
 
 func buildEvidenceLink(ledgerIndex uint64, text string) g.Node {
-	return h.A(h.Href(fmt.Sprint("evidence?index=", ledgerIndex)), h.Download(formatEvidenceFileName(ledgerIndex)), g.Text(text))
+	return h.A(h.Href(fmt.Sprint("evidence?index=", ledgerIndex)), h.Download(formatEvidenceFileName(ledgerIndex)),
+		g.Text(text))
 }
 
 // formatNumber separates thousands with commas.

@@ -85,7 +85,8 @@ func (m *marginScanner) advanceScan(view *ledger.View, now time.Time, rowLimit i
 func (s *marginScan) addKey(closed *ledger.ClosedSession) {
 	key := keyMargin{LedgerIndex: closed.CloseIndex, LiveCount: s.view.Registry.CountLiveHolders(closed.Members)}
 	for _, member := range closed.Members {
-		if operator := s.view.Registry.Operators[member.Operator]; !operator.IsRemoved() && operator.Availability == ledger.AvailabilityOnline {
+		if operator := s.view.Registry.Operators[member.Operator]; !operator.IsRemoved() &&
+			operator.Availability == ledger.AvailabilityOnline {
 			key.OnlineCount++
 		}
 	}

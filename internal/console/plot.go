@@ -42,12 +42,15 @@ type tick struct {
 
 func buildPlots(buckets []bucket, bucketWidth time.Duration) []plot {
 	bucketsPerHour := float64(time.Hour) / float64(bucketWidth)
-	rate := plot{Title: "Keys and reshares per hour", Series: []series{{"unanimous", "primary"}, {"after a dispute", "caution"}, {"aborted sessions", "critical"}}}
+	rate := plot{Title: "Keys and reshares per hour", Series: []series{{"unanimous", "primary"},
+		{"after a dispute", "caution"}, {"aborted sessions", "critical"}}}
 	rate.addColumns(buckets, func(b *bucket) ([]float64, string) {
-		return []float64{bucketsPerHour * float64(b.unanimousCount), bucketsPerHour * float64(b.disputedCount), bucketsPerHour * float64(b.abortedCount)},
+		return []float64{bucketsPerHour * float64(b.unanimousCount), bucketsPerHour * float64(b.disputedCount),
+				bucketsPerHour * float64(b.abortedCount)},
 			fmt.Sprintf("%d unanimous, %d disputed, %d aborted", b.unanimousCount, b.disputedCount, b.abortedCount)
 	})
-	latency := plot{Title: "Session latency in milliseconds", Series: []series{{"median", "primary"}, {"95th percentile", "secondary"}}}
+	latency := plot{Title: "Session latency in milliseconds", Series: []series{{"median", "primary"},
+		{"95th percentile", "secondary"}}}
 	latency.addColumns(buckets, func(b *bucket) ([]float64, string) {
 		median, tail := b.getQuantile(0.5), b.getQuantile(0.95)
 		return []float64{float64(median.Milliseconds()), float64((tail - median).Milliseconds())},
@@ -104,17 +107,21 @@ func buildPercentAttribute(name string, value float64) g.Node {
 
 func buildFigure(p plot) g.Node {
 	valueAxis := g.Map(p.ValueTicks, func(t tick) g.Node {
-		return g.Group{g.El("line", g.Attr("x2", "100%"), buildPercentAttribute("y1", t.Offset), buildPercentAttribute("y2", t.Offset)),
-			g.El("text", g.Attr("x", "-6"), buildPercentAttribute("y", t.Offset), g.Attr("dy", "4"), g.Attr("text-anchor", "end"), g.Text(t.Label))}
+		return g.Group{g.El("line", g.Attr("x2", "100%"), buildPercentAttribute("y1", t.Offset),
+			buildPercentAttribute("y2", t.Offset)),
+			g.El("text", g.Attr("x", "-6"), buildPercentAttribute("y", t.Offset), g.Attr("dy", "4"),
+				g.Attr("text-anchor", "end"), g.Text(t.Label))}
 	})
 	timeAxis := g.Map(p.TimeTicks, func(t tick) g.Node {
 		return g.El("text", buildPercentAttribute("x", t.Offset), g.Attr("y", "100%"), g.Attr("dy", "16"), g.Text(t.Label))
 	})
 	columns := g.Map(p.Columns, func(c column) g.Node {
 		horizontal := g.Group{buildPercentAttribute("x", c.X), buildPercentAttribute("width", 84.0/bucketCount)}
-		return g.El("g", h.TitleEl(g.Text(c.Tooltip)), g.El("rect", horizontal, h.Height("100%")), g.Map(c.Segments, func(s segment) g.Node {
-			return g.El("rect", h.Class(s.Class), horizontal, buildPercentAttribute("y", s.Y), buildPercentAttribute("height", s.Height))
-		}))
+		return g.El("g", h.TitleEl(g.Text(c.Tooltip)), g.El("rect", horizontal, h.Height("100%")),
+			g.Map(c.Segments, func(s segment) g.Node {
+				return g.El("rect", h.Class(s.Class), horizontal, buildPercentAttribute("y", s.Y), buildPercentAttribute("height",
+					s.Height))
+			}))
 	})
 	return h.Figure(h.FigCaption(h.H3(g.Text(p.Title)), buildLegend(p.Series)),
 		h.Div(h.Class("area"), h.SVG(h.Role("img"), h.Aria("label", p.Title), valueAxis, timeAxis, columns)))

@@ -59,7 +59,8 @@ func (v verdict) buildPage(finding string, session *keyforgev1.Session) g.Node {
 			buildSection("Session", buildHeading("Session", nil),
 				h.Dl(h.Class("fields"), buildField("ID", h.Code(g.Text(v.SessionID.String()))), buildSessionFields(session))),
 			buildSection("Evidence", buildHeading("Verify it yourself", nil),
-				h.P(buildEvidenceLink(v.LedgerIndex, "Download the evidence"), g.Text(". It holds no vault ID, and checking it needs only the genesis file:")),
+				h.P(buildEvidenceLink(v.LedgerIndex, "Download the evidence"),
+					g.Text(". It holds no vault ID, and checking it needs only the genesis file:")),
 				h.Pre(g.Textf("keyforge-verify evidence %s --genesis genesis.json", formatEvidenceFileName(v.LedgerIndex))))))
 }
 
@@ -67,7 +68,8 @@ func buildSessionFields(session *keyforgev1.Session) g.Group {
 	if session == nil {
 		return nil
 	}
-	fields := g.Group{buildField("State", g.Textf("%s; %s, generation %d", statustext.FormatEnum(session.GetState()), session.GetCurve(), session.GetGeneration()))}
+	fields := g.Group{buildField("State", g.Textf("%s; %s, generation %d", statustext.FormatEnum(session.GetState()),
+		session.GetCurve(), session.GetGeneration()))}
 	namesByState := make(map[keyforgev1.MemberState][]string)
 	for _, member := range session.GetMembers() {
 		namesByState[member.GetState()] = append(namesByState[member.GetState()], member.GetOperator())

@@ -77,7 +77,8 @@ func Open(options Options) (*Process, error) {
 	if err := s.addPeers(options.Coordinators, s.Genesis.Coordinators, transport.RoleCoordinator); err != nil {
 		return nil, err
 	}
-	tlsIdentity, err := identity.NewWithRenewalInterval(s.Keys.SigningKey, time.Duration(options.Node.CertificateRenewalInterval))
+	tlsIdentity, err := identity.NewWithRenewalInterval(s.Keys.SigningKey,
+		time.Duration(options.Node.CertificateRenewalInterval))
 	if err != nil {
 		return nil, err
 	}

@@ -53,7 +53,8 @@ func TestBatchEncodingMatchesSingleEncoding(t *testing.T) {
 		for _, point := range points {
 			wire, public = point.Append(wire), point.AppendPublic(public)
 		}
-		if !bytes.Equal(AppendPoints([]byte("prefix"), points), wire) || !bytes.Equal(AppendPublicPoints([]byte("prefix"), points), public) {
+		if !bytes.Equal(AppendPoints([]byte("prefix"), points), wire) ||
+			!bytes.Equal(AppendPublicPoints([]byte("prefix"), points), public) {
 			t.Fatal("a batch encoding differs from the single encodings")
 		}
 		points = slices.DeleteFunc(points, Point.IsIdentity)

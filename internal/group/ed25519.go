@@ -115,7 +115,8 @@ func (edwardsGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
 func (edwardsGroup) SumSecretProducts(scalars []Scalar, points []Point) Point {
 	quotients, cleared := make([]*voiscalar.Scalar, len(scalars)), make([]*curve.EdwardsPoint, len(points))
 	for i, s := range scalars {
-		quotients[i], cleared[i] = divideByCofactor(new(voiscalar.Scalar), s), new(curve.EdwardsPoint).MulByCofactor(getEdwardsPoint(points[i]))
+		quotients[i], cleared[i] = divideByCofactor(new(voiscalar.Scalar), s),
+			new(curve.EdwardsPoint).MulByCofactor(getEdwardsPoint(points[i]))
 	}
 	sum := new(edwardsPoint)
 	sum.value.MultiscalarMul(quotients, cleared)

@@ -69,7 +69,8 @@ func decodeHintedEdwardsPoint(encoded, hint []byte) Point {
 	_, _ = c.y.SetBytes(encoded)
 	_, err := new(edwards25519.Point).SetExtendedCoordinates(&c.x, &c.y, c.z.One(), c.t.Multiply(&c.x, &c.y))
 	var canonical curve.CompressedEdwardsY
-	if err != nil || !bytes.Equal(appendCompressedEdwards(canonical[:0], &c.x, &c.y), encoded) || slices.Contains(smallOrderEncodings, canonical) {
+	if err != nil || !bytes.Equal(appendCompressedEdwards(canonical[:0], &c.x, &c.y), encoded) ||
+		slices.Contains(smallOrderEncodings, canonical) {
 		return nil
 	}
 	return point

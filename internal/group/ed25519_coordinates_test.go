@@ -34,7 +34,8 @@ func listLeafFields(fieldType reflect.Type, offset uintptr) (fields []string) {
 }
 
 func TestEdwardsCoordinateLayout(t *testing.T) {
-	actual, expected := listLeafFields(reflect.TypeFor[curve.EdwardsPoint](), 0), listLeafFields(reflect.TypeFor[edwardsCoordinates](), 0)
+	actual, expected := listLeafFields(reflect.TypeFor[curve.EdwardsPoint](), 0),
+		listLeafFields(reflect.TypeFor[edwardsCoordinates](), 0)
 	if !slices.Equal(actual, expected) {
 		t.Fatalf("curve.EdwardsPoint has the fields %v, expected %v", actual, expected)
 	}

@@ -109,7 +109,8 @@ func TestPointArithmeticMatchesIndependentLibraries(t *testing.T) {
 		requireLogarithm(t, g, "Subtract", g.NewPoint().Subtract(p, q), g.NewScalar().Subtract(a, b))
 		requireLogarithm(t, g, "Negate", g.NewPoint().Negate(p), g.NewScalar().Negate(a))
 		exponent := rapid.IntRange(0, 8).Draw(t, "exponent")
-		requireLogarithm(t, g, "MultiplyByPowerOfTwo", g.NewPoint().MultiplyByPowerOfTwo(exponent, p), g.NewScalar().Multiply(a, g.NewScalar().SetUint64(1<<exponent)))
+		requireLogarithm(t, g, "MultiplyByPowerOfTwo", g.NewPoint().MultiplyByPowerOfTwo(exponent, p),
+			g.NewScalar().Multiply(a, g.NewScalar().SetUint64(1<<exponent)))
 		requireLogarithm(t, g, "SetIf(0)", g.NewPoint().Set(p).SetIf(0, q), a)
 		requireLogarithm(t, g, "SetIf(1)", g.NewPoint().Set(p).SetIf(1, q), b)
 		if p.Equal(q) != a.Equal(b) || p.IsIdentity() != a.IsZero() || !p.Equal(g.NewPoint().MultiplyBase(a)) {
@@ -233,7 +234,8 @@ func decodeReferencePoint(g Group, encoded []byte) (isWire, isPublic bool) {
 	}
 	identity := edwards25519.NewIdentityPoint()
 	point, err := new(edwards25519.Point).SetBytes(encoded)
-	if err != nil || !bytes.Equal(point.Bytes(), encoded) || new(edwards25519.Point).MultByCofactor(point).Equal(identity) == 1 {
+	if err != nil || !bytes.Equal(point.Bytes(), encoded) ||
+		new(edwards25519.Point).MultByCofactor(point).Equal(identity) == 1 {
 		return false, false
 	}
 	minusOne := getEdwardsScalar(g.NewScalar().Negate(g.NewScalar().SetUint64(1)))
@@ -263,10 +265,12 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		for _, g := range allGroups {
 			isWire, isPublic := decodeReferencePoint(g, encoded)
-			if point, err := g.DecodePoint(encoded); (err == nil) != isWire || isWire && !bytes.Equal(point.Append(nil), encoded) {
+			if point, err := g.DecodePoint(encoded); (err == nil) != isWire || isWire && !bytes.Equal(point.Append(nil),
+				encoded) {
 				t.Errorf("%s: DecodePoint(%x) returned %v, reference validity is %t", g.GetID(), encoded, err, isWire)
 			}
-			if point, err := g.DecodePublicPoint(encoded); (err == nil) != isPublic || isPublic && !bytes.Equal(point.AppendPublic(nil), encoded) {
+			if point, err := g.DecodePublicPoint(encoded); (err == nil) != isPublic ||
+				isPublic && !bytes.Equal(point.AppendPublic(nil), encoded) {
 				t.Errorf("%s: DecodePublicPoint(%x) returned %v, reference validity is %t", g.GetID(), encoded, err, isPublic)
 			}
 			bigEndian := bytes.Clone(encoded)

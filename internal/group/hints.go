@@ -58,7 +58,8 @@ func decodeHintedSecpPoint(compressed, y []byte) Point {
 	copy(uncompressed[1:], compressed[1:])
 	copy(uncompressed[secp256k1.CompressedPointSize:], y)
 	point := new(secpPoint)
-	if _, err := point.value.SetUncompressedBytes(uncompressed[:]); err != nil || compressed[0] != compressedPrefix|y[HintSize-1]&1 {
+	if _, err := point.value.SetUncompressedBytes(uncompressed[:]); err != nil ||
+		compressed[0] != compressedPrefix|y[HintSize-1]&1 {
 		return nil
 	}
 	return point

@@ -41,7 +41,8 @@ func TestHintsNeverChangeTheDecodedPoints(t *testing.T) {
 		if !bytes.Equal(encoded, AppendPoints(nil, points)) {
 			t.Fatal("AppendHintedPoints and AppendPoints disagree")
 		}
-		if key, err := dcrd.ParsePubKey(encoded[:g.GetPointSize()]); err == nil && !slices.ContainsFunc(points, Point.IsIdentity) &&
+		if key, err := dcrd.ParsePubKey(encoded[:g.GetPointSize()]); err == nil && !slices.ContainsFunc(points,
+			Point.IsIdentity) &&
 			(len(hints) != len(points)*HintSize || !bytes.HasSuffix(key.SerializeUncompressed(), hints[:HintSize])) {
 			t.Fatalf("hints %x are not the y coordinates", hints)
 		}
@@ -64,7 +65,9 @@ func TestHintsNeverChangeTheDecodedPoints(t *testing.T) {
 }
 
 func TestHintDoesNotAdmitAnUnreducedCoordinate(t *testing.T) {
-	encodeCoordinate := func(x *big.Int) []byte { return append([]byte{compressedPrefix}, x.FillBytes(make([]byte, 32))...) }
+	encodeCoordinate := func(x *big.Int) []byte {
+		return append([]byte{compressedPrefix}, x.FillBytes(make([]byte, 32))...)
+	}
 	points, err := DecodePoints(Secp256k1Group, encodeCoordinate(big.NewInt(1)))
 	if err != nil {
 		t.Fatal(err)

@@ -9,7 +9,8 @@ import (
 func TestBucketSumMatchesTheLibrary(t *testing.T) {
 	g := secpGroup{}
 	for _, count := range []int{100, 189, 599, 1203, 3605} {
-		scalars, factor := NewTranscript(Secp256k1Group, "scalars").ComputeWeights(count), NewTranscript(Secp256k1Group, "factor").ComputeScalar()
+		scalars, factor := NewTranscript(Secp256k1Group, "scalars").ComputeWeights(count),
+			NewTranscript(Secp256k1Group, "factor").ComputeScalar()
 		for _, s := range scalars[count/8:] {
 			s.Multiply(s, factor)
 		}
@@ -20,7 +21,8 @@ func TestBucketSumMatchesTheLibrary(t *testing.T) {
 		}
 		scalars[1], scalars[3] = g.NewScalar(), g.NewScalar().Negate(scalars[2].SetUint64(1))
 		points, expected := slices.Repeat(distinct, count/len(distinct)+1)[:count], new(secpPoint)
-		if expected.value.MultiScalarMultVartime(getSecpTerms(scalars, points)); !sumSecpBuckets(scalars, points).Equal(expected) {
+		if expected.value.MultiScalarMultVartime(getSecpTerms(scalars, points)); !sumSecpBuckets(scalars,
+			points).Equal(expected) {
 			t.Errorf("the sum of %d products differs from the library's", count)
 		}
 	}

@@ -82,7 +82,8 @@ func TestHeartbeatReportsOnlyLeadersDirectory(t *testing.T) {
 	f.HandleMessage(first, &message.Directory{Revision: 4})
 	f.HandleMessage(second, &message.Directory{Revision: 9})
 	f.loop.Advance(message.HeartbeatInterval)
-	if heartbeat := f.heartbeats[first][1]; heartbeat.DirectoryRevision != 4 || heartbeat.LatestVersion != 1 || f.directoryCount != 1 {
+	if heartbeat := f.heartbeats[first][1]; heartbeat.DirectoryRevision != 4 || heartbeat.LatestVersion != 1 ||
+		f.directoryCount != 1 {
 		t.Fatalf("heartbeat is %+v after %d directories", heartbeat, f.directoryCount)
 	}
 }

@@ -28,7 +28,8 @@ var ErrChunkOutOfRange = errors.New("a chunk lies outside the proven range")
 // and refusing their sum would lock the recipient out of its share.
 func DecodeSum(g group.Group, encoded []byte, count int) ([]group.Point, error) {
 	if len(encoded) != count*g.GetPointSize() {
-		return nil, fmt.Errorf("summed ciphertext is %d bytes, expected %d points of %d bytes", len(encoded), count, g.GetPointSize())
+		return nil, fmt.Errorf("summed ciphertext is %d bytes, expected %d points of %d bytes", len(encoded), count,
+			g.GetPointSize())
 	}
 	return decodeElements("summed ciphertext point", encoded, g.GetPointSize(), func(field []byte) (group.Point, error) {
 		point, err := g.DecodePoint(field)
@@ -45,9 +46,13 @@ func DecodeSum(g group.Group, encoded []byte, count int) ([]group.Point, error) 
 // Honest chunks take tens of milliseconds, in a number of steps that does not
 // depend on their values. Oversized chunks take time proportional to their
 // magnitude, up to tens of seconds, and 16 MiB of memory.
-func Decrypt(ctx context.Context, g group.Group, key group.Scalar, randomizers, chunks []group.Point, dealerCount, maxRecipientCount int) (group.Scalar, error) {
+func Decrypt(
+	ctx context.Context, g group.Group, key group.Scalar, randomizers, chunks []group.Point, dealerCount,
+	maxRecipientCount int,
+) (group.Scalar, error) {
 	if len(randomizers) != ChunkCount || len(chunks) != ChunkCount {
-		return nil, fmt.Errorf("ciphertext has %d randomizers and %d chunks, expected %d of each", len(randomizers), len(chunks), ChunkCount)
+		return nil, fmt.Errorf("ciphertext has %d randomizers and %d chunks, expected %d of each", len(randomizers),
+			len(chunks), ChunkCount)
 	}
 	if dealerCount < 1 || dealerCount > maxDealerCount || maxRecipientCount < 1 || maxRecipientCount > MaxRecipientCount {
 		return nil, fmt.Errorf("dealerCount is %d and maxRecipientCount is %d, expected 1 to %d and 1 to %d",
@@ -70,7 +75,8 @@ func Decrypt(ctx context.Context, g group.Group, key group.Scalar, randomizers, 
 		return nil, err
 	}
 	if !s.isComplete() {
-		if err := s.scanRange(ctx, provenTableBits, 0, int64(dealerCount)<<getRangeBits(maxRecipientCount), true); err != nil {
+		if err := s.scanRange(ctx, provenTableBits, 0, int64(dealerCount)<<getRangeBits(maxRecipientCount),
+			true); err != nil {
 			return nil, err
 		}
 	}

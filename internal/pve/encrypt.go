@@ -19,7 +19,8 @@ type proverTables struct {
 
 var getProverTables = cachePerGroup(func(g group.Group) *proverTables {
 	generators := getGenerators(g)
-	tables := &proverTables{base: group.NewShortTable(g, g.NewPoint().MultiplyBase(g.NewScalar().SetUint64(1)), chunkBits), blinding: g.NewTable(generators[columnCount])}
+	tables := &proverTables{base: group.NewShortTable(g, g.NewPoint().MultiplyBase(g.NewScalar().SetUint64(1)), chunkBits),
+		blinding: g.NewTable(generators[columnCount])}
 	for _, generator := range generators[:columnCount] {
 		tables.columns = append(tables.columns, group.NewShortTable(g, generator, getRangeBits(MaxRecipientCount)))
 	}
@@ -231,8 +232,10 @@ func (p *prover) finishProof(attempt *rangeAttempt, responses *[repetitionCount]
 // commitNonces returns the encodings of D, U and T.
 func (p *prover) commitNonces(recipientNonces, generatorNonces, columnWeights []group.Scalar) (encoded, hints []byte) {
 	g := p.group
-	points := group.MultiplyBaseEach(g, append(slices.Clip(recipientNonces), computeInnerProduct(g, columnWeights, generatorNonces)))
+	points := group.MultiplyBaseEach(g, append(slices.Clip(recipientNonces), computeInnerProduct(g, columnWeights,
+		generatorNonces)))
 	plaintextPoint := g.SumSecretProducts(recipientNonces, p.keys)
 	plaintextPoint.Subtract(plaintextPoint, points[len(recipientNonces)])
-	return group.AppendHintedPoints(nil, append(points[:len(recipientNonces)], g.SumSecretProducts(generatorNonces, getGenerators(g)), plaintextPoint))
+	return group.AppendHintedPoints(nil, append(points[:len(recipientNonces)], g.SumSecretProducts(generatorNonces,
+		getGenerators(g)), plaintextPoint))
 }

@@ -21,15 +21,18 @@ func TestHintsNeverChangeTheVerificationResult(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		points := slices.Concat(p.ciphertext.Randomizers, slices.Concat(p.ciphertext.Chunks...), p.maskCommitments, p.recipientNonces)
-		if _, expected := group.AppendHintedPoints(nil, append(points, p.maskNonce, p.plaintextNonce)); !bytes.Equal(hints, expected) {
+		points := slices.Concat(p.ciphertext.Randomizers, slices.Concat(p.ciphertext.Chunks...), p.maskCommitments,
+			p.recipientNonces)
+		if _, expected := group.AppendHintedPoints(nil, append(points, p.maskNonce, p.plaintextNonce)); !bytes.Equal(hints,
+			expected) {
 			t.Fatalf("hints are %x, expected %x", hints, expected)
 		}
 		// The hints of the valid proof must not restore a point that the encoding negates.
 		tampered := append(g.NewPoint().Negate(points[0]).Append(nil), encoded[g.GetPointSize():]...)
 		reversed := slices.Clone(hints)
 		slices.Reverse(reversed)
-		for index, variant := range [][]byte{hints, reversed, hints[:len(hints)/2], hints[:len(hints)/7], slices.Repeat(hints, 2)} {
+		for index, variant := range [][]byte{hints, reversed, hints[:len(hints)/2], hints[:len(hints)/7],
+			slices.Repeat(hints, 2)} {
 			if _, err := VerifyHinted(f.statement, encoded, variant); err != nil {
 				t.Errorf("hint variant %d: the valid proof failed: %v", index, err)
 			}

@@ -111,7 +111,8 @@ func (s *Statement) startTranscript() (*group.Transcript, error) {
 	}
 	points := group.AppendPublicPoints(nil, slices.Concat([]group.Point(s.Commitments), s.Keys))
 	commitmentsSize := len(s.Commitments) * s.Group.GetPointSize()
-	return group.NewTranscript(s.Group, transcriptDomain).Append(s.Label, points[:commitmentsSize], indices, points[commitmentsSize:]), nil
+	return group.NewTranscript(s.Group, transcriptDomain).Append(s.Label, points[:commitmentsSize], indices,
+		points[commitmentsSize:]), nil
 }
 
 // rangeChallenges holds the bits e, one per chunk and repetition.
@@ -135,7 +136,9 @@ type combination struct {
 	chunks      [][]group.Scalar // g
 }
 
-func deriveCombination(g group.Group, transcript *group.Transcript, challenges rangeChallenges, recipientCount int) *combination {
+func deriveCombination(
+	g group.Group, transcript *group.Transcript, challenges rangeChallenges, recipientCount int,
+) *combination {
 	weights := transcript.ComputeWeights(rowCount + columnCount + recipientCount)
 	c := &combination{
 		rows:       weights[:rowCount],

@@ -84,9 +84,12 @@ func requireInvalidProof(t *testing.T, description string, s *Statement, encoded
 	}
 }
 
-func (f *fixture) requireShare(t testing.TB, ciphertext *Ciphertext, recipient, dealerCount int, expected group.Scalar) {
+func (f *fixture) requireShare(
+	t testing.TB, ciphertext *Ciphertext, recipient, dealerCount int, expected group.Scalar,
+) {
 	t.Helper()
-	share, err := Decrypt(t.Context(), f.statement.Group, f.keys[recipient], ciphertext.Randomizers, ciphertext.Chunks[recipient], dealerCount, len(f.keys))
+	share, err := Decrypt(t.Context(), f.statement.Group, f.keys[recipient], ciphertext.Randomizers,
+		ciphertext.Chunks[recipient], dealerCount, len(f.keys))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -241,7 +244,8 @@ func TestDecryptStopsOnCancellation(t *testing.T) {
 	ciphertext := f.requireValid(t, f.encryptShares(t))
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := Decrypt(ctx, group.Ed25519Group, f.keys[0], ciphertext.Randomizers, ciphertext.Chunks[1], 31, 2); !errors.Is(err, context.Canceled) {
+	if _, err := Decrypt(ctx, group.Ed25519Group, f.keys[0], ciphertext.Randomizers, ciphertext.Chunks[1], 31,
+		2); !errors.Is(err, context.Canceled) {
 		t.Fatalf("Decrypt returned %v, expected context.Canceled", err)
 	}
 }

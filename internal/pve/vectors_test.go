@@ -41,7 +41,8 @@ func TestEncodingMatchesVectors(t *testing.T) {
 		f.requireValid(t, encoded)
 		vectors = append(vectors, vector{
 			Curve: g.GetID(), Generators: encodePoints(getGenerators(g)), Label: hex.EncodeToString(s.Label),
-			Commitments: encodePoints(s.Commitments), Indices: s.Indices, Keys: encodePoints(s.Keys), Encryption: hex.EncodeToString(encoded),
+			Commitments: encodePoints(s.Commitments), Indices: s.Indices, Keys: encodePoints(s.Keys),
+			Encryption: hex.EncodeToString(encoded),
 		})
 	}
 	actual, err := json.MarshalIndent(vectors, "", "  ")

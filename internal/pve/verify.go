@@ -58,7 +58,8 @@ func DecodeClaim(s *Statement, encoded, hints []byte) (*Claim, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidProof, err)
 	}
-	claim := &Claim{ciphertext: p.ciphertext, equation: pointSum{group: s.Group, base: s.Group.NewScalar()}, digest: transcript.ComputeDigest()}
+	claim := &Claim{ciphertext: p.ciphertext, equation: pointSum{group: s.Group, base: s.Group.NewScalar()},
+		digest: transcript.ComputeDigest()}
 	p.addRandomizerEquations(&claim.equation)
 	p.addMaskEquation(&claim.equation)
 	p.addPlaintextEquation(&claim.equation, s)
@@ -106,7 +107,9 @@ func combineEquations(claims []*Claim) *pointSum {
 	return combined
 }
 
-func decodeProof(g group.Group, transcript *group.Transcript, encoded, hints []byte, recipientCount int) (*proof, error) {
+func decodeProof(
+	g group.Group, transcript *group.Transcript, encoded, hints []byte, recipientCount int,
+) (*proof, error) {
 	if expected := GetEncodedSize(g, recipientCount); len(encoded) != expected {
 		return nil, fmt.Errorf("length is %d bytes, expected %d for %d recipients", len(encoded), expected, recipientCount)
 	}
@@ -140,7 +143,8 @@ func decodeProof(g group.Group, transcript *group.Transcript, encoded, hints []b
 	challenges := deriveRangeChallenges(transcript, recipientCount)
 
 	rangeBits := getRangeBits(recipientCount)
-	p.rangeResponses, err = decodeElements("range response", readSection(repetitionCount*rangeResponseSize), rangeResponseSize,
+	p.rangeResponses, err = decodeElements("range response", readSection(repetitionCount*rangeResponseSize),
+		rangeResponseSize,
 		func(field []byte) (group.Scalar, error) {
 			var word [8]byte
 			copy(word[8-rangeResponseSize:], field)
@@ -158,7 +162,8 @@ func decodeProof(g group.Group, transcript *group.Transcript, encoded, hints []b
 	if points, err = decodePoints("nonce point", readSection((recipientCount+2)*pointSize)); err != nil {
 		return nil, err
 	}
-	p.recipientNonces, p.maskNonce, p.plaintextNonce = points[:recipientCount], points[recipientCount], points[recipientCount+1]
+	p.recipientNonces, p.maskNonce, p.plaintextNonce = points[:recipientCount], points[recipientCount],
+		points[recipientCount+1]
 	p.challenge = transcript.ComputeScalar()
 
 	responses, err := decodeElements("response", readSection(len(encoded)), group.ScalarSize, g.DecodeScalar)

@@ -154,7 +154,8 @@ func (c *hashChain) readFrame(input io.Reader, value wire.Value) error {
 	}
 	length := binary.BigEndian.Uint32(header)
 	if length > MaxMessageSize {
-		return fmt.Errorf("%w: frame %d has %d bytes, the limit is %d", ErrBackupDamaged, c.frameCount+1, length, MaxMessageSize)
+		return fmt.Errorf("%w: frame %d has %d bytes, the limit is %d", ErrBackupDamaged, c.frameCount+1, length,
+			MaxMessageSize)
 	}
 	frame, err := readBytes(length + sha256.Size)
 	if err != nil {

@@ -10,7 +10,9 @@ import (
 
 // countMessages runs start 1,000 times in 100 ms, waits for the results, and returns the number of
 // Raft messages to receiver that isCounted accepts.
-func (c *testCluster) countMessages(receiver ReplicaID, isCounted func(*raftMessage) bool, start func(index int) *bool) (count int) {
+func (c *testCluster) countMessages(
+	receiver ReplicaID, isCounted func(*raftMessage) bool, start func(index int) *bool,
+) (count int) {
 	c.intercept = func(_, to ReplicaID, content body, _ func()) bool {
 		if m, isRaft := content.(*raftMessage); isRaft && to == receiver && isCounted(m) {
 			count++
@@ -32,7 +34,9 @@ func (c *testCluster) countMessages(receiver ReplicaID, isCounted func(*raftMess
 
 func TestProposalsShareAppends(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
-	count := c.countMessages(ids[1], func(m *raftMessage) bool { return len(m.entries) > 0 }, func(int) *bool { return c.proposeCommand(ids[0]) })
+	count := c.countMessages(ids[1], func(m *raftMessage) bool { return len(m.entries) > 0 }, func(int) *bool {
+		return c.proposeCommand(ids[0])
+	})
 	if limit := int(100*time.Millisecond/minProposalInterval) + 1; count > limit {
 		t.Fatalf("a follower received %d appends, expected at most %d", count, limit)
 	}

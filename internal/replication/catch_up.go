@@ -67,7 +67,8 @@ func (n *Node) tickCatchUp() {
 	}
 	// A state transfer is expensive to repeat, so it resumes after an outage of its source's link.
 	resumable := c.transfer != nil && c.transfer.durableCount > 0
-	if c.idleTicks >= sourceTimeoutTicks || !resumable && !n.isReachable(c.source) || c.transfer != nil && c.transfer.sourceBoot != c.source.boot {
+	if c.idleTicks >= sourceTimeoutTicks || !resumable && !n.isReachable(c.source) || c.transfer != nil &&
+		c.transfer.sourceBoot != c.source.boot {
 		n.replaceSource()
 	} else {
 		n.sendCatchUpRequest()
@@ -151,7 +152,8 @@ func (n *Node) handleLogRequest(from *peer, m *logRequest) {
 		response.result = logMismatch
 	default:
 		var err error
-		if response.entries, err = n.log.readEntries(m.previous.Index+1, m.target.Index+1, n.config.Limits.ChunkBytes); err != nil {
+		if response.entries, err = n.log.readEntries(m.previous.Index+1, m.target.Index+1,
+			n.config.Limits.ChunkBytes); err != nil {
 			n.stopOnError(err)
 			return
 		}

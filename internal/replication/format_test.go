@@ -45,7 +45,8 @@ func TestEveryDamagedBackupIsRefused(t *testing.T) {
 			t.Fatalf("the damaged backup %x left a valid state", input)
 		}
 	}
-	if err := checkBackup(bytes.NewReader(backup), [32]byte{2}); err == nil || !strings.Contains(err.Error(), "belongs to cluster") {
+	if err := checkBackup(bytes.NewReader(backup), [32]byte{2}); err == nil || !strings.Contains(err.Error(),
+		"belongs to cluster") {
 		t.Fatalf("the backup of another cluster returned %v", err)
 	}
 }

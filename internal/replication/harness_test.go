@@ -179,12 +179,13 @@ func (c *testCluster) newLogger(id ReplicaID) *slog.Logger {
 	if os.Getenv("KEYFORGE_TEST_LOG") == "" {
 		return slog.New(slog.DiscardHandler)
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
-		if attribute.Key == slog.TimeKey {
-			return slog.Duration(slog.TimeKey, c.clock.Now())
-		}
-		return attribute
-	}})).With("replica", id)
+	return slog.New(slog.NewTextHandler(os.Stderr,
+		&slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+			if attribute.Key == slog.TimeKey {
+				return slog.Duration(slog.TimeKey, c.clock.Now())
+			}
+			return attribute
+		}})).With("replica", id)
 }
 
 func (c *testCluster) startReplicas(ids ...ReplicaID) {
@@ -266,7 +267,8 @@ func (c *testCluster) sendMessage(from, to ReplicaID, message []byte) {
 			node.config.Loop.Schedule(0, func() { node.HandleMessage(from, message) })
 		}
 	}
-	if c.intercept != nil && c.intercept(from, to, e.body, deliver) || c.blocked[from][to] || c.random.Float64() < c.lossRate {
+	if c.intercept != nil && c.intercept(from, to, e.body, deliver) || c.blocked[from][to] ||
+		c.random.Float64() < c.lossRate {
 		return
 	}
 	for copies := 1; copies > 0; copies-- {
@@ -286,7 +288,8 @@ func (c *testCluster) checkApply(index uint64, command []byte) {
 		c.history = append(c.history, string(command))
 	}
 	if c.history[index] != string(command) {
-		c.t.Fatalf("at %v, command %d is %.12q on one replica and %.12q on another", c.clock.Now(), index, c.history[index], command)
+		c.t.Fatalf("at %v, command %d is %.12q on one replica and %.12q on another", c.clock.Now(), index, c.history[index],
+			command)
 	}
 }
 
@@ -298,7 +301,8 @@ func (c *testCluster) checkLeadership(r *testReplica, l Leadership) {
 		c.t.Fatalf("term %d has the leaders %d and %d", l.Term, other, l.Leader)
 	}
 	if l.Leader == r.id && r.machine.count < c.acknowledgedCount && l.Term > c.acknowledgedTerm {
-		c.t.Fatalf("leader %d of term %d has %d of %d acknowledged commands", r.id, l.Term, r.machine.count, c.acknowledgedCount)
+		c.t.Fatalf("leader %d of term %d has %d of %d acknowledged commands", r.id, l.Term, r.machine.count,
+			c.acknowledgedCount)
 	}
 	c.leaders[l.Term] = l.Leader
 }
@@ -318,7 +322,8 @@ func (c *testCluster) proposeCommand(id ReplicaID) *bool {
 			c.t.Fatalf("command %.12q was acknowledged with the result of %.12q", command, c.history[index])
 		}
 		*acknowledged = true
-		c.acknowledgedCount, c.acknowledgedTerm = max(c.acknowledgedCount, index+1), max(c.acknowledgedTerm, node.leadership.Term)
+		c.acknowledgedCount, c.acknowledgedTerm = max(c.acknowledgedCount, index+1),
+			max(c.acknowledgedTerm, node.leadership.Term)
 	})
 	return acknowledged
 }
@@ -332,7 +337,8 @@ func (c *testCluster) readState(id ReplicaID) *bool {
 			return
 		}
 		if !r.machine.loaded || r.machine.count < expected {
-			c.t.Fatalf("at %v, replica %d served %d commands after %d were acknowledged", c.clock.Now(), id, r.machine.count, expected)
+			c.t.Fatalf("at %v, replica %d served %d commands after %d were acknowledged", c.clock.Now(), id, r.machine.count,
+				expected)
 		}
 		*succeeded, c.acknowledgedCount = true, max(c.acknowledgedCount, r.machine.count)
 		c.acknowledgedTerm = max(c.acknowledgedTerm, r.node.applied.Term)

@@ -100,7 +100,8 @@ func openLog(queue *writeQueue, clusterID [32]byte, chunkBytes uint64) (*replica
 		l.segments = append(l.segments, segment{})
 		return true, wire.Decode(value, &l.segments[len(l.segments)-1])
 	})
-	if err == nil && l.lastIndex > l.compacted.Index && (len(l.segments) == 0 || l.segments[0].first.Index != l.compacted.Index+1) {
+	if err == nil && l.lastIndex > l.compacted.Index && (len(l.segments) == 0 ||
+		l.segments[0].first.Index != l.compacted.Index+1) {
 		err = fmt.Errorf("log entry %d has no segment record", l.compacted.Index+1)
 	}
 	return l, err
@@ -155,15 +156,16 @@ func (l *replicaLog) readEntries(start, end, maxBytes uint64) ([]entry, error) {
 	cacheStart := l.lastIndex + 1 - uint64(len(l.cache))
 	if diskEnd := min(end, cacheStart); start < diskEnd {
 		more := true
-		err := l.queue.store.Scan(encodeLogKey(entryPrefix, start), encodeLogKey(entryPrefix, diskEnd), func(key, value []byte) (bool, error) {
-			if !bytes.Equal(key, encodeLogKey(entryPrefix, start)) {
-				return false, nil
-			}
-			if more = collect(entry{term: l.getEntryID(start).Term, data: bytes.Clone(value)}); more {
-				start++
-			}
-			return more, nil
-		})
+		err := l.queue.store.Scan(encodeLogKey(entryPrefix, start), encodeLogKey(entryPrefix, diskEnd),
+			func(key, value []byte) (bool, error) {
+				if !bytes.Equal(key, encodeLogKey(entryPrefix, start)) {
+					return false, nil
+				}
+				if more = collect(entry{term: l.getEntryID(start).Term, data: bytes.Clone(value)}); more {
+					start++
+				}
+				return more, nil
+			})
 		if err != nil || !more {
 			return entries, err
 		}
@@ -183,7 +185,8 @@ func (l *replicaLog) appendEntries(firstIndex uint64, entries []entry) {
 	firstChanged := max(len(l.segments)-1, 0)
 	for _, e := range entries {
 		l.lastIndex++
-		if last := len(l.segments) - 1; last < 0 || l.segments[last].first.Term != e.term || l.segments[last].byteCount >= chunksPerSegment*l.chunkBytes {
+		if last := len(l.segments) - 1; last < 0 || l.segments[last].first.Term != e.term ||
+			l.segments[last].byteCount >= chunksPerSegment*l.chunkBytes {
 			l.segments = append(l.segments, segment{first: EntryID{Term: e.term, Index: l.lastIndex}})
 		}
 		l.segments[len(l.segments)-1].byteCount += e.getSize()
@@ -245,7 +248,8 @@ func (l *replicaLog) compactSegments(appliedIndex, neededIndex uint64, limits Li
 	start, total := l.compacted.Index+1, l.countBytes()
 	for len(l.segments) > 1 {
 		oldest, last := l.segments[0], l.segments[1].first.Index-1
-		if last > appliedIndex || total-oldest.byteCount < limits.MinLogBytes || last > neededIndex && total <= limits.MaxLogBytes {
+		if last > appliedIndex || total-oldest.byteCount < limits.MinLogBytes || last > neededIndex &&
+			total <= limits.MaxLogBytes {
 			break
 		}
 		l.compacted = EntryID{Term: oldest.first.Term, Index: last}

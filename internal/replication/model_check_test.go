@@ -18,7 +18,8 @@ var (
 	// majorityWiped exceeds the tolerated damage, so the cluster must stall rather than lose an entry.
 	majorityWiped = model{replicaCount: 3, maxDamaged: 3, onlyWipes: true, budget: modelBudget{campaigns: 1, restarts: 2}}
 	twoElections  = model{replicaCount: 3, maxDamaged: 1, budget: modelBudget{campaigns: 2, restarts: 1, transfers: 1}}
-	twoWipes      = model{replicaCount: 5, maxDamaged: 2, onlyWipes: true, onlyCold: true, atomicCopies: true, budget: modelBudget{campaigns: 1, restarts: 2}}
+	twoWipes      = model{replicaCount: 5, maxDamaged: 2, onlyWipes: true, onlyCold: true, atomicCopies: true,
+		budget: modelBudget{campaigns: 1, restarts: 2}}
 )
 
 func checkModels(t *testing.T, models map[string]model) {
@@ -60,7 +61,8 @@ func TestLargeModelIsSafe(t *testing.T) {
 	}
 	checkModels(t, map[string]model{
 		"three replicas": {replicaCount: 3, maxDamaged: 1, budget: modelBudget{campaigns: 2, restarts: 2, transfers: 1}},
-		"commands":       {replicaCount: 3, maxDamaged: 1, budget: modelBudget{campaigns: 1, commands: 1, restarts: 2, transfers: 1}},
+		"commands": {replicaCount: 3, maxDamaged: 1, budget: modelBudget{campaigns: 1, commands: 1, restarts: 2,
+			transfers: 1}},
 		"five replicas": {
 			replicaCount: 5, maxDamaged: 2, atomicPolls: true, atomicCopies: true,
 			budget: modelBudget{campaigns: 1, restarts: 2, transfers: 1},

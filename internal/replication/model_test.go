@@ -301,7 +301,8 @@ func (m *model) visitCatchUpStep(s *modelState, i int, visit modelVisitor) {
 func (m *model) visitTransferStart(s *modelState, i int, visit modelVisitor) {
 	next := *s
 	r := &next.replicas[i]
-	if s.used.transfers == m.budget.transfers || r.log.hasPrefix(s.committed) && m.mutation != mutationTransferDiscardsAnyLog {
+	if s.used.transfers == m.budget.transfers || r.log.hasPrefix(s.committed) &&
+		m.mutation != mutationTransferDiscardsAnyLog {
 		return
 	}
 	next.used.transfers++
@@ -337,7 +338,8 @@ func (m *model) visitRestarts(s *modelState, i int, visit modelVisitor) {
 			if length == 0 || !m.onlyWipes {
 				log := s.replicas[j].log.getPrefix(length)
 				next = restarted
-				next.replicas[i] = modelReplica{role: roleRejoining, log: log, term: log.getLastTerm(), initialized: length > 0, damaged: true}
+				next.replicas[i] = modelReplica{role: roleRejoining, log: log, term: log.getLastTerm(), initialized: length > 0,
+					damaged: true}
 				visit(&next, "restarts with an old or empty disk", i, i)
 			}
 		}

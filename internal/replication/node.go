@@ -85,15 +85,19 @@ func NewNode(config Config) (*Node, error) {
 		}
 	}
 	if err := n.loadStorage(); err != nil {
-		return nil, fmt.Errorf("read the referee data directory: %w; if it is damaged, delete it, and the replica copies the state from its peers", err)
+		return nil,
+			fmt.Errorf("read the referee data directory: %w; if it is damaged, delete it, and the replica copies the state "+
+				"from its peers", err)
 	}
 	return n, nil
 }
 
 func (n *Node) loadStorage() (err error) {
 	config := &n.config
-	n.stateWrites = &writeQueue{loop: config.Loop, store: config.Storage.State, onCommit: func() {}, onFailure: n.stopOnError}
-	logWrites := &writeQueue{loop: config.Loop, store: config.Storage.Log, onCommit: n.advanceRaft, onFailure: n.stopOnError}
+	n.stateWrites = &writeQueue{loop: config.Loop, store: config.Storage.State, onCommit: func() {},
+		onFailure: n.stopOnError}
+	logWrites := &writeQueue{loop: config.Loop, store: config.Storage.Log, onCommit: n.advanceRaft,
+		onFailure: n.stopOnError}
 	if n.log, err = openLog(logWrites, config.ClusterID, config.Limits.ChunkBytes); err != nil {
 		return err
 	}
@@ -101,7 +105,8 @@ func (n *Node) loadStorage() (err error) {
 		return err
 	}
 	if n.applied.Index < n.log.compacted.Index {
-		return fmt.Errorf("the state ends at entry %d, but the log starts after entry %d", n.applied.Index, n.log.compacted.Index)
+		return fmt.Errorf("the state ends at entry %d, but the log starts after entry %d", n.applied.Index,
+			n.log.compacted.Index)
 	}
 	if !n.log.containsEntryID(n.applied) {
 		// The state comes from a backup, or from a transfer that was interrupted at its last step.
@@ -117,7 +122,8 @@ func (n *Node) Start() error {
 			return fmt.Errorf("load the state: %w", err)
 		}
 	}
-	n.config.Logger.Info("replica is rejoining", "applied_index", n.applied.Index, "last_index", n.log.lastIndex, "initialized", n.log.initialized)
+	n.config.Logger.Info("replica is rejoining", "applied_index", n.applied.Index, "last_index", n.log.lastIndex,
+		"initialized", n.log.initialized)
 	n.enterPhase(phaseRejoining)
 	n.tickTimer = n.config.Loop.Schedule(tickInterval, n.handleTick)
 	return nil

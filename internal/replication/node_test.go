@@ -29,7 +29,8 @@ func (c *testCluster) requireWaiting(id ReplicaID, expected string) {
 	succeeded := c.readState(id)
 	c.clock.Advance(5 * time.Second)
 	if status := c.getReplica(id).node.GetStatus(); *succeeded || !strings.Contains(status.WaitingFor, expected) {
-		c.t.Fatalf("replica %d has status %+v and read result %v, expected it to wait for %q", id, status, *succeeded, expected)
+		c.t.Fatalf("replica %d has status %+v and read result %v, expected it to wait for %q", id, status, *succeeded,
+			expected)
 	}
 }
 
@@ -58,7 +59,9 @@ func TestFailoverTakesAboutOneSecond(t *testing.T) {
 						c.getReplica(id).node.HandleDisconnect(ids[0])
 					}
 				}
-				slowest = max(slowest, c.waitUntil("a new leader is ready", test.limit, func() bool { return c.findLeader(ids...) != 0 }))
+				slowest = max(slowest, c.waitUntil("a new leader is ready", test.limit, func() bool {
+					return c.findLeader(ids...) != 0
+				}))
 			}
 			t.Logf("slowest failover in virtual time: %v", slowest)
 		})
@@ -206,7 +209,9 @@ func TestTransferSurvivesLossOfSource(t *testing.T) {
 	c.commitCommands(ids[0], 300)
 	c.replaceDisk(ids[1], newEmptyDisk())
 	c.startReplicas(ids[1])
-	c.waitUntil("the transfer is in progress", time.Second, func() bool { return c.sentCounts[kindStateChunk] > 2*transferWindow })
+	c.waitUntil("the transfer is in progress", time.Second, func() bool {
+		return c.sentCounts[kindStateChunk] > 2*transferWindow
+	})
 	c.crashReplicas(ids[0])
 	c.requireWaiting(ids[1], "copying the state from "+testNames[ids[0]-1])
 	c.waitForConvergence(ids[1:]...)
@@ -278,7 +283,8 @@ func TestDamagedStorageIsRefused(t *testing.T) {
 		"replica ID is 6": func(config *Config) { config.ID = 6 },
 	} {
 		disk := newTestCluster(t, 1, Limits{}).getReplica(1).disk
-		config := Config{ID: 1, ClusterID: testClusterID, Storage: disk.getStorage(), Random: bytes.NewReader(make([]byte, 32))}
+		config := Config{ID: 1, ClusterID: testClusterID, Storage: disk.getStorage(),
+			Random: bytes.NewReader(make([]byte, 32))}
 		damage(&config)
 		if _, err := NewNode(config); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("NewNode returned %v, expected %q", err, expected)

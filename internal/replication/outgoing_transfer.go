@@ -42,10 +42,12 @@ func (n *Node) expireOutgoingTransfer(p *peer) {
 func (n *Node) handleStateRequest(from *peer, m *stateRequest) {
 	if (from.outgoingTransfer == nil || m.id > from.outgoingTransfer.id) && m.sequence == 0 && n.applied.Index > 0 {
 		from.closeOutgoingTransfer()
-		from.outgoingTransfer = &outgoingTransfer{id: m.id, applied: n.applied, startKeys: [][]byte{nil}, snapshot: n.config.Storage.State.NewSnapshot()}
+		from.outgoingTransfer = &outgoingTransfer{id: m.id, applied: n.applied, startKeys: [][]byte{nil},
+			snapshot: n.config.Storage.State.NewSnapshot()}
 	}
 	d := from.outgoingTransfer
-	if d == nil || d.snapshot == nil || m.id != d.id || m.sequence < d.acknowledgedCount || m.sequence-d.acknowledgedCount >= uint64(len(d.startKeys)) {
+	if d == nil || d.snapshot == nil || m.id != d.id || m.sequence < d.acknowledgedCount ||
+		m.sequence-d.acknowledgedCount >= uint64(len(d.startKeys)) {
 		return
 	}
 	d.startKeys = d.startKeys[m.sequence-d.acknowledgedCount:]
@@ -61,7 +63,8 @@ func (n *Node) handleStateRequest(from *peer, m *stateRequest) {
 
 func (n *Node) sendNextChunk(to *peer, d *outgoingTransfer) {
 	sequence := d.sentCount
-	if d.snapshot == nil || d.reading || sequence >= d.acknowledgedCount+transferWindow || d.chunkCount > 0 && sequence >= d.chunkCount {
+	if d.snapshot == nil || d.reading || sequence >= d.acknowledgedCount+transferWindow || d.chunkCount > 0 &&
+		sequence >= d.chunkCount {
 		return
 	}
 	d.reading = true

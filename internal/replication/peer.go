@@ -90,7 +90,8 @@ func (n *Node) markUnreachable(p *peer) {
 }
 
 func (n *Node) sendAnnouncement(p *peer) {
-	n.sendMessage(p, &announcement{challenge: p.challenge, echo: p.echo, phase: n.phase, appliedIndex: n.applied.Index, grant: p.grant})
+	n.sendMessage(p, &announcement{challenge: p.challenge, echo: p.echo, phase: n.phase, appliedIndex: n.applied.Index,
+		grant: p.grant})
 }
 
 func (n *Node) handleAnnouncement(p *peer, e *envelope, m *announcement) {

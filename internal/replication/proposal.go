@@ -105,7 +105,8 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) {
 		if q := &n.proposals; n.isLeader() {
 			p := q.pending[0]
 			q.pending[0] = proposal{}
-			q.pending, q.submittedCount, q.byteCount = q.pending[1:], q.submittedCount-1, q.byteCount-len(p.data)-entryOverheadBytes
+			q.pending, q.submittedCount, q.byteCount = q.pending[1:], q.submittedCount-1,
+				q.byteCount-len(p.data)-entryOverheadBytes
 			p.done(result, nil)
 		}
 	}

@@ -42,7 +42,8 @@ func (n *Node) startRaft() {
 		n.stopOnError(fmt.Errorf("start Raft: %w", err))
 		return
 	}
-	n.config.Logger.Info("replica is running", "term", n.log.term, "applied_index", n.applied.Index, "last_index", n.log.lastIndex)
+	n.config.Logger.Info("replica is running", "term", n.log.term, "applied_index", n.applied.Index, "last_index",
+		n.log.lastIndex)
 	n.raft, n.catchUp, n.rejoin = node, nil, rejoinState{}
 	n.election = electionState{scale: 1}
 	n.postponeCampaign()

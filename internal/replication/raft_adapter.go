@@ -16,7 +16,8 @@ type raftStorage struct {
 // InitialState uses the applied index as the commit index, which is therefore never stored.
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	log := s.node.log
-	return &raftpb.HardState{Term: new(log.term), Vote: new(uint64(log.vote)), Commit: new(s.node.applied.Index)}, newMembership(), nil
+	return &raftpb.HardState{Term: new(log.term), Vote: new(uint64(log.vote)), Commit: new(s.node.applied.Index)},
+		newMembership(), nil
 }
 
 func (s raftStorage) Entries(start, end, maxBytes uint64) ([]*raftpb.Entry, error) {

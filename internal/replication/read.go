@@ -53,7 +53,8 @@ func (n *Node) RequestReadBarrier(done func(error)) {
 	case len(q.barriers) >= maxPendingReads:
 		refusal = ErrOverloaded
 	default:
-		q.barriers = append(q.barriers, readBarrier{sequence: q.sentSequence + 1, expiryTick: n.tickCount + readTimeoutTicks, done: done})
+		q.barriers = append(q.barriers, readBarrier{sequence: q.sentSequence + 1, expiryTick: n.tickCount + readTimeoutTicks,
+			done: done})
 		n.scheduleReadRequest()
 		return
 	}
@@ -125,7 +126,8 @@ func (n *Node) completeReads() {
 
 func (n *Node) tickReads() {
 	q := &n.reads
-	for n.phase != phaseStopped && len(q.barriers) > 0 && (n.phase != phaseRunning || n.tickCount >= q.barriers[0].expiryTick) {
+	for n.phase != phaseStopped && len(q.barriers) > 0 && (n.phase != phaseRunning ||
+		n.tickCount >= q.barriers[0].expiryTick) {
 		q.removeOldest().done(ErrUnavailable)
 	}
 	if n.tickCount%announcementTicks == 0 {

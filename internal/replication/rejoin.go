@@ -42,13 +42,16 @@ func (n *Node) Recover(recovery Recovery) error {
 		if len(intact) > 0 {
 			return errors.New("a recovery either names intact disks or accepts loss, not both")
 		}
-	case len(intact) < QuorumSize || intact[0] < 1 || intact[len(intact)-1] > ReplicaCount || !slices.Contains(intact, n.config.ID):
-		return fmt.Errorf("intact replicas are %v, expected at least %d of 1 to %d including %d", intact, QuorumSize, ReplicaCount, n.config.ID)
+	case len(intact) < QuorumSize || intact[0] < 1 || intact[len(intact)-1] > ReplicaCount ||
+		!slices.Contains(intact, n.config.ID):
+		return fmt.Errorf("intact replicas are %v, expected at least %d of 1 to %d including %d", intact, QuorumSize,
+			ReplicaCount, n.config.ID)
 	case !n.log.initialized:
 		return fmt.Errorf("the disk of %s is not intact: it was wiped or restored from a backup", n.getName(n.config.ID))
 	}
 	if n.phase == phaseRejoining {
-		n.config.Logger.Warn("an administrator started a recovery", "intact", fmt.Sprintf("%d", intact), "accepts_loss", recovery.RestartTerm != 0)
+		n.config.Logger.Warn("an administrator started a recovery", "intact", fmt.Sprintf("%d", intact), "accepts_loss",
+			recovery.RestartTerm != 0)
 		n.rejoin = rejoinState{recovery: recovery}
 		n.retryRejoin()
 	}
@@ -94,14 +97,18 @@ func (n *Node) continueRejoin(p *peer, grant EntryID) {
 
 func (n *Node) listPolledPeers() []*peer {
 	intact := n.rejoin.recovery.Intact
-	return slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool { return len(intact) > 0 && !slices.Contains(intact, p.id) })
+	return slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool {
+		return len(intact) > 0 && !slices.Contains(intact, p.id)
+	})
 }
 
 // retryRejoin starts or retransmits the poll of a cold rejoin. A cold rejoin forces an
 // election, so it is not attempted while enough peers run to grant a warm one.
 func (n *Node) retryRejoin() {
 	peers := n.listPolledPeers()
-	if n.phase != phaseRejoining || n.countRunningPeers() >= QuorumSize || slices.ContainsFunc(peers, func(p *peer) bool { return !n.isReachable(p) }) {
+	if n.phase != phaseRejoining || n.countRunningPeers() >= QuorumSize || slices.ContainsFunc(peers, func(p *peer) bool {
+		return !n.isReachable(p)
+	}) {
 		n.rejoin.poll = nil
 		return
 	}

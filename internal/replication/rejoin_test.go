@@ -113,7 +113,9 @@ func TestPowerLossOfAllReplicas(t *testing.T) {
 		c.clock.Advance(c.drawDuration(100 * time.Millisecond))
 		c.crashReplicas(ids...)
 		c.startReplicas(ids...)
-		slowest = max(slowest, c.waitUntil("a leader is ready", 3*time.Second, func() bool { return c.findLeader(ids...) != 0 }))
+		slowest = max(slowest, c.waitUntil("a leader is ready", 3*time.Second, func() bool {
+			return c.findLeader(ids...) != 0
+		}))
 		c.waitForConvergence(ids...)
 	}
 	t.Logf("slowest recovery in virtual time, at an 80 ms round trip: %v", slowest)
@@ -141,7 +143,8 @@ func TestRecoverWithOneReplicaDeadForGood(t *testing.T) {
 	c.replaceDisk(ids[4], newEmptyDisk())
 	c.startReplicas(ids[1:]...)
 	c.requireWaiting(ids[1], "waiting for "+testNames[ids[0]-1])
-	for id, intact := range map[ReplicaID][]ReplicaID{ids[1]: ids[1:3], ids[2]: {ids[0], ids[1], ids[3]}, ids[4]: ids[2:]} {
+	for id, intact := range map[ReplicaID][]ReplicaID{ids[1]: ids[1:3], ids[2]: {ids[0], ids[1], ids[3]},
+		ids[4]: ids[2:]} {
 		if err := c.getReplica(id).node.Recover(Recovery{Intact: intact}); err == nil {
 			t.Errorf("replica %d accepted the intact replicas %v", id, intact)
 		}

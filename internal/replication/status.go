@@ -45,7 +45,8 @@ func (n *Node) describeWait() string {
 		case c.transfer != nil:
 			return fmt.Sprintf("copying the state from %s: %d MiB so far", n.getName(c.source.id), c.transfer.byteCount>>20)
 		default:
-			return fmt.Sprintf("copying the log from %s: entry %d of %d", n.getName(c.source.id), c.previous.Index, c.target.Index)
+			return fmt.Sprintf("copying the log from %s: entry %d of %d", n.getName(c.source.id), c.previous.Index,
+				c.target.Index)
 		}
 	case phaseRunning:
 		if n.leadership.Leader != 0 {
@@ -63,12 +64,15 @@ func (n *Node) describeRejoin() string {
 		return "waiting for the running replicas to elect a leader and commit this replica's rejoin"
 	}
 	if text := n.describeUnreachable(n.listPolledPeers(), "waiting for %s: "); text != "" {
-		return text + "at the first start, and after three or more replicas have stopped, all five must compare their disks; " +
-			"start the missing replicas, even with empty disks, or run `keyforge referee recover` to vouch for three intact disks"
+		return text +
+			"at the first start, and after three or more replicas have stopped, all five must compare their disks; " +
+			"start the missing replicas, even with empty disks, or run `keyforge referee recover` to vouch for three intact " +
+			"disks"
 	}
 	if n.rejoin.refused {
 		return fmt.Sprintf("waiting for %d disks that hold this cluster's history, but only %d of %d do; "+
-			"reattach the missing disks, or run `keyforge referee recover --from-backup`; a disk from `keyforge referee restore` counts only then",
+			"reattach the missing disks, or run `keyforge referee recover --from-backup`; a disk from `keyforge referee "+
+			"restore` counts only then",
 			QuorumSize, n.rejoin.initializedCount, ReplicaCount)
 	}
 	return "comparing logs with the other replicas"

@@ -52,11 +52,13 @@ type Storage struct {
 
 // OpenStorage opens or creates the stores in dataDirectory/log and dataDirectory/state.
 func OpenStorage(dataDirectory string, logger *slog.Logger) (Storage, error) {
-	log, err := pebblekv.Open(filepath.Join(dataDirectory, "log"), pebblekv.Options{Profile: pebblekv.ProfileLog, Logger: logger})
+	log, err := pebblekv.Open(filepath.Join(dataDirectory, "log"), pebblekv.Options{Profile: pebblekv.ProfileLog,
+		Logger: logger})
 	if err != nil {
 		return Storage{}, err
 	}
-	state, err := pebblekv.Open(filepath.Join(dataDirectory, "state"), pebblekv.Options{Profile: pebblekv.ProfileLarge, Logger: logger})
+	state, err := pebblekv.Open(filepath.Join(dataDirectory, "state"), pebblekv.Options{Profile: pebblekv.ProfileLarge,
+		Logger: logger})
 	if err != nil {
 		return Storage{}, errors.Join(err, log.Close())
 	}
@@ -141,7 +143,8 @@ func readRecord(reader kv.Reader, key []byte, record wire.Value) error {
 
 func checkClusterID(stored, expected [32]byte) error {
 	if stored != expected {
-		return fmt.Errorf("the data belongs to cluster %x, but the genesis names cluster %x; check both paths", stored, expected)
+		return fmt.Errorf("the data belongs to cluster %x, but the genesis names cluster %x; check both paths", stored,
+			expected)
 	}
 	return nil
 }

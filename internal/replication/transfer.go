@@ -43,7 +43,8 @@ func (n *Node) startTransfer() {
 			writer.DeleteRange([]byte{0}, kv.ComputePrefixEnd(stateMarkerKey))
 		})
 		n.stateWrites.flushWrites(func() {
-			c.transfer = &transfer{sourceBoot: c.source.boot, startTime: n.config.Loop.Now(), outOfOrderChunks: map[uint64]*stateChunk{}}
+			c.transfer = &transfer{sourceBoot: c.source.boot, startTime: n.config.Loop.Now(),
+				outOfOrderChunks: map[uint64]*stateChunk{}}
 			c.requestID, c.idleTicks = n.allocateRequestID(), 0
 			n.sendCatchUpRequest()
 		})
@@ -92,7 +93,8 @@ func (n *Node) storeChunk(c *catchUp, chunk *stateChunk) {
 }
 
 func (n *Node) finishTransfer(t *transfer) {
-	n.config.Logger.Info("copied the state", "bytes", t.byteCount, "duration", n.config.Loop.Now()-t.startTime, "applied_index", t.applied.Index)
+	n.config.Logger.Info("copied the state", "bytes", t.byteCount, "duration", n.config.Loop.Now()-t.startTime,
+		"applied_index", t.applied.Index)
 	n.applied, n.syncedIndex = t.applied, t.applied.Index
 	n.log.resetEntries(t.applied)
 	if err := n.config.StateMachine.Load(); err != nil {

@@ -55,7 +55,8 @@ func verifyReference(key PublicKey, digest [32]byte, s Signature) bool {
 	if publicErr != nil || nonceErr != nil || responseErr != nil {
 		return false
 	}
-	sum := new(edwards25519.Point).VarTimeDoubleScalarBaseMult(hashToScalar(s[:32], key[:], digest[:]), public.Negate(public), response)
+	sum := new(edwards25519.Point).VarTimeDoubleScalarBaseMult(hashToScalar(s[:32], key[:], digest[:]),
+		public.Negate(public), response)
 	return sum.Subtract(sum, nonce).MultByCofactor(sum).Equal(edwards25519.NewIdentityPoint()) == 1
 }
 
@@ -70,7 +71,8 @@ func requireVerdict(t rapid.TB, key PublicKey, digest [32]byte, s Signature, exp
 	mixed.Add(other.GetPublicKey(), [32]byte{}, other.Sign([32]byte{}))
 	verdicts := []bool{Verify(key, digest, s), single.Verify(), mixed.Verify(), verifyReference(key, digest, s)}
 	if slices.Contains(verdicts, !expected) {
-		t.Fatalf("key %s, signature %s: single, batched, mixed and reference verdicts are %v, expected %t", key, s, verdicts, expected)
+		t.Fatalf("key %s, signature %s: single, batched, mixed and reference verdicts are %v, expected %t", key, s, verdicts,
+			expected)
 	}
 }
 
@@ -79,7 +81,8 @@ func TestSignaturesMatchStandardLibrary(t *testing.T) {
 		seed, digest := rapid.Make[[32]byte]().Draw(t, "seed"), rapid.Make[[32]byte]().Draw(t, "digest")
 		key := NewPrivateKey(seed)
 		s := key.Sign(digest)
-		if !bytes.Equal(s[:], ed25519.Sign(key.GetSigner().(ed25519.PrivateKey), digest[:])) || key.GetSeed() != seed || ValidatePublicKey(key.GetPublicKey()) != nil {
+		if !bytes.Equal(s[:], ed25519.Sign(key.GetSigner().(ed25519.PrivateKey), digest[:])) || key.GetSeed() != seed ||
+			ValidatePublicKey(key.GetPublicKey()) != nil {
 			t.Fatal("the key or signature differs from crypto/ed25519")
 		}
 		requireVerdict(t, key.GetPublicKey(), digest, s, true)
@@ -168,7 +171,8 @@ func TestPrivateKeyPrintsRedacted(t *testing.T) {
 	key := NewPrivateKey([32]byte(bytes.Repeat([]byte{0xab}, 32)))
 	for _, verb := range []string{"%v", "%+v", "%#v", "%s", "%x"} {
 		for _, value := range []any{key, *key, struct{ key PrivateKey }{*key}, struct{ key *PrivateKey }{key}} {
-			if printed := fmt.Sprintf(verb, value); strings.Contains(printed, "171 171") || strings.Contains(printed, "abababab") || strings.Contains(printed, "0xab, 0xab") {
+			if printed := fmt.Sprintf(verb, value); strings.Contains(printed, "171 171") ||
+				strings.Contains(printed, "abababab") || strings.Contains(printed, "0xab, 0xab") {
 				t.Errorf("%s prints the seed of %T", verb, value)
 			}
 		}

@@ -21,8 +21,10 @@ func TestLogOmitsSecretsInEveryFormat(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, value := range []any{secret, secret[:], [][]byte{secret[:]}, identity.Secret(secret), protocol.EpochSecret(secret),
-			struct{ unexported identity.Secret }{secret}, &struct{ Exported protocol.EpochSecret }{secret}, map[int][32]byte{1: secret}} {
+		for _, value := range []any{secret, secret[:], [][]byte{secret[:]}, identity.Secret(secret),
+			protocol.EpochSecret(secret),
+			struct{ unexported identity.Secret }{secret}, &struct{ Exported protocol.EpochSecret }{secret},
+			map[int][32]byte{1: secret}} {
 			started.Logger.With("bound", value).Info("event", "direct", value, slog.Group("group", "nested", value))
 		}
 		started.Logger.Info("event", "error", errors.New("cause"), "index", protocol.Index(7), "names", []string{"alice"})

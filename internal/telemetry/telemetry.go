@@ -121,16 +121,18 @@ func (t *Telemetry) newHandler(servePprof bool) http.Handler {
 	t.Registry.MustRegister(
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "keyforge_ready", Help: "1 if /readyz succeeds, else 0."}, func() float64 {
-			if t.CheckReadiness() != nil {
-				return 0
-			}
-			return 1
-		}),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "keyforge_ready", Help: "1 if /readyz succeeds, else 0."},
+			func() float64 {
+				if t.CheckReadiness() != nil {
+					return 0
+				}
+				return 1
+			}),
 	)
 	mux := http.NewServeMux()
 	// A gzip writer would add about 1 MB to the resident size of every packed operator.
-	mux.Handle("GET /metrics", promhttp.HandlerFor(t.Registry, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: maxConcurrentScrapes}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(t.Registry, promhttp.HandlerOpts{DisableCompression: true,
+		MaxRequestsInFlight: maxConcurrentScrapes}))
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		switch err := t.CheckReadiness(); {

@@ -19,7 +19,8 @@ const (
 	acceptRetryDelay = 100 * time.Millisecond
 )
 
-var errEvicted = fmt.Errorf("the handshake was the oldest of %d pending ones and took more than %s", maxPendingHandshakes, minHandshakeTime)
+var errEvicted = fmt.Errorf("the handshake was the oldest of %d pending ones and took more than %s",
+	maxPendingHandshakes, minHandshakeTime)
 
 // handshakeSlot is one of maxPendingHandshakes slots, which connections use in rotation.
 type handshakeSlot struct {

@@ -83,7 +83,8 @@ func BenchmarkFanOut(b *testing.B) {
 // startEchoProcess returns a function that stops the process and returns its CPU time after startup.
 func startEchoProcess(b *testing.B, address string, seed int) func() time.Duration {
 	command := exec.Command(os.Args[0], "-test.run=^$", "-test.bench=FanOut")
-	command.Env = append(os.Environ(), "GOMAXPROCS=1", echoServerVariable+"="+address, echoSeedVariable+"="+strconv.Itoa(seed))
+	command.Env = append(os.Environ(), "GOMAXPROCS=1", echoServerVariable+"="+address,
+		echoSeedVariable+"="+strconv.Itoa(seed))
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StderrPipe()
 	if err := command.Start(); err != nil || inputErr != nil || outputErr != nil {

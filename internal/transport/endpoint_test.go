@@ -169,7 +169,8 @@ func TestRateLimitDelaysOnlyTheFloodingPeer(t *testing.T) {
 	conn, _ := dialRaw(t, server, 3)
 	limit := int(RoleOperator.GetLimits().MessagesPerSecond)
 	start := time.Now()
-	writeBytes(t, conn, append(bytes.Repeat(encodeFrame([]byte{0}), limit), encodeFrame(message.Append(nil, newTestMessage(1, 0)))...))
+	writeBytes(t, conn, append(bytes.Repeat(encodeFrame([]byte{0}), limit),
+		encodeFrame(message.Append(nil, newTestMessage(1, 0)))...))
 	server.expectMessage(t, 1)
 	if elapsed, minimum := time.Since(start), time.Second-time.Second/burstsPerSecond; elapsed < minimum {
 		t.Fatalf("%d frames took %s, expected at least %s", limit, elapsed, minimum)

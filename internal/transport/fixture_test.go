@@ -36,7 +36,8 @@ func newTestMessage(sequence uint64, size int) message.Message {
 	m := new(message.FullProposal)
 	binary.BigEndian.PutUint64(m.SessionID[:], sequence)
 	for ; size > 0; size -= protocol.MaxBodySize {
-		m.Dealings = append(m.Dealings, protocol.Dealing{Body: bytes.Repeat([]byte{byte(sequence)}, min(size, protocol.MaxBodySize))})
+		m.Dealings = append(m.Dealings,
+			protocol.Dealing{Body: bytes.Repeat([]byte{byte(sequence)}, min(size, protocol.MaxBodySize))})
 	}
 	return m
 }

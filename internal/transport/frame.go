@@ -34,7 +34,8 @@ type frameReader struct {
 // readFrame returns the next body in a new slice, which a decoded message may alias.
 func (r *frameReader) readFrame() ([]byte, error) {
 	if count, err := io.ReadFull(r.source, r.header[:]); count > 0 && err != nil {
-		return nil, fmt.Errorf("%w: the stream ended after %d of %d header bytes: %w", errTruncatedFrame, count, frameHeaderSize, err)
+		return nil, fmt.Errorf("%w: the stream ended after %d of %d header bytes: %w", errTruncatedFrame, count,
+			frameHeaderSize, err)
 	} else if errors.Is(err, io.EOF) {
 		return nil, errClosedByPeer
 	} else if err != nil {

@@ -55,7 +55,8 @@ func readHello(conn *tls.Conn) (*hello, error) {
 
 func (e *Endpoint) checkClusterID(remote *hello) error {
 	if remote.ClusterID != e.options.ClusterID {
-		return fmt.Errorf("wrong cluster: one end has cluster ID %s and the other %s; check both genesis files", e.options.ClusterID, remote.ClusterID)
+		return fmt.Errorf("wrong cluster: one end has cluster ID %s and the other %s; check both genesis files",
+			e.options.ClusterID, remote.ClusterID)
 	}
 	return nil
 }
@@ -68,8 +69,12 @@ func configureLinkTLS(config *tls.Config) *tls.Config {
 
 // establishLink runs the TLS handshake on tcpConn, then exchangeHellos. It closes tcpConn if either
 // fails, if handshakeTimeout passes, or if ctx is done first.
-func establishLink(ctx context.Context, tcpConn net.Conn, wrap func(net.Conn) *tls.Conn, exchangeHellos func(*tls.Conn, *socket) (*link, error)) (l *link, err error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, handshakeTimeout, fmt.Errorf("the handshake took more than %s", handshakeTimeout))
+func establishLink(
+	ctx context.Context, tcpConn net.Conn, wrap func(net.Conn) *tls.Conn, exchangeHellos func(*tls.Conn, *socket) (*link,
+		error),
+) (l *link, err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, handshakeTimeout, fmt.Errorf("the handshake took more than %s",
+		handshakeTimeout))
 	defer cancel()
 	stopWatching := context.AfterFunc(ctx, func() { tcpConn.Close() })
 	defer func() {
@@ -88,7 +93,9 @@ func establishLink(ctx context.Context, tcpConn net.Conn, wrap func(net.Conn) *t
 		return nil, fmt.Errorf("TLS handshake: %w", err)
 	}
 	if negotiated := conn.ConnectionState().NegotiatedProtocol; negotiated != linkProtocol {
-		return nil, fmt.Errorf("the peer's application protocol is %q, expected %q; check that the address is that of a link listener", negotiated, linkProtocol)
+		return nil,
+			fmt.Errorf("the peer's application protocol is %q, expected %q; check that the address is that of a link listener",
+				negotiated, linkProtocol)
 	}
 	return exchangeHellos(conn, socket)
 }

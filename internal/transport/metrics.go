@@ -20,7 +20,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		return factory.NewCounter(prometheus.CounterOpts{Name: "keyforge_transport_" + name + "_total", Help: help})
 	}
 	return &metrics{
-		openLinks:         factory.NewGaugeVec(prometheus.GaugeOpts{Name: "keyforge_transport_links", Help: "Open links, by the peer's role."}, []string{"role"}),
+		openLinks: factory.NewGaugeVec(prometheus.GaugeOpts{Name: "keyforge_transport_links",
+			Help: "Open links, by the peer's role."}, []string{"role"}),
 		closedLinks:       newCounter("closed_links", "Established links that have closed."),
 		failedHandshakes:  newCounter("failed_handshakes", "Failed attempts to dial or accept a link."),
 		sentMessages:      newCounter("sent_messages", "Messages queued on a link."),

@@ -40,9 +40,11 @@ type Limits struct {
 // GetLimits returns the limits that apply to a peer with this role.
 func (r Role) GetLimits() Limits {
 	return [...]Limits{
-		RoleOperator:    {MaxFrameSize: 1 << 20, MaxQueueSize: 16 << 20, BytesPerSecond: 16 << 20, MessagesPerSecond: 5_000},
-		RoleCoordinator: {MaxFrameSize: 4 << 20, MaxQueueSize: 32 << 20, BytesPerSecond: 256 << 20, MessagesPerSecond: 50_000},
-		RoleReferee:     {MaxFrameSize: 64 << 20, MaxQueueSize: 64 << 20, BytesPerSecond: rate.Inf, MessagesPerSecond: rate.Inf},
+		RoleOperator: {MaxFrameSize: 1 << 20, MaxQueueSize: 16 << 20, BytesPerSecond: 16 << 20, MessagesPerSecond: 5_000},
+		RoleCoordinator: {MaxFrameSize: 4 << 20, MaxQueueSize: 32 << 20, BytesPerSecond: 256 << 20,
+			MessagesPerSecond: 50_000},
+		RoleReferee: {MaxFrameSize: 64 << 20, MaxQueueSize: 64 << 20, BytesPerSecond: rate.Inf,
+			MessagesPerSecond: rate.Inf},
 	}[r]
 }
 

@@ -31,7 +31,8 @@ func (l *link) enqueueMessage(m message.Message) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.queue != nil && len(*l.queue) >= l.limits.MaxQueueSize {
-		l.abortLink(fmt.Errorf("the peer reads too slowly: the send queue reached its limit of %d bytes", l.limits.MaxQueueSize))
+		l.abortLink(fmt.Errorf("the peer reads too slowly: the send queue reached its limit of %d bytes",
+			l.limits.MaxQueueSize))
 	}
 	if l.ctx.Err() != nil {
 		l.endpoint.metrics.unsentMessages.Inc()

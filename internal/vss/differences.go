@@ -11,7 +11,9 @@ type summand[T any] interface {
 // tabulatePolynomial returns the values at 1 to count of a polynomial with at least one coefficient.
 // It converts the polynomial to its forward differences at zero, after which a value costs only
 // additions. scaleValue stores value times a factor below len(coefficients) in product.
-func tabulatePolynomial[T summand[T]](coefficients []T, count int, newZero func() T, scaleValue func(product, value T, factor int) T) []T {
+func tabulatePolynomial[T summand[T]](
+	coefficients []T, count int, newZero func() T, scaleValue func(product, value T, factor int) T,
+) []T {
 	differences, sum := make([]T, 0, len(coefficients)), newZero()
 	// Horner's rule: multiplying by x turns difference k into k times the sum of the differences k and k - 1.
 	for _, coefficient := range slices.Backward(coefficients) {

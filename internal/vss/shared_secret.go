@@ -14,7 +14,9 @@ const SharedSecretProofSize = 2 * group.ScalarSize
 // secret * peer, and a deterministic Chaum-Pedersen proof c || s that it has
 // the same discrete logarithm as public. label binds the context, the author
 // and the purpose.
-func ProveSharedSecret(g group.Group, label []byte, secret group.Scalar, public, peer group.Point) (shared, proof []byte) {
+func ProveSharedSecret(
+	g group.Group, label []byte, secret group.Scalar, public, peer group.Point,
+) (shared, proof []byte) {
 	sharedPoint := g.NewPoint().Multiply(secret, peer)
 	nonce := group.NewTranscript(g, sharedSecretNonceDomain).
 		Append(secret.Append(nil), label, public.AppendPublic(nil), peer.AppendPublic(nil)).ComputeScalar()
@@ -27,7 +29,9 @@ func ProveSharedSecret(g group.Group, label []byte, secret group.Scalar, public,
 // VerifySharedSecret returns the decoded Diffie-Hellman point of public and
 // peer if proof shows that shared encodes it. Derive keys from the point's
 // AppendPublic encoding: the prover chooses among its wire encodings.
-func VerifySharedSecret(g group.Group, label []byte, public, peer group.Point, shared, proof []byte) (group.Point, bool) {
+func VerifySharedSecret(
+	g group.Group, label []byte, public, peer group.Point, shared, proof []byte,
+) (group.Point, bool) {
 	if len(proof) != SharedSecretProofSize {
 		return nil, false
 	}

@@ -63,7 +63,8 @@ func TestListSharesMatchesEvaluate(t *testing.T) {
 		count := rapid.IntRange(1, 64).Draw(t, "count")
 		shares, publicShares := polynomial.ListShares(g, count), polynomial.Commit(g).ListPublicShares(g, count)
 		for index := range count {
-			if expected := polynomial.Evaluate(g, index+1); !shares[index].Equal(expected) || !publicShares[index].Equal(g.NewPoint().MultiplyBase(expected)) {
+			if expected := polynomial.Evaluate(g, index+1); !shares[index].Equal(expected) ||
+				!publicShares[index].Equal(g.NewPoint().MultiplyBase(expected)) {
 				t.Fatalf("share %d differs from the value of the polynomial", index+1)
 			}
 		}
@@ -115,7 +116,8 @@ func TestPossessionProofBindsEveryInput(t *testing.T) {
 			t.Fatal("the proof is invalid or not deterministic")
 		}
 		if VerifyPossession(g, labels[1], public, proof) || VerifyPossession(g, label, flipBit(t, public), proof) ||
-			VerifyPossession(g, label, public, flipBit(t, proof)) || VerifyPossession(g, label, public, ProvePossession(g, label, secrets[1], public)) {
+			VerifyPossession(g, label, public, flipBit(t, proof)) || VerifyPossession(g, label, public,
+			ProvePossession(g, label, secrets[1], public)) {
 			t.Fatal("a proof for another label, key or secret was accepted")
 		}
 	})
@@ -129,7 +131,8 @@ func TestAggregateRequiresEveryProof(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if VerifyAggregatePossession(g, labels, publics, flipBit(t, aggregate)) || VerifyAggregatePossession(g, labels[1:], publics[1:], aggregate) {
+			if VerifyAggregatePossession(g, labels, publics, flipBit(t, aggregate)) || VerifyAggregatePossession(g, labels[1:],
+				publics[1:], aggregate) {
 				t.Fatal("an altered aggregate was accepted")
 			}
 			return VerifyAggregatePossession(g, labels, publics, aggregate)
@@ -139,7 +142,8 @@ func TestAggregateRequiresEveryProof(t *testing.T) {
 		}
 		// Swapped responses have the same unweighted sum.
 		size := g.GetPointSize()
-		proofs[0], proofs[1] = slices.Concat(proofs[0][:size], proofs[1][size:]), slices.Concat(proofs[1][:size], proofs[0][size:])
+		proofs[0], proofs[1] = slices.Concat(proofs[0][:size], proofs[1][size:]), slices.Concat(proofs[1][:size],
+			proofs[0][size:])
 		if isAccepted() {
 			t.Fatal("two invalid proofs canceled")
 		}
@@ -151,7 +155,8 @@ func TestSharedSecretProofBindsEveryInput(t *testing.T) {
 		secrets, label := drawPolynomial(t, g, 3, 3), []byte("label")
 		keys := secrets.Commit(g)
 		shared, proof := ProveSharedSecret(g, label, secrets[0], keys[0], keys[1])
-		if point, isValid := VerifySharedSecret(g, label, keys[0], keys[1], shared, proof); !isValid || !point.Equal(g.NewPoint().Multiply(secrets[1], keys[0])) {
+		if point, isValid := VerifySharedSecret(g, label, keys[0], keys[1], shared, proof); !isValid ||
+			!point.Equal(g.NewPoint().Multiply(secrets[1], keys[0])) {
 			t.Fatal("the proof is invalid or names another point than the peer derives")
 		}
 		isAccepted := func(label []byte, public, peer group.Point, shared, proof []byte) bool {
@@ -160,8 +165,10 @@ func TestSharedSecretProofBindsEveryInput(t *testing.T) {
 		}
 		forgedShared, forgedProof := ProveSharedSecret(g, label, secrets[2], keys[0], keys[1])
 		if isAccepted(nil, keys[0], keys[1], shared, proof) || isAccepted(label, keys[1], keys[0], shared, proof) ||
-			isAccepted(label, keys[0], keys[2], shared, proof) || isAccepted(label, keys[0], keys[1], flipBit(t, shared), proof) ||
-			isAccepted(label, keys[0], keys[1], shared, flipBit(t, proof)) || isAccepted(label, keys[0], keys[1], forgedShared, forgedProof) {
+			isAccepted(label, keys[0], keys[2], shared, proof) || isAccepted(label, keys[0], keys[1], flipBit(t, shared),
+			proof) ||
+			isAccepted(label, keys[0], keys[1], shared, flipBit(t, proof)) || isAccepted(label, keys[0], keys[1], forgedShared,
+			forgedProof) {
 			t.Fatal("a proof for another statement was accepted")
 		}
 	})
@@ -184,7 +191,8 @@ func FuzzProofs(f *testing.F) {
 			if VerifyPossession(g, label, point, proof) && !bytes.Equal(point, keys[0].Append(nil)) {
 				t.Errorf("accepted a proof of possession of %x", point)
 			}
-			if shared, isValid := VerifySharedSecret(g, label, keys[0], keys[1], point, proof); isValid && !shared.Equal(g.NewPoint().Multiply(secrets[0], keys[1])) {
+			if shared, isValid := VerifySharedSecret(g, label, keys[0], keys[1], point, proof); isValid &&
+				!shared.Equal(g.NewPoint().Multiply(secrets[0], keys[1])) {
 				t.Errorf("accepted the shared secret %x", point)
 			}
 			if commitments, err := DecodeCommitments(g, proof, 2); err == nil && !bytes.Equal(commitments.Append(nil), proof) {

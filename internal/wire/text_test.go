@@ -15,7 +15,8 @@ func TestDecodeJSONAcceptsOneValueWithKnownFields(t *testing.T) {
 		`{"Unknown":1}`:             false,
 	} {
 		var target struct{ Value wire.Hex }
-		if err := wire.DecodeJSON([]byte(content), &target); (err == nil) != isValid || isValid && target.Value.String() != "0aff" {
+		if err := wire.DecodeJSON([]byte(content), &target); (err == nil) != isValid ||
+			isValid && target.Value.String() != "0aff" {
 			t.Errorf("DecodeJSON(%q) returned %s and %v, expected validity %t", content, target.Value, err, isValid)
 		}
 	}

@@ -40,7 +40,8 @@ func (s *sample) Transcode(c *wire.Codec) {
 
 func TestRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		original := sample{Small: rapid.Uint8().Draw(t, "small"), Large: rapid.Uint64().Draw(t, "large"), Flag: rapid.Bool().Draw(t, "flag"),
+		original := sample{Small: rapid.Uint8().Draw(t, "small"), Large: rapid.Uint64().Draw(t, "large"),
+			Flag: rapid.Bool().Draw(t, "flag"),
 			Data: rapid.SliceOfN(rapid.Byte(), 1, 4).Draw(t, "data"), Text: rapid.StringN(0, 16, 64).Draw(t, "text"),
 			Children: []sample{{Next: &leaf{Value: rapid.Uint32().Draw(t, "value")}}}}
 		var decoded sample
@@ -61,7 +62,8 @@ func TestDecodeNamesTheCause(t *testing.T) {
 		"length is 3, 1 bytes":   {0, 0, 0, 7, 7, 3, 1},
 		"1 trailing bytes":       {0, 0, 0, 7, 7, 0, 0, 0, 0, 9},
 	} {
-		if err := wire.Decode(input, new(sample)); !errors.Is(err, wire.ErrMalformed) || !strings.Contains(err.Error(), cause) {
+		if err := wire.Decode(input, new(sample)); !errors.Is(err, wire.ErrMalformed) || !strings.Contains(err.Error(),
+			cause) {
 			t.Errorf("Decode(%v) returned %v, expected an error with %q", input, err, cause)
 		}
 	}

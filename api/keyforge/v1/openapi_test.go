@@ -30,7 +30,8 @@ func compileSources(t *testing.T) []protoreflect.FileDescriptor {
 		Resolver:       &protocompile.SourceResolver{ImportPaths: []string{"../.."}},
 		SourceInfoMode: protocompile.SourceInfoStandard,
 	}
-	compiled, err := compiler.Compile(t.Context(), "keyforge/v1/keyforge.proto", "keyforge/v1/ledger.proto", "keyforge/v1/status.proto")
+	compiled, err := compiler.Compile(t.Context(), "keyforge/v1/keyforge.proto", "keyforge/v1/ledger.proto",
+		"keyforge/v1/status.proto")
 	if err != nil {
 		t.Fatal(err)
 	}
