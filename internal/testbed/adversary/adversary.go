@@ -78,9 +78,11 @@ func newCheater(options Options) cheater {
 	return c
 }
 
-// hasStarted reports whether the group's start time has passed.
-func (c *cheater) hasStarted(plan *cheat.Plan, group *cheat.Group) bool {
-	return !plan.StartTime.IsZero() && c.Coalition.GetTime().Sub(plan.StartTime).Seconds() >= group.StartSeconds
+// isGroupActive reports whether the time is between the group's start and its end.
+func (c *cheater) isGroupActive(plan *cheat.Plan, group *cheat.Group) bool {
+	elapsed := c.Coalition.GetTime().Sub(plan.StartTime).Seconds()
+	hasEnded := group.EndSeconds > 0 && elapsed >= group.EndSeconds
+	return !plan.StartTime.IsZero() && elapsed >= group.StartSeconds && !hasEnded
 }
 
 // loadSigningKey returns nil, after logging the cause, if the named node's key file is unreadable.

@@ -46,14 +46,14 @@ func (o *operator) startGarbage() {
 
 func (o *operator) scheduleGarbage(group *cheat.Group, isReported bool) {
 	o.Loop.Schedule(garbageInterval, func() {
-		hasStarted := o.hasStarted(o.Coalition.GetPlan(), group)
-		if hasStarted && !isReported {
+		isActive := o.isGroupActive(o.Coalition.GetPlan(), group)
+		if isActive && !isReported {
 			o.Coalition.ReportEvent(cheat.Event{Time: o.Coalition.GetTime(), Stage: cheat.StageInjected, Node: o.Name, Behavior: cheat.Garbage})
 		}
-		if hasStarted {
+		if isActive {
 			o.sendGarbage()
 		}
-		o.scheduleGarbage(group, hasStarted)
+		o.scheduleGarbage(group, isActive)
 	})
 }
 

@@ -33,6 +33,8 @@ type operatorSession struct {
 	victims protocol.IndexSet
 	// constants holds those of the dealings that the leader has served.
 	constants constantTerms
+	// delay is set for the worst-delay behavior.
+	delay *delayStrategy
 }
 
 // NewOperator returns the interceptor of an operator.
@@ -56,6 +58,9 @@ func (o *operator) openSession(descriptor *protocol.Descriptor) *operatorSession
 	}
 	if plan := o.planSession(descriptor); plan != nil && plan.groups[o.key] != nil {
 		s = &operatorSession{sessionPlan: plan, group: plan.groups[o.key], dealer: protocol.FindIndex(plan.GetDealers(), o.key)}
+		if s.group.Behavior == cheat.WorstDelay {
+			s.delay = newDelayStrategy(o, s)
+		}
 	}
 	o.sessions.Add(descriptor.SessionID, s)
 	return s
@@ -96,7 +101,7 @@ func (o *operator) HandleMessage(from signature.PublicKey, received message.Mess
 // admitProposal reports whether the honest node may answer a coordinator's proposal.
 func (o *operator) admitProposal(s *operatorSession, coordinator signature.PublicKey) bool {
 	switch s.group.Behavior {
-	case cheat.Silent:
+	case cheat.Silent, cheat.WorstDelay:
 		return false
 	case cheat.FalseAccusation, cheat.AccusationFlood, cheat.WithholdAnswer, cheat.InvalidJustification, cheat.BiasKey:
 		// These cheats take place in a dispute.
@@ -120,6 +125,8 @@ func (o *operator) handleUpdate(s *operatorSession, leader signature.PublicKey, 
 	case cheat.Silent:
 		o.reportStage(s, cheat.StageInjected)
 		return
+	case cheat.WorstDelay:
+		s.delay.observeUpdate(&update)
 	case cheat.AccusationFlood:
 		o.reportStage(s, cheat.StageInjected)
 		update.Held &^= s.honestDealers // Unlike a removed dealing, this keeps the combination check valid.
@@ -170,6 +177,10 @@ func (o *operator) Send(to signature.PublicKey, sent message.Message) {
 		if o.isColluding(m.Culprit) {
 			return
 		}
+	}
+	if s != nil && s.delay != nil {
+		s.delay.sendAnswer(to, sent)
+		return
 	}
 	if s == nil || s.group.Behavior != cheat.Late {
 		o.Network.Send(to, sent)

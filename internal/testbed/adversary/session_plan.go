@@ -40,7 +40,8 @@ func (c *cheater) planSession(descriptor *protocol.Descriptor) *sessionPlan {
 	s.honestDealers, s.honestMembers = s.GetAllIndices(), s.GetAllIndices()
 	for position := range s.plan.Groups {
 		group := &s.plan.Groups[position]
-		isActive := c.hasStarted(s.plan, group) && s.newRandom("probability "+strconv.Itoa(position)).Float64() < group.Probability
+		isActive := c.isGroupActive(s.plan, group) &&
+			s.newRandom("probability "+strconv.Itoa(position)).Float64() < group.Probability
 		var dealers, members protocol.IndexSet
 		for _, key := range append(operators, c.key) {
 			dealer, member := selectKey(s.GetDealers(), key), selectKey(s.Members, key)

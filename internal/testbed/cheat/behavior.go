@@ -25,6 +25,8 @@ const (
 	PoisonAbsent         Behavior = "poison-absent"
 	// Garbage sends useless frames to every peer at line rate.
 	Garbage Behavior = "garbage"
+	// WorstDelay combines the other unprovable behaviors so as to delay a session most.
+	WorstDelay Behavior = "worst-delay"
 )
 
 // Behaviors of coordinators.
@@ -50,7 +52,12 @@ var (
 	coordinatorBehaviors = []Behavior{Censor, AlterSums, SplitViews, FrameDealer, FrameAccuser, Stall}
 )
 
-// ListOperatorBehaviors returns every behavior of an operator.
+// ListUnprovableBehaviors returns every behavior of an operator that leaves no evidence.
+func ListUnprovableBehaviors() []Behavior {
+	return append(slices.Clone(unprovableBehaviors), WorstDelay)
+}
+
+// ListOperatorBehaviors returns every elementary behavior of an operator, which excludes WorstDelay.
 func ListOperatorBehaviors() []Behavior { return slices.Concat(provableBehaviors, unprovableBehaviors) }
 
 // ListCoordinatorBehaviors returns every behavior of a coordinator.

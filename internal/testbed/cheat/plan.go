@@ -20,6 +20,8 @@ type Group struct {
 	PerCommittee int `json:"per_committee,omitempty"`
 	// StartSeconds is the time after Plan.StartTime before which the group is honest.
 	StartSeconds float64 `json:"start_s"`
+	// EndSeconds, if positive, is the time after Plan.StartTime from which the group is honest again.
+	EndSeconds float64 `json:"end_s,omitempty"`
 	// Probability is the fraction of sessions in which the group cheats.
 	Probability float64 `json:"probability"`
 	// VictimCount is the number of honest members that receive the invalid share or the conflicting

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,23 +21,24 @@ const (
 	faultyConcurrencyPerCore = 1
 )
 
-var behaviorByFaultMode = map[string]cheat.Behavior{"silent": cheat.Silent, "flood": cheat.AccusationFlood}
-
 type benchFlags struct {
 	localFlags
-	duration, warmup                                         time.Duration
-	curve, faultMode                                         string
-	operatorCount, coordinatorCount, concurrency, faultCount int
-	readsPerSecond                                           float64
-	isReshare                                                bool
+	duration, warmup                             time.Duration
+	curve                                        string
+	faultModes                                   []string
+	operatorCount, coordinatorCount, concurrency int
+	faultyMemberCount, faultyOperatorCount       int
+	createsPerSecond, readsPerSecond             float64
+	isReshare                                    bool
 }
 
 func newBenchCommand() *cobra.Command {
 	var flags benchFlags
 	cmd := &cobra.Command{
 		Use:   "bench --report FILE",
-		Short: "Measure a new cluster at saturation, then verify every key and share",
-		Long: `Keeps a fixed number of creates outstanding, for fresh vaults of four unevenly busy tenants.
+		Short: "Measure a new cluster under load, then verify every key and share",
+		Long: `Keeps a fixed number of creates outstanding, or sends them at a fixed rate, for fresh vaults of
+four unevenly busy tenants.
 The last line is: keys_per_hour=N p99_ms=N cpu_ms_per_key=N`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -55,35 +58,70 @@ The last line is: keys_per_hour=N p99_ms=N cpu_ms_per_key=N`,
 	set := cmd.Flags()
 	set.DurationVar(&flags.duration, "duration", 30*time.Second, "length of the measurement")
 	set.DurationVar(&flags.warmup, "warmup", 5*time.Second, "length of the load before the measurement")
-	set.StringVar(&flags.curve, "curve", "ed25519", "ed25519 or secp256k1")
+	set.StringVar(&flags.curve, "curve", "ed25519", "ed25519, secp256k1, or mixed (70% secp256k1)")
 	set.IntVar(&flags.operatorCount, "operators", cluster.DefaultOperatorCount, "number of operators")
 	set.IntVar(&flags.coordinatorCount, "coordinators", 0, "number of coordinators (default: as in \"keyforge dev\")")
 	set.IntVar(&flags.concurrency, "concurrency", 0, "number of outstanding creates (default: scaled to the cores)")
-	set.IntVar(&flags.faultCount, "faulty-per-committee", 0, "number of faulty members in every committee")
-	set.StringVar(&flags.faultMode, "fault-mode", "silent", "what faulty members do: silent, or flood (accuse every honest dealer)")
+	set.Float64Var(&flags.createsPerSecond, "creates-per-second", 0, "rate of creates, instead of --concurrency")
+	set.IntVar(&flags.faultyMemberCount, "faulty-per-committee", 0, "number of faulty members in every committee")
+	set.IntVar(&flags.faultyOperatorCount, "faulty-operators", 0, "number of operators that are faulty in every session")
+	set.StringSliceVar(&flags.faultModes, "fault-mode", []string{"silent"},
+		fmt.Sprint("behaviors among which the faulty members are divided: flood or any of ", cheat.ListUnprovableBehaviors()))
 	set.Float64Var(&flags.readsPerSecond, "reads-per-second", 0, "rate of linearizable key reads beside the creates")
 	set.BoolVar(&flags.isReshare, "reshare", false, "measure reshares of the keys that the first half of the warmup creates")
 	return cmd
 }
 
+// buildAdversaries divides the faulty members evenly among the behaviors. The first ones get the remainder.
+func (f *benchFlags) buildAdversaries() (adversaries []scenario.Adversary, err error) {
+	if f.faultyMemberCount != 0 && f.faultyOperatorCount != 0 {
+		return nil, command.NewUsageError("--faulty-per-committee and --faulty-operators are mutually exclusive")
+	}
+	totalCount, modeCount := f.faultyMemberCount+f.faultyOperatorCount, len(f.faultModes)
+	if totalCount != 0 && (modeCount == 0 || totalCount < modeCount) {
+		return nil, command.NewUsageError("cannot divide %d faulty members among the %d behaviors of --fault-mode",
+			totalCount, modeCount)
+	}
+	for index, mode := range f.faultModes {
+		behavior, count := cheat.Behavior(mode), (totalCount+modeCount-1-index)/modeCount
+		if mode == "flood" {
+			behavior = cheat.AccusationFlood
+		}
+		switch choices := cheat.ListUnprovableBehaviors(); {
+		case !slices.Contains(choices, behavior):
+			return nil, command.NewUsageError("--fault-mode is %q, expected flood or any of %v", mode, choices)
+		case count == 0:
+		case f.faultyOperatorCount != 0 || behavior == cheat.Garbage: // Garbage belongs to no session.
+			adversaries = append(adversaries, scenario.Adversary{Behavior: behavior, Operators: count})
+		default:
+			adversaries = append(adversaries, scenario.Adversary{Behavior: behavior, PerCommittee: count})
+		}
+	}
+	return adversaries, nil
+}
+
 func (f *benchFlags) buildScenario() (*scenario.Scenario, error) {
-	behavior, isKnown := behaviorByFaultMode[f.faultMode]
+	adversaries, err := f.buildAdversaries()
 	switch {
-	case !isKnown:
-		return nil, command.NewUsageError("--fault-mode is %q, expected silent or flood", f.faultMode)
+	case err != nil:
+		return nil, err
+	case f.createsPerSecond != 0 && (f.concurrency != 0 || f.isReshare):
+		return nil, command.NewUsageError("--creates-per-second excludes --concurrency and --reshare")
 	case f.duration <= 0 || f.warmup <= 0:
 		return nil, command.NewUsageError("--duration is %v and --warmup is %v, expected positive durations", f.duration, f.warmup)
 	}
-	s := scenario.NewDefault()
-	s.Name, s.Curves, s.Tenants = "bench", map[string]float64{f.curve: 1}, scenario.Tenants{Count: 4, Zipf: 1.2}
+	s := scenario.NewBenchmark("bench", f.curve)
 	s.Cluster.Operators, s.Cluster.Coordinators = f.operatorCount, f.coordinatorCount
 	s.Expect = map[string]scenario.Range{"keys_issued": {Min: new(1.0)}, "keys_not_issued": {Max: new(0.0)}, "reads_failed": {Max: new(0.0)}}
 	concurrencyPerCore := honestConcurrencyPerCore
-	if f.faultCount != 0 {
-		concurrencyPerCore, s.Adversaries = faultyConcurrencyPerCore, []scenario.Adversary{{Behavior: behavior, PerCommittee: f.faultCount}}
+	if len(adversaries) > 0 {
+		concurrencyPerCore, s.Adversaries = faultyConcurrencyPerCore, adversaries
 	}
 	s.Phases = []scenario.Phase{{Duration: scenario.Seconds((f.warmup + f.duration).Seconds()),
 		Concurrency: cmp.Or(f.concurrency, concurrencyPerCore*runtime.NumCPU()), ReadsPerSecond: f.readsPerSecond, ReadZipf: 1.1}}
+	if f.createsPerSecond != 0 {
+		s.Phases[0].Concurrency, s.Phases[0].CreatesPerSecond = 0, f.createsPerSecond
+	}
 	if f.isReshare {
 		creates, reshares := s.Phases[0], s.Phases[0]
 		creates.Duration = scenario.Seconds(f.warmup.Seconds() / 2)

@@ -2,11 +2,13 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -115,7 +117,7 @@ func planOldDisks(faults []scenario.Fault) (copyTime scenario.Seconds, roles []c
 			if roles == nil {
 				copyTime = fault.At / 2
 			}
-			roles = append(roles, rolesByTarget[fault.Target]...)
+			roles = append(roles, localcluster.RolesByTarget[fault.Target]...)
 		}
 	}
 	return copyTime, roles
@@ -179,23 +181,29 @@ func (i *Injector) applyAction(fault *scenario.Fault, nodes []*cluster.Node) (un
 }
 
 func (i *Injector) applyActionToNode(fault *scenario.Fault, node *cluster.Node) (undo func() error, err error) {
-	var restoreLinks func()
+	var restore func()
 	switch fault.Action {
 	case scenario.Pause:
 		return i.cluster.PauseNode(node)
 	case scenario.Duplicate:
 		return i.cluster.StartDuplicate(node)
 	case scenario.Partition:
-		restoreLinks = i.cluster.Network.Partition(i.cluster.GetHost(node))
+		restore = i.cluster.Network.Partition(i.cluster.GetHost(node))
+	case scenario.SlowDisk:
+		restore = i.cluster.DelaySyncs(node, cmp.Or(fault.Delay.ToDuration(), math.MaxInt64))
+	case scenario.LossyLink:
+		restore = i.cluster.Network.AddLoss(i.cluster.GetHost(node), fault.LossPercent/100)
+	case scenario.ThinLink:
+		restore = i.cluster.Network.LimitBandwidth(i.cluster.GetHost(node), fault.MegabitsPerSecond)
 	default:
-		restoreLinks = i.cluster.Network.AddDelay(i.cluster.GetHost(node), fault.Delay.ToDuration())
+		restore = i.cluster.Network.AddDelay(i.cluster.GetHost(node), fault.Delay.ToDuration())
 	}
-	return func() error { restoreLinks(); return nil }, nil
+	return func() error { restore(); return nil }, nil
 }
 
 // addOfflineCounts also tells the cheaters which operators are offline.
 func (i *Injector) addOfflineCounts(fault *scenario.Fault, nodes []*cluster.Node, delta int) error {
-	if fault.Action == scenario.Slow || fault.Action == scenario.Duplicate {
+	if !slices.Contains([]scenario.Action{scenario.Kill, scenario.Pause, scenario.Partition}, fault.Action) {
 		return nil
 	}
 	i.mutex.Lock()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/cluster"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
 )
 
@@ -20,21 +21,11 @@ const (
 	targetStream = 1 << 63
 )
 
-var rolesByTarget = map[scenario.Target][]cluster.Role{
-	scenario.RefereeLeader:   {cluster.RoleReferee},
-	scenario.RefereeFollower: {cluster.RoleReferee},
-	scenario.RefereeAll:      {cluster.RoleReferee},
-	scenario.Coordinator:     {cluster.RoleCoordinator},
-	scenario.Operator:        {cluster.RoleOperator},
-	scenario.FailureDomain:   {cluster.RoleOperator},
-	scenario.All:             {cluster.RoleReferee, cluster.RoleCoordinator, cluster.RoleOperator},
-}
-
 // selectTargets returns the nodes of the fault with the given index in the schedule, referees first.
 // A target that names a whole group includes its paused and partitioned nodes; the others do not.
 func (i *Injector) selectTargets(fault *scenario.Fault, index int) []*cluster.Node {
 	random := rand.New(rand.NewPCG(i.seed, targetStream|uint64(index)))
-	nodes := i.cluster.ListNodes(rolesByTarget[fault.Target]...)
+	nodes := i.cluster.ListNodes(localcluster.RolesByTarget[fault.Target]...)
 	if fault.Target == scenario.All || fault.Target == scenario.RefereeAll {
 		return i.removeKilledNodes(nodes)
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/proxy"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/slowdisk"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/usage"
 )
 
@@ -71,6 +72,8 @@ type Cluster struct {
 	// operatorPrefix precedes the command of each operator.
 	operatorPrefix []string
 	meter          usage.Meter
+	// slowDisks maps the name of each node whose syncs are intercepted to its disk.
+	slowDisks map[string]*slowdisk.Disk
 
 	mutex sync.Mutex
 	plan  cheat.Plan
@@ -113,6 +116,9 @@ func (c *Cluster) startNodes(ctx context.Context, s *scenario.Scenario) (err err
 	if err := c.planCheats(s); err != nil {
 		return err
 	}
+	if err := c.createSlowDisks(s); err != nil {
+		return err
+	}
 	if s.NeedsProxies() {
 		if err := c.startProxies(s.Cluster.RoundTrip.ToDuration()); err != nil {
 			return err
@@ -142,6 +148,9 @@ func (c *Cluster) Stop() (err error) {
 	err = errors.Join(err, c.supervisor.StopAll(), c.supervisor.WriteManifest())
 	if c.Network != nil {
 		c.Network.Close()
+	}
+	for _, disk := range c.slowDisks {
+		err = errors.Join(err, disk.Close())
 	}
 	c.Close()
 	if c.options.Directory == "" {
@@ -206,6 +215,7 @@ func (c *Cluster) prepareCommand(node *cluster.Node, command *exec.Cmd) {
 		setVariable("DATA_DIRECTORY", node.DataDirectory)
 		setVariable("TELEMETRY_LISTEN", node.TelemetryAddress)
 	}
+	c.interceptSyncs(node, command)
 	command.Path = command.Args[0]
 	if c.Network != nil {
 		host := c.GetHost(node).String()

@@ -43,7 +43,9 @@ func (n *Network) copyStream(ctx context.Context, closeLink func(), from, to net
 		buffer := make([]byte, readBufferSize)
 		for {
 			size, _ := from.Read(buffer) // A TCP read returns either data or an error.
-			if !queue.pushSegment(segment{data: bytes.Clone(buffer[:size]), due: time.Now().Add(n.getDelay(sender))}) || size == 0 {
+			departureTime, arrivalTime := n.scheduleSegment(sender, size)
+			isOpen := queue.pushSegment(segment{data: bytes.Clone(buffer[:size]), due: arrivalTime})
+			if !isOpen || size == 0 || sleepUntil(ctx, departureTime) != nil {
 				return
 			}
 		}

@@ -29,6 +29,10 @@ type Network struct {
 type conditions struct {
 	partitionCount int
 	sendDelay      time.Duration
+	lossFraction   float64
+	// timePerMegabit is zero without a bandwidth limit.
+	timePerMegabit    time.Duration
+	lastDepartureTime time.Time
 }
 
 // NewNetwork returns a network that adds roundTrip to every link.
@@ -92,12 +96,6 @@ func (n *Network) updateHost(host netip.Addr, update func(*conditions)) {
 	current := n.hosts[host]
 	update(&current)
 	n.hosts[host] = current
-}
-
-func (n *Network) getDelay(sender netip.Addr) time.Duration {
-	n.mutex.RLock()
-	defer n.mutex.RUnlock()
-	return n.oneWayDelay + n.hosts[sender].sendDelay
 }
 
 // waitUntilConnected returns when neither host is partitioned, or with the error of ctx.

@@ -19,6 +19,12 @@ const (
 	Partition Action = "partition"
 	// Slow delays each message that the node sends.
 	Slow Action = "slow"
+	// SlowDisk delays each sync of the node. Without a delay, a sync hangs until the fault ends.
+	SlowDisk Action = "slow-disk"
+	// LossyLink loses some of the packets that the node sends.
+	LossyLink Action = "lossy-link"
+	// ThinLink limits the rate at which the node sends.
+	ThinLink Action = "thin-link"
 	// Duplicate runs a second process of an operator, with the same key file and an empty disk.
 	Duplicate Action = "duplicate"
 )
@@ -64,6 +70,9 @@ type Fault struct {
 	Duration *Seconds     `json:"duration_s,omitempty"`
 	Disk     Disk         `json:"disk,omitempty"`
 	Delay    Milliseconds `json:"delay_ms,omitempty"`
+
+	LossPercent       float64 `json:"loss_percent,omitempty"`
+	MegabitsPerSecond float64 `json:"mbit_per_s,omitempty"`
 }
 
 // GetCount returns Count or its default.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
@@ -103,6 +104,8 @@ type Adversary struct {
 	PerCommittee int            `json:"per_committee,omitempty"`
 	Coordinators int            `json:"coordinators,omitempty"`
 	Start        Seconds        `json:"start_s"`
+	// End, if positive, is when the group becomes honest again.
+	End Seconds `json:"end_s,omitempty"`
 	// Probability is the fraction of sessions in which the group cheats. Nil means 1.
 	Probability *float64 `json:"probability,omitempty"`
 	// Victims is the number of honest members that each cheat targets. 0 selects it at random.
@@ -130,6 +133,16 @@ func NewDefault() *Scenario {
 		Tenants:      Tenants{Count: 1},
 		DrainTimeout: 60,
 	}
+}
+
+// NewBenchmark returns a scenario without phases for four unevenly busy tenants. The curve "mixed" is 70% secp256k1.
+func NewBenchmark(name, curve string) *Scenario {
+	s := NewDefault()
+	s.Name, s.Curves, s.Tenants = name, map[string]float64{curve: 1}, Tenants{Count: 4, Zipf: 1.2}
+	if curve == "mixed" {
+		s.Curves = map[string]float64{"ed25519": 0.3, "secp256k1": 0.7}
+	}
+	return s
 }
 
 // ReadFile parses the scenario file at path.
@@ -200,7 +213,7 @@ func (s *Scenario) GetDuration() Seconds {
 // NeedsProxies reports whether the scenario delays or partitions links.
 func (s *Scenario) NeedsProxies() bool {
 	for _, fault := range s.ListFaults() {
-		if fault.Action == Partition || fault.Action == Slow {
+		if slices.Contains([]Action{Partition, Slow, LossyLink, ThinLink}, fault.Action) {
 			return true
 		}
 	}

@@ -145,7 +145,7 @@ func (s *Scenario) validateAdversaries() error {
 }
 
 func (a *Adversary) validate() error {
-	behaviors := cheat.ListOperatorBehaviors()
+	behaviors := append(cheat.ListOperatorBehaviors(), cheat.WorstDelay)
 	switch {
 	case countTrue(a.Operators != 0, a.PerCommittee != 0, a.Coordinators != 0) != 1:
 		return errors.New("expected exactly one of operators, per_committee and coordinators")
@@ -153,6 +153,8 @@ func (a *Adversary) validate() error {
 		return fmt.Errorf("behavior %q needs operators: per_committee allows only unprovable behaviors within a session", a.Behavior)
 	case a.Behavior == cheat.CancelingShares && a.Operators < 2:
 		return fmt.Errorf("behavior %q needs at least 2 operators", a.Behavior)
+	case a.End != 0 && a.End <= a.Start:
+		return fmt.Errorf("end_s is %v, expected a time after start_s, which is %v", a.End, a.Start)
 	case a.Coordinators != 0:
 		behaviors = cheat.ListCoordinatorBehaviors()
 	}
@@ -215,24 +217,41 @@ func (s *Scenario) validateRandomFaults(sequence *RandomFaults) error {
 func (s *Scenario) validateFault(f *Fault) error {
 	maxCounts := map[Target]int{RefereeLeader: 1, RefereeFollower: refereeCount - 1, RefereeAll: maxOperatorCount, All: maxOperatorCount,
 		Coordinator: cmp.Or(s.Cluster.Coordinators, maxCoordinatorCount), Operator: s.Cluster.Operators, FailureDomain: s.Cluster.FailureDomains}
+	maxDelay := Milliseconds(maxMilliseconds)
+	if f.Action == SlowDisk {
+		maxDelay = 1000 * maxSeconds
+	}
 	err := cmp.Or(
 		checkRange("at_s", f.At, 0, s.GetDuration()),
-		checkChoice("action", f.Action, Kill, Pause, Partition, Slow, Duplicate),
+		checkChoice("action", f.Action, Kill, Pause, Partition, Slow, SlowDisk, LossyLink, ThinLink, Duplicate),
 		checkChoice("target", f.Target, slices.Sorted(maps.Keys(maxCounts))...),
 		checkRange("count", f.Count, 0, maxCounts[f.Target]),
 		checkRange("duration_s", *cmp.Or(f.Duration, new(Seconds)), 0, maxSeconds),
 		checkChoice("disk", cmp.Or(f.Disk, Intact), Intact, Old, Empty),
-		checkRange("delay_ms", f.Delay, 0, maxMilliseconds),
+		checkRange("delay_ms", f.Delay, 0, maxDelay),
+		checkRange("loss_percent", f.LossPercent, 0, 100),
+		checkRange("mbit_per_s", cmp.Or(f.MegabitsPerSecond, 1), 0.001, 100_000),
+		f.checkParameter("loss_percent", f.LossPercent, LossyLink),
+		f.checkParameter("mbit_per_s", f.MegabitsPerSecond, ThinLink),
 	)
+	if f.Action != SlowDisk {
+		err = cmp.Or(err, f.checkParameter("delay_ms", float64(f.Delay), Slow))
+	}
 	switch {
 	case err != nil:
 		return err
 	case f.Disk.IsDamaged() && f.Action != Kill:
 		return fmt.Errorf("disk %q needs action %q, not %q", f.Disk, Kill, f.Action)
-	case (f.Delay > 0) != (f.Action == Slow):
-		return fmt.Errorf("delay_ms is %v with action %q, expected a positive value exactly for %q", f.Delay, f.Action, Slow)
 	case f.Action == Duplicate:
 		return checkChoice("target", f.Target, Operator, FailureDomain)
 	}
 	return nil
+}
+
+// checkParameter requires a positive value of field for action, and none for other actions.
+func (f *Fault) checkParameter(field string, value float64, action Action) error {
+	if (value > 0) == (f.Action == action) {
+		return nil
+	}
+	return fmt.Errorf("%s is %v with action %q, expected a positive value exactly for %q", field, value, f.Action, action)
 }
