@@ -29,7 +29,10 @@ require go.etcd.io/bbolt v1.5.0
 
 require golang.org/x/net v0.59.0
 
-require maragu.dev/gomponents v1.4.0
+require (
+	github.com/btcsuite/btcd/address/v2 v2.0.0
+	maragu.dev/gomponents v1.4.0
+)
 
 require (
 	filippo.io/hpke v0.4.0 // indirect

@@ -1,0 +1,90 @@
+// Package address derives the blockchain addresses of a public key.
+package address
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/btcsuite/btcd/address/v2/base58"
+	"github.com/btcsuite/btcd/address/v2/bech32"
+
+	"github.com/fuller-keyforge/keyforge/internal/frost"
+	"github.com/fuller-keyforge/keyforge/internal/group"
+)
+
+// Chain names an address format.
+type Chain string
+
+// The supported chains.
+const (
+	// BitcoinTaproot is a mainnet output without a script path (BIP 86).
+	BitcoinTaproot Chain = "bitcoin-taproot"
+	Solana         Chain = "solana"
+)
+
+// ErrNeedsECDSA refuses a chain on which Keyforge could not spend.
+var ErrNeedsECDSA = errors.New("spending needs ECDSA signatures, and Keyforge signs only with Ed25519 and " +
+	"BIP 340 Schnorr, so it could not spend funds sent to such an address")
+
+var chainCurves = map[Chain]group.ID{BitcoinTaproot: group.Secp256k1, Solana: group.Ed25519}
+
+// ecdsaChains holds names without the optional prefix "bitcoin-".
+var ecdsaChains = []string{
+	"ethereum", "eth", "evm", "arbitrum", "avalanche", "base", "bnb", "bsc", "optimism", "polygon",
+	"cosmos", "dogecoin", "tron",
+	"segwit", "native-segwit", "nested-segwit", "legacy", "p2pkh", "p2sh", "p2wpkh", "p2wsh",
+}
+
+// ParseChain returns the supported chain with the given name, ignoring case and surrounding whitespace.
+func ParseChain(name string) (Chain, error) {
+	normalized := strings.ToLower(strings.TrimSpace(name))
+	if _, isSupported := chainCurves[Chain(normalized)]; isSupported {
+		return Chain(normalized), nil
+	}
+	if slices.Contains(ecdsaChains, strings.TrimPrefix(normalized, "bitcoin-")) {
+		return "", fmt.Errorf("chain %q: %w; use %s or %s", name, ErrNeedsECDSA, BitcoinTaproot, Solana)
+	}
+	return "", fmt.Errorf("unknown chain %q: expected %s or %s; chains that need ECDSA are not supported",
+		name, BitcoinTaproot, Solana)
+}
+
+// DeriveAddress returns the address on chain of an untweaked publicKey in its public (RFC 9591) encoding.
+func DeriveAddress(chain Chain, curve group.ID, publicKey []byte) (string, error) {
+	chain, err := ParseChain(string(chain))
+	if err != nil {
+		return "", err
+	}
+	if curve != chainCurves[chain] {
+		return "", fmt.Errorf("chain %s needs a key on %s, and this key is on %s", chain, chainCurves[chain], curve)
+	}
+	if chain == Solana {
+		return encodeSolana(publicKey)
+	}
+	return encodeTaproot(publicKey)
+}
+
+func encodeSolana(publicKey []byte) (string, error) {
+	if _, err := group.Ed25519Group.DecodePublicPoint(publicKey); err != nil {
+		return "", fmt.Errorf("public key: %w", err)
+	}
+	return base58.Encode(publicKey), nil
+}
+
+func encodeTaproot(publicKey []byte) (string, error) {
+	const mainnetPrefix, witnessVersion = "bc", 1
+	point, err := group.Secp256k1Group.DecodePublicPoint(publicKey)
+	if err != nil {
+		return "", fmt.Errorf("public key: %w", err)
+	}
+	outputKey, err := frost.NewKey(group.Secp256k1Group, []group.Point{point}, frost.ComputeTaprootTweak(point, nil))
+	if err != nil {
+		return "", err
+	}
+	program, err := bech32.ConvertBits(outputKey.GetPublicKey(), 8, 5, true)
+	if err != nil {
+		return "", err
+	}
+	return bech32.EncodeM(mainnetPrefix, append([]byte{witnessVersion}, program...))
+}
