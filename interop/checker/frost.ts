@@ -28,7 +28,7 @@ interface DecodedSigner {
   binding: Point;
 }
 
-/** A partial signature z is valid if z·G = noncePoints[position] + challenge·λ·F(index). Both include their signs. */
+/** z is valid if z·G = noncePoints[position] + challenge·λ·F(index). Both fields include their signs. */
 interface SessionValues {
   noncePoints: Point[];
   challenge: bigint;
