@@ -11,6 +11,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/command"
+	"github.com/fuller-keyforge/keyforge/internal/config"
 )
 
 const (
@@ -45,6 +46,9 @@ func addClientFlags(cmd *cobra.Command, defaultTimeout time.Duration) *clientFla
 }
 
 func (f *clientFlags) getProfilePath() (string, error) {
+	if err := config.CheckEnvironment(); err != nil {
+		return "", command.WithExitStatus(command.ExitUsage, err)
+	}
 	if f.profile != "" {
 		return f.profile, nil
 	}

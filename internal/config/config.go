@@ -19,12 +19,12 @@ type Node struct {
 	Genesis    string    `toml:"genesis" kind:"path" usage:"genesis file of the cluster"`
 	KeyFile    string    `toml:"key_file" kind:"path" usage:"file with this node's secret keys"`
 	SourceHost string    `toml:"source_host,omitempty" usage:"local IP address of outgoing connections (default: chosen by the kernel)"`
-	MaxProcs   uint16    `toml:"max_procs,omitempty" usage:"threads that run Go code at once (default: 1 for an operator, otherwise all cores)"`
+	MaxProcs   uint16    `toml:"max_procs,omitempty" range:"1..4096" usage:"threads that run Go code at once (default: 1 for an operator, otherwise all cores)"`
 	Log        Log       `toml:"log,omitempty"`
 	Telemetry  Telemetry `toml:"telemetry,omitempty"`
 	// MaxProtocolVersion holds the cluster at an older version during an upgrade, so that it can be rolled back.
 	MaxProtocolVersion         uint8    `toml:"max_protocol_version,omitempty" usage:"highest protocol version to advertise (default: the latest of this build)"`
-	CertificateRenewalInterval Duration `toml:"certificate_renewal_interval,omitempty" usage:"age at which the TLS certificate and its key are replaced (default 24h)"`
+	CertificateRenewalInterval Duration `toml:"certificate_renewal_interval,omitempty" range:"100ms..8760h" usage:"age at which the TLS certificate and its key are replaced (default 24h)"`
 }
 
 // Log configures the structured log on standard error.
@@ -55,8 +55,8 @@ type Referee struct {
 	DataDirectory string `toml:"data_directory" kind:"path" usage:"directory of the Raft log and the ledger"`
 	Listen        string `toml:"listen" usage:"HOST:PORT for links from other nodes"`
 	APIListen     string `toml:"api_listen" usage:"HOST:PORT for the client API"`
-	MaxDisputes   uint   `toml:"max_disputes,omitempty" usage:"limit on concurrent disputes (default 48)"`
-	MinFreeDiskMB uint   `toml:"min_free_disk_mb,omitempty" usage:"free space in MiB below which no session opens (default 1024)"`
+	MaxDisputes   uint   `toml:"max_disputes,omitempty" range:"1..100000" usage:"limit on concurrent disputes (default 48)"`
+	MinFreeDiskMB uint   `toml:"min_free_disk_mb,omitempty" range:"1..4294967296" usage:"free space in MiB below which no session opens (default 1024)"`
 	Repair        Repair `toml:"repair,omitempty"`
 	// APIHosts lists the DNS names and IP addresses in the API's TLS certificate, besides loopback.
 	APIHosts []string `toml:"api_hosts,omitempty"`
@@ -77,7 +77,7 @@ type Operator struct {
 	DataDirectory string `toml:"data_directory" kind:"path" usage:"directory of the encrypted shares and unsent evidence"`
 	// EpochRotationInterval bounds what a stolen key file reveals. It is off by default because each rotation
 	// reshares every key that the operator holds. Set it when the pool has that capacity: see journal/operator-epochs.md.
-	EpochRotationInterval Duration `toml:"epoch_rotation_interval,omitempty" usage:"age at which the epoch secret is replaced, such as 2160h (default: only on request)"`
+	EpochRotationInterval Duration `toml:"epoch_rotation_interval,omitempty" range:"1h..876000h" usage:"age at which the epoch secret is replaced, such as 2160h (default: only on request)"`
 	Referees              []Peer   `toml:"referees"`
 	Coordinators          []Peer   `toml:"coordinators"`
 }
@@ -213,9 +213,9 @@ func ValidateAddress(key, address string) error {
 
 // Repair configures a referee's automatic resharing. A zero value selects its default.
 type Repair struct {
-	MinLiveHolders   uint     `toml:"min_live_holders,omitempty" usage:"live holders below which a key is reshared (default 26 of 31)"`
-	Rate             uint     `toml:"rate,omitempty" usage:"limit on automatic reshares per second (default 100)"`
-	LostAfter        Duration `toml:"lost_after,omitempty" usage:"time offline after which an operator's shares stop counting (default 24h)"`
-	SampleInterval   Duration `toml:"sample_interval,omitempty" usage:"time between possession checks of random keys (default 10s)"`
-	MinGenerationAge Duration `toml:"min_generation_age,omitempty" usage:"time between reshares of a key for rotations of a minority of the pool (default 2160h)"`
+	MinLiveHolders   uint     `toml:"min_live_holders,omitempty" range:"1..255" usage:"live holders below which a key is reshared (default 26 of 31)"`
+	Rate             uint     `toml:"rate,omitempty" range:"1..100000" usage:"limit on automatic reshares per second (default 100)"`
+	LostAfter        Duration `toml:"lost_after,omitempty" range:"1s..876000h" usage:"time offline after which an operator's shares stop counting (default 24h)"`
+	SampleInterval   Duration `toml:"sample_interval,omitempty" range:"10ms..876000h" usage:"time between possession checks of random keys (default 10s)"`
+	MinGenerationAge Duration `toml:"min_generation_age,omitempty" range:"1s..876000h" usage:"time between reshares of a key for rotations of a minority of the pool (default 2160h)"`
 }

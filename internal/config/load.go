@@ -50,10 +50,16 @@ func loadFile[T any, P interface {
 	if err := DecodeFile(path, target); err != nil {
 		return nil, err
 	}
+	// A profile is also loaded by programs that use the SDK, whose environment is their own.
+	if _, isProfile := any(target).(*Profile); !isProfile {
+		if err := CheckEnvironment(); err != nil {
+			return nil, err
+		}
+	}
 	if err := applyOverrides(target, flags); err != nil {
 		return nil, err
 	}
-	if err := P(target).validate(); err != nil {
+	if err := errors.Join(checkRanges(target), P(target).validate()); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return target, nil
@@ -81,15 +87,10 @@ func DecodeFile(path string, target any) error {
 
 func decodeStrictly(content []byte, target any) error {
 	content = bytes.TrimPrefix(content, []byte("\uFEFF"))
-	err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(target)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		var problems []error
-		for _, problem := range unknown.Errors {
-			line, _ := problem.Position()
-			problems = append(problems, fmt.Errorf("line %d: unknown key %q", line, strings.Join(problem.Key(), ".")))
-		}
-		return errors.Join(problems...)
+	if err := checkSchema(content, reflect.TypeOf(target)); err != nil {
+		return err
 	}
+	err := toml.Unmarshal(content, target)
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, column := syntax.Position()
 		return fmt.Errorf("line %d, column %d: %w", line, column, err)

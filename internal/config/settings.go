@@ -16,8 +16,10 @@ import (
 // Duration is a time.Duration that is written as a string such as "250ms".
 type Duration time.Duration
 
+func (d Duration) String() string { return time.Duration(d).String() }
+
 // MarshalText implements encoding.TextMarshaler.
-func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) error {
@@ -35,6 +37,8 @@ type setting struct {
 	usage  string // empty if only the file can set the field
 	isPath bool
 	value  reflect.Value
+	// validRange is "MIN..MAX", or empty.
+	validRange string
 }
 
 // listSettings returns the leaf fields of the struct that target points to.
@@ -51,7 +55,10 @@ func appendSettings(settings []setting, prefix string, table reflect.Value) []se
 		case value.Kind() == reflect.Struct:
 			settings = appendSettings(settings, prefix+name+".", value)
 		default:
-			settings = append(settings, setting{prefix + name, field.Tag.Get("usage"), field.Tag.Get("kind") == "path", value})
+			settings = append(settings, setting{
+				key: prefix + name, usage: field.Tag.Get("usage"), isPath: field.Tag.Get("kind") == "path",
+				value: value, validRange: field.Tag.Get("range"),
+			})
 		}
 	}
 	return settings
@@ -62,7 +69,7 @@ func (s setting) getFlagName() string {
 }
 
 func (s setting) getVariableName() string {
-	return "KEYFORGE_" + strings.ToUpper(strings.ReplaceAll(s.key, ".", "_"))
+	return variablePrefix + strings.ToUpper(strings.ReplaceAll(s.key, ".", "_"))
 }
 
 func (s setting) resolvePath(directory string) {
