@@ -13,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/vaultid"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -115,6 +116,12 @@ func (s *server) createKey(ctx context.Context, request *keyforgev1.CreateKeyReq
 	}
 	if vault.IsIssued() {
 		vault, err = s.readVault(ctx, owner.VaultID, request.GetPin())
+	} else if ambiguity := vaultid.CheckUnambiguous(owner.VaultID); ambiguity != nil {
+		// An earlier release may have issued the key, and view may be stale.
+		vault, err = s.readVault(ctx, owner.VaultID, request.GetPin())
+		if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Reason == keyforgev1.Reason_REASON_NOT_FOUND {
+			err = newArgumentRefusal("%v", ambiguity)
+		}
 	} else {
 		vault, err = s.waitForSession(ctx, owner, request.GetPin(), func(ctx context.Context) error {
 			return s.Backend.CreateKey(ctx, getCaller(ctx).key, owner, curve, request.GetLowPriority())

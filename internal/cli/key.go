@@ -40,8 +40,8 @@ The whole file is checked before the first request. To resume an interrupted run
 				return fmt.Errorf("expected either one VAULT_ID or --file, received %d arguments", len(arguments))
 			case !isBulk && isVaultFileName(arguments[0]):
 				return fmt.Errorf("%q is a file: pass it with --file, or run in another directory if it is a vault ID", arguments[0])
-			case !isBulk && (cmd.Flags().Changed("csv") || cmd.Flags().Changed("concurrency")):
-				return fmt.Errorf("--csv and --concurrency need --file")
+			case !isBulk && (cmd.Flags().Changed("csv") || cmd.Flags().Changed("concurrency") || bulk.isDryRun):
+				return fmt.Errorf("--csv, --concurrency and --dry-run need --file")
 			}
 			return nil
 		},
@@ -57,6 +57,15 @@ The whole file is checked before the first request. To resume an interrupted run
 		defer cancel()
 		return call.printKeyResult(call.client.CreateKey(ctx, call.arguments[0], client.CreateOptions{Curve: curveName}))
 	})
+	createKeys := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
+		if bulk.isDryRun {
+			return printVaultFile(cmd, &bulk, curveName)
+		}
+		return createKeys(cmd, arguments)
+	}
+	cmd.Flags().BoolVar(&bulk.isDryRun, "dry-run", false,
+		"with --file, print its vaults and curves and create nothing; needs no profile")
 	cmd.Flags().StringVar(&curveName, "curve", client.Ed25519, "`CURVE` of the key: ed25519 or secp256k1; with --file, of rows that name none")
 	cmd.Flags().StringVar(&bulk.file, "file", "", "create the key of every vault in `FILE` (- for standard input)")
 	cmd.Flags().IntVar(&bulk.concurrency, "concurrency", defaultBulkConcurrency, "with --file, the `NUMBER` of concurrent requests")

@@ -30,6 +30,7 @@ type bulkFlags struct {
 	file        string
 	concurrency int
 	csv         bool
+	isDryRun    bool
 }
 
 // bulkRequest is the creation of one vault's key. key and err are valid once done is closed.

@@ -1,0 +1,99 @@
+package vaultfile
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+)
+
+const (
+	delimiters = ",;\t|"
+	// readAheadSize exceeds the buffer of a csv.Reader.
+	readAheadSize = 8 << 10
+)
+
+type row struct {
+	line int
+	// cells are trimmed, and have no empty cell at the end. The next row overwrites them.
+	cells []string
+}
+
+// visitRows calls visit for each row that has a non-empty cell. Lines of text end with a line feed.
+func visitRows(text []byte, visit func(row) error) error {
+	newline := []byte("\n")
+	if lineCount := bytes.Count(text, newline); lineCount > maxLineCount {
+		return fmt.Errorf("%d lines, expected at most %d lines and %d vaults; split the file",
+			lineCount, maxLineCount, MaxVaultCount)
+	}
+	prefix := string(text[:min(len(text), maxRowSize)])
+	delimiter := detectDelimiter(prefix)
+	// Excel names the delimiter on a first line such as "sep=;".
+	if first, _, _ := strings.Cut(prefix, "\n"); len(first) == len("sep=;") && strings.HasPrefix(first, "sep=") {
+		text, delimiter = text[len(first):], rune(first[len("sep=")])
+	}
+	// The limit, renewed for each row, keeps the reader from allocating the cells of an oversize row.
+	input := &io.LimitedReader{R: bytes.NewReader(text)}
+	reader := csv.NewReader(input)
+	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = delimiter, -1, true
+	reader.TrimLeadingSpace = delimiter != '\t' // Trimming would also remove the delimiter after an empty cell.
+	for {
+		rowOffset := int64(len(text) - len(bytes.TrimLeft(text[reader.InputOffset():], "\n")))
+		input.N = rowOffset - reader.InputOffset() + maxRowSize + readAheadSize
+		cells, err := reader.Read()
+		if reader.InputOffset()-rowOffset > maxRowSize {
+			return fmt.Errorf("line %d: the row exceeds the limit of %d bytes; "+
+				"write one vault per line, and close every quote", bytes.Count(text[:rowOffset], newline)+1, maxRowSize)
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if failure, ok := errors.AsType[*csv.ParseError](err); ok {
+			return fmt.Errorf(`line %d: %w; enclose the whole value in quotes and write each " inside it as ""`,
+				failure.StartLine, failure.Err)
+		} else if err != nil {
+			return fmt.Errorf("line 1: %w", err)
+		}
+		line, _ := reader.FieldPos(0)
+		if cells = trimCells(cells); len(cells) > 0 {
+			if err := visit(row{line, cells}); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func trimCells(cells []string) []string {
+	for index, cell := range cells {
+		cells[index] = strings.TrimSpace(cell)
+	}
+	for len(cells) > 0 && cells[len(cells)-1] == "" {
+		cells = cells[:len(cells)-1]
+	}
+	return cells
+}
+
+// detectDelimiter returns the first unquoted delimiter of the header line or, failing that, of the text.
+func detectDelimiter(text string) rune {
+	isDelimiter := func(character rune) bool { return strings.ContainsRune(delimiters, character) }
+	for line := range strings.Lines(text) {
+		if strings.ContainsAny(line, delimiters) && slices.ContainsFunc(strings.FieldsFunc(line, isDelimiter), isVaultColumn) {
+			text = line
+			break
+		}
+	}
+	isQuoted := false
+	for line := range strings.Lines(text) {
+		for _, character := range strings.TrimSpace(line) {
+			if character == '"' {
+				isQuoted = !isQuoted
+			} else if !isQuoted && isDelimiter(character) {
+				return character
+			}
+		}
+	}
+	return ','
+}
