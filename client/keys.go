@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"runtime"
+	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 
@@ -112,6 +113,9 @@ func (c *Client) ListKeys(ctx context.Context, afterVaultID string) iter.Seq2[*K
 }
 
 func (c *Client) readKeyPage(ctx context.Context, afterVaultID string) (keys []*Key, hasMore bool, err error) {
+	if len(afterVaultID) > protocol.MaxVaultIDSize || !utf8.ValidString(afterVaultID) {
+		return nil, false, newArgumentError(protocol.ValidateVaultID(afterVaultID))
+	}
 	page, err := invokePinned(ctx, c, func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ListKeysResponse, error) {
 		return service.ListKeys(ctx, &keyforgev1.ListKeysRequest{AfterVaultId: afterVaultID, PageSize: keyPageSize, Certificate: c.verifier != nil, Pin: pin})
 	})

@@ -26,7 +26,6 @@ import (
 )
 
 const (
-	maxRequestSize = 64 << 10
 	// maxStreamCount limits the concurrent requests of one connection.
 	maxStreamCount = 16384
 	headerTimeout  = 10 * time.Second
@@ -76,7 +75,8 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 	routes.Handle(keyforgev1.KeyforgeServiceExportLedgerProcedure, extendWriteTimeout(service))
 	routes.Handle(keyforgev1.KeyforgeServiceBackUpRefereeProcedure, extendWriteTimeout(service))
 	routes.Handle(console.Path, s.newConsoleHandler())
-	httpServer := &http.Server{Handler: s.requireCaller(routes), TLSConfig: s.identity.NewServerConfig(), ReadHeaderTimeout: headerTimeout,
+	httpServer := &http.Server{Handler: s.requireCaller(limitRequestSize(routes)), MaxHeaderBytes: maxHeaderSize,
+		TLSConfig: s.identity.NewServerConfig(), ReadHeaderTimeout: headerTimeout,
 		WriteTimeout: writeTimeout, IdleTimeout: idleTimeout, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount},
 		ConnContext: startAuthenticationTimer,
 		ErrorLog:    slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug), BaseContext: func(net.Listener) context.Context { return ctx }}

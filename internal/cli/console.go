@@ -54,7 +54,8 @@ func serveConsole(ctx context.Context, call *clientInvocation, port uint16) erro
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	server := &http.Server{ReadHeaderTimeout: readTimeout, Handler: relay}
+	const maxHeaderSize = 64 << 10 // A browser sends the cookies of every other server on 127.0.0.1.
+	server := &http.Server{ReadHeaderTimeout: readTimeout, MaxHeaderBytes: maxHeaderSize, Handler: relay}
 	context.AfterFunc(ctx, func() { _ = server.Close() }) // Serve reports the result.
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
@@ -106,6 +107,7 @@ func (r *consoleRelay) ServeHTTP(response http.ResponseWriter, request *http.Req
 		return
 	}
 	(&httputil.ReverseProxy{Transport: r.transport, ErrorHandler: writeRelayError, Rewrite: func(relayed *httputil.ProxyRequest) {
+		relayed.Out.Header.Del("Cookie")
 		relayed.Out.URL, relayed.Out.Host = &url.URL{Scheme: "https", Host: endpoint, Path: console.Path + page, RawQuery: request.URL.RawQuery}, ""
 	}}).ServeHTTP(response, request)
 }
