@@ -2,12 +2,12 @@ package cli
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fuller-keyforge/keyforge/internal/command"
+	"github.com/fuller-keyforge/keyforge/internal/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
@@ -23,7 +23,7 @@ func newCredentialsCommand() *cobra.Command {
 			if err := protocol.ValidateName("name", name); err != nil {
 				return command.WithExitStatus(command.ExitUsage, err)
 			}
-			if err := os.MkdirAll(directory, 0o700); err != nil {
+			if err := fileio.CreateDirectory(directory, 0o700); err != nil {
 				return err
 			}
 			prefix := filepath.Join(directory, name)

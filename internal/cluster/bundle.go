@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/fileio"
 )
 
 // BundlesDirectoryName is the directory, in the output of WriteBundles, with one bundle per machine.
@@ -24,7 +26,8 @@ func (t *Topology) WriteBundles(outputDirectory string, approvals []*Proposal) e
 	if err := applyApprovals(d.genesis, approvals); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(filepath.Clean(outputDirectory)), 0o755); err != nil {
+	parent := filepath.Dir(filepath.Clean(outputDirectory))
+	if err := fileio.CreateDirectory(parent, 0o755); err != nil {
 		return err
 	}
 	if err := os.Mkdir(outputDirectory, 0o700); errors.Is(err, fs.ErrExist) {
@@ -32,7 +35,11 @@ func (t *Topology) WriteBundles(outputDirectory string, approvals []*Proposal) e
 	} else if err != nil {
 		return err
 	}
-	if err := t.writeOutput(d, outputDirectory); err != nil {
+	err := errors.Join(fileio.InheritOwner(outputDirectory), fileio.SyncDirectory(parent))
+	if err == nil {
+		err = t.writeOutput(d, outputDirectory)
+	}
+	if err != nil {
 		return errors.Join(err, os.RemoveAll(outputDirectory))
 	}
 	return nil
@@ -40,7 +47,7 @@ func (t *Topology) WriteBundles(outputDirectory string, approvals []*Proposal) e
 
 func (t *Topology) writeOutput(d *deployment, outputDirectory string) error {
 	clientsDirectory := filepath.Join(outputDirectory, clientsDirectoryName)
-	if err := errors.Join(d.writeNodes(), os.Mkdir(clientsDirectory, 0o700)); err != nil {
+	if err := errors.Join(d.writeNodes(), fileio.CreateDirectory(clientsDirectory, 0o700)); err != nil {
 		return err
 	}
 	for _, client := range slices.Concat(t.Administrators, t.Tenants) {

@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"strconv"
 
@@ -117,7 +116,7 @@ func (d *deployment) writeNodes() error {
 func (d *deployment) writeNode(node *plannedNode) error {
 	directory := filepath.Join(node.root, node.role.getDirectoryName(), node.name)
 	dataDirectory := filepath.Join(directory, dataDirectoryName)
-	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
+	if err := fileio.CreateDirectory(dataDirectory, 0o700); err != nil {
 		return err
 	}
 	if node.role == RoleReferee {

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/fuller-keyforge/keyforge/internal/config"
+	"github.com/fuller-keyforge/keyforge/internal/fileio"
 )
 
 // AddOperator adds an operator to the bundle in directory, which it creates if necessary. keyPath is relative to
@@ -25,7 +26,7 @@ func AddOperator(directory, name, keyPath, templatePath string) error {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := fileio.CreateDirectory(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
 	settings.Name, settings.DataDirectory = name, dataDirectoryName

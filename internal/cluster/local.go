@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"strconv"
 
+	"github.com/fuller-keyforge/keyforge/internal/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
@@ -70,7 +71,7 @@ func Create(directory string, spec Spec) (*Cluster, error) {
 	if err := spec.validate(); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := fileio.CreateDirectory(directory, 0o700); err != nil {
 		return nil, err
 	}
 	return openDirectory(directory, func(c *Cluster) error {
@@ -193,7 +194,7 @@ func (c *Cluster) planLocalNodes(d *deployment, spec Spec) error {
 // createTenant writes the credentials and the profile of a tenant, and adds it to the genesis.
 func (c *Cluster) createTenant(d *deployment, name string) (*identity.ClientCredentials, error) {
 	prefix := filepath.Join(c.Directory, clientsDirectoryName, name)
-	if err := os.MkdirAll(filepath.Dir(prefix), 0o700); err != nil {
+	if err := fileio.CreateDirectory(filepath.Dir(prefix), 0o700); err != nil {
 		return nil, err
 	}
 	credentials, err := identity.CreateClientCredentials(name, prefix+".crt", prefix+".key")

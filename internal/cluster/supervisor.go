@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/fuller-keyforge/keyforge/internal/fileio"
 )
 
 // stopTimeout is the time between SIGTERM and SIGKILL.
@@ -98,7 +100,7 @@ func (s *Supervisor) GetProcess(node *Node) *Process {
 
 // Start starts node. If the node's previous process is still running, the supervisor forgets it.
 func (s *Supervisor) Start(node *Node) (*Process, error) {
-	log, err := os.OpenFile(node.LogFile, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	log, err := fileio.OpenFile(node.LogFile, os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}

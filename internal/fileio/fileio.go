@@ -22,18 +22,23 @@ func ReadFile(path string, maxSize int64) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(file, maxSize+1))
+	info, err := file.Stat()
 	if err != nil {
 		return nil, err
 	}
-	if int64(len(content)) > maxSize {
-		return nil, fmt.Errorf("%s exceeds the size limit of %d bytes", path, maxSize)
+	if info.Size() <= maxSize { // A pipe has size 0.
+		if content, err := io.ReadAll(io.LimitReader(file, maxSize+1)); err != nil {
+			return nil, err
+		} else if int64(len(content)) <= maxSize {
+			return content, nil
+		}
 	}
-	return content, nil
+	return nil, fmt.Errorf("%s exceeds the size limit of %d bytes", path, maxSize)
 }
 
 // ReplaceFile atomically creates or replaces path. After a nil return the content survives a power
-// loss; after a crash or an error path has either its old or its new content.
+// loss; after a crash or an error path has either its old or its new content. A replaced file keeps
+// its owner, and a new one gets the owner that InheritOwner selects.
 func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
 	return publishFile(path, content, mode, os.Rename)
 }
@@ -57,7 +62,7 @@ func publishFile(path string, content []byte, mode fs.FileMode, publish func(tem
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	_, err = file.Write(content)
-	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(err, copyAccess(file, path, mode), file.Sync(), file.Close()); err == nil {
 		err = publish(file.Name(), path)
 	}
 	if err != nil {
@@ -100,7 +105,8 @@ func TryLockFile(path string) (io.Closer, error) {
 }
 
 func acquireLock(path string, operation int) (io.Closer, error) {
-	file, err := os.OpenFile(path, os.O_CREATE|os.O_RDONLY, 0o600)
+	// Whoever owns FILE must be able to open FILE.lock.
+	file, err := openWithOwnerOf(selectOwnerReference(strings.TrimSuffix(path, ".lock")), path, os.O_RDONLY, 0o600)
 	if err != nil {
 		return nil, err
 	}

@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"github.com/fuller-keyforge/keyforge/internal/fileio"
@@ -137,22 +136,10 @@ func CreateKeyFile(path string, keys *KeyFile) error {
 	if err != nil {
 		return err
 	}
-	if err := createDirectory(filepath.Dir(path)); err != nil {
+	if err := fileio.CreateDirectory(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
 	return fileio.CreateFile(path, content, 0o600)
-}
-
-// createDirectory is os.MkdirAll with a sync of each new directory's parent.
-func createDirectory(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	parent := filepath.Dir(path)
-	if err := createDirectory(parent); err != nil {
-		return err
-	}
-	return errors.Join(os.MkdirAll(path, 0o700), fileio.SyncDirectory(parent))
 }
 
 // ReadKeyFile reads the key file at path.

@@ -49,7 +49,7 @@ func RestoreBackup(ctx context.Context, genesisPath, path, dataDirectory string)
 }
 
 func prepareEmptyDirectory(directory string) error {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := fileio.CreateDirectory(directory, 0o700); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(directory)

@@ -5,16 +5,18 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/pprof"
+
+	"github.com/fuller-keyforge/keyforge/internal/fileio"
 )
 
 // startProfiling starts a CPU profile in directory/name.cpu.pprof. The returned function completes
 // it and writes directory/name.heap.pprof.
 func startProfiling(directory, name string) (stop func() error, err error) {
-	if err := os.MkdirAll(directory, 0o755); err != nil {
+	if err := fileio.CreateDirectory(directory, 0o755); err != nil {
 		return nil, err
 	}
 	prefix := filepath.Join(directory, filepath.Base(name))
-	cpuFile, err := os.Create(prefix + ".cpu.pprof")
+	cpuFile, err := fileio.OpenFile(prefix+".cpu.pprof", os.O_WRONLY|os.O_TRUNC, 0o644)
 	if err != nil {
 		return nil, err
 	}
@@ -28,7 +30,7 @@ func startProfiling(directory, name string) (stop func() error, err error) {
 }
 
 func writeHeapProfile(path string) error {
-	file, err := os.Create(path)
+	file, err := fileio.OpenFile(path, os.O_WRONLY|os.O_TRUNC, 0o644)
 	if err != nil {
 		return err
 	}

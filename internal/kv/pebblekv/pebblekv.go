@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fuller-keyforge/keyforge/internal/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/kv"
 )
 
@@ -54,12 +55,12 @@ func Open(directory string, options Options) (*Store, error) {
 	if logger.logger == nil {
 		logger.logger = slog.Default()
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := fileio.CreateDirectory(directory, 0o700); err != nil {
 		return nil, fmt.Errorf("create store directory: %w", err)
 	}
 	settings := buildPebbleSettings(options.Profile)
 	settings.Logger = logger
-	settings.FS = failStopFS{vfs.Default, logger}
+	settings.FS = failStopFS{ownerFS{vfs.Default}, logger}
 	settings.EventListener = &pebble.EventListener{
 		BackgroundError: logger.reportBackgroundError,
 		DataCorruption: func(info pebble.DataCorruptionInfo) {

@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/fileio"
 )
 
 const (
@@ -36,7 +38,7 @@ type listItem struct {
 // The caller must hold the data directory's lock.
 func Listen(dataDirectory string) (net.Listener, error) {
 	directory := filepath.Join(dataDirectory, socketDirectoryName)
-	if err := errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700)); err != nil {
+	if err := errors.Join(os.RemoveAll(directory), fileio.CreateDirectory(directory, 0o700)); err != nil {
 		return nil, fmt.Errorf("create the control socket: %w", err)
 	}
 	listener, err := callWithSocketAddress(dataDirectory, func(address string) (*net.UnixListener, error) {

@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/kv/pebblekv"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+)
+
+func TestFilesThatRootCreatesBelongToTheService(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("requires root")
+	}
+	const serviceID = 1234
+	directory := t.TempDir()
+	keyPath := filepath.Join(directory, "keys", "operator", "key.json")
+	err := errors.Join(
+		os.Chown(directory, serviceID, serviceID),
+		identity.CreateKeyFile(keyPath, identity.GenerateKeyFile()),
+		protocoltest.Require(pebblekv.Open(filepath.Join(directory, "data", "state"), pebblekv.Options{})).Close(),
+	)
+	protocoltest.Require(identity.UpdateKeyFile(keyPath, func(*identity.KeyFile) error { return nil }))
+	walkErr := filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+		if err != nil {
+			return err
+		}
+		if owner := info.Sys().(*syscall.Stat_t); owner.Uid != serviceID || owner.Gid != serviceID {
+			t.Errorf("%s has owner %d:%d, expected %d for both", path, owner.Uid, owner.Gid, serviceID)
+		}
+		return nil
+	})
+	if err := errors.Join(err, walkErr); err != nil {
+		t.Fatal(err)
+	}
+}
