@@ -15,7 +15,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-const maxJSONDepth = 16
+const (
+	maxJSONDepth = 16
+	// minBytesPerValue is less than the average size of a value in a generation, which is mostly hexadecimal records.
+	minBytesPerValue = 64
+)
 
 // Hex is a byte string that appears in JSON as lowercase hexadecimal digits.
 type Hex = wire.Hex
@@ -43,6 +47,9 @@ func readJSON(input io.Reader, sizeLimit int, format string, file any) error {
 // encoding/json alone ignores the case of names, repeated and missing fields and null, so a reader of the
 // file could see another value than the one that was verified.
 func decodeStrictJSON(data []byte, format string, file any) error {
+	if err := wire.CheckJSONLimits(data, minBytesPerValue); err != nil {
+		return fmt.Errorf("the file is not valid JSON of format %s: %w", format, err)
+	}
 	actual, err := parseDocument(data)
 	if err != nil {
 		return fmt.Errorf("the file is not valid JSON of format %s: %w", format, err)

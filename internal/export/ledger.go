@@ -60,7 +60,9 @@ type LedgerReader struct {
 func NewLedgerReader(input io.Reader) (*LedgerReader, error) {
 	lines := bufio.NewScanner(input)
 	lines.Buffer(make([]byte, maxLineSize), maxLineSize)
-	lines.Scan()
+	if !lines.Scan() && errors.Is(lines.Err(), bufio.ErrTooLong) {
+		return nil, fmt.Errorf("line 1 exceeds the limit of %d bytes for format %s", maxLineSize, LedgerFormat)
+	}
 	var header ledgerHeader
 	if err := errors.Join(lines.Err(), decodeStrictJSON(lines.Bytes(), LedgerFormat, &header)); err != nil {
 		return nil, fmt.Errorf("line 1: %w", err)

@@ -36,6 +36,10 @@ func DecodeHex(destination, text []byte, name string) error {
 
 // DecodeJSON fills target from one JSON value. It refuses unknown fields and trailing data.
 func DecodeJSON(content []byte, target any) error {
+	const bytesPerValue = 16 // Every list element has a key, a signature or a secret.
+	if err := CheckJSONLimits(content, bytesPerValue); err != nil {
+		return err
+	}
 	decoder := json.NewDecoder(bytes.NewReader(content))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(target); err != nil {

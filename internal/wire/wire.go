@@ -171,6 +171,9 @@ type Pointer[T any] interface {
 	Value
 }
 
+// initialListLength limits what a length prefix alone allocates. A longer list doubles as its elements decode.
+const initialListLength = 256
+
 // ListFunc transcodes at most limit elements, each of which must occupy at least one byte.
 // An empty list decodes to nil.
 func ListFunc[T any](c *Codec, field *[]T, limit int, transcodeElement func(*T, *Codec)) {
@@ -178,10 +181,13 @@ func ListFunc[T any](c *Codec, field *[]T, limit int, transcodeElement func(*T, 
 	if c.decoding {
 		*field = nil
 		if length > 0 {
-			*field = make([]T, length)
+			*field = make([]T, min(length, initialListLength))
 		}
 	}
 	for index := 0; index < length && c.err == nil; index++ {
+		if index == len(*field) {
+			*field = append(*field, make([]T, min(index, length-index))...)
+		}
 		transcodeElement(&(*field)[index], c)
 	}
 }
