@@ -123,6 +123,10 @@ func reportResources(output *report.Report, c *localcluster.Cluster, first, last
 	}
 	add := func(a, b float64) float64 { return a + b }
 	for _, node := range c.Nodes {
+		if node.Role == cluster.RoleReferee {
+			output.AddReplica(report.Replica{Name: node.Name, CPUPerKey: getCPUPerKey(node.Name),
+				IsLeader: last.MetricsByNode[node.Name][leaderMetric] == 1})
+		}
 		megabytes := float64(last.UsageByNode[node.Name].PeakRSSBytes) / 1e6
 		combineByRole(&output.CPUPerKey, node.Role, getCPUPerKey(node.Name), add)
 		combineByRole(&output.PeakRSS, node.Role, megabytes, add)

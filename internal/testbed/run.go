@@ -22,6 +22,8 @@ type Options struct {
 	// Warmup, if positive, makes the run a benchmark. The measurement then starts after Warmup and
 	// ends with the last phase, clients verify keys afterwards, and the ledger is not exported.
 	Warmup time.Duration
+	// RefereeTelemetryAddresses lets RunRemote report the CPU time of each replica.
+	RefereeTelemetryAddresses []string
 }
 
 func (o *Options) isBenchmark() bool { return o.Warmup > 0 }
@@ -54,24 +56,10 @@ func runOnCluster(ctx context.Context, s *scenario.Scenario, c *localcluster.Clu
 	if err := c.UpdatePlan(func(plan *cheat.Plan) { plan.StartTime = run.recorder.GetStartTime() }); err != nil {
 		return nil, err
 	}
-	firstSamples := make(chan *localcluster.Sample, 1)
-	go func() {
-		run.recorder.SleepUntil(ctx, options.Warmup)
-		firstSamples <- c.TakeSample()
-	}()
-	var lastSample *localcluster.Sample
 	injector := fault.Start(ctx, c, s, run.recorder, options.Logger)
 	stopObservers := run.startObservers(ctx, len(s.ListFaults()) > 0)
 	defer stopObservers()
-	run.sendLoad(ctx, func() {
-		injector.EndTimedFaults()
-		if options.isBenchmark() {
-			lastSample = c.TakeSample()
-		}
-	})
-	if !options.isBenchmark() {
-		lastSample = c.TakeSample()
-	}
+	firstSample, lastSample := sampleLoad(ctx, run, c.TakeSample, injector.EndTimedFaults)
 	faults, err := injector.Finish()
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		return nil, err
@@ -80,8 +68,27 @@ func runOnCluster(ctx context.Context, s *scenario.Scenario, c *localcluster.Clu
 	if err := audit.auditCluster(ctx, stopObservers); err != nil {
 		return nil, err
 	}
-	reportResources(run.report, c, <-firstSamples, lastSample)
+	reportResources(run.report, c, firstSample, lastSample)
 	return run.report, nil
+}
+
+// sampleLoad sends the load, and calls takeSample at both ends of the measurement.
+func sampleLoad[T any](ctx context.Context, run *loadRun, takeSample func() T, onPhasesEnd func()) (first, last T) {
+	firstSamples := make(chan T, 1)
+	go func() {
+		run.recorder.SleepUntil(ctx, run.options.Warmup)
+		firstSamples <- takeSample()
+	}()
+	run.sendLoad(ctx, func() {
+		onPhasesEnd()
+		if run.options.isBenchmark() {
+			last = takeSample()
+		}
+	})
+	if !run.options.isBenchmark() {
+		last = takeSample()
+	}
+	return <-firstSamples, last
 }
 
 // RunRemote runs the load of the scenario against a running cluster, as the tenants of the profiles,
@@ -100,7 +107,7 @@ func RunRemote(ctx context.Context, s *scenario.Scenario, profiles []string, opt
 		return nil, err
 	}
 	stopObservers := run.startObservers(ctx, true)
-	run.sendLoad(ctx, func() {})
+	firstSample, lastSample := sampleLoad(ctx, run, func() replicaMetrics { return scrapeReplicas(options) }, func() {})
 	stopObservers()
 	if err := run.auditReferee(ctx); err != nil {
 		return nil, err
@@ -108,5 +115,6 @@ func RunRemote(ctx context.Context, s *scenario.Scenario, profiles []string, opt
 	run.verdicts = run.verdicts[min(len(earlierVerdicts), len(run.verdicts)):]
 	run.auditEjections(nil, nil)
 	run.reportLoad(func(string, string) bool { return false }, nil)
+	reportRemoteReplicas(run.report, options.RefereeTelemetryAddresses, firstSample, lastSample)
 	return run.report, run.report.CheckExpectations(s.Expect)
 }

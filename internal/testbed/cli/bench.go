@@ -21,6 +21,8 @@ const (
 	faultyConcurrencyPerCore = 1
 )
 
+const curveFlagUsage = "ed25519, secp256k1, or mixed (70% secp256k1)"
+
 type benchFlags struct {
 	localFlags
 	duration, warmup                             time.Duration
@@ -58,7 +60,7 @@ The last line is: keys_per_hour=N p99_ms=N cpu_ms_per_key=N`,
 	set := cmd.Flags()
 	set.DurationVar(&flags.duration, "duration", 30*time.Second, "length of the measurement")
 	set.DurationVar(&flags.warmup, "warmup", 5*time.Second, "length of the load before the measurement")
-	set.StringVar(&flags.curve, "curve", "ed25519", "ed25519, secp256k1, or mixed (70% secp256k1)")
+	set.StringVar(&flags.curve, "curve", "ed25519", curveFlagUsage)
 	set.IntVar(&flags.operatorCount, "operators", cluster.DefaultOperatorCount, "number of operators")
 	set.IntVar(&flags.coordinatorCount, "coordinators", 0, "number of coordinators (default: as in \"keyforge dev\")")
 	set.IntVar(&flags.concurrency, "concurrency", 0, "number of outstanding creates (default: scaled to the cores)")

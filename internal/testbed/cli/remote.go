@@ -18,32 +18,34 @@ import (
 
 func newLoadCommand() *cobra.Command {
 	var flags outputFlags
-	var profiles []string
+	var profiles, telemetryAddresses []string
 	var warmup time.Duration
 	cmd := &cobra.Command{
 		Use:   "load SCENARIO --profile FILE... --report FILE",
 		Short: "Send a scenario's load to a running cluster, and check what clients saw",
 		Long: `Sends the phases of SCENARIO to a cluster that is already running, then checks the history, every
 key, the ledger and the evidence. Each profile is one tenant; the first is the busiest and needs
-administrator rights. Inject faults from outside, and run "audit-shares" on each machine afterwards.`,
+administrator rights. Start adversaries with "up", inject faults from outside, and run
+"audit-shares" on each machine afterwards.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			options, err := flags.buildOptions(cmd)
 			if err != nil {
 				return err
 			}
-			parsed, err := readScenario(arguments[0])
+			parsed, err := readRemoteScenario(arguments[0])
 			switch {
 			case err != nil:
 				return err
 			case len(profiles) == 0:
 				return command.NewUsageError("--profile FILE is required")
-			case len(parsed.Adversaries) > 0 || len(parsed.ListFaults()) > 0:
-				return command.NewUsageError(`%s has adversaries or faults, which only "run" can inject`, arguments[0])
 			case warmup < 0 || warmup >= parsed.Phases[0].Duration.ToDuration():
 				return command.NewUsageError("--warmup is %v, expected less than the first phase's %v s", warmup, parsed.Phases[0].Duration)
 			}
-			options.Warmup = warmup
+			options.Warmup, options.RefereeTelemetryAddresses = warmup, telemetryAddresses
+			if len(parsed.Adversaries) > 0 {
+				options.Logger.Warn(`the adversaries act only on machines that run "keyforge-testbed up"`)
+			}
 			result, err := testbed.RunRemote(cmd.Context(), parsed, profiles, options)
 			if err != nil {
 				return err
@@ -53,6 +55,8 @@ administrator rights. Inject faults from outside, and run "audit-shares" on each
 	}
 	flags.registerFlags(cmd)
 	cmd.Flags().StringArrayVar(&profiles, "profile", nil, "client profile `FILE` of one tenant (repeatable)")
+	cmd.Flags().StringSliceVar(&telemetryAddresses, "referee-telemetry", nil,
+		"report the CPU time of the replicas with these telemetry `ADDRESSES`")
 	cmd.Flags().DurationVar(&warmup, "warmup", 0, "measure as \"bench\" does, after this much of the first phase")
 	return cmd
 }
@@ -60,13 +64,14 @@ administrator rights. Inject faults from outside, and run "audit-shares" on each
 func newAuditSharesCommand() *cobra.Command {
 	var profiles []string
 	var timeout time.Duration
+	var keysPath string
 	cmd := &cobra.Command{
-		Use:   "audit-shares --profile FILE... OPERATOR_CONFIG...",
+		Use:   "audit-shares (--profile FILE... | --keys FILE) OPERATOR_CONFIG...",
 		Short: "Check that the operators on this machine hold a valid share of each of their keys",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, configPaths []string) error {
-			if len(profiles) == 0 {
-				return command.NewUsageError("--profile FILE is required")
+			if (len(profiles) == 0) == (keysPath == "") {
+				return command.NewUsageError("expected either --profile FILE or --keys FILE")
 			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 			defer cancel()
@@ -78,12 +83,14 @@ func newAuditSharesCommand() *cobra.Command {
 				}
 				shareAudit.Operators[settings.Name] = control.NewClient(settings.DataDirectory)
 			}
-			for _, profile := range profiles {
-				keys, err := listKeys(ctx, profile)
-				if err != nil {
-					return fmt.Errorf("list the keys of %s: %w", profile, err)
-				}
-				shareAudit.Keys = append(shareAudit.Keys, keys...)
+			var err error
+			if keysPath != "" {
+				shareAudit.Keys, err = readKeyList(keysPath)
+			} else {
+				shareAudit.Keys, err = listKeysOfProfiles(ctx, profiles)
+			}
+			if err != nil {
+				return err
 			}
 			result, err := shareAudit.Run(ctx)
 			if err != nil {
@@ -95,6 +102,7 @@ func newAuditSharesCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringArrayVar(&profiles, "profile", nil, "client profile `FILE` of a tenant whose keys to audit (repeatable)")
+	cmd.Flags().StringVar(&keysPath, "keys", "", "audit the keys in `FILE`, from export-keys, without calling the referee")
 	cmd.Flags().DurationVar(&timeout, "timeout", 10*time.Minute, "time limit of the whole audit")
 	return cmd
 }

@@ -35,6 +35,7 @@ Start with "keyforge-testbed demo".
 Exit status: 0 every promise held, 1 a promise was violated or the run failed, 2 usage.`,
 	}
 	root.AddCommand(newDemoCommand(), newRunCommand(), newBenchCommand(), newSimulateCommand(), newLoadCommand(), newAuditSharesCommand(),
+		newSweepCommand(), newUpCommand(), newExportKeysCommand(),
 		adversary.NewCommand(), newInterceptSyncsCommand(), command.NewVersionCommand())
 	return command.Execute(ctx, root, arguments, stdout, stderr)
 }

@@ -53,6 +53,13 @@ func TestLoadAndShareAuditOfRunningCluster(t *testing.T) {
 	if err != nil || !strings.Contains(string(output), "shares_verified=4 ") {
 		t.Fatalf("output %s, error %v", output, err)
 	}
+	keysPath := filepath.Join(t.TempDir(), "keys")
+	_, err = runProgram(ctx, programs.Testbed, "export-keys", keysPath, "--profile", c.GetProfilePath())
+	requireNoError(t, err)
+	output, err = runProgram(ctx, programs.Testbed, "audit-shares", "--keys", keysPath, operators[0].Config)
+	if err != nil || !strings.Contains(string(output), "shares_verified=2 ") {
+		t.Fatalf("output %s, error %v", output, err)
+	}
 }
 
 func TestDemoConvictsCheater(t *testing.T) {

@@ -1,8 +1,6 @@
 package localcluster
 
 import (
-	"fmt"
-	"math/rand/v2"
 	"os"
 	"slices"
 
@@ -11,44 +9,30 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
 )
 
-// cheaterStream separates the selection of cheaters from the other uses of the scenario's seed.
-const cheaterStream = 1 << 62
-
 // planCheats selects the cheaters and writes their plan.
-func (c *Cluster) planCheats(s *scenario.Scenario) error {
-	random := rand.New(rand.NewPCG(s.Seed, cheaterStream))
-	operators, coordinators := c.ListNodes(cluster.RoleOperator), c.ListNodes(cluster.RoleCoordinator)
-	random.Shuffle(len(operators), func(i, j int) { operators[i], operators[j] = operators[j], operators[i] })
-	c.plan = cheat.Plan{Seed: s.Seed, ConfigPaths: make(map[string]string)}
-	addAdversaries := func(nodes []*cluster.Node) (names []string) {
-		for _, node := range nodes {
-			c.adversaries[node.Name], c.plan.ConfigPaths[node.Name] = true, node.Config
-			names = append(names, node.Name)
-		}
-		return names
+func (c *Cluster) planCheats(s *scenario.Scenario) (err error) {
+	names := make(map[cluster.Role][]string)
+	for _, node := range c.Nodes {
+		names[node.Role] = append(names[node.Role], node.Name)
 	}
-	for index, adversary := range s.Adversaries {
-		group := cheat.Group{Behavior: adversary.Behavior, PerCommittee: adversary.PerCommittee,
-			StartSeconds: float64(adversary.Start), Probability: adversary.GetProbability(), VictimCount: adversary.Victims}
-		switch {
-		case adversary.PerCommittee > 0:
-			addAdversaries(c.ListNodes(cluster.RoleOperator))
-		case adversary.Coordinators > len(coordinators):
-			return fmt.Errorf("adversaries[%d].coordinators is %d, and the cluster has %d", index, adversary.Coordinators, len(coordinators))
-		case adversary.Coordinators > 0:
-			group.Nodes = addAdversaries(coordinators[:adversary.Coordinators])
-		default:
-			group.Nodes, operators = addAdversaries(operators[:adversary.Operators]), operators[adversary.Operators:]
+	c.plan, c.adversaries, err = s.PlanCheats(names[cluster.RoleOperator], names[cluster.RoleCoordinator])
+	if err != nil {
+		return err
+	}
+	for _, node := range c.Nodes {
+		if c.adversaries[node.Name] {
+			c.plan.ConfigPaths[node.Name] = node.Config
 		}
-		if adversary.Behavior == cheat.Equivocate {
-			addAdversaries(coordinators) // Whichever coordinator carries the session must split the dealings.
-		}
-		c.plan.Groups = append(c.plan.Groups, group)
 	}
 	if err := os.MkdirAll(c.getWorkPath(), 0o700); err != nil {
 		return err
 	}
 	return cheat.WritePlan(c.getWorkPath(), &c.plan)
+}
+
+// GetAdversaryCommand returns the command that runs node as a cheater.
+func (p Programs) GetAdversaryCommand(node *cluster.Node, planDirectory string) []string {
+	return []string{p.Testbed, "adversary", string(node.Role), "--config", node.Config, "--plan", planDirectory}
 }
 
 // UpdatePlan changes the plan and publishes it to the cheaters.

@@ -85,7 +85,7 @@ type Cluster struct {
 
 // Start creates a new cluster and returns when every node is ready.
 func Start(ctx context.Context, s *scenario.Scenario, options Options) (_ *Cluster, err error) {
-	c := &Cluster{options: options, hosts: make(map[string]netip.Addr), adversaries: make(map[string]bool),
+	c := &Cluster{options: options, hosts: make(map[string]netip.Addr),
 		states: make(map[*cluster.Process]*processState)}
 	directory := options.Directory
 	if directory == "" {
@@ -207,7 +207,7 @@ func (c *Cluster) GetHost(node *cluster.Node) netip.Addr { return c.hosts[node.N
 func (c *Cluster) prepareCommand(node *cluster.Node, command *exec.Cmd) {
 	setVariable := func(name, value string) { command.Env = append(command.Env, "KEYFORGE_"+name+"="+value) }
 	if c.adversaries[node.Name] {
-		command.Args = []string{c.options.Programs.Testbed, "adversary", string(node.Role), "--config", node.Config, "--plan", c.getWorkPath()}
+		command.Args = c.options.Programs.GetAdversaryCommand(node, c.getWorkPath())
 	}
 	if node.Role == cluster.RoleOperator {
 		command.Args = append(append([]string{}, c.operatorPrefix...), command.Args...)

@@ -26,6 +26,8 @@ type Sample struct {
 	UsageByNode map[string]usage.Usage
 	// MetricSums adds, and MetricMaxima compares, each metric over all processes that a referee has had.
 	MetricSums, MetricMaxima map[string]float64
+	// MetricsByNode holds the latest metrics of each referee that is running and not paused.
+	MetricsByNode map[string]map[string]float64
 }
 
 // TakeSample reads the usage of every node and the metrics of every referee.
@@ -35,7 +37,11 @@ func (c *Cluster) TakeSample() *Sample {
 	sample := &Sample{UsageByNode: c.meter.GetUsageByNode(), MetricSums: make(map[string]float64), MetricMaxima: make(map[string]float64)}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, state := range c.states {
+	sample.MetricsByNode = make(map[string]map[string]float64)
+	for process, state := range c.states {
+		if process.IsRunning() && state.pauseCount == 0 {
+			sample.MetricsByNode[process.Node.Name] = state.metrics
+		}
 		for name, value := range state.metrics {
 			sample.MetricSums[name] += value
 			sample.MetricMaxima[name] = max(sample.MetricMaxima[name], value)
@@ -55,7 +61,7 @@ func (c *Cluster) sampleNodes(nodes []*cluster.Node) {
 			if node.Role == cluster.RoleReferee && state.pauseCount == 0 {
 				scrapes.Go(func() {
 					// A replica that is starting serves no metrics yet, and has counted nothing.
-					if metrics, err := scrapeMetrics(node); err == nil {
+					if metrics, err := ScrapeMetrics(node.TelemetryAddress); err == nil {
 						c.mutex.Lock()
 						defer c.mutex.Unlock()
 						state.metrics = metrics
@@ -67,9 +73,9 @@ func (c *Cluster) sampleNodes(nodes []*cluster.Node) {
 	scrapes.Wait()
 }
 
-// scrapeMetrics returns the value of each series, whose key is its name with its labels.
-func scrapeMetrics(node *cluster.Node) (map[string]float64, error) {
-	response, err := scrapeClient.Get("http://" + node.TelemetryAddress + "/metrics")
+// ScrapeMetrics returns the value of each series, whose key is its name with its labels.
+func ScrapeMetrics(telemetryAddress string) (map[string]float64, error) {
+	response, err := scrapeClient.Get("http://" + telemetryAddress + "/metrics")
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +83,7 @@ func scrapeMetrics(node *cluster.Node) (map[string]float64, error) {
 	metrics := make(map[string]float64)
 	lines := bufio.NewScanner(response.Body)
 	for lines.Scan() {
-		if series, text, _ := strings.Cut(lines.Text(), " "); strings.HasPrefix(series, "keyforge_") {
+		if series, text, _ := strings.Cut(lines.Text(), " "); series != "#" {
 			if value, err := strconv.ParseFloat(text, 64); err == nil {
 				metrics[series] = value
 			}

@@ -37,9 +37,12 @@ type Report struct {
 	FailedReadCount int                    `json:"reads_failed"`
 	Phases          []Phase                `json:"phases"`
 
-	StartupSeconds float64 `json:"startup_s"`
-	AuditSeconds   float64 `json:"audit_s"`
-	CPUPerKey      ByRole  `json:"cpu_ms_per_key"`
+	StartupSeconds float64   `json:"startup_s"`
+	AuditSeconds   float64   `json:"audit_s"`
+	CPUPerKey      ByRole    `json:"cpu_ms_per_key"`
+	Replicas       []Replica `json:"replicas,omitempty"`
+	// LeaderCPURatio is the leader's CPU time relative to the mean of the followers.
+	LeaderCPURatio float64 `json:"leader_cpu_ratio,omitempty"`
 	// TestbedCPUPerKey covers the testbed's own process, which includes the SDK and the proxies.
 	TestbedCPUPerKey float64 `json:"testbed_cpu_ms_per_key"`
 	// PeakRSS sums the peaks of the nodes, and PeakNodeRSS is the highest of them.
