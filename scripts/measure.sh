@@ -27,7 +27,9 @@ run_workload() {
 	case $name in
 	ed25519) run_bench --concurrency "${concurrency:-256}" ;;
 	secp256k1) run_bench --concurrency "${concurrency:-128}" --curve secp256k1 ;;
-	silent | flood) run_bench --concurrency "${concurrency:-40}" --faulty-per-committee 10 --fault-mode "$name" ;;
+	silent | flood | late | withhold-answer | worst-delay)
+		run_bench --concurrency "${concurrency:-40}" --faulty-per-committee 10 --fault-mode "$name"
+		;;
 	reads) run_bench --concurrency "${concurrency:-256}" --reads-per-second 20000 ;;
 	pool-3000) run_bench --concurrency "${concurrency:-256}" --operators 3000 --warmup 60s ;;
 	reshare) run_bench --concurrency "${concurrency:-64}" --reshare --warmup 12s ;;

@@ -54,8 +54,8 @@ func (d *delayStrategy) observeUpdate(update *message.DisputeUpdate) {
 	if isAcknowledger && d.acknowledgementTime == 0 && update.Held.Contains(d.session.dealer) {
 		// The round trip of the member's dealing estimates the delay by which the replica scales its timers.
 		window := max(dkg.MinComplaintWindow, 2*(now-d.disputeStartTime))
-		windowCount := time.Duration(1 + d.rank*windowsPerAcknowledgement)
-		d.acknowledgementTime = d.disputeStartTime + subtractMargin(windowCount*window)
+		windowCount := 1 + d.rank*windowsPerAcknowledgement
+		d.acknowledgementTime = d.disputeStartTime + subtractMargin(time.Duration(windowCount)*window)
 	}
 	update.Held, update.Recipients = 0, 0
 }
@@ -70,8 +70,8 @@ func (d *delayStrategy) sendAnswer(to signature.PublicKey, answer message.Messag
 	case isDealing && !d.isDisputed:
 		sendTime = now + subtractMargin(maxMemberWait)
 	case isDealing:
-		windowCount := time.Duration(max(0, d.rank+1-acknowledgerCount))
-		sendTime = d.disputeStartTime + subtractMargin(windowCount*dkg.MinComplaintWindow)
+		windowCount := max(0, d.rank+1-acknowledgerCount)
+		sendTime = d.disputeStartTime + subtractMargin(time.Duration(windowCount)*dkg.MinComplaintWindow)
 	case isAcknowledgement && d.acknowledgementTime != 0:
 		sendTime = d.acknowledgementTime
 	default:

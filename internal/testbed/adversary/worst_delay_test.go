@@ -39,7 +39,8 @@ func TestNoBehaviorDelaysLongerThanWorstDelay(t *testing.T) {
 
 func TestGroupIsHonestAfterItsEnd(t *testing.T) {
 	cluster := protocoltest.NewCluster(7, 7, 5)
-	h := newHarness(t, cluster, 1, cheat.Group{Behavior: cheat.Silent, Nodes: cheaterNames, Probability: 1, EndSeconds: 1})
+	h := newHarness(t, cluster, 1,
+		cheat.Group{Behavior: cheat.Silent, Nodes: cheaterNames, Probability: 1, EndSeconds: 1})
 	h.loop.Advance(time.Second)
 	if record := h.requireKey(cluster.NewSession(group.Ed25519)); record.Dispute != nil || len(h.events) > 0 {
 		t.Fatalf("the session was disputed, with events %v", h.events)

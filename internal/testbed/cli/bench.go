@@ -66,9 +66,9 @@ The last line is: keys_per_hour=N p99_ms=N cpu_ms_per_key=N`,
 	set.IntVar(&flags.concurrency, "concurrency", 0, "number of outstanding creates (default: scaled to the cores)")
 	set.Float64Var(&flags.createsPerSecond, "creates-per-second", 0, "rate of creates, instead of --concurrency")
 	set.IntVar(&flags.faultyMemberCount, "faulty-per-committee", 0, "number of faulty members in every committee")
-	set.IntVar(&flags.faultyOperatorCount, "faulty-operators", 0, "number of operators that are faulty in every session")
+	set.IntVar(&flags.faultyOperatorCount, "faulty-operators", 0, "number of operators that are always faulty")
 	set.StringSliceVar(&flags.faultModes, "fault-mode", []string{"silent"},
-		fmt.Sprint("behaviors among which the faulty members are divided: flood or any of ", cheat.ListUnprovableBehaviors()))
+		fmt.Sprint("behaviors of equal parts of the faulty members: flood or ", cheat.ListUnprovableBehaviors()))
 	set.Float64Var(&flags.readsPerSecond, "reads-per-second", 0, "rate of linearizable key reads beside the creates")
 	set.BoolVar(&flags.isReshare, "reshare", false, "measure reshares of the keys that the first half of the warmup creates")
 	return cmd

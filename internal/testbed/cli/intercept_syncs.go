@@ -14,6 +14,8 @@ func newInterceptSyncsCommand() *cobra.Command {
 		Hidden:             true,
 		DisableFlagParsing: true,
 		Args:               cobra.MinimumNArgs(1),
-		RunE:               func(_ *cobra.Command, arguments []string) error { return slowdisk.ExecuteProgram(arguments) },
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			return slowdisk.ExecuteProgram(arguments)
+		},
 	}
 }

@@ -102,7 +102,7 @@ func newAuditSharesCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringArrayVar(&profiles, "profile", nil, "client profile `FILE` of a tenant whose keys to audit (repeatable)")
-	cmd.Flags().StringVar(&keysPath, "keys", "", "audit the keys in `FILE`, from export-keys, without calling the referee")
+	cmd.Flags().StringVar(&keysPath, "keys", "", "audit the keys that export-keys wrote to `FILE`")
 	cmd.Flags().DurationVar(&timeout, "timeout", 10*time.Minute, "time limit of the whole audit")
 	return cmd
 }

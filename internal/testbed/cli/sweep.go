@@ -53,13 +53,15 @@ The exit status is 1 if a request received no key or a promise was violated.`,
 	set.IntSliceVar(&axes.FaultyCounts, "faulty-operators", []int{30, 0, 10, 60}, "numbers of faulty operators")
 	set.IntSliceVar(&axes.Delays, "delays-ms", []int{700, 50, 3000}, "delays of slow operators")
 	set.IntSliceVar(&axes.RoundTrips, "round-trips-ms", []int{0, 80, 200}, "round trips of all links")
-	set.Float64SliceVar(&axes.Loads, "loads", []float64{0.5, 1, 2}, "rates during the fault, as multiples of --capacity")
+	set.Float64SliceVar(&axes.Loads, "loads", []float64{0.5, 1, 2},
+		"rates during the fault, as multiples of --capacity")
 	set.BoolVar(&axes.IsGrid, "grid", false, "run every combination")
 	set.IntVar(&flags.shardCount, "shards", 1, "number of runs among which the points are divided")
 	set.IntVar(&flags.shardIndex, "shard", 0, "index of this run, from 0")
 	set.IntVar(&workload.OperatorCount, "operators", cluster.DefaultOperatorCount, "number of operators")
 	set.StringVar(&workload.Curve, "curve", "mixed", curveFlagUsage)
-	set.Float64Var(&workload.Capacity, "capacity", 0, "keys per second of the healthy cluster (default: measured first)")
+	set.Float64Var(&workload.Capacity, "capacity", 0,
+		"keys per second of the healthy cluster (default: measured first)")
 	set.DurationVar(&workload.WarmupDuration, "warmup", 2*time.Second, "length of the load before the fault")
 	set.DurationVar(&workload.FaultDuration, "duration", 8*time.Second, "length of the fault")
 	set.DurationVar(&workload.RecoveryDuration, "recovery", 7*time.Second, "length of the load after the fault")

@@ -253,5 +253,6 @@ func (f *Fault) checkParameter(field string, value float64, action Action) error
 	if (value > 0) == (f.Action == action) {
 		return nil
 	}
-	return fmt.Errorf("%s is %v with action %q, expected a positive value exactly for %q", field, value, f.Action, action)
+	return fmt.Errorf("%s is %v with action %q, expected a positive value exactly for %q",
+		field, value, f.Action, action)
 }

@@ -38,7 +38,8 @@ func TestDiskDelaysAndReleasesSyncs(t *testing.T) {
 		command := exec.CommandContext(t.Context(), os.Args[0], filepath.Join(t.TempDir(), "file"), "launch")
 		command.ExtraFiles = []*os.File{disk.LauncherSocket}
 		if output, err := command.CombinedOutput(); err != nil || time.Since(startTime) < delay {
-			t.Fatalf("error %v after %v, expected success after at least %v: %s", err, time.Since(startTime), delay, output)
+			t.Fatalf("error %v after %v, expected success after at least %v: %s",
+				err, time.Since(startTime), delay, output)
 		}
 	}
 	remove := disk.AddDelay(delay)
