@@ -195,6 +195,9 @@ func (t *Topology) validate() error {
 	if len(conflicts) > 0 {
 		return errors.Join(conflicts[:min(len(conflicts), maxReportedNodes)]...)
 	}
+	if err := checkSimilarNames(d.genesis); err != nil {
+		return err
+	}
 	if err := checkFailureDomains(d.genesis); err != nil && !t.AcceptFailureDomainRisk {
 		return fmt.Errorf("%w: add failure domains, or set accept_failure_domain_risk = true", err)
 	}

@@ -77,6 +77,7 @@ func TestLoadTopologyNamesTheProblem(t *testing.T) {
 		{`host = "r2.example", `, "", "host is required"},
 		{`"r2"`, `"r1"`, `machine name "r1"`},
 		{`"r2"`, `"../r2"`, "must start with an ASCII letter"},
+		{`"t.crt"}`, `"t.crt"}, {name = "T", certificate = "a.crt"}`, `"t" and "T" differ only in case`},
 		{"9000", "65500", "would exceed 65535"},
 		{"first_port", "port", "unknown key"},
 		{"t.crt", "t.key", `certificate of "t"`},
