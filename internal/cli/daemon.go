@@ -6,7 +6,6 @@ import (
 	"runtime"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/fuller-keyforge/keyforge/internal/command"
 	"github.com/fuller-keyforge/keyforge/internal/config"
@@ -22,10 +21,11 @@ type daemonConfig[T any] interface {
 // NewRunCommand returns the "run" command of a role, which serves until SIGINT or SIGTERM.
 func NewRunCommand[T any, P daemonConfig[T]](
 	role string,
-	load func(path string, flags *pflag.FlagSet) (P, error),
+	load func(path string, flags config.Flags) (P, error),
 	run func(context.Context, P, *telemetry.Telemetry) error,
 ) *cobra.Command {
 	var path string
+	overrides := config.NewFlags[T]()
 	cmd := &cobra.Command{
 		Use:   "run --config FILE",
 		Short: "Run the " + role + " until SIGINT or SIGTERM",
@@ -38,7 +38,7 @@ Each flag except --config overrides a key of the file and has an environment var
 			if path == "" {
 				return command.NewUsageError("--config is required")
 			}
-			settings, err := load(path, cmd.Flags())
+			settings, err := load(path, overrides)
 			if err != nil {
 				return err
 			}
@@ -55,6 +55,10 @@ Each flag except --config overrides a key of the file and has an environment var
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "", "configuration file (required)")
-	config.RegisterFlags[T](cmd.Flags())
+	for _, override := range overrides {
+		if flag := cmd.Flags().VarPF(override, override.Name, "", override.Usage); override.IsBoolean {
+			flag.NoOptDefVal = "true"
+		}
+	}
 	return cmd
 }

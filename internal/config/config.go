@@ -167,7 +167,9 @@ func (p *Profile) validate() error {
 		problems = append(problems, errors.New("endpoints is empty: list the HOST:PORT of each referee's client API"))
 	}
 	for index, endpoint := range p.Endpoints {
-		problems = append(problems, ValidateAddress(fmt.Sprintf("endpoints[%d]", index), endpoint))
+		if err := ValidateAddress(fmt.Sprintf("endpoints[%d]", index), endpoint); err != nil {
+			return errors.Join(append(problems, err)...)
+		}
 	}
 	return errors.Join(problems...)
 }
@@ -176,20 +178,22 @@ func validatePeers(key string, peers []Peer) error {
 	if len(peers) == 0 {
 		return fmt.Errorf("%s is empty: add a [[%s]] table with name and address for each", key, key)
 	}
-	var problems []error
 	seen := make(map[string]bool, len(peers))
 	for index, peer := range peers {
 		prefix := fmt.Sprintf("%s[%d].", key, index)
-		problems = append(problems, requireValue(prefix+"name", peer.Name), ValidateAddress(prefix+"address", peer.Address))
+		problems := []error{requireValue(prefix+"name", peer.Name), ValidateAddress(prefix+"address", peer.Address)}
 		if peer.APIAddress != "" {
 			problems = append(problems, ValidateAddress(prefix+"api_address", peer.APIAddress))
 		}
 		if seen[peer.Name] {
 			problems = append(problems, fmt.Errorf("%s lists %q twice", key, peer.Name))
 		}
+		if err := errors.Join(problems...); err != nil {
+			return err
+		}
 		seen[peer.Name] = true
 	}
-	return errors.Join(problems...)
+	return nil
 }
 
 func requireValue(key, value string) error {

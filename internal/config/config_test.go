@@ -1,14 +1,13 @@
 package config
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/spf13/pflag"
 )
 
 const validOperator = `name = "operator-1"
@@ -66,9 +65,8 @@ func TestFlagsOverrideEnvironmentOverridesFile(t *testing.T) {
 	t.Setenv("KEYFORGE_LOG_LEVEL", "error")
 	t.Setenv("KEYFORGE_MAX_PROCS", "3")
 	t.Setenv("KEYFORGE_TELEMETRY_LISTEN", "127.0.0.1:1")
-	flags := pflag.NewFlagSet("run", pflag.ContinueOnError)
-	RegisterFlags[Operator](flags)
-	if err := flags.Parse([]string{"--max-procs=4", "--telemetry-pprof"}); err != nil {
+	flags := NewFlags[Operator]()
+	if err := errors.Join(flags["max-procs"].Set("4"), flags["telemetry-pprof"].Set("true")); err != nil {
 		t.Fatal(err)
 	}
 	operator, err := LoadOperator(writeTestFile(t, validOperator), flags)

@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
-	"github.com/spf13/pflag"
 
 	"github.com/fuller-keyforge/keyforge/internal/fileio"
 )
@@ -17,18 +16,18 @@ import (
 // MaxFileSize is the size limit of a TOML file, in bytes.
 const MaxFileSize = 1 << 20
 
-// LoadReferee reads a referee's file. flags is nil or a set that RegisterFlags has filled.
-func LoadReferee(path string, flags *pflag.FlagSet) (*Referee, error) {
+// LoadReferee reads a referee's file. flags is nil or a result of NewFlags.
+func LoadReferee(path string, flags Flags) (*Referee, error) {
 	return loadFile[Referee](path, flags)
 }
 
-// LoadCoordinator reads a coordinator's file. flags is nil or a set that RegisterFlags has filled.
-func LoadCoordinator(path string, flags *pflag.FlagSet) (*Coordinator, error) {
+// LoadCoordinator reads a coordinator's file. flags is nil or a result of NewFlags.
+func LoadCoordinator(path string, flags Flags) (*Coordinator, error) {
 	return loadFile[Coordinator](path, flags)
 }
 
-// LoadOperator reads an operator's file. flags is nil or a set that RegisterFlags has filled.
-func LoadOperator(path string, flags *pflag.FlagSet) (*Operator, error) {
+// LoadOperator reads an operator's file. flags is nil or a result of NewFlags.
+func LoadOperator(path string, flags Flags) (*Operator, error) {
 	operator, err := loadFile[Operator](path, flags)
 	if err == nil && operator.MaxProcs == 0 {
 		// Operators are packed many to a machine, where idle threads would spin on each other's cores.
@@ -45,7 +44,7 @@ func LoadProfile(path string) (*Profile, error) {
 func loadFile[T any, P interface {
 	*T
 	validate() error
-}](path string, flags *pflag.FlagSet) (*T, error) {
+}](path string, flags Flags) (*T, error) {
 	target := new(T)
 	if err := DecodeFile(path, target); err != nil {
 		return nil, err

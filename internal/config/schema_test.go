@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/spf13/pflag"
-
 	"github.com/fuller-keyforge/keyforge/internal/alloctest"
 )
 
@@ -51,9 +49,8 @@ func TestAmbiguousAndImplausibleSettingsAreRefused(t *testing.T) {
 }
 
 func TestRangesApplyToFlagsAndVariables(t *testing.T) {
-	path, flags := writeTestFile(t, validOperator), pflag.NewFlagSet("run", pflag.ContinueOnError)
-	RegisterFlags[Operator](flags)
-	if err := flags.Parse([]string{"--epoch-rotation-interval=3m"}); err != nil {
+	path, flags := writeTestFile(t, validOperator), NewFlags[Operator]()
+	if err := flags["epoch-rotation-interval"].Set("3m"); err != nil {
 		t.Fatal(err)
 	}
 	_, err := LoadOperator(path, flags)
@@ -86,4 +83,11 @@ func TestUnknownKeysAreRefusedInBoundedMemory(t *testing.T) {
 		_, err := LoadProfile(path)
 		requireErrorText(t, err, `line 1: unknown key "key0"`)
 	})
+}
+
+func TestOnlyTheFirstInvalidListElementIsReported(t *testing.T) {
+	_, err := LoadOperator(writeTestFile(t, "referees = ["+strings.Repeat("{},", 1000)+"]"), nil)
+	requireErrorText(t, err, "referees[0].name is required")
+	_, err = LoadProfile(writeTestFile(t, "endpoints = ["+strings.Repeat("'',", 1000)+"]"))
+	requireErrorText(t, err, "endpoints[0]")
 }

@@ -9,8 +9,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/spf13/pflag"
 )
 
 // Duration is a time.Duration that is written as a string such as "250ms".
@@ -84,7 +82,7 @@ func (s setting) resolvePath(directory string) {
 	}
 }
 
-// Set parses text into the field. With String and Type it implements pflag.Value.
+// Set parses text into the field.
 func (s setting) Set(text string) error {
 	if unmarshaler, ok := s.value.Addr().Interface().(encoding.TextUnmarshaler); ok {
 		return unmarshaler.UnmarshalText([]byte(text))
@@ -121,21 +119,8 @@ func (s setting) Type() string {
 	return strings.ToLower(s.value.Type().Name())
 }
 
-// RegisterFlags adds a flag for each setting of the file type T that has a usage tag.
-func RegisterFlags[T any](flags *pflag.FlagSet) {
-	for _, setting := range listSettings(new(T)) {
-		if setting.usage == "" {
-			continue
-		}
-		flag := flags.VarPF(setting, setting.getFlagName(), "", setting.usage)
-		if setting.value.Kind() == reflect.Bool {
-			flag.NoOptDefVal = "true"
-		}
-	}
-}
-
 // applyOverrides copies environment variables, then flags, into the struct that target points to.
-func applyOverrides(target any, flags *pflag.FlagSet) error {
+func applyOverrides(target any, flags Flags) error {
 	for _, destination := range listSettings(target) {
 		if destination.usage == "" {
 			continue
@@ -145,10 +130,8 @@ func applyOverrides(target any, flags *pflag.FlagSet) error {
 				return fmt.Errorf("environment variable %s: %w", destination.getVariableName(), err)
 			}
 		}
-		if flags != nil && flags.Changed(destination.getFlagName()) {
-			if source, ok := flags.Lookup(destination.getFlagName()).Value.(setting); ok {
-				destination.value.Set(source.value)
-			}
+		if flag := flags[destination.getFlagName()]; flag != nil && flag.isSet {
+			destination.value.Set(flag.value)
 		}
 	}
 	return nil
