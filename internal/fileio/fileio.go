@@ -2,6 +2,7 @@
 package fileio
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -27,10 +28,11 @@ func ReadFile(path string, maxSize int64) ([]byte, error) {
 		return nil, err
 	}
 	if info.Size() <= maxSize { // A pipe has size 0.
-		if content, err := io.ReadAll(io.LimitReader(file, maxSize+1)); err != nil {
+		content := bytes.NewBuffer(make([]byte, 0, info.Size()+bytes.MinRead))
+		if size, err := content.ReadFrom(io.LimitReader(file, maxSize+1)); err != nil {
 			return nil, err
-		} else if int64(len(content)) <= maxSize {
-			return content, nil
+		} else if size <= maxSize {
+			return content.Bytes(), nil
 		}
 	}
 	return nil, fmt.Errorf("%s exceeds the size limit of %d bytes", path, maxSize)

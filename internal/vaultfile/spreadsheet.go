@@ -15,19 +15,20 @@ const textMarker = "'"
 
 var (
 	roundedNumberPattern = compileLazily(
-		`^-?\d([.,]\d+)?[eE]\+\d+$|^\d[.,]\d+[eE]-?\d+$|^\d+[.,]0+$|^\d{1,3}(,\d{3})+$`)
+		`^(?:-?\d([.,]\d+)?[eE]\+\d+$|\d[.,]\d+[eE]-?\d+$|\d+[.,]0+$|\d{1,3}(,\d{3})+$)`)
 	publicKeyPattern = compileLazily(`^([0-9a-f]{2})+$`)
 	// summaryPattern matches the lines that reports and database clients print around the data.
-	summaryPattern = compileLazily(`(?i)^((sub|grand)[- ]?)?(totals?|totale|sum|summe|gesamt(ergebnis)?|count|average)` +
-		`( ?[:=(].*| [\d.,]+| (of|for|vaults|rows|records|count|result)\b.*| \d+ \pL+)?$|` +
-		`^\(?\d+ (row|record|vault|result|item)(s|\(s\))?($|[ ).])|^page \d+( of \d+|/\d+)?$|^time: |` +
-		`^(generated|exported|printed)(:| (on|at|by|from|\d))|^(source|notes?): |^end of (file|list|report|data)`)
+	summaryPattern = compileLazily(
+		`(?i)^(?:((sub|grand)[- ]?)?(totals?|totale|sum|summe|gesamt(ergebnis)?|count|average)` +
+			`( ?[:=(].*| [\d.,]+| (of|for|vaults|rows|records|count|result)\b.*| \d+ \pL+)?$|` +
+			`\(?\d+ (row|record|vault|result|item)(s|\(s\))?($|[ ).])|page \d+( of \d+|/\d+)?$|time: |` +
+			`(generated|exported|printed)(:| (on|at|by|from|\d))|(source|notes?): |end of (file|list|report|data))`)
 	// borderPattern matches the rules and borders of a text table, and the brackets of a JSON list.
-	borderPattern       = compileLazily(`^[-=+_*~:.|\x60\[\]{} ]+$|^[-=*]{2,} |^-\[ RECORD|^[\x{2500}-\x{257f}]`)
+	borderPattern       = compileLazily(`^(?:[-=+_*~:.|\x60\[\]{} ]+$|[-=*]{2,} |-\[ RECORD|[\x{2500}-\x{257f}])`)
 	missingValuePattern = compileLazily(
-		`(?i)^[(<\[]?(null|nil|none|nan|n/a|undefined|blank|\\N)[)>\]]?$|^<NA>$|^Err:\d+$`)
+		`(?i)^(?:[(<\[]?(null|nil|none|nan|n/a|undefined|blank|\\N)[)>\]]?$|<NA>$|Err:\d+$)`)
 	datePattern = compileLazily(
-		`^\d{1,2}-(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)(-\d+)?$|^\d\d?/\d\d?/\d{4}$`)
+		`^(?:\d{1,2}-(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)(-\d+)?$|\d\d?/\d\d?/\d{4}$)`)
 	// unsplitRowPattern matches a row whose delimiter differs from the rest of the file.
 	unsplitRowPattern  = compileLazily(`(?i)[,;|]$|[,;| ](ed25519|secp256k1)$`)
 	curveColumnPattern = compileLazily(`(?i)^(curve|ed25519|secp256k1)$`)
