@@ -10,6 +10,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/kv/pebblekv"
+	"github.com/fuller-keyforge/keyforge/internal/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 )
 
@@ -24,6 +25,7 @@ func TestFilesThatRootCreatesBelongToTheService(t *testing.T) {
 		os.Chown(directory, serviceID, serviceID),
 		identity.CreateKeyFile(keyPath, identity.GenerateKeyFile()),
 		protocoltest.Require(pebblekv.Open(filepath.Join(directory, "data", "state"), pebblekv.Options{})).Close(),
+		protocoltest.Require(control.Listen(filepath.Join(directory, "data"))).Close(),
 	)
 	protocoltest.Require(identity.UpdateKeyFile(keyPath, func(*identity.KeyFile) error { return nil }))
 	walkErr := filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {

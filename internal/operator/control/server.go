@@ -48,6 +48,9 @@ func Listen(dataDirectory string) (net.Listener, error) {
 		return nil, fmt.Errorf("create the control socket in %s: %w", directory, err)
 	}
 	listener.SetUnlinkOnClose(false) // The address may name a descriptor that is closed by then.
+	if err := fileio.InheritOwner(filepath.Join(directory, socketName)); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
 	return listener, nil
 }
 
