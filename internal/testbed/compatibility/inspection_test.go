@@ -1,0 +1,153 @@
+//go:build linux
+
+package compatibility
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/cluster"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+)
+
+const (
+	releasedVersion = 2
+	latestVersion   = int(protocol.LatestVersion)
+
+	maxConcurrentExports = 32
+)
+
+// ledgerReport is the output of "keyforge-verify ledger".
+type ledgerReport struct {
+	KeyCount            int `json:"key_count"`
+	AbortedSessionCount int `json:"aborted_session_count"`
+	Verdicts            []struct{}
+}
+
+// operatorStatus is the output of "keyforge operator status".
+type operatorStatus struct {
+	Membership   string
+	StoredEpochs []int `json:"stored_epochs"`
+}
+
+// sharesByOperator holds the output of "keyforge share export", by operator and public key.
+type sharesByOperator map[string]map[string]json.RawMessage
+
+func (f *fixture) verifyLedger() ledgerReport {
+	f.Helper()
+	const name = "exports/ledger/ledger.jsonl"
+	f.writeFile(name, f.requireOutput("ledger", "export"))
+	return decodeJSON[ledgerReport](f, f.verifyExport("ledger", name))
+}
+
+func (f *fixture) getOperatorStatus(name string) operatorStatus {
+	f.Helper()
+	output := f.waitForOutput("operator", "status", "--json", "--config", f.getNode(name).Config)
+	return decodeJSON[operatorStatus](f, output)
+}
+
+// listKeys returns the keys of both tenants as JSON lines.
+func (f *fixture) listKeys() []byte {
+	f.Helper()
+	return append(f.requireOutput("key", "list", "--json"),
+		f.requireOutput("key", "list", "--json", "--profile", tenantProfileName)...)
+}
+
+func (f *fixture) listEjectedOperators() (names []string) {
+	f.Helper()
+	for _, verdict := range decodeLines[client.Verdict](f, f.requireOutput("verdict", "list", "--json")) {
+		names = append(names, verdict.Operator)
+	}
+	return names
+}
+
+// listActiveOperators returns the archive's operators that are neither retired nor cheaters.
+func (f *fixture) listActiveOperators() []string {
+	return slices.DeleteFunc(f.listNames(cluster.RoleOperator), func(name string) bool {
+		return name == retiredOperator || slices.Contains(cheaters, name)
+	})
+}
+
+func (f *fixture) listActiveNodes() []string {
+	return append(f.listNames(cluster.RoleReferee, cluster.RoleCoordinator), f.listActiveOperators()...)
+}
+
+// requireEjectedCheaters waits for the verdict that follows from the return of absentOperator.
+func (f *fixture) requireEjectedCheaters() {
+	f.Helper()
+	f.waitUntil(poisoningDealer+" is ejected", func() bool { return len(f.listEjectedOperators()) >= len(cheaters) })
+	if ejected := f.listEjectedOperators(); !slices.Equal(ejected, cheaters) {
+		f.Fatalf("the ejected operators are %v, expected %v", ejected, cheaters)
+	}
+}
+
+// exportShare retries while the operator starts, catches up or recovers the share.
+func (f *fixture) exportShare(name, publicKey string) (share []byte, err error) {
+	err = pollUntil(func() (err error) {
+		share, err = f.runKeyforge("share", "export", publicKey, "--json", "--config", f.getNode(name).Config)
+		return err
+	})
+	return share, err
+}
+
+// requireArchivedShares requires that the operators export the same shares as the released build did.
+func (f *fixture) requireArchivedShares(names ...string) {
+	f.Helper()
+	archived := decodeJSON[sharesByOperator](f, f.readFile(sharesName))
+	var exports errgroup.Group
+	exports.SetLimit(maxConcurrentExports)
+	for _, name := range names {
+		if len(archived[name]) == 0 {
+			f.Errorf("%s has no share of %s", sharesName, name)
+		}
+		for publicKey, expected := range archived[name] {
+			exports.Go(func() error {
+				share, err := f.exportShare(name, publicKey)
+				if err != nil {
+					return err
+				}
+				return compareOutput("share of "+name, share, expected)
+			})
+		}
+	}
+	f.requireNoError(exports.Wait())
+}
+
+// auditCluster checks every share, the verdicts and the whole ledger, and stops the active nodes.
+func (f *fixture) auditCluster(newKeyCount int) {
+	f.Helper()
+	arguments := []string{"audit-shares", "--profile", f.GetProfilePath(), "--profile", tenantProfileName}
+	for _, name := range f.listActiveOperators() {
+		arguments = append(arguments, f.getNode(name).Config)
+	}
+	output, err := f.runProgram(f.clientBuild.getPath("keyforge-testbed"), arguments...)
+	f.requireNoError(err)
+	f.Logf("%s", output)
+	f.requireEjectedCheaters()
+	expectedKeyCount := len(decodeLines[client.Key](f, f.readFile(keysName))) + newKeyCount
+	if report := f.verifyLedger(); report.KeyCount != expectedKeyCount || len(report.Verdicts) != len(cheaters) {
+		f.Fatalf("the checker reports %+v, expected %d keys and %d verdicts", report, expectedKeyCount, len(cheaters))
+	}
+	f.stopNodes(f.listActiveNodes()...)
+}
+
+func checkSuccessor(actual, earlier client.Key, minGeneration uint32) error {
+	if actual.VaultID != earlier.VaultID || !bytes.Equal(actual.PublicKey, earlier.PublicKey) ||
+		actual.Generation < minGeneration {
+		return fmt.Errorf("received vault %q with key %s at generation %d, expected %q with %s at %d or later",
+			actual.VaultID, actual.PublicKey, actual.Generation, earlier.VaultID, earlier.PublicKey, minGeneration)
+	}
+	return nil
+}
+
+func (f *fixture) selectProtocolVersion(version int) {
+	f.Helper()
+	f.waitForOutput("admin", "set-protocol-version", fmt.Sprint(version))
+	expected := fmt.Appendf(nil, `{"protocol_version": %d}`, version)
+	f.requireNoError(compareOutput("status", f.waitForOutput("status", "--json"), expected))
+}

@@ -1,0 +1,89 @@
+//go:build linux
+
+package compatibility
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/cluster"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
+)
+
+const sessionCountAfterSelection = 6
+
+// A committee tolerates two missing members: the silent one, and the one that restarts.
+func TestRollingUpgradeAndRollbackFailNoRequest(t *testing.T) {
+	released := getReleasedBuild(t)
+	t.Parallel()
+	f := openFixture(t, released, extractArchive)
+	referees, coordinators := f.listNames(cluster.RoleReferee), f.listNames(cluster.RoleCoordinator)
+	operators := f.listActiveOperators()
+	// From the middle of the order, each of its builds receives justifications from dealers of both builds.
+	f.assignBehavior(operators[len(operators)/2], cheat.Silent)
+	f.startReadyNodes(released, f.listActiveNodes()...)
+	f.requireEjectedCheaters()
+	load := f.startLoad(released)
+
+	replaceNodes := func(step string, b build, names []string) {
+		initialDisputeCount := load.disputeCount.Load()
+		for _, name := range names {
+			load.step.Store(step + " of " + name)
+			f.stopNodes(name)
+			f.startReadyNodes(b, name)
+			load.waitForNewSession()
+		}
+		load.waitUntil("a dispute completes", func() bool { return load.disputeCount.Load() > initialDisputeCount })
+	}
+	requireRefusedVersion := func(role cluster.Role) {
+		if latestVersion == releasedVersion {
+			return
+		}
+		_, err := f.runKeyforge("admin", "set-protocol-version", fmt.Sprint(latestVersion))
+		if err == nil || !strings.Contains(err.Error(), "not supported by "+string(role)) {
+			t.Fatalf("selecting version %d, which a %s lacks, returned error %v", latestVersion, role, err)
+		}
+	}
+
+	// Clients change first in this upgrade, and last in the second.
+	replaceNodes("upgrade", currentBuild, referees)
+	load.replaceClients(currentBuild)
+	replaceNodes("upgrade", currentBuild, operators)
+	requireRefusedVersion(cluster.RoleCoordinator)
+	replaceNodes("upgrade", currentBuild, coordinators)
+
+	load.replaceClients(released)
+	replaceNodes("rollback", released, operators)
+	replaceNodes("rollback", released, coordinators)
+	replaceNodes("rollback", released, referees)
+	f.verifyLedger()
+
+	f.clientBuild = currentBuild
+	replaceNodes("second upgrade", currentBuild, referees[1:])
+	requireRefusedVersion(cluster.RoleReferee)
+	replaceNodes("second upgrade", currentBuild, referees[:1])
+	replaceNodes("second upgrade", currentBuild, coordinators)
+	requireRefusedVersion(cluster.RoleOperator)
+	replaceNodes("second upgrade", currentBuild, operators)
+	load.replaceClients(currentBuild)
+
+	load.step.Store("selection of the latest version")
+	f.selectProtocolVersion(latestVersion)
+	for range sessionCountAfterSelection {
+		load.waitForNewSession()
+	}
+	acknowledged := load.stopRequests()
+	t.Logf("%d keys in %d sessions, %d of them disputed",
+		len(acknowledged), load.startedCount.Load(), load.disputeCount.Load())
+
+	current := make(map[string]client.Key)
+	for _, key := range decodeLines[client.Key](f, f.listKeys()) {
+		current[key.PublicKey.String()] = key
+	}
+	for _, key := range append(decodeLines[client.Key](f, f.readFile(keysName)), acknowledged...) {
+		f.requireNoError(checkSuccessor(current[key.PublicKey.String()], key, key.Generation))
+	}
+	f.auditCluster(len(acknowledged))
+}
