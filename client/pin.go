@@ -12,8 +12,8 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/fileio"
-	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -28,7 +28,7 @@ type checkpointPin struct {
 	genesis *protocol.Genesis
 	// path is empty if the pin is not kept between runs.
 	path            string
-	latest          atomic.Pointer[ledger.Checkpoint]
+	latest          atomic.Pointer[record.Checkpoint]
 	saveMutex       sync.Mutex
 	isSaveScheduled atomic.Bool
 	isClosed        bool // Guarded by saveMutex.
@@ -42,8 +42,8 @@ func loadCheckpointPin(genesis *protocol.Genesis, path string) (*checkpointPin, 
 }
 
 // readCheckpoint returns an empty checkpoint if none is saved.
-func (p *checkpointPin) readCheckpoint() (*ledger.Checkpoint, error) {
-	checkpoint := new(ledger.Checkpoint)
+func (p *checkpointPin) readCheckpoint() (*record.Checkpoint, error) {
+	checkpoint := new(record.Checkpoint)
 	if p.path == "" {
 		return checkpoint, nil
 	}
@@ -111,8 +111,8 @@ func (p *checkpointPin) saveCheckpoint() error {
 }
 
 // advanceCheckpoint checks that proof's checkpoint extends pinned, and pins it if it is the largest so far.
-func (p *checkpointPin) advanceCheckpoint(pinned *ledger.Checkpoint, proof *keyforgev1.LedgerProof) error {
-	received := new(ledger.Checkpoint)
+func (p *checkpointPin) advanceCheckpoint(pinned *record.Checkpoint, proof *keyforgev1.LedgerProof) error {
+	received := new(record.Checkpoint)
 	if err := wire.Decode(proof.GetCheckpoint(), received); err != nil {
 		return newVerificationError("checkpoint: %w", err)
 	}
@@ -147,7 +147,7 @@ type pinnedResponse interface {
 	GetLedger() *keyforgev1.LedgerProof
 }
 
-func newPin(checkpoint *ledger.Checkpoint) *keyforgev1.Pin {
+func newPin(checkpoint *record.Checkpoint) *keyforgev1.Pin {
 	return &keyforgev1.Pin{Size: checkpoint.Size, Root: checkpoint.Root[:]}
 }
 
@@ -157,7 +157,7 @@ func invokePinned[Response pinnedResponse](ctx context.Context, c *Client, call 
 }
 
 func invokePinnedAt[Response pinnedResponse](ctx context.Context, c *Client, choose replicaChooser, call func(serviceClient, *keyforgev1.Pin) (Response, error)) (Response, error) {
-	var pinned *ledger.Checkpoint
+	var pinned *record.Checkpoint
 	response, err := repeatAttempts(ctx, c.replicas, func() (Response, int32, error) {
 		pinned = c.pin.latest.Load()
 		return callReplica(c.replicas, choose, func(service serviceClient) (Response, error) { return call(service, newPin(pinned)) })

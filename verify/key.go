@@ -9,8 +9,8 @@ import (
 	"strings"
 
 	"github.com/fuller-keyforge/keyforge/internal/export"
-	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -87,11 +87,11 @@ type keyChain struct {
 
 func (k *keyChain) verifyGeneration(number int) (*Generation, error) {
 	source := &k.file.Generations[number]
-	open, _, err := decodeProvedEntry[*ledger.Open](&k.file.Checkpoint, &source.Open)
+	open, _, err := decodeProvedEntry[*record.Open](&k.file.Checkpoint, &source.Open)
 	if err != nil {
 		return nil, err
 	}
-	issue, issueTime, err := decodeProvedEntry[*ledger.Issue](&k.file.Checkpoint, &source.Issue)
+	issue, issueTime, err := decodeProvedEntry[*record.Issue](&k.file.Checkpoint, &source.Issue)
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +118,7 @@ func (k *keyChain) verifyGeneration(number int) (*Generation, error) {
 }
 
 // decodeSession requires that the descriptor follows from the genesis, the opening record and the previous generation.
-func (k *keyChain) decodeSession(source *export.KeyGeneration, open *ledger.Open) (*protocol.Session, error) {
+func (k *keyChain) decodeSession(source *export.KeyGeneration, open *record.Open) (*protocol.Session, error) {
 	var claimed protocol.Descriptor
 	if err := wire.Decode(source.Descriptor, &claimed); err != nil {
 		return nil, err
@@ -147,17 +147,17 @@ func (k *keyChain) verifyCommittee(session *protocol.Session, encoded []export.H
 	return names, k.credentials.VerifyCommittee(session, credentials)
 }
 
-func decodeProvedEntry[B ledger.Body](checkpoint *ledger.Checkpoint, proved *export.ProvedEntry) (body B, _ ledger.Timestamp, err error) {
-	if err := checkpoint.VerifyInclusion(proved.Index, proved.Entry, ledger.Proof(proved.Proof)); err != nil {
+func decodeProvedEntry[B record.Body](checkpoint *record.Checkpoint, proved *export.ProvedEntry) (body B, _ record.Timestamp, err error) {
+	if err := checkpoint.VerifyInclusion(proved.Index, proved.Entry, record.Proof(proved.Proof)); err != nil {
 		return body, 0, err
 	}
-	var record ledger.Record
-	if err := wire.Decode(proved.Entry, &record); err != nil {
+	var decoded record.Record
+	if err := wire.Decode(proved.Entry, &decoded); err != nil {
 		return body, 0, err
 	}
-	body, hasType := record.Body.(B)
+	body, hasType := decoded.Body.(B)
 	if !hasType {
-		return body, 0, fmt.Errorf("the record at ledger index %d is a %T, expected a %T", proved.Index, record.Body, body)
+		return body, 0, fmt.Errorf("the record at ledger index %d is a %T, expected a %T", proved.Index, decoded.Body, body)
 	}
-	return body, record.Time, nil
+	return body, decoded.Time, nil
 }

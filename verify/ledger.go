@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/export"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -110,31 +111,31 @@ func (r *replay) checkGenesisEntry(entry []byte) error {
 }
 
 func (r *replay) replayEntry(entry []byte) error {
-	var record ledger.Record
-	if err := wire.Decode(entry, &record); err != nil {
+	var decoded record.Record
+	if err := wire.Decode(entry, &decoded); err != nil {
 		return err
 	}
-	result, err := r.ledger.Replay(r.store, record)
+	result, err := r.ledger.Replay(r.store, decoded)
 	if err := errors.Join(err, result.Rejection, r.store.flushBatch()); err != nil {
 		return err
 	}
 	r.ledger.Publish()
 	view := r.ledger.GetView()
-	switch body := record.Body.(type) {
-	case *ledger.Open:
+	switch body := decoded.Body.(type) {
+	case *record.Open:
 		r.startCheck(result.Index, func() error { return body.VerifyDraw(r.genesis) })
-	case *ledger.Issue:
+	case *record.Issue:
 		return r.startSessionCheck(view, result, func(session *protocol.Session) error { return session.VerifyKeyRecord(&body.Key, r.genesis.VRFKey) })
-	case *ledger.Abort:
+	case *record.Abort:
 		return r.startSessionCheck(view, result, func(session *protocol.Session) error { return verifyHeaders(session, body.Headers) })
-	case *ledger.Convict:
+	case *record.Convict:
 		verdict, err := body.Evidence.Judge()
 		conviction := newConviction(&body.Evidence, verdict, view.Registry.Operators[result.Verdict.Operator].Name)
-		r.report.Verdicts = append(r.report.Verdicts, Verdict{result.Index, record.Time.String(), conviction})
+		r.report.Verdicts = append(r.report.Verdicts, Verdict{result.Index, decoded.Time.String(), conviction})
 		return err
-	case *ledger.Admit:
+	case *record.Admit:
 		r.addChange(result, body.Admission.Approvals, fmt.Sprintf("admitted operator %s in failure domain %s", body.Admission.Name, body.Admission.FailureDomain))
-	case *ledger.SignedAction:
+	case *record.SignedAction:
 		r.addChange(result, body.Approvals, body.Action.Describe())
 	}
 	return nil

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
 // CheckpointReport describes a verified checkpoint.
@@ -15,7 +15,7 @@ type CheckpointReport struct {
 	Signers []string `json:"signers"`
 }
 
-func (c *Checker) verifyCheckpoint(checkpoint *ledger.Checkpoint) (CheckpointReport, error) {
+func (c *Checker) verifyCheckpoint(checkpoint *record.Checkpoint) (CheckpointReport, error) {
 	if err := checkpoint.Verify(c.genesis); err != nil {
 		return CheckpointReport{}, fmt.Errorf("%w; check that the genesis is that of the file's cluster", err)
 	}

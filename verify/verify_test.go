@@ -18,6 +18,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/verify"
 )
 
@@ -53,33 +54,33 @@ var getHistory = sync.OnceValue(func() *history {
 	f := newFixture()
 	f.IssueKey("vault-a", group.Ed25519)
 	aborted := f.OpenSession("vault-b", group.Secp256k1)
-	f.CommitBody(&ledger.Abort{SessionID: aborted.SessionID, Reason: "too few dealers", Headers: []protocol.Header{aborted.Dealings[0].Header}})
-	f.CommitBody(&ledger.LateHeader{SessionID: aborted.SessionID, Header: aborted.Dealings[1].Header})
-	f.CommitBody(&ledger.SetAvailability{Transitions: []ledger.Transition{{Operator: 0, Availability: ledger.AvailabilityOffline}}})
+	f.CommitBody(&record.Abort{SessionID: aborted.SessionID, Reason: "too few dealers", Headers: []protocol.Header{aborted.Dealings[0].Header}})
+	f.CommitBody(&record.LateHeader{SessionID: aborted.SessionID, Header: aborted.Dealings[1].Header})
+	f.CommitBody(&record.SetAvailability{Transitions: []record.Transition{{Operator: 0, Availability: record.AvailabilityOffline}}})
 	disputed := f.OpenSession("vault-b", group.Secp256k1)
-	record, recovery := disputed.IssueDisputed(0b0111, 0b1000)
-	f.CommitBody(&ledger.ReleaseRecovery{IssueIndices: []uint64{f.CommitIssue(disputed, record, recovery).Index}})
+	keyRecord, recovery := disputed.IssueDisputed(0b0111, 0b1000)
+	f.CommitBody(&record.ReleaseRecovery{IssueIndices: []uint64{f.CommitIssue(disputed, keyRecord, recovery).Index}})
 	f.IssueKey("vault-a", group.Ed25519)
 	reshare := f.OpenSession("vault-a", group.Ed25519)
-	record, recovery = reshare.IssueDisputed(0b1110, 0b0001)
-	f.CommitIssue(reshare, record, recovery)
+	keyRecord, recovery = reshare.IssueDisputed(0b1110, 0b0001)
+	f.CommitIssue(reshare, keyRecord, recovery)
 	verdict := f.CommitBody(ledgertest.NewEquivocation(aborted, 2)).Verdict
 
 	const joinerID = 10
-	f.CommitBody(&ledger.Admit{Admission: ledgertest.NewAdmission(f.Genesis, "joiner", "rack-9")})
+	f.CommitBody(&record.Admit{Admission: ledgertest.NewAdmission(f.Genesis, "joiner", "rack-9")})
 	keyring := protocol.NewKeyring(f.Genesis.ClusterID, protocoltest.NewKey("joiner"), 1, protocol.EpochSecret{1})
-	f.CommitBody(&ledger.RegisterEpoch{Operator: joinerID, Keys: keyring.GetEpochKeys()})
-	for _, action := range []ledger.Action{
-		&ledger.AddTenant{Party: protocol.Party{Name: "acme", Key: protocoltest.NewKey("acme").GetPublicKey()}},
-		&ledger.RevokeTenant{Name: "acme"},
-		&ledger.SetAddress{Node: "coordinator-1", Address: "coordinator.example:7000"},
-		&ledger.SetProtocolVersion{Version: protocol.VersionFullCheck},
-		&ledger.Retire{Operator: "joiner"},
+	f.CommitBody(&record.RegisterEpoch{Operator: joinerID, Keys: keyring.GetEpochKeys()})
+	for _, action := range []record.Action{
+		&record.AddTenant{Party: protocol.Party{Name: "acme", Key: protocoltest.NewKey("acme").GetPublicKey()}},
+		&record.RevokeTenant{Name: "acme"},
+		&record.SetAddress{Node: "coordinator-1", Address: "coordinator.example:7000"},
+		&record.SetProtocolVersion{Version: protocol.VersionFullCheck},
+		&record.Retire{Operator: "joiner"},
 	} {
 		f.CommitBody(f.SignAction(action))
 	}
-	f.CommitBody(&ledger.CompleteRetirement{Operator: joinerID, ScanSize: f.GetView().Size})
-	f.CommitBody(&ledger.RetireEpoch{EpochID: ledger.EpochID{Operator: joinerID, Epoch: 1}})
+	f.CommitBody(&record.CompleteRetirement{Operator: joinerID, ScanSize: f.GetView().Size})
+	f.CommitBody(&record.RetireEpoch{EpochID: record.EpochID{Operator: joinerID, Epoch: 1}})
 	f.OpenSession("vault-c", group.Ed25519)
 
 	var evidence bytes.Buffer
@@ -202,22 +203,22 @@ func TestCheckerDetectsADishonestLeader(t *testing.T) {
 	for expected, commitRecords := range map[string]func(f *ledgertest.Fixture){
 		"draw proof": func(f *ledgertest.Fixture) {
 			command := f.NewOpenCommand("vault", group.Ed25519)
-			command.Body.(*ledger.Open).ProveDraw(f.Genesis.ClusterID, protocoltest.NewKey("chosen"))
+			command.Body.(*record.Open).ProveDraw(f.Genesis.ClusterID, protocoltest.NewKey("chosen"))
 			session := f.LoadSession(protocoltest.Require(f.GetView().GetDescriptor(f.CommitCommand(command).Session)), nil)
 			f.CommitIssue(session, session.IssueUnanimous(), nil)
 		},
 		"an endorsement has an invalid signature": func(f *ledgertest.Fixture) {
 			session := f.OpenSession("vault", group.Ed25519)
-			record := session.IssueUnanimous()
-			record.Endorsements[0] = record.Endorsements[1]
-			f.CommitIssue(session, record, nil)
+			keyRecord := session.IssueUnanimous()
+			keyRecord.Endorsements[0] = keyRecord.Endorsements[1]
+			f.CommitIssue(session, keyRecord, nil)
 		},
 		"offset proof is invalid": func(f *ledgertest.Fixture) {
 			session := f.OpenSession("vault", group.Ed25519)
 			f.CommitIssue(session, protocoltest.Require(session.NewKeyRecord(session.NewCertificate(), nil, protocoltest.NewKey("chosen"))), nil)
 		},
 		"header of dealer 1": func(f *ledgertest.Fixture) {
-			f.CommitBody(&ledger.Abort{SessionID: f.OpenSession("vault", group.Ed25519).SessionID, Headers: []protocol.Header{{Dealer: 1}}})
+			f.CommitBody(&record.Abort{SessionID: f.OpenSession("vault", group.Ed25519).SessionID, Headers: []protocol.Header{{Dealer: 1}}})
 		},
 	} {
 		f := newFixture()

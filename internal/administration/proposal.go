@@ -12,8 +12,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
@@ -26,8 +26,8 @@ const (
 
 // Change is one ledger record that needs a quorum of administrators.
 type Change struct {
-	// body is a *ledger.Admit or a *ledger.SignedAction. The other fields refer to it.
-	body          ledger.Body
+	// body is a *record.Admit or a *record.SignedAction. The other fields refer to it.
+	body          record.Body
 	approvals     *[]protocol.Approval
 	computeDigest func(protocol.ClusterID) protocol.Digest
 	description   string
@@ -35,10 +35,10 @@ type Change struct {
 
 // NewAdmission returns the unsigned admission of an operator.
 func NewAdmission(request protocol.JoinRequest) *Change {
-	return newAdmissionChange(&ledger.Admit{Admission: protocol.Admission{JoinRequest: request}})
+	return newAdmissionChange(&record.Admit{Admission: protocol.Admission{JoinRequest: request}})
 }
 
-func newAdmissionChange(admit *ledger.Admit) *Change {
+func newAdmissionChange(admit *record.Admit) *Change {
 	admission := &admit.Admission
 	return &Change{body: admit, approvals: &admission.Approvals, computeDigest: admission.ComputeDigest,
 		description: fmt.Sprintf("admitted operator %s in failure domain %s with key %s", admission.Name,
@@ -46,7 +46,7 @@ func newAdmissionChange(admit *ledger.Admit) *Change {
 }
 
 // NewAction returns the change that commits action.
-func NewAction(action *ledger.SignedAction) *Change {
+func NewAction(action *record.SignedAction) *Change {
 	return &Change{body: action, approvals: &action.Approvals, computeDigest: action.ComputeDigest,
 		description: action.Action.Describe()}
 }
@@ -59,36 +59,36 @@ func (c *Change) Describe() string {
 }
 
 // GetSignedAction returns the change's action, or nil for an admission.
-func (c *Change) GetSignedAction() *ledger.SignedAction {
-	signed, _ := c.body.(*ledger.SignedAction)
+func (c *Change) GetSignedAction() *record.SignedAction {
+	signed, _ := c.body.(*record.SignedAction)
 	return signed
 }
 
 // Encode returns the argument of the API's SubmitAdminAction.
-func (c *Change) Encode() []byte { return wire.Encode(&ledger.Record{Body: c.body}) }
+func (c *Change) Encode() []byte { return wire.Encode(&record.Record{Body: c.body}) }
 
 // MarshalText implements encoding.TextMarshaler.
 func (c *Change) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, c.Encode()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (c *Change) UnmarshalText(text []byte) error {
-	var record ledger.Record
+	var decoded record.Record
 	encoded, err := hex.AppendDecode(nil, text)
 	if err == nil {
-		err = wire.Decode(encoded, &record)
+		err = wire.Decode(encoded, &decoded)
 	}
 	if err != nil {
 		return err
 	}
-	switch body := record.Body.(type) {
-	case *ledger.Admit:
+	switch body := decoded.Body.(type) {
+	case *record.Admit:
 		*c = *newAdmissionChange(body)
 		return body.Admission.JoinRequest.Verify()
-	case *ledger.SignedAction:
+	case *record.SignedAction:
 		*c = *NewAction(body)
 		return nil
 	}
-	return fmt.Errorf("a record of type %T is not an administrator's change", record.Body)
+	return fmt.Errorf("a record of type %T is not an administrator's change", decoded.Body)
 }
 
 // Proposal is a list of changes for one cluster, with the signatures collected so far.

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
 func newTestProposal() *Proposal {
@@ -18,7 +18,7 @@ func newTestProposal() *Proposal {
 	}
 	return NewProposal(genesis, []*Change{
 		NewAdmission(protocol.NewJoinRequest("joining", "east", protocoltest.NewKey("joining"))),
-		NewAction(&ledger.SignedAction{Action: &ledger.Retire{Operator: "leaving\x1b[2K"}}),
+		NewAction(&record.SignedAction{Action: &record.Retire{Operator: "leaving\x1b[2K"}}),
 	})
 }
 
@@ -33,7 +33,7 @@ func TestSignaturesAccumulateInAnyOrder(t *testing.T) {
 			t.Fatalf("%d signatures are missing after approval %d, expected %d", actual, index+1, expected)
 		}
 	}
-	if err := proposal.Changes[0].body.(*ledger.Admit).Admission.Verify(proposal.genesis); err != nil ||
+	if err := proposal.Changes[0].body.(*record.Admit).Admission.Verify(proposal.genesis); err != nil ||
 		!slices.Equal(proposal.ListSigners(), []string{"alice", "carol"}) {
 		t.Fatalf("signers are %v, error %v", proposal.ListSigners(), err)
 	}
@@ -50,11 +50,11 @@ func TestInvalidProposalsAreRefused(t *testing.T) {
 		"format_version is 2": func(p *Proposal) { p.FormatVersion++ },
 		"is for cluster":      func(p *Proposal) { p.ClusterID[0]++ },
 		"null element":        func(p *Proposal) { p.Changes[0] = nil },
-		"signature of bob":    func(p *Proposal) { p.Changes[1].body.(*ledger.SignedAction).Expiry++ },
+		"signature of bob":    func(p *Proposal) { p.Changes[1].body.(*record.SignedAction).Expiry++ },
 		"join request": func(p *Proposal) {
-			p.Changes[0].body.(*ledger.Admit).Admission.FailureDomain = "west"
+			p.Changes[0].body.(*record.Admit).Admission.FailureDomain = "west"
 		},
-		"not an administrator's change": func(p *Proposal) { p.Changes[0].body = new(ledger.RetireEpoch) },
+		"not an administrator's change": func(p *Proposal) { p.Changes[0].body = new(record.RetireEpoch) },
 	} {
 		proposal := newTestProposal()
 		if err := proposal.Approve(protocoltest.NewKey("bob")); err != nil {

@@ -8,7 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
-	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
@@ -31,12 +31,12 @@ func (s *server) SubmitAdminAction(ctx context.Context, request *keyforgev1.Subm
 	if err := requireAdministrator(ctx); err != nil {
 		return nil, err
 	}
-	var record ledger.Record
-	if err := wire.Decode(request.GetAction(), &record); err != nil {
+	var decoded record.Record
+	if err := wire.Decode(request.GetAction(), &decoded); err != nil {
 		return nil, newArgumentRefusal("action: %v", err)
 	}
 	return serveOnLeader(ctx, s, request, func(ctx context.Context, _ *keyforgev1.SubmitAdminActionRequest) (*keyforgev1.SubmitAdminActionResponse, error) {
-		index, err := s.Backend.SubmitAdminAction(ctx, record.Body)
+		index, err := s.Backend.SubmitAdminAction(ctx, decoded.Body)
 		return &keyforgev1.SubmitAdminActionResponse{LedgerIndex: index}, err
 	}, serviceClient.SubmitAdminAction)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
 func requireError(t *testing.T, err, expectedClass error, expectedText string) {
@@ -58,7 +59,7 @@ func TestTenantsAreIsolated(t *testing.T) {
 		t.Error("two tenants received one key")
 	}
 
-	s.fixture.CommitBody(s.fixture.SignAction(&ledger.RevokeTenant{Name: "alice"}))
+	s.fixture.CommitBody(s.fixture.SignAction(&record.RevokeTenant{Name: "alice"}))
 	_, err = alice.GetKey(t.Context(), "v")
 	requireError(t, err, client.ErrAccessDenied, "revoked")
 	_, err = s.openClient(t, "carol", client.Config{}).CreateKey(t.Context(), "v", client.CreateOptions{})

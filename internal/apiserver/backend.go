@@ -13,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
@@ -69,7 +70,7 @@ type LeaderBackend interface {
 	CheckKey(ctx context.Context, vault ledger.Owner) (generation uint32, proved, failed protocol.IndexSet, err error)
 	// SubmitAdminAction commits an administrator action and returns its ledger index. If the
 	// ledger rejects it, the error is a Refusal with REASON_REJECTED.
-	SubmitAdminAction(ctx context.Context, action ledger.Body) (uint64, error)
+	SubmitAdminAction(ctx context.Context, action record.Body) (uint64, error)
 	// DescribeVault returns the vault's queued request or open session, with the reason why it waits, or
 	// nil if there is none. The server reads closed sessions from the ledger.
 	DescribeVault(vault ledger.Owner) (*keyforgev1.Session, error)

@@ -7,6 +7,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -17,9 +18,9 @@ func (s *server) GetCredentials(ctx context.Context, request *keyforgev1.GetCred
 	if count := len(request.GetIds()); count > maxCredentialCount {
 		return nil, newArgumentRefusal("ids has %d elements, expected at most %d", count, maxCredentialCount)
 	}
-	var ids []ledger.EpochID
+	var ids []record.EpochID
 	for _, id := range request.GetIds() {
-		ids = append(ids, ledger.EpochID{Operator: protocol.OperatorID(id.GetOperatorId()), Epoch: id.GetEpoch()})
+		ids = append(ids, record.EpochID{Operator: protocol.OperatorID(id.GetOperatorId()), Epoch: id.GetEpoch()})
 	}
 	encoded, err := encodeCredentials(s.Backend.GetView(), ids)
 	if err != nil {
@@ -31,18 +32,18 @@ func (s *server) GetCredentials(ctx context.Context, request *keyforgev1.GetCred
 }
 
 // listCredentialIDs returns those of the members, then those of a reshare's dealers.
-func listCredentialIDs(descriptor *protocol.Descriptor) (ids []ledger.EpochID) {
+func listCredentialIDs(descriptor *protocol.Descriptor) (ids []record.EpochID) {
 	operators := descriptor.Members
 	if descriptor.IsReshare() {
 		operators = slices.Concat(operators, descriptor.GetDealers())
 	}
 	for _, member := range operators {
-		ids = append(ids, ledger.EpochID{Operator: member.Operator, Epoch: member.Epoch})
+		ids = append(ids, record.EpochID{Operator: member.Operator, Epoch: member.Epoch})
 	}
 	return ids
 }
 
-func encodeCredentials(view *ledger.View, ids []ledger.EpochID) (encoded [][]byte, err error) {
+func encodeCredentials(view *ledger.View, ids []record.EpochID) (encoded [][]byte, err error) {
 	for _, id := range ids {
 		credential, err := view.GetCredential(id)
 		if err != nil {

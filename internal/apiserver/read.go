@@ -9,6 +9,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -23,7 +24,7 @@ const (
 // signedView is a view's checkpoint, with the proofs that callers have asked for.
 type signedView struct {
 	view       *ledger.View
-	checkpoint *ledger.Checkpoint
+	checkpoint *record.Checkpoint
 	encoded    []byte
 	proofs     sync.Map // From a pinnedCheckpoint to its *keyforgev1.LedgerProof.
 }
@@ -130,13 +131,13 @@ func parsePin(pin *keyforgev1.Pin) (pinned pinnedCheckpoint, err error) {
 }
 
 // proveExtension returns the consistency proof from pinned to view, or a refusal if view does not extend pinned.
-func proveExtension(view *ledger.View, pinned pinnedCheckpoint) (ledger.Proof, error) {
+func proveExtension(view *ledger.View, pinned pinnedCheckpoint) (record.Proof, error) {
 	if pinned.size == 0 {
 		return nil, nil
 	}
 	if pinned.size <= view.Size {
 		proof, err := view.ProveConsistency(pinned.size)
-		if err != nil || view.ComputeCheckpoint().VerifyConsistency(&ledger.Checkpoint{Size: pinned.size, Root: pinned.root}, proof) == nil {
+		if err != nil || view.ComputeCheckpoint().VerifyConsistency(&record.Checkpoint{Size: pinned.size, Root: pinned.root}, proof) == nil {
 			return proof, err
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -144,7 +145,7 @@ func TestRevocationBehindTheBarrierRefusesAnAdministratorsVaults(t *testing.T) {
 	name := s.fixture.Genesis.Administrators[0].Name
 	s.addTenant(name)
 	s.issueKey(ledger.Owner{Tenant: name, VaultID: "v"}, "v", group.Ed25519)
-	revokeTenant := sync.OnceFunc(func() { s.fixture.CommitBody(s.fixture.SignAction(&ledger.RevokeTenant{Name: name})) })
+	revokeTenant := sync.OnceFunc(func() { s.fixture.CommitBody(s.fixture.SignAction(&record.RevokeTenant{Name: name})) })
 	s.onReadBarrier.Store(new(func(context.Context, int) error { revokeTenant(); return nil }))
 	_, err := s.openClient(t, name, client.Config{}).GetKey(t.Context(), "v")
 	requireError(t, err, client.ErrAccessDenied, "revoked")

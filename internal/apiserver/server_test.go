@@ -21,6 +21,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -90,7 +91,7 @@ func (s *service) issueKey(owner ledger.Owner, boundVaultID string, curve group.
 }
 
 func (s *service) addTenant(name string) {
-	s.fixture.CommitBody(s.fixture.SignAction(&ledger.AddTenant{Party: protocol.Party{Name: name, Key: protocoltest.NewKey(name).GetPublicKey()}}))
+	s.fixture.CommitBody(s.fixture.SignAction(&record.AddTenant{Party: protocol.Party{Name: name, Key: protocoltest.NewKey(name).GetPublicKey()}}))
 }
 
 // startService has the tenants alice and bob. Every call returns a new ledger of the same genesis.

@@ -6,6 +6,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
 // GetStatus implements keyforgev1.KeyforgeServiceHandler.
@@ -58,9 +59,9 @@ func getOperatorState(operator *ledger.Operator) keyforgev1.OperatorState {
 		return keyforgev1.OperatorState_OPERATOR_STATE_RETIRING
 	case operator.GetCurrentEpoch() == nil:
 		return keyforgev1.OperatorState_OPERATOR_STATE_UNREGISTERED
-	case operator.Availability == ledger.AvailabilityLost:
+	case operator.Availability == record.AvailabilityLost:
 		return keyforgev1.OperatorState_OPERATOR_STATE_LOST
-	case operator.Availability != ledger.AvailabilityOnline:
+	case operator.Availability != record.AvailabilityOnline:
 		return keyforgev1.OperatorState_OPERATOR_STATE_OFFLINE
 	}
 	return keyforgev1.OperatorState_OPERATOR_STATE_ONLINE
@@ -160,7 +161,7 @@ func describeRecordedSession(view *ledger.View, session *ledger.Session) (*keyfo
 	dealers := *session
 	dealers.Members = nil
 	for _, dealer := range outcome.Descriptor.GetDealers() {
-		dealers.Members = append(dealers.Members, ledger.EpochID{Operator: dealer.Operator, Epoch: dealer.Epoch})
+		dealers.Members = append(dealers.Members, record.EpochID{Operator: dealer.Operator, Epoch: dealer.Epoch})
 	}
 	description := DescribeSession(view, &dealers, func(index protocol.Index, operator *ledger.Operator) keyforgev1.MemberState {
 		switch {

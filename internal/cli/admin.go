@@ -13,8 +13,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/command"
 	"github.com/fuller-keyforge/keyforge/internal/config"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
-	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
 func newAdminCommand() *cobra.Command {
@@ -49,7 +49,7 @@ func newAdmitCommand() *cobra.Command {
 }
 
 // newActionCommand is newChangeCommand for changes whose signatures expire.
-func newActionCommand(cmd *cobra.Command, build func(arguments []string) ([]ledger.Action, error)) *cobra.Command {
+func newActionCommand(cmd *cobra.Command, build func(arguments []string) ([]record.Action, error)) *cobra.Command {
 	validity := cmd.Flags().Duration("valid-for", 7*24*time.Hour, "time within which the change must be submitted")
 	return newChangeCommand(cmd, func(arguments []string) (changes []*administration.Change, err error) {
 		if *validity <= 0 {
@@ -57,7 +57,7 @@ func newActionCommand(cmd *cobra.Command, build func(arguments []string) ([]ledg
 		}
 		actions, err := build(arguments)
 		for _, action := range actions {
-			signed := &ledger.SignedAction{Action: action, Expiry: ledger.NewTimestamp(time.Now().Add(*validity))}
+			signed := &record.SignedAction{Action: action, Expiry: record.NewTimestamp(time.Now().Add(*validity))}
 			rand.Read(signed.Nonce[:])
 			changes = append(changes, administration.NewAction(signed))
 		}
@@ -76,12 +76,12 @@ func newRetireCommand() *cobra.Command {
 reshared every key that would lose its margin without it. It is then "retired".`,
 	}
 	isImmediate := cmd.Flags().Bool("immediate", false, "retire at once, whatever that does to keys and pool: for a stolen or lost key file")
-	return newActionCommand(cmd, func(names []string) (actions []ledger.Action, err error) {
+	return newActionCommand(cmd, func(names []string) (actions []record.Action, err error) {
 		for _, name := range names {
 			if err := validateNameArgument("OPERATOR", name); err != nil {
 				return nil, err
 			}
-			actions = append(actions, &ledger.Retire{Operator: name, Immediate: *isImmediate})
+			actions = append(actions, &record.Retire{Operator: name, Immediate: *isImmediate})
 		}
 		return actions, nil
 	})
@@ -90,29 +90,29 @@ reshared every key that would lose its margin without it. It is then "retired".`
 func newAddTenantCommand() *cobra.Command {
 	return newActionCommand(&cobra.Command{
 		Use: "add-tenant NAME CERTIFICATE", Short: `Give a certificate from "keyforge credentials create" access to the vaults of NAME`, Args: cobra.ExactArgs(2),
-	}, func(arguments []string) ([]ledger.Action, error) {
+	}, func(arguments []string) ([]record.Action, error) {
 		if err := validateNameArgument("NAME", arguments[0]); err != nil {
 			return nil, err
 		}
 		key, err := identity.ReadCertificateKey(arguments[1])
-		return []ledger.Action{&ledger.AddTenant{Party: protocol.Party{Name: arguments[0], Key: key}}}, err
+		return []record.Action{&record.AddTenant{Party: protocol.Party{Name: arguments[0], Key: key}}}, err
 	})
 }
 
 func newRevokeTenantCommand() *cobra.Command {
 	return newActionCommand(&cobra.Command{
 		Use: "revoke-tenant NAME", Short: "Invalidate a tenant's certificate permanently; its vaults remain", Args: cobra.ExactArgs(1),
-	}, func(arguments []string) ([]ledger.Action, error) {
-		return []ledger.Action{&ledger.RevokeTenant{Name: arguments[0]}}, validateNameArgument("NAME", arguments[0])
+	}, func(arguments []string) ([]record.Action, error) {
+		return []record.Action{&record.RevokeTenant{Name: arguments[0]}}, validateNameArgument("NAME", arguments[0])
 	})
 }
 
 func newSetAddressCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "set-address NODE HOST:PORT", Short: "Tell all nodes the new link address of a referee replica or coordinator", Args: cobra.ExactArgs(2)}
 	apiAddress := cmd.Flags().String("api-address", "", "`HOST:PORT` of the client API; required for a referee replica")
-	return newActionCommand(cmd, func(arguments []string) ([]ledger.Action, error) {
-		if size := max(len(arguments[1]), len(*apiAddress)); size > ledger.MaxAddressSize {
-			return nil, command.NewUsageError("an address has %d bytes, expected at most %d", size, ledger.MaxAddressSize)
+	return newActionCommand(cmd, func(arguments []string) ([]record.Action, error) {
+		if size := max(len(arguments[1]), len(*apiAddress)); size > record.MaxAddressSize {
+			return nil, command.NewUsageError("an address has %d bytes, expected at most %d", size, record.MaxAddressSize)
 		}
 		err := config.ValidateAddress("the address", arguments[1])
 		if err == nil && *apiAddress != "" {
@@ -121,18 +121,18 @@ func newSetAddressCommand() *cobra.Command {
 		if err != nil {
 			return nil, command.WithExitStatus(command.ExitUsage, err)
 		}
-		return []ledger.Action{&ledger.SetAddress{Node: arguments[0], Address: arguments[1], APIAddress: *apiAddress}}, validateNameArgument("NODE", arguments[0])
+		return []record.Action{&record.SetAddress{Node: arguments[0], Address: arguments[1], APIAddress: *apiAddress}}, validateNameArgument("NODE", arguments[0])
 	})
 }
 
 func newSetProtocolVersionCommand() *cobra.Command {
 	return newActionCommand(&cobra.Command{
 		Use: "set-protocol-version VERSION", Short: "Select the protocol version of new sessions", Args: cobra.ExactArgs(1),
-	}, func(arguments []string) ([]ledger.Action, error) {
+	}, func(arguments []string) ([]record.Action, error) {
 		version, err := strconv.ParseUint(arguments[0], 10, 8)
 		if err != nil || version == 0 {
 			return nil, command.NewUsageError("VERSION is %q, expected 1 to 255", arguments[0])
 		}
-		return []ledger.Action{&ledger.SetProtocolVersion{Version: protocol.Version(version)}}, nil
+		return []record.Action{&record.SetProtocolVersion{Version: protocol.Version(version)}}, nil
 	})
 }

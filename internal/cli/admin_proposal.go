@@ -17,6 +17,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
 // adminInvocation is one run of an administrator's command. Only submitProposal needs the network.
@@ -76,9 +77,9 @@ func (c *adminInvocation) checkTargets(ctx context.Context, changes []*administr
 	for _, change := range changes {
 		if signed := change.GetSignedAction(); signed != nil {
 			switch action := signed.Action.(type) {
-			case *ledger.SetAddress:
-				return action.Validate(c.genesis)
-			case *ledger.Retire:
+			case *record.SetAddress:
+				return ledger.ValidateAddress(action, c.genesis)
+			case *record.Retire:
 				operatorNames = append(operatorNames, action.Operator)
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
 func newFixture() *ledgertest.Fixture {
@@ -19,11 +20,11 @@ func newFixture() *ledgertest.Fixture {
 
 func issueKeyAt(f *ledgertest.Fixture, closeTime time.Time, duration time.Duration) {
 	open := f.NewOpenCommand(fmt.Sprint("vault-", f.GetView().Size), protocoltest.Curves[0])
-	open.Time = ledger.NewTimestamp(closeTime.Add(-duration))
+	open.Time = record.NewTimestamp(closeTime.Add(-duration))
 	opened := f.CommitCommand(open).Session
 	session := f.LoadSession(protocoltest.Require(f.GetView().GetDescriptor(opened)), nil)
 	issue := ledgertest.NewIssueCommand(session, session.IssueUnanimous(), nil)
-	issue.Time = ledger.NewTimestamp(closeTime)
+	issue.Time = record.NewTimestamp(closeTime)
 	f.CommitCommand(issue)
 }
 
@@ -58,12 +59,12 @@ func TestMarginScanCoversEveryCurrentGenerationAcrossPageLoads(t *testing.T) {
 		closedByVault[number%keyCount] = f.IssueKey(fmt.Sprint("vault-", number%keyCount),
 			protocoltest.Curves[0]).ClosedSession
 	}
-	f.CommitBody(&ledger.SetAvailability{Transitions: []ledger.Transition{
-		{Operator: 0, Availability: ledger.AvailabilityOffline}, {Operator: 1, Availability: ledger.AvailabilityOffline}}})
+	f.CommitBody(&record.SetAvailability{Transitions: []record.Transition{
+		{Operator: 0, Availability: record.AvailabilityOffline}, {Operator: 1, Availability: record.AvailabilityOffline}}})
 	var expectedMargins []int
 	expectedCounts := make(map[int]int)
 	for _, closed := range closedByVault {
-		margin := len(slices.DeleteFunc(slices.Clone(closed.Members), func(id ledger.EpochID) bool {
+		margin := len(slices.DeleteFunc(slices.Clone(closed.Members), func(id record.EpochID) bool {
 			return id.Operator < 2
 		})) - 3
 		expectedMargins = append(expectedMargins, margin)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
 const (
@@ -86,7 +87,7 @@ func (s *marginScan) addKey(closed *ledger.ClosedSession) {
 	key := keyMargin{LedgerIndex: closed.CloseIndex, LiveCount: s.view.Registry.CountLiveHolders(closed.Members)}
 	for _, member := range closed.Members {
 		if operator := s.view.Registry.Operators[member.Operator]; !operator.IsRemoved() &&
-			operator.Availability == ledger.AvailabilityOnline {
+			operator.Availability == record.AvailabilityOnline {
 			key.OnlineCount++
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -24,7 +25,7 @@ type KeyFile struct {
 	VaultSalt   protocol.Digest   `json:"vault_salt"`
 	Curve       group.ID          `json:"curve"`
 	PublicKey   Hex               `json:"public_key"`
-	Checkpoint  ledger.Checkpoint `json:"checkpoint"`
+	Checkpoint  record.Checkpoint `json:"checkpoint"`
 	Generations []KeyGeneration   `json:"generations"`
 }
 
@@ -52,7 +53,7 @@ func ReadKey(input io.Reader) (*KeyFile, error) {
 
 // WriteKey writes the file of a vault of view. checkpoint must be the view's, and salt the vault's.
 // It returns ledger.ErrNotFound if the vault has no key.
-func WriteKey(output io.Writer, view *ledger.View, vault *ledger.Vault, salt protocol.Digest, checkpoint *ledger.Checkpoint) error {
+func WriteKey(output io.Writer, view *ledger.View, vault *ledger.Vault, salt protocol.Digest, checkpoint *record.Checkpoint) error {
 	if !vault.IsIssued() {
 		return fmt.Errorf("key of the vault: %w", ledger.ErrNotFound)
 	}

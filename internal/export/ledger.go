@@ -10,6 +10,7 @@ import (
 	"io"
 
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
 // LedgerFormat identifies a ledger file: a line with a checkpoint, then one line per entry of that checkpoint.
@@ -18,17 +19,17 @@ const LedgerFormat = "keyforge-ledger/1"
 const (
 	entryPrefixFormat = `{"index":%d,"entry":"`
 	entrySuffix       = `"}`
-	maxLineSize       = 2*ledger.MaxRecordSize + 64
+	maxLineSize       = 2*record.MaxRecordSize + 64
 	writeBufferSize   = 256 << 10
 )
 
 type ledgerHeader struct {
 	Format     string            `json:"format"`
-	Checkpoint ledger.Checkpoint `json:"checkpoint"`
+	Checkpoint record.Checkpoint `json:"checkpoint"`
 }
 
 // WriteLedger streams the entries of checkpoint, which view must contain, in writes of at most 256 KiB.
-func WriteLedger(output io.Writer, view *ledger.View, checkpoint *ledger.Checkpoint) error {
+func WriteLedger(output io.Writer, view *ledger.View, checkpoint *record.Checkpoint) error {
 	buffered := bufio.NewWriterSize(output, writeBufferSize)
 	if err := json.NewEncoder(buffered).Encode(ledgerHeader{Format: LedgerFormat, Checkpoint: *checkpoint}); err != nil {
 		return err
@@ -50,7 +51,7 @@ func WriteLedger(output io.Writer, view *ledger.View, checkpoint *ledger.Checkpo
 // LedgerReader reads a ledger file one entry at a time.
 type LedgerReader struct {
 	// Checkpoint is the file's unverified checkpoint.
-	Checkpoint ledger.Checkpoint
+	Checkpoint record.Checkpoint
 
 	lines     *bufio.Scanner
 	nextIndex uint64

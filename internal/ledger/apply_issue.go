@@ -2,20 +2,21 @@ package ledger
 
 import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
-func (i *Issue) prepareMutation(view *View, command *Command) (mutation, error) {
+func prepareIssue(view *View, i *record.Issue, command *Command) (mutation, error) {
 	session, err := view.loadClosingSession(i.SessionID)
 	if err != nil {
 		return nil, err
 	}
-	if err := i.checkDealers(view, session); err != nil {
+	if err := checkDealers(i, view, session); err != nil {
 		return nil, err
 	}
-	if err := i.checkPublicKey(view, session); err != nil {
+	if err := checkPublicKey(i, view, session); err != nil {
 		return nil, err
 	}
-	if err := i.checkRecovery(command); err != nil {
+	if err := checkRecovery(i, command); err != nil {
 		return nil, err
 	}
 	var supersededRecovery []byte
@@ -50,7 +51,7 @@ func (i *Issue) prepareMutation(view *View, command *Command) (mutation, error) 
 	}, nil
 }
 
-func (i *Issue) checkDealers(view *View, session *closingSession) error {
+func checkDealers(i *record.Issue, view *View, session *closingSession) error {
 	if err := session.checkHeaderOrder(i.Key.Headers); err != nil {
 		return err
 	}
@@ -70,7 +71,7 @@ func (i *Issue) checkDealers(view *View, session *closingSession) error {
 }
 
 // checkPublicKey requires a new public key for generation 0, and the vault's own for a reshare.
-func (i *Issue) checkPublicKey(view *View, session *closingSession) error {
+func checkPublicKey(i *record.Issue, view *View, session *closingSession) error {
 	var openIndex indexRow
 	switch isIssued, err := view.findRow(tablePublicKeys.newKey(i.Key.PublicKey), &openIndex); {
 	case err != nil:
@@ -83,7 +84,7 @@ func (i *Issue) checkPublicKey(view *View, session *closingSession) error {
 	return nil
 }
 
-func (i *Issue) checkRecovery(command *Command) error {
+func checkRecovery(i *record.Issue, command *Command) error {
 	var expected, actual protocol.Digest
 	if i.Key.Dispute != nil {
 		expected = i.Key.Dispute.RecoveryDigest
@@ -105,7 +106,7 @@ func (t *transaction) deleteRecovery(issueIndex uint64, size int) {
 	}
 }
 
-func (r *ReleaseRecovery) prepareMutation(view *View, command *Command) (mutation, error) {
+func prepareReleaseRecovery(view *View, r *record.ReleaseRecovery, command *Command) (mutation, error) {
 	sizes, hasEffect := make([]int, len(r.IssueIndices)), command.isReplay
 	for index, issueIndex := range r.IssueIndices {
 		if issueIndex >= view.Size || index > 0 && issueIndex <= r.IssueIndices[index-1] {

@@ -6,10 +6,11 @@ import (
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-func (a *Admit) prepareMutation(view *View, _ *Command) (mutation, error) {
+func prepareAdmit(view *View, a *record.Admit) (mutation, error) {
 	if err := view.Registry.checkAdmission(&a.Admission); err != nil {
 		return nil, err
 	}
@@ -18,7 +19,7 @@ func (a *Admit) prepareMutation(view *View, _ *Command) (mutation, error) {
 	}, nil
 }
 
-func (r *CompleteRetirement) prepareMutation(view *View, _ *Command) (mutation, error) {
+func prepareCompleteRetirement(view *View, r *record.CompleteRetirement) (mutation, error) {
 	operator, err := view.Registry.requireOperator(r.Operator)
 	switch {
 	case err != nil:
@@ -33,7 +34,7 @@ func (r *CompleteRetirement) prepareMutation(view *View, _ *Command) (mutation, 
 	return func(t *transaction) { t.putOperator(&updated) }, nil
 }
 
-func (r *RegisterEpoch) prepareMutation(view *View, _ *Command) (mutation, error) {
+func prepareRegisterEpoch(view *View, r *record.RegisterEpoch) (mutation, error) {
 	operator, err := view.Registry.requireOperator(r.Operator)
 	if err != nil {
 		return nil, err
@@ -49,7 +50,7 @@ func (r *RegisterEpoch) prepareMutation(view *View, _ *Command) (mutation, error
 	case len(operator.Epochs) >= MaxLiveEpochCount:
 		return nil, newRejection(ErrEpochInUse, "operator %s has %d epochs that are not retired, which is the limit", operator.Name, len(operator.Epochs))
 	}
-	canonicalKeys, err := r.checkKeys(view, operator)
+	canonicalKeys, err := checkEpochKeys(r, view, operator)
 	if err != nil {
 		return nil, err
 	}
@@ -59,13 +60,13 @@ func (r *RegisterEpoch) prepareMutation(view *View, _ *Command) (mutation, error
 		for _, key := range canonicalKeys {
 			t.insertIndexRow(tableEpochKeys.newKey(key), t.index)
 		}
-		t.writeRow(newEpochKey(EpochID{r.Operator, r.Keys.Epoch}), &epochRow{RegisterEpoch: *r})
+		t.writeRow(newEpochKey(record.EpochID{Operator: r.Operator, Epoch: r.Keys.Epoch}), &epochRow{RegisterEpoch: *r})
 		t.putOperator(&updated)
 	}, nil
 }
 
-// checkKeys returns the canonical encodings of the epoch's keys if they are valid and were never registered.
-func (r *RegisterEpoch) checkKeys(view *View, operator *Operator) ([][]byte, error) {
+// checkEpochKeys returns the canonical encodings of the epoch's keys if they are valid and were never registered.
+func checkEpochKeys(r *record.RegisterEpoch, view *View, operator *Operator) ([][]byte, error) {
 	canonicalKeys, err := r.Keys.ListCanonicalKeys()
 	if err == nil {
 		err = r.Keys.Verify(view.Genesis.ClusterID, operator.SigningKey)
@@ -93,7 +94,7 @@ func cloneEpochKeys(keys protocol.EpochKeys) protocol.EpochKeys {
 	return keys
 }
 
-func (r *RetireEpoch) prepareMutation(view *View, _ *Command) (mutation, error) {
+func prepareRetireEpoch(view *View, r *record.RetireEpoch) (mutation, error) {
 	operator, err := view.Registry.requireOperator(r.Operator)
 	if err != nil {
 		return nil, err
@@ -112,19 +113,19 @@ func (r *RetireEpoch) prepareMutation(view *View, _ *Command) (mutation, error) 
 	updated := *operator
 	updated.Epochs = slices.DeleteFunc(slices.Clone(operator.Epochs), func(other *Epoch) bool { return other == epoch })
 	return func(t *transaction) {
-		t.writeRow(newEpochKey(r.EpochID), &epochRow{RegisterEpoch: RegisterEpoch{r.Operator, epoch.Keys}, isRetired: true})
+		t.writeRow(newEpochKey(r.EpochID), &epochRow{RegisterEpoch: record.RegisterEpoch{Operator: r.Operator, Keys: epoch.Keys}, isRetired: true})
 		t.putOperator(&updated)
 	}, nil
 }
 
-func (s *SetAvailability) prepareMutation(view *View, command *Command) (mutation, error) {
+func prepareSetAvailability(view *View, s *record.SetAvailability, command *Command) (mutation, error) {
 	hasEffect := false
 	for _, transition := range s.Transitions {
 		operator, err := view.Registry.requireOperator(transition.Operator)
 		if err != nil {
 			return nil, err
 		}
-		if transition.Availability > AvailabilityLost {
+		if transition.Availability > record.AvailabilityLost {
 			return nil, newRejection(ErrInvalid, "availability of operator %s is %s", operator.Name, transition.Availability)
 		}
 		hasEffect = hasEffect || operator.Availability != transition.Availability
@@ -142,7 +143,7 @@ func (s *SetAvailability) prepareMutation(view *View, command *Command) (mutatio
 	}, nil
 }
 
-func (v *Convict) prepareMutation(view *View, command *Command) (mutation, error) {
+func prepareConvict(view *View, v *record.Convict, command *Command) (mutation, error) {
 	descriptor := &v.Evidence.Descriptor
 	if descriptor.ClusterID != view.Genesis.ClusterID || descriptor.Version > view.highestVersion {
 		return nil, newRejection(ErrInvalid, "the evidence is for cluster %s and protocol version %d, which this ledger has not run", descriptor.ClusterID, descriptor.Version)

@@ -5,14 +5,15 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
-func (o *Open) prepareMutation(view *View, command *Command) (mutation, error) {
+func prepareOpen(view *View, o *record.Open, command *Command) (mutation, error) {
 	vault, err := view.GetVault(o.VaultHash)
 	if err != nil {
 		return nil, err
 	}
-	if err := o.checkVault(vault); err != nil {
+	if err := checkVault(o, vault); err != nil {
 		return nil, err
 	}
 	isFirstSession := vault.LastOpenIndex == 0
@@ -22,7 +23,7 @@ func (o *Open) prepareMutation(view *View, command *Command) (mutation, error) {
 		}
 		vault.Owner = *command.Owner
 	}
-	members, err := o.drawMembers(view)
+	members, err := drawMembers(o, view)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +50,7 @@ func (o *Open) prepareMutation(view *View, command *Command) (mutation, error) {
 	}, nil
 }
 
-func (o *Open) checkVault(vault *Vault) error {
+func checkVault(o *record.Open, vault *Vault) error {
 	if _, err := group.Get(o.Curve); err != nil {
 		return newRejection(ErrInvalid, "%v", err)
 	}
@@ -80,7 +81,7 @@ func (v *View) checkNewOwner(owner *Owner) error {
 	return err
 }
 
-func (o *Open) drawMembers(view *View) ([]EpochID, error) {
+func drawMembers(o *record.Open, view *View) ([]record.EpochID, error) {
 	getPool := view.Registry.getKeyPool
 	if o.Generation > 0 {
 		if err := o.VerifyDraw(view.Genesis); err != nil {
@@ -131,7 +132,7 @@ func (v *View) loadClosingSession(id protocol.SessionID) (*closingSession, error
 	return closing, err
 }
 
-func (s *closingSession) getDealers() []EpochID {
+func (s *closingSession) getDealers() []record.EpochID {
 	if s.Generation > 0 {
 		return s.previous.Members
 	}
@@ -170,7 +171,7 @@ func (r *Registry) transferKeyReferences(closed *ClosedSession) {
 	}
 }
 
-func (a *Abort) prepareMutation(view *View, _ *Command) (mutation, error) {
+func prepareAbort(view *View, a *record.Abort) (mutation, error) {
 	session, err := view.loadClosingSession(a.SessionID)
 	if err != nil {
 		return nil, err
@@ -185,7 +186,7 @@ func (a *Abort) prepareMutation(view *View, _ *Command) (mutation, error) {
 	}, nil
 }
 
-func (l *LateHeader) prepareMutation(view *View, _ *Command) (mutation, error) {
+func prepareLateHeader(view *View, l *record.LateHeader) (mutation, error) {
 	session, err := view.requireSession(l.SessionID)
 	if err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
@@ -26,7 +27,7 @@ func formatVaultID(number int) string {
 // a few draw proofs, which costs the same, because Apply verifies neither and the store does not compress.
 func applyKeys(b *testing.B, f *ledgertest.Fixture) (elapsed time.Duration) {
 	const keysPerBatch = 8
-	record := f.NewSession(group.Ed25519).IssueUnanimous()
+	keyRecord := f.NewSession(group.Ed25519).IssueUnanimous()
 	proofs := make([]signature.VRFProof, 1024)
 	for number := range proofs {
 		proofs[number] = f.VRFKey.ProveVRF(fmt.Append(nil, number))
@@ -35,11 +36,11 @@ func applyKeys(b *testing.B, f *ledgertest.Fixture) (elapsed time.Duration) {
 		var opens, issues [][]byte
 		for number := first; number < min(first+keysPerBatch, b.N); number++ {
 			owner := &ledger.Owner{Tenant: ledgertest.Tenant, VaultID: formatVaultID(number)}
-			open := &ledger.Open{VaultHash: protocol.ComputeVaultHash(protocol.Digest{}, owner.VaultID), Curve: group.Ed25519, DrawProof: proofs[number%len(proofs)]}
+			open := &record.Open{VaultHash: protocol.ComputeVaultHash(protocol.Digest{}, owner.VaultID), Curve: group.Ed25519, DrawProof: proofs[number%len(proofs)]}
 			command := ledger.NewCommand(ledgertest.Now, open)
-			command.Owner, record.PublicKey = owner, open.VaultHash[:]
+			command.Owner, keyRecord.PublicKey = owner, open.VaultHash[:]
 			opens = append(opens, wire.Encode(command))
-			issues = append(issues, wire.Encode(ledger.NewCommand(ledgertest.Now, &ledger.Issue{SessionID: open.DeriveSessionID(), Key: *record})))
+			issues = append(issues, wire.Encode(ledger.NewCommand(ledgertest.Now, &record.Issue{SessionID: open.DeriveSessionID(), Key: *keyRecord})))
 		}
 		start := time.Now()
 		for _, commands := range [][][]byte{opens, issues} {

@@ -3,37 +3,17 @@ package ledger
 import (
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
 // skipDivisor limits skipped operators to a fifth of the pool: skipping honest operators raises the fraction of faulty ones.
 const skipDivisor = 5
 
-func (o *Open) computeDrawInput(clusterID protocol.ClusterID) []byte {
-	sessionID := o.DeriveSessionID()
-	input := protocol.ComputeDigest("draw", clusterID[:], sessionID[:])
-	return input[:]
-}
-
-// ProveDraw sets DrawProof from the other fields.
-func (o *Open) ProveDraw(clusterID protocol.ClusterID, vrfKey *signature.PrivateKey) {
-	o.DrawProof = vrfKey.ProveVRF(o.computeDrawInput(clusterID))
-}
-
-// VerifyDraw checks DrawProof. Apply does so only for a reshare, which hands over a live key.
-func (o *Open) VerifyDraw(genesis *protocol.Genesis) error {
-	if !signature.VerifyVRF(genesis.VRFKey, o.computeDrawInput(genesis.ClusterID), o.DrawProof) {
-		return fmt.Errorf("the draw proof of session %s is invalid", o.DeriveSessionID())
-	}
-	return nil
-}
-
 type candidate struct {
-	EpochID
+	record.EpochID
 	domain string
 }
 
@@ -85,7 +65,7 @@ func newDrawPool(registry *Registry, isReshare bool) (*drawPool, error) {
 	isSkipped := map[protocol.OperatorID]bool{}
 	for _, operator := range listUnavailable(drawable) {
 		// A repair that drew lost operators would not restore the margin, so a reshare skips them all.
-		if len(isSkipped) >= len(drawable)/skipDivisor && (!isReshare || operator.Availability != AvailabilityLost) {
+		if len(isSkipped) >= len(drawable)/skipDivisor && (!isReshare || operator.Availability != record.AvailabilityLost) {
 			break
 		}
 		if sizes[operator.FailureDomain] <= maxDomainLimit {
@@ -102,7 +82,7 @@ func newDrawPool(registry *Registry, isReshare bool) (*drawPool, error) {
 	}
 	for _, operator := range drawable {
 		if !isSkipped[operator.ID] {
-			pool.candidates = append(pool.candidates, candidate{EpochID{operator.ID, operator.GetCurrentEpoch().Keys.Epoch}, operator.FailureDomain})
+			pool.candidates = append(pool.candidates, candidate{record.EpochID{Operator: operator.ID, Epoch: operator.GetCurrentEpoch().Keys.Epoch}, operator.FailureDomain})
 		}
 	}
 	return pool, nil
@@ -126,7 +106,7 @@ func (r *Registry) ComputeFreshHolderCount() int {
 
 // listUnavailable returns the operators that are not online: lost before offline, then by the age of the transition.
 func listUnavailable(operators []*Operator) []*Operator {
-	unavailable := slices.DeleteFunc(slices.Clone(operators), func(o *Operator) bool { return o.Availability == AvailabilityOnline })
+	unavailable := slices.DeleteFunc(slices.Clone(operators), func(o *Operator) bool { return o.Availability == record.AvailabilityOnline })
 	slices.SortFunc(unavailable, func(a, b *Operator) int {
 		return cmp.Or(cmp.Compare(b.Availability, a.Availability), cmp.Compare(a.AvailabilityIndex, b.AvailabilityIndex), cmp.Compare(a.ID, b.ID))
 	})
@@ -135,9 +115,9 @@ func listUnavailable(operators []*Operator) []*Operator {
 
 // drawCommittee takes candidates in the order of a Fisher-Yates shuffle, passing over those whose domain is
 // full. It stores only the swapped indices, so its cost does not depend on the pool size.
-func (p *drawPool) drawCommittee(seed *[64]byte) []EpochID {
+func (p *drawPool) drawCommittee(seed *[64]byte) []record.EpochID {
 	const wordsPerBlock = len(protocol.Digest{}) / 8
-	committee := make([]EpochID, 0, p.committeeSize)
+	committee := make([]record.EpochID, 0, p.committeeSize)
 	swapped := make(map[int]int, p.committeeSize)
 	resolveIndex := func(index int) int {
 		if original, found := swapped[index]; found {

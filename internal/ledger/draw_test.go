@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
 // countDraws returns how often each operator is in the next drawCount committees of a vault, and the most members of one domain.
@@ -28,7 +29,7 @@ func (f fixture) countDraws(t *testing.T, vaultID string, drawCount int) (counts
 			members[member.Operator], maxDomainSize = true, max(maxDomainSize, domainSizes[domain])
 		}
 		requireEqual(t, "distinct member count", len(members), int(f.Genesis.CommitteeSize))
-		f.CommitBody(&ledger.Abort{SessionID: session.ID})
+		f.CommitBody(&record.Abort{SessionID: session.ID})
 	}
 	return counts, maxDomainSize
 }
@@ -59,15 +60,15 @@ func TestDrawMatchesTheSpecification(t *testing.T) {
 	f := fixture{ledgertest.NewFixture(newClusterInDomains(7, 5, 20, 3, 3, 3), kv.NewMemory())}
 	for number := range 50 {
 		result := f.CommitCommand(f.NewOpenCommand(fmt.Sprint(number), group.Ed25519))
-		seed := protocoltest.Require(result.Command.Body.(*ledger.Open).DrawProof.ComputeOutput())
+		seed := protocoltest.Require(result.Command.Body.(*record.Open).DrawProof.ComputeOutput())
 		pool, domainSizes := slices.Clone(f.GetView().Registry.Operators), map[string]int{}
-		var expected []ledger.EpochID
+		var expected []record.EpochID
 		for step := 0; len(expected) < 7; step++ {
 			block := protocol.ComputeDigest("draw-block", seed[:], []byte{byte(step / 4)})
 			other := step + int(binary.BigEndian.Uint64(block[step%4*8:])%uint64(len(pool)-step))
 			pool[step], pool[other] = pool[other], pool[step]
 			if domainSizes[pool[step].FailureDomain]++; domainSizes[pool[step].FailureDomain] <= 2 {
-				expected = append(expected, ledger.EpochID{Operator: pool[step].ID, Epoch: 1})
+				expected = append(expected, record.EpochID{Operator: pool[step].ID, Epoch: 1})
 			}
 		}
 		requireEqual(t, "committee", fmt.Sprint(result.Session.Members), fmt.Sprint(expected))
@@ -86,21 +87,21 @@ func TestFailureDomainBoundIsRelaxedOnlyAsFarAsTheGenesisAccepts(t *testing.T) {
 func TestAtMostAFifthOfThePoolIsSkipped(t *testing.T) {
 	f := newFixture(15, 4, 3)
 	f.commitUnsignedKey("issued")
-	f.setAvailability(ledger.AvailabilityOffline, 9)
-	f.setAvailability(ledger.AvailabilityOffline, 4, 3, 2)
+	f.setAvailability(record.AvailabilityOffline, 9)
+	f.setAvailability(record.AvailabilityOffline, 4, 3, 2)
 	f.requireSkipped(t, "new", 2, 3, 9)
 	f.requireSkipped(t, "issued", 2, 3, 9)
-	f.setAvailability(ledger.AvailabilityLost, 10, 11, 12, 13)
+	f.setAvailability(record.AvailabilityLost, 10, 11, 12, 13)
 	f.requireSkipped(t, "new", 10, 11, 12)
 	f.requireSkipped(t, "issued", 10, 11, 12, 13)
-	f.setAvailability(ledger.AvailabilityOnline, 2, 3, 4, 9, 10, 11, 12, 13)
+	f.setAvailability(record.AvailabilityOnline, 2, 3, 4, 9, 10, 11, 12, 13)
 	f.requireSkipped(t, "new")
-	f.requireRejection(t, &ledger.SetAvailability{Transitions: []ledger.Transition{{Operator: 2}}}, ledger.ErrAlreadyApplied)
-	f.requireRejection(t, &ledger.SetAvailability{Transitions: []ledger.Transition{{Operator: 2, Availability: 3}}}, ledger.ErrInvalid)
+	f.requireRejection(t, &record.SetAvailability{Transitions: []record.Transition{{Operator: 2}}}, ledger.ErrAlreadyApplied)
+	f.requireRejection(t, &record.SetAvailability{Transitions: []record.Transition{{Operator: 2, Availability: 3}}}, ledger.ErrInvalid)
 }
 
 func TestSkippingLeavesACommittee(t *testing.T) {
 	f := fixture{ledgertest.NewFixture(newClusterInDomains(4, 3, 2, 4, 4, 5), kv.NewMemory())}
-	f.setAvailability(ledger.AvailabilityOffline, 0, 1, 2)
+	f.setAvailability(record.AvailabilityOffline, 0, 1, 2)
 	f.requireSkipped(t, "vault", 0, 2)
 }

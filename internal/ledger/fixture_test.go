@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
 // reporter is the part of testing.TB that rapid.T also has.
@@ -46,12 +47,12 @@ func (f fixture) commitOpen(vaultID string) *ledger.Session {
 }
 
 // newUnsignedIssue qualifies every dealer that is not ejected, and uses the vault hash as the public key.
-func (f fixture) newUnsignedIssue(session *ledger.Session) *ledger.Issue {
+func (f fixture) newUnsignedIssue(session *ledger.Session) *record.Issue {
 	view, dealers := f.GetView(), session.Members
 	if session.Generation > 0 {
 		dealers = protocoltest.Require(view.GetSession(session.Previous.OpenIndex)).Members
 	}
-	issue := &ledger.Issue{SessionID: session.ID, Key: protocol.KeyRecord{PublicKey: session.VaultHash[:]}}
+	issue := &record.Issue{SessionID: session.ID, Key: protocol.KeyRecord{PublicKey: session.VaultHash[:]}}
 	for dealer := range (protocol.NewIndexRange(len(dealers)) &^ view.Registry.CollectEjected(dealers)).All() {
 		issue.Key.Headers = append(issue.Key.Headers, protocol.Header{Dealer: dealer})
 	}
@@ -62,17 +63,17 @@ func (f fixture) commitUnsignedKey(vaultID string) *ledger.Session {
 	return f.CommitBody(f.newUnsignedIssue(f.commitOpen(vaultID))).Session
 }
 
-func (f fixture) setAvailability(availability ledger.Availability, operators ...protocol.OperatorID) {
-	body := new(ledger.SetAvailability)
+func (f fixture) setAvailability(availability record.Availability, operators ...protocol.OperatorID) {
+	body := new(record.SetAvailability)
 	for _, operator := range operators {
-		body.Transitions = append(body.Transitions, ledger.Transition{Operator: operator, Availability: availability})
+		body.Transitions = append(body.Transitions, record.Transition{Operator: operator, Availability: availability})
 	}
 	f.CommitBody(body)
 }
 
-func (f fixture) newRegistration(operator protocol.OperatorID, epoch uint32) *ledger.RegisterEpoch {
+func (f fixture) newRegistration(operator protocol.OperatorID, epoch uint32) *record.RegisterEpoch {
 	keys := f.Operators[operator]
-	return &ledger.RegisterEpoch{Operator: operator, Keys: protocol.NewKeyring(f.Genesis.ClusterID, keys.SigningKey, epoch, keys.Secret).GetEpochKeys()}
+	return &record.RegisterEpoch{Operator: operator, Keys: protocol.NewKeyring(f.Genesis.ClusterID, keys.SigningKey, epoch, keys.Secret).GetEpochKeys()}
 }
 
 // requireCommandRejection also checks that CheckCommand predicts the rejection and that nothing changes.
@@ -87,7 +88,7 @@ func (f fixture) requireCommandRejection(t reporter, command *ledger.Command, ca
 	}
 }
 
-func (f fixture) requireRejection(t reporter, body ledger.Body, cause error) {
+func (f fixture) requireRejection(t reporter, body record.Body, cause error) {
 	t.Helper()
 	f.requireCommandRejection(t, ledger.NewCommand(ledgertest.Now, body), cause)
 }

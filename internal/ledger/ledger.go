@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -72,8 +73,8 @@ func (l *Ledger) GetView() *View { return l.published.Load() }
 // Apply runs one encoded Command. The batch must show the writes of all earlier commands.
 // A refusal is reported in the result. After an error the caller must discard the batch and stop.
 func (l *Ledger) Apply(batch Batch, encoded []byte) (Result, error) {
-	if len(encoded) > 0 && encoded[0] > FormatVersion {
-		return Result{}, fmt.Errorf("a command has format version %d, this build reads %d; upgrade this replica", encoded[0], FormatVersion)
+	if len(encoded) > 0 && encoded[0] > record.FormatVersion {
+		return Result{}, fmt.Errorf("a command has format version %d, this build reads %d; upgrade this replica", encoded[0], record.FormatVersion)
 	}
 	command := new(Command)
 	if err := wire.Decode(encoded, command); err != nil {
@@ -83,14 +84,14 @@ func (l *Ledger) Apply(batch Batch, encoded []byte) (Result, error) {
 }
 
 // Replay is Apply for a decoded entry of a ledger export, which has no owners and no recovery data.
-func (l *Ledger) Replay(batch Batch, record Record) (Result, error) {
-	return l.applyCommand(batch, &Command{Record: record, isReplay: true})
+func (l *Ledger) Replay(batch Batch, decoded record.Record) (Result, error) {
+	return l.applyCommand(batch, &Command{Record: decoded, isReplay: true})
 }
 
 func (l *Ledger) applyCommand(batch Batch, command *Command) (Result, error) {
 	view := &l.applied
 	view.reader = batch
-	applyBody, err := command.Body.prepareMutation(view, command)
+	applyBody, err := prepareMutation(view, command)
 	if _, isRejection := errors.AsType[*Rejection](err); isRejection {
 		return Result{Command: command, Rejection: err}, nil
 	}
@@ -113,15 +114,11 @@ func (v *View) CheckCommand(command *Command) error {
 	if err := wire.Decode(wire.Encode(command), decoded); err != nil {
 		return newRejection(ErrInvalid, "%v", err)
 	}
-	if signed, isAction := decoded.Body.(*SignedAction); isAction {
-		if action, isVersion := signed.Action.(*SetProtocolVersion); isVersion && action.Version > protocol.LatestVersion {
+	if signed, isAction := decoded.Body.(*record.SignedAction); isAction {
+		if action, isVersion := signed.Action.(*record.SetProtocolVersion); isVersion && action.Version > protocol.LatestVersion {
 			return newRejection(ErrInvalid, "protocol version is %d, this build supports 1 to %d; upgrade every node first", action.Version, protocol.LatestVersion)
 		}
 	}
-	_, err := decoded.Body.prepareMutation(v, decoded)
+	_, err := prepareMutation(v, decoded)
 	return err
-}
-
-func (*Genesis) prepareMutation(*View, *Command) (mutation, error) {
-	return nil, newRejection(ErrInvalid, "a genesis record is valid only at index 0")
 }

@@ -15,12 +15,13 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 func TestProofsLinkEveryEntryAndCheckpoint(t *testing.T) {
 	f := newFixture(4, 4, 3)
-	checkpoints := []*ledger.Checkpoint{protocoltest.Require(ledger.Load(kv.NewMemory(), f.Genesis)).GetView().ComputeCheckpoint()}
+	checkpoints := []*record.Checkpoint{protocoltest.Require(ledger.Load(kv.NewMemory(), f.Genesis)).GetView().ComputeCheckpoint()}
 	var views []*ledger.View
 	for number := range 30 {
 		f.commitOpen(fmt.Sprint(number))
@@ -52,20 +53,20 @@ func (f fixture) drawCommand(t *rapid.T) *ledger.Command {
 	vaultID := fmt.Sprint(rapid.IntRange(0, 3).Draw(t, "vault"))
 	operator := protocol.OperatorID(rapid.IntRange(0, len(f.Operators)-1).Draw(t, "operator"))
 	epoch := rapid.Uint32Range(1, 3).Draw(t, "epoch")
-	var body ledger.Body
+	var body record.Body
 	switch kind, vault := rapid.IntRange(0, 9).Draw(t, "kind"), f.GetVault(vaultID); {
 	case kind == 6:
 		body = f.newRegistration(operator, epoch)
 	case kind == 7:
-		body = &ledger.RetireEpoch{EpochID: ledger.EpochID{Operator: operator, Epoch: epoch}}
+		body = &record.RetireEpoch{EpochID: record.EpochID{Operator: operator, Epoch: epoch}}
 	case kind == 8:
-		body = &ledger.SetAvailability{Transitions: []ledger.Transition{{Operator: operator, Availability: ledger.Availability(epoch - 1)}}}
+		body = &record.SetAvailability{Transitions: []record.Transition{{Operator: operator, Availability: record.Availability(epoch - 1)}}}
 	case kind == 9:
-		body = f.SignAction(&ledger.Retire{Operator: f.Genesis.Operators[operator].Name, Immediate: epoch == 3})
+		body = f.SignAction(&record.Retire{Operator: f.Genesis.Operators[operator].Name, Immediate: epoch == 3})
 	case !vault.HasOpenSession:
 		return f.NewOpenCommand(vaultID, group.Ed25519)
 	case kind == 5:
-		body = &ledger.Abort{SessionID: vault.PlanOpen(vault.Curve).DeriveSessionID()}
+		body = &record.Abort{SessionID: vault.PlanOpen(vault.Curve).DeriveSessionID()}
 	default:
 		body = f.newUnsignedIssue(protocoltest.Require(f.GetView().GetSession(vault.LastOpenIndex)))
 	}
@@ -74,8 +75,8 @@ func (f fixture) drawCommand(t *rapid.T) *ledger.Command {
 
 // requireDerivedState compares reference counts, open sessions and outcome streams with the latest state of every session.
 func requireDerivedState(t reporter, view *ledger.View, sessions []*ledger.Session) {
-	keyCounts, sessionCounts, streams := map[ledger.EpochID]int64{}, map[ledger.EpochID]int64{}, map[protocol.OperatorID][]uint64{}
-	current, openCount := map[protocol.Digest][]ledger.EpochID{}, 0
+	keyCounts, sessionCounts, streams := map[record.EpochID]int64{}, map[record.EpochID]int64{}, map[protocol.OperatorID][]uint64{}
+	current, openCount := map[protocol.Digest][]record.EpochID{}, 0
 	for _, session := range sessions {
 		if session.State == ledger.SessionOpen {
 			openCount++
@@ -99,7 +100,7 @@ func requireDerivedState(t reporter, view *ledger.View, sessions []*ledger.Sessi
 	requireEqual(t, "open session count", len(protocoltest.Require(view.ListOpenSessions())), openCount)
 	for _, operator := range view.Registry.Operators {
 		for _, epoch := range operator.Epochs {
-			id := ledger.EpochID{Operator: operator.ID, Epoch: epoch.Keys.Epoch}
+			id := record.EpochID{Operator: operator.ID, Epoch: epoch.Keys.Epoch}
 			requireEqual(t, "reference counts", [2]int64{epoch.GetKeyCount(), epoch.GetSessionCount()}, [2]int64{keyCounts[id], sessionCounts[id]})
 			delete(keyCounts, id)
 			delete(sessionCounts, id)
@@ -120,7 +121,7 @@ func TestBatchingAndRestartsDoNotChangeTheState(t *testing.T) {
 	base := newFixture(8, 4, 3)
 	// The random commands cross index 1024, where the ledger stores a summary.
 	for number := 1; base.GetView().Size < 1010; number++ {
-		base.setAvailability(ledger.Availability(number%2), 0)
+		base.setAvailability(record.Availability(number%2), 0)
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		copied := *base.Fixture
@@ -189,16 +190,16 @@ func TestLoadReadsABoundedNumberOfRows(t *testing.T) {
 func FuzzApply(f *testing.F) {
 	base := newFixture(5, 4, 3)
 	closed := base.OpenSession("closed", group.Ed25519)
-	base.CommitBody(&ledger.Abort{SessionID: closed.SessionID})
+	base.CommitBody(&record.Abort{SessionID: closed.SessionID})
 	session := base.OpenSession("open", group.Ed25519)
-	record, recovery := session.IssueDisputed(0b0111, 0b1000)
-	f.Add(wire.Encode(ledgertest.NewIssueCommand(session, record, recovery)))
+	keyRecord, recovery := session.IssueDisputed(0b0111, 0b1000)
+	f.Add(wire.Encode(ledgertest.NewIssueCommand(session, keyRecord, recovery)))
 	f.Add(wire.Encode(base.NewOpenCommand("new", group.Secp256k1)))
-	for _, body := range []ledger.Body{
-		&ledger.Admit{Admission: ledgertest.NewAdmission(base.Genesis, "joiner", "rack")}, base.SignAction(&ledger.Retire{Operator: "operator-1"}),
-		base.newRegistration(0, 2), &ledger.RetireEpoch{}, &ledger.CompleteRetirement{}, &ledger.ReleaseRecovery{IssueIndices: []uint64{1}},
-		&ledger.SetAvailability{Transitions: []ledger.Transition{{Availability: ledger.AvailabilityLost}}}, &ledger.Abort{SessionID: session.SessionID},
-		&ledger.LateHeader{SessionID: closed.SessionID, Header: closed.Dealings[0].Header}, ledgertest.NewEquivocation(session, 1),
+	for _, body := range []record.Body{
+		&record.Admit{Admission: ledgertest.NewAdmission(base.Genesis, "joiner", "rack")}, base.SignAction(&record.Retire{Operator: "operator-1"}),
+		base.newRegistration(0, 2), &record.RetireEpoch{}, &record.CompleteRetirement{}, &record.ReleaseRecovery{IssueIndices: []uint64{1}},
+		&record.SetAvailability{Transitions: []record.Transition{{Availability: record.AvailabilityLost}}}, &record.Abort{SessionID: session.SessionID},
+		&record.LateHeader{SessionID: closed.SessionID, Header: closed.Dealings[0].Header}, ledgertest.NewEquivocation(session, 1),
 	} {
 		f.Add(wire.Encode(ledger.NewCommand(ledgertest.Now, body)))
 	}
@@ -206,13 +207,13 @@ func FuzzApply(f *testing.F) {
 		store := base.Store.(*kv.Memory).Clone()
 		replica, batch := protocoltest.Require(ledger.Load(store, base.Genesis)), store.NewBatch()
 		result, err := replica.Apply(batch, input)
-		requireEqual(t, fmt.Sprint("fatality of ", err), err != nil, len(input) > 0 && input[0] > ledger.FormatVersion)
+		requireEqual(t, fmt.Sprint("fatality of ", err), err != nil, len(input) > 0 && input[0] > record.FormatVersion)
 		if err != nil || result.Rejection != nil {
 			return
 		}
 		requireEqual(t, "restart error", errors.Join(batch.Commit(kv.NoSync), replica.Reload()), nil)
 		entry := protocoltest.Require(replica.GetView().GetEntry(result.Index))
-		requireEqual(t, "entry is a prefix of the command", bytes.HasPrefix(input, entry) && len(entry) <= ledger.MaxRecordSize, true)
+		requireEqual(t, "entry is a prefix of the command", bytes.HasPrefix(input, entry) && len(entry) <= record.MaxRecordSize, true)
 	})
 }
 
@@ -224,7 +225,7 @@ func FuzzCheckpoint(f *testing.F) {
 	expectedProof := protocoltest.Require(base.GetView().ProveConsistency(older.Size))
 	f.Add(wire.Encode(expected), []byte(expectedProof))
 	f.Fuzz(func(t *testing.T, encoded, proof []byte) {
-		var checkpoint ledger.Checkpoint
+		var checkpoint record.Checkpoint
 		if wire.Decode(encoded, &checkpoint) == nil && checkpoint.Verify(base.Genesis) == nil && checkpoint.VerifyConsistency(older, proof) == nil {
 			requireEqual(t, "authenticity", checkpoint.Root == expected.Root && bytes.Equal(proof, expectedProof), true)
 		}

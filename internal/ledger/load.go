@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -21,13 +22,13 @@ type summary struct {
 }
 
 type epochKeyCount struct {
-	epoch    EpochID
+	epoch    record.EpochID
 	keyCount uint64
 }
 
 func (s *summary) Transcode(c *wire.Codec) {
 	wire.Uint(c, &s.size)
-	transcodeIndices(c, &s.openIndices, math.MaxInt32)
+	wire.UintList(c, &s.openIndices, math.MaxInt32)
 	wire.ListFunc(c, &s.keyCounts, math.MaxInt32, func(count *epochKeyCount, c *wire.Codec) {
 		count.epoch.Transcode(c)
 		wire.Uint(c, &count.keyCount)
@@ -45,7 +46,7 @@ func (t *transaction) writeSummary() error {
 	}
 	for _, operator := range t.view.Registry.Operators {
 		for _, epoch := range operator.Epochs {
-			next.keyCounts = append(next.keyCounts, epochKeyCount{EpochID{operator.ID, epoch.Keys.Epoch}, uint64(epoch.GetKeyCount())})
+			next.keyCounts = append(next.keyCounts, epochKeyCount{record.EpochID{Operator: operator.ID, Epoch: epoch.Keys.Epoch}, uint64(epoch.GetKeyCount())})
 		}
 	}
 	t.writeRow(tableSummary.newKey(nil), next)
@@ -105,7 +106,7 @@ func (v *View) loadRegistry() error {
 			}
 		}),
 		scanTable(v, tableTenants, func(tenant *Tenant) { registry.tenantsByKey[tenant.Key] = tenant }),
-		scanTable(v, tableAddresses, func(address *SetAddress) { registry.setAddress(*address) }),
+		scanTable(v, tableAddresses, func(address *record.SetAddress) { registry.setAddress(*address) }),
 	)
 }
 
@@ -115,7 +116,7 @@ func (v *View) loadReferences() error {
 		return err
 	}
 	for _, count := range v.summary.keyCounts {
-		v.Registry.addReferences([]EpochID{count.epoch}, int64(count.keyCount), 0)
+		v.Registry.addReferences([]record.EpochID{count.epoch}, int64(count.keyCount), 0)
 	}
 	sessions, err := v.ListOpenSessions()
 	if err != nil {

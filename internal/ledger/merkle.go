@@ -5,6 +5,9 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -26,11 +29,11 @@ func (f *frontier) ReadHashes(storedIndices []int64) ([]tlog.Hash, error) {
 func (f *frontier) appendLeaf(index uint64, entry []byte) ([]byte, error) {
 	hashes, err := tlog.StoredHashes(int64(index), entry, f)
 	copy(f[:], hashes)
-	return joinHashes(hashes), err
+	return record.NewProof(hashes), err
 }
 
 func (v *View) encodeGenesisEntry() []byte {
-	return wire.Encode(&Record{Body: &Genesis{Digest: v.genesisDigest}})
+	return wire.Encode(&record.Record{Body: &record.Genesis{Digest: v.genesisDigest}})
 }
 
 // readSubtreeHash returns the hash of the complete subtree with the given index in its level.
@@ -71,25 +74,36 @@ func (v *View) loadFrontier() (err error) {
 }
 
 // ComputeCheckpoint returns the unsigned checkpoint of the view. It reads nothing from the store.
-func (v *View) ComputeCheckpoint() *Checkpoint {
+func (v *View) ComputeCheckpoint() *record.Checkpoint {
 	root, _ := tlog.TreeHash(int64(v.Size), &v.frontier) // Fails only if the hash reader does.
-	return &Checkpoint{Size: v.Size, Root: [32]byte(root)}
+	return &record.Checkpoint{Size: v.Size, Root: [32]byte(root)}
 }
 
 // ProveInclusion returns the proof that the view's checkpoint contains the entry at index.
-func (v *View) ProveInclusion(index uint64) (Proof, error) {
+func (v *View) ProveInclusion(index uint64) (record.Proof, error) {
 	if index >= v.Size {
 		return nil, fmt.Errorf("ledger index %d: %w", index, ErrNotFound)
 	}
 	hashes, err := tlog.ProveRecord(int64(v.Size), int64(index), tlog.HashReaderFunc(v.readStoredHashes))
-	return joinHashes(hashes), err
+	return record.NewProof(hashes), err
 }
 
 // ProveConsistency returns the proof that the view's checkpoint extends the one of oldSize entries.
-func (v *View) ProveConsistency(oldSize uint64) (Proof, error) {
+func (v *View) ProveConsistency(oldSize uint64) (record.Proof, error) {
 	if oldSize == 0 || oldSize > v.Size {
 		return nil, fmt.Errorf("checkpoint of size %d in a ledger of size %d: %w", oldSize, v.Size, ErrNotFound)
 	}
 	hashes, err := tlog.ProveTree(int64(v.Size), int64(oldSize), tlog.HashReaderFunc(v.readStoredHashes))
-	return joinHashes(hashes), err
+	return record.NewProof(hashes), err
+}
+
+// SignCheckpoint returns the view's checkpoint, signed with a replica's identity key.
+func (v *View) SignCheckpoint(key *signature.PrivateKey) (*record.Checkpoint, error) {
+	signer := protocol.FindParty(v.Genesis.Referees, key.GetPublicKey())
+	if signer < 0 {
+		return nil, fmt.Errorf("key %s is not a referee key of the genesis", key.GetPublicKey())
+	}
+	checkpoint := v.ComputeCheckpoint()
+	checkpoint.Approvals = []protocol.Approval{{Signer: uint8(signer), Signature: key.Sign(checkpoint.ComputeDigest(v.Genesis.ClusterID))}}
+	return checkpoint, nil
 }

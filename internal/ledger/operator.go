@@ -1,10 +1,10 @@
 package ledger
 
 import (
-	"fmt"
 	"sync/atomic"
 
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -25,33 +25,14 @@ const (
 	StatusEjected
 )
 
-func (s Status) String() string { return formatEnum(s, "active", "retiring", "retired", "ejected") }
-
-// Availability is what the leader last recorded about an operator's heartbeats. It is never a verdict.
-type Availability uint8
-
-// The availabilities.
-const (
-	AvailabilityOnline Availability = iota
-	// AvailabilityOffline operators are skipped by draws, within limits.
-	AvailabilityOffline
-	// AvailabilityLost operators were offline for long or failed a possession check. Their shares do not count as live.
-	AvailabilityLost
-)
-
-func (a Availability) String() string { return formatEnum(a, "online", "offline", "lost") }
-
-func formatEnum[T ~uint8](value T, names ...string) string {
-	if int(value) >= len(names) {
-		return fmt.Sprintf("unknown(%d)", uint8(value))
-	}
-	return names[value]
+func (s Status) String() string {
+	return wire.FormatEnum(s, "active", "retiring", "retired", "ejected")
 }
 
 // Verdict is the ejection of an operator. View.GetEvidence returns its evidence.
 type Verdict struct {
 	LedgerIndex uint64
-	Time        Timestamp
+	Time        record.Timestamp
 	Operator    protocol.OperatorID
 	Offense     protocol.Offense
 	SessionID   protocol.SessionID
@@ -64,18 +45,6 @@ func (v *Verdict) Transcode(c *wire.Codec) {
 	wire.Uint(c, &v.Operator)
 	wire.Uint(c, &v.Offense)
 	c.Fixed(v.SessionID[:])
-}
-
-// EpochID names one epoch of one operator.
-type EpochID struct {
-	Operator protocol.OperatorID
-	Epoch    uint32
-}
-
-// Transcode implements wire.Value.
-func (id *EpochID) Transcode(c *wire.Codec) {
-	wire.Uint(c, &id.Operator)
-	wire.Uint(c, &id.Epoch)
 }
 
 // Epoch is a registered epoch that is not retired. All views share its reference counts,
@@ -101,10 +70,10 @@ type Operator struct {
 	ID protocol.OperatorID
 	protocol.Admission
 	Status       Status
-	Availability Availability
+	Availability record.Availability
 	// AvailabilityIndex and AvailabilityTime are those of the record of the last transition, or 0.
 	AvailabilityIndex uint64
-	AvailabilityTime  Timestamp
+	AvailabilityTime  record.Timestamp
 	// Verdict is set exactly in StatusEjected.
 	Verdict *Verdict
 	// Epochs lists the epochs that are not retired, in ascending order. They have their own rows.
@@ -148,5 +117,5 @@ func (o *Operator) IsDrawable() bool { return o.Status == StatusActive && len(o.
 
 // IsLiveHolder reports whether the operator's shares count toward a key's margin.
 func (o *Operator) IsLiveHolder() bool {
-	return o.Status == StatusActive && o.Availability != AvailabilityLost
+	return o.Status == StatusActive && o.Availability != record.AvailabilityLost
 }

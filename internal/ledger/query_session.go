@@ -5,6 +5,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
 // MaxScanRowCount is the most closed sessions that one call of a List method reads, which takes a few milliseconds.
@@ -83,7 +84,7 @@ func (v *View) GetDescriptor(session *Session) (*protocol.Descriptor, error) {
 	return descriptor, err
 }
 
-func (v *View) expandMembers(committee []EpochID, curve group.ID) ([]protocol.Member, error) {
+func (v *View) expandMembers(committee []record.EpochID, curve group.ID) ([]protocol.Member, error) {
 	members := make([]protocol.Member, len(committee))
 	for index, id := range committee {
 		operator, keys, err := v.getEpochKeys(id)

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
@@ -31,7 +32,7 @@ type Registry struct {
 	// Verdicts is in ledger order.
 	Verdicts []*Verdict
 	// Addresses holds the latest SetAddress of each node that has moved, ordered by name.
-	Addresses []SetAddress
+	Addresses []record.SetAddress
 
 	genesis         *protocol.Genesis
 	operatorsByKey  map[signature.PublicKey]protocol.OperatorID
@@ -108,7 +109,7 @@ func (r *Registry) ListVerdicts(afterIndex uint64, limit int) []*Verdict {
 }
 
 // CollectEjected returns the indices of the ejected operators of a committee.
-func (r *Registry) CollectEjected(committee []EpochID) (ejected protocol.IndexSet) {
+func (r *Registry) CollectEjected(committee []record.EpochID) (ejected protocol.IndexSet) {
 	for index, member := range committee {
 		if r.Operators[member.Operator].Status == StatusEjected {
 			ejected.Add(protocol.Index(index + 1))
@@ -118,7 +119,7 @@ func (r *Registry) CollectEjected(committee []EpochID) (ejected protocol.IndexSe
 }
 
 // CountLiveHolders returns how many operators of a committee count toward its key's margin.
-func (r *Registry) CountLiveHolders(committee []EpochID) (liveCount int) {
+func (r *Registry) CountLiveHolders(committee []record.EpochID) (liveCount int) {
 	for _, member := range committee {
 		if r.Operators[member.Operator].IsLiveHolder() {
 			liveCount++
@@ -182,8 +183,8 @@ func (r *Registry) appendOperator(operator *Operator) {
 	r.operatorsByKey[operator.SigningKey], r.operatorsByName[operator.Name] = operator.ID, operator.ID
 }
 
-func (r *Registry) setAddress(address SetAddress) {
-	index, found := slices.BinarySearchFunc(r.Addresses, address, func(a, b SetAddress) int { return cmp.Compare(a.Node, b.Node) })
+func (r *Registry) setAddress(address record.SetAddress) {
+	index, found := slices.BinarySearchFunc(r.Addresses, address, func(a, b record.SetAddress) int { return cmp.Compare(a.Node, b.Node) })
 	if found {
 		r.Addresses[index] = address
 	} else {
@@ -200,7 +201,7 @@ func (r *Registry) requireOperator(id protocol.OperatorID) (*Operator, error) {
 
 // addReferences adjusts the reference counts of a committee's epochs. Retired epochs have none: Load
 // meets them when it replays generations that were superseded later.
-func (r *Registry) addReferences(committee []EpochID, keyDelta, sessionDelta int64) {
+func (r *Registry) addReferences(committee []record.EpochID, keyDelta, sessionDelta int64) {
 	for _, member := range committee {
 		if epoch := r.Operators[member.Operator].FindEpoch(member.Epoch); epoch != nil {
 			epoch.keyCount.Add(keyDelta)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
 // RepairCandidate is a current generation with too few live holders. View.GetSession(OpenIndex) names its vault.
@@ -24,7 +25,7 @@ type RepairReport struct {
 	// BelowThresholdCount counts the keys with fewer than t holders that are neither removed nor lost.
 	BelowThresholdCount uint64
 	// Retirements holds a record to propose for each retiring operator on which no key's margin depends.
-	Retirements []*CompleteRetirement
+	Retirements []*record.CompleteRetirement
 }
 
 // RepairScan finds the keys to reshare, in bounded steps and bounded memory. Live holder counts are
@@ -55,7 +56,7 @@ func (v *View) NewRepairScan(minLiveHolderCount, keyLimit int) (*RepairScan, err
 	return scan, nil
 }
 
-func (s *RepairScan) markNeeded(committee []EpochID) {
+func (s *RepairScan) markNeeded(committee []record.EpochID) {
 	for _, member := range committee {
 		s.isNeeded[member.Operator] = true
 	}
@@ -75,7 +76,7 @@ func (s *RepairScan) ScanNextPage() (*RepairReport, error) {
 	report := &RepairReport{ScanSize: s.view.Size, Repairable: s.repairable.listKeys(), RepairableCount: s.repairableCount, BelowThresholdCount: s.belowThresholdCount}
 	for _, operator := range s.view.Registry.Operators {
 		if operator.Status == StatusRetiring && !s.isNeeded[operator.ID] {
-			report.Retirements = append(report.Retirements, &CompleteRetirement{Operator: operator.ID, ScanSize: s.view.Size})
+			report.Retirements = append(report.Retirements, &record.CompleteRetirement{Operator: operator.ID, ScanSize: s.view.Size})
 		}
 	}
 	return report, nil
@@ -90,7 +91,7 @@ func (s *RepairScan) addKey(closed *ClosedSession) {
 	s.markNeeded(closed.Members)
 	dealerCount := 0
 	for _, member := range closed.Members {
-		if operator := registry.Operators[member.Operator]; !operator.IsRemoved() && operator.Availability != AvailabilityLost {
+		if operator := registry.Operators[member.Operator]; !operator.IsRemoved() && operator.Availability != record.AvailabilityLost {
 			dealerCount++
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
 func runRepairScan(view *ledger.View, minLiveHolderCount, keyLimit int) (report *ledger.RepairReport) {
@@ -28,11 +29,11 @@ func TestRepairRanksKeysByLiveHolders(t *testing.T) {
 	for number := range keyCount {
 		sessions = append(sessions, f.commitUnsignedKey(fmt.Sprint(number)))
 	}
-	f.setAvailability(ledger.AvailabilityLost, 0, 1, 2)
-	f.setAvailability(ledger.AvailabilityOffline, 3)
+	f.setAvailability(record.AvailabilityLost, 0, 1, 2)
+	f.setAvailability(record.AvailabilityOffline, 3)
 	var keysByLiveHolders [8][]ledger.RepairCandidate
 	for _, session := range sessions {
-		liveCount := len(slices.DeleteFunc(session.Members, func(member ledger.EpochID) bool { return member.Operator < 3 }))
+		liveCount := len(slices.DeleteFunc(session.Members, func(member record.EpochID) bool { return member.Operator < 3 }))
 		key := ledger.RepairCandidate{Generation: ledger.Generation{OpenIndex: session.OpenIndex, IssueIndex: session.CloseIndex}, LiveHolderCount: liveCount}
 		keysByLiveHolders[liveCount] = append(keysByLiveHolders[liveCount], key)
 	}
@@ -47,18 +48,18 @@ func TestRetirementWaitsUntilNoMarginDependsOnTheOperator(t *testing.T) {
 	f := newFixture(5, 4, 3)
 	session := f.commitOpen("vault")
 	operator := f.GetView().Registry.Operators[session.Members[0].Operator]
-	f.requireRejection(t, &ledger.CompleteRetirement{Operator: operator.ID, ScanSize: f.GetView().Size}, ledger.ErrStale)
-	f.CommitBody(f.SignAction(&ledger.Retire{Operator: operator.Name}))
-	f.requireRejection(t, f.SignAction(&ledger.Retire{Operator: f.Genesis.Operators[session.Members[1].Operator].Name}), ledger.ErrNoCommittee)
+	f.requireRejection(t, &record.CompleteRetirement{Operator: operator.ID, ScanSize: f.GetView().Size}, ledger.ErrStale)
+	f.CommitBody(f.SignAction(&record.Retire{Operator: operator.Name}))
+	f.requireRejection(t, f.SignAction(&record.Retire{Operator: f.Genesis.Operators[session.Members[1].Operator].Name}), ledger.ErrNoCommittee)
 	requireEqual(t, "retirements during the session", len(runRepairScan(f.GetView(), 3, 10).Retirements), 0)
 	f.CommitBody(f.newUnsignedIssue(session))
 	requireEqual(t, "retirements below the margin", len(runRepairScan(f.GetView(), 4, 10).Retirements), 0)
 
 	// With a smaller margin the key need not move, unless it loses another holder before the record applies.
 	retirement := runRepairScan(f.GetView(), 3, 10).Retirements[0]
-	f.setAvailability(ledger.AvailabilityLost, session.Members[1].Operator)
+	f.setAvailability(record.AvailabilityLost, session.Members[1].Operator)
 	f.requireRejection(t, retirement, ledger.ErrStale)
-	f.setAvailability(ledger.AvailabilityOnline, session.Members[1].Operator)
+	f.setAvailability(record.AvailabilityOnline, session.Members[1].Operator)
 
 	f.commitUnsignedKey("vault")
 	report := runRepairScan(f.GetView(), 4, 10)
@@ -70,7 +71,7 @@ func TestRetirementWaitsUntilNoMarginDependsOnTheOperator(t *testing.T) {
 func TestRepairOmitsKeysThatNoDrawImproves(t *testing.T) {
 	f := newFixture(7, 7, 5)
 	f.commitUnsignedKey("vault")
-	f.setAvailability(ledger.AvailabilityLost, 0, 1)
+	f.setAvailability(record.AvailabilityLost, 0, 1)
 	report := runRepairScan(f.GetView(), 6, 10)
 	requireEqual(t, "repairable count", report.RepairableCount, 1)
 	requireEqual(t, "listed key count", len(report.Repairable), 0)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -54,8 +55,8 @@ func (v *Vault) GetCurrentGeneration() Generation { return v.Generations[len(v.G
 
 // PlanOpen returns the record, without its draw proof, that opens the vault's next session:
 // for the key if it has none, and otherwise for a reshare.
-func (v *Vault) PlanOpen(curve group.ID) *Open {
-	return &Open{VaultHash: v.Hash, Generation: uint32(len(v.Generations)), Attempt: v.AbortCount, Curve: curve}
+func (v *Vault) PlanOpen(curve group.ID) *record.Open {
+	return &record.Open{VaultHash: v.Hash, Generation: uint32(len(v.Generations)), Attempt: v.AbortCount, Curve: curve}
 }
 
 // SessionState says whether and how a session closed.
@@ -70,7 +71,7 @@ const (
 )
 
 func (s SessionState) String() string {
-	return formatEnum(s, "open", "aborted", "unanimous", "disputed")
+	return wire.FormatEnum(s, "open", "aborted", "unanimous", "disputed")
 }
 
 // IsIssued reports whether the session closed with a key.
@@ -80,14 +81,14 @@ func (s SessionState) IsIssued() bool { return s >= SessionUnanimous }
 type Session struct {
 	ID         protocol.SessionID
 	OpenIndex  uint64
-	OpenTime   Timestamp
+	OpenTime   record.Timestamp
 	VaultHash  protocol.Digest
 	Generation uint32
 	Attempt    uint32
 	Curve      group.ID
 	Version    protocol.Version
 	// Members is the drawn committee, in index order.
-	Members []EpochID
+	Members []record.EpochID
 	// Previous is the generation that a reshare replaces. It is zero otherwise.
 	Previous Generation
 	State    SessionState
@@ -121,9 +122,9 @@ type ClosedSession struct {
 	State      SessionState
 	// SupersededIndex is the ledger index of the Issue that replaced this generation, or 0.
 	SupersededIndex uint64
-	Members         []EpochID
+	Members         []record.EpochID
 	// PreviousMembers are the dealers of a reshare.
-	PreviousMembers []EpochID
+	PreviousMembers []record.EpochID
 }
 
 // Transcode implements wire.Value.
@@ -141,7 +142,7 @@ func (r *ClosedSession) IsCurrent() bool { return r.State.IsIssued() && r.Supers
 
 // HasParticipant reports whether operator was a member or a dealer.
 func (r *ClosedSession) HasParticipant(operator protocol.OperatorID) bool {
-	for _, committee := range [...][]EpochID{r.Members, r.PreviousMembers} {
+	for _, committee := range [...][]record.EpochID{r.Members, r.PreviousMembers} {
 		for _, member := range committee {
 			if member.Operator == operator {
 				return true

@@ -12,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
 func TestOneVaultHasOneKey(t *testing.T) {
@@ -21,18 +22,18 @@ func TestOneVaultHasOneKey(t *testing.T) {
 	aborted := f.CommitCommand(first).Session
 	f.requireCommandRejection(t, first, ledger.ErrSessionOpen)
 	f.requireCommandRejection(t, f.NewOpenCommand("vault", group.Ed25519), ledger.ErrCurveConflict)
-	f.CommitBody(&ledger.Abort{SessionID: aborted.ID})
+	f.CommitBody(&record.Abort{SessionID: aborted.ID})
 	f.requireRejection(t, f.newUnsignedIssue(aborted), ledger.ErrSessionClosed)
 	f.requireCommandRejection(t, first, ledger.ErrStale)
 
 	second := f.NewOpenCommand("vault", group.Ed25519)
 	issued := f.IssueKey("vault", group.Ed25519).Session
 	requireEqual(t, "attempt", issued.Attempt, 1)
-	f.requireRejection(t, &ledger.Abort{SessionID: issued.ID}, ledger.ErrSessionClosed)
+	f.requireRejection(t, &record.Abort{SessionID: issued.ID}, ledger.ErrSessionClosed)
 	f.requireCommandRejection(t, second, ledger.ErrAlreadyIssued)
 	f.requireCommandRejection(t, first, ledger.ErrCurveConflict)
-	f.requireRejection(t, &ledger.Abort{}, ledger.ErrUnknownTarget)
-	f.requireRejection(t, &ledger.Genesis{}, ledger.ErrInvalid)
+	f.requireRejection(t, &record.Abort{}, ledger.ErrUnknownTarget)
+	f.requireRejection(t, &record.Genesis{}, ledger.ErrInvalid)
 	f.requireCommandRejection(t, f.NewOpenCommand("other", 9), ledger.ErrInvalid)
 	f.requireCommandRejection(t, f.NewOpenCommand(" padded", group.Ed25519), ledger.ErrInvalid)
 	f.requireCommandRejection(t, f.NewOpenCommand(strings.Repeat("x", protocol.MaxVaultIDSize+1), group.Ed25519), ledger.ErrInvalid)
@@ -75,18 +76,18 @@ func TestReshareAppendsAGeneration(t *testing.T) {
 	f := newFixture(12, 4, 3)
 	issued := f.IssueKey("vault", group.Secp256k1)
 	chosen := f.NewOpenCommand("vault", group.Secp256k1)
-	chosen.Body.(*ledger.Open).ProveDraw(f.Genesis.ClusterID, protocoltest.NewKey("chosen"))
+	chosen.Body.(*record.Open).ProveDraw(f.Genesis.ClusterID, protocoltest.NewKey("chosen"))
 	f.requireCommandRejection(t, chosen, ledger.ErrInvalid)
 
 	reshare := f.OpenSession("vault", group.Secp256k1)
-	record := reshare.IssueUnanimous()
-	changed := *record
+	keyRecord := reshare.IssueUnanimous()
+	changed := *keyRecord
 	changed.PublicKey = []byte("another key")
 	f.requireCommandRejection(t, ledgertest.NewIssueCommand(reshare, &changed, nil), ledger.ErrInvalid)
 	before := f.GetView()
-	reshared := f.CommitIssue(reshare, record, nil)
+	reshared := f.CommitIssue(reshare, keyRecord, nil)
 
-	vault := protocoltest.Require(f.GetView().FindVaultByPublicKey(record.PublicKey))
+	vault := protocoltest.Require(f.GetView().FindVaultByPublicKey(keyRecord.PublicKey))
 	requireEqual(t, "generation count", len(vault.Generations), 2)
 	requireEqual(t, "first issue index", vault.Generations[0].IssueIndex, issued.Index)
 	requireEqual(t, "context", protocoltest.Require(f.GetView().GetKey(vault.Generations[1])).Descriptor.ComputeContext(), reshare.Context)
@@ -108,15 +109,15 @@ func TestRecoveryDataIsDroppedByAReleaseOrTheNextGeneration(t *testing.T) {
 	var sessions []*ledger.Session
 	for _, vaultID := range []string{"released", "reshared", "kept"} {
 		session := f.OpenSession(vaultID, group.Ed25519)
-		record, recovery := session.IssueDisputed(0b0111, 0b1000)
-		sessions = append(sessions, f.CommitIssue(session, record, recovery).Session)
+		keyRecord, recovery := session.IssueDisputed(0b0111, 0b1000)
+		sessions = append(sessions, f.CommitIssue(session, keyRecord, recovery).Session)
 	}
-	release := &ledger.ReleaseRecovery{IssueIndices: []uint64{sessions[0].CloseIndex}}
+	release := &record.ReleaseRecovery{IssueIndices: []uint64{sessions[0].CloseIndex}}
 	storedBytes := f.GetView().Counters.StoredBytes
 	f.CommitBody(release)
 	requireEqual(t, "decrease of stored bytes", f.GetView().Counters.StoredBytes < storedBytes, true)
 	f.requireRejection(t, release, ledger.ErrAlreadyApplied)
-	f.requireRejection(t, &ledger.ReleaseRecovery{IssueIndices: []uint64{sessions[2].CloseIndex, sessions[2].CloseIndex}}, ledger.ErrInvalid)
+	f.requireRejection(t, &record.ReleaseRecovery{IssueIndices: []uint64{sessions[2].CloseIndex, sessions[2].CloseIndex}}, ledger.ErrInvalid)
 	f.IssueKey("reshared", group.Ed25519)
 	for index, session := range sessions {
 		requireEqual(t, "presence of recovery data", protocoltest.Require(f.GetView().GetOutcome(session.OpenIndex)).Recovery != nil, index == 2)
@@ -127,12 +128,12 @@ func TestRecoveryDataIsDroppedByAReleaseOrTheNextGeneration(t *testing.T) {
 func TestASecondLateHeaderConvicts(t *testing.T) {
 	f := newFixture(8, 4, 3)
 	session := f.OpenSession("vault", group.Ed25519)
-	newLateHeader := func(dealing *protocol.Dealing) *ledger.LateHeader {
-		return &ledger.LateHeader{SessionID: session.SessionID, Header: dealing.Header}
+	newLateHeader := func(dealing *protocol.Dealing) *record.LateHeader {
+		return &record.LateHeader{SessionID: session.SessionID, Header: dealing.Header}
 	}
 	f.requireRejection(t, newLateHeader(session.Dealings[1]), ledger.ErrSessionOpen)
-	f.requireRejection(t, &ledger.Abort{SessionID: session.SessionID, Headers: []protocol.Header{{Dealer: 5}}}, ledger.ErrInvalid)
-	closed := f.CommitBody(&ledger.Abort{SessionID: session.SessionID, Headers: []protocol.Header{session.Dealings[0].Header}}).Session
+	f.requireRejection(t, &record.Abort{SessionID: session.SessionID, Headers: []protocol.Header{{Dealer: 5}}}, ledger.ErrInvalid)
+	closed := f.CommitBody(&record.Abort{SessionID: session.SessionID, Headers: []protocol.Header{session.Dealings[0].Header}}).Session
 	f.requireRejection(t, newLateHeader(&protocol.Dealing{Header: protocol.Header{Dealer: 2}}), ledger.ErrInvalid)
 	f.CommitBody(newLateHeader(session.Dealings[1]))
 	for dealer := range protocol.NewIndexRange(2).All() {
@@ -140,7 +141,7 @@ func TestASecondLateHeaderConvicts(t *testing.T) {
 		conflicting := session.CorruptShares(dealer, 1, 1)
 		f.requireRejection(t, newLateHeader(conflicting), ledger.ErrHeaderConflict)
 		evidence := session.NewEquivocationEvidence(*protocoltest.Require(f.GetView().FindHeader(closed, dealer)), conflicting.Header)
-		requireEqual(t, "culprit", f.CommitBody(&ledger.Convict{Evidence: *evidence}).Verdict.Operator, session.GetDealer(dealer).Operator)
+		requireEqual(t, "culprit", f.CommitBody(&record.Convict{Evidence: *evidence}).Verdict.Operator, session.GetDealer(dealer).Operator)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/kv"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -60,7 +61,7 @@ func (t table) newIndexKey(index uint64) []byte {
 
 func parseIndexKey(key []byte) uint64 { return binary.BigEndian.Uint64(key[2:]) }
 
-func newEpochKey(id EpochID) []byte {
+func newEpochKey(id record.EpochID) []byte {
 	return tableEpochs.newIndexKey(uint64(id.Operator)<<32 | uint64(id.Epoch))
 }
 
@@ -81,7 +82,7 @@ type digestRow protocol.Digest
 func (r *digestRow) Transcode(c *wire.Codec) { c.Fixed(r[:]) }
 
 type epochRow struct {
-	RegisterEpoch
+	record.RegisterEpoch
 	isRetired bool
 }
 

@@ -3,6 +3,7 @@ package ledger
 import (
 	"maps"
 
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -63,9 +64,9 @@ func (t *transaction) putTenant(tenant *Tenant) {
 }
 
 // appendEntry adds the record to the Merkle log and stores the new head.
-func (t *transaction) appendEntry(record *Record) error {
+func (t *transaction) appendEntry(entry *record.Record) error {
 	view := t.view
-	view.encodeBuffer = wire.Append(view.encodeBuffer[:0], record)
+	view.encodeBuffer = wire.Append(view.encodeBuffer[:0], entry)
 	hashes, err := view.frontier.appendLeaf(t.index, view.encodeBuffer)
 	if err != nil {
 		return err

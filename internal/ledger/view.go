@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -33,7 +34,7 @@ type head struct {
 }
 
 func (h *head) Transcode(c *wire.Codec) {
-	c.Version(FormatVersion)
+	c.Version(record.FormatVersion)
 	c.Fixed(h.genesisDigest[:])
 	wire.Uint(c, &h.ProtocolVersion)
 	wire.Uint(c, &h.highestVersion)
@@ -77,22 +78,22 @@ func (v *View) GetEntry(index uint64) ([]byte, error) {
 }
 
 // GetRecord returns the decoded record at index.
-func (v *View) GetRecord(index uint64) (*Record, error) {
+func (v *View) GetRecord(index uint64) (*record.Record, error) {
 	entry, err := v.GetEntry(index)
 	if err != nil {
 		return nil, err
 	}
-	record := new(Record)
-	return record, decodeRow(tableEntries.newIndexKey(index), entry, record)
+	decoded := new(record.Record)
+	return decoded, decodeRow(tableEntries.newIndexKey(index), entry, decoded)
 }
 
 // getBody returns the body of the record at index, or ErrNotFound if it has another type.
-func getBody[B Body](v *View, index uint64, description string) (body B, err error) {
-	record, err := v.GetRecord(index)
+func getBody[B record.Body](v *View, index uint64, description string) (body B, err error) {
+	decoded, err := v.GetRecord(index)
 	if err != nil {
 		return body, err
 	}
-	body, hasType := record.Body.(B)
+	body, hasType := decoded.Body.(B)
 	if !hasType {
 		return body, fmt.Errorf("%s at ledger index %d: %w", description, index, ErrNotFound)
 	}
@@ -101,7 +102,7 @@ func getBody[B Body](v *View, index uint64, description string) (body B, err err
 
 // GetEvidence returns the evidence of the verdict at index.
 func (v *View) GetEvidence(index uint64) (*protocol.Evidence, error) {
-	convict, err := getBody[*Convict](v, index, "verdict")
+	convict, err := getBody[*record.Convict](v, index, "verdict")
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +111,7 @@ func (v *View) GetEvidence(index uint64) (*protocol.Evidence, error) {
 
 // GetKeyRecord returns the key record of the Issue at index.
 func (v *View) GetKeyRecord(index uint64) (*protocol.KeyRecord, error) {
-	issue, err := getBody[*Issue](v, index, "key")
+	issue, err := getBody[*record.Issue](v, index, "key")
 	if err != nil {
 		return nil, err
 	}
@@ -118,10 +119,12 @@ func (v *View) GetKeyRecord(index uint64) (*protocol.KeyRecord, error) {
 }
 
 // GetAbort returns the Abort at index.
-func (v *View) GetAbort(index uint64) (*Abort, error) { return getBody[*Abort](v, index, "abort") }
+func (v *View) GetAbort(index uint64) (*record.Abort, error) {
+	return getBody[*record.Abort](v, index, "abort")
+}
 
 // FindActionIndex returns the ledger index at which action was applied. It may be beyond the view.
-func (v *View) FindActionIndex(action *SignedAction) (uint64, error) {
+func (v *View) FindActionIndex(action *record.SignedAction) (uint64, error) {
 	digest := action.ComputeDigest(v.Genesis.ClusterID)
 	return v.findIndex(tableActions.newKey(digest[:]), "action")
 }
@@ -136,7 +139,7 @@ func (v *View) findIndex(key []byte, description string) (uint64, error) {
 }
 
 // GetCredential returns the admission and keys of an epoch, retired or not.
-func (v *View) GetCredential(id EpochID) (protocol.Credential, error) {
+func (v *View) GetCredential(id record.EpochID) (protocol.Credential, error) {
 	operator, keys, err := v.getEpochKeys(id)
 	if err != nil {
 		return protocol.Credential{}, err
@@ -145,7 +148,7 @@ func (v *View) GetCredential(id EpochID) (protocol.Credential, error) {
 }
 
 // ListCredentials returns the credentials of a committee, in index order.
-func (v *View) ListCredentials(committee []EpochID) (credentials []protocol.Credential, err error) {
+func (v *View) ListCredentials(committee []record.EpochID) (credentials []protocol.Credential, err error) {
 	credentials = make([]protocol.Credential, len(committee))
 	for index, member := range committee {
 		if credentials[index], err = v.GetCredential(member); err != nil {
@@ -158,7 +161,7 @@ func (v *View) ListCredentials(committee []EpochID) (credentials []protocol.Cred
 // ListExchangeProofs returns the exchange proofs of the descriptor's dealers.
 func (v *View) ListExchangeProofs(descriptor *protocol.Descriptor) (proofs protocol.ExchangeProofs, err error) {
 	for _, dealer := range descriptor.GetDealers() {
-		_, keys, err := v.getEpochKeys(EpochID{Operator: dealer.Operator, Epoch: dealer.Epoch})
+		_, keys, err := v.getEpochKeys(record.EpochID{Operator: dealer.Operator, Epoch: dealer.Epoch})
 		if err != nil {
 			return nil, err
 		}
@@ -167,7 +170,7 @@ func (v *View) ListExchangeProofs(descriptor *protocol.Descriptor) (proofs proto
 	return proofs, nil
 }
 
-func (v *View) getEpochKeys(id EpochID) (*Operator, *protocol.EpochKeys, error) {
+func (v *View) getEpochKeys(id record.EpochID) (*Operator, *protocol.EpochKeys, error) {
 	if operator := v.Registry.FindOperator(id.Operator); operator != nil {
 		if epoch := operator.FindEpoch(id.Epoch); epoch != nil {
 			return operator, &epoch.Keys, nil

@@ -5,7 +5,6 @@ package message
 import (
 	"errors"
 	"fmt"
-	"reflect"
 
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
@@ -76,21 +75,11 @@ var prototypes = map[byte]Message{
 	84: (*KeyResponse)(nil),
 }
 
-var typeBytes = func() map[reflect.Type]byte {
-	inverse := make(map[reflect.Type]byte, len(prototypes))
-	for typeByte, prototype := range prototypes {
-		inverse[reflect.TypeOf(prototype)] = typeByte
-	}
-	return inverse
-}()
+var kinds = wire.NewUnion(prototypes)
 
 // Append appends the type byte and the encoding of m to destination.
 func Append(destination []byte, m Message) []byte {
-	typeByte, found := typeBytes[reflect.TypeOf(m)]
-	if !found {
-		panic(fmt.Sprintf("message %T has no type byte", m))
-	}
-	return wire.Append(append(destination, typeByte), m)
+	return wire.Append(append(destination, kinds.GetKind(m)), m)
 }
 
 // Decode parses one message. The result aliases data, which the caller must not modify afterwards.
@@ -98,11 +87,10 @@ func Decode(data []byte) (Message, error) {
 	if len(data) == 0 {
 		return nil, fmt.Errorf("%w: empty message", wire.ErrMalformed)
 	}
-	prototype, found := prototypes[data[0]]
+	m, found := kinds.NewValue(data[0])
 	if !found {
 		return nil, fmt.Errorf("%w %d", ErrUnknownType, data[0])
 	}
-	m := reflect.New(reflect.TypeOf(prototype).Elem()).Interface().(Message)
 	if err := wire.Decode(data[1:], m); err != nil {
 		return nil, err
 	}

@@ -3,8 +3,8 @@ package message
 import (
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
@@ -37,7 +37,7 @@ type Endpoint struct {
 // Transcode implements wire.Value.
 func (e *Endpoint) Transcode(c *wire.Codec) {
 	c.Fixed(e.Key[:])
-	c.String(&e.Address, ledger.MaxAddressSize)
+	c.String(&e.Address, record.MaxAddressSize)
 }
 
 // Directory lists the addresses that the ledger holds, which override a peer's configuration.

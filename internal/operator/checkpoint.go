@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -24,13 +24,13 @@ func advanceProgress(genesis *protocol.Genesis, progress sharestore.Progress, ba
 		}
 		return progress, nil
 	}
-	var checkpoint ledger.Checkpoint
+	var checkpoint record.Checkpoint
 	err := wire.Decode(batch.Checkpoint, &checkpoint)
 	if err == nil {
 		err = checkpoint.Verify(genesis)
 	}
 	if err == nil && progress.PinnedSize > 0 {
-		err = checkpoint.VerifyConsistency(&ledger.Checkpoint{Size: progress.PinnedSize, Root: progress.PinnedRoot}, batch.ConsistencyProof)
+		err = checkpoint.VerifyConsistency(&record.Checkpoint{Size: progress.PinnedSize, Root: progress.PinnedRoot}, batch.ConsistencyProof)
 	}
 	progress.PinnedSize, progress.PinnedRoot = checkpoint.Size, checkpoint.Root
 	return progress, err

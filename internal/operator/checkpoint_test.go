@@ -9,11 +9,11 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/fuller-keyforge/keyforge/internal/kv"
-	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -31,7 +31,7 @@ func (f *fixture) addCheckpoint(batch *message.OutcomeBatch) {
 		stored = append(stored, protocoltest.Require(tlog.StoredHashes(int64(outcome.LedgerIndex), outcome.Descriptor.SessionID[:], reader))...)
 	}
 	genesis, size := f.cluster.Genesis, int64(len(f.outcomes)+1)
-	checkpoint := &ledger.Checkpoint{Size: uint64(size), Root: protocol.Digest(protocoltest.Require(tlog.TreeHash(size, reader)))}
+	checkpoint := &record.Checkpoint{Size: uint64(size), Root: protocol.Digest(protocoltest.Require(tlog.TreeHash(size, reader)))}
 	digest := protocol.ComputeDigest("checkpoint", genesis.ClusterID[:], binary.AppendUvarint(nil, checkpoint.Size), checkpoint.Root[:])
 	checkpoint.Approvals = []protocol.Approval{{Signature: protocoltest.NewKey(genesis.Referees[0].Name).Sign(digest)}}
 	batch.Checkpoint = wire.Encode(checkpoint)

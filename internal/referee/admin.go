@@ -7,25 +7,26 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/apiserver"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
 	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
-// SubmitAdminAction commits a *ledger.Admit or a *ledger.SignedAction, and passes its ledger index to
+// SubmitAdminAction commits a *record.Admit or a *record.SignedAction, and passes its ledger index to
 // done. A repeated submission succeeds; for an admission, its index is then 0.
-func (n *Node) SubmitAdminAction(body ledger.Body, done func(index uint64, err error)) {
+func (n *Node) SubmitAdminAction(body record.Body, done func(index uint64, err error)) {
 	l := n.leader
 	if l == nil {
 		done(0, apiserver.ErrNotLeader)
 		return
 	}
-	signed, isAction := body.(*ledger.SignedAction)
-	if _, isAdmission := body.(*ledger.Admit); !isAdmission && !isAction {
+	signed, isAction := body.(*record.SignedAction)
+	if _, isAdmission := body.(*record.Admit); !isAdmission && !isAction {
 		done(0, newRefusal(keyforgev1.Reason_REASON_INVALID_ARGUMENT, 0, "a record of type %T is not an administrator action", body))
 		return
 	}
 	if isAction {
-		if action, isVersion := signed.Action.(*ledger.SetProtocolVersion); isVersion {
+		if action, isVersion := signed.Action.(*record.SetProtocolVersion); isVersion {
 			if err := l.checkVersionSupport(action.Version); err != nil {
 				done(0, err)
 				return

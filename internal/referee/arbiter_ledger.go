@@ -7,6 +7,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
@@ -47,8 +48,8 @@ func findHeader(view *ledger.View, id protocol.SessionID, dealer protocol.Index)
 	return descriptor, header, err
 }
 
-func (a arbiterLedger) ProposeIssue(session *protocol.Session, record *protocol.KeyRecord, recovery *protocol.Recovery, done func(error)) {
-	command := a.newCommand(&ledger.Issue{SessionID: session.SessionID, Key: *record})
+func (a arbiterLedger) ProposeIssue(session *protocol.Session, keyRecord *protocol.KeyRecord, recovery *protocol.Recovery, done func(error)) {
+	command := a.newCommand(&record.Issue{SessionID: session.SessionID, Key: *keyRecord})
 	command.Recovery = recovery
 	a.proposeCommand(command, func(_ uint64, err error) { done(err) })
 }
@@ -81,7 +82,7 @@ func (a arbiterLedger) listMissingOperators(descriptor *protocol.Descriptor, dea
 
 func (a arbiterLedger) ProposeVerdict(evidence *protocol.Evidence, done func(error)) {
 	// The check keeps self-incriminating evidence of keys that were never admitted out of the Raft log.
-	a.checkAndPropose(a.newCommand(&ledger.Convict{Evidence: *evidence}), func(_ uint64, err error) {
+	a.checkAndPropose(a.newCommand(&record.Convict{Evidence: *evidence}), func(_ uint64, err error) {
 		if _, isRejected := errors.AsType[*ledger.Rejection](err); err != nil && !isRejected {
 			err = fmt.Errorf("%w: %w", dkg.ErrProposalNotDecided, err)
 		}
@@ -90,5 +91,5 @@ func (a arbiterLedger) ProposeVerdict(evidence *protocol.Evidence, done func(err
 }
 
 func (a arbiterLedger) ProposeLateHeader(session *protocol.Session, header protocol.Header, done func(error)) {
-	a.proposeRecord(&ledger.LateHeader{SessionID: session.SessionID, Header: header}, done)
+	a.proposeRecord(&record.LateHeader{SessionID: session.SessionID, Header: header}, done)
 }

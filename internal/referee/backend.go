@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
@@ -119,7 +120,7 @@ func (b *backend) CheckKey(ctx context.Context, owner ledger.Owner) (generation 
 	return result.Generation, result.Proved, result.Failed, err
 }
 
-func (b *backend) SubmitAdminAction(ctx context.Context, action ledger.Body) (uint64, error) {
+func (b *backend) SubmitAdminAction(ctx context.Context, action record.Body) (uint64, error) {
 	return waitForResult(ctx, b.loop, func(done func(uint64, error)) func() {
 		b.node.SubmitAdminAction(action, done)
 		return nil

@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
@@ -196,12 +197,12 @@ func (l *leader) proposeCommand(command *ledger.Command, done func(index uint64,
 	}
 }
 
-func (l *leader) newCommand(body ledger.Body) *ledger.Command {
+func (l *leader) newCommand(body record.Body) *ledger.Command {
 	return ledger.NewCommand(l.options.WallClock(), body)
 }
 
 // proposeRecord is proposeCommand for a record without private data.
-func (l *leader) proposeRecord(body ledger.Body, done func(error)) {
+func (l *leader) proposeRecord(body record.Body, done func(error)) {
 	l.proposeCommand(l.newCommand(body), func(_ uint64, err error) { done(err) })
 }
 

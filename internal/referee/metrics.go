@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
 // Counters are totals since the start of the process. Most grow only while the replica leads.
@@ -52,8 +53,8 @@ func (n *Node) listMetrics() []metric {
 	counters, status, view := n.GetCounters(), n.replica.GetStatus(), n.getView()
 	var onlineCount, offlineCount uint64
 	for _, operator := range view.Registry.Operators {
-		onlineCount += encodeFlag(operator.IsDrawable() && operator.Availability == ledger.AvailabilityOnline)
-		offlineCount += encodeFlag(operator.IsDrawable() && operator.Availability != ledger.AvailabilityOnline)
+		onlineCount += encodeFlag(operator.IsDrawable() && operator.Availability == record.AvailabilityOnline)
+		offlineCount += encodeFlag(operator.IsDrawable() && operator.Availability != record.AvailabilityOnline)
 	}
 	metrics := []metric{
 		{"raft_applied_index", "Index of the last applied Raft entry.", status.AppliedIndex},

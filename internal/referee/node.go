@@ -17,6 +17,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
@@ -64,7 +65,7 @@ type Node struct {
 	// applied holds the accepted commands of the batch that is not committed yet.
 	applied []ledger.Result
 	// addresses is the last value of Registry.Addresses that OnDirectory received.
-	addresses  []ledger.SetAddress
+	addresses  []record.SetAddress
 	leadership replication.Leadership
 	// leader is nil unless this replica leads.
 	leader *leader

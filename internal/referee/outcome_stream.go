@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -126,7 +127,7 @@ func (o *outcomeServer) handleCommit(results []ledger.Result) {
 			continue
 		}
 		abbreviated := o.abbreviateOutcome(&results[index])
-		for _, committee := range [...][]ledger.EpochID{closed.Members, closed.PreviousMembers} {
+		for _, committee := range [...][]record.EpochID{closed.Members, closed.PreviousMembers} {
 			for _, member := range committee {
 				sub := o.getSubscriber(member.Operator)
 				if sub.addClosedSession(closed, abbreviated); len(sub.streams) > 0 {
@@ -143,7 +144,7 @@ func (o *outcomeServer) handleCommit(results []ledger.Result) {
 // abbreviateOutcome uses the record while it is still in memory. It returns nil unless a member has a stream
 // here and all participants have endorsed the transcript, as in a unanimous session that is not a reshare.
 func (o *outcomeServer) abbreviateOutcome(result *ledger.Result) *protocol.AbbreviatedOutcome {
-	hasStream := func(member ledger.EpochID) bool { return len(o.getSubscriber(member.Operator).streams) > 0 }
+	hasStream := func(member record.EpochID) bool { return len(o.getSubscriber(member.Operator).streams) > 0 }
 	if result.ClosedSession.State != ledger.SessionUnanimous || result.Session.Generation > 0 || !slices.ContainsFunc(result.ClosedSession.Members, hasStream) {
 		return nil
 	}
@@ -152,7 +153,7 @@ func (o *outcomeServer) abbreviateOutcome(result *ledger.Result) *protocol.Abbre
 		o.stopOnError(err)
 		return nil
 	}
-	return protocol.AbbreviateOutcome(&protocol.Outcome{LedgerIndex: result.Index, Descriptor: *descriptor, Record: &result.Command.Body.(*ledger.Issue).Key})
+	return protocol.AbbreviateOutcome(&protocol.Outcome{LedgerIndex: result.Index, Descriptor: *descriptor, Record: &result.Command.Body.(*record.Issue).Key})
 }
 
 func (sub *subscriber) addClosedSession(closed *ledger.ClosedSession, abbreviated *protocol.AbbreviatedOutcome) {

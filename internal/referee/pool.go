@@ -6,6 +6,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/statustext"
@@ -70,7 +71,7 @@ func (p *poolMonitor) handleRegistry(registry *ledger.Registry) {
 	for _, operator := range registry.Operators {
 		if operator.IsDrawable() && operator.IsLiveHolder() {
 			p.liveCount++
-			if operator.Availability == ledger.AvailabilityOnline {
+			if operator.Availability == record.AvailabilityOnline {
 				p.onlineCount++
 			}
 		}
@@ -129,26 +130,26 @@ func (p *poolMonitor) updateAvailability() {
 	if p.isProposing {
 		return
 	}
-	lostBefore := ledger.NewTimestamp(p.options.WallClock().Add(-p.settings.LostAfter))
+	lostBefore := record.NewTimestamp(p.options.WallClock().Add(-p.settings.LostAfter))
 	version := p.getView().ProtocolVersion
-	var transitions []ledger.Transition
+	var transitions []record.Transition
 	for _, operator := range p.registry.Operators {
-		if operator.IsRemoved() || len(transitions) == ledger.MaxBatchSize {
+		if operator.IsRemoved() || len(transitions) == record.MaxBatchSize {
 			continue
 		}
 		if availability := p.computeAvailability(operator, version, lostBefore); availability != operator.Availability {
-			if operator.Availability == ledger.AvailabilityOnline {
+			if operator.Availability == record.AvailabilityOnline {
 				p.operators[operator.ID].damper.RecordOffline(p.loop.Now())
 				p.operators[operator.ID].newlyOfflineUntil = p.loop.Now() + newlyOfflinePeriod
 			}
-			transitions = append(transitions, ledger.Transition{Operator: operator.ID, Availability: availability})
+			transitions = append(transitions, record.Transition{Operator: operator.ID, Availability: availability})
 		}
 	}
 	if len(transitions) == 0 {
 		return
 	}
 	p.isProposing = true
-	p.proposeRecord(&ledger.SetAvailability{Transitions: transitions}, func(err error) {
+	p.proposeRecord(&record.SetAvailability{Transitions: transitions}, func(err error) {
 		if p.isProposing = false; err == nil {
 			p.logTransitions(transitions)
 		}
@@ -160,7 +161,7 @@ func (p *poolMonitor) updateAvailability() {
 func (p *poolMonitor) updateSuspicion() {
 	overdueCount, newlyOfflineCount := 0, 0
 	for _, operator := range p.registry.Operators {
-		switch isOnline := operator.Availability == ledger.AvailabilityOnline; {
+		switch isOnline := operator.Availability == record.AvailabilityOnline; {
 		case !operator.IsDrawable():
 		case isOnline && p.detector.IsOverdue(operator.ID):
 			overdueCount++
@@ -173,34 +174,34 @@ func (p *poolMonitor) updateSuspicion() {
 	p.drawsOverdueMembers = p.suspicion.IsActive() && overdueCount*committeeSize >= p.onlineCount
 }
 
-func (p *poolMonitor) computeAvailability(operator *ledger.Operator, version protocol.Version, lostBefore ledger.Timestamp) ledger.Availability {
+func (p *poolMonitor) computeAvailability(operator *ledger.Operator, version protocol.Version, lostBefore record.Timestamp) record.Availability {
 	state, link := p.operators[operator.ID], p.detector.GetState(operator.ID)
 	// An operator that lacks the cluster's protocol version takes part in no session, so draws must skip it.
 	isUsable := link == liveness.Online && state.latestVersion >= version && state.damper.IsReturnAllowed(p.loop.Now())
-	isLost := operator.Availability == ledger.AvailabilityLost
+	isLost := operator.Availability == record.AvailabilityLost
 	switch {
 	case link == liveness.Unknown:
 		return operator.Availability
 	case state.possession.hasFailed, isLost && (!isUsable || !state.possession.isProven):
-		return ledger.AvailabilityLost
+		return record.AvailabilityLost
 	case isUsable:
-		return ledger.AvailabilityOnline
-	case operator.Availability == ledger.AvailabilityOffline && operator.AvailabilityTime < lostBefore:
+		return record.AvailabilityOnline
+	case operator.Availability == record.AvailabilityOffline && operator.AvailabilityTime < lostBefore:
 		state.possession.isProven = false
-		return ledger.AvailabilityLost
+		return record.AvailabilityLost
 	}
-	return ledger.AvailabilityOffline
+	return record.AvailabilityOffline
 }
 
-func (p *poolMonitor) logTransitions(transitions []ledger.Transition) {
-	var operators [ledger.AvailabilityLost + 1][]string
+func (p *poolMonitor) logTransitions(transitions []record.Transition) {
+	var operators [record.AvailabilityLost + 1][]string
 	for _, transition := range transitions {
 		p.counters.AvailabilityTransitions++
 		operators[transition.Availability] = append(operators[transition.Availability], p.registry.Operators[transition.Operator].Name)
 	}
 	for availability, names := range operators {
 		if len(names) > 0 {
-			p.logger.Info("availability changed", "availability", ledger.Availability(availability).String(), "operators", statustext.FormatNames(names))
+			p.logger.Info("availability changed", "availability", record.Availability(availability).String(), "operators", statustext.FormatNames(names))
 		}
 	}
 }
@@ -212,7 +213,7 @@ func (p *poolMonitor) checkSettled() bool {
 	}
 	reachableCount := 0
 	for _, operator := range p.registry.Operators {
-		if operator.IsDrawable() && operator.Availability == ledger.AvailabilityOnline && p.isReachable(operator.ID) {
+		if operator.IsDrawable() && operator.Availability == record.AvailabilityOnline && p.isReachable(operator.ID) {
 			reachableCount++
 		}
 	}
@@ -227,11 +228,11 @@ func isEjected(registry *ledger.Registry, key signature.PublicKey) bool {
 
 // isUnavailable reports whether the ledger expects no message from the operator.
 func isUnavailable(operator *ledger.Operator) bool {
-	return operator.IsRemoved() || operator.Availability != ledger.AvailabilityOnline
+	return operator.IsRemoved() || operator.Availability != record.AvailabilityOnline
 }
 
 // listUnreachable returns the names of the operators of a committee that are removed or that the leader does not reach.
-func (p *poolMonitor) listUnreachable(committee []ledger.EpochID) (names []string) {
+func (p *poolMonitor) listUnreachable(committee []record.EpochID) (names []string) {
 	for _, member := range committee {
 		if operator := p.registry.Operators[member.Operator]; operator.IsRemoved() || p.detector.GetState(operator.ID) == liveness.Offline {
 			names = append(names, operator.Name)

@@ -12,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/vss"
 )
@@ -154,8 +155,8 @@ func (p *possessionChecker) startCheck(requester string, generation ledger.Gener
 }
 
 // findMember returns the index of an operator in committee, or 0.
-func findMember(committee []ledger.EpochID, operator protocol.OperatorID) protocol.Index {
-	return protocol.Index(slices.IndexFunc(committee, func(member ledger.EpochID) bool { return member.Operator == operator }) + 1)
+func findMember(committee []record.EpochID, operator protocol.OperatorID) protocol.Index {
+	return protocol.Index(slices.IndexFunc(committee, func(member record.EpochID) bool { return member.Operator == operator }) + 1)
 }
 
 // handleProof verifies the first response of each challenged member.
@@ -247,7 +248,7 @@ func (p *possessionChecker) sampleKeys() {
 	}
 	probeCount := 0
 	for _, operator := range p.pool.registry.Operators {
-		if operator.Availability != ledger.AvailabilityLost || operator.IsRemoved() || !p.pool.isReachable(operator.ID) {
+		if operator.Availability != record.AvailabilityLost || operator.IsRemoved() || !p.pool.isReachable(operator.ID) {
 			continue
 		}
 		state := &p.pool.operators[operator.ID].possession

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
 const (
@@ -100,11 +101,11 @@ func findKeyWithRecovery(view *ledger.View, id protocol.SessionID) (*ledger.Key,
 }
 
 func loadIssuedKey(view *ledger.View, issueIndex uint64) (*ledger.Key, error) {
-	record, err := view.GetRecord(issueIndex)
+	decoded, err := view.GetRecord(issueIndex)
 	if err != nil {
 		return nil, err
 	}
-	issue, isIssue := record.Body.(*ledger.Issue)
+	issue, isIssue := decoded.Body.(*record.Issue)
 	if !isIssue {
 		return nil, errors.New("recovery data belongs to a record that is not an issued key")
 	}
@@ -138,13 +139,13 @@ func (t *recoveryTracker) removeRecipients(id protocol.SessionID, hasConfirmed f
 }
 
 func (t *recoveryTracker) releaseConfirmed() {
-	for batch := range slices.Chunk(t.releasable, ledger.MaxBatchSize) {
+	for batch := range slices.Chunk(t.releasable, record.MaxBatchSize) {
 		var issueIndices []uint64
 		for _, tracked := range batch {
 			issueIndices = append(issueIndices, tracked.generation.IssueIndex)
 		}
 		slices.Sort(issueIndices)
-		t.proposeRecord(&ledger.ReleaseRecovery{IssueIndices: slices.Compact(issueIndices)}, func(error) {
+		t.proposeRecord(&record.ReleaseRecovery{IssueIndices: slices.Compact(issueIndices)}, func(error) {
 			for _, tracked := range batch {
 				t.tracked.Remove(tracked.sessionID) // The sweep repeats a failed release.
 			}

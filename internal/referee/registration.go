@@ -7,6 +7,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
 var membershipByStatus = [...]message.Membership{
@@ -34,7 +35,7 @@ func (p *poolMonitor) registerEpoch(operator *ledger.Operator, keys protocol.Epo
 		return
 	}
 	state.isRegistering = true
-	p.checkAndPropose(p.newCommand(&ledger.RegisterEpoch{Operator: operator.ID, Keys: keys}), func(_ uint64, err error) {
+	p.checkAndPropose(p.newCommand(&record.RegisterEpoch{Operator: operator.ID, Keys: keys}), func(_ uint64, err error) {
 		state.isRegistering = false
 		if _, isRejection := errors.AsType[*ledger.Rejection](err); isRejection && !errors.Is(err, ledger.ErrAlreadyApplied) {
 			p.logger.Warn("refused an epoch", "operator", operator.Name, "epoch", keys.Epoch, "error", err)

@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/apiserver"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
@@ -49,7 +50,7 @@ func (r *requestRelay) relayRequest(tenantKey signature.PublicKey, submitted *re
 	id, leaderKey := binary.BigEndian.Uint64(random[:]), r.genesis.Referees[r.leadership.Leader-1].Key
 	r.pending[id] = done
 	r.scheduleCheck()
-	open := &ledger.Open{VaultHash: submitted.vaultHash, Generation: submitted.generation, Curve: submitted.curve}
+	open := &record.Open{VaultHash: submitted.vaultHash, Generation: submitted.generation, Curve: submitted.curve}
 	r.loop.Offload(func() { open.ProveDraw(r.genesis.ClusterID, r.vrfKey) }, func() {
 		if r.pending[id] != nil {
 			r.sendMessage(leaderKey, &message.KeyRequest{ID: id, TenantKey: tenantKey, Tenant: submitted.owner.Tenant, VaultID: submitted.owner.VaultID,

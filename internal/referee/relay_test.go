@@ -7,10 +7,10 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/apiserver"
-	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
 func TestRelayedCreateWaitsForTheLocalLedger(t *testing.T) {
@@ -110,7 +110,7 @@ func TestRelayedDrawProofServesOnlyTheFirstAttempt(t *testing.T) {
 	c.requireSuccess(c.waitForCall(call, time.Second))
 	view, openCount := c.leader.getView(), 0
 	for index := range view.Size {
-		if open, isOpen := protocoltest.Require(view.GetRecord(index)).Body.(*ledger.Open); isOpen {
+		if open, isOpen := protocoltest.Require(view.GetRecord(index)).Body.(*record.Open); isOpen {
 			openCount++
 			c.requireSuccess(open.VerifyDraw(c.genesis))
 		}
@@ -126,7 +126,7 @@ func TestRevokedTenantCannotCreateThroughALaggingFollower(t *testing.T) {
 			m.delay = 200 * time.Millisecond
 		}
 	}
-	action := &ledger.SignedAction{Expiry: ledger.NewTimestamp(c.readWallClock().Add(time.Hour)), Action: &ledger.RevokeTenant{Name: tenant.Name}}
+	action := &record.SignedAction{Expiry: record.NewTimestamp(c.readWallClock().Add(time.Hour)), Action: &record.RevokeTenant{Name: tenant.Name}}
 	action.Approvals = ledgertest.SignAsQuorum(c.genesis, action.ComputeDigest(c.genesis.ClusterID))
 	c.leader.leader.proposeRecord(action, c.requireSuccess)
 	c.loop.Advance(30 * time.Millisecond)

@@ -13,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/statustext"
@@ -246,7 +247,7 @@ func (l *leader) proposeOpen(r *request) error {
 	return nil
 }
 
-func (l *leader) proposeProvenOpen(r *request, open *ledger.Open) {
+func (l *leader) proposeProvenOpen(r *request, open *record.Open) {
 	if l.isEnded {
 		return
 	}

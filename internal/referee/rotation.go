@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 
 // isRotated reports whether an active operator has replaced the epoch. It either waits to erase the
 // secret or has lost it, in which case it fails possession checks until those keys have moved.
-func isRotated(registry *ledger.Registry, id ledger.EpochID) bool {
+func isRotated(registry *ledger.Registry, id record.EpochID) bool {
 	operator := registry.Operators[id.Operator]
 	return operator.IsDrawable() && operator.GetCurrentEpoch().Keys.Epoch != id.Epoch
 }
@@ -33,11 +34,11 @@ type rotationPolicy struct {
 	// majorityEpoch is the highest epoch number that more than half of the pool has reached.
 	majorityEpoch uint32
 	// openedBefore is the opening time up to which a generation has the minimum age.
-	openedBefore ledger.Timestamp
+	openedBefore record.Timestamp
 }
 
 func newRotationPolicy(view *ledger.View, openedBefore time.Time) rotationPolicy {
-	policy := rotationPolicy{view: view, openedBefore: ledger.NewTimestamp(time.UnixMilli(max(openedBefore.UnixMilli(), 0)))}
+	policy := rotationPolicy{view: view, openedBefore: record.NewTimestamp(time.UnixMilli(max(openedBefore.UnixMilli(), 0)))}
 	var epochs []uint32
 	for _, operator := range view.Registry.Operators {
 		if operator.IsDrawable() {
@@ -115,7 +116,7 @@ func (p *repairPlanner) retireEpochs() (hasOutdatedKeys bool) {
 		hasOutdatedKeys = hasOutdatedKeys || operator.IsDrawable() && slices.ContainsFunc(operator.Epochs[:len(operator.Epochs)-1], (*ledger.Epoch).IsReferenced)
 		if canPropose && !oldest.IsReferenced() && p.retirementCount < maxEpochRetirementCount && p.retiredEpochCounts[operator.ID] < retirementLimit {
 			p.retirementCount++
-			p.proposeRecord(&ledger.RetireEpoch{EpochID: ledger.EpochID{Operator: operator.ID, Epoch: oldest.Keys.Epoch}}, func(err error) {
+			p.proposeRecord(&record.RetireEpoch{EpochID: record.EpochID{Operator: operator.ID, Epoch: oldest.Keys.Epoch}}, func(err error) {
 				if p.retirementCount--; err == nil {
 					p.retiredEpochCounts[operator.ID]++
 				}

@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
 func TestMinorityRotationsCauseALimitedNumberOfDraws(t *testing.T) {
@@ -20,7 +21,7 @@ func TestMinorityRotationsCauseALimitedNumberOfDraws(t *testing.T) {
 	}
 	rotateEpoch := func(id protocol.OperatorID) {
 		keyring := protocol.NewKeyring(f.Genesis.ClusterID, f.Operators[id].SigningKey, 2, f.Operators[id].Secret)
-		f.CommitBody(&ledger.RegisterEpoch{Operator: id, Keys: keyring.GetEpochKeys()})
+		f.CommitBody(&record.RegisterEpoch{Operator: id, Keys: keyring.GetEpochKeys()})
 	}
 	requireDue := func(generation int, openedBefore time.Time, expected bool) {
 		t.Helper()

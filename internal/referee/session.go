@@ -7,6 +7,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
@@ -106,8 +107,8 @@ func (l *leader) abortSession(s *openSession, reason string) {
 }
 
 // newAbort truncates reason, which is ASCII, to the ledger's limit.
-func newAbort(id protocol.SessionID, reason string, headers []protocol.Header) *ledger.Abort {
-	return &ledger.Abort{SessionID: id, Reason: reason[:min(len(reason), ledger.MaxAbortReasonSize)], Headers: headers}
+func newAbort(id protocol.SessionID, reason string, headers []protocol.Header) *record.Abort {
+	return &record.Abort{SessionID: id, Reason: reason[:min(len(reason), record.MaxAbortReasonSize)], Headers: headers}
 }
 
 // finishSession handles an applied Issue or Abort.
@@ -120,11 +121,11 @@ func (l *leader) finishSession(result *ledger.Result) {
 		observe(result.ClosedSession.State, now-s.startTime)
 	}
 	switch body := result.Command.Body.(type) {
-	case *ledger.Abort:
+	case *record.Abort:
 		l.counters.AbortedSessions++
 		l.logger.Info("session aborted", "session", s.ID, "attempt", s.Attempt, "reason", body.Reason)
 		l.reopenRequest(r, body.Reason)
-	case *ledger.Issue:
+	case *record.Issue:
 		l.countExclusions(result.ClosedSession, body.Key.GetQualified())
 		l.recovery.trackRecovery(result.Session, &body.Key)
 		if !s.isResumed {

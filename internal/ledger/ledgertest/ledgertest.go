@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -71,7 +72,7 @@ func NewFixture(cluster *protocoltest.Cluster, store kv.Store) *Fixture {
 	f := &Fixture{Cluster: cluster, Store: store, Ledger: protocoltest.Require(ledger.Load(store, cluster.Genesis)),
 		sharesByVault: map[protocol.Digest][]group.Scalar{}}
 	for id, operator := range cluster.Operators {
-		f.CommitBody(&ledger.RegisterEpoch{Operator: protocol.OperatorID(id), Keys: operator.Credential.EpochKeys})
+		f.CommitBody(&record.RegisterEpoch{Operator: protocol.OperatorID(id), Keys: operator.Credential.EpochKeys})
 	}
 	return f
 }
@@ -92,14 +93,14 @@ func (f *Fixture) CommitCommand(command *ledger.Command) ledger.Result {
 }
 
 // CommitBody is CommitCommand for a record without private data.
-func (f *Fixture) CommitBody(body ledger.Body) ledger.Result {
+func (f *Fixture) CommitBody(body record.Body) ledger.Result {
 	return f.CommitCommand(ledger.NewCommand(Now, body))
 }
 
 // SignAction returns action with a new nonce and a quorum of signatures.
-func (f *Fixture) SignAction(action ledger.Action) *ledger.SignedAction {
+func (f *Fixture) SignAction(action record.Action) *record.SignedAction {
 	f.actionCount++
-	signed := &ledger.SignedAction{Expiry: ledger.NewTimestamp(Now), Action: action}
+	signed := &record.SignedAction{Expiry: record.NewTimestamp(Now), Action: action}
 	binary.BigEndian.PutUint64(signed.Nonce[:], f.actionCount)
 	signed.Approvals = SignAsQuorum(f.Genesis, signed.ComputeDigest(f.Genesis.ClusterID))
 	return signed
@@ -126,8 +127,8 @@ func (f *Fixture) OpenSession(vaultID string, curve group.ID) *protocoltest.Sess
 }
 
 // NewIssueCommand returns the command that closes session with record. recovery may be nil.
-func NewIssueCommand(session *protocoltest.Session, record *protocol.KeyRecord, recovery *protocol.Recovery) *ledger.Command {
-	command := ledger.NewCommand(Now, &ledger.Issue{SessionID: session.SessionID, Key: *record})
+func NewIssueCommand(session *protocoltest.Session, keyRecord *protocol.KeyRecord, recovery *protocol.Recovery) *ledger.Command {
+	command := ledger.NewCommand(Now, &record.Issue{SessionID: session.SessionID, Key: *keyRecord})
 	command.Recovery = recovery
 	return command
 }
@@ -145,11 +146,11 @@ func (f *Fixture) IssueKey(vaultID string, curve group.ID) ledger.Result {
 }
 
 // NewEquivocation returns the record that ejects a dealer of session.
-func NewEquivocation(session *protocoltest.Session, dealer protocol.Index) *ledger.Convict {
-	return &ledger.Convict{Evidence: *session.NewEquivocationEvidence(session.Dealings[dealer-1].Header, session.CorruptShares(dealer, 1, 1).Header)}
+func NewEquivocation(session *protocoltest.Session, dealer protocol.Index) *record.Convict {
+	return &record.Convict{Evidence: *session.NewEquivocationEvidence(session.Dealings[dealer-1].Header, session.CorruptShares(dealer, 1, 1).Header)}
 }
 
 // SignCheckpoint returns the current checkpoint, signed by the first replica.
-func (f *Fixture) SignCheckpoint() *ledger.Checkpoint {
+func (f *Fixture) SignCheckpoint() *record.Checkpoint {
 	return protocoltest.Require(f.GetView().SignCheckpoint(protocoltest.NewKey(f.Genesis.Referees[0].Name)))
 }

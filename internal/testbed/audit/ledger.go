@@ -11,7 +11,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/export"
-	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 	"github.com/fuller-keyforge/keyforge/verify"
 )
@@ -105,11 +105,11 @@ func findMissingKeys(input io.Reader, keys []*client.Key) (map[uint64]*client.Ke
 }
 
 func isEntryOf(key *client.Key, entry []byte) bool {
-	var record ledger.Record
-	if wire.Decode(entry, &record) != nil {
+	var decoded record.Record
+	if wire.Decode(entry, &decoded) != nil {
 		return false
 	}
-	issue, isIssue := record.Body.(*ledger.Issue)
+	issue, isIssue := decoded.Body.(*record.Issue)
 	return isIssue && issue.SessionID.String() == key.SessionID && bytes.Equal(issue.Key.PublicKey, key.PublicKey) &&
 		slices.Equal(issue.Key.GetQualified().ListIndices(), key.Qualified)
 }

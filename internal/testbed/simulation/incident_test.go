@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )
@@ -68,7 +69,7 @@ func TestOperatorThatIsEjectedWhileDownLearnsItAndIsNeverDrawn(t *testing.T) {
 	err := s.visitCurrentKeys(s.referees[0].process.getView(), func(key *ledger.Key) error {
 		if key.Session.OpenIndex > s.history.verdicts[0].LedgerIndex {
 			laterKeyCount++
-			if slices.ContainsFunc(key.Session.Members, func(member ledger.EpochID) bool { return member.Operator == 0 }) {
+			if slices.ContainsFunc(key.Session.Members, func(member record.EpochID) bool { return member.Operator == 0 }) {
 				t.Errorf("session %s includes the ejected operator", key.Session.ID)
 			}
 		}

@@ -1,4 +1,4 @@
-package ledger
+package record
 
 import (
 	"encoding/binary"
@@ -8,7 +8,6 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -32,19 +31,9 @@ func (p *Checkpoint) Transcode(c *wire.Codec) {
 	wire.List(c, &p.Approvals, protocol.RefereeCount)
 }
 
-func (p *Checkpoint) computeDigest(clusterID protocol.ClusterID) protocol.Digest {
+// ComputeDigest returns what replicas sign.
+func (p *Checkpoint) ComputeDigest(clusterID protocol.ClusterID) protocol.Digest {
 	return protocol.ComputeDigest("checkpoint", clusterID[:], binary.AppendUvarint(nil, p.Size), p.Root[:])
-}
-
-// SignCheckpoint returns the view's checkpoint, signed with a replica's identity key.
-func (v *View) SignCheckpoint(key *signature.PrivateKey) (*Checkpoint, error) {
-	signer := protocol.FindParty(v.Genesis.Referees, key.GetPublicKey())
-	if signer < 0 {
-		return nil, fmt.Errorf("key %s is not a referee key of the genesis", key.GetPublicKey())
-	}
-	checkpoint := v.ComputeCheckpoint()
-	checkpoint.Approvals = []protocol.Approval{{Signer: uint8(signer), Signature: key.Sign(checkpoint.computeDigest(v.Genesis.ClusterID))}}
-	return checkpoint, nil
 }
 
 // Verify checks that at least one replica of the cluster signed the checkpoint, and that no signature is invalid.
@@ -52,7 +41,7 @@ func (p *Checkpoint) Verify(genesis *protocol.Genesis) error {
 	if p.Size == 0 || p.Size > maxLedgerSize {
 		return fmt.Errorf("checkpoint size is %d, expected 1 to 2^56", p.Size)
 	}
-	if err := protocol.VerifyApprovals(genesis.Referees, 1, p.computeDigest(genesis.ClusterID), p.Approvals); err != nil {
+	if err := protocol.VerifyApprovals(genesis.Referees, 1, p.ComputeDigest(genesis.ClusterID), p.Approvals); err != nil {
 		return fmt.Errorf("checkpoint of size %d: %w", p.Size, err)
 	}
 	return nil
@@ -85,7 +74,8 @@ func (p *Checkpoint) VerifyConsistency(older *Checkpoint, proof Proof) error {
 // Proof concatenates the hashes of an RFC 9162 inclusion or consistency proof.
 type Proof []byte
 
-func joinHashes(hashes []tlog.Hash) Proof {
+// NewProof concatenates hashes.
+func NewProof(hashes []tlog.Hash) Proof {
 	proof := make(Proof, 0, len(hashes)*tlog.HashSize)
 	for _, hash := range hashes {
 		proof = append(proof, hash[:]...)

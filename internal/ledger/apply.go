@@ -1,0 +1,57 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/fuller-keyforge/keyforge/internal/record"
+)
+
+// prepareMutation checks command against view without changing anything, and returns its effect.
+func prepareMutation(view *View, command *Command) (mutation, error) {
+	switch body := command.Body.(type) {
+	case *record.Genesis:
+		return nil, newRejection(ErrInvalid, "a genesis record is valid only at index 0")
+	case *record.Admit:
+		return prepareAdmit(view, body)
+	case *record.SignedAction:
+		return prepareSignedAction(view, body, command)
+	case *record.CompleteRetirement:
+		return prepareCompleteRetirement(view, body)
+	case *record.RegisterEpoch:
+		return prepareRegisterEpoch(view, body)
+	case *record.RetireEpoch:
+		return prepareRetireEpoch(view, body)
+	case *record.SetAvailability:
+		return prepareSetAvailability(view, body, command)
+	case *record.Open:
+		return prepareOpen(view, body, command)
+	case *record.Issue:
+		return prepareIssue(view, body, command)
+	case *record.Abort:
+		return prepareAbort(view, body)
+	case *record.LateHeader:
+		return prepareLateHeader(view, body)
+	case *record.Convict:
+		return prepareConvict(view, body, command)
+	case *record.ReleaseRecovery:
+		return prepareReleaseRecovery(view, body, command)
+	}
+	return nil, fmt.Errorf("record kind %T has no transition", command.Body)
+}
+
+// prepareAction is prepareMutation for an action whose approvals are valid.
+func prepareAction(view *View, action record.Action) (mutation, error) {
+	switch action := action.(type) {
+	case *record.Retire:
+		return prepareRetire(view, action)
+	case *record.AddTenant:
+		return prepareAddTenant(view, action)
+	case *record.RevokeTenant:
+		return prepareRevokeTenant(view, action)
+	case *record.SetAddress:
+		return prepareSetAddress(view, action)
+	case *record.SetProtocolVersion:
+		return prepareSetProtocolVersion(view, action)
+	}
+	return nil, fmt.Errorf("action kind %T has no transition", action)
+}

@@ -1,0 +1,31 @@
+package record
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+// bodyKinds assigns each record kind its number, which never changes.
+var bodyKinds = wire.NewUnion(map[uint8]Body{
+	1:  (*Genesis)(nil),
+	2:  (*Admit)(nil),
+	3:  (*SignedAction)(nil),
+	4:  (*CompleteRetirement)(nil),
+	5:  (*RegisterEpoch)(nil),
+	6:  (*RetireEpoch)(nil),
+	7:  (*SetAvailability)(nil),
+	8:  (*Open)(nil),
+	9:  (*Issue)(nil),
+	10: (*Abort)(nil),
+	11: (*LateHeader)(nil),
+	12: (*Convict)(nil),
+	13: (*ReleaseRecovery)(nil),
+})
+
+// actionKinds assigns each action kind its number, which never changes.
+var actionKinds = wire.NewUnion(map[uint8]Action{
+	1: (*Retire)(nil),
+	2: (*AddTenant)(nil),
+	3: (*RevokeTenant)(nil),
+	4: (*SetAddress)(nil),
+	5: (*SetProtocolVersion)(nil),
+})
