@@ -13,7 +13,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/export"
 	"github.com/fuller-keyforge/keyforge/internal/group"
-	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -23,7 +23,7 @@ import (
 )
 
 func newFixture() *ledgertest.Fixture {
-	return ledgertest.NewFixture(ledgertest.NewCluster(10, 4, 3), kv.NewMemory())
+	return ledgertest.NewFixture(ledgertest.NewCluster(10, 4, 3), kvtest.NewMemory())
 }
 
 func newChecker(genesis *protocol.Genesis) *verify.Checker {

@@ -16,7 +16,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/config"
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
-	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -96,7 +96,7 @@ func (s *service) addTenant(name string) {
 
 // startService has the tenants alice and bob. Every call returns a new ledger of the same genesis.
 func startService(t *testing.T) *service {
-	s := &service{fixture: ledgertest.NewFixture(ledgertest.NewCluster(6, 4, 3), kv.NewMemory())}
+	s := &service{fixture: ledgertest.NewFixture(ledgertest.NewCluster(6, 4, 3), kvtest.NewMemory())}
 	s.keys.RefereeSecret = new(identity.Secret)
 	s.addTenant("alice")
 	s.addTenant("bob")

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
@@ -15,7 +15,7 @@ import (
 )
 
 func newFixture() *ledgertest.Fixture {
-	return ledgertest.NewFixture(ledgertest.NewCluster(8, 4, 3), kv.NewMemory())
+	return ledgertest.NewFixture(ledgertest.NewCluster(8, 4, 3), kvtest.NewMemory())
 }
 
 func issueKeyAt(f *ledgertest.Fixture, closeTime time.Time, duration time.Duration) {

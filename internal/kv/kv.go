@@ -1,6 +1,5 @@
 // Package kv defines the ordered key-value store that every Keyforge node persists
-// its state in, with a deterministic in-memory implementation for simulations.
-// Package pebblekv has the production implementation.
+// its state in. Package pebblekv has the production implementation, and kvtest one for tests.
 //
 // Commits are atomic and ordered: a crash loses a suffix of the unsynced commits
 // and nothing else.

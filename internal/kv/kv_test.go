@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/kv/pebblekv"
 )
 
@@ -79,7 +80,7 @@ func openTestPebble(t *testing.T, directory string, options pebblekv.Options) *p
 
 func TestStoresMatchModel(t *testing.T) {
 	for name, store := range map[string]kv.Store{
-		"memory":       kv.NewMemory(),
+		"memory":       kvtest.NewMemory(),
 		"small pebble": openTestPebble(t, t.TempDir(), pebblekv.Options{Profile: pebblekv.ProfileSmall}),
 		"large pebble": openTestPebble(t, t.TempDir(), pebblekv.Options{Profile: pebblekv.ProfileLarge}),
 	} {
@@ -115,7 +116,7 @@ func commitKey(store kv.Store, key string, durability kv.Durability) error {
 }
 
 func TestMemoryCrashKeepsPrefixOfUnsyncedCommits(t *testing.T) {
-	store := kv.NewMemory()
+	store := kvtest.NewMemory()
 	if err := errors.Join(commitKey(store, "a", kv.NoSync), store.Sync(), commitKey(store, "b", kv.NoSync), commitKey(store, "c", kv.NoSync)); err != nil {
 		t.Fatal(err)
 	}
@@ -128,16 +129,16 @@ func TestMemoryCrashKeepsPrefixOfUnsyncedCommits(t *testing.T) {
 			t.Errorf("Crash(%d) holds %q", keptCount, actual)
 		}
 	}
-	if err := store.Sync(); !errors.Is(err, kv.ErrWriteFailed) {
+	if err := store.Sync(); !errors.Is(err, kvtest.ErrWriteFailed) {
 		t.Errorf("Sync after Crash returned %v", err)
 	}
 }
 
 func TestMemoryFailsAtChosenWrite(t *testing.T) {
-	store := kv.NewMemory()
+	store := kvtest.NewMemory()
 	store.FailAfter(1)
 	first, second := commitKey(store, "a", kv.Sync), commitKey(store, "b", kv.Sync)
-	if actual := listPairs(t, store.Scan, nil, nil, 9); first != nil || !errors.Is(second, kv.ErrWriteFailed) || len(actual) != 1 || store.CountWrites() != 2 {
+	if actual := listPairs(t, store.Scan, nil, nil, 9); first != nil || !errors.Is(second, kvtest.ErrWriteFailed) || len(actual) != 1 || store.CountWrites() != 2 {
 		t.Fatalf("the writes returned %v and %v, and left %q", first, second, actual)
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
-	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -57,7 +57,7 @@ func TestDrawIsUniform(t *testing.T) {
 
 // The reference is the dense shuffle that docs/formats.md specifies.
 func TestDrawMatchesTheSpecification(t *testing.T) {
-	f := fixture{ledgertest.NewFixture(newClusterInDomains(7, 5, 20, 3, 3, 3), kv.NewMemory())}
+	f := fixture{ledgertest.NewFixture(newClusterInDomains(7, 5, 20, 3, 3, 3), kvtest.NewMemory())}
 	for number := range 50 {
 		result := f.CommitCommand(f.NewOpenCommand(fmt.Sprint(number), group.Ed25519))
 		seed := protocoltest.Require(result.Command.Body.(*record.Open).DrawProof.ComputeOutput())
@@ -77,10 +77,10 @@ func TestDrawMatchesTheSpecification(t *testing.T) {
 
 func TestFailureDomainBoundIsRelaxedOnlyAsFarAsTheGenesisAccepts(t *testing.T) {
 	cluster := newClusterInDomains(7, 5, 8, 8, 8)
-	strict := fixture{ledgertest.NewFixture(cluster, kv.NewMemory())}
+	strict := fixture{ledgertest.NewFixture(cluster, kvtest.NewMemory())}
 	strict.requireCommandRejection(t, strict.NewOpenCommand("vault", group.Ed25519), ledger.ErrNoCommittee)
 	cluster.Genesis.AcceptFailureDomainRisk = true
-	_, maxDomainSize := fixture{ledgertest.NewFixture(cluster, kv.NewMemory())}.countDraws(t, "vault", 50)
+	_, maxDomainSize := fixture{ledgertest.NewFixture(cluster, kvtest.NewMemory())}.countDraws(t, "vault", 50)
 	requireEqual(t, "most members of one domain", maxDomainSize, 3)
 }
 
@@ -101,7 +101,7 @@ func TestAtMostAFifthOfThePoolIsSkipped(t *testing.T) {
 }
 
 func TestSkippingLeavesACommittee(t *testing.T) {
-	f := fixture{ledgertest.NewFixture(newClusterInDomains(4, 3, 2, 4, 4, 5), kv.NewMemory())}
+	f := fixture{ledgertest.NewFixture(newClusterInDomains(4, 3, 2, 4, 4, 5), kvtest.NewMemory())}
 	f.setAvailability(record.AvailabilityOffline, 0, 1, 2)
 	f.requireSkipped(t, "vault", 0, 2)
 }

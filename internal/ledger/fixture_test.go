@@ -7,6 +7,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -26,7 +27,7 @@ type fixture struct {
 }
 
 func newFixture(operatorCount, committeeSize, threshold int) fixture {
-	return fixture{ledgertest.NewFixture(ledgertest.NewCluster(operatorCount, committeeSize, threshold), kv.NewMemory())}
+	return fixture{ledgertest.NewFixture(ledgertest.NewCluster(operatorCount, committeeSize, threshold), kvtest.NewMemory())}
 }
 
 // newClusterInDomains assigns consecutive operators to failure domains of the given sizes.

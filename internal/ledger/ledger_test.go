@@ -11,6 +11,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -21,7 +22,7 @@ import (
 
 func TestProofsLinkEveryEntryAndCheckpoint(t *testing.T) {
 	f := newFixture(4, 4, 3)
-	checkpoints := []*record.Checkpoint{protocoltest.Require(ledger.Load(kv.NewMemory(), f.Genesis)).GetView().ComputeCheckpoint()}
+	checkpoints := []*record.Checkpoint{protocoltest.Require(ledger.Load(kvtest.NewMemory(), f.Genesis)).GetView().ComputeCheckpoint()}
 	var views []*ledger.View
 	for number := range 30 {
 		f.commitOpen(fmt.Sprint(number))
@@ -125,7 +126,7 @@ func TestBatchingAndRestartsDoNotChangeTheState(t *testing.T) {
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		copied := *base.Fixture
-		f, replicaStore := fixture{&copied}, base.Store.(*kv.Memory).Clone()
+		f, replicaStore := fixture{&copied}, base.Store.(*kvtest.Memory).Clone()
 		f.Store = replicaStore.Clone()
 		f.Ledger = protocoltest.Require(ledger.Load(f.Store, f.Genesis))
 		replica, batch := protocoltest.Require(ledger.Load(replicaStore, f.Genesis)), replicaStore.NewBatch()
@@ -204,7 +205,7 @@ func FuzzApply(f *testing.F) {
 		f.Add(wire.Encode(ledger.NewCommand(ledgertest.Now, body)))
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
-		store := base.Store.(*kv.Memory).Clone()
+		store := base.Store.(*kvtest.Memory).Clone()
 		replica, batch := protocoltest.Require(ledger.Load(store, base.Genesis)), store.NewBatch()
 		result, err := replica.Apply(batch, input)
 		requireEqual(t, fmt.Sprint("fatality of ", err), err != nil, len(input) > 0 && input[0] > record.FormatVersion)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -36,7 +37,7 @@ func TestLoadRefusesAnInvalidOrForeignGenesis(t *testing.T) {
 	f := newFixture(4, 4, 3)
 	duplicated := *f.Genesis
 	duplicated.Operators = append(duplicated.Operators[:4:4], duplicated.Operators[0])
-	for expected, store := range map[string]kv.Store{`genesis operator "operator-1"`: kv.NewMemory(), "belongs to genesis": f.Store} {
+	for expected, store := range map[string]kv.Store{`genesis operator "operator-1"`: kvtest.NewMemory(), "belongs to genesis": f.Store} {
 		if _, err := ledger.Load(store, &duplicated); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -45,7 +45,7 @@ func (f *fixture) addCheckpoint(batch *message.OutcomeBatch) {
 func TestForkedLedgerIsRefusedUntilReset(t *testing.T) {
 	f := newFixture(t)
 	original := f.issueKeys(2)
-	p := f.startProcess(kv.NewMemory())
+	p := f.startProcess(kvtest.NewMemory())
 	f.loop.Advance(2 * lazySyncDelay)
 	disk := p.crashProcess(0)
 

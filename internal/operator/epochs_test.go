@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/identity"
-	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 )
@@ -28,7 +28,7 @@ func TestCopiesWithOneKeyFileAgreeOnEpochs(t *testing.T) {
 			t.Fatal("an epoch is registered before its secret is in the key file")
 		}
 	}
-	first, second := f.startProcess(kv.NewMemory()), f.startProcess(kv.NewMemory())
+	first, second := f.startProcess(kvtest.NewMemory()), f.startProcess(kvtest.NewMemory())
 	if first.CheckReadiness() == nil {
 		t.Fatal("the operator is ready before it has registered")
 	}
@@ -46,8 +46,8 @@ func TestCopiesWithSeparateKeyFilesBackOff(t *testing.T) {
 	f := newFixture(t)
 	f.removeEpochs()
 	separate := *f.keyFile
-	f.startProcess(kv.NewMemory())
-	f.startProcess(kv.NewMemory(), func(options *Options) { options.UpdateKeyFile = separate.updateKeys })
+	f.startProcess(kvtest.NewMemory())
+	f.startProcess(kvtest.NewMemory(), func(options *Options) { options.UpdateKeyFile = separate.updateKeys })
 	f.loop.Advance(time.Hour)
 	if f.registration.Epoch < 2 || f.registration.Epoch > 16 {
 		t.Fatalf("%d epochs were registered in an hour, expected 2 to 16", f.registration.Epoch)
@@ -58,7 +58,7 @@ func TestUnwritableKeyFileStopsBeforeRegistration(t *testing.T) {
 	f := newFixture(t)
 	f.removeEpochs()
 	f.keyFile.err = fs.ErrPermission
-	p := f.startProcess(kv.NewMemory())
+	p := f.startProcess(kvtest.NewMemory())
 	f.loop.Advance(time.Second)
 	f.requireEpochs(0)
 	if !errors.Is(p.failure, fs.ErrPermission) {
@@ -68,7 +68,7 @@ func TestUnwritableKeyFileStopsBeforeRegistration(t *testing.T) {
 
 func TestRestartRegistersSameUnregisteredEpoch(t *testing.T) {
 	f := newFixture(t)
-	p := f.startProcess(kv.NewMemory())
+	p := f.startProcess(kvtest.NewMemory())
 	f.loop.Advance(time.Second)
 	f.isSilent[f.leader] = true
 	protocoltest.Require(p.RotateEpoch())
@@ -83,7 +83,7 @@ func TestRestartRegistersSameUnregisteredEpoch(t *testing.T) {
 func TestScheduledRotationSurvivesRestarts(t *testing.T) {
 	f := newFixture(t)
 	for range 5 {
-		p := f.startProcess(kv.NewMemory(), func(options *Options) { options.RotationInterval = 10 * time.Minute })
+		p := f.startProcess(kvtest.NewMemory(), func(options *Options) { options.RotationInterval = 10 * time.Minute })
 		f.loop.Advance(5 * time.Minute)
 		p.crashProcess(0)
 	}
@@ -93,7 +93,7 @@ func TestScheduledRotationSurvivesRestarts(t *testing.T) {
 func TestSecretIsErasedOnlyAfterRetirement(t *testing.T) {
 	f := newFixture(t)
 	issued := f.issueKeys(1)[0]
-	p := f.startProcess(kv.NewMemory())
+	p := f.startProcess(kvtest.NewMemory())
 	f.loop.Advance(time.Second)
 	protocoltest.Require(p.RotateEpoch())
 	f.loop.Advance(time.Second)
@@ -125,7 +125,7 @@ func TestOlderKeyFileRegistersNewEpochAndRecoversLater(t *testing.T) {
 			f := newFixture(t)
 			keys, complete := f.issueKeys(3), f.keyFile.readKeys()
 			protocoltest.Require(f.keyFile.updateKeys(func(keys *identity.KeyFile) error { keys.Epochs = olderEpochs; return nil }))
-			p := f.startProcess(kv.NewMemory())
+			p := f.startProcess(kvtest.NewMemory())
 			f.loop.Advance(time.Second)
 			if status := p.GetStatus(); !status.Ready || status.CurrentEpoch != 2 || status.LostShareCount != 3 || len(status.Warnings) == 0 {
 				t.Fatalf("status is %+v", status)

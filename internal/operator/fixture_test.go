@@ -11,7 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
-	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
@@ -205,7 +205,7 @@ func listReceived[T message.Message](f *fixture) (found []T) {
 type process struct {
 	*Node
 	fixture   *fixture
-	database  *kv.Memory
+	database  *kvtest.Memory
 	isStopped bool
 	failure   error
 	// heldWork, while it is not nil, receives the completions of slow tasks instead of running them.
@@ -240,7 +240,7 @@ func (p *process) Send(to signature.PublicKey, m message.Message) {
 }
 
 // startProcess starts a connected copy of the operator, with the fixture's key file unless an option replaces it.
-func (f *fixture) startProcess(database *kv.Memory, changes ...func(*Options)) *process {
+func (f *fixture) startProcess(database *kvtest.Memory, changes ...func(*Options)) *process {
 	p := &process{fixture: f, database: database}
 	options := Options{
 		Genesis: f.cluster.Genesis, Keys: f.keyFile.readKeys(), UpdateKeyFile: f.keyFile.updateKeys, Database: database,
@@ -262,7 +262,7 @@ func (f *fixture) startProcess(database *kv.Memory, changes ...func(*Options)) *
 }
 
 // crashProcess stops the process with a power loss that keeps keptCount unsynced commits, and returns its disk.
-func (p *process) crashProcess(keptCount int) *kv.Memory {
+func (p *process) crashProcess(keptCount int) *kvtest.Memory {
 	p.isStopped = true
 	return p.database.Crash(min(keptCount, p.database.CountUnsynced()))
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
-	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
@@ -37,7 +37,7 @@ func (f *fixture) requireDealings(session *protocoltest.Session, expectedCount i
 
 func TestSecondCopyAndDuplicatesAreHarmless(t *testing.T) {
 	f := newFixture(t)
-	copies := []*process{f.startProcess(kv.NewMemory()), f.startProcess(kv.NewMemory())}
+	copies := []*process{f.startProcess(kvtest.NewMemory()), f.startProcess(kvtest.NewMemory())}
 	session := f.cluster.NewSession(group.Ed25519)
 	for range 2 {
 		f.sendFromCoordinator(&message.DealRequest{Signed: session.Signed})
@@ -58,7 +58,7 @@ func TestReshareDealsFromStoredOrFetchedShare(t *testing.T) {
 	for _, isStored := range []bool{true, false} {
 		f := newFixture(t)
 		issued := f.issueKeys(2)[1]
-		p := f.startProcess(kv.NewMemory())
+		p := f.startProcess(kvtest.NewMemory())
 		if isStored {
 			f.loop.Advance(time.Second)
 		}
@@ -75,7 +75,7 @@ func TestReshareDealsFromStoredOrFetchedShare(t *testing.T) {
 func TestDelayedResponseDoesNotAnswerALaterLookup(t *testing.T) {
 	f := newFixture(t)
 	issued := f.issueKeys(1)[0]
-	p := f.startProcess(kv.NewMemory())
+	p := f.startProcess(kvtest.NewMemory())
 	f.loop.Advance(time.Second)
 	f.requireValidShare(issued, protocoltest.Require(p.exportShare(issued)))
 	delayed := &message.OutcomeResponse{QueryID: listReceived[*message.OutcomeQuery](f)[0].QueryID, Outcome: f.outcomes[0]}
@@ -86,7 +86,7 @@ func TestDelayedResponseDoesNotAnswerALaterLookup(t *testing.T) {
 
 func TestEvidenceIsResentUntilSettled(t *testing.T) {
 	f := newFixture(t)
-	p := f.startProcess(kv.NewMemory())
+	p := f.startProcess(kvtest.NewMemory())
 	f.loop.Advance(time.Second)
 	f.isSilent[f.leader] = true
 	session := f.cluster.NewSession(group.Ed25519)
@@ -124,7 +124,7 @@ func TestEvidenceIsResentUntilSettled(t *testing.T) {
 func TestPossessionProofs(t *testing.T) {
 	f := newFixture(t)
 	keys := f.issueKeys(2)
-	f.startProcess(kv.NewMemory())
+	f.startProcess(kvtest.NewMemory())
 	f.loop.Advance(time.Second)
 	keys = append(keys, f.issueKeys(1)...) // Not stored when its challenge arrives.
 	for _, key := range []issuedKey{keys[2], keys[1], keys[0]} {
@@ -152,7 +152,7 @@ func TestOperatorLearnsMembershipAfterRestart(t *testing.T) {
 		f := newFixture(t)
 		keys := f.issueKeys(1)
 		f.registration.Membership = membership
-		p := f.startProcess(kv.NewMemory(), func(options *Options) { options.RotationInterval = time.Second })
+		p := f.startProcess(kvtest.NewMemory(), func(options *Options) { options.RotationInterval = time.Second })
 		f.loop.Advance(10 * time.Second)
 		status := p.GetStatus()
 		if status.Membership != membershipNames[membership] || !strings.Contains(status.Reason, status.Membership) || !errors.Is(p.CheckReadiness(), telemetry.ErrNeverReady) {
@@ -167,7 +167,7 @@ func TestOperatorLearnsMembershipAfterRestart(t *testing.T) {
 
 func TestMaxVersionIsAdvertisedAndChecked(t *testing.T) {
 	f := newFixture(t)
-	f.startProcess(kv.NewMemory(), func(options *Options) { options.MaxVersion = protocol.VersionFullCheck })
+	f.startProcess(kvtest.NewMemory(), func(options *Options) { options.MaxVersion = protocol.VersionFullCheck })
 	f.loop.Advance(time.Second)
 	if version := listReceived[*message.Heartbeat](f)[0].LatestVersion; version != protocol.VersionFullCheck {
 		t.Fatalf("the heartbeat advertises version %d", version)
@@ -180,7 +180,7 @@ func TestMaxVersionIsAdvertisedAndChecked(t *testing.T) {
 func TestMetricsShowShareCounts(t *testing.T) {
 	f := newFixture(t)
 	f.issueKeys(3)
-	p := f.startProcess(kv.NewMemory())
+	p := f.startProcess(kvtest.NewMemory())
 	f.loop.Advance(time.Second)
 	registry := prometheus.NewPedanticRegistry()
 	registry.MustRegister(newStatusCollector(p.GetStatus))

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
-	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -17,7 +17,7 @@ import (
 func TestOldOrEmptyDiskRegainsEveryShare(t *testing.T) {
 	f := newFixture(t)
 	keys := f.issueKeys(3)
-	p := f.startProcess(kv.NewMemory())
+	p := f.startProcess(kvtest.NewMemory())
 	f.loop.Advance(time.Second)
 	p.requireShares(keys...)
 	oldDisk := p.database.Clone()
@@ -25,7 +25,7 @@ func TestOldOrEmptyDiskRegainsEveryShare(t *testing.T) {
 
 	f.commitRecord(f.cluster.NewSession(group.Ed25519), nil, nil)
 	keys = append(keys, f.issueKeys(4)...)
-	for _, disk := range []*kv.Memory{oldDisk, kv.NewMemory()} {
+	for _, disk := range []*kvtest.Memory{oldDisk, kvtest.NewMemory()} {
 		p = f.startProcess(disk)
 		f.loop.Advance(time.Second)
 		p.requireShares(keys...)
@@ -41,7 +41,7 @@ func TestFailureAtEachWriteLosesNoShare(t *testing.T) {
 	keys := append(f.issueKeys(5), f.issueWhileAbsent(false))
 	for successCount := 1; ; successCount++ {
 		for keptCount := range successCount + 1 {
-			disk := kv.NewMemory()
+			disk := kvtest.NewMemory()
 			disk.FailAfter(successCount)
 			p := f.startProcess(disk)
 			f.loop.Advance(2 * lazySyncDelay)
@@ -51,7 +51,7 @@ func TestFailureAtEachWriteLosesNoShare(t *testing.T) {
 				}
 				return
 			}
-			if !errors.Is(p.failure, kv.ErrWriteFailed) || p.CheckReadiness() == nil {
+			if !errors.Is(p.failure, kvtest.ErrWriteFailed) || p.CheckReadiness() == nil {
 				t.Fatalf("failure is %v, readiness is %v", p.failure, p.CheckReadiness())
 			}
 			p = f.startProcess(p.crashProcess(keptCount))
@@ -64,7 +64,7 @@ func TestFailureAtEachWriteLosesNoShare(t *testing.T) {
 
 func TestStreamFailsOverAndReturns(t *testing.T) {
 	f := newFixture(t)
-	p := f.startProcess(kv.NewMemory())
+	p := f.startProcess(kvtest.NewMemory())
 	f.loop.Advance(2 * pollTimeout)
 	preferred := p.stream.preferred
 	if p.stream.replica != preferred {
@@ -95,7 +95,7 @@ func TestStreamFailsOverAndReturns(t *testing.T) {
 func TestShareIsErasedOnlyAfterReshareCommits(t *testing.T) {
 	f := newFixture(t)
 	issued := f.issueKeys(1)[0]
-	p := f.startProcess(kv.NewMemory())
+	p := f.startProcess(kvtest.NewMemory())
 	f.commitRecord(f.cluster.NewReshare(issued.session, issued.record, 1), nil, nil)
 	f.loop.Advance(time.Second)
 	p.requireShares(issued)
@@ -124,7 +124,7 @@ func TestExportIgnoresTheShareOfALostReshareWithTheSameSessionID(t *testing.T) {
 	f := newFixture(t)
 	issued := f.issueKeys(1)[0]
 	lost := f.commitUnanimous(f.cluster.NewReshare(issued.session, issued.record, 0))
-	p := f.startProcess(kv.NewMemory())
+	p := f.startProcess(kvtest.NewMemory())
 	f.loop.Advance(time.Second)
 	p.requireShares(lost)
 
@@ -139,7 +139,7 @@ func TestExportIgnoresTheShareOfALostReshareWithTheSameSessionID(t *testing.T) {
 func TestExportWhileRefereeIsDown(t *testing.T) {
 	f := newFixture(t)
 	stored := f.issueKeys(1)[0]
-	p := f.startProcess(kv.NewMemory())
+	p := f.startProcess(kvtest.NewMemory())
 	f.loop.Advance(time.Second)
 	session := f.cluster.NewSession(group.Ed25519)
 	unknown := issuedKey{session, session.IssueUnanimous()}
@@ -162,7 +162,7 @@ func TestExportWhileRefereeIsDown(t *testing.T) {
 func TestRecoverySurvivesRestartAndBlocksNothing(t *testing.T) {
 	f := newFixture(t)
 	poisoned := f.issueWhileAbsent(true)
-	p := f.startProcess(kv.NewMemory())
+	p := f.startProcess(kvtest.NewMemory())
 	p.heldWork = new([]func())
 	f.loop.Advance(time.Second)
 	later := f.issueKeys(1)[0]
@@ -188,7 +188,7 @@ func TestRecoverySurvivesRestartAndBlocksNothing(t *testing.T) {
 func TestRecoveryDoesNotStoreSupersededShare(t *testing.T) {
 	f := newFixture(t)
 	poisoned := f.issueWhileAbsent(true)
-	p := f.startProcess(kv.NewMemory())
+	p := f.startProcess(kvtest.NewMemory())
 	p.heldWork = new([]func())
 	f.loop.Advance(time.Second)
 
@@ -204,7 +204,7 @@ func TestAbsentMemberConfirmsValidShare(t *testing.T) {
 	f := newFixture(t)
 	key := f.issueWhileAbsent(false)
 	unanimous := f.issueKeys(1)[0]
-	p := f.startProcess(kv.NewMemory())
+	p := f.startProcess(kvtest.NewMemory())
 	f.loop.Advance(time.Second)
 	p.requireShares(key, unanimous)
 	confirmations := listReceived[*message.ShareConfirmation](f)

@@ -14,7 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
-	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/operator"
@@ -70,7 +70,7 @@ func startCluster(t *testing.T, settings Settings) *testCluster {
 	secret, logger := new(identity.Secret), slog.New(slog.DiscardHandler)
 	c.genesis.VRFKey = (&identity.KeyFile{RefereeSecret: secret}).DeriveVRFKey().GetPublicKey()
 	for _, party := range c.genesis.Referees {
-		storage := replication.Storage{Log: kv.NewMemory(), State: kv.NewMemory()}
+		storage := replication.Storage{Log: kvtest.NewMemory(), State: kvtest.NewMemory()}
 		c.requireSuccess(Bootstrap(storage, c.genesis))
 		n := protocoltest.Require(NewNode(Options{Genesis: c.genesis, Keys: &identity.KeyFile{SigningKey: protocoltest.NewKey(party.Name), RefereeSecret: secret},
 			Storage: storage, Loop: &c.loop, Sender: testSender{c, party.Key}, Random: protocoltest.NewRandom(party.Name),
@@ -86,7 +86,7 @@ func startCluster(t *testing.T, settings Settings) *testCluster {
 	}
 	for _, admitted := range c.genesis.Operators {
 		keys := &identity.KeyFile{SigningKey: protocoltest.NewKey(admitted.Name)}
-		n := protocoltest.Require(operator.NewNode(t.Context(), operator.Options{Genesis: c.genesis, Keys: keys, Database: kv.NewMemory(),
+		n := protocoltest.Require(operator.NewNode(t.Context(), operator.Options{Genesis: c.genesis, Keys: keys, Database: kvtest.NewMemory(),
 			UpdateKeyFile: func(update func(*identity.KeyFile) error) (*identity.KeyFile, error) { return keys, update(keys) },
 			Loop:          &c.loop, Sender: testSender{c, admitted.SigningKey}, Random: protocoltest.NewRandom(admitted.Name),
 			WallClock: c.readWallClock, Logger: logger, OnFailure: c.requireSuccess}))

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
-	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -14,7 +14,7 @@ import (
 )
 
 func TestMinorityRotationsCauseALimitedNumberOfDraws(t *testing.T) {
-	f := ledgertest.NewFixture(ledgertest.NewCluster(4, 4, 3), kv.NewMemory())
+	f := ledgertest.NewFixture(ledgertest.NewCluster(4, 4, 3), kvtest.NewMemory())
 	var generations []*ledger.ClosedSession
 	for range unrestrictedGenerationCount + 1 {
 		generations = append(generations, f.IssueKey("vault", group.Ed25519).ClosedSession)

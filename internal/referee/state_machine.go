@@ -50,7 +50,7 @@ func (n *Node) openLedger() (err error) {
 	if n.replica.GetStatus().AppliedIndex > 0 {
 		n.store.attachReader(n.options.Storage.State)
 	} else {
-		n.store.attachReader(kv.NewMemory())
+		n.store.attachReader(emptyReader{})
 	}
 	n.ledger, err = ledger.Load(&n.store, n.genesis)
 	n.store.current.Store(nil)
@@ -104,3 +104,10 @@ func (m *stateMachine) HandleCommit() {
 		n.verdictWaiters.notifyWaiters(nil)
 	}
 }
+
+// emptyReader is a kv.Reader without keys.
+type emptyReader struct{}
+
+func (emptyReader) Get([]byte) ([]byte, error) { return nil, kv.ErrNotFound }
+
+func (emptyReader) Scan(_, _ []byte, _ kv.Visitor) error { return nil }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -68,10 +69,10 @@ func (m *listMachine) Apply(batch kv.ReadWriter, command []byte) (any, error) {
 }
 
 type testDisk struct {
-	log, state *kv.Memory
+	log, state *kvtest.Memory
 }
 
-func newEmptyDisk() testDisk { return testDisk{kv.NewMemory(), kv.NewMemory()} }
+func newEmptyDisk() testDisk { return testDisk{kvtest.NewMemory(), kvtest.NewMemory()} }
 
 func (d testDisk) clone() testDisk { return testDisk{d.log.Clone(), d.state.Clone()} }
 

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 )
 
 // startCluster returns a converged cluster and its replicas, the leader first.
@@ -235,9 +236,9 @@ func TestTransferRespectsWindow(t *testing.T) {
 
 // TestCrashAtEveryWrite fails each write of a rejoin with state transfer in turn.
 func TestCrashAtEveryWrite(t *testing.T) {
-	for name, getStore := range map[string]func(testDisk) *kv.Memory{
-		"log":   func(d testDisk) *kv.Memory { return d.log },
-		"state": func(d testDisk) *kv.Memory { return d.state },
+	for name, getStore := range map[string]func(testDisk) *kvtest.Memory{
+		"log":   func(d testDisk) *kvtest.Memory { return d.log },
+		"state": func(d testDisk) *kvtest.Memory { return d.state },
 	} {
 		t.Run(name, func(t *testing.T) {
 			for successCount := 0; ; successCount++ {
@@ -257,7 +258,7 @@ func TestCrashAtEveryWrite(t *testing.T) {
 					}
 					return
 				}
-				if !errors.Is(r.failure, kv.ErrWriteFailed) || r.node.GetStatus().Running {
+				if !errors.Is(r.failure, kvtest.ErrWriteFailed) || r.node.GetStatus().Running {
 					t.Fatalf("write %d failed, and the replica reported %v", successCount+1, r.failure)
 				}
 				// The interrupted replica must count as intact, beside two wiped ones.
@@ -274,7 +275,7 @@ func TestCrashAtEveryWrite(t *testing.T) {
 func TestDamagedStorageIsRefused(t *testing.T) {
 	for expected, damage := range map[string]func(*Config){
 		"belongs to cluster": func(config *Config) { config.ClusterID = [32]byte{2} },
-		"the state ends at":  func(config *Config) { config.Storage.State = kv.NewMemory() },
+		"the state ends at":  func(config *Config) { config.Storage.State = kvtest.NewMemory() },
 		"format version is 9": func(config *Config) {
 			batch := config.Storage.Log.NewBatch()
 			batch.Set(logMetadataKey, []byte{9})

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 )
 
 var (
@@ -67,7 +67,7 @@ func (s *faultSchedule) superviseReplica(r *testReplica) {
 			s.startReplicas(r.id)
 		}
 	case r.failure != nil:
-		if !errors.Is(r.failure, kv.ErrWriteFailed) {
+		if !errors.Is(r.failure, kvtest.ErrWriteFailed) {
 			s.t.Fatal(r.failure)
 		}
 		s.crashReplicas(r.id)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
@@ -55,7 +56,7 @@ func TestShareIsEncryptedAndBoundToItsEntry(t *testing.T) {
 }
 
 func TestOpenRefusesOtherOwnerAndVersion(t *testing.T) {
-	database := kv.NewMemory()
+	database := kvtest.NewMemory()
 	protocoltest.Require(Open(database, testOwner))
 	if _, err := Open(database, Owner{ClusterID: protocol.ClusterID{2}, SigningKey: testOwner.SigningKey}); err == nil || !strings.Contains(err.Error(), "belongs to") {
 		t.Errorf("error for another cluster is %v", err)
@@ -71,7 +72,7 @@ func TestOpenRefusesOtherOwnerAndVersion(t *testing.T) {
 }
 
 func TestFailedUpdateChangesNothing(t *testing.T) {
-	store := protocoltest.Require(Open(kv.NewMemory(), testOwner))
+	store := protocoltest.Require(Open(kvtest.NewMemory(), testOwner))
 	entry, cause := newStoredEntry(t), errors.New("cause")
 	err := store.Update(func(transaction *Transaction) error {
 		transaction.Progress.Cursor = 5
@@ -85,7 +86,7 @@ func TestFailedUpdateChangesNothing(t *testing.T) {
 // After any updates and a crash at any commit, generations never decrease and the counts match the entries.
 func TestCountsMatchEntriesAfterCrash(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		database := kv.NewMemory()
+		database := kvtest.NewMemory()
 		store := protocoltest.Require(Open(database, testOwner))
 		for range rapid.IntRange(1, 30).Draw(t, "updateCount") {
 			generation := rapid.Uint32Range(0, 3).Draw(t, "generation")

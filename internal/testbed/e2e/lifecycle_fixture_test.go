@@ -18,7 +18,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/group"
-	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
@@ -240,7 +240,7 @@ func (l *lifecycle) downloadLedger() *ledger.View {
 	l.Helper()
 	var backup bytes.Buffer
 	requireNoError(l.T, l.Administrator.BackUpReferee(l.ctx, &backup))
-	storage := replication.Storage{Log: kv.NewMemory(), State: kv.NewMemory()}
+	storage := replication.Storage{Log: kvtest.NewMemory(), State: kvtest.NewMemory()}
 	requireNoError(l.T, replication.RestoreBackup(&backup, storage, l.Genesis.ComputeDigest()))
 	return protocoltest.Require(ledger.Load(storage.State, l.Genesis)).GetView()
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/coordinator"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
-	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/operator"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -31,11 +31,11 @@ const (
 )
 
 // disk holds a referee's log and state stores, an operator's database, or nothing for a coordinator.
-type disk []*kv.Memory
+type disk []*kvtest.Memory
 
 func newEmptyDisk(storeCount int) (d disk) {
 	for range storeCount {
-		d = append(d, kv.NewMemory())
+		d = append(d, kvtest.NewMemory())
 	}
 	return d
 }
@@ -166,7 +166,7 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 // handleFailure turns an injected write failure into a crash. Any other failure is a violation.
 func (p *process) handleFailure(err error) {
 	s := p.simulation
-	if !errors.Is(err, kv.ErrWriteFailed) {
+	if !errors.Is(err, kvtest.ErrWriteFailed) {
 		s.reportViolation(fmt.Errorf("%s failed: %w", p.node.name, err))
 	} else if p.isRunning() {
 		s.restartNode(p.node, s.drawDuration(time.Second))

@@ -1,9 +1,12 @@
-package kv
+// Package kvtest is a deterministic in-memory kv.Store with crashes and write failures, for tests and simulations.
+package kvtest
 
 import (
 	"bytes"
 	"errors"
 	"sync"
+
+	"github.com/fuller-keyforge/keyforge/internal/kv"
 )
 
 // ErrWriteFailed is returned by the writes of a Memory after FailAfter.
@@ -73,21 +76,21 @@ func (m *Memory) FailAfter(successCount int) {
 }
 
 // NewBatch implements Store.
-func (m *Memory) NewBatch() Batch {
+func (m *Memory) NewBatch() kv.Batch {
 	batch := &memoryBatch{store: m}
 	batch.memoryReader = func() *treap { return batch.applyTo(m.loadRoot()) }
 	return batch
 }
 
 // NewSnapshot implements Store.
-func (m *Memory) NewSnapshot() Snapshot {
+func (m *Memory) NewSnapshot() kv.Snapshot {
 	root := m.loadRoot()
 	return memorySnapshot{func() *treap { return root }}
 }
 
 // Sync implements Store.
 func (m *Memory) Sync() error {
-	return m.NewBatch().Commit(Sync)
+	return m.NewBatch().Commit(kv.Sync)
 }
 
 // Close implements Store. The contents remain readable.
@@ -114,12 +117,12 @@ type memoryReader func() *treap
 func (r memoryReader) Get(key []byte) ([]byte, error) {
 	value, found := r().get(string(key))
 	if !found {
-		return nil, ErrNotFound
+		return nil, kv.ErrNotFound
 	}
 	return bytes.Clone(value), nil
 }
 
-func (r memoryReader) Scan(start, end []byte, visit Visitor) error {
+func (r memoryReader) Scan(start, end []byte, visit kv.Visitor) error {
 	_, err := r().traverseRange(start, end, visit)
 	return err
 }
@@ -163,7 +166,7 @@ func (b *memoryBatch) applyTo(base *treap) *treap {
 	return b.result
 }
 
-func (b *memoryBatch) Commit(durability Durability) error {
+func (b *memoryBatch) Commit(durability kv.Durability) error {
 	m := b.store
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -172,7 +175,7 @@ func (b *memoryBatch) Commit(durability Durability) error {
 		return ErrWriteFailed
 	}
 	root := b.applyTo(m.getRootLocked())
-	if durability == Sync {
+	if durability == kv.Sync {
 		m.synced, m.unsynced = root, nil
 	} else {
 		m.unsynced = append(m.unsynced, root)

@@ -1,8 +1,10 @@
-package kv
+package kvtest
 
 import (
 	"crypto/sha256"
 	"encoding/binary"
+
+	"github.com/fuller-keyforge/keyforge/internal/kv"
 )
 
 // treap is an immutable ordered map. Mutations return a new root that shares nodes
@@ -91,7 +93,7 @@ func (t *treap) join(above *treap) *treap {
 	}
 }
 
-func (t *treap) traverseRange(start, end []byte, visit Visitor) (more bool, err error) {
+func (t *treap) traverseRange(start, end []byte, visit kv.Visitor) (more bool, err error) {
 	switch {
 	case t == nil:
 		return true, nil
