@@ -101,7 +101,7 @@ func NewNode(options Options) (*Node, error) {
 		return nil, err
 	}
 	config := replication.Config{
-		ID: n.id, ClusterID: n.genesis.ComputeDigest(), Loop: n.loop, Storage: options.Storage, StateMachine: (*stateMachine)(n),
+		ID: n.id, GenesisDigest: n.genesis.ComputeDigest(), Loop: n.loop, Storage: options.Storage, StateMachine: (*stateMachine)(n),
 		Random: options.Random, Logger: n.logger, Limits: n.settings.Replication,
 		OnLeadershipChange: n.handleLeadershipChange, OnFailure: n.stopOnError,
 		Send: func(to replication.ReplicaID, payload []byte) {

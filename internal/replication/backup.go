@@ -26,8 +26,8 @@ var ErrBackupDamaged = errors.New("the backup is damaged")
 
 // WriteBackup writes the state in snapshot, which must be a snapshot of Storage.State.
 // It may run outside the loop, beside a running Node.
-func WriteBackup(output io.Writer, snapshot kv.Reader, clusterID [32]byte) error {
-	applied, err := readAppliedEntryID(snapshot, clusterID)
+func WriteBackup(output io.Writer, snapshot kv.Reader, genesisDigest [32]byte) error {
+	applied, err := readAppliedEntryID(snapshot, genesisDigest)
 	if err != nil {
 		return err
 	}
@@ -38,7 +38,7 @@ func WriteBackup(output io.Writer, snapshot kv.Reader, clusterID [32]byte) error
 		return err
 	}
 	var chain hashChain
-	if err := chain.writeFrame(output, &stateMarker{clusterID, applied}); err != nil {
+	if err := chain.writeFrame(output, &stateMarker{genesisDigest, applied}); err != nil {
 		return err
 	}
 	for start := []byte{0}; start != nil; {
@@ -59,12 +59,12 @@ func WriteBackup(output io.Writer, snapshot kv.Reader, clusterID [32]byte) error
 // RestoreBackup fills empty storage from a backup. The replica starts with that state, but
 // counts as wiped until it has rejoined, so a stale backup cannot replace newer history.
 // After an error the storage holds no valid state.
-func RestoreBackup(input io.Reader, storage Storage, clusterID [32]byte) error {
+func RestoreBackup(input io.Reader, storage Storage, genesisDigest [32]byte) error {
 	if err := storage.requireEmpty(); err != nil {
 		return err
 	}
 	frameCount := 0
-	applied, err := readBackup(input, clusterID, func(pairs pairList) error {
+	applied, err := readBackup(input, genesisDigest, func(pairs pairList) error {
 		batch := storage.State.NewBatch()
 		pairs.writeTo(batch)
 		frameCount++
@@ -74,11 +74,11 @@ func RestoreBackup(input io.Reader, storage Storage, clusterID [32]byte) error {
 		return err
 	}
 	batch := storage.State.NewBatch()
-	writeStateMarker(batch, clusterID, applied)
+	writeStateMarker(batch, genesisDigest, applied)
 	return batch.Commit(kv.Sync)
 }
 
-func readBackup(input io.Reader, clusterID [32]byte, visit func(pairList) error) (EntryID, error) {
+func readBackup(input io.Reader, genesisDigest [32]byte, visit func(pairList) error) (EntryID, error) {
 	magic := make([]byte, len(backupMagic))
 	if _, err := io.ReadFull(input, magic); err != nil || string(magic) != backupMagic {
 		return EntryID{}, errors.Join(errors.New("the input is not a Keyforge referee backup"), ignoreEOF(err))
@@ -88,7 +88,7 @@ func readBackup(input io.Reader, clusterID [32]byte, visit func(pairList) error)
 	if err := chain.readFrame(input, &marker); err != nil {
 		return EntryID{}, err
 	}
-	if err := checkClusterID(marker.clusterID, clusterID); err != nil {
+	if err := checkGenesisDigest(marker.genesisDigest, genesisDigest); err != nil {
 		return EntryID{}, err
 	}
 	for {

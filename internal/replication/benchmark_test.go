@@ -48,7 +48,7 @@ func (c *pebbleCluster) bootstrapDirectory() string {
 	directory := c.b.TempDir()
 	storage, err := OpenStorage(directory, nil)
 	c.requireSuccess(err)
-	c.requireSuccess(errors.Join(Bootstrap(storage, testClusterID, writeTestGenesis), storage.Close()))
+	c.requireSuccess(errors.Join(Bootstrap(storage, testGenesisDigest, writeTestGenesis), storage.Close()))
 	return directory
 }
 
@@ -58,7 +58,7 @@ func (c *pebbleCluster) startReplica(id, lastID ReplicaID, directory string) {
 	c.requireSuccess(err)
 	loop, stopped := eventloop.NewReal(), make(chan struct{})
 	node, err := NewNode(Config{
-		ID: id, Names: testNames, ClusterID: testClusterID, Loop: loop, Storage: storage,
+		ID: id, Names: testNames, GenesisDigest: testGenesisDigest, Loop: loop, Storage: storage,
 		StateMachine: &listMachine{state: storage.State, onApply: func(uint64, []byte) {}},
 		Random:       rand.Reader, Logger: slog.New(slog.DiscardHandler),
 		OnLeadershipChange: func(Leadership) {}, OnFailure: func(err error) { c.b.Error(err) },

@@ -75,11 +75,11 @@ type Config struct {
 	ID ReplicaID
 	// Names holds the names used in logs and in Status, indexed by ReplicaID-1.
 	Names [ReplicaCount]string
-	// ClusterID must match the ID that the storage was bootstrapped with.
-	ClusterID    [32]byte
-	Loop         eventloop.Loop
-	Storage      Storage
-	StateMachine StateMachine
+	// GenesisDigest must match the one that the storage was bootstrapped with.
+	GenesisDigest [32]byte
+	Loop          eventloop.Loop
+	Storage       Storage
+	StateMachine  StateMachine
 	// Send transmits a message to an authenticated peer without blocking, and owns it
 	// afterwards. It may lose, duplicate or reorder messages.
 	Send func(to ReplicaID, message []byte)

@@ -23,7 +23,7 @@ func TestBackupOfSeveralFramesRestoresIdentically(t *testing.T) {
 	if len(backup) < 3*maxChunkBytes || !bytes.Equal(c.takeBackup(2), backup) {
 		t.Fatalf("the backup of %d bytes differs from the backup of its restored copy", len(backup))
 	}
-	if err := RestoreBackup(bytes.NewReader(backup), c.getReplica(3).disk.getStorage(), testClusterID); err == nil {
+	if err := RestoreBackup(bytes.NewReader(backup), c.getReplica(3).disk.getStorage(), testGenesisDigest); err == nil {
 		t.Fatal("a restore overwrote existing storage")
 	}
 }
@@ -38,15 +38,15 @@ func TestEveryDamagedBackupIsRefused(t *testing.T) {
 	}
 	for _, input := range damaged {
 		disk := newEmptyDisk()
-		if RestoreBackup(bytes.NewReader(input), disk.getStorage(), testClusterID) == nil {
+		if RestoreBackup(bytes.NewReader(input), disk.getStorage(), testGenesisDigest) == nil {
 			t.Fatalf("restored the damaged backup %x", input)
 		}
-		if err := WriteBackup(&bytes.Buffer{}, disk.state, testClusterID); err == nil {
+		if err := WriteBackup(&bytes.Buffer{}, disk.state, testGenesisDigest); err == nil {
 			t.Fatalf("the damaged backup %x left a valid state", input)
 		}
 	}
 	if err := checkBackup(bytes.NewReader(backup), [32]byte{2}); err == nil || !strings.Contains(err.Error(),
-		"belongs to cluster") {
+		"belongs to genesis") {
 		t.Fatalf("the backup of another cluster returned %v", err)
 	}
 }
@@ -54,8 +54,8 @@ func TestEveryDamagedBackupIsRefused(t *testing.T) {
 func FuzzRestoreBackup(f *testing.F) {
 	f.Add(newTestCluster(f, 1, Limits{}).takeBackup(1))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		checkErr := checkBackup(bytes.NewReader(input), testClusterID)
-		restoreErr := RestoreBackup(bytes.NewReader(input), newEmptyDisk().getStorage(), testClusterID)
+		checkErr := checkBackup(bytes.NewReader(input), testGenesisDigest)
+		restoreErr := RestoreBackup(bytes.NewReader(input), newEmptyDisk().getStorage(), testGenesisDigest)
 		if (checkErr == nil) != (restoreErr == nil) {
 			t.Fatalf("checkBackup returned %v, but RestoreBackup returned %v", checkErr, restoreErr)
 		}
@@ -80,7 +80,7 @@ func FuzzDecodeMessage(f *testing.F) {
 	})
 }
 
-func checkBackup(input *bytes.Reader, clusterID [32]byte) error {
-	_, err := readBackup(input, clusterID, func(pairList) error { return nil })
+func checkBackup(input *bytes.Reader, genesisDigest [32]byte) error {
+	_, err := readBackup(input, genesisDigest, func(pairList) error { return nil })
 	return err
 }

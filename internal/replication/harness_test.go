@@ -19,9 +19,9 @@ import (
 )
 
 var (
-	testClusterID = [32]byte{1}
-	testNames     = [ReplicaCount]string{"referee-1", "referee-2", "referee-3", "referee-4", "referee-5"}
-	allReplicas   = []ReplicaID{1, 2, 3, 4, 5}
+	testGenesisDigest = [32]byte{1}
+	testNames         = [ReplicaCount]string{"referee-1", "referee-2", "referee-3", "referee-4", "referee-5"}
+	allReplicas       = []ReplicaID{1, 2, 3, 4, 5}
 	// smallLimits make compaction, eviction and multi-chunk transfers frequent.
 	smallLimits = Limits{MinLogBytes: 1 << 10, MaxLogBytes: 8 << 10, ChunkBytes: 512}
 	countKey    = []byte("count")
@@ -125,7 +125,7 @@ func newTestCluster(t testing.TB, seed uint64, limits Limits) *testCluster {
 	}
 	for _, id := range allReplicas {
 		c.replicas[id-1] = &testReplica{id: id, disk: newEmptyDisk()}
-		if err := Bootstrap(c.getReplica(id).disk.getStorage(), testClusterID, writeTestGenesis); err != nil {
+		if err := Bootstrap(c.getReplica(id).disk.getStorage(), testGenesisDigest, writeTestGenesis); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -196,7 +196,7 @@ func (c *testCluster) startReplicas(ids ...ReplicaID) {
 		var seed [32]byte
 		binary.BigEndian.PutUint64(seed[:], c.random.Uint64())
 		node, err := NewNode(Config{
-			ID: id, Names: testNames, ClusterID: testClusterID, Limits: c.limits,
+			ID: id, Names: testNames, GenesisDigest: testGenesisDigest, Limits: c.limits,
 			Loop: &bootLoop{c, r, r.machine}, Storage: r.disk.getStorage(), StateMachine: r.machine,
 			Random: bytes.NewReader(seed[:]), Logger: c.newLogger(id),
 			Send:               func(to ReplicaID, message []byte) { c.sendMessage(id, to, message) },

@@ -25,7 +25,7 @@ var logMetadataKey = []byte{'m'}
 
 // logMetadata is rewritten with every change to Storage.Log.
 type logMetadata struct {
-	clusterID [32]byte
+	genesisDigest [32]byte
 	// initialized is set by Bootstrap and by a completed rejoin. It distinguishes a disk
 	// that holds the cluster's history, however old, from a wiped or restored one.
 	initialized bool
@@ -38,7 +38,7 @@ type logMetadata struct {
 
 func (m *logMetadata) Transcode(c *wire.Codec) {
 	c.Version(formatVersion)
-	c.Fixed(m.clusterID[:])
+	c.Fixed(m.genesisDigest[:])
 	c.Bool(&m.initialized)
 	wire.Uint(c, &m.term)
 	wire.Uint(c, &m.vote)
@@ -87,12 +87,12 @@ type replicaLog struct {
 	queuedMetadata logMetadata
 }
 
-func openLog(queue *writeQueue, clusterID [32]byte, chunkBytes uint64) (*replicaLog, error) {
-	l := &replicaLog{logMetadata: logMetadata{clusterID: clusterID}, queue: queue, chunkBytes: chunkBytes}
+func openLog(queue *writeQueue, genesisDigest [32]byte, chunkBytes uint64) (*replicaLog, error) {
+	l := &replicaLog{logMetadata: logMetadata{genesisDigest: genesisDigest}, queue: queue, chunkBytes: chunkBytes}
 	if err := readRecord(queue.store, logMetadataKey, &l.logMetadata); err != nil {
 		return nil, err
 	}
-	if err := checkClusterID(l.clusterID, clusterID); err != nil {
+	if err := checkGenesisDigest(l.genesisDigest, genesisDigest); err != nil {
 		return nil, err
 	}
 	l.queuedMetadata = l.logMetadata

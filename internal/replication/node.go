@@ -98,10 +98,10 @@ func (n *Node) loadStorage() (err error) {
 		onFailure: n.stopOnError}
 	logWrites := &writeQueue{loop: config.Loop, store: config.Storage.Log, onCommit: n.advanceRaft,
 		onFailure: n.stopOnError}
-	if n.log, err = openLog(logWrites, config.ClusterID, config.Limits.ChunkBytes); err != nil {
+	if n.log, err = openLog(logWrites, config.GenesisDigest, config.Limits.ChunkBytes); err != nil {
 		return err
 	}
-	if n.applied, err = readAppliedEntryID(config.Storage.State, config.ClusterID); err != nil {
+	if n.applied, err = readAppliedEntryID(config.Storage.State, config.GenesisDigest); err != nil {
 		return err
 	}
 	if n.applied.Index < n.log.compacted.Index {

@@ -274,7 +274,7 @@ func TestCrashAtEveryWrite(t *testing.T) {
 
 func TestDamagedStorageIsRefused(t *testing.T) {
 	for expected, damage := range map[string]func(*Config){
-		"belongs to cluster": func(config *Config) { config.ClusterID = [32]byte{2} },
+		"belongs to genesis": func(config *Config) { config.GenesisDigest = [32]byte{2} },
 		"the state ends at":  func(config *Config) { config.Storage.State = kvtest.NewMemory() },
 		"format version is 9": func(config *Config) {
 			batch := config.Storage.Log.NewBatch()
@@ -284,7 +284,7 @@ func TestDamagedStorageIsRefused(t *testing.T) {
 		"replica ID is 6": func(config *Config) { config.ID = 6 },
 	} {
 		disk := newTestCluster(t, 1, Limits{}).getReplica(1).disk
-		config := Config{ID: 1, ClusterID: testClusterID, Storage: disk.getStorage(),
+		config := Config{ID: 1, GenesisDigest: testGenesisDigest, Storage: disk.getStorage(),
 			Random: bytes.NewReader(make([]byte, 32))}
 		damage(&config)
 		if _, err := NewNode(config); err == nil || !strings.Contains(err.Error(), expected) {
@@ -312,7 +312,7 @@ func TestMissingLogEntryStopsLeader(t *testing.T) {
 
 func TestBootstrapRefusesUsedStorage(t *testing.T) {
 	storage := newTestCluster(t, 1, Limits{}).getReplica(1).disk.getStorage()
-	if err := Bootstrap(storage, testClusterID, writeTestGenesis); err == nil {
+	if err := Bootstrap(storage, testGenesisDigest, writeTestGenesis); err == nil {
 		t.Fatal("Bootstrap overwrote existing storage")
 	}
 }

@@ -93,7 +93,7 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) {
 			return
 		}
 	}
-	writeStateMarker(batch, n.config.ClusterID, entryID)
+	writeStateMarker(batch, n.config.GenesisDigest, entryID)
 	if err := batch.Commit(kv.NoSync); err != nil {
 		n.stopOnError(fmt.Errorf("write the state to disk: %w", err))
 		return

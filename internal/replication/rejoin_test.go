@@ -160,7 +160,7 @@ func TestRecoverWithOneReplicaDeadForGood(t *testing.T) {
 func (c *testCluster) takeBackup(id ReplicaID) []byte {
 	c.t.Helper()
 	var backup bytes.Buffer
-	if err := WriteBackup(&backup, c.getReplica(id).disk.state, testClusterID); err != nil {
+	if err := WriteBackup(&backup, c.getReplica(id).disk.state, testGenesisDigest); err != nil {
 		c.t.Fatal(err)
 	}
 	return backup.Bytes()
@@ -169,7 +169,7 @@ func (c *testCluster) takeBackup(id ReplicaID) []byte {
 func (c *testCluster) restoreBackup(id ReplicaID, backup []byte) {
 	c.t.Helper()
 	c.replaceDisk(id, newEmptyDisk())
-	if err := RestoreBackup(bytes.NewReader(backup), c.getReplica(id).disk.getStorage(), testClusterID); err != nil {
+	if err := RestoreBackup(bytes.NewReader(backup), c.getReplica(id).disk.getStorage(), testGenesisDigest); err != nil {
 		c.t.Fatal(err)
 	}
 	c.startReplicas(id)

@@ -83,7 +83,7 @@ func (s Storage) requireEmpty() error {
 // Bootstrap prepares the empty storage of one replica of a new cluster. writeGenesis
 // writes the initial state, identically on all replicas. It must never be used for an
 // existing cluster: the replica would count as a disk that holds the cluster's history.
-func Bootstrap(storage Storage, clusterID [32]byte, writeGenesis func(kv.ReadWriter) error) error {
+func Bootstrap(storage Storage, genesisDigest [32]byte, writeGenesis func(kv.ReadWriter) error) error {
 	if err := storage.requireEmpty(); err != nil {
 		return err
 	}
@@ -92,13 +92,13 @@ func Bootstrap(storage Storage, clusterID [32]byte, writeGenesis func(kv.ReadWri
 	if err := writeGenesis(state); err != nil {
 		return err
 	}
-	writeStateMarker(state, clusterID, genesisEntryID)
+	writeStateMarker(state, genesisDigest, genesisEntryID)
 	if err := state.Commit(kv.Sync); err != nil {
 		return err
 	}
 	log := storage.Log.NewBatch()
 	log.Set(logMetadataKey, wire.Encode(&logMetadata{
-		clusterID: clusterID, initialized: true,
+		genesisDigest: genesisDigest, initialized: true,
 		term: genesisEntryID.Term, compacted: genesisEntryID, lastIndex: genesisEntryID.Index,
 	}))
 	return log.Commit(kv.Sync)
@@ -106,27 +106,27 @@ func Bootstrap(storage Storage, clusterID [32]byte, writeGenesis func(kv.ReadWri
 
 // stateMarker names the last entry applied to Storage.State.
 type stateMarker struct {
-	clusterID [32]byte
-	applied   EntryID
+	genesisDigest [32]byte
+	applied       EntryID
 }
 
 func (m *stateMarker) Transcode(c *wire.Codec) {
 	c.Version(formatVersion)
-	c.Fixed(m.clusterID[:])
+	c.Fixed(m.genesisDigest[:])
 	m.applied.Transcode(c)
 }
 
-func writeStateMarker(writer kv.Writer, clusterID [32]byte, applied EntryID) {
-	writer.Set(stateMarkerKey, wire.Encode(&stateMarker{clusterID, applied}))
+func writeStateMarker(writer kv.Writer, genesisDigest [32]byte, applied EntryID) {
+	writer.Set(stateMarkerKey, wire.Encode(&stateMarker{genesisDigest, applied}))
 }
 
 // readAppliedEntryID returns the zero EntryID if state is empty or incomplete.
-func readAppliedEntryID(state kv.Reader, clusterID [32]byte) (EntryID, error) {
-	marker := stateMarker{clusterID: clusterID}
+func readAppliedEntryID(state kv.Reader, genesisDigest [32]byte) (EntryID, error) {
+	marker := stateMarker{genesisDigest: genesisDigest}
 	if err := readRecord(state, stateMarkerKey, &marker); err != nil {
 		return EntryID{}, err
 	}
-	return marker.applied, checkClusterID(marker.clusterID, clusterID)
+	return marker.applied, checkGenesisDigest(marker.genesisDigest, genesisDigest)
 }
 
 // readRecord leaves record unchanged if key is absent.
@@ -141,9 +141,9 @@ func readRecord(reader kv.Reader, key []byte, record wire.Value) error {
 	return wire.Decode(encoded, record)
 }
 
-func checkClusterID(stored, expected [32]byte) error {
+func checkGenesisDigest(stored, expected [32]byte) error {
 	if stored != expected {
-		return fmt.Errorf("the data belongs to cluster %x, but the genesis names cluster %x; check both paths", stored,
+		return fmt.Errorf("the data belongs to genesis %x, but the genesis names cluster %x; check both paths", stored,
 			expected)
 	}
 	return nil

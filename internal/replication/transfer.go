@@ -72,12 +72,12 @@ func (n *Node) handleStateChunk(m *stateChunk) {
 }
 
 func (n *Node) storeChunk(c *catchUp, chunk *stateChunk) {
-	t, clusterID := c.transfer, n.config.ClusterID
+	t, genesisDigest := c.transfer, n.config.GenesisDigest
 	c.idleTicks = 0
 	n.stateWrites.addMutation(chunk.pairs.writeTo)
 	if chunk.final {
 		c.requestID = 0
-		n.stateWrites.addMutation(func(writer kv.Writer) { writeStateMarker(writer, clusterID, chunk.applied) })
+		n.stateWrites.addMutation(func(writer kv.Writer) { writeStateMarker(writer, genesisDigest, chunk.applied) })
 	}
 	n.stateWrites.flushWrites(func() {
 		if c.transfer != t {
