@@ -8,7 +8,7 @@ import (
 	"io"
 	"log/slog"
 
-	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/dkg/coordinator"
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/leaderlink"
 	"github.com/fuller-keyforge/keyforge/internal/message"
@@ -30,11 +30,11 @@ type Options struct {
 	MaxVersion protocol.Version
 }
 
-// Node is a dkg.Coordinator that follows the referee leader. It implements message.Handler.
+// Node is a coordinator.Coordinator that follows the referee leader. It implements message.Handler.
 // Its methods must be called inside the loop.
 type Node struct {
 	link     *leaderlink.Link
-	sessions *dkg.Coordinator
+	sessions *coordinator.Coordinator
 }
 
 // NewNode returns a coordinator without links.
@@ -44,7 +44,7 @@ func NewNode(options Options) *Node {
 			Loop: options.Loop, Sender: options.Sender, Referees: options.Genesis.Referees,
 			LatestVersion: min(cmp.Or(options.MaxVersion, protocol.LatestVersion), protocol.LatestVersion), OnDirectory: options.OnDirectory,
 		}),
-		sessions: dkg.NewCoordinator(dkg.CoordinatorConfig{Genesis: options.Genesis, Loop: options.Loop, Sender: options.Sender, Random: options.Random, Logger: options.Logger}),
+		sessions: coordinator.New(coordinator.Config{Genesis: options.Genesis, Loop: options.Loop, Sender: options.Sender, Random: options.Random, Logger: options.Logger}),
 	}
 }
 

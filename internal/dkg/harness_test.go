@@ -7,7 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/dkg/coordinator"
+	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute"
+	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute/disputetest"
+	"github.com/fuller-keyforge/keyforge/internal/dkg/member"
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/message"
@@ -31,8 +34,8 @@ type harness struct {
 	loop     eventloop.Virtual
 	cluster  *protocoltest.Cluster
 	leader   signature.PublicKey
-	arbiter  *dkg.Arbiter
-	members  map[signature.PublicKey]*dkg.Member
+	arbiter  *disputetest.Leader
+	members  map[signature.PublicKey]*member.Member
 	handlers map[signature.PublicKey]func(signature.PublicKey, message.Message)
 	filter   func(*envelope)
 
@@ -40,7 +43,7 @@ type harness struct {
 	offline        map[signature.PublicKey]bool
 	verdicts       map[signature.PublicKey]protocol.Offense
 	outcomes       map[protocol.SessionID]*protocol.Outcome
-	aborts         map[protocol.SessionID]dkg.Abort
+	aborts         map[protocol.SessionID]dispute.Abort
 	// cutOff lists the operators that receive no outcomes.
 	cutOff map[signature.PublicKey]bool
 	// undecidedVerdictCount is the number of verdict proposals that fail before one is applied.
@@ -83,11 +86,11 @@ func (h memberHost) GetPreviousShare(reshare *protocol.Session) group.Scalar {
 
 func newHarness(t testing.TB, cluster *protocoltest.Cluster) *harness {
 	h := &harness{t: t, cluster: cluster, leader: cluster.Genesis.Referees[0].Key, filter: func(*envelope) {},
-		members: map[signature.PublicKey]*dkg.Member{}, handlers: map[signature.PublicKey]func(signature.PublicKey, message.Message){},
+		members: map[signature.PublicKey]*member.Member{}, handlers: map[signature.PublicKey]func(signature.PublicKey, message.Message){},
 		offline: map[signature.PublicKey]bool{}, cutOff: map[signature.PublicKey]bool{}, verdicts: map[signature.PublicKey]protocol.Offense{},
-		outcomes: map[protocol.SessionID]*protocol.Outcome{}, aborts: map[protocol.SessionID]dkg.Abort{}}
+		outcomes: map[protocol.SessionID]*protocol.Outcome{}, aborts: map[protocol.SessionID]dispute.Abort{}}
 	for _, party := range cluster.Genesis.Coordinators {
-		h.handlers[party.Key] = dkg.NewCoordinator(dkg.CoordinatorConfig{Genesis: cluster.Genesis, Loop: &h.loop,
+		h.handlers[party.Key] = coordinator.New(coordinator.Config{Genesis: cluster.Genesis, Loop: &h.loop,
 			Sender: endpoint{h, party.Key}, Random: protocoltest.NewRandom(party.Name), Logger: slog.New(slog.DiscardHandler)}).HandleMessage
 	}
 	for _, operator := range cluster.Operators {
@@ -99,7 +102,7 @@ func newHarness(t testing.TB, cluster *protocoltest.Cluster) *harness {
 
 func (h *harness) restartMember(operator *protocoltest.Operator) {
 	host := memberHost{endpoint{h, operator.SigningKey.GetPublicKey()}, operator.Keyring}
-	h.members[host.key] = dkg.NewMember(dkg.MemberConfig{Genesis: h.cluster.Genesis, SigningKey: host.key, MaxVersion: protocol.LatestVersion,
+	h.members[host.key] = member.New(member.Config{Genesis: h.cluster.Genesis, SigningKey: host.key, MaxVersion: protocol.LatestVersion,
 		Loop: &h.loop, Sender: host, Host: host, Random: protocoltest.NewRandom(host.key.String()), Logger: slog.New(slog.DiscardHandler)})
 	h.handlers[host.key] = h.members[host.key].HandleMessage
 }
@@ -108,7 +111,7 @@ func (h *harness) restartLeader() {
 	if h.arbiter != nil {
 		h.arbiter.Close()
 	}
-	h.arbiter = dkg.NewArbiter(dkg.ArbiterConfig{Genesis: h.cluster.Genesis, VRFKey: h.cluster.VRFKey, MaxDisputes: 2, Loop: &h.loop,
+	h.arbiter = disputetest.NewLeader(dispute.ArbiterConfig{Genesis: h.cluster.Genesis, VRFKey: h.cluster.VRFKey, MaxDisputes: 2, Loop: &h.loop,
 		Sender: endpoint{h, h.leader}, Ledger: h, Random: protocoltest.NewRandom("leader"), Logger: slog.New(slog.DiscardHandler)})
 	h.handlers[h.leader] = h.arbiter.HandleMessage
 	for _, party := range h.cluster.Genesis.Coordinators {
@@ -162,7 +165,7 @@ func (h *harness) ProposeIssue(session *protocol.Session, record *protocol.KeyRe
 	}, done)
 }
 
-func (h *harness) ProposeAbort(session *protocol.Session, abort dkg.Abort, done func(error)) {
+func (h *harness) ProposeAbort(session *protocol.Session, abort dispute.Abort, done func(error)) {
 	h.commitRecord(func() error {
 		h.aborts[session.SessionID] = abort
 		h.closeSession(&protocol.Outcome{Descriptor: *session.Descriptor, AbortedHeaders: abort.Headers})
@@ -174,7 +177,7 @@ func (h *harness) ProposeVerdict(evidence *protocol.Evidence, done func(error)) 
 	h.commitRecord(func() error {
 		if h.undecidedVerdictCount > 0 {
 			h.undecidedVerdictCount--
-			return dkg.ErrProposalNotDecided
+			return dispute.ErrProposalNotDecided
 		}
 		if evidence.Descriptor.ClusterID != h.cluster.Genesis.ClusterID {
 			return errors.New("the evidence has another cluster ID")

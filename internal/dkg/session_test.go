@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -55,7 +56,7 @@ func TestTooManySilentMembersAbortTheSession(t *testing.T) {
 		h.filter = func(e *envelope) { dropFrom(s, e, 0b0000111) }
 		h.startSession(s)
 		h.loop.Advance(time.Minute)
-		if abort := h.aborts[s.SessionID]; abort.Reason != dkg.AbortTooFewDealers || abort.MissingDealers != 0b111 || len(abort.Headers) != 4 {
+		if abort := h.aborts[s.SessionID]; abort.Reason != dispute.AbortTooFewDealers || abort.MissingDealers != 0b111 || len(abort.Headers) != 4 {
 			t.Fatalf("abort is %+v, expected dealers 1 to 3 missing and 4 headers", abort)
 		}
 		h.requireEjected(s, 0, 0)
@@ -210,7 +211,7 @@ func TestSplitViewInAnAbortedSessionIsConvicted(t *testing.T) {
 		}
 		h.startSession(s)
 		h.loop.Advance(time.Minute)
-		if abort := h.aborts[s.SessionID]; abort.Reason != dkg.AbortTooFewDealers || len(abort.Headers) != 0 {
+		if abort := h.aborts[s.SessionID]; abort.Reason != dispute.AbortTooFewDealers || len(abort.Headers) != 0 {
 			t.Fatalf("abort is %+v, expected one without headers", abort)
 		}
 		h.requireEjected(s, 0b1, protocol.OffenseEquivocation)
@@ -273,7 +274,7 @@ func TestQueuedDisputeWithAnOfflineMemberIsRedrawn(t *testing.T) {
 		h.startSession(s)
 	}
 	h.loop.Advance(time.Minute)
-	if len(h.outcomes) != 3 || len(h.aborts) != 1 || h.aborts[sessions[2].SessionID].Reason != dkg.AbortMemberOffline {
+	if len(h.outcomes) != 3 || len(h.aborts) != 1 || h.aborts[sessions[2].SessionID].Reason != dispute.AbortMemberOffline {
 		t.Fatalf("%d sessions closed with aborts %+v, expected 3 with the last redrawn", len(h.outcomes), h.aborts)
 	}
 }

@@ -6,23 +6,35 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 )
 
-// delayEstimator tracks a delay's mean and deviation, like TCP's retransmission timer (RFC 6298).
-type delayEstimator struct {
+const (
+	// MinGracePeriod is the least time that a coordinator waits for the remaining answers once it has t.
+	MinGracePeriod = 75 * time.Millisecond
+	// MinComplaintWindow is the least time that a member has to complain about a dealing before it can qualify without that member.
+	MinComplaintWindow = 250 * time.Millisecond
+)
+
+// DelayEstimator tracks a delay's mean and deviation, like TCP's retransmission timer (RFC 6298).
+type DelayEstimator struct {
 	mean, deviation time.Duration
 }
 
-func (e *delayEstimator) addSample(sample time.Duration) {
+// AddSample updates the estimate with one observed delay.
+func (e *DelayEstimator) AddSample(sample time.Duration) {
 	e.deviation += ((sample - e.mean).Abs() - e.deviation) / 16
 	e.mean += (sample - e.mean) / 16
 }
 
-// getUpperBound returns a delay that few samples exceed.
-func (e *delayEstimator) getUpperBound() time.Duration { return e.mean + 4*e.deviation }
+// GetMean returns the moving average.
+func (e *DelayEstimator) GetMean() time.Duration { return e.mean }
 
-// convertLoopTime returns a time of the event loop in the form that a rate.Limiter takes.
-func convertLoopTime(now time.Duration) time.Time { return time.Unix(0, int64(now)) }
+// GetUpperBound returns a delay that few samples exceed.
+func (e *DelayEstimator) GetUpperBound() time.Duration { return e.mean + 4*e.deviation }
 
-func clampDuration(value, floor, ceiling time.Duration) time.Duration {
+// ConvertLoopTime returns a time of the event loop in the form that a rate.Limiter takes.
+func ConvertLoopTime(now time.Duration) time.Time { return time.Unix(0, int64(now)) }
+
+// ClampDuration limits value to the range from floor to ceiling.
+func ClampDuration(value, floor, ceiling time.Duration) time.Duration {
 	return min(max(value, floor), ceiling)
 }
 
@@ -32,14 +44,15 @@ const (
 	maxTimerPostponing = 200 * time.Millisecond
 )
 
-// deadlineTimer is a restartable timer. If it fires late, it waits once more, so that a paused or
+// DeadlineTimer is a restartable timer. If it fires late, it waits once more, so that a paused or
 // starved process reads the messages that arrived in time before it treats their senders as silent.
-type deadlineTimer struct {
+type DeadlineTimer struct {
 	timer eventloop.Timer
 }
 
-func (t *deadlineTimer) restartTimer(loop eventloop.Loop, delay time.Duration, callback func()) {
-	t.stopTimer()
+// RestartTimer replaces the pending callback.
+func (t *DeadlineTimer) RestartTimer(loop eventloop.Loop, delay time.Duration, callback func()) {
+	t.StopTimer()
 	deadline := loop.Now() + delay
 	t.timer = loop.Schedule(delay, func() {
 		if lateness := loop.Now() - deadline; lateness > maxTimerLateness {
@@ -50,4 +63,5 @@ func (t *deadlineTimer) restartTimer(loop eventloop.Loop, delay time.Duration, c
 	})
 }
 
-func (t *deadlineTimer) stopTimer() { eventloop.StopTimer(t.timer) }
+// StopTimer cancels the pending callback, if any.
+func (t *DeadlineTimer) StopTimer() { eventloop.StopTimer(t.timer) }

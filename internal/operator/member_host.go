@@ -8,7 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-// memberHost implements dkg.MemberHost.
+// memberHost implements member.Host.
 type memberHost struct {
 	node *Node
 	// delivery is the message that the member is handling.
@@ -28,12 +28,12 @@ func (h *memberHost) deliverMessage(d delivery) {
 	h.delivery = delivery{}
 }
 
-// GetKeyring implements dkg.MemberHost.
+// GetKeyring implements member.Host.
 func (h *memberHost) GetKeyring(epoch uint32) *protocol.Keyring {
 	return h.node.epochs.set.findKeyring(epoch)
 }
 
-// GetPreviousShare implements dkg.MemberHost. If the outcome stream has not delivered the share yet,
+// GetPreviousShare implements member.Host. If the outcome stream has not delivered the share yet,
 // it fetches the share and then repeats the message that asked for it.
 func (h *memberHost) GetPreviousShare(reshare *protocol.Session) group.Scalar {
 	if h.delivery.fetchedShare != nil {
@@ -58,13 +58,13 @@ func (h *memberHost) GetPreviousShare(reshare *protocol.Session) group.Scalar {
 	return nil
 }
 
-// ReportEvidence implements dkg.MemberHost.
+// ReportEvidence implements member.Host.
 func (h *memberHost) ReportEvidence(submission *message.EvidenceSubmission) {
 	h.node.outbox.addEvidence(submission)
 }
 
-// HasCurrentOutcomes implements dkg.MemberHost.
+// HasCurrentOutcomes implements member.Host.
 func (h *memberHost) HasCurrentOutcomes() bool { return h.node.stream.isCaughtUp }
 
-// SendToLeader implements dkg.MemberHost.
+// SendToLeader implements member.Host.
 func (h *memberHost) SendToLeader(m message.Message) { h.node.link.SendToLeader(m) }

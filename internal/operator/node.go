@@ -13,7 +13,7 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/dkg/member"
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/kv"
@@ -64,7 +64,7 @@ type Node struct {
 	failure error
 
 	link   *leaderlink.Link
-	member *dkg.Member
+	member *member.Member
 	shares *sharestore.Store
 	host   memberHost
 	epochs epochManager
@@ -99,7 +99,7 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		Loop: n.loop, Sender: options.Sender, Referees: options.Genesis.Referees, LatestVersion: options.MaxVersion,
 		OnLeader: n.handleLeader, OnDirectory: options.OnDirectory,
 	})
-	n.member = dkg.NewMember(dkg.MemberConfig{
+	n.member = member.New(member.Config{
 		Genesis: options.Genesis, SigningKey: n.signingKey, MaxVersion: options.MaxVersion,
 		Loop: n.loop, Sender: options.Sender, Host: &n.host, Random: options.Random, Logger: n.logger,
 	})

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
@@ -12,7 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
-// arbiterLedger implements dkg.ArbiterLedger.
+// arbiterLedger implements dispute.ArbiterLedger.
 type arbiterLedger struct {
 	*leader
 }
@@ -54,9 +54,9 @@ func (a arbiterLedger) ProposeIssue(session *protocol.Session, keyRecord *protoc
 	a.proposeCommand(command, func(_ uint64, err error) { done(err) })
 }
 
-func (a arbiterLedger) ProposeAbort(session *protocol.Session, abort dkg.Abort, done func(error)) {
+func (a arbiterLedger) ProposeAbort(session *protocol.Session, abort dispute.Abort, done func(error)) {
 	reason := "a member went offline while disputes were at their limit"
-	if abort.Reason == dkg.AbortTooFewDealers {
+	if abort.Reason == dispute.AbortTooFewDealers {
 		reason = fmt.Sprintf("fewer than %d dealers qualified in time", session.Threshold)
 		if missing := a.listMissingOperators(session.Descriptor, abort.MissingDealers, abort.MissingMembers); len(missing) > 0 {
 			reason += fmt.Sprintf("; %d operators did not respond: %s", len(missing), statustext.FormatNames(missing))
@@ -84,7 +84,7 @@ func (a arbiterLedger) ProposeVerdict(evidence *protocol.Evidence, done func(err
 	// The check keeps self-incriminating evidence of keys that were never admitted out of the Raft log.
 	a.checkAndPropose(a.newCommand(&record.Convict{Evidence: *evidence}), func(_ uint64, err error) {
 		if _, isRejected := errors.AsType[*ledger.Rejection](err); err != nil && !isRejected {
-			err = fmt.Errorf("%w: %w", dkg.ErrProposalNotDecided, err)
+			err = fmt.Errorf("%w: %w", dispute.ErrProposalNotDecided, err)
 		}
 		done(err)
 	})

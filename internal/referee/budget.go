@@ -10,7 +10,7 @@ import (
 )
 
 // budgetClass groups the messages that cost the referee much more than their size suggests.
-// Messages of a dispute have their own budget in dkg.Arbiter, and outcome streams are paced instead.
+// Messages of a dispute have their own budget in dispute.Arbiter, and outcome streams are paced instead.
 type budgetClass uint8
 
 const (
@@ -65,7 +65,7 @@ func (n *Node) classifyMessage(peer signature.PublicKey, received message.Messag
 	case *message.Heartbeat:
 		return budgetHeartbeat, 1
 	case *message.EvidenceSubmission:
-		if !isEjected(n.getView().Registry, received.Culprit) && (n.leader == nil || !n.leader.arbiter.HasEvidenceAllowance(peer, received)) {
+		if !isEjected(n.getView().Registry, received.Culprit) && (n.leader == nil || !n.leader.judge.HasEvidenceAllowance(peer, received)) {
 			return budgetEvidence, 1
 		}
 	case *message.LateHeader:

@@ -3,7 +3,7 @@ package referee
 import (
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
@@ -23,7 +23,8 @@ const maintenanceInterval = 250 * time.Millisecond
 type leader struct {
 	*Node
 	term    uint64
-	arbiter *dkg.Arbiter
+	arbiter *dispute.Arbiter
+	judge   *dispute.Judge
 	isEnded bool
 	timer   eventloop.Timer
 
@@ -56,7 +57,11 @@ func newLeader(n *Node, term uint64) *leader {
 		l.relayed[index] = make(map[uint64]func())
 	}
 	l.verifications = newVerificationDispatcher(l)
-	l.arbiter = dkg.NewArbiter(dkg.ArbiterConfig{Genesis: n.genesis, VRFKey: n.vrfKey, MaxDisputes: n.settings.MaxDisputes,
+	l.judge = dispute.NewJudge(dispute.JudgeConfig{Loop: n.loop, Sender: n.options.Sender, Ledger: arbiterLedger{l}, Logger: n.logger,
+		HoldSession:    func(id protocol.SessionID) { l.arbiter.HoldSession(id) },
+		ReleaseSession: func(id protocol.SessionID) { l.arbiter.ReleaseSession(id) }})
+	l.arbiter = dispute.NewArbiter(dispute.ArbiterConfig{ReportEvidence: l.judge.ProposeVerdict,
+		Genesis: n.genesis, VRFKey: n.vrfKey, MaxDisputes: n.settings.MaxDisputes,
 		Loop: n.loop, Sender: n.options.Sender, Ledger: arbiterLedger{l}, Random: n.options.Random, Logger: n.logger,
 		OnMissingDealings: l.countLateDealings, DelegateVerification: l.verifications.delegateVerification, IsFailureSuspected: func() bool { return l.pool.suspicion.IsActive() }})
 	l.pool, l.possession, l.repair, l.recovery = newPoolMonitor(l), newPossessionChecker(l), newRepairPlanner(l), newRecoveryTracker(l)
@@ -79,6 +84,7 @@ func (l *leader) endTerm() {
 	eventloop.StopTimer(l.timer)
 	l.counters.addArbiterStatistics(l.arbiter.GetStatistics())
 	l.arbiter.Close()
+	l.judge.Close()
 	l.cancelRequests()
 	l.possession.cancelChecks()
 }
@@ -141,6 +147,7 @@ func (l *leader) handleCoordinatorMessage(from signature.PublicKey, received mes
 		l.pool.handleCoordinatorHeartbeat(from, received)
 	case *message.CertificateSubmission, *message.DisputeRequest, *message.EvidenceSubmission:
 		l.arbiter.HandleMessage(from, received)
+		l.judge.HandleMessage(from, received)
 	}
 }
 
@@ -159,6 +166,7 @@ func (l *leader) handleOperatorMessage(operator *ledger.Operator, received messa
 			l.counters.Accusations++
 		}
 		l.arbiter.HandleMessage(operator.SigningKey, received)
+		l.judge.HandleMessage(operator.SigningKey, received)
 	}
 }
 

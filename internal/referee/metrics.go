@@ -5,7 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/record"
@@ -21,7 +21,7 @@ type Counters struct {
 	PeakOpenSessions, DelegatedVerifications   uint64
 }
 
-func (c *Counters) addArbiterStatistics(statistics dkg.Statistics) {
+func (c *Counters) addArbiterStatistics(statistics dispute.Statistics) {
 	c.Accusations += statistics.Accusations
 	c.Justifications += statistics.Justifications
 	c.CoordinatorStalls += statistics.CoordinatorStalls

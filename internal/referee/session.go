@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -90,9 +91,13 @@ func (l *leader) arbitrateSession(s *openSession) {
 	signed := s.signed
 	s.signed = nil
 	eventloop.StopTimer(s.approvalTimer)
-	if err := l.arbiter.StartSession(signed, s.request.attemptCount == 1); err != nil {
+	session, err := dkg.NewSignedSession(signed)
+	if err != nil {
 		l.abortSession(s, err.Error())
+		return
 	}
+	l.judge.StartSession(session.Session)
+	l.arbiter.StartSession(session, s.request.attemptCount == 1)
 }
 
 func (l *leader) abortSession(s *openSession, reason string) {
@@ -117,6 +122,7 @@ func (l *leader) finishSession(result *ledger.Result) {
 	r := s.request
 	delete(l.sessions, s.ID)
 	l.arbiter.FinishSession(s.ID)
+	l.judge.FinishSession(s.ID)
 	if observe := l.options.OnSessionClosed; observe != nil {
 		observe(result.ClosedSession.State, now-s.startTime)
 	}

@@ -9,7 +9,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/apiserver"
-	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/statustext"
@@ -154,7 +154,7 @@ func (l *leader) describeSession(s *openSession) *keyforgev1.Session {
 	progress, _ := l.arbiter.GetSessionStatus(s.ID)
 	description := apiserver.DescribeSession(l.getView(), s.Session, func(index protocol.Index, operator *ledger.Operator) keyforgev1.MemberState {
 		switch {
-		case progress.Phase == dkg.PhaseDisputed && !progress.MissingMembers.Contains(index):
+		case progress.Phase == dispute.PhaseDisputed && !progress.MissingMembers.Contains(index):
 			return keyforgev1.MemberState_MEMBER_STATE_DEALT
 		case isUnavailable(operator):
 			return keyforgev1.MemberState_MEMBER_STATE_OFFLINE
@@ -164,7 +164,7 @@ func (l *leader) describeSession(s *openSession) *keyforgev1.Session {
 	description.Coordinator, description.ElapsedMs = progress.Coordinator, uint64((l.loop.Now() - s.startTime).Milliseconds())
 	description.Reason = keyforgev1.Reason_REASON_IN_PROGRESS
 	description.Problem = &keyforgev1.Problem{Description: fmt.Sprintf("session %s is open", s.ID), Remedy: "wait"}
-	if progress.Phase == dkg.PhaseDisputed || progress.Phase == dkg.PhaseDisputeQueued {
+	if progress.Phase == dispute.PhaseDisputed || progress.Phase == dispute.PhaseDisputeQueued {
 		description.State = keyforgev1.SessionState_SESSION_STATE_DISPUTED
 		description.Problem.Description = fmt.Sprintf("session %s is in its complaint and justification rounds", s.ID)
 	}

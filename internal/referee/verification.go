@@ -3,7 +3,7 @@ package referee
 import (
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -50,7 +50,7 @@ func newVerificationDispatcher(l *leader) *verificationDispatcher {
 	return &verificationDispatcher{leader: l, pending: make(map[protocol.Digest]*delegatedVerification)}
 }
 
-// delegateVerification implements dkg.ArbiterConfig.DelegateVerification.
+// delegateVerification implements dispute.ArbiterConfig.DelegateVerification.
 func (d *verificationDispatcher) delegateVerification(session *protocol.Session, certificate *protocol.Certificate, done func(*protocol.KeyRecord)) {
 	index, found := d.chooseFollower()
 	if !found || d.pending[session.Context] != nil || d.acquireLocalToken() {
@@ -121,7 +121,7 @@ func (n *Node) handleVerificationRequest(requester signature.PublicKey, request 
 			response.Context = request.Descriptor.ComputeContext()
 		} else {
 			response.Context = session.Context
-			response.Record, _ = dkg.BuildUnanimousRecord(session, &request.Certificate, n.vrfKey)
+			response.Record, _ = dispute.BuildUnanimousRecord(session, &request.Certificate, n.vrfKey)
 		}
 	}, func() {
 		if !n.isStopped {

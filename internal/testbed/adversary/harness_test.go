@@ -8,7 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	dkgcoordinator "github.com/fuller-keyforge/keyforge/internal/dkg/coordinator"
+	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute"
+	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute/disputetest"
+	"github.com/fuller-keyforge/keyforge/internal/dkg/member"
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
@@ -28,7 +31,7 @@ type harness struct {
 	loop     eventloop.Virtual
 	cluster  *protocoltest.Cluster
 	plan     cheat.Plan
-	arbiter  *dkg.Arbiter
+	arbiter  *disputetest.Leader
 	handlers map[signature.PublicKey]message.Handler
 	names    map[signature.PublicKey]string
 
@@ -39,7 +42,7 @@ type harness struct {
 	sentCount      int
 }
 
-// port is a node's link to the network, and a member's dkg.MemberHost.
+// port is a node's link to the network, and a member's member.Host.
 type port struct {
 	*harness
 	key         signature.PublicKey
@@ -68,7 +71,7 @@ func (p *port) GetPreviousShare(reshare *protocol.Session) group.Scalar {
 	return p.previousShares[protocol.FindIndex(reshare.GetDealers(), p.key)-1]
 }
 
-type memberHandler struct{ *dkg.Member }
+type memberHandler struct{ *member.Member }
 
 func (memberHandler) HandleConnect(signature.PublicKey)    {}
 func (memberHandler) HandleDisconnect(signature.PublicKey) {}
@@ -87,16 +90,16 @@ func newHarness(t *testing.T, cluster *protocoltest.Cluster, seed uint64, groups
 	for position, operator := range cluster.Operators {
 		p := newPort(genesis.Operators[position].Name, NewOperator)
 		p.keyring = operator.Keyring
-		h.handlers[p.key] = p.interceptor.WrapHandler(memberHandler{dkg.NewMember(dkg.MemberConfig{Genesis: genesis, SigningKey: p.key,
+		h.handlers[p.key] = p.interceptor.WrapHandler(memberHandler{member.New(member.Config{Genesis: genesis, SigningKey: p.key,
 			MaxVersion: protocol.LatestVersion, Loop: &h.loop, Sender: p.interceptor, Host: p, Random: protocoltest.NewRandom(p.key.String()), Logger: logger})})
 	}
 	leader := &port{harness: h, key: genesis.Referees[0].Key}
-	h.arbiter = dkg.NewArbiter(dkg.ArbiterConfig{Genesis: genesis, VRFKey: cluster.VRFKey, MaxDisputes: 4, Loop: &h.loop, Sender: leader, Ledger: h,
+	h.arbiter = disputetest.NewLeader(dispute.ArbiterConfig{Genesis: genesis, VRFKey: cluster.VRFKey, MaxDisputes: 4, Loop: &h.loop, Sender: leader, Ledger: h,
 		Random: protocoltest.NewRandom("arbiter"), Logger: logger})
 	h.handlers[leader.key] = h.arbiter
 	for _, party := range genesis.Coordinators {
 		p := newPort(party.Name, NewCoordinator)
-		h.handlers[p.key] = p.interceptor.WrapHandler(dkg.NewCoordinator(dkg.CoordinatorConfig{Genesis: genesis, Loop: &h.loop,
+		h.handlers[p.key] = p.interceptor.WrapHandler(dkgcoordinator.New(dkgcoordinator.Config{Genesis: genesis, Loop: &h.loop,
 			Sender: p.interceptor, Random: protocoltest.NewRandom(party.Name), Logger: logger}))
 		h.arbiter.HandleConnect(p.key)
 	}
@@ -147,7 +150,7 @@ func (h *harness) ProposeIssue(s *protocol.Session, record *protocol.KeyRecord, 
 	})
 }
 
-func (h *harness) ProposeAbort(s *protocol.Session, abort dkg.Abort, _ func(error)) {
+func (h *harness) ProposeAbort(s *protocol.Session, abort dispute.Abort, _ func(error)) {
 	h.t.Fatalf("session %s was aborted: dealers %v and members %v are missing", s.SessionID, abort.MissingDealers.ListIndices(), abort.MissingMembers.ListIndices())
 }
 

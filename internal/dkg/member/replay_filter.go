@@ -1,4 +1,4 @@
-package dkg
+package member
 
 import (
 	"time"
@@ -6,6 +6,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 
+	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
@@ -57,12 +58,12 @@ func (f *replayFilter) mayBeReplayed(descriptor *protocol.Descriptor) bool {
 
 func (f *replayFilter) hasTokens(coordinator signature.PublicKey, now time.Duration) bool {
 	limiter := f.limiters[coordinator]
-	return limiter == nil || limiter.TokensAt(convertLoopTime(now)) >= 1
+	return limiter == nil || limiter.TokensAt(dkg.ConvertLoopTime(now)) >= 1
 }
 
 func (f *replayFilter) chargeToken(coordinator signature.PublicKey, now time.Duration) bool {
 	if f.limiters[coordinator] == nil {
 		f.limiters[coordinator] = rate.NewLimiter(suspectsPerSecond, suspectBurst)
 	}
-	return f.limiters[coordinator].AllowN(convertLoopTime(now), 1)
+	return f.limiters[coordinator].AllowN(dkg.ConvertLoopTime(now), 1)
 }

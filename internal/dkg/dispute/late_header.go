@@ -1,4 +1,4 @@
-package dkg
+package dispute
 
 import (
 	"github.com/fuller-keyforge/keyforge/internal/message"
@@ -7,54 +7,54 @@ import (
 )
 
 // handleLateHeader records the first header per closed session and dealer, and convicts on a second.
-func (a *Arbiter) handleLateHeader(from signature.PublicKey, late *message.LateHeader) {
-	if a.pendingJudgments[from] >= maxPendingJudgments {
+func (j *Judge) handleLateHeader(from signature.PublicKey, late *message.LateHeader) {
+	if j.pendingJudgments[from] >= maxPendingJudgments {
 		return
 	}
-	descriptor, known := a.config.Ledger.FindHeader(late.SessionID, late.Header.Dealer)
+	descriptor, known := j.config.Ledger.FindHeader(late.SessionID, late.Header.Dealer)
 	if descriptor == nil || protocol.FindIndex(descriptor.Members, from) == 0 {
 		return
 	}
 	if known != nil && known.HasSameContent(&late.Header) {
-		a.config.Sender.Send(from, &message.LateHeaderSettled{HeaderID: late.GetHeaderID()})
+		j.config.Sender.Send(from, &message.LateHeaderSettled{HeaderID: late.GetHeaderID()})
 		return
 	}
 	var session *protocol.Session
 	var err error
-	a.offloadJudgment(from, func() {
+	j.offloadJudgment(from, func() {
 		if session, err = protocol.NewSession(descriptor); err == nil {
 			err = session.VerifyHeader(&late.Header)
 		}
 	}, func() {
 		if err == nil {
-			a.recordLateHeader(from, session, late)
+			j.recordLateHeader(from, session, late)
 		}
 	})
 }
 
 // recordLateHeader takes an authentic header. It keeps at most one proposal per session and dealer in flight.
-func (a *Arbiter) recordLateHeader(from signature.PublicKey, session *protocol.Session, late *message.LateHeader) {
+func (j *Judge) recordLateHeader(from signature.PublicKey, session *protocol.Session, late *message.LateHeader) {
 	id := late.GetHeaderID()
-	_, known := a.config.Ledger.FindHeader(id.SessionID, id.Dealer)
+	_, known := j.config.Ledger.FindHeader(id.SessionID, id.Dealer)
 	if known == nil {
-		known = a.proposedHeaders[id]
+		known = j.proposedHeaders[id]
 	}
-	a.pendingJudgments[from]++
+	j.pendingJudgments[from]++
 	finishJudgment := func(isSettled bool) {
-		if a.releaseJudgment(from); isSettled && !a.isClosed {
-			a.config.Sender.Send(from, &message.LateHeaderSettled{HeaderID: id})
+		if j.releaseJudgment(from); isSettled && !j.isClosed {
+			j.config.Sender.Send(from, &message.LateHeaderSettled{HeaderID: id})
 		}
 	}
 	switch dealer := session.GetDealer(id.Dealer).SigningKey; {
 	case known == nil:
-		a.proposedHeaders[id] = &late.Header
-		a.config.Ledger.ProposeLateHeader(session, late.Header, func(err error) {
-			delete(a.proposedHeaders, id)
+		j.proposedHeaders[id] = &late.Header
+		j.config.Ledger.ProposeLateHeader(session, late.Header, func(err error) {
+			delete(j.proposedHeaders, id)
 			finishJudgment(err == nil)
 		})
 	case known.HasSameContent(&late.Header):
 		finishJudgment(false) // The sender's next attempt finds the result of that proposal.
 	default:
-		a.proposeVerdict(session.NewEquivocationEvidence(*known, late.Header), dealer, func() { finishJudgment(a.config.Ledger.IsEjected(dealer)) })
+		j.ProposeVerdict(session.NewEquivocationEvidence(*known, late.Header), dealer, func() { finishJudgment(j.config.Ledger.IsEjected(dealer)) })
 	}
 }

@@ -1,11 +1,13 @@
-package dkg
+// Package dispute is the referee's part in sessions. An Arbiter closes them, and a Judge turns evidence into
+// verdicts. The two share no state.
+package dispute
 
 import (
-	"errors"
 	"io"
 	"log/slog"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -14,9 +16,6 @@ import (
 
 // proposalRetryDelay separates a failed proposal from the next attempt.
 const proposalRetryDelay = 20 * time.Millisecond
-
-// ErrProposalNotDecided is wrapped by the error of a verdict that the ledger has neither applied nor rejected.
-var ErrProposalNotDecided = errors.New("the ledger has not decided on the proposal")
 
 // AbortReason says why a session ended without a key. No reason is an offense.
 type AbortReason uint8
@@ -45,14 +44,9 @@ type ArbiterLedger interface {
 	IsEjected(operator signature.PublicKey) bool
 	// IsOffline reports whether new draws skip the operator.
 	IsOffline(operator signature.PublicKey) bool
-	// FindHeader returns the descriptor of a closed session, or nil, and the header that the ledger
-	// holds for that dealer, in the closing record or as a late header, or nil.
-	FindHeader(id protocol.SessionID, dealer protocol.Index) (*protocol.Descriptor, *protocol.Header)
 	// ProposeIssue receives a nil recovery unless the record has receipts.
 	ProposeIssue(session *protocol.Session, record *protocol.KeyRecord, recovery *protocol.Recovery, done func(error))
 	ProposeAbort(session *protocol.Session, abort Abort, done func(error))
-	ProposeVerdict(evidence *protocol.Evidence, done func(error))
-	ProposeLateHeader(session *protocol.Session, header protocol.Header, done func(error))
 }
 
 // ArbiterConfig holds the ports and limits of an Arbiter.
@@ -64,6 +58,8 @@ type ArbiterConfig struct {
 	Loop        eventloop.Loop
 	Sender      message.Sender
 	Ledger      ArbiterLedger
+	// ReportEvidence receives evidence that the arbiter has found. Its session stays open until the call of done.
+	ReportEvidence func(evidence *protocol.Evidence, culprit signature.PublicKey, done func())
 	// IsFailureSuspected, if set, reports whether many operators are overdue or have just been marked offline.
 	IsFailureSuspected func() bool
 	// DelegateVerification, if set, calls done with another replica's result of BuildUnanimousRecord, or
@@ -87,7 +83,7 @@ type Statistics struct {
 	CoordinatorStalls uint64
 }
 
-// Arbiter drives open sessions to an issue or an abort, and turns evidence into verdicts, for one
+// Arbiter drives open sessions to an issue or an abort for one
 // leader term. It keeps no durable state. It implements message.Handler; the referee calls
 // HandleConnect for the peers that are already connected.
 type Arbiter struct {
@@ -99,17 +95,9 @@ type Arbiter struct {
 	statistics   Statistics
 	// resultDelay is the time from an assignment to its result, and acknowledgementDelay that from
 	// serving a dispute's dealings to t acknowledgements.
-	resultDelay, acknowledgementDelay delayEstimator
+	resultDelay, acknowledgementDelay dkg.DelayEstimator
 	assignmentCount                   uint64
-	// pendingJudgments counts each peer's evidence and late headers under verification.
-	pendingJudgments map[signature.PublicKey]int
-	// pendingVerdicts holds, by culprit, a queue of evidence whose first element is being proposed.
-	pendingVerdicts map[signature.PublicKey][]pendingVerdict
-	// falseAccusers lists the members that lost their evidence allowance. No honest member is ever among them.
-	falseAccusers map[signature.PublicKey]bool
-	// proposedHeaders holds the late headers whose proposals are in flight.
-	proposedHeaders map[message.HeaderID]*protocol.Header
-	isClosed        bool
+	isClosed                          bool
 }
 
 // SessionPhase is the progress of an open session.
@@ -125,27 +113,23 @@ const (
 )
 
 type arbitratedSession struct {
-	describedSession
+	dkg.SignedSession
 	phase       SessionPhase
 	allowRedraw bool
 	startTime   time.Duration
-	timer       deadlineTimer
+	timer       dkg.DeadlineTimer
 	// assignments lists the coordinators that were given the session. The last is the current one.
 	assignments []*assignment
 	dispute     *dispute
 	// holdCount counts evidence for this session that is not yet judged and applied. It delays the closing.
 	holdCount int
-	// accusations lists the evidence allowances that members have used.
-	accusations []accusation
 	// proposeClosing is set while a finished record waits for holdCount to reach zero.
 	proposeClosing func()
 }
 
 // NewArbiter returns an arbiter without sessions.
 func NewArbiter(config ArbiterConfig) *Arbiter {
-	a := &Arbiter{config: config, sessions: make(map[protocol.SessionID]*arbitratedSession),
-		pendingJudgments: make(map[signature.PublicKey]int), pendingVerdicts: make(map[signature.PublicKey][]pendingVerdict),
-		falseAccusers: make(map[signature.PublicKey]bool), proposedHeaders: make(map[message.HeaderID]*protocol.Header)}
+	a := &Arbiter{config: config, sessions: make(map[protocol.SessionID]*arbitratedSession)}
 	for _, party := range config.Genesis.Coordinators {
 		a.coordinators = append(a.coordinators, &coordinatorState{Party: party})
 	}
@@ -154,19 +138,17 @@ func NewArbiter(config ArbiterConfig) *Arbiter {
 
 // StartSession takes over a session that the ledger has opened. With allowRedraw, which the referee
 // grants only to a request's first attempt, it may be aborted with AbortMemberOffline.
-func (a *Arbiter) StartSession(signed *protocol.SignedDescriptor, allowRedraw bool) error {
-	described, err := newDescribedSession(signed)
-	if err != nil || a.isClosed || a.sessions[described.SessionID] != nil {
-		return err
+func (a *Arbiter) StartSession(session dkg.SignedSession, allowRedraw bool) {
+	if a.isClosed || a.sessions[session.SessionID] != nil {
+		return
 	}
-	s := &arbitratedSession{describedSession: described, phase: PhaseCoordinated, allowRedraw: allowRedraw, startTime: a.config.Loop.Now()}
+	s := &arbitratedSession{SignedSession: session, phase: PhaseCoordinated, allowRedraw: allowRedraw, startTime: a.config.Loop.Now()}
 	a.sessions[s.SessionID] = s
-	if !s.IsReshare() && selectIndices(s.Members, a.config.Ledger.IsEjected) != 0 {
+	if !s.IsReshare() && dkg.SelectIndices(s.Members, a.config.Ledger.IsEjected) != 0 {
 		a.enterDispute(s)
 	} else {
 		a.assignCoordinator(s)
 	}
-	return nil
 }
 
 // FinishSession forgets a session once the ledger has applied its issue or abort.
@@ -174,7 +156,7 @@ func (a *Arbiter) FinishSession(id protocol.SessionID) {
 	if s := a.sessions[id]; s != nil {
 		a.releaseCoordinators(s, false)
 		a.leaveDispute(s)
-		s.timer.stopTimer()
+		s.timer.StopTimer()
 		s.phase = phaseFinished
 		delete(a.sessions, id)
 		a.startQueuedDisputes()
@@ -185,7 +167,7 @@ func (a *Arbiter) FinishSession(id protocol.SessionID) {
 func (a *Arbiter) Close() {
 	a.isClosed = true
 	for _, s := range a.sessions {
-		s.timer.stopTimer()
+		s.timer.StopTimer()
 		s.phase = phaseFinished
 	}
 	clear(a.sessions)
@@ -194,8 +176,8 @@ func (a *Arbiter) Close() {
 
 // HandleEjection must be called after the ledger has applied a verdict against operator.
 func (a *Arbiter) HandleEjection(operator signature.PublicKey) {
-	for _, s := range listByOpenIndex(a.sessions) {
-		if dealer, member := s.findRoles(operator); dealer == 0 && member == 0 {
+	for _, s := range dkg.ListByOpenIndex(a.sessions) {
+		if dealer, member := s.FindRoles(operator); dealer == 0 && member == 0 {
 			continue
 		}
 		if s.phase == PhaseCoordinated {
@@ -205,6 +187,26 @@ func (a *Arbiter) HandleEjection(operator signature.PublicKey) {
 			s.dispute.evaluateRounds()
 		}
 	}
+}
+
+// HoldSession keeps an open session from closing until the matching call of ReleaseSession.
+func (a *Arbiter) HoldSession(id protocol.SessionID) {
+	if s := a.sessions[id]; s != nil {
+		s.holdCount++
+	}
+}
+
+// ReleaseSession ends one HoldSession.
+func (a *Arbiter) ReleaseSession(id protocol.SessionID) {
+	if s := a.sessions[id]; s != nil {
+		s.holdCount--
+		a.continueSession(s)
+	}
+}
+
+func (a *Arbiter) convictDealer(s *arbitratedSession, evidence *protocol.Evidence) {
+	a.HoldSession(s.SessionID)
+	a.config.ReportEvidence(evidence, s.GetDealer(evidence.Header.Dealer).SigningKey, func() { a.ReleaseSession(s.SessionID) })
 }
 
 // HandleMessage handles a session message from a coordinator or an operator, and ignores all others.
@@ -229,10 +231,6 @@ func (a *Arbiter) HandleMessage(from signature.PublicKey, received message.Messa
 		if d := a.admitDisputeMessage(received.SessionID, from); d != nil {
 			d.addJustification(from, &received.Justification)
 		}
-	case *message.EvidenceSubmission:
-		a.handleEvidence(from, received)
-	case *message.LateHeader:
-		a.handleLateHeader(from, received)
 	}
 }
 
@@ -246,8 +244,8 @@ func (a *Arbiter) HandleConnect(peer signature.PublicKey) {
 	if a.statistics.ActiveDisputes == 0 {
 		return
 	}
-	for _, s := range listByOpenIndex(a.sessions) {
-		if d := a.admitDisputeMessage(s.SessionID, peer); d != nil && d.isAnnounced {
+	for _, s := range dkg.ListByOpenIndex(a.sessions) {
+		if d := a.admitDisputeMessage(s.SessionID, peer); d != nil && d.round >= roundAcknowledging {
 			d.sendUpdate(peer, s.GetAllIndices(), true)
 		}
 	}
@@ -260,7 +258,7 @@ func (a *Arbiter) HandleDisconnect(peer signature.PublicKey) {
 		return
 	}
 	coordinator.isConnected = false
-	for _, s := range listByOpenIndex(a.sessions) {
+	for _, s := range dkg.ListByOpenIndex(a.sessions) {
 		if s.phase == PhaseCoordinated && s.getCoordinator() == coordinator {
 			a.assignCoordinator(s)
 		}
@@ -303,7 +301,7 @@ func (a *Arbiter) GetSessionStatus(id protocol.SessionID) (SessionStatus, bool) 
 // issueKey builds a record outside the loop and proposes it. If either step fails, the session continues as a dispute.
 func (a *Arbiter) issueKey(s *arbitratedSession, build func() (*protocol.KeyRecord, *protocol.Recovery, error)) {
 	s.phase = PhaseClosing
-	s.timer.stopTimer()
+	s.timer.StopTimer()
 	var record *protocol.KeyRecord
 	var recovery *protocol.Recovery
 	var err error
@@ -325,7 +323,7 @@ func (a *Arbiter) proposeKey(s *arbitratedSession, record *protocol.KeyRecord, r
 
 func (a *Arbiter) abortSession(s *arbitratedSession, reason AbortReason) {
 	s.phase = PhaseClosing
-	s.timer.stopTimer()
+	s.timer.StopTimer()
 	a.config.Ledger.ProposeAbort(s.Session, s.dispute.newAbort(reason), func(err error) { a.resumeSession(s, err) })
 }
 
@@ -347,8 +345,8 @@ func (a *Arbiter) resumeSession(s *arbitratedSession, err error) {
 		return
 	}
 	a.config.Logger.Info("session continues as a dispute", "session", s.SessionID, "reason", err)
-	s.timer.restartTimer(a.config.Loop, proposalRetryDelay, func() {
-		if s.dispute != nil && s.dispute.isActive {
+	s.timer.RestartTimer(a.config.Loop, proposalRetryDelay, func() {
+		if s.dispute != nil && s.dispute.round != roundQueued {
 			s.phase = PhaseDisputed
 			s.dispute.evaluateRounds()
 		} else {

@@ -1,4 +1,5 @@
-package dkg
+// Package member is an operator's part in sessions.
+package member
 
 import (
 	"io"
@@ -7,6 +8,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 
+	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/message"
@@ -17,8 +19,8 @@ import (
 // coordinatorMessageBudget is how many messages of one coordinator a member handles per session.
 const coordinatorMessageBudget = 16
 
-// MemberHost is the operator that a Member runs on.
-type MemberHost interface {
+// Host is the operator that a Member runs on.
+type Host interface {
 	// GetKeyring returns the keys of an epoch, or nil if the operator does not hold them.
 	GetKeyring(epoch uint32) *protocol.Keyring
 	// GetPreviousShare returns the share that a reshare deals from, or nil if the operator does not hold it.
@@ -32,15 +34,15 @@ type MemberHost interface {
 	SendToLeader(m message.Message)
 }
 
-// MemberConfig holds the ports of a Member.
-type MemberConfig struct {
+// Config holds the ports of a Member.
+type Config struct {
 	Genesis    *protocol.Genesis
 	SigningKey signature.PublicKey
 	// MaxVersion is the highest protocol version that the member takes part in.
 	MaxVersion protocol.Version
 	Loop       eventloop.Loop
 	Sender     message.Sender
-	Host       MemberHost
+	Host       Host
 	// Random must be cryptographically secure. Justifications use it.
 	Random io.Reader
 	Logger *slog.Logger
@@ -48,17 +50,17 @@ type MemberConfig struct {
 
 // Member deals, checks dealings and justifies for one operator. It keeps no durable state.
 type Member struct {
-	config            MemberConfig
+	config            Config
 	verifier          *protocol.CredentialVerifier
-	sessions          *simplelru.LRU[protocol.SessionID, *memberSession]
+	sessions          *simplelru.LRU[protocol.SessionID, *session]
 	isExpiryScheduled bool
 	replayFilter      *replayFilter
 	warningLimiter    *rate.Limiter
 	lateHeaders       lateHeaderQueue
 }
 
-type memberSession struct {
-	describedSession
+type session struct {
+	dkg.SignedSession
 	// expiryCount is the number of expiry checks that found the outcome stream current.
 	expiryCount int
 	receiver    *protocol.Receiver // Nil unless the operator is a member.
@@ -79,9 +81,9 @@ type memberSession struct {
 	messageCounts map[signature.PublicKey]int
 }
 
-// NewMember returns a member without sessions.
-func NewMember(config MemberConfig) *Member {
-	sessions, _ := simplelru.NewLRU[protocol.SessionID, *memberSession](maxMemberSessions, nil) // Fails only for a size below 1.
+// New returns a member without sessions.
+func New(config Config) *Member {
+	sessions, _ := simplelru.NewLRU[protocol.SessionID, *session](maxMemberSessions, nil) // Fails only for a size below 1.
 	return &Member{config: config, verifier: protocol.NewCredentialVerifier(config.Genesis), sessions: sessions, replayFilter: newReplayFilter(),
 		warningLimiter: rate.NewLimiter(warningsPerSecond, warningBurst), lateHeaders: lateHeaderQueue{loop: config.Loop, host: config.Host}}
 }
@@ -97,9 +99,9 @@ func (m *Member) HandleMessage(from signature.PublicKey, received message.Messag
 			m.sendDealing(s, from)
 		}
 	case *message.FullProposal:
-		m.answerProposal(from, received.SessionID, func(s *memberSession) *protocol.Transcript { return m.checkFullProposal(s, received) })
+		m.answerProposal(from, received.SessionID, func(s *session) *protocol.Transcript { return m.checkFullProposal(s, received) })
 	case *message.JointProposal:
-		m.answerProposal(from, received.SessionID, func(s *memberSession) *protocol.Transcript { return m.checkJointProposal(s, received) })
+		m.answerProposal(from, received.SessionID, func(s *session) *protocol.Transcript { return m.checkJointProposal(s, received) })
 	case *message.DisputeUpdate:
 		if !protocol.ContainsParty(m.config.Genesis.Referees, from) {
 			return
@@ -114,7 +116,7 @@ func (m *Member) HandleMessage(from signature.PublicKey, received message.Messag
 	}
 }
 
-func (m *Member) chargeBudget(s *memberSession, coordinator signature.PublicKey) bool {
+func (m *Member) chargeBudget(s *session, coordinator signature.PublicKey) bool {
 	if s == nil {
 		return false
 	}
@@ -123,7 +125,7 @@ func (m *Member) chargeBudget(s *memberSession, coordinator signature.PublicKey)
 }
 
 // prepareDealing creates the operator's dealing once, and reports whether it has one.
-func (m *Member) prepareDealing(s *memberSession) bool {
+func (m *Member) prepareDealing(s *session) bool {
 	index := protocol.FindIndex(s.GetDealers(), m.config.SigningKey)
 	if s.dealing != nil || index == 0 {
 		return s.dealing != nil
@@ -144,14 +146,14 @@ func (m *Member) prepareDealing(s *memberSession) bool {
 	return true
 }
 
-func (m *Member) sendDealing(s *memberSession, to signature.PublicKey) {
+func (m *Member) sendDealing(s *session, to signature.PublicKey) {
 	if m.prepareDealing(s) {
 		m.config.Sender.Send(to, &message.DealResponse{SessionID: s.SessionID, Dealing: *s.dealing})
 	}
 }
 
 // answerProposal endorses the transcript that check returns if it holds a valid joint share, and otherwise refuses.
-func (m *Member) answerProposal(from signature.PublicKey, id protocol.SessionID, check func(*memberSession) *protocol.Transcript) {
+func (m *Member) answerProposal(from signature.PublicKey, id protocol.SessionID, check func(*session) *protocol.Transcript) {
 	if s, found := m.sessions.Get(id); found && s.receiver != nil {
 		if !m.chargeBudget(s, from) {
 			return
@@ -168,7 +170,7 @@ func (m *Member) answerProposal(from signature.PublicKey, id protocol.SessionID,
 }
 
 // checkJointProposal verifies no header's signature: the endorsement covers the headers, and the referee verifies them.
-func (m *Member) checkJointProposal(s *memberSession, proposal *message.JointProposal) *protocol.Transcript {
+func (m *Member) checkJointProposal(s *session, proposal *message.JointProposal) *protocol.Transcript {
 	headers := proposal.Transcript.Headers
 	if !m.checkCombination(s, headers, &proposal.Check) || !s.UsesJointCheck() || !s.IsReshare() && len(headers) != len(s.Members) {
 		return nil
@@ -177,7 +179,7 @@ func (m *Member) checkJointProposal(s *memberSession, proposal *message.JointPro
 }
 
 // checkCombination compares all headers with those seen before, and tests their dealers' shares together.
-func (m *Member) checkCombination(s *memberSession, headers []protocol.Header, check *protocol.CombinationCheck) bool {
+func (m *Member) checkCombination(s *session, headers []protocol.Header, check *protocol.CombinationCheck) bool {
 	isAcceptable := true
 	for index := range headers {
 		isAcceptable = m.compareHeader(s, &headers[index]) && isAcceptable
@@ -185,7 +187,7 @@ func (m *Member) checkCombination(s *memberSession, headers []protocol.Header, c
 	return isAcceptable && s.receiver.VerifyCombination(headers, check) == nil
 }
 
-func (m *Member) checkFullProposal(s *memberSession, proposal *message.FullProposal) *protocol.Transcript {
+func (m *Member) checkFullProposal(s *session, proposal *message.FullProposal) *protocol.Transcript {
 	var valid []*protocol.ParsedDealing
 	var previous protocol.Index
 	for index := range proposal.Dealings {
@@ -202,7 +204,7 @@ func (m *Member) checkFullProposal(s *memberSession, proposal *message.FullPropo
 }
 
 // checkDealing returns the parsed dealing if it is acceptable, and reports any offense that it proves.
-func (m *Member) checkDealing(s *memberSession, dealing *protocol.Dealing) *protocol.ParsedDealing {
+func (m *Member) checkDealing(s *session, dealing *protocol.Dealing) *protocol.ParsedDealing {
 	if !m.compareHeader(s, &dealing.Header) {
 		return nil
 	}

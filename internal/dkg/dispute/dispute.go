@@ -1,8 +1,9 @@
-package dkg
+package dispute
 
 import (
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
@@ -16,9 +17,8 @@ const disputeMessageBudget = 96
 type dispute struct {
 	arbiter *Arbiter
 	session *arbitratedSession
-	// isActive is set while the dispute occupies a slot.
-	isActive bool
-	dealers  []dealerState // By member index - 1.
+	round   round
+	dealers []dealerState // By member index - 1.
 	// held lists the dealers with a valid dealing, and served those of them that members were sent.
 	held, served                   protocol.IndexSet
 	headerDigests                  protocol.HeaderDigests
@@ -37,18 +37,30 @@ type dispute struct {
 	disputeClock
 }
 
+// dealerStage is the progress of a served dealing. It only increases.
+type dealerStage uint8
+
+const (
+	// stageUnaccepted lasts until t members have accepted the dealing.
+	stageUnaccepted dealerStage = iota
+	// stageAccepted starts at quorumTime.
+	stageAccepted
+	// stageRequested starts at requestTime, when the dealer is asked for a justification.
+	stageRequested
+	// stageAnswered starts with the first justification that covers the recipients. Only that one is verified.
+	stageAnswered
+	stageJustified
+)
+
 type dealerState struct {
+	stage dealerStage
 	// header is the first authentic header, even that of a malformed dealing.
 	header     *protocol.Header
 	dealing    *protocol.ParsedDealing
 	acceptedBy protocol.IndexSet
 	// recipients is set once, when the justification is requested.
-	recipients protocol.IndexSet
-	// hasAnswered is set by the first justification that covers the recipients. Only that one is verified.
-	hasAnswered   bool
-	justification *protocol.JustifiedDealing
-	// hasQuorum is set once t members have accepted the dealing, at quorumTime.
-	hasQuorum                          bool
+	recipients                         protocol.IndexSet
+	justification                      *protocol.JustifiedDealing
 	serveTime, quorumTime, requestTime time.Duration
 }
 
@@ -60,8 +72,8 @@ func newDispute(arbiter *Arbiter, s *arbitratedSession) *dispute {
 }
 
 func (d *dispute) refreshEjected() {
-	d.ejectedDealers = selectIndices(d.session.GetDealers(), d.arbiter.config.Ledger.IsEjected)
-	d.ejectedMembers = selectIndices(d.session.Members, d.arbiter.config.Ledger.IsEjected)
+	d.ejectedDealers = dkg.SelectIndices(d.session.GetDealers(), d.arbiter.config.Ledger.IsEjected)
+	d.ejectedMembers = dkg.SelectIndices(d.session.Members, d.arbiter.config.Ledger.IsEjected)
 }
 
 // offloadVerification runs work outside the loop, then done and an evaluation, unless the session has ended.
@@ -138,7 +150,7 @@ func (d *dispute) addAcknowledgement(from signature.PublicKey, acknowledgement *
 	}
 	if previous != nil && previous.Accepted&^acknowledgement.Accepted != 0 {
 		// The member has restarted, and must check the earlier dealings again to sign one complete acknowledgement.
-		d.arbiter.config.Sender.Send(from, &message.DisputeUpdate{Signed: s.signed, Held: d.served, Dealings: d.listDealings(previous.Accepted)})
+		d.arbiter.config.Sender.Send(from, &message.DisputeUpdate{Signed: s.Signed, Held: d.served, Dealings: d.listDealings(previous.Accepted)})
 		return
 	}
 	d.acknowledgements[member-1] = acknowledgement
@@ -161,12 +173,12 @@ func (d *dispute) listDealings(dealers protocol.IndexSet) []protocol.Dealing {
 // With repeatRequests, it also asks for a dealing or a justification that the operator has not sent.
 func (d *dispute) sendUpdate(operator signature.PublicKey, offered protocol.IndexSet, repeatRequests bool) {
 	s := d.session
-	update := &message.DisputeUpdate{Signed: s.signed, Held: d.served}
-	dealer, member := s.findRoles(operator)
+	update := &message.DisputeUpdate{Signed: s.Signed, Held: d.served}
+	dealer, member := s.FindRoles(operator)
 	if dealer != 0 && repeatRequests && !d.ejectedDealers.Contains(dealer) {
 		state := &d.dealers[dealer-1]
 		update.NeedDealing = state.header == nil
-		if !state.hasAnswered {
+		if state.stage == stageRequested {
 			update.Recipients = state.recipients
 		}
 	}
@@ -203,7 +215,7 @@ func (d *dispute) combineDealings() bool {
 }
 
 func (d *dispute) broadcastUpdate(offered protocol.IndexSet, repeatRequests bool) {
-	for _, operator := range d.session.listOperators() {
+	for _, operator := range d.session.ListOperators() {
 		d.sendUpdate(operator, offered, repeatRequests)
 	}
 }
@@ -232,7 +244,7 @@ func (d *dispute) listHeaders(dealers protocol.IndexSet) (headers []protocol.Hea
 func (d *dispute) newAbort(reason AbortReason) Abort {
 	abort := Abort{Reason: reason, Headers: d.listHeaders(d.session.GetAllIndices())}
 	abort.MissingDealers, abort.MissingMembers = d.findMissing()
-	if !d.isActive {
+	if d.round == roundQueued {
 		abort.MissingMembers = 0 // Nobody was asked for an acknowledgement.
 	}
 	return abort

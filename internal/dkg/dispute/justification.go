@@ -1,4 +1,4 @@
-package dkg
+package dispute
 
 import (
 	"errors"
@@ -23,10 +23,10 @@ func (d *dispute) addJustification(from signature.PublicKey, justification *prot
 		return
 	}
 	state := &d.dealers[receipt.Dealer-1]
-	if state.recipients == 0 || state.hasAnswered || state.recipients&^receipt.Recipients != 0 {
+	if state.stage != stageRequested || state.recipients&^receipt.Recipients != 0 {
 		return
 	}
-	state.hasAnswered = true
+	state.stage = stageAnswered
 	d.arbiter.statistics.Justifications++
 	if len(d.unverified) == 0 {
 		d.batchStartTime = d.arbiter.config.Loop.Now()
@@ -38,8 +38,8 @@ func (d *dispute) addJustification(from signature.PublicKey, justification *prot
 // verifyDueJustifications starts to verify the batch once it is full, has timed out, or can grow no further.
 func (d *dispute) verifyDueJustifications() {
 	checks := d.unverified
-	isAwaited := func(state dealerState) bool { return state.recipients != 0 && !state.hasAnswered }
-	if len(checks) == 0 || len(checks) < justificationBatchSize && slices.ContainsFunc(d.dealers, isAwaited) && !d.hasExpired(d.batchStartTime+maxBatchDelay) {
+	isAwaited := func(state dealerState) bool { return state.stage == stageRequested }
+	if len(checks) == 0 || len(checks) < justificationBatchSize && slices.ContainsFunc(d.dealers, isAwaited) && d.now < d.batchStartTime+maxBatchDelay {
 		return
 	}
 	d.unverified = nil
@@ -52,6 +52,7 @@ func (d *dispute) verifyDueJustifications() {
 
 func (d *dispute) recordJustification(check *protocol.JustificationCheck) {
 	if receipt := check.Justification.Receipt; check.Err == nil {
+		d.dealers[receipt.Dealer-1].stage = stageJustified
 		d.dealers[receipt.Dealer-1].justification = &protocol.JustifiedDealing{Dealing: check.Dealing, Receipt: receipt, Ciphertext: check.Ciphertext}
 	} else if errors.Is(check.Err, protocol.ErrInvalidJustification) {
 		evidence := d.session.NewDealingEvidence(check.Dealing.Dealing)

@@ -1,10 +1,12 @@
-package dkg
+// Package coordinator is a coordinator's part in sessions.
+package coordinator
 
 import (
 	"io"
 	"log/slog"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -12,10 +14,8 @@ import (
 )
 
 const (
-	// MinGracePeriod is the least time that a coordinator waits for the remaining answers once it has t.
-	MinGracePeriod = 75 * time.Millisecond
 	maxGracePeriod = 3 * time.Second
-	// busyGracePeriod replaces MinGracePeriod from busySessionCount sessions on, while all recent phases were
+	// busyGracePeriod replaces dkg.MinGracePeriod from busySessionCount sessions on, while all recent phases were
 	// complete. A late member is then most likely waiting for a processor, and a dispute would add to the load.
 	busyGracePeriod  = 600 * time.Millisecond
 	busySessionCount = 4
@@ -24,8 +24,8 @@ const (
 	maxCoordinatorSessions    = 16384
 )
 
-// CoordinatorConfig holds the ports of a Coordinator.
-type CoordinatorConfig struct {
+// Config holds the ports of a Coordinator.
+type Config struct {
 	Genesis *protocol.Genesis
 	Loop    eventloop.Loop
 	Sender  message.Sender
@@ -37,9 +37,9 @@ type CoordinatorConfig struct {
 // Coordinator relays the unanimous case of the sessions that the leader assigns to it, and hands
 // every other case back as a dispute. Nobody trusts it, so it verifies no signature. It implements message.Handler.
 type Coordinator struct {
-	config      CoordinatorConfig
+	config      Config
 	sessions    map[protocol.SessionID]*coordinatedSession
-	quorumDelay delayEstimator
+	quorumDelay dkg.DelayEstimator
 	absences    *absencePredictor
 }
 
@@ -53,11 +53,11 @@ const (
 )
 
 type coordinatedSession struct {
-	describedSession
+	dkg.SignedSession
 	leader     signature.PublicKey
 	phase      coordinatorPhase
 	phaseStart time.Duration
-	timer      deadlineTimer
+	timer      dkg.DeadlineTimer
 	// graceDeadline is the end of the latest grace period.
 	graceDeadline time.Duration
 	// awaited and answered list the dealers or members that the current phase needs and has heard from.
@@ -69,8 +69,8 @@ type coordinatedSession struct {
 	result message.Message
 }
 
-// NewCoordinator returns a coordinator without sessions.
-func NewCoordinator(config CoordinatorConfig) *Coordinator {
+// New returns a coordinator without sessions.
+func New(config Config) *Coordinator {
 	return &Coordinator{config: config, sessions: make(map[protocol.SessionID]*coordinatedSession), absences: newAbsencePredictor(config.Loop)}
 }
 
@@ -114,13 +114,13 @@ func (c *Coordinator) HandleMessage(from signature.PublicKey, received message.M
 
 // HandleConnect repeats what the peer may have missed.
 func (c *Coordinator) HandleConnect(peer signature.PublicKey) {
-	for _, s := range listByOpenIndex(c.sessions) {
-		dealer, member := s.findRoles(peer)
+	for _, s := range dkg.ListByOpenIndex(c.sessions) {
+		dealer, member := s.FindRoles(peer)
 		switch {
 		case s.phase == phaseSubmitted && peer == s.leader:
 			c.config.Sender.Send(peer, s.result)
 		case s.phase != phaseSubmitted && (dealer != 0 || member != 0):
-			c.config.Sender.Send(peer, &message.DealRequest{Signed: s.signed})
+			c.config.Sender.Send(peer, &message.DealRequest{Signed: s.Signed})
 			if s.phase == phaseEndorsing && s.isAwaiting(member) {
 				c.config.Sender.Send(peer, s.proposals[member-1])
 			}
@@ -145,7 +145,7 @@ func (c *Coordinator) findEndorser(id protocol.SessionID, from signature.PublicK
 }
 
 func (c *Coordinator) handleAssignment(leader signature.PublicKey, assignment *message.Assignment) {
-	described, err := newDescribedSession(assignment.Signed)
+	described, err := dkg.NewSignedSession(assignment.Signed)
 	if err != nil {
 		c.config.Logger.Warn("refused an assignment", "error", err)
 		return
@@ -161,22 +161,22 @@ func (c *Coordinator) handleAssignment(leader signature.PublicKey, assignment *m
 	if len(c.sessions) >= maxCoordinatorSessions {
 		return
 	}
-	s := &coordinatedSession{describedSession: described, leader: leader, dealings: make([]*protocol.Dealing, len(described.Members))}
+	s := &coordinatedSession{SignedSession: described, leader: leader, dealings: make([]*protocol.Dealing, len(described.Members))}
 	c.sessions[s.SessionID] = s
 	c.startPhase(s, phaseDealing, s.GetAllIndices()&^assignment.SkippedDealers)
-	request := &message.DealRequest{Signed: s.signed}
-	for _, operator := range s.listOperators() {
+	request := &message.DealRequest{Signed: s.Signed}
+	for _, operator := range s.ListOperators() {
 		c.config.Sender.Send(operator, request)
 	}
 }
 
 func (c *Coordinator) startPhase(s *coordinatedSession, phase coordinatorPhase, awaited protocol.IndexSet) {
 	s.phase, s.phaseStart, s.awaited, s.answered = phase, c.config.Loop.Now(), awaited, 0
-	s.timer.restartTimer(c.config.Loop, coordinatorSessionTimeout, func() { c.removeSession(s) })
+	s.timer.RestartTimer(c.config.Loop, coordinatorSessionTimeout, func() { c.removeSession(s) })
 }
 
 func (c *Coordinator) removeSession(s *coordinatedSession) {
-	s.timer.stopTimer()
+	s.timer.StopTimer()
 	s.phase = phaseSubmitted
 	delete(c.sessions, s.SessionID)
 }
@@ -187,13 +187,13 @@ func (c *Coordinator) recordAnswer(s *coordinatedSession, index protocol.Index) 
 	s.answered.Add(index)
 	if s.answered.Count() == int(s.Threshold) {
 		elapsed := c.config.Loop.Now() - s.phaseStart
-		c.quorumDelay.addSample(min(elapsed, maxGracePeriod))
-		grace := clampDuration(max(3*elapsed, 2*c.quorumDelay.getUpperBound()), MinGracePeriod, maxGracePeriod)
+		c.quorumDelay.AddSample(min(elapsed, maxGracePeriod))
+		grace := dkg.ClampDuration(max(3*elapsed, 2*c.quorumDelay.GetUpperBound()), dkg.MinGracePeriod, maxGracePeriod)
 		if len(c.sessions) >= busySessionCount && !c.absences.hasRecentAbsence(s) {
 			grace = max(grace, busyGracePeriod)
 		}
 		s.graceDeadline = c.config.Loop.Now() + grace
-		s.timer.restartTimer(c.config.Loop, grace, func() { c.finishPhase(s) })
+		s.timer.RestartTimer(c.config.Loop, grace, func() { c.finishPhase(s) })
 	}
 	if s.answered == s.awaited || s.answered.Count() >= int(s.Threshold) && !c.absences.expectsAnswers(s) {
 		c.finishPhase(s)
@@ -205,7 +205,7 @@ func (c *Coordinator) finishPhase(s *coordinatedSession) {
 	isComplete := s.answered == s.GetAllIndices()
 	switch {
 	case s.phase == phaseDealing && (isComplete || s.IsReshare() && s.answered.Count() >= int(s.Threshold)):
-		c.propose(s)
+		c.proposeTranscript(s)
 	case s.phase == phaseEndorsing && isComplete:
 		c.submitResult(s, &message.CertificateSubmission{SessionID: s.SessionID, Certificate: s.certificate})
 	default:
@@ -223,7 +223,7 @@ func (s *coordinatedSession) listDealings() []protocol.Dealing {
 	return dealings
 }
 
-func (c *Coordinator) propose(s *coordinatedSession) {
+func (c *Coordinator) proposeTranscript(s *coordinatedSession) {
 	c.startPhase(s, phaseCombining, 0)
 	dealings := s.listDealings()
 	var certificate protocol.Certificate

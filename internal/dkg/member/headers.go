@@ -1,4 +1,4 @@
-package dkg
+package member
 
 import (
 	"bytes"
@@ -13,13 +13,13 @@ import (
 const (
 	// maxLateHeaders bounds a member's memory. Beyond it, the oldest unsettled header is dropped.
 	maxLateHeaders = 4096
-	// Every lateHeaderInterval, a member resends up to lateHeaderResendCount headers, which is below maxPendingJudgments.
+	// Every lateHeaderInterval, a member resends up to lateHeaderResendCount headers, which is below the leader's limit.
 	lateHeaderInterval    = time.Second
 	lateHeaderResendCount = 16
 )
 
 // compareHeader remembers header and reports whether its dealer is free of accusations afterwards.
-func (m *Member) compareHeader(s *memberSession, header *protocol.Header) bool {
+func (m *Member) compareHeader(s *session, header *protocol.Header) bool {
 	if !s.GetAllIndices().Contains(header.Dealer) || s.evidence[header.Dealer] != nil {
 		return false
 	}
@@ -40,7 +40,7 @@ func (m *Member) compareHeader(s *memberSession, header *protocol.Header) bool {
 	return true
 }
 
-func (m *Member) reportEvidence(s *memberSession, evidence *protocol.Evidence) {
+func (m *Member) reportEvidence(s *session, evidence *protocol.Evidence) {
 	submission := &message.EvidenceSubmission{Culprit: s.GetDealer(evidence.Header.Dealer).SigningKey, Evidence: *evidence}
 	if s.evidence == nil {
 		s.evidence = make(map[protocol.Index]*message.EvidenceSubmission)
@@ -73,7 +73,7 @@ func (m *Member) HandleOutcome(outcome *protocol.Outcome) {
 // lateHeaderQueue sends late headers to the leader until it has settled them.
 type lateHeaderQueue struct {
 	loop              eventloop.Loop
-	host              MemberHost
+	host              Host
 	unsettled         []*message.LateHeader
 	isResendScheduled bool
 }

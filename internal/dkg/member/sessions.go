@@ -1,10 +1,11 @@
-package dkg
+package member
 
 import (
 	"errors"
 	"fmt"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
@@ -24,7 +25,7 @@ const (
 var errInvalidDescriptor = errors.New("invalid descriptor")
 
 // openCoordinatedSession is openSession for a coordinator, which may forge or replay descriptors. It returns nil on a refusal.
-func (m *Member) openCoordinatedSession(coordinator signature.PublicKey, signed *protocol.SignedDescriptor) *memberSession {
+func (m *Member) openCoordinatedSession(coordinator signature.PublicKey, signed *protocol.SignedDescriptor) *session {
 	now := m.config.Loop.Now()
 	if !m.replayFilter.hasTokens(coordinator, now) || !m.replayFilter.admitDescriptor(coordinator, &signed.Descriptor, now) {
 		return nil
@@ -41,13 +42,13 @@ func (m *Member) openCoordinatedSession(coordinator signature.PublicKey, signed 
 }
 
 // openSession returns the session of an authorized descriptor.
-func (m *Member) openSession(signed *protocol.SignedDescriptor) (*memberSession, error) {
+func (m *Member) openSession(signed *protocol.SignedDescriptor) (*session, error) {
 	if s, found := m.sessions.Get(signed.Descriptor.SessionID); found && s.Context == signed.Descriptor.ComputeContext() {
 		return s, nil
 	}
 	s, err := m.newSession(signed)
 	if err != nil {
-		if m.warningLimiter.AllowN(convertLoopTime(m.config.Loop.Now()), 1) {
+		if m.warningLimiter.AllowN(dkg.ConvertLoopTime(m.config.Loop.Now()), 1) {
 			m.config.Logger.Warn("refused a session", "session", signed.Descriptor.SessionID, "error", err)
 		}
 		return nil, err
@@ -72,12 +73,12 @@ func (m *Member) expireSessions() {
 	}
 }
 
-func (m *Member) newSession(signed *protocol.SignedDescriptor) (*memberSession, error) {
-	described, err := newDescribedSession(signed)
+func (m *Member) newSession(signed *protocol.SignedDescriptor) (*session, error) {
+	described, err := dkg.NewSignedSession(signed)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalidDescriptor, err)
 	}
-	dealer, member := described.findRoles(m.config.SigningKey)
+	dealer, member := described.FindRoles(m.config.SigningKey)
 	if dealer == 0 && member == 0 {
 		return nil, fmt.Errorf("%w: this operator is neither a dealer nor a member", errInvalidDescriptor)
 	}
@@ -91,7 +92,7 @@ func (m *Member) newSession(signed *protocol.SignedDescriptor) (*memberSession, 
 	if err := verifyDescriptor(described.Session, signed); err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalidDescriptor, err)
 	}
-	s := &memberSession{describedSession: described, seenHeaders: make([]protocol.Header, len(described.Members)),
+	s := &session{SignedSession: described, seenHeaders: make([]protocol.Header, len(described.Members)),
 		exchangeProofs: signed.ExchangeProofs, messageCounts: make(map[signature.PublicKey]int)}
 	if member != 0 {
 		keyring, err := m.getKeyring(s.GetMember(member))

@@ -1,9 +1,10 @@
-package dkg
+package dispute
 
 import (
 	"slices"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
@@ -20,7 +21,7 @@ func (a *Arbiter) enterDispute(s *arbitratedSession) {
 		s.dispute = newDispute(a, s)
 	}
 	s.phase = PhaseDisputeQueued
-	s.timer.stopTimer()
+	s.timer.StopTimer()
 	a.releaseCoordinators(s, true)
 	a.disputeQueue = append(a.disputeQueue, s)
 	a.startQueuedDisputes()
@@ -32,8 +33,8 @@ func (a *Arbiter) enterDispute(s *arbitratedSession) {
 // checkRedraw aborts a queued dispute once the ledger explains it by an offline member. When a failure
 // domain fails, nearly every open session has one, and a new session costs a tenth of a dispute.
 func (a *Arbiter) checkRedraw(s *arbitratedSession) {
-	if selectIndices(s.Members, a.config.Ledger.IsOffline) == 0 || s.dispute.pendingCount > 0 {
-		s.timer.restartTimer(a.config.Loop, redrawCheckInterval, func() { a.checkRedraw(s) })
+	if dkg.SelectIndices(s.Members, a.config.Ledger.IsOffline) == 0 || s.dispute.pendingCount > 0 {
+		s.timer.RestartTimer(a.config.Loop, redrawCheckInterval, func() { a.checkRedraw(s) })
 		return
 	}
 	s.allowRedraw = false
@@ -64,7 +65,6 @@ func (a *Arbiter) startQueuedDisputes() {
 }
 
 func (a *Arbiter) countDispute(s *arbitratedSession, change int) {
-	s.dispute.isActive = change > 0
 	a.statistics.ActiveDisputes += change
 	if coordinator := s.getCoordinator(); coordinator != nil {
 		coordinator.disputeCount += change
@@ -75,7 +75,7 @@ func (a *Arbiter) countDispute(s *arbitratedSession, change int) {
 func (a *Arbiter) leaveDispute(s *arbitratedSession) {
 	if s.phase == PhaseDisputeQueued {
 		a.disputeQueue = slices.DeleteFunc(a.disputeQueue, func(queued *arbitratedSession) bool { return queued == s })
-	} else if s.dispute != nil && s.dispute.isActive {
+	} else if s.dispute != nil && s.dispute.round != roundQueued {
 		a.statistics.Accusations += s.dispute.countAccusations()
 		a.countDispute(s, -1)
 	}
@@ -87,7 +87,7 @@ func (a *Arbiter) admitDisputeMessage(id protocol.SessionID, operator signature.
 	if s == nil || s.phase != PhaseDisputed {
 		return nil
 	}
-	if dealer, member := s.findRoles(operator); dealer == 0 && member == 0 {
+	if dealer, member := s.FindRoles(operator); dealer == 0 && member == 0 {
 		return nil
 	}
 	if s.dispute.messageCounts[operator]++; s.dispute.messageCounts[operator] > disputeMessageBudget {

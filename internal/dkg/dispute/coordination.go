@@ -1,9 +1,10 @@
-package dkg
+package dispute
 
 import (
 	"slices"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
@@ -94,10 +95,10 @@ func (a *Arbiter) assignCoordinator(s *arbitratedSession) {
 		a.assignmentCount++
 		coordinator.sessionCount++
 		coordinator.lastAssignment = a.assignmentCount
-		request := &message.Assignment{Signed: s.signed}
+		request := &message.Assignment{Signed: s.Signed}
 		if s.UsesJointCheck() {
 			// Members complain only in a dispute, so the unanimous case omits 64 bytes per dealer.
-			withoutProofs := *s.signed
+			withoutProofs := *s.Signed
 			withoutProofs.ExchangeProofs = nil
 			request.Signed = &withoutProofs
 		}
@@ -111,8 +112,8 @@ func (a *Arbiter) assignCoordinator(s *arbitratedSession) {
 
 // selectSkippedDealers leaves out offline dealers only while t others remain.
 func (a *Arbiter) selectSkippedDealers(s *arbitratedSession) protocol.IndexSet {
-	ejected := selectIndices(s.GetDealers(), a.config.Ledger.IsEjected)
-	if skipped := ejected | selectIndices(s.GetDealers(), a.config.Ledger.IsOffline); skipped.Count() <= s.GetFaultLimit() {
+	ejected := dkg.SelectIndices(s.GetDealers(), a.config.Ledger.IsEjected)
+	if skipped := ejected | dkg.SelectIndices(s.GetDealers(), a.config.Ledger.IsOffline); skipped.Count() <= s.GetFaultLimit() {
 		return skipped
 	}
 	return ejected
@@ -121,8 +122,8 @@ func (a *Arbiter) selectSkippedDealers(s *arbitratedSession) protocol.IndexSet {
 // startStallTimer grants one extension to a coordinator that delivered other results meanwhile:
 // it is overloaded rather than unreachable, and a reassignment would add to the load.
 func (a *Arbiter) startStallTimer(s *arbitratedSession, current *assignment, allowExtension bool) {
-	timeout := clampDuration(2*a.resultDelay.getUpperBound(), minStallTimeout, maxStallTimeout)
-	s.timer.restartTimer(a.config.Loop, timeout, func() {
+	timeout := dkg.ClampDuration(2*a.resultDelay.GetUpperBound(), minStallTimeout, maxStallTimeout)
+	s.timer.RestartTimer(a.config.Loop, timeout, func() {
 		now, coordinator := a.config.Loop.Now(), current.coordinator
 		if coordinator != nil {
 			if allowExtension && now-coordinator.lastResultTime < timeout/2 {
@@ -161,7 +162,7 @@ func (a *Arbiter) findResultSource(id protocol.SessionID, from signature.PublicK
 	source := s.findAssignment(from)
 	if source != nil && s.phase == PhaseCoordinated {
 		source.coordinator.lastResultTime = a.config.Loop.Now()
-		a.resultDelay.addSample(source.coordinator.lastResultTime - source.time)
+		a.resultDelay.AddSample(source.coordinator.lastResultTime - source.time)
 	}
 	return s, source
 }
@@ -172,7 +173,7 @@ func (a *Arbiter) handleCertificate(from signature.PublicKey, submission *messag
 		return
 	}
 	s.phase = PhaseClosing
-	s.timer.stopTimer()
+	s.timer.StopTimer()
 	handleRecord := func(record *protocol.KeyRecord) {
 		switch {
 		case s.phase != PhaseClosing:

@@ -1,4 +1,4 @@
-package dkg
+package member
 
 import (
 	"bytes"
@@ -8,7 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-func (m *Member) handleDisputeUpdate(s *memberSession, leader signature.PublicKey, update *message.DisputeUpdate) {
+func (m *Member) handleDisputeUpdate(s *session, leader signature.PublicKey, update *message.DisputeUpdate) {
 	if update.NeedDealing {
 		m.sendDealing(s, leader)
 	}
@@ -37,7 +37,7 @@ func (m *Member) handleDisputeUpdate(s *memberSession, leader signature.PublicKe
 }
 
 // answerDealings updates the accepted set, so that it refers to the leader's version of each dealing, and acknowledges it.
-func (m *Member) answerDealings(s *memberSession, update *message.DisputeUpdate) message.Message {
+func (m *Member) answerDealings(s *session, update *message.DisputeUpdate) message.Message {
 	if s.acceptedDigests == nil {
 		s.acceptedDigests = new(protocol.HeaderDigests)
 	}
