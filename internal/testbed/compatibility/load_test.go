@@ -21,6 +21,14 @@ const (
 	cycleInterval = 100 * time.Millisecond
 )
 
+type sessionState int
+
+const (
+	sessionPending sessionState = iota
+	sessionUnanimous
+	sessionDisputed
+)
+
 // workload creates, reshares and reads keys on both curves. It repeats no command, and the first
 // failure ends the test.
 type workload struct {
@@ -33,9 +41,10 @@ type workload struct {
 
 	// step is a string that names the test's current step in errors.
 	step atomic.Value
-	// Creates and reshares are numbered as they start. latestCompleted is the highest number that completed.
-	startedCount, latestCompleted, disputeCount atomic.Int64
-	completionMutex                             sync.Mutex
+
+	sessionMutex sync.Mutex
+	// sessions holds the state of each create and reshare, in the order in which they started.
+	sessions []sessionState
 
 	// Each request holds buildMutex for reading.
 	buildMutex   sync.RWMutex
@@ -82,18 +91,26 @@ func (w *workload) runCycle(worker int) error {
 }
 
 func (w *workload) runSession(arguments ...string) (client.Key, error) {
-	number := w.startedCount.Add(1)
+	w.sessionMutex.Lock()
+	index := len(w.sessions)
+	w.sessions = append(w.sessions, sessionPending)
+	w.sessionMutex.Unlock()
 	key, err := w.requestKey(arguments...)
 	if err != nil {
 		return key, err
 	}
-	if key.Disputed {
-		w.disputeCount.Add(1)
+	w.sessionMutex.Lock()
+	defer w.sessionMutex.Unlock()
+	if w.sessions[index] = sessionUnanimous; key.Disputed {
+		w.sessions[index] = sessionDisputed
 	}
-	w.completionMutex.Lock()
-	defer w.completionMutex.Unlock()
-	w.latestCompleted.Store(max(number, w.latestCompleted.Load()))
 	return key, nil
+}
+
+func (w *workload) listSessions() []sessionState {
+	w.sessionMutex.Lock()
+	defer w.sessionMutex.Unlock()
+	return slices.Clone(w.sessions)
 }
 
 func (w *workload) requestKey(arguments ...string) (key client.Key, err error) {
@@ -115,22 +132,32 @@ func (w *workload) replaceClients(b build) {
 	w.requestBuild, w.clientBuild = b, b
 }
 
-// waitUntil also ends the test as soon as a request has failed.
-func (w *workload) waitUntil(description string, isSatisfied func() bool) {
+// waitForNewSessions waits until the sessions that start after the call satisfy isSufficient. It ends
+// the test as soon as a request has failed.
+func (w *workload) waitForNewSessions(description string, isSufficient func(hasUnanimous, hasDisputed bool) bool) {
 	w.Helper()
-	w.fixture.waitUntil(fmt.Sprint(description, " after the ", w.step.Load()), func() bool {
+	firstIndex := len(w.listSessions())
+	w.waitUntil(fmt.Sprint(description, " after the ", w.step.Load()), func() bool {
 		if w.ctx.Err() != nil {
 			w.stopRequests()
 		}
-		return isSatisfied()
+		states := w.listSessions()[firstIndex:]
+		return isSufficient(slices.Contains(states, sessionUnanimous), slices.Contains(states, sessionDisputed))
 	})
 }
 
-// waitForNewSession returns once a create or reshare that started after the call has completed.
-func (w *workload) waitForNewSession() {
+func (w *workload) waitForAnySession() {
 	w.Helper()
-	initialCount := w.startedCount.Load()
-	w.waitUntil("a session completes", func() bool { return w.latestCompleted.Load() > initialCount })
+	w.waitForNewSessions("a session completes",
+		func(hasUnanimous, hasDisputed bool) bool { return hasUnanimous || hasDisputed })
+}
+
+// waitForBothSessionKinds detects an incompatible message that fails no request: a dispute replaces a
+// failed unanimous attempt, and a new draw replaces a failed dispute.
+func (w *workload) waitForBothSessionKinds() {
+	w.Helper()
+	w.waitForNewSessions("a unanimous and a disputed session complete",
+		func(hasUnanimous, hasDisputed bool) bool { return hasUnanimous && hasDisputed })
 }
 
 // stopRequests returns the latest acknowledged generation of every key.

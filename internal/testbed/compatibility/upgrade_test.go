@@ -12,8 +12,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )
 
-const sessionCountAfterSelection = 6
-
 // A committee tolerates two missing members: the silent one, and the one that restarts.
 func TestRollingUpgradeAndRollbackFailNoRequest(t *testing.T) {
 	released := getReleasedBuild(t)
@@ -28,14 +26,15 @@ func TestRollingUpgradeAndRollbackFailNoRequest(t *testing.T) {
 	load := f.startLoad(released)
 
 	replaceNodes := func(step string, b build, names []string) {
-		initialDisputeCount := load.disputeCount.Load()
-		for _, name := range names {
+		for index, name := range names {
+			if index > 0 {
+				load.waitForAnySession()
+			}
 			load.step.Store(step + " of " + name)
 			f.stopNodes(name)
 			f.startReadyNodes(b, name)
-			load.waitForNewSession()
 		}
-		load.waitUntil("a dispute completes", func() bool { return load.disputeCount.Load() > initialDisputeCount })
+		load.waitForBothSessionKinds()
 	}
 	requireRefusedVersion := func(role cluster.Role) {
 		if latestVersion == releasedVersion {
@@ -71,12 +70,9 @@ func TestRollingUpgradeAndRollbackFailNoRequest(t *testing.T) {
 
 	load.step.Store("selection of the latest version")
 	f.selectProtocolVersion(latestVersion)
-	for range sessionCountAfterSelection {
-		load.waitForNewSession()
-	}
+	load.waitForBothSessionKinds()
 	acknowledged := load.stopRequests()
-	t.Logf("%d keys in %d sessions, %d of them disputed",
-		len(acknowledged), load.startedCount.Load(), load.disputeCount.Load())
+	t.Logf("%d keys in %d sessions", len(acknowledged), len(load.listSessions()))
 
 	current := make(map[string]client.Key)
 	for _, key := range decodeLines[client.Key](f, f.listKeys()) {
