@@ -66,11 +66,11 @@ func (e *Error) isRetryable() bool {
 
 // parseRefusal returns the referee's refusal in err, or nil if err has another origin.
 func parseRefusal(err error) *Error {
-	detail, message := apilink.ParseRefusal(err)
-	if detail == nil {
+	refused := apilink.ParseRefusal(err)
+	if refused == nil {
 		return nil
 	}
-	return &Error{detail.GetReason(), message, time.Duration(detail.GetRetryAfterMs()) * time.Millisecond}
+	return &Error{keyforgev1.Reason(refused.Reason), refused.Message, refused.RetryAfter}
 }
 
 func newArgumentError(cause error) error {

@@ -2,25 +2,28 @@ package apilink
 
 import (
 	"errors"
+	"time"
 
 	"connectrpc.com/connect"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/refusal"
 )
 
-// ParseRefusal returns the detail and message of a replica's refusal. The detail is nil if err has another origin.
-func ParseRefusal(err error) (*keyforgev1.ErrorDetail, string) {
+// ParseRefusal returns a replica's refusal, or nil if err has another origin.
+func ParseRefusal(err error) *refusal.Error {
 	failure, ok := errors.AsType[*connect.Error](err)
 	if !ok {
-		return nil, ""
+		return nil
 	}
 	for _, encoded := range failure.Details() {
 		value, _ := encoded.Value() // A detail of an unknown type is skipped.
 		if detail, ok := value.(*keyforgev1.ErrorDetail); ok {
-			return detail, failure.Message()
+			retryAfter := time.Duration(detail.GetRetryAfterMs()) * time.Millisecond
+			return &refusal.Error{Reason: refusal.Reason(detail.GetReason()), Message: failure.Message(), RetryAfter: retryAfter}
 		}
 	}
-	return nil, ""
+	return nil
 }
 
 // IsConnectionError reports whether err, which is not a refusal, may not occur on another connection.

@@ -3,12 +3,14 @@ package apiserver
 import (
 	"bufio"
 	"context"
+	"encoding/hex"
 	"time"
 
 	"connectrpc.com/connect"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
@@ -21,28 +23,34 @@ const (
 
 func requireAdministrator(ctx context.Context) error {
 	if !getCaller(ctx).isAdministrator {
-		return newRefusal(keyforgev1.Reason_REASON_PERMISSION_DENIED, "this method needs an administrator's certificate")
+		return refusal.New(refusal.PermissionDenied, "this method needs an administrator's certificate")
 	}
 	return nil
 }
 
 // SubmitAdminAction implements keyforgev1.KeyforgeServiceHandler.
-func (s *server) SubmitAdminAction(ctx context.Context, request *keyforgev1.SubmitAdminActionRequest) (*keyforgev1.SubmitAdminActionResponse, error) {
+func (s *server) SubmitAdminAction(
+	ctx context.Context, request *keyforgev1.SubmitAdminActionRequest,
+) (*keyforgev1.SubmitAdminActionResponse, error) {
 	if err := requireAdministrator(ctx); err != nil {
 		return nil, err
 	}
 	var decoded record.Record
 	if err := wire.Decode(request.GetAction(), &decoded); err != nil {
-		return nil, newArgumentRefusal("action: %v", err)
+		return nil, refusal.New(refusal.InvalidArgument, "action: %v", err)
 	}
-	return serveOnLeader(ctx, s, request, func(ctx context.Context, _ *keyforgev1.SubmitAdminActionRequest) (*keyforgev1.SubmitAdminActionResponse, error) {
-		index, err := s.Backend.SubmitAdminAction(ctx, decoded.Body)
-		return &keyforgev1.SubmitAdminActionResponse{LedgerIndex: index}, err
-	}, serviceClient.SubmitAdminAction)
+	return serveOnLeader(ctx, s, request,
+		func(ctx context.Context, _ *keyforgev1.SubmitAdminActionRequest) (*keyforgev1.SubmitAdminActionResponse, error) {
+			index, err := s.Backend.SubmitAdminAction(ctx, decoded.Body)
+			return &keyforgev1.SubmitAdminActionResponse{LedgerIndex: index}, err
+		}, serviceClient.SubmitAdminAction)
 }
 
 // BackUpReferee implements keyforgev1.KeyforgeServiceHandler.
-func (s *server) BackUpReferee(ctx context.Context, request *keyforgev1.BackUpRefereeRequest, stream *connect.ServerStream[keyforgev1.BackUpRefereeResponse]) error {
+func (s *server) BackUpReferee(
+	ctx context.Context, request *keyforgev1.BackUpRefereeRequest,
+	stream *connect.ServerStream[keyforgev1.BackUpRefereeResponse],
+) error {
 	if err := requireAdministrator(ctx); err != nil {
 		return err
 	}
@@ -50,9 +58,10 @@ func (s *server) BackUpReferee(ctx context.Context, request *keyforgev1.BackUpRe
 	if err != nil {
 		return err
 	}
-	output := bufio.NewWriterSize(&chunkWriter{proof: proof, send: func(chunk []byte, proof *keyforgev1.LedgerProof) error {
-		return stream.Send(&keyforgev1.BackUpRefereeResponse{Chunk: chunk, Ledger: proof})
-	}}, backupChunkSize)
+	output := bufio.NewWriterSize(&chunkWriter{proof: proof,
+		send: func(chunk []byte, proof *keyforgev1.LedgerProof) error {
+			return stream.Send(&keyforgev1.BackUpRefereeResponse{Chunk: chunk, Ledger: proof})
+		}}, backupChunkSize)
 	if err := s.Backend.WriteBackup(output); err != nil {
 		return err
 	}
@@ -60,7 +69,9 @@ func (s *server) BackUpReferee(ctx context.Context, request *keyforgev1.BackUpRe
 }
 
 // RecoverReplica implements keyforgev1.KeyforgeServiceHandler.
-func (s *server) RecoverReplica(ctx context.Context, request *keyforgev1.RecoverReplicaRequest) (*keyforgev1.RecoverReplicaResponse, error) {
+func (s *server) RecoverReplica(
+	ctx context.Context, request *keyforgev1.RecoverReplicaRequest,
+) (*keyforgev1.RecoverReplicaResponse, error) {
 	if err := requireAdministrator(ctx); err != nil {
 		return nil, err
 	}
@@ -71,7 +82,7 @@ func (s *server) RecoverReplica(ctx context.Context, request *keyforgev1.Recover
 	}
 	for _, name := range request.GetIntact() {
 		if idByName[name] == 0 {
-			return nil, newArgumentRefusal("intact lists %q, which is not a referee of the genesis", name)
+			return nil, refusal.New(refusal.InvalidArgument, "intact lists %q, which is not a referee of the genesis", name)
 		}
 		recovery.Intact = append(recovery.Intact, idByName[name])
 	}
@@ -79,9 +90,21 @@ func (s *server) RecoverReplica(ctx context.Context, request *keyforgev1.Recover
 }
 
 // ListMissingKeys implements keyforgev1.KeyforgeServiceHandler.
-func (s *server) ListMissingKeys(ctx context.Context, _ *keyforgev1.ListMissingKeysRequest) (*keyforgev1.ListMissingKeysResponse, error) {
+func (s *server) ListMissingKeys(
+	ctx context.Context, _ *keyforgev1.ListMissingKeysRequest,
+) (*keyforgev1.ListMissingKeysResponse, error) {
 	if err := requireAdministrator(ctx); err != nil {
 		return nil, err
 	}
-	return s.Backend.ListMissingKeys(ctx, getResponseTimeout(ctx, inventoryTimeout))
+	missing, err := s.Backend.ListMissingKeys(ctx, getResponseTimeout(ctx, inventoryTimeout))
+	if err != nil {
+		return nil, err
+	}
+	response := &keyforgev1.ListMissingKeysResponse{OperatorCount: missing.OperatorCount,
+		RespondingOperatorCount: missing.RespondingOperatorCount, Truncated: missing.IsTruncated}
+	for _, key := range missing.Keys {
+		response.Keys = append(response.Keys, &keyforgev1.MissingKey{PublicKey: hex.EncodeToString([]byte(key.PublicKey)),
+			Generation: key.Generation, LedgerIndex: key.LedgerIndex, HolderCount: key.HolderCount})
+	}
+	return response, nil
 }

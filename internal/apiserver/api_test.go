@@ -28,7 +28,8 @@ func requireError(t *testing.T, err, expectedClass error, expectedText string) {
 
 func TestVerifiedCachedAndRenderedKeysAreEqual(t *testing.T) {
 	s := startService(t)
-	verifying, trusting := s.openClient(t, "alice", client.Config{}), s.openClient(t, "alice", client.Config{SkipKeyVerification: true})
+	verifying, trusting := s.openClient(t, "alice", client.Config{}),
+		s.openClient(t, "alice", client.Config{SkipKeyVerification: true})
 	for _, curve := range []string{client.Ed25519, client.Secp256k1} {
 		created := protocoltest.Require(verifying.CreateKey(t.Context(), curve, client.CreateOptions{Curve: curve}))
 		rendered := protocoltest.Require(trusting.GetKey(t.Context(), curve))
@@ -55,7 +56,8 @@ func TestTenantsAreIsolated(t *testing.T) {
 	for key, err := range bob.ListKeys(t.Context(), "") {
 		t.Errorf("bob's listing has %v and error %v", key, err)
 	}
-	if second := protocoltest.Require(bob.CreateKey(t.Context(), "v", client.CreateOptions{})); slices.Equal(first.PublicKey, second.PublicKey) {
+	if second := protocoltest.Require(bob.CreateKey(t.Context(), "v",
+		client.CreateOptions{})); slices.Equal(first.PublicKey, second.PublicKey) {
 		t.Error("two tenants received one key")
 	}
 
@@ -117,7 +119,8 @@ func TestSDKRefusesALedgerThatDoesNotExtendItsPin(t *testing.T) {
 		_, err = alice.CreateKey(t.Context(), "v", client.CreateOptions{})
 		requireError(t, err, client.ErrLedgerDiverged, "does not extend")
 		if actual := restored.fixture.GetView().Size; actual != size {
-			t.Fatalf("a ledger that has regrown to the pinned size issued a second key: its size changed from %d to %d", size, actual)
+			t.Fatalf("a ledger that has regrown to the pinned size issued a second key: its size changed from %d to %d", size,
+				actual)
 		}
 	}
 }

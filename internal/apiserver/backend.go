@@ -5,33 +5,17 @@ package apiserver
 
 import (
 	"context"
-	"errors"
 	"io"
 	"time"
 
-	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
-
-// ErrNotLeader is returned by a leader-only method of Backend when the replica is not the leader, or
-// stops being the leader during the call. The server then forwards the request.
-var ErrNotLeader = errors.New("this replica is not the leader")
-
-// Refusal is an error that the caller receives verbatim. Its Reason selects the status code.
-type Refusal struct {
-	Reason keyforgev1.Reason
-	// Message names the cause and the next step. It must not contain another tenant's vault ID.
-	Message string
-	// RetryAfter is the minimum delay before a retry.
-	RetryAfter time.Duration
-}
-
-func (r *Refusal) Error() string { return r.Message }
 
 // Backend is the referee replica. Its methods are called concurrently, and return when ctx ends.
 type Backend interface {
@@ -43,37 +27,36 @@ type Backend interface {
 	WaitForReadBarrier(ctx context.Context) error
 	// WaitForVerdict returns once the local ledger holds a verdict with a ledger index above afterIndex.
 	WaitForVerdict(ctx context.Context, afterIndex uint64) error
-	// GetStatus fills in what only memory knows: term, ready, problems, the session and queue counts,
-	// Connected of referees and coordinators, and ExclusionCount of operators (matched by name; operators
-	// with a count of 0 may be omitted). The server adds what the ledger knows. It never fails and never blocks.
-	GetStatus() *keyforgev1.GetStatusResponse
+	// GetStatus never fails and never blocks.
+	GetStatus() *status.Replica
 	// WriteBackup writes a snapshot of the replica's state.
 	WriteBackup(output io.Writer) error
-	// RecoverReplica applies an administrator's recovery. A recovery that the replica refuses is a Refusal.
+	// RecoverReplica applies an administrator's recovery. A recovery that the replica refuses is a refusal.Error.
 	RecoverReplica(recovery replication.Recovery) error
 	// ListMissingKeys asks the operators for the keys that the local ledger lacks, and waits at most timeout for them.
-	ListMissingKeys(ctx context.Context, timeout time.Duration) (*keyforgev1.ListMissingKeysResponse, error)
+	ListMissingKeys(ctx context.Context, timeout time.Duration) (*status.MissingKeys, error)
 
 	LeaderBackend
 }
 
-// LeaderBackend holds the methods that return ErrNotLeader on other replicas. CreateKey and ReshareKey
+// LeaderBackend holds the methods that return refusal.ErrNotLeader on other replicas. CreateKey and ReshareKey
 // do so only if they cannot relay the request to the leader.
 type LeaderBackend interface {
 	// CreateKey returns nil once the local ledger holds a key for the vault, on any curve. It opens
 	// sessions as needed and joins one that is already open. Sessions continue after ctx ends.
-	CreateKey(ctx context.Context, tenantKey signature.PublicKey, vault ledger.Owner, curve group.ID, lowPriority bool) error
+	CreateKey(ctx context.Context, tenantKey signature.PublicKey, vault ledger.Owner, curve group.ID,
+		lowPriority bool) error
 	// ReshareKey returns nil once the local ledger holds a generation of the vault's key above generation.
 	ReshareKey(ctx context.Context, tenantKey signature.PublicKey, vault ledger.Owner, generation uint32) error
 	// CheckKey challenges the committee of the vault's current generation. It returns that generation, the
 	// members that proved possession, and those that responded without a valid proof.
 	CheckKey(ctx context.Context, vault ledger.Owner) (generation uint32, proved, failed protocol.IndexSet, err error)
 	// SubmitAdminAction commits an administrator action and returns its ledger index. If the
-	// ledger rejects it, the error is a Refusal with REASON_REJECTED.
+	// ledger rejects it, the error is a refusal.Error with the reason Rejected.
 	SubmitAdminAction(ctx context.Context, action record.Body) (uint64, error)
 	// DescribeVault returns the vault's queued request or open session, with the reason why it waits, or
 	// nil if there is none. The server reads closed sessions from the ledger.
-	DescribeVault(vault ledger.Owner) (*keyforgev1.Session, error)
+	DescribeVault(vault ledger.Owner) (*status.Request, error)
 	// DescribeSession is like DescribeVault, for the open session with this ID.
-	DescribeSession(id protocol.SessionID) (*keyforgev1.Session, error)
+	DescribeSession(id protocol.SessionID) (*status.Request, error)
 }

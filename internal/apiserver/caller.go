@@ -4,10 +4,10 @@ import (
 	"context"
 	"net/http"
 
-	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -28,12 +28,12 @@ func getCaller(ctx context.Context) caller { return ctx.Value(callerContextKey{}
 func (s *server) authenticateRequest(request *http.Request) (caller, error) {
 	key, err := identity.GetPeerKey(*request.TLS)
 	if err != nil {
-		return caller{}, newRefusal(keyforgev1.Reason_REASON_UNAUTHENTICATED, "client certificate: %v", err)
+		return caller{}, refusal.New(refusal.Unauthenticated, "client certificate: %v", err)
 	}
 	origin := caller{key: key, isForwarded: protocol.FindParty(s.Genesis.Referees, key) >= 0}
 	if origin.isForwarded {
 		if err := origin.key.UnmarshalText([]byte(request.Header.Get(callerHeader))); err != nil {
-			return caller{}, newRefusal(keyforgev1.Reason_REASON_UNAUTHENTICATED, "header %s: %v", callerHeader, err)
+			return caller{}, refusal.New(refusal.Unauthenticated, "header %s: %v", callerHeader, err)
 		}
 	}
 	view := s.Backend.GetView()
@@ -41,7 +41,7 @@ func (s *server) authenticateRequest(request *http.Request) (caller, error) {
 		return origin, err // A revocation is permanent.
 	}
 	if !s.unknownKeys.Allow() {
-		return caller{}, &Refusal{Reason: keyforgev1.Reason_REASON_OVERLOADED, RetryAfter: callerRetryDelay,
+		return caller{}, &refusal.Error{Reason: refusal.Overloaded, RetryAfter: callerRetryDelay,
 			Message: "this replica does not know the client certificate, and receives too many such requests to check them all"}
 	}
 	// The tenant may have been added by a record that this replica has not applied yet.
@@ -60,9 +60,10 @@ func (s *server) resolveCaller(origin *caller, view *ledger.View) error {
 		origin.tenant = tenant.Name
 	case origin.isAdministrator:
 	case tenant != nil:
-		return newRefusal(keyforgev1.Reason_REASON_UNAUTHENTICATED, "the certificate of tenant %s is revoked", tenant.Name)
+		return refusal.New(refusal.Unauthenticated, "the certificate of tenant %s is revoked", tenant.Name)
 	default:
-		return newRefusal(keyforgev1.Reason_REASON_UNAUTHENTICATED, "the client certificate's key %s is not that of a tenant or an administrator of this cluster", origin.key)
+		return refusal.New(refusal.Unauthenticated,
+			"the client certificate's key %s is not that of a tenant or an administrator of this cluster", origin.key)
 	}
 	return nil
 }
@@ -71,13 +72,14 @@ func getTenant(ctx context.Context) (string, error) {
 	if tenant := getCaller(ctx).tenant; tenant != "" {
 		return tenant, nil
 	}
-	return "", newRefusal(keyforgev1.Reason_REASON_PERMISSION_DENIED, "this certificate is an administrator's, and vaults belong to tenants; use a tenant's profile")
+	return "", refusal.New(refusal.PermissionDenied,
+		"this certificate is an administrator's, and vaults belong to tenants; use a tenant's profile")
 }
 
 // getOwner returns the caller's vault with this ID. No other function turns a request into a vault.
 func getOwner(ctx context.Context, vaultID string) (ledger.Owner, error) {
 	if err := protocol.ValidateVaultID(vaultID); err != nil {
-		return ledger.Owner{}, newArgumentRefusal("%v", err)
+		return ledger.Owner{}, refusal.New(refusal.InvalidArgument, "%v", err)
 	}
 	tenant, err := getTenant(ctx)
 	return ledger.Owner{Tenant: tenant, VaultID: vaultID}, err

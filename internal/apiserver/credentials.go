@@ -8,15 +8,20 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 const maxCredentialCount = 256
 
-// GetCredentials implements keyforgev1.KeyforgeServiceHandler. A credential never changes, so only a missing one needs a read barrier.
-func (s *server) GetCredentials(ctx context.Context, request *keyforgev1.GetCredentialsRequest) (*keyforgev1.GetCredentialsResponse, error) {
+// GetCredentials implements keyforgev1.KeyforgeServiceHandler. A credential never changes, so only a missing one needs
+// a read barrier.
+func (s *server) GetCredentials(
+	ctx context.Context, request *keyforgev1.GetCredentialsRequest,
+) (*keyforgev1.GetCredentialsResponse, error) {
 	if count := len(request.GetIds()); count > maxCredentialCount {
-		return nil, newArgumentRefusal("ids has %d elements, expected at most %d", count, maxCredentialCount)
+		return nil, refusal.New(refusal.InvalidArgument, "ids has %d elements, expected at most %d", count,
+			maxCredentialCount)
 	}
 	var ids []record.EpochID
 	for _, id := range request.GetIds() {

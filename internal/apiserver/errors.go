@@ -11,60 +11,56 @@ import (
 	"connectrpc.com/connect"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/refusal"
 )
 
-var codeByReason = map[keyforgev1.Reason]connect.Code{
-	keyforgev1.Reason_REASON_INVALID_ARGUMENT:  connect.CodeInvalidArgument,
-	keyforgev1.Reason_REASON_UNAUTHENTICATED:   connect.CodeUnauthenticated,
-	keyforgev1.Reason_REASON_PERMISSION_DENIED: connect.CodePermissionDenied,
-	keyforgev1.Reason_REASON_NOT_FOUND:         connect.CodeNotFound,
-	keyforgev1.Reason_REASON_CURVE_CONFLICT:    connect.CodeAlreadyExists,
-	keyforgev1.Reason_REASON_REJECTED:          connect.CodeFailedPrecondition,
-	keyforgev1.Reason_REASON_NO_QUORUM:         connect.CodeUnavailable,
-	keyforgev1.Reason_REASON_OVERLOADED:        connect.CodeResourceExhausted,
-	keyforgev1.Reason_REASON_QUEUED:            connect.CodeResourceExhausted,
-	keyforgev1.Reason_REASON_TOO_FEW_OPERATORS: connect.CodeUnavailable,
-	keyforgev1.Reason_REASON_IN_PROGRESS:       connect.CodeUnavailable,
-	keyforgev1.Reason_REASON_DISK_FULL:         connect.CodeResourceExhausted,
-	keyforgev1.Reason_REASON_LEDGER_BEHIND:     connect.CodeDataLoss,
+var codeByReason = map[refusal.Reason]connect.Code{
+	refusal.InvalidArgument:  connect.CodeInvalidArgument,
+	refusal.Unauthenticated:  connect.CodeUnauthenticated,
+	refusal.PermissionDenied: connect.CodePermissionDenied,
+	refusal.NotFound:         connect.CodeNotFound,
+	refusal.CurveConflict:    connect.CodeAlreadyExists,
+	refusal.Rejected:         connect.CodeFailedPrecondition,
+	refusal.NoQuorum:         connect.CodeUnavailable,
+	refusal.Overloaded:       connect.CodeResourceExhausted,
+	refusal.Queued:           connect.CodeResourceExhausted,
+	refusal.TooFewOperators:  connect.CodeUnavailable,
+	refusal.InProgress:       connect.CodeUnavailable,
+	refusal.DiskFull:         connect.CodeResourceExhausted,
+	refusal.LedgerBehind:     connect.CodeDataLoss,
 }
 
-func newRefusal(reason keyforgev1.Reason, format string, arguments ...any) *Refusal {
-	return &Refusal{Reason: reason, Message: fmt.Sprintf(format, arguments...)}
-}
-
-func newArgumentRefusal(format string, arguments ...any) *Refusal {
-	return newRefusal(keyforgev1.Reason_REASON_INVALID_ARGUMENT, format, arguments...)
-}
-
-// encodeError converts a handler's error to its form on the wire. Only a Refusal reveals its text.
+// encodeError converts a handler's error to its form on the wire. Only a refusal.Error reveals its text.
 func (s *server) encodeError(procedure string, err error) *connect.Error {
-	refusal, isRefusal := errors.AsType[*Refusal](err)
+	refused, isRefusal := errors.AsType[*refusal.Error](err)
 	switch {
 	case isRefusal:
-		return encodeRefusal(refusal)
+		return encodeRefusal(refused)
 	case errors.Is(err, context.DeadlineExceeded):
 		return connect.NewError(connect.CodeDeadlineExceeded, context.DeadlineExceeded)
 	case errors.Is(err, context.Canceled):
 		return connect.NewError(connect.CodeUnavailable, errors.New("the request was canceled, or the replica is stopping"))
 	default:
 		s.Logger.Error("API request failed", "procedure", procedure, "error", err)
-		return connect.NewError(connect.CodeInternal, fmt.Errorf("internal error; see the log of %s", s.getReplicaName(s.ownIndex)))
+		return connect.NewError(connect.CodeInternal, fmt.Errorf("internal error; see the log of %s",
+			s.getReplicaName(s.ownIndex)))
 	}
 }
 
-func encodeRefusal(refusal *Refusal) *connect.Error {
-	code, found := codeByReason[refusal.Reason]
+func encodeRefusal(refused *refusal.Error) *connect.Error {
+	code, found := codeByReason[refused.Reason]
 	if !found {
 		code = connect.CodeUnknown
 	}
-	failure := connect.NewError(code, refusal)
-	detail := &keyforgev1.ErrorDetail{Reason: refusal.Reason, RetryAfterMs: clampUint32(refusal.RetryAfter.Milliseconds())}
-	if encoded, err := connect.NewErrorDetail(detail); err == nil { // Fails only for invalid UTF-8, and detail has no string.
+	failure := connect.NewError(code, refused)
+	detail := &keyforgev1.ErrorDetail{Reason: keyforgev1.Reason(refused.Reason),
+		RetryAfterMs: clampUint32(refused.RetryAfter.Milliseconds())}
+	// Fails only for invalid UTF-8, and detail has no string.
+	if encoded, err := connect.NewErrorDetail(detail); err == nil {
 		failure.AddDetail(encoded)
 	}
-	if refusal.RetryAfter > 0 {
-		failure.Meta().Set("Retry-After", strconv.Itoa(int((refusal.RetryAfter+time.Second-1)/time.Second)))
+	if refused.RetryAfter > 0 {
+		failure.Meta().Set("Retry-After", strconv.Itoa(int((refused.RetryAfter+time.Second-1)/time.Second)))
 	}
 	return failure
 }

@@ -13,6 +13,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/refusal"
 )
 
 const (
@@ -51,7 +52,8 @@ func (s *server) getLink(index int) (*apilink.Link, error) {
 	if source := net.ParseIP(s.Settings.SourceHost); source != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: source}
 	}
-	link = apilink.New(apilink.Options{Address: address, TLS: s.identity.NewDialConfig(s.Genesis.Referees[index].Key), Dial: dialer.DialContext})
+	link = apilink.New(apilink.Options{Address: address, TLS: s.identity.NewDialConfig(s.Genesis.Referees[index].Key),
+		Dial: dialer.DialContext})
 	s.peers.linkByIndex[index] = link
 	return link, nil
 }
@@ -64,7 +66,7 @@ func (p *peerLinks) closeLinks() {
 	}
 }
 
-// serveOnLeader calls serve. If that returns ErrNotLeader, it sends the request to the leader with method.
+// serveOnLeader calls serve. If that returns refusal.ErrNotLeader, it sends the request to the leader with method.
 func serveOnLeader[Request, Response any](
 	ctx context.Context, s *server, request Request,
 	serve func(context.Context, Request) (Response, error),
@@ -73,7 +75,7 @@ func serveOnLeader[Request, Response any](
 	var deadline time.Time
 	for {
 		response, err := serve(ctx, request)
-		if errors.Is(err, ErrNotLeader) {
+		if errors.Is(err, refusal.ErrNotLeader) {
 			if getCaller(ctx).isForwarded {
 				return response, s.newQuorumRefusal(err)
 			}
@@ -100,7 +102,8 @@ var errNoLeader = errors.New("no leader is reachable")
 
 // forwardRequest makes one attempt. Its error wraps errNoLeader if another attempt may succeed.
 func forwardRequest[Request, Response any](
-	ctx context.Context, s *server, request Request, method func(serviceClient, context.Context, Request) (Response, error),
+	ctx context.Context, s *server, request Request, method func(serviceClient, context.Context, Request) (Response,
+		error),
 ) (response Response, err error) {
 	leader, isKnown := s.Backend.GetLeader()
 	if !isKnown || leader == s.ownIndex {
@@ -115,13 +118,13 @@ func forwardRequest[Request, Response any](
 	if response, err = method(link.Service, outgoing, request); err == nil {
 		return response, nil
 	}
-	detail, message := apilink.ParseRefusal(err)
+	refused := apilink.ParseRefusal(err)
 	switch {
-	case detail != nil && detail.GetReason() != keyforgev1.Reason_REASON_NO_QUORUM:
-		return response, &Refusal{detail.GetReason(), message, time.Duration(detail.GetRetryAfterMs()) * time.Millisecond}
+	case refused != nil && refused.Reason != refusal.NoQuorum:
+		return response, refused
 	case ctx.Err() != nil:
 		return response, ctx.Err()
-	case detail != nil || apilink.IsConnectionError(err):
+	case refused != nil || apilink.IsConnectionError(err):
 		return response, fmt.Errorf("%w (%s: %s)", errNoLeader, s.getReplicaName(leader), err.Error())
 	default:
 		return response, fmt.Errorf("forward to %s: %w", s.getReplicaName(leader), err)
@@ -129,12 +132,12 @@ func forwardRequest[Request, Response any](
 }
 
 // newQuorumRefusal explains cause with the replica's most severe problem.
-func (s *server) newQuorumRefusal(cause error) *Refusal {
+func (s *server) newQuorumRefusal(cause error) *refusal.Error {
 	message := fmt.Sprintf("%s: %v", s.getReplicaName(s.ownIndex), cause)
-	if problems := s.Backend.GetStatus().GetProblems(); len(problems) > 0 {
-		message += "; " + formatProblem(problems[0])
+	if problems := s.Backend.GetStatus().Problems; len(problems) > 0 {
+		message += "; " + formatProblem(convertProblem(problems[0]))
 	}
-	return &Refusal{Reason: keyforgev1.Reason_REASON_NO_QUORUM, Message: message}
+	return &refusal.Error{Reason: refusal.NoQuorum, Message: message}
 }
 
 func formatProblem(problem *keyforgev1.Problem) string {

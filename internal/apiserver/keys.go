@@ -13,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/vaultid"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
@@ -47,14 +48,16 @@ func (s *server) readVault(ctx context.Context, vaultID string, pin *keyforgev1.
 	}
 	vault, err := s.getVault(view, owner)
 	if err == nil && !vault.IsIssued() {
-		err = newRefusal(keyforgev1.Reason_REASON_NOT_FOUND, "vault %q has no key", vaultID)
+		err = refusal.New(refusal.NotFound, "vault %q has no key", vaultID)
 	}
 	return issuedVault{vault, view, proof}, err
 }
 
 // waitForSession calls wait, and then returns the vault as the local ledger holds it.
 // If the caller's time runs out first, the error says why the request still waits.
-func (s *server) waitForSession(ctx context.Context, owner ledger.Owner, pin *keyforgev1.Pin, wait func(context.Context) error) (issuedVault, error) {
+func (s *server) waitForSession(
+	ctx context.Context, owner ledger.Owner, pin *keyforgev1.Pin, wait func(context.Context) error,
+) (issuedVault, error) {
 	limited, cancel := context.WithTimeout(ctx, getResponseTimeout(ctx, sessionWaitTimeout))
 	defer cancel()
 	err := wait(limited)
@@ -73,11 +76,12 @@ func (s *server) waitForSession(ctx context.Context, owner ledger.Owner, pin *ke
 
 // explainWait returns a refusal that says why the vault's request has not finished.
 func (s *server) explainWait(ctx context.Context, owner ledger.Owner) error {
-	session, err := s.Backend.DescribeVault(owner)
-	if errors.Is(err, ErrNotLeader) {
+	session, err := s.convertRequest(s.Backend.DescribeVault(owner))
+	if errors.Is(err, refusal.ErrNotLeader) {
 		var response *keyforgev1.GetSessionResponse
 		// An error here must not reach the caller: REASON_NOT_FOUND would end its retries.
-		if response, err = forwardRequest(ctx, s, &keyforgev1.GetSessionRequest{VaultId: owner.VaultID}, serviceClient.GetSession); err != nil {
+		if response, err = forwardRequest(ctx, s, &keyforgev1.GetSessionRequest{VaultId: owner.VaultID},
+			serviceClient.GetSession); err != nil {
 			return s.newQuorumRefusal(err)
 		}
 		session = response.GetSession()
@@ -86,24 +90,28 @@ func (s *server) explainWait(ctx context.Context, owner ledger.Owner) error {
 	case err != nil:
 		return err
 	case session.GetReason() == keyforgev1.Reason_REASON_UNSPECIFIED:
-		return newRefusal(keyforgev1.Reason_REASON_IN_PROGRESS, "the session has just closed; repeat the request")
+		return refusal.New(refusal.InProgress, "the session has just closed; repeat the request")
 	}
-	return &Refusal{Reason: session.GetReason(), Message: formatProblem(session.GetProblem())}
+	return &refusal.Error{Reason: refusal.Reason(session.GetReason()), Message: formatProblem(session.GetProblem())}
 }
 
 // CreateKey implements keyforgev1.KeyforgeServiceHandler.
-func (s *server) CreateKey(ctx context.Context, request *keyforgev1.CreateKeyRequest) (*keyforgev1.CreateKeyResponse, error) {
+func (s *server) CreateKey(
+	ctx context.Context, request *keyforgev1.CreateKeyRequest,
+) (*keyforgev1.CreateKeyResponse, error) {
 	return serveOnLeader(ctx, s, request, s.createKey, serviceClient.CreateKey)
 }
 
-func (s *server) createKey(ctx context.Context, request *keyforgev1.CreateKeyRequest) (*keyforgev1.CreateKeyResponse, error) {
+func (s *server) createKey(
+	ctx context.Context, request *keyforgev1.CreateKeyRequest,
+) (*keyforgev1.CreateKeyResponse, error) {
 	owner, err := getOwner(ctx, request.GetVaultId())
 	if err != nil {
 		return nil, err
 	}
 	curve, err := group.ParseID(cmp.Or(request.GetCurve(), group.Ed25519.String()))
 	if err != nil {
-		return nil, newArgumentRefusal("%v", err)
+		return nil, refusal.New(refusal.InvalidArgument, "%v", err)
 	}
 	// A ledger that has lost records must not issue a second key for the vault, even after it has regrown.
 	view, err := s.checkPin(ctx, request.GetPin())
@@ -119,8 +127,8 @@ func (s *server) createKey(ctx context.Context, request *keyforgev1.CreateKeyReq
 	} else if ambiguity := vaultid.CheckUnambiguous(owner.VaultID); ambiguity != nil {
 		// An earlier release may have issued the key, and view may be stale.
 		vault, err = s.readVault(ctx, owner.VaultID, request.GetPin())
-		if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Reason == keyforgev1.Reason_REASON_NOT_FOUND {
-			err = newArgumentRefusal("%v", ambiguity)
+		if refused, ok := errors.AsType[*refusal.Error](err); ok && refused.Reason == refusal.NotFound {
+			err = refusal.New(refusal.InvalidArgument, "%v", ambiguity)
 		}
 	} else {
 		vault, err = s.waitForSession(ctx, owner, request.GetPin(), func(ctx context.Context) error {
@@ -131,7 +139,8 @@ func (s *server) createKey(ctx context.Context, request *keyforgev1.CreateKeyReq
 		return nil, err
 	}
 	if vault.Curve != curve {
-		return nil, newRefusal(keyforgev1.Reason_REASON_CURVE_CONFLICT, "vault %q has a key on curve %s, not %s; a vault has one key forever", owner.VaultID, vault.Curve, curve)
+		return nil, refusal.New(refusal.CurveConflict, "vault %q has a key on curve %s, not %s; a vault has one key forever",
+			owner.VaultID, vault.Curve, curve)
 	}
 	key, certificate, err := s.presentKey(vault.view, vault.Vault, request.GetQuery())
 	return &keyforgev1.CreateKeyResponse{Key: key, Certificate: certificate, Ledger: vault.proof}, err
@@ -148,10 +157,13 @@ func (s *server) GetKey(ctx context.Context, request *keyforgev1.GetKeyRequest) 
 }
 
 // GetKeys implements keyforgev1.KeyforgeServiceHandler.
-func (s *server) GetKeys(ctx context.Context, request *keyforgev1.GetKeysRequest) (_ *keyforgev1.GetKeysResponse, err error) {
+func (s *server) GetKeys(
+	ctx context.Context, request *keyforgev1.GetKeysRequest,
+) (_ *keyforgev1.GetKeysResponse, err error) {
 	lookups := request.GetLookups()
 	if len(lookups) > apilink.MaxLookupCount {
-		return nil, newArgumentRefusal("lookups has %d elements, expected at most %d", len(lookups), apilink.MaxLookupCount)
+		return nil, refusal.New(refusal.InvalidArgument, "lookups has %d elements, expected at most %d", len(lookups),
+			apilink.MaxLookupCount)
 	}
 	owners := make([]ledger.Owner, len(lookups))
 	for index, lookup := range lookups {
@@ -171,7 +183,8 @@ func (s *server) GetKeys(ctx context.Context, request *keyforgev1.GetKeysRequest
 		}
 		result := &keyforgev1.KeyResult{NotFound: !vault.IsIssued()}
 		if vault.IsIssued() {
-			query := &keyforgev1.KeyQuery{Certificate: lookup.GetQuery().GetCertificate(), CachedLedgerIndex: lookup.GetQuery().GetCachedLedgerIndex()}
+			query := &keyforgev1.KeyQuery{Certificate: lookup.GetQuery().GetCertificate(),
+				CachedLedgerIndex: lookup.GetQuery().GetCachedLedgerIndex()}
 			if result.Key, result.Certificate, err = s.presentKey(view, vault, query); err != nil {
 				return nil, err
 			}
@@ -182,29 +195,35 @@ func (s *server) GetKeys(ctx context.Context, request *keyforgev1.GetKeysRequest
 }
 
 // ReshareKey implements keyforgev1.KeyforgeServiceHandler.
-func (s *server) ReshareKey(ctx context.Context, request *keyforgev1.ReshareKeyRequest) (*keyforgev1.ReshareKeyResponse, error) {
-	return serveOnLeader(ctx, s, request, func(ctx context.Context, request *keyforgev1.ReshareKeyRequest) (*keyforgev1.ReshareKeyResponse, error) {
-		vault, err := s.readVault(ctx, request.GetVaultId(), request.GetPin())
-		if err != nil {
-			return nil, err
-		}
-		if current := len(vault.Generations) - 1; int(request.GetGeneration()) > current {
-			return nil, newArgumentRefusal("generation is %d, but the current generation of vault %q is %d", request.GetGeneration(), request.GetVaultId(), current)
-		}
-		owner := vault.Owner
-		vault, err = s.waitForSession(ctx, owner, request.GetPin(), func(ctx context.Context) error {
-			return s.Backend.ReshareKey(ctx, getCaller(ctx).key, owner, request.GetGeneration())
-		})
-		if err != nil {
-			return nil, err
-		}
-		key, certificate, err := s.presentKey(vault.view, vault.Vault, request.GetQuery())
-		return &keyforgev1.ReshareKeyResponse{Key: key, Certificate: certificate, Ledger: vault.proof}, err
-	}, serviceClient.ReshareKey)
+func (s *server) ReshareKey(
+	ctx context.Context, request *keyforgev1.ReshareKeyRequest,
+) (*keyforgev1.ReshareKeyResponse, error) {
+	return serveOnLeader(ctx, s, request,
+		func(ctx context.Context, request *keyforgev1.ReshareKeyRequest) (*keyforgev1.ReshareKeyResponse, error) {
+			vault, err := s.readVault(ctx, request.GetVaultId(), request.GetPin())
+			if err != nil {
+				return nil, err
+			}
+			if current := len(vault.Generations) - 1; int(request.GetGeneration()) > current {
+				return nil, refusal.New(refusal.InvalidArgument, "generation is %d, but the current generation of vault %q is %d",
+					request.GetGeneration(), request.GetVaultId(), current)
+			}
+			owner := vault.Owner
+			vault, err = s.waitForSession(ctx, owner, request.GetPin(), func(ctx context.Context) error {
+				return s.Backend.ReshareKey(ctx, getCaller(ctx).key, owner, request.GetGeneration())
+			})
+			if err != nil {
+				return nil, err
+			}
+			key, certificate, err := s.presentKey(vault.view, vault.Vault, request.GetQuery())
+			return &keyforgev1.ReshareKeyResponse{Key: key, Certificate: certificate, Ledger: vault.proof}, err
+		}, serviceClient.ReshareKey)
 }
 
 // ListKeys implements keyforgev1.KeyforgeServiceHandler.
-func (s *server) ListKeys(ctx context.Context, request *keyforgev1.ListKeysRequest) (*keyforgev1.ListKeysResponse, error) {
+func (s *server) ListKeys(
+	ctx context.Context, request *keyforgev1.ListKeysRequest,
+) (*keyforgev1.ListKeysResponse, error) {
 	tenant, tenantErr := getTenant(ctx)
 	pageSize, sizeErr := parsePageSize(request.GetPageSize())
 	if err := cmp.Or(tenantErr, sizeErr); err != nil {
@@ -234,7 +253,9 @@ func (s *server) ListKeys(ctx context.Context, request *keyforgev1.ListKeysReque
 }
 
 // presentKey returns the current generation in the form that query selects, or nothing if the caller has it.
-func (s *server) presentKey(view *ledger.View, vault *ledger.Vault, query *keyforgev1.KeyQuery) (*keyforgev1.Key, *keyforgev1.KeyCertificate, error) {
+func (s *server) presentKey(
+	view *ledger.View, vault *ledger.Vault, query *keyforgev1.KeyQuery,
+) (*keyforgev1.Key, *keyforgev1.KeyCertificate, error) {
 	generation := vault.GetCurrentGeneration()
 	if query.GetCachedLedgerIndex() == generation.IssueIndex {
 		return nil, nil, nil
@@ -248,8 +269,10 @@ func (s *server) presentKey(view *ledger.View, vault *ledger.Vault, query *keyfo
 	}
 	if query.GetCertificate() {
 		salt := s.deriveSalt(vault.Owner)
-		certificate := &keyforgev1.KeyCertificate{VaultId: vault.Owner.VaultID, LedgerIndex: generation.IssueIndex, VaultSalt: salt[:],
-			SessionDescriptor: wire.Append(make([]byte, 0, 4<<10), key.Descriptor), Record: wire.Append(make([]byte, 0, 9<<10), key.Record)}
+		certificate := &keyforgev1.KeyCertificate{VaultId: vault.Owner.VaultID, LedgerIndex: generation.IssueIndex,
+			VaultSalt:         salt[:],
+			SessionDescriptor: wire.Append(make([]byte, 0, 4<<10), key.Descriptor), Record: wire.Append(make([]byte, 0, 9<<10),
+				key.Record)}
 		if query.GetCredentials() {
 			certificate.Credentials, err = encodeCredentials(view, listCredentialIDs(key.Descriptor))
 		}
@@ -271,7 +294,8 @@ func renderKey(view *ledger.View, vault *ledger.Vault, key *ledger.Key) (*keyfor
 	if err != nil {
 		return nil, err
 	}
-	rendered := &keyforgev1.Key{VaultId: vault.Owner.VaultID, Curve: session.Curve.String(), PublicKey: hex.EncodeToString(key.Record.PublicKey),
+	rendered := &keyforgev1.Key{VaultId: vault.Owner.VaultID, Curve: session.Curve.String(),
+		PublicKey: hex.EncodeToString(key.Record.PublicKey),
 		Threshold: uint32(session.Threshold), LedgerIndex: key.Session.CloseIndex, Generation: session.Generation,
 		SessionId: session.SessionID.String(), Disputed: key.Record.Dispute != nil}
 	for _, member := range session.Members {
@@ -288,11 +312,15 @@ func renderKey(view *ledger.View, vault *ledger.Vault, key *ledger.Key) (*keyfor
 }
 
 // CheckKey implements keyforgev1.KeyforgeServiceHandler.
-func (s *server) CheckKey(ctx context.Context, request *keyforgev1.CheckKeyRequest) (*keyforgev1.CheckKeyResponse, error) {
+func (s *server) CheckKey(
+	ctx context.Context, request *keyforgev1.CheckKeyRequest,
+) (*keyforgev1.CheckKeyResponse, error) {
 	return serveOnLeader(ctx, s, request, s.checkKey, serviceClient.CheckKey)
 }
 
-func (s *server) checkKey(ctx context.Context, request *keyforgev1.CheckKeyRequest) (*keyforgev1.CheckKeyResponse, error) {
+func (s *server) checkKey(
+	ctx context.Context, request *keyforgev1.CheckKeyRequest,
+) (*keyforgev1.CheckKeyResponse, error) {
 	found, err := s.readVault(ctx, request.GetVaultId(), nil)
 	if err != nil {
 		return nil, err
@@ -310,10 +338,12 @@ func (s *server) checkKey(ctx context.Context, request *keyforgev1.CheckKeyReque
 	if err != nil {
 		return nil, err
 	}
-	response := &keyforgev1.CheckKeyResponse{VaultId: request.GetVaultId(), Generation: generation, Threshold: uint32(s.Genesis.Threshold)}
+	response := &keyforgev1.CheckKeyResponse{VaultId: request.GetVaultId(), Generation: generation,
+		Threshold: uint32(s.Genesis.Threshold)}
 	for sliceIndex, member := range session.Members {
 		index, operator := protocol.Index(sliceIndex+1), view.Registry.Operators[member.Operator]
-		holder := &keyforgev1.Holder{Index: uint32(index), Operator: operator.Name, Result: keyforgev1.HolderResult_HOLDER_RESULT_NO_RESPONSE}
+		holder := &keyforgev1.Holder{Index: uint32(index), Operator: operator.Name,
+			Result: keyforgev1.HolderResult_HOLDER_RESULT_NO_RESPONSE}
 		switch {
 		case operator.Status == ledger.StatusEjected:
 			holder.Result = keyforgev1.HolderResult_HOLDER_RESULT_EJECTED

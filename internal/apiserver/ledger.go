@@ -10,19 +10,23 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/export"
+	"github.com/fuller-keyforge/keyforge/internal/refusal"
 )
 
 const maxVerdictWait = 30 * time.Second
 
 // ListVerdicts implements keyforgev1.KeyforgeServiceHandler.
-func (s *server) ListVerdicts(ctx context.Context, request *keyforgev1.ListVerdictsRequest) (*keyforgev1.ListVerdictsResponse, error) {
+func (s *server) ListVerdicts(
+	ctx context.Context, request *keyforgev1.ListVerdictsRequest,
+) (*keyforgev1.ListVerdictsResponse, error) {
 	pageSize, err := parsePageSize(request.GetPageSize())
 	if err != nil {
 		return nil, err
 	}
 	wait := time.Duration(request.GetWaitMs()) * time.Millisecond
 	if wait > maxVerdictWait {
-		return nil, newArgumentRefusal("wait_ms is %d, expected at most %d", request.GetWaitMs(), maxVerdictWait.Milliseconds())
+		return nil, refusal.New(refusal.InvalidArgument, "wait_ms is %d, expected at most %d", request.GetWaitMs(),
+			maxVerdictWait.Milliseconds())
 	}
 	// The wait is sliced, so that a replica that loses its quorum fails the next read and the caller fails over.
 	for deadline := time.Now().Add(getResponseTimeout(ctx, wait)); ; {
@@ -41,15 +45,19 @@ func (s *server) ListVerdicts(ctx context.Context, request *keyforgev1.ListVerdi
 		}
 		response := &keyforgev1.ListVerdictsResponse{HasMore: len(verdicts) > pageSize, Ledger: proof}
 		for _, verdict := range verdicts[:min(len(verdicts), pageSize)] {
-			response.Verdicts = append(response.Verdicts, &keyforgev1.Verdict{LedgerIndex: verdict.LedgerIndex, Time: verdict.Time.String(),
-				Operator: view.Registry.Operators[verdict.Operator].Name, Offense: verdict.Offense.String(), SessionId: verdict.SessionID.String()})
+			response.Verdicts = append(response.Verdicts, &keyforgev1.Verdict{LedgerIndex: verdict.LedgerIndex,
+				Time:     verdict.Time.String(),
+				Operator: view.Registry.Operators[verdict.Operator].Name, Offense: verdict.Offense.String(),
+				SessionId: verdict.SessionID.String()})
 		}
 		return response, nil
 	}
 }
 
 // ExportEvidence implements keyforgev1.KeyforgeServiceHandler.
-func (s *server) ExportEvidence(ctx context.Context, request *keyforgev1.ExportEvidenceRequest) (*keyforgev1.ExportEvidenceResponse, error) {
+func (s *server) ExportEvidence(
+	ctx context.Context, request *keyforgev1.ExportEvidenceRequest,
+) (*keyforgev1.ExportEvidenceResponse, error) {
 	view, proof, err := s.readLedger(ctx, request.GetPin())
 	if err != nil {
 		return nil, err
@@ -57,11 +65,14 @@ func (s *server) ExportEvidence(ctx context.Context, request *keyforgev1.ExportE
 	var file strings.Builder
 	err = export.WriteEvidence(&file, view, request.GetLedgerIndex())
 	return &keyforgev1.ExportEvidenceResponse{File: file.String(), Ledger: proof},
-		convertNotFound(err, "ledger index %d is not that of a verdict; see `keyforge verdict list`", request.GetLedgerIndex())
+		convertNotFound(err, "ledger index %d is not that of a verdict; see `keyforge verdict list`",
+			request.GetLedgerIndex())
 }
 
 // ExportKey implements keyforgev1.KeyforgeServiceHandler.
-func (s *server) ExportKey(ctx context.Context, request *keyforgev1.ExportKeyRequest) (*keyforgev1.ExportKeyResponse, error) {
+func (s *server) ExportKey(
+	ctx context.Context, request *keyforgev1.ExportKeyRequest,
+) (*keyforgev1.ExportKeyResponse, error) {
 	vault, err := s.readVault(ctx, request.GetVaultId(), request.GetPin())
 	if err != nil {
 		return nil, err
@@ -88,7 +99,10 @@ func (w *chunkWriter) Write(chunk []byte) (int, error) {
 }
 
 // ExportLedger implements keyforgev1.KeyforgeServiceHandler.
-func (s *server) ExportLedger(ctx context.Context, request *keyforgev1.ExportLedgerRequest, stream *connect.ServerStream[keyforgev1.ExportLedgerResponse]) error {
+func (s *server) ExportLedger(
+	ctx context.Context, request *keyforgev1.ExportLedgerRequest,
+	stream *connect.ServerStream[keyforgev1.ExportLedgerResponse],
+) error {
 	view, proof, err := s.readLedger(ctx, request.GetPin())
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -27,7 +28,9 @@ type authenticationTimerKey struct{}
 // startAuthenticationTimer closes the connection unless a request on it authenticates within headerTimeout.
 // TLS accepts any self-signed certificate, so idle connections of unknown peers could otherwise hold every slot.
 func startAuthenticationTimer(ctx context.Context, connection net.Conn) context.Context {
-	return context.WithValue(ctx, authenticationTimerKey{}, time.AfterFunc(headerTimeout, func() { _ = connection.Close() }))
+	return context.WithValue(ctx, authenticationTimerKey{}, time.AfterFunc(headerTimeout, func() {
+		_ = connection.Close()
+	}))
 }
 
 func stopAuthenticationTimer(ctx context.Context) {
@@ -40,7 +43,8 @@ func estimateRequestBytes(procedure string) int {
 	case keyforgev1.KeyforgeServiceCreateKeyProcedure, keyforgev1.KeyforgeServiceGetKeyProcedure,
 		keyforgev1.KeyforgeServiceReshareKeyProcedure, keyforgev1.KeyforgeServiceGetSessionProcedure:
 		return 32 << 10
-	case keyforgev1.KeyforgeServiceListKeysProcedure, keyforgev1.KeyforgeServiceExportLedgerProcedure, keyforgev1.KeyforgeServiceBackUpRefereeProcedure:
+	case keyforgev1.KeyforgeServiceListKeysProcedure, keyforgev1.KeyforgeServiceExportLedgerProcedure,
+		keyforgev1.KeyforgeServiceBackUpRefereeProcedure:
 		return 16 << 20
 	default:
 		return 512 << 10
@@ -57,7 +61,7 @@ func (m *callerMemory) reserveBytes(key signature.PublicKey, byteCount int) erro
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.reservedBytes[key]+byteCount > maxCallerBytes {
-		return &Refusal{Reason: keyforgev1.Reason_REASON_OVERLOADED, RetryAfter: callerRetryDelay,
+		return &refusal.Error{Reason: refusal.Overloaded, RetryAfter: callerRetryDelay,
 			Message: "this certificate has too many concurrent requests on this replica; read their responses first"}
 	}
 	if m.reservedBytes == nil {

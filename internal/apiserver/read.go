@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -33,7 +34,7 @@ func (s *server) waitForReadBarrier(ctx context.Context) error {
 	limited, cancel := context.WithTimeout(ctx, getResponseTimeout(ctx, barrierTimeout))
 	defer cancel()
 	err := s.Backend.WaitForReadBarrier(limited)
-	if errors.Is(err, ErrNotLeader) || errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+	if errors.Is(err, refusal.ErrNotLeader) || errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 		return s.newQuorumRefusal(errNoLeader)
 	}
 	return err
@@ -48,13 +49,15 @@ func (s *server) readLedger(ctx context.Context, pin *keyforgev1.Pin) (*ledger.V
 }
 
 // readLocalLedger is readLedger for a replica that is known to be current. It checks the caller's rights again.
-func (s *server) readLocalLedger(ctx context.Context, pin *keyforgev1.Pin) (*ledger.View, *keyforgev1.LedgerProof, error) {
+func (s *server) readLocalLedger(
+	ctx context.Context, pin *keyforgev1.Pin,
+) (*ledger.View, *keyforgev1.LedgerProof, error) {
 	view, origin := s.Backend.GetView(), getCaller(ctx)
 	if err := s.resolveCaller(&origin, view); err != nil {
 		return nil, nil, err
 	}
 	if tenant := getCaller(ctx).tenant; tenant != "" && origin.tenant != tenant {
-		return nil, nil, newRefusal(keyforgev1.Reason_REASON_UNAUTHENTICATED, "the certificate of tenant %s is revoked", tenant)
+		return nil, nil, refusal.New(refusal.Unauthenticated, "the certificate of tenant %s is revoked", tenant)
 	}
 	proof, err := s.proveView(view, pin)
 	return view, proof, err
@@ -125,7 +128,8 @@ func parsePin(pin *keyforgev1.Pin) (pinned pinnedCheckpoint, err error) {
 		return pinned, nil
 	}
 	if len(pin.GetRoot()) != len(pinned.root) {
-		return pinned, newArgumentRefusal("pin.root has %d bytes, expected %d", len(pin.GetRoot()), len(pinned.root))
+		return pinned, refusal.New(refusal.InvalidArgument, "pin.root has %d bytes, expected %d", len(pin.GetRoot()),
+			len(pinned.root))
 	}
 	return pinnedCheckpoint{pin.GetSize(), protocol.Digest(pin.GetRoot())}, nil
 }
@@ -137,17 +141,19 @@ func proveExtension(view *ledger.View, pinned pinnedCheckpoint) (record.Proof, e
 	}
 	if pinned.size <= view.Size {
 		proof, err := view.ProveConsistency(pinned.size)
-		if err != nil || view.ComputeCheckpoint().VerifyConsistency(&record.Checkpoint{Size: pinned.size, Root: pinned.root}, proof) == nil {
+		if err != nil || view.ComputeCheckpoint().VerifyConsistency(&record.Checkpoint{Size: pinned.size, Root: pinned.root},
+			proof) == nil {
 			return proof, err
 		}
 	}
-	return nil, newRefusal(keyforgev1.Reason_REASON_LEDGER_BEHIND,
-		"the ledger of %d entries does not extend the %d that this client has seen: the referee was restored from a stale backup", view.Size, pinned.size)
+	return nil, refusal.New(refusal.LedgerBehind,
+		"the ledger of %d entries does not extend the %d that this client has seen: the referee was restored from a stale "+
+			"backup", view.Size, pinned.size)
 }
 
 func parsePageSize(requested uint32) (int, error) {
 	if requested > maxPageSize {
-		return 0, newArgumentRefusal("page_size is %d, expected at most %d", requested, maxPageSize)
+		return 0, refusal.New(refusal.InvalidArgument, "page_size is %d, expected at most %d", requested, maxPageSize)
 	}
 	if requested == 0 {
 		return defaultPageSize, nil
@@ -158,7 +164,7 @@ func parsePageSize(requested uint32) (int, error) {
 // convertNotFound turns ledger.ErrNotFound into a refusal with this message.
 func convertNotFound(err error, format string, arguments ...any) error {
 	if errors.Is(err, ledger.ErrNotFound) {
-		return newRefusal(keyforgev1.Reason_REASON_NOT_FOUND, format, arguments...)
+		return refusal.New(refusal.NotFound, format, arguments...)
 	}
 	return err
 }

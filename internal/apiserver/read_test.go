@@ -16,19 +16,20 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/apilink"
-	"github.com/fuller-keyforge/keyforge/internal/apiserver"
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
 // openService returns a client without the SDK's retries and checks, for a follower.
 func (s *service) openService(t *testing.T, name string) keyforgev1.KeyforgeServiceClient {
 	certificate := protocoltest.Require(identity.NewClientCredentials(name, protocoltest.NewKey(name))).Certificate
-	link := apilink.New(apilink.Options{Address: s.endpoints[1], TLS: identity.NewClientConfig(certificate, []signature.PublicKey{s.fixture.Genesis.Referees[1].Key})})
+	link := apilink.New(apilink.Options{Address: s.endpoints[1], TLS: identity.NewClientConfig(certificate,
+		[]signature.PublicKey{s.fixture.Genesis.Referees[1].Key})})
 	t.Cleanup(link.Close)
 	for !link.IsConnected() {
 		time.Sleep(time.Millisecond)
@@ -37,8 +38,10 @@ func (s *service) openService(t *testing.T, name string) keyforgev1.KeyforgeServ
 }
 
 func getReason(err error) keyforgev1.Reason {
-	detail, _ := apilink.ParseRefusal(err)
-	return detail.GetReason()
+	if refused := apilink.ParseRefusal(err); refused != nil {
+		return keyforgev1.Reason(refused.Reason)
+	}
+	return keyforgev1.Reason_REASON_UNSPECIFIED
 }
 
 func TestConcurrentReadsAreBatchedAndFailOverBetweenFollowers(t *testing.T) {
@@ -46,7 +49,8 @@ func TestConcurrentReadsAreBatchedAndFailOverBetweenFollowers(t *testing.T) {
 	alice := s.openClient(t, "alice", client.Config{Endpoints: s.endpoints})
 	expected := make(map[string]*client.Key)
 	for _, vaultID := range []string{"0", "1", "2"} {
-		expected[vaultID] = protocoltest.Require(s.openClient(t, "alice", client.Config{}).CreateKey(t.Context(), vaultID, client.CreateOptions{}))
+		expected[vaultID] = protocoltest.Require(s.openClient(t, "alice", client.Config{}).CreateKey(t.Context(), vaultID,
+			client.CreateOptions{}))
 	}
 	s.issueKey(ledger.Owner{Tenant: "bob", VaultID: "3"}, "3", group.Ed25519)
 
@@ -58,7 +62,7 @@ func TestConcurrentReadsAreBatchedAndFailOverBetweenFollowers(t *testing.T) {
 		if index == 0 {
 			<-followerServed.Done()
 		} else if batchCount.Add(1) == 1 {
-			return &apiserver.Refusal{Reason: keyforgev1.Reason_REASON_NO_QUORUM}
+			return &refusal.Error{Reason: refusal.NoQuorum}
 		}
 		markServed()
 		return nil
@@ -84,13 +88,17 @@ func TestGetKeysRefusesInvalidRequests(t *testing.T) {
 	service := startService(t).openService(t, "alice")
 	lookups := slices.Repeat([]*keyforgev1.KeyLookup{{VaultId: "v"}}, apilink.MaxLookupCount+1)
 	for request, expected := range map[*keyforgev1.GetKeysRequest]keyforgev1.Reason{
-		{Lookups: lookups}:                                                            keyforgev1.Reason_REASON_INVALID_ARGUMENT,
-		{Lookups: []*keyforgev1.KeyLookup{{}}}:                                        keyforgev1.Reason_REASON_INVALID_ARGUMENT,
-		{Lookups: lookups[1:], Pin: &keyforgev1.Pin{Size: 1}}:                         keyforgev1.Reason_REASON_INVALID_ARGUMENT,
+		{
+			Lookups: lookups}: keyforgev1.Reason_REASON_INVALID_ARGUMENT,
+		{Lookups: []*keyforgev1.KeyLookup{
+			{}}}: keyforgev1.Reason_REASON_INVALID_ARGUMENT,
+		{Lookups: lookups[1:],
+			Pin: &keyforgev1.Pin{Size: 1}}: keyforgev1.Reason_REASON_INVALID_ARGUMENT,
 		{Lookups: lookups[1:], Pin: &keyforgev1.Pin{Size: 1, Root: make([]byte, 32)}}: keyforgev1.Reason_REASON_LEDGER_BEHIND,
 	} {
 		if _, err := service.GetKeys(t.Context(), request); getReason(err) != expected {
-			t.Errorf("%d lookups with pin %v returned %v, expected %v", len(request.GetLookups()), request.GetPin(), err, expected)
+			t.Errorf("%d lookups with pin %v returned %v, expected %v", len(request.GetLookups()), request.GetPin(), err,
+				expected)
 		}
 	}
 }
@@ -115,7 +123,8 @@ func TestConcurrentListingsAreLimitedPerCaller(t *testing.T) {
 		<-entered
 	}
 	s.onReadBarrier.Store(nil)
-	if _, err := alice.ListKeys(t.Context(), new(keyforgev1.ListKeysRequest)); getReason(err) != keyforgev1.Reason_REASON_OVERLOADED {
+	if _, err := alice.ListKeys(t.Context(),
+		new(keyforgev1.ListKeysRequest)); getReason(err) != keyforgev1.Reason_REASON_OVERLOADED {
 		t.Errorf("the 17th listing returned %v, expected REASON_OVERLOADED", err)
 	}
 	listKeys(bob)
@@ -156,7 +165,8 @@ func TestColdClientVerifiesAKeyWithOneReadBarrier(t *testing.T) {
 	session := s.issueKey(ledger.Owner{Tenant: "alice", VaultID: "v"}, "v", group.Ed25519)
 	service := s.openService(t, "alice")
 	query := &keyforgev1.KeyQuery{Certificate: true, Credentials: true}
-	attached := protocoltest.Require(service.GetKey(t.Context(), &keyforgev1.GetKeyRequest{VaultId: "v", Query: query})).GetCertificate().GetCredentials()
+	attached := protocoltest.Require(service.GetKey(t.Context(), &keyforgev1.GetKeyRequest{VaultId: "v",
+		Query: query})).GetCertificate().GetCredentials()
 	var barrierCount atomic.Int32
 	s.onReadBarrier.Store(new(func(context.Context, int) error { barrierCount.Add(1); return nil }))
 	protocoltest.Require(s.openClient(t, "alice", client.Config{}).GetKey(t.Context(), "v"))
@@ -165,12 +175,16 @@ func TestColdClientVerifiesAKeyWithOneReadBarrier(t *testing.T) {
 	for _, member := range session.Members {
 		request.Ids = append(request.Ids, &keyforgev1.CredentialID{OperatorId: uint32(member.Operator), Epoch: member.Epoch})
 	}
-	if fetched := protocoltest.Require(service.GetCredentials(t.Context(), request)).GetCredentials(); !reflect.DeepEqual(fetched, attached) || barrierCount.Load() != 1 {
-		t.Fatalf("%d attached and %d fetched credentials took %d barriers, expected equal lists and 1", len(attached), len(fetched), barrierCount.Load())
+	if fetched := protocoltest.Require(service.GetCredentials(t.Context(), request)).GetCredentials(); !reflect.DeepEqual(
+		fetched, attached) || barrierCount.Load() != 1 {
+		t.Fatalf("%d attached and %d fetched credentials took %d barriers, expected equal lists and 1", len(attached),
+			len(fetched), barrierCount.Load())
 	}
 	request.Ids[0].Epoch++
-	if _, err := service.GetCredentials(t.Context(), request); getReason(err) != keyforgev1.Reason_REASON_NOT_FOUND || barrierCount.Load() != 2 {
-		t.Fatalf("an unknown epoch returned %v after %d barriers, expected REASON_NOT_FOUND after 2", err, barrierCount.Load())
+	if _, err := service.GetCredentials(t.Context(), request); getReason(err) != keyforgev1.Reason_REASON_NOT_FOUND ||
+		barrierCount.Load() != 2 {
+		t.Fatalf("an unknown epoch returned %v after %d barriers, expected REASON_NOT_FOUND after 2", err,
+			barrierCount.Load())
 	}
 }
 
@@ -186,7 +200,8 @@ func TestOnlyAuthenticatedConnectionsStayOpen(t *testing.T) {
 	}
 	openConnection := func(name string) *tls.Conn {
 		certificate := protocoltest.Require(identity.NewClientCredentials(name, protocoltest.NewKey(name))).Certificate
-		connection := protocoltest.Require(tls.Dial("tcp", s.endpoints[1], identity.NewClientConfig(certificate, []signature.PublicKey{s.fixture.Genesis.Referees[1].Key})))
+		connection := protocoltest.Require(tls.Dial("tcp", s.endpoints[1], identity.NewClientConfig(certificate,
+			[]signature.PublicKey{s.fixture.Genesis.Referees[1].Key})))
 		t.Cleanup(func() { _ = connection.Close() })
 		if err := errors.Join(connection.SetDeadline(time.Now().Add(time.Minute)), sendRequest(connection)); err != nil {
 			t.Fatal(err)

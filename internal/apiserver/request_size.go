@@ -6,6 +6,8 @@ import (
 	"net/http"
 
 	"connectrpc.com/connect"
+
+	"github.com/fuller-keyforge/keyforge/internal/refusal"
 )
 
 const (
@@ -29,8 +31,8 @@ func limitRequestSize(next http.Handler) http.Handler {
 			request.Body, size = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 		}
 		if size > maxRequestSize {
-			refusal := newArgumentRefusal("the request exceeds the limit of %d bytes", maxRequestSize)
-			_ = errorWriter.Write(response, request, encodeRefusal(refusal)) // The client has disconnected.
+			refused := refusal.New(refusal.InvalidArgument, "the request exceeds the limit of %d bytes", maxRequestSize)
+			_ = errorWriter.Write(response, request, encodeRefusal(refused)) // The client has disconnected.
 			return
 		}
 		next.ServeHTTP(response, request)

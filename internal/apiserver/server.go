@@ -61,16 +61,21 @@ type server struct {
 
 // Serve answers requests on listener until ctx ends, and closes it.
 func Serve(ctx context.Context, listener net.Listener, options Options) (err error) {
-	s := &server{Options: options, vaultHashKey: options.Keys.DeriveVaultHashKey(), peers: peerLinks{linkByIndex: make(map[int]*apilink.Link)},
-		ownIndex: protocol.FindParty(options.Genesis.Referees, options.Keys.SigningKey.GetPublicKey()), unknownKeys: rate.NewLimiter(unknownKeyRate, unknownKeyRate)}
+	s := &server{Options: options, vaultHashKey: options.Keys.DeriveVaultHashKey(),
+		peers:       peerLinks{linkByIndex: make(map[int]*apilink.Link)},
+		ownIndex:    protocol.FindParty(options.Genesis.Referees, options.Keys.SigningKey.GetPublicKey()),
+		unknownKeys: rate.NewLimiter(unknownKeyRate, unknownKeyRate)}
 	s.renderedKeys, _ = lru.New[uint64, *keyforgev1.Key](renderedKeyCount) // Fails only for a size below 1.
 	defer s.peers.closeLinks()
-	if s.identity, err = identity.NewWithRenewalInterval(options.Keys.SigningKey, time.Duration(options.Settings.CertificateRenewalInterval), options.Settings.APIHosts...); err != nil {
+	if s.identity, err = identity.NewWithRenewalInterval(options.Keys.SigningKey,
+		time.Duration(options.Settings.CertificateRenewalInterval), options.Settings.APIHosts...); err != nil {
 		return errors.Join(err, listener.Close())
 	}
 	routes := http.NewServeMux()
-	path, service := keyforgev1.NewKeyforgeServiceHandler(s, connect.WithInterceptors(errorInterceptor{s}), connect.WithReadMaxBytes(maxRequestSize),
-		connect.WithCodec(jsonCodec{"json"}), connect.WithCodec(jsonCodec{"json; charset=utf-8"}), connect.WithCompression("gzip", nil, nil))
+	path, service := keyforgev1.NewKeyforgeServiceHandler(s, connect.WithInterceptors(errorInterceptor{s}),
+		connect.WithReadMaxBytes(maxRequestSize),
+		connect.WithCodec(jsonCodec{"json"}), connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
+		connect.WithCompression("gzip", nil, nil))
 	routes.Handle(path, service)
 	routes.Handle(keyforgev1.KeyforgeServiceExportLedgerProcedure, extendWriteTimeout(service))
 	routes.Handle(keyforgev1.KeyforgeServiceBackUpRefereeProcedure, extendWriteTimeout(service))
@@ -79,7 +84,10 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 		TLSConfig: s.identity.NewServerConfig(), ReadHeaderTimeout: headerTimeout,
 		WriteTimeout: writeTimeout, IdleTimeout: idleTimeout, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount},
 		ConnContext: startAuthenticationTimer,
-		ErrorLog:    slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug), BaseContext: func(net.Listener) context.Context { return ctx }}
+		ErrorLog:    slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
+		BaseContext: func(net.Listener) context.Context {
+			return ctx
+		}}
 	stopped := make(chan struct{})
 	context.AfterFunc(ctx, func() {
 		defer close(stopped)
@@ -89,7 +97,8 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 			_ = httpServer.Close() // Only reports the listener, which Shutdown has closed.
 		}
 	})
-	if err := httpServer.ServeTLS(netutil.LimitListener(listener, maxConnectionCount), "", ""); !errors.Is(err, http.ErrServerClosed) {
+	if err := httpServer.ServeTLS(netutil.LimitListener(listener, maxConnectionCount), "", ""); !errors.Is(err,
+		http.ErrServerClosed) {
 		return fmt.Errorf("serve the API: %w", err)
 	}
 	<-stopped

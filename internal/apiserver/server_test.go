@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/apiserver"
 	"github.com/fuller-keyforge/keyforge/internal/config"
@@ -22,6 +21,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -59,13 +60,15 @@ func (fixtureBackend) WaitForVerdict(ctx context.Context, _ uint64) error {
 	return ctx.Err()
 }
 
-func (fixtureBackend) DescribeVault(ledger.Owner) (*keyforgev1.Session, error) {
-	return &keyforgev1.Session{Reason: keyforgev1.Reason_REASON_TOO_FEW_OPERATORS, Problem: &keyforgev1.Problem{Description: "2 of 3 dealers"}}, nil
+func (fixtureBackend) DescribeVault(ledger.Owner) (*status.Request, error) {
+	return &status.Request{LastFailure: "2 of 3 dealers"}, nil
 }
 
-func (b fixtureBackend) CreateKey(ctx context.Context, _ signature.PublicKey, owner ledger.Owner, curve group.ID, _ bool) error {
+func (b fixtureBackend) CreateKey(
+	ctx context.Context, _ signature.PublicKey, owner ledger.Owner, curve group.ID, _ bool,
+) error {
 	if b.index != 0 {
-		return apiserver.ErrNotLeader
+		return refusal.ErrNotLeader
 	}
 	if b.isStalled.Load() {
 		<-ctx.Done()
@@ -80,7 +83,8 @@ func (s *service) issueKey(owner ledger.Owner, boundVaultID string, curve group.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	salt := protocol.DeriveVaultSalt(s.keys.DeriveVaultHashKey(), owner.Tenant, boundVaultID)
-	open := protocoltest.Require(s.fixture.GetView().GetVault(protocol.ComputeVaultHash(salt, boundVaultID))).PlanOpen(curve)
+	open := protocoltest.Require(s.fixture.GetView().GetVault(protocol.ComputeVaultHash(salt, boundVaultID))).PlanOpen(
+		curve)
 	open.ProveDraw(s.fixture.Genesis.ClusterID, s.fixture.VRFKey)
 	command := ledger.NewCommand(time.Now(), open)
 	command.Owner = &owner
@@ -91,7 +95,8 @@ func (s *service) issueKey(owner ledger.Owner, boundVaultID string, curve group.
 }
 
 func (s *service) addTenant(name string) {
-	s.fixture.CommitBody(s.fixture.SignAction(&record.AddTenant{Party: protocol.Party{Name: name, Key: protocoltest.NewKey(name).GetPublicKey()}}))
+	s.fixture.CommitBody(s.fixture.SignAction(&record.AddTenant{Party: protocol.Party{Name: name,
+		Key: protocoltest.NewKey(name).GetPublicKey()}}))
 }
 
 // startService has the tenants alice and bob. Every call returns a new ledger of the same genesis.
@@ -114,7 +119,8 @@ func startService(t *testing.T) *service {
 		keys.SigningKey = protocoltest.NewKey(referee.Name)
 		servers.Go(func() {
 			if err := apiserver.Serve(t.Context(), listeners[index], apiserver.Options{
-				Backend: fixtureBackend{service: s, index: index}, Genesis: s.fixture.Genesis, Keys: &keys, Settings: &settings, Logger: slog.New(slog.DiscardHandler),
+				Backend: fixtureBackend{service: s, index: index}, Genesis: s.fixture.Genesis, Keys: &keys, Settings: &settings,
+				Logger: slog.New(slog.DiscardHandler),
 			}); err != nil {
 				t.Error(err)
 			}

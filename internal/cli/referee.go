@@ -16,7 +16,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/command"
 	"github.com/fuller-keyforge/keyforge/internal/config"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/referee"
+	"github.com/fuller-keyforge/keyforge/internal/refereed"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 
 func newRefereeCommand() *cobra.Command {
 	return newCommandGroup("referee", "Run and maintain a referee replica",
-		NewRunCommand("referee", config.LoadReferee, referee.Run),
+		NewRunCommand("referee", config.LoadReferee, refereed.Run),
 		newRequestCommand(&cobra.Command{Use: "backup", Short: "Write a backup of the running referee to standard output", Args: cobra.NoArgs},
 			backupTimeout, func(ctx context.Context, call *clientInvocation) error {
 				return call.client.BackUpReferee(ctx, call.stdout)
@@ -73,7 +73,7 @@ func newRestoreCommand() *cobra.Command {
 }
 
 func restoreBackup(cmd *cobra.Command, genesisPath, backupPath, directory string) error {
-	report, err := referee.RestoreBackup(cmd.Context(), genesisPath, backupPath, directory)
+	report, err := refereed.RestoreBackup(cmd.Context(), genesisPath, backupPath, directory)
 	if err != nil {
 		return err
 	}

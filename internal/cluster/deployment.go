@@ -14,7 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/referee"
+	"github.com/fuller-keyforge/keyforge/internal/refereed"
 )
 
 // Default parameters of a cluster.
@@ -120,7 +120,7 @@ func (d *deployment) writeNode(node *plannedNode) error {
 		return err
 	}
 	if node.role == RoleReferee {
-		if err := referee.Initialize(dataDirectory, d.genesis); err != nil {
+		if err := refereed.Initialize(dataDirectory, d.genesis); err != nil {
 			return err
 		}
 	}

@@ -119,3 +119,8 @@ func (o *Operator) IsDrawable() bool { return o.Status == StatusActive && len(o.
 func (o *Operator) IsLiveHolder() bool {
 	return o.Status == StatusActive && o.Availability != record.AvailabilityLost
 }
+
+// IsUnavailable reports whether the ledger expects no message from the operator.
+func (o *Operator) IsUnavailable() bool {
+	return o.IsRemoved() || o.Availability != record.AvailabilityOnline
+}

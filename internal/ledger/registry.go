@@ -209,3 +209,9 @@ func (r *Registry) addReferences(committee []record.EpochID, keyDelta, sessionDe
 		}
 	}
 }
+
+// IsEjected reports whether the ledger has a verdict against the operator with a signing key.
+func (r *Registry) IsEjected(key signature.PublicKey) bool {
+	operator := r.FindOperatorByKey(key)
+	return operator != nil && operator.Status == StatusEjected
+}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -142,12 +143,11 @@ func (r *ClosedSession) IsCurrent() bool { return r.State.IsIssued() && r.Supers
 
 // HasParticipant reports whether operator was a member or a dealer.
 func (r *ClosedSession) HasParticipant(operator protocol.OperatorID) bool {
-	for _, committee := range [...][]record.EpochID{r.Members, r.PreviousMembers} {
-		for _, member := range committee {
-			if member.Operator == operator {
-				return true
-			}
-		}
-	}
-	return false
+	return FindMember(r.Members, operator) != 0 || FindMember(r.PreviousMembers, operator) != 0
+}
+
+// FindMember returns the index of an operator in committee, or 0.
+func FindMember(committee []record.EpochID, operator protocol.OperatorID) protocol.Index {
+	isOperator := func(member record.EpochID) bool { return member.Operator == operator }
+	return protocol.Index(slices.IndexFunc(committee, isOperator) + 1)
 }

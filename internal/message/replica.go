@@ -1,8 +1,11 @@
 package message
 
 import (
+	"time"
+
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
@@ -131,10 +134,8 @@ type KeyResponse struct {
 	Result KeyResult
 	// LedgerSize is the size of the sender's ledger.
 	LedgerSize uint64
-	// The remaining fields describe a refusal. Reason is a value of the API's Reason.
-	Reason       uint8
-	Message      string
-	RetryAfterMs uint32
+	// Refusal is set with KeyResultRefused.
+	Refusal refusal.Error
 }
 
 // Transcode implements wire.Value.
@@ -142,7 +143,10 @@ func (m *KeyResponse) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.ID)
 	wire.Uint(c, &m.Result)
 	wire.Uint(c, &m.LedgerSize)
-	wire.Uint(c, &m.Reason)
-	c.String(&m.Message, maxTextSize)
-	wire.Uint(c, &m.RetryAfterMs)
+	wire.Uint(c, &m.Refusal.Reason)
+	c.String(&m.Refusal.Message, maxTextSize)
+	retryAfterMs := uint32(m.Refusal.RetryAfter.Milliseconds())
+	if wire.Uint(c, &retryAfterMs); c.IsDecoding() {
+		m.Refusal.RetryAfter = time.Duration(retryAfterMs) * time.Millisecond
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -22,6 +23,8 @@ const (
 	budgetConfirmation
 	budgetClassCount
 )
+
+var droppedMessagesMetric = machine.NewMetric("referee_dropped_messages_total", "Messages beyond a peer's budget.")
 
 // budgetRates holds each class's limits per peer.
 var budgetRates = [budgetClassCount]budgetRate{
@@ -53,8 +56,8 @@ func (n *Node) chargeBudget(peer signature.PublicKey, received message.Message) 
 	if budgets[class] == nil {
 		budgets[class] = rate.NewLimiter(budgetRates[class].perSecond, budgetRates[class].burst)
 	}
-	if !budgets[class].AllowN(time.Unix(0, int64(n.loop.Now())), tokenCount) {
-		n.counters.DroppedMessages++
+	if !budgets[class].AllowN(time.Unix(0, int64(n.options.Loop.Now())), tokenCount) {
+		n.metrics.RecordValue(droppedMessagesMetric, 1)
 		return false
 	}
 	return true
@@ -65,7 +68,11 @@ func (n *Node) classifyMessage(peer signature.PublicKey, received message.Messag
 	case *message.Heartbeat:
 		return budgetHeartbeat, 1
 	case *message.EvidenceSubmission:
-		if !isEjected(n.getView().Registry, received.Culprit) && (n.leader == nil || !n.leader.judge.HasEvidenceAllowance(peer, received)) {
+		if n.GetView().Registry.IsEjected(received.Culprit) {
+			break
+		}
+		query := &machine.EvidenceAllowanceQuery{From: peer, Submission: received}
+		if n.router.DeliverEvent(query); !query.IsExempt {
 			return budgetEvidence, 1
 		}
 	case *message.LateHeader:
@@ -73,7 +80,7 @@ func (n *Node) classifyMessage(peer signature.PublicKey, received message.Messag
 	case *message.EpochRegistration:
 		return budgetEpoch, 1
 	case *message.OutcomeQuery:
-		if operator := n.getView().Registry.FindOperatorByKey(peer); operator != nil && operator.IsRemoved() {
+		if operator := n.GetView().Registry.FindOperatorByKey(peer); operator != nil && operator.IsRemoved() {
 			return budgetQuery, removedQueryTokenCount
 		}
 		return budgetQuery, 1

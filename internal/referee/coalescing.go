@@ -9,10 +9,9 @@ import (
 )
 
 const (
-	// A replica is busy while its ledger grows by at least busyEntryCount entries per loadWindow, which
-	// is 150 keys a second. Raft messages then leave for the leader or each follower every 10 ms.
-	busyEntryCount = 30
-	loadWindow     = 100 * time.Millisecond
+	// A replica is busy while its ledger grows by at least LoadLimits.BusyEntryCount entries per loadWindow.
+	// Raft messages then leave for the leader or each follower every 10 ms.
+	loadWindow = 100 * time.Millisecond
 	// maxDeferral is how long a deferred message waits for another one.
 	maxDeferral = 25 * time.Millisecond
 )
@@ -20,15 +19,16 @@ const (
 // coalescingSender makes a busy replica's per-key messages share the packets of others: it defers them
 // until the next message to the same peer. It preserves each peer's order. See journal/referee-load.md.
 type coalescingSender struct {
-	network         message.Sender
-	loop            eventloop.Loop
-	getLedgerSize   func() uint64
-	assumesHighLoad bool
-	deferred        map[signature.PublicKey]*deferredMessages
+	network        message.Sender
+	loop           eventloop.Loop
+	getLedgerSize  func() uint64
+	busyEntryCount uint64
+	deferred       map[signature.PublicKey]*deferredMessages
 
 	windowStart     time.Duration
 	windowStartSize uint64
-	isBusy          bool
+	// entriesPerWindow is the growth of the ledger before windowStart.
+	entriesPerWindow uint64
 }
 
 type deferredMessages struct {
@@ -37,8 +37,10 @@ type deferredMessages struct {
 }
 
 func newCoalescingSender(n *Node) *coalescingSender {
-	return &coalescingSender{network: n.options.Sender, loop: n.loop, getLedgerSize: func() uint64 { return n.getView().Size },
-		assumesHighLoad: n.options.Settings.AssumeHighLoad, deferred: make(map[signature.PublicKey]*deferredMessages)}
+	return &coalescingSender{network: n.options.Sender, loop: n.options.Loop, getLedgerSize: func() uint64 {
+		return n.GetView().Size
+	},
+		busyEntryCount: n.config.Settings.Load.BusyEntryCount, deferred: make(map[signature.PublicKey]*deferredMessages)}
 }
 
 func isDeferrable(m message.Message) bool {
@@ -77,8 +79,10 @@ func (s *coalescingSender) flushMessages(to signature.PublicKey) {
 func (s *coalescingSender) checkBusy() bool {
 	if elapsed := s.loop.Now() - s.windowStart; elapsed >= loadWindow {
 		size := s.getLedgerSize()
-		s.isBusy = s.windowStartSize > 0 && size >= s.windowStartSize+uint64(busyEntryCount*(elapsed/loadWindow))
+		if s.entriesPerWindow = 0; s.windowStartSize > 0 && size > s.windowStartSize {
+			s.entriesPerWindow = (size - s.windowStartSize) / uint64(elapsed/loadWindow)
+		}
 		s.windowStart, s.windowStartSize = s.windowStart+elapsed, size
 	}
-	return s.isBusy || s.assumesHighLoad
+	return s.entriesPerWindow >= s.busyEntryCount
 }

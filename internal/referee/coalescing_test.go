@@ -14,10 +14,12 @@ type recordingSender []message.Message
 func (s *recordingSender) Send(_ signature.PublicKey, m message.Message) { *s = append(*s, m) }
 
 func TestMessagesAreDeferredOnlyUnderLoadAndKeepTheirOrder(t *testing.T) {
+	const busyEntryCount = 30
 	var loop eventloop.Virtual
 	var sent recordingSender
 	ledgerSize := uint64(1)
-	sender := &coalescingSender{network: &sent, loop: &loop, getLedgerSize: func() uint64 { return ledgerSize }, deferred: make(map[signature.PublicKey]*deferredMessages)}
+	sender := &coalescingSender{busyEntryCount: busyEntryCount, network: &sent, loop: &loop,
+		getLedgerSize: func() uint64 { return ledgerSize }, deferred: make(map[signature.PublicKey]*deferredMessages)}
 	peer, deferrable, urgent := signature.PublicKey{1}, &message.Release{}, &message.Release{Disputed: true}
 	requireSent := func(expected ...message.Message) {
 		t.Helper()

@@ -1,5 +1,5 @@
-// Package referee implements one replica of the referee. Node is its deterministic state machine: it
-// joins the replicated ledger, the open sessions and the pool's liveness. Run is the daemon around it.
+// Package referee is one replica of the referee, without I/O of its own. Node joins Raft and the ledger, routes
+// events to the state machines in the subpackages, and executes their effects. Package refereed is its daemon.
 // docs/referee.md lists its limits and timers.
 package referee
 
@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/apiserver"
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/kv"
@@ -18,6 +17,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
@@ -34,9 +34,10 @@ type Options struct {
 	// Random must differ between starts. It is read only inside the loop.
 	Random io.Reader
 	// WallClock dates the ledger's records.
-	WallClock func() time.Time
-	Logger    *slog.Logger
-	Settings  Settings
+	WallClock         func() time.Time
+	Logger            *slog.Logger
+	Settings          machine.Settings
+	ReplicationLimits replication.Limits
 	// OnFailure is called once, when an error has stopped the node permanently. The process must exit.
 	OnFailure func(error)
 	// OnDirectory, if set, receives the addresses that the ledger holds whenever they change.
@@ -50,35 +51,28 @@ type Options struct {
 // Node is one replica. It implements message.Handler. Unless stated otherwise, its methods must be
 // called inside the loop, and call their callbacks there, once, possibly before they return.
 type Node struct {
-	options      Options
-	genesis      *protocol.Genesis
-	loop         eventloop.Loop
-	logger       *slog.Logger
-	settings     Settings
-	id           replication.ReplicaID
-	vrfKey       *signature.PrivateKey
-	vaultHashKey identity.Secret
+	options Options
+	config  *machine.Config
+	sender  message.Sender
+	router  *machine.Router
+	// process is the context of replicaMachines, and term that of leaderMachines, or nil unless this replica leads.
+	process, term *machine.Context
+	metrics       machine.MetricValues
 
-	replica *replication.Node
-	store   ledgerStore
-	ledger  *ledger.Ledger
+	replica    *replication.Node
+	leadership replication.Leadership
+	store      ledgerStore
+	ledger     *ledger.Ledger
 	// applied holds the accepted commands of the batch that is not committed yet.
 	applied []ledger.Result
-	// addresses is the last value of Registry.Addresses that OnDirectory received.
-	addresses  []record.SetAddress
-	leadership replication.Leadership
-	// leader is nil unless this replica leads.
-	leader *leader
+	// addresses is the last value of Registry.Addresses that was published.
+	addresses      []record.SetAddress
+	verdictWaiters machine.WaiterList
 
-	connected      map[signature.PublicKey]bool
-	budgets        map[signature.PublicKey]*peerBudgets
-	outcomes       *outcomeServer
-	inventory      inventoryCollector
-	relay          *requestRelay
-	verdictWaiters waiterList
-	isDiskLow      bool
-	isStopped      bool
-	counters       Counters
+	connected map[signature.PublicKey]bool
+	budgets   map[signature.PublicKey]*peerBudgets
+	isDiskLow bool
+	isStopped bool
 }
 
 // Bootstrap prepares the empty storage of one replica of a new cluster.
@@ -89,50 +83,62 @@ func Bootstrap(storage replication.Storage, genesis *protocol.Genesis) error {
 
 // NewNode reads the storage. It may be called outside the loop, and calls no callback.
 func NewNode(options Options) (*Node, error) {
-	n := &Node{options: options, genesis: options.Genesis, loop: options.Loop, logger: options.Logger,
+	config, err := newMachineConfig(options)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{options: options, config: config, metrics: make(machine.MetricValues),
 		connected: make(map[signature.PublicKey]bool), budgets: make(map[signature.PublicKey]*peerBudgets)}
-	n.options.Sender = newCoalescingSender(n)
-	n.outcomes, n.relay = newOutcomeServer(n), newRequestRelay(n)
-	var err error
-	if n.settings, err = options.Settings.applyDefaults(n.genesis); err != nil {
-		return nil, err
-	}
-	if err := n.loadKeys(); err != nil {
-		return nil, err
-	}
-	config := replication.Config{
-		ID: n.id, GenesisDigest: n.genesis.ComputeDigest(), Loop: n.loop, Storage: options.Storage, StateMachine: (*stateMachine)(n),
-		Random: options.Random, Logger: n.logger, Limits: n.settings.Replication,
-		OnLeadershipChange: n.handleLeadershipChange, OnFailure: n.stopOnError,
+	n.sender, n.router = newCoalescingSender(n), machine.NewRouter(n.executeEffect)
+
+	genesis := options.Genesis
+	replicaConfig := replication.Config{
+		ID: getReplicaID(config.ReplicaIndex), GenesisDigest: genesis.ComputeDigest(), StateMachine: (*replicatedLedger)(n),
+		Loop: options.Loop, Storage: options.Storage, Random: options.Random, Logger: options.Logger,
+		Limits: options.ReplicationLimits, OnLeadershipChange: n.handleLeadershipChange, OnFailure: n.stopOnError,
 		Send: func(to replication.ReplicaID, payload []byte) {
-			n.sendMessage(n.genesis.Referees[to-1].Key, &message.Replication{Payload: payload})
+			n.sender.Send(genesis.Referees[to-1].Key, &message.Replication{Payload: payload})
 		},
 	}
-	for index, party := range n.genesis.Referees {
-		config.Names[index] = party.Name
+	for index, party := range genesis.Referees {
+		replicaConfig.Names[index] = party.Name
 	}
-	if n.replica, err = replication.NewNode(config); err != nil {
+	if n.replica, err = replication.NewNode(replicaConfig); err != nil {
 		return nil, err
 	}
 	return n, n.openLedger()
 }
 
-func (n *Node) loadKeys() error {
-	keys := n.options.Keys
-	if n.id = n.findReplica(keys.SigningKey.GetPublicKey()); n.id == 0 {
-		return fmt.Errorf("the genesis lists no referee with key %s: check key_file and genesis", keys.SigningKey.GetPublicKey())
+func newMachineConfig(options Options) (*machine.Config, error) {
+	genesis, keys := options.Genesis, options.Keys
+	index := protocol.FindParty(genesis.Referees, keys.SigningKey.GetPublicKey())
+	settings, err := options.Settings.ApplyDefaults(genesis)
+	switch {
+	case err != nil:
+		return nil, err
+	case index < 0:
+		return nil, fmt.Errorf("the genesis lists no referee with key %s: check key_file and genesis",
+			keys.SigningKey.GetPublicKey())
+	case keys.RefereeSecret == nil:
+		return nil, errors.New("the key file has no referee secret: check key_file")
+	case keys.DeriveVRFKey().GetPublicKey() != genesis.VRFKey:
+		return nil, errors.New("the referee secret does not match vrf_key of the genesis: check key_file and genesis")
 	}
-	if keys.RefereeSecret == nil {
-		return errors.New("the key file has no referee secret: check key_file")
-	}
-	if n.vrfKey, n.vaultHashKey = keys.DeriveVRFKey(), keys.DeriveVaultHashKey(); n.vrfKey.GetPublicKey() != n.genesis.VRFKey {
-		return errors.New("the referee secret does not match vrf_key of the genesis: check key_file and genesis")
-	}
-	return nil
+	return &machine.Config{
+		Genesis: genesis, Settings: settings, ReplicaIndex: index,
+		SigningKey: keys.SigningKey, VRFKey: keys.DeriveVRFKey(), VaultHashKey: keys.DeriveVaultHashKey(),
+		Logger: options.Logger, Random: options.Random, WallClock: options.WallClock,
+	}, nil
 }
 
-// Start begins to rejoin the other replicas.
-func (n *Node) Start() error { return n.replica.Start() }
+// Start starts the state machines and begins to rejoin the other replicas. It precedes every message and request.
+func (n *Node) Start() error {
+	n.process = n.router.StartMachines(n.config, host{n}, replicaMachines...)
+	if observe := n.options.OnSessionClosed; observe != nil {
+		machine.HandleEvent(n.process, func(event machine.SessionFinished) { observe(event.State, event.Duration) })
+	}
+	return n.replica.Start()
+}
 
 // Stop fails the waiting requests and cancels all timers.
 func (n *Node) Stop() {
@@ -141,8 +147,8 @@ func (n *Node) Stop() {
 	}
 	n.isStopped = true
 	n.endTerm()
-	n.outcomes.resetStreams(0)
 	n.replica.Stop()
+	n.router.StopMachines(n.process)
 }
 
 // stopOnError stops the node after an error of its storage or its random source.
@@ -151,7 +157,7 @@ func (n *Node) stopOnError(err error) {
 		return
 	}
 	// The caller may be in the middle of a step of the replica or the leader, so stop after it.
-	n.loop.Schedule(0, func() {
+	n.options.Loop.Schedule(0, func() {
 		if !n.isStopped {
 			n.Stop()
 			n.options.OnFailure(err)
@@ -159,8 +165,14 @@ func (n *Node) stopOnError(err error) {
 	})
 }
 
-// GetLedger returns the ledger, whose GetView is safe outside the loop.
-func (n *Node) GetLedger() *ledger.Ledger { return n.ledger }
+// GetView returns the local ledger, which may be behind. It is safe outside the loop.
+func (n *Node) GetView() *ledger.View { return n.ledger.GetView() }
+
+// GetIdentityKey returns the replica's public key.
+func (n *Node) GetIdentityKey() signature.PublicKey { return n.config.SigningKey.GetPublicKey() }
+
+// IsLeading reports whether the replica leads.
+func (n *Node) IsLeading() bool { return n.term != nil }
 
 // GetReplica returns the replication layer.
 func (n *Node) GetReplica() *replication.Node { return n.replica }
@@ -170,157 +182,10 @@ func (n *Node) GetLeadership() replication.Leadership { return n.leadership }
 
 // SetFreeDiskSpace reports the bytes that are available in the data directory.
 func (n *Node) SetFreeDiskSpace(freeBytes uint64) {
-	isLow := freeBytes < n.settings.MinFreeDiskBytes
+	isLow := freeBytes < n.config.Settings.MinFreeDiskBytes
 	if isLow && !n.isDiskLow {
-		n.logger.Warn("free disk space is below the watermark", "free_bytes", freeBytes, "watermark_bytes", n.settings.MinFreeDiskBytes)
+		n.config.Logger.Warn("free disk space is below the watermark", "free_bytes", freeBytes, "watermark_bytes",
+			n.config.Settings.MinFreeDiskBytes)
 	}
 	n.isDiskLow = isLow
-}
-
-// WaitForVerdict calls done once the local ledger holds a verdict above afterIndex, unless cancel is called first.
-func (n *Node) WaitForVerdict(afterIndex uint64, done func(error)) (cancel func()) {
-	if len(n.getView().Registry.ListVerdicts(afterIndex, 1)) > 0 {
-		done(nil)
-		return func() {}
-	}
-	var cancelCurrent func()
-	cancelCurrent = n.verdictWaiters.addWaiter(func(error) { cancelCurrent = n.WaitForVerdict(afterIndex, done) })
-	return func() { cancelCurrent() }
-}
-
-func (n *Node) getView() *ledger.View { return n.ledger.GetView() }
-
-func (n *Node) sendMessage(to signature.PublicKey, m message.Message) { n.options.Sender.Send(to, m) }
-
-// findReplica returns the ID of the replica with key, or 0.
-func (n *Node) findReplica(key signature.PublicKey) replication.ReplicaID {
-	return replication.ReplicaID(protocol.FindParty(n.genesis.Referees, key) + 1)
-}
-
-func (n *Node) handleLeadershipChange(leadership replication.Leadership) {
-	n.endTerm()
-	n.leadership = leadership
-	if n.options.OnLeadershipChange != nil {
-		n.options.OnLeadershipChange(leadership)
-	}
-	if leadership.Leader == n.id && !n.isStopped {
-		n.leader = newLeader(n, leadership.Term)
-		n.leader.startTerm()
-	}
-	n.relayDirectoryToAll()
-}
-
-func (n *Node) endTerm() {
-	n.relay.failRequests(apiserver.ErrNotLeader)
-	if l := n.leader; l != nil {
-		n.leader = nil
-		l.endTerm()
-	}
-}
-
-// HandleConnect implements message.Handler.
-func (n *Node) HandleConnect(peer signature.PublicKey) {
-	n.connected[peer] = true
-	if id := n.findReplica(peer); id != 0 {
-		n.replica.HandleConnect(id)
-		n.resetRelay(id)
-	}
-	if n.leader != nil {
-		n.leader.handleConnect(peer)
-	}
-	n.relayDirectory(peer)
-}
-
-// HandleDisconnect implements message.Handler.
-func (n *Node) HandleDisconnect(peer signature.PublicKey) {
-	delete(n.connected, peer)
-	if id := n.findReplica(peer); id != 0 {
-		n.replica.HandleDisconnect(id)
-		n.resetRelay(id)
-	}
-	if operator := n.getView().Registry.FindOperatorByKey(peer); operator != nil {
-		n.outcomes.closeStreams(operator.ID)
-	}
-	if n.leader != nil {
-		n.leader.handleDisconnect(peer)
-	}
-}
-
-// HandleMessage implements message.Handler. It ignores a message that the sender's role does not send.
-func (n *Node) HandleMessage(from signature.PublicKey, received message.Message) {
-	if n.isStopped {
-		return
-	}
-	if id := n.findReplica(from); id != 0 {
-		n.handleReplicaMessage(id, received)
-		return
-	}
-	operator := n.getView().Registry.FindOperatorByKey(from)
-	if operator == nil && protocol.FindParty(n.genesis.Coordinators, from) < 0 || !n.chargeBudget(from, received) {
-		return
-	}
-	if operator != nil {
-		n.handleOperatorMessage(operator, received)
-	} else if n.leader != nil {
-		n.leader.handleCoordinatorMessage(from, received)
-	}
-}
-
-func (n *Node) handleOperatorMessage(operator *ledger.Operator, received message.Message) {
-	switch received := received.(type) {
-	case *message.OutcomeRequest:
-		n.outcomes.handleRequest(operator, received)
-	case *message.Inventory:
-		n.inventory.addResponse(operator.ID, received)
-	case *message.OutcomeQuery:
-		n.handleOutcomeQuery(operator.SigningKey, received)
-	default:
-		if n.leader != nil {
-			n.leader.handleOperatorMessage(operator, received)
-		}
-	}
-}
-
-func (n *Node) handleReplicaMessage(from replication.ReplicaID, received message.Message) {
-	key := n.genesis.Referees[from-1].Key
-	switch received := received.(type) {
-	case *message.Replication:
-		n.replica.HandleMessage(from, received.Payload)
-	case *message.LeaderAnnouncement:
-		n.sendMessage(key, n.newReplicaReport())
-	case *message.ApprovalRequest:
-		n.handleApprovalRequest(key, received.SessionID)
-	case *message.ReplicaReport:
-		if n.leader != nil {
-			n.leader.replicaReports[from-1] = received
-			n.leader.verifications.markResponsive(from)
-		}
-	case *message.KeyRequest:
-		n.handleKeyRequest(from, received)
-	case *message.KeyCancellation:
-		n.cancelKeyRequest(from, received.ID)
-	case *message.KeyResponse:
-		n.relay.handleResponse(received)
-	case *message.VerificationRequest:
-		n.handleVerificationRequest(key, received)
-	case *message.VerificationResponse:
-		if n.leader != nil {
-			n.leader.verifications.handleResponse(from, received)
-		}
-	case *message.ApprovalResponse:
-		if n.leader != nil {
-			n.leader.handleApproval(from, received)
-		}
-	}
-}
-
-func (n *Node) newReplicaReport() *message.ReplicaReport {
-	return &message.ReplicaReport{LatestVersion: n.settings.MaxVersion, IsDiskLow: n.isDiskLow}
-}
-
-func (n *Node) readRandom(buffer []byte) error {
-	if _, err := io.ReadFull(n.options.Random, buffer); err != nil {
-		return fmt.Errorf("read the random source: %w", err)
-	}
-	return nil
 }

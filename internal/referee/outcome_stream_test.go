@@ -1,66 +1,79 @@
-package referee
+package referee_test
 
 import (
 	"testing"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
 )
 
 // countOutcomes waits until every operator stores shareCount shares, and counts the outcomes that replicas have sent.
-func (c *testCluster) countOutcomes(shareCount int) (fullCount, abbreviatedCount int) {
+func countOutcomes(c *refereetest.Cluster, shareCount int) (fullCount, abbreviatedCount int) {
 	c.Helper()
-	c.loop.Advance(4 * minBatchInterval)
-	for _, n := range c.operators {
-		c.requireEqual("an operator's share count", int(n.GetStatus().ShareCount), shareCount)
+	c.Loop.Advance(2 * time.Second)
+	for _, n := range c.Operators {
+		c.RequireEqual("an operator's share count", int(n.GetStatus().ShareCount), shareCount)
 	}
-	for _, batch := range listSent[*message.OutcomeBatch](c) {
+	for _, batch := range refereetest.ListSent[*message.OutcomeBatch](c) {
 		fullCount, abbreviatedCount = fullCount+len(batch.Outcomes), abbreviatedCount+len(batch.Abbreviated)
 	}
 	return fullCount, abbreviatedCount
 }
 
 func TestFollowersSendAbbreviatedOutcomes(t *testing.T) {
-	c := startCluster(t, Settings{})
-	c.createKeys(c.leader, 3)
-	fullCount, abbreviatedCount := c.countOutcomes(3)
-	c.requireEqual("fullCount", fullCount, 0)
-	c.requireEqual("abbreviatedCount", abbreviatedCount, 12)
-	c.requireEqual("the leader's SentOutcomes", int(c.leader.counters.SentOutcomes), 0)
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.CreateKeys(c.Leader, 3)
+	fullCount, abbreviatedCount := countOutcomes(c, 3)
+	c.RequireEqual("fullCount", fullCount, 0)
+	c.RequireEqual("abbreviatedCount", abbreviatedCount, 12)
+	c.RequireEqual("the leader's SentOutcomes", c.GetMetric(c.Leader, "referee_sent_outcomes_total"), 0)
 
 	// The member has forgotten the transcripts by now, as after a restart.
-	c.operators[0].ReplayOutcomes(false)
-	fullCount, _ = c.countOutcomes(3)
-	c.requireEqual("fullCount after a replay", fullCount, 3)
-	c.createKeys(c.leader, 1)
-	fullCount, _ = c.countOutcomes(4)
-	c.requireEqual("fullCount after another key", fullCount, 3)
+	c.Operators[0].ReplayOutcomes(false)
+	fullCount, _ = countOutcomes(c, 3)
+	c.RequireEqual("fullCount after a replay", fullCount, 3)
+	c.CreateKeys(c.Leader, 1)
+	fullCount, _ = countOutcomes(c, 4)
+	c.RequireEqual("fullCount after another key", fullCount, 3)
 }
 
 func TestMemberWithAnotherTranscriptFetchesTheRecord(t *testing.T) {
-	c := startCluster(t, Settings{})
-	c.intercept = func(m *testMessage) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.Intercept = func(m *refereetest.Message) {
 		// An endorsement does not cover the headers' signatures, so the session remains unanimous.
-		if proposal, isProposal := m.content.(*message.JointProposal); isProposal && m.to == c.genesis.Operators[0].SigningKey {
+		if proposal, isProposal := m.Content.(*message.JointProposal); isProposal &&
+			m.To == c.Genesis.Operators[0].SigningKey {
 			proposal.Transcript.Headers[1].Signature[0]++
 		}
 	}
-	c.createKeys(c.leader, 1)
-	fullCount, abbreviatedCount := c.countOutcomes(1)
-	c.requireEqual("fullCount", fullCount, 1)
-	c.requireEqual("abbreviatedCount", abbreviatedCount, 4)
+	c.CreateKeys(c.Leader, 1)
+	fullCount, abbreviatedCount := countOutcomes(c, 1)
+	c.RequireEqual("fullCount", fullCount, 1)
+	c.RequireEqual("abbreviatedCount", abbreviatedCount, 4)
 }
 
 func TestRepeatedScansArePacedByTheirLength(t *testing.T) {
-	c := startCluster(t, Settings{})
-	c.createKeys(c.leader, 4)
-	c.loop.Advance(time.Second)
-	server, view := c.leader.outcomes, c.leader.getView()
-	server.resetStreams(view.Size) // As after a restart, memory lists no closed session.
-	server.handleRequest(view.Registry.Operators[0], &message.OutcomeRequest{StreamID: 2})
-	c.loop.Advance(0)
-	expected := batchPause + 4*outcomePause + time.Duration(view.Size-1)*scanPause
-	if pause := server.getSubscriber(0).readyTime - c.loop.Now(); pause != expected {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.CreateKeys(c.Leader, 4)
+	c.Loop.Advance(time.Second)
+	c.Intercept = func(m *refereetest.Message) {
+		request, isRequest := m.Content.(*message.OutcomeRequest)
+		m.IsDropped = isRequest && request.StreamID%2 == 1 // Operators choose odd IDs.
+	}
+	replica := c.RestartReplica(c.Followers[0]) // Its memory lists no closed session.
+	c.Loop.Advance(5 * time.Second)
+	readBatch := func(streamID uint64) (sendTime time.Duration) {
+		c.Sent = nil
+		c.SendMessage(c.Genesis.Operators[0].SigningKey, replica.GetIdentityKey(),
+			&message.OutcomeRequest{StreamID: streamID})
+		c.WaitUntil("a batch", time.Second, func() bool { return len(refereetest.ListSent[*message.OutcomeBatch](c)) > 0 })
+		return c.Loop.Now()
+	}
+	const batchPause, outcomePause, scanPause = 5 * time.Millisecond, 200 * time.Microsecond, 5 * time.Microsecond
+	expected := batchPause + 4*outcomePause + time.Duration(replica.GetView().Size-1)*scanPause
+	firstTime := readBatch(2)
+	if pause := readBatch(4) - firstTime; pause != expected {
 		t.Fatalf("the pause is %v, expected %v", pause, expected)
 	}
 }

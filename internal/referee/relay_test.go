@@ -1,177 +1,188 @@
-package referee
+package referee_test
 
 import (
 	"errors"
 	"testing"
 	"time"
 
-	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
-	"github.com/fuller-keyforge/keyforge/internal/apiserver"
-	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/refusal"
 )
 
 func TestRelayedCreateWaitsForTheLocalLedger(t *testing.T) {
-	c := startCluster(t, Settings{})
-	follower := c.followers[0]
-	c.intercept = func(m *testMessage) {
-		if m.to == getIdentityKey(follower) && hasType[*message.Replication](m) {
-			m.delay = 200 * time.Millisecond
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	follower := c.Followers[0]
+	c.Intercept = func(m *refereetest.Message) {
+		if m.To == follower.GetIdentityKey() && refereetest.HasType[*message.Replication](m) {
+			m.Delay = 200 * time.Millisecond
 		}
 	}
-	c.createKeys(follower, 3)
-	c.requireEqual("RelayedKeys", int(follower.counters.RelayedKeys), 3)
-	c.requireEqual("the number of remaining requests", len(follower.relay.pending)+len(c.leader.leader.relayed[follower.id-1]), 0)
+	c.CreateKeys(follower, 3)
+	c.RequireEqual("RelayedKeys", c.GetMetric(follower, "referee_relayed_keys_total"), 3)
+	// A change of the link ends every request that either side still holds.
+	follower.HandleConnect(c.Leader.GetIdentityKey())
+	c.Leader.HandleConnect(follower.GetIdentityKey())
+	c.RequireEqual("the response count", len(refereetest.ListSent[*message.KeyResponse](c)), 3)
 }
 
 func TestRelayedCreateOfAnExistingKeyShowsItsLatestGeneration(t *testing.T) {
-	c := startCluster(t, Settings{})
-	follower := c.followers[0]
-	c.intercept = func(m *testMessage) {
-		if m.to == getIdentityKey(follower) && hasType[*message.Replication](m) {
-			m.delay = 300 * time.Millisecond
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	follower := c.Followers[0]
+	c.Intercept = func(m *refereetest.Message) {
+		if m.To == follower.GetIdentityKey() && refereetest.HasType[*message.Replication](m) {
+			m.Delay = 300 * time.Millisecond
 		}
 	}
-	c.requireSuccess(c.waitForCall(c.startCreate(c.leader, "vault"), time.Second))
-	c.leader.ReshareKey(c.genesis.Tenants[0].Key, c.getOwner("vault"), 0, c.requireSuccess)
-	c.loop.Advance(100 * time.Millisecond)
-	c.requireEqual("the leader's reshare count", int(c.leader.getView().Counters.Reshares), 1)
-	c.requireEqual("the follower's key count", int(follower.getView().Counters.Keys), 0)
-	call := c.startCreate(follower, "vault")
-	c.requireSuccess(c.waitForCall(call, time.Second))
-	c.requireEqual("generationCount", call.generationCount, 2)
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), time.Second))
+	c.Leader.ReshareKey(c.Genesis.Tenants[0].Key, c.GetOwner("vault"), 0, c.RequireSuccess)
+	c.Loop.Advance(100 * time.Millisecond)
+	c.RequireEqual("the leader's reshare count", int(c.Leader.GetView().Counters.Reshares), 1)
+	c.RequireEqual("the follower's key count", int(follower.GetView().Counters.Keys), 0)
+	call := c.StartCreate(follower, "vault")
+	c.RequireSuccess(c.WaitForCall(call, time.Second))
+	c.RequireEqual("generationCount", call.GenerationCount, 2)
 }
 
 func TestRelayedRefusalKeepsItsDetails(t *testing.T) {
-	c := startCluster(t, Settings{})
-	c.leader.SetFreeDiskSpace(0)
-	direct := c.requireRefusal(c.waitForCall(c.startCreate(c.leader, "vault"), time.Second), keyforgev1.Reason_REASON_DISK_FULL)
-	relayed := c.requireRefusal(c.waitForCall(c.startCreate(c.followers[0], "vault"), time.Second), keyforgev1.Reason_REASON_DISK_FULL)
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.Leader.SetFreeDiskSpace(0)
+	direct := c.RequireRefusal(c.WaitForCall(c.StartCreate(c.Leader, "vault"), time.Second), refusal.DiskFull)
+	relayed := c.RequireRefusal(c.WaitForCall(c.StartCreate(c.Followers[0], "vault"), time.Second), refusal.DiskFull)
 	if relayed != direct {
 		t.Fatalf("the relayed refusal is %+v, expected %+v", relayed, direct)
 	}
 }
 
 func TestRelayedRequestEndsOnBothReplicas(t *testing.T) {
-	for name, interrupt := range map[string]func(*testCluster, *testCall){
-		"cancellation": func(_ *testCluster, call *testCall) { call.cancel() },
-		"reconnection": func(c *testCluster, call *testCall) {
-			c.leader.HandleConnect(getIdentityKey(c.followers[0]))
-			if err := c.waitForCall(call, 10*testNetworkDelay); !errors.Is(err, apiserver.ErrNotLeader) {
+	for name, interrupt := range map[string]func(*refereetest.Cluster, *refereetest.Call){
+		"cancellation": func(_ *refereetest.Cluster, call *refereetest.Call) { call.Cancel() },
+		"reconnection": func(c *refereetest.Cluster, call *refereetest.Call) {
+			c.Leader.HandleConnect(c.Followers[0].GetIdentityKey())
+			if err := c.WaitForCall(call, 10*refereetest.NetworkDelay); !errors.Is(err, refusal.ErrNotLeader) {
 				c.Fatalf("the error is %v, expected ErrNotLeader", err)
 			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, Settings{})
-			c.intercept = func(m *testMessage) { m.isDropped = hasType[*message.Assignment](m) }
-			call := c.startCreate(c.followers[0], "vault")
-			c.loop.Advance(100 * time.Millisecond)
-			waiters := &c.leader.leader.listRequests()[0].waiters
-			c.requireEqual("the waiter count", waiters.countWaiters(), 1)
+			c := refereetest.StartCluster(t, refereetest.Options{})
+			c.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.Assignment](m) }
+			call := c.StartCreate(c.Followers[0], "vault")
+			c.Loop.Advance(100 * time.Millisecond)
+			c.RequireEqual("the open session count", c.Leader.GetStatus().OpenSessionCount, 1)
 			interrupt(c, call)
-			c.loop.Advance(10 * testNetworkDelay)
-			c.requireEqual("the waiter count", waiters.countWaiters()+len(c.followers[0].relay.pending), 0)
+			c.Loop.Advance(10 * refereetest.NetworkDelay)
+			responseCount, wasFinished := len(refereetest.ListSent[*message.KeyResponse](c)), call.IsFinished
+			c.Intercept = nil
+			c.Loop.Advance(3 * time.Second)
+			c.RequireEqual("the key count", int(c.Leader.GetView().Counters.Keys), 1)
+			c.RequireEqual("the response count after the issue", len(refereetest.ListSent[*message.KeyResponse](c)),
+				responseCount)
+			if c.Followers[0].HandleConnect(c.Leader.GetIdentityKey()); call.IsFinished != wasFinished {
+				t.Fatal("the follower still held the request")
+			}
 		})
 	}
 }
 
 func TestFollowerThatCannotSendRefusesItsRelayedRequests(t *testing.T) {
-	c := startCluster(t, Settings{})
-	c.intercept = func(m *testMessage) { m.isDropped = m.from == getIdentityKey(c.followers[0]) }
-	c.requireRefusal(c.waitForCall(c.startCreate(c.followers[0], "vault"), 3*time.Second), keyforgev1.Reason_REASON_NO_QUORUM)
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.Intercept = func(m *refereetest.Message) { m.IsDropped = m.From == c.Followers[0].GetIdentityKey() }
+	c.RequireRefusal(c.WaitForCall(c.StartCreate(c.Followers[0], "vault"), 3*time.Second), refusal.NoQuorum)
 }
 
 func TestRelayedRequestSucceedsAfterAFailover(t *testing.T) {
-	c := startCluster(t, Settings{})
-	call := c.startCreate(c.followers[3], "vault")
-	c.loop.Advance(5 * testNetworkDelay)
-	c.requireEqual("the open session count", len(c.leader.leader.sessions), 1)
-	c.intercept = func(m *testMessage) {
-		m.isDropped = m.from == getIdentityKey(c.leader) || m.to == getIdentityKey(c.leader)
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	call := c.StartCreate(c.Followers[3], "vault")
+	c.Loop.Advance(5 * refereetest.NetworkDelay)
+	c.RequireEqual("the open session count", c.Leader.GetStatus().OpenSessionCount, 1)
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.From == c.Leader.GetIdentityKey() || m.To == c.Leader.GetIdentityKey()
 	}
-	if err := c.waitForCall(call, time.Second); !errors.Is(err, apiserver.ErrNotLeader) {
+	if err := c.WaitForCall(call, time.Second); !errors.Is(err, refusal.ErrNotLeader) {
 		t.Fatalf("the error is %v, expected ErrNotLeader", err)
 	}
-	c.loop.Advance(time.Second)
-	c.requireSuccess(c.waitForCall(c.startCreate(c.followers[3], "vault"), 5*time.Second))
-	c.requireEqual("the key count", int(c.followers[3].getView().Counters.Keys), 1)
+	c.Loop.Advance(time.Second)
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Followers[3], "vault"), 5*time.Second))
+	c.RequireEqual("the key count", int(c.Followers[3].GetView().Counters.Keys), 1)
 }
 
 func TestRelayedDrawProofServesOnlyTheFirstAttempt(t *testing.T) {
-	c := startCluster(t, Settings{})
-	c.intercept = func(m *testMessage) { m.isDropped = hasType[*message.Assignment](m) }
-	call := c.startCreate(c.followers[0], "vault")
-	c.loop.Advance(100 * time.Millisecond)
-	c.intercept = nil
-	c.leader.leader.abortSession(c.leader.leader.listRequests()[0].session, "test")
-	c.requireSuccess(c.waitForCall(call, time.Second))
-	view, openCount := c.leader.getView(), 0
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = refereetest.HasType[*message.Assignment](m) || refereetest.HasType[*message.DisputeUpdate](m)
+	}
+	call := c.StartCreate(c.Followers[0], "vault")
+	c.WaitUntil("an abort", 10*time.Second, func() bool { return c.Leader.GetView().Counters.AbortedSessions == 1 })
+	c.Intercept = nil
+	c.RequireSuccess(c.WaitForCall(call, time.Second))
+	view, openCount := c.Leader.GetView(), 0
 	for index := range view.Size {
 		if open, isOpen := protocoltest.Require(view.GetRecord(index)).Body.(*record.Open); isOpen {
 			openCount++
-			c.requireSuccess(open.VerifyDraw(c.genesis))
+			c.RequireSuccess(open.VerifyDraw(c.Genesis))
 		}
 	}
-	c.requireEqual("openCount", openCount, 2)
+	c.RequireEqual("openCount", openCount, 2)
 }
 
 func TestRevokedTenantCannotCreateThroughALaggingFollower(t *testing.T) {
-	c := startCluster(t, Settings{})
-	follower, tenant := c.followers[0], c.genesis.Tenants[0]
-	c.intercept = func(m *testMessage) {
-		if m.to == getIdentityKey(follower) && hasType[*message.Replication](m) {
-			m.delay = 200 * time.Millisecond
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	follower, tenant := c.Followers[0], c.Genesis.Tenants[0]
+	c.Intercept = func(m *refereetest.Message) {
+		if m.To == follower.GetIdentityKey() && refereetest.HasType[*message.Replication](m) {
+			m.Delay = 200 * time.Millisecond
 		}
 	}
-	action := &record.SignedAction{Expiry: record.NewTimestamp(c.readWallClock().Add(time.Hour)), Action: &record.RevokeTenant{Name: tenant.Name}}
-	action.Approvals = ledgertest.SignAsQuorum(c.genesis, action.ComputeDigest(c.genesis.ClusterID))
-	c.leader.leader.proposeRecord(action, c.requireSuccess)
-	c.loop.Advance(30 * time.Millisecond)
-	if !c.leader.getView().Registry.FindTenantByKey(tenant.Key).IsRevoked || follower.getView().Registry.FindTenantByKey(tenant.Key).IsRevoked {
+	c.RequireSuccess(c.SubmitAction(&record.RevokeTenant{Name: tenant.Name}))
+	if !c.Leader.GetView().Registry.FindTenantByKey(tenant.Key).IsRevoked ||
+		follower.GetView().Registry.FindTenantByKey(tenant.Key).IsRevoked {
 		t.Fatal("expected the revocation on the leader only")
 	}
 	// apiserver authenticates with the follower's view, and then makes this call.
-	c.requireRefusal(c.waitForCall(c.startCreate(follower, "vault"), time.Second), keyforgev1.Reason_REASON_UNAUTHENTICATED)
+	c.RequireRefusal(c.WaitForCall(c.StartCreate(follower, "vault"), time.Second), refusal.Unauthenticated)
 }
 
 func TestCreateOnADeposedLeaderReturnsTheLatestGeneration(t *testing.T) {
-	c := startCluster(t, Settings{})
+	c := refereetest.StartCluster(t, refereetest.Options{})
 	isMinority := func(key [32]byte) bool {
-		return key == getIdentityKey(c.leader) || key == getIdentityKey(c.followers[0])
+		return key == c.Leader.GetIdentityKey() || key == c.Followers[0].GetIdentityKey()
 	}
-	c.startCreate(c.leader, "vault")
-	for len(listSent[*message.CertificateSubmission](c)) == 0 {
-		c.loop.Step(time.Hour)
+	c.StartCreate(c.Leader, "vault")
+	for len(refereetest.ListSent[*message.CertificateSubmission](c)) == 0 {
+		c.Loop.Step(time.Hour)
 	}
 	var partitionTime time.Duration
-	c.intercept = func(m *testMessage) {
-		if r, ok := m.content.(*message.Replication); ok && partitionTime == 0 && len(r.Payload) > 800 {
-			partitionTime = c.loop.Now()
+	c.Intercept = func(m *refereetest.Message) {
+		if r, ok := m.Content.(*message.Replication); ok && partitionTime == 0 && len(r.Payload) > 800 {
+			partitionTime = c.Loop.Now()
 		}
-		if partitionTime != 0 && c.loop.Now() > partitionTime && isMinority(m.from) != isMinority(m.to) {
-			m.delay, m.isDropped = 1400*time.Millisecond, c.loop.Now() > partitionTime+5*time.Millisecond
+		if partitionTime != 0 && c.Loop.Now() > partitionTime && isMinority(m.From) != isMinority(m.To) {
+			m.Delay, m.IsDropped = 1400*time.Millisecond, c.Loop.Now() > partitionTime+5*time.Millisecond
 		}
 	}
 	for partitionTime == 0 {
-		c.loop.Step(time.Hour)
+		c.Loop.Step(time.Hour)
 	}
 	isRequested, isReshared := false, false
-	for !isReshared && c.loop.Step(partitionTime+1390*time.Millisecond) {
-		for _, n := range c.followers[1:] {
-			if n.leader != nil && !isRequested {
+	for !isReshared && c.Loop.Step(partitionTime+1390*time.Millisecond) {
+		for _, n := range c.Followers[1:] {
+			if n.IsLeading() && !isRequested {
 				isRequested = true
-				n.ReshareKey(c.genesis.Tenants[0].Key, c.getOwner("vault"), 0, func(err error) { c.requireSuccess(err); isReshared = true })
+				n.ReshareKey(c.Genesis.Tenants[0].Key, c.GetOwner("vault"), 0, func(err error) {
+					c.RequireSuccess(err)
+					isReshared = true
+				})
 			}
 		}
 	}
-	if !isReshared || c.leader.leader == nil {
+	if !isReshared || !c.Leader.IsLeading() {
 		t.Fatal("expected a reshare by the new leader before the old one steps down")
 	}
-	call := c.startCreate(c.followers[0], "vault")
-	if err := c.waitForCall(call, 5*time.Second); err == nil && isReshared && call.generationCount != 2 {
+	call := c.StartCreate(c.Followers[0], "vault")
+	if err := c.WaitForCall(call, 5*time.Second); err == nil && isReshared && call.GenerationCount != 2 {
 		t.Fatal("a create that started after generation 1 was acknowledged returned generation 0")
 	}
 }

@@ -1,106 +1,128 @@
-package referee
+package referee_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
+	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/refusal"
 )
 
 func TestConcurrentRequestsOfOneVaultShareASession(t *testing.T) {
-	c := startCluster(t, Settings{})
-	for _, call := range []*testCall{c.startCreate(c.leader, "vault"), c.startCreate(c.followers[0], "vault"), c.startCreate(c.followers[1], "vault")} {
-		c.requireSuccess(c.waitForCall(call, time.Second))
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	for _, call := range []*refereetest.Call{c.StartCreate(c.Leader, "vault"), c.StartCreate(c.Followers[0], "vault"),
+		c.StartCreate(c.Followers[1], "vault")} {
+		c.RequireSuccess(c.WaitForCall(call, time.Second))
 	}
-	c.requireEqual("the assignment count", len(listSent[*message.Assignment](c)), 1)
+	c.RequireEqual("the assignment count", len(refereetest.ListSent[*message.Assignment](c)), 1)
 }
 
 func TestFullQueueRefusesOnlyItsTenant(t *testing.T) {
-	c := startCluster(t, Settings{})
+	c := refereetest.StartCluster(t, refereetest.Options{})
 	for index := range admission.InitialLimit + admission.MaxTenantLength {
-		if call := c.startCreate(c.leader, fmt.Sprint(index)); call.isFinished {
-			t.Fatalf("request %d ended with %v", index, call.err)
+		if call := c.StartCreate(c.Leader, fmt.Sprint(index)); call.IsFinished {
+			t.Fatalf("request %d ended with %v", index, call.Err)
 		}
 	}
-	if refusal := c.requireRefusal(c.startCreate(c.leader, "excess").err, keyforgev1.Reason_REASON_OVERLOADED); refusal.RetryAfter < minOverloadRetryDelay {
-		t.Errorf("RetryAfter is %v, expected at least %v", refusal.RetryAfter, minOverloadRetryDelay)
+	if refused := c.RequireRefusal(c.StartCreate(c.Leader, "excess").Err,
+		refusal.Overloaded); refused.RetryAfter < refusal.MinRetryDelay {
+		t.Errorf("RetryAfter is %v, expected at least %v", refused.RetryAfter, refusal.MinRetryDelay)
 	}
 	isIssued := false
-	c.leader.CreateKey(c.genesis.Tenants[1].Key, ledger.Owner{Tenant: c.genesis.Tenants[1].Name, VaultID: "vault"}, group.Ed25519, admission.PriorityLive, func(err error) { isIssued = err == nil })
-	if c.loop.Advance(50 * time.Millisecond); !isIssued {
+	c.Leader.CreateKey(c.Genesis.Tenants[1].Key, ledger.Owner{Tenant: c.Genesis.Tenants[1].Name, VaultID: "vault"},
+		group.Ed25519, admission.PriorityLive, func(err error) {
+			isIssued = err == nil
+		})
+	if c.Loop.Advance(50 * time.Millisecond); !isIssued {
 		t.Fatal("the other tenant's request waits behind the full queue")
 	}
 }
 
 func TestLowDisksRefuseSessionsFromTheSecondFollower(t *testing.T) {
-	c := startCluster(t, Settings{})
-	c.followers[0].SetFreeDiskSpace(0)
-	c.loop.Advance(2 * message.AnnouncementInterval)
-	c.createKeys(c.leader, 1)
-	c.followers[1].SetFreeDiskSpace(0)
-	c.loop.Advance(2 * message.AnnouncementInterval)
-	c.requireRefusal(c.startCreate(c.leader, "vault").err, keyforgev1.Reason_REASON_DISK_FULL)
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.Followers[0].SetFreeDiskSpace(0)
+	c.Loop.Advance(2 * message.AnnouncementInterval)
+	c.CreateKeys(c.Leader, 1)
+	c.Followers[1].SetFreeDiskSpace(0)
+	c.Loop.Advance(2 * message.AnnouncementInterval)
+	c.RequireRefusal(c.StartCreate(c.Leader, "vault").Err, refusal.DiskFull)
 }
 
 func TestWaitingRequestIsRefusedOnceTooFewOperatorsAreOnline(t *testing.T) {
-	c := startCluster(t, Settings{})
-	c.intercept = func(m *testMessage) {
-		m.isDropped = m.from == c.genesis.Operators[0].SigningKey || m.from == c.genesis.Operators[1].SigningKey
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.From == c.Genesis.Operators[0].SigningKey || m.From == c.Genesis.Operators[1].SigningKey
 	}
-	refusal := c.requireRefusal(c.waitForCall(c.startCreate(c.leader, "vault"), 3*time.Second), keyforgev1.Reason_REASON_TOO_FEW_OPERATORS)
-	if !strings.Contains(refusal.Message, "operator-1, operator-2") {
-		t.Fatalf("the refusal %q does not name the offline operators", refusal.Message)
+	refused := c.RequireRefusal(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 3*time.Second), refusal.TooFewOperators)
+	if !strings.Contains(refused.Message, "operator-1, operator-2") {
+		t.Fatalf("the refusal %q does not name the offline operators", refused.Message)
 	}
 }
 
 func TestFewSessionsOpenWhileAFailureIsSuspected(t *testing.T) {
-	c := startCluster(t, Settings{})
-	for heartbeatCount := len(listSent[*message.Heartbeat](c)); len(listSent[*message.Heartbeat](c)) == heartbeatCount; {
-		c.loop.Advance(testNetworkDelay)
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	for heartbeatCount := len(refereetest.ListSent[*message.Heartbeat](c)); len(refereetest.ListSent[*message.Heartbeat](
+		c)) == heartbeatCount; {
+		c.Loop.Advance(refereetest.NetworkDelay)
 	}
-	c.intercept = func(m *testMessage) {
-		m.isDropped = m.from == c.genesis.Operators[0].SigningKey || hasType[*message.Assignment](m)
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.From == c.Genesis.Operators[0].SigningKey || refereetest.HasType[*message.Assignment](m)
 	}
-	c.loop.Advance(2 * message.HeartbeatInterval)
+	c.Loop.Advance(2 * message.HeartbeatInterval)
 	for index := range admission.InitialLimit {
-		c.startCreate(c.leader, fmt.Sprint(index))
+		c.StartCreate(c.Leader, fmt.Sprint(index))
 	}
-	c.loop.Advance(100 * time.Millisecond)
-	c.requireEqual("the session count while the operator is overdue", len(c.leader.leader.sessions), admission.MinLimit)
-	c.loop.Advance(600 * time.Millisecond)
-	c.requireEqual("the session count once it is offline", len(c.leader.leader.sessions), admission.InitialLimit)
+	c.Loop.Advance(100 * time.Millisecond)
+	c.RequireEqual("the session count while the operator is overdue", c.Leader.GetStatus().OpenSessionCount,
+		admission.MinLimit)
+	c.Loop.Advance(600 * time.Millisecond)
+	c.RequireEqual("the session count once it is offline", c.Leader.GetStatus().OpenSessionCount, admission.InitialLimit)
 }
 
 func TestStalledMemberOfABusyClusterCausesNoDispute(t *testing.T) {
-	c := startCluster(t, Settings{})
-	c.intercept = func(m *testMessage) {
-		if m.from == c.genesis.Operators[0].SigningKey && hasType[*message.DealResponse](m) {
-			m.delay = 400 * time.Millisecond
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.Intercept = func(m *refereetest.Message) {
+		if m.From == c.Genesis.Operators[0].SigningKey && refereetest.HasType[*message.DealResponse](m) {
+			m.Delay = 400 * time.Millisecond
 		}
 	}
-	c.createKeys(c.leader, admission.InitialLimit)
-	c.requireEqual("the dispute count of the busy cluster", int(c.leader.leader.arbiter.GetStatistics().Disputes), 0)
-	c.loop.Advance(time.Second)
-	c.createKeys(c.leader, 1)
-	c.requireEqual("the dispute count of the idle cluster", int(c.leader.leader.arbiter.GetStatistics().Disputes), 1)
+	c.CreateKeys(c.Leader, admission.InitialLimit)
+	c.RequireEqual("the dispute count of the busy cluster", len(listDisputedSessions(c)), 0)
+	c.Loop.Advance(time.Second)
+	c.CreateKeys(c.Leader, 1)
+	c.RequireEqual("the dispute count of the idle cluster", len(listDisputedSessions(c)), 1)
 }
 
 func TestFewDisputesRunWhileAFailureIsSuspected(t *testing.T) {
-	c := startCluster(t, Settings{})
-	c.intercept = func(m *testMessage) { m.isDropped = m.from == c.genesis.Operators[0].SigningKey }
-	var calls []*testCall
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.Intercept = func(m *refereetest.Message) { m.IsDropped = m.From == c.Genesis.Operators[0].SigningKey }
+	var calls []*refereetest.Call
 	for index := range admission.InitialLimit {
-		calls = append(calls, c.startCreate(c.leader, fmt.Sprint(index)))
+		calls = append(calls, c.StartCreate(c.Leader, fmt.Sprint(index)))
 	}
-	c.loop.Advance(700 * time.Millisecond)
-	c.requireEqual("ActiveDisputes", c.leader.leader.arbiter.GetStatistics().ActiveDisputes, 6)
+	c.Loop.Advance(700 * time.Millisecond)
+	isClosed := func(id protocol.SessionID) bool { return protocoltest.Require(c.Leader.DescribeSession(id)) == nil }
+	c.RequireEqual("the number of running disputes", len(slices.DeleteFunc(listDisputedSessions(c), isClosed)), 6)
 	for _, call := range calls {
-		c.requireSuccess(c.waitForCall(call, 2*time.Second))
+		c.RequireSuccess(c.WaitForCall(call, 2*time.Second))
 	}
+}
+
+// listDisputedSessions returns the sessions whose disputes the leader has started.
+func listDisputedSessions(c *refereetest.Cluster) (ids []protocol.SessionID) {
+	for _, update := range refereetest.ListSent[*message.DisputeUpdate](c) {
+		if id := update.Signed.Descriptor.SessionID; !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }

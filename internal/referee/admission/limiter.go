@@ -136,7 +136,8 @@ func (l *Limiter) recordLatency(permit *Permit, kind Kind, now time.Duration) {
 	}
 	latencies := &l.window.latencies
 	latencies[kind] = append(latencies[kind], max(now-permit.start, time.Millisecond))
-	if count := len(latencies[KindUnanimous]) + len(latencies[KindDisputed]); count >= max(MinLimit, l.window.peakCount/2) {
+	if count := len(latencies[KindUnanimous]) + len(latencies[KindDisputed]); count >= max(MinLimit,
+		l.window.peakCount/2) {
 		l.adjustLimit(count)
 	}
 }

@@ -65,9 +65,10 @@ func (m *model) runWorkload(w workload, duration time.Duration) (rate float64, p
 
 var (
 	honestWorkload   = workload{coreCount: 32, cpuTime: 30 * time.Millisecond, fixedDelay: 20 * time.Millisecond}
-	disputedWorkload = workload{coreCount: 32, cpuTime: 430 * time.Millisecond, fixedDelay: 350 * time.Millisecond, kind: KindDisputed}
-	distantWorkload  = workload{coreCount: 32, cpuTime: 30 * time.Millisecond, fixedDelay: 600 * time.Millisecond}
-	smallWorkload    = workload{coreCount: 2, cpuTime: 150 * time.Millisecond, fixedDelay: 20 * time.Millisecond}
+	disputedWorkload = workload{coreCount: 32, cpuTime: 430 * time.Millisecond, fixedDelay: 350 * time.Millisecond,
+		kind: KindDisputed}
+	distantWorkload = workload{coreCount: 32, cpuTime: 30 * time.Millisecond, fixedDelay: 600 * time.Millisecond}
+	smallWorkload   = workload{coreCount: 2, cpuTime: 150 * time.Millisecond, fixedDelay: 20 * time.Millisecond}
 )
 
 func TestLimitConvergesToPeakRateWithBoundedLatency(t *testing.T) {
@@ -85,7 +86,8 @@ func TestLimitConvergesToPeakRateWithBoundedLatency(t *testing.T) {
 			for phase, w := range workloads {
 				m.runWorkload(w, time.Minute)
 				rate, p99 := m.runWorkload(w, 30*time.Second)
-				t.Logf("phase %d: %.0f%% of the peak rate, p99 %v, limit %d", phase, 100*rate/w.computePeakRate(), p99, m.limiter.GetLimit())
+				t.Logf("phase %d: %.0f%% of the peak rate, p99 %v, limit %d", phase, 100*rate/w.computePeakRate(), p99,
+					m.limiter.GetLimit())
 				if rate < 0.9*w.computePeakRate() || p99 > time.Second {
 					t.Errorf("phase %d: rate %.0f/s, p99 %v; expected 90%% of %.0f/s within 1s", phase, rate, p99, w.computePeakRate())
 				}
@@ -104,7 +106,8 @@ func TestStalledSessionsReleaseBoundedCapacity(t *testing.T) {
 		}
 	}
 	if len(permits) <= InitialLimit || len(permits) > maxStalledCount+4*InitialLimit {
-		t.Fatalf("%d sessions started, expected more than %d and at most %d", len(permits), InitialLimit, maxStalledCount+4*InitialLimit)
+		t.Fatalf("%d sessions started, expected more than %d and at most %d", len(permits), InitialLimit,
+			maxStalledCount+4*InitialLimit)
 	}
 	for _, permit := range permits {
 		limiter.Cancel(permit)

@@ -71,7 +71,8 @@ func TestEveryRequestThatIsNotRemovedIsServedOnceInTenantOrder(t *testing.T) {
 		var entries []*Entry[int]
 		expected := make(map[key][]int)
 		for number := range rapid.IntRange(0, 100).Draw(t, "count") {
-			k := key{Priority(rapid.IntRange(0, priorityCount-1).Draw(t, "priority")), rapid.SampledFrom([]string{"a", "b", "c"}).Draw(t, "tenant")}
+			k := key{Priority(rapid.IntRange(0, priorityCount-1).Draw(t, "priority")),
+				rapid.SampledFrom([]string{"a", "b", "c"}).Draw(t, "tenant")}
 			keys, entries = append(keys, k), append(entries, queue.Push(k.priority, k.tenant, number))
 		}
 		for number, entry := range entries {

@@ -96,7 +96,8 @@ func (d *Detector) IsInGrace() bool { return d.clock < ElectionGrace }
 // GetState returns the state of an operator as of the last Tick.
 func (d *Detector) GetState(id protocol.OperatorID) State {
 	operator := d.getOperator(id)
-	if operator.link == Unknown && !d.IsInGrace() || operator.link == Online && d.clock-operator.lastHeartbeat > d.computeTimeout(operator) {
+	if operator.link == Unknown && !d.IsInGrace() || operator.link == Online &&
+		d.clock-operator.lastHeartbeat > d.computeTimeout(operator) {
 		return Offline
 	}
 	return operator.link
@@ -105,7 +106,8 @@ func (d *Detector) GetState(id protocol.OperatorID) State {
 // IsOverdue reports whether an operator's link has closed, or it has missed a heartbeat by more than is usual.
 func (d *Detector) IsOverdue(id protocol.OperatorID) bool {
 	operator := d.getOperator(id)
-	return operator.link == Offline || operator.link == Online && d.clock-operator.lastHeartbeat > d.computeTimeout(operator)-overdueMargin
+	return operator.link == Offline || operator.link == Online &&
+		d.clock-operator.lastHeartbeat > d.computeTimeout(operator)-overdueMargin
 }
 
 func (d *Detector) computeTimeout(operator *operatorState) time.Duration {

@@ -29,7 +29,7 @@ type acknowledgedKey struct {
 	publicKey  []byte
 }
 
-func (p *process) getView() *ledger.View { return p.referee.GetLedger().GetView() }
+func (p *process) getView() *ledger.View { return p.referee.GetView() }
 
 // monitorReferee compares a rejoined replica with the history. It does nothing for any other node.
 func (s *simulation) monitorReferee(n *node) {

@@ -15,6 +15,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/referee"
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/adversary"
@@ -143,9 +144,13 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 	}
 	switch n.role {
 	case roleReferee:
+		var settings machine.Settings
+		if s.result.Seed%2 == 0 {
+			settings.Load = new(machine.LoadLimits) // Delegates and coalesces at any load.
+		}
 		p.referee, err = referee.NewNode(referee.Options{Genesis: s.genesis, Keys: n.readKeyFile(), Storage: n.disk.getStorage(),
 			Loop: p, Sender: sender, Random: random, WallClock: p.readWallClock, Logger: logger,
-			Settings: referee.Settings{Replication: s.limits, AssumeHighLoad: s.result.Seed%2 == 0}, OnFailure: p.handleFailure})
+			Settings: settings, ReplicationLimits: s.limits, OnFailure: p.handleFailure})
 		if p.handler = p.referee; err == nil {
 			err = p.referee.Start()
 		}

@@ -1,0 +1,41 @@
+package machine
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/referee/liveness"
+)
+
+// Each function here returns the calling machine's own copy of some state, which events keep current.
+
+// Reachability maps operators to the leader's view of their heartbeats. A missing entry is liveness.Unknown.
+type Reachability map[protocol.OperatorID]liveness.State
+
+// TrackReachability follows ReachabilityChanged.
+func TrackReachability(c *Context) Reachability {
+	states := make(Reachability)
+	HandleEvent(c, func(event ReachabilityChanged) { states[event.Operator] = event.State })
+	return states
+}
+
+// TrackPoolCondition follows PoolCondition.
+func TrackPoolCondition(c *Context) *PoolCondition {
+	condition := new(PoolCondition)
+	HandleEvent(c, func(event PoolCondition) { *condition = event })
+	return condition
+}
+
+// ReplicaReports holds the latest report of each connected follower, by index in the genesis.
+type ReplicaReports [protocol.RefereeCount]*message.ReplicaReport
+
+// TrackReplicaReports follows message.ReplicaReport.
+func TrackReplicaReports(c *Context) *ReplicaReports {
+	reports := new(ReplicaReports)
+	HandleMessage(c, RoleReplica, func(from Peer, report *message.ReplicaReport) { reports[from.Index] = report })
+	HandleEvent(c, func(event Disconnected) {
+		if event.Role == RoleReplica {
+			reports[event.Index] = nil
+		}
+	})
+	return reports
+}

@@ -1,0 +1,161 @@
+package pool
+
+import (
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/referee/liveness"
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/statustext"
+)
+
+// settledPercent of the operators that the ledger shows online must reach a new leader before it opens sessions.
+const settledPercent = 90
+
+// newlyOfflinePeriod covers the grace periods of the sessions that were open when an operator was marked offline.
+const newlyOfflinePeriod = 1500 * time.Millisecond
+
+var availabilityTransitionsMetric = machine.NewMetric("referee_availability_transitions_total",
+	"Changes between online, offline and lost.")
+
+func (p *monitor) handleTick(machine.Tick) {
+	p.detector.Tick(p.Now())
+	p.updateSuspicion()
+	for _, operator := range p.registry.Operators {
+		p.publishReachability(operator.ID)
+	}
+	p.publishCondition()
+	p.updateAvailability()
+}
+
+func (p *monitor) handlePossessionChange(event machine.PossessionChanged) {
+	p.operators[event.Operator].possession = event.Status
+}
+
+// publishReachability publishes the operator's state if it has changed, and reports whether it has.
+func (p *monitor) publishReachability(id protocol.OperatorID) bool {
+	state := p.detector.GetState(id)
+	if state == p.operators[id].reachability {
+		return false
+	}
+	p.operators[id].reachability = state
+	p.Publish(machine.ReachabilityChanged{Operator: id, State: state})
+	return true
+}
+
+func (p *monitor) publishCondition() {
+	condition := machine.PoolCondition{OnlineCount: p.onlineCount, IsInGrace: p.detector.IsInGrace(),
+		IsSettled:          p.isSettled(),
+		IsFailureSuspected: p.suspicion.IsActive(), DrawsOverdueMembers: p.drawsOverdueMembers}
+	if condition != p.condition {
+		p.condition = condition
+		p.Publish(condition)
+	}
+}
+
+// isSettled reports whether enough operators have found this leader that new sessions would not become disputes.
+func (p *monitor) isSettled() bool {
+	if p.condition.IsSettled {
+		return true
+	}
+	reachableCount := 0
+	for _, operator := range p.registry.Operators {
+		if operator.IsDrawable() && operator.Availability == record.AvailabilityOnline && p.isReachable(operator.ID) {
+			reachableCount++
+		}
+	}
+	return !p.detector.IsInGrace() || reachableCount >= int(p.Genesis.Threshold) &&
+		100*reachableCount >= settledPercent*p.onlineCount
+}
+
+func (p *monitor) isReachable(id protocol.OperatorID) bool {
+	return p.detector.GetState(id) == liveness.Online
+}
+
+// updateAvailability proposes one record with every operator whose availability in the ledger is out of date.
+func (p *monitor) updateAvailability() {
+	if p.isProposing {
+		return
+	}
+	lostBefore := record.NewTimestamp(p.WallClock().Add(-p.Settings.LostAfter))
+	version := p.GetView().ProtocolVersion
+	var transitions []record.Transition
+	for _, operator := range p.registry.Operators {
+		if operator.IsRemoved() || len(transitions) == record.MaxBatchSize {
+			continue
+		}
+		if availability := p.computeAvailability(operator, version, lostBefore); availability != operator.Availability {
+			if operator.Availability == record.AvailabilityOnline {
+				p.operators[operator.ID].damper.RecordOffline(p.Now())
+				p.operators[operator.ID].newlyOfflineUntil = p.Now() + newlyOfflinePeriod
+			}
+			transitions = append(transitions, record.Transition{Operator: operator.ID, Availability: availability})
+		}
+	}
+	if len(transitions) == 0 {
+		return
+	}
+	p.isProposing = true
+	p.ProposeRecord(&record.SetAvailability{Transitions: transitions}, func(err error) {
+		if p.isProposing = false; err == nil {
+			p.logTransitions(transitions)
+		}
+	})
+}
+
+// updateSuspicion suspects a failure if the average committee has a member that is overdue or has just
+// been marked offline, as after the loss of a failure domain.
+func (p *monitor) updateSuspicion() {
+	overdueCount, newlyOfflineCount := 0, 0
+	for _, operator := range p.registry.Operators {
+		switch isOnline := operator.Availability == record.AvailabilityOnline; {
+		case !operator.IsDrawable():
+		case isOnline && p.detector.IsOverdue(operator.ID):
+			overdueCount++
+		case !isOnline && p.Now() < p.operators[operator.ID].newlyOfflineUntil:
+			newlyOfflineCount++
+		}
+	}
+	committeeSize := int(p.Genesis.CommitteeSize)
+	p.suspicion.Tick((overdueCount+newlyOfflineCount)*committeeSize >= max(p.onlineCount, 1))
+	p.drawsOverdueMembers = p.suspicion.IsActive() && overdueCount*committeeSize >= p.onlineCount
+}
+
+func (p *monitor) computeAvailability(
+	operator *ledger.Operator, version protocol.Version, lostBefore record.Timestamp,
+) record.Availability {
+	state, link := p.operators[operator.ID], p.detector.GetState(operator.ID)
+	// An operator that lacks the cluster's protocol version takes part in no session, so draws must skip it.
+	isUsable := link == liveness.Online && state.latestVersion >= version && state.damper.IsReturnAllowed(p.Now())
+	isLost := operator.Availability == record.AvailabilityLost
+	switch {
+	case link == liveness.Unknown:
+		return operator.Availability
+	case state.possession == machine.PossessionFailed,
+		isLost && (!isUsable || state.possession != machine.PossessionProven):
+		return record.AvailabilityLost
+	case isUsable:
+		return record.AvailabilityOnline
+	case operator.Availability == record.AvailabilityOffline && operator.AvailabilityTime < lostBefore:
+		p.Publish(machine.OperatorExpired{Operator: operator.ID})
+		return record.AvailabilityLost
+	}
+	return record.AvailabilityOffline
+}
+
+func (p *monitor) logTransitions(transitions []record.Transition) {
+	var operators [record.AvailabilityLost + 1][]string
+	for _, transition := range transitions {
+		p.RecordMetric(availabilityTransitionsMetric, 1)
+		operators[transition.Availability] = append(operators[transition.Availability],
+			p.registry.Operators[transition.Operator].Name)
+	}
+	for availability, names := range operators {
+		if len(names) > 0 {
+			p.Logger.Info("availability changed", "availability", record.Availability(availability).String(), "operators",
+				statustext.FormatNames(names))
+		}
+	}
+}

@@ -1,0 +1,159 @@
+// Package pool keeps the ledger's availabilities in line with heartbeats, registers epochs, and tells peers who
+// leads and what the registry says about them.
+package pool
+
+import (
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/referee/liveness"
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+type monitor struct {
+	*machine.Context
+	term     uint64
+	detector *liveness.Detector
+
+	// registry is the one that the next three fields describe.
+	registry                                *ledger.Registry
+	operatorDirectory, coordinatorDirectory *message.Directory
+	// onlineCount counts the drawable operators that are online.
+	onlineCount int
+
+	// operators is indexed by operator ID.
+	operators []*operatorState
+	// coordinatorVersions holds the latest protocol version of each connected coordinator, by index in the genesis.
+	coordinatorVersions []protocol.Version
+	replicaReports      *machine.ReplicaReports
+	isProposing         bool
+	suspicion           liveness.Suspicion
+	drawsOverdueMembers bool
+	// condition is the last one that was published.
+	condition machine.PoolCondition
+}
+
+// operatorState is what the leader has learned about an operator during its term.
+type operatorState struct {
+	// latestVersion is 0 before the first heartbeat.
+	latestVersion protocol.Version
+	isRegistering bool
+	// reachability is the last state that was published.
+	reachability      liveness.State
+	possession        machine.PossessionStatus
+	damper            liveness.Damper
+	newlyOfflineUntil time.Duration
+}
+
+// Start starts the leader's machine.
+func Start(c *machine.Context) {
+	p := &monitor{Context: c, detector: liveness.NewDetector(c.Now()), replicaReports: machine.TrackReplicaReports(c),
+		coordinatorVersions: make([]protocol.Version, len(c.Genesis.Coordinators))}
+	machine.HandleEvent(c, p.startTerm)
+	machine.HandleEvent(c, p.handleTick)
+	machine.HandleEvent(c, func(machine.AnnouncementDue) { p.announceLeadership() })
+	machine.HandleEvent(c, func(machine.Committed) { p.handleRegistry(p.GetView().Registry) })
+	machine.HandleEvent(c, func(peer machine.Connected) { p.Send(peer.Key, &message.LeaderAnnouncement{Term: p.term}) })
+	machine.HandleEvent(c, p.handleDisconnect)
+	machine.HandleEvent(c, p.handlePossessionChange)
+	machine.HandleEvent(c, p.checkAction)
+	machine.HandleEvent(c, p.addStatus)
+	machine.HandleMessage(c, machine.RoleOperator, p.handleOperatorHeartbeat)
+	machine.HandleMessage(c, machine.RoleOperator, p.registerEpoch)
+	machine.HandleMessage(c, machine.RoleCoordinator, p.handleCoordinatorHeartbeat)
+}
+
+func (p *monitor) startTerm(event machine.TermStarted) {
+	p.term = event.Term
+	p.handleRegistry(p.GetView().Registry)
+	p.announceLeadership()
+}
+
+func (p *monitor) announceLeadership() {
+	announcement := &message.LeaderAnnouncement{Term: p.term}
+	announceTo := func(peer signature.PublicKey) {
+		if p.IsConnected(peer) {
+			p.Send(peer, announcement)
+		}
+	}
+	for _, parties := range [...][]protocol.Party{p.Genesis.Referees, p.Genesis.Coordinators} {
+		for _, party := range parties {
+			announceTo(party.Key)
+		}
+	}
+	for _, operator := range p.GetView().Registry.Operators {
+		announceTo(operator.SigningKey)
+	}
+}
+
+// handleRegistry updates the derived state, and sends peers the changes that concern them.
+func (p *monitor) handleRegistry(registry *ledger.Registry) {
+	previous, previousDirectory := p.registry, p.coordinatorDirectory
+	if registry == previous {
+		return
+	}
+	p.registry, p.onlineCount = registry, 0
+	p.operatorDirectory, p.coordinatorDirectory = NewDirectory(p.Genesis, registry, false),
+		NewDirectory(p.Genesis, registry, true)
+	for len(p.operators) < len(registry.Operators) {
+		p.operators = append(p.operators, new(operatorState))
+	}
+	for _, operator := range registry.Operators {
+		if operator.IsDrawable() && operator.Availability == record.AvailabilityOnline {
+			p.onlineCount++
+		}
+		p.publishReachability(operator.ID)
+	}
+	p.publishCondition()
+	if previous == nil {
+		return
+	}
+	for id, before := range previous.Operators {
+		if after := registry.Operators[id]; after != before {
+			if registration := newRegistration(after); registration != newRegistration(before) {
+				p.Send(after.SigningKey, &registration)
+			}
+		}
+	}
+	if p.coordinatorDirectory.Revision != previousDirectory.Revision {
+		for _, coordinator := range p.Genesis.Coordinators {
+			p.Send(coordinator.Key, p.coordinatorDirectory)
+		}
+	}
+}
+
+func (p *monitor) handleOperatorHeartbeat(from machine.Peer, heartbeat *message.Heartbeat) {
+	operator := from.Operator
+	p.detector.RecordHeartbeat(operator.ID)
+	if p.publishReachability(operator.ID) {
+		p.publishCondition()
+	}
+	p.operators[operator.ID].latestVersion = heartbeat.LatestVersion
+	if registration := newRegistration(operator); registration != heartbeat.Registration {
+		p.Send(operator.SigningKey, &registration)
+	}
+	if heartbeat.DirectoryRevision != p.operatorDirectory.Revision {
+		p.Send(operator.SigningKey, p.operatorDirectory)
+	}
+}
+
+func (p *monitor) handleCoordinatorHeartbeat(from machine.Peer, heartbeat *message.Heartbeat) {
+	p.coordinatorVersions[from.Index] = heartbeat.LatestVersion
+	if heartbeat.DirectoryRevision != p.coordinatorDirectory.Revision {
+		p.Send(from.Key, p.coordinatorDirectory)
+	}
+}
+
+func (p *monitor) handleDisconnect(peer machine.Disconnected) {
+	switch peer.Role {
+	case machine.RoleOperator:
+		p.detector.RecordDisconnect(peer.Operator.ID)
+		p.publishReachability(peer.Operator.ID)
+	case machine.RoleCoordinator:
+		p.coordinatorVersions[peer.Index] = 0
+	}
+}

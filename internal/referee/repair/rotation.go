@@ -1,0 +1,131 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+)
+
+const (
+	// maxEpochRetirementCount limits the RetireEpoch records in flight.
+	maxEpochRetirementCount = 64
+	// A term retires epochRetirementBurst epochs of one operator, and one more per epochRetirementInterval.
+	// With ledger.MaxLiveEpochCount, this bounds the epochs that an operator adds to the ledger.
+	epochRetirementBurst    = 32
+	epochRetirementInterval = 24 * time.Hour
+	// unrestrictedGenerationCount is how many of a key's first generations any rotation replaces at once.
+	unrestrictedGenerationCount = 3
+)
+
+// isRotated reports whether an active operator has replaced the epoch. It either waits to erase the
+// secret or has lost it, in which case it fails possession checks until those keys have moved.
+func isRotated(registry *ledger.Registry, id record.EpochID) bool {
+	operator := registry.Operators[id.Operator]
+	return operator.IsDrawable() && operator.GetCurrentEpoch().Keys.Epoch != id.Epoch
+}
+
+// rotationPolicy decides which keys are reshared because a holder has rotated. Each reshare is a new
+// draw, so without a limit faulty operators would rotate until enough of them share a committee.
+// journal/repair-policy.md has the probabilities.
+type rotationPolicy struct {
+	view *ledger.View
+	// majorityEpoch is the highest epoch number that more than half of the pool has reached.
+	majorityEpoch uint32
+	// openedBefore is the opening time up to which a generation has the minimum age.
+	openedBefore record.Timestamp
+}
+
+func newRotationPolicy(view *ledger.View, openedBefore time.Time) rotationPolicy {
+	policy := rotationPolicy{view: view,
+		openedBefore: record.NewTimestamp(time.UnixMilli(max(openedBefore.UnixMilli(), 0)))}
+	var epochs []uint32
+	for _, operator := range view.Registry.Operators {
+		if operator.IsDrawable() {
+			epochs = append(epochs, operator.GetCurrentEpoch().Keys.Epoch)
+		}
+	}
+	if slices.Sort(epochs); len(epochs) > 0 {
+		policy.majorityEpoch = epochs[(len(epochs)-1)/2]
+	}
+	return policy
+}
+
+func (r rotationPolicy) isReshareDue(closed *ledger.ClosedSession) (bool, error) {
+	hasRotatedHolder := false
+	for _, member := range closed.Members {
+		if isRotated(r.view.Registry, member) {
+			if member.Epoch < r.majorityEpoch {
+				return true, nil
+			}
+			hasRotatedHolder = true
+		}
+	}
+	if !hasRotatedHolder {
+		return false, nil
+	}
+	session, err := r.view.GetSession(closed.OpenIndex)
+	return err == nil && (session.Generation < unrestrictedGenerationCount || session.OpenTime <= r.openedBefore), err
+}
+
+// scanOutdated reads one page of a pass for the keys that rotationPolicy selects.
+func (p *planner) scanOutdated() {
+	var found []ledger.Generation
+	cursor, openedBefore := p.outdatedCursor, p.WallClock().Add(-p.Settings.MinGenerationAge)
+	if p.isScanning = true; cursor == 0 {
+		p.passStartTime, p.passRepairCount = p.Now(), p.repairCount
+	}
+	p.OffloadRead(func(view *ledger.View) (err error) {
+		var current []*ledger.ClosedSession
+		if cursor, err = view.ScanClosedSessions(cursor, ledger.MaxScanRowCount, func(closed *ledger.ClosedSession) bool {
+			if closed.IsCurrent() {
+				current = append(current, closed)
+			}
+			return true
+		}); cursor >= view.Size {
+			cursor = 0
+		}
+		policy := newRotationPolicy(view, openedBefore)
+		for _, closed := range current {
+			if isDue, err := policy.isReshareDue(closed); err != nil {
+				return err
+			} else if isDue {
+				found = append(found, ledger.Generation{OpenIndex: closed.OpenIndex, IssueIndex: closed.CloseIndex})
+			}
+		}
+		return err
+	}, func() {
+		p.isScanning, p.outdatedCursor, p.outdated = false, cursor, append(p.outdated, found...)
+		now, delay := p.Now(), minRescanDelay
+		if p.repairCount == p.passRepairCount {
+			delay = max(delay, idleScanFactor*(now-p.passStartTime))
+		}
+		p.nextPassTime = now + delay
+	})
+}
+
+// retireEpochs proposes to retire each replaced epoch that nothing names, and reports whether keys still name one.
+func (p *planner) retireEpochs() (hasOutdatedKeys bool) {
+	registry, canPropose := p.GetView().Registry, p.retirementCount == 0
+	retirementLimit := epochRetirementBurst + int((p.Now()-p.termStartTime)/epochRetirementInterval)
+	for _, operator := range registry.Operators {
+		if len(operator.Epochs) == 0 || len(operator.Epochs) == 1 && !operator.IsRemoved() {
+			continue
+		}
+		oldest := operator.Epochs[0]
+		hasOutdatedKeys = hasOutdatedKeys || operator.IsDrawable() &&
+			slices.ContainsFunc(operator.Epochs[:len(operator.Epochs)-1], (*ledger.Epoch).IsReferenced)
+		if canPropose && !oldest.IsReferenced() && p.retirementCount < maxEpochRetirementCount &&
+			p.retiredEpochCounts[operator.ID] < retirementLimit {
+			p.retirementCount++
+			p.ProposeRecord(&record.RetireEpoch{EpochID: record.EpochID{Operator: operator.ID, Epoch: oldest.Keys.Epoch}},
+				func(err error) {
+					if p.retirementCount--; err == nil {
+						p.retiredEpochCounts[operator.ID]++
+					}
+				})
+		}
+	}
+	return hasOutdatedKeys
+}

@@ -1,0 +1,43 @@
+package repair
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+)
+
+func TestMinorityRotationsCauseALimitedNumberOfDraws(t *testing.T) {
+	f := ledgertest.NewFixture(ledgertest.NewCluster(4, 4, 3), kvtest.NewMemory())
+	var generations []*ledger.ClosedSession
+	for range unrestrictedGenerationCount + 1 {
+		generations = append(generations, f.IssueKey("vault", group.Ed25519).ClosedSession)
+	}
+	rotateEpoch := func(id protocol.OperatorID) {
+		keyring := protocol.NewKeyring(f.Genesis.ClusterID, f.Operators[id].SigningKey, 2, f.Operators[id].Secret)
+		f.CommitBody(&record.RegisterEpoch{Operator: id, Keys: keyring.GetEpochKeys()})
+	}
+	requireDue := func(generation int, openedBefore time.Time, expected bool) {
+		t.Helper()
+		if isDue := protocoltest.Require(newRotationPolicy(f.GetView(),
+			openedBefore).isReshareDue(generations[generation])); isDue != expected {
+			t.Fatalf("isReshareDue is %t for generation %d and openedBefore %v, expected %t", isDue, generation, openedBefore,
+				expected)
+		}
+	}
+	beforeOpening, afterOpening := ledgertest.Now.Add(-time.Second), ledgertest.Now.Add(time.Second)
+	requireDue(0, afterOpening, false)
+	rotateEpoch(0)
+	rotateEpoch(1)
+	requireDue(unrestrictedGenerationCount-1, beforeOpening, true)
+	requireDue(unrestrictedGenerationCount, beforeOpening, false)
+	requireDue(unrestrictedGenerationCount, afterOpening, true)
+	rotateEpoch(2)
+	requireDue(unrestrictedGenerationCount, beforeOpening, true)
+}

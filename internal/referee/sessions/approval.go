@@ -1,0 +1,78 @@
+package sessions
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+const approvalRetryInterval = 500 * time.Millisecond
+
+func findApproval(approvals []protocol.Approval, signer uint8) (index int, found bool) {
+	return slices.BinarySearchFunc(approvals, signer, func(approval protocol.Approval, signer uint8) int {
+		return cmp.Compare(approval.Signer, signer)
+	})
+}
+
+// requestApprovals asks the replicas that have not signed a reshare's descriptor, until enough have.
+func (m *manager) requestApprovals(s *openSession) {
+	request := &message.ApprovalRequest{SessionID: s.ID}
+	for index, party := range m.Genesis.Referees {
+		if _, found := findApproval(s.signed.Approvals, uint8(index)); !found {
+			m.Send(party.Key, request)
+		}
+	}
+	s.approvalTimer = m.Schedule(approvalRetryInterval, func() { m.requestApprovals(s) })
+}
+
+func (m *manager) handleApproval(from machine.Peer, response *message.ApprovalResponse) {
+	s, signer := m.sessions[response.SessionID], uint8(from.Index)
+	if s == nil || s.signed == nil {
+		return
+	}
+	index, found := findApproval(s.signed.Approvals, signer)
+	if found || !signature.Verify(m.Genesis.Referees[signer].Key, s.approvalDigest, response.Signature) {
+		return
+	}
+	s.signed.Approvals = slices.Insert(s.signed.Approvals, index, protocol.Approval{Signer: signer,
+		Signature: response.Signature})
+	if len(s.signed.Approvals) >= protocol.ReshareQuorum {
+		m.arbitrateSession(s)
+	}
+}
+
+type approver struct{ *machine.Context }
+
+// StartApprover starts the machine by which every replica approves the leader's reshares.
+func StartApprover(c *machine.Context) {
+	machine.HandleMessage(c, machine.RoleReplica, approver{c}.handleRequest)
+}
+
+// handleRequest signs the descriptor that this replica's own ledger holds for an open reshare.
+// Applying its record has verified the VRF proof and repeated the draw. The read barrier waits for that
+// record, and keeps a replica that is behind from approving a session that has closed.
+func (a approver) handleRequest(from machine.Peer, request *message.ApprovalRequest) {
+	id := request.SessionID
+	a.ServeLinearizableRead(from.Key, func(view *ledger.View) (message.Message, error) {
+		session, err := view.FindSession(id)
+		if errors.Is(err, ledger.ErrNotFound) || err == nil && (session.State != ledger.SessionOpen ||
+			session.Generation == 0) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+		descriptor, err := view.GetDescriptor(session)
+		if err != nil {
+			return nil, err
+		}
+		digest := protocol.ComputeApprovalDigest(descriptor.ComputeContext())
+		return &message.ApprovalResponse{SessionID: id, Signature: a.SigningKey.Sign(digest)}, nil
+	})
+}

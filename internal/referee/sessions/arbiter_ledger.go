@@ -1,0 +1,64 @@
+package sessions
+
+import (
+	"fmt"
+
+	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/statustext"
+)
+
+// arbiterLedger implements dispute.ArbiterLedger.
+type arbiterLedger struct {
+	*machine.Context
+}
+
+func (a arbiterLedger) IsEjected(key signature.PublicKey) bool {
+	return a.GetView().Registry.IsEjected(key)
+}
+
+func (a arbiterLedger) IsOffline(key signature.PublicKey) bool {
+	operator := a.GetView().Registry.FindOperatorByKey(key)
+	return operator == nil || operator.IsUnavailable()
+}
+
+func (a arbiterLedger) ProposeIssue(
+	session *protocol.Session, keyRecord *protocol.KeyRecord, recovery *protocol.Recovery, done func(error),
+) {
+	command := a.NewCommand(&record.Issue{SessionID: session.SessionID, Key: *keyRecord})
+	command.Recovery = recovery
+	a.ProposeCommand(command, func(_ uint64, err error) { done(err) })
+}
+
+func (a arbiterLedger) ProposeAbort(session *protocol.Session, abort dispute.Abort, done func(error)) {
+	reason := "a member went offline while disputes were at their limit"
+	if abort.Reason == dispute.AbortTooFewDealers {
+		reason = fmt.Sprintf("fewer than %d dealers qualified in time", session.Threshold)
+		if missing := a.listMissingOperators(session.Descriptor, abort.MissingDealers,
+			abort.MissingMembers); len(missing) > 0 {
+			reason += fmt.Sprintf("; %d operators did not respond: %s", len(missing), statustext.FormatNames(missing))
+		}
+	}
+	a.ProposeRecord(newAbort(session.SessionID, reason, abort.Headers), done)
+}
+
+// listMissingOperators returns the names of the given dealers and members, each once.
+func (a arbiterLedger) listMissingOperators(
+	descriptor *protocol.Descriptor, dealers, members protocol.IndexSet,
+) (names []string) {
+	operators := a.GetView().Registry.Operators
+	for dealer := range dealers.All() {
+		names = append(names, operators[descriptor.GetDealers()[dealer-1].Operator].Name)
+	}
+	for index := range members.All() {
+		member := &descriptor.Members[index-1]
+		if dealer := protocol.FindIndex(descriptor.GetDealers(), member.SigningKey); dealer == 0 ||
+			!dealers.Contains(dealer) {
+			names = append(names, operators[member.Operator].Name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,41 @@
+package sessions
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+)
+
+var (
+	abortedSessionsMetric  = machine.NewMetric("referee_sessions_aborted_total", "Sessions that ended without a key.")
+	peakOpenSessionsMetric = machine.NewMetric("referee_open_sessions_peak", "Most sessions that were open at once.")
+	refusedRequestsMetric  = machine.NewMetric("referee_refused_requests_total",
+		"Requests that were told to retry or were refused.")
+	justificationsMetric    = machine.NewMetric("referee_justifications_total", "Verified justifications.")
+	coordinatorStallsMetric = machine.NewMetric("referee_coordinator_stalls_total",
+		"Sessions that were taken from a coordinator.")
+)
+
+// listArbiterTotals returns the totals of this term, which are recorded only when it ends.
+func (m *manager) listArbiterTotals() []machine.RecordMetric {
+	statistics := m.arbiter.GetStatistics()
+	return []machine.RecordMetric{
+		{Metric: machine.AccusationsMetric, Value: statistics.Accusations},
+		{Metric: justificationsMetric, Value: statistics.Justifications},
+		{Metric: coordinatorStallsMetric, Value: statistics.CoordinatorStalls},
+	}
+}
+
+func (m *manager) countDisputes() int {
+	statistics := m.arbiter.GetStatistics()
+	return statistics.ActiveDisputes + statistics.QueuedDisputes
+}
+
+func (m *manager) addMetrics(query *machine.MetricsQuery) {
+	for _, total := range m.listArbiterTotals() {
+		query.Values.RecordValue(total.Metric, total.Value)
+	}
+	query.AddFlag("referee_can_issue", "1 if the pool and the disks allow new sessions.", m.checkAdmission() == nil)
+	query.AddSample("referee_open_sessions", "Open sessions.", uint64(len(m.sessions)))
+	query.AddSample("referee_session_limit", "Adaptive limit on open sessions.", uint64(m.limiter.GetLimit()))
+	query.AddSample("referee_queued_requests", "Requests that wait for admission.", uint64(m.queue.Count()))
+	query.AddSample("referee_open_disputes", "Disputes that are running or queued.", uint64(m.countDisputes()))
+}

@@ -1,0 +1,275 @@
+package sessions
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+const (
+	// maxAttemptCount is the most sessions that one request opens. A client's retry is a new request.
+	maxAttemptCount = 5
+	// minReopenDelay follows the second abort, and doubles with each later one. The first is followed by no delay.
+	minReopenDelay = 100 * time.Millisecond
+	// abandonedRequestTimeout is how long a request without waiters stays queued, for its client's retry.
+	abandonedRequestTimeout = 5 * time.Second
+	maxWaiterCount          = 1024
+	maxOverloadRetryDelay   = 5 * time.Second
+)
+
+// request is the demand for one generation of one vault's key. At any time it is in the queue, holds
+// a permit of the limiter, or waits for its timer between two sessions.
+type request struct {
+	vaultHash  protocol.Digest
+	owner      ledger.Owner
+	generation uint32
+	curve      group.ID
+	priority   admission.Priority
+	// firstDrawProof, if set, is the draw proof of the generation's attempt 0, from a follower.
+	firstDrawProof *signature.VRFProof
+	// sequence orders requests by arrival.
+	sequence uint64
+	waiters  machine.WaiterList
+	// expiry is when the request is dropped if it has no waiter and no session.
+	expiry       time.Duration
+	attemptCount int
+	// lastFailure explains the last abort.
+	lastFailure string
+
+	entry   *admission.Entry[*request]
+	permit  *admission.Permit
+	session *openSession
+}
+
+func (m *manager) submitRequest(event machine.KeyRequested) {
+	submitted := &request{vaultHash: event.VaultHash, owner: event.Owner, generation: event.Generation, curve: event.Curve,
+		priority: event.Priority, firstDrawProof: event.FirstDrawProof}
+	r, err := m.admitRequest(event.TenantKey, submitted)
+	respond := func(err error) {
+		delete(m.cancelByRequest, event.KeyRequest)
+		if err == nil && r != submitted {
+			// Only a record that is proposed after the request shows that no later leader has issued a later generation.
+			m.Emit(machine.RequestReadBarrier{Done: event.Done})
+		} else {
+			m.Respond(event.Done, err)
+		}
+	}
+	if r == nil {
+		if _, isRefusal := errors.AsType[*refusal.Error](err); isRefusal {
+			m.RecordMetric(refusedRequestsMetric, 1)
+		}
+		respond(err)
+		return
+	}
+	removeWaiter := r.waiters.AddWaiter(respond)
+	m.cancelByRequest[event.KeyRequest] = func() {
+		removeWaiter()
+		r.expiry = m.Now() + abandonedRequestTimeout
+	}
+	m.openSessions()
+}
+
+func (m *manager) cancelRequest(event machine.KeyCanceled) {
+	if cancel := m.cancelByRequest[event.KeyRequest]; cancel != nil {
+		delete(m.cancelByRequest, event.KeyRequest)
+		cancel()
+	}
+}
+
+// admitRequest returns the request to wait for, which may be an earlier one. It returns neither a
+// request nor an error if the generation exists.
+func (m *manager) admitRequest(tenantKey signature.PublicKey, submitted *request) (*request, error) {
+	// The follower that authenticated the caller may not have applied the revocation.
+	if tenant := m.GetView().Registry.FindTenantByKey(tenantKey); tenant != nil && tenant.IsRevoked {
+		return nil, refusal.New(refusal.Unauthenticated, "the certificate of tenant %s is revoked", tenant.Name)
+	}
+	vault, err := m.GetView().GetVault(submitted.vaultHash)
+	if err != nil {
+		m.StopOnError(err)
+		return nil, err
+	}
+	if nextGeneration := uint32(len(vault.Generations)); submitted.generation < nextGeneration {
+		return nil, nil
+	} else if submitted.generation > nextGeneration {
+		return nil, refusal.New(refusal.NotFound, "the vault has no key of generation %d", submitted.generation-1)
+	}
+	if refused := m.checkAdmission(); refused != nil {
+		return nil, refused
+	}
+	if existing := m.requests[submitted.vaultHash]; existing != nil {
+		return m.joinRequest(existing, submitted.priority)
+	}
+	if tenant := submitted.owner.Tenant; !m.queue.HasCapacity(submitted.priority, tenant) {
+		queuedCount := m.queue.CountTenant(submitted.priority, tenant)
+		return nil, refusal.NewWithDelay(refusal.Overloaded, m.estimateRetryDelay(),
+			"the queue is full: %d requests of this tenant wait", queuedCount)
+	}
+	if vault.IsIssued() {
+		submitted.curve = vault.Curve
+	}
+	m.addRequest(submitted)
+	m.enqueueRequest(submitted)
+	return submitted, nil
+}
+
+// estimateRetryDelay returns the time in which a quarter of the queue drains, so that it never runs empty while clients
+// wait.
+func (m *manager) estimateRetryDelay() time.Duration {
+	return min(max(m.limiter.EstimateWait(m.queue.Count()/4), refusal.MinRetryDelay), maxOverloadRetryDelay)
+}
+
+func (m *manager) joinRequest(r *request, priority admission.Priority) (*request, error) {
+	if r.waiters.CountWaiters() >= maxWaiterCount {
+		return nil, refusal.NewWithDelay(refusal.Overloaded, refusal.UnavailableRetryDelay,
+			"%d requests already wait for this vault", maxWaiterCount)
+	}
+	if priority < r.priority && m.queue.HasCapacity(priority, r.owner.Tenant) {
+		if r.priority = priority; r.entry != nil {
+			r.entry.Remove()
+			m.enqueueRequest(r)
+		}
+	}
+	return r, nil
+}
+
+func (m *manager) addRequest(r *request) {
+	m.requestCount++
+	r.sequence = m.requestCount
+	m.requests[r.vaultHash] = r
+	m.Publish(machine.RequestAdmitted{Priority: r.priority})
+}
+
+func (m *manager) enqueueRequest(r *request) {
+	if r.attemptCount > 0 {
+		r.entry = m.queue.PushFront(r.priority, r.owner.Tenant, r)
+	} else {
+		r.entry = m.queue.Push(r.priority, r.owner.Tenant, r)
+	}
+}
+
+// finishRequest removes a request that is not queued, and gives err to its waiters.
+func (m *manager) finishRequest(r *request, err error) {
+	if r.permit != nil {
+		m.limiter.Cancel(r.permit)
+	}
+	delete(m.requests, r.vaultHash)
+	m.notifyWaiters(r, err)
+}
+
+func (m *manager) notifyWaiters(r *request, err error) {
+	if _, isRefusal := errors.AsType[*refusal.Error](err); isRefusal {
+		m.RecordMetric(refusedRequestsMetric, r.waiters.CountWaiters())
+	}
+	r.waiters.NotifyWaiters(m.Context, err)
+}
+
+func (m *manager) listRequests() []*request {
+	return slices.SortedFunc(maps.Values(m.requests), func(a, b *request) int {
+		return cmp.Compare(a.sequence, b.sequence)
+	})
+}
+
+func (m *manager) cancelRequests() {
+	for _, r := range m.listRequests() {
+		r.waiters.NotifyWaiters(m.Context, refusal.ErrNotLeader)
+	}
+}
+
+// refuseWaitersIfUnavailable tells all clients the reason as soon as sessions cannot open any more.
+// Open sessions continue, and a retry joins them.
+func (m *manager) refuseWaitersIfUnavailable() {
+	refused := m.checkAdmission()
+	if refused != nil && !m.wasRefusing {
+		m.Logger.Info("no session can open", "reason", refused.Message)
+		for _, r := range m.listRequests() {
+			m.notifyWaiters(r, refused)
+		}
+	}
+	m.wasRefusing = refused != nil
+}
+
+// openSessions admits queued requests up to the limit. While a failure is suspected it applies the lowest
+// limit, because most new sessions would become disputes. See journal/admission.md.
+func (m *manager) openSessions() {
+	for m.queue.Count() > 0 && m.limiter.HasCapacity() && m.pool.IsSettled && (!m.pool.DrawsOverdueMembers ||
+		m.limiter.CountActive() < admission.MinLimit) {
+		r, _ := m.queue.Pop()
+		r.entry = nil
+		if r.waiters.CountWaiters() == 0 && m.Now() >= r.expiry {
+			m.finishRequest(r, nil)
+		} else if err := m.proposeOpen(r); err != nil {
+			m.finishRequest(r, err)
+		}
+	}
+}
+
+// proposeOpen starts the request's next attempt. startSession continues it once the record is applied.
+func (m *manager) proposeOpen(r *request) error {
+	if refused := m.checkAdmission(); refused != nil {
+		return refused
+	}
+	vault, err := m.GetView().GetVault(r.vaultHash)
+	if err != nil {
+		m.StopOnError(err)
+		return err
+	}
+	if vault.IsIssued() {
+		if err := m.checkDealers(vault); err != nil {
+			return err
+		}
+	}
+	open := vault.PlanOpen(r.curve)
+	r.attemptCount++
+	r.permit = m.limiter.Acquire(m.Now())
+	if r.firstDrawProof != nil && open.Generation == r.generation && open.Attempt == 0 {
+		open.DrawProof = *r.firstDrawProof
+		m.proposeProvenOpen(r, open)
+	} else {
+		m.Offload(func() { open.ProveDraw(m.Genesis.ClusterID, m.VRFKey) }, func() { m.proposeProvenOpen(r, open) })
+	}
+	return nil
+}
+
+func (m *manager) proposeProvenOpen(r *request, open *record.Open) {
+	command := m.NewCommand(open)
+	if open.Generation == 0 {
+		command.Owner = &r.owner
+	}
+	m.ProposeCommand(command, func(_ uint64, err error) {
+		if errors.Is(err, ledger.ErrNoCommittee) {
+			err = refusal.NewWithDelay(refusal.TooFewOperators, refusal.UnavailableRetryDelay, "%v", err)
+		}
+		if err != nil {
+			m.finishRequest(r, machine.ConvertRejection(err))
+		}
+	})
+}
+
+// reopenRequest queues a request again after its session was aborted for reason, or ends it.
+func (m *manager) reopenRequest(r *request, reason string) {
+	m.limiter.Cancel(r.permit)
+	r.permit, r.session, r.lastFailure = nil, nil, reason
+	switch {
+	case r.attemptCount >= maxAttemptCount:
+		m.finishRequest(r, refusal.NewWithDelay(refusal.TooFewOperators, refusal.UnavailableRetryDelay,
+			"%d sessions in a row were aborted, the last because %s", r.attemptCount, reason))
+	case r.attemptCount == 1:
+		m.enqueueRequest(r)
+	default:
+		m.Schedule(minReopenDelay<<(r.attemptCount-2), func() {
+			m.enqueueRequest(r)
+			m.openSessions()
+		})
+	}
+}

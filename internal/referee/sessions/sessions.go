@@ -1,0 +1,76 @@
+// Package sessions admits key requests, opens their sessions and drives them to an issue or an abort.
+package sessions
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+)
+
+// manager holds nothing durable: the next leader rebuilds it from the ledger and from the clients' retries.
+type manager struct {
+	*machine.Context
+	arbiter *dispute.Arbiter
+	queue   admission.Queue[*request]
+	limiter *admission.Limiter
+	// requests holds, by vault hash, every request that is queued, in a session or between two.
+	requests     map[protocol.Digest]*request
+	requestCount uint64
+	// cancelByRequest holds the cancel function of each waiter.
+	cancelByRequest map[*machine.KeyRequest]func()
+	sessions        map[protocol.SessionID]*openSession
+	// wasRefusing is whether checkAdmission failed at the last tick.
+	wasRefusing bool
+	statistics  map[protocol.OperatorID]*operatorStatistics
+
+	pool           *machine.PoolCondition
+	reachability   machine.Reachability
+	replicaReports *machine.ReplicaReports
+}
+
+// Start starts the leader's machine.
+func Start(c *machine.Context) {
+	m := &manager{
+		Context:         c,
+		limiter:         admission.NewLimiter(),
+		requests:        make(map[protocol.Digest]*request),
+		cancelByRequest: make(map[*machine.KeyRequest]func()),
+		sessions:        make(map[protocol.SessionID]*openSession),
+		statistics:      make(map[protocol.OperatorID]*operatorStatistics),
+		pool:            machine.TrackPoolCondition(c),
+		reachability:    machine.TrackReachability(c),
+		replicaReports:  machine.TrackReplicaReports(c),
+	}
+	m.startArbiter()
+	machine.HandleEvent(c, m.resumeSessions)
+	machine.HandleEvent(c, m.submitRequest)
+	machine.HandleEvent(c, m.cancelRequest)
+	machine.HandleEvent(c, m.handleTick)
+	machine.HandleEvent(c, m.handleCommit)
+	machine.HandleEvent(c, m.addStatus)
+	machine.HandleEvent(c, m.addMetrics)
+	machine.HandleEvent(c, m.describeRequest)
+	machine.HandleMessage(c, machine.RoleReplica, m.handleApproval)
+	machine.HandleStop(c, m.cancelRequests)
+}
+
+func (m *manager) handleTick(machine.Tick) {
+	m.limiter.ExpireStalled(m.Now())
+	m.refuseWaitersIfUnavailable()
+	m.openSessions()
+}
+
+func (m *manager) handleCommit(event machine.Committed) {
+	for index := range event.Results {
+		switch result := &event.Results[index]; {
+		case result.ClosedSession != nil:
+			m.finishSession(result)
+		case result.Session != nil:
+			m.startSession(result.Session, false)
+		case result.Verdict != nil:
+			m.arbiter.HandleEjection(m.GetView().Registry.Operators[result.Verdict.Operator].SigningKey)
+		}
+	}
+	m.openSessions()
+}

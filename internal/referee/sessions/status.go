@@ -1,0 +1,70 @@
+package sessions
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/statustext"
+)
+
+func (m *manager) addStatus(replica *status.Replica) {
+	if refused := m.checkAdmission(); refused != nil {
+		replica.AddProblem(status.Blocking, "", "%s", refused.Message)
+	}
+	if names := m.listLowDiskReplicas(); len(names) > 0 && replica.IsReady() {
+		replica.AddProblem(status.Degraded,
+			"add disk space; no session opens once the leader or a second replica is affected",
+			"free disk space on %s is below the watermark", statustext.FormatNames(names))
+	}
+	replica.OpenSessionCount, replica.QueuedRequestCount = len(m.sessions), m.queue.Count()
+	replica.DisputedSessionCount = m.countDisputes()
+	replica.Operators = make(map[protocol.OperatorID]status.OperatorCounts)
+	var slowNames []string
+	for _, operator := range m.GetView().Registry.Operators {
+		statistics := m.statistics[operator.ID]
+		if statistics == nil {
+			continue
+		}
+		replica.Operators[operator.ID] = status.OperatorCounts{ExclusionCount: statistics.exclusionCount,
+			LateDealingCount: statistics.lateDealings.totalCount}
+		if statistics.lateDealings.isFrequent(m.Now()) && operator.IsDrawable() && !operator.IsUnavailable() {
+			slowNames = append(slowNames, operator.Name)
+		}
+	}
+	if len(slowNames) > 0 {
+		replica.AddProblem(status.Notice,
+			"ask them to check their CPU load and their links to the coordinators; being slow ejects nobody",
+			"%d online operators have repeatedly dealt too late, which causes disputes: %s", len(slowNames),
+			statustext.FormatNames(slowNames))
+	}
+}
+
+// RequestQuery asks for the request with VaultHash, or for that of the open session with SessionID.
+type RequestQuery struct {
+	VaultHash protocol.Digest
+	SessionID protocol.SessionID
+	// Result stays nil if there is none.
+	Result *status.Request
+}
+
+func (m *manager) describeRequest(query *RequestQuery) {
+	r := m.requests[query.VaultHash]
+	if s := m.sessions[query.SessionID]; s != nil {
+		r = s.request
+	}
+	if r == nil {
+		return
+	}
+	result := &status.Request{Curve: r.curve, Generation: r.generation, LastFailure: r.lastFailure,
+		OpenSessionCount: len(m.sessions), QueuedRequestCount: m.queue.Count()}
+	if s := r.session; s != nil {
+		progress, _ := m.arbiter.GetSessionStatus(s.ID)
+		result.Session, result.Elapsed, result.Coordinator = s.Session, m.Now()-s.startTime, progress.Coordinator
+		result.IsDisputed = progress.Phase == dispute.PhaseDisputed || progress.Phase == dispute.PhaseDisputeQueued
+		if progress.Phase == dispute.PhaseDisputed {
+			result.MissingMembers = progress.MissingMembers
+			result.AnsweredMembers = protocol.NewIndexRange(len(s.Members)) &^ progress.MissingMembers
+		}
+	}
+	query.Result = result
+}

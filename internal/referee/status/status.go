@@ -1,0 +1,91 @@
+// Package status describes what only a replica's memory knows. The API server adds what the ledger knows.
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+// Severity orders problems.
+type Severity uint8
+
+// The severities, highest first.
+const (
+	// Blocking problems make the replica not ready.
+	Blocking Severity = iota
+	// Degraded problems reduce the redundancy of the service or of keys.
+	Degraded
+	Notice
+)
+
+// Problem is a condition that needs attention.
+type Problem struct {
+	Severity            Severity
+	Description, Remedy string
+}
+
+// OperatorCounts are totals of the leader's term.
+type OperatorCounts struct {
+	ExclusionCount, LateDealingCount uint64
+}
+
+// Replica is the status of one replica. It is also the query by which state machines add their parts.
+type Replica struct {
+	Term uint64
+	// Problems is in order of severity.
+	Problems []Problem
+	// IsConnected covers the replicas and coordinators.
+	IsConnected map[signature.PublicKey]bool
+	// The remaining fields are set only on the leader.
+	OpenSessionCount, DisputedSessionCount, QueuedRequestCount int
+	Operators                                                  map[protocol.OperatorID]OperatorCounts
+}
+
+// AddProblem adds a problem with a formatted description.
+func (r *Replica) AddProblem(severity Severity, remedy, format string, arguments ...any) {
+	r.Problems = append(r.Problems, Problem{severity, fmt.Sprintf(format, arguments...), remedy})
+	slices.SortStableFunc(r.Problems, func(a, b Problem) int { return cmp.Compare(a.Severity, b.Severity) })
+}
+
+// IsReady reports whether no problem is Blocking.
+func (r *Replica) IsReady() bool { return len(r.Problems) == 0 || r.Problems[0].Severity != Blocking }
+
+// Request is the leader's view of a request for one generation of a key.
+type Request struct {
+	Curve      group.ID
+	Generation uint32
+	// LastFailure explains the abort of the request's last session, if any.
+	LastFailure string
+	// OpenSessionCount and QueuedRequestCount cover all requests.
+	OpenSessionCount, QueuedRequestCount int
+	// Session is nil while the request waits for admission. The remaining fields describe it.
+	Session *ledger.Session
+	Elapsed time.Duration
+	// Coordinator is the name of the current coordinator, if any.
+	Coordinator string
+	IsDisputed  bool
+	// AnsweredMembers and MissingMembers are empty unless a dispute is running.
+	AnsweredMembers, MissingMembers protocol.IndexSet
+}
+
+// MissingKey is a generation that operators hold and the ledger lacks.
+type MissingKey struct {
+	message.InventoryEntry
+	HolderCount uint32
+}
+
+// MissingKeys is the result of an inventory of the operators' shares.
+type MissingKeys struct {
+	// Keys is in ledger order.
+	Keys                                   []MissingKey
+	OperatorCount, RespondingOperatorCount uint32
+	IsTruncated                            bool
+}

@@ -1,0 +1,58 @@
+package verdicts
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+// judgeLedger implements dispute.JudgeLedger.
+type judgeLedger struct{ *machine.Context }
+
+func (j judgeLedger) IsEjected(key signature.PublicKey) bool {
+	return j.GetView().Registry.IsEjected(key)
+}
+
+func (j judgeLedger) FindHeader(id protocol.SessionID, dealer protocol.Index) (*protocol.Descriptor, *protocol.Header) {
+	descriptor, header, err := findHeader(j.GetView(), id, dealer)
+	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+		j.StopOnError(err)
+		return nil, nil
+	}
+	return descriptor, header
+}
+
+func findHeader(
+	view *ledger.View, id protocol.SessionID, dealer protocol.Index,
+) (*protocol.Descriptor, *protocol.Header, error) {
+	session, err := view.FindSession(id)
+	if err != nil || session.State == ledger.SessionOpen {
+		return nil, nil, err
+	}
+	descriptor, err := view.GetDescriptor(session)
+	if err != nil {
+		return nil, nil, err
+	}
+	header, err := view.FindHeader(session, dealer)
+	return descriptor, header, err
+}
+
+func (j judgeLedger) ProposeVerdict(evidence *protocol.Evidence, done func(error)) {
+	// The check keeps self-incriminating evidence of keys that were never admitted out of the Raft log.
+	j.CheckAndPropose(j.NewCommand(&record.Convict{Evidence: *evidence}), func(_ uint64, err error) {
+		if _, isRejected := errors.AsType[*ledger.Rejection](err); err != nil && !isRejected {
+			err = fmt.Errorf("%w: %w", dispute.ErrProposalNotDecided, err)
+		}
+		done(err)
+	})
+}
+
+func (j judgeLedger) ProposeLateHeader(session *protocol.Session, header protocol.Header, done func(error)) {
+	j.ProposeRecord(&record.LateHeader{SessionID: session.SessionID, Header: header}, done)
+}

@@ -1,0 +1,55 @@
+// Package verdicts turns evidence and late headers into verdicts.
+package verdicts
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+)
+
+// Start starts the leader's machine.
+func Start(c *machine.Context) {
+	v := &evidenceHandler{Context: c}
+	v.judge = dispute.NewJudge(dispute.JudgeConfig{
+		Loop: c, Sender: c, Ledger: judgeLedger{c}, Logger: c.Logger,
+		HoldSession:    func(id protocol.SessionID) { c.Publish(machine.JudgmentStarted{SessionID: id}) },
+		ReleaseSession: func(id protocol.SessionID) { c.Publish(machine.JudgmentFinished{SessionID: id}) },
+	})
+	machine.HandleEvent(c, func(event machine.SessionStarted) { v.judge.StartSession(event.Session) })
+	machine.HandleEvent(c, v.handleCommit)
+	machine.HandleEvent(c, func(request machine.VerdictRequested) {
+		v.judge.ProposeVerdict(request.Evidence, request.Culprit, func() { c.Defer(request.Done) })
+	})
+	machine.HandleEvent(c, func(query *machine.EvidenceAllowanceQuery) {
+		query.IsExempt = v.judge.HasEvidenceAllowance(query.From, query.Submission)
+	})
+	machine.HandleMessage(c, machine.RoleOperator, v.handleEvidence)
+	machine.HandleMessage(c, machine.RoleCoordinator, v.handleEvidence)
+	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, late *message.LateHeader) {
+		v.judge.HandleMessage(from.Key, late)
+	})
+}
+
+type evidenceHandler struct {
+	*machine.Context
+	judge *dispute.Judge
+}
+
+func (v *evidenceHandler) handleEvidence(from machine.Peer, submission *message.EvidenceSubmission) {
+	if from.Role == machine.RoleOperator && submission.Evidence.Complaint != nil {
+		v.RecordMetric(machine.AccusationsMetric, 1)
+	}
+	v.judge.HandleMessage(from.Key, submission)
+}
+
+func (v *evidenceHandler) handleCommit(event machine.Committed) {
+	for _, result := range event.Results {
+		if result.ClosedSession != nil {
+			v.judge.FinishSession(result.Session.ID)
+		} else if verdict := result.Verdict; verdict != nil {
+			v.Logger.Warn("ejected an operator", "operator", v.GetView().Registry.Operators[verdict.Operator].Name,
+				"offense", verdict.Offense.String(), "session", verdict.SessionID, "ledger_index", result.Index)
+		}
+	}
+}
