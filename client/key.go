@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/validity"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -81,4 +82,22 @@ func convertKey(message *keyforgev1.Key) (*Key, error) {
 		return nil, newVerificationError("key of vault %q: %w", key.VaultID, err)
 	}
 	return key, nil
+}
+
+// convertVerifiedKey returns the key of certificate, without its committee.
+func convertVerifiedKey(verified *validity.Key, certificate *keyforgev1.KeyCertificate) (*Key, error) {
+	session, keyRecord := verified.GetSession(), verified.GetRecord()
+	commitments, err := session.ListPublicCommitments(keyRecord)
+	return &Key{
+		VaultID:     certificate.GetVaultId(),
+		Curve:       session.Curve.String(),
+		PublicKey:   bytes.Clone(keyRecord.PublicKey),
+		Threshold:   int(session.Threshold),
+		Qualified:   keyRecord.GetQualified().ListIndices(),
+		Commitments: commitments,
+		LedgerIndex: certificate.GetLedgerIndex(),
+		Generation:  session.Generation,
+		SessionID:   session.SessionID.String(),
+		Disputed:    keyRecord.Dispute != nil,
+	}, err
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/validity"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -28,7 +29,7 @@ type checkpointPin struct {
 	genesis *protocol.Genesis
 	// path is empty if the pin is not kept between runs.
 	path            string
-	latest          atomic.Pointer[record.Checkpoint]
+	latest          atomic.Pointer[validity.Checkpoint]
 	saveMutex       sync.Mutex
 	isSaveScheduled atomic.Bool
 	isClosed        bool // Guarded by saveMutex.
@@ -42,25 +43,26 @@ func loadCheckpointPin(genesis *protocol.Genesis, path string) (*checkpointPin, 
 }
 
 // readCheckpoint returns an empty checkpoint if none is saved.
-func (p *checkpointPin) readCheckpoint() (*record.Checkpoint, error) {
+func (p *checkpointPin) readCheckpoint() (*validity.Checkpoint, error) {
 	checkpoint := new(record.Checkpoint)
 	if p.path == "" {
-		return checkpoint, nil
+		return new(validity.Checkpoint), nil
 	}
 	data, err := fileio.ReadFile(p.path, maxCheckpointFileSize)
 	if errors.Is(err, fs.ErrNotExist) {
-		return checkpoint, nil
+		return new(validity.Checkpoint), nil
 	}
 	if err == nil {
 		err = json.Unmarshal(data, checkpoint)
 	}
+	var verified *validity.Checkpoint
 	if err == nil {
-		err = checkpoint.Verify(p.genesis)
+		verified, err = validity.VerifyCheckpoint(p.genesis, checkpoint)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("checkpoint file %s: %w; if it is damaged or from another cluster, delete it, and the next response is pinned", p.path, err)
 	}
-	return checkpoint, nil
+	return verified, nil
 }
 
 // scheduleSave saves in the background. After a failure, the next save or closePin tries again.
@@ -91,7 +93,7 @@ func (p *checkpointPin) closePin() error {
 
 // saveCheckpoint keeps a larger checkpoint that another process has saved meanwhile.
 func (p *checkpointPin) saveCheckpoint() error {
-	latest := p.latest.Load()
+	latest := p.latest.Load().GetSigned()
 	if p.path == "" || latest.Size == 0 {
 		return nil
 	}
@@ -100,10 +102,10 @@ func (p *checkpointPin) saveCheckpoint() error {
 		return err
 	}
 	defer lock.Close()
-	if saved, err := p.readCheckpoint(); err != nil || saved.Size >= latest.Size {
+	if saved, err := p.readCheckpoint(); err != nil || saved.GetSize() >= latest.Size {
 		return err
 	}
-	data, err := json.Marshal(latest)
+	data, err := json.Marshal(&latest)
 	if err != nil {
 		return err
 	}
@@ -116,10 +118,11 @@ func (p *checkpointPin) advanceCheckpoint(pinned *record.Checkpoint, proof *keyf
 	if err := wire.Decode(proof.GetCheckpoint(), received); err != nil {
 		return newVerificationError("checkpoint: %w", err)
 	}
-	if latest := p.latest.Load(); received.Size > 0 && received.Size == latest.Size && received.Root == latest.Root {
+	if latest := p.latest.Load().GetSigned(); received.Size > 0 && received.Size == latest.Size && received.Root == latest.Root {
 		return nil
 	}
-	if err := received.Verify(p.genesis); err != nil {
+	verified, err := validity.VerifyCheckpoint(p.genesis, received)
+	if err != nil {
 		return newVerificationError("%w", err)
 	}
 	if pinned.Size > 0 {
@@ -127,7 +130,7 @@ func (p *checkpointPin) advanceCheckpoint(pinned *record.Checkpoint, proof *keyf
 			return p.addResetAdvice(fmt.Errorf("%w: %w; the referee may have been restored from a stale backup", ErrLedgerDiverged, err))
 		}
 	}
-	for latest := p.latest.Load(); latest.Size < received.Size && !p.latest.CompareAndSwap(latest, received); {
+	for latest := p.latest.Load(); latest.GetSize() < received.Size && !p.latest.CompareAndSwap(latest, verified); {
 		latest = p.latest.Load()
 	}
 	p.scheduleSave()
@@ -159,7 +162,7 @@ func invokePinned[Response pinnedResponse](ctx context.Context, c *Client, call 
 func invokePinnedAt[Response pinnedResponse](ctx context.Context, c *Client, choose replicaChooser, call func(serviceClient, *keyforgev1.Pin) (Response, error)) (Response, error) {
 	var pinned *record.Checkpoint
 	response, err := repeatAttempts(ctx, c.replicas, func() (Response, int32, error) {
-		pinned = c.pin.latest.Load()
+		pinned = new(c.pin.latest.Load().GetSigned())
 		return callReplica(c.replicas, choose, func(service serviceClient) (Response, error) { return call(service, newPin(pinned)) })
 	})
 	if errors.Is(err, ErrLedgerDiverged) {

@@ -79,7 +79,7 @@ func (b *readBatcher) sendBatch(batch *readBatch) {
 
 	ctx, cancel := context.WithTimeout(context.Background(), readBatchTimeout)
 	defer cancel()
-	pinned := b.pin.latest.Load()
+	pinned := new(b.pin.latest.Load().GetSigned())
 	response, index, err := callReplica(b.replicas, chooseFollower, func(service serviceClient) (*keyforgev1.GetKeysResponse, error) {
 		return service.GetKeys(ctx, &keyforgev1.GetKeysRequest{Lookups: batch.lookups, Pin: newPin(pinned)})
 	})

@@ -58,4 +58,4 @@ func (c *Client) getEndpointService(endpointIndex int) (serviceClient, error) {
 func (c *Client) GetEndpointCount() int { return len(c.replicas.links) }
 
 // GetPinnedSize returns the number of ledger entries that this client knows to be committed.
-func (c *Client) GetPinnedSize() uint64 { return c.pin.latest.Load().Size }
+func (c *Client) GetPinnedSize() uint64 { return new(c.pin.latest.Load().GetSigned()).Size }

@@ -1,19 +1,17 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
-	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/validity"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -50,11 +48,15 @@ func newKeyVerifier(genesis *protocol.Genesis, replicas *replicaSet) *keyVerifie
 
 // verifyCertificate checks that admitted operators produced the key, in this cluster, for the certificate's vault.
 func (v *keyVerifier) verifyCertificate(ctx context.Context, certificate *keyforgev1.KeyCertificate) (*Key, error) {
-	session, key, err := v.verifyRecord(certificate)
+	verified, err := v.verifyRecord(certificate)
+	var key *Key
+	if err == nil {
+		key, err = convertVerifiedKey(verified, certificate)
+	}
 	if err != nil {
 		return nil, newVerificationError("certificate of vault %q: %w", certificate.GetVaultId(), err)
 	}
-	attached := certificate.GetCredentials()
+	session, attached := verified.GetSession(), certificate.GetCredentials()
 	if key.Committee, err = v.verifyCommittee(ctx, session, session.Members, attached); err != nil {
 		return nil, err
 	}
@@ -66,49 +68,19 @@ func (v *keyVerifier) verifyCertificate(ctx context.Context, certificate *keyfor
 	return key, nil
 }
 
-// verifyRecord returns the key without its committee.
-func (v *keyVerifier) verifyRecord(certificate *keyforgev1.KeyCertificate) (*protocol.Session, *Key, error) {
+func (v *keyVerifier) verifyRecord(certificate *keyforgev1.KeyCertificate) (*validity.Key, error) {
 	var descriptor protocol.Descriptor
-	var record protocol.KeyRecord
-	if err := errors.Join(wire.Decode(certificate.GetSessionDescriptor(), &descriptor), wire.Decode(certificate.GetRecord(), &record)); err != nil {
-		return nil, nil, err
-	}
-	session, err := protocol.NewSession(&descriptor)
-	if err != nil {
-		return nil, nil, err
-	}
-	salt := certificate.GetVaultSalt()
-	switch {
-	case descriptor.ClusterID != v.genesis.ClusterID:
-		return nil, nil, fmt.Errorf("the cluster ID is %s, expected %s", descriptor.ClusterID, v.genesis.ClusterID)
-	case descriptor.Threshold != v.genesis.Threshold || len(descriptor.Members) != int(v.genesis.CommitteeSize):
-		return nil, nil, fmt.Errorf("the threshold is %d of %d, expected %d of %d", descriptor.Threshold, len(descriptor.Members), v.genesis.Threshold, v.genesis.CommitteeSize)
+	var keyRecord protocol.KeyRecord
+	err := errors.Join(wire.Decode(certificate.GetSessionDescriptor(), &descriptor), wire.Decode(certificate.GetRecord(), &keyRecord))
+	switch salt := certificate.GetVaultSalt(); {
+	case err != nil:
+		return nil, err
 	case len(salt) != len(protocol.Digest{}) || protocol.ComputeVaultHash(protocol.Digest(salt), certificate.GetVaultId()) != descriptor.VaultHash:
-		return nil, nil, fmt.Errorf("session %s belongs to another vault", descriptor.SessionID)
+		return nil, fmt.Errorf("session %s belongs to another vault", descriptor.SessionID)
 	case certificate.GetLedgerIndex() <= descriptor.OpenIndex:
-		return nil, nil, fmt.Errorf("ledger index %d does not follow the session's opening at %d", certificate.GetLedgerIndex(), descriptor.OpenIndex)
+		return nil, fmt.Errorf("ledger index %d does not follow the session's opening at %d", certificate.GetLedgerIndex(), descriptor.OpenIndex)
 	}
-	if err := session.VerifyKeyRecord(&record, v.genesis.VRFKey); err != nil {
-		return nil, nil, err
-	}
-	commitments, err := session.DecodeCommitments(&record.Transcript)
-	if err != nil {
-		return nil, nil, err
-	}
-	encoded := Hex(group.AppendPublicPoints(nil, commitments))
-	key := &Key{
-		VaultID:     certificate.GetVaultId(),
-		Curve:       descriptor.Curve.String(),
-		PublicKey:   bytes.Clone(record.PublicKey),
-		Threshold:   int(descriptor.Threshold),
-		Qualified:   record.GetQualified().ListIndices(),
-		Commitments: slices.Collect(slices.Chunk(encoded, len(encoded)/len(commitments))),
-		LedgerIndex: certificate.GetLedgerIndex(),
-		Generation:  descriptor.Generation,
-		SessionID:   descriptor.SessionID.String(),
-		Disputed:    record.Dispute != nil,
-	}
-	return session, key, nil
+	return validity.VerifyKey(v.genesis, &descriptor, &keyRecord)
 }
 
 // verifyCommittee checks that the administrators admitted members, and returns their names.

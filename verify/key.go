@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/export"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/validity"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -63,10 +64,10 @@ func (c *Checker) VerifyKey(input io.Reader) (*KeyReport, error) {
 		return nil, errors.New("the file has no generations")
 	}
 	report := &KeyReport{VaultID: file.VaultID, Curve: file.Curve.String(), PublicKey: hex.EncodeToString(file.PublicKey), Threshold: int(c.genesis.Threshold)}
-	if report.Checkpoint, err = c.verifyCheckpoint(&file.Checkpoint); err != nil {
+	chain := keyChain{Checker: c, file: file}
+	if chain.checkpoint, report.Checkpoint, err = c.verifyCheckpoint(&file.Checkpoint); err != nil {
 		return nil, err
 	}
-	chain := keyChain{Checker: c, file: file}
 	for number := range file.Generations {
 		generation, err := chain.verifyGeneration(number)
 		if err != nil {
@@ -80,21 +81,23 @@ func (c *Checker) VerifyKey(input io.Reader) (*KeyReport, error) {
 // keyChain verifies the generations of a key file in order.
 type keyChain struct {
 	*Checker
-	file *export.KeyFile
+	file       *export.KeyFile
+	checkpoint *validity.Checkpoint
 	// previous describes the last verified generation, or is nil.
 	previous *protocol.PreviousGeneration
 }
 
 func (k *keyChain) verifyGeneration(number int) (*Generation, error) {
 	source := &k.file.Generations[number]
-	open, _, err := decodeProvedEntry[*record.Open](&k.file.Checkpoint, &source.Open)
+	openEntry, err := verifyEntry[*record.Open](k.checkpoint, &source.Open)
 	if err != nil {
 		return nil, err
 	}
-	issue, issueTime, err := decodeProvedEntry[*record.Issue](&k.file.Checkpoint, &source.Issue)
+	issueEntry, err := verifyEntry[*record.Issue](k.checkpoint, &source.Issue)
 	if err != nil {
 		return nil, err
 	}
+	open, issue := openEntry.GetBody(), issueEntry.GetBody()
 	if int64(open.Generation) != int64(number) || open.VaultHash != protocol.ComputeVaultHash(k.file.VaultSalt, k.file.VaultID) || open.Curve != k.file.Curve {
 		return nil, errors.New("the opening record is for another generation, vault ID or curve")
 	}
@@ -109,11 +112,12 @@ func (k *keyChain) verifyGeneration(number int) (*Generation, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(open.VerifyDraw(k.genesis), session.VerifyKeyRecord(&issue.Key, k.genesis.VRFKey)); err != nil {
+	_, err = validity.VerifyKey(k.genesis, session.Descriptor, &issue.Key)
+	if err := errors.Join(open.VerifyDraw(k.genesis), err); err != nil {
 		return nil, err
 	}
 	k.previous = &protocol.PreviousGeneration{RecordDigest: issue.Key.ComputeDigest(), Commitments: issue.Key.Commitments, Members: session.Members}
-	return &Generation{LedgerIndex: source.Issue.Index, Time: issueTime.String(), SessionID: issue.SessionID.String(),
+	return &Generation{LedgerIndex: source.Issue.Index, Time: issueEntry.GetTime().String(), SessionID: issue.SessionID.String(),
 		IsDisputed: issue.Key.Dispute != nil, Committee: committee, Qualified: issue.Key.GetQualified().ListIndices()}, nil
 }
 
@@ -147,17 +151,6 @@ func (k *keyChain) verifyCommittee(session *protocol.Session, encoded []export.H
 	return names, k.credentials.VerifyCommittee(session, credentials)
 }
 
-func decodeProvedEntry[B record.Body](checkpoint *record.Checkpoint, proved *export.ProvedEntry) (body B, _ record.Timestamp, err error) {
-	if err := checkpoint.VerifyInclusion(proved.Index, proved.Entry, record.Proof(proved.Proof)); err != nil {
-		return body, 0, err
-	}
-	var decoded record.Record
-	if err := wire.Decode(proved.Entry, &decoded); err != nil {
-		return body, 0, err
-	}
-	body, hasType := decoded.Body.(B)
-	if !hasType {
-		return body, 0, fmt.Errorf("the record at ledger index %d is a %T, expected a %T", proved.Index, decoded.Body, body)
-	}
-	return body, decoded.Time, nil
+func verifyEntry[B record.Body](checkpoint *validity.Checkpoint, proved *export.ProvedEntry) (*validity.Entry[B], error) {
+	return validity.VerifyEntry[B](checkpoint, proved.Index, proved.Entry, record.Proof(proved.Proof))
 }

@@ -29,7 +29,7 @@ func (c *Checker) VerifyLedger(ctx context.Context, input io.Reader, scratchDire
 	if err != nil {
 		return nil, err
 	}
-	checkpoint, err := c.verifyCheckpoint(&reader.Checkpoint)
+	_, checkpoint, err := c.verifyCheckpoint(&reader.Checkpoint)
 	if err != nil {
 		return nil, err
 	}

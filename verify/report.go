@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/validity"
 )
 
 // CheckpointReport describes a verified checkpoint.
@@ -15,11 +16,12 @@ type CheckpointReport struct {
 	Signers []string `json:"signers"`
 }
 
-func (c *Checker) verifyCheckpoint(checkpoint *record.Checkpoint) (CheckpointReport, error) {
-	if err := checkpoint.Verify(c.genesis); err != nil {
-		return CheckpointReport{}, fmt.Errorf("%w; check that the genesis is that of the file's cluster", err)
+func (c *Checker) verifyCheckpoint(checkpoint *record.Checkpoint) (*validity.Checkpoint, CheckpointReport, error) {
+	verified, err := validity.VerifyCheckpoint(c.genesis, checkpoint)
+	if err != nil {
+		return nil, CheckpointReport{}, fmt.Errorf("%w; check that the genesis is that of the file's cluster", err)
 	}
-	return CheckpointReport{Size: checkpoint.Size, Root: checkpoint.Root.String(), Signers: listSigners(c.genesis.Referees, checkpoint.Approvals)}, nil
+	return verified, CheckpointReport{Size: checkpoint.Size, Root: checkpoint.Root.String(), Signers: listSigners(c.genesis.Referees, checkpoint.Approvals)}, nil
 }
 
 func (r CheckpointReport) String() string {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
-	"slices"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -290,7 +289,7 @@ func renderKey(view *ledger.View, vault *ledger.Vault, key *ledger.Key) (*keyfor
 	if err != nil {
 		return nil, err
 	}
-	commitments, err := session.DecodeCommitments(&key.Record.Transcript)
+	commitments, err := session.ListPublicCommitments(key.Record)
 	if err != nil {
 		return nil, err
 	}
@@ -304,8 +303,7 @@ func renderKey(view *ledger.View, vault *ledger.Vault, key *ledger.Key) (*keyfor
 	for dealer := range key.Record.GetQualified().All() {
 		rendered.Qualified = append(rendered.Qualified, uint32(dealer))
 	}
-	encoded := group.AppendPublicPoints(nil, commitments)
-	for point := range slices.Chunk(encoded, len(encoded)/len(commitments)) {
+	for _, point := range commitments {
 		rendered.Commitments = append(rendered.Commitments, hex.EncodeToString(point))
 	}
 	return rendered, nil

@@ -10,7 +10,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
-	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
 // GetSession implements keyforgev1.KeyforgeServiceHandler.
@@ -200,7 +199,7 @@ func describeOpenSession(view *ledger.View, request *status.Request) *keyforgev1
 		description.Reason = keyforgev1.Reason_REASON_TOO_FEW_OPERATORS
 		description.Problem = &keyforgev1.Problem{Remedy: "check those operators; the session is redrawn if they stay silent",
 			Description: fmt.Sprintf("session %s needs %d members, and %d have not answered: %s", session.ID, threshold,
-				len(names), statustext.FormatNames(names))}
+				len(names), protocol.FormatNames(names))}
 	}
 	return description
 }

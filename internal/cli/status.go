@@ -13,6 +13,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
@@ -61,10 +62,10 @@ func formatStatus(status *keyforgev1.GetStatusResponse) string {
 	writeRow("operators", "%d online", len(namesByState[keyforgev1.OperatorState_OPERATOR_STATE_ONLINE]))
 	delete(namesByState, keyforgev1.OperatorState_OPERATOR_STATE_ONLINE)
 	for _, state := range slices.Sorted(maps.Keys(namesByState)) {
-		writeRow("", "%d %s: %s", len(namesByState[state]), statustext.FormatEnum(state), statustext.FormatNames(namesByState[state]))
+		writeRow("", "%d %s: %s", len(namesByState[state]), statustext.FormatEnum(state), protocol.FormatNames(namesByState[state]))
 	}
 	if slowOperators := listSlowOperators(status.GetOperators()); len(slowOperators) > 0 {
-		writeRow("", "slow in this term: %s", statustext.FormatNames(slowOperators))
+		writeRow("", "slow in this term: %s", protocol.FormatNames(slowOperators))
 	}
 	for _, problem := range status.GetProblems() {
 		text.WriteString(formatProblem(problem))
@@ -93,7 +94,7 @@ func formatNodes(nodes []*keyforgev1.NodeStatus) string {
 	}
 	text := fmt.Sprintf("%d of %d connected", len(nodes)-len(missing), len(nodes))
 	if len(missing) > 0 {
-		text += "; missing: " + statustext.FormatNames(missing)
+		text += "; missing: " + protocol.FormatNames(missing)
 	}
 	return text
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/validity"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -30,7 +31,7 @@ func TestProofsLinkEveryEntryAndCheckpoint(t *testing.T) {
 	}
 	for sliceIndex, view := range views {
 		checkpoint := checkpoints[sliceIndex+1]
-		requireEqual(t, "signature error", checkpoint.Verify(f.Genesis), nil)
+		requireEqual(t, "signature error", verifyCheckpoint(f.Genesis, checkpoint), nil)
 		for index := range view.Size {
 			entry, proof := protocoltest.Require(view.GetEntry(index)), protocoltest.Require(view.ProveInclusion(index))
 			requireEqual(t, "inclusion error", checkpoint.VerifyInclusion(index, entry, proof), nil)
@@ -44,7 +45,7 @@ func TestProofsLinkEveryEntryAndCheckpoint(t *testing.T) {
 		}
 		requireEqual(t, "ErrNotFound for a longer ledger", isNotFound(view.ProveConsistency(view.Size+1)), true)
 		checkpoint.Size++
-		requireEqual(t, "refusal of another size", checkpoint.Verify(f.Genesis) != nil, true)
+		requireEqual(t, "refusal of another size", verifyCheckpoint(f.Genesis, checkpoint) != nil, true)
 		checkpoint.Size--
 	}
 }
@@ -227,8 +228,13 @@ func FuzzCheckpoint(f *testing.F) {
 	f.Add(wire.Encode(expected), []byte(expectedProof))
 	f.Fuzz(func(t *testing.T, encoded, proof []byte) {
 		var checkpoint record.Checkpoint
-		if wire.Decode(encoded, &checkpoint) == nil && checkpoint.Verify(base.Genesis) == nil && checkpoint.VerifyConsistency(older, proof) == nil {
+		if wire.Decode(encoded, &checkpoint) == nil && verifyCheckpoint(base.Genesis, &checkpoint) == nil && checkpoint.VerifyConsistency(older, proof) == nil {
 			requireEqual(t, "authenticity", checkpoint.Root == expected.Root && bytes.Equal(proof, expectedProof), true)
 		}
 	})
+}
+
+func verifyCheckpoint(genesis *protocol.Genesis, checkpoint *record.Checkpoint) error {
+	_, err := validity.VerifyCheckpoint(genesis, checkpoint)
+	return err
 }

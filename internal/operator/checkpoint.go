@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/validity"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -27,7 +28,7 @@ func advanceProgress(genesis *protocol.Genesis, progress sharestore.Progress, ba
 	var checkpoint record.Checkpoint
 	err := wire.Decode(batch.Checkpoint, &checkpoint)
 	if err == nil {
-		err = checkpoint.Verify(genesis)
+		_, err = validity.VerifyCheckpoint(genesis, &checkpoint)
 	}
 	if err == nil && progress.PinnedSize > 0 {
 		err = checkpoint.VerifyConsistency(&record.Checkpoint{Size: progress.PinnedSize, Root: progress.PinnedRoot}, batch.ConsistencyProof)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
@@ -47,6 +48,16 @@ func (r *KeyRecord) ListKnownHeaders() []Header {
 // DecodeCommitments returns the joint commitments. Their AppendPublic encodings are the published ones.
 func (s *Session) DecodeCommitments(transcript *Transcript) (vss.Commitments, error) {
 	return vss.DecodeCommitments(s.Group, transcript.Commitments, int(s.Threshold))
+}
+
+// ListPublicCommitments returns the RFC 9591 encodings of the record's commitments.
+func (s *Session) ListPublicCommitments(record *KeyRecord) ([]wire.Hex, error) {
+	commitments, err := s.DecodeCommitments(&record.Transcript)
+	if err != nil {
+		return nil, err
+	}
+	encoded := wire.Hex(group.AppendPublicPoints(nil, commitments))
+	return slices.Collect(slices.Chunk(encoded, len(encoded)/len(commitments))), nil
 }
 
 func (s *Session) computeOffsetInput(headers []Header) []byte {

@@ -11,9 +11,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-// maxLedgerSize keeps sizes within the range in which tlog's arithmetic cannot overflow.
-const maxLedgerSize = 1 << 56
-
 // Checkpoint commits to the first Size entries of the ledger.
 type Checkpoint struct {
 	Size uint64 `json:"size"`
@@ -34,17 +31,6 @@ func (p *Checkpoint) Transcode(c *wire.Codec) {
 // ComputeDigest returns what replicas sign.
 func (p *Checkpoint) ComputeDigest(clusterID protocol.ClusterID) protocol.Digest {
 	return protocol.ComputeDigest("checkpoint", clusterID[:], binary.AppendUvarint(nil, p.Size), p.Root[:])
-}
-
-// Verify checks that at least one replica of the cluster signed the checkpoint, and that no signature is invalid.
-func (p *Checkpoint) Verify(genesis *protocol.Genesis) error {
-	if p.Size == 0 || p.Size > maxLedgerSize {
-		return fmt.Errorf("checkpoint size is %d, expected 1 to 2^56", p.Size)
-	}
-	if err := protocol.VerifyApprovals(genesis.Referees, 1, p.ComputeDigest(genesis.ClusterID), p.Approvals); err != nil {
-		return fmt.Errorf("checkpoint of size %d: %w", p.Size, err)
-	}
-	return nil
 }
 
 // VerifyInclusion checks that a verified checkpoint contains the encoded record entry at index.

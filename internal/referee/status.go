@@ -9,7 +9,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
-	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
 // CheckReadiness returns the reason why the replica cannot serve, or nil.
@@ -38,11 +37,11 @@ func (n *Node) GetStatus() *status.Replica {
 			"start or reconnect the replicas; if one is permanently lost, see `keyforge referee recover`", "%v", err)
 	} else if len(referees) > 0 {
 		replica.AddProblem(status.Degraded, "start them or check the network; the referee needs 3 of 5",
-			"replicas are unreachable: %s", statustext.FormatNames(referees))
+			"replicas are unreachable: %s", protocol.FormatNames(referees))
 	}
 	if len(coordinators) > 0 {
 		replica.AddProblem(status.Degraded, "start them or check the network; without any, every session is a dispute",
-			"coordinators are unreachable: %s", statustext.FormatNames(coordinators))
+			"coordinators are unreachable: %s", protocol.FormatNames(coordinators))
 	}
 	n.router.DeliverEvent(replica)
 	return replica

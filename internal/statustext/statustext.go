@@ -2,15 +2,12 @@
 package statustext
 
 import (
-	"fmt"
 	"strings"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 )
-
-const maxListedNameCount = 12
 
 // Enum is a protobuf enum whose first value is named PREFIX_UNSPECIFIED.
 type Enum interface {
@@ -38,12 +35,4 @@ func ExplainMemberState(state keyforgev1.MemberState) string {
 	default:
 		return ""
 	}
-}
-
-// FormatNames joins at most maxListedNameCount names, and counts the rest.
-func FormatNames(names []string) string {
-	if len(names) > maxListedNameCount {
-		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedNameCount], ", "), len(names)-maxListedNameCount)
-	}
-	return strings.Join(names, ", ")
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
-	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
 // settledPercent of the operators that the ledger shows online must reach a new leader before it opens sessions.
@@ -155,7 +154,7 @@ func (p *monitor) logTransitions(transitions []record.Transition) {
 	for availability, names := range operators {
 		if len(names) > 0 {
 			p.Logger.Info("availability changed", "availability", record.Availability(availability).String(), "operators",
-				statustext.FormatNames(names))
+				protocol.FormatNames(names))
 		}
 	}
 }

@@ -7,15 +7,15 @@ import (
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/status"
-	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
 func (p *monitor) addStatus(replica *status.Replica) {
 	if offlineCount, domains := describeOfflineDomains(p.registry); offlineCount > 0 {
 		replica.AddProblem(status.Notice, "ask their owners to run `keyforge operator status`. Nobody is ejected for this, "+
 			"but their keys have fewer signers; `keyforge console` shows the margins",
-			"%d operators are offline, by failure domain: %s", offlineCount, statustext.FormatNames(domains))
+			"%d operators are offline, by failure domain: %s", offlineCount, protocol.FormatNames(domains))
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
-	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
 func (p *monitor) checkAction(query *machine.ActionQuery) {
@@ -45,7 +44,7 @@ func (p *monitor) checkVersionSupport(version protocol.Version) error {
 	}
 	if len(outdated) > 0 {
 		return refusal.New(refusal.Rejected, "protocol version %d is not supported by %s; upgrade or retire them first",
-			version, statustext.FormatNames(outdated))
+			version, protocol.FormatNames(outdated))
 	}
 	return nil
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
-	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
 // arbiterLedger implements dispute.ArbiterLedger.
@@ -39,7 +38,7 @@ func (a arbiterLedger) ProposeAbort(session *protocol.Session, abort dispute.Abo
 		reason = fmt.Sprintf("fewer than %d dealers qualified in time", session.Threshold)
 		if missing := a.listMissingOperators(session.Descriptor, abort.MissingDealers,
 			abort.MissingMembers); len(missing) > 0 {
-			reason += fmt.Sprintf("; %d operators did not respond: %s", len(missing), statustext.FormatNames(missing))
+			reason += fmt.Sprintf("; %d operators did not respond: %s", len(missing), protocol.FormatNames(missing))
 		}
 	}
 	a.ProposeRecord(newAbort(session.SessionID, reason, abort.Headers), done)

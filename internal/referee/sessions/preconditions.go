@@ -4,10 +4,10 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
-	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
 // diskRetryDelay is the delay that a refusal for a full disk asks clients to wait.
@@ -19,7 +19,7 @@ func (m *manager) checkAdmission() *refusal.Error {
 	if names := m.listLowDiskReplicas(); m.IsDiskLow() || len(names) > 1 {
 		return refusal.NewWithDelay(refusal.DiskFull, diskRetryDelay,
 			"free disk space on %s is below the watermark, and the rest is kept for verdicts; add disk space",
-			statustext.FormatNames(names))
+			protocol.FormatNames(names))
 	}
 	if err := m.GetView().Registry.CheckPool(); err != nil {
 		return refusal.NewWithDelay(refusal.TooFewOperators, refusal.UnavailableRetryDelay,
@@ -28,7 +28,7 @@ func (m *manager) checkAdmission() *refusal.Error {
 	if m.pool.IsSettled && m.pool.OnlineCount < int(m.Genesis.Threshold) {
 		return refusal.NewWithDelay(refusal.TooFewOperators, refusal.UnavailableRetryDelay,
 			"%d operators are online, a session needs %d; unreachable: %s",
-			m.pool.OnlineCount, m.Genesis.Threshold, statustext.FormatNames(m.listUnavailableOperators()))
+			m.pool.OnlineCount, m.Genesis.Threshold, protocol.FormatNames(m.listUnavailableOperators()))
 	}
 	return nil
 }
@@ -53,7 +53,7 @@ func (m *manager) checkDealers(vault *ledger.Vault) error {
 	if dealerCount := len(current.Members) - len(unreachable); dealerCount < int(m.Genesis.Threshold) {
 		return refusal.NewWithDelay(refusal.TooFewOperators, refusal.UnavailableRetryDelay,
 			"%d holders of the key are reachable, a reshare needs %d; unreachable or removed: %s", dealerCount,
-			m.Genesis.Threshold, statustext.FormatNames(unreachable))
+			m.Genesis.Threshold, protocol.FormatNames(unreachable))
 	}
 	return nil
 }

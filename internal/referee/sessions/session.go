@@ -11,7 +11,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
-	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
 // abortRetryDelay separates attempts to abort a session that the arbiter does not run.
@@ -62,7 +61,7 @@ func (m *manager) startSession(opened *ledger.Session, isResumed bool) {
 	// A draw skips only a fifth of the pool, so it can yield a committee that is known to fail.
 	if unreachable := m.listUnreachable(s.Members); len(s.Members)-len(unreachable) < int(m.Genesis.Threshold) {
 		m.abortSession(s, fmt.Sprintf("%d of %d members are unreachable: %s", len(unreachable), len(s.Members),
-			statustext.FormatNames(unreachable)))
+			protocol.FormatNames(unreachable)))
 		return
 	}
 	view := m.GetView()

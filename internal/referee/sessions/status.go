@@ -4,7 +4,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/status"
-	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
 func (m *manager) addStatus(replica *status.Replica) {
@@ -14,7 +13,7 @@ func (m *manager) addStatus(replica *status.Replica) {
 	if names := m.listLowDiskReplicas(); len(names) > 0 && replica.IsReady() {
 		replica.AddProblem(status.Degraded,
 			"add disk space; no session opens once the leader or a second replica is affected",
-			"free disk space on %s is below the watermark", statustext.FormatNames(names))
+			"free disk space on %s is below the watermark", protocol.FormatNames(names))
 	}
 	replica.OpenSessionCount, replica.QueuedRequestCount = len(m.sessions), m.queue.Count()
 	replica.DisputedSessionCount = m.countDisputes()
@@ -35,7 +34,7 @@ func (m *manager) addStatus(replica *status.Replica) {
 		replica.AddProblem(status.Notice,
 			"ask them to check their CPU load and their links to the coordinators; being slow ejects nobody",
 			"%d online operators have repeatedly dealt too late, which causes disputes: %s", len(slowNames),
-			statustext.FormatNames(slowNames))
+			protocol.FormatNames(slowNames))
 	}
 }
 

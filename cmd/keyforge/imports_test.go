@@ -1,0 +1,63 @@
+package main
+
+import (
+	"maps"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const modulePrefix = "github.com/fuller-keyforge/keyforge/"
+
+// refereeLibraries are the subpackages of referee that are not state machines.
+const refereeLibraries = "internal/referee/(machine|status|admission|liveness)"
+
+// importRule forbids direct and indirect imports. Its fields are regular expressions for whole import paths.
+type importRule struct{ importers, exemptImporters, forbidden, allowed string }
+
+var importRules = []importRule{
+	{importers: "internal/(record|validity)", forbidden: "internal/.*", allowed: "internal/(record|protocol|group|vss|pve|signature|wire)"},
+	{importers: "internal/ledger", forbidden: "internal/(message|replication|eventloop|dkg.*|referee.*)"},
+	{importers: "internal/dkg(/[a-z]+)?", forbidden: "internal/(dkg/.*|ledger|replication|referee.*)"},
+	{importers: "internal/referee/.*", exemptImporters: ".*test", forbidden: "internal/(referee.*|replication)", allowed: refereeLibraries},
+	{importers: "internal/referee(/.*)?", exemptImporters: ".*test", forbidden: "api/.*|connectrpc.*|internal/(apiserver|transport|config)"},
+	{importers: "client", forbidden: "internal/(ledger|kv)|github.com/spf13/pflag"},
+	{importers: "internal/(operator|coordinator)", forbidden: "internal/ledger"},
+	{importers: "client|cmd/keyforge(-verify)?", forbidden: "internal/(testbed.*|.*test)"},
+}
+
+func TestPackagesFollowTheImportRules(t *testing.T) {
+	const format = `{{if .Standard}}standard {{.ImportPath}}{{else}}{{.ImportPath}} {{join .Deps " "}}{{end}}`
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-f", format, modulePrefix+"...").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	dependencies := make(map[string][]string)
+	for line := range strings.Lines(string(output)) {
+		paths := strings.Fields(line)
+		dependencies[paths[0]] = append(dependencies[paths[0]], paths[1:]...)
+	}
+	for _, rule := range importRules {
+		isImporter, isForbidden := newPathMatcher(rule.importers, rule.exemptImporters), newPathMatcher(rule.forbidden, rule.allowed)
+		if !slices.ContainsFunc(slices.Collect(maps.Keys(dependencies)), isImporter) {
+			t.Errorf("no package matches %q", rule.importers)
+		}
+		for importer, paths := range dependencies {
+			for _, path := range paths {
+				if isImporter(importer) && isForbidden(path) && !slices.Contains(dependencies["standard"], path) {
+					t.Errorf("%s depends on %s", importer, path)
+				}
+			}
+		}
+	}
+}
+
+func newPathMatcher(included, excluded string) func(importPath string) bool {
+	includedPattern, excludedPattern := regexp.MustCompile("^("+included+")$"), regexp.MustCompile("^("+excluded+")$")
+	return func(importPath string) bool {
+		importPath = strings.TrimPrefix(importPath, modulePrefix)
+		return includedPattern.MatchString(importPath) && !excludedPattern.MatchString(importPath)
+	}
+}

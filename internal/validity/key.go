@@ -1,0 +1,38 @@
+package validity
+
+import (
+	"fmt"
+
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+)
+
+// Key is a key record whose signatures and proofs are valid for its session, in this cluster.
+// That does not show that the ledger holds it, or that its members are admitted.
+type Key struct {
+	session *protocol.Session
+	record  *protocol.KeyRecord
+}
+
+// VerifyKey checks descriptor against genesis, and keyRecord against descriptor.
+func VerifyKey(genesis *protocol.Genesis, descriptor *protocol.Descriptor, keyRecord *protocol.KeyRecord) (*Key, error) {
+	session, err := protocol.NewSession(descriptor)
+	switch {
+	case err != nil:
+		return nil, err
+	case descriptor.ClusterID != genesis.ClusterID:
+		return nil, fmt.Errorf("the cluster ID is %s, expected %s", descriptor.ClusterID, genesis.ClusterID)
+	case descriptor.Threshold != genesis.Threshold || len(descriptor.Members) != int(genesis.CommitteeSize):
+		return nil, fmt.Errorf("the threshold is %d of %d, expected %d of %d",
+			descriptor.Threshold, len(descriptor.Members), genesis.Threshold, genesis.CommitteeSize)
+	}
+	if err := session.VerifyKeyRecord(keyRecord, genesis.VRFKey); err != nil {
+		return nil, err
+	}
+	return &Key{session, keyRecord}, nil
+}
+
+// GetSession returns the session that issued the key.
+func (k *Key) GetSession() *protocol.Session { return k.session }
+
+// GetRecord returns the key record.
+func (k *Key) GetRecord() *protocol.KeyRecord { return k.record }
