@@ -82,7 +82,7 @@ func LoadTopology(path string) (*Topology, error) {
 	topology.AdministratorQuorum = cmp.Or(topology.AdministratorQuorum, uint8(len(topology.Administrators)/2+1))
 	err := topology.readReferencedFiles(filepath.Dir(path))
 	if err == nil {
-		err = topology.validate()
+		err = cmp.Or(topology.validate(), topology.ProtocolVersion.CheckSessionSupport())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

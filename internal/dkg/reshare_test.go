@@ -127,7 +127,7 @@ func TestOldMemberDealsOnlyToAdmittedOperators(t *testing.T) {
 // BenchmarkReshare measures the computation of all roles for one 21-of-31 reshare between disjoint committees.
 func BenchmarkReshare(b *testing.B) {
 	for _, curve := range protocoltest.Curves {
-		for version := protocol.VersionFullCheck; version <= protocol.LatestVersion; version++ {
+		for version := protocol.MinSessionVersion; version <= protocol.LatestVersion; version++ {
 			b.Run(fmt.Sprintf("%v/version=%d", curve, version), func(b *testing.B) {
 				h := newHarness(b, protocoltest.NewCluster(62, 31, 21))
 				h.cluster.Genesis.ProtocolVersion = version

@@ -25,6 +25,9 @@ type SignedSession struct {
 
 // NewSignedSession validates the descriptor, but does not verify its signatures.
 func NewSignedSession(signed *protocol.SignedDescriptor) (SignedSession, error) {
+	if err := signed.Descriptor.Version.CheckSessionSupport(); err != nil {
+		return SignedSession{}, err
+	}
 	session, err := protocol.NewSession(&signed.Descriptor)
 	return SignedSession{Session: session, Signed: signed}, err
 }

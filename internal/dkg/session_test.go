@@ -19,7 +19,7 @@ const allSeven protocol.IndexSet = 0b1111111
 // runVariants runs test on a 5-of-7 session for each protocol version and curve.
 func runVariants(t *testing.T, test func(*testing.T, *harness, *protocoltest.Session)) {
 	t.Helper()
-	for version := protocol.VersionFullCheck; version <= protocol.LatestVersion; version++ {
+	for version := protocol.MinSessionVersion; version <= protocol.LatestVersion; version++ {
 		for _, curve := range protocoltest.Curves {
 			t.Run(fmt.Sprintf("version %d %v", version, curve), func(t *testing.T) {
 				t.Parallel()
@@ -181,10 +181,7 @@ func showHeader(s *protocoltest.Session, e *envelope, victims protocol.IndexSet,
 	if !victims.Contains(protocol.FindIndex(s.Members, e.To)) {
 		return
 	}
-	switch sent := e.Message.(type) {
-	case *message.FullProposal:
-		e.Message = &message.FullProposal{SessionID: s.SessionID, Dealings: append([]protocol.Dealing{*other}, sent.Dealings[1:]...)}
-	case *message.JointProposal:
+	if sent, isProposal := e.Message.(*message.JointProposal); isProposal {
 		split := *sent
 		split.Transcript.Headers = append([]protocol.Header{other.Header}, sent.Transcript.Headers[1:]...)
 		e.Message = &split

@@ -26,20 +26,6 @@ func TestRejectedVerdictDoesNotDiscardOtherEvidenceAgainstTheCulprit(t *testing.
 	h.requireEjected(s, 0b1, protocol.OffenseMalformedDealing)
 }
 
-func TestVersion1MemberIgnoresACombinationCheck(t *testing.T) {
-	cluster := protocoltest.NewCluster(14, 7, 5)
-	cluster.Genesis.ProtocolVersion = protocol.VersionFullCheck
-	h, previous := newHarness(t, cluster), cluster.NewSession(group.Ed25519)
-	s := cluster.NewReshare(previous, previous.IssueUnanimous(), 7)
-	// The check is computed from the valid dealing, and the update carries an invalid one.
-	weights := protocoltest.Require(protocol.DrawCheckWeights(protocoltest.NewRandom("weights"), 1))
-	checks := s.NewCombinationChecks([]*protocol.ParsedDealing{protocoltest.Require(s.ParseDealing(s.Dealings[0]))}, weights)
-	update := &message.DisputeUpdate{Signed: s.Signed, Held: 0b1, Dealings: []protocol.Dealing{*s.CorruptShares(1, 0b1, 1)}, Check: &checks[0]}
-	h.members[s.GetMember(1).SigningKey].HandleMessage(h.leader, update)
-	h.loop.Advance(time.Second)
-	h.requireEjected(s, 0b1, protocol.OffenseInvalidShare)
-}
-
 func TestCoordinatorCannotSuppressAComplaintByRemovingExchangeProofs(t *testing.T) {
 	runVariants(t, func(t *testing.T, h *harness, s *protocoltest.Session) {
 		s.Dealings[0] = s.CorruptShares(1, 0b10, 1)
@@ -105,5 +91,13 @@ func TestReplayedDescriptorsCannotEvictSessions(t *testing.T) {
 	}
 	if member.GetSessionCount() != 1024 || nonMember.GetSessionCount() != 0 {
 		t.Fatalf("the member holds %d sessions and the other operator %d, expected half of the limit (1024) and 0", member.GetSessionCount(), nonMember.GetSessionCount())
+	}
+}
+
+func TestMemberRefusesASessionOfVersion1(t *testing.T) {
+	cluster := protocoltest.NewCluster(7, 7, 5)
+	cluster.Genesis.ProtocolVersion = protocol.VersionFullCheck
+	if newHarness(t, cluster).answersDealRequest(0, cluster.NewSession(group.Ed25519).Signed) {
+		t.Fatal("the member dealt")
 	}
 }

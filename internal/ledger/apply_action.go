@@ -117,9 +117,12 @@ func prepareSetAddress(view *View, s *record.SetAddress) (mutation, error) {
 
 // prepareSetProtocolVersion accepts versions that this build lacks, because replicas of different builds must agree.
 // View.CheckCommand refuses them.
-func prepareSetProtocolVersion(_ *View, s *record.SetProtocolVersion) (mutation, error) {
+func prepareSetProtocolVersion(view *View, s *record.SetProtocolVersion) (mutation, error) {
 	if s.Version == 0 {
 		return nil, newRejection(ErrInvalid, "protocol version is 0, expected at least 1")
+	}
+	if view.HasVersion3Rules() && s.Version < protocol.Version3 {
+		return nil, newRejection(ErrInvalid, "protocol version is %d, but a cluster cannot return from version 3 to a lower one", s.Version)
 	}
 	return func(t *transaction) {
 		t.view.ProtocolVersion = s.Version

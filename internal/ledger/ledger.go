@@ -115,8 +115,10 @@ func (v *View) CheckCommand(command *Command) error {
 		return newRejection(ErrInvalid, "%v", err)
 	}
 	if signed, isAction := decoded.Body.(*record.SignedAction); isAction {
-		if action, isVersion := signed.Action.(*record.SetProtocolVersion); isVersion && action.Version > protocol.LatestVersion {
-			return newRejection(ErrInvalid, "protocol version is %d, this build supports 1 to %d; upgrade every node first", action.Version, protocol.LatestVersion)
+		if action, isVersion := signed.Action.(*record.SetProtocolVersion); isVersion {
+			if err := action.Version.CheckSessionSupport(); err != nil {
+				return newRejection(ErrInvalid, "%v", err)
+			}
 		}
 	}
 	_, err := prepareMutation(v, decoded)

@@ -61,6 +61,9 @@ type View struct {
 	encodeBuffer []byte
 }
 
+// HasVersion3Rules reports whether the next record follows the rules of protocol version 3. Once true, it stays true.
+func (v *View) HasVersion3Rules() bool { return v.highestVersion >= protocol.Version3 }
+
 // GetEntry returns the encoded record at index.
 func (v *View) GetEntry(index uint64) ([]byte, error) {
 	if index >= v.Size {

@@ -28,13 +28,12 @@ type Handler interface {
 // ErrUnknownType is returned for a message type that this build does not know, such as one of a later version.
 var ErrUnknownType = errors.New("unknown message type")
 
-// prototypes assigns each message its type byte, which never changes.
+// prototypes assigns each message its type byte, which never changes. Byte 5 is reserved.
 var prototypes = map[byte]Message{
 	1:  (*Assignment)(nil),
 	2:  (*Release)(nil),
 	3:  (*DealRequest)(nil),
 	4:  (*DealResponse)(nil),
-	5:  (*FullProposal)(nil),
 	6:  (*JointProposal)(nil),
 	7:  (*Endorsement)(nil),
 	8:  (*Refusal)(nil),

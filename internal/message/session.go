@@ -60,18 +60,6 @@ func (m *DealResponse) Transcode(c *wire.Codec) {
 	m.Dealing.Hints.Transcode(c)
 }
 
-// FullProposal (from a coordinator) asks a member to check every dealing and endorse their sum.
-type FullProposal struct {
-	SessionID protocol.SessionID
-	Dealings  []protocol.Dealing
-}
-
-// Transcode implements wire.Value.
-func (m *FullProposal) Transcode(c *wire.Codec) {
-	c.Fixed(m.SessionID[:])
-	wire.List(c, &m.Dealings, protocol.MaxCommitteeSize)
-}
-
 // JointProposal (from a coordinator) asks a member to check the sum of all dealings and endorse it.
 type JointProposal struct {
 	SessionID  protocol.SessionID

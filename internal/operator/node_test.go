@@ -92,7 +92,7 @@ func TestEvidenceIsResentUntilSettled(t *testing.T) {
 	session := f.cluster.NewSession(group.Ed25519)
 	culprit := session.GetDealer(3).SigningKey
 	f.sendFromCoordinator(&message.DealRequest{Signed: session.Signed})
-	f.sendFromCoordinator(&message.FullProposal{SessionID: session.SessionID, Dealings: []protocol.Dealing{*session.CorruptShares(3, protocol.NewIndexRange(1), 1)}})
+	f.sendFromReplica(2, &message.DisputeUpdate{Signed: session.Signed, Dealings: []protocol.Dealing{*session.CorruptShares(3, protocol.NewIndexRange(1), 1)}})
 	f.loop.Advance(5 * networkDelay)
 
 	p = f.startProcess(p.crashProcess(0))

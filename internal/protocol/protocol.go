@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"iter"
 	"math/bits"
 	"sync"
@@ -13,18 +14,30 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-// Version selects how the members of a session check a unanimous transcript.
+// Version selects the rules of sessions and of the ledger.
 type Version uint8
 
-// Protocol versions. Both share all signed formats.
+// Protocol versions. All share the signed formats of a session.
 const (
-	// VersionFullCheck has every member check every dealing.
+	// VersionFullCheck had every member check every dealing. Its records verify, but its sessions do not run.
 	VersionFullCheck Version = 1
 	// VersionJointCheck has every member check one joint share.
 	VersionJointCheck Version = 2
+	// Version3 activates the ledger rules that builds for version 2 lack. A cluster never leaves it for a lower one.
+	Version3 Version = 3
+	// MinSessionVersion is the lowest version whose sessions this build runs.
+	MinSessionVersion = VersionJointCheck
 	// LatestVersion is the highest version that this build implements.
-	LatestVersion = VersionJointCheck
+	LatestVersion = Version3
 )
+
+// CheckSessionSupport returns an error unless this build runs sessions of the version.
+func (v Version) CheckSessionSupport() error {
+	if v < MinSessionVersion || v > LatestVersion {
+		return fmt.Errorf("protocol version is %d, this build runs sessions of versions %d to %d", v, MinSessionVersion, LatestVersion)
+	}
+	return nil
+}
 
 // Size limits that decoding enforces.
 const (

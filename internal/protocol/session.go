@@ -85,9 +85,6 @@ func (d *Descriptor) ComputeContext() Digest {
 // IsReshare reports whether the session moves an existing key to a new committee.
 func (d *Descriptor) IsReshare() bool { return d.Previous != nil }
 
-// UsesJointCheck reports whether members check the sum of the dealings instead of each one.
-func (d *Descriptor) UsesJointCheck() bool { return d.Version >= VersionJointCheck }
-
 // GetDealers returns the operators that deal, in index order.
 func (d *Descriptor) GetDealers() []Member {
 	if d.IsReshare() {

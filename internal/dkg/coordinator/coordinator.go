@@ -262,15 +262,8 @@ func buildProposals(session *protocol.Session, dealings []protocol.Dealing, chec
 	if certificate.Possession, err = session.AggregatePossession(parsed); err != nil {
 		return certificate, nil, err
 	}
-	if session.UsesJointCheck() {
-		for _, check := range session.NewCombinationChecks(parsed, checkWeights) {
-			proposals = append(proposals, &message.JointProposal{SessionID: session.SessionID, Transcript: certificate.Transcript, Check: check})
-		}
-		return certificate, proposals, nil
-	}
-	proposal := &message.FullProposal{SessionID: session.SessionID, Dealings: dealings}
-	for range session.Members {
-		proposals = append(proposals, proposal)
+	for _, check := range session.NewCombinationChecks(parsed, checkWeights) {
+		proposals = append(proposals, &message.JointProposal{SessionID: session.SessionID, Transcript: certificate.Transcript, Check: check})
 	}
 	return certificate, proposals, nil
 }

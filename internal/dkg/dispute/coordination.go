@@ -95,13 +95,10 @@ func (a *Arbiter) assignCoordinator(s *arbitratedSession) {
 		a.assignmentCount++
 		coordinator.sessionCount++
 		coordinator.lastAssignment = a.assignmentCount
-		request := &message.Assignment{Signed: s.Signed}
-		if s.UsesJointCheck() {
-			// Members complain only in a dispute, so the unanimous case omits 64 bytes per dealer.
-			withoutProofs := *s.Signed
-			withoutProofs.ExchangeProofs = nil
-			request.Signed = &withoutProofs
-		}
+		// Members complain only in a dispute, so the unanimous case omits 64 bytes per dealer.
+		withoutProofs := *s.Signed
+		withoutProofs.ExchangeProofs = nil
+		request := &message.Assignment{Signed: &withoutProofs}
 		if s.IsReshare() {
 			request.SkippedDealers = a.selectSkippedDealers(s)
 		}

@@ -73,7 +73,7 @@ func (d *dispute) evaluateRounds() {
 	}
 	d.now = d.arbiter.config.Loop.Now()
 	if d.round == roundCombining {
-		if d.pendingCount > 0 || d.checks == nil && d.session.UsesJointCheck() && d.combineDealings() {
+		if d.pendingCount > 0 || d.checks == nil && d.combineDealings() {
 			return
 		}
 		d.serveDealings()

@@ -42,7 +42,7 @@ func (m *Member) answerDealings(s *session, update *message.DisputeUpdate) messa
 		s.acceptedDigests = new(protocol.HeaderDigests)
 	}
 	areAllValid := false
-	if update.Check != nil && s.UsesJointCheck() {
+	if update.Check != nil {
 		headers := make([]protocol.Header, len(update.Dealings))
 		for index := range headers {
 			headers[index] = update.Dealings[index].Header

@@ -98,8 +98,6 @@ func (m *Member) HandleMessage(from signature.PublicKey, received message.Messag
 		if s := m.openCoordinatedSession(from, received.Signed); m.chargeBudget(s, from) {
 			m.sendDealing(s, from)
 		}
-	case *message.FullProposal:
-		m.answerProposal(from, received.SessionID, func(s *session) *protocol.Transcript { return m.checkFullProposal(s, received) })
 	case *message.JointProposal:
 		m.answerProposal(from, received.SessionID, func(s *session) *protocol.Transcript { return m.checkJointProposal(s, received) })
 	case *message.DisputeUpdate:
@@ -172,7 +170,7 @@ func (m *Member) answerProposal(from signature.PublicKey, id protocol.SessionID,
 // checkJointProposal verifies no header's signature: the endorsement covers the headers, and the referee verifies them.
 func (m *Member) checkJointProposal(s *session, proposal *message.JointProposal) *protocol.Transcript {
 	headers := proposal.Transcript.Headers
-	if !m.checkCombination(s, headers, &proposal.Check) || !s.UsesJointCheck() || !s.IsReshare() && len(headers) != len(s.Members) {
+	if !m.checkCombination(s, headers, &proposal.Check) || !s.IsReshare() && len(headers) != len(s.Members) {
 		return nil
 	}
 	return &proposal.Transcript
@@ -185,22 +183,6 @@ func (m *Member) checkCombination(s *session, headers []protocol.Header, check *
 		isAcceptable = m.compareHeader(s, &headers[index]) && isAcceptable
 	}
 	return isAcceptable && s.receiver.VerifyCombination(headers, check) == nil
-}
-
-func (m *Member) checkFullProposal(s *session, proposal *message.FullProposal) *protocol.Transcript {
-	var valid []*protocol.ParsedDealing
-	var previous protocol.Index
-	for index := range proposal.Dealings {
-		dealing := &proposal.Dealings[index]
-		if parsed := m.checkDealing(s, dealing); parsed != nil && dealing.Header.Dealer > previous {
-			valid, previous = append(valid, parsed), dealing.Header.Dealer
-		}
-	}
-	if len(valid) != len(proposal.Dealings) || len(valid) < int(s.Threshold) {
-		return nil
-	}
-	transcript := s.CombineDealings(valid)
-	return &transcript
 }
 
 // checkDealing returns the parsed dealing if it is acceptable, and reports any offense that it proves.

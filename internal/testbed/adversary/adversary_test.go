@@ -27,7 +27,7 @@ const (
 
 // runVariants repeats test for every protocol version, with seeds that alternate between the curves.
 func runVariants(t *testing.T, behavior cheat.Behavior, names []string, seedCount int, test func(*testing.T, *harness, *protocoltest.Session)) {
-	for version := protocol.VersionFullCheck; version <= protocol.LatestVersion; version++ {
+	for version := protocol.MinSessionVersion; version <= protocol.LatestVersion; version++ {
 		for seed := range seedCount {
 			t.Run(fmt.Sprintf("%s/version %d/seed %d", behavior, version, seed), func(t *testing.T) {
 				t.Parallel()

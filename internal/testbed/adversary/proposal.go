@@ -7,10 +7,7 @@ import (
 
 // getProposalSessionID reports whether m is a coordinator's proposal, and for which session.
 func getProposalSessionID(m message.Message) (protocol.SessionID, bool) {
-	switch proposal := m.(type) {
-	case *message.FullProposal:
-		return proposal.SessionID, true
-	case *message.JointProposal:
+	if proposal, isProposal := m.(*message.JointProposal); isProposal {
 		return proposal.SessionID, true
 	}
 	return protocol.SessionID{}, false
@@ -18,17 +15,19 @@ func getProposalSessionID(m message.Message) (protocol.SessionID, bool) {
 
 // substituteProposal returns what a member would be proposed if the coordinator had received dealings.
 func (s *coordinatorSession) substituteProposal(honest message.Message, member protocol.Index, dealings []protocol.Dealing) message.Message {
-	full := &message.FullProposal{SessionID: s.SessionID, Dealings: dealings}
-	if _, isJoint := honest.(*message.JointProposal); !isJoint {
-		return full
-	}
-	parsed := make([]*protocol.ParsedDealing, len(dealings))
-	for position := range dealings {
-		var err error
-		if parsed[position], err = s.ParseDealing(&dealings[position]); err != nil {
-			return full // A malformed dealing has no sum.
+	proposal := *honest.(*message.JointProposal)
+	proposal.Transcript.Headers = nil
+	var parsed []*protocol.ParsedDealing
+	for index := range dealings {
+		proposal.Transcript.Headers = append(proposal.Transcript.Headers, dealings[index].Header)
+		if dealing, err := s.ParseDealing(&dealings[index]); err == nil {
+			parsed = append(parsed, dealing)
 		}
 	}
-	weights, _ := protocol.DrawCheckWeights(s.newStream("check-weights"), len(parsed)) // The stream never fails.
-	return &message.JointProposal{SessionID: s.SessionID, Transcript: s.CombineDealings(parsed), Check: s.NewCombinationChecks(parsed, weights)[member-1]}
+	// A malformed dealing has no sum, so it changes only the headers.
+	if len(parsed) == len(dealings) {
+		weights, _ := protocol.DrawCheckWeights(s.newStream("check-weights"), len(parsed)) // The stream never fails.
+		proposal.Transcript, proposal.Check = s.CombineDealings(parsed), s.NewCombinationChecks(parsed, weights)[member-1]
+	}
+	return &proposal
 }

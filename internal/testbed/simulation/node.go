@@ -90,7 +90,7 @@ func (s *simulation) createNodes() {
 	}
 	committeeSize := 3*faultLimit + 1
 	s.genesis = protocoltest.NewCluster(committeeSize+2, committeeSize, committeeSize-faultLimit).Genesis
-	s.genesis.ProtocolVersion = protocol.Version(1 + s.random.IntN(int(protocol.LatestVersion)))
+	s.genesis.ProtocolVersion = protocol.MinSessionVersion + protocol.Version(s.random.IntN(int(protocol.LatestVersion-protocol.MinSessionVersion)+1))
 	secret := identity.Secret(protocol.ComputeDigest("simulation-referee-secret", fmt.Append(nil, s.result.Seed)))
 	s.genesis.VRFKey = (&identity.KeyFile{RefereeSecret: &secret}).DeriveVRFKey().GetPublicKey()
 	if s.drawBool(0.5) {
