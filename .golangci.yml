@@ -35,6 +35,10 @@ linters:
         - name: receiver-naming
         - name: var-naming
   exclusions:
+    rules:
+      # A struct tag cannot be wrapped.
+      - linters: [lll]
+        source: ' usage:"'
     presets:
       # Allows unchecked Close, Flush, os.Remove and Print calls. Durable writes check Close explicitly.
       - std-error-handling

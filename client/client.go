@@ -72,7 +72,8 @@ func LoadProfile(path string) (Config, error) {
 	if err != nil {
 		return Config{}, err
 	}
-	return Config{Endpoints: profile.Endpoints, Genesis: genesis, Certificate: credentials.Certificate, CheckpointFile: profile.CheckpointFile}, nil
+	return Config{Endpoints: profile.Endpoints, Genesis: genesis, Certificate: credentials.Certificate,
+		CheckpointFile: profile.CheckpointFile}, nil
 }
 
 // Client calls one cluster as one tenant or administrator. It is safe for concurrent use, and should

@@ -24,7 +24,8 @@ func TestConfigAndCredentialsPrintNoPrivateKey(t *testing.T) {
 	}
 	seed := credentials.Key.GetSeed()
 	prefix := seed[:6]
-	for _, encoded := range []string{strings.Trim(fmt.Sprintf("%d", prefix), "[]"), strings.Trim(fmt.Sprintf("%#v", prefix)[6:], "{}"),
+	for _, encoded := range []string{strings.Trim(fmt.Sprintf("%d", prefix), "[]"),
+		strings.Trim(fmt.Sprintf("%#v", prefix)[6:], "{}"),
 		string(prefix), hex.EncodeToString(prefix), base64.StdEncoding.EncodeToString(prefix)} {
 		if strings.Contains(output.String(), encoded) {
 			t.Errorf("the output contains the private key as %q", encoded)
@@ -39,7 +40,8 @@ func TestEndpointIndexOutOfRangeIsAnInvalidArgument(t *testing.T) {
 	client, _ := startStubReplicas(t, "")
 	for _, index := range []int{-1, client.GetEndpointCount()} {
 		_, err := client.GetReplicaStatus(t.Context(), index)
-		if !errors.Is(err, ErrInvalidArgument) || !errors.Is(client.RecoverReplica(t.Context(), index, nil), ErrInvalidArgument) {
+		if !errors.Is(err, ErrInvalidArgument) || !errors.Is(client.RecoverReplica(t.Context(), index, nil),
+			ErrInvalidArgument) {
 			t.Errorf("endpoint index %d returned %v, expected ErrInvalidArgument from both methods", index, err)
 		}
 	}

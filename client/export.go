@@ -14,9 +14,10 @@ import (
 
 // ExportEvidence returns the self-contained evidence file of the verdict at ledgerIndex. Package verify checks it.
 func (c *Client) ExportEvidence(ctx context.Context, ledgerIndex uint64) ([]byte, error) {
-	response, err := invokePinned(ctx, c, func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ExportEvidenceResponse, error) {
-		return service.ExportEvidence(ctx, &keyforgev1.ExportEvidenceRequest{LedgerIndex: ledgerIndex, Pin: pin})
-	})
+	response, err := invokePinned(ctx, c,
+		func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ExportEvidenceResponse, error) {
+			return service.ExportEvidence(ctx, &keyforgev1.ExportEvidenceRequest{LedgerIndex: ledgerIndex, Pin: pin})
+		})
 	if err != nil {
 		return nil, err
 	}
@@ -28,7 +29,8 @@ func (c *Client) ExportKey(ctx context.Context, vaultID string) ([]byte, error) 
 	if err := protocol.ValidateVaultID(vaultID); err != nil {
 		return nil, newArgumentError(err)
 	}
-	response, err := invokePinned(ctx, c, func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ExportKeyResponse, error) {
+	response, err := invokePinned(ctx, c, func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ExportKeyResponse,
+		error) {
 		return service.ExportKey(ctx, &keyforgev1.ExportKeyRequest{VaultId: vaultID, Pin: pin})
 	})
 	if err != nil {
@@ -40,7 +42,8 @@ func (c *Client) ExportKey(ctx context.Context, vaultID string) ([]byte, error) 
 // ExportLedger streams the whole ledger to output. Package verify checks it. The export fails over until
 // the first byte is written; after that, an error leaves a truncated file, which the checker refuses.
 func (c *Client) ExportLedger(ctx context.Context, output io.Writer) error {
-	return copyChunks(ctx, c, output, func(ctx context.Context, service serviceClient, pin *keyforgev1.Pin) (*connect.ServerStreamForClient[keyforgev1.ExportLedgerResponse], error) {
+	return copyChunks(ctx, c, output, func(ctx context.Context, service serviceClient,
+		pin *keyforgev1.Pin) (*connect.ServerStreamForClient[keyforgev1.ExportLedgerResponse], error) {
 		return service.ExportLedger(ctx, &keyforgev1.ExportLedgerRequest{Pin: pin})
 	})
 }
@@ -48,7 +51,8 @@ func (c *Client) ExportLedger(ctx context.Context, output io.Writer) error {
 // BackUpReferee streams a backup with every record that was committed before the call. It needs an
 // administrator's certificate, and fails over like ExportLedger.
 func (c *Client) BackUpReferee(ctx context.Context, output io.Writer) error {
-	return copyChunks(ctx, c, output, func(ctx context.Context, service serviceClient, pin *keyforgev1.Pin) (*connect.ServerStreamForClient[keyforgev1.BackUpRefereeResponse], error) {
+	return copyChunks(ctx, c, output, func(ctx context.Context, service serviceClient,
+		pin *keyforgev1.Pin) (*connect.ServerStreamForClient[keyforgev1.BackUpRefereeResponse], error) {
 		return service.BackUpReferee(ctx, &keyforgev1.BackUpRefereeRequest{Pin: pin})
 	})
 }

@@ -35,7 +35,8 @@ func (c *Client) CreateKey(ctx context.Context, vaultID string, options CreateOp
 	if err != nil {
 		return nil, newArgumentError(err)
 	}
-	key, err := c.waitForKey(ctx, vaultID, func(service serviceClient, query *keyforgev1.KeyQuery, pin *keyforgev1.Pin) (keyResponse, error) {
+	key, err := c.waitForKey(ctx, vaultID, func(service serviceClient, query *keyforgev1.KeyQuery,
+		pin *keyforgev1.Pin) (keyResponse, error) {
 		return service.CreateKey(ctx, &keyforgev1.CreateKeyRequest{
 			VaultId: vaultID, Curve: options.Curve, LowPriority: options.LowPriority, Query: query, Pin: pin,
 		})
@@ -71,12 +72,16 @@ func (c *Client) ReshareKey(ctx context.Context, vaultID string) (*Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	key, err := c.waitForKey(ctx, vaultID, func(service serviceClient, query *keyforgev1.KeyQuery, pin *keyforgev1.Pin) (keyResponse, error) {
-		return service.ReshareKey(ctx, &keyforgev1.ReshareKeyRequest{VaultId: vaultID, Generation: previous.Generation, Query: query, Pin: pin})
+	key, err := c.waitForKey(ctx, vaultID, func(service serviceClient, query *keyforgev1.KeyQuery,
+		pin *keyforgev1.Pin) (keyResponse, error) {
+		return service.ReshareKey(ctx, &keyforgev1.ReshareKeyRequest{VaultId: vaultID, Generation: previous.Generation,
+			Query: query, Pin: pin})
 	})
 	if err == nil && (key.Generation <= previous.Generation || !bytes.Equal(key.PublicKey, previous.PublicKey)) {
-		return nil, newVerificationError("the reshare of vault %q returned generation %d with public key %s, expected a generation above %d with %s",
-			vaultID, key.Generation, key.PublicKey, previous.Generation, previous.PublicKey)
+		return nil,
+			newVerificationError(
+				"the reshare of vault %q returned generation %d with public key %s, expected a generation above %d with %s",
+				vaultID, key.Generation, key.PublicKey, previous.Generation, previous.PublicKey)
 	}
 	return key, err
 }
@@ -116,8 +121,10 @@ func (c *Client) readKeyPage(ctx context.Context, afterVaultID string) (keys []*
 	if len(afterVaultID) > protocol.MaxVaultIDSize || !utf8.ValidString(afterVaultID) {
 		return nil, false, newArgumentError(protocol.ValidateVaultID(afterVaultID))
 	}
-	page, err := invokePinned(ctx, c, func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ListKeysResponse, error) {
-		return service.ListKeys(ctx, &keyforgev1.ListKeysRequest{AfterVaultId: afterVaultID, PageSize: keyPageSize, Certificate: c.verifier != nil, Pin: pin})
+	page, err := invokePinned(ctx, c, func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ListKeysResponse,
+		error) {
+		return service.ListKeys(ctx, &keyforgev1.ListKeysRequest{AfterVaultId: afterVaultID, PageSize: keyPageSize,
+			Certificate: c.verifier != nil, Pin: pin})
 	})
 	if err != nil {
 		return nil, false, err
@@ -162,7 +169,10 @@ type keyResponse interface {
 }
 
 // waitForKey is requestKey for a call that waits for a session.
-func (c *Client) waitForKey(ctx context.Context, vaultID string, call func(serviceClient, *keyforgev1.KeyQuery, *keyforgev1.Pin) (keyResponse, error)) (*Key, error) {
+func (c *Client) waitForKey(
+	ctx context.Context, vaultID string, call func(serviceClient, *keyforgev1.KeyQuery, *keyforgev1.Pin) (keyResponse,
+		error),
+) (*Key, error) {
 	choose := choosePreferred
 	if c.createCount.Add(1) > maxDirectCallCount {
 		choose = chooseFollower
@@ -176,11 +186,14 @@ func (c *Client) waitForKey(ctx context.Context, vaultID string, call func(servi
 }
 
 // requestKey calls fetch, which returns the key of vaultID or confirms the cached one.
-func (c *Client) requestKey(ctx context.Context, vaultID string, fetch func(*keyforgev1.KeyQuery) (keyResult, error)) (*Key, error) {
+func (c *Client) requestKey(
+	ctx context.Context, vaultID string, fetch func(*keyforgev1.KeyQuery) (keyResult, error),
+) (*Key, error) {
 	if err := protocol.ValidateVaultID(vaultID); err != nil {
 		return nil, newArgumentError(err)
 	}
-	query := &keyforgev1.KeyQuery{Certificate: c.verifier != nil, Credentials: c.verifier != nil && c.verifier.isCacheCold()}
+	query := &keyforgev1.KeyQuery{Certificate: c.verifier != nil, Credentials: c.verifier != nil &&
+		c.verifier.isCacheCold()}
 	cached, isCached := c.keys.Get(vaultID)
 	if isCached {
 		query.CachedLedgerIndex = cached.LedgerIndex
@@ -203,10 +216,13 @@ func (c *Client) requestKey(ctx context.Context, vaultID string, fetch func(*key
 }
 
 // acceptKey verifies a key unless the cache already holds it, and returns the cache's instance.
-func (c *Client) acceptKey(ctx context.Context, message *keyforgev1.Key, certificate *keyforgev1.KeyCertificate) (key *Key, err error) {
+func (c *Client) acceptKey(
+	ctx context.Context, message *keyforgev1.Key, certificate *keyforgev1.KeyCertificate,
+) (key *Key, err error) {
 	if c.verifier == nil {
 		key, err = convertKey(message)
-	} else if cached, found := c.keys.Peek(certificate.GetVaultId()); found && cached.LedgerIndex == certificate.GetLedgerIndex() {
+	} else if cached, found := c.keys.Peek(certificate.GetVaultId()); found &&
+		cached.LedgerIndex == certificate.GetLedgerIndex() {
 		return cached, nil
 	} else {
 		key, err = c.verifier.verifyCertificate(ctx, certificate)
@@ -216,7 +232,8 @@ func (c *Client) acceptKey(ctx context.Context, message *keyforgev1.Key, certifi
 	}
 	cached, found := c.keys.Peek(key.VaultID)
 	if found && !bytes.Equal(cached.PublicKey, key.PublicKey) {
-		return nil, newVerificationError("the public key of vault %q changed from %s to %s", key.VaultID, cached.PublicKey, key.PublicKey)
+		return nil, newVerificationError("the public key of vault %q changed from %s to %s", key.VaultID, cached.PublicKey,
+			key.PublicKey)
 	}
 	if !found || cached.LedgerIndex < key.LedgerIndex {
 		c.keys.Add(key.VaultID, key)

@@ -60,7 +60,10 @@ func (p *checkpointPin) readCheckpoint() (*validity.Checkpoint, error) {
 		verified, err = validity.VerifyCheckpoint(p.genesis, checkpoint)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("checkpoint file %s: %w; if it is damaged or from another cluster, delete it, and the next response is pinned", p.path, err)
+		return nil,
+			fmt.Errorf(
+				"checkpoint file %s: %w; if it is damaged or from another cluster, delete it, and the next response is pinned",
+				p.path, err)
 	}
 	return verified, nil
 }
@@ -118,7 +121,8 @@ func (p *checkpointPin) advanceCheckpoint(pinned *record.Checkpoint, proof *keyf
 	if err := wire.Decode(proof.GetCheckpoint(), received); err != nil {
 		return newVerificationError("checkpoint: %w", err)
 	}
-	if latest := p.latest.Load().GetSigned(); received.Size > 0 && received.Size == latest.Size && received.Root == latest.Root {
+	if latest := p.latest.Load().GetSigned(); received.Size > 0 && received.Size == latest.Size &&
+		received.Root == latest.Root {
 		return nil
 	}
 	verified, err := validity.VerifyCheckpoint(p.genesis, received)
@@ -127,7 +131,8 @@ func (p *checkpointPin) advanceCheckpoint(pinned *record.Checkpoint, proof *keyf
 	}
 	if pinned.Size > 0 {
 		if err := received.VerifyConsistency(pinned, proof.GetConsistencyProof()); err != nil {
-			return p.addResetAdvice(fmt.Errorf("%w: %w; the referee may have been restored from a stale backup", ErrLedgerDiverged, err))
+			return p.addResetAdvice(fmt.Errorf("%w: %w; the referee may have been restored from a stale backup",
+				ErrLedgerDiverged, err))
 		}
 	}
 	for latest := p.latest.Load(); latest.GetSize() < received.Size && !p.latest.CompareAndSwap(latest, verified); {
@@ -143,7 +148,8 @@ func (p *checkpointPin) addResetAdvice(err error) error {
 	if p.path != "" {
 		reset = "delete " + p.path
 	}
-	return fmt.Errorf("%w; if the administrators confirm the restore, check which of your keys the ledger lacks, then %s", err, reset)
+	return fmt.Errorf("%w; if the administrators confirm the restore, check which of your keys the ledger lacks, then %s",
+		err, reset)
 }
 
 type pinnedResponse interface {
@@ -155,15 +161,21 @@ func newPin(checkpoint *record.Checkpoint) *keyforgev1.Pin {
 }
 
 // invokePinned is invokeWithRetry for a call whose response must come from a ledger that extends the pinned checkpoint.
-func invokePinned[Response pinnedResponse](ctx context.Context, c *Client, call func(serviceClient, *keyforgev1.Pin) (Response, error)) (Response, error) {
+func invokePinned[Response pinnedResponse](
+	ctx context.Context, c *Client, call func(serviceClient, *keyforgev1.Pin) (Response, error),
+) (Response, error) {
 	return invokePinnedAt(ctx, c, choosePreferred, call)
 }
 
-func invokePinnedAt[Response pinnedResponse](ctx context.Context, c *Client, choose replicaChooser, call func(serviceClient, *keyforgev1.Pin) (Response, error)) (Response, error) {
+func invokePinnedAt[Response pinnedResponse](
+	ctx context.Context, c *Client, choose replicaChooser, call func(serviceClient, *keyforgev1.Pin) (Response, error),
+) (Response, error) {
 	var pinned *record.Checkpoint
 	response, err := repeatAttempts(ctx, c.replicas, func() (Response, int32, error) {
 		pinned = new(c.pin.latest.Load().GetSigned())
-		return callReplica(c.replicas, choose, func(service serviceClient) (Response, error) { return call(service, newPin(pinned)) })
+		return callReplica(c.replicas, choose, func(service serviceClient) (Response, error) {
+			return call(service, newPin(pinned))
+		})
 	})
 	if errors.Is(err, ErrLedgerDiverged) {
 		err = c.pin.addResetAdvice(err)

@@ -80,14 +80,16 @@ func (b *readBatcher) sendBatch(batch *readBatch) {
 	ctx, cancel := context.WithTimeout(context.Background(), readBatchTimeout)
 	defer cancel()
 	pinned := new(b.pin.latest.Load().GetSigned())
-	response, index, err := callReplica(b.replicas, chooseFollower, func(service serviceClient) (*keyforgev1.GetKeysResponse, error) {
-		return service.GetKeys(ctx, &keyforgev1.GetKeysRequest{Lookups: batch.lookups, Pin: newPin(pinned)})
-	})
+	response, index, err := callReplica(b.replicas, chooseFollower,
+		func(service serviceClient) (*keyforgev1.GetKeysResponse, error) {
+			return service.GetKeys(ctx, &keyforgev1.GetKeysRequest{Lookups: batch.lookups, Pin: newPin(pinned)})
+		})
 	batch.results, batch.replicaIndex, batch.callError = response.GetResults(), index, err
 	switch {
 	case err != nil:
 	case len(batch.results) != len(batch.lookups):
-		batch.verificationError = newVerificationError("requested %d keys, received %d results", len(batch.lookups), len(batch.results))
+		batch.verificationError = newVerificationError("requested %d keys, received %d results", len(batch.lookups),
+			len(batch.results))
 	default:
 		batch.verificationError = b.pin.advanceCheckpoint(pinned, response.GetLedger())
 	}

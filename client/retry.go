@@ -35,12 +35,18 @@ type retryState struct {
 }
 
 // invokeWithRetry is repeatAttempts for a call to the preferred replica.
-func invokeWithRetry[Response any](ctx context.Context, replicas *replicaSet, call func(serviceClient) (Response, error)) (Response, error) {
-	return repeatAttempts(ctx, replicas, func() (Response, int32, error) { return callReplica(replicas, choosePreferred, call) })
+func invokeWithRetry[Response any](
+	ctx context.Context, replicas *replicaSet, call func(serviceClient) (Response, error),
+) (Response, error) {
+	return repeatAttempts(ctx, replicas, func() (Response, int32, error) {
+		return callReplica(replicas, choosePreferred, call)
+	})
 }
 
 // repeatAttempts calls attempt until it succeeds, fails permanently or ctx ends. Every method of the API is idempotent.
-func repeatAttempts[Response any](ctx context.Context, replicas *replicaSet, attempt func() (response Response, replicaIndex int32, err error)) (Response, error) {
+func repeatAttempts[Response any](
+	ctx context.Context, replicas *replicaSet, attempt func() (response Response, replicaIndex int32, err error),
+) (Response, error) {
 	var state retryState
 	for {
 		response, index, err := attempt()
@@ -70,7 +76,9 @@ func getContextError(ctx context.Context) error {
 }
 
 // handleFailure returns the delay before the next attempt, or the final error.
-func (s *retryState) handleFailure(ctx context.Context, replicas *replicaSet, index int32, err error) (time.Duration, error) {
+func (s *retryState) handleFailure(
+	ctx context.Context, replicas *replicaSet, index int32, err error,
+) (time.Duration, error) {
 	refusal := parseRefusal(err)
 	switch {
 	case replicas.closed.Load():
@@ -110,7 +118,8 @@ func (s *retryState) recordConnectionError(replicas *replicaSet, index int32, er
 	}
 	// A running replica's account of the missing quorum says more than a refused connection.
 	if refusal, ok := errors.AsType[*Error](s.cause); !ok || !errors.Is(refusal, ErrUnavailable) {
-		s.cause = fmt.Errorf("%w: none of the %d endpoints responded; last error: %s: %w", ErrUnavailable, len(replicas.links), address, err)
+		s.cause = fmt.Errorf("%w: none of the %d endpoints responded; last error: %s: %w", ErrUnavailable,
+			len(replicas.links), address, err)
 	}
 	return nil
 }

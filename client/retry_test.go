@@ -35,7 +35,9 @@ type stubReplica struct {
 	pause sync.RWMutex
 }
 
-func (r *stubReplica) GetStatus(ctx context.Context, _ *keyforgev1.GetStatusRequest) (*keyforgev1.GetStatusResponse, error) {
+func (r *stubReplica) GetStatus(
+	ctx context.Context, _ *keyforgev1.GetStatusRequest,
+) (*keyforgev1.GetStatusResponse, error) {
 	if call, ok := connect.CallInfoForHandlerContext(ctx); ok && r.leader.Load() >= 0 {
 		call.ResponseHeader().Set(apilink.LeaderHeader, strconv.Itoa(int(r.leader.Load())))
 	}
@@ -101,7 +103,8 @@ func startStubReplicas(t *testing.T, keyPrefix string) (*Client, []*stubReplica)
 
 func newWireRefusal(reason keyforgev1.Reason, message string, retryAfterMs uint32) error {
 	failure := connect.NewError(connect.CodeUnavailable, errors.New(message))
-	failure.AddDetail(protocoltest.Require(connect.NewErrorDetail(&keyforgev1.ErrorDetail{Reason: reason, RetryAfterMs: retryAfterMs})))
+	failure.AddDetail(protocoltest.Require(connect.NewErrorDetail(&keyforgev1.ErrorDetail{Reason: reason,
+		RetryAfterMs: retryAfterMs})))
 	return failure
 }
 
@@ -198,7 +201,8 @@ func TestTimeoutReportsTheLastRefusal(t *testing.T) {
 				_ = replica.server.Close()
 			}
 			_, err := getResponder(t, client, 2*time.Second)
-			if !errors.Is(err, class) || !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "the explanation") {
+			if !errors.Is(err, class) || !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(),
+				"the explanation") {
 				t.Errorf("received %v, expected %v with the explanation and the deadline", err, class)
 			}
 		})
@@ -217,7 +221,8 @@ func TestPermanentFailuresAreNotRetried(t *testing.T) {
 		t.Errorf("received %v, expected ErrClosed", err)
 	}
 	client, _ = startStubReplicas(t, "another cluster's ")
-	if _, err := getResponder(t, client, time.Minute); !errors.Is(err, ErrVerification) || !strings.Contains(err.Error(), "wrong certificate") {
+	if _, err := getResponder(t, client, time.Minute); !errors.Is(err, ErrVerification) || !strings.Contains(err.Error(),
+		"wrong certificate") {
 		t.Errorf("received %v, expected ErrVerification for a wrong certificate", err)
 	}
 }

@@ -18,7 +18,8 @@ const (
 	failurePenalty = 5 * time.Second
 )
 
-// replicaSet routes requests. The preferred replica is the leader if it is reachable, or else the last one that responded.
+// replicaSet routes requests. The preferred replica is the leader if it is reachable, or else the last one that
+// responded.
 type replicaSet struct {
 	links     []*replicaLink
 	preferred atomic.Int32
@@ -45,7 +46,8 @@ func chooseFollower(s *replicaSet) int32 {
 	chosen, rotation := preferred, s.choiceCount.Add(1)
 	for offset := range count - 1 {
 		index := int32((uint32(preferred) + 1 + (rotation+offset)%(count-1)) % count)
-		if link := s.links[index]; (chosen == preferred || link.inFlightCount.Load() < s.links[chosen].inFlightCount.Load()) && link.isUsable() {
+		if link := s.links[index]; (chosen == preferred ||
+			link.inFlightCount.Load() < s.links[chosen].inFlightCount.Load()) && link.isUsable() {
 			chosen = index
 		}
 	}
@@ -58,7 +60,9 @@ func (l *replicaLink) isUsable() bool {
 }
 
 // callReplica makes one attempt at the replica that choose returns.
-func callReplica[Response any](s *replicaSet, choose replicaChooser, call func(serviceClient) (Response, error)) (response Response, index int32, err error) {
+func callReplica[Response any](
+	s *replicaSet, choose replicaChooser, call func(serviceClient) (Response, error),
+) (response Response, index int32, err error) {
 	index = choose(s)
 	link := s.links[index]
 	link.inFlightCount.Add(1)

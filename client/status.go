@@ -40,7 +40,9 @@ func (c *Client) GetVaultSession(ctx context.Context, vaultID string) (*keyforge
 	return c.requestSession(ctx, &keyforgev1.GetSessionRequest{VaultId: vaultID})
 }
 
-func (c *Client) requestSession(ctx context.Context, request *keyforgev1.GetSessionRequest) (*keyforgev1.Session, error) {
+func (c *Client) requestSession(
+	ctx context.Context, request *keyforgev1.GetSessionRequest,
+) (*keyforgev1.Session, error) {
 	response, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.GetSessionResponse, error) {
 		return service.GetSession(ctx, request)
 	})
@@ -49,7 +51,8 @@ func (c *Client) requestSession(ctx context.Context, request *keyforgev1.GetSess
 
 func (c *Client) getEndpointService(endpointIndex int) (serviceClient, error) {
 	if endpointIndex < 0 || endpointIndex >= len(c.replicas.links) {
-		return nil, newArgumentError(fmt.Errorf("endpointIndex is %d, expected 0 to %d", endpointIndex, len(c.replicas.links)-1))
+		return nil, newArgumentError(fmt.Errorf("endpointIndex is %d, expected 0 to %d", endpointIndex,
+			len(c.replicas.links)-1))
 	}
 	return c.replicas.links[endpointIndex].Service, nil
 }

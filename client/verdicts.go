@@ -36,7 +36,9 @@ func (c *Client) WatchVerdicts(ctx context.Context, afterIndex uint64) iter.Seq2
 	return c.iterateVerdicts(ctx, afterIndex, verdictPollTimeout)
 }
 
-func (c *Client) iterateVerdicts(ctx context.Context, afterIndex uint64, pollTimeout time.Duration) iter.Seq2[Verdict, error] {
+func (c *Client) iterateVerdicts(
+	ctx context.Context, afterIndex uint64, pollTimeout time.Duration,
+) iter.Seq2[Verdict, error] {
 	return func(yield func(Verdict, error) bool) {
 		for after, hasMore := afterIndex, true; hasMore || pollTimeout > 0; {
 			var verdicts []Verdict
@@ -55,8 +57,11 @@ func (c *Client) iterateVerdicts(ctx context.Context, afterIndex uint64, pollTim
 	}
 }
 
-func (c *Client) readVerdictPage(ctx context.Context, afterIndex uint64, pollTimeout time.Duration) (verdicts []Verdict, hasMore bool, err error) {
-	page, err := invokePinned(ctx, c, func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ListVerdictsResponse, error) {
+func (c *Client) readVerdictPage(
+	ctx context.Context, afterIndex uint64, pollTimeout time.Duration,
+) (verdicts []Verdict, hasMore bool, err error) {
+	page, err := invokePinned(ctx, c, func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ListVerdictsResponse,
+		error) {
 		return service.ListVerdicts(ctx, &keyforgev1.ListVerdictsRequest{
 			AfterLedgerIndex: afterIndex, PageSize: verdictPageSize, WaitMs: uint32(pollTimeout.Milliseconds()), Pin: pin,
 		})
@@ -66,14 +71,16 @@ func (c *Client) readVerdictPage(ctx context.Context, afterIndex uint64, pollTim
 	}
 	for _, message := range page.GetVerdicts() {
 		if message.GetLedgerIndex() <= afterIndex {
-			return nil, false, newVerificationError("the listing has verdict %d after verdict %d", message.GetLedgerIndex(), afterIndex)
+			return nil, false, newVerificationError("the listing has verdict %d after verdict %d", message.GetLedgerIndex(),
+				afterIndex)
 		}
 		afterIndex = message.GetLedgerIndex()
 		verdictTime, err := time.Parse(time.RFC3339, message.GetTime())
 		if err != nil {
 			return nil, false, newVerificationError("time of verdict %d: %w", afterIndex, err)
 		}
-		verdicts = append(verdicts, Verdict{afterIndex, verdictTime, message.GetOperator(), message.GetOffense(), message.GetSessionId()})
+		verdicts = append(verdicts, Verdict{afterIndex, verdictTime, message.GetOperator(), message.GetOffense(),
+			message.GetSessionId()})
 	}
 	return verdicts, page.GetHasMore() && len(verdicts) > 0, nil
 }

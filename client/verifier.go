@@ -43,7 +43,8 @@ func (v *keyVerifier) isCacheCold() bool { return v.hitCount.Load() < warmHitCou
 
 func newKeyVerifier(genesis *protocol.Genesis, replicas *replicaSet) *keyVerifier {
 	credentials, _ := lru.New[credentialID, *protocol.Credential](credentialCacheSize) // Fails only for a size below 1.
-	return &keyVerifier{genesis: genesis, replicas: replicas, admissions: protocol.NewCredentialVerifier(genesis), credentials: credentials}
+	return &keyVerifier{genesis: genesis, replicas: replicas, admissions: protocol.NewCredentialVerifier(genesis),
+		credentials: credentials}
 }
 
 // verifyCertificate checks that admitted operators produced the key, in this cluster, for the certificate's vault.
@@ -61,7 +62,8 @@ func (v *keyVerifier) verifyCertificate(ctx context.Context, certificate *keyfor
 		return nil, err
 	}
 	if session.IsReshare() {
-		if _, err = v.verifyCommittee(ctx, session, session.GetDealers(), attached[min(len(session.Members), len(attached)):]); err != nil {
+		if _, err = v.verifyCommittee(ctx, session, session.GetDealers(),
+			attached[min(len(session.Members), len(attached)):]); err != nil {
 			return nil, err
 		}
 	}
@@ -71,21 +73,26 @@ func (v *keyVerifier) verifyCertificate(ctx context.Context, certificate *keyfor
 func (v *keyVerifier) verifyRecord(certificate *keyforgev1.KeyCertificate) (*validity.Key, error) {
 	var descriptor protocol.Descriptor
 	var keyRecord protocol.KeyRecord
-	err := errors.Join(wire.Decode(certificate.GetSessionDescriptor(), &descriptor), wire.Decode(certificate.GetRecord(), &keyRecord))
+	err := errors.Join(wire.Decode(certificate.GetSessionDescriptor(), &descriptor), wire.Decode(certificate.GetRecord(),
+		&keyRecord))
 	switch salt := certificate.GetVaultSalt(); {
 	case err != nil:
 		return nil, err
-	case len(salt) != len(protocol.Digest{}) || protocol.ComputeVaultHash(protocol.Digest(salt), certificate.GetVaultId()) != descriptor.VaultHash:
+	case len(salt) != len(protocol.Digest{}) || protocol.ComputeVaultHash(protocol.Digest(salt),
+		certificate.GetVaultId()) != descriptor.VaultHash:
 		return nil, fmt.Errorf("session %s belongs to another vault", descriptor.SessionID)
 	case certificate.GetLedgerIndex() <= descriptor.OpenIndex:
-		return nil, fmt.Errorf("ledger index %d does not follow the session's opening at %d", certificate.GetLedgerIndex(), descriptor.OpenIndex)
+		return nil, fmt.Errorf("ledger index %d does not follow the session's opening at %d", certificate.GetLedgerIndex(),
+			descriptor.OpenIndex)
 	}
 	return validity.VerifyKey(v.genesis, &descriptor, &keyRecord)
 }
 
 // verifyCommittee checks that the administrators admitted members, and returns their names.
 // attached starts with the members' encoded credentials, or is empty.
-func (v *keyVerifier) verifyCommittee(ctx context.Context, session *protocol.Session, members []protocol.Member, attached [][]byte) ([]string, error) {
+func (v *keyVerifier) verifyCommittee(
+	ctx context.Context, session *protocol.Session, members []protocol.Member, attached [][]byte,
+) ([]string, error) {
 	credentials := make([]protocol.Credential, len(members))
 	var missing []int
 	for index, member := range members {
@@ -125,7 +132,9 @@ func (v *keyVerifier) verifyCommittee(ctx context.Context, session *protocol.Ses
 }
 
 // fetchCredentials returns the encoded credentials of the members at the indices in missing.
-func (v *keyVerifier) fetchCredentials(ctx context.Context, members []protocol.Member, missing []int, attached [][]byte) (encoded [][]byte, err error) {
+func (v *keyVerifier) fetchCredentials(
+	ctx context.Context, members []protocol.Member, missing []int, attached [][]byte,
+) (encoded [][]byte, err error) {
 	if len(attached) >= len(members) {
 		for _, index := range missing {
 			encoded = append(encoded, attached[index])
@@ -134,16 +143,19 @@ func (v *keyVerifier) fetchCredentials(ctx context.Context, members []protocol.M
 	}
 	request := new(keyforgev1.GetCredentialsRequest)
 	for _, index := range missing {
-		request.Ids = append(request.Ids, &keyforgev1.CredentialID{OperatorId: uint32(members[index].Operator), Epoch: members[index].Epoch})
+		request.Ids = append(request.Ids, &keyforgev1.CredentialID{OperatorId: uint32(members[index].Operator),
+			Epoch: members[index].Epoch})
 	}
-	response, err := invokeWithRetry(ctx, v.replicas, func(service serviceClient) (*keyforgev1.GetCredentialsResponse, error) {
+	response, err := invokeWithRetry(ctx, v.replicas, func(service serviceClient) (*keyforgev1.GetCredentialsResponse,
+		error) {
 		return service.GetCredentials(ctx, request)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("fetch the committee's credentials: %w", err)
 	}
 	if len(response.GetCredentials()) != len(missing) {
-		return nil, newVerificationError("requested %d credentials, received %d", len(missing), len(response.GetCredentials()))
+		return nil, newVerificationError("requested %d credentials, received %d", len(missing),
+			len(response.GetCredentials()))
 	}
 	return response.GetCredentials(), nil
 }

@@ -20,12 +20,14 @@ type Conviction struct {
 }
 
 func newConviction(evidence *protocol.Evidence, verdict protocol.Verdict, operatorName string) Conviction {
-	return Conviction{Operator: operatorName, SigningKey: verdict.Culprit.SigningKey.String(), Offense: verdict.Offense.String(),
+	return Conviction{Operator: operatorName, SigningKey: verdict.Culprit.SigningKey.String(),
+		Offense:   verdict.Offense.String(),
 		SessionID: evidence.Descriptor.SessionID.String(), Explanation: verdict.Explanation}
 }
 
 func (c Conviction) String() string {
-	return fmt.Sprintf("Operator %s (signing key %s) committed the offense %s in session %s: %s.", c.Operator, c.SigningKey, c.Offense, c.SessionID, c.Explanation)
+	return fmt.Sprintf("Operator %s (signing key %s) committed the offense %s in session %s: %s.", c.Operator,
+		c.SigningKey, c.Offense, c.SessionID, c.Explanation)
 }
 
 // VerifyEvidence checks the output of `keyforge evidence export`. It trusts neither the accuser nor the referee.
@@ -39,7 +41,8 @@ func (c *Checker) VerifyEvidence(input io.Reader) (*Conviction, error) {
 		return nil, err
 	}
 	if descriptor := &evidence.Descriptor; descriptor.ClusterID != c.genesis.ClusterID {
-		return nil, fmt.Errorf("the evidence is from cluster %s, the genesis from cluster %s", descriptor.ClusterID, c.genesis.ClusterID)
+		return nil, fmt.Errorf("the evidence is from cluster %s, the genesis from cluster %s", descriptor.ClusterID,
+			c.genesis.ClusterID)
 	} else if descriptor.SessionID != file.SessionID {
 		return nil, fmt.Errorf("session_id is %s, the descriptor has %s", file.SessionID, descriptor.SessionID)
 	}
@@ -54,7 +57,8 @@ func (c *Checker) VerifyEvidence(input io.Reader) (*Conviction, error) {
 	case err != nil:
 		return nil, fmt.Errorf("the evidence convicts nobody: %w", err)
 	case verdict.Culprit.SigningKey != file.Admission.SigningKey:
-		return nil, fmt.Errorf("the evidence does not convict operator %s but signing key %s: %s", file.Operator, verdict.Culprit.SigningKey, verdict.Explanation)
+		return nil, fmt.Errorf("the evidence does not convict operator %s but signing key %s: %s", file.Operator,
+			verdict.Culprit.SigningKey, verdict.Explanation)
 	case verdict.Offense.String() != file.Offense:
 		return nil, fmt.Errorf("offense is %.64q, the evidence proves %s", file.Offense, verdict.Offense)
 	}

@@ -38,7 +38,8 @@ type Generation struct {
 }
 
 func (r *KeyReport) String() string {
-	lines := []string{fmt.Sprintf("Vault %q has the %s public key %s. Any %d holders determine its private key.", r.VaultID, r.Curve, r.PublicKey, r.Threshold)}
+	lines := []string{fmt.Sprintf("Vault %q has the %s public key %s. Any %d holders determine its private key.",
+		r.VaultID, r.Curve, r.PublicKey, r.Threshold)}
 	for number, generation := range r.Generations {
 		dealing, ending := "dealers created the key", "unanimously"
 		if number > 0 {
@@ -47,8 +48,10 @@ func (r *KeyReport) String() string {
 		if generation.IsDisputed {
 			ending = "after a dispute"
 		}
-		lines = append(lines, fmt.Sprintf("Generation %d (ledger index %d, %s): %d %s %s, in session %s. Its holders are %s.", number,
-			generation.LedgerIndex, generation.Time, len(generation.Qualified), dealing, ending, generation.SessionID, strings.Join(generation.Committee, ", ")))
+		lines = append(lines, fmt.Sprintf("Generation %d (ledger index %d, %s): %d %s %s, in session %s. Its holders are %s.",
+			number,
+			generation.LedgerIndex, generation.Time, len(generation.Qualified), dealing, ending, generation.SessionID,
+			strings.Join(generation.Committee, ", ")))
 	}
 	return strings.Join(append(lines, r.Checkpoint.String()), "\n")
 }
@@ -63,7 +66,8 @@ func (c *Checker) VerifyKey(input io.Reader) (*KeyReport, error) {
 	if len(file.Generations) == 0 {
 		return nil, errors.New("the file has no generations")
 	}
-	report := &KeyReport{VaultID: file.VaultID, Curve: file.Curve.String(), PublicKey: hex.EncodeToString(file.PublicKey), Threshold: int(c.genesis.Threshold)}
+	report := &KeyReport{VaultID: file.VaultID, Curve: file.Curve.String(), PublicKey: hex.EncodeToString(file.PublicKey),
+		Threshold: int(c.genesis.Threshold)}
 	chain := keyChain{Checker: c, file: file}
 	if chain.checkpoint, report.Checkpoint, err = c.verifyCheckpoint(&file.Checkpoint); err != nil {
 		return nil, err
@@ -98,7 +102,8 @@ func (k *keyChain) verifyGeneration(number int) (*Generation, error) {
 		return nil, err
 	}
 	open, issue := openEntry.GetBody(), issueEntry.GetBody()
-	if int64(open.Generation) != int64(number) || open.VaultHash != protocol.ComputeVaultHash(k.file.VaultSalt, k.file.VaultID) || open.Curve != k.file.Curve {
+	if int64(open.Generation) != int64(number) || open.VaultHash != protocol.ComputeVaultHash(k.file.VaultSalt,
+		k.file.VaultID) || open.Curve != k.file.Curve {
 		return nil, errors.New("the opening record is for another generation, vault ID or curve")
 	}
 	if issue.SessionID != open.DeriveSessionID() || !bytes.Equal(issue.Key.PublicKey, k.file.PublicKey) {
@@ -116,8 +121,10 @@ func (k *keyChain) verifyGeneration(number int) (*Generation, error) {
 	if err := errors.Join(open.VerifyDraw(k.genesis), err); err != nil {
 		return nil, err
 	}
-	k.previous = &protocol.PreviousGeneration{RecordDigest: issue.Key.ComputeDigest(), Commitments: issue.Key.Commitments, Members: session.Members}
-	return &Generation{LedgerIndex: source.Issue.Index, Time: issueEntry.GetTime().String(), SessionID: issue.SessionID.String(),
+	k.previous = &protocol.PreviousGeneration{RecordDigest: issue.Key.ComputeDigest(), Commitments: issue.Key.Commitments,
+		Members: session.Members}
+	return &Generation{LedgerIndex: source.Issue.Index, Time: issueEntry.GetTime().String(),
+		SessionID:  issue.SessionID.String(),
 		IsDisputed: issue.Key.Dispute != nil, Committee: committee, Qualified: issue.Key.GetQualified().ListIndices()}, nil
 }
 
@@ -127,7 +134,8 @@ func (k *keyChain) decodeSession(source *export.KeyGeneration, open *record.Open
 	if err := wire.Decode(source.Descriptor, &claimed); err != nil {
 		return nil, err
 	}
-	expected := &protocol.Descriptor{ClusterID: k.genesis.ClusterID, Version: claimed.Version, SessionID: open.DeriveSessionID(),
+	expected := &protocol.Descriptor{ClusterID: k.genesis.ClusterID, Version: claimed.Version,
+		SessionID: open.DeriveSessionID(),
 		OpenIndex: source.Open.Index, VaultHash: open.VaultHash, Generation: open.Generation, Curve: open.Curve,
 		Threshold: k.genesis.Threshold, Members: claimed.Members, Previous: k.previous}
 	if len(claimed.Members) != int(k.genesis.CommitteeSize) || !bytes.Equal(wire.Encode(expected), source.Descriptor) {
@@ -151,6 +159,8 @@ func (k *keyChain) verifyCommittee(session *protocol.Session, encoded []export.H
 	return names, k.credentials.VerifyCommittee(session, credentials)
 }
 
-func verifyEntry[B record.Body](checkpoint *validity.Checkpoint, proved *export.ProvedEntry) (*validity.Entry[B], error) {
+func verifyEntry[B record.Body](
+	checkpoint *validity.Checkpoint, proved *export.ProvedEntry,
+) (*validity.Entry[B], error) {
 	return validity.VerifyEntry[B](checkpoint, proved.Index, proved.Entry, record.Proof(proved.Proof))
 }

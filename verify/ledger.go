@@ -42,7 +42,9 @@ func (c *Checker) VerifyLedger(ctx context.Context, input io.Reader, scratchDire
 
 // VerifyEntries is VerifyLedger without a signed checkpoint, so the caller must trust expectedRoot.
 // readEntry returns the encoded records from index 0 on, and then io.EOF.
-func (c *Checker) VerifyEntries(ctx context.Context, readEntry func() ([]byte, error), expectedRoot [32]byte, scratchDirectory string) (_ *LedgerReport, err error) {
+func (c *Checker) VerifyEntries(
+	ctx context.Context, readEntry func() ([]byte, error), expectedRoot [32]byte, scratchDirectory string,
+) (_ *LedgerReport, err error) {
 	r := &replay{Checker: c, report: &LedgerReport{Changes: []Change{}, Verdicts: []Verdict{}}}
 	if r.store, err = openScratchStore(scratchDirectory); err != nil {
 		return nil, err
@@ -125,16 +127,21 @@ func (r *replay) replayEntry(entry []byte) error {
 	case *record.Open:
 		r.startCheck(result.Index, func() error { return body.VerifyDraw(r.genesis) })
 	case *record.Issue:
-		return r.startSessionCheck(view, result, func(session *protocol.Session) error { return session.VerifyKeyRecord(&body.Key, r.genesis.VRFKey) })
+		return r.startSessionCheck(view, result, func(session *protocol.Session) error {
+			return session.VerifyKeyRecord(&body.Key, r.genesis.VRFKey)
+		})
 	case *record.Abort:
-		return r.startSessionCheck(view, result, func(session *protocol.Session) error { return verifyHeaders(session, body.Headers) })
+		return r.startSessionCheck(view, result, func(session *protocol.Session) error {
+			return verifyHeaders(session, body.Headers)
+		})
 	case *record.Convict:
 		verdict, err := body.Evidence.Judge()
 		conviction := newConviction(&body.Evidence, verdict, view.Registry.Operators[result.Verdict.Operator].Name)
 		r.report.Verdicts = append(r.report.Verdicts, Verdict{result.Index, decoded.Time.String(), conviction})
 		return err
 	case *record.Admit:
-		r.addChange(result, body.Admission.Approvals, fmt.Sprintf("admitted operator %s in failure domain %s", body.Admission.Name, body.Admission.FailureDomain))
+		r.addChange(result, body.Admission.Approvals, fmt.Sprintf("admitted operator %s in failure domain %s",
+			body.Admission.Name, body.Admission.FailureDomain))
 	case *record.SignedAction:
 		r.addChange(result, body.Approvals, body.Action.Describe())
 	}
@@ -152,7 +159,8 @@ func verifyHeaders(session *protocol.Session, headers []protocol.Header) error {
 
 func (r *replay) addChange(result ledger.Result, approvals []protocol.Approval, description string) {
 	signers := strings.Join(listSigners(r.genesis.Administrators, approvals), ", ")
-	r.report.Changes = append(r.report.Changes, Change{result.Index, result.Command.Time.String(), signers + " " + description})
+	r.report.Changes = append(r.report.Changes, Change{result.Index, result.Command.Time.String(),
+		signers + " " + description})
 }
 
 // startCheck blocks while all workers are busy, which bounds the entries in memory.

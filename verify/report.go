@@ -21,11 +21,13 @@ func (c *Checker) verifyCheckpoint(checkpoint *record.Checkpoint) (*validity.Che
 	if err != nil {
 		return nil, CheckpointReport{}, fmt.Errorf("%w; check that the genesis is that of the file's cluster", err)
 	}
-	return verified, CheckpointReport{Size: checkpoint.Size, Root: checkpoint.Root.String(), Signers: listSigners(c.genesis.Referees, checkpoint.Approvals)}, nil
+	return verified, CheckpointReport{Size: checkpoint.Size, Root: checkpoint.Root.String(),
+		Signers: listSigners(c.genesis.Referees, checkpoint.Approvals)}, nil
 }
 
 func (r CheckpointReport) String() string {
-	return fmt.Sprintf("The checkpoint of %d entries with root %s is signed by %s.", r.Size, r.Root, strings.Join(r.Signers, ", "))
+	return fmt.Sprintf("The checkpoint of %d entries with root %s is signed by %s.", r.Size, r.Root,
+		strings.Join(r.Signers, ", "))
 }
 
 // LedgerReport describes a verified ledger.
@@ -59,7 +61,8 @@ type Verdict struct {
 func (r *LedgerReport) String() string {
 	lines := []string{r.Checkpoint.String(),
 		fmt.Sprintf("Keys: %d. Reshares: %d. Verdicts: %d.", r.KeyCount, r.ReshareCount, len(r.Verdicts)),
-		fmt.Sprintf("Sessions: %d unanimous, %d disputed, %d aborted, %d open.", r.UnanimousSessionCount, r.DisputedSessionCount, r.AbortedSessionCount, r.OpenSessionCount)}
+		fmt.Sprintf("Sessions: %d unanimous, %d disputed, %d aborted, %d open.", r.UnanimousSessionCount,
+			r.DisputedSessionCount, r.AbortedSessionCount, r.OpenSessionCount)}
 	for _, change := range r.Changes {
 		lines = append(lines, fmt.Sprintf("Index %d (%s): %s.", change.LedgerIndex, change.Time, change.Description))
 	}

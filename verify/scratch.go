@@ -35,8 +35,11 @@ func openScratchStore(directory string) (*scratchStore, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	store := new(scratchStore)
-	store.database, err = bbolt.Open(file.Name(), 0o600, &bbolt.Options{NoSync: true, NoGrowSync: true, NoFreelistSync: true,
-		FreelistType: bbolt.FreelistMapType, OpenFile: func(string, int, os.FileMode) (*os.File, error) { return file, nil }})
+	store.database, err = bbolt.Open(file.Name(), 0o600, &bbolt.Options{NoSync: true, NoGrowSync: true,
+		NoFreelistSync: true,
+		FreelistType:   bbolt.FreelistMapType, OpenFile: func(string, int, os.FileMode) (*os.File, error) {
+			return file, nil
+		}})
 	if err != nil {
 		return nil, fmt.Errorf("open the scratch file: %w", err)
 	}
@@ -85,7 +88,8 @@ func (s *scratchStore) Get(key []byte) ([]byte, error) {
 
 func (s *scratchStore) Scan(start, end []byte, visit kv.Visitor) error {
 	cursor := s.bucket.Cursor()
-	for key, value := cursor.Seek(start); key != nil && (end == nil || bytes.Compare(key, end) < 0); key, value = cursor.Next() {
+	for key, value := cursor.Seek(start); key != nil && (end == nil || bytes.Compare(key, end) < 0); key,
+		value = cursor.Next() {
 		if hasMore, err := visit(key, value); !hasMore || err != nil {
 			return err
 		}

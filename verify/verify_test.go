@@ -54,9 +54,11 @@ var getHistory = sync.OnceValue(func() *history {
 	f := newFixture()
 	f.IssueKey("vault-a", group.Ed25519)
 	aborted := f.OpenSession("vault-b", group.Secp256k1)
-	f.CommitBody(&record.Abort{SessionID: aborted.SessionID, Reason: "too few dealers", Headers: []protocol.Header{aborted.Dealings[0].Header}})
+	f.CommitBody(&record.Abort{SessionID: aborted.SessionID, Reason: "too few dealers",
+		Headers: []protocol.Header{aborted.Dealings[0].Header}})
 	f.CommitBody(&record.LateHeader{SessionID: aborted.SessionID, Header: aborted.Dealings[1].Header})
-	f.CommitBody(&record.SetAvailability{Transitions: []record.Transition{{Operator: 0, Availability: record.AvailabilityOffline}}})
+	f.CommitBody(&record.SetAvailability{Transitions: []record.Transition{{Operator: 0,
+		Availability: record.AvailabilityOffline}}})
 	disputed := f.OpenSession("vault-b", group.Secp256k1)
 	keyRecord, recovery := disputed.IssueDisputed(0b0111, 0b1000)
 	f.CommitBody(&record.ReleaseRecovery{IssueIndices: []uint64{f.CommitIssue(disputed, keyRecord, recovery).Index}})
@@ -85,8 +87,10 @@ var getHistory = sync.OnceValue(func() *history {
 
 	var evidence bytes.Buffer
 	err := export.WriteEvidence(&evidence, f.GetView(), verdict.LedgerIndex)
-	return &history{Fixture: f, checker: newChecker(f.Genesis), culprit: f.Genesis.Operators[aborted.GetDealer(2).Operator].Name,
-		evidenceFile: protocoltest.Require(evidence.Bytes(), err), keyFile: exportKey(f, "vault-a"), ledgerFile: exportLedger(f)}
+	return &history{Fixture: f, checker: newChecker(f.Genesis),
+		culprit:      f.Genesis.Operators[aborted.GetDealer(2).Operator].Name,
+		evidenceFile: protocoltest.Require(evidence.Bytes(), err), keyFile: exportKey(f, "vault-a"),
+		ledgerFile: exportLedger(f)}
 })
 
 func requireError(t *testing.T, err error, expected string) {
@@ -108,14 +112,17 @@ func requireText(t *testing.T, text string, expected ...string) {
 func TestExportsVerifyAndSayWhoDidWhat(t *testing.T) {
 	h := getHistory()
 	conviction := protocoltest.Require(h.checker.VerifyEvidence(bytes.NewReader(h.evidenceFile)))
-	requireText(t, conviction.String(), "Operator "+h.culprit+" ", "equivocation", "dealer 2 signed two different dealings")
+	requireText(t, conviction.String(), "Operator "+h.culprit+" ", "equivocation",
+		"dealer 2 signed two different dealings")
 
 	key := protocoltest.Require(h.checker.VerifyKey(bytes.NewReader(h.keyFile)))
-	requireText(t, key.String(), `Vault "vault-a"`, "4 dealers created the key unanimously", "Generation 2", "3 previous holders reshared the key after a dispute")
+	requireText(t, key.String(), `Vault "vault-a"`, "4 dealers created the key unanimously", "Generation 2",
+		"3 previous holders reshared the key after a dispute")
 
 	scratchDirectory := t.TempDir()
 	report := protocoltest.Require(h.checker.VerifyLedger(t.Context(), bytes.NewReader(h.ledgerFile), scratchDirectory))
-	requireText(t, report.String(), "signed by referee-1", "Keys: 2. Reshares: 2. Verdicts: 1.", "2 unanimous, 2 disputed, 1 aborted, 1 open",
+	requireText(t, report.String(), "signed by referee-1", "Keys: 2. Reshares: 2. Verdicts: 1.",
+		"2 unanimous, 2 disputed, 1 aborted, 1 open",
 		"administrator-1, administrator-2 admitted operator joiner", "revoked tenant acme", conviction.String())
 	if remaining := protocoltest.Require(os.ReadDir(scratchDirectory)); len(remaining) > 0 {
 		t.Errorf("the scratch directory still holds %v", remaining)
@@ -144,7 +151,10 @@ func TestChangedKeyAndLedgerFilesAreRefused(t *testing.T) {
 		content    []byte
 		verifyFile func(content []byte) error
 	}{
-		"key": {h.keyFile, func(content []byte) error { _, err := h.checker.VerifyKey(bytes.NewReader(content)); return err }},
+		"key": {h.keyFile, func(content []byte) error {
+			_, err := h.checker.VerifyKey(bytes.NewReader(content))
+			return err
+		}},
 		"ledger": {h.ledgerFile, func(content []byte) error {
 			_, err := h.checker.VerifyLedger(t.Context(), bytes.NewReader(content), "")
 			return err
@@ -170,13 +180,14 @@ func TestIncompleteOrForeignFilesAreRefused(t *testing.T) {
 	h := getHistory()
 	lines := slices.Collect(bytes.Lines(h.ledgerFile))
 	for expected, content := range map[string][]byte{
-		"is truncated":          slices.Concat(lines[:len(lines)-1]...),
-		"follows the last":      slices.Concat(h.ledgerFile, lines[1]),
-		"is not of the form":    slices.Concat(lines[0], lines[2]),
-		"line 1":                nil,
-		"the limit is":          slices.Concat(lines[0], make([]byte, 1<<20)),
-		"check the kind":        []byte(`{"format":"keyforge-key/1"}`),
-		"the signed checkpoint": bytes.Replace(h.ledgerFile, []byte("746f6f20666577"), []byte("746f6f20464557"), 1), // The abort reason.
+		"is truncated":       slices.Concat(lines[:len(lines)-1]...),
+		"follows the last":   slices.Concat(h.ledgerFile, lines[1]),
+		"is not of the form": slices.Concat(lines[0], lines[2]),
+		"line 1":             nil,
+		"the limit is":       slices.Concat(lines[0], make([]byte, 1<<20)),
+		"check the kind":     []byte(`{"format":"keyforge-key/1"}`),
+		// The abort reason.
+		"the signed checkpoint": bytes.Replace(h.ledgerFile, []byte("746f6f20666577"), []byte("746f6f20464557"), 1),
 	} {
 		_, err := h.checker.VerifyLedger(t.Context(), bytes.NewReader(content), "")
 		requireError(t, err, expected)
@@ -215,10 +226,12 @@ func TestCheckerDetectsADishonestLeader(t *testing.T) {
 		},
 		"offset proof is invalid": func(f *ledgertest.Fixture) {
 			session := f.OpenSession("vault", group.Ed25519)
-			f.CommitIssue(session, protocoltest.Require(session.NewKeyRecord(session.NewCertificate(), nil, protocoltest.NewKey("chosen"))), nil)
+			f.CommitIssue(session, protocoltest.Require(session.NewKeyRecord(session.NewCertificate(), nil,
+				protocoltest.NewKey("chosen"))), nil)
 		},
 		"header of dealer 1": func(f *ledgertest.Fixture) {
-			f.CommitBody(&record.Abort{SessionID: f.OpenSession("vault", group.Ed25519).SessionID, Headers: []protocol.Header{{Dealer: 1}}})
+			f.CommitBody(&record.Abort{SessionID: f.OpenSession("vault", group.Ed25519).SessionID,
+				Headers: []protocol.Header{{Dealer: 1}}})
 		},
 	} {
 		f := newFixture()
@@ -236,7 +249,8 @@ func FuzzVerifyEvidence(f *testing.F) {
 	h := getHistory()
 	f.Add(h.evidenceFile)
 	f.Fuzz(func(t *testing.T, input []byte) {
-		if conviction, err := h.checker.VerifyEvidence(bytes.NewReader(input)); err == nil && conviction.Operator != h.culprit {
+		if conviction, err := h.checker.VerifyEvidence(bytes.NewReader(input)); err == nil &&
+			conviction.Operator != h.culprit {
 			t.Fatalf("convicted an honest operator: %s", conviction)
 		}
 	})
@@ -247,7 +261,8 @@ func FuzzVerifyKey(f *testing.F) {
 	expected := protocoltest.Require(h.checker.VerifyKey(bytes.NewReader(h.keyFile)))
 	f.Add(h.keyFile)
 	f.Fuzz(func(t *testing.T, input []byte) {
-		if report, err := h.checker.VerifyKey(bytes.NewReader(input)); err == nil && (report.VaultID != expected.VaultID || report.PublicKey != expected.PublicKey) {
+		if report, err := h.checker.VerifyKey(bytes.NewReader(input)); err == nil && (report.VaultID != expected.VaultID ||
+			report.PublicKey != expected.PublicKey) {
 			t.Fatalf("accepted another key: %s", report)
 		}
 	})
@@ -258,7 +273,8 @@ func FuzzVerifyLedger(f *testing.F) {
 	expected := protocoltest.Require(h.checker.VerifyLedger(f.Context(), bytes.NewReader(h.ledgerFile), "")).String()
 	f.Add(h.ledgerFile)
 	f.Fuzz(func(t *testing.T, input []byte) {
-		if report, err := h.checker.VerifyLedger(t.Context(), bytes.NewReader(input), ""); err == nil && report.String() != expected {
+		if report, err := h.checker.VerifyLedger(t.Context(), bytes.NewReader(input), ""); err == nil &&
+			report.String() != expected {
 			t.Fatalf("accepted another ledger: %s", report)
 		}
 	})

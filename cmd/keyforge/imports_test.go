@@ -18,11 +18,14 @@ const refereeLibraries = "internal/referee/(machine|status|admission|liveness)"
 type importRule struct{ importers, exemptImporters, forbidden, allowed string }
 
 var importRules = []importRule{
-	{importers: "internal/(record|validity)", forbidden: "internal/.*", allowed: "internal/(record|protocol|group|vss|pve|signature|wire)"},
+	{importers: "internal/(record|validity)", forbidden: "internal/.*",
+		allowed: "internal/(record|protocol|group|vss|pve|signature|wire)"},
 	{importers: "internal/ledger", forbidden: "internal/(message|replication|eventloop|dkg.*|referee.*)"},
 	{importers: "internal/dkg(/[a-z]+)?", forbidden: "internal/(dkg/.*|ledger|replication|referee.*)"},
-	{importers: "internal/referee/.*", exemptImporters: ".*test", forbidden: "internal/(referee.*|replication)", allowed: refereeLibraries},
-	{importers: "internal/referee(/.*)?", exemptImporters: ".*test", forbidden: "api/.*|connectrpc.*|internal/(apiserver|transport|config)"},
+	{importers: "internal/referee/.*", exemptImporters: ".*test", forbidden: "internal/(referee.*|replication)",
+		allowed: refereeLibraries},
+	{importers: "internal/referee(/.*)?", exemptImporters: ".*test",
+		forbidden: "api/.*|connectrpc.*|internal/(apiserver|transport|config)"},
 	{importers: "client", forbidden: "internal/(ledger|kv)|github.com/spf13/pflag"},
 	{importers: "internal/(operator|coordinator)", forbidden: "internal/ledger"},
 	{importers: "client|cmd/keyforge(-verify)?", forbidden: "internal/(testbed.*|.*test)"},
@@ -40,7 +43,8 @@ func TestPackagesFollowTheImportRules(t *testing.T) {
 		dependencies[paths[0]] = append(dependencies[paths[0]], paths[1:]...)
 	}
 	for _, rule := range importRules {
-		isImporter, isForbidden := newPathMatcher(rule.importers, rule.exemptImporters), newPathMatcher(rule.forbidden, rule.allowed)
+		isImporter, isForbidden := newPathMatcher(rule.importers, rule.exemptImporters), newPathMatcher(rule.forbidden,
+			rule.allowed)
 		if !slices.ContainsFunc(slices.Collect(maps.Keys(dependencies)), isImporter) {
 			t.Errorf("no package matches %q", rule.importers)
 		}

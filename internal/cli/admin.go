@@ -32,11 +32,15 @@ If the profile holds a quorum of keys, a command commits its change at once. Oth
 
 func newAdmitCommand() *cobra.Command {
 	return newChangeCommand(&cobra.Command{
-		Use: "admit JOIN_REQUEST...", Short: `Admit operators, by the files that "keyforge operator init" wrote`, Args: cobra.MinimumNArgs(1),
+		Use: "admit JOIN_REQUEST...", Short: `Admit operators, by the files that "keyforge operator init" wrote`,
+		Args: cobra.MinimumNArgs(1),
 	}, func(paths []string) (changes []*administration.Change, err error) {
 		for _, path := range paths {
 			if _, err := identity.ReadKeyFile(path); err == nil {
-				return nil, fmt.Errorf("%s is a secret key file, expected NAME.join.json; its operator has disclosed it and must generate a new one", path)
+				return nil,
+					fmt.Errorf(
+						"%s is a secret key file, expected NAME.join.json; its operator has disclosed it and must generate a new one",
+						path)
 			}
 			request, err := cluster.ReadJoinRequest(path)
 			if err != nil {
@@ -75,7 +79,8 @@ func newRetireCommand() *cobra.Command {
 		Long: `Stop drawing the operators. Each stays "retiring", and must keep running, until the referee has
 reshared every key that would lose its margin without it. It is then "retired".`,
 	}
-	isImmediate := cmd.Flags().Bool("immediate", false, "retire at once, whatever that does to keys and pool: for a stolen or lost key file")
+	isImmediate := cmd.Flags().Bool("immediate", false,
+		"retire at once, whatever that does to keys and pool: for a stolen or lost key file")
 	return newActionCommand(cmd, func(names []string) (actions []record.Action, err error) {
 		for _, name := range names {
 			if err := validateNameArgument("OPERATOR", name); err != nil {
@@ -89,7 +94,8 @@ reshared every key that would lose its margin without it. It is then "retired".`
 
 func newAddTenantCommand() *cobra.Command {
 	return newActionCommand(&cobra.Command{
-		Use: "add-tenant NAME CERTIFICATE", Short: `Give a certificate from "keyforge credentials create" access to the vaults of NAME`, Args: cobra.ExactArgs(2),
+		Use:   "add-tenant NAME CERTIFICATE",
+		Short: `Give a certificate from "keyforge credentials create" access to the vaults of NAME`, Args: cobra.ExactArgs(2),
 	}, func(arguments []string) ([]record.Action, error) {
 		if err := validateNameArgument("NAME", arguments[0]); err != nil {
 			return nil, err
@@ -101,14 +107,16 @@ func newAddTenantCommand() *cobra.Command {
 
 func newRevokeTenantCommand() *cobra.Command {
 	return newActionCommand(&cobra.Command{
-		Use: "revoke-tenant NAME", Short: "Invalidate a tenant's certificate permanently; its vaults remain", Args: cobra.ExactArgs(1),
+		Use: "revoke-tenant NAME", Short: "Invalidate a tenant's certificate permanently; its vaults remain",
+		Args: cobra.ExactArgs(1),
 	}, func(arguments []string) ([]record.Action, error) {
 		return []record.Action{&record.RevokeTenant{Name: arguments[0]}}, validateNameArgument("NAME", arguments[0])
 	})
 }
 
 func newSetAddressCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "set-address NODE HOST:PORT", Short: "Tell all nodes the new link address of a referee replica or coordinator", Args: cobra.ExactArgs(2)}
+	cmd := &cobra.Command{Use: "set-address NODE HOST:PORT",
+		Short: "Tell all nodes the new link address of a referee replica or coordinator", Args: cobra.ExactArgs(2)}
 	apiAddress := cmd.Flags().String("api-address", "", "`HOST:PORT` of the client API; required for a referee replica")
 	return newActionCommand(cmd, func(arguments []string) ([]record.Action, error) {
 		if size := max(len(arguments[1]), len(*apiAddress)); size > record.MaxAddressSize {
@@ -121,7 +129,8 @@ func newSetAddressCommand() *cobra.Command {
 		if err != nil {
 			return nil, command.WithExitStatus(command.ExitUsage, err)
 		}
-		return []record.Action{&record.SetAddress{Node: arguments[0], Address: arguments[1], APIAddress: *apiAddress}}, validateNameArgument("NODE", arguments[0])
+		return []record.Action{&record.SetAddress{Node: arguments[0], Address: arguments[1], APIAddress: *apiAddress}},
+			validateNameArgument("NODE", arguments[0])
 	})
 }
 

@@ -46,8 +46,11 @@ func newAdminSubcommand(cmd *cobra.Command, run func(context.Context, *adminInvo
 }
 
 // newChangeCommand makes cmd sign the changes that build returns, and submit them or write them to --output.
-func newChangeCommand(cmd *cobra.Command, build func(arguments []string) ([]*administration.Change, error)) *cobra.Command {
-	outputPath := cmd.Flags().String("output", "", "write a proposal to the new `FILE` for other administrators to approve, and submit nothing")
+func newChangeCommand(
+	cmd *cobra.Command, build func(arguments []string) ([]*administration.Change, error),
+) *cobra.Command {
+	outputPath := cmd.Flags().String("output", "",
+		"write a proposal to the new `FILE` for other administrators to approve, and submit nothing")
 	return newAdminSubcommand(cmd, func(ctx context.Context, call *adminInvocation) error {
 		changes, err := build(call.arguments)
 		if err != nil {
@@ -58,13 +61,17 @@ func newChangeCommand(cmd *cobra.Command, build func(arguments []string) ([]*adm
 			if err := call.checkTargets(ctx, changes); err != nil {
 				return command.WithExitStatus(command.ExitUsage, err)
 			}
-			return call.approveAndWrite(proposal, func(content []byte) error { return fileio.CreateFile(*outputPath, content, 0o644) })
+			return call.approveAndWrite(proposal, func(content []byte) error {
+				return fileio.CreateFile(*outputPath, content, 0o644)
+			})
 		}
 		if err := call.approveProposal(proposal); err != nil {
 			return err
 		}
 		if proposal.CountMissingSignatures() > 0 {
-			return command.NewUsageError(`the profile holds %d of the %d administrator keys that a change needs: pass --output FILE and collect the others with "keyforge admin approve"`,
+			return command.NewUsageError(
+				`the profile holds %d of the %d administrator keys that a change needs: pass `+
+					`--output FILE and collect the others with "keyforge admin approve"`,
 				len(proposal.ListSigners()), call.genesis.AdministratorQuorum)
 		}
 		return call.submitProposal(ctx, proposal)
@@ -91,11 +98,14 @@ func (c *adminInvocation) checkTargets(ctx context.Context, changes []*administr
 	defer cancel()
 	status, err := c.client.GetStatus(ctx)
 	if err != nil {
-		_, err = fmt.Fprintln(c.stderr, "warning: cannot check the operator names:", err) // The signing key may be kept offline.
+		// The signing key may be kept offline.
+		_, err = fmt.Fprintln(c.stderr, "warning: cannot check the operator names:", err)
 		return err
 	}
 	for _, name := range operatorNames {
-		if !slices.ContainsFunc(status.GetOperators(), func(operator *keyforgev1.OperatorStatus) bool { return operator.GetName() == name }) {
+		if !slices.ContainsFunc(status.GetOperators(), func(operator *keyforgev1.OperatorStatus) bool {
+			return operator.GetName() == name
+		}) {
 			return fmt.Errorf("no operator is named %q", name)
 		}
 	}
@@ -103,18 +113,21 @@ func (c *adminInvocation) checkTargets(ctx context.Context, changes []*administr
 }
 
 // newProposalCommand makes cmd read the proposal that its argument names.
-func newProposalCommand(name, description string, run func(context.Context, *adminInvocation, *administration.Proposal) error) *cobra.Command {
-	return newAdminSubcommand(&cobra.Command{Use: name + " PROPOSAL", Short: description, Args: cobra.ExactArgs(1)}, func(ctx context.Context, call *adminInvocation) error {
-		content, err := fileio.ReadFile(call.arguments[0], administration.MaxFileSize)
-		if err != nil {
-			return err
-		}
-		proposal, err := administration.ParseProposal(call.genesis, content)
-		if err != nil {
-			return fmt.Errorf("%s: %w", call.arguments[0], err)
-		}
-		return run(ctx, call, proposal)
-	})
+func newProposalCommand(
+	name, description string, run func(context.Context, *adminInvocation, *administration.Proposal) error,
+) *cobra.Command {
+	return newAdminSubcommand(&cobra.Command{Use: name + " PROPOSAL", Short: description, Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, call *adminInvocation) error {
+			content, err := fileio.ReadFile(call.arguments[0], administration.MaxFileSize)
+			if err != nil {
+				return err
+			}
+			proposal, err := administration.ParseProposal(call.genesis, content)
+			if err != nil {
+				return fmt.Errorf("%s: %w", call.arguments[0], err)
+			}
+			return run(ctx, call, proposal)
+		})
 }
 
 func newShowProposalCommand() *cobra.Command {
@@ -127,7 +140,9 @@ func newShowProposalCommand() *cobra.Command {
 func newApproveProposalCommand() *cobra.Command {
 	return newProposalCommand("approve", "Add the profile's signatures to a proposal file; works offline",
 		func(_ context.Context, call *adminInvocation, proposal *administration.Proposal) error {
-			return call.approveAndWrite(proposal, func(content []byte) error { return fileio.ReplaceFile(call.arguments[0], content, 0o644) })
+			return call.approveAndWrite(proposal, func(content []byte) error {
+				return fileio.ReplaceFile(call.arguments[0], content, 0o644)
+			})
 		})
 }
 
@@ -135,7 +150,8 @@ func newSubmitProposalCommand() *cobra.Command {
 	return newProposalCommand("submit", "Commit a proposal that a quorum has signed; repeating it is safe",
 		func(ctx context.Context, call *adminInvocation, proposal *administration.Proposal) error {
 			if missingCount := proposal.CountMissingSignatures(); missingCount > 0 {
-				return fmt.Errorf(`%s lacks %d of %d signatures: collect them with "keyforge admin approve"`, call.arguments[0], missingCount, call.genesis.AdministratorQuorum)
+				return fmt.Errorf(`%s lacks %d of %d signatures: collect them with "keyforge admin approve"`, call.arguments[0],
+					missingCount, call.genesis.AdministratorQuorum)
 			}
 			return call.submitProposal(ctx, proposal)
 		})
@@ -179,26 +195,28 @@ func (c *adminInvocation) printProposal(proposal *administration.Proposal) error
 	}
 	signers, missingCount := proposal.ListSigners(), proposal.CountMissingSignatures()
 	if c.json {
-		return printJSONLine(c.stdout, map[string]any{"changes": descriptions, "signers": signers, "missing_signature_count": missingCount})
+		return printJSONLine(c.stdout, map[string]any{"changes": descriptions, "signers": signers,
+			"missing_signature_count": missingCount})
 	}
 	nextStep := `Next: "keyforge admin submit".`
 	if missingCount > 0 {
 		nextStep = fmt.Sprintf(`Next: "keyforge admin approve", by %d more.`, missingCount)
 	}
-	_, err := fmt.Fprintf(c.stdout, "Once submitted, the ledger of cluster %s records that the administrators\n  %s\nSigned by: %s. %s\n",
+	_, err := fmt.Fprintf(c.stdout,
+		"Once submitted, the ledger of cluster %s records that the administrators\n  %s\nSigned by: %s. %s\n",
 		proposal.ClusterID, strings.Join(descriptions, "\n  "), cmp.Or(strings.Join(signers, ", "), "nobody"), nextStep)
 	return err
 }
 
 // submitProposal commits the changes in order, and stops at the first that fails. The timeout applies to each.
 func (c *adminInvocation) submitProposal(ctx context.Context, proposal *administration.Proposal) error {
-	for position, change := range proposal.Changes {
+	for sliceIndex, change := range proposal.Changes {
 		changeContext, cancel := context.WithTimeout(ctx, c.timeout)
 		index, err := c.client.SubmitAdminAction(changeContext, change.Encode())
 		cancel()
 		switch {
 		case err != nil:
-			return fmt.Errorf("change %d of %d: %w", position+1, len(proposal.Changes), err)
+			return fmt.Errorf("change %d of %d: %w", sliceIndex+1, len(proposal.Changes), err)
 		case c.json:
 			err = printJSONLine(c.stdout, map[string]any{"change": change.Describe(), "ledger_index": index})
 		case index == 0:

@@ -39,7 +39,8 @@ type clientInvocation struct {
 
 func addClientFlags(cmd *cobra.Command, defaultTimeout time.Duration) *clientFlags {
 	flags := new(clientFlags)
-	cmd.Flags().StringVar(&flags.profile, "profile", "", "client profile `FILE`, such as DIR/client.toml of a dev cluster (default $"+profileVariable+")")
+	cmd.Flags().StringVar(&flags.profile, "profile", "",
+		"client profile `FILE`, such as DIR/client.toml of a dev cluster (default $"+profileVariable+")")
 	cmd.Flags().BoolVar(&flags.json, "json", false, "print JSON, one object per line")
 	cmd.Flags().DurationVar(&flags.timeout, "timeout", defaultTimeout, "fail after this long without a result")
 	return flags
@@ -55,12 +56,16 @@ func (f *clientFlags) getProfilePath() (string, error) {
 	if path := os.Getenv(profileVariable); path != "" {
 		return path, nil
 	}
-	return "", command.NewUsageError("no profile: pass --profile FILE or set %s; `keyforge dev --dir DIR` writes DIR/client.toml", profileVariable)
+	return "",
+		command.NewUsageError("no profile: pass --profile FILE or set %s; `keyforge dev --dir DIR` writes DIR/client.toml",
+			profileVariable)
 }
 
 // newClientCommand completes cmd with the client flags, and makes it call run with a connected client.
 // The context of run has no deadline.
-func newClientCommand(cmd *cobra.Command, defaultTimeout time.Duration, run func(context.Context, *clientInvocation) error) *cobra.Command {
+func newClientCommand(
+	cmd *cobra.Command, defaultTimeout time.Duration, run func(context.Context, *clientInvocation) error,
+) *cobra.Command {
 	flags := addClientFlags(cmd, defaultTimeout)
 	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
 		if flags.timeout <= 0 {
@@ -79,7 +84,8 @@ func newClientCommand(cmd *cobra.Command, defaultTimeout time.Duration, run func
 		if err != nil {
 			return err
 		}
-		err = run(cmd.Context(), &clientInvocation{flags, settings, connection, arguments, cmd.OutOrStdout(), cmd.ErrOrStderr()})
+		err = run(cmd.Context(), &clientInvocation{flags, settings, connection, arguments, cmd.OutOrStdout(),
+			cmd.ErrOrStderr()})
 		if closeErr := connection.Close(); closeErr != nil {
 			cmd.PrintErrln("warning:", closeErr)
 		}
@@ -89,7 +95,9 @@ func newClientCommand(cmd *cobra.Command, defaultTimeout time.Duration, run func
 }
 
 // newRequestCommand is newClientCommand for a command that --timeout limits as a whole.
-func newRequestCommand(cmd *cobra.Command, defaultTimeout time.Duration, run func(context.Context, *clientInvocation) error) *cobra.Command {
+func newRequestCommand(
+	cmd *cobra.Command, defaultTimeout time.Duration, run func(context.Context, *clientInvocation) error,
+) *cobra.Command {
 	return newClientCommand(cmd, defaultTimeout, func(ctx context.Context, call *clientInvocation) error {
 		ctx, cancel := context.WithTimeout(ctx, call.timeout)
 		defer cancel()

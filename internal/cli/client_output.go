@@ -73,7 +73,8 @@ func (c *clientInvocation) newKeyRowPrinter(useCSV bool) func(*client.Key) error
 		writer := csv.NewWriter(c.stdout)
 		header := [][]string{{"vault_id", "curve", "public_key"}}
 		return func(key *client.Key) error {
-			rows := append(header, []string{vaultfile.MarkAsText(key.VaultID), key.Curve, key.PublicKey.String()}) //nolint:gocritic // header is dropped.
+			//nolint:gocritic // header is dropped.
+			rows := append(header, []string{vaultfile.MarkAsText(key.VaultID), key.Curve, key.PublicKey.String()})
 			header = nil
 			return writer.WriteAll(rows)
 		}

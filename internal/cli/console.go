@@ -88,12 +88,14 @@ func newConsoleRelay(call *clientInvocation) (*consoleRelay, error) {
 		refereeKeys = append(refereeKeys, referee.Key)
 	}
 	return &consoleRelay{client: call.client, endpoints: profile.Endpoints, token: rand.Text(), transport: &http.Transport{
-		TLSClientConfig: identity.NewClientConfig(profile.Certificate, refereeKeys), TLSHandshakeTimeout: call.timeout, ResponseHeaderTimeout: call.timeout}}, nil
+		TLSClientConfig: identity.NewClientConfig(profile.Certificate, refereeKeys), TLSHandshakeTimeout: call.timeout,
+		ResponseHeaderTimeout: call.timeout}}, nil
 }
 
 func (r *consoleRelay) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	token, page, hasPage := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
-	if request.Method != http.MethodGet || subtle.ConstantTimeCompare([]byte(token), []byte(r.token)) != 1 || strings.ContainsAny(page, "/.") {
+	if request.Method != http.MethodGet || subtle.ConstantTimeCompare([]byte(token), []byte(r.token)) != 1 ||
+		strings.ContainsAny(page, "/.") {
 		http.NotFound(response, request)
 		return
 	}
@@ -106,16 +108,19 @@ func (r *consoleRelay) ServeHTTP(response http.ResponseWriter, request *http.Req
 		writeRelayError(response, request, err)
 		return
 	}
-	(&httputil.ReverseProxy{Transport: r.transport, ErrorHandler: writeRelayError, Rewrite: func(relayed *httputil.ProxyRequest) {
-		relayed.Out.Header.Del("Cookie")
-		relayed.Out.URL, relayed.Out.Host = &url.URL{Scheme: "https", Host: endpoint, Path: console.Path + page, RawQuery: request.URL.RawQuery}, ""
-	}}).ServeHTTP(response, request)
+	(&httputil.ReverseProxy{Transport: r.transport, ErrorHandler: writeRelayError,
+		Rewrite: func(relayed *httputil.ProxyRequest) {
+			relayed.Out.Header.Del("Cookie")
+			relayed.Out.URL, relayed.Out.Host = &url.URL{Scheme: "https", Host: endpoint, Path: console.Path + page,
+				RawQuery: request.URL.RawQuery}, ""
+		}}).ServeHTTP(response, request)
 }
 
 // writeRelayError keeps the browser reloading, so that an open console recovers with the referee.
 func writeRelayError(response http.ResponseWriter, _ *http.Request, err error) {
 	response.Header().Set("Refresh", "5")
-	http.Error(response, fmt.Sprintf("No referee replica answers: %v\nThis page retries every 5 seconds.", err), http.StatusServiceUnavailable)
+	http.Error(response, fmt.Sprintf("No referee replica answers: %v\nThis page retries every 5 seconds.", err),
+		http.StatusServiceUnavailable)
 }
 
 // selectEndpoint returns a replica that knows a leader or, if there is none, any replica that answers.

@@ -31,7 +31,8 @@ func newCredentialsCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Created identity %s.\nKeep %s.key secret, and give %s.crt to the administrators.\n", credentials.Key.GetPublicKey(), prefix, prefix)
+			fmt.Fprintf(cmd.OutOrStdout(), "Created identity %s.\nKeep %s.key secret, and give %s.crt to the administrators.\n",
+				credentials.Key.GetPublicKey(), prefix, prefix)
 			return nil
 		},
 	}

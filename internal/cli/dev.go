@@ -26,8 +26,9 @@ A node that exits is not restarted; DIR/cluster.json has the command that restar
 
 The first run creates the cluster in DIR, and later runs resume it. DIR holds the secrets of
 every party, so its keys must never protect anything of value.`,
-		Example: "  keyforge dev --dir /tmp/cluster --operators 40\n  keyforge key create vault-1 --profile /tmp/cluster/client.toml",
-		Args:    cobra.NoArgs,
+		Example: "  keyforge dev --dir /tmp/cluster --operators 40\n  keyforge key create vault-1 --profile " +
+			"/tmp/cluster/client.toml",
+		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if directory == "" {
 				return command.NewUsageError("--dir is required")
@@ -47,37 +48,45 @@ every party, so its keys must never protect anything of value.`,
 	}
 	cmd.Flags().StringVar(&directory, "dir", "", "directory of the cluster (required)")
 	cmd.Flags().IntVar(&spec.OperatorCount, "operators", cluster.DefaultOperatorCount, "number of operators")
-	cmd.Flags().IntVar(&spec.FailureDomainCount, "failure-domains", cluster.DefaultFailureDomainCount, "number of failure domains")
-	cmd.Flags().IntVar(&spec.CoordinatorCount, "coordinators", 0, "number of coordinators (default: at least 2, by pool size and cores)")
-	cmd.Flags().IntVar(&spec.TenantCount, "tenants", 0, "number of tenants besides the administrator, with profiles in DIR/clients")
-	cmd.Flags().Uint8Var((*uint8)(&spec.ProtocolVersion), "protocol-version", 0, "protocol version of the genesis (default: the latest)")
+	cmd.Flags().IntVar(&spec.FailureDomainCount, "failure-domains", cluster.DefaultFailureDomainCount,
+		"number of failure domains")
+	cmd.Flags().IntVar(&spec.CoordinatorCount, "coordinators", 0,
+		"number of coordinators (default: at least 2, by pool size and cores)")
+	cmd.Flags().IntVar(&spec.TenantCount, "tenants", 0,
+		"number of tenants besides the administrator, with profiles in DIR/clients")
+	cmd.Flags().Uint8Var((*uint8)(&spec.ProtocolVersion), "protocol-version", 0,
+		"protocol version of the genesis (default: the latest)")
 	return cmd
 }
 
 func openOrCreateCluster(cmd *cobra.Command, directory string, spec cluster.Spec) (*cluster.Cluster, error) {
 	if !cluster.ContainsCluster(directory) {
 		if spec.OperatorCount < cluster.DefaultCommitteeSize {
-			return nil, fmt.Errorf("--operators is %d, and a committee needs %d", spec.OperatorCount, cluster.DefaultCommitteeSize)
+			return nil, fmt.Errorf("--operators is %d, and a committee needs %d", spec.OperatorCount,
+				cluster.DefaultCommitteeSize)
 		}
 		if spec.FailureDomainCount < 1 {
 			return nil, fmt.Errorf("--failure-domains is %d, expected at least 1", spec.FailureDomainCount)
 		}
 		c, err := cluster.Create(directory, spec)
 		if err == nil && c.Genesis.AcceptFailureDomainRisk {
-			cmd.PrintErrf("warning: with --failure-domains %d, losing one domain can make keys unusable\n", spec.FailureDomainCount)
+			cmd.PrintErrf("warning: with --failure-domains %d, losing one domain can make keys unusable\n",
+				spec.FailureDomainCount)
 		}
 		return c, err
 	}
 	c, err := cluster.Open(directory)
 	if err == nil && cmd.Flags().NFlag() > 1 {
-		cmd.PrintErrf("resuming the cluster in %s (%s); flags other than --dir apply only to a new cluster\n", directory, describeNodes(c))
+		cmd.PrintErrf("resuming the cluster in %s (%s); flags other than --dir apply only to a new cluster\n", directory,
+			describeNodes(c))
 	}
 	return c, err
 }
 
 func describeNodes(c *cluster.Cluster) string {
 	return fmt.Sprintf("referees=%d coordinators=%d operators=%d",
-		len(c.ListNodes(cluster.RoleReferee)), len(c.ListNodes(cluster.RoleCoordinator)), len(c.ListNodes(cluster.RoleOperator)))
+		len(c.ListNodes(cluster.RoleReferee)), len(c.ListNodes(cluster.RoleCoordinator)),
+		len(c.ListNodes(cluster.RoleOperator)))
 }
 
 // superviseNodes starts all nodes of c from this executable, calls use, and stops them.

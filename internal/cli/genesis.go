@@ -57,7 +57,8 @@ func newGenesisCommand() *cobra.Command {
 			if err := proposal.CompareGenesis(genesis); err != nil {
 				return fmt.Errorf("%s does not match %s: %w", arguments[0], arguments[1], err)
 			}
-			_, err := fmt.Fprintf(cmd.OutOrStdout(), "The genesis matches:\n%sdigest         %s\n", formatGenesisProposal(proposal), genesis.ComputeDigest())
+			_, err := fmt.Fprintf(cmd.OutOrStdout(), "The genesis matches:\n%sdigest         %s\n",
+				formatGenesisProposal(proposal), genesis.ComputeDigest())
 			return err
 		},
 	})
@@ -65,9 +66,11 @@ func newGenesisCommand() *cobra.Command {
 
 func formatGenesisProposal(proposal *cluster.Proposal) string {
 	parameters := proposal.Parameters
-	text := fmt.Sprintf("cluster        %s, protocol version %d, threshold %d of %d\npool           %d operators, accept_failure_domain_risk = %t\nquorum         %d of %d administrators\n",
+	text := fmt.Sprintf("cluster        %s, protocol version %d, threshold %d of %d\npool           %d operators, "+
+		"accept_failure_domain_risk = %t\nquorum         %d of %d administrators\n",
 		proposal.ClusterID, parameters.ProtocolVersion, parameters.Threshold, parameters.CommitteeSize,
-		len(proposal.Operators), parameters.AcceptFailureDomainRisk, parameters.AdministratorQuorum, len(parameters.Administrators))
+		len(proposal.Operators), parameters.AcceptFailureDomainRisk, parameters.AdministratorQuorum,
+		len(parameters.Administrators))
 	for _, party := range parameters.Administrators {
 		text += fmt.Sprintf("administrator  %s  %q\n", party.Key, party.Name)
 	}

@@ -39,14 +39,17 @@ and coordinators' secret keys, and no secret of any operator, tenant or administ
 			if err := topology.WriteBundles(outputDirectory, approvals); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Created cluster %s with %d operators on %d machines.\nCopy each directory in %s to its machine, and run \"keyforge up BUNDLE\" there.\n",
-				approvals[0].ClusterID, len(approvals[0].Operators), len(topology.Machines), filepath.Join(outputDirectory, cluster.BundlesDirectoryName))
+			fmt.Fprintf(cmd.OutOrStdout(), "Created cluster %s with %d operators on %d machines.\nCopy each directory in %s "+
+				"to its machine, and run \"keyforge up BUNDLE\" there.\n",
+				approvals[0].ClusterID, len(approvals[0].Operators), len(topology.Machines), filepath.Join(outputDirectory,
+					cluster.BundlesDirectoryName))
 			return nil
 		},
 	}
 	cmd.Flags().StringVar(&outputDirectory, "output", "", "directory to create (required)")
 	cmd.Flags().StringArrayVar(&keyPaths, "administrator-key", nil, "private key of an administrator (repeatable)")
-	cmd.Flags().StringArrayVar(&approvalPaths, "approval", nil, "an administrator's output of \"keyforge genesis approve\" (repeatable)")
+	cmd.Flags().StringArrayVar(&approvalPaths, "approval", nil,
+		"an administrator's output of \"keyforge genesis approve\" (repeatable)")
 	return cmd
 }
 

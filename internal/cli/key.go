@@ -20,7 +20,8 @@ import (
 
 func newKeyCommand() *cobra.Command {
 	return newCommandGroup("key", "Create, read, check and reshare vault keys",
-		newKeyCreateCommand(), newKeyGetCommand(), newKeyListCommand(), newKeyCheckCommand(), newKeyReshareCommand(), newKeyExportCommand())
+		newKeyCreateCommand(), newKeyGetCommand(), newKeyListCommand(), newKeyCheckCommand(), newKeyReshareCommand(),
+		newKeyExportCommand())
 }
 
 func newKeyCreateCommand() *cobra.Command {
@@ -39,7 +40,8 @@ The whole file is checked before the first request. To resume an interrupted run
 			case isBulk && len(arguments) > 0, !isBulk && len(arguments) != 1:
 				return fmt.Errorf("expected either one VAULT_ID or --file, received %d arguments", len(arguments))
 			case !isBulk && isVaultFileName(arguments[0]):
-				return fmt.Errorf("%q is a file: pass it with --file, or run in another directory if it is a vault ID", arguments[0])
+				return fmt.Errorf("%q is a file: pass it with --file, or run in another directory if it is a vault ID",
+					arguments[0])
 			case !isBulk && (cmd.Flags().Changed("csv") || cmd.Flags().Changed("concurrency") || bulk.isDryRun):
 				return fmt.Errorf("--csv, --concurrency and --dry-run need --file")
 			}
@@ -66,11 +68,14 @@ The whole file is checked before the first request. To resume an interrupted run
 	}
 	cmd.Flags().BoolVar(&bulk.isDryRun, "dry-run", false,
 		"with --file, print its vaults and curves and create nothing; needs no profile")
-	cmd.Flags().StringVar(&curveName, "curve", client.Ed25519, "`CURVE` of the key: ed25519 or secp256k1; with --file, of rows that name none")
+	cmd.Flags().StringVar(&curveName, "curve", client.Ed25519,
+		"`CURVE` of the key: ed25519 or secp256k1; with --file, of rows that name none")
 	cmd.Flags().StringVar(&bulk.file, "file", "", "create the key of every vault in `FILE` (- for standard input)")
-	cmd.Flags().IntVar(&bulk.concurrency, "concurrency", defaultBulkConcurrency, "with --file, the `NUMBER` of concurrent requests")
+	cmd.Flags().IntVar(&bulk.concurrency, "concurrency", defaultBulkConcurrency,
+		"with --file, the `NUMBER` of concurrent requests")
 	addCSVFlag(cmd, &bulk.csv)
-	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("curve", cobra.FixedCompletions([]string{client.Ed25519, client.Secp256k1}, cobra.ShellCompDirectiveNoFileComp)))
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("curve",
+		cobra.FixedCompletions([]string{client.Ed25519, client.Secp256k1}, cobra.ShellCompDirectiveNoFileComp)))
 	return cmd
 }
 
@@ -128,8 +133,9 @@ func newKeyCheckCommand() *cobra.Command {
 	return newRequestCommand(&cobra.Command{
 		Use:   "check VAULT_ID",
 		Short: "Ask a key's holders to prove possession of their shares",
-		Long:  "Ask a key's holders to prove possession of their shares. The exit status is 1 if fewer than the threshold do.",
-		Args:  cobra.ExactArgs(1),
+		Long: "Ask a key's holders to prove possession of their shares. The exit status is 1 if fewer than the threshold " +
+			"do.",
+		Args: cobra.ExactArgs(1),
 	}, sessionTimeout, func(ctx context.Context, call *clientInvocation) error {
 		result, err := call.client.CheckKey(ctx, call.arguments[0])
 		if err != nil {
@@ -139,7 +145,8 @@ func newKeyCheckCommand() *cobra.Command {
 			return err
 		}
 		if result.GetProvedCount() < result.GetThreshold() {
-			return fmt.Errorf("only %d holders proved possession, the threshold is %d; the key is unusable until more return", result.GetProvedCount(), result.GetThreshold())
+			return fmt.Errorf("only %d holders proved possession, the threshold is %d; the key is unusable until more return",
+				result.GetProvedCount(), result.GetThreshold())
 		}
 		return nil
 	})
@@ -148,10 +155,12 @@ func newKeyCheckCommand() *cobra.Command {
 func formatKeyCheck(result *keyforgev1.CheckKeyResponse) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "vault %s, generation %d: %d of %d holders proved possession; threshold %d\n",
-		formatVaultID(result.GetVaultId()), result.GetGeneration(), result.GetProvedCount(), len(result.GetHolders()), result.GetThreshold())
+		formatVaultID(result.GetVaultId()), result.GetGeneration(), result.GetProvedCount(), len(result.GetHolders()),
+		result.GetThreshold())
 	for _, holder := range result.GetHolders() {
 		if holder.GetResult() != keyforgev1.HolderResult_HOLDER_RESULT_PROVED {
-			fmt.Fprintf(&text, "  %2d  %s  %s\n", holder.GetIndex(), holder.GetOperator(), statustext.FormatEnum(holder.GetResult()))
+			fmt.Fprintf(&text, "  %2d  %s  %s\n", holder.GetIndex(), holder.GetOperator(),
+				statustext.FormatEnum(holder.GetResult()))
 		}
 	}
 	if count := result.GetProvedCount(); count >= result.GetThreshold() && int(count) < len(result.GetHolders()) {

@@ -86,7 +86,8 @@ func createKeysFromFile(ctx context.Context, call *clientInvocation, flags *bulk
 			return err
 		}
 	}
-	fmt.Fprintf(call.stderr, "%d of %d vaults have a key, after %s\n", progress.keyCount, len(vaults), time.Since(startTime).Round(time.Millisecond))
+	fmt.Fprintf(call.stderr, "%d of %d vaults have a key, after %s\n", progress.keyCount, len(vaults),
+		time.Since(startTime).Round(time.Millisecond))
 	if progress.conflictCount > 0 {
 		return fmt.Errorf("%d of %d vaults already have a key on another curve", progress.conflictCount, len(vaults))
 	}
@@ -94,7 +95,10 @@ func createKeysFromFile(ctx context.Context, call *clientInvocation, flags *bulk
 }
 
 // startBulkRequests sends one request per vault to requests, in order. If ctx ends, the last one holds that error.
-func startBulkRequests(ctx context.Context, connection *client.Client, vaults []vaultfile.Vault, concurrency int, requests chan<- *bulkRequest) {
+func startBulkRequests(
+	ctx context.Context, connection *client.Client, vaults []vaultfile.Vault, concurrency int,
+	requests chan<- *bulkRequest,
+) {
 	defer close(requests)
 	var workers errgroup.Group
 	workers.SetLimit(concurrency)
@@ -107,7 +111,8 @@ func startBulkRequests(ctx context.Context, connection *client.Client, vaults []
 		}
 		workers.Go(func() error {
 			defer close(request.done)
-			request.key, request.err = connection.CreateKey(ctx, vault.ID, client.CreateOptions{Curve: vault.Curve.String(), LowPriority: true})
+			request.key, request.err = connection.CreateKey(ctx, vault.ID, client.CreateOptions{Curve: vault.Curve.String(),
+				LowPriority: true})
 			return nil
 		})
 	}
@@ -150,7 +155,8 @@ func (p *bulkProgress) printResult(request *bulkRequest, printKey func(*client.K
 		_, err := fmt.Fprintf(p.output, "line %d: %v\n", request.vault.Line, request.err)
 		return err
 	default:
-		return fmt.Errorf("stopped after %d of %d vaults, at line %d: %w; repeat the command to resume", p.keyCount, p.totalCount, request.vault.Line, request.err)
+		return fmt.Errorf("stopped after %d of %d vaults, at line %d: %w; repeat the command to resume", p.keyCount,
+			p.totalCount, request.vault.Line, request.err)
 	}
 }
 

@@ -25,7 +25,8 @@ func readManual(t *testing.T) map[string]string {
 }
 
 func TestManualNamesOnlyExistingCommandsAndFlags(t *testing.T) {
-	commandPattern, flagPattern := regexp.MustCompile("(?m)(?:^|`|bin/|&& )keyforge((?: [a-z][a-z-]*)+)([^`\n#|]*)"), regexp.MustCompile(`--([a-z-]+)`)
+	commandPattern, flagPattern := regexp.MustCompile("(?m)(?:^|`|bin/|&& )keyforge((?: [a-z][a-z-]*)+)([^`\n#|]*)"),
+		regexp.MustCompile(`--([a-z-]+)`)
 	root, commandCount := newRootCommand(), 0
 	root.InitDefaultCompletionCmd()
 	for path, content := range readManual(t) {
@@ -51,7 +52,8 @@ func TestManualNamesOnlyExistingCommandsAndFlags(t *testing.T) {
 func listAnchors(content string) (anchors []string) {
 	punctuationPattern := regexp.MustCompile(`[^\w -]`)
 	for _, heading := range regexp.MustCompile(`(?m)^#+ (.*)`).FindAllStringSubmatch(content, -1) {
-		anchors = append(anchors, strings.ReplaceAll(punctuationPattern.ReplaceAllString(strings.ToLower(heading[1]), ""), " ", "-"))
+		anchors = append(anchors, strings.ReplaceAll(punctuationPattern.ReplaceAllString(strings.ToLower(heading[1]), ""),
+			" ", "-"))
 	}
 	return anchors
 }
@@ -59,12 +61,14 @@ func listAnchors(content string) (anchors []string) {
 func TestManualLinksResolve(t *testing.T) {
 	contentByPath := readManual(t)
 	for path, content := range contentByPath {
-		for _, link := range regexp.MustCompile(`\]\(([\w./-]*[./][\w-]*)?(?:#([\w-]+))?\)`).FindAllStringSubmatch(content, -1) {
+		for _, link := range regexp.MustCompile(`\]\(([\w./-]*[./][\w-]*)?(?:#([\w-]+))?\)`).FindAllStringSubmatch(content,
+			-1) {
 			target := path
 			if link[1] != "" {
 				target = filepath.Join(filepath.Dir(path), link[1])
 			}
-			if _, err := os.Stat(target); err != nil || link[2] != "" && !slices.Contains(listAnchors(contentByPath[target]), link[2]) {
+			if _, err := os.Stat(target); err != nil || link[2] != "" && !slices.Contains(listAnchors(contentByPath[target]),
+				link[2]) {
 				t.Errorf("%s: the link %s has no target", path, link[0][1:])
 			}
 		}
@@ -73,11 +77,14 @@ func TestManualLinksResolve(t *testing.T) {
 
 func TestShellCompletion(t *testing.T) {
 	for arguments, expected := range map[string]string{
-		"completion bash": "__start_keyforge", "completion zsh": "#compdef keyforge", "completion fish": "complete -c keyforge",
-		"__complete key res": "reshare", "__complete key create --fi": "--file", "__complete key create v --curve s": "secp256k1",
+		"completion bash": "__start_keyforge", "completion zsh": "#compdef keyforge",
+		"completion fish":    "complete -c keyforge",
+		"__complete key res": "reshare", "__complete key create --fi": "--file",
+		"__complete key create v --curve s": "secp256k1",
 	} {
 		var output bytes.Buffer
-		if status := Run(t.Context(), strings.Fields(arguments), &output, &output); status != 0 || !strings.Contains(output.String(), expected) {
+		if status := Run(t.Context(), strings.Fields(arguments), &output, &output); status != 0 ||
+			!strings.Contains(output.String(), expected) {
 			t.Errorf("%s: exit status %d and output %.200q, expected %q", arguments, status, &output, expected)
 		}
 	}

@@ -19,7 +19,8 @@ import (
 )
 
 func newCoordinatorCommand() *cobra.Command {
-	return newCommandGroup("coordinator", "Relay the messages of sessions", NewRunCommand("coordinator", config.LoadCoordinator, coordinator.Run))
+	return newCommandGroup("coordinator", "Relay the messages of sessions",
+		NewRunCommand("coordinator", config.LoadCoordinator, coordinator.Run))
 }
 
 func newOperatorCommand() *cobra.Command {
@@ -57,13 +58,15 @@ func newControlCommand(cmd *cobra.Command, run func(context.Context, *controlInv
 		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
-		switch err := run(ctx, &controlInvocation{control.NewClient(settings.DataDirectory), arguments, *useJSON, cmd.OutOrStdout()}); {
+		switch err := run(ctx, &controlInvocation{control.NewClient(settings.DataDirectory), arguments, *useJSON,
+			cmd.OutOrStdout()}); {
 		case errors.Is(err, control.ErrNotFound):
 			return command.WithExitStatus(command.ExitNotFound, err)
 		case errors.Is(err, control.ErrUnavailable):
 			return command.WithExitStatus(command.ExitUnavailable, err)
 		case errors.Is(err, context.DeadlineExceeded):
-			return command.WithExitStatus(command.ExitUnavailable, fmt.Errorf(`no result within --timeout %s; "keyforge operator status" shows what the daemon waits for`, *timeout))
+			return command.WithExitStatus(command.ExitUnavailable,
+				fmt.Errorf(`no result within --timeout %s; "keyforge operator status" shows what the daemon waits for`, *timeout))
 		default:
 			return err
 		}
@@ -91,7 +94,8 @@ The share is that of the key's current generation. While the referee is unreacha
 		if call.json {
 			return printJSONLine(call.stdout, share)
 		}
-		_, err = fmt.Fprintf(call.stdout, "curve       %s\ngeneration  %d\nindex       %d\nshare       %x\n", share.Curve, share.Generation, share.Index, []byte(share.Share))
+		_, err = fmt.Fprintf(call.stdout, "curve       %s\ngeneration  %d\nindex       %d\nshare       %x\n", share.Curve,
+			share.Generation, share.Index, []byte(share.Share))
 		return err
 	}))
 }
@@ -110,7 +114,8 @@ func newOperatorRotateCommand() *cobra.Command {
 		Short: "Register a new epoch secret",
 		Long: `Create a new epoch secret and wait until the referee has registered it. Back up the key file afterwards.
 
-The referee then reshares the keys of earlier epochs. The daemon erases each earlier secret once its retirement is committed.`,
+The referee then reshares the keys of earlier epochs.
+The daemon erases each earlier secret once its retirement is committed.`,
 		Args: cobra.NoArgs,
 	}, func(ctx context.Context, call *controlInvocation) error {
 		return call.printStatus(call.client.RotateEpoch(ctx))
@@ -120,16 +125,19 @@ The referee then reshares the keys of earlier epochs. The daemon erases each ear
 func newOperatorReplayCommand() *cobra.Command {
 	var resetCheckpoint bool
 	cmd := newControlCommand(&cobra.Command{
-		Use: "replay --config FILE", Short: "Derive all shares from the ledger again, keeping the stored ones meanwhile", Args: cobra.NoArgs,
+		Use: "replay --config FILE", Short: "Derive all shares from the ledger again, keeping the stored ones meanwhile",
+		Args: cobra.NoArgs,
 	}, func(ctx context.Context, call *controlInvocation) error {
 		status, err := call.client.ReplayOutcomes(ctx, resetCheckpoint)
 		if err != nil || call.json {
 			return call.printStatus(status, err)
 		}
-		_, err = fmt.Fprintf(call.stdout, "%s: the replay has started; follow it with `keyforge operator status`\n", status.Name)
+		_, err = fmt.Fprintf(call.stdout, "%s: the replay has started; follow it with `keyforge operator status`\n",
+			status.Name)
 		return err
 	})
-	cmd.Flags().BoolVar(&resetCheckpoint, "reset-checkpoint", false, "forget the pinned checkpoint, to accept a ledger that was restored from a backup")
+	cmd.Flags().BoolVar(&resetCheckpoint, "reset-checkpoint", false,
+		"forget the pinned checkpoint, to accept a ledger that was restored from a backup")
 	return cmd
 }
 
@@ -169,7 +177,8 @@ evidence      %d pending
 `, status.Name, status.SigningKey, status.Membership, readiness, cmp.Or(status.Leader, "none"),
 		formatLinks(status.Referees), formatLinks(status.Coordinators), status.MaxProtocolVersion,
 		status.CurrentEpoch, status.StoredEpochs, status.LedgerIndex, progress,
-		status.ShareCount, status.RecoveringShareCount, status.LostShareCount, status.OpenSessionCount, status.PendingEvidenceCount)
+		status.ShareCount, status.RecoveringShareCount, status.LostShareCount, status.OpenSessionCount,
+		status.PendingEvidenceCount)
 	for _, warning := range status.Warnings {
 		text += "warning: " + warning + "\n"
 	}

@@ -37,10 +37,12 @@ With --template, DIR becomes a bundle that "keyforge up" runs.`,
 		Args: cobra.NoArgs,
 	}
 	name := cmd.Flags().String("name", "", "the operator's name in the pool (required)")
-	failureDomain := cmd.Flags().String("failure-domain", "", "name shared by all operators that can fail together (required)")
+	failureDomain := cmd.Flags().String("failure-domain", "",
+		"name shared by all operators that can fail together (required)")
 	directory := cmd.Flags().String("dir", ".", "output directory")
 	count := cmd.Flags().Int("count", 0, "generate this many operators, named NAME-001, NAME-002 and so on")
-	templatePath := cmd.Flags().String("template", "", "operator configuration `FILE` from which to write DIR/operators/NAME/config.toml")
+	templatePath := cmd.Flags().String("template", "",
+		"operator configuration `FILE` from which to write DIR/operators/NAME/config.toml")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *count < 0 || *count > maxOperatorInitCount {
 			return command.NewUsageError("--count is %d, expected 1 to %d", *count, maxOperatorInitCount)
@@ -52,7 +54,8 @@ With --template, DIR becomes a bundle that "keyforge up" runs.`,
 		if *count == 0 {
 			names = []string{*name}
 		}
-		if err := errors.Join(protocol.ValidateName("--name", names[len(names)-1]), protocol.ValidateName("--failure-domain", *failureDomain)); err != nil {
+		if err := errors.Join(protocol.ValidateName("--name", names[len(names)-1]), protocol.ValidateName("--failure-domain",
+			*failureDomain)); err != nil {
 			return command.WithExitStatus(command.ExitUsage, err)
 		}
 		for _, name := range names {
@@ -90,9 +93,12 @@ func initializeOperator(name, failureDomain, keyPath, requestPath string) error 
 }
 
 // newBackupFileCommand completes cmd, whose argument is a backup file, with the flags that backup and restore share.
-func newBackupFileCommand(cmd *cobra.Command, run func(cmd *cobra.Command, backupPath, keyPath, passphrasePath string) error) *cobra.Command {
+func newBackupFileCommand(
+	cmd *cobra.Command, run func(cmd *cobra.Command, backupPath, keyPath, passphrasePath string) error,
+) *cobra.Command {
 	keyPath := cmd.Flags().String("key-file", "", "the operator's key `FILE` (required)")
-	passphrasePath := cmd.Flags().String("passphrase-file", "", "read the passphrase from the first line of `FILE` (default: prompt on the terminal)")
+	passphrasePath := cmd.Flags().String("passphrase-file", "",
+		"read the passphrase from the first line of `FILE` (default: prompt on the terminal)")
 	cmd.Args = cobra.ExactArgs(1)
 	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
 		if *keyPath == "" {
@@ -127,7 +133,8 @@ The key file and the ledger restore every share. Back up after the first run and
 			return err
 		}
 		if len(keys.Epochs) == 0 {
-			cmd.PrintErrln("warning: the key file has no epoch secret yet, so this backup restores no share; back up again after the first run")
+			cmd.PrintErrln("warning: the key file has no epoch secret yet, so this backup restores no share; back up again " +
+				"after the first run")
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "wrote %s with epochs %v\n", backupPath, listEpochNumbers(keys))
 		return nil
@@ -154,7 +161,9 @@ func newOperatorRestoreCommand() *cobra.Command {
 		}
 		keys := restored
 		if err = identity.CreateKeyFile(keyPath, restored); errors.Is(err, fs.ErrExist) {
-			if keys, err = identity.UpdateKeyFile(keyPath, func(keys *identity.KeyFile) error { return backup.MergeEpochs(keys, restored) }); err != nil {
+			if keys, err = identity.UpdateKeyFile(keyPath, func(keys *identity.KeyFile) error {
+				return backup.MergeEpochs(keys, restored)
+			}); err != nil {
 				return fmt.Errorf("cannot add to the existing key file: %w; restore to another --key-file, and keep both files, "+
 					"because each may hold the only secret of some shares", err)
 			}
@@ -186,14 +195,14 @@ func readPassphrase(cmd *cobra.Command, path string, prompts ...string) (string,
 		return "", command.NewUsageError("standard input is not a terminal: pass --passphrase-file FILE")
 	}
 	var passphrase string
-	for position, prompt := range prompts {
+	for index, prompt := range prompts {
 		cmd.PrintErr(prompt)
 		typed, err := term.ReadPassword(descriptor)
 		cmd.PrintErrln()
 		if err != nil {
 			return "", fmt.Errorf("read the passphrase: %w", err)
 		}
-		if position > 0 && string(typed) != passphrase {
+		if index > 0 && string(typed) != passphrase {
 			return "", errors.New("the passphrases differ")
 		}
 		passphrase = string(typed)

@@ -13,7 +13,9 @@ type progressTimer struct {
 	timeout time.Duration
 }
 
-func withProgressTimeout(parent context.Context, timeout time.Duration) (context.Context, *progressTimer, context.CancelFunc) {
+func withProgressTimeout(
+	parent context.Context, timeout time.Duration,
+) (context.Context, *progressTimer, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(parent)
 	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
 	return ctx, &progressTimer{timer, timeout}, func() {
@@ -30,7 +32,9 @@ func (p *progressTimer) writeProgress(write func() error) error {
 }
 
 // printSequence prints each element of a listing. The timeout applies to each element.
-func printSequence[T any](ctx context.Context, timeout time.Duration, list func(context.Context) iter.Seq2[T, error], printElement func(T) error) error {
+func printSequence[T any](
+	ctx context.Context, timeout time.Duration, list func(context.Context) iter.Seq2[T, error], printElement func(T) error,
+) error {
 	ctx, progress, cancel := withProgressTimeout(ctx, timeout)
 	defer cancel()
 	for element, err := range list(ctx) {

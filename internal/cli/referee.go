@@ -27,7 +27,8 @@ const (
 func newRefereeCommand() *cobra.Command {
 	return newCommandGroup("referee", "Run and maintain a referee replica",
 		NewRunCommand("referee", config.LoadReferee, refereed.Run),
-		newRequestCommand(&cobra.Command{Use: "backup", Short: "Write a backup of the running referee to standard output", Args: cobra.NoArgs},
+		newRequestCommand(&cobra.Command{Use: "backup", Short: "Write a backup of the running referee to standard output",
+			Args: cobra.NoArgs},
 			backupTimeout, func(ctx context.Context, call *clientInvocation) error {
 				return call.client.BackUpReferee(ctx, call.stdout)
 			}),
@@ -35,7 +36,8 @@ func newRefereeCommand() *cobra.Command {
 }
 
 func newVerifyBackupCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "verify-backup BACKUP --genesis FILE", Short: "Verify every record of a backup, in a temporary directory", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "verify-backup BACKUP --genesis FILE",
+		Short: "Verify every record of a backup, in a temporary directory", Args: cobra.ExactArgs(1)}
 	genesisPath := cmd.Flags().String("genesis", "", "genesis `FILE` of the cluster (required)")
 	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
 		if *genesisPath == "" {
@@ -52,7 +54,8 @@ func newVerifyBackupCommand() *cobra.Command {
 }
 
 func newRestoreCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "restore BACKUP --config FILE", Short: "Fill a stopped replica's empty data directory from a backup, and verify it", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "restore BACKUP --config FILE",
+		Short: "Fill a stopped replica's empty data directory from a backup, and verify it", Args: cobra.ExactArgs(1)}
 	path := cmd.Flags().String("config", "", "configuration `FILE` of the replica (required)")
 	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
 		if *path == "" {
@@ -65,8 +68,10 @@ func newRestoreCommand() *cobra.Command {
 		if err := restoreBackup(cmd, settings.Genesis, arguments[0], settings.DataDirectory); err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Restored into %s. Start the replica: it copies later records from its peers.\n"+
-			"If fewer than three disks survive, start all five and run `keyforge referee recover --from-backup`.\n", settings.DataDirectory)
+		_, err = fmt.Fprintf(cmd.OutOrStdout(),
+			"Restored into %s. Start the replica: it copies later records from its peers.\n"+
+				"If fewer than three disks survive, start all five and run `keyforge referee recover --from-backup`.\n",
+			settings.DataDirectory)
 		return err
 	}
 	return cmd
@@ -77,15 +82,18 @@ func restoreBackup(cmd *cobra.Command, genesisPath, backupPath, directory string
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(cmd.OutOrStdout(), "The backup is valid: %d ledger entries, %d keys and %d verdicts.\nIt lacks every record from ledger index %d on, that is, after %s.\n",
-		report.EntryCount, report.KeyCount, len(report.Verdicts), report.EntryCount, report.LastRecordTime.Format(time.RFC3339))
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "The backup is valid: %d ledger entries, %d keys and %d verdicts.\nIt "+
+		"lacks every record from ledger index %d on, that is, after %s.\n",
+		report.EntryCount, report.KeyCount, len(report.Verdicts), report.EntryCount,
+		report.LastRecordTime.Format(time.RFC3339))
 	return err
 }
 
 func newRecoverCommand() *cobra.Command {
 	var intact []string
 	var fromBackup, acceptLoss bool
-	cmd := &cobra.Command{Use: "recover (--intact NAME,NAME,NAME | --from-backup)", Short: "Let waiting replicas start without their missing peers", Args: cobra.NoArgs,
+	cmd := &cobra.Command{Use: "recover (--intact NAME,NAME,NAME | --from-backup)",
+		Short: "Let waiting replicas start without their missing peers", Args: cobra.NoArgs,
 		Long: `After all replicas have stopped, each one waits until it has compared logs with all four peers.
 
 If a replica is permanently lost, name at least three whose disks have lost no write with --intact.
@@ -94,7 +102,8 @@ Naming a disk that was restored or rolled back can lose issued keys.
 If fewer than three disks survive, restore a backup, start all five replicas and use --from-backup.
 It prints the keys that the operators hold and the backup lacks.`}
 	cmd.Flags().StringSliceVar(&intact, "intact", nil, "replicas whose disks have lost no write")
-	cmd.Flags().BoolVar(&fromBackup, "from-backup", false, "continue from the longest ledger that any of the five replicas holds")
+	cmd.Flags().BoolVar(&fromBackup, "from-backup", false,
+		"continue from the longest ledger that any of the five replicas holds")
 	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "confirm --from-backup, although later records may be lost")
 	return newRequestCommand(cmd, sessionTimeout, func(ctx context.Context, call *clientInvocation) error {
 		if fromBackup == (len(intact) > 0) {
@@ -109,7 +118,9 @@ It prints the keys that the operators hold and the backup lacks.`}
 			probe, cancel := context.WithTimeout(ctx, replicaProbeTimeout)
 			status, err := call.client.GetReplicaStatus(probe, endpoint)
 			if cancel(); err != nil {
-				probeErrors = append(probeErrors, fmt.Errorf("endpoint %d of the profile does not respond; start its replica or correct its address: %w", endpoint+1, err))
+				probeErrors = append(probeErrors,
+					fmt.Errorf("endpoint %d of the profile does not respond; start its replica or correct its address: %w", endpoint+1,
+						err))
 			} else if fromBackup || slices.Contains(intact, status.GetReplica()) {
 				if targets = append(targets, endpoint); status.GetLedgerSize() > ledgerSize {
 					ledgerSize, longestEndpoint = status.GetLedgerSize(), endpoint
@@ -117,7 +128,8 @@ It prints the keys that the operators hold and the backup lacks.`}
 			}
 		}
 		if expected := cmp.Or(len(intact), protocol.RefereeCount); len(targets) != expected {
-			return errors.Join(fmt.Errorf("%d of the required replicas (%s) respond, expected %d", len(targets), cmp.Or(strings.Join(intact, ", "), "all"), expected), errors.Join(probeErrors...))
+			return errors.Join(fmt.Errorf("%d of the required replicas (%s) respond, expected %d", len(targets),
+				cmp.Or(strings.Join(intact, ", "), "all"), expected), errors.Join(probeErrors...))
 		}
 		if fromBackup {
 			if err := printMissingKeys(ctx, call, longestEndpoint); err != nil {
@@ -139,8 +151,9 @@ It prints the keys that the operators hold and the backup lacks.`}
 			return nil
 		}
 		if fromBackup {
-			fmt.Fprintln(call.stdout, "Operators that saw a lost record stay offline until they run `keyforge operator replay --reset-checkpoint`.\n"+
-				"Such clients must delete their checkpoint_file. Then submit every proposal since the backup again.")
+			fmt.Fprintln(call.stdout,
+				"Operators that saw a lost record stay offline until they run `keyforge operator replay --reset-checkpoint`.\n"+
+					"Such clients must delete their checkpoint_file. Then submit every proposal since the backup again.")
 		}
 		_, err := fmt.Fprintf(call.stdout, "%d replicas are rejoining; follow them with `keyforge status`.\n", len(targets))
 		return err
@@ -152,7 +165,8 @@ func describeLoss(ledgerSize, pinnedSize uint64) error {
 	if pinnedSize > ledgerSize {
 		known = fmt.Sprintf("this profile has seen %d more, up to index %d", pinnedSize-ledgerSize, pinnedSize-1)
 	}
-	return fmt.Errorf("the replicas hold %d ledger entries, and any keys and verdicts from that index on would be lost: %s; use a newer backup, or repeat with --accept-loss", ledgerSize, known)
+	return fmt.Errorf("the replicas hold %d ledger entries, and any keys and verdicts from that index on would be "+
+		"lost: %s; use a newer backup, or repeat with --accept-loss", ledgerSize, known)
 }
 
 func printMissingKeys(ctx context.Context, call *clientInvocation, endpoint int) error {
@@ -167,7 +181,8 @@ func printMissingKeys(ctx context.Context, call *clientInvocation, endpoint int)
 		fmt.Fprintf(&text, "%d of %d operators responded. They hold %d keys or reshares that the replicas lack.\n",
 			missing.GetRespondingOperatorCount(), missing.GetOperatorCount(), len(missing.GetKeys()))
 		for _, key := range missing.GetKeys() {
-			fmt.Fprintf(&text, "  %s  generation %d, ledger index %d, %d holders\n", key.GetPublicKey(), key.GetGeneration(), key.GetLedgerIndex(), key.GetHolderCount())
+			fmt.Fprintf(&text, "  %s  generation %d, ledger index %d, %d holders\n", key.GetPublicKey(), key.GetGeneration(),
+				key.GetLedgerIndex(), key.GetHolderCount())
 		}
 		if missing.GetTruncated() {
 			text.WriteString("The list has reached its limit: more keys may be missing.\n")

@@ -44,14 +44,17 @@ func newSessionCommand() *cobra.Command {
 
 func formatSession(session *keyforgev1.Session) string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "session       %s\nstate         %s", cmp.Or(session.GetSessionId(), "none yet"), statustext.FormatEnum(session.GetState()))
+	fmt.Fprintf(&text, "session       %s\nstate         %s", cmp.Or(session.GetSessionId(), "none yet"),
+		statustext.FormatEnum(session.GetState()))
 	if session.GetElapsedMs() > 0 {
-		fmt.Fprintf(&text, " for %s", time.Duration(session.GetElapsedMs())*time.Millisecond) //nolint:gosec // Far below 2^63.
+		//nolint:gosec // Far below 2^63.
+		fmt.Fprintf(&text, " for %s", time.Duration(session.GetElapsedMs())*time.Millisecond)
 	}
 	if session.GetCoordinator() != "" {
 		fmt.Fprintf(&text, ", with %s", session.GetCoordinator())
 	}
-	fmt.Fprintf(&text, "\nkey           %s, generation %d, attempt %d, threshold %d\n", session.GetCurve(), session.GetGeneration(), session.GetAttempt(), session.GetThreshold())
+	fmt.Fprintf(&text, "\nkey           %s, generation %d, attempt %d, threshold %d\n", session.GetCurve(),
+		session.GetGeneration(), session.GetAttempt(), session.GetThreshold())
 	namesByState := make(map[keyforgev1.MemberState][]string)
 	for _, member := range session.GetMembers() {
 		namesByState[member.GetState()] = append(namesByState[member.GetState()], member.GetOperator())

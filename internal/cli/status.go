@@ -21,8 +21,9 @@ func newStatusCommand() *cobra.Command {
 	return newRequestCommand(&cobra.Command{
 		Use:   "status",
 		Short: "Show who is missing or slow, and what to do",
-		Long:  "Show who is missing or slow, and what to do.\nThe exit status is 0 if the cluster can issue keys, 3 if the referee has no leader, and 1 otherwise.",
-		Args:  cobra.NoArgs,
+		Long: "Show who is missing or slow, and what to do.\nThe exit status is 0 if the cluster can issue keys, 3 if " +
+			"the referee has no leader, and 1 otherwise.",
+		Args: cobra.NoArgs,
 	}, readTimeout, func(ctx context.Context, call *clientInvocation) error {
 		status, err := call.client.GetStatus(ctx)
 		if err != nil {
@@ -49,10 +50,13 @@ func formatStatus(status *keyforgev1.GetStatusResponse) string {
 		state = "ready"
 	}
 	writeRow("state", "%s, according to %s", state, status.GetReplica())
-	writeRow("cluster", "%s, protocol version %d, threshold %d of %d", status.GetClusterId(), status.GetProtocolVersion(), status.GetThreshold(), status.GetCommitteeSize())
+	writeRow("cluster", "%s, protocol version %d, threshold %d of %d", status.GetClusterId(), status.GetProtocolVersion(),
+		status.GetThreshold(), status.GetCommitteeSize())
 	writeRow("leader", "%s, term %d", cmp.Or(status.GetLeader(), "none"), status.GetTerm())
-	writeRow("ledger", "%d entries, %d keys, %d verdicts", status.GetLedgerSize(), status.GetKeyCount(), status.GetVerdictCount())
-	writeRow("sessions", "%d open, %d of them disputed; %d requests queued", status.GetOpenSessionCount(), status.GetDisputedSessionCount(), status.GetQueuedRequestCount())
+	writeRow("ledger", "%d entries, %d keys, %d verdicts", status.GetLedgerSize(), status.GetKeyCount(),
+		status.GetVerdictCount())
+	writeRow("sessions", "%d open, %d of them disputed; %d requests queued", status.GetOpenSessionCount(),
+		status.GetDisputedSessionCount(), status.GetQueuedRequestCount())
 	writeRow("referees", "%s", formatNodes(status.GetReferees()))
 	writeRow("coordinators", "%s", formatNodes(status.GetCoordinators()))
 	namesByState := make(map[keyforgev1.OperatorState][]string)
@@ -62,7 +66,8 @@ func formatStatus(status *keyforgev1.GetStatusResponse) string {
 	writeRow("operators", "%d online", len(namesByState[keyforgev1.OperatorState_OPERATOR_STATE_ONLINE]))
 	delete(namesByState, keyforgev1.OperatorState_OPERATOR_STATE_ONLINE)
 	for _, state := range slices.Sorted(maps.Keys(namesByState)) {
-		writeRow("", "%d %s: %s", len(namesByState[state]), statustext.FormatEnum(state), protocol.FormatNames(namesByState[state]))
+		writeRow("", "%d %s: %s", len(namesByState[state]), statustext.FormatEnum(state),
+			protocol.FormatNames(namesByState[state]))
 	}
 	if slowOperators := listSlowOperators(status.GetOperators()); len(slowOperators) > 0 {
 		writeRow("", "slow in this term: %s", protocol.FormatNames(slowOperators))
@@ -75,11 +80,15 @@ func formatStatus(status *keyforgev1.GetStatusResponse) string {
 
 // listSlowOperators returns the online operators that dealt late or were excluded, most often first.
 func listSlowOperators(operators []*keyforgev1.OperatorStatus) (descriptions []string) {
-	for _, operator := range slices.SortedStableFunc(slices.Values(operators), func(first, second *keyforgev1.OperatorStatus) int {
-		return cmp.Compare(second.GetLateDealingCount()+second.GetExclusionCount(), first.GetLateDealingCount()+first.GetExclusionCount())
-	}) {
-		if operator.GetLateDealingCount()+operator.GetExclusionCount() > 0 && operator.GetState() == keyforgev1.OperatorState_OPERATOR_STATE_ONLINE {
-			descriptions = append(descriptions, fmt.Sprintf("%s (%d late, %d excluded)", operator.GetName(), operator.GetLateDealingCount(), operator.GetExclusionCount()))
+	for _, operator := range slices.SortedStableFunc(slices.Values(operators),
+		func(first, second *keyforgev1.OperatorStatus) int {
+			return cmp.Compare(second.GetLateDealingCount()+second.GetExclusionCount(), first.GetLateDealingCount()+
+				first.GetExclusionCount())
+		}) {
+		if operator.GetLateDealingCount()+operator.GetExclusionCount() > 0 &&
+			operator.GetState() == keyforgev1.OperatorState_OPERATOR_STATE_ONLINE {
+			descriptions = append(descriptions, fmt.Sprintf("%s (%d late, %d excluded)", operator.GetName(),
+				operator.GetLateDealingCount(), operator.GetExclusionCount()))
 		}
 	}
 	return descriptions

@@ -17,8 +17,9 @@ func newVerdictCommand() *cobra.Command {
 	list := newClientCommand(&cobra.Command{
 		Use:   "list",
 		Short: "Print the ejections in ledger order",
-		Long:  "Print the ejections in ledger order: ledger index, time, operator, offense and session.\n`keyforge evidence export LEDGER_INDEX` prints the evidence of one.",
-		Args:  cobra.NoArgs,
+		Long: "Print the ejections in ledger order: ledger index, time, operator, offense and session.\n`keyforge " +
+			"evidence export LEDGER_INDEX` prints the evidence of one.",
+		Args: cobra.NoArgs,
 	}, readTimeout, func(ctx context.Context, call *clientInvocation) error {
 		return listVerdicts(ctx, call, after, follow)
 	})

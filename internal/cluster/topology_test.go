@@ -17,7 +17,8 @@ import (
 
 const testTopology = `committee_size = 4
 threshold = 3
-administrators = [{name = "a", certificate = "a.crt"}, {name = "b", certificate = "b.crt"}, {name = "c", certificate = "c.crt"}]
+administrators = [{name = "a", certificate = "a.crt"}, {name = "b", certificate = "b.crt"},
+  {name = "c", certificate = "c.crt"}]
 tenants = [{name = "t", certificate = "t.crt"}]
 machines = [
   {name = "r1", host = "r1.example", referee = true, coordinators = 2},

@@ -43,7 +43,8 @@ func TestPathsAreRelativeToTheFile(t *testing.T) {
 		t.Fatal(err)
 	}
 	actual := []string{operator.Genesis, operator.KeyFile, operator.DataDirectory}
-	expected := []string{filepath.Join(path, "../../genesis.json"), "/etc/keyforge/key.json", filepath.Join(path, "../data")}
+	expected := []string{filepath.Join(path, "../../genesis.json"), "/etc/keyforge/key.json",
+		filepath.Join(path, "../data")}
 	if !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("paths are %q, expected %q", actual, expected)
 	}
@@ -51,7 +52,8 @@ func TestPathsAreRelativeToTheFile(t *testing.T) {
 
 func TestProfileRoundTrip(t *testing.T) {
 	path := writeTestFile(t, "")
-	profile := &Profile{Genesis: "/g", Certificate: "/c", PrivateKey: "/k", AdministratorKeys: []string{"/a", "b"}, Endpoints: []string{"localhost:1"}}
+	profile := &Profile{Genesis: "/g", Certificate: "/c", PrivateKey: "/k", AdministratorKeys: []string{"/a", "b"},
+		Endpoints: []string{"localhost:1"}}
 	if err := WriteFile(path, profile); err != nil {
 		t.Fatal(err)
 	}
@@ -73,12 +75,14 @@ func TestFlagsOverrideEnvironmentOverridesFile(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if operator.Name != "operator-1" || operator.Log.Level != "error" || operator.MaxProcs != 4 || !operator.Telemetry.Pprof {
+	if operator.Name != "operator-1" || operator.Log.Level != "error" || operator.MaxProcs != 4 ||
+		!operator.Telemetry.Pprof {
 		t.Fatalf("wrong precedence: %+v", operator.Node)
 	}
 
 	t.Setenv("KEYFORGE_MAX_PROCS", "many")
-	if _, err := LoadOperator(writeTestFile(t, validOperator), nil); err == nil || !strings.Contains(err.Error(), "KEYFORGE_MAX_PROCS") {
+	if _, err := LoadOperator(writeTestFile(t, validOperator), nil); err == nil || !strings.Contains(err.Error(),
+		"KEYFORGE_MAX_PROCS") {
 		t.Fatalf("a malformed variable returned %v", err)
 	}
 }
@@ -94,14 +98,16 @@ func TestErrorsNameTheCause(t *testing.T) {
 		{`name = "operator-1"`, ``, "name is required"},
 		{"127.0.0.1:7400", "127.0.0.1", `referees[0].address is "127.0.0.1"`},
 		{"127.0.0.1:7400", "127.0.0.1:70000", "at most 65535"},
-		{"[[coordinators]]\nname = \"coordinator-1\"", "[[referees]]\nname = \"referee-1\"", `referees lists "referee-1" twice`},
+		{"[[coordinators]]\nname = \"coordinator-1\"", "[[referees]]\nname = \"referee-1\"",
+			`referees lists "referee-1" twice`},
 		{"[[coordinators]]", "[[referees]]", "coordinators is empty"},
 		{"[log]", "source_host = \"eth0\"\n[log]", "expected an IP address"},
 		{"[log]", "[telemetry]\npprof = true\n[log]", "requires telemetry.listen"},
 		{"[log]", strings.Repeat("#", MaxFileSize), "exceeds the size limit"},
 	} {
 		path := writeTestFile(t, strings.Replace(validOperator, test.old, test.new, 1))
-		if _, err := LoadOperator(path, nil); err == nil || !strings.Contains(err.Error(), test.expected) || !strings.Contains(err.Error(), path) {
+		if _, err := LoadOperator(path, nil); err == nil || !strings.Contains(err.Error(), test.expected) ||
+			!strings.Contains(err.Error(), path) {
 			t.Errorf("received %v, expected the path and %q", err, test.expected)
 		}
 	}

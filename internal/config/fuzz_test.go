@@ -12,7 +12,8 @@ func FuzzValidFileSurvivesRewriting(f *testing.F) {
 	f.Add([]byte(server + "data_directory = 'd'\napi_listen = ':2'\nrepair = {lost_after = '1h30m'}\n"))
 	f.Add([]byte("genesis = 'g'\ncertificate = 'c'\nprivate_key = 'k'\nendpoints = ['[::1]:1']\n"))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		for _, pair := range [][2]interface{ validate() error }{{new(Referee), new(Referee)}, {new(Coordinator), new(Coordinator)}, {new(Profile), new(Profile)}} {
+		for _, pair := range [][2]interface{ validate() error }{{new(Referee), new(Referee)},
+			{new(Coordinator), new(Coordinator)}, {new(Profile), new(Profile)}} {
 			if decodeStrictly(content, pair[0]) != nil || pair[0].validate() != nil {
 				continue
 			}

@@ -24,7 +24,9 @@ func Run(ctx context.Context, settings *config.Coordinator, t *telemetry.Telemet
 }
 
 // RunWithMiddleware is Run with the node's messages passing through middleware, unless that is nil.
-func RunWithMiddleware(ctx context.Context, settings *config.Coordinator, t *telemetry.Telemetry, middleware daemon.Middleware) error {
+func RunWithMiddleware(
+	ctx context.Context, settings *config.Coordinator, t *telemetry.Telemetry, middleware daemon.Middleware,
+) error {
 	var operators operatorSet
 	process, err := daemon.Open(daemon.Options{
 		Node: &settings.Node, Telemetry: t, Referees: settings.Referees,

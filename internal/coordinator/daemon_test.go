@@ -40,7 +40,8 @@ func (m *scriptedMiddleware) WrapHandler(node message.Handler) message.Handler {
 
 func writeSettings(t *testing.T, cluster *protocoltest.Cluster, keyName string) *config.Coordinator {
 	directory := t.TempDir()
-	settings := &config.Coordinator{Listen: "127.0.0.1:0", Node: config.Node{Genesis: filepath.Join(directory, "genesis.json"), KeyFile: filepath.Join(directory, "key.json")}}
+	settings := &config.Coordinator{Listen: "127.0.0.1:0",
+		Node: config.Node{Genesis: filepath.Join(directory, "genesis.json"), KeyFile: filepath.Join(directory, "key.json")}}
 	if err := errors.Join(
 		os.WriteFile(settings.Genesis, protocoltest.Require(json.Marshal(cluster.Genesis)), 0o600),
 		identity.CreateKeyFile(settings.KeyFile, &identity.KeyFile{SigningKey: protocoltest.NewKey(keyName)}),
@@ -76,13 +77,15 @@ func TestDaemonFollowsLeaderAndStartsSessions(t *testing.T) {
 		}
 	}
 	if _, isHeartbeat := middleware.sent[0].(*message.Heartbeat); !isHeartbeat || requestCount != 4 {
-		t.Fatalf("the coordinator sent %T first and %d deal requests, expected a heartbeat and 4", middleware.sent[0], requestCount)
+		t.Fatalf("the coordinator sent %T first and %d deal requests, expected a heartbeat and 4", middleware.sent[0],
+			requestCount)
 	}
 }
 
 func TestDaemonRefusesUnlistedKey(t *testing.T) {
 	settings := writeSettings(t, protocoltest.NewCluster(4, 4, 3), "unknown-coordinator")
-	if err := Run(t.Context(), settings, telemetry.New(slog.New(slog.DiscardHandler))); err == nil || !strings.Contains(err.Error(), "lists no coordinator") {
+	if err := Run(t.Context(), settings, telemetry.New(slog.New(slog.DiscardHandler))); err == nil ||
+		!strings.Contains(err.Error(), "lists no coordinator") {
 		t.Fatalf("error is %v", err)
 	}
 }
@@ -90,7 +93,8 @@ func TestDaemonRefusesUnlistedKey(t *testing.T) {
 func TestOnlyCurrentOperatorsAreAuthorized(t *testing.T) {
 	var operators operatorSet
 	operators.replaceKeys([]signature.PublicKey{{1}, {2}})
-	if removed := operators.replaceKeys([]signature.PublicKey{{2}, {3}}); !slices.Equal(removed, []signature.PublicKey{{1}}) {
+	if removed := operators.replaceKeys([]signature.PublicKey{{2}, {3}}); !slices.Equal(removed,
+		[]signature.PublicKey{{1}}) {
 		t.Errorf("removed keys are %v", removed)
 	}
 	for key, expected := range map[signature.PublicKey]bool{{1}: false, {2}: true, {3}: true, {4}: false} {

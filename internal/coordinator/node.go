@@ -42,9 +42,11 @@ func NewNode(options Options) *Node {
 	return &Node{
 		link: leaderlink.New(leaderlink.Options{
 			Loop: options.Loop, Sender: options.Sender, Referees: options.Genesis.Referees,
-			LatestVersion: min(cmp.Or(options.MaxVersion, protocol.LatestVersion), protocol.LatestVersion), OnDirectory: options.OnDirectory,
+			LatestVersion: min(cmp.Or(options.MaxVersion, protocol.LatestVersion), protocol.LatestVersion),
+			OnDirectory:   options.OnDirectory,
 		}),
-		sessions: coordinator.New(coordinator.Config{Genesis: options.Genesis, Loop: options.Loop, Sender: options.Sender, Random: options.Random, Logger: options.Logger}),
+		sessions: coordinator.New(coordinator.Config{Genesis: options.Genesis, Loop: options.Loop, Sender: options.Sender,
+			Random: options.Random, Logger: options.Logger}),
 	}
 }
 

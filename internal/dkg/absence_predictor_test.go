@@ -31,7 +31,8 @@ func newTrainedHarness(t *testing.T) *harness {
 }
 
 func TestPersistentSilenceCostsOnlyTheComplaintWindow(t *testing.T) {
-	if duration := newTrainedHarness(t).runSilentSession(0b1010); duration < dkg.MinComplaintWindow || duration > dkg.MinComplaintWindow+20*linkDelay {
+	if duration := newTrainedHarness(t).runSilentSession(0b1010); duration < dkg.MinComplaintWindow ||
+		duration > dkg.MinComplaintWindow+20*linkDelay {
 		t.Fatalf("closed after %v, expected one complaint window (%v)", duration, dkg.MinComplaintWindow)
 	}
 }
@@ -40,13 +41,15 @@ func TestOneMispredictionExcludesNobodyAndRestoresTheGracePeriod(t *testing.T) {
 	h := newTrainedHarness(t)
 	h.filter = func(*envelope) {}
 	for sessionIndex := range 4 {
-		if record := h.requireKey(h.cluster.NewSession(group.Ed25519), allSeven); (record.Dispute != nil) != (sessionIndex < 2) {
+		if record := h.requireKey(h.cluster.NewSession(group.Ed25519),
+			allSeven); (record.Dispute != nil) != (sessionIndex < 2) {
 			t.Fatalf("session %d: disputed is %t, expected one dispute per coordinator", sessionIndex, record.Dispute != nil)
 		}
 	}
 }
 
-// The faulty members train the coordinators by silence, then deal first, so that the dispute starts without their slow victims.
+// The faulty members train the coordinators by silence, then deal first, so that the dispute starts without their slow
+// victims.
 func TestEarlyDisputeKeepsTheVictimsComplaintWindow(t *testing.T) {
 	h := newTrainedHarness(t)
 	s := h.cluster.NewSession(group.Ed25519)

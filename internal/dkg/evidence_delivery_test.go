@@ -39,16 +39,19 @@ func TestFalseEvidenceEndsTheAllowance(t *testing.T) {
 	cluster := protocoltest.NewCluster(7, 7, 5)
 	h, s := newHarness(t, cluster), cluster.NewSession(group.Ed25519)
 	accuseDealer := func(dealer protocol.Index) *message.EvidenceSubmission {
-		return &message.EvidenceSubmission{Culprit: s.GetDealer(dealer).SigningKey, Evidence: *s.NewDealingEvidence(s.Dealings[dealer-1])}
+		return &message.EvidenceSubmission{Culprit: s.GetDealer(dealer).SigningKey,
+			Evidence: *s.NewDealingEvidence(s.Dealings[dealer-1])}
 	}
 	h.startSession(s)
 	falseAccuser := s.GetMember(7).SigningKey
 	h.arbiter.HandleMessage(falseAccuser, accuseDealer(1))
-	if h.arbiter.HasEvidenceAllowance(falseAccuser, accuseDealer(1)) || !h.arbiter.HasEvidenceAllowance(falseAccuser, accuseDealer(2)) {
+	if h.arbiter.HasEvidenceAllowance(falseAccuser, accuseDealer(1)) || !h.arbiter.HasEvidenceAllowance(falseAccuser,
+		accuseDealer(2)) {
 		t.Fatal("expected one allowance per dealer")
 	}
 	h.loop.Advance(linkDelay)
-	if h.arbiter.HasEvidenceAllowance(falseAccuser, accuseDealer(2)) || !h.arbiter.HasEvidenceAllowance(s.GetMember(6).SigningKey, accuseDealer(2)) {
+	if h.arbiter.HasEvidenceAllowance(falseAccuser, accuseDealer(2)) ||
+		!h.arbiter.HasEvidenceAllowance(s.GetMember(6).SigningKey, accuseDealer(2)) {
 		t.Fatal("expected only the false accuser to lose its allowance")
 	}
 	h.requireKey(s, allSeven)

@@ -86,12 +86,15 @@ func (h memberHost) GetPreviousShare(reshare *protocol.Session) group.Scalar {
 
 func newHarness(t testing.TB, cluster *protocoltest.Cluster) *harness {
 	h := &harness{t: t, cluster: cluster, leader: cluster.Genesis.Referees[0].Key, filter: func(*envelope) {},
-		members: map[signature.PublicKey]*member.Member{}, handlers: map[signature.PublicKey]func(signature.PublicKey, message.Message){},
-		offline: map[signature.PublicKey]bool{}, cutOff: map[signature.PublicKey]bool{}, verdicts: map[signature.PublicKey]protocol.Offense{},
+		members: map[signature.PublicKey]*member.Member{}, handlers: map[signature.PublicKey]func(signature.PublicKey,
+			message.Message){},
+		offline: map[signature.PublicKey]bool{}, cutOff: map[signature.PublicKey]bool{},
+		verdicts: map[signature.PublicKey]protocol.Offense{},
 		outcomes: map[protocol.SessionID]*protocol.Outcome{}, aborts: map[protocol.SessionID]dispute.Abort{}}
 	for _, party := range cluster.Genesis.Coordinators {
 		h.handlers[party.Key] = coordinator.New(coordinator.Config{Genesis: cluster.Genesis, Loop: &h.loop,
-			Sender: endpoint{h, party.Key}, Random: protocoltest.NewRandom(party.Name), Logger: slog.New(slog.DiscardHandler)}).HandleMessage
+			Sender: endpoint{h, party.Key}, Random: protocoltest.NewRandom(party.Name),
+			Logger: slog.New(slog.DiscardHandler)}).HandleMessage
 	}
 	for _, operator := range cluster.Operators {
 		h.restartMember(operator)
@@ -102,8 +105,10 @@ func newHarness(t testing.TB, cluster *protocoltest.Cluster) *harness {
 
 func (h *harness) restartMember(operator *protocoltest.Operator) {
 	host := memberHost{endpoint{h, operator.SigningKey.GetPublicKey()}, operator.Keyring}
-	h.members[host.key] = member.New(member.Config{Genesis: h.cluster.Genesis, SigningKey: host.key, MaxVersion: protocol.LatestVersion,
-		Loop: &h.loop, Sender: host, Host: host, Random: protocoltest.NewRandom(host.key.String()), Logger: slog.New(slog.DiscardHandler)})
+	h.members[host.key] = member.New(member.Config{Genesis: h.cluster.Genesis, SigningKey: host.key,
+		MaxVersion: protocol.LatestVersion,
+		Loop:       &h.loop, Sender: host, Host: host, Random: protocoltest.NewRandom(host.key.String()),
+		Logger: slog.New(slog.DiscardHandler)})
 	h.handlers[host.key] = h.members[host.key].HandleMessage
 }
 
@@ -111,8 +116,10 @@ func (h *harness) restartLeader() {
 	if h.arbiter != nil {
 		h.arbiter.Close()
 	}
-	h.arbiter = disputetest.NewLeader(dispute.ArbiterConfig{Genesis: h.cluster.Genesis, VRFKey: h.cluster.VRFKey, MaxDisputes: 2, Loop: &h.loop,
-		Sender: endpoint{h, h.leader}, Ledger: h, Random: protocoltest.NewRandom("leader"), Logger: slog.New(slog.DiscardHandler)})
+	h.arbiter = disputetest.NewLeader(dispute.ArbiterConfig{Genesis: h.cluster.Genesis, VRFKey: h.cluster.VRFKey,
+		MaxDisputes: 2, Loop: &h.loop,
+		Sender: endpoint{h, h.leader}, Ledger: h, Random: protocoltest.NewRandom("leader"),
+		Logger: slog.New(slog.DiscardHandler)})
 	h.handlers[h.leader] = h.arbiter.HandleMessage
 	for _, party := range h.cluster.Genesis.Coordinators {
 		h.arbiter.HandleConnect(party.Key)
@@ -153,7 +160,9 @@ func (h *harness) closeSession(outcome *protocol.Outcome) {
 	}
 }
 
-func (h *harness) ProposeIssue(session *protocol.Session, record *protocol.KeyRecord, recovery *protocol.Recovery, done func(error)) {
+func (h *harness) ProposeIssue(
+	session *protocol.Session, record *protocol.KeyRecord, recovery *protocol.Recovery, done func(error),
+) {
 	h.commitRecord(func() error {
 		for dealer := range record.GetQualified().All() {
 			if h.IsEjected(session.GetDealer(dealer).SigningKey) {
@@ -207,7 +216,8 @@ func (h *harness) startSession(s *protocoltest.Session) {
 	}
 }
 
-// requireKey runs the session to its end, and checks its record, its qualified set and the share of every member that is not ejected.
+// requireKey runs the session to its end, and checks its record, its qualified set and the share of every member that
+// is not ejected.
 func (h *harness) requireKey(s *protocoltest.Session, qualified protocol.IndexSet) *protocol.KeyRecord {
 	h.t.Helper()
 	h.startSession(s)
@@ -266,6 +276,7 @@ func substituteDealings(s *protocoltest.Session, e *envelope) {
 		e.Message = &message.DealResponse{SessionID: s.SessionID, Dealing: *s.Dealings[sent.Dealing.Header.Dealer-1]}
 	case *message.JustificationSubmission:
 		receipt := sent.Justification.Receipt
-		e.Message = &message.JustificationSubmission{SessionID: s.SessionID, Justification: *s.Justify(receipt.Dealer, receipt.Recipients)}
+		e.Message = &message.JustificationSubmission{SessionID: s.SessionID, Justification: *s.Justify(receipt.Dealer,
+			receipt.Recipients)}
 	}
 }

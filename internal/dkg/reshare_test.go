@@ -20,7 +20,8 @@ func (h *harness) prepareReshare(previous *protocoltest.Session, firstOperator i
 	return h.cluster.NewReshare(previous, record, firstOperator)
 }
 
-// runReshareVariants runs test on a reshare from operators 0 to 6 to operators 3 to 9, and checks that the public key stays.
+// runReshareVariants runs test on a reshare from operators 0 to 6 to operators 3 to 9, and checks that the public key
+// stays.
 func runReshareVariants(t *testing.T, test func(*testing.T, *harness, *protocoltest.Session)) {
 	t.Helper()
 	runVariants(t, func(t *testing.T, h *harness, previous *protocoltest.Session) {
@@ -45,7 +46,9 @@ func TestReshare(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runReshareVariants(t, func(t *testing.T, h *harness, s *protocoltest.Session) {
 				h.filter = func(e *envelope) {
-					if slices.ContainsFunc(variant.silentOperators, func(id int) bool { return h.cluster.Operators[id].SigningKey.GetPublicKey() == e.From }) {
+					if slices.ContainsFunc(variant.silentOperators, func(id int) bool {
+						return h.cluster.Operators[id].SigningKey.GetPublicKey() == e.From
+					}) {
 						e.Message = nil
 					}
 				}
@@ -66,13 +69,15 @@ func shiftCiphertexts(g group.Group, encoded []byte, difference group.Scalar) (s
 	return shifted
 }
 
-// shiftDealing makes dealer share its previous share plus difference, with valid shares and a valid proof of possession.
+// shiftDealing makes dealer share its previous share plus difference, with valid shares and a valid proof of
+// possession.
 func (h *harness) shiftDealing(s *protocoltest.Session, dealer protocol.Index, difference group.Scalar) {
 	g, body := s.Group, s.Dealings[dealer-1].Body
 	secret := g.NewScalar().Add(h.previousShares[dealer-1], difference)
 	constant := g.NewPoint().MultiplyBase(secret).Append(nil)
 	s.Dealings[dealer-1] = s.SignDealing(dealer, constant, slices.Concat(body[:int(s.Threshold-1)*g.GetPointSize()],
-		vss.ProvePossession(g, s.ComputePossessionLabel(dealer), secret, constant), shiftCiphertexts(g, body[len(body)-len(s.Members)*group.ScalarSize:], difference)))
+		vss.ProvePossession(g, s.ComputePossessionLabel(dealer), secret, constant),
+		shiftCiphertexts(g, body[len(body)-len(s.Members)*group.ScalarSize:], difference)))
 }
 
 func TestReshareDealersWhoseErrorsCancelAreEjected(t *testing.T) {

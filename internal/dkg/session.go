@@ -14,7 +14,9 @@ import (
 
 // ListByOpenIndex returns the values of sessions in a deterministic order.
 func ListByOpenIndex[S interface{ getOpenIndex() uint64 }](sessions map[protocol.SessionID]S) []S {
-	return slices.SortedFunc(maps.Values(sessions), func(a, b S) int { return cmp.Compare(a.getOpenIndex(), b.getOpenIndex()) })
+	return slices.SortedFunc(maps.Values(sessions), func(a, b S) int {
+		return cmp.Compare(a.getOpenIndex(), b.getOpenIndex())
+	})
 }
 
 // SignedSession is a session with the signed descriptor that it was created from.

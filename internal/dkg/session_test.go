@@ -35,7 +35,8 @@ func TestHonestSessionIsUnanimousWithFourMessagesPerMember(t *testing.T) {
 	runVariants(t, func(t *testing.T, h *harness, s *protocoltest.Session) {
 		record := h.requireKey(s, allSeven)
 		if record.Dispute != nil || h.messageCount != 4*7+3 {
-			t.Fatalf("disputed: %t, with %d messages; expected a unanimous session with 31", record.Dispute != nil, h.messageCount)
+			t.Fatalf("disputed: %t, with %d messages; expected a unanimous session with 31", record.Dispute != nil,
+				h.messageCount)
 		}
 	})
 }
@@ -45,7 +46,8 @@ func TestSilentMembersAreExcludedButNotEjected(t *testing.T) {
 		h.filter = func(e *envelope) { dropFrom(s, e, 0b0000101) }
 		h.requireKey(s, 0b1111010)
 		h.requireEjected(s, 0, 0)
-		if earliest := dkg.MinGracePeriod + dkg.MinComplaintWindow; h.closeTime < earliest || h.closeTime > earliest+20*linkDelay {
+		if earliest := dkg.MinGracePeriod + dkg.MinComplaintWindow; h.closeTime < earliest || h.closeTime > earliest+
+			20*linkDelay {
 			t.Fatalf("closed after %v, expected one grace period and one complaint window (%v)", h.closeTime, earliest)
 		}
 	})
@@ -56,7 +58,8 @@ func TestTooManySilentMembersAbortTheSession(t *testing.T) {
 		h.filter = func(e *envelope) { dropFrom(s, e, 0b0000111) }
 		h.startSession(s)
 		h.loop.Advance(time.Minute)
-		if abort := h.aborts[s.SessionID]; abort.Reason != dispute.AbortTooFewDealers || abort.MissingDealers != 0b111 || len(abort.Headers) != 4 {
+		if abort := h.aborts[s.SessionID]; abort.Reason != dispute.AbortTooFewDealers || abort.MissingDealers != 0b111 ||
+			len(abort.Headers) != 4 {
 			t.Fatalf("abort is %+v, expected dealers 1 to 3 missing and 4 headers", abort)
 		}
 		h.requireEjected(s, 0, 0)
@@ -84,7 +87,8 @@ func TestAccusationFloodCostsOneJustificationPerDealer(t *testing.T) {
 		}
 	}
 	h.requireKey(s, s.GetAllIndices())
-	if statistics := h.arbiter.GetStatistics(); statistics.Accusations != 210 || statistics.Justifications != 21 || statistics.ActiveDisputes != 0 {
+	if statistics := h.arbiter.GetStatistics(); statistics.Accusations != 210 || statistics.Justifications != 21 ||
+		statistics.ActiveDisputes != 0 {
 		t.Fatalf("statistics are %+v, expected 210 accusations, 21 justifications and no active dispute", statistics)
 	}
 }
@@ -95,7 +99,9 @@ func TestCheatingDealersAreDisqualifiedAndEjected(t *testing.T) {
 		cheaters protocol.IndexSet
 		offense  protocol.Offense
 	}{
-		"invalid share": {func(s *protocoltest.Session) { s.Dealings[0] = s.CorruptShares(1, 0b10000, 1) }, 0b1, protocol.OffenseInvalidShare},
+		"invalid share": {func(s *protocoltest.Session) {
+			s.Dealings[0] = s.CorruptShares(1, 0b10000, 1)
+		}, 0b1, protocol.OffenseInvalidShare},
 		"canceling shares": {func(s *protocoltest.Session) {
 			s.Dealings[0], s.Dealings[1] = s.CorruptShares(1, 0b10000, 3), s.CorruptShares(2, 0b10000, -3)
 		}, 0b11, protocol.OffenseInvalidShare},
@@ -229,7 +235,9 @@ func TestStalledCoordinatorsAreReplacedThenBypassed(t *testing.T) {
 	for stalledCount := 1; stalledCount <= 2; stalledCount++ {
 		runVariants(t, func(t *testing.T, h *harness, s *protocoltest.Session) {
 			h.filter = func(e *envelope) {
-				if slices.ContainsFunc(h.cluster.Genesis.Coordinators[:stalledCount], func(p protocol.Party) bool { return p.Key == e.From }) {
+				if slices.ContainsFunc(h.cluster.Genesis.Coordinators[:stalledCount], func(p protocol.Party) bool {
+					return p.Key == e.From
+				}) {
 					e.Message = nil
 				}
 			}
@@ -264,7 +272,8 @@ func TestRestartsAtEveryStepEjectNobody(t *testing.T) {
 func TestQueuedDisputeWithAnOfflineMemberIsRedrawn(t *testing.T) {
 	cluster := protocoltest.NewCluster(7, 7, 5)
 	h := newHarness(t, cluster)
-	sessions := []*protocoltest.Session{cluster.NewSession(group.Ed25519), cluster.NewSession(group.Ed25519), cluster.NewSession(group.Ed25519)}
+	sessions := []*protocoltest.Session{cluster.NewSession(group.Ed25519), cluster.NewSession(group.Ed25519),
+		cluster.NewSession(group.Ed25519)}
 	h.filter = func(e *envelope) { dropFrom(sessions[0], e, 0b1) }
 	h.offline[sessions[0].GetMember(1).SigningKey] = true
 	for _, s := range sessions {

@@ -9,7 +9,8 @@ import (
 const (
 	// MinGracePeriod is the least time that a coordinator waits for the remaining answers once it has t.
 	MinGracePeriod = 75 * time.Millisecond
-	// MinComplaintWindow is the least time that a member has to complain about a dealing before it can qualify without that member.
+	// MinComplaintWindow is the least time that a member has to complain about a dealing before it can qualify without
+	// that member.
 	MinComplaintWindow = 250 * time.Millisecond
 )
 

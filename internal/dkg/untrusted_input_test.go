@@ -20,8 +20,10 @@ func TestRejectedVerdictDoesNotDiscardOtherEvidenceAgainstTheCulprit(t *testing.
 
 	// The culprit's evidence against itself passes Judge, but the ledger rejects its cluster ID.
 	culprit := s.GetDealer(1).SigningKey
-	h.arbiter.HandleMessage(culprit, &message.EvidenceSubmission{Culprit: culprit, Evidence: *foreign.NewDealingEvidence(foreign.SignDealing(1, nil, nil))})
-	h.arbiter.HandleMessage(s.GetMember(2).SigningKey, &message.EvidenceSubmission{Culprit: culprit, Evidence: *s.NewDealingEvidence(s.SignDealing(1, nil, nil))})
+	h.arbiter.HandleMessage(culprit, &message.EvidenceSubmission{Culprit: culprit,
+		Evidence: *foreign.NewDealingEvidence(foreign.SignDealing(1, nil, nil))})
+	h.arbiter.HandleMessage(s.GetMember(2).SigningKey, &message.EvidenceSubmission{Culprit: culprit,
+		Evidence: *s.NewDealingEvidence(s.SignDealing(1, nil, nil))})
 	h.loop.Advance(time.Second)
 	h.requireEjected(s, 0b1, protocol.OffenseMalformedDealing)
 }
@@ -45,7 +47,8 @@ func TestCoordinatorCannotSuppressAComplaintByRemovingExchangeProofs(t *testing.
 // answersDealRequest reports whether member 1 answers a coordinator's request.
 func (h *harness) answersDealRequest(coordinator int, signed *protocol.SignedDescriptor) bool {
 	previousCount := h.messageCount
-	h.members[signed.Descriptor.Members[0].SigningKey].HandleMessage(h.cluster.Genesis.Coordinators[coordinator].Key, &message.DealRequest{Signed: signed})
+	h.members[signed.Descriptor.Members[0].SigningKey].HandleMessage(h.cluster.Genesis.Coordinators[coordinator].Key,
+		&message.DealRequest{Signed: signed})
 	return h.messageCount > previousCount
 }
 
@@ -85,12 +88,14 @@ func TestReplayedDescriptorsCannotEvictSessions(t *testing.T) {
 	for attempt := range uint32(1100) {
 		replayed := *s.Signed
 		replayed.Descriptor.SessionID = protocol.DeriveSessionID(s.VaultHash, 0, attempt)
-		replayed.Approvals = []protocol.Approval{{Signature: refereeKey.Sign(protocol.ComputeApprovalDigest(replayed.Descriptor.ComputeContext()))}}
+		replayed.Approvals = []protocol.Approval{
+			{Signature: refereeKey.Sign(protocol.ComputeApprovalDigest(replayed.Descriptor.ComputeContext()))}}
 		member.HandleMessage(cluster.Genesis.Coordinators[attempt%2].Key, &message.DealRequest{Signed: &replayed})
 		nonMember.HandleMessage(cluster.Genesis.Coordinators[attempt%2].Key, &message.DealRequest{Signed: &replayed})
 	}
 	if member.GetSessionCount() != 1024 || nonMember.GetSessionCount() != 0 {
-		t.Fatalf("the member holds %d sessions and the other operator %d, expected half of the limit (1024) and 0", member.GetSessionCount(), nonMember.GetSessionCount())
+		t.Fatalf("the member holds %d sessions and the other operator %d, expected half of the limit (1024) and 0",
+			member.GetSessionCount(), nonMember.GetSessionCount())
 	}
 }
 

@@ -94,9 +94,13 @@ type justification struct {
 }
 
 // NewEvidenceFile returns the file that charges the operator of admission with offense.
-func NewEvidenceFile(evidence *protocol.Evidence, offense protocol.Offense, admission protocol.Admission) *EvidenceFile {
-	file := &EvidenceFile{Format: EvidenceFormat, Offense: offense.String(), Operator: admission.Name, SessionID: evidence.Descriptor.SessionID,
-		Admission: admission, Descriptor: wire.Encode(&evidence.Descriptor), Header: *newHeader(&evidence.Header), Body: evidence.Body,
+func NewEvidenceFile(
+	evidence *protocol.Evidence, offense protocol.Offense, admission protocol.Admission,
+) *EvidenceFile {
+	file := &EvidenceFile{Format: EvidenceFormat, Offense: offense.String(), Operator: admission.Name,
+		SessionID: evidence.Descriptor.SessionID,
+		Admission: admission, Descriptor: wire.Encode(&evidence.Descriptor), Header: *newHeader(&evidence.Header),
+		Body:              evidence.Body,
 		ConflictingHeader: newHeader(evidence.ConflictingHeader), Receipt: newReceipt(evidence.Receipt)}
 	if c := evidence.Complaint; c != nil {
 		file.Complaint = &complaint{c.Accuser, c.SharedSecret, c.Proof, c.Signature}
@@ -109,12 +113,14 @@ func NewEvidenceFile(evidence *protocol.Evidence, offense protocol.Offense, admi
 
 // DecodeEvidence returns the file's evidence, if it is within the limits of the canonical encoding.
 func (f *EvidenceFile) DecodeEvidence() (_ *protocol.Evidence, err error) {
-	evidence := &protocol.Evidence{Header: *f.Header.toMessage(), Body: f.Body, ConflictingHeader: f.ConflictingHeader.toMessage()}
+	evidence := &protocol.Evidence{Header: *f.Header.toMessage(), Body: f.Body,
+		ConflictingHeader: f.ConflictingHeader.toMessage()}
 	if err := wire.Decode(f.Descriptor, &evidence.Descriptor); err != nil {
 		return nil, err
 	}
 	if c := f.Complaint; c != nil {
-		evidence.Complaint = &protocol.Complaint{Accuser: c.Accuser, SharedSecret: c.SharedSecret, Proof: c.Proof, Signature: c.Signature}
+		evidence.Complaint = &protocol.Complaint{Accuser: c.Accuser, SharedSecret: c.SharedSecret, Proof: c.Proof,
+			Signature: c.Signature}
 	}
 	if f.Receipt != nil {
 		if evidence.Receipt, err = f.Receipt.toMessage(); err != nil {
@@ -147,5 +153,6 @@ func WriteEvidence(output io.Writer, view *ledger.View, ledgerIndex uint64) erro
 	if err != nil {
 		return err
 	}
-	return WriteJSON(output, NewEvidenceFile(evidence, verdicts[0].Offense, view.Registry.Operators[verdicts[0].Operator].Admission))
+	return WriteJSON(output, NewEvidenceFile(evidence, verdicts[0].Offense,
+		view.Registry.Operators[verdicts[0].Operator].Admission))
 }

@@ -55,7 +55,8 @@ func decodeStrictJSON(data []byte, format string, file any) error {
 		return fmt.Errorf("the file is not valid JSON of format %s: %w", format, err)
 	}
 	if fields, _ := actual.(map[string]any); fields["format"] != format {
-		return fmt.Errorf("field format is %.64q, expected %q; check the kind of file and the version of this program", fmt.Sprint(fields["format"]), format)
+		return fmt.Errorf("field format is %.64q, expected %q; check the kind of file and the version of this program",
+			fmt.Sprint(fields["format"]), format)
 	}
 	if err := json.Unmarshal(data, file); err != nil {
 		return fmt.Errorf("a field has an invalid value: %w", err)

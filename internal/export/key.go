@@ -53,11 +53,14 @@ func ReadKey(input io.Reader) (*KeyFile, error) {
 
 // WriteKey writes the file of a vault of view. checkpoint must be the view's, and salt the vault's.
 // It returns ledger.ErrNotFound if the vault has no key.
-func WriteKey(output io.Writer, view *ledger.View, vault *ledger.Vault, salt protocol.Digest, checkpoint *record.Checkpoint) error {
+func WriteKey(
+	output io.Writer, view *ledger.View, vault *ledger.Vault, salt protocol.Digest, checkpoint *record.Checkpoint,
+) error {
 	if !vault.IsIssued() {
 		return fmt.Errorf("key of the vault: %w", ledger.ErrNotFound)
 	}
-	file := &KeyFile{Format: KeyFormat, VaultID: vault.Owner.VaultID, VaultSalt: salt, Curve: vault.Curve, Checkpoint: *checkpoint}
+	file := &KeyFile{Format: KeyFormat, VaultID: vault.Owner.VaultID, VaultSalt: salt, Curve: vault.Curve,
+		Checkpoint: *checkpoint}
 	for _, generation := range vault.Generations {
 		key, err := view.GetKey(generation)
 		if err != nil {
@@ -78,8 +81,8 @@ func newKeyGeneration(view *ledger.View, key *ledger.Key) (generation KeyGenerat
 	if err != nil {
 		return generation, err
 	}
-	for position := range credentials {
-		generation.Credentials = append(generation.Credentials, wire.Encode(&credentials[position]))
+	for index := range credentials {
+		generation.Credentials = append(generation.Credentials, wire.Encode(&credentials[index]))
 	}
 	if generation.Open, err = proveEntry(view, key.Session.OpenIndex); err != nil {
 		return generation, err

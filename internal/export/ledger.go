@@ -83,7 +83,8 @@ func (r *LedgerReader) ReadEntry() ([]byte, error) {
 	case isComplete:
 		return nil, io.EOF
 	case !hasLine:
-		return nil, fmt.Errorf("the file is truncated: it has %d of the checkpoint's %d entries; export it again", r.nextIndex, r.Checkpoint.Size)
+		return nil, fmt.Errorf("the file is truncated: it has %d of the checkpoint's %d entries; export it again",
+			r.nextIndex, r.Checkpoint.Size)
 	}
 	prefix := fmt.Appendf(nil, entryPrefixFormat, r.nextIndex)
 	digits, hasPrefix := bytes.CutPrefix(r.lines.Bytes(), prefix)

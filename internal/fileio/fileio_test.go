@@ -11,7 +11,8 @@ import (
 func TestCreateReplaceAndRead(t *testing.T) {
 	directory := t.TempDir()
 	path := filepath.Join(directory, "file")
-	if err := errors.Join(CreateFile(path, []byte("first"), 0o644), ReplaceFile(path, []byte("second"), 0o600)); err != nil {
+	if err := errors.Join(CreateFile(path, []byte("first"), 0o644), ReplaceFile(path, []byte("second"),
+		0o600)); err != nil {
 		t.Fatal(err)
 	}
 	if err := CreateFile(path, []byte("third"), 0o600); !errors.Is(err, fs.ErrExist) {

@@ -72,14 +72,14 @@ func (f *fixture) buildSession() *Session {
 	return requireValue(NewSession(f.key, f.signers, f.message))
 }
 
-func (f *fixture) signPartial(position int) ([]byte, error) {
-	index := f.signers[position].Index
-	return f.buildSession().SignPartial(index, f.polynomial.Evaluate(f.key.group, index), f.nonces[position])
+func (f *fixture) signPartial(sliceIndex int) ([]byte, error) {
+	index := f.signers[sliceIndex].Index
+	return f.buildSession().SignPartial(index, f.polynomial.Evaluate(f.key.group, index), f.nonces[sliceIndex])
 }
 
 func (f *fixture) signPartials() (partials [][]byte) {
-	for position := range f.signers {
-		partials = append(partials, requireValue(f.signPartial(position)))
+	for index := range f.signers {
+		partials = append(partials, requireValue(f.signPartial(index)))
 	}
 	return partials
 }

@@ -83,12 +83,12 @@ func NewSession(key *Key, signers []Signer, message []byte) (*Session, error) {
 	return s, nil
 }
 
-func (s *Session) findSigner(index int) (position int, err error) {
-	position, isSigner := slices.BinarySearch(s.indices, index)
+func (s *Session) findSigner(index int) (sliceIndex int, err error) {
+	sliceIndex, isSigner := slices.BinarySearch(s.indices, index)
 	if !isSigner {
 		return 0, fmt.Errorf("index %d is not among the signers %v", index, s.indices)
 	}
-	return position, nil
+	return sliceIndex, nil
 }
 
 // SignPartial returns the partial signature of the signer with the given index, and only one that
@@ -99,22 +99,22 @@ func (s *Session) SignPartial(index int, share group.Scalar, nonce SecretNonce) 
 		return nil, ErrNonceUsed
 	}
 	defer pair.secret.eraseScalars()
-	position, err := s.findSigner(index)
+	sliceIndex, err := s.findSigner(index)
 	if err != nil {
 		return nil, err
 	}
-	if listed := s.nonces[position]; pair.curve != s.key.group.GetID() ||
+	if listed := s.nonces[sliceIndex]; pair.curve != s.key.group.GetID() ||
 		!listed.hiding.Equal(pair.public.hiding) || !listed.binding.Equal(pair.public.binding) {
 		return nil, ErrNonceMismatch
 	}
 	// The intermediate values overwrite the nonce, and are erased with it.
 	response, term := pair.secret.hiding, pair.secret.binding
-	response.Add(response, term.Multiply(term, s.bindingFactors[position]))
+	response.Add(response, term.Multiply(term, s.bindingFactors[sliceIndex]))
 	if s.isNonceNegated {
 		response.Negate(response)
 	}
-	response.Add(response, term.Multiply(share, s.shareFactors[position]))
-	if !s.verifyResponse(position, response) {
+	response.Add(response, term.Multiply(share, s.shareFactors[sliceIndex]))
+	if !s.verifyResponse(sliceIndex, response) {
 		return nil, ErrShareMismatch
 	}
 	return response.Append(nil), nil
@@ -126,25 +126,25 @@ func (s *Session) SignPartial(index int, share group.Scalar, nonce SecretNonce) 
 // ErrInvalidPartial is evidence only if the signer authenticated partial together with the
 // key's commitments and tweaks, the signers, their nonces and the message.
 func (s *Session) VerifyPartial(index int, partial []byte) error {
-	position, err := s.findSigner(index)
+	sliceIndex, err := s.findSigner(index)
 	if err != nil {
 		return err
 	}
-	if response, err := s.key.group.DecodeScalar(partial); err != nil || !s.verifyResponse(position, response) {
+	if response, err := s.key.group.DecodeScalar(partial); err != nil || !s.verifyResponse(sliceIndex, response) {
 		return fmt.Errorf("signer %d: %w", index, ErrInvalidPartial)
 	}
 	return nil
 }
 
 // verifyResponse is constant-time in response.
-func (s *Session) verifyResponse(position int, response group.Scalar) bool {
-	g, nonce := s.key.group, s.nonces[position]
+func (s *Session) verifyResponse(index int, response group.Scalar) bool {
+	g, nonce := s.key.group, s.nonces[index]
 	if s.isNonceNegated {
 		nonce = noncePoints{g.NewPoint().Negate(nonce.hiding), g.NewPoint().Negate(nonce.binding)}
 	}
 	expected := g.MultiplyMany(
-		[]group.Scalar{s.bindingFactors[position], s.shareFactors[position]},
-		[]group.Point{nonce.binding, s.key.commitments.Evaluate(g, s.indices[position])})
+		[]group.Scalar{s.bindingFactors[index], s.shareFactors[index]},
+		[]group.Point{nonce.binding, s.key.commitments.Evaluate(g, s.indices[index])})
 	return g.NewPoint().MultiplyBase(response).Equal(expected.Add(expected, nonce.hiding))
 }
 
@@ -156,10 +156,10 @@ func (s *Session) AggregatePartials(partials [][]byte) ([]byte, error) {
 	}
 	g := s.key.group
 	sum := g.NewScalar().Multiply(s.challenge, s.key.offset)
-	for position, partial := range partials {
+	for index, partial := range partials {
 		response, err := g.DecodeScalar(partial)
 		if err != nil {
-			return nil, fmt.Errorf("%w: partial signature %d: %w", ErrInvalidSignature, position, err)
+			return nil, fmt.Errorf("%w: partial signature %d: %w", ErrInvalidSignature, index, err)
 		}
 		sum.Add(sum, response)
 	}

@@ -55,10 +55,12 @@ func CreateClientCredentials(name, certificatePath, privateKeyPath string) (*Cli
 	if err != nil {
 		return nil, fmt.Errorf("encode private key for %q: %w", name, err)
 	}
-	if err := fileio.CreateFile(privateKeyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), 0o600); err != nil {
+	if err := fileio.CreateFile(privateKeyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}),
+		0o600); err != nil {
 		return nil, err
 	}
-	if err := fileio.CreateFile(certificatePath, encodeCertificate(credentials.Certificate.Certificate[0]), 0o644); err != nil {
+	if err := fileio.CreateFile(certificatePath, encodeCertificate(credentials.Certificate.Certificate[0]),
+		0o644); err != nil {
 		return nil, err
 	}
 	return credentials, nil

@@ -67,7 +67,8 @@ func NewWithRenewalInterval(key *signature.PrivateKey, interval time.Duration, h
 		return nil, fmt.Errorf("parse root certificate: %w", err)
 	}
 	hosts = append([]string{"localhost", "127.0.0.1", "::1"}, hosts...)
-	return &Identity{key: key, root: root, hosts: hosts, now: time.Now, renewalInterval: cmp.Or(interval, defaultRenewalInterval)}, nil
+	return &Identity{key: key, root: root, hosts: hosts, now: time.Now, renewalInterval: cmp.Or(interval,
+		defaultRenewalInterval)}, nil
 }
 
 // newPermanentTemplate returns a template without expiry (RFC 5280, section 4.1.2.5). It has no

@@ -99,7 +99,8 @@ func (s *storedKeyFile) computeChecksum() hexBytes {
 
 // Encode returns the file's stored form, which contains the secrets in plaintext.
 func (k *KeyFile) Encode() ([]byte, error) {
-	stored := storedKeyFile{Version: keyFileVersion, SigningSeed: k.SigningKey.GetSeed(), RefereeSecret: (*hexBytes)(k.RefereeSecret)}
+	stored := storedKeyFile{Version: keyFileVersion, SigningSeed: k.SigningKey.GetSeed(),
+		RefereeSecret: (*hexBytes)(k.RefereeSecret)}
 	for _, epoch := range k.Epochs {
 		stored.Epochs = append(stored.Epochs, storedEpoch{epoch.Epoch, hexBytes(epoch.Secret), epoch.CreatedAt})
 	}
@@ -117,13 +118,15 @@ func DecodeKeyFile(content []byte) (*KeyFile, error) {
 	err := wire.DecodeJSON(content, &stored)
 	switch {
 	case stored.Version > keyFileVersion:
-		return nil, fmt.Errorf("key file version is %d, but this program supports only %d: upgrade keyforge", stored.Version, keyFileVersion)
+		return nil, fmt.Errorf("key file version is %d, but this program supports only %d: upgrade keyforge", stored.Version,
+			keyFileVersion)
 	case err != nil:
 		return nil, fmt.Errorf("key file is malformed: %w; restore it from a backup", err)
 	case stored.Version != keyFileVersion || stored.Checksum != stored.computeChecksum():
 		return nil, errors.New("key file is corrupt: its version or checksum is wrong; restore it from a backup")
 	}
-	keys := &KeyFile{SigningKey: signature.NewPrivateKey(stored.SigningSeed), RefereeSecret: (*Secret)(stored.RefereeSecret)}
+	keys := &KeyFile{SigningKey: signature.NewPrivateKey(stored.SigningSeed),
+		RefereeSecret: (*Secret)(stored.RefereeSecret)}
 	for _, epoch := range stored.Epochs {
 		keys.Epochs = append(keys.Epochs, EpochSecret{epoch.Epoch, Secret(epoch.Secret), epoch.CreatedAt})
 	}

@@ -19,7 +19,8 @@ import (
 
 func newTestKeyFile() *KeyFile {
 	secret := Secret(bytes.Repeat([]byte{0xab}, 32))
-	return &KeyFile{SigningKey: signature.NewPrivateKey(secret), RefereeSecret: &secret, Epochs: []EpochSecret{{1, secret, 1700000000}}}
+	return &KeyFile{SigningKey: signature.NewPrivateKey(secret), RefereeSecret: &secret,
+		Epochs: []EpochSecret{{1, secret, 1700000000}}}
 }
 
 func TestKeyFileIsPrivateAndNeverOverwritten(t *testing.T) {
@@ -34,7 +35,8 @@ func TestKeyFileIsPrivateAndNeverOverwritten(t *testing.T) {
 		t.Fatalf("stat returned %v, %v", info, err)
 	}
 	keys, err := ReadKeyFile(path)
-	if err != nil || keys.SigningKey.GetPublicKey() != expected.SigningKey.GetPublicKey() || *keys.RefereeSecret != *expected.RefereeSecret || !slices.Equal(keys.Epochs, expected.Epochs) {
+	if err != nil || keys.SigningKey.GetPublicKey() != expected.SigningKey.GetPublicKey() ||
+		*keys.RefereeSecret != *expected.RefereeSecret || !slices.Equal(keys.Epochs, expected.Epochs) {
 		t.Fatalf("read %v, %v", keys, err)
 	}
 	if keys.DeriveVRFKey().GetSeed() == keys.DeriveVaultHashKey() {
@@ -44,8 +46,10 @@ func TestKeyFileIsPrivateAndNeverOverwritten(t *testing.T) {
 
 func TestConcurrentUpdatesAreAllKept(t *testing.T) {
 	directory := t.TempDir()
-	path, link, leftover := filepath.Join(directory, "key.json"), filepath.Join(directory, "link"), filepath.Join(directory, ".key.json.tmp-1")
-	if err := errors.Join(CreateKeyFile(path, GenerateKeyFile()), os.Symlink(path, link), os.WriteFile(leftover, nil, 0o600)); err != nil {
+	path, link, leftover := filepath.Join(directory, "key.json"), filepath.Join(directory, "link"),
+		filepath.Join(directory, ".key.json.tmp-1")
+	if err := errors.Join(CreateKeyFile(path, GenerateKeyFile()), os.Symlink(path, link),
+		os.WriteFile(leftover, nil, 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	const updateCount = 16

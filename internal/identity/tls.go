@@ -38,7 +38,9 @@ func NewClientConfig(certificate tls.Certificate, serverKeys []signature.PublicK
 	return newPinnedConfig(func() (*tls.Certificate, error) { return &certificate, nil }, serverKeys, time.Now)
 }
 
-func newPinnedConfig(getCertificate func() (*tls.Certificate, error), serverKeys []signature.PublicKey, now func() time.Time) *tls.Config {
+func newPinnedConfig(
+	getCertificate func() (*tls.Certificate, error), serverKeys []signature.PublicKey, now func() time.Time,
+) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		// VerifyConnection pins the identity key, which replaces the web PKI and host name checks.
@@ -47,7 +49,9 @@ func newPinnedConfig(getCertificate func() (*tls.Certificate, error), serverKeys
 		VerifyConnection: func(state tls.ConnectionState) error {
 			key, err := verifyChain(state.PeerCertificates, now())
 			if err == nil && !slices.Contains(serverKeys, key) {
-				err = fmt.Errorf("wrong certificate: the server's identity key is %s, expected one of %s; check the address and the genesis file", key, serverKeys)
+				err = fmt.Errorf(
+					"wrong certificate: the server's identity key is %s, expected one of %s; check the address and the genesis file",
+					key, serverKeys)
 			}
 			return err
 		},
@@ -62,12 +66,15 @@ func GetPeerKey(state tls.ConnectionState) (signature.PublicKey, error) {
 
 func getRootKey(chain []*x509.Certificate) (signature.PublicKey, error) {
 	if len(chain) != 1 && len(chain) != 2 {
-		return signature.PublicKey{}, fmt.Errorf("wrong certificate: the chain has %d certificates, expected a self-signed one or a leaf and its root", len(chain))
+		return signature.PublicKey{},
+			fmt.Errorf("wrong certificate: the chain has %d certificates, expected a self-signed one or a leaf and its root",
+				len(chain))
 	}
 	root := chain[len(chain)-1]
 	key, ok := root.PublicKey.(ed25519.PublicKey)
 	if !ok {
-		return signature.PublicKey{}, fmt.Errorf("wrong certificate: the identity key's algorithm is %s, expected Ed25519", root.PublicKeyAlgorithm)
+		return signature.PublicKey{}, fmt.Errorf("wrong certificate: the identity key's algorithm is %s, expected Ed25519",
+			root.PublicKeyAlgorithm)
 	}
 	return signature.PublicKey(key), nil
 }

@@ -65,7 +65,8 @@ func TestLeavesRenewWithoutInterruptingConnections(t *testing.T) {
 		t.Fatal(err)
 	}
 	previous := firstClient.ConnectionState().PeerCertificates[0]
-	for _, step := range []time.Duration{time.Hour, defaultRenewalInterval, time.Hour, 10 * 365 * 24 * time.Hour, -30 * 24 * time.Hour} {
+	for _, step := range []time.Duration{time.Hour, defaultRenewalInterval, time.Hour, 10 * 365 * 24 * time.Hour,
+		-30 * 24 * time.Hour} {
 		now = now.Add(step)
 		client, server, err := connectPeers(t, clientConfig, serverConfig)
 		if err != nil {
@@ -74,7 +75,8 @@ func TestLeavesRenewWithoutInterruptingConnections(t *testing.T) {
 		expectPeerKey(t, client, listener.GetPublicKey())
 		expectPeerKey(t, server, dialer.GetPublicKey())
 		leaf := client.ConnectionState().PeerCertificates[0]
-		if isSameKey := bytes.Equal(leaf.RawSubjectPublicKeyInfo, previous.RawSubjectPublicKeyInfo); isSameKey != (step == time.Hour) {
+		if isSameKey := bytes.Equal(leaf.RawSubjectPublicKeyInfo,
+			previous.RawSubjectPublicKeyInfo); isSameKey != (step == time.Hour) {
 			t.Fatalf("after a step of %s, isSameKey is %t", step, isSameKey)
 		}
 		previous = leaf
@@ -95,7 +97,8 @@ func TestWrongCertificatesAreRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 	presentChain := func(chain ...[]byte) *tls.Config {
-		return NewClientConfig(tls.Certificate{Certificate: chain, PrivateKey: ownLeaf.PrivateKey}, []signature.PublicKey{listener.GetPublicKey()})
+		return NewClientConfig(tls.Certificate{Certificate: chain, PrivateKey: ownLeaf.PrivateKey},
+			[]signature.PublicKey{listener.GetPublicKey()})
 	}
 	oldVersion := victim.NewDialConfig(listener.GetPublicKey())
 	oldVersion.MinVersion, oldVersion.MaxVersion = tls.VersionTLS12, tls.VersionTLS12
@@ -108,7 +111,8 @@ func TestWrongCertificatesAreRefused(t *testing.T) {
 		"check both clocks":              NewClientConfig(*expiredLeaf, []signature.PublicKey{listener.GetPublicKey()}),
 		"unsupported versions":           oldVersion,
 	} {
-		if _, _, err := connectPeers(t, clientConfig, listener.NewServerConfig()); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, _, err := connectPeers(t, clientConfig, listener.NewServerConfig()); err == nil ||
+			!strings.Contains(err.Error(), expected) {
 			t.Errorf("received %v, expected %q", err, expected)
 		}
 	}
@@ -130,7 +134,8 @@ func TestStandardClientVerifiesHostAndRoot(t *testing.T) {
 	roots.AppendCertsFromPEM(newTestIdentity(t, 1).EncodeRootCertificate())
 	serverConfig := newTestIdentity(t, 1, "referee.example").NewServerConfig()
 	for _, serverName := range []string{"referee.example", "127.0.0.1"} {
-		_, server, err := connectPeers(t, &tls.Config{RootCAs: roots, ServerName: serverName, Certificates: []tls.Certificate{certificate}}, serverConfig)
+		_, server, err := connectPeers(t, &tls.Config{RootCAs: roots, ServerName: serverName,
+			Certificates: []tls.Certificate{certificate}}, serverConfig)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -150,7 +155,8 @@ func TestClientCredentialFiles(t *testing.T) {
 	if key != created.Key.GetPublicKey() || key != loaded.Key.GetPublicKey() {
 		t.Fatalf("keys differ: %s, %s, %s", key, created.Key.GetPublicKey(), loaded.Key.GetPublicKey())
 	}
-	for expected, paths := range map[string][2]string{"does not belong": {"a.crt", "b.key"}, `type "CERTIFICATE"`: {"a.key", "a.crt"}} {
+	for expected, paths := range map[string][2]string{"does not belong": {"a.crt", "b.key"},
+		`type "CERTIFICATE"`: {"a.key", "a.crt"}} {
 		if _, err := LoadClientCredentials(paths[0], paths[1]); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("received %v, expected %q", err, expected)
 		}

@@ -15,7 +15,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/kv/pebblekv"
 )
 
-func listPairs(t rapid.TB, scan func(start, end []byte, visit kv.Visitor) error, start, end []byte, limit int) (pairs []string) {
+func listPairs(
+	t rapid.TB, scan func(start, end []byte, visit kv.Visitor) error, start, end []byte, limit int,
+) (pairs []string) {
 	err := scan(start, end, func(key, value []byte) (bool, error) {
 		pairs = append(pairs, fmt.Sprintf("%s=%s", key, value))
 		return len(pairs) < limit, nil
@@ -31,7 +33,8 @@ var keyGenerator = rapid.StringMatching(`[a-c]{1,3}`)
 func checkReader(t *rapid.T, reader kv.Reader, model map[string]string) {
 	key := keyGenerator.Draw(t, "key")
 	value, err := reader.Get([]byte(key))
-	if expected, found := model[key]; string(value) != expected || found != (err == nil) || !found && !errors.Is(err, kv.ErrNotFound) {
+	if expected, found := model[key]; string(value) != expected || found != (err == nil) ||
+		!found && !errors.Is(err, kv.ErrNotFound) {
 		t.Fatalf("Get(%q) = %q, %v; expected %q", key, value, err, expected)
 	}
 	var start, end []byte
@@ -45,7 +48,8 @@ func checkReader(t *rapid.T, reader kv.Reader, model map[string]string) {
 		}
 	}
 	limit := rapid.IntRange(1, 40).Draw(t, "limit")
-	if actual := listPairs(t, reader.Scan, start, end, limit); !slices.Equal(actual, expected[:min(limit, len(expected))]) {
+	if actual := listPairs(t, reader.Scan, start, end, limit); !slices.Equal(actual,
+		expected[:min(limit, len(expected))]) {
 		t.Fatalf("scan of [%q, %q) returned %q, expected a prefix of %q", start, end, actual, expected)
 	}
 }
@@ -117,7 +121,8 @@ func commitKey(store kv.Store, key string, durability kv.Durability) error {
 
 func TestMemoryCrashKeepsPrefixOfUnsyncedCommits(t *testing.T) {
 	store := kvtest.NewMemory()
-	if err := errors.Join(commitKey(store, "a", kv.NoSync), store.Sync(), commitKey(store, "b", kv.NoSync), commitKey(store, "c", kv.NoSync)); err != nil {
+	if err := errors.Join(commitKey(store, "a", kv.NoSync), store.Sync(), commitKey(store, "b", kv.NoSync),
+		commitKey(store, "c", kv.NoSync)); err != nil {
 		t.Fatal(err)
 	}
 	all := []string{"a=", "b=", "c="}
@@ -138,7 +143,8 @@ func TestMemoryFailsAtChosenWrite(t *testing.T) {
 	store := kvtest.NewMemory()
 	store.FailAfter(1)
 	first, second := commitKey(store, "a", kv.Sync), commitKey(store, "b", kv.Sync)
-	if actual := listPairs(t, store.Scan, nil, nil, 9); first != nil || !errors.Is(second, kvtest.ErrWriteFailed) || len(actual) != 1 || store.CountWrites() != 2 {
+	if actual := listPairs(t, store.Scan, nil, nil, 9); first != nil || !errors.Is(second, kvtest.ErrWriteFailed) ||
+		len(actual) != 1 || store.CountWrites() != 2 {
 		t.Fatalf("the writes returned %v and %v, and left %q", first, second, actual)
 	}
 }

@@ -52,7 +52,8 @@ func prepareRetire(view *View, r *record.Retire) (mutation, error) {
 		remaining := view.Registry.clone()
 		remaining.Operators[operator.ID] = &updated
 		if err := remaining.CheckPool(); err != nil {
-			return nil, newRejection(ErrNoCommittee, "retiring operator %s leaves too few to draw from; admit a replacement first (%v)", r.Operator, err)
+			return nil, newRejection(ErrNoCommittee,
+				"retiring operator %s leaves too few to draw from; admit a replacement first (%v)", r.Operator, err)
 		}
 	}
 	return func(t *transaction) { t.putOperator(&updated) }, nil
@@ -122,7 +123,8 @@ func prepareSetProtocolVersion(view *View, s *record.SetProtocolVersion) (mutati
 		return nil, newRejection(ErrInvalid, "protocol version is 0, expected at least 1")
 	}
 	if view.HasVersion3Rules() && s.Version < protocol.Version3 {
-		return nil, newRejection(ErrInvalid, "protocol version is %d, but a cluster cannot return from version 3 to a lower one", s.Version)
+		return nil, newRejection(ErrInvalid,
+			"protocol version is %d, but a cluster cannot return from version 3 to a lower one", s.Version)
 	}
 	return func(t *transaction) {
 		t.view.ProtocolVersion = s.Version

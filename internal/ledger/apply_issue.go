@@ -39,7 +39,8 @@ func prepareIssue(view *View, i *record.Issue, command *Command) (mutation, erro
 		if command.Recovery != nil {
 			t.insertRow(tableRecoveries.newIndexKey(t.index), command.Recovery)
 		}
-		session.vault.Generations = append(session.vault.Generations, Generation{OpenIndex: session.OpenIndex, IssueIndex: t.index})
+		session.vault.Generations = append(session.vault.Generations, Generation{OpenIndex: session.OpenIndex,
+			IssueIndex: t.index})
 		session.vault.AbortCount = 0
 		if i.Key.Dispute == nil {
 			counters.UnanimousSessions++
@@ -56,7 +57,8 @@ func checkDealers(i *record.Issue, view *View, session *closingSession) error {
 		return err
 	}
 	if len(i.Key.Headers) < int(view.Genesis.Threshold) {
-		return newRejection(ErrInvalid, "session %s has %d qualified dealers, expected at least %d", i.SessionID, len(i.Key.Headers), view.Genesis.Threshold)
+		return newRejection(ErrInvalid, "session %s has %d qualified dealers, expected at least %d", i.SessionID,
+			len(i.Key.Headers), view.Genesis.Threshold)
 	}
 	if ejected := i.Key.GetQualified() & view.Registry.CollectEjected(session.getDealers()); ejected != 0 {
 		return newRejection(ErrDealerEjected, "dealers %v of session %s", ejected.ListIndices(), i.SessionID)
@@ -64,8 +66,10 @@ func checkDealers(i *record.Issue, view *View, session *closingSession) error {
 	if i.Key.Dispute == nil {
 		return nil
 	}
-	if membersWithoutVerdict := i.Key.Dispute.Ejected &^ view.Registry.CollectEjected(session.Members); membersWithoutVerdict != 0 {
-		return newRejection(ErrInvalid, "the record of session %s lists members %v as ejected, but they have no verdict", i.SessionID, membersWithoutVerdict.ListIndices())
+	if membersWithoutVerdict := i.Key.Dispute.Ejected &^ view.Registry.CollectEjected(
+		session.Members); membersWithoutVerdict != 0 {
+		return newRejection(ErrInvalid, "the record of session %s lists members %v as ejected, but they have no verdict",
+			i.SessionID, membersWithoutVerdict.ListIndices())
 	}
 	return nil
 }
@@ -93,7 +97,8 @@ func checkRecovery(i *record.Issue, command *Command) error {
 		actual = command.Recovery.ComputeDigest()
 	}
 	if actual != expected && !command.isReplay {
-		return newRejection(ErrInvalid, "the recovery data of session %s has digest %s, expected %s", i.SessionID, actual, expected)
+		return newRejection(ErrInvalid, "the recovery data of session %s has digest %s, expected %s", i.SessionID, actual,
+			expected)
 	}
 	return nil
 }

@@ -27,7 +27,9 @@ func prepareCompleteRetirement(view *View, r *record.CompleteRetirement) (mutati
 	case operator.Status != StatusRetiring:
 		return nil, newRejection(ErrStale, "operator %s is %s, expected retiring", operator.Name, operator.Status)
 	case view.HolderChangeIndex >= r.ScanSize || r.ScanSize > view.Size:
-		return nil, newRejection(ErrStale, "the scan at ledger size %d does not reflect the change of live holders at index %d", r.ScanSize, view.HolderChangeIndex)
+		return nil,
+			newRejection(ErrStale, "the scan at ledger size %d does not reflect the change of live holders at index %d",
+				r.ScanSize, view.HolderChangeIndex)
 	}
 	updated := *operator
 	updated.Status = StatusRetired
@@ -46,9 +48,11 @@ func prepareRegisterEpoch(view *View, r *record.RegisterEpoch) (mutation, error)
 	case operator.IsRemoved():
 		return nil, newRejection(ErrOperatorRemoved, "operator %s is %s", operator.Name, operator.Status)
 	case current != nil && r.Keys.Epoch <= current.Keys.Epoch:
-		return nil, newRejection(ErrStale, "epoch %d of operator %s is not after its current epoch %d", r.Keys.Epoch, operator.Name, current.Keys.Epoch)
+		return nil, newRejection(ErrStale, "epoch %d of operator %s is not after its current epoch %d", r.Keys.Epoch,
+			operator.Name, current.Keys.Epoch)
 	case len(operator.Epochs) >= MaxLiveEpochCount:
-		return nil, newRejection(ErrEpochInUse, "operator %s has %d epochs that are not retired, which is the limit", operator.Name, len(operator.Epochs))
+		return nil, newRejection(ErrEpochInUse, "operator %s has %d epochs that are not retired, which is the limit",
+			operator.Name, len(operator.Epochs))
 	}
 	canonicalKeys, err := checkEpochKeys(r, view, operator)
 	if err != nil {
@@ -79,8 +83,11 @@ func checkEpochKeys(r *record.RegisterEpoch, view *View, operator *Operator) ([]
 		if err != nil {
 			return nil, err
 		}
-		if isRegistered || slices.ContainsFunc(canonicalKeys[:purpose], func(other []byte) bool { return bytes.Equal(key, other) }) {
-			return nil, newRejection(ErrDuplicate, "key %d of epoch %d of operator %s is not new", purpose, r.Keys.Epoch, operator.Name)
+		if isRegistered || slices.ContainsFunc(canonicalKeys[:purpose], func(other []byte) bool {
+			return bytes.Equal(key, other)
+		}) {
+			return nil, newRejection(ErrDuplicate, "key %d of epoch %d of operator %s is not new", purpose, r.Keys.Epoch,
+				operator.Name)
 		}
 	}
 	return canonicalKeys, nil
@@ -103,9 +110,11 @@ func prepareRetireEpoch(view *View, r *record.RetireEpoch) (mutation, error) {
 	epoch := operator.FindEpoch(r.Epoch)
 	switch {
 	case epoch == nil:
-		return nil, newRejection(ErrUnknownTarget, "epoch %d of operator %s is retired or was never registered", r.Epoch, operator.Name)
+		return nil, newRejection(ErrUnknownTarget, "epoch %d of operator %s is retired or was never registered", r.Epoch,
+			operator.Name)
 	case epoch == operator.GetCurrentEpoch() && !operator.IsRemoved():
-		return nil, newRejection(ErrEpochInUse, "epoch %d is the current epoch of operator %s; register a new one first", r.Epoch, operator.Name)
+		return nil, newRejection(ErrEpochInUse, "epoch %d is the current epoch of operator %s; register a new one first",
+			r.Epoch, operator.Name)
 	case epoch.IsReferenced():
 		return nil, newRejection(ErrEpochInUse, "%d keys and %d open sessions name epoch %d of operator %s",
 			epoch.GetKeyCount(), epoch.GetSessionCount(), r.Epoch, operator.Name)
@@ -113,7 +122,8 @@ func prepareRetireEpoch(view *View, r *record.RetireEpoch) (mutation, error) {
 	updated := *operator
 	updated.Epochs = slices.DeleteFunc(slices.Clone(operator.Epochs), func(other *Epoch) bool { return other == epoch })
 	return func(t *transaction) {
-		t.writeRow(newEpochKey(r.EpochID), &epochRow{RegisterEpoch: record.RegisterEpoch{Operator: r.Operator, Keys: epoch.Keys}, isRetired: true})
+		t.writeRow(newEpochKey(r.EpochID), &epochRow{RegisterEpoch: record.RegisterEpoch{Operator: r.Operator,
+			Keys: epoch.Keys}, isRetired: true})
 		t.putOperator(&updated)
 	}, nil
 }
@@ -136,7 +146,8 @@ func prepareSetAvailability(view *View, s *record.SetAvailability, command *Comm
 	return func(t *transaction) {
 		for _, transition := range s.Transitions {
 			if updated := *t.view.Registry.Operators[transition.Operator]; updated.Availability != transition.Availability {
-				updated.Availability, updated.AvailabilityIndex, updated.AvailabilityTime = transition.Availability, t.index, command.Time
+				updated.Availability, updated.AvailabilityIndex, updated.AvailabilityTime = transition.Availability, t.index,
+					command.Time
 				t.putOperator(&updated)
 			}
 		}
@@ -146,11 +157,14 @@ func prepareSetAvailability(view *View, s *record.SetAvailability, command *Comm
 func prepareConvict(view *View, v *record.Convict, command *Command) (mutation, error) {
 	descriptor := &v.Evidence.Descriptor
 	if descriptor.ClusterID != view.Genesis.ClusterID || descriptor.Version > view.highestVersion {
-		return nil, newRejection(ErrInvalid, "the evidence is for cluster %s and protocol version %d, which this ledger has not run", descriptor.ClusterID, descriptor.Version)
+		return nil,
+			newRejection(ErrInvalid, "the evidence is for cluster %s and protocol version %d, which this ledger has not run",
+				descriptor.ClusterID, descriptor.Version)
 	}
 	if descriptor.Version > protocol.LatestVersion {
 		// A rejection here would diverge from the replicas that can judge this version.
-		return nil, fmt.Errorf("the evidence has protocol version %d, this build supports 1 to %d; upgrade it", descriptor.Version, protocol.LatestVersion)
+		return nil, fmt.Errorf("the evidence has protocol version %d, this build supports 1 to %d; upgrade it",
+			descriptor.Version, protocol.LatestVersion)
 	}
 	judged, err := v.Evidence.Judge()
 	if err != nil {
@@ -158,15 +172,18 @@ func prepareConvict(view *View, v *record.Convict, command *Command) (mutation, 
 	}
 	operator := view.Registry.FindOperatorByKey(judged.Culprit.SigningKey)
 	if operator == nil {
-		return nil, newRejection(ErrUnknownTarget, "the evidence convicts key %s, which was never admitted", judged.Culprit.SigningKey)
+		return nil, newRejection(ErrUnknownTarget, "the evidence convicts key %s, which was never admitted",
+			judged.Culprit.SigningKey)
 	}
 	if operator.Verdict != nil {
-		return nil, newRejection(ErrAlreadyApplied, "operator %s was ejected at ledger index %d", operator.Name, operator.Verdict.LedgerIndex)
+		return nil, newRejection(ErrAlreadyApplied, "operator %s was ejected at ledger index %d", operator.Name,
+			operator.Verdict.LedgerIndex)
 	}
 	return func(t *transaction) {
 		updated := *operator
 		updated.Status = StatusEjected
-		updated.Verdict = &Verdict{LedgerIndex: t.index, Time: command.Time, Operator: operator.ID, Offense: judged.Offense, SessionID: descriptor.SessionID}
+		updated.Verdict = &Verdict{LedgerIndex: t.index, Time: command.Time, Operator: operator.ID, Offense: judged.Offense,
+			SessionID: descriptor.SessionID}
 		t.putOperator(&updated)
 		registry := t.editRegistry()
 		registry.Verdicts = append(registry.Verdicts, updated.Verdict)

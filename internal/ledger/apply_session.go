@@ -58,11 +58,13 @@ func checkVault(o *record.Open, vault *Vault) error {
 	case (vault.IsIssued() || vault.HasOpenSession) && vault.Curve != o.Curve:
 		return newRejection(ErrCurveConflict, "the vault uses curve %s, not %s", vault.Curve, o.Curve)
 	case o.Generation < expected.Generation:
-		return newRejection(ErrAlreadyIssued, "generation %d is at ledger index %d", o.Generation, vault.Generations[o.Generation].IssueIndex)
+		return newRejection(ErrAlreadyIssued, "generation %d is at ledger index %d", o.Generation,
+			vault.Generations[o.Generation].IssueIndex)
 	case vault.HasOpenSession:
 		return newRejection(ErrSessionOpen, "session %s of the vault is open", expected.DeriveSessionID())
 	case o.Generation != expected.Generation || o.Attempt != expected.Attempt:
-		return newRejection(ErrStale, "generation and attempt are %d and %d, expected %d and %d", o.Generation, o.Attempt, expected.Generation, expected.Attempt)
+		return newRejection(ErrStale, "generation and attempt are %d and %d, expected %d and %d", o.Generation, o.Attempt,
+			expected.Generation, expected.Attempt)
 	}
 	return nil
 }
@@ -71,12 +73,14 @@ func (v *View) checkNewOwner(owner *Owner) error {
 	if owner == nil {
 		return newRejection(ErrInvalid, "the first session of a vault has no owner")
 	}
-	if err := errors.Join(protocol.ValidateName("tenant name", owner.Tenant), protocol.ValidateVaultID(owner.VaultID)); err != nil {
+	if err := errors.Join(protocol.ValidateName("tenant name", owner.Tenant),
+		protocol.ValidateVaultID(owner.VaultID)); err != nil {
 		return newRejection(ErrInvalid, "%v", err)
 	}
 	isBound, err := v.findRow(newOwnerKey(*owner), new(digestRow))
 	if isBound && err == nil {
-		return newRejection(ErrDuplicate, "the vault already has another hash; check that all replicas have the same referee secret")
+		return newRejection(ErrDuplicate,
+			"the vault already has another hash; check that all replicas have the same referee secret")
 	}
 	return err
 }
@@ -122,7 +126,8 @@ func (v *View) loadClosingSession(id protocol.SessionID) (*closingSession, error
 		return nil, err
 	}
 	if session.State != SessionOpen {
-		return nil, newRejection(ErrSessionClosed, "session %s closed as %s at ledger index %d", id, session.State, session.CloseIndex)
+		return nil, newRejection(ErrSessionClosed, "session %s closed as %s at ledger index %d", id, session.State,
+			session.CloseIndex)
 	}
 	closing := &closingSession{Session: session}
 	// A vault has one open session, so the generation that it replaces is still current.
@@ -144,7 +149,8 @@ func (s *closingSession) checkHeaderOrder(headers []protocol.Header) error {
 	for index := range headers {
 		dealer := headers[index].Dealer
 		if dealer <= previous || int(dealer) > len(s.Members) {
-			return newRejection(ErrInvalid, "dealer index %d of session %s is out of range or not in ascending order", dealer, s.ID)
+			return newRejection(ErrInvalid, "dealer index %d of session %s is out of range or not in ascending order", dealer,
+				s.ID)
 		}
 		previous = dealer
 	}
@@ -153,7 +159,8 @@ func (s *closingSession) checkHeaderOrder(headers []protocol.Header) error {
 
 func (t *transaction) closeSession(s *closingSession, state SessionState) {
 	s.State, s.CloseIndex, s.vault.HasOpenSession = state, t.index, false
-	closed := &ClosedSession{CloseIndex: t.index, OpenIndex: s.OpenIndex, State: state, Members: s.Members, PreviousMembers: s.previous.Members}
+	closed := &ClosedSession{CloseIndex: t.index, OpenIndex: s.OpenIndex, State: state, Members: s.Members,
+		PreviousMembers: s.previous.Members}
 	t.writeRow(tableSessions.newIndexKey(s.OpenIndex), s.Session)
 	t.writeRow(tableVaults.newKey(s.VaultHash[:]), s.vault)
 	t.insertRow(tableClosedSessions.newIndexKey(t.index), closed)
@@ -199,7 +206,8 @@ func prepareLateHeader(view *View, l *record.LateHeader) (mutation, error) {
 		return nil, err
 	}
 	// Header signatures need only the context, so this check is the same in builds that lack the session's version.
-	if err := (&protocol.Session{Descriptor: descriptor, Context: descriptor.ComputeContext()}).VerifyHeader(&l.Header); err != nil {
+	if err := (&protocol.Session{Descriptor: descriptor, Context: descriptor.ComputeContext()}).VerifyHeader(
+		&l.Header); err != nil {
 		return nil, newRejection(ErrInvalid, "%v", err)
 	}
 	switch known, err := view.FindHeader(session, l.Header.Dealer); {
@@ -210,5 +218,6 @@ func prepareLateHeader(view *View, l *record.LateHeader) (mutation, error) {
 	case known.HasSameContent(&l.Header):
 		return nil, newRejection(ErrAlreadyApplied, "the ledger has this header of dealer %d", l.Header.Dealer)
 	}
-	return nil, newRejection(ErrHeaderConflict, "the ledger has another header of dealer %d in session %s", l.Header.Dealer, l.SessionID)
+	return nil, newRejection(ErrHeaderConflict, "the ledger has another header of dealer %d in session %s",
+		l.Header.Dealer, l.SessionID)
 }

@@ -36,11 +36,13 @@ func applyKeys(b *testing.B, f *ledgertest.Fixture) (elapsed time.Duration) {
 		var opens, issues [][]byte
 		for number := first; number < min(first+keysPerBatch, b.N); number++ {
 			owner := &ledger.Owner{Tenant: ledgertest.Tenant, VaultID: formatVaultID(number)}
-			open := &record.Open{VaultHash: protocol.ComputeVaultHash(protocol.Digest{}, owner.VaultID), Curve: group.Ed25519, DrawProof: proofs[number%len(proofs)]}
+			open := &record.Open{VaultHash: protocol.ComputeVaultHash(protocol.Digest{}, owner.VaultID), Curve: group.Ed25519,
+				DrawProof: proofs[number%len(proofs)]}
 			command := ledger.NewCommand(ledgertest.Now, open)
 			command.Owner, keyRecord.PublicKey = owner, open.VaultHash[:]
 			opens = append(opens, wire.Encode(command))
-			issues = append(issues, wire.Encode(ledger.NewCommand(ledgertest.Now, &record.Issue{SessionID: open.DeriveSessionID(), Key: *keyRecord})))
+			issues = append(issues,
+				wire.Encode(ledger.NewCommand(ledgertest.Now, &record.Issue{SessionID: open.DeriveSessionID(), Key: *keyRecord})))
 		}
 		start := time.Now()
 		for _, commands := range [][][]byte{opens, issues} {
@@ -71,7 +73,8 @@ func BenchmarkLedger(b *testing.B) {
 	for _, operatorCount := range []int{300, 3000} {
 		b.Run(fmt.Sprint("operators=", operatorCount), func(b *testing.B) {
 			directory, options := b.TempDir(), pebblekv.Options{Profile: pebblekv.ProfileLarge}
-			f := ledgertest.NewFixture(ledgertest.NewCluster(operatorCount, 31, 21), protocoltest.Require(pebblekv.Open(directory, options)))
+			f := ledgertest.NewFixture(ledgertest.NewCluster(operatorCount, 31, 21),
+				protocoltest.Require(pebblekv.Open(directory, options)))
 			b.ReportMetric(float64(applyKeys(b, f).Nanoseconds())/float64(b.N), "ns/op")
 			b.ReportMetric(float64(f.GetView().Counters.StoredBytes)/float64(b.N), "row-bytes/key")
 			requireEqual(b, "close error", f.Store.Close(), nil)
@@ -83,7 +86,8 @@ func BenchmarkLedger(b *testing.B) {
 			b.ReportMetric(time.Since(start).Seconds()*1e3, "load-ms")
 			start = time.Now()
 			for number := range readCount {
-				vault := protocoltest.Require(view.FindVault(ledger.Owner{Tenant: ledgertest.Tenant, VaultID: formatVaultID(number * b.N / readCount)}))
+				vault := protocoltest.Require(view.FindVault(ledger.Owner{Tenant: ledgertest.Tenant,
+					VaultID: formatVaultID(number * b.N / readCount)}))
 				protocoltest.Require(view.GetKey(vault.GetCurrentGeneration()))
 			}
 			b.ReportMetric(time.Since(start).Seconds()*1e6/readCount, "read-us")

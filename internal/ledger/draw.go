@@ -9,7 +9,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
-// skipDivisor limits skipped operators to a fifth of the pool: skipping honest operators raises the fraction of faulty ones.
+// skipDivisor limits skipped operators to a fifth of the pool: skipping honest operators raises the fraction of faulty
+// ones.
 const skipDivisor = 5
 
 type candidate struct {
@@ -58,7 +59,8 @@ func newDrawPool(registry *Registry, isReshare bool) (*drawPool, error) {
 	}
 	spareCapacity := sizes.computeCapacity(maxDomainLimit) - pool.committeeSize
 	if spareCapacity < 0 {
-		return nil, newRejection(ErrNoCommittee, "%d active, registered operators in %d failure domains cannot fill a committee of %d with at most %d per domain",
+		return nil, newRejection(ErrNoCommittee,
+			"%d active, registered operators in %d failure domains cannot fill a committee of %d with at most %d per domain",
 			len(drawable), len(sizes), pool.committeeSize, maxDomainLimit)
 	}
 
@@ -82,14 +84,15 @@ func newDrawPool(registry *Registry, isReshare bool) (*drawPool, error) {
 	}
 	for _, operator := range drawable {
 		if !isSkipped[operator.ID] {
-			pool.candidates = append(pool.candidates, candidate{record.EpochID{Operator: operator.ID, Epoch: operator.GetCurrentEpoch().Keys.Epoch}, operator.FailureDomain})
+			pool.candidates = append(pool.candidates, candidate{record.EpochID{Operator: operator.ID,
+				Epoch: operator.GetCurrentEpoch().Keys.Epoch}, operator.FailureDomain})
 		}
 	}
 	return pool, nil
 }
 
-// ComputeFreshHolderCount returns the fewest live holders that a reshare's committee can have, or 0 if none can be drawn.
-// It is below the committee size only if the pool needs lost operators to fill a committee.
+// ComputeFreshHolderCount returns the fewest live holders that a reshare's committee can have, or 0 if none can be
+// drawn. It is below the committee size only if the pool needs lost operators to fill a committee.
 func (r *Registry) ComputeFreshHolderCount() int {
 	pool, err := r.getResharePool()
 	if err != nil {
@@ -106,9 +109,12 @@ func (r *Registry) ComputeFreshHolderCount() int {
 
 // listUnavailable returns the operators that are not online: lost before offline, then by the age of the transition.
 func listUnavailable(operators []*Operator) []*Operator {
-	unavailable := slices.DeleteFunc(slices.Clone(operators), func(o *Operator) bool { return o.Availability == record.AvailabilityOnline })
+	unavailable := slices.DeleteFunc(slices.Clone(operators), func(o *Operator) bool {
+		return o.Availability == record.AvailabilityOnline
+	})
 	slices.SortFunc(unavailable, func(a, b *Operator) int {
-		return cmp.Or(cmp.Compare(b.Availability, a.Availability), cmp.Compare(a.AvailabilityIndex, b.AvailabilityIndex), cmp.Compare(a.ID, b.ID))
+		return cmp.Or(cmp.Compare(b.Availability, a.Availability), cmp.Compare(a.AvailabilityIndex, b.AvailabilityIndex),
+			cmp.Compare(a.ID, b.ID))
 	})
 	return unavailable
 }

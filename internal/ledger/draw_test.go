@@ -17,8 +17,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
-// countDraws returns how often each operator is in the next drawCount committees of a vault, and the most members of one domain.
-func (f fixture) countDraws(t *testing.T, vaultID string, drawCount int) (counts map[protocol.OperatorID]int, maxDomainSize int) {
+// countDraws returns how often each operator is in the next drawCount committees of a vault, and the most members of
+// one domain.
+func (f fixture) countDraws(
+	t *testing.T, vaultID string, drawCount int,
+) (counts map[protocol.OperatorID]int, maxDomainSize int) {
 	counts = map[protocol.OperatorID]int{}
 	for range drawCount {
 		session, domainSizes, members := f.commitOpen(vaultID), map[string]int{}, map[protocol.OperatorID]bool{}
@@ -50,7 +53,8 @@ func TestDrawIsUniform(t *testing.T) {
 	const operatorCount, drawCount, probability = 60, 1000, 31.0 / 60
 	counts, _ := newFixture(operatorCount, 31, 21).countDraws(t, "vault", drawCount)
 	deviation, values := math.Sqrt(drawCount*probability*(1-probability)), slices.Sorted(maps.Values(counts))
-	if len(values) != operatorCount || float64(values[0]) < drawCount*probability-4*deviation || float64(values[operatorCount-1]) > drawCount*probability+4*deviation {
+	if len(values) != operatorCount || float64(values[0]) < drawCount*probability-4*deviation ||
+		float64(values[operatorCount-1]) > drawCount*probability+4*deviation {
 		t.Errorf("draw counts %v are not all within 4 standard deviations of %.0f", values, drawCount*probability)
 	}
 }
@@ -96,8 +100,10 @@ func TestAtMostAFifthOfThePoolIsSkipped(t *testing.T) {
 	f.requireSkipped(t, "issued", 10, 11, 12, 13)
 	f.setAvailability(record.AvailabilityOnline, 2, 3, 4, 9, 10, 11, 12, 13)
 	f.requireSkipped(t, "new")
-	f.requireRejection(t, &record.SetAvailability{Transitions: []record.Transition{{Operator: 2}}}, ledger.ErrAlreadyApplied)
-	f.requireRejection(t, &record.SetAvailability{Transitions: []record.Transition{{Operator: 2, Availability: 3}}}, ledger.ErrInvalid)
+	f.requireRejection(t, &record.SetAvailability{Transitions: []record.Transition{{Operator: 2}}},
+		ledger.ErrAlreadyApplied)
+	f.requireRejection(t, &record.SetAvailability{Transitions: []record.Transition{{Operator: 2, Availability: 3}}},
+		ledger.ErrInvalid)
 }
 
 func TestSkippingLeavesACommittee(t *testing.T) {

@@ -27,7 +27,8 @@ type fixture struct {
 }
 
 func newFixture(operatorCount, committeeSize, threshold int) fixture {
-	return fixture{ledgertest.NewFixture(ledgertest.NewCluster(operatorCount, committeeSize, threshold), kvtest.NewMemory())}
+	return fixture{ledgertest.NewFixture(ledgertest.NewCluster(operatorCount, committeeSize, threshold),
+		kvtest.NewMemory())}
 }
 
 // newClusterInDomains assigns consecutive operators to failure domains of the given sizes.
@@ -74,17 +75,20 @@ func (f fixture) setAvailability(availability record.Availability, operators ...
 
 func (f fixture) newRegistration(operator protocol.OperatorID, epoch uint32) *record.RegisterEpoch {
 	keys := f.Operators[operator]
-	return &record.RegisterEpoch{Operator: operator, Keys: protocol.NewKeyring(f.Genesis.ClusterID, keys.SigningKey, epoch, keys.Secret).GetEpochKeys()}
+	return &record.RegisterEpoch{Operator: operator, Keys: protocol.NewKeyring(f.Genesis.ClusterID, keys.SigningKey, epoch,
+		keys.Secret).GetEpochKeys()}
 }
 
 // requireCommandRejection also checks that CheckCommand predicts the rejection and that nothing changes.
 func (f fixture) requireCommandRejection(t reporter, command *ledger.Command, cause error) {
 	t.Helper()
 	before, rowsBefore := f.GetView(), listRows(f.Store)
-	if predicted, result := before.CheckCommand(command), f.SubmitCommand(command); !errors.Is(predicted, cause) || !errors.Is(result.Rejection, cause) {
+	if predicted, result := before.CheckCommand(command), f.SubmitCommand(command); !errors.Is(predicted, cause) ||
+		!errors.Is(result.Rejection, cause) {
 		t.Fatalf("%T: CheckCommand returns %v and Apply %v, expected %v", command.Body, predicted, result.Rejection, cause)
 	}
-	if after := f.GetView(); after.Size != before.Size || after.Registry != before.Registry || !slices.Equal(listRows(f.Store), rowsBefore) {
+	if after := f.GetView(); after.Size != before.Size || after.Registry != before.Registry ||
+		!slices.Equal(listRows(f.Store), rowsBefore) {
 		t.Fatalf("a rejected %T changed the ledger", command.Body)
 	}
 }

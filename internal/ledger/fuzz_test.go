@@ -7,5 +7,6 @@ import (
 )
 
 func FuzzDecodeRows(f *testing.F) {
-	wiretest.FuzzDecoders(f, new(head), new(summary), new(Verdict), new(Operator), new(Tenant), new(Vault), new(Session), new(ClosedSession), new(epochRow))
+	wiretest.FuzzDecoders(f, new(head), new(summary), new(Verdict), new(Operator), new(Tenant), new(Vault), new(Session),
+		new(ClosedSession), new(epochRow))
 }

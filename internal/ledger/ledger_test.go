@@ -23,7 +23,8 @@ import (
 
 func TestProofsLinkEveryEntryAndCheckpoint(t *testing.T) {
 	f := newFixture(4, 4, 3)
-	checkpoints := []*record.Checkpoint{protocoltest.Require(ledger.Load(kvtest.NewMemory(), f.Genesis)).GetView().ComputeCheckpoint()}
+	checkpoints := []*record.Checkpoint{protocoltest.Require(ledger.Load(kvtest.NewMemory(),
+		f.Genesis)).GetView().ComputeCheckpoint()}
 	var views []*ledger.View
 	for number := range 30 {
 		f.commitOpen(fmt.Sprint(number))
@@ -62,7 +63,8 @@ func (f fixture) drawCommand(t *rapid.T) *ledger.Command {
 	case kind == 7:
 		body = &record.RetireEpoch{EpochID: record.EpochID{Operator: operator, Epoch: epoch}}
 	case kind == 8:
-		body = &record.SetAvailability{Transitions: []record.Transition{{Operator: operator, Availability: record.Availability(epoch - 1)}}}
+		body = &record.SetAvailability{Transitions: []record.Transition{{Operator: operator,
+			Availability: record.Availability(epoch - 1)}}}
 	case kind == 9:
 		body = f.SignAction(&record.Retire{Operator: f.Genesis.Operators[operator].Name, Immediate: epoch == 3})
 	case !vault.HasOpenSession:
@@ -75,9 +77,11 @@ func (f fixture) drawCommand(t *rapid.T) *ledger.Command {
 	return ledger.NewCommand(ledgertest.Now, body)
 }
 
-// requireDerivedState compares reference counts, open sessions and outcome streams with the latest state of every session.
+// requireDerivedState compares reference counts, open sessions and outcome streams with the latest state of every
+// session.
 func requireDerivedState(t reporter, view *ledger.View, sessions []*ledger.Session) {
-	keyCounts, sessionCounts, streams := map[record.EpochID]int64{}, map[record.EpochID]int64{}, map[protocol.OperatorID][]uint64{}
+	keyCounts, sessionCounts, streams := map[record.EpochID]int64{}, map[record.EpochID]int64{},
+		map[protocol.OperatorID][]uint64{}
 	current, openCount := map[protocol.Digest][]record.EpochID{}, 0
 	for _, session := range sessions {
 		if session.State == ledger.SessionOpen {
@@ -103,7 +107,8 @@ func requireDerivedState(t reporter, view *ledger.View, sessions []*ledger.Sessi
 	for _, operator := range view.Registry.Operators {
 		for _, epoch := range operator.Epochs {
 			id := record.EpochID{Operator: operator.ID, Epoch: epoch.Keys.Epoch}
-			requireEqual(t, "reference counts", [2]int64{epoch.GetKeyCount(), epoch.GetSessionCount()}, [2]int64{keyCounts[id], sessionCounts[id]})
+			requireEqual(t, "reference counts", [2]int64{epoch.GetKeyCount(), epoch.GetSessionCount()},
+				[2]int64{keyCounts[id], sessionCounts[id]})
 			delete(keyCounts, id)
 			delete(sessionCounts, id)
 		}
@@ -114,7 +119,8 @@ func requireDerivedState(t reporter, view *ledger.View, sessions []*ledger.Sessi
 				stream = append(stream, closed.CloseIndex)
 			}
 		}
-		requireEqual(t, "outcome stream", fmt.Sprint(stream), fmt.Sprint(slices.Compact(slices.Sorted(slices.Values(streams[operator.ID])))))
+		requireEqual(t, "outcome stream", fmt.Sprint(stream),
+			fmt.Sprint(slices.Compact(slices.Sorted(slices.Values(streams[operator.ID])))))
 	}
 	requireEqual(t, "references to retired epochs", len(keyCounts)+len(sessionCounts), 0)
 }
@@ -198,10 +204,14 @@ func FuzzApply(f *testing.F) {
 	f.Add(wire.Encode(ledgertest.NewIssueCommand(session, keyRecord, recovery)))
 	f.Add(wire.Encode(base.NewOpenCommand("new", group.Secp256k1)))
 	for _, body := range []record.Body{
-		&record.Admit{Admission: ledgertest.NewAdmission(base.Genesis, "joiner", "rack")}, base.SignAction(&record.Retire{Operator: "operator-1"}),
-		base.newRegistration(0, 2), &record.RetireEpoch{}, &record.CompleteRetirement{}, &record.ReleaseRecovery{IssueIndices: []uint64{1}},
-		&record.SetAvailability{Transitions: []record.Transition{{Availability: record.AvailabilityLost}}}, &record.Abort{SessionID: session.SessionID},
-		&record.LateHeader{SessionID: closed.SessionID, Header: closed.Dealings[0].Header}, ledgertest.NewEquivocation(session, 1),
+		&record.Admit{Admission: ledgertest.NewAdmission(base.Genesis, "joiner", "rack")},
+		base.SignAction(&record.Retire{Operator: "operator-1"}),
+		base.newRegistration(0, 2), &record.RetireEpoch{}, &record.CompleteRetirement{},
+		&record.ReleaseRecovery{IssueIndices: []uint64{1}},
+		&record.SetAvailability{Transitions: []record.Transition{{Availability: record.AvailabilityLost}}},
+		&record.Abort{SessionID: session.SessionID},
+		&record.LateHeader{SessionID: closed.SessionID, Header: closed.Dealings[0].Header},
+		ledgertest.NewEquivocation(session, 1),
 	} {
 		f.Add(wire.Encode(ledger.NewCommand(ledgertest.Now, body)))
 	}
@@ -215,7 +225,8 @@ func FuzzApply(f *testing.F) {
 		}
 		requireEqual(t, "restart error", errors.Join(batch.Commit(kv.NoSync), replica.Reload()), nil)
 		entry := protocoltest.Require(replica.GetView().GetEntry(result.Index))
-		requireEqual(t, "entry is a prefix of the command", bytes.HasPrefix(input, entry) && len(entry) <= record.MaxRecordSize, true)
+		requireEqual(t, "entry is a prefix of the command", bytes.HasPrefix(input, entry) &&
+			len(entry) <= record.MaxRecordSize, true)
 	})
 }
 
@@ -228,7 +239,8 @@ func FuzzCheckpoint(f *testing.F) {
 	f.Add(wire.Encode(expected), []byte(expectedProof))
 	f.Fuzz(func(t *testing.T, encoded, proof []byte) {
 		var checkpoint record.Checkpoint
-		if wire.Decode(encoded, &checkpoint) == nil && verifyCheckpoint(base.Genesis, &checkpoint) == nil && checkpoint.VerifyConsistency(older, proof) == nil {
+		if wire.Decode(encoded, &checkpoint) == nil && verifyCheckpoint(base.Genesis, &checkpoint) == nil &&
+			checkpoint.VerifyConsistency(older, proof) == nil {
 			requireEqual(t, "authenticity", checkpoint.Root == expected.Root && bytes.Equal(proof, expectedProof), true)
 		}
 	})

@@ -46,7 +46,8 @@ func (t *transaction) writeSummary() error {
 	}
 	for _, operator := range t.view.Registry.Operators {
 		for _, epoch := range operator.Epochs {
-			next.keyCounts = append(next.keyCounts, epochKeyCount{record.EpochID{Operator: operator.ID, Epoch: epoch.Keys.Epoch}, uint64(epoch.GetKeyCount())})
+			next.keyCounts = append(next.keyCounts, epochKeyCount{record.EpochID{Operator: operator.ID, Epoch: epoch.Keys.Epoch},
+				uint64(epoch.GetKeyCount())})
 		}
 	}
 	t.writeRow(tableSummary.newKey(nil), next)
@@ -57,13 +58,15 @@ func (t *transaction) writeSummary() error {
 func loadView(store Reader, genesis *protocol.Genesis) (*View, error) {
 	digest := genesis.ComputeDigest()
 	view := &View{Genesis: genesis, Registry: newRegistry(genesis), reader: store, summary: new(summary),
-		head: head{genesisDigest: digest, Size: 1, ProtocolVersion: genesis.ProtocolVersion, highestVersion: genesis.ProtocolVersion}}
+		head: head{genesisDigest: digest, Size: 1, ProtocolVersion: genesis.ProtocolVersion,
+			highestVersion: genesis.ProtocolVersion}}
 	hasHead, err := view.findRow(tableHead.newKey(nil), &view.head)
 	if err != nil {
 		return nil, err
 	}
 	if view.genesisDigest != digest {
-		return nil, fmt.Errorf("the store belongs to genesis %s, not %s; check the genesis file and the data directory", view.genesisDigest, digest)
+		return nil, fmt.Errorf("the store belongs to genesis %s, not %s; check the genesis file and the data directory",
+			view.genesisDigest, digest)
 	}
 	for index := range genesis.Operators {
 		admission := &genesis.Operators[index]

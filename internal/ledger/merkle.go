@@ -104,6 +104,7 @@ func (v *View) SignCheckpoint(key *signature.PrivateKey) (*record.Checkpoint, er
 		return nil, fmt.Errorf("key %s is not a referee key of the genesis", key.GetPublicKey())
 	}
 	checkpoint := v.ComputeCheckpoint()
-	checkpoint.Approvals = []protocol.Approval{{Signer: uint8(signer), Signature: key.Sign(checkpoint.ComputeDigest(v.Genesis.ClusterID))}}
+	checkpoint.Approvals = []protocol.Approval{{Signer: uint8(signer),
+		Signature: key.Sign(checkpoint.ComputeDigest(v.Genesis.ClusterID))}}
 	return checkpoint, nil
 }

@@ -79,7 +79,8 @@ func (v *View) GetDescriptor(session *Session) (*protocol.Descriptor, error) {
 	if err != nil {
 		return nil, err
 	}
-	descriptor.Previous = &protocol.PreviousGeneration{RecordDigest: record.ComputeDigest(), Commitments: record.Commitments}
+	descriptor.Previous = &protocol.PreviousGeneration{RecordDigest: record.ComputeDigest(),
+		Commitments: record.Commitments}
 	descriptor.Previous.Members, err = v.expandMembers(previous.Members, session.Curve)
 	return descriptor, err
 }
@@ -161,24 +162,27 @@ func (v *View) FindHeader(session *Session, dealer protocol.Index) (*protocol.He
 	return nil, fmt.Errorf("header of dealer %d in session %s: %w", dealer, session.ID, ErrNotFound)
 }
 
-// ScanClosedSessions visits at most rowLimit closed sessions from ledger index startIndex on, until visit returns false.
-// It returns the index at which to resume, which is at least Size once the scan is complete.
-func (v *View) ScanClosedSessions(startIndex uint64, rowLimit int, visit func(*ClosedSession) bool) (nextIndex uint64, err error) {
+// ScanClosedSessions visits at most rowLimit closed sessions from ledger index startIndex on, until visit returns
+// false. It returns the index at which to resume, which is at least Size once the scan is complete.
+func (v *View) ScanClosedSessions(
+	startIndex uint64, rowLimit int, visit func(*ClosedSession) bool,
+) (nextIndex uint64, err error) {
 	if startIndex >= v.Size {
 		return startIndex, nil
 	}
 	nextIndex = v.Size
-	err = scanRows(v, tableClosedSessions.newIndexKey(startIndex), tableClosedSessions.newIndexKey(v.Size), func(closed *ClosedSession) bool {
-		if closed.SupersededIndex >= v.Size {
-			closed.SupersededIndex = 0
-		}
-		rowLimit--
-		if visit(closed) && rowLimit > 0 {
-			return true
-		}
-		nextIndex = closed.CloseIndex + 1
-		return false
-	})
+	err = scanRows(v, tableClosedSessions.newIndexKey(startIndex), tableClosedSessions.newIndexKey(v.Size),
+		func(closed *ClosedSession) bool {
+			if closed.SupersededIndex >= v.Size {
+				closed.SupersededIndex = 0
+			}
+			rowLimit--
+			if visit(closed) && rowLimit > 0 {
+				return true
+			}
+			nextIndex = closed.CloseIndex + 1
+			return false
+		})
 	return nextIndex, err
 }
 
@@ -191,7 +195,9 @@ type Page struct {
 
 // ListOperatorClosedSessions returns the next page of operator's outcome stream: at most limit (1 or more) sessions
 // that closed at startIndex or later and in which it was a member or dealer. GetOutcome expands each.
-func (v *View) ListOperatorClosedSessions(operator protocol.OperatorID, startIndex uint64, limit int) (page Page, err error) {
+func (v *View) ListOperatorClosedSessions(
+	operator protocol.OperatorID, startIndex uint64, limit int,
+) (page Page, err error) {
 	page.NextIndex, err = v.ScanClosedSessions(startIndex, MaxScanRowCount, func(closed *ClosedSession) bool {
 		if closed.HasParticipant(operator) {
 			page.ClosedSessions = append(page.ClosedSessions, closed)
@@ -203,12 +209,13 @@ func (v *View) ListOperatorClosedSessions(operator protocol.OperatorID, startInd
 
 // ListRecoveryIndices returns at most limit issue indices, from startIndex on, whose recovery data is still stored.
 func (v *View) ListRecoveryIndices(startIndex uint64, limit int) (indices []uint64, err error) {
-	err = v.reader.Scan(tableRecoveries.newIndexKey(min(startIndex, v.Size)), tableRecoveries.newIndexKey(v.Size), func(key, _ []byte) (bool, error) {
-		if len(indices) >= limit {
-			return false, nil
-		}
-		indices = append(indices, parseIndexKey(key))
-		return true, nil
-	})
+	err = v.reader.Scan(tableRecoveries.newIndexKey(min(startIndex, v.Size)), tableRecoveries.newIndexKey(v.Size),
+		func(key, _ []byte) (bool, error) {
+			if len(indices) >= limit {
+				return false, nil
+			}
+			indices = append(indices, parseIndexKey(key))
+			return true, nil
+		})
 	return indices, err
 }

@@ -45,7 +45,8 @@ func (v *View) FindNextVault(start protocol.Digest) (found *Vault, err error) {
 		}
 		return found == nil, err
 	}
-	if err = v.reader.Scan(tableVaults.newKey(start[:]), (tableVaults + 1).newKey(nil), visit); found == nil && err == nil {
+	if err = v.reader.Scan(tableVaults.newKey(start[:]), (tableVaults + 1).newKey(nil), visit); found == nil &&
+		err == nil {
 		err = v.reader.Scan(tableVaults.newKey(nil), tableVaults.newKey(start[:]), visit)
 	}
 	return found, err
@@ -70,7 +71,8 @@ func (v *View) FindVaultByPublicKey(publicKey []byte) (*Vault, error) {
 // ListVaults returns at most limit issued vaults of tenant whose IDs follow afterVaultID in byte order.
 // Fewer than limit means that there are no more.
 func (v *View) ListVaults(tenant, afterVaultID string, limit int) (vaults []*Vault, err error) {
-	start, end := append(newOwnerKey(Owner{tenant, afterVaultID}), 0), kv.ComputePrefixEnd(newOwnerKey(Owner{Tenant: tenant}))
+	start, end := append(newOwnerKey(Owner{tenant, afterVaultID}), 0),
+		kv.ComputePrefixEnd(newOwnerKey(Owner{Tenant: tenant}))
 	err = v.reader.Scan(start, end, func(key, value []byte) (bool, error) {
 		if len(vaults) >= limit {
 			return false, nil

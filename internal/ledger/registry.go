@@ -59,7 +59,8 @@ func newRegistry(genesis *protocol.Genesis) *Registry {
 // clone returns a registry whose slices may be modified until its first draw. The maps stay shared.
 func (r *Registry) clone() *Registry {
 	cloned := *r
-	cloned.Operators, cloned.Verdicts, cloned.Addresses = slices.Clone(r.Operators), slices.Clip(r.Verdicts), slices.Clone(r.Addresses)
+	cloned.Operators, cloned.Verdicts, cloned.Addresses = slices.Clone(r.Operators), slices.Clip(r.Verdicts),
+		slices.Clone(r.Addresses)
 	cloned.getKeyPool = sync.OnceValues(func() (*drawPool, error) { return newDrawPool(&cloned, false) })
 	cloned.getResharePool = sync.OnceValues(func() (*drawPool, error) { return newDrawPool(&cloned, true) })
 	return &cloned
@@ -101,7 +102,9 @@ func (r *Registry) ListTenants() []*Tenant {
 
 // ListVerdicts returns at most limit verdicts whose ledger index is greater than afterIndex.
 func (r *Registry) ListVerdicts(afterIndex uint64, limit int) []*Verdict {
-	start, found := slices.BinarySearchFunc(r.Verdicts, afterIndex, func(v *Verdict, index uint64) int { return cmp.Compare(v.LedgerIndex, index) })
+	start, found := slices.BinarySearchFunc(r.Verdicts, afterIndex, func(v *Verdict, index uint64) int {
+		return cmp.Compare(v.LedgerIndex, index)
+	})
 	if found {
 		start++
 	}
@@ -166,7 +169,8 @@ func (r *Registry) checkAdmission(admission *protocol.Admission) error {
 	case operator.JoinRequest == admission.JoinRequest && operator.Status == StatusActive:
 		return newRejection(ErrAlreadyApplied, "operator %s is admitted", admission.Name)
 	default:
-		return newRejection(ErrDuplicate, "an operator named %s exists and is %s; join with a new name and key", admission.Name, operator.Status)
+		return newRejection(ErrDuplicate, "an operator named %s exists and is %s; join with a new name and key",
+			admission.Name, operator.Status)
 	}
 	if protocol.ContainsParty(r.genesis.Administrators, admission.SigningKey) {
 		return newRejection(ErrDuplicate, "key %s belongs to an administrator", admission.SigningKey)
@@ -184,7 +188,9 @@ func (r *Registry) appendOperator(operator *Operator) {
 }
 
 func (r *Registry) setAddress(address record.SetAddress) {
-	index, found := slices.BinarySearchFunc(r.Addresses, address, func(a, b record.SetAddress) int { return cmp.Compare(a.Node, b.Node) })
+	index, found := slices.BinarySearchFunc(r.Addresses, address, func(a, b record.SetAddress) int {
+		return cmp.Compare(a.Node, b.Node)
+	})
 	if found {
 		r.Addresses[index] = address
 	} else {

@@ -18,7 +18,8 @@ import (
 func TestAdmissionNeedsAQuorumAndANewIdentity(t *testing.T) {
 	f := newFixture(4, 4, 3)
 	admit := &record.Admit{Admission: ledgertest.NewAdmission(f.Genesis, "joiner", "rack")}
-	f.requireRejection(t, &record.Admit{Admission: protocol.Admission{JoinRequest: admit.Admission.JoinRequest, Approvals: admit.Admission.Approvals[:1]}}, ledger.ErrInvalid)
+	f.requireRejection(t, &record.Admit{Admission: protocol.Admission{JoinRequest: admit.Admission.JoinRequest,
+		Approvals: admit.Admission.Approvals[:1]}}, ledger.ErrInvalid)
 	before := f.GetView().Registry
 	f.CommitBody(admit)
 	requireEqual(t, "ID", f.GetView().Registry.FindOperatorByKey(admit.Admission.SigningKey).ID, 4)
@@ -37,7 +38,8 @@ func TestLoadRefusesAnInvalidOrForeignGenesis(t *testing.T) {
 	f := newFixture(4, 4, 3)
 	duplicated := *f.Genesis
 	duplicated.Operators = append(duplicated.Operators[:4:4], duplicated.Operators[0])
-	for expected, store := range map[string]kv.Store{`genesis operator "operator-1"`: kvtest.NewMemory(), "belongs to genesis": f.Store} {
+	for expected, store := range map[string]kv.Store{`genesis operator "operator-1"`: kvtest.NewMemory(),
+		"belongs to genesis": f.Store} {
 		if _, err := ledger.Load(store, &duplicated); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}
@@ -50,7 +52,8 @@ func TestActionsApplyOnceAndOnlyWithAQuorum(t *testing.T) {
 	second := protocol.Party{Name: "acme", Key: protocoltest.NewKey("second").GetPublicKey()}
 	add, revoke := f.SignAction(&record.AddTenant{Party: first}), f.SignAction(&record.RevokeTenant{Name: "acme"})
 	belowQuorum, substituted, extended := *add, *add, *add
-	belowQuorum.Approvals, substituted.Action, extended.Expiry = add.Approvals[:1], &record.AddTenant{Party: second}, add.Expiry+1
+	belowQuorum.Approvals, substituted.Action, extended.Expiry = add.Approvals[:1], &record.AddTenant{Party: second},
+		add.Expiry+1
 	for _, invalid := range []*record.SignedAction{&belowQuorum, &substituted, &extended} {
 		f.requireRejection(t, invalid, ledger.ErrInvalid)
 	}
@@ -70,7 +73,8 @@ func TestActionsApplyOnceAndOnlyWithAQuorum(t *testing.T) {
 	f.CommitBody(f.SignAction(&moved))
 	f.requireRejection(t, f.SignAction(&record.SetAddress{Node: "referee-2", Address: "host:1"}), ledger.ErrInvalid)
 	f.requireRejection(t, f.SignAction(&record.SetAddress{Node: "operator-1", Address: "host:1"}), ledger.ErrUnknownTarget)
-	for _, registry := range []*ledger.Registry{f.GetView().Registry, protocoltest.Require(ledger.Load(f.Store, f.Genesis)).GetView().Registry} {
+	for _, registry := range []*ledger.Registry{f.GetView().Registry,
+		protocoltest.Require(ledger.Load(f.Store, f.Genesis)).GetView().Registry} {
 		requireEqual(t, "revocation of the first key", registry.FindTenantByKey(first.Key).IsRevoked, true)
 		requireEqual(t, "second key", *registry.FindTenantByKey(second.Key), ledger.Tenant{Party: second})
 		requireEqual(t, "tenant key count", len(registry.ListTenants()), 4)
@@ -90,7 +94,8 @@ func TestUnsupportedVersionsNeverMakeReplicasDiverge(t *testing.T) {
 	requireEqual(t, "refusal by Check", errors.Is(f.GetView().CheckCommand(upgrade), ledger.ErrInvalid), true)
 	f.CommitCommand(upgrade)
 	requireEqual(t, "version of a new session", f.commitOpen("new").Version, futureVersion)
-	requireEqual(t, "version of an old session", protocoltest.Require(f.GetView().FindSession(old.SessionID)).Version, protocol.VersionFullCheck)
+	requireEqual(t, "version of an old session", protocoltest.Require(f.GetView().FindSession(old.SessionID)).Version,
+		protocol.VersionFullCheck)
 
 	_, judgeErr := f.Replay(f.Store.NewBatch(), record.Record{Body: evidence})
 	_, formatErr := f.Apply(f.Store.NewBatch(), []byte{record.FormatVersion + 1})
@@ -120,12 +125,15 @@ func TestAnEpochRetiresOnlyWhenNothingNamesIt(t *testing.T) {
 	f.CommitBody(f.newUnsignedIssue(session))
 	reshare := f.commitOpen("vault")
 	f.requireRejection(t, retire, ledger.ErrEpochInUse) // Current generation.
-	requireEqual(t, "keys of the epoch", f.GetView().Registry.Operators[retire.Operator].FindEpoch(retire.Epoch).GetKeyCount(), 1)
+	requireEqual(t, "keys of the epoch",
+		f.GetView().Registry.Operators[retire.Operator].FindEpoch(retire.Epoch).GetKeyCount(), 1)
 	f.CommitBody(f.newUnsignedIssue(reshare))
-	requireEqual(t, "keys of the epoch", f.GetView().Registry.Operators[retire.Operator].FindEpoch(retire.Epoch).GetKeyCount(), 0)
+	requireEqual(t, "keys of the epoch",
+		f.GetView().Registry.Operators[retire.Operator].FindEpoch(retire.Epoch).GetKeyCount(), 0)
 	f.CommitBody(retire)
 	f.requireRejection(t, retire, ledger.ErrUnknownTarget)
-	requireEqual(t, "context after retirement", protocoltest.Require(f.GetView().GetDescriptor(session)).ComputeContext(), context)
+	requireEqual(t, "context after retirement", protocoltest.Require(f.GetView().GetDescriptor(session)).ComputeContext(),
+		context)
 }
 
 func TestAVerdictNeedsEvidenceAndEjectsOnce(t *testing.T) {
@@ -135,15 +143,18 @@ func TestAVerdictNeedsEvidenceAndEjectsOnce(t *testing.T) {
 	outsiders := ledgertest.NewCluster(9, 4, 3)
 	previous := outsiders.NewSession(group.Ed25519)
 	reshare := outsiders.NewReshare(previous, previous.IssueUnanimous(), 5)
-	f.requireRejection(t, ledgertest.NewEquivocation(outsiders.NewReshare(reshare, reshare.IssueUnanimous(), 0), 1), ledger.ErrUnknownTarget)
+	f.requireRejection(t, ledgertest.NewEquivocation(outsiders.NewReshare(reshare, reshare.IssueUnanimous(), 0), 1),
+		ledger.ErrUnknownTarget)
 
 	culprit := session.GetDealer(1).Operator
 	first := f.CommitBody(ledgertest.NewEquivocation(session, 1)).Verdict
-	requireEqual(t, "verdict", *first, ledger.Verdict{LedgerIndex: f.GetView().Size - 1, Time: record.NewTimestamp(ledgertest.Now),
+	requireEqual(t, "verdict", *first, ledger.Verdict{LedgerIndex: f.GetView().Size - 1,
+		Time:     record.NewTimestamp(ledgertest.Now),
 		Operator: culprit, Offense: protocol.OffenseEquivocation, SessionID: session.SessionID})
 	f.requireRejection(t, ledgertest.NewEquivocation(session, 1), ledger.ErrAlreadyApplied)
 	f.requireRejection(t, f.newRegistration(culprit, 2), ledger.ErrOperatorRemoved)
-	requireEqual(t, "ejected members of the next committee", f.GetView().Registry.CollectEjected(f.commitOpen("next").Members), 0)
+	requireEqual(t, "ejected members of the next committee",
+		f.GetView().Registry.CollectEjected(f.commitOpen("next").Members), 0)
 
 	second := f.CommitBody(ledgertest.NewEquivocation(session, 2)).Verdict
 	f.requireCommandRejection(t, f.NewOpenCommand("last", group.Ed25519), ledger.ErrNoCommittee)

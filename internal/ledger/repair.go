@@ -49,7 +49,8 @@ func (v *View) NewRepairScan(minLiveHolderCount, keyLimit int) (*RepairScan, err
 		return nil, err
 	}
 	scan := &RepairScan{view: v, minLiveHolderCount: minLiveHolderCount,
-		repairable: keyRanking{limit: keyLimit}, freshHolderCount: v.Registry.ComputeFreshHolderCount(), isNeeded: make([]bool, len(v.Registry.Operators))}
+		repairable: keyRanking{limit: keyLimit}, freshHolderCount: v.Registry.ComputeFreshHolderCount(),
+		isNeeded: make([]bool, len(v.Registry.Operators))}
 	for _, session := range sessions {
 		scan.markNeeded(session.Members)
 	}
@@ -62,7 +63,8 @@ func (s *RepairScan) markNeeded(committee []record.EpochID) {
 	}
 }
 
-// ScanNextPage reads at most MaxScanRowCount closed sessions. It returns the report once the scan is complete, and nil before.
+// ScanNextPage reads at most MaxScanRowCount closed sessions. It returns the report once the scan is complete, and nil
+// before.
 func (s *RepairScan) ScanNextPage() (*RepairReport, error) {
 	nextIndex, err := s.view.ScanClosedSessions(s.nextIndex, MaxScanRowCount, func(closed *ClosedSession) bool {
 		if closed.IsCurrent() {
@@ -73,10 +75,12 @@ func (s *RepairScan) ScanNextPage() (*RepairReport, error) {
 	if s.nextIndex = nextIndex; err != nil || nextIndex < s.view.Size {
 		return nil, err
 	}
-	report := &RepairReport{ScanSize: s.view.Size, Repairable: s.repairable.listKeys(), RepairableCount: s.repairableCount, BelowThresholdCount: s.belowThresholdCount}
+	report := &RepairReport{ScanSize: s.view.Size, Repairable: s.repairable.listKeys(), RepairableCount: s.repairableCount,
+		BelowThresholdCount: s.belowThresholdCount}
 	for _, operator := range s.view.Registry.Operators {
 		if operator.Status == StatusRetiring && !s.isNeeded[operator.ID] {
-			report.Retirements = append(report.Retirements, &record.CompleteRetirement{Operator: operator.ID, ScanSize: s.view.Size})
+			report.Retirements = append(report.Retirements, &record.CompleteRetirement{Operator: operator.ID,
+				ScanSize: s.view.Size})
 		}
 	}
 	return report, nil
@@ -91,7 +95,8 @@ func (s *RepairScan) addKey(closed *ClosedSession) {
 	s.markNeeded(closed.Members)
 	dealerCount := 0
 	for _, member := range closed.Members {
-		if operator := registry.Operators[member.Operator]; !operator.IsRemoved() && operator.Availability != record.AvailabilityLost {
+		if operator := registry.Operators[member.Operator]; !operator.IsRemoved() &&
+			operator.Availability != record.AvailabilityLost {
 			dealerCount++
 		}
 	}

@@ -34,7 +34,8 @@ func TestRepairRanksKeysByLiveHolders(t *testing.T) {
 	var keysByLiveHolders [8][]ledger.RepairCandidate
 	for _, session := range sessions {
 		liveCount := len(slices.DeleteFunc(session.Members, func(member record.EpochID) bool { return member.Operator < 3 }))
-		key := ledger.RepairCandidate{Generation: ledger.Generation{OpenIndex: session.OpenIndex, IssueIndex: session.CloseIndex}, LiveHolderCount: liveCount}
+		key := ledger.RepairCandidate{Generation: ledger.Generation{OpenIndex: session.OpenIndex,
+			IssueIndex: session.CloseIndex}, LiveHolderCount: liveCount}
 		keysByLiveHolders[liveCount] = append(keysByLiveHolders[liveCount], key)
 	}
 	repairable, keyLimit := slices.Concat(keysByLiveHolders[5:7]...), len(keysByLiveHolders[5])+10
@@ -50,7 +51,8 @@ func TestRetirementWaitsUntilNoMarginDependsOnTheOperator(t *testing.T) {
 	operator := f.GetView().Registry.Operators[session.Members[0].Operator]
 	f.requireRejection(t, &record.CompleteRetirement{Operator: operator.ID, ScanSize: f.GetView().Size}, ledger.ErrStale)
 	f.CommitBody(f.SignAction(&record.Retire{Operator: operator.Name}))
-	f.requireRejection(t, f.SignAction(&record.Retire{Operator: f.Genesis.Operators[session.Members[1].Operator].Name}), ledger.ErrNoCommittee)
+	f.requireRejection(t, f.SignAction(&record.Retire{Operator: f.Genesis.Operators[session.Members[1].Operator].Name}),
+		ledger.ErrNoCommittee)
 	requireEqual(t, "retirements during the session", len(runRepairScan(f.GetView(), 3, 10).Retirements), 0)
 	f.CommitBody(f.newUnsignedIssue(session))
 	requireEqual(t, "retirements below the margin", len(runRepairScan(f.GetView(), 4, 10).Retirements), 0)

@@ -36,17 +36,21 @@ func TestOneVaultHasOneKey(t *testing.T) {
 	f.requireRejection(t, &record.Genesis{}, ledger.ErrInvalid)
 	f.requireCommandRejection(t, f.NewOpenCommand("other", 9), ledger.ErrInvalid)
 	f.requireCommandRejection(t, f.NewOpenCommand(" padded", group.Ed25519), ledger.ErrInvalid)
-	f.requireCommandRejection(t, f.NewOpenCommand(strings.Repeat("x", protocol.MaxVaultIDSize+1), group.Ed25519), ledger.ErrInvalid)
+	f.requireCommandRejection(t, f.NewOpenCommand(strings.Repeat("x", protocol.MaxVaultIDSize+1), group.Ed25519),
+		ledger.ErrInvalid)
 	rebound := f.NewOpenCommand("other", group.Ed25519)
 	rebound.Owner.VaultID = "vault"
 	f.requireCommandRejection(t, rebound, ledger.ErrDuplicate)
 
 	view := f.GetView()
 	key := protocoltest.Require(view.GetKey(protocoltest.Require(view.FindVault(*first.Owner)).GetCurrentGeneration()))
-	requireEqual(t, "verification error", protocoltest.Require(protocol.NewSession(key.Descriptor)).VerifyKeyRecord(key.Record, f.Genesis.VRFKey), nil)
+	requireEqual(t, "verification error",
+		protocoltest.Require(protocol.NewSession(key.Descriptor)).VerifyKeyRecord(key.Record, f.Genesis.VRFKey), nil)
 	requireEqual(t, "owner", protocoltest.Require(view.FindVaultByPublicKey(key.Record.PublicKey)).Owner, *first.Owner)
-	requireEqual(t, "ErrNotFound from FindVault", isNotFound(view.FindVault(ledger.Owner{Tenant: "tenant-2", VaultID: "vault"})), true)
-	requireEqual(t, "counters", view.Counters, ledger.Counters{Keys: 1, UnanimousSessions: 1, AbortedSessions: 1, StoredBytes: view.Counters.StoredBytes})
+	requireEqual(t, "ErrNotFound from FindVault",
+		isNotFound(view.FindVault(ledger.Owner{Tenant: "tenant-2", VaultID: "vault"})), true)
+	requireEqual(t, "counters", view.Counters, ledger.Counters{Keys: 1, UnanimousSessions: 1, AbortedSessions: 1,
+		StoredBytes: view.Counters.StoredBytes})
 }
 
 func TestIssueChecksTheQualifiedSet(t *testing.T) {
@@ -62,7 +66,9 @@ func TestIssueChecksTheQualifiedSet(t *testing.T) {
 	}
 	requireChangeRejected(ledger.ErrInvalid, func(r *protocol.KeyRecord) { r.Headers = r.Headers[:2] })
 	requireChangeRejected(ledger.ErrInvalid, func(r *protocol.KeyRecord) { r.Headers = slices.Repeat(r.Headers[:1], 4) })
-	requireChangeRejected(ledger.ErrInvalid, func(r *protocol.KeyRecord) { r.Dispute = &protocol.DisputeRecord{Ejected: 0b1} })
+	requireChangeRejected(ledger.ErrInvalid, func(r *protocol.KeyRecord) {
+		r.Dispute = &protocol.DisputeRecord{Ejected: 0b1}
+	})
 	requireChangeRejected(ledger.ErrDuplicate, func(r *protocol.KeyRecord) { r.PublicKey = other.VaultHash[:] })
 
 	f.CommitBody(ledgertest.NewEquivocation(session, 4))
@@ -90,16 +96,21 @@ func TestReshareAppendsAGeneration(t *testing.T) {
 	vault := protocoltest.Require(f.GetView().FindVaultByPublicKey(keyRecord.PublicKey))
 	requireEqual(t, "generation count", len(vault.Generations), 2)
 	requireEqual(t, "first issue index", vault.Generations[0].IssueIndex, issued.Index)
-	requireEqual(t, "context", protocoltest.Require(f.GetView().GetKey(vault.Generations[1])).Descriptor.ComputeContext(), reshare.Context)
+	requireEqual(t, "context", protocoltest.Require(f.GetView().GetKey(vault.Generations[1])).Descriptor.ComputeContext(),
+		reshare.Context)
 	for _, dealer := range issued.Session.Members {
 		page := protocoltest.Require(f.GetView().ListOperatorClosedSessions(dealer.Operator, 0, 10))
 		requireEqual(t, "closed session count", len(page.ClosedSessions), 2)
 		requireEqual(t, "superseded index", page.ClosedSessions[0].SupersededIndex, reshared.Index)
 	}
 
-	requireEqual(t, "generation count in the older view", len(protocoltest.Require(before.GetVault(vault.Hash)).Generations), 1)
-	requireEqual(t, "state in the older view", protocoltest.Require(before.FindSession(reshare.SessionID)).State, ledger.SessionOpen)
-	requireEqual(t, "currency in the older view", protocoltest.Require(before.ListOperatorClosedSessions(issued.Session.Members[0].Operator, 0, 10)).ClosedSessions[0].IsCurrent(), true)
+	requireEqual(t, "generation count in the older view",
+		len(protocoltest.Require(before.GetVault(vault.Hash)).Generations), 1)
+	requireEqual(t, "state in the older view", protocoltest.Require(before.FindSession(reshare.SessionID)).State,
+		ledger.SessionOpen)
+	requireEqual(t, "currency in the older view",
+		protocoltest.Require(before.ListOperatorClosedSessions(issued.Session.Members[0].Operator, 0,
+			10)).ClosedSessions[0].IsCurrent(), true)
 	requireEqual(t, "ErrNotFound from GetOutcome", isNotFound(before.GetOutcome(reshare.OpenIndex)), true)
 	requireEqual(t, "ErrNotFound from GetEntry", isNotFound(before.GetEntry(reshared.Index)), true)
 }
@@ -117,12 +128,15 @@ func TestRecoveryDataIsDroppedByAReleaseOrTheNextGeneration(t *testing.T) {
 	f.CommitBody(release)
 	requireEqual(t, "decrease of stored bytes", f.GetView().Counters.StoredBytes < storedBytes, true)
 	f.requireRejection(t, release, ledger.ErrAlreadyApplied)
-	f.requireRejection(t, &record.ReleaseRecovery{IssueIndices: []uint64{sessions[2].CloseIndex, sessions[2].CloseIndex}}, ledger.ErrInvalid)
+	f.requireRejection(t, &record.ReleaseRecovery{IssueIndices: []uint64{sessions[2].CloseIndex, sessions[2].CloseIndex}},
+		ledger.ErrInvalid)
 	f.IssueKey("reshared", group.Ed25519)
 	for index, session := range sessions {
-		requireEqual(t, "presence of recovery data", protocoltest.Require(f.GetView().GetOutcome(session.OpenIndex)).Recovery != nil, index == 2)
+		requireEqual(t, "presence of recovery data",
+			protocoltest.Require(f.GetView().GetOutcome(session.OpenIndex)).Recovery != nil, index == 2)
 	}
-	requireEqual(t, "recovery indices", fmt.Sprint(protocoltest.Require(f.GetView().ListRecoveryIndices(0, 10))), fmt.Sprint([]uint64{sessions[2].CloseIndex}))
+	requireEqual(t, "recovery indices", fmt.Sprint(protocoltest.Require(f.GetView().ListRecoveryIndices(0, 10))),
+		fmt.Sprint([]uint64{sessions[2].CloseIndex}))
 }
 
 func TestASecondLateHeaderConvicts(t *testing.T) {
@@ -132,16 +146,20 @@ func TestASecondLateHeaderConvicts(t *testing.T) {
 		return &record.LateHeader{SessionID: session.SessionID, Header: dealing.Header}
 	}
 	f.requireRejection(t, newLateHeader(session.Dealings[1]), ledger.ErrSessionOpen)
-	f.requireRejection(t, &record.Abort{SessionID: session.SessionID, Headers: []protocol.Header{{Dealer: 5}}}, ledger.ErrInvalid)
-	closed := f.CommitBody(&record.Abort{SessionID: session.SessionID, Headers: []protocol.Header{session.Dealings[0].Header}}).Session
+	f.requireRejection(t, &record.Abort{SessionID: session.SessionID, Headers: []protocol.Header{{Dealer: 5}}},
+		ledger.ErrInvalid)
+	closed := f.CommitBody(&record.Abort{SessionID: session.SessionID,
+		Headers: []protocol.Header{session.Dealings[0].Header}}).Session
 	f.requireRejection(t, newLateHeader(&protocol.Dealing{Header: protocol.Header{Dealer: 2}}), ledger.ErrInvalid)
 	f.CommitBody(newLateHeader(session.Dealings[1]))
 	for dealer := range protocol.NewIndexRange(2).All() {
 		f.requireRejection(t, newLateHeader(session.Dealings[dealer-1]), ledger.ErrAlreadyApplied)
 		conflicting := session.CorruptShares(dealer, 1, 1)
 		f.requireRejection(t, newLateHeader(conflicting), ledger.ErrHeaderConflict)
-		evidence := session.NewEquivocationEvidence(*protocoltest.Require(f.GetView().FindHeader(closed, dealer)), conflicting.Header)
-		requireEqual(t, "culprit", f.CommitBody(&record.Convict{Evidence: *evidence}).Verdict.Operator, session.GetDealer(dealer).Operator)
+		evidence := session.NewEquivocationEvidence(*protocoltest.Require(f.GetView().FindHeader(closed, dealer)),
+			conflicting.Header)
+		requireEqual(t, "culprit", f.CommitBody(&record.Convict{Evidence: *evidence}).Verdict.Operator,
+			session.GetDealer(dealer).Operator)
 	}
 }
 

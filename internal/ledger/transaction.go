@@ -46,7 +46,8 @@ func (t *transaction) putOperator(operator *Operator) {
 	registry := t.editRegistry()
 	previous := registry.FindOperator(operator.ID)
 	if previous == nil {
-		registry.operatorsByKey, registry.operatorsByName = maps.Clone(registry.operatorsByKey), maps.Clone(registry.operatorsByName)
+		registry.operatorsByKey, registry.operatorsByName = maps.Clone(registry.operatorsByKey),
+			maps.Clone(registry.operatorsByName)
 		registry.appendOperator(operator)
 		return
 	}

@@ -53,7 +53,8 @@ type OutcomeBatch struct {
 	HasMore bool
 	// Outcomes holds encodings of protocol.Outcome in ledger order. A replica encodes each one once for all members.
 	Outcomes [][]byte
-	// Abbreviated holds the other outcomes. An operator that cannot expand one repeats the request without AcceptsAbbreviated.
+	// Abbreviated holds the other outcomes. An operator that cannot expand one repeats the request without
+	// AcceptsAbbreviated.
 	Abbreviated []protocol.AbbreviatedOutcome
 	// Checkpoint is the encoding of a signed ledger checkpoint. It is empty in most batches:
 	// a stream carries one in its first batch, and then every few seconds if the ledger has grown.
@@ -67,7 +68,9 @@ func (m *OutcomeBatch) Transcode(c *wire.Codec) {
 	m.Request.Transcode(c)
 	wire.Uint(c, &m.Through)
 	c.Bool(&m.HasMore)
-	wire.ListFunc(c, &m.Outcomes, MaxOutcomeBatchCount, func(outcome *[]byte, c *wire.Codec) { c.Bytes(outcome, maxOutcomeSize) })
+	wire.ListFunc(c, &m.Outcomes, MaxOutcomeBatchCount, func(outcome *[]byte, c *wire.Codec) {
+		c.Bytes(outcome, maxOutcomeSize)
+	})
 	wire.List(c, &m.Abbreviated, MaxOutcomeBatchCount)
 	c.Bytes(&m.Checkpoint, maxCheckpointSize)
 	c.Bytes(&m.ConsistencyProof, maxConsistencyProofSize)

@@ -50,11 +50,14 @@ func (m *PossessionChallenge) computeLabel(member protocol.Index) []byte {
 // CreateProof proves possession of the share of member.
 func (m *PossessionChallenge) CreateProof(g group.Group, member protocol.Index, share group.Scalar) *PossessionProof {
 	publicShare := g.NewPoint().MultiplyBase(share).Append(nil)
-	return &PossessionProof{Nonce: m.Nonce, PublicShare: publicShare, Proof: vss.ProvePossession(g, m.computeLabel(member), share, publicShare)}
+	return &PossessionProof{Nonce: m.Nonce, PublicShare: publicShare, Proof: vss.ProvePossession(g, m.computeLabel(member),
+		share, publicShare)}
 }
 
 // VerifyProof reports whether proof shows possession of the share of member under the key's commitments.
-func (m *PossessionChallenge) VerifyProof(g group.Group, commitments vss.Commitments, member protocol.Index, proof *PossessionProof) bool {
+func (m *PossessionChallenge) VerifyProof(
+	g group.Group, commitments vss.Commitments, member protocol.Index, proof *PossessionProof,
+) bool {
 	publicShare, err := g.DecodePoint(proof.PublicShare)
 	return err == nil && publicShare.Equal(commitments.Evaluate(g, int(member))) &&
 		vss.VerifyPossession(g, m.computeLabel(member), proof.PublicShare, proof.Proof)

@@ -123,7 +123,8 @@ type KeyResult uint8
 const (
 	// KeyResultNotLeader means that the receiver does not lead, or has stopped leading.
 	KeyResultNotLeader KeyResult = iota
-	// KeyResultIssued means that a ledger of LedgerSize holds the generation, and every record that was committed before the request.
+	// KeyResultIssued means that a ledger of LedgerSize holds the generation, and every record that was committed before
+	// the request.
 	KeyResultIssued
 	KeyResultRefused
 )

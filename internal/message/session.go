@@ -212,7 +212,8 @@ type HeaderID struct {
 // GetHeaderID returns the ID that settles the message.
 func (m *LateHeader) GetHeaderID() HeaderID { return HeaderID{m.SessionID, m.Header.Dealer} }
 
-// LateHeaderSettled (from the leader) says that the ledger holds the operator's late header, or a verdict against its dealer.
+// LateHeaderSettled (from the leader) says that the ledger holds the operator's late header, or a verdict against its
+// dealer.
 type LateHeaderSettled struct {
 	HeaderID
 }

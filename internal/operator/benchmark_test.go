@@ -16,7 +16,8 @@ import (
 func BenchmarkOutcome(b *testing.B) {
 	cluster := protocoltest.NewCluster(31, 31, 21)
 	self := cluster.Operators[15]
-	epochs := newEpochSet(cluster.Genesis.ClusterID, &identity.KeyFile{SigningKey: self.SigningKey, Epochs: []identity.EpochSecret{{Epoch: 1, Secret: self.Secret}}}, nil)
+	epochs := newEpochSet(cluster.Genesis.ClusterID, &identity.KeyFile{SigningKey: self.SigningKey,
+		Epochs: []identity.EpochSecret{{Epoch: 1, Secret: self.Secret}}}, nil)
 	var derived *derivation
 	for _, curve := range protocoltest.Curves {
 		session := cluster.NewSession(curve)
@@ -40,7 +41,8 @@ func BenchmarkOutcome(b *testing.B) {
 			database := protocoltest.Require(pebblekv.Open(b.TempDir(), pebblekv.Options{}))
 			defer database.Close()
 			random := protocoltest.NewRandom(mode)
-			n := &Node{options: Options{Random: random}, logger: slog.Default(), shares: protocoltest.Require(sharestore.Open(database, sharestore.Owner{}))}
+			n := &Node{options: Options{Random: random}, logger: slog.Default(),
+				shares: protocoltest.Require(sharestore.Open(database, sharestore.Owner{}))}
 			for b.Loop() {
 				protocoltest.Require(random.Read(derived.entry.PublicKey))
 				err := n.shares.Update(func(t *sharestore.Transaction) error { return n.storeDerivation(t, derived) })

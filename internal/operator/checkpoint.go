@@ -14,9 +14,12 @@ import (
 
 // advanceProgress returns the progress after batch. It fails if the batch has a checkpoint that does
 // not extend the pinned one, or has none although requireCheckpoint is set.
-func advanceProgress(genesis *protocol.Genesis, progress sharestore.Progress, batch *message.OutcomeBatch, requireCheckpoint bool) (sharestore.Progress, error) {
+func advanceProgress(
+	genesis *protocol.Genesis, progress sharestore.Progress, batch *message.OutcomeBatch, requireCheckpoint bool,
+) (sharestore.Progress, error) {
 	if batch.Through < progress.Cursor {
-		return progress, fmt.Errorf("a batch ends at ledger index %d, before the cursor at %d", batch.Through, progress.Cursor)
+		return progress, fmt.Errorf("a batch ends at ledger index %d, before the cursor at %d", batch.Through,
+			progress.Cursor)
 	}
 	progress.Cursor = batch.Through
 	if len(batch.Checkpoint) == 0 {
@@ -31,7 +34,8 @@ func advanceProgress(genesis *protocol.Genesis, progress sharestore.Progress, ba
 		_, err = validity.VerifyCheckpoint(genesis, &checkpoint)
 	}
 	if err == nil && progress.PinnedSize > 0 {
-		err = checkpoint.VerifyConsistency(&record.Checkpoint{Size: progress.PinnedSize, Root: progress.PinnedRoot}, batch.ConsistencyProof)
+		err = checkpoint.VerifyConsistency(&record.Checkpoint{Size: progress.PinnedSize, Root: progress.PinnedRoot},
+			batch.ConsistencyProof)
 	}
 	progress.PinnedSize, progress.PinnedRoot = checkpoint.Size, checkpoint.Root
 	return progress, err

@@ -28,11 +28,14 @@ func (f *fixture) addCheckpoint(batch *message.OutcomeBatch) {
 	})
 	stored = protocoltest.Require(tlog.StoredHashes(0, nil, reader))
 	for _, outcome := range f.outcomes {
-		stored = append(stored, protocoltest.Require(tlog.StoredHashes(int64(outcome.LedgerIndex), outcome.Descriptor.SessionID[:], reader))...)
+		stored = append(stored, protocoltest.Require(tlog.StoredHashes(int64(outcome.LedgerIndex),
+			outcome.Descriptor.SessionID[:], reader))...)
 	}
 	genesis, size := f.cluster.Genesis, int64(len(f.outcomes)+1)
-	checkpoint := &record.Checkpoint{Size: uint64(size), Root: protocol.Digest(protocoltest.Require(tlog.TreeHash(size, reader)))}
-	digest := protocol.ComputeDigest("checkpoint", genesis.ClusterID[:], binary.AppendUvarint(nil, checkpoint.Size), checkpoint.Root[:])
+	checkpoint := &record.Checkpoint{Size: uint64(size),
+		Root: protocol.Digest(protocoltest.Require(tlog.TreeHash(size, reader)))}
+	digest := protocol.ComputeDigest("checkpoint", genesis.ClusterID[:], binary.AppendUvarint(nil, checkpoint.Size),
+		checkpoint.Root[:])
 	checkpoint.Approvals = []protocol.Approval{{Signature: protocoltest.NewKey(genesis.Referees[0].Name).Sign(digest)}}
 	batch.Checkpoint = wire.Encode(checkpoint)
 	if pinnedSize := int64(batch.Request.PinnedSize); 0 < pinnedSize && pinnedSize <= size {
@@ -52,13 +55,15 @@ func TestForkedLedgerIsRefusedUntilReset(t *testing.T) {
 	f.outcomes = f.outcomes[:1]
 	p = f.startProcess(disk)
 	f.loop.Advance(time.Minute)
-	if status := p.GetStatus(); status.CaughtUp || len(status.Warnings) != 1 || !strings.Contains(status.Warnings[0], "no replica serves") {
+	if status := p.GetStatus(); status.CaughtUp || len(status.Warnings) != 1 || !strings.Contains(status.Warnings[0],
+		"no replica serves") {
 		t.Fatalf("status with a truncated ledger is %+v", status)
 	}
 	forked := f.issueKeys(3)
 	f.loop.Advance(2 * refusalDuration)
 	p.requireShares(original...)
-	if status := p.GetStatus(); status.Ready || len(status.Warnings) != protocol.RefereeCount || !strings.Contains(status.Warnings[0], "does not extend") {
+	if status := p.GetStatus(); status.Ready || len(status.Warnings) != protocol.RefereeCount ||
+		!strings.Contains(status.Warnings[0], "does not extend") {
 		t.Fatalf("status is %+v", status)
 	}
 

@@ -27,17 +27,21 @@ func Run(ctx context.Context, settings *config.Operator, t *telemetry.Telemetry)
 }
 
 // RunWithMiddleware is Run with the node's messages passing through middleware, unless that is nil.
-func RunWithMiddleware(ctx context.Context, settings *config.Operator, t *telemetry.Telemetry, middleware daemon.Middleware) (err error) {
+func RunWithMiddleware(
+	ctx context.Context, settings *config.Operator, t *telemetry.Telemetry, middleware daemon.Middleware,
+) (err error) {
 	tuneGarbageCollector()
 	process, err := daemon.Open(daemon.Options{
-		Node: &settings.Node, Telemetry: t, Referees: settings.Referees, Coordinators: settings.Coordinators, Middleware: middleware,
+		Node: &settings.Node, Telemetry: t, Referees: settings.Referees, Coordinators: settings.Coordinators,
+		Middleware: middleware,
 	})
 	if err != nil {
 		return err
 	}
 	process.Genesis.Operators = nil // An operator never reads the admissions, which grow with the pool.
 	// The database's lock keeps a second daemon out of the data directory.
-	database, err := pebblekv.Open(filepath.Join(settings.DataDirectory, databaseDirectoryName), pebblekv.Options{Profile: pebblekv.ProfileSmall, Logger: t.Logger})
+	database, err := pebblekv.Open(filepath.Join(settings.DataDirectory, databaseDirectoryName),
+		pebblekv.Options{Profile: pebblekv.ProfileSmall, Logger: t.Logger})
 	if err != nil {
 		process.Close()
 		return err
@@ -59,9 +63,11 @@ func RunWithMiddleware(ctx context.Context, settings *config.Operator, t *teleme
 			},
 			Loop: process.Loop, Sender: process.Sender, Random: rand.Reader, WallClock: time.Now, Logger: t.Logger,
 			OnDirectory: process.ApplyDirectory, RunSlowTask: runOnExtraProcessor,
-			MaxVersion: protocol.Version(settings.MaxProtocolVersion), RotationInterval: time.Duration(settings.EpochRotationInterval),
+			MaxVersion:       protocol.Version(settings.MaxProtocolVersion),
+			RotationInterval: time.Duration(settings.EpochRotationInterval),
 			OnFailure: func(cause error) {
-				failure = fmt.Errorf("%w; the operator stopped: repair the disk and restart it, with an empty data_directory if that is damaged", cause)
+				failure = fmt.Errorf(
+					"%w; the operator stopped: repair the disk and restart it, with an empty data_directory if that is damaged", cause)
 				stop()
 			},
 		})

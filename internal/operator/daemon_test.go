@@ -80,7 +80,8 @@ func TestDaemonServesStoredSharesWithoutReferee(t *testing.T) {
 	f, directory := newFixture(t), t.TempDir()
 	keys := f.issueKeys(2)
 	settings := &config.Operator{
-		Node:          config.Node{Genesis: filepath.Join(directory, "genesis.json"), KeyFile: filepath.Join(directory, "key.json")},
+		Node: config.Node{Genesis: filepath.Join(directory, "genesis.json"), KeyFile: filepath.Join(directory,
+			"key.json")},
 		DataDirectory: filepath.Join(directory, "data"),
 	}
 	if err := errors.Join(
@@ -92,18 +93,23 @@ func TestDaemonServesStoredSharesWithoutReferee(t *testing.T) {
 	startDaemon(t, settings, &replayMiddleware{fixture: f}, len(keys))()
 	defer startDaemon(t, settings, nil, len(keys))()
 
-	if err := Run(t.Context(), settings, telemetry.New(slog.New(slog.DiscardHandler))); err == nil || !strings.Contains(err.Error(), "lock") {
+	if err := Run(t.Context(), settings, telemetry.New(slog.New(slog.DiscardHandler))); err == nil ||
+		!strings.Contains(err.Error(), "lock") {
 		t.Fatalf("a second daemon in the same data directory returned %v", err)
 	}
 	client := control.NewClient(settings.DataDirectory)
 	for _, key := range keys {
 		exported := protocoltest.Require(client.ExportShare(t.Context(), key.record.PublicKey))
-		if expected := key.session.DeriveShares(key.record)[0]; exported.Index != 1 || !expected.Equal(protocoltest.Require(key.session.Group.DecodeScalar(exported.Share))) {
+		if expected := key.session.DeriveShares(key.record)[0]; exported.Index != 1 ||
+			!expected.Equal(protocoltest.Require(key.session.Group.DecodeScalar(exported.Share))) {
 			t.Errorf("%v is not the operator's share", exported)
 		}
 	}
 	listedCount := 0
-	if err := client.ListShares(t.Context(), func(control.Share) error { listedCount++; return nil }); err != nil || listedCount != len(keys) {
+	if err := client.ListShares(t.Context(), func(control.Share) error {
+		listedCount++
+		return nil
+	}); err != nil || listedCount != len(keys) {
 		t.Errorf("listed %d shares, error %v", listedCount, err)
 	}
 	if _, err := client.RotateEpoch(t.Context()); !errors.Is(err, control.ErrUnavailable) {

@@ -29,7 +29,9 @@ type derivation struct {
 
 // deriveShare derives the ordinary share of the operator with signingKey. It is safe outside the loop.
 // The receiver is that of the outcome's session, or nil.
-func deriveShare(outcome *protocol.Outcome, receiver *protocol.Receiver, signingKey signature.PublicKey, epochs epochSet) *derivation {
+func deriveShare(
+	outcome *protocol.Outcome, receiver *protocol.Receiver, signingKey signature.PublicKey, epochs epochSet,
+) *derivation {
 	d := &derivation{outcome: outcome, receiver: receiver}
 	descriptor, record := &outcome.Descriptor, outcome.Record
 	index := protocol.FindIndex(descriptor.Members, signingKey)
@@ -37,7 +39,8 @@ func deriveShare(outcome *protocol.Outcome, receiver *protocol.Receiver, signing
 		return d
 	}
 	d.entry = &sharestore.Entry{
-		PublicKey: record.PublicKey, Curve: descriptor.Curve, Generation: descriptor.Generation, SessionID: descriptor.SessionID,
+		PublicKey: record.PublicKey, Curve: descriptor.Curve, Generation: descriptor.Generation,
+		SessionID:   descriptor.SessionID,
 		LedgerIndex: outcome.LedgerIndex, Index: index, Epoch: descriptor.Members[index-1].Epoch, State: sharestore.StateLost,
 	}
 	if d.err = d.createReceiver(epochs); d.err != nil {
@@ -95,11 +98,13 @@ func (n *Node) storeDerivation(transaction *sharestore.Transaction, d *derivatio
 		}
 	case errors.Is(d.err, errMissingEpoch):
 		// Not logged: a replay also meets every superseded share of an erased epoch.
-		if usage := transaction.GetEpochUsage(d.entry.Epoch); usage.MissingSince == 0 || d.entry.LedgerIndex < usage.MissingSince {
+		if usage := transaction.GetEpochUsage(d.entry.Epoch); usage.MissingSince == 0 ||
+			d.entry.LedgerIndex < usage.MissingSince {
 			usage.MissingKey, usage.MissingSince = d.getExchangeKey(), d.entry.LedgerIndex
 		}
 	case d.entry.State == sharestore.StateLost:
-		n.logger.Warn("cannot derive a share", "public_key", fmt.Sprintf("%x", d.entry.PublicKey), "generation", d.entry.Generation, "error", d.err)
+		n.logger.Warn("cannot derive a share", "public_key", fmt.Sprintf("%x", d.entry.PublicKey), "generation",
+			d.entry.Generation, "error", d.err)
 	}
 	return transaction.PutEntry(d.entry, d.outcome)
 }

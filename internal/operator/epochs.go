@@ -136,7 +136,8 @@ func (m *epochManager) isRotationDue() bool {
 // no share remains. The second condition keeps one faulty replica from destroying a needed secret.
 func (m *epochManager) listErasableEpochs() (erasable []uint32) {
 	for _, e := range m.set {
-		if number := e.getNumber(); number <= m.registration.RetiredEpoch && m.node.stream.isCaughtUp && !m.node.hasSharesOfEpoch(number) {
+		if number := e.getNumber(); number <= m.registration.RetiredEpoch && m.node.stream.isCaughtUp &&
+			!m.node.hasSharesOfEpoch(number) {
 			erasable = append(erasable, number)
 		}
 	}
@@ -192,7 +193,9 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 			keys.Epochs = append(keys.Epochs, next)
 			isReplacement = isMissing && registration.Epoch > 0
 		}
-		keys.Epochs = slices.DeleteFunc(keys.Epochs, func(e identity.EpochSecret) bool { return slices.Contains(erasable, e.Epoch) })
+		keys.Epochs = slices.DeleteFunc(keys.Epochs, func(e identity.EpochSecret) bool {
+			return slices.Contains(erasable, e.Epoch)
+		})
 		return nil
 	}
 	var err error
@@ -214,7 +217,8 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 		if isReplacement {
 			m.replacementDelay = min(max(2*m.replacementDelay, minReplacementDelay), maxReplacementDelay)
 			m.nextReplacement = m.node.loop.Now() + m.replacementDelay
-			m.node.logger.Warn("the key file lacks the registered epoch; registering a new one", "missing_epoch", registration.Epoch)
+			m.node.logger.Warn("the key file lacks the registered epoch; registering a new one", "missing_epoch",
+				registration.Epoch)
 		}
 		m.node.stream.rewindForRestoredEpochs()
 		m.reconcileEpochs()

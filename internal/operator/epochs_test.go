@@ -16,7 +16,8 @@ import (
 func (f *fixture) requireEpochs(registered uint32, stored ...uint32) {
 	f.Helper()
 	if f.registration.Epoch != registered || !slices.Equal(f.keyFile.listEpochs(), stored) {
-		f.Fatalf("epoch %d is registered and %v are stored, expected %d and %v", f.registration.Epoch, f.keyFile.listEpochs(), registered, stored)
+		f.Fatalf("epoch %d is registered and %v are stored, expected %d and %v", f.registration.Epoch, f.keyFile.listEpochs(),
+			registered, stored)
 	}
 }
 
@@ -24,7 +25,8 @@ func TestCopiesWithOneKeyFileAgreeOnEpochs(t *testing.T) {
 	f := newFixture(t)
 	f.removeEpochs()
 	f.onRegistration = func(registration *message.EpochRegistration) {
-		if !newEpochSet(f.cluster.Genesis.ClusterID, f.keyFile.readKeys(), nil).hasEpoch(registration.Keys.Epoch, [32]byte(registration.Keys.Keys[0])) {
+		if !newEpochSet(f.cluster.Genesis.ClusterID, f.keyFile.readKeys(), nil).hasEpoch(registration.Keys.Epoch,
+			[32]byte(registration.Keys.Keys[0])) {
 			t.Fatal("an epoch is registered before its secret is in the key file")
 		}
 	}
@@ -114,20 +116,26 @@ func TestSecretIsErasedOnlyAfterRetirement(t *testing.T) {
 	// Neither a copy of the old disk nor the ledger yields the superseded share.
 	f.outcomes = f.outcomes[:1]
 	p = f.startProcess(oldDisk)
-	if share, err := p.exportShare(issued); p.readShare(issued.record.PublicKey) != nil || !errors.Is(err, errMissingEpoch) {
+	if share, err := p.exportShare(issued); p.readShare(issued.record.PublicKey) != nil ||
+		!errors.Is(err, errMissingEpoch) {
 		t.Fatalf("export after the erasure returned %v, error %v", share, err)
 	}
 }
 
 func TestOlderKeyFileRegistersNewEpochAndRecoversLater(t *testing.T) {
-	for name, olderEpochs := range map[string][]identity.EpochSecret{"absent": nil, "different": {{Epoch: 1, Secret: identity.Secret{9}}}} {
+	for name, olderEpochs := range map[string][]identity.EpochSecret{"absent": nil,
+		"different": {{Epoch: 1, Secret: identity.Secret{9}}}} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			keys, complete := f.issueKeys(3), f.keyFile.readKeys()
-			protocoltest.Require(f.keyFile.updateKeys(func(keys *identity.KeyFile) error { keys.Epochs = olderEpochs; return nil }))
+			protocoltest.Require(f.keyFile.updateKeys(func(keys *identity.KeyFile) error {
+				keys.Epochs = olderEpochs
+				return nil
+			}))
 			p := f.startProcess(kvtest.NewMemory())
 			f.loop.Advance(time.Second)
-			if status := p.GetStatus(); !status.Ready || status.CurrentEpoch != 2 || status.LostShareCount != 3 || len(status.Warnings) == 0 {
+			if status := p.GetStatus(); !status.Ready || status.CurrentEpoch != 2 || status.LostShareCount != 3 ||
+				len(status.Warnings) == 0 {
 				t.Fatalf("status is %+v", status)
 			}
 

@@ -81,7 +81,8 @@ func newFixture(t *testing.T) *fixture {
 	self := f.cluster.Operators[0]
 	keys := identity.KeyFile{SigningKey: self.SigningKey, Epochs: []identity.EpochSecret{{Epoch: 1, Secret: self.Secret}}}
 	f.keyFile = &keyFile{content: protocoltest.Require(keys.Encode())}
-	f.registration = message.Registration{Membership: message.MembershipActive, Epoch: 1, ExchangeKey: [32]byte(self.Credential.EpochKeys.Keys[0])}
+	f.registration = message.Registration{Membership: message.MembershipActive, Epoch: 1,
+		ExchangeKey: [32]byte(self.Credential.EpochKeys.Keys[0])}
 	f.announceLeader()
 	return f
 }
@@ -105,7 +106,9 @@ func (f *fixture) sendFromReplica(replica int, m message.Message) {
 
 func (f *fixture) sendToOperator(from signature.PublicKey, m message.Message) {
 	for _, p := range f.processes {
-		p.Schedule(networkDelay, func() { p.HandleMessage(from, protocoltest.Require(message.Decode(message.Append(nil, m)))) })
+		p.Schedule(networkDelay, func() {
+			p.HandleMessage(from, protocoltest.Require(message.Decode(message.Append(nil, m))))
+		})
 	}
 }
 
@@ -164,8 +167,11 @@ type issuedKey struct {
 	record  *protocol.KeyRecord
 }
 
-func (f *fixture) commitRecord(session *protocoltest.Session, record *protocol.KeyRecord, recovery *protocol.Recovery) issuedKey {
-	f.outcomes = append(f.outcomes, &protocol.Outcome{LedgerIndex: uint64(len(f.outcomes) + 1), Descriptor: *session.Descriptor, Record: record, Recovery: recovery,
+func (f *fixture) commitRecord(
+	session *protocoltest.Session, record *protocol.KeyRecord, recovery *protocol.Recovery,
+) issuedKey {
+	f.outcomes = append(f.outcomes, &protocol.Outcome{LedgerIndex: uint64(len(f.outcomes) + 1),
+		Descriptor: *session.Descriptor, Record: record, Recovery: recovery,
 		ExchangeProofs: session.Signed.ExchangeProofs})
 	return issuedKey{session, record}
 }
@@ -236,7 +242,9 @@ func (p *process) Offload(work, done func()) {
 
 func (p *process) Send(to signature.PublicKey, m message.Message) {
 	encoded := message.Append(nil, m)
-	p.fixture.loop.Schedule(networkDelay, func() { p.fixture.handleMessage(to, protocoltest.Require(message.Decode(encoded))) })
+	p.fixture.loop.Schedule(networkDelay, func() {
+		p.fixture.handleMessage(to, protocoltest.Require(message.Decode(encoded)))
+	})
 }
 
 // startProcess starts a connected copy of the operator, with the fixture's key file unless an option replaces it.
@@ -244,7 +252,8 @@ func (f *fixture) startProcess(database *kvtest.Memory, changes ...func(*Options
 	p := &process{fixture: f, database: database}
 	options := Options{
 		Genesis: f.cluster.Genesis, Keys: f.keyFile.readKeys(), UpdateKeyFile: f.keyFile.updateKeys, Database: database,
-		Loop: p, Sender: p, Random: protocoltest.NewRandom(fmt.Sprint(len(f.processes))), Logger: slog.New(slog.DiscardHandler),
+		Loop: p, Sender: p, Random: protocoltest.NewRandom(fmt.Sprint(len(f.processes))),
+		Logger:      slog.New(slog.DiscardHandler),
 		WallClock:   func() time.Time { return time.Unix(0, 0).Add(f.loop.Now()) },
 		OnFailure:   func(err error) { p.failure, p.isStopped = err, true },
 		RunSlowTask: func(task func()) { p.isSlow = true; task() },

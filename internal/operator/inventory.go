@@ -24,7 +24,8 @@ func (n *Node) handleInventoryRequest(replica signature.PublicKey, request *mess
 		err = n.shares.ScanEntries(func(entry *sharestore.Entry) error {
 			if entry.LedgerIndex >= request.StartIndex {
 				inventory.Entries = append(inventory.Entries,
-					message.InventoryEntry{PublicKey: string(entry.PublicKey), Generation: entry.Generation, LedgerIndex: entry.LedgerIndex})
+					message.InventoryEntry{PublicKey: string(entry.PublicKey), Generation: entry.Generation,
+						LedgerIndex: entry.LedgerIndex})
 			}
 			if len(inventory.Entries) == message.MaxInventoryCount {
 				return errInventoryFull

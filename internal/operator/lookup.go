@@ -103,12 +103,14 @@ func (n *Node) sendQuery(l *lookup) {
 		if stored := n.readShare(l.publicKey); stored != nil {
 			l.callback(stored, nil)
 		} else {
-			l.callback(nil, fmt.Errorf("%w: no share of key %x is stored, and the referee does not answer", control.ErrUnavailable, l.publicKey))
+			l.callback(nil, fmt.Errorf("%w: no share of key %x is stored, and the referee does not answer",
+				control.ErrUnavailable, l.publicKey))
 		}
 		return
 	}
 	if replica, found := n.stream.findReplica(l.replica); found {
-		n.options.Sender.Send(n.options.Genesis.Referees[replica].Key, &message.OutcomeQuery{QueryID: l.queryID, PublicKey: l.publicKey})
+		n.options.Sender.Send(n.options.Genesis.Referees[replica].Key, &message.OutcomeQuery{QueryID: l.queryID,
+			PublicKey: l.publicKey})
 		l.replica = replica + 1
 	}
 	l.timer = n.loop.Schedule(queryRetryInterval, func() { n.sendQuery(l) })
@@ -155,9 +157,11 @@ func (n *Node) resolveOutcome(publicKey []byte, outcome *protocol.Outcome, callb
 		case d.share == nil && stored != nil && outcome.Descriptor.Generation < stored.Generation:
 			callback(stored, nil)
 		case d.entry == nil:
-			callback(nil, fmt.Errorf("%w: this operator is not in the current committee of key %x", control.ErrNotFound, publicKey))
+			callback(nil, fmt.Errorf("%w: this operator is not in the current committee of key %x", control.ErrNotFound,
+				publicKey))
 		case d.entry.State == sharestore.StateRecovering:
-			callback(nil, fmt.Errorf("%w: the share of key %x is being decrypted from its justifications; retry in a minute", control.ErrUnavailable, publicKey))
+			callback(nil, fmt.Errorf("%w: the share of key %x is being decrypted from its justifications; retry in a minute",
+				control.ErrUnavailable, publicKey))
 		case d.err != nil:
 			callback(nil, fmt.Errorf("cannot derive the share of key %x: %w", publicKey, d.err))
 		default:

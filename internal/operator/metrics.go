@@ -37,13 +37,27 @@ func newStatusCollector(getStatus func() *control.Status) *statusCollector {
 			func(s *control.Status) float64 { return float64(count(s)) })
 	}
 	addGauge("epoch", "The registered epoch.", nil, func(s *control.Status) float64 { return float64(s.CurrentEpoch) })
-	addGauge("stored_epochs", "Epoch secrets in the key file.", nil, func(s *control.Status) float64 { return float64(len(s.StoredEpochs)) })
-	addGauge("missing_epochs", "Epochs in use that the key file lacks.", nil, func(s *control.Status) float64 { return float64(len(s.MissingEpochs)) })
-	addGauge("ledger_index", "Ledger index through which outcomes are processed.", nil, func(s *control.Status) float64 { return float64(s.LedgerIndex) })
-	addGauge("caught_up", "1 if the outcome stream has no backlog.", nil, func(s *control.Status) float64 { return convertBool(s.CaughtUp) })
-	addGauge("open_sessions", "Sessions whose outcome has not arrived.", nil, func(s *control.Status) float64 { return float64(s.OpenSessionCount) })
-	addGauge("pending_evidence", "Culprits whose verdict is not committed yet.", nil, func(s *control.Status) float64 { return float64(s.PendingEvidenceCount) })
-	addGauge("warnings", `Conditions that "keyforge operator status" explains.`, nil, func(s *control.Status) float64 { return float64(len(s.Warnings)) })
+	addGauge("stored_epochs", "Epoch secrets in the key file.", nil, func(s *control.Status) float64 {
+		return float64(len(s.StoredEpochs))
+	})
+	addGauge("missing_epochs", "Epochs in use that the key file lacks.", nil, func(s *control.Status) float64 {
+		return float64(len(s.MissingEpochs))
+	})
+	addGauge("ledger_index", "Ledger index through which outcomes are processed.", nil, func(s *control.Status) float64 {
+		return float64(s.LedgerIndex)
+	})
+	addGauge("caught_up", "1 if the outcome stream has no backlog.", nil, func(s *control.Status) float64 {
+		return convertBool(s.CaughtUp)
+	})
+	addGauge("open_sessions", "Sessions whose outcome has not arrived.", nil, func(s *control.Status) float64 {
+		return float64(s.OpenSessionCount)
+	})
+	addGauge("pending_evidence", "Culprits whose verdict is not committed yet.", nil, func(s *control.Status) float64 {
+		return float64(s.PendingEvidenceCount)
+	})
+	addGauge("warnings", `Conditions that "keyforge operator status" explains.`, nil, func(s *control.Status) float64 {
+		return float64(len(s.Warnings))
+	})
 	return c
 }
 

@@ -84,7 +84,8 @@ type Node struct {
 func NewNode(ctx context.Context, options Options) (*Node, error) {
 	options.MaxVersion = cmp.Or(options.MaxVersion, protocol.LatestVersion)
 	if options.MaxVersion > protocol.LatestVersion {
-		return nil, fmt.Errorf("max_protocol_version is %d, this build supports 1 to %d", options.MaxVersion, protocol.LatestVersion)
+		return nil, fmt.Errorf("max_protocol_version is %d, this build supports 1 to %d", options.MaxVersion,
+			protocol.LatestVersion)
 	}
 	if options.RunSlowTask == nil {
 		options.RunSlowTask = func(task func()) { task() }
@@ -104,7 +105,8 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		Loop: n.loop, Sender: options.Sender, Host: &n.host, Random: options.Random, Logger: n.logger,
 	})
 	var err error
-	if n.shares, err = sharestore.Open(options.Database, sharestore.Owner{ClusterID: options.Genesis.ClusterID, SigningKey: n.signingKey}); err != nil {
+	if n.shares, err = sharestore.Open(options.Database, sharestore.Owner{ClusterID: options.Genesis.ClusterID,
+		SigningKey: n.signingKey}); err != nil {
 		return nil, err
 	}
 	if err := n.outbox.loadCulprits(); err != nil {

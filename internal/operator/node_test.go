@@ -92,7 +92,8 @@ func TestEvidenceIsResentUntilSettled(t *testing.T) {
 	session := f.cluster.NewSession(group.Ed25519)
 	culprit := session.GetDealer(3).SigningKey
 	f.sendFromCoordinator(&message.DealRequest{Signed: session.Signed})
-	f.sendFromReplica(2, &message.DisputeUpdate{Signed: session.Signed, Dealings: []protocol.Dealing{*session.CorruptShares(3, protocol.NewIndexRange(1), 1)}})
+	f.sendFromReplica(2, &message.DisputeUpdate{Signed: session.Signed,
+		Dealings: []protocol.Dealing{*session.CorruptShares(3, protocol.NewIndexRange(1), 1)}})
 	f.loop.Advance(5 * networkDelay)
 
 	p = f.startProcess(p.crashProcess(0))
@@ -129,7 +130,8 @@ func TestPossessionProofs(t *testing.T) {
 	keys = append(keys, f.issueKeys(1)...) // Not stored when its challenge arrives.
 	for _, key := range []issuedKey{keys[2], keys[1], keys[0]} {
 		f.received = nil
-		challenge := &message.PossessionChallenge{Nonce: key.session.Context, SessionID: key.session.SessionID, PublicKey: key.record.PublicKey}
+		challenge := &message.PossessionChallenge{Nonce: key.session.Context, SessionID: key.session.SessionID,
+			PublicKey: key.record.PublicKey}
 		f.sendFromCoordinator(challenge)
 		f.sendFromReplica(2, challenge)
 		f.loop.Advance(time.Second)
@@ -142,7 +144,8 @@ func TestPossessionProofs(t *testing.T) {
 	f.received = nil
 	f.sendFromReplica(2, &message.PossessionChallenge{Nonce: protocol.Digest{7}, PublicKey: []byte("unknown")})
 	f.loop.Advance(time.Second)
-	if proofs := listReceived[*message.PossessionProof](f); len(proofs) != 1 || proofs[0].Nonce[0] != 7 || proofs[0].Proof != nil {
+	if proofs := listReceived[*message.PossessionProof](f); len(proofs) != 1 || proofs[0].Nonce[0] != 7 ||
+		proofs[0].Proof != nil {
 		t.Fatalf("proofs for an unknown key are %v, expected an empty one", proofs)
 	}
 }
@@ -155,7 +158,8 @@ func TestOperatorLearnsMembershipAfterRestart(t *testing.T) {
 		p := f.startProcess(kvtest.NewMemory(), func(options *Options) { options.RotationInterval = time.Second })
 		f.loop.Advance(10 * time.Second)
 		status := p.GetStatus()
-		if status.Membership != membershipNames[membership] || !strings.Contains(status.Reason, status.Membership) || !errors.Is(p.CheckReadiness(), telemetry.ErrNeverReady) {
+		if status.Membership != membershipNames[membership] || !strings.Contains(status.Reason, status.Membership) ||
+			!errors.Is(p.CheckReadiness(), telemetry.ErrNeverReady) {
 			t.Fatalf("status is %+v", status)
 		}
 		if _, err := p.RotateEpoch(); err == nil || len(listReceived[*message.EpochRegistration](f)) > 0 {
@@ -172,7 +176,8 @@ func TestMaxVersionIsAdvertisedAndChecked(t *testing.T) {
 	if version := listReceived[*message.Heartbeat](f)[0].LatestVersion; version != protocol.VersionFullCheck {
 		t.Fatalf("the heartbeat advertises version %d", version)
 	}
-	if _, err := NewNode(t.Context(), Options{MaxVersion: protocol.LatestVersion + 1}); err == nil || !strings.Contains(err.Error(), "max_protocol_version") {
+	if _, err := NewNode(t.Context(), Options{MaxVersion: protocol.LatestVersion + 1}); err == nil ||
+		!strings.Contains(err.Error(), "max_protocol_version") {
 		t.Fatalf("error for an unsupported version is %v", err)
 	}
 }
@@ -192,16 +197,19 @@ func TestMetricsShowShareCounts(t *testing.T) {
 			}
 		}
 	}
-	if values["keyforge_operator_shares/stored"] != 3 || values["keyforge_operator_shares/lost"] != 0 || values["keyforge_operator_membership/active"] != 1 {
+	if values["keyforge_operator_shares/stored"] != 3 || values["keyforge_operator_shares/lost"] != 0 ||
+		values["keyforge_operator_membership/active"] != 1 {
 		t.Fatalf("metrics are %v", values)
 	}
 }
 
 func FuzzDecodeStoredEvidence(f *testing.F) {
 	session := protocoltest.NewCluster(4, 4, 3).NewSession(group.Ed25519)
-	f.Add(wire.Encode(storedEvidence{&message.EvidenceSubmission{Evidence: *session.NewDealingEvidence(session.Dealings[0])}}))
+	f.Add(
+		wire.Encode(storedEvidence{&message.EvidenceSubmission{Evidence: *session.NewDealingEvidence(session.Dealings[0])}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if stored := (storedEvidence{new(message.EvidenceSubmission)}); wire.Decode(data, stored) == nil && !bytes.Equal(wire.Encode(stored), data) {
+		if stored := (storedEvidence{new(message.EvidenceSubmission)}); wire.Decode(data, stored) == nil &&
+			!bytes.Equal(wire.Encode(stored), data) {
 			t.Fatal("stored evidence has two encodings")
 		}
 	})

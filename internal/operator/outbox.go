@@ -49,14 +49,15 @@ type evidenceOutbox struct {
 }
 
 func (o *evidenceOutbox) loadCulprits() error {
-	return o.node.options.Database.Scan([]byte{evidencePrefix}, []byte{evidencePrefix + 1}, func(_, value []byte) (bool, error) {
-		stored := storedEvidence{new(message.EvidenceSubmission)}
-		if err := wire.Decode(bytes.Clone(value), stored); err != nil {
-			return false, fmt.Errorf("read the evidence outbox: %w", err)
-		}
-		o.culprits = append(o.culprits, stored.submission.Culprit)
-		return true, nil
-	})
+	return o.node.options.Database.Scan([]byte{evidencePrefix}, []byte{evidencePrefix + 1},
+		func(_, value []byte) (bool, error) {
+			stored := storedEvidence{new(message.EvidenceSubmission)}
+			if err := wire.Decode(bytes.Clone(value), stored); err != nil {
+				return false, fmt.Errorf("read the evidence outbox: %w", err)
+			}
+			o.culprits = append(o.culprits, stored.submission.Culprit)
+			return true, nil
+		})
 }
 
 // addEvidence sends submission and stores it instead of earlier evidence against the same culprit.
@@ -72,7 +73,8 @@ func (o *evidenceOutbox) addEvidence(submission *message.EvidenceSubmission) {
 	}
 	n.syncer.syncNow()
 	if !slices.Contains(o.culprits, submission.Culprit) {
-		n.logger.Warn("found evidence of cheating", "culprit", submission.Culprit, "session", submission.Evidence.Descriptor.SessionID)
+		n.logger.Warn("found evidence of cheating", "culprit", submission.Culprit, "session",
+			submission.Evidence.Descriptor.SessionID)
 		o.culprits = append(o.culprits, submission.Culprit)
 		o.scheduleResend(minResendInterval)
 	}

@@ -55,7 +55,8 @@ func (s service) GetStatus(context.Context) (*control.Status, error) {
 	s.addLinkErrors(status.Coordinators, s.node.options.Genesis.Coordinators)
 	isRefused := func(replica protocol.Party) bool { return errors.Is(s.checkLink(replica.Key), transport.ErrRefused) }
 	if status.Membership == membershipNames[0] && slices.ContainsFunc(s.node.options.Genesis.Referees, isRefused) {
-		status.Reason = `the referee refuses this operator: send its join request to the administrators, for "keyforge admin admit", and check the genesis`
+		status.Reason = `the referee refuses this operator: send its join request to the ` +
+			`administrators, for "keyforge admin admit", and check the genesis`
 	}
 	return status, nil
 }

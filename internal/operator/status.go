@@ -26,13 +26,17 @@ func checkMembership(membership message.Membership) error {
 	case message.MembershipActive:
 		return nil
 	case message.MembershipRetiring:
-		return errors.New("the administrators are retiring this operator: keep it running until its keys have moved and its membership is retired")
+		return errors.New("the administrators are retiring this operator: keep it running until its keys have moved and " +
+			"its membership is retired")
 	case message.MembershipRetired:
 		return errors.New("this operator is retired and can be shut down")
 	case message.MembershipEjected:
-		return errors.New(`this operator was ejected permanently: "keyforge verdict list" shows the evidence; if it did not cheat, its key file was stolen`)
+		return errors.New(
+			`this operator was ejected permanently: "keyforge verdict list" shows ` +
+				`the evidence; if it did not cheat, its key file was stolen`)
 	}
-	return fmt.Errorf("%w: the referee leader has not reported this operator's membership; check the links and that the operator was admitted", control.ErrUnavailable)
+	return fmt.Errorf("%w: the referee leader has not reported this operator's membership; check the links and that "+
+		"the operator was admitted", control.ErrUnavailable)
 }
 
 type entryCounts struct{ stored, recovering, lost uint64 }
@@ -52,7 +56,9 @@ func (n *Node) countEntries() (counts entryCounts) {
 }
 
 func (n *Node) hasSharesOfEpoch(epoch uint32) bool {
-	return slices.ContainsFunc(n.shares.ListEpochUsage(), func(usage sharestore.EpochUsage) bool { return usage.Epoch == epoch })
+	return slices.ContainsFunc(n.shares.ListEpochUsage(), func(usage sharestore.EpochUsage) bool {
+		return usage.Epoch == epoch
+	})
 }
 
 // CheckReadiness returns nil if the operator can take part in sessions, and otherwise the reason.
@@ -99,7 +105,8 @@ func (n *Node) GetStatus() *control.Status {
 		}
 	}
 	for _, coordinator := range n.options.Genesis.Coordinators {
-		status.Coordinators = append(status.Coordinators, control.Link{Name: coordinator.Name, Connected: n.otherLinks[coordinator.Key]})
+		status.Coordinators = append(status.Coordinators, control.Link{Name: coordinator.Name,
+			Connected: n.otherLinks[coordinator.Key]})
 	}
 	for _, e := range n.epochs.set {
 		status.StoredEpochs = append(status.StoredEpochs, e.getNumber())
@@ -113,13 +120,18 @@ func (n *Node) listWarnings(status *control.Status) (warnings []string) {
 		warnings = append(warnings, checkMembership(message.MembershipRetiring).Error())
 	}
 	if len(status.MissingEpochs) > 0 {
-		warnings = append(warnings, fmt.Sprintf(`the key file lacks epochs %v: add them from a newer backup with "keyforge operator restore", `+
-			"and stop any copy of this operator that uses another key file", status.MissingEpochs))
+		warnings = append(warnings,
+			fmt.Sprintf(`the key file lacks epochs %v: add them from a newer backup with "keyforge operator restore", `+
+				"and stop any copy of this operator that uses another key file", status.MissingEpochs))
 	}
 	if status.LostShareCount > 0 && status.CaughtUp {
-		warnings = append(warnings, fmt.Sprintf("%d shares cannot be derived from the key file: their keys have one holder fewer until they are reshared", status.LostShareCount))
+		warnings = append(warnings,
+			fmt.Sprintf(
+				"%d shares cannot be derived from the key file: their keys have one holder fewer until they are reshared",
+				status.LostShareCount))
 	}
-	const resetHint = `; if the administrators confirm a restore from a backup, run "keyforge operator replay --reset-checkpoint"`
+	const resetHint = `; if the administrators confirm a restore from a backup, run ` +
+		`"keyforge operator replay --reset-checkpoint"`
 	if status.Leader != "" && n.stream.failureCount >= protocol.RefereeCount {
 		warnings = append(warnings, fmt.Sprintf("no replica serves the ledger after index %d", status.LedgerIndex)+resetHint)
 	}

@@ -123,7 +123,8 @@ func (s *outcomeStream) sendRequest() {
 		s.replica, s.streamID, s.isVerified = replica, binary.BigEndian.Uint64(random[:])|1, false
 	}
 	progress := n.shares.GetProgress()
-	s.request = &message.OutcomeRequest{StreamID: s.streamID, After: progress.Cursor, PinnedSize: progress.PinnedSize, AcceptsAbbreviated: !s.needsFullOutcomes}
+	s.request = &message.OutcomeRequest{StreamID: s.streamID, After: progress.Cursor, PinnedSize: progress.PinnedSize,
+		AcceptsAbbreviated: !s.needsFullOutcomes}
 	_, s.hadLeader = n.link.GetLeader()
 	s.requestTime = n.loop.Now()
 	n.options.Sender.Send(n.options.Genesis.Referees[replica].Key, s.request)
@@ -218,7 +219,9 @@ func (s *outcomeStream) refuseBatch(cause error) {
 	s.timer = n.loop.Schedule(refusalDelay, s.switchReplica)
 }
 
-func (s *outcomeStream) commitBatch(batch *message.OutcomeBatch, progress sharestore.Progress, derivations []*derivation) {
+func (s *outcomeStream) commitBatch(
+	batch *message.OutcomeBatch, progress sharestore.Progress, derivations []*derivation,
+) {
 	n := s.node
 	// Evidence is written before the cursor passes its outcome, so that a crash cannot lose only the evidence.
 	var confirmed []protocol.SessionID

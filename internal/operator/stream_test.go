@@ -168,11 +168,13 @@ func TestRecoverySurvivesRestartAndBlocksNothing(t *testing.T) {
 	later := f.issueKeys(1)[0]
 	f.loop.Advance(2 * lazySyncDelay)
 	p.requireShares(later)
-	if _, err := p.exportShare(poisoned); !errors.Is(err, control.ErrUnavailable) || p.GetStatus().RecoveringShareCount != 1 {
+	if _, err := p.exportShare(poisoned); !errors.Is(err, control.ErrUnavailable) ||
+		p.GetStatus().RecoveringShareCount != 1 {
 		t.Fatalf("export during recovery returned %v, with status %+v", err, p.GetStatus())
 	}
 	submissions := listReceived[*message.EvidenceSubmission](f)
-	if verdict, err := submissions[0].Evidence.Judge(); err != nil || verdict.Culprit.Operator != 1 || verdict.Culprit.SigningKey != submissions[0].Culprit {
+	if verdict, err := submissions[0].Evidence.Judge(); err != nil || verdict.Culprit.Operator != 1 ||
+		verdict.Culprit.SigningKey != submissions[0].Culprit {
 		t.Fatalf("verdict is %+v, error %v", verdict, err)
 	}
 	if confirmations := listReceived[*message.ShareConfirmation](f); len(confirmations) > 0 {

@@ -38,15 +38,17 @@ func AbbreviateOutcome(outcome *Outcome) *AbbreviatedOutcome {
 	descriptor, record := &outcome.Descriptor, outcome.Record
 	pointSize := len(record.Commitments) / int(descriptor.Threshold)
 	// The clones let the caller keep the result without the buffer that the record aliases.
-	return &AbbreviatedOutcome{LedgerIndex: outcome.LedgerIndex, SessionID: descriptor.SessionID, PublicKey: slices.Clone(record.PublicKey),
-		Constant: slices.Clone(record.Commitments[:pointSize]), OffsetProof: record.OffsetProof,
+	return &AbbreviatedOutcome{LedgerIndex: outcome.LedgerIndex, SessionID: descriptor.SessionID,
+		PublicKey: slices.Clone(record.PublicKey),
+		Constant:  slices.Clone(record.Commitments[:pointSize]), OffsetProof: record.OffsetProof,
 		OmittedDigest: computeOmittedDigest(descriptor.ComputeContext(), &record.Transcript)}
 }
 
 // ExpandOutcome returns nil unless the record belongs to this session and has the endorsed transcript.
 // The result's record lacks the endorsements and the proof of possession, which a member does not use.
 func (s *Session) ExpandOutcome(abbreviated *AbbreviatedOutcome, endorsed *Transcript) *Outcome {
-	record := &KeyRecord{PublicKey: abbreviated.PublicKey, Certificate: Certificate{Transcript: *endorsed}, OffsetProof: abbreviated.OffsetProof}
+	record := &KeyRecord{PublicKey: abbreviated.PublicKey, Certificate: Certificate{Transcript: *endorsed},
+		OffsetProof: abbreviated.OffsetProof}
 	record.Commitments = slices.Concat(abbreviated.Constant, endorsed.Commitments[s.Group.GetPointSize():])
 	if computeOmittedDigest(s.Context, &record.Transcript) != abbreviated.OmittedDigest {
 		return nil

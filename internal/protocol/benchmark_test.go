@@ -13,7 +13,8 @@ func BenchmarkUnanimousSteps(b *testing.B) {
 	self := cluster.Operators[17]
 	for _, curve := range protocoltest.Curves {
 		s := cluster.NewSession(curve)
-		record, weights := s.IssueUnanimous(), protocoltest.Require(protocol.DrawCheckWeights(protocoltest.NewRandom("weights"), 31))
+		record, weights := s.IssueUnanimous(),
+			protocoltest.Require(protocol.DrawCheckWeights(protocoltest.NewRandom("weights"), 31))
 		combineDealings := func() (protocol.Transcript, []protocol.CombinationCheck) {
 			var parsed []*protocol.ParsedDealing
 			for _, dealing := range s.Dealings {

@@ -40,7 +40,8 @@ func (r *JoinRequest) Transcode(c *wire.Codec) {
 
 // Verify checks the names, the signing key and the proof that the operator holds it.
 func (r *JoinRequest) Verify() error {
-	if err := errors.Join(ValidateName("operator name", r.Name), ValidateName("failure domain", r.FailureDomain)); err != nil {
+	if err := errors.Join(ValidateName("operator name", r.Name), ValidateName("failure domain",
+		r.FailureDomain)); err != nil {
 		return err
 	}
 	if err := signature.ValidatePublicKey(r.SigningKey); err != nil {
@@ -127,7 +128,8 @@ func (k *EpochKeys) Verify(clusterID ClusterID, signingKey signature.PublicKey) 
 		return fmt.Errorf("epoch %d has an invalid signature", k.Epoch)
 	}
 	for purpose, g := range groupByPurpose {
-		if !vss.VerifyPossession(g, k.computeProofLabel(clusterID, signingKey, keyPurpose(purpose)), k.Keys[purpose], k.Proofs[purpose]) {
+		if !vss.VerifyPossession(g, k.computeProofLabel(clusterID, signingKey, keyPurpose(purpose)), k.Keys[purpose],
+			k.Proofs[purpose]) {
 			return fmt.Errorf("key %d of epoch %d has an invalid proof of possession", purpose, k.Epoch)
 		}
 	}
@@ -149,12 +151,14 @@ func (k *EpochKeys) ListCanonicalKeys() ([][]byte, error) {
 
 // NewMember returns the descriptor entry of an operator that takes part with these keys. The curve must be valid.
 func (k *EpochKeys) NewMember(operator OperatorID, signingKey signature.PublicKey, curve group.ID) Member {
-	return Member{Operator: operator, SigningKey: signingKey, Epoch: k.Epoch, ExchangeKey: k.Keys[purposeExchange], EncryptionKey: k.Keys[curve]}
+	return Member{Operator: operator, SigningKey: signingKey, Epoch: k.Epoch, ExchangeKey: k.Keys[purposeExchange],
+		EncryptionKey: k.Keys[curve]}
 }
 
 // isNamedBy reports whether member names exactly these keys.
 func (k *EpochKeys) isNamedBy(member *Member, curve group.ID) bool {
-	return member.Epoch == k.Epoch && bytes.Equal(member.ExchangeKey, k.Keys[purposeExchange]) && bytes.Equal(member.EncryptionKey, k.Keys[curve])
+	return member.Epoch == k.Epoch && bytes.Equal(member.ExchangeKey, k.Keys[purposeExchange]) &&
+		bytes.Equal(member.EncryptionKey, k.Keys[curve])
 }
 
 // Credential links a member's keys to the administrators, independently of the referee.

@@ -98,19 +98,23 @@ func (s *Session) ParseDealing(dealing *Dealing) (*ParsedDealing, error) {
 	pointSize := s.Group.GetPointSize()
 	commitmentsEnd := (int(s.Threshold) - 1) * pointSize
 	possessionEnd := commitmentsEnd + pointSize + group.ScalarSize
-	if size := possessionEnd + len(s.Members)*group.ScalarSize; len(dealing.Body) != size || len(dealing.Header.Constant) != pointSize {
+	if size := possessionEnd + len(s.Members)*group.ScalarSize; len(dealing.Body) != size ||
+		len(dealing.Header.Constant) != pointSize {
 		return nil, fmt.Errorf("the body has %d bytes and the constant term %d, expected %d and %d",
 			len(dealing.Body), len(dealing.Header.Constant), size, pointSize)
 	}
-	encoded := append(append(make([]byte, 0, pointSize+commitmentsEnd), dealing.Header.Constant...), dealing.Body[:commitmentsEnd]...)
+	encoded := append(append(make([]byte, 0, pointSize+commitmentsEnd), dealing.Header.Constant...),
+		dealing.Body[:commitmentsEnd]...)
 	commitments, err := vss.DecodeHintedCommitments(s.Group, encoded, dealing.Hints, int(s.Threshold))
 	if err != nil {
 		return nil, err
 	}
-	parsed := &ParsedDealing{Dealing: dealing, Commitments: commitments, Possession: dealing.Body[commitmentsEnd:possessionEnd],
+	parsed := &ParsedDealing{Dealing: dealing, Commitments: commitments,
+		Possession:  dealing.Body[commitmentsEnd:possessionEnd],
 		Ciphertexts: make([]group.Scalar, len(s.Members))}
 	for index := range parsed.Ciphertexts {
-		if parsed.Ciphertexts[index], err = s.Group.DecodeScalar(getElement(dealing.Body[possessionEnd:], index, group.ScalarSize)); err != nil {
+		if parsed.Ciphertexts[index], err = s.Group.DecodeScalar(getElement(dealing.Body[possessionEnd:], index,
+			group.ScalarSize)); err != nil {
 			return nil, fmt.Errorf("encrypted share %d: %w", index+1, err)
 		}
 	}
@@ -123,7 +127,8 @@ func (s *Session) ValidateDealing(dealing *Dealing) (*ParsedDealing, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !vss.VerifyPossession(s.Group, s.ComputePossessionLabel(dealing.Header.Dealer), dealing.Header.Constant, parsed.Possession) {
+	if !vss.VerifyPossession(s.Group, s.ComputePossessionLabel(dealing.Header.Dealer), dealing.Header.Constant,
+		parsed.Possession) {
 		return nil, errors.New("the proof of possession of the constant term is invalid")
 	}
 	if err := s.checkResharedConstant(dealing.Header.Dealer, parsed.Commitments[0]); err != nil {
@@ -148,7 +153,8 @@ func (s *Session) checkResharedConstants(dealers []int, constants []group.Point)
 	}
 	for index, publicShare := range s.previousCommitments.EvaluateEach(s.Group, dealers) {
 		if !constants[index].Equal(publicShare) {
-			return fmt.Errorf("the constant term of dealer %d is not its public share of generation %d", dealers[index], s.Generation-1)
+			return fmt.Errorf("the constant term of dealer %d is not its public share of generation %d", dealers[index],
+				s.Generation-1)
 		}
 	}
 	return nil
@@ -170,13 +176,15 @@ func (k *Keyring) NewDealer(session *Session, previousShare group.Scalar) (*Deal
 	}
 	dealer := &Dealer{participant: self, polynomial: make(vss.Polynomial, session.Threshold)}
 	for degree := range dealer.polynomial {
-		dealer.polynomial[degree] = deriveScalar(session.Group, "coefficient", &k.dealingKey, &session.Context, byte(self.Index), byte(degree))
+		dealer.polynomial[degree] = deriveScalar(session.Group, "coefficient", &k.dealingKey, &session.Context,
+			byte(self.Index), byte(degree))
 	}
 	if session.IsReshare() {
 		if previousShare == nil {
 			return nil, fmt.Errorf("session %s needs the share of generation %d", session.SessionID, session.Generation-1)
 		}
-		if err := session.checkResharedConstant(self.Index, session.Group.NewPoint().MultiplyBase(previousShare)); err != nil {
+		if err := session.checkResharedConstant(self.Index,
+			session.Group.NewPoint().MultiplyBase(previousShare)); err != nil {
 			return nil, err
 		}
 		dealer.polynomial[0] = previousShare
@@ -189,9 +197,11 @@ func (k *Keyring) NewDealer(session *Session, previousShare group.Scalar) (*Deal
 func (d *Dealer) CreateDealing() *Dealing {
 	s := d.Session
 	pointSize := s.Group.GetPointSize()
-	encoded, hints := group.AppendHintedPoints(make([]byte, 0, (len(d.polynomial)+1)*pointSize+(len(d.pads)+1)*group.ScalarSize), d.polynomial.Commit(s.Group))
+	encoded, hints := group.AppendHintedPoints(make([]byte, 0, (len(d.polynomial)+1)*pointSize+
+		(len(d.pads)+1)*group.ScalarSize), d.polynomial.Commit(s.Group))
 	constant := encoded[:pointSize:pointSize]
-	body := append(encoded[pointSize:], vss.ProvePossession(s.Group, s.ComputePossessionLabel(d.Index), d.polynomial[0], constant)...)
+	body := append(encoded[pointSize:], vss.ProvePossession(s.Group, s.ComputePossessionLabel(d.Index), d.polynomial[0],
+		constant)...)
 	for index, share := range d.polynomial.ListShares(s.Group, len(d.pads)) {
 		body = share.Add(share, d.pads[index]).Append(body)
 	}

@@ -70,15 +70,18 @@ func (r *DisputeRecord) GetRecipients() (recipients IndexSet) {
 // dealing or is a recipient of its justification. The referee alone has checked the justifications' proofs.
 func (s *Session) verifyDisputedCertificate(certificate *Certificate, dispute *DisputeRecord) error {
 	var batch signature.Batch
-	if err := errors.Join(s.verifyDealers(certificate, &batch), s.validateHeaderOrder(dispute.ExcludedHeaders)); err != nil {
+	if err := errors.Join(s.verifyDealers(certificate, &batch),
+		s.validateHeaderOrder(dispute.ExcludedHeaders)); err != nil {
 		return err
 	}
 	qualified, excluded := certificate.GetQualified(), collectDealers(dispute.ExcludedHeaders)
 	if len(certificate.Endorsements) > 0 || qualified&excluded != 0 || dispute.Ejected&^s.GetAllIndices() != 0 {
-		return errors.New("a disputed record has endorsements, a dealer that is both qualified and excluded, or an unknown ejected member")
+		return errors.New(
+			"a disputed record has endorsements, a dealer that is both qualified and excluded, or an unknown ejected member")
 	}
 	if dispute.Ejected.Count() > s.GetFaultLimit() || !s.IsReshare() && qualified&dispute.Ejected != 0 {
-		return fmt.Errorf("members %v are ejected, expected at most %d and no qualified dealer", dispute.Ejected.ListIndices(), s.GetFaultLimit())
+		return fmt.Errorf("members %v are ejected, expected at most %d and no qualified dealer",
+			dispute.Ejected.ListIndices(), s.GetFaultLimit())
 	}
 	var headerDigests HeaderDigests
 	for index := range certificate.Headers {
@@ -98,7 +101,8 @@ func (s *Session) verifyDisputedCertificate(certificate *Certificate, dispute *D
 			return fmt.Errorf("the acknowledgement of member %d is out of order or accepts an unknown header", member)
 		}
 		previous = member
-		batch.Add(s.GetMember(member).SigningKey, s.ComputeAcknowledgementDigest(member, acknowledgement.Accepted, &headerDigests), acknowledgement.Signature)
+		batch.Add(s.GetMember(member).SigningKey, s.ComputeAcknowledgementDigest(member, acknowledgement.Accepted,
+			&headerDigests), acknowledgement.Signature)
 		for dealer := range acknowledgement.Accepted.All() {
 			served[dealer-1].Add(member)
 		}
@@ -107,7 +111,8 @@ func (s *Session) verifyDisputedCertificate(certificate *Certificate, dispute *D
 	for index := range dispute.Receipts {
 		receipt := &dispute.Receipts[index]
 		if receipt.Dealer <= previous || !qualified.Contains(receipt.Dealer) || s.validateReceipt(receipt) != nil {
-			return fmt.Errorf("the receipt of dealer %d is out of order, malformed or not from a qualified dealer", receipt.Dealer)
+			return fmt.Errorf("the receipt of dealer %d is out of order, malformed or not from a qualified dealer",
+				receipt.Dealer)
 		}
 		previous = receipt.Dealer
 		header := &certificate.Headers[qualified.CountBelow(receipt.Dealer)]
@@ -116,7 +121,8 @@ func (s *Session) verifyDisputedCertificate(certificate *Certificate, dispute *D
 	}
 	for dealer := range qualified.All() {
 		if unserved := s.GetAllIndices() &^ (served[dealer-1] | dispute.Ejected); unserved != 0 {
-			return fmt.Errorf("members %v neither acknowledged dealer %d nor are recipients of its justification", unserved.ListIndices(), dealer)
+			return fmt.Errorf("members %v neither acknowledged dealer %d nor are recipients of its justification",
+				unserved.ListIndices(), dealer)
 		}
 	}
 	if !batch.Verify() {

@@ -49,7 +49,8 @@ func (m *Complaint) Transcode(c *wire.Codec) {
 
 // ComputeComplaintDigest returns what the accuser signs.
 func (s *Session) ComputeComplaintDigest(dealer Index, subject Digest, complaint *Complaint) Digest {
-	return s.computeDigest("complaint", complaint.Accuser, encodeInteger(dealer), subject[:], complaint.SharedSecret, complaint.Proof)
+	return s.computeDigest("complaint", complaint.Accuser, encodeInteger(dealer), subject[:], complaint.SharedSecret,
+		complaint.Proof)
 }
 
 func (s *Session) computeComplaintLabel(accuser, dealer Index, subject Digest) []byte {
@@ -126,7 +127,8 @@ func (e *Evidence) Judge() (Verdict, error) {
 }
 
 func (s *Session) convictDealer(dealer Index, offense Offense, explanation string) Verdict {
-	return Verdict{Offense: offense, Culprit: *s.GetDealer(dealer), Explanation: fmt.Sprintf("dealer %d %s", dealer, explanation)}
+	return Verdict{Offense: offense, Culprit: *s.GetDealer(dealer), Explanation: fmt.Sprintf("dealer %d %s", dealer,
+		explanation)}
 }
 
 func (s *Session) judgeEquivocation(first, second *Header) (Verdict, error) {
@@ -154,11 +156,12 @@ func (s *Session) judgeDealing(dealing *Dealing, complaint *Complaint, justifica
 	case err != nil:
 		return Verdict{}, fmt.Errorf("a malformed dealing must be submitted alone: %w", err)
 	case complaint != nil:
-		return s.judgeComplaint(dealer, s.ComputeHeaderDigest(&dealing.Header), complaint, func(padCommitment group.Point) bool {
-			var accuser IndexSet
-			accuser.Add(complaint.Accuser)
-			return padCommitment.Equal(s.computePadCommitments(parsed, accuser)[0])
-		})
+		return s.judgeComplaint(dealer, s.ComputeHeaderDigest(&dealing.Header), complaint,
+			func(padCommitment group.Point) bool {
+				var accuser IndexSet
+				accuser.Add(complaint.Accuser)
+				return padCommitment.Equal(s.computePadCommitments(parsed, accuser)[0])
+			})
 	}
 	switch _, err = s.VerifyJustification(parsed, justification); {
 	case errors.Is(err, ErrInvalidJustification):
@@ -176,13 +179,17 @@ func (s *Session) judgeReceipt(header *Header, receipt *Receipt, complaint *Comp
 	if !receipt.Recipients.Contains(complaint.Accuser) {
 		return Verdict{}, fmt.Errorf("accuser %d is not a recipient of the receipt", complaint.Accuser)
 	}
-	return s.judgeComplaint(header.Dealer, s.ComputeReceiptDigest(header, receipt), complaint, func(padCommitment group.Point) bool {
-		return s.hasPadTag(receipt, complaint.Accuser, padCommitment.AppendPublic(nil))
-	})
+	return s.judgeComplaint(header.Dealer, s.ComputeReceiptDigest(header, receipt), complaint,
+		func(padCommitment group.Point) bool {
+			return s.hasPadTag(receipt, complaint.Accuser, padCommitment.AppendPublic(nil))
+		})
 }
 
-// judgeComplaint convicts the dealer unless the true pad's commitment satisfies isShareValid, and otherwise the accuser.
-func (s *Session) judgeComplaint(dealer Index, subject Digest, complaint *Complaint, isShareValid func(padCommitment group.Point) bool) (Verdict, error) {
+// judgeComplaint convicts the dealer unless the true pad's commitment satisfies isShareValid, and otherwise the
+// accuser.
+func (s *Session) judgeComplaint(
+	dealer Index, subject Digest, complaint *Complaint, isShareValid func(padCommitment group.Point) bool,
+) (Verdict, error) {
 	if !s.GetAllIndices().Contains(complaint.Accuser) {
 		return Verdict{}, fmt.Errorf("accuser index is %d, expected 1 to %d", complaint.Accuser, len(s.Members))
 	}
@@ -197,10 +204,12 @@ func (s *Session) judgeComplaint(dealer Index, subject Digest, complaint *Compla
 	}
 	reason := "with an invalid proof of their shared secret"
 	label := s.computeComplaintLabel(complaint.Accuser, dealer, subject)
-	if shared, isValid := vss.VerifySharedSecret(group.Ed25519Group, label, accuserKey, dealerKey, complaint.SharedSecret, complaint.Proof); isValid {
+	if shared, isValid := vss.VerifySharedSecret(group.Ed25519Group, label, accuserKey, dealerKey, complaint.SharedSecret,
+		complaint.Proof); isValid {
 		pairKey := derivePairKey(shared)
 		if !isShareValid(s.Group.NewPoint().MultiplyBase(s.derivePad(&pairKey, dealer, complaint.Accuser))) {
-			return s.convictDealer(dealer, OffenseInvalidShare, fmt.Sprintf("signed a share for member %d that does not match its commitments", complaint.Accuser)), nil
+			return s.convictDealer(dealer, OffenseInvalidShare,
+				fmt.Sprintf("signed a share for member %d that does not match its commitments", complaint.Accuser)), nil
 		}
 		reason = "although its share is valid"
 	}

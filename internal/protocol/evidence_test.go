@@ -32,7 +32,8 @@ func requireNoVerdict(t *testing.T, evidence *protocol.Evidence, reason string) 
 func TestInvalidShareConvictsTheDealer(t *testing.T) {
 	runOnCurves(t, func(t *testing.T, _ *protocoltest.Cluster, s *protocoltest.Session) {
 		dealing := s.CorruptShares(2, 0b100, 1)
-		if parsed, evidence := s.Receivers[0].CheckDealing(dealing, s.Signed.ExchangeProofs); parsed == nil || evidence != nil {
+		if parsed, evidence := s.Receivers[0].CheckDealing(dealing, s.Signed.ExchangeProofs); parsed == nil ||
+			evidence != nil {
 			t.Fatal("member 1 refused a valid share")
 		}
 		_, evidence := s.Receivers[2].CheckDealing(dealing, s.Signed.ExchangeProofs)
@@ -44,7 +45,8 @@ func TestInvalidShareConvictsTheDealer(t *testing.T) {
 		requireNoVerdict(t, framing, "invalid signature")
 		receipt := s.Justify(2, 0b100).Receipt
 		receipt.Signature = s.SignAsDealer(2, s.ComputeReceiptDigest(&dealing.Header, &receipt))
-		requireNoVerdict(t, &protocol.Evidence{Descriptor: *s.Descriptor, Header: dealing.Header, Receipt: &receipt, Complaint: evidence.Complaint}, "invalid signature")
+		requireNoVerdict(t, &protocol.Evidence{Descriptor: *s.Descriptor, Header: dealing.Header, Receipt: &receipt,
+			Complaint: evidence.Complaint}, "invalid signature")
 	})
 }
 
@@ -63,7 +65,8 @@ func TestFalseComplaintConvictsTheAccuser(t *testing.T) {
 
 		receipt := s.Justify(2, 0b10000).Receipt
 		complaint := s.Receivers[4].CreateComplaint(2, s.ComputeReceiptDigest(&header, &receipt))
-		requireVerdict(t, &protocol.Evidence{Descriptor: *s.Descriptor, Header: header, Receipt: &receipt, Complaint: complaint},
+		requireVerdict(t, &protocol.Evidence{Descriptor: *s.Descriptor, Header: header, Receipt: &receipt,
+			Complaint: complaint},
 			protocol.OffenseFalseComplaint, s.GetMember(5))
 	})
 }
@@ -73,13 +76,14 @@ func TestMalformedDealingsConvictTheDealer(t *testing.T) {
 		honest, pointSize := s.Dealings[0], s.Group.GetPointSize()
 		constant, body := honest.Header.Constant, honest.Body
 		for name, dealing := range map[string]*protocol.Dealing{
-			"raised threshold":     s.SignDealing(1, constant, slices.Concat(constant, body)),
-			"lowered threshold":    s.SignDealing(1, constant, body[pointSize:]),
-			"empty body":           s.SignDealing(1, constant, nil),
-			"rogue key":            s.SignDealing(1, s.Dealings[1].Header.Constant, body),
-			"copied dealing":       s.SignDealing(1, s.Dealings[1].Header.Constant, s.Dealings[1].Body),
-			"identity commitment":  s.SignDealing(1, constant, slices.Concat(s.Group.NewPoint().Append(nil), body[pointSize:])),
-			"non-canonical scalar": s.SignDealing(1, constant, slices.Concat(body[:len(body)-group.ScalarSize], slices.Repeat([]byte{0xff}, group.ScalarSize))),
+			"raised threshold":    s.SignDealing(1, constant, slices.Concat(constant, body)),
+			"lowered threshold":   s.SignDealing(1, constant, body[pointSize:]),
+			"empty body":          s.SignDealing(1, constant, nil),
+			"rogue key":           s.SignDealing(1, s.Dealings[1].Header.Constant, body),
+			"copied dealing":      s.SignDealing(1, s.Dealings[1].Header.Constant, s.Dealings[1].Body),
+			"identity commitment": s.SignDealing(1, constant, slices.Concat(s.Group.NewPoint().Append(nil), body[pointSize:])),
+			"non-canonical scalar": s.SignDealing(1, constant, slices.Concat(body[:len(body)-group.ScalarSize],
+				slices.Repeat([]byte{0xff}, group.ScalarSize))),
 		} {
 			t.Run(name, func(t *testing.T) {
 				_, evidence := s.Receivers[3].CheckDealing(dealing, s.Signed.ExchangeProofs)
@@ -87,7 +91,8 @@ func TestMalformedDealingsConvictTheDealer(t *testing.T) {
 			})
 		}
 		requireNoVerdict(t, s.NewDealingEvidence(honest), "well formed")
-		requireNoVerdict(t, s.NewDealingEvidence(&protocol.Dealing{Header: honest.Header, Body: body[1:]}), "does not match its header")
+		requireNoVerdict(t, s.NewDealingEvidence(&protocol.Dealing{Header: honest.Header, Body: body[1:]}),
+			"does not match its header")
 
 		reshare := cluster.NewReshare(s, s.IssueUnanimous(), 3)
 		_, err := cluster.Operators[0].Keyring.NewDealer(reshare.Session, s.Group.NewScalar().SetUint64(7))
@@ -98,10 +103,12 @@ func TestMalformedDealingsConvictTheDealer(t *testing.T) {
 func TestEquivocationNeedsTwoDifferentSignedHeaders(t *testing.T) {
 	runOnCurves(t, func(t *testing.T, cluster *protocoltest.Cluster, s *protocoltest.Session) {
 		header := s.Dealings[0].Header
-		requireVerdict(t, s.NewEquivocationEvidence(header, s.CorruptShares(1, 1, 1).Header), protocol.OffenseEquivocation, s.GetDealer(1))
+		requireVerdict(t, s.NewEquivocationEvidence(header, s.CorruptShares(1, 1, 1).Header), protocol.OffenseEquivocation,
+			s.GetDealer(1))
 		requireNoVerdict(t, s.NewEquivocationEvidence(header, header), "do not conflict")
 		requireNoVerdict(t, s.NewEquivocationEvidence(header, s.Dealings[1].Header), "do not conflict")
-		requireNoVerdict(t, s.NewEquivocationEvidence(header, cluster.NewSession(s.Curve).Dealings[0].Header), "invalid signature")
+		requireNoVerdict(t, s.NewEquivocationEvidence(header, cluster.NewSession(s.Curve).Dealings[0].Header),
+			"invalid signature")
 	})
 }
 
@@ -112,7 +119,8 @@ func TestInvalidJustificationConvictsOnlyItsSigner(t *testing.T) {
 		requireNoVerdict(t, evidence, "is valid")
 		evidence.Justification.Encryption[100] ^= 1
 		requireNoVerdict(t, evidence, "invalid signature")
-		evidence.Justification.Signature = s.SignAsDealer(1, s.ComputeJustificationDigest(&evidence.Header, evidence.Justification))
+		evidence.Justification.Signature = s.SignAsDealer(1, s.ComputeJustificationDigest(&evidence.Header,
+			evidence.Justification))
 		requireVerdict(t, evidence, protocol.OffenseInvalidJustification, s.GetDealer(1))
 	})
 }
@@ -124,7 +132,8 @@ func FuzzEvidenceNeverConvictsAnHonestOperator(f *testing.F) {
 		_, complaint := s.Receivers[1].CheckDealing(s.CorruptShares(1, 0b10, 1), s.Signed.ExchangeProofs)
 		justified := s.NewDealingEvidence(s.Dealings[2])
 		justified.Justification = s.Justify(3, 0b10)
-		for _, seed := range []*protocol.Evidence{complaint, justified, s.NewEquivocationEvidence(s.Dealings[2].Header, s.Dealings[3].Header)} {
+		for _, seed := range []*protocol.Evidence{complaint, justified, s.NewEquivocationEvidence(s.Dealings[2].Header,
+			s.Dealings[3].Header)} {
 			f.Add(wire.Encode(seed))
 		}
 	}

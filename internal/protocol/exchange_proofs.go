@@ -26,7 +26,8 @@ func (p ExchangeProofs) AppendProof(keys *EpochKeys) ExchangeProofs {
 	return append(p, keys.Proofs[purposeExchange]...)
 }
 
-// verifyExchangeProof reports whether the holder of dealer's signing key has proved that it knows dealer's exchange secret.
+// verifyExchangeProof reports whether the holder of dealer's signing key has proved that it knows dealer's exchange
+// secret.
 func (s *Session) verifyExchangeProof(dealer Index, proofs ExchangeProofs) bool {
 	if len(proofs) != len(s.Members)*exchangeProofSize {
 		return false
@@ -34,5 +35,6 @@ func (s *Session) verifyExchangeProof(dealer Index, proofs ExchangeProofs) bool 
 	member := s.GetDealer(dealer)
 	keys := EpochKeys{Epoch: member.Epoch}
 	label := keys.computeProofLabel(s.ClusterID, member.SigningKey, purposeExchange)
-	return vss.VerifyPossession(group.Ed25519Group, label, member.ExchangeKey, getElement(proofs, int(dealer)-1, exchangeProofSize))
+	return vss.VerifyPossession(group.Ed25519Group, label, member.ExchangeKey, getElement(proofs, int(dealer)-1,
+		exchangeProofSize))
 }

@@ -30,7 +30,8 @@ func TestNoComplaintAgainstADealerWithACopiedExchangeKey(t *testing.T) {
 		copiedProofs := slices.Clone(s.Signed.ExchangeProofs)
 		copy(copiedProofs, protocol.ExchangeProofs{}.AppendProof(&cluster.Operators[1].Credential.EpochKeys))
 		receiver := protocoltest.Require(cluster.Operators[2].Keyring.NewReceiver(forged.Session))
-		for name, proofs := range map[string]protocol.ExchangeProofs{"absent": nil, "registered": s.Signed.ExchangeProofs, "copied": copiedProofs} {
+		for name, proofs := range map[string]protocol.ExchangeProofs{"absent": nil, "registered": s.Signed.ExchangeProofs,
+			"copied": copiedProofs} {
 			if accepted, evidence := receiver.CheckDealing(dealing, proofs); accepted != nil || evidence != nil {
 				t.Errorf("%s proofs: CheckDealing accepted the dealing or returned evidence, expected neither", name)
 			}

@@ -58,7 +58,8 @@ func FuzzKeyRecordNeverVerifiesWithAnotherKey(f *testing.F) {
 			return
 		}
 		err := s.VerifyKeyRecord(&record, cluster.Genesis.VRFKey)
-		if err == nil && !bytes.Equal(record.PublicKey, expected.PublicKey) || err != nil && bytes.Equal(input, wire.Encode(expected)) {
+		if err == nil && !bytes.Equal(record.PublicKey, expected.PublicKey) || err != nil && bytes.Equal(input,
+			wire.Encode(expected)) {
 			t.Fatalf("the record of key %x has error %v, and the issued key is %x", record.PublicKey, err, expected.PublicKey)
 		}
 	})

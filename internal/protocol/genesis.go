@@ -134,7 +134,8 @@ func validateParameters(version Version, committeeSize, threshold int) error {
 	case committeeSize > MaxCommitteeSize:
 		return fmt.Errorf("committee size %d exceeds the limit of %d", committeeSize, MaxCommitteeSize)
 	case threshold < 2 || threshold > committeeSize || threshold <= 2*(committeeSize-threshold):
-		return fmt.Errorf("threshold %d is invalid for committee size %d: expected 2 <= t <= n and t > 2(n-t)", threshold, committeeSize)
+		return fmt.Errorf("threshold %d is invalid for committee size %d: expected 2 <= t <= n and t > 2(n-t)", threshold,
+			committeeSize)
 	}
 	return nil
 }
@@ -145,9 +146,11 @@ func ValidateName(field, name string) error {
 		return fmt.Errorf("%s has %d bytes, expected 1 to %d", field, len(name), MaxNameSize)
 	}
 	for index, character := range name {
-		isAlphanumeric := 'a' <= character && character <= 'z' || 'A' <= character && character <= 'Z' || '0' <= character && character <= '9'
+		isAlphanumeric := 'a' <= character && character <= 'z' || 'A' <= character && character <= 'Z' || '0' <= character &&
+			character <= '9'
 		if !isAlphanumeric && (index == 0 || character != '-' && character != '_' && character != '.') {
-			return fmt.Errorf("%s %q must start with an ASCII letter or digit and contain only letters, digits, '-', '_' and '.'", field, name)
+			return fmt.Errorf(
+				"%s %q must start with an ASCII letter or digit and contain only letters, digits, '-', '_' and '.'", field, name)
 		}
 	}
 	return nil
@@ -166,7 +169,8 @@ func (a *Approval) Transcode(c *wire.Codec) {
 	c.Fixed(a.Signature[:])
 }
 
-// VerifyApprovals checks that at least quorum signers, in ascending order, signed digest, and that no approval is invalid.
+// VerifyApprovals checks that at least quorum signers, in ascending order, signed digest, and that no approval is
+// invalid.
 func VerifyApprovals(signers []Party, quorum int, digest Digest, approvals []Approval) error {
 	if len(approvals) < quorum {
 		return fmt.Errorf("%d signatures, expected at least %d", len(approvals), quorum)

@@ -73,7 +73,8 @@ func (s *Session) NewCombinationChecks(dealings []*ParsedDealing, encodedWeights
 	encoded := group.AppendPoints(nil, padCommitments)
 	checks := make([]CombinationCheck, len(s.Members))
 	for index := range checks {
-		checks[index] = CombinationCheck{Weights: encodedWeights, PadCommitment: getElement(encoded, index, s.Group.GetPointSize())}
+		checks[index] = CombinationCheck{Weights: encodedWeights, PadCommitment: getElement(encoded, index,
+			s.Group.GetPointSize())}
 	}
 	return checks
 }
@@ -91,7 +92,8 @@ func (r *Receiver) VerifyCombination(headers []Header, check *CombinationCheck) 
 	if err != nil {
 		return fmt.Errorf("pad commitment: %w", err)
 	}
-	if !expected.Equal(s.Group.NewPoint().MultiplyBase(r.combinePads(collectDealers(headers), s.decodeCheckWeights(check.Weights)))) {
+	if !expected.Equal(s.Group.NewPoint().MultiplyBase(r.combinePads(collectDealers(headers),
+		s.decodeCheckWeights(check.Weights)))) {
 		return errors.New("the random linear combination of the shares is invalid")
 	}
 	return nil

@@ -47,7 +47,8 @@ func (s *Session) ComputeReceiptDigest(header *Header, receipt *Receipt) Digest 
 }
 
 func (s *Session) authenticateReceipt(header *Header, receipt *Receipt) error {
-	if receipt.Dealer != header.Dealer || !signature.Verify(s.GetDealer(header.Dealer).SigningKey, s.ComputeReceiptDigest(header, receipt), receipt.Signature) {
+	if receipt.Dealer != header.Dealer || !signature.Verify(s.GetDealer(header.Dealer).SigningKey,
+		s.ComputeReceiptDigest(header, receipt), receipt.Signature) {
 		return fmt.Errorf("the receipt is not signed by dealer %d for this header", header.Dealer)
 	}
 	return nil
@@ -114,7 +115,8 @@ func (s *Session) NewEncryptionStatement(dealing *ParsedDealing, receipt *Receip
 
 func (s *Session) newStatement(dealing *ParsedDealing, receipt *Receipt, keys []group.Point) *pve.Statement {
 	label := s.ComputeReceiptDigest(&dealing.Header, receipt)
-	return &pve.Statement{Group: s.Group, Label: label[:], Commitments: dealing.Commitments, Indices: receipt.Recipients.ListIndices(), Keys: keys}
+	return &pve.Statement{Group: s.Group, Label: label[:], Commitments: dealing.Commitments,
+		Indices: receipt.Recipients.ListIndices(), Keys: keys}
 }
 
 func (s *Session) decodeEncryptionKeys(members IndexSet) ([]group.Point, error) {
@@ -122,7 +124,8 @@ func (s *Session) decodeEncryptionKeys(members IndexSet) ([]group.Point, error) 
 	for member := range members.All() {
 		key := s.GetMember(member).EncryptionKey
 		if len(key) != s.Group.GetPointSize() {
-			return nil, fmt.Errorf("encryption key of member %d has %d bytes, expected %d", member, len(key), s.Group.GetPointSize())
+			return nil, fmt.Errorf("encryption key of member %d has %d bytes, expected %d", member, len(key),
+				s.Group.GetPointSize())
 		}
 		encoded = append(encoded, key...)
 	}
@@ -133,7 +136,8 @@ func (s *Session) decodeEncryptionKeys(members IndexSet) ([]group.Point, error) 
 	return keys, nil
 }
 
-// computePadCommitments returns, for each of members, the commitment to the only pad under which its encrypted share is valid.
+// computePadCommitments returns, for each of members, the commitment to the only pad under which its encrypted share is
+// valid.
 func (s *Session) computePadCommitments(dealing *ParsedDealing, members IndexSet) []group.Point {
 	ciphertexts := make([]group.Scalar, 0, members.Count())
 	for member := range members.All() {
@@ -171,13 +175,16 @@ func (d *Dealer) CreateJustification(dealing *Dealing, recipients IndexSet, rand
 	if err != nil {
 		return nil, err
 	}
-	// pad * G equals the pad commitment of NewReceipt if the share matches the commitments, which pve.VerifyHinted checks below.
+	// pad * G equals the pad commitment of NewReceipt if the share matches the commitments, which pve.VerifyHinted checks
+	// below.
 	var shares, pads []group.Scalar
 	for recipient := range recipients.All() {
 		share := d.polynomial.Evaluate(s.Group, int(recipient))
-		shares, pads = append(shares, share), append(pads, s.Group.NewScalar().Subtract(parsed.Ciphertexts[recipient-1], share))
+		shares, pads = append(shares, share), append(pads, s.Group.NewScalar().Subtract(parsed.Ciphertexts[recipient-1],
+			share))
 	}
-	justification := &Justification{Receipt: s.tagPadCommitments(dealing.Header.Dealer, recipients, group.MultiplyBaseEach(s.Group, pads))}
+	justification := &Justification{Receipt: s.tagPadCommitments(dealing.Header.Dealer, recipients,
+		group.MultiplyBaseEach(s.Group, pads))}
 	statement, err := s.NewEncryptionStatement(parsed, &justification.Receipt)
 	if err != nil {
 		return nil, err
@@ -188,7 +195,8 @@ func (d *Dealer) CreateJustification(dealing *Dealing, recipients IndexSet, rand
 	if _, err := pve.VerifyHinted(statement, justification.Encryption, justification.Hints); err != nil {
 		return nil, fmt.Errorf("verify own justification: %w", err)
 	}
-	justification.Receipt.Signature = d.keyring.signingKey.Sign(s.ComputeReceiptDigest(&dealing.Header, &justification.Receipt))
+	justification.Receipt.Signature = d.keyring.signingKey.Sign(s.ComputeReceiptDigest(&dealing.Header,
+		&justification.Receipt))
 	justification.Signature = d.keyring.signingKey.Sign(s.ComputeJustificationDigest(&dealing.Header, justification))
 	return justification, nil
 }

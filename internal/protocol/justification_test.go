@@ -11,9 +11,13 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 )
 
-func newJustificationChecks(s *protocoltest.Session, dealers, recipients protocol.IndexSet) (checks []*protocol.JustificationCheck) {
+func newJustificationChecks(
+	s *protocoltest.Session, dealers, recipients protocol.IndexSet,
+) (checks []*protocol.JustificationCheck) {
 	for dealer := range dealers.All() {
-		checks = append(checks, &protocol.JustificationCheck{Dealing: protocoltest.Require(s.ParseDealing(s.Dealings[dealer-1])), Justification: s.Justify(dealer, recipients)})
+		checks = append(checks,
+			&protocol.JustificationCheck{Dealing: protocoltest.Require(s.ParseDealing(s.Dealings[dealer-1])),
+				Justification: s.Justify(dealer, recipients)})
 	}
 	return checks
 }
@@ -24,7 +28,8 @@ func shiftLastResponse(s *protocoltest.Session, check *protocol.JustificationChe
 	field := justification.Encryption[len(justification.Encryption)-group.ScalarSize:]
 	response := protocoltest.Require(s.Group.DecodeScalar(field))
 	response.Add(response, difference).Append(field[:0])
-	justification.Signature = s.SignAsDealer(justification.Receipt.Dealer, s.ComputeJustificationDigest(&check.Dealing.Header, justification))
+	justification.Signature = s.SignAsDealer(justification.Receipt.Dealer,
+		s.ComputeJustificationDigest(&check.Dealing.Header, justification))
 }
 
 func TestBatchVerificationNamesExactlyTheInvalidJustifications(t *testing.T) {
@@ -46,8 +51,12 @@ func TestBatchVerificationNamesExactlyTheInvalidJustifications(t *testing.T) {
 				shiftLastResponse(s, checks[0], one)
 				shiftLastResponse(s, checks[2], one)
 			}, 0b101, 0},
-			"unsigned encryption": {func(checks []*protocol.JustificationCheck) { checks[3].Justification.Encryption[40] ^= 1 }, 0, 0b1000},
-			"unsigned receipt":    {func(checks []*protocol.JustificationCheck) { checks[1].Justification.Receipt.Signature[40] ^= 1 }, 0, 0b10},
+			"unsigned encryption": {func(checks []*protocol.JustificationCheck) {
+				checks[3].Justification.Encryption[40] ^= 1
+			}, 0, 0b1000},
+			"unsigned receipt": {func(checks []*protocol.JustificationCheck) {
+				checks[1].Justification.Receipt.Signature[40] ^= 1
+			}, 0, 0b10},
 		} {
 			checks := append(newJustificationChecks(s, 0b1111, 0b1100000), newJustificationChecks(s, 0b10000, 0b1000000)...)
 			variant.alter(checks)
@@ -55,7 +64,8 @@ func TestBatchVerificationNamesExactlyTheInvalidJustifications(t *testing.T) {
 			for _, check := range checks {
 				dealer := check.Dealing.Header.Dealer
 				isValid := !(variant.invalid | variant.unauthentic).Contains(dealer)
-				if (check.Err == nil) != isValid || (check.Ciphertext != nil) != isValid || errors.Is(check.Err, protocol.ErrInvalidJustification) != variant.invalid.Contains(dealer) {
+				if (check.Err == nil) != isValid || (check.Ciphertext != nil) != isValid ||
+					errors.Is(check.Err, protocol.ErrInvalidJustification) != variant.invalid.Contains(dealer) {
 					t.Errorf("%v, %s: dealer %d has the error %v", curve, name, dealer, check.Err)
 				}
 			}

@@ -54,7 +54,8 @@ func (s *Session) authenticateJustification(header *Header, justification *Justi
 	if err := s.authenticateReceipt(header, &justification.Receipt); err != nil {
 		return err
 	}
-	if !signature.Verify(s.GetDealer(header.Dealer).SigningKey, s.ComputeJustificationDigest(header, justification), justification.Signature) {
+	if !signature.Verify(s.GetDealer(header.Dealer).SigningKey, s.ComputeJustificationDigest(header, justification),
+		justification.Signature) {
 		return fmt.Errorf("the justification of dealer %d has an invalid signature", header.Dealer)
 	}
 	return nil
@@ -75,8 +76,11 @@ func (s *Session) authenticateJustifications(checks []*JustificationCheck) bool 
 	return batch.Verify()
 }
 
-// decodeJustification checks an authentic justification up to the equation of its encryption. keysByRecipients is a cache.
-func (s *Session) decodeJustification(check *JustificationCheck, keysByRecipients map[IndexSet][]group.Point) (*pve.Claim, error) {
+// decodeJustification checks an authentic justification up to the equation of its encryption. keysByRecipients is a
+// cache.
+func (s *Session) decodeJustification(
+	check *JustificationCheck, keysByRecipients map[IndexSet][]group.Point,
+) (*pve.Claim, error) {
 	receipt := &check.Justification.Receipt
 	if err := s.validateReceipt(receipt); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidJustification, err)
@@ -95,7 +99,8 @@ func (s *Session) decodeJustification(check *JustificationCheck, keysByRecipient
 			return nil, fmt.Errorf("%w: the pad tag of member %d does not match the dealing", ErrInvalidJustification, recipient)
 		}
 	}
-	claim, err := pve.DecodeClaim(s.newStatement(check.Dealing, receipt, keysByRecipients[recipients]), check.Justification.Encryption, check.Justification.Hints)
+	claim, err := pve.DecodeClaim(s.newStatement(check.Dealing, receipt, keysByRecipients[recipients]),
+		check.Justification.Encryption, check.Justification.Hints)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidJustification, err)
 	}

@@ -48,7 +48,8 @@ func (k *Keyring) GetEpochKeys() EpochKeys { return k.public }
 
 // DeriveKey returns an independent secret key for purpose, which is lost when the epoch secret is erased.
 func (k *Keyring) DeriveKey(purpose string) Secret {
-	return Secret(ComputeDigest("derived-key", k.secret[:], k.clusterID[:], encodeInteger(k.public.Epoch), []byte(purpose)))
+	return Secret(ComputeDigest("derived-key", k.secret[:], k.clusterID[:], encodeInteger(k.public.Epoch),
+		[]byte(purpose)))
 }
 
 // deriveScalar hashes fixed-size inputs to a uniform scalar. The input fits one SHA-512 block.
@@ -77,7 +78,8 @@ type participant struct {
 func (k *Keyring) newParticipant(session *Session, committee []Member) (participant, error) {
 	index := FindIndex(committee, k.signingKey.GetPublicKey())
 	if index == 0 || session.ClusterID != k.clusterID || !k.public.isNamedBy(&committee[index-1], session.Curve) {
-		return participant{}, fmt.Errorf("session %s does not name this operator's keys of epoch %d", session.SessionID, k.public.Epoch)
+		return participant{}, fmt.Errorf("session %s does not name this operator's keys of epoch %d", session.SessionID,
+			k.public.Epoch)
 	}
 	return participant{Session: session, Index: index, keyring: k}, nil
 }

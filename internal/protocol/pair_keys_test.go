@@ -36,7 +36,8 @@ func TestPairKeyCacheIsCorrectAndBounded(t *testing.T) {
 	requirePairKeys(peers, 2)
 	for _, invalid := range [][]byte{nil, g.NewPoint().Append(nil)} {
 		peers[7].ExchangeKey = invalid
-		if _, err := cache.getPairKey(secrets[0], &peers[7]); !errors.Is(err, group.ErrInvalidPoint) || !strings.Contains(err.Error(), "operator 7") {
+		if _, err := cache.getPairKey(secrets[0], &peers[7]); !errors.Is(err, group.ErrInvalidPoint) ||
+			!strings.Contains(err.Error(), "operator 7") {
 			t.Fatalf("listPairKeys returned %v, expected ErrInvalidPoint for operator 7", err)
 		}
 	}

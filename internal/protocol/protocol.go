@@ -34,7 +34,8 @@ const (
 // CheckSessionSupport returns an error unless this build runs sessions of the version.
 func (v Version) CheckSessionSupport() error {
 	if v < MinSessionVersion || v > LatestVersion {
-		return fmt.Errorf("protocol version is %d, this build runs sessions of versions %d to %d", v, MinSessionVersion, LatestVersion)
+		return fmt.Errorf("protocol version is %d, this build runs sessions of versions %d to %d", v, MinSessionVersion,
+			LatestVersion)
 	}
 	return nil
 }

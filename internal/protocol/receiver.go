@@ -73,7 +73,8 @@ func (r *Receiver) CreateComplaint(dealer Index, subject Digest) *Complaint {
 	s, g, secret := r.Session, group.Ed25519Group, r.keyring.scalars[purposeExchange]
 	dealerKey, _ := decodeExchangeKey(s.GetDealer(dealer)) // NewReceiver has decoded it.
 	complaint := &Complaint{Accuser: r.Index}
-	complaint.SharedSecret, complaint.Proof = vss.ProveSharedSecret(g, s.computeComplaintLabel(r.Index, dealer, subject), secret, g.NewPoint().MultiplyBase(secret), dealerKey)
+	complaint.SharedSecret, complaint.Proof = vss.ProveSharedSecret(g, s.computeComplaintLabel(r.Index, dealer, subject),
+		secret, g.NewPoint().MultiplyBase(secret), dealerKey)
 	complaint.Signature = r.keyring.signingKey.Sign(s.ComputeComplaintDigest(dealer, subject, complaint))
 	return complaint
 }
@@ -93,7 +94,8 @@ func (r *Receiver) EndorseTranscript(transcript *Transcript) (signature.Signatur
 	if err != nil {
 		return signature.Signature{}, err
 	}
-	return r.keyring.signingKey.Sign(r.Session.ComputeEndorsementDigest(r.Index, r.Session.ComputeJointDigest(transcript))), nil
+	return r.keyring.signingKey.Sign(r.Session.ComputeEndorsementDigest(r.Index,
+		r.Session.ComputeJointDigest(transcript))), nil
 }
 
 // combinePads returns the weighted sum of this member's pads from dealers.
@@ -137,7 +139,8 @@ func (r *Receiver) checkShare(transcript *Transcript, share group.Scalar) error 
 		return err
 	}
 	if s.IsReshare() && !publicShare.Equal(s.previousCommitments[0]) {
-		return fmt.Errorf("session %s: the joint constant term is not the public key of generation %d", s.SessionID, s.Generation-1)
+		return fmt.Errorf("session %s: the joint constant term is not the public key of generation %d", s.SessionID,
+			s.Generation-1)
 	}
 	encoded, last := transcript.Commitments[s.Group.GetPointSize():], r.lastEvaluation.Load()
 	if last == nil || last.higherCommitments != string(encoded) {
@@ -209,7 +212,8 @@ func (r *Receiver) AuditReceipts(record *KeyRecord, proofs ExchangeProofs) []*Ev
 		return !r.Session.verifyExchangeProof(evidence.Header.Dealer, proofs)
 	})
 	for _, evidence := range found {
-		evidence.Complaint = r.CreateComplaint(evidence.Header.Dealer, r.Session.ComputeReceiptDigest(&evidence.Header, evidence.Receipt))
+		evidence.Complaint = r.CreateComplaint(evidence.Header.Dealer, r.Session.ComputeReceiptDigest(&evidence.Header,
+			evidence.Receipt))
 	}
 	return found
 }

@@ -85,11 +85,15 @@ func (s *Session) shiftConstant(commitments []byte, offset group.Point) ([]byte,
 		return nil, nil, err
 	}
 	constant.Add(constant, offset)
-	return append(constant.Append(make([]byte, 0, len(commitments))), commitments[s.Group.GetPointSize():]...), constant, nil
+	return append(constant.Append(make([]byte, 0, len(commitments))), commitments[s.Group.GetPointSize():]...), constant,
+		nil
 }
 
-// NewKeyRecord adds the offset to a verified certificate. The record must stay inside the referee until it is committed.
-func (s *Session) NewKeyRecord(certificate *Certificate, dispute *DisputeRecord, vrfKey *signature.PrivateKey) (*KeyRecord, error) {
+// NewKeyRecord adds the offset to a verified certificate. The record must stay inside the referee until it is
+// committed.
+func (s *Session) NewKeyRecord(
+	certificate *Certificate, dispute *DisputeRecord, vrfKey *signature.PrivateKey,
+) (*KeyRecord, error) {
 	record := &KeyRecord{Certificate: *certificate, Dispute: dispute}
 	if !s.IsReshare() {
 		record.OffsetProof = vrfKey.ProveVRF(s.computeOffsetInput(record.Headers))

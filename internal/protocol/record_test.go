@@ -56,7 +56,8 @@ func TestProductionSizeRecords(t *testing.T) {
 		for _, record := range []*protocol.KeyRecord{unanimous, disputed} {
 			requireSuccess(t, s.VerifyKeyRecord(record, cluster.Genesis.VRFKey))
 			shares := s.DeriveShares(record)
-			if !interpolatesToKey(s.Group, shares, 21, record.PublicKey) || interpolatesToKey(s.Group, shares, 20, record.PublicKey) {
+			if !interpolatesToKey(s.Group, shares, 21, record.PublicKey) || interpolatesToKey(s.Group, shares, 20,
+				record.PublicKey) {
 				t.Errorf("%v: the threshold is not exactly 21", curve)
 			}
 		}
@@ -108,7 +109,8 @@ func TestDealingIsDeterministicAndBoundToItsContext(t *testing.T) {
 			t.Error("a restarted dealer produced another dealing")
 		}
 		requireError(t, cluster.NewSession(s.Curve).AuthenticateDealing(repeated), "invalid signature")
-		_, err := protocol.NewKeyring(cluster.Genesis.ClusterID, operator.SigningKey, 1, protocol.EpochSecret{1}).NewDealer(s.Session, nil)
+		_, err := protocol.NewKeyring(cluster.Genesis.ClusterID, operator.SigningKey, 1,
+			protocol.EpochSecret{1}).NewDealer(s.Session, nil)
 		requireError(t, err, "does not name this operator's keys")
 	})
 }
@@ -185,7 +187,9 @@ func TestReshareNeedsThreeReplicasAndAdmittedMembers(t *testing.T) {
 		requireSuccess(t, verify(func(*protocol.SignedDescriptor) {}))
 		requireError(t, verify(func(d *protocol.SignedDescriptor) { d.Approvals = d.Approvals[:1] }), "expected at least 3")
 		requireError(t, verify(func(d *protocol.SignedDescriptor) { d.Approvals[1] = d.Approvals[0] }), "repeated")
-		requireError(t, verify(func(d *protocol.SignedDescriptor) { d.Credentials[2].Admission.Approvals = nil }), "administrator quorum")
+		requireError(t, verify(func(d *protocol.SignedDescriptor) {
+			d.Credentials[2].Admission.Approvals = nil
+		}), "administrator quorum")
 		requireError(t, verify(func(d *protocol.SignedDescriptor) { d.Credentials[2] = d.Credentials[1] }), "does not match")
 	})
 }
@@ -204,7 +208,8 @@ func TestEpochKeysCannotBeCopied(t *testing.T) {
 
 func TestSecretsPrintRedacted(t *testing.T) {
 	operator := protocoltest.NewCluster(4, 4, 3).Operators[0]
-	if printed := fmt.Sprintf("%v %x %#v", operator.Secret, operator.Secret, operator.Keyring); printed != "[redacted] [redacted] keyring of epoch 1" {
+	if printed := fmt.Sprintf("%v %x %#v", operator.Secret, operator.Secret,
+		operator.Keyring); printed != "[redacted] [redacted] keyring of epoch 1" {
 		t.Fatalf("secrets print as %q", printed)
 	}
 }

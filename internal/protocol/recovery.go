@@ -160,7 +160,8 @@ func (r *Receiver) computeCorrection(ctx context.Context, source *RecoveryGroup)
 		return nil, err
 	}
 	chunks := points[(index+1)*pve.ChunkCount:][:pve.ChunkCount]
-	correction, err := pve.Decrypt(ctx, s.Group, r.keyring.scalars[s.Curve], points[:pve.ChunkCount], chunks, source.Dealers.Count(), s.GetFaultLimit())
+	correction, err := pve.Decrypt(ctx, s.Group, r.keyring.scalars[s.Curve], points[:pve.ChunkCount], chunks,
+		source.Dealers.Count(), s.GetFaultLimit())
 	if err != nil {
 		return nil, err
 	}

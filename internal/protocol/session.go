@@ -207,14 +207,17 @@ func (v *CredentialVerifier) VerifyDescriptor(session *Session, signed *SignedDe
 
 // VerifyOpening is VerifyDescriptor without the admissions, for an operator that does not deal.
 func (v *CredentialVerifier) VerifyOpening(session *Session, signed *SignedDescriptor) error {
-	if session.ClusterID != v.genesis.ClusterID || session.Threshold != v.genesis.Threshold || len(session.Members) != int(v.genesis.CommitteeSize) {
-		return fmt.Errorf("session %s has another cluster ID, threshold or committee size than the genesis", session.SessionID)
+	if session.ClusterID != v.genesis.ClusterID || session.Threshold != v.genesis.Threshold ||
+		len(session.Members) != int(v.genesis.CommitteeSize) {
+		return fmt.Errorf("session %s has another cluster ID, threshold or committee size than the genesis",
+			session.SessionID)
 	}
 	quorum := 1
 	if session.IsReshare() {
 		quorum = ReshareQuorum
 	}
-	if err := VerifyApprovals(v.genesis.Referees, quorum, ComputeApprovalDigest(session.Context), signed.Approvals); err != nil {
+	if err := VerifyApprovals(v.genesis.Referees, quorum, ComputeApprovalDigest(session.Context),
+		signed.Approvals); err != nil {
 		return fmt.Errorf("descriptor of session %s: %w", session.SessionID, err)
 	}
 	return nil

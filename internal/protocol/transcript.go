@@ -61,7 +61,8 @@ func (s *Session) ValidateTranscript(transcript *Transcript) error {
 	case len(transcript.Commitments) != int(s.Threshold)*s.Group.GetPointSize():
 		return fmt.Errorf("the joint commitments have %d bytes, expected %d points", len(transcript.Commitments), s.Threshold)
 	case len(transcript.Ciphertexts) != len(s.Members)*group.ScalarSize:
-		return fmt.Errorf("the joint ciphertexts have %d bytes, expected %d scalars", len(transcript.Ciphertexts), len(s.Members))
+		return fmt.Errorf("the joint ciphertexts have %d bytes, expected %d scalars", len(transcript.Ciphertexts),
+			len(s.Members))
 	}
 	return s.validateHeaderOrder(transcript.Headers)
 }
@@ -169,7 +170,8 @@ func (s *Session) concatenateHeaderDigests(headers []Header) []byte {
 // ComputeJointDigest returns the digest that members compare. It covers the header list, so equal
 // digests also prove that no dealer equivocated between them.
 func (s *Session) ComputeJointDigest(transcript *Transcript) Digest {
-	return ComputeDigest("joint", s.Context[:], s.concatenateHeaderDigests(transcript.Headers), transcript.Commitments, transcript.Ciphertexts)
+	return ComputeDigest("joint", s.Context[:], s.concatenateHeaderDigests(transcript.Headers), transcript.Commitments,
+		transcript.Ciphertexts)
 }
 
 // ComputeEndorsementDigest returns what a member signs to endorse a joint digest.
@@ -191,7 +193,9 @@ type Certificate struct {
 func (r *Certificate) Transcode(c *wire.Codec) {
 	r.Transcript.Transcode(c)
 	c.Bytes(&r.Possession, MaxCommitteeSize*maxPointSize+group.ScalarSize)
-	wire.ListFunc(c, &r.Endorsements, MaxCommitteeSize, func(endorsement *signature.Signature, c *wire.Codec) { c.Fixed(endorsement[:]) })
+	wire.ListFunc(c, &r.Endorsements, MaxCommitteeSize, func(endorsement *signature.Signature, c *wire.Codec) {
+		c.Fixed(endorsement[:])
+	})
 }
 
 // VerifyUnanimousCertificate checks a certificate that a coordinator submits.
@@ -201,11 +205,13 @@ func (s *Session) VerifyUnanimousCertificate(certificate *Certificate) error {
 		return err
 	}
 	if len(certificate.Endorsements) != len(s.Members) || !s.IsReshare() && len(certificate.Headers) != len(s.Members) {
-		return fmt.Errorf("%d endorsements and %d dealers, expected all %d members", len(certificate.Endorsements), len(certificate.Headers), len(s.Members))
+		return fmt.Errorf("%d endorsements and %d dealers, expected all %d members", len(certificate.Endorsements),
+			len(certificate.Headers), len(s.Members))
 	}
 	jointDigest := s.ComputeJointDigest(&certificate.Transcript)
 	for member := range s.GetAllIndices().All() {
-		batch.Add(s.GetMember(member).SigningKey, s.ComputeEndorsementDigest(member, jointDigest), certificate.Endorsements[member-1])
+		batch.Add(s.GetMember(member).SigningKey, s.ComputeEndorsementDigest(member, jointDigest),
+			certificate.Endorsements[member-1])
 	}
 	if !batch.Verify() {
 		return errors.New("a header or an endorsement has an invalid signature")
@@ -229,7 +235,8 @@ func (s *Session) verifyDealers(certificate *Certificate, batch *signature.Batch
 		return errors.New("the aggregate proof of possession is invalid")
 	}
 	// The valid proof implies that each constant term is one point.
-	points, err := group.DecodePoints(s.Group, append(slices.Concat(encodedConstants...), certificate.Commitments[:s.Group.GetPointSize()]...))
+	points, err := group.DecodePoints(s.Group, append(slices.Concat(encodedConstants...),
+		certificate.Commitments[:s.Group.GetPointSize()]...))
 	if err != nil {
 		return fmt.Errorf("joint constant term: %w", err)
 	}

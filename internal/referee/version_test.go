@@ -16,7 +16,8 @@ func TestClusterAtVersion1NamesTheUpgradeStep(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.VersionFullCheck})
 	refused := c.RequireRefusal(c.WaitForCall(c.StartCreate(c.Followers[0], "vault"), time.Second), refusal.Rejected)
 	problems := c.Leader.GetStatus().Problems
-	if !strings.Contains(refused.Message, "set-protocol-version") || len(problems) != 1 || problems[0].Description != refused.Message {
+	if !strings.Contains(refused.Message, "set-protocol-version") || len(problems) != 1 ||
+		problems[0].Description != refused.Message {
 		t.Fatalf("the refusal is %q and the problems are %v, expected both to name the command", refused.Message, problems)
 	}
 	c.RequireSuccess(c.SubmitAction(&record.SetProtocolVersion{Version: protocol.VersionJointCheck}))

@@ -155,7 +155,8 @@ func TestVRFMatchesRFC9381(t *testing.T) {
 	key := NewPrivateKey([32]byte(decodeHexString("9d61b19deffd5a60ba844af492ec2cc44449c5697b326919703bac031cae7f60")))
 	proof := key.ProveVRF(nil)
 	output, err := proof.ComputeOutput()
-	const expected = "9d574bf9b8302ec0fc1e21c3ec5368269527b87b462ce36dab2d14ccf80c53cccf6758f058c5b1c856b116388152bbe509ee3b9ecfe63d93c3b4346c1fbc6c54"
+	const expected = "9d574bf9b8302ec0fc1e21c3ec5368269527b87b462ce36dab2d14ccf80c53cc" +
+		"cf6758f058c5b1c856b116388152bbe509ee3b9ecfe63d93c3b4346c1fbc6c54"
 	if err != nil || hex.EncodeToString(output[:]) != expected {
 		t.Fatalf("output is %x with error %v, expected %s", output, err, expected)
 	}

@@ -25,7 +25,9 @@ type clientSet struct {
 }
 
 // openClients names each tenant after its profile's file.
-func openClients(tenantProfiles []string, administratorProfile string, skipVerification bool) (_ *clientSet, err error) {
+func openClients(
+	tenantProfiles []string, administratorProfile string, skipVerification bool,
+) (_ *clientSet, err error) {
 	set := new(clientSet)
 	var genesisFile []byte
 	openClient := func(profile string, adjust func(*client.Config)) *client.Client {
@@ -49,16 +51,23 @@ func openClients(tenantProfiles []string, administratorProfile string, skipVerif
 	for _, profile := range tenantProfiles {
 		name := strings.TrimSuffix(filepath.Base(profile), ".toml")
 		if names[name] {
-			err = errors.Join(err, fmt.Errorf("two profiles have the name %s: the report names tenants after their profiles", name))
+			err = errors.Join(err, fmt.Errorf("two profiles have the name %s: the report names tenants after their profiles",
+				name))
 		}
 		names[name] = true
-		set.tenants = append(set.tenants, load.Tenant{Name: name, Service: openClient(profile, func(settings *client.Config) { settings.SkipKeyVerification = skipVerification })})
-		set.auditors = append(set.auditors, load.Tenant{Name: name, Service: openClient(profile, func(settings *client.Config) { settings.KeyCacheSize = 1 })})
+		set.tenants = append(set.tenants, load.Tenant{Name: name, Service: openClient(profile, func(settings *client.Config) {
+			settings.SkipKeyVerification = skipVerification
+		})})
+		set.auditors = append(set.auditors,
+			load.Tenant{Name: name, Service: openClient(profile, func(settings *client.Config) {
+				settings.KeyCacheSize = 1
+			})})
 	}
 	for _, endpoint := range endpoints {
-		set.probes = append(set.probes, load.Tenant{Name: set.tenants[0].Name, Service: openClient(tenantProfiles[0], func(settings *client.Config) {
-			settings.Endpoints, settings.SkipKeyVerification, settings.KeyCacheSize = []string{endpoint}, true, 1
-		})})
+		set.probes = append(set.probes, load.Tenant{Name: set.tenants[0].Name, Service: openClient(tenantProfiles[0],
+			func(settings *client.Config) {
+				settings.Endpoints, settings.SkipKeyVerification, settings.KeyCacheSize = []string{endpoint}, true, 1
+			})})
 	}
 	if err == nil {
 		set.genesis, err = protocol.ParseGenesis(genesisFile)

@@ -43,7 +43,8 @@ func (s *requestSummary) addRequest(request *load.Request, exclusions audit.Excl
 }
 
 func (s *requestSummary) computeFigures() report.Phase {
-	figures := report.Phase{Latency: report.ComputePercentiles(s.latencies), TenantLatencies: make(map[string]report.Percentiles),
+	figures := report.Phase{Latency: report.ComputePercentiles(s.latencies),
+		TenantLatencies:         make(map[string]report.Percentiles),
 		HonestExclusionFraction: report.ComputeRatio(s.exclusions.ExcludedCount, s.exclusions.DrawnCount)}
 	for tenant, latencies := range s.tenantLatencies {
 		figures.TenantLatencies[tenant] = report.ComputePercentiles(latencies)
@@ -75,8 +76,10 @@ func (r *loadRun) reportLoad(isCheater func(operator, sessionID string) bool, ou
 		r.report.Requests = append(r.report.Requests, entry)
 	}
 	figures := total.computeFigures()
-	r.report.Latency, r.report.TenantLatencies, r.report.HonestExclusionFraction = figures.Latency, figures.TenantLatencies, figures.HonestExclusionFraction
-	r.report.ReadLatency, r.report.ReadCount, r.report.FailedReadCount = report.ComputePercentiles(r.result.ReadLatencies), len(r.result.ReadLatencies), r.result.FailedReadCount
+	r.report.Latency, r.report.TenantLatencies, r.report.HonestExclusionFraction = figures.Latency,
+		figures.TenantLatencies, figures.HonestExclusionFraction
+	r.report.ReadLatency, r.report.ReadCount, r.report.FailedReadCount = report.ComputePercentiles(r.result.ReadLatencies),
+		len(r.result.ReadLatencies), r.result.FailedReadCount
 	r.reportRates(issued, byPhase)
 }
 
@@ -119,7 +122,8 @@ func (r *loadRun) reportRates(issued []*load.Request, byPhase []requestSummary) 
 // reportResources fills in the figures that follow from the samples at both ends of the measurement.
 func reportResources(output *report.Report, c *localcluster.Cluster, first, last *localcluster.Sample) {
 	getCPUPerKey := func(name string) float64 {
-		return report.ComputeRatio(report.ToMilliseconds(last.UsageByNode[name].CPUTime-first.UsageByNode[name].CPUTime), output.KeysIssued)
+		return report.ComputeRatio(report.ToMilliseconds(last.UsageByNode[name].CPUTime-first.UsageByNode[name].CPUTime),
+			output.KeysIssued)
 	}
 	add := func(a, b float64) float64 { return a + b }
 	for _, node := range c.Nodes {
@@ -139,8 +143,10 @@ func reportResources(output *report.Report, c *localcluster.Cluster, first, last
 		return report.ComputeRatio(last.MetricMaxima[metric]-first.MetricMaxima[metric], output.KeysIssued)
 	}
 	output.Accusations, output.Justifications = getIncrease(accusationsMetric), getIncrease(justificationsMetric)
-	output.Sessions.Aborted, output.Sessions.PeakConcurrent = getIncrease(abortsMetric), int(last.MetricMaxima[peakSessionsMetric])
-	output.RaftEntriesPerKey, output.LedgerBytesPerKey = getGrowthPerKey(appliedIndexMetric), getGrowthPerKey(ledgerBytesMetric)
+	output.Sessions.Aborted, output.Sessions.PeakConcurrent = getIncrease(abortsMetric),
+		int(last.MetricMaxima[peakSessionsMetric])
+	output.RaftEntriesPerKey, output.LedgerBytesPerKey = getGrowthPerKey(appliedIndexMetric),
+		getGrowthPerKey(ledgerBytesMetric)
 }
 
 func combineByRole(quantity *report.ByRole, role cluster.Role, value float64, combine func(a, b float64) float64) {

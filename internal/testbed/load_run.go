@@ -48,14 +48,18 @@ type loadRun struct {
 }
 
 // newLoadRun starts the clock of the run.
-func newLoadRun(s *scenario.Scenario, tenantProfiles []string, administratorProfile string, options Options) (*loadRun, error) {
+func newLoadRun(
+	s *scenario.Scenario, tenantProfiles []string, administratorProfile string, options Options,
+) (*loadRun, error) {
 	clients, err := openClients(tenantProfiles, administratorProfile, options.isBenchmark())
 	if err != nil {
 		return nil, err
 	}
 	recorder := history.NewRecorder()
-	return &loadRun{scenario: s, options: options, clients: clients, recorder: recorder, driver: load.NewDriver(s, clients.tenants, recorder),
-		report: &report.Report{Name: s.Name, Seed: s.Seed, Injected: make(map[string]int)}, observedTimes: make(map[string]time.Time)}, nil
+	return &loadRun{scenario: s, options: options, clients: clients, recorder: recorder,
+		driver:        load.NewDriver(s, clients.tenants, recorder),
+		report:        &report.Report{Name: s.Name, Seed: s.Seed, Injected: make(map[string]int)},
+		observedTimes: make(map[string]time.Time)}, nil
 }
 
 // startObservers follows the verdicts, and optionally probes each replica, until stop is called.
@@ -67,7 +71,8 @@ func (r *loadRun) startObservers(ctx context.Context, probeReplicas bool) (stop 
 		for verdict, err := range r.clients.administrator.WatchVerdicts(ctx, 0) {
 			if err == nil {
 				r.observedTimes[verdict.Operator] = time.Now()
-				r.options.Logger.Info("operator ejected", "at", r.recorder.GetElapsed().Round(time.Millisecond), "operator", verdict.Operator, "offense", verdict.Offense)
+				r.options.Logger.Info("operator ejected", "at", r.recorder.GetElapsed().Round(time.Millisecond), "operator",
+					verdict.Operator, "offense", verdict.Offense)
 			}
 		}
 	})
@@ -85,7 +90,8 @@ func (r *loadRun) startObservers(ctx context.Context, probeReplicas bool) (stop 
 func (r *loadRun) sendLoad(ctx context.Context, onPhasesEnd func()) {
 	r.options.Logger.Info("sending load", "duration", r.scenario.GetDuration().ToDuration())
 	r.result = r.driver.Run(ctx, onPhasesEnd)
-	r.options.Logger.Info("load drained", "at", r.recorder.GetElapsed().Round(time.Millisecond), "request_count", len(r.result.Requests))
+	r.options.Logger.Info("load drained", "at", r.recorder.GetElapsed().Round(time.Millisecond), "request_count",
+		len(r.result.Requests))
 }
 
 // auditReferee reads back and verifies every key and verdict, and checks the history. It fails only
@@ -114,10 +120,12 @@ func (r *loadRun) auditReferee(parent context.Context) error {
 		r.report.AddViolations("the final read failed: " + err.Error())
 	}
 	r.report.AddViolations(history.Check(r.recorder.ListOperations())...)
-	r.report.AddViolations(audit.CheckKeys(r.keys, int(r.clients.genesis.CommitteeSize), int(r.clients.genesis.Threshold))...)
+	r.report.AddViolations(audit.CheckKeys(r.keys, int(r.clients.genesis.CommitteeSize),
+		int(r.clients.genesis.Threshold))...)
 	r.report.AddViolations(audit.CheckEvidence(ctx, r.clients.administrator, r.clients.checker, r.verdicts)...)
 	if !r.options.isBenchmark() {
-		r.report.AddViolations(audit.CheckLedger(ctx, r.clients.administrator, r.clients.checker, append(r.listFirstGenerations(), r.keys...), r.verdicts)...)
+		r.report.AddViolations(audit.CheckLedger(ctx, r.clients.administrator, r.clients.checker,
+			append(r.listFirstGenerations(), r.keys...), r.verdicts)...)
 	}
 	return errors.Join(parent.Err(), r.writeHistory())
 }
@@ -134,10 +142,12 @@ func (r *loadRun) listFirstGenerations() []*client.Key {
 }
 
 func (r *loadRun) auditEjections(events []cheat.Event, outages audit.Outages) {
-	result := (&audit.EjectionAudit{Keys: r.listFirstGenerations(), Verdicts: r.verdicts, ObservedTimes: r.observedTimes, Events: events, Outages: outages}).Run()
+	result := (&audit.EjectionAudit{Keys: r.listFirstGenerations(), Verdicts: r.verdicts, ObservedTimes: r.observedTimes,
+		Events: events, Outages: outages}).Run()
 	r.report.AddViolations(result.Violations...)
 	r.report.EjectedHonest, r.report.EjectedCheaters = result.EjectedHonestCount, result.EjectedCheaterCount
-	r.report.CheatersNotEjected, r.report.EjectionLatency = len(result.NotEjected), report.ComputePercentiles(result.Latencies)
+	r.report.CheatersNotEjected, r.report.EjectionLatency = len(result.NotEjected),
+		report.ComputePercentiles(result.Latencies)
 	r.report.QualifiedPoisonerKeys = result.QualifiedPoisonerKeyCount
 }
 

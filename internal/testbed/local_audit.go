@@ -99,7 +99,8 @@ func (a *localAudit) waitForEjections(ctx context.Context) {
 }
 
 func (a *localAudit) auditShares(ctx context.Context) error {
-	shareAudit := audit.ShareAudit{Keys: a.keys, Operators: make(map[string]audit.ShareSource), IsCheater: a.isCheater, StallTimeout: ShareStallTimeout}
+	shareAudit := audit.ShareAudit{Keys: a.keys, Operators: make(map[string]audit.ShareSource), IsCheater: a.isCheater,
+		StallTimeout: ShareStallTimeout}
 	shareAudit.ReadKey = func(ctx context.Context, key *client.Key) (*client.Key, error) {
 		return a.owners[string(key.PublicKey)].GetKey(ctx, key.VaultID)
 	}

@@ -29,7 +29,9 @@ type Options struct {
 func (o *Options) isBenchmark() bool { return o.Warmup > 0 }
 
 // Run runs the scenario on a new local cluster. A broken promise is not an error: the report lists it.
-func Run(ctx context.Context, s *scenario.Scenario, clusterOptions localcluster.Options, options Options) (*report.Report, error) {
+func Run(
+	ctx context.Context, s *scenario.Scenario, clusterOptions localcluster.Options, options Options,
+) (*report.Report, error) {
 	options.Logger.Info("starting the cluster", "operator_count", s.Cluster.Operators)
 	startTime := time.Now()
 	c, err := localcluster.Start(ctx, s, clusterOptions)
@@ -47,7 +49,9 @@ func Run(ctx context.Context, s *scenario.Scenario, clusterOptions localcluster.
 
 // runOnCluster runs the load, the cheats and the faults of the scenario from which c was started,
 // and audits c.
-func runOnCluster(ctx context.Context, s *scenario.Scenario, c *localcluster.Cluster, options Options) (*report.Report, error) {
+func runOnCluster(
+	ctx context.Context, s *scenario.Scenario, c *localcluster.Cluster, options Options,
+) (*report.Report, error) {
 	run, err := newLoadRun(s, c.ListTenantProfiles(), c.GetProfilePath(), options)
 	if err != nil {
 		return nil, err

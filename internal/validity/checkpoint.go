@@ -41,7 +41,9 @@ type Entry[B record.Body] struct {
 }
 
 // VerifyEntry checks that checkpoint contains encoded at index, and that it is a record of type B.
-func VerifyEntry[B record.Body](checkpoint *Checkpoint, index uint64, encoded []byte, proof record.Proof) (*Entry[B], error) {
+func VerifyEntry[B record.Body](
+	checkpoint *Checkpoint, index uint64, encoded []byte, proof record.Proof,
+) (*Entry[B], error) {
 	if err := checkpoint.signed.VerifyInclusion(index, encoded, proof); err != nil {
 		return nil, err
 	}

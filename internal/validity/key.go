@@ -14,7 +14,9 @@ type Key struct {
 }
 
 // VerifyKey checks descriptor against genesis, and keyRecord against descriptor.
-func VerifyKey(genesis *protocol.Genesis, descriptor *protocol.Descriptor, keyRecord *protocol.KeyRecord) (*Key, error) {
+func VerifyKey(
+	genesis *protocol.Genesis, descriptor *protocol.Descriptor, keyRecord *protocol.KeyRecord,
+) (*Key, error) {
 	session, err := protocol.NewSession(descriptor)
 	switch {
 	case err != nil:

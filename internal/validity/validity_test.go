@@ -28,12 +28,13 @@ func TestConstructorsRefuseUnverifiableInput(t *testing.T) {
 	for name, err := range map[string]error{
 		"an unsigned checkpoint": getError(validity.VerifyCheckpoint(f.Genesis, view.ComputeCheckpoint())),
 		"a foreign checkpoint":   getError(validity.VerifyCheckpoint(&otherCluster, f.SignCheckpoint())),
-		"a zero checkpoint":      getError(validity.VerifyEntry[*record.Issue](new(validity.Checkpoint), index, encoded, proof)),
-		"another index":          getError(validity.VerifyEntry[*record.Issue](checkpoint, index-1, encoded, proof)),
-		"another kind":           getError(validity.VerifyEntry[*record.Abort](checkpoint, index, encoded, proof)),
-		"a foreign key":          getError(validity.VerifyKey(&otherCluster, key.Descriptor, key.Record)),
-		"another threshold":      getError(validity.VerifyKey(&otherThreshold, key.Descriptor, key.Record)),
-		"a forged key":           getError(validity.VerifyKey(f.Genesis, key.Descriptor, &forged)),
+		"a zero checkpoint": getError(validity.VerifyEntry[*record.Issue](new(validity.Checkpoint), index, encoded,
+			proof)),
+		"another index":     getError(validity.VerifyEntry[*record.Issue](checkpoint, index-1, encoded, proof)),
+		"another kind":      getError(validity.VerifyEntry[*record.Abort](checkpoint, index, encoded, proof)),
+		"a foreign key":     getError(validity.VerifyKey(&otherCluster, key.Descriptor, key.Record)),
+		"another threshold": getError(validity.VerifyKey(&otherThreshold, key.Descriptor, key.Record)),
+		"a forged key":      getError(validity.VerifyKey(f.Genesis, key.Descriptor, &forged)),
 	} {
 		if err == nil {
 			t.Errorf("%s was accepted", name)

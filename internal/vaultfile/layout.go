@@ -9,7 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/group"
 )
 
-// layout holds the positions of the columns.
+// layout holds the indices of the columns.
 type layout struct {
 	// header is nil if the file has none.
 	header      []string

@@ -80,7 +80,8 @@ func trimCells(cells []string) []string {
 func detectDelimiter(text string) rune {
 	isDelimiter := func(character rune) bool { return strings.ContainsRune(delimiters, character) }
 	for line := range strings.Lines(text) {
-		if strings.ContainsAny(line, delimiters) && slices.ContainsFunc(strings.FieldsFunc(line, isDelimiter), isVaultColumn) {
+		if strings.ContainsAny(line, delimiters) && slices.ContainsFunc(strings.FieldsFunc(line, isDelimiter),
+			isVaultColumn) {
 			text = line
 			break
 		}

@@ -33,7 +33,8 @@ var (
 	unsplitRowPattern  = compileLazily(`(?i)[,;|]$|[,;| ](ed25519|secp256k1)$`)
 	curveColumnPattern = compileLazily(`(?i)^(curve|ed25519|secp256k1)$`)
 	// convertiblePattern matches what a spreadsheet may read as a formula, number, date or Boolean.
-	convertiblePattern = compileLazily(`(?i)^(\PL|(true|false)$|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-/. ]*\d)`)
+	convertiblePattern = compileLazily(
+		`(?i)^(\PL|(true|false)$|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-/. ]*\d)`)
 )
 
 // IsConvertible reports whether a spreadsheet may evaluate or reformat vaultID.

@@ -25,7 +25,8 @@ func formatVaults(vaults []Vault) string {
 
 func TestParseAcceptsSavedForms(t *testing.T) {
 	const list, table = "007/ed25519 café/ed25519", "007/ed25519 café/secp256k1"
-	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("vault_id\tcurve\r\n007\t\r\ncafé\tsecp256k1\r\n")
+	utf16, err := unicode.UTF16(unicode.LittleEndian,
+		unicode.UseBOM).NewEncoder().String("vault_id\tcurve\r\n007\t\r\ncafé\tsecp256k1\r\n")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -91,7 +92,8 @@ func TestParseNamesTheLineOfAnError(t *testing.T) {
 }
 
 func TestParseRefusesTooManyLines(t *testing.T) {
-	if _, err := Parse(bytes.Repeat([]byte("a\r"), maxLineCount+1), group.Ed25519); err == nil || !strings.Contains(err.Error(), "3000001 lines") {
+	if _, err := Parse(bytes.Repeat([]byte("a\r"), maxLineCount+1), group.Ed25519); err == nil ||
+		!strings.Contains(err.Error(), "3000001 lines") {
 		t.Errorf("received error %v, expected the line count", err)
 	}
 }
@@ -108,7 +110,9 @@ func TestMarkAsText(t *testing.T) {
 }
 
 func TestWrittenCSVRoundTrips(t *testing.T) {
-	vaultIDs := rapid.String().Filter(func(vaultID string) bool { return protocol.ValidateVaultID(vaultID) == nil && !isVaultColumn(vaultID) })
+	vaultIDs := rapid.String().Filter(func(vaultID string) bool {
+		return protocol.ValidateVaultID(vaultID) == nil && !isVaultColumn(vaultID)
+	})
 	rapid.Check(t, func(t *rapid.T) {
 		expected := rapid.SliceOfNDistinct(vaultIDs, 1, 20, rapid.ID).Draw(t, "vaultIDs")
 		rows := [][]string{{"vault_id", "curve", "public_key"}}
@@ -120,14 +124,17 @@ func TestWrittenCSVRoundTrips(t *testing.T) {
 			t.Fatal(err)
 		}
 		vaults, err := Parse(content.Bytes(), group.Secp256k1)
-		if err != nil || !slices.EqualFunc(vaults, expected, func(vault Vault, vaultID string) bool { return vault.ID == vaultID }) {
+		if err != nil || !slices.EqualFunc(vaults, expected, func(vault Vault, vaultID string) bool {
+			return vault.ID == vaultID
+		}) {
 			t.Fatalf("received %q and error %v, expected %q", formatVaults(vaults), err, expected)
 		}
 	})
 }
 
 func FuzzParse(f *testing.F) {
-	for _, seed := range []string{"a\nb\n", "\ufeffvault_id;curve\r\na;secp256k1\r\n", "sep=\"\na", "\xff\xfea\x00", "x,vault_id\nsecp256k1,a"} {
+	for _, seed := range []string{"a\nb\n", "\ufeffvault_id;curve\r\na;secp256k1\r\n", "sep=\"\na", "\xff\xfea\x00",
+		"x,vault_id\nsecp256k1,a"} {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {

@@ -9,7 +9,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-// absenceHistoryLength is how many consecutive grace periods must lack answers before a coordinator stops waiting for them.
+// absenceHistoryLength is how many consecutive grace periods must lack answers before a coordinator stops waiting for
+// them.
 const absenceHistoryLength = 16
 
 // absencePredictor estimates how many answers a grace period will still lack at its end. While every committee
@@ -44,7 +45,8 @@ type absenceHistory struct {
 }
 
 func newAbsencePredictor(loop eventloop.Loop) *absencePredictor {
-	return &absencePredictor{loop: loop, histories: make(map[phaseKind]*absenceHistory), observed: make(map[phaseID]*observedPhase)}
+	return &absencePredictor{loop: loop, histories: make(map[phaseKind]*absenceHistory),
+		observed: make(map[phaseID]*observedPhase)}
 }
 
 func (p *absencePredictor) getHistory(s *coordinatedSession) *absenceHistory {
@@ -70,7 +72,8 @@ func (p *absencePredictor) hasRecentAbsence(s *coordinatedSession) bool {
 	return slices.Max(p.getHistory(s).missingCounts[:]) > 0
 }
 
-// observePhase takes the session's current phase, which is ending, and samples the answers that it lacks at graceDeadline.
+// observePhase takes the session's current phase, which is ending, and samples the answers that it lacks at
+// graceDeadline.
 func (p *absencePredictor) observePhase(s *coordinatedSession, graceDeadline time.Duration) {
 	history, id, unanswered := p.getHistory(s), phaseID{s.phase, s.SessionID}, s.awaited&^s.answered
 	if unanswered == 0 || graceDeadline <= p.loop.Now() {

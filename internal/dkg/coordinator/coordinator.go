@@ -71,7 +71,8 @@ type coordinatedSession struct {
 
 // New returns a coordinator without sessions.
 func New(config Config) *Coordinator {
-	return &Coordinator{config: config, sessions: make(map[protocol.SessionID]*coordinatedSession), absences: newAbsencePredictor(config.Loop)}
+	return &Coordinator{config: config, sessions: make(map[protocol.SessionID]*coordinatedSession),
+		absences: newAbsencePredictor(config.Loop)}
 }
 
 // GetSessionCount returns the number of sessions that the leader has not released.
@@ -94,7 +95,8 @@ func (c *Coordinator) HandleMessage(from signature.PublicKey, received message.M
 	case *message.DealResponse:
 		c.absences.recordLateAnswer(phaseID{phaseDealing, received.SessionID}, from)
 		if s := c.sessions[received.SessionID]; s != nil && s.phase == phaseDealing {
-			if dealer := protocol.FindIndex(s.GetDealers(), from); dealer == received.Dealing.Header.Dealer && s.isAwaiting(dealer) {
+			if dealer := protocol.FindIndex(s.GetDealers(), from); dealer == received.Dealing.Header.Dealer &&
+				s.isAwaiting(dealer) {
 				s.dealings[dealer-1] = &received.Dealing
 				c.recordAnswer(s, dealer)
 			}
@@ -135,7 +137,9 @@ func (s *coordinatedSession) isAwaiting(index protocol.Index) bool {
 	return (s.awaited &^ s.answered).Contains(index)
 }
 
-func (c *Coordinator) findEndorser(id protocol.SessionID, from signature.PublicKey) (*coordinatedSession, protocol.Index) {
+func (c *Coordinator) findEndorser(
+	id protocol.SessionID, from signature.PublicKey,
+) (*coordinatedSession, protocol.Index) {
 	if s := c.sessions[id]; s != nil && s.phase == phaseEndorsing {
 		if member := protocol.FindIndex(s.Members, from); s.isAwaiting(member) {
 			return s, member
@@ -161,7 +165,8 @@ func (c *Coordinator) handleAssignment(leader signature.PublicKey, assignment *m
 	if len(c.sessions) >= maxCoordinatorSessions {
 		return
 	}
-	s := &coordinatedSession{SignedSession: described, leader: leader, dealings: make([]*protocol.Dealing, len(described.Members))}
+	s := &coordinatedSession{SignedSession: described, leader: leader, dealings: make([]*protocol.Dealing,
+		len(described.Members))}
 	c.sessions[s.SessionID] = s
 	c.startPhase(s, phaseDealing, s.GetAllIndices()&^assignment.SkippedDealers)
 	request := &message.DealRequest{Signed: s.Signed}
@@ -233,7 +238,9 @@ func (c *Coordinator) proposeTranscript(s *coordinatedSession) {
 		c.requestDispute(s)
 		return
 	}
-	c.config.Loop.Offload(func() { certificate, proposals, err = buildProposals(s.Session, dealings, checkWeights) }, func() {
+	c.config.Loop.Offload(func() {
+		certificate, proposals, err = buildProposals(s.Session, dealings, checkWeights)
+	}, func() {
 		if s.phase != phaseCombining {
 			return
 		}
@@ -250,7 +257,9 @@ func (c *Coordinator) proposeTranscript(s *coordinatedSession) {
 }
 
 // buildProposals returns the certificate without its signatures, and each member's proposal.
-func buildProposals(session *protocol.Session, dealings []protocol.Dealing, checkWeights []byte) (certificate protocol.Certificate, proposals []message.Message, err error) {
+func buildProposals(
+	session *protocol.Session, dealings []protocol.Dealing, checkWeights []byte,
+) (certificate protocol.Certificate, proposals []message.Message, err error) {
 	parsed := make([]*protocol.ParsedDealing, len(dealings))
 	for index := range dealings {
 		if parsed[index], err = session.ParseDealing(&dealings[index]); err != nil {
@@ -263,7 +272,8 @@ func buildProposals(session *protocol.Session, dealings []protocol.Dealing, chec
 		return certificate, nil, err
 	}
 	for _, check := range session.NewCombinationChecks(parsed, checkWeights) {
-		proposals = append(proposals, &message.JointProposal{SessionID: session.SessionID, Transcript: certificate.Transcript, Check: check})
+		proposals = append(proposals, &message.JointProposal{SessionID: session.SessionID, Transcript: certificate.Transcript,
+			Check: check})
 	}
 	return certificate, proposals, nil
 }

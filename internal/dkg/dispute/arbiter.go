@@ -65,7 +65,8 @@ type ArbiterConfig struct {
 	// DelegateVerification, if set, calls done with another replica's result of BuildUnanimousRecord, or
 	// with nil, possibly before it returns. After nil, the arbiter verifies the certificate itself.
 	DelegateVerification func(session *protocol.Session, certificate *protocol.Certificate, done func(*protocol.KeyRecord))
-	// OnMissingDealings, if set, receives the dealers that a coordinator's dispute request omits. It is for diagnostics only.
+	// OnMissingDealings, if set, receives the dealers that a coordinator's dispute request omits. It is for diagnostics
+	// only.
 	OnMissingDealings func(session *protocol.Session, dealers protocol.IndexSet)
 	// Random must be unpredictable to operators.
 	Random io.Reader
@@ -142,7 +143,8 @@ func (a *Arbiter) StartSession(session dkg.SignedSession, allowRedraw bool) {
 	if a.isClosed || a.sessions[session.SessionID] != nil {
 		return
 	}
-	s := &arbitratedSession{SignedSession: session, phase: PhaseCoordinated, allowRedraw: allowRedraw, startTime: a.config.Loop.Now()}
+	s := &arbitratedSession{SignedSession: session, phase: PhaseCoordinated, allowRedraw: allowRedraw,
+		startTime: a.config.Loop.Now()}
 	a.sessions[s.SessionID] = s
 	if !s.IsReshare() && dkg.SelectIndices(s.Members, a.config.Ledger.IsEjected) != 0 {
 		a.enterDispute(s)
@@ -206,7 +208,9 @@ func (a *Arbiter) ReleaseSession(id protocol.SessionID) {
 
 func (a *Arbiter) convictDealer(s *arbitratedSession, evidence *protocol.Evidence) {
 	a.HoldSession(s.SessionID)
-	a.config.ReportEvidence(evidence, s.GetDealer(evidence.Header.Dealer).SigningKey, func() { a.ReleaseSession(s.SessionID) })
+	a.config.ReportEvidence(evidence, s.GetDealer(evidence.Header.Dealer).SigningKey, func() {
+		a.ReleaseSession(s.SessionID)
+	})
 }
 
 // HandleMessage handles a session message from a coordinator or an operator, and ignores all others.
@@ -220,7 +224,8 @@ func (a *Arbiter) HandleMessage(from signature.PublicKey, received message.Messa
 	case *message.DisputeRequest:
 		a.handleDisputeRequest(from, received)
 	case *message.DealResponse:
-		if d := a.admitDisputeMessage(received.SessionID, from); d != nil && protocol.FindIndex(d.session.GetDealers(), from) == received.Dealing.Header.Dealer {
+		if d := a.admitDisputeMessage(received.SessionID, from); d != nil && protocol.FindIndex(d.session.GetDealers(),
+			from) == received.Dealing.Header.Dealer {
 			d.addDealings([]protocol.Dealing{received.Dealing})
 		}
 	case *message.AcknowledgementSubmission:

@@ -110,7 +110,8 @@ func (a *Arbiter) assignCoordinator(s *arbitratedSession) {
 // selectSkippedDealers leaves out offline dealers only while t others remain.
 func (a *Arbiter) selectSkippedDealers(s *arbitratedSession) protocol.IndexSet {
 	ejected := dkg.SelectIndices(s.GetDealers(), a.config.Ledger.IsEjected)
-	if skipped := ejected | dkg.SelectIndices(s.GetDealers(), a.config.Ledger.IsOffline); skipped.Count() <= s.GetFaultLimit() {
+	if skipped := ejected | dkg.SelectIndices(s.GetDealers(),
+		a.config.Ledger.IsOffline); skipped.Count() <= s.GetFaultLimit() {
 		return skipped
 	}
 	return ejected
@@ -191,7 +192,9 @@ func (a *Arbiter) handleCertificate(from signature.PublicKey, submission *messag
 }
 
 // BuildUnanimousRecord verifies a coordinator's certificate and returns its key record.
-func BuildUnanimousRecord(session *protocol.Session, certificate *protocol.Certificate, vrfKey *signature.PrivateKey) (*protocol.KeyRecord, error) {
+func BuildUnanimousRecord(
+	session *protocol.Session, certificate *protocol.Certificate, vrfKey *signature.PrivateKey,
+) (*protocol.KeyRecord, error) {
 	if err := session.VerifyUnanimousCertificate(certificate); err != nil {
 		return nil, err
 	}
@@ -207,7 +210,9 @@ func (a *Arbiter) handleDisputeRequest(from signature.PublicKey, request *messag
 	if report := a.config.OnMissingDealings; report != nil && s.phase == PhaseCoordinated {
 		var missing protocol.IndexSet
 		for dealer := range s.GetAllIndices().All() {
-			if !slices.ContainsFunc(request.Dealings, func(dealing protocol.Dealing) bool { return dealing.Header.Dealer == dealer }) {
+			if !slices.ContainsFunc(request.Dealings, func(dealing protocol.Dealing) bool {
+				return dealing.Header.Dealer == dealer
+			}) {
 				missing.Add(dealer)
 			}
 		}

@@ -94,7 +94,8 @@ func (d *dispute) addDealings(dealings []protocol.Dealing) {
 	var unknown []*protocol.Dealing
 	for index := range dealings {
 		dealing := &dealings[index]
-		if dealer := dealing.Header.Dealer; s.GetAllIndices().Contains(dealer) && (!d.held.Contains(dealer) || !d.dealers[dealer-1].header.HasSameContent(&dealing.Header)) {
+		if dealer := dealing.Header.Dealer; s.GetAllIndices().Contains(dealer) && (!d.held.Contains(dealer) ||
+			!d.dealers[dealer-1].header.HasSameContent(&dealing.Header)) {
 			unknown = append(unknown, dealing)
 		}
 	}
@@ -145,12 +146,14 @@ func (d *dispute) addAcknowledgement(from signature.PublicKey, acknowledgement *
 	if previous != nil && acknowledgement.Accepted&^previous.Accepted == 0 {
 		return
 	}
-	if !signature.Verify(from, s.ComputeAcknowledgementDigest(member, acknowledgement.Accepted, &d.headerDigests), acknowledgement.Signature) {
+	if !signature.Verify(from, s.ComputeAcknowledgementDigest(member, acknowledgement.Accepted, &d.headerDigests),
+		acknowledgement.Signature) {
 		return
 	}
 	if previous != nil && previous.Accepted&^acknowledgement.Accepted != 0 {
 		// The member has restarted, and must check the earlier dealings again to sign one complete acknowledgement.
-		d.arbiter.config.Sender.Send(from, &message.DisputeUpdate{Signed: s.Signed, Held: d.served, Dealings: d.listDealings(previous.Accepted)})
+		d.arbiter.config.Sender.Send(from, &message.DisputeUpdate{Signed: s.Signed, Held: d.served,
+			Dealings: d.listDealings(previous.Accepted)})
 		return
 	}
 	d.acknowledgements[member-1] = acknowledgement
@@ -210,7 +213,9 @@ func (d *dispute) combineDealings() bool {
 		dealings = append(dealings, d.dealers[dealer-1].dealing)
 	}
 	var checks []protocol.CombinationCheck
-	d.offloadVerification(func() { checks = d.session.NewCombinationChecks(dealings, weights) }, func() { d.checks, d.checkedDealers = checks, dealers })
+	d.offloadVerification(func() {
+		checks = d.session.NewCombinationChecks(dealings, weights)
+	}, func() { d.checks, d.checkedDealers = checks, dealers })
 	return true
 }
 
@@ -267,7 +272,8 @@ func (d *dispute) issueKey(qualified protocol.IndexSet) {
 	if s.IsReshare() {
 		qualified = d.trimReshareDealers(qualified)
 	}
-	record := &protocol.DisputeRecord{Ejected: d.ejectedMembers, ExcludedHeaders: d.listHeaders(s.GetAllIndices() &^ qualified)}
+	record := &protocol.DisputeRecord{Ejected: d.ejectedMembers,
+		ExcludedHeaders: d.listHeaders(s.GetAllIndices() &^ qualified)}
 	for member := range d.acknowledged.All() {
 		record.Acknowledgements = append(record.Acknowledgements, *d.acknowledgements[member-1])
 	}
@@ -291,7 +297,8 @@ func (d *dispute) issueKey(qualified protocol.IndexSet) {
 		if err != nil {
 			return nil, nil, err
 		}
-		key, err := s.NewKeyRecord(&protocol.Certificate{Transcript: s.CombineDealings(dealings), Possession: possession}, record, d.arbiter.config.VRFKey)
+		key, err := s.NewKeyRecord(&protocol.Certificate{Transcript: s.CombineDealings(dealings), Possession: possession},
+			record, d.arbiter.config.VRFKey)
 		return key, recovery, err
 	})
 }

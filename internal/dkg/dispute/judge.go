@@ -122,7 +122,8 @@ type accusation struct {
 func (j *Judge) HasEvidenceAllowance(from signature.PublicKey, submission *message.EvidenceSubmission) bool {
 	evidence := &submission.Evidence
 	s, dealer := j.sessions[evidence.Descriptor.SessionID], evidence.Header.Dealer
-	return s != nil && !j.falseAccusers[from] && protocol.FindIndex(s.Members, from) != 0 && s.GetAllIndices().Contains(dealer) &&
+	return s != nil && !j.falseAccusers[from] && protocol.FindIndex(s.Members, from) != 0 &&
+		s.GetAllIndices().Contains(dealer) &&
 		!slices.Contains(s.accusations, accusation{from, dealer}) && evidence.Descriptor.ComputeContext() == s.Context
 }
 

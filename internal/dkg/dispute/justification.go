@@ -39,7 +39,8 @@ func (d *dispute) addJustification(from signature.PublicKey, justification *prot
 func (d *dispute) verifyDueJustifications() {
 	checks := d.unverified
 	isAwaited := func(state dealerState) bool { return state.stage == stageRequested }
-	if len(checks) == 0 || len(checks) < justificationBatchSize && slices.ContainsFunc(d.dealers, isAwaited) && d.now < d.batchStartTime+maxBatchDelay {
+	if len(checks) == 0 || len(checks) < justificationBatchSize && slices.ContainsFunc(d.dealers, isAwaited) &&
+		d.now < d.batchStartTime+maxBatchDelay {
 		return
 	}
 	d.unverified = nil
@@ -53,7 +54,8 @@ func (d *dispute) verifyDueJustifications() {
 func (d *dispute) recordJustification(check *protocol.JustificationCheck) {
 	if receipt := check.Justification.Receipt; check.Err == nil {
 		d.dealers[receipt.Dealer-1].stage = stageJustified
-		d.dealers[receipt.Dealer-1].justification = &protocol.JustifiedDealing{Dealing: check.Dealing, Receipt: receipt, Ciphertext: check.Ciphertext}
+		d.dealers[receipt.Dealer-1].justification = &protocol.JustifiedDealing{Dealing: check.Dealing, Receipt: receipt,
+			Ciphertext: check.Ciphertext}
 	} else if errors.Is(check.Err, protocol.ErrInvalidJustification) {
 		evidence := d.session.NewDealingEvidence(check.Dealing.Dealing)
 		evidence.Justification = check.Justification

@@ -55,6 +55,8 @@ func (j *Judge) recordLateHeader(from signature.PublicKey, session *protocol.Ses
 	case known.HasSameContent(&late.Header):
 		finishJudgment(false) // The sender's next attempt finds the result of that proposal.
 	default:
-		j.ProposeVerdict(session.NewEquivocationEvidence(*known, late.Header), dealer, func() { finishJudgment(j.config.Ledger.IsEjected(dealer)) })
+		j.ProposeVerdict(session.NewEquivocationEvidence(*known, late.Header), dealer, func() {
+			finishJudgment(j.config.Ledger.IsEjected(dealer))
+		})
 	}
 }

@@ -57,7 +57,9 @@ func (d *dispute) qualifyDealers() (result qualification) {
 }
 
 // advanceDealer reports whether a dealer is qualified, or else the deadline of its current stage.
-func (d *dispute) advanceDealer(dealer protocol.Index, isAwaitingMember bool) (isQualified bool, deadline time.Duration) {
+func (d *dispute) advanceDealer(
+	dealer protocol.Index, isAwaitingMember bool,
+) (isQualified bool, deadline time.Duration) {
 	s, state := d.session, &d.dealers[dealer-1]
 	unserved, window := d.findUnserved(state), d.getComplaintWindow()
 	switch {
@@ -79,7 +81,8 @@ func (d *dispute) advanceDealer(dealer protocol.Index, isAwaitingMember bool) (i
 			return false, state.quorumTime + grace
 		}
 		state.stage, state.recipients, state.requestTime = stageRequested, unserved, d.now
-		d.arbiter.config.Sender.Send(s.GetDealer(dealer).SigningKey, &message.DisputeUpdate{Signed: s.Signed, Held: d.served, Recipients: unserved})
+		d.arbiter.config.Sender.Send(s.GetDealer(dealer).SigningKey, &message.DisputeUpdate{Signed: s.Signed, Held: d.served,
+			Recipients: unserved})
 	}
 	return false, state.requestTime + d.getJustificationTimeout()
 }

@@ -12,7 +12,8 @@ import (
 // redrawCheckInterval is how often a queued dispute looks for offline members.
 const redrawCheckInterval = 100 * time.Millisecond
 
-// suspectedFailureDisputeCount limits disputes while many operators are going offline, so that checkRedraw takes the rest.
+// suspectedFailureDisputeCount limits disputes while many operators are going offline, so that checkRedraw takes the
+// rest.
 const suspectedFailureDisputeCount = 6
 
 // enterDispute queues the session for a dispute slot.
@@ -81,7 +82,8 @@ func (a *Arbiter) leaveDispute(s *arbitratedSession) {
 	}
 }
 
-// admitDisputeMessage returns the running dispute of a session if operator takes part and has budget left, and charges one message.
+// admitDisputeMessage returns the running dispute of a session if operator takes part and has budget left, and charges
+// one message.
 func (a *Arbiter) admitDisputeMessage(id protocol.SessionID, operator signature.PublicKey) *dispute {
 	s := a.sessions[id]
 	if s == nil || s.phase != PhaseDisputed {

@@ -78,7 +78,8 @@ func (d *dispute) evaluateRounds() {
 		}
 		d.serveDealings()
 		d.round = roundAcknowledging
-	} else if missing, _ := d.findMissing(); d.held != d.served && (missing == 0 || d.now >= d.lastServeTime+serveInterval) {
+	} else if missing, _ := d.findMissing(); d.held != d.served && (missing == 0 || d.now >= d.lastServeTime+
+		serveInterval) {
 		d.serveDealings()
 	}
 	d.verifyDueJustifications()

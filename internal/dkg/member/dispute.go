@@ -36,7 +36,8 @@ func (m *Member) handleDisputeUpdate(s *session, leader signature.PublicKey, upd
 	m.config.Sender.Send(leader, &message.JustificationSubmission{SessionID: s.SessionID, Justification: *s.justification})
 }
 
-// answerDealings updates the accepted set, so that it refers to the leader's version of each dealing, and acknowledges it.
+// answerDealings updates the accepted set, so that it refers to the leader's version of each dealing, and acknowledges
+// it.
 func (m *Member) answerDealings(s *session, update *message.DisputeUpdate) message.Message {
 	if s.acceptedDigests == nil {
 		s.acceptedDigests = new(protocol.HeaderDigests)
@@ -61,5 +62,6 @@ func (m *Member) answerDealings(s *session, update *message.DisputeUpdate) messa
 			s.acceptedDigests[dealer-1] = digest
 		}
 	}
-	return &message.AcknowledgementSubmission{SessionID: s.SessionID, Acknowledgement: s.receiver.CreateAcknowledgement(s.accepted&update.Held, s.acceptedDigests)}
+	return &message.AcknowledgementSubmission{SessionID: s.SessionID,
+		Acknowledgement: s.receiver.CreateAcknowledgement(s.accepted&update.Held, s.acceptedDigests)}
 }

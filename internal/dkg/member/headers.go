@@ -49,7 +49,8 @@ func (m *Member) reportEvidence(s *session, evidence *protocol.Evidence) {
 	m.config.Host.ReportEvidence(submission)
 }
 
-// HandleOutcome forgets a closed session, after comparing the headers that the member saw with those of the closing record.
+// HandleOutcome forgets a closed session, after comparing the headers that the member saw with those of the closing
+// record.
 func (m *Member) HandleOutcome(outcome *protocol.Outcome) {
 	m.replayFilter.recordOutcome(outcome)
 	s, found := m.sessions.Peek(outcome.Descriptor.SessionID)
@@ -64,7 +65,8 @@ func (m *Member) HandleOutcome(outcome *protocol.Outcome) {
 		unlisted.Remove(known[index].Dealer)
 	}
 	for dealer := range unlisted.All() {
-		if header := &s.seenHeaders[dealer-1]; header.Dealer != 0 && s.evidence[dealer] == nil && s.VerifyHeader(header) == nil {
+		if header := &s.seenHeaders[dealer-1]; header.Dealer != 0 && s.evidence[dealer] == nil &&
+			s.VerifyHeader(header) == nil {
 			m.lateHeaders.addHeader(&message.LateHeader{SessionID: s.SessionID, Header: *header})
 		}
 	}

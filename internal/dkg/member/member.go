@@ -68,7 +68,8 @@ type session struct {
 	dealing     *protocol.Dealing
 	// exchangeProofs is replaced by the leader's in a dispute, since a coordinator may omit or alter it.
 	exchangeProofs protocol.ExchangeProofs
-	// seenHeaders holds the first header of each dealer, by member index - 1. Its signature is verified only on a conflict.
+	// seenHeaders holds the first header of each dealer, by member index - 1. Its signature is verified only on a
+	// conflict.
 	seenHeaders []protocol.Header
 	// endorsed is the transcript that the member endorsed last, or nil.
 	endorsed *protocol.Transcript
@@ -84,8 +85,10 @@ type session struct {
 // New returns a member without sessions.
 func New(config Config) *Member {
 	sessions, _ := simplelru.NewLRU[protocol.SessionID, *session](maxMemberSessions, nil) // Fails only for a size below 1.
-	return &Member{config: config, verifier: protocol.NewCredentialVerifier(config.Genesis), sessions: sessions, replayFilter: newReplayFilter(),
-		warningLimiter: rate.NewLimiter(warningsPerSecond, warningBurst), lateHeaders: lateHeaderQueue{loop: config.Loop, host: config.Host}}
+	return &Member{config: config, verifier: protocol.NewCredentialVerifier(config.Genesis), sessions: sessions,
+		replayFilter:   newReplayFilter(),
+		warningLimiter: rate.NewLimiter(warningsPerSecond, warningBurst), lateHeaders: lateHeaderQueue{loop: config.Loop,
+			host: config.Host}}
 }
 
 // GetSessionCount returns the number of sessions whose outcome the member has not seen.
@@ -99,7 +102,9 @@ func (m *Member) HandleMessage(from signature.PublicKey, received message.Messag
 			m.sendDealing(s, from)
 		}
 	case *message.JointProposal:
-		m.answerProposal(from, received.SessionID, func(s *session) *protocol.Transcript { return m.checkJointProposal(s, received) })
+		m.answerProposal(from, received.SessionID, func(s *session) *protocol.Transcript {
+			return m.checkJointProposal(s, received)
+		})
 	case *message.DisputeUpdate:
 		if !protocol.ContainsParty(m.config.Genesis.Referees, from) {
 			return
@@ -151,7 +156,9 @@ func (m *Member) sendDealing(s *session, to signature.PublicKey) {
 }
 
 // answerProposal endorses the transcript that check returns if it holds a valid joint share, and otherwise refuses.
-func (m *Member) answerProposal(from signature.PublicKey, id protocol.SessionID, check func(*session) *protocol.Transcript) {
+func (m *Member) answerProposal(
+	from signature.PublicKey, id protocol.SessionID, check func(*session) *protocol.Transcript,
+) {
 	if s, found := m.sessions.Get(id); found && s.receiver != nil {
 		if !m.chargeBudget(s, from) {
 			return

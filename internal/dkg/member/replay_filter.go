@@ -33,7 +33,9 @@ type replayFilter struct {
 func newReplayFilter() *replayFilter {
 	f := &replayFilter{limiters: make(map[signature.PublicKey]*rate.Limiter)}
 	// NewLRU fails only for a size below 1.
-	f.closed, _ = simplelru.NewLRU(maxClosedSessions, func(_ protocol.SessionID, openIndex uint64) { f.lowWatermark = max(f.lowWatermark, openIndex) })
+	f.closed, _ = simplelru.NewLRU(maxClosedSessions, func(_ protocol.SessionID, openIndex uint64) {
+		f.lowWatermark = max(f.lowWatermark, openIndex)
+	})
 	return f
 }
 
@@ -45,7 +47,9 @@ func (f *replayFilter) recordOutcome(outcome *protocol.Outcome) {
 }
 
 // admitDescriptor refuses a session that is known to be closed, and charges a token for one that may be.
-func (f *replayFilter) admitDescriptor(coordinator signature.PublicKey, descriptor *protocol.Descriptor, now time.Duration) bool {
+func (f *replayFilter) admitDescriptor(
+	coordinator signature.PublicKey, descriptor *protocol.Descriptor, now time.Duration,
+) bool {
 	if openIndex, found := f.closed.Peek(descriptor.SessionID); found && openIndex == descriptor.OpenIndex {
 		return false
 	}

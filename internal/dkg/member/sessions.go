@@ -24,14 +24,17 @@ const (
 
 var errInvalidDescriptor = errors.New("invalid descriptor")
 
-// openCoordinatedSession is openSession for a coordinator, which may forge or replay descriptors. It returns nil on a refusal.
+// openCoordinatedSession is openSession for a coordinator, which may forge or replay descriptors. It returns nil on a
+// refusal.
 func (m *Member) openCoordinatedSession(coordinator signature.PublicKey, signed *protocol.SignedDescriptor) *session {
 	now := m.config.Loop.Now()
-	if !m.replayFilter.hasTokens(coordinator, now) || !m.replayFilter.admitDescriptor(coordinator, &signed.Descriptor, now) {
+	if !m.replayFilter.hasTokens(coordinator, now) || !m.replayFilter.admitDescriptor(coordinator, &signed.Descriptor,
+		now) {
 		return nil
 	}
 	// Replays must not evict a session, which would lose the headers that the member has seen.
-	if m.replayFilter.mayBeReplayed(&signed.Descriptor) && m.sessions.Len() >= maxMemberSessions/2 && !m.sessions.Contains(signed.Descriptor.SessionID) {
+	if m.replayFilter.mayBeReplayed(&signed.Descriptor) && m.sessions.Len() >= maxMemberSessions/2 &&
+		!m.sessions.Contains(signed.Descriptor.SessionID) {
 		return nil
 	}
 	s, err := m.openSession(signed)
@@ -83,7 +86,8 @@ func (m *Member) newSession(signed *protocol.SignedDescriptor) (*session, error)
 		return nil, fmt.Errorf("%w: this operator is neither a dealer nor a member", errInvalidDescriptor)
 	}
 	if described.Version > m.config.MaxVersion {
-		return nil, fmt.Errorf("protocol version %d exceeds this operator's maximum of %d", described.Version, m.config.MaxVersion)
+		return nil, fmt.Errorf("protocol version %d exceeds this operator's maximum of %d", described.Version,
+			m.config.MaxVersion)
 	}
 	verifyDescriptor := m.verifier.VerifyDescriptor
 	if dealer == 0 {

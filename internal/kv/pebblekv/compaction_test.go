@@ -27,7 +27,8 @@ func TestSmallProfileCompactsWithoutATicker(t *testing.T) {
 			return
 		}
 		if time.Now().After(deadline) {
-			t.Fatalf("level 0 has %d sublevels after %d compactions, expected fewer than 4", metrics.Levels[0].Sublevels, metrics.Compact.Count)
+			t.Fatalf("level 0 has %d sublevels after %d compactions, expected fewer than 4", metrics.Levels[0].Sublevels,
+				metrics.Compact.Count)
 		}
 	}
 }

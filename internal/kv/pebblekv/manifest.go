@@ -66,7 +66,8 @@ func verifyManifest(directory string) error {
 		return err
 	}
 	manifest, err := os.ReadFile(description.ManifestFilename)
-	if err == nil && (uint64(len(manifest)) < expected.Size || crc32.ChecksumIEEE(manifest[:expected.Size]) != expected.CRC32) {
+	if err == nil && (uint64(len(manifest)) < expected.Size ||
+		crc32.ChecksumIEEE(manifest[:expected.Size]) != expected.CRC32) {
 		return fmt.Errorf("%s does not match %s", expected.Name, checksumFileName)
 	}
 	return err

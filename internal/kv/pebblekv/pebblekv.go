@@ -76,7 +76,8 @@ func Open(directory string, options Options) (*Store, error) {
 		return nil, fmt.Errorf("store %s is locked by another process; stop that process first: %w", directory, err)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("open store %s: %w; if it is corrupt, move the data directory away and restart the node", directory, err)
+		return nil, fmt.Errorf("open store %s: %w; if it is corrupt, move the data directory away and restart the node",
+			directory, err)
 	}
 	return &Store{pebbleReader: pebbleReader{db}, db: db}, nil
 }

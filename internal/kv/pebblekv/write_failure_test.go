@@ -29,7 +29,8 @@ func TestFailedUnsyncedWriteExitsWithItsCause(t *testing.T) {
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run", t.Name())
 	child.Env = append(os.Environ(), directoryVariable+"="+t.TempDir())
 	output, err := child.CombinedOutput()
-	if child.ProcessState.ExitCode() != 1 || !strings.Contains(string(output), "storage failed") || !strings.Contains(string(output), syscall.EFBIG.Error()) {
+	if child.ProcessState.ExitCode() != 1 || !strings.Contains(string(output), "storage failed") ||
+		!strings.Contains(string(output), syscall.EFBIG.Error()) {
 		t.Fatalf("the process ended with %v, expected exit status 1 and the cause; output:\n%s", err, output)
 	}
 }

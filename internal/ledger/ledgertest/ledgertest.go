@@ -27,10 +27,12 @@ func NewCluster(operatorCount, committeeSize, threshold int) *protocoltest.Clust
 	genesis := cluster.Genesis
 	genesis.ProtocolVersion, genesis.AdministratorQuorum = protocol.VersionFullCheck, 2
 	for _, name := range []string{"administrator-2", "administrator-3"} {
-		genesis.Administrators = append(genesis.Administrators, protocol.Party{Name: name, Key: protocoltest.NewKey(name).GetPublicKey()})
+		genesis.Administrators = append(genesis.Administrators,
+			protocol.Party{Name: name, Key: protocoltest.NewKey(name).GetPublicKey()})
 	}
 	for id, operator := range cluster.Operators {
-		genesis.Operators[id] = NewAdmission(genesis, operator.Credential.Admission.Name, operator.Credential.Admission.FailureDomain)
+		genesis.Operators[id] = NewAdmission(genesis, operator.Credential.Admission.Name,
+			operator.Credential.Admission.FailureDomain)
 		operator.Credential.Admission = genesis.Operators[id]
 	}
 	return cluster
@@ -39,7 +41,8 @@ func NewCluster(operatorCount, committeeSize, threshold int) *protocoltest.Clust
 // SignAsQuorum returns the signatures of the first administrators that form a quorum.
 func SignAsQuorum(genesis *protocol.Genesis, digest protocol.Digest) (approvals []protocol.Approval) {
 	for signer, party := range genesis.Administrators[:genesis.AdministratorQuorum] {
-		approvals = append(approvals, protocol.Approval{Signer: uint8(signer), Signature: protocoltest.NewKey(party.Name).Sign(digest)})
+		approvals = append(approvals, protocol.Approval{Signer: uint8(signer),
+			Signature: protocoltest.NewKey(party.Name).Sign(digest)})
 	}
 	return approvals
 }
@@ -127,14 +130,18 @@ func (f *Fixture) OpenSession(vaultID string, curve group.ID) *protocoltest.Sess
 }
 
 // NewIssueCommand returns the command that closes session with record. recovery may be nil.
-func NewIssueCommand(session *protocoltest.Session, keyRecord *protocol.KeyRecord, recovery *protocol.Recovery) *ledger.Command {
+func NewIssueCommand(
+	session *protocoltest.Session, keyRecord *protocol.KeyRecord, recovery *protocol.Recovery,
+) *ledger.Command {
 	command := ledger.NewCommand(Now, &record.Issue{SessionID: session.SessionID, Key: *keyRecord})
 	command.Recovery = recovery
 	return command
 }
 
 // CommitIssue closes session with a valid record, and keeps the shares for a reshare.
-func (f *Fixture) CommitIssue(session *protocoltest.Session, record *protocol.KeyRecord, recovery *protocol.Recovery) ledger.Result {
+func (f *Fixture) CommitIssue(
+	session *protocoltest.Session, record *protocol.KeyRecord, recovery *protocol.Recovery,
+) ledger.Result {
 	f.sharesByVault[session.VaultHash] = session.DeriveShares(record)
 	return f.CommitCommand(NewIssueCommand(session, record, recovery))
 }
@@ -147,7 +154,8 @@ func (f *Fixture) IssueKey(vaultID string, curve group.ID) ledger.Result {
 
 // NewEquivocation returns the record that ejects a dealer of session.
 func NewEquivocation(session *protocoltest.Session, dealer protocol.Index) *record.Convict {
-	return &record.Convict{Evidence: *session.NewEquivocationEvidence(session.Dealings[dealer-1].Header, session.CorruptShares(dealer, 1, 1).Header)}
+	return &record.Convict{Evidence: *session.NewEquivocationEvidence(session.Dealings[dealer-1].Header,
+		session.CorruptShares(dealer, 1, 1).Header)}
 }
 
 // SignCheckpoint returns the current checkpoint, signed by the first replica.

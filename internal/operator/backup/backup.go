@@ -72,10 +72,13 @@ func Decrypt(ciphertext []byte, passphrase string) (*identity.KeyFile, error) {
 // MergeEpochs adds to keys the epochs that only restored has. It never removes or replaces a secret.
 func MergeEpochs(keys, restored *identity.KeyFile) error {
 	if keys.SigningKey.GetPublicKey() != restored.SigningKey.GetPublicKey() {
-		return fmt.Errorf("the backup has signing key %s, the key file has %s", restored.SigningKey.GetPublicKey(), keys.SigningKey.GetPublicKey())
+		return fmt.Errorf("the backup has signing key %s, the key file has %s", restored.SigningKey.GetPublicKey(),
+			keys.SigningKey.GetPublicKey())
 	}
 	for _, epoch := range restored.Epochs {
-		index, found := slices.BinarySearchFunc(keys.Epochs, epoch, func(a, b identity.EpochSecret) int { return cmp.Compare(a.Epoch, b.Epoch) })
+		index, found := slices.BinarySearchFunc(keys.Epochs, epoch, func(a, b identity.EpochSecret) int {
+			return cmp.Compare(a.Epoch, b.Epoch)
+		})
 		switch {
 		case !found:
 			keys.Epochs = slices.Insert(keys.Epochs, index, epoch)

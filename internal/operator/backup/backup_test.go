@@ -28,13 +28,15 @@ func TestBackupRoundTrip(t *testing.T) {
 		t.Fatal("the backup contains a plaintext secret")
 	}
 	restored, err := Decrypt(ciphertext, passphrase)
-	if err != nil || restored.SigningKey.GetPublicKey() != keys.SigningKey.GetPublicKey() || !slices.Equal(restored.Epochs, keys.Epochs) {
+	if err != nil || restored.SigningKey.GetPublicKey() != keys.SigningKey.GetPublicKey() || !slices.Equal(restored.Epochs,
+		keys.Epochs) {
 		t.Fatalf("restored %v, error %v", restored, err)
 	}
 	if _, err := Decrypt(ciphertext, "another passphrase"); !errors.Is(err, ErrWrongPassphrase) {
 		t.Errorf("error for a wrong passphrase is %v", err)
 	}
-	if _, err := Decrypt(ciphertext[:len(ciphertext)-1], passphrase); err == nil || !strings.Contains(err.Error(), "truncated") {
+	if _, err := Decrypt(ciphertext[:len(ciphertext)-1], passphrase); err == nil || !strings.Contains(err.Error(),
+		"truncated") {
 		t.Errorf("error for a truncated backup is %v", err)
 	}
 	if _, err := Decrypt([]byte("{}"), passphrase); err == nil || !strings.Contains(err.Error(), "not a valid age file") {
@@ -47,7 +49,8 @@ func TestBackupRoundTrip(t *testing.T) {
 
 func TestMergeEpochsNeverLosesSecret(t *testing.T) {
 	keys := newKeyFile("operator", 1, 4)
-	if err := MergeEpochs(keys, newKeyFile("operator", 1, 2, 5)); err != nil || !slices.Equal(keys.Epochs, newKeyFile("operator", 1, 2, 4, 5).Epochs) {
+	if err := MergeEpochs(keys, newKeyFile("operator", 1, 2, 5)); err != nil ||
+		!slices.Equal(keys.Epochs, newKeyFile("operator", 1, 2, 4, 5).Epochs) {
 		t.Fatalf("merged epochs are %v, error %v", keys.Epochs, err)
 	}
 	conflicting := newKeyFile("operator", 4)

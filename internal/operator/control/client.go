@@ -107,7 +107,8 @@ func (c *Client) sendRequest(ctx context.Context, method, path string) (io.ReadC
 	}
 	response, err := c.httpClient.Do(request)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED) {
-		return nil, fmt.Errorf(`%w with data_directory %s: start it with "keyforge operator run"`, ErrNotRunning, c.dataDirectory)
+		return nil, fmt.Errorf(`%w with data_directory %s: start it with "keyforge operator run"`, ErrNotRunning,
+			c.dataDirectory)
 	}
 	if requestErr, found := errors.AsType[*url.Error](err); found {
 		return nil, fmt.Errorf("control socket in %s: %w", c.dataDirectory, requestErr.Err)

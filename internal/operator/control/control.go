@@ -48,7 +48,8 @@ type Hex = wire.Hex
 func ParsePublicKey(text string) ([]byte, error) {
 	publicKey, err := hex.DecodeString(text)
 	if err != nil || len(publicKey) < MaxPublicKeySize-1 || len(publicKey) > MaxPublicKeySize {
-		return nil, fmt.Errorf("public key %.80q is invalid: expected 64 (ed25519) or 66 (secp256k1) hexadecimal digits", text)
+		return nil, fmt.Errorf("public key %.80q is invalid: expected 64 (ed25519) or 66 (secp256k1) hexadecimal digits",
+			text)
 	}
 	return publicKey, nil
 }

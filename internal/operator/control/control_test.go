@@ -17,7 +17,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/group"
 )
 
-var testShare = Share{PublicKey: bytes.Repeat([]byte{2}, 32), Curve: group.Ed25519, Generation: 1, Index: 7, Share: []byte{0xc0, 0xff, 0xee}}
+var testShare = Share{PublicKey: bytes.Repeat([]byte{2}, 32), Curve: group.Ed25519, Generation: 1, Index: 7,
+	Share: []byte{0xc0, 0xff, 0xee}}
 
 // fakeService fails with err. Its listing has two shares before that.
 type fakeService struct{ err error }
@@ -73,7 +74,8 @@ func TestCallsReachService(t *testing.T) {
 		t.Fatalf("the socket's directory is %v, error %v", info, err)
 	}
 	client := NewClient(directory)
-	if share, err := client.ExportShare(t.Context(), testShare.PublicKey); err != nil || !reflect.DeepEqual(*share, testShare) {
+	if share, err := client.ExportShare(t.Context(), testShare.PublicKey); err != nil ||
+		!reflect.DeepEqual(*share, testShare) {
 		t.Errorf("exported %v, error %v", share, err)
 	}
 	if _, err := client.ExportShare(t.Context(), []byte{1}); err == nil || !strings.Contains(err.Error(), "expected 64") {
@@ -104,7 +106,8 @@ func TestErrorsKeepTheirIdentity(t *testing.T) {
 		}
 		cause := fmt.Errorf("%w: detail", sentinel)
 		stop := startServer(t, directory, fakeService{cause})
-		if _, err := client.ExportShare(t.Context(), testShare.PublicKey); !errors.Is(err, sentinel) || err.Error() != cause.Error() {
+		if _, err := client.ExportShare(t.Context(), testShare.PublicKey); !errors.Is(err, sentinel) ||
+			err.Error() != cause.Error() {
 			t.Errorf("error is %v, expected %v", err, cause)
 		}
 		if err := client.ListShares(t.Context(), func(Share) error { return nil }); err == nil {
@@ -118,7 +121,8 @@ func TestShareIsRedacted(t *testing.T) {
 	var output strings.Builder
 	fmt.Fprintf(&output, "%v %+v %#v %x", testShare, &testShare, testShare, testShare)
 	slog.New(slog.NewJSONHandler(&output, nil)).Info("", "share", testShare, "pointer", &testShare)
-	if text := output.String(); strings.Contains(text, "c0ffee") || strings.Contains(text, "192 255") || strings.Contains(text, "0xc0") {
+	if text := output.String(); strings.Contains(text, "c0ffee") || strings.Contains(text, "192 255") ||
+		strings.Contains(text, "0xc0") {
 		t.Fatalf("output contains the share: %s", text)
 	}
 }
@@ -126,7 +130,8 @@ func TestShareIsRedacted(t *testing.T) {
 func FuzzParsePublicKey(f *testing.F) {
 	f.Add(strings.Repeat("aB", 33))
 	f.Fuzz(func(t *testing.T, text string) {
-		if publicKey, err := ParsePublicKey(text); err == nil && (!strings.EqualFold(hex.EncodeToString(publicKey), text) || len(publicKey) > MaxPublicKeySize) {
+		if publicKey, err := ParsePublicKey(text); err == nil && (!strings.EqualFold(hex.EncodeToString(publicKey), text) ||
+			len(publicKey) > MaxPublicKeySize) {
 			t.Fatalf("%q parses to %x", text, publicKey)
 		}
 	})

@@ -104,7 +104,9 @@ func newHandler(service Service) http.Handler {
 	mux.HandleFunc("GET "+sharesPath, func(w http.ResponseWriter, r *http.Request) {
 		encoder := json.NewEncoder(w)
 		var last listItem
-		if err := service.ListShares(r.Context(), func(share Share) error { return encoder.Encode(listItem{Share: &share}) }); err != nil {
+		if err := service.ListShares(r.Context(), func(share Share) error {
+			return encoder.Encode(listItem{Share: &share})
+		}); err != nil {
 			last.Error = err.Error()
 		}
 		_ = encoder.Encode(last) // Fails only if the client has disconnected.

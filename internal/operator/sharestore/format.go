@@ -119,7 +119,8 @@ func (e *Entry) OpenShare(keyring *protocol.Keyring) (group.Scalar, error) {
 	}
 	plaintext, err := aead.Open(nil, e.sealedShare[:nonceSize], e.sealedShare[nonceSize:], e.encodeAssociatedData())
 	if err != nil {
-		return nil, fmt.Errorf("the stored share of key %x does not decrypt with the secret of epoch %d", e.PublicKey, e.Epoch)
+		return nil, fmt.Errorf("the stored share of key %x does not decrypt with the secret of epoch %d", e.PublicKey,
+			e.Epoch)
 	}
 	return g.DecodeScalar(plaintext)
 }

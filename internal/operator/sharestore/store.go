@@ -38,7 +38,8 @@ func Open(database kv.Store, owner Owner) (*Store, error) {
 		return nil, fmt.Errorf("read the share store: %w", err)
 	}
 	if stored := s.metadata.owner; stored != owner {
-		return nil, fmt.Errorf("the share store belongs to signing key %s in cluster %s, expected %s in cluster %s: check data_directory, key_file and genesis",
+		return nil, fmt.Errorf("the share store belongs to signing key %s in cluster %s, expected %s in cluster %s: check "+
+			"data_directory, key_file and genesis",
 			stored.SigningKey, stored.ClusterID, owner.SigningKey, owner.ClusterID)
 	}
 	return s, nil
@@ -81,7 +82,9 @@ func (s *Store) Update(update func(*Transaction) error) error {
 		return err
 	}
 	updated := metadata{owner: s.metadata.owner, progress: t.Progress}
-	updated.epochs = slices.DeleteFunc(t.epochs, func(usage EpochUsage) bool { return usage.EntryCounts == [stateCount]uint64{} })
+	updated.epochs = slices.DeleteFunc(t.epochs, func(usage EpochUsage) bool {
+		return usage.EntryCounts == [stateCount]uint64{}
+	})
 	t.batch.Set(metadataKey, wire.Encode(&updated))
 	if err := t.batch.Commit(kv.NoSync); err != nil {
 		return fmt.Errorf("write the share store: %w", err)
@@ -100,7 +103,9 @@ type Transaction struct {
 
 // GetEpochUsage returns the modifiable usage of epoch. It is valid until the next call on t.
 func (t *Transaction) GetEpochUsage(epoch uint32) *EpochUsage {
-	index, found := slices.BinarySearchFunc(t.epochs, epoch, func(usage EpochUsage, epoch uint32) int { return cmp.Compare(usage.Epoch, epoch) })
+	index, found := slices.BinarySearchFunc(t.epochs, epoch, func(usage EpochUsage, epoch uint32) int {
+		return cmp.Compare(usage.Epoch, epoch)
+	})
 	if !found {
 		t.epochs = slices.Insert(t.epochs, index, EpochUsage{Epoch: epoch})
 	}
@@ -115,7 +120,8 @@ func (t *Transaction) PutEntry(entry *Entry, outcome *protocol.Outcome) error {
 		return err
 	}
 	if existing != nil {
-		if existing.Generation > entry.Generation || existing.SessionID == entry.SessionID && existing.State == StateStored && entry.State != StateStored {
+		if existing.Generation > entry.Generation || existing.SessionID == entry.SessionID && existing.State == StateStored &&
+			entry.State != StateStored {
 			return nil
 		}
 		t.deleteEntry(existing)

@@ -58,7 +58,8 @@ func TestShareIsEncryptedAndBoundToItsEntry(t *testing.T) {
 func TestOpenRefusesOtherOwnerAndVersion(t *testing.T) {
 	database := kvtest.NewMemory()
 	protocoltest.Require(Open(database, testOwner))
-	if _, err := Open(database, Owner{ClusterID: protocol.ClusterID{2}, SigningKey: testOwner.SigningKey}); err == nil || !strings.Contains(err.Error(), "belongs to") {
+	if _, err := Open(database, Owner{ClusterID: protocol.ClusterID{2}, SigningKey: testOwner.SigningKey}); err == nil ||
+		!strings.Contains(err.Error(), "belongs to") {
 		t.Errorf("error for another cluster is %v", err)
 	}
 	batch := database.NewBatch()
@@ -78,7 +79,8 @@ func TestFailedUpdateChangesNothing(t *testing.T) {
 		transaction.Progress.Cursor = 5
 		return errors.Join(transaction.PutEntry(entry, nil), cause)
 	})
-	if !errors.Is(err, cause) || store.GetProgress().Cursor != 0 || len(store.ListEpochUsage()) != 0 || protocoltest.Require(store.GetEntry(entry.PublicKey)) != nil {
+	if !errors.Is(err, cause) || store.GetProgress().Cursor != 0 || len(store.ListEpochUsage()) != 0 ||
+		protocoltest.Require(store.GetEntry(entry.PublicKey)) != nil {
 		t.Fatalf("Update returned %v and left metadata %+v", err, store.metadata)
 	}
 }
@@ -91,8 +93,10 @@ func TestCountsMatchEntriesAfterCrash(t *testing.T) {
 		for range rapid.IntRange(1, 30).Draw(t, "updateCount") {
 			generation := rapid.Uint32Range(0, 3).Draw(t, "generation")
 			entry := &Entry{
-				PublicKey: []byte{rapid.ByteRange(0, 3).Draw(t, "key")}, Generation: generation, SessionID: protocol.SessionID{byte(generation)},
-				Epoch: rapid.Uint32Range(1, 3).Draw(t, "epoch"), State: State(rapid.IntRange(0, int(stateCount)-1).Draw(t, "state")),
+				PublicKey: []byte{rapid.ByteRange(0, 3).Draw(t, "key")}, Generation: generation,
+				SessionID:   protocol.SessionID{byte(generation)},
+				Epoch:       rapid.Uint32Range(1, 3).Draw(t, "epoch"),
+				State:       State(rapid.IntRange(0, int(stateCount)-1).Draw(t, "state")),
 				sealedShare: make([]byte, sealedSize),
 			}
 			before := protocoltest.Require(store.GetEntry(entry.PublicKey))
@@ -103,11 +107,13 @@ func TestCountsMatchEntriesAfterCrash(t *testing.T) {
 				return transaction.PutEntry(entry, new(protocol.Outcome))
 			})
 			after := protocoltest.Require(store.GetEntry(entry.PublicKey))
-			if err != nil || before != nil && (after == nil && before.Generation >= generation || after != nil && after.Generation < before.Generation) {
+			if err != nil || before != nil && (after == nil && before.Generation >= generation || after != nil &&
+				after.Generation < before.Generation) {
 				t.Fatalf("generation %d changed entry %+v to %+v, error %v", generation, before, after, err)
 			}
 		}
-		store = protocoltest.Require(Open(database.Crash(rapid.IntRange(0, database.CountUnsynced()).Draw(t, "keptCount")), testOwner))
+		store = protocoltest.Require(Open(database.Crash(rapid.IntRange(0, database.CountUnsynced()).Draw(t, "keptCount")),
+			testOwner))
 		var scanned, counted [4][stateCount]uint64
 		var isRecovering bool
 		err := store.ScanEntries(func(entry *Entry) error {
@@ -118,7 +124,8 @@ func TestCountsMatchEntriesAfterCrash(t *testing.T) {
 		for _, usage := range store.ListEpochUsage() {
 			counted[usage.Epoch] = usage.EntryCounts
 		}
-		if hasOutcome := protocoltest.Require(store.FindRecovery()) != nil; err != nil || scanned != counted || hasOutcome != isRecovering {
+		if hasOutcome := protocoltest.Require(store.FindRecovery()) != nil; err != nil || scanned != counted ||
+			hasOutcome != isRecovering {
 			t.Fatalf("scanned %v, counted %v, recovery outcome %t, error %v", scanned, counted, hasOutcome, err)
 		}
 	})

@@ -63,14 +63,17 @@ func NewCluster(operatorCount, committeeSize, threshold int) *Cluster {
 	c := &Cluster{VRFKey: NewKey("vrf"), byKey: make(map[signature.PublicKey]*Operator)}
 	c.Genesis = &protocol.Genesis{FormatVersion: protocol.GenesisFormatVersion, ClusterID: protocol.ClusterID{1},
 		ProtocolVersion: protocol.LatestVersion, CommitteeSize: uint8(committeeSize), Threshold: uint8(threshold),
-		Referees: newParties("referee", protocol.RefereeCount), VRFKey: c.VRFKey.GetPublicKey(), Coordinators: newParties("coordinator", 2),
+		Referees: newParties("referee", protocol.RefereeCount), VRFKey: c.VRFKey.GetPublicKey(),
+		Coordinators:   newParties("coordinator", 2),
 		Administrators: newParties("administrator", 1), AdministratorQuorum: 1, Tenants: newParties("tenant", 2)}
 	administrator := NewKey(c.Genesis.Administrators[0].Name)
 	for _, party := range newParties("operator", operatorCount) {
-		operator := &Operator{SigningKey: NewKey(party.Name), Secret: protocol.EpochSecret(protocol.ComputeDigest("test-epoch", []byte(party.Name)))}
+		operator := &Operator{SigningKey: NewKey(party.Name),
+			Secret: protocol.EpochSecret(protocol.ComputeDigest("test-epoch", []byte(party.Name)))}
 		operator.Keyring = protocol.NewKeyring(c.Genesis.ClusterID, operator.SigningKey, 1, operator.Secret)
 		admission := protocol.Admission{JoinRequest: protocol.NewJoinRequest(party.Name, party.Name, operator.SigningKey)}
-		admission.Approvals = []protocol.Approval{{Signature: administrator.Sign(admission.ComputeDigest(c.Genesis.ClusterID))}}
+		admission.Approvals = []protocol.Approval{
+			{Signature: administrator.Sign(admission.ComputeDigest(c.Genesis.ClusterID))}}
 		operator.Credential = protocol.Credential{Admission: admission, EpochKeys: operator.Keyring.GetEpochKeys()}
 		c.Genesis.Operators = append(c.Genesis.Operators, admission)
 		c.Operators, c.byKey[party.Key] = append(c.Operators, operator), operator
@@ -94,13 +97,16 @@ type Session struct {
 
 func (c *Cluster) newDescriptor(curve group.ID, firstOperator int) *protocol.Descriptor {
 	c.openIndex++
-	descriptor := &protocol.Descriptor{ClusterID: c.Genesis.ClusterID, Version: c.Genesis.ProtocolVersion, OpenIndex: c.openIndex,
-		VaultHash: protocol.ComputeDigest("test-vault", fmt.Append(nil, c.openIndex)), Curve: curve, Threshold: c.Genesis.Threshold}
+	descriptor := &protocol.Descriptor{ClusterID: c.Genesis.ClusterID, Version: c.Genesis.ProtocolVersion,
+		OpenIndex: c.openIndex,
+		VaultHash: protocol.ComputeDigest("test-vault", fmt.Append(nil, c.openIndex)), Curve: curve,
+		Threshold: c.Genesis.Threshold}
 	descriptor.SessionID = protocol.DeriveSessionID(descriptor.VaultHash, 0, 0)
 	for index := range int(c.Genesis.CommitteeSize) {
 		id := (firstOperator + index) % len(c.Operators)
 		operator := c.Operators[id]
-		descriptor.Members = append(descriptor.Members, operator.Credential.EpochKeys.NewMember(protocol.OperatorID(id), operator.SigningKey.GetPublicKey(), curve))
+		descriptor.Members = append(descriptor.Members, operator.Credential.EpochKeys.NewMember(protocol.OperatorID(id),
+			operator.SigningKey.GetPublicKey(), curve))
 	}
 	return descriptor
 }
@@ -115,13 +121,15 @@ func (c *Cluster) NewReshare(previous *Session, record *protocol.KeyRecord, firs
 	descriptor := c.newDescriptor(previous.Curve, firstOperator)
 	descriptor.VaultHash, descriptor.Generation = previous.VaultHash, previous.Generation+1
 	descriptor.SessionID = protocol.DeriveSessionID(descriptor.VaultHash, descriptor.Generation, 0)
-	descriptor.Previous = &protocol.PreviousGeneration{RecordDigest: record.ComputeDigest(), Commitments: record.Commitments, Members: previous.Members}
+	descriptor.Previous = &protocol.PreviousGeneration{RecordDigest: record.ComputeDigest(),
+		Commitments: record.Commitments, Members: previous.Members}
 	return c.LoadSession(descriptor, previous.DeriveShares(record))
 }
 
 // LoadSession signs a descriptor whose operators belong to the cluster, and deals. A reshare needs previousShares.
 func (c *Cluster) LoadSession(descriptor *protocol.Descriptor, previousShares []group.Scalar) *Session {
-	s := &Session{Session: Require(protocol.NewSession(descriptor)), Signed: &protocol.SignedDescriptor{Descriptor: *descriptor}, cluster: c}
+	s := &Session{Session: Require(protocol.NewSession(descriptor)),
+		Signed: &protocol.SignedDescriptor{Descriptor: *descriptor}, cluster: c}
 	signerCount := 1
 	for index := range s.GetAllIndices().All() {
 		var previousShare group.Scalar
@@ -136,7 +144,8 @@ func (c *Cluster) LoadSession(descriptor *protocol.Descriptor, previousShares []
 		s.Receivers = append(s.Receivers, Require(member.Keyring.NewReceiver(s.Session)))
 	}
 	for signer, referee := range c.Genesis.Referees[:signerCount] {
-		approval := protocol.Approval{Signer: uint8(signer), Signature: NewKey(referee.Name).Sign(protocol.ComputeApprovalDigest(s.Context))}
+		approval := protocol.Approval{Signer: uint8(signer),
+			Signature: NewKey(referee.Name).Sign(protocol.ComputeApprovalDigest(s.Context))}
 		s.Signed.Approvals = append(s.Signed.Approvals, approval)
 	}
 	return s
@@ -172,7 +181,8 @@ func (s *Session) CorruptShares(dealer protocol.Index, victims protocol.IndexSet
 
 // Justify returns dealer's justification of its current dealing.
 func (s *Session) Justify(dealer protocol.Index, recipients protocol.IndexSet) *protocol.Justification {
-	return Require(s.Dealers[dealer-1].CreateJustification(s.Dealings[dealer-1], recipients, NewRandom(fmt.Sprint(s.Context, dealer))))
+	return Require(s.Dealers[dealer-1].CreateJustification(s.Dealings[dealer-1], recipients,
+		NewRandom(fmt.Sprint(s.Context, dealer))))
 }
 
 func (s *Session) combineDealings(dealers protocol.IndexSet) (*protocol.Certificate, []*protocol.ParsedDealing) {
@@ -180,14 +190,16 @@ func (s *Session) combineDealings(dealers protocol.IndexSet) (*protocol.Certific
 	for dealer := range dealers.All() {
 		parsed = append(parsed, Require(s.ParseDealing(s.Dealings[dealer-1])))
 	}
-	return &protocol.Certificate{Transcript: s.CombineDealings(parsed), Possession: Require(s.AggregatePossession(parsed))}, parsed
+	return &protocol.Certificate{Transcript: s.CombineDealings(parsed),
+		Possession: Require(s.AggregatePossession(parsed))}, parsed
 }
 
 // NewCertificate returns the unanimous certificate of the current dealings.
 func (s *Session) NewCertificate() *protocol.Certificate {
 	certificate, _ := s.combineDealings(s.GetAllIndices())
 	for _, receiver := range s.Receivers {
-		certificate.Endorsements = append(certificate.Endorsements, Require(receiver.EndorseTranscript(&certificate.Transcript)))
+		certificate.Endorsements = append(certificate.Endorsements,
+			Require(receiver.EndorseTranscript(&certificate.Transcript)))
 	}
 	return certificate
 }
@@ -212,7 +224,8 @@ func (s *Session) IssueDisputed(qualified, absent protocol.IndexSet) (*protocol.
 			Ciphertext: Require(s.VerifyJustification(dealing, justification))})
 	}
 	for member := range (s.GetAllIndices() &^ absent).All() {
-		dispute.Acknowledgements = append(dispute.Acknowledgements, s.Receivers[member-1].CreateAcknowledgement(qualified, &digests))
+		dispute.Acknowledgements = append(dispute.Acknowledgements, s.Receivers[member-1].CreateAcknowledgement(qualified,
+			&digests))
 	}
 	recovery := s.NewRecovery(justified)
 	dispute.RecoveryDigest = recovery.ComputeDigest()

@@ -111,7 +111,8 @@ func (c *cheater) reportCheat(s *sessionPlan, node signature.PublicKey, stage ch
 		return
 	}
 	s.reported[reportKey{node, stage}] = true
-	event := cheat.Event{Time: c.Coalition.GetTime(), Stage: stage, Node: c.names[node], Behavior: s.groups[node].Behavior, SessionID: s.SessionID.String()}
+	event := cheat.Event{Time: c.Coalition.GetTime(), Stage: stage, Node: c.names[node], Behavior: s.groups[node].Behavior,
+		SessionID: s.SessionID.String()}
 	for victim := range victims.All() {
 		event.Victims = append(event.Victims, c.names[s.GetMember(victim).SigningKey])
 	}

@@ -26,7 +26,10 @@ const (
 )
 
 // runVariants repeats test for every protocol version, with seeds that alternate between the curves.
-func runVariants(t *testing.T, behavior cheat.Behavior, names []string, seedCount int, test func(*testing.T, *harness, *protocoltest.Session)) {
+func runVariants(
+	t *testing.T, behavior cheat.Behavior, names []string, seedCount int, test func(*testing.T, *harness,
+		*protocoltest.Session),
+) {
 	for version := protocol.MinSessionVersion; version <= protocol.LatestVersion; version++ {
 		for seed := range seedCount {
 			t.Run(fmt.Sprintf("%s/version %d/seed %d", behavior, version, seed), func(t *testing.T) {
@@ -49,7 +52,8 @@ func requireEqual[T any](t *testing.T, description string, actual, expected T) {
 
 func (h *harness) requireConvictions(offense protocol.Offense) {
 	h.t.Helper()
-	requireEqual(h.t, "verdicts", h.verdicts, map[string]protocol.Offense{cheaterNames[0]: offense, cheaterNames[1]: offense})
+	requireEqual(h.t, "verdicts", h.verdicts, map[string]protocol.Offense{cheaterNames[0]: offense,
+		cheaterNames[1]: offense})
 	requireEqual(h.t, "delivered cheats", h.listReporters(cheat.StageDelivered), cheaterNames)
 }
 
@@ -108,7 +112,8 @@ func TestUnprovableCheatersAreNotEjected(t *testing.T) {
 		cheat.BiasKey:         {0, cheaterIndices},
 	} {
 		runVariants(t, behavior, cheaterNames, 4, func(t *testing.T, h *harness, s *protocoltest.Session) {
-			if actual := allIndices &^ h.requireKey(s).GetQualified(); disqualified[0]&^actual != 0 || actual&^disqualified[1] != 0 {
+			if actual := allIndices &^ h.requireKey(s).GetQualified(); disqualified[0]&^actual != 0 ||
+				actual&^disqualified[1] != 0 {
 				t.Errorf("dealers %v are disqualified", actual.ListIndices())
 			}
 			requireEqual(t, "verdict count", len(h.verdicts), 0)
@@ -144,8 +149,10 @@ func TestEquivocationIsConvictedForEverySplit(t *testing.T) {
 		t.Run(fmt.Sprintf("%d to %d", victimCount, 31-victimCount), func(t *testing.T) {
 			t.Parallel()
 			cluster := protocoltest.NewCluster(31, 31, 21)
-			h := newHarness(t, cluster, 1, cheat.Group{Behavior: cheat.Equivocate, Nodes: cheaterNames, Probability: 1, VictimCount: victimCount})
-			requireEqual(t, "qualified dealers", h.requireKey(cluster.NewSession(group.Ed25519)).GetQualified(), protocol.NewIndexRange(31)&^cheaterIndices)
+			h := newHarness(t, cluster, 1, cheat.Group{Behavior: cheat.Equivocate, Nodes: cheaterNames, Probability: 1,
+				VictimCount: victimCount})
+			requireEqual(t, "qualified dealers", h.requireKey(cluster.NewSession(group.Ed25519)).GetQualified(),
+				protocol.NewIndexRange(31)&^cheaterIndices)
 			requireEqual(t, "victim count", len(h.events[0].Victims), victimCount)
 			h.requireConvictions(protocol.OffenseEquivocation)
 		})
@@ -156,10 +163,12 @@ func TestPerCommitteeFloodMakes210Accusations(t *testing.T) {
 	t.Parallel()
 	cluster := protocoltest.NewCluster(31, 31, 21)
 	h := newHarness(t, cluster, 1, cheat.Group{Behavior: cheat.AccusationFlood, PerCommittee: 10, Probability: 1})
-	requireEqual(t, "qualified dealers", h.requireKey(cluster.NewSession(group.Ed25519)).GetQualified(), protocol.NewIndexRange(31))
+	requireEqual(t, "qualified dealers", h.requireKey(cluster.NewSession(group.Ed25519)).GetQualified(),
+		protocol.NewIndexRange(31))
 	requireEqual(t, "cheater count", len(h.listReporters(cheat.StageInjected)), 10)
 	statistics := h.arbiter.GetStatistics()
-	requireEqual(t, "accusations and justifications", [2]uint64{statistics.Accusations, statistics.Justifications}, [2]uint64{210, 21})
+	requireEqual(t, "accusations and justifications", [2]uint64{statistics.Accusations, statistics.Justifications},
+		[2]uint64{210, 21})
 }
 
 func TestPerCommitteeLimitsBothCommitteesOfAReshare(t *testing.T) {

@@ -67,12 +67,14 @@ func TestOffsetRemovesBiasOver10000Keys(t *testing.T) {
 		s := cluster.NewSession(group.Ed25519)
 		var dealings []*protocol.ParsedDealing
 		var constants constantTerms
-		for position, dealing := range s.Dealings {
+		for index, dealing := range s.Dealings {
 			dealings = append(dealings, protocoltest.Require(s.ParseDealing(dealing)))
-			constants[position] = dealings[position].Commitments[0]
+			constants[index] = dealings[index].Commitments[0]
 		}
 		qualified := dealings[:len(dealings)-selectDropouts(s.Session, &constants, lastDealer).Count()]
-		counter.addKey(s.Session, protocoltest.Require(s.NewKeyRecord(&protocol.Certificate{Transcript: s.CombineDealings(qualified)}, nil, cluster.VRFKey)))
+		counter.addKey(s.Session,
+			protocoltest.Require(s.NewKeyRecord(&protocol.Certificate{Transcript: s.CombineDealings(qualified)}, nil,
+				cluster.VRFKey)))
 	}
 	counter.requireNoBias(t, lastDealer.Count())
 }
@@ -82,7 +84,8 @@ func selectValidShares(s *protocoltest.Session, honest, altered *protocol.Parsed
 	for member := range s.GetAllIndices().All() {
 		difference := s.Group.NewScalar().Subtract(altered.Ciphertexts[member-1], honest.Ciphertexts[member-1])
 		expected := honest.Commitments.Evaluate(s.Group, int(member))
-		if expected.Add(expected, s.Group.NewPoint().MultiplyBase(difference)).Equal(altered.Commitments.Evaluate(s.Group, int(member))) {
+		if expected.Add(expected, s.Group.NewPoint().MultiplyBase(difference)).Equal(altered.Commitments.Evaluate(s.Group,
+			int(member))) {
 			members.Add(member)
 		}
 	}
@@ -91,11 +94,13 @@ func selectValidShares(s *protocoltest.Session, honest, altered *protocol.Parsed
 
 func requireMalformed(t *testing.T, s *protocoltest.Session, dealing *protocol.Dealing, reason string) {
 	t.Helper()
-	_, evidence := s.Receivers[0].CheckDealing(s.SignDealing(dealing.Header.Dealer, dealing.Header.Constant, dealing.Body), s.Signed.ExchangeProofs)
+	_, evidence := s.Receivers[0].CheckDealing(s.SignDealing(dealing.Header.Dealer, dealing.Header.Constant, dealing.Body),
+		s.Signed.ExchangeProofs)
 	if evidence == nil {
 		t.Fatal("member 1 accepted the dealing")
 	}
-	if verdict, err := evidence.Judge(); err != nil || verdict.Offense != protocol.OffenseMalformedDealing || !strings.Contains(verdict.Explanation, reason) {
+	if verdict, err := evidence.Judge(); err != nil || verdict.Offense != protocol.OffenseMalformedDealing ||
+		!strings.Contains(verdict.Explanation, reason) {
 		t.Fatalf("verdict is %q with error %v, expected a malformed dealing because of %q", verdict.Explanation, err, reason)
 	}
 }
@@ -107,7 +112,8 @@ func TestRogueKeyFailsOnlyOnItsProofOfPossession(t *testing.T) {
 		for _, dealing := range s.Dealings[:30] {
 			constants.recordDealings(s.Session, []protocol.Dealing{*dealing})
 		}
-		honest, rogue := protocoltest.Require(s.ParseDealing(s.Dealings[30])), protocoltest.Require(s.ParseDealing(s.Dealings[30]))
+		honest, rogue := protocoltest.Require(s.ParseDealing(s.Dealings[30])),
+			protocoltest.Require(s.ParseDealing(s.Dealings[30]))
 		others, _ := constants.computeSum(s.Group, s.GetAllIndices())
 		cancelConstants(s.Session, rogue, others, s.GetAllIndices())
 		if !others.Add(others, rogue.Commitments[0]).Equal(honest.Commitments[0]) {
@@ -121,7 +127,8 @@ func TestRogueKeyFailsOnlyOnItsProofOfPossession(t *testing.T) {
 func TestRaisedThresholdFailsOnlyOnItsLength(t *testing.T) {
 	for _, curve := range protocoltest.Curves {
 		s := protocoltest.NewCluster(31, 31, 21).NewSession(curve)
-		honest, raised := protocoltest.Require(s.ParseDealing(s.Dealings[30])), protocoltest.Require(s.ParseDealing(s.Dealings[30]))
+		honest, raised := protocoltest.Require(s.ParseDealing(s.Dealings[30])),
+			protocoltest.Require(s.ParseDealing(s.Dealings[30]))
 		dealing := createMalformedDealing(s.Session, raised, malformedRaisedThreshold)
 		requireEqual(t, "commitment count", len(raised.Commitments), 22)
 		requireEqual(t, "members with a valid share", selectValidShares(s, honest, raised), s.GetAllIndices())
@@ -135,7 +142,8 @@ func TestEveryMalformedVariantConvicts(t *testing.T) {
 		s := cluster.NewSession(curve)
 		reshare := cluster.NewReshare(s, s.IssueUnanimous(), 0)
 		requireVariant := func(s *protocoltest.Session, variant int, reason string) {
-			requireMalformed(t, s, createMalformedDealing(s.Session, protocoltest.Require(s.ParseDealing(s.Dealings[3])), variant), reason)
+			requireMalformed(t, s, createMalformedDealing(s.Session, protocoltest.Require(s.ParseDealing(s.Dealings[3])),
+				variant), reason)
 		}
 		requireVariant(s, malformedTruncatedBody, "the body has")
 		requireVariant(s, malformedPoint, "commitment 1")

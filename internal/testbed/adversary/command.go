@@ -38,7 +38,8 @@ func NewCommand() *cobra.Command {
 				return coordinatordaemon.RunWithMiddleware(ctx, settings, t, middleware)
 			})
 		})
-	operatorCommand.Use, coordinatorCommand.Use = "operator --config FILE --plan DIRECTORY", "coordinator --config FILE --plan DIRECTORY"
+	operatorCommand.Use, coordinatorCommand.Use = "operator --config FILE --plan DIRECTORY",
+		"coordinator --config FILE --plan DIRECTORY"
 	parent := &cobra.Command{Use: "adversary", Short: "Run a cheating node", Hidden: true}
 	parent.PersistentFlags().StringVar(&directory, "plan", "", "directory of the cheat plan and the event log (required)")
 	parent.AddCommand(operatorCommand, coordinatorCommand)
@@ -58,7 +59,9 @@ type process struct {
 	planFile os.FileInfo
 }
 
-func runProcess(directory string, node *config.Node, newInterceptor func(Options) Interceptor, run func(daemon.Middleware) error) (err error) {
+func runProcess(
+	directory string, node *config.Node, newInterceptor func(Options) Interceptor, run func(daemon.Middleware) error,
+) (err error) {
 	p := &process{newInterceptor: newInterceptor, node: node, directory: directory}
 	if err := p.refreshPlan(); err != nil {
 		return err
@@ -73,7 +76,8 @@ func runProcess(directory string, node *config.Node, newInterceptor func(Options
 func (p *process) WrapSender(environment *daemon.Environment, network message.Sender) message.Sender {
 	p.logger = environment.Logger
 	p.Interceptor = p.newInterceptor(Options{
-		Name: p.node.Name, Genesis: environment.Genesis, Loop: environment.Loop, Network: network, Coalition: p, Logger: p.logger,
+		Name: p.node.Name, Genesis: environment.Genesis, Loop: environment.Loop, Network: network, Coalition: p,
+		Logger: p.logger,
 	})
 	return p.Interceptor
 }

@@ -25,7 +25,7 @@ type coordinatorSession struct {
 	// behavior is empty if the coordinator only serves equivocating dealers.
 	behavior cheat.Behavior
 	victims  protocol.IndexSet
-	// dealings holds those received before the first proposal, at position index-1.
+	// dealings holds those received before the first proposal, by dealer index - 1.
 	dealings    []*protocol.Dealing
 	hasProposed bool
 	// forgeries replace honest dealings in the proposals for victims.
@@ -41,7 +41,8 @@ type secondDealing struct {
 
 // NewCoordinator returns the interceptor of a coordinator.
 func NewCoordinator(options Options) Interceptor {
-	sessions, _ := simplelru.NewLRU[protocol.SessionID, *coordinatorSession](maxTrackedSessions, nil) // Fails only for a size below 1.
+	// Fails only for a size below 1.
+	sessions, _ := simplelru.NewLRU[protocol.SessionID, *coordinatorSession](maxTrackedSessions, nil)
 	return &coordinator{cheater: newCheater(options), sessions: sessions}
 }
 
@@ -63,7 +64,8 @@ func (c *coordinator) HandleMessage(from signature.PublicKey, received message.M
 		if c.censorMessage(m.SessionID, from) {
 			return
 		}
-		if s, found := c.sessions.Get(m.SessionID); found && !s.hasProposed && selectKey(s.GetDealers(), from).Contains(m.Dealing.Header.Dealer) &&
+		if s, found := c.sessions.Get(m.SessionID); found && !s.hasProposed && selectKey(s.GetDealers(),
+			from).Contains(m.Dealing.Header.Dealer) &&
 			s.dealings[m.Dealing.Header.Dealer-1] == nil {
 			s.dealings[m.Dealing.Header.Dealer-1] = &m.Dealing
 		}
@@ -132,13 +134,13 @@ func (c *coordinator) Send(to signature.PublicKey, sent message.Message) {
 	c.Network.Send(to, sent)
 }
 
-// replaceDealings returns a copy of dealings in which each replacement has taken the position of its dealer's dealing.
+// replaceDealings returns a copy of dealings in which each replacement has taken the index of its dealer's dealing.
 func replaceDealings(dealings []protocol.Dealing, replacements ...*protocol.Dealing) []protocol.Dealing {
 	dealings = slices.Clone(dealings)
-	for position := range dealings {
+	for index := range dealings {
 		for _, replacement := range replacements {
-			if replacement.Header.Dealer == dealings[position].Header.Dealer {
-				dealings[position] = *replacement
+			if replacement.Header.Dealer == dealings[index].Header.Dealer {
+				dealings[index] = *replacement
 			}
 		}
 	}
@@ -146,7 +148,9 @@ func replaceDealings(dealings []protocol.Dealing, replacements ...*protocol.Deal
 }
 
 // rewriteProposal returns the proposal that member receives in place of the honest one.
-func (c *coordinator) rewriteProposal(s *coordinatorSession, member protocol.Index, honest message.Message) message.Message {
+func (c *coordinator) rewriteProposal(
+	s *coordinatorSession, member protocol.Index, honest message.Message,
+) message.Message {
 	if !s.hasProposed {
 		s.hasProposed = true
 		c.signSecondDealings(s)
@@ -180,8 +184,8 @@ func (c *coordinator) rewriteProposal(s *coordinatorSession, member protocol.Ind
 
 // signSecondDealings uses each equivocating dealer's key to sign a second valid dealing with other commitments.
 func (c *coordinator) signSecondDealings(s *coordinatorSession) {
-	for position, dealing := range s.dealings {
-		dealer := s.GetDealers()[position].SigningKey
+	for index, dealing := range s.dealings {
+		dealer := s.GetDealers()[index].SigningKey
 		if group := s.groups[dealer]; dealing == nil || group == nil || group.Behavior != cheat.Equivocate {
 			continue
 		}
@@ -191,7 +195,8 @@ func (c *coordinator) signSecondDealings(s *coordinatorSession) {
 			continue
 		}
 		addMonomial(s.Group, parsed.Commitments, parsed.Ciphertexts, 1)
-		s.secondDealings = append(s.secondDealings, secondDealing{signDealing(s.Session, encodeDealing(s.Session, parsed), key), victims})
+		s.secondDealings = append(s.secondDealings, secondDealing{signDealing(s.Session, encodeDealing(s.Session, parsed),
+			key), victims})
 		c.reportCheat(s.sessionPlan, dealer, cheat.StageDelivered, victims)
 	}
 }
@@ -201,7 +206,8 @@ func (c *coordinator) signSecondDealings(s *coordinatorSession) {
 // that it would like them to send, signed with the only key that it has.
 func (c *coordinator) forgeDealings(s *coordinatorSession) {
 	dealer := findFirstIndex(s.drawIndices("framed dealer", s.honestDealers, 1))
-	if s.behavior != cheat.FrameDealer && s.behavior != cheat.FrameAccuser || s.victims == 0 || dealer == 0 || s.dealings[dealer-1] == nil {
+	if s.behavior != cheat.FrameDealer && s.behavior != cheat.FrameAccuser || s.victims == 0 || dealer == 0 ||
+		s.dealings[dealer-1] == nil {
 		return
 	}
 	original := s.dealings[dealer-1]

@@ -53,8 +53,8 @@ func addMonomial(g group.Group, commitments vss.Commitments, ciphertexts []group
 		monomial[k] = g.NewScalar()
 	}
 	commitments[degree].Add(commitments[degree], g.NewPoint().MultiplyBase(monomial[degree].SetUint64(1)))
-	for position, ciphertext := range ciphertexts {
-		ciphertext.Add(ciphertext, monomial.Evaluate(g, position+1))
+	for index, ciphertext := range ciphertexts {
+		ciphertext.Add(ciphertext, monomial.Evaluate(g, index+1))
 	}
 }
 
@@ -81,7 +81,8 @@ func createMalformedDealing(s *protocol.Session, parsed *protocol.ParsedDealing,
 		addMonomial(g, parsed.Commitments, parsed.Ciphertexts, 0)
 		if s.IsReshare() {
 			secret := g.NewScalar().SetUint64(1)
-			parsed.Possession = vss.ProvePossession(g, s.ComputePossessionLabel(parsed.Header.Dealer), secret, parsed.Commitments[0].MultiplyBase(secret).Append(nil))
+			parsed.Possession = vss.ProvePossession(g, s.ComputePossessionLabel(parsed.Header.Dealer), secret,
+				parsed.Commitments[0].MultiplyBase(secret).Append(nil))
 		}
 	}
 	dealing := encodeDealing(s, parsed)
@@ -101,7 +102,9 @@ func createMalformedDealing(s *protocol.Session, parsed *protocol.ParsedDealing,
 // cancels others, so that its dealer alone knows the joint secret. The shares
 // of the first t-1 checkers stay valid. Only the proof of possession cannot be
 // adapted.
-func cancelConstants(s *protocol.Session, parsed *protocol.ParsedDealing, others group.Point, checkers protocol.IndexSet) {
+func cancelConstants(
+	s *protocol.Session, parsed *protocol.ParsedDealing, others group.Point, checkers protocol.IndexSet,
+) {
 	g := s.Group
 	// terms commits to others * product of (1 - x/checker), which is zero at every checker.
 	terms := vss.Commitments{g.NewPoint().Set(others)}
@@ -117,12 +120,13 @@ func cancelConstants(s *protocol.Session, parsed *protocol.ParsedDealing, others
 	}
 }
 
-// constantTerms holds the constant term of each dealing seen, at position index-1.
+// constantTerms holds the constant term of each dealing seen, by dealer index - 1.
 type constantTerms [protocol.MaxCommitteeSize]group.Point
 
 func (c *constantTerms) recordDealings(s *protocol.Session, dealings []protocol.Dealing) {
 	for _, dealing := range dealings {
-		if constant, err := s.Group.DecodePoint(dealing.Header.Constant); err == nil && s.GetAllIndices().Contains(dealing.Header.Dealer) {
+		if constant, err := s.Group.DecodePoint(dealing.Header.Constant); err == nil &&
+			s.GetAllIndices().Contains(dealing.Header.Dealer) {
 			c[dealing.Header.Dealer-1] = constant
 		}
 	}

@@ -48,7 +48,8 @@ func (o *operator) scheduleGarbage(group *cheat.Group, isReported bool) {
 	o.Loop.Schedule(garbageInterval, func() {
 		isActive := o.isGroupActive(o.Coalition.GetPlan(), group)
 		if isActive && !isReported {
-			o.Coalition.ReportEvent(cheat.Event{Time: o.Coalition.GetTime(), Stage: cheat.StageInjected, Node: o.Name, Behavior: cheat.Garbage})
+			o.Coalition.ReportEvent(cheat.Event{Time: o.Coalition.GetTime(), Stage: cheat.StageInjected, Node: o.Name,
+				Behavior: cheat.Garbage})
 		}
 		if isActive {
 			o.sendGarbage()
@@ -71,12 +72,14 @@ func (o *operator) sendGarbage() {
 	header.BodyDigest = protocol.ComputeBodyDigest(body)
 	garbage := []message.Message{
 		&message.DealResponse{SessionID: id, Dealing: protocol.Dealing{Header: header, Body: body}},
-		&message.EvidenceSubmission{Evidence: protocol.Evidence{Descriptor: descriptor, Header: header, Body: body[:len(body)/2]}},
+		&message.EvidenceSubmission{Evidence: protocol.Evidence{Descriptor: descriptor, Header: header,
+			Body: body[:len(body)/2]}},
 		&message.AcknowledgementSubmission{SessionID: id, Acknowledgement: protocol.Acknowledgement{Member: header.Dealer}},
 		&message.LateHeader{SessionID: id, Header: header},
 	}
 	for _, peer := range o.peers {
-		if endpoint, hasQueues := o.Network.(*transport.Endpoint); hasQueues && endpoint.GetQueueSize(peer) > maxGarbageQueueSize {
+		if endpoint, hasQueues := o.Network.(*transport.Endpoint); hasQueues &&
+			endpoint.GetQueueSize(peer) > maxGarbageQueueSize {
 			continue
 		}
 		for _, m := range slices.Repeat(garbage, garbageRoundCount) {

@@ -80,26 +80,32 @@ func newHarness(t *testing.T, cluster *protocoltest.Cluster, seed uint64, groups
 	h := &harness{t: t, cluster: cluster, handlers: map[signature.PublicKey]message.Handler{},
 		names: map[signature.PublicKey]string{}, verdicts: map[string]protocol.Offense{}}
 	h.plan = cheat.Plan{Seed: seed, Groups: groups, StartTime: h.GetTime()}
-	genesis, logger := cluster.Genesis, slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+	genesis, logger := cluster.Genesis,
+		slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	newPort := func(name string, newInterceptor func(Options) Interceptor) *port {
 		p := &port{harness: h, key: protocoltest.NewKey(name).GetPublicKey()}
 		h.names[p.key] = name
-		p.interceptor = newInterceptor(Options{Name: name, Genesis: genesis, Loop: &h.loop, Network: p, Coalition: h, Logger: logger})
+		p.interceptor = newInterceptor(Options{Name: name, Genesis: genesis, Loop: &h.loop, Network: p, Coalition: h,
+			Logger: logger})
 		return p
 	}
-	for position, operator := range cluster.Operators {
-		p := newPort(genesis.Operators[position].Name, NewOperator)
+	for index, operator := range cluster.Operators {
+		p := newPort(genesis.Operators[index].Name, NewOperator)
 		p.keyring = operator.Keyring
-		h.handlers[p.key] = p.interceptor.WrapHandler(memberHandler{member.New(member.Config{Genesis: genesis, SigningKey: p.key,
-			MaxVersion: protocol.LatestVersion, Loop: &h.loop, Sender: p.interceptor, Host: p, Random: protocoltest.NewRandom(p.key.String()), Logger: logger})})
+		h.handlers[p.key] = p.interceptor.WrapHandler(memberHandler{member.New(member.Config{Genesis: genesis,
+			SigningKey: p.key,
+			MaxVersion: protocol.LatestVersion, Loop: &h.loop, Sender: p.interceptor, Host: p,
+			Random: protocoltest.NewRandom(p.key.String()), Logger: logger})})
 	}
 	leader := &port{harness: h, key: genesis.Referees[0].Key}
-	h.arbiter = disputetest.NewLeader(dispute.ArbiterConfig{Genesis: genesis, VRFKey: cluster.VRFKey, MaxDisputes: 4, Loop: &h.loop, Sender: leader, Ledger: h,
+	h.arbiter = disputetest.NewLeader(dispute.ArbiterConfig{Genesis: genesis, VRFKey: cluster.VRFKey, MaxDisputes: 4,
+		Loop: &h.loop, Sender: leader, Ledger: h,
 		Random: protocoltest.NewRandom("arbiter"), Logger: logger})
 	h.handlers[leader.key] = h.arbiter
 	for _, party := range genesis.Coordinators {
 		p := newPort(party.Name, NewCoordinator)
-		h.handlers[p.key] = p.interceptor.WrapHandler(dkgcoordinator.New(dkgcoordinator.Config{Genesis: genesis, Loop: &h.loop,
+		h.handlers[p.key] = p.interceptor.WrapHandler(dkgcoordinator.New(dkgcoordinator.Config{Genesis: genesis,
+			Loop:   &h.loop,
 			Sender: p.interceptor, Random: protocoltest.NewRandom(party.Name), Logger: logger}))
 		h.arbiter.HandleConnect(p.key)
 	}
@@ -136,7 +142,9 @@ func (h *harness) ProposeLateHeader(*protocol.Session, protocol.Header, func(err
 	h.t.Error("a late header was proposed, although members receive no outcomes")
 }
 
-func (h *harness) ProposeIssue(s *protocol.Session, record *protocol.KeyRecord, recovery *protocol.Recovery, done func(error)) {
+func (h *harness) ProposeIssue(
+	s *protocol.Session, record *protocol.KeyRecord, recovery *protocol.Recovery, done func(error),
+) {
 	h.loop.Schedule(linkDelay, func() {
 		for dealer := range record.GetQualified().All() {
 			if h.IsEjected(s.GetDealer(dealer).SigningKey) {
@@ -151,7 +159,8 @@ func (h *harness) ProposeIssue(s *protocol.Session, record *protocol.KeyRecord, 
 }
 
 func (h *harness) ProposeAbort(s *protocol.Session, abort dispute.Abort, _ func(error)) {
-	h.t.Fatalf("session %s was aborted: dealers %v and members %v are missing", s.SessionID, abort.MissingDealers.ListIndices(), abort.MissingMembers.ListIndices())
+	h.t.Fatalf("session %s was aborted: dealers %v and members %v are missing", s.SessionID,
+		abort.MissingDealers.ListIndices(), abort.MissingMembers.ListIndices())
 }
 
 func (h *harness) ProposeVerdict(evidence *protocol.Evidence, done func(error)) {
@@ -196,7 +205,8 @@ func (h *harness) requireKey(s *protocoltest.Session) *protocol.KeyRecord {
 			h.t.Fatalf("member %d: %v", receiver.Index, err)
 		}
 		for _, evidence := range receiver.AuditReceipts(record, s.Signed.ExchangeProofs) {
-			h.arbiter.HandleMessage(key, &message.EvidenceSubmission{Culprit: s.GetDealer(evidence.Header.Dealer).SigningKey, Evidence: *evidence})
+			h.arbiter.HandleMessage(key, &message.EvidenceSubmission{Culprit: s.GetDealer(evidence.Header.Dealer).SigningKey,
+				Evidence: *evidence})
 		}
 	}
 	h.loop.Advance(time.Second)

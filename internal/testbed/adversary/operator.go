@@ -39,7 +39,8 @@ type operatorSession struct {
 
 // NewOperator returns the interceptor of an operator.
 func NewOperator(options Options) Interceptor {
-	sessions, _ := simplelru.NewLRU[protocol.SessionID, *operatorSession](maxTrackedSessions, nil) // Fails only for a size below 1.
+	// Fails only for a size below 1.
+	sessions, _ := simplelru.NewLRU[protocol.SessionID, *operatorSession](maxTrackedSessions, nil)
 	return &operator{cheater: newCheater(options), sessions: sessions}
 }
 
@@ -57,7 +58,8 @@ func (o *operator) openSession(descriptor *protocol.Descriptor) *operatorSession
 		return s
 	}
 	if plan := o.planSession(descriptor); plan != nil && plan.groups[o.key] != nil {
-		s = &operatorSession{sessionPlan: plan, group: plan.groups[o.key], dealer: protocol.FindIndex(plan.GetDealers(), o.key)}
+		s = &operatorSession{sessionPlan: plan, group: plan.groups[o.key], dealer: protocol.FindIndex(plan.GetDealers(),
+			o.key)}
 		if s.group.Behavior == cheat.WorstDelay {
 			s.delay = newDelayStrategy(o, s)
 		}
@@ -141,7 +143,9 @@ func (o *operator) handleUpdate(s *operatorSession, leader signature.PublicKey, 
 	case cheat.FalseAccusation:
 		o.accuseFalsely(s, leader, update.Dealings)
 	}
-	update.Dealings = slices.DeleteFunc(slices.Clone(update.Dealings), func(dealing protocol.Dealing) bool { return accused.Contains(dealing.Header.Dealer) })
+	update.Dealings = slices.DeleteFunc(slices.Clone(update.Dealings), func(dealing protocol.Dealing) bool {
+		return accused.Contains(dealing.Header.Dealer)
+	})
 	o.Handler.HandleMessage(leader, &update)
 }
 
@@ -195,7 +199,9 @@ func (o *operator) Send(to signature.PublicKey, sent message.Message) {
 // isColluding reports whether this operator and the other both cheat for the whole run.
 func (o *operator) isColluding(other signature.PublicKey) bool {
 	isListed := func(name string) bool {
-		return slices.ContainsFunc(o.Coalition.GetPlan().Groups, func(group cheat.Group) bool { return slices.Contains(group.Nodes, name) })
+		return slices.ContainsFunc(o.Coalition.GetPlan().Groups, func(group cheat.Group) bool {
+			return slices.Contains(group.Nodes, name)
+		})
 	}
 	return isListed(o.Name) && isListed(o.names[other])
 }

@@ -21,7 +21,8 @@ func (o *operator) substituteDealing(s *operatorSession, honest *protocol.Dealin
 	}
 	behavior := s.group.Behavior
 	s.victims = o.selectShareVictims(s)
-	if s.victims == 0 && behavior != cheat.MalformedDealing && behavior != cheat.RogueKey && behavior != cheat.WrongConstant {
+	if s.victims == 0 && behavior != cheat.MalformedDealing && behavior != cheat.RogueKey &&
+		behavior != cheat.WrongConstant {
 		s.dealing = honest
 		return honest
 	}
@@ -100,7 +101,9 @@ func (o *operator) substituteJustification(s *operatorSession, honest *protocol.
 }
 
 // justifySubstitute returns a valid justification of the dealing with invalid ordinary shares.
-func (o *operator) justifySubstitute(s *operatorSession, recipients protocol.IndexSet) (*protocol.Justification, error) {
+func (o *operator) justifySubstitute(
+	s *operatorSession, recipients protocol.IndexSet,
+) (*protocol.Justification, error) {
 	keyring, _, err := o.loadKeyring(s.GetDealer(s.dealer).Epoch)
 	if err != nil {
 		return nil, err
@@ -113,7 +116,9 @@ func (o *operator) justifySubstitute(s *operatorSession, recipients protocol.Ind
 }
 
 // corruptJustification signs a correct proof about wrong shares, a damaged proof, or a wrong pad tag.
-func (o *operator) corruptJustification(s *operatorSession, justification protocol.Justification) (*protocol.Justification, error) {
+func (o *operator) corruptJustification(
+	s *operatorSession, justification protocol.Justification,
+) (*protocol.Justification, error) {
 	keys, err := o.Coalition.LoadKeys(o.Name)
 	if err != nil {
 		return nil, err
@@ -129,7 +134,8 @@ func (o *operator) corruptJustification(s *operatorSession, justification protoc
 	if err != nil {
 		return nil, err
 	}
-	justification.Receipt.Signature = keys.SigningKey.Sign(s.ComputeReceiptDigest(&s.dealing.Header, &justification.Receipt))
+	justification.Receipt.Signature = keys.SigningKey.Sign(s.ComputeReceiptDigest(&s.dealing.Header,
+		&justification.Receipt))
 	justification.Signature = keys.SigningKey.Sign(s.ComputeJustificationDigest(&s.dealing.Header, &justification))
 	return &justification, nil
 }
@@ -143,7 +149,8 @@ func encryptZeroShares(s *operatorSession, receipt *protocol.Receipt) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
-	return pve.Encrypt(statement, slices.Repeat([]group.Scalar{s.Group.NewScalar()}, len(statement.Indices)), s.newStream("justification"))
+	return pve.Encrypt(statement, slices.Repeat([]group.Scalar{s.Group.NewScalar()}, len(statement.Indices)),
+		s.newStream("justification"))
 }
 
 func flipFirstBit(data []byte) []byte {
@@ -156,8 +163,10 @@ func flipFirstBit(data []byte) []byte {
 // dealer. It reveals the true pairwise secret, or claims another one.
 func (o *operator) accuseFalsely(s *operatorSession, leader signature.PublicKey, dealings []protocol.Dealing) {
 	member := protocol.FindIndex(s.Members, o.key)
-	position := slices.IndexFunc(dealings, func(dealing protocol.Dealing) bool { return s.honestDealers.Contains(dealing.Header.Dealer) })
-	if member == 0 || position < 0 || s.reported[reportKey{o.key, cheat.StageDelivered}] {
+	index := slices.IndexFunc(dealings, func(dealing protocol.Dealing) bool {
+		return s.honestDealers.Contains(dealing.Header.Dealer)
+	})
+	if member == 0 || index < 0 || s.reported[reportKey{o.key, cheat.StageDelivered}] {
 		return
 	}
 	keyring, key, err := o.loadKeyring(s.GetMember(member).Epoch)
@@ -168,7 +177,7 @@ func (o *operator) accuseFalsely(s *operatorSession, leader signature.PublicKey,
 	if o.logFailure(err) {
 		return
 	}
-	evidence := s.NewDealingEvidence(&dealings[position])
+	evidence := s.NewDealingEvidence(&dealings[index])
 	dealer, subject := evidence.Header.Dealer, s.ComputeHeaderDigest(&evidence.Header)
 	evidence.Complaint = receiver.CreateComplaint(dealer, subject)
 	if s.drawVariant(2) == 1 {

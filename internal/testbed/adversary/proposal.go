@@ -14,7 +14,9 @@ func getProposalSessionID(m message.Message) (protocol.SessionID, bool) {
 }
 
 // substituteProposal returns what a member would be proposed if the coordinator had received dealings.
-func (s *coordinatorSession) substituteProposal(honest message.Message, member protocol.Index, dealings []protocol.Dealing) message.Message {
+func (s *coordinatorSession) substituteProposal(
+	honest message.Message, member protocol.Index, dealings []protocol.Dealing,
+) message.Message {
 	proposal := *honest.(*message.JointProposal)
 	proposal.Transcript.Headers = nil
 	var parsed []*protocol.ParsedDealing

@@ -36,12 +36,14 @@ func (c *cheater) planSession(descriptor *protocol.Descriptor) *sessionPlan {
 	s := &sessionPlan{Session: session, plan: c.Coalition.GetPlan(),
 		groups: make(map[signature.PublicKey]*cheat.Group), reported: make(map[reportKey]bool)}
 	operators := s.listOperators()
-	s.newRandom("cheaters").Shuffle(len(operators), func(i, j int) { operators[i], operators[j] = operators[j], operators[i] })
+	s.newRandom("cheaters").Shuffle(len(operators), func(i, j int) {
+		operators[i], operators[j] = operators[j], operators[i]
+	})
 	s.honestDealers, s.honestMembers = s.GetAllIndices(), s.GetAllIndices()
-	for position := range s.plan.Groups {
-		group := &s.plan.Groups[position]
+	for index := range s.plan.Groups {
+		group := &s.plan.Groups[index]
 		isActive := c.isGroupActive(s.plan, group) &&
-			s.newRandom("probability "+strconv.Itoa(position)).Float64() < group.Probability
+			s.newRandom("probability "+strconv.Itoa(index)).Float64() < group.Probability
 		var dealers, members protocol.IndexSet
 		for _, key := range append(operators, c.key) {
 			dealer, member := selectKey(s.GetDealers(), key), selectKey(s.Members, key)
@@ -92,7 +94,8 @@ func (s *sessionPlan) selectDealers(group *cheat.Group) (dealers protocol.IndexS
 
 // newStream returns bytes that are the same for every cheater.
 func (s *sessionPlan) newStream(purpose string) *rand.ChaCha8 {
-	return rand.NewChaCha8(protocol.ComputeDigest("adversary", binary.BigEndian.AppendUint64(nil, s.plan.Seed), s.SessionID[:], []byte(purpose)))
+	return rand.NewChaCha8(protocol.ComputeDigest("adversary", binary.BigEndian.AppendUint64(nil, s.plan.Seed),
+		s.SessionID[:], []byte(purpose)))
 }
 
 func (s *sessionPlan) newRandom(purpose string) *rand.Rand { return rand.New(s.newStream(purpose)) }
@@ -103,8 +106,8 @@ func (s *sessionPlan) drawVariant(count int) int { return s.newRandom("variant")
 // drawIndices returns count of the candidates, or all if there are fewer.
 func (s *sessionPlan) drawIndices(purpose string, candidates protocol.IndexSet, count int) (drawn protocol.IndexSet) {
 	indices := candidates.ListIndices()
-	for _, position := range s.newRandom(purpose).Perm(len(indices))[:min(count, len(indices))] {
-		drawn.Add(protocol.Index(indices[position]))
+	for _, index := range s.newRandom(purpose).Perm(len(indices))[:min(count, len(indices))] {
+		drawn.Add(protocol.Index(indices[index]))
 	}
 	return drawn
 }

@@ -25,7 +25,7 @@ const (
 type delayStrategy struct {
 	operator *operator
 	session  *operatorSession
-	// rank is the member's position in an order of the colluding dealers that all of them derive, or -1 if it is none.
+	// rank is the member's index in an order of the colluding dealers that all of them derive, or -1 if it is none.
 	rank             int
 	isDisputed       bool
 	disputeStartTime time.Duration

@@ -37,13 +37,17 @@ func CheckKeys(keys []*client.Key, committeeSize, threshold int) []string {
 		memberCount, dealerCount := countDistinct(key.Committee), countDistinct(key.Qualified)
 		switch {
 		case key.Threshold != threshold || len(key.Commitments) != threshold:
-			violations.addViolation("vault %s has threshold %d and %d commitments, expected %d", key.VaultID, key.Threshold, len(key.Commitments), threshold)
+			violations.addViolation("vault %s has threshold %d and %d commitments, expected %d", key.VaultID, key.Threshold,
+				len(key.Commitments), threshold)
 		case memberCount != committeeSize || len(key.Committee) != committeeSize:
-			violations.addViolation("vault %s has %d distinct members of %d, expected %d", key.VaultID, memberCount, len(key.Committee), committeeSize)
+			violations.addViolation("vault %s has %d distinct members of %d, expected %d", key.VaultID, memberCount,
+				len(key.Committee), committeeSize)
 		case dealerCount < threshold || slices.Min(key.Qualified) < 1 || slices.Max(key.Qualified) > committeeSize:
-			violations.addViolation("vault %s has the qualified set %v, expected at least %d members", key.VaultID, key.Qualified, threshold)
+			violations.addViolation("vault %s has the qualified set %v, expected at least %d members", key.VaultID,
+				key.Qualified, threshold)
 		}
-		for _, identifier := range []string{fmt.Sprintf("public key %x", []byte(key.PublicKey)), "session " + key.SessionID, fmt.Sprint("ledger index ", key.LedgerIndex)} {
+		for _, identifier := range []string{fmt.Sprintf("public key %x", []byte(key.PublicKey)), "session " + key.SessionID,
+			fmt.Sprint("ledger index ", key.LedgerIndex)} {
 			if other := owners[identifier]; other != nil {
 				violations.addViolation("vaults %s and %s both have %s", other.VaultID, key.VaultID, identifier)
 			}

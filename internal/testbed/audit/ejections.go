@@ -29,7 +29,9 @@ const RefereeService = "referee service"
 
 // HasOutage reports whether the node has an outage that overlaps [start, end].
 func (o Outages) HasOutage(node string, start, end time.Time) bool {
-	return slices.ContainsFunc(o[node], func(outage Outage) bool { return !outage.Start.After(end) && !outage.End.Before(start) })
+	return slices.ContainsFunc(o[node], func(outage Outage) bool {
+		return !outage.Start.After(end) && !outage.End.Before(start)
+	})
 }
 
 // findRecoveryTime returns the latest end of an outage of the node in (start, end], or else start.
@@ -92,7 +94,8 @@ func (a *EjectionAudit) Run() *EjectionResult {
 			continue
 		}
 		result.EjectedHonestCount++
-		violations.addViolation("operator %s did nothing provable, and was ejected for %s at ledger index %d", verdict.Operator, verdict.Offense, verdict.LedgerIndex)
+		violations.addViolation("operator %s did nothing provable, and was ejected for %s at ledger index %d",
+			verdict.Operator, verdict.Offense, verdict.LedgerIndex)
 	}
 	for cheater, event := range firstCheats {
 		if _, isEjected := verdictIndices[cheater]; !isEjected {
@@ -103,9 +106,11 @@ func (a *EjectionAudit) Run() *EjectionResult {
 		}
 	}
 	for _, key := range a.Keys {
-		for position, name := range key.Committee {
-			if index, isEjected := verdictIndices[name]; isEjected && index < key.LedgerIndex && isQualified(key, position) {
-				violations.addViolation("operator %s was ejected at ledger index %d, and is qualified in the key at ledger index %d", name, index, key.LedgerIndex)
+		for sliceIndex, name := range key.Committee {
+			if index, isEjected := verdictIndices[name]; isEjected && index < key.LedgerIndex && isQualified(key, sliceIndex) {
+				violations.addViolation(
+					"operator %s was ejected at ledger index %d, and is qualified in the key at ledger index %d", name, index,
+					key.LedgerIndex)
 			}
 		}
 	}
@@ -127,7 +132,9 @@ func (a *EjectionAudit) computeLatency(event *cheat.Event, observedTime time.Tim
 
 // findFirstDetectableCheats returns, per cheater, the first provable cheat that an honest party must
 // have seen. It also reports dealers that are qualified although a connected honest member saw their cheat.
-func (a *EjectionAudit) findFirstDetectableCheats(violations *violationList, result *EjectionResult) map[string]cheat.Event {
+func (a *EjectionAudit) findFirstDetectableCheats(
+	violations *violationList, result *EjectionResult,
+) map[string]cheat.Event {
 	keyBySession := make(map[string]*client.Key, len(a.Keys))
 	for _, key := range a.Keys {
 		keyBySession[key.SessionID] = key
@@ -139,17 +146,20 @@ func (a *EjectionAudit) findFirstDetectableCheats(violations *violationList, res
 		}
 		key := keyBySession[event.SessionID]
 		// A false accusation is sent to the referee and leaves the accuser's own dealing valid.
-		isDealingQualified := key != nil && event.Behavior != cheat.FalseAccusation && isQualified(key, slices.Index(key.Committee, event.Node))
+		isDealingQualified := key != nil && event.Behavior != cheat.FalseAccusation && isQualified(key,
+			slices.Index(key.Committee, event.Node))
 		isDelivered := event.Stage == cheat.StageDelivered
 		wasReceived := isDelivered && a.wasReceived(&event)
 		if wasReceived && isDealingQualified {
-			violations.addViolation("operator %s is qualified in session %s although its %s reached a connected honest member", event.Node, event.SessionID, event.Behavior)
+			violations.addViolation("operator %s is qualified in session %s although its %s reached a connected honest member",
+				event.Node, event.SessionID, event.Behavior)
 		}
 		if isDealingQualified && event.Behavior == cheat.PoisonAbsent {
 			poisonedSessions[event.SessionID] = true
 		}
 		// A victim that was absent finds the cheat of a qualified dealer in the key record.
-		if first, isKnown := firstCheats[event.Node]; (wasReceived || isDelivered && isDealingQualified) && (!isKnown || event.Time.Before(first.Time)) {
+		if first, isKnown := firstCheats[event.Node]; (wasReceived || isDelivered && isDealingQualified) &&
+			(!isKnown || event.Time.Before(first.Time)) {
 			firstCheats[event.Node] = event
 		}
 	}
@@ -167,9 +177,9 @@ func (a *EjectionAudit) wasReceived(event *cheat.Event) bool {
 	return len(event.Victims) == 0 || slices.ContainsFunc(event.Victims, isConnected)
 }
 
-// isQualified reports whether the member at position, counted from 0, is a qualified dealer.
-func isQualified(key *client.Key, position int) bool {
-	return slices.Contains(key.Qualified, position+1)
+// isQualified reports whether the member at index, counted from 0, is a qualified dealer.
+func isQualified(key *client.Key, index int) bool {
+	return slices.Contains(key.Qualified, index+1)
 }
 
 // ExclusionCount counts honest members in committees.
@@ -180,10 +190,10 @@ func CountExclusions(key *client.Key, isHonest, isRunning func(operator string) 
 	if key.Generation > 0 {
 		return count // Its qualified set refers to the previous committee.
 	}
-	for position, name := range key.Committee {
+	for index, name := range key.Committee {
 		if isHonest(name) {
 			count.DrawnCount++
-			if !isQualified(key, position) && isRunning(name) {
+			if !isQualified(key, index) && isRunning(name) {
 				count.ExcludedCount++
 			}
 		}

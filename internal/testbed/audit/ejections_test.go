@@ -44,14 +44,25 @@ func TestEjectionAuditDetectsPlantedBugs(t *testing.T) {
 		"no bug":                         {nil, ""},
 		"cheater not ejected":            {[]mutation{removeVerdict}, "operator-1 was not ejected"},
 		"cheat never reached its victim": {[]mutation{removeVerdict, disconnectVictim}, ""},
-		"cheat never left the cheater":   {[]mutation{removeVerdict, func(a *EjectionAudit) { a.Events[0].Stage = cheat.StageInjected }}, ""},
-		"cheater qualified":              {[]mutation{qualifyCheater}, "operator-1 is qualified in session"},
-		"poisoner ejected later":         {[]mutation{qualifyCheater, disconnectVictim}, ""},
-		"poisoner never ejected":         {[]mutation{qualifyCheater, disconnectVictim, removeVerdict}, "operator-1 was not ejected"},
-		"silent operator ejected":        {[]mutation{func(a *EjectionAudit) { a.Events[0].Behavior = cheat.Silent }}, "operator-1 did nothing provable"},
-		"honest operator ejected":        {[]mutation{func(a *EjectionAudit) { a.Verdicts[0].Operator = "operator-9" }}, "operator-9 did nothing provable"},
-		"ejected twice":                  {[]mutation{func(a *EjectionAudit) { a.Verdicts = slices.Repeat(a.Verdicts, 2) }}, "second verdict"},
-		"ejected dealer qualified":       {[]mutation{func(a *EjectionAudit) { a.Keys[1].Qualified[0] = 1 }}, "is qualified in the key at ledger index 11"},
+		"cheat never left the cheater": {[]mutation{removeVerdict, func(a *EjectionAudit) {
+			a.Events[0].Stage = cheat.StageInjected
+		}}, ""},
+		"cheater qualified":      {[]mutation{qualifyCheater}, "operator-1 is qualified in session"},
+		"poisoner ejected later": {[]mutation{qualifyCheater, disconnectVictim}, ""},
+		"poisoner never ejected": {[]mutation{qualifyCheater, disconnectVictim, removeVerdict},
+			"operator-1 was not ejected"},
+		"silent operator ejected": {[]mutation{func(a *EjectionAudit) {
+			a.Events[0].Behavior = cheat.Silent
+		}}, "operator-1 did nothing provable"},
+		"honest operator ejected": {[]mutation{func(a *EjectionAudit) {
+			a.Verdicts[0].Operator = "operator-9"
+		}}, "operator-9 did nothing provable"},
+		"ejected twice": {[]mutation{func(a *EjectionAudit) {
+			a.Verdicts = slices.Repeat(a.Verdicts, 2)
+		}}, "second verdict"},
+		"ejected dealer qualified": {[]mutation{func(a *EjectionAudit) {
+			a.Keys[1].Qualified[0] = 1
+		}}, "is qualified in the key at ledger index 11"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			ejectionAudit := newEjectionAudit()
@@ -65,11 +76,13 @@ func TestEjectionAuditDetectsPlantedBugs(t *testing.T) {
 
 func TestEjectionLatencyStartsWhenRefereeIsReachable(t *testing.T) {
 	ejectionAudit := newEjectionAudit()
-	ejectionAudit.Outages[RefereeService] = []Outage{{Start: cheatTime, End: cheatTime.Add(7 * time.Second)}, {Start: cheatTime.Add(time.Minute), End: cheatTime.Add(time.Hour)}}
+	ejectionAudit.Outages[RefereeService] = []Outage{{Start: cheatTime, End: cheatTime.Add(7 * time.Second)},
+		{Start: cheatTime.Add(time.Minute), End: cheatTime.Add(time.Hour)}}
 	if latencies := ejectionAudit.Run().Latencies; !slices.Equal(latencies, []time.Duration{3 * time.Second}) {
 		t.Fatalf("latencies %v, expected [3s]", latencies)
 	}
-	ejectionAudit.Outages["operator-2"] = []Outage{{Start: cheatTime.Add(3 * time.Second), FaultEnd: cheatTime.Add(9 * time.Second), End: cheatTime.Add(11 * time.Second)}}
+	ejectionAudit.Outages["operator-2"] = []Outage{{Start: cheatTime.Add(3 * time.Second),
+		FaultEnd: cheatTime.Add(9 * time.Second), End: cheatTime.Add(11 * time.Second)}}
 	if latencies := ejectionAudit.Run().Latencies; !slices.Equal(latencies, []time.Duration{time.Second}) {
 		t.Fatalf("latencies %v after the victim's return, expected [1s]", latencies)
 	}

@@ -23,7 +23,9 @@ type Exporter interface {
 }
 
 // CheckEvidence returns one message for each verdict whose exported evidence does not prove it.
-func CheckEvidence(ctx context.Context, exporter Exporter, checker *verify.Checker, verdicts []client.Verdict) (violations []string) {
+func CheckEvidence(
+	ctx context.Context, exporter Exporter, checker *verify.Checker, verdicts []client.Verdict,
+) (violations []string) {
 	for _, verdict := range verdicts {
 		var conviction *verify.Conviction
 		file, err := exporter.ExportEvidence(ctx, verdict.LedgerIndex)
@@ -34,19 +36,23 @@ func CheckEvidence(ctx context.Context, exporter Exporter, checker *verify.Check
 			err = fmt.Errorf("it proves something else: %s", conviction)
 		}
 		if err != nil {
-			violations = append(violations, fmt.Sprintf("the evidence against %s at ledger index %d is invalid: %v", verdict.Operator, verdict.LedgerIndex, err))
+			violations = append(violations, fmt.Sprintf("the evidence against %s at ledger index %d is invalid: %v",
+				verdict.Operator, verdict.LedgerIndex, err))
 		}
 	}
 	return violations
 }
 
 func isConvictionOf(verdict client.Verdict, conviction *verify.Conviction) bool {
-	return conviction.Operator == verdict.Operator && conviction.Offense == verdict.Offense && conviction.SessionID == verdict.SessionID
+	return conviction.Operator == verdict.Operator && conviction.Offense == verdict.Offense &&
+		conviction.SessionID == verdict.SessionID
 }
 
 // CheckLedger replays the exported ledger in the outside checker, and returns one message for each
 // key or verdict that clients received and the ledger lacks.
-func CheckLedger(ctx context.Context, exporter Exporter, checker *verify.Checker, keys []*client.Key, verdicts []client.Verdict) []string {
+func CheckLedger(
+	ctx context.Context, exporter Exporter, checker *verify.Checker, keys []*client.Key, verdicts []client.Verdict,
+) []string {
 	violations, err := compareLedger(ctx, exporter, checker, keys, verdicts)
 	if err != nil {
 		return []string{"the exported ledger does not verify: " + err.Error()}
@@ -54,7 +60,9 @@ func CheckLedger(ctx context.Context, exporter Exporter, checker *verify.Checker
 	return violations
 }
 
-func compareLedger(ctx context.Context, exporter Exporter, checker *verify.Checker, keys []*client.Key, verdicts []client.Verdict) ([]string, error) {
+func compareLedger(
+	ctx context.Context, exporter Exporter, checker *verify.Checker, keys []*client.Key, verdicts []client.Verdict,
+) ([]string, error) {
 	file, err := os.CreateTemp("", "keyforge-ledger-")
 	if err != nil {
 		return nil, err
@@ -77,9 +85,11 @@ func compareLedger(ctx context.Context, exporter Exporter, checker *verify.Check
 		violations.addViolation("the ledger lacks the key of vault %s at index %d", key.VaultID, key.LedgerIndex)
 	}
 	// The ledger may have grown since the clients read it.
-	for position, verdict := range verdicts {
-		if position >= len(replayed.Verdicts) || replayed.Verdicts[position].LedgerIndex != verdict.LedgerIndex || !isConvictionOf(verdict, &replayed.Verdicts[position].Conviction) {
-			violations.addViolation("verdict %d of the ledger is not the one against %s at index %d", position+1, verdict.Operator, verdict.LedgerIndex)
+	for index, verdict := range verdicts {
+		if index >= len(replayed.Verdicts) || replayed.Verdicts[index].LedgerIndex != verdict.LedgerIndex ||
+			!isConvictionOf(verdict, &replayed.Verdicts[index].Conviction) {
+			violations.addViolation("verdict %d of the ledger is not the one against %s at index %d", index+1, verdict.Operator,
+				verdict.LedgerIndex)
 		}
 	}
 	return violations.listSorted(), nil

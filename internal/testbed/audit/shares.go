@@ -69,9 +69,10 @@ func (a *ShareAudit) Run(ctx context.Context) (*ShareResult, error) {
 		missingByOperator[name] = make(map[uint64]*shareSlot)
 	}
 	for keyIndex, key := range a.Keys {
-		for position, name := range key.Committee {
-			if missing, isAudited := missingByOperator[name]; isAudited && (a.IsCheater == nil || !a.IsCheater(name, key.SessionID)) {
-				missing[key.LedgerIndex] = &shareSlot{key: key, index: position + 1}
+		for index, name := range key.Committee {
+			if missing, isAudited := missingByOperator[name]; isAudited && (a.IsCheater == nil ||
+				!a.IsCheater(name, key.SessionID)) {
+				missing[key.LedgerIndex] = &shareSlot{key: key, index: index + 1}
 				slotsByKey[keyIndex] = append(slotsByKey[keyIndex], missing[key.LedgerIndex])
 			}
 		}
@@ -94,15 +95,15 @@ func (a *ShareAudit) Run(ctx context.Context) (*ShareResult, error) {
 	var successors []*client.Key
 	for keyIndex, key := range a.Keys {
 		slots := slotsByKey[keyIndex]
-		position := slices.IndexFunc(slots, func(slot *shareSlot) bool { return slot.successor != nil })
-		if position >= 0 {
-			successors = append(successors, slots[position].successor)
+		index := slices.IndexFunc(slots, func(slot *shareSlot) bool { return slot.successor != nil })
+		if index >= 0 {
+			successors = append(successors, slots[index].successor)
 		}
 		workers.Go(func() (err error) {
 			if holderCounts[keyIndex], err = countValidShares(key, slots); err != nil {
 				violations.addViolation("the key of vault %s at ledger index %d: %v", key.VaultID, key.LedgerIndex, err)
 			}
-			if position >= 0 {
+			if index >= 0 {
 				holderCounts[keyIndex] = superseded
 			}
 			return ctx.Err()
@@ -140,7 +141,8 @@ func (a *ShareAudit) collectShares(ctx context.Context, source ShareSource, miss
 		previousCount := len(missing)
 		listContext, cancel := context.WithTimeout(ctx, a.StallTimeout)
 		err := source.ListShares(listContext, func(share control.Share) error {
-			if slot := missing[share.LedgerIndex]; slot != nil && slot.index == share.Index && bytes.Equal(slot.key.PublicKey, share.PublicKey) {
+			if slot := missing[share.LedgerIndex]; slot != nil && slot.index == share.Index && bytes.Equal(slot.key.PublicKey,
+				share.PublicKey) {
 				slot.value = share.Share
 				delete(missing, share.LedgerIndex)
 			}
@@ -201,8 +203,8 @@ func countValidShares(key *client.Key, slots []*shareSlot) (int, error) {
 		return len(slots), nil
 	}
 	var invalid []string
-	for position, slot := range slots {
-		if !verifyShares(g, commitments, slots[position:position+1]) {
+	for index, slot := range slots {
+		if !verifyShares(g, commitments, slots[index:index+1]) {
 			invalid = append(invalid, key.Committee[slot.index-1])
 		}
 	}

@@ -42,12 +42,13 @@ type fixture struct {
 	operators [committeeSize]fakeOperator
 }
 
-func getOperatorName(position int) string { return fmt.Sprint("operator-", position+1) }
+func getOperatorName(index int) string { return fmt.Sprint("operator-", index+1) }
 
 func newFixture() *fixture {
 	f := new(fixture)
 	for number, g := range []group.Group{group.Ed25519Group, group.Secp256k1Group} {
-		key := &client.Key{VaultID: fmt.Sprint("vault-", number), SessionID: fmt.Sprint("session-", number), Curve: g.GetID().String(), Threshold: threshold, LedgerIndex: uint64(10 + number)}
+		key := &client.Key{VaultID: fmt.Sprint("vault-", number), SessionID: fmt.Sprint("session-", number),
+			Curve: g.GetID().String(), Threshold: threshold, LedgerIndex: uint64(10 + number)}
 		polynomial := make(vss.Polynomial, threshold)
 		for degree := range polynomial {
 			var wide [64]byte
@@ -58,10 +59,10 @@ func newFixture() *fixture {
 			key.Commitments = append(key.Commitments, commitment.AppendPublic(nil))
 		}
 		key.PublicKey = key.Commitments[0]
-		for position := range committeeSize {
-			key.Committee, key.Qualified = append(key.Committee, getOperatorName(position)), append(key.Qualified, position+1)
-			f.operators[position].shares = append(f.operators[position].shares, control.Share{PublicKey: key.PublicKey,
-				LedgerIndex: key.LedgerIndex, Index: position + 1, Share: polynomial.Evaluate(g, position+1).Append(nil)})
+		for index := range committeeSize {
+			key.Committee, key.Qualified = append(key.Committee, getOperatorName(index)), append(key.Qualified, index+1)
+			f.operators[index].shares = append(f.operators[index].shares, control.Share{PublicKey: key.PublicKey,
+				LedgerIndex: key.LedgerIndex, Index: index + 1, Share: polynomial.Evaluate(g, index+1).Append(nil)})
 		}
 		f.keys = append(f.keys, key)
 	}
@@ -88,13 +89,21 @@ func TestShareAuditDetectsPlantedBugs(t *testing.T) {
 	}{
 		"no bug":               {func(*fixture) {}, "", 7},
 		"operator catching up": {func(f *fixture) { f.operators[0].availableTime = time.Now().Add(30 * time.Second) }, "", 7},
-		"operator down":        {func(f *fixture) { f.operators[0].availableTime = time.Now().Add(time.Hour) }, "operator-1 lacks its share of 2 keys", 6},
-		"missing share":        {func(f *fixture) { f.operators[1].shares = f.operators[1].shares[:1] }, "operator-2 lacks its share of 1 keys", 6},
-		"flipped bit":          {func(f *fixture) { f.operators[2].shares[1].Share[9] ^= 1 }, "[operator-3] do not match", 6},
-		"truncated share":      {func(f *fixture) { f.operators[2].shares[0].Share = []byte{1} }, "[operator-3] do not match", 6},
-		"share of another":     {func(f *fixture) { f.operators[0].shares = f.operators[1].shares }, "operator-1 lacks", 6},
-		"wrong commitment":     {func(f *fixture) { f.keys[0].Commitments[4] = f.keys[0].Commitments[3] }, "do not match", 0},
-		"wrong public key":     {func(f *fixture) { f.keys[0].Commitments[0] = f.keys[0].Commitments[1] }, "not the first commitment", 0},
+		"operator down": {func(f *fixture) {
+			f.operators[0].availableTime = time.Now().Add(time.Hour)
+		}, "operator-1 lacks its share of 2 keys", 6},
+		"missing share": {func(f *fixture) {
+			f.operators[1].shares = f.operators[1].shares[:1]
+		}, "operator-2 lacks its share of 1 keys", 6},
+		"flipped bit": {func(f *fixture) { f.operators[2].shares[1].Share[9] ^= 1 }, "[operator-3] do not match", 6},
+		"truncated share": {func(f *fixture) {
+			f.operators[2].shares[0].Share = []byte{1}
+		}, "[operator-3] do not match", 6},
+		"share of another": {func(f *fixture) { f.operators[0].shares = f.operators[1].shares }, "operator-1 lacks", 6},
+		"wrong commitment": {func(f *fixture) { f.keys[0].Commitments[4] = f.keys[0].Commitments[3] }, "do not match", 0},
+		"wrong public key": {func(f *fixture) {
+			f.keys[0].Commitments[0] = f.keys[0].Commitments[1]
+		}, "not the first commitment", 0},
 		"errors that cancel": {func(f *fixture) {
 			offset := group.Ed25519Group.NewScalar().SetUint64(1)
 			addToShare(&f.operators[0].shares[0], offset)
@@ -106,8 +115,8 @@ func TestShareAuditDetectsPlantedBugs(t *testing.T) {
 				f := newFixture()
 				test.plant(f)
 				shareAudit := ShareAudit{Keys: f.keys, Operators: make(map[string]ShareSource), StallTimeout: time.Minute}
-				for position := range f.operators {
-					shareAudit.Operators[getOperatorName(position)] = &f.operators[position]
+				for index := range f.operators {
+					shareAudit.Operators[getOperatorName(index)] = &f.operators[index]
 				}
 				result, err := shareAudit.Run(t.Context())
 				if err != nil || result.MinHolderCount != test.holderCount {
@@ -125,8 +134,8 @@ func TestShareAuditFollowsReshare(t *testing.T) {
 	shareAudit := ShareAudit{Keys: old.keys[:1], Operators: make(map[string]ShareSource), StallTimeout: time.Minute,
 		ReadKey: func(context.Context, *client.Key) (*client.Key, error) { return current.keys[0], nil }}
 	current.operators[3].shares[0].Share[0] ^= 1
-	for position := range current.operators {
-		shareAudit.Operators[getOperatorName(position)] = &current.operators[position]
+	for index := range current.operators {
+		shareAudit.Operators[getOperatorName(index)] = &current.operators[index]
 	}
 	result, err := shareAudit.Run(t.Context())
 	if err != nil || result.MinHolderCount != 6 || len(result.Violations) != 1 {

@@ -70,7 +70,8 @@ The last line is: keys_per_hour=N p99_ms=N cpu_ms_per_key=N`,
 	set.StringSliceVar(&flags.faultModes, "fault-mode", []string{"silent"},
 		fmt.Sprint("behaviors of equal parts of the faulty members: flood or ", cheat.ListUnprovableBehaviors()))
 	set.Float64Var(&flags.readsPerSecond, "reads-per-second", 0, "rate of linearizable key reads beside the creates")
-	set.BoolVar(&flags.isReshare, "reshare", false, "measure reshares of the keys that the first half of the warmup creates")
+	set.BoolVar(&flags.isReshare, "reshare", false,
+		"measure reshares of the keys that the first half of the warmup creates")
 	return cmd
 }
 
@@ -110,24 +111,28 @@ func (f *benchFlags) buildScenario() (*scenario.Scenario, error) {
 	case f.createsPerSecond != 0 && (f.concurrency != 0 || f.isReshare):
 		return nil, command.NewUsageError("--creates-per-second excludes --concurrency and --reshare")
 	case f.duration <= 0 || f.warmup <= 0:
-		return nil, command.NewUsageError("--duration is %v and --warmup is %v, expected positive durations", f.duration, f.warmup)
+		return nil, command.NewUsageError("--duration is %v and --warmup is %v, expected positive durations", f.duration,
+			f.warmup)
 	}
 	s := scenario.NewBenchmark("bench", f.curve)
 	s.Cluster.Operators, s.Cluster.Coordinators = f.operatorCount, f.coordinatorCount
-	s.Expect = map[string]scenario.Range{"keys_issued": {Min: new(1.0)}, "keys_not_issued": {Max: new(0.0)}, "reads_failed": {Max: new(0.0)}}
+	s.Expect = map[string]scenario.Range{"keys_issued": {Min: new(1.0)}, "keys_not_issued": {Max: new(0.0)},
+		"reads_failed": {Max: new(0.0)}}
 	concurrencyPerCore := honestConcurrencyPerCore
 	if len(adversaries) > 0 {
 		concurrencyPerCore, s.Adversaries = faultyConcurrencyPerCore, adversaries
 	}
 	s.Phases = []scenario.Phase{{Duration: scenario.Seconds((f.warmup + f.duration).Seconds()),
-		Concurrency: cmp.Or(f.concurrency, concurrencyPerCore*runtime.NumCPU()), ReadsPerSecond: f.readsPerSecond, ReadZipf: 1.1}}
+		Concurrency: cmp.Or(f.concurrency, concurrencyPerCore*runtime.NumCPU()), ReadsPerSecond: f.readsPerSecond,
+		ReadZipf: 1.1}}
 	if f.createsPerSecond != 0 {
 		s.Phases[0].Concurrency, s.Phases[0].CreatesPerSecond = 0, f.createsPerSecond
 	}
 	if f.isReshare {
 		creates, reshares := s.Phases[0], s.Phases[0]
 		creates.Duration = scenario.Seconds(f.warmup.Seconds() / 2)
-		reshares.Duration, reshares.Concurrency, reshares.ReshareConcurrency = reshares.Duration-creates.Duration, 0, creates.Concurrency
+		reshares.Duration, reshares.Concurrency, reshares.ReshareConcurrency = reshares.Duration-creates.Duration, 0,
+			creates.Concurrency
 		s.Phases = []scenario.Phase{creates, reshares}
 	}
 	return s, command.WithExitStatus(command.ExitUsage, s.Validate())

@@ -46,8 +46,11 @@ func newDemoCommand() *cobra.Command {
 
 func runDemo(ctx context.Context, output io.Writer, options localcluster.Options) error {
 	s := scenario.NewDefault()
-	s.Cluster.Operators, s.Adversaries = demoOperatorCount, []scenario.Adversary{{Behavior: cheat.InvalidShare, Operators: 1, Victims: 1}}
-	fmt.Fprintf(output, "1. Starting 5 referees and %d operators. One operator will deal an invalid share to one member.\n", demoOperatorCount)
+	s.Cluster.Operators, s.Adversaries = demoOperatorCount,
+		[]scenario.Adversary{{Behavior: cheat.InvalidShare, Operators: 1, Victims: 1}}
+	fmt.Fprintf(output,
+		"1. Starting 5 referees and %d operators. One operator will deal an invalid share to one member.\n",
+		demoOperatorCount)
 	c, err := localcluster.Start(ctx, s, options)
 	if err != nil {
 		return err
@@ -74,9 +77,9 @@ func catchCheater(ctx context.Context, output io.Writer, c *localcluster.Cluster
 		}
 		fmt.Fprintf(output, "   %s: key %s after %v, %d of %d dealers qualified.\n", key.VaultID, key.PublicKey,
 			time.Since(start).Round(time.Millisecond), len(key.Qualified), len(key.Committee))
-		for position, name := range key.Committee {
-			if !slices.Contains(key.Qualified, position+1) {
-				fmt.Fprintf(output, "   Dealer %d, %s, is not qualified.\n", position+1, name)
+		for index, name := range key.Committee {
+			if !slices.Contains(key.Qualified, index+1) {
+				fmt.Fprintf(output, "   Dealer %d, %s, is not qualified.\n", index+1, name)
 			}
 		}
 		for verdict, err := range c.Administrator.ListVerdicts(ctx, 0) {
@@ -86,7 +89,8 @@ func catchCheater(ctx context.Context, output io.Writer, c *localcluster.Cluster
 			if !c.IsFixedCheater(verdict.Operator) {
 				return nil, fmt.Errorf("the referee ejected the honest operator %s", verdict.Operator)
 			}
-			fmt.Fprintf(output, "\n3. The referee has ejected %s for %s, at ledger index %d. That is the cheater.\n", verdict.Operator, verdict.Offense, verdict.LedgerIndex)
+			fmt.Fprintf(output, "\n3. The referee has ejected %s for %s, at ledger index %d. That is the cheater.\n",
+				verdict.Operator, verdict.Offense, verdict.LedgerIndex)
 			return c.Administrator.ExportEvidence(ctx, verdict.LedgerIndex)
 		}
 	}
@@ -101,7 +105,9 @@ func verifyDemoEvidence(output io.Writer, genesis, evidence []byte) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(output, "\n4. The cluster has stopped. From the genesis and %d bytes of evidence, the outside checker concludes:\n   %s\n", len(evidence), conviction)
+	fmt.Fprintf(output,
+		"\n4. The cluster has stopped. From the genesis and %d bytes of evidence, the outside checker concludes:\n   %s\n",
+		len(evidence), conviction)
 	_, err = checker.VerifyEvidence(bytes.NewReader(alterLastSignature(evidence)))
 	if err == nil {
 		return errors.New("the checker accepted evidence with an altered signature")

@@ -40,7 +40,8 @@ administrator rights. Start adversaries with "up", inject faults from outside, a
 			case len(profiles) == 0:
 				return command.NewUsageError("--profile FILE is required")
 			case warmup < 0 || warmup >= parsed.Phases[0].Duration.ToDuration():
-				return command.NewUsageError("--warmup is %v, expected less than the first phase's %v s", warmup, parsed.Phases[0].Duration)
+				return command.NewUsageError("--warmup is %v, expected less than the first phase's %v s", warmup,
+					parsed.Phases[0].Duration)
 			}
 			options.Warmup, options.RefereeTelemetryAddresses = warmup, telemetryAddresses
 			if len(parsed.Adversaries) > 0 {
@@ -75,7 +76,8 @@ func newAuditSharesCommand() *cobra.Command {
 			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 			defer cancel()
-			shareAudit := audit.ShareAudit{Operators: make(map[string]audit.ShareSource), StallTimeout: testbed.ShareStallTimeout}
+			shareAudit := audit.ShareAudit{Operators: make(map[string]audit.ShareSource),
+				StallTimeout: testbed.ShareStallTimeout}
 			for _, path := range configPaths {
 				var settings config.Operator
 				if err := config.DecodeFile(path, &settings); err != nil {
@@ -101,7 +103,8 @@ func newAuditSharesCommand() *cobra.Command {
 			return reportViolations(cmd, result.Violations)
 		},
 	}
-	cmd.Flags().StringArrayVar(&profiles, "profile", nil, "client profile `FILE` of a tenant whose keys to audit (repeatable)")
+	cmd.Flags().StringArrayVar(&profiles, "profile", nil,
+		"client profile `FILE` of a tenant whose keys to audit (repeatable)")
 	cmd.Flags().StringVar(&keysPath, "keys", "", "audit the keys that export-keys wrote to `FILE`")
 	cmd.Flags().DurationVar(&timeout, "timeout", 10*time.Minute, "time limit of the whole audit")
 	return cmd

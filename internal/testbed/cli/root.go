@@ -22,7 +22,8 @@ import (
 // maxPrintedViolations limits the terminal output. The report has the rest.
 const maxPrintedViolations = 20
 
-const directoryFlagUsage = "create the cluster in `DIR` and leave it there for \"keyforge dev\" (default: a temporary directory)"
+const directoryFlagUsage = "create the cluster in `DIR` and leave it there for \"keyforge dev\" (default: a " +
+	"temporary directory)"
 
 // Run executes keyforge-testbed with arguments, which exclude the program name, and returns the exit status.
 func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
@@ -34,7 +35,8 @@ Start with "keyforge-testbed demo".
 
 Exit status: 0 every promise held, 1 a promise was violated or the run failed, 2 usage.`,
 	}
-	root.AddCommand(newDemoCommand(), newRunCommand(), newBenchCommand(), newSimulateCommand(), newLoadCommand(), newAuditSharesCommand(),
+	root.AddCommand(newDemoCommand(), newRunCommand(), newBenchCommand(), newSimulateCommand(), newLoadCommand(),
+		newAuditSharesCommand(),
 		newSweepCommand(), newUpCommand(), newExportKeysCommand(),
 		adversary.NewCommand(), newInterceptSyncsCommand(), command.NewVersionCommand())
 	return command.Execute(ctx, root, arguments, stdout, stderr)
@@ -47,7 +49,8 @@ type outputFlags struct {
 
 func (f *outputFlags) registerFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.reportPath, "report", "", "write the JSON report to `FILE` (required)")
-	cmd.Flags().StringVar(&f.historyPath, "history", "", "write every client operation to `FILE`, one JSON object per line")
+	cmd.Flags().StringVar(&f.historyPath, "history", "",
+		"write every client operation to `FILE`, one JSON object per line")
 }
 
 // buildOptions checks the output paths first, so that a mistake in them does not waste a run.
@@ -69,7 +72,8 @@ func (f *outputFlags) publishReport(cmd *cobra.Command, result *report.Report) e
 		return err
 	}
 	output := cmd.OutOrStdout()
-	fmt.Fprintf(output, "keys_issued=%d keys_not_issued=%d disputed=%d aborted=%d ejected=%d shares_verified=%d violations=%d\n",
+	fmt.Fprintf(output,
+		"keys_issued=%d keys_not_issued=%d disputed=%d aborted=%d ejected=%d shares_verified=%d violations=%d\n",
 		result.KeysIssued, result.KeysNotIssued, result.Sessions.Disputed, result.Sessions.Aborted,
 		result.EjectedCheaters+result.EjectedHonest, result.SharesVerified, len(result.Violations))
 	fmt.Fprintln(output, result.FormatSummary())
@@ -95,7 +99,8 @@ type localFlags struct {
 func (f *localFlags) registerFlags(cmd *cobra.Command) {
 	f.outputFlags.registerFlags(cmd)
 	cmd.Flags().StringVar(&f.cluster.Directory, "dir", "", directoryFlagUsage)
-	cmd.Flags().StringVar(&f.cluster.ProfileDirectory, "cpu-profiles", "", "write CPU and heap profiles of the referees, the coordinators and every tenth operator to `DIR`")
+	cmd.Flags().StringVar(&f.cluster.ProfileDirectory, "cpu-profiles", "",
+		"write CPU and heap profiles of the referees, the coordinators and every tenth operator to `DIR`")
 }
 
 func (f *localFlags) runScenario(cmd *cobra.Command, s *scenario.Scenario, options testbed.Options) (err error) {

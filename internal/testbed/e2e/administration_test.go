@@ -31,7 +31,8 @@ func TestTenantIsAddedByProposalAndRevoked(t *testing.T) {
 	if createKey() == nil {
 		t.Fatal("the tenant has access before the proposal is submitted")
 	}
-	if _, err := runProgram(ctx, programs.Keyforge, "admin", "approve", proposalPath, "--profile", prefix+".toml"); err == nil || !strings.Contains(err.Error(), "not an administrator's key") {
+	if _, err := runProgram(ctx, programs.Keyforge, "admin", "approve", proposalPath, "--profile",
+		prefix+".toml"); err == nil || !strings.Contains(err.Error(), "not an administrator's key") {
 		t.Fatalf("a tenant's approval returned %v", err)
 	}
 	for _, step := range []string{"show", "approve", "submit", "submit"} {
@@ -50,7 +51,8 @@ func TestAdministrationErrorsNameTheirCause(t *testing.T) {
 	t.Parallel()
 	ctx, c := startCluster(t)
 	l, directory := newLifecycle(ctx, t, c), t.TempDir()
-	protocoltest.Require(runProgram(ctx, programs.Keyforge, "operator", "init", "--name", "acme", "--failure-domain", "acme", "--dir", directory,
+	protocoltest.Require(runProgram(ctx, programs.Keyforge, "operator", "init", "--name", "acme", "--failure-domain",
+		"acme", "--dir", directory,
 		"--template", c.ListNodes(cluster.RoleOperator)[0].Config))
 	for expected, arguments := range map[string][]string{
 		"no operator is named":      {"retire", "operator-1"},
@@ -58,7 +60,8 @@ func TestAdministrationErrorsNameTheirCause(t *testing.T) {
 		"needs an API address":      {"set-address", "referee-3", c.Nodes[2].Address},
 		"is a secret key file":      {"admit", filepath.Join(directory, "acme.key.json")},
 	} {
-		if err := l.runAdmin(append(arguments, "--output", filepath.Join(directory, "proposal.json"))...); err == nil || !strings.Contains(err.Error(), expected) {
+		if err := l.runAdmin(append(arguments, "--output", filepath.Join(directory, "proposal.json"))...); err == nil ||
+			!strings.Contains(err.Error(), expected) {
 			t.Errorf("admin %v returned %v, expected %q", arguments, err, expected)
 		}
 	}
@@ -67,7 +70,9 @@ func TestAdministrationErrorsNameTheirCause(t *testing.T) {
 	defer bundle.Close()
 	process := protocoltest.Require(cluster.NewSupervisor(bundle, programs.Keyforge).Start(bundle.Nodes[0]))
 	defer func() { requireNoError(t, process.Kill()) }()
-	l.waitForStatus(process.Node, func(status *control.Status) bool { return strings.Contains(status.Reason, "admin admit") })
+	l.waitForStatus(process.Node, func(status *control.Status) bool {
+		return strings.Contains(status.Reason, "admin admit")
+	})
 	requireNoError(t, l.runAdmin("admit", filepath.Join(directory, "acme.join.json")))
 	l.waitForStatus(process.Node, func(status *control.Status) bool { return status.Ready })
 }

@@ -31,7 +31,9 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, c.Stop()) })
 	referees := c.ListNodes(cluster.RoleReferee)
-	operators := slices.DeleteFunc(c.ListNodes(cluster.RoleOperator), func(node *cluster.Node) bool { return c.IsFixedCheater(node.Name) })
+	operators := slices.DeleteFunc(c.ListNodes(cluster.RoleOperator), func(node *cluster.Node) bool {
+		return c.IsFixedCheater(node.Name)
+	})
 	p := startPrometheus(t, program, c.Nodes)
 
 	requestKeys := func() {
@@ -39,7 +41,8 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 		defer cancel()
 		var requests sync.WaitGroup
 		for range 8 {
-			requests.Go(func() { _, _ = c.Administrator.CreateKey(limited, rand.Text(), client.CreateOptions{}) }) // Faults fail requests.
+			// Faults fail requests.
+			requests.Go(func() { _, _ = c.Administrator.CreateKey(limited, rand.Text(), client.CreateOptions{}) })
 		}
 		requests.Wait()
 	}

@@ -26,13 +26,18 @@ import (
 	"github.com/fuller-keyforge/keyforge/verify"
 )
 
-// requireClientOutput runs a client command, checks its exit status and that its output has expectedText, and returns standard output.
-func requireClientOutput(t *testing.T, ctx context.Context, c *localcluster.Cluster, expectedStatus int, expectedText string, arguments ...string) string {
+// requireClientOutput runs a client command, checks its exit status and that its output has expectedText, and returns
+// standard output.
+func requireClientOutput(
+	t *testing.T, ctx context.Context, c *localcluster.Cluster, expectedStatus int, expectedText string,
+	arguments ...string,
+) string {
 	t.Helper()
 	var stdout, stderr bytes.Buffer
 	status := cli.Run(ctx, append(arguments, "--profile", c.GetProfilePath()), &stdout, &stderr)
 	if status != expectedStatus || !strings.Contains(stdout.String()+stderr.String(), expectedText) {
-		t.Fatalf("%q: exit status %d, output %.500q, errors %q; expected %d and %q", arguments, status, &stdout, &stderr, expectedStatus, expectedText)
+		t.Fatalf("%q: exit status %d, output %.500q, errors %q; expected %d and %q", arguments, status, &stdout, &stderr,
+			expectedStatus, expectedText)
 	}
 	return stdout.String()
 }
@@ -104,7 +109,8 @@ func checkBulkResumption(t *testing.T, ctx context.Context, c *localcluster.Clus
 	_ = process.Wait() // Reports the kill.
 
 	resumed := requireClientOutput(t, ctx, c, 0, firstLine, arguments...)
-	if listed := requireClientOutput(t, ctx, c, 0, "", "key", "list"); listed != resumed || strings.Count(listed, "\n") != vaultCount {
+	if listed := requireClientOutput(t, ctx, c, 0, "", "key", "list"); listed != resumed ||
+		strings.Count(listed, "\n") != vaultCount {
 		t.Errorf("the resumed run printed %q, and the listing %q; expected the same %d keys", resumed, listed, vaultCount)
 	}
 }

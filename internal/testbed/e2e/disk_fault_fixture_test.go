@@ -38,10 +38,13 @@ type nodeProcess struct {
 }
 
 // replaceProcess kills the node and starts it again with additional arguments.
-func replaceProcess(t *testing.T, ctx context.Context, c *localcluster.Cluster, node *cluster.Node, arguments ...string) *nodeProcess {
+func replaceProcess(
+	t *testing.T, ctx context.Context, c *localcluster.Cluster, node *cluster.Node, arguments ...string,
+) *nodeProcess {
 	t.Helper()
 	requireNoError(t, c.KillNodes([]*cluster.Node{node}))
-	process := &nodeProcess{Cmd: exec.CommandContext(ctx, programs.Keyforge, append(node.GetCommand(programs.Keyforge)[1:], arguments...)...)}
+	process := &nodeProcess{Cmd: exec.CommandContext(ctx, programs.Keyforge, append(node.GetCommand(programs.Keyforge)[1:],
+		arguments...)...)}
 	process.Stderr = &process.output
 	requireNoError(t, process.Start())
 	t.Cleanup(process.killAndWait)
@@ -100,7 +103,8 @@ func runUnderLoad(t *testing.T, ctx context.Context, c *localcluster.Cluster, in
 	load.Wait()
 	requireNoError(t, errors.Join(loadErr, createKey()))
 	for _, key := range keys {
-		if read, err := runKeyforge[*client.Key](ctx, "key", "get", key.VaultID, "--profile", c.GetProfilePath()); err != nil || !reflect.DeepEqual(read.Commitments, key.Commitments) {
+		if read, err := runKeyforge[*client.Key](ctx, "key", "get", key.VaultID, "--profile",
+			c.GetProfilePath()); err != nil || !reflect.DeepEqual(read.Commitments, key.Commitments) {
 			t.Fatalf("read %+v with error %v, expected %+v", read, err, key)
 		}
 	}

@@ -22,7 +22,9 @@ func TestFailedWriteOrSyncStopsItsNodeAndLosesNothing(t *testing.T) {
 		inject        func(*os.Process) error
 		expectedError unix.Errno
 	}{
-		{"write", func(p *os.Process) error { return unix.Prlimit(p.Pid, unix.RLIMIT_FSIZE, new(unix.Rlimit), nil) }, unix.EFBIG},
+		{"write", func(p *os.Process) error {
+			return unix.Prlimit(p.Pid, unix.RLIMIT_FSIZE, new(unix.Rlimit), nil)
+		}, unix.EFBIG},
 		{"sync", func(p *os.Process) error { return p.Signal(syncFailureSignal) }, unix.EIO},
 	}
 	ctx, c := startCluster(t)
@@ -104,7 +106,8 @@ func TestDiskWatermarkRefusesCreatesButServesReads(t *testing.T) {
 	}
 	const expectedRefusal = "free disk space on referee-1, referee-2 is below the watermark"
 	waitForOutput(t, ctx, c, expectedRefusal, "status")
-	if _, err := runKeyforge[*client.Key](ctx, "key", "create", "refused", "--timeout", "2s", "--profile", c.GetProfilePath()); err == nil || !strings.Contains(err.Error(), expectedRefusal) {
+	if _, err := runKeyforge[*client.Key](ctx, "key", "create", "refused", "--timeout", "2s", "--profile",
+		c.GetProfilePath()); err == nil || !strings.Contains(err.Error(), expectedRefusal) {
 		t.Fatalf("the create has error %v, expected %q", err, expectedRefusal)
 	}
 	if _, err := c.Administrator.GetKey(ctx, "refused"); !errors.Is(err, client.ErrNotFound) {

@@ -27,7 +27,9 @@ import (
 
 // selectOperators returns the operators with these names.
 func selectOperators(c *localcluster.Cluster, names []string) []*cluster.Node {
-	return slices.DeleteFunc(c.ListNodes(cluster.RoleOperator), func(node *cluster.Node) bool { return !slices.Contains(names, node.Name) })
+	return slices.DeleteFunc(c.ListNodes(cluster.RoleOperator), func(node *cluster.Node) bool {
+		return !slices.Contains(names, node.Name)
+	})
 }
 
 func requireNoVerdicts(t *testing.T, ctx context.Context, c *localcluster.Cluster) {
@@ -54,14 +56,15 @@ func TestExportedSharesInterpolateWhileRefereeIsDown(t *testing.T) {
 	groups := []group.Group{group.Ed25519Group, group.Secp256k1Group}
 	var keys []*client.Key
 	for _, g := range groups {
-		key, err := runKeyforge[*client.Key](ctx, "key", "create", g.GetID().String(), "--curve", g.GetID().String(), "--profile", c.GetProfilePath())
+		key, err := runKeyforge[*client.Key](ctx, "key", "create", g.GetID().String(), "--curve", g.GetID().String(),
+			"--profile", c.GetProfilePath())
 		requireNoError(t, err)
 		keys = append(keys, key)
 	}
 	requireValidShares(t, ctx, c, keys...)
 	requireNoError(t, c.KillNodes(c.ListNodes(cluster.RoleReferee)))
-	for position, g := range groups {
-		key := keys[position]
+	for index, g := range groups {
+		key := keys[index]
 		var commitments vss.Commitments
 		for _, encoded := range key.Commitments {
 			point, err := g.DecodePublicPoint(encoded)
@@ -93,9 +96,9 @@ func TestConcurrentAndRepeatedCreatesReturnOneKey(t *testing.T) {
 	keys := make([]*client.Key, 9)
 	var creates errgroup.Group
 	creates.SetLimit(len(keys) - 1) // The last create starts after another has finished.
-	for position := range keys {
+	for index := range keys {
 		creates.Go(func() (err error) {
-			keys[position], err = runKeyforge[*client.Key](ctx, "key", "create", "vault", "--profile", c.ListTenantProfiles()[0])
+			keys[index], err = runKeyforge[*client.Key](ctx, "key", "create", "vault", "--profile", c.ListTenantProfiles()[0])
 			return err
 		})
 	}
@@ -137,7 +140,8 @@ func TestTenKilledMembersAreToleratedAndElevenAreNot(t *testing.T) {
 
 	requireNoError(t, c.KillNodes(victims[10:]))
 	arguments := []string{"key", "create", "second", "--profile", c.GetProfilePath()}
-	if _, err := runKeyforge[*client.Key](ctx, append(arguments, "--timeout", "3s")...); err == nil || !strings.Contains(err.Error(), "21") {
+	if _, err := runKeyforge[*client.Key](ctx, append(arguments, "--timeout", "3s")...); err == nil ||
+		!strings.Contains(err.Error(), "21") {
 		t.Fatalf("error %v with 20 running members, expected one that names the threshold of 21", err)
 	}
 	if _, err := c.Administrator.GetKey(ctx, "second"); !errors.Is(err, client.ErrNotFound) {
@@ -181,7 +185,8 @@ func TestKeyIsIssuedWithTenMembersKilledAfterTheDraw(t *testing.T) {
 	}
 	requireNoError(t, create.Wait())
 	if !slices.Equal(key.Committee, committee) || len(key.Qualified) != 21 || key.Qualified[0] != 11 {
-		t.Fatalf("committee %v has qualified dealers %v, expected indices 11 to 31 of %v", key.Committee, key.Qualified, committee)
+		t.Fatalf("committee %v has qualified dealers %v, expected indices 11 to 31 of %v", key.Committee, key.Qualified,
+			committee)
 	}
 	requireNoError(t, c.RestartNodes(victims))
 	requireValidShares(t, ctx, c, key)
@@ -193,7 +198,8 @@ func TestInvalidShareEjectsItsDealer(t *testing.T) {
 	operatorCount := max(*poolSize, 32)
 	// No committee includes the cheater with a probability below 1e-4.
 	createCount := int(math.Ceil(math.Log(1e-4) / math.Log(1-31/float64(operatorCount))))
-	result := runScenario(t, operatorCount, fmt.Sprintf(`"phases": [{"duration_s": 1, "burst": %d, "verdict_reads_per_s": 20}],
+	result := runScenario(t, operatorCount,
+		fmt.Sprintf(`"phases": [{"duration_s": 1, "burst": %d, "verdict_reads_per_s": 20}],
 		"adversaries": [{"behavior": "invalid-share", "operators": 1}]`, createCount))
 	requireAllKeysWithoutViolations(t, result)
 	if result.EjectedCheaters != 1 || result.Injected["invalid-share"] == 0 {
@@ -202,7 +208,8 @@ func TestInvalidShareEjectsItsDealer(t *testing.T) {
 }
 
 func TestKeysSurviveKillsOfLeaderAndOfEveryProcess(t *testing.T) {
-	result := runScenario(t, *poolSize, `"phases": [{"duration_s": 5, "concurrency": 2, "retry_fraction": 0.3, "reads_per_s": 20, "verdict_reads_per_s": 5}],
+	result := runScenario(t, *poolSize,
+		`"phases": [{"duration_s": 5, "concurrency": 2, "retry_fraction": 0.3, "reads_per_s": 20, "verdict_reads_per_s": 5}],
 		"faults": [{"at_s": 1, "action": "kill", "target": "referee-leader", "duration_s": 1, "disk": "old"},
 			{"at_s": 3.5, "action": "kill", "target": "all", "duration_s": 0}]`)
 	requireAllKeysWithoutViolations(t, result)

@@ -61,17 +61,22 @@ func TestDataDirectoriesOfFormat1StayUsable(t *testing.T) {
 	protocoltest.Require(l.createKey(len(keys)))
 	var export bytes.Buffer
 	requireNoError(t, l.Administrator.ExportLedger(ctx, &export))
-	if report, err := loadChecker(l.Cluster.Cluster).VerifyLedger(ctx, &export, t.TempDir()); err != nil || int(report.KeyCount) != len(keys)+1 || len(report.Verdicts) != 1 {
+	if report, err := loadChecker(l.Cluster.Cluster).VerifyLedger(ctx, &export, t.TempDir()); err != nil ||
+		int(report.KeyCount) != len(keys)+1 || len(report.Verdicts) != 1 {
 		t.Fatalf("the checker reports %v with error %v, expected %d keys and 1 verdict", report, err, len(keys)+1)
 	}
-	protocoltest.Require(runProgram(ctx, programs.Keyforge, "referee", "verify-backup", filepath.Join(directory, archivedRefereeBackupName), "--genesis", l.GetGenesisPath()))
-	protocoltest.Require(runProgram(ctx, programs.Keyforge, "operator", "restore", filepath.Join(directory, archivedOperatorBackupName),
-		"--key-file", filepath.Join(t.TempDir(), "key.json"), "--passphrase-file", filepath.Join(directory, archivedPassphraseName)))
+	protocoltest.Require(runProgram(ctx, programs.Keyforge, "referee", "verify-backup",
+		filepath.Join(directory, archivedRefereeBackupName), "--genesis", l.GetGenesisPath()))
+	protocoltest.Require(runProgram(ctx, programs.Keyforge, "operator", "restore",
+		filepath.Join(directory, archivedOperatorBackupName),
+		"--key-file", filepath.Join(t.TempDir(), "key.json"), "--passphrase-file",
+		filepath.Join(directory, archivedPassphraseName)))
 }
 
 // superviseCluster starts no node. Only the returned supervisor can start or kill them.
 func superviseCluster(ctx context.Context, t *testing.T, c *cluster.Cluster) (*lifecycle, *cluster.Supervisor) {
-	supervisor, administrator := cluster.NewSupervisor(c, programs.Keyforge), protocoltest.Require(client.Open(c.GetProfilePath()))
+	supervisor, administrator := cluster.NewSupervisor(c, programs.Keyforge),
+		protocoltest.Require(client.Open(c.GetProfilePath()))
 	t.Cleanup(func() {
 		defer c.Close()
 		requireNoError(t, errors.Join(administrator.Close(), supervisor.StopAll()))
@@ -83,5 +88,7 @@ func extractArchive(t *testing.T, directory string) {
 	archive := protocoltest.Require(zip.OpenReader(clusterArchivePath))
 	requireNoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
 	// Daemons refuse key files that other users can read.
-	requireNoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error { return errors.Join(err, os.Chmod(path, 0o700)) }))
+	requireNoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+		return errors.Join(err, os.Chmod(path, 0o700))
+	}))
 }

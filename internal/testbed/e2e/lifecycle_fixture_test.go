@@ -48,7 +48,8 @@ func newLifecycle(ctx context.Context, t *testing.T, c *localcluster.Cluster) *l
 }
 
 func (l *lifecycle) runAdmin(arguments ...string) error {
-	_, err := runProgram(l.ctx, programs.Keyforge, slices.Concat([]string{"admin"}, arguments, []string{"--profile", l.GetProfilePath()})...)
+	_, err := runProgram(l.ctx, programs.Keyforge, slices.Concat([]string{"admin"}, arguments,
+		[]string{"--profile", l.GetProfilePath()})...)
 	return err
 }
 
@@ -121,10 +122,12 @@ func (l *lifecycle) waitForStatus(node *cluster.Node, isExpected func(*control.S
 // joinOperators initializes, admits and starts operators in a new failure domain, as their owner would.
 func (l *lifecycle) joinOperators(domain string, count int) {
 	directory := l.TempDir()
-	_, err := runProgram(l.ctx, programs.Keyforge, "operator", "init", "--name", domain, "--failure-domain", domain, "--count", fmt.Sprint(count), "--dir", directory,
+	_, err := runProgram(l.ctx, programs.Keyforge, "operator", "init", "--name", domain, "--failure-domain", domain,
+		"--count", fmt.Sprint(count), "--dir", directory,
 		"--template", l.ListNodes(cluster.RoleOperator)[0].Config)
 	requireNoError(l.T, err)
-	requireNoError(l.T, l.runAdmin(append([]string{"admit"}, protocoltest.Require(filepath.Glob(filepath.Join(directory, "*.join.json")))...)...))
+	requireNoError(l.T, l.runAdmin(append([]string{"admit"},
+		protocoltest.Require(filepath.Glob(filepath.Join(directory, "*.join.json")))...)...))
 	bundle := protocoltest.Require(cluster.OpenBundle(directory))
 	defer bundle.Close()
 	for _, node := range bundle.Nodes {
@@ -139,7 +142,8 @@ func (l *lifecycle) joinOperators(domain string, count int) {
 }
 
 func (l *lifecycle) createKey(number int) (*client.Key, error) {
-	return l.Administrator.CreateKey(l.ctx, fmt.Sprint("vault-", number), client.CreateOptions{Curve: protocoltest.Curves[number%2].String()})
+	return l.Administrator.CreateKey(l.ctx, fmt.Sprint("vault-", number),
+		client.CreateOptions{Curve: protocoltest.Curves[number%2].String()})
 }
 
 // startLoad creates keys on both curves until stop, which returns them. Any failed request fails the test.
@@ -184,7 +188,8 @@ func (l *lifecycle) requireUsableKey(issued *client.Key, minHolderCount int) (*c
 		}
 		// Only a repair that superseded the generation meanwhile explains missing shares.
 		if latest, err := l.Administrator.GetKey(l.ctx, issued.VaultID); err != nil || latest.Generation == key.Generation {
-			l.Fatalf("generation %d of %s has %d holders, expected %d whose shares yield the issued public key; error %v", key.Generation, key.VaultID, len(shares), minHolderCount, err)
+			l.Fatalf("generation %d of %s has %d holders, expected %d whose shares yield the issued public key; error %v",
+				key.Generation, key.VaultID, len(shares), minHolderCount, err)
 		}
 	}
 }
@@ -195,7 +200,8 @@ func (l *lifecycle) exportShares(key *client.Key) sharing {
 	shares := make(sharing)
 	for _, name := range key.Committee {
 		if node := l.operators[name]; node != nil {
-			if share, err := control.NewClient(node.DataDirectory).ExportShare(l.ctx, key.PublicKey); err == nil && share.Generation == key.Generation {
+			if share, err := control.NewClient(node.DataDirectory).ExportShare(l.ctx, key.PublicKey); err == nil &&
+				share.Generation == key.Generation {
 				shares[share.Index] = protocoltest.Require(g.DecodeScalar(share.Share))
 			}
 		}

@@ -67,14 +67,16 @@ func TestNodesAndClientsReachAReplacementAtANewAddress(t *testing.T) {
 	first := protocoltest.Require(l.createKey(0))
 	stopLoad := l.startLoad()
 	replica, coordinator := l.findLeader(), c.ListNodes(cluster.RoleCoordinator)[0]
-	requireNoError(t, errors.Join(c.KillNodes([]*cluster.Node{replica, coordinator}), c.ReplaceDisk(replica, scenario.Empty)))
+	requireNoError(t, errors.Join(c.KillNodes([]*cluster.Node{replica, coordinator}),
+		c.ReplaceDisk(replica, scenario.Empty)))
 
 	// Only the two replacements get new files.
 	replicaSettings := protocoltest.Require(config.LoadReferee(replica.Config, nil))
 	replicaSettings.Listen, replicaSettings.APIListen = moveAddress(replica.Address), moveAddress(replica.APIAddress)
 	coordinatorSettings := protocoltest.Require(config.LoadCoordinator(coordinator.Config, nil))
 	coordinatorSettings.Listen = moveAddress(coordinator.Address)
-	requireNoError(t, errors.Join(config.WriteFile(replica.Config, replicaSettings), config.WriteFile(coordinator.Config, coordinatorSettings),
+	requireNoError(t, errors.Join(config.WriteFile(replica.Config, replicaSettings), config.WriteFile(coordinator.Config,
+		coordinatorSettings),
 		l.runAdmin("set-address", replica.Name, replicaSettings.Listen, "--api-address", replicaSettings.APIListen),
 		l.runAdmin("set-address", coordinator.Name, coordinatorSettings.Listen)))
 	l.restartNodes(replica, coordinator)
@@ -86,7 +88,9 @@ func TestNodesAndClientsReachAReplacementAtANewAddress(t *testing.T) {
 	l.restartNodes(c.ListNodes(cluster.RoleCoordinator, cluster.RoleOperator)[:8]...)
 	for _, node := range l.operators {
 		l.waitForStatus(node, func(status *control.Status) bool {
-			return !slices.ContainsFunc(slices.Concat(status.Referees, status.Coordinators), func(link control.Link) bool { return !link.Connected })
+			return !slices.ContainsFunc(slices.Concat(status.Referees, status.Coordinators), func(link control.Link) bool {
+				return !link.Connected
+			})
 		})
 	}
 	waitForOutput(t, ctx, c, replicaSettings.APIListen, "status", "--json")

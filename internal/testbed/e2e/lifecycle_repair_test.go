@@ -26,7 +26,9 @@ func (l *lifecycle) waitForOperatorState(expected keyforgev1.OperatorState, node
 	l.waitUntil(func() error {
 		status, err := l.Administrator.GetStatus(l.ctx)
 		for _, operator := range status.GetOperators() {
-			if operator.GetState() != expected && slices.ContainsFunc(nodes, func(node *cluster.Node) bool { return node.Name == operator.GetName() }) {
+			if operator.GetState() != expected && slices.ContainsFunc(nodes, func(node *cluster.Node) bool {
+				return node.Name == operator.GetName()
+			}) {
 				return fmt.Errorf("%s has state %s, expected %s", operator.GetName(), operator.GetState(), expected)
 			}
 		}
@@ -66,7 +68,8 @@ func TestSamplingFindsAnOperatorThatLostItsShares(t *testing.T) {
 	backupPath, passphrasePath := filepath.Join(t.TempDir(), "key.age"), filepath.Join(t.TempDir(), "passphrase")
 	requireNoError(t, os.WriteFile(passphrasePath, []byte("passphrase of this test"), 0o600))
 	runBackupCommand := func(name string) error {
-		_, err := runProgram(ctx, programs.Keyforge, "operator", name, backupPath, "--key-file", victim.KeyFile, "--passphrase-file", passphrasePath)
+		_, err := runProgram(ctx, programs.Keyforge, "operator", name, backupPath, "--key-file", victim.KeyFile,
+			"--passphrase-file", passphrasePath)
 		return err
 	}
 	requireNoError(t, runBackupCommand("backup"))
@@ -74,7 +77,8 @@ func TestSamplingFindsAnOperatorThatLostItsShares(t *testing.T) {
 	key := protocoltest.Require(l.createKey(0))
 
 	// The backup lacks the key's epoch. With 11 other holders down, no reshare can precede the sampling.
-	requireNoError(t, errors.Join(c.KillNodes(operators[:12]), os.Remove(victim.KeyFile), c.ReplaceDisk(victim, scenario.Empty), runBackupCommand("restore")))
+	requireNoError(t, errors.Join(c.KillNodes(operators[:12]), os.Remove(victim.KeyFile),
+		c.ReplaceDisk(victim, scenario.Empty), runBackupCommand("restore")))
 	l.restartNodes(victim)
 	l.waitForOperatorState(keyforgev1.OperatorState_OPERATOR_STATE_LOST, victim)
 	l.waitForStatus(victim, func(status *control.Status) bool { return status.LostShareCount == 1 })
@@ -101,7 +105,8 @@ func TestStolenKeyFileIsRetiredAndItsShareSuperseded(t *testing.T) {
 	l.joinOperators("successor", 1)
 	l.requireReshareCount(0, "one departure leaves the key 30 live holders")
 
-	protocoltest.Require(runProgram(ctx, programs.Keyforge, "key", "reshare", key.VaultID, "--profile", c.GetProfilePath()))
+	protocoltest.Require(runProgram(ctx, programs.Keyforge, "key", "reshare", key.VaultID, "--profile",
+		c.GetProfilePath()))
 	current, shares := l.requireUsableKey(key, 31)
 	if slices.Contains(slices.Concat(current.Committee, protocoltest.Require(l.createKey(1)).Committee), stolen.Name) {
 		t.Fatalf("%s was drawn after its retirement", stolen.Name)

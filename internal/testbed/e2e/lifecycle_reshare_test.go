@@ -42,7 +42,8 @@ func TestDealerThatResharesAWrongConstantIsEjected(t *testing.T) {
 	for verdict, err := range c.Administrator.WatchVerdicts(ctx, 0) {
 		requireNoError(t, err)
 		evidence := protocoltest.Require(c.Administrator.ExportEvidence(ctx, verdict.LedgerIndex))
-		if report, err := loadChecker(c.Cluster).VerifyEvidence(strings.NewReader(string(evidence))); err != nil || !strings.Contains(report.Explanation, "is not its public share") {
+		if report, err := loadChecker(c.Cluster).VerifyEvidence(strings.NewReader(string(evidence))); err != nil ||
+			!strings.Contains(report.Explanation, "is not its public share") {
 			t.Fatalf("the checker reports %v with error %v, expected a wrong constant term", report, err)
 		}
 		break
@@ -57,7 +58,8 @@ func newReshareDescriptor(view *ledger.View, key *client.Key, attempt uint32) *p
 	session := protocoltest.Require(view.GetSession(generation.OpenIndex))
 	session.ID, session.OpenIndex = protocol.DeriveSessionID(session.VaultHash, 1, attempt), view.Size
 	session.Generation, session.Previous = 1, generation
-	return &protocol.SignedDescriptor{Descriptor: *protocoltest.Require(view.GetDescriptor(session)), Credentials: protocoltest.Require(view.ListCredentials(session.Members))}
+	return &protocol.SignedDescriptor{Descriptor: *protocoltest.Require(view.GetDescriptor(session)),
+		Credentials: protocoltest.Require(view.ListCredentials(session.Members))}
 }
 
 // dealRequester is a coordinator that sends the same requests to every operator, and counts the dealings by session.
@@ -100,14 +102,16 @@ func TestHoldersRefuseAnUnauthorizedReshare(t *testing.T) {
 			outsider := protocoltest.NewKey("outsider")
 			credential := &signed.Credentials[0]
 			credential.Admission.JoinRequest = protocol.NewJoinRequest("outsider", "outsider", outsider)
-			credential.Admission.Approvals = []protocol.Approval{{Signature: outsider.Sign(credential.Admission.ComputeDigest(c.Genesis.ClusterID))}}
+			credential.Admission.Approvals = []protocol.Approval{
+				{Signature: outsider.Sign(credential.Admission.ComputeDigest(c.Genesis.ClusterID))}}
 			credential.EpochKeys = protocol.NewKeyring(c.Genesis.ClusterID, outsider, 1, protocol.EpochSecret{1}).GetEpochKeys()
 			signed.Descriptor.Members[0] = credential.EpochKeys.NewMember(31, outsider.GetPublicKey(), signed.Descriptor.Curve)
 		}
 		digest := protocol.ComputeApprovalDigest(signed.Descriptor.ComputeContext())
 		for signer, replica := range referees[:variant.approvalCount] {
 			signingKey := protocoltest.Require(identity.ReadKeyFile(replica.KeyFile)).SigningKey
-			signed.Approvals = append(signed.Approvals, protocol.Approval{Signer: uint8(signer), Signature: signingKey.Sign(digest)})
+			signed.Approvals = append(signed.Approvals, protocol.Approval{Signer: uint8(signer),
+				Signature: signingKey.Sign(digest)})
 		}
 		requester.descriptors = append(requester.descriptors, signed)
 	}

@@ -65,7 +65,8 @@ func TestKillsDuringResharesLeaveKeysUsable(t *testing.T) {
 	l := newLifecycle(ctx, t, c)
 	keys := []*client.Key{protocoltest.Require(l.createKey(0)), protocoltest.Require(l.createKey(1))}
 	operators := c.ListNodes(cluster.RoleOperator)
-	for round, victims := range [][]*cluster.Node{operators[:10], c.ListNodes(cluster.RoleCoordinator), c.ListNodes(cluster.RoleReferee), operators, c.Nodes} {
+	for round, victims := range [][]*cluster.Node{operators[:10], c.ListNodes(cluster.RoleCoordinator),
+		c.ListNodes(cluster.RoleReferee), operators, c.Nodes} {
 		// Each key is reshared back to back, so that the kill meets the two at unrelated steps.
 		var reshares errgroup.Group
 		isKilled := make(chan struct{})
@@ -102,13 +103,15 @@ func TestEpochRotationUnderLoadErasesOldSecrets(t *testing.T) {
 	first := protocoltest.Require(l.createKey(0))
 	stopLoad := l.startLoad()
 	for _, node := range l.operators {
-		if status, err := runKeyforge[control.Status](ctx, "operator", "rotate", "--config", node.Config); err != nil || status.CurrentEpoch != 2 {
+		if status, err := runKeyforge[control.Status](ctx, "operator", "rotate", "--config", node.Config); err != nil ||
+			status.CurrentEpoch != 2 {
 			t.Fatalf("rotation of %s returned %+v, error %v", node.Name, status, err)
 		}
 	}
 	for _, node := range l.operators {
 		l.waitForStatus(node, func(status *control.Status) bool { return slices.Equal(status.StoredEpochs, []uint32{2}) })
-		if epochs := protocoltest.Require(identity.ReadKeyFile(node.KeyFile)).Epochs; len(epochs) != 1 || epochs[0].Epoch != 2 {
+		if epochs := protocoltest.Require(identity.ReadKeyFile(node.KeyFile)).Epochs; len(epochs) != 1 ||
+			epochs[0].Epoch != 2 {
 			t.Fatalf("the key file of %s holds %v, expected only epoch 2", node.Name, epochs)
 		}
 	}

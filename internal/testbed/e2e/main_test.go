@@ -55,7 +55,8 @@ func TestMain(m *testing.M) {
 }
 
 func installPrograms(directory string) error {
-	programs = localcluster.Programs{Keyforge: filepath.Join(directory, "keyforge"), Testbed: filepath.Join(directory, "keyforge-testbed")}
+	programs = localcluster.Programs{Keyforge: filepath.Join(directory, "keyforge"), Testbed: filepath.Join(directory,
+		"keyforge-testbed")}
 	executable, err := os.ReadFile("/proc/self/exe")
 	if err != nil {
 		return err
@@ -82,7 +83,8 @@ func requireNoError(t *testing.T, err error) {
 
 // parseScenario completes fields with a pool and both curves.
 func parseScenario(t *testing.T, operatorCount int, fields string) *scenario.Scenario {
-	parsed, err := scenario.Parse(fmt.Appendf(nil, `{"seed": 1, "cluster": {"operators": %d}, "curves": {"ed25519": 0.5, "secp256k1": 0.5}, %s}`, operatorCount, fields))
+	parsed, err := scenario.Parse(fmt.Appendf(nil,
+		`{"seed": 1, "cluster": {"operators": %d}, "curves": {"ed25519": 0.5, "secp256k1": 0.5}, %s}`, operatorCount, fields))
 	requireNoError(t, err)
 	return parsed
 }
@@ -92,7 +94,9 @@ func startCluster(t *testing.T, adversaries ...scenario.Adversary) (context.Cont
 	return startClusterWithPool(t, 31, adversaries...)
 }
 
-func startClusterWithPool(t *testing.T, operatorCount int, adversaries ...scenario.Adversary) (context.Context, *localcluster.Cluster) {
+func startClusterWithPool(
+	t *testing.T, operatorCount int, adversaries ...scenario.Adversary,
+) (context.Context, *localcluster.Cluster) {
 	ctx := newTestContext(t)
 	s := scenario.NewDefault()
 	s.Cluster.Operators, s.Adversaries = operatorCount, adversaries
@@ -108,7 +112,8 @@ func startClusterWithPool(t *testing.T, operatorCount int, adversaries ...scenar
 }
 
 func runScenario(t *testing.T, operatorCount int, fields string) *report.Report {
-	result, err := testbed.Run(newTestContext(t), parseScenario(t, operatorCount, fields), localcluster.Options{Programs: programs},
+	result, err := testbed.Run(newTestContext(t), parseScenario(t, operatorCount, fields),
+		localcluster.Options{Programs: programs},
 		testbed.Options{Logger: slog.New(slog.NewTextHandler(t.Output(), nil))})
 	requireNoError(t, err)
 	return result

@@ -36,7 +36,8 @@ func readFile(t *testing.T, path string) []byte {
 }
 
 func listAlertNames(t *testing.T) (names []string) {
-	for _, match := range regexp.MustCompile(`- alert: (\w+)`).FindAllSubmatch(readFile(t, prometheusDirectory+"alerts.yml"), -1) {
+	for _, match := range regexp.MustCompile(`- alert: (\w+)`).FindAllSubmatch(readFile(t,
+		prometheusDirectory+"alerts.yml"), -1) {
 		names = append(names, string(match[1]))
 	}
 	return names
@@ -45,7 +46,8 @@ func listAlertNames(t *testing.T) (names []string) {
 func TestEachAlertLinksToItsRunbook(t *testing.T) {
 	rules, runbooks := readFile(t, prometheusDirectory+"alerts.yml"), readFile(t, repositoryRoot+"docs/runbooks.md")
 	for _, name := range listAlertNames(t) {
-		if !bytes.Contains(runbooks, []byte("# "+name+"\n")) || !bytes.Contains(rules, []byte("runbooks.md#"+strings.ToLower(name)+"\n")) {
+		if !bytes.Contains(runbooks, []byte("# "+name+"\n")) ||
+			!bytes.Contains(rules, []byte("runbooks.md#"+strings.ToLower(name)+"\n")) {
 			t.Errorf("the alert %s lacks a section of docs/runbooks.md, or the link to it", name)
 		}
 	}
@@ -82,7 +84,8 @@ func startPrometheus(t *testing.T, program string, nodes []*cluster.Node) *prome
 	directory := t.TempDir()
 	for _, name := range []string{"prometheus.yml", "alerts.yml"} {
 		content := readFile(t, prometheusDirectory+name)
-		for pattern, replacement := range map[string]string{`_interval: \w+`: "_interval: 500ms", ` for: \w+`: " for: 1s", `\[\d+[mh]\]`: "[8s]"} {
+		for pattern, replacement := range map[string]string{`_interval: \w+`: "_interval: 500ms", ` for: \w+`: " for: 1s",
+			`\[\d+[mh]\]`: "[8s]"} {
 			content = regexp.MustCompile(pattern).ReplaceAll(content, []byte(replacement))
 		}
 		requireNoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
@@ -91,13 +94,15 @@ func startPrometheus(t *testing.T, program string, nodes []*cluster.Node) *prome
 	for _, node := range nodes {
 		targets = append(targets, node.TelemetryAddress)
 	}
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "targets.json"), fmt.Appendf(nil, `[{"targets": ["%s"]}]`, strings.Join(targets, `", "`)), 0o600))
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "targets.json"), fmt.Appendf(nil, `[{"targets": ["%s"]}]`,
+		strings.Join(targets, `", "`)), 0o600))
 
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
 	p := &prometheusServer{t: t, address: listener.Addr().String()}
 	requireNoError(t, listener.Close())
-	process := exec.CommandContext(t.Context(), program, "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--log.level=error", "--web.listen-address="+p.address)
+	process := exec.CommandContext(t.Context(), program, "--config.file=prometheus.yml", "--storage.tsdb.path=data",
+		"--log.level=error", "--web.listen-address="+p.address)
 	process.Dir, process.Stderr = directory, os.Stderr
 	requireNoError(t, process.Start())
 	t.Cleanup(func() { _ = process.Wait() }) // The end of the test's context kills it.

@@ -40,7 +40,8 @@ func waitForOutput(t *testing.T, ctx context.Context, c *localcluster.Cluster, e
 // requireServiceResumes checks that key is unchanged and that the cluster issues another.
 func requireServiceResumes(t *testing.T, ctx context.Context, c *localcluster.Cluster, key *client.Key) {
 	t.Helper()
-	read, err := runKeyforge[*client.Key](ctx, "key", "get", key.VaultID, "--timeout", "1m", "--profile", c.GetProfilePath())
+	read, err := runKeyforge[*client.Key](ctx, "key", "get", key.VaultID, "--timeout", "1m", "--profile",
+		c.GetProfilePath())
 	if err != nil || !reflect.DeepEqual(read, key) {
 		t.Fatalf("read %+v with error %v, expected %+v", read, err, key)
 	}
@@ -56,7 +57,8 @@ func TestRecoverStartsReplicasWithoutADeadPeer(t *testing.T) {
 	requireNoError(t, c.KillNodes(referees))
 	requireNoError(t, c.RestartNodes(referees[:4]))
 	waitForOutput(t, ctx, c, "referee recover", "status")
-	waitForOutput(t, ctx, c, "3 replicas are rejoining", "referee", "recover", "--intact", referees[0].Name+","+referees[1].Name+","+referees[2].Name)
+	waitForOutput(t, ctx, c, "3 replicas are rejoining", "referee", "recover", "--intact",
+		referees[0].Name+","+referees[1].Name+","+referees[2].Name)
 	requireServiceResumes(t, ctx, c, key)
 }
 
@@ -75,14 +77,17 @@ func TestBackupRestoresARefereeThatLostEveryDisk(t *testing.T) {
 	path, corrupt := filepath.Join(t.TempDir(), "backup"), slices.Clone(backup)
 	corrupt[len(corrupt)/2] ^= 1
 	requireNoError(t, os.WriteFile(path, corrupt, 0o600))
-	for name, flag := range map[string]string{"verify-backup": "--genesis=" + c.GetGenesisPath(), "restore": "--config=" + referees[0].Config} {
-		if _, err := runProgram(ctx, programs.Keyforge, "referee", name, path, flag); err == nil || !strings.Contains(err.Error(), "is damaged") {
+	for name, flag := range map[string]string{"verify-backup": "--genesis=" + c.GetGenesisPath(),
+		"restore": "--config=" + referees[0].Config} {
+		if _, err := runProgram(ctx, programs.Keyforge, "referee", name, path, flag); err == nil ||
+			!strings.Contains(err.Error(), "is damaged") {
 			t.Fatalf("%s of a backup with a changed bit returned %v", name, err)
 		}
 	}
 	requireNoError(t, os.WriteFile(path, backup, 0o600))
 	output, err := runProgram(ctx, programs.Keyforge, "referee", "restore", path, "--config", referees[0].Config)
-	if err != nil || !strings.Contains(string(output), "1 keys") || !strings.Contains(string(output), "It lacks every record from") {
+	if err != nil || !strings.Contains(string(output), "1 keys") || !strings.Contains(string(output),
+		"It lacks every record from") {
 		t.Fatalf("restore printed %q with error %v, expected the key count and what the backup lacks", output, err)
 	}
 	requireNoError(t, c.RestartNodes(referees))
@@ -96,9 +101,11 @@ func TestStaleBackupNamesTheKeysThatItLacks(t *testing.T) {
 	l, referees := newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleReferee)
 	unchanged, reshared := protocoltest.Require(l.createKey(0)), protocoltest.Require(l.createKey(1))
 	path := filepath.Join(t.TempDir(), "backup")
-	requireNoError(t, os.WriteFile(path, protocoltest.Require(runProgram(ctx, programs.Keyforge, "referee", "backup", "--profile", c.GetProfilePath())), 0o600))
+	requireNoError(t, os.WriteFile(path, protocoltest.Require(runProgram(ctx, programs.Keyforge, "referee", "backup",
+		"--profile", c.GetProfilePath())), 0o600))
 	protocoltest.Require(c.Administrator.ReshareKey(ctx, reshared.VaultID))
-	missing := protocoltest.Require(runKeyforge[*client.Key](ctx, "key", "create", "missing", "--profile", c.GetProfilePath()))
+	missing := protocoltest.Require(runKeyforge[*client.Key](ctx, "key", "create", "missing", "--profile",
+		c.GetProfilePath()))
 	l.waitForStoredShares(3)
 	restoreFirstReplica := func(wiped []*cluster.Node) {
 		requireNoError(t, c.KillNodes(wiped))
@@ -118,9 +125,11 @@ func TestStaleBackupNamesTheKeysThatItLacks(t *testing.T) {
 
 	restoreFirstReplica(referees)
 	waitForOutput(t, ctx, c, "31 of 31 operators responded. They hold 2 keys", "referee", "recover", "--from-backup")
-	output := string(protocoltest.Require(runProgram(ctx, programs.Keyforge, "referee", "recover", "--from-backup", "--accept-loss", "--profile", c.GetProfilePath())))
+	output := string(protocoltest.Require(runProgram(ctx, programs.Keyforge, "referee", "recover", "--from-backup",
+		"--accept-loss", "--profile", c.GetProfilePath())))
 	for generation, key := range []*client.Key{missing, reshared} {
-		if expected := fmt.Sprintf("%x  generation %d", []byte(key.PublicKey), generation); !strings.Contains(output, expected) {
+		if expected := fmt.Sprintf("%x  generation %d", []byte(key.PublicKey), generation); !strings.Contains(output,
+			expected) {
 			t.Fatalf("recover printed %q, expected %q", output, expected)
 		}
 	}
@@ -131,9 +140,11 @@ func TestStaleBackupNamesTheKeysThatItLacks(t *testing.T) {
 
 	// Operators and clients accept the shorter ledger only when told to.
 	for _, node := range l.operators {
-		protocoltest.Require(runProgram(ctx, programs.Keyforge, "operator", "replay", "--reset-checkpoint", "--config", node.Config))
+		protocoltest.Require(runProgram(ctx, programs.Keyforge, "operator", "replay", "--reset-checkpoint", "--config",
+			node.Config))
 	}
-	requireNoError(t, errors.Join(c.Administrator.Close(), os.Remove(protocoltest.Require(config.LoadProfile(c.GetProfilePath())).CheckpointFile)))
+	requireNoError(t, errors.Join(c.Administrator.Close(),
+		os.Remove(protocoltest.Require(config.LoadProfile(c.GetProfilePath())).CheckpointFile)))
 	c.Administrator = protocoltest.Require(client.Open(c.GetProfilePath()))
 	requireServiceResumes(t, ctx, c, unchanged)
 	l.waitForStoredShares(4)
@@ -158,7 +169,8 @@ func TestCorruptStoreStopsItsReplicaAndLosesNothing(t *testing.T) {
 	for _, manifest := range manifests {
 		requireNoError(t, os.WriteFile(manifest, []byte(strings.Repeat("corrupt", 100)), 0o600))
 	}
-	if _, err := runProgram(ctx, programs.Keyforge, "referee", "run", "--config", damaged[0].Config); err == nil || !strings.Contains(err.Error(), damaged[0].DataDirectory) {
+	if _, err := runProgram(ctx, programs.Keyforge, "referee", "run", "--config", damaged[0].Config); err == nil ||
+		!strings.Contains(err.Error(), damaged[0].DataDirectory) {
 		t.Fatalf("the replica ended with %v, expected an error that names its store", err)
 	}
 	requireNoError(t, c.ReplaceDisk(damaged[0], scenario.Empty))

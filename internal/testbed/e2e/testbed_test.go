@@ -26,16 +26,19 @@ import (
 func TestBenchPrintsSummaryLast(t *testing.T) {
 	output, err := runProgram(newTestContext(t), programs.Testbed, "bench", "--operators", "31", "--concurrency", "2",
 		"--warmup", "100ms", "--duration", "3s", "--report", filepath.Join(t.TempDir(), "report.json"))
-	if err != nil || !regexp.MustCompile(`\nkeys_per_hour=[1-9]\d* p99_ms=[1-9]\d* cpu_ms_per_key=[1-9][\d.]*\n$`).Match(output) {
+	if err != nil || !regexp.MustCompile(`\nkeys_per_hour=[1-9]\d* p99_ms=[1-9]\d* cpu_ms_per_key=[1-9][\d.]*\n$`).Match(
+		output) {
 		t.Fatalf("output %s, error %v", output, err)
 	}
 }
 
 func TestScenarioResharesItsKeys(t *testing.T) {
 	scenarioPath := filepath.Join(t.TempDir(), "scenario.json")
-	requireNoError(t, os.WriteFile(scenarioPath, []byte(`{"cluster": {"operators": 40}, "expect": {"keys_issued": {"min": 2}, "keys_not_issued": {"max": 0}},
+	requireNoError(t, os.WriteFile(scenarioPath,
+		[]byte(`{"cluster": {"operators": 40}, "expect": {"keys_issued": {"min": 2}, "keys_not_issued": {"max": 0}},
 		"phases": [{"duration_s": 4, "burst": 1, "reshare_concurrency": 1}]}`), 0o600))
-	if output, err := runProgram(newTestContext(t), programs.Testbed, "run", scenarioPath, "--report", scenarioPath+".report"); err != nil {
+	if output, err := runProgram(newTestContext(t), programs.Testbed, "run", scenarioPath, "--report",
+		scenarioPath+".report"); err != nil {
 		t.Fatalf("output %s, error %v", output, err)
 	}
 }
@@ -44,12 +47,14 @@ func TestLoadAndShareAuditOfRunningCluster(t *testing.T) {
 	ctx, c := startCluster(t)
 	scenarioPath := filepath.Join(t.TempDir(), "scenario.json")
 	requireNoError(t, os.WriteFile(scenarioPath, []byte(`{"phases": [{"duration_s": 0.2, "burst": 2}]}`), 0o600))
-	output, err := runProgram(ctx, programs.Testbed, "load", scenarioPath, "--profile", c.GetProfilePath(), "--report", scenarioPath+".report")
+	output, err := runProgram(ctx, programs.Testbed, "load", scenarioPath, "--profile", c.GetProfilePath(), "--report",
+		scenarioPath+".report")
 	if err != nil || !strings.Contains(string(output), "keys_issued=2 ") {
 		t.Fatalf("output %s, error %v", output, err)
 	}
 	operators := c.ListNodes(cluster.RoleOperator)
-	output, err = runProgram(ctx, programs.Testbed, "audit-shares", "--profile", c.GetProfilePath(), operators[0].Config, operators[1].Config)
+	output, err = runProgram(ctx, programs.Testbed, "audit-shares", "--profile", c.GetProfilePath(), operators[0].Config,
+		operators[1].Config)
 	if err != nil || !strings.Contains(string(output), "shares_verified=4 ") {
 		t.Fatalf("output %s, error %v", output, err)
 	}
@@ -110,17 +115,25 @@ func TestLedgerAuditDetectsPlantedBugs(t *testing.T) {
 		plant    func(*state)
 		expected []string
 	}{
-		"no bug":             {func(*state) {}, nil},
-		"corrupt files":      {func(s *state) { s.alterFile = flipBit }, []string{"the evidence against", "ledger does not verify"}},
-		"lost key":           {func(s *state) { s.key.LedgerIndex += 100 }, []string{"the ledger lacks the key"}},
-		"changed key":        {func(s *state) { s.key.PublicKey = s.key.Commitments[1] }, []string{"the ledger lacks the key"}},
-		"framed operator":    {func(s *state) { s.verdict.Operator = "honest" }, []string{"proves something else", "verdict 1 of the ledger"}},
-		"evidence not found": {func(s *state) { s.verdict.LedgerIndex = key.LedgerIndex }, []string{"the evidence against", "verdict 1 of the ledger"}},
+		"no bug": {func(*state) {}, nil},
+		"corrupt files": {func(s *state) { s.alterFile = flipBit }, []string{"the evidence against",
+			"ledger does not verify"}},
+		"lost key": {func(s *state) { s.key.LedgerIndex += 100 }, []string{"the ledger lacks the key"}},
+		"changed key": {func(s *state) {
+			s.key.PublicKey = s.key.Commitments[1]
+		}, []string{"the ledger lacks the key"}},
+		"framed operator": {func(s *state) {
+			s.verdict.Operator = "honest"
+		}, []string{"proves something else", "verdict 1 of the ledger"}},
+		"evidence not found": {func(s *state) {
+			s.verdict.LedgerIndex = key.LedgerIndex
+		}, []string{"the evidence against", "verdict 1 of the ledger"}},
 	} {
 		s := state{*key, verdict, bytes.Clone}
 		test.plant(&s)
 		exporter, verdicts := plantedExporter{c.Administrator, s.alterFile}, []client.Verdict{s.verdict}
-		violations := append(audit.CheckEvidence(ctx, exporter, checker, verdicts), audit.CheckLedger(ctx, exporter, checker, []*client.Key{&s.key}, verdicts)...)
+		violations := append(audit.CheckEvidence(ctx, exporter, checker, verdicts), audit.CheckLedger(ctx, exporter, checker,
+			[]*client.Key{&s.key}, verdicts)...)
 		if !slices.EqualFunc(violations, test.expected, strings.Contains) {
 			t.Errorf("%s: violations %q, expected %q", name, violations, test.expected)
 		}

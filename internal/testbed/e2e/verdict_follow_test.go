@@ -31,7 +31,9 @@ func TestVerdictFollowSurvivesRefereeRestartAndResumes(t *testing.T) {
 	var verdicts []client.Verdict
 	ejectNextCheater := func() {
 		count := len(verdicts)
-		requireNoError(t, c.UpdatePlan(func(plan *cheat.Plan) { plan.StartTime, plan.Groups[count].StartSeconds = time.Now(), 0 }))
+		requireNoError(t, c.UpdatePlan(func(plan *cheat.Plan) {
+			plan.StartTime, plan.Groups[count].StartSeconds = time.Now(), 0
+		}))
 		for number := 0; len(verdicts) == count; number++ {
 			_, err := c.Administrator.CreateKey(ctx, fmt.Sprint("vault-", count, "-", number), client.CreateOptions{})
 			requireNoError(t, err)
@@ -44,7 +46,8 @@ func TestVerdictFollowSurvivesRefereeRestartAndResumes(t *testing.T) {
 	}
 	// requireOutput reads the expected verdicts, sends SIGINT, and requires exit status 0 without further output.
 	startFollower := func(afterIndex uint64) (requireOutput func(expected []client.Verdict)) {
-		process := exec.CommandContext(ctx, programs.Keyforge, "verdict", "list", "--follow", "--json", "--after", fmt.Sprint(afterIndex), "--profile", c.GetProfilePath())
+		process := exec.CommandContext(ctx, programs.Keyforge, "verdict", "list", "--follow", "--json", "--after",
+			fmt.Sprint(afterIndex), "--profile", c.GetProfilePath())
 		output, err := process.StdoutPipe()
 		requireNoError(t, errors.Join(err, process.Start()))
 		return func(expected []client.Verdict) {
@@ -53,7 +56,9 @@ func TestVerdictFollowSurvivesRefereeRestartAndResumes(t *testing.T) {
 				requireNoError(t, decoder.Decode(&received[index]))
 			}
 			requireNoError(t, process.Process.Signal(os.Interrupt))
-			isEqual := slices.EqualFunc(received, expected, func(a, b client.Verdict) bool { return a.LedgerIndex == b.LedgerIndex && a.Operator == b.Operator })
+			isEqual := slices.EqualFunc(received, expected, func(a, b client.Verdict) bool {
+				return a.LedgerIndex == b.LedgerIndex && a.Operator == b.Operator
+			})
 			if err := decoder.Decode(new(client.Verdict)); !isEqual || !errors.Is(err, io.EOF) {
 				t.Errorf("--after %d printed %v and then %v, expected %v and EOF", afterIndex, received, err, expected)
 			}

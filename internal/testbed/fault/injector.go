@@ -55,7 +55,9 @@ type Injector struct {
 }
 
 // Start runs the faults of s in the background, at times relative to clock. The caller must call Finish.
-func Start(ctx context.Context, c *localcluster.Cluster, s *scenario.Scenario, clock *history.Recorder, logger *slog.Logger) *Injector {
+func Start(
+	ctx context.Context, c *localcluster.Cluster, s *scenario.Scenario, clock *history.Recorder, logger *slog.Logger,
+) *Injector {
 	i := &Injector{cluster: c, seed: s.Seed, clock: clock, logger: logger, result: Result{Outages: make(audit.Outages)},
 		offlineCounts: make(map[*cluster.Node]int), damagedReferees: make(map[*cluster.Node]int)}
 	i.recoveries, i.stopRecoveries = context.WithCancel(ctx)
@@ -237,7 +239,8 @@ func (i *Injector) reserveRefereeDisks(fault *scenario.Fault, nodes []*cluster.N
 		i.damagedReferees = damaged
 		return
 	}
-	i.logger.Warn("the kill keeps its disks intact: replicas with damaged disks are still rejoining", "target", fault.Target)
+	i.logger.Warn("the kill keeps its disks intact: replicas with damaged disks are still rejoining", "target",
+		fault.Target)
 	fault.Disk = scenario.Intact
 }
 
@@ -255,7 +258,8 @@ func (i *Injector) measureRefereeOutage(fault *scenario.Fault, start time.Durati
 func (i *Injector) recordOutage(name string, start time.Duration, faultEnd time.Time) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.result.Outages[name] = append(i.result.Outages[name], audit.Outage{Start: i.clock.GetStartTime().Add(start), FaultEnd: faultEnd, End: time.Now()})
+	i.result.Outages[name] = append(i.result.Outages[name], audit.Outage{Start: i.clock.GetStartTime().Add(start),
+		FaultEnd: faultEnd, End: time.Now()})
 }
 
 // waitForRecovery completes the record of a fault once each of its nodes has been ready.
@@ -263,7 +267,8 @@ func (i *Injector) waitForRecovery(nodes []*cluster.Node, record report.Fault, s
 	var violations []string
 	for _, node := range nodes {
 		if err := i.waitUntilReady(node); err != nil {
-			violations = append(violations, fmt.Sprintf("%s did not recover from the %s at %.1f s: %v", node.Name, record.Action, record.StartSeconds, err))
+			violations = append(violations, fmt.Sprintf("%s did not recover from the %s at %.1f s: %v", node.Name, record.Action,
+				record.StartSeconds, err))
 		}
 		i.recordOutage(node.Name, start, i.clock.GetStartTime().Add(scenario.Seconds(record.EndSeconds).ToDuration()))
 	}
@@ -277,11 +282,13 @@ func (i *Injector) waitForRecovery(nodes []*cluster.Node, record report.Fault, s
 	}
 	maps.DeleteFunc(i.damagedReferees, func(_ *cluster.Node, count int) bool { return count == 0 })
 	i.result.Violations = append(i.result.Violations, violations...)
-	position := slices.IndexFunc(i.result.Faults, func(other report.Fault) bool { return other.StartSeconds > record.StartSeconds })
-	if position < 0 {
-		position = len(i.result.Faults)
+	index := slices.IndexFunc(i.result.Faults, func(other report.Fault) bool {
+		return other.StartSeconds > record.StartSeconds
+	})
+	if index < 0 {
+		index = len(i.result.Faults)
 	}
-	i.result.Faults = slices.Insert(i.result.Faults, position, record)
+	i.result.Faults = slices.Insert(i.result.Faults, index, record)
 }
 
 // waitUntilReady tolerates that a later fault kills the node again. It does not wait for a cheater,

@@ -47,7 +47,9 @@ func (i *Injector) selectTargets(fault *scenario.Fault, index int) []*cluster.No
 				domains[node.FailureDomain] = true
 			}
 		}
-		return i.removeKilledNodes(slices.DeleteFunc(nodes, func(node *cluster.Node) bool { return !domains[node.FailureDomain] }))
+		return i.removeKilledNodes(slices.DeleteFunc(nodes, func(node *cluster.Node) bool {
+			return !domains[node.FailureDomain]
+		}))
 	}
 	return online[:min(fault.GetCount(), len(online))]
 }
@@ -59,7 +61,9 @@ func (i *Injector) removeKilledNodes(nodes []*cluster.Node) []*cluster.Node {
 func (i *Injector) listOnlineNodes(nodes []*cluster.Node) []*cluster.Node {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	return i.removeKilledNodes(slices.DeleteFunc(slices.Clone(nodes), func(node *cluster.Node) bool { return i.offlineCounts[node] > 0 }))
+	return i.removeKilledNodes(slices.DeleteFunc(slices.Clone(nodes), func(node *cluster.Node) bool {
+		return i.offlineCounts[node] > 0
+	}))
 }
 
 func (i *Injector) waitForLeader() []*cluster.Node {
@@ -82,9 +86,10 @@ func (i *Injector) findLeader() (leader *cluster.Node) {
 	var requests sync.WaitGroup
 	for _, node := range i.listOnlineNodes(referees) {
 		requests.Go(func() {
-			position := slices.Index(referees, node)
-			if status, err := i.cluster.Administrator.GetReplicaStatus(ctx, position); err == nil && status.GetLeader() == node.Name {
-				terms[position] = status.GetTerm()
+			index := slices.Index(referees, node)
+			if status, err := i.cluster.Administrator.GetReplicaStatus(ctx, index); err == nil &&
+				status.GetLeader() == node.Name {
+				terms[index] = status.GetTerm()
 			}
 		})
 	}

@@ -71,7 +71,8 @@ func Check(operations []Operation) []string {
 	for index := range operations {
 		operation := &operations[index]
 		if operation.IsResponseInvalid {
-			violations = append(violations, fmt.Sprintf("%s of vault %s received an invalid response: %s", operation.Kind, operation.Vault, operation.Error))
+			violations = append(violations, fmt.Sprintf("%s of vault %s received an invalid response: %s", operation.Kind,
+				operation.Vault, operation.Error))
 		}
 		switch {
 		case operation.Error != "" && operation.Kind != CreateKey: // A failed read has no effect and no result.
@@ -109,7 +110,8 @@ func checkLinearizable(model porcupine.Model, operations []*Operation) error {
 	}
 	descriptions := make([]string, len(operations))
 	for index, operation := range operations {
-		descriptions[index] = fmt.Sprintf("%s from %v to %v: %s", operation.Kind, operation.Call, operation.Return, operation.describeResult())
+		descriptions[index] = fmt.Sprintf("%s from %v to %v: %s", operation.Kind, operation.Call, operation.Return,
+			operation.describeResult())
 	}
 	return fmt.Errorf("result %s for %s", result, strings.Join(descriptions, "; "))
 }
@@ -171,10 +173,14 @@ func checkVerdictFreshness(verdictReads, keyResults []*Operation) []string {
 		if len(read.Verdicts) == len(allVerdicts) {
 			continue
 		}
-		acknowledgedIndex := highestIndices[sort.Search(len(keyResults), func(i int) bool { return keyResults[i].Return >= read.Call })]
+		acknowledgedIndex := highestIndices[sort.Search(len(keyResults), func(i int) bool {
+			return keyResults[i].Return >= read.Call
+		})]
 		if missing := allVerdicts[len(read.Verdicts)]; missing.LedgerIndex < acknowledgedIndex {
-			violations = append(violations, fmt.Sprintf("the verdict read at %v is stale: it lacks ledger index %d, and a client had received the key at ledger index %d",
-				read.Call, missing.LedgerIndex, acknowledgedIndex))
+			violations = append(violations,
+				fmt.Sprintf(
+					"the verdict read at %v is stale: it lacks ledger index %d, and a client had received the key at ledger index %d",
+					read.Call, missing.LedgerIndex, acknowledgedIndex))
 		}
 	}
 	return violations

@@ -62,14 +62,16 @@ type Operation struct {
 // SetKey records key as the result of the operation.
 func (o *Operation) SetKey(key *client.Key) {
 	encoded := make([]byte, 0, 2<<10)
-	for _, text := range append([]string{key.VaultID, key.Curve, key.SessionID, strconv.FormatBool(key.Disputed)}, key.Committee...) {
+	for _, text := range append([]string{key.VaultID, key.Curve, key.SessionID, strconv.FormatBool(key.Disputed)},
+		key.Committee...) {
 		encoded = appendField(encoded, text)
 	}
 	encoded = appendField(encoded, key.PublicKey)
 	for _, point := range key.Commitments {
 		encoded = appendField(encoded, point)
 	}
-	for _, number := range append([]int{len(key.Committee), len(key.Commitments), key.Threshold, int(key.Generation), int(key.LedgerIndex)}, key.Qualified...) {
+	for _, number := range append([]int{len(key.Committee), len(key.Commitments), key.Threshold, int(key.Generation),
+		int(key.LedgerIndex)}, key.Qualified...) {
 		encoded = binary.AppendVarint(encoded, int64(number))
 	}
 	digest := sha256.Sum256(encoded)

@@ -120,20 +120,22 @@ func (d *Driver) runPhase(ctx context.Context, index int, start, end time.Durati
 	generators.Go(func() { d.scheduleCreates(ctx, newRandom(0), index, start, end) })
 	generators.Go(func() {
 		random := newRandom(1)
-		d.scheduleReads(ctx, generateArrivals(random, scenario.Poisson, phase.ReadsPerSecond, start, end), func() func() error {
-			request := d.selectIssuedRequest(random, phase.ReadZipf)
-			if request == nil {
-				return nil
-			}
-			return func() error { return d.readKey(ctx, request.service, request.Vault) }
-		})
+		d.scheduleReads(ctx, generateArrivals(random, scenario.Poisson, phase.ReadsPerSecond, start, end),
+			func() func() error {
+				request := d.selectIssuedRequest(random, phase.ReadZipf)
+				if request == nil {
+					return nil
+				}
+				return func() error { return d.readKey(ctx, request.service, request.Vault) }
+			})
 	})
 	generators.Go(func() {
 		random := newRandom(2)
-		d.scheduleReads(ctx, generateArrivals(random, scenario.Poisson, phase.VerdictReadsPerSecond, start, end), func() func() error {
-			service := d.tenants[d.drawTenant(random)].Service
-			return func() error { _, err := d.ReadVerdicts(ctx, service); return err }
-		})
+		d.scheduleReads(ctx, generateArrivals(random, scenario.Poisson, phase.VerdictReadsPerSecond, start, end),
+			func() func() error {
+				service := d.tenants[d.drawTenant(random)].Service
+				return func() error { _, err := d.ReadVerdicts(ctx, service); return err }
+			})
 	})
 	generators.Wait()
 	d.recorder.SleepUntil(ctx, end)
@@ -181,9 +183,12 @@ func (d *Driver) scheduleCreates(ctx context.Context, random *rand.Rand, phaseIn
 }
 
 // startRequest registers a request for a fresh vault, and sends its duplicate if it has one.
-func (d *Driver) startRequest(ctx context.Context, random *rand.Rand, phaseIndex int, scheduled time.Duration) *Request {
+func (d *Driver) startRequest(
+	ctx context.Context, random *rand.Rand, phaseIndex int, scheduled time.Duration,
+) *Request {
 	index := d.drawTenant(random)
-	request := &Request{Curve: drawCurve(random, d.scenario.Curves), Phase: phaseIndex, Scheduled: scheduled, service: d.tenants[index].Service}
+	request := &Request{Curve: drawCurve(random, d.scenario.Curves), Phase: phaseIndex, Scheduled: scheduled,
+		service: d.tenants[index].Service}
 	d.mutex.Lock()
 	d.vaultCounts[index]++
 	request.Vault = history.Vault{Tenant: d.tenants[index].Name, VaultID: fmt.Sprint(d.vaultPrefix, d.vaultCounts[index])}

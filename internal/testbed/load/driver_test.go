@@ -33,13 +33,15 @@ type fakeReferee struct {
 }
 
 func findKey(keys []*client.Key, vaultID string) *client.Key {
-	if position := slices.IndexFunc(keys, func(key *client.Key) bool { return key.VaultID == vaultID }); position >= 0 {
-		return keys[position]
+	if index := slices.IndexFunc(keys, func(key *client.Key) bool { return key.VaultID == vaultID }); index >= 0 {
+		return keys[index]
 	}
 	return nil
 }
 
-func (r *fakeReferee) CreateKey(ctx context.Context, vaultID string, options client.CreateOptions) (*client.Key, error) {
+func (r *fakeReferee) CreateKey(
+	ctx context.Context, vaultID string, options client.CreateOptions,
+) (*client.Key, error) {
 	r.mutex.Lock()
 	isSilent := r.bug == "never answers"
 	r.mutex.Unlock()
@@ -137,7 +139,8 @@ func runLoad(t *testing.T, bug string, phases ...scenario.Phase) (result *Result
 }
 
 func TestHistoryCheckDetectsPlantedBugs(t *testing.T) {
-	phase := scenario.Phase{Duration: 5, CreatesPerSecond: 40, RetryFraction: 0.1, ReadsPerSecond: 200, ReadZipf: 1.1, VerdictReadsPerSecond: 50}
+	phase := scenario.Phase{Duration: 5, CreatesPerSecond: 40, RetryFraction: 0.1, ReadsPerSecond: 200, ReadZipf: 1.1,
+		VerdictReadsPerSecond: 50}
 	for bug, expected := range map[string]string{
 		"":                      "",
 		"loses the response":    "",
@@ -152,23 +155,28 @@ func TestHistoryCheckDetectsPlantedBugs(t *testing.T) {
 		"loses a verdict":       "the verdict list is not linearizable",
 		"serves stale verdicts": "is stale",
 	} {
-		if _, violations := runLoad(t, bug, phase); (len(violations) == 0) != (expected == "") || !strings.Contains(strings.Join(violations, "\n"), expected) {
+		if _, violations := runLoad(t, bug, phase); (len(violations) == 0) != (expected == "") ||
+			!strings.Contains(strings.Join(violations, "\n"), expected) {
 			t.Errorf("a referee that %s: violations %.300q, expected %q", bug, violations, expected)
 		}
 	}
 }
 
 func TestOpenLoopDoesNotWaitForResponses(t *testing.T) {
-	result, _ := runLoad(t, "never answers", scenario.Phase{Duration: 2, CreatesPerSecond: 10, Arrival: scenario.Uniform, Burst: 7})
+	result, _ := runLoad(t, "never answers", scenario.Phase{Duration: 2, CreatesPerSecond: 10, Arrival: scenario.Uniform,
+		Burst: 7})
 	if len(result.Requests) != 27 || !errors.Is(result.Requests[0].Err, context.Canceled) {
-		t.Fatalf("%d requests, the first with error %v; expected 27, canceled by the drain timeout", len(result.Requests), result.Requests[0].Err)
+		t.Fatalf("%d requests, the first with error %v; expected 27, canceled by the drain timeout", len(result.Requests),
+			result.Requests[0].Err)
 	}
 }
 
 func TestSaturationFractionFollowsClosedLoop(t *testing.T) {
-	result, _ := runLoad(t, "", scenario.Phase{Duration: 2.02, Concurrency: 4}, scenario.Phase{Duration: 10, SaturationFraction: 0.5, Arrival: scenario.Uniform})
+	result, _ := runLoad(t, "", scenario.Phase{Duration: 2.02, Concurrency: 4},
+		scenario.Phase{Duration: 10, SaturationFraction: 0.5, Arrival: scenario.Uniform})
 	openLoopCount := len(slices.DeleteFunc(result.Requests, func(request *Request) bool { return request.Phase == 0 }))
 	if result.SaturationRate < 39 || result.SaturationRate > 40 || openLoopCount < 195 || openLoopCount > 200 {
-		t.Fatalf("saturation at %v keys per second and %d open-loop requests, expected about 40 and 200", result.SaturationRate, openLoopCount)
+		t.Fatalf("saturation at %v keys per second and %d open-loop requests, expected about 40 and 200",
+			result.SaturationRate, openLoopCount)
 	}
 }

@@ -37,7 +37,8 @@ func (d *Driver) createKey(ctx context.Context, request *Request) error {
 			return err
 		}
 		if key.VaultID != request.Vault.VaultID || key.Curve != request.Curve {
-			return fmt.Errorf("%w: received the %s key of vault %s, expected curve %s", client.ErrVerification, key.Curve, key.VaultID, request.Curve)
+			return fmt.Errorf("%w: received the %s key of vault %s, expected curve %s", client.ErrVerification, key.Curve,
+				key.VaultID, request.Curve)
 		}
 		operation.SetKey(key)
 		return nil
@@ -119,7 +120,8 @@ func (d *Driver) ReadAllKeys(ctx context.Context, tenant Tenant) ([]*client.Key,
 	var keys []*client.Key
 	listed := make(map[string]bool)
 	recordRead := func(vaultID string, key *client.Key) {
-		operation := history.Operation{Kind: history.GetKey, Vault: history.Vault{Tenant: tenant.Name, VaultID: vaultID}, Call: start, Return: d.recorder.GetElapsed()}
+		operation := history.Operation{Kind: history.GetKey, Vault: history.Vault{Tenant: tenant.Name, VaultID: vaultID},
+			Call: start, Return: d.recorder.GetElapsed()}
 		if key != nil {
 			operation.SetKey(key)
 		}

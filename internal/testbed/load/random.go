@@ -10,23 +10,25 @@ import (
 )
 
 // generateArrivals yields the times in [start, end) of a process with the given mean rate.
-func generateArrivals(random *rand.Rand, arrival scenario.Arrival, perSecond float64, start, end time.Duration) iter.Seq[time.Duration] {
+func generateArrivals(
+	random *rand.Rand, arrival scenario.Arrival, perSecond float64, start, end time.Duration,
+) iter.Seq[time.Duration] {
 	return func(yield func(time.Duration) bool) {
 		if perSecond <= 0 {
 			return
 		}
-		// position counts mean intervals, which keeps uniform arrivals free of accumulated rounding.
-		for position := 0.0; ; {
-			next := position + 1
+		// intervalCount counts mean intervals, which keeps uniform arrivals free of accumulated rounding.
+		for intervalCount := 0.0; ; {
+			next := intervalCount + 1
 			if arrival != scenario.Uniform {
-				next = position + random.ExpFloat64()
-				position = next
+				next = intervalCount + random.ExpFloat64()
+				intervalCount = next
 			}
-			offset := position / perSecond
+			offset := intervalCount / perSecond
 			if offset >= (end-start).Seconds() || !yield(start+scenario.Seconds(offset).ToDuration()) {
 				return
 			}
-			position = next
+			intervalCount = next
 		}
 	}
 }

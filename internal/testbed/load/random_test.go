@@ -25,7 +25,8 @@ func TestPoissonArrivalsHaveExponentialIntervals(t *testing.T) {
 			longCount++
 		}
 	}
-	if fraction := float64(longCount) / float64(len(arrivals)); math.Abs(float64(len(arrivals))-40_000) > 800 || math.Abs(fraction-1/math.E) > 0.01 {
+	if fraction := float64(longCount) / float64(len(arrivals)); math.Abs(float64(len(arrivals))-40_000) > 800 ||
+		math.Abs(fraction-1/math.E) > 0.01 {
 		t.Fatalf("%d arrivals, %v of the intervals above the mean; expected about 40000 and 1/e", len(arrivals), fraction)
 	}
 }

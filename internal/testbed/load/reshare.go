@@ -31,7 +31,8 @@ func (d *Driver) startReshare(phaseIndex int, scheduled time.Duration) *Request 
 	}
 	previous := d.issued[d.resharedCount]
 	d.resharedCount++
-	request := &Request{Vault: previous.Vault, Curve: previous.Curve, Phase: phaseIndex, Scheduled: scheduled, service: previous.service}
+	request := &Request{Vault: previous.Vault, Curve: previous.Curve, Phase: phaseIndex, Scheduled: scheduled,
+		service: previous.service}
 	d.result.Requests = append(d.result.Requests, request)
 	return request
 }

@@ -34,7 +34,8 @@ type Sample struct {
 func (c *Cluster) TakeSample() *Sample {
 	c.meter.SampleProcess(TestbedName, os.Getpid())
 	c.sampleNodes(c.Nodes)
-	sample := &Sample{UsageByNode: c.meter.GetUsageByNode(), MetricSums: make(map[string]float64), MetricMaxima: make(map[string]float64)}
+	sample := &Sample{UsageByNode: c.meter.GetUsageByNode(), MetricSums: make(map[string]float64),
+		MetricMaxima: make(map[string]float64)}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	sample.MetricsByNode = make(map[string]map[string]float64)

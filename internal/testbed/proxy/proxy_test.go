@@ -93,7 +93,8 @@ func TestDelaysAccumulate(t *testing.T) {
 	defer network.AddDelay(clientHost, 20*time.Millisecond)()
 	defer network.AddDelay(otherHost, time.Hour)()
 	start := time.Now()
-	if err := exchangeByte(dialFrom(t, clientHost, address), time.Minute); err != nil || time.Since(start) < 90*time.Millisecond {
+	if err := exchangeByte(dialFrom(t, clientHost, address), time.Minute); err != nil ||
+		time.Since(start) < 90*time.Millisecond {
 		t.Fatalf("round trip %v, error %v; expected at least 90ms", time.Since(start), err)
 	}
 }

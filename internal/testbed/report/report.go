@@ -202,7 +202,8 @@ func findField(node any, path string) any {
 
 // FormatSummary returns the last line of the testbed's output.
 func (r *Report) FormatSummary() string {
-	return fmt.Sprintf("keys_per_hour=%.0f p99_ms=%.0f cpu_ms_per_key=%.2f", r.KeysPerHour, math.Ceil(r.Latency.P99), r.CPUPerKey.Total)
+	return fmt.Sprintf("keys_per_hour=%.0f p99_ms=%.0f cpu_ms_per_key=%.2f", r.KeysPerHour, math.Ceil(r.Latency.P99),
+		r.CPUPerKey.Total)
 }
 
 // WriteFile writes the report as JSON. Empty lists are arrays, never null.

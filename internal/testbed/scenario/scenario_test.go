@@ -23,21 +23,23 @@ func TestParseRefusesInvalidScenarios(t *testing.T) {
 		`"curves": {"ed25519": 0}`:          "sum to 0",
 		`"expect": {"keys_issued": {}}`:     "neither min nor max",
 		`"phases": [{"arrival": "bursty"}]`: `phases[0]: arrival is "bursty"`,
-		`"phases": [{"creates_per_s": 1, "concurrency": 1}]`:                                                                       "mutually exclusive",
-		`"phases": [{"saturation_fraction": 0.5}]`:                                                                                 "needs an earlier phase",
-		`"adversaries": [{"behavior": "silent"}]`:                                                                                  "exactly one of",
-		`"adversaries": [{"behavior": "censor", "operators": 1}]`:                                                                  `behavior is "censor"`,
-		`"adversaries": [{"behavior": "silent", "operators": 301}]`:                                                                "adversaries[].operators is 301",
-		`"adversaries": [{"behavior": "invalid-share", "per_committee": 1}]`:                                                       "only unprovable",
-		`"faults": [{"action": "slow", "target": "all"}]`:                                                                          "delay_ms is 0",
-		`"faults": [{"action": "pause", "target": "all", "disk": "old"}]`:                                                          `needs action "kill"`,
-		`"faults": [{"action": "kill", "target": "all", "disk": "empty"}]`:                                                         "5 referee disks",
-		`"faults": [{"action": "kill", "target": "all", "at_s": 101}]`:                                                             "at_s is 101",
-		`"faults": [{"action": "duplicate", "target": "coordinator"}]`:                                                             `target is "coordinator"`,
-		`"random_faults": [{"choices": [{"action": "kill", "target": "all"}]}]`:                                                    "expected duration_s",
-		`"faults": [` + killLeader + `, {"at_s": 6, "action": "kill", "target": "referee-follower", "count": 2, "disk": "empty"}]`: "3 referee disks",
+		`"phases": [{"creates_per_s": 1, "concurrency": 1}]`:                    "mutually exclusive",
+		`"phases": [{"saturation_fraction": 0.5}]`:                              "needs an earlier phase",
+		`"adversaries": [{"behavior": "silent"}]`:                               "exactly one of",
+		`"adversaries": [{"behavior": "censor", "operators": 1}]`:               `behavior is "censor"`,
+		`"adversaries": [{"behavior": "silent", "operators": 301}]`:             "adversaries[].operators is 301",
+		`"adversaries": [{"behavior": "invalid-share", "per_committee": 1}]`:    "only unprovable",
+		`"faults": [{"action": "slow", "target": "all"}]`:                       "delay_ms is 0",
+		`"faults": [{"action": "pause", "target": "all", "disk": "old"}]`:       `needs action "kill"`,
+		`"faults": [{"action": "kill", "target": "all", "disk": "empty"}]`:      "5 referee disks",
+		`"faults": [{"action": "kill", "target": "all", "at_s": 101}]`:          "at_s is 101",
+		`"faults": [{"action": "duplicate", "target": "coordinator"}]`:          `target is "coordinator"`,
+		`"random_faults": [{"choices": [{"action": "kill", "target": "all"}]}]`: "expected duration_s",
+		`"faults": [` + killLeader +
+			`, {"at_s": 6, "action": "kill", "target": "referee-follower", "count": 2, "disk": "empty"}]`: "3 referee disks",
 	} {
-		if _, err := Parse([]byte("{" + onePhase + "," + fields + "}")); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := Parse([]byte("{" + onePhase + "," + fields + "}")); err == nil || !strings.Contains(err.Error(),
+			expected) {
 			t.Errorf("%s: error %v, expected %q", fields, err, expected)
 		}
 	}
@@ -77,7 +79,8 @@ func TestProjectScenariosAreValid(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	f.Add([]byte(`{` + onePhase + `, "adversaries": [{"behavior": "late", "per_committee": 3}], "expect": {"reads": {"min": 1}},
+	f.Add([]byte(`{` + onePhase +
+		`, "adversaries": [{"behavior": "late", "per_committee": 3}], "expect": {"reads": {"min": 1}},
 		"faults": [{"at_s": 1, "action": "slow", "target": "operator", "delay_ms": 5}],
 		"random_faults": [{"mean_gap_s": 9, "choices": [{"action": "kill", "target": "all", "duration_s": 1}]}]}`))
 	f.Fuzz(func(t *testing.T, content []byte) {

@@ -51,7 +51,8 @@ func countTrue(conditions ...bool) (count int) {
 
 // Validate returns the first error, which names the field, its value and the permitted values.
 func (s *Scenario) Validate() error {
-	for _, validate := range []func() error{s.validateCluster, s.validateCurves, s.validatePhases, s.validateAdversaries, s.validateFaults} {
+	for _, validate := range []func() error{s.validateCluster, s.validateCurves, s.validatePhases, s.validateAdversaries,
+		s.validateFaults} {
 		if err := validate(); err != nil {
 			return err
 		}
@@ -81,7 +82,8 @@ func (s *Scenario) validateCluster() error {
 func (s *Scenario) validateCurves() error {
 	var total float64
 	for _, name := range slices.Sorted(maps.Keys(s.Curves)) {
-		if err := cmp.Or(checkChoice("curve", name, "ed25519", "secp256k1"), checkRange("curves."+name, s.Curves[name], 0, 1)); err != nil {
+		if err := cmp.Or(checkChoice("curve", name, "ed25519", "secp256k1"), checkRange("curves."+name, s.Curves[name], 0,
+			1)); err != nil {
 			return err
 		}
 		total += s.Curves[name]
@@ -150,7 +152,8 @@ func (a *Adversary) validate() error {
 	case countTrue(a.Operators != 0, a.PerCommittee != 0, a.Coordinators != 0) != 1:
 		return errors.New("expected exactly one of operators, per_committee and coordinators")
 	case a.PerCommittee != 0 && (a.Behavior.IsProvable() || a.Behavior == cheat.Garbage):
-		return fmt.Errorf("behavior %q needs operators: per_committee allows only unprovable behaviors within a session", a.Behavior)
+		return fmt.Errorf("behavior %q needs operators: per_committee allows only unprovable behaviors within a session",
+			a.Behavior)
 	case a.Behavior == cheat.CancelingShares && a.Operators < 2:
 		return fmt.Errorf("behavior %q needs at least 2 operators", a.Behavior)
 	case a.End != 0 && a.End <= a.Start:
@@ -192,7 +195,8 @@ func (s *Scenario) validateFaults() error {
 			}
 		}
 		if damagedCount > MaxDamagedRefereeDisks {
-			return fmt.Errorf("%d referee disks are damaged at %v s, and the referee tolerates %d", damagedCount, fault.At, MaxDamagedRefereeDisks)
+			return fmt.Errorf("%d referee disks are damaged at %v s, and the referee tolerates %d", damagedCount, fault.At,
+				MaxDamagedRefereeDisks)
 		}
 	}
 	return nil
@@ -211,12 +215,15 @@ func (s *Scenario) validateRandomFaults(sequence *RandomFaults) error {
 			return fmt.Errorf("choices[%d]: %w", index, err)
 		}
 	}
-	return cmp.Or(checkRange("start_s", sequence.Start, 0, s.GetDuration()), checkRange("mean_gap_s", sequence.MeanGap, 0.001, maxSeconds))
+	return cmp.Or(checkRange("start_s", sequence.Start, 0, s.GetDuration()), checkRange("mean_gap_s", sequence.MeanGap,
+		0.001, maxSeconds))
 }
 
 func (s *Scenario) validateFault(f *Fault) error {
-	maxCounts := map[Target]int{RefereeLeader: 1, RefereeFollower: refereeCount - 1, RefereeAll: maxOperatorCount, All: maxOperatorCount,
-		Coordinator: cmp.Or(s.Cluster.Coordinators, maxCoordinatorCount), Operator: s.Cluster.Operators, FailureDomain: s.Cluster.FailureDomains}
+	maxCounts := map[Target]int{RefereeLeader: 1, RefereeFollower: refereeCount - 1, RefereeAll: maxOperatorCount,
+		All:         maxOperatorCount,
+		Coordinator: cmp.Or(s.Cluster.Coordinators, maxCoordinatorCount), Operator: s.Cluster.Operators,
+		FailureDomain: s.Cluster.FailureDomains}
 	maxDelay := Milliseconds(maxMilliseconds)
 	if f.Action == SlowDisk {
 		maxDelay = 1000 * maxSeconds

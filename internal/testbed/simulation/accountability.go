@@ -43,7 +43,9 @@ func (s *simulation) observeMessage(sender *node, sent message.Message) {
 			s.invalidBodies, s.isNextDealingInvalid = append(s.invalidBodies, m.Dealing.Header.BodyDigest), false
 		}
 	case *message.EvidenceSubmission:
-		isKnown := slices.ContainsFunc(s.accusations, func(a accusation) bool { return a.accuser == sender && a.culprit == m.Culprit })
+		isKnown := slices.ContainsFunc(s.accusations, func(a accusation) bool {
+			return a.accuser == sender && a.culprit == m.Culprit
+		})
 		if !isKnown && !sender.isCheater {
 			s.accusations = append(s.accusations, accusation{accuser: sender, culprit: m.Culprit})
 			s.onAccusation.fireOnce(sender)
@@ -61,11 +63,15 @@ func (a *accountability) markDurableAccusations() {
 
 // discardAccusations drops the evidence that a crash, or the loss of its disk, may take from accuser.
 func (a *accountability) discardAccusations(accuser *node, isDiskLost bool) {
-	a.accusations = slices.DeleteFunc(a.accusations, func(a accusation) bool { return a.accuser == accuser && (isDiskLost || !a.isDurable) })
+	a.accusations = slices.DeleteFunc(a.accusations, func(a accusation) bool {
+		return a.accuser == accuser && (isDiskLost || !a.isDurable)
+	})
 }
 
 func (s *simulation) isEjected(operator signature.PublicKey) bool {
-	return slices.ContainsFunc(s.history.verdicts, func(verdict ledger.Verdict) bool { return s.operators[verdict.Operator].key == operator })
+	return slices.ContainsFunc(s.history.verdicts, func(verdict ledger.Verdict) bool {
+		return s.operators[verdict.Operator].key == operator
+	})
 }
 
 func (s *simulation) checkAccusedAreEjected() error {
@@ -80,7 +86,8 @@ func (s *simulation) checkAccusedAreEjected() error {
 // checkInvalidDealersAreEjected covers dealers that qualified because their victim was absent.
 func (s *simulation) checkInvalidDealersAreEjected(key *ledger.Key) error {
 	for _, header := range key.Record.Headers {
-		if slices.Contains(s.invalidBodies, header.BodyDigest) && !s.isEjected(key.Descriptor.GetDealers()[header.Dealer-1].SigningKey) {
+		if slices.Contains(s.invalidBodies, header.BodyDigest) &&
+			!s.isEjected(key.Descriptor.GetDealers()[header.Dealer-1].SigningKey) {
 			return fmt.Errorf("qualified dealer %d dealt an invalid share and is not ejected", header.Dealer)
 		}
 	}

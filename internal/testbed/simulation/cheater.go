@@ -24,7 +24,9 @@ func (s *simulation) drawCheater() {
 	c := &s.coalition
 	c.simulation = s
 	// The garbage behavior tests the transport, which is not simulated.
-	candidates, behaviors := s.operators, slices.DeleteFunc(cheat.ListOperatorBehaviors(), func(b cheat.Behavior) bool { return b == cheat.Garbage })
+	candidates, behaviors := s.operators, slices.DeleteFunc(cheat.ListOperatorBehaviors(), func(b cheat.Behavior) bool {
+		return b == cheat.Garbage
+	})
 	switch s.random.IntN(5) {
 	case 0:
 		return
@@ -88,7 +90,8 @@ func (c *coalition) LoadKeys(name string) (*identity.KeyFile, error) {
 
 // ReportEvent implements adversary.Coalition.
 func (c *coalition) ReportEvent(event cheat.Event) {
-	isInvalidShare := slices.Contains([]cheat.Behavior{cheat.InvalidShare, cheat.CancelingShares, cheat.PoisonAbsent}, event.Behavior)
+	isInvalidShare := slices.Contains([]cheat.Behavior{cheat.InvalidShare, cheat.CancelingShares, cheat.PoisonAbsent},
+		event.Behavior)
 	c.simulation.isNextDealingInvalid = isInvalidShare && event.Stage == cheat.StageInjected
 	if c.cheatsOnce && event.Behavior.IsProvable() {
 		c.simulation.clock.Schedule(monitorInterval, func() { c.plan.Groups[0].Probability = 0 })

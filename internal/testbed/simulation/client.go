@@ -29,7 +29,8 @@ type request struct {
 
 func (s *simulation) scheduleClients() {
 	for range requestCount {
-		owner := ledger.Owner{Tenant: drawElement(s, s.genesis.Tenants).Name, VaultID: fmt.Sprint("vault-", s.random.IntN(vaultCount))}
+		owner := ledger.Owner{Tenant: drawElement(s, s.genesis.Tenants).Name,
+			VaultID: fmt.Sprint("vault-", s.random.IntN(vaultCount))}
 		r, start := request{owner: owner, curve: drawElement(s, protocoltest.Curves)}, s.drawDuration(faultDuration)
 		s.requestTimes = append(s.requestTimes, start)
 		s.pendingRequestCount++
@@ -72,7 +73,8 @@ func (s *simulation) attemptRequest(r request) {
 	}
 	p.Schedule(0, func() {
 		if r.minGeneration == 0 {
-			cancel = p.referee.CreateKey(protocoltest.NewKey(r.owner.Tenant).GetPublicKey(), r.owner, r.curve, admission.PriorityLive, done)
+			cancel = p.referee.CreateKey(protocoltest.NewKey(r.owner.Tenant).GetPublicKey(), r.owner, r.curve,
+				admission.PriorityLive, done)
 		} else {
 			cancel = p.referee.ReshareKey(protocoltest.NewKey(r.owner.Tenant).GetPublicKey(), r.owner, r.minGeneration-1, done)
 		}

@@ -31,10 +31,14 @@ func (s *simulation) checkConvergence() error {
 	}
 	view := s.referees[0].process.getView()
 	if s.pendingRequestCount > 0 || view.Counters.OpenSessions > 0 {
-		return fmt.Errorf("%d requests are pending and %d sessions are open", s.pendingRequestCount, view.Counters.OpenSessions)
+		return fmt.Errorf("%d requests are pending and %d sessions are open", s.pendingRequestCount,
+			view.Counters.OpenSessions)
 	}
 	return errors.Join(s.checkAccusedAreEjected(), s.visitCurrentKeys(view, func(key *ledger.Key) error {
-		return errors.Join(s.checkInvalidDealersAreEjected(key), s.visitHonestShares(key, func(*node, *sharestore.Entry) error { return nil }))
+		return errors.Join(s.checkInvalidDealersAreEjected(key),
+			s.visitHonestShares(key, func(*node, *sharestore.Entry) error {
+				return nil
+			}))
 	}))
 }
 
@@ -58,7 +62,8 @@ func (s *simulation) checkFinalState() error {
 
 func readLedgerRows(store kv.Reader) map[string][]byte {
 	rows := make(map[string][]byte)
-	_ = store.Scan(nil, []byte{replication.ReservedKeyPrefix}, func(key, value []byte) (bool, error) { // Only the visitor can fail.
+	// Only the visitor can fail.
+	_ = store.Scan(nil, []byte{replication.ReservedKeyPrefix}, func(key, value []byte) (bool, error) {
 		rows[string(key)] = bytes.Clone(value)
 		return true, nil
 	})
@@ -83,9 +88,11 @@ func (s *simulation) visitHonestShares(key *ledger.Key, visit func(*node, *share
 		if n.isCheater {
 			continue
 		}
-		store := protocoltest.Require(sharestore.Open(n.disk[0].Clone(), sharestore.Owner{ClusterID: s.genesis.ClusterID, SigningKey: n.key}))
+		store := protocoltest.Require(sharestore.Open(n.disk[0].Clone(), sharestore.Owner{ClusterID: s.genesis.ClusterID,
+			SigningKey: n.key}))
 		entry := protocoltest.Require(store.GetEntry(key.Record.PublicKey))
-		if entry == nil || entry.SessionID != key.Session.ID || int(entry.Index) != index+1 || entry.State != sharestore.StateStored {
+		if entry == nil || entry.SessionID != key.Session.ID || int(entry.Index) != index+1 ||
+			entry.State != sharestore.StateStored {
 			return fmt.Errorf("%s stores no share with index %d", n.name, index+1)
 		}
 		if err := visit(n, entry); err != nil {

@@ -47,7 +47,8 @@ func (s *simulation) scheduleFaults() {
 	}
 	for range 1 + s.random.IntN(maxFaultCount) {
 		kind, start := drawElement(s, kinds), s.drawFaultTime()
-		duration := min(s.drawDuration(drawElement(s, []time.Duration{300 * time.Millisecond, 3 * time.Second, 10 * time.Second})), faultDuration-start)
+		duration := min(s.drawDuration(drawElement(s, []time.Duration{300 * time.Millisecond, 3 * time.Second,
+			10 * time.Second})), faultDuration-start)
 		s.clock.Schedule(start, func() {
 			target := s.drawTarget()
 			s.logger.Info("fault", "kind", kind.name, "node", target.name, "duration", duration)
@@ -94,8 +95,9 @@ func (s *simulation) findLeader() *node {
 
 func (s *simulation) degradeNetwork(_ *node, duration time.Duration) {
 	rates := []float64{0, 0.02, 0.1, 0.3}
-	s.network.conditions = conditions{lossRate: drawElement(s, rates), duplicationRate: drawElement(s, rates), reorderRate: drawElement(s, rates),
-		maxJitter: drawElement(s, []time.Duration{0, 20 * time.Millisecond, 300 * time.Millisecond})}
+	s.network.conditions = conditions{lossRate: drawElement(s, rates), duplicationRate: drawElement(s, rates),
+		reorderRate: drawElement(s, rates),
+		maxJitter:   drawElement(s, []time.Duration{0, 20 * time.Millisecond, 300 * time.Millisecond})}
 	s.clock.Schedule(duration, func() { s.network.conditions = conditions{} })
 }
 
@@ -112,7 +114,8 @@ func (s *simulation) partitionNetwork(target *node, duration time.Duration) {
 	for _, l := range s.network.links {
 		for end, sender := range l.ends {
 			isInside := slices.Contains(side, sender)
-			if isInside != slices.Contains(side, l.ends[1-end]) && (direction == "both" || isInside == (direction == "outbound")) {
+			if isInside != slices.Contains(side, l.ends[1-end]) && (direction == "both" ||
+				isInside == (direction == "outbound")) {
 				l.blockedUntil[end], l.disconnectTime = max(l.blockedUntil[end], now+duration), disconnectTime
 			}
 		}
@@ -209,7 +212,8 @@ func (s *simulation) rotateEpoch(*node, time.Duration) {
 	}
 }
 
-// endFaults cancels the triggered faults and write failures that have not occurred. All other faults end by faultDuration.
+// endFaults cancels the triggered faults and write failures that have not occurred. All other faults end by
+// faultDuration.
 func (s *simulation) endFaults() {
 	s.logger.Info("faults end")
 	s.triggers = triggers{}

@@ -80,7 +80,8 @@ func (s *simulation) checkVerdicts(view *ledger.View) error {
 		h.verdicts = append(h.verdicts, *verdict)
 		ejected := s.operators[verdict.Operator]
 		if !ejected.isCheater {
-			return fmt.Errorf("honest operator %s was ejected for %v at ledger index %d", ejected.name, verdict.Offense, verdict.LedgerIndex)
+			return fmt.Errorf("honest operator %s was ejected for %v at ledger index %d", ejected.name, verdict.Offense,
+				verdict.LedgerIndex)
 		}
 		evidence, err := view.GetEvidence(verdict.LedgerIndex)
 		if err != nil {
@@ -89,7 +90,8 @@ func (s *simulation) checkVerdicts(view *ledger.View) error {
 		if judged, err := evidence.Judge(); err != nil {
 			return fmt.Errorf("evidence at ledger index %d: %w", verdict.LedgerIndex, err)
 		} else if judged.Culprit.SigningKey != ejected.key {
-			return fmt.Errorf("evidence at ledger index %d convicts %s, expected %s", verdict.LedgerIndex, judged.Culprit.SigningKey, ejected.key)
+			return fmt.Errorf("evidence at ledger index %d convicts %s, expected %s", verdict.LedgerIndex,
+				judged.Culprit.SigningKey, ejected.key)
 		}
 	}
 	return nil
@@ -101,7 +103,8 @@ func readPublicKey(view *ledger.View, owner ledger.Owner, generation uint32) ([]
 		return nil, err
 	}
 	if int(generation) >= len(vault.Generations) {
-		return nil, fmt.Errorf("vault %v has %d generations, expected at least %d", owner, len(vault.Generations), generation+1)
+		return nil, fmt.Errorf("vault %v has %d generations, expected at least %d", owner, len(vault.Generations),
+			generation+1)
 	}
 	record, err := view.GetKeyRecord(vault.GetCurrentGeneration().IssueIndex)
 	if err != nil {
@@ -129,7 +132,8 @@ func (h *history) acknowledgeView(view *ledger.View) {
 // checkView requires that view holds all of the acknowledged state.
 func (a acknowledgedState) checkView(view *ledger.View) error {
 	if verdictCount := len(view.Registry.Verdicts); view.Size < a.ledgerSize || verdictCount < a.verdictCount {
-		return fmt.Errorf("%d entries and %d verdicts, expected at least %d and %d", view.Size, verdictCount, a.ledgerSize, a.verdictCount)
+		return fmt.Errorf("%d entries and %d verdicts, expected at least %d and %d", view.Size, verdictCount, a.ledgerSize,
+			a.verdictCount)
 	}
 	for _, key := range a.keys {
 		publicKey, err := readPublicKey(view, key.owner, key.generation)

@@ -57,7 +57,8 @@ func TestMemberWithOneWayLinksObtainsItsShares(t *testing.T) {
 func TestOperatorThatIsEjectedWhileDownLearnsItAndIsNeverDrawn(t *testing.T) {
 	s := newHonestSimulation(t)
 	cheater := s.operators[0]
-	cheater.isCheater, s.coalition.plan.Groups = true, []cheat.Group{{Behavior: cheat.InvalidShare, Nodes: []string{cheater.name}, Probability: 1}}
+	cheater.isCheater, s.coalition.plan.Groups = true,
+		[]cheat.Group{{Behavior: cheat.InvalidShare, Nodes: []string{cheater.name}, Probability: 1}}
 	s.onAccusation = func(*node) { s.restartNode(cheater, time.Second) }
 	if result := s.requirePromises(t); result.Verdicts != 1 || s.onAccusation != nil {
 		t.Fatalf("%d verdicts, expected 1 after an accusation", result.Verdicts)
@@ -90,7 +91,8 @@ func TestSessionAbortsWithoutMessagesAndStaysAbortedAfterRestarts(t *testing.T) 
 		}
 	}
 	s.clock.Schedule(3*time.Second, func() {
-		s.findLeader().process.referee.CreateKey(protocoltest.NewKey(owner.Tenant).GetPublicKey(), owner, group.Ed25519, admission.PriorityLive, func(error) {})
+		s.findLeader().process.referee.CreateKey(protocoltest.NewKey(owner.Tenant).GetPublicKey(), owner, group.Ed25519,
+			admission.PriorityLive, func(error) {})
 		for _, n := range slices.Concat(s.coordinators, s.operators) {
 			n.process.pauseFor(s.limitDuration(faultDuration))
 		}
@@ -133,7 +135,8 @@ func TestKeySurvivesPowerLossAtItsAcknowledgement(t *testing.T) {
 func TestMemberThatCrashesAtEachStepIsCountedAtMostOnce(t *testing.T) {
 	s := newHonestSimulation(t)
 	for step := range 24 {
-		r := request{owner: ledger.Owner{Tenant: s.genesis.Tenants[0].Name, VaultID: fmt.Sprint("step-", step)}, curve: group.Ed25519}
+		r := request{owner: ledger.Owner{Tenant: s.genesis.Tenants[0].Name, VaultID: fmt.Sprint("step-", step)},
+			curve: group.Ed25519}
 		start := time.Duration(3+step) * time.Second
 		s.pendingRequestCount++
 		s.clock.Schedule(start, func() { s.attemptRequest(r) })

@@ -127,6 +127,7 @@ func (s *simulation) sendMessage(from *process, to signature.PublicKey, m messag
 		s.clock.Schedule(minMessageDelay+s.drawDuration(maxReorderDelay), deliver)
 		return
 	}
-	current.lastArrival[end] = max(current.lastArrival[end], now+minMessageDelay+s.drawDuration(minMessageDelay+s.network.maxJitter))
+	current.lastArrival[end] = max(current.lastArrival[end],
+		now+minMessageDelay+s.drawDuration(minMessageDelay+s.network.maxJitter))
 	s.clock.Schedule(current.lastArrival[end]-now, deliver)
 }

@@ -90,7 +90,8 @@ func (s *simulation) createNodes() {
 	}
 	committeeSize := 3*faultLimit + 1
 	s.genesis = protocoltest.NewCluster(committeeSize+2, committeeSize, committeeSize-faultLimit).Genesis
-	s.genesis.ProtocolVersion = protocol.MinSessionVersion + protocol.Version(s.random.IntN(int(protocol.LatestVersion-protocol.MinSessionVersion)+1))
+	s.genesis.ProtocolVersion = protocol.MinSessionVersion +
+		protocol.Version(s.random.IntN(int(protocol.LatestVersion-protocol.MinSessionVersion)+1))
 	secret := identity.Secret(protocol.ComputeDigest("simulation-referee-secret", fmt.Append(nil, s.result.Seed)))
 	s.genesis.VRFKey = (&identity.KeyFile{RefereeSecret: &secret}).DeriveVRFKey().GetPublicKey()
 	if s.drawBool(0.5) {
@@ -138,7 +139,8 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 	s, n := p.simulation, p.node
 	random := protocoltest.NewRandom(fmt.Sprint(s.random.Uint64()))
 	var sender message.Sender = p
-	interceptor := s.coalition.newInterceptor(n, adversary.Options{Name: n.name, Genesis: s.genesis, Loop: p, Network: p, Logger: logger})
+	interceptor := s.coalition.newInterceptor(n, adversary.Options{Name: n.name, Genesis: s.genesis, Loop: p, Network: p,
+		Logger: logger})
 	if interceptor != nil {
 		sender = interceptor
 	}
@@ -148,16 +150,19 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 		if s.result.Seed%2 == 0 {
 			settings.Load = new(machine.LoadLimits) // Delegates and coalesces at any load.
 		}
-		p.referee, err = referee.NewNode(referee.Options{Genesis: s.genesis, Keys: n.readKeyFile(), Storage: n.disk.getStorage(),
-			Loop: p, Sender: sender, Random: random, WallClock: p.readWallClock, Logger: logger,
+		p.referee, err = referee.NewNode(referee.Options{Genesis: s.genesis, Keys: n.readKeyFile(),
+			Storage: n.disk.getStorage(),
+			Loop:    p, Sender: sender, Random: random, WallClock: p.readWallClock, Logger: logger,
 			Settings: settings, ReplicationLimits: s.limits, OnFailure: p.handleFailure})
 		if p.handler = p.referee; err == nil {
 			err = p.referee.Start()
 		}
 	case roleCoordinator:
-		p.handler = coordinator.NewNode(coordinator.Options{Genesis: s.genesis, Loop: p, Sender: sender, Random: random, Logger: logger})
+		p.handler = coordinator.NewNode(coordinator.Options{Genesis: s.genesis, Loop: p, Sender: sender, Random: random,
+			Logger: logger})
 	case roleOperator:
-		p.operator, err = operator.NewNode(context.Background(), operator.Options{Name: n.name, Genesis: s.genesis, Keys: n.readKeyFile(),
+		p.operator, err = operator.NewNode(context.Background(), operator.Options{Name: n.name, Genesis: s.genesis,
+			Keys:          n.readKeyFile(),
 			UpdateKeyFile: n.updateKeyFile, Database: n.disk[0], Loop: p, Sender: sender, Random: random,
 			WallClock: p.readWallClock, Logger: logger, OnFailure: p.handleFailure})
 		p.handler = p.operator

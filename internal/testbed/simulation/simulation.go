@@ -82,7 +82,8 @@ func RunSeed(seed uint64, logOutput io.Writer) Result {
 }
 
 func newSimulation(seed uint64, logOutput io.Writer) *simulation {
-	s := &simulation{random: rand.New(protocoltest.NewRandom(fmt.Sprint("simulation-", seed))), trace: sha256.New(), result: Result{Seed: seed}}
+	s := &simulation{random: rand.New(protocoltest.NewRandom(fmt.Sprint("simulation-", seed))), trace: sha256.New(),
+		result: Result{Seed: seed}}
 	s.logger = s.newLogger(logOutput)
 	s.createNodes()
 	s.createLinks()

@@ -35,7 +35,8 @@ func ReadProcess(pid int) (Usage, error) {
 	}
 	peak, peakErr := readStatusBytes(pid, "VmHWM")
 	private, privateErr := readStatusBytes(pid, "RssAnon")
-	return Usage{CPUTime: time.Duration(cpuTime.Nano()), PeakRSSBytes: peak, PrivateRSSBytes: private}, errors.Join(peakErr, privateErr)
+	return Usage{CPUTime: time.Duration(cpuTime.Nano()), PeakRSSBytes: peak, PrivateRSSBytes: private},
+		errors.Join(peakErr, privateErr)
 }
 
 func readStatusBytes(pid int, name string) (int64, error) {
@@ -129,7 +130,8 @@ func (m *Meter) GetUsageByNode() map[string]Usage {
 	totals := make(map[string]Usage)
 	for key, sample := range m.samples {
 		total := totals[key.node]
-		totals[key.node] = Usage{total.CPUTime + sample.CPUTime, max(total.PeakRSSBytes, sample.PeakRSSBytes), max(total.PrivateRSSBytes, sample.PrivateRSSBytes)}
+		totals[key.node] = Usage{total.CPUTime + sample.CPUTime, max(total.PeakRSSBytes, sample.PeakRSSBytes),
+			max(total.PrivateRSSBytes, sample.PrivateRSSBytes)}
 	}
 	return totals
 }

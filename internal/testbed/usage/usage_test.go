@@ -28,7 +28,8 @@ func TestMeterAgreesWithGetrusage(t *testing.T) {
 	meter.SampleProcess("node", os.Getpid())
 	meter.SampleProcess("node", os.Getpid())
 	upper := getOwnCPUTime(t)
-	if actual := meter.GetUsageByNode()["node"]; actual.CPUTime < lower-tolerance || actual.CPUTime > upper+tolerance || actual.PeakRSSBytes < 1<<20 {
+	if actual := meter.GetUsageByNode()["node"]; actual.CPUTime < lower-tolerance || actual.CPUTime > upper+tolerance ||
+		actual.PeakRSSBytes < 1<<20 {
 		t.Fatalf("usage %+v, expected %v to %v of CPU time and at least 1 MiB", actual, lower, upper)
 	}
 }
