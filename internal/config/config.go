@@ -56,7 +56,7 @@ type Referee struct {
 	Listen        string `toml:"listen" usage:"HOST:PORT for links from other nodes"`
 	APIListen     string `toml:"api_listen" usage:"HOST:PORT for the client API"`
 	MaxDisputes   uint   `toml:"max_disputes,omitempty" range:"1..100000" usage:"limit on concurrent disputes (default 48)"`
-	MinFreeDiskMB uint   `toml:"min_free_disk_mb,omitempty" range:"1..4294967296" usage:"free space in MiB below which no session opens (default 1024)"`
+	MinFreeDiskMB uint   `toml:"min_free_disk_mb,omitempty" range:"1..8796093022207" usage:"free space in MiB below which no session opens (default 1024)"`
 	Repair        Repair `toml:"repair,omitempty"`
 	// APIHosts lists the DNS names and IP addresses in the API's TLS certificate, besides loopback.
 	APIHosts []string `toml:"api_hosts,omitempty"`
