@@ -16,8 +16,7 @@ import (
 )
 
 const (
-	releasedVersion = 2
-	latestVersion   = int(protocol.LatestVersion)
+	latestVersion = int(protocol.LatestVersion)
 
 	maxConcurrentExports = 32
 )

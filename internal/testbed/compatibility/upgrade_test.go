@@ -19,7 +19,7 @@ func TestRollingUpgradeAndRollbackFailNoRequest(t *testing.T) {
 	f := openFixture(t, released, extractArchive)
 	referees, coordinators := f.listNames(cluster.RoleReferee), f.listNames(cluster.RoleCoordinator)
 	operators := f.listActiveOperators()
-	// From the middle of the order, each of its builds receives justifications from dealers of both builds.
+	// The silent member is in the middle of the restart order, so each of its builds meets dealers of both.
 	f.assignBehavior(operators[len(operators)/2], cheat.Silent)
 	f.startReadyNodes(released, f.listActiveNodes()...)
 	f.requireEjectedCheaters()
@@ -37,9 +37,6 @@ func TestRollingUpgradeAndRollbackFailNoRequest(t *testing.T) {
 		load.waitForBothSessionKinds()
 	}
 	requireRefusedVersion := func(role cluster.Role) {
-		if latestVersion == releasedVersion {
-			return
-		}
 		_, err := f.runKeyforge("admin", "set-protocol-version", fmt.Sprint(latestVersion))
 		if err == nil || !strings.Contains(err.Error(), "not supported by "+string(role)) {
 			t.Fatalf("selecting version %d, which a %s lacks, returned error %v", latestVersion, role, err)
