@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"strconv"
@@ -34,8 +35,8 @@ func newAdmitCommand() *cobra.Command {
 	return newChangeCommand(&cobra.Command{
 		Use: "admit JOIN_REQUEST...", Short: `Admit operators, by the files that "keyforge operator init" wrote`,
 		Args: cobra.MinimumNArgs(1),
-	}, func(paths []string) (changes []*administration.Change, err error) {
-		for _, path := range paths {
+	}, func(_ context.Context, call *adminInvocation) (changes []*administration.Change, err error) {
+		for _, path := range call.arguments {
 			if _, err := identity.ReadKeyFile(path); err == nil {
 				return nil,
 					fmt.Errorf(
@@ -54,12 +55,22 @@ func newAdmitCommand() *cobra.Command {
 
 // newActionCommand is newChangeCommand for changes whose signatures expire.
 func newActionCommand(cmd *cobra.Command, build func(arguments []string) ([]record.Action, error)) *cobra.Command {
+	return newQueryingActionCommand(cmd, func(_ context.Context, call *adminInvocation) ([]record.Action, error) {
+		return build(call.arguments)
+	})
+}
+
+// newQueryingActionCommand is newActionCommand for actions that depend on the cluster's state.
+func newQueryingActionCommand(
+	cmd *cobra.Command, build func(context.Context, *adminInvocation) ([]record.Action, error),
+) *cobra.Command {
 	validity := cmd.Flags().Duration("valid-for", 7*24*time.Hour, "time within which the change must be submitted")
-	return newChangeCommand(cmd, func(arguments []string) (changes []*administration.Change, err error) {
+	return newChangeCommand(cmd, func(ctx context.Context, call *adminInvocation) ([]*administration.Change, error) {
 		if *validity <= 0 {
 			return nil, command.NewUsageError("--valid-for is %s, expected a positive duration", *validity)
 		}
-		actions, err := build(arguments)
+		actions, err := build(ctx, call)
+		var changes []*administration.Change
 		for _, action := range actions {
 			signed := &record.SignedAction{Action: action, Expiry: record.NewTimestamp(time.Now().Add(*validity))}
 			rand.Read(signed.Nonce[:])
@@ -102,15 +113,6 @@ func newAddTenantCommand() *cobra.Command {
 		}
 		key, err := identity.ReadCertificateKey(arguments[1])
 		return []record.Action{&record.AddTenant{Party: protocol.Party{Name: arguments[0], Key: key}}}, err
-	})
-}
-
-func newRevokeTenantCommand() *cobra.Command {
-	return newActionCommand(&cobra.Command{
-		Use: "revoke-tenant NAME", Short: "Invalidate a tenant's certificate permanently; its vaults remain",
-		Args: cobra.ExactArgs(1),
-	}, func(arguments []string) ([]record.Action, error) {
-		return []record.Action{&record.RevokeTenant{Name: arguments[0]}}, validateNameArgument("NAME", arguments[0])
 	})
 }
 

@@ -47,12 +47,12 @@ func newAdminSubcommand(cmd *cobra.Command, run func(context.Context, *adminInvo
 
 // newChangeCommand makes cmd sign the changes that build returns, and submit them or write them to --output.
 func newChangeCommand(
-	cmd *cobra.Command, build func(arguments []string) ([]*administration.Change, error),
+	cmd *cobra.Command, build func(context.Context, *adminInvocation) ([]*administration.Change, error),
 ) *cobra.Command {
 	outputPath := cmd.Flags().String("output", "",
 		"write a proposal to the new `FILE` for other administrators to approve, and submit nothing")
 	return newAdminSubcommand(cmd, func(ctx context.Context, call *adminInvocation) error {
-		changes, err := build(call.arguments)
+		changes, err := build(ctx, call)
 		if err != nil {
 			return err
 		}

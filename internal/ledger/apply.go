@@ -48,6 +48,8 @@ func prepareAction(view *View, action record.Action) (mutation, error) {
 		return prepareAddTenant(view, action)
 	case *record.RevokeTenant:
 		return prepareRevokeTenant(view, action)
+	case *record.RevokeTenantKey:
+		return prepareRevokeTenantKey(view, action)
 	case *record.SetAddress:
 		return prepareSetAddress(view, action)
 	case *record.SetProtocolVersion:

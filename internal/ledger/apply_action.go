@@ -69,18 +69,13 @@ func prepareAddTenant(view *View, a *record.AddTenant) (mutation, error) {
 		}
 		return nil, newRejection(ErrDuplicate, "tenant %s has another key; revoke it first", a.Name)
 	}
+	if err := checkTenantSpelling(view, a.Name); err != nil {
+		return nil, err
+	}
 	if err := view.Registry.checkNewIdentity(a.Key); err != nil {
 		return nil, err
 	}
 	return func(t *transaction) { t.putTenant(&Tenant{Party: a.Party}) }, nil
-}
-
-func prepareRevokeTenant(view *View, r *record.RevokeTenant) (mutation, error) {
-	tenant := view.Registry.findActiveTenant(r.Name)
-	if tenant == nil {
-		return nil, newRejection(ErrUnknownTarget, "no active tenant is named %q", r.Name)
-	}
-	return func(t *transaction) { t.putTenant(&Tenant{Party: tenant.Party, IsRevoked: true}) }, nil
 }
 
 // ValidateAddress checks the node name and the addresses.

@@ -14,6 +14,9 @@ func prepareAdmit(view *View, a *record.Admit) (mutation, error) {
 	if err := view.Registry.checkAdmission(&a.Admission); err != nil {
 		return nil, err
 	}
+	if err := checkOperatorSpelling(view, &a.Admission.JoinRequest); err != nil {
+		return nil, err
+	}
 	return func(t *transaction) {
 		t.putOperator(&Operator{ID: protocol.OperatorID(len(view.Registry.Operators)), Admission: a.Admission})
 	}, nil

@@ -3,7 +3,7 @@ package protocol
 import "strings"
 
 // FoldName returns the same string for valid names that differ only in case, separators or leading zeros.
-// Numbers stay apart, so rack-1-11 differs from rack-11-1.
+// Numbers stay apart, so rack-1-11 differs from rack-11-1. Ledger rules use it, so it must never change.
 func FoldName(name string) string {
 	var folded strings.Builder
 	for rest := strings.ToLower(name); rest != ""; {

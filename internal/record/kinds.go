@@ -28,4 +28,5 @@ var actionKinds = wire.NewUnion(map[uint8]Action{
 	3: (*RevokeTenant)(nil),
 	4: (*SetAddress)(nil),
 	5: (*SetProtocolVersion)(nil),
+	6: (*RevokeTenantKey)(nil),
 })
