@@ -79,8 +79,9 @@ func LoadProfile(path string) (Config, error) {
 // Client calls one cluster as one tenant or administrator. It is safe for concurrent use, and should
 // be shared: it holds the connections and the caches.
 type Client struct {
-	replicas *replicaSet
-	pin      *checkpointPin
+	authority *protocol.AuthorityTracker
+	replicas  *replicaSet
+	pin       *checkpointPin
 	// verifier is nil if Config.SkipKeyVerification is set.
 	verifier *keyVerifier
 	keys     *lru.Cache[string, *Key]
@@ -110,7 +111,7 @@ func New(settings Config) (*Client, error) {
 	if settings.KeyCacheSize == 0 {
 		settings.KeyCacheSize = DefaultKeyCacheSize
 	}
-	client := &Client{replicas: new(replicaSet)}
+	client := &Client{authority: protocol.NewAuthorityTracker(genesis), replicas: new(replicaSet)}
 	if client.keys, err = lru.New[string, *Key](settings.KeyCacheSize); err != nil {
 		return nil, fmt.Errorf("KeyCacheSize is %d: %w", settings.KeyCacheSize, err)
 	}

@@ -19,8 +19,10 @@ import (
 // Options are the ports of a Node.
 type Options struct {
 	Genesis *protocol.Genesis
-	Loop    eventloop.Loop
-	Sender  message.Sender
+	// Authority holds the authority changes that the node knows. Nil starts from Genesis.
+	Authority *protocol.AuthorityTracker
+	Loop      eventloop.Loop
+	Sender    message.Sender
 	// Random must be unpredictable to operators.
 	Random io.Reader
 	Logger *slog.Logger
@@ -39,6 +41,9 @@ type Node struct {
 
 // NewNode returns a coordinator without links.
 func NewNode(options Options) *Node {
+	if options.Authority == nil {
+		options.Authority = protocol.NewAuthorityTracker(options.Genesis)
+	}
 	return &Node{
 		link: leaderlink.New(leaderlink.Options{
 			Loop: options.Loop, Sender: options.Sender, Referees: options.Genesis.Referees,

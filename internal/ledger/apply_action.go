@@ -10,7 +10,7 @@ import (
 
 func prepareSignedAction(view *View, s *record.SignedAction, command *Command) (mutation, error) {
 	digest := s.ComputeDigest(view.Genesis.ClusterID)
-	if err := view.Genesis.VerifyAdministratorQuorum(digest, s.Approvals); err != nil {
+	if err := view.GetAuthority().VerifyAdministratorQuorum(digest, s.Approvals); err != nil {
 		return nil, newRejection(ErrInvalid, "%v", err)
 	}
 	var appliedIndex indexRow

@@ -34,18 +34,22 @@ type Registry struct {
 	// Addresses holds the latest SetAddress of each node that has moved, ordered by name.
 	Addresses []record.SetAddress
 
-	genesis         *protocol.Genesis
-	operatorsByKey  map[signature.PublicKey]protocol.OperatorID
-	operatorsByName map[string]protocol.OperatorID
-	tenantsByKey    map[signature.PublicKey]*Tenant
-	getKeyPool      func() (*drawPool, error)
-	getResharePool  func() (*drawPool, error)
+	genesis   *protocol.Genesis
+	authority *protocol.Authority
+	// authorityIndices holds the ledger index of each authority change.
+	authorityIndices []uint64
+	operatorsByKey   map[signature.PublicKey]protocol.OperatorID
+	operatorsByName  map[string]protocol.OperatorID
+	tenantsByKey     map[signature.PublicKey]*Tenant
+	getKeyPool       func() (*drawPool, error)
+	getResharePool   func() (*drawPool, error)
 }
 
 // newRegistry returns a registry with the genesis tenants and no operators.
 func newRegistry(genesis *protocol.Genesis) *Registry {
 	registry := &Registry{
 		genesis:         genesis,
+		authority:       genesis.GetAuthority(),
 		operatorsByKey:  map[signature.PublicKey]protocol.OperatorID{},
 		operatorsByName: map[string]protocol.OperatorID{},
 		tenantsByKey:    map[signature.PublicKey]*Tenant{},
@@ -153,15 +157,14 @@ func (r *Registry) checkNewIdentity(key signature.PublicKey) error {
 	if err := signature.ValidatePublicKey(key); err != nil {
 		return newRejection(ErrInvalid, "key %s: %v", key, err)
 	}
-	if r.FindOperatorByKey(key) != nil || r.tenantsByKey[key] != nil || key == r.genesis.VRFKey ||
-		protocol.ContainsParty(r.genesis.Referees, key) || protocol.ContainsParty(r.genesis.Coordinators, key) {
+	if r.FindOperatorByKey(key) != nil || r.tenantsByKey[key] != nil || r.authority.HasListedNodeKey(key) {
 		return newRejection(ErrDuplicate, "key %s already belongs to an operator, tenant, referee or coordinator", key)
 	}
 	return nil
 }
 
 func (r *Registry) checkAdmission(admission *protocol.Admission) error {
-	if err := admission.Verify(r.genesis); err != nil {
+	if err := admission.Verify(r.authority); err != nil {
 		return newRejection(ErrInvalid, "%v", err)
 	}
 	switch operator := r.FindOperatorByName(admission.Name); {
@@ -172,7 +175,7 @@ func (r *Registry) checkAdmission(admission *protocol.Admission) error {
 		return newRejection(ErrDuplicate, "an operator named %s exists and is %s; join with a new name and key",
 			admission.Name, operator.Status)
 	}
-	if protocol.ContainsParty(r.genesis.Administrators, admission.SigningKey) {
+	if r.authority.HasListedAdministratorKey(admission.SigningKey) {
 		return newRejection(ErrDuplicate, "key %s belongs to an administrator", admission.SigningKey)
 	}
 	if len(r.Operators) >= protocol.MaxPoolSize {

@@ -28,6 +28,8 @@ import (
 type Options struct {
 	Name    string
 	Genesis *protocol.Genesis
+	// Authority holds the authority changes that the node knows. Nil starts from Genesis.
+	Authority *protocol.AuthorityTracker
 	// Keys is the content of the key file at the start.
 	Keys *identity.KeyFile
 	// UpdateKeyFile has the contract of identity.UpdateKeyFile. It is called outside the loop.
@@ -90,6 +92,9 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 	if options.RunSlowTask == nil {
 		options.RunSlowTask = func(task func()) { task() }
 	}
+	if options.Authority == nil {
+		options.Authority = protocol.NewAuthorityTracker(options.Genesis)
+	}
 	n := &Node{
 		options: options, loop: options.Loop, logger: options.Logger, signingKey: options.Keys.SigningKey.GetPublicKey(),
 		ctx: ctx, otherLinks: make(map[signature.PublicKey]bool),
@@ -101,7 +106,7 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		OnLeader: n.handleLeader, OnDirectory: options.OnDirectory,
 	})
 	n.member = member.New(member.Config{
-		Genesis: options.Genesis, SigningKey: n.signingKey, MaxVersion: options.MaxVersion,
+		Genesis: options.Genesis, Authority: options.Authority, SigningKey: n.signingKey, MaxVersion: options.MaxVersion,
 		Loop: n.loop, Sender: options.Sender, Host: &n.host, Random: options.Random, Logger: n.logger,
 	})
 	var err error

@@ -71,12 +71,13 @@ func (a *Admission) ComputeDigest(clusterID ClusterID) Digest {
 	return ComputeDigest("admission", clusterID[:], request[:])
 }
 
-// Verify checks the join request and the administrators' signatures.
-func (a *Admission) Verify(genesis *Genesis) error {
+// Verify checks the join request and the current administrators' signatures.
+func (a *Admission) Verify(source AuthoritySource) error {
 	if err := a.JoinRequest.Verify(); err != nil {
 		return err
 	}
-	if err := genesis.VerifyAdministratorQuorum(a.ComputeDigest(genesis.ClusterID), a.Approvals); err != nil {
+	authority := source.GetAuthority()
+	if err := authority.VerifyAdministratorQuorum(a.ComputeDigest(authority.Genesis.ClusterID), a.Approvals); err != nil {
 		return fmt.Errorf("admission of operator %s: %w", a.Name, err)
 	}
 	return nil
@@ -173,12 +174,13 @@ func (r *Credential) Transcode(c *wire.Codec) {
 	r.EpochKeys.Transcode(c)
 }
 
-// Verify checks the admission and the epoch keys.
-func (r *Credential) Verify(genesis *Genesis) error {
-	if err := r.Admission.Verify(genesis); err != nil {
+// Verify checks the epoch keys, and the admission, which outlasts the administrators who signed it.
+func (r *Credential) Verify(source AuthoritySource) error {
+	authority := source.GetAuthority()
+	if err := authority.VerifyHistorical(func(a *Authority) error { return r.Admission.Verify(a) }); err != nil {
 		return err
 	}
-	if err := r.EpochKeys.Verify(genesis.ClusterID, r.Admission.SigningKey); err != nil {
+	if err := r.EpochKeys.Verify(authority.Genesis.ClusterID, r.Admission.SigningKey); err != nil {
 		return fmt.Errorf("operator %s: %w", r.Admission.Name, err)
 	}
 	return nil

@@ -13,14 +13,15 @@ const credentialCacheSize = 8192
 // CredentialVerifier checks committees against the administrators' admissions, and remembers valid
 // credentials. It is safe for concurrent use.
 type CredentialVerifier struct {
-	genesis  *Genesis
-	verified *lru.Cache[Digest, struct{}]
+	genesis   *Genesis
+	authority AuthoritySource
+	verified  *lru.Cache[Digest, struct{}]
 }
 
 // NewCredentialVerifier returns a verifier with an empty cache.
-func NewCredentialVerifier(genesis *Genesis) *CredentialVerifier {
+func NewCredentialVerifier(authority AuthoritySource) *CredentialVerifier {
 	verified, _ := lru.New[Digest, struct{}](credentialCacheSize) // Fails only for a size below 1.
-	return &CredentialVerifier{genesis: genesis, verified: verified}
+	return &CredentialVerifier{genesis: authority.GetAuthority().Genesis, authority: authority, verified: verified}
 }
 
 // VerifyCommittee checks that credentials, in index order, admit exactly the session's members and keys.
@@ -40,7 +41,7 @@ func (v *CredentialVerifier) VerifyCommittee(session *Session, credentials []Cre
 		if _, found := v.verified.Get(digest); found {
 			continue
 		}
-		if err := credential.Verify(v.genesis); err != nil {
+		if err := credential.Verify(v.authority); err != nil {
 			return fmt.Errorf("member %d: %w", index+1, err)
 		}
 		v.verified.Add(digest, struct{}{})

@@ -216,7 +216,7 @@ func (v *CredentialVerifier) VerifyOpening(session *Session, signed *SignedDescr
 	if session.IsReshare() {
 		quorum = ReshareQuorum
 	}
-	if err := VerifyApprovals(v.genesis.Referees, quorum, ComputeApprovalDigest(session.Context),
+	if err := v.authority.GetAuthority().VerifyReplicaApprovals(quorum, ComputeApprovalDigest(session.Context),
 		signed.Approvals); err != nil {
 		return fmt.Errorf("descriptor of session %s: %w", session.SessionID, err)
 	}

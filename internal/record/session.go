@@ -47,8 +47,9 @@ func (o *Open) ProveDraw(clusterID protocol.ClusterID, vrfKey *signature.Private
 }
 
 // VerifyDraw checks DrawProof. Apply does so only for a reshare, which hands over a live key.
-func (o *Open) VerifyDraw(genesis *protocol.Genesis) error {
-	if !signature.VerifyVRF(genesis.VRFKey, o.computeDrawInput(genesis.ClusterID), o.DrawProof) {
+func (o *Open) VerifyDraw(source protocol.AuthoritySource) error {
+	authority := source.GetAuthority()
+	if !signature.VerifyVRF(authority.VRFKey, o.computeDrawInput(authority.Genesis.ClusterID), o.DrawProof) {
 		return fmt.Errorf("the draw proof of session %s is invalid", o.DeriveSessionID())
 	}
 	return nil

@@ -13,10 +13,13 @@ type Key struct {
 	record  *protocol.KeyRecord
 }
 
-// VerifyKey checks descriptor against genesis, and keyRecord against descriptor.
+// VerifyKey checks descriptor against the genesis, and keyRecord against descriptor and any VRF key that the cluster
+// has had. Replicas and the ledger's checker require the VRF key of the session's opening.
 func VerifyKey(
-	genesis *protocol.Genesis, descriptor *protocol.Descriptor, keyRecord *protocol.KeyRecord,
+	source protocol.AuthoritySource, descriptor *protocol.Descriptor, keyRecord *protocol.KeyRecord,
 ) (*Key, error) {
+	authority := source.GetAuthority()
+	genesis := authority.Genesis
 	session, err := protocol.NewSession(descriptor)
 	switch {
 	case err != nil:
@@ -27,7 +30,8 @@ func VerifyKey(
 		return nil, fmt.Errorf("the threshold is %d of %d, expected %d of %d",
 			descriptor.Threshold, len(descriptor.Members), genesis.Threshold, genesis.CommitteeSize)
 	}
-	if err := session.VerifyKeyRecord(keyRecord, genesis.VRFKey); err != nil {
+	verifyRecord := func(a *protocol.Authority) error { return session.VerifyKeyRecord(keyRecord, a.VRFKey) }
+	if err := authority.VerifyHistorical(verifyRecord); err != nil {
 		return nil, err
 	}
 	return &Key{session, keyRecord}, nil

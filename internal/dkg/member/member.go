@@ -36,7 +36,9 @@ type Host interface {
 
 // Config holds the ports of a Member.
 type Config struct {
-	Genesis    *protocol.Genesis
+	Genesis *protocol.Genesis
+	// Authority supplies the keys of replicas and administrators. Nil selects those of Genesis.
+	Authority  protocol.AuthoritySource
 	SigningKey signature.PublicKey
 	// MaxVersion is the highest protocol version that the member takes part in.
 	MaxVersion protocol.Version
@@ -84,8 +86,11 @@ type session struct {
 
 // New returns a member without sessions.
 func New(config Config) *Member {
+	if config.Authority == nil {
+		config.Authority = config.Genesis
+	}
 	sessions, _ := simplelru.NewLRU[protocol.SessionID, *session](maxMemberSessions, nil) // Fails only for a size below 1.
-	return &Member{config: config, verifier: protocol.NewCredentialVerifier(config.Genesis), sessions: sessions,
+	return &Member{config: config, verifier: protocol.NewCredentialVerifier(config.Authority), sessions: sessions,
 		replayFilter:   newReplayFilter(),
 		warningLimiter: rate.NewLimiter(warningsPerSecond, warningBurst), lateHeaders: lateHeaderQueue{loop: config.Loop,
 			host: config.Host}}

@@ -1,0 +1,50 @@
+package protocol
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// AuthorityTracker holds the latest authority that one node or client has verified. It is safe for concurrent use.
+type AuthorityTracker struct {
+	latest atomic.Pointer[Authority]
+	// mutex orders the calls of subscribers.
+	mutex       sync.Mutex
+	subscribers []func(*Authority)
+}
+
+// NewAuthorityTracker returns a tracker that knows no change.
+func NewAuthorityTracker(genesis *Genesis) *AuthorityTracker {
+	tracker, authority := new(AuthorityTracker), genesis.GetAuthority()
+	authority.digest = genesis.ComputeDigest() // An operator later discards the admissions, which the digest covers.
+	tracker.latest.Store(authority)
+	return tracker
+}
+
+// GetAuthority implements AuthoritySource.
+func (t *AuthorityTracker) GetAuthority() *Authority { return t.latest.Load() }
+
+// AddSubscriber calls onChange with each later authority, in the goroutine of AdvanceTo, which it must not call.
+func (t *AuthorityTracker) AddSubscriber(onChange func(*Authority)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.subscribers = append(t.subscribers, onChange)
+}
+
+// AdvanceTo replaces the authority if next is one of its successors.
+func (t *AuthorityTracker) AdvanceTo(next *Authority) {
+	if next.Number <= t.GetAuthority().Number {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	current := t.GetAuthority()
+	isCurrent := func(a *Authority) bool { return a.Number == current.Number && a.ComputeDigest() == current.digest }
+	if next.Previous.FindLatest(isCurrent) == nil {
+		return
+	}
+	t.latest.Store(next)
+	for _, onChange := range t.subscribers {
+		onChange(next)
+	}
+}
