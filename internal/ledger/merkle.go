@@ -81,19 +81,27 @@ func (v *View) ComputeCheckpoint() *record.Checkpoint {
 
 // ProveInclusion returns the proof that the view's checkpoint contains the entry at index.
 func (v *View) ProveInclusion(index uint64) (record.Proof, error) {
-	if index >= v.Size {
+	return v.proveInclusion(v.Size, index)
+}
+
+func (v *View) proveInclusion(size, index uint64) (record.Proof, error) {
+	if index >= size {
 		return nil, fmt.Errorf("ledger index %d: %w", index, ErrNotFound)
 	}
-	hashes, err := tlog.ProveRecord(int64(v.Size), int64(index), tlog.HashReaderFunc(v.readStoredHashes))
+	hashes, err := tlog.ProveRecord(int64(size), int64(index), tlog.HashReaderFunc(v.readStoredHashes))
 	return record.NewProof(hashes), err
 }
 
 // ProveConsistency returns the proof that the view's checkpoint extends the one of oldSize entries.
 func (v *View) ProveConsistency(oldSize uint64) (record.Proof, error) {
-	if oldSize == 0 || oldSize > v.Size {
-		return nil, fmt.Errorf("checkpoint of size %d in a ledger of size %d: %w", oldSize, v.Size, ErrNotFound)
+	return v.proveConsistency(v.Size, oldSize)
+}
+
+func (v *View) proveConsistency(size, oldSize uint64) (record.Proof, error) {
+	if oldSize == 0 || oldSize > size {
+		return nil, fmt.Errorf("checkpoint of size %d in a ledger of size %d: %w", oldSize, size, ErrNotFound)
 	}
-	hashes, err := tlog.ProveTree(int64(v.Size), int64(oldSize), tlog.HashReaderFunc(v.readStoredHashes))
+	hashes, err := tlog.ProveTree(int64(size), int64(oldSize), tlog.HashReaderFunc(v.readStoredHashes))
 	return record.NewProof(hashes), err
 }
 

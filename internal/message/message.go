@@ -72,6 +72,8 @@ var prototypes = map[byte]Message{
 	82: (*KeyRequest)(nil),
 	83: (*KeyCancellation)(nil),
 	84: (*KeyResponse)(nil),
+
+	96: (*CheckpointSignature)(nil),
 }
 
 var kinds = wire.NewUnion(prototypes)

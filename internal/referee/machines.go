@@ -3,6 +3,7 @@ package referee
 import (
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/referee/certification"
 	"github.com/fuller-keyforge/keyforge/internal/referee/inventory"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/referee/outcomes"
@@ -23,6 +24,7 @@ import (
 
 // replicaMachines run on every replica, until it stops.
 var replicaMachines = []func(*machine.Context){
+	certification.Start,
 	outcomes.Start,
 	relay.StartClient,
 	pool.StartDirectoryRelay,

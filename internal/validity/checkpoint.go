@@ -17,12 +17,13 @@ const maxLedgerSize = 1 << 56
 type Checkpoint struct{ signed record.Checkpoint }
 
 // VerifyCheckpoint checks that at least one replica signed the checkpoint, and that no signature is invalid.
-func VerifyCheckpoint(genesis *protocol.Genesis, signed *record.Checkpoint) (*Checkpoint, error) {
+func VerifyCheckpoint(source protocol.AuthoritySource, signed *record.Checkpoint) (*Checkpoint, error) {
 	if signed.Size == 0 || signed.Size > maxLedgerSize {
 		return nil, fmt.Errorf("checkpoint size is %d, expected 1 to 2^56", signed.Size)
 	}
-	digest := signed.ComputeDigest(genesis.ClusterID)
-	if err := protocol.VerifyApprovals(genesis.Referees, 1, digest, signed.Approvals); err != nil {
+	authority := source.GetAuthority()
+	digest := signed.ComputeDigest(authority.Genesis.ClusterID)
+	if err := authority.VerifyReplicaApprovals(1, digest, signed.Approvals); err != nil {
 		return nil, fmt.Errorf("checkpoint of size %d: %w", signed.Size, err)
 	}
 	return &Checkpoint{*signed}, nil
