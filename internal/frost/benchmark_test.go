@@ -1,6 +1,7 @@
 package frost
 
 import (
+	"crypto/rand"
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
@@ -30,7 +31,7 @@ func BenchmarkRoles(b *testing.B) {
 		signMessage := func(getKey func() *Key, hasHints bool) {
 			secrets, publics := make([]SecretNonce, committeeSize), make([]PublicNonce, committeeSize)
 			for i, share := range shares {
-				if secrets[i], publics[i] = GenerateNonce(g, share); !hasHints {
+				if secrets[i], publics[i] = GenerateNonce(rand.Reader, g, share); !hasHints {
 					publics[i].Hints = nil
 				}
 			}
@@ -52,10 +53,10 @@ func BenchmarkRoles(b *testing.B) {
 			})
 		}
 		runRole("key", func() { decodeKey() })
-		runRole("nonce", func() { GenerateNonce(g, shares[0]) })
+		runRole("nonce", func() { GenerateNonce(rand.Reader, g, shares[0]) })
 		runRole("session", func() { f.buildSession() })
 		runRole("signer", func() {
-			f.nonces[10], f.signers[10].Nonce = GenerateNonce(g, shares[indices[10]-1])
+			f.nonces[10], f.signers[10].Nonce = GenerateNonce(rand.Reader, g, shares[indices[10]-1])
 			requireValue(f.signPartial(10))
 		})
 		runRole("verify-partial", func() { requireValue(0, session.VerifyPartial(indices[12], partials[12])) })

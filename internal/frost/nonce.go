@@ -1,8 +1,8 @@
 package frost
 
 import (
-	"crypto/rand"
 	"fmt"
+	"io"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
 )
@@ -54,9 +54,12 @@ type noncePair struct {
 }
 
 // GenerateNonce draws a random nonce for the holder of share. Pass it to Session.SignPartial, or call EraseSecret.
-func GenerateNonce(g group.Group, share group.Scalar) (SecretNonce, PublicNonce) {
+// source must be cryptographically secure. Like crypto/rand.Read, GenerateNonce panics if that fails.
+func GenerateNonce(source io.Reader, g group.Group, share group.Scalar) (SecretNonce, PublicNonce) {
 	var random nonceRandomness
-	rand.Read(random[:])
+	if _, err := io.ReadFull(source, random[:]); err != nil {
+		panic(fmt.Errorf("read the randomness of a nonce: %w", err))
+	}
 	defer clear(random[:])
 	return commitNonce(g, ciphersuites[g.GetID()].deriveNonce(&random, share))
 }

@@ -1,6 +1,7 @@
 package frost
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"regexp"
@@ -16,7 +17,7 @@ func TestNoncesAreRandom(t *testing.T) {
 	runOnGroups(t, func(t *testing.T, g group.Group) {
 		points := map[string]bool{}
 		for range 10 {
-			_, public := GenerateNonce(g, deriveScalar(g, "share"))
+			_, public := GenerateNonce(rand.Reader, g, deriveScalar(g, "share"))
 			if err := public.CheckEncoding(g); err != nil {
 				t.Fatal(err)
 			}
@@ -77,7 +78,7 @@ func TestSubstitutedNonceIsRefused(t *testing.T) {
 		for _, substitution := range []mutation{
 			{"hiding", func(f *fixture) { copy(f.signers[0].Nonce.Points[:size], f.signers[1].Nonce.Points) }},
 			{"binding", func(f *fixture) { copy(f.signers[0].Nonce.Points[size:], f.signers[1].Nonce.Points) }},
-			{"curve", func(f *fixture) { f.nonces[0], _ = GenerateNonce(otherGroup, otherGroup.NewScalar()) }},
+			{"curve", func(f *fixture) { f.nonces[0], _ = GenerateNonce(rand.Reader, otherGroup, otherGroup.NewScalar()) }},
 		} {
 			f := newFixture(g, 1, 2, 1, 2)
 			substitution.apply(f)

@@ -35,6 +35,16 @@ func prepareMutation(view *View, command *Command) (mutation, error) {
 		return prepareConvict(view, body, command)
 	case *record.ReleaseRecovery:
 		return prepareReleaseRecovery(view, body, command)
+	case *record.Enroll:
+		return prepareEnroll(view, body)
+	case *record.CancelEnrollment:
+		return prepareCancelEnrollment(view, body)
+	case *record.AdvanceEnrollment:
+		return prepareAdvanceEnrollment(view, body)
+	case *record.SpendingRequest:
+		return prepareSpendingRequest(view, body, command)
+	case *record.ConvictSigner:
+		return prepareConvictSigner(view, body, command)
 	}
 	return nil, fmt.Errorf("record kind %T has no transition", command.Body)
 }

@@ -169,7 +169,13 @@ func prepareConvict(view *View, v *record.Convict, command *Command) (mutation, 
 		return nil, fmt.Errorf("the evidence has protocol version %d, this build supports 1 to %d; upgrade it",
 			descriptor.Version, protocol.LatestVersion)
 	}
-	judged, err := v.Evidence.Judge()
+	return prepareVerdict(view, v.Evidence.Judge, descriptor.SessionID, command)
+}
+
+func prepareVerdict(
+	view *View, judgeEvidence func() (protocol.Verdict, error), sessionID protocol.SessionID, command *Command,
+) (mutation, error) {
+	judged, err := judgeEvidence()
 	if err != nil {
 		return nil, newRejection(ErrInvalid, "the evidence convicts nobody: %v", err)
 	}
@@ -186,7 +192,7 @@ func prepareConvict(view *View, v *record.Convict, command *Command) (mutation, 
 		updated := *operator
 		updated.Status = StatusEjected
 		updated.Verdict = &Verdict{LedgerIndex: t.index, Time: command.Time, Operator: operator.ID, Offense: judged.Offense,
-			SessionID: descriptor.SessionID}
+			SessionID: sessionID}
 		t.putOperator(&updated)
 		registry := t.editRegistry()
 		registry.Verdicts = append(registry.Verdicts, updated.Verdict)

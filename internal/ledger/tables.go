@@ -44,6 +44,9 @@ const (
 	tableOwners         table = 'c' // Tenant, 0, vault ID: vault hash.
 	tablePublicKeys     table = 'd' // Public key: open index of generation 0.
 	tableVaults         table = 'e' // Vault hash: Vault.
+	tableEnrollments    table = 'p' // Tenant name: Enrollment.
+	tableRequestIDs     table = 'q' // Request ID, tenant name: ledger index.
+	tableExportRequests table = 'r' // Public key: ledger index of its latest export request.
 	tableClosedSessions table = 'v' // Close index: ClosedSession.
 	tableHashes         table = 'w' // Ledger index: the Merkle hashes that the entry completes, from the leaf up.
 	tableSessions       table = 'x' // Open index: Session.

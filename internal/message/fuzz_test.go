@@ -18,8 +18,12 @@ func findZeroEncoding(typeByte byte) []byte {
 func FuzzDecode(f *testing.F) {
 	for typeByte, prototype := range prototypes {
 		seed := findZeroEncoding(typeByte)
-		if seed == nil {
-			f.Fatalf("no sequence of zeros decodes to a %T; add a seed for it", prototype)
+		if seed == nil { // The message has a format version.
+			zero, _ := kinds.NewValue(typeByte)
+			seed = Append(nil, zero)
+		}
+		if _, err := Decode(seed); err != nil {
+			f.Fatalf("the zero value of %T does not decode; add a seed for it", prototype)
 		}
 		f.Add(seed)
 	}

@@ -73,6 +73,18 @@ var prototypes = map[byte]Message{
 	83: (*KeyCancellation)(nil),
 	84: (*KeyResponse)(nil),
 
+	144: (*SigningAssignment)(nil),
+	145: (*SigningResult)(nil),
+	146: (*NonceRequest)(nil),
+	147: (*NonceResponse)(nil),
+	148: (*PartialRequest)(nil),
+	149: (*PartialResponse)(nil),
+	150: (*SigningEvidenceSubmission)(nil),
+	151: (*ClockReport)(nil),
+	152: (*EnrollmentNotice)(nil),
+	153: (*ExportQuery)(nil),
+	154: (*ExportResponse)(nil),
+
 	96: (*CheckpointSignature)(nil),
 }
 

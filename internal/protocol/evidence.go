@@ -20,10 +20,12 @@ const (
 	OffenseInvalidShare
 	OffenseFalseComplaint
 	OffenseInvalidJustification
+	OffenseInvalidPartialSignature
 )
 
 func (o Offense) String() string {
-	names := [...]string{"equivocation", "malformed-dealing", "invalid-share", "false-complaint", "invalid-justification"}
+	names := [...]string{"equivocation", "malformed-dealing", "invalid-share", "false-complaint", "invalid-justification",
+		"invalid-partial-signature"}
 	if o == 0 || int(o) > len(names) {
 		return fmt.Sprintf("offense(%d)", uint8(o))
 	}

@@ -19,6 +19,12 @@ var bodyKinds = wire.NewUnion(map[uint8]Body{
 	11: (*LateHeader)(nil),
 	12: (*Convict)(nil),
 	13: (*ReleaseRecovery)(nil),
+
+	40: (*Enroll)(nil),
+	41: (*CancelEnrollment)(nil),
+	42: (*AdvanceEnrollment)(nil),
+	43: (*SpendingRequest)(nil),
+	44: (*ConvictSigner)(nil),
 })
 
 // actionKinds assigns each action kind its number, which never changes.

@@ -1,0 +1,232 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+// SpendingCredential is an enrolled spending key.
+type SpendingCredential struct {
+	Key protocol.SpendingKey
+	// IdentityKey signed the enrollment. Its revocation suspends the credential, which therefore never covers the
+	// keys of a later holder of the tenant name who did not enroll it.
+	IdentityKey signature.PublicKey
+	// EarlierIdentityKeys were revoked before the enrollment.
+	EarlierIdentityKeys []signature.PublicKey
+	// DelayStart is 0 for an enrollment without a delay, and until three replicas have read their clocks.
+	// A credential inherits it from the one that it replaces.
+	DelayStart record.Timestamp
+}
+
+// Transcode implements wire.Value.
+func (s *SpendingCredential) Transcode(c *wire.Codec) {
+	s.Key.Transcode(c)
+	c.Fixed(s.IdentityKey[:])
+	wire.ListFunc(c, &s.EarlierIdentityKeys, math.MaxInt32, func(key *signature.PublicKey, c *wire.Codec) {
+		c.Fixed(key[:])
+	})
+	wire.Uint(c, &s.DelayStart)
+}
+
+// Enrollment is the state of one tenant's spending credentials.
+type Enrollment struct {
+	// ID is that of the latest enrollment. Its sequence is 0 before the first.
+	ID              record.EnrollmentID
+	Active, Pending *SpendingCredential
+}
+
+// Transcode implements wire.Value.
+func (e *Enrollment) Transcode(c *wire.Codec) {
+	e.ID.Transcode(c)
+	wire.Optional(c, &e.Active)
+	wire.Optional(c, &e.Pending)
+}
+
+// GetEnrollment returns the state of tenant, also if it has never enrolled. It may reflect entries beyond the view.
+func (v *View) GetEnrollment(tenant string) (*Enrollment, error) {
+	enrollment := &Enrollment{ID: record.EnrollmentID{Tenant: tenant}}
+	_, err := v.findRow(tableEnrollments.newKey([]byte(tenant)), enrollment)
+	return enrollment, err
+}
+
+// ListEnrollments returns the state of every tenant that has enrolled. It may reflect entries beyond the view.
+func (v *View) ListEnrollments() (enrollments []*Enrollment, err error) {
+	err = scanTable(v, tableEnrollments, func(row *Enrollment) { enrollments = append(enrollments, row) })
+	return enrollments, err
+}
+
+// IsSuspended reports whether the identity key that enrolled credential is revoked.
+func (r *Registry) IsSuspended(credential *SpendingCredential) bool {
+	return r.FindTenantByKey(credential.IdentityKey).IsRevoked
+}
+
+func (t *transaction) putEnrollment(enrollment *Enrollment) {
+	t.writeRow(tableEnrollments.newKey([]byte(enrollment.ID.Tenant)), enrollment)
+}
+
+// loadEnrollment is GetEnrollment for a transition.
+func (v *View) loadEnrollment(tenant string) (*Enrollment, error) {
+	if !v.HasVersion3Rules() {
+		return nil, newRejection(ErrInvalid,
+			"signing needs protocol version 3; administrators select it with `keyforge admin set-protocol-version 3`")
+	}
+	return v.GetEnrollment(tenant)
+}
+
+// findIdentity returns the identity of tenant with key, revoked or not, or nil.
+func (r *Registry) findIdentity(tenant string, key protocol.SpendingKey) *Tenant {
+	if len(key) == len(signature.PublicKey{}) {
+		if identity := r.FindTenantByKey(signature.PublicKey(key)); identity != nil && identity.Name == tenant {
+			return identity
+		}
+	}
+	return nil
+}
+
+func (r *Registry) listRevokedKeys(tenant string) (keys []signature.PublicKey) {
+	for _, identity := range r.ListTenants() {
+		if identity.Name == tenant && identity.IsRevoked {
+			keys = append(keys, identity.Key)
+		}
+	}
+	return keys
+}
+
+// RequiresEnrollmentDelay reports whether e must set IsDelayed. A replayed ledger knows no tenant's vaults.
+func (v *View) RequiresEnrollmentDelay(e *record.Enroll) (bool, error) {
+	enrollment, err := v.GetEnrollment(e.ID.Tenant)
+	if err != nil {
+		return false, err
+	}
+	if active := enrollment.Active; active != nil {
+		// After two rotations, an identity key that never enrolled the active credential may have created keys.
+		rotationCount := len(v.Registry.listRevokedKeys(e.ID.Tenant)) - len(active.EarlierIdentityKeys)
+		if e.Predecessor != nil && rotationCount <= 1 {
+			return false, nil
+		}
+		if rotationCount == 0 {
+			return true, nil
+		}
+	}
+	hasVault, prefix := false, newOwnerKey(Owner{Tenant: e.ID.Tenant})
+	err = v.reader.Scan(prefix, kv.ComputePrefixEnd(prefix), func(_, _ []byte) (bool, error) {
+		hasVault = true
+		return false, nil
+	})
+	return hasVault, err
+}
+
+func verifyEnrollSignatures(view *View, e *record.Enroll, active *SpendingCredential) error {
+	if identity := view.Registry.findIdentity(e.ID.Tenant, e.Identity.Key); identity == nil || identity.IsRevoked {
+		return newRejection(ErrInvalid, "key %x is not the identity key of tenant %q", e.Identity.Key, e.ID.Tenant)
+	}
+	if view.Registry.findIdentity(e.ID.Tenant, e.Credential.Key) != nil {
+		return newRejection(ErrInvalid, "the key of a TLS certificate cannot be a spending key; create a separate one")
+	}
+	digest := e.ID.ComputeEnrollmentDigest(view.Genesis.ClusterID, e.Identity.Key, e.Credential.Key)
+	err := errors.Join(e.Identity.VerifyDigest(digest), e.Credential.VerifyPossession(digest))
+	if e.Predecessor != nil {
+		if active == nil || !bytes.Equal(active.Key, e.Predecessor.Key) {
+			return newRejection(ErrInvalid, "key %x is not the current spending key of tenant %s", e.Predecessor.Key,
+				e.ID.Tenant)
+		}
+		err = cmp.Or(err, e.Predecessor.VerifyDigest(digest))
+	}
+	if err != nil {
+		return newRejection(ErrInvalid, "%v", err)
+	}
+	return nil
+}
+
+func prepareEnroll(view *View, e *record.Enroll) (mutation, error) {
+	enrollment, err := view.loadEnrollment(e.ID.Tenant)
+	if err != nil {
+		return nil, err
+	}
+	if e.ID.Sequence != enrollment.ID.Sequence+1 {
+		return nil, newRejection(ErrStale, "sequence is %d, expected %d", e.ID.Sequence, enrollment.ID.Sequence+1)
+	}
+	if err := verifyEnrollSignatures(view, e, enrollment.Active); err != nil {
+		return nil, err
+	}
+	switch requiresDelay, err := view.RequiresEnrollmentDelay(e); {
+	case err != nil:
+		return nil, err
+	case requiresDelay && !e.IsDelayed:
+		return nil, newRejection(ErrStale, "the enrollment of tenant %s needs a delay; repeat it", e.ID.Tenant)
+	case e.IsDelayed && enrollment.Pending != nil:
+		return nil, newRejection(ErrDuplicate, "spending key %x is pending; run `keyforge spending-key cancel` first",
+			enrollment.Pending.Key)
+	}
+	credential := &SpendingCredential{Key: e.Credential.Key, IdentityKey: signature.PublicKey(e.Identity.Key),
+		EarlierIdentityKeys: view.Registry.listRevokedKeys(e.ID.Tenant)}
+	updated := &Enrollment{ID: e.ID, Active: credential}
+	if e.IsDelayed {
+		updated.Active, updated.Pending = enrollment.Active, credential
+	} else if enrollment.Active != nil {
+		credential.DelayStart = enrollment.Active.DelayStart
+	}
+	return func(t *transaction) { t.putEnrollment(updated) }, nil
+}
+
+func (v *View) loadPendingEnrollment(id record.EnrollmentID) (*Enrollment, error) {
+	enrollment, err := v.loadEnrollment(id.Tenant)
+	if err == nil && (enrollment.ID != id || enrollment.Pending == nil) {
+		return nil, newRejection(ErrStale, "enrollment %d of tenant %q is not pending", id.Sequence, id.Tenant)
+	}
+	return enrollment, err
+}
+
+// prepareCancelEnrollment accepts revoked identity keys, or administrators could revoke a tenant and enroll for it.
+func prepareCancelEnrollment(view *View, c *record.CancelEnrollment) (mutation, error) {
+	enrollment, err := view.loadPendingEnrollment(c.ID)
+	if err != nil {
+		return nil, err
+	}
+	identity := view.Registry.findIdentity(c.ID.Tenant, c.Signature.Key)
+	isAuthorized := identity != nil
+	if active := enrollment.Active; active != nil {
+		isAuthorized = bytes.Equal(active.Key, c.Signature.Key) ||
+			isAuthorized && !slices.Contains(active.EarlierIdentityKeys, identity.Key)
+	}
+	if !isAuthorized {
+		return nil, newRejection(ErrInvalid, "key %x cannot cancel an enrollment of tenant %s", c.Signature.Key, c.ID.Tenant)
+	}
+	if err := c.Signature.VerifyDigest(c.ID.ComputeCancellationDigest(view.Genesis.ClusterID)); err != nil {
+		return nil, newRejection(ErrInvalid, "%v", err)
+	}
+	enrollment.Pending = nil
+	return func(t *transaction) { t.putEnrollment(enrollment) }, nil
+}
+
+func prepareAdvanceEnrollment(view *View, a *record.AdvanceEnrollment) (mutation, error) {
+	enrollment, err := view.loadPendingEnrollment(a.ID)
+	switch {
+	case err != nil:
+		return nil, err
+	case a.DelayStart != enrollment.Pending.DelayStart:
+		return nil, newRejection(ErrStale, "the delay starts at %s, expected %s", a.DelayStart, enrollment.Pending.DelayStart)
+	case len(a.Readings) != record.ClockQuorum:
+		return nil, newRejection(ErrInvalid, "%d clock readings, expected %d", len(a.Readings), record.ClockQuorum)
+	}
+	if err := a.VerifyReadings(view.GetAuthority()); err != nil {
+		return nil, newRejection(ErrInvalid, "clock readings: %v", err)
+	}
+	if a.DelayStart != 0 {
+		enrollment.Active, enrollment.Pending = enrollment.Pending, nil
+	} else {
+		// The median lies between the two honest readings, if one replica lies.
+		byTime := func(a, b record.ClockReading) int { return cmp.Compare(a.Time, b.Time) }
+		enrollment.Pending.DelayStart = slices.SortedFunc(slices.Values(a.Readings), byTime)[record.ClockQuorum/2].Time
+	}
+	return func(t *transaction) { t.putEnrollment(enrollment) }, nil
+}

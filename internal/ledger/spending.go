@@ -1,0 +1,91 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+)
+
+// checkSpendableVault decides whether the vault of a request may sign or export. No other code does.
+func checkSpendableVault(view *View, r *record.SpendingRequest, command *Command) error {
+	vault, err := view.FindVaultByPublicKey(r.Authorization.PublicKey)
+	if errors.Is(err, ErrNotFound) || err == nil && !command.isReplay && vault.Owner.Tenant != r.Tenant {
+		return newRejection(ErrUnknownTarget, "tenant %s has no key %x", r.Tenant, r.Authorization.PublicKey)
+	}
+	return err
+}
+
+func checkSpendingCredential(view *View, r *record.SpendingRequest) error {
+	enrollment, err := view.loadEnrollment(r.Tenant)
+	if err != nil {
+		return err
+	}
+	signed, active := &r.Authorization.Signature, enrollment.Active
+	switch isActive := active != nil && bytes.Equal(active.Key, signed.Key); {
+	case !isActive && enrollment.Pending != nil && bytes.Equal(enrollment.Pending.Key, signed.Key):
+		return newRejection(ErrInvalid, "spending key %x is pending until its enrollment delay ends", signed.Key)
+	case !isActive:
+		return newRejection(ErrInvalid, "key %x is not the current spending key of tenant %q; see `keyforge spending-key "+
+			"status`", signed.Key, r.Tenant)
+	case view.Registry.IsSuspended(active):
+		return newRejection(ErrInvalid, "the certificate that enrolled spending key %x is revoked; enroll the key again",
+			signed.Key)
+	case r.DelayStart != active.DelayStart:
+		return newRejection(ErrStale, "the enrollment delay starts at %s, expected %s", r.DelayStart, active.DelayStart)
+	}
+	if err := signed.VerifyDigest(r.Authorization.ComputeDigest(view.Genesis.ClusterID)); err != nil {
+		return newRejection(ErrInvalid, "authorization: %v", err)
+	}
+	return nil
+}
+
+func prepareSpendingRequest(view *View, r *record.SpendingRequest, command *Command) (mutation, error) {
+	authorization, now := &r.Authorization, command.Time.ToTime()
+	if authorization.Purpose != protocol.PurposeSign && authorization.Purpose != protocol.PurposeExport {
+		return nil, newRejection(ErrInvalid, "the authorization has the unknown purpose %d", authorization.Purpose)
+	}
+	if err := authorization.CheckExpiry(now); err != nil {
+		return nil, newRejection(ErrStale, "%v", err)
+	}
+	if limit := record.NewTimestamp(now.Add(protocol.MaxAuthorizationLifetime)); authorization.Expiry > uint64(limit) {
+		return nil, newRejection(ErrInvalid, "the authorization expires after %s, more than %v from now", limit,
+			protocol.MaxAuthorizationLifetime)
+	}
+	if err := checkSpendingCredential(view, r); err != nil {
+		return nil, err
+	}
+	if err := checkSpendableVault(view, r, command); err != nil {
+		return nil, err
+	}
+	var usedIndex indexRow
+	requestKey := append(tableRequestIDs.newKey(authorization.RequestID[:]), r.Tenant...)
+	switch isUsed, err := view.findRow(requestKey, &usedIndex); {
+	case err != nil:
+		return nil, err
+	case isUsed:
+		return nil, newRejection(ErrStale, "request ID %x was used at ledger index %d; sign a new authorization",
+			authorization.RequestID, usedIndex)
+	}
+	return func(t *transaction) {
+		t.insertIndexRow(requestKey, t.index)
+		if authorization.Purpose == protocol.PurposeExport {
+			t.insertIndexRow(tableExportRequests.newKey(authorization.PublicKey), t.index)
+		}
+	}, nil
+}
+
+// FindExportRequest returns the ledger index of the latest export request for a key. It may be beyond the view.
+func (v *View) FindExportRequest(publicKey []byte) (uint64, error) {
+	return v.findIndex(tableExportRequests.newKey(publicKey), "export request for key")
+}
+
+func prepareConvictSigner(view *View, v *record.ConvictSigner, command *Command) (mutation, error) {
+	context := &v.Evidence.Context
+	if context.ClusterID != view.Genesis.ClusterID || !view.HasVersion3Rules() {
+		return nil, newRejection(ErrInvalid,
+			"the evidence is for cluster %s and protocol version 3, which this ledger has not run", context.ClusterID)
+	}
+	return prepareVerdict(view, v.Evidence.Judge, context.SessionID, command)
+}
