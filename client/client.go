@@ -21,7 +21,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
 const (
@@ -39,6 +38,7 @@ type Config struct {
 	// Certificate identifies a tenant or an administrator.
 	Certificate tls.Certificate
 	// CheckpointFile keeps the pinned checkpoint between runs. If empty, the pin lasts until Close.
+	// A second file, with the suffix .authority, keeps the signed replacements of keys.
 	CheckpointFile string
 	// KeyCacheSize is the number of verified keys to remember. A cached key is still read from the
 	// referee every time, but its certificate is not transferred or verified again.
@@ -83,9 +83,10 @@ type Client struct {
 	replicas  *replicaSet
 	pin       *checkpointPin
 	// verifier is nil if Config.SkipKeyVerification is set.
-	verifier *keyVerifier
-	keys     *lru.Cache[string, *Key]
-	reads    *readBatcher
+	verifier            *keyVerifier
+	keys                *lru.Cache[string, *Key]
+	reads               *readBatcher
+	authorityWriteError atomic.Pointer[error]
 	// createCount and readCount are the numbers of running calls that wait for a session, and of GetKey.
 	createCount, readCount atomic.Int32
 }
@@ -111,7 +112,10 @@ func New(settings Config) (*Client, error) {
 	if settings.KeyCacheSize == 0 {
 		settings.KeyCacheSize = DefaultKeyCacheSize
 	}
-	client := &Client{authority: protocol.NewAuthorityTracker(genesis), replicas: new(replicaSet)}
+	client := &Client{replicas: new(replicaSet)}
+	if client.authority, err = client.openAuthority(genesis, settings.CheckpointFile); err != nil {
+		return nil, err
+	}
 	if client.keys, err = lru.New[string, *Key](settings.KeyCacheSize); err != nil {
 		return nil, fmt.Errorf("KeyCacheSize is %d: %w", settings.KeyCacheSize, err)
 	}
@@ -122,17 +126,14 @@ func New(settings Config) (*Client, error) {
 	if !settings.SkipKeyVerification {
 		client.verifier = newKeyVerifier(genesis, client.replicas)
 	}
-	refereeKeys := make([]signature.PublicKey, len(genesis.Referees))
-	for index, referee := range genesis.Referees {
-		refereeKeys[index] = referee.Key
-	}
 	for _, endpoint := range settings.Endpoints {
 		if _, _, err := net.SplitHostPort(endpoint); err != nil {
 			return nil, fmt.Errorf("endpoint %q is not HOST:PORT: %w", endpoint, err)
 		}
 		client.replicas.links = append(client.replicas.links, &replicaLink{Link: apilink.New(apilink.Options{
 			Address:    endpoint,
-			TLS:        identity.NewClientConfig(settings.Certificate, refereeKeys),
+			TLS:        identity.NewReplicaClientConfig(settings.Certificate, client.authority),
+			Authority:  client.authority,
 			Dial:       settings.DialContext,
 			OnResponse: client.replicas.followLeader,
 		})})
@@ -143,5 +144,5 @@ func New(settings Config) (*Client, error) {
 // Close fails pending requests, closes the connections and saves the pinned checkpoint.
 func (c *Client) Close() error {
 	c.replicas.closeLinks()
-	return c.pin.closePin()
+	return errors.Join(c.pin.closePin(), c.getAuthorityWriteError())
 }

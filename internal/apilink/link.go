@@ -19,6 +19,7 @@ import (
 	"connectrpc.com/connect"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
 
 const (
@@ -57,6 +58,8 @@ type Options struct {
 	Address string
 	// TLS must authenticate the replica in VerifyConnection.
 	TLS *tls.Config
+	// Authority, if set, learns the changes that responses carry. The link then refuses replaced keys.
+	Authority *protocol.AuthorityTracker
 	// Dial is optional.
 	Dial DialFunc
 	// OnResponse, if set, observes the header of every response.
@@ -68,9 +71,10 @@ type Link struct {
 	// Service sends requests over the link.
 	Service keyforgev1.KeyforgeServiceClient
 
-	options Options
-	ctx     context.Context // ends with Close
-	cancel  context.CancelFunc
+	options   Options
+	authority *authorityFollower // nil without Options.Authority
+	ctx       context.Context    // ends with Close
+	cancel    context.CancelFunc
 
 	mutex    sync.Mutex
 	attempts [maxConnectionCount]*dialAttempt
@@ -101,6 +105,9 @@ func New(options Options) *Link {
 		return nil
 	}
 	link := &Link{options: options}
+	if options.Authority != nil {
+		link.authority = newAuthorityFollower(options.Authority)
+	}
 	link.ctx, link.cancel = context.WithCancel(context.Background())
 	// Points and signatures do not compress.
 	link.Service = keyforgev1.NewKeyforgeServiceClient(link, "https://"+options.Address,
@@ -125,7 +132,7 @@ func (l *Link) Do(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, errors.Join(err, closeBody(request))
 	}
-	response, err := connection.RoundTrip(request)
+	response, err := l.authority.sendRequest(connection, request)
 	if err == nil && l.options.OnResponse != nil {
 		l.options.OnResponse(response.Header)
 	}
@@ -235,6 +242,8 @@ func (l *Link) dialConnection() (*http.ClientConn, error) {
 	connection, err := transport.NewClientConn(ctx, "https", l.options.Address)
 	if err != nil {
 		_ = secured.Close()
+	} else if l.authority != nil {
+		l.authority.addConnection(connection, secured.ConnectionState())
 	}
 	return connection, err
 }

@@ -14,9 +14,10 @@ import (
 // caller is the authenticated origin of a request.
 type caller struct {
 	key signature.PublicKey
-	// tenant is empty for an administrator that is not a tenant.
+	// tenant is empty for an auditor, and for an administrator that is not a tenant.
 	tenant          string
 	isAdministrator bool
+	isAuditor       bool
 	// isForwarded is set if another replica relays the request.
 	isForwarded bool
 }
@@ -30,7 +31,7 @@ func (s *server) authenticateRequest(request *http.Request) (caller, error) {
 	if err != nil {
 		return caller{}, refusal.New(refusal.Unauthenticated, "client certificate: %v", err)
 	}
-	origin := caller{key: key, isForwarded: protocol.FindParty(s.Genesis.Referees, key) >= 0}
+	origin := caller{key: key, isForwarded: protocol.ContainsParty(s.getAuthority().Referees, key)}
 	if origin.isForwarded {
 		if err := origin.key.UnmarshalText([]byte(request.Header.Get(callerHeader))); err != nil {
 			return caller{}, refusal.New(refusal.Unauthenticated, "header %s: %v", callerHeader, err)
@@ -53,12 +54,14 @@ func (s *server) authenticateRequest(request *http.Request) (caller, error) {
 
 // resolveCaller sets the rights that view grants to the caller's key, and fails if there are none.
 func (s *server) resolveCaller(origin *caller, view *ledger.View) error {
-	origin.isAdministrator, origin.tenant = protocol.FindParty(s.Genesis.Administrators, origin.key) >= 0, ""
+	origin.isAdministrator, origin.tenant = protocol.ContainsParty(s.getAuthority().Administrators, origin.key), ""
+	auditor := view.Registry.FindAuditorByKey(origin.key)
+	origin.isAuditor = auditor != nil && !auditor.IsRevoked
 	tenant := view.Registry.FindTenantByKey(origin.key)
 	switch {
 	case tenant != nil && !tenant.IsRevoked:
 		origin.tenant = tenant.Name
-	case origin.isAdministrator:
+	case origin.isAdministrator || origin.isAuditor:
 	case tenant != nil:
 		return refusal.New(refusal.Unauthenticated, "the certificate of tenant %s is revoked", tenant.Name)
 	default:
@@ -73,7 +76,7 @@ func getTenant(ctx context.Context) (string, error) {
 		return tenant, nil
 	}
 	return "", refusal.New(refusal.PermissionDenied,
-		"this certificate is an administrator's, and vaults belong to tenants; use a tenant's profile")
+		"this certificate is an administrator's or an auditor's, and vaults belong to tenants; use a tenant's profile")
 }
 
 // getOwner returns the caller's vault with this ID. No other function turns a request into a vault.
@@ -83,4 +86,12 @@ func getOwner(ctx context.Context, vaultID string) (ledger.Owner, error) {
 	}
 	tenant, err := getTenant(ctx)
 	return ledger.Owner{Tenant: tenant, VaultID: vaultID}, err
+}
+
+// requireAuditor accepts auditors and administrators.
+func requireAuditor(ctx context.Context) error {
+	if origin := getCaller(ctx); !origin.isAdministrator && !origin.isAuditor {
+		return refusal.New(refusal.PermissionDenied, "this method needs an administrator's certificate, or an auditor's")
+	}
+	return nil
 }

@@ -10,11 +10,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 )
 
-// newConsoleHandler serves the console to administrators.
+// newConsoleHandler serves the console to administrators and auditors.
 func (s *server) newConsoleHandler() http.Handler {
 	pages := console.NewHandler(consoleSource{s}, s.Logger, time.Now)
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		if err := requireAdministrator(request.Context()); err != nil {
+		if err := requireAuditor(request.Context()); err != nil {
 			http.Error(response, err.Error(), http.StatusForbidden)
 			return
 		}

@@ -13,7 +13,9 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
 const (
@@ -31,9 +33,11 @@ type serviceClient = keyforgev1.KeyforgeServiceClient
 type peerLinks struct {
 	mutex       sync.Mutex
 	linkByIndex map[int]*apilink.Link
+	// serverKeys holds the key that each link accepts.
+	serverKeys [protocol.RefereeCount]signature.PublicKey
 }
 
-// getLink returns the link to a replica, and replaces it if the replica's address has changed.
+// getLink returns the link to a replica, and replaces it if the replica's address or key has changed.
 func (s *server) getLink(index int) (*apilink.Link, error) {
 	address, err := s.getAPIAddress(index)
 	if err != nil {
@@ -41,8 +45,8 @@ func (s *server) getLink(index int) (*apilink.Link, error) {
 	}
 	s.peers.mutex.Lock()
 	defer s.peers.mutex.Unlock()
-	link := s.peers.linkByIndex[index]
-	if link != nil && link.GetAddress() == address {
+	link, key := s.peers.linkByIndex[index], s.getAuthority().Referees[index].Key
+	if link != nil && link.GetAddress() == address && s.peers.serverKeys[index] == key {
 		return link, nil
 	}
 	if link != nil {
@@ -52,9 +56,9 @@ func (s *server) getLink(index int) (*apilink.Link, error) {
 	if source := net.ParseIP(s.Settings.SourceHost); source != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: source}
 	}
-	link = apilink.New(apilink.Options{Address: address, TLS: s.identity.NewDialConfig(s.Genesis.Referees[index].Key),
+	link = apilink.New(apilink.Options{Address: address, TLS: s.identity.NewDialConfig(key), Authority: s.Authority,
 		Dial: dialer.DialContext})
-	s.peers.linkByIndex[index] = link
+	s.peers.linkByIndex[index], s.peers.serverKeys[index] = link, key
 	return link, nil
 }
 

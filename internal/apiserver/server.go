@@ -36,11 +36,13 @@ const (
 
 // Options configures Serve.
 type Options struct {
-	Backend  Backend
-	Genesis  *protocol.Genesis
-	Keys     *identity.KeyFile
-	Settings *config.Referee
-	Logger   *slog.Logger
+	Backend Backend
+	Genesis *protocol.Genesis
+	// Authority holds the authority changes that the replica knows. Nil starts from Genesis.
+	Authority *protocol.AuthorityTracker
+	Keys      *identity.KeyFile
+	Settings  *config.Referee
+	Logger    *slog.Logger
 }
 
 // server implements keyforgev1.KeyforgeServiceHandler.
@@ -65,6 +67,12 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 		peers:       peerLinks{linkByIndex: make(map[int]*apilink.Link)},
 		ownIndex:    protocol.FindParty(options.Genesis.Referees, options.Keys.SigningKey.GetPublicKey()),
 		unknownKeys: rate.NewLimiter(unknownKeyRate, unknownKeyRate)}
+	if s.ownIndex < 0 {
+		s.ownIndex = protocol.FindPartyByName(options.Genesis.Referees, options.Settings.Name)
+	}
+	if s.Authority == nil {
+		s.Authority = protocol.NewAuthorityTracker(options.Genesis)
+	}
 	s.renderedKeys, _ = lru.New[uint64, *keyforgev1.Key](renderedKeyCount) // Fails only for a size below 1.
 	defer s.peers.closeLinks()
 	if s.identity, err = identity.NewWithRenewalInterval(options.Keys.SigningKey,
@@ -80,8 +88,9 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 	routes.Handle(keyforgev1.KeyforgeServiceExportLedgerProcedure, extendWriteTimeout(service))
 	routes.Handle(keyforgev1.KeyforgeServiceBackUpRefereeProcedure, extendWriteTimeout(service))
 	routes.Handle(console.Path, s.newConsoleHandler())
-	httpServer := &http.Server{Handler: s.requireCaller(limitRequestSize(routes)), MaxHeaderBytes: maxHeaderSize,
-		TLSConfig: s.identity.NewServerConfig(), ReadHeaderTimeout: headerTimeout,
+	httpServer := &http.Server{Handler: s.attachAuthorityChanges(s.requireCaller(limitRequestSize(routes))),
+		MaxHeaderBytes: maxHeaderSize,
+		TLSConfig:      s.identity.NewServerConfig(), ReadHeaderTimeout: headerTimeout,
 		WriteTimeout: writeTimeout, IdleTimeout: idleTimeout, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount},
 		ConnContext: startAuthenticationTimer,
 		ErrorLog:    slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),

@@ -52,7 +52,7 @@ func (s *server) GetStatus(
 		}
 		response.Operators = append(response.Operators, entry)
 	}
-	if getCaller(ctx).isAdministrator {
+	if requireAuditor(ctx) == nil {
 		for _, tenant := range view.Registry.ListTenants() {
 			response.Tenants = append(response.Tenants, &keyforgev1.TenantStatus{Name: tenant.Name,
 				PublicKey: tenant.Key.String(), Revoked: tenant.IsRevoked})

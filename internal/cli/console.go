@@ -21,6 +21,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/validity"
 )
 
 func newConsoleCommand() *cobra.Command {
@@ -79,16 +80,15 @@ func newConsoleRelay(call *clientInvocation) (*consoleRelay, error) {
 	if err != nil {
 		return nil, err
 	}
+	tracker := protocol.NewAuthorityTracker(genesis)
+	validity.LearnAuthority(tracker, call.client.ListAuthorityChanges())
 	key := signature.PublicKey(profile.Certificate.PrivateKey.(ed25519.PrivateKey).Public().(ed25519.PublicKey))
-	if protocol.FindParty(genesis.Administrators, key) < 0 {
-		return nil, fmt.Errorf("%w: the console needs an administrator's profile", client.ErrAccessDenied)
-	}
-	var refereeKeys []signature.PublicKey
-	for _, referee := range genesis.Referees {
-		refereeKeys = append(refereeKeys, referee.Key)
+	// Only a replica knows the roles of keys that the genesis lacks.
+	if protocol.ContainsParty(genesis.Tenants, key) && !tracker.GetAuthority().HasListedAdministratorKey(key) {
+		return nil, fmt.Errorf("%w: the console needs an administrator's profile, or an auditor's", client.ErrAccessDenied)
 	}
 	return &consoleRelay{client: call.client, endpoints: profile.Endpoints, token: rand.Text(), transport: &http.Transport{
-		TLSClientConfig: identity.NewClientConfig(profile.Certificate, refereeKeys), TLSHandshakeTimeout: call.timeout,
+		TLSClientConfig: identity.NewReplicaClientConfig(profile.Certificate, tracker), TLSHandshakeTimeout: call.timeout,
 		ResponseHeaderTimeout: call.timeout}}, nil
 }
 

@@ -58,6 +58,8 @@ type Referee struct {
 	MaxDisputes   uint   `toml:"max_disputes,omitempty" range:"1..100000" usage:"limit on concurrent disputes (default 48)"`
 	MinFreeDiskMB uint   `toml:"min_free_disk_mb,omitempty" range:"1..8796093022207" usage:"free space in MiB below which no session opens (default 1024)"`
 	Repair        Repair `toml:"repair,omitempty"`
+	// SealedSecret is the referee secret in hexadecimal, encrypted to the replica's key, for a key file without it.
+	SealedSecret string `toml:"sealed_secret,omitempty" usage:"written by init for a replica that generated its key"`
 	// APIHosts lists the DNS names and IP addresses in the API's TLS certificate, besides loopback.
 	APIHosts []string `toml:"api_hosts,omitempty"`
 	// Referees lists all replicas, this one included.

@@ -37,8 +37,13 @@ func RunWithMiddleware(
 	}
 	defer process.Close()
 	key := process.Keys.SigningKey.GetPublicKey()
-	if !protocol.ContainsParty(process.Genesis.Coordinators, key) {
-		return fmt.Errorf("the genesis lists no coordinator with key %s: check key_file and genesis", key)
+	// A coordinator with a new key learns the change that lists it only from the replicas.
+	if !protocol.ContainsParty(process.Authority.GetAuthority().Coordinators, key) {
+		if protocol.FindPartyByName(process.Genesis.Coordinators, settings.Name) < 0 || process.Keys.RefereeSecret != nil ||
+			len(process.Keys.Epochs) > 0 {
+			return fmt.Errorf("the genesis lists no coordinator with key %s: check key_file and genesis", key)
+		}
+		t.Logger.Warn("replicas refuse this key unless `keyforge admin replace-node-key` has listed it", "key", key)
 	}
 	// The first admissions apply until the leader sends a directory, so that operators connect without delay.
 	var admitted []signature.PublicKey
@@ -49,7 +54,7 @@ func RunWithMiddleware(
 
 	node := NewNode(Options{
 		Genesis: process.Genesis, Loop: process.Loop, Sender: process.Sender, Random: rand.Reader, Logger: t.Logger,
-		MaxVersion: protocol.Version(settings.MaxProtocolVersion),
+		Authority: process.Authority, MaxVersion: protocol.Version(settings.MaxProtocolVersion),
 		OnDirectory: func(directory *message.Directory) {
 			process.ApplyDirectory(directory)
 			for _, removed := range operators.replaceKeys(directory.Operators) {

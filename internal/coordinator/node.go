@@ -46,7 +46,7 @@ func NewNode(options Options) *Node {
 	}
 	return &Node{
 		link: leaderlink.New(leaderlink.Options{
-			Loop: options.Loop, Sender: options.Sender, Referees: options.Genesis.Referees,
+			Loop: options.Loop, Sender: options.Sender, Referees: options.Genesis.Referees, Authority: options.Authority,
 			LatestVersion: min(cmp.Or(options.MaxVersion, protocol.LatestVersion), protocol.LatestVersion),
 			OnDirectory:   options.OnDirectory,
 		}),

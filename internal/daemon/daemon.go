@@ -6,9 +6,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/authorityfile"
 	"github.com/fuller-keyforge/keyforge/internal/config"
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
@@ -22,6 +25,8 @@ import (
 // Environment is what a node and its Middleware run in.
 type Environment struct {
 	Genesis *protocol.Genesis
+	// Authority is stored in NAME.authority, beside the key file.
+	Authority *protocol.AuthorityTracker
 	// Keys is the content of the key file at the start.
 	Keys   *identity.KeyFile
 	Loop   *eventloop.Real
@@ -37,6 +42,9 @@ type Middleware interface {
 	WrapHandler(node message.Handler) message.Handler
 }
 
+// Authorizer is transport.Options.Authorize for node IDs.
+type Authorizer func(signature.PublicKey) (transport.Role, error)
+
 // Options configures a Process.
 type Options struct {
 	Node      *config.Node
@@ -45,7 +53,7 @@ type Options struct {
 	Referees, Coordinators []config.Peer
 	// Listen and Authorize are those of transport.Options.
 	Listen    string
-	Authorize func(signature.PublicKey) (transport.Role, error)
+	Authorize Authorizer
 	// Middleware may be nil.
 	Middleware Middleware
 }
@@ -57,7 +65,9 @@ type Process struct {
 	Sender     message.Sender
 	Endpoint   *transport.Endpoint
 	middleware Middleware
-	peers      map[signature.PublicKey]transport.Peer
+	// peers is keyed by node ID.
+	peers    map[signature.PublicKey]transport.Peer
+	nodeKeys atomic.Pointer[nodeKeys]
 }
 
 // Open reads the genesis and the key file, and binds options.Listen. The caller must call Close.
@@ -71,6 +81,12 @@ func Open(options Options) (*Process, error) {
 	if s.Keys, err = identity.ReadKeyFile(options.Node.KeyFile); err != nil {
 		return nil, err
 	}
+	authorityPath := filepath.Join(filepath.Dir(options.Node.KeyFile), options.Node.Name+".authority")
+	if s.Authority, err = authorityfile.OpenTracker(s.Genesis, authorityPath, func(err error) {
+		s.Logger.Error("after a restart, this node accepts replaced keys until it reaches a current peer", "error", err)
+	}); err != nil {
+		return nil, err
+	}
 	if err := s.addPeers(options.Referees, s.Genesis.Referees, transport.RoleReferee); err != nil {
 		return nil, err
 	}
@@ -82,15 +98,16 @@ func Open(options Options) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
+	tlsIdentity.SetAuthority(s.Authority)
 	s.Endpoint, err = transport.New(transport.Options{
 		Identity: tlsIdentity, ClusterID: s.Genesis.ClusterID, Listen: options.Listen, SourceHost: options.Node.SourceHost,
-		Authorize: options.Authorize, Logger: s.Logger, Metrics: options.Telemetry.Registry,
+		Authorize: s.translateAuthorization(options.Authorize), Logger: s.Logger, Metrics: options.Telemetry.Registry,
 	})
 	if err != nil {
 		return nil, err
 	}
-	if s.Sender = s.Endpoint; s.middleware != nil {
-		s.Sender = s.middleware.WrapSender(&s.Environment, s.Endpoint)
+	if s.Sender = (translatingSender{s}); s.middleware != nil {
+		s.Sender = s.middleware.WrapSender(&s.Environment, s.Sender)
 	}
 	return s, nil
 }
@@ -114,8 +131,15 @@ func (s *Process) ApplyDirectory(directory *message.Directory) {
 		if peer, found := s.peers[endpoint.Key]; found {
 			peer.Address = endpoint.Address
 			s.peers[endpoint.Key] = peer
-			s.Endpoint.Dial(peer)
+			s.dialPeer(endpoint.Key)
 		}
+	}
+}
+
+func (s *Process) dialPeer(id signature.PublicKey) {
+	if peer, found := s.peers[id]; found {
+		peer.Key = s.getNodeKeys().getKey(id)
+		s.Endpoint.Dial(peer)
 	}
 }
 
@@ -124,12 +148,17 @@ func (s *Process) Run(ctx context.Context, node message.Handler) {
 	if s.middleware != nil {
 		s.Loop.Do(func() { node = s.middleware.WrapHandler(node) })
 	}
+	handler := &translatingHandler{s, node, s.getNodeKeys(), make(map[signature.PublicKey]bool)}
+	s.Authority.AddSubscriber(func(authority *protocol.Authority) {
+		s.Logger.Info("learned an authority change", "number", authority.Number)
+		go s.Loop.Do(func() { handler.applyAuthority() }) // The caller may be inside the loop.
+	})
 	s.Loop.Do(func() {
-		for _, peer := range s.peers {
-			s.Endpoint.Dial(peer)
+		for id := range s.peers {
+			s.dialPeer(id)
 		}
 	})
-	s.Endpoint.Run(ctx, transport.Serialize(s.Loop.Do, node))
+	s.Endpoint.Run(ctx, transport.Serialize(s.Loop.Do, handler))
 }
 
 // Close closes the links and the loop, and waits for offloaded work. It may be called more than once.

@@ -20,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -39,9 +40,15 @@ type Identity struct {
 	// renewalInterval is the age at which the next handshake replaces the leaf and its key.
 	renewalInterval time.Duration
 
+	// authority may be nil.
+	authority *protocol.AuthorityTracker
+
 	mutex    sync.Mutex
 	leaf     *tls.Certificate
 	issuedAt time.Time
+	// extendedRoot is root with the first extendedRootNumber authority changes.
+	extendedRoot       []byte
+	extendedRootNumber uint32
 }
 
 // New returns the identity of key. Its leaf certificates are valid for loopback and for hosts (DNS

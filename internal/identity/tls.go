@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -19,7 +20,7 @@ func (i *Identity) NewServerConfig() *tls.Config {
 		MinVersion:             tls.VersionTLS13,
 		SessionTicketsDisabled: true,
 		ClientAuth:             tls.RequireAnyClientCert,
-		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return i.getLeaf() },
+		GetCertificate:         i.getServerCertificate,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			_, err := verifyChain(state.PeerCertificates, i.now())
 			return err
@@ -29,26 +30,33 @@ func (i *Identity) NewServerConfig() *tls.Config {
 
 // NewDialConfig returns a TLS 1.3 client configuration that accepts only the server serverKey.
 func (i *Identity) NewDialConfig(serverKey signature.PublicKey) *tls.Config {
-	return newPinnedConfig(i.getLeaf, []signature.PublicKey{serverKey}, i.now)
+	listKeys := func() []signature.PublicKey { return []signature.PublicKey{serverKey} }
+	return newPinnedConfig(i.getLeaf, i.authority, listKeys, i.now)
 }
 
 // NewClientConfig returns a TLS 1.3 client configuration that presents certificate and accepts
 // only servers whose identity key is in serverKeys.
 func NewClientConfig(certificate tls.Certificate, serverKeys []signature.PublicKey) *tls.Config {
-	return newPinnedConfig(func() (*tls.Certificate, error) { return &certificate, nil }, serverKeys, time.Now)
+	return newPinnedConfig(func() (*tls.Certificate, error) { return &certificate, nil }, nil,
+		func() []signature.PublicKey { return serverKeys }, time.Now)
 }
 
+// newPinnedConfig calls listServerKeys after tracker, unless that is nil, has learned the server's changes.
 func newPinnedConfig(
-	getCertificate func() (*tls.Certificate, error), serverKeys []signature.PublicKey, now func() time.Time,
+	getCertificate func() (*tls.Certificate, error), tracker *protocol.AuthorityTracker,
+	listServerKeys func() []signature.PublicKey, now func() time.Time,
 ) *tls.Config {
-	return &tls.Config{
+	config := &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		// VerifyConnection pins the identity key, which replaces the web PKI and host name checks.
 		InsecureSkipVerify:   true,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return getCertificate() },
 		VerifyConnection: func(state tls.ConnectionState) error {
 			key, err := verifyChain(state.PeerCertificates, now())
-			if err == nil && !slices.Contains(serverKeys, key) {
+			if err == nil && tracker != nil {
+				learnAuthority(tracker, state.PeerCertificates)
+			}
+			if serverKeys := listServerKeys(); err == nil && !slices.Contains(serverKeys, key) {
 				err = fmt.Errorf(
 					"wrong certificate: the server's identity key is %s, expected one of %s; check the address and the genesis file",
 					key, serverKeys)
@@ -56,6 +64,10 @@ func newPinnedConfig(
 			return err
 		},
 	}
+	if tracker != nil {
+		config.ServerName = authorityServerName
+	}
+	return config
 }
 
 // GetPeerKey returns the identity key of the peer of a connection whose handshake used one of this

@@ -9,6 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/validity"
 )
 
 // announcementTimeout is how long a leader's last announcement keeps lower terms from replacing it.
@@ -20,6 +21,8 @@ type Options struct {
 	Loop     eventloop.Loop
 	Sender   message.Sender
 	Referees []protocol.Party
+	// Authority receives the authority changes that replicas announce.
+	Authority *protocol.AuthorityTracker
 	// LatestVersion is the highest protocol version that heartbeats advertise.
 	LatestVersion protocol.Version
 	// OnLeader, if set, is called when the leader or its term changes, and when the leader reconnects.
@@ -117,6 +120,8 @@ func (l *Link) HandleMessage(from signature.PublicKey, m message.Message) bool {
 		if l.FindReplica(from) >= 0 {
 			l.handleAnnouncement(from, m.Term)
 		}
+	case *message.AuthorityChanges:
+		validity.LearnAuthority(l.options.Authority, m.Changes)
 	case *message.Directory:
 		if _, hasLeader := l.GetLeader(); l.IsLeader(from) || !hasLeader && l.FindReplica(from) >= 0 {
 			l.heartbeat.DirectoryRevision = m.Revision

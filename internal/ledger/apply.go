@@ -50,8 +50,8 @@ func prepareMutation(view *View, command *Command) (mutation, error) {
 }
 
 // prepareAction is prepareMutation for an action whose approvals are valid.
-func prepareAction(view *View, action record.Action) (mutation, error) {
-	switch action := action.(type) {
+func prepareAction(view *View, signed *record.SignedAction, command *Command) (mutation, error) {
+	switch action := signed.Action.(type) {
 	case *record.Retire:
 		return prepareRetire(view, action)
 	case *record.AddTenant:
@@ -61,9 +61,21 @@ func prepareAction(view *View, action record.Action) (mutation, error) {
 	case *record.RevokeTenantKey:
 		return prepareRevokeTenantKey(view, action)
 	case *record.SetAddress:
-		return prepareSetAddress(view, action)
+		return prepareSetAddress(view, action, command)
+	case *record.MoveNode:
+		return prepareMoveNode(view, action, command)
+	case *record.ChangeAuthority:
+		return prepareChangeAuthority(view, signed, action)
+	case *record.AddTenantKey:
+		return prepareAddTenantKey(view, action)
+	case *record.AddAuditor:
+		return prepareAddAuditor(view, action)
+	case *record.RevokeAuditor:
+		return prepareRevokeAuditor(view, action)
+	case *record.RecoverReferee:
+		return nil, newRejection(ErrInvalid, "a recovery is not a record; pass it to `keyforge referee recover --proposal`")
 	case *record.SetProtocolVersion:
 		return prepareSetProtocolVersion(view, action)
 	}
-	return nil, fmt.Errorf("action kind %T has no transition", action)
+	return nil, fmt.Errorf("action kind %T has no transition", signed.Action)
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"net"
 	"slices"
 
@@ -10,19 +11,24 @@ import (
 
 func prepareSignedAction(view *View, s *record.SignedAction, command *Command) (mutation, error) {
 	digest := s.ComputeDigest(view.Genesis.ClusterID)
-	if err := view.GetAuthority().VerifyAdministratorQuorum(digest, s.Approvals); err != nil {
-		return nil, newRejection(ErrInvalid, "%v", err)
+	// An applied action may be resubmitted after its signers were replaced.
+	quorumErr := view.GetAuthority().VerifyAdministratorQuorum(digest, s.Approvals)
+	if quorumErr != nil && !errors.Is(quorumErr, protocol.ErrReplacedKey) {
+		return nil, newRejection(ErrInvalid, "%v", quorumErr)
 	}
+	_, isPermanent := s.Action.(*record.ChangeAuthority)
 	var appliedIndex indexRow
 	switch found, err := view.findRow(tableActions.newKey(digest[:]), &appliedIndex); {
 	case err != nil:
 		return nil, err
 	case found:
 		return nil, newRejection(ErrAlreadyApplied, "the action is at ledger index %d", appliedIndex)
-	case command.Time > s.Expiry:
+	case quorumErr != nil:
+		return nil, newRejection(ErrInvalid, "%v", quorumErr)
+	case command.Time > s.Expiry && !isPermanent:
 		return nil, newRejection(ErrStale, "the action expired at %s; sign a new one", s.Expiry)
 	}
-	applyAction, err := prepareAction(view, s.Action)
+	applyAction, err := prepareAction(view, s, command)
 	if err != nil {
 		return nil, err
 	}
@@ -63,11 +69,11 @@ func prepareAddTenant(view *View, a *record.AddTenant) (mutation, error) {
 	if err := protocol.ValidateName("tenant name", a.Name); err != nil {
 		return nil, newRejection(ErrInvalid, "%v", err)
 	}
-	if tenant := view.Registry.findActiveTenant(a.Name); tenant != nil {
-		if tenant.Key == a.Key {
+	if active := view.Registry.listActiveTenantKeys(a.Name); len(active) > 0 {
+		if slices.Contains(active, a.Key) {
 			return nil, newRejection(ErrAlreadyApplied, "tenant %s has this key", a.Name)
 		}
-		return nil, newRejection(ErrDuplicate, "tenant %s has another key; revoke it first", a.Name)
+		return nil, newRejection(ErrDuplicate, "tenant %s has another key; revoke it first, or pass --rotate", a.Name)
 	}
 	if err := checkTenantSpelling(view, a.Name); err != nil {
 		return nil, err
@@ -99,16 +105,6 @@ func ValidateAddress(s *record.SetAddress, genesis *protocol.Genesis) error {
 		}
 	}
 	return nil
-}
-
-func prepareSetAddress(view *View, s *record.SetAddress) (mutation, error) {
-	if err := ValidateAddress(s, view.Genesis); err != nil {
-		return nil, err
-	}
-	return func(t *transaction) {
-		t.writeRow(tableAddresses.newKey([]byte(s.Node)), s)
-		t.editRegistry().setAddress(*s)
-	}, nil
 }
 
 // prepareSetProtocolVersion accepts versions that this build lacks, because replicas of different builds must agree.

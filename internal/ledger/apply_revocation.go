@@ -8,10 +8,11 @@ import (
 
 // prepareRevokeTenant accepts a name in place of a key, from protocol version 3, only if it has had one key.
 func prepareRevokeTenant(view *View, r *record.RevokeTenant) (mutation, error) {
-	tenant := view.Registry.findActiveTenant(r.Name)
-	if tenant == nil {
+	active := view.Registry.listActiveTenantKeys(r.Name)
+	if len(active) == 0 {
 		return nil, newRejection(ErrUnknownTarget, "no active tenant is named %q", r.Name)
 	}
+	tenant := view.Registry.FindTenantByKey(active[0])
 	isReplacedKey := func(other *Tenant) bool { return other.Name == r.Name && other.Key != tenant.Key }
 	if view.HasVersion3Rules() && slices.ContainsFunc(view.Registry.ListTenants(), isReplacedKey) {
 		return nil, newRejection(ErrStale, "tenant %s has had several keys, and this revocation names none; "+

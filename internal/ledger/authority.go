@@ -4,6 +4,9 @@ import (
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/validity"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 // GetAuthority returns the keys that may sign the next record. It implements protocol.AuthoritySource.
@@ -13,4 +16,58 @@ func (v *View) GetAuthority() *protocol.Authority { return v.Registry.authority 
 func (v *View) GetAuthorityAt(index uint64) *protocol.Authority {
 	number, _ := slices.BinarySearch(v.Registry.authorityIndices, index)
 	return v.GetAuthority().FindLatest(func(a *protocol.Authority) bool { return int(a.Number) == number })
+}
+
+func prepareChangeAuthority(view *View, signed *record.SignedAction, change *record.ChangeAuthority) (mutation, error) {
+	registry := view.Registry
+	switch {
+	case !view.HasVersion3Rules():
+		return nil, newRejection(ErrInvalid, "replacing a key needs protocol version 3")
+	case change.Number != registry.authority.Number+1:
+		return nil, newRejection(ErrStale, "the authority change has number %d, expected %d; sign a new one",
+			change.Number, registry.authority.Number+1)
+	}
+	next, err := validity.ExtendAuthority(registry.authority, wire.Encode(signed))
+	if err != nil {
+		return nil, newRejection(ErrInvalid, "%v", err)
+	}
+	for _, node := range change.Nodes {
+		if err := registry.checkNewIdentity(node.Key); err != nil {
+			return nil, err
+		}
+	}
+	for _, administrator := range change.Administrators {
+		if registry.FindOperatorByKey(administrator.Key) != nil {
+			return nil, newRejection(ErrDuplicate, "key %s belongs to an operator", administrator.Key)
+		}
+	}
+	return func(t *transaction) {
+		t.insertIndexRow(tableAuthorityChanges.newIndexKey(uint64(next.Number)), t.index)
+		t.editRegistry().appendAuthority(next, t.index)
+	}, nil
+}
+
+func (r *Registry) appendAuthority(next *protocol.Authority, index uint64) {
+	r.authority, r.authorityIndices = next, append(slices.Clip(r.authorityIndices), index)
+}
+
+// loadAuthority verifies the stored changes again, because the store may be a peer's copy.
+func (v *View) loadAuthority() error {
+	var indices []uint64
+	err := scanTable(v, tableAuthorityChanges, func(index *indexRow) { indices = append(indices, uint64(*index)) })
+	if err != nil {
+		return err
+	}
+	for _, index := range indices {
+		signed, err := getBody[*record.SignedAction](v, index, "authority change")
+		if err != nil {
+			return err
+		}
+		next, err := validity.ExtendAuthority(v.GetAuthority(), wire.Encode(signed))
+		if err != nil {
+			return err
+		}
+		v.Registry.appendAuthority(next, index)
+	}
+	return nil
 }

@@ -108,6 +108,8 @@ func (v *View) loadRegistry() error {
 				operator.Epochs = append(operator.Epochs, &Epoch{Keys: row.Keys})
 			}
 		}),
+		v.loadAuthority(),
+		v.loadAuditors(),
 		scanTable(v, tableTenants, func(tenant *Tenant) { registry.tenantsByKey[tenant.Key] = tenant }),
 		scanTable(v, tableAddresses, func(address *record.SetAddress) { registry.setAddress(*address) }),
 	)

@@ -107,9 +107,9 @@ func (v *View) proveConsistency(size, oldSize uint64) (record.Proof, error) {
 
 // SignCheckpoint returns the view's checkpoint, signed with a replica's identity key.
 func (v *View) SignCheckpoint(key *signature.PrivateKey) (*record.Checkpoint, error) {
-	signer := protocol.FindParty(v.Genesis.Referees, key.GetPublicKey())
+	signer := protocol.FindParty(v.GetAuthority().Referees, key.GetPublicKey())
 	if signer < 0 {
-		return nil, fmt.Errorf("key %s is not a referee key of the genesis", key.GetPublicKey())
+		return nil, fmt.Errorf("key %s is not the current key of a referee", key.GetPublicKey())
 	}
 	checkpoint := v.ComputeCheckpoint()
 	checkpoint.Approvals = []protocol.Approval{{Signer: uint8(signer),

@@ -41,6 +41,7 @@ type Registry struct {
 	operatorsByKey   map[signature.PublicKey]protocol.OperatorID
 	operatorsByName  map[string]protocol.OperatorID
 	tenantsByKey     map[signature.PublicKey]*Tenant
+	auditorsByKey    map[signature.PublicKey]*Auditor
 	getKeyPool       func() (*drawPool, error)
 	getResharePool   func() (*drawPool, error)
 }
@@ -141,24 +142,15 @@ func (r *Registry) CheckPool() error {
 	return err
 }
 
-// findActiveTenant does not depend on map order, because at most one key of a name is active.
-func (r *Registry) findActiveTenant(name string) *Tenant {
-	for _, tenant := range r.tenantsByKey {
-		if tenant.Name == name && !tenant.IsRevoked {
-			return tenant
-		}
-	}
-	return nil
-}
-
 // checkNewIdentity refuses an invalid key and the key of any past or present node or tenant.
 // An administrator's key may also serve as a tenant's.
 func (r *Registry) checkNewIdentity(key signature.PublicKey) error {
 	if err := signature.ValidatePublicKey(key); err != nil {
 		return newRejection(ErrInvalid, "key %s: %v", key, err)
 	}
-	if r.FindOperatorByKey(key) != nil || r.tenantsByKey[key] != nil || r.authority.HasListedNodeKey(key) {
-		return newRejection(ErrDuplicate, "key %s already belongs to an operator, tenant, referee or coordinator", key)
+	if r.FindOperatorByKey(key) != nil || r.tenantsByKey[key] != nil || r.auditorsByKey[key] != nil ||
+		r.authority.HasListedNodeKey(key) {
+		return newRejection(ErrDuplicate, "key %s already belongs to an operator, tenant, auditor, referee or coordinator", key)
 	}
 	return nil
 }

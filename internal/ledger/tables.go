@@ -31,27 +31,30 @@ const KeyPrefix = 'l'
 type table byte
 
 const (
-	tableActions        table = 'A' // Action digest: ledger index.
-	tableAddresses      table = 'D' // Node name: SetAddress.
-	tableEpochs         table = 'E' // Operator ID, epoch: epochRow.
-	tableHead           table = 'H' // head.
-	tableEpochKeys      table = 'K' // Canonical epoch key: ledger index.
-	tableOperators      table = 'O' // Operator ID: Operator. Absent for an unchanged genesis operator.
-	tableSummary        table = 'S' // summary.
-	tableTenants        table = 'T' // Identity key: Tenant. Absent for an unchanged genesis tenant.
-	tableSessionIDs     table = 'a' // Session ID: open index.
-	tableLateHeaders    table = 'b' // Open index, dealer: protocol.Header.
-	tableOwners         table = 'c' // Tenant, 0, vault ID: vault hash.
-	tablePublicKeys     table = 'd' // Public key: open index of generation 0.
-	tableVaults         table = 'e' // Vault hash: Vault.
-	tableEnrollments    table = 'p' // Tenant name: Enrollment.
-	tableRequestIDs     table = 'q' // Request ID, tenant name: ledger index.
-	tableExportRequests table = 'r' // Public key: ledger index of its latest export request.
-	tableClosedSessions table = 'v' // Close index: ClosedSession.
-	tableHashes         table = 'w' // Ledger index: the Merkle hashes that the entry completes, from the leaf up.
-	tableSessions       table = 'x' // Open index: Session.
-	tableRecoveries     table = 'y' // Issue index: protocol.Recovery.
-	tableEntries        table = 'z' // Ledger index: Record. Absent for index 0.
+	tableActions          table = 'A' // Action digest: ledger index.
+	tableAddresses        table = 'D' // Node name: SetAddress.
+	tableEpochs           table = 'E' // Operator ID, epoch: epochRow.
+	tableAuthorityChanges table = 'G' // Authority number: ledger index.
+	tableHead             table = 'H' // head.
+	tableAuditors         table = 'I' // Identity key: Auditor.
+	tableEpochKeys        table = 'K' // Canonical epoch key: ledger index.
+	tableMoveTimes        table = 'M' // Node name: proposal time of its address. Absent before protocol version 3.
+	tableOperators        table = 'O' // Operator ID: Operator. Absent for an unchanged genesis operator.
+	tableSummary          table = 'S' // summary.
+	tableTenants          table = 'T' // Identity key: Tenant. Absent for an unchanged genesis tenant.
+	tableSessionIDs       table = 'a' // Session ID: open index.
+	tableLateHeaders      table = 'b' // Open index, dealer: protocol.Header.
+	tableOwners           table = 'c' // Tenant, 0, vault ID: vault hash.
+	tablePublicKeys       table = 'd' // Public key: open index of generation 0.
+	tableVaults           table = 'e' // Vault hash: Vault.
+	tableEnrollments      table = 'p' // Tenant name: Enrollment.
+	tableRequestIDs       table = 'q' // Request ID, tenant name: ledger index.
+	tableExportRequests   table = 'r' // Public key: ledger index of its latest export request.
+	tableClosedSessions   table = 'v' // Close index: ClosedSession.
+	tableHashes           table = 'w' // Ledger index: the Merkle hashes that the entry completes, from the leaf up.
+	tableSessions         table = 'x' // Open index: Session.
+	tableRecoveries       table = 'y' // Issue index: protocol.Recovery.
+	tableEntries          table = 'z' // Ledger index: Record. Absent for index 0.
 )
 
 func (t table) newKey(suffix []byte) []byte {

@@ -86,6 +86,8 @@ var prototypes = map[byte]Message{
 	154: (*ExportResponse)(nil),
 
 	96: (*CheckpointSignature)(nil),
+
+	128: (*AuthorityChanges)(nil),
 }
 
 var kinds = wire.NewUnion(prototypes)

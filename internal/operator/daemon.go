@@ -57,7 +57,8 @@ func RunWithMiddleware(
 	var node *Node
 	process.Loop.Do(func() {
 		node, err = NewNode(ctx, Options{
-			Name: settings.Name, Genesis: process.Genesis, Keys: process.Keys, Database: database,
+			Name: settings.Name, Genesis: process.Genesis, Authority: process.Authority, Keys: process.Keys,
+			Database: database,
 			UpdateKeyFile: func(update func(*identity.KeyFile) error) (*identity.KeyFile, error) {
 				return identity.UpdateKeyFile(settings.KeyFile, update)
 			},
@@ -79,7 +80,7 @@ func RunWithMiddleware(
 	if err != nil {
 		return err
 	}
-	local := service{loop: process.Loop, node: node, checkLink: process.Endpoint.CheckLink}
+	local := service{loop: process.Loop, node: node, checkLink: process.CheckLink}
 	t.SetReadinessCheck(local.checkReadiness)
 	t.Registry.MustRegister(newStatusCollector(local.readStatus))
 	served := make(chan error, 1)

@@ -103,7 +103,7 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 	n.epochs.set = newEpochSet(options.Genesis.ClusterID, options.Keys, nil)
 	n.link = leaderlink.New(leaderlink.Options{
 		Loop: n.loop, Sender: options.Sender, Referees: options.Genesis.Referees, LatestVersion: options.MaxVersion,
-		OnLeader: n.handleLeader, OnDirectory: options.OnDirectory,
+		Authority: options.Authority, OnLeader: n.handleLeader, OnDirectory: options.OnDirectory,
 	})
 	n.member = member.New(member.Config{
 		Genesis: options.Genesis, Authority: options.Authority, SigningKey: n.signingKey, MaxVersion: options.MaxVersion,

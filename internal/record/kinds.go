@@ -35,4 +35,11 @@ var actionKinds = wire.NewUnion(map[uint8]Action{
 	4: (*SetAddress)(nil),
 	5: (*SetProtocolVersion)(nil),
 	6: (*RevokeTenantKey)(nil),
+
+	18: (*ChangeAuthority)(nil),
+	19: (*MoveNode)(nil),
+	20: (*AddTenantKey)(nil),
+	21: (*AddAuditor)(nil),
+	22: (*RevokeAuditor)(nil),
+	23: (*RecoverReferee)(nil),
 })

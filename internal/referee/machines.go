@@ -3,6 +3,7 @@ package referee
 import (
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/referee/authority"
 	"github.com/fuller-keyforge/keyforge/internal/referee/certification"
 	"github.com/fuller-keyforge/keyforge/internal/referee/inventory"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
@@ -24,6 +25,7 @@ import (
 
 // replicaMachines run on every replica, until it stops.
 var replicaMachines = []func(*machine.Context){
+	authority.StartAnnouncer,
 	certification.Start,
 	outcomes.Start,
 	relay.StartClient,
@@ -45,6 +47,7 @@ var leaderMachines = []func(*machine.Context){
 	possession.Start,
 	repair.Start,
 	recovery.Start,
+	authority.StartProposer,
 }
 
 // host implements machine.Host.

@@ -25,6 +25,10 @@ import (
 // Options are the identity, ports and settings of a Node.
 type Options struct {
 	Genesis *protocol.Genesis
+	// Name identifies the replica if its key is not in Genesis.
+	Name string
+	// Authority holds the authority changes that the node knows. Nil starts from Genesis.
+	Authority *protocol.AuthorityTracker
 	// Keys holds the replica's identity key and the referee secret.
 	Keys *identity.KeyFile
 	// Storage was prepared by Bootstrap, or is that of a wiped replica.
@@ -112,6 +116,12 @@ func NewNode(options Options) (*Node, error) {
 func newMachineConfig(options Options) (*machine.Config, error) {
 	genesis, keys := options.Genesis, options.Keys
 	index := protocol.FindParty(genesis.Referees, keys.SigningKey.GetPublicKey())
+	if index < 0 {
+		index = protocol.FindPartyByName(genesis.Referees, options.Name)
+	}
+	if options.Authority == nil {
+		options.Authority = protocol.NewAuthorityTracker(genesis)
+	}
 	settings, err := options.Settings.ApplyDefaults(genesis)
 	switch {
 	case err != nil:
@@ -125,7 +135,8 @@ func newMachineConfig(options Options) (*machine.Config, error) {
 		return nil, errors.New("the referee secret does not match vrf_key of the genesis: check key_file and genesis")
 	}
 	return &machine.Config{
-		Genesis: genesis, Settings: settings, ReplicaIndex: index,
+		Genesis: genesis, Authority: options.Authority, Settings: settings, ReplicaIndex: index,
+		VRFKeys:    identity.NewVRFKeyring(keys, index),
 		SigningKey: keys.SigningKey, VRFKey: keys.DeriveVRFKey(), VaultHashKey: keys.DeriveVaultHashKey(),
 		Logger: options.Logger, Random: options.Random, WallClock: options.WallClock,
 	}, nil
@@ -168,8 +179,10 @@ func (n *Node) stopOnError(err error) {
 // GetView returns the local ledger, which may be behind. It is safe outside the loop.
 func (n *Node) GetView() *ledger.View { return n.ledger.GetView() }
 
-// GetIdentityKey returns the replica's public key.
-func (n *Node) GetIdentityKey() signature.PublicKey { return n.config.SigningKey.GetPublicKey() }
+// GetIdentityKey returns the replica's key in the genesis, by which its peers address it.
+func (n *Node) GetIdentityKey() signature.PublicKey {
+	return n.config.Genesis.Referees[n.config.ReplicaIndex].Key
+}
 
 // IsLeading reports whether the replica leads.
 func (n *Node) IsLeading() bool { return n.term != nil }

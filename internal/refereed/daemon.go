@@ -55,6 +55,9 @@ func Run(ctx context.Context, settings *config.Referee, t *telemetry.Telemetry) 
 		return err
 	}
 	defer process.Close()
+	if err := OpenRefereeSecret(process.Keys, settings); err != nil {
+		return err
+	}
 
 	failures := make(chan error, 1)
 	api := &backend{loop: process.Loop, state: storage.State}
@@ -62,7 +65,7 @@ func Run(ctx context.Context, settings *config.Referee, t *telemetry.Telemetry) 
 		Help: "Time from the opening of a session to its closing record.", Buckets: prometheus.ExponentialBuckets(0.005, 2,
 			13)}, []string{"outcome"})
 	node, err := referee.NewNode(referee.Options{Genesis: process.Genesis, Keys: process.Keys, Storage: storage,
-		Loop: process.Loop, Sender: process.Sender,
+		Name: settings.Name, Authority: process.Authority, Loop: process.Loop, Sender: process.Sender,
 		Random: rand.Reader, WallClock: time.Now, Logger: t.Logger, Settings: convertSettings(settings),
 		OnFailure: func(err error) { failures <- err }, OnDirectory: process.ApplyDirectory,
 		OnLeadershipChange: api.setLeadership,
@@ -97,7 +100,7 @@ func Run(ctx context.Context, settings *config.Referee, t *telemetry.Telemetry) 
 	})
 	tasks.Go(func() error {
 		return apiserver.Serve(ctx, listener, apiserver.Options{Backend: api, Genesis: process.Genesis, Keys: process.Keys,
-			Settings: settings, Logger: t.Logger})
+			Authority: process.Authority, Settings: settings, Logger: t.Logger})
 	})
 	tasks.Go(func() error {
 		for ticks := time.Tick(diskCheckInterval); ; {

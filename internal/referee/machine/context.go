@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -18,11 +19,14 @@ import (
 
 // Config is a replica's identity and settings, and its sources of randomness and wall-clock time.
 type Config struct {
-	Genesis  *protocol.Genesis
-	Settings Settings
+	Genesis *protocol.Genesis
+	// Authority may be ahead of the ledger's, because the replica also learns changes from its peers.
+	Authority *protocol.AuthorityTracker
+	Settings  Settings
 	// ReplicaIndex is this replica's index in Genesis.Referees.
 	ReplicaIndex       int
 	SigningKey, VRFKey *signature.PrivateKey
+	VRFKeys            *identity.VRFKeyring
 	VaultHashKey       protocol.Secret
 	Logger             *slog.Logger
 	Random             io.Reader

@@ -8,7 +8,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
-	"github.com/fuller-keyforge/keyforge/internal/transport"
 )
 
 // A burst has garbageRoundCount copies of each kind of message. Every peer is
@@ -78,7 +77,7 @@ func (o *operator) sendGarbage() {
 		&message.LateHeader{SessionID: id, Header: header},
 	}
 	for _, peer := range o.peers {
-		if endpoint, hasQueues := o.Network.(*transport.Endpoint); hasQueues &&
+		if endpoint, hasQueues := o.Network.(interface{ GetQueueSize(signature.PublicKey) int }); hasQueues &&
 			endpoint.GetQueueSize(peer) > maxGarbageQueueSize {
 			continue
 		}

@@ -1,0 +1,106 @@
+package record
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+// ChangeAuthority replaces keys, from protocol version 3. It ignores SignedAction.Expiry: nodes and clients accept
+// it on its signatures alone, so the ledger must too. A change that replaces nothing only signs the genesis.
+type ChangeAuthority struct {
+	protocol.AuthorityChange
+}
+
+// Describe implements Action.
+func (a *ChangeAuthority) Describe() string {
+	var effects []string
+	if a.Number == 1 {
+		effects = append(effects, "signed the genesis with digest "+a.PreviousDigest.String())
+	}
+	for _, node := range a.Nodes {
+		effects = append(effects, fmt.Sprintf("replaced the key of node %s with %s", node.Name, node.Key))
+	}
+	if a.ReplacesVRFKey() {
+		effects = append(effects, "replaced the VRF key with "+a.VRFKey.String())
+	}
+	if len(a.Administrators) > 0 {
+		var administrators []string
+		for _, party := range a.Administrators {
+			administrators = append(administrators, fmt.Sprintf("%s (key %s)", party.Name, party.Key))
+		}
+		effects = append(effects, fmt.Sprintf("set the quorum to %d of the administrators %s", a.AdministratorQuorum,
+			strings.Join(administrators, ", ")))
+	}
+	return strings.Join(append(effects, fmt.Sprintf("made that authority change %d", a.Number)), ", and ")
+}
+
+// MoveNode is a SetAddress that cannot override one that was proposed later, from protocol version 3.
+type MoveNode struct {
+	SetAddress
+	ProposalTime Timestamp
+}
+
+// Transcode implements wire.Value.
+func (m *MoveNode) Transcode(c *wire.Codec) {
+	m.SetAddress.Transcode(c)
+	wire.Uint(c, &m.ProposalTime)
+}
+
+// AddTenantKey gives a tenant a second key for the time of a rotation, from protocol version 3.
+type AddTenantKey struct {
+	protocol.Party
+}
+
+// Describe implements Action.
+func (a *AddTenantKey) Describe() string {
+	return fmt.Sprintf("gave tenant %s the second key %s", a.Name, a.Key)
+}
+
+// AddAuditor lets an identity key read the ledger, the verdicts and the status, from protocol version 3.
+type AddAuditor struct {
+	protocol.Party
+}
+
+// Describe implements Action.
+func (a *AddAuditor) Describe() string {
+	return fmt.Sprintf("added auditor %s with key %s", a.Name, a.Key)
+}
+
+// RevokeAuditor permanently invalidates an auditor's name and key.
+type RevokeAuditor struct {
+	Name string
+}
+
+// Transcode implements wire.Value.
+func (r *RevokeAuditor) Transcode(c *wire.Codec) { c.String(&r.Name, protocol.MaxNameSize) }
+
+// Describe implements Action.
+func (r *RevokeAuditor) Describe() string { return "revoked auditor " + r.Name }
+
+// RecoverReferee authorizes one `keyforge referee recover`. It is addressed to replicas that cannot commit,
+// so the ledger never holds it.
+type RecoverReferee struct {
+	// Intact names the replicas whose disks have lost no write. It is empty if RestartTerm is set.
+	Intact []string
+	// RestartTerm is the Raft term from which replicas continue after a restore from a backup.
+	RestartTerm uint64
+}
+
+// Transcode implements wire.Value.
+func (r *RecoverReferee) Transcode(c *wire.Codec) {
+	wire.ListFunc(c, &r.Intact, protocol.RefereeCount, func(name *string, c *wire.Codec) {
+		c.String(name, protocol.MaxNameSize)
+	})
+	wire.Uint(c, &r.RestartTerm)
+}
+
+// Describe implements Action.
+func (r *RecoverReferee) Describe() string {
+	if r.RestartTerm != 0 {
+		return "let the referee continue from a backup, and accepted the loss of all later records"
+	}
+	return "let the referee continue from the intact disks of " + strings.Join(r.Intact, ", ")
+}
