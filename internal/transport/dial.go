@@ -13,7 +13,6 @@ import (
 )
 
 const (
-	connectTimeout = 2 * time.Second
 	minRedialDelay = 20 * time.Millisecond
 	// maxRedialDelay applies while the peer is unreachable, when an attempt costs one TCP segment.
 	maxRedialDelay = 200 * time.Millisecond
@@ -66,11 +65,7 @@ func (e *Endpoint) redialUntilDone(ctx context.Context, target Peer, peer *peerS
 }
 
 func (e *Endpoint) dialLink(ctx context.Context, target Peer, peer *peerState) (*link, error) {
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
-	if source := net.ParseIP(e.options.SourceHost); source != nil {
-		dialer.LocalAddr = &net.TCPAddr{IP: source}
-	}
-	tcpConn, err := dialer.DialContext(ctx, "tcp", target.Address)
+	tcpConn, err := e.dialer.DialContext(ctx, "tcp", target.Address)
 	if err != nil {
 		return nil, err
 	}

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/netdial"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -37,6 +38,7 @@ type Endpoint struct {
 	logger   *slog.Logger
 	metrics  *metrics
 	listener net.Listener
+	dialer   *netdial.Dialer
 	// warnings limits the log records that remote parties can cause.
 	warnings rate.Sometimes
 
@@ -64,6 +66,7 @@ func New(options Options) (*Endpoint, error) {
 		options:  options,
 		logger:   options.Logger,
 		metrics:  newMetrics(options.Metrics),
+		dialer:   &netdial.Dialer{SourceHost: options.SourceHost},
 		warnings: rate.Sometimes{First: 20, Interval: time.Second},
 		started:  make(chan struct{}),
 		peers:    make(map[signature.PublicKey]*peerState),
