@@ -20,6 +20,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/config"
 	"github.com/fuller-keyforge/keyforge/internal/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/netdial"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
 
@@ -32,6 +33,7 @@ const (
 type Config struct {
 	// Endpoints lists the HOST:PORT of replicas' APIs. If it lists all five, in the order of the
 	// genesis, the client finds the leader, and spreads concurrent creates and reads over the followers.
+	// An endpoint may be a TCP load balancer.
 	Endpoints []string
 	// Genesis is the content of the cluster's genesis file, which is the root of trust.
 	Genesis []byte
@@ -112,7 +114,7 @@ func New(settings Config) (*Client, error) {
 	if settings.KeyCacheSize == 0 {
 		settings.KeyCacheSize = DefaultKeyCacheSize
 	}
-	client := &Client{replicas: new(replicaSet)}
+	client := &Client{replicas: &replicaSet{endpointCount: len(settings.Endpoints)}}
 	if client.authority, err = client.openAuthority(genesis, settings.CheckpointFile); err != nil {
 		return nil, err
 	}
@@ -126,17 +128,21 @@ func New(settings Config) (*Client, error) {
 	if !settings.SkipKeyVerification {
 		client.verifier = newKeyVerifier(genesis, client.replicas)
 	}
-	for _, endpoint := range settings.Endpoints {
+	if settings.DialContext == nil {
+		settings.DialContext = new(netdial.Dialer).DialContext
+	}
+	// Fewer endpoints than replicas may be load balancers, where each further link can reach another replica.
+	for index := range max(len(settings.Endpoints), protocol.RefereeCount) {
+		endpoint := settings.Endpoints[index%len(settings.Endpoints)]
 		if _, _, err := net.SplitHostPort(endpoint); err != nil {
 			return nil, fmt.Errorf("endpoint %q is not HOST:PORT: %w", endpoint, err)
 		}
-		client.replicas.links = append(client.replicas.links, &replicaLink{Link: apilink.New(apilink.Options{
-			Address:    endpoint,
-			TLS:        identity.NewReplicaClientConfig(settings.Certificate, client.authority),
-			Authority:  client.authority,
-			Dial:       settings.DialContext,
-			OnResponse: client.replicas.followLeader,
-		})})
+		client.replicas.addLink(apilink.Options{
+			Address:   endpoint,
+			TLS:       identity.NewReplicaClientConfig(settings.Certificate, client.authority),
+			Authority: client.authority,
+			Dial:      settings.DialContext,
+		})
 	}
 	return client, nil
 }

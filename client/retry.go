@@ -31,7 +31,9 @@ type retryState struct {
 	// failoverCount is the number of failovers since a replica with a quorum last responded.
 	failoverCount    int
 	wrongServerCount int
-	backoff          time.Duration
+	// invalidCount counts the responses that failed verification, and divergedCount the refusals of the pin.
+	invalidCount, divergedCount int
+	backoff                     time.Duration
 }
 
 // invokeWithRetry is repeatAttempts for a call to the preferred replica.
@@ -83,6 +85,18 @@ func (s *retryState) handleFailure(
 	switch {
 	case replicas.closed.Load():
 		return 0, ErrClosed
+	case errors.Is(err, ErrVerification) || refusal != nil && errors.Is(refusal, ErrLedgerDiverged):
+		// One replica can cause either, so the request fails only after an attempt for each link.
+		count := &s.invalidCount
+		if s.cause = err; refusal != nil {
+			s.cause, count = refusal, &s.divergedCount
+		}
+		replicas.links[index].distrustFor(verificationPenalty)
+		if *count++; *count == len(replicas.links) {
+			return 0, s.cause
+		}
+	case errors.Is(err, ErrLedgerDiverged):
+		return 0, err
 	case refusal != nil && !refusal.isRetryable():
 		return 0, refusal
 	case refusal != nil && !errors.Is(refusal, ErrUnavailable):
@@ -116,10 +130,11 @@ func (s *retryState) recordConnectionError(replicas *replicaSet, index int32, er
 	} else if s.wrongServerCount++; s.wrongServerCount == len(replicas.links) {
 		return newVerificationError("%s: %w", address, err)
 	}
-	// A running replica's account of the missing quorum says more than a refused connection.
-	if refusal, ok := errors.AsType[*Error](s.cause); !ok || !errors.Is(refusal, ErrUnavailable) {
+	// A running replica's account of the missing quorum, or an invalid response, says more than a refused connection.
+	refusal, ok := errors.AsType[*Error](s.cause)
+	if s.invalidCount+s.divergedCount == 0 && (!ok || !errors.Is(refusal, ErrUnavailable)) {
 		s.cause = fmt.Errorf("%w: none of the %d endpoints responded; last error: %s: %w", ErrUnavailable,
-			len(replicas.links), address, err)
+			replicas.endpointCount, address, err)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"net/http"
 	"strconv"
 	"sync/atomic"
@@ -14,24 +15,41 @@ const (
 	// maxDirectCallCount is the most concurrent creates, and separately reads, that a client sends
 	// straight to the leader. That saves a round trip; above it, relieving the leader matters more.
 	maxDirectCallCount = 4
-	// failurePenalty is how long chooseFollower skips a replica after a failover from it.
+	// failurePenalty is how long requests avoid a replica that failed, stalled or reported an impairment.
 	failurePenalty = 5 * time.Second
+	// verificationPenalty is the same for a response that failed verification, which no probe detects.
+	verificationPenalty = time.Minute
 )
 
 // replicaSet routes requests. The preferred replica is the leader if it is reachable, or else the last one that
 // responded.
 type replicaSet struct {
-	links     []*replicaLink
-	preferred atomic.Int32
+	// links starts with one link for each of the endpointCount endpoints. The others repeat their addresses.
+	links         []*replicaLink
+	endpointCount int
+	preferred     atomic.Int32
 	// choiceCount rotates the choice among equally loaded followers.
 	choiceCount atomic.Uint32
 	closed      atomic.Bool
 }
 
-type replicaLink struct {
-	*apilink.Link
-	inFlightCount atomic.Int32
-	failureTime   atomic.Pointer[time.Time]
+func (s *replicaSet) hasSharedAddresses() bool { return s.endpointCount < protocol.RefereeCount }
+
+func (s *replicaSet) addLink(options apilink.Options) {
+	options.OnResponse, options.SingleConnection = s.followLeader, s.hasSharedAddresses()
+	link := &replicaLink{Link: apilink.New(options), set: s, index: int32(len(s.links))}
+	link.hedgedService = apilink.NewService(hedgingClient{link}, options.Address)
+	s.links = append(s.links, link)
+}
+
+// findNextLink returns the first other link after index, in cyclic order, that matches, or nil.
+func (s *replicaSet) findNextLink(index int32, matches func(*replicaLink) bool) *replicaLink {
+	for offset := 1; offset < len(s.links); offset++ {
+		if link := s.links[(int(index)+offset)%len(s.links)]; matches(link) {
+			return link
+		}
+	}
+	return nil
 }
 
 // replicaChooser returns the index of the replica for one attempt.
@@ -54,11 +72,6 @@ func chooseFollower(s *replicaSet) int32 {
 	return chosen
 }
 
-func (l *replicaLink) isUsable() bool {
-	failureTime := l.failureTime.Load()
-	return (failureTime == nil || time.Since(*failureTime) > failurePenalty) && l.IsConnected()
-}
-
 // callReplica makes one attempt at the replica that choose returns.
 func callReplica[Response any](
 	s *replicaSet, choose replicaChooser, call func(serviceClient) (Response, error),
@@ -67,34 +80,27 @@ func callReplica[Response any](
 	link := s.links[index]
 	link.inFlightCount.Add(1)
 	defer link.inFlightCount.Add(-1)
-	response, err = call(link.Service)
+	response, err = call(link.hedgedService)
 	return response, index, err
 }
 
-// followLeader prefers the leader that a response names, once there is a connection to it.
+// followLeader prefers the leader that a response names, once it is usable.
 // Until then the current replica keeps forwarding.
 func (s *replicaSet) followLeader(header http.Header) {
 	leader, err := strconv.ParseUint(header.Get(apilink.LeaderHeader), 10, 8)
-	if err != nil || len(s.links) != protocol.RefereeCount || leader >= protocol.RefereeCount {
+	if err != nil || s.endpointCount != protocol.RefereeCount || leader >= protocol.RefereeCount {
 		return
 	}
-	if int32(leader) != s.preferred.Load() && s.links[leader].IsConnected() {
+	if int32(leader) != s.preferred.Load() && s.links[leader].isUsable() {
 		s.preferred.Store(int32(leader))
 	}
 }
 
-// failOver prefers another replica to the one at index, unless another request already has. It dials
-// all other replicas at once, so that a second unresponsive replica adds no second timeout.
+// failOver prefers another replica to the one at index, unless another request already has.
 func (s *replicaSet) failOver(index int32) {
-	s.links[index].failureTime.Store(new(time.Now()))
-	count := int32(len(s.links))
-	next := (index + 1) % count
-	for offset := count - 1; offset > 0; offset-- {
-		if candidate := (index + offset) % count; s.links[candidate].IsConnected() {
-			next = candidate
-		}
-	}
-	s.preferred.CompareAndSwap(index, next)
+	s.links[index].applyPenalty()
+	next := cmp.Or(s.findNextLink(index, (*replicaLink).isUsable), s.links[(int(index)+1)%len(s.links)])
+	s.preferred.CompareAndSwap(index, next.index)
 }
 
 func (s *replicaSet) closeLinks() {

@@ -50,15 +50,15 @@ func (c *Client) requestSession(
 }
 
 func (c *Client) getEndpointService(endpointIndex int) (serviceClient, error) {
-	if endpointIndex < 0 || endpointIndex >= len(c.replicas.links) {
+	if endpointIndex < 0 || endpointIndex >= c.replicas.endpointCount {
 		return nil, newArgumentError(fmt.Errorf("endpointIndex is %d, expected 0 to %d", endpointIndex,
-			len(c.replicas.links)-1))
+			c.replicas.endpointCount-1))
 	}
 	return c.replicas.links[endpointIndex].Service, nil
 }
 
 // GetEndpointCount returns the length of Config.Endpoints.
-func (c *Client) GetEndpointCount() int { return len(c.replicas.links) }
+func (c *Client) GetEndpointCount() int { return c.replicas.endpointCount }
 
 // GetPinnedSize returns the number of ledger entries that this client knows to be committed.
 func (c *Client) GetPinnedSize() uint64 { return new(c.pin.latest.Load().GetSigned()).Size }

@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
+	"log/slog"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -11,7 +13,9 @@ import (
 const (
 	verdictPageSize = 500
 	// verdictPollTimeout is how long one request of a watch waits for a verdict.
-	verdictPollTimeout = 20 * time.Second
+	verdictPollTimeout = 3 * time.Second
+	// watchOutageTimeout is the time without a response after which a watch reports an outage.
+	watchOutageTimeout = 2 * verdictPollTimeout
 )
 
 // Verdict is the permanent ejection of an operator, on stored evidence.
@@ -27,23 +31,51 @@ type Verdict struct {
 // ListVerdicts iterates in ledger order over the verdicts with a ledger index above afterIndex. It
 // includes every verdict that was committed before the call. An error ends the iteration.
 func (c *Client) ListVerdicts(ctx context.Context, afterIndex uint64) iter.Seq2[Verdict, error] {
-	return c.iterateVerdicts(ctx, afterIndex, 0)
+	return iterateVerdicts(afterIndex, false, func(after uint64) ([]Verdict, bool, error) {
+		return c.readVerdictPage(ctx, after, 0)
+	})
 }
 
 // WatchVerdicts is like ListVerdicts, but then yields new verdicts until ctx ends, each exactly once,
 // also across failovers. To resume later, pass the last LedgerIndex as afterIndex.
+// It logs an outage and its end to slog.Default.
 func (c *Client) WatchVerdicts(ctx context.Context, afterIndex uint64) iter.Seq2[Verdict, error] {
-	return c.iterateVerdicts(ctx, afterIndex, verdictPollTimeout)
+	return c.WatchVerdictsAndOutages(ctx, afterIndex, func(cause error) {
+		if cause != nil {
+			slog.WarnContext(ctx, "the Keyforge verdict watch is interrupted; retrying", "error", cause)
+		} else {
+			slog.InfoContext(ctx, "the Keyforge verdict watch has resumed")
+		}
+	})
 }
 
-func (c *Client) iterateVerdicts(
-	ctx context.Context, afterIndex uint64, pollTimeout time.Duration,
+// WatchVerdictsAndOutages is WatchVerdicts with a callback instead of the log. The iterating goroutine calls
+// onOutage with the cause after 6 s without a response from a quorum, and with nil at the next response.
+func (c *Client) WatchVerdictsAndOutages(
+	ctx context.Context, afterIndex uint64, onOutage func(cause error),
+) iter.Seq2[Verdict, error] {
+	return iterateVerdicts(afterIndex, true, func(after uint64) ([]Verdict, bool, error) {
+		poll, cancel := context.WithTimeout(context.WithValue(ctx, longPollKey{}, true), watchOutageTimeout)
+		defer cancel()
+		verdicts, hasMore, err := c.readVerdictPage(poll, after, verdictPollTimeout)
+		if errors.Is(err, context.DeadlineExceeded) && getContextError(ctx) == nil {
+			onOutage(err)
+			if verdicts, hasMore, err = c.readVerdictPage(ctx, after, 0); err == nil {
+				onOutage(nil)
+			}
+		}
+		return verdicts, hasMore, err
+	})
+}
+
+func iterateVerdicts(
+	afterIndex uint64, isWatch bool, readPage func(afterIndex uint64) (verdicts []Verdict, hasMore bool, err error),
 ) iter.Seq2[Verdict, error] {
 	return func(yield func(Verdict, error) bool) {
-		for after, hasMore := afterIndex, true; hasMore || pollTimeout > 0; {
+		for after, hasMore := afterIndex, true; hasMore || isWatch; {
 			var verdicts []Verdict
 			var err error
-			if verdicts, hasMore, err = c.readVerdictPage(ctx, after, pollTimeout); err != nil {
+			if verdicts, hasMore, err = readPage(after); err != nil {
 				yield(Verdict{}, err)
 				return
 			}

@@ -3,7 +3,8 @@
 //
 // A paused or partitioned replica keeps its TCP connections open, and a create may legitimately wait
 // for many seconds, so neither the socket nor a request timeout reveals the failure. A Link detects
-// it with HTTP/2 pings, and fails all its requests after about one second.
+// it with HTTP/2 pings, and fails all its requests after silenceTimeout. Callers leave a failed replica
+// sooner: the SDK hedges, and a follower follows the election.
 package apilink
 
 import (
@@ -19,25 +20,27 @@ import (
 	"connectrpc.com/connect"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/netdial"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
 
 const (
-	// LeaderHeader is the response header with the leader's index in the genesis, if one is known.
-	LeaderHeader = "Keyforge-Leader"
 	// MaxResponseSize limits one response message.
 	MaxResponseSize = 32 << 20
 	// MaxLookupCount limits the lookups of one GetKeys request.
 	MaxLookupCount = 64
 
 	// pingInterval is the time without a received frame after which the link sends a ping.
-	pingInterval = 300 * time.Millisecond
-	// minPingTimeout applies unless the handshake showed that the path or the replica is slow.
-	minPingTimeout = 700 * time.Millisecond
-	// dialTimeout limits the TCP and TLS handshakes, which run in the background.
-	dialTimeout = 5 * time.Second
-	// dialWaitTimeout is the age of a pending dial after which requests no longer wait for it.
-	dialWaitTimeout = time.Second
+	pingInterval = time.Second
+	// silenceTimeout is the time without a received byte that closes a connection. It replaces the
+	// ping's own timeout, because on a thin link the reply queues behind the responses.
+	silenceTimeout   = 5 * time.Second
+	pingTimeout      = time.Hour
+	handshakeTimeout = 10 * time.Second
+	// dialTimeout includes a name lookup. Dials run in the background.
+	dialTimeout = 35 * time.Second
+	// minConnectionAge limits the handshakes that RetireConnections causes.
+	minConnectionAge = time.Second
 	// redialDelay is the time for which a failed dial fails further requests.
 	redialDelay = 50 * time.Millisecond
 	// One goroutine on each side handles all frames of a connection, which limits its request rate.
@@ -62,6 +65,8 @@ type Options struct {
 	Authority *protocol.AuthorityTracker
 	// Dial is optional.
 	Dial DialFunc
+	// SingleConnection keeps all requests on one replica if Address is a load balancer.
+	SingleConnection bool
 	// OnResponse, if set, observes the header of every response.
 	OnResponse func(http.Header)
 }
@@ -82,8 +87,7 @@ type Link struct {
 
 // dialAttempt is shared by all requests, so that a failover causes one handshake, not one per request.
 type dialAttempt struct {
-	startTime time.Time
-	done      chan struct{}
+	done chan struct{}
 	// These fields are valid once done is closed.
 	endTime    time.Time
 	connection *http.ClientConn
@@ -93,7 +97,7 @@ type dialAttempt struct {
 // New returns a link that dials at its first use.
 func New(options Options) *Link {
 	if options.Dial == nil {
-		options.Dial = new(net.Dialer).DialContext
+		options.Dial = new(netdial.Dialer).DialContext
 	}
 	verifyConnection := options.TLS.VerifyConnection
 	options.TLS = options.TLS.Clone()
@@ -109,10 +113,15 @@ func New(options Options) *Link {
 		link.authority = newAuthorityFollower(options.Authority)
 	}
 	link.ctx, link.cancel = context.WithCancel(context.Background())
-	// Points and signatures do not compress.
-	link.Service = keyforgev1.NewKeyforgeServiceClient(link, "https://"+options.Address,
-		connect.WithReadMaxBytes(MaxResponseSize), connect.WithAcceptCompression("gzip", nil, nil))
+	link.Service = NewService(link, options.Address)
 	return link
+}
+
+// NewService returns a client of the API at address that sends its requests with httpClient.
+func NewService(httpClient connect.HTTPClient, address string) keyforgev1.KeyforgeServiceClient {
+	// Points and signatures do not compress.
+	return keyforgev1.NewKeyforgeServiceClient(httpClient, "https://"+address,
+		connect.WithReadMaxBytes(MaxResponseSize), connect.WithAcceptCompression("gzip", nil, nil))
 }
 
 // GetAddress returns Options.Address.
@@ -148,24 +157,43 @@ func closeBody(request *http.Request) error {
 
 func (l *Link) waitForConnection(ctx context.Context) (*http.ClientConn, error) {
 	attempt := l.selectDialAttempt()
-	if !attempt.isDone() {
-		timer := time.NewTimer(time.Until(attempt.startTime.Add(dialWaitTimeout)))
-		defer timer.Stop()
-		select {
-		case <-attempt.done:
-		case <-timer.C:
-			return nil, fmt.Errorf("no TLS handshake within %s", dialWaitTimeout)
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+	select {
+	case <-attempt.done:
+		return attempt.connection, attempt.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
-	return attempt.connection, attempt.err
+}
+
+// RetireConnections makes later requests use a new connection. The old ones close after their last request.
+func (l *Link) RetireConnections() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for index, attempt := range l.attempts {
+		if attempt == nil || !attempt.isConnected() || time.Since(attempt.endTime) < minConnectionAge {
+			continue
+		}
+		l.attempts[index] = nil
+		go func() {
+			defer attempt.connection.Close()
+			for isInUse := true; isInUse; isInUse = attempt.connection.InFlight() > 0 && attempt.connection.Err() == nil {
+				select {
+				case <-time.After(minConnectionAge):
+				case <-l.ctx.Done():
+					return
+				}
+			}
+		}()
+	}
 }
 
 // selectDialAttempt returns the first connection that is not busy, or else the least busy one.
 // Only the first connection is ever waited for.
 func (l *Link) selectDialAttempt() *dialAttempt {
 	selected := l.getDialAttempt(0)
+	if l.options.SingleConnection {
+		return selected
+	}
 	for index := 1; index < maxConnectionCount && selected.isConnected() &&
 		selected.connection.InFlight() >= busyRequestCount; index++ {
 		if other := l.getDialAttempt(index); other.isConnected() &&
@@ -202,7 +230,7 @@ func (l *Link) getDialAttempt(index int) *dialAttempt {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.attempts[index] == nil || l.attempts[index].isExpired() {
-		attempt := &dialAttempt{startTime: time.Now(), done: make(chan struct{})}
+		attempt := &dialAttempt{done: make(chan struct{})}
 		l.attempts[index] = attempt
 		go func() {
 			defer close(attempt.done)
@@ -216,16 +244,17 @@ func (l *Link) getDialAttempt(index int) *dialAttempt {
 func (l *Link) dialConnection() (*http.ClientConn, error) {
 	ctx, cancel := context.WithTimeout(l.ctx, dialTimeout)
 	defer cancel()
-	startTime := time.Now()
 	socket, err := l.options.Dial(ctx, "tcp", l.options.Address)
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel = context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
 	secured := tls.Client(newOwnedSocket(l.ctx, socket), l.options.TLS)
 	if err := secured.HandshakeContext(ctx); err != nil {
 		_ = secured.Close()
 		if ctx.Err() != nil {
-			return nil, fmt.Errorf("no TLS handshake within %s", dialTimeout)
+			return nil, fmt.Errorf("no TLS handshake within %s", handshakeTimeout)
 		}
 		return nil, err
 	}
@@ -234,8 +263,9 @@ func (l *Link) dialConnection() (*http.ClientConn, error) {
 		Protocols:          new(http.Protocols),
 		DisableCompression: true,
 		HTTP2: &http.HTTP2Config{
-			SendPingTimeout: pingInterval,
-			PingTimeout:     max(minPingTimeout, 2*time.Since(startTime)),
+			SendPingTimeout:           pingInterval,
+			PingTimeout:               pingTimeout,
+			MaxReceiveBufferPerStream: StreamWindowSize,
 		},
 	}
 	transport.Protocols.SetHTTP2(true)
@@ -248,7 +278,7 @@ func (l *Link) dialConnection() (*http.ClientConn, error) {
 	return connection, err
 }
 
-// ownedSocket is closed when its link is.
+// ownedSocket is closed when its link is, and fails after silenceTimeout.
 type ownedSocket struct {
 	net.Conn
 	stopWatching func() bool
@@ -256,6 +286,13 @@ type ownedSocket struct {
 
 func newOwnedSocket(ctx context.Context, socket net.Conn) net.Conn {
 	return &ownedSocket{socket, context.AfterFunc(ctx, func() { _ = socket.Close() })}
+}
+
+func (s *ownedSocket) Read(buffer []byte) (int, error) {
+	if err := s.SetReadDeadline(time.Now().Add(silenceTimeout)); err != nil {
+		return 0, err
+	}
+	return s.Conn.Read(buffer)
 }
 
 func (s *ownedSocket) Close() error {

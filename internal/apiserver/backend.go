@@ -23,6 +23,10 @@ type Backend interface {
 	GetView() *ledger.View
 	// GetLeader returns the leader's index in Genesis.Referees, if the replica knows a leader.
 	GetLeader() (index int, known bool)
+	// WatchLeader returns a context that ends when the result of GetLeader next changes.
+	WatchLeader() context.Context
+	// CheckHealth returns nil once the replica has confirmed that it follows a quorum.
+	CheckHealth(ctx context.Context) error
 	// WaitForReadBarrier returns once the local ledger holds every record that was committed before the call.
 	WaitForReadBarrier(ctx context.Context) error
 	// WaitForVerdict returns once the local ledger holds a verdict with a ledger index above afterIndex.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"strings"
 	"sync"
 	"time"
@@ -13,6 +12,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/netdial"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
@@ -22,7 +22,6 @@ const (
 	// callerHeader carries the original caller's identity key. Only a referee replica may send it.
 	callerHeader = "Keyforge-Caller"
 	// leaderTimeout is how long a request waits for a usable leader, which covers a normal election.
-	// It also bounds the time until a client leaves a replica that is cut off from the others.
 	leaderTimeout      = time.Second
 	leaderPollInterval = 25 * time.Millisecond
 )
@@ -52,10 +51,7 @@ func (s *server) getLink(index int) (*apilink.Link, error) {
 	if link != nil {
 		link.Close()
 	}
-	var dialer net.Dialer
-	if source := net.ParseIP(s.Settings.SourceHost); source != nil {
-		dialer.LocalAddr = &net.TCPAddr{IP: source}
-	}
+	dialer := &netdial.Dialer{SourceHost: s.Settings.SourceHost}
 	link = apilink.New(apilink.Options{Address: address, TLS: s.identity.NewDialConfig(key), Authority: s.Authority,
 		Dial: dialer.DialContext})
 	s.peers.linkByIndex[index], s.peers.serverKeys[index] = link, key
@@ -78,6 +74,7 @@ func serveOnLeader[Request, Response any](
 ) (Response, error) {
 	var deadline time.Time
 	for {
+		leadership, startTime := s.Backend.WatchLeader(), time.Now()
 		response, err := serve(ctx, request)
 		if errors.Is(err, refusal.ErrNotLeader) {
 			if getCaller(ctx).isForwarded {
@@ -88,7 +85,8 @@ func serveOnLeader[Request, Response any](
 		if !errors.Is(err, errNoLeader) {
 			return response, err
 		}
-		if deadline.IsZero() {
+		// A leader that held the request for long and was then replaced starts a new wait.
+		if deadline.IsZero() || leadership.Err() != nil && time.Since(startTime) > leaderTimeout {
 			deadline = time.Now().Add(getResponseTimeout(ctx, leaderTimeout))
 		}
 		if time.Until(deadline) < leaderPollInterval {
@@ -97,6 +95,7 @@ func serveOnLeader[Request, Response any](
 		select {
 		case <-ctx.Done():
 			return response, ctx.Err()
+		case <-leadership.Done():
 		case <-time.After(leaderPollInterval):
 		}
 	}
@@ -104,11 +103,13 @@ func serveOnLeader[Request, Response any](
 
 var errNoLeader = errors.New("no leader is reachable")
 
-// forwardRequest makes one attempt. Its error wraps errNoLeader if another attempt may succeed.
+// forwardRequest makes one attempt, which a change of the leader ends. Its error wraps errNoLeader if
+// another attempt may succeed.
 func forwardRequest[Request, Response any](
 	ctx context.Context, s *server, request Request, method func(serviceClient, context.Context, Request) (Response,
 		error),
 ) (response Response, err error) {
+	leadership := s.Backend.WatchLeader()
 	leader, isKnown := s.Backend.GetLeader()
 	if !isKnown || leader == s.ownIndex {
 		return response, errNoLeader
@@ -117,7 +118,10 @@ func forwardRequest[Request, Response any](
 	if err != nil {
 		return response, err
 	}
-	outgoing, call := connect.NewClientContext(ctx)
+	outgoing, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(leadership, cancel)()
+	outgoing, call := connect.NewClientContext(outgoing)
 	call.RequestHeader().Set(callerHeader, getCaller(ctx).key.String())
 	if response, err = method(link.Service, outgoing, request); err == nil {
 		return response, nil

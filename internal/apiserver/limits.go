@@ -1,102 +1,115 @@
 package apiserver
 
 import (
-	"context"
-	"net"
+	"fmt"
 	"net/http"
 	"sync"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
-	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
 const (
-	maxConnectionCount = 4096
-	// writeTimeout bounds a unary request, including its wait, and the write of each chunk of a stream.
-	writeTimeout = 2 * time.Minute
-	// maxCallerBytes bounds the estimated memory of one caller's concurrent requests.
-	maxCallerBytes   = 256 << 20
 	callerRetryDelay = 100 * time.Millisecond
 	// unknownKeyRate limits the read barriers per second, and their burst, for keys that the local ledger lacks.
 	unknownKeyRate = 100
 )
 
-type authenticationTimerKey struct{}
+// requestClass selects a quota. Each caller has its own for each class, so its watchers cannot delay its creates.
+type requestClass int
 
-// startAuthenticationTimer closes the connection unless a request on it authenticates within headerTimeout.
-// TLS accepts any self-signed certificate, so idle connections of unknown peers could otherwise hold every slot.
-func startAuthenticationTimer(ctx context.Context, connection net.Conn) context.Context {
-	return context.WithValue(ctx, authenticationTimerKey{}, time.AfterFunc(headerTimeout, func() {
-		_ = connection.Close()
-	}))
+const (
+	classSession requestClass = iota
+	classRead
+	classWatch
+	classBulk
+	classOther
+)
+
+// requestClasses bounds each class at about 256 MiB of requests whose responses are unread.
+var requestClasses = [...]struct {
+	name     string
+	maxCount int
+}{
+	classSession: {"create", 8192},
+	classRead:    {"read", 8192},
+	classWatch:   {"watch", 1024},
+	classBulk:    {"bulk", 16},
+	classOther:   {"other", 512},
 }
 
-func stopAuthenticationTimer(ctx context.Context) {
-	ctx.Value(authenticationTimerKey{}).(*time.Timer).Stop()
-}
-
-// estimateRequestBytes returns the memory that a request holds until its caller has read the response.
-func estimateRequestBytes(procedure string) int {
-	switch procedure {
-	case keyforgev1.KeyforgeServiceCreateKeyProcedure, keyforgev1.KeyforgeServiceGetKeyProcedure,
-		keyforgev1.KeyforgeServiceReshareKeyProcedure, keyforgev1.KeyforgeServiceGetSessionProcedure:
-		return 32 << 10
+func classifyRequest(path string) requestClass {
+	switch path {
+	case keyforgev1.KeyforgeServiceCreateKeyProcedure, keyforgev1.KeyforgeServiceReshareKeyProcedure:
+		return classSession
+	case keyforgev1.KeyforgeServiceGetKeyProcedure, keyforgev1.KeyforgeServiceGetSessionProcedure, apilink.ProbePath:
+		return classRead
+	case keyforgev1.KeyforgeServiceListVerdictsProcedure:
+		return classWatch
 	case keyforgev1.KeyforgeServiceListKeysProcedure, keyforgev1.KeyforgeServiceExportLedgerProcedure,
 		keyforgev1.KeyforgeServiceBackUpRefereeProcedure:
-		return 16 << 20
+		return classBulk
 	default:
-		return 512 << 10
+		return classOther
 	}
 }
 
-// callerMemory accounts for the running requests of each caller. The zero value is empty.
-type callerMemory struct {
-	mutex         sync.Mutex
-	reservedBytes map[signature.PublicKey]int
+// getAccountName names the caller in quotas and logs. The certificates of one tenant share an account,
+// and an administrator has its own.
+func (c caller) getAccountName() string {
+	if c.tenant != "" && !c.isAdministrator {
+		return "tenant " + c.tenant
+	}
+	return "key " + c.key.String()
 }
 
-func (m *callerMemory) reserveBytes(key signature.PublicKey, byteCount int) error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.reservedBytes[key]+byteCount > maxCallerBytes {
+type quotaKey struct {
+	account string
+	class   requestClass
+}
+
+// requestQuotas counts the running requests. The zero value is empty.
+type requestQuotas struct {
+	mutex  sync.Mutex
+	counts map[quotaKey]int
+}
+
+func (q *requestQuotas) acquireSlot(key quotaKey) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if class := requestClasses[key.class]; q.counts[key] >= class.maxCount {
 		return &refusal.Error{Reason: refusal.Overloaded, RetryAfter: callerRetryDelay,
-			Message: "this certificate has too many concurrent requests on this replica; read their responses first"}
+			Message: fmt.Sprintf("%s has %d concurrent requests of class %s on this replica; read their responses first",
+				key.account, class.maxCount, class.name)}
 	}
-	if m.reservedBytes == nil {
-		m.reservedBytes = make(map[signature.PublicKey]int)
+	if q.counts == nil {
+		q.counts = make(map[quotaKey]int)
 	}
-	m.reservedBytes[key] += byteCount
+	q.counts[key]++
 	return nil
 }
 
-func (m *callerMemory) releaseBytes(key signature.PublicKey, byteCount int) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.reservedBytes[key] -= byteCount
+func (q *requestQuotas) releaseSlot(key quotaKey) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.counts[key]--
 }
 
-// streamWriter restarts writeTimeout at each write, so that a stream ends only if its caller stops reading.
-type streamWriter struct {
-	http.ResponseWriter
-	controller *http.ResponseController
-}
-
-func extendWriteTimeout(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		next.ServeHTTP(streamWriter{response, http.NewResponseController(response)}, request)
-	})
-}
-
-func (w streamWriter) Write(data []byte) (int, error) {
-	if err := w.controller.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
-		return 0, err
+// admitRequest charges the request and its connection to origin. After success, the caller releases the slot.
+func (s *server) admitRequest(request *http.Request, origin caller) (quotaKey, error) {
+	key := quotaKey{origin.getAccountName(), classifyRequest(request.URL.Path)}
+	owner := key.account
+	if origin.isForwarded {
+		peerKey, _ := identity.GetPeerKey(*request.TLS) // Authentication has checked it.
+		owner = "replica " + peerKey.String()
 	}
-	return w.ResponseWriter.Write(data)
-}
-
-// Flush implements http.Flusher, which Connect requires for a stream.
-func (w streamWriter) Flush() {
-	_ = w.controller.Flush() // The next Write reports the error.
+	s.connections.recordUse(request.Context(), owner)
+	err := s.quotas.acquireSlot(key)
+	if err != nil {
+		s.refusals.recordRefusal(requestClasses[key.class].name, key.account)
+	}
+	return key, err
 }

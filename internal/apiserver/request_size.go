@@ -12,7 +12,7 @@ import (
 
 const (
 	maxRequestSize = 64 << 10
-	// maxHeaderSize is well below the smallest result of estimateRequestBytes.
+	// maxHeaderSize is well below the 32 KiB that a waiting request holds.
 	maxHeaderSize = 8 << 10
 )
 

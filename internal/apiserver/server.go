@@ -14,7 +14,7 @@ import (
 
 	"connectrpc.com/connect"
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/net/netutil"
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -29,6 +29,8 @@ const (
 	// maxStreamCount limits the concurrent requests of one connection.
 	maxStreamCount = 16384
 	headerTimeout  = 10 * time.Second
+	// requestTimeout bounds the reading of a request.
+	requestTimeout = 30 * time.Second
 	idleTimeout    = 5 * time.Minute
 	// renderedKeyCount bounds the cache of keys in their published encoding, about 2.5 KB each.
 	renderedKeyCount = 8192
@@ -43,6 +45,10 @@ type Options struct {
 	Keys      *identity.KeyFile
 	Settings  *config.Referee
 	Logger    *slog.Logger
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+	// IsImpaired, if set, reports without blocking whether clients should prefer other replicas.
+	IsImpaired func() bool
 }
 
 // server implements keyforgev1.KeyforgeServiceHandler.
@@ -55,7 +61,10 @@ type server struct {
 	// checkpoint is that of the view that was last signed.
 	checkpoint   atomic.Pointer[signedView]
 	renderedKeys *lru.Cache[uint64, *keyforgev1.Key] // By ledger index.
-	memory       callerMemory
+	quotas       requestQuotas
+	connections  *connectionTable
+	streams      streamTable
+	refusals     *refusalLog
 	unknownKeys  *rate.Limiter
 	// handlers is read-locked by each running handler, and write-locked permanently when Serve returns.
 	handlers sync.RWMutex
@@ -74,6 +83,8 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 		s.Authority = protocol.NewAuthorityTracker(options.Genesis)
 	}
 	s.renderedKeys, _ = lru.New[uint64, *keyforgev1.Key](renderedKeyCount) // Fails only for a size below 1.
+	s.refusals = newRefusalLog(options.Logger, options.Metrics)
+	s.connections = newConnectionTable(s.refusals)
 	defer s.peers.closeLinks()
 	if s.identity, err = identity.NewWithRenewalInterval(options.Keys.SigningKey,
 		time.Duration(options.Settings.CertificateRenewalInterval), options.Settings.APIHosts...); err != nil {
@@ -85,18 +96,24 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 		connect.WithCodec(jsonCodec{"json"}), connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
 		connect.WithCompression("gzip", nil, nil))
 	routes.Handle(path, service)
-	routes.Handle(keyforgev1.KeyforgeServiceExportLedgerProcedure, extendWriteTimeout(service))
-	routes.Handle(keyforgev1.KeyforgeServiceBackUpRefereeProcedure, extendWriteTimeout(service))
+	local := localClient{s, ctx, service}
+	routeFileStream[keyforgev1.ExportLedgerRequest, keyforgev1.ExportLedgerResponse](routes,
+		keyforgev1.KeyforgeServiceExportLedgerProcedure, local)
+	routeFileStream[keyforgev1.BackUpRefereeRequest, keyforgev1.BackUpRefereeResponse](routes,
+		keyforgev1.KeyforgeServiceBackUpRefereeProcedure, local)
+	routes.HandleFunc(apilink.ProbePath, s.serveProbe)
 	routes.Handle(console.Path, s.newConsoleHandler())
 	httpServer := &http.Server{Handler: s.attachAuthorityChanges(s.requireCaller(limitRequestSize(routes))),
 		MaxHeaderBytes: maxHeaderSize,
 		TLSConfig:      s.identity.NewServerConfig(), ReadHeaderTimeout: headerTimeout,
-		WriteTimeout: writeTimeout, IdleTimeout: idleTimeout, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount},
-		ConnContext: startAuthenticationTimer,
-		ErrorLog:    slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
+		ReadTimeout: requestTimeout, IdleTimeout: idleTimeout,
+		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount, WriteByteTimeout: socketWriteTimeout},
+		ConnContext: s.connections.addConnection, ConnState: s.connections.handleStateChange,
+		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 		BaseContext: func(net.Listener) context.Context {
 			return ctx
 		}}
+	httpServer.TLSConfig.GetConfigForClient = s.connections.delayHandshake
 	stopped := make(chan struct{})
 	context.AfterFunc(ctx, func() {
 		defer close(stopped)
@@ -106,8 +123,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 			_ = httpServer.Close() // Only reports the listener, which Shutdown has closed.
 		}
 	})
-	if err := httpServer.ServeTLS(netutil.LimitListener(listener, maxConnectionCount), "", ""); !errors.Is(err,
-		http.ErrServerClosed) {
+	if err := httpServer.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve the API: %w", err)
 	}
 	<-stopped
@@ -146,19 +162,34 @@ func (s *server) requireCaller(next http.Handler) http.Handler {
 		if leader, isKnown := s.Backend.GetLeader(); isKnown {
 			response.Header().Set(apilink.LeaderHeader, strconv.Itoa(leader))
 		}
+		if s.IsImpaired != nil && s.IsImpaired() {
+			response.Header().Set(apilink.ImpairedHeader, "true")
+		}
 		authenticated, err := s.authenticateRequest(request)
-		byteCount := estimateRequestBytes(request.URL.Path)
+		var slot quotaKey
 		if err == nil {
-			stopAuthenticationTimer(request.Context())
-			err = s.memory.reserveBytes(authenticated.key, byteCount)
+			slot, err = s.admitRequest(request, authenticated)
+		} else {
+			s.refusals.recordRefusal(limitAuthentication, request.RemoteAddr)
 		}
 		if err != nil {
-			_ = errorWriter.Write(response, request, s.encodeError(request.URL.Path, err)) // The client has disconnected.
+			// Fails only if the client has disconnected.
+			_ = errorWriter.Write(deadlineWriter{response, refusalWriteTimeout}, request, s.encodeError(request.URL.Path, err))
 			return
 		}
-		defer s.memory.releaseBytes(authenticated.key, byteCount)
-		next.ServeHTTP(response, request.WithContext(context.WithValue(request.Context(), callerContextKey{}, authenticated)))
+		defer s.quotas.releaseSlot(slot)
+		next.ServeHTTP(deadlineWriter{response, writeTimeout},
+			request.WithContext(context.WithValue(request.Context(), callerContextKey{}, authenticated)))
 	})
+}
+
+// serveProbe tells a client whose request waits whether the replica is the cause.
+func (s *server) serveProbe(response http.ResponseWriter, request *http.Request) {
+	ctx, cancel := context.WithTimeout(request.Context(), barrierTimeout)
+	defer cancel()
+	if s.Backend.CheckHealth(ctx) != nil {
+		response.WriteHeader(http.StatusServiceUnavailable)
+	}
 }
 
 // errorInterceptor gives handlers' errors their form on the wire.

@@ -1,6 +1,7 @@
 package apiserver_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"log/slog"
@@ -39,6 +40,8 @@ type service struct {
 	fixture   *ledgertest.Fixture
 	keys      identity.KeyFile
 	endpoints []string
+	// leadership, if set, is the result of WatchLeader.
+	leadership atomic.Pointer[context.Context]
 	// isStalled keeps sessions open.
 	isStalled atomic.Bool
 	// onReadBarrier, if set, runs in each read barrier of the replica at index.
@@ -47,6 +50,12 @@ type service struct {
 
 func (b fixtureBackend) GetView() *ledger.View { return b.fixture.GetView() }
 func (fixtureBackend) GetLeader() (int, bool)  { return 0, true }
+
+func (b fixtureBackend) WatchLeader() context.Context {
+	return *cmp.Or(b.leadership.Load(), new(context.Background()))
+}
+
+func (fixtureBackend) CheckHealth(context.Context) error { return nil }
 
 func (b fixtureBackend) WaitForReadBarrier(ctx context.Context) error {
 	if hook := b.onReadBarrier.Load(); hook != nil {
@@ -99,12 +108,18 @@ func (s *service) addTenant(name string) {
 		Key: protocoltest.NewKey(name).GetPublicKey()}}))
 }
 
-// startService has the tenants alice and bob. Every call returns a new ledger of the same genesis.
-func startService(t *testing.T) *service {
+// newService has the tenants alice and bob. Every call returns a new ledger of the same genesis.
+func newService() *service {
 	s := &service{fixture: ledgertest.NewFixture(ledgertest.NewCluster(6, 4, 3), kvtest.NewMemory())}
 	s.keys.RefereeSecret = new(identity.Secret)
 	s.addTenant("alice")
 	s.addTenant("bob")
+	return s
+}
+
+// startService serves a newService on loopback.
+func startService(t *testing.T) *service {
+	s := newService()
 	var settings config.Referee
 	var listeners []net.Listener
 	for _, referee := range s.fixture.Genesis.Referees {

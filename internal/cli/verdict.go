@@ -44,7 +44,14 @@ func listVerdicts(ctx context.Context, call *clientInvocation, after uint64, fol
 	if err := printSequence(ctx, call.timeout, list, printVerdict); err != nil || !follow {
 		return err
 	}
-	for verdict, err := range call.client.WatchVerdicts(ctx, after) {
+	printOutage := func(cause error) {
+		if now := time.Now().UTC().Format(time.RFC3339); cause != nil {
+			fmt.Fprintf(call.stderr, "%s warning: the watch is interrupted; retrying: %v\n", now, cause)
+		} else {
+			fmt.Fprintf(call.stderr, "%s the watch has resumed after ledger index %d\n", now, after)
+		}
+	}
+	for verdict, err := range call.client.WatchVerdictsAndOutages(ctx, after, printOutage) {
 		if err == nil {
 			err = printVerdict(verdict)
 		}

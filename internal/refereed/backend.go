@@ -3,6 +3,7 @@ package refereed
 import (
 	"context"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,11 +32,31 @@ type backend struct {
 	state kv.Store
 	// leaderID mirrors the node's knowledge, so that responses can name the leader without entering the loop.
 	leaderID atomic.Uint64
+	// leaderMutex guards leadership, which ends when leaderID changes and is nil until it is watched.
+	leaderMutex   sync.Mutex
+	leadership    context.Context
+	endLeadership context.CancelFunc
 }
 
 func (b *backend) setLeadership(leadership replication.Leadership) {
-	b.leaderID.Store(uint64(leadership.Leader))
+	b.leaderMutex.Lock()
+	defer b.leaderMutex.Unlock()
+	if id := uint64(leadership.Leader); b.leaderID.Swap(id) != id && b.leadership != nil {
+		b.endLeadership()
+		b.leadership = nil
+	}
 }
+
+func (b *backend) WatchLeader() context.Context {
+	b.leaderMutex.Lock()
+	defer b.leaderMutex.Unlock()
+	if b.leadership == nil {
+		b.leadership, b.endLeadership = context.WithCancel(context.Background())
+	}
+	return b.leadership
+}
+
+func (b *backend) CheckHealth(ctx context.Context) error { return b.WaitForReadBarrier(ctx) }
 
 // waitForResult runs start inside the loop and waits for its callback. If ctx ends first, it calls the cancel function,
 // unless that is nil.

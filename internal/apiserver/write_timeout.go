@@ -1,0 +1,44 @@
+package apiserver
+
+import (
+	"net/http"
+	"slices"
+	"time"
+)
+
+const (
+	// writeTimeout bounds the write of each maxWriteSize bytes of a response, and not the handler's wait before it.
+	writeTimeout = 2 * time.Minute
+	maxWriteSize = 256 << 10
+	// refusalWriteTimeout applies to a request that no quota accounts for.
+	refusalWriteTimeout = 5 * time.Second
+	// socketWriteTimeout closes an HTTP/2 connection that accepts no byte, which ends all its requests.
+	socketWriteTimeout = 30 * time.Second
+)
+
+// deadlineWriter restarts a timeout at each write, so that a response ends only if its caller stops reading.
+type deadlineWriter struct {
+	http.ResponseWriter
+	timeout time.Duration
+}
+
+func (w deadlineWriter) Write(data []byte) (total int, _ error) {
+	for part := range slices.Chunk(data, maxWriteSize) {
+		if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(w.timeout)); err != nil {
+			return total, err
+		}
+		count, err := w.ResponseWriter.Write(part)
+		if total += count; err != nil {
+			return total, err
+		}
+	}
+	return total, nil
+}
+
+// Flush implements http.Flusher, which Connect requires for a stream.
+func (w deadlineWriter) Flush() {
+	_ = http.NewResponseController(w.ResponseWriter).Flush() // The next Write reports the error.
+}
+
+// Unwrap serves http.ResponseController.
+func (w deadlineWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
