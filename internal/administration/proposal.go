@@ -15,6 +15,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/validity"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -96,17 +97,21 @@ type Proposal struct {
 	FormatVersion int                `json:"format_version"`
 	ClusterID     protocol.ClusterID `json:"cluster_id"`
 	Changes       []*Change          `json:"changes"`
-	genesis       *protocol.Genesis
+	// Authority holds the earlier authority changes, so that an administrator who is offline learns them.
+	Authority [][]byte `json:"authority,omitempty"`
+	authority *protocol.Authority
 }
 
 // NewProposal returns a proposal of one or more changes.
-func NewProposal(genesis *protocol.Genesis, changes []*Change) *Proposal {
-	return &Proposal{FormatVersion: formatVersion, ClusterID: genesis.ClusterID, Changes: changes, genesis: genesis}
+func NewProposal(source protocol.AuthoritySource, changes []*Change) *Proposal {
+	authority := source.GetAuthority()
+	return &Proposal{FormatVersion: formatVersion, ClusterID: authority.Genesis.ClusterID, Changes: changes,
+		Authority: authority.ListChanges(0), authority: authority}
 }
 
 // ParseProposal decodes a proposal for the cluster of genesis, and verifies every signature that it has.
 func ParseProposal(genesis *protocol.Genesis, content []byte) (*Proposal, error) {
-	p := &Proposal{genesis: genesis}
+	p := new(Proposal)
 	switch err := wire.DecodeJSON(content, p); {
 	case err != nil:
 		return nil, fmt.Errorf("invalid proposal: %w", err)
@@ -117,8 +122,13 @@ func ParseProposal(genesis *protocol.Genesis, content []byte) (*Proposal, error)
 	case len(p.Changes) == 0 || slices.Contains(p.Changes, nil):
 		return nil, errors.New("invalid proposal: changes is empty or has a null element")
 	}
+	// The proposal keeps the administrators of its time. The ledger refuses it if they have changed since.
+	var err error
+	if p.authority, err = validity.ExtendAuthority(genesis.GetAuthority(), p.Authority...); err != nil {
+		return nil, fmt.Errorf("invalid proposal: %w", err)
+	}
 	for index, change := range p.Changes {
-		if err := protocol.VerifyApprovals(genesis.Administrators, 0, change.computeDigest(p.ClusterID),
+		if err := protocol.VerifyApprovals(p.authority.Administrators, 0, change.computeDigest(p.ClusterID),
 			*change.approvals); err != nil {
 			return nil, fmt.Errorf("change %d: %w", index+1, err)
 		}
@@ -134,9 +144,9 @@ func (p *Proposal) Encode() ([]byte, error) {
 
 // Approve signs every change with an administrator's key. Signing again has no effect.
 func (p *Proposal) Approve(key *signature.PrivateKey) error {
-	signer := protocol.FindParty(p.genesis.Administrators, key.GetPublicKey())
+	signer := protocol.FindParty(p.authority.Administrators, key.GetPublicKey())
 	if signer < 0 {
-		return fmt.Errorf("key %s is not an administrator's key of the genesis", key.GetPublicKey())
+		return fmt.Errorf("key %s is not an administrator's key", key.GetPublicKey())
 	}
 	for _, change := range p.Changes {
 		if index, found := change.findApproval(signer); !found {
@@ -156,7 +166,7 @@ func (c *Change) findApproval(signer int) (index int, found bool) {
 // ListSigners returns the names of the administrators who have signed every change.
 func (p *Proposal) ListSigners() []string {
 	names := []string{}
-	for signer, administrator := range p.genesis.Administrators {
+	for signer, administrator := range p.authority.Administrators {
 		if !slices.ContainsFunc(p.Changes, func(change *Change) bool {
 			_, found := change.findApproval(signer)
 			return !found
@@ -169,5 +179,8 @@ func (p *Proposal) ListSigners() []string {
 
 // CountMissingSignatures returns how many more administrators must sign.
 func (p *Proposal) CountMissingSignatures() int {
-	return max(int(p.genesis.AdministratorQuorum)-len(p.ListSigners()), 0)
+	return max(p.GetQuorum()-len(p.ListSigners()), 0)
 }
+
+// GetQuorum returns the number of signatures that the proposal needs.
+func (p *Proposal) GetQuorum() int { return int(p.authority.AdministratorQuorum) }

@@ -28,12 +28,12 @@ func TestSignaturesAccumulateInAnyOrder(t *testing.T) {
 		if err := proposal.Approve(protocoltest.NewKey(name)); err != nil {
 			t.Fatal(err)
 		}
-		proposal = protocoltest.Require(ParseProposal(proposal.genesis, protocoltest.Require(proposal.Encode())))
+		proposal = protocoltest.Require(ParseProposal(proposal.authority.Genesis, protocoltest.Require(proposal.Encode())))
 		if actual, expected := proposal.CountMissingSignatures(), 1-index/2; actual != expected {
 			t.Fatalf("%d signatures are missing after approval %d, expected %d", actual, index+1, expected)
 		}
 	}
-	if err := proposal.Changes[0].body.(*record.Admit).Admission.Verify(proposal.genesis); err != nil ||
+	if err := proposal.Changes[0].body.(*record.Admit).Admission.Verify(proposal.authority.Genesis); err != nil ||
 		!slices.Equal(proposal.ListSigners(), []string{"alice", "carol"}) {
 		t.Fatalf("signers are %v, error %v", proposal.ListSigners(), err)
 	}
@@ -61,7 +61,7 @@ func TestInvalidProposalsAreRefused(t *testing.T) {
 			t.Fatal(err)
 		}
 		modify(proposal)
-		if _, err := ParseProposal(proposal.genesis, protocoltest.Require(proposal.Encode())); err == nil ||
+		if _, err := ParseProposal(proposal.authority.Genesis, protocoltest.Require(proposal.Encode())); err == nil ||
 			!strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected one with %q", err, expected)
 		}
@@ -72,7 +72,7 @@ func FuzzParseProposal(f *testing.F) {
 	seed := newTestProposal()
 	f.Add(protocoltest.Require(seed.Encode()))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if proposal, err := ParseProposal(seed.genesis, content); err == nil && proposal.CountMissingSignatures() != 2 {
+		if proposal, err := ParseProposal(seed.authority.Genesis, content); err == nil && proposal.CountMissingSignatures() != 2 {
 			t.Fatalf("an unsigned proposal has signers %v", proposal.ListSigners())
 		}
 	})

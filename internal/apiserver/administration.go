@@ -75,6 +75,9 @@ func (s *server) RecoverReplica(
 	if err := requireAdministrator(ctx); err != nil {
 		return nil, err
 	}
+	if err := verifyRecovery(s.getAuthority(), request, time.Now()); err != nil {
+		return nil, refusal.New(refusal.PermissionDenied, "authorization: %v", err)
+	}
 	recovery := replication.Recovery{RestartTerm: request.GetRestartTerm()}
 	idByName := make(map[string]replication.ReplicaID)
 	for index, referee := range s.Genesis.Referees {

@@ -18,10 +18,15 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
+// maxValidity limits --valid-for, because a signed proposal cannot be withdrawn.
+const maxValidity = 90 * 24 * time.Hour
+
 func newAdminCommand() *cobra.Command {
-	cmd := newCommandGroup("admin", "Change the pool, tenants, addresses and protocol version",
+	cmd := newCommandGroup("admin", "Change the pool, tenants, keys, addresses and protocol version",
 		newAdmitCommand(), newRetireCommand(), newAddTenantCommand(), newRevokeTenantCommand(),
 		newSetAddressCommand(), newSetProtocolVersionCommand(),
+		newAddAuditorCommand(), newRevokeAuditorCommand(), newSignGenesisCommand(),
+		newChangeAdministratorsCommand(), newReplaceNodeKeyCommand(), newReplaceVRFKeyCommand(),
 		newShowProposalCommand(), newApproveProposalCommand(), newSubmitProposalCommand(),
 	)
 	cmd.Long = `Each change needs the signatures of a quorum of administrators.
@@ -66,18 +71,31 @@ func newQueryingActionCommand(
 ) *cobra.Command {
 	validity := cmd.Flags().Duration("valid-for", 7*24*time.Hour, "time within which the change must be submitted")
 	return newChangeCommand(cmd, func(ctx context.Context, call *adminInvocation) ([]*administration.Change, error) {
-		if *validity <= 0 {
-			return nil, command.NewUsageError("--valid-for is %s, expected a positive duration", *validity)
+		if *validity <= 0 || *validity > maxValidity {
+			return nil, command.NewUsageError("--valid-for is %s, expected a positive duration of at most %s", *validity,
+				maxValidity)
 		}
 		actions, err := build(ctx, call)
 		var changes []*administration.Change
 		for _, action := range actions {
-			signed := &record.SignedAction{Action: action, Expiry: record.NewTimestamp(time.Now().Add(*validity))}
-			rand.Read(signed.Nonce[:])
-			changes = append(changes, administration.NewAction(signed))
+			changes = append(changes, newActionChange(action, *validity))
 		}
 		return changes, err
 	})
+}
+
+func newActionChange(action record.Action, validity time.Duration) *administration.Change {
+	signed := &record.SignedAction{Action: action, Expiry: record.NewTimestamp(time.Now().Add(validity))}
+	rand.Read(signed.Nonce[:])
+	return administration.NewAction(signed)
+}
+
+func readParty(name, certificatePath string) (protocol.Party, error) {
+	if err := validateNameArgument("NAME", name); err != nil {
+		return protocol.Party{}, err
+	}
+	key, err := identity.ReadCertificateKey(certificatePath)
+	return protocol.Party{Name: name, Key: key}, err
 }
 
 func validateNameArgument(field, name string) error {
@@ -104,15 +122,17 @@ reshared every key that would lose its margin without it. It is then "retired".`
 }
 
 func newAddTenantCommand() *cobra.Command {
-	return newActionCommand(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "add-tenant NAME CERTIFICATE",
 		Short: `Give a certificate from "keyforge credentials create" access to the vaults of NAME`, Args: cobra.ExactArgs(2),
-	}, func(arguments []string) ([]record.Action, error) {
-		if err := validateNameArgument("NAME", arguments[0]); err != nil {
-			return nil, err
+	}
+	isRotation := cmd.Flags().Bool("rotate", false, "add a second certificate; the first works until it is revoked")
+	return newActionCommand(cmd, func(arguments []string) ([]record.Action, error) {
+		party, err := readParty(arguments[0], arguments[1])
+		if *isRotation {
+			return []record.Action{&record.AddTenantKey{Party: party}}, err
 		}
-		key, err := identity.ReadCertificateKey(arguments[1])
-		return []record.Action{&record.AddTenant{Party: protocol.Party{Name: arguments[0], Key: key}}}, err
+		return []record.Action{&record.AddTenant{Party: party}}, err
 	})
 }
 
@@ -120,7 +140,8 @@ func newSetAddressCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "set-address NODE HOST:PORT",
 		Short: "Tell all nodes the new link address of a referee replica or coordinator", Args: cobra.ExactArgs(2)}
 	apiAddress := cmd.Flags().String("api-address", "", "`HOST:PORT` of the client API; required for a referee replica")
-	return newActionCommand(cmd, func(arguments []string) ([]record.Action, error) {
+	return newQueryingActionCommand(cmd, func(_ context.Context, call *adminInvocation) ([]record.Action, error) {
+		arguments := call.arguments
 		if size := max(len(arguments[1]), len(*apiAddress)); size > record.MaxAddressSize {
 			return nil, command.NewUsageError("an address has %d bytes, expected at most %d", size, record.MaxAddressSize)
 		}
@@ -131,19 +152,28 @@ func newSetAddressCommand() *cobra.Command {
 		if err != nil {
 			return nil, command.WithExitStatus(command.ExitUsage, err)
 		}
-		return []record.Action{&record.SetAddress{Node: arguments[0], Address: arguments[1], APIAddress: *apiAddress}},
-			validateNameArgument("NODE", arguments[0])
+		address := &record.SetAddress{Node: arguments[0], Address: arguments[1], APIAddress: *apiAddress}
+		action := record.Action(address)
+		if call.hasVersion3Rules() {
+			action = &record.MoveNode{SetAddress: *address, ProposalTime: record.NewTimestamp(time.Now())}
+		}
+		return []record.Action{action}, validateNameArgument("NODE", arguments[0])
 	})
 }
 
 func newSetProtocolVersionCommand() *cobra.Command {
-	return newActionCommand(&cobra.Command{
+	return newQueryingActionCommand(&cobra.Command{
 		Use: "set-protocol-version VERSION", Short: "Select the protocol version of new sessions", Args: cobra.ExactArgs(1),
-	}, func(arguments []string) ([]record.Action, error) {
+	}, func(_ context.Context, call *adminInvocation) ([]record.Action, error) {
+		arguments := call.arguments
 		version, err := strconv.ParseUint(arguments[0], 10, 8)
 		if err != nil || version == 0 {
 			return nil, command.NewUsageError("VERSION is %q, expected 1 to 255", arguments[0])
 		}
-		return []record.Action{&record.SetProtocolVersion{Version: protocol.Version(version)}}, nil
+		actions := []record.Action{&record.SetProtocolVersion{Version: protocol.Version(version)}}
+		if authority := call.getAuthority(); version >= uint64(protocol.Version3) && !authority.IsGenesisSigned() {
+			actions = append(actions, record.NewChangeAuthority(authority))
+		}
+		return actions, nil
 	})
 }

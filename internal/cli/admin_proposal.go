@@ -25,23 +25,31 @@ type adminInvocation struct {
 	*clientInvocation
 	genesis  *protocol.Genesis
 	keyPaths []string
+	// status is set while a change is built, if a replica responds.
+	status *keyforgev1.GetStatusResponse
+}
+
+func newAdminInvocation(call *clientInvocation) (*adminInvocation, error) {
+	path, err := call.getProfilePath()
+	if err != nil {
+		return nil, err
+	}
+	profile, err := config.LoadProfile(path)
+	if err != nil {
+		return nil, err
+	}
+	genesis, err := config.LoadGenesis(profile.Genesis)
+	return &adminInvocation{clientInvocation: call, genesis: genesis,
+		keyPaths: append([]string{profile.PrivateKey}, profile.AdministratorKeys...)}, err
 }
 
 func newAdminSubcommand(cmd *cobra.Command, run func(context.Context, *adminInvocation) error) *cobra.Command {
-	return newClientCommand(cmd, sessionTimeout, func(ctx context.Context, call *clientInvocation) error {
-		path, err := call.getProfilePath()
+	return newClientCommand(cmd, sessionTimeout, func(ctx context.Context, client *clientInvocation) error {
+		call, err := newAdminInvocation(client)
 		if err != nil {
 			return err
 		}
-		profile, err := config.LoadProfile(path)
-		if err != nil {
-			return err
-		}
-		genesis, err := config.LoadGenesis(profile.Genesis)
-		if err != nil {
-			return err
-		}
-		return run(ctx, &adminInvocation{call, genesis, append([]string{profile.PrivateKey}, profile.AdministratorKeys...)})
+		return run(ctx, call)
 	})
 }
 
@@ -52,11 +60,12 @@ func newChangeCommand(
 	outputPath := cmd.Flags().String("output", "",
 		"write a proposal to the new `FILE` for other administrators to approve, and submit nothing")
 	return newAdminSubcommand(cmd, func(ctx context.Context, call *adminInvocation) error {
+		call.status = call.probeReplicas(ctx)
 		changes, err := build(ctx, call)
 		if err != nil {
 			return err
 		}
-		proposal := administration.NewProposal(call.genesis, changes)
+		proposal := administration.NewProposal(call.getAuthority(), changes)
 		if *outputPath != "" {
 			if err := call.checkTargets(ctx, changes); err != nil {
 				return command.WithExitStatus(command.ExitUsage, err)
@@ -72,7 +81,7 @@ func newChangeCommand(
 			return command.NewUsageError(
 				`the profile holds %d of the %d administrator keys that a change needs: pass `+
 					`--output FILE and collect the others with "keyforge admin approve"`,
-				len(proposal.ListSigners()), call.genesis.AdministratorQuorum)
+				len(proposal.ListSigners()), proposal.GetQuorum())
 		}
 		return call.submitProposal(ctx, proposal)
 	})
@@ -86,6 +95,8 @@ func (c *adminInvocation) checkTargets(ctx context.Context, changes []*administr
 			switch action := signed.Action.(type) {
 			case *record.SetAddress:
 				return ledger.ValidateAddress(action, c.genesis)
+			case *record.MoveNode:
+				return ledger.ValidateAddress(&action.SetAddress, c.genesis)
 			case *record.Retire:
 				operatorNames = append(operatorNames, action.Operator)
 			}
@@ -118,16 +129,24 @@ func newProposalCommand(
 ) *cobra.Command {
 	return newAdminSubcommand(&cobra.Command{Use: name + " PROPOSAL", Short: description, Args: cobra.ExactArgs(1)},
 		func(ctx context.Context, call *adminInvocation) error {
-			content, err := fileio.ReadFile(call.arguments[0], administration.MaxFileSize)
+			proposal, err := call.readProposal(call.arguments[0])
 			if err != nil {
 				return err
 			}
-			proposal, err := administration.ParseProposal(call.genesis, content)
-			if err != nil {
-				return fmt.Errorf("%s: %w", call.arguments[0], err)
-			}
 			return run(ctx, call, proposal)
 		})
+}
+
+func (c *adminInvocation) readProposal(path string) (*administration.Proposal, error) {
+	content, err := fileio.ReadFile(path, administration.MaxFileSize)
+	if err != nil {
+		return nil, err
+	}
+	proposal, err := administration.ParseProposal(c.genesis, content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return proposal, nil
 }
 
 func newShowProposalCommand() *cobra.Command {
@@ -151,7 +170,7 @@ func newSubmitProposalCommand() *cobra.Command {
 		func(ctx context.Context, call *adminInvocation, proposal *administration.Proposal) error {
 			if missingCount := proposal.CountMissingSignatures(); missingCount > 0 {
 				return fmt.Errorf(`%s lacks %d of %d signatures: collect them with "keyforge admin approve"`, call.arguments[0],
-					missingCount, call.genesis.AdministratorQuorum)
+					missingCount, proposal.GetQuorum())
 			}
 			return call.submitProposal(ctx, proposal)
 		})
@@ -188,7 +207,7 @@ func (c *adminInvocation) printProposal(proposal *administration.Proposal) error
 	var descriptions []string
 	for _, change := range proposal.Changes {
 		description := change.Describe()
-		if signed := change.GetSignedAction(); signed != nil {
+		if signed := change.GetSignedAction(); signed != nil && signed.CanExpire() {
 			description += fmt.Sprintf(" (signatures expire at %s)", signed.Expiry)
 		}
 		descriptions = append(descriptions, description)

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -17,8 +18,14 @@ func newRevokeTenantCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	key := cmd.Flags().String("key", "", "the certificate's public key in `HEX` (default: the tenant's current key)")
+	certificatePath := cmd.Flags().String("certificate", "", "the certificate's `FILE`, in place of --key")
+	cmd.MarkFlagsMutuallyExclusive("key", "certificate")
 	return newQueryingActionCommand(cmd, func(ctx context.Context, call *adminInvocation) ([]record.Action, error) {
 		name := call.arguments[0]
+		if *certificatePath != "" {
+			party, err := readParty(name, *certificatePath)
+			return []record.Action{&record.RevokeTenantKey{Party: party}}, err
+		}
 		err := validateNameArgument("NAME", name)
 		if err == nil && *key == "" {
 			*key, err = call.findRevocableKey(ctx, name)
@@ -47,10 +54,18 @@ func (c *adminInvocation) findRevocableKey(ctx context.Context, name string) (st
 	if status.GetProtocolVersion() < uint32(protocol.Version3) {
 		return "", nil
 	}
+	var keys []string
 	for _, tenant := range status.GetTenants() {
 		if tenant.GetName() == name && !tenant.GetRevoked() {
-			return tenant.GetPublicKey(), nil
+			keys = append(keys, tenant.GetPublicKey())
 		}
 	}
-	return "", fmt.Errorf("no active tenant is named %q", name)
+	switch len(keys) {
+	case 0:
+		return "", fmt.Errorf("no active tenant is named %q", name)
+	case 1:
+		return keys[0], nil
+	}
+	return "", command.NewUsageError("tenant %s has the keys %s: select one with --key or --certificate", name,
+		strings.Join(keys, " and "))
 }

@@ -57,8 +57,11 @@ func newGenesisCommand() *cobra.Command {
 			if err := proposal.CompareGenesis(genesis); err != nil {
 				return fmt.Errorf("%s does not match %s: %w", arguments[0], arguments[1], err)
 			}
-			_, err := fmt.Fprintf(cmd.OutOrStdout(), "The genesis matches:\n%sdigest         %s\n",
-				formatGenesisProposal(proposal), genesis.ComputeDigest())
+			text := formatGenesisProposal(proposal)
+			for _, party := range genesis.Referees {
+				text += fmt.Sprintf("referee        %s  %q\n", party.Key, party.Name)
+			}
+			_, err := fmt.Fprintf(cmd.OutOrStdout(), "The genesis matches:\n%sdigest         %s\n", text, genesis.ComputeDigest())
 			return err
 		},
 	})

@@ -9,6 +9,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/command"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
 func newInitCommand() *cobra.Command {
@@ -20,8 +22,9 @@ func newInitCommand() *cobra.Command {
 		Long: `Create a new cluster from a topology file and the operators' public join requests.
 
 A quorum of administrators must sign the admissions: pass their keys with --administrator-key,
-or their output of "keyforge genesis approve" with --approval. The bundles contain the referees'
-and coordinators' secret keys, and no secret of any operator, tenant or administrator.`,
+or their output of "keyforge genesis approve" with --approval. The bundles contain the secret keys of
+the coordinators and of referees without a referee_certificate, and
+no secret of any operator, tenant or administrator.`,
 		Example: "  keyforge init topology.toml --administrator-key admin.key --output cluster",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
@@ -32,17 +35,26 @@ and coordinators' secret keys, and no secret of any operator, tenant or administ
 			if err != nil {
 				return err
 			}
-			approvals, err := collectApprovals(topology, approvalPaths, keyPaths)
+			keys := make([]*signature.PrivateKey, len(keyPaths))
+			for index, path := range keyPaths {
+				if keys[index], err = identity.ReadPrivateKey(path); err != nil {
+					return err
+				}
+			}
+			approvals, err := collectApprovals(topology, approvalPaths, keys)
 			if err != nil {
 				return err
 			}
-			if err := topology.WriteBundles(outputDirectory, approvals); err != nil {
+			if err := topology.WriteBundles(outputDirectory, approvals, keys...); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Created cluster %s with %d operators on %d machines.\nCopy each directory in %s "+
 				"to its machine, and run \"keyforge up BUNDLE\" there.\n",
 				approvals[0].ClusterID, len(approvals[0].Operators), len(topology.Machines), filepath.Join(outputDirectory,
 					cluster.BundlesDirectoryName))
+			if topology.ProtocolVersion >= protocol.Version3 && len(keys) < int(topology.AdministratorQuorum) {
+				fmt.Fprintln(cmd.OutOrStdout(), `Once it runs, a quorum signs the nodes' keys with "keyforge admin sign-genesis".`)
+			}
 			return nil
 		},
 	}
@@ -53,8 +65,10 @@ and coordinators' secret keys, and no secret of any operator, tenant or administ
 	return cmd
 }
 
-// collectApprovals reads the approvals at approvalPaths, and adds one for each key at keyPaths.
-func collectApprovals(topology *cluster.Topology, approvalPaths, keyPaths []string) ([]*cluster.Proposal, error) {
+// collectApprovals reads the approvals at approvalPaths, and adds one for each of keys.
+func collectApprovals(
+	topology *cluster.Topology, approvalPaths []string, keys []*signature.PrivateKey,
+) ([]*cluster.Proposal, error) {
 	var approvals []*cluster.Proposal
 	proposal := topology.Propose()
 	for _, path := range approvalPaths {
@@ -64,11 +78,7 @@ func collectApprovals(topology *cluster.Topology, approvalPaths, keyPaths []stri
 		}
 		approvals, proposal.ClusterID = append(approvals, approval), approval.ClusterID
 	}
-	for _, path := range keyPaths {
-		key, err := identity.ReadPrivateKey(path)
-		if err != nil {
-			return nil, err
-		}
+	for _, key := range keys {
 		approvals = append(approvals, proposal.Approve(key))
 	}
 	return approvals, nil

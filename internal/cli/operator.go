@@ -20,7 +20,7 @@ import (
 
 func newCoordinatorCommand() *cobra.Command {
 	return newCommandGroup("coordinator", "Relay the messages of sessions",
-		NewRunCommand("coordinator", config.LoadCoordinator, coordinator.Run))
+		NewRunCommand("coordinator", config.LoadCoordinator, coordinator.Run), newNodeKeyCommand(false))
 }
 
 func newOperatorCommand() *cobra.Command {

@@ -32,7 +32,7 @@ func newRefereeCommand() *cobra.Command {
 			backupTimeout, func(ctx context.Context, call *clientInvocation) error {
 				return call.client.BackUpReferee(ctx, call.stdout)
 			}),
-		newVerifyBackupCommand(), newRestoreCommand(), newRecoverCommand())
+		newVerifyBackupCommand(), newRestoreCommand(), newRecoverCommand(), newNodeKeyCommand(true))
 }
 
 func newVerifyBackupCommand() *cobra.Command {
@@ -91,6 +91,7 @@ func restoreBackup(cmd *cobra.Command, genesisPath, backupPath, directory string
 
 func newRecoverCommand() *cobra.Command {
 	var intact []string
+	var proposalPath string
 	var fromBackup, acceptLoss bool
 	cmd := &cobra.Command{Use: "recover (--intact NAME,NAME,NAME | --from-backup)",
 		Short: "Let waiting replicas start without their missing peers", Args: cobra.NoArgs,
@@ -105,6 +106,8 @@ It prints the keys that the operators hold and the backup lacks.`}
 	cmd.Flags().BoolVar(&fromBackup, "from-backup", false,
 		"continue from the longest ledger that any of the five replicas holds")
 	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "confirm --from-backup, although later records may be lost")
+	cmd.Flags().StringVar(&proposalPath, "proposal", "",
+		"`FILE` that collects the signatures of a quorum, if the profile holds too few keys")
 	return newRequestCommand(cmd, sessionTimeout, func(ctx context.Context, call *clientInvocation) error {
 		if fromBackup == (len(intact) > 0) {
 			return command.NewUsageError("expected exactly one of --intact and --from-backup")
@@ -139,6 +142,9 @@ It prints the keys that the operators hold and the backup lacks.`}
 				return describeLoss(ledgerSize, call.client.GetPinnedSize())
 			}
 			request.RestartTerm = uint64(time.Now().Unix())
+		}
+		if err := authorizeRecovery(call, request, proposalPath); err != nil {
+			return err
 		}
 		var errs []error
 		for _, endpoint := range targets {

@@ -9,14 +9,16 @@ import (
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/fileio"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
 // BundlesDirectoryName is the directory, in the output of WriteBundles, with one bundle per machine.
 const BundlesDirectoryName = "machines"
 
 // WriteBundles creates outputDirectory with the genesis, one bundle per machine and one profile per
-// client. approvals must come from a quorum of administrators. After an error nothing is left.
-func (t *Topology) WriteBundles(outputDirectory string, approvals []*Proposal) error {
+// client. approvals must come from a quorum of administrators. If signers are a quorum too, they sign the genesis.
+// After an error nothing is left.
+func (t *Topology) WriteBundles(outputDirectory string, approvals []*Proposal, signers ...*signature.PrivateKey) error {
 	if len(approvals) < int(t.AdministratorQuorum) {
 		return fmt.Errorf(
 			"%d administrators approved the pool and the quorum is %d: pass --administrator-key or --approval for each",
@@ -26,6 +28,7 @@ func (t *Topology) WriteBundles(outputDirectory string, approvals []*Proposal) e
 	if err := applyApprovals(d.genesis, approvals); err != nil {
 		return err
 	}
+	d.signGenesis(signers...)
 	parent := filepath.Dir(filepath.Clean(outputDirectory))
 	if err := fileio.CreateDirectory(parent, 0o755); err != nil {
 		return err

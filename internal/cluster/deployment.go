@@ -2,6 +2,8 @@ package cluster
 
 import (
 	"crypto/rand"
+	"encoding/hex"
+	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -15,6 +17,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/refereed"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
 // Default parameters of a cluster.
@@ -36,9 +39,13 @@ type plannedNode struct {
 	linkPort, apiPort int
 	telemetryAddress  string
 	maxProcs          int
-	// keys is written to key.json. If it is nil, keyFile names a file that the operator has.
+	// keys is written to key.json. If it is nil, keyFile names a file that the machine has.
 	keys    *identity.KeyFile
 	keyFile string
+	// certificate holds publicKey, as PEM. Both are set in advance for a replica that generated its own key.
+	certificate  []byte
+	publicKey    signature.PublicKey
+	sealedSecret string
 }
 
 // deployment is a cluster that is not on disk yet.
@@ -70,11 +77,13 @@ func (d *deployment) addNode(node *plannedNode) {
 	if node.role == RoleOperator {
 		return
 	}
-	node.keys = identity.GenerateKeyFile()
-	party := protocol.Party{Name: node.name, Key: node.keys.SigningKey.GetPublicKey()}
+	if node.certificate == nil {
+		node.keys = identity.GenerateKeyFile()
+		node.publicKey = node.keys.SigningKey.GetPublicKey()
+	}
+	party := protocol.Party{Name: node.name, Key: node.publicKey}
 	peer := config.Peer{Name: node.name, Address: joinAddress(node.host, node.linkPort)}
 	if node.role == RoleReferee {
-		node.keys.RefereeSecret = &d.refereeSecret
 		peer.APIAddress = joinAddress(node.host, node.apiPort)
 		d.genesis.Referees, d.referees = append(d.genesis.Referees, party), append(d.referees, peer)
 	} else {
@@ -120,7 +129,7 @@ func (d *deployment) writeNode(node *plannedNode) error {
 		return err
 	}
 	if node.role == RoleReferee {
-		if err := refereed.Initialize(dataDirectory, d.genesis); err != nil {
+		if err := errors.Join(refereed.Initialize(dataDirectory, d.genesis), d.addRefereeSecret(node)); err != nil {
 			return err
 		}
 	}
@@ -131,6 +140,24 @@ func (d *deployment) writeNode(node *plannedNode) error {
 		}
 	}
 	return config.WriteFile(filepath.Join(directory, configFileName), d.buildConfig(node))
+}
+
+// addRefereeSecret puts the secret into a generated key file, or seals it for a replica that has its own.
+func (d *deployment) addRefereeSecret(node *plannedNode) error {
+	if node.keys != nil {
+		node.keys.RefereeSecret = &d.refereeSecret
+		return nil
+	}
+	sealed, err := identity.SealSecret(node.publicKey, d.refereeSecret)
+	node.sealedSecret = hex.EncodeToString(sealed[:])
+	return err
+}
+
+// signGenesis needs a quorum, and protocol version 3: builds that lack it refuse a genesis with approvals.
+func (d *deployment) signGenesis(signers ...*signature.PrivateKey) {
+	if d.genesis.ProtocolVersion >= protocol.Version3 && len(signers) >= int(d.genesis.AdministratorQuorum) {
+		d.genesis.Sign(signers...)
+	}
 }
 
 func (d *deployment) buildConfig(node *plannedNode) any {
@@ -145,7 +172,7 @@ func (d *deployment) buildConfig(node *plannedNode) any {
 	switch node.role {
 	case RoleReferee:
 		return &config.Referee{
-			Node: common, DataDirectory: dataDirectoryName, Listen: listen,
+			Node: common, DataDirectory: dataDirectoryName, Listen: listen, SealedSecret: node.sealedSecret,
 			APIListen: joinAddress(node.listenHost, node.apiPort), APIHosts: []string{node.host}, Referees: d.referees,
 		}
 	case RoleCoordinator:
@@ -181,7 +208,8 @@ func (d *deployment) writeProfile(path, genesisPath, credentialDirectory, name s
 func (d *deployment) writeRefereeRoots(directory string) error {
 	var bundle []byte
 	for _, node := range d.nodes {
-		if node.role == RoleReferee {
+		bundle = append(bundle, node.certificate...)
+		if node.role == RoleReferee && node.keys != nil {
 			replica, err := identity.New(node.keys.SigningKey)
 			if err != nil {
 				return err

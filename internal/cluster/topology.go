@@ -7,6 +7,7 @@ import (
 	"net"
 	"path/filepath"
 	"regexp"
+	"strings"
 
 	"github.com/fuller-keyforge/keyforge/internal/config"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
@@ -58,14 +59,18 @@ type Machine struct {
 	TelemetryHost string `toml:"telemetry_host"`
 	FirstPort     uint16 `toml:"first_port"`
 	Referee       bool   `toml:"referee"`
-	Coordinators  uint8  `toml:"coordinators"`
+	// RefereeCertificate is the public file of `keyforge referee new-key`. If it is empty, init generates the key.
+	RefereeCertificate string `toml:"referee_certificate"`
+	Coordinators       uint8  `toml:"coordinators"`
 	// JoinRequests holds file name patterns that match the join requests of the machine's operators.
 	JoinRequests []string `toml:"join_requests"`
-	// KeyDirectory holds NAME.key.json for each operator. It is a path on the machine, absolute or
-	// relative to the bundle.
+	// KeyDirectory holds NAME.key.json for each operator, and the key file that belongs to RefereeCertificate.
+	// It is a path on the machine, absolute or relative to the bundle.
 	KeyDirectory string `toml:"key_directory"`
 
-	operators []protocol.JoinRequest
+	operators          []protocol.JoinRequest
+	refereeKey         signature.PublicKey
+	refereeCertificate []byte
 }
 
 // LoadTopology reads a topology file with the certificates and join requests that it names, and
@@ -108,6 +113,9 @@ func (t *Topology) readReferencedFiles(directory string) error {
 		}
 	}
 	for index := range t.Machines {
+		if err := t.Machines[index].readRefereeCertificate(directory); err != nil {
+			return fmt.Errorf("referee_certificate of machine %q: %w", t.Machines[index].Name, err)
+		}
 		machine := &t.Machines[index]
 		machine.FirstPort = cmp.Or(machine.FirstPort, defaultFirstPort)
 		if err := errors.Join(machine.readJoinRequests(directory), machine.validate()); err != nil {
@@ -144,6 +152,17 @@ func ReadJoinRequest(path string) (*protocol.JoinRequest, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return request, nil
+}
+
+func (m *Machine) readRefereeCertificate(directory string) (err error) {
+	switch {
+	case m.RefereeCertificate == "":
+		return nil
+	case !m.Referee:
+		return errors.New("it needs referee = true")
+	}
+	m.refereeKey, m.refereeCertificate, err = identity.ReadRootCertificate(resolvePath(directory, m.RefereeCertificate))
+	return err
 }
 
 func (m *Machine) isServer() bool { return m.Referee || m.Coordinators > 0 }
@@ -235,9 +254,15 @@ func (t *Topology) planDeployment(clusterID protocol.ClusterID, bundlesDirectory
 				telemetryAddress: joinAddress(cmp.Or(machine.TelemetryHost, loopbackHost), telemetryPort),
 			}
 		}
+		keyDirectory := resolvePath(filepath.Join("..", ".."), cmp.Or(machine.KeyDirectory, defaultKeyDirectory))
 		if port := int(machine.FirstPort) + refereePortOffset; machine.Referee {
 			node := planNode(fmt.Sprintf("referee-%d", len(d.referees)+1), RoleReferee, port+2)
 			node.linkPort, node.apiPort = port, port+1
+			if machine.RefereeCertificate != "" {
+				name := strings.TrimSuffix(filepath.Base(machine.RefereeCertificate), ".crt")
+				node.keyFile = filepath.Join(keyDirectory, name+".key.json")
+				node.publicKey, node.certificate = machine.refereeKey, machine.refereeCertificate
+			}
 			d.addNode(node)
 		}
 		for index := range int(machine.Coordinators) {
@@ -246,7 +271,6 @@ func (t *Topology) planDeployment(clusterID protocol.ClusterID, bundlesDirectory
 			node.linkPort = port
 			d.addNode(node)
 		}
-		keyDirectory := resolvePath(filepath.Join("..", ".."), cmp.Or(machine.KeyDirectory, defaultKeyDirectory))
 		for index, request := range machine.operators {
 			node := planNode(request.Name, RoleOperator, int(machine.FirstPort)+operatorPortOffset+index)
 			node.keyFile = filepath.Join(keyDirectory, request.Name+".key.json")

@@ -78,3 +78,13 @@ func NewReplicaClientConfig(certificate tls.Certificate, tracker *protocol.Autho
 	getCertificate := func() (*tls.Certificate, error) { return &certificate, nil }
 	return newPinnedConfig(getCertificate, tracker, listReplicaKeys, time.Now)
 }
+
+// ReadRootCertificate returns the identity key in the self-signed certificate at path, and the certificate as PEM.
+func ReadRootCertificate(path string) (signature.PublicKey, []byte, error) {
+	certificate, err := readCertificate(path)
+	if err != nil {
+		return signature.PublicKey{}, nil, err
+	}
+	key, err := getRootKey([]*x509.Certificate{certificate})
+	return key, encodeCertificate(certificate.Raw), err
+}

@@ -16,7 +16,6 @@ func prepareSignedAction(view *View, s *record.SignedAction, command *Command) (
 	if quorumErr != nil && !errors.Is(quorumErr, protocol.ErrReplacedKey) {
 		return nil, newRejection(ErrInvalid, "%v", quorumErr)
 	}
-	_, isPermanent := s.Action.(*record.ChangeAuthority)
 	var appliedIndex indexRow
 	switch found, err := view.findRow(tableActions.newKey(digest[:]), &appliedIndex); {
 	case err != nil:
@@ -25,7 +24,7 @@ func prepareSignedAction(view *View, s *record.SignedAction, command *Command) (
 		return nil, newRejection(ErrAlreadyApplied, "the action is at ledger index %d", appliedIndex)
 	case quorumErr != nil:
 		return nil, newRejection(ErrInvalid, "%v", quorumErr)
-	case command.Time > s.Expiry && !isPermanent:
+	case command.Time > s.Expiry && s.CanExpire():
 		return nil, newRejection(ErrStale, "the action expired at %s; sign a new one", s.Expiry)
 	}
 	applyAction, err := prepareAction(view, s, command)

@@ -54,6 +54,9 @@ func (a *Authority) ComputeDigest() Digest {
 	return a.digest
 }
 
+// IsGenesisSigned reports whether a quorum has signed the genesis digest, in the genesis file or in the first change.
+func (a *Authority) IsGenesisSigned() bool { return a.Number > 0 || len(a.Genesis.Approvals) > 0 }
+
 // ListChanges returns the encoded signed changes whose number exceeds afterNumber, in ascending order.
 func (a *Authority) ListChanges(afterNumber uint32) (changes [][]byte) {
 	for ; a.Number > afterNumber; a = a.Previous {

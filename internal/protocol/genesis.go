@@ -58,6 +58,8 @@ type Genesis struct {
 	AdministratorQuorum uint8               `json:"administrator_quorum"`
 	Tenants             []Party             `json:"tenants"`
 	Operators           []Admission         `json:"operators"`
+	// Approvals is empty, or holds a quorum's signatures of ComputeDigest, which does not cover them.
+	Approvals []Approval `json:"approvals,omitempty"`
 }
 
 // Transcode implements wire.Value.
@@ -89,7 +91,24 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 	if err := genesis.Validate(); err != nil {
 		return nil, fmt.Errorf("invalid genesis: %w", err)
 	}
+	if len(genesis.Approvals) > 0 {
+		if err := genesis.GetAuthority().VerifyAdministratorQuorum(genesis.ComputeDigest(), genesis.Approvals); err != nil {
+			return nil, fmt.Errorf("invalid genesis: it was changed after the administrators signed it: %w", err)
+		}
+	}
 	return genesis, nil
+}
+
+// Sign sets Approvals to the signatures of those keys that are administrators'.
+func (g *Genesis) Sign(keys ...*signature.PrivateKey) {
+	digest := g.ComputeDigest()
+	g.Approvals = nil
+	for signer, party := range g.Administrators {
+		isSigner := func(key *signature.PrivateKey) bool { return key.GetPublicKey() == party.Key }
+		if index := slices.IndexFunc(keys, isSigner); index >= 0 {
+			g.Approvals = append(g.Approvals, Approval{Signer: uint8(signer), Signature: keys[index].Sign(digest)})
+		}
+	}
 }
 
 // Validate checks the structure. It verifies no signature: the ledger verifies the admissions.
@@ -182,14 +201,6 @@ func VerifyApprovals(signers []Party, quorum int, digest Digest, approvals []App
 		if signer := signers[approval.Signer]; !signature.Verify(signer.Key, digest, approval.Signature) {
 			return fmt.Errorf("the signature of %s is invalid", signer.Name)
 		}
-	}
-	return nil
-}
-
-// VerifyAdministratorQuorum checks that a quorum of administrators signed digest.
-func (g *Genesis) VerifyAdministratorQuorum(digest Digest, approvals []Approval) error {
-	if err := VerifyApprovals(g.Administrators, int(g.AdministratorQuorum), digest, approvals); err != nil {
-		return fmt.Errorf("administrator quorum: %w", err)
 	}
 	return nil
 }

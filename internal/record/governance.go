@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -12,6 +13,11 @@ import (
 // it on its signatures alone, so the ledger must too. A change that replaces nothing only signs the genesis.
 type ChangeAuthority struct {
 	protocol.AuthorityChange
+}
+
+// NewChangeAuthority returns the change that follows current and replaces nothing.
+func NewChangeAuthority(current *protocol.Authority) *ChangeAuthority {
+	return &ChangeAuthority{protocol.AuthorityChange{Number: current.Number + 1, PreviousDigest: current.ComputeDigest()}}
 }
 
 // Describe implements Action.
@@ -34,7 +40,7 @@ func (a *ChangeAuthority) Describe() string {
 		effects = append(effects, fmt.Sprintf("set the quorum to %d of the administrators %s", a.AdministratorQuorum,
 			strings.Join(administrators, ", ")))
 	}
-	return strings.Join(append(effects, fmt.Sprintf("made that authority change %d", a.Number)), ", and ")
+	return fmt.Sprintf("%s (authority change %d)", cmp.Or(strings.Join(effects, ", and "), "replaced no key"), a.Number)
 }
 
 // MoveNode is a SetAddress that cannot override one that was proposed later, from protocol version 3.
@@ -103,4 +109,10 @@ func (r *RecoverReferee) Describe() string {
 		return "let the referee continue from a backup, and accepted the loss of all later records"
 	}
 	return "let the referee continue from the intact disks of " + strings.Join(r.Intact, ", ")
+}
+
+// CanExpire reports whether Expiry applies.
+func (s *SignedAction) CanExpire() bool {
+	_, isAuthorityChange := s.Action.(*ChangeAuthority)
+	return !isAuthorityChange
 }

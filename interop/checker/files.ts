@@ -19,7 +19,7 @@ export type Justification = ReturnType<typeof parseJustification>;
 export function parseGenesis(bytes: Uint8Array) {
   const fields = JsonValue.parseDocument(bytes, 'genesis').readObject(
     ['format_version', 'cluster_id', 'administrators', 'administrator_quorum'],
-    ['protocol_version', 'committee_size', 'threshold', 'accept_failure_domain_risk', 'referees', 'coordinators', 'tenants', 'vrf_key', 'operators'],
+    ['protocol_version', 'committee_size', 'threshold', 'accept_failure_domain_risk', 'referees', 'coordinators', 'tenants', 'vrf_key', 'operators', 'approvals'],
   );
   fields.format_version.readInteger(1, 1);
   const administratorKeys = fields.administrators.readArray().map((party) => party.readObject(['name', 'key']).key.readFixedHex(32));

@@ -2061,13 +2061,15 @@ func (x *BackUpRefereeResponse) GetLedger() *LedgerProof {
 	return nil
 }
 
-// RecoverReplicaRequest sets exactly one field.
+// RecoverReplicaRequest sets either intact or restart_term.
 type RecoverReplicaRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Names of at least three replicas, this one included, whose disks have lost no write.
 	Intact []string `protobuf:"bytes,1,rep,name=intact,proto3" json:"intact,omitempty"`
 	// Accepts the loss of records that no disk holds. It must exceed every Raft term so far.
-	RestartTerm   uint64 `protobuf:"varint,2,opt,name=restart_term,json=restartTerm,proto3" json:"restart_term,omitempty"`
+	RestartTerm uint64 `protobuf:"varint,2,opt,name=restart_term,json=restartTerm,proto3" json:"restart_term,omitempty"`
+	// The other fields as a signed action (docs/formats.md). Required if the administrator quorum exceeds 1.
+	Authorization []byte `protobuf:"bytes,3,opt,name=authorization,proto3" json:"authorization,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2114,6 +2116,13 @@ func (x *RecoverReplicaRequest) GetRestartTerm() uint64 {
 		return x.RestartTerm
 	}
 	return 0
+}
+
+func (x *RecoverReplicaRequest) GetAuthorization() []byte {
+	if x != nil {
+		return x.Authorization
+	}
+	return nil
 }
 
 type RecoverReplicaResponse struct {
@@ -2471,10 +2480,11 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x03pin\x18\x01 \x01(\v2\x10.keyforge.v1.PinR\x03pin\"_\n" +
 	"\x15BackUpRefereeResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\x120\n" +
-	"\x06ledger\x18\x02 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"R\n" +
+	"\x06ledger\x18\x02 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"x\n" +
 	"\x15RecoverReplicaRequest\x12\x16\n" +
 	"\x06intact\x18\x01 \x03(\tR\x06intact\x12!\n" +
-	"\frestart_term\x18\x02 \x01(\x04R\vrestartTerm\"\x18\n" +
+	"\frestart_term\x18\x02 \x01(\x04R\vrestartTerm\x12$\n" +
+	"\rauthorization\x18\x03 \x01(\fR\rauthorization\"\x18\n" +
 	"\x16RecoverReplicaResponse\"\x18\n" +
 	"\x16ListMissingKeysRequest\"\xc7\x01\n" +
 	"\x17ListMissingKeysResponse\x12+\n" +
