@@ -20,6 +20,7 @@ type importRule struct{ importers, exemptImporters, forbidden, allowed string }
 var importRules = []importRule{
 	{importers: "internal/(record|validity)", forbidden: "internal/.*",
 		allowed: "internal/(record|protocol|frost|group|vss|pve|signature|wire)"},
+	{importers: "internal/signing", forbidden: "internal/(dkg.*|ledger|replication|referee.*)"},
 	{importers: "internal/ledger", forbidden: "internal/(message|replication|eventloop|dkg.*|referee.*)"},
 	{importers: "internal/dkg(/[a-z]+)?", forbidden: "internal/(dkg/.*|ledger|replication|referee.*)"},
 	{importers: "internal/referee/.*", exemptImporters: ".*test", forbidden: "internal/(referee.*|replication)",

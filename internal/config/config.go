@@ -60,6 +60,8 @@ type Referee struct {
 	Repair        Repair `toml:"repair,omitempty"`
 	// SealedSecret is the referee secret in hexadecimal, encrypted to the replica's key, for a key file without it.
 	SealedSecret string `toml:"sealed_secret,omitempty" usage:"written by init for a replica that generated its key"`
+	// EnrollmentDelay takes effect once it has passed on three replicas.
+	EnrollmentDelay Duration `toml:"enrollment_delay,omitempty" range:"1s..8760h" usage:"time for which a tenant can cancel a new spending key (default 168h)"`
 	// APIHosts lists the DNS names and IP addresses in the API's TLS certificate, besides loopback.
 	APIHosts []string `toml:"api_hosts,omitempty"`
 	// Referees lists all replicas, this one included.
@@ -77,6 +79,8 @@ type Coordinator struct {
 type Operator struct {
 	Node
 	DataDirectory string `toml:"data_directory" kind:"path" usage:"directory of the encrypted shares and unsent evidence"`
+	// EnrollmentDelay is counted on the operator's own clock, besides the replicas'.
+	EnrollmentDelay Duration `toml:"enrollment_delay,omitempty" range:"1s..8760h" usage:"time for which a tenant can cancel a new spending key (default 168h)"`
 	// EpochRotationInterval bounds what a stolen key file reveals. It is off by default because each rotation
 	// reshares every key that the operator holds. Set it when the pool has that capacity: see journal/operator-epochs.md.
 	EpochRotationInterval Duration `toml:"epoch_rotation_interval,omitempty" range:"1h..876000h" usage:"age at which the epoch secret is replaced, such as 2160h (default: only on request)"`

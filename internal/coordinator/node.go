@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/signing"
 )
 
 // Options are the ports of a Node.
@@ -37,6 +38,7 @@ type Options struct {
 type Node struct {
 	link     *leaderlink.Link
 	sessions *coordinator.Coordinator
+	signing  *signing.Coordinator
 }
 
 // NewNode returns a coordinator without links.
@@ -44,7 +46,7 @@ func NewNode(options Options) *Node {
 	if options.Authority == nil {
 		options.Authority = protocol.NewAuthorityTracker(options.Genesis)
 	}
-	return &Node{
+	n := &Node{
 		link: leaderlink.New(leaderlink.Options{
 			Loop: options.Loop, Sender: options.Sender, Referees: options.Genesis.Referees, Authority: options.Authority,
 			LatestVersion: min(cmp.Or(options.MaxVersion, protocol.LatestVersion), protocol.LatestVersion),
@@ -53,12 +55,16 @@ func NewNode(options Options) *Node {
 		sessions: coordinator.New(coordinator.Config{Genesis: options.Genesis, Loop: options.Loop, Sender: options.Sender,
 			Random: options.Random, Logger: options.Logger}),
 	}
+	n.signing = signing.NewCoordinator(signing.CoordinatorConfig{Genesis: options.Genesis, Loop: options.Loop,
+		Sender: options.Sender, Logger: options.Logger, IsLeader: n.link.IsLeader})
+	return n
 }
 
 // HandleMessage implements message.Handler.
 func (n *Node) HandleMessage(from signature.PublicKey, received message.Message) {
 	if !n.link.HandleMessage(from, received) {
 		n.sessions.HandleMessage(from, received)
+		n.signing.HandleMessage(from, received)
 	}
 }
 
@@ -66,6 +72,7 @@ func (n *Node) HandleMessage(from signature.PublicKey, received message.Message)
 func (n *Node) HandleConnect(peer signature.PublicKey) {
 	n.link.HandleConnect(peer)
 	n.sessions.HandleConnect(peer)
+	n.signing.HandleConnect(peer)
 }
 
 // HandleDisconnect implements message.Handler.

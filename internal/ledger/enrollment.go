@@ -66,7 +66,8 @@ func (v *View) ListEnrollments() (enrollments []*Enrollment, err error) {
 
 // IsSuspended reports whether the identity key that enrolled credential is revoked.
 func (r *Registry) IsSuspended(credential *SpendingCredential) bool {
-	return r.FindTenantByKey(credential.IdentityKey).IsRevoked
+	identity := r.FindTenantByKey(credential.IdentityKey) // nil if credential is from beyond the view.
+	return identity == nil || identity.IsRevoked
 }
 
 func (t *transaction) putEnrollment(enrollment *Enrollment) {

@@ -8,6 +8,18 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
+// PlanSpendingRequest returns the record of an authorization by the active credential of tenant.
+func (v *View) PlanSpendingRequest(
+	tenant string, authorization protocol.Authorization,
+) (*record.SpendingRequest, error) {
+	request := &record.SpendingRequest{Tenant: tenant, Authorization: authorization}
+	enrollment, err := v.GetEnrollment(tenant)
+	if enrollment.Active != nil {
+		request.DelayStart = enrollment.Active.DelayStart
+	}
+	return request, err
+}
+
 // checkSpendableVault decides whether the vault of a request may sign or export. No other code does.
 func checkSpendableVault(view *View, r *record.SpendingRequest, command *Command) error {
 	vault, err := view.FindVaultByPublicKey(r.Authorization.PublicKey)

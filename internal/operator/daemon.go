@@ -65,6 +65,7 @@ func RunWithMiddleware(
 			Loop: process.Loop, Sender: process.Sender, Random: rand.Reader, WallClock: time.Now, Logger: t.Logger,
 			OnDirectory: process.ApplyDirectory, RunSlowTask: runOnExtraProcessor,
 			MaxVersion:       protocol.Version(settings.MaxProtocolVersion),
+			EnrollmentDelay:  time.Duration(settings.EnrollmentDelay),
 			RotationInterval: time.Duration(settings.EpochRotationInterval),
 			OnFailure: func(cause error) {
 				failure = fmt.Errorf(

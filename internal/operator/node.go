@@ -22,6 +22,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/signing"
 )
 
 // Options are the ports and settings of a Node.
@@ -39,7 +40,7 @@ type Options struct {
 	Sender        message.Sender
 	// Random must be cryptographically secure. It is read only inside the loop.
 	Random io.Reader
-	// WallClock dates epoch secrets.
+	// WallClock dates epoch secrets, and ends authorizations and enrollment delays.
 	WallClock func() time.Time
 	Logger    *slog.Logger
 	// OnFailure receives the first error after which the node must not be used: a failed read, write or sync.
@@ -53,6 +54,8 @@ type Options struct {
 	MaxVersion protocol.Version
 	// RotationInterval is the age at which an epoch is replaced. Zero rotates only on request.
 	RotationInterval time.Duration
+	// EnrollmentDelay is that of signing.Policy.
+	EnrollmentDelay time.Duration
 }
 
 // Node is an operator's state machine. It implements message.Handler. Its methods must be called inside the loop.
@@ -73,6 +76,9 @@ type Node struct {
 	stream outcomeStream
 	outbox evidenceOutbox
 	syncer syncer
+
+	signer  *signing.Signer
+	exports *exportGuard
 
 	// otherLinks holds the connected peers that are not referee replicas.
 	otherLinks      map[signature.PublicKey]bool
@@ -109,7 +115,11 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		Genesis: options.Genesis, Authority: options.Authority, SigningKey: n.signingKey, MaxVersion: options.MaxVersion,
 		Loop: n.loop, Sender: options.Sender, Host: &n.host, Random: options.Random, Logger: n.logger,
 	})
+	n.signer = n.newSigner()
 	var err error
+	if n.exports, err = loadExportGuard(n); err != nil {
+		return nil, err
+	}
 	if n.shares, err = sharestore.Open(options.Database, sharestore.Owner{ClusterID: options.Genesis.ClusterID,
 		SigningKey: n.signingKey}); err != nil {
 		return nil, err
@@ -129,7 +139,7 @@ func (n *Node) HandleMessage(from signature.PublicKey, received message.Message)
 	}
 	if replica := n.link.FindReplica(from); replica >= 0 {
 		n.handleRefereeMessage(replica, from, received)
-	} else {
+	} else if !n.signer.HandleMessage(from, received) {
 		n.host.deliverMessage(delivery{from: from, message: received})
 	}
 }
@@ -138,6 +148,12 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 	switch received := received.(type) { // A replica whose ledger is refused may still send these.
 	case *message.OutcomeBatch:
 		n.stream.handleBatch(replica, received)
+		return
+	case *message.EnrollmentNotice:
+		n.exports.handleNotice(replica)
+		return
+	case *message.ExportResponse:
+		n.exports.handleResponse(replica, received)
 		return
 	case *message.InventoryRequest:
 		n.handleInventoryRequest(from, received)

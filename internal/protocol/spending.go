@@ -128,6 +128,14 @@ type Authorization struct {
 	Signature SpendingSignature
 }
 
+// ValidateMessage checks the size of a message to sign.
+func ValidateMessage(message []byte) error {
+	if len(message) > MaxMessageSize {
+		return fmt.Errorf("the message has %d bytes, expected at most %d", len(message), MaxMessageSize)
+	}
+	return nil
+}
+
 // ComputeMessageDigest hides message from the readers of the ledger, if salt is random.
 func ComputeMessageDigest(salt Digest, message []byte) Digest {
 	return ComputeDigest("spending-message", salt[:], message)

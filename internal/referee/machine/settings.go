@@ -25,6 +25,8 @@ type Settings struct {
 	SampleInterval time.Duration
 	// MinGenerationAge limits how often rotations of a minority of the pool reshare a key. The default is 90 days.
 	MinGenerationAge time.Duration
+	// EnrollmentDelay is how long a spending credential stays pending. The default is protocol.DefaultEnrollmentDelay.
+	EnrollmentDelay time.Duration
 	// MaxVersion is the highest protocol version to advertise. The default is protocol.LatestVersion.
 	MaxVersion protocol.Version
 	// Load is nil for the defaults.

@@ -1,0 +1,45 @@
+package identity
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+
+	"github.com/fuller-keyforge/keyforge/internal/fileio"
+)
+
+// WriteSpendingKey stores key as a PKCS #8 PEM file. It fails with fs.ErrExist if path exists.
+func WriteSpendingKey(path string, key crypto.Signer) error {
+	encoded, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return err
+	}
+	return fileio.CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}), 0o600)
+}
+
+// ReadSpendingKey reads the first PKCS #8 or SEC 1 private key of a PEM file, such as OpenSSL writes.
+func ReadSpendingKey(path string) (crypto.Signer, error) {
+	content, err := fileio.ReadFile(path, maxPEMFileSize)
+	if err != nil {
+		return nil, err
+	}
+	content = bytes.TrimPrefix(content, []byte("\uFEFF"))
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		var parsed any
+		switch block.Type {
+		case "PRIVATE KEY":
+			parsed, err = x509.ParsePKCS8PrivateKey(block.Bytes)
+		case "EC PRIVATE KEY":
+			parsed, err = x509.ParseECPrivateKey(block.Bytes)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		if key, isSigner := parsed.(crypto.Signer); isSigner {
+			return key, nil
+		}
+	}
+	return nil, fmt.Errorf("%s holds no unencrypted Ed25519 or P-256 private key in PEM form", path)
+}

@@ -1,0 +1,150 @@
+package spending
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/referee/status"
+)
+
+const clockReportInterval = 500 * time.Millisecond
+
+// enrollmentMonitor reads its replica's clock for pending enrollments, and tells operators once a tenant is enrolled.
+type enrollmentMonitor struct {
+	*machine.Context
+	pending         []*ledger.Enrollment
+	hasActiveTenant bool
+	timer           eventloop.Timer
+}
+
+// StartEnrollmentMonitor starts that machine on a replica.
+func StartEnrollmentMonitor(c *machine.Context) {
+	m := &enrollmentMonitor{Context: c}
+	machine.HandleEvent(c, func(event machine.LedgerReplaced) {
+		if m.pending = nil; event.Size > 0 {
+			m.loadEnrollments()
+		}
+	})
+	machine.HandleEvent(c, func(event machine.Committed) {
+		if slices.ContainsFunc(event.Results, changesEnrollment) {
+			m.loadEnrollments()
+		}
+	})
+	machine.HandleEvent(c, func(event machine.Connected) {
+		if event.Role == machine.RoleOperator && m.hasActiveTenant {
+			c.Send(event.Key, new(message.EnrollmentNotice))
+		}
+	})
+	machine.HandleEvent(c, func(replica *status.Replica) {
+		var tenants []string
+		for _, enrollment := range m.pending {
+			tenants = append(tenants, enrollment.ID.Tenant)
+		}
+		if len(tenants) > 0 {
+			replica.AddProblem(status.Degraded,
+				"each of these tenants should run `keyforge spending-key status`, and cancel a key that is not its own",
+				"a new spending key is pending for %s", protocol.FormatNames(tenants))
+		}
+	})
+}
+
+func changesEnrollment(result ledger.Result) bool {
+	switch result.Command.Body.(type) {
+	case *record.Enroll, *record.CancelEnrollment, *record.AdvanceEnrollment:
+		return true
+	}
+	return false
+}
+
+func (m *enrollmentMonitor) loadEnrollments() {
+	enrollments, err := m.GetView().ListEnrollments()
+	if err != nil {
+		m.StopOnError(err)
+		return
+	}
+	if !m.hasActiveTenant && slices.ContainsFunc(enrollments, func(e *ledger.Enrollment) bool { return e.Active != nil }) {
+		m.hasActiveTenant = true
+		for _, operator := range m.GetView().Registry.Operators {
+			m.Send(operator.SigningKey, new(message.EnrollmentNotice))
+		}
+	}
+	m.pending = slices.DeleteFunc(enrollments, func(e *ledger.Enrollment) bool { return e.Pending == nil })
+	m.scheduleReports()
+}
+
+func (m *enrollmentMonitor) scheduleReports() {
+	if m.timer == nil && len(m.pending) > 0 {
+		m.timer = m.Schedule(clockReportInterval, m.sendReports)
+	}
+}
+
+func (m *enrollmentMonitor) sendReports() {
+	m.timer = nil
+	m.scheduleReports()
+	leader, hasLeader := m.GetLeader()
+	delay, now := cmp.Or(m.Settings.EnrollmentDelay, protocol.DefaultEnrollmentDelay), record.NewTimestamp(m.WallClock())
+	for _, enrollment := range m.pending {
+		start := enrollment.Pending.DelayStart
+		if !hasLeader || start != 0 && now.ToTime().Before(start.ToTime().Add(delay)) {
+			continue
+		}
+		approval := protocol.Approval{Signer: uint8(m.ReplicaIndex),
+			Signature: m.SigningKey.Sign(enrollment.ID.ComputeClockDigest(m.Genesis.ClusterID, start, now))}
+		report := &message.ClockReport{Advance: record.AdvanceEnrollment{ID: enrollment.ID, DelayStart: start,
+			Readings: []record.ClockReading{{Time: now, Approval: approval}}}}
+		if leader == m.ReplicaIndex {
+			m.Publish(report)
+		} else {
+			m.Send(m.Genesis.Referees[leader].Key, report)
+		}
+	}
+}
+
+// clockCollector turns ClockReports into records.
+type clockCollector struct {
+	*machine.Context
+	// advances holds the incomplete record of each tenant.
+	advances map[string]*record.AdvanceEnrollment
+}
+
+// StartClockCollector starts that machine on the leader.
+func StartClockCollector(c *machine.Context) {
+	collector := &clockCollector{c, make(map[string]*record.AdvanceEnrollment)}
+	machine.HandleEvent(c, collector.handleReport)
+	machine.HandleMessage(c, machine.RoleReplica, func(_ machine.Peer, report *message.ClockReport) {
+		collector.handleReport(report)
+	})
+}
+
+func (c *clockCollector) handleReport(report *message.ClockReport) {
+	reported, tenant := &report.Advance, report.Advance.ID.Tenant
+	enrollment, err := c.GetView().GetEnrollment(tenant)
+	if err != nil {
+		c.StopOnError(err)
+		return
+	}
+	if enrollment.Pending == nil || enrollment.ID != reported.ID || enrollment.Pending.DelayStart != reported.DelayStart ||
+		len(reported.Readings) != 1 || reported.VerifyReadings(c.GetView().GetAuthority()) != nil {
+		return
+	}
+	advance := c.advances[tenant]
+	if advance == nil || advance.ID != reported.ID || advance.DelayStart != reported.DelayStart {
+		advance = &record.AdvanceEnrollment{ID: reported.ID, DelayStart: reported.DelayStart}
+		c.advances[tenant] = advance
+	}
+	bySigner := func(a, b record.ClockReading) int { return cmp.Compare(a.Approval.Signer, b.Approval.Signer) }
+	if index, found := slices.BinarySearchFunc(advance.Readings, reported.Readings[0], bySigner); !found {
+		advance.Readings = slices.Insert(advance.Readings, index, reported.Readings[0])
+	}
+	if len(advance.Readings) == record.ClockQuorum {
+		delete(c.advances, tenant)
+		c.ProposeRecord(advance, func(error) {}) // After a failure, the replicas report again.
+	}
+}
