@@ -122,6 +122,10 @@ func (l *Link) HandleMessage(from signature.PublicKey, m message.Message) bool {
 		}
 	case *message.AuthorityChanges:
 		validity.LearnAuthority(l.options.Authority, m.Changes)
+	case *message.HeartbeatRequest:
+		if l.FindReplica(from) >= 0 {
+			l.options.Sender.Send(from, new(l.heartbeat))
+		}
 	case *message.Directory:
 		if _, hasLeader := l.GetLeader(); l.IsLeader(from) || !hasLeader && l.FindReplica(from) >= 0 {
 			l.heartbeat.DirectoryRevision = m.Revision

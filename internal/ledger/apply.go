@@ -16,13 +16,17 @@ func prepareMutation(view *View, command *Command) (mutation, error) {
 	case *record.SignedAction:
 		return prepareSignedAction(view, body, command)
 	case *record.CompleteRetirement:
-		return prepareCompleteRetirement(view, body)
+		return prepareDrainedRetirement(view, body)
 	case *record.RegisterEpoch:
 		return prepareRegisterEpoch(view, body)
 	case *record.RetireEpoch:
 		return prepareRetireEpoch(view, body)
 	case *record.SetAvailability:
-		return prepareSetAvailability(view, body, command)
+		return prepareTransitions(view, body, nil, command)
+	case *record.SetObservedAvailability:
+		return prepareSetObservedAvailability(view, body, command)
+	case *record.RequestRedraw:
+		return prepareRequestRedraw(view, body, command)
 	case *record.Open:
 		return prepareOpen(view, body, command)
 	case *record.Issue:
@@ -54,6 +58,8 @@ func prepareAction(view *View, signed *record.SignedAction, command *Command) (m
 	switch action := signed.Action.(type) {
 	case *record.Retire:
 		return prepareRetire(view, action)
+	case *record.ExemptKeys:
+		return prepareExemptKeys(view, action)
 	case *record.AddTenant:
 		return prepareAddTenant(view, action)
 	case *record.RevokeTenant:

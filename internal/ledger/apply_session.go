@@ -23,7 +23,7 @@ func prepareOpen(view *View, o *record.Open, command *Command) (mutation, error)
 		}
 		vault.Owner = *command.Owner
 	}
-	members, err := drawMembers(o, view)
+	members, applySelection, err := selectMembers(o, view, vault)
 	if err != nil {
 		return nil, err
 	}
@@ -44,6 +44,7 @@ func prepareOpen(view *View, o *record.Open, command *Command) (mutation, error)
 		} else {
 			t.writeRow(tableVaults.newKey(vault.Hash[:]), vault)
 		}
+		applySelection(t)
 		view.Registry.addReferences(members, 0, 1)
 		view.Counters.OpenSessions++
 		t.result.Session = session
@@ -85,12 +86,22 @@ func (v *View) checkNewOwner(owner *Owner) error {
 	return err
 }
 
+// checkDrawProof omits the proof of a new key before protocol version 3.
+func checkDrawProof(o *record.Open, view *View) error {
+	if o.Generation > 0 || view.HasVersion3Rules() {
+		if err := o.VerifyDraw(view.Genesis); err != nil {
+			return newRejection(ErrInvalid, "%v", err)
+		}
+	}
+	return nil
+}
+
 func drawMembers(o *record.Open, view *View) ([]record.EpochID, error) {
+	if err := checkDrawProof(o, view); err != nil {
+		return nil, err
+	}
 	getPool := view.Registry.getKeyPool
 	if o.Generation > 0 {
-		if err := o.VerifyDraw(view.Genesis); err != nil {
-			return nil, newRejection(ErrInvalid, "%v", err)
-		}
 		getPool = view.Registry.getResharePool
 	}
 	seed, err := o.DrawProof.ComputeOutput()
@@ -100,6 +111,9 @@ func drawMembers(o *record.Open, view *View) ([]record.EpochID, error) {
 	pool, err := getPool()
 	if err != nil {
 		return nil, err
+	}
+	if view.HasVersion3Rules() {
+		return pool.rankCommittee(&seed), nil
 	}
 	return pool.drawCommittee(&seed), nil
 }

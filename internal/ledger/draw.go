@@ -20,8 +20,9 @@ type candidate struct {
 
 // drawPool is the part of a draw that depends only on the registry, so it is computed once per registry change.
 type drawPool struct {
-	// candidates is in ascending operator order.
+	// candidates and operators list the same operators, in ascending order.
 	candidates    []candidate
+	operators     []*Operator
 	committeeSize int
 	domainLimit   int
 }
@@ -42,13 +43,18 @@ func GetDomainLimit(genesis *protocol.Genesis) int {
 	return max(int(genesis.CommitteeSize-genesis.Threshold), 1)
 }
 
+// getMaxDomainLimit returns the value to which the domain limit may be raised if no committee can be filled.
+func getMaxDomainLimit(genesis *protocol.Genesis) int {
+	if genesis.AcceptFailureDomainRisk {
+		return int(genesis.CommitteeSize)
+	}
+	return GetDomainLimit(genesis)
+}
+
 func newDrawPool(registry *Registry, isReshare bool) (*drawPool, error) {
 	genesis := registry.genesis
 	pool := &drawPool{committeeSize: int(genesis.CommitteeSize), domainLimit: GetDomainLimit(genesis)}
-	maxDomainLimit := pool.domainLimit
-	if genesis.AcceptFailureDomainRisk {
-		maxDomainLimit = pool.committeeSize
-	}
+	maxDomainLimit := getMaxDomainLimit(genesis)
 	var drawable []*Operator
 	sizes := domainSizes{}
 	for _, operator := range registry.Operators {
@@ -84,6 +90,7 @@ func newDrawPool(registry *Registry, isReshare bool) (*drawPool, error) {
 	}
 	for _, operator := range drawable {
 		if !isSkipped[operator.ID] {
+			pool.operators = append(pool.operators, operator)
 			pool.candidates = append(pool.candidates, candidate{record.EpochID{Operator: operator.ID,
 				Epoch: operator.GetCurrentEpoch().Keys.Epoch}, operator.FailureDomain})
 		}
@@ -119,8 +126,22 @@ func listUnavailable(operators []*Operator) []*Operator {
 	return unavailable
 }
 
-// drawCommittee takes candidates in the order of a Fisher-Yates shuffle, passing over those whose domain is
-// full. It stores only the swapped indices, so its cost does not depend on the pool size.
+// rankCommittee takes candidates in the order of their ranks, passing over those whose domain is full.
+func (p *drawPool) rankCommittee(output *[64]byte) []record.EpochID {
+	committee, sizes := make([]record.EpochID, 0, p.committeeSize), domainSizes{}
+	for operator := range rankOperators(deriveRankingSeed(output, 0), p.operators) {
+		if sizes[operator.FailureDomain]++; sizes[operator.FailureDomain] <= p.domainLimit {
+			committee = append(committee, record.EpochID{Operator: operator.ID, Epoch: operator.GetCurrentEpoch().Keys.Epoch})
+		}
+		if len(committee) == p.committeeSize {
+			break
+		}
+	}
+	return committee
+}
+
+// drawCommittee is rankCommittee before protocol version 3, in the order of a Fisher-Yates shuffle.
+// It stores only the swapped indices, so its cost does not depend on the pool size.
 func (p *drawPool) drawCommittee(seed *[64]byte) []record.EpochID {
 	const wordsPerBlock = len(protocol.Digest{}) / 8
 	committee := make([]record.EpochID, 0, p.committeeSize)

@@ -50,6 +50,8 @@ const (
 	tableEnrollments      table = 'p' // Tenant name: Enrollment.
 	tableRequestIDs       table = 'q' // Request ID, tenant name: ledger index.
 	tableExportRequests   table = 'r' // Public key: ledger index of its latest export request.
+	tableRedraws          table = 'm' // Vault hash: redrawRow.
+	tableExemptions       table = 'n' // Issue index: the same index.
 	tableClosedSessions   table = 'v' // Close index: ClosedSession.
 	tableHashes           table = 'w' // Ledger index: the Merkle hashes that the entry completes, from the leaf up.
 	tableSessions         table = 'x' // Open index: Session.

@@ -88,6 +88,10 @@ var prototypes = map[byte]Message{
 	96: (*CheckpointSignature)(nil),
 
 	128: (*AuthorityChanges)(nil),
+
+	112: (*ObservationRequest)(nil),
+	113: (*ObservationResponse)(nil),
+	114: (*HeartbeatRequest)(nil),
 }
 
 var kinds = wire.NewUnion(prototypes)

@@ -25,16 +25,19 @@ var bodyKinds = wire.NewUnion(map[uint8]Body{
 	42: (*AdvanceEnrollment)(nil),
 	43: (*SpendingRequest)(nil),
 	44: (*ConvictSigner)(nil),
+	22: (*RequestRedraw)(nil),
+	23: (*SetObservedAvailability)(nil),
 })
 
 // actionKinds assigns each action kind its number, which never changes.
 var actionKinds = wire.NewUnion(map[uint8]Action{
-	1: (*Retire)(nil),
-	2: (*AddTenant)(nil),
-	3: (*RevokeTenant)(nil),
-	4: (*SetAddress)(nil),
-	5: (*SetProtocolVersion)(nil),
-	6: (*RevokeTenantKey)(nil),
+	1:  (*Retire)(nil),
+	2:  (*AddTenant)(nil),
+	3:  (*RevokeTenant)(nil),
+	4:  (*SetAddress)(nil),
+	5:  (*SetProtocolVersion)(nil),
+	6:  (*RevokeTenantKey)(nil),
+	10: (*ExemptKeys)(nil),
 
 	18: (*ChangeAuthority)(nil),
 	19: (*MoveNode)(nil),

@@ -31,6 +31,8 @@ var replicaMachines = []func(*machine.Context){
 	relay.StartClient,
 	pool.StartDirectoryRelay,
 	pool.StartReporter,
+	pool.StartObserver,
+	possession.StartObserver,
 	sessions.StartApprover,
 	verification.StartVerifier,
 	inventory.Start,

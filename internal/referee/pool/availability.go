@@ -75,31 +75,57 @@ func (p *monitor) isReachable(id protocol.OperatorID) bool {
 
 // updateAvailability proposes one record with every operator whose availability in the ledger is out of date.
 func (p *monitor) updateAvailability() {
-	if p.isProposing {
-		return
-	}
-	lostBefore := record.NewTimestamp(p.WallClock().Add(-p.Settings.LostAfter))
-	version := p.GetView().ProtocolVersion
-	var transitions []record.Transition
+	view := p.GetView()
+	var transitions, suspected []record.Transition
 	for _, operator := range p.registry.Operators {
-		if operator.IsRemoved() || len(transitions) == record.MaxBatchSize {
+		if operator.IsRemoved() || max(len(transitions), len(suspected)) == record.MaxBatchSize {
 			continue
 		}
-		if availability := p.computeAvailability(operator, version, lostBefore); availability != operator.Availability {
-			if operator.Availability == record.AvailabilityOnline {
-				p.operators[operator.ID].damper.RecordOffline(p.Now())
-				p.operators[operator.ID].newlyOfflineUntil = p.Now() + newlyOfflinePeriod
-			}
-			transitions = append(transitions, record.Transition{Operator: operator.ID, Availability: availability})
+		transition := record.Transition{Operator: operator.ID,
+			Availability: p.computeAvailability(operator, view.ProtocolVersion)}
+		if operator.Availability == record.AvailabilityOnline && !p.operators[operator.ID].absenceLimit.IsAllowed(p.Now()) {
+			continue
+		}
+		if transition.Availability != operator.Availability {
+			transitions = append(transitions, transition)
+		}
+		// The followers start to observe an overdue operator, so that their timeouts end with the leader's.
+		if p.detector.IsOverdue(operator.ID) || p.detector.GetState(operator.ID) == liveness.Unknown {
+			transition.Availability = max(transition.Availability, record.AvailabilityOffline)
+		}
+		if transition.Availability > operator.Availability {
+			suspected = append(suspected, transition)
 		}
 	}
-	if len(transitions) == 0 {
-		return
+	var observations []record.Observation
+	if view.HasVersion3Rules() {
+		p.requestObservations(suspected)
+		transitions, observations = p.confirmTransitions(view, transitions)
+	}
+	if len(transitions) > 0 && !p.isProposing {
+		p.proposeTransitions(transitions, observations)
+	}
+}
+
+func (p *monitor) proposeTransitions(transitions []record.Transition, observations []record.Observation) {
+	for _, transition := range transitions {
+		if p.registry.Operators[transition.Operator].Availability == record.AvailabilityOnline {
+			state := p.operators[transition.Operator]
+			state.absenceLimit.RecordAbsence(p.Now())
+			state.newlyOfflineUntil = p.Now() + newlyOfflinePeriod
+		}
+	}
+	unobserved := record.SetAvailability{Transitions: transitions}
+	var body record.Body = &unobserved
+	if len(observations) > 0 {
+		body = &record.SetObservedAvailability{SetAvailability: unobserved, Observations: observations}
 	}
 	p.isProposing = true
-	p.ProposeRecord(&record.SetAvailability{Transitions: transitions}, func(err error) {
+	p.ProposeRecord(body, func(err error) {
 		if p.isProposing = false; err == nil {
 			p.logTransitions(transitions)
+		} else {
+			clear(p.observations[:]) // A replica's key may have been replaced.
 		}
 	})
 }
@@ -122,24 +148,20 @@ func (p *monitor) updateSuspicion() {
 	p.drawsOverdueMembers = p.suspicion.IsActive() && overdueCount*committeeSize >= p.onlineCount
 }
 
-func (p *monitor) computeAvailability(
-	operator *ledger.Operator, version protocol.Version, lostBefore record.Timestamp,
-) record.Availability {
+func (p *monitor) computeAvailability(operator *ledger.Operator, version protocol.Version) record.Availability {
 	state, link := p.operators[operator.ID], p.detector.GetState(operator.ID)
 	// An operator that lacks the cluster's protocol version takes part in no session, so draws must skip it.
-	isUsable := link == liveness.Online && state.latestVersion >= version && state.damper.IsReturnAllowed(p.Now())
+	isUsable := link == liveness.Online && state.latestVersion >= version
 	isLost := operator.Availability == record.AvailabilityLost
+	state.isExpired = state.isExpired && !isUsable
 	switch {
 	case link == liveness.Unknown:
 		return operator.Availability
-	case state.possession == machine.PossessionFailed,
+	case state.possession == machine.PossessionFailed, state.isExpired,
 		isLost && (!isUsable || state.possession != machine.PossessionProven):
 		return record.AvailabilityLost
 	case isUsable:
 		return record.AvailabilityOnline
-	case operator.Availability == record.AvailabilityOffline && operator.AvailabilityTime < lostBefore:
-		p.Publish(machine.OperatorExpired{Operator: operator.ID})
-		return record.AvailabilityLost
 	}
 	return record.AvailabilityOffline
 }

@@ -33,6 +33,11 @@ type monitor struct {
 	isProposing         bool
 	suspicion           liveness.Suspicion
 	drawsOverdueMembers bool
+	// suspected is the last list of absences that the followers were asked to confirm.
+	suspected                  []record.Transition
+	nextObservationRequestTime time.Duration
+	// observations holds each follower's last verified response, by index in the genesis.
+	observations [protocol.RefereeCount]*record.Observation
 	// condition is the last one that was published.
 	condition machine.PoolCondition
 }
@@ -43,9 +48,11 @@ type operatorState struct {
 	latestVersion protocol.Version
 	isRegistering bool
 	// reachability is the last state that was published.
-	reachability      liveness.State
-	possession        machine.PossessionStatus
-	damper            liveness.Damper
+	reachability liveness.State
+	possession   machine.PossessionStatus
+	// isExpired is set if the operator has been silent for Settings.LostAfter.
+	isExpired         bool
+	absenceLimit      liveness.AbsenceLimit
 	newlyOfflineUntil time.Duration
 }
 
@@ -60,8 +67,10 @@ func Start(c *machine.Context) {
 	machine.HandleEvent(c, func(peer machine.Connected) { p.Send(peer.Key, &message.LeaderAnnouncement{Term: p.term}) })
 	machine.HandleEvent(c, p.handleDisconnect)
 	machine.HandleEvent(c, p.handlePossessionChange)
+	machine.HandleEvent(c, func(event machine.OperatorExpired) { p.operators[event.Operator].isExpired = true })
 	machine.HandleEvent(c, p.checkAction)
 	machine.HandleEvent(c, p.addStatus)
+	machine.HandleMessage(c, machine.RoleReplica, p.handleObservation)
 	machine.HandleMessage(c, machine.RoleOperator, p.handleOperatorHeartbeat)
 	machine.HandleMessage(c, machine.RoleOperator, p.registerEpoch)
 	machine.HandleMessage(c, machine.RoleCoordinator, p.handleCoordinatorHeartbeat)

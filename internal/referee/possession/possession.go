@@ -1,7 +1,8 @@
-// Package possession challenges holders: for clients, for random keys, and to readmit lost operators.
+// Package possession challenges holders: for clients, for random keys, and to find out which operators are lost.
 package possession
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -20,9 +21,7 @@ const (
 	possessionTimeout = 3 * time.Second
 	// maxCheckCount limits the running checks of one requester.
 	maxCheckCount = 32
-	// maxSilenceCount is the number of background checks in a row that a reachable operator may leave unanswered.
-	maxSilenceCount = 3
-	// maxProbeCount limits the lost operators that one maintenance step challenges.
+	// maxProbeCount limits the operators that one maintenance step challenges.
 	maxProbeCount = 8
 	// maxSearchPageCount bounds the search for a key to challenge, in pages of ledger.MaxScanRowCount closed sessions.
 	maxSearchPageCount = 16
@@ -37,22 +36,16 @@ var (
 		"Holders that answered a possession check without a valid proof.")
 )
 
-// operatorState is what the checks of this term have shown about one operator.
-type operatorState struct {
-	status       machine.PossessionStatus
-	silenceCount int
-	// failedIndex is the issue index of the generation for which the operator failed, or 0.
-	failedIndex   uint64
-	nextProbeTime time.Duration
-}
-
+// checker runs possession checks and keeps what they show about each operator.
 type checker struct {
 	*machine.Context
-	reachability machine.Reachability
-	operators    map[protocol.OperatorID]*operatorState
+	getReachability func(*ledger.Operator) liveness.State
+	// onResult runs after a check of a current generation, with the members that have failed it.
+	onResult    func(check *possessionCheck, failed protocol.IndexSet)
+	onReadError func(error)
+	operators   map[protocol.OperatorID]*operatorState
 	// checks is in order of their start.
-	checks         []*possessionCheck
-	nextSampleTime time.Duration
+	checks []*possessionCheck
 }
 
 type possessionCheck struct {
@@ -70,30 +63,11 @@ type possessionCheck struct {
 	done func(machine.CheckResult, error)
 }
 
-// Start starts the leader's machine.
-func Start(c *machine.Context) {
-	p := &checker{Context: c, reachability: machine.TrackReachability(c),
-		operators:      make(map[protocol.OperatorID]*operatorState),
-		nextSampleTime: c.Now() + c.Settings.SampleInterval}
-	machine.HandleEvent(c, p.handleRequest)
-	machine.HandleEvent(c, p.sampleKeys)
-	machine.HandleEvent(c, func(event machine.OperatorExpired) { p.setStatus(event.Operator, machine.PossessionUnknown) })
+func startChecker(c *machine.Context) *checker {
+	p := &checker{Context: c, onReadError: c.StopOnError, operators: make(map[protocol.OperatorID]*operatorState)}
 	machine.HandleMessage(c, machine.RoleOperator, p.handleProof)
 	machine.HandleStop(c, p.cancelChecks)
-}
-
-func (p *checker) getState(operator protocol.OperatorID) *operatorState {
-	if p.operators[operator] == nil {
-		p.operators[operator] = new(operatorState)
-	}
-	return p.operators[operator]
-}
-
-func (p *checker) setStatus(operator protocol.OperatorID, status machine.PossessionStatus) {
-	if state := p.getState(operator); state.status != status {
-		state.status = status
-		p.Publish(machine.PossessionChanged{Operator: operator, Status: status})
-	}
+	return p
 }
 
 func (p *checker) handleRequest(request machine.CheckRequested) {
@@ -127,7 +101,10 @@ func loadCheck(view *ledger.View, generation ledger.Generation) (*possessionChec
 		return nil, err
 	}
 	check.commitments, err = vss.DecodeCommitments(check.group, record.Commitments, int(view.Genesis.Threshold))
-	return check, err
+	if err != nil { // Only one replica verified a record of protocol version 2.
+		return nil, refusal.New(refusal.Rejected, "the key at ledger index %d is invalid: %v", generation.IssueIndex, err)
+	}
+	return check, nil
 }
 
 // startCheck does not call request.Done after an error.
@@ -137,17 +114,19 @@ func (p *checker) startCheck(request machine.CheckRequested) error {
 			"%d possession checks of this tenant are running, which is the limit", maxCheckCount)
 	}
 	check, err := loadCheck(p.GetView(), request.Generation)
-	if err == nil {
+	if _, isRefusal := errors.AsType[*refusal.Error](err); isRefusal {
+		return err
+	} else if err == nil {
 		err = p.ReadRandom(check.challenge.Nonce[:])
 	}
 	if err != nil {
-		p.StopOnError(err)
+		p.onReadError(err)
 		return err
 	}
 	for index, member := range check.session.Members {
 		operator := p.GetView().Registry.Operators[member.Operator]
 		isSelected := request.Operators == nil || slices.Contains(request.Operators, operator.ID)
-		if isSelected && !operator.IsRemoved() && p.reachability[operator.ID] != liveness.Offline {
+		if isSelected && !operator.IsRemoved() && p.getReachability(operator) != liveness.Offline {
 			check.awaited.Add(protocol.Index(index + 1))
 			p.Send(operator.SigningKey, check.challenge)
 		}
@@ -196,41 +175,12 @@ func (p *checker) finishCheck(check *possessionCheck) {
 	p.RecordMetric(possessionChecksMetric, 1)
 	// Holders erase a superseded share, so only a check of the current generation says anything about them.
 	if vault, err := p.GetView().GetVault(check.session.VaultHash); err != nil {
-		p.StopOnError(err)
+		p.onReadError(err)
 	} else if vault.GetCurrentGeneration().OpenIndex == check.session.OpenIndex {
-		p.recordResults(check)
+		p.onResult(check, p.recordResults(check))
 	}
 	if check.done != nil {
 		p.Defer(func() { check.done(check.result, nil) })
-	}
-}
-
-func (p *checker) recordResults(check *possessionCheck) {
-	// Silence counts only if most members answered, which rules out the leader's own links and overload.
-	isSilenceCounted := check.done == nil && check.result.Proved.Count() >= int(p.Genesis.Threshold)
-	for sliceIndex, member := range check.session.Members {
-		index, state := protocol.Index(sliceIndex+1), p.getState(member.Operator)
-		hasFailed := check.result.Failed.Contains(index)
-		switch {
-		case check.result.Proved.Contains(index):
-			if state.silenceCount = 0; state.status != machine.PossessionFailed ||
-				state.failedIndex == check.session.CloseIndex || state.failedIndex == 0 {
-				state.failedIndex = 0
-				p.setStatus(member.Operator, machine.PossessionProven)
-			}
-		case isSilenceCounted && check.awaited.Contains(index) && p.reachability[member.Operator] == liveness.Online:
-			state.silenceCount++
-			hasFailed = state.silenceCount >= maxSilenceCount
-		}
-		if hasFailed {
-			p.RecordMetric(possessionFailuresMetric, 1)
-			if state.status != machine.PossessionFailed {
-				p.Logger.Warn("an operator failed a possession check", "operator",
-					p.GetView().Registry.Operators[member.Operator].Name, "session", check.session.ID)
-			}
-			state.failedIndex = check.session.CloseIndex
-			p.setStatus(member.Operator, machine.PossessionFailed)
-		}
 	}
 }
 

@@ -1,8 +1,7 @@
 package possession
 
 import (
-	"encoding/binary"
-	"slices"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -11,8 +10,46 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 )
 
-// sampleKeys checks a random key once per interval, and challenges the lost operators that are reachable again.
-func (p *checker) sampleKeys(machine.MaintenanceDue) {
+// sampler runs the leader's checks.
+type sampler struct {
+	*checker
+	// published holds the last status that was published for each operator.
+	published      map[protocol.OperatorID]machine.PossessionStatus
+	nextSampleTime time.Duration
+}
+
+// Start starts the leader's machine.
+func Start(c *machine.Context) {
+	p := &sampler{checker: startChecker(c), published: make(map[protocol.OperatorID]machine.PossessionStatus),
+		nextSampleTime: c.Now() + c.Settings.SampleInterval}
+	reachability := machine.TrackReachability(c)
+	p.getReachability = func(operator *ledger.Operator) liveness.State { return reachability[operator.ID] }
+	p.onResult = p.publishResult
+	machine.HandleEvent(c, p.handleRequest)
+	machine.HandleEvent(c, p.sampleKeys)
+	machine.HandleEvent(c, func(event machine.OperatorExpired) {
+		delete(p.operators, event.Operator)
+		p.publishStatus(event.Operator)
+	})
+}
+
+func (p *sampler) publishResult(check *possessionCheck, failed protocol.IndexSet) {
+	for _, member := range check.session.Members {
+		p.publishStatus(member.Operator)
+	}
+	p.Publish(machine.KeyChecked{Session: check.session, Proved: check.result.Proved, Failed: failed})
+}
+
+func (p *sampler) publishStatus(id protocol.OperatorID) {
+	if status := p.getState(id).computeStatus(p.GetView().Registry.Operators[id]); status != p.published[id] {
+		p.published[id] = status
+		p.Publish(machine.PossessionChanged{Operator: id, Status: status})
+	}
+}
+
+// sampleKeys checks a random key once per interval. It also probes the epochs of lost operators that are reachable
+// again, epochs with failures, and replaced epochs, whose secrets an operator with an old key file lacks.
+func (p *sampler) sampleKeys(machine.MaintenanceDue) {
 	now := p.Now()
 	if now >= p.nextSampleTime {
 		p.nextSampleTime = now + p.Settings.SampleInterval
@@ -20,23 +57,24 @@ func (p *checker) sampleKeys(machine.MaintenanceDue) {
 	}
 	probeCount := 0
 	for _, operator := range p.GetView().Registry.Operators {
-		if operator.Availability != record.AvailabilityLost || operator.IsRemoved() ||
-			p.reachability[operator.ID] != liveness.Online {
+		if operator.IsRemoved() || p.getReachability(operator) != liveness.Online {
 			continue
 		}
+		p.publishStatus(operator.ID)
 		state := p.getState(operator.ID)
-		if !slices.ContainsFunc(operator.Epochs, func(epoch *ledger.Epoch) bool { return epoch.GetKeyCount() > 0 }) {
-			*state = operatorState{status: state.status}
-			p.setStatus(operator.ID, machine.PossessionProven)
-		} else if state.status != machine.PossessionProven && now >= state.nextProbeTime && probeCount < maxProbeCount {
+		epoch := state.selectEpoch(operator.Epochs)
+		if epoch == nil || now < state.nextProbeTime || probeCount == maxProbeCount {
+			continue
+		}
+		if operator.Availability == record.AvailabilityLost || epoch != operator.GetCurrentEpoch() ||
+			len(state.epochs[epoch.Keys.Epoch].failedVaults) > 0 {
 			probeCount++
-			state.nextProbeTime = now + max(p.Settings.SampleInterval, possessionTimeout)
-			p.probeOperator(operator.ID, state)
+			p.probeEpoch(operator.ID, epoch, max(p.Settings.SampleInterval, possessionTimeout))
 		}
 	}
 }
 
-func (p *checker) checkRandomKey() {
+func (p *sampler) checkRandomKey() {
 	var start protocol.Digest
 	if err := p.ReadRandom(start[:]); err != nil {
 		p.StopOnError(err)
@@ -51,47 +89,4 @@ func (p *checker) checkRandomKey() {
 			p.handleRequest(machine.CheckRequested{Requester: samplingRequester, Generation: vault.GetCurrentGeneration()})
 		}
 	})
-}
-
-// probeOperator challenges a lost operator for the generation that it failed, or else for another one that it holds.
-func (p *checker) probeOperator(operator protocol.OperatorID, state *operatorState) {
-	startIndex := state.failedIndex
-	if startIndex == 0 {
-		var random [8]byte
-		if err := p.ReadRandom(random[:]); err != nil {
-			p.StopOnError(err)
-			return
-		}
-		startIndex = binary.BigEndian.Uint64(random[:]) % p.GetView().Size
-	}
-	var found *ledger.ClosedSession
-	p.OffloadRead(func(view *ledger.View) (err error) {
-		found, err = findCurrentKey(view, startIndex, operator)
-		return err
-	}, func() {
-		if state.failedIndex == startIndex && (found == nil || found.CloseIndex != startIndex) {
-			state.failedIndex = 0 // That generation is superseded, so any other one decides.
-		}
-		if found != nil {
-			p.handleRequest(machine.CheckRequested{Requester: samplingRequester, Operators: []protocol.OperatorID{operator},
-				Generation: ledger.Generation{OpenIndex: found.OpenIndex, IssueIndex: found.CloseIndex}})
-		}
-	})
-}
-
-// findCurrentKey searches cyclically from index on, and returns nil if it finds no current generation that operator
-// holds.
-func findCurrentKey(
-	view *ledger.View, index uint64, operator protocol.OperatorID,
-) (found *ledger.ClosedSession, err error) {
-	for pageCount := 0; pageCount < maxSearchPageCount && found == nil && err == nil; pageCount++ {
-		index, err = view.ScanClosedSessions(index%view.Size, ledger.MaxScanRowCount,
-			func(closed *ledger.ClosedSession) bool {
-				if closed.IsCurrent() && ledger.FindMember(closed.Members, operator) != 0 {
-					found = closed
-				}
-				return found == nil
-			})
-	}
-	return found, err
 }

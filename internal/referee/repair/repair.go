@@ -1,9 +1,8 @@
-// Package repair reshares keys that have too few live holders, and then keys that name an old epoch.
-// It also completes the retirements of operators and epochs that this makes possible.
+// Package repair reshares keys that have a vacancy or too few live holders, and then keys that name an old epoch or
+// failed a possession check. It also completes the retirements of operators and epochs that this makes possible.
 package repair
 
 import (
-	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
@@ -36,16 +35,24 @@ var repairsMetric = machine.NewMetric("referee_repairs_total",
 
 type planner struct {
 	*machine.Context
-	// report is that of the last scan for keys below the margin.
-	report ledger.RepairReport
+	// report is that of the last scan, less the repairs since. It is meaningless unless isReportKnown.
+	report        ledger.RepairReport
+	isReportKnown bool
+	// failures holds the current generations whose last possession check had failures, by issue index.
+	failures map[uint64]*failedKey
+	// urgentRepairTimes holds when each vault last used its exception from the per-key limit.
+	urgentRepairTimes map[protocol.Digest]time.Duration
 	// belowMargin lists the rest of its keys, fewest live holders first.
 	belowMargin []ledger.RepairCandidate
-	// outdated lists keys that name an old epoch.
+	// outdated lists keys that name an old epoch or failed a possession check.
 	outdated   []ledger.Generation
 	isScanning bool
 	// scanSize is the ledger size at the start of the last scan for keys below the margin.
 	scanSize uint64
-	// freshHolderCount is the registry's at that time.
+	// reportView is the view that report describes, and supersededKeys lists the reshares during the running scan.
+	reportView     *ledger.View
+	supersededKeys []supersededKey
+	// freshHolderCount is the registry's at scanSize.
 	freshHolderCount int
 	// hasUnscannedKeys is set if sessions that were open at that time may have issued keys below the margin since.
 	hasUnscannedKeys bool
@@ -61,6 +68,8 @@ type planner struct {
 	// retiredEpochCounts counts the epochs that this term has retired, by operator.
 	retiredEpochCounts map[protocol.OperatorID]int
 	termStartTime      time.Duration
+	// nextCountTime is the earliest start of a scan that only recounts the unavailable keys.
+	nextCountTime time.Duration
 	// nextStartTime spaces repairs at Settings.RepairRate.
 	nextStartTime time.Duration
 	// hasClientRequest is set from the admission of a client's request until the next tick.
@@ -71,89 +80,19 @@ type planner struct {
 // Start starts the leader's machine.
 func Start(c *machine.Context) {
 	p := &planner{Context: c, rescanDelay: minRescanDelay, retiredEpochCounts: make(map[protocol.OperatorID]int),
-		termStartTime: c.Now()}
+		termStartTime: c.Now(), failures: make(map[uint64]*failedKey),
+		urgentRepairTimes: make(map[protocol.Digest]time.Duration)}
 	machine.HandleEvent(c, p.planRepairs)
 	machine.HandleEvent(c, p.startRepairs)
 	machine.HandleEvent(c, p.observeRequest)
+	machine.HandleEvent(c, p.observeCheck)
+	machine.HandleEvent(c, p.observeReshares)
 	machine.HandleEvent(c, p.addStatus)
 	machine.HandleEvent(c, p.addMetrics)
 }
 
 func (p *planner) observeRequest(event machine.RequestAdmitted) {
 	p.hasClientRequest = p.hasClientRequest || event.Priority != admission.PriorityRepair
-}
-
-// planRepairs starts the scan that is due, if any.
-func (p *planner) planRepairs(machine.MaintenanceDue) {
-	hasOutdatedKeys := p.retireEpochs()
-	if p.isScanning {
-		return
-	}
-	view, now := p.GetView(), p.Now()
-	needsRescan, absentCount := p.report.RepairableCount+p.report.BelowThresholdCount > 0, 0
-	for _, operator := range view.Registry.Operators {
-		needsRescan = needsRescan || operator.Status == ledger.StatusRetiring
-		if !operator.IsLiveHolder() && slices.ContainsFunc(operator.Epochs, (*ledger.Epoch).IsReferenced) {
-			absentCount++
-		}
-	}
-	mayBeBelowMargin := int(p.Genesis.CommitteeSize)-absentCount < p.Settings.MinLiveHolders
-	isRescanDue := len(p.belowMargin) == 0 && (p.runningCount == 0 || len(p.outdated) > 0) && now >= p.nextRescanTime
-	switch {
-	case (mayBeBelowMargin || needsRescan) && p.hasPoolChanged(view),
-		(needsRescan || mayBeBelowMargin && p.hasUnscannedKeys) && isRescanDue:
-		p.scanMargins(view)
-	case hasOutdatedKeys && len(p.outdated) < maxRepairCount && (p.outdatedCursor > 0 ||
-		len(p.outdated)+p.runningCount == 0 && now >= p.nextPassTime):
-		p.scanOutdated()
-	}
-}
-
-func (p *planner) hasPoolChanged(view *ledger.View) bool {
-	return view.HolderChangeIndex >= p.scanSize || view.Registry.ComputeFreshHolderCount() != p.freshHolderCount
-}
-
-func (p *planner) scanMargins(view *ledger.View) {
-	scan, err := view.NewRepairScan(p.Settings.MinLiveHolders, maxRepairListLength)
-	if err != nil {
-		p.StopOnError(err)
-		return
-	}
-	sessions, err := view.ListOpenSessions()
-	if err != nil {
-		p.StopOnError(err)
-		return
-	}
-	isChange := p.hasPoolChanged(view)
-	p.isScanning, p.scanSize, p.freshHolderCount = true, view.Size, view.Registry.ComputeFreshHolderCount()
-	p.hasUnscannedKeys = slices.ContainsFunc(sessions, func(s *ledger.Session) bool {
-		return view.Registry.CountLiveHolders(s.Members) < p.Settings.MinLiveHolders
-	})
-	if p.rescanDelay = min(2*p.rescanDelay, maxRescanDelay); p.hasProgress || isChange {
-		p.rescanDelay, p.hasProgress = minRescanDelay, false
-	}
-	p.advanceScan(scan, p.Now())
-}
-
-func (p *planner) advanceScan(scan *ledger.RepairScan, startTime time.Duration) {
-	var report *ledger.RepairReport
-	p.OffloadRead(func(*ledger.View) (err error) {
-		report, err = scan.ScanNextPage()
-		return err
-	}, func() {
-		if report == nil {
-			p.advanceScan(scan, startTime)
-			return
-		}
-		now, delay := p.Now(), p.rescanDelay
-		if delay > minRescanDelay {
-			delay = max(delay, idleScanFactor*(now-startTime))
-		}
-		p.report, p.isScanning, p.nextRescanTime, p.belowMargin = *report, false, now+delay, report.Repairable
-		for _, retirement := range report.Retirements {
-			p.ProposeRecord(retirement, func(error) {}) // The next scan repeats a stale one.
-		}
-	})
 }
 
 // startRepairs queues reshares at the configured rate, behind all client requests.

@@ -26,9 +26,8 @@ func isRotated(registry *ledger.Registry, id record.EpochID) bool {
 	return operator.IsDrawable() && operator.GetCurrentEpoch().Keys.Epoch != id.Epoch
 }
 
-// rotationPolicy decides which keys are reshared because a holder has rotated. Each reshare is a new
-// draw, so without a limit faulty operators would rotate until enough of them share a committee.
-// journal/repair-policy.md has the probabilities.
+// rotationPolicy decides which keys are reshared because a holder has rotated. Each reshare is a permanent record,
+// so without a limit one faulty operator could fill the replicas' disks.
 type rotationPolicy struct {
 	view *ledger.View
 	// majorityEpoch is the highest epoch number that more than half of the pool has reached.
@@ -38,8 +37,7 @@ type rotationPolicy struct {
 }
 
 func newRotationPolicy(view *ledger.View, openedBefore time.Time) rotationPolicy {
-	policy := rotationPolicy{view: view,
-		openedBefore: record.NewTimestamp(time.UnixMilli(max(openedBefore.UnixMilli(), 0)))}
+	policy := rotationPolicy{view: view, openedBefore: clampTimestamp(openedBefore)}
 	var epochs []uint32
 	for _, operator := range view.Registry.Operators {
 		if operator.IsDrawable() {
@@ -56,7 +54,9 @@ func (r rotationPolicy) isReshareDue(closed *ledger.ClosedSession) (bool, error)
 	hasRotatedHolder := false
 	for _, member := range closed.Members {
 		if isRotated(r.view.Registry, member) {
-			if member.Epoch < r.majorityEpoch {
+			// Only the rotation that reaches the majority's epoch is exempt. Epoch 0 precedes every rotation of the pool.
+			current := r.view.Registry.Operators[member.Operator].GetCurrentEpoch().Keys.Epoch
+			if max(member.Epoch, 1) < r.majorityEpoch && r.majorityEpoch <= current {
 				return true, nil
 			}
 			hasRotatedHolder = true
@@ -66,7 +66,17 @@ func (r rotationPolicy) isReshareDue(closed *ledger.ClosedSession) (bool, error)
 		return false, nil
 	}
 	session, err := r.view.GetSession(closed.OpenIndex)
-	return err == nil && (session.Generation < unrestrictedGenerationCount || session.OpenTime <= r.openedBefore), err
+	return err == nil && isWithinKeyLimit(session, r.openedBefore), err
+}
+
+// isWithinKeyLimit reports whether a single holder may cause a reshare of the generation that session issued.
+func isWithinKeyLimit(session *ledger.Session, openedBefore record.Timestamp) bool {
+	return session.Generation < unrestrictedGenerationCount || session.OpenTime <= openedBefore
+}
+
+// clampTimestamp converts a time that may precede 1970.
+func clampTimestamp(value time.Time) record.Timestamp {
+	return record.NewTimestamp(time.UnixMilli(max(value.UnixMilli(), 0)))
 }
 
 // scanOutdated reads one page of a pass for the keys that rotationPolicy selects.

@@ -1,24 +1,96 @@
 package repair
 
 import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/referee/status"
 )
 
-func (p *planner) addStatus(replica *status.Replica) {
-	if count := p.report.BelowThresholdCount; count > 0 {
-		replica.AddProblem(status.Degraded, "bring lost operators back with their key files",
-			"%d keys have fewer than %d holders and cannot be reshared", count, p.Genesis.Threshold)
+func formatExamples(keys ledger.KeyGroup) string {
+	text := "ledger indices " + strings.Trim(fmt.Sprint(keys.Examples), "[]")
+	if keys.Count > uint64(len(keys.Examples)) {
+		text += " and others"
 	}
-	if count := p.report.RepairableCount; count > 0 {
+	return text
+}
+
+func (p *planner) addStatus(replica *status.Replica) {
+	p.addFailureStatus(replica)
+	if !p.isReportKnown {
+		if pool := p.summarizePool(p.GetView()); pool.mayNeedRepair || pool.mayBeUnavailable {
+			replica.AddProblem(status.Notice, "wait for the scan", "the leader is counting the keys that lack holders")
+		}
+		return
+	}
+	report, threshold := &p.report, p.Genesis.Threshold
+	if keys := report.Unavailable; keys.Count > 0 {
+		replica.AddProblem(status.Degraded, "bring offline operators back",
+			"%d keys have fewer than %d holders online and cannot sign now: %s", keys.Count, threshold, formatExamples(keys))
+	}
+	if count := report.BelowThresholdCount; count > 0 {
+		replica.AddProblem(status.Degraded, "bring lost operators back with their key files",
+			"%d keys have fewer than %d holders and cannot be reshared", count, threshold)
+	}
+	if count := report.BelowMarginCount; count > 0 {
 		replica.AddProblem(status.Degraded, "repair is running; admit operators if it does not progress",
 			"%d keys have fewer than %d live holders", count, p.Settings.MinLiveHolders)
+	}
+	if keys := report.WithoutReplacement; keys.Count > 0 {
+		replica.AddProblem(status.Degraded, "admit operators, in a failure domain that these committees have not filled",
+			"%d keys wait for an eligible replacement: %s", keys.Count, formatExamples(keys))
+	}
+	if report.RepairableCount > report.BelowMarginCount {
+		replica.AddProblem(status.Notice, "repair is running; keep retiring operators running",
+			"%d keys with enough live holders still name a departed operator", report.RepairableCount-report.BelowMarginCount)
+	}
+	if keys := report.BlockingRetirement; keys.Count > 0 && p.rescanDelay > minRescanDelay {
+		replica.AddProblem(status.Degraded, "bring their holders back, or give them up with `keyforge admin exempt-keys`",
+			"retirements wait for %d keys that do not move: %s", keys.Count, formatExamples(keys))
+	}
+}
+
+func (p *planner) addFailureStatus(replica *status.Replica) {
+	var provable, unprovable ledger.KeyGroup
+	names := make(map[string]bool)
+	for _, issueIndex := range slices.Sorted(maps.Keys(p.failures)) {
+		key := p.failures[issueIndex]
+		if len(key.session.Members)-key.failed.Count() < int(p.Genesis.Threshold) {
+			unprovable.AddKey(issueIndex)
+			continue
+		}
+		provable.AddKey(issueIndex)
+		for index := range key.failed.All() {
+			names[p.GetView().Registry.Operators[key.session.Members[index-1].Operator].Name] = true
+		}
+	}
+	if unprovable.Count > 0 {
+		replica.AddProblem(status.Degraded, "restore key files that hold these keys' epochs, or a later referee backup",
+			"%d checked keys have fewer than %d holders that can prove a share: %s", unprovable.Count, p.Genesis.Threshold,
+			formatExamples(unprovable))
+	}
+	if provable.Count > 0 {
+		replica.AddProblem(status.Degraded, "restore their latest key files, or retire them to move all their keys now",
+			"%s failed the possession checks of %d keys: %s", protocol.FormatNames(slices.Sorted(maps.Keys(names))),
+			provable.Count, formatExamples(provable))
 	}
 }
 
 func (p *planner) addMetrics(query *machine.MetricsQuery) {
-	query.AddSample("referee_keys_below_margin", "Keys below the repair margin that can be reshared.",
+	if !p.isReportKnown {
+		return
+	}
+	query.AddSample("referee_keys_awaiting_repair", "Keys below the repair margin or with a departed member.",
 		p.report.RepairableCount)
+	query.AddSample("referee_keys_below_margin", "Keys below the repair margin that can be reshared.",
+		p.report.BelowMarginCount)
 	query.AddSample("referee_keys_below_threshold", "Keys with fewer holders than the threshold.",
 		p.report.BelowThresholdCount)
+	query.AddSample("referee_keys_unavailable", "Keys with fewer online holders than the threshold.",
+		p.report.Unavailable.Count)
 }

@@ -1,0 +1,48 @@
+package possession
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/referee/liveness"
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+)
+
+// observer runs a follower's checks.
+type observer struct{ *checker }
+
+// StartObserver starts the machine by which every replica checks the operators that the leader claims are lost.
+func StartObserver(c *machine.Context) {
+	o := observer{startChecker(c)}
+	o.onResult = o.publishResult
+	// A state transfer can replace a follower's ledger during a check, so a failed read only ends that check.
+	o.onReadError = func(err error) { c.Logger.Warn("a possession check could not read the ledger", "error", err) }
+	o.getReachability = func(operator *ledger.Operator) liveness.State {
+		if c.IsConnected(operator.SigningKey) {
+			return liveness.Online
+		}
+		return liveness.Offline
+	}
+	machine.HandleEvent(c, o.probeOperator)
+}
+
+func (o observer) probeOperator(event machine.LossSuspected) {
+	operator, state := o.GetView().Registry.Operators[event.Operator], o.getState(event.Operator)
+	if o.Now() < state.nextProbeTime || !o.hasCapacity(samplingRequester) {
+		return
+	}
+	if state.computeStatus(operator) == machine.PossessionProven {
+		clear(state.epochs) // The proofs may precede the loss.
+	}
+	if epoch := state.selectEpoch(operator.Epochs); epoch != nil {
+		o.probeEpoch(operator.ID, epoch, possessionTimeout)
+	}
+}
+
+func (o observer) publishResult(check *possessionCheck, failed protocol.IndexSet) {
+	for index := range (failed | check.result.Proved).All() {
+		if operator := o.GetView().Registry.FindOperator(check.session.Members[index-1].Operator); operator != nil {
+			o.Publish(machine.LossObserved{Operator: operator.ID,
+				IsLost: o.getState(operator.ID).computeStatus(operator) == machine.PossessionFailed})
+		}
+	}
+}
