@@ -46,7 +46,10 @@ func (c *Checker) VerifyEvidence(input io.Reader) (*Conviction, error) {
 	} else if descriptor.SessionID != file.SessionID {
 		return nil, fmt.Errorf("session_id is %s, the descriptor has %s", file.SessionID, descriptor.SessionID)
 	}
-	if err := file.Admission.Verify(c.genesis); err != nil {
+	if c, err = c.followChanges(file.Authority); err != nil {
+		return nil, err
+	}
+	if err := c.authority.VerifyHistorical(func(a *protocol.Authority) error { return file.Admission.Verify(a) }); err != nil {
 		return nil, err
 	}
 	if file.Operator != file.Admission.Name {

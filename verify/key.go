@@ -63,6 +63,9 @@ func (c *Checker) VerifyKey(input io.Reader) (*KeyReport, error) {
 	if err != nil {
 		return nil, err
 	}
+	if c, err = c.followChanges(file.Authority); err != nil {
+		return nil, err
+	}
 	if len(file.Generations) == 0 {
 		return nil, errors.New("the file has no generations")
 	}
@@ -117,8 +120,9 @@ func (k *keyChain) verifyGeneration(number int) (*Generation, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, err = validity.VerifyKey(k.genesis, session.Descriptor, &issue.Key)
-	if err := errors.Join(open.VerifyDraw(k.genesis), err); err != nil {
+	_, err = validity.VerifyKey(k.authority, session.Descriptor, &issue.Key)
+	verifyDraw := func(a *protocol.Authority) error { return open.VerifyDraw(a) }
+	if err := errors.Join(k.authority.VerifyHistorical(verifyDraw), err); err != nil {
 		return nil, err
 	}
 	k.previous = &protocol.PreviousGeneration{RecordDigest: issue.Key.ComputeDigest(), Commitments: issue.Key.Commitments,

@@ -29,15 +29,22 @@ func (c *Checker) VerifyLedger(ctx context.Context, input io.Reader, scratchDire
 	if err != nil {
 		return nil, err
 	}
+	if c, err = c.followChanges(reader.Authority); err != nil {
+		return nil, err
+	}
 	_, checkpoint, err := c.verifyCheckpoint(&reader.Checkpoint)
 	if err != nil {
 		return nil, err
 	}
 	report, err := c.VerifyEntries(ctx, reader.ReadEntry, reader.Checkpoint.Root, scratchDirectory)
-	if err == nil {
-		report.Checkpoint = checkpoint
+	if err != nil {
+		return nil, err
 	}
-	return report, err
+	if !c.authority.Extends(report.authority) {
+		return nil, errors.New("line 1 omits an authority change of the ledger, so a replaced key may have signed it")
+	}
+	report.Checkpoint = checkpoint
+	return report, nil
 }
 
 // VerifyEntries is VerifyLedger without a signed checkpoint, so the caller must trust expectedRoot.
@@ -68,6 +75,7 @@ func (c *Checker) VerifyEntries(
 		return nil, fmt.Errorf("the entries have the Merkle root %s, the signed checkpoint has %x", root, expectedRoot)
 	}
 	counters, report := view.Counters, r.report
+	report.authority = view.GetAuthority()
 	report.KeyCount, report.ReshareCount = counters.Keys, counters.Reshares
 	report.UnanimousSessionCount, report.DisputedSessionCount = counters.UnanimousSessions, counters.DisputedSessions
 	report.AbortedSessionCount, report.OpenSessionCount = counters.AbortedSessions, counters.OpenSessions
@@ -123,12 +131,13 @@ func (r *replay) replayEntry(entry []byte) error {
 	}
 	r.ledger.Publish()
 	view := r.ledger.GetView()
+	authority := view.GetAuthorityAt(result.Index)
 	switch body := decoded.Body.(type) {
 	case *record.Open:
-		r.startCheck(result.Index, func() error { return body.VerifyDraw(r.genesis) })
+		r.startCheck(result.Index, func() error { return body.VerifyDraw(authority) })
 	case *record.Issue:
 		return r.startSessionCheck(view, result, func(session *protocol.Session) error {
-			return session.VerifyKeyRecord(&body.Key, r.genesis.VRFKey)
+			return session.VerifyKeyRecord(&body.Key, view.GetAuthorityAt(session.OpenIndex).VRFKey)
 		})
 	case *record.Abort:
 		return r.startSessionCheck(view, result, func(session *protocol.Session) error {
@@ -158,7 +167,8 @@ func verifyHeaders(session *protocol.Session, headers []protocol.Header) error {
 }
 
 func (r *replay) addChange(result ledger.Result, approvals []protocol.Approval, description string) {
-	signers := strings.Join(listSigners(r.genesis.Administrators, approvals), ", ")
+	administrators := r.ledger.GetView().GetAuthorityAt(result.Index).Administrators
+	signers := strings.Join(listSigners(administrators, approvals), ", ")
 	r.report.Changes = append(r.report.Changes, Change{result.Index, result.Command.Time.String(),
 		signers + " " + description})
 }

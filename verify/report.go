@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/validity"
 )
@@ -17,12 +18,12 @@ type CheckpointReport struct {
 }
 
 func (c *Checker) verifyCheckpoint(checkpoint *record.Checkpoint) (*validity.Checkpoint, CheckpointReport, error) {
-	verified, err := validity.VerifyCheckpoint(c.genesis, checkpoint)
+	verified, err := validity.VerifyCheckpoint(c.authority, checkpoint)
 	if err != nil {
 		return nil, CheckpointReport{}, fmt.Errorf("%w; check that the genesis is that of the file's cluster", err)
 	}
 	return verified, CheckpointReport{Size: checkpoint.Size, Root: checkpoint.Root.String(),
-		Signers: listSigners(c.genesis.Referees, checkpoint.Approvals)}, nil
+		Signers: listSigners(c.authority.Referees, checkpoint.Approvals)}, nil
 }
 
 func (r CheckpointReport) String() string {
@@ -42,6 +43,9 @@ type LedgerReport struct {
 	// Changes lists what administrators did, and Verdicts the ejections, both in ledger order.
 	Changes  []Change  `json:"changes"`
 	Verdicts []Verdict `json:"verdicts"`
+
+	// authority is that after the last entry.
+	authority *protocol.Authority
 }
 
 // Change is an admission or another action of the administrators.

@@ -9,6 +9,7 @@ import (
 // Checker verifies the files of one cluster. It is safe for concurrent use.
 type Checker struct {
 	genesis     *protocol.Genesis
+	authority   *protocol.Authority
 	credentials *protocol.CredentialVerifier
 }
 
@@ -18,7 +19,7 @@ func NewChecker(genesisFile []byte) (*Checker, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Checker{genesis: genesis, credentials: protocol.NewCredentialVerifier(genesis)}, nil
+	return newCheckerAt(genesis.GetAuthority()), nil
 }
 
 // listSigners returns the names of the signers of verified approvals.

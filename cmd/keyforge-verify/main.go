@@ -54,12 +54,17 @@ func newCheckCommand(kind, summary string, check checkFunc) *cobra.Command {
 	cmd := &cobra.Command{Use: kind + " FILE --genesis FILE", Short: summary, Args: cobra.ExactArgs(1)}
 	genesisPath := cmd.Flags().String("genesis", "",
 		"genesis file of the cluster, obtained from a source that you trust (required)")
+	authorityPath := cmd.Flags().String("authority", "",
+		"a client's .authority `FILE`: refuse checkpoints that a since replaced key has signed")
 	printsJSON := cmd.Flags().Bool("json", false, "print the report as JSON")
 	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
 		if *genesisPath == "" {
 			return command.NewUsageError("--genesis is required")
 		}
 		checker, err := loadChecker(*genesisPath)
+		if err == nil && *authorityPath != "" {
+			checker, err = checker.WithAuthorityFile(*authorityPath)
+		}
 		if err != nil {
 			return err
 		}

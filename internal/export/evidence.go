@@ -23,6 +23,7 @@ type EvidenceFile struct {
 	Operator          string             `json:"operator"`
 	SessionID         protocol.SessionID `json:"session_id"`
 	Admission         protocol.Admission `json:"admission"`
+	Authority         AuthorityChanges   `json:"authority,omitempty"`
 	Descriptor        Hex                `json:"descriptor"`
 	Header            header             `json:"header"`
 	Body              Hex                `json:"body"`
@@ -153,6 +154,7 @@ func WriteEvidence(output io.Writer, view *ledger.View, ledgerIndex uint64) erro
 	if err != nil {
 		return err
 	}
-	return WriteJSON(output, NewEvidenceFile(evidence, verdicts[0].Offense,
-		view.Registry.Operators[verdicts[0].Operator].Admission))
+	file := NewEvidenceFile(evidence, verdicts[0].Offense, view.Registry.Operators[verdicts[0].Operator].Admission)
+	file.Authority = ListAuthorityChanges(view)
+	return WriteJSON(output, file)
 }

@@ -26,6 +26,7 @@ type KeyFile struct {
 	Curve       group.ID          `json:"curve"`
 	PublicKey   Hex               `json:"public_key"`
 	Checkpoint  record.Checkpoint `json:"checkpoint"`
+	Authority   AuthorityChanges  `json:"authority,omitempty"`
 	Generations []KeyGeneration   `json:"generations"`
 }
 
@@ -60,7 +61,7 @@ func WriteKey(
 		return fmt.Errorf("key of the vault: %w", ledger.ErrNotFound)
 	}
 	file := &KeyFile{Format: KeyFormat, VaultID: vault.Owner.VaultID, VaultSalt: salt, Curve: vault.Curve,
-		Checkpoint: *checkpoint}
+		Checkpoint: *checkpoint, Authority: ListAuthorityChanges(view)}
 	for _, generation := range vault.Generations {
 		key, err := view.GetKey(generation)
 		if err != nil {

@@ -26,12 +26,14 @@ const (
 type ledgerHeader struct {
 	Format     string            `json:"format"`
 	Checkpoint record.Checkpoint `json:"checkpoint"`
+	Authority  AuthorityChanges  `json:"authority,omitempty"`
 }
 
 // WriteLedger streams the entries of checkpoint, which view must contain, in writes of at most 256 KiB.
 func WriteLedger(output io.Writer, view *ledger.View, checkpoint *record.Checkpoint) error {
 	buffered := bufio.NewWriterSize(output, writeBufferSize)
-	if err := json.NewEncoder(buffered).Encode(ledgerHeader{Format: LedgerFormat, Checkpoint: *checkpoint}); err != nil {
+	header := ledgerHeader{Format: LedgerFormat, Checkpoint: *checkpoint, Authority: ListAuthorityChanges(view)}
+	if err := json.NewEncoder(buffered).Encode(header); err != nil {
 		return err
 	}
 	var line []byte
@@ -50,8 +52,9 @@ func WriteLedger(output io.Writer, view *ledger.View, checkpoint *record.Checkpo
 
 // LedgerReader reads a ledger file one entry at a time.
 type LedgerReader struct {
-	// Checkpoint is the file's unverified checkpoint.
+	// Checkpoint and Authority are unverified.
 	Checkpoint record.Checkpoint
+	Authority  AuthorityChanges
 
 	lines     *bufio.Scanner
 	nextIndex uint64
@@ -68,7 +71,7 @@ func NewLedgerReader(input io.Reader) (*LedgerReader, error) {
 	if err := errors.Join(lines.Err(), decodeStrictJSON(lines.Bytes(), LedgerFormat, &header)); err != nil {
 		return nil, fmt.Errorf("line 1: %w", err)
 	}
-	return &LedgerReader{Checkpoint: header.Checkpoint, lines: lines}, nil
+	return &LedgerReader{Checkpoint: header.Checkpoint, Authority: header.Authority, lines: lines}, nil
 }
 
 // ReadEntry returns the next encoded record, which the caller owns. It returns io.EOF

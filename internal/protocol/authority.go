@@ -74,6 +74,12 @@ func (a *Authority) FindLatest(isMatch func(*Authority) bool) *Authority {
 	return a
 }
 
+// Extends reports whether earlier equals a or one of its predecessors.
+func (a *Authority) Extends(earlier *Authority) bool {
+	a = a.FindLatest(func(a *Authority) bool { return a.Number == earlier.Number })
+	return a != nil && a.ComputeDigest() == earlier.ComputeDigest()
+}
+
 // VerifyHistorical returns nil if verify accepts a or one of its predecessors, and otherwise the error for a.
 // A replaced key passes, so it is only for data that the caller stored itself or that current keys vouch for.
 func (a *Authority) VerifyHistorical(verify func(*Authority) error) error {

@@ -38,9 +38,7 @@ func (t *AuthorityTracker) AdvanceTo(next *Authority) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	current := t.GetAuthority()
-	isCurrent := func(a *Authority) bool { return a.Number == current.Number && a.ComputeDigest() == current.digest }
-	if next.Previous.FindLatest(isCurrent) == nil {
+	if current := t.GetAuthority(); next.Number == current.Number || !next.Extends(current) {
 		return
 	}
 	t.latest.Store(next)

@@ -19,7 +19,7 @@ export const limits = {
 /** An argument of H. Integers are encoded as `uint`, and strings as UTF-8. */
 export type HashField = Uint8Array | string | number | bigint;
 
-function encodeUint(value: number | bigint): Uint8Array {
+export function encodeUint(value: number | bigint): Uint8Array {
   const bytes: number[] = [];
   let remainder = BigInt(value);
   for (; remainder >= 0x80n; remainder >>= 7n) bytes.push(Number(remainder & 0x7fn) | 0x80);
@@ -55,6 +55,10 @@ export class ByteReader {
     private readonly input: Uint8Array,
     private readonly subject: string,
   ) {}
+
+  getOffset(): number {
+    return this.offset;
+  }
 
   readFixed(size: number): Uint8Array {
     refuseUnless(this.offset + size <= this.input.length, `${this.subject} is truncated at offset ${this.offset}`);

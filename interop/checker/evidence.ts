@@ -1,5 +1,6 @@
 // The acceptance conditions of docs/formats.md, section "Evidence file".
 import { bytesToHex, equalBytes } from '@noble/curves/utils.js';
+import { listAdministratorSets, requireQuorum } from './authority.ts';
 import { isValidSigningKey } from './curves.ts';
 import { decodeDescriptor } from './descriptor.ts';
 import { hashFields } from './encoding.ts';
@@ -16,19 +17,23 @@ export interface Conviction {
   sessionId: string;
 }
 
-function verifyAdmission(genesis: Genesis, { name, failureDomain, signingKey, signature, approvals }: Admission): void {
+function verifyAdmission(genesis: Genesis, signedChanges: Uint8Array[], { name, failureDomain, signingKey, signature, approvals }: Admission): void {
   refuseUnless(namePattern.test(name), `admission.name ${JSON.stringify(name)} is not a valid name`);
   refuseUnless(namePattern.test(failureDomain), `admission.failure_domain ${JSON.stringify(failureDomain)} is not a valid name`);
   refuseUnless(isValidSigningKey(signingKey), 'admission.signing_key is not a canonical point of prime order');
   const joinDigest = hashFields('join-request', name, failureDomain, signingKey);
   requireSignature(signingKey, joinDigest, signature, 'join request');
-  refuseUnless(approvals.length >= genesis.quorum, `the admission has ${approvals.length} approvals, below the quorum of ${genesis.quorum}`);
   const admissionDigest = hashFields('admission', genesis.clusterId, joinDigest);
-  for (const approval of approvals) {
-    const key = genesis.administratorKeys[approval.signer];
-    refuseUnless(key !== undefined, `the genesis has no administrator at index ${approval.signer}`);
-    requireSignature(key, admissionDigest, approval.signature, `approval by administrator ${approval.signer}`);
+  // An admission outlasts the administrators who signed it.
+  let refusal: unknown;
+  for (const administrators of listAdministratorSets(genesis, signedChanges)) {
+    try {
+      return requireQuorum(administrators, admissionDigest, approvals, 'the admission');
+    } catch (error) {
+      refusal = error;
+    }
   }
+  throw refusal;
 }
 
 /** Returns what the evidence file `bytes` proves, or throws a RefusalError. */
@@ -39,7 +44,7 @@ export function verifyEvidence(genesis: Genesis, bytes: Uint8Array): Conviction 
   const sessionId = bytesToHex(descriptor.sessionId);
   refuseUnless(equalBytes(descriptor.clusterId, genesis.clusterId), `the descriptor's cluster ID ${bytesToHex(descriptor.clusterId)} differs from the genesis`);
   refuseUnless(equalBytes(descriptor.sessionId, evidence.sessionId), `session_id differs from the descriptor's ${sessionId}`);
-  verifyAdmission(genesis, admission);
+  verifyAdmission(genesis, evidence.authority, admission);
   refuseUnless(evidence.operator === admission.name, `operator differs from admission.name ${admission.name}`);
   const { offense, culprit } = judgeEvidence(descriptor, evidence);
   refuseUnless(equalBytes(culprit.signingKey, admission.signingKey), `the evidence convicts the key ${bytesToHex(culprit.signingKey)}, not ${admission.name}`);

@@ -1,5 +1,5 @@
 // Parses the genesis and evidence files of docs/formats.md.
-import { limits } from './encoding.ts';
+import { encodeField, encodeUint, hashFields, limits } from './encoding.ts';
 import { JsonValue } from './json.ts';
 import { getElement, refuseUnless } from './refusal.ts';
 
@@ -11,43 +11,76 @@ const signatureSize = 64;
 export type Genesis = ReturnType<typeof parseGenesis>;
 export type EvidenceFile = ReturnType<typeof parseEvidenceFile>;
 export type Admission = ReturnType<typeof parseAdmission>;
+export type Approval = ReturnType<typeof parseApprovals>[number];
 export type Header = ReturnType<typeof parseHeader>;
 export type Complaint = ReturnType<typeof parseComplaint>;
 export type Receipt = ReturnType<typeof parseReceipt>;
 export type Justification = ReturnType<typeof parseJustification>;
 
-export function parseGenesis(bytes: Uint8Array) {
-  const fields = JsonValue.parseDocument(bytes, 'genesis').readObject(
-    ['format_version', 'cluster_id', 'administrators', 'administrator_quorum'],
-    ['protocol_version', 'committee_size', 'threshold', 'accept_failure_domain_risk', 'referees', 'coordinators', 'tenants', 'vrf_key', 'operators', 'approvals'],
-  );
-  fields.format_version.readInteger(1, 1);
-  const administratorKeys = fields.administrators.readArray().map((party) => party.readObject(['name', 'key']).key.readFixedHex(32));
-  return {
-    clusterId: fields.cluster_id.readFixedHex(16),
-    administratorKeys,
-    quorum: fields.administrator_quorum.readInteger(1, administratorKeys.length),
-  };
+function parseParties(value: JsonValue) {
+  return value.readNullableArray().map((party) => {
+    const { name, key } = party.readObject(['name', 'key']);
+    return { name: name.readString(), key: key.readFixedHex(32) };
+  });
 }
 
-function requireAscending(values: number[], fieldName: string): void {
+function encodeList<T>(elements: T[], encodeElement: (element: T) => Uint8Array[]): Uint8Array {
+  return Buffer.concat([encodeUint(elements.length), ...elements.flatMap(encodeElement)]);
+}
+
+const encodeParties = (value: JsonValue) => encodeList(parseParties(value), ({ name, key }) => [encodeField(name), key]);
+
+function encodeAdmission({ name, failureDomain, signingKey, signature, approvals }: Admission): Uint8Array[] {
+  const encodedApprovals = encodeList(approvals, (approval) => [encodeUint(approval.signer), approval.signature]);
+  return [encodeField(name), encodeField(failureDomain), signingKey, signature, encodedApprovals];
+}
+
+export function parseGenesis(bytes: Uint8Array) {
+  const fields = JsonValue.parseDocument(bytes, 'genesis').readObject(
+    ['format_version', 'cluster_id', 'administrators', 'administrator_quorum', 'protocol_version', 'committee_size', 'threshold',
+      'accept_failure_domain_risk', 'referees', 'coordinators', 'tenants', 'vrf_key', 'operators'],
+    ['approvals'],
+  );
+  const clusterId = fields.cluster_id.readFixedHex(16);
+  const administratorKeys = parseParties(fields.administrators).map(({ key }) => key);
+  const quorum = fields.administrator_quorum.readInteger(1, administratorKeys.length);
+  const encoding = Buffer.concat([
+    encodeUint(fields.format_version.readInteger(1, 1)),
+    clusterId,
+    ...[fields.protocol_version, fields.committee_size, fields.threshold].map((field) => encodeUint(field.readInteger(0, limits.uint8))),
+    encodeUint(Number(fields.accept_failure_domain_risk.readBoolean())),
+    encodeParties(fields.referees),
+    fields.vrf_key.readFixedHex(32),
+    encodeParties(fields.coordinators),
+    encodeParties(fields.administrators),
+    encodeUint(quorum),
+    encodeParties(fields.tenants),
+    encodeList(fields.operators.readArray().map(parseAdmission), encodeAdmission),
+  ]);
+  const approvals = fields.approvals ? parseApprovals(fields.approvals) : [];
+  return { clusterId, administratorKeys, quorum, approvals, digest: hashFields('genesis', encoding) };
+}
+
+export function requireAscending(values: number[], fieldName: string): void {
   const isAscending = values.every((value, i) => i === 0 || getElement(values, i - 1) < value);
   refuseUnless(isAscending, `${fieldName} are not strictly ascending`);
 }
 
-function parseAdmission(value: JsonValue) {
-  const fields = value.readObject(['name', 'failure_domain', 'signing_key', 'signature', 'approvals']);
-  const approvals = fields.approvals.readArray().map((approval) => {
+function parseApprovals(value: JsonValue) {
+  return value.readArray().map((approval) => {
     const { signer, signature } = approval.readObject(['signer', 'signature']);
     return { signer: signer.readInteger(0, limits.uint8), signature: signature.readFixedHex(signatureSize) };
   });
-  requireAscending(approvals.map(({ signer }) => signer), 'the signers of admission.approvals');
+}
+
+function parseAdmission(value: JsonValue) {
+  const fields = value.readObject(['name', 'failure_domain', 'signing_key', 'signature', 'approvals']);
   return {
     name: fields.name.readString(),
     failureDomain: fields.failure_domain.readString(),
     signingKey: fields.signing_key.readFixedHex(32),
     signature: fields.signature.readFixedHex(signatureSize),
-    approvals,
+    approvals: parseApprovals(fields.approvals),
   };
 }
 
@@ -96,7 +129,7 @@ export function parseEvidenceFile(bytes: Uint8Array) {
   refuseUnless(bytes.length <= maximumEvidenceSize, `evidence exceeds the limit of ${maximumEvidenceSize} bytes`);
   const fields = JsonValue.parseDocument(bytes, 'evidence').readObject(
     ['format', 'offense', 'operator', 'session_id', 'admission', 'descriptor', 'header', 'body'],
-    ['conflicting_header', 'complaint', 'receipt', 'justification'],
+    ['authority', 'conflicting_header', 'complaint', 'receipt', 'justification'],
   );
   const format = fields.format.readString();
   refuseUnless(format === evidenceFormat, `evidence.format is ${JSON.stringify(format)}, expected "${evidenceFormat}"`);
@@ -105,6 +138,7 @@ export function parseEvidenceFile(bytes: Uint8Array) {
     operator: fields.operator.readString(),
     sessionId: fields.session_id.readFixedHex(16),
     admission: parseAdmission(fields.admission),
+    authority: fields.authority?.readArray().map((change) => change.readHex(maximumEvidenceSize)) ?? [],
     descriptor: fields.descriptor.readHex(maximumEvidenceSize),
     header: parseHeader(fields.header),
     body: fields.body.readHex(limits.body),

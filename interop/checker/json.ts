@@ -60,6 +60,15 @@ export class JsonValue {
     return this.value.map((element, index) => new JsonValue(element, `${this.path}[${index}]`));
   }
 
+  readNullableArray(): JsonValue[] {
+    return this.value === null ? [] : this.readArray();
+  }
+
+  readBoolean(): boolean {
+    refuseUnless(typeof this.value === 'boolean', `${this.path} is not a boolean`);
+    return this.value;
+  }
+
   readString(): string {
     refuseUnless(typeof this.value === 'string', `${this.path} is not a string`);
     return this.value;
