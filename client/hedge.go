@@ -115,7 +115,7 @@ func (l *replicaLink) sendRequest(ctx context.Context, request replayableRequest
 		attempt.Body = io.NopCloser(bytes.NewReader(request.body))
 	}
 	startTime, wasConnected := time.Now(), l.IsConnected()
-	response, err := l.Do(attempt)
+	response, err := l.Do(attempt) //nolint:bodyclose // observedBody closes it.
 	if err != nil {
 		cancel()
 		return linkResponse{}, err

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -13,6 +14,7 @@ const (
 	// readBatchDelay is how long a batch collects reads. See journal/reads.md.
 	readBatchDelay = 2 * time.Millisecond
 	// readBatchTimeout exceeds the time in which a replica without a quorum refuses a read.
+	// The duration of the previous batch is added, so that batches on a thin link also finish.
 	readBatchTimeout = 10 * time.Second
 )
 
@@ -21,7 +23,9 @@ const (
 type readBatcher struct {
 	replicas *replicaSet
 	pin      *checkpointPin
-	mutex    sync.Mutex
+	// lastDuration is the time.Duration of the last batch that ended.
+	lastDuration atomic.Int64
+	mutex        sync.Mutex
 	// unsent is the batch that collects reads, or nil.
 	unsent *readBatch
 }
@@ -77,7 +81,9 @@ func (b *readBatcher) sendBatch(batch *readBatch) {
 	}
 	b.mutex.Unlock()
 
-	ctx, cancel := context.WithTimeout(context.Background(), readBatchTimeout)
+	startTime := time.Now()
+	defer func() { b.lastDuration.Store(int64(time.Since(startTime))) }()
+	ctx, cancel := context.WithTimeout(context.Background(), readBatchTimeout+time.Duration(b.lastDuration.Load()))
 	defer cancel()
 	pinned := new(b.pin.latest.Load().GetSigned())
 	response, index, err := callReplica(b.replicas, chooseFollower,

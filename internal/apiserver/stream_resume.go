@@ -88,7 +88,8 @@ func (t *streamTable) addStream(key signature.PublicKey, stream *resumableStream
 func (t *streamTable) discardStream(key signature.PublicKey, stream *resumableStream) {
 	stream.expiryTimer.Stop()
 	_ = stream.response.Body.Close()
-	t.streamsByCaller[key] = slices.DeleteFunc(t.streamsByCaller[key], func(s *resumableStream) bool { return s == stream })
+	t.streamsByCaller[key] = slices.DeleteFunc(t.streamsByCaller[key],
+		func(s *resumableStream) bool { return s == stream })
 }
 
 // attachReader returns nil for an unknown id. It ends the previous request, whose connection may be half-open.

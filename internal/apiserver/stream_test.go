@@ -32,7 +32,8 @@ func TestBackupSurvivesPausesAndBrokenConnections(t *testing.T) {
 			time.AfterFunc(2700*time.Millisecond, s.replicas[0].ResetConnections)
 			time.AfterFunc(3500*time.Millisecond, s.replicas[0].DropConnections)
 			var actual, expected bytes.Buffer
-			if err := s.connectClient(t, s.getAdministratorName(), endpoints...).BackUpReferee(t.Context(), &actual); err != nil {
+			administrator := s.connectClient(t, s.getAdministratorName(), endpoints...)
+			if err := administrator.BackUpReferee(t.Context(), &actual); err != nil {
 				t.Fatal(err)
 			}
 			err := writeSeededBackup(&expected, [32]byte(actual.Bytes()))
@@ -60,7 +61,10 @@ func TestOnlyItsCallerResumesAStreamWithinItsRetention(t *testing.T) {
 				"https://"+s.endpoints[0]+keyforgev1.KeyforgeServiceExportLedgerProcedure, bytes.NewReader(make([]byte, 5))))
 			request.Header = http.Header{"Content-Type": {"application/connect+proto"}, apilink.StreamIDHeader: {id},
 				apilink.StreamOffsetHeader: {offset}}
-			response := protocoltest.Require(s.newHTTPClient(name, true).Do(request))
+			response, err := s.newHTTPClient(name, true).Do(request)
+			if err != nil {
+				t.Fatal(err)
+			}
 			defer response.Body.Close()
 			if response.StatusCode != expectedStatus {
 				t.Fatalf("%s got status %d at offset %s, expected %d", name, response.StatusCode, offset, expectedStatus)
