@@ -7,6 +7,7 @@ package client
 
 import (
 	"context"
+	"crypto"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -82,8 +83,10 @@ func LoadProfile(path string) (Config, error) {
 // be shared: it holds the connections and the caches.
 type Client struct {
 	authority *protocol.AuthorityTracker
-	replicas  *replicaSet
-	pin       *checkpointPin
+	// identity is the private key of Config.Certificate.
+	identity crypto.Signer
+	replicas *replicaSet
+	pin      *checkpointPin
 	// verifier is nil if Config.SkipKeyVerification is set.
 	verifier            *keyVerifier
 	keys                *lru.Cache[string, *Key]
@@ -118,6 +121,7 @@ func New(settings Config) (*Client, error) {
 	if client.authority, err = client.openAuthority(genesis, settings.CheckpointFile); err != nil {
 		return nil, err
 	}
+	client.identity, _ = settings.Certificate.PrivateKey.(crypto.Signer) // TLS refuses any other key.
 	if client.keys, err = lru.New[string, *Key](settings.KeyCacheSize); err != nil {
 		return nil, fmt.Errorf("KeyCacheSize is %d: %w", settings.KeyCacheSize, err)
 	}

@@ -46,6 +46,7 @@ type Backend interface {
 // LeaderBackend holds the methods that return refusal.ErrNotLeader on other replicas. CreateKey and ReshareKey
 // do so only if they cannot relay the request to the leader.
 type LeaderBackend interface {
+	SpendingBackend
 	// CreateKey returns nil once the local ledger holds a key for the vault, on any curve. It opens
 	// sessions as needed and joins one that is already open. Sessions continue after ctx ends.
 	CreateKey(ctx context.Context, tenantKey signature.PublicKey, vault ledger.Owner, curve group.ID,

@@ -39,6 +39,9 @@ func (s *server) authenticateRequest(request *http.Request) (caller, error) {
 	}
 	view := s.Backend.GetView()
 	if err := s.resolveCaller(&origin, view); err == nil || view.Registry.FindTenantByKey(origin.key) != nil {
+		if acceptsRevokedTenant(request.URL.Path) {
+			return origin, nil
+		}
 		return origin, err // A revocation is permanent.
 	}
 	if !s.unknownKeys.Allow() {

@@ -23,6 +23,7 @@ type requestClass int
 
 const (
 	classSession requestClass = iota
+	classSign
 	classRead
 	classWatch
 	classBulk
@@ -35,6 +36,7 @@ var requestClasses = [...]struct {
 	maxCount int
 }{
 	classSession: {"create", 8192},
+	classSign:    {"sign", 4096},
 	classRead:    {"read", 8192},
 	classWatch:   {"watch", 1024},
 	classBulk:    {"bulk", 16},
@@ -45,6 +47,8 @@ func classifyRequest(path string) requestClass {
 	switch path {
 	case keyforgev1.KeyforgeServiceCreateKeyProcedure, keyforgev1.KeyforgeServiceReshareKeyProcedure:
 		return classSession
+	case keyforgev1.KeyforgeServiceSignProcedure:
+		return classSign
 	case keyforgev1.KeyforgeServiceGetKeyProcedure, keyforgev1.KeyforgeServiceGetSessionProcedure, apilink.ProbePath:
 		return classRead
 	case keyforgev1.KeyforgeServiceListVerdictsProcedure:

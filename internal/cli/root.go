@@ -26,6 +26,8 @@ Exit status: 0 success, 1 failure, 2 usage, 3 referee unreachable or overloaded,
 	}
 	root.AddCommand(
 		newKeyCommand(),
+		newSignCommand(),
+		newSpendingKeyCommand(),
 		newAdminCommand(),
 		newShareCommand(),
 		newRefereeCommand(),

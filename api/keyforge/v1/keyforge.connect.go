@@ -48,6 +48,20 @@ const (
 	// KeyforgeServiceCheckKeyProcedure is the fully-qualified name of the KeyforgeService's CheckKey
 	// RPC.
 	KeyforgeServiceCheckKeyProcedure = "/keyforge.v1.KeyforgeService/CheckKey"
+	// KeyforgeServiceSignProcedure is the fully-qualified name of the KeyforgeService's Sign RPC.
+	KeyforgeServiceSignProcedure = "/keyforge.v1.KeyforgeService/Sign"
+	// KeyforgeServiceAuthorizeExportProcedure is the fully-qualified name of the KeyforgeService's
+	// AuthorizeExport RPC.
+	KeyforgeServiceAuthorizeExportProcedure = "/keyforge.v1.KeyforgeService/AuthorizeExport"
+	// KeyforgeServiceGetSpendingKeyProcedure is the fully-qualified name of the KeyforgeService's
+	// GetSpendingKey RPC.
+	KeyforgeServiceGetSpendingKeyProcedure = "/keyforge.v1.KeyforgeService/GetSpendingKey"
+	// KeyforgeServiceEnrollSpendingKeyProcedure is the fully-qualified name of the KeyforgeService's
+	// EnrollSpendingKey RPC.
+	KeyforgeServiceEnrollSpendingKeyProcedure = "/keyforge.v1.KeyforgeService/EnrollSpendingKey"
+	// KeyforgeServiceCancelEnrollmentProcedure is the fully-qualified name of the KeyforgeService's
+	// CancelEnrollment RPC.
+	KeyforgeServiceCancelEnrollmentProcedure = "/keyforge.v1.KeyforgeService/CancelEnrollment"
 	// KeyforgeServiceListVerdictsProcedure is the fully-qualified name of the KeyforgeService's
 	// ListVerdicts RPC.
 	KeyforgeServiceListVerdictsProcedure = "/keyforge.v1.KeyforgeService/ListVerdicts"
@@ -97,6 +111,16 @@ type KeyforgeServiceClient interface {
 	ReshareKey(context.Context, *ReshareKeyRequest) (*ReshareKeyResponse, error)
 	// Asks the current committee to prove possession of its shares.
 	CheckKey(context.Context, *CheckKeyRequest) (*CheckKeyResponse, error)
+	// Logs an authorization and has the key's holders sign. A retry needs a new authorization.
+	Sign(context.Context, *SignRequest) (*SignResponse, error)
+	// Lets the key's holders export their shares until the authorization expires.
+	AuthorizeExport(context.Context, *AuthorizeExportRequest) (*AuthorizeExportResponse, error)
+	// Returns the tenant's current and pending spending credentials. Accepts a revoked certificate.
+	GetSpendingKey(context.Context, *GetSpendingKeyRequest) (*GetSpendingKeyResponse, error)
+	// Enrolls a spending credential, at once or after the enrollment delay.
+	EnrollSpendingKey(context.Context, *EnrollSpendingKeyRequest) (*EnrollSpendingKeyResponse, error)
+	// Discards the pending spending credential. Accepts a revoked certificate.
+	CancelEnrollment(context.Context, *CancelEnrollmentRequest) (*CancelEnrollmentResponse, error)
 	// Returns one page of verdicts in ledger order, optionally waiting for one.
 	ListVerdicts(context.Context, *ListVerdictsRequest) (*ListVerdictsResponse, error)
 	// Returns the credentials that verify the members of a key certificate.
@@ -167,6 +191,36 @@ func NewKeyforgeServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+KeyforgeServiceCheckKeyProcedure,
 			connect.WithSchema(keyforgeServiceMethods.ByName("CheckKey")),
+			connect.WithClientOptions(opts...),
+		),
+		sign: connect.NewClient[SignRequest, SignResponse](
+			httpClient,
+			baseURL+KeyforgeServiceSignProcedure,
+			connect.WithSchema(keyforgeServiceMethods.ByName("Sign")),
+			connect.WithClientOptions(opts...),
+		),
+		authorizeExport: connect.NewClient[AuthorizeExportRequest, AuthorizeExportResponse](
+			httpClient,
+			baseURL+KeyforgeServiceAuthorizeExportProcedure,
+			connect.WithSchema(keyforgeServiceMethods.ByName("AuthorizeExport")),
+			connect.WithClientOptions(opts...),
+		),
+		getSpendingKey: connect.NewClient[GetSpendingKeyRequest, GetSpendingKeyResponse](
+			httpClient,
+			baseURL+KeyforgeServiceGetSpendingKeyProcedure,
+			connect.WithSchema(keyforgeServiceMethods.ByName("GetSpendingKey")),
+			connect.WithClientOptions(opts...),
+		),
+		enrollSpendingKey: connect.NewClient[EnrollSpendingKeyRequest, EnrollSpendingKeyResponse](
+			httpClient,
+			baseURL+KeyforgeServiceEnrollSpendingKeyProcedure,
+			connect.WithSchema(keyforgeServiceMethods.ByName("EnrollSpendingKey")),
+			connect.WithClientOptions(opts...),
+		),
+		cancelEnrollment: connect.NewClient[CancelEnrollmentRequest, CancelEnrollmentResponse](
+			httpClient,
+			baseURL+KeyforgeServiceCancelEnrollmentProcedure,
+			connect.WithSchema(keyforgeServiceMethods.ByName("CancelEnrollment")),
 			connect.WithClientOptions(opts...),
 		),
 		listVerdicts: connect.NewClient[ListVerdictsRequest, ListVerdictsResponse](
@@ -246,6 +300,11 @@ type keyforgeServiceClient struct {
 	listKeys          *connect.Client[ListKeysRequest, ListKeysResponse]
 	reshareKey        *connect.Client[ReshareKeyRequest, ReshareKeyResponse]
 	checkKey          *connect.Client[CheckKeyRequest, CheckKeyResponse]
+	sign              *connect.Client[SignRequest, SignResponse]
+	authorizeExport   *connect.Client[AuthorizeExportRequest, AuthorizeExportResponse]
+	getSpendingKey    *connect.Client[GetSpendingKeyRequest, GetSpendingKeyResponse]
+	enrollSpendingKey *connect.Client[EnrollSpendingKeyRequest, EnrollSpendingKeyResponse]
+	cancelEnrollment  *connect.Client[CancelEnrollmentRequest, CancelEnrollmentResponse]
 	listVerdicts      *connect.Client[ListVerdictsRequest, ListVerdictsResponse]
 	getCredentials    *connect.Client[GetCredentialsRequest, GetCredentialsResponse]
 	exportEvidence    *connect.Client[ExportEvidenceRequest, ExportEvidenceResponse]
@@ -307,6 +366,51 @@ func (c *keyforgeServiceClient) ReshareKey(ctx context.Context, req *ReshareKeyR
 // CheckKey calls keyforge.v1.KeyforgeService.CheckKey.
 func (c *keyforgeServiceClient) CheckKey(ctx context.Context, req *CheckKeyRequest) (*CheckKeyResponse, error) {
 	response, err := c.checkKey.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Sign calls keyforge.v1.KeyforgeService.Sign.
+func (c *keyforgeServiceClient) Sign(ctx context.Context, req *SignRequest) (*SignResponse, error) {
+	response, err := c.sign.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AuthorizeExport calls keyforge.v1.KeyforgeService.AuthorizeExport.
+func (c *keyforgeServiceClient) AuthorizeExport(ctx context.Context, req *AuthorizeExportRequest) (*AuthorizeExportResponse, error) {
+	response, err := c.authorizeExport.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetSpendingKey calls keyforge.v1.KeyforgeService.GetSpendingKey.
+func (c *keyforgeServiceClient) GetSpendingKey(ctx context.Context, req *GetSpendingKeyRequest) (*GetSpendingKeyResponse, error) {
+	response, err := c.getSpendingKey.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// EnrollSpendingKey calls keyforge.v1.KeyforgeService.EnrollSpendingKey.
+func (c *keyforgeServiceClient) EnrollSpendingKey(ctx context.Context, req *EnrollSpendingKeyRequest) (*EnrollSpendingKeyResponse, error) {
+	response, err := c.enrollSpendingKey.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CancelEnrollment calls keyforge.v1.KeyforgeService.CancelEnrollment.
+func (c *keyforgeServiceClient) CancelEnrollment(ctx context.Context, req *CancelEnrollmentRequest) (*CancelEnrollmentResponse, error) {
+	response, err := c.cancelEnrollment.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -418,6 +522,16 @@ type KeyforgeServiceHandler interface {
 	ReshareKey(context.Context, *ReshareKeyRequest) (*ReshareKeyResponse, error)
 	// Asks the current committee to prove possession of its shares.
 	CheckKey(context.Context, *CheckKeyRequest) (*CheckKeyResponse, error)
+	// Logs an authorization and has the key's holders sign. A retry needs a new authorization.
+	Sign(context.Context, *SignRequest) (*SignResponse, error)
+	// Lets the key's holders export their shares until the authorization expires.
+	AuthorizeExport(context.Context, *AuthorizeExportRequest) (*AuthorizeExportResponse, error)
+	// Returns the tenant's current and pending spending credentials. Accepts a revoked certificate.
+	GetSpendingKey(context.Context, *GetSpendingKeyRequest) (*GetSpendingKeyResponse, error)
+	// Enrolls a spending credential, at once or after the enrollment delay.
+	EnrollSpendingKey(context.Context, *EnrollSpendingKeyRequest) (*EnrollSpendingKeyResponse, error)
+	// Discards the pending spending credential. Accepts a revoked certificate.
+	CancelEnrollment(context.Context, *CancelEnrollmentRequest) (*CancelEnrollmentResponse, error)
 	// Returns one page of verdicts in ledger order, optionally waiting for one.
 	ListVerdicts(context.Context, *ListVerdictsRequest) (*ListVerdictsResponse, error)
 	// Returns the credentials that verify the members of a key certificate.
@@ -484,6 +598,36 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 		KeyforgeServiceCheckKeyProcedure,
 		svc.CheckKey,
 		connect.WithSchema(keyforgeServiceMethods.ByName("CheckKey")),
+		connect.WithHandlerOptions(opts...),
+	)
+	keyforgeServiceSignHandler := connect.NewUnaryHandlerSimple(
+		KeyforgeServiceSignProcedure,
+		svc.Sign,
+		connect.WithSchema(keyforgeServiceMethods.ByName("Sign")),
+		connect.WithHandlerOptions(opts...),
+	)
+	keyforgeServiceAuthorizeExportHandler := connect.NewUnaryHandlerSimple(
+		KeyforgeServiceAuthorizeExportProcedure,
+		svc.AuthorizeExport,
+		connect.WithSchema(keyforgeServiceMethods.ByName("AuthorizeExport")),
+		connect.WithHandlerOptions(opts...),
+	)
+	keyforgeServiceGetSpendingKeyHandler := connect.NewUnaryHandlerSimple(
+		KeyforgeServiceGetSpendingKeyProcedure,
+		svc.GetSpendingKey,
+		connect.WithSchema(keyforgeServiceMethods.ByName("GetSpendingKey")),
+		connect.WithHandlerOptions(opts...),
+	)
+	keyforgeServiceEnrollSpendingKeyHandler := connect.NewUnaryHandlerSimple(
+		KeyforgeServiceEnrollSpendingKeyProcedure,
+		svc.EnrollSpendingKey,
+		connect.WithSchema(keyforgeServiceMethods.ByName("EnrollSpendingKey")),
+		connect.WithHandlerOptions(opts...),
+	)
+	keyforgeServiceCancelEnrollmentHandler := connect.NewUnaryHandlerSimple(
+		KeyforgeServiceCancelEnrollmentProcedure,
+		svc.CancelEnrollment,
+		connect.WithSchema(keyforgeServiceMethods.ByName("CancelEnrollment")),
 		connect.WithHandlerOptions(opts...),
 	)
 	keyforgeServiceListVerdictsHandler := connect.NewUnaryHandlerSimple(
@@ -566,6 +710,16 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 			keyforgeServiceReshareKeyHandler.ServeHTTP(w, r)
 		case KeyforgeServiceCheckKeyProcedure:
 			keyforgeServiceCheckKeyHandler.ServeHTTP(w, r)
+		case KeyforgeServiceSignProcedure:
+			keyforgeServiceSignHandler.ServeHTTP(w, r)
+		case KeyforgeServiceAuthorizeExportProcedure:
+			keyforgeServiceAuthorizeExportHandler.ServeHTTP(w, r)
+		case KeyforgeServiceGetSpendingKeyProcedure:
+			keyforgeServiceGetSpendingKeyHandler.ServeHTTP(w, r)
+		case KeyforgeServiceEnrollSpendingKeyProcedure:
+			keyforgeServiceEnrollSpendingKeyHandler.ServeHTTP(w, r)
+		case KeyforgeServiceCancelEnrollmentProcedure:
+			keyforgeServiceCancelEnrollmentHandler.ServeHTTP(w, r)
 		case KeyforgeServiceListVerdictsProcedure:
 			keyforgeServiceListVerdictsHandler.ServeHTTP(w, r)
 		case KeyforgeServiceGetCredentialsProcedure:
@@ -619,6 +773,26 @@ func (UnimplementedKeyforgeServiceHandler) ReshareKey(context.Context, *ReshareK
 
 func (UnimplementedKeyforgeServiceHandler) CheckKey(context.Context, *CheckKeyRequest) (*CheckKeyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.CheckKey is not implemented"))
+}
+
+func (UnimplementedKeyforgeServiceHandler) Sign(context.Context, *SignRequest) (*SignResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.Sign is not implemented"))
+}
+
+func (UnimplementedKeyforgeServiceHandler) AuthorizeExport(context.Context, *AuthorizeExportRequest) (*AuthorizeExportResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.AuthorizeExport is not implemented"))
+}
+
+func (UnimplementedKeyforgeServiceHandler) GetSpendingKey(context.Context, *GetSpendingKeyRequest) (*GetSpendingKeyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.GetSpendingKey is not implemented"))
+}
+
+func (UnimplementedKeyforgeServiceHandler) EnrollSpendingKey(context.Context, *EnrollSpendingKeyRequest) (*EnrollSpendingKeyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.EnrollSpendingKey is not implemented"))
+}
+
+func (UnimplementedKeyforgeServiceHandler) CancelEnrollment(context.Context, *CancelEnrollmentRequest) (*CancelEnrollmentResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.CancelEnrollment is not implemented"))
 }
 
 func (UnimplementedKeyforgeServiceHandler) ListVerdicts(context.Context, *ListVerdictsRequest) (*ListVerdictsResponse, error) {

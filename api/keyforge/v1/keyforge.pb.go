@@ -2343,7 +2343,7 @@ var File_keyforge_v1_keyforge_proto protoreflect.FileDescriptor
 
 const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\n" +
-	"\x1akeyforge/v1/keyforge.proto\x12\vkeyforge.v1\x1a\x18keyforge/v1/ledger.proto\x1a\x18keyforge/v1/status.proto\"\xcf\x02\n" +
+	"\x1akeyforge/v1/keyforge.proto\x12\vkeyforge.v1\x1a\x18keyforge/v1/ledger.proto\x1a\x1akeyforge/v1/spending.proto\x1a\x18keyforge/v1/status.proto\"\xcf\x02\n" +
 	"\x03Key\x12\x19\n" +
 	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12\x14\n" +
 	"\x05curve\x18\x02 \x01(\tR\x05curve\x12\x1d\n" +
@@ -2507,7 +2507,7 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x19HOLDER_RESULT_NO_RESPONSE\x10\x02\x12\x18\n" +
 	"\x14HOLDER_RESULT_FAILED\x10\x03\x12\x19\n" +
 	"\x15HOLDER_RESULT_EJECTED\x10\x04\x12\x19\n" +
-	"\x15HOLDER_RESULT_RETIRED\x10\x052\x87\v\n" +
+	"\x15HOLDER_RESULT_RETIRED\x10\x052\xc2\x0e\n" +
 	"\x0fKeyforgeService\x12J\n" +
 	"\tCreateKey\x12\x1d.keyforge.v1.CreateKeyRequest\x1a\x1e.keyforge.v1.CreateKeyResponse\x12A\n" +
 	"\x06GetKey\x12\x1a.keyforge.v1.GetKeyRequest\x1a\x1b.keyforge.v1.GetKeyResponse\x12D\n" +
@@ -2515,7 +2515,12 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\bListKeys\x12\x1c.keyforge.v1.ListKeysRequest\x1a\x1d.keyforge.v1.ListKeysResponse\x12M\n" +
 	"\n" +
 	"ReshareKey\x12\x1e.keyforge.v1.ReshareKeyRequest\x1a\x1f.keyforge.v1.ReshareKeyResponse\x12G\n" +
-	"\bCheckKey\x12\x1c.keyforge.v1.CheckKeyRequest\x1a\x1d.keyforge.v1.CheckKeyResponse\x12S\n" +
+	"\bCheckKey\x12\x1c.keyforge.v1.CheckKeyRequest\x1a\x1d.keyforge.v1.CheckKeyResponse\x12;\n" +
+	"\x04Sign\x12\x18.keyforge.v1.SignRequest\x1a\x19.keyforge.v1.SignResponse\x12\\\n" +
+	"\x0fAuthorizeExport\x12#.keyforge.v1.AuthorizeExportRequest\x1a$.keyforge.v1.AuthorizeExportResponse\x12Y\n" +
+	"\x0eGetSpendingKey\x12\".keyforge.v1.GetSpendingKeyRequest\x1a#.keyforge.v1.GetSpendingKeyResponse\x12b\n" +
+	"\x11EnrollSpendingKey\x12%.keyforge.v1.EnrollSpendingKeyRequest\x1a&.keyforge.v1.EnrollSpendingKeyResponse\x12_\n" +
+	"\x10CancelEnrollment\x12$.keyforge.v1.CancelEnrollmentRequest\x1a%.keyforge.v1.CancelEnrollmentResponse\x12S\n" +
 	"\fListVerdicts\x12 .keyforge.v1.ListVerdictsRequest\x1a!.keyforge.v1.ListVerdictsResponse\x12Y\n" +
 	"\x0eGetCredentials\x12\".keyforge.v1.GetCredentialsRequest\x1a#.keyforge.v1.GetCredentialsResponse\x12Y\n" +
 	"\x0eExportEvidence\x12\".keyforge.v1.ExportEvidenceRequest\x1a#.keyforge.v1.ExportEvidenceResponse\x12J\n" +
@@ -2586,10 +2591,20 @@ var file_keyforge_v1_keyforge_proto_goTypes = []any{
 	(*Pin)(nil),                       // 39: keyforge.v1.Pin
 	(*KeyCertificate)(nil),            // 40: keyforge.v1.KeyCertificate
 	(*LedgerProof)(nil),               // 41: keyforge.v1.LedgerProof
-	(*GetStatusRequest)(nil),          // 42: keyforge.v1.GetStatusRequest
-	(*GetSessionRequest)(nil),         // 43: keyforge.v1.GetSessionRequest
-	(*GetStatusResponse)(nil),         // 44: keyforge.v1.GetStatusResponse
-	(*GetSessionResponse)(nil),        // 45: keyforge.v1.GetSessionResponse
+	(*SignRequest)(nil),               // 42: keyforge.v1.SignRequest
+	(*AuthorizeExportRequest)(nil),    // 43: keyforge.v1.AuthorizeExportRequest
+	(*GetSpendingKeyRequest)(nil),     // 44: keyforge.v1.GetSpendingKeyRequest
+	(*EnrollSpendingKeyRequest)(nil),  // 45: keyforge.v1.EnrollSpendingKeyRequest
+	(*CancelEnrollmentRequest)(nil),   // 46: keyforge.v1.CancelEnrollmentRequest
+	(*GetStatusRequest)(nil),          // 47: keyforge.v1.GetStatusRequest
+	(*GetSessionRequest)(nil),         // 48: keyforge.v1.GetSessionRequest
+	(*SignResponse)(nil),              // 49: keyforge.v1.SignResponse
+	(*AuthorizeExportResponse)(nil),   // 50: keyforge.v1.AuthorizeExportResponse
+	(*GetSpendingKeyResponse)(nil),    // 51: keyforge.v1.GetSpendingKeyResponse
+	(*EnrollSpendingKeyResponse)(nil), // 52: keyforge.v1.EnrollSpendingKeyResponse
+	(*CancelEnrollmentResponse)(nil),  // 53: keyforge.v1.CancelEnrollmentResponse
+	(*GetStatusResponse)(nil),         // 54: keyforge.v1.GetStatusResponse
+	(*GetSessionResponse)(nil),        // 55: keyforge.v1.GetSessionResponse
 }
 var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	2,  // 0: keyforge.v1.CreateKeyRequest.query:type_name -> keyforge.v1.KeyQuery
@@ -2639,36 +2654,46 @@ var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	11, // 44: keyforge.v1.KeyforgeService.ListKeys:input_type -> keyforge.v1.ListKeysRequest
 	13, // 45: keyforge.v1.KeyforgeService.ReshareKey:input_type -> keyforge.v1.ReshareKeyRequest
 	15, // 46: keyforge.v1.KeyforgeService.CheckKey:input_type -> keyforge.v1.CheckKeyRequest
-	19, // 47: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
-	22, // 48: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
-	24, // 49: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
-	26, // 50: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
-	28, // 51: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
-	42, // 52: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
-	43, // 53: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
-	30, // 54: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
-	32, // 55: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
-	34, // 56: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
-	36, // 57: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
-	4,  // 58: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
-	6,  // 59: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
-	9,  // 60: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
-	12, // 61: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
-	14, // 62: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
-	16, // 63: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
-	20, // 64: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
-	23, // 65: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
-	25, // 66: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
-	27, // 67: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
-	29, // 68: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
-	44, // 69: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
-	45, // 70: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
-	31, // 71: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
-	33, // 72: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
-	35, // 73: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
-	37, // 74: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
-	58, // [58:75] is the sub-list for method output_type
-	41, // [41:58] is the sub-list for method input_type
+	42, // 47: keyforge.v1.KeyforgeService.Sign:input_type -> keyforge.v1.SignRequest
+	43, // 48: keyforge.v1.KeyforgeService.AuthorizeExport:input_type -> keyforge.v1.AuthorizeExportRequest
+	44, // 49: keyforge.v1.KeyforgeService.GetSpendingKey:input_type -> keyforge.v1.GetSpendingKeyRequest
+	45, // 50: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
+	46, // 51: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
+	19, // 52: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
+	22, // 53: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
+	24, // 54: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
+	26, // 55: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
+	28, // 56: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
+	47, // 57: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
+	48, // 58: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
+	30, // 59: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
+	32, // 60: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
+	34, // 61: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
+	36, // 62: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
+	4,  // 63: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
+	6,  // 64: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
+	9,  // 65: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
+	12, // 66: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
+	14, // 67: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
+	16, // 68: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
+	49, // 69: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
+	50, // 70: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
+	51, // 71: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
+	52, // 72: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
+	53, // 73: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
+	20, // 74: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
+	23, // 75: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
+	25, // 76: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
+	27, // 77: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
+	29, // 78: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
+	54, // 79: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
+	55, // 80: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
+	31, // 81: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
+	33, // 82: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
+	35, // 83: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
+	37, // 84: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
+	63, // [63:85] is the sub-list for method output_type
+	41, // [41:63] is the sub-list for method input_type
 	41, // [41:41] is the sub-list for extension type_name
 	41, // [41:41] is the sub-list for extension extendee
 	0,  // [0:41] is the sub-list for field type_name
@@ -2680,6 +2705,7 @@ func file_keyforge_v1_keyforge_proto_init() {
 		return
 	}
 	file_keyforge_v1_ledger_proto_init()
+	file_keyforge_v1_spending_proto_init()
 	file_keyforge_v1_status_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

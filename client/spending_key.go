@@ -1,0 +1,160 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+)
+
+// confirmationTimeout bounds one round of GetSpendingKey's calls to all endpoints.
+const confirmationTimeout = 2 * time.Second
+
+// SpendingKeyStatus describes a tenant's current and pending spending credentials.
+type SpendingKeyStatus = keyforgev1.GetSpendingKeyResponse
+
+// GetSpendingKey returns a status on which two endpoints agree, if there are two, so that one replica cannot hide a
+// pending credential. Call it more often than the enrollment delay. It also works with a revoked certificate.
+func (c *Client) GetSpendingKey(ctx context.Context) (*SpendingKeyStatus, error) {
+	for {
+		status, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*SpendingKeyStatus, error) {
+			return service.GetSpendingKey(ctx, new(keyforgev1.GetSpendingKeyRequest))
+		})
+		if err != nil || c.GetEndpointCount() == 1 {
+			return status, err
+		}
+		if status = c.findAgreedStatus(ctx); status != nil {
+			return status, nil
+		}
+		select {
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%w: no two replicas report the same spending keys (%w)", ErrUnavailable, ctx.Err())
+		case <-time.After(maxRetryDelay):
+		}
+	}
+}
+
+// findAgreedStatus asks every endpoint once, and returns the first status that two of them report, or nil.
+func (c *Client) findAgreedStatus(ctx context.Context) *SpendingKeyStatus {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	links := c.replicas.links[:c.GetEndpointCount()]
+	results := make(chan *SpendingKeyStatus, len(links))
+	for _, link := range links {
+		go func() {
+			status, _ := link.Service.GetSpendingKey(ctx, new(keyforgev1.GetSpendingKeyRequest)) // nil after an error.
+			results <- status
+		}()
+	}
+	var received []*SpendingKeyStatus
+	for range links {
+		status := <-results
+		isEqual := func(other *SpendingKeyStatus) bool { return proto.Equal(status, other) }
+		if status != nil && slices.ContainsFunc(received, isEqual) {
+			return status
+		}
+		received = append(received, status)
+	}
+	return nil
+}
+
+// EnrollSpendingKey enrolls an Ed25519 or P-256 credential. That takes effect at once if current is the tenant's
+// current credential, or if the tenant has neither a vault nor a credential. Otherwise pass nil: the result then
+// shows credential as pending, until the enrollment delay ends. Repeating the call changes nothing.
+func (c *Client) EnrollSpendingKey(ctx context.Context, credential, current crypto.Signer) (*SpendingKeyStatus, error) {
+	key, keyErr := protocol.NewSpendingKey(credential.Public())
+	if keyErr != nil {
+		return nil, newArgumentError(keyErr)
+	}
+	encodedKey := hex.EncodeToString(key)
+	isEnrolled := func(status *SpendingKeyStatus) bool {
+		return status.GetActiveKey() == encodedKey && !status.GetSuspended() ||
+			status.GetPendingKey() == encodedKey && (current == nil || status.GetSuspended())
+	}
+	return c.changeEnrollment(ctx, isEnrolled, func(status *SpendingKeyStatus, clusterID protocol.ClusterID) error {
+		identityKey, err := protocol.NewSpendingKey(c.identity.Public())
+		if err != nil {
+			return err
+		}
+		signers := []crypto.Signer{c.identity, credential}
+		if status.GetActiveKey() == encodedKey {
+			signers = append(signers, credential)
+		} else if current != nil {
+			signers = append(signers, current)
+		}
+		id := record.EnrollmentID{Tenant: status.GetTenant(), Sequence: status.GetSequence() + 1}
+		signatures, err := collectSignatures(id.ComputeEnrollmentDigest(clusterID, identityKey, key), signers...)
+		if err != nil {
+			return err
+		}
+		_, err = invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.EnrollSpendingKeyResponse, error) {
+			return service.EnrollSpendingKey(ctx, &keyforgev1.EnrollSpendingKeyRequest{Sequence: id.Sequence,
+				Identity: signatures[0], Credential: signatures[1], Predecessor: getElement(signatures, 2)})
+		})
+		return err
+	})
+}
+
+// CancelEnrollment discards the pending credential, if there is one. signer is the current credential, or nil for
+// the key of the client's certificate, which may be revoked.
+func (c *Client) CancelEnrollment(ctx context.Context, signer crypto.Signer) (*SpendingKeyStatus, error) {
+	if signer == nil {
+		signer = c.identity
+	}
+	isCanceled := func(status *SpendingKeyStatus) bool { return status.GetPendingKey() == "" }
+	return c.changeEnrollment(ctx, isCanceled, func(status *SpendingKeyStatus, clusterID protocol.ClusterID) error {
+		id := record.EnrollmentID{Tenant: status.GetTenant(), Sequence: status.GetSequence()}
+		signatures, err := collectSignatures(id.ComputeCancellationDigest(clusterID), signer)
+		if err != nil {
+			return err
+		}
+		_, err = invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.CancelEnrollmentResponse, error) {
+			return service.CancelEnrollment(ctx,
+				&keyforgev1.CancelEnrollmentRequest{Sequence: id.Sequence, Signature: signatures[0]})
+		})
+		return err
+	})
+}
+
+// changeEnrollment calls submit unless the status satisfies isChanged already, and then requires that it does.
+func (c *Client) changeEnrollment(
+	ctx context.Context, isChanged func(*SpendingKeyStatus) bool,
+	submit func(*SpendingKeyStatus, protocol.ClusterID) error,
+) (*SpendingKeyStatus, error) {
+	status, err := c.GetSpendingKey(ctx)
+	if err != nil || isChanged(status) {
+		return status, err
+	}
+	// A retry conflicts with an attempt that was committed, so the status decides.
+	submitErr := submit(status, c.authority.GetAuthority().Genesis.ClusterID)
+	if submitErr != nil && !errors.Is(submitErr, ErrConflict) {
+		return nil, submitErr
+	}
+	if status, err = c.GetSpendingKey(ctx); err != nil || isChanged(status) {
+		return status, err
+	}
+	return nil, cmp.Or(submitErr,
+		newVerificationError("a replica confirmed the change of the spending key, but two others do not show it"))
+}
+
+func collectSignatures(digest protocol.Digest, signers ...crypto.Signer) ([]*keyforgev1.SpendingSignature, error) {
+	var signatures []*keyforgev1.SpendingSignature
+	for _, signer := range signers {
+		signed, err := protocol.NewSpendingSignature(signer, digest)
+		if err != nil {
+			return nil, err
+		}
+		signatures = append(signatures, convertSpendingSignature(signed))
+	}
+	return signatures, nil
+}

@@ -1,0 +1,188 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/frost"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/referee/spending"
+	"github.com/fuller-keyforge/keyforge/internal/refusal"
+)
+
+// SpendingBackend is the part of LeaderBackend that serves signatures and spending credentials.
+type SpendingBackend interface {
+	// SignMessage commits the request's record, and returns the holders' signature. It sets request.Done.
+	SignMessage(ctx context.Context, request *spending.SignRequest) (spending.Signature, error)
+	// SubmitTenantRecord commits a record that carries a tenant's signatures, and returns its ledger index.
+	SubmitTenantRecord(ctx context.Context, body record.Body) (uint64, error)
+}
+
+// acceptsRevokedTenant reports whether a revoked certificate may call procedure. Otherwise administrators could
+// revoke a tenant, and enroll a credential that it cannot cancel.
+func acceptsRevokedTenant(procedure string) bool {
+	return procedure == keyforgev1.KeyforgeServiceGetSpendingKeyProcedure ||
+		procedure == keyforgev1.KeyforgeServiceCancelEnrollmentProcedure
+}
+
+// getPossiblyRevokedTenant is getTenant for those procedures.
+func (s *server) getPossiblyRevokedTenant(ctx context.Context) (string, error) {
+	if tenant := s.Backend.GetView().Registry.FindTenantByKey(getCaller(ctx).key); tenant != nil {
+		return tenant.Name, nil
+	}
+	return getTenant(ctx)
+}
+
+func copyFixedField(destination, source []byte, name string) error {
+	if len(source) != len(destination) {
+		return refusal.New(refusal.InvalidArgument, "%s has %d bytes, expected %d", name, len(source), len(destination))
+	}
+	copy(destination, source)
+	return nil
+}
+
+func parseSpendingSignature(signed *keyforgev1.SpendingSignature) protocol.SpendingSignature {
+	return protocol.SpendingSignature{Key: signed.GetKey(), Value: signed.GetValue()}
+}
+
+// parseSpendingRequest returns the caller's record for authorization, without a message digest.
+func (s *server) parseSpendingRequest(
+	ctx context.Context, authorization *keyforgev1.Authorization, purpose protocol.Purpose,
+) (*record.SpendingRequest, error) {
+	if count := len(authorization.GetTweaks()); count > protocol.MaxTweakCount {
+		return nil, refusal.New(refusal.InvalidArgument, "%d tweaks exceed the limit of %d", count, protocol.MaxTweakCount)
+	}
+	parsed := protocol.Authorization{Purpose: purpose, PublicKey: authorization.GetPublicKey(),
+		Expiry: authorization.GetExpiryMs(), Signature: parseSpendingSignature(authorization.GetSignature())}
+	tenant, err := getTenant(ctx)
+	for index, tweak := range authorization.GetTweaks() {
+		parsed.Tweaks = append(parsed.Tweaks, frost.Tweak{IsXOnly: tweak.GetXOnly()})
+		err = cmp.Or(err, copyFixedField(parsed.Tweaks[index].Value[:], tweak.GetValue(), "a tweak"))
+	}
+	if err := cmp.Or(err, copyFixedField(parsed.RequestID[:], authorization.GetRequestId(), "request_id")); err != nil {
+		return nil, err
+	}
+	return s.Backend.GetView().PlanSpendingRequest(tenant, parsed)
+}
+
+// Sign implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) Sign(ctx context.Context, request *keyforgev1.SignRequest) (*keyforgev1.SignResponse, error) {
+	var salt protocol.Digest
+	if err := copyFixedField(salt[:], request.GetSalt(), "salt"); err != nil {
+		return nil, err
+	}
+	if err := protocol.ValidateMessage(request.GetMessage()); err != nil {
+		return nil, refusal.New(refusal.InvalidArgument, "%v", err)
+	}
+	return serveOnceOnLeader(ctx, s, request, func() (*keyforgev1.SignResponse, error) {
+		body, err := s.parseSpendingRequest(ctx, request.GetAuthorization(), protocol.PurposeSign)
+		if err != nil {
+			return nil, err
+		}
+		body.Authorization.MessageDigest = protocol.ComputeMessageDigest(salt, request.GetMessage())
+		signed, err := s.Backend.SignMessage(ctx,
+			&spending.SignRequest{Record: body, Message: request.GetMessage(), Salt: salt})
+		return &keyforgev1.SignResponse{Signature: signed.Value, PublicKey: signed.PublicKey}, err
+	}, serviceClient.Sign)
+}
+
+// AuthorizeExport implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) AuthorizeExport(
+	ctx context.Context, request *keyforgev1.AuthorizeExportRequest,
+) (*keyforgev1.AuthorizeExportResponse, error) {
+	return serveOnceOnLeader(ctx, s, request, func() (*keyforgev1.AuthorizeExportResponse, error) {
+		body, err := s.parseSpendingRequest(ctx, request.GetAuthorization(), protocol.PurposeExport)
+		if err != nil {
+			return nil, err
+		}
+		index, err := s.Backend.SubmitTenantRecord(ctx, body)
+		return &keyforgev1.AuthorizeExportResponse{LedgerIndex: index}, err
+	}, serviceClient.AuthorizeExport)
+}
+
+// serveOnceOnLeader is serveOnLeader without its retries, which the ledger could refuse as replays.
+func serveOnceOnLeader[Request, Response any](
+	ctx context.Context, s *server, request Request, serve func() (Response, error),
+	method func(serviceClient, context.Context, Request) (Response, error),
+) (response Response, err error) {
+	if leader, isKnown := s.Backend.GetLeader(); isKnown && leader == s.ownIndex || getCaller(ctx).isForwarded {
+		response, err = serve()
+	} else {
+		response, err = forwardRequest(ctx, s, request, method)
+	}
+	if errors.Is(err, refusal.ErrNotLeader) || errors.Is(err, errNoLeader) {
+		return response, s.newQuorumRefusal(err)
+	}
+	return response, err
+}
+
+// GetSpendingKey implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) GetSpendingKey(
+	ctx context.Context, _ *keyforgev1.GetSpendingKeyRequest,
+) (*keyforgev1.GetSpendingKeyResponse, error) {
+	tenant, err := s.getPossiblyRevokedTenant(ctx)
+	if err == nil {
+		err = s.waitForReadBarrier(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	enrollment, err := s.Backend.GetView().GetEnrollment(tenant)
+	if err != nil {
+		return nil, err
+	}
+	response := &keyforgev1.GetSpendingKeyResponse{Tenant: tenant, Sequence: enrollment.ID.Sequence}
+	if active := enrollment.Active; active != nil {
+		response.ActiveKey = hex.EncodeToString(active.Key)
+		response.Suspended = s.Backend.GetView().Registry.IsSuspended(active)
+	}
+	if pending := enrollment.Pending; pending != nil {
+		if response.PendingKey = hex.EncodeToString(pending.Key); pending.DelayStart != 0 {
+			response.PendingSince = pending.DelayStart.String()
+		}
+	}
+	return response, nil
+}
+
+// EnrollSpendingKey implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) EnrollSpendingKey(
+	ctx context.Context, request *keyforgev1.EnrollSpendingKeyRequest,
+) (*keyforgev1.EnrollSpendingKeyResponse, error) {
+	return serveOnceOnLeader(ctx, s, request, func() (*keyforgev1.EnrollSpendingKeyResponse, error) {
+		tenant, err := getTenant(ctx)
+		if err != nil {
+			return nil, err
+		}
+		body := &record.Enroll{ID: record.EnrollmentID{Tenant: tenant, Sequence: request.GetSequence()},
+			Identity: parseSpendingSignature(request.GetIdentity()), Credential: parseSpendingSignature(request.GetCredential())}
+		if request.GetPredecessor() != nil {
+			body.Predecessor = new(parseSpendingSignature(request.GetPredecessor()))
+		}
+		if body.IsDelayed, err = s.Backend.GetView().RequiresEnrollmentDelay(body); err != nil {
+			return nil, err
+		}
+		index, err := s.Backend.SubmitTenantRecord(ctx, body)
+		return &keyforgev1.EnrollSpendingKeyResponse{LedgerIndex: index}, err
+	}, serviceClient.EnrollSpendingKey)
+}
+
+// CancelEnrollment implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) CancelEnrollment(
+	ctx context.Context, request *keyforgev1.CancelEnrollmentRequest,
+) (*keyforgev1.CancelEnrollmentResponse, error) {
+	return serveOnceOnLeader(ctx, s, request, func() (*keyforgev1.CancelEnrollmentResponse, error) {
+		tenant, err := s.getPossiblyRevokedTenant(ctx)
+		if err != nil {
+			return nil, err
+		}
+		index, err := s.Backend.SubmitTenantRecord(ctx, &record.CancelEnrollment{
+			ID:        record.EnrollmentID{Tenant: tenant, Sequence: request.GetSequence()},
+			Signature: parseSpendingSignature(request.GetSignature()),
+		})
+		return &keyforgev1.CancelEnrollmentResponse{LedgerIndex: index}, err
+	}, serviceClient.CancelEnrollment)
+}

@@ -1,0 +1,22 @@
+package refereed
+
+import (
+	"context"
+
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/referee/spending"
+)
+
+func (b *backend) SignMessage(ctx context.Context, request *spending.SignRequest) (spending.Signature, error) {
+	return waitForResult(ctx, b.loop, func(done func(spending.Signature, error)) func() {
+		request.Done = done
+		return b.node.SignMessage(request)
+	})
+}
+
+func (b *backend) SubmitTenantRecord(ctx context.Context, body record.Body) (uint64, error) {
+	return waitForResult(ctx, b.loop, func(done func(uint64, error)) func() {
+		b.node.SubmitTenantRecord(body, done)
+		return nil
+	})
+}
