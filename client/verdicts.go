@@ -13,9 +13,10 @@ import (
 const (
 	verdictPageSize = 500
 	// verdictPollTimeout is how long one request of a watch waits for a verdict.
-	verdictPollTimeout = 3 * time.Second
+	verdictPollTimeout = 2 * time.Second
 	// watchOutageTimeout is the time without a response after which a watch reports an outage.
-	watchOutageTimeout = 2 * verdictPollTimeout
+	// It covers a poll that stalls at its end, and its hedge.
+	watchOutageTimeout = 3 * verdictPollTimeout
 )
 
 // Verdict is the permanent ejection of an operator, on stored evidence.

@@ -80,7 +80,10 @@ func serveOnLeader[Request, Response any](
 			if getCaller(ctx).isForwarded {
 				return response, s.newQuorumRefusal(err)
 			}
-			response, err = forwardRequest(ctx, s, request, method)
+			// After a change of the leader, serve may relay again, which needs no new connection.
+			if err = errNoLeader; leadership.Err() == nil {
+				response, err = forwardRequest(ctx, s, request, method)
+			}
 		}
 		if !errors.Is(err, errNoLeader) {
 			return response, err

@@ -3,6 +3,7 @@ package apiserver
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -86,16 +87,23 @@ func (s *server) ExportKey(
 	return &keyforgev1.ExportKeyResponse{File: file.String(), Ledger: vault.proof}, err
 }
 
-// chunkWriter sends each write as one message. Only the first carries the proof.
+// maxChunkSize lets a caller on a thin link observe progress.
+const maxChunkSize = 32 << 10
+
+// chunkWriter sends messages of at most maxChunkSize bytes. Only the first carries the proof.
 type chunkWriter struct {
 	send  func(chunk []byte, proof *keyforgev1.LedgerProof) error
 	proof *keyforgev1.LedgerProof
 }
 
-func (w *chunkWriter) Write(chunk []byte) (int, error) {
-	err := w.send(chunk, w.proof)
-	w.proof = nil
-	return len(chunk), err
+func (w *chunkWriter) Write(data []byte) (int, error) {
+	for chunk := range slices.Chunk(data, maxChunkSize) {
+		if err := w.send(chunk, w.proof); err != nil {
+			return 0, err
+		}
+		w.proof = nil
+	}
+	return len(data), nil
 }
 
 // ExportLedger implements keyforgev1.KeyforgeServiceHandler.
