@@ -1,6 +1,9 @@
 package replication
 
 import (
+	"errors"
+	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -19,8 +22,12 @@ type catchUp struct {
 	// term is the lowest term in which the replica may run afterwards.
 	term uint64
 	// cold means that target may be uncommitted, so it can disappear from all peers.
-	cold   bool
-	source *peer
+	cold bool
+	// wasRunning means that this boot has rejoined already.
+	wasRunning bool
+	source     *peer
+	// failureCount is the number of sources that were replaced.
+	failureCount int
 
 	// requestID identifies the outstanding logRequest or state transfer. It is zero while
 	// the replica waits for its own disk.
@@ -30,10 +37,25 @@ type catchUp struct {
 	transfer  *transfer
 }
 
+func (c *catchUp) isAwaiting(requestID uint64) bool {
+	return c != nil && requestID != 0 && requestID == c.requestID
+}
+
 func (n *Node) startCatchUp(next *catchUp) {
 	n.catchUp = next
 	n.enterPhase(phaseCatchingUp)
 	n.requestEntriesAfter(n.log.getLast())
+}
+
+// suspendRaft lets a running replica catch up. It has not restarted, so it needs no rejoin: the other two members of
+// the leader's quorum may be down.
+func (n *Node) suspendRaft(next *catchUp) {
+	n.raft, next.wasRunning = nil, true
+	for _, p := range n.peers {
+		p.previousFence, p.hasUnknownBoot = fence{}, true // A state transfer may skip rejoin entries.
+	}
+	n.startCatchUp(next)
+	n.setLeadership(Leadership{Term: n.log.term})
 }
 
 func (n *Node) requestEntriesAfter(previous EntryID) {
@@ -50,10 +72,15 @@ func (n *Node) requestEntriesAfter(previous EntryID) {
 }
 
 func (n *Node) sendCatchUpRequest() {
-	if c := n.catchUp; c.transfer != nil {
-		n.sendMessage(c.source, &stateRequest{id: c.requestID, sequence: c.transfer.durableCount, retransmit: true})
-	} else {
+	switch c := n.catchUp; {
+	case c.transfer == nil:
 		n.sendMessage(c.source, &logRequest{id: c.requestID, previous: c.previous, target: c.target})
+	case c.transfer.isConfirmed():
+		n.sendMessage(c.source, &stateRequest{id: c.requestID, sequence: c.transfer.durableCount, retransmit: true})
+	default:
+		for _, p := range n.peers {
+			n.sendMessage(p, &summaryRequest{id: c.requestID, index: c.transfer.index})
+		}
 	}
 }
 
@@ -62,39 +89,83 @@ func (n *Node) tickCatchUp() {
 	if c.requestID == 0 {
 		return
 	}
-	if c.idleTicks++; c.idleTicks%retransmitTicks != 0 && c.idleTicks < sourceTimeoutTicks {
+	if c.idleTicks++; c.idleTicks%retransmitTicks != 0 {
 		return
 	}
-	// A state transfer is expensive to repeat, so it resumes after an outage of its source's link.
-	resumable := c.transfer != nil && c.transfer.durableCount > 0
-	if c.idleTicks >= sourceTimeoutTicks || !resumable && !n.isReachable(c.source) || c.transfer != nil &&
-		c.transfer.sourceBoot != c.source.boot {
-		n.replaceSource()
-	} else {
+	if n.isSourceUsable(c) {
 		n.sendCatchUpRequest()
+	} else {
+		n.replaceSource()
 	}
 }
 
+func (n *Node) isSourceUsable(c *catchUp) bool {
+	switch t := c.transfer; {
+	case t == nil:
+		return c.idleTicks < sourceTimeoutTicks && n.isReachable(c.source)
+	case t.isConfirmed():
+		// A state transfer is expensive to repeat, so it resumes after an outage of its source's link.
+		return c.idleTicks < sourceTimeoutTicks && t.sourceBoot == c.source.boot &&
+			(t.durableCount > 0 || n.isReachable(c.source))
+	default:
+		// Each peer that has the snapshot answers each retransmission, for as long as it computes the summary.
+		defer clear(t.summaries)
+		return len(t.summaries) >= n.countRequiredSummaries() &&
+			slices.Contains(slices.Collect(maps.Values(t.summaries)), stateSummary{})
+	}
+}
+
+// listPeersFrom returns the peers in cyclic order, beginning with first.
+func (n *Node) listPeersFrom(first *peer) []*peer {
+	index := slices.Index(n.peers, first)
+	return slices.Concat(n.peers[index:], n.peers[:index])
+}
+
+// replaceSource tries the next peer. Once all have failed, it drops the target, which one peer may have invented.
 func (n *Node) replaceSource() {
 	c := n.catchUp
-	if c.cold {
-		n.catchUp, c.transfer = nil, nil
-		n.enterPhase(phaseRejoining)
-		return
-	}
-	start := slices.Index(n.peers, c.source)
-	for offset := range n.peers {
-		if candidate := n.peers[(start+offset+1)%len(n.peers)]; n.isReachable(candidate) {
-			c.source = candidate
-			break
+	c.requestID, c.transfer = 0, nil
+	switch c.failureCount++; {
+	case c.failureCount < len(n.peers) && (!c.cold || n.sourceError != nil):
+		candidates := n.listPeersFrom(c.source)[1:]
+		if index := slices.IndexFunc(candidates, n.isReachable); index >= 0 {
+			c.source = candidates[index]
 		}
+		n.requestEntriesAfter(n.log.getLast())
+	case c.wasRunning:
+		n.log.raiseTerm(n.log.getLast().Term)
+		n.log.flushWrites(n.startRaft)
+	default:
+		n.catchUp = nil
+		n.enterPhase(phaseRejoining)
 	}
-	n.requestEntriesAfter(n.log.getLast())
 }
 
-func (n *Node) handleLogResponse(m *logResponse) {
+// abandonSource ignores the source's further responses, and replaces it after a delay that prevents a busy loop.
+func (n *Node) abandonSource() {
 	c := n.catchUp
-	if c == nil || m.id != c.requestID {
+	c.requestID, c.transfer, c.idleTicks = n.allocateRequestID(), nil, sourceTimeoutTicks-announcementTicks
+}
+
+func (n *Node) rejectSource(cause error) {
+	n.reportSourceError(n.catchUp.source, cause)
+	if n.catchUp.transfer != nil {
+		n.stateWrites.addMutation(deleteStagedState)
+		n.stateWrites.flushWrites(func() {})
+	}
+	n.abandonSource()
+}
+
+func (n *Node) reportSourceError(source *peer, cause error) {
+	if n.sourceError == nil {
+		n.config.Logger.Error("refused the data of a peer", "peer", n.getName(source.id), "error", cause)
+	}
+	n.sourceError = fmt.Errorf("refused the data of %s: %w", n.getName(source.id), cause)
+}
+
+func (n *Node) handleLogResponse(from *peer, m *logResponse) {
+	c := n.catchUp
+	if !c.isAwaiting(m.id) || from != c.source || c.transfer != nil {
 		return
 	}
 	switch m.result {
@@ -104,17 +175,16 @@ func (n *Node) handleLogResponse(m *logResponse) {
 		if c.cold {
 			n.replaceSource()
 		} else {
-			// The delay keeps the search for a source from spinning.
-			c.idleTicks = sourceTimeoutTicks - announcementTicks
+			n.abandonSource()
 		}
 	case logMismatch:
 		if c.previous == n.applied {
-			n.stopOnError(newDivergenceError(n.applied))
+			n.rejectSource(newDivergenceError(n.applied))
 		} else {
 			n.requestEntriesAfter(n.applied)
 		}
 	case logCompacted:
-		if n.log.containsEntryID(m.compacted) {
+		if m.compacted.Index > c.previous.Index && n.log.containsEntryID(m.compacted) {
 			n.requestEntriesAfter(m.compacted)
 		} else {
 			n.startTransfer()
@@ -125,14 +195,20 @@ func (n *Node) handleLogResponse(m *logResponse) {
 func (n *Node) storeEntries(entries []entry) {
 	c := n.catchUp
 	previous := c.previous
+	if len(entries) == 0 || n.applied.Index == 0 || previous.Index+uint64(len(entries)) > c.target.Index ||
+		!hasOrderedTerms(previous.Term, entries, c.target.Term) {
+		n.rejectSource(errors.New("its entries do not lead to the requested one"))
+		return
+	}
 	for len(entries) > 0 && n.log.containsEntryID(EntryID{Term: entries[0].term, Index: previous.Index + 1}) {
 		previous, entries = n.log.getEntryID(previous.Index+1), entries[1:]
 	}
 	if len(entries) > 0 {
 		if previous.Index < n.applied.Index {
-			n.stopOnError(newDivergenceError(n.applied))
+			n.rejectSource(newDivergenceError(n.applied))
 			return
 		}
+		n.observeRejoins(entries)
 		n.log.appendEntries(previous.Index+1, entries)
 		previous = n.log.getLast()
 	}

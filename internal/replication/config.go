@@ -52,6 +52,8 @@ type StateMachine interface {
 	Load() error
 	// Unload announces that a state transfer is about to overwrite the store.
 	Unload()
+	// CheckSuccessor returns an error unless state, a copy from a peer, holds every record of the loaded state.
+	CheckSuccessor(state kv.Reader) error
 	// Apply executes a committed command. It must be deterministic. Consecutive commands
 	// may share one batch. It may retain but not modify command. result goes to the
 	// callback of Propose; a refused command is a result, because an error stops the node.
@@ -102,7 +104,8 @@ type Limits struct {
 	// The default is 64 MiB.
 	MinLogBytes uint64
 	// MaxLogBytes of applied entries stay in the log for a replica that is down or slow.
-	// One that falls further behind copies the whole state. The default is 4 GiB.
+	// One that falls further behind copies the whole state. The default is 4 GiB. The log
+	// exceeds it while two replicas are that far behind.
 	MaxLogBytes uint64
 	// ChunkBytes is the payload size at which a message is cut. The default and maximum is 1 MiB.
 	ChunkBytes uint64

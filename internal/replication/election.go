@@ -6,12 +6,14 @@ import (
 )
 
 const (
-	// leaderTimeoutTicks is the silence after which a follower gives up its leader, at scale 1.
-	leaderTimeoutTicks = 10
+	// leaderTimeoutTicks is the silence after which a follower gives up its leader, at scale 1 and a round trip of zero.
+	leaderTimeoutTicks = 5
+	// maxLeaderTimeoutTicks bounds that timeout.
+	maxLeaderTimeoutTicks = 80
 	// staggerTicks separates the first campaigns of the followers after a leader failed.
 	staggerTicks = 2
 	// maxTimeoutScale bounds the growth of the timeouts on an overloaded machine or network.
-	maxTimeoutScale = 8
+	maxTimeoutScale = 16
 	// scaleDecayTicks is the time without a premature timeout after which the scale halves.
 	scaleDecayTicks = 600
 )
@@ -40,7 +42,7 @@ func (n *Node) tickElection() {
 		n.postponeCampaign()
 		n.raft.Tick()
 	case status.Lead != raft.None:
-		if n.tickCount > e.lastLeaderMessageTick+e.scale*leaderTimeoutTicks {
+		if n.tickCount > e.lastLeaderMessageTick+n.computeLeaderTimeout(ReplicaID(status.Lead)) {
 			e.suspect, e.suspectTick = ReplicaID(status.Lead), n.tickCount
 			n.forgetLeader(e.suspect)
 		}
@@ -54,19 +56,36 @@ func (n *Node) tickElection() {
 }
 
 // forgetLeader lets the replica grant votes again, and schedules its own campaign by its
-// distance from the leader in ID order, which avoids split votes.
+// rank among the healthy replicas after the leader in ID order, which avoids split votes.
 func (n *Node) forgetLeader(leader ReplicaID) {
 	_ = n.raft.ForgetLeader() // Raft never refuses this local message.
-	distance := uint64(n.config.ID+ReplicaCount-leader) % ReplicaCount
-	n.election.campaignTick = n.tickCount + distance*staggerTicks*n.election.scale
+	var rank uint64
+	for id := leader%ReplicaCount + 1; id != n.config.ID; id = id%ReplicaCount + 1 {
+		if p := n.getPeer(id); n.isReachable(p) && p.phase == phaseRunning && p.health.report.Cause == 0 {
+			rank++
+		}
+	}
+	if n.health.Cause != 0 {
+		rank += ReplicaCount
+	}
+	n.election.campaignTick = n.tickCount + 1 + rank*(staggerTicks*n.election.scale+n.countCommitTicks())
 }
+
+// computeLeaderTimeout allows for three of the slowest recent round trips to leader, which covers a retransmission.
+func (n *Node) computeLeaderTimeout(leader ReplicaID) uint64 {
+	roundTripTicks := uint64(3 * n.getPeer(leader).health.roundTrips.peak / tickInterval)
+	return min(n.election.scale*leaderTimeoutTicks+roundTripTicks, maxLeaderTimeoutTicks)
+}
+
+// countCommitTicks returns the duration of one round of an election.
+func (n *Node) countCommitTicks() uint64 { return uint64(n.health.getCommitLatency() / tickInterval) }
 
 // observeRaftMessage updates the timers after Raft has processed m.
 func (n *Node) observeRaftMessage(from ReplicaID, m *raftMessage) {
 	e := &n.election
 	if from == e.suspect {
 		// A leader that is heard soon after its timeout was slow, not down.
-		if e.suspect = 0; n.tickCount <= e.suspectTick+2*e.scale*leaderTimeoutTicks {
+		if e.suspect = 0; n.tickCount <= e.suspectTick+4*e.scale*leaderTimeoutTicks {
 			n.doubleTimeouts()
 		}
 	}
@@ -86,7 +105,7 @@ func (n *Node) doubleTimeouts() {
 }
 
 func (n *Node) postponeCampaign() {
-	timeout := n.election.scale * leaderTimeoutTicks
+	timeout := min(2*n.election.scale*leaderTimeoutTicks+2*n.countCommitTicks(), maxLeaderTimeoutTicks)
 	n.election.campaignTick = n.tickCount + timeout/2 + n.random.Uint64N(timeout)
 }
 

@@ -68,6 +68,7 @@ func FuzzDecodeMessage(f *testing.F) {
 		&raftMessage{messageType: 3, term: 2, entries: entries}, &announcement{phase: phaseRunning},
 		&pollRequest{id: 1}, &pollResponse{id: 1, last: genesisEntryID},
 		&logRequest{id: 1, target: genesisEntryID}, &logResponse{id: 1, entries: entries},
+		&probe{sendTime: 1}, &probeResponse{}, &fenceReport{}, &summaryRequest{}, &summaryResponse{},
 		&stateRequest{id: 1}, &stateChunk{id: 1, pairs: pairList{{countKey, []byte{1}}}},
 	} {
 		f.Add((&envelope{body: content}).encode())

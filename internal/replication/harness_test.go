@@ -54,6 +54,15 @@ func (m *listMachine) Load() error {
 	return nil
 }
 
+func (m *listMachine) CheckSuccessor(state kv.Reader) error {
+	return m.state.Scan([]byte{'l'}, stateEnd, func(key, value []byte) (bool, error) {
+		if copied, err := state.Get(key); err != nil || !bytes.Equal(copied, value) {
+			return false, fmt.Errorf("the copy lacks the command at key %x", key)
+		}
+		return true, nil
+	})
+}
+
 func (m *listMachine) Unload()       { m.loaded = false }
 func (m *listMachine) HandleCommit() {}
 
@@ -88,6 +97,11 @@ type testReplica struct {
 	damaged     bool
 	pausedUntil time.Duration
 	failure     error
+	// syncDelay is added to each write.
+	syncDelay time.Duration
+	// heldCommit and heldTerm are what any boot had. See checkRejoin.
+	heldCommit EntryID
+	heldTerm   uint64
 }
 
 // testCluster runs five Nodes on one virtual clock and checks safety continuously.
@@ -103,6 +117,8 @@ type testCluster struct {
 	// lateRate is the fraction of messages that are delayed by up to five seconds.
 	lateRate float64
 	blocked  [ReplicaCount + 1][ReplicaCount + 1]bool
+	// closesLinks reports each partition and crash to the peers. allowsForks disables the checks across replicas.
+	closesLinks, allowsForks bool
 	// intercept may take over the delivery of a message by returning true.
 	intercept func(from, to ReplicaID, content body, deliver func()) bool
 
@@ -111,6 +127,7 @@ type testCluster struct {
 	history           []string
 	acknowledgedCount uint64
 	acknowledgedTerm  uint64
+	lastCommit        EntryID
 	commandCount      int
 	leaders           map[uint64]ReplicaID
 	trace             [32]byte
@@ -170,7 +187,7 @@ func (l *bootLoop) Schedule(delay time.Duration, callback func()) eventloop.Time
 }
 
 func (l *bootLoop) Offload(work, done func()) {
-	l.Schedule(l.cluster.drawDuration(l.cluster.maxWriteDelay), func() {
+	l.Schedule(l.replica.syncDelay+l.cluster.drawDuration(l.cluster.maxWriteDelay), func() {
 		work()
 		l.Schedule(l.cluster.drawDuration(l.cluster.maxWriteDelay/4), done)
 	})
@@ -205,6 +222,7 @@ func (c *testCluster) startReplicas(ids ...ReplicaID) {
 		})
 		if err == nil {
 			r.node = node
+			node.SetOperatorCount(40)
 			err = node.Start()
 		}
 		if err != nil {
@@ -219,12 +237,14 @@ func (c *testCluster) crashReplicas(ids ...ReplicaID) {
 		r := c.getReplica(id)
 		c.newLogger(id).Info("crash")
 		c.updateDamage(r)
+		c.checkRejoin(r)
 		r.node, r.machine = nil, nil
 		r.disk = testDisk{
 			r.disk.log.Crash(c.random.IntN(r.disk.log.CountUnsynced() + 1)),
 			r.disk.state.Crash(c.random.IntN(r.disk.state.CountUnsynced() + 1)),
 		}
 	}
+	c.reportClosedLinks()
 }
 
 func (c *testCluster) replaceDisk(id ReplicaID, disk testDisk) {
@@ -251,6 +271,7 @@ func (c *testCluster) partitionNetwork(side ...ReplicaID) {
 			c.blocked[from][to] = inside[from] != inside[to]
 		}
 	}
+	c.reportClosedLinks()
 }
 
 func (c *testCluster) removePartition() { c.blocked = [ReplicaCount + 1][ReplicaCount + 1]bool{} }
@@ -261,6 +282,7 @@ func (c *testCluster) sendMessage(from, to ReplicaID, message []byte) {
 		c.t.Fatalf("replica %d sent an invalid message: %v", from, err)
 	}
 	c.trace = sha256.Sum256(append(c.trace[:], message[:min(len(message), 64)]...))
+	c.checkRejoin(c.getReplica(from))
 	c.sentCounts[e.body.getKind()]++
 	deliver := func() {
 		if r := c.getReplica(to); r.node != nil {
@@ -285,6 +307,9 @@ func (c *testCluster) sendMessage(from, to ReplicaID, message []byte) {
 }
 
 func (c *testCluster) checkApply(index uint64, command []byte) {
+	if c.allowsForks {
+		return
+	}
 	if index == uint64(len(c.history)) {
 		c.history = append(c.history, string(command))
 	}
@@ -295,7 +320,7 @@ func (c *testCluster) checkApply(index uint64, command []byte) {
 }
 
 func (c *testCluster) checkLeadership(r *testReplica, l Leadership) {
-	if l.Leader == 0 {
+	if l.Leader == 0 || c.allowsForks {
 		return
 	}
 	if other, found := c.leaders[l.Term]; found && other != l.Leader {
@@ -315,7 +340,7 @@ func (c *testCluster) proposeCommand(id ReplicaID) *bool {
 	command := fmt.Sprintf("%d-%*s", c.commandCount, c.random.IntN(200), "")
 	node := c.getReplica(id).node
 	_ = node.Propose([]byte(command), func(result any, err error) { // A refusal leaves acknowledged false.
-		if err != nil {
+		if err != nil || c.allowsForks {
 			return
 		}
 		index := result.(uint64)

@@ -27,6 +27,11 @@ const (
 	kindLogResponse
 	kindStateRequest
 	kindStateChunk
+	kindProbe
+	kindProbeResponse
+	kindFenceReport
+	kindSummaryRequest
+	kindSummaryResponse
 )
 
 // body is the content of a message between replicas.
@@ -53,6 +58,16 @@ func newBody(kind messageKind) body {
 		return &stateRequest{}
 	case kindStateChunk:
 		return &stateChunk{}
+	case kindProbe:
+		return &probe{}
+	case kindProbeResponse:
+		return &probeResponse{}
+	case kindFenceReport:
+		return &fenceReport{}
+	case kindSummaryRequest:
+		return &summaryRequest{}
+	case kindSummaryResponse:
+		return &summaryResponse{}
 	default:
 		return nil
 	}
@@ -132,7 +147,8 @@ func (m *raftMessage) Transcode(c *wire.Codec) {
 	wire.List(c, &m.entries, maxListLength)
 	switch m.getType() {
 	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp,
-		raftpb.MsgSnap, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgReadIndex, raftpb.MsgReadIndexResp:
+		raftpb.MsgSnap, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgReadIndex, raftpb.MsgReadIndexResp,
+		raftpb.MsgTimeoutNow:
 	default:
 		c.Fail("Raft message type %d is not exchanged between replicas", m.messageType)
 	}

@@ -6,7 +6,8 @@ import (
 	"slices"
 )
 
-// This file is an abstract model of Raft with the rejoin rule.
+// This file is an abstract model of Raft with the rejoin rule. Its polls use the real pollTally, and
+// schedule_check_test.go covers the rest of the real code.
 //
 // A vote or an append takes effect at the sender and the receiver in one step. Messages in
 // flight are covered because the candidate or leader keeps what it has recorded when the
@@ -26,6 +27,10 @@ func (l modelLog) appendEntry(term uint8) modelLog { return l | modelLog(term)<<
 func (l modelLog) getLastTerm() uint8              { return uint8(l >> (4 * max(l.getLength()-1, 0))) }
 func (l modelLog) isAfter(other modelLog) bool {
 	return cmp.Or(cmp.Compare(l.getLastTerm(), other.getLastTerm()), cmp.Compare(l.getLength(), other.getLength())) > 0
+}
+
+func (l modelLog) getLast() EntryID {
+	return EntryID{Term: uint64(l.getLastTerm()), Index: uint64(l.getLength())}
 }
 
 type modelRole uint8
@@ -56,6 +61,10 @@ type modelReplica struct {
 }
 
 func (r *modelReplica) isRunning() bool { return r.role <= roleLeader }
+
+func (r *modelReplica) getTally() *pollTally {
+	return &pollTally{last: r.target.getLast(), term: uint64(r.targetTerm), initializedCount: int(r.initializedCount)}
+}
 
 func (r *modelReplica) setRole(role modelRole) {
 	*r = modelReplica{role: role, log: r.log, term: r.term, voted: r.voted, initialized: r.initialized, damaged: r.damaged}
@@ -228,16 +237,17 @@ func (m *model) visitRejoinSteps(s *modelState, i int, visit modelVisitor) {
 		startCatchUp("starts a warm rejoin", r.grant, r.grant.getLastTerm())
 	}
 	missingCount := m.replicaCount - bits.OnesCount8(r.peers)
+	term, isAllowed := r.getTally().decideTerm(m.getQuorumSize(), 0)
 	if (missingCount == 0 || missingCount == 1 && m.mutation == mutationColdSkipsOnePeer) &&
-		(int(r.initializedCount) >= m.getQuorumSize() || m.mutation == mutationColdCountsEmptyDisks) {
-		target, term := r.target, r.targetTerm+1
+		(isAllowed || m.mutation == mutationColdCountsEmptyDisks) {
+		target := r.target
 		if m.mutation == mutationColdKeepsOwnLog {
 			target = modelGenesis
 		}
 		if m.mutation == mutationColdDoesNotIncrementTerm {
 			term--
 		}
-		startCatchUp("starts a cold rejoin", max(target, modelGenesis), term)
+		startCatchUp("starts a cold rejoin", max(target, modelGenesis), uint8(term))
 	}
 	for j := range m.replicaCount {
 		if j != i && r.peers&(1<<j) == 0 {
@@ -256,13 +266,12 @@ func (m *model) visitPollResponse(s *modelState, i, j int, visit modelVisitor) {
 	for _, source := range [...]int{i, j} {
 		if other := &s.replicas[source]; r.peers&(1<<source) == 0 {
 			r.peers |= 1 << source
-			r.targetTerm = max(r.targetTerm, other.term, other.log.getLastTerm())
-			if other.log.isAfter(r.target) {
+			tally := r.getTally()
+			response := pollResponse{initialized: other.initialized, term: uint64(other.term), last: other.log.getLast()}
+			if tally.addResponse(&response) {
 				r.target = other.log
 			}
-			if other.initialized && int(r.initializedCount) < m.getQuorumSize() {
-				r.initializedCount++
-			}
+			r.targetTerm, r.initializedCount = uint8(tally.term), uint8(min(tally.initializedCount, m.getQuorumSize()))
 		}
 	}
 	visit(&next, "polls", i, j)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -43,6 +44,7 @@ type Node struct {
 	phase  phase
 	// tickCount is the node's clock. requestCount numbers its polls and catch-up requests.
 	tickCount, requestCount uint64
+	startTime, uptime       time.Duration
 	tickTimer, advanceTimer eventloop.Timer
 
 	log         *replicaLog
@@ -56,6 +58,12 @@ type Node struct {
 	peers   []*peer
 	rejoin  rejoinState
 	catchUp *catchUp
+	// sourceError is the reason why the last source of a catch-up was rejected, until the replica runs.
+	sourceError   error
+	transferCount int
+	fence         fence
+	health        healthState
+	handover      handoverState
 
 	// raft is nil except in phaseRunning.
 	raft       *raft.RawNode
@@ -81,7 +89,7 @@ func NewNode(config Config) (*Node, error) {
 	n.boot = n.drawNonce()
 	for id := ReplicaID(1); id <= ReplicaCount; id++ {
 		if id != config.ID {
-			n.peers = append(n.peers, &peer{id: id, challenge: n.drawNonce()})
+			n.peers = append(n.peers, &peer{id: id, challenge: n.drawNonce(), downTick: exitTicks})
 		}
 	}
 	if err := n.loadStorage(); err != nil {
@@ -124,6 +132,7 @@ func (n *Node) Start() error {
 	}
 	n.config.Logger.Info("replica is rejoining", "applied_index", n.applied.Index, "last_index", n.log.lastIndex,
 		"initialized", n.log.initialized)
+	n.startTime = n.config.Loop.Now()
 	n.enterPhase(phaseRejoining)
 	n.tickTimer = n.config.Loop.Schedule(tickInterval, n.handleTick)
 	return nil
@@ -179,17 +188,27 @@ func (n *Node) HandleMessage(from ReplicaID, message []byte) {
 	case *raftMessage:
 		n.handleRaftMessage(p, m)
 	case *pollRequest:
-		n.sendMessage(p, n.describeLog(m.id))
+		n.handlePollRequest(p, m)
 	case *pollResponse:
 		n.handlePollResponse(p, m)
 	case *logRequest:
 		n.handleLogRequest(p, m)
 	case *logResponse:
-		n.handleLogResponse(m)
+		n.handleLogResponse(p, m)
 	case *stateRequest:
 		n.handleStateRequest(p, m)
 	case *stateChunk:
-		n.handleStateChunk(m)
+		n.handleStateChunk(p, m)
+	case *probe:
+		n.handleProbe(p, m)
+	case *probeResponse:
+		n.handleProbeResponse(p, m)
+	case *fenceReport:
+		n.handleFenceReport(p, m)
+	case *summaryRequest:
+		n.handleSummaryRequest(p, m)
+	case *summaryResponse:
+		n.handleSummaryResponse(p, m)
 	}
 }
 
@@ -215,20 +234,25 @@ func (n *Node) handleTick() {
 		n.callRaft(n.tickElection)
 	case phaseStopped, phaseRejoining:
 	}
+	if n.tickCount%probeTicks == 0 && n.phase != phaseStopped {
+		n.tickHealth()
+	}
 	n.tickReads()
 }
 
 // compactLog drops the entries that are durable in the state and that no peer needs,
-// and syncs the state for the next call.
+// and syncs the state for the next call. An entry stays until four replicas have applied it,
+// so two can confirm a state transfer after two disks are lost.
 func (n *Node) compactLog() {
 	if n.phase != phaseRunning {
 		return
 	}
-	neededIndex := n.applied.Index
+	var indices []uint64
 	for _, p := range n.peers {
-		neededIndex = min(neededIndex, p.appliedIndex)
+		indices = append(indices, p.appliedIndex)
 	}
-	n.log.compactSegments(n.syncedIndex, neededIndex, n.config.Limits)
+	slices.Sort(indices)
+	n.log.compactSegments(min(n.syncedIndex, indices[1]), indices[0], n.config.Limits)
 	if index := n.applied.Index; index > n.syncedIndex && !n.stateWrites.busy {
 		n.stateWrites.requestSync(func() { n.syncedIndex = index })
 	}

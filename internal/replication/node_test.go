@@ -213,9 +213,10 @@ func TestTransferSurvivesLossOfSource(t *testing.T) {
 	c.waitUntil("the transfer is in progress", time.Second, func() bool {
 		return c.sentCounts[kindStateChunk] > 2*transferWindow
 	})
-	c.crashReplicas(ids[0])
-	c.requireWaiting(ids[1], "copying the state from "+testNames[ids[0]-1])
-	c.waitForConvergence(ids[1:]...)
+	source := c.getReplica(ids[1]).node.catchUp.source.id
+	c.crashReplicas(source)
+	c.requireWaiting(ids[1], "copying the state from "+testNames[source-1])
+	c.waitForConvergence(subtractElements(ids, []ReplicaID{source})...)
 }
 
 func TestTransferRespectsWindow(t *testing.T) {

@@ -11,6 +11,10 @@ import (
 type outgoingTransfer struct {
 	id      uint64
 	applied EntryID
+	// awaitedIndex is the applied index at which to take the snapshot, or zero.
+	awaitedIndex uint64
+	// summary is zero until it is computed.
+	summary stateSummary
 	// startKeys holds the first key of each chunk from acknowledgedCount on, as far as known.
 	startKeys                    [][]byte
 	acknowledgedCount, sentCount uint64
@@ -33,6 +37,16 @@ func (p *peer) closeOutgoingTransfer() {
 	}
 }
 
+// readChunk is readPairs for the snapshot. It returns nothing once that is closed.
+func (d *outgoingTransfer) readChunk(start []byte, chunkBytes uint64) (pairs pairList, next []byte, err error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.snapshot == nil {
+		return nil, nil, nil
+	}
+	return readPairs(d.snapshot, start, chunkBytes)
+}
+
 func (n *Node) expireOutgoingTransfer(p *peer) {
 	if p.outgoingTransfer != nil && n.tickCount > p.outgoingTransfer.expiryTick {
 		p.closeOutgoingTransfer()
@@ -40,6 +54,7 @@ func (n *Node) expireOutgoingTransfer(p *peer) {
 }
 
 func (n *Node) handleStateRequest(from *peer, m *stateRequest) {
+	// A replica of the first release sends no summaryRequest.
 	if (from.outgoingTransfer == nil || m.id > from.outgoingTransfer.id) && m.sequence == 0 && n.applied.Index > 0 {
 		from.closeOutgoingTransfer()
 		from.outgoingTransfer = &outgoingTransfer{id: m.id, applied: n.applied, startKeys: [][]byte{nil},
@@ -74,13 +89,9 @@ func (n *Node) sendNextChunk(to *peer, d *outgoingTransfer) {
 	var encoded, next []byte
 	var err error
 	n.config.Loop.Offload(func() {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		if d.snapshot != nil {
-			chunk.pairs, next, err = readPairs(d.snapshot, start, chunkBytes)
-			chunk.final = next == nil
-			encoded = message.encode()
-		}
+		chunk.pairs, next, err = d.readChunk(start, chunkBytes)
+		chunk.final = next == nil
+		encoded = message.encode()
 	}, func() {
 		if d.reading = false; d.snapshot == nil {
 			return

@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -30,6 +31,20 @@ type peer struct {
 	phase          phase
 	appliedIndex   uint64
 	reachableUntil uint64
+	// appliedGrowth is the increase of appliedIndex since the announcement before.
+	appliedGrowth uint64
+	// downTick is the time from which the peer counts as down.
+	downTick uint64
+	// reportsSecondProcess is set once the peer has confirmed a later boot of the local replica.
+	reportsSecondProcess bool
+
+	health peerHealth
+	// previousFence is the last fence of the boot before boot. hasUnknownBoot means that another boot may have
+	// followed boot, whose fence then proves nothing.
+	previousFence  fence
+	hasUnknownBoot bool
+	// fenceSendTimes holds, by ReplicaID-1, the time of the last probe to boot that fenced that replica, or zero.
+	fenceSendTimes [ReplicaCount]time.Duration
 
 	// grant is the committed rejoin entry for boot. proposedTerm is the term in which the
 	// local replica last proposed one.
@@ -74,6 +89,9 @@ func (n *Node) HandleConnect(id ReplicaID) {
 // hint that speeds up a failover.
 func (n *Node) HandleDisconnect(id ReplicaID) {
 	if p := n.getPeer(id); p != nil {
+		if n.tickCount+reachabilityTicks <= p.reachableUntil+exitTicks {
+			p.downTick = n.tickCount
+		}
 		n.markUnreachable(p)
 	}
 }
@@ -98,7 +116,7 @@ func (n *Node) handleAnnouncement(p *peer, e *envelope, m *announcement) {
 	addressed := e.receiverBoot == n.boot
 	if m.superseded {
 		if addressed {
-			n.stopOnError(fmt.Errorf("%s has seen a second process with this replica's key; run exactly one", n.getName(p.id)))
+			n.handleSupersession(p)
 		}
 		return
 	}
@@ -121,9 +139,32 @@ func (n *Node) handleAnnouncement(p *peer, e *envelope, m *announcement) {
 	if m.phase == phaseRunning && p.phase != phaseRunning {
 		n.expediteCampaign()
 	}
+	if !n.isReachable(p) || m.phase != p.phase {
+		n.sendProbe(p)
+	}
+	p.appliedGrowth, p.downTick = m.appliedIndex-min(p.appliedIndex, m.appliedIndex), n.tickCount+downTicks
+	if !n.isReachable(p) {
+		p.appliedGrowth = 0
+	}
 	p.phase, p.appliedIndex, p.reachableUntil = m.phase, m.appliedIndex, n.tickCount+reachabilityTicks
 	n.proposeRejoins()
 	n.continueRejoin(p, m.grant)
+}
+
+// handleSupersession stops this process once two peers have confirmed a later one. One peer could be lying.
+func (n *Node) handleSupersession(from *peer) {
+	if from.reportsSecondProcess {
+		return
+	}
+	for _, p := range n.peers {
+		if p.reportsSecondProcess {
+			n.stopOnError(fmt.Errorf("%s and %s have seen a second process with this replica's key; run exactly one",
+				n.getName(p.id), n.getName(from.id)))
+			return
+		}
+		n.sendAnnouncement(p)
+	}
+	from.reportsSecondProcess = true
 }
 
 func (n *Node) confirmBoot(p *peer, boot nonce) {
@@ -132,6 +173,10 @@ func (n *Node) confirmBoot(p *peer, boot nonce) {
 	}
 	p.boot, p.challenge = boot, n.drawNonce()
 	p.phase, p.grant, p.proposedTerm = phaseStopped, EntryID{}, 0
+	if p.previousFence = p.health.report.fence; p.hasUnknownBoot {
+		p.previousFence = fence{}
+	}
+	p.health, p.hasUnknownBoot, p.fenceSendTimes = peerHealth{}, false, [ReplicaCount]time.Duration{}
 	p.closeOutgoingTransfer()
 	p.outgoingTransfer, p.unsentHeartbeat = nil, nil
 	n.markUnreachable(p)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/fuller-keyforge/keyforge/internal/kv"
@@ -61,10 +62,11 @@ func (n *Node) enqueueProposal(data []byte, done func(any, error)) {
 }
 
 // submitProposals passes the new proposals to Raft as one batch. It waits for minProposalInterval
-// and for the log write in progress, so batches grow with the load.
+// and for the log write in progress, so batches grow with the load. Raft would drop a batch during a handover.
 func (n *Node) submitProposals() {
 	q := &n.proposals
-	if q.submittedCount == len(q.pending) || n.log.queue.busy || n.proposalTimer != nil {
+	if q.submittedCount == len(q.pending) || n.log.queue.busy || n.proposalTimer != nil ||
+		n.raft.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
 	n.proposalTimer = n.config.Loop.Schedule(minProposalInterval, func() {
@@ -80,7 +82,23 @@ func (n *Node) submitProposals() {
 	n.stepRaft(batch)
 }
 
+// applyEntries ends a batch at each index whose snapshot a peer awaits.
 func (n *Node) applyEntries(entries []*raftpb.Entry) {
+	start := 0
+	for offset, e := range entries {
+		if n.phase != phaseStopped && (offset == len(entries)-1 || n.isSnapshotAwaited(e.GetIndex())) {
+			n.applyBatch(entries[start : offset+1])
+			start = offset + 1
+		}
+	}
+	for _, e := range entries {
+		if p, _ := n.parseRejoinEntry(e.GetData()); p != nil && n.phase != phaseStopped {
+			n.sendAnnouncement(p) // The new applied index confirms the leader's grant.
+		}
+	}
+}
+
+func (n *Node) applyBatch(entries []*raftpb.Entry) {
 	batch := n.config.Storage.State.NewBatch()
 	defer batch.Close()
 	results := make([]any, len(entries))
@@ -99,6 +117,7 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) {
 		return
 	}
 	n.applied = entryID
+	n.takeAwaitedSnapshots()
 	n.config.StateMachine.HandleCommit()
 	// A ready leader has applied the first entry of its term, so the rest are its proposals.
 	for _, result := range results {
@@ -113,12 +132,8 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) {
 }
 
 func (n *Node) applyEntry(batch kv.ReadWriter, entryID EntryID, data []byte) (any, error) {
-	switch {
-	case len(data) == 0 || data[0] == entryRejoin:
+	if len(data) == 0 || data[0] != entryCommand {
 		return entryID, nil
-	case data[0] == entryCommand:
-		return n.config.StateMachine.Apply(batch, data[1:])
-	default:
-		return nil, fmt.Errorf("unknown entry kind %d; upgrade this replica", data[0])
 	}
+	return n.config.StateMachine.Apply(batch, data[1:])
 }

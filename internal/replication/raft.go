@@ -44,7 +44,7 @@ func (n *Node) startRaft() {
 	}
 	n.config.Logger.Info("replica is running", "term", n.log.term, "applied_index", n.applied.Index, "last_index",
 		n.log.lastIndex)
-	n.raft, n.catchUp, n.rejoin = node, nil, rejoinState{}
+	n.raft, n.catchUp, n.rejoin, n.sourceError = node, nil, rejoinState{}, nil
 	n.election = electionState{scale: 1}
 	n.postponeCampaign()
 	n.expediteCampaign()
@@ -52,15 +52,14 @@ func (n *Node) startRaft() {
 }
 
 func (n *Node) handleRaftMessage(from *peer, m *raftMessage) {
-	if n.phase != phaseRunning {
+	if n.phase != phaseRunning || n.isFenced(from) || !n.isValidRaftMessage(from, m) {
 		return
 	}
+	if limit := max(n.log.term, maxFreeTerm) + maxTermStep; m.term > limit {
+		m = &raftMessage{messageType: uint8(raftpb.MsgAppResp), term: limit}
+	}
 	if m.getType() == raftpb.MsgSnap && !n.log.coversEntryID(m.entryID) {
-		// The replica has not restarted, so it needs no rejoin: the other two members of
-		// the leader's quorum may be down.
-		n.raft = nil
-		n.startCatchUp(&catchUp{target: m.entryID, term: m.term, source: from})
-		n.setLeadership(Leadership{Term: n.log.term})
+		n.suspendRaft(&catchUp{target: m.entryID, term: m.term, source: from})
 		return
 	}
 	n.callRaft(func() {
@@ -124,7 +123,9 @@ func (n *Node) processReady(ready raft.Ready, mayContinue bool) {
 		n.log.term, n.log.vote = state.GetTerm(), ReplicaID(state.GetVote())
 	}
 	if len(ready.Entries) > 0 {
-		n.log.appendEntries(ready.Entries[0].GetIndex(), convertFromRaftEntries(ready.Entries))
+		entries := convertFromRaftEntries(ready.Entries)
+		n.observeRejoins(entries)
+		n.log.appendEntries(ready.Entries[0].GetIndex(), entries)
 	}
 	node := n.raft
 	var committed *raftpb.Message

@@ -21,8 +21,9 @@ type faultSchedule struct {
 	oldDisks [ReplicaCount][]testDisk
 }
 
-func runFaultSchedule(t *testing.T, seed uint64) *testCluster {
+func runFaultSchedule(t *testing.T, seed uint64, closesLinks bool) *testCluster {
 	s := &faultSchedule{testCluster: newTestCluster(t, seed, smallLimits)}
+	s.closesLinks = closesLinks
 	s.delay, s.jitter = s.drawDuration(20*time.Millisecond), s.drawDuration(30*time.Millisecond)
 	s.maxWriteDelay = s.drawDuration(40 * time.Millisecond)
 	if seed%2 == 0 {
@@ -140,14 +141,15 @@ func TestRandomFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			c := runFaultSchedule(t, seed)
+			runFaultSchedule(t, seed, true)
+			c := runFaultSchedule(t, seed, false)
 			t.Logf("%d commands, %d leaders, messages by kind %v", len(c.history), len(c.leaders), c.sentCounts)
 		})
 	}
 }
 
 func TestSeedReplaysIdentically(t *testing.T) {
-	if first, second := runFaultSchedule(t, 2), runFaultSchedule(t, 2); first.trace != second.trace {
+	if first, second := runFaultSchedule(t, 2, true), runFaultSchedule(t, 2, true); first.trace != second.trace {
 		t.Fatal("two runs of seed 2 sent different messages")
 	}
 }

@@ -14,7 +14,8 @@ type Recovery struct {
 	Intact []ReplicaID
 	// RestartTerm, if it is not zero, accepts the loss of committed commands: the cold rejoin
 	// polls all replicas, and adopts the best log however few disks are initialized. It must
-	// exceed every term that the cluster has used. Intact must be empty.
+	// exceed every term that the cluster has used. Intact must be empty. The replica then also
+	// copies a state that only one peer holds.
 	RestartTerm uint64
 }
 
@@ -32,9 +33,36 @@ type rejoinState struct {
 type poll struct {
 	id        uint64
 	responses [ReplicaCount]*pollResponse
+	// absent holds the unreachable peers, for which fenceReports must substitute.
+	absent       replicaSet
+	fenceReports [ReplicaCount]*fenceReport
 }
 
-// Recover applies an administrator's recovery. It does nothing once the replica has rejoined.
+// pollTally combines the responses to a poll.
+type pollTally struct {
+	last             EntryID
+	term             uint64
+	initializedCount int
+}
+
+// addResponse reports whether response has the most up-to-date log so far.
+func (t *pollTally) addResponse(response *pollResponse) (isBest bool) {
+	if response.initialized {
+		t.initializedCount++
+	}
+	t.term = max(t.term, response.term, response.last.Term)
+	if isBest = response.last.IsAfter(t.last); isBest {
+		t.last = response.last
+	}
+	return isBest
+}
+
+// decideTerm returns the lowest term in which the replica may run, unless too few disks hold the history.
+func (t *pollTally) decideTerm(quorumSize int, restartTerm uint64) (term uint64, isAllowed bool) {
+	return max(t.term+1, restartTerm), t.last.Index > 0 && (t.initializedCount >= quorumSize || restartTerm != 0)
+}
+
+// Recover applies an administrator's recovery. A replica that has rejoined only withdraws its fences.
 func (n *Node) Recover(recovery Recovery) error {
 	intact := slices.Compact(slices.Sorted(slices.Values(recovery.Intact)))
 	switch {
@@ -49,7 +77,10 @@ func (n *Node) Recover(recovery Recovery) error {
 	case !n.log.initialized:
 		return fmt.Errorf("the disk of %s is not intact: it was wiped or restored from a backup", n.getName(n.config.ID))
 	}
-	if n.phase == phaseRejoining {
+	for _, p := range n.peers {
+		clear(p.fenceSendTimes[:])
+	}
+	if n.phase == phaseRejoining || n.phase == phaseCatchingUp {
 		n.config.Logger.Warn("an administrator started a recovery", "intact", fmt.Sprintf("%d", intact), "accepts_loss",
 			recovery.RestartTerm != 0)
 		n.rejoin = rejoinState{recovery: recovery}
@@ -79,6 +110,14 @@ func (n *Node) proposeRejoins() {
 	}
 }
 
+// parseRejoinEntry returns nil unless data is the rejoin entry of a peer.
+func (n *Node) parseRejoinEntry(data []byte) (p *peer, boot nonce) {
+	if len(data) != 2+len(boot) || data[0] != entryRejoin {
+		return nil, boot
+	}
+	return n.getPeer(ReplicaID(data[1])), nonce(data[2:])
+}
+
 // continueRejoin reacts to an announcement of p, which may grant a warm rejoin.
 func (n *Node) continueRejoin(p *peer, grant EntryID) {
 	switch {
@@ -87,8 +126,9 @@ func (n *Node) continueRejoin(p *peer, grant EntryID) {
 		if n.rejoin.poll == nil && !n.rejoin.refused {
 			n.retryRejoin()
 		}
+	case grant.Term > maxRejoinTerm || !n.isAppliedByOtherPeer(p, grant.Index):
 	case grant.Index <= n.applied.Index:
-		n.stopOnError(newDivergenceError(n.applied))
+		n.reportSourceError(p, newDivergenceError(n.applied))
 	default:
 		n.config.Logger.Info("warm rejoin", "granted_by", n.getName(p.id), "term", grant.Term, "index", grant.Index)
 		n.startCatchUp(&catchUp{target: grant, term: grant.Term, source: p})
@@ -106,17 +146,22 @@ func (n *Node) listPolledPeers() []*peer {
 // election, so it is not attempted while enough peers run to grant a warm one.
 func (n *Node) retryRejoin() {
 	peers := n.listPolledPeers()
-	if n.phase != phaseRejoining || n.countRunningPeers() >= QuorumSize || slices.ContainsFunc(peers, func(p *peer) bool {
-		return !n.isReachable(p)
-	}) {
+	var absent replicaSet
+	for _, p := range peers {
+		if !n.isReachable(p) {
+			absent |= 1 << p.id
+		}
+	}
+	if runningCount := n.countRunningPeers(); n.phase != phaseRejoining || runningCount >= QuorumSize ||
+		absent != 0 && runningCount < witnessCount {
 		n.rejoin.poll = nil
 		return
 	}
-	if n.rejoin.poll == nil {
-		n.rejoin.poll = &poll{id: n.allocateRequestID()}
+	if n.rejoin.poll == nil || n.rejoin.poll.absent != absent {
+		n.rejoin.poll = &poll{id: n.allocateRequestID(), absent: absent}
 	}
 	for _, p := range peers {
-		if n.rejoin.poll.responses[p.id-1] == nil {
+		if n.rejoin.poll.responses[p.id-1] == nil && !absent.containsReplica(p.id) {
 			n.sendMessage(p, &pollRequest{id: n.rejoin.poll.id})
 		}
 	}
@@ -127,43 +172,61 @@ func (n *Node) describeLog(pollID uint64) *pollResponse {
 	return &pollResponse{id: pollID, initialized: n.log.initialized, term: max(n.log.term, last.Term), last: last}
 }
 
-func (n *Node) handlePollResponse(from *peer, m *pollResponse) {
+func (n *Node) handlePollRequest(from *peer, m *pollRequest) {
+	if n.phase == phaseRunning && from.previousFence.replicas != 0 {
+		n.sendMessage(from, n.describeFences(m.id))
+	}
+	n.sendMessage(from, n.describeLog(m.id))
+}
+
+// findPoll returns the open poll with id if it includes from, or nil.
+func (n *Node) findPoll(from *peer, id uint64) *poll {
 	current := n.rejoin.poll
-	if n.phase != phaseRejoining || current == nil || current.id != m.id {
+	if n.phase != phaseRejoining || current == nil || current.id != id || current.absent.containsReplica(from.id) {
+		return nil
+	}
+	return current
+}
+
+func (n *Node) handleFenceReport(from *peer, m *fenceReport) {
+	if current := n.findPoll(from, m.id); current != nil {
+		current.fenceReports[from.id-1] = m
+	}
+}
+
+func (n *Node) handlePollResponse(from *peer, m *pollResponse) {
+	current := n.findPoll(from, m.id)
+	if current == nil || max(m.term, m.last.Term) > maxRejoinTerm {
 		return
 	}
 	current.responses[from.id-1] = m
-	own := n.describeLog(m.id)
-	next := &catchUp{target: own.last, term: own.term, cold: true}
-	initializedCount := 0
-	if own.initialized {
-		initializedCount++
-	}
+	var tally pollTally
+	tally.addResponse(n.describeLog(m.id))
+	next := &catchUp{cold: true}
 	for _, p := range n.listPolledPeers() {
-		response := current.responses[p.id-1]
-		if response == nil {
+		switch response := current.responses[p.id-1]; {
+		case current.absent.containsReplica(p.id):
+		case response == nil:
 			return
+		case tally.addResponse(response):
+			next.source = p
 		}
-		if response.initialized {
-			initializedCount++
-		}
-		if response.last.IsAfter(next.target) {
-			next.target, next.source = response.last, p
-		}
-		next.term = max(next.term, response.term)
 	}
-	restartTerm := n.rejoin.recovery.RestartTerm
-	n.rejoin.poll, n.rejoin.initializedCount = nil, initializedCount
-	if n.rejoin.refused = next.target.Index == 0 || initializedCount < QuorumSize && restartTerm == 0; n.rejoin.refused {
+	term, isAllowed := tally.decideTerm(QuorumSize, n.rejoin.recovery.RestartTerm)
+	if current.absent != 0 {
+		isAllowed = n.checkFences(current, tally)
+	}
+	n.rejoin.poll, n.rejoin.initializedCount, n.rejoin.refused = nil, tally.initializedCount, !isAllowed
+	if !isAllowed {
 		return
 	}
-	next.term = max(next.term+1, restartTerm)
+	next.target, next.term = tally.last, term
 	n.config.Logger.Info("cold rejoin", "term", next.term, "last_term", next.target.Term, "last_index", next.target.Index)
 	n.startCatchUp(next)
 }
 
 func newDivergenceError(applied EntryID) error {
-	return fmt.Errorf("this disk has applied entry %d of term %d, which the cluster does not have; "+
-		"the cluster was restored from an older backup, so keep this data directory and start the replica with an empty one",
+	return fmt.Errorf("this disk has applied entry %d of term %d, which that replica does not have; "+
+		"if the cluster was restored from an older backup, keep this data directory and start the replica with an empty one",
 		applied.Index, applied.Term)
 }

@@ -209,7 +209,10 @@ func TestDiskWithLostHistoryIsKept(t *testing.T) {
 	}
 	c.startReplicas(ids[1:]...)
 	c.requireWaiting(ids[0], "only 0 of 5")
-	c.history, c.acknowledgedCount = c.history[:backupCount], backupCount
+	c.history, c.acknowledgedCount, c.lastCommit = c.history[:backupCount], backupCount, EntryID{}
+	for _, r := range c.replicas {
+		r.heldCommit = EntryID{}
+	}
 	c.acceptLoss()
 	c.waitForConvergence(ids...)
 	c.commitCommands(c.waitForLeader(ids...), 10)
@@ -217,8 +220,9 @@ func TestDiskWithLostHistoryIsKept(t *testing.T) {
 	c.replaceDisk(ids[0], newerDisk)
 	c.startReplicas(ids[0])
 	r := c.getReplica(ids[0])
-	c.waitUntil("the replica stops", 5*time.Second, func() bool { return r.failure != nil })
-	if !strings.Contains(r.failure.Error(), "restored from an older backup") {
-		t.Fatal(r.failure)
+	before := c.takeBackup(r.id)
+	c.requireWaiting(r.id, "restored from an older backup")
+	if r.failure != nil || !bytes.Equal(c.takeBackup(r.id), before) {
+		t.Fatalf("the replica changed its state or stopped: %v", r.failure)
 	}
 }

@@ -35,6 +35,9 @@ func (n *Node) GetStatus() Status {
 }
 
 func (n *Node) describeWait() string {
+	if n.sourceError != nil && n.phase != phaseStopped {
+		return n.sourceError.Error()
+	}
 	switch n.phase {
 	case phaseRejoining:
 		return n.describeRejoin()
@@ -42,6 +45,8 @@ func (n *Node) describeWait() string {
 		switch c := n.catchUp; {
 		case c.source == nil:
 			return "waiting for the disk to record the rejoin"
+		case c.transfer != nil && !c.transfer.isConfirmed():
+			return "waiting for two replicas to report the same state digest; start and upgrade the other replicas"
 		case c.transfer != nil:
 			return fmt.Sprintf("copying the state from %s: %d MiB so far", n.getName(c.source.id), c.transfer.byteCount>>20)
 		default:
@@ -51,6 +56,12 @@ func (n *Node) describeWait() string {
 	case phaseRunning:
 		if n.leadership.Leader != 0 {
 			return ""
+		}
+		for _, p := range n.peers {
+			if n.isReachable(p) && n.listFencedReplicas().containsReplica(p.id) {
+				return fmt.Sprintf("waiting for a leader: %s was down, and may vote once another replica confirms its return%s",
+					n.getName(p.id), n.describeUnreachable(n.peers, "; start one of %s, or run `keyforge referee recover`"))
+			}
 		}
 		return fmt.Sprintf("waiting for a leader: %d of the %d replicas that an election needs are running and reachable%s",
 			min(1+n.countRunningPeers(), QuorumSize), QuorumSize, n.describeUnreachable(n.peers, "; unreachable: %s"))

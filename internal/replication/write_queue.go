@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/kv"
@@ -19,6 +20,16 @@ type writeQueue struct {
 	callbacks []func()
 	busy      bool
 	stopped   bool
+	// startTime is the start of the latest commit, and lastDuration the duration of the latest completed one.
+	startTime, lastDuration time.Duration
+}
+
+// getPendingDuration returns the age of the commit in progress, or zero.
+func (q *writeQueue) getPendingDuration() time.Duration {
+	if !q.busy {
+		return 0
+	}
+	return q.loop.Now() - q.startTime
 }
 
 // addMutation queues a mutation, which must capture only immutable data. Mutations that are
@@ -42,7 +53,7 @@ func (q *writeQueue) commitNextGroup() {
 		q.runCallbacks(callbacks)
 		return
 	}
-	q.busy = true
+	q.busy, q.startTime = true, q.loop.Now()
 	var err error
 	q.loop.Offload(func() {
 		batch := q.store.NewBatch()
@@ -55,6 +66,7 @@ func (q *writeQueue) commitNextGroup() {
 			q.onFailure(fmt.Errorf("write to disk: %w", err))
 			return
 		}
+		q.lastDuration = q.getPendingDuration()
 		q.runCallbacks(callbacks)
 		if q.busy = false; !q.stopped {
 			q.commitNextGroup()

@@ -85,9 +85,10 @@ func Open(directory string, options Options) (*Store, error) {
 func buildPebbleSettings(profile Profile) *pebble.Options {
 	settings := &pebble.Options{
 		FormatMajorVersion: pebble.FormatValueSeparation,
-		CacheSize:          1 << 20,
-		MemTableSize:       512 << 10,
-		MaxOpenFiles:       128,
+		// Pebble reserves the two memtables from the cache, which leaves 1 MiB for blocks.
+		CacheSize:    2 << 20,
+		MemTableSize: 512 << 10,
+		MaxOpenFiles: 128,
 	}
 	settings.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	if profile == ProfileSmall {

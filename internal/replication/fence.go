@@ -1,0 +1,133 @@
+package replication
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+// Two running replicas, the witnesses, can complete a cold rejoin without the replicas that are down, if they can
+// prove that the other three never formed a quorum. The proof is a fence from the previous boot of each restarted
+// replica. See journal/rejoin.md.
+const (
+	witnessCount = ReplicaCount - QuorumSize
+	// A peer is down after downTicks of silence, or if its link closes within exitTicks of an announcement, as it does
+	// when the process exits, or if it has not appeared within exitTicks of the start.
+	downTicks = 600
+	exitTicks = 3 * announcementTicks
+)
+
+// replicaSet has the bit 1<<id for each member.
+type replicaSet uint8
+
+func (s replicaSet) containsReplica(id ReplicaID) bool { return s&(1<<id) != 0 }
+
+// fence is the promise of one boot to drop the Raft messages of some replicas. It binds that boot for as long as
+// witnessCount peers may hold it. A later probe replaces it.
+type fence struct {
+	replicas replicaSet
+	// term and last bound the votes and acknowledgements that preceded the promise.
+	term uint64
+	last EntryID
+}
+
+func (f *fence) Transcode(c *wire.Codec) {
+	wire.Uint(c, &f.replicas)
+	wire.Uint(c, &f.term)
+	f.last.Transcode(c)
+}
+
+// updateFence selects the fence for the next probes. It is empty until an earlier fence of a replica that is no
+// longer down has been withdrawn, so two disjoint pairs of witnesses never hold fences of each other.
+func (n *Node) updateFence() {
+	var down replicaSet
+	for _, p := range n.peers {
+		if n.tickCount >= p.downTick {
+			down |= 1 << p.id
+		}
+	}
+	if n.phase != phaseRunning || bits.OnesCount8(uint8(down)) > witnessCount || n.listFencedReplicas()&^down != 0 {
+		down = 0
+	}
+	if down != n.fence.replicas {
+		n.fence = fence{replicas: down, term: n.log.term, last: n.log.getLast()}
+	}
+}
+
+// promiseFence returns the fence for the probe to holder at sendTime.
+func (n *Node) promiseFence(holder *peer, sendTime time.Duration) fence {
+	if n.fence.replicas.containsReplica(holder.id) {
+		return fence{}
+	}
+	for _, p := range n.peers {
+		if n.fence.replicas.containsReplica(p.id) {
+			holder.fenceSendTimes[p.id-1] = sendTime
+		}
+	}
+	return n.fence
+}
+
+// listFencedReplicas returns the replicas that are in a fence that witnessCount peers may hold.
+func (n *Node) listFencedReplicas() (fenced replicaSet) {
+	for _, p := range n.peers {
+		holderCount := 0
+		for _, holder := range n.peers {
+			if sendTime := holder.fenceSendTimes[p.id-1]; sendTime != 0 && holder.health.answeredTime <= sendTime {
+				holderCount++
+			}
+		}
+		if holderCount >= witnessCount {
+			fenced |= 1 << p.id
+		}
+	}
+	return fenced
+}
+
+func (n *Node) isFenced(p *peer) bool {
+	return (n.fence.replicas | n.listFencedReplicas()).containsReplica(p.id)
+}
+
+// observeRejoins invalidates the fences of replicas that entries rejoin: a boot that this replica has not
+// confirmed may then run without one.
+func (n *Node) observeRejoins(entries []entry) {
+	for _, e := range entries {
+		if p, boot := n.parseRejoinEntry(e.data); p != nil && boot != p.boot {
+			p.previousFence, p.hasUnknownBoot = fence{}, true
+		}
+	}
+}
+
+func (n *Node) describeFences(pollID uint64) *fenceReport {
+	report := &fenceReport{id: pollID}
+	for _, p := range n.peers {
+		report.boots[p.id-1], report.fences[p.id-1] = p.boot, p.previousFence
+	}
+	return report
+}
+
+// checkFences reports whether the reports of current prove that the absent replicas have taken part in no commit or
+// election beyond tally.
+func (n *Node) checkFences(current *poll, tally pollTally) bool {
+	reportCount := 0
+	for _, report := range current.fenceReports {
+		if report == nil {
+			continue
+		}
+		reportCount++
+		for index, f := range report.fences {
+			id, boot := ReplicaID(index+1), n.boot
+			if current.fenceReports[index] != nil || current.absent.containsReplica(id) {
+				continue
+			}
+			if p := n.getPeer(id); p != nil {
+				boot = p.boot
+			}
+			if report.boots[index] != boot || current.absent&^f.replicas != 0 || f.term > tally.term ||
+				f.last.IsAfter(tally.last) {
+				return false
+			}
+		}
+	}
+	return reportCount >= witnessCount
+}

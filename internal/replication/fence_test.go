@@ -1,0 +1,129 @@
+package replication
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func TestRestartsBesideDownReplicasNeedNoAdministrator(t *testing.T) {
+	for _, downCount := range []int{1, 2} {
+		for _, leaderIndex := range []int{0, 2, 4} {
+			for _, wipesDisks := range []bool{false, true} {
+				t.Run(fmt.Sprintf("down=%d,leader=%d,wiped=%v", downCount, leaderIndex, wipesDisks), func(t *testing.T) {
+					c, ids := startCluster(t, 1, smallLimits)
+					c.closesLinks = true
+					ids[0], ids[leaderIndex] = ids[leaderIndex], ids[0]
+					c.crashReplicas(ids[:downCount]...)
+					for range 2 {
+						c.runUnderLoad(time.Second)
+						restarted := ids[downCount:QuorumSize]
+						c.crashReplicas(restarted...)
+						for _, id := range restarted {
+							if wipesDisks {
+								c.replaceDisk(id, newEmptyDisk())
+							}
+						}
+						c.runUnderLoad(time.Minute)
+						c.startReplicas(restarted...)
+						c.waitForConvergence(ids[downCount:]...)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestSilentReplicaIsFencedAfterTimeout(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	c.crashReplicas(ids[4])
+	c.runUnderLoad(downTicks*tickInterval + time.Second)
+	c.crashReplicas(ids[2:4]...)
+	c.startReplicas(ids[2:4]...)
+	c.waitForConvergence(ids[:4]...)
+}
+
+func TestFenceBindsUntilWitnessOrAdministratorReleasesIt(t *testing.T) {
+	for _, restartsWitness := range []bool{true, false} {
+		c, ids := startCluster(t, 1, Limits{})
+		c.closesLinks = true
+		c.partitionNetwork(ids[4])
+		c.runUnderLoad(time.Second)
+		c.crashReplicas(ids[:2]...)
+		c.removePartition()
+		c.requireWaiting(ids[2], testNames[ids[4]-1]+" was down")
+		for _, id := range ids[2:] {
+			if restartsWitness {
+				c.startReplicas(ids[0])
+				break
+			}
+			if err := c.getReplica(id).node.Recover(Recovery{Intact: ids[2:]}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		c.waitForConvergence(ids[2:]...)
+	}
+}
+
+// The witnesses receive the fence, but not the entries or the term that preceded it.
+func TestFenceProvesNothingToLaggingWitnesses(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	c.closesLinks = true
+	c.intercept = func(_, to ReplicaID, content body, _ func()) bool {
+		return content.getKind() == kindRaft && (to == ids[3] || to == ids[4])
+	}
+	c.commitCommands(ids[0], 3)
+	c.partitionNetwork(ids[:2]...)
+	c.runUnderLoad(time.Second)
+	c.replaceDisk(ids[2], newEmptyDisk())
+	c.startReplicas(ids[2])
+	c.intercept = nil
+	c.requireWaiting(ids[2], "waiting for "+testNames[min(ids[0], ids[1])-1])
+}
+
+// A boot that the witnesses never confirm rejoins through the leader, and commits without them.
+func TestFenceOfEarlierBootProvesNothing(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	c.closesLinks = true
+	witnesses, restarted, returning := ids[:2], ids[2], ids[3:]
+	c.partitionNetwork(returning...)
+	c.runUnderLoad(time.Second)
+	c.crashReplicas(restarted)
+	c.removePartition()
+	c.runUnderLoad(time.Second)
+	if _, err := c.getReplica(c.waitForLeader(ids...)).node.TransferLeadership(returning[0]); err != nil {
+		t.Fatal(err)
+	}
+	for _, id := range witnesses {
+		c.blocked[id][restarted], c.blocked[restarted][id] = true, true
+	}
+	c.startReplicas(restarted)
+	c.runUnderLoad(time.Second)
+	c.partitionNetwork(witnesses...)
+	c.commitCommands(returning[0], 3)
+	c.partitionNetwork(returning...)
+	c.replaceDisk(restarted, newEmptyDisk())
+	c.startReplicas(restarted)
+	c.requireWaiting(restarted, "all five must compare")
+}
+
+func TestPollIsDiscardedWhenPeerRestarts(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	c.intercept = func(from, _ ReplicaID, content body, _ func()) bool {
+		m, isRaft := content.(*raftMessage)
+		return from == ids[1] && content.getKind() == kindPollResponse || isRaft && m.getType() == raftpb.MsgPreVote
+	}
+	c.crashReplicas(ids...)
+	c.startReplicas(ids...)
+	c.clock.Advance(time.Second)
+	node := c.getReplica(ids[0]).node
+	before := node.rejoin.poll.id
+	c.crashReplicas(ids[1])
+	c.startReplicas(ids[1])
+	c.clock.Advance(time.Second)
+	if node.rejoin.poll.id == before {
+		t.Fatalf("poll %d keeps the responses that preceded the restart of replica %d", before, ids[1])
+	}
+}

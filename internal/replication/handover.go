@@ -1,0 +1,100 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+const (
+	// reliefTicks is the time in which a former leader's samples recover if only its load made it slow.
+	reliefTicks = 30
+	// loadLatencyTicks is how long such a latency is tolerated afterwards: ten minutes.
+	loadLatencyTicks = 12000
+	// handoverRetryTicks separates automatic attempts, each of which holds proposals for up to checkQuorumTicks.
+	handoverRetryTicks = 2 * checkQuorumTicks
+)
+
+type handoverState struct {
+	// lastTick and lastLatency describe the last automatic handover, and lastTarget is its target.
+	lastTick    uint64
+	lastLatency time.Duration
+	lastTarget  *peer
+	// loadLatency is lastLatency if the replica recovered as soon as it had handed over. Any leader would be as slow.
+	loadLatency time.Duration
+}
+
+// TransferLeadership starts to make target the leader, or the peer with the lowest commit latency if target is zero,
+// and returns that replica. Proposals wait meanwhile. If the transfer takes over 1.5 s, this replica keeps leading.
+func (n *Node) TransferLeadership(target ReplicaID) (ReplicaID, error) {
+	p := n.getPeer(target)
+	switch {
+	case !n.isLeader():
+		return 0, ErrNotLeader
+	case target == n.config.ID:
+		return target, nil
+	case target == 0:
+		if p = n.findSuccessor(nil); p == nil {
+			return 0, errors.New("no other replica is running, reachable and healthy")
+		}
+	case p == nil:
+		return 0, fmt.Errorf("replica ID is %d, expected 1 to %d", target, ReplicaCount)
+	case !n.hasCurrentReport(p):
+		return 0, fmt.Errorf("%s is unreachable, is rejoining or runs an earlier release", n.getName(target))
+	case p.health.report.Cause != 0:
+		return 0, fmt.Errorf("%s is impaired: %s", n.getName(target), p.health.report.DescribeCause())
+	}
+	n.startHandover(p)
+	n.scheduleAdvance()
+	return p.id, nil
+}
+
+func (n *Node) startHandover(p *peer) {
+	n.config.Logger.Info("transferring leadership", "target", n.getName(p.id), "commit_latency",
+		n.health.getCommitLatency(), "target_commit_latency", p.health.report.getCommitLatency())
+	n.raft.TransferLeader(uint64(p.id))
+}
+
+// findSuccessor returns the healthy peer with the lowest commit latency, other than skipped, or nil.
+func (n *Node) findSuccessor(skipped *peer) (best *peer) {
+	for _, p := range n.peers {
+		if p != skipped && n.hasCurrentReport(p) && !p.health.report.isSlow &&
+			(best == nil || p.health.report.getCommitLatency() < best.health.report.getCommitLatency()) {
+			best = p
+		}
+	}
+	return best
+}
+
+func (n *Node) tickHandover() {
+	h, status := &n.handover, n.raft.BasicStatus()
+	elapsedTicks := n.tickCount - h.lastTick
+	if elapsedTicks > loadLatencyTicks {
+		h.loadLatency = 0
+	}
+	switch {
+	case status.RaftState != raft.StateLeader:
+		if h.lastTarget = nil; elapsedTicks <= reliefTicks && n.findCause() == 0 {
+			h.loadLatency = h.lastLatency
+		}
+	case !n.health.isSlow || n.findCause() == 0 || status.LeadTransferee != raft.None:
+	case h.lastTarget == nil || elapsedTicks >= handoverRetryTicks:
+		if h.lastTarget = n.findSuccessor(h.lastTarget); h.lastTarget != nil {
+			h.lastTick, h.lastLatency = n.tickCount, n.health.getCommitLatency()
+			n.startHandover(h.lastTarget)
+		}
+	}
+}
+
+// computeTolerance covers the latency that the load has caused on a recent leader.
+func (n *Node) computeTolerance() time.Duration {
+	loadLatency := n.handover.loadLatency
+	for _, p := range n.peers {
+		if n.hasCurrentReport(p) {
+			loadLatency = max(loadLatency, p.health.report.loadLatency)
+		}
+	}
+	return min(minTolerance+2*loadLatency, maxTolerance)
+}

@@ -1,0 +1,251 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// A replica is slow while its commit latency exceeds twice that of its peers by a tolerance, or it reaches far fewer
+// operators than they do. See journal/leader-health.md.
+const (
+	// probeTicks is the period of probes and of health samples.
+	probeTicks = 2
+	// discoveryTicks is the period of probes to a peer that has sent none, such as one of an earlier release.
+	discoveryTicks = 100
+	// idleSyncTicks is the period in which a log without writes is synced, to measure the disk.
+	idleSyncTicks = 10
+	// windowSize is the number of samples in a mean.
+	windowSize = 10
+	// maxSample bounds a latency sample.
+	maxSample = 2 * time.Second
+	// The score rises while the samples are slow and falls otherwise, by at most maxScoreStep per sample. A replica is
+	// slow from slowScore until 0. slowScore exceeds the time for which one outlier stays in a mean.
+	maxScoreStep, slowScore, maxScore = 300 * time.Millisecond, 1400 * time.Millisecond, 3 * time.Second
+	// minTolerance and maxTolerance bound the excess latency that is not a fault.
+	minTolerance, maxTolerance = 25 * time.Millisecond, 500 * time.Millisecond
+)
+
+// latencyWindow holds the latest samples of a latency.
+type latencyWindow struct {
+	samples [windowSize]time.Duration
+	count   int
+	// minimum covers all samples. peak is a maximum that halves in 35 samples.
+	minimum, peak time.Duration
+}
+
+func (w *latencyWindow) addSample(sample time.Duration) {
+	if sample = min(sample, maxSample); w.count == 0 || sample < w.minimum {
+		w.minimum = sample
+	}
+	w.samples[w.count%windowSize], w.peak = sample, max(sample, w.peak-w.peak/50)
+	w.count++
+}
+
+func (w *latencyWindow) computeMean() (mean time.Duration) {
+	for _, sample := range w.samples {
+		mean += sample
+	}
+	return mean / time.Duration(min(max(w.count, 1), windowSize))
+}
+
+// Cause is the reason why a replica is impaired. Zero means that it is not.
+type Cause uint8
+
+// The causes.
+const (
+	CauseDisk Cause = iota + 1
+	// CauseRoundTrip covers slow or lossy links and a starved CPU.
+	CauseRoundTrip
+	CauseOperators
+)
+
+// Health is a replica's measurement of itself.
+type Health struct {
+	// SyncLatency is the duration of a log write, and RoundTrip the time in which a quorum answers.
+	SyncLatency, RoundTrip time.Duration
+	// OperatorCount is the number of connected operators.
+	OperatorCount uint32
+	Cause         Cause
+}
+
+func (h Health) getCommitLatency() time.Duration { return h.SyncLatency + h.RoundTrip }
+
+// DescribeCause returns the measurement that shows the impairment, or "" if there is none.
+func (h Health) DescribeCause() string {
+	switch h.Cause {
+	case CauseDisk:
+		return fmt.Sprintf("a disk sync takes at least %v", h.SyncLatency.Round(time.Millisecond))
+	case CauseRoundTrip:
+		return fmt.Sprintf("a round trip to a quorum takes %v, so its network or CPU is slow",
+			h.RoundTrip.Round(time.Millisecond))
+	case CauseOperators:
+		return fmt.Sprintf("only %d operators are connected to it", h.OperatorCount)
+	}
+	return ""
+}
+
+type healthState struct {
+	Health
+	syncLatencies     latencyWindow
+	score, sampleTime time.Duration
+	// isSlow is also set for a replica at a distant site, which should not lead but is not impaired.
+	isSlow     bool
+	isImpaired atomic.Bool
+}
+
+// peerHealth is the result of the probes of one boot of a peer.
+type peerHealth struct {
+	// report is the peer's latest probe. It is current until expiryTick, which is zero if there was none.
+	report     probe
+	expiryTick uint64
+	roundTrips latencyWindow
+	// answeredTime is the send time of the latest probe that the peer has answered.
+	answeredTime time.Duration
+}
+
+// IsImpaired reports whether the local replica serves worse than its peers. It is safe outside the loop.
+func (n *Node) IsImpaired() bool { return n.health.isImpaired.Load() }
+
+// SetOperatorCount reports the number of operators that are connected to this replica.
+func (n *Node) SetOperatorCount(count int) { n.health.OperatorCount = uint32(count) }
+
+// GetHealth returns the latest measurement of any replica, or the zero value if there is no current one.
+func (n *Node) GetHealth(id ReplicaID) Health {
+	if id == n.config.ID {
+		return n.health.Health
+	}
+	if p := n.getPeer(id); p != nil && n.hasCurrentReport(p) {
+		return p.health.report.Health
+	}
+	return Health{}
+}
+
+func (n *Node) hasCurrentReport(p *peer) bool {
+	return n.isReachable(p) && p.phase == phaseRunning && n.tickCount < p.health.expiryTick
+}
+
+func (n *Node) sendProbe(p *peer) {
+	now := n.getUptime()
+	n.sendMessage(p, &probe{sendTime: now, Health: n.health.Health, isSlow: n.health.score > 0,
+		loadLatency: n.handover.loadLatency, fence: n.promiseFence(p, now), applied: n.applied})
+}
+
+// getUptime returns the time since Start. Its results increase strictly, so they also order the probes.
+func (n *Node) getUptime() time.Duration {
+	n.uptime = max(n.uptime+1, n.config.Loop.Now()-n.startTime)
+	return n.uptime
+}
+
+func (n *Node) handleProbe(from *peer, m *probe) {
+	if h := &from.health; m.sendTime > h.report.sendTime {
+		h.report, h.expiryTick = *m, n.tickCount+reachabilityTicks
+		n.sendMessage(from, &probeResponse{sendTime: m.sendTime})
+	}
+}
+
+func (n *Node) handleProbeResponse(from *peer, m *probeResponse) {
+	if h, now := &from.health, n.getUptime(); m.sendTime > h.answeredTime && m.sendTime < now {
+		h.answeredTime = m.sendTime
+		h.roundTrips.addSample(now - m.sendTime)
+	}
+}
+
+func (n *Node) tickHealth() {
+	if n.phase == phaseRunning {
+		n.measureHealth()
+		n.judgeHealth()
+		n.callRaft(n.tickHandover)
+	}
+	n.updateFence()
+	for _, p := range n.peers {
+		if n.isReachable(p) && (p.health.expiryTick > 0 || n.tickCount%discoveryTicks == 0) {
+			n.sendProbe(p)
+		}
+	}
+}
+
+func (n *Node) measureHealth() {
+	h, queue := &n.health, n.log.queue
+	h.syncLatencies.addSample(max(queue.lastDuration, queue.getPendingDuration(),
+		n.stateWrites.getPendingDuration()-maxSample))
+	if n.tickCount%idleSyncTicks == 0 && !queue.busy &&
+		n.config.Loop.Now()-queue.startTime > idleSyncTicks*tickInterval/2 {
+		queue.requestSync(func() {})
+	}
+	h.SyncLatency = h.syncLatencies.computeMean()
+	h.RoundTrip = n.findSecondLowest(func(p *peerHealth) time.Duration { return p.roundTrips.computeMean() })
+}
+
+// findSecondLowest returns the value that two running peers reach, so one peer cannot choose it. It returns zero if
+// fewer have a current report.
+func (n *Node) findSecondLowest(getValue func(*peerHealth) time.Duration) time.Duration {
+	values := listSortedValues(n, getValue)
+	if len(values) < 2 {
+		return 0
+	}
+	return values[1]
+}
+
+func listSortedValues[T time.Duration | uint32](n *Node, getValue func(*peerHealth) T) (values []T) {
+	for _, p := range n.peers {
+		if n.hasCurrentReport(p) {
+			values = append(values, getValue(&p.health))
+		}
+	}
+	slices.Sort(values)
+	return values
+}
+
+// computeBaseRoundTrip returns the round trip to a quorum that the replica's location causes.
+func (n *Node) computeBaseRoundTrip() time.Duration {
+	return n.findSecondLowest(func(p *peerHealth) time.Duration { return p.roundTrips.minimum })
+}
+
+func (n *Node) isSlower(latency, reference time.Duration) bool {
+	return latency > 2*reference+n.computeTolerance()
+}
+
+// findCause compares the local measurement with the second best of the peers.
+func (n *Node) findCause() Cause {
+	h, base := &n.health, n.computeBaseRoundTrip()
+	counts := listSortedValues(n, func(p *peerHealth) uint32 { return p.report.OperatorCount })
+	latency := n.findSecondLowest(func(p *peerHealth) time.Duration { return p.report.getCommitLatency() })
+	syncLatency := n.findSecondLowest(func(p *peerHealth) time.Duration { return p.report.SyncLatency })
+	switch {
+	case len(counts) < 2:
+		return 0
+	case h.OperatorCount < counts[len(counts)-2]/4*3:
+		return CauseOperators
+	case !n.isSlower(h.getCommitLatency(), max(latency, base)) && !n.isSlower(base, latency):
+		return 0
+	case 2*(h.SyncLatency-syncLatency) > h.getCommitLatency()-latency:
+		return CauseDisk
+	}
+	return CauseRoundTrip
+}
+
+func (n *Node) judgeHealth() {
+	h, cause := &n.health, n.findCause()
+	now := n.getUptime()
+	step := min(now-h.sampleTime, maxScoreStep)
+	if h.sampleTime = now; cause == 0 {
+		step = -step
+	}
+	h.score = min(max(h.score+step, 0), maxScore)
+	h.isSlow = h.score >= slowScore || h.isSlow && h.score > 0
+	switch {
+	case !h.isSlow, cause == CauseRoundTrip && !n.isSlower(h.getCommitLatency(), n.computeBaseRoundTrip()):
+		h.Cause = 0
+	case cause != 0:
+		h.Cause = cause
+	}
+	switch isImpaired := h.Cause != 0; {
+	case h.isImpaired.Swap(isImpaired) == isImpaired:
+	case isImpaired:
+		n.config.Logger.Warn("replica is impaired", "cause", h.DescribeCause())
+	default:
+		n.config.Logger.Info("replica is no longer impaired")
+	}
+}
