@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
@@ -80,7 +81,8 @@ func getOperatorState(operator *ledger.Operator) keyforgev1.OperatorState {
 }
 
 func convertProblem(problem status.Problem) *keyforgev1.Problem {
-	return &keyforgev1.Problem{Description: problem.Description, Remedy: problem.Remedy}
+	return &keyforgev1.Problem{Description: problem.Description, Remedy: problem.Remedy, Node: problem.Node,
+		StartTime: problem.StartTime.UTC().Format(time.RFC3339)}
 }
 
 func convertNodes(replica *status.Replica, parties []protocol.Party) (nodes []*keyforgev1.NodeStatus) {

@@ -110,6 +110,9 @@ func formatNodes(nodes []*keyforgev1.NodeStatus) string {
 
 func formatProblem(problem *keyforgev1.Problem) string {
 	text := fmt.Sprintf("%-14s%s\n", "problem", problem.GetDescription())
+	if problem.GetNode() != "" {
+		text += fmt.Sprintf("%-14s%s, since %s\n", "  where", problem.GetNode(), problem.GetStartTime())
+	}
 	if problem.GetRemedy() != "" {
 		text += fmt.Sprintf("%-14s%s\n", "  what to do", problem.GetRemedy())
 	}

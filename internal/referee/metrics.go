@@ -34,6 +34,11 @@ func (n *Node) ListMetrics() []machine.Sample {
 	query.AddSample("ledger_online_operators", "Operators that draws choose from.", onlineCount)
 	query.AddSample("ledger_offline_operators", "Active operators that are offline or lost.", offlineCount)
 	query.AddFlag("referee_ready", "1 if the replica has rejoined and knows a leader.", status.WaitingFor == "")
+	health := n.replica.GetHealth(getReplicaID(n.config.ReplicaIndex))
+	query.AddFlag("referee_impaired", "1 if the replica serves worse than its peers.", health.Cause != 0)
+	query.AddSample("raft_sync_microseconds", "Mean duration of a log write.", uint64(health.SyncLatency.Microseconds()))
+	query.AddSample("raft_round_trip_microseconds", "Mean round trip to a quorum.",
+		uint64(health.RoundTrip.Microseconds()))
 	query.AddFlag("referee_leader", "1 if the replica leads.", n.term != nil)
 	query.AddFlag("referee_disk_low", "1 if free disk space is below the watermark.", n.isDiskLow)
 	n.router.DeliverEvent(query)

@@ -18,6 +18,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
@@ -73,10 +74,13 @@ type Node struct {
 	addresses      []record.SetAddress
 	verdictWaiters machine.WaiterList
 
-	connected map[signature.PublicKey]bool
-	budgets   map[signature.PublicKey]*peerBudgets
-	isDiskLow bool
-	isStopped bool
+	connected          map[signature.PublicKey]bool
+	budgets            map[signature.PublicKey]*peerBudgets
+	connectedOperators map[signature.PublicKey]bool
+	problems           status.History
+	problemTimer       eventloop.Timer
+	isDiskLow          bool
+	isStopped          bool
 }
 
 // Bootstrap prepares the empty storage of one replica of a new cluster.
@@ -92,7 +96,8 @@ func NewNode(options Options) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{options: options, config: config, metrics: make(machine.MetricValues),
-		connected: make(map[signature.PublicKey]bool), budgets: make(map[signature.PublicKey]*peerBudgets)}
+		connectedOperators: make(map[signature.PublicKey]bool),
+		connected:          make(map[signature.PublicKey]bool), budgets: make(map[signature.PublicKey]*peerBudgets)}
 	n.sender, n.router = newCoalescingSender(n), machine.NewRouter(n.executeEffect)
 
 	genesis := options.Genesis
@@ -148,6 +153,7 @@ func (n *Node) Start() error {
 	if observe := n.options.OnSessionClosed; observe != nil {
 		machine.HandleEvent(n.process, func(event machine.SessionFinished) { observe(event.State, event.Duration) })
 	}
+	n.watchProblems()
 	return n.replica.Start()
 }
 
@@ -158,6 +164,7 @@ func (n *Node) Stop() {
 	}
 	n.isStopped = true
 	n.endTerm()
+	eventloop.StopTimer(n.problemTimer)
 	n.replica.Stop()
 	n.router.StopMachines(n.process)
 }

@@ -31,12 +31,18 @@ func (n *Node) HandleConnect(key signature.PublicKey) {
 	if peer.Role == machine.RoleReplica {
 		n.replica.HandleConnect(getReplicaID(peer.Index))
 	}
+	if peer.Role == machine.RoleOperator {
+		n.connectedOperators[key] = true
+		n.replica.SetOperatorCount(len(n.connectedOperators))
+	}
 	n.router.DeliverEvent(machine.Connected{Peer: peer})
 }
 
 // HandleDisconnect implements message.Handler.
 func (n *Node) HandleDisconnect(key signature.PublicKey) {
 	delete(n.connected, key)
+	delete(n.connectedOperators, key)
+	n.replica.SetOperatorCount(len(n.connectedOperators))
 	peer, _ := n.FindPeer(key)
 	if peer.Role == machine.RoleReplica {
 		n.replica.HandleDisconnect(getReplicaID(peer.Index))

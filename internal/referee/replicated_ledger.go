@@ -1,6 +1,7 @@
 package referee
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -79,6 +80,23 @@ func (m *replicatedLedger) Load() error {
 func (m *replicatedLedger) Unload() {
 	m.store.current.Store(nil)
 	m.router.DeliverEvent(machine.LedgerReplaced{})
+}
+
+// CheckSuccessor implements replication.StateMachine.
+func (m *replicatedLedger) CheckSuccessor(state kv.Reader) error {
+	copied, err := ledger.Load(state, m.config.Genesis)
+	if err != nil {
+		return err
+	}
+	own, view := m.ledger.GetView().ComputeCheckpoint(), copied.GetView()
+	proof, err := view.ProveConsistency(own.Size)
+	if err == nil {
+		err = view.ComputeCheckpoint().VerifyConsistency(own, proof)
+	}
+	if err != nil {
+		return fmt.Errorf("its ledger does not extend the %d entries of this replica: %w", own.Size, err)
+	}
+	return nil
 }
 
 // Apply implements replication.StateMachine.

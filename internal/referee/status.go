@@ -2,6 +2,7 @@ package referee
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -16,34 +17,34 @@ func (n *Node) CheckReadiness() error {
 	if waitingFor := n.replica.GetStatus().WaitingFor; waitingFor != "" {
 		return errors.New(waitingFor)
 	}
+	if cause := n.replica.GetHealth(getReplicaID(n.config.ReplicaIndex)).DescribeCause(); cause != "" {
+		return fmt.Errorf("the replica is impaired: %s", cause)
+	}
 	return nil
 }
 
 // GetStatus returns what only this replica's memory knows.
 func (n *Node) GetStatus() *status.Replica {
-	replica := &status.Replica{Term: n.leadership.Term, IsConnected: make(map[signature.PublicKey]bool)}
-	listDisconnected := func(parties []protocol.Party) (names []string) {
+	replica := &status.Replica{Name: n.config.Genesis.Referees[n.config.ReplicaIndex].Name, Term: n.leadership.Term,
+		IsConnected: make(map[signature.PublicKey]bool)}
+	addDisconnected := func(parties []protocol.Party, remedy string) {
 		for _, party := range parties {
 			replica.IsConnected[party.Key] = n.connected[party.Key] || party.Key == n.GetIdentityKey()
 			if !replica.IsConnected[party.Key] {
-				names = append(names, party.Name)
+				replica.AddNodeProblem(party.Name, status.Degraded, "start it or check the network; "+remedy,
+					"%s is unreachable", party.Name)
 			}
 		}
-		return names
 	}
-	referees, coordinators := listDisconnected(n.config.Genesis.Referees), listDisconnected(n.config.Genesis.Coordinators)
-	if err := n.CheckReadiness(); err != nil {
+	if waitingFor := n.replica.GetStatus().WaitingFor; waitingFor != "" {
 		replica.AddProblem(status.Blocking,
-			"start or reconnect the replicas; if one is permanently lost, see `keyforge referee recover`", "%v", err)
-	} else if len(referees) > 0 {
-		replica.AddProblem(status.Degraded, "start them or check the network; the referee needs 3 of 5",
-			"replicas are unreachable: %s", protocol.FormatNames(referees))
+			"start or reconnect the replicas; if one is permanently lost, see `keyforge referee recover`", "%s", waitingFor)
 	}
-	if len(coordinators) > 0 {
-		replica.AddProblem(status.Degraded, "start them or check the network; without any, every session is a dispute",
-			"coordinators are unreachable: %s", protocol.FormatNames(coordinators))
-	}
+	addDisconnected(n.config.Genesis.Referees, "the referee needs 3 of 5")
+	addDisconnected(n.config.Genesis.Coordinators, "without any coordinator, every session is a dispute")
+	n.addImpairments(replica)
 	n.router.DeliverEvent(replica)
+	n.problems.SetStartTimes(replica.Problems, n.options.WallClock())
 	return replica
 }
 

@@ -220,7 +220,7 @@ func (n *Node) findCause() Cause {
 		return CauseOperators
 	case !n.isSlower(h.getCommitLatency(), max(latency, base)) && !n.isSlower(base, latency):
 		return 0
-	case 2*(h.SyncLatency-syncLatency) > h.getCommitLatency()-latency:
+	case 4*(h.SyncLatency-syncLatency) > 3*(h.getCommitLatency()-latency): // A starved CPU raises both parts.
 		return CauseDisk
 	}
 	return CauseRoundTrip

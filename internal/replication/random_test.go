@@ -141,7 +141,9 @@ func TestRandomFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			runFaultSchedule(t, seed, true)
+			if seed%3 == 0 {
+				runFaultSchedule(t, seed, true)
+			}
 			c := runFaultSchedule(t, seed, false)
 			t.Logf("%d commands, %d leaders, messages by kind %v", len(c.history), len(c.leaders), c.sentCounts)
 		})

@@ -611,9 +611,13 @@ func (x *GetStatusResponse) GetTenants() []*TenantStatus {
 
 // Problem is a condition and its remedy.
 type Problem struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Description   string                 `protobuf:"bytes,1,opt,name=description,proto3" json:"description,omitempty"`
-	Remedy        string                 `protobuf:"bytes,2,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Description string                 `protobuf:"bytes,1,opt,name=description,proto3" json:"description,omitempty"`
+	Remedy      string                 `protobuf:"bytes,2,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	// The node that has the problem or, for one of the whole cluster, the replica that observes it.
+	Node string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	// When the responding replica first observed the problem, in RFC 3339. Only GetStatus sets node and start_time.
+	StartTime     string `protobuf:"bytes,4,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -658,6 +662,20 @@ func (x *Problem) GetDescription() string {
 func (x *Problem) GetRemedy() string {
 	if x != nil {
 		return x.Remedy
+	}
+	return ""
+}
+
+func (x *Problem) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Problem) GetStartTime() string {
+	if x != nil {
+		return x.StartTime
 	}
 	return ""
 }
@@ -1190,10 +1208,13 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\breferees\x18\x10 \x03(\v2\x17.keyforge.v1.NodeStatusR\breferees\x12;\n" +
 	"\fcoordinators\x18\x11 \x03(\v2\x17.keyforge.v1.NodeStatusR\fcoordinators\x129\n" +
 	"\toperators\x18\x12 \x03(\v2\x1b.keyforge.v1.OperatorStatusR\toperators\x123\n" +
-	"\atenants\x18\x13 \x03(\v2\x19.keyforge.v1.TenantStatusR\atenants\"C\n" +
+	"\atenants\x18\x13 \x03(\v2\x19.keyforge.v1.TenantStatusR\atenants\"v\n" +
 	"\aProblem\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x16\n" +
-	"\x06remedy\x18\x02 \x01(\tR\x06remedy\"X\n" +
+	"\x06remedy\x18\x02 \x01(\tR\x06remedy\x12\x12\n" +
+	"\x04node\x18\x03 \x01(\tR\x04node\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\x04 \x01(\tR\tstartTime\"X\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +

@@ -61,6 +61,8 @@ type Host interface {
 	IsConnected(peer signature.PublicKey) bool
 	// IsDiskLow reports whether free disk space is below Settings.MinFreeDiskBytes.
 	IsDiskLow() bool
+	// IsReplicaImpaired reports whether the replica at index serves worse than its peers, and should get no work.
+	IsReplicaImpaired(index int) bool
 }
 
 // Context gives state machines their inputs and collects their effects. It implements eventloop.Loop and

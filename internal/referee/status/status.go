@@ -30,6 +30,11 @@ const (
 type Problem struct {
 	Severity            Severity
 	Description, Remedy string
+	// Node names the node that has the problem or, for one of the whole cluster, the replica that observes it.
+	Node string
+	// StartTime is when the replica first observed the problem.
+	StartTime time.Time
+	format    string
 }
 
 // OperatorCounts are totals of the leader's term.
@@ -39,6 +44,7 @@ type OperatorCounts struct {
 
 // Replica is the status of one replica. It is also the query by which state machines add their parts.
 type Replica struct {
+	Name string
 	Term uint64
 	// Problems is in order of severity.
 	Problems []Problem
@@ -51,7 +57,13 @@ type Replica struct {
 
 // AddProblem adds a problem with a formatted description.
 func (r *Replica) AddProblem(severity Severity, remedy, format string, arguments ...any) {
-	r.Problems = append(r.Problems, Problem{severity, fmt.Sprintf(format, arguments...), remedy})
+	r.AddNodeProblem(r.Name, severity, remedy, format, arguments...)
+}
+
+// AddNodeProblem is AddProblem for a problem of the named node.
+func (r *Replica) AddNodeProblem(node string, severity Severity, remedy, format string, arguments ...any) {
+	r.Problems = append(r.Problems, Problem{Severity: severity, Description: fmt.Sprintf(format, arguments...),
+		Remedy: remedy, Node: node, format: format})
 	slices.SortStableFunc(r.Problems, func(a, b Problem) int { return cmp.Compare(a.Severity, b.Severity) })
 }
 
