@@ -47,6 +47,8 @@ type Cluster struct {
 	Followers []*referee.Node
 	// KeyFiles holds the key file of each replica and operator, by name.
 	KeyFiles map[string]*identity.KeyFile
+	// Authorities holds the authority changes that each node knows, by name.
+	Authorities map[string]*protocol.AuthorityTracker
 	// Sent holds every message so far. Intercept, if set, may change each one before its delivery is scheduled.
 	Sent      []*Message
 	Intercept func(*Message)
@@ -67,7 +69,7 @@ func StartCluster(t *testing.T, options Options) *Cluster {
 	secret := new(identity.Secret)
 	genesis.VRFKey = (&identity.KeyFile{RefereeSecret: secret}).DeriveVRFKey().GetPublicKey()
 	c := &Cluster{T: t, Genesis: genesis, Replicas: make([]*referee.Node, protocol.RefereeCount),
-		settings: options.Settings,
+		settings: options.Settings, Authorities: make(map[string]*protocol.AuthorityTracker),
 		KeyFiles: make(map[string]*identity.KeyFile), handlers: make(map[signature.PublicKey]message.Handler)}
 	for index, party := range genesis.Referees {
 		c.KeyFiles[party.Name] = &identity.KeyFile{SigningKey: protocoltest.NewKey(party.Name), RefereeSecret: secret}
@@ -77,7 +79,8 @@ func StartCluster(t *testing.T, options Options) *Cluster {
 	}
 	for _, party := range genesis.Coordinators {
 		c.connectNode(party.Key, genesis.Referees, coordinator.NewNode(coordinator.Options{
-			Genesis: genesis, Loop: &c.Loop, Sender: sender{c, party.Key}, Random: protocoltest.NewRandom(party.Name),
+			Authority: c.getAuthorityTracker(party.Name),
+			Genesis:   genesis, Loop: &c.Loop, Sender: sender{c, party.Key}, Random: protocoltest.NewRandom(party.Name),
 			Logger: slog.New(slog.DiscardHandler),
 		}))
 	}
@@ -89,9 +92,17 @@ func StartCluster(t *testing.T, options Options) *Cluster {
 	return c
 }
 
+func (c *Cluster) getAuthorityTracker(name string) *protocol.AuthorityTracker {
+	if c.Authorities[name] == nil {
+		c.Authorities[name] = protocol.NewAuthorityTracker(c.Genesis)
+	}
+	return c.Authorities[name]
+}
+
 func (c *Cluster) startReplica(index int) {
 	party := c.Genesis.Referees[index]
 	c.Replicas[index] = protocoltest.Require(referee.NewNode(referee.Options{
+		Name: party.Name, Authority: c.getAuthorityTracker(party.Name),
 		Genesis: c.Genesis, Keys: c.KeyFiles[party.Name], Storage: c.storages[index], Settings: c.settings,
 		Loop: &c.Loop, Sender: sender{c, party.Key}, Random: protocoltest.NewRandom(party.Name + strings.Repeat("+",
 			c.startCounts[index])),
@@ -116,7 +127,8 @@ func (c *Cluster) StartOperator(name string) {
 	keys := &identity.KeyFile{SigningKey: protocoltest.NewKey(name)}
 	key := keys.SigningKey.GetPublicKey()
 	n := protocoltest.Require(operator.NewNode(c.Context(), operator.Options{
-		Name: name, Genesis: c.Genesis, Keys: keys, Database: kvtest.NewMemory(),
+		Authority: c.getAuthorityTracker(name),
+		Name:      name, Genesis: c.Genesis, Keys: keys, Database: kvtest.NewMemory(),
 		UpdateKeyFile: func(update func(*identity.KeyFile) error) (*identity.KeyFile, error) { return keys, update(keys) },
 		Loop:          &c.Loop, Sender: sender{c, key}, Random: protocoltest.NewRandom(name),
 		WallClock: c.ReadWallClock, Logger: slog.New(slog.DiscardHandler), OnFailure: c.RequireSuccess,

@@ -1,0 +1,79 @@
+package apiserver_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/authorityfile"
+	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+)
+
+func startVersion3Service(t *testing.T) *service {
+	s := startService(t)
+	s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version3})
+	return s
+}
+
+func requireErrorText(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("the error is %v, expected %q", err, expected)
+	}
+}
+
+func TestClientDropsAReplacedReplicaAndRemembersIt(t *testing.T) {
+	s := startVersion3Service(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	checkpointPath := filepath.Join(t.TempDir(), "checkpoint")
+	alice := s.openClient(t, "alice", client.Config{CheckpointFile: checkpointPath})
+	if _, err := alice.GetKey(ctx, "absent"); !errors.Is(err, client.ErrNotFound) {
+		t.Fatal(err)
+	}
+	replaced := protocol.Party{Name: "referee-2", Key: ledgertest.NewParty("new").Key}
+	s.fixture.CommitAction(ledgertest.NewVRFKeyChange(s.fixture.GetView().GetAuthority(), "vrf-2", replaced))
+	// The first response carries the change, over the connection that the client then closes.
+	_, _ = alice.GetKey(ctx, "absent")
+	_, err := alice.GetKey(ctx, "absent")
+	requireErrorText(t, err, "not a referee replica")
+	stored, err := authorityfile.OpenTracker(s.fixture.Genesis, checkpointPath+".authority", nil)
+	if err != nil || stored.GetAuthority().Referees[1] != replaced {
+		t.Errorf("the client did not store the change; error: %v", err)
+	}
+}
+
+func TestAuditorOnlyReads(t *testing.T) {
+	s := startVersion3Service(t)
+	s.fixture.CommitAction(&record.AddAuditor{Party: ledgertest.NewParty("auditor")})
+	auditor := s.openClient(t, "auditor", client.Config{})
+	if err := auditor.ExportLedger(t.Context(), io.Discard); err != nil {
+		t.Fatal(err)
+	}
+	_, err := auditor.GetKey(t.Context(), "vault")
+	requireErrorText(t, err, "vaults belong to tenants")
+	_, err = auditor.SubmitAdminAction(t.Context(), nil)
+	requireErrorText(t, err, "needs an administrator's")
+	requireErrorText(t, auditor.BackUpReferee(t.Context(), io.Discard), "needs an administrator's")
+	s.fixture.CommitAction(&record.RevokeAuditor{Name: "auditor"})
+	requireErrorText(t, auditor.ExportLedger(t.Context(), io.Discard), "is not that of a tenant")
+}
+
+func TestOnlyCurrentAdministratorsReachTheRecoveryCheck(t *testing.T) {
+	s := startVersion3Service(t)
+	s.fixture.CommitAction(ledgertest.NewAdministratorChange(s.fixture.GetView().GetAuthority(), "dana", "erin"))
+	for name, expected := range map[string]string{
+		"administrator-2": "is not that of a tenant or an administrator", "dana": "needs 2 administrators",
+	} {
+		request := &keyforgev1.RecoverReplicaRequest{RestartTerm: 1}
+		requireErrorText(t, s.openClient(t, name, client.Config{}).RecoverReplica(t.Context(), 0, request), expected)
+	}
+}

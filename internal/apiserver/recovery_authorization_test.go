@@ -1,0 +1,36 @@
+package apiserver
+
+import (
+	"testing"
+	"time"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+func TestRecoveryNeedsAQuorumForExactlyThatRequest(t *testing.T) {
+	authority, intact := ledgertest.NewCluster(4, 4, 3).Genesis.GetAuthority(), []string{"a", "b", "c"}
+	signAction := func(action record.Action, expiry time.Time, signerCount int) []byte {
+		signed := &record.SignedAction{Action: action, Expiry: record.NewTimestamp(expiry)}
+		digest := signed.ComputeDigest(authority.Genesis.ClusterID)
+		signed.Approvals = ledgertest.SignAsCurrentQuorum(authority, digest)[:signerCount]
+		return wire.Encode(signed)
+	}
+	now, recovery := ledgertest.Now, &record.RecoverReferee{Intact: intact}
+	for name, authorization := range map[string][]byte{
+		"valid":          signAction(recovery, now, 2),
+		"missing":        nil,
+		"one signature":  signAction(recovery, now, 1),
+		"expired":        signAction(recovery, now.Add(-time.Second), 2),
+		"other replicas": signAction(&record.RecoverReferee{Intact: []string{"a", "b", "d"}}, now, 2),
+		"other term":     signAction(&record.RecoverReferee{Intact: intact, RestartTerm: 1}, now, 2),
+		"other action":   signAction(&record.RevokeAuditor{Name: "a"}, now, 2),
+	} {
+		request := &keyforgev1.RecoverReplicaRequest{Intact: intact, Authorization: authorization}
+		if err := verifyRecovery(authority, request, now); (err == nil) != (name == "valid") {
+			t.Errorf("%s: the error is %v", name, err)
+		}
+	}
+}
