@@ -37,6 +37,12 @@ func prepareMutation(view *View, command *Command) (mutation, error) {
 		return prepareLateHeader(view, body)
 	case *record.Convict:
 		return prepareConvict(view, body, command)
+	case *record.ConfirmShares:
+		return prepareConfirmShares(view, body, command)
+	case *record.Backup:
+		return prepareBackup(view, body)
+	case *record.EraseEpoch:
+		return prepareEraseEpoch(view, body)
 	case *record.ReleaseRecovery:
 		return prepareReleaseRecovery(view, body, command)
 	case *record.Enroll:
@@ -66,6 +72,8 @@ func prepareAction(view *View, signed *record.SignedAction, command *Command) (m
 		return prepareRevokeTenant(view, action)
 	case *record.RevokeTenantKey:
 		return prepareRevokeTenantKey(view, action)
+	case *record.RotatePool:
+		return prepareRotatePool(view, action)
 	case *record.SetAddress:
 		return prepareSetAddress(view, action, command)
 	case *record.MoveNode:

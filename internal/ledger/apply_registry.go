@@ -127,6 +127,9 @@ func prepareRetireEpoch(view *View, r *record.RetireEpoch) (mutation, error) {
 	return func(t *transaction) {
 		t.writeRow(newEpochKey(r.EpochID), &epochRow{RegisterEpoch: record.RegisterEpoch{Operator: r.Operator,
 			Keys: epoch.Keys}, isRetired: true})
+		if view.HasVersion3Rules() {
+			t.insertIndexRow(newRetirementKey(r.EpochID), t.index)
+		}
 		t.putOperator(&updated)
 	}, nil
 }

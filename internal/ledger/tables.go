@@ -32,6 +32,7 @@ type table byte
 
 const (
 	tableActions          table = 'A' // Action digest: ledger index.
+	tableBackup           table = 'B' // The size of the largest recorded backup.
 	tableAddresses        table = 'D' // Node name: SetAddress.
 	tableEpochs           table = 'E' // Operator ID, epoch: epochRow.
 	tableAuthorityChanges table = 'G' // Authority number: ledger index.
@@ -40,8 +41,11 @@ const (
 	tableEpochKeys        table = 'K' // Canonical epoch key: ledger index.
 	tableMoveTimes        table = 'M' // Node name: proposal time of its address. Absent before protocol version 3.
 	tableOperators        table = 'O' // Operator ID: Operator. Absent for an unchanged genesis operator.
+	tableRetirements      table = 'R' // Operator ID, epoch: ledger index of the RetireEpoch.
 	tableSummary          table = 'S' // summary.
 	tableTenants          table = 'T' // Identity key: Tenant. Absent for an unchanged genesis tenant.
+	tableUnconfirmed      table = 'U' // Open index: unconfirmedRow.
+	tableEpochProgress    table = 'W' // Operator ID: epochProgress.
 	tableSessionIDs       table = 'a' // Session ID: open index.
 	tableLateHeaders      table = 'b' // Open index, dealer: protocol.Header.
 	tableOwners           table = 'c' // Tenant, 0, vault ID: vault hash.

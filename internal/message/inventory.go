@@ -1,6 +1,10 @@
 package message
 
-import "github.com/fuller-keyforge/keyforge/internal/wire"
+import (
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
 
 // MaxInventoryCount limits the entries of an Inventory. In a pool of 300 it covers 40 hours at 4,000 keys per hour.
 const MaxInventoryCount = 1 << 14
@@ -16,8 +20,9 @@ func (m *InventoryRequest) Transcode(c *wire.Codec) { wire.Uint(c, &m.StartIndex
 // InventoryEntry names one generation of a key.
 type InventoryEntry struct {
 	// PublicKey holds the bytes of the RFC 9591 encoding.
-	PublicKey   string
-	Generation  uint32
+	PublicKey  string
+	Generation uint32
+	// LedgerIndex is 0 if the session's outcome did not reach the operator.
 	LedgerIndex uint64
 }
 
@@ -31,7 +36,6 @@ func (e *InventoryEntry) Transcode(c *wire.Codec) {
 // Inventory responds to an InventoryRequest. It is truncated if it has MaxInventoryCount entries.
 type Inventory struct {
 	Request InventoryRequest
-	// Entries is in ascending order of public keys.
 	Entries []InventoryEntry
 }
 
@@ -39,4 +43,45 @@ type Inventory struct {
 func (m *Inventory) Transcode(c *wire.Codec) {
 	m.Request.Transcode(c)
 	wire.List(c, &m.Entries, MaxInventoryCount)
+}
+
+// MaxOffsetCount limits the elements of an OffsetRequest.
+const MaxOffsetCount = 256
+
+// TranscriptNotice gives a member the transcript of a disputed session, without the offset, when the leader proposes
+// its key record. A member of a unanimous session knows the transcript from its endorsement.
+type TranscriptNotice struct {
+	SessionID  protocol.SessionID
+	Transcript protocol.Transcript
+}
+
+// Transcode implements wire.Value.
+func (m *TranscriptNotice) Transcode(c *wire.Codec) {
+	c.Fixed(m.SessionID[:])
+	m.Transcript.Transcode(c)
+}
+
+// OffsetRequest asks the sender of an InventoryRequest for the offsets of sessions whose outcomes never arrived.
+type OffsetRequest struct {
+	Request InventoryRequest
+	Inputs  []protocol.OffsetInput
+}
+
+// Transcode implements wire.Value.
+func (m *OffsetRequest) Transcode(c *wire.Codec) {
+	m.Request.Transcode(c)
+	wire.List(c, &m.Inputs, MaxOffsetCount)
+}
+
+// OffsetResponse responds to an OffsetRequest.
+type OffsetResponse struct {
+	Request InventoryRequest
+	// Proofs has one element per input. It is empty if the replica has a leader, which could still close the sessions.
+	Proofs []signature.VRFProof
+}
+
+// Transcode implements wire.Value.
+func (m *OffsetResponse) Transcode(c *wire.Codec) {
+	m.Request.Transcode(c)
+	wire.ListFunc(c, &m.Proofs, MaxOffsetCount, func(proof *signature.VRFProof, c *wire.Codec) { c.Fixed(proof[:]) })
 }

@@ -27,6 +27,10 @@ var bodyKinds = wire.NewUnion(map[uint8]Body{
 	44: (*ConvictSigner)(nil),
 	22: (*RequestRedraw)(nil),
 	23: (*SetObservedAvailability)(nil),
+
+	30: (*ConfirmShares)(nil),
+	31: (*Backup)(nil),
+	32: (*EraseEpoch)(nil),
 })
 
 // actionKinds assigns each action kind its number, which never changes.
@@ -45,4 +49,6 @@ var actionKinds = wire.NewUnion(map[uint8]Action{
 	21: (*AddAuditor)(nil),
 	22: (*RevokeAuditor)(nil),
 	23: (*RecoverReferee)(nil),
+
+	15: (*RotatePool)(nil),
 })
