@@ -91,6 +91,7 @@ type Client struct {
 	verifier            *keyVerifier
 	keys                *lru.Cache[string, *Key]
 	reads               *readBatcher
+	redraws             redrawSigner
 	authorityWriteError atomic.Pointer[error]
 	// createCount and readCount are the numbers of running calls that wait for a session, and of GetKey.
 	createCount, readCount atomic.Int32
@@ -128,6 +129,7 @@ func New(settings Config) (*Client, error) {
 	if client.pin, err = loadCheckpointPin(genesis, settings.CheckpointFile); err != nil {
 		return nil, err
 	}
+	client.redraws = redrawSigner{genesis.ClusterID, settings.Certificate.PrivateKey}
 	client.reads = &readBatcher{replicas: client.replicas, pin: client.pin}
 	if !settings.SkipKeyVerification {
 		client.verifier = newKeyVerifier(genesis, client.replicas)

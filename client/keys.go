@@ -72,10 +72,14 @@ func (c *Client) ReshareKey(ctx context.Context, vaultID string) (*Key, error) {
 	if err != nil {
 		return nil, err
 	}
+	redraw, err := c.redraws.signRedraw(previous)
+	if err != nil {
+		return nil, err
+	}
 	key, err := c.waitForKey(ctx, vaultID, func(service serviceClient, query *keyforgev1.KeyQuery,
 		pin *keyforgev1.Pin) (keyResponse, error) {
 		return service.ReshareKey(ctx, &keyforgev1.ReshareKeyRequest{VaultId: vaultID, Generation: previous.Generation,
-			Query: query, Pin: pin})
+			Redraw: redraw, Query: query, Pin: pin})
 	})
 	if err == nil && (key.Generation <= previous.Generation || !bytes.Equal(key.PublicKey, previous.PublicKey)) {
 		return nil,

@@ -53,6 +53,8 @@ type LeaderBackend interface {
 		lowPriority bool) error
 	// ReshareKey returns nil once the local ledger holds a generation of the vault's key above generation.
 	ReshareKey(ctx context.Context, tenantKey signature.PublicKey, vault ledger.Owner, generation uint32) error
+	// RedrawKey returns nil once the committee that the request draws holds the key.
+	RedrawKey(ctx context.Context, request *record.RequestRedraw) error
 	// CheckKey challenges the committee of the vault's current generation. It returns that generation, the
 	// members that proved possession, and those that responded without a valid proof.
 	CheckKey(ctx context.Context, vault ledger.Owner) (generation uint32, proved, failed protocol.IndexSet, err error)

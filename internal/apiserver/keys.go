@@ -207,9 +207,9 @@ func (s *server) ReshareKey(
 				return nil, refusal.New(refusal.InvalidArgument, "generation is %d, but the current generation of vault %q is %d",
 					request.GetGeneration(), request.GetVaultId(), current)
 			}
-			owner := vault.Owner
+			owner, before := vault.Owner, vault
 			vault, err = s.waitForSession(ctx, owner, request.GetPin(), func(ctx context.Context) error {
-				return s.Backend.ReshareKey(ctx, getCaller(ctx).key, owner, request.GetGeneration())
+				return s.runReshare(ctx, before.view, before.Vault, request)
 			})
 			if err != nil {
 				return nil, err

@@ -27,7 +27,7 @@ func newAdminCommand() *cobra.Command {
 		newSetAddressCommand(), newSetProtocolVersionCommand(),
 		newAddAuditorCommand(), newRevokeAuditorCommand(), newSignGenesisCommand(),
 		newChangeAdministratorsCommand(), newReplaceNodeKeyCommand(), newReplaceVRFKeyCommand(),
-		newShowProposalCommand(), newApproveProposalCommand(), newSubmitProposalCommand(),
+		newExemptKeysCommand(), newShowProposalCommand(), newApproveProposalCommand(), newSubmitProposalCommand(),
 	)
 	cmd.Long = `Each change needs the signatures of a quorum of administrators.
 
@@ -106,7 +106,7 @@ func newRetireCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "retire OPERATOR...", Short: "Remove operators from the pool, without a verdict", Args: cobra.MinimumNArgs(1),
 		Long: `Stop drawing the operators. Each stays "retiring", and must keep running, until the referee has
-reshared every key that would lose its margin without it. It is then "retired".`,
+reshared all of its keys. It is then "retired". Name several at once: one reshare replaces them all.`,
 	}
 	isImmediate := cmd.Flags().Bool("immediate", false,
 		"retire at once, whatever that does to keys and pool: for a stolen or lost key file")

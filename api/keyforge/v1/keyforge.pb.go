@@ -903,9 +903,11 @@ type ReshareKeyRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	VaultId string                 `protobuf:"bytes,1,opt,name=vault_id,json=vaultId,proto3" json:"vault_id,omitempty"`
 	// The generation to replace. If a later one exists it is returned, so a retry does not reshare twice.
-	Generation    uint32    `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Query         *KeyQuery `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
-	Pin           *Pin      `protobuf:"bytes,4,opt,name=pin,proto3" json:"pin,omitempty"`
+	Generation uint32    `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Query      *KeyQuery `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
+	Pin        *Pin      `protobuf:"bytes,4,opt,name=pin,proto3" json:"pin,omitempty"`
+	// Draws a whole new committee. Without it, the current members get new shares.
+	Redraw        *RedrawAuthorization `protobuf:"bytes,5,opt,name=redraw,proto3" json:"redraw,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -968,6 +970,68 @@ func (x *ReshareKeyRequest) GetPin() *Pin {
 	return nil
 }
 
+func (x *ReshareKeyRequest) GetRedraw() *RedrawAuthorization {
+	if x != nil {
+		return x.Redraw
+	}
+	return nil
+}
+
+// The tenant's signature for one draw. docs/formats.md defines the signed digest.
+type RedrawAuthorization struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 16 random bytes. A retry repeats them.
+	Nonce []byte `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Ed25519, by the key of the caller's certificate.
+	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RedrawAuthorization) Reset() {
+	*x = RedrawAuthorization{}
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RedrawAuthorization) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RedrawAuthorization) ProtoMessage() {}
+
+func (x *RedrawAuthorization) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RedrawAuthorization.ProtoReflect.Descriptor instead.
+func (*RedrawAuthorization) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RedrawAuthorization) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
+func (x *RedrawAuthorization) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 type ReshareKeyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -979,7 +1043,7 @@ type ReshareKeyResponse struct {
 
 func (x *ReshareKeyResponse) Reset() {
 	*x = ReshareKeyResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[13]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1055,7 @@ func (x *ReshareKeyResponse) String() string {
 func (*ReshareKeyResponse) ProtoMessage() {}
 
 func (x *ReshareKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[13]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1068,7 @@ func (x *ReshareKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshareKeyResponse.ProtoReflect.Descriptor instead.
 func (*ReshareKeyResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{13}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReshareKeyResponse) GetKey() *Key {
@@ -1037,7 +1101,7 @@ type CheckKeyRequest struct {
 
 func (x *CheckKeyRequest) Reset() {
 	*x = CheckKeyRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[14]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1113,7 @@ func (x *CheckKeyRequest) String() string {
 func (*CheckKeyRequest) ProtoMessage() {}
 
 func (x *CheckKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[14]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1126,7 @@ func (x *CheckKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeyRequest.ProtoReflect.Descriptor instead.
 func (*CheckKeyRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{14}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckKeyRequest) GetVaultId() string {
@@ -1087,7 +1151,7 @@ type CheckKeyResponse struct {
 
 func (x *CheckKeyResponse) Reset() {
 	*x = CheckKeyResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[15]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1163,7 @@ func (x *CheckKeyResponse) String() string {
 func (*CheckKeyResponse) ProtoMessage() {}
 
 func (x *CheckKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[15]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1176,7 @@ func (x *CheckKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeyResponse.ProtoReflect.Descriptor instead.
 func (*CheckKeyResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{15}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CheckKeyResponse) GetVaultId() string {
@@ -1162,7 +1226,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[16]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1238,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[16]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1251,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{16}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Holder) GetIndex() uint32 {
@@ -1227,7 +1291,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[17]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1303,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[17]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1316,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{17}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Verdict) GetLedgerIndex() uint64 {
@@ -1305,7 +1369,7 @@ type ListVerdictsRequest struct {
 
 func (x *ListVerdictsRequest) Reset() {
 	*x = ListVerdictsRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[18]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1381,7 @@ func (x *ListVerdictsRequest) String() string {
 func (*ListVerdictsRequest) ProtoMessage() {}
 
 func (x *ListVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[18]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1394,7 @@ func (x *ListVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*ListVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{18}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListVerdictsRequest) GetAfterLedgerIndex() uint64 {
@@ -1373,7 +1437,7 @@ type ListVerdictsResponse struct {
 
 func (x *ListVerdictsResponse) Reset() {
 	*x = ListVerdictsResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[19]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1449,7 @@ func (x *ListVerdictsResponse) String() string {
 func (*ListVerdictsResponse) ProtoMessage() {}
 
 func (x *ListVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[19]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1462,7 @@ func (x *ListVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*ListVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{19}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListVerdictsResponse) GetVerdicts() []*Verdict {
@@ -1434,7 +1498,7 @@ type CredentialID struct {
 
 func (x *CredentialID) Reset() {
 	*x = CredentialID{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[20]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1510,7 @@ func (x *CredentialID) String() string {
 func (*CredentialID) ProtoMessage() {}
 
 func (x *CredentialID) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[20]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1523,7 @@ func (x *CredentialID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialID.ProtoReflect.Descriptor instead.
 func (*CredentialID) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{20}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CredentialID) GetOperatorId() uint32 {
@@ -1486,7 +1550,7 @@ type GetCredentialsRequest struct {
 
 func (x *GetCredentialsRequest) Reset() {
 	*x = GetCredentialsRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[21]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1562,7 @@ func (x *GetCredentialsRequest) String() string {
 func (*GetCredentialsRequest) ProtoMessage() {}
 
 func (x *GetCredentialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[21]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1575,7 @@ func (x *GetCredentialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCredentialsRequest.ProtoReflect.Descriptor instead.
 func (*GetCredentialsRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{21}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetCredentialsRequest) GetIds() []*CredentialID {
@@ -1531,7 +1595,7 @@ type GetCredentialsResponse struct {
 
 func (x *GetCredentialsResponse) Reset() {
 	*x = GetCredentialsResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[22]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1607,7 @@ func (x *GetCredentialsResponse) String() string {
 func (*GetCredentialsResponse) ProtoMessage() {}
 
 func (x *GetCredentialsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[22]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1620,7 @@ func (x *GetCredentialsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCredentialsResponse.ProtoReflect.Descriptor instead.
 func (*GetCredentialsResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{22}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetCredentialsResponse) GetCredentials() [][]byte {
@@ -1576,7 +1640,7 @@ type ExportEvidenceRequest struct {
 
 func (x *ExportEvidenceRequest) Reset() {
 	*x = ExportEvidenceRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[23]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1652,7 @@ func (x *ExportEvidenceRequest) String() string {
 func (*ExportEvidenceRequest) ProtoMessage() {}
 
 func (x *ExportEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[23]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1665,7 @@ func (x *ExportEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ExportEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{23}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExportEvidenceRequest) GetLedgerIndex() uint64 {
@@ -1629,7 +1693,7 @@ type ExportEvidenceResponse struct {
 
 func (x *ExportEvidenceResponse) Reset() {
 	*x = ExportEvidenceResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[24]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1705,7 @@ func (x *ExportEvidenceResponse) String() string {
 func (*ExportEvidenceResponse) ProtoMessage() {}
 
 func (x *ExportEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[24]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1718,7 @@ func (x *ExportEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ExportEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{24}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExportEvidenceResponse) GetFile() string {
@@ -1681,7 +1745,7 @@ type ExportKeyRequest struct {
 
 func (x *ExportKeyRequest) Reset() {
 	*x = ExportKeyRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[25]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1757,7 @@ func (x *ExportKeyRequest) String() string {
 func (*ExportKeyRequest) ProtoMessage() {}
 
 func (x *ExportKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[25]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1770,7 @@ func (x *ExportKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportKeyRequest.ProtoReflect.Descriptor instead.
 func (*ExportKeyRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{25}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExportKeyRequest) GetVaultId() string {
@@ -1734,7 +1798,7 @@ type ExportKeyResponse struct {
 
 func (x *ExportKeyResponse) Reset() {
 	*x = ExportKeyResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[26]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1810,7 @@ func (x *ExportKeyResponse) String() string {
 func (*ExportKeyResponse) ProtoMessage() {}
 
 func (x *ExportKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[26]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1823,7 @@ func (x *ExportKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportKeyResponse.ProtoReflect.Descriptor instead.
 func (*ExportKeyResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{26}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExportKeyResponse) GetFile() string {
@@ -1785,7 +1849,7 @@ type ExportLedgerRequest struct {
 
 func (x *ExportLedgerRequest) Reset() {
 	*x = ExportLedgerRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[27]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1861,7 @@ func (x *ExportLedgerRequest) String() string {
 func (*ExportLedgerRequest) ProtoMessage() {}
 
 func (x *ExportLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[27]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1874,7 @@ func (x *ExportLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportLedgerRequest.ProtoReflect.Descriptor instead.
 func (*ExportLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{27}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExportLedgerRequest) GetPin() *Pin {
@@ -1832,7 +1896,7 @@ type ExportLedgerResponse struct {
 
 func (x *ExportLedgerResponse) Reset() {
 	*x = ExportLedgerResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[28]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1908,7 @@ func (x *ExportLedgerResponse) String() string {
 func (*ExportLedgerResponse) ProtoMessage() {}
 
 func (x *ExportLedgerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[28]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1921,7 @@ func (x *ExportLedgerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportLedgerResponse.ProtoReflect.Descriptor instead.
 func (*ExportLedgerResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{28}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExportLedgerResponse) GetChunk() []byte {
@@ -1884,7 +1948,7 @@ type SubmitAdminActionRequest struct {
 
 func (x *SubmitAdminActionRequest) Reset() {
 	*x = SubmitAdminActionRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[29]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +1960,7 @@ func (x *SubmitAdminActionRequest) String() string {
 func (*SubmitAdminActionRequest) ProtoMessage() {}
 
 func (x *SubmitAdminActionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[29]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +1973,7 @@ func (x *SubmitAdminActionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitAdminActionRequest.ProtoReflect.Descriptor instead.
 func (*SubmitAdminActionRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{29}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SubmitAdminActionRequest) GetAction() []byte {
@@ -1928,7 +1992,7 @@ type SubmitAdminActionResponse struct {
 
 func (x *SubmitAdminActionResponse) Reset() {
 	*x = SubmitAdminActionResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[30]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2004,7 @@ func (x *SubmitAdminActionResponse) String() string {
 func (*SubmitAdminActionResponse) ProtoMessage() {}
 
 func (x *SubmitAdminActionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[30]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2017,7 @@ func (x *SubmitAdminActionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitAdminActionResponse.ProtoReflect.Descriptor instead.
 func (*SubmitAdminActionResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{30}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SubmitAdminActionResponse) GetLedgerIndex() uint64 {
@@ -1972,7 +2036,7 @@ type BackUpRefereeRequest struct {
 
 func (x *BackUpRefereeRequest) Reset() {
 	*x = BackUpRefereeRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[31]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2048,7 @@ func (x *BackUpRefereeRequest) String() string {
 func (*BackUpRefereeRequest) ProtoMessage() {}
 
 func (x *BackUpRefereeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[31]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2061,7 @@ func (x *BackUpRefereeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackUpRefereeRequest.ProtoReflect.Descriptor instead.
 func (*BackUpRefereeRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{31}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BackUpRefereeRequest) GetPin() *Pin {
@@ -2019,7 +2083,7 @@ type BackUpRefereeResponse struct {
 
 func (x *BackUpRefereeResponse) Reset() {
 	*x = BackUpRefereeResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[32]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2095,7 @@ func (x *BackUpRefereeResponse) String() string {
 func (*BackUpRefereeResponse) ProtoMessage() {}
 
 func (x *BackUpRefereeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[32]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2108,7 @@ func (x *BackUpRefereeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackUpRefereeResponse.ProtoReflect.Descriptor instead.
 func (*BackUpRefereeResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{32}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BackUpRefereeResponse) GetChunk() []byte {
@@ -2076,7 +2140,7 @@ type RecoverReplicaRequest struct {
 
 func (x *RecoverReplicaRequest) Reset() {
 	*x = RecoverReplicaRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[33]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2152,7 @@ func (x *RecoverReplicaRequest) String() string {
 func (*RecoverReplicaRequest) ProtoMessage() {}
 
 func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[33]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2165,7 @@ func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{33}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RecoverReplicaRequest) GetIntact() []string {
@@ -2133,7 +2197,7 @@ type RecoverReplicaResponse struct {
 
 func (x *RecoverReplicaResponse) Reset() {
 	*x = RecoverReplicaResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[34]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2209,7 @@ func (x *RecoverReplicaResponse) String() string {
 func (*RecoverReplicaResponse) ProtoMessage() {}
 
 func (x *RecoverReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[34]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2222,7 @@ func (x *RecoverReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaResponse.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{34}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{35}
 }
 
 type ListMissingKeysRequest struct {
@@ -2169,7 +2233,7 @@ type ListMissingKeysRequest struct {
 
 func (x *ListMissingKeysRequest) Reset() {
 	*x = ListMissingKeysRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[35]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2245,7 @@ func (x *ListMissingKeysRequest) String() string {
 func (*ListMissingKeysRequest) ProtoMessage() {}
 
 func (x *ListMissingKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[35]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2258,7 @@ func (x *ListMissingKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMissingKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListMissingKeysRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{35}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{36}
 }
 
 type ListMissingKeysResponse struct {
@@ -2213,7 +2277,7 @@ type ListMissingKeysResponse struct {
 
 func (x *ListMissingKeysResponse) Reset() {
 	*x = ListMissingKeysResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[36]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2289,7 @@ func (x *ListMissingKeysResponse) String() string {
 func (*ListMissingKeysResponse) ProtoMessage() {}
 
 func (x *ListMissingKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[36]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2302,7 @@ func (x *ListMissingKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMissingKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListMissingKeysResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{36}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListMissingKeysResponse) GetKeys() []*MissingKey {
@@ -2283,7 +2347,7 @@ type MissingKey struct {
 
 func (x *MissingKey) Reset() {
 	*x = MissingKey{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[37]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2359,7 @@ func (x *MissingKey) String() string {
 func (*MissingKey) ProtoMessage() {}
 
 func (x *MissingKey) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[37]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2372,7 @@ func (x *MissingKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingKey.ProtoReflect.Descriptor instead.
 func (*MissingKey) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{37}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MissingKey) GetPublicKey() string {
@@ -2405,14 +2469,18 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\v2\x10.keyforge.v1.KeyR\x04keys\x12?\n" +
 	"\fcertificates\x18\x02 \x03(\v2\x1b.keyforge.v1.KeyCertificateR\fcertificates\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x120\n" +
-	"\x06ledger\x18\x04 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"\x9f\x01\n" +
+	"\x06ledger\x18\x04 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"\xd9\x01\n" +
 	"\x11ReshareKeyRequest\x12\x19\n" +
 	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12+\n" +
 	"\x05query\x18\x03 \x01(\v2\x15.keyforge.v1.KeyQueryR\x05query\x12\"\n" +
-	"\x03pin\x18\x04 \x01(\v2\x10.keyforge.v1.PinR\x03pin\"\xa9\x01\n" +
+	"\x03pin\x18\x04 \x01(\v2\x10.keyforge.v1.PinR\x03pin\x128\n" +
+	"\x06redraw\x18\x05 \x01(\v2 .keyforge.v1.RedrawAuthorizationR\x06redraw\"I\n" +
+	"\x13RedrawAuthorization\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xa9\x01\n" +
 	"\x12ReshareKeyResponse\x12\"\n" +
 	"\x03key\x18\x01 \x01(\v2\x10.keyforge.v1.KeyR\x03key\x12=\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1b.keyforge.v1.KeyCertificateR\vcertificate\x120\n" +
@@ -2547,7 +2615,7 @@ func file_keyforge_v1_keyforge_proto_rawDescGZIP() []byte {
 }
 
 var file_keyforge_v1_keyforge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keyforge_v1_keyforge_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_keyforge_v1_keyforge_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_keyforge_v1_keyforge_proto_goTypes = []any{
 	(HolderResult)(0),                 // 0: keyforge.v1.HolderResult
 	(*Key)(nil),                       // 1: keyforge.v1.Key
@@ -2563,140 +2631,142 @@ var file_keyforge_v1_keyforge_proto_goTypes = []any{
 	(*ListKeysRequest)(nil),           // 11: keyforge.v1.ListKeysRequest
 	(*ListKeysResponse)(nil),          // 12: keyforge.v1.ListKeysResponse
 	(*ReshareKeyRequest)(nil),         // 13: keyforge.v1.ReshareKeyRequest
-	(*ReshareKeyResponse)(nil),        // 14: keyforge.v1.ReshareKeyResponse
-	(*CheckKeyRequest)(nil),           // 15: keyforge.v1.CheckKeyRequest
-	(*CheckKeyResponse)(nil),          // 16: keyforge.v1.CheckKeyResponse
-	(*Holder)(nil),                    // 17: keyforge.v1.Holder
-	(*Verdict)(nil),                   // 18: keyforge.v1.Verdict
-	(*ListVerdictsRequest)(nil),       // 19: keyforge.v1.ListVerdictsRequest
-	(*ListVerdictsResponse)(nil),      // 20: keyforge.v1.ListVerdictsResponse
-	(*CredentialID)(nil),              // 21: keyforge.v1.CredentialID
-	(*GetCredentialsRequest)(nil),     // 22: keyforge.v1.GetCredentialsRequest
-	(*GetCredentialsResponse)(nil),    // 23: keyforge.v1.GetCredentialsResponse
-	(*ExportEvidenceRequest)(nil),     // 24: keyforge.v1.ExportEvidenceRequest
-	(*ExportEvidenceResponse)(nil),    // 25: keyforge.v1.ExportEvidenceResponse
-	(*ExportKeyRequest)(nil),          // 26: keyforge.v1.ExportKeyRequest
-	(*ExportKeyResponse)(nil),         // 27: keyforge.v1.ExportKeyResponse
-	(*ExportLedgerRequest)(nil),       // 28: keyforge.v1.ExportLedgerRequest
-	(*ExportLedgerResponse)(nil),      // 29: keyforge.v1.ExportLedgerResponse
-	(*SubmitAdminActionRequest)(nil),  // 30: keyforge.v1.SubmitAdminActionRequest
-	(*SubmitAdminActionResponse)(nil), // 31: keyforge.v1.SubmitAdminActionResponse
-	(*BackUpRefereeRequest)(nil),      // 32: keyforge.v1.BackUpRefereeRequest
-	(*BackUpRefereeResponse)(nil),     // 33: keyforge.v1.BackUpRefereeResponse
-	(*RecoverReplicaRequest)(nil),     // 34: keyforge.v1.RecoverReplicaRequest
-	(*RecoverReplicaResponse)(nil),    // 35: keyforge.v1.RecoverReplicaResponse
-	(*ListMissingKeysRequest)(nil),    // 36: keyforge.v1.ListMissingKeysRequest
-	(*ListMissingKeysResponse)(nil),   // 37: keyforge.v1.ListMissingKeysResponse
-	(*MissingKey)(nil),                // 38: keyforge.v1.MissingKey
-	(*Pin)(nil),                       // 39: keyforge.v1.Pin
-	(*KeyCertificate)(nil),            // 40: keyforge.v1.KeyCertificate
-	(*LedgerProof)(nil),               // 41: keyforge.v1.LedgerProof
-	(*SignRequest)(nil),               // 42: keyforge.v1.SignRequest
-	(*AuthorizeExportRequest)(nil),    // 43: keyforge.v1.AuthorizeExportRequest
-	(*GetSpendingKeyRequest)(nil),     // 44: keyforge.v1.GetSpendingKeyRequest
-	(*EnrollSpendingKeyRequest)(nil),  // 45: keyforge.v1.EnrollSpendingKeyRequest
-	(*CancelEnrollmentRequest)(nil),   // 46: keyforge.v1.CancelEnrollmentRequest
-	(*GetStatusRequest)(nil),          // 47: keyforge.v1.GetStatusRequest
-	(*GetSessionRequest)(nil),         // 48: keyforge.v1.GetSessionRequest
-	(*SignResponse)(nil),              // 49: keyforge.v1.SignResponse
-	(*AuthorizeExportResponse)(nil),   // 50: keyforge.v1.AuthorizeExportResponse
-	(*GetSpendingKeyResponse)(nil),    // 51: keyforge.v1.GetSpendingKeyResponse
-	(*EnrollSpendingKeyResponse)(nil), // 52: keyforge.v1.EnrollSpendingKeyResponse
-	(*CancelEnrollmentResponse)(nil),  // 53: keyforge.v1.CancelEnrollmentResponse
-	(*GetStatusResponse)(nil),         // 54: keyforge.v1.GetStatusResponse
-	(*GetSessionResponse)(nil),        // 55: keyforge.v1.GetSessionResponse
+	(*RedrawAuthorization)(nil),       // 14: keyforge.v1.RedrawAuthorization
+	(*ReshareKeyResponse)(nil),        // 15: keyforge.v1.ReshareKeyResponse
+	(*CheckKeyRequest)(nil),           // 16: keyforge.v1.CheckKeyRequest
+	(*CheckKeyResponse)(nil),          // 17: keyforge.v1.CheckKeyResponse
+	(*Holder)(nil),                    // 18: keyforge.v1.Holder
+	(*Verdict)(nil),                   // 19: keyforge.v1.Verdict
+	(*ListVerdictsRequest)(nil),       // 20: keyforge.v1.ListVerdictsRequest
+	(*ListVerdictsResponse)(nil),      // 21: keyforge.v1.ListVerdictsResponse
+	(*CredentialID)(nil),              // 22: keyforge.v1.CredentialID
+	(*GetCredentialsRequest)(nil),     // 23: keyforge.v1.GetCredentialsRequest
+	(*GetCredentialsResponse)(nil),    // 24: keyforge.v1.GetCredentialsResponse
+	(*ExportEvidenceRequest)(nil),     // 25: keyforge.v1.ExportEvidenceRequest
+	(*ExportEvidenceResponse)(nil),    // 26: keyforge.v1.ExportEvidenceResponse
+	(*ExportKeyRequest)(nil),          // 27: keyforge.v1.ExportKeyRequest
+	(*ExportKeyResponse)(nil),         // 28: keyforge.v1.ExportKeyResponse
+	(*ExportLedgerRequest)(nil),       // 29: keyforge.v1.ExportLedgerRequest
+	(*ExportLedgerResponse)(nil),      // 30: keyforge.v1.ExportLedgerResponse
+	(*SubmitAdminActionRequest)(nil),  // 31: keyforge.v1.SubmitAdminActionRequest
+	(*SubmitAdminActionResponse)(nil), // 32: keyforge.v1.SubmitAdminActionResponse
+	(*BackUpRefereeRequest)(nil),      // 33: keyforge.v1.BackUpRefereeRequest
+	(*BackUpRefereeResponse)(nil),     // 34: keyforge.v1.BackUpRefereeResponse
+	(*RecoverReplicaRequest)(nil),     // 35: keyforge.v1.RecoverReplicaRequest
+	(*RecoverReplicaResponse)(nil),    // 36: keyforge.v1.RecoverReplicaResponse
+	(*ListMissingKeysRequest)(nil),    // 37: keyforge.v1.ListMissingKeysRequest
+	(*ListMissingKeysResponse)(nil),   // 38: keyforge.v1.ListMissingKeysResponse
+	(*MissingKey)(nil),                // 39: keyforge.v1.MissingKey
+	(*Pin)(nil),                       // 40: keyforge.v1.Pin
+	(*KeyCertificate)(nil),            // 41: keyforge.v1.KeyCertificate
+	(*LedgerProof)(nil),               // 42: keyforge.v1.LedgerProof
+	(*SignRequest)(nil),               // 43: keyforge.v1.SignRequest
+	(*AuthorizeExportRequest)(nil),    // 44: keyforge.v1.AuthorizeExportRequest
+	(*GetSpendingKeyRequest)(nil),     // 45: keyforge.v1.GetSpendingKeyRequest
+	(*EnrollSpendingKeyRequest)(nil),  // 46: keyforge.v1.EnrollSpendingKeyRequest
+	(*CancelEnrollmentRequest)(nil),   // 47: keyforge.v1.CancelEnrollmentRequest
+	(*GetStatusRequest)(nil),          // 48: keyforge.v1.GetStatusRequest
+	(*GetSessionRequest)(nil),         // 49: keyforge.v1.GetSessionRequest
+	(*SignResponse)(nil),              // 50: keyforge.v1.SignResponse
+	(*AuthorizeExportResponse)(nil),   // 51: keyforge.v1.AuthorizeExportResponse
+	(*GetSpendingKeyResponse)(nil),    // 52: keyforge.v1.GetSpendingKeyResponse
+	(*EnrollSpendingKeyResponse)(nil), // 53: keyforge.v1.EnrollSpendingKeyResponse
+	(*CancelEnrollmentResponse)(nil),  // 54: keyforge.v1.CancelEnrollmentResponse
+	(*GetStatusResponse)(nil),         // 55: keyforge.v1.GetStatusResponse
+	(*GetSessionResponse)(nil),        // 56: keyforge.v1.GetSessionResponse
 }
 var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	2,  // 0: keyforge.v1.CreateKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	39, // 1: keyforge.v1.CreateKeyRequest.pin:type_name -> keyforge.v1.Pin
+	40, // 1: keyforge.v1.CreateKeyRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 2: keyforge.v1.CreateKeyResponse.key:type_name -> keyforge.v1.Key
-	40, // 3: keyforge.v1.CreateKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	41, // 4: keyforge.v1.CreateKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	41, // 3: keyforge.v1.CreateKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	42, // 4: keyforge.v1.CreateKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	2,  // 5: keyforge.v1.GetKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	39, // 6: keyforge.v1.GetKeyRequest.pin:type_name -> keyforge.v1.Pin
+	40, // 6: keyforge.v1.GetKeyRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 7: keyforge.v1.GetKeyResponse.key:type_name -> keyforge.v1.Key
-	40, // 8: keyforge.v1.GetKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	41, // 9: keyforge.v1.GetKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	41, // 8: keyforge.v1.GetKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	42, // 9: keyforge.v1.GetKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	8,  // 10: keyforge.v1.GetKeysRequest.lookups:type_name -> keyforge.v1.KeyLookup
-	39, // 11: keyforge.v1.GetKeysRequest.pin:type_name -> keyforge.v1.Pin
+	40, // 11: keyforge.v1.GetKeysRequest.pin:type_name -> keyforge.v1.Pin
 	2,  // 12: keyforge.v1.KeyLookup.query:type_name -> keyforge.v1.KeyQuery
 	10, // 13: keyforge.v1.GetKeysResponse.results:type_name -> keyforge.v1.KeyResult
-	41, // 14: keyforge.v1.GetKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	42, // 14: keyforge.v1.GetKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	1,  // 15: keyforge.v1.KeyResult.key:type_name -> keyforge.v1.Key
-	40, // 16: keyforge.v1.KeyResult.certificate:type_name -> keyforge.v1.KeyCertificate
-	39, // 17: keyforge.v1.ListKeysRequest.pin:type_name -> keyforge.v1.Pin
+	41, // 16: keyforge.v1.KeyResult.certificate:type_name -> keyforge.v1.KeyCertificate
+	40, // 17: keyforge.v1.ListKeysRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 18: keyforge.v1.ListKeysResponse.keys:type_name -> keyforge.v1.Key
-	40, // 19: keyforge.v1.ListKeysResponse.certificates:type_name -> keyforge.v1.KeyCertificate
-	41, // 20: keyforge.v1.ListKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	41, // 19: keyforge.v1.ListKeysResponse.certificates:type_name -> keyforge.v1.KeyCertificate
+	42, // 20: keyforge.v1.ListKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	2,  // 21: keyforge.v1.ReshareKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	39, // 22: keyforge.v1.ReshareKeyRequest.pin:type_name -> keyforge.v1.Pin
-	1,  // 23: keyforge.v1.ReshareKeyResponse.key:type_name -> keyforge.v1.Key
-	40, // 24: keyforge.v1.ReshareKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	41, // 25: keyforge.v1.ReshareKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	17, // 26: keyforge.v1.CheckKeyResponse.holders:type_name -> keyforge.v1.Holder
-	0,  // 27: keyforge.v1.Holder.result:type_name -> keyforge.v1.HolderResult
-	39, // 28: keyforge.v1.ListVerdictsRequest.pin:type_name -> keyforge.v1.Pin
-	18, // 29: keyforge.v1.ListVerdictsResponse.verdicts:type_name -> keyforge.v1.Verdict
-	41, // 30: keyforge.v1.ListVerdictsResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	21, // 31: keyforge.v1.GetCredentialsRequest.ids:type_name -> keyforge.v1.CredentialID
-	39, // 32: keyforge.v1.ExportEvidenceRequest.pin:type_name -> keyforge.v1.Pin
-	41, // 33: keyforge.v1.ExportEvidenceResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	39, // 34: keyforge.v1.ExportKeyRequest.pin:type_name -> keyforge.v1.Pin
-	41, // 35: keyforge.v1.ExportKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	39, // 36: keyforge.v1.ExportLedgerRequest.pin:type_name -> keyforge.v1.Pin
-	41, // 37: keyforge.v1.ExportLedgerResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	39, // 38: keyforge.v1.BackUpRefereeRequest.pin:type_name -> keyforge.v1.Pin
-	41, // 39: keyforge.v1.BackUpRefereeResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	38, // 40: keyforge.v1.ListMissingKeysResponse.keys:type_name -> keyforge.v1.MissingKey
-	3,  // 41: keyforge.v1.KeyforgeService.CreateKey:input_type -> keyforge.v1.CreateKeyRequest
-	5,  // 42: keyforge.v1.KeyforgeService.GetKey:input_type -> keyforge.v1.GetKeyRequest
-	7,  // 43: keyforge.v1.KeyforgeService.GetKeys:input_type -> keyforge.v1.GetKeysRequest
-	11, // 44: keyforge.v1.KeyforgeService.ListKeys:input_type -> keyforge.v1.ListKeysRequest
-	13, // 45: keyforge.v1.KeyforgeService.ReshareKey:input_type -> keyforge.v1.ReshareKeyRequest
-	15, // 46: keyforge.v1.KeyforgeService.CheckKey:input_type -> keyforge.v1.CheckKeyRequest
-	42, // 47: keyforge.v1.KeyforgeService.Sign:input_type -> keyforge.v1.SignRequest
-	43, // 48: keyforge.v1.KeyforgeService.AuthorizeExport:input_type -> keyforge.v1.AuthorizeExportRequest
-	44, // 49: keyforge.v1.KeyforgeService.GetSpendingKey:input_type -> keyforge.v1.GetSpendingKeyRequest
-	45, // 50: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
-	46, // 51: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
-	19, // 52: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
-	22, // 53: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
-	24, // 54: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
-	26, // 55: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
-	28, // 56: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
-	47, // 57: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
-	48, // 58: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
-	30, // 59: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
-	32, // 60: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
-	34, // 61: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
-	36, // 62: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
-	4,  // 63: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
-	6,  // 64: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
-	9,  // 65: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
-	12, // 66: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
-	14, // 67: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
-	16, // 68: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
-	49, // 69: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
-	50, // 70: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
-	51, // 71: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
-	52, // 72: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
-	53, // 73: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
-	20, // 74: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
-	23, // 75: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
-	25, // 76: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
-	27, // 77: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
-	29, // 78: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
-	54, // 79: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
-	55, // 80: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
-	31, // 81: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
-	33, // 82: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
-	35, // 83: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
-	37, // 84: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
-	63, // [63:85] is the sub-list for method output_type
-	41, // [41:63] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	40, // 22: keyforge.v1.ReshareKeyRequest.pin:type_name -> keyforge.v1.Pin
+	14, // 23: keyforge.v1.ReshareKeyRequest.redraw:type_name -> keyforge.v1.RedrawAuthorization
+	1,  // 24: keyforge.v1.ReshareKeyResponse.key:type_name -> keyforge.v1.Key
+	41, // 25: keyforge.v1.ReshareKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	42, // 26: keyforge.v1.ReshareKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	18, // 27: keyforge.v1.CheckKeyResponse.holders:type_name -> keyforge.v1.Holder
+	0,  // 28: keyforge.v1.Holder.result:type_name -> keyforge.v1.HolderResult
+	40, // 29: keyforge.v1.ListVerdictsRequest.pin:type_name -> keyforge.v1.Pin
+	19, // 30: keyforge.v1.ListVerdictsResponse.verdicts:type_name -> keyforge.v1.Verdict
+	42, // 31: keyforge.v1.ListVerdictsResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	22, // 32: keyforge.v1.GetCredentialsRequest.ids:type_name -> keyforge.v1.CredentialID
+	40, // 33: keyforge.v1.ExportEvidenceRequest.pin:type_name -> keyforge.v1.Pin
+	42, // 34: keyforge.v1.ExportEvidenceResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	40, // 35: keyforge.v1.ExportKeyRequest.pin:type_name -> keyforge.v1.Pin
+	42, // 36: keyforge.v1.ExportKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	40, // 37: keyforge.v1.ExportLedgerRequest.pin:type_name -> keyforge.v1.Pin
+	42, // 38: keyforge.v1.ExportLedgerResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	40, // 39: keyforge.v1.BackUpRefereeRequest.pin:type_name -> keyforge.v1.Pin
+	42, // 40: keyforge.v1.BackUpRefereeResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	39, // 41: keyforge.v1.ListMissingKeysResponse.keys:type_name -> keyforge.v1.MissingKey
+	3,  // 42: keyforge.v1.KeyforgeService.CreateKey:input_type -> keyforge.v1.CreateKeyRequest
+	5,  // 43: keyforge.v1.KeyforgeService.GetKey:input_type -> keyforge.v1.GetKeyRequest
+	7,  // 44: keyforge.v1.KeyforgeService.GetKeys:input_type -> keyforge.v1.GetKeysRequest
+	11, // 45: keyforge.v1.KeyforgeService.ListKeys:input_type -> keyforge.v1.ListKeysRequest
+	13, // 46: keyforge.v1.KeyforgeService.ReshareKey:input_type -> keyforge.v1.ReshareKeyRequest
+	16, // 47: keyforge.v1.KeyforgeService.CheckKey:input_type -> keyforge.v1.CheckKeyRequest
+	43, // 48: keyforge.v1.KeyforgeService.Sign:input_type -> keyforge.v1.SignRequest
+	44, // 49: keyforge.v1.KeyforgeService.AuthorizeExport:input_type -> keyforge.v1.AuthorizeExportRequest
+	45, // 50: keyforge.v1.KeyforgeService.GetSpendingKey:input_type -> keyforge.v1.GetSpendingKeyRequest
+	46, // 51: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
+	47, // 52: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
+	20, // 53: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
+	23, // 54: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
+	25, // 55: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
+	27, // 56: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
+	29, // 57: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
+	48, // 58: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
+	49, // 59: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
+	31, // 60: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
+	33, // 61: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
+	35, // 62: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
+	37, // 63: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
+	4,  // 64: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
+	6,  // 65: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
+	9,  // 66: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
+	12, // 67: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
+	15, // 68: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
+	17, // 69: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
+	50, // 70: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
+	51, // 71: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
+	52, // 72: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
+	53, // 73: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
+	54, // 74: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
+	21, // 75: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
+	24, // 76: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
+	26, // 77: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
+	28, // 78: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
+	30, // 79: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
+	55, // 80: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
+	56, // 81: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
+	32, // 82: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
+	34, // 83: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
+	36, // 84: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
+	38, // 85: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
+	64, // [64:86] is the sub-list for method output_type
+	42, // [42:64] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_keyforge_v1_keyforge_proto_init() }
@@ -2713,7 +2783,7 @@ func file_keyforge_v1_keyforge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keyforge_v1_keyforge_proto_rawDesc), len(file_keyforge_v1_keyforge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

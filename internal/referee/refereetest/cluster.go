@@ -52,6 +52,8 @@ type Cluster struct {
 	// Sent holds every message so far. Intercept, if set, may change each one before its delivery is scheduled.
 	Sent      []*Message
 	Intercept func(*Message)
+	// WallClockOffset moves the wall clock of all nodes.
+	WallClockOffset time.Duration
 
 	settings    machine.Settings
 	handlers    map[signature.PublicKey]message.Handler
@@ -158,7 +160,9 @@ func (c *Cluster) WaitForLeader() {
 }
 
 // ReadWallClock returns the wall-clock time of all nodes.
-func (c *Cluster) ReadWallClock() time.Time { return time.Unix(1_800_000_000, 0).Add(c.Loop.Now()) }
+func (c *Cluster) ReadWallClock() time.Time {
+	return time.Unix(1_800_000_000, 0).Add(c.Loop.Now() + c.WallClockOffset)
+}
 
 // GetMetric returns the value of n's sample with name, which has no keyforge_ prefix.
 func (c *Cluster) GetMetric(n *referee.Node, name string) int {

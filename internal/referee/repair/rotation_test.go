@@ -41,3 +41,20 @@ func TestMinorityRotationsCauseALimitedNumberOfDraws(t *testing.T) {
 	rotateEpoch(2)
 	requireDue(unrestrictedGenerationCount, beforeOpening, true)
 }
+
+func TestRotationFromEpochZeroIsLimited(t *testing.T) {
+	cluster := ledgertest.NewCluster(4, 4, 3)
+	faulty := cluster.Operators[0]
+	firstEpochKeys := faulty.Credential.EpochKeys
+	faulty.Keyring = protocol.NewKeyring(cluster.Genesis.ClusterID, faulty.SigningKey, 0, faulty.Secret)
+	faulty.Credential.EpochKeys = faulty.Keyring.GetEpochKeys()
+	f := ledgertest.NewFixture(cluster, kvtest.NewMemory())
+	var closed *ledger.ClosedSession
+	for range unrestrictedGenerationCount + 1 {
+		closed = f.IssueKey("vault", group.Ed25519).ClosedSession
+	}
+	f.CommitBody(&record.RegisterEpoch{Keys: firstEpochKeys})
+	if protocoltest.Require(newRotationPolicy(f.GetView(), ledgertest.Now.Add(-time.Second)).isReshareDue(closed)) {
+		t.Fatal("a rotation from epoch 0 is exempt from the per-key limit")
+	}
+}

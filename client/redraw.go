@@ -1,0 +1,39 @@
+package client
+
+import (
+	"crypto"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+)
+
+// redrawSigner signs requests for a new committee with the private key of the client's certificate.
+type redrawSigner struct {
+	clusterID  protocol.ClusterID
+	privateKey crypto.PrivateKey
+}
+
+func (s redrawSigner) signRedraw(key *Key) (*keyforgev1.RedrawAuthorization, error) {
+	var tenantKey ed25519.PublicKey
+	signer, isSigner := s.privateKey.(crypto.Signer)
+	if isSigner {
+		tenantKey, _ = signer.Public().(ed25519.PublicKey)
+	}
+	if tenantKey == nil {
+		return nil, newArgumentError(errors.New("the client's certificate has no Ed25519 private key"))
+	}
+	request := &record.RequestRedraw{PublicKey: key.PublicKey, Generation: key.Generation}
+	copy(request.TenantKey[:], tenantKey)
+	rand.Read(request.Nonce[:])
+	digest := request.ComputeDigest(s.clusterID)
+	signed, err := signer.Sign(rand.Reader, digest[:], crypto.Hash(0))
+	if err != nil {
+		return nil, fmt.Errorf("sign the reshare request: %w", err)
+	}
+	return &keyforgev1.RedrawAuthorization{Nonce: request.Nonce[:], Signature: signed}, nil
+}
