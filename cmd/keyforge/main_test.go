@@ -102,6 +102,10 @@ func TestDeploymentGuide(t *testing.T) {
 		s.runScript(strings.NewReplacer("rack1", rack, "--count 30", "--count 8", "/var/lib/keyforge",
 			rack).Replace(s.findExample(page, "operator init")))
 	}
+	for _, machine := range []string{"referee1", "referee2", "referee3", "referee4", "referee5"} {
+		s.runScript(strings.NewReplacer("referee1", machine, "/var/lib/keyforge",
+			machine).Replace(s.findExample(page, "referee new-key")))
+	}
 	for _, name := range []string{"alice", "bob", "carol", "custody"} {
 		s.runScript(strings.ReplaceAll(s.findExample(page, "credentials create"), "alice", name))
 	}
@@ -117,7 +121,7 @@ func TestDeploymentGuide(t *testing.T) {
 		t.Fatalf("the topology has a host other than loopback:\n%s", topology)
 	}
 	s.requireNoError(os.WriteFile(filepath.Join(s.directory, "topology.toml"), []byte(topology), 0o600))
-	s.runScript("mkdir requests; cp rack?/keys/*.join.json requests")
+	s.runScript("mkdir requests; cp rack?/keys/*.join.json requests; cp referee?/keys/*.crt .")
 	s.runScript(s.findExample(page, "genesis propose"))
 	var commandLines []string
 	for _, machine := range machines {
@@ -126,6 +130,10 @@ func TestDeploymentGuide(t *testing.T) {
 	}
 	defer s.startServers(commandLines...)()
 	issued := s.runScript(s.findExample(page, "keyforge status"))
+	s.runScript(`cp alice.crt alice.key bob.crt bob.key cluster/clients; cd cluster/clients
+		keyforge admin sign-genesis --output signing.json --profile alice.toml
+		keyforge admin approve signing.json --profile bob.toml
+		keyforge admin submit signing.json --profile alice.toml | grep "ledger index .*signed the genesis"`)
 	if output := s.runScript("! keyforge console --profile cluster/clients/custody.toml 2>&1"); !strings.Contains(output,
 		"administrator") {
 		t.Errorf("the console printed %q for a tenant, expected a refusal", output)

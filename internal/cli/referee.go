@@ -21,7 +21,7 @@ import (
 
 const (
 	backupTimeout       = 24 * time.Hour
-	replicaProbeTimeout = 2 * time.Second
+	replicaProbeTimeout = 10 * time.Second
 )
 
 func newRefereeCommand() *cobra.Command {

@@ -89,7 +89,7 @@ func (v *View) checkNewOwner(owner *Owner) error {
 // checkDrawProof omits the proof of a new key before protocol version 3.
 func checkDrawProof(o *record.Open, view *View) error {
 	if o.Generation > 0 || view.HasVersion3Rules() {
-		if err := o.VerifyDraw(view.Genesis); err != nil {
+		if err := o.VerifyDraw(view); err != nil {
 			return newRejection(ErrInvalid, "%v", err)
 		}
 	}

@@ -196,7 +196,7 @@ func (c *collector) collectSignatures(size uint64, quorum int) *validity.Certifi
 				protocol.Approval{Signer: uint8(signer), Signature: signed.Signature})
 		}
 	}
-	return validity.AssembleCheckpoint(c.Genesis, candidate, quorum)
+	return validity.AssembleCheckpoint(c.GetView(), candidate, quorum)
 }
 
 func (c *collector) handleRequest(event machine.CertificationRequested) {

@@ -38,7 +38,8 @@ func (m *manager) handleApproval(from machine.Peer, response *message.ApprovalRe
 		return
 	}
 	index, found := findApproval(s.signed.Approvals, signer)
-	if found || !signature.Verify(m.Genesis.Referees[signer].Key, s.approvalDigest, response.Signature) {
+	key := m.GetView().GetAuthority().Referees[signer].Key
+	if found || !signature.Verify(key, s.approvalDigest, response.Signature) {
 		return
 	}
 	s.signed.Approvals = slices.Insert(s.signed.Approvals, index, protocol.Approval{Signer: signer,
