@@ -68,6 +68,7 @@ var getSuite = sync.OnceValue(func() *suite {
 		key := &caseBuilder{Session: cluster.NewSession(curve), suite: s, prefix: curve.String() + "-"}
 		key.addOffenses()
 		key.addOffenseVariants()
+		key.addSigningCases()
 		key.addFramingAttempts(cluster.NewSession(curve))
 		if curve == group.Ed25519 {
 			key.addFileErrors()

@@ -19,10 +19,11 @@ type Conviction struct {
 	Explanation string `json:"explanation"`
 }
 
-func newConviction(evidence *protocol.Evidence, verdict protocol.Verdict, operatorName string) Conviction {
+func newConviction(evidence protocol.OffenseProof, verdict protocol.Verdict, operatorName string) Conviction {
+	_, sessionID := evidence.GetSession()
 	return Conviction{Operator: operatorName, SigningKey: verdict.Culprit.SigningKey.String(),
 		Offense:   verdict.Offense.String(),
-		SessionID: evidence.Descriptor.SessionID.String(), Explanation: verdict.Explanation}
+		SessionID: sessionID.String(), Explanation: verdict.Explanation}
 }
 
 func (c Conviction) String() string {
@@ -40,16 +41,18 @@ func (c *Checker) VerifyEvidence(input io.Reader) (*Conviction, error) {
 	if err != nil {
 		return nil, err
 	}
-	if descriptor := &evidence.Descriptor; descriptor.ClusterID != c.genesis.ClusterID {
-		return nil, fmt.Errorf("the evidence is from cluster %s, the genesis from cluster %s", descriptor.ClusterID,
+	if clusterID, sessionID := evidence.GetSession(); clusterID != c.genesis.ClusterID {
+		return nil, fmt.Errorf("the evidence is from cluster %s, the genesis from cluster %s", clusterID,
 			c.genesis.ClusterID)
-	} else if descriptor.SessionID != file.SessionID {
-		return nil, fmt.Errorf("session_id is %s, the descriptor has %s", file.SessionID, descriptor.SessionID)
+	} else if sessionID != file.SessionID {
+		return nil, fmt.Errorf("session_id is %s, the descriptor has %s", file.SessionID, sessionID)
 	}
 	if c, err = c.followChanges(file.Authority); err != nil {
 		return nil, err
 	}
-	if err := c.authority.VerifyHistorical(func(a *protocol.Authority) error { return file.Admission.Verify(a) }); err != nil {
+	if err := c.authority.VerifyHistorical(func(a *protocol.Authority) error {
+		return file.Admission.Verify(a)
+	}); err != nil {
 		return nil, err
 	}
 	if file.Operator != file.Admission.Name {

@@ -144,10 +144,9 @@ func (r *replay) replayEntry(entry []byte) error {
 			return verifyHeaders(session, body.Headers)
 		})
 	case *record.Convict:
-		verdict, err := body.Evidence.Judge()
-		conviction := newConviction(&body.Evidence, verdict, view.Registry.Operators[result.Verdict.Operator].Name)
-		r.report.Verdicts = append(r.report.Verdicts, Verdict{result.Index, decoded.Time.String(), conviction})
-		return err
+		return r.addVerdict(view, result, &body.Evidence)
+	case *record.ConvictSigner:
+		return r.addVerdict(view, result, &body.Evidence)
 	case *record.Admit:
 		r.addChange(result, body.Admission.Approvals, fmt.Sprintf("admitted operator %s in failure domain %s",
 			body.Admission.Name, body.Admission.FailureDomain))
@@ -155,6 +154,13 @@ func (r *replay) replayEntry(entry []byte) error {
 		r.addChange(result, body.Approvals, body.Action.Describe())
 	}
 	return nil
+}
+
+func (r *replay) addVerdict(view *ledger.View, result ledger.Result, evidence protocol.OffenseProof) error {
+	verdict, err := evidence.Judge()
+	conviction := newConviction(evidence, verdict, view.Registry.Operators[result.Verdict.Operator].Name)
+	r.report.Verdicts = append(r.report.Verdicts, Verdict{result.Index, result.Command.Time.String(), conviction})
+	return err
 }
 
 func verifyHeaders(session *protocol.Session, headers []protocol.Header) error {

@@ -84,10 +84,11 @@ func buildSessionFields(session *keyforgev1.Session) g.Group {
 
 func explainOffense(offense protocol.Offense) string {
 	return map[protocol.Offense]string{
-		protocol.OffenseEquivocation:         "It signed two different dealings for one session.",
-		protocol.OffenseMalformedDealing:     "It signed a dealing that is malformed or has an invalid proof.",
-		protocol.OffenseInvalidShare:         "It signed a share that does not match its own commitments.",
-		protocol.OffenseFalseComplaint:       "It signed a complaint whose proof does not show an invalid share.",
-		protocol.OffenseInvalidJustification: "It signed a justification that fails public verification.",
+		protocol.OffenseEquivocation:            "It signed two different dealings for one session.",
+		protocol.OffenseMalformedDealing:        "It signed a dealing that is malformed or has an invalid proof.",
+		protocol.OffenseInvalidShare:            "It signed a share that does not match its own commitments.",
+		protocol.OffenseFalseComplaint:          "It signed a complaint whose proof does not show an invalid share.",
+		protocol.OffenseInvalidJustification:    "It signed a justification that fails public verification.",
+		protocol.OffenseInvalidPartialSignature: "It signed a partial signature that does not match its share.",
 	}[offense]
 }

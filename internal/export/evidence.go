@@ -1,6 +1,7 @@
 package export
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
@@ -16,21 +17,29 @@ const (
 	MaxEvidenceFileSize = 1 << 20
 )
 
-// EvidenceFile is protocol.Evidence with the verdict that it supports and the culprit's admission.
+// EvidenceFile is a protocol.OffenseProof with the verdict that it supports and the culprit's admission.
 type EvidenceFile struct {
-	Format            string             `json:"format"`
-	Offense           string             `json:"offense"`
-	Operator          string             `json:"operator"`
-	SessionID         protocol.SessionID `json:"session_id"`
-	Admission         protocol.Admission `json:"admission"`
-	Authority         AuthorityChanges   `json:"authority,omitempty"`
-	Descriptor        Hex                `json:"descriptor"`
-	Header            header             `json:"header"`
-	Body              Hex                `json:"body"`
-	ConflictingHeader *header            `json:"conflicting_header,omitempty"`
-	Complaint         *complaint         `json:"complaint,omitempty"`
-	Receipt           *receipt           `json:"receipt,omitempty"`
-	Justification     *justification     `json:"justification,omitempty"`
+	Format    string             `json:"format"`
+	Offense   string             `json:"offense"`
+	Operator  string             `json:"operator"`
+	SessionID protocol.SessionID `json:"session_id"`
+	Admission protocol.Admission `json:"admission"`
+	Authority AuthorityChanges   `json:"authority,omitempty"`
+	// Exactly one of the remaining fields is set.
+	*DealingEvidence
+	// SigningEvidence is an encoded protocol.SigningEvidence.
+	SigningEvidence Hex `json:"signing_evidence,omitempty"`
+}
+
+// DealingEvidence holds the fields of a protocol.Evidence.
+type DealingEvidence struct {
+	Descriptor        Hex            `json:"descriptor"`
+	Header            header         `json:"header"`
+	Body              Hex            `json:"body"`
+	ConflictingHeader *header        `json:"conflicting_header,omitempty"`
+	Complaint         *complaint     `json:"complaint,omitempty"`
+	Receipt           *receipt       `json:"receipt,omitempty"`
+	Justification     *justification `json:"justification,omitempty"`
 }
 
 type header struct {
@@ -96,13 +105,23 @@ type justification struct {
 
 // NewEvidenceFile returns the file that charges the operator of admission with offense.
 func NewEvidenceFile(
-	evidence *protocol.Evidence, offense protocol.Offense, admission protocol.Admission,
+	proof protocol.OffenseProof, offense protocol.Offense, admission protocol.Admission,
 ) *EvidenceFile {
 	file := &EvidenceFile{Format: EvidenceFormat, Offense: offense.String(), Operator: admission.Name,
-		SessionID: evidence.Descriptor.SessionID,
-		Admission: admission, Descriptor: wire.Encode(&evidence.Descriptor), Header: *newHeader(&evidence.Header),
-		Body:              evidence.Body,
-		ConflictingHeader: newHeader(evidence.ConflictingHeader), Receipt: newReceipt(evidence.Receipt)}
+		Admission: admission}
+	_, file.SessionID = proof.GetSession()
+	switch evidence := proof.(type) {
+	case *protocol.Evidence:
+		file.DealingEvidence = newDealingEvidence(evidence)
+	case *protocol.SigningEvidence:
+		file.SigningEvidence = wire.Encode(evidence)
+	}
+	return file
+}
+
+func newDealingEvidence(evidence *protocol.Evidence) *DealingEvidence {
+	file := &DealingEvidence{Descriptor: wire.Encode(&evidence.Descriptor), Header: *newHeader(&evidence.Header),
+		Body: evidence.Body, ConflictingHeader: newHeader(evidence.ConflictingHeader), Receipt: newReceipt(evidence.Receipt)}
 	if c := evidence.Complaint; c != nil {
 		file.Complaint = &complaint{c.Accuser, c.SharedSecret, c.Proof, c.Signature}
 	}
@@ -113,7 +132,18 @@ func NewEvidenceFile(
 }
 
 // DecodeEvidence returns the file's evidence, if it is within the limits of the canonical encoding.
-func (f *EvidenceFile) DecodeEvidence() (_ *protocol.Evidence, err error) {
+func (f *EvidenceFile) DecodeEvidence() (protocol.OffenseProof, error) {
+	if (f.DealingEvidence == nil) == (len(f.SigningEvidence) == 0) {
+		return nil, errors.New("the file must have exactly one of the fields descriptor and signing_evidence")
+	}
+	if f.DealingEvidence != nil {
+		return f.decodeDealingEvidence()
+	}
+	evidence := new(protocol.SigningEvidence)
+	return evidence, wire.Decode(f.SigningEvidence, evidence)
+}
+
+func (f *DealingEvidence) decodeDealingEvidence() (_ *protocol.Evidence, err error) {
 	evidence := &protocol.Evidence{Header: *f.Header.toMessage(), Body: f.Body,
 		ConflictingHeader: f.ConflictingHeader.toMessage()}
 	if err := wire.Decode(f.Descriptor, &evidence.Descriptor); err != nil {

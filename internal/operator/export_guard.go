@@ -61,9 +61,26 @@ func (g *exportGuard) handleNotice(replica int) {
 	g.node.syncer.scheduleSync()
 }
 
-// AuthorizeExport calls done(nil) if the share of a key may leave the daemon.
-func (n *Node) AuthorizeExport(publicKey []byte, done func(error)) {
-	g := n.exports
+// ExportAuthorizedShare is ExportShare for a share that leaves the daemon. It logs each export and each refusal.
+func (n *Node) ExportAuthorizedShare(publicKey []byte, callback ShareCallback) {
+	logger := n.logger.With("public_key", fmt.Sprintf("%x", publicKey))
+	n.exports.authorizeExport(publicKey, func(err error) {
+		if err != nil {
+			logger.Warn("refused to export a share", "error", err)
+			callback(nil, err)
+			return
+		}
+		n.ExportShare(publicKey, func(share *Share, err error) {
+			if err == nil {
+				logger.Warn("exported a share", "generation", share.Generation)
+			}
+			callback(share, err)
+		})
+	})
+}
+
+func (g *exportGuard) authorizeExport(publicKey []byte, done func(error)) {
+	n := g.node
 	if !g.hasMarker && g.notifiedBy == 0 {
 		done(nil)
 		return

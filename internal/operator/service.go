@@ -77,7 +77,7 @@ func (s service) ExportShare(ctx context.Context, publicKey []byte) (*control.Sh
 		share = found
 		done <- err
 	}
-	if !s.loop.Do(func() { s.node.ExportShare(publicKey, callback) }) {
+	if !s.loop.Do(func() { s.node.ExportAuthorizedShare(publicKey, callback) }) {
 		return nil, errStopping
 	}
 	select {

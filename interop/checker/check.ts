@@ -13,6 +13,7 @@ const offenseDescriptions: Record<Offense, string> = {
   'invalid-share': 'dealt an invalid share',
   'false-complaint': 'signed a false complaint',
   'invalid-justification': 'signed an invalid justification',
+  'invalid-partial-signature': 'signed an invalid partial signature',
 };
 
 const [evidencePath, genesisPath, ...extraArguments] = process.argv.slice(2);

@@ -4,8 +4,9 @@ import { listAdministratorSets, requireQuorum } from './authority.ts';
 import { isValidSigningKey } from './curves.ts';
 import { decodeDescriptor } from './descriptor.ts';
 import { hashFields } from './encoding.ts';
-import { type Admission, type Genesis, parseEvidenceFile } from './files.ts';
+import { type Admission, type DealingEvidence, type Genesis, parseEvidenceFile } from './files.ts';
 import { requireSignature } from './messages.ts';
+import { judgeSigningEvidence } from './partial-signature.ts';
 import { refuseUnless } from './refusal.ts';
 import { type Offense, judgeEvidence } from './verdicts.ts';
 
@@ -36,18 +37,24 @@ function verifyAdmission(genesis: Genesis, signedChanges: Uint8Array[], { name, 
   throw refusal;
 }
 
+function judgeDealingEvidence(evidence: DealingEvidence) {
+  const descriptor = decodeDescriptor(evidence.descriptor);
+  const { offense, culprit } = judgeEvidence(descriptor, evidence);
+  return { clusterId: descriptor.clusterId, sessionId: descriptor.sessionId, signingKey: culprit.signingKey, offense };
+}
+
 /** Returns what the evidence file `bytes` proves, or throws a RefusalError. */
 export function verifyEvidence(genesis: Genesis, bytes: Uint8Array): Conviction {
   const evidence = parseEvidenceFile(bytes);
-  const { admission } = evidence;
-  const descriptor = decodeDescriptor(evidence.descriptor);
-  const sessionId = bytesToHex(descriptor.sessionId);
-  refuseUnless(equalBytes(descriptor.clusterId, genesis.clusterId), `the descriptor's cluster ID ${bytesToHex(descriptor.clusterId)} differs from the genesis`);
-  refuseUnless(equalBytes(descriptor.sessionId, evidence.sessionId), `session_id differs from the descriptor's ${sessionId}`);
+  const { admission, proof } = evidence;
+  const judged = proof instanceof Uint8Array ? judgeSigningEvidence(proof) : judgeDealingEvidence(proof);
+  const sessionId = bytesToHex(judged.sessionId);
+  refuseUnless(equalBytes(judged.clusterId, genesis.clusterId), `the evidence's cluster ID ${bytesToHex(judged.clusterId)} differs from the genesis`);
+  refuseUnless(equalBytes(judged.sessionId, evidence.sessionId), `session_id differs from the evidence's ${sessionId}`);
   verifyAdmission(genesis, evidence.authority, admission);
   refuseUnless(evidence.operator === admission.name, `operator differs from admission.name ${admission.name}`);
-  const { offense, culprit } = judgeEvidence(descriptor, evidence);
-  refuseUnless(equalBytes(culprit.signingKey, admission.signingKey), `the evidence convicts the key ${bytesToHex(culprit.signingKey)}, not ${admission.name}`);
+  const { offense, signingKey } = judged;
+  refuseUnless(equalBytes(signingKey, admission.signingKey), `the evidence convicts the key ${bytesToHex(signingKey)}, not ${admission.name}`);
   refuseUnless(offense === evidence.offense, `the evidence proves ${offense}, not ${JSON.stringify(evidence.offense)}`);
   return { operator: admission.name, offense, sessionId };
 }

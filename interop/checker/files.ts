@@ -9,7 +9,7 @@ const signatureSize = 64;
 
 /** The parts of the genesis that evidence depends on. */
 export type Genesis = ReturnType<typeof parseGenesis>;
-export type EvidenceFile = ReturnType<typeof parseEvidenceFile>;
+export type DealingEvidence = ReturnType<typeof parseDealingEvidence>;
 export type Admission = ReturnType<typeof parseAdmission>;
 export type Approval = ReturnType<typeof parseApprovals>[number];
 export type Header = ReturnType<typeof parseHeader>;
@@ -125,12 +125,33 @@ function parseJustification(value: JsonValue) {
   };
 }
 
+const commonFields = ['format', 'offense', 'operator', 'session_id', 'admission'] as const;
+const dealingFields = ['descriptor', 'header', 'body'] as const;
+const optionalDealingFields = ['conflicting_header', 'complaint', 'receipt', 'justification'] as const;
+
+function parseDealingEvidence(document: JsonValue) {
+  const fields = document.readObject([...commonFields, ...dealingFields], ['authority', ...optionalDealingFields]);
+  return {
+    descriptor: fields.descriptor.readHex(maximumEvidenceSize),
+    header: parseHeader(fields.header),
+    body: fields.body.readHex(limits.body),
+    conflictingHeader: fields.conflicting_header && parseHeader(fields.conflicting_header),
+    complaint: fields.complaint && parseComplaint(fields.complaint),
+    receipt: fields.receipt && parseReceipt(fields.receipt),
+    justification: fields.justification && parseJustification(fields.justification),
+  };
+}
+
+function parseSigningEvidence(document: JsonValue): Uint8Array {
+  const fields = document.readObject([...commonFields, 'signing_evidence'], ['authority']);
+  return fields.signing_evidence.readHex(maximumEvidenceSize);
+}
+
 export function parseEvidenceFile(bytes: Uint8Array) {
   refuseUnless(bytes.length <= maximumEvidenceSize, `evidence exceeds the limit of ${maximumEvidenceSize} bytes`);
-  const fields = JsonValue.parseDocument(bytes, 'evidence').readObject(
-    ['format', 'offense', 'operator', 'session_id', 'admission', 'descriptor', 'header', 'body'],
-    ['authority', 'conflicting_header', 'complaint', 'receipt', 'justification'],
-  );
+  const document = JsonValue.parseDocument(bytes, 'evidence');
+  const fields = document.readObject(
+    [...commonFields], ['authority', 'signing_evidence', ...dealingFields, ...optionalDealingFields]);
   const format = fields.format.readString();
   refuseUnless(format === evidenceFormat, `evidence.format is ${JSON.stringify(format)}, expected "${evidenceFormat}"`);
   return {
@@ -139,12 +160,6 @@ export function parseEvidenceFile(bytes: Uint8Array) {
     sessionId: fields.session_id.readFixedHex(16),
     admission: parseAdmission(fields.admission),
     authority: fields.authority?.readArray().map((change) => change.readHex(maximumEvidenceSize)) ?? [],
-    descriptor: fields.descriptor.readHex(maximumEvidenceSize),
-    header: parseHeader(fields.header),
-    body: fields.body.readHex(limits.body),
-    conflictingHeader: fields.conflicting_header && parseHeader(fields.conflicting_header),
-    complaint: fields.complaint && parseComplaint(fields.complaint),
-    receipt: fields.receipt && parseReceipt(fields.receipt),
-    justification: fields.justification && parseJustification(fields.justification),
+    proof: fields.signing_evidence ? parseSigningEvidence(document) : parseDealingEvidence(document),
   };
 }

@@ -4,7 +4,7 @@ import { type Point, decodePoint, ed25519Curve } from './curves.ts';
 import type { Descriptor, Member } from './descriptor.ts';
 import { hashFields } from './encoding.ts';
 import { verifyEncryption } from './encryption.ts';
-import type { Complaint, EvidenceFile, Header, Justification, Receipt } from './files.ts';
+import type { Complaint, DealingEvidence, Header, Justification, Receipt } from './files.ts';
 import {
   type Dealing, type VerifiedHeader, computeImpliedPadPoint, decodeDealing, derivePadPoint, getMember,
   hasPadTag, isReceiptWellFormed, requireSignature, verifyHeader, verifyReceipt,
@@ -12,7 +12,8 @@ import {
 import { verifySharedSecret } from './proofs.ts';
 import { RefusalError, refuseUnless } from './refusal.ts';
 
-export type Offense = 'equivocation' | 'malformed-dealing' | 'invalid-share' | 'false-complaint' | 'invalid-justification';
+export type Offense = 'equivocation' | 'malformed-dealing' | 'invalid-share' | 'false-complaint' | 'invalid-justification'
+  | 'invalid-partial-signature';
 
 export interface Verdict {
   offense: Offense;
@@ -85,7 +86,7 @@ function judgeJustification(header: VerifiedHeader, body: Uint8Array, { receipt,
 }
 
 /** Returns the member that `evidence` convicts, or throws a RefusalError. */
-export function judgeEvidence(descriptor: Descriptor, evidence: EvidenceFile): Verdict {
+export function judgeEvidence(descriptor: Descriptor, evidence: DealingEvidence): Verdict {
   const { body, conflictingHeader, complaint, receipt, justification } = evidence;
   const header = verifyHeader(descriptor, evidence.header);
   const optionalCount = [conflictingHeader, complaint, receipt, justification].filter(Boolean).length;
