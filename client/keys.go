@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"runtime"
+	"time"
 	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
@@ -14,8 +15,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
-
-const keyPageSize = 250
 
 // CreateOptions holds the optional parameters of CreateKey.
 type CreateOptions struct {
@@ -104,13 +103,16 @@ func (c *Client) CheckKey(ctx context.Context, vaultID string) (*keyforgev1.Chec
 // which may be empty. It includes every key that was issued before the call. An error ends the iteration.
 func (c *Client) ListKeys(ctx context.Context, afterVaultID string) iter.Seq2[*Key, error] {
 	return func(yield func(*Key, error) bool) {
+		pageSize := uint32(minKeyPageSize)
 		for after, hasMore := afterVaultID, true; hasMore; {
 			var keys []*Key
 			var err error
-			if keys, hasMore, err = c.readKeyPage(ctx, after); err != nil {
+			startTime := time.Now()
+			if keys, hasMore, err = c.readKeyPage(ctx, after, pageSize); err != nil {
 				yield(nil, err)
 				return
 			}
+			pageSize = scalePageSize(pageSize, time.Since(startTime))
 			for _, key := range keys {
 				after = key.VaultID
 				if !yield(key, nil) {
@@ -121,13 +123,15 @@ func (c *Client) ListKeys(ctx context.Context, afterVaultID string) iter.Seq2[*K
 	}
 }
 
-func (c *Client) readKeyPage(ctx context.Context, afterVaultID string) (keys []*Key, hasMore bool, err error) {
+func (c *Client) readKeyPage(
+	ctx context.Context, afterVaultID string, pageSize uint32,
+) (keys []*Key, hasMore bool, err error) {
 	if len(afterVaultID) > protocol.MaxVaultIDSize || !utf8.ValidString(afterVaultID) {
 		return nil, false, newArgumentError(protocol.ValidateVaultID(afterVaultID))
 	}
 	page, err := invokePinned(ctx, c, func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ListKeysResponse,
 		error) {
-		return service.ListKeys(ctx, &keyforgev1.ListKeysRequest{AfterVaultId: afterVaultID, PageSize: keyPageSize,
+		return service.ListKeys(ctx, &keyforgev1.ListKeysRequest{AfterVaultId: afterVaultID, PageSize: pageSize,
 			Certificate: c.verifier != nil, Pin: pin})
 	})
 	if err != nil {

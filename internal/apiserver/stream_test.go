@@ -3,6 +3,7 @@ package apiserver_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -12,6 +13,8 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/nettest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 )
@@ -132,6 +135,27 @@ func TestCallMayWaitLongerThanTheWriteTimeout(t *testing.T) {
 		response, err := s.connectClient(t, s.getAdministratorName(), s.endpoints...).ListMissingKeys(ctx, 0)
 		if err != nil || response.GetOperatorCount() != 1 {
 			t.Errorf("received %v and error %v, expected one silent operator", response, err)
+		}
+	})
+}
+
+// TCP carries about 50 KB/s at a round trip of 150 ms with 5% loss. This fixture's keys are smaller too.
+func TestListingMakesSteadyProgressOnAThinLink(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		const keyCount = 150
+		for number := range keyCount {
+			s.issueKey(ledger.Owner{Tenant: "alice", VaultID: fmt.Sprint(number)}, fmt.Sprint(number), group.Ed25519)
+		}
+		s.setConditions(nettest.Conditions{Delay: 75 * time.Millisecond, BytesPerSecond: 10_000})
+		listedCount, progressTime := 0, time.Now()
+		for _, err := range s.connectClient(t, "alice", s.endpoints...).ListKeys(t.Context(), "") {
+			if delay := time.Since(progressTime); err != nil || delay > 5*time.Second {
+				t.Fatalf("key %d took %s with error %v, expected at most 5s", listedCount, delay, err)
+			}
+			listedCount, progressTime = listedCount+1, time.Now()
+		}
+		if listedCount != keyCount {
+			t.Errorf("listed %d keys, expected %d", listedCount, keyCount)
 		}
 	})
 }
