@@ -85,7 +85,13 @@ var prototypes = map[byte]Message{
 	153: (*ExportQuery)(nil),
 	154: (*ExportResponse)(nil),
 
-	96: (*CheckpointSignature)(nil),
+	96:  (*CheckpointSignature)(nil),
+	97:  (*CertifiedOutcomeRequest)(nil),
+	98:  (*CertifiedOutcomeBatch)(nil),
+	99:  (*CertifiedOutcomeQuery)(nil),
+	100: (*CertifiedOutcomeResponse)(nil),
+	101: (*StatementQuery)(nil),
+	102: (*StatementConfirmation)(nil),
 
 	128: (*AuthorityChanges)(nil),
 

@@ -27,7 +27,7 @@ func BenchmarkOutcome(b *testing.B) {
 			if err := wire.Decode(encoded, outcome); err != nil {
 				b.Fatal(err)
 			}
-			derived = deriveShare(outcome, nil, self.SigningKey.GetPublicKey(), epochs)
+			derived = deriveStoredShare(outcome, nil, self.SigningKey.GetPublicKey(), epochs)
 		}
 		derive()
 		b.Run("derive/"+curve.String(), func(b *testing.B) {

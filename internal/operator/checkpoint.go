@@ -3,40 +3,104 @@ package operator
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/operator/sharestore"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/validity"
-	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-// advanceProgress returns the progress after batch. It fails if the batch has a checkpoint that does
-// not extend the pinned one, or has none although requireCheckpoint is set.
-func advanceProgress(
-	genesis *protocol.Genesis, progress sharestore.Progress, batch *message.OutcomeBatch, requireCheckpoint bool,
-) (sharestore.Progress, error) {
-	if batch.Through < progress.Cursor {
-		return progress, fmt.Errorf("a batch ends at ledger index %d, before the cursor at %d", batch.Through,
-			progress.Cursor)
+// loadCertification reads the signatures of the pinned checkpoint, and the progress of the audit.
+func (s *outcomeStream) loadCertification() error {
+	stored, err := s.node.shares.ReadCertification()
+	if err != nil {
+		return err
 	}
-	progress.Cursor = batch.Through
-	if len(batch.Checkpoint) == 0 {
-		if requireCheckpoint {
-			return progress, errors.New("the first batch of a stream has no checkpoint")
-		}
-		return progress, nil
+	progress := s.node.shares.GetProgress()
+	s.audit = outcomeAudit{stream: s, auditedIndex: min(stored.AuditedIndex, progress.Cursor)}
+	if stored.Pinned.Size == progress.PinnedSize && stored.Pinned.Root == progress.PinnedRoot {
+		// After a change of the replicas' keys, the pin still holds but proves no fork.
+		s.pinned, _ = s.node.verifyCheckpoint(&stored.Pinned)
 	}
-	var checkpoint record.Checkpoint
-	err := wire.Decode(batch.Checkpoint, &checkpoint)
-	if err == nil {
-		_, err = validity.VerifyCheckpoint(genesis, &checkpoint)
+	s.audit.scheduleAudit()
+	return nil
+}
+
+func (s *outcomeStream) storeCertification(t *sharestore.Transaction) {
+	certification := &sharestore.Certification{AuditedIndex: s.audit.auditedIndex}
+	if s.pinned != nil {
+		certification.Pinned = *s.pinned.GetSigned()
 	}
-	if err == nil && progress.PinnedSize > 0 {
-		err = checkpoint.VerifyConsistency(&record.Checkpoint{Size: progress.PinnedSize, Root: progress.PinnedRoot},
-			batch.ConsistencyProof)
+	t.PutCertification(certification)
+}
+
+func (n *Node) verifyCheckpoint(signed *record.Checkpoint) (*validity.CertifiedCheckpoint, error) {
+	if pinned := n.stream.pinned; pinned != nil && pinned.GetSize() == signed.Size &&
+		pinned.GetSigned().Root == signed.Root {
+		return pinned, nil
 	}
-	progress.PinnedSize, progress.PinnedRoot = checkpoint.Size, checkpoint.Root
-	return progress, err
+	return validity.VerifyCertifiedCheckpoint(n.options.Authority, signed, record.CertificationQuorum)
+}
+
+// checkpointPin is a checkpoint that a batch's ledger must extend. The zero value pins nothing.
+type checkpointPin struct {
+	record.Checkpoint
+	// certified is nil if the operator lacks the signatures.
+	certified *validity.CertifiedCheckpoint
+}
+
+func (s *outcomeStream) getPin() checkpointPin {
+	progress := s.node.shares.GetProgress()
+	return checkpointPin{record.Checkpoint{Size: progress.PinnedSize, Root: progress.PinnedRoot}, s.pinned}
+}
+
+// verifyBatch returns the batch's checkpoint, which extends pin, and its unverified claims, which are in range.
+func (s *outcomeStream) verifyBatch(
+	batch *message.CertifiedOutcomeBatch, pin checkpointPin,
+) (*validity.CertifiedCheckpoint, []*record.OutcomeClaim, error) {
+	checkpoint, err := s.node.verifyCheckpoint(&batch.Checkpoint)
+	if err != nil {
+		return nil, nil, err
+	}
+	if checkpoint.GetSize() < pin.Size {
+		s.audit.unrelated = checkpoint
+	}
+	if pin.certified != nil {
+		err = checkpoint.VerifyExtension(pin.certified, batch.PinnedRoot, batch.ConsistencyProof)
+	} else if pin.Size > 0 {
+		err = checkpoint.GetSigned().VerifyConsistency(&pin.Checkpoint, batch.ConsistencyProof)
+	}
+	if fork, isFork := errors.AsType[*validity.ForkError](err); isFork {
+		s.node.recordFork(fork)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	after := batch.Request.After
+	claims, err := batch.DecodeClaims()
+	isOutOfRange := func(claim *record.OutcomeClaim) bool { return claim.Index <= after || claim.Index > batch.Through }
+	if batch.Through < after || batch.Through >= checkpoint.GetSize() || slices.ContainsFunc(claims, isOutOfRange) {
+		err = fmt.Errorf("a batch through ledger index %d does not lie between the cursor %d and the ledger size %d, "+
+			"or has an outcome outside its range", batch.Through, after, checkpoint.GetSize())
+	}
+	return checkpoint, claims, err
+}
+
+// verifyOutcomeResponse returns nil for a replica's unproved claim that the ledger lacks the key.
+// A certified outcome may have been superseded.
+func (n *Node) verifyOutcomeResponse(response *message.CertifiedOutcomeResponse) (*validity.Outcome, error) {
+	claims, err := response.DecodeClaims()
+	if len(claims) == 0 {
+		return nil, err
+	}
+	checkpoint, err := n.verifyCheckpoint(&response.Checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	outcomes, err := validity.VerifyOutcomes(checkpoint, claims[:1], response.BatchProof, nil)
+	if err != nil {
+		return nil, err
+	}
+	return outcomes[0], nil
 }

@@ -1,7 +1,7 @@
 package operator
 
 import (
-	"encoding/binary"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,16 +9,24 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
+	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/message"
-	"github.com/fuller-keyforge/keyforge/internal/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-// addCheckpoint signs a Merkle log that has a genesis entry and the session ID of each outcome.
-func (f *fixture) addCheckpoint(batch *message.OutcomeBatch) {
+func encodeClosingRecord(outcome *protocol.Outcome) []byte {
+	closing := record.Record{Body: &record.Abort{SessionID: outcome.Descriptor.SessionID}}
+	if outcome.Record != nil {
+		closing.Body = &record.Issue{SessionID: outcome.Descriptor.SessionID, Key: *outcome.Record}
+	}
+	return wire.Encode(&closing)
+}
+
+// certifyOutcomes proves outcomes in a Merkle log that has an empty genesis entry and each closing record.
+func (f *fixture) certifyOutcomes(pinnedSize uint64, outcomes ...*protocol.Outcome) (result message.CertifiedOutcomes) {
 	var stored []tlog.Hash
 	reader := tlog.HashReaderFunc(func(indices []int64) (hashes []tlog.Hash, err error) {
 		for _, index := range indices {
@@ -28,21 +36,42 @@ func (f *fixture) addCheckpoint(batch *message.OutcomeBatch) {
 	})
 	stored = protocoltest.Require(tlog.StoredHashes(0, nil, reader))
 	for _, outcome := range f.outcomes {
-		stored = append(stored, protocoltest.Require(tlog.StoredHashes(int64(outcome.LedgerIndex),
-			outcome.Descriptor.SessionID[:], reader))...)
+		stored = append(stored,
+			protocoltest.Require(tlog.StoredHashes(int64(outcome.LedgerIndex), encodeClosingRecord(outcome), reader))...)
 	}
-	genesis, size := f.cluster.Genesis, int64(len(f.outcomes)+1)
-	checkpoint := &record.Checkpoint{Size: uint64(size),
-		Root: protocol.Digest(protocoltest.Require(tlog.TreeHash(size, reader)))}
-	digest := protocol.ComputeDigest("checkpoint", genesis.ClusterID[:], binary.AppendUvarint(nil, checkpoint.Size),
-		checkpoint.Root[:])
-	checkpoint.Approvals = []protocol.Approval{{Signature: protocoltest.NewKey(genesis.Referees[0].Name).Sign(digest)}}
-	batch.Checkpoint = wire.Encode(checkpoint)
-	if pinnedSize := int64(batch.Request.PinnedSize); 0 < pinnedSize && pinnedSize <= size {
-		for _, hash := range protocoltest.Require(tlog.ProveTree(size, pinnedSize, reader)) {
-			batch.ConsistencyProof = append(batch.ConsistencyProof, hash[:]...)
-		}
+	genesis, size, checkpoint := f.cluster.Genesis, int64(len(f.outcomes)+1), &result.Checkpoint
+	checkpoint.Size, checkpoint.Root = uint64(size), protocol.Digest(protocoltest.Require(tlog.TreeHash(size, reader)))
+	checkpoint.Approvals = ledgertest.SignAsReplicas(genesis, checkpoint.ComputeDigest(genesis.ClusterID), 3)
+	if pinnedSize := int64(pinnedSize); 0 < pinnedSize && pinnedSize <= size {
+		result.PinnedRoot = protocol.Digest(protocoltest.Require(tlog.TreeHash(pinnedSize, reader)))
+		result.ConsistencyProof = record.NewProof(protocoltest.Require(tlog.ProveTree(size, pinnedSize, reader)))
 	}
+	var indices []uint64
+	for _, outcome := range outcomes {
+		indices = append(indices, outcome.LedgerIndex)
+		result.Claims = append(result.Claims, wire.Encode(record.NewOutcomeClaim(outcome, encodeClosingRecord(outcome))))
+	}
+	var hashRange func(start, end uint64) tlog.Hash
+	hashRange = func(start, end uint64) tlog.Hash {
+		getLeaf := func() tlog.Hash { return stored[tlog.StoredHashIndex(0, int64(start))] }
+		return record.FoldTree(start, end, []uint64{start}, getLeaf, hashRange)
+	}
+	record.FoldTree(0, checkpoint.Size, indices, func() (unused tlog.Hash) { return }, func(start, end uint64) tlog.Hash {
+		hash := hashRange(start, end)
+		result.BatchProof = append(result.BatchProof, hash[:]...)
+		return hash
+	})
+	return result
+}
+
+func (f *fixture) newBatch(
+	request message.OutcomeRequest, through uint64, knownIndices []uint64,
+) *message.CertifiedOutcomeBatch {
+	outcomes := slices.DeleteFunc(slices.Clone(f.outcomes[request.After:through]), func(outcome *protocol.Outcome) bool {
+		return slices.Contains(knownIndices, outcome.LedgerIndex)
+	})
+	return &message.CertifiedOutcomeBatch{Request: request, Through: through,
+		CertifiedOutcomes: f.certifyOutcomes(request.PinnedSize, outcomes...)}
 }
 
 func TestForkedLedgerIsRefusedUntilReset(t *testing.T) {
@@ -73,18 +102,5 @@ func TestForkedLedgerIsRefusedUntilReset(t *testing.T) {
 	f.requireValidShare(original[1], protocoltest.Require(p.exportShare(original[1])))
 	if status := p.GetStatus(); !status.Ready || len(status.Warnings) > 0 {
 		t.Fatalf("status after the reset is %+v", status)
-	}
-}
-
-func TestBatchNeedsSignedCheckpoint(t *testing.T) {
-	f := newFixture(t)
-	batch := new(message.OutcomeBatch)
-	if _, err := advanceProgress(f.cluster.Genesis, sharestore.Progress{}, batch, true); err == nil {
-		t.Error("a first batch without a checkpoint is accepted")
-	}
-	f.addCheckpoint(batch)
-	batch.Checkpoint[len(batch.Checkpoint)-40] ^= 1
-	if _, err := advanceProgress(f.cluster.Genesis, sharestore.Progress{}, batch, false); err == nil {
-		t.Error("a checkpoint with an invalid signature is accepted")
 	}
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/telemetry"
-	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 // replayMiddleware takes the place of one replica, which answers a request from the start with the whole ledger.
@@ -41,12 +40,8 @@ func (m *replayMiddleware) WrapHandler(node message.Handler) message.Handler {
 }
 
 func (m *replayMiddleware) Send(to signature.PublicKey, sent message.Message) {
-	if request, isRequest := sent.(*message.OutcomeRequest); isRequest && request.After == 0 {
-		batch := &message.OutcomeBatch{Request: *request, Through: uint64(len(m.fixture.outcomes))}
-		for _, outcome := range m.fixture.outcomes {
-			batch.Outcomes = append(batch.Outcomes, wire.Encode(outcome))
-		}
-		m.fixture.addCheckpoint(batch)
+	if request, isRequest := sent.(*message.CertifiedOutcomeRequest); isRequest && request.After == 0 {
+		batch := m.fixture.newBatch(request.OutcomeRequest, uint64(len(m.fixture.outcomes)), nil)
 		m.environment.Loop.Schedule(0, func() { m.node.HandleMessage(to, batch) })
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/validity"
 )
 
 var errMissingEpoch = errors.New("the key file lacks the secret of its epoch")
@@ -30,6 +31,13 @@ type derivation struct {
 // deriveShare derives the ordinary share of the operator with signingKey. It is safe outside the loop.
 // The receiver is that of the outcome's session, or nil.
 func deriveShare(
+	outcome *validity.Outcome, receiver *protocol.Receiver, signingKey signature.PublicKey, epochs epochSet,
+) *derivation {
+	return deriveStoredShare(outcome.GetOutcome(), receiver, signingKey, epochs)
+}
+
+// deriveStoredShare is deriveShare for an outcome that was certified before the share store received it.
+func deriveStoredShare(
 	outcome *protocol.Outcome, receiver *protocol.Receiver, signingKey signature.PublicKey, epochs epochSet,
 ) *derivation {
 	d := &derivation{outcome: outcome, receiver: receiver}

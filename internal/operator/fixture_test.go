@@ -16,7 +16,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
-	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 const (
@@ -130,16 +129,23 @@ func (f *fixture) handleMessage(to signature.PublicKey, received message.Message
 		if received.Keys.Epoch > f.registration.Epoch {
 			f.registration.Epoch, f.registration.ExchangeKey = received.Keys.Epoch, [32]byte(received.Keys.Keys[0])
 		}
-	case *message.OutcomeRequest:
-		f.answerPoll(replica, *received, f.loop.Now()+message.OutcomePollTimeout)
-	case *message.OutcomeQuery:
-		response := &message.OutcomeResponse{QueryID: received.QueryID}
+	case *message.CertifiedOutcomeRequest:
+		if received.Audit == nil {
+			f.answerPoll(replica, received.OutcomeRequest, f.loop.Now()+message.OutcomePollTimeout)
+		} else if received.Audit.Limit <= uint64(len(f.outcomes)) {
+			f.sendFromReplica(replica, f.newBatch(received.OutcomeRequest, received.Audit.Limit, received.Audit.KnownIndices))
+		}
+	case *message.CertifiedOutcomeQuery:
+		var current []*protocol.Outcome
 		for _, outcome := range f.outcomes {
 			if outcome.Record != nil && bytes.Equal(outcome.Record.PublicKey, received.PublicKey) {
-				response.Outcome = outcome
+				current = []*protocol.Outcome{outcome}
 			}
 		}
-		f.sendFromReplica(replica, response)
+		f.sendFromReplica(replica,
+			&message.CertifiedOutcomeResponse{QueryID: received.QueryID, CertifiedOutcomes: f.certifyOutcomes(0, current...)})
+	case *message.StatementQuery:
+		f.sendFromReplica(replica, &message.StatementConfirmation{QueryID: received.QueryID})
 	}
 }
 
@@ -152,13 +158,7 @@ func (f *fixture) answerPoll(replica int, request message.OutcomeRequest, deadli
 	if size < request.After {
 		return
 	}
-	batch := &message.OutcomeBatch{Request: request, Through: min(size, request.After+testBatchSize)}
-	batch.HasMore = batch.Through < size
-	for _, outcome := range f.outcomes[request.After:batch.Through] {
-		batch.Outcomes = append(batch.Outcomes, wire.Encode(outcome))
-	}
-	f.addCheckpoint(batch)
-	f.sendFromReplica(replica, batch)
+	f.sendFromReplica(replica, f.newBatch(request, min(size, request.After+testBatchSize), nil))
 }
 
 // issuedKey is one generation of a key.

@@ -13,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/validity"
 )
 
 const (
@@ -109,22 +110,26 @@ func (n *Node) sendQuery(l *lookup) {
 		return
 	}
 	if replica, found := n.stream.findReplica(l.replica); found {
-		n.options.Sender.Send(n.options.Genesis.Referees[replica].Key, &message.OutcomeQuery{QueryID: l.queryID,
+		n.options.Sender.Send(n.options.Genesis.Referees[replica].Key, &message.CertifiedOutcomeQuery{QueryID: l.queryID,
 			PublicKey: l.publicKey})
 		l.replica = replica + 1
 	}
 	l.timer = n.loop.Schedule(queryRetryInterval, func() { n.sendQuery(l) })
 }
 
-func (n *Node) handleOutcomeResponse(response *message.OutcomeResponse) {
+func (n *Node) handleOutcomeResponse(response *message.CertifiedOutcomeResponse) {
 	index := slices.IndexFunc(n.lookups, func(l *lookup) bool { return l.queryID == response.QueryID })
 	if index < 0 {
 		return
 	}
 	l := n.lookups[index]
+	outcome, err := n.verifyOutcomeResponse(response)
+	if err != nil {
+		return // The next replica is asked after queryRetryInterval.
+	}
 	l.timer.Stop()
 	n.lookups = slices.Delete(n.lookups, index, index+1)
-	n.resolveOutcome(l.publicKey, response.Outcome, l.callback)
+	n.resolveOutcome(l.publicKey, outcome, l.callback)
 }
 
 // matchesOutcome checks the share against the recorded commitments. The session ID does not identify a
@@ -138,7 +143,11 @@ func (s *Share) matchesOutcome(outcome *protocol.Outcome) bool {
 	return err == nil && commitments.VerifyShare(session.Group, int(s.Index), s.Value)
 }
 
-func (n *Node) resolveOutcome(publicKey []byte, outcome *protocol.Outcome, callback ShareCallback) {
+func (n *Node) resolveOutcome(publicKey []byte, certified *validity.Outcome, callback ShareCallback) {
+	var outcome *protocol.Outcome
+	if certified != nil {
+		outcome = certified.GetOutcome()
+	}
 	stored := n.readShare(publicKey)
 	switch {
 	// A ledger that was restored from a backup can lack a key.
@@ -151,7 +160,7 @@ func (n *Node) resolveOutcome(publicKey []byte, outcome *protocol.Outcome, callb
 	}
 	var d *derivation
 	epochs := n.epochs.set
-	n.loop.Offload(func() { d = deriveShare(outcome, nil, n.signingKey, epochs) }, func() {
+	n.loop.Offload(func() { d = deriveShare(certified, nil, n.signingKey, epochs) }, func() {
 		switch {
 		// A restored ledger can also name a superseded generation, whose epoch secret may be erased.
 		case d.share == nil && stored != nil && outcome.Descriptor.Generation < stored.Generation:

@@ -23,6 +23,9 @@ type delivery struct {
 }
 
 func (h *memberHost) deliverMessage(d delivery) {
+	if h.node.checkBranch() != nil {
+		return
+	}
 	h.delivery = d
 	h.node.member.HandleMessage(d.from, d.message)
 	h.delivery = delivery{}

@@ -8,6 +8,7 @@ package operator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -76,6 +77,9 @@ type Node struct {
 	stream outcomeStream
 	outbox evidenceOutbox
 	syncer syncer
+	forks  forkState
+	// statements is indexed by the replica that made them.
+	statements [protocol.RefereeCount][]pendingStatement
 
 	signer  *signing.Signer
 	exports *exportGuard
@@ -124,7 +128,7 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		SigningKey: n.signingKey}); err != nil {
 		return nil, err
 	}
-	if err := n.outbox.loadCulprits(); err != nil {
+	if err := errors.Join(n.outbox.loadCulprits(), n.loadForks(), n.stream.loadCertification()); err != nil {
 		return nil, err
 	}
 	n.stream.rewindForRestoredEpochs()
@@ -146,7 +150,7 @@ func (n *Node) HandleMessage(from signature.PublicKey, received message.Message)
 
 func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, received message.Message) {
 	switch received := received.(type) { // A replica whose ledger is refused may still send these.
-	case *message.OutcomeBatch:
+	case *message.CertifiedOutcomeBatch:
 		n.stream.handleBatch(replica, received)
 		return
 	case *message.EnrollmentNotice:
@@ -154,6 +158,9 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 		return
 	case *message.ExportResponse:
 		n.exports.handleResponse(replica, received)
+		return
+	case *message.StatementConfirmation:
+		n.handleStatementConfirmation(replica, received)
 		return
 	case *message.InventoryRequest:
 		n.handleInventoryRequest(from, received)
@@ -165,11 +172,15 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 	switch received := received.(type) {
 	case *message.Registration:
 		if n.link.IsLeader(from) {
-			n.epochs.handleRegistration(*received)
+			n.queryStatement(replica, delivery{from: from, message: received}, received)
 		}
 	case *message.EvidenceSettled:
-		n.outbox.handleSettled(received.Culprit)
-	case *message.OutcomeResponse:
+		n.queryStatement(replica, delivery{from: from, message: received}, received)
+	case *message.LateHeaderSettled:
+		if late := n.member.FindLateHeader(received.HeaderID); late != nil {
+			n.queryStatement(replica, delivery{from: from, message: received}, late)
+		}
+	case *message.CertifiedOutcomeResponse:
 		n.handleOutcomeResponse(received)
 	case *message.PossessionChallenge:
 		n.handlePossessionChallenge(from, received)

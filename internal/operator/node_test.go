@@ -66,7 +66,7 @@ func TestReshareDealsFromStoredOrFetchedShare(t *testing.T) {
 		p.HandleMessage(f.cluster.Genesis.Coordinators[0].Key, &message.DealRequest{Signed: reshare.Signed})
 		f.loop.Advance(time.Second)
 		f.requireDealings(reshare, 1)
-		if isFetched := len(listReceived[*message.OutcomeQuery](f)) > 0; isFetched == isStored {
+		if isFetched := len(listReceived[*message.CertifiedOutcomeQuery](f)) > 0; isFetched == isStored {
 			t.Fatalf("isFetched is %t when isStored is %t", isFetched, isStored)
 		}
 	}
@@ -78,7 +78,8 @@ func TestDelayedResponseDoesNotAnswerALaterLookup(t *testing.T) {
 	p := f.startProcess(kvtest.NewMemory())
 	f.loop.Advance(time.Second)
 	f.requireValidShare(issued, protocoltest.Require(p.exportShare(issued)))
-	delayed := &message.OutcomeResponse{QueryID: listReceived[*message.OutcomeQuery](f)[0].QueryID, Outcome: f.outcomes[0]}
+	delayed := &message.CertifiedOutcomeResponse{QueryID: listReceived[*message.CertifiedOutcomeQuery](f)[0].QueryID,
+		CertifiedOutcomes: f.certifyOutcomes(0, f.outcomes[0])}
 	reshared := f.commitUnanimous(f.cluster.NewReshare(issued.session, issued.record, 0))
 	f.sendFromReplica(1, delayed)
 	f.requireValidShare(reshared, protocoltest.Require(p.exportShare(issued)))

@@ -26,7 +26,7 @@ func (n *Node) startRecovery() {
 	epochs := n.epochs.set
 	n.isRecovering = true
 	n.loop.Offload(func() {
-		d = deriveShare(outcome, nil, n.signingKey, epochs)
+		d = deriveStoredShare(outcome, nil, n.signingKey, epochs)
 		n.options.RunSlowTask(func() { d.recoverShare(n.ctx) })
 	}, func() {
 		n.isRecovering = false

@@ -1,6 +1,8 @@
 package operator
 
 import (
+	"cmp"
+
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signing"
@@ -8,7 +10,7 @@ import (
 
 func (n *Node) newSpendingPolicy() signing.Policy {
 	return signing.Policy{Authority: n.options.Authority, WallClock: n.options.WallClock,
-		EnrollmentDelay: n.options.EnrollmentDelay, CheckBranch: func() error { return n.failure }}
+		EnrollmentDelay: n.options.EnrollmentDelay, CheckBranch: func() error { return cmp.Or(n.failure, n.checkBranch()) }}
 }
 
 func (n *Node) newSigner() *signing.Signer {

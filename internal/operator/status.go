@@ -71,6 +71,8 @@ func (n *Node) CheckReadiness() error {
 		return n.failure
 	case membership == message.MembershipRetired || membership == message.MembershipEjected:
 		return fmt.Errorf("%w: %w", telemetry.ErrNeverReady, checkMembership(membership))
+	case n.checkBranch() != nil:
+		return n.checkBranch()
 	case !hasLeader:
 		return errors.New("no referee leader is reachable")
 	case membership == 0:
@@ -93,6 +95,7 @@ func (n *Node) GetStatus() *control.Status {
 		LedgerIndex: n.shares.GetProgress().Cursor, CaughtUp: n.stream.isCaughtUp,
 		ShareCount: counts.stored, RecoveringShareCount: counts.recovering, LostShareCount: counts.lost,
 		OpenSessionCount: n.member.GetSessionCount(), PendingEvidenceCount: len(n.outbox.culprits),
+		Forks: n.forks.proofs,
 	}
 	if err := n.CheckReadiness(); err != nil {
 		status.Ready, status.Reason = false, err.Error()

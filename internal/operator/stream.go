@@ -1,19 +1,17 @@
 package operator
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/wire"
+	"github.com/fuller-keyforge/keyforge/internal/validity"
 )
 
 const (
@@ -42,9 +40,11 @@ type outcomeStream struct {
 	preferred        int
 	preferredRetryAt time.Duration
 	replica          int
-	// streamID is zero until the next request starts a new stream, whose first batch has a checkpoint.
-	streamID   uint64
-	isVerified bool
+	// streamID is zero until the next request starts a new stream.
+	streamID uint64
+	// pinned is the checkpoint of the stored progress, or nil if the operator lacks its signatures.
+	pinned *validity.CertifiedCheckpoint
+	audit  outcomeAudit
 	// request is the one that is awaited or whose batch is being processed, or nil.
 	request      *message.OutcomeRequest
 	requestTime  time.Duration
@@ -120,91 +120,75 @@ func (s *outcomeStream) sendRequest() {
 			n.stopOnError(fmt.Errorf("generate a stream ID: %w", err))
 			return
 		}
-		s.replica, s.streamID, s.isVerified = replica, binary.BigEndian.Uint64(random[:])|1, false
+		s.replica, s.streamID = replica, binary.BigEndian.Uint64(random[:])|1
 	}
 	progress := n.shares.GetProgress()
 	s.request = &message.OutcomeRequest{StreamID: s.streamID, After: progress.Cursor, PinnedSize: progress.PinnedSize,
 		AcceptsAbbreviated: !s.needsFullOutcomes}
 	_, s.hadLeader = n.link.GetLeader()
 	s.requestTime = n.loop.Now()
-	n.options.Sender.Send(n.options.Genesis.Referees[replica].Key, s.request)
+	n.options.Sender.Send(n.options.Genesis.Referees[replica].Key,
+		&message.CertifiedOutcomeRequest{OutcomeRequest: *s.request})
 	s.timer = n.loop.Schedule(pollTimeout, s.switchReplica)
 }
 
 func (s *outcomeStream) switchReplica() {
 	s.failureCount++
+	s.selectReplica(s.replica + 1)
+	s.sendRequest()
+}
+
+// selectReplica makes the next request leave the current replica.
+func (s *outcomeStream) selectReplica(replica int) {
 	if s.replica == s.preferred && s.hadLeader {
 		s.preferredRetryAt = s.node.loop.Now() + preferredRetryDelay
 	}
-	s.replica, s.streamID, s.isCaughtUp = (s.replica+1)%protocol.RefereeCount, 0, false
-	s.sendRequest()
+	s.replica, s.streamID, s.isCaughtUp = replica%protocol.RefereeCount, 0, false
 }
 
 // handleBatch processes the answer to the current request. A second copy of the operator also
 // receives this copy's batches, and the other way round; the stream ID tells them apart.
-func (s *outcomeStream) handleBatch(replica int, batch *message.OutcomeBatch) {
+func (s *outcomeStream) handleBatch(replica int, batch *message.CertifiedOutcomeBatch) {
 	n, request := s.node, s.request
 	if request == nil || s.isProcessing || replica != s.replica || batch.Request != *request {
+		s.audit.handleBatch(replica, batch)
 		return
 	}
-	s.timer.Stop()
-	progress, err := advanceProgress(n.options.Genesis, n.shares.GetProgress(), batch, !s.isVerified)
-	if err != nil {
+	checkpoint, claims, err := s.verifyBatch(batch, s.getPin())
+	if errors.Is(err, protocol.ErrReplacedKey) {
+		return // The request is repeated after its timeout.
+	}
+	if s.timer.Stop(); err != nil {
 		s.refuseBatch(err)
 		return
 	}
-	s.isVerified, s.failureCount, s.refusals[replica] = true, 0, refusal{}
-	outcomes, err := s.listOutcomes(batch)
-	switch {
-	case errors.Is(err, errMissingTranscript) && request.AcceptsAbbreviated:
-		s.needsFullOutcomes, s.isCaughtUp = true, false
-		s.sendRequest()
-		return
-	case err != nil:
-		s.refuseBatch(err)
-		return
-	case len(outcomes) == 0:
-		s.commitBatch(batch, progress, nil)
+	if len(claims) == 0 {
+		s.commitBatch(batch, checkpoint, nil)
 		return
 	}
-	receivers := make([]*protocol.Receiver, len(outcomes))
-	for index, outcome := range outcomes {
-		receivers[index] = n.member.FindReceiver(&outcome.Descriptor)
-	}
-	derivations, epochs := make([]*derivation, len(outcomes)), n.epochs.set
+	sessions, epochs := n.collectMemberSessions(claims), n.epochs.set
+	var derivations []*derivation
 	s.isProcessing = true
 	n.loop.Offload(func() {
-		for index := range outcomes {
-			derivations[index] = deriveShare(outcomes[index], receivers[index], n.signingKey, epochs)
+		var outcomes []*validity.Outcome
+		outcomes, err = validity.VerifyOutcomes(checkpoint, claims, batch.BatchProof, sessions.findEndorsement)
+		for index, outcome := range outcomes {
+			derivations = append(derivations, deriveShare(outcome, sessions[index].receiver, n.signingKey, epochs))
 		}
 	}, func() {
-		if s.request == request {
-			s.isProcessing = false
-			s.commitBatch(batch, progress, derivations)
+		if s.request != request {
+			return
+		}
+		switch s.isProcessing = false; {
+		case err == nil:
+			s.commitBatch(batch, checkpoint, derivations)
+		case request.AcceptsAbbreviated: // The member may lack an omitted transcript, or hold another one.
+			s.needsFullOutcomes, s.isCaughtUp = true, false
+			s.sendRequest()
+		default:
+			s.refuseBatch(err)
 		}
 	})
-}
-
-var errMissingTranscript = errors.New("an abbreviated outcome omits a transcript that the member does not have")
-
-// listOutcomes decodes and expands the batch's outcomes, and returns them in ledger order.
-func (s *outcomeStream) listOutcomes(batch *message.OutcomeBatch) (outcomes []*protocol.Outcome, err error) {
-	for _, encoded := range batch.Outcomes {
-		outcome := new(protocol.Outcome)
-		if err := wire.Decode(encoded, outcome); err != nil {
-			return nil, err
-		}
-		outcomes = append(outcomes, outcome)
-	}
-	for index := range batch.Abbreviated {
-		outcome := s.node.member.ExpandOutcome(&batch.Abbreviated[index])
-		if outcome == nil {
-			return nil, errMissingTranscript
-		}
-		outcomes = append(outcomes, outcome)
-	}
-	slices.SortFunc(outcomes, func(a, b *protocol.Outcome) int { return cmp.Compare(a.LedgerIndex, b.LedgerIndex) })
-	return outcomes, nil
 }
 
 func (s *outcomeStream) refuseBatch(cause error) {
@@ -220,9 +204,13 @@ func (s *outcomeStream) refuseBatch(cause error) {
 }
 
 func (s *outcomeStream) commitBatch(
-	batch *message.OutcomeBatch, progress sharestore.Progress, derivations []*derivation,
+	batch *message.CertifiedOutcomeBatch, checkpoint *validity.CertifiedCheckpoint, derivations []*derivation,
 ) {
 	n := s.node
+	progress := sharestore.Progress{Cursor: batch.Through, PinnedSize: checkpoint.GetSize(),
+		PinnedRoot: checkpoint.GetSigned().Root}
+	s.pinned, s.failureCount, s.refusals[s.replica] = checkpoint, 0, refusal{}
+	s.audit.recordBatch(batch, derivations)
 	// Evidence is written before the cursor passes its outcome, so that a crash cannot lose only the evidence.
 	var confirmed []protocol.SessionID
 	for _, d := range derivations {
@@ -237,6 +225,7 @@ func (s *outcomeStream) commitBatch(
 	}
 	if progress != n.shares.GetProgress() && !n.updateShares(func(t *sharestore.Transaction) error {
 		t.Progress = progress
+		s.storeCertification(t)
 		for _, d := range derivations {
 			if err := n.storeDerivation(t, d); err != nil {
 				return err
@@ -249,13 +238,14 @@ func (s *outcomeStream) commitBatch(
 	if len(confirmed) > 0 {
 		n.link.SendToLeader(&message.ShareConfirmation{Sessions: confirmed})
 	}
-	s.request, s.isCaughtUp = nil, !batch.HasMore
-	s.needsFullOutcomes = s.needsFullOutcomes && batch.HasMore
-	if delay := s.requestTime + minPollInterval - n.loop.Now(); delay > 0 && !batch.HasMore {
+	s.request, s.isCaughtUp = nil, !batch.HasMore()
+	s.needsFullOutcomes = s.needsFullOutcomes && batch.HasMore()
+	if delay := s.requestTime + minPollInterval - n.loop.Now(); delay > 0 && !batch.HasMore() {
 		s.timer = n.loop.Schedule(delay, s.sendRequest)
 	} else {
 		s.sendRequest()
 	}
+	s.audit.sendRequestIfDue()
 	s.rewindForRestoredEpochs()
 	n.startRecovery()
 	if len(n.epochs.listErasableEpochs()) > 0 {
@@ -278,7 +268,15 @@ func (s *outcomeStream) rewindForRestoredEpochs() {
 
 // rewindStream commits a change of the progress and continues from there.
 func (s *outcomeStream) rewindStream(change func(*sharestore.Transaction)) {
-	if s.node.updateShares(func(t *sharestore.Transaction) error { change(t); return nil }) {
+	if s.node.updateShares(func(t *sharestore.Transaction) error {
+		change(t)
+		if s.pinned != nil && s.pinned.GetSigned().Root != t.Progress.PinnedRoot {
+			s.pinned = nil
+		}
+		s.audit.forgetAfter(t.Progress.Cursor)
+		s.storeCertification(t)
+		return nil
+	}) {
 		s.streamID, s.isCaughtUp = 0, false
 		s.sendRequest()
 	}
@@ -294,4 +292,7 @@ func (n *Node) ReplayOutcomes(resetCheckpoint bool) {
 			t.Progress = sharestore.Progress{}
 		}
 	})
+	if resetCheckpoint {
+		n.resolveFork()
+	}
 }

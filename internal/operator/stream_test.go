@@ -194,9 +194,12 @@ func TestRecoveryDoesNotStoreSupersededShare(t *testing.T) {
 	p.heldWork = new([]func())
 	f.loop.Advance(time.Second)
 
-	reshare := *f.outcomes[0]
-	reshare.LedgerIndex, reshare.Descriptor.Generation, reshare.Descriptor.Members = 2, 1, poisoned.session.Members[1:]
-	f.outcomes = append(f.outcomes, &reshare)
+	// The poisoned key has no ordinary shares to deal from, so another key's reshare takes its public key.
+	other := f.issueKeys(1)[0]
+	moved := f.commitUnanimous(f.cluster.NewReshare(other.session, other.record, 1))
+	reshare := *moved.record
+	reshare.PublicKey = poisoned.record.PublicKey
+	f.commitRecord(moved.session, &reshare, nil)
 	f.loop.Advance(time.Second)
 	(*p.heldWork)[0]()
 	p.requireShares()

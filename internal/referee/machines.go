@@ -31,6 +31,7 @@ var replicaMachines = []func(*machine.Context){
 	relay.StartClient,
 	pool.StartDirectoryRelay,
 	pool.StartReporter,
+	pool.StartConfirmer,
 	pool.StartObserver,
 	possession.StartObserver,
 	sessions.StartApprover,

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
 )
 
@@ -15,8 +16,14 @@ func countOutcomes(c *refereetest.Cluster, shareCount int) (fullCount, abbreviat
 	for _, n := range c.Operators {
 		c.RequireEqual("an operator's share count", int(n.GetStatus().ShareCount), shareCount)
 	}
-	for _, batch := range refereetest.ListSent[*message.OutcomeBatch](c) {
-		fullCount, abbreviatedCount = fullCount+len(batch.Outcomes), abbreviatedCount+len(batch.Abbreviated)
+	for _, batch := range refereetest.ListSent[*message.CertifiedOutcomeBatch](c) {
+		for _, claim := range protocoltest.Require(batch.DecodeClaims()) {
+			if claim.Omitted == nil {
+				fullCount++
+			} else {
+				abbreviatedCount++
+			}
+		}
 	}
 	return fullCount, abbreviatedCount
 }
@@ -58,8 +65,7 @@ func TestRepeatedScansArePacedByTheirLength(t *testing.T) {
 	c.CreateKeys(c.Leader, 4)
 	c.Loop.Advance(time.Second)
 	c.Intercept = func(m *refereetest.Message) {
-		request, isRequest := m.Content.(*message.OutcomeRequest)
-		m.IsDropped = isRequest && request.StreamID%2 == 1 // Operators choose odd IDs.
+		m.IsDropped = refereetest.HasType[*message.CertifiedOutcomeRequest](m)
 	}
 	replica := c.RestartReplica(c.Followers[0]) // Its memory lists no closed session.
 	c.Loop.Advance(5 * time.Second)

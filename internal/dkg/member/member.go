@@ -209,14 +209,6 @@ func (m *Member) checkDealing(s *session, dealing *protocol.Dealing) *protocol.P
 	return parsed
 }
 
-// ExpandOutcome returns nil unless the member still has the transcript that the outcome omits.
-func (m *Member) ExpandOutcome(abbreviated *protocol.AbbreviatedOutcome) *protocol.Outcome {
-	if s, found := m.sessions.Peek(abbreviated.SessionID); found && s.endorsed != nil {
-		return s.ExpandOutcome(abbreviated, s.endorsed)
-	}
-	return nil
-}
-
 // FindReceiver returns the receiver that took part in the session with this descriptor, or nil.
 // It derives the share faster than a new one.
 func (m *Member) FindReceiver(descriptor *protocol.Descriptor) *protocol.Receiver {

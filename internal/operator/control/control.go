@@ -10,6 +10,7 @@ import (
 	"log/slog"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -96,6 +97,8 @@ type Status struct {
 	// Warnings describe conditions that need a person, each with the next step.
 	Warnings           []string `json:"warnings,omitempty"`
 	MaxProtocolVersion int      `json:"max_protocol_version"`
+	// Forks holds the proofs of conflicting certified checkpoints, resolved or not.
+	Forks []record.Fork `json:"forks,omitempty"`
 
 	// Leader is the name of the referee leader, if one is known and connected.
 	Leader       string `json:"leader,omitempty"`

@@ -6,35 +6,43 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 const (
-	maxBatchBytes = 1 << 20
+	maxBatchBytes       = 1 << 20
+	typicalOutcomeBytes = 13 << 10
 	// The cache of encoded outcomes covers several batch intervals at the peak rate of disputes and reshares.
 	outcomeCacheSize      = 1024
 	maxCachedOutcomeBytes = 64 << 10
 )
 
+// cacheKey selects a record.OutcomeClaim if isClaim is set, and otherwise a protocol.Outcome.
+type cacheKey struct {
+	openIndex uint64
+	isClaim   bool
+}
+
 // batchRead is the part of answering a request that runs outside the loop.
 type batchRead struct {
 	view     *ledger.View
-	cache    *lru.Cache[uint64, []byte]
+	cache    *lru.Cache[cacheKey, []byte]
 	operator protocol.OperatorID
+	request  message.OutcomeRequest
 	// closedSessions lists all of the operator's closed sessions after the request's cursor, unless needsScan is set.
 	closedSessions []listedOutcome
 	needsScan      bool
-	// checkpointKey is nil if the batch carries no checkpoint.
-	checkpointKey *signature.PrivateKey
-	batch         *message.OutcomeBatch
+	// through is the last ledger index that the batch covers.
+	through      uint64
+	isTruncated  bool
+	outcomeCount int
 }
 
-func (r *batchRead) fillBatch() error {
-	batch := r.batch
-	batch.Through = r.view.Size - 1
+// visitOutcomes calls addOutcome for each closed session up to r.through, and lowers that if the batch is full.
+func (r *batchRead) visitOutcomes(addOutcome func(listedOutcome) (byteCount int, err error)) error {
+	limit := r.through
 	if r.needsScan {
-		page, err := r.view.ListOperatorClosedSessions(r.operator, batch.Request.After+1, message.MaxOutcomeBatchCount)
+		page, err := r.view.ListOperatorClosedSessions(r.operator, r.request.After+1, message.MaxOutcomeBatchCount)
 		if err != nil {
 			return err
 		}
@@ -42,54 +50,41 @@ func (r *batchRead) fillBatch() error {
 			r.closedSessions = append(r.closedSessions, listedOutcome{openIndex: closed.OpenIndex,
 				closeIndex: closed.CloseIndex})
 		}
-		batch.Through = min(batch.Through, page.NextIndex-1)
+		r.through = min(r.through, page.NextIndex-1)
 	}
-	byteCount := 0
+	batchBytes := 0
 	for index, closed := range r.closedSessions {
-		if index == message.MaxOutcomeBatchCount || byteCount >= maxBatchBytes {
-			batch.Through = closed.closeIndex - 1
+		if closed.closeIndex > r.through || index == message.MaxOutcomeBatchCount || batchBytes >= maxBatchBytes {
+			r.through = min(r.through, closed.closeIndex-1)
 			break
 		}
-		if closed.abbreviated != nil && batch.Request.AcceptsAbbreviated {
-			batch.Abbreviated = append(batch.Abbreviated, *closed.abbreviated)
-			continue
-		}
-		encoded, err := r.encodeOutcome(closed)
+		byteCount, err := addOutcome(closed)
 		if err != nil {
 			return err
 		}
-		batch.Outcomes, byteCount = append(batch.Outcomes, encoded), byteCount+len(encoded)
+		if batchBytes += byteCount; byteCount > 0 {
+			r.outcomeCount++
+		}
 	}
-	batch.HasMore = batch.Through < r.view.Size-1
-	if r.checkpointKey == nil {
-		return nil
-	}
-	return r.addCheckpoint()
+	r.isTruncated = r.through < limit
+	return nil
 }
 
-func (r *batchRead) encodeOutcome(closed listedOutcome) ([]byte, error) {
-	if encoded, found := r.cache.Get(closed.closeIndex); found {
+func (r *batchRead) encodeOutcome(key cacheKey) (encoded []byte, err error) {
+	if encoded, found := r.cache.Get(key); found {
 		return encoded, nil
 	}
-	outcome, err := r.view.GetOutcome(closed.openIndex)
+	outcome, err := r.view.GetOutcome(key.openIndex)
 	if err != nil {
 		return nil, err
 	}
-	encoded := wire.Append(make([]byte, 0, 13<<10), outcome)
+	if !key.isClaim {
+		encoded = wire.Append(make([]byte, 0, typicalOutcomeBytes), outcome)
+	} else if encoded, err = encodeClaim(r.view, outcome); err != nil {
+		return nil, err
+	}
 	if !r.needsScan && len(encoded) <= maxCachedOutcomeBytes {
-		r.cache.Add(closed.closeIndex, encoded)
+		r.cache.Add(key, encoded)
 	}
 	return encoded, nil
-}
-
-func (r *batchRead) addCheckpoint() error {
-	checkpoint, err := r.view.SignCheckpoint(r.checkpointKey)
-	if err != nil {
-		return err
-	}
-	r.batch.Checkpoint = wire.Encode(checkpoint)
-	if pinnedSize := r.batch.Request.PinnedSize; pinnedSize > 0 && pinnedSize <= r.view.Size {
-		r.batch.ConsistencyProof, err = r.view.ProveConsistency(pinnedSize)
-	}
-	return err
 }

@@ -1,23 +1,61 @@
 package outcomes
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 )
 
-func (o *server) handleQuery(from machine.Peer, query *message.OutcomeQuery) {
+// findCurrentOutcome returns nil if the ledger has no such key.
+func findCurrentOutcome(view *ledger.View, publicKey []byte) (*protocol.Outcome, error) {
+	vault, err := view.FindVaultByPublicKey(publicKey)
+	if errors.Is(err, ledger.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return view.GetOutcome(vault.GetCurrentGeneration().OpenIndex)
+}
+
+func (o *server) handleUncertifiedQuery(from machine.Peer, query *message.OutcomeQuery) {
 	o.ServeLinearizableRead(from.Key, func(view *ledger.View) (message.Message, error) {
-		response := &message.OutcomeResponse{QueryID: query.QueryID}
-		vault, err := view.FindVaultByPublicKey(query.PublicKey)
-		if errors.Is(err, ledger.ErrNotFound) {
-			return response, nil
-		} else if err != nil {
-			return nil, err
-		}
-		response.Outcome, err = view.GetOutcome(vault.GetCurrentGeneration().OpenIndex)
-		return response, err
+		outcome, err := findCurrentOutcome(view, query.PublicKey)
+		return &message.OutcomeResponse{QueryID: query.QueryID, Outcome: outcome}, err
 	})
+}
+
+// handleQuery sends nothing without a quorum: the operator retries.
+func (o *server) handleQuery(from machine.Peer, query *message.CertifiedOutcomeQuery) {
+	o.RequestReadBarrier(func(err error) {
+		if err != nil {
+			return
+		}
+		view := o.GetView()
+		o.RequestCertification(view.Size, record.CertificationQuorum, func(log *ledger.CertifiedLog, err error) {
+			if err != nil {
+				return
+			}
+			response := &message.CertifiedOutcomeResponse{QueryID: query.QueryID}
+			o.OffloadRead(func(*ledger.View) error {
+				return readCurrentClaim(&response.CertifiedOutcomes, view, log, query.PublicKey)
+			}, func() { o.Send(from.Key, response) })
+		})
+	})
+}
+
+func readCurrentClaim(
+	result *message.CertifiedOutcomes, view *ledger.View, log *ledger.CertifiedLog, publicKey []byte,
+) error {
+	outcome, err := findCurrentOutcome(view, publicKey)
+	if outcome == nil {
+		return cmp.Or(err, proveClaims(result, log, nil))
+	}
+	claim, err := encodeClaim(view, outcome)
+	result.Claims = [][]byte{claim}
+	return cmp.Or(err, proveClaims(result, log, []uint64{outcome.LedgerIndex}))
 }

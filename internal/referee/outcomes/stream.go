@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 const (
@@ -26,8 +27,8 @@ const (
 	outcomePause = 200 * time.Microsecond
 	scanPause    = 5 * time.Microsecond
 	maxScanPause = 2 * ledger.MaxScanRowCount * scanPause
-	// maxStreamCount allows an operator to run more than once.
-	maxStreamCount = 4
+	// maxStreamCount allows an operator to run more than once, with a stream and an audit each.
+	maxStreamCount = 8
 	// maxRecentCount bounds the closed sessions that memory lists per operator. Older ones need a scan of the ledger.
 	maxRecentCount = 2 * message.MaxOutcomeBatchCount
 )
@@ -40,8 +41,8 @@ type server struct {
 	// loadedSize is the ledger size at the last Load, or 0 while the replica has no state.
 	loadedSize  uint64
 	subscribers []*subscriber // By operator ID.
-	// cache holds recent encoded outcomes by close index. It is used outside the loop.
-	cache *lru.Cache[uint64, []byte]
+	// cache holds recent encoded outcomes. It is used outside the loop.
+	cache *lru.Cache[cacheKey, []byte]
 }
 
 type subscriber struct {
@@ -57,26 +58,26 @@ type subscriber struct {
 
 type listedOutcome struct {
 	openIndex, closeIndex uint64
-	// abbreviated is nil unless abbreviateOutcome has returned it.
-	abbreviated *protocol.AbbreviatedOutcome
+	// abbreviated is the result of abbreviateOutcome, or nil.
+	abbreviated []byte
 }
 
 type stream struct {
 	id uint64
 	// request is nil once it is being answered.
-	request  *message.OutcomeRequest
+	request  *message.CertifiedOutcomeRequest
 	deadline time.Duration
 	timer    eventloop.Timer
 	// dueTime is that of the timer, or 0.
 	dueTime                           time.Duration
-	isStarted                         bool
+	isStarted, isCertified            bool
 	nextBatchTime, nextCheckpointTime time.Duration
 }
 
 // Start starts the machine of every replica.
 func Start(c *machine.Context) {
 	o := &server{Context: c}
-	o.cache, _ = lru.New[uint64, []byte](outcomeCacheSize) // Fails only for a size below 1.
+	o.cache, _ = lru.New[cacheKey, []byte](outcomeCacheSize) // Fails only for a size below 1.
 	machine.HandleEvent(c, func(event machine.LedgerReplaced) { o.resetStreams(event.Size) })
 	machine.HandleEvent(c, func(event machine.Committed) { o.handleCommit(event.Results) })
 	machine.HandleEvent(c, func(peer machine.Disconnected) {
@@ -84,7 +85,13 @@ func Start(c *machine.Context) {
 			o.closeStreams(peer.Operator.ID)
 		}
 	})
-	machine.HandleMessage(c, machine.RoleOperator, o.handleRequest)
+	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, request *message.CertifiedOutcomeRequest) {
+		o.handleRequest(from, request, true)
+	})
+	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, request *message.OutcomeRequest) {
+		o.handleRequest(from, &message.CertifiedOutcomeRequest{OutcomeRequest: *request}, false)
+	})
+	machine.HandleMessage(c, machine.RoleOperator, o.handleUncertifiedQuery)
 	machine.HandleMessage(c, machine.RoleOperator, o.handleQuery)
 }
 
@@ -118,7 +125,7 @@ func (s *stream) cancelTimer() {
 	s.dueTime = 0
 }
 
-func (o *server) handleRequest(from machine.Peer, request *message.OutcomeRequest) {
+func (o *server) handleRequest(from machine.Peer, request *message.CertifiedOutcomeRequest, isCertified bool) {
 	sub := o.getSubscriber(from.Operator.ID)
 	sub.key = from.Key
 	s := &stream{id: request.StreamID}
@@ -130,7 +137,8 @@ func (o *server) handleRequest(from machine.Peer, request *message.OutcomeReques
 		sub.streams = slices.Delete(sub.streams, 0, 1)
 	}
 	sub.streams = append(sub.streams, s)
-	s.request, s.deadline = request, o.Now()+message.OutcomePollTimeout
+	s.request, s.deadline, s.isCertified = request, o.Now()+message.OutcomePollTimeout, isCertified
+	s.isStarted = s.isStarted && request.Audit == nil
 	o.serveStreams(sub)
 }
 
@@ -158,22 +166,16 @@ func (o *server) handleCommit(results []ledger.Result) {
 
 // abbreviateOutcome uses the record while it is still in memory. It returns nil unless a member has a stream
 // here and all participants have endorsed the transcript, as in a unanimous session that is not a reshare.
-func (o *server) abbreviateOutcome(result *ledger.Result) *protocol.AbbreviatedOutcome {
+func (o *server) abbreviateOutcome(result *ledger.Result) []byte {
 	hasStream := func(member record.EpochID) bool { return len(o.getSubscriber(member.Operator).streams) > 0 }
 	if result.ClosedSession.State != ledger.SessionUnanimous || result.Session.Generation > 0 ||
 		!slices.ContainsFunc(result.ClosedSession.Members, hasStream) {
 		return nil
 	}
-	descriptor, err := o.GetView().GetDescriptor(result.Session)
-	if err != nil {
-		o.StopOnError(err)
-		return nil
-	}
-	return protocol.AbbreviateOutcome(&protocol.Outcome{LedgerIndex: result.Index, Descriptor: *descriptor,
-		Record: &result.Command.Body.(*record.Issue).Key})
+	return wire.Encode(record.AbbreviateClaim(result.Index, &result.Command.Record, int(o.Genesis.Threshold)))
 }
 
-func (sub *subscriber) addClosedSession(closed *ledger.ClosedSession, abbreviated *protocol.AbbreviatedOutcome) {
+func (sub *subscriber) addClosedSession(closed *ledger.ClosedSession, abbreviated []byte) {
 	if sub.hasClosedSessionAfter(closed.CloseIndex - 1) {
 		return // The operator is both a dealer and a member.
 	}
@@ -191,7 +193,7 @@ func (sub *subscriber) hasClosedSessionAfter(index uint64) bool {
 // needsScan reports whether outcomes after index may be missing from recent.
 func (sub *subscriber) needsScan(index uint64) bool { return index < max(sub.recentStart, 1)-1 }
 
-func isAhead(request *message.OutcomeRequest, view *ledger.View) bool {
+func isAhead(request *message.CertifiedOutcomeRequest, view *ledger.View) bool {
 	return request.After >= view.Size || request.PinnedSize > view.Size
 }
 
@@ -224,48 +226,72 @@ func (o *server) answerRequest(sub *subscriber, s *stream) {
 	request := s.request
 	s.request, sub.isReading = nil, true
 	if _, hasLeader := o.GetLeader(); hasLeader && o.loadedSize > 0 && !isAhead(request, o.GetView()) {
-		o.sendBatch(sub, s, request)
+		o.startRead(sub, s, request)
 		return
 	}
 	// If the operator is still ahead after the barrier, the ledger has lost records, and the batch shows it that.
 	o.RequestReadBarrier(func(err error) {
 		if err == nil && slices.Contains(sub.streams, s) {
-			o.sendBatch(sub, s, request)
+			o.startRead(sub, s, request)
 		} else {
 			o.finishRead(sub, 0)
 		}
 	})
 }
 
-func (o *server) sendBatch(sub *subscriber, s *stream, request *message.OutcomeRequest) {
-	view, now := o.GetView(), o.Now()
-	read := &batchRead{view: view, cache: o.cache, operator: sub.id, batch: &message.OutcomeBatch{Request: *request},
+func (o *server) startRead(sub *subscriber, s *stream, request *message.CertifiedOutcomeRequest) {
+	size := o.GetView().Size
+	if !s.isCertified {
+		read := uncertifiedBatchRead{batchRead: o.newRead(sub, request)}
+		if !s.isStarted || o.Now() >= s.nextCheckpointTime && size != request.PinnedSize {
+			read.checkpointKey, s.nextCheckpointTime = o.SigningKey, o.Now()+checkpointInterval
+		}
+		o.sendBatch(sub, s, read.batchRead, read.readBatch)
+		return
+	}
+	// Under load, a checkpoint that the replicas have signed anyway covers the operator's last outcome.
+	if sub.hasClosedSessionAfter(request.After) {
+		size = min(size, max(sub.recent[len(sub.recent)-1].closeIndex+1, request.PinnedSize))
+	}
+	o.RequestCertification(size, record.CertificationQuorum, func(log *ledger.CertifiedLog, err error) {
+		if err != nil || !slices.Contains(sub.streams, s) {
+			o.finishRead(sub, 0)
+			return
+		}
+		read := certifiedBatchRead{o.newRead(sub, request), log, request.Audit}
+		o.sendBatch(sub, s, read.batchRead, read.readBatch)
+	})
+}
+
+func (o *server) newRead(sub *subscriber, request *message.CertifiedOutcomeRequest) *batchRead {
+	read := &batchRead{view: o.GetView(), cache: o.cache, operator: sub.id, request: request.OutcomeRequest,
 		needsScan: sub.needsScan(request.After)}
 	if start := slices.IndexFunc(sub.recent, func(c listedOutcome) bool {
 		return c.closeIndex > request.After
 	}); start >= 0 && !read.needsScan {
 		read.closedSessions = slices.Clone(sub.recent[start:])
 	}
-	if !s.isStarted || now >= s.nextCheckpointTime && view.Size != request.PinnedSize {
-		read.checkpointKey, s.nextCheckpointTime = o.SigningKey, now+checkpointInterval
-	}
+	return read
+}
+
+func (o *server) sendBatch(sub *subscriber, s *stream, read *batchRead, readBatch func() (message.Message, error)) {
+	now := o.Now()
 	s.isStarted = true
+	var batch message.Message
 	var err error
-	o.Offload(func() { err = read.fillBatch() }, func() {
-		batch := read.batch
-		outcomeCount := len(batch.Outcomes) + len(batch.Abbreviated)
+	o.Offload(func() { batch, err = readBatch() }, func() {
 		if err != nil {
 			o.StopOnError(err)
 		} else if slices.Contains(sub.streams, s) {
 			o.Send(sub.key, batch)
-			o.RecordMetric(sentOutcomesMetric, outcomeCount)
-			if outcomeCount > 0 && !batch.HasMore {
+			o.RecordMetric(sentOutcomesMetric, read.outcomeCount)
+			if read.outcomeCount > 0 && !read.isTruncated {
 				s.nextBatchTime = now + minBatchInterval
 			}
 		}
-		pause := time.Duration(outcomeCount) * outcomePause
-		if read.needsScan && batch.Through > request.After {
-			pause += min(time.Duration(batch.Through-request.After)*scanPause, maxScanPause)
+		pause := time.Duration(read.outcomeCount) * outcomePause
+		if read.needsScan && read.through > read.request.After {
+			pause += min(time.Duration(read.through-read.request.After)*scanPause, maxScanPause)
 		}
 		o.finishRead(sub, pause)
 	})

@@ -36,8 +36,13 @@ func (s *simulation) observeMessage(sender *node, sent message.Message) {
 		if m.Record != nil {
 			s.result.Delegated++
 		}
-	case *message.OutcomeBatch:
-		s.result.Abbreviated += uint64(len(m.Abbreviated))
+	case *message.CertifiedOutcomeBatch:
+		claims, _ := m.DecodeClaims()
+		for _, claim := range claims {
+			if claim.Omitted != nil {
+				s.result.Abbreviated++
+			}
+		}
 	case *message.DealResponse:
 		if s.isNextDealingInvalid {
 			s.invalidBodies, s.isNextDealingInvalid = append(s.invalidBodies, m.Dealing.Header.BodyDigest), false

@@ -1,0 +1,80 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/validity"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+var forkStateKey = []byte("Forks")
+
+// maxForkCount bounds the kept proofs. The oldest ones are dropped.
+const maxForkCount = 64
+
+// forkState holds the conflicts of certified checkpoints that the operator has seen.
+type forkState struct {
+	proofs []record.Fork
+	// isUnresolved is set until a branch is chosen after the last proof.
+	isUnresolved bool
+	// choiceExpiry is that of the last record.ChooseBranch that resolved a fork.
+	choiceExpiry record.Timestamp
+}
+
+// Transcode implements wire.Value.
+func (s *forkState) Transcode(c *wire.Codec) {
+	c.Version(record.FormatVersion)
+	wire.List(c, &s.proofs, maxForkCount)
+	c.Bool(&s.isUnresolved)
+	wire.Uint(c, &s.choiceExpiry)
+}
+
+func (n *Node) loadForks() error {
+	encoded, err := n.options.Database.Get(forkStateKey)
+	if err == nil {
+		err = wire.Decode(encoded, &n.forks)
+	}
+	if err != nil && !errors.Is(err, kv.ErrNotFound) {
+		return fmt.Errorf("read the proofs of forks: %w", err)
+	}
+	return nil
+}
+
+func (n *Node) storeForks() {
+	batch := n.options.Database.NewBatch()
+	batch.Set(forkStateKey, wire.Encode(&n.forks))
+	if err := batch.Commit(kv.NoSync); err != nil {
+		n.stopOnError(fmt.Errorf("write the proofs of forks: %w", err))
+		return
+	}
+	n.syncer.syncNow()
+}
+
+func (n *Node) recordFork(fork *validity.ForkError) {
+	if n.forks.isUnresolved {
+		return
+	}
+	kept := n.forks.proofs[max(len(n.forks.proofs)+1-maxForkCount, 0):]
+	n.forks.proofs, n.forks.isUnresolved = append(kept, *fork.GetProof()), true
+	n.logger.Error("the ledger has forked", "error", fork)
+	n.storeForks()
+}
+
+// checkBranch returns an error while the ledger has an unresolved fork. Dealing, signing and erasure require nil.
+func (n *Node) checkBranch() error {
+	if n.forks.isUnresolved {
+		return errors.New("the replicas have certified two branches of the ledger, so this operator does not deal, sign " +
+			`or erase until the administrators run "keyforge admin propose choose-branch"`)
+	}
+	return nil
+}
+
+func (n *Node) resolveFork() {
+	if n.forks.isUnresolved {
+		n.forks.isUnresolved = false
+		n.storeForks()
+	}
+}
