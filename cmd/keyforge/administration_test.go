@@ -1,0 +1,52 @@
+//go:build linux
+
+package main
+
+import "testing"
+
+func TestRotationAuditorAndRecoveryCommands(t *testing.T) {
+	s := newShell(t)
+	defer s.startServers("keyforge dev --dir cluster --operators 31 --coordinators 2")()
+	s.runScript(`cd cluster
+		export KEYFORGE_PROFILE=client.toml
+		create_profile() {
+			keyforge credentials create $1
+			printf 'certificate = "%s.crt"\nprivate_key = "%s.key"\n' $1 $1 > $1.toml
+			grep -v -e ^certificate -e ^private_key -e ^checkpoint_file client.toml >> $1.toml
+		}
+		expect_failure() {
+			expected=$1; shift
+			if keyforge "$@" > output 2>&1 || ! grep -q -e "$expected" output; then
+				echo "keyforge $* did not fail with '$expected':" >&2; cat output >&2; exit 1
+			fi
+		}
+		for name in first second auditor dana; do create_profile $name; done
+
+		keyforge admin add-tenant custody first.crt
+		keyforge key create vault --profile first.toml
+		keyforge admin add-tenant custody second.crt --rotate
+		keyforge key get vault --profile first.toml
+		expect_failure "select one" admin revoke-tenant custody
+		keyforge admin revoke-tenant custody --certificate first.crt
+		keyforge key get vault --profile second.toml
+		expect_failure revoked key get vault --profile first.toml
+
+		expect_failure "at most 2160h" admin add-auditor auditor auditor.crt --valid-for 2161h
+		keyforge admin add-auditor auditor auditor.crt
+		keyforge status --json --profile auditor.toml | grep custody
+		expect_failure "belong to tenants" key create vault --profile auditor.toml
+
+		address=$(grep -m 1 ^listen coordinators/coordinator-1/config.toml | grep -o '127[0-9.:]*')
+		keyforge admin set-address coordinator-1 $address --output earlier.json
+		keyforge admin set-address coordinator-1 $address
+		expect_failure "proposed later" admin submit earlier.json
+
+		keyforge admin change-administrators --add dana=dana.crt --quorum 2
+		recover="referee recover --intact referee-1,referee-2,referee-3"
+		expect_failure "pass --proposal" $recover
+		expect_failure "lacks 1 signatures" $recover --proposal recovery.json
+		keyforge admin approve recovery.json --profile dana.toml
+		expect_failure "another change" $recover,referee-4 --proposal recovery.json
+		expect_failure "not a record" admin submit recovery.json
+		keyforge $recover --proposal recovery.json`)
+}
