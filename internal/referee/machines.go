@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/referee/relay"
 	"github.com/fuller-keyforge/keyforge/internal/referee/repair"
 	"github.com/fuller-keyforge/keyforge/internal/referee/sessions"
+	"github.com/fuller-keyforge/keyforge/internal/referee/spending"
 	"github.com/fuller-keyforge/keyforge/internal/referee/ticker"
 	"github.com/fuller-keyforge/keyforge/internal/referee/verdicts"
 	"github.com/fuller-keyforge/keyforge/internal/referee/verification"
@@ -37,6 +38,9 @@ var replicaMachines = []func(*machine.Context){
 	sessions.StartApprover,
 	verification.StartVerifier,
 	inventory.Start,
+	spending.StartEnrollmentMonitor,
+	spending.StartExportServer,
+	spending.StartJudge,
 }
 
 // leaderMachines run for one term in which the replica leads.
@@ -45,6 +49,8 @@ var leaderMachines = []func(*machine.Context){
 	pool.Start, // Announces the leader before sessions sends anything, and updates the pool's condition before it admits.
 	sessions.Start,
 	verdicts.Start,
+	spending.StartDispatcher,
+	spending.StartClockCollector,
 	verification.StartDispatcher,
 	ticker.Start,
 	possession.Start,

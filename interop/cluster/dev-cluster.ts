@@ -90,13 +90,6 @@ export class DevCluster {
     return (JSON.parse(await readFile(join(this.clusterDirectory, 'cluster.json'), 'utf8')) as { nodes: ClusterNode[] }).nodes;
   }
 
-  /** Returns the path of the configuration file of the node called name. */
-  async findConfigFile(name: string): Promise<string> {
-    const node = (await this.listNodes()).find((candidate) => candidate.name === name);
-    if (node === undefined) throw new Error(`cluster.json has no node called ${name}`);
-    return node.config;
-  }
-
   /** Stops every node and deletes the directory. */
   async stopCluster(): Promise<void> {
     if (this.process?.kill('SIGTERM')) await once(this.process, 'exit');

@@ -1,71 +1,84 @@
+// Independent libraries build transactions, a running cluster signs them, and the libraries verify the result.
 import assert from 'node:assert/strict';
-import { execFileSync, spawnSync } from 'node:child_process';
-import { randomBytes } from 'node:crypto';
+import { createPublicKey, generateKeyPairSync, randomBytes, verify } from 'node:crypto';
 import { writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { after, before, describe, test } from 'node:test';
+import { bytesToHex, hexToBytes } from '@noble/curves/utils.js';
+import { SigHash, Transaction, p2tr, p2tr_pk } from '@scure/btc-signer';
+import * as solana from 'micro-sol-signer';
 import { verifySchnorr } from 'tiny-secp256k1';
 import { DevCluster } from '../cluster/dev-cluster.ts';
-import type { VaultKey } from './frost.ts';
-import { deriveTaprootOutput } from './taproot.ts';
 
 const OPERATOR_COUNT = 40;
-/** The DER SubjectPublicKeyInfo prefix of an Ed25519 key (RFC 8410). */
-const ED25519_DER_PREFIX = '302a300506032b6570032100';
+const SIGNATURE_SIZE = 64;
 
-function verifyWithOpenSsl(directory: string, publicKey: string, message: Uint8Array, signature: Uint8Array): boolean {
-  writeFileSync(join(directory, 'key.der'), Buffer.from(ED25519_DER_PREFIX + publicKey, 'hex'));
-  writeFileSync(join(directory, 'message.bin'), message);
-  writeFileSync(join(directory, 'signature.bin'), signature);
-  const args = 'pkeyutl -verify -pubin -keyform DER -inkey key.der -rawin -in message.bin -sigfile signature.bin';
-  const { error, status } = spawnSync('openssl', args.split(' '), { cwd: directory });
-  assert.ifError(error);
-  return status === 0;
-}
-
-test('the Taproot address matches the first receiving address of BIP 86', () => {
-  const { address } = deriveTaprootOutput('03cc8a4bc64d897bddc5fbc2f670f7a8ba0b386779106cf1223c6fc5d7cd6fc115');
-  assert.equal(address, 'bc1p5cyxnuxmeuwuvkwfem96lqzszd02n6xdcjrs20cac6yqjjwudpxqkedrcr');
-});
-
-describe('exported shares sign with FROST', { timeout: 900_000 }, () => {
+describe('the cluster signs transactions', { timeout: 900_000 }, () => {
   let cluster: DevCluster;
+  let spendingKeyFile: string;
+
   before(async () => {
     cluster = await DevCluster.startCluster(OPERATOR_COUNT);
+    spendingKeyFile = join(cluster.directory, 'spending.pem');
+    const { privateKey } = generateKeyPairSync('ec', { namedCurve: 'P-256' });
+    writeFileSync(spendingKeyFile, privateKey.export({ type: 'sec1', format: 'pem' }), { mode: 0o600 });
+    await cluster.runClientCommand<unknown>('spending-key', 'enroll', spendingKeyFile);
   });
   after(() => cluster?.stopCluster());
 
-  /** Signs with the operators called signerNames, and verifies under the public key of issuedKey. */
-  async function checkSignature(issuedKey: VaultKey, currentKey: VaultKey, signerNames: string[]): Promise<void> {
-    const configFiles = await Promise.all(signerNames.map((name) => cluster.findConfigFile(name)));
-    const message = randomBytes(32);
-    const keyFile = join(cluster.directory, 'key.json');
-    const messageFile = join(cluster.directory, 'message.bin');
-    writeFileSync(keyFile, JSON.stringify(currentKey));
-    writeFileSync(messageFile, message);
-    const signature = execFileSync('npx', ['tsx', 'signing/command.ts', keyFile, messageFile, ...configFiles], {
-      cwd: new URL('..', import.meta.url),
-      env: { ...process.env, KEYFORGE_PROGRAM: cluster.program },
-    });
-    const verifySignature = (signed: Uint8Array): boolean =>
-      issuedKey.curve === 'ed25519'
-        ? verifyWithOpenSsl(cluster.directory, issuedKey.public_key, signed, signature)
-        : verifySchnorr(signed, deriveTaprootOutput(issuedKey.public_key).outputKey, signature);
-    assert.equal(verifySignature(message), true);
-    assert.equal(verifySignature(randomBytes(32)), false);
+  async function createKey(vaultId: string, curve: string): Promise<Uint8Array> {
+    const key = await cluster.runClientCommand<{ public_key: string }>('key', 'create', vaultId, '--curve', curve);
+    return hexToBytes(key.public_key);
   }
 
-  for (const curve of ['ed25519', 'secp256k1']) {
-    test(`${curve}, before and after a reshare`, async () => {
-      const vaultId = `signing-${curve}`;
-      const issued = await cluster.runClientCommand<VaultKey>('key', 'create', vaultId, '--curve', curve);
-      await checkSignature(issued, issued, issued.committee.slice(0, issued.threshold));
-
-      await cluster.runClientCommand<unknown>('key', 'reshare', vaultId);
-      const reshared = await cluster.runClientCommand<VaultKey>('key', 'get', vaultId);
-      assert.equal(reshared.public_key, issued.public_key);
-      assert.notDeepEqual(reshared.commitments, issued.commitments);
-      await checkSignature(issued, reshared, reshared.committee.slice(-reshared.threshold));
-    });
+  async function signMessage(vaultId: string, message: Uint8Array, ...flags: string[]) {
+    const signed = await cluster.runClientCommand<{ signature: string; public_key: string }>(
+      'sign', vaultId, '--message', bytesToHex(message), '--spending-key', spendingKeyFile, ...flags);
+    return { signature: hexToBytes(signed.signature), publicKey: signed.public_key };
   }
+
+  /** Spends `output` by its key path, and has libsecp256k1 verify the serialized transaction. */
+  async function checkTaprootSpend(vaultId: string, output: { script: Uint8Array }, ...flags: string[]): Promise<void> {
+    const { script } = output;
+    const amount = 100_000n;
+    const computeSighash = (spend: Transaction) => spend.preimageWitnessV1(0, [script], SigHash.DEFAULT, [amount]);
+    const spend = new Transaction();
+    spend.addInput({ txid: randomBytes(32), index: 0, witnessUtxo: { script, amount } });
+    spend.addOutput({ script, amount: amount - 500n });
+    const { signature, publicKey } = await signMessage(vaultId, computeSighash(spend), '--taproot', ...flags);
+    spend.updateInput(0, { tapKeySig: signature });
+    spend.finalize();
+
+    const parsed = Transaction.fromRaw(spend.extract());
+    const [witness] = parsed.getInput(0).finalScriptWitness ?? [];
+    const outputKey = script.subarray(2);
+    assert.equal(publicKey, bytesToHex(outputKey));
+    assert.ok(witness !== undefined && verifySchnorr(computeSighash(parsed), outputKey, witness));
+    assert.equal(verifySchnorr(randomBytes(32), outputKey, witness), false);
+  }
+
+  test('a Taproot spend, before and after a reshare, and with a script tree', async () => {
+    const internalKey = (await createKey('bitcoin', 'secp256k1')).subarray(1);
+    await checkTaprootSpend('bitcoin', p2tr(internalKey));
+    await cluster.runClientCommand<unknown>('key', 'reshare', 'bitcoin');
+    await checkTaprootSpend('bitcoin', p2tr(internalKey));
+    const output = p2tr(internalKey, p2tr_pk(internalKey));
+    await checkTaprootSpend('bitcoin', output, '--merkle-root', bytesToHex(output.tapMerkleRoot));
+  });
+
+  test('a Solana transfer', async () => {
+    const publicKey = await createKey('solana', 'ed25519');
+    const drawAddress = () => solana.getAddressFromPublicKey(randomBytes(32));
+    const payer = solana.getAddressFromPublicKey(publicKey);
+    const transfer = Buffer.from(solana.createTx(payer, drawAddress(), '1.5', 0n, drawAddress()), 'base64');
+    assert.throws(() => solana.verifyTx(transfer));
+
+    // The encoding is the signature count, one signature and the message.
+    const message = transfer.subarray(1 + SIGNATURE_SIZE);
+    const { signature } = await signMessage('solana', message);
+    transfer.set(signature, 1);
+    solana.verifyTx(transfer);
+    const key = { kty: 'OKP', crv: 'Ed25519', x: Buffer.from(publicKey).toString('base64url') };
+    assert.ok(verify(null, message, createPublicKey({ key, format: 'jwk' }), signature), 'OpenSSL refused it');
+  });
 });
