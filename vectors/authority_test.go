@@ -42,7 +42,8 @@ func newAuthorityVectors() map[string][]byte {
 	session := cluster.NewSession(group.Ed25519)
 	admission := genesis.Operators[session.GetMember(1).Operator]
 	admission.Approvals = ledgertest.SignAsCurrentQuorum(latest, admission.ComputeDigest(genesis.ClusterID))
-	file := export.NewEvidenceFile(&ledgertest.NewEquivocation(session, 1).Evidence, protocol.OffenseEquivocation, admission)
+	file := export.NewEvidenceFile(&ledgertest.NewEquivocation(session, 1).Evidence, protocol.OffenseEquivocation,
+		admission)
 	files := map[string][]byte{"genesis.json": encodeFile(genesis)}
 	for name, changes := range map[string]export.AuthorityChanges{
 		"accepted.json":                   {first, second},

@@ -72,7 +72,8 @@ func FuzzParseProposal(f *testing.F) {
 	seed := newTestProposal()
 	f.Add(protocoltest.Require(seed.Encode()))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if proposal, err := ParseProposal(seed.authority.Genesis, content); err == nil && proposal.CountMissingSignatures() != 2 {
+		if proposal, err := ParseProposal(seed.authority.Genesis, content); err == nil &&
+			proposal.CountMissingSignatures() != 2 {
 			t.Fatalf("an unsigned proposal has signers %v", proposal.ListSigners())
 		}
 	})

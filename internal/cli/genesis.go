@@ -61,7 +61,8 @@ func newGenesisCommand() *cobra.Command {
 			for _, party := range genesis.Referees {
 				text += fmt.Sprintf("referee        %s  %q\n", party.Key, party.Name)
 			}
-			_, err := fmt.Fprintf(cmd.OutOrStdout(), "The genesis matches:\n%sdigest         %s\n", text, genesis.ComputeDigest())
+			_, err := fmt.Fprintf(cmd.OutOrStdout(), "The genesis matches:\n%sdigest         %s\n", text,
+				genesis.ComputeDigest())
 			return err
 		},
 	})

@@ -26,7 +26,9 @@ func (k *VRFKeyring) FindKey(authority *protocol.Authority) *signature.PrivateKe
 	if found {
 		return key
 	}
-	origin := authority.FindLatest(func(a *protocol.Authority) bool { return a.Change != nil && a.Change.ReplacesVRFKey() })
+	origin := authority.FindLatest(func(a *protocol.Authority) bool {
+		return a.Change != nil && a.Change.ReplacesVRFKey()
+	})
 	if origin != nil {
 		seed, err := OpenSecret(k.signingKey, origin.Change.SealedVRFKeys[k.replicaIndex])
 		if opened := signature.NewPrivateKey(seed); err == nil && opened.GetPublicKey() == authority.VRFKey {

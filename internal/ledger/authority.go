@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -66,6 +67,9 @@ func (v *View) loadAuthority() error {
 		next, err := validity.ExtendAuthority(v.GetAuthority(), wire.Encode(signed))
 		if err != nil {
 			return err
+		}
+		if next == v.GetAuthority() {
+			return fmt.Errorf("the ledger store is corrupt: index %d repeats an authority change", index)
 		}
 		v.Registry.appendAuthority(next, index)
 	}

@@ -150,7 +150,8 @@ func (r *Registry) checkNewIdentity(key signature.PublicKey) error {
 	}
 	if r.FindOperatorByKey(key) != nil || r.tenantsByKey[key] != nil || r.auditorsByKey[key] != nil ||
 		r.authority.HasListedNodeKey(key) {
-		return newRejection(ErrDuplicate, "key %s already belongs to an operator, tenant, auditor, referee or coordinator", key)
+		return newRejection(ErrDuplicate, "key %s already belongs to an operator, tenant, auditor, referee or coordinator",
+			key)
 	}
 	return nil
 }
