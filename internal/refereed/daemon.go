@@ -100,7 +100,8 @@ func Run(ctx context.Context, settings *config.Referee, t *telemetry.Telemetry) 
 	})
 	tasks.Go(func() error {
 		return apiserver.Serve(ctx, listener, apiserver.Options{Backend: api, Genesis: process.Genesis, Keys: process.Keys,
-			Authority: process.Authority, Settings: settings, Logger: t.Logger, Metrics: t.Registry})
+			Authority: process.Authority, Settings: settings, Logger: t.Logger, Metrics: t.Registry,
+			IsImpaired: node.GetReplica().IsImpaired})
 	})
 	tasks.Go(func() error {
 		for ticks := time.Tick(diskCheckInterval); ; {

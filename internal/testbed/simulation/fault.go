@@ -35,6 +35,10 @@ var faultKinds = []faultKind{
 	{"power-loss-at-acknowledgement", (*simulation).crashAtAcknowledgement},
 	{"roll-back-quorum", (*simulation).rollBackQuorum},
 	{"interrupt-accuser", (*simulation).interruptAccuser},
+	{"slow-disk", (*simulation).slowDisk},
+	{"hung-disk", (*simulation).hangDisk},
+	{"transfer-leader", (*simulation).transferLeadership},
+	{"restart-quorum", (*simulation).restartQuorum},
 }
 
 // scheduleFaults enables a random subset of the kinds, so that rare combinations dominate some runs.
@@ -180,7 +184,7 @@ func (s *simulation) replaceDisk(target *node, replacement disk, downtime time.D
 	}
 }
 
-// delayOffloads models a slow disk or an overloaded processor.
+// delayOffloads models an overloaded processor.
 func (s *simulation) delayOffloads(target *node, duration time.Duration) {
 	target.maxOffloadDelay = s.drawDuration(time.Second)
 	s.clock.Schedule(duration, func() { target.maxOffloadDelay = defaultMaxOffloadDelay })

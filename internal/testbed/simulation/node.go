@@ -68,6 +68,8 @@ type node struct {
 	links           map[signature.PublicKey]*link
 	wallClockOffset time.Duration
 	maxOffloadDelay time.Duration
+	// syncDelay is added to each offloaded disk write until slowDiskUntil.
+	syncDelay, slowDiskUntil time.Duration
 }
 
 func (n *node) readKeyFile() *identity.KeyFile {

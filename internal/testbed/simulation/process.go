@@ -45,8 +45,11 @@ func (p *process) Schedule(delay time.Duration, callback func()) eventloop.Timer
 func (p *process) Offload(work, done func()) {
 	p.offloadCount++
 	p.Schedule(p.simulation.drawDuration(p.node.maxOffloadDelay), func() {
-		work()
-		p.Schedule(p.simulation.drawDuration(p.node.maxOffloadDelay/4), func() {
+		writeCount, delay := p.node.disk.countWrites(), p.simulation.drawDuration(p.node.maxOffloadDelay/4)
+		if work(); p.node.disk.countWrites() > writeCount {
+			delay += p.node.getSyncDelay(p.simulation.clock.Now())
+		}
+		p.Schedule(delay, func() {
 			p.offloadCount--
 			done()
 		})
