@@ -55,9 +55,10 @@ func (n *Node) updateFence() {
 	}
 }
 
-// promiseFence returns the fence for the probe to holder at sendTime.
+// promiseFence returns the fence for the probe to holder at sendTime. A peer that answers no probes gets none,
+// because it could not confirm the withdrawal.
 func (n *Node) promiseFence(holder *peer, sendTime time.Duration) fence {
-	if n.fence.replicas.containsReplica(holder.id) {
+	if n.fence.replicas.containsReplica(holder.id) || holder.health.answeredTime == 0 {
 		return fence{}
 	}
 	for _, p := range n.peers {
@@ -93,10 +94,13 @@ func (n *Node) isFenced(p *peer) bool {
 func (n *Node) observeRejoins(entries []entry) {
 	for _, e := range entries {
 		if p, boot := n.parseRejoinEntry(e.data); p != nil && boot != p.boot {
-			p.previousFence, p.hasUnknownBoot = fence{}, true
+			n.distrustFences(p)
 		}
 	}
 }
+
+// distrustFences lasts until the confirmed boot of p answers a new probe, which shows that it is the latest.
+func (n *Node) distrustFences(p *peer) { p.previousFence, p.distrustTime = fence{}, n.getUptime() }
 
 func (n *Node) describeFences(pollID uint64) *fenceReport {
 	report := &fenceReport{id: pollID}

@@ -127,3 +127,15 @@ func TestPollIsDiscardedWhenPeerRestarts(t *testing.T) {
 		t.Fatalf("poll %d keeps the responses that preceded the restart of replica %d", before, ids[1])
 	}
 }
+
+func TestReplicasWithoutProbesHoldNoFence(t *testing.T) {
+	c := newTestCluster(t, 1, Limits{})
+	c.closesLinks = true
+	c.intercept = func(_, _ ReplicaID, content body, _ func()) bool { return content.getKind() > kindStateChunk }
+	c.startReplicas(allReplicas...)
+	c.waitForConvergence(allReplicas...)
+	c.crashReplicas(5)
+	c.runUnderLoad(2 * discoveryTicks * tickInterval)
+	c.startReplicas(5)
+	c.waitForConvergence(allReplicas...)
+}

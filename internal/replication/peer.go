@@ -39,10 +39,9 @@ type peer struct {
 	reportsSecondProcess bool
 
 	health peerHealth
-	// previousFence is the last fence of the boot before boot. hasUnknownBoot means that another boot may have
-	// followed boot, whose fence then proves nothing.
-	previousFence  fence
-	hasUnknownBoot bool
+	// previousFence is the last fence of the boot before boot. See distrustFences for distrustTime.
+	previousFence fence
+	distrustTime  time.Duration
 	// fenceSendTimes holds, by ReplicaID-1, the time of the last probe to boot that fenced that replica, or zero.
 	fenceSendTimes [ReplicaCount]time.Duration
 
@@ -173,10 +172,10 @@ func (n *Node) confirmBoot(p *peer, boot nonce) {
 	}
 	p.boot, p.challenge = boot, n.drawNonce()
 	p.phase, p.grant, p.proposedTerm = phaseStopped, EntryID{}, 0
-	if p.previousFence = p.health.report.fence; p.hasUnknownBoot {
+	if p.previousFence = p.health.report.fence; p.health.answeredTime <= p.distrustTime {
 		p.previousFence = fence{}
 	}
-	p.health, p.hasUnknownBoot, p.fenceSendTimes = peerHealth{}, false, [ReplicaCount]time.Duration{}
+	p.health, p.fenceSendTimes = peerHealth{}, [ReplicaCount]time.Duration{}
 	p.closeOutgoingTransfer()
 	p.outgoingTransfer, p.unsentHeartbeat = nil, nil
 	n.markUnreachable(p)
