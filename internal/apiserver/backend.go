@@ -35,6 +35,9 @@ type Backend interface {
 	GetStatus() *status.Replica
 	// WriteBackup writes a snapshot of the replica's state.
 	WriteBackup(output io.Writer) error
+	// TransferLeadership starts a handover to the replica at an index in the genesis, or to the fastest one if target
+	// is -1, and returns that index.
+	TransferLeadership(target int) (int, error)
 	// RecoverReplica applies an administrator's recovery. A recovery that the replica refuses is a refusal.Error.
 	RecoverReplica(recovery replication.Recovery) error
 	// ListMissingKeys asks the operators for the keys that the local ledger lacks, and waits at most timeout for them.

@@ -32,7 +32,8 @@ func newRefereeCommand() *cobra.Command {
 			backupTimeout, func(ctx context.Context, call *clientInvocation) error {
 				return call.client.BackUpReferee(ctx, call.stdout)
 			}),
-		newVerifyBackupCommand(), newRestoreCommand(), newRecoverCommand(), newNodeKeyCommand(true))
+		newVerifyBackupCommand(), newRestoreCommand(), newRecoverCommand(), newTransferLeaderCommand(),
+		newNodeKeyCommand(true))
 }
 
 func newVerifyBackupCommand() *cobra.Command {

@@ -2,6 +2,7 @@ package refereed
 
 import (
 	"context"
+	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -128,6 +129,18 @@ func (b *backend) RecoverReplica(recovery replication.Recovery) (err error) {
 		return refusal.New(refusal.Rejected, "%v", err)
 	}
 	return nil
+}
+
+func (b *backend) TransferLeadership(target int) (int, error) {
+	id, err := replication.ReplicaID(0), replication.ErrNotLeader
+	b.loop.Do(func() { id, err = b.node.GetReplica().TransferLeadership(replication.ReplicaID(target + 1)) })
+	switch {
+	case err == nil:
+		return int(id) - 1, nil
+	case errors.Is(err, replication.ErrNotLeader):
+		return 0, refusal.ErrNotLeader
+	}
+	return 0, refusal.New(refusal.Rejected, "%v", err)
 }
 
 func (b *backend) CreateKey(

@@ -92,6 +92,9 @@ const (
 	// KeyforgeServiceRecoverReplicaProcedure is the fully-qualified name of the KeyforgeService's
 	// RecoverReplica RPC.
 	KeyforgeServiceRecoverReplicaProcedure = "/keyforge.v1.KeyforgeService/RecoverReplica"
+	// KeyforgeServiceTransferLeaderProcedure is the fully-qualified name of the KeyforgeService's
+	// TransferLeader RPC.
+	KeyforgeServiceTransferLeaderProcedure = "/keyforge.v1.KeyforgeService/TransferLeader"
 	// KeyforgeServiceListMissingKeysProcedure is the fully-qualified name of the KeyforgeService's
 	// ListMissingKeys RPC.
 	KeyforgeServiceListMissingKeysProcedure = "/keyforge.v1.KeyforgeService/ListMissingKeys"
@@ -141,6 +144,8 @@ type KeyforgeServiceClient interface {
 	BackUpReferee(context.Context, *BackUpRefereeRequest) (*connect.ServerStreamForClient[BackUpRefereeResponse], error)
 	// Lets the replica that is called rejoin without some of its peers. Administrators only.
 	RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error)
+	// Moves leadership to another replica, and returns once that leads. Administrators only.
+	TransferLeader(context.Context, *TransferLeaderRequest) (*TransferLeaderResponse, error)
 	// Asks the operators for the keys that were issued or reshared after the last record of the replica
 	// that is called. It needs no quorum, and shows what a restored backup lacks. Administrators only.
 	ListMissingKeys(context.Context, *ListMissingKeysRequest) (*ListMissingKeysResponse, error)
@@ -283,6 +288,12 @@ func NewKeyforgeServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(keyforgeServiceMethods.ByName("RecoverReplica")),
 			connect.WithClientOptions(opts...),
 		),
+		transferLeader: connect.NewClient[TransferLeaderRequest, TransferLeaderResponse](
+			httpClient,
+			baseURL+KeyforgeServiceTransferLeaderProcedure,
+			connect.WithSchema(keyforgeServiceMethods.ByName("TransferLeader")),
+			connect.WithClientOptions(opts...),
+		),
 		listMissingKeys: connect.NewClient[ListMissingKeysRequest, ListMissingKeysResponse](
 			httpClient,
 			baseURL+KeyforgeServiceListMissingKeysProcedure,
@@ -315,6 +326,7 @@ type keyforgeServiceClient struct {
 	submitAdminAction *connect.Client[SubmitAdminActionRequest, SubmitAdminActionResponse]
 	backUpReferee     *connect.Client[BackUpRefereeRequest, BackUpRefereeResponse]
 	recoverReplica    *connect.Client[RecoverReplicaRequest, RecoverReplicaResponse]
+	transferLeader    *connect.Client[TransferLeaderRequest, TransferLeaderResponse]
 	listMissingKeys   *connect.Client[ListMissingKeysRequest, ListMissingKeysResponse]
 }
 
@@ -499,6 +511,15 @@ func (c *keyforgeServiceClient) RecoverReplica(ctx context.Context, req *Recover
 	return nil, err
 }
 
+// TransferLeader calls keyforge.v1.KeyforgeService.TransferLeader.
+func (c *keyforgeServiceClient) TransferLeader(ctx context.Context, req *TransferLeaderRequest) (*TransferLeaderResponse, error) {
+	response, err := c.transferLeader.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListMissingKeys calls keyforge.v1.KeyforgeService.ListMissingKeys.
 func (c *keyforgeServiceClient) ListMissingKeys(ctx context.Context, req *ListMissingKeysRequest) (*ListMissingKeysResponse, error) {
 	response, err := c.listMissingKeys.CallUnary(ctx, connect.NewRequest(req))
@@ -552,6 +573,8 @@ type KeyforgeServiceHandler interface {
 	BackUpReferee(context.Context, *BackUpRefereeRequest, *connect.ServerStream[BackUpRefereeResponse]) error
 	// Lets the replica that is called rejoin without some of its peers. Administrators only.
 	RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error)
+	// Moves leadership to another replica, and returns once that leads. Administrators only.
+	TransferLeader(context.Context, *TransferLeaderRequest) (*TransferLeaderResponse, error)
 	// Asks the operators for the keys that were issued or reshared after the last record of the replica
 	// that is called. It needs no quorum, and shows what a restored backup lacks. Administrators only.
 	ListMissingKeys(context.Context, *ListMissingKeysRequest) (*ListMissingKeysResponse, error)
@@ -690,6 +713,12 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 		connect.WithSchema(keyforgeServiceMethods.ByName("RecoverReplica")),
 		connect.WithHandlerOptions(opts...),
 	)
+	keyforgeServiceTransferLeaderHandler := connect.NewUnaryHandlerSimple(
+		KeyforgeServiceTransferLeaderProcedure,
+		svc.TransferLeader,
+		connect.WithSchema(keyforgeServiceMethods.ByName("TransferLeader")),
+		connect.WithHandlerOptions(opts...),
+	)
 	keyforgeServiceListMissingKeysHandler := connect.NewUnaryHandlerSimple(
 		KeyforgeServiceListMissingKeysProcedure,
 		svc.ListMissingKeys,
@@ -740,6 +769,8 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 			keyforgeServiceBackUpRefereeHandler.ServeHTTP(w, r)
 		case KeyforgeServiceRecoverReplicaProcedure:
 			keyforgeServiceRecoverReplicaHandler.ServeHTTP(w, r)
+		case KeyforgeServiceTransferLeaderProcedure:
+			keyforgeServiceTransferLeaderHandler.ServeHTTP(w, r)
 		case KeyforgeServiceListMissingKeysProcedure:
 			keyforgeServiceListMissingKeysHandler.ServeHTTP(w, r)
 		default:
@@ -833,6 +864,10 @@ func (UnimplementedKeyforgeServiceHandler) BackUpReferee(context.Context, *BackU
 
 func (UnimplementedKeyforgeServiceHandler) RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.RecoverReplica is not implemented"))
+}
+
+func (UnimplementedKeyforgeServiceHandler) TransferLeader(context.Context, *TransferLeaderRequest) (*TransferLeaderResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.TransferLeader is not implemented"))
 }
 
 func (UnimplementedKeyforgeServiceHandler) ListMissingKeys(context.Context, *ListMissingKeysRequest) (*ListMissingKeysResponse, error) {

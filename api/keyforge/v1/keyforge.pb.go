@@ -2225,6 +2225,104 @@ func (*RecoverReplicaResponse) Descriptor() ([]byte, []int) {
 	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{35}
 }
 
+type TransferLeaderRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Name of the next leader. Empty selects the healthy replica with the lowest commit latency.
+	Target string `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	// If set, leadership moves only away from this replica, so the request is safe to repeat.
+	Source        string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransferLeaderRequest) Reset() {
+	*x = TransferLeaderRequest{}
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransferLeaderRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransferLeaderRequest) ProtoMessage() {}
+
+func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
+func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *TransferLeaderRequest) GetTarget() string {
+	if x != nil {
+		return x.Target
+	}
+	return ""
+}
+
+func (x *TransferLeaderRequest) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+type TransferLeaderResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Leader        string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransferLeaderResponse) Reset() {
+	*x = TransferLeaderResponse{}
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransferLeaderResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransferLeaderResponse) ProtoMessage() {}
+
+func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransferLeaderResponse.ProtoReflect.Descriptor instead.
+func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *TransferLeaderResponse) GetLeader() string {
+	if x != nil {
+		return x.Leader
+	}
+	return ""
+}
+
 type ListMissingKeysRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2233,7 +2331,7 @@ type ListMissingKeysRequest struct {
 
 func (x *ListMissingKeysRequest) Reset() {
 	*x = ListMissingKeysRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[36]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2343,7 @@ func (x *ListMissingKeysRequest) String() string {
 func (*ListMissingKeysRequest) ProtoMessage() {}
 
 func (x *ListMissingKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[36]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2356,7 @@ func (x *ListMissingKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMissingKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListMissingKeysRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{36}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{38}
 }
 
 type ListMissingKeysResponse struct {
@@ -2277,7 +2375,7 @@ type ListMissingKeysResponse struct {
 
 func (x *ListMissingKeysResponse) Reset() {
 	*x = ListMissingKeysResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[37]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2387,7 @@ func (x *ListMissingKeysResponse) String() string {
 func (*ListMissingKeysResponse) ProtoMessage() {}
 
 func (x *ListMissingKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[37]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2400,7 @@ func (x *ListMissingKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMissingKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListMissingKeysResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{37}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListMissingKeysResponse) GetKeys() []*MissingKey {
@@ -2347,7 +2445,7 @@ type MissingKey struct {
 
 func (x *MissingKey) Reset() {
 	*x = MissingKey{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[38]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2457,7 @@ func (x *MissingKey) String() string {
 func (*MissingKey) ProtoMessage() {}
 
 func (x *MissingKey) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[38]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2470,7 @@ func (x *MissingKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingKey.ProtoReflect.Descriptor instead.
 func (*MissingKey) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{38}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MissingKey) GetPublicKey() string {
@@ -2553,7 +2651,12 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x06intact\x18\x01 \x03(\tR\x06intact\x12!\n" +
 	"\frestart_term\x18\x02 \x01(\x04R\vrestartTerm\x12$\n" +
 	"\rauthorization\x18\x03 \x01(\fR\rauthorization\"\x18\n" +
-	"\x16RecoverReplicaResponse\"\x18\n" +
+	"\x16RecoverReplicaResponse\"G\n" +
+	"\x15TransferLeaderRequest\x12\x16\n" +
+	"\x06target\x18\x01 \x01(\tR\x06target\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\"0\n" +
+	"\x16TransferLeaderResponse\x12\x16\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader\"\x18\n" +
 	"\x16ListMissingKeysRequest\"\xc7\x01\n" +
 	"\x17ListMissingKeysResponse\x12+\n" +
 	"\x04keys\x18\x01 \x03(\v2\x17.keyforge.v1.MissingKeyR\x04keys\x12%\n" +
@@ -2575,7 +2678,7 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x19HOLDER_RESULT_NO_RESPONSE\x10\x02\x12\x18\n" +
 	"\x14HOLDER_RESULT_FAILED\x10\x03\x12\x19\n" +
 	"\x15HOLDER_RESULT_EJECTED\x10\x04\x12\x19\n" +
-	"\x15HOLDER_RESULT_RETIRED\x10\x052\xc2\x0e\n" +
+	"\x15HOLDER_RESULT_RETIRED\x10\x052\x9d\x0f\n" +
 	"\x0fKeyforgeService\x12J\n" +
 	"\tCreateKey\x12\x1d.keyforge.v1.CreateKeyRequest\x1a\x1e.keyforge.v1.CreateKeyResponse\x12A\n" +
 	"\x06GetKey\x12\x1a.keyforge.v1.GetKeyRequest\x1a\x1b.keyforge.v1.GetKeyResponse\x12D\n" +
@@ -2599,7 +2702,8 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"GetSession\x12\x1e.keyforge.v1.GetSessionRequest\x1a\x1f.keyforge.v1.GetSessionResponse\x12b\n" +
 	"\x11SubmitAdminAction\x12%.keyforge.v1.SubmitAdminActionRequest\x1a&.keyforge.v1.SubmitAdminActionResponse\x12X\n" +
 	"\rBackUpReferee\x12!.keyforge.v1.BackUpRefereeRequest\x1a\".keyforge.v1.BackUpRefereeResponse0\x01\x12Y\n" +
-	"\x0eRecoverReplica\x12\".keyforge.v1.RecoverReplicaRequest\x1a#.keyforge.v1.RecoverReplicaResponse\x12\\\n" +
+	"\x0eRecoverReplica\x12\".keyforge.v1.RecoverReplicaRequest\x1a#.keyforge.v1.RecoverReplicaResponse\x12Y\n" +
+	"\x0eTransferLeader\x12\".keyforge.v1.TransferLeaderRequest\x1a#.keyforge.v1.TransferLeaderResponse\x12\\\n" +
 	"\x0fListMissingKeys\x12#.keyforge.v1.ListMissingKeysRequest\x1a$.keyforge.v1.ListMissingKeysResponseB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"
 
 var (
@@ -2615,7 +2719,7 @@ func file_keyforge_v1_keyforge_proto_rawDescGZIP() []byte {
 }
 
 var file_keyforge_v1_keyforge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keyforge_v1_keyforge_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_keyforge_v1_keyforge_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_keyforge_v1_keyforge_proto_goTypes = []any{
 	(HolderResult)(0),                 // 0: keyforge.v1.HolderResult
 	(*Key)(nil),                       // 1: keyforge.v1.Key
@@ -2654,116 +2758,120 @@ var file_keyforge_v1_keyforge_proto_goTypes = []any{
 	(*BackUpRefereeResponse)(nil),     // 34: keyforge.v1.BackUpRefereeResponse
 	(*RecoverReplicaRequest)(nil),     // 35: keyforge.v1.RecoverReplicaRequest
 	(*RecoverReplicaResponse)(nil),    // 36: keyforge.v1.RecoverReplicaResponse
-	(*ListMissingKeysRequest)(nil),    // 37: keyforge.v1.ListMissingKeysRequest
-	(*ListMissingKeysResponse)(nil),   // 38: keyforge.v1.ListMissingKeysResponse
-	(*MissingKey)(nil),                // 39: keyforge.v1.MissingKey
-	(*Pin)(nil),                       // 40: keyforge.v1.Pin
-	(*KeyCertificate)(nil),            // 41: keyforge.v1.KeyCertificate
-	(*LedgerProof)(nil),               // 42: keyforge.v1.LedgerProof
-	(*SignRequest)(nil),               // 43: keyforge.v1.SignRequest
-	(*AuthorizeExportRequest)(nil),    // 44: keyforge.v1.AuthorizeExportRequest
-	(*GetSpendingKeyRequest)(nil),     // 45: keyforge.v1.GetSpendingKeyRequest
-	(*EnrollSpendingKeyRequest)(nil),  // 46: keyforge.v1.EnrollSpendingKeyRequest
-	(*CancelEnrollmentRequest)(nil),   // 47: keyforge.v1.CancelEnrollmentRequest
-	(*GetStatusRequest)(nil),          // 48: keyforge.v1.GetStatusRequest
-	(*GetSessionRequest)(nil),         // 49: keyforge.v1.GetSessionRequest
-	(*SignResponse)(nil),              // 50: keyforge.v1.SignResponse
-	(*AuthorizeExportResponse)(nil),   // 51: keyforge.v1.AuthorizeExportResponse
-	(*GetSpendingKeyResponse)(nil),    // 52: keyforge.v1.GetSpendingKeyResponse
-	(*EnrollSpendingKeyResponse)(nil), // 53: keyforge.v1.EnrollSpendingKeyResponse
-	(*CancelEnrollmentResponse)(nil),  // 54: keyforge.v1.CancelEnrollmentResponse
-	(*GetStatusResponse)(nil),         // 55: keyforge.v1.GetStatusResponse
-	(*GetSessionResponse)(nil),        // 56: keyforge.v1.GetSessionResponse
+	(*TransferLeaderRequest)(nil),     // 37: keyforge.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil),    // 38: keyforge.v1.TransferLeaderResponse
+	(*ListMissingKeysRequest)(nil),    // 39: keyforge.v1.ListMissingKeysRequest
+	(*ListMissingKeysResponse)(nil),   // 40: keyforge.v1.ListMissingKeysResponse
+	(*MissingKey)(nil),                // 41: keyforge.v1.MissingKey
+	(*Pin)(nil),                       // 42: keyforge.v1.Pin
+	(*KeyCertificate)(nil),            // 43: keyforge.v1.KeyCertificate
+	(*LedgerProof)(nil),               // 44: keyforge.v1.LedgerProof
+	(*SignRequest)(nil),               // 45: keyforge.v1.SignRequest
+	(*AuthorizeExportRequest)(nil),    // 46: keyforge.v1.AuthorizeExportRequest
+	(*GetSpendingKeyRequest)(nil),     // 47: keyforge.v1.GetSpendingKeyRequest
+	(*EnrollSpendingKeyRequest)(nil),  // 48: keyforge.v1.EnrollSpendingKeyRequest
+	(*CancelEnrollmentRequest)(nil),   // 49: keyforge.v1.CancelEnrollmentRequest
+	(*GetStatusRequest)(nil),          // 50: keyforge.v1.GetStatusRequest
+	(*GetSessionRequest)(nil),         // 51: keyforge.v1.GetSessionRequest
+	(*SignResponse)(nil),              // 52: keyforge.v1.SignResponse
+	(*AuthorizeExportResponse)(nil),   // 53: keyforge.v1.AuthorizeExportResponse
+	(*GetSpendingKeyResponse)(nil),    // 54: keyforge.v1.GetSpendingKeyResponse
+	(*EnrollSpendingKeyResponse)(nil), // 55: keyforge.v1.EnrollSpendingKeyResponse
+	(*CancelEnrollmentResponse)(nil),  // 56: keyforge.v1.CancelEnrollmentResponse
+	(*GetStatusResponse)(nil),         // 57: keyforge.v1.GetStatusResponse
+	(*GetSessionResponse)(nil),        // 58: keyforge.v1.GetSessionResponse
 }
 var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	2,  // 0: keyforge.v1.CreateKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	40, // 1: keyforge.v1.CreateKeyRequest.pin:type_name -> keyforge.v1.Pin
+	42, // 1: keyforge.v1.CreateKeyRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 2: keyforge.v1.CreateKeyResponse.key:type_name -> keyforge.v1.Key
-	41, // 3: keyforge.v1.CreateKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	42, // 4: keyforge.v1.CreateKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	43, // 3: keyforge.v1.CreateKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	44, // 4: keyforge.v1.CreateKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	2,  // 5: keyforge.v1.GetKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	40, // 6: keyforge.v1.GetKeyRequest.pin:type_name -> keyforge.v1.Pin
+	42, // 6: keyforge.v1.GetKeyRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 7: keyforge.v1.GetKeyResponse.key:type_name -> keyforge.v1.Key
-	41, // 8: keyforge.v1.GetKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	42, // 9: keyforge.v1.GetKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	43, // 8: keyforge.v1.GetKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	44, // 9: keyforge.v1.GetKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	8,  // 10: keyforge.v1.GetKeysRequest.lookups:type_name -> keyforge.v1.KeyLookup
-	40, // 11: keyforge.v1.GetKeysRequest.pin:type_name -> keyforge.v1.Pin
+	42, // 11: keyforge.v1.GetKeysRequest.pin:type_name -> keyforge.v1.Pin
 	2,  // 12: keyforge.v1.KeyLookup.query:type_name -> keyforge.v1.KeyQuery
 	10, // 13: keyforge.v1.GetKeysResponse.results:type_name -> keyforge.v1.KeyResult
-	42, // 14: keyforge.v1.GetKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	44, // 14: keyforge.v1.GetKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	1,  // 15: keyforge.v1.KeyResult.key:type_name -> keyforge.v1.Key
-	41, // 16: keyforge.v1.KeyResult.certificate:type_name -> keyforge.v1.KeyCertificate
-	40, // 17: keyforge.v1.ListKeysRequest.pin:type_name -> keyforge.v1.Pin
+	43, // 16: keyforge.v1.KeyResult.certificate:type_name -> keyforge.v1.KeyCertificate
+	42, // 17: keyforge.v1.ListKeysRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 18: keyforge.v1.ListKeysResponse.keys:type_name -> keyforge.v1.Key
-	41, // 19: keyforge.v1.ListKeysResponse.certificates:type_name -> keyforge.v1.KeyCertificate
-	42, // 20: keyforge.v1.ListKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	43, // 19: keyforge.v1.ListKeysResponse.certificates:type_name -> keyforge.v1.KeyCertificate
+	44, // 20: keyforge.v1.ListKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	2,  // 21: keyforge.v1.ReshareKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	40, // 22: keyforge.v1.ReshareKeyRequest.pin:type_name -> keyforge.v1.Pin
+	42, // 22: keyforge.v1.ReshareKeyRequest.pin:type_name -> keyforge.v1.Pin
 	14, // 23: keyforge.v1.ReshareKeyRequest.redraw:type_name -> keyforge.v1.RedrawAuthorization
 	1,  // 24: keyforge.v1.ReshareKeyResponse.key:type_name -> keyforge.v1.Key
-	41, // 25: keyforge.v1.ReshareKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	42, // 26: keyforge.v1.ReshareKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	43, // 25: keyforge.v1.ReshareKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	44, // 26: keyforge.v1.ReshareKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	18, // 27: keyforge.v1.CheckKeyResponse.holders:type_name -> keyforge.v1.Holder
 	0,  // 28: keyforge.v1.Holder.result:type_name -> keyforge.v1.HolderResult
-	40, // 29: keyforge.v1.ListVerdictsRequest.pin:type_name -> keyforge.v1.Pin
+	42, // 29: keyforge.v1.ListVerdictsRequest.pin:type_name -> keyforge.v1.Pin
 	19, // 30: keyforge.v1.ListVerdictsResponse.verdicts:type_name -> keyforge.v1.Verdict
-	42, // 31: keyforge.v1.ListVerdictsResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	44, // 31: keyforge.v1.ListVerdictsResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	22, // 32: keyforge.v1.GetCredentialsRequest.ids:type_name -> keyforge.v1.CredentialID
-	40, // 33: keyforge.v1.ExportEvidenceRequest.pin:type_name -> keyforge.v1.Pin
-	42, // 34: keyforge.v1.ExportEvidenceResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	40, // 35: keyforge.v1.ExportKeyRequest.pin:type_name -> keyforge.v1.Pin
-	42, // 36: keyforge.v1.ExportKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	40, // 37: keyforge.v1.ExportLedgerRequest.pin:type_name -> keyforge.v1.Pin
-	42, // 38: keyforge.v1.ExportLedgerResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	40, // 39: keyforge.v1.BackUpRefereeRequest.pin:type_name -> keyforge.v1.Pin
-	42, // 40: keyforge.v1.BackUpRefereeResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	39, // 41: keyforge.v1.ListMissingKeysResponse.keys:type_name -> keyforge.v1.MissingKey
+	42, // 33: keyforge.v1.ExportEvidenceRequest.pin:type_name -> keyforge.v1.Pin
+	44, // 34: keyforge.v1.ExportEvidenceResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	42, // 35: keyforge.v1.ExportKeyRequest.pin:type_name -> keyforge.v1.Pin
+	44, // 36: keyforge.v1.ExportKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	42, // 37: keyforge.v1.ExportLedgerRequest.pin:type_name -> keyforge.v1.Pin
+	44, // 38: keyforge.v1.ExportLedgerResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	42, // 39: keyforge.v1.BackUpRefereeRequest.pin:type_name -> keyforge.v1.Pin
+	44, // 40: keyforge.v1.BackUpRefereeResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	41, // 41: keyforge.v1.ListMissingKeysResponse.keys:type_name -> keyforge.v1.MissingKey
 	3,  // 42: keyforge.v1.KeyforgeService.CreateKey:input_type -> keyforge.v1.CreateKeyRequest
 	5,  // 43: keyforge.v1.KeyforgeService.GetKey:input_type -> keyforge.v1.GetKeyRequest
 	7,  // 44: keyforge.v1.KeyforgeService.GetKeys:input_type -> keyforge.v1.GetKeysRequest
 	11, // 45: keyforge.v1.KeyforgeService.ListKeys:input_type -> keyforge.v1.ListKeysRequest
 	13, // 46: keyforge.v1.KeyforgeService.ReshareKey:input_type -> keyforge.v1.ReshareKeyRequest
 	16, // 47: keyforge.v1.KeyforgeService.CheckKey:input_type -> keyforge.v1.CheckKeyRequest
-	43, // 48: keyforge.v1.KeyforgeService.Sign:input_type -> keyforge.v1.SignRequest
-	44, // 49: keyforge.v1.KeyforgeService.AuthorizeExport:input_type -> keyforge.v1.AuthorizeExportRequest
-	45, // 50: keyforge.v1.KeyforgeService.GetSpendingKey:input_type -> keyforge.v1.GetSpendingKeyRequest
-	46, // 51: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
-	47, // 52: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
+	45, // 48: keyforge.v1.KeyforgeService.Sign:input_type -> keyforge.v1.SignRequest
+	46, // 49: keyforge.v1.KeyforgeService.AuthorizeExport:input_type -> keyforge.v1.AuthorizeExportRequest
+	47, // 50: keyforge.v1.KeyforgeService.GetSpendingKey:input_type -> keyforge.v1.GetSpendingKeyRequest
+	48, // 51: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
+	49, // 52: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
 	20, // 53: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
 	23, // 54: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
 	25, // 55: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
 	27, // 56: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
 	29, // 57: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
-	48, // 58: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
-	49, // 59: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
+	50, // 58: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
+	51, // 59: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
 	31, // 60: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
 	33, // 61: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
 	35, // 62: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
-	37, // 63: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
-	4,  // 64: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
-	6,  // 65: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
-	9,  // 66: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
-	12, // 67: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
-	15, // 68: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
-	17, // 69: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
-	50, // 70: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
-	51, // 71: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
-	52, // 72: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
-	53, // 73: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
-	54, // 74: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
-	21, // 75: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
-	24, // 76: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
-	26, // 77: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
-	28, // 78: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
-	30, // 79: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
-	55, // 80: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
-	56, // 81: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
-	32, // 82: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
-	34, // 83: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
-	36, // 84: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
-	38, // 85: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
-	64, // [64:86] is the sub-list for method output_type
-	42, // [42:64] is the sub-list for method input_type
+	37, // 63: keyforge.v1.KeyforgeService.TransferLeader:input_type -> keyforge.v1.TransferLeaderRequest
+	39, // 64: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
+	4,  // 65: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
+	6,  // 66: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
+	9,  // 67: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
+	12, // 68: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
+	15, // 69: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
+	17, // 70: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
+	52, // 71: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
+	53, // 72: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
+	54, // 73: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
+	55, // 74: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
+	56, // 75: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
+	21, // 76: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
+	24, // 77: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
+	26, // 78: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
+	28, // 79: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
+	30, // 80: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
+	57, // 81: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
+	58, // 82: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
+	32, // 83: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
+	34, // 84: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
+	36, // 85: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
+	38, // 86: keyforge.v1.KeyforgeService.TransferLeader:output_type -> keyforge.v1.TransferLeaderResponse
+	40, // 87: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
+	65, // [65:88] is the sub-list for method output_type
+	42, // [42:65] is the sub-list for method input_type
 	42, // [42:42] is the sub-list for extension type_name
 	42, // [42:42] is the sub-list for extension extendee
 	0,  // [0:42] is the sub-list for field type_name
@@ -2783,7 +2891,7 @@ func file_keyforge_v1_keyforge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keyforge_v1_keyforge_proto_rawDesc), len(file_keyforge_v1_keyforge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
