@@ -96,6 +96,13 @@ func newHarness(t testing.TB, cluster *protocoltest.Cluster) *harness {
 			Sender: endpoint{h, party.Key}, Random: protocoltest.NewRandom(party.Name),
 			Logger: slog.New(slog.DiscardHandler)}).HandleMessage
 	}
+	for _, follower := range cluster.Genesis.Referees[1:] {
+		h.handlers[follower.Key] = func(from signature.PublicKey, received message.Message) {
+			if answer := h.arbiter.AnswerQuery(received); answer != nil {
+				endpoint{h, follower.Key}.Send(from, answer)
+			}
+		}
+	}
 	for _, operator := range cluster.Operators {
 		h.restartMember(operator)
 	}
@@ -116,10 +123,8 @@ func (h *harness) restartLeader() {
 	if h.arbiter != nil {
 		h.arbiter.Close()
 	}
-	h.arbiter = disputetest.NewLeader(dispute.ArbiterConfig{Genesis: h.cluster.Genesis, VRFKey: h.cluster.VRFKey,
-		MaxDisputes: 2, Loop: &h.loop,
-		Sender: endpoint{h, h.leader}, Ledger: h, Random: protocoltest.NewRandom("leader"),
-		Logger: slog.New(slog.DiscardHandler)})
+	h.arbiter = disputetest.NewLeader(dispute.ArbiterConfig{Genesis: h.cluster.Genesis, MaxDisputes: 2, Loop: &h.loop,
+		Sender: endpoint{h, h.leader}, Ledger: h, Logger: slog.New(slog.DiscardHandler)}, h.cluster.VRFKey)
 	h.handlers[h.leader] = h.arbiter.HandleMessage
 	for _, party := range h.cluster.Genesis.Coordinators {
 		h.arbiter.HandleConnect(party.Key)
@@ -160,16 +165,14 @@ func (h *harness) closeSession(outcome *protocol.Outcome) {
 	}
 }
 
-func (h *harness) ProposeIssue(
-	session *protocol.Session, record *protocol.KeyRecord, recovery *protocol.Recovery, done func(error),
-) {
+func (h *harness) ProposeIssue(session *protocol.Session, key *protocol.VerifiedKey, done func(error)) {
 	h.commitRecord(func() error {
-		for dealer := range record.GetQualified().All() {
+		for dealer := range key.Record.GetQualified().All() {
 			if h.IsEjected(session.GetDealer(dealer).SigningKey) {
 				return errors.New("a qualified dealer is ejected")
 			}
 		}
-		h.closeSession(&protocol.Outcome{Descriptor: *session.Descriptor, Record: record, Recovery: recovery})
+		h.closeSession(&protocol.Outcome{Descriptor: *session.Descriptor, Record: key.Record, Recovery: key.Recovery})
 		return nil
 	}, done)
 }

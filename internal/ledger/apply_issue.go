@@ -19,6 +19,9 @@ func prepareIssue(view *View, i *record.Issue, command *Command) (mutation, erro
 	if err := checkRecovery(i, command); err != nil {
 		return nil, err
 	}
+	if err := checkVerifications(i, view, session.Session); err != nil {
+		return nil, err
+	}
 	var supersededRecovery []byte
 	if session.previous.State == SessionDisputed {
 		if supersededRecovery, err = view.findValue(tableRecoveries.newIndexKey(session.Previous.IssueIndex)); err != nil {
@@ -50,6 +53,27 @@ func prepareIssue(view *View, i *record.Issue, command *Command) (mutation, erro
 			t.closeSession(session, SessionDisputed)
 		}
 	}, nil
+}
+
+// checkVerifications requires, from protocol version 3, that two replicas have verified the key for this session.
+func checkVerifications(i *record.Issue, view *View, session *Session) error {
+	if !view.HasVersion3Rules() {
+		if len(i.Verifications) > 0 {
+			return newRejection(ErrInvalid, "an issue with verifications needs protocol version 3")
+		}
+		return nil
+	}
+	descriptor, err := view.GetDescriptor(session)
+	if err != nil {
+		return err
+	}
+	vrfKey := view.GetAuthorityAt(session.OpenIndex).VRFKey
+	digest := protocol.ComputeVerificationDigest(descriptor.ComputeContext(), vrfKey, &i.Key)
+	err = view.GetAuthority().VerifyReplicaApprovals(protocol.VerificationQuorum, digest, i.Verifications)
+	if err != nil {
+		return newRejection(ErrInvalid, "verifications of session %s: %v", i.SessionID, err)
+	}
+	return nil
 }
 
 func checkDealers(i *record.Issue, view *View, session *closingSession) error {

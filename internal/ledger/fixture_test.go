@@ -58,6 +58,7 @@ func (f fixture) newUnsignedIssue(session *ledger.Session) *record.Issue {
 	for dealer := range (protocol.NewIndexRange(len(dealers)) &^ view.Registry.CollectEjected(dealers)).All() {
 		issue.Key.Headers = append(issue.Key.Headers, protocol.Header{Dealer: dealer})
 	}
+	issue.Verifications = f.SignVerifications(protocoltest.Require(f.GetView().GetDescriptor(session)), &issue.Key)
 	return issue
 }
 

@@ -28,7 +28,7 @@ type Handler interface {
 // ErrUnknownType is returned for a message type that this build does not know, such as one of a later version.
 var ErrUnknownType = errors.New("unknown message type")
 
-// prototypes assigns each message its type byte, which never changes. Byte 5 is reserved.
+// prototypes assigns each message its type byte, which never changes. Bytes 5, 80 and 81 are reserved.
 var prototypes = map[byte]Message{
 	1:  (*Assignment)(nil),
 	2:  (*Release)(nil),
@@ -46,6 +46,13 @@ var prototypes = map[byte]Message{
 	15: (*EvidenceSettled)(nil),
 	16: (*LateHeader)(nil),
 	17: (*LateHeaderSettled)(nil),
+	18: (*VerifierAssignment)(nil),
+	19: (*ProposedCertificate)(nil),
+	20: (*KeyVerificationRequest)(nil),
+	21: (*KeyVerification)(nil),
+	22: (*SignedDealings)(nil),
+	23: (*SessionQuery)(nil),
+	24: (*SessionConfirmation)(nil),
 
 	32: (*LeaderAnnouncement)(nil),
 	33: (*Directory)(nil),
@@ -67,8 +74,6 @@ var prototypes = map[byte]Message{
 	64: (*InventoryRequest)(nil),
 	65: (*Inventory)(nil),
 
-	80: (*VerificationRequest)(nil),
-	81: (*VerificationResponse)(nil),
 	82: (*KeyRequest)(nil),
 	83: (*KeyCancellation)(nil),
 	84: (*KeyResponse)(nil),

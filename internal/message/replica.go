@@ -57,32 +57,6 @@ func (m *ReplicaReport) Transcode(c *wire.Codec) {
 	c.Bool(&m.IsDiskLow)
 }
 
-// VerificationRequest (from the leader) asks a follower to verify a unanimous certificate and build its key record.
-type VerificationRequest struct {
-	Descriptor  protocol.Descriptor
-	Certificate protocol.Certificate
-}
-
-// Transcode implements wire.Value.
-func (m *VerificationRequest) Transcode(c *wire.Codec) {
-	m.Descriptor.Transcode(c)
-	m.Certificate.Transcode(c)
-}
-
-// VerificationResponse responds to a VerificationRequest.
-type VerificationResponse struct {
-	// Context is that of the request's descriptor.
-	Context protocol.Digest
-	// Record is nil if the follower did not accept the certificate.
-	Record *protocol.KeyRecord
-}
-
-// Transcode implements wire.Value.
-func (m *VerificationResponse) Transcode(c *wire.Codec) {
-	c.Fixed(m.Context[:])
-	wire.Optional(c, &m.Record)
-}
-
 // KeyRequest (from a follower) relays a client's request for one generation of a vault's key to the leader.
 type KeyRequest struct {
 	// ID is random.

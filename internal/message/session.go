@@ -56,8 +56,12 @@ type DealResponse struct {
 // Transcode implements wire.Value.
 func (m *DealResponse) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
-	m.Dealing.Transcode(c)
-	m.Dealing.Hints.Transcode(c)
+	transcodeHintedDealing(&m.Dealing, c)
+}
+
+func transcodeHintedDealing(dealing *protocol.Dealing, c *wire.Codec) {
+	dealing.Transcode(c)
+	dealing.Hints.Transcode(c)
 }
 
 // JointProposal (from a coordinator) asks a member to check the sum of all dealings and endorse it.
@@ -87,13 +91,27 @@ func (m *Endorsement) Transcode(c *wire.Codec) {
 	c.Fixed(m.Signature[:])
 }
 
-// Refusal tells a coordinator that a member does not endorse its proposal.
+// Refusal tells a coordinator that a member does not endorse its proposal. Any node that holds the proposal's
+// dealings answers with SignedDealings.
 type Refusal struct {
 	SessionID protocol.SessionID
 }
 
 // Transcode implements wire.Value.
 func (m *Refusal) Transcode(c *wire.Codec) { c.Fixed(m.SessionID[:]) }
+
+// SignedDealings holds the dealings that a JointProposal sums. The coordinator sends it to one replica before the
+// proposal, and both send it to a member that refuses.
+type SignedDealings struct {
+	Signed   *protocol.SignedDescriptor
+	Dealings []protocol.Dealing
+}
+
+// Transcode implements wire.Value.
+func (m *SignedDealings) Transcode(c *wire.Codec) {
+	transcodeSigned(c, &m.Signed)
+	wire.List(c, &m.Dealings, protocol.MaxCommitteeSize)
+}
 
 // CertificateSubmission carries a unanimous certificate from a coordinator to the leader.
 type CertificateSubmission struct {
@@ -126,10 +144,8 @@ type DisputeUpdate struct {
 	NeedDealing bool
 	// Held lists the dealers whose dealings the leader serves. An acknowledgement accepts no others.
 	Held protocol.IndexSet
-	// Dealings are those to check and acknowledge.
+	// Dealings are those to check and acknowledge. Sessions from protocol version 3 also carry their hints.
 	Dealings []protocol.Dealing
-	// Check, if set, covers all of Dealings. A member whose shares pass it need not decode them.
-	Check *protocol.CombinationCheck
 	// Recipients, unless empty, asks the operator to justify its dealing for these members.
 	Recipients protocol.IndexSet
 }
@@ -139,8 +155,12 @@ func (m *DisputeUpdate) Transcode(c *wire.Codec) {
 	transcodeSigned(c, &m.Signed)
 	c.Bool(&m.NeedDealing)
 	wire.Uint(c, &m.Held)
-	wire.List(c, &m.Dealings, protocol.MaxCommitteeSize)
-	wire.Optional(c, &m.Check)
+	if m.Signed.Descriptor.Version >= protocol.Version3 {
+		wire.ListFunc(c, &m.Dealings, protocol.MaxCommitteeSize, transcodeHintedDealing)
+	} else {
+		wire.List(c, &m.Dealings, protocol.MaxCommitteeSize)
+		wire.Optional(c, new(*protocol.CombinationCheck)) // Never sent, and ignored.
+	}
 	wire.Uint(c, &m.Recipients)
 }
 
@@ -165,9 +185,28 @@ type JustificationSubmission struct {
 // Transcode implements wire.Value.
 func (m *JustificationSubmission) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
-	m.Justification.Transcode(c)
-	c.Bytes(&m.Justification.Hints, protocol.MaxJustificationSize)
+	transcodeHintedJustification(&m.Justification, c)
 }
+
+func transcodeHintedJustification(justification *protocol.Justification, c *wire.Codec) {
+	justification.Transcode(c)
+	c.Bytes(&justification.Hints, protocol.MaxJustificationSize)
+}
+
+// SessionQuery (from a dealer) asks a replica whether a session is open. Only a SessionConfirmation answers it.
+type SessionQuery struct {
+	SessionID protocol.SessionID
+	OpenIndex uint64
+}
+
+// Transcode implements wire.Value.
+func (m *SessionQuery) Transcode(c *wire.Codec) {
+	c.Fixed(m.SessionID[:])
+	wire.Uint(c, &m.OpenIndex)
+}
+
+// SessionConfirmation says that a session was open after its query arrived.
+type SessionConfirmation struct{ SessionQuery }
 
 // EvidenceSubmission carries evidence to the leader. An operator resends it until EvidenceSettled.
 type EvidenceSubmission struct {

@@ -78,10 +78,17 @@ func ComputeBodyDigest(body []byte) Digest { return ComputeDigest("body", body) 
 
 // AuthenticateDealing checks that the dealer signed exactly this dealing. A failure is nobody's provable fault.
 func (s *Session) AuthenticateDealing(dealing *Dealing) error {
-	if ComputeBodyDigest(dealing.Body) != dealing.Header.BodyDigest {
-		return fmt.Errorf("the body of dealer %d does not match its header", dealing.Header.Dealer)
+	if err := dealing.checkBodyDigest(); err != nil {
+		return err
 	}
 	return s.VerifyHeader(&dealing.Header)
+}
+
+func (d *Dealing) checkBodyDigest() error {
+	if ComputeBodyDigest(d.Body) != d.Header.BodyDigest {
+		return fmt.Errorf("the body of dealer %d does not match its header", d.Header.Dealer)
+	}
+	return nil
 }
 
 // ParsedDealing is a dealing with decoded points and scalars.
@@ -91,6 +98,17 @@ type ParsedDealing struct {
 	Possession  []byte
 	// Ciphertexts holds each member's encrypted share, by member index - 1.
 	Ciphertexts []group.Scalar
+}
+
+// RestoreHints computes the hints of the dealing, which its source may have omitted or altered.
+func (d *ParsedDealing) RestoreHints() { _, d.Hints = group.AppendHintedPoints(nil, d.Commitments) }
+
+// ParseBody is ParseDealing for a body that must match its header.
+func (s *Session) ParseBody(dealing *Dealing) (*ParsedDealing, error) {
+	if err := dealing.checkBodyDigest(); err != nil {
+		return nil, err
+	}
+	return s.ParseDealing(dealing)
 }
 
 // ParseDealing decodes a dealing. It checks no signature or proof.

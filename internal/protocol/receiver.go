@@ -42,6 +42,19 @@ func (k *Keyring) NewReceiver(session *Session) (*Receiver, error) {
 	return &Receiver{participant: self, pads: pads}, err
 }
 
+// HasValidShare reports whether a dealing with a valid index holds a valid share for this member. It checks no
+// signature or proof of possession: every verifier of the key record does.
+func (r *Receiver) HasValidShare(dealing *Dealing) bool {
+	parsed, err := r.Session.ParseBody(dealing)
+	return err == nil && r.verifyDealtShare(parsed)
+}
+
+func (r *Receiver) verifyDealtShare(dealing *ParsedDealing) bool {
+	g := r.Session.Group
+	share := g.NewScalar().Subtract(dealing.Ciphertexts[r.Index-1], r.pads[dealing.Header.Dealer-1])
+	return dealing.Commitments.VerifyShare(g, int(r.Index), share)
+}
+
 // CheckDealing returns the parsed dealing if it holds a valid share for this member, and otherwise
 // evidence against its dealer. It returns neither if the dealer did not sign the dealing, or if the
 // share is invalid and proofs lacks a valid proof for the dealer.
@@ -54,8 +67,7 @@ func (r *Receiver) CheckDealing(dealing *Dealing, proofs ExchangeProofs) (*Parse
 	if err != nil {
 		return nil, s.NewDealingEvidence(dealing)
 	}
-	share := s.Group.NewScalar().Subtract(parsed.Ciphertexts[r.Index-1], r.pads[dealing.Header.Dealer-1])
-	if parsed.Commitments.VerifyShare(s.Group, int(r.Index), share) {
+	if r.verifyDealtShare(parsed) {
 		return parsed, nil
 	}
 	if !s.verifyExchangeProof(dealing.Header.Dealer, proofs) {

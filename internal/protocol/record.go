@@ -123,6 +123,11 @@ func (s *Session) verifyKeyRecord(record *KeyRecord, vrfKey signature.PublicKey)
 	if err := s.ValidateTranscript(&record.Transcript); err != nil {
 		return err
 	}
+	if s.Version >= Version3 {
+		if _, err := s.DecodeCommitments(&record.Transcript); err != nil {
+			return fmt.Errorf("joint commitments: %w", err)
+		}
+	}
 	publicKey, err := s.decodeConstant(record.Commitments)
 	if err != nil {
 		return err

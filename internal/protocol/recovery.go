@@ -70,6 +70,31 @@ func (s *Session) NewRecovery(justified []JustifiedDealing) *Recovery {
 	return recovery
 }
 
+// FitsRecoveryLimit reports whether receipts and their recovery data take no more bytes than if t dealers had justified
+// for the same f members. That keeps a key of 21 of 31 below 20 KB. It does not apply to a reshare.
+func (s *Session) FitsRecoveryLimit(receipts []Receipt) bool {
+	computeSize := func(receiptCount, tagCount, groupCount, recipientCount int) int {
+		const receiptOverhead, groupOverhead = 72, 14
+		rowSize := pve.ChunkCount * s.Group.GetPointSize()
+		return receiptCount*receiptOverhead + tagCount*PadTagSize + groupCount*(groupOverhead+rowSize) +
+			recipientCount*(rowSize+group.ScalarSize)
+	}
+	var recipients IndexSet
+	justified, tagCount := make([]JustifiedDealing, len(receipts)), 0
+	for index, receipt := range receipts {
+		justified[index].Receipt = receipt
+		recipients |= receipt.Recipients
+		tagCount += receipt.Recipients.Count()
+	}
+	var recovery Recovery
+	for recipient := range recipients.All() {
+		recovery.addRecipient(recipient, justified)
+	}
+	threshold, faultLimit := int(s.Threshold), s.GetFaultLimit()
+	return computeSize(len(receipts), tagCount, len(recovery.Groups), recipients.Count()) <=
+		computeSize(threshold, threshold*faultLimit, 1, faultLimit)
+}
+
 func (r *Recovery) addRecipient(recipient Index, justified []JustifiedDealing) {
 	var dealers IndexSet
 	for _, dealing := range justified {

@@ -251,7 +251,7 @@ func (s *Session) verifyDealers(certificate *Certificate, batch *signature.Batch
 }
 
 func (s *Session) decodeConstant(commitments []byte) (group.Point, error) {
-	constant, err := s.Group.DecodePoint(commitments[:s.Group.GetPointSize()])
+	constant, err := s.Group.DecodePoint(commitments[:min(len(commitments), s.Group.GetPointSize())])
 	if err != nil {
 		return nil, fmt.Errorf("joint constant term: %w", err)
 	}

@@ -20,6 +20,7 @@ var bodyKinds = wire.NewUnion(map[uint8]Body{
 	12: (*Convict)(nil),
 	13: (*ReleaseRecovery)(nil),
 
+	18: (*verifiedIssue)(nil),
 	40: (*Enroll)(nil),
 	41: (*CancelEnrollment)(nil),
 	42: (*AdvanceEnrollment)(nil),

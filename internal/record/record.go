@@ -48,7 +48,17 @@ type Record struct {
 func (r *Record) Transcode(c *wire.Codec) {
 	c.Version(FormatVersion)
 	wire.Uint(c, &r.Time)
-	bodyKinds.Transcode(c, &r.Body)
+	body := r.Body
+	if issue, isIssue := body.(*Issue); isIssue && len(issue.Verifications) > 0 {
+		body = (*verifiedIssue)(issue)
+	}
+	if bodyKinds.Transcode(c, &body); !c.IsDecoding() {
+		return
+	}
+	if verified, isVerified := body.(*verifiedIssue); isVerified {
+		body = (*Issue)(verified)
+	}
+	r.Body = body
 }
 
 // Genesis is the record at index 0. It binds the log to the genesis file, and cannot be proposed.

@@ -55,16 +55,29 @@ func (o *Open) VerifyDraw(source protocol.AuthoritySource) error {
 	return nil
 }
 
-// Issue closes a session with a key. The proposer must have verified the record's cryptography.
+// Issue closes a session with a key. The ledger does not verify the key's cryptography itself.
 type Issue struct {
 	SessionID protocol.SessionID
 	Key       protocol.KeyRecord
+	// Verifications holds, from protocol version 3, the signatures of the replicas that have verified Key.
+	Verifications []protocol.Approval
 }
 
-// Transcode implements wire.Value.
+// Transcode implements wire.Value. It omits Verifications.
 func (i *Issue) Transcode(c *wire.Codec) {
 	c.Fixed(i.SessionID[:])
 	i.Key.Transcode(c)
+}
+
+// verifiedIssue is the record kind of an Issue with Verifications. It exists only inside Record.Transcode.
+type verifiedIssue Issue
+
+// Transcode implements wire.Value.
+func (i *verifiedIssue) Transcode(c *wire.Codec) {
+	(*Issue)(i).Transcode(c)
+	if wire.List(c, &i.Verifications, protocol.VerificationQuorum); len(i.Verifications) == 0 {
+		c.Fail("a verified issue has no verifications")
+	}
 }
 
 // Abort closes a session without a key.

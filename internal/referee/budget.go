@@ -79,7 +79,7 @@ func (n *Node) classifyMessage(peer signature.PublicKey, received message.Messag
 		return budgetLateHeader, 1
 	case *message.EpochRegistration:
 		return budgetEpoch, 1
-	case *message.OutcomeQuery, *message.CertifiedOutcomeQuery, *message.StatementQuery:
+	case *message.SessionQuery, *message.OutcomeQuery, *message.CertifiedOutcomeQuery, *message.StatementQuery:
 		if operator := n.GetView().Registry.FindOperatorByKey(peer); operator != nil && operator.IsRemoved() {
 			return budgetQuery, removedQueryTokenCount
 		}

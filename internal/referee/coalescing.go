@@ -45,8 +45,10 @@ func newCoalescingSender(n *Node) *coalescingSender {
 
 func isDeferrable(m message.Message) bool {
 	switch m := m.(type) {
-	case *message.KeyRequest, *message.VerificationRequest, *message.VerificationResponse:
+	case *message.KeyRequest, *message.KeyVerification:
 		return true
+	case *message.KeyVerificationRequest:
+		return m.Draft != nil && m.Draft.Dispute == nil
 	case *message.Release:
 		return !m.Disputed
 	}

@@ -41,6 +41,10 @@ type Coordinator struct {
 	sessions    map[protocol.SessionID]*coordinatedSession
 	quorumDelay dkg.DelayEstimator
 	absences    *absencePredictor
+	archive     *dkg.Archive
+	// isReplicaConnected and lastArchiveReplica use the replicas' indices in the genesis.
+	isReplicaConnected [protocol.RefereeCount]bool
+	lastArchiveReplica int
 }
 
 type coordinatorPhase uint8
@@ -65,6 +69,8 @@ type coordinatedSession struct {
 	dealings          []*protocol.Dealing // By member index - 1.
 	proposals         []message.Message   // By member index - 1.
 	certificate       protocol.Certificate
+	// verifier is nil unless the leader has named one.
+	verifier *message.VerifierAssignment
 	// result is the certificate or the dispute request that was sent to the leader.
 	result message.Message
 }
@@ -72,7 +78,7 @@ type coordinatedSession struct {
 // New returns a coordinator without sessions.
 func New(config Config) *Coordinator {
 	return &Coordinator{config: config, sessions: make(map[protocol.SessionID]*coordinatedSession),
-		absences: newAbsencePredictor(config.Loop)}
+		absences: newAbsencePredictor(config.Loop), archive: dkg.NewArchive(config.Sender, archivedSessionCount)}
 }
 
 // GetSessionCount returns the number of sessions that the leader has not released.
@@ -84,6 +90,10 @@ func (c *Coordinator) HandleMessage(from signature.PublicKey, received message.M
 	case *message.Assignment:
 		if protocol.ContainsParty(c.config.Genesis.Referees, from) {
 			c.handleAssignment(from, received)
+		}
+	case *message.VerifierAssignment:
+		if s := c.sessions[received.SessionID]; s != nil && from == s.leader {
+			s.verifier = received
 		}
 	case *message.Release:
 		if s := c.sessions[received.SessionID]; s != nil && from == s.leader {
@@ -111,18 +121,21 @@ func (c *Coordinator) HandleMessage(from signature.PublicKey, received message.M
 		if s, _ := c.findEndorser(received.SessionID, from); s != nil {
 			c.requestDispute(s)
 		}
+		c.archive.HandleRefusal(from, received)
 	}
 }
 
 // HandleConnect repeats what the peer may have missed.
 func (c *Coordinator) HandleConnect(peer signature.PublicKey) {
+	c.recordLink(peer, true)
+	c.archive.HandleConnect(peer)
 	for _, s := range dkg.ListByOpenIndex(c.sessions) {
 		dealer, member := s.FindRoles(peer)
 		switch {
 		case s.phase == phaseSubmitted && peer == s.leader:
 			c.config.Sender.Send(peer, s.result)
 		case s.phase != phaseSubmitted && (dealer != 0 || member != 0):
-			c.config.Sender.Send(peer, &message.DealRequest{Signed: s.Signed})
+			c.config.Sender.Send(peer, s.newDealRequest())
 			if s.phase == phaseEndorsing && s.isAwaiting(member) {
 				c.config.Sender.Send(peer, s.proposals[member-1])
 			}
@@ -130,8 +143,21 @@ func (c *Coordinator) HandleConnect(peer signature.PublicKey) {
 	}
 }
 
-// HandleDisconnect does nothing: grace periods cover lost peers.
-func (c *Coordinator) HandleDisconnect(signature.PublicKey) {}
+// HandleDisconnect ends no session: grace periods cover lost peers.
+func (c *Coordinator) HandleDisconnect(peer signature.PublicKey) { c.recordLink(peer, false) }
+
+func (c *Coordinator) recordLink(peer signature.PublicKey, isConnected bool) {
+	if index := protocol.FindParty(c.config.Genesis.Referees, peer); index >= 0 {
+		c.isReplicaConnected[index] = isConnected
+	}
+}
+
+// newDealRequest omits the exchange proofs, 64 bytes per dealer, which only a complaint needs.
+func (s *coordinatedSession) newDealRequest() *message.DealRequest {
+	withoutProofs := *s.Signed
+	withoutProofs.ExchangeProofs = nil
+	return &message.DealRequest{Signed: &withoutProofs}
+}
 
 func (s *coordinatedSession) isAwaiting(index protocol.Index) bool {
 	return (s.awaited &^ s.answered).Contains(index)
@@ -169,7 +195,7 @@ func (c *Coordinator) handleAssignment(leader signature.PublicKey, assignment *m
 		len(described.Members))}
 	c.sessions[s.SessionID] = s
 	c.startPhase(s, phaseDealing, s.GetAllIndices()&^assignment.SkippedDealers)
-	request := &message.DealRequest{Signed: s.Signed}
+	request := s.newDealRequest()
 	for _, operator := range s.ListOperators() {
 		c.config.Sender.Send(operator, request)
 	}
@@ -250,6 +276,8 @@ func (c *Coordinator) proposeTranscript(s *coordinatedSession) {
 		}
 		s.certificate, s.proposals = certificate, proposals
 		c.startPhase(s, phaseEndorsing, s.GetAllIndices())
+		c.archiveDealings(s, dealings)
+		c.announceVerifier(s)
 		for index, proposal := range proposals {
 			c.config.Sender.Send(s.Members[index].SigningKey, proposal)
 		}

@@ -3,7 +3,6 @@
 package dispute
 
 import (
-	"io"
 	"log/slog"
 	"time"
 
@@ -26,6 +25,8 @@ const (
 	AbortTooFewDealers AbortReason = iota + 1
 	// AbortMemberOffline means that a member went offline while disputes were at their limit, so a new draw is cheaper.
 	AbortMemberOffline
+	// AbortInvalidKey means that the qualified dealings sum to no valid key, which takes more than f faulty members.
+	AbortInvalidKey
 )
 
 // Abort describes a session that ends without a key.
@@ -44,33 +45,38 @@ type ArbiterLedger interface {
 	IsEjected(operator signature.PublicKey) bool
 	// IsOffline reports whether new draws skip the operator.
 	IsOffline(operator signature.PublicKey) bool
-	// ProposeIssue receives a nil recovery unless the record has receipts.
-	ProposeIssue(session *protocol.Session, record *protocol.KeyRecord, recovery *protocol.Recovery, done func(error))
+	ProposeIssue(session *protocol.Session, key *protocol.VerifiedKey, done func(error))
 	ProposeAbort(session *protocol.Session, abort Abort, done func(error))
+}
+
+// KeyVerifier turns drafts into keys that the ledger accepts.
+type KeyVerifier interface {
+	// PrepareCertificate follows each assignment of a session to a coordinator.
+	PrepareCertificate(session *protocol.Session, coordinator signature.PublicKey)
+	// PrepareKey announces a likely argument of VerifyKey. The results of its justifications must not be read yet.
+	PrepareKey(session *protocol.Session, draft *protocol.KeyDraft, inputs *protocol.DisputeInputs)
+	// VerifyKey calls done inside the loop, after it has returned. An error means that draft is invalid.
+	VerifyKey(session *protocol.Session, draft *protocol.KeyDraft, inputs *protocol.DisputeInputs,
+		done func(*protocol.VerifiedKey, error))
 }
 
 // ArbiterConfig holds the ports and limits of an Arbiter.
 type ArbiterConfig struct {
 	Genesis *protocol.Genesis
-	VRFKey  *signature.PrivateKey
 	// MaxDisputes limits concurrent disputes. One coordinator's sessions get at most two thirds of it.
 	MaxDisputes int
 	Loop        eventloop.Loop
 	Sender      message.Sender
 	Ledger      ArbiterLedger
+	Verifier    KeyVerifier
 	// ReportEvidence receives evidence that the arbiter has found. Its session stays open until the call of done.
 	ReportEvidence func(evidence *protocol.Evidence, culprit signature.PublicKey, done func())
 	// IsFailureSuspected, if set, reports whether many operators are overdue or have just been marked offline.
 	IsFailureSuspected func() bool
-	// DelegateVerification, if set, calls done with another replica's result of BuildUnanimousRecord, or
-	// with nil, possibly before it returns. After nil, the arbiter verifies the certificate itself.
-	DelegateVerification func(session *protocol.Session, certificate *protocol.Certificate, done func(*protocol.KeyRecord))
 	// OnMissingDealings, if set, receives the dealers that a coordinator's dispute request omits. It is for diagnostics
 	// only.
 	OnMissingDealings func(session *protocol.Session, dealers protocol.IndexSet)
-	// Random must be unpredictable to operators.
-	Random io.Reader
-	Logger *slog.Logger
+	Logger            *slog.Logger
 }
 
 // Statistics counts an Arbiter's work.
@@ -303,27 +309,27 @@ func (a *Arbiter) GetSessionStatus(id protocol.SessionID) (SessionStatus, bool) 
 	return status, true
 }
 
-// issueKey builds a record outside the loop and proposes it. If either step fails, the session continues as a dispute.
-func (a *Arbiter) issueKey(s *arbitratedSession, build func() (*protocol.KeyRecord, *protocol.Recovery, error)) {
+// issueKey has a draft verified, and proposes its key. The session continues as a dispute if the ledger rejects the
+// key, or if a coordinator's certificate is invalid.
+func (a *Arbiter) issueKey(s *arbitratedSession, draft *protocol.KeyDraft, inputs *protocol.DisputeInputs) {
 	s.phase = PhaseClosing
 	s.timer.StopTimer()
-	var record *protocol.KeyRecord
-	var recovery *protocol.Recovery
-	var err error
-	a.config.Loop.Offload(func() { record, recovery, err = build() }, func() {
-		if err != nil {
-			a.resumeSession(s, err)
+	a.config.Verifier.VerifyKey(s.Session, draft, inputs, func(key *protocol.VerifiedKey, err error) {
+		switch {
+		case s.phase != PhaseClosing:
 			return
+		case err == nil:
+			s.proposeClosing = func() {
+				a.config.Ledger.ProposeIssue(s.Session, key, func(err error) { a.resumeSession(s, err) })
+			}
+		case draft.Dispute != nil:
+			a.config.Logger.Warn("the qualified dealings yield no valid key", "session", s.SessionID, "error", err)
+			s.proposeClosing = func() { a.abortSession(s, AbortInvalidKey) }
+		default:
+			a.resumeSession(s, err)
 		}
-		a.proposeKey(s, record, recovery)
+		a.continueSession(s)
 	})
-}
-
-func (a *Arbiter) proposeKey(s *arbitratedSession, record *protocol.KeyRecord, recovery *protocol.Recovery) {
-	s.proposeClosing = func() {
-		a.config.Ledger.ProposeIssue(s.Session, record, recovery, func(err error) { a.resumeSession(s, err) })
-	}
-	a.continueSession(s)
 }
 
 func (a *Arbiter) abortSession(s *arbitratedSession, reason AbortReason) {

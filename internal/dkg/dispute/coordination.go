@@ -95,14 +95,12 @@ func (a *Arbiter) assignCoordinator(s *arbitratedSession) {
 		a.assignmentCount++
 		coordinator.sessionCount++
 		coordinator.lastAssignment = a.assignmentCount
-		// Members complain only in a dispute, so the unanimous case omits 64 bytes per dealer.
-		withoutProofs := *s.Signed
-		withoutProofs.ExchangeProofs = nil
-		request := &message.Assignment{Signed: &withoutProofs}
+		request := &message.Assignment{Signed: s.Signed}
 		if s.IsReshare() {
 			request.SkippedDealers = a.selectSkippedDealers(s)
 		}
 		a.config.Sender.Send(coordinator.Key, request)
+		a.config.Verifier.PrepareCertificate(s.Session, coordinator.Key)
 	}
 	a.startStallTimer(s, current, true)
 }
@@ -167,38 +165,9 @@ func (a *Arbiter) findResultSource(id protocol.SessionID, from signature.PublicK
 
 func (a *Arbiter) handleCertificate(from signature.PublicKey, submission *message.CertificateSubmission) {
 	s, source := a.findResultSource(submission.SessionID, from)
-	if source == nil || s.phase != PhaseCoordinated {
-		return
+	if source != nil && s.phase == PhaseCoordinated {
+		a.issueKey(s, &protocol.KeyDraft{Certificate: &submission.Certificate}, nil)
 	}
-	s.phase = PhaseClosing
-	s.timer.StopTimer()
-	handleRecord := func(record *protocol.KeyRecord) {
-		switch {
-		case s.phase != PhaseClosing:
-		case record != nil:
-			a.proposeKey(s, record, nil)
-		default:
-			a.issueKey(s, func() (*protocol.KeyRecord, *protocol.Recovery, error) {
-				record, err := BuildUnanimousRecord(s.Session, &submission.Certificate, a.config.VRFKey)
-				return record, nil, err
-			})
-		}
-	}
-	if a.config.DelegateVerification == nil {
-		handleRecord(nil)
-	} else {
-		a.config.DelegateVerification(s.Session, &submission.Certificate, handleRecord)
-	}
-}
-
-// BuildUnanimousRecord verifies a coordinator's certificate and returns its key record.
-func BuildUnanimousRecord(
-	session *protocol.Session, certificate *protocol.Certificate, vrfKey *signature.PrivateKey,
-) (*protocol.KeyRecord, error) {
-	if err := session.VerifyUnanimousCertificate(certificate); err != nil {
-		return nil, err
-	}
-	return session.NewKeyRecord(certificate, nil, vrfKey)
 }
 
 func (a *Arbiter) handleDisputeRequest(from signature.PublicKey, request *message.DisputeRequest) {

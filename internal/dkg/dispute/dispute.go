@@ -25,9 +25,10 @@ type dispute struct {
 	acknowledgements               []*protocol.Acknowledgement // By member index - 1.
 	acknowledged                   protocol.IndexSet           // The members that sent any acknowledgement.
 	ejectedDealers, ejectedMembers protocol.IndexSet
-	// checks holds each member's combination check of checkedDealers, by member index - 1.
-	checks         []protocol.CombinationCheck
-	checkedDealers protocol.IndexSet
+	// recipients is the set of the latest request for a justification.
+	recipients protocol.IndexSet
+	// preparedState holds the dealers and the acknowledging members of the latest call of PrepareKey.
+	preparedState [2]protocol.IndexSet
 	// pendingCount counts running verifications. No deadline takes effect before they end.
 	pendingCount int
 	// unverified holds the justifications of the next batch, the first of which arrived at batchStartTime.
@@ -37,7 +38,7 @@ type dispute struct {
 	disputeClock
 }
 
-// dealerStage is the progress of a served dealing. It only increases.
+// dealerStage is the progress of a served dealing. Only repeatJustifications lowers it.
 type dealerStage uint8
 
 const (
@@ -47,7 +48,7 @@ const (
 	stageAccepted
 	// stageRequested starts at requestTime, when the dealer is asked for a justification.
 	stageRequested
-	// stageAnswered starts with the first justification that covers the recipients. Only that one is verified.
+	// stageAnswered starts with the first justification for exactly the recipients. Only that one is verified.
 	stageAnswered
 	stageJustified
 )
@@ -58,9 +59,9 @@ type dealerState struct {
 	header     *protocol.Header
 	dealing    *protocol.ParsedDealing
 	acceptedBy protocol.IndexSet
-	// recipients is set once, when the justification is requested.
+	// recipients is set when the justification is requested. That is nil until it arrives, and if it is invalid.
 	recipients                         protocol.IndexSet
-	justification                      *protocol.JustifiedDealing
+	justification                      *protocol.JustificationCheck
 	serveTime, quorumTime, requestTime time.Duration
 }
 
@@ -106,7 +107,9 @@ func (d *dispute) addDealings(dealings []protocol.Dealing) {
 	d.offloadVerification(func() {
 		for index, dealing := range unknown {
 			if isAuthentic[index] = s.AuthenticateDealing(dealing) == nil; isAuthentic[index] {
-				parsed[index], _ = s.ValidateDealing(dealing) // The evidence states the reason.
+				if parsed[index], _ = s.ValidateDealing(dealing); parsed[index] != nil { // The evidence states the reason.
+					parsed[index].RestoreHints()
+				}
 			}
 		}
 	}, func() {
@@ -191,32 +194,10 @@ func (d *dispute) sendUpdate(operator signature.PublicKey, offered protocol.Inde
 		}
 		offered &= d.served &^ d.ejectedDealers
 		update.Dealings = d.listDealings(offered)
-		if d.checks != nil && offered == d.checkedDealers {
-			update.Check = &d.checks[member-1]
-		}
 	}
 	if update.NeedDealing || update.Recipients != 0 || len(update.Dealings) > 0 {
 		d.arbiter.config.Sender.Send(operator, update)
 	}
-}
-
-// combineDealings starts to compute the combination checks of the held dealings, and reports whether it did.
-// They save each member the decoding of every commitment, which is a quarter of the cost of a dispute.
-func (d *dispute) combineDealings() bool {
-	dealers := d.held &^ d.ejectedDealers
-	weights, err := protocol.DrawCheckWeights(d.arbiter.config.Random, dealers.Count())
-	if err != nil || dealers.Count() < int(d.session.Threshold) {
-		return false
-	}
-	var dealings []*protocol.ParsedDealing
-	for dealer := range dealers.All() {
-		dealings = append(dealings, d.dealers[dealer-1].dealing)
-	}
-	var checks []protocol.CombinationCheck
-	d.offloadVerification(func() {
-		checks = d.session.NewCombinationChecks(dealings, weights)
-	}, func() { d.checks, d.checkedDealers = checks, dealers })
-	return true
 }
 
 func (d *dispute) broadcastUpdate(offered protocol.IndexSet, repeatRequests bool) {
@@ -253,52 +234,4 @@ func (d *dispute) newAbort(reason AbortReason) Abort {
 		abort.MissingMembers = 0 // Nobody was asked for an acknowledgement.
 	}
 	return abort
-}
-
-// trimReshareDealers drops justified dealers while more than t are qualified. Any t define the same key, and a
-// reshare stores each justification separately.
-func (d *dispute) trimReshareDealers(qualified protocol.IndexSet) protocol.IndexSet {
-	for dealer := range qualified.All() {
-		if qualified.Count() > int(d.session.Threshold) && d.findUnserved(&d.dealers[dealer-1]) != 0 {
-			qualified.Remove(dealer)
-		}
-	}
-	return qualified
-}
-
-// issueKey sums the qualified dealings and the justifications that some member still depends on.
-func (d *dispute) issueKey(qualified protocol.IndexSet) {
-	s := d.session
-	if s.IsReshare() {
-		qualified = d.trimReshareDealers(qualified)
-	}
-	record := &protocol.DisputeRecord{Ejected: d.ejectedMembers,
-		ExcludedHeaders: d.listHeaders(s.GetAllIndices() &^ qualified)}
-	for member := range d.acknowledged.All() {
-		record.Acknowledgements = append(record.Acknowledgements, *d.acknowledgements[member-1])
-	}
-	var dealings []*protocol.ParsedDealing
-	var justified []protocol.JustifiedDealing
-	for dealer := range qualified.All() {
-		state := &d.dealers[dealer-1]
-		dealings = append(dealings, state.dealing)
-		if d.findUnserved(state) != 0 {
-			justified = append(justified, *state.justification)
-			record.Receipts = append(record.Receipts, state.justification.Receipt)
-		}
-	}
-	d.arbiter.issueKey(s, func() (*protocol.KeyRecord, *protocol.Recovery, error) {
-		var recovery *protocol.Recovery
-		if len(justified) > 0 {
-			recovery = s.NewRecovery(justified)
-			record.RecoveryDigest = recovery.ComputeDigest()
-		}
-		possession, err := s.AggregatePossession(dealings)
-		if err != nil {
-			return nil, nil, err
-		}
-		key, err := s.NewKeyRecord(&protocol.Certificate{Transcript: s.CombineDealings(dealings), Possession: possession},
-			record, d.arbiter.config.VRFKey)
-		return key, recovery, err
-	})
 }

@@ -5,25 +5,70 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
 const (
-	// justificationBatchSize balances the saving of a batch against the use of several cores (journal/dispute-cost.md).
-	justificationBatchSize = 7
+	// JustificationBatchSize balances the saving of a batch against the use of several cores (journal/dispute-cost.md).
+	JustificationBatchSize = 7
 	// maxBatchDelay is how long a justification waits for others.
 	maxBatchDelay = 50 * time.Millisecond
 )
 
-// addJustification verifies at most one justification per dealer. One for other recipients is stale, and ignored.
+// collectUnserved returns the members that have not accepted one of these dealers' dealings, although t others have.
+func (d *dispute) collectUnserved(dealers protocol.IndexSet) (members protocol.IndexSet) {
+	for dealer := range dealers.All() {
+		if state := &d.dealers[dealer-1]; state.stage != stageUnaccepted {
+			members |= d.findUnserved(state)
+		}
+	}
+	return members
+}
+
+// chooseRecipients returns at most f members that include unserved. It gives all dealers the same set if it can,
+// because only their justifications sum to one recovery group.
+func (d *dispute) chooseRecipients(unserved protocol.IndexSet) protocol.IndexSet {
+	all := d.collectUnserved(d.served &^ d.ejectedDealers)
+	for _, candidate := range []protocol.IndexSet{d.recipients, d.recipients | all, all} {
+		if unserved&^candidate == 0 && candidate.Count() <= d.session.GetFaultLimit() {
+			return candidate
+		}
+	}
+	return unserved
+}
+
+func (d *dispute) requestJustification(dealer protocol.Index, recipients protocol.IndexSet) {
+	s, state := d.session, &d.dealers[dealer-1]
+	state.stage, state.recipients, state.justification, state.requestTime = stageRequested, recipients, nil, d.now
+	d.recipients = recipients
+	d.arbiter.config.Sender.Send(s.GetDealer(dealer).SigningKey,
+		&message.DisputeUpdate{Signed: s.Signed, Held: d.served, Recipients: recipients})
+}
+
+// repeatJustifications is for justifications that exceed the size limit, because more than f members were unserved when
+// they were requested. Once at most f are, it asks the dealers for that one set, and reports whether it asked any.
+func (d *dispute) repeatJustifications(dealers protocol.IndexSet) (hasRequested bool) {
+	recipients := d.collectUnserved(dealers)
+	for dealer := range dealers.All() {
+		state := &d.dealers[dealer-1]
+		if recipients.Count() <= d.session.GetFaultLimit() && d.findUnserved(state) != 0 && state.recipients != recipients {
+			d.requestJustification(dealer, recipients)
+			hasRequested = true
+		}
+	}
+	return hasRequested
+}
+
+// addJustification verifies at most one justification per request. It ignores one for any other set of recipients.
 func (d *dispute) addJustification(from signature.PublicKey, justification *protocol.Justification) {
 	s, receipt := d.session, &justification.Receipt
 	if receipt.Dealer == 0 || receipt.Dealer != protocol.FindIndex(s.GetDealers(), from) {
 		return
 	}
 	state := &d.dealers[receipt.Dealer-1]
-	if state.stage != stageRequested || state.recipients&^receipt.Recipients != 0 {
+	if state.stage != stageRequested || state.recipients != receipt.Recipients {
 		return
 	}
 	state.stage = stageAnswered
@@ -31,7 +76,8 @@ func (d *dispute) addJustification(from signature.PublicKey, justification *prot
 	if len(d.unverified) == 0 {
 		d.batchStartTime = d.arbiter.config.Loop.Now()
 	}
-	d.unverified = append(d.unverified, &protocol.JustificationCheck{Dealing: state.dealing, Justification: justification})
+	state.justification = &protocol.JustificationCheck{Dealing: state.dealing, Justification: justification}
+	d.unverified = append(d.unverified, state.justification)
 	d.evaluateRounds()
 }
 
@@ -39,7 +85,7 @@ func (d *dispute) addJustification(from signature.PublicKey, justification *prot
 func (d *dispute) verifyDueJustifications() {
 	checks := d.unverified
 	isAwaited := func(state dealerState) bool { return state.stage == stageRequested }
-	if len(checks) == 0 || len(checks) < justificationBatchSize && slices.ContainsFunc(d.dealers, isAwaited) &&
+	if len(checks) == 0 || len(checks) < JustificationBatchSize && slices.ContainsFunc(d.dealers, isAwaited) &&
 		d.now < d.batchStartTime+maxBatchDelay {
 		return
 	}
@@ -52,11 +98,12 @@ func (d *dispute) verifyDueJustifications() {
 }
 
 func (d *dispute) recordJustification(check *protocol.JustificationCheck) {
-	if receipt := check.Justification.Receipt; check.Err == nil {
-		d.dealers[receipt.Dealer-1].stage = stageJustified
-		d.dealers[receipt.Dealer-1].justification = &protocol.JustifiedDealing{Dealing: check.Dealing, Receipt: receipt,
-			Ciphertext: check.Ciphertext}
-	} else if errors.Is(check.Err, protocol.ErrInvalidJustification) {
+	state := &d.dealers[check.Justification.Receipt.Dealer-1]
+	if check.Err == nil {
+		state.stage = stageJustified
+		return
+	}
+	if state.justification = nil; errors.Is(check.Err, protocol.ErrInvalidJustification) {
 		evidence := d.session.NewDealingEvidence(check.Dealing.Dealing)
 		evidence.Justification = check.Justification
 		d.arbiter.convictDealer(d.session, evidence)

@@ -4,13 +4,13 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
-	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
 
 // qualification is the result of one evaluation of all dealers.
 type qualification struct {
-	qualified protocol.IndexSet
+	// answered also lists the dealers that lack only a deadline or the verification of their justification.
+	qualified, answered protocol.IndexSet
 	// isWaiting is set if an unexpired deadline could still add a dealer or bring a complaint.
 	isWaiting bool
 	// deadlines lists the times at which the result can change without a message.
@@ -39,6 +39,9 @@ func (d *dispute) qualifyDealers() (result qualification) {
 	}
 
 	for dealer := range (candidates &^ awaited).All() {
+		if state := &d.dealers[dealer-1]; state.justification != nil || d.findUnserved(state) == 0 {
+			result.answered.Add(dealer)
+		}
 		if isQualified, deadline := d.advanceDealer(dealer, isAwaitingMember); isQualified {
 			result.qualified.Add(dealer)
 		} else if d.now < deadline {
@@ -60,7 +63,7 @@ func (d *dispute) qualifyDealers() (result qualification) {
 func (d *dispute) advanceDealer(
 	dealer protocol.Index, isAwaitingMember bool,
 ) (isQualified bool, deadline time.Duration) {
-	s, state := d.session, &d.dealers[dealer-1]
+	state := &d.dealers[dealer-1]
 	unserved, window := d.findUnserved(state), d.getComplaintWindow()
 	switch {
 	case state.stage == stageUnaccepted:
@@ -80,9 +83,7 @@ func (d *dispute) advanceDealer(
 		if d.now < state.quorumTime+grace {
 			return false, state.quorumTime + grace
 		}
-		state.stage, state.recipients, state.requestTime = stageRequested, unserved, d.now
-		d.arbiter.config.Sender.Send(s.GetDealer(dealer).SigningKey, &message.DisputeUpdate{Signed: s.Signed, Held: d.served,
-			Recipients: unserved})
+		d.requestJustification(dealer, d.chooseRecipients(unserved))
 	}
 	return false, state.requestTime + d.getJustificationTimeout()
 }

@@ -26,8 +26,8 @@ type round uint8
 const (
 	// roundQueued collects a coordinator's dealings while the dispute waits for a slot.
 	roundQueued round = iota
-	// roundCombining verifies those dealings and computes the members' combination checks.
-	roundCombining
+	// roundVerifying verifies those dealings.
+	roundVerifying
 	// roundAcknowledging serves dealings and requests the missing ones, until t members have accepted one.
 	roundAcknowledging
 	// roundJustifying also requests justifications and qualifies dealers.
@@ -53,7 +53,7 @@ func (c *disputeClock) getComplaintWindow() time.Duration {
 
 func (d *dispute) startRounds() {
 	expectedDelay := d.arbiter.acknowledgementDelay.GetUpperBound()
-	d.round, d.startTime = roundCombining, d.arbiter.config.Loop.Now()
+	d.round, d.startTime = roundVerifying, d.arbiter.config.Loop.Now()
 	d.abortTime = d.startTime + dkg.ClampDuration(16*expectedDelay, minAbortTimeout, maxAbortTimeout)
 	d.retransmitInterval = max(minRetransmitInterval, 2*expectedDelay)
 	d.retransmitTime = d.startTime + d.retransmitInterval
@@ -72,8 +72,8 @@ func (d *dispute) evaluateRounds() {
 		return
 	}
 	d.now = d.arbiter.config.Loop.Now()
-	if d.round == roundCombining {
-		if d.pendingCount > 0 || d.checks == nil && d.combineDealings() {
+	if d.round == roundVerifying {
+		if d.pendingCount > 0 {
 			return
 		}
 		d.serveDealings()
@@ -91,6 +91,7 @@ func (d *dispute) evaluateRounds() {
 	if d.closeIfDecided(result) {
 		return
 	}
+	d.prepareKey(result.answered)
 	if d.now >= d.retransmitTime {
 		d.broadcastUpdate(d.served, true)
 		d.retransmitInterval *= 2
@@ -99,21 +100,28 @@ func (d *dispute) evaluateRounds() {
 	d.scheduleEvaluation(result.deadlines)
 }
 
-// closeIfDecided reports whether it has issued the key or aborted the session.
+// closeIfDecided reports whether it has issued the key, aborted the session, or started another evaluation.
 func (d *dispute) closeIfDecided(result qualification) bool {
 	s, isExpired := d.session, d.now >= d.abortTime
-	hasEnoughMembers := d.ejectedMembers.Count() <= s.GetFaultLimit()
-	switch {
-	case d.pendingCount > 0 || len(d.unverified) > 0 || s.holdCount > 0:
-		return false
-	case hasEnoughMembers && result.qualified.Count() >= int(s.Threshold) && (!result.isWaiting || isExpired):
-		d.issueKey(result.qualified)
-	case isExpired || d.ejectedDealers.Count() > s.GetFaultLimit() || !hasEnoughMembers:
-		d.arbiter.abortSession(s, AbortTooFewDealers)
-	default:
+	if d.pendingCount > 0 || len(d.unverified) > 0 || s.holdCount > 0 {
 		return false
 	}
-	return true
+	hasEnoughMembers := d.ejectedMembers.Count() <= s.GetFaultLimit()
+	if hasEnoughMembers && result.qualified.Count() >= int(s.Threshold) && (!result.isWaiting || isExpired) {
+		if draft, inputs := d.newDraft(result.qualified); draft != nil {
+			d.arbiter.issueKey(s, draft, inputs)
+			return true
+		}
+		if !isExpired && d.repeatJustifications(result.qualified) {
+			d.evaluateRounds()
+			return true
+		}
+	}
+	isAborted := isExpired || d.ejectedDealers.Count() > s.GetFaultLimit() || !hasEnoughMembers
+	if isAborted {
+		d.arbiter.abortSession(s, AbortTooFewDealers)
+	}
+	return isAborted
 }
 
 // scheduleEvaluation sets the timer to the earliest future one of deadlines and the dispute's own.
@@ -139,7 +147,7 @@ func (d *dispute) serveDealings() {
 		d.dealers[dealer-1].serveTime = d.now
 	}
 	d.served, d.lastServeTime = d.held, d.now
-	d.broadcastUpdate(unsentDealers, d.round == roundCombining)
+	d.broadcastUpdate(unsentDealers, d.round == roundVerifying)
 }
 
 func (d *dispute) markAcceptedDealings() {

@@ -1,54 +1,88 @@
 package member
 
 import (
-	"bytes"
-
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-func (m *Member) handleDisputeUpdate(s *session, leader signature.PublicKey, update *message.DisputeUpdate) {
+// justificationRequest is a replica's request for a justification.
+type justificationRequest struct {
+	runner     signature.PublicKey
+	recipients protocol.IndexSet
+}
+
+func (m *Member) handleDisputeUpdate(s *session, runner signature.PublicKey, update *message.DisputeUpdate) {
 	if update.NeedDealing {
-		m.sendDealing(s, leader)
+		m.sendDealing(s, runner)
 	}
 	if s.receiver != nil && len(update.Dealings) > 0 {
-		s.exchangeProofs = bytes.Clone(update.Signed.ExchangeProofs) // The original keeps its whole message in memory.
-		// Earlier evidence may have gone to another leader, or have been lost. It must precede the acknowledgement.
+		// Earlier evidence may have gone to another replica, or have been lost. It must precede the acknowledgement.
 		for index := range update.Dealings {
 			if submission := s.evidence[update.Dealings[index].Header.Dealer]; submission != nil {
-				m.config.Sender.Send(leader, submission)
+				m.config.Sender.Send(runner, submission)
 			}
 		}
-		m.config.Sender.Send(leader, m.answerDealings(s, update))
+		m.config.Sender.Send(runner, m.answerDealings(s, update))
 	}
-	if update.Recipients == 0 || !m.prepareDealing(s) {
+	if dealer, _ := s.FindRoles(m.config.SigningKey); dealer == 0 || m.replayFilter.isClosed(s.Descriptor) {
 		return
 	}
-	if s.justification == nil || s.justification.Receipt.Recipients != update.Recipients {
-		justification, err := s.dealer.CreateJustification(s.dealing, update.Recipients, m.config.Random)
+	if update.Recipients != 0 {
+		s.requested = &justificationRequest{runner, update.Recipients}
+	}
+	if m.isKnownOpen(s, runner) {
+		m.sendJustification(s)
+		return
+	}
+	for _, replica := range m.config.Genesis.Referees {
+		if replica.Key != runner {
+			m.config.Sender.Send(replica.Key, &message.SessionQuery{SessionID: s.SessionID, OpenIndex: s.OpenIndex})
+		}
+	}
+}
+
+// isKnownOpen reports whether the member has a source other than runner for a session's being open: it would
+// remember the outcome, or another replica has confirmed it.
+func (m *Member) isKnownOpen(s *session, runner signature.PublicKey) bool {
+	return !m.replayFilter.mayBeReplayed(s.Descriptor) || s.confirmedBy != nil && *s.confirmedBy != runner
+}
+
+func (m *Member) handleSessionConfirmation(from signature.PublicKey, confirmation *message.SessionConfirmation) {
+	s, found := m.sessions.Peek(confirmation.SessionID)
+	if found && s.OpenIndex == confirmation.OpenIndex && protocol.ContainsParty(m.config.Genesis.Referees, from) {
+		s.confirmedBy = &from
+		m.sendJustification(s)
+	}
+}
+
+// sendJustification answers the pending request, if there is one and the session is known to be open.
+func (m *Member) sendJustification(s *session) {
+	request := s.requested
+	if request == nil || !m.isKnownOpen(s, request.runner) || !m.prepareDealing(s) {
+		return
+	}
+	s.requested = nil
+	if s.justification == nil || s.justification.Receipt.Recipients != request.recipients {
+		if !m.chargeBudget(s, request.runner) {
+			return
+		}
+		justification, err := s.dealer.CreateJustification(s.dealing, request.recipients, m.config.Random)
 		if err != nil {
 			m.config.Logger.Error("cannot justify", "session", s.SessionID, "error", err)
 			return
 		}
 		s.justification = justification
 	}
-	m.config.Sender.Send(leader, &message.JustificationSubmission{SessionID: s.SessionID, Justification: *s.justification})
+	m.config.Sender.Send(request.runner,
+		&message.JustificationSubmission{SessionID: s.SessionID, Justification: *s.justification})
 }
 
-// answerDealings updates the accepted set, so that it refers to the leader's version of each dealing, and acknowledges
-// it.
+// answerDealings updates the accepted set, so that it refers to the runner's version of each dealing, and acknowledges
+// it. It checks every share itself: with a combination check, the runner could make it accept invalid ones.
 func (m *Member) answerDealings(s *session, update *message.DisputeUpdate) message.Message {
 	if s.acceptedDigests == nil {
 		s.acceptedDigests = new(protocol.HeaderDigests)
-	}
-	areAllValid := false
-	if update.Check != nil {
-		headers := make([]protocol.Header, len(update.Dealings))
-		for index := range headers {
-			headers[index] = update.Dealings[index].Header
-		}
-		areAllValid = m.checkCombination(s, headers, update.Check)
 	}
 	for index := range update.Dealings {
 		dealing := &update.Dealings[index]
@@ -57,11 +91,25 @@ func (m *Member) answerDealings(s *session, update *message.DisputeUpdate) messa
 			continue
 		}
 		s.accepted.Remove(dealer)
-		if areAllValid || m.checkDealing(s, dealing) != nil {
+		if m.checkDealing(s, dealing, update.Signed.ExchangeProofs) {
 			s.accepted.Add(dealer)
 			s.acceptedDigests[dealer-1] = digest
 		}
 	}
 	return &message.AcknowledgementSubmission{SessionID: s.SessionID,
 		Acknowledgement: s.receiver.CreateAcknowledgement(s.accepted&update.Held, s.acceptedDigests)}
+}
+
+// checkDealing reports whether a dealing is acceptable. If not, it reports any offense that the dealing proves.
+func (m *Member) checkDealing(s *session, dealing *protocol.Dealing, proofs protocol.ExchangeProofs) bool {
+	if !m.compareHeader(s, &dealing.Header) {
+		return false
+	}
+	if s.receiver.HasValidShare(dealing) {
+		return true
+	}
+	if _, evidence := s.receiver.CheckDealing(dealing, proofs); evidence != nil {
+		m.reportEvidence(s, evidence)
+	}
+	return false
 }

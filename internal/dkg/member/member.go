@@ -16,8 +16,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-// coordinatorMessageBudget is how many messages of one coordinator a member handles per session.
-const coordinatorMessageBudget = 16
+// peerMessageBudget is how many messages of one coordinator, or justifications for one replica, a session may cost.
+const peerMessageBudget = 16
 
 // Host is the operator that a Member runs on.
 type Host interface {
@@ -59,6 +59,8 @@ type Member struct {
 	replayFilter      *replayFilter
 	warningLimiter    *rate.Limiter
 	lateHeaders       lateHeaderQueue
+	// openRefusals lists the sessions whose refusal the member still repeats.
+	openRefusals map[protocol.SessionID]bool
 }
 
 type session struct {
@@ -68,8 +70,8 @@ type session struct {
 	receiver    *protocol.Receiver // Nil unless the operator is a member.
 	dealer      *protocol.Dealer   // Nil until it has dealt.
 	dealing     *protocol.Dealing
-	// exchangeProofs is replaced by the leader's in a dispute, since a coordinator may omit or alter it.
-	exchangeProofs protocol.ExchangeProofs
+	// verifier, unless nil, names the replica that also gets the endorsement.
+	verifier *message.VerifierAssignment
 	// seenHeaders holds the first header of each dealer, by member index - 1. Its signature is verified only on a
 	// conflict.
 	seenHeaders []protocol.Header
@@ -81,6 +83,10 @@ type session struct {
 	// evidence holds what this member has found against each dealer. It is nil until there is any.
 	evidence      map[protocol.Index]*message.EvidenceSubmission
 	justification *protocol.Justification
+	// requested is the unanswered request for a justification, and confirmedBy a replica that has confirmed that the
+	// session is open. Each may be nil.
+	requested     *justificationRequest
+	confirmedBy   *signature.PublicKey
 	messageCounts map[signature.PublicKey]int
 }
 
@@ -91,7 +97,7 @@ func New(config Config) *Member {
 	}
 	sessions, _ := simplelru.NewLRU[protocol.SessionID, *session](maxMemberSessions, nil) // Fails only for a size below 1.
 	return &Member{config: config, verifier: protocol.NewCredentialVerifier(config.Authority), sessions: sessions,
-		replayFilter:   newReplayFilter(),
+		replayFilter: newReplayFilter(), openRefusals: make(map[protocol.SessionID]bool),
 		warningLimiter: rate.NewLimiter(warningsPerSecond, warningBurst), lateHeaders: lateHeaderQueue{loop: config.Loop,
 			host: config.Host}}
 }
@@ -106,10 +112,16 @@ func (m *Member) HandleMessage(from signature.PublicKey, received message.Messag
 		if s := m.openCoordinatedSession(from, received.Signed); m.chargeBudget(s, from) {
 			m.sendDealing(s, from)
 		}
+	case *message.VerifierAssignment:
+		if s, found := m.sessions.Peek(received.SessionID); found {
+			s.verifier = received
+		}
 	case *message.JointProposal:
-		m.answerProposal(from, received.SessionID, func(s *session) *protocol.Transcript {
-			return m.checkJointProposal(s, received)
-		})
+		m.answerProposal(from, received)
+	case *message.SignedDealings:
+		m.auditDealings(from, received)
+	case *message.SessionConfirmation:
+		m.handleSessionConfirmation(from, received)
 	case *message.DisputeUpdate:
 		if !protocol.ContainsParty(m.config.Genesis.Referees, from) {
 			return
@@ -124,12 +136,12 @@ func (m *Member) HandleMessage(from signature.PublicKey, received message.Messag
 	}
 }
 
-func (m *Member) chargeBudget(s *session, coordinator signature.PublicKey) bool {
+func (m *Member) chargeBudget(s *session, peer signature.PublicKey) bool {
 	if s == nil {
 		return false
 	}
-	s.messageCounts[coordinator]++
-	return s.messageCounts[coordinator] <= coordinatorMessageBudget
+	s.messageCounts[peer]++
+	return s.messageCounts[peer] <= peerMessageBudget
 }
 
 // prepareDealing creates the operator's dealing once, and reports whether it has one.
@@ -160,53 +172,40 @@ func (m *Member) sendDealing(s *session, to signature.PublicKey) {
 	}
 }
 
-// answerProposal endorses the transcript that check returns if it holds a valid joint share, and otherwise refuses.
-func (m *Member) answerProposal(
-	from signature.PublicKey, id protocol.SessionID, check func(*session) *protocol.Transcript,
-) {
-	if s, found := m.sessions.Get(id); found && s.receiver != nil {
-		if !m.chargeBudget(s, from) {
+// answerProposal endorses a proposal that holds valid shares, and otherwise refuses it.
+func (m *Member) answerProposal(from signature.PublicKey, proposal *message.JointProposal) {
+	if s, found := m.sessions.Get(proposal.SessionID); found && s.receiver != nil {
+		if !m.chargeBudget(s, from) || m.checkJointProposal(s, proposal) && m.sendEndorsement(s, from, proposal) {
 			return
 		}
-		if transcript := check(s); transcript != nil {
-			if endorsement, err := s.receiver.EndorseTranscript(transcript); err == nil {
-				s.endorsed = transcript
-				m.config.Sender.Send(from, &message.Endorsement{SessionID: id, Signature: endorsement})
-				return
-			}
-		}
+		m.requestDealings(from, s.SessionID)
 	}
-	m.config.Sender.Send(from, &message.Refusal{SessionID: id})
+	m.config.Sender.Send(from, &message.Refusal{SessionID: proposal.SessionID})
 }
 
-// checkJointProposal verifies no header's signature: the endorsement covers the headers, and the referee verifies them.
-func (m *Member) checkJointProposal(s *session, proposal *message.JointProposal) *protocol.Transcript {
+// checkJointProposal compares all headers with those seen before, and tests their dealers' shares together.
+// It verifies no header's signature: the endorsement covers the headers, and the referee verifies them.
+func (m *Member) checkJointProposal(s *session, proposal *message.JointProposal) bool {
 	headers := proposal.Transcript.Headers
-	if !m.checkCombination(s, headers, &proposal.Check) || !s.IsReshare() && len(headers) != len(s.Members) {
-		return nil
-	}
-	return &proposal.Transcript
-}
-
-// checkCombination compares all headers with those seen before, and tests their dealers' shares together.
-func (m *Member) checkCombination(s *session, headers []protocol.Header, check *protocol.CombinationCheck) bool {
-	isAcceptable := true
+	isAcceptable := s.IsReshare() || len(headers) == len(s.Members)
 	for index := range headers {
 		isAcceptable = m.compareHeader(s, &headers[index]) && isAcceptable
 	}
-	return isAcceptable && s.receiver.VerifyCombination(headers, check) == nil
+	return isAcceptable && s.receiver.VerifyCombination(headers, &proposal.Check) == nil
 }
 
-// checkDealing returns the parsed dealing if it is acceptable, and reports any offense that it proves.
-func (m *Member) checkDealing(s *session, dealing *protocol.Dealing) *protocol.ParsedDealing {
-	if !m.compareHeader(s, &dealing.Header) {
-		return nil
+// sendEndorsement reports false, and sends nothing, if the joint share is invalid.
+func (m *Member) sendEndorsement(s *session, coordinator signature.PublicKey, proposal *message.JointProposal) bool {
+	signed, err := s.receiver.EndorseTranscript(&proposal.Transcript)
+	if err != nil {
+		return false
 	}
-	parsed, evidence := s.receiver.CheckDealing(dealing, s.exchangeProofs)
-	if evidence != nil {
-		m.reportEvidence(s, evidence)
+	s.endorsed = &proposal.Transcript
+	endorsement := &message.Endorsement{SessionID: s.SessionID, Signature: signed}
+	if m.config.Sender.Send(coordinator, endorsement); s.verifier != nil {
+		m.config.Sender.Send(m.config.Genesis.Referees[s.verifier.Replica].Key, endorsement)
 	}
-	return parsed
+	return true
 }
 
 // FindReceiver returns the receiver that took part in the session with this descriptor, or nil.

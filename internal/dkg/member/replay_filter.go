@@ -50,10 +50,15 @@ func (f *replayFilter) recordOutcome(outcome *protocol.Outcome) {
 func (f *replayFilter) admitDescriptor(
 	coordinator signature.PublicKey, descriptor *protocol.Descriptor, now time.Duration,
 ) bool {
-	if openIndex, found := f.closed.Peek(descriptor.SessionID); found && openIndex == descriptor.OpenIndex {
+	if f.isClosed(descriptor) {
 		return false
 	}
 	return !f.mayBeReplayed(descriptor) || f.chargeToken(coordinator, now)
+}
+
+func (f *replayFilter) isClosed(descriptor *protocol.Descriptor) bool {
+	openIndex, found := f.closed.Peek(descriptor.SessionID)
+	return found && openIndex == descriptor.OpenIndex
 }
 
 func (f *replayFilter) mayBeReplayed(descriptor *protocol.Descriptor) bool {

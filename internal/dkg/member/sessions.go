@@ -44,9 +44,17 @@ func (m *Member) openCoordinatedSession(coordinator signature.PublicKey, signed 
 	return s
 }
 
+// findSession returns the session that the member remembers for descriptor, or nil.
+func (m *Member) findSession(descriptor *protocol.Descriptor) *session {
+	if s, found := m.sessions.Get(descriptor.SessionID); found && s.Context == descriptor.ComputeContext() {
+		return s
+	}
+	return nil
+}
+
 // openSession returns the session of an authorized descriptor.
 func (m *Member) openSession(signed *protocol.SignedDescriptor) (*session, error) {
-	if s, found := m.sessions.Get(signed.Descriptor.SessionID); found && s.Context == signed.Descriptor.ComputeContext() {
+	if s := m.findSession(&signed.Descriptor); s != nil {
 		return s, nil
 	}
 	s, err := m.newSession(signed)
@@ -97,7 +105,7 @@ func (m *Member) newSession(signed *protocol.SignedDescriptor) (*session, error)
 		return nil, fmt.Errorf("%w: %w", errInvalidDescriptor, err)
 	}
 	s := &session{SignedSession: described, seenHeaders: make([]protocol.Header, len(described.Members)),
-		exchangeProofs: signed.ExchangeProofs, messageCounts: make(map[signature.PublicKey]int)}
+		messageCounts: make(map[signature.PublicKey]int)}
 	if member != 0 {
 		keyring, err := m.getKeyring(s.GetMember(member))
 		if err != nil {

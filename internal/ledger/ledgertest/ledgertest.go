@@ -133,7 +133,8 @@ func (f *Fixture) OpenSession(vaultID string, curve group.ID) *protocoltest.Sess
 func NewIssueCommand(
 	session *protocoltest.Session, keyRecord *protocol.KeyRecord, recovery *protocol.Recovery,
 ) *ledger.Command {
-	command := ledger.NewCommand(Now, &record.Issue{SessionID: session.SessionID, Key: *keyRecord})
+	command := ledger.NewCommand(Now, &record.Issue{SessionID: session.SessionID, Key: *keyRecord,
+		Verifications: session.SignVerifications(keyRecord)})
 	command.Recovery = recovery
 	return command
 }

@@ -56,12 +56,25 @@ type CheckResult struct {
 	Proved, Failed protocol.IndexSet
 }
 
-// VerificationRequested offers a unanimous certificate to the followers.
-type VerificationRequested struct {
+// CoordinatorAssigned reports that this replica has given a session to a coordinator.
+type CoordinatorAssigned struct {
 	Session     *protocol.Session
-	Certificate *protocol.Certificate
-	// Done receives a follower's key record, or nil if the leader must verify the certificate itself.
-	Done func(*protocol.KeyRecord)
+	Coordinator signature.PublicKey
+}
+
+// KeyDrafted holds the arguments of dispute.KeyVerifier.PrepareKey.
+type KeyDrafted struct {
+	Session *protocol.Session
+	Draft   *protocol.KeyDraft
+	// Inputs is nil for a unanimous session.
+	Inputs *protocol.DisputeInputs
+}
+
+// VerificationRequested asks for the key of a final draft, with the signatures that the ledger requires.
+type VerificationRequested struct {
+	KeyDrafted
+	// Done receives an error if the draft is invalid. It is not called if the session closes first.
+	Done func(*protocol.VerifiedKey, error)
 }
 
 // VerdictRequested submits evidence that the leader has found and judged itself.

@@ -61,7 +61,8 @@ func (r *client) relayRequest(request machine.RelayRequested) {
 	r.pending[id], r.idByRequest[request.KeyRequest] = request.KeyRequest, id
 	r.scheduleCheck()
 	open := &record.Open{VaultHash: request.VaultHash, Generation: request.Generation, Curve: request.Curve}
-	r.Offload(func() { open.ProveDraw(r.Genesis.ClusterID, r.VRFKey) }, func() {
+	vrfKey := r.GetVRFKey(r.GetView().Size)
+	r.Offload(func() { open.ProveDraw(r.Genesis.ClusterID, vrfKey) }, func() {
 		if r.pending[id] != nil {
 			r.sendToLeader(&message.KeyRequest{
 				ID: id, TenantKey: request.TenantKey, Tenant: request.Owner.Tenant, VaultID: request.Owner.VaultID,
@@ -121,7 +122,10 @@ func (r *client) scheduleCheck() {
 	})
 }
 
-func (r *client) handleResponse(_ machine.Peer, response *message.KeyResponse) {
+func (r *client) handleResponse(from machine.Peer, response *message.KeyResponse) {
+	if !r.IsLeader(from.Index) || r.pending[response.ID] == nil {
+		return
+	}
 	switch response.Result {
 	case message.KeyResultIssued:
 		r.unapplied = append(r.unapplied, response)

@@ -12,15 +12,12 @@ import (
 func (m *manager) startArbiter() {
 	c := m.Context
 	m.arbiter = dispute.NewArbiter(dispute.ArbiterConfig{
-		Genesis: c.Genesis, VRFKey: c.VRFKey, MaxDisputes: c.Settings.MaxDisputes,
-		Loop: c, Sender: c, Ledger: arbiterLedger{c}, Random: c.Random, Logger: c.Logger,
+		Genesis: c.Genesis, MaxDisputes: c.Settings.MaxDisputes,
+		Loop: c, Sender: c, Ledger: arbiterLedger{c}, Verifier: keyVerifier{c}, Logger: c.Logger,
 		OnMissingDealings:  m.countLateDealings,
 		IsFailureSuspected: func() bool { return m.pool.IsFailureSuspected },
 		ReportEvidence: func(evidence *protocol.Evidence, culprit signature.PublicKey, done func()) {
 			c.Publish(machine.VerdictRequested{Evidence: evidence, Culprit: culprit, Done: done})
-		},
-		DelegateVerification: func(s *protocol.Session, certificate *protocol.Certificate, done func(*protocol.KeyRecord)) {
-			c.Publish(machine.VerificationRequested{Session: s, Certificate: certificate, Done: done})
 		},
 	})
 	machine.HandleEvent(c, func(machine.TermStarted) {
@@ -51,4 +48,22 @@ func routeToArbiter[M message.Message](m *manager, role machine.Role) {
 	machine.HandleMessage(m.Context, role, func(from machine.Peer, received M) {
 		m.arbiter.HandleMessage(from.Key, received)
 	})
+}
+
+// keyVerifier implements dispute.KeyVerifier with the events of package verification.
+type keyVerifier struct{ *machine.Context }
+
+func (v keyVerifier) PrepareCertificate(session *protocol.Session, coordinator signature.PublicKey) {
+	v.Publish(machine.CoordinatorAssigned{Session: session, Coordinator: coordinator})
+}
+
+func (v keyVerifier) PrepareKey(session *protocol.Session, draft *protocol.KeyDraft, inputs *protocol.DisputeInputs) {
+	v.Publish(machine.KeyDrafted{Session: session, Draft: draft, Inputs: inputs})
+}
+
+func (v keyVerifier) VerifyKey(session *protocol.Session, draft *protocol.KeyDraft, inputs *protocol.DisputeInputs,
+	done func(*protocol.VerifiedKey, error),
+) {
+	drafted := machine.KeyDrafted{Session: session, Draft: draft, Inputs: inputs}
+	v.Publish(machine.VerificationRequested{KeyDrafted: drafted, Done: done})
 }

@@ -24,16 +24,18 @@ func (a arbiterLedger) IsOffline(key signature.PublicKey) bool {
 	return operator == nil || operator.IsUnavailable()
 }
 
-func (a arbiterLedger) ProposeIssue(
-	session *protocol.Session, keyRecord *protocol.KeyRecord, recovery *protocol.Recovery, done func(error),
-) {
-	command := a.NewCommand(&record.Issue{SessionID: session.SessionID, Key: *keyRecord})
-	command.Recovery = recovery
+func (a arbiterLedger) ProposeIssue(session *protocol.Session, key *protocol.VerifiedKey, done func(error)) {
+	command := a.NewCommand(
+		&record.Issue{SessionID: session.SessionID, Key: *key.Record, Verifications: key.Verifications})
+	command.Recovery = key.Recovery
 	a.ProposeCommand(command, func(_ uint64, err error) { done(err) })
 }
 
 func (a arbiterLedger) ProposeAbort(session *protocol.Session, abort dispute.Abort, done func(error)) {
 	reason := "a member went offline while disputes were at their limit"
+	if abort.Reason == dispute.AbortInvalidKey {
+		reason = "the qualified dealings sum to no valid key"
+	}
 	if abort.Reason == dispute.AbortTooFewDealers {
 		reason = fmt.Sprintf("fewer than %d dealers qualified in time", session.Threshold)
 		if missing := a.listMissingOperators(session.Descriptor, abort.MissingDealers,

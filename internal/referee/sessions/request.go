@@ -22,6 +22,8 @@ const (
 	maxAttemptCount = 5
 	// minReopenDelay follows the second abort, and doubles with each later one. The first is followed by no delay.
 	minReopenDelay = 100 * time.Millisecond
+	// maxAttemptWait is the longest that a request waits for machine.AttemptClock, instead of being refused.
+	maxAttemptWait = 5 * time.Second
 	// abandonedRequestTimeout is how long a request without waiters stays queued, for its client's retry.
 	abandonedRequestTimeout = 5 * time.Second
 	maxWaiterCount          = 1024
@@ -230,13 +232,23 @@ func (m *manager) proposeOpen(r *request) error {
 		}
 	}
 	open := vault.PlanOpen(r.curve)
+	if wait := m.attempts.ComputeWait(r.vaultHash, open.Attempt); open.Generation == 0 && wait > maxAttemptWait {
+		return refusal.NewWithDelay(refusal.TooFewOperators, wait,
+			"%d sessions of this vault were aborted in a row; the next one can open in %v", open.Attempt,
+			wait.Round(time.Second))
+	} else if open.Generation == 0 && wait > 0 {
+		m.enqueueAfter(r, wait)
+		return nil
+	}
 	r.attemptCount++
 	r.permit = m.limiter.Acquire(m.Now())
-	if r.firstDrawProof != nil && open.Generation == r.generation && open.Attempt == 0 {
+	// Before version 3, nobody would verify a follower's proof.
+	if r.firstDrawProof != nil && open.Generation == r.generation && open.Attempt == 0 && m.GetView().HasVersion3Rules() {
 		open.DrawProof = *r.firstDrawProof
 		m.proposeProvenOpen(r, open)
 	} else {
-		m.Offload(func() { open.ProveDraw(m.Genesis.ClusterID, m.VRFKey) }, func() { m.proposeProvenOpen(r, open) })
+		vrfKey := m.GetVRFKey(m.GetView().Size)
+		m.Offload(func() { open.ProveDraw(m.Genesis.ClusterID, vrfKey) }, func() { m.proposeProvenOpen(r, open) })
 	}
 	return nil
 }
@@ -247,6 +259,13 @@ func (m *manager) proposeProvenOpen(r *request, open *record.Open) {
 		command.Owner = &r.owner
 	}
 	m.ProposeCommand(command, func(_ uint64, err error) {
+		if errors.Is(err, ledger.ErrInvalid) && open.VerifyDraw(m.GetView()) != nil {
+			// A follower has lied, or the VRF key has been replaced.
+			r.firstDrawProof = nil
+			m.reopenRequest(r, err.Error())
+			m.openSessions()
+			return
+		}
 		if errors.Is(err, ledger.ErrNoCommittee) {
 			err = refusal.NewWithDelay(refusal.TooFewOperators, refusal.UnavailableRetryDelay, "%v", err)
 		}
@@ -267,9 +286,13 @@ func (m *manager) reopenRequest(r *request, reason string) {
 	case r.attemptCount == 1:
 		m.enqueueRequest(r)
 	default:
-		m.Schedule(minReopenDelay<<(r.attemptCount-2), func() {
-			m.enqueueRequest(r)
-			m.openSessions()
-		})
+		m.enqueueAfter(r, minReopenDelay<<(r.attemptCount-2))
 	}
+}
+
+func (m *manager) enqueueAfter(r *request, delay time.Duration) {
+	m.Schedule(delay, func() {
+		m.enqueueRequest(r)
+		m.openSessions()
+	})
 }

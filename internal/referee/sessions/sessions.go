@@ -24,6 +24,7 @@ type manager struct {
 	wasRefusing bool
 	statistics  map[protocol.OperatorID]*operatorStatistics
 
+	attempts       *machine.AttemptClock
 	pool           *machine.PoolCondition
 	reachability   machine.Reachability
 	replicaReports *machine.ReplicaReports
@@ -38,6 +39,7 @@ func Start(c *machine.Context) {
 		cancelByRequest: make(map[*machine.KeyRequest]func()),
 		sessions:        make(map[protocol.SessionID]*openSession),
 		statistics:      make(map[protocol.OperatorID]*operatorStatistics),
+		attempts:        machine.TrackAttempts(c),
 		pool:            machine.TrackPoolCondition(c),
 		reachability:    machine.TrackReachability(c),
 		replicaReports:  machine.TrackReplicaReports(c),

@@ -76,6 +76,18 @@ type memberHandler struct{ *member.Member }
 func (memberHandler) HandleConnect(signature.PublicKey)    {}
 func (memberHandler) HandleDisconnect(signature.PublicKey) {}
 
+// follower is a replica that only confirms open sessions.
+type follower struct {
+	memberHandler
+	port *port
+}
+
+func (f follower) HandleMessage(from signature.PublicKey, received message.Message) {
+	if answer := f.port.arbiter.AnswerQuery(received); answer != nil {
+		f.port.Send(from, answer)
+	}
+}
+
 func newHarness(t *testing.T, cluster *protocoltest.Cluster, seed uint64, groups ...cheat.Group) *harness {
 	h := &harness{t: t, cluster: cluster, handlers: map[signature.PublicKey]message.Handler{},
 		names: map[signature.PublicKey]string{}, verdicts: map[string]protocol.Offense{}}
@@ -98,9 +110,11 @@ func newHarness(t *testing.T, cluster *protocoltest.Cluster, seed uint64, groups
 			Random: protocoltest.NewRandom(p.key.String()), Logger: logger})})
 	}
 	leader := &port{harness: h, key: genesis.Referees[0].Key}
-	h.arbiter = disputetest.NewLeader(dispute.ArbiterConfig{Genesis: genesis, VRFKey: cluster.VRFKey, MaxDisputes: 4,
-		Loop: &h.loop, Sender: leader, Ledger: h,
-		Random: protocoltest.NewRandom("arbiter"), Logger: logger})
+	h.arbiter = disputetest.NewLeader(dispute.ArbiterConfig{Genesis: genesis, MaxDisputes: 4, Loop: &h.loop,
+		Sender: leader, Ledger: h, Logger: logger}, cluster.VRFKey)
+	for _, party := range genesis.Referees[1:] {
+		h.handlers[party.Key] = follower{port: &port{harness: h, key: party.Key}}
+	}
 	h.handlers[leader.key] = h.arbiter
 	for _, party := range genesis.Coordinators {
 		p := newPort(party.Name, NewCoordinator)
@@ -142,17 +156,15 @@ func (h *harness) ProposeLateHeader(*protocol.Session, protocol.Header, func(err
 	h.t.Error("a late header was proposed, although members receive no outcomes")
 }
 
-func (h *harness) ProposeIssue(
-	s *protocol.Session, record *protocol.KeyRecord, recovery *protocol.Recovery, done func(error),
-) {
+func (h *harness) ProposeIssue(s *protocol.Session, key *protocol.VerifiedKey, done func(error)) {
 	h.loop.Schedule(linkDelay, func() {
-		for dealer := range record.GetQualified().All() {
+		for dealer := range key.Record.GetQualified().All() {
 			if h.IsEjected(s.GetDealer(dealer).SigningKey) {
 				done(errors.New("a qualified dealer is ejected"))
 				return
 			}
 		}
-		h.outcome = &protocol.Outcome{Record: record, Recovery: recovery}
+		h.outcome = &protocol.Outcome{Record: key.Record, Recovery: key.Recovery}
 		h.arbiter.FinishSession(s.SessionID)
 		done(nil)
 	})

@@ -32,8 +32,8 @@ func (s *simulation) observeMessage(sender *node, sent message.Message) {
 	switch m := sent.(type) {
 	case *message.KeyRequest:
 		s.result.Relayed++
-	case *message.VerificationResponse:
-		if m.Record != nil {
+	case *message.KeyVerification:
+		if m.Signature != (signature.Signature{}) {
 			s.result.Delegated++
 		}
 	case *message.CertifiedOutcomeBatch:

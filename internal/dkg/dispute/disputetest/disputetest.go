@@ -4,6 +4,7 @@ package disputetest
 import (
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute"
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
@@ -15,15 +16,15 @@ type Leader struct {
 	*dispute.Judge
 }
 
-// NewLeader sets config.ReportEvidence. config.Ledger must also implement dispute.JudgeLedger.
-func NewLeader(config dispute.ArbiterConfig) *Leader {
+// NewLeader sets config.ReportEvidence and config.Verifier. config.Ledger must also implement dispute.JudgeLedger.
+func NewLeader(config dispute.ArbiterConfig, vrfKey *signature.PrivateKey) *Leader {
 	l := new(Leader)
 	l.Judge = dispute.NewJudge(dispute.JudgeConfig{
 		Loop: config.Loop, Sender: config.Sender, Ledger: config.Ledger.(dispute.JudgeLedger), Logger: config.Logger,
 		HoldSession:    func(id protocol.SessionID) { l.HoldSession(id) },
 		ReleaseSession: func(id protocol.SessionID) { l.ReleaseSession(id) },
 	})
-	config.ReportEvidence = l.ProposeVerdict
+	config.ReportEvidence, config.Verifier = l.ProposeVerdict, localVerifier{config.Loop, vrfKey}
 	l.Arbiter = dispute.NewArbiter(config)
 	return l
 }
@@ -54,4 +55,32 @@ func (l *Leader) HandleMessage(from signature.PublicKey, received message.Messag
 func (l *Leader) Close() {
 	l.Arbiter.Close()
 	l.Judge.Close()
+}
+
+// AnswerQuery returns the answer of any other replica to a member's message, or nil.
+func (l *Leader) AnswerQuery(received message.Message) message.Message {
+	if query, isQuery := received.(*message.SessionQuery); isQuery {
+		if _, isOpen := l.GetSessionStatus(query.SessionID); isOpen {
+			return &message.SessionConfirmation{SessionQuery: *query}
+		}
+	}
+	return nil
+}
+
+// localVerifier implements dispute.KeyVerifier without a second replica.
+type localVerifier struct {
+	loop   eventloop.Loop
+	vrfKey *signature.PrivateKey
+}
+
+func (localVerifier) PrepareCertificate(*protocol.Session, signature.PublicKey) {}
+
+func (localVerifier) PrepareKey(*protocol.Session, *protocol.KeyDraft, *protocol.DisputeInputs) {}
+
+func (v localVerifier) VerifyKey(session *protocol.Session, draft *protocol.KeyDraft, inputs *protocol.DisputeInputs,
+	done func(*protocol.VerifiedKey, error),
+) {
+	var key *protocol.VerifiedKey
+	var err error
+	v.loop.Offload(func() { key, err = session.BuildKey(draft, inputs, v.vrfKey) }, func() { done(key, err) })
 }

@@ -1,0 +1,37 @@
+package coordinator
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+)
+
+// archivedSessionCount bounds the archive to about 40 MB for committees of 31.
+const archivedSessionCount = 512
+
+// archiveDealings precedes the proposals. A follower gets a copy, which outlasts a restart of the coordinator.
+func (c *Coordinator) archiveDealings(s *coordinatedSession, dealings []protocol.Dealing) {
+	signed := &message.SignedDealings{Signed: s.Signed, Dealings: dealings}
+	c.archive.StoreDealings(signed)
+	for offset := range protocol.RefereeCount {
+		index := (c.lastArchiveReplica + 1 + offset) % protocol.RefereeCount
+		if key := c.config.Genesis.Referees[index].Key; c.isReplicaConnected[index] && key != s.leader {
+			c.lastArchiveReplica = index
+			c.config.Sender.Send(key, signed)
+			return
+		}
+	}
+}
+
+// announceVerifier precedes the proposals. It lets the verifier assemble the certificate as early as the coordinator.
+func (c *Coordinator) announceVerifier(s *coordinatedSession) {
+	if s.verifier == nil {
+		return
+	}
+	proposed := new(message.ProposedCertificate)
+	proposed.SessionID, proposed.Certificate = s.SessionID, s.certificate
+	proposed.Certificate.Endorsements = nil
+	c.config.Sender.Send(c.config.Genesis.Referees[s.verifier.Replica].Key, proposed)
+	for index := range s.Members {
+		c.config.Sender.Send(s.Members[index].SigningKey, s.verifier)
+	}
+}

@@ -1,0 +1,24 @@
+package sessions
+
+import (
+	"errors"
+
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+)
+
+// StartConfirmer starts the machine by which every replica tells dealers that a session is open.
+func StartConfirmer(c *machine.Context) {
+	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, query *message.SessionQuery) {
+		c.ServeLinearizableRead(from.Key, func(view *ledger.View) (message.Message, error) {
+			switch session, err := view.GetSession(query.OpenIndex); {
+			case errors.Is(err, ledger.ErrNotFound):
+				return nil, nil
+			case err != nil || session.ID != query.SessionID || session.State != ledger.SessionOpen:
+				return nil, err
+			}
+			return &message.SessionConfirmation{SessionQuery: *query}, nil
+		})
+	})
+}

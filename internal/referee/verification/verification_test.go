@@ -1,0 +1,189 @@
+package verification_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+// highLoadOptions makes the leader delegate every verification.
+var highLoadOptions = refereetest.Options{Settings: machine.Settings{Load: new(machine.LoadLimits)}}
+
+const delegatedMetric = "referee_delegated_verifications_total"
+
+func requireValidKeys(c *refereetest.Cluster, expectedCount int) {
+	c.Helper()
+	view := c.Leader.GetView()
+	vaults := protocoltest.Require(view.ListVaults(c.Genesis.Tenants[0].Name, "", 100))
+	c.RequireEqual("the number of keys", len(vaults), expectedCount)
+	for _, vault := range vaults {
+		key := protocoltest.Require(view.GetKey(vault.GetCurrentGeneration()))
+		session := protocoltest.Require(protocol.NewSession(key.Descriptor))
+		c.RequireSuccess(session.VerifyKeyRecord(key.Record, c.Genesis.VRFKey))
+	}
+}
+
+func countRequests(c *refereetest.Cluster, replica signature.PublicKey) (count int) {
+	for _, m := range c.Sent {
+		if m.To == replica && refereetest.HasType[*message.KeyVerificationRequest](m) {
+			count++
+		}
+	}
+	return count
+}
+
+// dropSessionMessages makes the first operator silent in sessions.
+func dropSessionMessages(c *refereetest.Cluster, m *refereetest.Message) {
+	if refereetest.HasType[*message.DealRequest](m) || refereetest.HasType[*message.DisputeUpdate](m) {
+		m.IsDropped = m.IsDropped || m.To == c.Genesis.Operators[0].SigningKey
+	}
+}
+
+func TestLeaderDelegatesOnlyCertificatesBeyondItsBurst(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.CreateKeys(c.Leader, 8)
+	c.RequireEqual("the delegated verifications within the burst", c.GetMetric(c.Leader, delegatedMetric), 0)
+	c.CreateKeys(c.Leader, 8)
+	c.RequireEqual("the delegated verifications", c.GetMetric(c.Leader, delegatedMetric), 8)
+	signedCounts := make(map[signature.PublicKey]map[protocol.SessionID]bool)
+	for _, follower := range c.Followers {
+		signedCounts[follower.GetIdentityKey()] = make(map[protocol.SessionID]bool)
+	}
+	for _, m := range c.Sent {
+		if response, isResponse := m.Content.(*message.KeyVerification); isResponse {
+			signedCounts[m.From][response.SessionID] = true
+		}
+	}
+	for _, sessions := range signedCounts {
+		c.RequireEqual("the number of keys that a follower verified", len(sessions), 6)
+	}
+	requireValidKeys(c, 16)
+}
+
+func TestInvalidCertificateIsSignedByNoReplica(t *testing.T) {
+	c := refereetest.StartCluster(t, highLoadOptions)
+	var invalidDigest protocol.Digest
+	c.Intercept = func(m *refereetest.Message) {
+		if submission, isCertificate := m.Content.(*message.CertificateSubmission); isCertificate {
+			submission.Certificate.Endorsements[0][40]++
+			invalidDigest = (&protocol.KeyDraft{Certificate: &submission.Certificate}).ComputeDigest()
+		}
+	}
+	c.CreateKeys(c.Leader, 1)
+	responses := refereetest.ListSent[*message.KeyVerification](c)
+	if responses[0].DraftDigest != invalidDigest || slices.ContainsFunc(responses, func(r *message.KeyVerification) bool {
+		return r.DraftDigest == invalidDigest && r.Signature != signature.Signature{}
+	}) {
+		t.Fatalf("the responses are %+v, expected only refusals of draft %s", responses, invalidDigest)
+	}
+	c.RequireEqual("DisputedSessions", int(c.Leader.GetView().Counters.DisputedSessions), 1)
+}
+
+func TestKeysAreIssuedWithTwoReplicasDownAndOneFaulty(t *testing.T) {
+	faults := map[string]func(*refereetest.Message, *message.KeyVerification){
+		"stalls":         func(m *refereetest.Message, _ *message.KeyVerification) { m.IsDropped = true },
+		"refuses":        func(_ *refereetest.Message, r *message.KeyVerification) { clear(r.Signature[:]) },
+		"flips a bit":    func(_ *refereetest.Message, r *message.KeyVerification) { r.Signature[40] ^= 1 },
+		"names no draft": func(_ *refereetest.Message, r *message.KeyVerification) { r.DraftDigest[0] ^= 1 },
+	}
+	for name, applyFault := range faults {
+		for index, options := range []refereetest.Options{{}, highLoadOptions} {
+			t.Run(fmt.Sprint(name, " ", index), func(t *testing.T) {
+				c := refereetest.StartCluster(t, options)
+				c.Followers[0].Stop()
+				c.Followers[1].Stop()
+				for _, isDisputed := range []bool{false, true} {
+					c.Intercept = func(m *refereetest.Message) {
+						if r, isResponse := m.Content.(*message.KeyVerification); isResponse &&
+							m.From == c.Followers[2].GetIdentityKey() {
+							applyFault(m, r)
+						} else if isDisputed {
+							dropSessionMessages(c, m)
+						}
+					}
+					c.CreateKeys(c.Leader, 3)
+				}
+				c.RequireEqual("UnanimousSessions", int(c.Leader.GetView().Counters.UnanimousSessions), 3)
+				requireValidKeys(c, 6)
+			})
+		}
+	}
+}
+
+func TestStalledReplicaDelaysNoKeyUntilItAnswersAProbe(t *testing.T) {
+	c := refereetest.StartCluster(t, highLoadOptions)
+	stalled := c.Followers[0].GetIdentityKey()
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.From == stalled && refereetest.HasType[*message.KeyVerification](m)
+	}
+	c.CreateKeys(c.Leader, 4)
+	for range 3 {
+		c.Loop.Advance(2 * time.Second)
+		startTime, requestCount := c.Loop.Now(), countRequests(c, stalled)
+		if c.CreateKeys(c.Leader, 4); c.Loop.Now()-startTime >= 250*time.Millisecond {
+			t.Fatalf("four keys took %v, expected no timeout", c.Loop.Now()-startTime)
+		}
+		c.Loop.Advance(100 * time.Millisecond)
+		c.RequireEqual("the number of probes", countRequests(c, stalled)-requestCount, 1)
+	}
+	c.Intercept = nil
+	c.Loop.Advance(2 * time.Second)
+	c.CreateKeys(c.Leader, 1)
+	c.Loop.Advance(100 * time.Millisecond)
+	requestCount := countRequests(c, stalled)
+	c.CreateKeys(c.Leader, 4)
+	c.RequireEqual("the number of requests after an answered probe", countRequests(c, stalled)-requestCount, 2)
+}
+
+// Version 2 has one verifier, so it is the reference.
+func TestSecondVerifierAddsNoNetworkDelay(t *testing.T) {
+	for _, isDisputed := range []bool{false, true} {
+		var durations [2]time.Duration
+		t.Run(fmt.Sprint("isDisputed=", isDisputed), func(t *testing.T) {
+			for index, version := range []protocol.Version{protocol.VersionJointCheck, protocol.Version3} {
+				t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+					c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: version})
+					c.CreateKeys(c.Leader, 1)
+					c.Loop.Advance(2 * time.Second)
+					var startTime time.Duration
+					c.Intercept = func(m *refereetest.Message) {
+						if m.Delay = 20 * time.Millisecond; refereetest.HasType[*message.Assignment](m) {
+							startTime = c.Loop.Now()
+						} else if isDisputed {
+							dropSessionMessages(c, m)
+						}
+					}
+					c.StartCreate(c.Leader, "vault")
+					c.WaitUntil("the key is issued", 5*time.Second, func() bool { return c.Leader.GetView().Counters.Keys == 2 })
+					durations[index] = c.Loop.Now() - startTime
+				})
+			}
+		})
+		if t.Log(isDisputed, durations); durations[1] > durations[0] {
+			t.Errorf("with isDisputed=%t, a session takes %v, expected at most %v", isDisputed, durations[1], durations[0])
+		}
+	}
+}
+
+func TestVersion2LeaderVerifiesEveryKeyItself(t *testing.T) {
+	options := highLoadOptions
+	options.ProtocolVersion = protocol.VersionJointCheck
+	c := refereetest.StartCluster(t, options)
+	c.CreateKeys(c.Leader, 2)
+	c.Intercept = func(m *refereetest.Message) {
+		if submission, isCertificate := m.Content.(*message.CertificateSubmission); isCertificate {
+			submission.Certificate.Ciphertexts[0] ^= 1
+		}
+	}
+	c.CreateKeys(c.Leader, 1)
+	c.RequireEqual("the number of requests", len(refereetest.ListSent[*message.KeyVerificationRequest](c)), 0)
+	requireValidKeys(c, 3)
+}
