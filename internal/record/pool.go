@@ -13,7 +13,7 @@ const (
 	AvailabilityOnline Availability = iota
 	// AvailabilityOffline operators are skipped by draws, within limits.
 	AvailabilityOffline
-	// AvailabilityLost operators were offline for long or failed a possession check. Their shares do not count as live.
+	// AvailabilityLost operators were offline for long or failed the checks of many keys. Their shares are not live.
 	AvailabilityLost
 )
 

@@ -35,9 +35,8 @@ var repairsMetric = machine.NewMetric("referee_repairs_total",
 
 type planner struct {
 	*machine.Context
-	// report is that of the last scan, less the repairs since. It is meaningless unless isReportKnown.
-	report        ledger.RepairReport
-	isReportKnown bool
+	// report is that of the last scan, less the repairs since.
+	report ledger.RepairReport
 	// failures holds the current generations whose last possession check had failures, by issue index.
 	failures map[uint64]*failedKey
 	// urgentRepairTimes holds when each vault last used its exception from the per-key limit.
@@ -68,7 +67,7 @@ type planner struct {
 	// retiredEpochCounts counts the epochs that this term has retired, by operator.
 	retiredEpochCounts map[protocol.OperatorID]int
 	termStartTime      time.Duration
-	// nextCountTime is the earliest start of a scan that only recounts the unavailable keys.
+	// nextCountTime is the earliest start of a scan that no change of live holders requires.
 	nextCountTime time.Duration
 	// nextStartTime spaces repairs at Settings.RepairRate.
 	nextStartTime time.Duration
@@ -86,7 +85,7 @@ func Start(c *machine.Context) {
 	machine.HandleEvent(c, p.startRepairs)
 	machine.HandleEvent(c, p.observeRequest)
 	machine.HandleEvent(c, p.observeCheck)
-	machine.HandleEvent(c, p.observeReshares)
+	machine.HandleEvent(c, p.observeRecords)
 	machine.HandleEvent(c, p.addStatus)
 	machine.HandleEvent(c, p.addMetrics)
 }

@@ -21,12 +21,10 @@ func (p *planner) planRepairs(machine.MaintenanceDue) {
 	needsRescan := p.report.RepairableCount+p.report.BelowThresholdCount > 0 || pool.hasRetiringOperator
 	if !pool.mayBeUnavailable {
 		p.report.Unavailable = ledger.KeyGroup{}
-		p.isReportKnown = p.isReportKnown || !pool.mayNeedRepair
 	}
 	isIdle := len(p.belowMargin) == 0 && (p.runningCount == 0 || len(p.outdated) > 0)
 	switch {
 	case (pool.mayNeedRepair || needsRescan) && p.hasPoolChanged(view):
-		p.isReportKnown = p.isReportKnown && p.report.RepairableCount+p.report.BelowThresholdCount > 0
 		p.scanMargins(view)
 	case isIdle && now >= p.nextRescanTime && (needsRescan || pool.mayNeedRepair && p.hasUnscannedKeys),
 		pool.mayBeUnavailable && now >= p.nextCountTime && (pool.availabilityIndex >= p.scanSize || p.hasPoolChanged(view)):
@@ -108,7 +106,7 @@ func (p *planner) advanceScan(view *ledger.View, scan *ledger.RepairScan, startT
 			delay = max(delay, idleScanFactor*(now-startTime))
 		}
 		p.report, p.isScanning, p.nextRescanTime, p.belowMargin = *report, false, now+delay, report.Repairable
-		p.isReportKnown, p.reportView, p.nextCountTime = true, view, now+idleScanFactor*(now-startTime)
+		p.reportView, p.nextCountTime = view, now+idleScanFactor*(now-startTime)
 		for _, key := range p.supersededKeys {
 			p.removeFromReport(key)
 		}
@@ -118,9 +116,13 @@ func (p *planner) advanceScan(view *ledger.View, scan *ledger.RepairScan, startT
 	})
 }
 
-// observeReshares keeps the counts of the report current between scans.
-func (p *planner) observeReshares(event machine.Committed) {
+// observeRecords keeps the counts of the report current between scans.
+func (p *planner) observeRecords(event machine.Committed) {
 	for _, result := range event.Results {
+		switch result.Command.Body.(type) {
+		case *record.SignedAction, *record.RegisterEpoch: // An exemption or a new operator may unblock keys.
+			p.nextRescanTime = min(p.nextRescanTime, max(p.nextCountTime, p.Now()+minRescanDelay))
+		}
 		if closed := result.ClosedSession; closed != nil && closed.State.IsIssued() && result.Session.Generation > 0 {
 			superseded := supersededKey{result.Session.Previous.IssueIndex, closed.PreviousMembers}
 			delete(p.failures, superseded.issueIndex)

@@ -20,13 +20,19 @@ func formatExamples(keys ledger.KeyGroup) string {
 	return text
 }
 
+// checkReport says which counts of the report are known. A count of 0 is unknown if the pool has changed since the
+// scan in a way that may have raised it.
+func (p *planner) checkReport() (isRepairCountKnown, isUnavailableCountKnown bool) {
+	view, report := p.GetView(), &p.report
+	pool, isCurrent := p.summarizePool(view), view.HolderChangeIndex < report.ScanSize
+	return !pool.mayNeedRepair || isCurrent || report.RepairableCount+report.BelowThresholdCount > 0,
+		!pool.mayBeUnavailable || isCurrent && pool.availabilityIndex < report.ScanSize || report.Unavailable.Count > 0
+}
+
 func (p *planner) addStatus(replica *status.Replica) {
 	p.addFailureStatus(replica)
-	if !p.isReportKnown {
-		if pool := p.summarizePool(p.GetView()); pool.mayNeedRepair || pool.mayBeUnavailable {
-			replica.AddProblem(status.Notice, "wait for the scan", "the leader is counting the keys that lack holders")
-		}
-		return
+	if isRepairCountKnown, isUnavailableCountKnown := p.checkReport(); !isRepairCountKnown || !isUnavailableCountKnown {
+		replica.AddProblem(status.Notice, "wait for the scan", "the leader is counting the keys that lack holders")
 	}
 	report, threshold := &p.report, p.Genesis.Threshold
 	if keys := report.Unavailable; keys.Count > 0 {
@@ -82,7 +88,12 @@ func (p *planner) addFailureStatus(replica *status.Replica) {
 }
 
 func (p *planner) addMetrics(query *machine.MetricsQuery) {
-	if !p.isReportKnown {
+	isRepairCountKnown, isUnavailableCountKnown := p.checkReport()
+	if isUnavailableCountKnown {
+		query.AddSample("referee_keys_unavailable", "Keys with fewer online holders than the threshold.",
+			p.report.Unavailable.Count)
+	}
+	if !isRepairCountKnown {
 		return
 	}
 	query.AddSample("referee_keys_awaiting_repair", "Keys below the repair margin or with a departed member.",
@@ -91,6 +102,4 @@ func (p *planner) addMetrics(query *machine.MetricsQuery) {
 		p.report.BelowMarginCount)
 	query.AddSample("referee_keys_below_threshold", "Keys with fewer holders than the threshold.",
 		p.report.BelowThresholdCount)
-	query.AddSample("referee_keys_unavailable", "Keys with fewer online holders than the threshold.",
-		p.report.Unavailable.Count)
 }

@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -80,7 +81,7 @@ func TestSamplingFindsAnOperatorThatLostItsShares(t *testing.T) {
 	requireNoError(t, errors.Join(c.KillNodes(operators[:12]), os.Remove(victim.KeyFile),
 		c.ReplaceDisk(victim, scenario.Empty), runBackupCommand("restore")))
 	l.restartNodes(victim)
-	l.waitForOperatorState(keyforgev1.OperatorState_OPERATOR_STATE_LOST, victim)
+	waitForOutput(t, ctx, c, victim.Name+" failed the possession checks of 1 keys", "status")
 	l.waitForStatus(victim, func(status *control.Status) bool { return status.LostShareCount == 1 })
 
 	l.restartNodes(others...)
@@ -102,11 +103,9 @@ func TestStolenKeyFileIsRetiredAndItsShareSuperseded(t *testing.T) {
 	// The process keeps running, as the thief's would.
 	requireNoError(t, l.runAdmin("retire", "--immediate", stolen.Name))
 	l.waitForOperatorState(keyforgev1.OperatorState_OPERATOR_STATE_RETIRED, stolen)
+	waitForOutput(t, ctx, c, "1 keys wait for an eligible replacement", "status")
 	l.joinOperators("successor", 1)
-	l.requireReshareCount(0, "one departure leaves the key 30 live holders")
-
-	protocoltest.Require(runProgram(ctx, programs.Keyforge, "key", "reshare", key.VaultID, "--profile",
-		c.GetProfilePath()))
+	l.waitForGeneration(key, 1)
 	current, shares := l.requireUsableKey(key, 31)
 	if slices.Contains(slices.Concat(current.Committee, protocoltest.Require(l.createKey(1)).Committee), stolen.Name) {
 		t.Fatalf("%s was drawn after its retirement", stolen.Name)
@@ -116,6 +115,27 @@ func TestStolenKeyFileIsRetiredAndItsShareSuperseded(t *testing.T) {
 		t.Fatal("the stolen share combines with those of the new generation")
 	}
 	l.requireEjectedCheaters(0)
+}
+
+func TestRetirementWaitsForAKeyUntilItIsExempt(t *testing.T) {
+	t.Parallel()
+	ctx, c := startCluster(t)
+	l, operators := newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleOperator)
+	first := protocoltest.Require(l.createKey(0))
+	key := protocoltest.Require(c.Administrator.ReshareKey(ctx, first.VaultID))
+	if slices.Equal(key.Committee, first.Committee) {
+		t.Fatal("the SDK's reshare kept every member at its index, expected a new draw")
+	}
+	l.joinOperators("successor", 1)
+	l.stopOperators(operators[1:12])
+	requireNoError(t, l.runAdmin("retire", operators[0].Name))
+	waitForOutput(t, ctx, c, fmt.Sprint("retirements wait for 1 keys that do not move: ledger indices ", key.LedgerIndex),
+		"status")
+	requireNoError(t, l.runAdmin("exempt-keys", fmt.Sprint(key.LedgerIndex)))
+	l.waitForOperatorState(keyforgev1.OperatorState_OPERATOR_STATE_RETIRED, operators[0])
+	var exported bytes.Buffer
+	requireNoError(t, c.Administrator.ExportLedger(ctx, &exported))
+	protocoltest.Require(loadChecker(c.Cluster).VerifyLedger(ctx, &exported, t.TempDir()))
 }
 
 func TestOneOperatorCannotRedrawACommitteeWithoutLimit(t *testing.T) {
