@@ -123,6 +123,7 @@ func (m *manager) finishSession(result *ledger.Result) {
 	s, now := m.sessions[result.Session.ID], m.Now()
 	r := s.request
 	delete(m.sessions, s.ID)
+	eventloop.StopTimer(s.approvalTimer)
 	m.arbiter.FinishSession(s.ID)
 	m.Publish(machine.SessionFinished{State: result.ClosedSession.State, Duration: now - s.startTime})
 	switch body := result.Command.Body.(type) {

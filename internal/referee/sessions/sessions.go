@@ -72,6 +72,8 @@ func (m *manager) handleCommit(event machine.Committed) {
 			m.startSession(result.Session, false)
 		case result.Verdict != nil:
 			m.arbiter.HandleEjection(m.GetView().Registry.Operators[result.Verdict.Operator].SigningKey)
+		default:
+			m.abortAfterReplicaChange(result)
 		}
 	}
 	m.openSessions()
