@@ -1,7 +1,7 @@
 // Package client is the Go SDK of Keyforge.
 //
 // A Client retries and fails over between referee replicas until a request's context ends, so give
-// every context a deadline. It verifies the certificate of every key that it returns, and refuses a
+// every context a deadline. It returns only keys and verdicts that three replicas certified, and refuses a
 // ledger that does not extend the latest checkpoint that it has seen.
 package client
 
@@ -126,13 +126,14 @@ func New(settings Config) (*Client, error) {
 	if client.keys, err = lru.New[string, *Key](settings.KeyCacheSize); err != nil {
 		return nil, fmt.Errorf("KeyCacheSize is %d: %w", settings.KeyCacheSize, err)
 	}
-	if client.pin, err = loadCheckpointPin(genesis, settings.CheckpointFile); err != nil {
+	tenant := newTenantIdentity(client.authority, settings.Certificate)
+	if client.pin, err = loadCheckpointPin(client.authority, tenant, settings.CheckpointFile); err != nil {
 		return nil, err
 	}
 	client.redraws = redrawSigner{genesis.ClusterID, settings.Certificate.PrivateKey}
 	client.reads = &readBatcher{replicas: client.replicas, pin: client.pin}
 	if !settings.SkipKeyVerification {
-		client.verifier = newKeyVerifier(genesis, client.replicas)
+		client.verifier = newKeyVerifier(client.authority, tenant, client.replicas)
 	}
 	if settings.DialContext == nil {
 		settings.DialContext = new(netdial.Dialer).DialContext

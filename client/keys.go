@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"runtime"
@@ -14,6 +15,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/validity"
 )
 
 // CreateOptions holds the optional parameters of CreateKey.
@@ -51,18 +53,31 @@ func (c *Client) CreateKey(ctx context.Context, vaultID string, options CreateOp
 func (c *Client) GetKey(ctx context.Context, vaultID string) (*Key, error) {
 	isDirect := c.readCount.Add(1) <= maxDirectCallCount
 	defer c.readCount.Add(-1)
-	return c.requestKey(ctx, vaultID, func(query *keyforgev1.KeyQuery) (keyResult, error) {
-		if isDirect {
-			return invokePinned(ctx, c, func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.GetKeyResponse, error) {
-				return service.GetKey(ctx, &keyforgev1.GetKeyRequest{VaultId: vaultID, Query: query, Pin: pin})
-			})
+	if !isDirect {
+		// A request of its own moves to another replica after an invalid key.
+		if key, err := c.readKeyInBatch(ctx, vaultID); !errors.Is(err, ErrVerification) {
+			return key, err
 		}
-		result, err := c.reads.readKey(ctx, &keyforgev1.KeyLookup{VaultId: vaultID, Query: query})
-		if result.GetNotFound() {
-			return nil, &Error{Reason: keyforgev1.Reason_REASON_NOT_FOUND, Message: fmt.Sprintf("vault %q has no key", vaultID)}
-		}
-		return result, err
-	})
+	}
+	return c.requestKey(ctx, vaultID, choosePreferred,
+		func(service serviceClient, query *keyforgev1.KeyQuery, pin *keyforgev1.Pin) (keyResponse, error) {
+			return service.GetKey(ctx, &keyforgev1.GetKeyRequest{VaultId: vaultID, Query: query, Pin: pin})
+		})
+}
+
+func (c *Client) readKeyInBatch(ctx context.Context, vaultID string) (*Key, error) {
+	request, err := c.newKeyRequest(vaultID)
+	if err != nil {
+		return nil, err
+	}
+	result, checkpoint, err := c.reads.readKey(ctx, &keyforgev1.KeyLookup{VaultId: vaultID, Query: request.query})
+	switch {
+	case err != nil:
+		return nil, err
+	case result.GetNotFound():
+		return nil, &Error{Reason: keyforgev1.Reason_REASON_NOT_FOUND, Message: fmt.Sprintf("vault %q has no key", vaultID)}
+	}
+	return c.acceptResult(ctx, request, result, checkpoint)
 }
 
 // ReshareKey moves the vault's key to a new committee, and returns the new generation. The public key does not change.
@@ -129,33 +144,40 @@ func (c *Client) readKeyPage(
 	if len(afterVaultID) > protocol.MaxVaultIDSize || !utf8.ValidString(afterVaultID) {
 		return nil, false, newArgumentError(protocol.ValidateVaultID(afterVaultID))
 	}
-	page, err := invokePinned(ctx, c, func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ListKeysResponse,
-		error) {
-		return service.ListKeys(ctx, &keyforgev1.ListKeysRequest{AfterVaultId: afterVaultID, PageSize: pageSize,
-			Certificate: c.verifier != nil, Pin: pin})
-	})
-	if err != nil {
-		return nil, false, err
-	}
+	keys, err = invokeCertified(ctx, c, choosePreferred,
+		func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ListKeysResponse, error) {
+			return service.ListKeys(ctx, &keyforgev1.ListKeysRequest{AfterVaultId: afterVaultID, PageSize: pageSize,
+				Certificate: c.verifier != nil, Pin: pin})
+		}, func(page *keyforgev1.ListKeysResponse, checkpoint *validity.CertifiedCheckpoint) ([]*Key, error) {
+			hasMore = page.GetHasMore()
+			return c.acceptKeyPage(ctx, afterVaultID, page, checkpoint)
+		})
+	return keys, hasMore && len(keys) > 0, err
+}
+
+func (c *Client) acceptKeyPage(
+	ctx context.Context, afterVaultID string, page *keyforgev1.ListKeysResponse, checkpoint *validity.CertifiedCheckpoint,
+) (keys []*Key, err error) {
 	keys = make([]*Key, max(len(page.GetKeys()), len(page.GetCertificates())))
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for index := range keys {
 		workers.Go(func() (err error) {
-			keys[index], err = c.acceptKey(ctx, getElement(page.GetKeys(), index), getElement(page.GetCertificates(), index))
+			keys[index], err = c.acceptKey(ctx, getElement(page.GetKeys(), index), getElement(page.GetCertificates(), index),
+				checkpoint)
 			return err
 		})
 	}
 	if err := workers.Wait(); err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	for index, key := range keys {
 		if key.VaultID <= afterVaultID {
-			return nil, false, newVerificationError("the listing has vault %q after vault %q", key.VaultID, afterVaultID)
+			return nil, newVerificationError("the listing has vault %q after vault %q", key.VaultID, afterVaultID)
 		}
 		keys[index], afterVaultID = cloneKey(key), key.VaultID
 	}
-	return keys, page.GetHasMore() && len(keys) > 0, nil
+	return keys, nil
 }
 
 // getElement returns nil for an index beyond the list.
@@ -176,29 +198,41 @@ type keyResponse interface {
 	keyResult
 }
 
+type keyCall func(serviceClient, *keyforgev1.KeyQuery, *keyforgev1.Pin) (keyResponse, error)
+
 // waitForKey is requestKey for a call that waits for a session.
-func (c *Client) waitForKey(
-	ctx context.Context, vaultID string, call func(serviceClient, *keyforgev1.KeyQuery, *keyforgev1.Pin) (keyResponse,
-		error),
-) (*Key, error) {
+func (c *Client) waitForKey(ctx context.Context, vaultID string, call keyCall) (*Key, error) {
 	choose := choosePreferred
 	if c.createCount.Add(1) > maxDirectCallCount {
 		choose = chooseFollower
 	}
 	defer c.createCount.Add(-1)
-	return c.requestKey(ctx, vaultID, func(query *keyforgev1.KeyQuery) (keyResult, error) {
-		return invokePinnedAt(ctx, c, choose, func(service serviceClient, pin *keyforgev1.Pin) (keyResponse, error) {
-			return call(service, query, pin)
-		})
+	return c.requestKey(ctx, vaultID, choose, call)
+}
+
+// requestKey makes call, which returns the key of vaultID or confirms the cached one.
+func (c *Client) requestKey(ctx context.Context, vaultID string, choose replicaChooser, call keyCall) (*Key, error) {
+	request, err := c.newKeyRequest(vaultID)
+	if err != nil {
+		return nil, err
+	}
+	return invokeCertified(ctx, c, choose, func(service serviceClient, pin *keyforgev1.Pin) (keyResponse, error) {
+		return call(service, request.query, pin)
+	}, func(response keyResponse, checkpoint *validity.CertifiedCheckpoint) (*Key, error) {
+		return c.acceptResult(ctx, request, response, checkpoint)
 	})
 }
 
-// requestKey calls fetch, which returns the key of vaultID or confirms the cached one.
-func (c *Client) requestKey(
-	ctx context.Context, vaultID string, fetch func(*keyforgev1.KeyQuery) (keyResult, error),
-) (*Key, error) {
+type keyRequest struct {
+	vaultID string
+	query   *keyforgev1.KeyQuery
+	// cached is the key that query names, or nil.
+	cached *Key
+}
+
+func (c *Client) newKeyRequest(vaultID string) (keyRequest, error) {
 	if err := protocol.ValidateVaultID(vaultID); err != nil {
-		return nil, newArgumentError(err)
+		return keyRequest{}, newArgumentError(err)
 	}
 	query := &keyforgev1.KeyQuery{Certificate: c.verifier != nil, Credentials: c.verifier != nil &&
 		c.verifier.isCacheCold()}
@@ -206,19 +240,21 @@ func (c *Client) requestKey(
 	if isCached {
 		query.CachedLedgerIndex = cached.LedgerIndex
 	}
-	response, err := fetch(query)
+	return keyRequest{vaultID, query, cached}, nil
+}
+
+func (c *Client) acceptResult(
+	ctx context.Context, request keyRequest, result keyResult, checkpoint *validity.CertifiedCheckpoint,
+) (*Key, error) {
+	if request.cached != nil && result.GetKey() == nil && result.GetCertificate() == nil {
+		return cloneKey(request.cached), nil
+	}
+	key, err := c.acceptKey(ctx, result.GetKey(), result.GetCertificate(), checkpoint)
 	if err != nil {
 		return nil, err
 	}
-	if isCached && response.GetKey() == nil && response.GetCertificate() == nil {
-		return cloneKey(cached), nil
-	}
-	key, err := c.acceptKey(ctx, response.GetKey(), response.GetCertificate())
-	if err != nil {
-		return nil, err
-	}
-	if key.VaultID != vaultID {
-		return nil, newVerificationError("requested vault %q, received the key of vault %q", vaultID, key.VaultID)
+	if key.VaultID != request.vaultID {
+		return nil, newVerificationError("requested vault %q, received the key of vault %q", request.vaultID, key.VaultID)
 	}
 	return cloneKey(key), nil
 }
@@ -226,6 +262,7 @@ func (c *Client) requestKey(
 // acceptKey verifies a key unless the cache already holds it, and returns the cache's instance.
 func (c *Client) acceptKey(
 	ctx context.Context, message *keyforgev1.Key, certificate *keyforgev1.KeyCertificate,
+	checkpoint *validity.CertifiedCheckpoint,
 ) (key *Key, err error) {
 	if c.verifier == nil {
 		key, err = convertKey(message)
@@ -233,7 +270,7 @@ func (c *Client) acceptKey(
 		cached.LedgerIndex == certificate.GetLedgerIndex() {
 		return cached, nil
 	} else {
-		key, err = c.verifier.verifyCertificate(ctx, certificate)
+		key, err = c.verifier.verifyCertificate(ctx, certificate, checkpoint)
 	}
 	if err != nil {
 		return nil, err

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -19,6 +21,7 @@ import (
 )
 
 const (
+	checkpointCacheSize   = 256
 	maxCheckpointFileSize = 4 << 10
 	// checkpointSaveDelay bounds how much of the pin a process loses if it ends without Close.
 	checkpointSaveDelay = time.Second
@@ -26,38 +29,47 @@ const (
 
 // checkpointPin holds the largest verified checkpoint. It is safe for concurrent use.
 type checkpointPin struct {
-	genesis *protocol.Genesis
+	authority protocol.AuthoritySource
+	tenant    *tenantIdentity
+	// verified holds recent checkpoints by digest, since concurrent responses share them.
+	verified *lru.Cache[protocol.Digest, *validity.CertifiedCheckpoint]
 	// path is empty if the pin is not kept between runs.
 	path            string
-	latest          atomic.Pointer[validity.Checkpoint]
+	latest          atomic.Pointer[record.Checkpoint]
 	saveMutex       sync.Mutex
 	isSaveScheduled atomic.Bool
 	isClosed        bool // Guarded by saveMutex.
 }
 
-func loadCheckpointPin(genesis *protocol.Genesis, path string) (*checkpointPin, error) {
-	pin := &checkpointPin{genesis: genesis, path: path}
+func loadCheckpointPin(
+	authority protocol.AuthoritySource, tenant *tenantIdentity, path string,
+) (*checkpointPin, error) {
+	pin := &checkpointPin{authority: authority, tenant: tenant, path: path}
+	pin.verified, _ = lru.New[protocol.Digest, *validity.CertifiedCheckpoint](checkpointCacheSize) // The size is positive.
 	saved, err := pin.readCheckpoint()
 	pin.latest.Store(saved)
 	return pin, err
 }
 
 // readCheckpoint returns an empty checkpoint if none is saved.
-func (p *checkpointPin) readCheckpoint() (*validity.Checkpoint, error) {
+func (p *checkpointPin) readCheckpoint() (*record.Checkpoint, error) {
 	checkpoint := new(record.Checkpoint)
 	if p.path == "" {
-		return new(validity.Checkpoint), nil
+		return checkpoint, nil
 	}
 	data, err := fileio.ReadFile(p.path, maxCheckpointFileSize)
 	if errors.Is(err, fs.ErrNotExist) {
-		return new(validity.Checkpoint), nil
+		return checkpoint, nil
 	}
 	if err == nil {
 		err = json.Unmarshal(data, checkpoint)
 	}
-	var verified *validity.Checkpoint
 	if err == nil {
-		verified, err = validity.VerifyCheckpoint(p.genesis, checkpoint)
+		// An earlier release saved one signature.
+		err = p.authority.GetAuthority().VerifyHistorical(func(authority *protocol.Authority) error {
+			_, err := validity.VerifyCheckpoint(authority, checkpoint)
+			return err
+		})
 	}
 	if err != nil {
 		return nil,
@@ -65,7 +77,7 @@ func (p *checkpointPin) readCheckpoint() (*validity.Checkpoint, error) {
 				"checkpoint file %s: %w; if it is damaged or from another cluster, delete it, and the next response is pinned",
 				p.path, err)
 	}
-	return verified, nil
+	return checkpoint, nil
 }
 
 // scheduleSave saves in the background. After a failure, the next save or closePin tries again.
@@ -96,7 +108,7 @@ func (p *checkpointPin) closePin() error {
 
 // saveCheckpoint keeps a larger checkpoint that another process has saved meanwhile.
 func (p *checkpointPin) saveCheckpoint() error {
-	latest := p.latest.Load().GetSigned()
+	latest := p.latest.Load()
 	if p.path == "" || latest.Size == 0 {
 		return nil
 	}
@@ -105,41 +117,45 @@ func (p *checkpointPin) saveCheckpoint() error {
 		return err
 	}
 	defer lock.Close()
-	if saved, err := p.readCheckpoint(); err != nil || saved.GetSize() >= latest.Size {
+	if saved, err := p.readCheckpoint(); err != nil || saved.Size >= latest.Size {
 		return err
 	}
-	data, err := json.Marshal(&latest)
+	data, err := json.Marshal(latest)
 	if err != nil {
 		return err
 	}
 	return fileio.ReplaceFile(p.path, data, 0o600)
 }
 
-// advanceCheckpoint checks that proof's checkpoint extends pinned, and pins it if it is the largest so far.
-func (p *checkpointPin) advanceCheckpoint(pinned *record.Checkpoint, proof *keyforgev1.LedgerProof) error {
+// advanceCheckpoint checks that proof's checkpoint is certified and extends pinned, and pins it if it is the largest
+// so far. One replica can cause any of its errors, so they all wrap ErrVerification.
+func (p *checkpointPin) advanceCheckpoint(
+	pinned *record.Checkpoint, proof *keyforgev1.LedgerProof,
+) (_ *validity.CertifiedCheckpoint, err error) {
 	received := new(record.Checkpoint)
 	if err := wire.Decode(proof.GetCheckpoint(), received); err != nil {
-		return newVerificationError("checkpoint: %w", err)
+		return nil, newVerificationError("checkpoint: %w", err)
 	}
-	if latest := p.latest.Load().GetSigned(); received.Size > 0 && received.Size == latest.Size &&
-		received.Root == latest.Root {
-		return nil
-	}
-	verified, err := validity.VerifyCheckpoint(p.genesis, received)
-	if err != nil {
-		return newVerificationError("%w", err)
+	digest := received.ComputeDigest(p.authority.GetAuthority().Genesis.ClusterID)
+	verified, isCached := p.verified.Get(digest)
+	if !isCached {
+		if verified, err = validity.VerifyCertifiedCheckpoint(p.authority, received, record.CertificationQuorum); err != nil {
+			return nil, newVerificationError("%w", err)
+		}
+		p.verified.Add(digest, verified)
 	}
 	if pinned.Size > 0 {
 		if err := received.VerifyConsistency(pinned, proof.GetConsistencyProof()); err != nil {
-			return p.addResetAdvice(fmt.Errorf("%w: %w; the referee may have been restored from a stale backup",
-				ErrLedgerDiverged, err))
+			return nil, newVerificationError("%w: %w; the referee may have been restored from a stale backup",
+				ErrLedgerDiverged, err)
 		}
 	}
-	for latest := p.latest.Load(); latest.GetSize() < received.Size && !p.latest.CompareAndSwap(latest, verified); {
-		latest = p.latest.Load()
+	for latest := p.latest.Load(); latest.Size < received.Size; latest = p.latest.Load() {
+		if p.latest.CompareAndSwap(latest, verified.GetSigned()) {
+			p.scheduleSave()
+		}
 	}
-	p.scheduleSave()
-	return nil
+	return verified, nil
 }
 
 // addResetAdvice appends the next step to an ErrLedgerDiverged.
@@ -156,32 +172,41 @@ type pinnedResponse interface {
 	GetLedger() *keyforgev1.LedgerProof
 }
 
-func newPin(checkpoint *record.Checkpoint) *keyforgev1.Pin {
-	return &keyforgev1.Pin{Size: checkpoint.Size, Root: checkpoint.Root[:]}
+func (p *checkpointPin) newPin(checkpoint *record.Checkpoint) *keyforgev1.Pin {
+	return &keyforgev1.Pin{Size: checkpoint.Size, Root: checkpoint.Root[:], Certified: true,
+		ProveTenant: p.tenant.name.Load() == nil}
 }
 
 // invokePinned is invokeWithRetry for a call whose response must come from a ledger that extends the pinned checkpoint.
 func invokePinned[Response pinnedResponse](
 	ctx context.Context, c *Client, call func(serviceClient, *keyforgev1.Pin) (Response, error),
 ) (Response, error) {
-	return invokePinnedAt(ctx, c, choosePreferred, call)
+	return invokeCertified(ctx, c, choosePreferred, call,
+		func(response Response, _ *validity.CertifiedCheckpoint) (Response, error) { return response, nil })
 }
 
-func invokePinnedAt[Response pinnedResponse](
+// invokeCertified is invokePinned for a response whose records verify checks against its checkpoint.
+// After an ErrVerification, the call moves to another replica.
+func invokeCertified[Response pinnedResponse, Result any](
 	ctx context.Context, c *Client, choose replicaChooser, call func(serviceClient, *keyforgev1.Pin) (Response, error),
-) (Response, error) {
-	var pinned *record.Checkpoint
-	response, err := repeatAttempts(ctx, c.replicas, func() (Response, int32, error) {
-		pinned = new(c.pin.latest.Load().GetSigned())
-		return callReplica(c.replicas, choose, func(service serviceClient) (Response, error) {
-			return call(service, newPin(pinned))
+	verify func(Response, *validity.CertifiedCheckpoint) (Result, error),
+) (Result, error) {
+	result, err := repeatAttempts(ctx, c.replicas, func() (Result, int32, error) {
+		return callReplica(c.replicas, choose, func(service serviceClient) (zero Result, _ error) {
+			pinned := c.pin.latest.Load()
+			response, err := call(service, c.pin.newPin(pinned))
+			if err != nil {
+				return zero, err
+			}
+			checkpoint, err := c.pin.advanceCheckpoint(pinned, response.GetLedger())
+			if err != nil {
+				return zero, err
+			}
+			return verify(response, checkpoint)
 		})
 	})
 	if errors.Is(err, ErrLedgerDiverged) {
 		err = c.pin.addResetAdvice(err)
 	}
-	if err != nil {
-		return response, err
-	}
-	return response, c.pin.advanceCheckpoint(pinned, response.GetLedger())
+	return result, err
 }

@@ -8,6 +8,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/validity"
 )
 
 const (
@@ -36,12 +37,14 @@ type readBatch struct {
 	// The remaining fields are valid once done is closed.
 	results      []*keyforgev1.KeyResult
 	replicaIndex int32
-	// callError may be retried, and verificationError must not be.
-	callError, verificationError error
+	checkpoint   *validity.CertifiedCheckpoint
+	callError    error
 }
 
 // readKey retries like a single request: each attempt joins a new batch.
-func (b *readBatcher) readKey(ctx context.Context, lookup *keyforgev1.KeyLookup) (*keyforgev1.KeyResult, error) {
+func (b *readBatcher) readKey(
+	ctx context.Context, lookup *keyforgev1.KeyLookup,
+) (*keyforgev1.KeyResult, *validity.CertifiedCheckpoint, error) {
 	var index int
 	batch, err := repeatAttempts(ctx, b.replicas, func() (batch *readBatch, _ int32, _ error) {
 		batch, index = b.addLookup(lookup)
@@ -53,12 +56,9 @@ func (b *readBatcher) readKey(ctx context.Context, lookup *keyforgev1.KeyLookup)
 		}
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if batch.verificationError != nil {
-		return nil, batch.verificationError
-	}
-	return batch.results[index], nil
+	return batch.results[index], batch.checkpoint, nil
 }
 
 func (b *readBatcher) addLookup(lookup *keyforgev1.KeyLookup) (batch *readBatch, index int) {
@@ -85,18 +85,18 @@ func (b *readBatcher) sendBatch(batch *readBatch) {
 	defer func() { b.lastDuration.Store(int64(time.Since(startTime))) }()
 	ctx, cancel := context.WithTimeout(context.Background(), readBatchTimeout+time.Duration(b.lastDuration.Load()))
 	defer cancel()
-	pinned := new(b.pin.latest.Load().GetSigned())
+	pinned := b.pin.latest.Load()
 	response, index, err := callReplica(b.replicas, chooseFollower,
 		func(service serviceClient) (*keyforgev1.GetKeysResponse, error) {
-			return service.GetKeys(ctx, &keyforgev1.GetKeysRequest{Lookups: batch.lookups, Pin: newPin(pinned)})
+			return service.GetKeys(ctx, &keyforgev1.GetKeysRequest{Lookups: batch.lookups, Pin: b.pin.newPin(pinned)})
 		})
 	batch.results, batch.replicaIndex, batch.callError = response.GetResults(), index, err
 	switch {
 	case err != nil:
 	case len(batch.results) != len(batch.lookups):
-		batch.verificationError = newVerificationError("requested %d keys, received %d results", len(batch.lookups),
+		batch.callError = newVerificationError("requested %d keys, received %d results", len(batch.lookups),
 			len(batch.results))
 	default:
-		batch.verificationError = b.pin.advanceCheckpoint(pinned, response.GetLedger())
+		batch.checkpoint, batch.callError = b.pin.advanceCheckpoint(pinned, response.GetLedger())
 	}
 }

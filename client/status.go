@@ -61,4 +61,4 @@ func (c *Client) getEndpointService(endpointIndex int) (serviceClient, error) {
 func (c *Client) GetEndpointCount() int { return c.replicas.endpointCount }
 
 // GetPinnedSize returns the number of ledger entries that this client knows to be committed.
-func (c *Client) GetPinnedSize() uint64 { return new(c.pin.latest.Load().GetSigned()).Size }
+func (c *Client) GetPinnedSize() uint64 { return c.pin.latest.Load().Size }

@@ -3,15 +3,21 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"log/slog"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/validity"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 const (
-	verdictPageSize = 500
+	// verdictPageSize keeps a page, with its evidence, near 1 MB.
+	verdictPageSize = 32
 	// verdictPollTimeout is how long one request of a watch waits for a verdict.
 	verdictPollTimeout = 2 * time.Second
 	// watchOutageTimeout is the time without a response after which a watch reports an outage.
@@ -93,27 +99,51 @@ func iterateVerdicts(
 func (c *Client) readVerdictPage(
 	ctx context.Context, afterIndex uint64, pollTimeout time.Duration,
 ) (verdicts []Verdict, hasMore bool, err error) {
-	page, err := invokePinned(ctx, c, func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ListVerdictsResponse,
-		error) {
-		return service.ListVerdicts(ctx, &keyforgev1.ListVerdictsRequest{
-			AfterLedgerIndex: afterIndex, PageSize: verdictPageSize, WaitMs: uint32(pollTimeout.Milliseconds()), Pin: pin,
+	verdicts, err = invokeCertified(ctx, c, choosePreferred,
+		func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ListVerdictsResponse, error) {
+			return service.ListVerdicts(ctx, &keyforgev1.ListVerdictsRequest{
+				AfterLedgerIndex: afterIndex, PageSize: verdictPageSize, WaitMs: uint32(pollTimeout.Milliseconds()), Pin: pin,
+			})
+		}, func(page *keyforgev1.ListVerdictsResponse, checkpoint *validity.CertifiedCheckpoint) ([]Verdict, error) {
+			hasMore = page.GetHasMore()
+			return c.verifyVerdictPage(afterIndex, page, checkpoint)
 		})
-	})
-	if err != nil {
-		return nil, false, err
-	}
+	return verdicts, hasMore && len(verdicts) > 0, err
+}
+
+func (c *Client) verifyVerdictPage(
+	afterIndex uint64, page *keyforgev1.ListVerdictsResponse, checkpoint *validity.CertifiedCheckpoint,
+) (verdicts []Verdict, _ error) {
 	for _, message := range page.GetVerdicts() {
 		if message.GetLedgerIndex() <= afterIndex {
-			return nil, false, newVerificationError("the listing has verdict %d after verdict %d", message.GetLedgerIndex(),
-				afterIndex)
+			return nil, newVerificationError("the listing has verdict %d after verdict %d", message.GetLedgerIndex(), afterIndex)
 		}
 		afterIndex = message.GetLedgerIndex()
-		verdictTime, err := time.Parse(time.RFC3339, message.GetTime())
+		verdict, err := c.verifyVerdict(message, checkpoint)
 		if err != nil {
-			return nil, false, newVerificationError("time of verdict %d: %w", afterIndex, err)
+			return nil, newVerificationError("verdict %d: %w", afterIndex, err)
 		}
-		verdicts = append(verdicts, Verdict{afterIndex, verdictTime, message.GetOperator(), message.GetOffense(),
-			message.GetSessionId()})
+		verdicts = append(verdicts, verdict)
 	}
-	return verdicts, page.GetHasMore() && len(verdicts) > 0, nil
+	return verdicts, nil
+}
+
+// verifyVerdict takes every field from the certified evidence and from the culprit's admission.
+func (c *Client) verifyVerdict(message *keyforgev1.Verdict, checkpoint *validity.CertifiedCheckpoint) (Verdict, error) {
+	convict, err := verifyProvedEntry[*record.Convict](checkpoint, message.GetLedgerIndex(), message.GetConviction())
+	if err != nil {
+		return Verdict{}, err
+	}
+	evidence := &convict.GetBody().Evidence
+	judged, err := evidence.Judge()
+	var admission protocol.Admission
+	if err := errors.Join(err, wire.Decode(message.GetAdmission(), &admission)); err != nil {
+		return Verdict{}, err
+	}
+	if admission.SigningKey != judged.Culprit.SigningKey {
+		return Verdict{}, fmt.Errorf("the evidence does not convict operator %q", admission.Name)
+	}
+	return Verdict{convict.GetIndex(), convict.GetTime().ToTime(), admission.Name, judged.Offense.String(),
+			evidence.Descriptor.SessionID.String()},
+		c.authority.GetAuthority().VerifyHistorical(func(a *protocol.Authority) error { return admission.Verify(a) })
 }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -11,6 +10,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/validity"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
@@ -30,7 +30,8 @@ type credentialID struct {
 // keyVerifier turns certificates into keys. The members' credentials are larger than the record and
 // recur in many keys, so it verifies each one once, and has them attached only while its cache is cold.
 type keyVerifier struct {
-	genesis     *protocol.Genesis
+	authority   protocol.AuthoritySource
+	tenant      *tenantIdentity
 	replicas    *replicaSet
 	admissions  *protocol.CredentialVerifier
 	credentials *lru.Cache[credentialID, *protocol.Credential]
@@ -41,15 +42,18 @@ type keyVerifier struct {
 
 func (v *keyVerifier) isCacheCold() bool { return v.hitCount.Load() < warmHitCount }
 
-func newKeyVerifier(genesis *protocol.Genesis, replicas *replicaSet) *keyVerifier {
+func newKeyVerifier(authority protocol.AuthoritySource, tenant *tenantIdentity, replicas *replicaSet) *keyVerifier {
 	credentials, _ := lru.New[credentialID, *protocol.Credential](credentialCacheSize) // Fails only for a size below 1.
-	return &keyVerifier{genesis: genesis, replicas: replicas, admissions: protocol.NewCredentialVerifier(genesis),
+	return &keyVerifier{authority: authority, tenant: tenant, replicas: replicas,
+		admissions:  protocol.NewCredentialVerifier(authority),
 		credentials: credentials}
 }
 
-// verifyCertificate checks that admitted operators produced the key, in this cluster, for the certificate's vault.
-func (v *keyVerifier) verifyCertificate(ctx context.Context, certificate *keyforgev1.KeyCertificate) (*Key, error) {
-	verified, err := v.verifyRecord(certificate)
+// verifyCertificate checks that checkpoint holds the key, and that admitted operators produced it for its vault.
+func (v *keyVerifier) verifyCertificate(
+	ctx context.Context, certificate *keyforgev1.KeyCertificate, checkpoint *validity.CertifiedCheckpoint,
+) (*Key, error) {
+	verified, err := v.verifyRecord(certificate, checkpoint)
 	var key *Key
 	if err == nil {
 		key, err = convertVerifiedKey(verified, certificate)
@@ -70,22 +74,27 @@ func (v *keyVerifier) verifyCertificate(ctx context.Context, certificate *keyfor
 	return key, nil
 }
 
-func (v *keyVerifier) verifyRecord(certificate *keyforgev1.KeyCertificate) (*validity.Key, error) {
-	var descriptor protocol.Descriptor
-	var keyRecord protocol.KeyRecord
-	err := errors.Join(wire.Decode(certificate.GetSessionDescriptor(), &descriptor), wire.Decode(certificate.GetRecord(),
-		&keyRecord))
-	switch salt := certificate.GetVaultSalt(); {
-	case err != nil:
+func (v *keyVerifier) verifyRecord(
+	certificate *keyforgev1.KeyCertificate, checkpoint *validity.CertifiedCheckpoint,
+) (*validity.Key, error) {
+	issue, err := verifyProvedEntry[*record.Issue](checkpoint, certificate.GetLedgerIndex(), certificate.GetIssue())
+	if err != nil {
 		return nil, err
-	case len(salt) != len(protocol.Digest{}) || protocol.ComputeVaultHash(protocol.Digest(salt),
-		certificate.GetVaultId()) != descriptor.VaultHash:
-		return nil, fmt.Errorf("session %s belongs to another vault", descriptor.SessionID)
-	case certificate.GetLedgerIndex() <= descriptor.OpenIndex:
-		return nil, fmt.Errorf("ledger index %d does not follow the session's opening at %d", certificate.GetLedgerIndex(),
-			descriptor.OpenIndex)
 	}
-	return validity.VerifyKey(v.genesis, &descriptor, &keyRecord)
+	var descriptor protocol.Descriptor
+	if err := wire.Decode(certificate.GetSessionDescriptor(), &descriptor); err != nil {
+		return nil, err
+	}
+	if err := v.tenant.verifyOwner(certificate, descriptor.VaultHash); err != nil {
+		return nil, err
+	}
+	return validity.VerifyKey(v.authority, &descriptor, &issue.GetBody().Key)
+}
+
+func verifyProvedEntry[B record.Body](
+	checkpoint *validity.CertifiedCheckpoint, index uint64, proved *keyforgev1.ProvedEntry,
+) (*validity.Certified[B], error) {
+	return validity.VerifyInclusion[B](checkpoint, index, proved.GetEntry(), proved.GetInclusionProof())
 }
 
 // verifyCommittee checks that the administrators admitted members, and returns their names.

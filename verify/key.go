@@ -17,7 +17,9 @@ import (
 
 // KeyReport describes a verified key. Points and IDs are hexadecimal.
 type KeyReport struct {
-	VaultID     string           `json:"vault_id"`
+	VaultID string `json:"vault_id"`
+	// Tenant is empty for a vault that was created before protocol version 3.
+	Tenant      string           `json:"tenant,omitempty"`
 	Curve       string           `json:"curve"`
 	PublicKey   string           `json:"public_key"`
 	Threshold   int              `json:"threshold"`
@@ -40,6 +42,9 @@ type Generation struct {
 func (r *KeyReport) String() string {
 	lines := []string{fmt.Sprintf("Vault %q has the %s public key %s. Any %d holders determine its private key.",
 		r.VaultID, r.Curve, r.PublicKey, r.Threshold)}
+	if r.Tenant != "" {
+		lines = append(lines, fmt.Sprintf("The vault belongs to tenant %q.", r.Tenant))
+	}
 	for number, generation := range r.Generations {
 		dealing, ending := "dealers created the key", "unanimously"
 		if number > 0 {
@@ -69,7 +74,8 @@ func (c *Checker) VerifyKey(input io.Reader) (*KeyReport, error) {
 	if len(file.Generations) == 0 {
 		return nil, errors.New("the file has no generations")
 	}
-	report := &KeyReport{VaultID: file.VaultID, Curve: file.Curve.String(), PublicKey: hex.EncodeToString(file.PublicKey),
+	report := &KeyReport{VaultID: file.VaultID, Tenant: file.Tenant,
+		Curve: file.Curve.String(), PublicKey: hex.EncodeToString(file.PublicKey),
 		Threshold: int(c.genesis.Threshold)}
 	chain := keyChain{Checker: c, file: file}
 	if chain.checkpoint, report.Checkpoint, err = c.verifyCheckpoint(&file.Checkpoint); err != nil {
@@ -82,6 +88,9 @@ func (c *Checker) VerifyKey(input io.Reader) (*KeyReport, error) {
 		}
 		report.Generations = append(report.Generations, *generation)
 	}
+	if err := c.checkCertification(report.Checkpoint, chain.highestVersion >= protocol.Version3); err != nil {
+		return nil, err
+	}
 	return report, nil
 }
 
@@ -91,7 +100,8 @@ type keyChain struct {
 	file       *export.KeyFile
 	checkpoint *validity.Checkpoint
 	// previous describes the last verified generation, or is nil.
-	previous *protocol.PreviousGeneration
+	previous       *protocol.PreviousGeneration
+	highestVersion protocol.Version
 }
 
 func (k *keyChain) verifyGeneration(number int) (*Generation, error) {
@@ -105,8 +115,8 @@ func (k *keyChain) verifyGeneration(number int) (*Generation, error) {
 		return nil, err
 	}
 	open, issue := openEntry.GetBody(), issueEntry.GetBody()
-	if int64(open.Generation) != int64(number) || open.VaultHash != protocol.ComputeVaultHash(k.file.VaultSalt,
-		k.file.VaultID) || open.Curve != k.file.Curve {
+	if int64(open.Generation) != int64(number) || open.VaultHash != k.file.ComputeVaultHash() ||
+		open.Curve != k.file.Curve {
 		return nil, errors.New("the opening record is for another generation, vault ID or curve")
 	}
 	if issue.SessionID != open.DeriveSessionID() || !bytes.Equal(issue.Key.PublicKey, k.file.PublicKey) {
@@ -125,6 +135,7 @@ func (k *keyChain) verifyGeneration(number int) (*Generation, error) {
 	if err := errors.Join(k.authority.VerifyHistorical(verifyDraw), err); err != nil {
 		return nil, err
 	}
+	k.highestVersion = max(k.highestVersion, session.Version)
 	k.previous = &protocol.PreviousGeneration{RecordDigest: issue.Key.ComputeDigest(), Commitments: issue.Key.Commitments,
 		Members: session.Members}
 	return &Generation{LedgerIndex: source.Issue.Index, Time: issueEntry.GetTime().String(),

@@ -15,6 +15,8 @@ type CheckpointReport struct {
 	// Root is the hexadecimal Merkle tree hash.
 	Root    string   `json:"root"`
 	Signers []string `json:"signers"`
+	// IsCertified is false if one compromised replica could have made the file. That needs protocol version 1 or 2.
+	IsCertified bool `json:"certified"`
 }
 
 func (c *Checker) verifyCheckpoint(checkpoint *record.Checkpoint) (*validity.Checkpoint, CheckpointReport, error) {
@@ -23,12 +25,28 @@ func (c *Checker) verifyCheckpoint(checkpoint *record.Checkpoint) (*validity.Che
 		return nil, CheckpointReport{}, fmt.Errorf("%w; check that the genesis is that of the file's cluster", err)
 	}
 	return verified, CheckpointReport{Size: checkpoint.Size, Root: checkpoint.Root.String(),
-		Signers: listSigners(c.authority.Referees, checkpoint.Approvals)}, nil
+		Signers:     listSigners(c.authority.Referees, checkpoint.Approvals),
+		IsCertified: len(checkpoint.Approvals) >= record.CertificationQuorum}, nil
+}
+
+// checkCertification accepts an uncertified checkpoint only if a release before protocol version 3 could have signed
+// it.
+func (c *Checker) checkCertification(checkpoint CheckpointReport, hasVersion3Records bool) error {
+	if checkpoint.IsCertified ||
+		!hasVersion3Records && c.genesis.ProtocolVersion < protocol.Version3 && c.authority.Number == 0 {
+		return nil
+	}
+	return fmt.Errorf("the checkpoint is not certified: %d signatures, expected at least %d from protocol version 3 on",
+		len(checkpoint.Signers), record.CertificationQuorum)
 }
 
 func (r CheckpointReport) String() string {
-	return fmt.Sprintf("The checkpoint of %d entries with root %s is signed by %s.", r.Size, r.Root,
+	text := fmt.Sprintf("The checkpoint of %d entries with root %s is signed by %s.", r.Size, r.Root,
 		strings.Join(r.Signers, ", "))
+	if !r.IsCertified {
+		text += " It is not certified, so the file is only as trustworthy as its signers; export it again."
+	}
+	return text
 }
 
 // LedgerReport describes a verified ledger.
@@ -43,6 +61,8 @@ type LedgerReport struct {
 	// Changes lists what administrators did, and Verdicts the ejections, both in ledger order.
 	Changes  []Change  `json:"changes"`
 	Verdicts []Verdict `json:"verdicts"`
+
+	hasVersion3Records bool
 
 	// authority is that after the last entry.
 	authority *protocol.Authority

@@ -4,6 +4,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -56,6 +57,8 @@ func newCheckCommand(kind, summary string, check checkFunc) *cobra.Command {
 		"genesis file of the cluster, obtained from a source that you trust (required)")
 	authorityPath := cmd.Flags().String("authority", "",
 		"a client's .authority `FILE`: refuse checkpoints that a since replaced key has signed")
+	requiresCertified := cmd.Flags().Bool("require-certified", false,
+		"refuse the key and ledger files of earlier releases, which only one replica signed")
 	printsJSON := cmd.Flags().Bool("json", false, "print the report as JSON")
 	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
 		if *genesisPath == "" {
@@ -78,6 +81,9 @@ func newCheckCommand(kind, summary string, check checkFunc) *cobra.Command {
 			input = file
 		}
 		report, err := check(cmd.Context(), checker, input)
+		if err == nil && *requiresCertified && !isCertified(report) {
+			err = errors.New("its checkpoint is not certified; export it again")
+		}
 		if err != nil {
 			return fmt.Errorf("%s %s is not verified: %w", kind, arguments[0], err)
 		}
@@ -88,6 +94,16 @@ func newCheckCommand(kind, summary string, check checkFunc) *cobra.Command {
 		return err
 	}
 	return cmd
+}
+
+func isCertified(report fmt.Stringer) bool {
+	switch report := report.(type) {
+	case *verify.KeyReport:
+		return report.Checkpoint.IsCertified
+	case *verify.LedgerReport:
+		return report.Checkpoint.IsCertified
+	}
+	return true // Evidence needs no checkpoint.
 }
 
 func loadChecker(genesisPath string) (*verify.Checker, error) {

@@ -43,6 +43,7 @@ type Backend interface {
 	// ListMissingKeys asks the operators for the keys that the local ledger lacks, and waits at most timeout for them.
 	ListMissingKeys(ctx context.Context, timeout time.Duration) (*status.MissingKeys, error)
 
+	CertificationBackend
 	LeaderBackend
 }
 

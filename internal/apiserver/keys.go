@@ -25,7 +25,11 @@ func (s *server) deriveSalt(owner ledger.Owner) protocol.Digest {
 }
 
 func (s *server) getVault(view *ledger.View, owner ledger.Owner) (*ledger.Vault, error) {
-	return view.GetVault(protocol.ComputeVaultHash(s.deriveSalt(owner), owner.VaultID))
+	hash, err := view.ComputeVaultHash(owner)
+	if err != nil {
+		return nil, err
+	}
+	return view.GetVault(hash)
 }
 
 // issuedVault is a vault with a key, in a view.
@@ -131,6 +135,15 @@ func (s *server) createKey(
 		}
 	} else {
 		vault, err = s.waitForSession(ctx, owner, request.GetPin(), func(ctx context.Context) error {
+			err := s.Backend.CreateKey(ctx, getCaller(ctx).key, owner, curve, request.GetLowPriority())
+			// Selecting version 3 changes the hash of a vault whose request is still queued.
+			if refused, ok := errors.AsType[*refusal.Error](err); !ok || refused.Reason != refusal.Rejected ||
+				view.HasVersion3Rules() {
+				return err
+			}
+			if err := s.waitForReadBarrier(ctx); err != nil {
+				return err
+			}
 			return s.Backend.CreateKey(ctx, getCaller(ctx).key, owner, curve, request.GetLowPriority())
 		})
 	}
@@ -141,7 +154,7 @@ func (s *server) createKey(
 		return nil, refusal.New(refusal.CurveConflict, "vault %q has a key on curve %s, not %s; a vault has one key forever",
 			owner.VaultID, vault.Curve, curve)
 	}
-	key, certificate, err := s.presentKey(vault.view, vault.Vault, request.GetQuery())
+	key, certificate, err := s.presentCertifiedKey(ctx, vault, request.GetQuery(), request.GetPin())
 	return &keyforgev1.CreateKeyResponse{Key: key, Certificate: certificate, Ledger: vault.proof}, err
 }
 
@@ -151,7 +164,7 @@ func (s *server) GetKey(ctx context.Context, request *keyforgev1.GetKeyRequest) 
 	if err != nil {
 		return nil, err
 	}
-	key, certificate, err := s.presentKey(vault.view, vault.Vault, request.GetQuery())
+	key, certificate, err := s.presentCertifiedKey(ctx, vault, request.GetQuery(), request.GetPin())
 	return &keyforgev1.GetKeyResponse{Key: key, Certificate: certificate, Ledger: vault.proof}, err
 }
 
@@ -175,6 +188,7 @@ func (s *server) GetKeys(
 		return nil, err
 	}
 	response := &keyforgev1.GetKeysResponse{Results: make([]*keyforgev1.KeyResult, len(lookups)), Ledger: proof}
+	certificates := make([]*keyforgev1.KeyCertificate, len(lookups))
 	for index, lookup := range lookups {
 		vault, err := s.getVault(view, owners[index])
 		if err != nil {
@@ -188,9 +202,9 @@ func (s *server) GetKeys(
 				return nil, err
 			}
 		}
-		response.Results[index] = result
+		response.Results[index], certificates[index] = result, result.Certificate
 	}
-	return response, nil
+	return response, s.certifyKeys(ctx, request.GetPin(), proof, certificates...)
 }
 
 // ReshareKey implements keyforgev1.KeyforgeServiceHandler.
@@ -214,7 +228,7 @@ func (s *server) ReshareKey(
 			if err != nil {
 				return nil, err
 			}
-			key, certificate, err := s.presentKey(vault.view, vault.Vault, request.GetQuery())
+			key, certificate, err := s.presentCertifiedKey(ctx, vault, request.GetQuery(), request.GetPin())
 			return &keyforgev1.ReshareKeyResponse{Key: key, Certificate: certificate, Ledger: vault.proof}, err
 		}, serviceClient.ReshareKey)
 }
@@ -248,7 +262,14 @@ func (s *server) ListKeys(
 			response.Certificates = append(response.Certificates, certificate)
 		}
 	}
-	return response, nil
+	return response, s.certifyKeys(ctx, request.GetPin(), proof, response.Certificates...)
+}
+
+func (s *server) presentCertifiedKey(
+	ctx context.Context, vault issuedVault, query *keyforgev1.KeyQuery, pin *keyforgev1.Pin,
+) (*keyforgev1.Key, *keyforgev1.KeyCertificate, error) {
+	key, certificate, err := s.presentKey(vault.view, vault.Vault, query)
+	return key, certificate, cmp.Or(err, s.certifyKeys(ctx, pin, vault.proof, certificate))
 }
 
 // presentKey returns the current generation in the form that query selects, or nothing if the caller has it.

@@ -12,6 +12,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/export"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 const maxVerdictWait = 30 * time.Second
@@ -46,10 +47,17 @@ func (s *server) ListVerdicts(
 		}
 		response := &keyforgev1.ListVerdictsResponse{HasMore: len(verdicts) > pageSize, Ledger: proof}
 		for _, verdict := range verdicts[:min(len(verdicts), pageSize)] {
-			response.Verdicts = append(response.Verdicts, &keyforgev1.Verdict{LedgerIndex: verdict.LedgerIndex,
+			listed := &keyforgev1.Verdict{LedgerIndex: verdict.LedgerIndex,
 				Time:     verdict.Time.String(),
 				Operator: view.Registry.Operators[verdict.Operator].Name, Offense: verdict.Offense.String(),
-				SessionId: verdict.SessionID.String()})
+				SessionId: verdict.SessionID.String()}
+			if request.GetPin().GetCertified() {
+				listed.Admission = wire.Encode(&view.Registry.Operators[verdict.Operator].Admission)
+				if listed.Conviction, err = s.proveEntry(proof, verdict.LedgerIndex); err != nil {
+					return nil, err
+				}
+			}
+			response.Verdicts = append(response.Verdicts, listed)
 		}
 		return response, nil
 	}
@@ -78,12 +86,12 @@ func (s *server) ExportKey(
 	if err != nil {
 		return nil, err
 	}
-	signed, err := s.signView(vault.view)
+	signed, err := s.signExport(ctx, vault.view, request.GetPin())
 	if err != nil {
 		return nil, err
 	}
 	var file strings.Builder
-	err = export.WriteKey(&file, vault.view, vault.Vault, s.deriveSalt(vault.Owner), signed.checkpoint)
+	err = export.WriteKey(&file, s.Backend.GetView(), vault.Vault, s.deriveSalt(vault.Owner), signed.checkpoint)
 	return &keyforgev1.ExportKeyResponse{File: file.String(), Ledger: vault.proof}, err
 }
 
@@ -115,12 +123,12 @@ func (s *server) ExportLedger(
 	if err != nil {
 		return err
 	}
-	signed, err := s.signView(view)
+	signed, err := s.signExport(ctx, view, request.GetPin())
 	if err != nil {
 		return err
 	}
 	send := func(chunk []byte, proof *keyforgev1.LedgerProof) error {
 		return stream.Send(&keyforgev1.ExportLedgerResponse{Chunk: chunk, Ledger: proof})
 	}
-	return export.WriteLedger(&chunkWriter{send, proof}, view, signed.checkpoint)
+	return export.WriteLedger(&chunkWriter{send, proof}, s.Backend.GetView(), signed.checkpoint)
 }

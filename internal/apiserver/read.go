@@ -3,7 +3,6 @@ package apiserver
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -11,7 +10,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
-	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 const (
@@ -21,14 +19,6 @@ const (
 	defaultPageSize   = 100
 	maxPageSize       = 500
 )
-
-// signedView is a view's checkpoint, with the proofs that callers have asked for.
-type signedView struct {
-	view       *ledger.View
-	checkpoint *record.Checkpoint
-	encoded    []byte
-	proofs     sync.Map // From a pinnedCheckpoint to its *keyforgev1.LedgerProof.
-}
 
 func (s *server) waitForReadBarrier(ctx context.Context) error {
 	limited, cancel := context.WithTimeout(ctx, getResponseTimeout(ctx, barrierTimeout))
@@ -59,25 +49,14 @@ func (s *server) readLocalLedger(
 	if tenant := getCaller(ctx).tenant; tenant != "" && origin.tenant != tenant {
 		return nil, nil, refusal.New(refusal.Unauthenticated, "the certificate of tenant %s is revoked", tenant)
 	}
-	proof, err := s.proveView(view, pin)
+	proof, err := s.proveView(ctx, view, pin)
 	return view, proof, err
 }
 
-func (s *server) signView(view *ledger.View) (*signedView, error) {
-	if signed := s.checkpoint.Load(); signed != nil && signed.view == view {
-		return signed, nil
-	}
-	checkpoint, err := view.SignCheckpoint(s.Keys.SigningKey)
-	if err != nil {
-		return nil, err
-	}
-	signed := &signedView{view: view, checkpoint: checkpoint, encoded: wire.Encode(checkpoint)}
-	s.checkpoint.Store(signed)
-	return signed, nil
-}
-
 // proveView returns nil for a nil pin. The view must be current, or a newer pin would be reported as lost data.
-func (s *server) proveView(view *ledger.View, pin *keyforgev1.Pin) (*keyforgev1.LedgerProof, error) {
+func (s *server) proveView(
+	ctx context.Context, view *ledger.View, pin *keyforgev1.Pin,
+) (*keyforgev1.LedgerProof, error) {
 	if pin == nil {
 		return nil, nil
 	}
@@ -85,7 +64,7 @@ func (s *server) proveView(view *ledger.View, pin *keyforgev1.Pin) (*keyforgev1.
 	if err != nil {
 		return nil, err
 	}
-	signed, err := s.signView(view)
+	signed, err := s.signView(ctx, view, pin.GetCertified())
 	if err != nil {
 		return nil, err
 	}
@@ -93,11 +72,11 @@ func (s *server) proveView(view *ledger.View, pin *keyforgev1.Pin) (*keyforgev1.
 		return cached.(*keyforgev1.LedgerProof), nil
 	}
 	proof := &keyforgev1.LedgerProof{Checkpoint: signed.encoded}
-	if proof.ConsistencyProof, err = proveExtension(view, pinned); err != nil {
+	if proof.ConsistencyProof, err = proveExtension(signed.prover, signed.checkpoint, pinned); err != nil {
 		return nil, err
 	}
 	// Clients pin recent sizes, so caching only those bounds the map.
-	if view.Size-pinned.size < maxCachedProofAge {
+	if signed.checkpoint.Size-pinned.size < maxCachedProofAge {
 		signed.proofs.Store(pinned, proof)
 	}
 	return proof, nil
@@ -113,7 +92,7 @@ func (s *server) checkPin(ctx context.Context, pin *keyforgev1.Pin) (*ledger.Vie
 		return nil, err
 	}
 	view := s.Backend.GetView()
-	_, err = proveExtension(view, pinned)
+	_, err = proveExtension(view, view.ComputeCheckpoint(), pinned)
 	return view, err
 }
 
@@ -134,21 +113,23 @@ func parsePin(pin *keyforgev1.Pin) (pinned pinnedCheckpoint, err error) {
 	return pinnedCheckpoint{pin.GetSize(), protocol.Digest(pin.GetRoot())}, nil
 }
 
-// proveExtension returns the consistency proof from pinned to view, or a refusal if view does not extend pinned.
-func proveExtension(view *ledger.View, pinned pinnedCheckpoint) (record.Proof, error) {
+// proveExtension returns the consistency proof from pinned to prover's checkpoint, or a refusal.
+func proveExtension(
+	prover ledger.Prover, checkpoint *record.Checkpoint, pinned pinnedCheckpoint,
+) (record.Proof, error) {
 	if pinned.size == 0 {
 		return nil, nil
 	}
-	if pinned.size <= view.Size {
-		proof, err := view.ProveConsistency(pinned.size)
-		if err != nil || view.ComputeCheckpoint().VerifyConsistency(&record.Checkpoint{Size: pinned.size, Root: pinned.root},
+	if pinned.size <= checkpoint.Size {
+		proof, err := prover.ProveConsistency(pinned.size)
+		if err != nil || checkpoint.VerifyConsistency(&record.Checkpoint{Size: pinned.size, Root: pinned.root},
 			proof) == nil {
 			return proof, err
 		}
 	}
 	return nil, refusal.New(refusal.LedgerBehind,
 		"the ledger of %d entries does not extend the %d that this client has seen: the referee was restored from a stale "+
-			"backup", view.Size, pinned.size)
+			"backup", checkpoint.Size, pinned.size)
 }
 
 func parsePageSize(requested uint32) (int, error) {

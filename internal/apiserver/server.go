@@ -58,14 +58,14 @@ type server struct {
 	ownIndex     int
 	vaultHashKey identity.Secret
 	peers        peerLinks
-	// checkpoint is that of the view that was last signed.
-	checkpoint   atomic.Pointer[signedView]
-	renderedKeys *lru.Cache[uint64, *keyforgev1.Key] // By ledger index.
-	quotas       requestQuotas
-	connections  *connectionTable
-	streams      streamTable
-	refusals     *refusalLog
-	unknownKeys  *rate.Limiter
+	// checkpoint and certifiedCheckpoint are the last results of signView.
+	checkpoint, certifiedCheckpoint atomic.Pointer[signedView]
+	renderedKeys                    *lru.Cache[uint64, *keyforgev1.Key] // By ledger index.
+	quotas                          requestQuotas
+	connections                     *connectionTable
+	streams                         streamTable
+	refusals                        *refusalLog
+	unknownKeys                     *rate.Limiter
 	// handlers is read-locked by each running handler, and write-locked permanently when Serve returns.
 	handlers sync.RWMutex
 }

@@ -91,9 +91,9 @@ func (b fixtureBackend) CreateKey(
 func (s *service) issueKey(owner ledger.Owner, boundVaultID string, curve group.ID) *protocoltest.Session {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	salt := protocol.DeriveVaultSalt(s.keys.DeriveVaultHashKey(), owner.Tenant, boundVaultID)
-	open := protocoltest.Require(s.fixture.GetView().GetVault(protocol.ComputeVaultHash(salt, boundVaultID))).PlanOpen(
-		curve)
+	view := s.fixture.GetView()
+	hash := protocoltest.Require(view.ComputeVaultHash(ledger.Owner{Tenant: owner.Tenant, VaultID: boundVaultID}))
+	open := protocoltest.Require(view.GetVault(hash)).PlanOpen(curve)
 	open.ProveDraw(s.fixture.Genesis.ClusterID, s.fixture.VRFKey)
 	command := ledger.NewCommand(time.Now(), open)
 	command.Owner = &owner
@@ -112,6 +112,7 @@ func (s *service) addTenant(name string) {
 func newService() *service {
 	s := &service{fixture: ledgertest.NewFixture(ledgertest.NewCluster(6, 4, 3), kvtest.NewMemory())}
 	s.keys.RefereeSecret = new(identity.Secret)
+	s.fixture.SetVaultHashKey(s.keys.DeriveVaultHashKey())
 	s.addTenant("alice")
 	s.addTenant("bob")
 	return s

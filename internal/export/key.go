@@ -21,6 +21,8 @@ const (
 type KeyFile struct {
 	Format  string `json:"format"`
 	VaultID string `json:"vault_id"`
+	// Tenant is set if the vault hash binds it.
+	Tenant string `json:"tenant,omitempty"`
 	// VaultSalt opens the vault hash of the descriptors to VaultID.
 	VaultSalt   protocol.Digest   `json:"vault_salt"`
 	Curve       group.ID          `json:"curve"`
@@ -28,6 +30,14 @@ type KeyFile struct {
 	Checkpoint  record.Checkpoint `json:"checkpoint"`
 	Authority   AuthorityChanges  `json:"authority,omitempty"`
 	Generations []KeyGeneration   `json:"generations"`
+}
+
+// ComputeVaultHash returns the hash that the file's opening records must name.
+func (f *KeyFile) ComputeVaultHash() protocol.Digest {
+	if f.Tenant == "" {
+		return protocol.ComputeVaultHash(f.VaultSalt, f.VaultID)
+	}
+	return protocol.ComputeTenantVaultHash(f.VaultSalt, f.Tenant, f.VaultID)
 }
 
 // KeyGeneration holds canonical encodings.
@@ -52,7 +62,7 @@ func ReadKey(input io.Reader) (*KeyFile, error) {
 	return file, readJSON(input, MaxKeyFileSize, KeyFormat, file)
 }
 
-// WriteKey writes the file of a vault of view. checkpoint must be the view's, and salt the vault's.
+// WriteKey writes the file of a vault of view. view must extend checkpoint, and salt be the vault's.
 // It returns ledger.ErrNotFound if the vault has no key.
 func WriteKey(
 	output io.Writer, view *ledger.View, vault *ledger.Vault, salt protocol.Digest, checkpoint *record.Checkpoint,
@@ -62,12 +72,15 @@ func WriteKey(
 	}
 	file := &KeyFile{Format: KeyFormat, VaultID: vault.Owner.VaultID, VaultSalt: salt, Curve: vault.Curve,
 		Checkpoint: *checkpoint, Authority: ListAuthorityChanges(view)}
+	if vault.Hash == protocol.ComputeTenantVaultHash(salt, vault.Owner.Tenant, vault.Owner.VaultID) {
+		file.Tenant = vault.Owner.Tenant
+	}
 	for _, generation := range vault.Generations {
 		key, err := view.GetKey(generation)
 		if err != nil {
 			return err
 		}
-		exported, err := newKeyGeneration(view, key)
+		exported, err := newKeyGeneration(view, checkpoint.Size, key)
 		if err != nil {
 			return err
 		}
@@ -76,7 +89,7 @@ func WriteKey(
 	return WriteJSON(output, file)
 }
 
-func newKeyGeneration(view *ledger.View, key *ledger.Key) (generation KeyGeneration, err error) {
+func newKeyGeneration(view *ledger.View, size uint64, key *ledger.Key) (generation KeyGeneration, err error) {
 	generation.Descriptor = wire.Encode(key.Descriptor)
 	credentials, err := view.ListCredentials(key.Session.Members)
 	if err != nil {
@@ -85,18 +98,18 @@ func newKeyGeneration(view *ledger.View, key *ledger.Key) (generation KeyGenerat
 	for index := range credentials {
 		generation.Credentials = append(generation.Credentials, wire.Encode(&credentials[index]))
 	}
-	if generation.Open, err = proveEntry(view, key.Session.OpenIndex); err != nil {
+	if generation.Open, err = proveEntry(view, size, key.Session.OpenIndex); err != nil {
 		return generation, err
 	}
-	generation.Issue, err = proveEntry(view, key.Session.CloseIndex)
+	generation.Issue, err = proveEntry(view, size, key.Session.CloseIndex)
 	return generation, err
 }
 
-func proveEntry(view *ledger.View, index uint64) (ProvedEntry, error) {
+func proveEntry(view *ledger.View, size, index uint64) (ProvedEntry, error) {
 	entry, err := view.GetEntry(index)
 	if err != nil {
 		return ProvedEntry{}, err
 	}
-	proof, err := view.ProveInclusion(index)
+	proof, err := view.ProvePrefixInclusion(size, index)
 	return ProvedEntry{Index: index, Entry: entry, Proof: Hex(proof)}, err
 }

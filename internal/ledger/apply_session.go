@@ -21,6 +21,9 @@ func prepareOpen(view *View, o *record.Open, command *Command) (mutation, error)
 		if err := view.checkNewOwner(command.Owner); err != nil {
 			return nil, err
 		}
+		if err := view.checkVaultHash(*command.Owner, o.VaultHash); err != nil {
+			return nil, err
+		}
 		vault.Owner = *command.Owner
 	}
 	members, applySelection, err := selectMembers(o, view, vault)

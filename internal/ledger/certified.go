@@ -11,6 +11,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/validity"
 )
 
+// Prover is a *View or a *CertifiedLog. It proves against its own checkpoint.
+type Prover interface {
+	ProveConsistency(oldSize uint64) (record.Proof, error)
+}
+
 // CertifiedLog proves entries against a certified checkpoint. It is immutable and safe for concurrent use.
 type CertifiedLog struct {
 	*validity.CertifiedCheckpoint
@@ -43,7 +48,7 @@ func (l *CertifiedLog) ProveEntry(index uint64) (*record.CertifiedEntry, error) 
 
 // ProveInclusion returns the proof that the checkpoint contains the entry at index.
 func (l *CertifiedLog) ProveInclusion(index uint64) (record.Proof, error) {
-	return l.view.proveInclusion(l.GetSize(), index)
+	return l.view.ProvePrefixInclusion(l.GetSize(), index)
 }
 
 // ProveConsistency returns the proof that the checkpoint extends the one of oldSize entries.

@@ -55,6 +55,7 @@ func (l *Ledger) Reload() error {
 	if err != nil {
 		return fmt.Errorf("load the ledger: %w", err)
 	}
+	view.vaultHashKey = l.applied.vaultHashKey
 	l.applied = *view
 	l.Publish()
 	return nil

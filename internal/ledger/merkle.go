@@ -81,11 +81,12 @@ func (v *View) ComputeCheckpoint() *record.Checkpoint {
 
 // ProveInclusion returns the proof that the view's checkpoint contains the entry at index.
 func (v *View) ProveInclusion(index uint64) (record.Proof, error) {
-	return v.proveInclusion(v.Size, index)
+	return v.ProvePrefixInclusion(v.Size, index)
 }
 
-func (v *View) proveInclusion(size, index uint64) (record.Proof, error) {
-	if index >= size {
+// ProvePrefixInclusion is ProveInclusion for the checkpoint of the first size entries.
+func (v *View) ProvePrefixInclusion(size, index uint64) (record.Proof, error) {
+	if index >= size || size > v.Size {
 		return nil, fmt.Errorf("ledger index %d: %w", index, ErrNotFound)
 	}
 	hashes, err := tlog.ProveRecord(int64(size), int64(index), tlog.HashReaderFunc(v.readStoredHashes))

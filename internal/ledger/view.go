@@ -54,9 +54,10 @@ type View struct {
 	Genesis  *protocol.Genesis
 	Registry *Registry
 
-	reader   Reader
-	frontier frontier
-	summary  *summary
+	reader       Reader
+	frontier     frontier
+	summary      *summary
+	vaultHashKey protocol.Secret
 	// encodeBuffer is used only by Apply.
 	encodeBuffer []byte
 }

@@ -97,6 +97,8 @@ var prototypes = map[byte]Message{
 	100: (*CertifiedOutcomeResponse)(nil),
 	101: (*StatementQuery)(nil),
 	102: (*StatementConfirmation)(nil),
+	103: (*OwnerRequest)(nil),
+	104: (*OwnerResponse)(nil),
 
 	128: (*AuthorityChanges)(nil),
 

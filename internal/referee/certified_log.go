@@ -2,8 +2,11 @@ package referee
 
 import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/referee/certification"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
 // RequestCertification is machine.Context.RequestCertification for callers outside the state machines.
@@ -13,4 +16,11 @@ func (n *Node) RequestCertification(size uint64, quorum int, done func(*ledger.C
 		return
 	}
 	n.router.DeliverEvent(machine.CertificationRequested{Size: size, Quorum: quorum, Done: done})
+}
+
+// ApproveOwners passes done the approvals of the protocol.OwnerClaim of each vault, or a *refusal.Error.
+func (n *Node) ApproveOwners(
+	tenantKey signature.PublicKey, vaultIDs []string, done func([][]protocol.Approval, error),
+) {
+	n.router.DeliverEvent(certification.OwnerRequest{TenantKey: tenantKey, VaultIDs: vaultIDs, Done: done})
 }

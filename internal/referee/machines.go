@@ -28,6 +28,7 @@ import (
 var replicaMachines = []func(*machine.Context){
 	authority.StartAnnouncer,
 	certification.Start,
+	certification.StartOwnerApprover,
 	outcomes.Start,
 	relay.StartClient,
 	pool.StartDirectoryRelay,

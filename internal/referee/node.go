@@ -115,7 +115,11 @@ func NewNode(options Options) (*Node, error) {
 	if n.replica, err = replication.NewNode(replicaConfig); err != nil {
 		return nil, err
 	}
-	return n, n.openLedger()
+	if err := n.openLedger(); err != nil {
+		return nil, err
+	}
+	n.ledger.SetVaultHashKey(config.VaultHashKey)
+	return n, nil
 }
 
 func newMachineConfig(options Options) (*machine.Config, error) {

@@ -34,7 +34,7 @@ func (n *Node) ReshareKey(
 }
 
 func (n *Node) submitRequest(request *machine.KeyRequest) (cancel func()) {
-	request.VaultHash = n.config.ComputeVaultHash(request.Owner)
+	request.VaultHash = n.process.ComputeVaultHash(request.Owner)
 	switch {
 	case n.isStopped:
 		request.Done(refusal.ErrNotLeader)
@@ -52,7 +52,7 @@ func (n *Node) CheckKey(owner ledger.Owner, done func(machine.CheckResult, error
 		done(machine.CheckResult{}, refusal.ErrNotLeader)
 		return
 	}
-	switch vault, err := n.GetView().GetVault(n.config.ComputeVaultHash(owner)); {
+	switch vault, err := n.GetView().GetVault(n.process.ComputeVaultHash(owner)); {
 	case err != nil:
 		n.stopOnError(err)
 		done(machine.CheckResult{}, err)

@@ -1284,7 +1284,10 @@ type Verdict struct {
 	Operator string `protobuf:"bytes,3,opt,name=operator,proto3" json:"operator,omitempty"`
 	Offense  string `protobuf:"bytes,4,opt,name=offense,proto3" json:"offense,omitempty"`
 	// Hex ID of the session in which the offense was committed.
-	SessionId     string `protobuf:"bytes,5,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	SessionId string `protobuf:"bytes,5,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	// The verdict's record and the operator's admission, if Pin.certified is set.
+	Conviction    *ProvedEntry `protobuf:"bytes,6,opt,name=conviction,proto3" json:"conviction,omitempty"`
+	Admission     []byte       `protobuf:"bytes,7,opt,name=admission,proto3,oneof" json:"admission,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1352,6 +1355,20 @@ func (x *Verdict) GetSessionId() string {
 		return x.SessionId
 	}
 	return ""
+}
+
+func (x *Verdict) GetConviction() *ProvedEntry {
+	if x != nil {
+		return x.Conviction
+	}
+	return nil
+}
+
+func (x *Verdict) GetAdmission() []byte {
+	if x != nil {
+		return x.Admission
+	}
+	return nil
 }
 
 type ListVerdictsRequest struct {
@@ -2596,14 +2613,20 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x06Holder\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x121\n" +
-	"\x06result\x18\x03 \x01(\x0e2\x19.keyforge.v1.HolderResultR\x06result\"\x95\x01\n" +
+	"\x06result\x18\x03 \x01(\x0e2\x19.keyforge.v1.HolderResultR\x06result\"\x80\x02\n" +
 	"\aVerdict\x12!\n" +
 	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\tR\x04time\x12\x1a\n" +
 	"\boperator\x18\x03 \x01(\tR\boperator\x12\x18\n" +
 	"\aoffense\x18\x04 \x01(\tR\aoffense\x12\x1d\n" +
 	"\n" +
-	"session_id\x18\x05 \x01(\tR\tsessionId\"\x9d\x01\n" +
+	"session_id\x18\x05 \x01(\tR\tsessionId\x128\n" +
+	"\n" +
+	"conviction\x18\x06 \x01(\v2\x18.keyforge.v1.ProvedEntryR\n" +
+	"conviction\x12!\n" +
+	"\tadmission\x18\a \x01(\fH\x00R\tadmission\x88\x01\x01B\f\n" +
+	"\n" +
+	"_admission\"\x9d\x01\n" +
 	"\x13ListVerdictsRequest\x12,\n" +
 	"\x12after_ledger_index\x18\x01 \x01(\x04R\x10afterLedgerIndex\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x17\n" +
@@ -2766,20 +2789,21 @@ var file_keyforge_v1_keyforge_proto_goTypes = []any{
 	(*Pin)(nil),                       // 42: keyforge.v1.Pin
 	(*KeyCertificate)(nil),            // 43: keyforge.v1.KeyCertificate
 	(*LedgerProof)(nil),               // 44: keyforge.v1.LedgerProof
-	(*SignRequest)(nil),               // 45: keyforge.v1.SignRequest
-	(*AuthorizeExportRequest)(nil),    // 46: keyforge.v1.AuthorizeExportRequest
-	(*GetSpendingKeyRequest)(nil),     // 47: keyforge.v1.GetSpendingKeyRequest
-	(*EnrollSpendingKeyRequest)(nil),  // 48: keyforge.v1.EnrollSpendingKeyRequest
-	(*CancelEnrollmentRequest)(nil),   // 49: keyforge.v1.CancelEnrollmentRequest
-	(*GetStatusRequest)(nil),          // 50: keyforge.v1.GetStatusRequest
-	(*GetSessionRequest)(nil),         // 51: keyforge.v1.GetSessionRequest
-	(*SignResponse)(nil),              // 52: keyforge.v1.SignResponse
-	(*AuthorizeExportResponse)(nil),   // 53: keyforge.v1.AuthorizeExportResponse
-	(*GetSpendingKeyResponse)(nil),    // 54: keyforge.v1.GetSpendingKeyResponse
-	(*EnrollSpendingKeyResponse)(nil), // 55: keyforge.v1.EnrollSpendingKeyResponse
-	(*CancelEnrollmentResponse)(nil),  // 56: keyforge.v1.CancelEnrollmentResponse
-	(*GetStatusResponse)(nil),         // 57: keyforge.v1.GetStatusResponse
-	(*GetSessionResponse)(nil),        // 58: keyforge.v1.GetSessionResponse
+	(*ProvedEntry)(nil),               // 45: keyforge.v1.ProvedEntry
+	(*SignRequest)(nil),               // 46: keyforge.v1.SignRequest
+	(*AuthorizeExportRequest)(nil),    // 47: keyforge.v1.AuthorizeExportRequest
+	(*GetSpendingKeyRequest)(nil),     // 48: keyforge.v1.GetSpendingKeyRequest
+	(*EnrollSpendingKeyRequest)(nil),  // 49: keyforge.v1.EnrollSpendingKeyRequest
+	(*CancelEnrollmentRequest)(nil),   // 50: keyforge.v1.CancelEnrollmentRequest
+	(*GetStatusRequest)(nil),          // 51: keyforge.v1.GetStatusRequest
+	(*GetSessionRequest)(nil),         // 52: keyforge.v1.GetSessionRequest
+	(*SignResponse)(nil),              // 53: keyforge.v1.SignResponse
+	(*AuthorizeExportResponse)(nil),   // 54: keyforge.v1.AuthorizeExportResponse
+	(*GetSpendingKeyResponse)(nil),    // 55: keyforge.v1.GetSpendingKeyResponse
+	(*EnrollSpendingKeyResponse)(nil), // 56: keyforge.v1.EnrollSpendingKeyResponse
+	(*CancelEnrollmentResponse)(nil),  // 57: keyforge.v1.CancelEnrollmentResponse
+	(*GetStatusResponse)(nil),         // 58: keyforge.v1.GetStatusResponse
+	(*GetSessionResponse)(nil),        // 59: keyforge.v1.GetSessionResponse
 }
 var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	2,  // 0: keyforge.v1.CreateKeyRequest.query:type_name -> keyforge.v1.KeyQuery
@@ -2811,70 +2835,71 @@ var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	44, // 26: keyforge.v1.ReshareKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	18, // 27: keyforge.v1.CheckKeyResponse.holders:type_name -> keyforge.v1.Holder
 	0,  // 28: keyforge.v1.Holder.result:type_name -> keyforge.v1.HolderResult
-	42, // 29: keyforge.v1.ListVerdictsRequest.pin:type_name -> keyforge.v1.Pin
-	19, // 30: keyforge.v1.ListVerdictsResponse.verdicts:type_name -> keyforge.v1.Verdict
-	44, // 31: keyforge.v1.ListVerdictsResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	22, // 32: keyforge.v1.GetCredentialsRequest.ids:type_name -> keyforge.v1.CredentialID
-	42, // 33: keyforge.v1.ExportEvidenceRequest.pin:type_name -> keyforge.v1.Pin
-	44, // 34: keyforge.v1.ExportEvidenceResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	42, // 35: keyforge.v1.ExportKeyRequest.pin:type_name -> keyforge.v1.Pin
-	44, // 36: keyforge.v1.ExportKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	42, // 37: keyforge.v1.ExportLedgerRequest.pin:type_name -> keyforge.v1.Pin
-	44, // 38: keyforge.v1.ExportLedgerResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	42, // 39: keyforge.v1.BackUpRefereeRequest.pin:type_name -> keyforge.v1.Pin
-	44, // 40: keyforge.v1.BackUpRefereeResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	41, // 41: keyforge.v1.ListMissingKeysResponse.keys:type_name -> keyforge.v1.MissingKey
-	3,  // 42: keyforge.v1.KeyforgeService.CreateKey:input_type -> keyforge.v1.CreateKeyRequest
-	5,  // 43: keyforge.v1.KeyforgeService.GetKey:input_type -> keyforge.v1.GetKeyRequest
-	7,  // 44: keyforge.v1.KeyforgeService.GetKeys:input_type -> keyforge.v1.GetKeysRequest
-	11, // 45: keyforge.v1.KeyforgeService.ListKeys:input_type -> keyforge.v1.ListKeysRequest
-	13, // 46: keyforge.v1.KeyforgeService.ReshareKey:input_type -> keyforge.v1.ReshareKeyRequest
-	16, // 47: keyforge.v1.KeyforgeService.CheckKey:input_type -> keyforge.v1.CheckKeyRequest
-	45, // 48: keyforge.v1.KeyforgeService.Sign:input_type -> keyforge.v1.SignRequest
-	46, // 49: keyforge.v1.KeyforgeService.AuthorizeExport:input_type -> keyforge.v1.AuthorizeExportRequest
-	47, // 50: keyforge.v1.KeyforgeService.GetSpendingKey:input_type -> keyforge.v1.GetSpendingKeyRequest
-	48, // 51: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
-	49, // 52: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
-	20, // 53: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
-	23, // 54: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
-	25, // 55: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
-	27, // 56: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
-	29, // 57: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
-	50, // 58: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
-	51, // 59: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
-	31, // 60: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
-	33, // 61: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
-	35, // 62: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
-	37, // 63: keyforge.v1.KeyforgeService.TransferLeader:input_type -> keyforge.v1.TransferLeaderRequest
-	39, // 64: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
-	4,  // 65: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
-	6,  // 66: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
-	9,  // 67: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
-	12, // 68: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
-	15, // 69: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
-	17, // 70: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
-	52, // 71: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
-	53, // 72: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
-	54, // 73: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
-	55, // 74: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
-	56, // 75: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
-	21, // 76: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
-	24, // 77: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
-	26, // 78: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
-	28, // 79: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
-	30, // 80: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
-	57, // 81: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
-	58, // 82: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
-	32, // 83: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
-	34, // 84: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
-	36, // 85: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
-	38, // 86: keyforge.v1.KeyforgeService.TransferLeader:output_type -> keyforge.v1.TransferLeaderResponse
-	40, // 87: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
-	65, // [65:88] is the sub-list for method output_type
-	42, // [42:65] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	45, // 29: keyforge.v1.Verdict.conviction:type_name -> keyforge.v1.ProvedEntry
+	42, // 30: keyforge.v1.ListVerdictsRequest.pin:type_name -> keyforge.v1.Pin
+	19, // 31: keyforge.v1.ListVerdictsResponse.verdicts:type_name -> keyforge.v1.Verdict
+	44, // 32: keyforge.v1.ListVerdictsResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	22, // 33: keyforge.v1.GetCredentialsRequest.ids:type_name -> keyforge.v1.CredentialID
+	42, // 34: keyforge.v1.ExportEvidenceRequest.pin:type_name -> keyforge.v1.Pin
+	44, // 35: keyforge.v1.ExportEvidenceResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	42, // 36: keyforge.v1.ExportKeyRequest.pin:type_name -> keyforge.v1.Pin
+	44, // 37: keyforge.v1.ExportKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	42, // 38: keyforge.v1.ExportLedgerRequest.pin:type_name -> keyforge.v1.Pin
+	44, // 39: keyforge.v1.ExportLedgerResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	42, // 40: keyforge.v1.BackUpRefereeRequest.pin:type_name -> keyforge.v1.Pin
+	44, // 41: keyforge.v1.BackUpRefereeResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	41, // 42: keyforge.v1.ListMissingKeysResponse.keys:type_name -> keyforge.v1.MissingKey
+	3,  // 43: keyforge.v1.KeyforgeService.CreateKey:input_type -> keyforge.v1.CreateKeyRequest
+	5,  // 44: keyforge.v1.KeyforgeService.GetKey:input_type -> keyforge.v1.GetKeyRequest
+	7,  // 45: keyforge.v1.KeyforgeService.GetKeys:input_type -> keyforge.v1.GetKeysRequest
+	11, // 46: keyforge.v1.KeyforgeService.ListKeys:input_type -> keyforge.v1.ListKeysRequest
+	13, // 47: keyforge.v1.KeyforgeService.ReshareKey:input_type -> keyforge.v1.ReshareKeyRequest
+	16, // 48: keyforge.v1.KeyforgeService.CheckKey:input_type -> keyforge.v1.CheckKeyRequest
+	46, // 49: keyforge.v1.KeyforgeService.Sign:input_type -> keyforge.v1.SignRequest
+	47, // 50: keyforge.v1.KeyforgeService.AuthorizeExport:input_type -> keyforge.v1.AuthorizeExportRequest
+	48, // 51: keyforge.v1.KeyforgeService.GetSpendingKey:input_type -> keyforge.v1.GetSpendingKeyRequest
+	49, // 52: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
+	50, // 53: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
+	20, // 54: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
+	23, // 55: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
+	25, // 56: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
+	27, // 57: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
+	29, // 58: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
+	51, // 59: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
+	52, // 60: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
+	31, // 61: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
+	33, // 62: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
+	35, // 63: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
+	37, // 64: keyforge.v1.KeyforgeService.TransferLeader:input_type -> keyforge.v1.TransferLeaderRequest
+	39, // 65: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
+	4,  // 66: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
+	6,  // 67: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
+	9,  // 68: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
+	12, // 69: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
+	15, // 70: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
+	17, // 71: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
+	53, // 72: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
+	54, // 73: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
+	55, // 74: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
+	56, // 75: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
+	57, // 76: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
+	21, // 77: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
+	24, // 78: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
+	26, // 79: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
+	28, // 80: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
+	30, // 81: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
+	58, // 82: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
+	59, // 83: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
+	32, // 84: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
+	34, // 85: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
+	36, // 86: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
+	38, // 87: keyforge.v1.KeyforgeService.TransferLeader:output_type -> keyforge.v1.TransferLeaderResponse
+	40, // 88: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
+	66, // [66:89] is the sub-list for method output_type
+	43, // [43:66] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_keyforge_v1_keyforge_proto_init() }
@@ -2885,6 +2910,7 @@ func file_keyforge_v1_keyforge_proto_init() {
 	file_keyforge_v1_ledger_proto_init()
 	file_keyforge_v1_spending_proto_init()
 	file_keyforge_v1_status_proto_init()
+	file_keyforge_v1_keyforge_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -28,7 +28,11 @@ type Pin struct {
 	// Size of that checkpoint, or 0 if the caller has none.
 	Size uint64 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
 	// Its 32-byte root hash. Required unless size is 0.
-	Root          []byte `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	Root []byte `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	// Requires a checkpoint that three replicas have signed, and a ProvedEntry for each certificate and verdict.
+	Certified bool `protobuf:"varint,3,opt,name=certified,proto3" json:"certified,omitempty"`
+	// Requires KeyCertificate.owner_approvals, from which a caller learns its tenant's name.
+	ProveTenant   bool `protobuf:"varint,4,opt,name=prove_tenant,json=proveTenant,proto3" json:"prove_tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,6 +79,20 @@ func (x *Pin) GetRoot() []byte {
 		return x.Root
 	}
 	return nil
+}
+
+func (x *Pin) GetCertified() bool {
+	if x != nil {
+		return x.Certified
+	}
+	return false
+}
+
+func (x *Pin) GetProveTenant() bool {
+	if x != nil {
+		return x.ProveTenant
+	}
+	return false
 }
 
 // LedgerProof is returned when the request has a pin.
@@ -143,9 +161,14 @@ type KeyCertificate struct {
 	// With vault_id, opens the vault hash in the descriptor.
 	VaultSalt []byte `protobuf:"bytes,5,opt,name=vault_salt,json=vaultSalt,proto3" json:"vault_salt,omitempty"`
 	// Empty unless requested. Those of the members in index order, then those of a reshare's dealers.
-	Credentials   [][]byte `protobuf:"bytes,6,rep,name=credentials,proto3" json:"credentials,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Credentials [][]byte `protobuf:"bytes,6,rep,name=credentials,proto3" json:"credentials,omitempty"`
+	// Replaces record if Pin.certified is set, which the remaining fields also need.
+	Issue  *ProvedEntry `protobuf:"bytes,7,opt,name=issue,proto3" json:"issue,omitempty"`
+	Tenant string       `protobuf:"bytes,8,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Two replicas' signatures that the vault is the caller's, unless the vault hash binds the tenant.
+	OwnerApprovals [][]byte `protobuf:"bytes,9,rep,name=owner_approvals,json=ownerApprovals,proto3" json:"owner_approvals,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *KeyCertificate) Reset() {
@@ -220,19 +243,96 @@ func (x *KeyCertificate) GetCredentials() [][]byte {
 	return nil
 }
 
+func (x *KeyCertificate) GetIssue() *ProvedEntry {
+	if x != nil {
+		return x.Issue
+	}
+	return nil
+}
+
+func (x *KeyCertificate) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *KeyCertificate) GetOwnerApprovals() [][]byte {
+	if x != nil {
+		return x.OwnerApprovals
+	}
+	return nil
+}
+
+// ProvedEntry is a ledger record in the response's checkpoint.
+type ProvedEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Entry []byte                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	// Concatenated hashes of the RFC 9162 inclusion proof.
+	InclusionProof []byte `protobuf:"bytes,2,opt,name=inclusion_proof,json=inclusionProof,proto3" json:"inclusion_proof,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ProvedEntry) Reset() {
+	*x = ProvedEntry{}
+	mi := &file_keyforge_v1_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProvedEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProvedEntry) ProtoMessage() {}
+
+func (x *ProvedEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProvedEntry.ProtoReflect.Descriptor instead.
+func (*ProvedEntry) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ProvedEntry) GetEntry() []byte {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *ProvedEntry) GetInclusionProof() []byte {
+	if x != nil {
+		return x.InclusionProof
+	}
+	return nil
+}
+
 var File_keyforge_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_keyforge_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18keyforge/v1/ledger.proto\x12\vkeyforge.v1\"-\n" +
+	"\x18keyforge/v1/ledger.proto\x12\vkeyforge.v1\"n\n" +
 	"\x03Pin\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\"Z\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1c\n" +
+	"\tcertified\x18\x03 \x01(\bR\tcertified\x12!\n" +
+	"\fprove_tenant\x18\x04 \x01(\bR\vproveTenant\"Z\n" +
 	"\vLedgerProof\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\fR\n" +
 	"checkpoint\x12+\n" +
-	"\x11consistency_proof\x18\x02 \x01(\fR\x10consistencyProof\"\xd6\x01\n" +
+	"\x11consistency_proof\x18\x02 \x01(\fR\x10consistencyProof\"\xc7\x02\n" +
 	"\x0eKeyCertificate\x12\x19\n" +
 	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12!\n" +
 	"\fledger_index\x18\x02 \x01(\x04R\vledgerIndex\x12-\n" +
@@ -240,7 +340,13 @@ const file_keyforge_v1_ledger_proto_rawDesc = "" +
 	"\x06record\x18\x04 \x01(\fR\x06record\x12\x1d\n" +
 	"\n" +
 	"vault_salt\x18\x05 \x01(\fR\tvaultSalt\x12 \n" +
-	"\vcredentials\x18\x06 \x03(\fR\vcredentialsB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"
+	"\vcredentials\x18\x06 \x03(\fR\vcredentials\x12.\n" +
+	"\x05issue\x18\a \x01(\v2\x18.keyforge.v1.ProvedEntryR\x05issue\x12\x16\n" +
+	"\x06tenant\x18\b \x01(\tR\x06tenant\x12'\n" +
+	"\x0fowner_approvals\x18\t \x03(\fR\x0eownerApprovals\"L\n" +
+	"\vProvedEntry\x12\x14\n" +
+	"\x05entry\x18\x01 \x01(\fR\x05entry\x12'\n" +
+	"\x0finclusion_proof\x18\x02 \x01(\fR\x0einclusionProofB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"
 
 var (
 	file_keyforge_v1_ledger_proto_rawDescOnce sync.Once
@@ -254,18 +360,20 @@ func file_keyforge_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_keyforge_v1_ledger_proto_rawDescData
 }
 
-var file_keyforge_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_keyforge_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_keyforge_v1_ledger_proto_goTypes = []any{
 	(*Pin)(nil),            // 0: keyforge.v1.Pin
 	(*LedgerProof)(nil),    // 1: keyforge.v1.LedgerProof
 	(*KeyCertificate)(nil), // 2: keyforge.v1.KeyCertificate
+	(*ProvedEntry)(nil),    // 3: keyforge.v1.ProvedEntry
 }
 var file_keyforge_v1_ledger_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3, // 0: keyforge.v1.KeyCertificate.issue:type_name -> keyforge.v1.ProvedEntry
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_keyforge_v1_ledger_proto_init() }
@@ -279,7 +387,7 @@ func file_keyforge_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keyforge_v1_ledger_proto_rawDesc), len(file_keyforge_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -111,7 +111,8 @@ func (f *Fixture) SignAction(action record.Action) *record.SignedAction {
 
 // GetVault returns one of Tenant's vaults.
 func (f *Fixture) GetVault(vaultID string) *ledger.Vault {
-	return protocoltest.Require(f.GetView().GetVault(protocol.ComputeVaultHash(DeriveSalt(vaultID), vaultID)))
+	hash := protocoltest.Require(f.GetView().ComputeVaultHash(ledger.Owner{Tenant: Tenant, VaultID: vaultID}))
+	return protocoltest.Require(f.GetView().GetVault(hash))
 }
 
 // NewOpenCommand returns the command that opens the vault's next session.

@@ -136,14 +136,14 @@ func (c *collector) signSize(size uint64) {
 	signed := &message.CheckpointSignature{Size: size, Root: checkpoint.Root,
 		Signature: c.SigningKey.Sign(checkpoint.ComputeDigest(c.Genesis.ClusterID))}
 	own.putSignature(signed)
-	c.broadcastSignature(signed)
+	sendToPeers(c.Context, signed)
 	c.assembleCheckpoints(size)
 }
 
-func (c *collector) broadcastSignature(signed *message.CheckpointSignature) {
+func sendToPeers(c *machine.Context, sent message.Message) {
 	for index, party := range c.Genesis.Referees {
 		if index != c.ReplicaIndex {
-			c.Send(party.Key, signed)
+			c.Send(party.Key, sent)
 		}
 	}
 }
@@ -244,7 +244,7 @@ func (c *collector) scheduleRetry() {
 			c.requests[0].deadline == oldestDeadline {
 			repeated := *own[len(own)-1]
 			repeated.IsRepeated = true
-			c.broadcastSignature(&repeated)
+			sendToPeers(c.Context, &repeated)
 		}
 		c.completeRequests()
 		c.scheduleRetry()

@@ -33,11 +33,6 @@ type Config struct {
 	WallClock          func() time.Time
 }
 
-// ComputeVaultHash returns the name of owner's vault in the ledger.
-func (c *Config) ComputeVaultHash(owner ledger.Owner) protocol.Digest {
-	return protocol.ComputeVaultHash(protocol.DeriveVaultSalt(c.VaultHashKey, owner.Tenant, owner.VaultID), owner.VaultID)
-}
-
 // ReadRandom fills buffer.
 func (c *Config) ReadRandom(buffer []byte) error {
 	if _, err := io.ReadFull(c.Random, buffer); err != nil {
@@ -90,6 +85,12 @@ func (c *Context) bindToLifetime(continuation func()) func() {
 func (c *Context) IsLeader(index int) bool {
 	leader, isKnown := c.GetLeader()
 	return isKnown && leader == index
+}
+
+// ComputeVaultHash returns the name of owner's vault in the ledger.
+func (c *Context) ComputeVaultHash(owner ledger.Owner) protocol.Digest {
+	hash, _ := c.GetView().ComputeVaultHash(owner) // The caller's read of that vault fails in the same way.
+	return hash
 }
 
 // Send implements message.Sender.

@@ -1,0 +1,111 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+// CertificationBackend holds the methods that collect other replicas' signatures.
+type CertificationBackend interface {
+	// WaitForCertification returns a certified log of at least size entries.
+	WaitForCertification(ctx context.Context, size uint64) (*ledger.CertifiedLog, error)
+	// ApproveOwners returns the approvals of the protocol.OwnerClaim of each of a tenant's vaults.
+	ApproveOwners(ctx context.Context, tenantKey signature.PublicKey, vaultIDs []string) ([][]protocol.Approval, error)
+}
+
+// signedView is a checkpoint that covers a view, with the proofs that callers have asked for.
+type signedView struct {
+	view       *ledger.View
+	checkpoint *record.Checkpoint
+	prover     ledger.Prover
+	encoded    []byte
+	proofs     sync.Map // From a pinnedCheckpoint to its *keyforgev1.LedgerProof.
+}
+
+// signView returns a certified checkpoint or, for a caller that does not require that, one with one signature.
+func (s *server) signView(ctx context.Context, view *ledger.View, isCertified bool) (_ *signedView, err error) {
+	cache := &s.checkpoint
+	if isCertified {
+		cache = &s.certifiedCheckpoint
+	}
+	if signed := cache.Load(); signed != nil && signed.view == view {
+		return signed, nil
+	}
+	signed := &signedView{view: view, prover: view}
+	if isCertified {
+		log, err := s.Backend.WaitForCertification(ctx, view.Size)
+		if err != nil {
+			return nil, err
+		}
+		signed.checkpoint, signed.prover = log.GetSigned(), log
+	} else if signed.checkpoint, err = view.SignCheckpoint(s.Keys.SigningKey); err != nil {
+		return nil, err
+	}
+	signed.encoded = wire.Encode(signed.checkpoint)
+	cache.Store(signed)
+	return signed, nil
+}
+
+// signExport is signView for a file. Before version 3, the other replicas may not sign checkpoints yet.
+func (s *server) signExport(ctx context.Context, view *ledger.View, pin *keyforgev1.Pin) (*signedView, error) {
+	signed, err := s.signView(ctx, view, true)
+	if err != nil && !pin.GetCertified() && !view.HasVersion3Rules() {
+		return s.signView(ctx, view, false)
+	}
+	return signed, err
+}
+
+// proveEntry returns the record at index with its inclusion proof for the checkpoint of proof.
+func (s *server) proveEntry(proof *keyforgev1.LedgerProof, index uint64) (*keyforgev1.ProvedEntry, error) {
+	var checkpoint record.Checkpoint
+	if err := wire.Decode(proof.GetCheckpoint(), &checkpoint); err != nil {
+		return nil, err
+	}
+	view := s.Backend.GetView()
+	entry, entryErr := view.GetEntry(index)
+	inclusion, err := view.ProvePrefixInclusion(checkpoint.Size, index)
+	return &keyforgev1.ProvedEntry{Entry: entry, InclusionProof: inclusion}, cmp.Or(entryErr, err)
+}
+
+// certifyKeys completes the certificates that are not nil, if pin requires certified records.
+func (s *server) certifyKeys(
+	ctx context.Context, pin *keyforgev1.Pin, proof *keyforgev1.LedgerProof, certificates ...*keyforgev1.KeyCertificate,
+) error {
+	var unbound []*keyforgev1.KeyCertificate
+	var vaultIDs []string
+	for _, certificate := range certificates {
+		if certificate == nil || !pin.GetCertified() {
+			continue
+		}
+		owner := ledger.Owner{Tenant: getCaller(ctx).tenant, VaultID: certificate.GetVaultId()}
+		hash, err := s.Backend.GetView().ComputeVaultHash(owner)
+		if err == nil {
+			certificate.Issue, err = s.proveEntry(proof, certificate.GetLedgerIndex())
+		}
+		if err != nil {
+			return err
+		}
+		certificate.Record, certificate.Tenant = nil, owner.Tenant
+		if pin.GetProveTenant() || hash != protocol.ComputeTenantVaultHash(s.deriveSalt(owner), owner.Tenant, owner.VaultID) {
+			unbound, vaultIDs = append(unbound, certificate), append(vaultIDs, owner.VaultID)
+		}
+	}
+	if len(unbound) == 0 {
+		return nil
+	}
+	approvals, err := s.Backend.ApproveOwners(ctx, getCaller(ctx).key, vaultIDs)
+	for index, list := range approvals {
+		for _, approval := range list {
+			unbound[index].OwnerApprovals = append(unbound[index].OwnerApprovals, wire.Encode(&approval))
+		}
+	}
+	return err
+}
