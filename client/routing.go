@@ -1,8 +1,8 @@
 package client
 
 import (
-	"cmp"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -97,9 +97,15 @@ func (s *replicaSet) followLeader(header http.Header) {
 }
 
 // failOver prefers another replica to the one at index, unless another request already has.
+// Without a usable one it takes the one that failed least recently, so that a request tries each.
 func (s *replicaSet) failOver(index int32) {
 	s.links[index].applyPenalty()
-	next := cmp.Or(s.findNextLink(index, (*replicaLink).isUsable), s.links[(int(index)+1)%len(s.links)])
+	next := s.findNextLink(index, (*replicaLink).isUsable)
+	if next == nil {
+		next = slices.MinFunc(slices.Concat(s.links[index+1:], s.links[:index]), func(a, b *replicaLink) int {
+			return a.getHealth().penaltyEnd.Compare(b.getHealth().penaltyEnd)
+		})
+	}
 	s.preferred.CompareAndSwap(index, next.index)
 }
 
