@@ -79,7 +79,10 @@ func (n *Node) classifyMessage(peer signature.PublicKey, received message.Messag
 		return budgetLateHeader, 1
 	case *message.EpochRegistration:
 		return budgetEpoch, 1
-	case *message.SessionQuery, *message.OutcomeQuery, *message.CertifiedOutcomeQuery, *message.StatementQuery:
+	case *message.SigningEvidenceSubmission:
+		return budgetEvidence, 1
+	case *message.SessionQuery, *message.OutcomeQuery, *message.CertifiedOutcomeQuery, *message.StatementQuery,
+		*message.ExportQuery:
 		if operator := n.GetView().Registry.FindOperatorByKey(peer); operator != nil && operator.IsRemoved() {
 			return budgetQuery, removedQueryTokenCount
 		}

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// minGracePeriod is the least time for which the second attempt waits for the first. Without it, ROAST would start
+	// MinGracePeriod is the least time for which the second attempt waits for the first. Without it, ROAST would start
 	// a second attempt in every run, as soon as 2t-n signers of the first have responded.
-	minGracePeriod = 20 * time.Millisecond
+	MinGracePeriod = 20 * time.Millisecond
 	// latePartialTimeout is how long a finished run still judges outstanding partial signatures.
 	latePartialTimeout = 2 * time.Second
 )
@@ -100,7 +100,7 @@ func (r *run) advanceRun() {
 		r.startAttempt()
 	case r.graceTimer == nil:
 		// Honest holders alone can make t ready, so faulty ones cannot lengthen the elapsed time.
-		r.graceTimer = r.config.Loop.Schedule(max(minGracePeriod, r.config.Loop.Now()-r.startTime), r.endGracePeriod)
+		r.graceTimer = r.config.Loop.Schedule(max(MinGracePeriod, r.config.Loop.Now()-r.startTime), r.endGracePeriod)
 	}
 }
 

@@ -62,7 +62,8 @@ func (r *loadRun) reportLoad(isCheater func(operator, sessionID string) bool, ou
 		entry := report.Request{Tenant: request.Vault.Tenant, ScheduledSeconds: request.Scheduled.Seconds()}
 		switch key := request.Key; {
 		case key == nil || r.owners[string(key.PublicKey)] == nil:
-			r.reportFailure(request)
+			r.report.KeysNotIssued++
+			r.reportError(request.Err)
 		case request.Completed < r.options.Warmup:
 			continue
 		default:
@@ -81,15 +82,15 @@ func (r *loadRun) reportLoad(isCheater func(operator, sessionID string) bool, ou
 	r.report.ReadLatency, r.report.ReadCount, r.report.FailedReadCount = report.ComputePercentiles(r.result.ReadLatencies),
 		len(r.result.ReadLatencies), r.result.FailedReadCount
 	r.reportRates(issued, byPhase)
+	r.reportSignatures()
 }
 
-func (r *loadRun) reportFailure(request *load.Request) {
-	r.report.KeysNotIssued++
+func (r *loadRun) reportError(err error) {
 	if r.report.Errors == nil {
 		r.report.Errors = make(map[string]int)
 	}
-	if request.Err != nil && (len(r.report.Errors) < maxErrorKinds || r.report.Errors[request.Err.Error()] > 0) {
-		r.report.Errors[request.Err.Error()]++
+	if err != nil && (len(r.report.Errors) < maxErrorKinds || r.report.Errors[err.Error()] > 0) {
+		r.report.Errors[err.Error()]++
 	}
 }
 
@@ -133,6 +134,8 @@ func reportResources(output *report.Report, c *localcluster.Cluster, first, last
 		}
 		megabytes := float64(last.UsageByNode[node.Name].PeakRSSBytes) / 1e6
 		combineByRole(&output.CPUPerKey, node.Role, getCPUPerKey(node.Name), add)
+		cpuTime := report.ToMilliseconds(last.UsageByNode[node.Name].CPUTime - first.UsageByNode[node.Name].CPUTime)
+		combineByRole(&output.CPUPerSignature, node.Role, report.ComputeRatio(cpuTime, output.SignatureCount), add)
 		combineByRole(&output.PeakRSS, node.Role, megabytes, add)
 		combineByRole(&output.PeakNodeRSS, node.Role, megabytes, math.Max)
 		combineByRole(&output.PrivateNodeRSS, node.Role, float64(last.UsageByNode[node.Name].PrivateRSSBytes)/1e6, math.Max)

@@ -55,6 +55,14 @@ func newLoadRun(
 	if err != nil {
 		return nil, err
 	}
+	for index := range clients.tenants {
+		if tenant := &clients.tenants[index]; s.HasSignatures() {
+			if tenant.SignMessage, err = enrollTenant(tenant.Service.(*client.Client), tenantProfiles[index]); err != nil {
+				clients.closeAll()
+				return nil, err
+			}
+		}
+	}
 	recorder := history.NewRecorder()
 	return &loadRun{scenario: s, options: options, clients: clients, recorder: recorder,
 		driver:        load.NewDriver(s, clients.tenants, recorder),

@@ -4,6 +4,7 @@ import { createPublicKey, generateKeyPairSync, randomBytes, verify } from 'node:
 import { writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { after, before, describe, test } from 'node:test';
+import { schnorr } from '@noble/curves/secp256k1.js';
 import { bytesToHex, hexToBytes } from '@noble/curves/utils.js';
 import { SigHash, Transaction, p2tr, p2tr_pk } from '@scure/btc-signer';
 import * as solana from 'micro-sol-signer';
@@ -62,7 +63,7 @@ describe('the cluster signs transactions', { timeout: 900_000 }, () => {
     await checkTaprootSpend('bitcoin', p2tr(internalKey));
     await cluster.runClientCommand<unknown>('key', 'reshare', 'bitcoin');
     await checkTaprootSpend('bitcoin', p2tr(internalKey));
-    const output = p2tr(internalKey, p2tr_pk(internalKey));
+    const output = p2tr(internalKey, { script: p2tr_pk(schnorr.keygen().publicKey).script });
     await checkTaprootSpend('bitcoin', output, '--merkle-root', bytesToHex(output.tapMerkleRoot));
   });
 

@@ -43,7 +43,7 @@ type secondDealing struct {
 func NewCoordinator(options Options) Interceptor {
 	// Fails only for a size below 1.
 	sessions, _ := simplelru.NewLRU[protocol.SessionID, *coordinatorSession](maxTrackedSessions, nil)
-	return &coordinator{cheater: newCheater(options), sessions: sessions}
+	return newSigningCoordinator(&coordinator{cheater: newCheater(options), sessions: sessions})
 }
 
 // WrapHandler implements Interceptor.

@@ -41,7 +41,7 @@ type operatorSession struct {
 func NewOperator(options Options) Interceptor {
 	// Fails only for a size below 1.
 	sessions, _ := simplelru.NewLRU[protocol.SessionID, *operatorSession](maxTrackedSessions, nil)
-	return &operator{cheater: newCheater(options), sessions: sessions}
+	return newSigner(&operator{cheater: newCheater(options), sessions: sessions})
 }
 
 // WrapHandler implements Interceptor.

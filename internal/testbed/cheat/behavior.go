@@ -45,6 +45,16 @@ const (
 	Stall Behavior = "stall"
 )
 
+// Behaviors that affect only signing. Silent, WorstDelay and Stall affect it too.
+const (
+	// InvalidPartial is an operator that signs an invalid partial signature.
+	InvalidPartial Behavior = "invalid-partial"
+	// DelaySigning is the part of WorstDelay in which each operator blocks one attempt of ROAST.
+	DelaySigning Behavior = "delay-signing"
+	// CheatSigning is a coordinator that stalls, forges requests and results, repeats nonces and frames signers.
+	CheatSigning Behavior = "cheat-signing"
+)
+
 var (
 	provableBehaviors = []Behavior{InvalidShare, CancelingShares, Equivocate, FalseAccusation,
 		InvalidJustification, MalformedDealing, RogueKey, WrongConstant, PoisonAbsent}
@@ -54,14 +64,16 @@ var (
 
 // ListUnprovableBehaviors returns every behavior of an operator that leaves no evidence.
 func ListUnprovableBehaviors() []Behavior {
-	return append(slices.Clone(unprovableBehaviors), WorstDelay)
+	return append(slices.Clone(unprovableBehaviors), WorstDelay, DelaySigning)
 }
 
 // ListOperatorBehaviors returns every elementary behavior of an operator, which excludes WorstDelay.
 func ListOperatorBehaviors() []Behavior { return slices.Concat(provableBehaviors, unprovableBehaviors) }
 
-// ListCoordinatorBehaviors returns every behavior of a coordinator.
+// ListCoordinatorBehaviors returns every behavior of a coordinator in a session.
 func ListCoordinatorBehaviors() []Behavior { return slices.Clone(coordinatorBehaviors) }
 
 // IsProvable reports whether the behavior signs something that convicts the operator.
-func (b Behavior) IsProvable() bool { return slices.Contains(provableBehaviors, b) }
+func (b Behavior) IsProvable() bool {
+	return slices.Contains(provableBehaviors, b) || b == InvalidPartial
+}

@@ -21,6 +21,12 @@ const (
 	faultyConcurrencyPerCore = 1
 )
 
+// The load of --sign.
+const (
+	signingKeyCount      = 100
+	signatureConcurrency = 128
+)
+
 const curveFlagUsage = "ed25519, secp256k1, or mixed (70% secp256k1)"
 
 type benchFlags struct {
@@ -31,6 +37,8 @@ type benchFlags struct {
 	operatorCount, coordinatorCount, concurrency int
 	faultyMemberCount, faultyOperatorCount       int
 	createsPerSecond, readsPerSecond             float64
+	signaturesPerSecond                          float64
+	isSigning                                    bool
 	isReshare                                    bool
 }
 
@@ -41,7 +49,8 @@ func newBenchCommand() *cobra.Command {
 		Short: "Measure a new cluster under load, then verify every key and share",
 		Long: `Keeps a fixed number of creates outstanding, or sends them at a fixed rate, for fresh vaults of
 four unevenly busy tenants.
-The last line is: keys_per_hour=N p99_ms=N cpu_ms_per_key=N`,
+The last line is: keys_per_hour=N p99_ms=N cpu_ms_per_key=N
+With --sign it is: signatures_per_s=N p99_ms=N cpu_ms_per_signature=N`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			options, err := flags.buildOptions(cmd)
@@ -70,6 +79,9 @@ The last line is: keys_per_hour=N p99_ms=N cpu_ms_per_key=N`,
 	set.StringSliceVar(&flags.faultModes, "fault-mode", []string{"silent"},
 		fmt.Sprint("behaviors of equal parts of the faulty members: flood or ", cheat.ListUnprovableBehaviors()))
 	set.Float64Var(&flags.readsPerSecond, "reads-per-second", 0, "rate of linearizable key reads beside the creates")
+	set.BoolVar(&flags.isSigning, "sign", false, "measure only signatures, with keys that the warmup creates")
+	set.Float64Var(&flags.signaturesPerSecond, "signatures-per-second", 0,
+		"rate of signatures: with --sign instead of --concurrency, and otherwise beside the creates")
 	set.BoolVar(&flags.isReshare, "reshare", false,
 		"measure reshares of the keys that the first half of the warmup creates")
 	return cmd
@@ -110,6 +122,8 @@ func (f *benchFlags) buildScenario() (*scenario.Scenario, error) {
 		return nil, err
 	case f.createsPerSecond != 0 && (f.concurrency != 0 || f.isReshare):
 		return nil, command.NewUsageError("--creates-per-second excludes --concurrency and --reshare")
+	case f.isSigning && (f.isReshare || f.createsPerSecond != 0):
+		return nil, command.NewUsageError("--sign excludes --reshare and --creates-per-second")
 	case f.duration <= 0 || f.warmup <= 0:
 		return nil, command.NewUsageError("--duration is %v and --warmup is %v, expected positive durations", f.duration,
 			f.warmup)
@@ -117,7 +131,7 @@ func (f *benchFlags) buildScenario() (*scenario.Scenario, error) {
 	s := scenario.NewBenchmark("bench", f.curve)
 	s.Cluster.Operators, s.Cluster.Coordinators = f.operatorCount, f.coordinatorCount
 	s.Expect = map[string]scenario.Range{"keys_issued": {Min: new(1.0)}, "keys_not_issued": {Max: new(0.0)},
-		"reads_failed": {Max: new(0.0)}}
+		"reads_failed": {Max: new(0.0)}, "signatures_failed": {Max: new(0.0)}}
 	concurrencyPerCore := honestConcurrencyPerCore
 	if len(adversaries) > 0 {
 		concurrencyPerCore, s.Adversaries = faultyConcurrencyPerCore, adversaries
@@ -127,6 +141,15 @@ func (f *benchFlags) buildScenario() (*scenario.Scenario, error) {
 		ReadZipf: 1.1}}
 	if f.createsPerSecond != 0 {
 		s.Phases[0].Concurrency, s.Phases[0].CreatesPerSecond = 0, f.createsPerSecond
+	}
+	if s.Phases[0].SignaturesPerSecond = f.signaturesPerSecond; f.isSigning {
+		phase := &s.Phases[0]
+		if f.signaturesPerSecond == 0 {
+			phase.SignatureConcurrency = cmp.Or(f.concurrency, signatureConcurrency)
+		}
+		phase.Concurrency, phase.Burst = 0, signingKeyCount
+		s.Expect["signatures"] = s.Expect["keys_issued"]
+		s.Expect["keys_issued"] = scenario.Range{Max: new(0.0)} // A later key means that --warmup is too short.
 	}
 	if f.isReshare {
 		creates, reshares := s.Phases[0], s.Phases[0]

@@ -61,10 +61,12 @@ func runSimulations(cmd *cobra.Command, firstSeed, seedCount uint64, logOutput i
 	}
 	err := workers.Wait()
 	fmt.Fprintf(cmd.OutOrStdout(), "seeds=%d violations=%d faults=%d messages=%d reads=%d keys=%d reshares=%d "+
-		"disputed=%d aborted=%d ejected=%d shares_verified=%d relayed=%d delegated=%d abbreviated=%d max_convergence=%v\n",
+		"disputed=%d aborted=%d ejected=%d shares_verified=%d signatures=%d partials=%d "+
+		"relayed=%d delegated=%d abbreviated=%d max_convergence=%v\n",
 		summary.SeedCount, summary.ViolationCount, summary.Faults, summary.Messages, summary.Reads, summary.Keys,
 		summary.Reshares,
-		summary.Disputed, summary.Aborted, summary.Verdicts, summary.Shares, summary.Relayed, summary.Delegated,
+		summary.Disputed, summary.Aborted, summary.Verdicts, summary.Shares, summary.Signatures, summary.Partials,
+		summary.Relayed, summary.Delegated,
 		summary.Abbreviated,
 		summary.MaxConvergenceTime.Round(time.Millisecond))
 	if err != nil {

@@ -33,6 +33,8 @@ type Service interface {
 type Tenant struct {
 	Name    string
 	Service Service
+	// SignMessage is needed only if the scenario signs.
+	SignMessage SignFunc
 }
 
 // Request is the creation or a reshare of one vault's key. Times are those of the recorder.
@@ -56,6 +58,7 @@ type Result struct {
 	// Requests is in the order of scheduling.
 	Requests      []*Request
 	ReadLatencies []time.Duration
+	Signatures    []Signature
 	// FailedReadCount is the number of scheduled reads that returned an error.
 	FailedReadCount int
 	// SaturationRate is the keys per second in the second half of the last closed-loop phase.
@@ -137,6 +140,7 @@ func (d *Driver) runPhase(ctx context.Context, index int, start, end time.Durati
 				return func() error { _, err := d.ReadVerdicts(ctx, service); return err }
 			})
 	})
+	generators.Go(func() { d.scheduleSignatures(ctx, newRandom, phase, start, end) })
 	generators.Wait()
 	d.recorder.SleepUntil(ctx, end)
 	if phase.Concurrency > 0 {

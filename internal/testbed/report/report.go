@@ -37,6 +37,13 @@ type Report struct {
 	FailedReadCount int                    `json:"reads_failed"`
 	Phases          []Phase                `json:"phases"`
 
+	SignatureCount       int         `json:"signatures"`
+	FailedSignatureCount int         `json:"signatures_failed"`
+	SignaturesPerSecond  float64     `json:"signatures_per_s"`
+	SignatureLatency     Percentiles `json:"signature_latency_ms"`
+	// CPUPerSignature, like CPUPerKey, divides all CPU time of the measurement.
+	CPUPerSignature ByRole `json:"cpu_ms_per_signature"`
+
 	StartupSeconds float64   `json:"startup_s"`
 	AuditSeconds   float64   `json:"audit_s"`
 	CPUPerKey      ByRole    `json:"cpu_ms_per_key"`
@@ -202,6 +209,10 @@ func findField(node any, path string) any {
 
 // FormatSummary returns the last line of the testbed's output.
 func (r *Report) FormatSummary() string {
+	if r.KeysIssued == 0 && r.SignatureCount > 0 {
+		return fmt.Sprintf("signatures_per_s=%.1f p99_ms=%.0f cpu_ms_per_signature=%.2f", r.SignaturesPerSecond,
+			math.Ceil(r.SignatureLatency.P99), r.CPUPerSignature.Total)
+	}
 	return fmt.Sprintf("keys_per_hour=%.0f p99_ms=%.0f cpu_ms_per_key=%.2f", r.KeysPerHour, math.Ceil(r.Latency.P99),
 		r.CPUPerKey.Total)
 }

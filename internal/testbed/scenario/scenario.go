@@ -95,6 +95,9 @@ type Phase struct {
 	ReadsPerSecond        float64 `json:"reads_per_s"`
 	ReadZipf              float64 `json:"read_zipf"`
 	VerdictReadsPerSecond float64 `json:"verdict_reads_per_s"`
+	// SignaturesPerSecond and SignatureConcurrency sign with the issued keys, in an open and a closed loop.
+	SignaturesPerSecond  float64 `json:"signatures_per_s,omitempty"`
+	SignatureConcurrency int     `json:"signature_concurrency,omitempty"`
 }
 
 // Adversary is a group of cheaters. It sets exactly one of Operators, PerCommittee and Coordinators.
@@ -208,6 +211,13 @@ func (s *Scenario) GetDuration() Seconds {
 		total += phase.Duration
 	}
 	return total
+}
+
+// HasSignatures reports whether any phase signs.
+func (s *Scenario) HasSignatures() bool {
+	return slices.ContainsFunc(s.Phases, func(p Phase) bool {
+		return p.SignaturesPerSecond > 0 || p.SignatureConcurrency > 0
+	})
 }
 
 // NeedsProxies reports whether the scenario delays or partitions links.

@@ -125,6 +125,8 @@ func (p *Phase) validate() error {
 		checkChoice("arrival", cmp.Or(p.Arrival, Poisson), Poisson, Uniform),
 		checkRange("burst", p.Burst, 0, maxRequestCount),
 		checkRange("retry_fraction", p.RetryFraction, 0, 1),
+		checkRange("signatures_per_s", p.SignaturesPerSecond, 0, maxRequestCount),
+		checkRange("signature_concurrency", p.SignatureConcurrency, 0, maxRequestCount),
 		checkRange("reads_per_s", p.ReadsPerSecond, 0, maxRequestCount),
 		checkRange("read_zipf", p.ReadZipf, 0, maxZipfExponent),
 		checkRange("verdict_reads_per_s", p.VerdictReadsPerSecond, 0, maxRequestCount),
@@ -147,7 +149,7 @@ func (s *Scenario) validateAdversaries() error {
 }
 
 func (a *Adversary) validate() error {
-	behaviors := append(cheat.ListOperatorBehaviors(), cheat.WorstDelay)
+	behaviors := append(cheat.ListOperatorBehaviors(), cheat.WorstDelay, cheat.InvalidPartial, cheat.DelaySigning)
 	switch {
 	case countTrue(a.Operators != 0, a.PerCommittee != 0, a.Coordinators != 0) != 1:
 		return errors.New("expected exactly one of operators, per_committee and coordinators")
@@ -159,7 +161,7 @@ func (a *Adversary) validate() error {
 	case a.End != 0 && a.End <= a.Start:
 		return fmt.Errorf("end_s is %v, expected a time after start_s, which is %v", a.End, a.Start)
 	case a.Coordinators != 0:
-		behaviors = cheat.ListCoordinatorBehaviors()
+		behaviors = append(cheat.ListCoordinatorBehaviors(), cheat.CheatSigning)
 	}
 	return cmp.Or(
 		checkChoice("behavior", a.Behavior, behaviors...),

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/adversary"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )
@@ -34,6 +35,11 @@ func (s *simulation) drawCheater() {
 		candidates, behaviors = s.coordinators, cheat.ListCoordinatorBehaviors()
 	case 2: // Only the victim can detect these.
 		behaviors = []cheat.Behavior{cheat.InvalidShare, cheat.PoisonAbsent}
+	}
+	if s.genesis.ProtocolVersion >= protocol.Version3 && s.drawBool(0.3) {
+		if behaviors = []cheat.Behavior{cheat.InvalidPartial, cheat.DelaySigning}; candidates[0].role == roleCoordinator {
+			behaviors = []cheat.Behavior{cheat.CheatSigning}
+		}
 	}
 	c.plan, c.mutationRate = cheat.Plan{Seed: s.result.Seed, StartTime: startTime}, drawElement(s, []float64{0, 0, 0.3})
 	group := cheat.Group{Behavior: drawElement(s, behaviors), StartSeconds: s.drawDuration(faultDuration / 2).Seconds(),

@@ -85,6 +85,9 @@ func (s *simulation) attemptRequest(r request) {
 func (s *simulation) finishRequest(r request, p *process) {
 	s.monitorReferee(p.node)
 	s.reportViolation(s.history.acknowledgeKey(p.getView(), r.owner, r.minGeneration))
+	if keys := s.history.acknowledged.keys; len(keys) > 0 {
+		s.scheduleSignatures(keys[len(keys)-1])
+	}
 	s.onAcknowledgement.fireOnce(p.node)
 	s.readLedger()
 	s.clock.Schedule(s.drawDuration(2*minMessageDelay), s.readLedger)

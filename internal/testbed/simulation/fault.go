@@ -31,6 +31,7 @@ var faultKinds = []faultKind{
 	{"pause", (*simulation).pauseProcess},
 	{"clock-jump", (*simulation).shiftClocks},
 	{"rotate-epoch", (*simulation).rotateEpoch},
+	{"duplicate-operator", (*simulation).duplicateOperator},
 	{"crash-operator", (*simulation).crashOperator},
 	{"power-loss-at-acknowledgement", (*simulation).crashAtAcknowledgement},
 	{"roll-back-quorum", (*simulation).rollBackQuorum},

@@ -148,7 +148,7 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 	}
 	switch n.role {
 	case roleReferee:
-		var settings machine.Settings
+		settings := machine.Settings{EnrollmentDelay: enrollmentDelay}
 		if s.result.Seed%2 == 0 {
 			settings.Load = new(machine.LoadLimits) // Delegates and coalesces at any load.
 		}
@@ -164,10 +164,12 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 			Logger: logger})
 	case roleOperator:
 		p.operator, err = operator.NewNode(context.Background(), operator.Options{Name: n.name, Genesis: s.genesis,
-			Keys:          n.readKeyFile(),
-			UpdateKeyFile: n.updateKeyFile, Database: n.disk[0], Loop: p, Sender: sender, Random: random,
+			Keys:            n.readKeyFile(),
+			EnrollmentDelay: enrollmentDelay,
+			UpdateKeyFile:   n.updateKeyFile, Database: n.disk[0], Loop: p, Sender: sender, Random: random,
 			WallClock: p.readWallClock, Logger: logger, OnFailure: p.handleFailure})
-		p.handler = p.operator
+		p.signingInbox = newSigningInbox(p.operator)
+		p.handler = p.signingInbox
 	}
 	if interceptor != nil && err == nil {
 		p.handler = interceptor.WrapHandler(p.handler)

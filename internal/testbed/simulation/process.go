@@ -16,8 +16,9 @@ type process struct {
 	node       *node
 	handler    message.Handler
 	// referee or operator is set if the node has that role.
-	referee  *referee.Node
-	operator *operator.Node
+	referee      *referee.Node
+	operator     *operator.Node
+	signingInbox *signingInbox
 
 	// timers trails the process's monotonic clock, which is zero at the simulation time origin.
 	timers      eventloop.Virtual
@@ -60,6 +61,9 @@ func (p *process) Offload(work, done func()) {
 func (p *process) Send(to signature.PublicKey, m message.Message) {
 	s := p.simulation
 	s.observeMessage(p.node, m)
+	if response, isPartial := m.(*message.PartialResponse); isPartial && !p.node.isCheater && p.isRunning() {
+		s.reportViolation(s.checkPartial(p.node, response))
+	}
 	if p.node.isCheater && s.drawBool(s.coalition.mutationRate) {
 		if mutated := s.mutateMessage(m); mutated != nil {
 			s.sendMessage(p, to, mutated)

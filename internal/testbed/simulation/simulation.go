@@ -35,6 +35,8 @@ var startTime = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 type Counters struct {
 	Faults, Messages, Reads, Keys, Reshares, Disputed, Aborted, Verdicts, Shares uint64
 	// These count relayed key requests, certificates that followers accepted, and abbreviated outcomes.
+	// Signatures counts those that clients received, and Partials the partial signatures of honest operators.
+	Signatures, Partials            uint64
 	Relayed, Delegated, Abbreviated uint64
 }
 
@@ -63,9 +65,10 @@ type simulation struct {
 	// nodes is the concatenation of the three roles.
 	nodes, referees, coordinators, operators []*node
 
-	network   network
-	coalition coalition
-	history   history
+	network        network
+	coalition      coalition
+	history        history
+	signingHistory signingHistory
 	triggers
 	accountability
 	// requestTimes holds the start times of the client requests.
@@ -85,6 +88,8 @@ func newSimulation(seed uint64, logOutput io.Writer) *simulation {
 	s := &simulation{random: rand.New(protocoltest.NewRandom(fmt.Sprint("simulation-", seed))), trace: sha256.New(),
 		result: Result{Seed: seed}}
 	s.logger = s.newLogger(logOutput)
+	s.signingHistory = signingHistory{requests: make(map[protocol.Digest]*signingRequest),
+		usedNonces: make(map[string]bool)}
 	s.createNodes()
 	s.createLinks()
 	s.drawCheater()

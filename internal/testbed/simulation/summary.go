@@ -27,6 +27,8 @@ func (s *Summary) AddResult(result Result) {
 	s.Aborted += result.Aborted
 	s.Verdicts += result.Verdicts
 	s.Shares += result.Shares
+	s.Signatures += result.Signatures
+	s.Partials += result.Partials
 	s.Relayed += result.Relayed
 	s.Delegated += result.Delegated
 	s.Abbreviated += result.Abbreviated

@@ -1,0 +1,131 @@
+package adversary
+
+import (
+	"slices"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+// The variants of cheat.CheatSigning. The run ID selects one.
+const (
+	variantStall = iota
+	variantOtherMessage
+	variantOwnAuthorization
+	variantReuseNonces
+	variantForgeResult
+	variantFrameSigners
+	signingVariantCount
+)
+
+// signingCoordinator extends a coordinator's cheats to signing.
+type signingCoordinator struct {
+	*coordinator
+	runs *simplelru.LRU[message.RunID, *coordinatorRun]
+}
+
+type coordinatorRun struct {
+	*message.SigningAssignment
+	variant int
+	leader  signature.PublicKey
+	// attempt is the latest one.
+	attempt protocol.SigningAttempt
+}
+
+func newSigningCoordinator(c *coordinator) Interceptor {
+	runs, _ := simplelru.NewLRU[message.RunID, *coordinatorRun](maxTrackedSessions, nil) // Fails only for a size below 1.
+	return &signingCoordinator{c, runs}
+}
+
+// WrapHandler implements Interceptor.
+func (c *signingCoordinator) WrapHandler(node message.Handler) message.Handler {
+	c.coordinator.WrapHandler(node)
+	return c
+}
+
+// HandleMessage implements message.Handler.
+func (c *signingCoordinator) HandleMessage(from signature.PublicKey, received message.Message) {
+	switch m := received.(type) {
+	case *message.SigningAssignment:
+		id := m.Request.RunID
+		group := c.findListedGroup(id)
+		if group == nil || group.Behavior != cheat.Stall && group.Behavior != cheat.CheatSigning {
+			break
+		}
+		c.reportSigningCheat(group.Behavior, cheat.StageInjected)
+		run := &coordinatorRun{SigningAssignment: m, variant: int(id[0]) % signingVariantCount, leader: from}
+		if group.Behavior == cheat.Stall || run.variant == variantStall {
+			return
+		}
+		if c.runs.Add(id, run); run.variant == variantOtherMessage || run.variant == variantOwnAuthorization {
+			received = &message.SigningAssignment{Request: c.forgeRequest(m.Request, run.variant), Holders: m.Holders}
+		}
+	case *message.PartialResponse:
+		if run, found := c.runs.Get(m.Next.RunID); found && run.variant == variantFrameSigners {
+			c.frameSigner(run, from, m.Partial)
+		}
+	}
+	c.coordinator.HandleMessage(from, received)
+}
+
+// forgeRequest substitutes the message and, for variantOwnAuthorization, a record that the coordinator signs itself.
+func (c *signingCoordinator) forgeRequest(request message.NonceRequest, variant int) message.NonceRequest {
+	request.Context.Message = []byte("pay the coordinator")
+	var entry record.Record
+	if variant != variantOwnAuthorization || c.logFailure(wire.Decode(request.Request.Entry, &entry)) {
+		return request
+	}
+	if body, isRequest := entry.Body.(*record.SpendingRequest); isRequest {
+		key, forged := signature.NewPrivateKey(request.Salt), &body.Authorization
+		forged.MessageDigest = protocol.ComputeMessageDigest(request.Salt, request.Context.Message)
+		request.Context.AuthorizationDigest = forged.ComputeDigest(c.Genesis.ClusterID)
+		signed, err := protocol.NewSpendingSignature(key.GetSigner(), request.Context.AuthorizationDigest)
+		c.logFailure(err)
+		forged.Signature = signed
+		request.Request.Entry = wire.Encode(&entry)
+	}
+	return request
+}
+
+// frameSigner submits a valid partial signature as evidence, as it is and with another message.
+func (c *signingCoordinator) frameSigner(
+	run *coordinatorRun, victim signature.PublicKey, partial protocol.PartialSignature,
+) {
+	for _, signed := range [][]byte{run.Request.Context.Message, []byte("another message")} {
+		evidence := protocol.SigningEvidence{Context: run.Request.Context, Attempt: run.attempt, SigningKey: victim,
+			Signer: protocol.Index(slices.Index(run.Holders, victim) + 1), Partial: partial}
+		evidence.Context.Message = signed
+		c.Network.Send(run.leader, &message.SigningEvidenceSubmission{Evidence: evidence})
+	}
+}
+
+// Send implements message.Sender.
+func (c *signingCoordinator) Send(to signature.PublicKey, sent message.Message) {
+	switch m := sent.(type) {
+	case *message.PartialRequest:
+		if run, found := c.runs.Get(m.RunID); found {
+			if run.attempt = m.Attempt; run.variant == variantReuseNonces {
+				defer c.Network.Send(to, repeatOwnNonce(m, protocol.Index(slices.Index(run.Holders, to)+1)))
+			}
+		}
+	case *message.SigningResult:
+		if run, found := c.runs.Get(m.RunID); found && run.variant == variantForgeResult {
+			sent = &message.SigningResult{RunID: m.RunID}
+		}
+	}
+	c.coordinator.Send(to, sent)
+}
+
+// repeatOwnNonce returns a request with the same nonce of the signer at index, and another challenge.
+func repeatOwnNonce(request *message.PartialRequest, index protocol.Index) *message.PartialRequest {
+	signers, nonces := request.Attempt.Signers, request.Attempt.Nonces
+	size := len(nonces) / signers.Count()
+	return &message.PartialRequest{RunID: request.RunID, Attempt: protocol.SigningAttempt{Signers: signers,
+		Nonces: slices.Repeat(nonces[signers.CountBelow(index)*size:][:size], signers.Count())}}
+}

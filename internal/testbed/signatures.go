@@ -1,0 +1,67 @@
+package testbed
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/load"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/report"
+)
+
+// enrollTenant enrolls a spending key that it derives from the certificate of profile, so that a later run against
+// the same cluster has it too. That suits only a tenant without funds.
+func enrollTenant(connection *client.Client, profile string) (load.SignFunc, error) {
+	settings, err := client.LoadProfile(profile)
+	if err != nil {
+		return nil, err
+	}
+	seed := protocol.ComputeDigest("testbed-spending-key", settings.Certificate.PrivateKey.(ed25519.PrivateKey))
+	credential := signature.NewPrivateKey(seed).GetSigner()
+	ctx, cancel := context.WithTimeout(context.Background(), refereeTimeout)
+	defer cancel()
+	status, err := connection.EnrollSpendingKey(ctx, credential, nil)
+	if err != nil {
+		return nil, err
+	}
+	if status.GetPendingKey() != "" {
+		_, err := connection.CancelEnrollment(ctx, nil)
+		return nil, errors.Join(err, fmt.Errorf(
+			"tenant %s already has vaults or another spending key; a scenario with signatures needs a new tenant",
+			status.GetTenant()))
+	}
+	return func(ctx context.Context, key *client.Key, message []byte) error {
+		_, err := connection.Sign(ctx, key.VaultID, message, credential,
+			client.SignOptions{Taproot: key.Curve == client.Secp256k1})
+		return err
+	}, nil
+}
+
+// reportSignatures measures as reportRates does: a benchmark's window is that of its CPU measurement.
+func (r *loadRun) reportSignatures() {
+	var latencies []time.Duration
+	end := r.scenario.GetDuration().ToDuration()
+	for _, signed := range r.result.Signatures {
+		switch {
+		case signed.Err != nil:
+			r.report.FailedSignatureCount++
+			r.reportError(signed.Err)
+			if errors.Is(signed.Err, client.ErrVerification) {
+				r.report.AddViolations(signed.Err.Error())
+			}
+		case signed.Completed >= r.options.Warmup:
+			latencies = append(latencies, signed.Completed-signed.Scheduled)
+			if signed.Completed < end || !r.options.isBenchmark() {
+				r.report.SignatureCount++
+				end = max(end, signed.Completed)
+			}
+		}
+	}
+	r.report.SignatureLatency = report.ComputePercentiles(latencies)
+	r.report.SignaturesPerSecond = report.ComputeRatio(r.report.SignatureCount, (end - r.options.Warmup).Seconds())
+}

@@ -1,0 +1,112 @@
+package simulation
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/fuller-keyforge/keyforge/internal/frost"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+// signingHistory is what tenants have authorized and honest operators have signed. It depends only on their messages.
+type signingHistory struct {
+	// requests is keyed by the digest of the authorization.
+	requests   map[protocol.Digest]*signingRequest
+	usedNonces map[string]bool
+	// scannedCount is the number of ledger entries that were searched for authorizations.
+	scannedCount int
+}
+
+type signingRequest struct {
+	publicKey, message []byte
+	isInLedger         bool
+}
+
+// signingInbox records the signing requests that reach an operator's process.
+type signingInbox struct {
+	message.Handler
+	contexts map[message.RunID][]*protocol.SigningContext
+	attempts map[message.RunID][]*protocol.SigningAttempt
+}
+
+func newSigningInbox(operator message.Handler) *signingInbox {
+	return &signingInbox{operator, make(map[message.RunID][]*protocol.SigningContext),
+		make(map[message.RunID][]*protocol.SigningAttempt)}
+}
+
+// HandleMessage implements message.Handler.
+func (i *signingInbox) HandleMessage(from signature.PublicKey, received message.Message) {
+	switch m := received.(type) {
+	case *message.NonceRequest:
+		i.contexts[m.RunID] = append(i.contexts[m.RunID], &m.Context)
+	case *message.PartialRequest:
+		i.attempts[m.RunID] = append(i.attempts[m.RunID], &m.Attempt)
+	}
+	i.Handler.HandleMessage(from, received)
+}
+
+// findSignedInput returns the context and the signer's public nonce that the signature of response covers, or nil.
+func (i *signingInbox) findSignedInput(
+	signer signature.PublicKey, response *message.PartialResponse,
+) (*protocol.SigningSession, []byte) {
+	for _, context := range i.contexts[response.Next.RunID] {
+		session, err := protocol.NewSigningSession(context)
+		if err != nil {
+			continue
+		}
+		for _, attempt := range i.attempts[response.Next.RunID] {
+			for index := range attempt.Signers.All() {
+				if signature.Verify(signer, session.ComputePartialDigest(attempt, index, response.Partial.Value),
+					response.Partial.Signature) {
+					size := frost.GetNonceSize(session.Group)
+					return session, attempt.Nonces[attempt.Signers.CountBelow(index)*size:][:size]
+				}
+			}
+		}
+	}
+	return nil, nil
+}
+
+// checkPartial requires a new nonce, and an authorization that the ledger already holds, of an honest operator.
+func (s *simulation) checkPartial(signer *node, response *message.PartialResponse) error {
+	h := &s.signingHistory
+	session, nonce := signer.process.signingInbox.findSignedInput(signer.key, response)
+	if session == nil {
+		return errors.New(signer.name + " sent a partial signature that matches no request")
+	}
+	if h.usedNonces[string(nonce)] {
+		return fmt.Errorf("%s used nonce %x twice", signer.name, nonce)
+	}
+	h.usedNonces[string(nonce)] = true
+	s.result.Partials++
+	s.scanAuthorizations()
+	if request := h.requests[session.AuthorizationDigest]; request == nil || !request.isInLedger ||
+		!bytes.Equal(request.publicKey, session.PublicKey) || !bytes.Equal(request.message, session.Message) ||
+		len(session.Tweaks) > 0 {
+		return fmt.Errorf("%s signed %q with key %x without an authorization in the ledger", signer.name, session.Message,
+			session.PublicKey)
+	}
+	return nil
+}
+
+func (s *simulation) scanAuthorizations() {
+	for _, n := range s.referees {
+		s.monitorReferee(n)
+	}
+	for h := &s.signingHistory; h.scannedCount < len(s.history.entries); h.scannedCount++ {
+		var entry record.Record
+		s.reportViolation(wire.Decode(s.history.entries[h.scannedCount], &entry))
+		if body, isRequest := entry.Body.(*record.SpendingRequest); isRequest {
+			if request := h.requests[body.Authorization.ComputeDigest(s.genesis.ClusterID)]; request != nil {
+				request.isInLedger = true
+			} else {
+				s.reportViolation(fmt.Errorf("no tenant made the authorization at ledger index %d", h.scannedCount))
+			}
+		}
+	}
+}
