@@ -37,10 +37,10 @@ func newOperatorCommand() *cobra.Command {
 
 // controlInvocation is one run of a command that calls the local operator daemon.
 type controlInvocation struct {
-	client    *control.Client
-	arguments []string
-	json      bool
-	stdout    io.Writer
+	client         *control.Client
+	arguments      []string
+	json           bool
+	stdout, stderr io.Writer
 }
 
 // newControlCommand completes cmd with the flags that find the daemon, and makes it call run within --timeout.
@@ -59,7 +59,7 @@ func newControlCommand(cmd *cobra.Command, run func(context.Context, *controlInv
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
 		switch err := run(ctx, &controlInvocation{control.NewClient(settings.DataDirectory), arguments, *useJSON,
-			cmd.OutOrStdout()}); {
+			cmd.OutOrStdout(), cmd.ErrOrStderr()}); {
 		case errors.Is(err, control.ErrNotFound):
 			return command.WithExitStatus(command.ExitNotFound, err)
 		case errors.Is(err, control.ErrUnavailable):
@@ -80,7 +80,8 @@ func newShareCommand() *cobra.Command {
 		Short: "Print this operator's secret share of a key",
 		Long: `Print this operator's secret share of a key, with its index. The operator daemon must be running.
 
-The share is that of the key's current generation. While the referee is unreachable, it is the stored one.`,
+The share is that of the key's current generation. If the referee does not confirm that,
+it is the stored one, and is marked as unconfirmed.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, call *controlInvocation) error {
 		publicKey, err := control.ParsePublicKey(call.arguments[0])
@@ -91,13 +92,25 @@ The share is that of the key's current generation. While the referee is unreacha
 		if err != nil {
 			return err
 		}
-		if call.json {
-			return printJSONLine(call.stdout, share)
-		}
-		_, err = fmt.Fprintf(call.stdout, "curve       %s\ngeneration  %d\nindex       %d\nshare       %x\n", share.Curve,
-			share.Generation, share.Index, []byte(share.Share))
-		return err
+		return call.printShare(share)
 	}))
+}
+
+func (c *controlInvocation) printShare(share *control.Share) error {
+	if share.Unconfirmed {
+		fmt.Fprintf(c.stderr,
+			"warning: the share is unconfirmed: the referee does not answer, or its ledger lacks generation %d\n",
+			share.Generation)
+	}
+	if c.json {
+		return printJSONLine(c.stdout, share)
+	}
+	if count := len(share.OtherGenerations); count > 0 {
+		fmt.Fprintf(c.stderr, "note: --json also prints the shares of %d generations that the ledger lacks\n", count)
+	}
+	_, err := fmt.Fprintf(c.stdout, "curve       %s\ngeneration  %d\nindex       %d\nshare       %x\n", share.Curve,
+		share.Generation, share.Index, []byte(share.Share))
+	return err
 }
 
 func newOperatorStatusCommand() *cobra.Command {
@@ -115,7 +128,7 @@ func newOperatorRotateCommand() *cobra.Command {
 		Long: `Create a new epoch secret and wait until the referee has registered it. Back up the key file afterwards.
 
 The referee then reshares the keys of earlier epochs.
-The daemon erases each earlier secret once its retirement is committed.`,
+The daemon erases each earlier secret once a referee backup covers those reshares.`,
 		Args: cobra.NoArgs,
 	}, func(ctx context.Context, call *controlInvocation) error {
 		return call.printStatus(call.client.RotateEpoch(ctx))

@@ -20,19 +20,13 @@ import (
 )
 
 const (
-	backupTimeout       = 24 * time.Hour
 	replicaProbeTimeout = 10 * time.Second
 )
 
 func newRefereeCommand() *cobra.Command {
 	return newCommandGroup("referee", "Run and maintain a referee replica",
 		NewRunCommand("referee", config.LoadReferee, refereed.Run),
-		newRequestCommand(&cobra.Command{Use: "backup", Short: "Write a backup of the running referee to standard output",
-			Args: cobra.NoArgs},
-			backupTimeout, func(ctx context.Context, call *clientInvocation) error {
-				return call.client.BackUpReferee(ctx, call.stdout)
-			}),
-		newVerifyBackupCommand(), newRestoreCommand(), newRecoverCommand(), newTransferLeaderCommand(),
+		newBackupCommand(), newVerifyBackupCommand(), newRestoreCommand(), newRecoverCommand(), newTransferLeaderCommand(),
 		newNodeKeyCommand(true))
 }
 

@@ -22,6 +22,10 @@ func prepareIssue(view *View, i *record.Issue, command *Command) (mutation, erro
 	if err := checkVerifications(i, view, session.Session); err != nil {
 		return nil, err
 	}
+	pinEpochs, err := preparePinEpochs(view, session)
+	if err != nil {
+		return nil, err
+	}
 	var supersededRecovery []byte
 	if session.previous.State == SessionDisputed {
 		if supersededRecovery, err = view.findValue(tableRecoveries.newIndexKey(session.Previous.IssueIndex)); err != nil {
@@ -35,6 +39,7 @@ func prepareIssue(view *View, i *record.Issue, command *Command) (mutation, erro
 			t.insertIndexRow(tablePublicKeys.newKey(i.Key.PublicKey), session.OpenIndex)
 		} else {
 			counters.Reshares++
+			pinEpochs(t)
 			session.previous.SupersededIndex = t.index
 			t.writeRow(tableClosedSessions.newIndexKey(session.Previous.IssueIndex), &session.previous)
 			t.deleteRecovery(session.Previous.IssueIndex, len(supersededRecovery))
@@ -136,6 +141,9 @@ func (t *transaction) deleteRecovery(issueIndex uint64, size int) {
 }
 
 func prepareReleaseRecovery(view *View, r *record.ReleaseRecovery, command *Command) (mutation, error) {
+	if view.HasVersion3Rules() {
+		return nil, newRejection(ErrInvalid, "from protocol version 3, a release needs its recipients' signatures")
+	}
 	sizes, hasEffect := make([]int, len(r.IssueIndices)), command.isReplay
 	for index, issueIndex := range r.IssueIndices {
 		if issueIndex >= view.Size || index > 0 && issueIndex <= r.IssueIndices[index-1] {

@@ -73,6 +73,12 @@ var prototypes = map[byte]Message{
 
 	64: (*InventoryRequest)(nil),
 	65: (*Inventory)(nil),
+	66: (*TranscriptNotice)(nil),
+	67: (*OffsetRequest)(nil),
+	68: (*OffsetResponse)(nil),
+	69: (*ConfirmationRequest)(nil),
+	70: (*SignedConfirmation)(nil),
+	71: (*EpochStatus)(nil),
 
 	82: (*KeyRequest)(nil),
 	83: (*KeyCancellation)(nil),

@@ -98,7 +98,7 @@ func TestForkedLedgerIsRefusedUntilReset(t *testing.T) {
 
 	p.ReplayOutcomes(true)
 	f.loop.Advance(2 * time.Second)
-	p.requireShares(append(original, forked...)...)
+	p.requireShares(append(forked, original[0])...)
 	f.requireValidShare(original[1], protocoltest.Require(p.exportShare(original[1])))
 	if status := p.GetStatus(); !status.Ready || len(status.Warnings) > 0 {
 		t.Fatalf("status after the reset is %+v", status)

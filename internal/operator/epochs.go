@@ -80,7 +80,7 @@ func newEpochSet(clusterID protocol.ClusterID, keys *identity.KeyFile, previous 
 }
 
 // epochManager creates, registers and erases epoch secrets. A secret is synced before it is
-// registered, and erased only after the referee has committed its retirement.
+// registered, and erased only under the rule of listErasableEpochs.
 type epochManager struct {
 	node *Node
 	set  epochSet
@@ -124,24 +124,12 @@ func (m *epochManager) requestRotation() (uint32, error) {
 }
 
 func (m *epochManager) isRotationDue() bool {
-	if m.requestedEpoch > m.registration.Epoch {
+	if max(m.requestedEpoch, m.node.erasure.getRequiredEpoch()) > m.registration.Epoch {
 		return true
 	}
 	interval := m.node.options.RotationInterval
 	return interval > 0 && m.hasRegisteredEpoch() &&
 		m.node.options.WallClock().Sub(m.set.findEpoch(m.registration.Epoch).createdAt) >= interval
-}
-
-// listErasableEpochs returns the retired epochs for which the outcome stream has also shown that
-// no share remains. The second condition keeps one faulty replica from destroying a needed secret.
-func (m *epochManager) listErasableEpochs() (erasable []uint32) {
-	for _, e := range m.set {
-		if number := e.getNumber(); number <= m.registration.RetiredEpoch && m.node.stream.isCaughtUp &&
-			!m.node.hasSharesOfEpoch(number) {
-			erasable = append(erasable, number)
-		}
-	}
-	return erasable
 }
 
 // reconcileEpochs takes the next step towards a registered epoch whose secret is in the key file.
@@ -182,6 +170,12 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 		m.node.stopOnError(fmt.Errorf("generate an epoch secret: %w", err))
 		return
 	}
+	if err := m.node.resealUnrecorded(erasable); err != nil {
+		m.node.stopOnError(fmt.Errorf("re-encrypt the unrecorded shares: %w", err))
+		return
+	}
+	// No share may be encrypted under these secrets while they are being erased.
+	m.set = slices.DeleteFunc(slices.Clone(set), func(e *epoch) bool { return slices.Contains(erasable, e.getNumber()) })
 	var isReplacement bool
 	update := func(keys *identity.KeyFile) error {
 		if keys.SigningKey.GetPublicKey() != options.Keys.SigningKey.GetPublicKey() {
@@ -201,6 +195,11 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 	var err error
 	m.isUpdating = true
 	m.node.loop.Offload(func() {
+		if len(erasable) > 0 {
+			if err = options.Database.Sync(); err != nil {
+				return
+			}
+		}
 		var keys *identity.KeyFile
 		if keys, err = options.UpdateKeyFile(update); err == nil {
 			set = newEpochSet(options.Genesis.ClusterID, keys, set)
@@ -213,6 +212,7 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 		m.set, m.reloadedFor, m.isUpdating = set, registration, false
 		if len(erasable) > 0 {
 			m.node.logger.Info("erased the secrets of retired epochs", "epochs", erasable)
+			m.node.reviewUnrecorded()
 		}
 		if isReplacement {
 			m.replacementDelay = min(max(2*m.replacementDelay, minReplacementDelay), maxReplacementDelay)

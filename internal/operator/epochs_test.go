@@ -101,6 +101,7 @@ func TestSecretIsErasedOnlyAfterRetirement(t *testing.T) {
 	f.loop.Advance(time.Second)
 	oldDisk := p.database.Clone()
 
+	p.erasure.erasableEpoch = 1     // The tests of referee/erasure cover its certification.
 	f.registration.RetiredEpoch = 1 // Wrong, because a current key names the epoch.
 	f.loop.Advance(time.Minute)
 	f.requireEpochs(2, 1, 2)
@@ -147,7 +148,8 @@ func TestOlderKeyFileRegistersNewEpochAndRecoversLater(t *testing.T) {
 			f.loop.Advance(time.Second)
 			p.requireShares(keys...)
 			f.requireEpochs(2, 1, 2)
-			if status := p.GetStatus(); status.LostShareCount > 0 || len(status.Warnings) > 0 {
+			if status := p.GetStatus(); status.LostShareCount > 0 ||
+				!slices.Equal(status.Warnings, []string{"the secret of epoch 1 is kept until the referee has reshared its keys"}) {
 				t.Fatalf("status after the restore is %+v", status)
 			}
 		})

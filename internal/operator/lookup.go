@@ -19,8 +19,8 @@ import (
 const (
 	// queryRetryInterval is how long a replica has to answer before the next one is also asked.
 	queryRetryInterval = 250 * time.Millisecond
-	// refreshTimeout is how long an export waits for the referee when it can fall back on a stored share.
-	refreshTimeout = time.Second
+	// leaderTimeout is how long a lookup with a fallback waits for a leader. It covers several redials.
+	leaderTimeout  = time.Second
 	fetchTimeout   = 5 * time.Second
 	maxLookupCount = 4096
 )
@@ -29,6 +29,9 @@ const (
 type Share struct {
 	*sharestore.Entry
 	Value group.Scalar
+	// IsUnconfirmed and OtherGenerations are set only by ExportShare. control.Share describes them.
+	IsUnconfirmed    bool
+	OtherGenerations []*Share
 }
 
 // ShareCallback receives a share or the reason why there is none. It runs inside the loop, and may
@@ -38,26 +41,24 @@ type ShareCallback func(*Share, error)
 // lookup is a request that waits for a key's current record. Its result is never stored, so that
 // the outcome stream alone orders the writes to the share store.
 type lookup struct {
-	queryID   [8]byte
 	publicKey []byte
-	callback  ShareCallback
-	deadline  time.Duration
+	// requiredCount is the number of replicas whose answers complete the lookup.
+	requiredCount int
+	// hasFallback ends the lookup after leaderTimeout unless a leader is known.
+	hasFallback bool
+	// done runs once the lookup is complete or has timed out.
+	done func()
+	// outcome is the latest of those that responders have sent, or nil.
+	outcome    *validity.Outcome
+	responders []int
+
+	queryID   [8]byte
+	startTime time.Duration
 	replica   int
 	timer     eventloop.Timer
 }
 
-// ExportShare reports the share of the current generation of a key. It asks the referee which
-// generation that is, and reports the stored share if the referee does not answer.
-func (n *Node) ExportShare(publicKey []byte, callback ShareCallback) {
-	stored := n.readShare(publicKey)
-	if stored == nil {
-		n.fetchShare(publicKey, fetchTimeout, callback)
-	} else if _, hasLeader := n.link.GetLeader(); hasLeader {
-		n.fetchShare(publicKey, refreshTimeout, callback)
-	} else {
-		callback(stored, nil)
-	}
-}
+func (l *lookup) isComplete() bool { return len(l.responders) >= l.requiredCount }
 
 // readShare returns the stored share of a key, or nil if there is none that the key file decrypts.
 func (n *Node) readShare(publicKey []byte) *Share {
@@ -84,29 +85,37 @@ func (s epochSet) openShare(entry *sharestore.Entry) *Share {
 	return &Share{Entry: entry, Value: value}
 }
 
-func (n *Node) fetchShare(publicKey []byte, timeout time.Duration, callback ShareCallback) {
-	if len(n.lookups) >= maxLookupCount {
-		callback(nil, fmt.Errorf("%w: %d key records are being fetched", control.ErrUnavailable, maxLookupCount))
-		return
-	}
-	l := &lookup{publicKey: publicKey, callback: callback, deadline: n.loop.Now() + timeout, replica: n.stream.replica}
-	if _, err := io.ReadFull(n.options.Random, l.queryID[:]); err != nil {
-		callback(nil, fmt.Errorf("%w: generate a query ID: %w", control.ErrUnavailable, err))
-		return
-	}
-	n.lookups = append(n.lookups, l)
-	n.sendQuery(l)
+// fetchShare reports the share of the generation that one replica names, or the stored share if none answers.
+func (n *Node) fetchShare(publicKey []byte, callback ShareCallback) {
+	l := &lookup{publicKey: publicKey, requiredCount: 1}
+	l.done = func() { n.resolveLookup(l, callback) }
+	n.startLookup(l)
 }
 
-func (n *Node) sendQuery(l *lookup) {
-	if n.loop.Now() >= l.deadline {
+func (n *Node) startLookup(l *lookup) {
+	if len(n.lookups) >= maxLookupCount {
+		l.done()
+		return
+	}
+	if _, err := io.ReadFull(n.options.Random, l.queryID[:]); err != nil {
+		n.stopOnError(fmt.Errorf("generate a query ID: %w", err))
+		return
+	}
+	l.startTime, l.replica = n.loop.Now(), n.stream.replica
+	n.lookups = append(n.lookups, l)
+	n.continueLookup(l)
+}
+
+// continueLookup ends the lookup, or asks the next replica.
+func (n *Node) continueLookup(l *lookup) {
+	eventloop.StopTimer(l.timer)
+	timeout := fetchTimeout
+	if _, hasLeader := n.link.GetLeader(); l.hasFallback && !hasLeader {
+		timeout = leaderTimeout
+	}
+	if l.isComplete() || n.loop.Now() >= l.startTime+timeout {
 		n.lookups = slices.DeleteFunc(n.lookups, func(other *lookup) bool { return other == l })
-		if stored := n.readShare(l.publicKey); stored != nil {
-			l.callback(stored, nil)
-		} else {
-			l.callback(nil, fmt.Errorf("%w: no share of key %x is stored, and the referee does not answer",
-				control.ErrUnavailable, l.publicKey))
-		}
+		l.done()
 		return
 	}
 	if replica, found := n.stream.findReplica(l.replica); found {
@@ -114,22 +123,30 @@ func (n *Node) sendQuery(l *lookup) {
 			PublicKey: l.publicKey})
 		l.replica = replica + 1
 	}
-	l.timer = n.loop.Schedule(queryRetryInterval, func() { n.sendQuery(l) })
+	l.timer = n.loop.Schedule(queryRetryInterval, func() { n.continueLookup(l) })
 }
 
-func (n *Node) handleOutcomeResponse(response *message.CertifiedOutcomeResponse) {
+func (n *Node) handleOutcomeResponse(replica int, response *message.CertifiedOutcomeResponse) {
 	index := slices.IndexFunc(n.lookups, func(l *lookup) bool { return l.queryID == response.QueryID })
-	if index < 0 {
+	if index < 0 || slices.Contains(n.lookups[index].responders, replica) {
 		return
 	}
 	l := n.lookups[index]
-	outcome, err := n.verifyOutcomeResponse(response)
+	certified, err := n.verifyOutcomeResponse(response)
 	if err != nil {
 		return // The next replica is asked after queryRetryInterval.
 	}
-	l.timer.Stop()
-	n.lookups = slices.Delete(n.lookups, index, index+1)
-	n.resolveOutcome(l.publicKey, outcome, l.callback)
+	if certified != nil {
+		outcome := certified.GetOutcome()
+		if outcome.Record == nil || !bytes.Equal(outcome.Record.PublicKey, l.publicKey) {
+			return
+		}
+		if l.outcome == nil || outcome.LedgerIndex > l.outcome.GetOutcome().LedgerIndex {
+			l.outcome = certified
+		}
+	}
+	l.responders = append(l.responders, replica)
+	n.continueLookup(l)
 }
 
 // matchesOutcome checks the share against the recorded commitments. The session ID does not identify a
@@ -143,21 +160,22 @@ func (s *Share) matchesOutcome(outcome *protocol.Outcome) bool {
 	return err == nil && commitments.VerifyShare(session.Group, int(s.Index), s.Value)
 }
 
-func (n *Node) resolveOutcome(publicKey []byte, certified *validity.Outcome, callback ShareCallback) {
-	var outcome *protocol.Outcome
-	if certified != nil {
-		outcome = certified.GetOutcome()
-	}
-	stored := n.readShare(publicKey)
+// resolveLookup reports the share of the outcome that a lookup has found, or the stored share if it has found none.
+func (n *Node) resolveLookup(l *lookup, callback ShareCallback) {
+	publicKey, certified, stored := l.publicKey, l.outcome, n.readShare(l.publicKey)
 	switch {
-	// A ledger that was restored from a backup can lack a key.
-	case stored != nil && (outcome == nil || stored.matchesOutcome(outcome)):
+	case stored != nil && (certified == nil || stored.matchesOutcome(certified.GetOutcome())):
 		callback(stored, nil)
 		return
-	case outcome == nil || outcome.Record == nil || !bytes.Equal(outcome.Record.PublicKey, publicKey):
+	case certified == nil && !l.isComplete():
+		callback(nil, fmt.Errorf("%w: no share of key %x is stored, and the referee does not answer",
+			control.ErrUnavailable, publicKey))
+		return
+	case certified == nil:
 		callback(nil, fmt.Errorf("%w: the ledger has no key %x", control.ErrNotFound, publicKey))
 		return
 	}
+	outcome := certified.GetOutcome()
 	var d *derivation
 	epochs := n.epochs.set
 	n.loop.Offload(func() { d = deriveShare(certified, nil, n.signingKey, epochs) }, func() {

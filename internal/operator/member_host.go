@@ -52,7 +52,7 @@ func (h *memberHost) GetPreviousShare(reshare *protocol.Session) group.Scalar {
 		return stored.Value
 	}
 	repeated := h.delivery
-	h.node.fetchShare(publicKey, fetchTimeout, func(share *Share, err error) {
+	h.node.fetchShare(publicKey, func(share *Share, err error) {
 		if err == nil && isPrevious(share.Entry) {
 			repeated.fetchedShare = share
 			h.deliverMessage(repeated)

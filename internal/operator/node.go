@@ -77,7 +77,11 @@ type Node struct {
 	stream outcomeStream
 	outbox evidenceOutbox
 	syncer syncer
-	forks  forkState
+
+	erasure   erasureState
+	pending   pendingShares
+	inventory inventory
+	forks     forkState
 	// statements is indexed by the replica that made them.
 	statements [protocol.RefereeCount][]pendingStatement
 
@@ -85,10 +89,11 @@ type Node struct {
 	exports *exportGuard
 
 	// otherLinks holds the connected peers that are not referee replicas.
-	otherLinks      map[signature.PublicKey]bool
-	lookups         []*lookup
-	isRecovering    bool
-	isListingShares bool
+	otherLinks   map[signature.PublicKey]bool
+	lookups      []*lookup
+	isRecovering bool
+	// sweepTimer is set between the pages of a reconciliation.
+	sweepTimer eventloop.Timer
 }
 
 // NewNode loads the node's state from options.Database. It must be called inside the loop.
@@ -110,6 +115,7 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		ctx: ctx, otherLinks: make(map[signature.PublicKey]bool),
 	}
 	n.host.node, n.epochs.node, n.stream.node, n.outbox.node, n.syncer.node = n, n, n, n, n
+	n.inventory.node, n.pending = n, pendingShares{n, make(map[protocol.SessionID]*protocol.Transcript)}
 	n.epochs.set = newEpochSet(options.Genesis.ClusterID, options.Keys, nil)
 	n.link = leaderlink.New(leaderlink.Options{
 		Loop: n.loop, Sender: options.Sender, Referees: options.Genesis.Referees, LatestVersion: options.MaxVersion,
@@ -163,7 +169,10 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 		n.handleStatementConfirmation(replica, received)
 		return
 	case *message.InventoryRequest:
-		n.handleInventoryRequest(from, received)
+		n.inventory.handleRequest(from, received)
+		return
+	case *message.OffsetResponse:
+		n.inventory.handleOffsets(from, received)
 		return
 	}
 	if n.stream.checkReplica(replica) != nil || n.link.HandleMessage(from, received) {
@@ -181,7 +190,13 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 			n.queryStatement(replica, delivery{from: from, message: received}, late)
 		}
 	case *message.CertifiedOutcomeResponse:
-		n.handleOutcomeResponse(received)
+		n.handleOutcomeResponse(replica, received)
+	case *message.TranscriptNotice:
+		n.pending.handleNotice(received)
+	case *message.ConfirmationRequest:
+		n.handleConfirmationRequest(from, received)
+	case *message.EpochStatus:
+		n.handleEpochStatus(replica, received)
 	case *message.PossessionChallenge:
 		n.handlePossessionChallenge(from, received)
 	default:
@@ -203,6 +218,7 @@ func (n *Node) HandleConnect(peer signature.PublicKey) {
 func (n *Node) HandleDisconnect(peer signature.PublicKey) {
 	if replica := n.link.FindReplica(peer); replica >= 0 {
 		n.link.HandleDisconnect(peer)
+		n.pending.handleReplicaLoss()
 		n.stream.handleLinkChange(replica)
 	} else {
 		delete(n.otherLinks, peer)

@@ -88,6 +88,11 @@ func (o *evidenceOutbox) handleSettled(culprit signature.PublicKey) {
 	o.node.logger.Info("the referee has ejected a culprit", "culprit", culprit)
 	o.culprits = slices.Delete(o.culprits, index, index+1)
 	batch := o.node.options.Database.NewBatch()
+	if err := archiveEvidence(batch, culprit); err != nil {
+		batch.Close()
+		o.node.stopOnError(fmt.Errorf("read the evidence against %s: %w", culprit, err))
+		return
+	}
 	batch.Delete(buildEvidenceKey(culprit))
 	o.commitBatch(batch)
 	o.scheduleResend(minResendInterval)

@@ -30,6 +30,6 @@ func (n *Node) handlePossessionChallenge(replica signature.PublicKey, challenge 
 	if stored := n.readShare(challenge.PublicKey); stored != nil && stored.SessionID == challenge.SessionID {
 		respond(stored, nil)
 	} else {
-		n.fetchShare(challenge.PublicKey, fetchTimeout, respond)
+		n.fetchShare(challenge.PublicKey, respond)
 	}
 }

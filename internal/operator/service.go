@@ -27,9 +27,13 @@ type service struct {
 }
 
 func (s *Share) convertToExport() control.Share {
+	var others []control.Share
+	for _, other := range s.OtherGenerations {
+		others = append(others, other.convertToExport())
+	}
 	return control.Share{
 		PublicKey: s.PublicKey, Curve: s.Curve, Generation: s.Generation, LedgerIndex: s.LedgerIndex,
-		Index: int(s.Index), Share: s.Value.Append(nil),
+		Index: int(s.Index), Share: s.Value.Append(nil), Unconfirmed: s.IsUnconfirmed, OtherGenerations: others,
 	}
 }
 

@@ -26,7 +26,7 @@ func (n *Node) findSigningShare(publicKey []byte, session protocol.SessionID, do
 		done(stored.Index, stored.Value)
 		return
 	}
-	n.fetchShare(publicKey, fetchTimeout, func(share *Share, err error) {
+	n.fetchShare(publicKey, func(share *Share, err error) {
 		if err == nil && share.SessionID == session {
 			done(share.Index, share.Value)
 		}

@@ -122,6 +122,9 @@ func (n *Node) listWarnings(status *control.Status) (warnings []string) {
 	if n.epochs.registration.Membership == message.MembershipRetiring {
 		warnings = append(warnings, checkMembership(message.MembershipRetiring).Error())
 	}
+	if delay := n.describeErasureDelay(); delay != "" {
+		warnings = append(warnings, delay)
+	}
 	if len(status.MissingEpochs) > 0 {
 		warnings = append(warnings,
 			fmt.Sprintf(`the key file lacks epochs %v: add them from a newer backup with "keyforge operator restore", `+

@@ -227,6 +227,7 @@ func (s *outcomeStream) commitBatch(
 		t.Progress = progress
 		s.storeCertification(t)
 		for _, d := range derivations {
+			t.SettlePending(&d.outcome.Descriptor)
 			if err := n.storeDerivation(t, d); err != nil {
 				return err
 			}
@@ -248,6 +249,7 @@ func (s *outcomeStream) commitBatch(
 	s.audit.sendRequestIfDue()
 	s.rewindForRestoredEpochs()
 	n.startRecovery()
+	n.sweepUnrecorded()
 	if len(n.epochs.listErasableEpochs()) > 0 {
 		n.epochs.reconcileEpochs()
 	}
@@ -290,9 +292,11 @@ func (n *Node) ReplayOutcomes(resetCheckpoint bool) {
 		t.Progress.Cursor = 0
 		if resetCheckpoint {
 			t.Progress = sharestore.Progress{}
+			t.StartReconciliation()
 		}
 	})
 	if resetCheckpoint {
 		n.resolveFork()
+		n.acceptRestoredLedger()
 	}
 }

@@ -61,8 +61,7 @@ func (s *Session) ListPublicCommitments(record *KeyRecord) ([]wire.Hex, error) {
 }
 
 func (s *Session) computeOffsetInput(headers []Header) []byte {
-	input := ComputeDigest("offset", s.Context[:], s.concatenateHeaderDigests(headers))
-	return input[:]
+	return s.NewOffsetInput(headers).ComputeDigest()
 }
 
 // DeriveOffset returns the scalar that the record adds to the joint constant term and to every share.
@@ -70,12 +69,7 @@ func (s *Session) DeriveOffset(record *KeyRecord) (group.Scalar, error) {
 	if s.IsReshare() {
 		return s.Group.NewScalar(), nil
 	}
-	output, err := record.OffsetProof.ComputeOutput()
-	if err != nil {
-		return nil, fmt.Errorf("offset proof: %w", err)
-	}
-	seed := Secret(ComputeDigest("offset-seed", output[:]))
-	return deriveScalar(s.Group, "offset", &seed, &s.Context, 0, 0), nil
+	return DeriveOffset(s.Group, s.Context, record.OffsetProof)
 }
 
 // shiftConstant returns a copy of commitments with offset added to the constant term, and the new constant term.
@@ -139,14 +133,8 @@ func (s *Session) verifyKeyRecord(record *KeyRecord, vrfKey signature.PublicKey)
 		!s.IsReshare() && !signature.VerifyVRF(vrfKey, s.computeOffsetInput(record.Headers), record.OffsetProof) {
 		return errors.New("the offset proof is invalid")
 	}
-	offset, err := s.DeriveOffset(record)
-	if err != nil {
-		return err
-	}
-	// Negating the point instead of the scalar restores the exact encoding that the members endorsed.
-	offsetPoint := s.Group.NewPoint().MultiplyBase(offset)
 	certificate := record.Certificate
-	if certificate.Commitments, _, err = s.shiftConstant(record.Commitments, offsetPoint.Negate(offsetPoint)); err != nil {
+	if certificate.Transcript, err = s.RemoveOffset(record); err != nil {
 		return err
 	}
 	if record.Dispute == nil {

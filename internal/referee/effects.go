@@ -28,6 +28,7 @@ func (n *Node) executeEffect(effect machine.Effect) {
 	case machine.Offload:
 		loop.Offload(effect.Work, func() { router.RunStep(effect.Done) })
 	case machine.Propose:
+		router.DeliverEvent(machine.Proposed{Body: effect.Command.Body})
 		n.proposeCommand(effect)
 	case machine.RequestReadBarrier:
 		n.RequestReadBarrier(func(err error) { router.RunStep(func() { effect.Done(err) }) })

@@ -5,6 +5,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/referee/authority"
 	"github.com/fuller-keyforge/keyforge/internal/referee/certification"
+	"github.com/fuller-keyforge/keyforge/internal/referee/erasure"
 	"github.com/fuller-keyforge/keyforge/internal/referee/inventory"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/referee/outcomes"
@@ -41,6 +42,7 @@ var replicaMachines = []func(*machine.Context){
 	verdicts.StartArchive,
 	verification.StartVerifier,
 	inventory.Start,
+	erasure.Start,
 	spending.StartEnrollmentMonitor,
 	spending.StartExportServer,
 	spending.StartJudge,
@@ -59,6 +61,7 @@ var leaderMachines = []func(*machine.Context){
 	possession.Start,
 	repair.Start,
 	recovery.Start,
+	inventory.StartNotifier,
 	authority.StartProposer,
 }
 

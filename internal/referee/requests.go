@@ -90,7 +90,7 @@ func (n *Node) checkAdminAction(body record.Body) error {
 		return refusal.ErrNotLeader
 	}
 	switch body := body.(type) {
-	case *record.Admit:
+	case *record.Backup, *record.Admit:
 		return nil
 	case *record.SignedAction:
 		query := &machine.ActionQuery{Action: body.Action}

@@ -67,6 +67,10 @@ type Share struct {
 	Index int `json:"index"`
 	// Share is the scalar in its RFC 9591 encoding.
 	Share Hex `json:"share"`
+	// Unconfirmed is set by an export unless two replicas have answered and Generation is the current one.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// OtherGenerations lists the operator's shares of other generations that the ledger lacks, after a restore.
+	OtherGenerations []Share `json:"other_generations,omitempty"`
 }
 
 // Format implements fmt.Formatter without the secret.

@@ -16,17 +16,22 @@ import (
 // formatVersion covers the layout of every value in the store.
 const formatVersion = 1
 
-// The first byte of each key. The operator's evidence outbox uses 'e' in the same kv.Store.
+// The first byte of each key. The operator's evidence outbox uses 'e' and 'v' in the same kv.Store.
 const (
-	prefixMetadata = 'm'
-	prefixEntry    = 's' // Followed by the public key.
-	prefixRecovery = 'r' // Followed by the public key. The value is a protocol.Outcome.
+	prefixMetadata   = 'm'
+	prefixEntry      = 's' // Followed by the public key.
+	prefixRecovery   = 'r' // Followed by the public key. The value is a protocol.Outcome.
+	prefixMark       = 'c' // Followed by the public key.
+	prefixUnrecorded = 'd' // See buildUnrecordedKey.
+	prefixRecorded   = 'k' // Followed by the public key. The value is a ledger index.
+	prefixPending    = 'n' // Followed by the session's context.
 )
 
 const (
-	nonceSize     = 12
-	sealedSize    = nonceSize + group.ScalarSize + 16
-	maxEpochCount = 1 << 16
+	nonceSize        = 12
+	sealedSize       = nonceSize + group.ScalarSize + 16
+	maxPublicKeySize = 33
+	maxEpochCount    = 1 << 16
 )
 
 // State says whether an entry holds a share.

@@ -1,6 +1,6 @@
 // Package sharestore keeps an operator's encrypted shares and its progress in the outcome stream.
 //
-// Everything in the store can be recomputed from the key file and the ledger, so commits are not
+// Entries can be recomputed from the key file and the ledger, so commits are not
 // synced. They are atomic and ordered: after a crash the cursor never exceeds the stored shares.
 package sharestore
 
@@ -22,6 +22,7 @@ var metadataKey = []byte{prefixMetadata}
 type Store struct {
 	database kv.Store
 	metadata metadata
+	restore  restoreState
 }
 
 // Open reads or initializes the store in database. It refuses a store of another owner.
@@ -33,6 +34,9 @@ func Open(database kv.Store, owner Owner) (*Store, error) {
 	}
 	if err == nil {
 		err = wire.Decode(encoded, &s.metadata)
+	}
+	if err == nil {
+		s.restore, err = readRestoreState(database)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the share store: %w", err)
@@ -76,7 +80,8 @@ func (s *Store) FindRecovery() (outcome *protocol.Outcome, err error) {
 
 // Update commits the changes that update makes, atomically and without a sync, unless update fails.
 func (s *Store) Update(update func(*Transaction) error) error {
-	t := &Transaction{Progress: s.metadata.progress, batch: s.database.NewBatch(), epochs: slices.Clone(s.metadata.epochs)}
+	t := &Transaction{Progress: s.metadata.progress, batch: s.database.NewBatch(), epochs: slices.Clone(s.metadata.epochs),
+		restore: s.restore}
 	defer t.batch.Close()
 	if err := update(t); err != nil {
 		return err
@@ -89,7 +94,7 @@ func (s *Store) Update(update func(*Transaction) error) error {
 	if err := t.batch.Commit(kv.NoSync); err != nil {
 		return fmt.Errorf("write the share store: %w", err)
 	}
-	s.metadata = updated
+	s.metadata, s.restore = updated, t.restore
 	return nil
 }
 
@@ -99,6 +104,7 @@ type Transaction struct {
 	Progress Progress
 	batch    kv.Batch
 	epochs   []EpochUsage
+	restore  restoreState
 }
 
 // GetEpochUsage returns the modifiable usage of epoch. It is valid until the next call on t.
@@ -115,7 +121,7 @@ func (t *Transaction) GetEpochUsage(epoch uint32) *EpochUsage {
 // PutEntry stores entry, unless the store has a later generation of its key or already holds its share.
 // outcome is kept for FindRecovery if entry is in StateRecovering.
 func (t *Transaction) PutEntry(entry *Entry, outcome *protocol.Outcome) error {
-	existing, err := readEntry(t.batch, entry.PublicKey)
+	existing, err := t.readCurrentEntry(entry.PublicKey)
 	if err != nil {
 		return err
 	}
@@ -125,7 +131,13 @@ func (t *Transaction) PutEntry(entry *Entry, outcome *protocol.Outcome) error {
 			return nil
 		}
 		t.deleteEntry(existing)
+		if existing.Generation < entry.Generation {
+			if err := t.deleteUnrecorded(entry.PublicKey); err != nil {
+				return err
+			}
+		}
 	}
+	t.markEntry(entry)
 	t.GetEpochUsage(entry.Epoch).EntryCounts[entry.State]++
 	t.batch.Set(buildKey(prefixEntry, entry.PublicKey), wire.Encode(entry))
 	if entry.State == StateRecovering {
@@ -136,9 +148,10 @@ func (t *Transaction) PutEntry(entry *Entry, outcome *protocol.Outcome) error {
 
 // DeleteSuperseded erases the entry of publicKey if it is older than the committed generation.
 func (t *Transaction) DeleteSuperseded(publicKey []byte, generation uint32) error {
-	existing, err := readEntry(t.batch, publicKey)
+	existing, err := t.readCurrentEntry(publicKey)
 	if existing != nil && existing.Generation < generation {
 		t.deleteEntry(existing)
+		return t.deleteUnrecorded(publicKey)
 	}
 	return err
 }

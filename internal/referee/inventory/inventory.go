@@ -3,10 +3,13 @@ package inventory
 
 import (
 	"cmp"
+	"errors"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
@@ -24,12 +27,20 @@ type Request struct {
 	Done    func(*status.MissingKeys, error)
 }
 
+type generation struct {
+	publicKey string
+	number    uint32
+}
+
 // collector merges the operators' inventories. It awaits none while done is nil.
 type collector struct {
 	*machine.Context
-	request      message.InventoryRequest
-	awaited      map[protocol.OperatorID]bool
-	holderCounts map[message.InventoryEntry]uint32
+	request message.InventoryRequest
+	awaited map[protocol.OperatorID]bool
+	// holderCounts counts the operators that report each generation, by the ledger index that they report.
+	holderCounts map[generation]map[uint64]uint32
+	// proving holds the operators whose offsets are being computed.
+	proving map[protocol.OperatorID]bool
 	// faultLimit is the most operators that may report one key falsely.
 	faultLimit uint32
 	result     *status.MissingKeys
@@ -42,6 +53,7 @@ func Start(c *machine.Context) {
 	state := &collector{Context: c}
 	machine.HandleEvent(c, state.startCollection)
 	machine.HandleMessage(c, machine.RoleOperator, state.addResponse)
+	machine.HandleMessage(c, machine.RoleOperator, state.proveOffsets)
 }
 
 func (c *collector) startCollection(request Request) {
@@ -54,8 +66,9 @@ func (c *collector) startCollection(request Request) {
 	}
 	*c = collector{Context: c.Context, request: message.InventoryRequest{StartIndex: view.Size},
 		faultLimit: uint32(c.Genesis.CommitteeSize - c.Genesis.Threshold),
-		awaited:    make(map[protocol.OperatorID]bool), holderCounts: make(map[message.InventoryEntry]uint32),
-		result: new(status.MissingKeys), timer: c.Schedule(request.Timeout, c.finishCollection), done: done}
+		awaited:    make(map[protocol.OperatorID]bool), holderCounts: make(map[generation]map[uint64]uint32),
+		proving: make(map[protocol.OperatorID]bool),
+		result:  new(status.MissingKeys), timer: c.Schedule(request.Timeout, c.finishCollection), done: done}
 	for _, operator := range view.Registry.Operators {
 		if operator.IsRemoved() {
 			continue
@@ -70,6 +83,30 @@ func (c *collector) startCollection(request Request) {
 	}
 }
 
+// proveOffsets recomputes the offsets of lost sessions. With a leader it refuses, because a member that learned the
+// offset of an open session could bias the key.
+func (c *collector) proveOffsets(from machine.Peer, request *message.OffsetRequest) {
+	operator, proving := from.Operator.ID, c.proving
+	if !c.awaited[operator] || proving[operator] || request.Request != c.request {
+		return
+	}
+	response := &message.OffsetResponse{Request: c.request}
+	if _, hasLeader := c.GetLeader(); hasLeader {
+		c.Send(from.Key, response)
+		return
+	}
+	proving[operator] = true
+	vrfKey := c.VRFKey
+	c.Offload(func() {
+		for _, input := range request.Inputs {
+			response.Proofs = append(response.Proofs, vrfKey.ProveVRF(input.ComputeDigest()))
+		}
+	}, func() {
+		delete(proving, operator)
+		c.Send(from.Key, response)
+	})
+}
+
 func (c *collector) addResponse(from machine.Peer, inventory *message.Inventory) {
 	operator := from.Operator.ID
 	if !c.awaited[operator] || inventory.Request != c.request {
@@ -78,12 +115,16 @@ func (c *collector) addResponse(from machine.Peer, inventory *message.Inventory)
 	delete(c.awaited, operator)
 	c.result.RespondingOperatorCount++
 	c.result.IsTruncated = c.result.IsTruncated || len(inventory.Entries) == message.MaxInventoryCount
-	previousKey := ""
+	isCounted := make(map[generation]bool)
 	for _, entry := range inventory.Entries {
-		if entry.PublicKey > previousKey { // One operator counts once per key.
-			c.holderCounts[entry]++
-			previousKey = entry.PublicKey
+		reported := generation{entry.PublicKey, entry.Generation}
+		if isCounted[reported] {
+			continue
 		}
+		if isCounted[reported] = true; c.holderCounts[reported] == nil {
+			c.holderCounts[reported] = make(map[uint64]uint32)
+		}
+		c.holderCounts[reported][entry.LedgerIndex]++
 	}
 	if len(c.awaited) == 0 {
 		c.finishCollection()
@@ -92,16 +133,37 @@ func (c *collector) addResponse(from machine.Peer, inventory *message.Inventory)
 
 func (c *collector) finishCollection() {
 	c.timer.Stop()
+	finished := *c
+	*c = collector{Context: c.Context}
+	c.OffloadRead(finished.listMissingKeys, func() { c.Defer(func() { finished.done(finished.result, nil) }) })
+}
+
+// listMissingKeys completes the result. A key whose outcome reached no operator has ledger index 0, and is listed last.
+func (c *collector) listMissingKeys(view *ledger.View) error {
 	var keys []status.MissingKey
-	for entry, holderCount := range c.holderCounts {
-		if holderCount > c.faultLimit {
-			keys = append(keys, status.MissingKey{InventoryEntry: entry, HolderCount: holderCount})
+	for reported, counts := range c.holderCounts {
+		key := status.MissingKey{InventoryEntry: message.InventoryEntry{PublicKey: reported.publicKey,
+			Generation: reported.number}}
+		for _, ledgerIndex := range slices.Sorted(maps.Keys(counts)) {
+			if key.HolderCount += counts[ledgerIndex]; key.LedgerIndex == 0 || counts[ledgerIndex] > counts[key.LedgerIndex] {
+				key.LedgerIndex = ledgerIndex
+			}
+		}
+		if key.HolderCount <= c.faultLimit {
+			continue
+		}
+		vault, err := view.FindVaultByPublicKey([]byte(reported.publicKey))
+		if errors.Is(err, ledger.ErrNotFound) || err == nil && len(vault.Generations) <= int(reported.number) {
+			keys = append(keys, key)
+		} else if err != nil {
+			return err
 		}
 	}
-	slices.SortFunc(keys, func(a, b status.MissingKey) int { return cmp.Compare(a.LedgerIndex, b.LedgerIndex) })
-	result, done := c.result, c.done
-	result.Keys, result.IsTruncated = keys[:min(len(keys), maxMissingKeyCount)], result.IsTruncated ||
-		len(keys) > maxMissingKeyCount
-	*c = collector{Context: c.Context}
-	c.Defer(func() { done(result, nil) })
+	slices.SortFunc(keys, func(a, b status.MissingKey) int {
+		return cmp.Or(cmp.Compare(a.LedgerIndex-1, b.LedgerIndex-1), cmp.Compare(a.PublicKey, b.PublicKey),
+			cmp.Compare(a.Generation, b.Generation))
+	})
+	c.result.Keys = keys[:min(len(keys), maxMissingKeyCount)]
+	c.result.IsTruncated = c.result.IsTruncated || len(keys) > maxMissingKeyCount
+	return nil
 }

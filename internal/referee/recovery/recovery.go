@@ -1,5 +1,6 @@
 // Package recovery releases a disputed key's recovery data once every recipient that is not removed
-// has confirmed its ordinary share. Losing its state only keeps the data longer.
+// has confirmed its ordinary share, and records the members' confirmations of each reshare.
+// Losing its state only delays both.
 package recovery
 
 import (
@@ -33,6 +34,8 @@ type recoveryTracker struct {
 	releasable    []*trackedRecovery
 	sweepCursor   uint64
 	nextSweepTime time.Duration
+	// releases collects the recipients' signatures of the keys that leave releasable.
+	releases *collector
 }
 
 type trackedRecovery struct {
@@ -44,7 +47,15 @@ type trackedRecovery struct {
 
 // Start starts the leader's machine.
 func Start(c *machine.Context) {
-	t := &recoveryTracker{Context: c}
+	t, reshares := &recoveryTracker{Context: c, releases: newCollector(c, true)}, newCollector(c, false)
+	machine.HandleEvent(c, reshares.sweepUnconfirmed)
+	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, signed *message.SignedConfirmation) {
+		if signed.ReleasesRecovery {
+			t.releases.handleSignature(from, signed)
+		} else {
+			reshares.handleSignature(from, signed)
+		}
+	})
 	// Fails only for a size below 1.
 	t.tracked, _ = simplelru.NewLRU[protocol.SessionID, *trackedRecovery](maxTrackedRecoveries, nil)
 	machine.HandleEvent(c, t.handleCommit)
@@ -162,16 +173,22 @@ func (t *recoveryTracker) removeRecipients(id protocol.SessionID, hasConfirmed f
 
 func (t *recoveryTracker) releaseConfirmed(machine.MaintenanceDue) {
 	for batch := range slices.Chunk(t.releasable, record.MaxBatchSize) {
-		var issueIndices []uint64
+		var openIndices, issueIndices []uint64
 		for _, tracked := range batch {
+			openIndices = append(openIndices, tracked.generation.OpenIndex)
 			issueIndices = append(issueIndices, tracked.generation.IssueIndex)
 		}
-		slices.Sort(issueIndices)
-		t.ProposeRecord(&record.ReleaseRecovery{IssueIndices: slices.Compact(issueIndices)}, func(error) {
+		stopTracking := func() {
 			for _, tracked := range batch {
 				t.tracked.Remove(tracked.sessionID) // The sweep repeats a failed release.
 			}
-		})
+		}
+		if t.GetView().HasVersion3Rules() {
+			t.releases.collectConfirmations(openIndices, func() { t.Schedule(recoverySweepInterval, stopTracking) })
+			continue
+		}
+		slices.Sort(issueIndices)
+		t.ProposeRecord(&record.ReleaseRecovery{IssueIndices: slices.Compact(issueIndices)}, func(error) { stopTracking() })
 	}
 	t.releasable = nil
 }

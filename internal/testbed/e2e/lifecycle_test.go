@@ -108,6 +108,8 @@ func TestEpochRotationUnderLoadErasesOldSecrets(t *testing.T) {
 			t.Fatalf("rotation of %s returned %+v, error %v", node.Name, status, err)
 		}
 	}
+	l.waitForBackupRequest()
+	l.runClient("referee", "backup")
 	for _, node := range l.operators {
 		l.waitForStatus(node, func(status *control.Status) bool { return slices.Equal(status.StoredEpochs, []uint32{2}) })
 		if epochs := protocoltest.Require(identity.ReadKeyFile(node.KeyFile)).Epochs; len(epochs) != 1 ||

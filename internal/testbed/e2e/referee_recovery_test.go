@@ -147,7 +147,7 @@ func TestStaleBackupNamesTheKeysThatItLacks(t *testing.T) {
 		os.Remove(protocoltest.Require(config.LoadProfile(c.GetProfilePath())).CheckpointFile)))
 	c.Administrator = protocoltest.Require(client.Open(c.GetProfilePath()))
 	requireServiceResumes(t, ctx, c, unchanged)
-	l.waitForStoredShares(4)
+	l.waitForStoredShares(3)
 	if !l.exportShares(missing).yieldsKey(missing) {
 		t.Fatal("the operators' shares of the lost key do not yield it")
 	}

@@ -1,0 +1,29 @@
+package operator
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/vss"
+)
+
+// handleConfirmationRequest signs that the stored share matches the requested commitments, or stays silent.
+func (n *Node) handleConfirmationRequest(replica signature.PublicKey, request *message.ConfirmationRequest) {
+	share := n.readShare(request.PublicKey)
+	if share == nil || share.SessionID != request.SessionID || request.ReleasesRecovery && !share.CanConfirm {
+		return
+	}
+	var response *message.SignedConfirmation
+	n.loop.Offload(func() {
+		g, _ := group.Get(share.Curve) // The share's value was decoded in this group.
+		commitments, err := vss.DecodeCommitments(g, request.Commitments, int(n.options.Genesis.Threshold))
+		if err == nil && commitments.VerifyShare(g, int(share.Index), share.Value) {
+			response = &message.SignedConfirmation{SessionID: request.SessionID, ReleasesRecovery: request.ReleasesRecovery,
+				Signature: n.options.Keys.SigningKey.Sign(request.ComputeDigest(n.options.Genesis.ClusterID))}
+		}
+	}, func() {
+		if response != nil {
+			n.options.Sender.Send(replica, response)
+		}
+	})
+}

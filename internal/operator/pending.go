@@ -1,0 +1,120 @@
+package operator
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/operator/sharestore"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+// pendingShares preserves the shares of keys that the referee may have acknowledged before their outcomes arrived.
+// While the referee runs it only holds transcripts in memory: journal/disaster-recovery.md compares the alternatives.
+type pendingShares struct {
+	node *Node
+	// notices holds the transcripts of disputed sessions that the leader has proposed.
+	notices map[protocol.SessionID]*protocol.Transcript
+}
+
+func (p *pendingShares) handleNotice(notice *message.TranscriptNotice) {
+	maps.DeleteFunc(p.notices, func(id protocol.SessionID, _ *protocol.Transcript) bool {
+		return !p.node.member.HasSession(id)
+	})
+	if p.node.member.HasSession(notice.SessionID) {
+		p.notices[notice.SessionID] = &notice.Transcript
+	}
+}
+
+// handleReplicaLoss saves the shares once no replica can deliver their outcomes.
+func (p *pendingShares) handleReplicaLoss() {
+	if _, found := p.node.stream.findReplica(0); !found {
+		p.saveShares(func() {})
+	}
+}
+
+// saveShares stores the share of each open session with a known transcript, starts a sync, and calls done.
+func (p *pendingShares) saveShares(done func()) {
+	n, notices := p.node, maps.Clone(p.notices)
+	sessions := n.member.ListOpenSessions()
+	rows, shares := make([]*sharestore.Pending, len(sessions)), make([]group.Scalar, len(sessions))
+	n.loop.Offload(func() {
+		for index, open := range sessions {
+			for _, transcript := range []*protocol.Transcript{notices[open.Receiver.Session.SessionID], open.Endorsed} {
+				if transcript != nil && rows[index] == nil {
+					rows[index], shares[index] = derivePending(open.Receiver, transcript)
+				}
+			}
+		}
+	}, func() {
+		if slices.ContainsFunc(rows, func(row *sharestore.Pending) bool { return row != nil }) {
+			if !n.updateShares(func(t *sharestore.Transaction) error { return p.storeRows(t, rows, shares) }) {
+				return
+			}
+			n.syncer.syncNow()
+		}
+		done()
+	})
+}
+
+// derivePending returns nil if transcript gives the member no valid share.
+func derivePending(receiver *protocol.Receiver, transcript *protocol.Transcript) (*sharestore.Pending, group.Scalar) {
+	share, constant, err := receiver.DeriveJointShare(transcript)
+	if err != nil {
+		return nil, nil
+	}
+	s := receiver.Session
+	return &sharestore.Pending{Input: *s.NewOffsetInput(transcript.Headers), Entry: sharestore.Entry{
+		PublicKey: constant, Curve: s.Curve, Generation: s.Generation, SessionID: s.SessionID,
+		Index: receiver.Index, Epoch: s.GetMember(receiver.Index).Epoch,
+	}}, share
+}
+
+func (p *pendingShares) storeRows(t *sharestore.Transaction, rows []*sharestore.Pending, shares []group.Scalar) error {
+	n := p.node
+	for index, row := range rows {
+		if row == nil || !n.member.HasSession(row.SessionID) || n.epochs.set.findKeyring(row.Epoch) == nil {
+			continue
+		}
+		if err := row.SealShare(n.epochs.set.findKeyring(row.Epoch), shares[index], n.options.Random); err != nil {
+			return err
+		}
+		t.PutPending(row)
+	}
+	return nil
+}
+
+// completeShare adds the offset of a verified proof to a pending share, and stores the result as an unrecorded share.
+// A reshare has no offset, so its proof is ignored.
+func (p *pendingShares) completeShare(
+	t *sharestore.Transaction, pending *sharestore.Pending, proof signature.VRFProof,
+) error {
+	n := p.node
+	share := n.epochs.set.openShare(&pending.Entry)
+	if share == nil {
+		return nil
+	}
+	g, _ := group.Get(pending.Curve) // The share's value was decoded in this group.
+	publicKey, err := g.DecodePoint(pending.PublicKey)
+	if err != nil {
+		return err
+	}
+	if pending.Generation == 0 {
+		offset, err := protocol.DeriveOffset(g, pending.Input.Context, proof)
+		if err != nil {
+			return err
+		}
+		share.Value.Add(share.Value, offset)
+		publicKey.Add(publicKey, g.NewPoint().MultiplyBase(offset))
+	}
+	entry := pending.Entry
+	entry.PublicKey = publicKey.AppendPublic(nil)
+	if err := entry.SealShare(n.epochs.set.findKeyring(entry.Epoch), share.Value, n.options.Random); err != nil {
+		return err
+	}
+	t.DeletePending(pending.Input.Context)
+	t.PutUnrecorded(&entry)
+	return nil
+}

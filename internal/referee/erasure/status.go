@@ -1,0 +1,55 @@
+package erasure
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/referee/status"
+)
+
+// addProblems reports each stage that a rotation has not passed.
+func (n *notifier) addProblems(report *status.Replica) {
+	var unrotated, unconfirmed, withoutBackup []string
+	var outdatedShareCount, shareCount int64
+	for id, state := range n.states {
+		operator := n.operators[id]
+		if !operator.IsDrawable() {
+			continue
+		}
+		current := operator.GetCurrentEpoch()
+		if current.Keys.Epoch < state.RequiredEpoch {
+			unrotated = append(unrotated, operator.Name)
+		}
+		for _, epoch := range operator.Epochs {
+			if shareCount += epoch.GetKeyCount(); epoch.Keys.Epoch < state.RequiredEpoch {
+				outdatedShareCount += epoch.GetKeyCount()
+			}
+		}
+		if state.UnconfirmedKeyCount > 0 {
+			unconfirmed = append(unconfirmed, operator.Name)
+		}
+		if state.NeedsBackup {
+			withoutBackup = append(withoutBackup, operator.Name)
+		}
+	}
+	addOperators := func(names []string, description, remedy string) {
+		if len(names) > 0 {
+			report.AddProblem(status.Degraded, remedy, "%d operators %s: %s", len(names), description,
+				protocol.FormatNames(names))
+		}
+	}
+	addOperators(unrotated, "have not registered the epoch that the pool's rotation requires",
+		"each does so once it reaches three replicas; if that lasts, ask its owner to run `keyforge operator status`")
+	if outdatedShareCount > 0 {
+		report.AddProblem(status.Degraded, "wait for the reshares, then run `keyforge referee backup`",
+			"the pool's rotation has moved %d of %d shares", shareCount-outdatedShareCount, shareCount)
+	}
+	addOperators(unconfirmed, "keep a retired epoch secret until the new members of its keys confirm their shares",
+		"if that lasts, bring offline operators back")
+	addOperators(withoutBackup, "keep a retired epoch secret until a backup covers its reshares",
+		"run `keyforge referee backup`, and keep that backup")
+	if n.IsLeader(n.ReplicaIndex) && n.proposedIndex > n.certifiedIndex {
+		report.AddProblem(status.Degraded, "if that lasts, bring offline replicas back",
+			"operators keep retired epoch secrets until %d replicas certify ledger index %d", record.ErasureQuorum,
+			n.proposedIndex)
+	}
+}

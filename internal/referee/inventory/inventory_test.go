@@ -1,0 +1,121 @@
+package inventory_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/operator"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/referee/status"
+)
+
+// createUndeliveredKey returns an acknowledged key whose outcome reaches no operator. With isDisputed, the last
+// operator is absent from its session.
+func createUndeliveredKey(c *refereetest.Cluster, start func() *refereetest.Call, isDisputed bool) []byte {
+	absent, before := c.Genesis.Operators[len(c.Operators)-1].SigningKey, c.Leader.GetView().Counters
+	c.Intercept = func(m *refereetest.Message) {
+		counters := c.Leader.GetView().Counters
+		isCommitted := counters.Keys+counters.Reshares > before.Keys+before.Reshares
+		m.IsDropped = isDisputed && m.To == absent || isCommitted && !protocol.ContainsParty(c.Genesis.Referees, m.To)
+	}
+	c.RequireSuccess(c.WaitForCall(start(), 10*time.Second))
+	c.Intercept = nil
+	return c.GetKey(c.Leader, "late").Record.PublicKey
+}
+
+func createLateKey(c *refereetest.Cluster, isDisputed bool) []byte {
+	return createUndeliveredKey(c, func() *refereetest.Call { return c.StartCreate(c.Leader, "late") }, isDisputed)
+}
+
+func TestKeyAcknowledgedAtTheMomentOfTheLossIsListedAndSurvivesErasure(t *testing.T) {
+	for name, holderCount := range map[string]int{"unanimous": 4, "disputed": 3} {
+		t.Run(name, func(t *testing.T) {
+			c := refereetest.StartCluster(t, refereetest.Options{})
+			backup := c.TakeBackup()
+			publicKey := createLateKey(c, holderCount < 4)
+			if keys := c.RestoreBackup(backup).Keys; len(keys) != 1 || keys[0].PublicKey != string(publicKey) ||
+				int(keys[0].HolderCount) != holderCount {
+				t.Fatalf("the missing keys are %+v, expected %x with %d holders", keys, publicKey, holderCount)
+			}
+			c.RequireSharing(c.ExportShares(publicKey), publicKey, 0, holderCount)
+			c.AcceptLoss()
+			c.RequireSuccess(c.SubmitAction(new(record.RotatePool)))
+			c.Loop.Advance(10 * time.Second)
+			c.TakeBackup()
+			c.WaitUntil("epoch 1 is erased", time.Minute, func() bool { return c.HasEpochs(2) })
+			c.RequireSharing(c.ExportShares(publicKey), publicKey, 0, holderCount)
+		})
+	}
+}
+
+func TestBothGenerationsOfAnInterruptedReshareAreExported(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	backup := c.TakeBackup()
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "late"), 5*time.Second))
+	c.Loop.Advance(3 * time.Second)
+	publicKey := createUndeliveredKey(c, func() *refereetest.Call { return c.StartReshare(c.Leader, "late", 0) }, false)
+	c.RequireEqual("the missing generation count", len(c.RestoreBackup(backup).Keys), 2)
+	c.AcceptLoss()
+	shares := c.ExportShares(publicKey)
+	var others []*operator.Share
+	for _, share := range shares {
+		others = append(others, share.OtherGenerations...)
+	}
+	c.RequireSharing(shares, publicKey, 0, 4)
+	c.RequireSharing(others, publicKey, 1, 4)
+}
+
+func TestMembersReturnToTheLedgersGeneration(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 8})
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
+	backup, publicKey := c.TakeBackup(), c.GetKey(c.Leader, "vault").Record.PublicKey
+	for generation := range uint32(2) {
+		c.RequireSuccess(c.WaitForCall(c.StartReshare(c.Leader, "vault", generation), 5*time.Second))
+	}
+	c.Loop.Advance(3 * time.Second)
+	c.RestoreBackup(backup)
+	c.AcceptLoss()
+	for _, isRefereeDown := range []bool{false, true} {
+		c.Intercept = func(m *refereetest.Message) { m.IsDropped = isRefereeDown }
+		shares := c.ExportShares(publicKey)
+		c.RequireEqual("the exported share count", len(shares), 4)
+		c.RequireSharing(shares, publicKey, 0, 4)
+		if shares[0].IsUnconfirmed != isRefereeDown {
+			t.Fatalf("IsUnconfirmed is %t, expected %t", shares[0].IsUnconfirmed, isRefereeDown)
+		}
+	}
+}
+
+func TestInvalidOffsetKeepsTheSharePending(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	backup := c.TakeBackup()
+	publicKey := createLateKey(c, false)
+	c.Intercept = func(m *refereetest.Message) {
+		if response, isResponse := m.Content.(*message.OffsetResponse); isResponse {
+			response.Proofs[0] = protocoltest.NewKey("other").ProveVRF(nil)
+		}
+	}
+	c.RequireEqual("the missing key count", len(c.RestoreBackup(backup).Keys), 0)
+	c.Intercept = nil
+	c.RequireEqual("the missing key count", len(c.RestoreBackup(backup).Keys), 1)
+	c.RequireSharing(c.ExportShares(publicKey), publicKey, 0, 4)
+}
+
+func TestReplicaWithALeaderRevealsNoOffset(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.InventoryRequest](m) }
+	sendRequest := func() []*message.OffsetResponse {
+		c.SendMessage(c.Genesis.Operators[0].SigningKey, c.Genesis.Referees[0].Key, &message.OffsetRequest{
+			Request: message.InventoryRequest{StartIndex: c.Replicas[0].GetView().Size}, Inputs: make([]protocol.OffsetInput,
+				1)})
+		c.Loop.Advance(time.Second)
+		return refereetest.ListSent[*message.OffsetResponse](c)
+	}
+	c.RequireEqual("the response count without an inventory", len(sendRequest()), 0)
+	c.Replicas[0].ListMissingKeys(time.Minute, func(*status.MissingKeys, error) {})
+	c.RequireEqual("the proof count", len(sendRequest()[0].Proofs), 0)
+}

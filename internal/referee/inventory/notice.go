@@ -1,0 +1,46 @@
+package inventory
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+)
+
+// StartNotifier starts the leader's machine that sends the transcript of a disputed session to its members while the
+// key record commits. With it they can complete their shares if every replica is lost before the outcome reaches them.
+func StartNotifier(c *machine.Context) {
+	machine.HandleEvent(c, func(proposed machine.Proposed) {
+		issue, isIssue := proposed.Body.(*record.Issue)
+		if !isIssue || issue.Key.Dispute == nil || !c.GetView().HasVersion3Rules() {
+			return
+		}
+		// This is not offloaded, so that the notices are sent before the record can commit.
+		if err := sendNotices(c, issue); err != nil {
+			c.Logger.Warn("cannot send a transcript to its members", "session", issue.SessionID, "error", err)
+		}
+	})
+}
+
+func sendNotices(c *machine.Context, issue *record.Issue) error {
+	opened, err := c.GetView().FindSession(issue.SessionID)
+	if err != nil {
+		return err
+	}
+	descriptor, err := c.GetView().GetDescriptor(opened)
+	if err != nil {
+		return err
+	}
+	session, err := protocol.NewSession(descriptor)
+	if err != nil {
+		return err
+	}
+	notice := &message.TranscriptNotice{SessionID: issue.SessionID}
+	if notice.Transcript, err = session.RemoveOffset(&issue.Key); err != nil {
+		return err
+	}
+	for _, member := range session.Members {
+		c.Send(member.SigningKey, notice)
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+package refereetest
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/operator"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/replication"
+	"github.com/fuller-keyforge/keyforge/internal/vss"
+)
+
+// TakeBackup returns a backup of the leader, and records it.
+func (c *Cluster) TakeBackup() []byte {
+	c.Helper()
+	var backup bytes.Buffer
+	c.RequireSuccess(replication.WriteBackup(&backup, c.storages[slices.Index(c.Replicas, c.Leader)].State,
+		c.Genesis.ComputeDigest()))
+	isRecorded := false
+	c.Leader.SubmitAdminAction(ledgertest.NewBackup(c.Leader.GetView()), func(_ uint64, err error) {
+		c.RequireSuccess(err)
+		isRecorded = true
+	})
+	c.WaitUntil("the backup is recorded", 5*time.Second, func() bool { return isRecorded })
+	return backup.Bytes()
+}
+
+// RestoreBackup destroys all replicas at once, and starts new ones, of which the first holds backup.
+// It returns the keys that this replica lacks.
+func (c *Cluster) RestoreBackup(backup []byte) (missing *status.MissingKeys) {
+	c.Helper()
+	for index, party := range c.Genesis.Referees {
+		c.Replicas[index].Stop()
+		delete(c.handlers, party.Key)
+		for _, n := range c.Operators {
+			n.HandleDisconnect(party.Key)
+		}
+	}
+	c.Loop.Advance(time.Minute)
+	for index := range c.Replicas {
+		c.storages[index] = replication.Storage{Log: kvtest.NewMemory(), State: kvtest.NewMemory()}
+	}
+	c.RequireSuccess(replication.RestoreBackup(bytes.NewReader(backup), c.storages[0], c.Genesis.ComputeDigest()))
+	for index, party := range c.Genesis.Referees {
+		c.startReplica(index)
+		for id, admitted := range c.Genesis.Operators {
+			c.connectNode(admitted.SigningKey, []protocol.Party{party}, c.Operators[id])
+		}
+		c.connectNode(party.Key, c.Genesis.Coordinators, c.Replicas[index])
+	}
+	c.Loop.Advance(time.Second)
+	c.Replicas[0].ListMissingKeys(time.Minute, func(result *status.MissingKeys, err error) {
+		c.RequireSuccess(err)
+		missing = result
+	})
+	c.WaitUntil("every operator lists its keys", 5*time.Second, func() bool { return missing != nil })
+	return missing
+}
+
+// AcceptLoss completes RestoreBackup on the replicas and the operators.
+func (c *Cluster) AcceptLoss() {
+	c.Helper()
+	for _, n := range c.Replicas {
+		c.RequireSuccess(n.GetReplica().Recover(replication.Recovery{RestartTerm: uint64(c.ReadWallClock().Unix())}))
+	}
+	c.WaitForLeader()
+	for _, n := range c.Operators {
+		n.ReplayOutcomes(true)
+	}
+	c.Loop.Advance(10 * time.Second)
+}
+
+// ExportShares returns the shares of publicKey that the operators export.
+func (c *Cluster) ExportShares(publicKey []byte) (shares []*operator.Share) {
+	c.Helper()
+	finishedCount := 0
+	for _, n := range c.Operators {
+		n.ExportShare(publicKey, func(share *operator.Share, err error) {
+			if finishedCount++; err == nil {
+				shares = append(shares, share)
+			}
+		})
+	}
+	c.WaitUntil("every export finishes", time.Minute, func() bool { return finishedCount == len(c.Operators) })
+	return shares
+}
+
+// RequireSharing fails the test unless expectedCount of shares have generation, and those yield publicKey.
+func (c *Cluster) RequireSharing(shares []*operator.Share, publicKey []byte, generation uint32, expectedCount int) {
+	c.Helper()
+	var indices []int
+	var values []group.Scalar
+	for _, share := range shares {
+		if share.Generation == generation {
+			indices, values = append(indices, int(share.Index)), append(values, share.Value)
+		}
+	}
+	c.RequireEqual(fmt.Sprintf("the share count of generation %d of key %x", generation, publicKey), len(values),
+		expectedCount)
+	g := protocoltest.Require(group.Get(shares[0].Curve))
+	if !bytes.Equal(g.NewPoint().MultiplyBase(vss.Interpolate(g, indices, values)).AppendPublic(nil), publicKey) {
+		c.Fatalf("the shares of generation %d do not yield key %x", generation, publicKey)
+	}
+}
+
+// HasEpochs reports whether the key file of every active operator holds exactly the expected epochs.
+func (c *Cluster) HasEpochs(expected ...uint32) bool {
+	return !slices.ContainsFunc(c.Leader.GetView().Registry.Operators, func(admitted *ledger.Operator) bool {
+		return admitted.Status == ledger.StatusActive && !slices.EqualFunc(c.KeyFiles[admitted.Name].Epochs, expected,
+			func(stored identity.EpochSecret, epoch uint32) bool { return stored.Epoch == epoch })
+	})
+}
