@@ -163,14 +163,17 @@ func (l *replicaLink) waitForAlternative(ctx context.Context) *replicaLink {
 // all replicas share, such as saturation, an election or the client's own network, selects none.
 func (l *replicaLink) findAlternative() *replicaLink {
 	startTime := time.Now()
-	raceTime := startTime.Add(stallMargin + min(l.getHealth().minLatency, maxUsualLatency))
-	for time.Since(startTime) < stallCheckTimeout {
+	// The margin is counted in polls, so a pause of the client's own process does not use it up.
+	marginPolls := int((stallMargin + min(l.getHealth().minLatency, maxUsualLatency)) / stallPollInterval)
+	var raceTime time.Time
+	for pollCount := 1; time.Since(startTime) < stallCheckTimeout; pollCount++ {
 		l.startProbe()
 		time.Sleep(stallPollInterval)
 		if l.set.closed.Load() || !l.getHealth().progressTime.Before(startTime) {
 			break
 		}
-		if time.Now().Before(raceTime) {
+		if pollCount < marginPolls {
+			raceTime = time.Now()
 			continue
 		}
 		if alternative := l.set.findNextLink(l.index, func(other *replicaLink) bool {

@@ -8,11 +8,13 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"net/netip"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -20,6 +22,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/nettest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 )
 
@@ -84,6 +87,10 @@ func startStubReplicas(t *testing.T, keyPrefix string) (*Client, []*stubReplica)
 	leader := new(atomic.Int32)
 	leader.Store(-1)
 	var replicas []*stubReplica
+	hostByAddress := make(map[string]*nettest.Host)
+	settings.DialContext = func(_ context.Context, _, address string) (net.Conn, error) {
+		return hostByAddress[address].DialFrom(netip.IPv6Loopback())
+	}
 	for _, referee := range genesis.Referees {
 		replica := &stubReplica{name: referee.Name, leader: leader}
 		_, handler := keyforgev1.NewKeyforgeServiceHandler(replica)
@@ -91,14 +98,23 @@ func startStubReplicas(t *testing.T, keyPrefix string) (*Client, []*stubReplica)
 			Handler: handler, ReadHeaderTimeout: time.Minute, ErrorLog: log.New(io.Discard, "", 0),
 			TLSConfig: protocoltest.Require(identity.New(protocoltest.NewKey(keyPrefix + referee.Name))).NewServerConfig(),
 		}
-		listener := protocoltest.Require(net.Listen("tcp", "127.0.0.1:0"))
+		listener, address := nettest.NewHost(t.Context()), referee.Name+".test:1"
+		hostByAddress[address] = listener
 		go func() { _ = replica.server.ServeTLS(stubListener{listener, replica}, "", "") }()
 		t.Cleanup(func() { _ = replica.server.Close() })
-		replicas, settings.Endpoints = append(replicas, replica), append(settings.Endpoints, listener.Addr().String())
+		replicas, settings.Endpoints = append(replicas, replica), append(settings.Endpoints, address)
 	}
 	client := protocoltest.Require(New(settings))
 	t.Cleanup(func() { _ = client.Close() })
 	return client, replicas
+}
+
+// runInVirtualTime is for a test that a hedge would fail: a busy machine cannot delay one replica in it.
+func runInVirtualTime(t *testing.T, test func(*testing.T)) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // Time stops after the test, so timers must expire before.
+		test(t)
+	})
 }
 
 func newWireRefusal(reason keyforgev1.Reason, message string, retryAfterMs uint32) error {
@@ -136,25 +152,28 @@ func TestFailoverSkipsStoppedPausedAndIsolatedReplicas(t *testing.T) {
 }
 
 func TestSlowRequestOnLiveReplicaDoesNotFailOver(t *testing.T) {
-	t.Parallel()
-	client, replicas := startStubReplicas(t, "")
-	replicas[0].setRefusal(func() error {
-		time.Sleep(2 * time.Second)
-		return nil
+	runInVirtualTime(t, func(t *testing.T) {
+		client, replicas := startStubReplicas(t, "")
+		replicas[0].setRefusal(func() error {
+			time.Sleep(2 * time.Second)
+			return nil
+		})
+		requireResponder(t, client, replicas[0])
 	})
-	requireResponder(t, client, replicas[0])
 }
 
 func TestConcurrentRequestsShareOneConnection(t *testing.T) {
-	client, replicas := startStubReplicas(t, "")
-	var requests sync.WaitGroup
-	for range 50 {
-		requests.Go(func() { requireResponder(t, client, replicas[0]) })
-	}
-	requests.Wait()
-	if count := replicas[0].connectionCount.Load(); count != 1 {
-		t.Errorf("%d connections, expected 1", count)
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		client, replicas := startStubReplicas(t, "")
+		var requests sync.WaitGroup
+		for range 50 {
+			requests.Go(func() { requireResponder(t, client, replicas[0]) })
+		}
+		requests.Wait()
+		if count := replicas[0].connectionCount.Load(); count != 1 {
+			t.Errorf("%d connections, expected 1", count)
+		}
+	})
 }
 
 func TestClientMovesToTheLeader(t *testing.T) {
@@ -171,20 +190,21 @@ func TestClientMovesToTheLeader(t *testing.T) {
 }
 
 func TestRetryWaitsForTheServersDelay(t *testing.T) {
-	t.Parallel()
-	client, replicas := startStubReplicas(t, "")
-	var callCount atomic.Int32
-	replicas[0].setRefusal(func() error {
-		if callCount.Add(1) == 1 {
-			return newWireRefusal(keyforgev1.Reason_REASON_OVERLOADED, "queue full", 500)
+	runInVirtualTime(t, func(t *testing.T) {
+		client, replicas := startStubReplicas(t, "")
+		var callCount atomic.Int32
+		replicas[0].setRefusal(func() error {
+			if callCount.Add(1) == 1 {
+				return newWireRefusal(keyforgev1.Reason_REASON_OVERLOADED, "queue full", 500)
+			}
+			return nil
+		})
+		startTime := time.Now()
+		requireResponder(t, client, replicas[0])
+		if elapsed := time.Since(startTime); elapsed < 500*time.Millisecond {
+			t.Errorf("retried after %s, expected at least 500ms", elapsed)
 		}
-		return nil
 	})
-	startTime := time.Now()
-	requireResponder(t, client, replicas[0])
-	if elapsed := time.Since(startTime); elapsed < 500*time.Millisecond {
-		t.Errorf("retried after %s, expected at least 500ms", elapsed)
-	}
 }
 
 func TestTimeoutReportsTheLastRefusal(t *testing.T) {
@@ -210,19 +230,20 @@ func TestTimeoutReportsTheLastRefusal(t *testing.T) {
 }
 
 func TestPermanentFailuresAreNotRetried(t *testing.T) {
-	t.Parallel()
-	client, replicas := startStubReplicas(t, "")
-	replicas[0].setRefusal(func() error { return newWireRefusal(keyforgev1.Reason_REASON_UNAUTHENTICATED, "revoked", 0) })
-	if _, err := getResponder(t, client, time.Minute); !errors.Is(err, ErrAccessDenied) {
-		t.Errorf("received %v, expected ErrAccessDenied", err)
-	}
-	_ = client.Close()
-	if _, err := getResponder(t, client, time.Minute); !errors.Is(err, ErrClosed) {
-		t.Errorf("received %v, expected ErrClosed", err)
-	}
-	client, _ = startStubReplicas(t, "another cluster's ")
-	if _, err := getResponder(t, client, time.Minute); !errors.Is(err, ErrVerification) || !strings.Contains(err.Error(),
-		"wrong certificate") {
-		t.Errorf("received %v, expected ErrVerification for a wrong certificate", err)
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		client, replicas := startStubReplicas(t, "")
+		replicas[0].setRefusal(func() error { return newWireRefusal(keyforgev1.Reason_REASON_UNAUTHENTICATED, "revoked", 0) })
+		if _, err := getResponder(t, client, time.Minute); !errors.Is(err, ErrAccessDenied) {
+			t.Errorf("received %v, expected ErrAccessDenied", err)
+		}
+		_ = client.Close()
+		if _, err := getResponder(t, client, time.Minute); !errors.Is(err, ErrClosed) {
+			t.Errorf("received %v, expected ErrClosed", err)
+		}
+		client, _ = startStubReplicas(t, "another cluster's ")
+		if _, err := getResponder(t, client, time.Minute); !errors.Is(err, ErrVerification) || !strings.Contains(err.Error(),
+			"wrong certificate") {
+			t.Errorf("received %v, expected ErrVerification for a wrong certificate", err)
+		}
+	})
 }

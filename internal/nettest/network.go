@@ -129,14 +129,13 @@ func (h *Host) forwardBytes(source, destination net.Conn, generation int) {
 			sendTime = sendTime.Add(time.Duration(count) * time.Second / time.Duration(conditions.BytesPerSecond))
 		}
 		data, predecessor, delivered := append([]byte(nil), buffer[:count]...), previous, make(chan struct{})
-		arrival := time.After(time.Until(sendTime) + conditions.Delay)
+		arrival := sendTime.Add(conditions.Delay)
 		previous = delivered
 		go func() {
 			defer close(delivered)
-			select {
-			case <-arrival:
-			case <-h.ctx.Done():
-			}
+			transit, cancel := context.WithDeadline(h.ctx, arrival)
+			defer cancel()
+			<-transit.Done()
 			if <-predecessor; err != nil {
 				_ = destination.Close()
 			} else {
