@@ -90,6 +90,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 		time.Duration(options.Settings.CertificateRenewalInterval), options.Settings.APIHosts...); err != nil {
 		return errors.Join(err, listener.Close())
 	}
+	s.identity.SetAuthority(s.Authority)
 	routes := http.NewServeMux()
 	path, service := keyforgev1.NewKeyforgeServiceHandler(s, connect.WithInterceptors(errorInterceptor{s}),
 		connect.WithReadMaxBytes(maxRequestSize),

@@ -146,7 +146,7 @@ func newMachineConfig(options Options) (*machine.Config, error) {
 	return &machine.Config{
 		Genesis: genesis, Authority: options.Authority, Settings: settings, ReplicaIndex: index,
 		VRFKeys:    identity.NewVRFKeyring(keys, index),
-		SigningKey: keys.SigningKey, VRFKey: keys.DeriveVRFKey(), VaultHashKey: keys.DeriveVaultHashKey(),
+		SigningKey: keys.SigningKey, VaultHashKey: keys.DeriveVaultHashKey(),
 		Logger: options.Logger, Random: options.Random, WallClock: options.WallClock,
 	}, nil
 }

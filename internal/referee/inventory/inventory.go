@@ -91,12 +91,13 @@ func (c *collector) proveOffsets(from machine.Peer, request *message.OffsetReque
 		return
 	}
 	response := &message.OffsetResponse{Request: c.request}
-	if _, hasLeader := c.GetLeader(); hasLeader {
+	// The lost sessions are the latest ones, and the restored ledger may lack the change to their VRF key.
+	vrfKey := c.VRFKeys.FindKey(c.Authority.GetAuthority())
+	if _, hasLeader := c.GetLeader(); hasLeader || vrfKey == nil {
 		c.Send(from.Key, response)
 		return
 	}
 	proving[operator] = true
-	vrfKey := c.VRFKey
 	c.Offload(func() {
 		for _, input := range request.Inputs {
 			response.Proofs = append(response.Proofs, vrfKey.ProveVRF(input.ComputeDigest()))

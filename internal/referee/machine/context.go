@@ -24,13 +24,13 @@ type Config struct {
 	Authority *protocol.AuthorityTracker
 	Settings  Settings
 	// ReplicaIndex is this replica's index in Genesis.Referees.
-	ReplicaIndex       int
-	SigningKey, VRFKey *signature.PrivateKey
-	VRFKeys            *identity.VRFKeyring
-	VaultHashKey       protocol.Secret
-	Logger             *slog.Logger
-	Random             io.Reader
-	WallClock          func() time.Time
+	ReplicaIndex int
+	SigningKey   *signature.PrivateKey
+	VRFKeys      *identity.VRFKeyring
+	VaultHashKey protocol.Secret
+	Logger       *slog.Logger
+	Random       io.Reader
+	WallClock    func() time.Time
 }
 
 // ReadRandom fills buffer.
