@@ -74,7 +74,8 @@ func (l *Ledger) GetView() *View { return l.published.Load() }
 // Apply runs one encoded Command. The batch must show the writes of all earlier commands.
 // A refusal is reported in the result. After an error the caller must discard the batch and stop.
 func (l *Ledger) Apply(batch Batch, encoded []byte) (Result, error) {
-	if len(encoded) > 0 && encoded[0] > record.FormatVersion {
+	// A later format needs a later protocol version, which only administrators can select.
+	if len(encoded) > 0 && encoded[0] > record.FormatVersion && l.applied.highestVersion > protocol.LatestVersion {
 		return Result{}, fmt.Errorf("a command has format version %d, this build reads %d; upgrade this replica", encoded[0],
 			record.FormatVersion)
 	}

@@ -139,3 +139,18 @@ func TestReplicasWithoutProbesHoldNoFence(t *testing.T) {
 	c.startReplicas(5)
 	c.waitForConvergence(allReplicas...)
 }
+
+// The restarted replica has fenced one absent replica, and has committed with it through the other.
+func TestFenceMustCoverEveryAbsentReplica(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	leader, restarted, fenced, witnesses := ids[0], ids[1], ids[2], ids[3:]
+	c.blocked[fenced][restarted] = true
+	c.getReplica(restarted).node.HandleDisconnect(fenced)
+	c.runUnderLoad(time.Second)
+	c.partitionNetwork(witnesses...)
+	c.commitCommands(leader, 3)
+	c.partitionNetwork(leader, fenced)
+	c.replaceDisk(restarted, newEmptyDisk())
+	c.startReplicas(restarted)
+	c.requireWaiting(restarted, "all five must compare")
+}

@@ -158,6 +158,10 @@ func (n *Node) tickHealth() {
 		n.judgeHealth()
 		n.callRaft(n.tickHandover)
 	}
+	n.sendProbes()
+}
+
+func (n *Node) sendProbes() {
 	n.updateFence()
 	for _, p := range n.peers {
 		if n.isReachable(p) && (p.health.expiryTick > 0 || n.tickCount%discoveryTicks == 0) {

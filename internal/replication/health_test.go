@@ -43,8 +43,9 @@ func TestImpairedLeaderHandsOverOnce(t *testing.T) {
 		"lossy link": {CauseRoundTrip, degradeLink(150*time.Millisecond, 0.05)},
 		"operators":  {CauseOperators, func(_ *testCluster, r *testReplica) { r.node.SetOperatorCount(20) }},
 		"starved CPU": {CauseRoundTrip, func(c *testCluster, r *testReplica) {
-			for step := range time.Duration(300) {
-				c.clock.Schedule(step*121*time.Millisecond, func() { r.pausedUntil = c.clock.Now() + 120*time.Millisecond })
+			for step := range 300 {
+				c.clock.Schedule(time.Duration(step)*121*time.Millisecond,
+					func() { r.pausedUntil = c.clock.Now() + 120*time.Millisecond })
 			}
 		}},
 	} {
@@ -108,13 +109,13 @@ func TestLoadOfLeadingCausesOneHandover(t *testing.T) {
 
 func TestThreeSitesSeeNoElection(t *testing.T) {
 	siteByID := [ReplicaCount + 1]int{1: 0, 2: 0, 3: 1, 4: 1, 5: 2}
-	roundTrips := [3][3]time.Duration{{1, 70, 200}, {70, 1, 140}, {200, 140, 1}}
+	roundTrips := [3][3]int{{1, 70, 200}, {70, 1, 140}, {200, 140, 1}}
 	for _, leader := range []ReplicaID{1, 5} {
 		t.Run(testNames[leader-1], func(t *testing.T) {
 			t.Parallel()
 			c := newTestCluster(t, 1, Limits{})
 			c.modelLinks(func(from, to ReplicaID) (time.Duration, float64) {
-				return roundTrips[siteByID[from]][siteByID[to]] * time.Millisecond / 2, 0.001
+				return time.Duration(roundTrips[siteByID[from]][siteByID[to]]) * time.Millisecond / 2, 0.001
 			})
 			c.startReplicas(allReplicas...)
 			c.runUnderLoad(5 * time.Second)

@@ -92,6 +92,7 @@ func (n *Node) HandleDisconnect(id ReplicaID) {
 			p.downTick = n.tickCount
 		}
 		n.markUnreachable(p)
+		n.sendProbes()
 	}
 }
 

@@ -9,7 +9,13 @@ import (
 
 // checkRejoin requires that a running replica has each commit and each leader's term that its earlier boots had.
 func (c *testCluster) checkRejoin(r *testReplica) {
-	if r.node == nil || r.node.phase != phaseRunning || c.allowsForks {
+	if r.node == nil || c.allowsForks {
+		return
+	}
+	if next := r.node.catchUp; next != nil && next.cold && next.term <= r.heldTerm {
+		c.t.Fatalf("replica %d may vote again in term %d, after it had term %d", r.id, next.term, r.heldTerm)
+	}
+	if r.node.phase != phaseRunning {
 		return
 	}
 	log := r.node.log
