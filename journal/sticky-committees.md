@@ -24,7 +24,7 @@ The model (`internal/ledger/odds_test.go`) gives each vacancy to a uniform non-m
 |---|---|---|
 | Ticket | A hash of the operator's key: it can be searched for. A random value in a new record: operators admitted earlier would need a ceremony | The administrator's deterministic signature of the admission. The operator cannot predict it, and every admission has one. The signer can search for one, as could whoever proposes a random value |
 | First draw | Keeping the Fisher-Yates shuffle. Removing one operator shifts every later index, so 30 faulty operators that go offline in chosen subsets give a leader up to 2^30 committees for one VRF output | The ranking, in which an absence changes only the absent operator's seat |
-| Rank | A hash per operator, which every replica would compute for the whole pool in every session | One AES block per operator, and a heap. Not timed |
+| Rank | A hash per operator, which every replica would compute for the whole pool in every session | One AES block per operator, and a heap: 45 µs per draw with 300 operators and 330 µs with 3,000, in one run on a busy machine |
 | Seed of a tenant's redraw | The reshare's VRF output, which was built first: a leader gets another one by aborting an attempt or adding a generation. The tenant's signature: a stolen certificate could search offline | The key's VRF output and the count of its signed requests. The next committee is predictable, as the current one is public |
 | A redrawn committee that cannot finish | Keeping it blocks all repair of the key | Five attempts, then the old members |
 | Followers' observations | Heartbeats to all replicas: five times the idle traffic | Followers probe only operators that the leader finds overdue or the ledger shows offline. With a probe every 250 ms an operator was not offline after 1.2 s, which a test requires; with 100 ms it is |

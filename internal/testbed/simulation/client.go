@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"encoding/binary"
 	"fmt"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 )
 
@@ -76,9 +78,26 @@ func (s *simulation) attemptRequest(r request) {
 			cancel = p.referee.CreateKey(protocoltest.NewKey(r.owner.Tenant).GetPublicKey(), r.owner, r.curve,
 				admission.PriorityLive, done)
 		} else {
-			cancel = p.referee.ReshareKey(protocoltest.NewKey(r.owner.Tenant).GetPublicKey(), r.owner, r.minGeneration-1, done)
+			cancel = s.requestReshare(r, p, done)
 		}
 	})
+}
+
+// requestReshare signs for a new committee if p can commit that request, and otherwise sends an unsigned one.
+func (s *simulation) requestReshare(r request, p *process, done func(error)) (cancel func()) {
+	tenantKey, view := protocoltest.NewKey(r.owner.Tenant), p.referee.GetView()
+	redraw := &record.RequestRedraw{Generation: r.minGeneration - 1, TenantKey: tenantKey.GetPublicKey()}
+	if p.referee.IsLeading() && view.HasVersion3Rules() {
+		if vault, err := view.FindVault(r.owner); err == nil && vault.IsIssued() {
+			if key, err := view.GetKeyRecord(vault.GetCurrentGeneration().IssueIndex); err == nil {
+				redraw.PublicKey = key.PublicKey
+				binary.BigEndian.PutUint64(redraw.Nonce[:], uint64(s.clock.Now()))
+				redraw.Signature = tenantKey.Sign(redraw.ComputeDigest(s.genesis.ClusterID))
+				return p.referee.RedrawKey(redraw, done)
+			}
+		}
+	}
+	return p.referee.ReshareKey(redraw.TenantKey, r.owner, redraw.Generation, done)
 }
 
 // finishRequest records the key that p has acknowledged, and sometimes continues with a reshare.
