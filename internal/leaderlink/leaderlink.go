@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/validity"
 )
@@ -29,7 +30,10 @@ type Options struct {
 	// The leader may have lost every earlier message by then.
 	OnLeader func()
 	// OnDirectory, if set, receives each directory of the leader and, while there is none, of any replica.
+	// Its addresses come only from certified actions.
 	OnDirectory func(*message.Directory)
+	// OnBranch, if set, receives each certified record.ChooseBranch, also repeatedly.
+	OnBranch func(*validity.Certified[*record.SignedAction])
 }
 
 // Link is a node's view of the referee replicas. Its methods must be called inside the loop.
@@ -41,6 +45,10 @@ type Link struct {
 	hasLeader        bool
 	term             uint64
 	lastAnnouncement time.Duration
+
+	addresses []certifiedAddress
+	// operators is that of the last directory, or of the genesis.
+	operators []signature.PublicKey
 
 	heartbeat      message.Heartbeat
 	heartbeatTimer eventloop.Timer
@@ -54,7 +62,12 @@ func New(options Options) *Link {
 	if options.OnDirectory == nil {
 		options.OnDirectory = func(*message.Directory) {}
 	}
+	var operators []signature.PublicKey
+	for _, admitted := range options.Authority.GetAuthority().Genesis.Operators {
+		operators = append(operators, admitted.SigningKey)
+	}
 	return &Link{
+		operators:   operators,
 		options:     options,
 		isConnected: make([]bool, len(options.Referees)),
 		heartbeat:   message.Heartbeat{LatestVersion: options.LatestVersion},
@@ -122,14 +135,18 @@ func (l *Link) HandleMessage(from signature.PublicKey, m message.Message) bool {
 		}
 	case *message.AuthorityChanges:
 		validity.LearnAuthority(l.options.Authority, m.Changes)
+	case *message.CertifiedAction:
+		if l.FindReplica(from) >= 0 {
+			l.handleAction(m)
+		}
 	case *message.HeartbeatRequest:
 		if l.FindReplica(from) >= 0 {
 			l.options.Sender.Send(from, new(l.heartbeat))
 		}
 	case *message.Directory:
 		if _, hasLeader := l.GetLeader(); l.IsLeader(from) || !hasLeader && l.FindReplica(from) >= 0 {
-			l.heartbeat.DirectoryRevision = m.Revision
-			l.options.OnDirectory(m)
+			l.heartbeat.DirectoryRevision, l.operators = m.Revision, m.Operators
+			l.publishDirectory()
 		}
 	default:
 		return false

@@ -27,7 +27,8 @@ func newFixture() *fixture {
 	f := &fixture{heartbeats: make(map[signature.PublicKey][]message.Heartbeat)}
 	f.Link = New(Options{
 		Loop: &f.loop, Sender: f, Referees: []protocol.Party{{Key: first}, {Key: second}}, LatestVersion: 1,
-		OnLeader: func() { f.leaderCount++ }, OnDirectory: func(*message.Directory) { f.directoryCount++ },
+		Authority: protocol.NewAuthorityTracker(new(protocol.Genesis)),
+		OnLeader:  func() { f.leaderCount++ }, OnDirectory: func(*message.Directory) { f.directoryCount++ },
 	})
 	f.HandleConnect(first)
 	f.HandleConnect(second)

@@ -74,6 +74,8 @@ func prepareAction(view *View, signed *record.SignedAction, command *Command) (m
 		return prepareRevokeTenantKey(view, action)
 	case *record.RotatePool:
 		return prepareRotatePool(view, action)
+	case *record.ChooseBranch:
+		return prepareChooseBranch(view, action)
 	case *record.SetAddress:
 		return prepareSetAddress(view, action, command)
 	case *record.MoveNode:

@@ -105,6 +105,7 @@ var prototypes = map[byte]Message{
 	102: (*StatementConfirmation)(nil),
 	103: (*OwnerRequest)(nil),
 	104: (*OwnerResponse)(nil),
+	105: (*CertifiedAction)(nil),
 
 	128: (*AuthorityChanges)(nil),
 

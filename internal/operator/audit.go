@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 const (
 	auditInterval = 10 * time.Second
+	auditTimeout  = time.Second
 	// auditOutcomeCount starts an audit early, while the replicas still list the outcomes in memory.
 	auditOutcomeCount = message.MaxOutcomeBatchCount / 2
 )
@@ -29,13 +31,14 @@ type outcomeAudit struct {
 	knownIndices, incompleteIndices []uint64
 	// unrelated is a checkpoint that is smaller than the pinned one and may lie on another branch, or nil.
 	unrelated *validity.CertifiedCheckpoint
-	// certifiedSize is that of the latest audit. The stream is stalled unless it reaches dueSize by the next interval.
-	certifiedSize, dueSize uint64
+	// dueSize is the ledger size in the interval's first audit, or 0. A stream that ends the interval below it is stalled.
+	dueSize uint64
 
 	// request is the one that replica has not answered, or nil. Its batch must extend pin.
-	request *message.OutcomeRequest
-	replica int
-	pin     checkpointPin
+	request     *message.OutcomeRequest
+	requestTime time.Duration
+	replica     int
+	pin         checkpointPin
 }
 
 func (a *outcomeAudit) scheduleAudit() {
@@ -48,7 +51,7 @@ func (a *outcomeAudit) scheduleAudit() {
 			s.selectReplica(s.replica + 1)
 			s.sendRequest()
 		}
-		a.dueSize = a.certifiedSize
+		a.dueSize = 0
 		a.sendRequest()
 		a.scheduleAudit()
 	})
@@ -56,7 +59,7 @@ func (a *outcomeAudit) scheduleAudit() {
 
 // forgetAfter drops the reports above cursor, so that a replay is audited too.
 func (a *outcomeAudit) forgetAfter(cursor uint64) {
-	a.auditedIndex, a.request, a.unrelated, a.certifiedSize, a.dueSize = min(a.auditedIndex, cursor), nil, nil, 0, 0
+	a.auditedIndex, a.request, a.unrelated, a.dueSize = min(a.auditedIndex, cursor), nil, nil, 0
 	for replica, index := range a.reportedIndices {
 		a.reportedIndices[replica] = min(index, cursor)
 	}
@@ -94,7 +97,8 @@ func (a *outcomeAudit) recordReport(replica int, batch *message.CertifiedOutcome
 }
 
 func (a *outcomeAudit) sendRequestIfDue() {
-	if a.request == nil && len(a.knownIndices) >= auditOutcomeCount {
+	isAwaited := a.request != nil && a.stream.node.loop.Now() < a.requestTime+auditTimeout
+	if !isAwaited && len(a.knownIndices) >= auditOutcomeCount {
 		a.sendRequest()
 	}
 }
@@ -120,6 +124,7 @@ func (a *outcomeAudit) sendRequest() {
 	if a.pin = s.getPin(); a.unrelated != nil {
 		a.pin = checkpointPin{*a.unrelated.GetSigned(), a.unrelated}
 	}
+	a.requestTime = s.node.loop.Now()
 	// The stream's ID is odd.
 	a.request = &message.OutcomeRequest{StreamID: s.streamID &^ 1, After: after, PinnedSize: a.pin.Size}
 	s.node.options.Sender.Send(s.node.options.Genesis.Referees[replica].Key,
@@ -153,7 +158,7 @@ func (a *outcomeAudit) handleBatch(replica int, batch *message.CertifiedOutcomeB
 		s.rewindStream(func(t *sharestore.Transaction) { t.Progress.Cursor = index - 1 })
 		return
 	}
-	a.certifiedSize = max(a.certifiedSize, checkpoint.GetSize())
+	a.dueSize = cmp.Or(a.dueSize, checkpoint.GetSize())
 	previousIndex := a.auditedIndex
 	if a.recordReport(replica, batch); a.auditedIndex > previousIndex {
 		s.node.updateShares(func(t *sharestore.Transaction) error { s.storeCertification(t); return nil })

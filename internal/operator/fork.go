@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/validity"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
@@ -20,7 +21,7 @@ type forkState struct {
 	proofs []record.Fork
 	// isUnresolved is set until a branch is chosen after the last proof.
 	isUnresolved bool
-	// choiceExpiry is that of the last record.ChooseBranch that resolved a fork.
+	// choiceExpiry is that of the last record.ChooseBranch that the operator has followed.
 	choiceExpiry record.Timestamp
 }
 
@@ -67,7 +68,7 @@ func (n *Node) recordFork(fork *validity.ForkError) {
 func (n *Node) checkBranch() error {
 	if n.forks.isUnresolved {
 		return errors.New("the replicas have certified two branches of the ledger, so this operator does not deal, sign " +
-			`or erase until the administrators run "keyforge admin propose choose-branch"`)
+			`or erase until the administrators run "keyforge admin choose-branch"`)
 	}
 	return nil
 }
@@ -77,4 +78,24 @@ func (n *Node) resolveFork() {
 		n.forks.isUnresolved = false
 		n.storeForks()
 	}
+}
+
+// followBranch resolves a fork in favor of the ledger that certifies choice. A choice resolves one fork only.
+func (n *Node) followBranch(choice *validity.Certified[*record.SignedAction]) {
+	expiry, isUnresolved := choice.GetBody().Expiry, n.forks.isUnresolved
+	// An operator that is behind may yet find the fork.
+	isBehind := !n.stream.isCaughtUp || n.shares.GetProgress().Cursor < choice.GetIndex()
+	if expiry <= n.forks.choiceExpiry || !isUnresolved && isBehind {
+		return
+	}
+	if n.forks.choiceExpiry = expiry; !isUnresolved {
+		n.storeForks()
+		return
+	}
+	n.logger.Warn("following the branch that the administrators chose", "ledger_index", choice.GetIndex())
+	n.ReplayOutcomes(true)
+	n.stream.pinned = choice.GetCheckpoint()
+	n.stream.rewindStream(func(t *sharestore.Transaction) {
+		t.Progress.PinnedSize, t.Progress.PinnedRoot = n.stream.pinned.GetSize(), n.stream.pinned.GetSigned().Root
+	})
 }

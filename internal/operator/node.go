@@ -119,7 +119,7 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 	n.epochs.set = newEpochSet(options.Genesis.ClusterID, options.Keys, nil)
 	n.link = leaderlink.New(leaderlink.Options{
 		Loop: n.loop, Sender: options.Sender, Referees: options.Genesis.Referees, LatestVersion: options.MaxVersion,
-		Authority: options.Authority, OnLeader: n.handleLeader, OnDirectory: options.OnDirectory,
+		Authority: options.Authority, OnLeader: n.handleLeader, OnDirectory: options.OnDirectory, OnBranch: n.followBranch,
 	})
 	n.member = member.New(member.Config{
 		Genesis: options.Genesis, Authority: options.Authority, SigningKey: n.signingKey, MaxVersion: options.MaxVersion,
@@ -164,6 +164,9 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 		return
 	case *message.ExportResponse:
 		n.exports.handleResponse(replica, received)
+		return
+	case *message.CertifiedAction, *message.AuthorityChanges:
+		n.link.HandleMessage(from, received)
 		return
 	case *message.StatementConfirmation:
 		n.handleStatementConfirmation(replica, received)

@@ -42,6 +42,7 @@ var actionKinds = wire.NewUnion(map[uint8]Action{
 	4:  (*SetAddress)(nil),
 	5:  (*SetProtocolVersion)(nil),
 	6:  (*RevokeTenantKey)(nil),
+	8:  (*ChooseBranch)(nil),
 	10: (*ExemptKeys)(nil),
 
 	18: (*ChangeAuthority)(nil),

@@ -42,6 +42,7 @@ var replicaMachines = []func(*machine.Context){
 	verdicts.StartArchive,
 	verification.StartVerifier,
 	inventory.Start,
+	certification.StartActionRelay,
 	erasure.Start,
 	spending.StartEnrollmentMonitor,
 	spending.StartExportServer,

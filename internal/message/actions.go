@@ -1,0 +1,7 @@
+package message
+
+import "github.com/fuller-keyforge/keyforge/internal/record"
+
+// CertifiedAction holds a record.SignedAction that operators and coordinators follow: a node's latest address,
+// or the latest choice of a branch. Every replica sends each one on a new link, and repeats it.
+type CertifiedAction struct{ record.CertifiedEntry }

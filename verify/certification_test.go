@@ -1,0 +1,42 @@
+package verify_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/internal/export"
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
+	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/verify"
+)
+
+func TestOneSignatureSufficesOnlyBeforeVersion3(t *testing.T) {
+	f := ledgertest.NewFixture(ledgertest.NewCluster(4, 4, 3), kvtest.NewMemory())
+	checker := protocoltest.Require(verify.NewChecker(protocoltest.Require(json.Marshal(f.Genesis))))
+	for _, vaultID := range []string{"old", "new"} {
+		if vaultID == "new" {
+			f.CommitBody(f.SignAction(&record.SetProtocolVersion{Version: protocol.Version3}))
+		}
+		f.IssueKey(vaultID, group.Ed25519)
+		for signatureCount := 1; signatureCount <= 3; signatureCount++ {
+			checkpoint := *ledgertest.CertifyView(f.GetView(), 3).GetSigned()
+			checkpoint.Approvals = checkpoint.Approvals[:signatureCount]
+			var keyFile, ledgerFile bytes.Buffer
+			protocoltest.Require(0, errors.Join(export.WriteLedger(&ledgerFile, f.GetView(), &checkpoint),
+				export.WriteKey(&keyFile, f.GetView(), f.GetVault(vaultID), ledgertest.DeriveSalt(vaultID), &checkpoint)))
+			report, keyErr := checker.VerifyKey(&keyFile)
+			_, ledgerErr := checker.VerifyLedger(t.Context(), &ledgerFile, t.TempDir())
+			isValid := vaultID == "old" || signatureCount == 3
+			if (keyErr == nil) != isValid || (ledgerErr == nil) != isValid ||
+				isValid && report.Checkpoint.IsCertified != (signatureCount == 3) {
+				t.Errorf("vault %s with %d signatures: errors are %v and %v", vaultID, signatureCount, keyErr, ledgerErr)
+			}
+		}
+	}
+}
