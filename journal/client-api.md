@@ -15,7 +15,7 @@ A link now opens up to 8 connections, another one whenever all have 64 requests 
 
 The rate was then sustained, but the p99 target of 20 ms was missed. The referees used about 0.35 ms of CPU per read with either design. [reads.md](reads.md) has the next steps.
 
-## Detecting a paused replica
+## Detecting a paused replica (superseded by [hedging.md](hedging.md))
 
 A create may wait for many seconds, so a request timeout cannot tell a paused replica from a slow session. The link sends an HTTP/2 ping after 300 ms of silence and fails after another 700 ms, or after twice the handshake's duration on a slow path. Dials run in the background, and requests wait at most 1 s for one.
 
