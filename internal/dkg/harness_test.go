@@ -39,6 +39,7 @@ type harness struct {
 	handlers map[signature.PublicKey]func(signature.PublicKey, message.Message)
 	filter   func(*envelope)
 
+	coordinators   map[signature.PublicKey]*coordinator.Coordinator
 	previousShares []group.Scalar
 	offline        map[signature.PublicKey]bool
 	verdicts       map[signature.PublicKey]protocol.Offense
@@ -91,10 +92,12 @@ func newHarness(t testing.TB, cluster *protocoltest.Cluster) *harness {
 		offline: map[signature.PublicKey]bool{}, cutOff: map[signature.PublicKey]bool{},
 		verdicts: map[signature.PublicKey]protocol.Offense{},
 		outcomes: map[protocol.SessionID]*protocol.Outcome{}, aborts: map[protocol.SessionID]dispute.Abort{}}
+	h.coordinators = make(map[signature.PublicKey]*coordinator.Coordinator)
 	for _, party := range cluster.Genesis.Coordinators {
-		h.handlers[party.Key] = coordinator.New(coordinator.Config{Genesis: cluster.Genesis, Loop: &h.loop,
+		h.coordinators[party.Key] = coordinator.New(coordinator.Config{Genesis: cluster.Genesis, Loop: &h.loop,
 			Sender: endpoint{h, party.Key}, Random: protocoltest.NewRandom(party.Name),
-			Logger: slog.New(slog.DiscardHandler)}).HandleMessage
+			Logger: slog.New(slog.DiscardHandler)})
+		h.handlers[party.Key] = h.coordinators[party.Key].HandleMessage
 	}
 	for _, follower := range cluster.Genesis.Referees[1:] {
 		h.handlers[follower.Key] = func(from signature.PublicKey, received message.Message) {

@@ -8,6 +8,9 @@ import (
 // ErrNotFound is wrapped by queries for something that the view does not contain.
 var ErrNotFound = errors.New("not found")
 
+// ErrStorage is wrapped by a failure of the local store, which no record and no argument of a query can cause.
+var ErrStorage = errors.New("storage failure")
+
 // The causes of a Rejection, for errors.Is.
 var (
 	// ErrInvalid means that the command is malformed, or that a signature or proof in it is invalid.

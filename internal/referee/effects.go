@@ -35,7 +35,11 @@ func (n *Node) executeEffect(effect machine.Effect) {
 	case machine.RecordMetric:
 		n.metrics.RecordValue(effect.Metric, effect.Value)
 	case machine.Fail:
-		n.stopOnError(effect.Err)
+		if errors.Is(effect.Err, ledger.ErrStorage) {
+			n.stopOnError(effect.Err)
+		} else if !errors.Is(effect.Err, errStateTransfer) {
+			n.config.Logger.Error("abandoned a task", "error", effect.Err)
+		}
 	default:
 		panic(fmt.Sprintf("effect %T has no executor", effect))
 	}

@@ -1,6 +1,7 @@
 package referee
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -27,10 +28,14 @@ func (s *ledgerStore) runRead(read func(kv.Reader) error) error {
 	if reader == nil {
 		return errStateTransfer
 	}
-	if err := read(*reader); s.current.Load() == reader {
+	switch err := read(*reader); {
+	case s.current.Load() != reader:
+		return errStateTransfer
+	case err == nil || errors.Is(err, kv.ErrNotFound):
 		return err
+	default:
+		return fmt.Errorf("%w: %w", ledger.ErrStorage, err)
 	}
-	return errStateTransfer
 }
 
 // Get implements kv.Reader.

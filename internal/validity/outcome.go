@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
@@ -78,9 +79,10 @@ func decodeFullClaim(claim *record.OutcomeClaim) (*Outcome, error) {
 	}
 	key := verified.outcome.Record
 	// The log does not hold the descriptor, but each header's signature covers its hash.
+	// A record from before protocol version 3 may have invalid headers.
 	session := &protocol.Session{Descriptor: claim.Descriptor, Context: claim.Descriptor.ComputeContext()}
-	if len(key.Headers) == 0 || len(session.GetDealers()) != len(session.Members) ||
-		session.VerifyHeader(&key.Headers[0]) != nil {
+	isAuthentic := func(header protocol.Header) bool { return session.VerifyHeader(&header) == nil }
+	if len(session.GetDealers()) != len(session.Members) || !slices.ContainsFunc(key.Headers, isAuthentic) {
 		return nil, errors.New("the key record belongs to another descriptor")
 	}
 	if claim.Recovery != nil && (key.Dispute == nil || claim.Recovery.ComputeDigest() != key.Dispute.RecoveryDigest) {

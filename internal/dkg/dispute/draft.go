@@ -41,12 +41,13 @@ func (d *dispute) trimDealers(qualified protocol.IndexSet) (protocol.IndexSet, [
 			dealerCounts[state.recipients]++
 		}
 	}
-	// Rare recipient sets go first, because they add recovery groups; then the dealers that are recipients themselves.
+	// Dealers that need a justification themselves go first, and then rare recipient sets, which add recovery groups.
+	unserved := d.collectUnserved(qualified)
 	computeRank := func(receipt protocol.Receipt) int {
-		if receipt.Recipients.Contains(protocol.FindIndex(s.Members, s.GetDealer(receipt.Dealer).SigningKey)) {
-			return 2*dealerCounts[receipt.Recipients] - 1
+		if unserved.Contains(protocol.FindIndex(s.Members, s.GetDealer(receipt.Dealer).SigningKey)) {
+			return 0
 		}
-		return 2 * dealerCounts[receipt.Recipients]
+		return dealerCounts[receipt.Recipients]
 	}
 	for qualified.Count() > int(s.Threshold) && len(receipts) > 0 && (s.IsReshare() || !s.FitsRecoveryLimit(receipts)) {
 		dropped := slices.MinFunc(receipts, func(a, b protocol.Receipt) int {

@@ -58,7 +58,8 @@ type RecordMetric struct {
 	Value  uint64
 }
 
-// Fail stops the process after an error of its storage or its random source.
+// Fail stops the process if Err wraps ledger.ErrStorage. Any other error is only logged, because a peer or a record
+// may have caused it.
 type Fail struct{ Err error }
 
 func (Send) isEffect()               {}

@@ -79,7 +79,8 @@ func (t *recoveryTracker) trackRecovery(session *ledger.Session, record *protoco
 	}
 	tracked := &trackedRecovery{sessionID: session.ID, generation: ledger.Generation{OpenIndex: session.OpenIndex,
 		IssueIndex: session.CloseIndex}}
-	for recipient := range record.Dispute.GetRecipients().All() {
+	// Before protocol version 3, the ledger accepts a record with any recipients.
+	for recipient := range (record.Dispute.GetRecipients() & protocol.NewIndexRange(len(session.Members))).All() {
 		tracked.unconfirmed = append(tracked.unconfirmed, session.Members[recipient-1].Operator)
 	}
 	t.tracked.Add(session.ID, tracked)

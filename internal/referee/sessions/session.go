@@ -38,15 +38,6 @@ func (m *manager) resumeSessions(event machine.TermStarted) {
 		return
 	}
 	for _, session := range sessions {
-		vault, err := view.GetVault(session.VaultHash)
-		if err != nil {
-			m.StopOnError(err)
-			return
-		}
-		now := m.Now()
-		m.addRequest(&request{vaultHash: vault.Hash, owner: vault.Owner, generation: session.Generation, curve: session.Curve,
-			priority: admission.PriorityBulk, attemptCount: 1, expiry: now + abandonedRequestTimeout,
-			permit: m.limiter.Acquire(now)})
 		m.startSession(session, true)
 	}
 	m.Logger.Info("leading", "term", event.Term, "resumed_sessions", len(sessions))
@@ -55,6 +46,18 @@ func (m *manager) resumeSessions(event machine.TermStarted) {
 // startSession signs the descriptor of a session that this leader has proposed or resumed.
 func (m *manager) startSession(opened *ledger.Session, isResumed bool) {
 	r := m.requests[opened.VaultHash]
+	if r == nil {
+		vault, err := m.GetView().GetVault(opened.VaultHash)
+		if err != nil {
+			m.StopOnError(err)
+			return
+		}
+		now := m.Now()
+		r = &request{vaultHash: vault.Hash, owner: vault.Owner, generation: opened.Generation, curve: opened.Curve,
+			priority: admission.PriorityBulk, attemptCount: 1, expiry: now + abandonedRequestTimeout,
+			permit: m.limiter.Acquire(now)}
+		m.addRequest(r)
+	}
 	s := &openSession{Session: opened, request: r, startTime: m.Now(), isResumed: isResumed}
 	r.session, m.sessions[s.ID] = s, s
 	m.RecordMetric(peakOpenSessionsMetric, len(m.sessions))
@@ -121,6 +124,9 @@ func newAbort(id protocol.SessionID, reason string, headers []protocol.Header) *
 // finishSession handles an applied Issue or Abort.
 func (m *manager) finishSession(result *ledger.Result) {
 	s, now := m.sessions[result.Session.ID], m.Now()
+	if s == nil { // A storage failure is stopping the replica.
+		return
+	}
 	r := s.request
 	delete(m.sessions, s.ID)
 	eventloop.StopTimer(s.approvalTimer)
