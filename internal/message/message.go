@@ -108,6 +108,7 @@ var prototypes = map[byte]Message{
 	105: (*CertifiedAction)(nil),
 
 	128: (*AuthorityChanges)(nil),
+	136: (*ImpairmentNotice)(nil),
 
 	112: (*ObservationRequest)(nil),
 	113: (*ObservationResponse)(nil),

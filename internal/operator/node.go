@@ -159,6 +159,9 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 	case *message.CertifiedOutcomeBatch:
 		n.stream.handleBatch(replica, received)
 		return
+	case *message.ImpairmentNotice:
+		n.stream.avoidReplica(replica)
+		return
 	case *message.EnrollmentNotice:
 		n.exports.handleNotice(replica)
 		return

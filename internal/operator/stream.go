@@ -55,9 +55,10 @@ type outcomeStream struct {
 	// hadLeader is whether a leader was known at requestTime. Without one, no replica responds.
 	hadLeader bool
 	// failureCount is the number of consecutive requests that timed out or whose batch was refused.
-	failureCount int
-	timer        eventloop.Timer
-	refusals     [protocol.RefereeCount]refusal
+	failureCount  int
+	timer         eventloop.Timer
+	refusals      [protocol.RefereeCount]refusal
+	impairedUntil [protocol.RefereeCount]time.Duration
 }
 
 // choosePreferredReplica spreads the operators evenly over the followers, because the leader is the
@@ -72,14 +73,28 @@ func (s *outcomeStream) choosePreferredReplica() int {
 	return replica % protocol.RefereeCount
 }
 
-// findReplica returns the first connected replica at or cyclically after start.
+// findReplica returns the first connected replica at or cyclically after start. It prefers one that is not impaired,
+// unless the last request failed.
 func (s *outcomeStream) findReplica(start int) (replica int, found bool) {
-	for offset := range protocol.RefereeCount {
-		if replica = (start + offset) % protocol.RefereeCount; s.node.link.IsConnected(replica) {
-			return replica, true
+	for _, acceptsImpaired := range []bool{s.failureCount > 0, true} {
+		for offset := range protocol.RefereeCount {
+			replica = (start + offset) % protocol.RefereeCount
+			if s.node.link.IsConnected(replica) && (acceptsImpaired || s.node.loop.Now() >= s.impairedUntil[replica]) {
+				return replica, true
+			}
 		}
 	}
 	return 0, false
+}
+
+// avoidReplica moves the stream away from an impaired replica.
+func (s *outcomeStream) avoidReplica(replica int) {
+	now := s.node.loop.Now()
+	isNew := now >= s.impairedUntil[replica]
+	s.impairedUntil[replica] = now + message.ImpairmentNoticeLifetime
+	if isNew && replica == s.replica && s.request != nil && !s.isProcessing {
+		s.sendRequest()
+	}
 }
 
 // checkReplica returns the reason why the operator ignores replica, or nil.

@@ -3,6 +3,7 @@ package referee
 import (
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
 )
@@ -38,6 +39,18 @@ func (n *Node) addImpairments(replica *status.Replica) {
 func (n *Node) watchProblems() {
 	n.problemTimer = n.options.Loop.Schedule(problemCheckInterval, func() {
 		n.GetStatus()
+		n.announceImpairment()
 		n.watchProblems()
 	})
+}
+
+func (n *Node) announceImpairment() {
+	if !n.replica.IsImpaired() {
+		return
+	}
+	for _, operator := range n.GetView().Registry.Operators {
+		if n.connectedOperators[operator.SigningKey] {
+			n.sender.Send(operator.SigningKey, new(message.ImpairmentNotice))
+		}
+	}
 }

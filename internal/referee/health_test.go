@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
 )
 
@@ -32,4 +33,29 @@ func TestImpairmentIsReportedWithNodeAndStartTime(t *testing.T) {
 		delay > 3*time.Second {
 		t.Errorf("the problem is %+v, and the fault started at %v", problem, faultTime)
 	}
+}
+
+func TestOperatorsLeaveImpairedFollower(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	var lastRequest refereetest.Message
+	c.Intercept = func(m *refereetest.Message) {
+		if refereetest.HasType[*message.CertifiedOutcomeRequest](m) {
+			lastRequest = *m
+		}
+	}
+	c.Loop.Advance(20 * time.Second)
+	requestCount := 0
+	c.Intercept = func(m *refereetest.Message) {
+		if m.From == lastRequest.To {
+			m.Delay = 100 * time.Millisecond
+		}
+		if m.To == lastRequest.To && refereetest.HasType[*message.CertifiedOutcomeRequest](m) {
+			requestCount++
+		}
+	}
+	c.Loop.Advance(4 * time.Second)
+	requestCount = 0
+	c.CreateKeys(c.Leader, 5)
+	c.Loop.Advance(10 * time.Second)
+	c.RequireEqual("outcome requests to the impaired follower", requestCount, 0)
 }
