@@ -68,6 +68,8 @@ func TestRollingUpgradeAndRollbackFailNoRequest(t *testing.T) {
 	load.step.Store("selection of the latest version")
 	f.selectProtocolVersion(latestVersion)
 	load.waitForBothSessionKinds()
+	load.replaceNodeKey(f.getClusterStatus().Leader, true)
+	load.waitForBothSessionKinds()
 	acknowledged := load.stopRequests()
 	t.Logf("%d keys in %d sessions", len(acknowledged), len(load.listSessions()))
 
