@@ -42,9 +42,18 @@ func (c *Client) ExportKey(ctx context.Context, vaultID string) ([]byte, error) 
 // ExportLedger streams the whole ledger to output. Package verify checks it. The export fails over until
 // the first byte is written; after that, an error leaves a truncated file, which the checker refuses.
 func (c *Client) ExportLedger(ctx context.Context, output io.Writer) error {
+	return c.exportLedger(ctx, output, false)
+}
+
+// ExportLedgerWithRecoveryData is ExportLedger with all that operators need to derive their shares offline.
+func (c *Client) ExportLedgerWithRecoveryData(ctx context.Context, output io.Writer) error {
+	return c.exportLedger(ctx, output, true)
+}
+
+func (c *Client) exportLedger(ctx context.Context, output io.Writer, includeRecoveryData bool) error {
 	return copyChunks(ctx, c, output, func(ctx context.Context, service serviceClient,
 		pin *keyforgev1.Pin) (*connect.ServerStreamForClient[keyforgev1.ExportLedgerResponse], error) {
-		return service.ExportLedger(ctx, &keyforgev1.ExportLedgerRequest{Pin: pin})
+		return service.ExportLedger(ctx, &keyforgev1.ExportLedgerRequest{Pin: pin, IncludeRecoveryData: includeRecoveryData})
 	})
 }
 

@@ -36,7 +36,10 @@ func (c *Checker) VerifyLedger(ctx context.Context, input io.Reader, scratchDire
 	if err != nil {
 		return nil, err
 	}
-	report, err := c.VerifyEntries(ctx, reader.ReadEntry, reader.Checkpoint.Root, scratchDirectory)
+	report, err := c.verifyEntries(ctx, reader.ReadEntry, reader.Checkpoint.Root, scratchDirectory,
+		func(view *ledger.View) error {
+			return reader.ScanRecoveryData(view, func(uint64, *protocol.Recovery) error { return nil })
+		})
 	if err != nil {
 		return nil, err
 	}
@@ -54,6 +57,14 @@ func (c *Checker) VerifyLedger(ctx context.Context, input io.Reader, scratchDire
 // readEntry returns the encoded records from index 0 on, and then io.EOF.
 func (c *Checker) VerifyEntries(
 	ctx context.Context, readEntry func() ([]byte, error), expectedRoot [32]byte, scratchDirectory string,
+) (*LedgerReport, error) {
+	return c.verifyEntries(ctx, readEntry, expectedRoot, scratchDirectory, func(*ledger.View) error { return nil })
+}
+
+// verifyEntries calls checkResult with the replayed ledger, once that has the expected root.
+func (c *Checker) verifyEntries(
+	ctx context.Context, readEntry func() ([]byte, error), expectedRoot [32]byte, scratchDirectory string,
+	checkResult func(*ledger.View) error,
 ) (_ *LedgerReport, err error) {
 	r := &replay{Checker: c, report: &LedgerReport{Changes: []Change{}, Verdicts: []Verdict{}}}
 	if r.store, err = openScratchStore(scratchDirectory); err != nil {
@@ -76,6 +87,9 @@ func (c *Checker) VerifyEntries(
 	view := r.ledger.GetView()
 	if root := view.ComputeCheckpoint().Root; root != expectedRoot {
 		return nil, fmt.Errorf("the entries have the Merkle root %s, the signed checkpoint has %x", root, expectedRoot)
+	}
+	if err := checkResult(view); err != nil {
+		return nil, err
 	}
 	counters, report := view.Counters, r.report
 	report.hasVersion3Records = view.HasVersion3Rules()

@@ -130,5 +130,9 @@ func (s *server) ExportLedger(
 	send := func(chunk []byte, proof *keyforgev1.LedgerProof) error {
 		return stream.Send(&keyforgev1.ExportLedgerResponse{Chunk: chunk, Ledger: proof})
 	}
-	return export.WriteLedger(&chunkWriter{send, proof}, s.Backend.GetView(), signed.checkpoint)
+	output, view := &chunkWriter{send, proof}, s.Backend.GetView()
+	if err := export.WriteLedger(output, view, signed.checkpoint); err != nil || !request.GetIncludeRecoveryData() {
+		return err
+	}
+	return export.WriteRecoveryData(output, view, signed.checkpoint)
 }

@@ -35,6 +35,7 @@ func newKeyExportCommand() *cobra.Command {
 }
 
 func newLedgerCommand() *cobra.Command {
+	var includeRecoveryData bool
 	export := newClientCommand(&cobra.Command{
 		Use:   "export",
 		Short: "Print the whole ledger, for `keyforge-verify ledger`",
@@ -42,8 +43,13 @@ func newLedgerCommand() *cobra.Command {
 	}, readTimeout, func(ctx context.Context, call *clientInvocation) error {
 		ctx, progress, cancel := withProgressTimeout(ctx, call.timeout)
 		defer cancel()
+		if includeRecoveryData {
+			return call.client.ExportLedgerWithRecoveryData(ctx, progressWriter{call.stdout, progress})
+		}
 		return call.client.ExportLedger(ctx, progressWriter{call.stdout, progress})
 	})
+	export.Flags().BoolVar(&includeRecoveryData, "recovery-data", false,
+		`add the data that "keyforge share recover" needs for some disputed keys`)
 	return newCommandGroup("ledger", "Export the ledger", export)
 }
 

@@ -93,7 +93,7 @@ it is the stored one, and is marked as unconfirmed.`,
 			return err
 		}
 		return call.printShare(share)
-	}))
+	}), newShareRecoverCommand())
 }
 
 func (c *controlInvocation) printShare(share *control.Share) error {

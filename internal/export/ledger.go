@@ -74,17 +74,16 @@ func NewLedgerReader(input io.Reader) (*LedgerReader, error) {
 	return &LedgerReader{Checkpoint: header.Checkpoint, Authority: header.Authority, lines: lines}, nil
 }
 
-// ReadEntry returns the next encoded record, which the caller owns. It returns io.EOF
-// only if the file ends exactly after the checkpoint's last entry.
+// ReadEntry returns the next encoded record, which the caller owns, or io.EOF after the checkpoint's last entry.
+// ScanRecoveryData reads the rest of the file.
 func (r *LedgerReader) ReadEntry() ([]byte, error) {
+	if r.nextIndex == r.Checkpoint.Size {
+		return nil, io.EOF
+	}
 	hasLine, lineNumber := r.lines.Scan(), r.nextIndex+2
-	switch isComplete := r.nextIndex == r.Checkpoint.Size; {
+	switch {
 	case r.lines.Err() != nil:
 		return nil, fmt.Errorf("line %d (the limit is %d bytes): %w", lineNumber, maxLineSize, r.lines.Err())
-	case isComplete && hasLine:
-		return nil, fmt.Errorf("line %d follows the last of the checkpoint's %d entries", lineNumber, r.Checkpoint.Size)
-	case isComplete:
-		return nil, io.EOF
 	case !hasLine:
 		return nil, fmt.Errorf("the file is truncated: it has %d of the checkpoint's %d entries; export it again",
 			r.nextIndex, r.Checkpoint.Size)

@@ -2,12 +2,12 @@ package operator
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -28,9 +28,15 @@ func (p *pendingShares) handleNotice(notice *message.TranscriptNotice) {
 	}
 }
 
-// handleReplicaLoss saves the shares once no replica can deliver their outcomes.
+// handleReplicaLoss saves the shares once too few replicas are connected to certify their outcomes.
 func (p *pendingShares) handleReplicaLoss() {
-	if _, found := p.node.stream.findReplica(0); !found {
+	connectedCount := 0
+	for replica := range protocol.RefereeCount {
+		if p.node.link.IsConnected(replica) {
+			connectedCount++
+		}
+	}
+	if connectedCount < record.CertificationQuorum {
 		p.saveShares(func() {})
 	}
 }
@@ -39,17 +45,19 @@ func (p *pendingShares) handleReplicaLoss() {
 func (p *pendingShares) saveShares(done func()) {
 	n, notices := p.node, maps.Clone(p.notices)
 	sessions := n.member.ListOpenSessions()
-	rows, shares := make([]*sharestore.Pending, len(sessions)), make([]group.Scalar, len(sessions))
+	var rows []*sharestore.Pending
+	var shares []group.Scalar
 	n.loop.Offload(func() {
-		for index, open := range sessions {
-			for _, transcript := range []*protocol.Transcript{notices[open.Receiver.Session.SessionID], open.Endorsed} {
-				if transcript != nil && rows[index] == nil {
-					rows[index], shares[index] = derivePending(open.Receiver, transcript)
+		for _, open := range sessions {
+			for _, transcript := range []*protocol.Transcript{open.Endorsed, notices[open.Receiver.Session.SessionID]} {
+				if row, share := derivePending(open.Receiver, transcript); row != nil {
+					row.IsDisputed = transcript != open.Endorsed
+					rows, shares = append(rows, row), append(shares, share)
 				}
 			}
 		}
 	}, func() {
-		if slices.ContainsFunc(rows, func(row *sharestore.Pending) bool { return row != nil }) {
+		if len(rows) > 0 {
 			if !n.updateShares(func(t *sharestore.Transaction) error { return p.storeRows(t, rows, shares) }) {
 				return
 			}
@@ -59,8 +67,11 @@ func (p *pendingShares) saveShares(done func()) {
 	})
 }
 
-// derivePending returns nil if transcript gives the member no valid share.
+// derivePending returns nil if transcript is nil or gives the member no valid share.
 func derivePending(receiver *protocol.Receiver, transcript *protocol.Transcript) (*sharestore.Pending, group.Scalar) {
+	if transcript == nil {
+		return nil, nil
+	}
 	share, constant, err := receiver.DeriveJointShare(transcript)
 	if err != nil {
 		return nil, nil
@@ -75,7 +86,7 @@ func derivePending(receiver *protocol.Receiver, transcript *protocol.Transcript)
 func (p *pendingShares) storeRows(t *sharestore.Transaction, rows []*sharestore.Pending, shares []group.Scalar) error {
 	n := p.node
 	for index, row := range rows {
-		if row == nil || !n.member.HasSession(row.SessionID) || n.epochs.set.findKeyring(row.Epoch) == nil {
+		if !n.member.HasSession(row.SessionID) || n.epochs.set.findKeyring(row.Epoch) == nil {
 			continue
 		}
 		if err := row.SealShare(n.epochs.set.findKeyring(row.Epoch), shares[index], n.options.Random); err != nil {
@@ -114,7 +125,7 @@ func (p *pendingShares) completeShare(
 	if err := entry.SealShare(n.epochs.set.findKeyring(entry.Epoch), share.Value, n.options.Random); err != nil {
 		return err
 	}
-	t.DeletePending(pending.Input.Context)
+	t.DeletePending(pending)
 	t.PutUnrecorded(&entry)
 	return nil
 }

@@ -1858,10 +1858,12 @@ func (x *ExportKeyResponse) GetLedger() *LedgerProof {
 }
 
 type ExportLedgerRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pin           *Pin                   `protobuf:"bytes,1,opt,name=pin,proto3" json:"pin,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pin   *Pin                   `protobuf:"bytes,1,opt,name=pin,proto3" json:"pin,omitempty"`
+	// Appends the recovery data of disputed keys, from which absent members can decrypt their shares.
+	IncludeRecoveryData bool `protobuf:"varint,2,opt,name=include_recovery_data,json=includeRecoveryData,proto3" json:"include_recovery_data,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ExportLedgerRequest) Reset() {
@@ -1899,6 +1901,13 @@ func (x *ExportLedgerRequest) GetPin() *Pin {
 		return x.Pin
 	}
 	return nil
+}
+
+func (x *ExportLedgerRequest) GetIncludeRecoveryData() bool {
+	if x != nil {
+		return x.IncludeRecoveryData
+	}
+	return false
 }
 
 type ExportLedgerResponse struct {
@@ -2448,12 +2457,13 @@ func (x *ListMissingKeysResponse) GetTruncated() bool {
 	return false
 }
 
-// MissingKey is the latest generation of a key that the operators hold and the ledger lacks.
+// MissingKey is a generation of a key that the operators hold and the ledger lacks.
 type MissingKey struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	PublicKey   string                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	Generation  uint32                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	LedgerIndex uint64                 `protobuf:"varint,3,opt,name=ledger_index,json=ledgerIndex,proto3" json:"ledger_index,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey  string                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	Generation uint32                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// 0 if no operator has seen the record, which may then not have been committed.
+	LedgerIndex uint64 `protobuf:"varint,3,opt,name=ledger_index,json=ledgerIndex,proto3" json:"ledger_index,omitempty"`
 	// Operators that report a share of it.
 	HolderCount   uint32 `protobuf:"varint,4,opt,name=holder_count,json=holderCount,proto3" json:"holder_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2655,9 +2665,10 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x03pin\x18\x02 \x01(\v2\x10.keyforge.v1.PinR\x03pin\"Y\n" +
 	"\x11ExportKeyResponse\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\tR\x04file\x120\n" +
-	"\x06ledger\x18\x02 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"9\n" +
+	"\x06ledger\x18\x02 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"m\n" +
 	"\x13ExportLedgerRequest\x12\"\n" +
-	"\x03pin\x18\x01 \x01(\v2\x10.keyforge.v1.PinR\x03pin\"^\n" +
+	"\x03pin\x18\x01 \x01(\v2\x10.keyforge.v1.PinR\x03pin\x122\n" +
+	"\x15include_recovery_data\x18\x02 \x01(\bR\x13includeRecoveryData\"^\n" +
 	"\x14ExportLedgerResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\x120\n" +
 	"\x06ledger\x18\x02 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"2\n" +

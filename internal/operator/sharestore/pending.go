@@ -13,6 +13,8 @@ import (
 type Pending struct {
 	Entry
 	Input protocol.OffsetInput
+	// IsDisputed tells apart the two transcripts with which a session may have closed.
+	IsDisputed bool
 }
 
 // Transcode implements wire.Value.
@@ -20,6 +22,14 @@ func (p *Pending) Transcode(c *wire.Codec) {
 	c.Bytes(&p.PublicKey, maxPublicKeySize)
 	p.Entry.Transcode(c)
 	p.Input.Transcode(c)
+	c.Bool(&p.IsDisputed)
+}
+
+func buildPendingKey(context protocol.Digest, isDisputed bool) []byte {
+	if isDisputed {
+		return append(buildKey(prefixPending, context[:]), 1)
+	}
+	return buildKey(prefixPending, context[:])
 }
 
 // ScanPending visits each pending share until visit fails. It is safe for concurrent use.
@@ -33,20 +43,22 @@ func (s *Store) ScanPending(visit func(*Pending) error) error {
 	})
 }
 
-// PutPending stores pending instead of an earlier share of its session.
+// PutPending stores pending instead of an earlier share of its session and kind.
 func (t *Transaction) PutPending(pending *Pending) {
-	t.batch.Set(buildKey(prefixPending, pending.Input.Context[:]), wire.Encode(pending))
+	t.batch.Set(buildPendingKey(pending.Input.Context, pending.IsDisputed), wire.Encode(pending))
 	t.restore.hasPending = true
 }
 
 // SettlePending drops any pending share of a session whose outcome has arrived.
 func (t *Transaction) SettlePending(descriptor *protocol.Descriptor) {
 	if t.restore.hasPending {
-		t.DeletePending(descriptor.ComputeContext())
+		context := descriptor.ComputeContext()
+		t.batch.Delete(buildPendingKey(context, false))
+		t.batch.Delete(buildPendingKey(context, true))
 	}
 }
 
-// DeletePending drops the pending share of the session with context.
-func (t *Transaction) DeletePending(context protocol.Digest) {
-	t.batch.Delete(buildKey(prefixPending, context[:]))
+// DeletePending drops a pending share.
+func (t *Transaction) DeletePending(pending *Pending) {
+	t.batch.Delete(buildPendingKey(pending.Input.Context, pending.IsDisputed))
 }

@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -149,6 +150,13 @@ func TestDisasterRecoveryUnderLoadLosesNoAcknowledgedKey(t *testing.T) {
 		l.waitForStatus(node, func(status *control.Status) bool { return slices.Equal(status.StoredEpochs, []uint32{2}) })
 	}
 	l.requireExportedKeys(lost)
-	l.requireUsableKey(recorded, 31)
+	current, shares := l.requireUsableKey(recorded, 31)
+	holder := l.operators[current.Committee[0]]
+	share := protocoltest.Require(runKeyforge[control.Share](ctx, "share", "recover", l.saveOutput("ledger", "export",
+		"--recovery-data"),
+		"--key-file", holder.KeyFile, "--genesis", c.GetGenesisPath()))
+	if !bytes.Equal(share.Share, shares[share.Index].Append(nil)) {
+		t.Fatalf("the offline recovery of %s yields another share than its daemon", holder.Name)
+	}
 	protocoltest.Require(l.createKey(1))
 }
