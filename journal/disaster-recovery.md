@@ -19,11 +19,12 @@ A member's share is its joint share plus the offset. It knows the joint share wh
 | Write it without a sync | 76 to 122 µs per member | 1.5 to 2.5 cores; a power loss still loses it |
 | Acknowledge once 21 members have stored the outcome | not built | One more round trip per key, and no batching |
 | Take the record from the client | not built | Nothing, but clients do not keep records, so no list is possible |
-| **Keep transcripts in memory, and write them when the referee is lost** | Unanimous: no work. Disputed: 136 to 148 µs on the leader, and 5,768 bytes and 10 to 13 µs per member | If every key is disputed: 0.3 cores before TLS, and 116 MB/s from the leader |
+| Keep transcripts in memory, and write the shares when the referee is lost | Unanimous: no work. Disputed: 136 to 148 µs on the leader, and 5,768 bytes and 10 to 13 µs per member | If every key is disputed: 0.3 cores before TLS, and 116 MB/s from the leader |
+| **The same, but a dispute sends each member only its excerpt** | Disputed: 117 to 124 µs on the leader, and 1,744 bytes and 0.3 to 0.6 µs per member | 0.1 cores, and 35 MB/s |
 
 The last option is built. `referee recover --from-backup` makes a replica recompute the offsets, and each member verifies the proof. A replica does that only while it has no leader, and hashes the input itself: otherwise it would be an oracle for offsets and draws.
 
-It does not cover members that crash together with the replicas. It also does not wait for the delivery of a dispute's transcript, which is sent before the record is proposed. Sending each member only its own ciphertext and the header digests would cut that message to about a third.
+It does not cover members that crash together with the replicas. It also does not wait for the delivery of a dispute's excerpts, which are sent before the record is proposed.
 
 A key can be lost in the middle of a reshare, when some members hold each generation and none knows whether the new one was committed. So members keep both, and the export prints both.
 

@@ -48,17 +48,17 @@ func (m *Inventory) Transcode(c *wire.Codec) {
 // MaxOffsetCount limits the elements of an OffsetRequest.
 const MaxOffsetCount = 256
 
-// TranscriptNotice gives a member the transcript of a disputed session, without the offset, when the leader proposes
+// TranscriptNotice gives a member its excerpt of a disputed session, without the offset, when the leader proposes
 // its key record. A member of a unanimous session knows the transcript from its endorsement.
 type TranscriptNotice struct {
-	SessionID  protocol.SessionID
-	Transcript protocol.Transcript
+	SessionID protocol.SessionID
+	Excerpt   protocol.Excerpt
 }
 
 // Transcode implements wire.Value.
 func (m *TranscriptNotice) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
-	m.Transcript.Transcode(c)
+	m.Excerpt.Transcode(c)
 }
 
 // OffsetRequest asks the sender of an InventoryRequest for the offsets of sessions whose outcomes never arrived.

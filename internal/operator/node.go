@@ -115,7 +115,7 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		ctx: ctx, otherLinks: make(map[signature.PublicKey]bool),
 	}
 	n.host.node, n.epochs.node, n.stream.node, n.outbox.node, n.syncer.node = n, n, n, n, n
-	n.inventory.node, n.pending = n, pendingShares{n, make(map[protocol.SessionID]*protocol.Transcript)}
+	n.inventory.node, n.pending = n, newPendingShares(n)
 	n.epochs.set = newEpochSet(options.Genesis.ClusterID, options.Keys, nil)
 	n.link = leaderlink.New(leaderlink.Options{
 		Loop: n.loop, Sender: options.Sender, Referees: options.Genesis.Referees, LatestVersion: options.MaxVersion,

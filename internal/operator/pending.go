@@ -15,16 +15,20 @@ import (
 // While the referee runs it only holds transcripts in memory: journal/disaster-recovery.md compares the alternatives.
 type pendingShares struct {
 	node *Node
-	// notices holds the transcripts of disputed sessions that the leader has proposed.
-	notices map[protocol.SessionID]*protocol.Transcript
+	// notices holds the excerpts of disputed sessions that the leader has proposed.
+	notices map[protocol.SessionID]*protocol.Excerpt
+}
+
+func newPendingShares(n *Node) pendingShares {
+	return pendingShares{node: n, notices: make(map[protocol.SessionID]*protocol.Excerpt)}
 }
 
 func (p *pendingShares) handleNotice(notice *message.TranscriptNotice) {
-	maps.DeleteFunc(p.notices, func(id protocol.SessionID, _ *protocol.Transcript) bool {
+	maps.DeleteFunc(p.notices, func(id protocol.SessionID, _ *protocol.Excerpt) bool {
 		return !p.node.member.HasSession(id)
 	})
 	if p.node.member.HasSession(notice.SessionID) {
-		p.notices[notice.SessionID] = &notice.Transcript
+		p.notices[notice.SessionID] = &notice.Excerpt
 	}
 }
 
@@ -49,9 +53,14 @@ func (p *pendingShares) saveShares(done func()) {
 	var shares []group.Scalar
 	n.loop.Offload(func() {
 		for _, open := range sessions {
-			for _, transcript := range []*protocol.Transcript{open.Endorsed, notices[open.Receiver.Session.SessionID]} {
-				if row, share := derivePending(open.Receiver, transcript); row != nil {
-					row.IsDisputed = transcript != open.Endorsed
+			session := open.Receiver.Session
+			var endorsed *protocol.Excerpt
+			if open.Endorsed != nil {
+				endorsed = &session.ListExcerpts(open.Endorsed)[open.Receiver.Index-1]
+			}
+			for _, excerpt := range []*protocol.Excerpt{endorsed, notices[session.SessionID]} {
+				if row, share := derivePending(open.Receiver, excerpt); row != nil {
+					row.IsDisputed = excerpt != endorsed
 					rows, shares = append(rows, row), append(shares, share)
 				}
 			}
@@ -67,17 +76,18 @@ func (p *pendingShares) saveShares(done func()) {
 	})
 }
 
-// derivePending returns nil if transcript is nil or gives the member no valid share.
-func derivePending(receiver *protocol.Receiver, transcript *protocol.Transcript) (*sharestore.Pending, group.Scalar) {
-	if transcript == nil {
+// derivePending returns nil if excerpt is nil or gives the member no valid share.
+func derivePending(receiver *protocol.Receiver, excerpt *protocol.Excerpt) (*sharestore.Pending, group.Scalar) {
+	if excerpt == nil {
 		return nil, nil
 	}
-	share, constant, err := receiver.DeriveJointShare(transcript)
+	share, constant, err := receiver.DeriveJointShare(excerpt)
 	if err != nil {
 		return nil, nil
 	}
 	s := receiver.Session
-	return &sharestore.Pending{Input: *s.NewOffsetInput(transcript.Headers), Entry: sharestore.Entry{
+	input := protocol.OffsetInput{Context: s.Context, HeaderDigests: excerpt.HeaderDigests}
+	return &sharestore.Pending{Input: input, Entry: sharestore.Entry{
 		PublicKey: constant, Curve: s.Curve, Generation: s.Generation, SessionID: s.SessionID,
 		Index: receiver.Index, Epoch: s.GetMember(receiver.Index).Epoch,
 	}}, share

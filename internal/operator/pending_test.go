@@ -20,6 +20,7 @@ func BenchmarkPendingShare(b *testing.B) {
 	keyRecord, keyring := session.IssueUnanimous(), cluster.Operators[0].Keyring
 	transcript := protocoltest.Require(session.RemoveOffset(keyRecord))
 	receiver := protocoltest.Require(keyring.NewReceiver(session.Session))
+	excerpt := session.ListExcerpts(&transcript)[0]
 	for name, isSynced := range map[string]bool{"Write": false, "WriteAndSync": true} {
 		b.Run(name, func(b *testing.B) {
 			storage := protocoltest.Require(replication.OpenStorage(b.TempDir(), slog.New(slog.DiscardHandler)))
@@ -27,7 +28,7 @@ func BenchmarkPendingShare(b *testing.B) {
 			store := protocoltest.Require(sharestore.Open(storage.Log, sharestore.Owner{}))
 			for b.Loop() {
 				err := store.Update(func(t *sharestore.Transaction) error {
-					row, share := derivePending(receiver, &transcript)
+					row, share := derivePending(receiver, &excerpt)
 					defer t.PutPending(row)
 					return row.SealShare(keyring, share, rand.Reader)
 				})
@@ -37,12 +38,12 @@ func BenchmarkPendingShare(b *testing.B) {
 			}
 		})
 	}
-	notice := &message.TranscriptNotice{Transcript: transcript}
+	notice := &message.TranscriptNotice{Excerpt: excerpt}
 	encoded := message.Append(nil, notice)
 	b.Run("CreateNotices", func(b *testing.B) {
 		for b.Loop() {
 			protocoltest.Require(protocoltest.Require(protocol.NewSession(session.Descriptor)).RemoveOffset(keyRecord))
-			for range session.Members {
+			for _, notice.Excerpt = range session.ListExcerpts(&transcript) {
 				encoded = message.Append(encoded[:0], notice)
 			}
 		}

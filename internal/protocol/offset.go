@@ -54,14 +54,3 @@ func (s *Session) RemoveOffset(record *KeyRecord) (Transcript, error) {
 	transcript.Commitments, _, err = s.shiftConstant(record.Commitments, offsetPoint.Negate(offsetPoint))
 	return transcript, err
 }
-
-// DeriveJointShare returns the member's checked share of transcript and the joint constant term, without the offset.
-func (r *Receiver) DeriveJointShare(transcript *Transcript) (share group.Scalar, constant []byte, err error) {
-	if share, err = r.decryptJointShare(transcript); err == nil {
-		err = r.checkShare(transcript, share)
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	return share, transcript.Commitments[:r.Session.Group.GetPointSize()], nil
-}

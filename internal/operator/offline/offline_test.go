@@ -61,7 +61,11 @@ func TestSharesAreRecoveredFromAnExport(t *testing.T) {
 		!errors.Is(failures[1], protocol.ErrShareNeedsRecovery) {
 		t.Fatalf("recovered %v with failures %v and error %v, expected 2 failures", shares, failures, err)
 	}
+	var forged strings.Builder
+	checkpoint.Approvals[0].Signature[0]++
+	protocoltest.Require(0, export.WriteLedger(&forged, f.GetView(), checkpoint))
 	for name, file := range map[string]string{
+		"invalid signature":   forged.String(),
 		"truncated":           entries.String()[:entries.Len()/2],
 		"another root":        strings.Replace(entries.String(), checkpoint.Root.String(), protocol.Digest{}.String(), 1),
 		"other recovery data": entries.String() + fmt.Sprintf(`{"index":%d,"recovery":"00"}`, f.GetView().Size-1),

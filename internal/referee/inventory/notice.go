@@ -35,12 +35,15 @@ func sendNotices(c *machine.Context, issue *record.Issue) error {
 	if err != nil {
 		return err
 	}
-	notice := &message.TranscriptNotice{SessionID: issue.SessionID}
-	if notice.Transcript, err = session.RemoveOffset(&issue.Key); err != nil {
+	if err := session.ValidateTranscript(&issue.Key.Transcript); err != nil {
 		return err
 	}
-	for _, member := range session.Members {
-		c.Send(member.SigningKey, notice)
+	transcript, err := session.RemoveOffset(&issue.Key)
+	if err != nil {
+		return err
+	}
+	for index, excerpt := range session.ListExcerpts(&transcript) {
+		c.Send(session.Members[index].SigningKey, &message.TranscriptNotice{SessionID: issue.SessionID, Excerpt: excerpt})
 	}
 	return nil
 }
