@@ -126,7 +126,7 @@ func (c *clientInvocation) printSpendingKeyStatus(status *client.SpendingKeyStat
 	return c.printMessage(status, func() string {
 		text := fmt.Sprintf("tenant   %s\nactive   %s\n", status.GetTenant(), cmp.Or(status.GetActiveKey(), "none"))
 		if status.GetSuspended() {
-			text += "         suspended, because the certificate that enrolled it is revoked; enroll it again\n"
+			text += "         suspended until it is enrolled again with the tenant's new certificate\n"
 		}
 		if status.GetPendingKey() != "" {
 			text += fmt.Sprintf("pending  %s\n         active after the enrollment delay (default 7 days) from %s\n"+

@@ -17,11 +17,9 @@ import (
 // SpendingCredential is an enrolled spending key.
 type SpendingCredential struct {
 	Key protocol.SpendingKey
-	// IdentityKey signed the enrollment. Its revocation suspends the credential, which therefore never covers the
-	// keys of a later holder of the tenant name who did not enroll it.
-	IdentityKey signature.PublicKey
-	// EarlierIdentityKeys were revoked before the enrollment.
-	EarlierIdentityKeys []signature.PublicKey
+	// Identities holds the tenant's identity keys as of the enrollment. Each of them enrolled the credential or a
+	// predecessor, could have canceled it, or was revoked before the first vault.
+	Identities []Tenant
 	// DelayStart is 0 for an enrollment without a delay, and until three replicas have read their clocks.
 	// A credential inherits it from the one that it replaces.
 	DelayStart record.Timestamp
@@ -30,10 +28,7 @@ type SpendingCredential struct {
 // Transcode implements wire.Value.
 func (s *SpendingCredential) Transcode(c *wire.Codec) {
 	s.Key.Transcode(c)
-	c.Fixed(s.IdentityKey[:])
-	wire.ListFunc(c, &s.EarlierIdentityKeys, math.MaxInt32, func(key *signature.PublicKey, c *wire.Codec) {
-		c.Fixed(key[:])
-	})
+	wire.List(c, &s.Identities, math.MaxInt32)
 	wire.Uint(c, &s.DelayStart)
 }
 
@@ -64,10 +59,10 @@ func (v *View) ListEnrollments() (enrollments []*Enrollment, err error) {
 	return enrollments, err
 }
 
-// IsSuspended reports whether the identity key that enrolled credential is revoked.
-func (r *Registry) IsSuspended(credential *SpendingCredential) bool {
-	identity := r.FindTenantByKey(credential.IdentityKey) // nil if credential is from beyond the view.
-	return identity == nil || identity.IsRevoked
+// IsSuspended reports whether the tenant has gained an identity key since it enrolled its active credential.
+// Otherwise administrators could enroll one under a tenant name, and then give that name to their victim.
+func (r *Registry) IsSuspended(enrollment *Enrollment) bool {
+	return len(r.listIdentities(enrollment.ID.Tenant)) > len(enrollment.Active.Identities)
 }
 
 func (t *transaction) putEnrollment(enrollment *Enrollment) {
@@ -93,13 +88,15 @@ func (r *Registry) findIdentity(tenant string, key protocol.SpendingKey) *Tenant
 	return nil
 }
 
-func (r *Registry) listRevokedKeys(tenant string) (keys []signature.PublicKey) {
-	for _, identity := range r.ListTenants() {
-		if identity.Name == tenant && identity.IsRevoked {
-			keys = append(keys, identity.Key)
+// listIdentities returns the identities of tenant, revoked or not, in ascending order of their keys.
+func (r *Registry) listIdentities(tenant string) (identities []Tenant) {
+	for _, identity := range r.tenantsByKey {
+		if identity.Name == tenant {
+			identities = append(identities, *identity)
 		}
 	}
-	return keys
+	slices.SortFunc(identities, func(a, b Tenant) int { return bytes.Compare(a.Key[:], b.Key[:]) })
+	return identities
 }
 
 // RequiresEnrollmentDelay reports whether e must set IsDelayed. A replayed ledger knows no tenant's vaults.
@@ -109,14 +106,19 @@ func (v *View) RequiresEnrollmentDelay(e *record.Enroll) (bool, error) {
 		return false, err
 	}
 	if active := enrollment.Active; active != nil {
-		// After two rotations, an identity key that never enrolled the active credential may have created keys.
-		rotationCount := len(v.Registry.listRevokedKeys(e.ID.Tenant)) - len(active.EarlierIdentityKeys)
-		if e.Predecessor != nil && rotationCount <= 1 {
+		newIdentityCount := len(v.Registry.listIdentities(e.ID.Tenant)) - len(active.Identities)
+		isNewIdentity := !slices.ContainsFunc(active.Identities, func(identity Tenant) bool {
+			return bytes.Equal(identity.Key[:], e.Identity.Key)
+		})
+		if e.Predecessor != nil && (newIdentityCount == 0 || newIdentityCount == 1 && isNewIdentity) {
 			return false, nil
 		}
-		if rotationCount == 0 {
+		if !isNewIdentity {
 			return true, nil
 		}
+	}
+	if len(v.Registry.listActiveTenantKeys(e.ID.Tenant)) > 1 { // The other key may be about to create a vault.
+		return true, nil
 	}
 	hasVault, prefix := false, newOwnerKey(Owner{Tenant: e.ID.Tenant})
 	err = v.reader.Scan(prefix, kv.ComputePrefixEnd(prefix), func(_, _ []byte) (bool, error) {
@@ -168,8 +170,7 @@ func prepareEnroll(view *View, e *record.Enroll) (mutation, error) {
 		return nil, newRejection(ErrDuplicate, "spending key %x is pending; run `keyforge spending-key cancel` first",
 			enrollment.Pending.Key)
 	}
-	credential := &SpendingCredential{Key: e.Credential.Key, IdentityKey: signature.PublicKey(e.Identity.Key),
-		EarlierIdentityKeys: view.Registry.listRevokedKeys(e.ID.Tenant)}
+	credential := &SpendingCredential{Key: e.Credential.Key, Identities: view.Registry.listIdentities(e.ID.Tenant)}
 	updated := &Enrollment{ID: e.ID, Active: credential}
 	if e.IsDelayed {
 		updated.Active, updated.Pending = enrollment.Active, credential
@@ -197,7 +198,7 @@ func prepareCancelEnrollment(view *View, c *record.CancelEnrollment) (mutation, 
 	isAuthorized := identity != nil
 	if active := enrollment.Active; active != nil {
 		isAuthorized = bytes.Equal(active.Key, c.Signature.Key) ||
-			isAuthorized && !slices.Contains(active.EarlierIdentityKeys, identity.Key)
+			isAuthorized && !slices.Contains(active.Identities, Tenant{Party: identity.Party, IsRevoked: true})
 	}
 	if !isAuthorized {
 		return nil, newRejection(ErrInvalid, "key %x cannot cancel an enrollment of tenant %s", c.Signature.Key, c.ID.Tenant)

@@ -41,8 +41,8 @@ func checkSpendingCredential(view *View, r *record.SpendingRequest) error {
 	case !isActive:
 		return newRejection(ErrInvalid, "key %x is not the current spending key of tenant %q; see `keyforge spending-key "+
 			"status`", signed.Key, r.Tenant)
-	case view.Registry.IsSuspended(active):
-		return newRejection(ErrInvalid, "the certificate that enrolled spending key %x is revoked; enroll the key again",
+	case view.Registry.IsSuspended(enrollment):
+		return newRejection(ErrInvalid, "the tenant has a new certificate; use it to enroll spending key %x again",
 			signed.Key)
 	case r.DelayStart != active.DelayStart:
 		return newRejection(ErrStale, "the enrollment delay starts at %s, expected %s", r.DelayStart, active.DelayStart)

@@ -459,7 +459,7 @@ type GetSpendingKeyResponse struct {
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Hex public key of the current credential, or empty.
 	ActiveKey string `protobuf:"bytes,3,opt,name=active_key,json=activeKey,proto3" json:"active_key,omitempty"`
-	// The certificate that enrolled active_key is revoked. Enrolling the key again resumes it.
+	// The tenant has a new certificate, which must enroll active_key again.
 	Suspended bool `protobuf:"varint,4,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	// Hex public key of the credential that waits for the enrollment delay, or empty.
 	PendingKey string `protobuf:"bytes,5,opt,name=pending_key,json=pendingKey,proto3" json:"pending_key,omitempty"`
