@@ -101,8 +101,10 @@ func TestDaemonServesStoredSharesWithoutReferee(t *testing.T) {
 		}
 	}
 	listedCount := 0
-	if err := client.ListShares(t.Context(), func(control.Share) error {
-		listedCount++
+	if err := client.ListShares(t.Context(), func(listed control.Share) error {
+		if len(listed.Share) == 0 && len(listed.PublicShare) > 0 {
+			listedCount++
+		}
 		return nil
 	}); err != nil || listedCount != len(keys) {
 		t.Errorf("listed %d shares, error %v", listedCount, err)

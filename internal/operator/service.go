@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -103,7 +104,10 @@ func (s service) ListShares(_ context.Context, visit func(control.Share) error) 
 	}
 	return s.node.shares.ScanEntries(func(entry *sharestore.Entry) error {
 		if share := epochs.openShare(entry); share != nil {
-			return visit(share.convertToExport())
+			g, _ := group.Get(share.Curve) // The share's value was decoded in this group.
+			listed := share.convertToExport()
+			listed.Share, listed.PublicShare = nil, g.NewPoint().MultiplyBase(share.Value).Append(nil)
+			return visit(listed)
 		}
 		return nil
 	})

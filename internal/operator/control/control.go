@@ -34,7 +34,7 @@ type Service interface {
 	GetStatus(ctx context.Context) (*Status, error)
 	// ExportShare returns the share of a key, and fetches the key's record if it is not stored yet.
 	ExportShare(ctx context.Context, publicKey []byte) (*Share, error)
-	// ListShares calls visit for each stored share, in the order of public keys, until visit fails.
+	// ListShares calls visit for each stored share, without its secret, in the order of public keys, until visit fails.
 	ListShares(ctx context.Context, visit func(Share) error) error
 	// RotateEpoch registers a new epoch and returns the status once the referee has committed it.
 	RotateEpoch(ctx context.Context) (*Status, error)
@@ -66,7 +66,9 @@ type Share struct {
 	// Index is the evaluation point, from 1 to the committee size.
 	Index int `json:"index"`
 	// Share is the scalar in its RFC 9591 encoding.
-	Share Hex `json:"share"`
+	Share Hex `json:"share,omitempty"`
+	// PublicShare replaces Share in a listing. It is the wire encoding of the share times the generator.
+	PublicShare Hex `json:"public_share,omitempty"`
 	// Unconfirmed is set by an export unless two replicas have answered and Generation is the current one.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// OtherGenerations lists the operator's shares of other generations that the ledger lacks, after a restore.

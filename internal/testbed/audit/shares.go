@@ -55,7 +55,7 @@ type ShareResult struct {
 type shareSlot struct {
 	key   *client.Key
 	index int
-	// value is nil while the share is missing.
+	// value is the public share, or nil while the share is missing.
 	value []byte
 	// successor is the generation that replaced key before the share was collected.
 	successor *client.Key
@@ -143,7 +143,7 @@ func (a *ShareAudit) collectShares(ctx context.Context, source ShareSource, miss
 		err := source.ListShares(listContext, func(share control.Share) error {
 			if slot := missing[share.LedgerIndex]; slot != nil && slot.index == share.Index && bytes.Equal(slot.key.PublicKey,
 				share.PublicKey) {
-				slot.value = share.Share
+				slot.value = share.PublicShare
 				delete(missing, share.LedgerIndex)
 			}
 			return nil
@@ -232,28 +232,30 @@ func decodeCommitments(key *client.Key) (group.Group, []group.Point, error) {
 	return g, commitments, nil
 }
 
-// verifyShares checks all shares s[i] with one multiscalar multiplication, and with none of the
-// code that operators use: for random r[i], (sum of r[i] s[i]) G = sum over k of (sum of r[i] i^k) C[k].
+// verifyShares checks all public shares S[i] with two multiscalar multiplications, and with none of the
+// code that operators use: for random r[i], sum of r[i] S[i] = sum over k of (sum of r[i] i^k) C[k].
 func verifyShares(g group.Group, commitments []group.Point, slots []*shareSlot) bool {
 	weights := make([]group.Scalar, len(commitments))
 	for degree := range weights {
 		weights[degree] = g.NewScalar()
 	}
-	sum, index := g.NewScalar(), g.NewScalar()
+	var factors []group.Scalar
+	var shares []group.Point
+	index := g.NewScalar()
 	for _, slot := range slots {
-		share, err := g.DecodeScalar(slot.value)
+		share, err := g.DecodePoint(slot.value)
 		if err != nil {
 			return false
 		}
 		var wide [64]byte
 		rand.Read(wide[:])
 		term := g.ReduceScalar(&wide)
-		sum.Add(sum, share.Multiply(share, term))
+		factors, shares = append(factors, g.ReduceScalar(&wide)), append(shares, share)
 		index.SetUint64(uint64(slot.index))
 		for _, weight := range weights {
 			weight.Add(weight, term)
 			term.Multiply(term, index)
 		}
 	}
-	return g.NewPoint().MultiplyBase(sum).Equal(g.MultiplyMany(weights, commitments))
+	return g.MultiplyMany(factors, shares).Equal(g.MultiplyMany(weights, commitments))
 }

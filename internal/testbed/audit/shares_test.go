@@ -62,7 +62,8 @@ func newFixture() *fixture {
 		for index := range committeeSize {
 			key.Committee, key.Qualified = append(key.Committee, getOperatorName(index)), append(key.Qualified, index+1)
 			f.operators[index].shares = append(f.operators[index].shares, control.Share{PublicKey: key.PublicKey,
-				LedgerIndex: key.LedgerIndex, Index: index + 1, Share: polynomial.Evaluate(g, index+1).Append(nil)})
+				LedgerIndex: key.LedgerIndex, Index: index + 1,
+				PublicShare: g.NewPoint().MultiplyBase(polynomial.Evaluate(g, index+1)).Append(nil)})
 		}
 		f.keys = append(f.keys, key)
 	}
@@ -79,8 +80,8 @@ func assertViolation(t *testing.T, violations []string, expected string) {
 
 func TestShareAuditDetectsPlantedBugs(t *testing.T) {
 	addToShare := func(share *control.Share, value group.Scalar) {
-		scalar, _ := group.Ed25519Group.DecodeScalar(share.Share)
-		share.Share = scalar.Add(scalar, value).Append(nil)
+		point, _ := group.Ed25519Group.DecodePoint(share.PublicShare)
+		share.PublicShare = point.Add(point, group.Ed25519Group.NewPoint().MultiplyBase(value)).Append(nil)
 	}
 	for name, test := range map[string]struct {
 		plant       func(*fixture)
@@ -95,9 +96,9 @@ func TestShareAuditDetectsPlantedBugs(t *testing.T) {
 		"missing share": {func(f *fixture) {
 			f.operators[1].shares = f.operators[1].shares[:1]
 		}, "operator-2 lacks its share of 1 keys", 6},
-		"flipped bit": {func(f *fixture) { f.operators[2].shares[1].Share[9] ^= 1 }, "[operator-3] do not match", 6},
+		"flipped bit": {func(f *fixture) { f.operators[2].shares[1].PublicShare[9] ^= 1 }, "[operator-3] do not match", 6},
 		"truncated share": {func(f *fixture) {
-			f.operators[2].shares[0].Share = []byte{1}
+			f.operators[2].shares[0].PublicShare = []byte{1}
 		}, "[operator-3] do not match", 6},
 		"share of another": {func(f *fixture) { f.operators[0].shares = f.operators[1].shares }, "operator-1 lacks", 6},
 		"wrong commitment": {func(f *fixture) { f.keys[0].Commitments[4] = f.keys[0].Commitments[3] }, "do not match", 0},
@@ -133,7 +134,7 @@ func TestShareAuditFollowsReshare(t *testing.T) {
 	current.keys[0].Generation = 1
 	shareAudit := ShareAudit{Keys: old.keys[:1], Operators: make(map[string]ShareSource), StallTimeout: time.Minute,
 		ReadKey: func(context.Context, *client.Key) (*client.Key, error) { return current.keys[0], nil }}
-	current.operators[3].shares[0].Share[0] ^= 1
+	current.operators[3].shares[0].PublicShare[0] ^= 1
 	for index := range current.operators {
 		shareAudit.Operators[getOperatorName(index)] = &current.operators[index]
 	}

@@ -26,7 +26,10 @@ func TestKeysSurviveReplacementOfWholePool(t *testing.T) {
 		scenario.Adversary{Behavior: cheat.InvalidShare, Operators: 1},
 		scenario.Adversary{Behavior: cheat.AccusationFlood, Operators: 1, Probability: new(0.2)})
 	l := newLifecycle(ctx, t, c)
+	credential := protocoltest.NewKey("spending").GetSigner()
+	protocoltest.Require(l.Administrator.EnrollSpendingKey(ctx, credential, nil))
 	keys := []*client.Key{protocoltest.Require(l.createKey(0)), protocoltest.Require(l.createKey(1))}
+	protocoltest.Require(l.Administrator.AuthorizeExport(ctx, keys[0].VaultID, credential))
 	_, oldShares := l.requireUsableKey(keys[0], 31)
 	l.joinOperators("spare", 2)
 	requireNoError(t, c.UpdatePlan(func(plan *cheat.Plan) { plan.StartTime = time.Now() }))
@@ -48,8 +51,10 @@ func TestKeysSurviveReplacementOfWholePool(t *testing.T) {
 	}
 	// The default margin is 26. The ejection of the one provable cheater does not wait for a repair.
 	for _, key := range slices.Concat(keys, stopLoad()) {
-		l.requireUsableKey(key, 25)
+		l.waitForProvenHolders(key, 25)
+		l.requireSignature(key, credential)
 	}
+	protocoltest.Require(l.Administrator.AuthorizeExport(ctx, keys[0].VaultID, credential))
 	current, mixed := l.requireUsableKey(keys[0], 25)
 	for index := 1; index <= 15; index++ {
 		mixed[index] = oldShares[index]

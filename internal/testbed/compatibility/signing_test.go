@@ -1,0 +1,91 @@
+//go:build linux
+
+package compatibility
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/frost"
+	"github.com/fuller-keyforge/keyforge/internal/group"
+)
+
+func (f *fixture) requireRefusal(expectedText string, arguments ...string) {
+	f.Helper()
+	if _, err := f.runKeyforge(arguments...); err == nil || !strings.Contains(err.Error(), expectedText) {
+		f.Fatalf("the error of keyforge %s is %.300v, expected %q", arguments[0], err, expectedText)
+	}
+}
+
+func listSignArguments(key client.Key, spendingKeyFile string) []string {
+	return []string{"sign", key.VaultID, "--message", "0102", "--spending-key", spendingKeyFile, "--json"}
+}
+
+func (f *fixture) requireSignature(key client.Key, spendingKeyFile string) {
+	f.Helper()
+	signed := decodeJSON[client.Signature](f, f.requireOutput(listSignArguments(key, spendingKeyFile)...)).Signature
+	if message := []byte{1, 2}; key.Curve == client.Ed25519 && !ed25519.Verify([]byte(key.PublicKey), message, signed) ||
+		key.Curve == client.Secp256k1 && !frost.VerifySignature(group.Secp256k1Group, key.PublicKey[1:], message, signed) {
+		f.Fatalf("the signature of vault %s is invalid", key.VaultID)
+	}
+}
+
+func TestReleasedKeysSignAfterTheEnrollmentDelay(t *testing.T) {
+	t.Setenv("KEYFORGE_ENROLLMENT_DELAY", "1s")
+	f := openFixture(t, currentBuild, extractArchive)
+	// The return of absentOperator would eject a dealer, and so reshare the keys.
+	f.startReadyNodes(currentBuild, slices.DeleteFunc(f.listActiveNodes(), isAbsentOperator)...)
+	f.requireOutput("spending-key", "create", "first.pem")
+	f.requireRefusal("needs protocol version 3", "spending-key", "enroll", "first.pem")
+	f.selectProtocolVersion(latestVersion)
+	f.requireOutput("spending-key", "enroll", "first.pem")
+	keys := decodeLines[client.Key](f, f.requireOutput("key", "list", "--json"))
+	f.waitForOutput(listSignArguments(keys[0], "first.pem")...)
+	archivedKeys, archivedCount := string(f.readFile(keysName)), 0
+	for _, key := range keys {
+		f.requireSignature(key, "first.pem")
+		if current := decodeJSON[client.Key](f, f.requireOutput("key", "get", key.VaultID, "--json")); strings.Contains(
+			archivedKeys, current.SessionID) {
+			archivedCount++
+		}
+	}
+	if t.Logf("%d of %d keys signed with their archived shares", archivedCount, len(keys)); archivedCount == 0 {
+		t.Fatal("a repair had replaced every archived generation")
+	}
+
+	key := decodeJSON[client.Key](f, f.requireOutput("key", "create", "new", "--json"))
+	f.requireOutput("spending-key", "create", "second.pem", "--algorithm", "p256")
+	f.requireRefusal("exists", "spending-key", "create", "second.pem")
+	f.requireOutput("spending-key", "enroll", "second.pem", "--spending-key", "first.pem")
+	f.requireRefusal("not the current spending key", listSignArguments(key, "first.pem")...)
+	f.requireSignature(key, "second.pem")
+	f.requireRefusal("needs a secp256k1 key", append(listSignArguments(key, "second.pem"), "--taproot")...)
+	f.requireRefusal("16385 bytes", append(listSignArguments(key, "second.pem"), "--message",
+		strings.Repeat("00", 16385))...)
+
+	holder := f.getNode(slices.DeleteFunc(key.Committee, isAbsentOperator)[0])
+	exportArguments := []string{"share", "export", key.PublicKey.String(), "--config", holder.Config}
+	f.requireRefusal("authorize-export", exportArguments...)
+	f.requireOutput("spending-key", "authorize-export", key.VaultID, "--spending-key", "second.pem")
+	f.requireOutput(exportArguments...)
+	f.verifyLedger()
+}
+
+func TestRevokedTenantCancelsAnEnrollment(t *testing.T) {
+	f := openArchive(t)
+	f.startReadyNodes(currentBuild, f.listActiveNodes()...)
+	f.selectProtocolVersion(latestVersion)
+	f.requireOutput("spending-key", "create", "key.pem")
+	f.requireOutput("spending-key", "enroll", "key.pem", "--profile", tenantProfileName)
+	f.requireOutput("admin", "revoke-tenant", "tenant-1")
+	f.requireRefusal("revoked", "key", "list", "--profile", tenantProfileName)
+	for _, subcommand := range []string{"status", "cancel"} {
+		output := string(f.requireOutput("spending-key", subcommand, "--profile", tenantProfileName))
+		if strings.Contains(output, "pending") != (subcommand == "status") {
+			t.Fatalf("spending-key %s printed %q", subcommand, output)
+		}
+	}
+}
