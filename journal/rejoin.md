@@ -28,11 +28,35 @@ The model checker in `internal/replication` explores every interleaving within s
 
 The whole rule has no counterexample in six models of 170,951 to 2,279,321 states. Four of them have three replicas, and the two with five make some steps atomic, so this is evidence and not a proof. `TestRandomFaults` and the cluster simulation run the real code.
 
+The model once shared no code with the replica. It now uses the real tally of a poll, and `TestModelIsSafe` also runs real replicas through 360 schedules of partitions and rollbacks. Each of eight planted defects in the rejoin code fails it.
+
 The model has no reads, and a model review found a gap there: a ReadIndex context was a counter that restarted at each boot, so a response to an earlier boot could confirm a new read. The context now includes the nonce (967943a).
+
+## Fences
+
+With one replica down and two restarted, service waited for an administrator. The first guess was that a leader that kept running proves that nothing is missing. It does not: the other three may have been partitioned from it, committed, and lost two disks. The running pair sees the same messages in both cases.
+
+| option | why not |
+|---|---|
+| A last message from a stopping replica | It misses crashes |
+| A lease | Safety would depend on clocks, and a slow reboot outlasts it |
+| Trusting a disk that has all that the leader saw it acknowledge | A copy from just before the partition has that too |
+
+So a replica promises its peers to drop the Raft messages of those that are down. Two running replicas that hold this *fence* from the previous boot of each restarted one know that the other three formed no quorum. The promise binds until at most one peer can hold it, which takes one probe after the fenced replica returns. The price: if both holders stop before it returns, the other three wait for either of them, or for an administrator. A short silent partition therefore fences nobody.
+
+## State from a compromised peer
+
+One snapshot message used to make a replica erase its state and load the sender's. Now two peers hash a snapshot at one index, and the copy is staged, checked against that digest, and must extend the local Merkle log. Three things then stalled in random runs:
+
+- Only one replica held the state after two disks were lost. The log now keeps an entry until four replicas have applied it.
+- Two holders without a leader stayed at different indices. The lower one now advances to the other's.
+- A replica that had copied the state became its only holder, and had no log to serve. After a cold rejoin it now copies the log too.
+
+Rebuilding tables from the records was not an option: they hold vault IDs and recovery data that records lack.
 
 ## Cost
 
-With fewer than three replicas running, all five must be reachable, or an administrator must name three intact disks. A cold rejoin also forces an election.
+With fewer than three replicas running and no fence, all five must be reachable, or an administrator must name three intact disks. A cold rejoin also forces an election.
 
 | event | time |
 |---|---|

@@ -46,6 +46,13 @@ groups:
         annotations:
           summary: "The node at {{ $labels.instance }} does not answer"
           runbook: docs/runbooks.md#keyforgenodedown
+      - alert: KeyforgeReplicaImpaired
+        expr: keyforge_referee_impaired == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk, link or CPU of the replica at {{ $labels.instance }} is slower than its peers'"
+          runbook: docs/runbooks.md#keyforgereplicaimpaired
       - alert: KeyforgeNodeNotReady
         expr: keyforge_ready == 0 unless on (instance) keyforge_operator_membership{state=~"ejected|retired"} == 1
         for: 2m

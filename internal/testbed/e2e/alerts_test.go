@@ -27,6 +27,7 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 	t.Setenv("KEYFORGE_REPAIR_LOST_AFTER", "3s")
 	ctx, s := t.Context(), scenario.NewDefault()
 	s.Cluster.Operators, s.Adversaries = 32, []scenario.Adversary{{Behavior: cheat.InvalidShare, Operators: 1}}
+	s.Faults = []scenario.Fault{{Action: scenario.SlowDisk, Target: "referee-follower"}}
 	c, err := localcluster.Start(ctx, s, localcluster.Options{Programs: programs})
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, c.Stop()) })
@@ -63,6 +64,10 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 
 	checkOutage(c.ListNodes(cluster.RoleCoordinator), requestKeys, "KeyforgeNodeDown", "KeyforgeDisputesFrequent")
 	checkOutage(referees[:3], nil, "KeyforgeNoLeader", "KeyforgeNodeNotReady")
+	removeDelay := c.DelaySyncs(referees[0], time.Second)
+	p.waitUntilFiring(nil, "KeyforgeReplicaImpaired")
+	removeDelay()
+	p.waitUntilClear()
 	// The pool has no spare operator, so repair cannot restore the margin.
 	checkOutage(operators[:6], nil, "KeyforgeOperatorsOffline", "KeyforgeKeysBelowMargin")
 	checkOutage(operators[:11], nil, "KeyforgeKeysBelowThreshold", "KeyforgeCannotIssue")
