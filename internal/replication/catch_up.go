@@ -35,6 +35,8 @@ type catchUp struct {
 	previous  EntryID
 	idleTicks int
 	transfer  *transfer
+	// sourceCompacted precedes the log of the source that made the transfer necessary.
+	sourceCompacted EntryID
 }
 
 func (c *catchUp) isAwaiting(requestID uint64) bool {
@@ -58,10 +60,31 @@ func (n *Node) suspendRaft(next *catchUp) {
 	n.setLeadership(Leadership{Term: n.log.term})
 }
 
+// isBackfilling reports whether the replica copies entries that its state includes already. It does so after the
+// state transfer of a cold rejoin, when two peers may lack them, and could not confirm a transfer from this replica.
+func (n *Node) isBackfilling() bool { return !n.log.containsEntryID(n.applied) }
+
+// startBackfill continues the log after start, if that lies between minIndex and the state, or else after the state.
+func (n *Node) startBackfill(start EntryID, minIndex uint64) {
+	if !n.catchUp.cold || start.Index <= minIndex || start.Index >= n.applied.Index || start.Term > n.applied.Term {
+		start = n.applied
+	}
+	n.catchUp.requestID = 0
+	n.log.resetEntries(start)
+	n.log.flushWrites(func() { n.requestEntriesAfter(start) })
+}
+
+func (n *Node) getCopyTarget() EntryID {
+	if n.isBackfilling() {
+		return n.applied
+	}
+	return n.catchUp.target
+}
+
 func (n *Node) requestEntriesAfter(previous EntryID) {
 	c := n.catchUp
 	c.requestID, c.transfer = 0, nil
-	if n.log.coversEntryID(c.target) {
+	if n.log.coversEntryID(n.getCopyTarget()) {
 		n.log.initialized = true
 		n.log.raiseTerm(max(c.term, n.log.getLast().Term))
 		n.log.flushWrites(n.startRaft)
@@ -74,7 +97,7 @@ func (n *Node) requestEntriesAfter(previous EntryID) {
 func (n *Node) sendCatchUpRequest() {
 	switch c := n.catchUp; {
 	case c.transfer == nil:
-		n.sendMessage(c.source, &logRequest{id: c.requestID, previous: c.previous, target: c.target})
+		n.sendMessage(c.source, &logRequest{id: c.requestID, previous: c.previous, target: n.getCopyTarget()})
 	case c.transfer.isConfirmed():
 		n.sendMessage(c.source, &stateRequest{id: c.requestID, sequence: c.transfer.durableCount, retransmit: true})
 	default:
@@ -125,6 +148,9 @@ func (n *Node) listPeersFrom(first *peer) []*peer {
 func (n *Node) replaceSource() {
 	c := n.catchUp
 	c.requestID, c.transfer = 0, nil
+	if n.isBackfilling() {
+		n.log.resetEntries(n.applied)
+	}
 	switch c.failureCount++; {
 	case c.failureCount < len(n.peers) && (!c.cold || n.sourceError != nil):
 		candidates := n.listPeersFrom(c.source)[1:]
@@ -168,6 +194,10 @@ func (n *Node) handleLogResponse(from *peer, m *logResponse) {
 	if !c.isAwaiting(m.id) || from != c.source || c.transfer != nil {
 		return
 	}
+	if n.isBackfilling() && m.result != logEntries {
+		n.startBackfill(m.compacted, c.previous.Index)
+		return
+	}
 	switch m.result {
 	case logEntries:
 		n.storeEntries(m.entries)
@@ -187,6 +217,7 @@ func (n *Node) handleLogResponse(from *peer, m *logResponse) {
 		if m.compacted.Index > c.previous.Index && n.log.containsEntryID(m.compacted) {
 			n.requestEntriesAfter(m.compacted)
 		} else {
+			c.sourceCompacted = m.compacted
 			n.startTransfer()
 		}
 	}
@@ -194,9 +225,9 @@ func (n *Node) handleLogResponse(from *peer, m *logResponse) {
 
 func (n *Node) storeEntries(entries []entry) {
 	c := n.catchUp
-	previous := c.previous
-	if len(entries) == 0 || n.applied.Index == 0 || previous.Index+uint64(len(entries)) > c.target.Index ||
-		!hasOrderedTerms(previous.Term, entries, c.target.Term) {
+	previous, target := c.previous, n.getCopyTarget()
+	if len(entries) == 0 || n.applied.Index == 0 || previous.Index+uint64(len(entries)) > target.Index ||
+		!hasOrderedTerms(previous.Term, entries, target.Term) {
 		n.rejectSource(errors.New("its entries do not lead to the requested one"))
 		return
 	}
@@ -204,7 +235,7 @@ func (n *Node) storeEntries(entries []entry) {
 		previous, entries = n.log.getEntryID(previous.Index+1), entries[1:]
 	}
 	if len(entries) > 0 {
-		if previous.Index < n.applied.Index {
+		if previous.Index < n.applied.Index && !n.isBackfilling() {
 			n.rejectSource(newDivergenceError(n.applied))
 			return
 		}

@@ -154,3 +154,21 @@ func TestFenceMustCoverEveryAbsentReplica(t *testing.T) {
 	c.startReplicas(restarted)
 	c.requireWaiting(restarted, "all five must compare")
 }
+
+func TestCopiedStateSurvivesLossOfBothSources(t *testing.T) {
+	c, ids := startCluster(t, 1, smallLimits)
+	c.closesLinks = true
+	c.commitCommands(ids[0], 100)
+	c.clock.Advance(time.Second)
+	c.partitionNetwork(ids[3:]...)
+	c.runUnderLoad(time.Second)
+	c.replaceDisk(ids[2], newEmptyDisk())
+	c.startReplicas(ids[2])
+	c.waitForConvergence(ids[:3]...)
+	for _, id := range ids[:2] {
+		c.replaceDisk(id, newEmptyDisk())
+		c.startReplicas(id)
+	}
+	c.removePartition()
+	c.waitForConvergence(ids...)
+}

@@ -168,11 +168,10 @@ func (n *Node) finishTransfer(t *transfer) {
 		n.config.Logger.Info("copied the state", "bytes", t.byteCount, "duration", n.config.Loop.Now()-t.startTime,
 			"applied_index", applied.Index)
 		n.applied, n.syncedIndex = applied, applied.Index
-		n.log.resetEntries(applied)
 		if err := n.config.StateMachine.Load(); err != nil {
 			n.stopOnError(fmt.Errorf("load the copied state: %w", err))
 			return
 		}
-		n.log.flushWrites(func() { n.requestEntriesAfter(applied) })
+		n.startBackfill(n.catchUp.sourceCompacted, 0)
 	})
 }
