@@ -9,11 +9,16 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/authorityfile"
+	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
@@ -75,5 +80,22 @@ func TestOnlyCurrentAdministratorsReachTheRecoveryCheck(t *testing.T) {
 	} {
 		request := &keyforgev1.RecoverReplicaRequest{RestartTerm: 1}
 		requireErrorText(t, s.openClient(t, name, client.Config{}).RecoverReplica(t.Context(), 0, request), expected)
+	}
+}
+
+func TestOnlyTheCurrentReplicaKeyForwardsForATenant(t *testing.T) {
+	s := startVersion3Service(t)
+	node := protocol.Party{Name: "referee-2", Key: ledgertest.NewParty("new").Key}
+	s.fixture.CommitAction(ledgertest.NewVRFKeyChange(s.fixture.GetView().GetAuthority(), "vrf-2", node))
+	for _, name := range []string{"referee-2", "new"} {
+		credentials := protocoltest.Require(identity.NewClientCredentials(name, protocoltest.NewKey(name)))
+		link := apilink.New(apilink.Options{Address: s.endpoints[0],
+			TLS: identity.NewReplicaClientConfig(credentials.Certificate, protocol.NewAuthorityTracker(s.fixture.Genesis))})
+		ctx, call := connect.NewClientContext(t.Context())
+		call.RequestHeader().Set("Keyforge-Caller", ledgertest.NewParty("alice").Key.String())
+		_, err := link.Service.GetCredentials(ctx, new(keyforgev1.GetCredentialsRequest))
+		if link.Close(); (err == nil) != (name == "new") {
+			t.Errorf("the error for key %s is %v", name, err)
+		}
 	}
 }
