@@ -15,7 +15,7 @@ In the profile of one silent session, 21 dealers spent 59% on creating and check
 | ff83456 | 219 / 273 | 582 / 730 |
 | c8a6eac, with the changes below and those to the unanimous path | 183 / 258 | 478 / 647 |
 
-- **One combination per member.** Earlier, commit e7945bd let members check a dispute's dealings in one random combination: 402 to 302 ms, measured on another day.
+- **One combination per member.** Earlier, commit e7945bd let members check a dispute's dealings in one random combination: 402 to 302 ms, measured on another day. It was [removed as unsafe](two-verifiers.md).
 - **Batch verification** (eb3a290) saves the leader 12 ms on Ed25519 and 26 ms on secp256k1.
 - **Bucket method for secp256k1** (59e7d9a): 5.2 to 4.3 ms for one proof's 189 points, and 39 to 16 ms for a batch's 1,200.
 - **Pad tags from the dealer's shares** save 4 ms on Ed25519 (computed).

@@ -24,6 +24,10 @@ Whether a share is valid depends on one point: c·G - f(i)·G must equal pad·G.
 - The receipt first held a hash of the proof, so that one signature covered both. A second signature, which is not stored, saves 32 bytes per receipt, and the flood case needed them.
 - Summing does not work for a reshare: Lagrange weights make the chunks unbounded, and are unknown while dealers justify. A disputed reshare keeps one group per dealer.
 
+## Holding the limit against liars
+
+Dealers that added recipients made a key take 39 KB, because each set of dealers needs its own recovery group. Requiring the exact set was not enough. Ten members that each accept another dealer cause ten groups, and 31 receipts for ten recipients exceed 20 KB even in one group (both computed). So all dealers get one recipient set, the record drops justified dealers until it fits, and t dealers that still do not fit justify again. `TestFaultyMembersCannotMakeAKeyExceed20KB` measures at most 17,910 bytes of record and recovery data on secp256k1. Dropping the rarest recipient sets first let liars exclude ten honest dealers, so dealers that are recipients themselves now go first.
+
 ## Cost
 
-Proofs are not stored, so an outside checker sees that each dealer signed for each absent member, but relies on the referee for having verified the encryption. The referee is already trusted not to lie.
+Proofs are not stored, so an outside checker sees that each dealer signed for each absent member, but relies on [two replicas](two-verifiers.md) for having verified the encryption.

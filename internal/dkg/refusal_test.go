@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -31,6 +32,8 @@ func TestInvalidShareConvictsADealerThatFallsSilent(t *testing.T) {
 				e.Message = nil
 				h.restartMember(h.cluster.GetOperator(s.GetMember(7)))
 				h.loop.Schedule(10*time.Second, func() { h.coordinators[e.From].HandleConnect(e.To) })
+			} else if _, isRefusal := e.Message.(*message.Refusal); isRefusal && h.loop.Now() > time.Second {
+				e.Message = nil // The harness does not stop the timers of the replaced member.
 			}
 		},
 	} {
@@ -56,6 +59,27 @@ func TestInvalidShareConvictsADealerThatFallsSilent(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestInvalidShareConvictsItsDealerAfterARedraw(t *testing.T) {
+	cluster := protocoltest.NewCluster(7, 7, 5)
+	h, s := newHarness(t, cluster), cluster.NewSession(group.Ed25519)
+	s.Dealings[0], h.offline[s.GetMember(2).SigningKey] = s.CorruptShares(1, 0b1000000, 1), true
+	// Two earlier sessions take both dispute slots.
+	h.filter = func(e *envelope) { dropFrom(s, e, 0b10) }
+	h.startSession(cluster.NewSession(group.Ed25519))
+	h.startSession(cluster.NewSession(group.Ed25519))
+	h.loop.Advance(100 * time.Millisecond)
+	h.filter = func(e *envelope) {
+		if sent, isDealing := e.Message.(*message.DealResponse); isDealing && sent.SessionID == s.SessionID {
+			substituteDealings(s, e)
+		}
+	}
+	h.startSession(s)
+	if h.loop.Advance(time.Minute); h.aborts[s.SessionID].Reason != dispute.AbortMemberOffline {
+		t.Fatalf("the abort reason is %d, expected AbortMemberOffline", h.aborts[s.SessionID].Reason)
+	}
+	h.requireEjected(s, 0b1, protocol.OffenseInvalidShare)
 }
 
 func TestArchiveServesOnlyMembersAndOnlyEightTimes(t *testing.T) {
