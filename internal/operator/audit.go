@@ -168,6 +168,9 @@ func (a *outcomeAudit) handleBatch(replica int, batch *message.CertifiedOutcomeB
 
 // isMissing reports whether the outcome gives the operator something that the stream has not.
 func (a *outcomeAudit) isMissing(certified *validity.Outcome) bool {
+	if certified == nil {
+		return false
+	}
 	outcome, signingKey := certified.GetOutcome(), a.stream.node.signingKey
 	if _, isKnown := slices.BinarySearch(a.knownIndices, outcome.LedgerIndex); isKnown {
 		return false

@@ -102,5 +102,8 @@ func (n *Node) verifyOutcomeResponse(response *message.CertifiedOutcomeResponse)
 	if err != nil {
 		return nil, err
 	}
+	if outcomes[0] == nil {
+		return nil, errors.New("the key record belongs to another descriptor")
+	}
 	return outcomes[0], nil
 }

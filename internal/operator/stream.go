@@ -188,7 +188,9 @@ func (s *outcomeStream) handleBatch(replica int, batch *message.CertifiedOutcome
 		var outcomes []*validity.Outcome
 		outcomes, err = validity.VerifyOutcomes(checkpoint, claims, batch.BatchProof, sessions.findEndorsement)
 		for index, outcome := range outcomes {
-			derivations = append(derivations, deriveShare(outcome, sessions[index].receiver, n.signingKey, epochs))
+			if outcome != nil { // The audit treats the others as omitted.
+				derivations = append(derivations, deriveShare(outcome, sessions[index].receiver, n.signingKey, epochs))
+			}
 		}
 	}, func() {
 		if s.request != request {

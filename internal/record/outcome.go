@@ -73,10 +73,13 @@ func AbbreviateClaim(index uint64, issued *Record, threshold int) *OutcomeClaim 
 		Omitted: &OmittedTranscript{SessionID: issue.SessionID, Offset: uint32(len(before)), Constant: constant}}
 }
 
-// ExpandEntry returns Entry with the transcript that endorsed yields. It requires Omitted.
-func (o *OutcomeClaim) ExpandEntry(session *protocol.Session, endorsed protocol.Transcript) (entry, transcript []byte) {
+// ExpandEntry returns Entry with the transcript that endorsed yields, and that transcript. It requires Omitted.
+func (o *OutcomeClaim) ExpandEntry(
+	session *protocol.Session, endorsed protocol.Transcript,
+) ([]byte, *protocol.Transcript) {
+	const transcriptBytesPerMember = 200
 	endorsed.Commitments = slices.Concat(o.Omitted.Constant, endorsed.Commitments[session.Group.GetPointSize():])
-	transcript = wire.Encode(&endorsed)
 	offset := min(uint64(o.Omitted.Offset), uint64(len(o.Entry)))
-	return slices.Concat(o.Entry[:offset], transcript, o.Entry[offset:]), transcript
+	entry := append(make([]byte, 0, len(o.Entry)+transcriptBytesPerMember*len(session.Members)), o.Entry[:offset]...)
+	return append(wire.Append(entry, &endorsed), o.Entry[offset:]...), &endorsed
 }

@@ -23,6 +23,9 @@ type EndorsementFinder func(protocol.SessionID) (*protocol.Session, *protocol.Tr
 
 // VerifyOutcomes checks that checkpoint contains the closing records of claims, which are in ledger order.
 // findEndorsement may be nil, which refuses claims that omit their transcript.
+//
+// An element of the result is nil if no header of the record names the claim's descriptor. That is no error, because
+// before protocol version 3 a faulty leader could commit such a record, and every replica then serves it.
 func VerifyOutcomes(
 	checkpoint *CertifiedCheckpoint, claims []*record.OutcomeClaim, proof record.Proof, findEndorsement EndorsementFinder,
 ) ([]*Outcome, error) {
@@ -63,7 +66,8 @@ func expandClaim(claim *record.OutcomeClaim, findEndorsement EndorsementFinder) 
 		return nil, nil, err
 	}
 	if key := verified.outcome.Record; key == nil || key.Dispute != nil ||
-		!bytes.Equal(wire.Append(make([]byte, 0, len(transcript)), &key.Transcript), transcript) {
+		key.GetQualified() != transcript.GetQualified() || !bytes.Equal(key.Commitments, transcript.Commitments) ||
+		!bytes.Equal(key.Ciphertexts, transcript.Ciphertexts) {
 		return nil, nil, errors.New("the record does not hold the endorsed transcript")
 	}
 	return verified, entry, nil
@@ -83,7 +87,7 @@ func decodeFullClaim(claim *record.OutcomeClaim) (*Outcome, error) {
 	session := &protocol.Session{Descriptor: claim.Descriptor, Context: claim.Descriptor.ComputeContext()}
 	isAuthentic := func(header protocol.Header) bool { return session.VerifyHeader(&header) == nil }
 	if len(session.GetDealers()) != len(session.Members) || !slices.ContainsFunc(key.Headers, isAuthentic) {
-		return nil, errors.New("the key record belongs to another descriptor")
+		return nil, nil
 	}
 	if claim.Recovery != nil && (key.Dispute == nil || claim.Recovery.ComputeDigest() != key.Dispute.RecoveryDigest) {
 		return nil, errors.New("the key record does not name this recovery data")

@@ -58,7 +58,11 @@ func TestOutcomeNeedsItsCertifiedRecordDescriptorAndRecoveryData(t *testing.T) {
 			claims = append(claims, claim)
 		}
 		proof := protocoltest.Require(log.ProveBatchInclusion([]uint64{index}))
-		return getError(validity.VerifyOutcomes(log.CertifiedCheckpoint, claims, proof, nil))
+		outcomes, err := validity.VerifyOutcomes(log.CertifiedCheckpoint, claims, proof, nil)
+		if slices.Contains(outcomes, nil) {
+			return errors.New("an outcome is nil")
+		}
+		return err
 	}
 	keepClaim, changeTime := func(*record.OutcomeClaim) {}, func(c *record.OutcomeClaim) { c.Entry[1] ^= 1 }
 	if err := verifyClaims(keepClaim); err != nil {
