@@ -54,6 +54,12 @@ func (s *server) GetStatus(
 		response.Operators = append(response.Operators, entry)
 	}
 	if requireAuditor(ctx) == nil {
+		if request.GetIncludeFailedHolders() {
+			response.FailedHolders = make(map[uint64]uint64, len(replica.FailedHolders))
+			for issueIndex, failed := range replica.FailedHolders {
+				response.FailedHolders[issueIndex] = uint64(failed)
+			}
+		}
 		for _, tenant := range view.Registry.ListTenants() {
 			response.Tenants = append(response.Tenants, &keyforgev1.TenantStatus{Name: tenant.Name,
 				PublicKey: tenant.Key.String(), Revoked: tenant.IsRevoked})

@@ -372,9 +372,11 @@ func (x *ErrorDetail) GetRetryAfterMs() uint32 {
 type GetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Answer from the replica that was called, even if it is not the leader.
-	Local         bool `protobuf:"varint,1,opt,name=local,proto3" json:"local,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Local bool `protobuf:"varint,1,opt,name=local,proto3" json:"local,omitempty"`
+	// Set failed_holders. Administrators and auditors only.
+	IncludeFailedHolders bool `protobuf:"varint,2,opt,name=include_failed_holders,json=includeFailedHolders,proto3" json:"include_failed_holders,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetStatusRequest) Reset() {
@@ -414,6 +416,13 @@ func (x *GetStatusRequest) GetLocal() bool {
 	return false
 }
 
+func (x *GetStatusRequest) GetIncludeFailedHolders() bool {
+	if x != nil {
+		return x.IncludeFailedHolders
+	}
+	return false
+}
+
 // GetStatusResponse comes from the leader or, if there is none, from the replica that was called.
 type GetStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -441,7 +450,10 @@ type GetStatusResponse struct {
 	Coordinators         []*NodeStatus     `protobuf:"bytes,17,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
 	Operators            []*OperatorStatus `protobuf:"bytes,18,rep,name=operators,proto3" json:"operators,omitempty"`
 	// Administrators only.
-	Tenants       []*TenantStatus `protobuf:"bytes,19,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	Tenants []*TenantStatus `protobuf:"bytes,19,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	// By the ledger index of a key, the members that failed its latest possession check under this leader.
+	// Bit i stands for share index i+1.
+	FailedHolders map[uint64]uint64 `protobuf:"bytes,25,rep,name=failed_holders,json=failedHolders,proto3" json:"failed_holders,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,6 +617,13 @@ func (x *GetStatusResponse) GetOperators() []*OperatorStatus {
 func (x *GetStatusResponse) GetTenants() []*TenantStatus {
 	if x != nil {
 		return x.Tenants
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetFailedHolders() map[uint64]uint64 {
+	if x != nil {
+		return x.FailedHolders
 	}
 	return nil
 }
@@ -1183,9 +1202,10 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x18keyforge/v1/status.proto\x12\vkeyforge.v1\"`\n" +
 	"\vErrorDetail\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.keyforge.v1.ReasonR\x06reason\x12$\n" +
-	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"(\n" +
+	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"^\n" +
 	"\x10GetStatusRequest\x12\x14\n" +
-	"\x05local\x18\x01 \x01(\bR\x05local\"\x8b\x06\n" +
+	"\x05local\x18\x01 \x01(\bR\x05local\x124\n" +
+	"\x16include_failed_holders\x18\x02 \x01(\bR\x14includeFailedHolders\"\xa7\a\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1208,7 +1228,11 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\breferees\x18\x10 \x03(\v2\x17.keyforge.v1.NodeStatusR\breferees\x12;\n" +
 	"\fcoordinators\x18\x11 \x03(\v2\x17.keyforge.v1.NodeStatusR\fcoordinators\x129\n" +
 	"\toperators\x18\x12 \x03(\v2\x1b.keyforge.v1.OperatorStatusR\toperators\x123\n" +
-	"\atenants\x18\x13 \x03(\v2\x19.keyforge.v1.TenantStatusR\atenants\"v\n" +
+	"\atenants\x18\x13 \x03(\v2\x19.keyforge.v1.TenantStatusR\atenants\x12X\n" +
+	"\x0efailed_holders\x18\x19 \x03(\v21.keyforge.v1.GetStatusResponse.FailedHoldersEntryR\rfailedHolders\x1a@\n" +
+	"\x12FailedHoldersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"v\n" +
 	"\aProblem\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x16\n" +
 	"\x06remedy\x18\x02 \x01(\tR\x06remedy\x12\x12\n" +
@@ -1314,7 +1338,7 @@ func file_keyforge_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_keyforge_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_keyforge_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_keyforge_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_keyforge_v1_status_proto_goTypes = []any{
 	(Reason)(0),                // 0: keyforge.v1.Reason
 	(OperatorState)(0),         // 1: keyforge.v1.OperatorState
@@ -1331,6 +1355,7 @@ var file_keyforge_v1_status_proto_goTypes = []any{
 	(*GetSessionResponse)(nil), // 12: keyforge.v1.GetSessionResponse
 	(*Session)(nil),            // 13: keyforge.v1.Session
 	(*SessionMember)(nil),      // 14: keyforge.v1.SessionMember
+	nil,                        // 15: keyforge.v1.GetStatusResponse.FailedHoldersEntry
 }
 var file_keyforge_v1_status_proto_depIdxs = []int32{
 	0,  // 0: keyforge.v1.ErrorDetail.reason:type_name -> keyforge.v1.Reason
@@ -1339,18 +1364,19 @@ var file_keyforge_v1_status_proto_depIdxs = []int32{
 	8,  // 3: keyforge.v1.GetStatusResponse.coordinators:type_name -> keyforge.v1.NodeStatus
 	9,  // 4: keyforge.v1.GetStatusResponse.operators:type_name -> keyforge.v1.OperatorStatus
 	10, // 5: keyforge.v1.GetStatusResponse.tenants:type_name -> keyforge.v1.TenantStatus
-	1,  // 6: keyforge.v1.OperatorStatus.state:type_name -> keyforge.v1.OperatorState
-	13, // 7: keyforge.v1.GetSessionResponse.session:type_name -> keyforge.v1.Session
-	2,  // 8: keyforge.v1.Session.state:type_name -> keyforge.v1.SessionState
-	14, // 9: keyforge.v1.Session.members:type_name -> keyforge.v1.SessionMember
-	0,  // 10: keyforge.v1.Session.reason:type_name -> keyforge.v1.Reason
-	7,  // 11: keyforge.v1.Session.problem:type_name -> keyforge.v1.Problem
-	3,  // 12: keyforge.v1.SessionMember.state:type_name -> keyforge.v1.MemberState
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	15, // 6: keyforge.v1.GetStatusResponse.failed_holders:type_name -> keyforge.v1.GetStatusResponse.FailedHoldersEntry
+	1,  // 7: keyforge.v1.OperatorStatus.state:type_name -> keyforge.v1.OperatorState
+	13, // 8: keyforge.v1.GetSessionResponse.session:type_name -> keyforge.v1.Session
+	2,  // 9: keyforge.v1.Session.state:type_name -> keyforge.v1.SessionState
+	14, // 10: keyforge.v1.Session.members:type_name -> keyforge.v1.SessionMember
+	0,  // 11: keyforge.v1.Session.reason:type_name -> keyforge.v1.Reason
+	7,  // 12: keyforge.v1.Session.problem:type_name -> keyforge.v1.Problem
+	3,  // 13: keyforge.v1.SessionMember.state:type_name -> keyforge.v1.MemberState
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_keyforge_v1_status_proto_init() }
@@ -1364,7 +1390,7 @@ func file_keyforge_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keyforge_v1_status_proto_rawDesc), len(file_keyforge_v1_status_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -64,8 +64,10 @@ func (p *planner) addStatus(replica *status.Replica) {
 func (p *planner) addFailureStatus(replica *status.Replica) {
 	var provable, unprovable ledger.KeyGroup
 	names := make(map[string]bool)
+	replica.FailedHolders = make(map[uint64]protocol.IndexSet, len(p.failures))
 	for _, issueIndex := range slices.Sorted(maps.Keys(p.failures)) {
 		key := p.failures[issueIndex]
+		replica.FailedHolders[issueIndex] = key.failed
 		if len(key.session.Members)-key.failed.Count() < int(p.Genesis.Threshold) {
 			unprovable.AddKey(issueIndex)
 			continue

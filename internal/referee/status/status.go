@@ -53,6 +53,8 @@ type Replica struct {
 	// The remaining fields are set only on the leader.
 	OpenSessionCount, DisputedSessionCount, QueuedRequestCount int
 	Operators                                                  map[protocol.OperatorID]OperatorCounts
+	// FailedHolders holds, by issue index, the members that failed the latest possession check of a current generation.
+	FailedHolders map[uint64]protocol.IndexSet
 }
 
 // AddProblem adds a problem with a formatted description.
