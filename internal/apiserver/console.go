@@ -30,8 +30,8 @@ func (s consoleSource) ReadView(ctx context.Context) (view *ledger.View, isCurre
 	return s.Backend.GetView(), isCurrent
 }
 
-func (s consoleSource) ReadStatus(ctx context.Context) (*keyforgev1.GetStatusResponse, error) {
-	return s.GetStatus(ctx, new(keyforgev1.GetStatusRequest))
+func (s consoleSource) ReadStatus(ctx context.Context, isLocal bool) (*keyforgev1.GetStatusResponse, error) {
+	return s.GetStatus(ctx, &keyforgev1.GetStatusRequest{Local: isLocal, IncludeFailedHolders: true})
 }
 
 func (s consoleSource) FindSession(ctx context.Context, sessionID string) *keyforgev1.Session {

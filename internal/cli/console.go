@@ -7,12 +7,15 @@ import (
 	"crypto/subtle"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -70,8 +73,6 @@ type consoleRelay struct {
 	endpoints []string
 	transport *http.Transport
 	token     string
-	// endpointIndex is that of the replica that served last, which holds the scan of key margins.
-	endpointIndex atomic.Int64
 }
 
 func newConsoleRelay(call *clientInvocation) (*consoleRelay, error) {
@@ -108,7 +109,7 @@ func (r *consoleRelay) ServeHTTP(response http.ResponseWriter, request *http.Req
 		writeRelayError(response, request, err)
 		return
 	}
-	(&httputil.ReverseProxy{Transport: r.transport, ErrorHandler: writeRelayError,
+	(&httputil.ReverseProxy{Transport: r.transport, ErrorHandler: writeRelayError, ModifyResponse: checkConsoleResponse,
 		Rewrite: func(relayed *httputil.ProxyRequest) {
 			relayed.Out.Header.Del("Cookie")
 			relayed.Out.URL, relayed.Out.Host = &url.URL{Scheme: "https", Host: endpoint, Path: console.Path + page,
@@ -116,31 +117,54 @@ func (r *consoleRelay) ServeHTTP(response http.ResponseWriter, request *http.Req
 		}}).ServeHTTP(response, request)
 }
 
-// writeRelayError keeps the browser reloading, so that an open console recovers with the referee.
-func writeRelayError(response http.ResponseWriter, _ *http.Request, err error) {
-	response.Header().Set("Refresh", "5")
-	http.Error(response, fmt.Sprintf("No referee replica answers: %v\nThis page retries every 5 seconds.", err),
-		http.StatusServiceUnavailable)
+// consoleRefusal is an error response of a replica that is not a page of the console.
+type consoleRefusal struct {
+	statusCode int
+	body       []byte
 }
 
-// selectEndpoint returns a replica that knows a leader or, if there is none, any replica that answers.
-func (r *consoleRelay) selectEndpoint(ctx context.Context) (endpoint string, err error) {
-	firstIndex := int(r.endpointIndex.Load())
-	for offset := range r.endpoints {
-		index := (firstIndex + offset) % len(r.endpoints)
-		probe, cancel := context.WithTimeout(ctx, replicaProbeTimeout)
-		status, probeErr := r.client.GetReplicaStatus(probe, index)
-		if cancel(); probeErr != nil {
-			err = probeErr
-			continue
-		}
-		r.endpointIndex.Store(int64(index))
-		if endpoint = r.endpoints[index]; status.GetLeader() != "" {
-			break
+func (r *consoleRefusal) Error() string {
+	return fmt.Sprintf("The replica refuses the request: %s", r.body)
+}
+
+func checkConsoleResponse(response *http.Response) error {
+	if response.StatusCode < http.StatusBadRequest || response.Header.Get("Content-Type") == console.HTMLType {
+		return nil
+	}
+	body, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // A partial body still helps the reader.
+	return &consoleRefusal{response.StatusCode, body}
+}
+
+// writeRelayError responds with a page that retries, so that an open console recovers with the referee.
+func writeRelayError(response http.ResponseWriter, _ *http.Request, err error) {
+	if refused, isRefusal := errors.AsType[*consoleRefusal](err); isRefusal {
+		console.WriteErrorPage(response, refused.statusCode, refused.Error())
+	} else {
+		console.WriteErrorPage(response, http.StatusServiceUnavailable, fmt.Sprint("No referee replica answers: ", err))
+	}
+}
+
+// selectEndpoint returns the first replica that knows a leader or, if there is none, the first that answers.
+// A stable choice lets one replica continue its scan of key margins.
+func (r *consoleRelay) selectEndpoint(ctx context.Context) (string, error) {
+	const gracePeriod = 500 * time.Millisecond // For the other replicas, after the first response.
+	ctx, cancel := context.WithTimeout(ctx, replicaProbeTimeout)
+	defer cancel()
+	hasLeader, probeErrors := make([]bool, len(r.endpoints)), make([]error, len(r.endpoints))
+	var probes sync.WaitGroup
+	for index := range r.endpoints {
+		probes.Go(func() {
+			status, err := r.client.GetReplicaStatus(ctx, index)
+			if hasLeader[index], probeErrors[index] = status.GetLeader() != "", err; err == nil {
+				time.AfterFunc(gracePeriod, cancel)
+			}
+		})
+	}
+	probes.Wait()
+	for _, index := range []int{slices.Index(hasLeader, true), slices.Index(probeErrors, nil)} {
+		if index >= 0 {
+			return r.endpoints[index], nil
 		}
 	}
-	if endpoint == "" {
-		return "", err
-	}
-	return endpoint, nil
+	return "", probeErrors[0]
 }

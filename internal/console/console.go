@@ -1,5 +1,5 @@
-// Package console renders the referee's read-only web console. It has no scripts, and shows no vault
-// IDs. The API server authenticates its requests.
+// Package console renders the referee's read-only web console. It shows no vault IDs.
+// The API server authenticates its requests.
 package console
 
 import (
@@ -7,11 +7,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"strconv"
 	"time"
+
+	g "maragu.dev/gomponents"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/export"
@@ -21,14 +23,15 @@ import (
 // Path is the prefix of every console URL on the API port. Links are relative to it.
 const Path = "/console/"
 
-const htmlType = "text/html; charset=utf-8"
+// HTMLType is the content type of every page, error pages included.
+const HTMLType = "text/html; charset=utf-8"
 
 // Source is the replica that serves the console. Its methods are called concurrently.
 type Source interface {
 	// ReadView returns the local ledger. isCurrent is false if no quorum confirmed that it is complete.
 	ReadView(ctx context.Context) (view *ledger.View, isCurrent bool)
-	// ReadStatus returns the leader's status or, without a leader, the replica's own.
-	ReadStatus(ctx context.Context) (*keyforgev1.GetStatusResponse, error)
+	// ReadStatus returns the leader's status or, without a leader or if isLocal is set, the replica's own.
+	ReadStatus(ctx context.Context, isLocal bool) (*keyforgev1.GetStatusResponse, error)
 	// FindSession returns the session with a hex ID, or nil if the replica cannot describe it.
 	FindSession(ctx context.Context, sessionID string) *keyforgev1.Session
 }
@@ -44,48 +47,70 @@ type console struct {
 func NewHandler(source Source, logger *slog.Logger, getTime func() time.Time) http.Handler {
 	c := &console{source: source, logger: logger, getTime: getTime}
 	routes := http.NewServeMux()
-	routes.Handle("GET "+Path+"{$}", c.newRoute(htmlType, c.renderOverview))
-	routes.Handle("GET "+Path+"verdict", c.newRoute(htmlType, c.renderVerdict))
-	routes.Handle("GET "+Path+"evidence", c.newRoute("application/json", c.renderEvidence))
+	for pattern, build := range map[string]pageBuilder{
+		"{$}": buildOverviewPage, "search": buildSearchPage, "session": buildSessionPage, "verdict": buildVerdictPage,
+		"key": buildKeyPage, "keys": buildKeyListPage, "operator": buildOperatorPage, "operators": buildOperatorListPage,
+	} {
+		routes.Handle("GET "+Path+pattern, c.newRoute(build))
+	}
+	routes.HandleFunc("GET "+Path+"evidence", c.serveEvidence)
 	return routes
 }
 
-// newRoute buffers the output of render, so that a failure yields an error status and no partial page.
-func (c *console) newRoute(contentType string, render func(io.Writer, *http.Request) error) http.HandlerFunc {
+type pageBuilder func(s *snapshot, query url.Values) (page, error)
+
+func (c *console) newRoute(build pageBuilder) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
-		var body bytes.Buffer
-		switch err := render(&body, request); {
+		var p page
+		s, err := c.readSnapshot(request.Context())
+		if err == nil {
+			p, err = build(s, request.URL.Query())
+		}
+		statusCode := http.StatusOK
+		switch {
+		case err != nil && !s.IsCurrent: // The ledger may lack the record, or a state transfer is replacing it.
+			statusCode, p = http.StatusServiceUnavailable,
+				newErrorPage("Page unavailable", "The replica cannot show this page until it has caught up with a quorum.")
+			p.content = append(p.content, s.buildProblems())
 		case errors.Is(err, ledger.ErrNotFound):
-			http.Error(response, err.Error(), http.StatusNotFound)
+			statusCode, p = http.StatusNotFound, newErrorPage("Not found", err.Error())
 		case err != nil:
 			c.logger.Error("console request failed", "path", request.URL.Path, "error", err)
-			http.Error(response, "internal error; see the replica's log", http.StatusInternalServerError)
-		default:
-			header := response.Header()
-			header.Set("Content-Type", contentType)
-			header.Set("Content-Security-Policy",
-				"default-src 'none'; style-src 'unsafe-inline'; img-src data:; frame-ancestors 'none'")
-			header.Set("Cache-Control", "no-store")
-			header.Set("Referrer-Policy", "no-referrer")
-			header.Set("X-Content-Type-Options", "nosniff")
-			_, _ = body.WriteTo(response) // The client has disconnected.
+			WriteErrorPage(response, http.StatusInternalServerError, "The replica cannot read its ledger; see its log.")
+			return
+		case p.redirectURL != "":
+			response.Header().Set("Location", p.redirectURL) // http.Redirect would add Path, which the relay replaces.
+			response.WriteHeader(http.StatusSeeOther)
+			return
 		}
+		p.content = append(g.Group{s.buildQuorumWarning()}, p.content...)
+		s.writePage(response, statusCode, p)
 	}
 }
 
-func parseLedgerIndex(request *http.Request) (uint64, error) {
-	index, err := strconv.ParseUint(request.FormValue("index"), 10, 64)
+func parseLedgerIndex(text string) (uint64, error) {
+	index, err := strconv.ParseUint(text, 10, 64)
 	if err != nil {
-		return 0, fmt.Errorf("ledger index %q: %w", request.FormValue("index"), ledger.ErrNotFound)
+		return 0, fmt.Errorf("ledger index %q: %w", text, ledger.ErrNotFound)
 	}
 	return index, nil
 }
 
-func (c *console) renderEvidence(output io.Writer, request *http.Request) error {
-	index, err := parseLedgerIndex(request)
-	if err != nil {
-		return err
+// serveEvidence buffers the file, so that a failure yields an error status and no partial download.
+func (c *console) serveEvidence(response http.ResponseWriter, request *http.Request) {
+	var file bytes.Buffer
+	index, err := parseLedgerIndex(request.FormValue("index"))
+	if err == nil {
+		view, _ := c.source.ReadView(request.Context())
+		err = export.WriteEvidence(&file, view, index)
 	}
-	view, _ := c.source.ReadView(request.Context())
-	return export.WriteEvidence(output, view, index)
+	switch {
+	case errors.Is(err, ledger.ErrNotFound):
+		http.Error(response, err.Error(), http.StatusNotFound)
+	case err != nil:
+		http.Error(response, err.Error(), http.StatusInternalServerError)
+	default:
+		setResponseHeaders(response, "application/json")
+		_, _ = file.WriteTo(response) // The client has disconnected.
+	}
 }

@@ -73,11 +73,11 @@ func TestMarginScanCoversEveryCurrentGenerationAcrossPageLoads(t *testing.T) {
 	slices.Sort(expectedMargins)
 
 	var scanner marginScanner
-	if partial := protocoltest.Require(scanner.advanceScan(f.GetView(), ledgertest.Now, 20)); partial.Scan != nil ||
+	if partial := protocoltest.Require(scanner.advanceScan(snapshot{View: f.GetView()}, 20)); partial.Scan != nil ||
 		partial.ProgressPercent >= 100 {
 		t.Fatalf("20 of 35 rows yield %+v, expected no result", partial)
 	}
-	scan := protocoltest.Require(scanner.advanceScan(f.GetView(), ledgertest.Now, 20)).Scan
+	scan := protocoltest.Require(scanner.advanceScan(snapshot{View: f.GetView()}, 20)).Scan
 	if !maps.Equal(scan.KeyCountByMargin, expectedCounts) ||
 		!slices.EqualFunc(scan.Keys, expectedMargins[:listedKeyCount], func(key keyMargin, margin int) bool {
 			return key.Margin == margin

@@ -1,7 +1,6 @@
 package console
 
 import (
-	_ "embed"
 	"fmt"
 	"time"
 
@@ -11,21 +10,8 @@ import (
 	h "maragu.dev/gomponents/html"
 )
 
-// Pages use gomponents because html/template calls methods by reflection, which makes the linker keep
-// every exported method of the program, and so enlarges each operator process. See journal/console.md.
-
-//go:embed style.css
-var styleSheet string
-
-func buildDocument(title string, extraHead g.Node, body ...g.Node) g.Node {
-	return h.Doctype(h.HTML(h.Lang("en"),
-		h.Head(h.Meta(h.Charset("utf-8")), h.Meta(h.Name("viewport"), h.Content("width=device-width, initial-scale=1")),
-			h.Link(h.Rel("icon"), h.Href("data:,")), h.TitleEl(g.Text(title)), h.StyleEl(g.Raw(styleSheet)), extraHead),
-		h.Body(body...)))
-}
-
 func buildSection(label string, children ...g.Node) g.Node {
-	return h.Section(h.Aria("label", label), g.Group(children))
+	return h.Section(h.Aria("label", label), h.Data("key", label), g.Group(children))
 }
 
 func buildHeading(title string, aside g.Node) g.Node {
@@ -36,30 +22,38 @@ func buildField(name string, value ...g.Node) g.Node {
 	return g.Group{h.Dt(g.Text(name)), h.Dd(value...)}
 }
 
-func buildMarker(class, tooltip string) g.Node {
-	return h.Span(h.Class("marker "+class), g.If(tooltip != "", h.Title(tooltip)))
+func buildMarker(class string, attributes ...g.Node) g.Node {
+	return h.Span(h.Class("marker "+class), g.Group(attributes))
 }
 
 func buildLegend(entries []series) g.Node {
 	return h.Div(h.Class("legend"), g.Map(entries, func(entry series) g.Node {
-		return h.Span(buildMarker(entry.Class, ""), g.Text(entry.Name))
+		return h.Span(buildMarker(entry.Class), g.Text(entry.Name))
 	}))
 }
 
-func buildHeaderCells(names ...string) g.Node {
-	return g.Map(names, func(name string) g.Node { return h.Th(g.Text(name)) })
-}
+func buildLink(target, text string) g.Node { return h.A(h.Href(target), g.Text(text)) }
 
-func buildNumberHeader(name, tooltip string) g.Node {
-	return h.Th(h.Class("number"), g.If(tooltip != "", h.Title(tooltip)), g.Text(name))
-}
+func buildEmphasis(class, text string) g.Node { return h.Strong(h.Class(class), g.Text(text)) }
 
-// buildNumberCell emphasizes text in the color of severityClass, unless that is empty.
-func buildNumberCell(text, severityClass string) g.Node {
-	if severityClass == "" {
-		return h.Td(h.Class("number"), g.Text(text))
+// showIfCurrent hides a value that only a leader with a quorum knows.
+func (s *snapshot) showIfCurrent(value g.Node) g.Node {
+	if !s.IsCurrent {
+		return g.Text("unknown")
 	}
-	return h.Td(h.Class("number"), h.Strong(h.Class(severityClass), g.Text(text)))
+	return value
+}
+
+type integer interface{ int | int64 | uint64 }
+
+func buildNumber[T integer](number T) g.Node { return g.Text(formatNumber(number)) }
+
+// formatCount returns count and noun, which has a regular plural.
+func formatCount[T integer](count T, noun string) string {
+	if count != 1 {
+		noun += "s"
+	}
+	return formatNumber(count) + " " + noun
 }
 
 func formatEvidenceFileName(ledgerIndex uint64) string {
@@ -72,7 +66,7 @@ func buildEvidenceLink(ledgerIndex uint64, text string) g.Node {
 }
 
 // formatNumber separates thousands with commas.
-func formatNumber[T int | uint64](number T) string {
+func formatNumber[T integer](number T) string {
 	return message.NewPrinter(language.English).Sprint(number)
 }
 

@@ -2,13 +2,14 @@ package console
 
 import (
 	"cmp"
-	"encoding/hex"
+	"maps"
 	"slices"
 	"sort"
 	"sync"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
@@ -16,26 +17,40 @@ const (
 	// maxMarginRowCount limits the closed sessions that one page load reads. A larger ledger takes several loads.
 	maxMarginRowCount = 1 << 20
 	listedKeyCount    = 10
+	maxScanPause      = 2 * time.Minute
 )
 
-// keyMargin is the current generation of a key that lacks a holder.
+// keyMargin counts the holders of a key's current generation.
 type keyMargin struct {
-	PublicKey   string
 	LedgerIndex uint64
-	// OnlineCount counts the holders that could sign now. LiveCount is the count that repair acts on.
-	OnlineCount, LiveCount int
-	// Margin is OnlineCount minus the threshold.
+	// UsableCount counts the holders that are online and have not failed the key's latest possession check.
+	// LiveCount is the count that repair acts on.
+	UsableCount, LiveCount int
+	// Margin is UsableCount minus the threshold.
 	Margin int
 }
 
-// marginScan is a pass over all current generations of one view.
+func (s *snapshot) computeMargin(issueIndex uint64, members []record.EpochID) keyMargin {
+	key := keyMargin{LedgerIndex: issueIndex, LiveCount: s.Registry.CountLiveHolders(members)}
+	failed := s.getFailedHolders(issueIndex)
+	for offset, member := range members {
+		if !s.Registry.Operators[member.Operator].IsUnavailable() && !failed.Contains(protocol.Index(offset+1)) {
+			key.UsableCount++
+		}
+	}
+	key.Margin = key.UsableCount - int(s.Genesis.Threshold)
+	return key
+}
+
+// marginScan is a pass over all current generations of one snapshot.
 type marginScan struct {
-	Time time.Time
-	// Keys lists those with the least margin, oldest first among equals.
+	snapshot
+	// Keys lists those with the least margin, oldest first among equals. Each lacks a holder.
 	Keys             []keyMargin
 	KeyCountByMargin map[int]int
+	// FailureCounts counts the keys whose latest possession check each operator failed.
+	FailureCounts map[protocol.OperatorID]int
 
-	view      *ledger.View
 	nextIndex uint64
 }
 
@@ -47,19 +62,43 @@ type margins struct {
 	ProgressPercent uint64
 }
 
+func (m margins) countUnusableKeys() (keyCount int) {
+	if m.Scan != nil {
+		for margin, count := range m.Scan.KeyCountByMargin {
+			if margin < 0 {
+				keyCount += count
+			}
+		}
+	}
+	return keyCount
+}
+
 // marginScanner scans only while pages are requested, so an unused console costs nothing.
 type marginScanner struct {
 	mutex             sync.Mutex
 	running, complete *marginScan
+	lastRequestTime   time.Time
 }
 
-// advanceScan reads at most rowLimit closed sessions. It starts a scan of view unless an earlier one is incomplete.
-func (m *marginScanner) advanceScan(view *ledger.View, now time.Time, rowLimit int) (margins, error) {
+// advanceScan reads at most rowLimit closed sessions. It starts a scan of s unless an earlier one is incomplete.
+func (m *marginScanner) advanceScan(s snapshot, rowLimit int) (margins, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	scan := cmp.Or(m.running, &marginScan{Time: now, view: view, KeyCountByMargin: make(map[int]int)})
+	if last := m.complete; last != nil && last.Size == s.Size && last.Registry == s.Registry &&
+		maps.Equal(last.Status.GetFailedHolders(), s.Status.GetFailedHolders()) {
+		unchanged := *last
+		unchanged.Time = s.Time
+		return margins{&unchanged, 100}, nil
+	}
+	// The progress of a scan whose page was closed describes an old state.
+	if s.Time.Sub(m.lastRequestTime) > maxScanPause {
+		m.running, m.complete = nil, nil
+	}
+	m.lastRequestTime = s.Time
+	scan := cmp.Or(m.running, &marginScan{snapshot: s, KeyCountByMargin: make(map[int]int),
+		FailureCounts: make(map[protocol.OperatorID]int)})
 	m.running = nil // A failed scan is discarded.
-	nextIndex, err := scan.view.ScanClosedSessions(scan.nextIndex, rowLimit, func(closed *ledger.ClosedSession) bool {
+	nextIndex, err := scan.ScanClosedSessions(scan.nextIndex, rowLimit, func(closed *ledger.ClosedSession) bool {
 		if closed.IsCurrent() {
 			scan.addKey(closed)
 		}
@@ -68,31 +107,20 @@ func (m *marginScanner) advanceScan(view *ledger.View, now time.Time, rowLimit i
 	if scan.nextIndex = nextIndex; err != nil {
 		return margins{}, err
 	}
-	if nextIndex < scan.view.Size {
+	if nextIndex < scan.Size {
 		m.running = scan
-		return margins{m.complete, 100 * nextIndex / scan.view.Size}, nil
-	}
-	for index, key := range scan.Keys {
-		record, err := scan.view.GetKeyRecord(key.LedgerIndex)
-		if err != nil {
-			return margins{}, err
-		}
-		scan.Keys[index].PublicKey = hex.EncodeToString(record.PublicKey)
+		return margins{m.complete, 100 * nextIndex / scan.Size}, nil
 	}
 	m.complete = scan
 	return margins{scan, 100}, nil
 }
 
 func (s *marginScan) addKey(closed *ledger.ClosedSession) {
-	key := keyMargin{LedgerIndex: closed.CloseIndex, LiveCount: s.view.Registry.CountLiveHolders(closed.Members)}
-	for _, member := range closed.Members {
-		if operator := s.view.Registry.Operators[member.Operator]; !operator.IsRemoved() &&
-			operator.Availability == record.AvailabilityOnline {
-			key.OnlineCount++
-		}
+	key := s.computeMargin(closed.CloseIndex, closed.Members)
+	for index := range (s.getFailedHolders(closed.CloseIndex) & protocol.NewIndexRange(len(closed.Members))).All() {
+		s.FailureCounts[closed.Members[index-1].Operator]++
 	}
-	key.Margin = key.OnlineCount - int(s.view.Genesis.Threshold)
-	if s.KeyCountByMargin[key.Margin]++; min(key.OnlineCount, key.LiveCount) == len(closed.Members) {
+	if s.KeyCountByMargin[key.Margin]++; min(key.UsableCount, key.LiveCount) == len(closed.Members) {
 		return
 	}
 	rank := sort.Search(len(s.Keys), func(index int) bool {

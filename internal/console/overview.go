@@ -3,84 +3,91 @@ package console
 import (
 	"cmp"
 	"fmt"
-	"io"
 	"maps"
-	"net/http"
+	"net/url"
 	"slices"
-	"time"
+
+	g "maragu.dev/gomponents"
+	h "maragu.dev/gomponents/html"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 )
 
-// overview is the data of the main page.
-type overview struct {
-	*ledger.View
-	IsCurrent bool
-	Time      time.Time
-	Status    *keyforgev1.GetStatusResponse
-	Window    window
-	Plots     []plot
-	Domains   []*domain
-	Margins   margins
-	Verdicts  []verdict
+func buildOverviewPage(s *snapshot, query url.Values) (page, error) {
+	const title = "Overview"
+	if !s.IsCurrent {
+		return newPage(title, s.buildProblems(), s.buildTotals(), g.If(len(s.Registry.Verdicts) > 0, s.buildVerdicts())), nil
+	}
+	activity, activityErr := s.buildActivity(cmp.Or(query.Get("window"), defaultWindowName))
+	margins, err := s.buildMargins()
+	domains := s.listDomains()
+	return newPage(title, s.buildProblems(), s.buildTotals(), buildOutages(domains), margins, activity,
+		buildPool(domains), s.buildVerdicts()), cmp.Or(activityErr, err)
 }
 
-// domain is the part of the pool in one failure domain.
-type domain struct {
-	Name      string
-	Operators []*keyforgev1.OperatorStatus
-	// UnavailableCount counts offline, lost and unregistered operators, and RetiredCount includes retiring ones.
-	OnlineCount, UnavailableCount, RetiredCount, EjectedCount int
-	LateDealingCount, ExclusionCount                          uint64
+func buildConnectedCount(nodes []*keyforgev1.NodeStatus) g.Node {
+	unreachable := slices.DeleteFunc(slices.Clone(nodes), (*keyforgev1.NodeStatus).GetConnected)
+	text := fmt.Sprintf("%d of %d", len(nodes)-len(unreachable), len(nodes))
+	if len(unreachable) > 0 {
+		return buildEmphasis("caution", text)
+	}
+	return g.Text(text)
 }
 
-func (c *console) renderOverview(output io.Writer, request *http.Request) (err error) {
-	windowName := cmp.Or(request.FormValue("window"), defaultWindowName)
-	windowIndex := slices.IndexFunc(windows, func(w window) bool { return w.Name == windowName })
-	if windowIndex < 0 {
-		return fmt.Errorf("window %q: %w", windowName, ledger.ErrNotFound)
+func (s *snapshot) buildTotals() g.Node {
+	buildTotal := func(name string, value g.Node, format string, arguments ...any) g.Node {
+		return h.Div(buildField(name, h.B(value), h.Small(g.Textf(format, arguments...))))
 	}
-	page := overview{Window: windows[windowIndex]}
-	if page.Status, err = c.source.ReadStatus(request.Context()); err != nil {
-		return err
-	}
-	page.View, page.IsCurrent = c.source.ReadView(request.Context())
-	page.Time, page.Domains = c.getTime(), listDomains(page.Status.GetOperators())
-	buckets, err := readActivity(page.View, page.Time, page.Window.bucketWidth)
-	if err != nil {
-		return err
-	}
-	page.Plots = buildPlots(buckets, page.Window.bucketWidth)
-	if page.Margins, err = c.margins.advanceScan(page.View, page.Time, maxMarginRowCount); err != nil {
-		return err
-	}
-	for _, recorded := range slices.Backward(page.Registry.Verdicts) {
-		page.Verdicts = append(page.Verdicts, newVerdict(page.View, recorded))
-	}
-	return page.buildPage().Render(output)
+	counters, status := s.Counters, s.Status
+	return buildSection("Totals", h.Dl(h.Class("totals"),
+		g.If(s.IsCurrent, g.Group{
+			buildTotal("Issued keys", buildNumber(counters.Keys), "%s", formatCount(counters.Reshares, "reshare")),
+			buildTotal("Open sessions", g.Textf("%d", status.GetOpenSessionCount()), "%d disputed, %d queued",
+				status.GetDisputedSessionCount(), status.GetQueuedRequestCount()),
+			buildTotal("Unanimous sessions", buildNumber(counters.UnanimousSessions), "%s disputed, %s aborted",
+				formatNumber(counters.DisputedSessions), formatNumber(counters.AbortedSessions)),
+			buildTotal("Verdicts", buildNumber(len(s.Registry.Verdicts)), "in %s ledger entries", formatNumber(s.Size))}),
+		buildTotal("Connected replicas", buildConnectedCount(status.GetReferees()), "Leader: %s",
+			cmp.Or(status.GetLeader(), "none")),
+		buildTotal("Connected coordinators", buildConnectedCount(status.GetCoordinators()), "")))
 }
 
-// listDomains returns the domains with the most unavailable operators first.
-func listDomains(operators []*keyforgev1.OperatorStatus) []*domain {
-	domainByName := make(map[string]*domain)
-	for _, operator := range operators {
-		d := cmp.Or(domainByName[operator.GetFailureDomain()], &domain{Name: operator.GetFailureDomain()})
-		domainByName[d.Name], d.Operators = d, append(d.Operators, operator)
-		d.LateDealingCount += operator.GetLateDealingCount()
-		d.ExclusionCount += operator.GetExclusionCount()
-		switch operator.GetState() {
-		case keyforgev1.OperatorState_OPERATOR_STATE_ONLINE:
-			d.OnlineCount++
-		case keyforgev1.OperatorState_OPERATOR_STATE_EJECTED:
-			d.EjectedCount++
-		case keyforgev1.OperatorState_OPERATOR_STATE_RETIRING, keyforgev1.OperatorState_OPERATOR_STATE_RETIRED:
-			d.RetiredCount++
-		default:
-			d.UnavailableCount++
+func (s *snapshot) buildActivity(windowName string) (g.Node, error) {
+	index := slices.IndexFunc(windows, func(w window) bool { return w.Name == windowName })
+	if index < 0 {
+		return nil, fmt.Errorf("window %q: %w", windowName, ledger.ErrNotFound)
+	}
+	buckets, err := readActivity(s.View, s.Time, windows[index].bucketWidth)
+	links := g.Map(windows, func(w window) g.Node {
+		return h.A(h.Href("?window="+w.Name+"#activity"), g.If(w.Name == windowName, h.Aria("current", "true")),
+			g.Text(w.Name))
+	})
+	return buildSection("Activity", h.ID("activity"), buildHeading("Activity", h.Nav(h.Aria("label", "Period"), links)),
+		h.Div(h.Class("plots"), g.Map(buildPlots(buckets, windows[index].bucketWidth), buildFigure))), err
+}
+
+func (s *snapshot) buildMargins() (g.Node, error) {
+	const title = "Keys with the least margin"
+	scan, percent := s.Margins.Scan, s.Margins.ProgressPercent
+	progress := g.If(percent < 100,
+		h.P(g.Textf("A new scan of all keys is at %d%%, and continues while this page is open.", percent)))
+	if scan == nil {
+		return buildSection("Margins", buildHeading(title, nil), progress), nil
+	}
+	var links g.Group
+	keyCount, fullMargin := 0, int(s.Genesis.CommitteeSize)-int(s.Genesis.Threshold)
+	for _, margin := range slices.Sorted(maps.Keys(scan.KeyCountByMargin)) {
+		if keyCount += scan.KeyCountByMargin[margin]; margin < fullMargin {
+			links = append(links, buildLink(fmt.Sprint("keys?max_margin=", margin),
+				fmt.Sprintf("%s at %d or less", formatCount(keyCount, "key"), margin)))
 		}
 	}
-	return slices.SortedFunc(maps.Values(domainByName), func(a, b *domain) int {
-		return cmp.Or(cmp.Compare(b.UnavailableCount, a.UnavailableCount), cmp.Compare(a.Name, b.Name))
-	})
+	if len(links) == 0 {
+		links = g.Group{g.Text("No key lacks a holder.")}
+	}
+	table, err := scan.buildKeyTable(scan.Keys)
+	return buildSection("Margins",
+		buildHeading(title, h.Small(g.Text("Margin is usable holders minus the threshold, at "+formatTime(scan.Time)))),
+		h.P(h.Class("links"), links), table, progress), err
 }

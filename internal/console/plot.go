@@ -15,7 +15,9 @@ const (
 
 // plot is a chart of stacked bars. Offsets are percentages of its area, from the top left.
 type plot struct {
-	Title                 string
+	Title string
+	// Summary is the tooltip of the last bar, for readers without a pointer.
+	Summary               string
 	Series                []series
 	Columns               []column
 	ValueTicks, TimeTicks []tick
@@ -80,7 +82,7 @@ func (p *plot) addColumns(buckets []bucket, describeBucket func(*bucket) (values
 		c, y := column{X: 100 * float64(index) / bucketCount, Tooltip: label + " UTC: " + tooltip}, 100.0
 		for seriesIndex, value := range values {
 			if height := 100 * value / float64(step*valueTickCount); height > 0 {
-				y -= height
+				y, p.Summary = y-height, "Last bar, "+c.Tooltip
 				c.Segments = append(c.Segments, segment{y, height, p.Series[seriesIndex].Class})
 			}
 		}
@@ -124,5 +126,6 @@ func buildFigure(p plot) g.Node {
 			}))
 	})
 	return h.Figure(h.FigCaption(h.H3(g.Text(p.Title)), buildLegend(p.Series)),
-		h.Div(h.Class("area"), h.SVG(h.Role("img"), h.Aria("label", p.Title), valueAxis, timeAxis, columns)))
+		h.Div(h.Class("area"), h.SVG(h.Role("img"), h.Aria("label", p.Title), valueAxis, timeAxis, columns)),
+		h.Small(g.Text(p.Summary)))
 }

@@ -2,84 +2,59 @@ package console
 
 import (
 	"fmt"
-	"io"
-	"maps"
-	"net/http"
+	"net/url"
 	"slices"
-	"strings"
 
 	g "maragu.dev/gomponents"
 	h "maragu.dev/gomponents/html"
 
-	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
-	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
-type verdict struct {
-	*ledger.Verdict
-	Culprit *ledger.Operator
-}
+func formatVerdictURL(ledgerIndex uint64) string { return fmt.Sprint("verdict?index=", ledgerIndex) }
 
-func newVerdict(view *ledger.View, recorded *ledger.Verdict) verdict {
-	return verdict{recorded, view.Registry.Operators[recorded.Operator]}
-}
-
-func (c *console) renderVerdict(output io.Writer, request *http.Request) error {
-	index, err := parseLedgerIndex(request)
-	if err != nil {
-		return err
+func (s *snapshot) buildVerdicts() g.Node {
+	t := newTable(5, "Ejected operator", "Time", "Offense", "Meaning", "Evidence")
+	for _, v := range slices.Backward(s.Registry.Verdicts) {
+		t.addRow(v.LedgerIndex, buildLink(formatVerdictURL(v.LedgerIndex), s.Registry.Operators[v.Operator].Name),
+			g.Text(formatTime(v.Time.ToTime())), g.Text(v.Offense.String()),
+			h.Div(h.Class("wide"), g.Text(explainOffense(v.Offense))), buildEvidenceLink(v.LedgerIndex, "Download"))
 	}
-	view, _ := c.source.ReadView(request.Context())
-	evidence, err := view.GetEvidence(index)
+	return buildSection("Verdicts", buildHeading("Verdicts", nil), t.buildNode(),
+		g.If(len(t.rows) == 0, h.P(g.Text("No operator has been ejected."))))
+}
+
+// buildVerdictPage judges the stored evidence again, and shows the result.
+func buildVerdictPage(s *snapshot, query url.Values) (page, error) {
+	index, err := parseLedgerIndex(query.Get("index"))
 	if err != nil {
-		return err
+		return page{}, err
+	}
+	evidence, err := s.GetEvidence(index)
+	if err != nil {
+		return page{}, err
 	}
 	judged, err := evidence.Judge()
 	if err != nil {
-		return err
+		return page{}, err
 	}
-	v := newVerdict(view, view.Registry.ListVerdicts(index-1, 1)[0])
-	return v.buildPage(judged.Explanation, c.source.FindSession(request.Context(), v.SessionID.String())).Render(output)
-}
-
-// buildPage shows finding, the result of judging the stored evidence again. session may be nil.
-func (v verdict) buildPage(finding string, session *keyforgev1.Session) g.Node {
-	return buildDocument(fmt.Sprintf("Verdict %d: Keyforge console", v.LedgerIndex), nil,
-		h.Header(h.H1(g.Textf("%s was ejected for %s", v.Culprit.Name, v.Offense)), h.A(h.Href("./"), g.Text("Overview"))),
-		h.Main(
-			buildSection("Verdict", buildHeading("What the evidence proves", nil),
-				h.P(g.Text(explainOffense(v.Offense)+" An honest operator never signs that, however slow or disconnected it is.")),
-				h.Dl(h.Class("fields"),
-					buildField("Finding", g.Text(finding)),
-					buildField("Operator", g.Textf("%s, of failure domain %s", v.Culprit.Name, v.Culprit.FailureDomain)),
-					buildField("Signing key", h.Code(g.Text(v.Culprit.SigningKey.String()))),
-					buildField("Recorded", g.Textf("%s, at ledger index %d", formatTime(v.Time.ToTime()), v.LedgerIndex)))),
-			buildSection("Session", buildHeading("Session", nil),
-				h.Dl(h.Class("fields"), buildField("ID", h.Code(g.Text(v.SessionID.String()))), buildSessionFields(session))),
-			buildSection("Evidence", buildHeading("Verify it yourself", nil),
-				h.P(buildEvidenceLink(v.LedgerIndex, "Download the evidence"),
-					g.Text(". It holds no vault ID, and checking it needs only the genesis file:")),
-				h.Pre(g.Textf("keyforge-verify evidence %s --genesis genesis.json", formatEvidenceFileName(v.LedgerIndex))))))
-}
-
-func buildSessionFields(session *keyforgev1.Session) g.Group {
-	if session == nil {
-		return nil
-	}
-	fields := g.Group{buildField("State", g.Textf("%s; %s, generation %d", statustext.FormatEnum(session.GetState()),
-		session.GetCurve(), session.GetGeneration()))}
-	namesByState := make(map[keyforgev1.MemberState][]string)
-	for _, member := range session.GetMembers() {
-		namesByState[member.GetState()] = append(namesByState[member.GetState()], member.GetOperator())
-	}
-	for _, state := range slices.Sorted(maps.Keys(namesByState)) {
-		names, explanation := namesByState[state], statustext.ExplainMemberState(state)
-		fields = append(fields, buildField(fmt.Sprint(len(names), " ", statustext.FormatEnum(state)),
-			g.Text(strings.Join(names, ", ")), g.If(explanation != "", h.Small(g.Textf(" (%s)", explanation)))))
-	}
-	return fields
+	v := s.Registry.ListVerdicts(index-1, 1)[0]
+	culprit := s.Registry.Operators[v.Operator]
+	return newPage(fmt.Sprintf("%s was ejected for %s", culprit.Name, v.Offense),
+		buildSection("Verdict", buildHeading("What the evidence proves", nil),
+			h.P(g.Text(explainOffense(v.Offense)+" An honest operator never signs that, however slow or disconnected it is.")),
+			h.Dl(h.Class("fields"),
+				buildField("Finding", g.Text(s.Registry.ExplainVerdict(evidence, judged))),
+				buildField("Operator", buildOperatorLink(culprit.Name), g.Text(", of failure domain "+culprit.FailureDomain)),
+				buildField("Signing key", h.Code(g.Text(culprit.SigningKey.String()))),
+				buildField("Recorded", g.Textf("%s, at ledger index %d", formatTime(v.Time.ToTime()), index)),
+				buildField("Effect", g.Text("It is never drawn again, and its shares no longer count. It is still a member of "),
+					buildLink("keys?operator="+url.QueryEscape(culprit.Name), formatCount(culprit.CountKeys(), "key"))))),
+		s.buildSession(v.SessionID),
+		buildSection("Evidence", buildHeading("Verify it yourself", nil),
+			h.P(buildEvidenceLink(index, "Download the evidence"),
+				g.Text(". It holds no vault ID, and checking it needs only the genesis file:")),
+			h.Pre(g.Textf("keyforge-verify evidence %s --genesis genesis.json", formatEvidenceFileName(index))))), nil
 }
 
 func explainOffense(offense protocol.Offense) string {

@@ -22,7 +22,24 @@ describe('the console in a browser', { timeout: 300_000 }, () => {
   let culprit: string;
   const browserErrors: string[] = [];
 
-  const getSection = (name: string): Locator => page.getByRole('region', { name });
+  const getSection = (name: string): Locator => page.getByRole('region', { name, exact: true });
+  const getHealth = (text: string | RegExp): Locator => page.getByRole('status').filter({ hasText: text });
+
+  /** Has the open page update itself, as it does when its tab becomes visible, until locator matches. */
+  async function refreshUntilVisible(locator: Locator): Promise<void> {
+    while (!(await locator.isVisible())) {
+      await page.evaluate('document.dispatchEvent(new Event("visibilitychange"))');
+      await setTimeout(POLL_INTERVAL_MS);
+    }
+  }
+
+  async function searchByKeyboard(text: string, expectedUrl: RegExp): Promise<void> {
+    await page.goto(link);
+    for (let count = 0; count < 4; count++) await page.keyboard.press('Tab');
+    await page.keyboard.insertText(text);
+    await page.keyboard.press('Enter');
+    await page.waitForURL(expectedUrl);
+  }
 
   async function saveScreenshot(name: string): Promise<void> {
     const directory = process.env.SCREENSHOT_DIRECTORY;
@@ -43,6 +60,7 @@ describe('the console in a browser', { timeout: 300_000 }, () => {
     const executablePath = process.env.CHROMIUM ?? execFileSync('sh', ['-c', 'command -v chromium'], { encoding: 'utf8' }).trim();
     browser = await chromium.launch({ executablePath, args: ['--disable-background-networking', '--disable-component-update', '--disable-sync'] });
     page = await browser.newPage({ viewport: { width: 1200, height: 600 } });
+    page.on('pageerror', (error) => browserErrors.push(error.message));
     page.on('console', (message) => browserErrors.push(message.text()));
   });
 
@@ -54,10 +72,10 @@ describe('the console in a browser', { timeout: 300_000 }, () => {
 
   test('a healthy cluster has bars in both plots of each period, and shows no vault ID', async () => {
     await reloadUntilCount(getSection('Pool').getByTitle(/: online/), 31);
-    assert.equal(await page.getByRole('status').innerText(), 'Ready');
+    await refreshUntilVisible(getHealth('Ready'));
     for (const period of ['24h', '5m']) {
       await page.getByRole('link', { name: period, exact: true }).click();
-      await page.waitForURL(`${link}?window=${period}`);
+      await page.waitForURL(`${link}?window=${period}#activity`);
       assert.equal(await page.locator('[aria-current]').innerText(), period);
       for (const name of [/per hour/, /latency/]) {
         const bar = await page.getByRole('img', { name }).locator('rect[class]').last().boundingBox();
@@ -70,7 +88,7 @@ describe('the console in a browser', { timeout: 300_000 }, () => {
 
   test('a verdict is explained, and its downloaded evidence passes keyforge-verify', async () => {
     await getSection('Verdicts').getByRole('link', { name: culprit }).click();
-    assert.match(await page.getByRole('region', { name: 'Verdict', exact: true }).innerText(), /signed a share for member \d+/);
+    assert.match(await getSection('Verdict').innerText(), new RegExp(`${culprit} signed a share for operator-\\d+ that`));
     assert.match(await getSection('Session').innerText(), new RegExp(`1 ejected\\s+${culprit}`));
     await saveScreenshot('verdict');
     const [download] = await Promise.all([page.waitForEvent('download'), page.getByRole('link', { name: 'Download' }).click()]);
@@ -79,36 +97,88 @@ describe('the console in a browser', { timeout: 300_000 }, () => {
     assert.match(execFileSync(`${cluster.program}-verify`, args, { encoding: 'utf8' }), new RegExp(`${culprit}.*invalid-share`));
   });
 
-  test('a failed domain comes first, and lowers the margin of its keys', async () => {
+  test('search by keyboard finds a key and an operator, and shows other input as text', async () => {
+    await searchByKeyboard(` 0x${publicKey.toUpperCase()} `, /\/key\?index=/);
+    assert.equal(await getSection('Holders').getByRole('link').count(), 31);
+    await saveScreenshot('key');
+    await searchByKeyboard(culprit, /\/operator\?name=/);
+    assert.match(await getSection('Operator').innerText(), /ejected since \d{4}-/);
+    await searchByKeyboard('<b>x</b>', /\/search\?/);
+    assert.equal(await page.locator('h1').innerText(), 'Search for "<b>x</b>"');
+  });
+
+  test('a refresh names the operators of a failed domain, and keeps focus, selection, input and scroll offset', async () => {
+    await page.goto(link);
+    await page.getByRole('searchbox').fill('unfinished');
+    const focused = getSection('Verdicts').getByRole('link', { name: culprit });
+    await focused.focus();
+    await focused.selectText();
+    const initialBox = await focused.boundingBox();
+
     const operators = (await cluster.listNodes()).filter((node) => node.role === 'operator' && node.name !== culprit);
     const domain = operators.at(-1)?.failure_domain ?? '';
     const failed = operators.filter((node) => node.failure_domain === domain);
     for (const node of failed) process.kill(node.pid, 'SIGKILL');
     const cells = new RegExp(`^${publicKey} \\d+ 31 ${31 - failed.length} ${10 - failed.length}$`);
-    await reloadUntilCount(getSection('Margins').getByRole('row', { name: cells }), 1);
-    await reloadUntilCount(getSection('Pool').getByTitle(/: offline/), failed.length);
+    await refreshUntilVisible(getSection('Margins').getByRole('row', { name: cells }));
+    assert.deepEqual((await getSection('Outages').getByRole('link').allInnerTexts()).sort(), failed.map(({ name }) => name).sort());
+    assert.match(await getSection('Outages').innerText(), /offline\s+\d{4}-.* UTC/);
     assert.ok((await getSection('Pool').getByRole('row').nth(1).innerText()).startsWith(domain));
     assert.ok((await getSection('Problems').innerText()).includes(`${failed.length} of ${failed.length} in ${domain}`));
+    assert.match(await getSection('Problems').innerText(), /referee-\d since \d{4}-/);
+    assert.match(await page.getByRole('status').innerText(), /problem/);
+
+    assert.deepEqual(await page.evaluate('[document.activeElement.textContent, getSelection().toString()]'), [culprit, culprit]);
+    assert.equal(await page.getByRole('searchbox').inputValue(), 'unfinished');
+    const shift = ((await focused.boundingBox())?.y ?? NaN) - (initialBox?.y ?? NaN);
+    assert.ok(Math.abs(shift) < 3, `the focused link moved by ${shift} pixels`);
     await saveScreenshot('failed-domain');
   });
 
-  test('a phone needs no horizontal scrolling of the page', async () => {
+  test('the header of every page counts the keys that cannot sign, and a list has them all', async () => {
+    await page.goto(`${link}operators`);
+    const online = await page.getByRole('row', { name: /online/ }).getByRole('link').allInnerTexts();
+    for (const node of await cluster.listNodes()) if (online.slice(20).includes(node.name)) process.kill(node.pid, 'SIGKILL');
+    await refreshUntilVisible(getHealth(/keys? cannot sign/));
+    await page.goto(link);
+    await saveScreenshot('cannot-sign');
+    await page.getByRole('link', { name: /at -1 or less/ }).click();
+    await page.waitForURL(/max_margin/);
+    assert.equal(await page.getByRole('row', { name: /cannot sign/ }).count(), parseInt(await page.getByRole('status').innerText()));
+  });
+
+  test('a phone shows every cell without horizontal scrolling', async () => {
     await page.setViewportSize({ width: 380, height: 700 });
     await page.emulateMedia({ colorScheme: 'dark' });
-    await saveScreenshot('phone');
-    assert.equal(await page.evaluate('document.documentElement.scrollWidth'), 380);
+    for (const [index, path] of ['', 'keys', 'operators', `search?query=${publicKey}`, `search?query=${culprit}`].entries()) {
+      await page.goto(link + path);
+      await saveScreenshot(`phone-${index}`);
+      const rightEdges = await page.evaluate<number[]>('[...document.querySelectorAll("td, dd")].map((cell) => cell.getBoundingClientRect().right)');
+      assert.ok(rightEdges.length > 0 && Math.max(...rightEdges) <= 380, `a cell of /${path} ends at ${Math.max(...rightEdges)}`);
+      assert.equal(await page.evaluate('document.documentElement.scrollWidth'), 380);
+    }
     await page.setViewportSize({ width: 1200, height: 600 });
   });
 
-  test('without a quorum the page still loads and says so', async () => {
+  test('without a quorum the page says so, and shows no availability', async () => {
     for (const node of (await cluster.listNodes()).filter(({ role }) => role === 'referee').slice(0, 3)) process.kill(node.pid, 'SIGKILL');
-    await reloadUntilCount(page.getByText('Cannot issue keys'), 1);
-    assert.match(await getSection('Problems').innerText(), /no quorum.*referee-1, referee-2, referee-3/s);
+    await reloadUntilCount(getHealth('No quorum'), 1);
+    assert.match(await getSection('Problems').innerText(), /referee-1 is unreachable.*referee-2 is unreachable.*referee-3 is unreachable/s);
+    assert.equal(await getSection('Pool').or(getSection('Margins')).or(getSection('Activity')).count(), 0);
     await saveScreenshot('no-quorum');
+    await page.goto(`${link}search?query=${publicKey}`);
+    assert.equal(await getSection('Holders').getByRole('cell', { name: 'unknown' }).count(), 31);
     assert.deepEqual(browserErrors, []);
   });
 
   test('a link with another token is refused', async () => {
-    assert.equal((await page.goto(`${link.slice(0, -2)}/`))?.status(), 404);
+    assert.equal((await fetch(`${link.slice(0, -2)}/`)).status, 404);
+  });
+
+  test('a page that cannot update itself says that its data is old', async () => {
+    relay?.kill();
+    await refreshUntilVisible(getHealth('Not current'));
+    assert.match(await page.getByRole('alert').innerText(), /old data, from \d{4}-.*does not respond/);
+    await saveScreenshot('stale');
   });
 });

@@ -1,0 +1,59 @@
+package console
+
+import (
+	"context"
+	"time"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+)
+
+// snapshot is the state of the cluster from which one page is built.
+type snapshot struct {
+	*ledger.View
+	// IsCurrent is set if a quorum confirmed the view and Status is the leader's. Availability is unknown otherwise.
+	IsCurrent bool
+	Time      time.Time
+	Status    *keyforgev1.GetStatusResponse
+	// Margins is empty unless IsCurrent is set.
+	Margins margins
+	// describeSession is Source.FindSession for the page's request.
+	describeSession func(protocol.SessionID) *keyforgev1.Session
+}
+
+// readSnapshot also returns a snapshot with an error, for the error page.
+func (c *console) readSnapshot(ctx context.Context) (s *snapshot, err error) {
+	s = &snapshot{Time: c.getTime()}
+	s.describeSession = func(id protocol.SessionID) *keyforgev1.Session { return c.source.FindSession(ctx, id.String()) }
+	s.View, s.IsCurrent = c.source.ReadView(ctx)
+	s.Status, err = c.source.ReadStatus(ctx, !s.IsCurrent)
+	if s.IsCurrent = s.IsCurrent && err == nil && s.Status.GetReplica() == s.Status.GetLeader(); s.IsCurrent {
+		s.Margins, err = c.margins.advanceScan(*s, maxMarginRowCount)
+	}
+	return s, err
+}
+
+// getHealth returns the worst condition. It is healthy only on current data without any problem.
+func (s *snapshot) getHealth() health {
+	switch unusableCount, problemCount := s.Margins.countUnusableKeys(), len(s.Status.GetProblems()); {
+	case !s.IsCurrent:
+		return health{"No quorum", "critical"}
+	case unusableCount > 0 && !s.Status.GetReady():
+		return health{formatCount(unusableCount, "key") + " cannot sign; cannot issue keys", "critical"}
+	case unusableCount > 0:
+		return health{formatCount(unusableCount, "key") + " cannot sign", "critical"}
+	case !s.Status.GetReady():
+		return health{"Cannot issue keys", "critical"}
+	case problemCount > 0:
+		return health{formatCount(problemCount, "problem"), "caution"}
+	case s.Margins.Scan == nil:
+		return health{"Counting keys", "caution"}
+	}
+	return health{"Ready", "online"}
+}
+
+// getFailedHolders returns the members that failed the latest possession check of the generation at issueIndex.
+func (s *snapshot) getFailedHolders(issueIndex uint64) protocol.IndexSet {
+	return protocol.IndexSet(s.Status.GetFailedHolders()[issueIndex])
+}

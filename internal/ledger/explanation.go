@@ -1,0 +1,31 @@
+package ledger
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+// ExplainVerdict returns the explanation of the verdict on proof, with operator names in place of committee indices.
+func (r *Registry) ExplainVerdict(proof protocol.OffenseProof, verdict protocol.Verdict) string {
+	var replacements []string
+	addName := func(role string, index protocol.Index, key signature.PublicKey) {
+		if operator := r.FindOperatorByKey(key); operator != nil {
+			replacements = append(replacements, fmt.Sprintf("%s %d ", role, index), operator.Name+" ")
+		}
+	}
+	switch evidence := proof.(type) {
+	case *protocol.SigningEvidence:
+		addName("signer", evidence.Signer, evidence.SigningKey)
+	case *protocol.Evidence:
+		if session, err := protocol.NewSession(&evidence.Descriptor); err == nil {
+			addName("dealer", evidence.Header.Dealer, session.GetDealer(evidence.Header.Dealer).SigningKey)
+		}
+		for offset, member := range evidence.Descriptor.Members {
+			addName("member", protocol.Index(offset+1), member.SigningKey)
+		}
+	}
+	return strings.TrimSpace(strings.NewReplacer(replacements...).Replace(verdict.Explanation + " "))
+}
