@@ -10,7 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-// Curve names.
+// Curve names. A Secp256k1 key signs only by BIP 340: there is no ECDSA for Ethereum or pre-Taproot Bitcoin addresses.
 const (
 	Ed25519   = "ed25519"
 	Secp256k1 = "secp256k1"

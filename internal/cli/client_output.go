@@ -51,6 +51,10 @@ func (c *clientInvocation) printKeyResult(key *client.Key, err error) error {
 }
 
 func formatKey(key *client.Key) string {
+	var limitation string
+	if key.Curve == client.Secp256k1 {
+		limitation = "signs for     Taproot only; there is no ECDSA for Ethereum or older Bitcoin addresses\n"
+	}
 	return fmt.Sprintf(`vault         %s
 curve         %s
 public key    %s
@@ -61,7 +65,7 @@ ledger index  %d
 session       %s
 committee     %s
 `, formatVaultID(key.VaultID), key.Curve, key.PublicKey, key.Threshold, len(key.Committee), len(key.Qualified),
-		key.Generation, key.LedgerIndex, key.SessionID, strings.Join(key.Committee, " "))
+		key.Generation, key.LedgerIndex, key.SessionID, strings.Join(key.Committee, " ")) + limitation
 }
 
 // newKeyRowPrinter returns a function that prints a key as one line, with one write.

@@ -69,7 +69,7 @@ The whole file is checked before the first request. To resume an interrupted run
 	cmd.Flags().BoolVar(&bulk.isDryRun, "dry-run", false,
 		"with --file, print its vaults and curves and create nothing; needs no profile")
 	cmd.Flags().StringVar(&curveName, "curve", client.Ed25519,
-		"`CURVE` of the key: ed25519 or secp256k1; with --file, of rows that name none")
+		"`CURVE` of the key: ed25519 or secp256k1 (Taproot only, no ECDSA); with --file, of rows that name none")
 	cmd.Flags().StringVar(&bulk.file, "file", "", "create the key of every vault in `FILE` (- for standard input)")
 	cmd.Flags().IntVar(&bulk.concurrency, "concurrency", defaultBulkConcurrency,
 		"with --file, the `NUMBER` of concurrent requests")
