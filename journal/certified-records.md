@@ -33,3 +33,7 @@ The old salt depends on the tenant, but only the referee can check that. From ve
 ## Exports
 
 One signature suffices only for a file that an earlier release could have written. Offline, nothing shows that a cluster with an old genesis has been upgraded, so the report says that such a file is uncertified, and `--require-certified` refuses it.
+
+## Cost
+
+In a profile with 60 operators, certification, outcome streams and key proofs took 6% of the replicas' processor time, and verifying outcomes 4% of the operators'. Three alternating 5 s runs on 8 overloaded cores gave 0.95, 0.85 and 0.68 times bc3c82c's rate, for all version 3 rules together. They are too noisy to decide anything.
