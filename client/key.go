@@ -39,6 +39,8 @@ type Key struct {
 	SessionID  string `json:"session_id"`
 	// Disputed reports whether that session needed the referee's complaint and justification rounds.
 	Disputed bool `json:"disputed"`
+	// State is StateOpen, StateClosing or StateClosed, as one replica reports it. GetVault asks two.
+	State string `json:"state"`
 }
 
 // cloneKey returns a deep copy, so that a caller cannot modify the cache.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -259,8 +260,25 @@ func (c *Client) acceptResult(
 	return cloneKey(key), nil
 }
 
-// acceptKey verifies a key unless the cache already holds it, and returns the cache's instance.
+// acceptKey returns the verified key with the reported state. The result shares memory with the cache.
 func (c *Client) acceptKey(
+	ctx context.Context, message *keyforgev1.Key, certificate *keyforgev1.KeyCertificate,
+	checkpoint *validity.CertifiedCheckpoint,
+) (*Key, error) {
+	key, err := c.cacheKey(ctx, message, certificate, checkpoint)
+	switch state := cmp.Or(message.GetState(), certificate.GetState(), StateOpen); {
+	case err != nil || state == StateOpen:
+	case state == StateClosing || state == StateClosed:
+		key = new(*key)
+		key.State = state
+	default:
+		return nil, newVerificationError("vault %q has the unknown state %q", key.VaultID, state)
+	}
+	return key, err
+}
+
+// cacheKey verifies a key unless the cache already holds it, and returns the cache's instance, which has StateOpen.
+func (c *Client) cacheKey(
 	ctx context.Context, message *keyforgev1.Key, certificate *keyforgev1.KeyCertificate,
 	checkpoint *validity.CertifiedCheckpoint,
 ) (key *Key, err error) {
@@ -275,6 +293,7 @@ func (c *Client) acceptKey(
 	if err != nil {
 		return nil, err
 	}
+	key.State = StateOpen
 	cached, found := c.keys.Peek(key.VaultID)
 	if found && !bytes.Equal(cached.PublicKey, key.PublicKey) {
 		return nil, newVerificationError("the public key of vault %q changed from %s to %s", key.VaultID, cached.PublicKey,

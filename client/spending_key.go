@@ -6,9 +6,6 @@ import (
 	"crypto"
 	"encoding/hex"
 	"errors"
-	"fmt"
-	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,55 +14,16 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
-// confirmationTimeout bounds one round of GetSpendingKey's calls to all endpoints.
-const confirmationTimeout = 2 * time.Second
-
 // SpendingKeyStatus describes a tenant's current and pending spending credentials.
 type SpendingKeyStatus = keyforgev1.GetSpendingKeyResponse
 
 // GetSpendingKey returns a status on which two endpoints agree, if there are two, so that one replica cannot hide a
 // pending credential. Call it more often than the enrollment delay. It also works with a revoked certificate.
 func (c *Client) GetSpendingKey(ctx context.Context) (*SpendingKeyStatus, error) {
-	for {
-		status, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*SpendingKeyStatus, error) {
+	return readAgreed(ctx, c, "spending keys",
+		func(ctx context.Context, service serviceClient) (*SpendingKeyStatus, error) {
 			return service.GetSpendingKey(ctx, new(keyforgev1.GetSpendingKeyRequest))
-		})
-		if err != nil || c.GetEndpointCount() == 1 {
-			return status, err
-		}
-		if status = c.findAgreedStatus(ctx); status != nil {
-			return status, nil
-		}
-		select {
-		case <-ctx.Done():
-			return nil, fmt.Errorf("%w: no two replicas report the same spending keys (%w)", ErrUnavailable, ctx.Err())
-		case <-time.After(maxRetryDelay):
-		}
-	}
-}
-
-// findAgreedStatus asks every endpoint once, and returns the first status that two of them report, or nil.
-func (c *Client) findAgreedStatus(ctx context.Context) *SpendingKeyStatus {
-	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
-	defer cancel()
-	links := c.replicas.links[:c.GetEndpointCount()]
-	results := make(chan *SpendingKeyStatus, len(links))
-	for _, link := range links {
-		go func() {
-			status, _ := link.Service.GetSpendingKey(ctx, new(keyforgev1.GetSpendingKeyRequest)) // nil after an error.
-			results <- status
-		}()
-	}
-	var received []*SpendingKeyStatus
-	for range links {
-		status := <-results
-		isEqual := func(other *SpendingKeyStatus) bool { return proto.Equal(status, other) }
-		if status != nil && slices.ContainsFunc(received, isEqual) {
-			return status
-		}
-		received = append(received, status)
-	}
-	return nil
+		}, func(a, b *SpendingKeyStatus) bool { return proto.Equal(a, b) })
 }
 
 // EnrollSpendingKey enrolls an Ed25519 or P-256 credential. That takes effect at once if current is the tenant's

@@ -28,6 +28,9 @@ const (
 var ErrNeedsECDSA = errors.New("spending needs ECDSA signatures, and Keyforge signs only with Ed25519 and " +
 	"BIP 340 Schnorr, so it could not spend funds sent to such an address")
 
+// ErrVaultNotOpen refuses the address of a vault that is closing or closed.
+var ErrVaultNotOpen = errors.New("a closed vault cannot spend a deposit, so only an open one shows its address")
+
 var chainCurves = map[Chain]group.ID{BitcoinTaproot: group.Secp256k1, Solana: group.Ed25519}
 
 // ecdsaChains holds names without the optional prefix "bitcoin-".

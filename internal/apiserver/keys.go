@@ -150,6 +150,9 @@ func (s *server) createKey(
 	if err != nil {
 		return nil, err
 	}
+	if vault.Closing.State == ledger.VaultClosed {
+		return nil, refusal.New(refusal.Rejected, "vault %q is closed, and never gets another key", owner.VaultID)
+	}
 	if vault.Curve != curve {
 		return nil, refusal.New(refusal.CurveConflict, "vault %q has a key on curve %s, not %s; a vault has one key forever",
 			owner.VaultID, vault.Curve, curve)
@@ -276,11 +279,12 @@ func (s *server) presentCertifiedKey(
 func (s *server) presentKey(
 	view *ledger.View, vault *ledger.Vault, query *keyforgev1.KeyQuery,
 ) (*keyforgev1.Key, *keyforgev1.KeyCertificate, error) {
-	generation := vault.GetCurrentGeneration()
-	if query.GetCachedLedgerIndex() == generation.IssueIndex {
+	// Both caches describe only open vaults.
+	generation, isOpen := vault.GetCurrentGeneration(), vault.Closing.State == ledger.VaultOpen
+	if isOpen && query.GetCachedLedgerIndex() == generation.IssueIndex {
 		return nil, nil, nil
 	}
-	if rendered, found := s.renderedKeys.Get(generation.IssueIndex); found && !query.GetCertificate() {
+	if rendered, found := s.renderedKeys.Get(generation.IssueIndex); found && isOpen && !query.GetCertificate() {
 		return rendered, nil, nil
 	}
 	key, err := view.GetKey(generation)
@@ -290,7 +294,7 @@ func (s *server) presentKey(
 	if query.GetCertificate() {
 		salt := s.deriveSalt(vault.Owner)
 		certificate := &keyforgev1.KeyCertificate{VaultId: vault.Owner.VaultID, LedgerIndex: generation.IssueIndex,
-			VaultSalt:         salt[:],
+			VaultSalt: salt[:], State: vault.Closing.State.String(),
 			SessionDescriptor: wire.Append(make([]byte, 0, 4<<10), key.Descriptor), Record: wire.Append(make([]byte, 0, 9<<10),
 				key.Record)}
 		if query.GetCredentials() {
@@ -299,7 +303,7 @@ func (s *server) presentKey(
 		return nil, certificate, err
 	}
 	rendered, err := renderKey(view, vault, key)
-	if err == nil {
+	if err == nil && isOpen {
 		s.renderedKeys.Add(generation.IssueIndex, rendered)
 	}
 	return rendered, nil, err
@@ -317,7 +321,7 @@ func renderKey(view *ledger.View, vault *ledger.Vault, key *ledger.Key) (*keyfor
 	rendered := &keyforgev1.Key{VaultId: vault.Owner.VaultID, Curve: session.Curve.String(),
 		PublicKey: hex.EncodeToString(key.Record.PublicKey),
 		Threshold: uint32(session.Threshold), LedgerIndex: key.Session.CloseIndex, Generation: session.Generation,
-		SessionId: session.SessionID.String(), Disputed: key.Record.Dispute != nil}
+		SessionId: session.SessionID.String(), Disputed: key.Record.Dispute != nil, State: vault.Closing.State.String()}
 	for _, member := range session.Members {
 		rendered.Committee = append(rendered.Committee, view.Registry.Operators[member.Operator].Name)
 	}

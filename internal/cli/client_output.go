@@ -64,8 +64,9 @@ generation    %d
 ledger index  %d
 session       %s
 committee     %s
+state         %s
 `, formatVaultID(key.VaultID), key.Curve, key.PublicKey, key.Threshold, len(key.Committee), len(key.Qualified),
-		key.Generation, key.LedgerIndex, key.SessionID, strings.Join(key.Committee, " ")) + limitation
+		key.Generation, key.LedgerIndex, key.SessionID, strings.Join(key.Committee, " "), key.State) + limitation
 }
 
 // newKeyRowPrinter returns a function that prints a key as one line, with one write.
@@ -84,7 +85,11 @@ func (c *clientInvocation) newKeyRowPrinter(useCSV bool) func(*client.Key) error
 		}
 	default:
 		return func(key *client.Key) error {
-			_, err := fmt.Fprintf(c.stdout, "%-24s  %-9s  %s\n", formatVaultID(key.VaultID), key.Curve, key.PublicKey)
+			row := fmt.Sprintf("%-24s  %-9s  %s", formatVaultID(key.VaultID), key.Curve, key.PublicKey)
+			if key.State != client.StateOpen {
+				row += "  " + key.State
+			}
+			_, err := fmt.Fprintln(c.stdout, row)
 			return err
 		}
 	}

@@ -19,9 +19,9 @@ import (
 )
 
 func newKeyCommand() *cobra.Command {
-	return newCommandGroup("key", "Create, read, check and reshare vault keys",
+	return newCommandGroup("key", "Create, read, check, reshare and close vault keys",
 		newKeyCreateCommand(), newKeyGetCommand(), newKeyListCommand(), newKeyCheckCommand(), newKeyReshareCommand(),
-		newKeyExportCommand())
+		newKeyExportCommand(), newKeyAddressCommand(), newKeyCloseCommand(), newKeyReopenCommand())
 }
 
 func newKeyCreateCommand() *cobra.Command {
@@ -89,13 +89,30 @@ func isVaultFileName(argument string) bool {
 }
 
 func newKeyGetCommand() *cobra.Command {
-	return newRequestCommand(&cobra.Command{
-		Use:   "get VAULT_ID",
+	var publicKeyText string
+	cmd := newRequestCommand(&cobra.Command{
+		Use:   "get {VAULT_ID | --public-key HEX}",
 		Short: "Verify and print a vault's key with its current committee",
-		Args:  cobra.ExactArgs(1),
+		Args: func(cmd *cobra.Command, arguments []string) error {
+			if !cmd.Flags().Changed("public-key") {
+				return cobra.ExactArgs(1)(cmd, arguments)
+			} else if len(arguments) > 0 {
+				return fmt.Errorf("expected either VAULT_ID or --public-key, received both")
+			}
+			return nil
+		},
 	}, readTimeout, func(ctx context.Context, call *clientInvocation) error {
-		return call.printKeyResult(call.client.GetKey(ctx, call.arguments[0]))
+		if len(call.arguments) == 1 {
+			return call.printKeyResult(call.client.GetKey(ctx, call.arguments[0]))
+		}
+		publicKey, err := parseHexFlag("public-key", publicKeyText)
+		if err != nil {
+			return err
+		}
+		return call.printKeyResult(call.client.FindKey(ctx, publicKey))
 	})
+	cmd.Flags().StringVar(&publicKeyText, "public-key", "", "find the tenant's vault with this public key in `HEX`")
+	return cmd
 }
 
 func newKeyReshareCommand() *cobra.Command {

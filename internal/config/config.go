@@ -60,6 +60,8 @@ type Referee struct {
 	Repair        Repair `toml:"repair,omitempty"`
 	// SealedSecret is the referee secret in hexadecimal, encrypted to the replica's key, for a key file without it.
 	SealedSecret string `toml:"sealed_secret,omitempty" usage:"written by init for a replica that generated its key"`
+	// ClosingDelay takes effect once it has passed on three replicas.
+	ClosingDelay Duration `toml:"closing_delay,omitempty" range:"1s..8760h" usage:"time for which a tenant can reopen a closing vault (default 168h)"`
 	// EnrollmentDelay takes effect once it has passed on three replicas.
 	EnrollmentDelay Duration `toml:"enrollment_delay,omitempty" range:"1s..8760h" usage:"time for which a tenant can cancel a new spending key (default 168h)"`
 	// APIHosts lists the DNS names and IP addresses in the API's TLS certificate, besides loopback.

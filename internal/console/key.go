@@ -125,17 +125,22 @@ func buildKeyPage(s *snapshot, query url.Values) (page, error) {
 			g.Text(formatTime(session.OpenTime.ToTime())), buildSessionLink(session.ID), g.Text(session.State.String()),
 			g.Textf("%d", session.CloseIndex))
 	}
+	title := fmt.Sprintf("Key %.6x", publicKey)
+	history := buildSection("Generations", buildHeading("Generations", nil), generations.buildNode())
+	fields := g.Group{h.Class("fields"), buildField("Public key", h.Code(g.Text(hex.EncodeToString(publicKey)))),
+		buildField("Curve", g.Text(vault.Curve.String())), buildField("Vault", g.Text(vault.Closing.State.String()))}
+	if vault.Closing.State == ledger.VaultClosed {
+		return newPage(title, buildSection("Key", h.Dl(fields), h.P(g.Textf(
+			"Since %s the key neither signs nor is repaired.", formatTime(vault.Closing.ChangeTime.ToTime())))), history), nil
+	}
 	key := s.computeMargin(current.CloseIndex, current.Members)
-	return newPage(fmt.Sprintf("Key %.6x", publicKey),
-		buildSection("Key", h.Dl(h.Class("fields"),
-			buildField("Public key", h.Code(g.Text(hex.EncodeToString(publicKey)))),
-			buildField("Curve", g.Text(vault.Curve.String())),
+	return newPage(title,
+		buildSection("Key", h.Dl(fields,
 			buildField("Holders", s.showIfCurrent(
 				g.Textf("%d usable and %d live, of %d", key.UsableCount, key.LiveCount, len(current.Members)))),
 			buildField("Margin", s.showIfCurrent(buildMargin(key.Margin))),
 			g.If(vault.HasOpenSession, buildField("Reshare", g.Textf("Attempt %d is open", vault.AbortCount+1))))),
-		buildSection("Holders", buildHeading("Holders", nil), s.buildHolderTable(current)),
-		buildSection("Generations", buildHeading("Generations", nil), generations.buildNode())), nil
+		buildSection("Holders", buildHeading("Holders", nil), s.buildHolderTable(current)), history), nil
 }
 
 func (s *snapshot) buildHolderTable(session *ledger.Session) g.Node {

@@ -80,7 +80,7 @@ func (s *snapshot) buildMargins() (g.Node, error) {
 	for _, margin := range slices.Sorted(maps.Keys(scan.KeyCountByMargin)) {
 		if keyCount += scan.KeyCountByMargin[margin]; margin < fullMargin {
 			links = append(links, buildLink(fmt.Sprint("keys?max_margin=", margin),
-				fmt.Sprintf("%s at %d or less", formatCount(keyCount, "key"), margin)))
+				fmt.Sprintf("%s at margin %d or less", formatCount(keyCount, "key"), margin)))
 		}
 	}
 	if len(links) == 0 {

@@ -115,7 +115,7 @@ func (s *snapshot) buildProblems() g.Node {
 			startTime, err := time.Parse(time.RFC3339, problem.GetStartTime())
 			return h.Div(h.Class("problem"), h.Data("key", problem.GetNode()+problem.GetRemedy()),
 				h.Div(g.Text(problem.GetDescription())),
-				g.If(err == nil, h.Small(g.Textf("At %s since %s. ", problem.GetNode(), formatTime(startTime)))),
+				g.If(err == nil, h.Small(g.Textf("Node %s, since %s. ", problem.GetNode(), formatTime(startTime)))),
 				g.If(problem.GetRemedy() != "", h.Small(g.Text("What to do: "+problem.GetRemedy()))))
 		}))
 }

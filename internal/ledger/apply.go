@@ -53,6 +53,10 @@ func prepareMutation(view *View, command *Command) (mutation, error) {
 		return prepareAdvanceEnrollment(view, body)
 	case *record.SpendingRequest:
 		return prepareSpendingRequest(view, body, command)
+	case *record.RequestClosing:
+		return prepareRequestClosing(view, body, command)
+	case *record.AdvanceClosing:
+		return prepareAdvanceClosing(view, body, command)
 	case *record.ConvictSigner:
 		return prepareConvictSigner(view, body, command)
 	}

@@ -70,7 +70,7 @@ func checkVault(o *record.Open, vault *Vault) error {
 		return newRejection(ErrStale, "generation and attempt are %d and %d, expected %d and %d", o.Generation, o.Attempt,
 			expected.Generation, expected.Attempt)
 	}
-	return nil
+	return vault.CheckNotClosed()
 }
 
 func (v *View) checkNewOwner(owner *Owner) error {

@@ -36,6 +36,10 @@ type Result struct {
 	Session *Session
 	// ClosedSession is set by an Issue or Abort.
 	ClosedSession *ClosedSession
+	// Closing is set by a RequestClosing or AdvanceClosing.
+	Closing *Closing
+	// ReleasedIssueIndex is that of the last generation of a vault that the record closed, or 0.
+	ReleasedIssueIndex uint64
 	// Verdict is set by a Convict.
 	Verdict *Verdict
 }

@@ -19,6 +19,11 @@ func (v *View) GetVault(hash protocol.Digest) (*Vault, error) {
 	if vault.LastOpenIndex >= v.Size {
 		vault.LastOpenIndex, vault.HasOpenSession = 0, false
 	}
+	if vault.IsIssued() {
+		if _, err := v.findRow(tableClosings.newKey(hash[:]), &vault.Closing); err != nil {
+			return nil, err
+		}
+	}
 	return vault, nil
 }
 
@@ -37,10 +42,11 @@ func (v *View) FindVault(owner Owner) (*Vault, error) {
 }
 
 // FindNextVault returns the first issued vault in the cyclic order of hashes from start on, or nil if there is none.
+// It skips closed vaults.
 func (v *View) FindNextVault(start protocol.Digest) (found *Vault, err error) {
 	visit := func(key, _ []byte) (bool, error) {
 		vault, err := v.GetVault(protocol.Digest(key[2:]))
-		if err == nil && vault.IsIssued() {
+		if err == nil && vault.IsIssued() && vault.Closing.State != VaultClosed {
 			found = vault
 		}
 		return found == nil, err

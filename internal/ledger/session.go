@@ -36,6 +36,8 @@ type Vault struct {
 	HasOpenSession bool
 	// AbortCount is the number of aborted sessions since the last issued one.
 	AbortCount uint32
+	// Closing has its own row, and may reflect entries beyond the view.
+	Closing Closing
 }
 
 // Transcode implements wire.Value. The hash is the row's key.
@@ -121,7 +123,7 @@ type ClosedSession struct {
 	CloseIndex uint64
 	OpenIndex  uint64
 	State      SessionState
-	// SupersededIndex is the ledger index of the Issue that replaced this generation, or 0.
+	// SupersededIndex is the ledger index of the record that replaced this generation or closed its vault, or 0.
 	SupersededIndex uint64
 	Members         []record.EpochID
 	// PreviousMembers are the dealers of a reshare.

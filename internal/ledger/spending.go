@@ -26,6 +26,10 @@ func checkSpendableVault(view *View, r *record.SpendingRequest, command *Command
 	if errors.Is(err, ErrNotFound) || err == nil && !command.isReplay && vault.Owner.Tenant != r.Tenant {
 		return newRejection(ErrUnknownTarget, "tenant %s has no key %x", r.Tenant, r.Authorization.PublicKey)
 	}
+	// An export stays possible, as the last resort for a deposit into a closed vault.
+	if err == nil && r.Authorization.Purpose == protocol.PurposeSign {
+		return vault.CheckNotClosed()
+	}
 	return err
 }
 

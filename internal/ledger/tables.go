@@ -51,6 +51,7 @@ const (
 	tableOwners           table = 'c' // Tenant, 0, vault ID: vault hash.
 	tablePublicKeys       table = 'd' // Public key: open index of generation 0.
 	tableVaults           table = 'e' // Vault hash: Vault.
+	tableClosings         table = 'g' // Vault hash: Closing.
 	tableEnrollments      table = 'p' // Tenant name: Enrollment.
 	tableRequestIDs       table = 'q' // Request ID, tenant name: ledger index.
 	tableExportRequests   table = 'r' // Public key: ledger index of its latest export request.

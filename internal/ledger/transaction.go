@@ -76,7 +76,8 @@ func (t *transaction) appendEntry(entry *record.Record) error {
 	t.insertValue(tableHashes.newIndexKey(t.index), hashes)
 	view.Size++
 	t.writeRow(tableHead.newKey(nil), &view.head)
-	if view.Size%summaryInterval == 0 {
+	// Load finds no closed session for the release of a key, so it needs a summary.
+	if view.Size%summaryInterval == 0 || t.result.ReleasedIssueIndex != 0 {
 		return t.writeSummary()
 	}
 	return nil

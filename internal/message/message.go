@@ -96,6 +96,10 @@ var prototypes = map[byte]Message{
 	153: (*ExportQuery)(nil),
 	154: (*ExportResponse)(nil),
 
+	164: (*ClosingReport)(nil),
+	165: (*ClosedKeyQuery)(nil),
+	166: (*ClosedKeyProof)(nil),
+
 	96:  (*CheckpointSignature)(nil),
 	97:  (*CertifiedOutcomeRequest)(nil),
 	98:  (*CertifiedOutcomeBatch)(nil),

@@ -15,6 +15,8 @@ type erasureState struct {
 	statuses [protocol.RefereeCount]message.EpochStatus
 	// erasableEpoch is the Epoch of the latest record.EraseEpoch that record.ErasureQuorum replicas have signed, or 0.
 	erasableEpoch uint32
+	// isSweeping is set while sweepClosedKeys runs.
+	isSweeping bool
 }
 
 func (n *Node) handleEpochStatus(replica int, status *message.EpochStatus) {
@@ -26,6 +28,7 @@ func (n *Node) handleEpochStatus(replica int, status *message.EpochStatus) {
 			n.logger.Warn("refused an erasure", "replica", n.options.Genesis.Referees[replica].Name, "error", err)
 		} else if erasure := certified.GetBody(); erasure.SigningKey == n.signingKey {
 			n.erasure.erasableEpoch = max(n.erasure.erasableEpoch, erasure.Epoch)
+			n.sweepClosedKeys()
 		}
 	}
 	n.epochs.reconcileEpochs()

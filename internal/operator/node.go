@@ -201,6 +201,8 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 		n.pending.handleNotice(received)
 	case *message.ConfirmationRequest:
 		n.handleConfirmationRequest(from, received)
+	case *message.ClosedKeyProof:
+		n.handleClosedKeyProof(received)
 	case *message.EpochStatus:
 		n.handleEpochStatus(replica, received)
 	case *message.PossessionChallenge:

@@ -8,7 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-const maxRedrawPublicKeySize = 33
+const maxPublicKeySize = 33
 
 // RequestRedraw is a tenant's request for a whole new committee. It authorizes one draw, by the key's next Open.
 type RequestRedraw struct {
@@ -25,7 +25,7 @@ type RequestRedraw struct {
 
 // Transcode implements wire.Value.
 func (r *RequestRedraw) Transcode(c *wire.Codec) {
-	c.Bytes(&r.PublicKey, maxRedrawPublicKeySize)
+	c.Bytes(&r.PublicKey, maxPublicKeySize)
 	wire.Uint(c, &r.Generation)
 	c.Fixed(r.Nonce[:])
 	c.Fixed(r.TenantKey[:])

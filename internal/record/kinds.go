@@ -32,6 +32,9 @@ var bodyKinds = wire.NewUnion(map[uint8]Body{
 	30: (*ConfirmShares)(nil),
 	31: (*Backup)(nil),
 	32: (*EraseEpoch)(nil),
+
+	50: (*RequestClosing)(nil),
+	51: (*AdvanceClosing)(nil),
 })
 
 // actionKinds assigns each action kind its number, which never changes.

@@ -82,7 +82,7 @@ func (n *Node) classifyMessage(peer signature.PublicKey, received message.Messag
 	case *message.SigningEvidenceSubmission:
 		return budgetEvidence, 1
 	case *message.SessionQuery, *message.OutcomeQuery, *message.CertifiedOutcomeQuery, *message.StatementQuery,
-		*message.ExportQuery:
+		*message.ExportQuery, *message.ClosedKeyQuery:
 		if operator := n.GetView().Registry.FindOperatorByKey(peer); operator != nil && operator.IsRemoved() {
 			return budgetQuery, removedQueryTokenCount
 		}

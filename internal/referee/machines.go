@@ -5,6 +5,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/referee/authority"
 	"github.com/fuller-keyforge/keyforge/internal/referee/certification"
+	"github.com/fuller-keyforge/keyforge/internal/referee/closing"
 	"github.com/fuller-keyforge/keyforge/internal/referee/erasure"
 	"github.com/fuller-keyforge/keyforge/internal/referee/inventory"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
@@ -47,6 +48,7 @@ var replicaMachines = []func(*machine.Context){
 	spending.StartEnrollmentMonitor,
 	spending.StartExportServer,
 	spending.StartJudge,
+	closing.StartMonitor,
 }
 
 // leaderMachines run for one term in which the replica leads.
@@ -57,6 +59,7 @@ var leaderMachines = []func(*machine.Context){
 	verdicts.Start,
 	spending.StartDispatcher,
 	spending.StartClockCollector,
+	closing.StartCollector,
 	verification.StartCollector,
 	ticker.Start,
 	possession.Start,

@@ -127,6 +127,7 @@ func convertSettings(settings *config.Referee) machine.Settings {
 		MinLiveHolders: int(settings.Repair.MinLiveHolders), RepairRate: int(settings.Repair.Rate),
 		MaxVersion: protocol.Version(settings.MaxProtocolVersion),
 		LostAfter:  time.Duration(settings.Repair.LostAfter), SampleInterval: time.Duration(settings.Repair.SampleInterval),
+		ClosingDelay:     time.Duration(settings.ClosingDelay),
 		EnrollmentDelay:  time.Duration(settings.EnrollmentDelay),
 		MinGenerationAge: time.Duration(settings.Repair.MinGenerationAge)}
 }

@@ -142,7 +142,7 @@ describe('the console in a browser', { timeout: 300_000 }, () => {
     await refreshUntilVisible(getHealth(/keys? cannot sign/));
     await page.goto(link);
     await saveScreenshot('cannot-sign');
-    await page.getByRole('link', { name: /at -1 or less/ }).click();
+    await page.getByRole('link', { name: /at margin -1 or less/ }).click();
     await page.waitForURL(/max_margin/);
     assert.equal(await page.getByRole('row', { name: /cannot sign/ }).count(), parseInt(await page.getByRole('status').innerText()));
   });

@@ -48,6 +48,15 @@ const (
 	// KeyforgeServiceCheckKeyProcedure is the fully-qualified name of the KeyforgeService's CheckKey
 	// RPC.
 	KeyforgeServiceCheckKeyProcedure = "/keyforge.v1.KeyforgeService/CheckKey"
+	// KeyforgeServiceGetVaultProcedure is the fully-qualified name of the KeyforgeService's GetVault
+	// RPC.
+	KeyforgeServiceGetVaultProcedure = "/keyforge.v1.KeyforgeService/GetVault"
+	// KeyforgeServiceGetAddressProcedure is the fully-qualified name of the KeyforgeService's
+	// GetAddress RPC.
+	KeyforgeServiceGetAddressProcedure = "/keyforge.v1.KeyforgeService/GetAddress"
+	// KeyforgeServiceCloseKeyProcedure is the fully-qualified name of the KeyforgeService's CloseKey
+	// RPC.
+	KeyforgeServiceCloseKeyProcedure = "/keyforge.v1.KeyforgeService/CloseKey"
 	// KeyforgeServiceSignProcedure is the fully-qualified name of the KeyforgeService's Sign RPC.
 	KeyforgeServiceSignProcedure = "/keyforge.v1.KeyforgeService/Sign"
 	// KeyforgeServiceAuthorizeExportProcedure is the fully-qualified name of the KeyforgeService's
@@ -114,6 +123,12 @@ type KeyforgeServiceClient interface {
 	ReshareKey(context.Context, *ReshareKeyRequest) (*ReshareKeyResponse, error)
 	// Asks the current committee to prove possession of its shares.
 	CheckKey(context.Context, *CheckKeyRequest) (*CheckKeyResponse, error)
+	// Returns the ID, public key and state of the caller's vault, by its ID or its public key.
+	GetVault(context.Context, *GetVaultRequest) (*GetVaultResponse, error)
+	// Returns the deposit address of an open vault. Chains that need ECDSA are refused.
+	GetAddress(context.Context, *GetAddressRequest) (*GetAddressResponse, error)
+	// Starts or cancels the delay after which a key is neither repaired nor signs. A recorded sequence is refused.
+	CloseKey(context.Context, *CloseKeyRequest) (*CloseKeyResponse, error)
 	// Logs an authorization and has the key's holders sign. A retry needs a new authorization.
 	Sign(context.Context, *SignRequest) (*SignResponse, error)
 	// Lets the key's holders export their shares until the authorization expires.
@@ -196,6 +211,24 @@ func NewKeyforgeServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+KeyforgeServiceCheckKeyProcedure,
 			connect.WithSchema(keyforgeServiceMethods.ByName("CheckKey")),
+			connect.WithClientOptions(opts...),
+		),
+		getVault: connect.NewClient[GetVaultRequest, GetVaultResponse](
+			httpClient,
+			baseURL+KeyforgeServiceGetVaultProcedure,
+			connect.WithSchema(keyforgeServiceMethods.ByName("GetVault")),
+			connect.WithClientOptions(opts...),
+		),
+		getAddress: connect.NewClient[GetAddressRequest, GetAddressResponse](
+			httpClient,
+			baseURL+KeyforgeServiceGetAddressProcedure,
+			connect.WithSchema(keyforgeServiceMethods.ByName("GetAddress")),
+			connect.WithClientOptions(opts...),
+		),
+		closeKey: connect.NewClient[CloseKeyRequest, CloseKeyResponse](
+			httpClient,
+			baseURL+KeyforgeServiceCloseKeyProcedure,
+			connect.WithSchema(keyforgeServiceMethods.ByName("CloseKey")),
 			connect.WithClientOptions(opts...),
 		),
 		sign: connect.NewClient[SignRequest, SignResponse](
@@ -311,6 +344,9 @@ type keyforgeServiceClient struct {
 	listKeys          *connect.Client[ListKeysRequest, ListKeysResponse]
 	reshareKey        *connect.Client[ReshareKeyRequest, ReshareKeyResponse]
 	checkKey          *connect.Client[CheckKeyRequest, CheckKeyResponse]
+	getVault          *connect.Client[GetVaultRequest, GetVaultResponse]
+	getAddress        *connect.Client[GetAddressRequest, GetAddressResponse]
+	closeKey          *connect.Client[CloseKeyRequest, CloseKeyResponse]
 	sign              *connect.Client[SignRequest, SignResponse]
 	authorizeExport   *connect.Client[AuthorizeExportRequest, AuthorizeExportResponse]
 	getSpendingKey    *connect.Client[GetSpendingKeyRequest, GetSpendingKeyResponse]
@@ -378,6 +414,33 @@ func (c *keyforgeServiceClient) ReshareKey(ctx context.Context, req *ReshareKeyR
 // CheckKey calls keyforge.v1.KeyforgeService.CheckKey.
 func (c *keyforgeServiceClient) CheckKey(ctx context.Context, req *CheckKeyRequest) (*CheckKeyResponse, error) {
 	response, err := c.checkKey.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetVault calls keyforge.v1.KeyforgeService.GetVault.
+func (c *keyforgeServiceClient) GetVault(ctx context.Context, req *GetVaultRequest) (*GetVaultResponse, error) {
+	response, err := c.getVault.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetAddress calls keyforge.v1.KeyforgeService.GetAddress.
+func (c *keyforgeServiceClient) GetAddress(ctx context.Context, req *GetAddressRequest) (*GetAddressResponse, error) {
+	response, err := c.getAddress.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CloseKey calls keyforge.v1.KeyforgeService.CloseKey.
+func (c *keyforgeServiceClient) CloseKey(ctx context.Context, req *CloseKeyRequest) (*CloseKeyResponse, error) {
+	response, err := c.closeKey.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -543,6 +606,12 @@ type KeyforgeServiceHandler interface {
 	ReshareKey(context.Context, *ReshareKeyRequest) (*ReshareKeyResponse, error)
 	// Asks the current committee to prove possession of its shares.
 	CheckKey(context.Context, *CheckKeyRequest) (*CheckKeyResponse, error)
+	// Returns the ID, public key and state of the caller's vault, by its ID or its public key.
+	GetVault(context.Context, *GetVaultRequest) (*GetVaultResponse, error)
+	// Returns the deposit address of an open vault. Chains that need ECDSA are refused.
+	GetAddress(context.Context, *GetAddressRequest) (*GetAddressResponse, error)
+	// Starts or cancels the delay after which a key is neither repaired nor signs. A recorded sequence is refused.
+	CloseKey(context.Context, *CloseKeyRequest) (*CloseKeyResponse, error)
 	// Logs an authorization and has the key's holders sign. A retry needs a new authorization.
 	Sign(context.Context, *SignRequest) (*SignResponse, error)
 	// Lets the key's holders export their shares until the authorization expires.
@@ -621,6 +690,24 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 		KeyforgeServiceCheckKeyProcedure,
 		svc.CheckKey,
 		connect.WithSchema(keyforgeServiceMethods.ByName("CheckKey")),
+		connect.WithHandlerOptions(opts...),
+	)
+	keyforgeServiceGetVaultHandler := connect.NewUnaryHandlerSimple(
+		KeyforgeServiceGetVaultProcedure,
+		svc.GetVault,
+		connect.WithSchema(keyforgeServiceMethods.ByName("GetVault")),
+		connect.WithHandlerOptions(opts...),
+	)
+	keyforgeServiceGetAddressHandler := connect.NewUnaryHandlerSimple(
+		KeyforgeServiceGetAddressProcedure,
+		svc.GetAddress,
+		connect.WithSchema(keyforgeServiceMethods.ByName("GetAddress")),
+		connect.WithHandlerOptions(opts...),
+	)
+	keyforgeServiceCloseKeyHandler := connect.NewUnaryHandlerSimple(
+		KeyforgeServiceCloseKeyProcedure,
+		svc.CloseKey,
+		connect.WithSchema(keyforgeServiceMethods.ByName("CloseKey")),
 		connect.WithHandlerOptions(opts...),
 	)
 	keyforgeServiceSignHandler := connect.NewUnaryHandlerSimple(
@@ -739,6 +826,12 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 			keyforgeServiceReshareKeyHandler.ServeHTTP(w, r)
 		case KeyforgeServiceCheckKeyProcedure:
 			keyforgeServiceCheckKeyHandler.ServeHTTP(w, r)
+		case KeyforgeServiceGetVaultProcedure:
+			keyforgeServiceGetVaultHandler.ServeHTTP(w, r)
+		case KeyforgeServiceGetAddressProcedure:
+			keyforgeServiceGetAddressHandler.ServeHTTP(w, r)
+		case KeyforgeServiceCloseKeyProcedure:
+			keyforgeServiceCloseKeyHandler.ServeHTTP(w, r)
 		case KeyforgeServiceSignProcedure:
 			keyforgeServiceSignHandler.ServeHTTP(w, r)
 		case KeyforgeServiceAuthorizeExportProcedure:
@@ -804,6 +897,18 @@ func (UnimplementedKeyforgeServiceHandler) ReshareKey(context.Context, *ReshareK
 
 func (UnimplementedKeyforgeServiceHandler) CheckKey(context.Context, *CheckKeyRequest) (*CheckKeyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.CheckKey is not implemented"))
+}
+
+func (UnimplementedKeyforgeServiceHandler) GetVault(context.Context, *GetVaultRequest) (*GetVaultResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.GetVault is not implemented"))
+}
+
+func (UnimplementedKeyforgeServiceHandler) GetAddress(context.Context, *GetAddressRequest) (*GetAddressResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.GetAddress is not implemented"))
+}
+
+func (UnimplementedKeyforgeServiceHandler) CloseKey(context.Context, *CloseKeyRequest) (*CloseKeyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.CloseKey is not implemented"))
 }
 
 func (UnimplementedKeyforgeServiceHandler) Sign(context.Context, *SignRequest) (*SignResponse, error) {

@@ -104,7 +104,9 @@ type Key struct {
 	// Hex ID of the session that produced this generation.
 	SessionId string `protobuf:"bytes,10,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	// That session needed the referee's complaint and justification rounds.
-	Disputed      bool `protobuf:"varint,11,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	Disputed bool `protobuf:"varint,11,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	// The vault's state: "open", "closing" or "closed".
+	State         string `protobuf:"bytes,12,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,13 +218,20 @@ func (x *Key) GetDisputed() bool {
 	return false
 }
 
+func (x *Key) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
 // KeyQuery selects the form in which a key is returned.
 type KeyQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Return the certificate instead of the key. The caller derives the key from it.
 	Certificate bool `protobuf:"varint,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// ledger_index of a generation that the caller has verified. If that
-	// generation is current, neither key nor certificate is returned.
+	// generation is current and the vault is open, neither key nor certificate is returned.
 	CachedLedgerIndex uint64 `protobuf:"varint,2,opt,name=cached_ledger_index,json=cachedLedgerIndex,proto3" json:"cached_ledger_index,omitempty"`
 	// Attach the operators' credentials to the certificate, which saves a call of GetCredentials. GetKeys ignores it.
 	Credentials   bool `protobuf:"varint,3,opt,name=credentials,proto3" json:"credentials,omitempty"`
@@ -2532,7 +2541,7 @@ var File_keyforge_v1_keyforge_proto protoreflect.FileDescriptor
 
 const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\n" +
-	"\x1akeyforge/v1/keyforge.proto\x12\vkeyforge.v1\x1a\x18keyforge/v1/ledger.proto\x1a\x1akeyforge/v1/spending.proto\x1a\x18keyforge/v1/status.proto\"\xcf\x02\n" +
+	"\x1akeyforge/v1/keyforge.proto\x12\vkeyforge.v1\x1a\x18keyforge/v1/ledger.proto\x1a\x1akeyforge/v1/spending.proto\x1a\x18keyforge/v1/status.proto\x1a\x17keyforge/v1/vault.proto\"\xe5\x02\n" +
 	"\x03Key\x12\x19\n" +
 	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12\x14\n" +
 	"\x05curve\x18\x02 \x01(\tR\x05curve\x12\x1d\n" +
@@ -2549,7 +2558,8 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\n" +
 	"session_id\x18\n" +
 	" \x01(\tR\tsessionId\x12\x1a\n" +
-	"\bdisputed\x18\v \x01(\bR\bdisputed\"~\n" +
+	"\bdisputed\x18\v \x01(\bR\bdisputed\x12\x14\n" +
+	"\x05state\x18\f \x01(\tR\x05state\"~\n" +
 	"\bKeyQuery\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\bR\vcertificate\x12.\n" +
 	"\x13cached_ledger_index\x18\x02 \x01(\x04R\x11cachedLedgerIndex\x12 \n" +
@@ -2712,7 +2722,7 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x19HOLDER_RESULT_NO_RESPONSE\x10\x02\x12\x18\n" +
 	"\x14HOLDER_RESULT_FAILED\x10\x03\x12\x19\n" +
 	"\x15HOLDER_RESULT_EJECTED\x10\x04\x12\x19\n" +
-	"\x15HOLDER_RESULT_RETIRED\x10\x052\x9d\x0f\n" +
+	"\x15HOLDER_RESULT_RETIRED\x10\x052\xfe\x10\n" +
 	"\x0fKeyforgeService\x12J\n" +
 	"\tCreateKey\x12\x1d.keyforge.v1.CreateKeyRequest\x1a\x1e.keyforge.v1.CreateKeyResponse\x12A\n" +
 	"\x06GetKey\x12\x1a.keyforge.v1.GetKeyRequest\x1a\x1b.keyforge.v1.GetKeyResponse\x12D\n" +
@@ -2720,7 +2730,11 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\bListKeys\x12\x1c.keyforge.v1.ListKeysRequest\x1a\x1d.keyforge.v1.ListKeysResponse\x12M\n" +
 	"\n" +
 	"ReshareKey\x12\x1e.keyforge.v1.ReshareKeyRequest\x1a\x1f.keyforge.v1.ReshareKeyResponse\x12G\n" +
-	"\bCheckKey\x12\x1c.keyforge.v1.CheckKeyRequest\x1a\x1d.keyforge.v1.CheckKeyResponse\x12;\n" +
+	"\bCheckKey\x12\x1c.keyforge.v1.CheckKeyRequest\x1a\x1d.keyforge.v1.CheckKeyResponse\x12G\n" +
+	"\bGetVault\x12\x1c.keyforge.v1.GetVaultRequest\x1a\x1d.keyforge.v1.GetVaultResponse\x12M\n" +
+	"\n" +
+	"GetAddress\x12\x1e.keyforge.v1.GetAddressRequest\x1a\x1f.keyforge.v1.GetAddressResponse\x12G\n" +
+	"\bCloseKey\x12\x1c.keyforge.v1.CloseKeyRequest\x1a\x1d.keyforge.v1.CloseKeyResponse\x12;\n" +
 	"\x04Sign\x12\x18.keyforge.v1.SignRequest\x1a\x19.keyforge.v1.SignResponse\x12\\\n" +
 	"\x0fAuthorizeExport\x12#.keyforge.v1.AuthorizeExportRequest\x1a$.keyforge.v1.AuthorizeExportResponse\x12Y\n" +
 	"\x0eGetSpendingKey\x12\".keyforge.v1.GetSpendingKeyRequest\x1a#.keyforge.v1.GetSpendingKeyResponse\x12b\n" +
@@ -2801,20 +2815,26 @@ var file_keyforge_v1_keyforge_proto_goTypes = []any{
 	(*KeyCertificate)(nil),            // 43: keyforge.v1.KeyCertificate
 	(*LedgerProof)(nil),               // 44: keyforge.v1.LedgerProof
 	(*ProvedEntry)(nil),               // 45: keyforge.v1.ProvedEntry
-	(*SignRequest)(nil),               // 46: keyforge.v1.SignRequest
-	(*AuthorizeExportRequest)(nil),    // 47: keyforge.v1.AuthorizeExportRequest
-	(*GetSpendingKeyRequest)(nil),     // 48: keyforge.v1.GetSpendingKeyRequest
-	(*EnrollSpendingKeyRequest)(nil),  // 49: keyforge.v1.EnrollSpendingKeyRequest
-	(*CancelEnrollmentRequest)(nil),   // 50: keyforge.v1.CancelEnrollmentRequest
-	(*GetStatusRequest)(nil),          // 51: keyforge.v1.GetStatusRequest
-	(*GetSessionRequest)(nil),         // 52: keyforge.v1.GetSessionRequest
-	(*SignResponse)(nil),              // 53: keyforge.v1.SignResponse
-	(*AuthorizeExportResponse)(nil),   // 54: keyforge.v1.AuthorizeExportResponse
-	(*GetSpendingKeyResponse)(nil),    // 55: keyforge.v1.GetSpendingKeyResponse
-	(*EnrollSpendingKeyResponse)(nil), // 56: keyforge.v1.EnrollSpendingKeyResponse
-	(*CancelEnrollmentResponse)(nil),  // 57: keyforge.v1.CancelEnrollmentResponse
-	(*GetStatusResponse)(nil),         // 58: keyforge.v1.GetStatusResponse
-	(*GetSessionResponse)(nil),        // 59: keyforge.v1.GetSessionResponse
+	(*GetVaultRequest)(nil),           // 46: keyforge.v1.GetVaultRequest
+	(*GetAddressRequest)(nil),         // 47: keyforge.v1.GetAddressRequest
+	(*CloseKeyRequest)(nil),           // 48: keyforge.v1.CloseKeyRequest
+	(*SignRequest)(nil),               // 49: keyforge.v1.SignRequest
+	(*AuthorizeExportRequest)(nil),    // 50: keyforge.v1.AuthorizeExportRequest
+	(*GetSpendingKeyRequest)(nil),     // 51: keyforge.v1.GetSpendingKeyRequest
+	(*EnrollSpendingKeyRequest)(nil),  // 52: keyforge.v1.EnrollSpendingKeyRequest
+	(*CancelEnrollmentRequest)(nil),   // 53: keyforge.v1.CancelEnrollmentRequest
+	(*GetStatusRequest)(nil),          // 54: keyforge.v1.GetStatusRequest
+	(*GetSessionRequest)(nil),         // 55: keyforge.v1.GetSessionRequest
+	(*GetVaultResponse)(nil),          // 56: keyforge.v1.GetVaultResponse
+	(*GetAddressResponse)(nil),        // 57: keyforge.v1.GetAddressResponse
+	(*CloseKeyResponse)(nil),          // 58: keyforge.v1.CloseKeyResponse
+	(*SignResponse)(nil),              // 59: keyforge.v1.SignResponse
+	(*AuthorizeExportResponse)(nil),   // 60: keyforge.v1.AuthorizeExportResponse
+	(*GetSpendingKeyResponse)(nil),    // 61: keyforge.v1.GetSpendingKeyResponse
+	(*EnrollSpendingKeyResponse)(nil), // 62: keyforge.v1.EnrollSpendingKeyResponse
+	(*CancelEnrollmentResponse)(nil),  // 63: keyforge.v1.CancelEnrollmentResponse
+	(*GetStatusResponse)(nil),         // 64: keyforge.v1.GetStatusResponse
+	(*GetSessionResponse)(nil),        // 65: keyforge.v1.GetSessionResponse
 }
 var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	2,  // 0: keyforge.v1.CreateKeyRequest.query:type_name -> keyforge.v1.KeyQuery
@@ -2866,48 +2886,54 @@ var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	11, // 46: keyforge.v1.KeyforgeService.ListKeys:input_type -> keyforge.v1.ListKeysRequest
 	13, // 47: keyforge.v1.KeyforgeService.ReshareKey:input_type -> keyforge.v1.ReshareKeyRequest
 	16, // 48: keyforge.v1.KeyforgeService.CheckKey:input_type -> keyforge.v1.CheckKeyRequest
-	46, // 49: keyforge.v1.KeyforgeService.Sign:input_type -> keyforge.v1.SignRequest
-	47, // 50: keyforge.v1.KeyforgeService.AuthorizeExport:input_type -> keyforge.v1.AuthorizeExportRequest
-	48, // 51: keyforge.v1.KeyforgeService.GetSpendingKey:input_type -> keyforge.v1.GetSpendingKeyRequest
-	49, // 52: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
-	50, // 53: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
-	20, // 54: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
-	23, // 55: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
-	25, // 56: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
-	27, // 57: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
-	29, // 58: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
-	51, // 59: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
-	52, // 60: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
-	31, // 61: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
-	33, // 62: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
-	35, // 63: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
-	37, // 64: keyforge.v1.KeyforgeService.TransferLeader:input_type -> keyforge.v1.TransferLeaderRequest
-	39, // 65: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
-	4,  // 66: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
-	6,  // 67: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
-	9,  // 68: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
-	12, // 69: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
-	15, // 70: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
-	17, // 71: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
-	53, // 72: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
-	54, // 73: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
-	55, // 74: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
-	56, // 75: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
-	57, // 76: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
-	21, // 77: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
-	24, // 78: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
-	26, // 79: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
-	28, // 80: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
-	30, // 81: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
-	58, // 82: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
-	59, // 83: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
-	32, // 84: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
-	34, // 85: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
-	36, // 86: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
-	38, // 87: keyforge.v1.KeyforgeService.TransferLeader:output_type -> keyforge.v1.TransferLeaderResponse
-	40, // 88: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
-	66, // [66:89] is the sub-list for method output_type
-	43, // [43:66] is the sub-list for method input_type
+	46, // 49: keyforge.v1.KeyforgeService.GetVault:input_type -> keyforge.v1.GetVaultRequest
+	47, // 50: keyforge.v1.KeyforgeService.GetAddress:input_type -> keyforge.v1.GetAddressRequest
+	48, // 51: keyforge.v1.KeyforgeService.CloseKey:input_type -> keyforge.v1.CloseKeyRequest
+	49, // 52: keyforge.v1.KeyforgeService.Sign:input_type -> keyforge.v1.SignRequest
+	50, // 53: keyforge.v1.KeyforgeService.AuthorizeExport:input_type -> keyforge.v1.AuthorizeExportRequest
+	51, // 54: keyforge.v1.KeyforgeService.GetSpendingKey:input_type -> keyforge.v1.GetSpendingKeyRequest
+	52, // 55: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
+	53, // 56: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
+	20, // 57: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
+	23, // 58: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
+	25, // 59: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
+	27, // 60: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
+	29, // 61: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
+	54, // 62: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
+	55, // 63: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
+	31, // 64: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
+	33, // 65: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
+	35, // 66: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
+	37, // 67: keyforge.v1.KeyforgeService.TransferLeader:input_type -> keyforge.v1.TransferLeaderRequest
+	39, // 68: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
+	4,  // 69: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
+	6,  // 70: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
+	9,  // 71: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
+	12, // 72: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
+	15, // 73: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
+	17, // 74: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
+	56, // 75: keyforge.v1.KeyforgeService.GetVault:output_type -> keyforge.v1.GetVaultResponse
+	57, // 76: keyforge.v1.KeyforgeService.GetAddress:output_type -> keyforge.v1.GetAddressResponse
+	58, // 77: keyforge.v1.KeyforgeService.CloseKey:output_type -> keyforge.v1.CloseKeyResponse
+	59, // 78: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
+	60, // 79: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
+	61, // 80: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
+	62, // 81: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
+	63, // 82: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
+	21, // 83: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
+	24, // 84: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
+	26, // 85: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
+	28, // 86: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
+	30, // 87: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
+	64, // 88: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
+	65, // 89: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
+	32, // 90: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
+	34, // 91: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
+	36, // 92: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
+	38, // 93: keyforge.v1.KeyforgeService.TransferLeader:output_type -> keyforge.v1.TransferLeaderResponse
+	40, // 94: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
+	69, // [69:95] is the sub-list for method output_type
+	43, // [43:69] is the sub-list for method input_type
 	43, // [43:43] is the sub-list for extension type_name
 	43, // [43:43] is the sub-list for extension extendee
 	0,  // [0:43] is the sub-list for field type_name
@@ -2921,6 +2947,7 @@ func file_keyforge_v1_keyforge_proto_init() {
 	file_keyforge_v1_ledger_proto_init()
 	file_keyforge_v1_spending_proto_init()
 	file_keyforge_v1_status_proto_init()
+	file_keyforge_v1_vault_proto_init()
 	file_keyforge_v1_keyforge_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

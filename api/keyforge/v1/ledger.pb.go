@@ -167,8 +167,10 @@ type KeyCertificate struct {
 	Tenant string       `protobuf:"bytes,8,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// Two replicas' signatures that the vault is the caller's, unless the vault hash binds the tenant.
 	OwnerApprovals [][]byte `protobuf:"bytes,9,rep,name=owner_approvals,json=ownerApprovals,proto3" json:"owner_approvals,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in Key. No proof covers it.
+	State         string `protobuf:"bytes,10,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeyCertificate) Reset() {
@@ -264,6 +266,13 @@ func (x *KeyCertificate) GetOwnerApprovals() [][]byte {
 	return nil
 }
 
+func (x *KeyCertificate) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
 // ProvedEntry is a ledger record in the response's checkpoint.
 type ProvedEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -332,7 +341,7 @@ const file_keyforge_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\fR\n" +
 	"checkpoint\x12+\n" +
-	"\x11consistency_proof\x18\x02 \x01(\fR\x10consistencyProof\"\xc7\x02\n" +
+	"\x11consistency_proof\x18\x02 \x01(\fR\x10consistencyProof\"\xdd\x02\n" +
 	"\x0eKeyCertificate\x12\x19\n" +
 	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12!\n" +
 	"\fledger_index\x18\x02 \x01(\x04R\vledgerIndex\x12-\n" +
@@ -343,7 +352,9 @@ const file_keyforge_v1_ledger_proto_rawDesc = "" +
 	"\vcredentials\x18\x06 \x03(\fR\vcredentials\x12.\n" +
 	"\x05issue\x18\a \x01(\v2\x18.keyforge.v1.ProvedEntryR\x05issue\x12\x16\n" +
 	"\x06tenant\x18\b \x01(\tR\x06tenant\x12'\n" +
-	"\x0fowner_approvals\x18\t \x03(\fR\x0eownerApprovals\"L\n" +
+	"\x0fowner_approvals\x18\t \x03(\fR\x0eownerApprovals\x12\x14\n" +
+	"\x05state\x18\n" +
+	" \x01(\tR\x05state\"L\n" +
 	"\vProvedEntry\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12'\n" +
 	"\x0finclusion_proof\x18\x02 \x01(\fR\x0einclusionProofB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"

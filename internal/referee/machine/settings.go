@@ -27,6 +27,8 @@ type Settings struct {
 	MinGenerationAge time.Duration
 	// EnrollmentDelay is how long a spending credential stays pending. The default is protocol.DefaultEnrollmentDelay.
 	EnrollmentDelay time.Duration
+	// ClosingDelay is how long a tenant can reopen a vault. The default is record.DefaultClosingDelay.
+	ClosingDelay time.Duration
 	// MaxVersion is the highest protocol version to advertise. The default is protocol.LatestVersion.
 	MaxVersion protocol.Version
 	// Load is nil for the defaults.

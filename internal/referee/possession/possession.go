@@ -176,7 +176,8 @@ func (p *checker) finishCheck(check *possessionCheck) {
 	// Holders erase a superseded share, so only a check of the current generation says anything about them.
 	if vault, err := p.GetView().GetVault(check.session.VaultHash); err != nil {
 		p.onReadError(err)
-	} else if vault.IsIssued() && vault.GetCurrentGeneration().OpenIndex == check.session.OpenIndex {
+	} else if vault.IsIssued() && vault.GetCurrentGeneration().OpenIndex == check.session.OpenIndex &&
+		vault.CheckNotClosed() == nil {
 		p.onResult(check, p.recordResults(check))
 	}
 	if check.done != nil {

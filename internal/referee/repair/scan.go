@@ -123,6 +123,7 @@ func (p *planner) observeRecords(event machine.Committed) {
 		case *record.SignedAction, *record.RegisterEpoch: // An exemption or a new operator may unblock keys.
 			p.nextRescanTime = min(p.nextRescanTime, max(p.nextCountTime, p.Now()+minRescanDelay))
 		}
+		delete(p.failures, result.ReleasedIssueIndex)
 		if closed := result.ClosedSession; closed != nil && closed.State.IsIssued() && result.Session.Generation > 0 {
 			superseded := supersededKey{result.Session.Previous.IssueIndex, closed.PreviousMembers}
 			delete(p.failures, superseded.issueIndex)

@@ -7,6 +7,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/liveness"
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
 )
 
@@ -46,8 +47,11 @@ func (m *manager) listLowDiskReplicas() (names []string) {
 	return names
 }
 
-// checkDealers refuses a reshare for which too few of the current holders are reachable.
+// checkDealers refuses a reshare of a closed vault, and one for which too few of the current holders are reachable.
 func (m *manager) checkDealers(vault *ledger.Vault) error {
+	if err := vault.CheckNotClosed(); err != nil {
+		return machine.ConvertRejection(err)
+	}
 	current, err := m.GetView().GetSession(vault.GetCurrentGeneration().OpenIndex)
 	if err != nil {
 		m.StopOnError(err)

@@ -1,0 +1,141 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/address"
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+)
+
+// The states of a vault.
+const (
+	StateOpen = "open"
+	// StateClosing lasts for the cluster's closing delay. The key still signs, and ReopenKey ends the state.
+	StateClosing = "closing"
+	// StateClosed is permanent. The key neither signs nor is repaired.
+	StateClosed = "closed"
+)
+
+// Chain names.
+const (
+	BitcoinTaproot = string(address.BitcoinTaproot)
+	Solana         = string(address.Solana)
+)
+
+// VaultStatus holds the state of a vault.
+type VaultStatus = keyforgev1.GetVaultResponse
+
+// DeriveAddress returns the deposit address of an open vault on chain. Chains that need ECDSA are refused.
+func (k *Key) DeriveAddress(chain string) (string, error) {
+	if k.State == StateClosing || k.State == StateClosed {
+		return "", &Error{Reason: keyforgev1.Reason_REASON_REJECTED,
+			Message: fmt.Sprintf("vault %q is %s: %v", k.VaultID, k.State, address.ErrVaultNotOpen)}
+	}
+	curve, curveErr := group.ParseID(k.Curve)
+	derived, err := address.DeriveAddress(address.Chain(chain), curve, k.PublicKey)
+	if err := cmp.Or(curveErr, err); err != nil {
+		return "", newArgumentError(err)
+	}
+	return derived, nil
+}
+
+// hasPublicKey also accepts the x coordinate of a secp256k1 key.
+func (k *Key) hasPublicKey(publicKey []byte) bool {
+	return len(publicKey) >= 32 && bytes.HasSuffix(k.PublicKey, publicKey)
+}
+
+// FindKey is GetKey for the tenant's vault with publicKey, which may also be the x coordinate of a secp256k1 key.
+func (c *Client) FindKey(ctx context.Context, publicKey []byte) (*Key, error) {
+	status, err := c.readVaultStatus(ctx, &keyforgev1.GetVaultRequest{PublicKey: Hex(publicKey).String()})
+	if err != nil {
+		return nil, err
+	}
+	key, err := c.GetKey(ctx, status.GetVaultId())
+	if err == nil && !key.hasPublicKey(publicKey) {
+		return nil, newVerificationError("requested public key %x, received vault %q with %s", publicKey, key.VaultID,
+			key.PublicKey)
+	}
+	return key, err
+}
+
+// GetVault returns a state on which two endpoints agree, if there are two, so that one replica cannot hide a closing.
+func (c *Client) GetVault(ctx context.Context, vaultID string) (*VaultStatus, error) {
+	if err := protocol.ValidateVaultID(vaultID); err != nil {
+		return nil, newArgumentError(err)
+	}
+	return c.readVaultStatus(ctx, &keyforgev1.GetVaultRequest{VaultId: vaultID})
+}
+
+func (c *Client) readVaultStatus(ctx context.Context, request *keyforgev1.GetVaultRequest) (*VaultStatus, error) {
+	return readAgreed(ctx, c, "vault state", func(ctx context.Context, service serviceClient) (*VaultStatus, error) {
+		return service.GetVault(ctx, request)
+	}, func(a, b *VaultStatus) bool {
+		return a.GetVaultId() == b.GetVaultId() && a.GetPublicKey() == b.GetPublicKey() && a.GetState() == b.GetState() &&
+			a.GetSequence() == b.GetSequence()
+	})
+}
+
+// CloseKey starts the delay after which the vault's key is neither repaired nor signs, for good. publicKey confirms the
+// choice of the vault. Repeating the call changes nothing.
+func (c *Client) CloseKey(ctx context.Context, vaultID string, publicKey []byte) (*VaultStatus, error) {
+	key, err := c.GetKey(ctx, vaultID)
+	if err != nil {
+		return nil, err
+	}
+	if !key.hasPublicKey(publicKey) {
+		return nil, newArgumentError(fmt.Errorf("%x is not the public key of vault %q; nothing was closed", publicKey,
+			vaultID))
+	}
+	return c.requestClosing(ctx, key, false)
+}
+
+// ReopenKey cancels the closing of a vault. It fails with ErrConflict once the vault is closed.
+func (c *Client) ReopenKey(ctx context.Context, vaultID string) (*VaultStatus, error) {
+	key, err := c.GetKey(ctx, vaultID)
+	if err != nil {
+		return nil, err
+	}
+	return c.requestClosing(ctx, key, true)
+}
+
+func (c *Client) requestClosing(ctx context.Context, key *Key, isReopening bool) (*VaultStatus, error) {
+	isChanged := func(status *VaultStatus) bool { return (status.GetState() == StateOpen) == isReopening }
+	status, err := c.GetVault(ctx, key.VaultID)
+	if err != nil || isChanged(status) {
+		return status, err
+	}
+	identityKey, err := protocol.NewSpendingKey(c.identity.Public())
+	if err != nil {
+		return nil, newArgumentError(err)
+	}
+	body := new(record.RequestClosing)
+	body.PublicKey, body.Sequence = key.PublicKey, status.GetSequence()+1
+	body.IsReopening, body.Expiry = isReopening, record.NewTimestamp(time.Now().Add(protocol.MaxAuthorizationLifetime))
+	copy(body.TenantKey[:], identityKey)
+	digest := body.ComputeDigest(c.authority.GetAuthority().Genesis.ClusterID)
+	signed, err := protocol.NewSpendingSignature(c.identity, digest)
+	if err != nil {
+		return nil, err
+	}
+	_, submitErr := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.CloseKeyResponse, error) {
+		return service.CloseKey(ctx, &keyforgev1.CloseKeyRequest{VaultId: key.VaultID, Sequence: body.Sequence,
+			Reopen: isReopening, ExpiryMs: uint64(body.Expiry), Signature: signed.Value})
+	})
+	// A retry conflicts with an attempt that was committed, so the status decides.
+	if submitErr != nil && !errors.Is(submitErr, ErrConflict) {
+		return nil, submitErr
+	}
+	if status, err = c.GetVault(ctx, key.VaultID); err != nil || isChanged(status) {
+		return status, err
+	}
+	return nil, cmp.Or(submitErr, newVerificationError("a replica confirmed the request, but vault %q is %s; check this "+
+		"machine's clock, and whether another client changes the vault", key.VaultID, status.GetState()))
+}

@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/address"
+	"github.com/fuller-keyforge/keyforge/internal/command"
+)
+
+func newKeyAddressCommand() *cobra.Command {
+	var chainName string
+	cmd := newRequestCommand(&cobra.Command{
+		Use:   "address VAULT_ID --chain CHAIN",
+		Short: "Verify an open vault's key and print its deposit address",
+		Args:  cobra.ExactArgs(1),
+	}, readTimeout, func(ctx context.Context, call *clientInvocation) error {
+		chain, err := address.ParseChain(chainName)
+		if err != nil {
+			return command.NewUsageError("--chain: %w", err)
+		}
+		key, err := call.client.GetKey(ctx, call.arguments[0])
+		if err != nil {
+			return err
+		}
+		derived, err := key.DeriveAddress(string(chain))
+		if err != nil {
+			return err
+		}
+		if call.json {
+			return printJSONLine(call.stdout, map[string]any{"vault_id": key.VaultID, "chain": chain, "address": derived})
+		}
+		_, err = fmt.Fprintln(call.stdout, derived)
+		return err
+	})
+	cmd.Flags().StringVar(&chainName, "chain", "", "`CHAIN` of the address: bitcoin-taproot or solana")
+	cobra.CheckErr(cmd.MarkFlagRequired("chain"))
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("chain",
+		cobra.FixedCompletions([]string{client.BitcoinTaproot, client.Solana}, cobra.ShellCompDirectiveNoFileComp)))
+	return cmd
+}
+
+func newKeyCloseCommand() *cobra.Command {
+	var confirmation string
+	cmd := newRequestCommand(&cobra.Command{
+		Use:   "close VAULT_ID --confirm PUBLIC_KEY",
+		Short: "End repair and signing for a vault, after a delay",
+		Long: `End repair and signing for a vault, for good. Move its funds first.
+
+That happens after the cluster's closing delay, seven days by default. Until then the key works as before,
+and "keyforge key reopen" cancels the closing. The vault never gets another key.`,
+		Args: cobra.ExactArgs(1),
+	}, sessionTimeout, func(ctx context.Context, call *clientInvocation) error {
+		publicKey, err := parseHexFlag("confirm", confirmation)
+		if err != nil {
+			return err
+		}
+		return call.printVaultStatus(call.client.CloseKey(ctx, call.arguments[0], publicKey))
+	})
+	cmd.Flags().StringVar(&confirmation, "confirm", "", "the vault's `PUBLIC_KEY`, in hex")
+	cobra.CheckErr(cmd.MarkFlagRequired("confirm"))
+	return cmd
+}
+
+func newKeyReopenCommand() *cobra.Command {
+	return newRequestCommand(&cobra.Command{
+		Use:   "reopen VAULT_ID",
+		Short: "Cancel the closing of a vault during its delay",
+		Args:  cobra.ExactArgs(1),
+	}, sessionTimeout, func(ctx context.Context, call *clientInvocation) error {
+		return call.printVaultStatus(call.client.ReopenKey(ctx, call.arguments[0]))
+	})
+}
+
+// printVaultStatus prints status, or returns err.
+func (c *clientInvocation) printVaultStatus(status *client.VaultStatus, err error) error {
+	if err != nil {
+		return err
+	}
+	return c.printMessage(status, func() string {
+		text := fmt.Sprintf("vault %s is %s\n", formatVaultID(status.GetVaultId()), status.GetState())
+		if status.GetState() == client.StateClosing {
+			text += fmt.Sprintf("`keyforge key reopen` cancels that, until %s.\n", status.GetCloseTime())
+		}
+		return text
+	})
+}

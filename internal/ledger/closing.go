@@ -1,0 +1,163 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+// VaultState says whether a tenant has closed a vault.
+type VaultState uint8
+
+// The vault states.
+const (
+	VaultOpen VaultState = iota
+	// VaultClosing vaults are still repaired and sign, and their tenant can reopen them.
+	VaultClosing
+	// VaultClosed is permanent. The key has no current generation, so it references no operator or epoch.
+	VaultClosed
+)
+
+func (s VaultState) String() string { return wire.FormatEnum(s, "open", "closing", "closed") }
+
+// Closing is the state that the latest record.RequestClosing of a vault has reached. It is zero without one.
+type Closing struct {
+	Request record.RequestClosing
+	State   VaultState
+	// NextStep is the number of the record.ClosingStep that VaultClosing waits for.
+	NextStep uint32
+	// ChangeIndex and ChangeTime are those of the record of the latest request or step.
+	ChangeIndex uint64
+	ChangeTime  record.Timestamp
+}
+
+// Transcode implements wire.Value.
+func (r *Closing) Transcode(c *wire.Codec) {
+	r.Request.Transcode(c)
+	wire.Uint(c, &r.State)
+	wire.Uint(c, &r.NextStep)
+	wire.Uint(c, &r.ChangeIndex)
+	wire.Uint(c, &r.ChangeTime)
+}
+
+// IsNextStep reports whether the closing waits for step.
+func (r *Closing) IsNextStep(step *record.ClosingStep) bool {
+	return r.State == VaultClosing && r.Request.Sequence == step.Sequence && r.NextStep == step.Number
+}
+
+// ListPendingClosings returns the closings in VaultClosing. It may reflect entries beyond the view.
+func (v *View) ListPendingClosings() (closings []*Closing, err error) {
+	err = scanTable(v, tableClosings, func(row *Closing) {
+		if row.State == VaultClosing {
+			closings = append(closings, row)
+		}
+	})
+	return closings, err
+}
+
+// CheckNotClosed returns a rejection for a closed vault.
+func (v *Vault) CheckNotClosed() error {
+	if v.Closing.State == VaultClosed {
+		return newRejection(ErrInvalid, "the vault was closed at ledger index %d; its key neither signs nor is reshared, "+
+			"and it never gets another", v.Closing.ChangeIndex)
+	}
+	return nil
+}
+
+func (v *View) loadVaultToClose(publicKey []byte) (*Vault, error) {
+	if !v.HasVersion3Rules() {
+		return nil, newRejection(ErrInvalid, "closing a vault needs protocol version 3")
+	}
+	vault, err := v.FindVaultByPublicKey(publicKey)
+	if errors.Is(err, ErrNotFound) {
+		return nil, newRejection(ErrUnknownTarget, "no vault has public key %x", publicKey)
+	}
+	return vault, err
+}
+
+func (t *transaction) putClosing(vault *Vault, closing Closing) {
+	closing.ChangeIndex, t.result.Closing = t.index, &closing
+	t.writeRow(tableClosings.newKey(vault.Hash[:]), &closing)
+}
+
+// checkClosingIdentity refuses an identity key that administrators could have added without the tenant.
+func checkClosingIdentity(view *View, identity *Tenant) error {
+	enrollment, err := view.GetEnrollment(identity.Name)
+	if err != nil || enrollment.Active != nil && slices.Contains(enrollment.Active.Identities, *identity) ||
+		protocol.ContainsParty(view.Genesis.Tenants, identity.Key) || len(view.Registry.listIdentities(identity.Name)) == 1 {
+		return err
+	}
+	return newRejection(ErrInvalid, "tenant %s has had another certificate, so this one closes vaults only once a "+
+		"spending key is enrolled after it; run `keyforge spending-key enroll`", identity.Name)
+}
+
+func prepareRequestClosing(view *View, r *record.RequestClosing, command *Command) (mutation, error) {
+	vault, err := view.loadVaultToClose(r.PublicKey)
+	if err != nil {
+		return nil, err
+	}
+	requiredState, nextState := VaultOpen, VaultClosing
+	if r.IsReopening {
+		requiredState, nextState = nextState, requiredState
+	}
+	switch identity, latest := view.Registry.FindTenantByKey(r.TenantKey), &vault.Closing; {
+	case identity == nil || identity.IsRevoked || !command.isReplay && identity.Name != vault.Owner.Tenant:
+		err = newRejection(ErrInvalid, "key %s is not a current key of the vault's tenant", r.TenantKey)
+	case !signature.Verify(r.TenantKey, r.ComputeDigest(view.Genesis.ClusterID), r.Signature):
+		err = newRejection(ErrInvalid, "the closing signature of tenant %s is invalid", identity.Name)
+	case r.Sequence != latest.Request.Sequence+1:
+		err = newRejection(ErrStale, "sequence is %d, expected %d", r.Sequence, latest.Request.Sequence+1)
+	case latest.State != requiredState:
+		err = cmp.Or(vault.CheckNotClosed(), newRejection(ErrStale, "the vault is %s already", latest.State))
+	case !r.IsReopening:
+		err = checkClosingIdentity(view, identity)
+	}
+	closing := Closing{Request: *r, State: nextState, ChangeTime: command.Time}
+	return func(t *transaction) { t.putClosing(vault, closing) }, err
+}
+
+func prepareAdvanceClosing(view *View, a *record.AdvanceClosing, command *Command) (mutation, error) {
+	vault, err := view.loadVaultToClose(a.PublicKey)
+	if err != nil {
+		return nil, err
+	}
+	closing := vault.Closing
+	if !closing.IsNextStep(&a.ClosingStep) ||
+		a.IsRevoked != view.Registry.FindTenantByKey(closing.Request.TenantKey).IsRevoked {
+		return nil, newRejection(ErrStale, "step %d of closing %d does not follow the vault's state", a.Number, a.Sequence)
+	}
+	digest := a.ComputeDigest(view.Genesis.ClusterID)
+	if err := view.GetAuthority().VerifyReplicaApprovals(record.ClockQuorum, digest, a.Approvals); err != nil {
+		return nil, newRejection(ErrInvalid, "step %d of closing %d: %v", a.Number, a.Sequence, err)
+	}
+	closing.ChangeTime = command.Time
+	if closing.NextStep++; a.ClosesVault() {
+		return prepareKeyRelease(view, vault, closing)
+	} else if a.ReopensVault() {
+		closing.State = VaultOpen
+	}
+	return func(t *transaction) { t.putClosing(vault, closing) }, nil
+}
+
+// prepareKeyRelease supersedes the last generation without a successor. Repair, retirements, rotations and erasures
+// consider only current generations, so none of them waits for the key afterwards.
+func prepareKeyRelease(view *View, vault *Vault, closing Closing) (mutation, error) {
+	if vault.HasOpenSession {
+		return nil, newRejection(ErrSessionOpen, "a reshare of the vault is open")
+	}
+	generation, last := vault.GetCurrentGeneration(), new(ClosedSession)
+	key := tableClosedSessions.newIndexKey(generation.IssueIndex)
+	return func(t *transaction) {
+		closing.State, last.SupersededIndex, view.HolderChangeIndex = VaultClosed, t.index, t.index
+		t.putClosing(vault, closing)
+		t.writeRow(key, last)
+		t.writer.Delete(tableUnconfirmed.newIndexKey(generation.OpenIndex))
+		view.Registry.addReferences(last.Members, -1, 0)
+		t.result.ReleasedIssueIndex = generation.IssueIndex
+	}, view.readRow(key, last)
+}

@@ -1,0 +1,21 @@
+package ledgertest
+
+import (
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+)
+
+// NewClosingRequest returns the next request for publicKey, signed by the key with the name signer.
+func NewClosingRequest(
+	view *ledger.View, publicKey []byte, signer string, isReopening bool, expiry time.Time,
+) *record.RequestClosing {
+	key, latest := protocoltest.NewKey(signer), protocoltest.Require(view.FindVaultByPublicKey(publicKey)).Closing
+	request := &record.RequestClosing{
+		ClosingID:   record.ClosingID{PublicKey: publicKey, Sequence: latest.Request.Sequence + 1},
+		IsReopening: isReopening, Expiry: record.NewTimestamp(expiry), TenantKey: key.GetPublicKey()}
+	request.Signature = key.Sign(request.ComputeDigest(view.Genesis.ClusterID))
+	return request
+}

@@ -1,0 +1,73 @@
+package closing
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+)
+
+// collector turns the replicas' reports into records.
+type collector struct {
+	*machine.Context
+	// reports holds, by public key, each replica's latest report of the next step.
+	reports map[string]map[uint8]*message.ClosingReport
+}
+
+// StartCollector starts the leader's machine.
+func StartCollector(context *machine.Context) {
+	c := &collector{context, make(map[string]map[uint8]*message.ClosingReport)}
+	machine.HandleEvent(context, c.handleReport)
+	machine.HandleMessage(context, machine.RoleReplica, func(_ machine.Peer, report *message.ClosingReport) {
+		c.handleReport(report)
+	})
+	machine.HandleEvent(context, func(event machine.Committed) {
+		for index := range event.Results {
+			if closing := event.Results[index].Closing; closing != nil {
+				delete(c.reports, string(closing.Request.PublicKey))
+			}
+		}
+	})
+}
+
+// findClosing returns the zero value for an unknown key.
+func findClosing(c *machine.Context, publicKey []byte) ledger.Closing {
+	vault, err := c.GetView().FindVaultByPublicKey(publicKey)
+	if err == nil {
+		return vault.Closing
+	}
+	if !errors.Is(err, ledger.ErrNotFound) {
+		c.StopOnError(err)
+	}
+	return ledger.Closing{}
+}
+
+func (c *collector) handleReport(report *message.ClosingReport) {
+	view, step, publicKey := c.GetView(), report.Step, string(report.Step.PublicKey)
+	closing := findClosing(c.Context, step.PublicKey)
+	if !closing.IsNextStep(&step) || closing.ChangeIndex >= view.Size || view.GetAuthority().VerifyReplicaApprovals(1,
+		step.ComputeDigest(c.Genesis.ClusterID), []protocol.Approval{report.Approval}) != nil {
+		return
+	}
+	if c.reports[publicKey] == nil {
+		c.reports[publicKey] = make(map[uint8]*message.ClosingReport)
+	}
+	c.reports[publicKey][report.Approval.Signer] = report
+	advance := &record.AdvanceClosing{ClosingStep: step,
+		IsRevoked: view.Registry.FindTenantByKey(closing.Request.TenantKey).IsRevoked}
+	for _, other := range c.reports[publicKey] {
+		if other.Step.IsExpired == step.IsExpired {
+			advance.Approvals = append(advance.Approvals, other.Approval)
+		}
+	}
+	if len(advance.Approvals) == record.ClockQuorum {
+		slices.SortFunc(advance.Approvals, func(a, b protocol.Approval) int { return cmp.Compare(a.Signer, b.Signer) })
+		delete(c.reports, publicKey)
+		c.CheckAndPropose(c.NewCommand(advance), func(uint64, error) {}) // After a failure, the replicas report again.
+	}
+}

@@ -1,0 +1,82 @@
+//go:build linux
+
+package e2e
+
+import (
+	"bytes"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/cluster"
+	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+)
+
+func TestVaultIsFoundAddressedReopenedAndClosed(t *testing.T) {
+	ctx, c := startCluster(t)
+	requireOutput := func(expected string, arguments ...string) string {
+		t.Helper()
+		output, err := runProgram(ctx, programs.Keyforge, append(arguments, "--profile", c.GetProfilePath())...)
+		expected, expectsError := strings.CutPrefix(expected, "error: ")
+		if err != nil {
+			output = []byte(err.Error())
+		}
+		if (err != nil) != expectsError || !strings.Contains(string(output), expected) {
+			t.Fatalf("%v yields %q, expected %q", arguments, output, expected)
+		}
+		return strings.TrimSpace(string(output))
+	}
+	spendingKey := filepath.Join(t.TempDir(), "spending.key")
+	protocoltest.Require(runProgram(ctx, programs.Keyforge, "spending-key", "create", spendingKey))
+	requireOutput("", "spending-key", "enroll", spendingKey)
+	key := protocoltest.Require(c.Administrator.CreateKey(ctx, "v", client.CreateOptions{Curve: client.Secp256k1}))
+	publicKey, sign := key.PublicKey.String(), []string{"sign", "v", "--message", "00", "--spending-key", spendingKey}
+
+	requireOutput(`"vault_id":"v"`, "key", "get", "--public-key", "0x"+strings.ToUpper(publicKey), "--json")
+	requireOutput("error: ECDSA", "key", "address", "v", "--chain", "ethereum")
+	address := requireOutput("bc1p", "key", "address", "v", "--chain", "bitcoin-taproot")
+	profile := protocoltest.Require(client.LoadProfile(c.GetProfilePath()))
+	transport := &http.Transport{DisableKeepAlives: true, TLSClientConfig: identity.NewReplicaClientConfig(
+		profile.Certificate, protocol.NewAuthorityTracker(protocoltest.Require(protocol.ParseGenesis(profile.Genesis))))}
+	api := keyforgev1.NewKeyforgeServiceClient(&http.Client{Transport: transport}, "https://"+profile.Endpoints[0])
+	addressRequest := &keyforgev1.GetAddressRequest{VaultId: "v", Chain: client.BitcoinTaproot}
+	if served := protocoltest.Require(api.GetAddress(ctx, addressRequest)).GetAddress(); served != address {
+		t.Errorf("the API's address is %s, expected %s", served, address)
+	}
+	requireState := func(expected string) { // Both readers have cached the key.
+		t.Helper()
+		served := protocoltest.Require(api.GetKey(ctx, &keyforgev1.GetKeyRequest{VaultId: "v"})).GetKey().GetState()
+		if state := protocoltest.Require(c.Administrator.GetKey(ctx, "v")).State; state != expected || served != expected {
+			t.Fatalf("the state is %s in the SDK and %s in the API, expected %s", state, served, expected)
+		}
+	}
+
+	requireOutput("error: nothing was closed", "key", "close", "v", "--confirm", strings.Repeat("02", 33))
+	requireState(client.StateOpen)
+	requireOutput("vault v is closing", "key", "close", "v", "--confirm", publicKey)
+	requireState(client.StateClosing)
+	requireOutput("signature", sign...)
+	requireOutput("vault v is open", "key", "reopen", "v")
+	requireState(client.StateOpen)
+
+	t.Setenv("KEYFORGE_CLOSING_DELAY", "1s")
+	newLifecycle(ctx, t, c).restartNodes(c.ListNodes(cluster.RoleReferee)...)
+	requireOutput("vault v is clos", "key", "close", "v", "--confirm", publicKey)
+	waitForOutput(t, ctx, c, `"state":"closed"`, "key", "get", "v", "--json")
+	requireState(client.StateClosed)
+	for _, arguments := range [][]string{sign, {"key", "reopen", "v"}, {"key", "reshare", "v"},
+		{"key", "create", "v", "--curve", "secp256k1"}, {"key", "address", "v", "--chain", "bitcoin-taproot"}} {
+		requireOutput("error: closed", arguments...)
+	}
+	if _, err := api.GetAddress(ctx, addressRequest); err == nil {
+		t.Error("the API returns the address of a closed vault")
+	}
+	var exported bytes.Buffer
+	requireNoError(t, c.Administrator.ExportLedger(ctx, &exported))
+	protocoltest.Require(loadChecker(c.Cluster).VerifyLedger(ctx, &exported, t.TempDir()))
+}
