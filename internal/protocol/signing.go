@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/fuller-keyforge/keyforge/internal/frost"
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
@@ -46,6 +48,15 @@ type SigningSession struct {
 	contextDigest Digest
 }
 
+type commitmentsKey struct {
+	curve   group.ID
+	encoded string
+}
+
+// decodedCommitments saves busy keys a square root per commitment, in about 1 MB. lru.New fails only for a size below
+// 1.
+var decodedCommitments, _ = lru.New[commitmentsKey, vss.Commitments](256)
+
 // NewSigningSession decodes context, which the caller must not modify afterwards.
 func NewSigningSession(context *SigningContext) (s *SigningSession, err error) {
 	s = &SigningSession{SigningContext: context, contextDigest: computeValueDigest("signing-context", context)}
@@ -55,9 +66,13 @@ func NewSigningSession(context *SigningContext) (s *SigningSession, err error) {
 	if s.Threshold = len(context.Commitments) / s.Group.GetPointSize(); s.Threshold == 0 {
 		return nil, errors.New("the signing context has no commitments")
 	}
-	commitments, err := vss.DecodeCommitments(s.Group, context.Commitments, s.Threshold)
-	if err != nil {
-		return nil, err
+	cacheKey := commitmentsKey{context.Curve, string(context.Commitments)}
+	commitments, isCached := decodedCommitments.Get(cacheKey)
+	if !isCached {
+		if commitments, err = vss.DecodeCommitments(s.Group, context.Commitments, s.Threshold); err != nil {
+			return nil, err
+		}
+		decodedCommitments.Add(cacheKey, commitments)
 	}
 	if s.Key, err = frost.NewKey(s.Group, commitments, context.Tweaks...); err != nil {
 		return nil, err

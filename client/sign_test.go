@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"testing"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+)
+
+// lyingReplicaName is that of the stub that a client calls first.
+const lyingReplicaName = "referee-1"
+
+var stubVaultKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+func (r *stubReplica) Sign(_ context.Context, request *keyforgev1.SignRequest) (*keyforgev1.SignResponse, error) {
+	if r.name == lyingReplicaName {
+		request.Message = []byte("another message")
+	}
+	return &keyforgev1.SignResponse{Signature: ed25519.Sign(stubVaultKey, request.GetMessage())}, nil
+}
+
+func (r *stubReplica) GetSpendingKey(context.Context, *keyforgev1.GetSpendingKeyRequest) (*SpendingKeyStatus, error) {
+	if r.name == lyingReplicaName {
+		return new(SpendingKeyStatus), nil
+	}
+	return &SpendingKeyStatus{Sequence: 1, PendingKey: "01"}, nil
+}
+
+// CancelEnrollment confirms a cancellation that has no effect.
+func (*stubReplica) CancelEnrollment(
+	context.Context, *keyforgev1.CancelEnrollmentRequest,
+) (*keyforgev1.CancelEnrollmentResponse, error) {
+	return new(keyforgev1.CancelEnrollmentResponse), nil
+}
+
+func TestSignReturnsOnlyAVerifiedSignature(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		client, _ := startStubReplicas(t, "")
+		credential, publicKey := protocoltest.NewKey("credential").GetSigner(), stubVaultKey.Public().(ed25519.PublicKey)
+		client.keys.Add("vault", &Key{Curve: Ed25519, PublicKey: Hex(publicKey)})
+		client.keys.Add("other", &Key{Curve: Ed25519, PublicKey: Hex(credential.Public().(ed25519.PublicKey))})
+		signed, err := client.Sign(t.Context(), "vault", []byte("message"), credential, SignOptions{})
+		if err != nil || !ed25519.Verify(publicKey, []byte("message"), signed.Signature) {
+			t.Errorf("the signature is %v with error %v, expected that of an honest replica", signed, err)
+		}
+		if _, err := client.Sign(t.Context(), "other", nil, credential, SignOptions{}); !errors.Is(err, ErrVerification) {
+			t.Errorf("the error is %v, expected ErrVerification", err)
+		}
+	})
+}
+
+func TestOneReplicaCannotHideAPendingSpendingKey(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		client, replicas := startStubReplicas(t, "")
+		status, err := client.GetSpendingKey(t.Context())
+		if replicas[0].name != lyingReplicaName || err != nil || status.GetPendingKey() == "" {
+			t.Errorf("the status is %v with error %v, expected a pending key despite %s", status, err, replicas[0].name)
+		}
+		if _, err := client.CancelEnrollment(t.Context(), nil); !errors.Is(err, ErrVerification) {
+			t.Errorf("the error of an ineffective cancellation is %v, expected ErrVerification", err)
+		}
+	})
+}
