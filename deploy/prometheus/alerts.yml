@@ -32,6 +32,25 @@ groups:
         annotations:
           summary: "{{ $value }} keys have fewer holders than the threshold"
           runbook: docs/runbooks.md#keyforgekeysbelowthreshold
+      - alert: KeyforgeKeysCannotSign
+        expr: max(keyforge_referee_keys_unavailable) > 0 or max(keyforge_referee_keys_unprovable) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "At least {{ $value }} keys cannot sign"
+          runbook: docs/runbooks.md#keyforgekeyscannotsign
+      - alert: KeyforgeSpendingKeyPending
+        expr: max(keyforge_referee_pending_spending_keys) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} tenants have a pending spending key"
+          runbook: docs/runbooks.md#keyforgespendingkeypending
+      - alert: KeyforgeVaultsClosing
+        expr: max(keyforge_referee_closing_vaults) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} vaults are closing"
+          runbook: docs/runbooks.md#keyforgevaultsclosing
       - alert: KeyforgeDiskLow
         expr: keyforge_referee_disk_low == 1
         for: 1m
@@ -104,3 +123,17 @@ groups:
         annotations:
           summary: "{{ $value }} keys stay below the repair margin"
           runbook: docs/runbooks.md#keyforgekeysbelowmargin
+      - alert: KeyforgeCallersRefused
+        expr: sum by (limit) (increase(keyforge_api_refusals_total[10m])) > 20
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The API's limit {{ $labels.limit }} refuses callers"
+          runbook: docs/runbooks.md#keyforgecallersrefused
+      - alert: KeyforgeProblemPersists
+        expr: max by (remedy) (keyforge_referee_problems{level=~"blocking|degraded"}) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "keyforge status has shown a problem for an hour: {{ $labels.remedy }}"
+          runbook: docs/runbooks.md#keyforgeproblempersists

@@ -10,6 +10,8 @@ import (
 type statusGauge struct {
 	description *prometheus.Desc
 	read        func(*control.Status) float64
+	// needsReferee omits the gauge until the referee has reported the operator's membership.
+	needsReferee bool
 }
 
 // statusCollector exports the status, so that metrics cost nothing between scrapes.
@@ -22,7 +24,8 @@ type statusCollector struct {
 func newStatusCollector(getStatus func() *control.Status) *statusCollector {
 	c := &statusCollector{getStatus: getStatus}
 	addGauge := func(name, help string, labels prometheus.Labels, read func(*control.Status) float64) {
-		c.gauges = append(c.gauges, statusGauge{prometheus.NewDesc("keyforge_operator_"+name, help, nil, labels), read})
+		c.gauges = append(c.gauges, statusGauge{prometheus.NewDesc("keyforge_operator_"+name, help, nil, labels), read,
+			name == "shares" || name == "epoch" || name == "missing_epochs"})
 	}
 	for _, state := range membershipNames {
 		addGauge("membership", "1 for the operator's state in the pool.", prometheus.Labels{"state": state},
@@ -82,6 +85,8 @@ func (c *statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	for _, gauge := range c.gauges {
-		metrics <- prometheus.MustNewConstMetric(gauge.description, prometheus.GaugeValue, gauge.read(status))
+		if !gauge.needsReferee || status.Membership != membershipNames[0] {
+			metrics <- prometheus.MustNewConstMetric(gauge.description, prometheus.GaugeValue, gauge.read(status))
+		}
 	}
 }

@@ -68,7 +68,7 @@ func (p *planner) addFailureStatus(replica *status.Replica) {
 	for _, issueIndex := range slices.Sorted(maps.Keys(p.failures)) {
 		key := p.failures[issueIndex]
 		replica.FailedHolders[issueIndex] = key.failed
-		if len(key.session.Members)-key.failed.Count() < int(p.Genesis.Threshold) {
+		if p.isUnprovable(key) {
 			unprovable.AddKey(issueIndex)
 			continue
 		}
@@ -89,7 +89,20 @@ func (p *planner) addFailureStatus(replica *status.Replica) {
 	}
 }
 
+func (p *planner) isUnprovable(key *failedKey) bool {
+	return len(key.session.Members)-key.failed.Count() < int(p.Genesis.Threshold)
+}
+
 func (p *planner) addMetrics(query *machine.MetricsQuery) {
+	var unprovableCount uint64
+	for _, key := range p.failures {
+		if p.isUnprovable(key) {
+			unprovableCount++
+		}
+	}
+	query.AddSample("referee_keys_unprovable",
+		"Keys that this leader has checked, and of which fewer holders than the threshold can prove a share.",
+		unprovableCount)
 	isRepairCountKnown, isUnavailableCountKnown := p.checkReport()
 	if isUnavailableCountKnown {
 		query.AddSample("referee_keys_unavailable", "Keys with fewer online holders than the threshold.",

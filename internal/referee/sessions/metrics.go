@@ -33,7 +33,9 @@ func (m *manager) addMetrics(query *machine.MetricsQuery) {
 	for _, total := range m.listArbiterTotals() {
 		query.Values.RecordValue(total.Metric, total.Value)
 	}
-	query.AddFlag("referee_can_issue", "1 if the pool and the disks allow new sessions.", m.checkAdmission() == nil)
+	if refused := m.checkAdmission(); refused != nil || m.pool.IsSettled {
+		query.AddFlag("referee_can_issue", "1 if the pool and the disks allow new sessions.", refused == nil)
+	}
 	query.AddSample("referee_open_sessions", "Open sessions.", uint64(len(m.sessions)))
 	query.AddSample("referee_session_limit", "Adaptive limit on open sessions.", uint64(m.limiter.GetLimit()))
 	query.AddSample("referee_queued_requests", "Requests that wait for admission.", uint64(m.queue.Count()))

@@ -42,6 +42,11 @@ func StartEnrollmentMonitor(c *machine.Context) {
 			c.Send(event.Key, new(message.EnrollmentNotice))
 		}
 	})
+	machine.HandleEvent(c, func(query *machine.MetricsQuery) {
+		if c.IsLeader(c.ReplicaIndex) {
+			query.AddSample("referee_pending_spending_keys", "Tenants with a pending spending key.", uint64(len(m.pending)))
+		}
+	})
 	machine.HandleEvent(c, func(replica *status.Replica) {
 		var tenants []string
 		for _, enrollment := range m.pending {

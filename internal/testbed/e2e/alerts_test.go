@@ -14,6 +14,8 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/cluster"
+	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
@@ -70,7 +72,7 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 	p.waitUntilClear()
 	// The pool has no spare operator, so repair cannot restore the margin.
 	checkOutage(operators[:6], nil, "KeyforgeOperatorsOffline", "KeyforgeKeysBelowMargin")
-	checkOutage(operators[:11], nil, "KeyforgeKeysBelowThreshold", "KeyforgeCannotIssue")
+	checkOutage(operators[:11], nil, "KeyforgeKeysBelowThreshold", "KeyforgeKeysCannotSign", "KeyforgeCannotIssue")
 
 	// Sessions open before the leader notices that these members are paused.
 	var resumeFunctions []func() error
@@ -92,6 +94,21 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 	restartNodes(referees[:1])
 	p.waitUntilClear()
 
+	_, err = c.Administrator.EnrollSpendingKey(ctx, protocoltest.NewKey("credential").GetSigner(), nil)
+	requireNoError(t, err)
+	key := protocoltest.Require(c.Administrator.CreateKey(ctx, "closing", client.CreateOptions{}))
+	protocoltest.Require(c.Administrator.CloseKey(ctx, key.VaultID, key.PublicKey))
+	p.waitUntilFiring(nil, "KeyforgeSpendingKeyPending", "KeyforgeVaultsClosing")
+	protocoltest.Require(c.Administrator.CancelEnrollment(ctx, nil))
+	protocoltest.Require(c.Administrator.ReopenKey(ctx, key.VaultID))
+
+	profile := protocoltest.Require(client.LoadProfile(c.GetProfilePath()))
+	profile.Certificate = protocoltest.Require(identity.NewClientCredentials("x", protocoltest.NewKey("x"))).Certificate
+	unknownCaller := protocoltest.Require(client.New(profile))
+	defer unknownCaller.Close()
+	p.waitUntilFiring(func() { _, _ = unknownCaller.GetKey(ctx, "refused") }, "KeyforgeCallersRefused")
+	p.waitUntilClear()
+
 	// An operator starts with a key file from before its latest epoch. Reshares would end its warning
 	// within seconds, so too few other operators run for them.
 	swapKeyFile := func(content []byte) (previous []byte) {
@@ -110,6 +127,9 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 	p.waitUntilFiring(nil, "KeyforgeOperatorWarning")
 	swapKeyFile(currentKeyFile)
 	requireNoError(t, c.RestartNodes(operators[1:12]))
+	p.waitForQuery(`ALERTS{alertstate="firing", remedy=~".*referee backup.*"}`, nil)
+	p.waitUntilFiring(nil, "KeyforgeProblemPersists")
+	protocoltest.Require(runProgram(ctx, programs.Keyforge, "referee", "backup", "--profile", c.GetProfilePath()))
 	p.waitUntilClear()
 
 	for _, name := range listAlertNames(t) {

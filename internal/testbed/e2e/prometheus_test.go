@@ -7,11 +7,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -57,39 +55,39 @@ func TestAlertsAndRunbooksNameOnlyExportedMetrics(t *testing.T) {
 	ctx, c := startCluster(t)
 	_, err := c.Administrator.CreateKey(ctx, "vault", client.CreateOptions{})
 	requireNoError(t, err)
-	var exported bytes.Buffer
-	for _, node := range c.Nodes {
-		response, err := http.Get("http://" + node.TelemetryAddress + "/metrics")
-		requireNoError(t, err)
-		_, err = exported.ReadFrom(response.Body)
-		requireNoError(t, errors.Join(err, response.Body.Close()))
-	}
-	for _, path := range []string{prometheusDirectory + "alerts.yml", repositoryRoot + "docs/runbooks.md"} {
-		for _, name := range regexp.MustCompile(`keyforge_\w+`).FindAllString(string(readFile(t, path)), -1) {
-			if !regexp.MustCompile(`\n` + name + `\b`).Match(exported.Bytes()) {
-				t.Errorf("%s names the metric %s, which no node exports", path, name)
+	// A new leader omits the values that it does not know yet.
+	newLifecycle(ctx, t, c).waitUntil(func() error {
+		var exported bytes.Buffer
+		for _, node := range c.Nodes {
+			response, err := http.Get("http://" + node.TelemetryAddress + "/metrics")
+			requireNoError(t, err)
+			_, err = exported.ReadFrom(response.Body)
+			requireNoError(t, errors.Join(err, response.Body.Close()))
+		}
+		for _, path := range []string{prometheusDirectory + "alerts.yml", repositoryRoot + "docs/runbooks.md"} {
+			for _, name := range regexp.MustCompile(`keyforge_\w+`).FindAllString(string(readFile(t, path)), -1) {
+				if !regexp.MustCompile(`\n` + name + `\b`).Match(exported.Bytes()) {
+					return fmt.Errorf("%s names the metric %s, which no node exports", path, name)
+				}
 			}
 		}
-	}
+		return nil
+	})
 }
 
-// prometheusServer is a Prometheus process with the files of deploy/prometheus, in which only durations are shortened.
+// prometheusServer is a Prometheus process with the files of deploy/prometheus, with shorter durations.
 type prometheusServer struct {
 	t             *testing.T
 	address       string
 	checkedAlerts []string
+	alertmanager  *alertmanager
 }
 
 func startPrometheus(t *testing.T, program string, nodes []*cluster.Node) *prometheusServer {
-	directory := t.TempDir()
-	for _, name := range []string{"prometheus.yml", "alerts.yml"} {
-		content := readFile(t, prometheusDirectory+name)
-		for pattern, replacement := range map[string]string{`_interval: \w+`: "_interval: 500ms", ` for: \w+`: " for: 1s",
-			`\[\d+[mh]\]`: "[8s]"} {
-			content = regexp.MustCompile(pattern).ReplaceAll(content, []byte(replacement))
-		}
-		requireNoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
-	}
+	p, directory := &prometheusServer{t: t, alertmanager: startAlertmanager(t)}, t.TempDir()
+	copyMonitoringFile(t, "prometheus.yml", directory,
+		map[string]string{`_interval: \w+`: "_interval: 500ms", `127\.0\.0\.1:\d+`: p.alertmanager.address})
+	copyMonitoringFile(t, "alerts.yml", directory, map[string]string{` for: \w+`: " for: 1s", `\[\d+[mh]\]`: "[8s]"})
 	var targets []string
 	for _, node := range nodes {
 		targets = append(targets, node.TelemetryAddress)
@@ -97,15 +95,7 @@ func startPrometheus(t *testing.T, program string, nodes []*cluster.Node) *prome
 	requireNoError(t, os.WriteFile(filepath.Join(directory, "targets.json"), fmt.Appendf(nil, `[{"targets": ["%s"]}]`,
 		strings.Join(targets, `", "`)), 0o600))
 
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
-	p := &prometheusServer{t: t, address: listener.Addr().String()}
-	requireNoError(t, listener.Close())
-	process := exec.CommandContext(t.Context(), program, "--config.file=prometheus.yml", "--storage.tsdb.path=data",
-		"--log.level=error", "--web.listen-address="+p.address)
-	process.Dir, process.Stderr = directory, os.Stderr
-	requireNoError(t, process.Start())
-	t.Cleanup(func() { _ = process.Wait() }) // The end of the test's context kills it.
+	p.address = startMonitoringProgram(t, program, directory, "--config.file=prometheus.yml", "--storage.tsdb.path=data")
 	p.waitForQuery(fmt.Sprintf("count(keyforge_ready == 1) == %d and keyforge:ledger_verdicts:max", len(nodes)), nil)
 	p.waitUntilClear()
 	return p
@@ -154,6 +144,7 @@ func (p *prometheusServer) waitUntilFiring(applyLoad func(), names ...string) {
 	p.t.Helper()
 	for _, name := range names {
 		p.waitForQuery(fmt.Sprintf(`ALERTS{alertname=%q, alertstate="firing"}`, name), applyLoad)
+		p.waitForNotification(name, "firing")
 	}
 	p.checkedAlerts = append(p.checkedAlerts, names...)
 }
@@ -162,4 +153,16 @@ func (p *prometheusServer) waitUntilFiring(applyLoad func(), names ...string) {
 func (p *prometheusServer) waitUntilClear() {
 	p.t.Helper()
 	p.waitForQuery("absent(ALERTS) and absent_over_time(ALERTS[1s])", nil)
+	for _, name := range p.checkedAlerts {
+		p.waitForNotification(name, "resolved")
+	}
+}
+
+func (p *prometheusServer) waitForNotification(alertName, status string) {
+	p.t.Helper()
+	for start := time.Now(); !p.alertmanager.hasNotified(alertName, status); time.Sleep(50 * time.Millisecond) {
+		if time.Since(start) > testTimeout {
+			p.t.Fatalf("Alertmanager has not reported %s as %s after %s", alertName, status, testTimeout)
+		}
+	}
 }
