@@ -18,11 +18,8 @@ func DecodePoints(g Group, encoded []byte) ([]Point, error) {
 
 // AppendPoints appends the wire encoding of each point.
 func AppendPoints(dst []byte, points []Point) []byte {
-	if hasEdwardsPoints(points) {
-		dst, _ = appendEdwardsPoints(dst, points)
-		return dst
-	}
-	return appendEachPoint(dst, points)
+	dst, _ = AppendHintedPoints(dst, points)
+	return dst
 }
 
 func appendEachPoint(dst []byte, points []Point) []byte {

@@ -95,11 +95,13 @@ func TestAdditionChainIsCorrectAndBounded(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		weights := rapid.SliceOfN(rapid.Uint64(), 1, 64).Draw(t, "weights")
 		registers, expected := make([]big.Int, len(weights)+1), new(big.Int)
+		integers := make([]uint256, len(weights))
 		for i, weight := range weights {
+			integers[i][0] = weight
 			registers[i].Lsh(big.NewInt(1), uint(64*i))
 			expected.Add(expected, new(big.Int).Mul(&registers[i], new(big.Int).SetUint64(weight)))
 		}
-		chain := buildAdditionChain(weights)
+		chain := slices.Collect(generateAdditionChain(integers))
 		for _, step := range chain {
 			registers[step.target].Add(&registers[step.target], &registers[step.source])
 		}

@@ -43,6 +43,7 @@ func BenchmarkOperations(b *testing.B) {
 			weight.Multiply(weight, s)
 		}
 		manyPoints := MultiplyBaseEach(g, manyScalars)
+		encoded, hints := AppendHintedPoints(nil, points)
 		rows := slices.Repeat([][]Point{points[:21]}, 31)
 		runBenchmarkCases(b, g.GetID().String()+"/", []benchmarkCase{
 			{"MultiplyOuter11x10", func() { MultiplyOuter(g, scalars[:11], points[:10]) }},
@@ -63,6 +64,8 @@ func BenchmarkOperations(b *testing.B) {
 			{"Table.Multiply", func() { table.Multiply(s) }},
 			{"AddMultiples31", func() { shortTable.AddMultiples(points, weights, 48) }},
 			{"Append", func() { p.Append(nil) }},
+			{"AppendPoints21", func() { AppendPoints(nil, points[:21]) }},
+			{"DecodeHintedPoints31", func() { _, _ = DecodeHintedPoints(g, encoded, hints) }},
 			{"DecodePoint", func() { _, _ = g.DecodePoint(wire) }},
 			{"DecodePublicPoint", func() { _, _ = g.DecodePublicPoint(public) }},
 		})

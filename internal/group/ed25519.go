@@ -191,11 +191,6 @@ func (s *edwardsScalar) Append(dst []byte) []byte { return append(dst, s.value.B
 
 func (s *edwardsScalar) AppendLittleEndian(dst []byte) []byte { return s.Append(dst) }
 
-func (v *edwardsPoint) SetIf(condition int, p Point) Point {
-	v.value.ConditionalSelect(&v.value, getEdwardsPoint(p), condition)
-	return v
-}
-
 func (v *edwardsPoint) Set(p Point) Point {
 	v.value.Set(getEdwardsPoint(p))
 	return v

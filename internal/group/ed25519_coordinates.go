@@ -3,18 +3,17 @@
 package group
 
 import (
-	"bytes"
+	"encoding/binary"
 	"slices"
 	"unsafe"
 
-	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 )
 
 // edwardsCoordinates has the memory layout of curve.EdwardsPoint, which exports no coordinates: on
-// these platforms both libraries store a field element as five limbs in radix 2^51. Only this file relies
-// on that, and TestEdwardsCoordinateLayout fails if an upgrade changes it (journal/process-overhead.md).
+// these platforms both libraries store a field element as five limbs in radix 2^51. Only this file and
+// ed25519_window_table.go rely on that. TestEdwardsCoordinateLayout fails if an upgrade changes it.
 type edwardsCoordinates struct{ x, y, z, t field.Element }
 
 // This declaration compiles only if the two types have the same size.
@@ -30,48 +29,60 @@ func reduceLimbs(dst, coordinate *field.Element) *field.Element {
 	return dst.Add(coordinate, new(field.Element))
 }
 
-func appendCompressedEdwards(dst []byte, x, y *field.Element) []byte {
-	dst = append(dst, y.Bytes()...)
-	dst[len(dst)-1] |= byte(x.IsNegative() << 7)
-	return dst
-}
+// edwardsD is the curve constant -121665/121666.
+var edwardsD = func() *field.Element {
+	one, d := new(field.Element).One(), new(field.Element)
+	return d.Invert(d.Mult32(one, 121666)).Mult32(d, 121665).Negate(d)
+}()
 
-// appendEdwardsPoints shares one inversion among all points (Montgomery's trick), in constant time.
-// The hints are the x coordinates.
-func appendEdwardsPoints(dst []byte, points []Point) (extended, hints []byte) {
-	var product, x, y, z field.Element
-	inverses := make([]field.Element, len(points))
+type affineCoordinates struct{ x, y field.Element }
+
+// convertToAffine shares one inversion among all points (Montgomery's trick), in constant time.
+func convertToAffine(points []Point) []affineCoordinates {
+	var product, inverse, reduced field.Element
+	affine := make([]affineCoordinates, len(points))
 	product.One()
 	for i, point := range points {
-		inverses[i] = product
-		product.Multiply(&product, reduceLimbs(&z, &getEdwardsCoordinates(point).z))
+		affine[i].x = product
+		product.Multiply(&product, reduceLimbs(&reduced, &getEdwardsCoordinates(point).z))
 	}
 	product.Invert(&product) // The addition law is complete, so no z is zero.
 	for i, point := range slices.Backward(points) {
-		inverses[i].Multiply(&inverses[i], &product)
-		product.Multiply(&product, reduceLimbs(&z, &getEdwardsCoordinates(point).z))
-	}
-	dst, hints = slices.Grow(dst, len(points)*curve.CompressedPointSize), make([]byte, 0, len(points)*HintSize)
-	for i, point := range points {
 		coordinates := getEdwardsCoordinates(point)
-		x.Multiply(reduceLimbs(&x, &coordinates.x), &inverses[i])
-		y.Multiply(reduceLimbs(&y, &coordinates.y), &inverses[i])
-		dst, hints = appendCompressedEdwards(dst, &x, &y), append(hints, x.Bytes()...)
+		inverse.Multiply(&affine[i].x, &product)
+		product.Multiply(&product, reduceLimbs(&reduced, &coordinates.z))
+		affine[i].x.Multiply(reduceLimbs(&reduced, &coordinates.x), &inverse)
+		affine[i].y.Multiply(reduceLimbs(&reduced, &coordinates.y), &inverse)
+	}
+	return affine
+}
+
+// appendEdwardsPoints returns the x coordinates as hints.
+func appendEdwardsPoints(dst []byte, points []Point) (extended, hints []byte) {
+	dst, hints = slices.Grow(dst, len(points)*curve.CompressedPointSize), make([]byte, 0, len(points)*HintSize)
+	for _, affine := range convertToAffine(points) {
+		x := affine.x.Bytes()
+		dst, hints = append(dst, affine.y.Bytes()...), append(hints, x...)
+		dst[len(dst)-1] |= x[0] << 7
 	}
 	return dst, hints
 }
 
-// decodeHintedEdwardsPoint returns nil unless hint completes encoded to the point that DecodePoint returns.
-func decodeHintedEdwardsPoint(encoded, hint []byte) Point {
-	point := new(edwardsPoint)
-	c := getEdwardsCoordinates(point)
+// decodeHinted refuses a coordinate whose top bits are all set, so that each is below the field prime. DecodePoint
+// handles the few valid points among those.
+func (v *edwardsPoint) decodeHinted(encoded, hint []byte) bool {
+	const topBits = 1<<63 - 1
+	if binary.LittleEndian.Uint64(hint[24:]) >= topBits || binary.LittleEndian.Uint64(encoded[24:])&topBits == topBits ||
+		hint[0]&1 != encoded[31]>>7 || slices.Contains(smallOrderEncodings, curve.CompressedEdwardsY(encoded)) {
+		return false
+	}
+	c := getEdwardsCoordinates(v)
 	_, _ = c.x.SetBytes(hint) // Fails only for a length other than 32.
 	_, _ = c.y.SetBytes(encoded)
-	_, err := new(edwards25519.Point).SetExtendedCoordinates(&c.x, &c.y, c.z.One(), c.t.Multiply(&c.x, &c.y))
-	var canonical curve.CompressedEdwardsY
-	if err != nil || !bytes.Equal(appendCompressedEdwards(canonical[:0], &c.x, &c.y), encoded) ||
-		slices.Contains(smallOrderEncodings, canonical) {
-		return nil
-	}
-	return point
+	c.t.Multiply(&c.x, &c.y)
+	// The curve equation is y^2 - x^2 - 1 - d * t^2 = 0.
+	var residue, term field.Element
+	residue.Square(&c.y).Subtract(&residue, term.Square(&c.x)).Subtract(&residue, c.z.One())
+	residue.Subtract(&residue, term.Square(&c.t).Multiply(&term, edwardsD))
+	return [32]byte(residue.Bytes()) == [32]byte{}
 }

@@ -2,8 +2,18 @@
 
 package group
 
+import "encoding/binary"
+
 func appendEdwardsPoints(dst []byte, points []Point) (extended, hints []byte) {
 	return appendEachPoint(dst, points), nil
 }
 
-func decodeHintedEdwardsPoint(_, _ []byte) Point { return nil }
+func (v *edwardsPoint) decodeHinted(_, _ []byte) bool { return false }
+
+func newEdwardsWindowTable(p Point, _ int) windowTable {
+	return edwardsGroup{}.NewTable(p).(edwardsTable)
+}
+
+func (t edwardsTable) addMultiple(sum Point, value *multiplier, _ int) {
+	sum.Add(sum, t.Multiply(new(edwardsScalar).SetUint64(binary.LittleEndian.Uint64(value[1:]))))
+}

@@ -55,11 +55,12 @@ func TestEdwardsCoordinateLayout(t *testing.T) {
 			t.Fatalf("encodings %x or hints %x differ from those of the libraries", encoded, hints)
 		}
 		for i, point := range points {
-			decoded := decodeHintedEdwardsPoint(encoded[i*HintSize:][:HintSize], hints[i*HintSize:][:HintSize])
-			if (decoded == nil) != point.IsIdentity() {
-				t.Fatalf("point %d: decoded is %v, expected nil exactly for the identity", i, decoded)
+			decoded := new(edwardsPoint)
+			isDecoded := decoded.decodeHinted(encoded[i*HintSize:][:HintSize], hints[i*HintSize:][:HintSize])
+			if isDecoded == point.IsIdentity() {
+				t.Fatalf("point %d: isDecoded is %t, expected false exactly for the identity", i, isDecoded)
 			}
-			if decoded != nil && !bytes.Equal(decoded.Add(decoded, q).Append(nil), g.NewPoint().Add(point, q).Append(nil)) {
+			if isDecoded && !bytes.Equal(decoded.Add(decoded, q).Append(nil), g.NewPoint().Add(point, q).Append(nil)) {
 				t.Fatalf("point %d has another sum after hinted decoding", i)
 			}
 		}

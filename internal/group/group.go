@@ -89,8 +89,6 @@ type Scalar interface {
 // Point is a group element.
 type Point interface {
 	Set(p Point) Point
-	// SetIf copies p if condition is 1 and does nothing if it is 0.
-	SetIf(condition int, p Point) Point
 	Add(p, q Point) Point
 	Subtract(p, q Point) Point
 	Negate(p Point) Point

@@ -111,8 +111,6 @@ func TestPointArithmeticMatchesIndependentLibraries(t *testing.T) {
 		exponent := rapid.IntRange(0, 8).Draw(t, "exponent")
 		requireLogarithm(t, g, "MultiplyByPowerOfTwo", g.NewPoint().MultiplyByPowerOfTwo(exponent, p),
 			g.NewScalar().Multiply(a, g.NewScalar().SetUint64(1<<exponent)))
-		requireLogarithm(t, g, "SetIf(0)", g.NewPoint().Set(p).SetIf(0, q), a)
-		requireLogarithm(t, g, "SetIf(1)", g.NewPoint().Set(p).SetIf(1, q), b)
 		if p.Equal(q) != a.Equal(b) || p.IsIdentity() != a.IsZero() || !p.Equal(g.NewPoint().MultiplyBase(a)) {
 			t.Fatal("Equal or IsIdentity disagrees with the logarithms")
 		}

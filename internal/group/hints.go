@@ -1,10 +1,6 @@
 package group
 
-import (
-	"slices"
-
-	"gitlab.com/yawning/secp256k1-voi"
-)
+import "gitlab.com/yawning/secp256k1-voi"
 
 // HintSize is the length in bytes of a decoding hint: the coordinate that a point's encoding omits.
 const HintSize = secp256k1.CoordSize
@@ -20,47 +16,46 @@ func AppendHintedPoints(dst []byte, points []Point) (extended, hints []byte) {
 	if hasEdwardsPoints(points) {
 		return appendEdwardsPoints(dst, points)
 	}
-	for i, point := range points {
-		if point.IsIdentity() {
-			return AppendPoints(dst, points[i:]), nil
-		}
-		uncompressed := point.(*secpPoint).value.UncompressedBytes()
-		x, y := uncompressed[1:secp256k1.CompressedPointSize], uncompressed[secp256k1.CompressedPointSize:]
-		dst = append(append(dst, compressedPrefix|y[HintSize-1]&1), x...)
-		hints = append(slices.Grow(hints, (len(points)-i)*HintSize), y...)
-	}
-	return dst, hints
+	return appendSecpPoints(dst, points)
 }
 
 // DecodeHintedPoints returns what DecodePoints returns, whatever hints holds. With
 // correct hints it checks the curve equation instead of computing square roots.
 func DecodeHintedPoints(g Group, encoded, hints []byte) ([]Point, error) {
+	if g.GetID() == Ed25519 {
+		return decodeHintedPoints[edwardsPoint](g, encoded, hints)
+	}
+	return decodeHintedPoints[secpPoint](g, encoded, hints)
+}
+
+// hintedPoint is a pointer to the point type T.
+type hintedPoint[T any] interface {
+	*T
+	Point
+	// decodeHinted returns false unless hint completes encoded to the point that DecodePoint returns.
+	decodeHinted(encoded, hint []byte) bool
+}
+
+func decodeHintedPoints[T any, P hintedPoint[T]](g Group, encoded, hints []byte) ([]Point, error) {
 	count, pointSize := len(hints)/HintSize, g.GetPointSize()
 	if len(encoded) != count*pointSize {
 		return DecodePoints(g, encoded)
 	}
-	decodePoint := decodeHintedSecpPoint
-	if g.GetID() == Ed25519 {
-		decodePoint = decodeHintedEdwardsPoint
-	}
-	points := make([]Point, count)
+	values, points := make([]T, count), make([]Point, count)
 	for i := range points {
-		if points[i] = decodePoint(encoded[i*pointSize:][:pointSize], hints[i*HintSize:][:HintSize]); points[i] == nil {
+		point := P(&values[i])
+		if !point.decodeHinted(encoded[i*pointSize:][:pointSize], hints[i*HintSize:][:HintSize]) {
 			return DecodePoints(g, encoded)
 		}
+		points[i] = point
 	}
 	return points, nil
 }
 
-// decodeHintedSecpPoint returns nil unless y completes compressed to the point that DecodePoint returns.
-func decodeHintedSecpPoint(compressed, y []byte) Point {
+func (v *secpPoint) decodeHinted(compressed, y []byte) bool {
 	uncompressed := [secp256k1.UncompressedPointSize]byte{uncompressedPrefix}
 	copy(uncompressed[1:], compressed[1:])
 	copy(uncompressed[secp256k1.CompressedPointSize:], y)
-	point := new(secpPoint)
-	if _, err := point.value.SetUncompressedBytes(uncompressed[:]); err != nil ||
-		compressed[0] != compressedPrefix|y[HintSize-1]&1 {
-		return nil
-	}
-	return point
+	_, err := v.value.SetUncompressedBytes(uncompressed[:])
+	return err == nil && compressed[0] == compressedPrefix|y[HintSize-1]&1
 }

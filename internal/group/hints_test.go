@@ -80,4 +80,8 @@ func TestHintDoesNotAdmitAnUnreducedCoordinate(t *testing.T) {
 		t.Fatal("y = 3 is not on the curve")
 	}
 	requireUnchangedDecoding(t, Ed25519Group, unreduced, hints)
+
+	// The hint p is odd and congruent to 0, so it would admit the identity with the sign bit set.
+	prime := slices.Concat([]byte{0xed}, unreduced[1:])
+	requireUnchangedDecoding(t, Ed25519Group, slices.Concat([]byte{1}, make([]byte, 30), []byte{0x80}), prime)
 }

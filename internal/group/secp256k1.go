@@ -82,9 +82,10 @@ func getSecpTerms(scalars []Scalar, points []Point) ([]*secp256k1.Scalar, []*sec
 	return scalarPointers, pointPointers
 }
 
-func (secpGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
-	if len(points) >= minBucketPointCount {
-		return sumSecpBuckets(scalars, points)
+func (g secpGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
+	const minChainPointCount = 16 // Below it, the library's method is faster.
+	if len(points) >= minChainPointCount {
+		return sumByAdditionChain(g, scalars, points)
 	}
 	sum := new(secpPoint)
 	sum.value.MultiScalarMultVartime(getSecpTerms(scalars, points))
@@ -156,11 +157,6 @@ func (s *secpScalar) AppendLittleEndian(dst []byte) []byte {
 	return dst
 }
 
-func (v *secpPoint) SetIf(condition int, p Point) Point {
-	v.value.ConditionalSelect(&v.value, getSecpPoint(p), uint64(condition))
-	return v
-}
-
 func (v *secpPoint) Set(p Point) Point {
 	v.value.Set(getSecpPoint(p))
 	return v
@@ -195,7 +191,10 @@ func (v *secpPoint) Multiply(s Scalar, p Point) Point {
 }
 
 func (v *secpPoint) MultiplyBase(s Scalar) Point {
-	v.value.ScalarBaseMult(getSecpScalar(s))
+	var padded multiplier
+	s.AppendLittleEndian(padded[:1])
+	v.value.Identity()
+	getSecpBaseTable().addMultiple(v, &padded, 8*ScalarSize)
 	return v
 }
 

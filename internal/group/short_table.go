@@ -1,55 +1,75 @@
 package group
 
-import "crypto/subtle"
-
-// shortWindowBits balances the selections that scan a window against the
-// point additions that combine the windows.
-const shortWindowBits = 3
+import "encoding/binary"
 
 // ShortTable multiplies one fixed point by short secret integers in constant
 // time. It is safe for concurrent use.
-type ShortTable struct {
-	group Group
-	// windows[w][d] is d * 2^(w*shortWindowBits) times the point.
-	windows [][1 << shortWindowBits]Point
+type ShortTable struct{ windows windowTable }
+
+// windowTable holds the multiples of one point for each signed digit of a multiplier.
+type windowTable interface {
+	// addMultiple adds value times the point to sum in constant time. value must be below 2^bitCount.
+	addMultiple(sum Point, value *multiplier, bitCount int)
 }
 
 // NewShortTable prepares p for multipliers below 2^maxBits.
 func NewShortTable(g Group, p Point, maxBits int) *ShortTable {
-	table := &ShortTable{group: g, windows: make([][1 << shortWindowBits]Point, countWindows(maxBits))}
-	// Multiply removes a torsion component, through which the encoding of a
-	// product would reveal the low bits of the multiplier.
-	base := g.NewPoint().Multiply(g.NewScalar().SetUint64(1), p)
-	for w := range table.windows {
-		multiple := g.NewPoint()
-		for digit := range table.windows[w] {
-			table.windows[w][digit] = multiple
-			multiple = g.NewPoint().Add(multiple, base)
-		}
-		base = multiple
+	if g.GetID() == Ed25519 {
+		return &ShortTable{newEdwardsWindowTable(p, maxBits)}
 	}
-	return table
+	return &ShortTable{newSecpWindowTable(p, maxBits)}
 }
 
 // AddMultiples adds values[i] times the point to sums[i]. Each value must be
 // below 2^bitCount. The running time does not depend on values.
 func (t *ShortTable) AddMultiples(sums []Point, values []uint64, bitCount int) {
+	var padded multiplier
 	for i, value := range values {
-		t.addMultiple(sums[i], value, bitCount)
+		binary.LittleEndian.PutUint64(padded[1:], value)
+		t.windows.addMultiple(sums[i], &padded, bitCount)
 	}
 }
 
-func (t *ShortTable) addMultiple(sum Point, value uint64, bitCount int) {
-	selected := t.group.NewPoint()
-	for _, window := range t.windows[:countWindows(bitCount)] {
-		digit := uint8(value & (1<<shortWindowBits - 1))
-		selected.Set(window[0])
-		for candidate := 1; candidate < len(window); candidate++ {
-			selected.SetIf(subtle.ConstantTimeByteEq(digit, uint8(candidate)), window[candidate])
+// multiplier is a little-endian integer with one zero byte below it and four above.
+type multiplier [1 + ScalarSize + 4]byte
+
+// getBoothDigit returns a window's signed digit in constant time. Its magnitude is at most 2^(digitBits-1).
+// It adds the highest bit of the window below, which that window counts as negative.
+func (m *multiplier) getBoothDigit(window, digitBits int) (magnitude, isNegative uint64) {
+	offset := window*digitBits + 7
+	field := uint64(binary.LittleEndian.Uint32(m[offset/8:])) >> (offset % 8) & (2<<digitBits - 1)
+	isNegative = field >> digitBits
+	digit := (field+1)>>1 - isNegative<<digitBits
+	return (digit ^ -isNegative) + isNegative, isNegative
+}
+
+// countWindows includes the window that absorbs the last carry.
+func countWindows(bitCount, digitBits int) int { return bitCount/digitBits + 1 }
+
+// listWindowMultiples returns m * 2^(w*digitBits) * p for each window w, and each m from 0 to 2^(digitBits-1).
+func listWindowMultiples(g Group, p Point, maxBits, digitBits int) (multiples []Point) {
+	for range countWindows(maxBits, digitBits) {
+		multiple := g.NewPoint()
+		multiples = append(multiples, multiple)
+		for range 1 << (digitBits - 1) {
+			multiple = g.NewPoint().Add(multiple, p)
+			multiples = append(multiples, multiple)
 		}
-		sum.Add(sum, selected)
-		value >>= shortWindowBits
+		p = g.NewPoint().Add(multiple, multiple)
 	}
+	return multiples
 }
 
-func countWindows(bitCount int) int { return (bitCount + shortWindowBits - 1) / shortWindowBits }
+// limbBlock is as many limbs as selectBlock can keep in registers.
+type limbBlock [8]uint64
+
+// selectBlock stores blocks[index] in dst. It reads every block and does not branch on index.
+func selectBlock(dst *limbBlock, blocks []limbBlock, index uint64) {
+	var l0, l1, l2, l3, l4, l5, l6, l7 uint64
+	for candidate := range blocks {
+		block, mask := &blocks[candidate], uint64(int64((uint64(candidate)^index)-1)>>63)
+		l0, l1, l2, l3 = l0|block[0]&mask, l1|block[1]&mask, l2|block[2]&mask, l3|block[3]&mask
+		l4, l5, l6, l7 = l4|block[4]&mask, l5|block[5]&mask, l6|block[6]&mask, l7|block[7]&mask
+	}
+	*dst = limbBlock{l0, l1, l2, l3, l4, l5, l6, l7}
+}

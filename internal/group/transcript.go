@@ -3,7 +3,7 @@ package group
 import (
 	"crypto/sha512"
 	"encoding/binary"
-	"slices"
+	"hash"
 )
 
 // Transcript is a domain-separated SHA-512 hash of a list of byte strings, for
@@ -11,32 +11,34 @@ import (
 // its length as a big-endian uint32.
 type Transcript struct {
 	group  Group
-	fields []byte
+	state  hash.Hash
+	length [4]byte // A buffer that saves an allocation per field.
 }
 
 // NewTranscript starts a transcript with the domain and the one-byte group ID.
 func NewTranscript(g Group, domain string) *Transcript {
-	transcript := &Transcript{group: g, fields: make([]byte, 0, 256)}
+	transcript := &Transcript{group: g, state: sha512.New()}
 	return transcript.Append([]byte(domain), []byte{byte(g.GetID())})
 }
 
 // Append adds fields to the transcript and returns the receiver.
 func (t *Transcript) Append(fields ...[]byte) *Transcript {
 	for _, field := range fields {
-		t.fields = append(binary.BigEndian.AppendUint32(t.fields, uint32(len(field))), field...)
+		t.state.Write(binary.BigEndian.AppendUint32(t.length[:0], uint32(len(field))))
+		t.state.Write(field)
 	}
 	return t
 }
 
 // Clone returns an independent copy of the transcript.
 func (t *Transcript) Clone() *Transcript {
-	return &Transcript{group: t.group, fields: slices.Clone(t.fields)}
+	state, _ := t.state.(hash.Cloner).Clone() // SHA-512 returns no error.
+	return &Transcript{group: t.group, state: state}
 }
 
 // ComputeDigest returns the hash of the fields appended so far.
 func (t *Transcript) ComputeDigest() *[64]byte {
-	digest := sha512.Sum512(t.fields)
-	return &digest
+	return (*[64]byte)(t.state.Sum(nil))
 }
 
 // ComputeScalar returns the digest reduced modulo the group order.
