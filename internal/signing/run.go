@@ -100,7 +100,7 @@ func (r *run) advanceRun() {
 		r.startAttempt()
 	case r.graceTimer == nil:
 		// Honest holders alone can make t ready, so faulty ones cannot lengthen the elapsed time.
-		r.graceTimer = r.config.Loop.Schedule(max(MinGracePeriod, r.config.Loop.Now()-r.startTime), r.endGracePeriod)
+		r.graceTimer = r.config.Loop.Schedule(max(MinGracePeriod, 2*(r.config.Loop.Now()-r.startTime)), r.endGracePeriod)
 	}
 }
 

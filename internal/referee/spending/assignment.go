@@ -22,6 +22,8 @@ const (
 	minStallTimeout = 200 * time.Millisecond
 	maxStallTimeout = 3 * time.Second
 	stallFactor     = 4
+	// initialStallTimeout applies until the first result of a term.
+	initialStallTimeout = time.Second
 	// suspicionDuration is how long a coordinator is avoided after an invalid result, or after a later run finished first.
 	suspicionDuration = 10 * time.Second
 )
@@ -128,9 +130,12 @@ func (d *dispatcher) chooseCoordinator(j *job) int {
 }
 
 func (d *dispatcher) computeStallTimeout() time.Duration {
+	if !slices.ContainsFunc(d.coordinators, func(state coordinatorState) bool { return state.averageDuration > 0 }) {
+		return initialStallTimeout
+	}
 	timeout := maxStallTimeout
 	for index, state := range d.coordinators {
-		if d.IsConnected(d.Genesis.Coordinators[index].Key) && state.suspectedUntil <= d.Now() {
+		if d.IsConnected(d.Genesis.Coordinators[index].Key) && state.averageDuration > 0 && state.suspectedUntil <= d.Now() {
 			timeout = min(timeout, stallFactor*state.averageDuration)
 		}
 	}
@@ -150,9 +155,6 @@ func (d *dispatcher) startRun(j *job, session *protocol.SigningSession, members 
 	d.Send(d.Genesis.Coordinators[r.coordinator].Key, &message.SigningAssignment{Holders: holders,
 		Request: message.NonceRequest{RunID: r.id, Request: *j.certified, Salt: j.Salt, Context: *session.SigningContext}})
 	j.stallTimer = d.Schedule(d.computeStallTimeout()<<len(j.runs), func() {
-		if len(j.runs) > 1 { // The holders are not responding, so the request causes no further load.
-			d.releaseSlot(j)
-		}
 		d.RecordMetric(replacementsMetric, 1)
 		d.assignJob(j)
 	})

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// maxRunningCount limits concurrent signatures. Key generation has its own limit, so neither takes the other's slots.
-	maxRunningCount = 64
+	// maxJobCount keeps concurrent signatures well below the runs that a coordinator holds.
+	maxJobCount = 256
 	// requestTimeout is the time from a request's admission to its refusal.
 	requestTimeout = 10 * time.Second
 )
@@ -49,8 +49,9 @@ type dispatcher struct {
 	queue        admission.Queue[*SignRequest]
 	queued       map[*SignRequest]*admission.Entry[*SignRequest]
 	// jobs is in order of admission.
-	jobs         []*job
-	runningCount int
+	jobs []*job
+	// limiter is separate from that of key generation, so neither takes the other's permits.
+	limiter      *admission.Limiter
 	runs         map[message.RunID]*run
 	coordinators []coordinatorState
 }
@@ -61,15 +62,20 @@ type job struct {
 	certified                 *record.CertifiedEntry
 	runs                      []*run
 	deadlineTimer, stallTimer eventloop.Timer
-	hasSlot, isFinished       bool
+	permit                    *admission.Permit
+	isFinished                bool
 }
 
 // StartDispatcher starts the leader's machine that serves SignRequested.
 func StartDispatcher(c *machine.Context) {
-	d := &dispatcher{Context: c, reachability: machine.TrackReachability(c),
+	d := &dispatcher{Context: c, reachability: machine.TrackReachability(c), limiter: admission.NewLimiter(),
 		queued: make(map[*SignRequest]*admission.Entry[*SignRequest]), runs: make(map[message.RunID]*run),
 		coordinators: make([]coordinatorState, len(c.Genesis.Coordinators))}
 	machine.HandleEvent(c, d.handleRequest)
+	machine.HandleEvent(c, func(machine.Tick) {
+		d.limiter.ExpireStalled(c.Now())
+		d.admitRequests()
+	})
 	machine.HandleEvent(c, func(event SignCanceled) {
 		if entry := d.queued[event.SignRequest]; entry != nil {
 			entry.Remove()
@@ -106,18 +112,17 @@ func (d *dispatcher) handleRequest(event SignRequested) {
 }
 
 func (d *dispatcher) admitRequests() {
-	for d.runningCount < maxRunningCount {
+	for d.limiter.HasCapacity() && len(d.jobs) < maxJobCount {
 		request, found := d.queue.Pop()
 		if !found {
 			return
 		}
 		delete(d.queued, request)
-		d.startJob(&job{SignRequest: request, hasSlot: true})
+		d.startJob(&job{SignRequest: request, permit: d.limiter.Acquire(d.Now())})
 	}
 }
 
 func (d *dispatcher) startJob(j *job) {
-	d.runningCount++
 	d.jobs = append(d.jobs, j)
 	j.deadlineTimer = d.Schedule(requestTimeout, func() {
 		d.finishJob(j, Signature{}, refusal.New(refusal.InProgress,
@@ -140,14 +145,6 @@ func (d *dispatcher) startJob(j *job) {
 	})
 }
 
-func (d *dispatcher) releaseSlot(j *job) {
-	if j.hasSlot {
-		j.hasSlot = false
-		d.runningCount--
-		d.admitRequests()
-	}
-}
-
 func (d *dispatcher) finishJob(j *job, result Signature, err error) {
 	if j.isFinished {
 		return
@@ -160,5 +157,10 @@ func (d *dispatcher) finishJob(j *job, result Signature, err error) {
 	}
 	d.jobs = slices.DeleteFunc(d.jobs, func(other *job) bool { return other == j })
 	d.Defer(func() { j.Done(result, err) })
-	d.releaseSlot(j)
+	if err == nil {
+		d.limiter.Release(j.permit, admission.KindUnanimous, d.Now())
+	} else {
+		d.limiter.Cancel(j.permit)
+	}
+	d.admitRequests()
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
@@ -109,9 +110,12 @@ func TestFaultyCoordinatorIsReplacedAndThenAvoided(t *testing.T) {
 					m.IsDropped, result.Signature = isSilent, signature.Signature{}
 				}
 			}
-			f.requireSignature(300 * time.Millisecond)
+			f.requireSignature(1100 * time.Millisecond)
 			f.requireSignature(100 * time.Millisecond)
 			f.RequireEqual("the reassignment count", f.GetMetric(f.Leader, "referee_signing_reassignments_total"), 1)
+			f.Loop.Advance(10 * time.Second)
+			f.requireSignature(300 * time.Millisecond)
+			f.RequireEqual("the reassignment count", f.GetMetric(f.Leader, "referee_signing_reassignments_total"), 2)
 		})
 	}
 }
@@ -137,7 +141,8 @@ func TestStalledSignaturesLeaveKeyCreationFreeAndEndWithARefusal(t *testing.T) {
 		calls = append(calls, f.startSignature(f.newRequest(protocol.PurposeSign)))
 	}
 	f.RequireSuccess(f.WaitForCall(f.StartCreate(f.Leader, "second"), 150*time.Millisecond))
-	f.RequireEqual("the assignment count", len(refereetest.ListSent[*message.SigningAssignment](f.Cluster)), 64)
+	f.RequireEqual("the assignment count", len(refereetest.ListSent[*message.SigningAssignment](f.Cluster)),
+		admission.InitialLimit)
 	f.RequireRefusal(f.WaitForCall(calls[0], 10*time.Second), refusal.InProgress)
 	f.RestartReplica(f.Leader)
 	isOpen := func(call *refereetest.Call) bool { return !call.IsFinished }
