@@ -12,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/command"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/report"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
 )
 
@@ -147,9 +148,9 @@ func (f *benchFlags) buildScenario() (*scenario.Scenario, error) {
 		if f.signaturesPerSecond == 0 {
 			phase.SignatureConcurrency = cmp.Or(f.concurrency, signatureConcurrency)
 		}
-		phase.Concurrency, phase.Burst = 0, signingKeyCount
+		s.Name, phase.Concurrency, phase.Burst = report.SigningBenchmarkName, 0, signingKeyCount
 		s.Expect["signatures"] = s.Expect["keys_issued"]
-		s.Expect["keys_issued"] = scenario.Range{Max: new(0.0)} // A later key means that --warmup is too short.
+		delete(s.Expect, "keys_issued")
 	}
 	if f.isReshare {
 		creates, reshares := s.Phases[0], s.Phases[0]

@@ -18,6 +18,9 @@ import (
 // maxViolationCount limits Report.Violations, because one bug can break a promise for every key.
 const maxViolationCount = 200
 
+// SigningBenchmarkName is the name of a run whose summary describes signatures instead of keys.
+const SigningBenchmarkName = "bench-sign"
+
 // Report is the result of a run. docs/testing.md defines each field.
 type Report struct {
 	Name string `json:"name"`
@@ -209,7 +212,7 @@ func findField(node any, path string) any {
 
 // FormatSummary returns the last line of the testbed's output.
 func (r *Report) FormatSummary() string {
-	if r.KeysIssued == 0 && r.SignatureCount > 0 {
+	if r.Name == SigningBenchmarkName {
 		return fmt.Sprintf("signatures_per_s=%.1f p99_ms=%.0f cpu_ms_per_signature=%.2f", r.SignaturesPerSecond,
 			math.Ceil(r.SignatureLatency.P99), r.CPUPerSignature.Total)
 	}
