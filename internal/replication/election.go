@@ -73,7 +73,7 @@ func (n *Node) forgetLeader(leader ReplicaID) {
 
 // computeLeaderTimeout allows for three of the slowest recent round trips to leader, which covers a retransmission.
 func (n *Node) computeLeaderTimeout(leader ReplicaID) uint64 {
-	roundTripTicks := uint64(3 * n.getPeer(leader).health.roundTrips.peak / tickInterval)
+	roundTripTicks := uint64(3 * n.getPeer(leader).health.peakRoundTrip / tickInterval)
 	return min(n.election.scale*leaderTimeoutTicks+roundTripTicks, maxLeaderTimeoutTicks)
 }
 

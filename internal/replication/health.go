@@ -20,6 +20,8 @@ const (
 	windowSize = 10
 	// maxSample bounds a latency sample.
 	maxSample = 2 * time.Second
+	// minOutage separates an outage from a slow round trip.
+	minOutage = time.Second
 	// The score rises while the samples are slow and falls otherwise, by at most maxScoreStep per sample. A replica is
 	// slow from slowScore until 0. slowScore exceeds the time for which one outlier stays in a mean.
 	maxScoreStep, slowScore, maxScore = 300 * time.Millisecond, 1400 * time.Millisecond, 3 * time.Second
@@ -31,15 +33,15 @@ const (
 type latencyWindow struct {
 	samples [windowSize]time.Duration
 	count   int
-	// minimum covers all samples. peak is a maximum that halves in 35 samples.
-	minimum, peak time.Duration
+	// minimum covers all samples.
+	minimum time.Duration
 }
 
 func (w *latencyWindow) addSample(sample time.Duration) {
 	if sample = min(sample, maxSample); w.count == 0 || sample < w.minimum {
 		w.minimum = sample
 	}
-	w.samples[w.count%windowSize], w.peak = sample, max(sample, w.peak-w.peak/50)
+	w.samples[w.count%windowSize] = sample
 	w.count++
 }
 
@@ -103,6 +105,8 @@ type peerHealth struct {
 	roundTrips latencyWindow
 	// answeredTime is the send time of the latest probe that the peer has answered.
 	answeredTime time.Duration
+	// peakRoundTrip is a maximum that halves in 35 samples. It omits the probes that were sent before outageEnd.
+	peakRoundTrip, outageEnd time.Duration
 }
 
 // IsImpaired reports whether the local replica serves worse than its peers. It is safe outside the loop.
@@ -148,7 +152,12 @@ func (n *Node) handleProbe(from *peer, m *probe) {
 func (n *Node) handleProbeResponse(from *peer, m *probeResponse) {
 	if h, now := &from.health, n.getUptime(); m.sendTime > h.answeredTime && m.sendTime < now {
 		h.answeredTime = m.sendTime
-		h.roundTrips.addSample(now - m.sendTime)
+		roundTrip := now - m.sendTime
+		if h.roundTrips.addSample(roundTrip); roundTrip > minOutage {
+			h.outageEnd = now
+		} else if m.sendTime > h.outageEnd {
+			h.peakRoundTrip = max(roundTrip, h.peakRoundTrip-h.peakRoundTrip/50)
+		}
 	}
 }
 

@@ -166,3 +166,12 @@ func TestFailedHandoverKeepsProposals(t *testing.T) {
 		t.Errorf("a transfer to an unreachable replica returned %v", err)
 	}
 }
+
+func TestOutageDoesNotLengthenLeaderTimeout(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	c.getReplica(ids[1]).pausedUntil = c.clock.Now() + 2*time.Second
+	c.runUnderLoad(3 * time.Second)
+	if timeout := c.getReplica(ids[2]).node.computeLeaderTimeout(ids[1]); timeout != leaderTimeoutTicks {
+		t.Fatalf("the timeout is %d ticks, expected %d", timeout, leaderTimeoutTicks)
+	}
+}
