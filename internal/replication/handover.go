@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 const (
@@ -55,6 +57,11 @@ func (n *Node) startHandover(p *peer) {
 	n.config.Logger.Info("transferring leadership", "target", n.getName(p.id), "commit_latency",
 		n.health.getCommitLatency(), "target_commit_latency", p.health.report.getCommitLatency())
 	n.raft.TransferLeader(uint64(p.id))
+	// Raft waits for the target's acknowledgement. On an ordered link, the request can follow the entries at once.
+	if status := n.raft.Status(); status.Progress[uint64(p.id)].State == tracker.StateReplicate &&
+		status.Progress[uint64(p.id)].Next > n.log.lastIndex {
+		n.sendMessage(p, &raftMessage{messageType: uint8(raftpb.MsgTimeoutNow), term: status.GetTerm()})
+	}
 }
 
 // findSuccessor returns the healthy peer with the lowest commit latency, other than skipped, or nil.

@@ -45,6 +45,10 @@ func (w *latencyWindow) addSample(sample time.Duration) {
 	w.count++
 }
 
+func (w *latencyWindow) getLatest() time.Duration {
+	return w.samples[(w.count+windowSize-1)%windowSize]
+}
+
 func (w *latencyWindow) computeMean() (mean time.Duration) {
 	for _, sample := range w.samples {
 		mean += sample
@@ -243,8 +247,15 @@ func (n *Node) judgeHealth() {
 	h, cause := &n.health, n.findCause()
 	now := n.getUptime()
 	step := min(now-h.sampleTime, maxScoreStep)
-	if h.sampleTime = now; cause == 0 {
+	latest := h.syncLatencies.getLatest() +
+		n.findSecondLowest(func(p *peerHealth) time.Duration { return p.roundTrips.getLatest() })
+	switch h.sampleTime = now; {
+	case cause == 0:
 		step = -step
+	case cause != CauseOperators && latest < h.getCommitLatency()/2: // Only earlier samples raise the mean.
+		step /= 2
+	case latest > 4*n.computeTolerance():
+		step *= 2
 	}
 	h.score = min(max(h.score+step, 0), maxScore)
 	h.isSlow = h.score >= slowScore || h.isSlow && h.score > 0
