@@ -54,7 +54,7 @@ func (n *Node) startCatchUp(next *catchUp) {
 func (n *Node) suspendRaft(next *catchUp) {
 	n.raft, next.wasRunning = nil, true
 	for _, p := range n.peers {
-		n.distrustFences(p) // A state transfer may skip rejoin entries.
+		n.distrustFences(p, nonce{}) // A state transfer may skip rejoin entries.
 	}
 	n.startCatchUp(next)
 	n.setLeadership(Leadership{Term: n.log.term})

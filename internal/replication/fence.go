@@ -27,15 +27,33 @@ func (s replicaSet) containsReplica(id ReplicaID) bool { return s&(1<<id) != 0 }
 // witnessCount peers may hold it. A later probe replaces it.
 type fence struct {
 	replicas replicaSet
-	// term and last bound the votes and acknowledgements that preceded the promise.
+	// bounds holds, by ReplicaID-1, the boot's term and last entry when it fenced that replica.
+	bounds [ReplicaCount]fenceBound
+}
+
+type fenceBound struct {
 	term uint64
 	last EntryID
 }
 
 func (f *fence) Transcode(c *wire.Codec) {
 	wire.Uint(c, &f.replicas)
-	wire.Uint(c, &f.term)
-	f.last.Transcode(c)
+	for index := range f.bounds {
+		if f.replicas.containsReplica(ReplicaID(index + 1)) {
+			wire.Uint(c, &f.bounds[index].term)
+			f.bounds[index].last.Transcode(c)
+		}
+	}
+}
+
+// coversReplicas reports whether each of absent was fenced before the boot went beyond tally.
+func (f *fence) coversReplicas(absent replicaSet, tally pollTally) bool {
+	for index, bound := range f.bounds {
+		if absent.containsReplica(ReplicaID(index+1)) && (bound.term > tally.term || bound.last.IsAfter(tally.last)) {
+			return false
+		}
+	}
+	return absent&^f.replicas == 0
 }
 
 // updateFence selects the fence for the next probes. It is empty until an earlier fence of a replica that is no
@@ -50,9 +68,12 @@ func (n *Node) updateFence() {
 	if n.phase != phaseRunning || bits.OnesCount8(uint8(down)) > witnessCount || n.listFencedReplicas()&^down != 0 {
 		down = 0
 	}
-	if down != n.fence.replicas {
-		n.fence = fence{replicas: down, term: n.log.term, last: n.log.getLast()}
+	for _, p := range n.peers {
+		if !n.fence.replicas.containsReplica(p.id) {
+			n.fence.bounds[p.id-1] = fenceBound{term: n.log.term, last: n.log.getLast()}
+		}
 	}
+	n.fence.replicas = down
 }
 
 // promiseFence returns the fence for the probe to holder at sendTime. A peer that answers no probes gets none,
@@ -94,13 +115,21 @@ func (n *Node) isFenced(p *peer) bool {
 func (n *Node) observeRejoins(entries []entry) {
 	for _, e := range entries {
 		if p, boot := n.parseRejoinEntry(e.data); p != nil && boot != p.boot {
-			n.distrustFences(p)
+			n.distrustFences(p, boot)
 		}
 	}
 }
 
-// distrustFences lasts until the confirmed boot of p answers a new probe, which shows that it is the latest.
-func (n *Node) distrustFences(p *peer) { p.previousFence, p.distrustTime = fence{}, n.getUptime() }
+// distrustFences records a boot of p that this replica has not confirmed, or zero for any number of them. That lasts
+// until the confirmed boot answers a new probe, which shows that it is the latest.
+func (n *Node) distrustFences(p *peer, boot nonce) {
+	if p.isDistrusted() && boot != p.unconfirmedBoot {
+		boot = nonce{}
+	}
+	p.previousFence, p.distrustTime, p.unconfirmedBoot = fence{}, n.getUptime(), boot
+}
+
+func (p *peer) isDistrusted() bool { return p.health.answeredTime <= p.distrustTime }
 
 func (n *Node) describeFences(pollID uint64) *fenceReport {
 	report := &fenceReport{id: pollID}
@@ -127,8 +156,7 @@ func (n *Node) checkFences(current *poll, tally pollTally) bool {
 			if p := n.getPeer(id); p != nil {
 				boot = p.boot
 			}
-			if report.boots[index] != boot || current.absent&^f.replicas != 0 || f.term > tally.term ||
-				f.last.IsAfter(tally.last) {
+			if report.boots[index] != boot || !f.coversReplicas(current.absent, tally) {
 				return false
 			}
 		}

@@ -172,3 +172,32 @@ func TestCopiedStateSurvivesLossOfBothSources(t *testing.T) {
 	c.removePartition()
 	c.waitForConvergence(ids...)
 }
+
+func TestFenceSurvivesRejoinEntryOfNextBoot(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	c.closesLinks = true
+	c.crashReplicas(ids[3:]...)
+	c.runUnderLoad(time.Second)
+	c.crashReplicas(ids[2])
+	c.blocked[ids[2]][ids[1]] = true
+	c.startReplicas(ids[2])
+	c.clock.Advance(300 * time.Millisecond)
+	c.removePartition()
+	c.waitForConvergence(ids[:3]...)
+}
+
+func TestFenceSurvivesUncommittedEntryOfCrashedLeader(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	c.closesLinks = true
+	c.crashReplicas(ids[4])
+	c.runUnderLoad(time.Second)
+	c.blocked[ids[0]][ids[2]], c.blocked[ids[0]][ids[3]] = true, true
+	c.proposeCommand(ids[0])
+	for _, id := range ids[:2] {
+		c.clock.Advance(20 * time.Millisecond)
+		c.replaceDisk(id, newEmptyDisk())
+	}
+	c.removePartition()
+	c.startReplicas(ids[:2]...)
+	c.waitForConvergence(ids[:4]...)
+}

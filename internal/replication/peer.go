@@ -39,9 +39,10 @@ type peer struct {
 	reportsSecondProcess bool
 
 	health peerHealth
-	// previousFence is the last fence of the boot before boot. See distrustFences for distrustTime.
-	previousFence fence
-	distrustTime  time.Duration
+	// previousFence is the last fence of the boot before boot. See distrustFences for the other two fields.
+	previousFence   fence
+	unconfirmedBoot nonce
+	distrustTime    time.Duration
 	// fenceSendTimes holds, by ReplicaID-1, the time of the last probe to boot that fenced that replica, or zero.
 	fenceSendTimes [ReplicaCount]time.Duration
 
@@ -173,10 +174,10 @@ func (n *Node) confirmBoot(p *peer, boot nonce) {
 	}
 	p.boot, p.challenge = boot, n.drawNonce()
 	p.phase, p.grant, p.proposedTerm = phaseStopped, EntryID{}, 0
-	if p.previousFence = p.health.report.fence; p.health.answeredTime <= p.distrustTime {
+	if p.previousFence = p.health.report.fence; p.isDistrusted() && boot != p.unconfirmedBoot {
 		p.previousFence = fence{}
 	}
-	p.health, p.fenceSendTimes = peerHealth{}, [ReplicaCount]time.Duration{}
+	p.health, p.unconfirmedBoot, p.fenceSendTimes = peerHealth{}, nonce{}, [ReplicaCount]time.Duration{}
 	p.closeOutgoingTransfer()
 	p.outgoingTransfer, p.unsentHeartbeat = nil, nil
 	n.markUnreachable(p)
