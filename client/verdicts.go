@@ -130,11 +130,12 @@ func (c *Client) verifyVerdictPage(
 
 // verifyVerdict takes every field from the certified evidence and from the culprit's admission.
 func (c *Client) verifyVerdict(message *keyforgev1.Verdict, checkpoint *validity.CertifiedCheckpoint) (Verdict, error) {
-	convict, err := verifyProvedEntry[*record.Convict](checkpoint, message.GetLedgerIndex(), message.GetConviction())
+	convict, err := verifyProvedEntry[record.Conviction](checkpoint, message.GetLedgerIndex(), message.GetConviction())
 	if err != nil {
 		return Verdict{}, err
 	}
-	evidence := &convict.GetBody().Evidence
+	evidence := convict.GetBody().GetProof()
+	_, sessionID := evidence.GetSession()
 	judged, err := evidence.Judge()
 	var admission protocol.Admission
 	if err := errors.Join(err, wire.Decode(message.GetAdmission(), &admission)); err != nil {
@@ -144,6 +145,6 @@ func (c *Client) verifyVerdict(message *keyforgev1.Verdict, checkpoint *validity
 		return Verdict{}, fmt.Errorf("the evidence does not convict operator %q", admission.Name)
 	}
 	return Verdict{convict.GetIndex(), convict.GetTime().ToTime(), admission.Name, judged.Offense.String(),
-			evidence.Descriptor.SessionID.String()},
+			sessionID.String()},
 		c.authority.GetAuthority().VerifyHistorical(func(a *protocol.Authority) error { return admission.Verify(a) })
 }

@@ -161,10 +161,8 @@ func (r *replay) replayEntry(entry []byte) error {
 		return r.startSessionCheck(view, result, func(session *protocol.Session) error {
 			return verifyHeaders(session, body.Headers)
 		})
-	case *record.Convict:
-		return r.addVerdict(view, result, &body.Evidence)
-	case *record.ConvictSigner:
-		return r.addVerdict(view, result, &body.Evidence)
+	case record.Conviction:
+		return r.addVerdict(view, result, body.GetProof())
 	case *record.Admit:
 		r.addChange(result, body.Admission.Approvals, fmt.Sprintf("admitted operator %s in failure domain %s",
 			body.Admission.Name, body.Admission.FailureDomain))

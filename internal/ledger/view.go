@@ -106,14 +106,11 @@ func getBody[B record.Body](v *View, index uint64, description string) (body B, 
 
 // GetEvidence returns the evidence of the verdict at index.
 func (v *View) GetEvidence(index uint64) (protocol.OffenseProof, error) {
-	if convict, err := getBody[*record.ConvictSigner](v, index, "verdict"); err == nil {
-		return &convict.Evidence, nil
-	}
-	convict, err := getBody[*record.Convict](v, index, "verdict")
+	convict, err := getBody[record.Conviction](v, index, "verdict")
 	if err != nil {
 		return nil, err
 	}
-	return &convict.Evidence, nil
+	return convict.GetProof(), nil
 }
 
 // GetKeyRecord returns the key record of the Issue at index.
