@@ -66,12 +66,3 @@ func MultiplyEach(table Table, scalars []Scalar) []Point {
 	}
 	return products
 }
-
-// MultiplyOuter returns scalars[j] times points[i] at [i][j]. It suits ten or more scalars.
-func MultiplyOuter(g Group, scalars []Scalar, points []Point) [][]Point {
-	rows := make([][]Point, len(points))
-	for i, p := range points {
-		rows[i] = MultiplyEach(g.NewTable(p), scalars)
-	}
-	return rows
-}

@@ -24,17 +24,12 @@ func drawPoints(t *rapid.T, g Group, count int) ([]Point, []Scalar) {
 
 func TestTableProductsMatchIndependentLibraries(t *testing.T) {
 	checkPerGroup(t, func(t *rapid.T, g Group) {
-		points, logarithms := drawPoints(t, g, rapid.IntRange(1, 11).Draw(t, "pointCount"))
+		points, logarithms := drawPoints(t, g, 1)
 		sums, scalars := drawPoints(t, g, drawBatchSize(t))
-		outer, products := MultiplyOuter(g, scalars, points), MultiplyBaseEach(g, scalars)
+		tableProducts, products := MultiplyEach(g.NewTable(points[0]), scalars), MultiplyBaseEach(g, scalars)
 		for j, s := range scalars {
 			requireLogarithm(t, g, "MultiplyBaseEach", products[j], s)
-			requireLogarithm(t, g, "MultiplyOuter", outer[0][j], g.NewScalar().Multiply(s, logarithms[0]))
-			for i, logarithm := range logarithms {
-				if !outer[i][j].Equal(g.NewPoint().MultiplyBase(g.NewScalar().Multiply(s, logarithm))) {
-					t.Fatalf("MultiplyOuter returned a wrong product at [%d][%d]", i, j)
-				}
-			}
+			requireLogarithm(t, g, "MultiplyEach", tableProducts[j], g.NewScalar().Multiply(s, logarithms[0]))
 		}
 		bitCount := rapid.IntRange(1, 64).Draw(t, "bitCount")
 		values := rapid.SliceOfN(rapid.Uint64Max(1<<bitCount-1), len(sums), len(sums)).Draw(t, "values")

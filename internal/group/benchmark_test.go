@@ -46,7 +46,6 @@ func BenchmarkOperations(b *testing.B) {
 		encoded, hints := AppendHintedPoints(nil, points)
 		rows := slices.Repeat([][]Point{points[:21]}, 31)
 		runBenchmarkCases(b, g.GetID().String()+"/", []benchmarkCase{
-			{"MultiplyOuter11x10", func() { MultiplyOuter(g, scalars[:11], points[:10]) }},
 			{"MultiplyMany62", func() { g.MultiplyMany(manyScalars[:62], manyPoints[:62]) }},
 			{"MultiplyMany100", func() { g.MultiplyMany(manyScalars[:100], manyPoints[:100]) }},
 			{"MultiplyMany189", func() { g.MultiplyMany(manyScalars[:189], manyPoints[:189]) }},

@@ -144,7 +144,7 @@ func TestSecretProductsHaveNoTorsion(t *testing.T) {
 		short := g.NewPoint()
 		NewShortTable(g, p, 8).AddMultiples([]Point{short}, []uint64{uint64(rapid.Byte().Draw(t, "value"))}, 8)
 		for i, product := range []Point{g.NewPoint().Multiply(s, p), g.NewTable(p).Multiply(s), short,
-			MultiplyOuter(g, []Scalar{s}, []Point{p})[0][0], g.SumSecretProducts([]Scalar{s}, []Point{p})} {
+			g.SumSecretProducts([]Scalar{s}, []Point{p})} {
 			var decoded curve.EdwardsPoint
 			if err := decoded.UnmarshalBinary(product.Append(nil)); err != nil || !decoded.IsTorsionFree() {
 				t.Fatalf("product %d has a torsion component", i)

@@ -87,7 +87,8 @@ type Justification struct {
 	// Encryption is a verifiable encryption of each recipient's share.
 	Encryption []byte
 	Signature  signature.Signature
-	// Hints are those of pve.EncryptHinted. They are not part of the encoding. A message may carry them beside it.
+	// Hints are those of pve.EncryptHinted, then the recipients' pad commitments and their hints. They are untrusted,
+	// and not part of the encoding. A message may carry them beside it.
 	Hints []byte
 }
 
@@ -136,14 +137,18 @@ func (s *Session) decodeEncryptionKeys(members IndexSet) ([]group.Point, error) 
 	return keys, nil
 }
 
+func (d *ParsedDealing) listCiphertexts(members IndexSet) []group.Scalar {
+	ciphertexts := make([]group.Scalar, 0, members.Count())
+	for member := range members.All() {
+		ciphertexts = append(ciphertexts, d.Ciphertexts[member-1])
+	}
+	return ciphertexts
+}
+
 // computePadCommitments returns, for each of members, the commitment to the only pad under which its encrypted share is
 // valid.
 func (s *Session) computePadCommitments(dealing *ParsedDealing, members IndexSet) []group.Point {
-	ciphertexts := make([]group.Scalar, 0, members.Count())
-	for member := range members.All() {
-		ciphertexts = append(ciphertexts, dealing.Ciphertexts[member-1])
-	}
-	commitments := group.MultiplyBaseEach(s.Group, ciphertexts)
+	commitments := group.MultiplyBaseEach(s.Group, dealing.listCiphertexts(members))
 	for index, publicShare := range dealing.Commitments.EvaluateEach(s.Group, members.ListIndices()) {
 		commitments[index].Subtract(commitments[index], publicShare)
 	}
@@ -183,8 +188,8 @@ func (d *Dealer) CreateJustification(dealing *Dealing, recipients IndexSet, rand
 		shares, pads = append(shares, share), append(pads, s.Group.NewScalar().Subtract(parsed.Ciphertexts[recipient-1],
 			share))
 	}
-	justification := &Justification{Receipt: s.tagPadCommitments(dealing.Header.Dealer, recipients,
-		group.MultiplyBaseEach(s.Group, pads))}
+	padCommitments := group.MultiplyBaseEach(s.Group, pads)
+	justification := &Justification{Receipt: s.tagPadCommitments(dealing.Header.Dealer, recipients, padCommitments)}
 	statement, err := s.NewEncryptionStatement(parsed, &justification.Receipt)
 	if err != nil {
 		return nil, err
@@ -192,6 +197,8 @@ func (d *Dealer) CreateJustification(dealing *Dealing, recipients IndexSet, rand
 	if justification.Encryption, justification.Hints, err = pve.EncryptHinted(statement, shares, random); err != nil {
 		return nil, err
 	}
+	hints, padHints := group.AppendHintedPoints(justification.Hints, padCommitments)
+	justification.Hints = append(hints, padHints...)
 	if _, err := pve.VerifyHinted(statement, justification.Encryption, justification.Hints); err != nil {
 		return nil, fmt.Errorf("verify own justification: %w", err)
 	}

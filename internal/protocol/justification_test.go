@@ -9,6 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/pve"
 )
 
 func newJustificationChecks(
@@ -68,6 +69,55 @@ func TestBatchVerificationNamesExactlyTheInvalidJustifications(t *testing.T) {
 					errors.Is(check.Err, protocol.ErrInvalidJustification) != variant.invalid.Contains(dealer) {
 					t.Errorf("%v, %s: dealer %d has the error %v", curve, name, dealer, check.Err)
 				}
+			}
+		}
+	}
+}
+
+// A dealer that alters encrypted shares would like the tags of the true pads, with which no recipient can convict it.
+func TestHintedPadCommitmentsMustMatchTheDealing(t *testing.T) {
+	for _, curve := range protocoltest.Curves {
+		s := protocoltest.NewCluster(7, 7, 5).NewSession(curve)
+		checks, one := newJustificationChecks(s, 0b111, 0b1100000), s.Group.NewScalar().SetUint64(1)
+		// The two errors would cancel in an unweighted sum.
+		ciphertexts := checks[1].Dealing.Ciphertexts
+		ciphertexts[5].Add(ciphertexts[5], one)
+		ciphertexts[6].Subtract(ciphertexts[6], one)
+		for _, batch := range [][]*protocol.JustificationCheck{checks, checks[1:2]} {
+			s.VerifyJustifications(batch)
+			if checks[0].Err != nil || checks[2].Err != nil || !errors.Is(checks[1].Err, protocol.ErrInvalidJustification) {
+				t.Errorf("%v: the errors are %v, %v and %v, expected only the second", curve, checks[0].Err, checks[1].Err,
+					checks[2].Err)
+			}
+		}
+	}
+}
+
+func TestHintedPadCommitmentsMustMatchTheTags(t *testing.T) {
+	s := protocoltest.NewCluster(7, 7, 5).NewSession(group.Ed25519)
+	check, one := newJustificationChecks(s, 0b1, 0b1000000)[0], s.Group.NewScalar().SetUint64(1)
+	// The dealer proves and signs the tag of another encrypted share, and sends the dealing's true pad commitment.
+	altered := *s.Dealings[0]
+	altered.Body = s.Group.NewScalar().Add(check.Dealing.Ciphertexts[6], one).Append(
+		slices.Clone(altered.Body[:len(altered.Body)-group.ScalarSize]))
+	s.Dealings[0] = &altered
+	forged := s.Justify(1, 0b1000000)
+	copy(forged.Hints[pve.GetHintSize(1):], check.Justification.Hints[pve.GetHintSize(1):])
+	if _, err := s.VerifyJustification(check.Dealing, forged); !errors.Is(err, protocol.ErrInvalidJustification) {
+		t.Fatalf("the error is %v, expected ErrInvalidJustification", err)
+	}
+}
+
+func TestAlteredHintsDoNotInvalidateAJustification(t *testing.T) {
+	for _, curve := range protocoltest.Curves {
+		s := protocoltest.NewCluster(7, 7, 5).NewSession(curve)
+		checks := newJustificationChecks(s, 0b11, 0b1100000)
+		justification, hints := checks[0].Justification, checks[0].Justification.Hints
+		for index, variant := range [][]byte{nil, hints[:len(hints)/2], hints[:max(len(hints)-1, 0)],
+			checks[1].Justification.Hints} {
+			justification.Hints = variant
+			if _, err := s.VerifyJustification(checks[0].Dealing, justification); err != nil {
+				t.Errorf("%v, hint variant %d: %v", curve, index, err)
 			}
 		}
 	}

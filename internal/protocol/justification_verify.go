@@ -38,16 +38,32 @@ func (s *Session) VerifyJustifications(checks []*JustificationCheck) {
 			}
 		}
 		var claim *pve.Claim
-		if claim, check.Err = s.decodeJustification(check, keysByRecipients); check.Err == nil {
+		claim, check.Err = s.decodeJustification(check, check.Justification.Hints, keysByRecipients)
+		if check.Err == nil {
 			claims, decoded = append(claims, claim), append(decoded, check)
 		}
 	}
 	ciphertexts, errs := pve.VerifyClaims(claims)
 	for index, check := range decoded {
 		if check.Ciphertext = ciphertexts[index]; errs[index] != nil {
-			check.Err = fmt.Errorf("%w: %w", ErrInvalidJustification, errs[index])
+			check.Ciphertext, check.Err = s.verifyWithoutHints(check, keysByRecipients)
 		}
 	}
+}
+
+// verifyWithoutHints returns the result for an authentic justification that a judge of the signed bytes reaches.
+func (s *Session) verifyWithoutHints(
+	check *JustificationCheck, keysByRecipients map[IndexSet][]group.Point,
+) (*pve.Ciphertext, error) {
+	claim, err := s.decodeJustification(check, nil, keysByRecipients)
+	if err != nil {
+		return nil, err
+	}
+	ciphertexts, errs := pve.VerifyClaims([]*pve.Claim{claim})
+	if errs[0] != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidJustification, errs[0])
+	}
+	return ciphertexts[0], nil
 }
 
 func (s *Session) authenticateJustification(header *Header, justification *Justification) error {
@@ -79,7 +95,7 @@ func (s *Session) authenticateJustifications(checks []*JustificationCheck) bool 
 // decodeJustification checks an authentic justification up to the equation of its encryption. keysByRecipients is a
 // cache.
 func (s *Session) decodeJustification(
-	check *JustificationCheck, keysByRecipients map[IndexSet][]group.Point,
+	check *JustificationCheck, hints []byte, keysByRecipients map[IndexSet][]group.Point,
 ) (*pve.Claim, error) {
 	receipt := &check.Justification.Receipt
 	if err := s.validateReceipt(receipt); err != nil {
@@ -93,16 +109,44 @@ func (s *Session) decodeJustification(
 		}
 		keysByRecipients[recipients] = keys
 	}
-	expected := s.NewReceipt(check.Dealing, recipients)
-	for index, recipient := range recipients.ListIndices() {
-		if !bytes.Equal(getElement(receipt.PadTags, index, PadTagSize), getElement(expected.PadTags, index, PadTagSize)) {
-			return nil, fmt.Errorf("%w: the pad tag of member %d does not match the dealing", ErrInvalidJustification, recipient)
+	padCommitments := s.decodePadHints(receipt, hints)
+	if padCommitments == nil {
+		if err := s.checkPadTags(check.Dealing, receipt); err != nil {
+			return nil, err
 		}
 	}
 	claim, err := pve.DecodeClaim(s.newStatement(check.Dealing, receipt, keysByRecipients[recipients]),
-		check.Justification.Encryption, check.Justification.Hints)
+		check.Justification.Encryption, hints)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidJustification, err)
 	}
+	if padCommitments != nil {
+		claim.RequirePadCommitments(padCommitments, check.Dealing.listCiphertexts(recipients))
+	}
 	return claim, nil
+}
+
+// decodePadHints returns the pad commitments in hints, or nil unless they have the tags of a validated receipt.
+func (s *Session) decodePadHints(receipt *Receipt, hints []byte) []group.Point {
+	count := receipt.Recipients.Count()
+	start, size := pve.GetHintSize(count), count*s.Group.GetPointSize()
+	if len(hints) < start+size {
+		return nil
+	}
+	commitments, err := group.DecodeHintedPoints(s.Group, hints[start:start+size], hints[start+size:])
+	if err != nil ||
+		!bytes.Equal(s.tagPadCommitments(receipt.Dealer, receipt.Recipients, commitments).PadTags, receipt.PadTags) {
+		return nil
+	}
+	return commitments
+}
+
+func (s *Session) checkPadTags(dealing *ParsedDealing, receipt *Receipt) error {
+	expected := s.NewReceipt(dealing, receipt.Recipients)
+	for index, recipient := range receipt.Recipients.ListIndices() {
+		if !bytes.Equal(getElement(receipt.PadTags, index, PadTagSize), getElement(expected.PadTags, index, PadTagSize)) {
+			return fmt.Errorf("%w: the pad tag of member %d does not match the dealing", ErrInvalidJustification, recipient)
+		}
+	}
+	return nil
 }

@@ -17,7 +17,7 @@ func TestCombinedEquationHoldsUnlessErrorsAreAdded(t *testing.T) {
 			}
 			claims = append(claims, claim)
 		}
-		if !combineEquations(claims).isIdentity() {
+		if !verifyCombination(claims) {
 			t.Fatal("the combination of valid equations does not hold")
 		}
 		// The errors G and -G would cancel in an unweighted sum.

@@ -154,8 +154,8 @@ func (p *prover) drawMasks() *[repetitionCount]uint64 {
 // appendCiphertext appends R and C. addChunks adds each chunk times G to its point, in the order of C.
 func (p *prover) appendCiphertext(addChunks func(points []group.Point)) {
 	points := group.MultiplyBaseEach(p.group, p.randomness)
-	for _, row := range group.MultiplyOuter(p.group, p.randomness, p.keys) {
-		points = append(points, row...)
+	for _, table := range getKeyTables(p.group, p.keys) {
+		points = append(points, group.MultiplyEach(table, p.randomness)...)
 	}
 	addChunks(points[ChunkCount:])
 	p.encoded, p.hints = group.AppendHintedPoints(p.encoded, points)
@@ -183,8 +183,11 @@ func computeRangeResponses(attempt *rangeAttempt, chunks [][ChunkCount]uint64) *
 	responses := *attempt.masks
 	for i := range chunks {
 		for j, chunk := range chunks[i] {
-			for k := range responses {
-				responses[k] += attempt.challenges.getBit(i, j, k) * chunk
+			for a := range rowCount {
+				row := uint64(attempt.challenges.getRow(i, j, a))
+				for b := range columnCount {
+					responses[a*columnCount+b] += row >> b & 1 * chunk
+				}
 			}
 		}
 	}

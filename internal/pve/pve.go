@@ -73,9 +73,15 @@ type Ciphertext struct {
 
 // GetEncodedSize returns the length in bytes of the output of Encrypt.
 func GetEncodedSize(g group.Group, recipientCount int) int {
-	pointCount := ChunkCount*(1+recipientCount) + rowCount + recipientCount + 2
 	scalarCount := recipientCount + 1 + columnCount
-	return pointCount*g.GetPointSize() + repetitionCount*rangeResponseSize + scalarCount*group.ScalarSize
+	return countPoints(recipientCount)*g.GetPointSize() + repetitionCount*rangeResponseSize + scalarCount*group.ScalarSize
+}
+
+// GetHintSize returns the length in bytes of the hints of EncryptHinted, on platforms that have them.
+func GetHintSize(recipientCount int) int { return countPoints(recipientCount) * group.HintSize }
+
+func countPoints(recipientCount int) int {
+	return ChunkCount*(1+recipientCount) + rowCount + recipientCount + 2
 }
 
 // getMaxChunkSum returns the largest sum of an honest ciphertext's chunks.
@@ -122,8 +128,9 @@ func deriveRangeChallenges(transcript *group.Transcript, recipientCount int) ran
 	return transcript.ExpandDigest(recipientCount * ChunkCount * rowCount)
 }
 
-func (e rangeChallenges) getBit(recipient, chunk, repetition int) uint64 {
-	return uint64(e[(recipient*ChunkCount+chunk)*rowCount+repetition/columnCount] >> (repetition % columnCount) & 1)
+// getRow returns the bits of one row of repetitions, lowest column first.
+func (e rangeChallenges) getRow(recipient, chunk, row int) byte {
+	return e[(recipient*ChunkCount+chunk)*rowCount+row]
 }
 
 // combination is the random linear combination that folds the 128 range
@@ -150,27 +157,37 @@ func deriveCombination(
 			c.repetitions = append(c.repetitions, g.NewScalar().Multiply(row, column))
 		}
 	}
-	// A row's challenge bits are one byte, which indexes the subset sums of v.
-	subsetSums := make([]group.Scalar, 1<<columnCount)
-	subsetSums[0] = g.NewScalar()
-	for subset := uint(1); subset < 1<<columnCount; subset++ {
-		subsetSums[subset] = g.NewScalar().Add(subsetSums[subset&(subset-1)], c.columns[bits.TrailingZeros(subset)])
-	}
-	radix, term := g.NewScalar().SetUint64(1<<chunkBits), g.NewScalar()
+	radix := g.NewScalar().SetUint64(1 << chunkBits)
 	for _, recipient := range c.recipients {
-		shifted := g.NewScalar().Set(recipient)
-		chunkWeights := make([]group.Scalar, ChunkCount)
-		for j := range chunkWeights {
-			weight := g.NewScalar().Set(shifted)
-			for a, row := range c.rows {
-				weight.Add(weight, term.Multiply(row, subsetSums[challenges[a]]))
-			}
-			chunkWeights[j], challenges = weight, challenges[rowCount:]
-			shifted.Multiply(shifted, radix)
+		chunkWeights := []group.Scalar{g.NewScalar().Set(recipient)}
+		for j := range ChunkCount - 1 {
+			chunkWeights = append(chunkWeights, g.NewScalar().Multiply(chunkWeights[j], radix))
 		}
 		c.chunks = append(c.chunks, chunkWeights)
 	}
+	c.addRepetitionWeights(g, challenges)
 	return c
+}
+
+// addRepetitionWeights adds to each chunk's weight those of the repetitions that select it. Four challenge bits index
+// the subset sums of four weights.
+func (c *combination) addRepetitionWeights(g group.Group, challenges rangeChallenges) {
+	const subsetBits = 4
+	var subsetSums [1 << subsetBits]group.Scalar
+	for subset := range subsetSums {
+		subsetSums[subset] = g.NewScalar()
+	}
+	for first := 0; first < repetitionCount; first += subsetBits {
+		for subset := uint(1); subset < 1<<subsetBits; subset++ {
+			subsetSums[subset].Add(subsetSums[subset&(subset-1)], c.repetitions[first+bits.TrailingZeros(subset)])
+		}
+		for i, chunkWeights := range c.chunks {
+			for j, weight := range chunkWeights {
+				subset := challenges.getRow(i, j, first/columnCount) >> (first % columnCount) & (1<<subsetBits - 1)
+				weight.Add(weight, subsetSums[subset])
+			}
+		}
+	}
 }
 
 func computeInnerProduct(g group.Group, left, right []group.Scalar) group.Scalar {

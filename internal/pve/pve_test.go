@@ -277,7 +277,8 @@ func BenchmarkJustification(b *testing.B) {
 				name string
 				run  func(b *testing.B)
 			}{
-				{"encrypt", func(b *testing.B) { f.encryptShares(b) }},
+				{"encrypt", func(b *testing.B) { keyTables.Purge(); f.encryptShares(b) }},
+				{"encrypt-cached", func(b *testing.B) { f.encryptShares(b) }},
 				{"verify", func(b *testing.B) { f.requireValid(b, encoded) }},
 				{"decrypt", func(b *testing.B) { f.requireShare(b, ciphertext, 0, 21, f.shares[0]) }},
 			} {

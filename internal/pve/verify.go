@@ -40,73 +40,6 @@ func VerifyHinted(s *Statement, encoded, hints []byte) (*Ciphertext, error) {
 	return ciphertexts[0], errs[0]
 }
 
-// Claim is an output of Encrypt that has passed every check except its equation.
-type Claim struct {
-	ciphertext Ciphertext
-	equation   pointSum
-	// digest covers the statement and the whole encoding.
-	digest *[64]byte
-}
-
-// DecodeClaim is the first half of VerifyHinted, and VerifyClaims the second.
-func DecodeClaim(s *Statement, encoded, hints []byte) (*Claim, error) {
-	transcript, err := s.startTranscript()
-	if err != nil {
-		return nil, err
-	}
-	p, err := decodeProof(s.Group, transcript, encoded, hints, len(s.Indices))
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidProof, err)
-	}
-	claim := &Claim{ciphertext: p.ciphertext, equation: pointSum{group: s.Group, base: s.Group.NewScalar()},
-		digest: transcript.ComputeDigest()}
-	p.addRandomizerEquations(&claim.equation)
-	p.addMaskEquation(&claim.equation)
-	p.addPlaintextEquation(&claim.equation, s)
-	return claim, nil
-}
-
-// VerifyClaims returns each claim's ciphertext or error. The claims must be of one group. It checks a random
-// linear combination of their equations, and single equations only if that fails.
-func VerifyClaims(claims []*Claim) ([]*Ciphertext, []error) {
-	ciphertexts, errs := make([]*Ciphertext, len(claims)), make([]error, len(claims))
-	areAllValid := len(claims) > 1 && combineEquations(claims).isIdentity()
-	for index, claim := range claims {
-		if areAllValid || claim.equation.isIdentity() {
-			ciphertexts[index] = new(claim.ciphertext)
-		} else {
-			errs[index] = fmt.Errorf("%w: the ciphertext is not proven to hold the committed shares", ErrInvalidProof)
-		}
-	}
-	return ciphertexts, errs
-}
-
-// combineEquations uses 128-bit weights that depend on every claim, so that errors cannot cancel.
-// A point that several statements share has one term.
-func combineEquations(claims []*Claim) *pointSum {
-	g := claims[0].equation.group
-	transcript := group.NewTranscript(g, batchDomain)
-	for _, claim := range claims {
-		transcript.Append(claim.digest[:])
-	}
-	combined, product := &pointSum{group: g, base: g.NewScalar()}, g.NewScalar()
-	coefficients := make(map[group.Point]group.Scalar, len(claims[0].equation.points))
-	for index, weight := range transcript.ComputeWeights(len(claims)) {
-		equation := &claims[index].equation
-		combined.base.Add(combined.base, product.Multiply(weight, equation.base))
-		for term, point := range equation.points {
-			if coefficient, found := coefficients[point]; found {
-				coefficient.Add(coefficient, product.Multiply(weight, equation.scalars[term]))
-				continue
-			}
-			if combined.addTerm(weight, equation.scalars[term], point); index == 0 {
-				coefficients[point] = combined.scalars[len(combined.scalars)-1]
-			}
-		}
-	}
-	return combined
-}
-
 func decodeProof(
 	g group.Group, transcript *group.Transcript, encoded, hints []byte, recipientCount int,
 ) (*proof, error) {
@@ -186,25 +119,6 @@ func decodeElements[T any](name string, section []byte, size int, decode func([]
 	return elements, nil
 }
 
-// pointSum collects the terms of one multi-scalar multiplication.
-type pointSum struct {
-	group   group.Group
-	base    group.Scalar // the coefficient of G
-	scalars []group.Scalar
-	points  []group.Point
-}
-
-// addTerm adds factor * coefficient * point.
-func (s *pointSum) addTerm(factor, coefficient group.Scalar, point group.Point) {
-	s.scalars = append(s.scalars, s.group.NewScalar().Multiply(factor, coefficient))
-	s.points = append(s.points, point)
-}
-
-func (s *pointSum) isIdentity() bool {
-	sum := s.group.MultiplyMany(s.scalars, s.points)
-	return sum.Add(sum, s.group.NewPoint().MultiplyBase(s.base)).IsIdentity()
-}
-
 // addRandomizerEquations adds, for each recipient i,
 // lambda_i * (c * sum_j g_ij R_j + D_i - z_i G).
 func (p *proof) addRandomizerEquations(sum *pointSum) {
@@ -217,8 +131,7 @@ func (p *proof) addRandomizerEquations(sum *pointSum) {
 		}
 		sum.addTerm(p.challenge, computeInnerProduct(g, lambdas, column), randomizer)
 	}
-	sum.scalars = append(sum.scalars, lambdas...)
-	sum.points = append(sum.points, p.recipientNonces...)
+	sum.addTerms(lambdas, p.recipientNonces)
 	sum.base.Subtract(sum.base, computeInnerProduct(g, lambdas, p.recipientResponses))
 }
 
@@ -238,8 +151,8 @@ func (p *proof) addMaskEquation(sum *pointSum) {
 }
 
 // addPlaintextEquation adds
-// c * (sum_ij g_ij C_ij - sum_i x_i F(n_i) - (sum_k y_k w_k) G) + T - sum_i z_i P_i + (sum_b v_b h_b) G.
-func (p *proof) addPlaintextEquation(sum *pointSum, s *Statement) {
+// c * (sum_ij g_ij C_ij - (sum_k y_k w_k) G) + T - sum_i z_i P_i + (sum_b v_b h_b) G.
+func (p *proof) addPlaintextEquation(sum *pointSum, keys []group.Point) {
 	g := sum.group
 	one := g.NewScalar().SetUint64(1)
 	minusOne, minusChallenge := g.NewScalar().Negate(one), g.NewScalar().Negate(p.challenge)
@@ -247,17 +160,7 @@ func (p *proof) addPlaintextEquation(sum *pointSum, s *Statement) {
 		for j, chunk := range chunks {
 			sum.addTerm(p.challenge, p.weights.chunks[i][j], chunk)
 		}
-		sum.addTerm(minusOne, p.recipientResponses[i], s.Keys[i])
-	}
-	indices, powers := make([]group.Scalar, len(s.Indices)), make([]group.Scalar, len(s.Indices))
-	for i, index := range s.Indices {
-		indices[i], powers[i] = g.NewScalar().SetUint64(uint64(index)), g.NewScalar().Set(one)
-	}
-	for _, commitment := range s.Commitments {
-		sum.addTerm(minusChallenge, computeInnerProduct(g, p.weights.recipients, powers), commitment)
-		for i, power := range powers {
-			power.Multiply(power, indices[i])
-		}
+		sum.addTerm(minusOne, p.recipientResponses[i], keys[i])
 	}
 	sum.addTerm(one, one, p.plaintextNonce)
 	responseSum := computeInnerProduct(g, p.weights.repetitions, p.rangeResponses)
