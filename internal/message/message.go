@@ -117,6 +117,7 @@ var prototypes = map[byte]Message{
 	112: (*ObservationRequest)(nil),
 	113: (*ObservationResponse)(nil),
 	114: (*HeartbeatRequest)(nil),
+	115: (*ReturnReport)(nil),
 }
 
 var kinds = wire.NewUnion(prototypes)

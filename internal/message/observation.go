@@ -1,6 +1,7 @@
 package message
 
 import (
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
@@ -23,3 +24,17 @@ type HeartbeatRequest struct{}
 
 // Transcode implements wire.Value.
 func (*HeartbeatRequest) Transcode(*wire.Codec) {}
+
+// ReturnReport is a follower's objection to the ledger's availabilities, from protocol version 3. Both lists ascend.
+type ReturnReport struct {
+	// Operators answer the sender, although its ledger shows them offline.
+	Operators []protocol.OperatorID
+	// RefusedOpenIndices are those of the open sessions whose keys the sender does not sign for that reason.
+	RefusedOpenIndices []uint64
+}
+
+// Transcode implements wire.Value.
+func (m *ReturnReport) Transcode(c *wire.Codec) {
+	wire.UintList(c, &m.Operators, record.MaxBatchSize)
+	wire.UintList(c, &m.RefusedOpenIndices, record.MaxBatchSize)
+}

@@ -5,8 +5,8 @@ import (
 )
 
 // UintList transcodes a list of at most limit integers.
-func UintList(c *Codec, values *[]uint64, limit int) {
-	ListFunc(c, values, limit, func(value *uint64, c *Codec) { Uint(c, value) })
+func UintList[T ~uint16 | ~uint32 | ~uint64](c *Codec, values *[]T, limit int) {
+	ListFunc(c, values, limit, func(value *T, c *Codec) { Uint(c, value) })
 }
 
 // FormatEnum returns names[value], or the number if value has no name.

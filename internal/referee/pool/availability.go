@@ -151,11 +151,11 @@ func (p *monitor) updateSuspicion() {
 func (p *monitor) computeAvailability(operator *ledger.Operator, version protocol.Version) record.Availability {
 	state, link := p.operators[operator.ID], p.detector.GetState(operator.ID)
 	// An operator that lacks the cluster's protocol version takes part in no session, so draws must skip it.
-	isUsable := link == liveness.Online && state.latestVersion >= version
+	isUsable := link == liveness.Online && state.latestVersion >= version || p.isReturnReported(operator.ID)
 	isLost := operator.Availability == record.AvailabilityLost
 	state.isExpired = state.isExpired && !isUsable
 	switch {
-	case link == liveness.Unknown:
+	case link == liveness.Unknown && !isUsable:
 		return operator.Availability
 	case state.possession == machine.PossessionFailed, state.isExpired,
 		isLost && (!isUsable || state.possession != machine.PossessionProven):

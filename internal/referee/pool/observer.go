@@ -28,8 +28,9 @@ const (
 type observer struct {
 	*machine.Context
 	// clock advances by probeInterval per round of probes, so neither a pause nor the wall clock moves it.
-	clock    time.Duration
-	subjects map[protocol.OperatorID]*subject
+	clock     time.Duration
+	subjects  map[protocol.OperatorID]*subject
+	omissions machine.OmittedReturns
 }
 
 // subject is the state of one probed operator. Its times are on observer.clock.
@@ -37,6 +38,7 @@ type subject struct {
 	// silenceStart is the time of the first round of probes after the last heartbeat.
 	silenceStart time.Duration
 	// answerStart is the time of the last round in which the operator was silent or the ledger showed it online.
+	// It advances while no leader could record a return.
 	answerStart              time.Duration
 	suspicionEnd, lossExpiry time.Duration
 }
@@ -48,6 +50,12 @@ func StartObserver(c *machine.Context) {
 	machine.HandleMessage(c, machine.RoleOperator, o.handleHeartbeat)
 	machine.HandleEvent(c, o.handleLoss)
 	machine.HandleEvent(c, o.addStatus)
+	machine.HandleEvent(c, func(machine.TermStarted) { o.publishOmissions() })
+	machine.HandleEvent(c, func(machine.Committed) {
+		if o.hasCurrentOmission() {
+			o.updateOmissions()
+		}
+	})
 	o.Schedule(probeInterval, o.probeSubjects)
 }
 
@@ -74,11 +82,14 @@ func (o *observer) probeSubjects() {
 		}
 		if !isOffline || o.clock-s.silenceStart >= probeTimeout {
 			s.answerStart = o.clock
+		} else if _, hasLeader := o.GetLeader(); !hasLeader {
+			s.answerStart += probeInterval
 		}
 		if o.isExpired(s) {
 			o.Publish(machine.OperatorExpired{Operator: operator.ID})
 		}
 	}
+	o.reportReturns()
 }
 
 func (o *observer) isExpired(s *subject) bool {

@@ -37,7 +37,10 @@ type monitor struct {
 	suspected                  []record.Transition
 	nextObservationRequestTime time.Duration
 	// observations holds each follower's last verified response, by index in the genesis.
-	observations [protocol.RefereeCount]*record.Observation
+	observations  [protocol.RefereeCount]*record.Observation
+	returnReports [protocol.RefereeCount]receivedReport
+	// abortingSessions holds the open indices of the refused sessions whose Abort is proposed.
+	abortingSessions map[uint64]bool
 	// condition is the last one that was published.
 	condition machine.PoolCondition
 }
@@ -59,7 +62,7 @@ type operatorState struct {
 // Start starts the leader's machine.
 func Start(c *machine.Context) {
 	p := &monitor{Context: c, detector: liveness.NewDetector(c.Now()), replicaReports: machine.TrackReplicaReports(c),
-		coordinatorVersions: make([]protocol.Version, len(c.Genesis.Coordinators))}
+		coordinatorVersions: make([]protocol.Version, len(c.Genesis.Coordinators)), abortingSessions: make(map[uint64]bool)}
 	machine.HandleEvent(c, p.startTerm)
 	machine.HandleEvent(c, p.handleTick)
 	machine.HandleEvent(c, func(machine.AnnouncementDue) { p.announceLeadership() })
@@ -71,6 +74,10 @@ func Start(c *machine.Context) {
 	machine.HandleEvent(c, p.checkAction)
 	machine.HandleEvent(c, p.addStatus)
 	machine.HandleMessage(c, machine.RoleReplica, p.handleObservation)
+	machine.HandleEvent(c, func(event ownReport) { p.handleReturnReport(p.ReplicaIndex, event.ReturnReport) })
+	machine.HandleMessage(c, machine.RoleReplica, func(from machine.Peer, report *message.ReturnReport) {
+		p.handleReturnReport(from.Index, report)
+	})
 	machine.HandleMessage(c, machine.RoleOperator, p.handleOperatorHeartbeat)
 	machine.HandleMessage(c, machine.RoleOperator, p.registerEpoch)
 	machine.HandleMessage(c, machine.RoleCoordinator, p.handleCoordinatorHeartbeat)
