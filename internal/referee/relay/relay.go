@@ -141,9 +141,24 @@ func (r *client) finishAppliedRequests() {
 	for len(r.unapplied) > 0 && r.unapplied[0].LedgerSize <= r.GetView().Size {
 		id := r.unapplied[0].ID
 		r.unapplied = r.unapplied[1:]
-		r.RecordMetric(relayedKeysMetric, 1)
-		r.finishRequest(id, nil)
+		if request := r.pending[id]; request != nil {
+			r.finishRequest(id, r.confirmIssue(request))
+		}
 	}
+}
+
+// confirmIssue checks the leader's response against the local ledger.
+func (r *client) confirmIssue(request *machine.KeyRequest) error {
+	vault, err := r.GetView().GetVault(r.ComputeVaultHash(request.Owner))
+	if err != nil {
+		r.StopOnError(err)
+		return err
+	}
+	if uint64(len(vault.Generations)) <= uint64(request.Generation) {
+		return refusal.New(refusal.NoQuorum, "the leader reported generation %d, which the ledger lacks", request.Generation)
+	}
+	r.RecordMetric(relayedKeysMetric, 1)
+	return nil
 }
 
 func (r *client) finishRequest(id uint64, err error) {
