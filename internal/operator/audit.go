@@ -74,8 +74,7 @@ func (a *outcomeAudit) deleteIndices(isDeleted func(index uint64) bool) {
 // recordBatch counts a processed batch of the stream as the report of its replica.
 func (a *outcomeAudit) recordBatch(batch *message.CertifiedOutcomeBatch, derivations []*derivation) {
 	for _, d := range derivations {
-		if d.entry != nil && d.entry.State == sharestore.StateRecovering &&
-			(d.outcome.Recovery == nil || len(d.evidence) == 0) {
+		if d.lacksProofs || d.entry != nil && d.entry.State == sharestore.StateRecovering && d.outcome.Recovery == nil {
 			a.incompleteIndices = append(a.incompleteIndices, d.outcome.LedgerIndex)
 		} else {
 			a.knownIndices = append(a.knownIndices, d.outcome.LedgerIndex)

@@ -26,6 +26,8 @@ type derivation struct {
 	err   error
 	// evidence convicts dealers that gave the operator an invalid share while it was absent.
 	evidence []*protocol.Evidence
+	// lacksProofs is set if the outcome omits an exchange proof that further evidence needs.
+	lacksProofs bool
 }
 
 // deriveShare derives the ordinary share of the operator with signingKey. It is safe outside the loop.
@@ -54,10 +56,11 @@ func deriveStoredShare(
 	if d.err = d.createReceiver(epochs); d.err != nil {
 		return d
 	}
-	d.evidence = d.receiver.AuditReceipts(record, outcome.ExchangeProofs)
+	evidence, isComplete := d.receiver.AuditReceipts(record, outcome.ExchangeProofs)
+	d.evidence, d.lacksProofs = evidence, !isComplete
 	switch d.share, d.err = d.receiver.DeriveShare(record); {
 	case d.err == nil:
-		d.entry.CanConfirm = record.Dispute != nil && record.Dispute.GetRecipients().Contains(index)
+		d.entry.CanConfirm = isComplete && record.Dispute != nil && record.Dispute.GetRecipients().Contains(index)
 	case errors.Is(d.err, protocol.ErrShareNeedsRecovery):
 		d.entry.State = sharestore.StateRecovering
 	}

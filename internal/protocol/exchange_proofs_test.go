@@ -35,8 +35,8 @@ func TestNoComplaintAgainstADealerWithACopiedExchangeKey(t *testing.T) {
 			if accepted, evidence := receiver.CheckDealing(dealing, proofs); accepted != nil || evidence != nil {
 				t.Errorf("%s proofs: CheckDealing accepted the dealing or returned evidence, expected neither", name)
 			}
-			if found := receiver.AuditReceipts(record, proofs); len(found) != 0 {
-				t.Errorf("%s proofs: AuditReceipts returned %d complaints, expected 0", name, len(found))
+			if found, isComplete := receiver.AuditReceipts(record, proofs); len(found) != 0 || isComplete {
+				t.Errorf("%s proofs: AuditReceipts returned %d complaints, expected 0 and an incomplete audit", name, len(found))
 			}
 		}
 	})

@@ -218,14 +218,15 @@ func (r *Receiver) listInvalidReceipts(record *KeyRecord) (found []*Evidence) {
 
 // AuditReceipts returns evidence against each qualified dealer that gave this member an invalid share
 // while it was absent. Errors can cancel, so callers audit a record even if its share is valid.
-// It skips a dealer for which proofs lacks a valid proof.
-func (r *Receiver) AuditReceipts(record *KeyRecord, proofs ExchangeProofs) []*Evidence {
-	found := slices.DeleteFunc(r.listInvalidReceipts(record), func(evidence *Evidence) bool {
+// It skips a dealer for which proofs lacks a valid proof, and isComplete is then false.
+func (r *Receiver) AuditReceipts(record *KeyRecord, proofs ExchangeProofs) (found []*Evidence, isComplete bool) {
+	invalid := r.listInvalidReceipts(record)
+	found = slices.DeleteFunc(invalid, func(evidence *Evidence) bool {
 		return !r.Session.verifyExchangeProof(evidence.Header.Dealer, proofs)
 	})
 	for _, evidence := range found {
 		evidence.Complaint = r.CreateComplaint(evidence.Header.Dealer, r.Session.ComputeReceiptDigest(&evidence.Header,
 			evidence.Receipt))
 	}
-	return found
+	return found, len(found) == len(invalid)
 }

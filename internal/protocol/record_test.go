@@ -130,8 +130,9 @@ func requireRecovery(t *testing.T, cluster *protocoltest.Cluster, s *protocoltes
 	if !protocoltest.Require(s.DecodeCommitments(&record.Transcript)).VerifyShare(s.Group, 7, share) {
 		t.Error("the recovered share is invalid")
 	}
-	found := victim.AuditReceipts(record, s.Signed.ExchangeProofs)
-	if len(found) != 2 || len(s.Receivers[5].AuditReceipts(record, s.Signed.ExchangeProofs)) != 0 {
+	found, isComplete := victim.AuditReceipts(record, s.Signed.ExchangeProofs)
+	others, _ := s.Receivers[5].AuditReceipts(record, s.Signed.ExchangeProofs)
+	if len(found) != 2 || !isComplete || len(others) != 0 {
 		t.Fatalf("the victim found %d offenses, expected 2, and none for member 6", len(found))
 	}
 	for index, evidence := range found {
@@ -152,7 +153,7 @@ func TestCancelingPoisonIsStillConvicted(t *testing.T) {
 		s.Dealings[0], s.Dealings[1] = s.CorruptShares(1, 0b1000000, 5), s.CorruptShares(2, 0b1000000, -5)
 		record, _ := s.IssueDisputed(0b0011111, 0b1000000)
 		_, err := s.Receivers[6].DeriveShare(record)
-		if found := s.Receivers[6].AuditReceipts(record, s.Signed.ExchangeProofs); err != nil || len(found) != 2 {
+		if found, _ := s.Receivers[6].AuditReceipts(record, s.Signed.ExchangeProofs); err != nil || len(found) != 2 {
 			t.Fatalf("DeriveShare returned %v and the audit %d offenses, expected a share and 2", err, len(found))
 		}
 	})

@@ -216,7 +216,8 @@ func (h *harness) requireKey(s *protocoltest.Session) *protocol.KeyRecord {
 		if err != nil && !h.IsEjected(key) {
 			h.t.Fatalf("member %d: %v", receiver.Index, err)
 		}
-		for _, evidence := range receiver.AuditReceipts(record, s.Signed.ExchangeProofs) {
+		found, _ := receiver.AuditReceipts(record, s.Signed.ExchangeProofs)
+		for _, evidence := range found {
 			h.arbiter.HandleMessage(key, &message.EvidenceSubmission{Culprit: s.GetDealer(evidence.Header.Dealer).SigningKey,
 				Evidence: *evidence})
 		}
