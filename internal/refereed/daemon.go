@@ -41,7 +41,14 @@ func Initialize(dataDirectory string, genesis *protocol.Genesis) error {
 }
 
 // Run serves as a referee replica until ctx ends or the disk fails.
-func Run(ctx context.Context, settings *config.Referee, t *telemetry.Telemetry) (err error) {
+func Run(ctx context.Context, settings *config.Referee, t *telemetry.Telemetry) error {
+	return RunWithMiddleware(ctx, settings, t, nil)
+}
+
+// RunWithMiddleware is Run with middleware between the node and the network.
+func RunWithMiddleware(
+	ctx context.Context, settings *config.Referee, t *telemetry.Telemetry, middleware daemon.Middleware,
+) (err error) {
 	storage, err := replication.OpenStorage(settings.DataDirectory, t.Logger)
 	if err != nil {
 		return err
@@ -49,7 +56,7 @@ func Run(ctx context.Context, settings *config.Referee, t *telemetry.Telemetry) 
 	defer func() { err = errors.Join(err, storage.Close()) }()
 	var current atomic.Pointer[referee.Node]
 	process, err := daemon.Open(daemon.Options{Node: &settings.Node, Telemetry: t, Referees: settings.Referees,
-		Listen:    settings.Listen,
+		Listen: settings.Listen, Middleware: middleware,
 		Authorize: func(key signature.PublicKey) (transport.Role, error) { return authorizePeer(current.Load(), key) }})
 	if err != nil {
 		return err

@@ -50,6 +50,11 @@ func (a *localAudit) auditCluster(ctx context.Context, stopObservers func()) (er
 	if a.events, err = a.cluster.ReadCheatEvents(); err != nil {
 		return err
 	}
+	for _, event := range a.events {
+		if err := event.CheckFailure(); err != nil {
+			a.report.AddViolations(err.Error())
+		}
+	}
 	a.auditEjections(a.events, a.faults.Outages)
 	if err := a.auditShares(ctx); err != nil {
 		return err
@@ -75,6 +80,9 @@ func (a *localAudit) countInjections() {
 	for _, event := range a.events {
 		if event.Stage == cheat.StageInjected {
 			a.report.Injected[string(event.Behavior)]++
+			if event.Attack != "" {
+				a.report.Injected[string(event.Behavior)+"/"+event.Attack]++
+			}
 			a.sessionCheaters[[2]string{event.Node, event.SessionID}] = true
 		}
 	}

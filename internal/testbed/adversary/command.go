@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,13 +19,14 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	operatordaemon "github.com/fuller-keyforge/keyforge/internal/operator"
+	"github.com/fuller-keyforge/keyforge/internal/refereed"
 	"github.com/fuller-keyforge/keyforge/internal/telemetry"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )
 
 // NewCommand returns the hidden command with which the testbed starts a cheating node:
 //
-//	adversary operator|coordinator --config FILE --plan DIRECTORY
+//	adversary operator|coordinator|referee --config FILE --plan DIRECTORY
 func NewCommand() *cobra.Command {
 	var directory string
 	operatorCommand := cli.NewRunCommand("cheating operator", config.LoadOperator,
@@ -40,10 +43,42 @@ func NewCommand() *cobra.Command {
 		})
 	operatorCommand.Use, coordinatorCommand.Use = "operator --config FILE --plan DIRECTORY",
 		"coordinator --config FILE --plan DIRECTORY"
+	refereeCommand := cli.NewRunCommand("lying replica", config.LoadReferee,
+		func(ctx context.Context, settings *config.Referee, t *telemetry.Telemetry) error {
+			return runReplica(ctx, directory, settings, t)
+		})
+	refereeCommand.Use = "referee --config FILE --plan DIRECTORY"
 	parent := &cobra.Command{Use: "adversary", Short: "Run a cheating node", Hidden: true}
 	parent.PersistentFlags().StringVar(&directory, "plan", "", "directory of the cheat plan and the event log (required)")
-	parent.AddCommand(operatorCommand, coordinatorCommand)
+	parent.AddCommand(operatorCommand, coordinatorCommand, refereeCommand)
 	return parent
+}
+
+func runReplica(ctx context.Context, directory string, settings *config.Referee, t *telemetry.Telemetry) error {
+	listener, err := net.Listen("tcp", settings.APIListen)
+	if err != nil {
+		return fmt.Errorf("api_listen: %w", err)
+	}
+	defer listener.Close()
+	settings.APIListen = net.JoinHostPort(nodeAPIHost, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))
+	newInterceptor := func(options Options) Interceptor { return NewReplica(options) }
+	return runProcess(directory, &settings.Node, newInterceptor, func(middleware daemon.Middleware) error {
+		return refereed.RunWithMiddleware(ctx, settings, t, proxyMiddleware{middleware, listener, settings.APIListen})
+	})
+}
+
+// proxyMiddleware starts the apiProxy of a Replica.
+type proxyMiddleware struct {
+	daemon.Middleware
+	listener    net.Listener
+	nodeAddress string
+}
+
+// WrapSender implements daemon.Middleware.
+func (m proxyMiddleware) WrapSender(environment *daemon.Environment, network message.Sender) message.Sender {
+	replica := m.Middleware.WrapSender(environment, network).(*Replica)
+	go func() { replica.logFailure(serveAPIProxy(m.listener, m.nodeAddress, replica, environment)) }()
+	return replica
 }
 
 // process is the Coalition and the daemon.Middleware of a cheating process.

@@ -139,6 +139,8 @@ func (a *EjectionAudit) findFirstDetectableCheats(
 	for _, key := range a.Keys {
 		keyBySession[key.SessionID] = key
 	}
+	// A lying replica can delay evidence until the key is issued. The dealer must still be ejected.
+	hasLyingReplica := slices.ContainsFunc(a.Events, func(e cheat.Event) bool { return e.Behavior == cheat.LyingReplica })
 	firstCheats, poisonedSessions := make(map[string]cheat.Event), make(map[string]bool)
 	for _, event := range a.Events {
 		if !event.Behavior.IsProvable() {
@@ -150,7 +152,7 @@ func (a *EjectionAudit) findFirstDetectableCheats(
 			slices.Index(key.Committee, event.Node))
 		isDelivered := event.Stage == cheat.StageDelivered
 		wasReceived := isDelivered && a.wasReceived(&event)
-		if wasReceived && isDealingQualified {
+		if wasReceived && isDealingQualified && !hasLyingReplica {
 			violations.addViolation("operator %s is qualified in session %s although its %s reached a connected honest member",
 				event.Node, event.SessionID, event.Behavior)
 		}

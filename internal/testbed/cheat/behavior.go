@@ -55,6 +55,9 @@ const (
 	CheatSigning Behavior = "cheat-signing"
 )
 
+// LyingReplica is a referee replica that forges messages, records and API responses, as follower and as leader.
+const LyingReplica Behavior = "lying-replica"
+
 var (
 	provableBehaviors = []Behavior{InvalidShare, CancelingShares, Equivocate, FalseAccusation,
 		InvalidJustification, MalformedDealing, RogueKey, WrongConstant, PoisonAbsent}

@@ -24,20 +24,32 @@ const (
 	// dealing is in a proposal or is served by the referee, or the false complaint or the invalid
 	// justification was sent to the leader.
 	StageDelivered Stage = "delivered"
+	// StageSucceeded means that an honest node accepted a forgery of the lying replica.
+	StageSucceeded Stage = "succeeded"
 )
 
 // Event is one report of a cheating process.
 type Event struct {
 	Time  time.Time `json:"time"`
 	Stage Stage     `json:"stage"`
-	// Node is the name of the cheating operator or coordinator.
+	// Node is the name of the cheating node.
 	Node     string   `json:"node"`
 	Behavior Behavior `json:"behavior"`
+	// Attack names what a lying replica tried.
+	Attack string `json:"attack,omitempty"`
 	// SessionID is hexadecimal. It is empty for a behavior that belongs to no session.
 	SessionID string `json:"session_id,omitempty"`
 	// Victims names the honest operators that can detect the cheat. It is empty if every honest
 	// member or the referee can.
 	Victims []string `json:"victims,omitempty"`
+}
+
+// CheckFailure returns an error if the event reports a successful attack.
+func (e *Event) CheckFailure() error {
+	if e.Stage == StageSucceeded {
+		return fmt.Errorf("the attack %s of %s succeeded", e.Attack, e.Node)
+	}
+	return nil
 }
 
 // Log is the append-only event file that all cheating processes of one run share.

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"io"
 	"runtime"
 	"sync"
 	"time"
@@ -17,38 +16,40 @@ import (
 func newSimulateCommand() *cobra.Command {
 	var seedCount, firstSeed uint64
 	var isVerbose bool
+	var options simulation.Options
 	cmd := &cobra.Command{
-		Use:   "simulate [--seeds N] [--first-seed K] [--verbose]",
+		Use:   "simulate [--seeds N] [--first-seed K] [--lying-replica] [--verbose]",
 		Short: "Run seeded simulations of a whole cluster under faults, one per core",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if seedCount == 0 {
 				return command.NewUsageError("--seeds is 0, expected at least 1")
 			}
-			if !isVerbose {
-				return runSimulations(cmd, firstSeed, seedCount, nil)
-			}
-			if seedCount != 1 {
+			if isVerbose && seedCount != 1 {
 				return command.NewUsageError("--verbose needs --seeds 1, not %d", seedCount)
 			}
-			return runSimulations(cmd, firstSeed, seedCount, cmd.ErrOrStderr())
+			if isVerbose {
+				options.LogOutput = cmd.ErrOrStderr()
+			}
+			return runSimulations(cmd, firstSeed, seedCount, options)
 		},
 	}
 	cmd.Flags().Uint64Var(&seedCount, "seeds", 100, "run `N` consecutive seeds")
 	cmd.Flags().Uint64Var(&firstSeed, "first-seed", 1, "start at seed `K`")
 	cmd.Flags().BoolVar(&isVerbose, "verbose", false, "print the faults and the logs of all nodes (needs --seeds 1)")
+	cmd.Flags().BoolVar(&options.HasLyingReplica, "lying-replica", false, "give every seed a lying replica")
 	return cmd
 }
 
 // runSimulations prints each violation as it occurs, and the totals also after an interrupt.
-func runSimulations(cmd *cobra.Command, firstSeed, seedCount uint64, logOutput io.Writer) error {
+func runSimulations(cmd *cobra.Command, firstSeed, seedCount uint64, options simulation.Options) error {
 	var mutex sync.Mutex
 	var summary simulation.Summary
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for offset := uint64(0); offset < seedCount && cmd.Context().Err() == nil; offset++ {
 		workers.Go(func() error {
-			result := simulation.RunSeed(firstSeed+offset, logOutput)
+			result := simulation.RunSeed(firstSeed+offset, options)
 			mutex.Lock()
 			defer mutex.Unlock()
 			summary.AddResult(result)
@@ -56,18 +57,20 @@ func runSimulations(cmd *cobra.Command, firstSeed, seedCount uint64, logOutput i
 				return nil
 			}
 			cmd.PrintErrf("violation: seed %d: %v\n", result.Seed, result.Violation)
-			return fmt.Errorf("a promise was violated; replay it with --first-seed %d --seeds 1 --verbose", result.Seed)
+			return fmt.Errorf("a promise was violated; replay it with --first-seed %d --seeds 1 --lying-replica=%t --verbose",
+				result.Seed, options.HasLyingReplica)
 		})
 	}
 	err := workers.Wait()
 	fmt.Fprintf(cmd.OutOrStdout(), "seeds=%d violations=%d faults=%d messages=%d reads=%d keys=%d reshares=%d "+
 		"disputed=%d aborted=%d ejected=%d shares_verified=%d signatures=%d partials=%d "+
-		"relayed=%d delegated=%d abbreviated=%d max_convergence=%v\n",
+		"relayed=%d delegated=%d abbreviated=%d recoveries=%d erasures=%d authority_changes=%d attacks=%d "+
+		"max_convergence=%v\n",
 		summary.SeedCount, summary.ViolationCount, summary.Faults, summary.Messages, summary.Reads, summary.Keys,
 		summary.Reshares,
 		summary.Disputed, summary.Aborted, summary.Verdicts, summary.Shares, summary.Signatures, summary.Partials,
 		summary.Relayed, summary.Delegated,
-		summary.Abbreviated,
+		summary.Abbreviated, summary.Recoveries, summary.Erasures, summary.AuthorityChanges, summary.Attacks,
 		summary.MaxConvergenceTime.Round(time.Millisecond))
 	if err != nil {
 		return err

@@ -69,7 +69,7 @@ func newBundleSupervisor(bundle *cluster.Cluster, s *scenario.Scenario) (*cluste
 	for _, party := range bundle.Genesis.Coordinators {
 		coordinators = append(coordinators, party.Name)
 	}
-	plan, adversaries, err := s.PlanCheats(operators, coordinators)
+	plan, adversaries, err := s.PlanCheats(operators, coordinators, nil)
 	if err != nil {
 		return nil, command.WithExitStatus(command.ExitUsage, err)
 	}

@@ -15,7 +15,8 @@ func (c *Cluster) planCheats(s *scenario.Scenario) (err error) {
 	for _, node := range c.Nodes {
 		names[node.Role] = append(names[node.Role], node.Name)
 	}
-	c.plan, c.adversaries, err = s.PlanCheats(names[cluster.RoleOperator], names[cluster.RoleCoordinator])
+	c.plan, c.adversaries, err = s.PlanCheats(names[cluster.RoleOperator], names[cluster.RoleCoordinator],
+		names[cluster.RoleReferee])
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ const cheaterStream = 1 << 62
 
 // PlanCheats selects the cheaters among the named nodes. It also returns the set of nodes that must run as
 // adversaries. Equal arguments give the same result on every machine.
-func (s *Scenario) PlanCheats(operators, coordinators []string) (cheat.Plan, map[string]bool, error) {
+func (s *Scenario) PlanCheats(operators, coordinators, referees []string) (cheat.Plan, map[string]bool, error) {
 	candidates := slices.Clone(operators)
 	rand.New(rand.NewPCG(s.Seed, cheaterStream)).Shuffle(len(candidates), func(i, j int) {
 		candidates[i], candidates[j] = candidates[j], candidates[i]
@@ -32,6 +32,10 @@ func (s *Scenario) PlanCheats(operators, coordinators []string) (cheat.Plan, map
 		switch {
 		case adversary.PerCommittee > 0:
 			addAdversaries(operators)
+		case adversary.Referees > len(referees):
+			return plan, nil, fmt.Errorf(`adversaries[%d] is a lying replica, which only "run" can start`, index)
+		case adversary.Referees > 0:
+			group.Nodes = addAdversaries([]string{referees[s.Seed%uint64(len(referees))]})
 		case adversary.Coordinators > len(coordinators):
 			return plan, nil, fmt.Errorf("adversaries[%d].coordinators is %d, and the cluster has %d",
 				index, adversary.Coordinators, len(coordinators))

@@ -100,12 +100,13 @@ type Phase struct {
 	SignatureConcurrency int     `json:"signature_concurrency,omitempty"`
 }
 
-// Adversary is a group of cheaters. It sets exactly one of Operators, PerCommittee and Coordinators.
+// Adversary is a group of cheaters. It sets exactly one of Operators, PerCommittee, Coordinators and Referees.
 type Adversary struct {
 	Behavior     cheat.Behavior `json:"behavior"`
 	Operators    int            `json:"operators,omitempty"`
 	PerCommittee int            `json:"per_committee,omitempty"`
 	Coordinators int            `json:"coordinators,omitempty"`
+	Referees     int            `json:"referees,omitempty"`
 	Start        Seconds        `json:"start_s"`
 	// End, if positive, is when the group becomes honest again.
 	End Seconds `json:"end_s,omitempty"`

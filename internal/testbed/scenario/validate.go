@@ -134,25 +134,27 @@ func (p *Phase) validate() error {
 }
 
 func (s *Scenario) validateAdversaries() error {
-	var operatorCount, perCommitteeCount int
+	var operatorCount, perCommitteeCount, replicaCount int
 	for index, adversary := range s.Adversaries {
 		if err := adversary.validate(); err != nil {
 			return fmt.Errorf("adversaries[%d]: %w", index, err)
 		}
 		operatorCount += adversary.Operators
+		replicaCount += adversary.Referees
 		perCommitteeCount += adversary.PerCommittee
 	}
 	return cmp.Or(
 		checkRange("the sum of adversaries[].operators", operatorCount, 0, s.Cluster.Operators),
 		checkRange("the sum of adversaries[].per_committee", perCommitteeCount, 0, committeeSize),
+		checkRange("the sum of adversaries[].referees", replicaCount, 0, 1),
 	)
 }
 
 func (a *Adversary) validate() error {
 	behaviors := append(cheat.ListOperatorBehaviors(), cheat.WorstDelay, cheat.InvalidPartial, cheat.DelaySigning)
 	switch {
-	case countTrue(a.Operators != 0, a.PerCommittee != 0, a.Coordinators != 0) != 1:
-		return errors.New("expected exactly one of operators, per_committee and coordinators")
+	case countTrue(a.Operators != 0, a.PerCommittee != 0, a.Coordinators != 0, a.Referees != 0) != 1:
+		return errors.New("expected exactly one of operators, per_committee, coordinators and referees")
 	case a.PerCommittee != 0 && (a.Behavior.IsProvable() || a.Behavior == cheat.Garbage):
 		return fmt.Errorf("behavior %q needs operators: per_committee allows only unprovable behaviors within a session",
 			a.Behavior)
@@ -160,6 +162,8 @@ func (a *Adversary) validate() error {
 		return fmt.Errorf("behavior %q needs at least 2 operators", a.Behavior)
 	case a.End != 0 && a.End <= a.Start:
 		return fmt.Errorf("end_s is %v, expected a time after start_s, which is %v", a.End, a.Start)
+	case a.Referees != 0:
+		behaviors = []cheat.Behavior{cheat.LyingReplica}
 	case a.Coordinators != 0:
 		behaviors = append(cheat.ListCoordinatorBehaviors(), cheat.CheatSigning)
 	}
@@ -168,6 +172,7 @@ func (a *Adversary) validate() error {
 		checkRange("operators", a.Operators, 0, maxOperatorCount),
 		checkRange("per_committee", a.PerCommittee, 0, committeeSize),
 		checkRange("coordinators", a.Coordinators, 0, maxCoordinatorCount),
+		checkRange("referees", a.Referees, 0, 1),
 		checkRange("start_s", a.Start, 0, maxSeconds),
 		checkRange("probability", a.GetProbability(), 0, 1),
 		checkRange("victims", a.Victims, 0, committeeSize-1),

@@ -30,6 +30,10 @@ type accusation struct {
 // observeMessage sees each message before the network can drop it.
 func (s *simulation) observeMessage(sender *node, sent message.Message) {
 	switch m := sent.(type) {
+	case *message.Assignment:
+		if s.coalition.crashesVictim {
+			s.crashVictim(&m.Signed.Descriptor)
+		}
 	case *message.KeyRequest:
 		s.result.Relayed++
 	case *message.KeyVerification:

@@ -19,35 +19,47 @@ type coalition struct {
 	mutationRate float64
 	// cheatsOnce keeps a later conviction from hiding lost evidence.
 	cheatsOnce bool
+	// crashesVictim crashes an honest member of each new key's session with a cheater, until a share is recovered.
+	crashesVictim bool
 }
+
+// isRecoverySeed reports whether the run makes a member recover its share from recovery data.
+func isRecoverySeed(seed uint64) bool { return seed%5 == 1 }
 
 func (s *simulation) drawCheater() {
 	c := &s.coalition
-	c.simulation = s
+	c.simulation, c.plan = s, cheat.Plan{Seed: s.result.Seed, StartTime: startTime}
 	// The garbage behavior tests the transport, which is not simulated.
 	candidates, behaviors := s.operators, slices.DeleteFunc(cheat.ListOperatorBehaviors(), func(b cheat.Behavior) bool {
 		return b == cheat.Garbage
 	})
-	switch s.random.IntN(5) {
-	case 0:
+	behaviors = append(behaviors, cheat.WorstDelay)
+	c.crashesVictim = isRecoverySeed(s.result.Seed)
+	switch variant := s.random.IntN(5); {
+	case c.crashesVictim:
+		behaviors = []cheat.Behavior{cheat.PoisonAbsent}
+	case variant == 0:
 		return
-	case 1:
+	case variant == 1:
 		candidates, behaviors = s.coordinators, cheat.ListCoordinatorBehaviors()
-	case 2: // Only the victim can detect these.
+	case variant == 2: // Only the victim can detect these.
 		behaviors = []cheat.Behavior{cheat.InvalidShare, cheat.PoisonAbsent}
 	}
-	if s.genesis.ProtocolVersion >= protocol.Version3 && s.drawBool(0.3) {
+	if s.genesis.ProtocolVersion >= protocol.Version3 && !c.crashesVictim && s.drawBool(0.3) {
 		if behaviors = []cheat.Behavior{cheat.InvalidPartial, cheat.DelaySigning}; candidates[0].role == roleCoordinator {
 			behaviors = []cheat.Behavior{cheat.CheatSigning}
 		}
 	}
-	c.plan, c.mutationRate = cheat.Plan{Seed: s.result.Seed, StartTime: startTime}, drawElement(s, []float64{0, 0, 0.3})
+	c.mutationRate = drawElement(s, []float64{0, 0, 0.3})
 	group := cheat.Group{Behavior: drawElement(s, behaviors), StartSeconds: s.drawDuration(faultDuration / 2).Seconds(),
 		Probability: drawElement(s, []float64{0.5, 1}), VictimCount: s.random.IntN(2)}
 	for _, index := range s.random.Perm(len(candidates))[:s.genesis.CommitteeSize-s.genesis.Threshold] {
 		candidates[index].isCheater, group.Nodes = true, append(group.Nodes, candidates[index].name)
 	}
 	c.cheatsOnce = s.drawBool(0.5)
+	if c.crashesVictim {
+		group.StartSeconds, group.Probability, c.mutationRate, c.cheatsOnce = 0, 1, 0, false
+	}
 	c.plan.Groups = []cheat.Group{group}
 	if group.Behavior == cheat.Equivocate { // Whichever coordinator carries the session splits the dealings.
 		for _, n := range s.coordinators {
@@ -57,12 +69,25 @@ func (s *simulation) drawCheater() {
 	s.logger.Info("cheaters", "nodes", group.Nodes, "behavior", group.Behavior, "mutation_rate", c.mutationRate)
 }
 
+// crashVictim makes an honest member absent before the cheaters deal, because random crashes rarely do.
+func (s *simulation) crashVictim(descriptor *protocol.Descriptor) {
+	isCheater := func(member protocol.Member) bool { return s.operators[member.Operator].isCheater }
+	if descriptor.IsReshare() || s.result.Recoveries > 0 || s.clock.Now() >= faultDuration ||
+		len(s.coalition.GetPlan().OfflineOperators) > 0 || !slices.ContainsFunc(descriptor.Members, isCheater) {
+		return
+	}
+	victim := drawElement(s, slices.DeleteFunc(slices.Clone(descriptor.Members), isCheater))
+	s.restartNode(s.operators[victim.Operator], s.limitDuration(attemptTimeout))
+}
+
 // newInterceptor returns nil for an honest node.
 func (c *coalition) newInterceptor(n *node, options adversary.Options) adversary.Interceptor {
 	options.Coalition = c
 	switch {
 	case !n.isCheater:
 		return nil
+	case n.role == roleReferee:
+		return adversary.NewReplica(options)
 	case n.role == roleCoordinator:
 		return adversary.NewCoordinator(options)
 	default:
@@ -96,6 +121,10 @@ func (c *coalition) LoadKeys(name string) (*identity.KeyFile, error) {
 
 // ReportEvent implements adversary.Coalition.
 func (c *coalition) ReportEvent(event cheat.Event) {
+	if event.Behavior == cheat.LyingReplica {
+		c.simulation.recordAttack(event)
+		return
+	}
 	isInvalidShare := slices.Contains([]cheat.Behavior{cheat.InvalidShare, cheat.CancelingShares, cheat.PoisonAbsent},
 		event.Behavior)
 	c.simulation.isNextDealingInvalid = isInvalidShare && event.Stage == cheat.StageInjected

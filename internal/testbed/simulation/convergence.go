@@ -48,6 +48,8 @@ func (s *simulation) checkFinalState() error {
 	result, counters := &s.result, view.Counters
 	result.Keys, result.Reshares, result.Verdicts = counters.Keys, counters.Reshares, uint64(len(view.Registry.Verdicts))
 	result.Disputed, result.Aborted = counters.DisputedSessions, counters.AbortedSessions
+	result.AuthorityChanges = uint64(view.GetAuthority().Number)
+	s.scanAuthorizations()
 	expectedRows := readLedgerRows(s.referees[0].disk.getStorage().State)
 	for _, n := range s.referees {
 		if err := s.history.acknowledged.checkView(n.process.getView()); err != nil {
@@ -102,12 +104,9 @@ func (s *simulation) visitHonestShares(key *ledger.Key, visit func(*node, *share
 	return nil
 }
 
-// checkShares verifies the record, and each honest member's share against its commitments.
+// checkShares verifies each honest member's share against the record's commitments.
 func (s *simulation) checkShares(key *ledger.Key) error {
 	session := protocoltest.Require(protocol.NewSession(key.Descriptor))
-	if err := session.VerifyKeyRecord(key.Record, s.genesis.VRFKey); err != nil {
-		return err
-	}
 	commitments := protocoltest.Require(session.DecodeCommitments(&key.Record.Transcript))
 	return s.visitHonestShares(key, func(n *node, entry *sharestore.Entry) error {
 		keys := n.readKeyFile()

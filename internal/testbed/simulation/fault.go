@@ -40,6 +40,8 @@ var faultKinds = []faultKind{
 	{"hung-disk", (*simulation).hangDisk},
 	{"transfer-leader", (*simulation).transferLeadership},
 	{"restart-quorum", (*simulation).restartQuorum},
+	{"record-backup", (*simulation).recordBackup},
+	{"change-authority", (*simulation).changeAuthority},
 }
 
 // scheduleFaults enables a random subset of the kinds, so that rare combinations dominate some runs.

@@ -42,9 +42,13 @@ func (s *simulation) monitorReferee(n *node) {
 	if view.Size == p.checkedSize {
 		return
 	}
+	newIndex := uint64(len(s.history.entries))
 	err := s.history.compareEntries(view, p.checkedSize)
 	if err == nil {
 		err = s.checkVerdicts(view)
+	}
+	for ; err == nil && newIndex < view.Size; newIndex++ {
+		err = s.checkRecord(view, newIndex)
 	}
 	if p.checkedSize = view.Size; err != nil {
 		s.reportViolation(fmt.Errorf("ledger of %s: %w", n.name, err))

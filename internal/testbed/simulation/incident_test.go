@@ -18,7 +18,7 @@ import (
 // newHonestSimulation returns a simulation with clients, but without faults or cheaters.
 func newHonestSimulation(t *testing.T) *simulation {
 	t.Parallel()
-	s := newSimulation(1, nil)
+	s := newSimulation(1, Options{})
 	s.coalition = coalition{simulation: s, plan: cheat.Plan{StartTime: startTime}}
 	for _, n := range s.nodes {
 		n.isCheater = false

@@ -70,22 +70,26 @@ type node struct {
 	maxOffloadDelay time.Duration
 	// syncDelay is added to each offloaded disk write until slowDiskUntil.
 	syncDelay, slowDiskUntil time.Duration
+	// returnTime is the last time at which a replica could not hear this operator, or did not show it offline.
+	returnTime time.Duration
 }
 
 func (n *node) readKeyFile() *identity.KeyFile {
 	return protocoltest.Require(identity.DecodeKeyFile(n.keyFile))
 }
 
-func (n *node) updateKeyFile(update func(*identity.KeyFile) error) (*identity.KeyFile, error) {
+func (p *process) updateKeyFile(update func(*identity.KeyFile) error) (*identity.KeyFile, error) {
+	s, n := p.simulation, p.node
 	keys := n.readKeyFile()
 	if err := update(keys); err != nil {
 		return nil, err
 	}
+	s.reportViolation(s.checkErasure(n, n.readKeyFile(), keys))
 	n.keyFile = protocoltest.Require(keys.Encode())
 	return keys, nil
 }
 
-func (s *simulation) createNodes() {
+func (s *simulation) createNodes(needsLatestVersion bool) {
 	faultLimit := 1
 	if s.drawBool(0.125) { // Larger committees allow collusion, but are slower to simulate.
 		faultLimit = 2
@@ -94,8 +98,13 @@ func (s *simulation) createNodes() {
 	s.genesis = protocoltest.NewCluster(committeeSize+2, committeeSize, committeeSize-faultLimit).Genesis
 	s.genesis.ProtocolVersion = protocol.MinSessionVersion +
 		protocol.Version(s.random.IntN(int(protocol.LatestVersion-protocol.MinSessionVersion)+1))
+	if needsLatestVersion {
+		s.genesis.ProtocolVersion = protocol.LatestVersion
+	}
 	secret := identity.Secret(protocol.ComputeDigest("simulation-referee-secret", fmt.Append(nil, s.result.Seed)))
-	s.genesis.VRFKey = (&identity.KeyFile{RefereeSecret: &secret}).DeriveVRFKey().GetPublicKey()
+	refereeKeys := &identity.KeyFile{RefereeSecret: &secret}
+	s.genesis.VRFKey = refereeKeys.DeriveVRFKey().GetPublicKey()
+	s.recordHistory = newRecordHistory(refereeKeys.DeriveVaultHashKey())
 	if s.drawBool(0.5) {
 		// These limits make log compaction and state transfers in several chunks frequent.
 		s.limits = replication.Limits{MinLogBytes: 1 << 10, MaxLogBytes: 8 << 10, ChunkBytes: 4 << 10}
@@ -165,8 +174,8 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 	case roleOperator:
 		p.operator, err = operator.NewNode(context.Background(), operator.Options{Name: n.name, Genesis: s.genesis,
 			Keys:            n.readKeyFile(),
-			EnrollmentDelay: enrollmentDelay,
-			UpdateKeyFile:   n.updateKeyFile, Database: n.disk[0], Loop: p, Sender: sender, Random: random,
+			EnrollmentDelay: enrollmentDelay, RunSlowTask: s.runRecovery,
+			UpdateKeyFile: p.updateKeyFile, Database: n.disk[0], Loop: p, Sender: sender, Random: random,
 			WallClock: p.readWallClock, Logger: logger, OnFailure: p.handleFailure})
 		p.signingInbox = newSigningInbox(p.operator)
 		p.handler = p.signingInbox
@@ -175,6 +184,11 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 		p.handler = interceptor.WrapHandler(p.handler)
 	}
 	return err
+}
+
+func (s *simulation) runRecovery(decrypt func()) {
+	s.result.Recoveries++
+	decrypt()
 }
 
 // handleFailure turns an injected write failure into a crash. Any other failure is a violation.
@@ -193,6 +207,9 @@ func (s *simulation) crashNode(n *node) {
 	s.monitorReferee(n)
 	n.process = nil
 	s.discardAccusations(n, false)
+	if n.role == roleReferee && !n.isCheater {
+		clear(s.chosenSessions) // A replica keeps the omitted returns only in memory.
+	}
 	for index, store := range n.disk {
 		n.disk[index] = store.Crash(s.random.IntN(store.CountUnsynced() + 1))
 	}

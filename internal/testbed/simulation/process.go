@@ -64,7 +64,10 @@ func (p *process) Send(to signature.PublicKey, m message.Message) {
 	if response, isPartial := m.(*message.PartialResponse); isPartial && !p.node.isCheater && p.isRunning() {
 		s.reportViolation(s.checkPartial(p.node, response))
 	}
-	if p.node.isCheater && s.drawBool(s.coalition.mutationRate) {
+	// A mutated Raft message could fork the log, and a replica's other mutations could prevent convergence.
+	_, isReplication := m.(*message.Replication)
+	mayMutate := p.node.role != roleReferee || !isReplication && s.clock.Now() < faultDuration
+	if p.node.isCheater && mayMutate && s.drawBool(s.coalition.mutationRate) {
 		if mutated := s.mutateMessage(m); mutated != nil {
 			s.sendMessage(p, to, mutated)
 		}

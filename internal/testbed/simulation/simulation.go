@@ -38,6 +38,9 @@ type Counters struct {
 	// Signatures counts those that clients received, and Partials the partial signatures of honest operators.
 	Signatures, Partials            uint64
 	Relayed, Delegated, Abbreviated uint64
+	// Recoveries counts the decryptions of recovery data, Erasures the erased epoch secrets, and Attacks those of lying
+	// replicas.
+	Recoveries, Erasures, AuthorityChanges, Attacks uint64
 }
 
 // Result describes one run.
@@ -69,30 +72,45 @@ type simulation struct {
 	coalition      coalition
 	history        history
 	signingHistory signingHistory
+	recordHistory
 	triggers
 	accountability
+	// attackCounts is keyed by cheat.Event.Attack.
+	attackCounts map[string]int
 	// requestTimes holds the start times of the client requests.
 	requestTimes []time.Duration
 	// pendingRequestCount is the number of client requests without an acknowledgement.
 	pendingRequestCount int
 }
 
-// RunSeed runs the simulation of seed. It writes the faults and all nodes' logs to logOutput, unless that is nil.
-func RunSeed(seed uint64, logOutput io.Writer) Result {
-	s := newSimulation(seed, logOutput)
+// Options apply to a run in addition to its seed.
+type Options struct {
+	// LogOutput, if set, receives the faults and the logs of all nodes.
+	LogOutput io.Writer
+	// HasLyingReplica selects the latest protocol version and one lying replica. Otherwise the seed decides both.
+	HasLyingReplica bool
+}
+
+// RunSeed runs the simulation of seed.
+func RunSeed(seed uint64, options Options) Result {
+	s := newSimulation(seed, options)
 	s.scheduleFaults()
 	return s.runToCompletion()
 }
 
-func newSimulation(seed uint64, logOutput io.Writer) *simulation {
+func newSimulation(seed uint64, options Options) *simulation {
 	s := &simulation{random: rand.New(protocoltest.NewRandom(fmt.Sprint("simulation-", seed))), trace: sha256.New(),
-		result: Result{Seed: seed}}
-	s.logger = s.newLogger(logOutput)
+		result: Result{Seed: seed}, attackCounts: make(map[string]int)}
+	s.logger = s.newLogger(options.LogOutput)
 	s.signingHistory = signingHistory{requests: make(map[protocol.Digest]*signingRequest),
 		usedNonces: make(map[string]bool)}
-	s.createNodes()
+	hasLyingReplica := options.HasLyingReplica || seed%3 == 0
+	s.createNodes(hasLyingReplica)
 	s.createLinks()
 	s.drawCheater()
+	if hasLyingReplica {
+		s.addLyingReplica()
+	}
 	s.scheduleClients()
 	return s
 }
@@ -145,6 +163,7 @@ func (s *simulation) advanceClock() {
 	for _, n := range s.referees {
 		s.monitorReferee(n)
 	}
+	s.monitorReturns()
 }
 
 // reportViolation ends the run, unless err is nil.

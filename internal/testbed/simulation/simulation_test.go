@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 )
 
@@ -11,10 +12,20 @@ func TestSeedsKeepPromises(t *testing.T) {
 	if testing.Short() {
 		seedCount = 2
 	}
+	var mutex sync.Mutex
+	var summary Summary
+	t.Cleanup(func() {
+		if summary.SeedCount == 12 && (summary.Recoveries == 0 || summary.Attacks == 0 || summary.Signatures == 0) {
+			t.Errorf("the totals are %+v, expected recoveries, attacks and signatures", summary)
+		}
+	})
 	for seed := uint64(1); seed <= seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			if result := RunSeed(seed, nil); result.Violation != nil || result.Keys == 0 || result.Shares == 0 {
+			result := RunSeed(seed, Options{})
+			mutex.Lock()
+			defer mutex.Unlock()
+			if summary.AddResult(result); result.Violation != nil || result.Keys == 0 || result.Shares == 0 {
 				t.Fatalf("result is %+v, expected keys, shares and no violation", result)
 			}
 		})
@@ -23,12 +34,12 @@ func TestSeedsKeepPromises(t *testing.T) {
 
 func TestSeedDeterminesRun(t *testing.T) {
 	t.Parallel()
-	first, second, other := RunSeed(7, nil), RunSeed(7, nil), RunSeed(8, nil)
+	first, second, other := RunSeed(9, Options{}), RunSeed(9, Options{}), RunSeed(8, Options{})
 	if first != second {
-		t.Errorf("the second run of seed 7 is %+v, expected %+v", second, first)
+		t.Errorf("the second run of seed 9 is %+v, expected %+v", second, first)
 	}
 	if first.TraceDigest == other.TraceDigest {
-		t.Error("seeds 7 and 8 have the same trace digest")
+		t.Error("seeds 9 and 8 have the same trace digest")
 	}
 }
 
@@ -42,7 +53,7 @@ func TestChecksDetectViolations(t *testing.T) {
 	} {
 		t.Run(expectedError, func(t *testing.T) {
 			t.Parallel()
-			s := newSimulation(1, nil)
+			s := newSimulation(1, Options{})
 			s.clock.Schedule(faultDuration, func() { corrupt(s) })
 			if err := s.runToCompletion().Violation; err == nil || !strings.Contains(err.Error(), expectedError) {
 				t.Fatalf("violation is %v, expected %q", err, expectedError)

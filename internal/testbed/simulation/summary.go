@@ -29,6 +29,10 @@ func (s *Summary) AddResult(result Result) {
 	s.Shares += result.Shares
 	s.Signatures += result.Signatures
 	s.Partials += result.Partials
+	s.Recoveries += result.Recoveries
+	s.Erasures += result.Erasures
+	s.AuthorityChanges += result.AuthorityChanges
+	s.Attacks += result.Attacks
 	s.Relayed += result.Relayed
 	s.Delegated += result.Delegated
 	s.Abbreviated += result.Abbreviated

@@ -1,0 +1,32 @@
+package simulation
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
+)
+
+// addLyingReplica makes one replica lie until the faults end, because it can prevent convergence. In half of the
+// runs all coordinators cheat too.
+func (s *simulation) addLyingReplica() {
+	s.addCheaters(cheat.LyingReplica, 1, drawElement(s, s.referees))
+	if s.drawBool(0.5) {
+		s.addCheaters(drawElement(s, append(cheat.ListCoordinatorBehaviors(), cheat.CheatSigning)), 0.5, s.coordinators...)
+	}
+}
+
+// addCheaters adds a group that cheats until the faults end.
+func (s *simulation) addCheaters(behavior cheat.Behavior, probability float64, nodes ...*node) {
+	group := cheat.Group{Behavior: behavior, Probability: probability, EndSeconds: faultDuration.Seconds()}
+	for _, n := range nodes {
+		n.isCheater, group.Nodes = true, append(group.Nodes, n.name)
+	}
+	s.coalition.plan.Groups = append(s.coalition.plan.Groups, group)
+	s.logger.Info("cheaters", "nodes", group.Nodes, "behavior", behavior)
+}
+
+// recordAttack counts an event of the lying replica.
+func (s *simulation) recordAttack(event cheat.Event) {
+	s.logger.Info("attack", "name", event.Attack, "stage", event.Stage)
+	s.result.Attacks++
+	s.attackCounts[event.Attack]++
+	s.reportViolation(event.CheckFailure())
+}

@@ -1,0 +1,83 @@
+package simulation
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
+)
+
+// newLyingSimulation has no faults and no other cheater. Its lying replica leads from 10 s to 20 s.
+func newLyingSimulation(t *testing.T) *simulation {
+	t.Parallel()
+	s := newSimulation(0, Options{HasLyingReplica: true})
+	s.coalition = coalition{simulation: s, plan: cheat.Plan{StartTime: startTime}}
+	for _, n := range s.nodes {
+		n.isCheater = false
+	}
+	s.addCheaters(cheat.LyingReplica, 1, s.referees[3])
+	return s
+}
+
+func (s *simulation) scheduleCreate(start time.Duration) {
+	s.pendingRequestCount++
+	s.clock.Schedule(start, func() {
+		s.attemptRequest(request{owner: ledger.Owner{Tenant: s.genesis.Tenants[0].Name,
+			VaultID: fmt.Sprint("at-", int64(start))}, curve: group.Ed25519})
+	})
+}
+
+func (s *simulation) requireAttacks(t *testing.T, names ...string) {
+	t.Helper()
+	for _, name := range names {
+		if s.attackCounts[name] == 0 {
+			t.Errorf("the attacks are %v, expected %s", s.attackCounts, name)
+		}
+	}
+}
+
+func TestLyingLeaderCannotSkipAReturnedOperator(t *testing.T) {
+	s := newLyingSimulation(t)
+	s.clock.Schedule(8*time.Second, func() {
+		s.restartNode(s.operators[0], 3*time.Second)
+	})
+	s.scheduleCreate(17 * time.Second)
+	s.requirePromises(t)
+	s.requireAttacks(t, "take-leadership")
+	if !slices.Contains(slices.Collect(maps.Values(s.chosenSessions)), true) {
+		t.Error("no draw skipped the returned operator")
+	}
+}
+
+func TestLyingLeaderCannotDeleteEvidence(t *testing.T) {
+	s := newLyingSimulation(t)
+	s.addCheaters(cheat.InvalidShare, 1, s.operators[0])
+	groups := s.coalition.plan.Groups
+	groups[0], groups[1] = groups[1], groups[0]
+	groups[0].StartSeconds, s.coalition.cheatsOnce = 11, true
+	for start := 11 * time.Second; start < 18*time.Second; start += time.Second {
+		s.scheduleCreate(start)
+	}
+	if result := s.requirePromises(t); result.Verdicts != 1 {
+		t.Errorf("%d verdicts, expected 1", result.Verdicts)
+	}
+	s.requireAttacks(t, "delete-evidence")
+}
+
+func TestLyingReplicaTriesEachKindOfAttack(t *testing.T) {
+	s := newLyingSimulation(t)
+	for start := 2 * time.Second; start < faultDuration; start += 400 * time.Millisecond {
+		s.scheduleCreate(start)
+	}
+	s.requirePromises(t)
+	s.requireAttacks(t, "decryption-oracle", "erase-epoch", "replay-session", "impersonate-leader", "uncommitted-session",
+		"unauthorized-signature",
+		"false-verification", "false-checkpoint", "commit-own-key", "commit-chosen-seed",
+		"commit-foreign-vault", "commit-absences",
+		"commit-redraw", "commit-verdict")
+}

@@ -1,0 +1,123 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+)
+
+// maxReturnDelay is how long draws may skip an operator that answers every replica.
+const maxReturnDelay = 4 * time.Second
+
+// recordHistory holds what justifies later records and erasures.
+type recordHistory struct {
+	// redrawRequests holds the digests that tenants have signed, and redrawnKeys the public keys of those in the ledger.
+	redrawRequests map[protocol.Digest]bool
+	redrawnKeys    map[string]bool
+	// chosenSessions were opened while the ledger omitted an operator's return for over maxReturnDelay.
+	chosenSessions map[protocol.SessionID]bool
+	retiredEpochs  map[record.EpochID]bool
+	vaultHashKey   protocol.Secret
+}
+
+func newRecordHistory(vaultHashKey protocol.Secret) recordHistory {
+	return recordHistory{redrawRequests: make(map[protocol.Digest]bool), redrawnKeys: make(map[string]bool),
+		chosenSessions: make(map[protocol.SessionID]bool), retiredEpochs: make(map[record.EpochID]bool),
+		vaultHashKey: vaultHashKey}
+}
+
+// monitorReturns updates each operator's returnTime.
+func (s *simulation) monitorReturns() {
+	now := s.clock.Now()
+	for id, n := range s.operators {
+		if s.network.conditions != (conditions{}) || slices.ContainsFunc(s.referees, func(replica *node) bool {
+			l, p := n.links[replica.key], replica.process
+			return l.connection == nil || l.connection.processes != [2]*process{p, n.process} ||
+				now <= max(l.blockedUntil[0], l.blockedUntil[1], p.pausedUntil, n.process.pausedUntil) ||
+				p.referee.GetLeadership().Leader == 0 ||
+				p.getView().Registry.Operators[id].Availability != record.AvailabilityOffline
+		}) {
+			n.returnTime = now
+		}
+	}
+}
+
+// checkRecord checks a new ledger entry against what the run has really done, without the ledger's own rules.
+func (s *simulation) checkRecord(view *ledger.View, index uint64) error {
+	switch body := protocoltest.Require(view.GetRecord(index)).Body.(type) {
+	case *record.Open:
+		return s.checkOpen(view, index, body)
+	case *record.Issue:
+		session := protocoltest.Require(view.FindSession(body.SessionID))
+		if s.chosenSessions[session.ID] {
+			return fmt.Errorf("the draw of session %s skipped an operator that had answered for over %v", session.ID,
+				maxReturnDelay)
+		}
+		descriptor := protocoltest.Require(view.GetDescriptor(session))
+		return protocoltest.Require(protocol.NewSession(descriptor)).VerifyKeyRecord(&body.Key,
+			view.GetAuthorityAt(session.OpenIndex).VRFKey)
+	case *record.RetireEpoch:
+		s.retiredEpochs[body.EpochID] = true
+	case *record.RequestRedraw:
+		if s.redrawnKeys[string(body.PublicKey)] = true; !s.redrawRequests[body.ComputeDigest(s.genesis.ClusterID)] {
+			return fmt.Errorf("no tenant requested a new committee for key %x", body.PublicKey)
+		}
+	}
+	for id, operator := range view.Registry.Operators {
+		if !s.operators[id].isCheater && (operator.Status != ledger.StatusActive ||
+			operator.Availability == record.AvailabilityLost) {
+			return fmt.Errorf("honest operator %s is %v and %v", operator.Name, operator.Status, operator.Availability)
+		}
+	}
+	return nil
+}
+
+func (s *simulation) checkOpen(view *ledger.View, index uint64, open *record.Open) error {
+	session, owner := protocoltest.Require(view.GetSession(index)),
+		protocoltest.Require(view.GetVault(open.VaultHash)).Owner
+	salt := protocol.DeriveVaultSalt(s.vaultHashKey, owner.Tenant, owner.VaultID)
+	if open.VaultHash != protocol.ComputeTenantVaultHash(salt, owner.Tenant, owner.VaultID) &&
+		open.VaultHash != protocol.ComputeVaultHash(salt, owner.VaultID) {
+		return fmt.Errorf("vault %v has the hash of another vault", owner)
+	}
+	if err := open.VerifyDraw(view.GetAuthorityAt(index)); err != nil || !view.HasVersion3Rules() {
+		return err
+	}
+	if open.Generation == 0 {
+		s.chosenSessions[session.ID] = slices.ContainsFunc(view.Registry.Operators, func(o *ledger.Operator) bool {
+			return s.clock.Now() > s.operators[o.ID].returnTime+maxReturnDelay && o.IsDrawable() &&
+				o.Availability == record.AvailabilityOffline
+		})
+		return nil
+	}
+	previous := protocoltest.Require(view.GetKey(session.Previous))
+	for offset, member := range previous.Session.Members {
+		if n := s.operators[member.Operator]; session.Members[offset].Operator != member.Operator && !n.isCheater &&
+			!s.redrawnKeys[string(previous.Record.PublicKey)] {
+			return fmt.Errorf("a reshare of vault %v replaces %s without its tenant's request", owner, n.name)
+		}
+	}
+	return nil
+}
+
+// checkErasure requires that the ledger has retired each epoch that an operator erases.
+func (s *simulation) checkErasure(n *node, before, after *identity.KeyFile) error {
+	for _, replica := range s.referees {
+		s.monitorReferee(replica)
+	}
+	for _, epoch := range before.Epochs {
+		if id := (record.EpochID{Operator: protocol.OperatorID(slices.Index(s.operators, n)),
+			Epoch: epoch.Epoch}); slices.Contains(after.Epochs, epoch) {
+			continue
+		} else if s.result.Erasures++; !s.retiredEpochs[id] {
+			return fmt.Errorf("%s erased the secret of epoch %d, which the ledger has not retired", n.name, epoch.Epoch)
+		}
+	}
+	return nil
+}
