@@ -13,6 +13,10 @@ The alternatives were not built, except where a commit is named.
 | Authentication | The administrator's certificate, through a loopback relay with a random token | Passwords or sessions on the referee: a second kind of credential to store and revoke |
 | Source of the plots | The ledger: a binary search per bucket boundary, exact counts from closures, and at most 40 sampled durations per bucket | A ring buffer in the leader: empty after every restart or election, which is when it is needed |
 | Margins | Every current key, at most 2^20 rows per page load, resumed by the next load | A fixed prefix (482dbea) is wrong once those keys are reshared. The leader's repair report ignores offline holders for 24 hours |
+| Refresh | A script that updates the changed nodes, allowed by its hash | A reload by `meta` (384f342) loses focus, selection and typed text, and cannot mark its own data as old |
+| Header | The worst of quorum, keys that cannot sign, issuing and any problem | `ready` alone (384f342) was green with every key below its threshold |
+| Without a quorum | Availability is unknown | The last known values (384f342), which read as current |
+| Narrow screens | Each row stacks its labelled cells | Tables that scroll sideways (384f342) hid their figures |
 | Explaining a verdict | The evidence is judged again on the verdict's own page | Judging 50 verdicts at each reload (482dbea) |
 
 An overview takes 45 ms on an empty ledger and 310 to 450 ms with 101,000 keys, all inside the plotted period, on a loaded machine. The plots' cost grows with the sessions in the period, not with the ledger. A day at a million keys an hour would exceed the relay's default timeout in the 24-hour view.
@@ -36,6 +40,7 @@ Operators run the same program, and most of an idle operator's resident size is 
 
 - The two plots were misaligned when one legend wrapped, and "margin 5: 1" was unreadable. Both were changed.
 - With five failure domains, two ejections and one domain offline, 5 of 765 keys had 20 online holders. The cap of 10 members per domain leaves no room for another absence. With ten domains, 30 of 101,175 keys reached the cap in the failed one. The deployment guide now recommends ten.
+- With 300 operators, of which 99 had old key files, the header counted 69 keys that could not sign, but every one of those operators was green. They now have their own state, and the count says "at least". With 560 keys, pages took 83 to 159 ms on a loaded machine, and 2.3 s with three replicas paused.
 
 ## Slow operators
 
@@ -43,8 +48,9 @@ The status counted only exclusions. An operator that was paused for 150 ms at a 
 
 ## Alerts
 
-The first rules had only been syntax-checked. `scripts/check-alerts` now causes each fault under a real Prometheus, with shortened durations: 12 alerts fire and clear in 76 s.
+The first rules had only been syntax-checked. `scripts/check-alerts` now causes each fault under a real Prometheus and Alertmanager, with shortened durations.
 
 - The ejection rule compared with `offset 1h`, so it could not fire in Prometheus's first hour. It now uses the minimum over the hour.
 - A dead node exports no `keyforge_ready`, so no rule covered it. Nor did any cover an offline pool or a leader that refuses sessions.
 - The first fault for the operator warning, a stale key file, passed once and then failed. Reshares end that warning within 2 s, so the test now also stops enough operators to prevent them.
+- A metric and a rule per status problem fell behind the code. Replicas now export every problem under its remedy, and one rule covers those that last an hour.

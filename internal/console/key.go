@@ -122,7 +122,7 @@ func buildKeyPage(s *snapshot, query url.Values) (page, error) {
 		}
 		current = cmp.Or(current, session)
 		generations.addRow(session.Generation, g.Textf("Generation %d", session.Generation),
-			g.Text(formatTime(session.OpenTime.ToTime())), buildSessionLink(session.ID), g.Text(session.State.String()),
+			g.Text(formatTime(session.OpenTime.ToTime())), buildSessionLink(session.ID), g.Text(describeOutcome(session)),
 			g.Textf("%d", session.CloseIndex))
 	}
 	title := fmt.Sprintf("Key %.6x", publicKey)
@@ -149,7 +149,7 @@ func (s *snapshot) buildHolderTable(session *ledger.Session) g.Node {
 		operator := s.describeOperator(s.Registry.Operators[member.Operator])
 		state := operator.buildState()
 		if s.getFailedHolders(session.CloseIndex).Contains(protocol.Index(offset + 1)) {
-			state = g.Group{buildMarker("lost"), buildEmphasis("critical", operator.state+", cannot prove its share")}
+			state = g.Group{buildMarker(unprovenState), buildEmphasis("critical", "cannot prove its share")}
 		}
 		t.addRow(operator.ID, buildOperatorLink(operator.Name), g.Text(operator.FailureDomain), state,
 			g.Text(operator.formatStateTime()), buildNumber(offset+1))

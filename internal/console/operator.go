@@ -13,6 +13,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
+// unprovenState is that of an online operator that failed the latest possession check of some key.
+const unprovenState = "unproven shares"
+
 // operatorDescription joins an operator's registry entry and the leader's status of it.
 type operatorDescription struct {
 	*ledger.Operator
@@ -29,14 +32,17 @@ func (s *snapshot) describeOperator(operator *ledger.Operator) operatorDescripti
 		return operatorDescription{operator, nil, "unknown"}
 	case operator.Status == ledger.StatusRetiring && operator.IsUnavailable():
 		return operatorDescription{operator, all[operator.ID], "offline while retiring"}
+	case !operator.IsUnavailable() && s.Margins.Scan != nil && s.Margins.Scan.FailureCounts[operator.ID] > 0:
+		return operatorDescription{operator, all[operator.ID], unprovenState}
 	default:
 		return operatorDescription{operator, all[operator.ID], statustext.FormatEnum(all[operator.ID].GetState())}
 	}
 }
 
-// needsAttention reports whether the operator is known to be offline, lost or unregistered.
+// needsAttention reports whether the operator is known to be offline, lost or unregistered, or to lack shares.
 func (o operatorDescription) needsAttention() bool {
-	return o.reported != nil && !o.IsRemoved() && (o.IsUnavailable() || o.GetCurrentEpoch() == nil)
+	return o.reported != nil && !o.IsRemoved() &&
+		(o.IsUnavailable() || o.GetCurrentEpoch() == nil || o.state == unprovenState)
 }
 
 func (o operatorDescription) buildState() g.Node {

@@ -56,9 +56,16 @@ func TestLostSharesCountAgainstTheMargin(t *testing.T) {
 	index := m.IssueKey("vault", protocoltest.Curves[0]).Index
 	m.requirePage(t, "", `"online">Ready<`)
 	m.status.FailedHolders = map[uint64]uint64{index: 0b101}
-	body := m.requirePage(t, formatKeyURL(index), `"critical">1 key cannot sign<`, "2 usable and 4 live, of 4")
+	body := m.requirePage(t, formatKeyURL(index), `"critical">At least 1 key cannot sign<`, "2 usable and 4 live, of 4")
 	if count := strings.Count(body, "cannot prove its share"); count != 2 {
 		t.Errorf("%d holders are marked, expected 2", count)
+	}
+	for range m.GetView().Registry.Operators {
+		m.status.Operators = append(m.status.Operators,
+			&keyforgev1.OperatorStatus{State: keyforgev1.OperatorState_OPERATOR_STATE_ONLINE})
+	}
+	if count := strings.Count(m.requirePage(t, "operators"), ">"+unprovenState); count != 2 {
+		t.Errorf("%d operators are marked, expected 2", count)
 	}
 }
 

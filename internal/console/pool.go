@@ -15,7 +15,7 @@ import (
 type domain struct {
 	name      string
 	operators []operatorDescription
-	// unavailableCount counts offline, lost and unregistered operators, and retiredCount includes retiring ones.
+	// unavailableCount counts the operators that need attention, and retiredCount includes retiring ones.
 	onlineCount, unavailableCount, retiredCount, ejectedCount int
 	lateDealingCount, exclusionCount                          uint64
 }
@@ -47,7 +47,7 @@ func (s *snapshot) listDomains() []*domain {
 
 func buildPool(domains []*domain) g.Node {
 	var states []series
-	for _, state := range []string{"online", "offline", "lost", "unregistered", "retired", "ejected"} {
+	for _, state := range []string{"online", "offline", "lost", unprovenState, "unregistered", "retired", "ejected"} {
 		states = append(states, series{state, state})
 	}
 	t := newTable(2, "Domain", "Operators", "Online", "Unavailable", "Retired", "Ejected", "Late dealings", "Exclusions")

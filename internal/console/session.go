@@ -21,6 +21,13 @@ func buildSessionLink(id protocol.SessionID) g.Node {
 	return h.A(h.Href(formatSessionURL(id)), h.Code(g.Textf("%.16s", id)))
 }
 
+func describeOutcome(session *ledger.Session) string {
+	if session.State.IsIssued() {
+		return fmt.Sprintf("issued (%s)", session.State)
+	}
+	return session.State.String()
+}
+
 func buildSessionPage(s *snapshot, query url.Values) (page, error) {
 	var id protocol.SessionID
 	if id.UnmarshalText([]byte(query.Get("id"))) != nil {
@@ -35,7 +42,7 @@ func (s *snapshot) buildSession(id protocol.SessionID) g.Node {
 	fields := g.Group{buildField("ID", h.Code(g.Text(id.String())))}
 	if stored, err := s.FindSession(id); err == nil {
 		fields = append(fields, buildField("Opened", g.Text(formatTime(stored.OpenTime.ToTime()))),
-			buildField("State", g.Textf("%s; %s, generation %d", stored.State, stored.Curve, stored.Generation)),
+			buildField("State", g.Textf("%s; %s, generation %d", describeOutcome(stored), stored.Curve, stored.Generation)),
 			g.If(stored.State.IsIssued(), buildField("Key",
 				buildLink(formatKeyURL(stored.CloseIndex), fmt.Sprint("Issued at ledger index ", stored.CloseIndex)))))
 	}

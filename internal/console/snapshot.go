@@ -36,13 +36,18 @@ func (c *console) readSnapshot(ctx context.Context) (s *snapshot, err error) {
 
 // getHealth returns the worst condition. It is healthy only on current data without any problem.
 func (s *snapshot) getHealth() health {
-	switch unusableCount, problemCount := s.Margins.countUnusableKeys(), len(s.Status.GetProblems()); {
+	unusableCount, problemCount := s.Margins.countUnusableKeys(), len(s.Status.GetProblems())
+	unusableKeys := formatCount(unusableCount, "key")
+	if len(s.Status.GetFailedHolders()) > 0 { // Those holders may also lack the shares of unchecked keys.
+		unusableKeys = "At least " + unusableKeys
+	}
+	switch {
 	case !s.IsCurrent:
 		return health{"No quorum", "critical"}
 	case unusableCount > 0 && !s.Status.GetReady():
-		return health{formatCount(unusableCount, "key") + " cannot sign; cannot issue keys", "critical"}
+		return health{unusableKeys + " cannot sign; cannot issue keys", "critical"}
 	case unusableCount > 0:
-		return health{formatCount(unusableCount, "key") + " cannot sign", "critical"}
+		return health{unusableKeys + " cannot sign", "critical"}
 	case !s.Status.GetReady():
 		return health{"Cannot issue keys", "critical"}
 	case problemCount > 0:

@@ -68,7 +68,7 @@ func (p *planner) addFailureStatus(replica *status.Replica) {
 	for _, issueIndex := range slices.Sorted(maps.Keys(p.failures)) {
 		key := p.failures[issueIndex]
 		replica.FailedHolders[issueIndex] = key.failed
-		if p.isUnprovable(key) {
+		if len(key.session.Members)-key.failed.Count() < int(p.Genesis.Threshold) {
 			unprovable.AddKey(issueIndex)
 			continue
 		}
@@ -89,19 +89,21 @@ func (p *planner) addFailureStatus(replica *status.Replica) {
 	}
 }
 
-func (p *planner) isUnprovable(key *failedKey) bool {
-	return len(key.session.Members)-key.failed.Count() < int(p.Genesis.Threshold)
-}
-
 func (p *planner) addMetrics(query *machine.MetricsQuery) {
 	var unprovableCount uint64
 	for _, key := range p.failures {
-		if p.isUnprovable(key) {
+		missing := key.failed
+		for offset, member := range key.session.Members {
+			if p.GetView().Registry.Operators[member.Operator].IsUnavailable() {
+				missing.Add(protocol.Index(offset + 1))
+			}
+		}
+		if len(key.session.Members)-missing.Count() < int(p.Genesis.Threshold) {
 			unprovableCount++
 		}
 	}
 	query.AddSample("referee_keys_unprovable",
-		"Keys that this leader has checked, and of which fewer holders than the threshold can prove a share.",
+		"Keys that this leader has checked, and of which fewer online holders than the threshold can prove a share.",
 		unprovableCount)
 	isRepairCountKnown, isUnavailableCountKnown := p.checkReport()
 	if isUnavailableCountKnown {
