@@ -20,7 +20,8 @@ func TestReleaseArchiveHoldsTheTargetOfEveryLink(t *testing.T) {
 		isReleased[name] = true
 		return err
 	}
-	for pattern := range strings.FieldsSeq(string(protocoltest.Require(fs.ReadFile(repository, "scripts/release-paths")))) {
+	patterns := protocoltest.Require(fs.ReadFile(repository, "scripts/release-paths"))
+	for pattern := range strings.FieldsSeq(string(patterns)) {
 		for _, root := range protocoltest.Require(fs.Glob(repository, pattern)) {
 			if err := fs.WalkDir(repository, root, addPath); err != nil {
 				t.Fatal(err)
