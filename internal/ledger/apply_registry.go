@@ -18,7 +18,7 @@ func prepareAdmit(view *View, a *record.Admit) (mutation, error) {
 		return nil, err
 	}
 	return func(t *transaction) {
-		t.putOperator(&Operator{ID: protocol.OperatorID(len(view.Registry.Operators)), Admission: a.Admission})
+		t.putOperator(newOperator(protocol.OperatorID(len(view.Registry.Operators)), &a.Admission))
 	}, nil
 }
 

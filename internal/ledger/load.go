@@ -76,7 +76,7 @@ func loadView(store Reader, genesis *protocol.Genesis) (*View, error) {
 				return nil, fmt.Errorf("genesis operator %q: %w", admission.Name, err)
 			}
 		}
-		view.Registry.appendOperator(&Operator{ID: protocol.OperatorID(index), Admission: *admission})
+		view.Registry.appendOperator(newOperator(protocol.OperatorID(index), admission))
 	}
 	for _, loadPart := range []func() error{view.loadFrontier, view.loadRegistry, view.loadReferences} {
 		if err := loadPart(); err != nil {

@@ -78,6 +78,11 @@ type Operator struct {
 	Verdict *Verdict
 	// Epochs lists the epochs that are not retired, in ascending order. They have their own rows.
 	Epochs []*Epoch
+	ticket protocol.Digest
+}
+
+func newOperator(id protocol.OperatorID, admission *protocol.Admission) *Operator {
+	return &Operator{ID: id, Admission: *admission, ticket: deriveTicket(admission)}
 }
 
 // Transcode implements wire.Value.
@@ -89,6 +94,9 @@ func (o *Operator) Transcode(c *wire.Codec) {
 	wire.Uint(c, &o.AvailabilityIndex)
 	wire.Uint(c, &o.AvailabilityTime)
 	wire.Optional(c, &o.Verdict)
+	if c.IsDecoding() {
+		o.ticket = deriveTicket(&o.Admission)
+	}
 }
 
 // GetCurrentEpoch returns the epoch with which the operator is drawn, or nil if it has registered none.
