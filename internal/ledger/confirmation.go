@@ -39,6 +39,12 @@ func preparePinEpochs(view *View, session *closingSession) (mutation, error) {
 	return func(t *transaction) {
 		if hasPrevious {
 			t.writer.Delete(previousKey)
+			// An earlier backup ends with a generation that was never confirmed, so it does not cover these epochs.
+			for _, id := range row.pinnedEpochs {
+				if view.Registry.Operators[id.Operator].FindEpoch(id.Epoch) == nil {
+					t.writeRow(newRetirementKey(id), (*indexRow)(&t.index))
+				}
+			}
 		}
 		t.writeRow(tableUnconfirmed.newIndexKey(row.openIndex), row)
 	}, err

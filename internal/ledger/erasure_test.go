@@ -122,3 +122,14 @@ func TestErasureRecordsNeedVersion3(t *testing.T) {
 		f.requireRejection(t, body, ledger.ErrInvalid)
 	}
 }
+
+func TestErasureNeedsABackupOfTheConfirmedGeneration(t *testing.T) {
+	f := newErasureFixture()
+	f.commitUnsignedKey("vault")
+	f.rotateAndReshare()
+	f.CommitBody(ledgertest.NewBackup(f.GetView()))
+	f.CommitBody(f.newConfirmation(f.commitUnsignedKey("vault"), false, 0, 1, 2))
+	f.requireRejection(t, f.newErasure(), ledger.ErrEpochInUse)
+	f.CommitBody(ledgertest.NewBackup(f.GetView()))
+	f.CommitBody(f.newErasure())
+}
