@@ -16,6 +16,10 @@ func TestAmbiguousFilesAreRefusedWithTheLine(t *testing.T) {
 		"vault_id,algorithm\na,MPC_ECDSA_SECP256K1\n":     2,
 		"vault_id,algorithm\na,K1\n":                      2,
 		"vault_id,curve,kind\na,,ECDSA\n":                 2,
+		"vault_id,chain\na,Solana\nb,Bitcoin\n":           3,
+		"vault_id,Asset ID\na,BTC_TEST\n":                 2,
+		"vault_id,curve,network\na,,ethereum\n":           2,
+		"vault_id,currency\na,USDC\n":                     2,
 		"vault_id,Key Type\na,P-256\n":                    2,
 		" vault_id \n----------\n a\n b\n(2 rows)\n":      2,
 		"vault_id|curve\na|ed25519\n(1 row)\n":            3,
@@ -54,6 +58,8 @@ func TestAmbiguousFilesAreRefusedWithTheLine(t *testing.T) {
 func TestSimilarUnambiguousFilesAreAccepted(t *testing.T) {
 	for content, expectedCount := range map[string]int{
 		"vault_id,algorithm\na,MPC_EDDSA_ED25519\n":                   1,
+		"vault_id,chain,asset\na,Solana,USDC\nb,,SOL_TEST\n":          2,
+		"vault_id,curve,chain\na,secp256k1,Bitcoin\n":                 1,
 		"vault_id\ntotal-1\nTotal Energies\nsummit\n":                 3,
 		"vault_id\nVaults for May 2026\nvault-1\nvault-2\n":           3,
 		"Acme Corp\nDoe Trust\nsmith\n":                               3,

@@ -18,6 +18,8 @@ type layout struct {
 	curveColumn, publicKeyColumn int
 	// isAlgorithmColumn says for each column of the header whether its name suggests that it selects a curve.
 	isAlgorithmColumn []bool
+	// isChainColumn says whether its name suggests a chain or an asset.
+	isChainColumn []bool
 }
 
 // normalizeColumnName maps "Vault ID", "vault-id" and "vault_id" to one name.
@@ -39,6 +41,7 @@ func parseHeader(header row) (*layout, error) {
 	columns := &layout{
 		header: slices.Clone(header.cells), vaultColumn: -1, curveColumn: -1,
 		publicKeyColumn: slices.Index(header.cells, "public_key"), isAlgorithmColumn: make([]bool, len(header.cells)),
+		isChainColumn: make([]bool, len(header.cells)),
 	}
 	for index, name := range header.cells {
 		column := &columns.curveColumn
@@ -46,6 +49,7 @@ func parseHeader(header row) (*layout, error) {
 			column = &columns.vaultColumn
 		} else if normalized := normalizeColumnName(name); normalized != "curve" {
 			columns.isAlgorithmColumn[index] = algorithmColumnPattern().MatchString(normalized)
+			columns.isChainColumn[index] = chainColumnPattern().MatchString(normalized)
 			continue
 		}
 		if *column >= 0 {
