@@ -65,18 +65,21 @@ func (m *TranscriptNotice) Transcode(c *wire.Codec) {
 type OffsetRequest struct {
 	Request InventoryRequest
 	Inputs  []protocol.OffsetInput
+	// SessionIDs has one element per input.
+	SessionIDs []protocol.SessionID
 }
 
 // Transcode implements wire.Value.
 func (m *OffsetRequest) Transcode(c *wire.Codec) {
 	m.Request.Transcode(c)
 	wire.List(c, &m.Inputs, MaxOffsetCount)
+	wire.ListFunc(c, &m.SessionIDs, MaxOffsetCount, func(id *protocol.SessionID, c *wire.Codec) { c.Fixed(id[:]) })
 }
 
 // OffsetResponse responds to an OffsetRequest.
 type OffsetResponse struct {
 	Request InventoryRequest
-	// Proofs has one element per input. It is empty if the replica has a leader, which could still close the sessions.
+	// Proofs has one element per input. It is zero for a session that a running ledger holds.
 	Proofs []signature.VRFProof
 }
 

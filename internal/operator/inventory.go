@@ -52,6 +52,7 @@ func (i *inventory) requestOffsets() {
 	request := &message.OffsetRequest{Request: i.request}
 	for _, pending := range i.getPage() {
 		request.Inputs = append(request.Inputs, pending.Input)
+		request.SessionIDs = append(request.SessionIDs, pending.SessionID)
 	}
 	i.node.options.Sender.Send(i.replica, request)
 }

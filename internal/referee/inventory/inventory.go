@@ -83,31 +83,6 @@ func (c *collector) startCollection(request Request) {
 	}
 }
 
-// proveOffsets recomputes the offsets of lost sessions. With a leader it refuses, because a member that learned the
-// offset of an open session could bias the key.
-func (c *collector) proveOffsets(from machine.Peer, request *message.OffsetRequest) {
-	operator, proving := from.Operator.ID, c.proving
-	if !c.awaited[operator] || proving[operator] || request.Request != c.request {
-		return
-	}
-	response := &message.OffsetResponse{Request: c.request}
-	// The lost sessions are the latest ones, and the restored ledger may lack the change to their VRF key.
-	vrfKey := c.VRFKeys.FindKey(c.Authority.GetAuthority())
-	if _, hasLeader := c.GetLeader(); hasLeader || vrfKey == nil {
-		c.Send(from.Key, response)
-		return
-	}
-	proving[operator] = true
-	c.Offload(func() {
-		for _, input := range request.Inputs {
-			response.Proofs = append(response.Proofs, vrfKey.ProveVRF(input.ComputeDigest()))
-		}
-	}, func() {
-		delete(proving, operator)
-		c.Send(from.Key, response)
-	})
-}
-
 func (c *collector) addResponse(from machine.Peer, inventory *message.Inventory) {
 	operator := from.Operator.ID
 	if !c.awaited[operator] || inventory.Request != c.request {

@@ -1,6 +1,7 @@
 package inventory_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
 // createUndeliveredKey returns an acknowledged key whose outcome reaches no operator. With isDisputed, the last
@@ -105,17 +107,71 @@ func TestInvalidOffsetKeepsTheSharePending(t *testing.T) {
 	c.RequireSharing(c.ExportShares(publicKey), publicKey, 0, 4)
 }
 
-func TestReplicaWithALeaderRevealsNoOffset(t *testing.T) {
+func TestHolderThatWasOfflineDuringTheRestoreCompletesItsShareLater(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{})
-	c.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.InventoryRequest](m) }
-	sendRequest := func() []*message.OffsetResponse {
-		c.SendMessage(c.Genesis.Operators[0].SigningKey, c.Genesis.Referees[0].Key, &message.OffsetRequest{
-			Request: message.InventoryRequest{StartIndex: c.Replicas[0].GetView().Size}, Inputs: make([]protocol.OffsetInput,
-				1)})
-		c.Loop.Advance(time.Second)
-		return refereetest.ListSent[*message.OffsetResponse](c)
+	backup := c.TakeBackup()
+	publicKey, offline := createLateKey(c, true), c.Genesis.Operators[0].SigningKey
+	c.Intercept = func(m *refereetest.Message) {
+		if request, isRequest := m.Content.(*message.InventoryRequest); isRequest && m.To == offline {
+			m.From, m.To, m.Content = m.To, m.From, &message.Inventory{Request: *request}
+		}
 	}
-	c.RequireEqual("the response count without an inventory", len(sendRequest()), 0)
-	c.Replicas[0].ListMissingKeys(time.Minute, func(*status.MissingKeys, error) {})
-	c.RequireEqual("the proof count", len(sendRequest()[0].Proofs), 0)
+	c.RestoreBackup(backup)
+	c.AcceptLoss()
+	c.RequireEqual("the share count without the offline holder", len(c.ExportShares(publicKey)), 2)
+	c.Intercept = nil
+	c.RequireEqual("the missing key count", len(listMissingKeys(c)), 1)
+	c.RequireSharing(c.ExportShares(publicKey), publicKey, 0, 3)
+}
+
+func listMissingKeys(c *refereetest.Cluster) []status.MissingKey {
+	var missing *status.MissingKeys
+	c.Followers[0].ListMissingKeys(time.Second, func(result *status.MissingKeys, err error) {
+		c.RequireSuccess(err)
+		missing = result
+	})
+	c.WaitUntil("the inventory finishes", 2*time.Second, func() bool { return missing != nil })
+	return missing.Keys
+}
+
+func TestReplicaWithALeaderRevealsNoOffsetOfARecordedSession(t *testing.T) {
+	for _, name := range []string{"open", "open with a false session ID", "open beyond the follower's ledger", "closed"} {
+		t.Run(name, func(t *testing.T) {
+			c := refereetest.StartCluster(t, refereetest.Options{})
+			follower := c.Genesis.Referees[slices.Index(c.Replicas, c.Followers[0])].Key
+			c.Intercept = func(m *refereetest.Message) {
+				switch content := m.Content.(type) {
+				case *message.Endorsement, *message.AcknowledgementSubmission:
+					m.IsDropped = name != "closed"
+				case *message.OffsetRequest:
+					if name == "open with a false session ID" {
+						clear(content.SessionIDs)
+					}
+				case *message.InventoryRequest, *message.OffsetResponse:
+				default:
+					m.IsDropped = c.Leader.GetView().Counters.Keys > 0 && !protocol.ContainsParty(c.Genesis.Referees, m.To) ||
+						name == "open beyond the follower's ledger" && m.To == follower &&
+							protocol.ContainsParty(c.Genesis.Referees, m.From)
+				}
+			}
+			c.StartCreate(c.Leader, "vault")
+			c.Loop.Advance(50 * time.Millisecond)
+			c.RequireEqual("the missing key count", len(listMissingKeys(c)), 0)
+			c.RequireEqual("the request count", len(refereetest.ListSent[*message.OffsetRequest](c)), 4)
+			for _, response := range refereetest.ListSent[*message.OffsetResponse](c) {
+				if slices.ContainsFunc(response.Proofs, func(p signature.VRFProof) bool { return p != signature.VRFProof{} }) {
+					t.Fatalf("the follower sent the proofs %x, expected none", response.Proofs)
+				}
+			}
+		})
+	}
+}
+
+func TestReplicaRevealsNoOffsetWithoutAnInventory(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.SendMessage(c.Genesis.Operators[0].SigningKey, c.Genesis.Referees[0].Key, &message.OffsetRequest{
+		Request: message.InventoryRequest{StartIndex: c.Replicas[0].GetView().Size},
+		Inputs:  make([]protocol.OffsetInput, 1), SessionIDs: make([]protocol.SessionID, 1)})
+	c.Loop.Advance(time.Second)
+	c.RequireEqual("the response count", len(refereetest.ListSent[*message.OffsetResponse](c)), 0)
 }

@@ -1,0 +1,77 @@
+package inventory
+
+import (
+	"errors"
+
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+// proveOffsets recomputes the offsets of lost sessions. With a leader it leaves out the ledger's own sessions, because
+// a member that learned the offset of an open one could bias the key.
+func (c *collector) proveOffsets(from machine.Peer, request *message.OffsetRequest) {
+	operator, proving := from.Operator.ID, c.proving
+	if !c.awaited[operator] || proving[operator] || request.Request != c.request {
+		return
+	}
+	proving[operator] = true
+	response := &message.OffsetResponse{Request: c.request, Proofs: make([]signature.VRFProof, len(request.Inputs))}
+	sendResponse := func() {
+		delete(proving, operator)
+		c.Send(from.Key, response)
+	}
+	// The lost sessions are the latest ones, and the restored ledger may lack the change to their VRF key.
+	vrfKey := c.VRFKeys.FindKey(c.Authority.GetAuthority())
+	computeProofs := func(isRecorded map[protocol.Digest]bool) {
+		for index, input := range request.Inputs {
+			if vrfKey != nil && !isRecorded[input.Context] {
+				response.Proofs[index] = vrfKey.ProveVRF(input.ComputeDigest())
+			}
+		}
+	}
+	if _, hasLeader := c.GetLeader(); !hasLeader {
+		c.Offload(func() { computeProofs(nil) }, sendResponse)
+		return
+	}
+	// Members deal after a session's opening has committed, so the barrier covers every session with real headers.
+	c.RequestReadBarrier(func(err error) {
+		if err != nil {
+			sendResponse()
+			return
+		}
+		c.OffloadRead(func(view *ledger.View) error {
+			isRecorded, err := collectContexts(view, request.SessionIDs)
+			if err == nil {
+				computeProofs(isRecorded)
+			}
+			return err
+		}, sendResponse)
+	})
+}
+
+// collectContexts returns the contexts of the open sessions, and of the closed ones among sessionIDs.
+func collectContexts(view *ledger.View, sessionIDs []protocol.SessionID) (map[protocol.Digest]bool, error) {
+	sessions, err := view.ListOpenSessions()
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range sessionIDs {
+		if session, err := view.FindSession(id); err == nil {
+			sessions = append(sessions, session)
+		} else if !errors.Is(err, ledger.ErrNotFound) {
+			return nil, err
+		}
+	}
+	contexts := make(map[protocol.Digest]bool)
+	for _, session := range sessions {
+		descriptor, err := view.GetDescriptor(session)
+		if err != nil {
+			return nil, err
+		}
+		contexts[descriptor.ComputeContext()] = true
+	}
+	return contexts, nil
+}
