@@ -126,8 +126,8 @@ func (h *harness) restartLeader() {
 	if h.arbiter != nil {
 		h.arbiter.Close()
 	}
-	h.arbiter = disputetest.NewLeader(dispute.ArbiterConfig{Genesis: h.cluster.Genesis, MaxDisputes: 2, Loop: &h.loop,
-		Sender: endpoint{h, h.leader}, Ledger: h, Logger: slog.New(slog.DiscardHandler)}, h.cluster.VRFKey)
+	h.arbiter = disputetest.NewLeader(dispute.ArbiterConfig{Genesis: h.cluster.Genesis, Loop: &h.loop,
+		Sender: endpoint{h, h.leader}, Ledger: h, Logger: slog.New(slog.DiscardHandler)}, 2, h.cluster.VRFKey)
 	h.handlers[h.leader] = h.arbiter.HandleMessage
 	for _, party := range h.cluster.Genesis.Coordinators {
 		h.arbiter.HandleConnect(party.Key)

@@ -87,8 +87,8 @@ func TestAccusationFloodCostsOneJustificationPerDealer(t *testing.T) {
 		}
 	}
 	h.requireKey(s, s.GetAllIndices())
-	if statistics := h.arbiter.GetStatistics(); statistics.Accusations != 210 || statistics.Justifications != 21 ||
-		statistics.ActiveDisputes != 0 {
+	if statistics := h.arbiter.Runner.GetStatistics(); statistics.Accusations != 210 || statistics.Justifications != 21 ||
+		h.arbiter.GetStatistics().ActiveDisputes != 0 {
 		t.Fatalf("statistics are %+v, expected 210 accusations, 21 justifications and no active dispute", statistics)
 	}
 }
@@ -251,7 +251,7 @@ func TestStalledCoordinatorsAreReplacedThenBypassed(t *testing.T) {
 func TestRestartsAtEveryStepEjectNobody(t *testing.T) {
 	cluster := protocoltest.NewCluster(7, 7, 5)
 	s := cluster.NewSession(group.Ed25519)
-	for _, milliseconds := range []int{1, 2, 3, 78, 79, 80, 81, 111, 112, 113, 300} {
+	for _, milliseconds := range []int{1, 2, 3, 28, 29, 30, 31, 32, 33, 34, 35, 270} {
 		for _, isLeader := range []bool{false, true} {
 			h := newHarness(t, cluster)
 			h.filter = func(e *envelope) { dropFrom(s, e, 0b1000000) }

@@ -7,8 +7,10 @@ import (
 )
 
 const (
-	// MinGracePeriod is the least time that a coordinator waits for the remaining answers once it has t.
-	MinGracePeriod = 75 * time.Millisecond
+	// MinGracePeriod is the least time that a round waits for the remaining answers once it has t.
+	MinGracePeriod = 25 * time.Millisecond
+	// MaxMemberWait is the longest that a session waits for slow members before its dispute is due.
+	MaxMemberWait = 3 * time.Second
 	// MinComplaintWindow is the least time that a member has to complain about a dealing before it can qualify without
 	// that member.
 	MinComplaintWindow = 250 * time.Millisecond
@@ -21,9 +23,16 @@ type DelayEstimator struct {
 
 // AddSample updates the estimate with one observed delay.
 func (e *DelayEstimator) AddSample(sample time.Duration) {
+	if !e.HasSample() {
+		e.mean, e.deviation = sample, sample/2
+		return
+	}
 	e.deviation += ((sample - e.mean).Abs() - e.deviation) / 16
 	e.mean += (sample - e.mean) / 16
 }
+
+// HasSample reports whether the estimator has had a positive sample.
+func (e *DelayEstimator) HasSample() bool { return e.mean > 0 }
 
 // GetMean returns the moving average.
 func (e *DelayEstimator) GetMean() time.Duration { return e.mean }

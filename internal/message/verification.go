@@ -17,9 +17,7 @@ type VerifierAssignment struct {
 // Transcode implements wire.Value.
 func (m *VerifierAssignment) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
-	if wire.Uint(c, &m.Replica); c.IsDecoding() && m.Replica >= protocol.RefereeCount {
-		c.Fail("replica index is %d, expected 0 to %d", m.Replica, protocol.RefereeCount-1)
-	}
+	transcodeReplicaIndex(c, &m.Replica)
 }
 
 // ProposedCertificate (from a coordinator) gives the verifier a certificate that lacks only its endorsements.

@@ -16,7 +16,12 @@ func (n *Node) executeEffect(effect machine.Effect) {
 	loop, router := n.options.Loop, n.router
 	switch effect := effect.(type) {
 	case machine.Send:
-		n.sender.Send(effect.To, effect.Message)
+		if effect.To == n.GetIdentityKey() {
+			self := machine.Peer{Key: effect.To, Role: machine.RoleReplica, Index: n.config.ReplicaIndex}
+			router.DeliverMessage(self, effect.Message)
+		} else {
+			n.sender.Send(effect.To, effect.Message)
+		}
 	case machine.Publish:
 		router.DeliverEvent(effect.Event)
 	case machine.Resume:

@@ -13,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
 )
@@ -68,26 +69,6 @@ func TestWaitingRequestIsRefusedOnceTooFewOperatorsAreOnline(t *testing.T) {
 	}
 }
 
-func TestFewSessionsOpenWhileAFailureIsSuspected(t *testing.T) {
-	c := refereetest.StartCluster(t, refereetest.Options{})
-	for heartbeatCount := len(refereetest.ListSent[*message.Heartbeat](c)); len(refereetest.ListSent[*message.Heartbeat](
-		c)) == heartbeatCount; {
-		c.Loop.Advance(refereetest.NetworkDelay)
-	}
-	c.Intercept = func(m *refereetest.Message) {
-		m.IsDropped = m.From == c.Genesis.Operators[0].SigningKey || refereetest.HasType[*message.Assignment](m)
-	}
-	c.Loop.Advance(2 * message.HeartbeatInterval)
-	for index := range admission.InitialLimit {
-		c.StartCreate(c.Leader, fmt.Sprint(index))
-	}
-	c.Loop.Advance(100 * time.Millisecond)
-	c.RequireEqual("the session count while the operator is overdue", c.Leader.GetStatus().OpenSessionCount,
-		admission.MinLimit)
-	c.Loop.Advance(600 * time.Millisecond)
-	c.RequireEqual("the session count once it is offline", c.Leader.GetStatus().OpenSessionCount, admission.InitialLimit)
-}
-
 func TestStalledMemberOfABusyClusterCausesNoDispute(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{})
 	c.Intercept = func(m *refereetest.Message) {
@@ -95,23 +76,27 @@ func TestStalledMemberOfABusyClusterCausesNoDispute(t *testing.T) {
 			m.Delay = 400 * time.Millisecond
 		}
 	}
-	c.CreateKeys(c.Leader, admission.InitialLimit)
+	c.CreateKeys(c.Leader, 64)
 	c.RequireEqual("the dispute count of the busy cluster", len(listDisputedSessions(c)), 0)
 	c.Loop.Advance(time.Second)
 	c.CreateKeys(c.Leader, 1)
 	c.RequireEqual("the dispute count of the idle cluster", len(listDisputedSessions(c)), 1)
 }
 
-func TestFewDisputesRunWhileAFailureIsSuspected(t *testing.T) {
-	c := refereetest.StartCluster(t, refereetest.Options{})
-	c.Intercept = func(m *refereetest.Message) { m.IsDropped = m.From == c.Genesis.Operators[0].SigningKey }
+func TestDueDisputesPrecedeNewSessions(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{Settings: machine.Settings{MaxDisputes: 1}})
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.From == c.Genesis.Operators[0].SigningKey && !refereetest.HasType[*message.Heartbeat](m)
+	}
 	var calls []*refereetest.Call
-	for index := range admission.InitialLimit {
+	for index := range 30 {
 		calls = append(calls, c.StartCreate(c.Leader, fmt.Sprint(index)))
 	}
 	c.Loop.Advance(700 * time.Millisecond)
 	isClosed := func(id protocol.SessionID) bool { return protocoltest.Require(c.Leader.DescribeSession(id)) == nil }
-	c.RequireEqual("the number of running disputes", len(slices.DeleteFunc(listDisputedSessions(c), isClosed)), 6)
+	c.RequireEqual("the number of running disputes", len(slices.DeleteFunc(listDisputedSessions(c), isClosed)), 5)
+	calls = append(calls, c.StartCreate(c.Leader, "last"))
+	c.RequireEqual("the number of queued requests", c.Leader.GetStatus().QueuedRequestCount, 1)
 	for _, call := range calls {
 		c.RequireSuccess(c.WaitForCall(call, 2*time.Second))
 	}

@@ -14,11 +14,8 @@ import (
 )
 
 const (
-	maxGracePeriod = 3 * time.Second
-	// busyGracePeriod replaces dkg.MinGracePeriod from busySessionCount sessions on, while all recent phases were
-	// complete. A late member is then most likely waiting for a processor, and a dispute would add to the load.
-	busyGracePeriod  = 600 * time.Millisecond
-	busySessionCount = 4
+	// minReshareGracePeriod applies to a reshare's dealings, because the proposal leaves out the late ones.
+	minReshareGracePeriod = 75 * time.Millisecond
 	// coordinatorSessionTimeout drops a session that the leader never released.
 	coordinatorSessionTimeout = 30 * time.Second
 	maxCoordinatorSessions    = 16384
@@ -34,13 +31,14 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// Coordinator relays the unanimous case of the sessions that the leader assigns to it, and hands
-// every other case back as a dispute. Nobody trusts it, so it verifies no signature. It implements message.Handler.
+// Coordinator relays the unanimous case of the sessions that the leader assigns to it, and reports those that are
+// delayed or refused. Nobody trusts it, so it verifies no signature. It implements message.Handler.
 type Coordinator struct {
 	config      Config
 	sessions    map[protocol.SessionID]*coordinatedSession
 	quorumDelay dkg.DelayEstimator
-	absences    *absencePredictor
+	responses   dkg.ResponseTracker
+	lateness    latenessTracker
 	archive     *dkg.Archive
 	// isReplicaConnected and lastArchiveReplica use the replicas' indices in the genesis.
 	isReplicaConnected [protocol.RefereeCount]bool
@@ -62,8 +60,13 @@ type coordinatedSession struct {
 	phase      coordinatorPhase
 	phaseStart time.Duration
 	timer      dkg.DeadlineTimer
-	// graceDeadline is the end of the latest grace period.
-	graceDeadline time.Duration
+	// quorumTime is that of the current phase's t-th answer. usedGrace is how long the last dealing followed the t-th.
+	quorumTime, usedGrace time.Duration
+	// isDelayReported refers to the current phase, and hasRelayed to the session.
+	isDelayReported, hasRelayed bool
+	// unresponsive lists those of the current phase that get no grace period, and reported the dealers whose dealings
+	// the leader was sent.
+	unresponsive, reported protocol.IndexSet
 	// awaited and answered list the dealers or members that the current phase needs and has heard from.
 	awaited, answered protocol.IndexSet
 	dealings          []*protocol.Dealing // By member index - 1.
@@ -78,7 +81,8 @@ type coordinatedSession struct {
 // New returns a coordinator without sessions.
 func New(config Config) *Coordinator {
 	return &Coordinator{config: config, sessions: make(map[protocol.SessionID]*coordinatedSession),
-		absences: newAbsencePredictor(config.Loop), archive: dkg.NewArchive(config.Sender, archivedSessionCount)}
+		responses: make(dkg.ResponseTracker), lateness: make(latenessTracker),
+		archive: dkg.NewArchive(config.Sender, archivedSessionCount)}
 }
 
 // GetSessionCount returns the number of sessions that the leader has not released.
@@ -102,8 +106,10 @@ func (c *Coordinator) HandleMessage(from signature.PublicKey, received message.M
 			}
 			c.removeSession(s)
 		}
+	case *message.RelayRequest:
+		c.relayDealings(from, received)
 	case *message.DealResponse:
-		c.absences.recordLateAnswer(phaseID{phaseDealing, received.SessionID}, from)
+		c.observeAnswer(from, received.SessionID)
 		if s := c.sessions[received.SessionID]; s != nil && s.phase == phaseDealing {
 			if dealer := protocol.FindIndex(s.GetDealers(), from); dealer == received.Dealing.Header.Dealer &&
 				s.isAwaiting(dealer) {
@@ -112,7 +118,7 @@ func (c *Coordinator) HandleMessage(from signature.PublicKey, received message.M
 			}
 		}
 	case *message.Endorsement:
-		c.absences.recordLateAnswer(phaseID{phaseEndorsing, received.SessionID}, from)
+		c.observeAnswer(from, received.SessionID)
 		if s, member := c.findEndorser(received.SessionID, from); s != nil {
 			s.certificate.Endorsements[member-1] = received.Signature
 			c.recordAnswer(s, member)
@@ -203,6 +209,11 @@ func (c *Coordinator) handleAssignment(leader signature.PublicKey, assignment *m
 
 func (c *Coordinator) startPhase(s *coordinatedSession, phase coordinatorPhase, awaited protocol.IndexSet) {
 	s.phase, s.phaseStart, s.awaited, s.answered = phase, c.config.Loop.Now(), awaited, 0
+	s.isDelayReported = false
+	c.restartExpiry(s)
+}
+
+func (c *Coordinator) restartExpiry(s *coordinatedSession) {
 	s.timer.RestartTimer(c.config.Loop, coordinatorSessionTimeout, func() { c.removeSession(s) })
 }
 
@@ -212,42 +223,66 @@ func (c *Coordinator) removeSession(s *coordinatedSession) {
 	delete(c.sessions, s.SessionID)
 }
 
+// observeAnswer takes every answer, also one to a session that has ended.
+func (c *Coordinator) observeAnswer(operator signature.PublicKey, id protocol.SessionID) {
+	c.responses.RecordAnswer(operator)
+	c.lateness.recordAnswer(operator, id, c.config.Loop.Now())
+}
+
 // recordAnswer ends the phase with the last expected answer, and starts the grace period with the t-th.
-// The honest members alone supply t answers, so faulty ones cannot stretch the grace period.
 func (c *Coordinator) recordAnswer(s *coordinatedSession, index protocol.Index) {
 	s.answered.Add(index)
 	if s.answered.Count() == int(s.Threshold) {
-		elapsed := c.config.Loop.Now() - s.phaseStart
-		c.quorumDelay.AddSample(min(elapsed, maxGracePeriod))
-		grace := dkg.ClampDuration(max(3*elapsed, 2*c.quorumDelay.GetUpperBound()), dkg.MinGracePeriod, maxGracePeriod)
-		if len(c.sessions) >= busySessionCount && !c.absences.hasRecentAbsence(s) {
-			grace = max(grace, busyGracePeriod)
-		}
-		s.graceDeadline = c.config.Loop.Now() + grace
-		s.timer.RestartTimer(c.config.Loop, grace, func() { c.finishPhase(s) })
+		c.startGracePeriod(s)
 	}
-	if s.answered == s.awaited || s.answered.Count() >= int(s.Threshold) && !c.absences.expectsAnswers(s) {
+	missing := s.awaited &^ s.answered
+	if missing == 0 || s.answered.Count() >= int(s.Threshold) && missing&^s.unresponsive == 0 && !s.isDelayReported {
 		c.finishPhase(s)
 	}
 }
 
+// startGracePeriod scales with the delay of the t-th answer. The honest members alone supply t answers, so faulty
+// ones cannot stretch it. The two phases share the floor, so they cannot use that twice.
+func (c *Coordinator) startGracePeriod(s *coordinatedSession) {
+	s.quorumTime = c.config.Loop.Now()
+	s.unresponsive = c.responses.SelectUnresponsive(s.getCommittee(), s.GetFaultLimit(), s.quorumTime)
+	elapsed, floor := min(s.quorumTime-s.phaseStart, dkg.MaxMemberWait), dkg.MinGracePeriod-s.usedGrace
+	if s.IsReshare() && s.phase == phaseDealing {
+		floor = minReshareGracePeriod
+	}
+	// Across sites, the last answer takes as long as the t-th did in committees with more distant members.
+	c.quorumDelay.AddSample(elapsed)
+	grace := dkg.ClampDuration(c.quorumDelay.GetUpperBound()-elapsed, elapsed/2, 3*elapsed)
+	s.timer.RestartTimer(c.config.Loop, dkg.ClampDuration(grace, floor, dkg.MaxMemberWait), func() { c.finishPhase(s) })
+}
+
+// getCommittee returns the operators that answer in the current phase.
+func (s *coordinatedSession) getCommittee() []protocol.Member {
+	if s.phase == phaseDealing {
+		return s.GetDealers()
+	}
+	return s.Members
+}
+
 func (c *Coordinator) finishPhase(s *coordinatedSession) {
-	c.absences.observePhase(s, s.graceDeadline)
 	isComplete := s.answered == s.GetAllIndices()
 	switch {
 	case s.phase == phaseDealing && (isComplete || s.IsReshare() && s.answered.Count() >= int(s.Threshold)):
+		s.usedGrace = c.config.Loop.Now() - s.quorumTime
 		c.proposeTranscript(s)
 	case s.phase == phaseEndorsing && isComplete:
 		c.submitResult(s, &message.CertificateSubmission{SessionID: s.SessionID, Certificate: s.certificate})
+	case s.answered != s.awaited:
+		c.reportDelay(s)
 	default:
 		c.requestDispute(s)
 	}
 }
 
-func (s *coordinatedSession) listDealings() []protocol.Dealing {
+func (s *coordinatedSession) listDealings(dealers protocol.IndexSet) []protocol.Dealing {
 	dealings := make([]protocol.Dealing, 0, len(s.dealings))
 	for _, dealing := range s.dealings {
-		if dealing != nil {
+		if dealing != nil && dealers.Contains(dealing.Header.Dealer) {
 			dealings = append(dealings, *dealing)
 		}
 	}
@@ -256,7 +291,7 @@ func (s *coordinatedSession) listDealings() []protocol.Dealing {
 
 func (c *Coordinator) proposeTranscript(s *coordinatedSession) {
 	c.startPhase(s, phaseCombining, 0)
-	dealings := s.listDealings()
+	dealings := s.listDealings(s.GetAllIndices())
 	var certificate protocol.Certificate
 	var proposals []message.Message
 	checkWeights, err := protocol.DrawCheckWeights(c.config.Random, len(dealings))
@@ -304,10 +339,6 @@ func buildProposals(
 			Check: check})
 	}
 	return certificate, proposals, nil
-}
-
-func (c *Coordinator) requestDispute(s *coordinatedSession) {
-	c.submitResult(s, &message.DisputeRequest{SessionID: s.SessionID, Dealings: s.listDealings()})
 }
 
 func (c *Coordinator) submitResult(s *coordinatedSession, result message.Message) {

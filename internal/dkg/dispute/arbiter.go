@@ -1,9 +1,11 @@
-// Package dispute is the referee's part in sessions. An Arbiter closes them, and a Judge turns evidence into
-// verdicts. The two share no state.
+// Package dispute is the referee's part in sessions. The leader's Arbiter assigns and closes them, a Runner on each
+// replica runs their disputes, and a Judge turns evidence into verdicts. They share no state.
 package dispute
 
 import (
+	"cmp"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
@@ -13,9 +15,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-// proposalRetryDelay separates a failed proposal from the next attempt.
-const proposalRetryDelay = 20 * time.Millisecond
-
 // AbortReason says why a session ended without a key. No reason is an offense.
 type AbortReason uint8
 
@@ -23,7 +22,8 @@ type AbortReason uint8
 const (
 	// AbortTooFewDealers means that fewer than t dealers qualified in time.
 	AbortTooFewDealers AbortReason = iota + 1
-	// AbortMemberOffline means that a member went offline while disputes were at their limit, so a new draw is cheaper.
+	// AbortMemberOffline means that a new draw is cheaper: more than f members went offline, or one did while disputes
+	// were at their limit.
 	AbortMemberOffline
 	// AbortInvalidKey means that the qualified dealings sum to no valid key, which takes more than f faulty members.
 	AbortInvalidKey
@@ -60,21 +60,31 @@ type KeyVerifier interface {
 		done func(*protocol.VerifiedKey, error))
 }
 
-// ArbiterConfig holds the ports and limits of an Arbiter.
+// Admission is the leader's view of the cluster's load.
+type Admission interface {
+	// IsIdle reports whether the cluster can afford work that may turn out to be needless.
+	IsIdle() bool
+	// ReportDelay says that a session has stopped working and waits for members, or for a dispute.
+	ReportDelay(id protocol.SessionID, isEndorsing bool)
+	// AcquireDisputePermit returns nil if disputes are at their limit. Otherwise the arbiter calls release once, with
+	// whether the dispute has produced a key.
+	AcquireDisputePermit() (release func(hasResult bool))
+}
+
+// ArbiterConfig holds the ports of an Arbiter.
 type ArbiterConfig struct {
 	Genesis *protocol.Genesis
-	// MaxDisputes limits concurrent disputes. One coordinator's sessions get at most two thirds of it.
-	MaxDisputes int
-	Loop        eventloop.Loop
-	Sender      message.Sender
-	Ledger      ArbiterLedger
-	Verifier    KeyVerifier
-	// ReportEvidence receives evidence that the arbiter has found. Its session stays open until the call of done.
-	ReportEvidence func(evidence *protocol.Evidence, culprit signature.PublicKey, done func())
-	// IsFailureSuspected, if set, reports whether many operators are overdue or have just been marked offline.
-	IsFailureSuspected func() bool
-	// OnMissingDealings, if set, receives the dealers that a coordinator's dispute request omits. It is for diagnostics
-	// only.
+	// ReplicaIndex is the leader's index in Genesis.Referees.
+	ReplicaIndex int
+	Loop         eventloop.Loop
+	// Sender also delivers messages to the leader's own Runner.
+	Sender    message.Sender
+	Ledger    ArbiterLedger
+	Verifier  KeyVerifier
+	Admission Admission
+	// IsReplicaImpaired reports whether the replica at an index should get no disputes.
+	IsReplicaImpaired func(index int) bool
+	// OnMissingDealings, if set, receives the dealers that a coordinator's first report omits. It is for diagnostics only.
 	OnMissingDealings func(session *protocol.Session, dealers protocol.IndexSet)
 	Logger            *slog.Logger
 }
@@ -82,32 +92,28 @@ type ArbiterConfig struct {
 // Statistics counts an Arbiter's work.
 type Statistics struct {
 	OpenSessions, ActiveDisputes, QueuedDisputes int
-	// Accusations counts missing-share complaints: served dealings that a member's last acknowledgement left out.
-	Accusations uint64
-	// Justifications counts those that were verified.
-	Justifications    uint64
-	Disputes          uint64
-	CoordinatorStalls uint64
+	// CoordinatorStalls and RunnerStalls count the sessions that were also given to another node.
+	CoordinatorStalls, RunnerStalls uint64
 }
 
 // Arbiter drives open sessions to an issue or an abort for one
 // leader term. It keeps no durable state. It implements message.Handler; the referee calls
 // HandleConnect for the peers that are already connected.
 type Arbiter struct {
-	config       ArbiterConfig
-	sessions     map[protocol.SessionID]*arbitratedSession
-	coordinators []*coordinatorState
-	// disputeQueue holds the sessions that wait for a dispute slot, oldest first.
+	config                ArbiterConfig
+	sessions              map[protocol.SessionID]*arbitratedSession
+	coordinators, runners workerPool
+	// disputeQueue holds the sessions whose dispute has not started, by ascending dueTime.
 	disputeQueue []*arbitratedSession
+	queueTimer   eventloop.Timer
 	statistics   Statistics
-	// resultDelay is the time from an assignment to its result, and acknowledgementDelay that from
-	// serving a dispute's dealings to t acknowledgements.
-	resultDelay, acknowledgementDelay dkg.DelayEstimator
-	assignmentCount                   uint64
-	isClosed                          bool
+	// resultDelay is the time from an assignment to the coordinator's first message, progressDelay that between a
+	// runner's messages, and disputeDelay a dispute's duration.
+	resultDelay, progressDelay, disputeDelay dkg.DelayEstimator
+	isClosed                                 bool
 }
 
-// SessionPhase is the progress of an open session.
+// SessionPhase is the progress of an open session. It only increases. The unanimous attempt continues in all phases.
 type SessionPhase uint8
 
 // Phases of an open session.
@@ -115,45 +121,63 @@ const (
 	PhaseCoordinated SessionPhase = iota + 1
 	PhaseDisputeQueued
 	PhaseDisputed
-	PhaseClosing
 	phaseFinished
 )
 
+// SessionOptions describes the origin of a session.
+type SessionOptions struct {
+	// AllowRedraw permits AbortMemberOffline. The referee grants it only to a request's first attempt.
+	AllowRedraw bool
+	// IsResumed is set if an earlier leader may have assigned the session.
+	IsResumed bool
+}
+
 type arbitratedSession struct {
 	dkg.SignedSession
-	phase       SessionPhase
-	allowRedraw bool
-	startTime   time.Duration
-	timer       dkg.DeadlineTimer
-	// assignments lists the coordinators that were given the session. The last is the current one.
-	assignments []*assignment
-	dispute     *dispute
+	SessionOptions
+	phase     SessionPhase
+	startTime time.Duration
+	// timer detects a stall of the coordinator or of the runner.
+	timer dkg.DeadlineTimer
+	// coordinators and runners list the nodes that were given the session. All of them continue, and the first result
+	// wins.
+	coordinators, runners assignmentList
+	// dealings holds what coordinators have reported, unverified.
+	dealings []protocol.Dealing
+	// queueTime is when the session entered the queue. From dueTime, its dispute starts even without idle cores.
+	queueTime, dueTime time.Duration
+	releasePermit      func(hasResult bool)
+	progress           message.DisputeProgress
+	hasDisputeResult   bool
+	// resultCounts limits the results per replica.
+	resultCounts [protocol.RefereeCount]int
+	// hasCertificate is set once a certificate has gone to the verifier.
+	hasCertificate bool
 	// holdCount counts evidence for this session that is not yet judged and applied. It delays the closing.
 	holdCount int
-	// proposeClosing is set while a finished record waits for holdCount to reach zero.
-	proposeClosing func()
+	// closing proposes a finished record. It is set while that waits for holdCount, or for an earlier proposal.
+	closing     func(done func(error))
+	isProposing bool
 }
 
 // NewArbiter returns an arbiter without sessions.
 func NewArbiter(config ArbiterConfig) *Arbiter {
-	a := &Arbiter{config: config, sessions: make(map[protocol.SessionID]*arbitratedSession)}
-	for _, party := range config.Genesis.Coordinators {
-		a.coordinators = append(a.coordinators, &coordinatorState{Party: party})
-	}
+	a := &Arbiter{config: config, sessions: make(map[protocol.SessionID]*arbitratedSession),
+		coordinators: newWorkerPool(config.Genesis.Coordinators), runners: newWorkerPool(config.Genesis.Referees)}
+	a.getLocalRunner().isConnected = true
 	return a
 }
 
-// StartSession takes over a session that the ledger has opened. With allowRedraw, which the referee
-// grants only to a request's first attempt, it may be aborted with AbortMemberOffline.
-func (a *Arbiter) StartSession(session dkg.SignedSession, allowRedraw bool) {
+// StartSession takes over a session that the ledger has opened.
+func (a *Arbiter) StartSession(session dkg.SignedSession, options SessionOptions) {
 	if a.isClosed || a.sessions[session.SessionID] != nil {
 		return
 	}
-	s := &arbitratedSession{SignedSession: session, phase: PhaseCoordinated, allowRedraw: allowRedraw,
+	s := &arbitratedSession{SignedSession: session, SessionOptions: options, phase: PhaseCoordinated,
 		startTime: a.config.Loop.Now()}
 	a.sessions[s.SessionID] = s
 	if !s.IsReshare() && dkg.SelectIndices(s.Members, a.config.Ledger.IsEjected) != 0 {
-		a.enterDispute(s)
+		a.requireDispute(s)
 	} else {
 		a.assignCoordinator(s)
 	}
@@ -161,14 +185,19 @@ func (a *Arbiter) StartSession(session dkg.SignedSession, allowRedraw bool) {
 
 // FinishSession forgets a session once the ledger has applied its issue or abort.
 func (a *Arbiter) FinishSession(id protocol.SessionID) {
-	if s := a.sessions[id]; s != nil {
-		a.releaseCoordinators(s, false)
-		a.leaveDispute(s)
-		s.timer.StopTimer()
-		s.phase = phaseFinished
-		delete(a.sessions, id)
-		a.startQueuedDisputes()
+	s := a.sessions[id]
+	if s == nil {
+		return
 	}
+	a.releaseCoordinators(s, false)
+	for _, finished := range slices.Concat(s.coordinators, s.runners) {
+		finished.sessionCount--
+	}
+	a.leaveDispute(s)
+	s.timer.StopTimer()
+	s.phase = phaseFinished
+	delete(a.sessions, id)
+	a.StartQueuedDisputes()
 }
 
 // Close stops all timers and discards pending results, at the end of the leader's term.
@@ -179,99 +208,55 @@ func (a *Arbiter) Close() {
 		s.phase = phaseFinished
 	}
 	clear(a.sessions)
+	eventloop.StopTimer(a.queueTimer)
 	a.disputeQueue = nil
 }
 
 // HandleEjection must be called after the ledger has applied a verdict against operator.
 func (a *Arbiter) HandleEjection(operator signature.PublicKey) {
 	for _, s := range dkg.ListByOpenIndex(a.sessions) {
-		if dealer, member := s.FindRoles(operator); dealer == 0 && member == 0 {
-			continue
-		}
-		if s.phase == PhaseCoordinated {
-			a.enterDispute(s)
-		} else if s.dispute != nil {
-			s.dispute.refreshEjected()
-			s.dispute.evaluateRounds()
+		if dealer, member := s.FindRoles(operator); dealer != 0 || member != 0 {
+			a.requireDispute(s)
 		}
 	}
 }
 
-// HoldSession keeps an open session from closing until the matching call of ReleaseSession.
-func (a *Arbiter) HoldSession(id protocol.SessionID) {
-	if s := a.sessions[id]; s != nil {
-		s.holdCount++
-	}
-}
-
-// ReleaseSession ends one HoldSession.
-func (a *Arbiter) ReleaseSession(id protocol.SessionID) {
-	if s := a.sessions[id]; s != nil {
-		s.holdCount--
-		a.continueSession(s)
-	}
-}
-
-func (a *Arbiter) convictDealer(s *arbitratedSession, evidence *protocol.Evidence) {
-	a.HoldSession(s.SessionID)
-	a.config.ReportEvidence(evidence, s.GetDealer(evidence.Header.Dealer).SigningKey, func() {
-		a.ReleaseSession(s.SessionID)
-	})
-}
-
-// HandleMessage handles a session message from a coordinator or an operator, and ignores all others.
+// HandleMessage handles a session message from a coordinator or a runner, and ignores all others.
 func (a *Arbiter) HandleMessage(from signature.PublicKey, received message.Message) {
-	if a.isClosed {
-		return
-	}
 	switch received := received.(type) {
 	case *message.CertificateSubmission:
 		a.handleCertificate(from, received)
+	case *message.DelayReport:
+		a.handleDelayReport(from, received)
 	case *message.DisputeRequest:
-		a.handleDisputeRequest(from, received)
-	case *message.DealResponse:
-		if d := a.admitDisputeMessage(received.SessionID, from); d != nil && protocol.FindIndex(d.session.GetDealers(),
-			from) == received.Dealing.Header.Dealer {
-			d.addDealings([]protocol.Dealing{received.Dealing})
-		}
-	case *message.AcknowledgementSubmission:
-		if d := a.admitDisputeMessage(received.SessionID, from); d != nil {
-			d.addAcknowledgement(from, &received.Acknowledgement)
-		}
-	case *message.JustificationSubmission:
-		if d := a.admitDisputeMessage(received.SessionID, from); d != nil {
-			d.addJustification(from, &received.Justification)
-		}
+		a.handleDelayReport(from,
+			&message.DelayReport{SessionID: received.SessionID, Dealings: received.Dealings, IsEndorsing: true})
+	case *message.DisputeProgress:
+		a.handleProgress(from, received)
+	case *message.DisputeResult:
+		a.handleResult(from, received)
 	}
 }
 
-// HandleConnect makes a coordinator eligible, or repeats to an operator what its disputes need.
+// HandleConnect makes a coordinator or a replica eligible.
 func (a *Arbiter) HandleConnect(peer signature.PublicKey) {
-	if coordinator := a.findCoordinator(peer); coordinator != nil {
-		coordinator.isConnected = true
-		coordinator.penaltyDeadline = max(coordinator.penaltyDeadline, a.config.Loop.Now()+coordinatorWarmUp)
-		return
-	}
-	if a.statistics.ActiveDisputes == 0 {
-		return
-	}
-	for _, s := range dkg.ListByOpenIndex(a.sessions) {
-		if d := a.admitDisputeMessage(s.SessionID, peer); d != nil && d.round >= roundAcknowledging {
-			d.sendUpdate(peer, s.GetAllIndices(), true)
-		}
+	if w := cmp.Or(a.coordinators.findWorker(peer), a.runners.findWorker(peer)); w != nil {
+		w.isConnected, w.warmUpDeadline = true, a.config.Loop.Now()+workerWarmUp
 	}
 }
 
-// HandleDisconnect moves the sessions of a lost coordinator to another one.
+// HandleDisconnect gives the sessions of a lost coordinator or replica to another one.
 func (a *Arbiter) HandleDisconnect(peer signature.PublicKey) {
-	coordinator := a.findCoordinator(peer)
-	if coordinator == nil {
+	w := cmp.Or(a.coordinators.findWorker(peer), a.runners.findWorker(peer))
+	if w == nil {
 		return
 	}
-	coordinator.isConnected = false
+	w.isConnected = false
 	for _, s := range dkg.ListByOpenIndex(a.sessions) {
-		if s.phase == PhaseCoordinated && s.getCoordinator() == coordinator {
+		if s.phase == PhaseCoordinated && !s.hasCertificate && s.coordinators.getLatestWorker() == w {
 			a.assignCoordinator(s)
+		} else if s.runners.getLatestWorker() == w && !s.hasDisputeResult {
+			a.assignRunner(s, a.getLocalRunner())
 		}
 	}
 }
@@ -287,7 +272,7 @@ func (a *Arbiter) GetStatistics() Statistics {
 type SessionStatus struct {
 	Phase SessionPhase
 	Age   time.Duration
-	// Coordinator is the name of the current coordinator, if any.
+	// Coordinator is the name of the latest coordinator, if any.
 	Coordinator string
 	// MissingDealers and MissingMembers have not answered in the dispute. They are empty in other phases.
 	MissingDealers, MissingMembers protocol.IndexSet
@@ -299,69 +284,10 @@ func (a *Arbiter) GetSessionStatus(id protocol.SessionID) (SessionStatus, bool) 
 	if s == nil {
 		return SessionStatus{}, false
 	}
-	status := SessionStatus{Phase: s.phase, Age: a.config.Loop.Now() - s.startTime}
-	if coordinator := s.getCoordinator(); coordinator != nil {
+	status := SessionStatus{Phase: s.phase, Age: a.config.Loop.Now() - s.startTime,
+		MissingDealers: s.progress.MissingDealers, MissingMembers: s.progress.MissingMembers}
+	if coordinator := s.coordinators.getLatestWorker(); coordinator != nil {
 		status.Coordinator = coordinator.Name
 	}
-	if s.phase == PhaseDisputed {
-		status.MissingDealers, status.MissingMembers = s.dispute.findMissing()
-	}
 	return status, true
-}
-
-// issueKey has a draft verified, and proposes its key. The session continues as a dispute if the ledger rejects the
-// key, or if a coordinator's certificate is invalid.
-func (a *Arbiter) issueKey(s *arbitratedSession, draft *protocol.KeyDraft, inputs *protocol.DisputeInputs) {
-	s.phase = PhaseClosing
-	s.timer.StopTimer()
-	a.config.Verifier.VerifyKey(s.Session, draft, inputs, func(key *protocol.VerifiedKey, err error) {
-		switch {
-		case s.phase != PhaseClosing:
-			return
-		case err == nil:
-			s.proposeClosing = func() {
-				a.config.Ledger.ProposeIssue(s.Session, key, func(err error) { a.resumeSession(s, err) })
-			}
-		case draft.Dispute != nil:
-			a.config.Logger.Warn("the qualified dealings yield no valid key", "session", s.SessionID, "error", err)
-			s.proposeClosing = func() { a.abortSession(s, AbortInvalidKey) }
-		default:
-			a.resumeSession(s, err)
-		}
-		a.continueSession(s)
-	})
-}
-
-func (a *Arbiter) abortSession(s *arbitratedSession, reason AbortReason) {
-	s.phase = PhaseClosing
-	s.timer.StopTimer()
-	a.config.Ledger.ProposeAbort(s.Session, s.dispute.newAbort(reason), func(err error) { a.resumeSession(s, err) })
-}
-
-// continueSession takes the step that evidence or a verification had delayed.
-func (a *Arbiter) continueSession(s *arbitratedSession) {
-	switch {
-	case s.phase == PhaseDisputed:
-		s.dispute.evaluateRounds()
-	case s.phase == PhaseClosing && s.holdCount == 0 && s.proposeClosing != nil:
-		propose := s.proposeClosing
-		s.proposeClosing = nil
-		propose()
-	}
-}
-
-// resumeSession reopens a session whose closing failed with err.
-func (a *Arbiter) resumeSession(s *arbitratedSession, err error) {
-	if err == nil || s.phase != PhaseClosing {
-		return
-	}
-	a.config.Logger.Info("session continues as a dispute", "session", s.SessionID, "reason", err)
-	s.timer.RestartTimer(a.config.Loop, proposalRetryDelay, func() {
-		if s.dispute != nil && s.dispute.round != roundQueued {
-			s.phase = PhaseDisputed
-			s.dispute.evaluateRounds()
-		} else {
-			a.enterDispute(s)
-		}
-	})
 }

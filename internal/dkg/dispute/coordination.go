@@ -1,7 +1,6 @@
 package dispute
 
 import (
-	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
@@ -11,97 +10,34 @@ import (
 )
 
 const (
-	minStallTimeout = time.Second
-	maxStallTimeout = 20 * time.Second
-	// maxAssignments is how many coordinators may stall before the referee takes over.
-	maxAssignments = 2
-	// stallPenalty and coordinatorWarmUp are how long others are preferred to a coordinator that
-	// stalled, or that has just connected and may not have its operators' links yet.
-	stallPenalty      = 10 * time.Second
-	coordinatorWarmUp = time.Second
+	// maxCoordinatorCount is how many coordinators may stall before a session becomes a dispute.
+	maxCoordinatorCount = 2
+	// maxReportCount allows a coordinator one DelayReport per phase, and one DisputeRequest.
+	maxReportCount = 3
 )
 
-type coordinatorState struct {
-	protocol.Party
-	isConnected     bool
-	penaltyDeadline time.Duration
-	// sessionCount includes its sessions that became disputes, so a coordinator that causes them gets fewer sessions.
-	sessionCount, disputeCount int
-	lastAssignment             uint64
-	lastResultTime             time.Duration
-}
-
-type assignment struct {
-	// coordinator is nil if none was connected.
-	coordinator *coordinatorState
-	time        time.Duration
-	isReleased  bool
-	// hasDisputeRequest limits each coordinator to one.
-	hasDisputeRequest bool
-}
-
-func (a *Arbiter) findCoordinator(key signature.PublicKey) *coordinatorState {
-	index := slices.IndexFunc(a.coordinators, func(c *coordinatorState) bool { return c.Key == key })
-	if index < 0 {
-		return nil
-	}
-	return a.coordinators[index]
-}
-
-func (s *arbitratedSession) getCoordinator() *coordinatorState {
-	if len(s.assignments) == 0 {
-		return nil
-	}
-	return s.assignments[len(s.assignments)-1].coordinator
-}
-
-func (s *arbitratedSession) findAssignment(key signature.PublicKey) *assignment {
-	for _, candidate := range slices.Backward(s.assignments) {
-		if candidate.coordinator != nil && candidate.coordinator.Key == key {
-			return candidate
-		}
-	}
-	return nil
-}
-
-// chooseCoordinator prefers one that is new to the session, then one without a penalty, then the
-// least loaded, then the least recently used. It returns nil if none is connected.
-func (a *Arbiter) chooseCoordinator(s *arbitratedSession) (best *coordinatorState) {
-	now := a.config.Loop.Now()
-	var bestRank [4]uint64
-	for _, candidate := range a.coordinators {
-		rank := [4]uint64{2: uint64(candidate.sessionCount), 3: candidate.lastAssignment}
-		if s.findAssignment(candidate.Key) != nil {
-			rank[0] = 1
-		}
-		if now < candidate.penaltyDeadline {
-			rank[1] = 1
-		}
-		if candidate.isConnected && (best == nil || slices.Compare(rank[:], bestRank[:]) < 0) {
-			best, bestRank = candidate, rank
-		}
-	}
-	return best
-}
-
+// assignCoordinator adds a coordinator to the session, or starts a dispute if it has had its last.
 func (a *Arbiter) assignCoordinator(s *arbitratedSession) {
-	if len(s.assignments) >= maxAssignments {
-		a.enterDispute(s)
+	now := a.config.Loop.Now()
+	coordinator := a.coordinators.chooseWorker(now, func(w *worker) bool {
+		return s.coordinators.findAssignment(w.Key) == nil
+	})
+	if len(s.coordinators) >= maxCoordinatorCount {
+		a.requireDispute(s)
 		return
 	}
-	current := &assignment{coordinator: a.chooseCoordinator(s), time: a.config.Loop.Now()}
-	s.assignments = append(s.assignments, current)
-	if coordinator := current.coordinator; coordinator != nil {
-		a.assignmentCount++
-		coordinator.sessionCount++
-		coordinator.lastAssignment = a.assignmentCount
-		request := &message.Assignment{Signed: s.Signed}
-		if s.IsReshare() {
-			request.SkippedDealers = a.selectSkippedDealers(s)
-		}
-		a.config.Sender.Send(coordinator.Key, request)
-		a.config.Verifier.PrepareCertificate(s.Session, coordinator.Key)
+	if coordinator == nil {
+		s.timer.RestartTimer(a.config.Loop, minIdleStallTimeout, func() { a.requireDispute(s) })
+		return
 	}
+	current := a.coordinators.newAssignment(coordinator, now)
+	s.coordinators = append(s.coordinators, current)
+	request := &message.Assignment{Signed: s.Signed}
+	if s.IsReshare() {
+		request.SkippedDealers = a.selectSkippedDealers(s)
+	}
+	a.config.Sender.Send(coordinator.Key, request)
+	a.config.Verifier.PrepareCertificate(s.Session, coordinator.Key)
 	a.startStallTimer(s, current, true)
 }
 
@@ -118,80 +54,100 @@ func (a *Arbiter) selectSkippedDealers(s *arbitratedSession) protocol.IndexSet {
 // startStallTimer grants one extension to a coordinator that delivered other results meanwhile:
 // it is overloaded rather than unreachable, and a reassignment would add to the load.
 func (a *Arbiter) startStallTimer(s *arbitratedSession, current *assignment, allowExtension bool) {
-	timeout := dkg.ClampDuration(2*a.resultDelay.GetUpperBound(), minStallTimeout, maxStallTimeout)
+	hasReplacement := len(s.coordinators) < min(maxCoordinatorCount, len(a.coordinators.workers))
+	timeout := a.computeStallTimeout(&a.resultDelay, allowExtension && hasReplacement)
 	s.timer.RestartTimer(a.config.Loop, timeout, func() {
-		now, coordinator := a.config.Loop.Now(), current.coordinator
-		if coordinator != nil {
-			if allowExtension && now-coordinator.lastResultTime < timeout/2 {
-				a.startStallTimer(s, current, false)
-				return
-			}
-			coordinator.penaltyDeadline = now + stallPenalty
-			a.statistics.CoordinatorStalls++
+		now := a.config.Loop.Now()
+		if allowExtension && now-current.lastResultTime < timeout/2 {
+			a.startStallTimer(s, current, false)
+			return
 		}
+		current.recordStall(now)
+		a.statistics.CoordinatorStalls++
 		a.assignCoordinator(s)
 	})
 }
 
-// releaseCoordinators ends the coordinators' part, and their share of the load unless a dispute follows.
+// releaseCoordinators ends the coordinators' part. With isDisputed, they first hand over their dealings.
 func (a *Arbiter) releaseCoordinators(s *arbitratedSession, isDisputed bool) {
-	for _, current := range s.assignments {
-		if current.coordinator == nil {
-			continue
-		}
+	for _, current := range s.coordinators {
 		if !current.isReleased {
 			current.isReleased = true
-			a.config.Sender.Send(current.coordinator.Key, &message.Release{SessionID: s.SessionID, Disputed: isDisputed})
-		}
-		if !isDisputed {
-			current.coordinator.sessionCount--
+			a.config.Sender.Send(current.Key, &message.Release{SessionID: s.SessionID, Disputed: isDisputed})
 		}
 	}
 }
 
-// findResultSource returns the session and the sender's assignment, or nils.
-func (a *Arbiter) findResultSource(id protocol.SessionID, from signature.PublicKey) (*arbitratedSession, *assignment) {
+// recordCoordinatorMessage returns the open session with id and the sender's assignment, or nil for the latter.
+func (a *Arbiter) recordCoordinatorMessage(
+	id protocol.SessionID, from signature.PublicKey,
+) (*arbitratedSession, *assignment) {
 	s := a.sessions[id]
 	if s == nil {
 		return nil, nil
 	}
-	source := s.findAssignment(from)
-	if source != nil && s.phase == PhaseCoordinated {
-		source.coordinator.lastResultTime = a.config.Loop.Now()
-		a.resultDelay.AddSample(source.coordinator.lastResultTime - source.time)
+	source := s.coordinators.findAssignment(from)
+	if source == nil {
+		return s, nil
+	}
+	if source.messageCount++; s.phase == PhaseCoordinated && !s.hasCertificate {
+		source.recordFirstResult(a.config.Loop.Now())
+		a.resultDelay.AddSample(source.lastResultTime - source.startTime)
+		s.timer.StopTimer()
 	}
 	return s, source
 }
 
+// handleCertificate has a session's first certificate verified. A dispute that has started continues meanwhile.
 func (a *Arbiter) handleCertificate(from signature.PublicKey, submission *message.CertificateSubmission) {
-	s, source := a.findResultSource(submission.SessionID, from)
-	if source != nil && s.phase == PhaseCoordinated {
-		a.issueKey(s, &protocol.KeyDraft{Certificate: &submission.Certificate}, nil)
+	s, source := a.recordCoordinatorMessage(submission.SessionID, from)
+	if source == nil || s.hasCertificate {
+		return
+	}
+	if s.hasCertificate = true; s.phase == PhaseDisputeQueued {
+		a.queueDispute(s, dkg.MaxMemberWait)
+	}
+	draft := &protocol.KeyDraft{Certificate: &submission.Certificate}
+	a.config.Verifier.VerifyKey(s.Session, draft, nil, func(key *protocol.VerifiedKey, err error) {
+		if err == nil {
+			a.issueKey(s, key)
+			return
+		}
+		a.config.Logger.Info("session continues as a dispute", "session", s.SessionID, "reason", err)
+		a.requireDispute(s)
+	})
+}
+
+func (a *Arbiter) handleDelayReport(from signature.PublicKey, report *message.DelayReport) {
+	s, source := a.recordCoordinatorMessage(report.SessionID, from)
+	if source == nil || source.messageCount > maxReportCount {
+		return
+	}
+	if s.phase == PhaseCoordinated {
+		a.reportMissingDealings(s, report.Dealings)
+		a.config.Admission.ReportDelay(s.SessionID, report.IsEndorsing)
+	}
+	// A runner requests directly what exceeds the limit of a message.
+	dealings := report.Dealings[:min(len(report.Dealings), protocol.MaxCommitteeSize-len(s.dealings))]
+	s.dealings = append(s.dealings, dealings...)
+	if len(dealings) > 0 && !s.hasDisputeResult {
+		for _, runner := range s.runners {
+			a.config.Sender.Send(runner.Key, &message.DisputeAssignment{Signed: s.Signed, Dealings: dealings})
+		}
+	}
+	if !source.isReleased {
+		a.queueDispute(s, time.Duration(report.WaitMilliseconds)*time.Millisecond)
 	}
 }
 
-func (a *Arbiter) handleDisputeRequest(from signature.PublicKey, request *message.DisputeRequest) {
-	s, source := a.findResultSource(request.SessionID, from)
-	if source == nil || source.hasDisputeRequest || s.phase == PhaseClosing {
-		return
-	}
-	source.hasDisputeRequest = true
-	if report := a.config.OnMissingDealings; report != nil && s.phase == PhaseCoordinated {
-		var missing protocol.IndexSet
-		for dealer := range s.GetAllIndices().All() {
-			if !slices.ContainsFunc(request.Dealings, func(dealing protocol.Dealing) bool {
-				return dealing.Header.Dealer == dealer
-			}) {
-				missing.Add(dealer)
-			}
+func (a *Arbiter) reportMissingDealings(s *arbitratedSession, dealings []protocol.Dealing) {
+	missing := s.GetAllIndices()
+	for index := range dealings {
+		if dealer := dealings[index].Header.Dealer; missing.Contains(dealer) {
+			missing.Remove(dealer)
 		}
-		report(s.Session, missing)
 	}
-	if s.dispute == nil {
-		s.dispute = newDispute(a, s)
-	}
-	s.dispute.addDealings(request.Dealings)
-	if s.phase == PhaseCoordinated {
-		a.enterDispute(s)
+	if a.config.OnMissingDealings != nil {
+		a.config.OnMissingDealings(s.Session, missing)
 	}
 }

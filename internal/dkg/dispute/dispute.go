@@ -9,33 +9,50 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-// disputeMessageBudget is how many messages of one operator the leader handles per dispute.
+// disputeMessageBudget is how many messages of one operator a runner handles per dispute.
 const disputeMessageBudget = 96
 
 // dispute collects and verifies the dealings, acknowledgements and justifications of one session.
 // Its evaluateRounds method decides what follows from them.
 type dispute struct {
-	arbiter *Arbiter
-	session *arbitratedSession
-	round   round
-	dealers []dealerState // By member index - 1.
+	runner     *Runner
+	session    dkg.SignedSession
+	round      round
+	isFinished bool
+	// closingDraft is the final draft, and result its key. Each is nil until it exists, and once it is outdated.
+	closingDraft *protocol.KeyDraft
+	result       *message.DisputeResult
+	dealers      []dealerState // By dealer index - 1.
+	members      []memberState // By member index - 1.
 	// held lists the dealers with a valid dealing, and served those of them that members were sent.
-	held, served                   protocol.IndexSet
+	held, served protocol.IndexSet
+	// coordinator, unless zero, is asked to relay the first dealings. relay is that request.
+	coordinator                    signature.PublicKey
+	relay                          message.RelayRequest
 	headerDigests                  protocol.HeaderDigests
-	acknowledgements               []*protocol.Acknowledgement // By member index - 1.
-	acknowledged                   protocol.IndexSet           // The members that sent any acknowledgement.
+	acknowledged                   protocol.IndexSet // The members that sent any acknowledgement.
 	ejectedDealers, ejectedMembers protocol.IndexSet
+	// unresponsiveDealers and unresponsiveMembers are not waited for in the running evaluation.
+	unresponsiveDealers, unresponsiveMembers protocol.IndexSet
 	// recipients is the set of the latest request for a justification.
 	recipients protocol.IndexSet
 	// preparedState holds the dealers and the acknowledging members of the latest call of PrepareKey.
 	preparedState [2]protocol.IndexSet
-	// pendingCount counts running verifications. No deadline takes effect before they end.
-	pendingCount int
+	// pendingCount counts running verifications, and holdCount evidence that is not yet judged and applied.
+	pendingCount, holdCount int
 	// unverified holds the justifications of the next batch, the first of which arrived at batchStartTime.
 	unverified     []*protocol.JustificationCheck
 	batchStartTime time.Duration
 	messageCounts  map[signature.PublicKey]int
+	timer          dkg.DeadlineTimer
 	disputeClock
+}
+
+type memberState struct {
+	acknowledgement *protocol.Acknowledgement
+	// sent lists the dealings that the runner itself has sent, and sendTimes when it first did, by dealer index - 1.
+	sent      protocol.IndexSet
+	sendTimes []time.Duration
 }
 
 // dealerStage is the progress of a served dealing. Only repeatJustifications lowers it.
@@ -56,36 +73,46 @@ const (
 type dealerState struct {
 	stage dealerStage
 	// header is the first authentic header, even that of a malformed dealing.
-	header     *protocol.Header
-	dealing    *protocol.ParsedDealing
-	acceptedBy protocol.IndexSet
+	header                 *protocol.Header
+	dealing                *protocol.ParsedDealing
+	acceptedBy, rejectedBy protocol.IndexSet
 	// recipients is set when the justification is requested. That is nil until it arrives, and if it is invalid.
-	recipients                         protocol.IndexSet
-	justification                      *protocol.JustificationCheck
-	serveTime, quorumTime, requestTime time.Duration
+	recipients                                     protocol.IndexSet
+	justification                                  *protocol.JustificationCheck
+	serveTime, quorumTime, requestTime, answerTime time.Duration
 }
 
-func newDispute(arbiter *Arbiter, s *arbitratedSession) *dispute {
-	d := &dispute{arbiter: arbiter, session: s, dealers: make([]dealerState, len(s.Members)),
-		acknowledgements: make([]*protocol.Acknowledgement, len(s.Members)), messageCounts: make(map[signature.PublicKey]int)}
+func newDispute(runner *Runner, s dkg.SignedSession) *dispute {
+	d := &dispute{runner: runner, session: s, dealers: make([]dealerState, len(s.Members)),
+		members: make([]memberState, len(s.Members)), messageCounts: make(map[signature.PublicKey]int)}
+	for index := range d.members {
+		d.members[index].sendTimes = make([]time.Duration, len(s.Members))
+	}
 	d.refreshEjected()
 	return d
 }
 
 func (d *dispute) refreshEjected() {
-	d.ejectedDealers = dkg.SelectIndices(d.session.GetDealers(), d.arbiter.config.Ledger.IsEjected)
-	d.ejectedMembers = dkg.SelectIndices(d.session.Members, d.arbiter.config.Ledger.IsEjected)
+	d.ejectedDealers = dkg.SelectIndices(d.session.GetDealers(), d.runner.config.IsEjected)
+	d.ejectedMembers = dkg.SelectIndices(d.session.Members, d.runner.config.IsEjected)
 }
 
-// offloadVerification runs work outside the loop, then done and an evaluation, unless the session has ended.
+// offloadVerification runs work outside the loop, then done and an evaluation. done also runs after the dispute has
+// ended, so that no evidence is lost.
 func (d *dispute) offloadVerification(work, done func()) {
 	d.pendingCount++
-	d.arbiter.config.Loop.Offload(work, func() {
-		if d.session.phase != phaseFinished {
-			done()
-			d.pendingCount--
-			d.evaluateRounds()
-		}
+	d.runner.config.Loop.Offload(work, func() {
+		done()
+		d.pendingCount--
+		d.evaluateRounds()
+	})
+}
+
+func (d *dispute) convictDealer(evidence *protocol.Evidence) {
+	d.holdCount++
+	d.runner.config.ReportEvidence(evidence, d.session.GetDealer(evidence.Header.Dealer).SigningKey, func() {
+		d.holdCount--
+		d.evaluateRounds()
 	})
 }
 
@@ -125,13 +152,14 @@ func (d *dispute) addDealings(dealings []protocol.Dealing) {
 func (d *dispute) recordDealing(dealing *protocol.Dealing, parsed *protocol.ParsedDealing) {
 	s, header := d.session, &dealing.Header
 	state := &d.dealers[header.Dealer-1]
+	d.runner.responses.RecordAnswer(s.GetDealer(header.Dealer).SigningKey)
 	switch {
 	case state.header != nil && !state.header.HasSameContent(header):
-		d.arbiter.convictDealer(s, s.NewEquivocationEvidence(*state.header, *header))
+		d.convictDealer(s.NewEquivocationEvidence(*state.header, *header))
 	case parsed == nil:
 		state.header = header
 		d.headerDigests[header.Dealer-1] = s.ComputeHeaderDigest(header)
-		d.arbiter.convictDealer(s, s.NewDealingEvidence(dealing))
+		d.convictDealer(s.NewDealingEvidence(dealing))
 	case state.header == nil:
 		state.header, state.dealing = header, parsed
 		d.headerDigests[header.Dealer-1] = s.ComputeHeaderDigest(header)
@@ -145,7 +173,7 @@ func (d *dispute) addAcknowledgement(from signature.PublicKey, acknowledgement *
 	if member == 0 || member != protocol.FindIndex(s.Members, from) || acknowledgement.Accepted&^d.served != 0 {
 		return
 	}
-	previous := d.acknowledgements[member-1]
+	previous := d.members[member-1].acknowledgement
 	if previous != nil && acknowledgement.Accepted&^previous.Accepted == 0 {
 		return
 	}
@@ -155,16 +183,26 @@ func (d *dispute) addAcknowledgement(from signature.PublicKey, acknowledgement *
 	}
 	if previous != nil && previous.Accepted&^acknowledgement.Accepted != 0 {
 		// The member has restarted, and must check the earlier dealings again to sign one complete acknowledgement.
-		d.arbiter.config.Sender.Send(from, &message.DisputeUpdate{Signed: s.Signed, Held: d.served,
+		d.runner.config.Sender.Send(from, &message.DisputeUpdate{Signed: s.Signed, Held: d.served,
 			Dealings: d.listDealings(previous.Accepted)})
 		return
 	}
-	d.acknowledgements[member-1] = acknowledgement
+	d.members[member-1].acknowledgement = acknowledgement
 	d.acknowledged.Add(member)
 	for dealer := range acknowledgement.Accepted.All() {
 		d.dealers[dealer-1].acceptedBy.Add(member)
 	}
 	d.evaluateRounds()
+}
+
+// addRejection ends a member's complaint window for dealings that it has checked.
+func (d *dispute) addRejection(from signature.PublicKey, dealers protocol.IndexSet) {
+	if member := protocol.FindIndex(d.session.Members, from); member != 0 {
+		for dealer := range (dealers & d.members[member-1].sent).All() {
+			d.dealers[dealer-1].rejectedBy.Add(member)
+		}
+		d.evaluateRounds()
+	}
 }
 
 func (d *dispute) listDealings(dealers protocol.IndexSet) []protocol.Dealing {
@@ -175,37 +213,6 @@ func (d *dispute) listDealings(dealers protocol.IndexSet) []protocol.Dealing {
 	return dealings
 }
 
-// sendUpdate sends an operator those of the offered dealings that it has not accepted.
-// With repeatRequests, it also asks for a dealing or a justification that the operator has not sent.
-func (d *dispute) sendUpdate(operator signature.PublicKey, offered protocol.IndexSet, repeatRequests bool) {
-	s := d.session
-	update := &message.DisputeUpdate{Signed: s.Signed, Held: d.served}
-	dealer, member := s.FindRoles(operator)
-	if dealer != 0 && repeatRequests && !d.ejectedDealers.Contains(dealer) {
-		state := &d.dealers[dealer-1]
-		update.NeedDealing = state.header == nil
-		if state.stage == stageRequested {
-			update.Recipients = state.recipients
-		}
-	}
-	if member != 0 && !d.ejectedMembers.Contains(member) {
-		if acknowledgement := d.acknowledgements[member-1]; acknowledgement != nil {
-			offered &^= acknowledgement.Accepted
-		}
-		offered &= d.served &^ d.ejectedDealers
-		update.Dealings = d.listDealings(offered)
-	}
-	if update.NeedDealing || update.Recipients != 0 || len(update.Dealings) > 0 {
-		d.arbiter.config.Sender.Send(operator, update)
-	}
-}
-
-func (d *dispute) broadcastUpdate(offered protocol.IndexSet, repeatRequests bool) {
-	for _, operator := range d.session.ListOperators() {
-		d.sendUpdate(operator, offered, repeatRequests)
-	}
-}
-
 func (d *dispute) findMissing() (dealers, members protocol.IndexSet) {
 	all := d.session.GetAllIndices()
 	return all &^ (d.held | d.ejectedDealers), all &^ (d.acknowledged | d.ejectedMembers)
@@ -213,7 +220,7 @@ func (d *dispute) findMissing() (dealers, members protocol.IndexSet) {
 
 func (d *dispute) countAccusations() (count uint64) {
 	for member := range d.acknowledged.All() {
-		count += uint64((d.served &^ d.acknowledgements[member-1].Accepted).Count())
+		count += uint64((d.served &^ d.members[member-1].acknowledgement.Accepted).Count())
 	}
 	return count
 }
@@ -230,7 +237,7 @@ func (d *dispute) listHeaders(dealers protocol.IndexSet) (headers []protocol.Hea
 func (d *dispute) newAbort(reason AbortReason) Abort {
 	abort := Abort{Reason: reason, Headers: d.listHeaders(d.session.GetAllIndices())}
 	abort.MissingDealers, abort.MissingMembers = d.findMissing()
-	if d.round == roundQueued {
+	if d.round < roundAcknowledging {
 		abort.MissingMembers = 0 // Nobody was asked for an acknowledgement.
 	}
 	return abort

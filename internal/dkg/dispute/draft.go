@@ -17,7 +17,7 @@ func (d *dispute) newDraft(qualified protocol.IndexSet) (*protocol.KeyDraft, *pr
 	inputs, record := new(protocol.DisputeInputs), &protocol.DisputeRecord{Ejected: d.ejectedMembers,
 		ExcludedHeaders: d.listHeaders(s.GetAllIndices() &^ qualified), Receipts: receipts}
 	for member := range d.acknowledged.All() {
-		record.Acknowledgements = append(record.Acknowledgements, *d.acknowledgements[member-1])
+		record.Acknowledgements = append(record.Acknowledgements, *d.members[member-1].acknowledgement)
 	}
 	for dealer := range qualified.All() {
 		inputs.Dealings[dealer-1] = d.dealers[dealer-1].dealing
@@ -63,11 +63,13 @@ func (d *dispute) trimDealers(qualified protocol.IndexSet) (protocol.IndexSet, [
 // set of dealers and of acknowledging members, so faulty members can cause only 2f repetitions.
 func (d *dispute) prepareKey(answered protocol.IndexSet) {
 	state := [2]protocol.IndexSet{answered, d.acknowledged}
-	if answered.Count() < int(d.session.Threshold) || len(d.unverified) > 0 || state == d.preparedState {
+	isInDraft := func(check *protocol.JustificationCheck) bool { return answered.Contains(check.Dealing.Header.Dealer) }
+	if answered.Count() < int(d.session.Threshold) || slices.ContainsFunc(d.unverified, isInDraft) ||
+		state == d.preparedState {
 		return
 	}
 	d.preparedState = state
 	if draft, inputs := d.newDraft(answered); draft != nil {
-		d.arbiter.config.Verifier.PrepareKey(d.session.Session, draft, inputs)
+		d.runner.config.Verifier.PrepareKey(d.session.Session, draft, inputs)
 	}
 }

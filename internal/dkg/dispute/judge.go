@@ -18,7 +18,7 @@ const maxPendingJudgments = 24
 // ErrProposalNotDecided is wrapped by the error of a verdict that the ledger has neither applied nor rejected.
 var ErrProposalNotDecided = errors.New("the ledger has not decided on the proposal")
 
-// JudgeLedger is the leader's applied ledger, with the callback rules of ArbiterLedger.
+// JudgeLedger is the replica's applied ledger, with the callback rules of ArbiterLedger.
 type JudgeLedger interface {
 	IsEjected(operator signature.PublicKey) bool
 	// FindHeader returns the descriptor of a closed session, or nil, and the header that the ledger
@@ -38,7 +38,7 @@ type JudgeConfig struct {
 	Logger                      *slog.Logger
 }
 
-// Judge turns evidence and late headers into verdicts, for one leader term. It keeps no durable state.
+// Judge turns evidence and late headers into verdicts. It keeps no durable state.
 type Judge struct {
 	config   JudgeConfig
 	sessions map[protocol.SessionID]*judgedSession
@@ -81,7 +81,7 @@ func (j *Judge) StartSession(session *protocol.Session) {
 // FinishSession forgets a session once the ledger has closed it.
 func (j *Judge) FinishSession(id protocol.SessionID) { delete(j.sessions, id) }
 
-// Close discards pending results, at the end of the leader's term.
+// Close discards pending results.
 func (j *Judge) Close() { j.isClosed = true }
 
 // HandleMessage handles evidence and late headers, and ignores all other messages.

@@ -14,7 +14,7 @@ const (
 	// JustificationBatchSize balances the saving of a batch against the use of several cores (journal/dispute-cost.md).
 	JustificationBatchSize = 7
 	// maxBatchDelay is how long a justification waits for others.
-	maxBatchDelay = 50 * time.Millisecond
+	maxBatchDelay = 25 * time.Millisecond
 )
 
 // collectUnserved returns the members that have not accepted one of these dealers' dealings, although t others have.
@@ -43,7 +43,7 @@ func (d *dispute) requestJustification(dealer protocol.Index, recipients protoco
 	s, state := d.session, &d.dealers[dealer-1]
 	state.stage, state.recipients, state.justification, state.requestTime = stageRequested, recipients, nil, d.now
 	d.recipients = recipients
-	d.arbiter.config.Sender.Send(s.GetDealer(dealer).SigningKey,
+	d.runner.config.Sender.Send(s.GetDealer(dealer).SigningKey,
 		&message.DisputeUpdate{Signed: s.Signed, Held: d.served, Recipients: recipients})
 }
 
@@ -55,7 +55,7 @@ func (d *dispute) repeatJustifications(dealers protocol.IndexSet) (hasRequested 
 		state := &d.dealers[dealer-1]
 		if recipients.Count() <= d.session.GetFaultLimit() && d.findUnserved(state) != 0 && state.recipients != recipients {
 			d.requestJustification(dealer, recipients)
-			hasRequested = true
+			hasRequested, d.proofDeadline = true, 0
 		}
 	}
 	return hasRequested
@@ -71,10 +71,10 @@ func (d *dispute) addJustification(from signature.PublicKey, justification *prot
 	if state.stage != stageRequested || state.recipients != receipt.Recipients {
 		return
 	}
-	state.stage = stageAnswered
-	d.arbiter.statistics.Justifications++
+	state.stage, state.answerTime = stageAnswered, d.runner.config.Loop.Now()
+	d.runner.statistics.Justifications++
 	if len(d.unverified) == 0 {
-		d.batchStartTime = d.arbiter.config.Loop.Now()
+		d.batchStartTime = state.answerTime
 	}
 	state.justification = &protocol.JustificationCheck{Dealing: state.dealing, Justification: justification}
 	d.unverified = append(d.unverified, state.justification)
@@ -106,6 +106,6 @@ func (d *dispute) recordJustification(check *protocol.JustificationCheck) {
 	if state.justification = nil; errors.Is(check.Err, protocol.ErrInvalidJustification) {
 		evidence := d.session.NewDealingEvidence(check.Dealing.Dealing)
 		evidence.Justification = check.Justification
-		d.arbiter.convictDealer(d.session, evidence)
+		d.convictDealer(evidence)
 	}
 }

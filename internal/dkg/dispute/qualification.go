@@ -3,18 +3,15 @@ package dispute
 import (
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
 
 // qualification is the result of one evaluation of all dealers.
 type qualification struct {
-	// answered also lists the dealers that lack only a deadline or the verification of their justification.
-	qualified, answered protocol.IndexSet
-	// isWaiting is set if an unexpired deadline could still add a dealer or bring a complaint.
-	isWaiting bool
-	// deadlines lists the times at which the result can change without a message.
-	deadlines []time.Duration
+	// expected lists the dealers that qualify by the deadline unless evidence arrives or a verification fails.
+	qualified, expected protocol.IndexSet
+	// isFinal is set if the dispute waits for no other dealer.
+	isFinal bool
 }
 
 // findUnserved returns the members that are not ejected and have not accepted the dealing.
@@ -24,66 +21,89 @@ func (d *dispute) findUnserved(state *dealerState) protocol.IndexSet {
 
 // qualifyDealers also requests the justifications that are due.
 func (d *dispute) qualifyDealers() (result qualification) {
-	s, candidates, window := d.session, d.served&^d.ejectedDealers, d.getComplaintWindow()
-	windowEnd := d.firstServeTime + window
-
-	// A member that dealt is known to be running, so its acknowledgement or complaint is probably in transit.
-	var awaited protocol.IndexSet
+	s, candidates := d.session, d.served&^d.ejectedDealers
 	if !s.IsReshare() {
-		awaited = candidates &^ d.acknowledged
+		candidates &= d.acknowledged
 	}
-	extensionEnd := windowEnd + dkg.ClampDuration(6*d.observedDelay, minLiveExtension, maxComplaintWindow)
-	isAwaitingMember := awaited != 0 && d.now < extensionEnd
-	if isAwaitingMember {
-		result.isWaiting, result.deadlines = true, append(result.deadlines, extensionEnd)
-	}
+	d.requestJustifications(candidates)
+	d.updateProofDeadline(candidates)
 
-	for dealer := range (candidates &^ awaited).All() {
-		if state := &d.dealers[dealer-1]; state.justification != nil || d.findUnserved(state) == 0 {
-			result.answered.Add(dealer)
+	// timely lists the dealers whose answers and complaint windows the deadline covers, and pending those of them that
+	// are still proving or being verified.
+	var timely, pending, answered protocol.IndexSet
+	for dealer := range candidates.All() {
+		state := &d.dealers[dealer-1]
+		needsProof, windowEnd := d.findUnserved(state) != 0, d.computeWindowEnd(dealer)
+		if !needsProof || state.justification != nil {
+			answered.Add(dealer)
 		}
-		if isQualified, deadline := d.advanceDealer(dealer, isAwaitingMember); isQualified {
+		if !needsProof || state.stage == stageJustified && d.hasPassed(windowEnd) {
 			result.qualified.Add(dealer)
-		} else if d.now < deadline {
-			result.deadlines = append(result.deadlines, deadline)
-			// A dealing that arrives in the second half of the window delays nobody, so late dealers cannot add a window each.
-			result.isWaiting = result.isWaiting || d.dealers[dealer-1].serveTime <= d.firstServeTime+window/2
+		}
+		isLate := needsProof && d.proofDeadline != 0 && state.answerTime > d.proofDeadline
+		if isLate || state.serveTime > d.firstServeTime && windowEnd > max(d.now, d.getDeadline()) {
+			continue
+		}
+		timely.Add(dealer)
+		isProving := state.stage == stageRequested && (d.proofDeadline == 0 || !d.hasPassed(d.proofDeadline))
+		if needsProof && (isProving || state.stage == stageAnswered && state.justification != nil) {
+			pending.Add(dealer)
 		}
 	}
 
-	if result.qualified == s.GetAllIndices()&^d.ejectedDealers {
-		result.isWaiting = false
-	} else if !result.isWaiting && d.now < windowEnd {
-		result.isWaiting, result.deadlines = true, append(result.deadlines, windowEnd)
+	// Late dealers count only if they are needed: the second replica would start to verify them after the deadline.
+	if result.expected = answered; (answered & timely).Count() >= int(s.Threshold) {
+		result.expected &= timely
 	}
+	if (result.qualified & timely).Count() >= int(s.Threshold) {
+		result.qualified &= timely
+	}
+	isComplete := s.GetAllIndices()&^(result.qualified|d.ejectedDealers|d.unresponsiveDealers) == 0
+	result.isFinal = isComplete || d.hasPassed(d.getDeadline()) && pending == 0
 	return result
 }
 
-// advanceDealer reports whether a dealer is qualified, or else the deadline of its current stage.
-func (d *dispute) advanceDealer(
-	dealer protocol.Index, isAwaitingMember bool,
-) (isQualified bool, deadline time.Duration) {
-	state := &d.dealers[dealer-1]
-	unserved, window := d.findUnserved(state), d.getComplaintWindow()
-	switch {
-	case state.stage == stageUnaccepted:
-		return false, state.serveTime + window
-	case unserved == 0:
-		return true, 0
-	case state.stage == stageJustified:
-		return d.now >= state.serveTime+window, state.serveTime + window
-	case state.stage == stageAnswered:
-		return false, 0
-	case state.stage == stageAccepted:
-		// A justification costs more than the rest of the session, so late members get part of the window first.
-		grace := window / 8
-		if isAwaitingMember {
-			grace = window / 2
+// computeWindowEnd returns when the last member's time to complain about a served dealing ends. A member's window
+// starts when the runner itself sends it the dealing, and ends early when the member accepts or rejects that.
+func (d *dispute) computeWindowEnd(dealer protocol.Index) (end time.Duration) {
+	state, window := &d.dealers[dealer-1], d.getComplaintWindow()
+	for member := range (d.findUnserved(state) &^ (state.rejectedBy | d.unresponsiveMembers)).All() {
+		sendTime := d.now
+		if recipient := &d.members[member-1]; recipient.sent.Contains(dealer) {
+			sendTime = recipient.sendTimes[dealer-1]
 		}
-		if d.now < state.quorumTime+grace {
-			return false, state.quorumTime + grace
-		}
-		d.requestJustification(dealer, d.chooseRecipients(unserved))
+		end = max(end, sendTime+window)
 	}
-	return false, state.requestTime + d.getJustificationTimeout()
+	return end
+}
+
+// requestJustifications asks each dealer that t members have accepted. A justification costs more than the rest of the
+// session, so members that are known to be running first get a grace period.
+func (d *dispute) requestJustifications(dealers protocol.IndexSet) {
+	running := d.findRunningMembers()
+	for dealer := range dealers.All() {
+		state := &d.dealers[dealer-1]
+		if unserved := d.findUnserved(state); state.stage == stageAccepted && unserved != 0 &&
+			(unserved&running&^state.rejectedBy == 0 || d.hasPassed(state.quorumTime+d.getGracePeriod())) {
+			d.requestJustification(dealer, d.chooseRecipients(unserved))
+		}
+	}
+}
+
+// updateProofDeadline starts the grace period of the dealers that are still proving, once t others have answered. It
+// scales with the duration of those answers, and lasts at least until a quarter of the window before the deadline.
+func (d *dispute) updateProofDeadline(dealers protocol.IndexSet) {
+	answerCount, duration := 0, d.observedDelay
+	for dealer := range dealers.All() {
+		if state := &d.dealers[dealer-1]; d.findUnserved(state) == 0 {
+			answerCount++
+		} else if state.justification != nil {
+			answerCount, duration = answerCount+1, max(duration, state.answerTime-state.requestTime)
+		}
+	}
+	if answerCount < int(d.session.Threshold) {
+		d.proofDeadline = 0
+	} else if d.proofDeadline == 0 {
+		d.proofDeadline = max(d.now+min(2*duration, maxComplaintWindow), d.getDeadline()-d.getComplaintWindow()/4)
+	}
 }

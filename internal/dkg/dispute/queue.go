@@ -2,98 +2,106 @@ package dispute
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 )
 
-// redrawCheckInterval is how often a queued dispute looks for offline members.
-const redrawCheckInterval = 100 * time.Millisecond
-
-// suspectedFailureDisputeCount limits disputes while many operators are going offline, so that checkRedraw takes the
-// rest.
-const suspectedFailureDisputeCount = 6
-
-// enterDispute queues the session for a dispute slot.
-func (a *Arbiter) enterDispute(s *arbitratedSession) {
-	if s.dispute == nil {
-		s.dispute = newDispute(a, s)
+// requireDispute ends the unanimous attempt, and makes the session's dispute due unless that has started.
+func (a *Arbiter) requireDispute(s *arbitratedSession) {
+	if s.phase < PhaseDisputed {
+		a.releaseCoordinators(s, true)
+		a.queueDispute(s, 0)
 	}
-	s.phase = PhaseDisputeQueued
-	s.timer.StopTimer()
-	a.releaseCoordinators(s, true)
-	a.disputeQueue = append(a.disputeQueue, s)
-	a.startQueuedDisputes()
-	if s.phase == PhaseDisputeQueued && s.allowRedraw {
+}
+
+// queueDispute makes the session's dispute due after wait, unless that has started. All waits of a session together
+// are limited to dkg.MaxMemberWait.
+func (a *Arbiter) queueDispute(s *arbitratedSession, wait time.Duration) {
+	now := a.config.Loop.Now()
+	switch s.phase {
+	case PhaseCoordinated:
+		s.timer.StopTimer()
+		s.phase, s.queueTime = PhaseDisputeQueued, now
+	case PhaseDisputeQueued:
+		a.leaveDispute(s)
+	default:
+		return
+	}
+	s.dueTime = min(now+wait, s.queueTime+dkg.MaxMemberWait)
+	index := sort.Search(len(a.disputeQueue), func(index int) bool { return a.disputeQueue[index].dueTime > s.dueTime })
+	a.disputeQueue = slices.Insert(a.disputeQueue, index, s)
+	a.StartQueuedDisputes()
+	a.checkRedraw(s)
+}
+
+// StartQueuedDisputes starts the disputes that are due, and with idle cores all others, up to the limit.
+func (a *Arbiter) StartQueuedDisputes() {
+	eventloop.StopTimer(a.queueTimer)
+	for len(a.disputeQueue) > 0 {
+		s := a.disputeQueue[0]
+		if wait := s.dueTime - a.config.Loop.Now(); wait > 0 && (s.hasCertificate || !a.config.Admission.IsIdle()) {
+			a.queueTimer = a.config.Loop.Schedule(wait, a.StartQueuedDisputes)
+			return
+		}
+		if !a.startDispute(s) {
+			return
+		}
+	}
+}
+
+// startDispute takes a session from the queue, or reports false if disputes are at their limit.
+func (a *Arbiter) startDispute(s *arbitratedSession) bool {
+	if s.isProposing { // A failure of the proposal queues the session again.
+		a.leaveDispute(s)
+		return true
+	}
+	if s.releasePermit = a.config.Admission.AcquireDisputePermit(); s.releasePermit == nil {
+		return false
+	}
+	a.leaveDispute(s)
+	a.statistics.ActiveDisputes++
+	s.phase, s.progress.MissingDealers, s.progress.MissingMembers = PhaseDisputed, s.GetAllIndices(), s.GetAllIndices()
+	a.assignRunner(s, a.chooseRunner(s))
+	return true
+}
+
+// HasDueDisputes reports whether a dispute that is due waits for a permit. A new session would take processor time from
+// it.
+func (a *Arbiter) HasDueDisputes() bool {
+	return len(a.disputeQueue) > 0 && a.disputeQueue[0].dueTime <= a.config.Loop.Now()
+}
+
+// HandleAvailabilityChange must be called after the ledger has marked operators offline.
+func (a *Arbiter) HandleAvailabilityChange() {
+	for _, s := range dkg.ListByOpenIndex(a.sessions) {
 		a.checkRedraw(s)
 	}
 }
 
-// checkRedraw aborts a queued dispute once the ledger explains it by an offline member. When a failure
-// domain fails, nearly every open session has one, and a new session costs a tenth of a dispute.
+// checkRedraw ends the wait for offline members. It aborts a session that has lost more than f, or whose dispute
+// cannot start: when a failure domain fails, nearly every open session has one, and a new session costs a tenth of a
+// dispute.
 func (a *Arbiter) checkRedraw(s *arbitratedSession) {
-	if dkg.SelectIndices(s.Members, a.config.Ledger.IsOffline) == 0 || s.dispute.pendingCount > 0 {
-		s.timer.RestartTimer(a.config.Loop, redrawCheckInterval, func() { a.checkRedraw(s) })
+	offline := dkg.SelectIndices(s.Members, a.config.Ledger.IsOffline)
+	if offline == 0 || s.hasCertificate || s.hasDisputeResult {
 		return
 	}
-	s.allowRedraw = false
-	a.leaveDispute(s)
-	a.abortSession(s, AbortMemberOffline)
-}
-
-func (a *Arbiter) startQueuedDisputes() {
-	maxDisputes := a.config.MaxDisputes
-	if a.config.IsFailureSuspected != nil && a.config.IsFailureSuspected() {
-		maxDisputes = min(maxDisputes, suspectedFailureDisputeCount)
-	}
-	for a.statistics.ActiveDisputes < maxDisputes {
-		index := slices.IndexFunc(a.disputeQueue, func(s *arbitratedSession) bool {
-			coordinator := s.getCoordinator()
-			return coordinator == nil || 3*coordinator.disputeCount < 2*maxDisputes
-		})
-		if index < 0 {
-			return
-		}
-		s := a.disputeQueue[index]
-		a.disputeQueue = slices.Delete(a.disputeQueue, index, index+1)
-		a.statistics.Disputes++
-		a.countDispute(s, 1)
-		s.phase = PhaseDisputed
-		s.dispute.startRounds()
+	isBlocked := s.phase == PhaseDisputeQueued && !a.startDispute(s)
+	if s.AllowRedraw && (isBlocked || offline.Count() > s.GetFaultLimit()) {
+		s.AllowRedraw = false
+		a.AbortSession(s.SessionID, Abort{Reason: AbortMemberOffline})
 	}
 }
 
-func (a *Arbiter) countDispute(s *arbitratedSession, change int) {
-	a.statistics.ActiveDisputes += change
-	if coordinator := s.getCoordinator(); coordinator != nil {
-		coordinator.disputeCount += change
-	}
-}
-
-// leaveDispute frees the session's dispute slot or queue entry.
+// leaveDispute frees the session's permit or queue entry.
 func (a *Arbiter) leaveDispute(s *arbitratedSession) {
-	if s.phase == PhaseDisputeQueued {
-		a.disputeQueue = slices.DeleteFunc(a.disputeQueue, func(queued *arbitratedSession) bool { return queued == s })
-	} else if s.dispute != nil && s.dispute.round != roundQueued {
-		a.statistics.Accusations += s.dispute.countAccusations()
-		a.countDispute(s, -1)
+	if s.phase == PhaseDisputed {
+		a.statistics.ActiveDisputes--
+		s.releasePermit(s.hasDisputeResult)
+	} else if index := slices.Index(a.disputeQueue, s); index >= 0 {
+		a.disputeQueue = slices.Delete(a.disputeQueue, index, index+1)
 	}
-}
-
-// admitDisputeMessage returns the running dispute of a session if operator takes part and has budget left, and charges
-// one message.
-func (a *Arbiter) admitDisputeMessage(id protocol.SessionID, operator signature.PublicKey) *dispute {
-	s := a.sessions[id]
-	if s == nil || s.phase != PhaseDisputed {
-		return nil
-	}
-	if dealer, member := s.FindRoles(operator); dealer == 0 && member == 0 {
-		return nil
-	}
-	if s.dispute.messageCounts[operator]++; s.dispute.messageCounts[operator] > disputeMessageBudget {
-		return nil
-	}
-	return s.dispute
 }

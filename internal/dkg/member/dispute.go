@@ -1,6 +1,8 @@
 package member
 
 import (
+	"slices"
+
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
@@ -16,14 +18,8 @@ func (m *Member) handleDisputeUpdate(s *session, runner signature.PublicKey, upd
 	if update.NeedDealing {
 		m.sendDealing(s, runner)
 	}
-	if s.receiver != nil && len(update.Dealings) > 0 {
-		// Earlier evidence may have gone to another replica, or have been lost. It must precede the acknowledgement.
-		for index := range update.Dealings {
-			if submission := s.evidence[update.Dealings[index].Header.Dealer]; submission != nil {
-				m.config.Sender.Send(runner, submission)
-			}
-		}
-		m.config.Sender.Send(runner, m.answerDealings(s, update))
+	if rejected := m.answerDealings(s, runner, update); rejected != 0 {
+		m.config.Sender.Send(runner, &message.DealingRejection{SessionID: s.SessionID, Dealers: rejected})
 	}
 	if dealer, _ := s.FindRoles(m.config.SigningKey); dealer == 0 || m.replayFilter.isClosed(s.Descriptor) {
 		return
@@ -39,6 +35,23 @@ func (m *Member) handleDisputeUpdate(s *session, runner signature.PublicKey, upd
 		if replica.Key != runner {
 			m.config.Sender.Send(replica.Key, &message.SessionQuery{SessionID: s.SessionID, OpenIndex: s.OpenIndex})
 		}
+	}
+}
+
+// handleRelayedUpdate answers only a session's first one, so that coordinators cannot exhaust the member's message
+// budget at the runner. They cannot withdraw an acceptance either.
+func (m *Member) handleRelayedUpdate(relayed *message.RelayedUpdate) {
+	update := relayed.Update
+	if s := m.findSession(&update.Signed.Descriptor); s != nil && !s.hasRelayedUpdate {
+		s.hasRelayedUpdate = true
+		update.Dealings = slices.DeleteFunc(slices.Clone(update.Dealings), func(dealing protocol.Dealing) bool {
+			return s.accepted.Contains(dealing.Header.Dealer)
+		})
+		runner := m.config.Genesis.Referees[relayed.Runner].Key
+		if runner == s.lastRunner { // A later update of the runner has overtaken this one.
+			update.Held |= s.lastHeld
+		}
+		m.answerDealings(s, runner, &update)
 	}
 }
 
@@ -80,12 +93,24 @@ func (m *Member) sendJustification(s *session) {
 
 // answerDealings updates the accepted set, so that it refers to the runner's version of each dealing, and acknowledges
 // it. It checks every share itself: with a combination check, the runner could make it accept invalid ones.
-func (m *Member) answerDealings(s *session, update *message.DisputeUpdate) message.Message {
+// It returns the dealers of update that it neither accepts nor has evidence against.
+func (m *Member) answerDealings(
+	s *session, runner signature.PublicKey, update *message.DisputeUpdate,
+) protocol.IndexSet {
+	if s.receiver == nil || len(update.Dealings) == 0 {
+		return 0
+	}
+	s.lastRunner, s.lastHeld = runner, update.Held
 	if s.acceptedDigests == nil {
 		s.acceptedDigests = new(protocol.HeaderDigests)
 	}
+	var offered protocol.IndexSet
 	for index := range update.Dealings {
 		dealing := &update.Dealings[index]
+		if !s.GetAllIndices().Contains(dealing.Header.Dealer) {
+			continue
+		}
+		offered.Add(dealing.Header.Dealer)
 		dealer, digest := dealing.Header.Dealer, s.ComputeHeaderDigest(&dealing.Header)
 		if s.accepted.Contains(dealer) && s.acceptedDigests[dealer-1] == digest {
 			continue
@@ -96,8 +121,18 @@ func (m *Member) answerDealings(s *session, update *message.DisputeUpdate) messa
 			s.acceptedDigests[dealer-1] = digest
 		}
 	}
-	return &message.AcknowledgementSubmission{SessionID: s.SessionID,
-		Acknowledgement: s.receiver.CreateAcknowledgement(s.accepted&update.Held, s.acceptedDigests)}
+	accepted := s.accepted & update.Held
+	rejected := offered &^ accepted
+	// The outbox sends evidence only to the leader. The runner must have it before the acknowledgement.
+	for dealer := range rejected.All() {
+		if submission := s.evidence[dealer]; submission != nil {
+			m.config.Sender.Send(runner, submission)
+			rejected.Remove(dealer) // The complaint window must continue if the evidence is lost.
+		}
+	}
+	m.config.Sender.Send(runner, &message.AcknowledgementSubmission{SessionID: s.SessionID,
+		Acknowledgement: s.receiver.CreateAcknowledgement(accepted, s.acceptedDigests)})
+	return rejected
 }
 
 // checkDealing reports whether a dealing is acceptable. If not, it reports any offense that the dealing proves.

@@ -22,6 +22,9 @@ const (
 	maxAssumedBaseline = 500 * time.Millisecond
 	maxGrowthFactor    = 2.0
 	minGrowthFactor    = 0.25
+	// Up to maxDoublingCount sessions without queueing, the limit doubles. With long round trips, the ratio of the
+	// latencies would leave no capacity for the variance of arrivals.
+	maxDoublingCount = 32
 	// A session stalls after stallFactor times its target latency, and at least minStallTimeout.
 	stallFactor     = 4
 	minStallTimeout = 2 * time.Second
@@ -29,26 +32,31 @@ const (
 	maxStalledCount = 64
 )
 
-// Kind separates sessions whose latencies differ on an idle cluster.
+// Kind separates permits whose latencies differ on an idle cluster.
 type Kind uint8
 
-// The kinds of session.
+// A permit ends with its work complete, or with its session waiting for members in one of two phases.
 const (
-	KindUnanimous Kind = iota
-	KindDisputed
+	KindComplete Kind = iota
+	KindDealing
+	KindEndorsing
 
-	kindCount = 2
+	kindCount = 3
 )
 
-// Limiter adapts the number of open sessions so that the cluster is saturated and little more.
+// Limiter adapts the number of working sessions so that the cluster is saturated and little more.
 //
 // On a saturated cluster, latency is proportional to concurrency (Little's law). After each window
 // of sessions, the limit is therefore scaled by the ratio of the target to the median latency. The
-// target is a baseline plus a queueing delay. The baseline falls with any faster window, but
-// rises only in a window with at most MinLimit open sessions, so queueing never inflates it.
+// target is a baseline plus a queueing delay. The baseline falls with any faster window. It rises only
+// to a latency that is not queueing: one that persists with half as many sessions, or with at most MinLimit.
 type Limiter struct {
 	limit     int
 	baselines [kindCount]time.Duration // 0 until measured.
+	// minLatency is the longest wait that a permit may include on an idle cluster.
+	minLatency time.Duration
+	// references holds, by kind, the window that started the current series of reductions.
+	references [kindCount]reference
 	// running holds each *Permit that has not stalled, oldest first.
 	running      list.List
 	stalledCount int
@@ -57,6 +65,11 @@ type Limiter struct {
 	window      window
 	// meanLatency is the mean of the last window's medians, weighted by their sample counts.
 	meanLatency time.Duration
+}
+
+type reference struct {
+	median    time.Duration
+	peakCount int
 }
 
 type window struct {
@@ -71,8 +84,10 @@ type Permit struct {
 	element     *list.Element // Nil once the session has stalled.
 }
 
-// NewLimiter returns a limiter at InitialLimit.
-func NewLimiter() *Limiter { return &Limiter{limit: InitialLimit, meanLatency: maxQueueingDelay} }
+// NewLimiter returns a limiter at InitialLimit, which treats all latencies up to minLatency as equal.
+func NewLimiter(minLatency time.Duration) *Limiter {
+	return &Limiter{limit: InitialLimit, minLatency: minLatency, meanLatency: maxQueueingDelay}
+}
 
 // GetLimit returns the current limit.
 func (l *Limiter) GetLimit() int { return l.limit }
@@ -101,7 +116,7 @@ func (l *Limiter) Cancel(permit *Permit) {
 	}
 }
 
-// Release releases the permit of a session that issued its key at now.
+// Release releases the permit of a session whose work has ended or paused at now.
 func (l *Limiter) Release(permit *Permit, kind Kind, now time.Duration) {
 	l.Cancel(permit)
 	if permit.element != nil {
@@ -110,7 +125,7 @@ func (l *Limiter) Release(permit *Permit, kind Kind, now time.Duration) {
 }
 
 // ExpireStalled stops counting sessions that wait for something other than the processor, such as
-// unreachable members, so that they do not block all others. Each one counts as a slow dispute.
+// unreachable members, so that they do not block all others. Each one counts as a slow sample.
 func (l *Limiter) ExpireStalled(now time.Duration) {
 	timeout := max(minStallTimeout, stallFactor*computeTarget(slices.Max(l.baselines[:])))
 	for l.running.Len() > 0 {
@@ -121,7 +136,7 @@ func (l *Limiter) ExpireStalled(now time.Duration) {
 		l.running.Remove(permit.element)
 		permit.element = nil
 		l.stalledCount++
-		l.recordLatency(permit, KindDisputed, now)
+		l.recordLatency(permit, KindComplete, now)
 	}
 }
 
@@ -135,34 +150,31 @@ func (l *Limiter) recordLatency(permit *Permit, kind Kind, now time.Duration) {
 		return
 	}
 	latencies := &l.window.latencies
-	latencies[kind] = append(latencies[kind], max(now-permit.start, time.Millisecond))
-	if count := len(latencies[KindUnanimous]) + len(latencies[KindDisputed]); count >= max(MinLimit,
-		l.window.peakCount/2) {
+	latencies[kind] = append(latencies[kind], max(now-permit.start, l.minLatency, time.Millisecond))
+	count := len(latencies[KindComplete]) + len(latencies[KindDealing]) + len(latencies[KindEndorsing])
+	if count >= max(MinLimit, l.window.peakCount/2) {
 		l.adjustLimit(count)
 	}
 }
 
 func (l *Limiter) adjustLimit(sampleCount int) {
 	peakCount := l.window.peakCount
-	var targetSum, medianSum time.Duration
+	var baselineSum, targetSum, medianSum time.Duration
 	for kind, latencies := range l.window.latencies {
 		if len(latencies) == 0 {
 			continue
 		}
 		slices.Sort(latencies)
-		median, baseline := latencies[len(latencies)/2], &l.baselines[kind]
-		switch {
-		case peakCount <= MinLimit:
-			*baseline = median
-		case *baseline == 0:
-			*baseline = min(median, maxAssumedBaseline)
-		default:
-			*baseline = min(median, *baseline)
-		}
-		targetSum += time.Duration(len(latencies)) * computeTarget(*baseline)
-		medianSum += time.Duration(len(latencies)) * median
+		median, weight := latencies[len(latencies)/2], time.Duration(len(latencies))
+		l.updateBaseline(Kind(kind), median)
+		baselineSum += weight * l.baselines[kind]
+		targetSum += weight * computeTarget(l.baselines[kind])
+		medianSum += weight * median
 	}
 	factor := min(max(float64(targetSum)/float64(medianSum), minGrowthFactor), maxGrowthFactor)
+	if peakCount <= maxDoublingCount && 4*(medianSum-baselineSum) < targetSum-baselineSum {
+		factor = maxGrowthFactor
+	}
 	scaled := int(factor * float64(min(peakCount, l.limit)))
 	switch {
 	case factor < 1:
@@ -175,6 +187,27 @@ func (l *Limiter) adjustLimit(sampleCount int) {
 	l.meanLatency = medianSum / time.Duration(sampleCount)
 	l.roundNumber++
 	l.window = window{peakCount: min(l.CountActive(), l.limit)}
+}
+
+// updateBaseline also undoes the reductions that have not lowered the latency.
+func (l *Limiter) updateBaseline(kind Kind, median time.Duration) {
+	baseline, earlier, peakCount := &l.baselines[kind], &l.references[kind], l.window.peakCount
+	isUnchanged := 10*(median-earlier.median).Abs() < median
+	switch {
+	case peakCount <= MinLimit:
+		*baseline = median
+	case *baseline == 0:
+		*baseline = min(median, maxAssumedBaseline)
+	case isUnchanged && 2*peakCount <= earlier.peakCount && median < latencyObjective:
+		*baseline, l.limit = median, max(l.limit, earlier.peakCount)
+	default:
+		*baseline = min(median, *baseline)
+	}
+	if median <= computeTarget(*baseline) {
+		*earlier = reference{}
+	} else if !isUnchanged {
+		*earlier = reference{median, peakCount}
+	}
 }
 
 // computeTarget returns the median latency to aim for. It leaves half of the time between baseline

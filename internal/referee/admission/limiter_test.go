@@ -66,7 +66,7 @@ func (m *model) runWorkload(w workload, duration time.Duration) (rate float64, p
 var (
 	honestWorkload   = workload{coreCount: 32, cpuTime: 30 * time.Millisecond, fixedDelay: 20 * time.Millisecond}
 	disputedWorkload = workload{coreCount: 32, cpuTime: 430 * time.Millisecond, fixedDelay: 350 * time.Millisecond,
-		kind: KindDisputed}
+		kind: KindDealing}
 	distantWorkload = workload{coreCount: 32, cpuTime: 30 * time.Millisecond, fixedDelay: 600 * time.Millisecond}
 	smallWorkload   = workload{coreCount: 2, cpuTime: 150 * time.Millisecond, fixedDelay: 20 * time.Millisecond}
 )
@@ -82,7 +82,7 @@ func TestLimitConvergesToPeakRateWithBoundedLatency(t *testing.T) {
 		"cores are removed":       {honestWorkload, smallWorkload},
 	} {
 		t.Run(name, func(t *testing.T) {
-			m := &model{limiter: NewLimiter()}
+			m := &model{limiter: NewLimiter(0)}
 			for phase, w := range workloads {
 				m.runWorkload(w, time.Minute)
 				rate, p99 := m.runWorkload(w, 30*time.Second)
@@ -97,7 +97,7 @@ func TestLimitConvergesToPeakRateWithBoundedLatency(t *testing.T) {
 }
 
 func TestStalledSessionsReleaseBoundedCapacity(t *testing.T) {
-	limiter := NewLimiter()
+	limiter := NewLimiter(0)
 	var permits []*Permit
 	for now := time.Duration(0); now < time.Hour; now += time.Second {
 		limiter.ExpireStalled(now)
@@ -118,9 +118,9 @@ func TestStalledSessionsReleaseBoundedCapacity(t *testing.T) {
 }
 
 func TestUnusedLimitDoesNotGrow(t *testing.T) {
-	limiter := NewLimiter()
+	limiter := NewLimiter(0)
 	for now := time.Duration(0); now < time.Hour; now += time.Second {
-		limiter.Release(limiter.Acquire(now), KindUnanimous, now+30*time.Millisecond)
+		limiter.Release(limiter.Acquire(now), KindComplete, now+30*time.Millisecond)
 	}
 	if limiter.GetLimit() != InitialLimit {
 		t.Fatalf("limit is %d, expected %d", limiter.GetLimit(), InitialLimit)

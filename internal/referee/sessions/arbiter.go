@@ -1,6 +1,8 @@
 package sessions
 
 import (
+	"slices"
+
 	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -12,18 +14,14 @@ import (
 func (m *manager) startArbiter() {
 	c := m.Context
 	m.arbiter = dispute.NewArbiter(dispute.ArbiterConfig{
-		Genesis: c.Genesis, MaxDisputes: c.Settings.MaxDisputes,
-		Loop: c, Sender: c, Ledger: arbiterLedger{c}, Verifier: keyVerifier{c}, Logger: c.Logger,
-		OnMissingDealings:  m.countLateDealings,
-		IsFailureSuspected: func() bool { return m.pool.IsFailureSuspected },
-		ReportEvidence: func(evidence *protocol.Evidence, culprit signature.PublicKey, done func()) {
-			c.Publish(machine.VerdictRequested{Evidence: evidence, Culprit: culprit, Done: done})
-		},
+		Genesis: c.Genesis, ReplicaIndex: c.ReplicaIndex, Loop: c, Sender: c, Logger: c.Logger,
+		Ledger: arbiterLedger{c}, Verifier: keyVerifier{c}, Admission: m,
+		IsReplicaImpaired: c.IsReplicaImpaired, OnMissingDealings: m.countLateDealings,
 	})
 	machine.HandleEvent(c, func(machine.TermStarted) {
-		for _, coordinator := range c.Genesis.Coordinators {
-			if c.IsConnected(coordinator.Key) {
-				m.arbiter.HandleConnect(coordinator.Key)
+		for _, party := range slices.Concat(c.Genesis.Coordinators, c.Genesis.Referees) {
+			if c.IsConnected(party.Key) {
+				m.arbiter.HandleConnect(party.Key)
 			}
 		}
 	})
@@ -31,11 +29,12 @@ func (m *manager) startArbiter() {
 	machine.HandleEvent(c, func(peer machine.Disconnected) { m.arbiter.HandleDisconnect(peer.Key) })
 	machine.HandleEvent(c, func(event machine.JudgmentStarted) { m.arbiter.HoldSession(event.SessionID) })
 	machine.HandleEvent(c, func(event machine.JudgmentFinished) { m.arbiter.ReleaseSession(event.SessionID) })
-	routeToArbiter[*message.CertificateSubmission](m, machine.RoleCoordinator)
-	routeToArbiter[*message.DisputeRequest](m, machine.RoleCoordinator)
-	routeToArbiter[*message.DealResponse](m, machine.RoleOperator)
-	routeToArbiter[*message.AcknowledgementSubmission](m, machine.RoleOperator)
-	routeToArbiter[*message.JustificationSubmission](m, machine.RoleOperator)
+	machine.HandleEvent(c, func(event disputeAborted) { m.arbiter.AbortSession(event.sessionID, event.abort) })
+	routeMessage[*message.CertificateSubmission](c, machine.RoleCoordinator, m.handleArbiterMessage)
+	routeMessage[*message.DelayReport](c, machine.RoleCoordinator, m.handleArbiterMessage)
+	routeMessage[*message.DisputeRequest](c, machine.RoleCoordinator, m.handleArbiterMessage)
+	routeMessage[*message.DisputeProgress](c, machine.RoleReplica, m.handleArbiterMessage)
+	routeMessage[*message.DisputeResult](c, machine.RoleReplica, m.handleArbiterMessage)
 	machine.HandleStop(c, func() {
 		for _, total := range m.listArbiterTotals() {
 			c.Emit(total)
@@ -44,10 +43,15 @@ func (m *manager) startArbiter() {
 	})
 }
 
-func routeToArbiter[M message.Message](m *manager, role machine.Role) {
-	machine.HandleMessage(m.Context, role, func(from machine.Peer, received M) {
-		m.arbiter.HandleMessage(from.Key, received)
-	})
+func (m *manager) handleArbiterMessage(from signature.PublicKey, received message.Message) {
+	m.arbiter.HandleMessage(from, received)
+	m.openSessions() // A delayed session has freed its permit.
+}
+
+func routeMessage[M message.Message](
+	c *machine.Context, role machine.Role, handle func(signature.PublicKey, message.Message),
+) {
+	machine.HandleMessage(c, role, func(from machine.Peer, received M) { handle(from.Key, received) })
 }
 
 // keyVerifier implements dispute.KeyVerifier with the events of package verification.

@@ -9,7 +9,8 @@ var (
 	peakOpenSessionsMetric = machine.NewMetric("referee_open_sessions_peak", "Most sessions that were open at once.")
 	refusedRequestsMetric  = machine.NewMetric("referee_refused_requests_total",
 		"Requests that were told to retry or were refused.")
-	justificationsMetric    = machine.NewMetric("referee_justifications_total", "Verified justifications.")
+	runnerStallsMetric = machine.NewMetric("referee_runner_stalls_total",
+		"Disputes that the leader also ran, because a follower had stalled.")
 	coordinatorStallsMetric = machine.NewMetric("referee_coordinator_stalls_total",
 		"Sessions that were taken from a coordinator.")
 )
@@ -18,8 +19,7 @@ var (
 func (m *manager) listArbiterTotals() []machine.RecordMetric {
 	statistics := m.arbiter.GetStatistics()
 	return []machine.RecordMetric{
-		{Metric: machine.AccusationsMetric, Value: statistics.Accusations},
-		{Metric: justificationsMetric, Value: statistics.Justifications},
+		{Metric: runnerStallsMetric, Value: statistics.RunnerStalls},
 		{Metric: coordinatorStallsMetric, Value: statistics.CoordinatorStalls},
 	}
 }
@@ -37,7 +37,8 @@ func (m *manager) addMetrics(query *machine.MetricsQuery) {
 		query.AddFlag("referee_can_issue", "1 if the pool and the disks allow new sessions.", refused == nil)
 	}
 	query.AddSample("referee_open_sessions", "Open sessions.", uint64(len(m.sessions)))
-	query.AddSample("referee_session_limit", "Adaptive limit on open sessions.", uint64(m.limiter.GetLimit()))
+	query.AddSample("referee_session_limit", "Adaptive limit on working sessions.", uint64(m.limiter.GetLimit()))
+	query.AddSample("referee_dispute_limit", "Adaptive limit on running disputes.", uint64(m.disputeLimiter.GetLimit()))
 	query.AddSample("referee_queued_requests", "Requests that wait for admission.", uint64(m.queue.Count()))
 	query.AddSample("referee_open_disputes", "Disputes that are running or queued.", uint64(m.countDisputes()))
 }

@@ -30,8 +30,8 @@ const (
 	maxOverloadRetryDelay   = 5 * time.Second
 )
 
-// request is the demand for one generation of one vault's key. At any time it is in the queue, holds
-// a permit of the limiter, or waits for its timer between two sessions.
+// request is the demand for one generation of one vault's key. At any time it is in the queue, has
+// a session, or waits for its timer between two sessions.
 type request struct {
 	vaultHash  protocol.Digest
 	owner      ledger.Owner
@@ -162,9 +162,7 @@ func (m *manager) enqueueRequest(r *request) {
 
 // finishRequest removes a request that is not queued, and gives err to its waiters.
 func (m *manager) finishRequest(r *request, err error) {
-	if r.permit != nil {
-		m.limiter.Cancel(r.permit)
-	}
+	m.cancelPermit(r)
 	delete(m.requests, r.vaultHash)
 	m.notifyWaiters(r, err)
 }
@@ -201,11 +199,9 @@ func (m *manager) refuseWaitersIfUnavailable() {
 	m.wasRefusing = refused != nil
 }
 
-// openSessions admits queued requests up to the limit. While a failure is suspected it applies the lowest
-// limit, because most new sessions would become disputes. See journal/admission.md.
+// openSessions admits queued requests while the load allows it. See journal/admission.md.
 func (m *manager) openSessions() {
-	for m.queue.Count() > 0 && m.limiter.HasCapacity() && m.pool.IsSettled && (!m.pool.DrawsOverdueMembers ||
-		m.limiter.CountActive() < admission.MinLimit) {
+	for m.queue.Count() > 0 && m.hasCapacity() && m.pool.IsSettled {
 		r, _ := m.queue.Pop()
 		r.entry = nil
 		if r.waiters.CountWaiters() == 0 && m.Now() >= r.expiry {
@@ -277,8 +273,8 @@ func (m *manager) proposeProvenOpen(r *request, open *record.Open) {
 
 // reopenRequest queues a request again after its session was aborted for reason, or ends it.
 func (m *manager) reopenRequest(r *request, reason string) {
-	m.limiter.Cancel(r.permit)
-	r.permit, r.session, r.lastFailure = nil, nil, reason
+	m.cancelPermit(r)
+	r.session, r.lastFailure = nil, reason
 	switch {
 	case r.attemptCount >= maxAttemptCount:
 		m.finishRequest(r, refusal.NewWithDelay(refusal.TooFewOperators, refusal.UnavailableRetryDelay,

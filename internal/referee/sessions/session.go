@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -102,7 +103,8 @@ func (m *manager) arbitrateSession(s *openSession) {
 		return
 	}
 	m.Publish(machine.SessionStarted{Session: session.Session})
-	m.arbiter.StartSession(session, s.request.attemptCount == 1)
+	m.arbiter.StartSession(session,
+		dispute.SessionOptions{AllowRedraw: s.request.attemptCount == 1, IsResumed: s.isResumed})
 }
 
 func (m *manager) abortSession(s *openSession, reason string) {
@@ -139,17 +141,9 @@ func (m *manager) finishSession(result *ledger.Result) {
 		m.reopenRequest(r, body.Reason)
 	case *record.Issue:
 		m.countExclusions(result.ClosedSession, body.Key.GetQualified())
-		if !s.isResumed {
-			m.limiter.Release(r.permit, classifySession(result.ClosedSession), now)
-			r.permit = nil
+		if result.ClosedSession.State == ledger.SessionUnanimous {
+			m.releasePermit(s, admission.KindComplete)
 		}
 		m.finishRequest(r, nil)
 	}
-}
-
-func classifySession(closed *ledger.ClosedSession) admission.Kind {
-	if closed.State == ledger.SessionDisputed {
-		return admission.KindDisputed
-	}
-	return admission.KindUnanimous
 }

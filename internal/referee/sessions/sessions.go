@@ -2,7 +2,9 @@
 package sessions
 
 import (
+	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
@@ -13,7 +15,11 @@ type manager struct {
 	*machine.Context
 	arbiter *dispute.Arbiter
 	queue   admission.Queue[*request]
-	limiter *admission.Limiter
+	// limiter bounds the sessions that work toward unanimity, and disputeLimiter the running disputes. A session that
+	// waits for a member counts against neither.
+	limiter, disputeLimiter *admission.Limiter
+	// registry is the one whose availabilities the arbiter has seen.
+	registry *ledger.Registry
 	// requests holds, by vault hash, every request that is queued, in a session or between two.
 	requests     map[protocol.Digest]*request
 	requestCount uint64
@@ -34,7 +40,8 @@ type manager struct {
 func Start(c *machine.Context) {
 	m := &manager{
 		Context:         c,
-		limiter:         admission.NewLimiter(),
+		limiter:         admission.NewLimiter(0),
+		disputeLimiter:  admission.NewLimiter(dkg.MinComplaintWindow),
 		requests:        make(map[protocol.Digest]*request),
 		cancelByRequest: make(map[*machine.KeyRequest]func()),
 		sessions:        make(map[protocol.SessionID]*openSession),
@@ -59,6 +66,8 @@ func Start(c *machine.Context) {
 
 func (m *manager) handleTick(machine.Tick) {
 	m.limiter.ExpireStalled(m.Now())
+	m.disputeLimiter.ExpireStalled(m.Now())
+	m.arbiter.StartQueuedDisputes()
 	m.refuseWaitersIfUnavailable()
 	m.openSessions()
 }
@@ -75,6 +84,10 @@ func (m *manager) handleCommit(event machine.Committed) {
 		default:
 			m.abortAfterReplicaChange(result)
 		}
+	}
+	if registry := m.GetView().Registry; registry != m.registry {
+		m.registry = registry
+		m.arbiter.HandleAvailabilityChange()
 	}
 	m.openSessions()
 }

@@ -68,7 +68,7 @@ type job struct {
 
 // StartDispatcher starts the leader's machine that serves SignRequested.
 func StartDispatcher(c *machine.Context) {
-	d := &dispatcher{Context: c, reachability: machine.TrackReachability(c), limiter: admission.NewLimiter(),
+	d := &dispatcher{Context: c, reachability: machine.TrackReachability(c), limiter: admission.NewLimiter(0),
 		queued: make(map[*SignRequest]*admission.Entry[*SignRequest]), runs: make(map[message.RunID]*run),
 		coordinators: make([]coordinatorState, len(c.Genesis.Coordinators))}
 	machine.HandleEvent(c, d.handleRequest)
@@ -158,7 +158,7 @@ func (d *dispatcher) finishJob(j *job, result Signature, err error) {
 	d.jobs = slices.DeleteFunc(d.jobs, func(other *job) bool { return other == j })
 	d.Defer(func() { j.Done(result, err) })
 	if err == nil {
-		d.limiter.Release(j.permit, admission.KindUnanimous, d.Now())
+		d.limiter.Release(j.permit, admission.KindComplete, d.Now())
 	} else {
 		d.limiter.Cancel(j.permit)
 	}

@@ -3,14 +3,19 @@ package verdicts
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
+
+// forwardInterval is how long a follower waits for a verdict before it sends the leader the evidence again.
+const forwardInterval = 50 * time.Millisecond
 
 // judgeLedger implements dispute.JudgeLedger.
 type judgeLedger struct{ *machine.Context }
@@ -44,12 +49,44 @@ func findHeader(
 }
 
 func (j judgeLedger) ProposeVerdict(evidence *protocol.Evidence, done func(error)) {
+	command := j.NewCommand(&record.Convict{Evidence: *evidence})
+	if !j.IsLeader(j.ReplicaIndex) {
+		j.forwardEvidence(evidence, command, done)
+		return
+	}
 	// The check keeps self-incriminating evidence of keys that were never admitted out of the Raft log.
-	j.CheckAndPropose(j.NewCommand(&record.Convict{Evidence: *evidence}), func(_ uint64, err error) {
+	j.CheckAndPropose(command, func(_ uint64, err error) {
 		if _, isRejected := errors.AsType[*ledger.Rejection](err); err != nil && !isRejected {
 			err = fmt.Errorf("%w: %w", dispute.ErrProposalNotDecided, err)
 		}
 		done(err)
+	})
+}
+
+// forwardEvidence stands in for a follower's proposal of command. Only its own ledger tells it the result.
+func (j judgeLedger) forwardEvidence(evidence *protocol.Evidence, command *ledger.Command, done func(error)) {
+	view := j.GetView()
+	var verdict protocol.Verdict
+	var err error
+	j.Offload(func() {
+		if err = view.CheckCommand(command); err == nil {
+			verdict, err = evidence.Judge()
+		}
+	}, func() {
+		if err != nil {
+			done(err)
+			return
+		}
+		culprit := verdict.Culprit.SigningKey
+		if leader, isKnown := j.GetLeader(); isKnown {
+			j.Send(j.Genesis.Referees[leader].Key, &message.EvidenceSubmission{Culprit: culprit, Evidence: *evidence})
+		}
+		j.Schedule(forwardInterval, func() {
+			if !j.IsEjected(culprit) {
+				err = dispute.ErrProposalNotDecided
+			}
+			done(err)
+		})
 	})
 }
 

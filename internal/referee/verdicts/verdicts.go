@@ -8,7 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 )
 
-// Start starts the leader's machine.
+// Start starts the machine of every replica. A follower judges the evidence of its disputes, and forwards it.
 func Start(c *machine.Context) {
 	v := &evidenceHandler{Context: c}
 	v.judge = dispute.NewJudge(dispute.JudgeConfig{
@@ -18,6 +18,11 @@ func Start(c *machine.Context) {
 	})
 	machine.HandleEvent(c, func(event machine.SessionStarted) { v.judge.StartSession(event.Session) })
 	machine.HandleEvent(c, v.handleCommit)
+	machine.HandleEvent(c, func(event machine.DisputeFinished) {
+		if !c.IsLeader(c.ReplicaIndex) {
+			v.judge.FinishSession(event.SessionID)
+		}
+	})
 	machine.HandleEvent(c, func(request machine.VerdictRequested) {
 		v.judge.ProposeVerdict(request.Evidence, request.Culprit, func() { c.Defer(request.Done) })
 	})
@@ -26,8 +31,11 @@ func Start(c *machine.Context) {
 	})
 	machine.HandleMessage(c, machine.RoleOperator, v.handleEvidence)
 	machine.HandleMessage(c, machine.RoleCoordinator, v.handleEvidence)
+	machine.HandleMessage(c, machine.RoleReplica, v.handleEvidence)
 	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, late *message.LateHeader) {
-		v.judge.HandleMessage(from.Key, late)
+		if c.IsLeader(c.ReplicaIndex) {
+			v.judge.HandleMessage(from.Key, late)
+		}
 	})
 }
 
@@ -37,7 +45,7 @@ type evidenceHandler struct {
 }
 
 func (v *evidenceHandler) handleEvidence(from machine.Peer, submission *message.EvidenceSubmission) {
-	if from.Role == machine.RoleOperator && submission.Evidence.Complaint != nil {
+	if from.Role == machine.RoleOperator && submission.Evidence.Complaint != nil && v.IsLeader(v.ReplicaIndex) {
 		v.RecordMetric(machine.AccusationsMetric, 1)
 	}
 	v.judge.HandleMessage(from.Key, submission)

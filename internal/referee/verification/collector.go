@@ -17,7 +17,7 @@ const (
 	// LocalVerificationBurst. That saves a round trip while the load is low. Two other replicas verify the rest.
 	localVerificationInterval = 100 * time.Millisecond
 	// The runner asks further replicas after twice the recent upper bound of a response's delay, within these limits.
-	minResponseTimeout = 250 * time.Millisecond
+	minResponseTimeout = 150 * time.Millisecond
 	maxResponseTimeout = 2 * time.Second
 )
 
@@ -28,13 +28,26 @@ type collector struct {
 	*machine.Context
 	attempts    *machine.AttemptClock
 	replicas    replicaSelector
-	collections map[protocol.SessionID]*collection
+	collections map[attemptID]*collection
 	// localFullTime is when the token bucket of local verifications is full again.
 	localFullTime                 time.Duration
 	unanimousDelay, disputedDelay dkg.DelayEstimator
 }
 
-// collection is the state of one open session. Its arrays are indexed like the replicas of the genesis.
+// attemptID names the unanimous attempt of a session, or its dispute. The two can run at the same time.
+type attemptID struct {
+	sessionID  protocol.SessionID
+	isDisputed bool
+}
+
+// newAttemptID takes a nil draft for that of a unanimous attempt.
+func newAttemptID(session *protocol.Session, draft *protocol.KeyDraft) attemptID {
+	return attemptID{session.SessionID, draft != nil && draft.Dispute != nil}
+}
+
+func listAttemptIDs(id protocol.SessionID) [2]attemptID { return [2]attemptID{{id, false}, {id, true}} }
+
+// collection is the state of one attempt. Its arrays are indexed like the replicas of the genesis.
 type collection struct {
 	*protocol.Session
 	// earlyVerifier is the replica that works in parallel with the session's rounds, if hasEarlyVerifier is set.
@@ -71,42 +84,56 @@ type round struct {
 	timer        dkg.DeadlineTimer
 }
 
-// StartCollector starts the machine of a replica that closes sessions. It must stop with the one that does so.
+// StartCollector starts the machine of every replica.
 func StartCollector(context *machine.Context) {
 	c := &collector{Context: context, attempts: machine.TrackAttempts(context),
-		replicas: replicaSelector{Context: context}, collections: make(map[protocol.SessionID]*collection)}
+		replicas: replicaSelector{Context: context}, collections: make(map[attemptID]*collection)}
 	machine.HandleEvent(context, c.assignVerifier)
 	machine.HandleEvent(context, c.sendEarlyDraft)
 	machine.HandleEvent(context, c.startRound)
 	machine.HandleEvent(context, c.handleCommit)
+	machine.HandleEvent(context, func(machine.LeadershipChanged) {
+		for id := range c.collections {
+			if !id.isDisputed { // Only the leader closes unanimous sessions.
+				c.removeCollection(id)
+			}
+		}
+	})
+	machine.HandleEvent(context, func(event machine.DisputeFinished) {
+		c.removeCollection(attemptID{event.SessionID, true})
+	})
 	machine.HandleMessage(context, machine.RoleReplica, c.handleResponse)
 }
 
-func (c *collector) getCollection(session *protocol.Session) *collection {
-	if c.collections[session.SessionID] == nil {
-		c.collections[session.SessionID] = &collection{Session: session}
+func (c *collector) getCollection(session *protocol.Session, draft *protocol.KeyDraft) *collection {
+	id := newAttemptID(session, draft)
+	if c.collections[id] == nil {
+		c.collections[id] = &collection{Session: session}
 	}
-	return c.collections[session.SessionID]
+	return c.collections[id]
+}
+
+func (c *collector) removeCollection(id attemptID) {
+	if s := c.collections[id]; s != nil && s.round != nil {
+		c.endRound(s)
+	}
+	delete(c.collections, id)
 }
 
 func (c *collector) handleCommit(event machine.Committed) {
 	for _, result := range event.Results {
-		if result.ClosedSession == nil {
-			continue
+		if result.ClosedSession != nil {
+			c.removeCollection(attemptID{result.Session.ID, false})
 		}
-		if s := c.collections[result.Session.ID]; s != nil && s.round != nil {
-			c.endRound(s)
-		}
-		delete(c.collections, result.Session.ID)
 	}
 }
 
 // chooseEarlyVerifier returns nil if the session needs no second replica, or if none is available.
-func (c *collector) chooseEarlyVerifier(session *protocol.Session) *collection {
+func (c *collector) chooseEarlyVerifier(session *protocol.Session, draft *protocol.KeyDraft) *collection {
 	if !c.GetView().HasVersion3Rules() {
 		return nil
 	}
-	s := c.getCollection(session)
+	s := c.getCollection(session, draft)
 	if !s.hasEarlyVerifier || !c.replicas.isReliable(s.earlyVerifier) {
 		s.earlyVerifier, s.hasEarlyVerifier = c.replicas.chooseReplica(func(int) bool { return true })
 	}
@@ -120,7 +147,7 @@ func (c *collector) assignVerifier(event machine.CoordinatorAssigned) {
 	if !c.acquireLocalToken() {
 		return
 	}
-	if s := c.chooseEarlyVerifier(event.Session); s != nil {
+	if s := c.chooseEarlyVerifier(event.Session, nil); s != nil {
 		c.sendDraft(s, s.earlyVerifier, nil, nil)
 		c.Send(event.Coordinator, &message.VerifierAssignment{SessionID: s.SessionID, Replica: uint8(s.earlyVerifier)})
 	}
@@ -137,7 +164,7 @@ func (c *collector) acquireLocalToken() bool {
 }
 
 func (c *collector) sendEarlyDraft(event machine.KeyDrafted) {
-	if s := c.chooseEarlyVerifier(event.Session); s != nil {
+	if s := c.chooseEarlyVerifier(event.Session, event.Draft); s != nil {
 		c.sendDraft(s, s.earlyVerifier, event.Draft, event.Inputs)
 	}
 }
@@ -164,10 +191,13 @@ func newRequest(
 }
 
 func (c *collector) startRound(request machine.VerificationRequested) {
-	s := c.getCollection(request.Session)
+	s := c.getCollection(request.Session, request.Draft)
+	if s.round != nil {
+		c.endRound(s)
+	}
 	if !c.attempts.IsDue(s.Descriptor) { // Another leader has opened the session.
 		c.Schedule(minResponseTimeout, func() {
-			if c.collections[s.SessionID] == s {
+			if c.collections[newAttemptID(s.Session, request.Draft)] == s {
 				c.startRound(request)
 			}
 		})
@@ -232,7 +262,16 @@ func (c *collector) buildRecord(
 
 func (c *collector) handleResponse(from machine.Peer, response *message.KeyVerification) {
 	c.replicas.checkProbe(from.Index, response)
-	if s := c.collections[response.SessionID]; s != nil {
+	for _, id := range listAttemptIDs(response.SessionID) {
+		s := c.collections[id]
+		if s == nil {
+			continue
+		}
+		// A response to another draft must not replace one that the round still needs.
+		if known := s.responses[from.Index]; s.round != nil && known != nil && known.DraftDigest == s.round.draftDigest &&
+			response.DraftDigest != known.DraftDigest {
+			continue
+		}
 		if s.responses[from.Index] = response; s.round != nil {
 			c.advanceRound(s)
 		}

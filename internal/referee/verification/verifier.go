@@ -21,7 +21,7 @@ type verifier struct {
 	*machine.Context
 	attempts *machine.AttemptClock
 	// sessions is indexed by the runner's index in the genesis, so that one runner cannot disturb another.
-	sessions [protocol.RefereeCount]*simplelru.LRU[protocol.SessionID, *verifiedSession]
+	sessions [protocol.RefereeCount]*simplelru.LRU[attemptID, *verifiedSession]
 }
 
 type verifiedSession struct {
@@ -48,7 +48,7 @@ func StartVerifier(c *machine.Context) {
 	v := &verifier{Context: c, attempts: machine.TrackAttempts(c)}
 	for index := range v.sessions {
 		// NewLRU fails only for a size below 1.
-		v.sessions[index], _ = simplelru.NewLRU[protocol.SessionID, *verifiedSession](maxVerifiedSessionCount, nil)
+		v.sessions[index], _ = simplelru.NewLRU[attemptID, *verifiedSession](maxVerifiedSessionCount, nil)
 	}
 	machine.HandleEvent(c, v.handleCommit)
 	machine.HandleMessage(c, machine.RoleReplica, v.handleRequest)
@@ -60,7 +60,9 @@ func (v *verifier) handleCommit(event machine.Committed) {
 	for _, result := range event.Results {
 		if result.ClosedSession != nil {
 			for _, sessions := range v.sessions {
-				sessions.Remove(result.Session.ID)
+				for _, id := range listAttemptIDs(result.Session.ID) {
+					sessions.Remove(id)
+				}
 			}
 		}
 	}
@@ -71,10 +73,11 @@ func (v *verifier) handleRequest(from machine.Peer, request *message.KeyVerifica
 	if err != nil {
 		return
 	}
-	s, found := v.sessions[from.Index].Get(session.SessionID)
+	id := newAttemptID(session, request.Draft)
+	s, found := v.sessions[from.Index].Get(id)
 	if !found || s.Context != session.Context {
 		s = &verifiedSession{Session: session, runner: from.Key}
-		v.sessions[from.Index].Add(s.SessionID, s)
+		v.sessions[from.Index].Add(id, s)
 	}
 	for index := range request.Dealings {
 		if dealing := &request.Dealings[index]; s.GetAllIndices().Contains(dealing.Header.Dealer) {
@@ -108,7 +111,7 @@ func (v *verifier) handleEndorsement(from machine.Peer, endorsement *message.End
 // assembleCertificate adds a part to an announced session's certificate, and verifies that once it is complete.
 func (v *verifier) assembleCertificate(id protocol.SessionID, addPart func(*verifiedSession)) {
 	for _, sessions := range v.sessions {
-		s, found := sessions.Peek(id)
+		s, found := sessions.Peek(attemptID{id, false})
 		if !found || s.endorsements == nil {
 			continue
 		}

@@ -50,11 +50,11 @@ func TestVerifierChecksEveryPartOfADisputedDraft(t *testing.T) {
 		changed := protocoltest.Require(message.Decode(message.Append(nil, valid))).(*request)
 		change(changed)
 		// Another descriptor with the same session ID makes the verifier forget the previous case.
-		reset := &request{Descriptor: valid.Descriptor}
+		reset := &request{Descriptor: valid.Descriptor, Draft: valid.Draft}
 		reset.Descriptor.OpenIndex++
+		c.SendMessage(c.Followers[0].GetIdentityKey(), c.Followers[1].GetIdentityKey(), reset)
 		c.Loop.Advance(time.Second)
 		c.Sent = nil
-		c.SendMessage(c.Followers[0].GetIdentityKey(), c.Followers[1].GetIdentityKey(), reset)
 		c.SendMessage(c.Followers[0].GetIdentityKey(), c.Followers[1].GetIdentityKey(), changed)
 		c.Loop.Advance(100 * time.Millisecond)
 		response := refereetest.ListSent[*message.KeyVerification](c)[0]

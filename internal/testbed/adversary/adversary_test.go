@@ -166,7 +166,7 @@ func TestPerCommitteeFloodMakes210Accusations(t *testing.T) {
 	requireEqual(t, "qualified dealers", h.requireKey(cluster.NewSession(group.Ed25519)).GetQualified(),
 		protocol.NewIndexRange(31))
 	requireEqual(t, "cheater count", len(h.listReporters(cheat.StageInjected)), 10)
-	statistics := h.arbiter.GetStatistics()
+	statistics := h.arbiter.Runner.GetStatistics()
 	requireEqual(t, "accusations and justifications", [2]uint64{statistics.Accusations, statistics.Justifications},
 		[2]uint64{210, 21})
 }

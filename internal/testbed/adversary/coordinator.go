@@ -120,6 +120,12 @@ func (c *coordinator) Send(to signature.PublicKey, sent message.Message) {
 			altered.Certificate.Transcript = c.alterSums(s, m.Certificate.Transcript)
 			sent = &altered
 		}
+	case *message.DelayReport:
+		if s, found := c.sessions.Get(m.SessionID); found {
+			forged := *m
+			forged.Dealings = replaceDealings(m.Dealings, s.forgeries...)
+			sent = &forged
+		}
 	case *message.DisputeRequest:
 		if s, found := c.sessions.Get(m.SessionID); found {
 			sent = &message.DisputeRequest{SessionID: m.SessionID, Dealings: replaceDealings(m.Dealings, s.forgeries...)}

@@ -110,8 +110,8 @@ func newHarness(t *testing.T, cluster *protocoltest.Cluster, seed uint64, groups
 			Random: protocoltest.NewRandom(p.key.String()), Logger: logger})})
 	}
 	leader := &port{harness: h, key: genesis.Referees[0].Key}
-	h.arbiter = disputetest.NewLeader(dispute.ArbiterConfig{Genesis: genesis, MaxDisputes: 4, Loop: &h.loop,
-		Sender: leader, Ledger: h, Logger: logger}, cluster.VRFKey)
+	h.arbiter = disputetest.NewLeader(dispute.ArbiterConfig{Genesis: genesis, Loop: &h.loop,
+		Sender: leader, Ledger: h, Logger: logger}, 4, cluster.VRFKey)
 	for _, party := range genesis.Referees[1:] {
 		h.handlers[party.Key] = follower{port: &port{harness: h, key: party.Key}}
 	}

@@ -87,8 +87,19 @@ func (o *operator) HandleMessage(from signature.PublicKey, received message.Mess
 		}
 	case *message.DisputeUpdate:
 		if s := o.openSession(&m.Signed.Descriptor); s != nil {
-			o.handleUpdate(s, from, *m)
-			return
+			update := *m
+			if !o.rewriteUpdate(s, from, &update) {
+				return
+			}
+			received = &update
+		}
+	case *message.RelayedUpdate:
+		if s := o.openSession(&m.Update.Signed.Descriptor); s != nil {
+			relayed := *m
+			if !o.rewriteUpdate(s, o.Genesis.Referees[m.Runner].Key, &relayed.Update) {
+				return
+			}
+			received = &relayed
 		}
 	default:
 		if id, isProposal := getProposalSessionID(received); isProposal {
@@ -117,7 +128,8 @@ func (o *operator) admitProposal(s *operatorSession, coordinator signature.Publi
 	return true
 }
 
-func (o *operator) handleUpdate(s *operatorSession, leader signature.PublicKey, update message.DisputeUpdate) {
+// rewriteUpdate changes a runner's update, and reports whether the honest node may receive it.
+func (o *operator) rewriteUpdate(s *operatorSession, runner signature.PublicKey, update *message.DisputeUpdate) bool {
 	if s.victims != 0 && update.Held.Contains(s.dealer) {
 		o.reportStage(s, cheat.StageDelivered)
 	}
@@ -126,9 +138,9 @@ func (o *operator) handleUpdate(s *operatorSession, leader signature.PublicKey, 
 	switch s.group.Behavior {
 	case cheat.Silent:
 		o.reportStage(s, cheat.StageInjected)
-		return
+		return false
 	case cheat.WorstDelay:
-		s.delay.observeUpdate(&update)
+		s.delay.observeUpdate(update)
 	case cheat.AccusationFlood:
 		o.reportStage(s, cheat.StageInjected)
 		update.Held &^= s.honestDealers // Unlike a removed dealing, this keeps the combination check valid.
@@ -141,12 +153,12 @@ func (o *operator) handleUpdate(s *operatorSession, leader signature.PublicKey, 
 		s.constants.recordDealings(s.Session, update.Dealings)
 		update.NeedDealing = update.NeedDealing || s.dealing == nil && s.dealer != 0
 	case cheat.FalseAccusation:
-		o.accuseFalsely(s, leader, update.Dealings)
+		o.accuseFalsely(s, runner, update.Dealings)
 	}
 	update.Dealings = slices.DeleteFunc(slices.Clone(update.Dealings), func(dealing protocol.Dealing) bool {
 		return accused.Contains(dealing.Header.Dealer)
 	})
-	o.Handler.HandleMessage(leader, &update)
+	return true
 }
 
 // Send implements message.Sender.
@@ -168,6 +180,8 @@ func (o *operator) Send(to signature.PublicKey, sent message.Message) {
 	case *message.Endorsement:
 		s, deadline = o.findSession(m.SessionID), dkg.MinGracePeriod
 	case *message.AcknowledgementSubmission:
+		s, deadline = o.findSession(m.SessionID), dkg.MinComplaintWindow
+	case *message.DealingRejection:
 		s, deadline = o.findSession(m.SessionID), dkg.MinComplaintWindow
 	case *message.JustificationSubmission:
 		if s, deadline = o.findSession(m.SessionID), dkg.MinComplaintWindow; s != nil {

@@ -1,0 +1,50 @@
+package coordinator
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+// reportDelay lets the leader start a dispute beside the current phase, which continues.
+func (c *Coordinator) reportDelay(s *coordinatedSession) {
+	now, wait := c.config.Loop.Now(), dkg.MaxMemberWait
+	for index := range (s.awaited &^ s.answered).All() {
+		operator := s.getCommittee()[index-1].SigningKey
+		c.responses.RecordRequest(operator, now)
+		wait = min(wait, c.lateness.recordOverdue(operator, s.SessionID, s.phaseStart, now))
+	}
+	s.isDelayReported = true
+	c.restartExpiry(s)
+	c.config.Sender.Send(s.leader, &message.DelayReport{SessionID: s.SessionID, Dealings: s.takeUnreported(),
+		IsEndorsing: s.phase == phaseEndorsing, WaitMilliseconds: uint16(wait.Milliseconds())})
+}
+
+// requestDispute ends the unanimous attempt.
+func (c *Coordinator) requestDispute(s *coordinatedSession) {
+	c.submitResult(s, &message.DisputeRequest{SessionID: s.SessionID, Dealings: s.takeUnreported()})
+}
+
+// takeUnreported returns the dealings that no earlier call has returned.
+func (s *coordinatedSession) takeUnreported() []protocol.Dealing {
+	dealings := s.listDealings(s.GetAllIndices() &^ s.reported)
+	for index := range dealings {
+		s.reported.Add(dealings[index].Header.Dealer)
+	}
+	return dealings
+}
+
+// relayDealings serves a session's first request.
+func (c *Coordinator) relayDealings(from signature.PublicKey, request *message.RelayRequest) {
+	s, runner := c.sessions[request.SessionID], protocol.FindParty(c.config.Genesis.Referees, from)
+	if s == nil || runner < 0 || s.hasRelayed {
+		return
+	}
+	s.hasRelayed = true
+	update := &message.RelayedUpdate{Runner: uint8(runner), Update: message.DisputeUpdate{Signed: s.Signed,
+		Held: request.Dealers, Dealings: s.listDealings(request.Dealers)}}
+	for member := range (request.Members & s.GetAllIndices()).All() {
+		c.config.Sender.Send(s.GetMember(member).SigningKey, update)
+	}
+}

@@ -1,0 +1,157 @@
+package dkg_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+)
+
+// measureSession returns the duration of a new session in which the given members send nothing.
+func (h *harness) measureSession(silent protocol.IndexSet) time.Duration {
+	s, startTime := h.cluster.NewSession(group.Ed25519), h.loop.Now()
+	h.filter = func(e *envelope) { dropFrom(s, e, silent) }
+	h.requireKey(s, allSeven&^silent)
+	return h.closeTime - startTime
+}
+
+// newHarnessWithUnresponsiveMember returns a harness whose runner does not wait for member 7.
+func newHarnessWithUnresponsiveMember(t *testing.T) *harness {
+	t.Parallel()
+	h := newHarness(t, protocoltest.NewCluster(7, 7, 5))
+	for sessionIndex := range 4 {
+		if duration := h.measureSession(0b1000000); (duration >= dkg.MinComplaintWindow) != (sessionIndex < 3) {
+			t.Fatalf("session %d took %v, expected a complaint window in the first three only", sessionIndex, duration)
+		}
+	}
+	return h
+}
+
+// requireSlowVictimDisqualifies has dealer 1 cheat a victim that needs nearly a complaint window for each answer.
+func (h *harness) requireSlowVictimDisqualifies(victim, silent protocol.IndexSet) {
+	s := h.cluster.NewSession(group.Ed25519)
+	s.Dealings[0] = s.CorruptShares(1, victim, 1)
+	h.filter = func(e *envelope) {
+		if substituteDealings(s, e); isSentBy(s, e, victim) {
+			e.Delay = dkg.MinComplaintWindow - 10*linkDelay
+		}
+		if relayed, isRelayed := e.Message.(*message.RelayedUpdate); isRelayed &&
+			victim.Contains(protocol.FindIndex(s.Members, e.To)) {
+			censored := *relayed
+			censored.Update.Dealings = relayed.Update.Dealings[1:]
+			e.Message = &censored
+		}
+		if _, isDealing := e.Message.(*message.DealResponse); isDealing && h.arbiter.IsBusy {
+			e.Delay = linkDelay
+		}
+		dropFrom(s, e, silent)
+	}
+	h.startSession(s)
+	h.loop.Advance(time.Minute)
+	h.requireEjected(s, 0b1, protocol.OffenseInvalidShare)
+	if h.outcomes[s.SessionID].Record.GetQualified().Contains(1) {
+		h.t.Fatal("the cheater qualified although its victim complained within the window")
+	}
+}
+
+func TestUnresponsiveMemberShortensNoOtherWindow(t *testing.T) {
+	newHarnessWithUnresponsiveMember(t).requireSlowVictimDisqualifies(0b0100000, 0b1000000)
+}
+
+func TestAnswerAfterTheClosingRestoresTheWindow(t *testing.T) {
+	h := newHarnessWithUnresponsiveMember(t)
+	s := h.cluster.NewSession(group.Ed25519)
+	h.filter = func(e *envelope) {
+		if isSentBy(s, e, 0b1000000) {
+			e.Delay = 10 * time.Second
+		}
+	}
+	h.requireKey(s, 0b0111111)
+	h.requireSlowVictimDisqualifies(0b1000000, 0)
+}
+
+func TestUnresponsiveVictimGetsItsShareAndEjectsAfterTheIssue(t *testing.T) {
+	h := newHarnessWithUnresponsiveMember(t)
+	s := h.cluster.NewSession(group.Ed25519)
+	s.Dealings[0] = s.CorruptShares(1, 0b1000000, 1)
+	h.filter = func(e *envelope) {
+		if substituteDealings(s, e); isSentBy(s, e, 0b1000000) {
+			e.Delay = 200 * time.Millisecond
+		}
+	}
+	h.requireKey(s, 0b0111111)
+	h.requireEjected(s, 0b1, protocol.OffenseInvalidShare)
+}
+
+func TestCoordinatorsCannotMakeAMemberUnresponsive(t *testing.T) {
+	h := newHarness(t, protocoltest.NewCluster(7, 7, 5))
+	for range 8 {
+		s := h.cluster.NewSession(group.Ed25519)
+		h.filter = func(e *envelope) {
+			if e.To != h.leader {
+				dropFrom(s, e, 0b1000000)
+			}
+		}
+		h.requireKey(s, allSeven)
+	}
+	h.requireSlowVictimDisqualifies(0b1000000, 0)
+}
+
+func TestCoordinatorThatRelaysNoInvalidShareShortensNoWindow(t *testing.T) {
+	h := newHarness(t, protocoltest.NewCluster(7, 7, 5))
+	h.arbiter.IsBusy = true
+	h.requireSlowVictimDisqualifies(0b0100000, 0b1000000)
+}
+
+func TestBusyRunnerSendsBodiesOnlyToMembersThatHaveNotAcknowledged(t *testing.T) {
+	cluster := protocoltest.NewCluster(7, 7, 5)
+	h, s := newHarness(t, cluster), cluster.NewSession(group.Ed25519)
+	h.arbiter.IsBusy = true
+	var recipients protocol.IndexSet
+	h.filter = func(e *envelope) {
+		if update, isUpdate := e.Message.(*message.DisputeUpdate); isUpdate && len(update.Dealings) > 0 {
+			recipients.Add(protocol.FindIndex(s.Members, e.To))
+		}
+		dropFrom(s, e, 0b1000000)
+	}
+	if h.requireKey(s, 0b0111111); recipients != 0b1000000 {
+		t.Fatalf("the runner sent bodies to members %v, expected only 7", recipients.ListIndices())
+	}
+}
+
+func TestLateDealingsAreAwaitedWhileFewerThanThresholdQualify(t *testing.T) {
+	runVariants(t, func(_ *testing.T, h *harness, s *protocoltest.Session) {
+		h.filter = func(e *envelope) {
+			switch e.Message.(type) {
+			case *message.JustificationSubmission:
+				dropFrom(s, e, 0b1)
+			case *message.DealResponse:
+				if isSentBy(s, e, 0b10) {
+					e.Delay = time.Second
+				}
+			}
+			dropFrom(s, e, 0b1000000)
+		}
+		h.requireKey(s, 0b0111110)
+	})
+}
+
+func TestRejectionEndsOnlyItsSendersWindow(t *testing.T) {
+	runVariants(t, func(_ *testing.T, h *harness, s *protocoltest.Session) {
+		s.Dealings[0] = s.CorruptShares(1, 0b1000000, 1)
+		h.filter = func(e *envelope) {
+			if _, isJustification := e.Message.(*message.JustificationSubmission); isJustification {
+				h.arbiter.HandleMessage(s.GetMember(1).SigningKey,
+					&message.DealingRejection{SessionID: s.SessionID, Dealers: allSeven})
+			}
+			if substituteDealings(s, e); isSentBy(s, e, 0b1000000) {
+				e.Delay = 200 * time.Millisecond
+			}
+		}
+		h.requireKey(s, 0b0111110)
+	})
+}

@@ -1,0 +1,84 @@
+package dispute
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+func (a *Arbiter) getLocalRunner() *worker { return a.runners.workers[a.config.ReplicaIndex] }
+
+// chooseRunner returns the least loaded replica. In a tie it is the leader, which saves a round trip. Before protocol
+// version 3 it always is, because nobody else would verify a follower's result.
+func (a *Arbiter) chooseRunner(s *arbitratedSession) *worker {
+	local := a.getLocalRunner()
+	return a.runners.chooseWorker(a.config.Loop.Now(), func(w *worker) bool {
+		return w == local || s.Version >= protocol.Version3 && w.sessionCount < local.sessionCount &&
+			!a.config.IsReplicaImpaired(w.index)
+	})
+}
+
+// assignRunner starts the session's dispute on runner, or asks it for its result again.
+func (a *Arbiter) assignRunner(s *arbitratedSession, runner *worker) {
+	request := &message.DisputeAssignment{Signed: s.Signed, Dealings: s.dealings}
+	// A relay spares the runner's link, but costs a network delay, and a second window for a member that it misses.
+	if len(s.runners) == 0 && len(s.coordinators) == 1 && !s.coordinators[0].isReleased &&
+		s.Version >= protocol.Version3 && !a.config.Admission.IsIdle() {
+		request.Coordinator = s.coordinators[0].Key
+	}
+	current := s.runners.findAssignment(runner.Key)
+	if current == nil {
+		current = a.runners.newAssignment(runner, a.config.Loop.Now())
+		s.runners = append(s.runners, current)
+	}
+	a.config.Sender.Send(runner.Key, request)
+	a.watchRunner(s, current)
+}
+
+// watchRunner makes the leader run the dispute too, if a follower's heartbeats stop or its result is overdue.
+func (a *Arbiter) watchRunner(s *arbitratedSession, current *assignment) {
+	if s.timer.StopTimer(); s.runners.getLatestWorker() == a.getLocalRunner() {
+		return
+	}
+	resultTimeout := current.startTime + a.computeStallTimeout(&a.disputeDelay, false) - a.config.Loop.Now()
+	s.timer.RestartTimer(a.config.Loop, max(0, min(resultTimeout, a.computeStallTimeout(&a.progressDelay, true))), func() {
+		current.recordStall(a.config.Loop.Now())
+		a.statistics.RunnerStalls++
+		a.assignRunner(s, a.getLocalRunner())
+	})
+}
+
+func (a *Arbiter) handleProgress(from signature.PublicKey, progress *message.DisputeProgress) {
+	s, now := a.sessions[progress.SessionID], a.config.Loop.Now()
+	if s == nil || s.hasDisputeResult {
+		return
+	}
+	if source := s.runners.findAssignment(from); source != nil {
+		s.progress.MissingDealers = progress.MissingDealers & s.GetAllIndices()
+		s.progress.MissingMembers = progress.MissingMembers & s.GetAllIndices()
+		a.progressDelay.AddSample(max(now-source.lastTime, progressInterval))
+		source.lastTime = now
+		a.watchRunner(s, source)
+	}
+}
+
+// handleResult proposes a runner's key. A follower has one result, and one more for each ejection that outdates it.
+func (a *Arbiter) handleResult(from signature.PublicKey, result *message.DisputeResult) {
+	s, runner := a.sessions[result.SessionID], a.runners.findWorker(from)
+	if s == nil || runner == nil {
+		return
+	}
+	source := s.runners.findAssignment(from)
+	if s.resultCounts[runner.index]++; runner != a.getLocalRunner() && (source == nil && !s.IsResumed ||
+		s.Version < protocol.Version3 || s.resultCounts[runner.index] > 1+s.GetFaultLimit()) {
+		return
+	}
+	if source != nil && !s.hasDisputeResult {
+		s.hasDisputeResult = true
+		s.timer.StopTimer()
+		source.recordFirstResult(a.config.Loop.Now())
+		a.disputeDelay.AddSample(source.lastResultTime - source.startTime)
+	}
+	a.issueKey(s, &protocol.VerifiedKey{Record: &result.Record, Recovery: result.Recovery,
+		Verifications: result.Verifications})
+}

@@ -1,0 +1,118 @@
+package dispute
+
+import (
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+// serveInterval batches dealings that arrive one by one, so that members sign few acknowledgements.
+const serveInterval = 20 * time.Millisecond
+
+// collectDealings ends the first two rounds: it requests the dealings that the assignment lacked, and serves the first
+// t. Those of an assignment have had their grace period at the coordinator.
+func (d *dispute) collectDealings() {
+	s := d.session
+	hasQuorum := d.held.Count() >= int(s.Threshold)
+	if d.round == roundVerifying {
+		if d.pendingCount > 0 {
+			return
+		}
+		d.round = roundCollecting
+		d.broadcastUpdate(0)
+	} else if hasQuorum && d.collectionDeadline == 0 {
+		d.collectionDeadline = d.now + max(dkg.MinGracePeriod, d.now-d.startTime)
+	}
+	missing, _ := d.findMissing()
+	if !hasQuorum || missing&^d.unresponsiveDealers != 0 && !d.hasPassed(d.collectionDeadline) {
+		return
+	}
+	d.round, d.firstServeTime = roundAcknowledging, d.now
+	d.markServed()
+	if d.coordinator != (signature.PublicKey{}) {
+		// A member that has not dealt may have no link to the coordinator, and its window should start at once.
+		d.relay = message.RelayRequest{SessionID: s.SessionID, Dealers: d.served, Members: d.findRunningMembers()}
+		d.relayDeadline = d.now + max(dkg.MinComplaintWindow, 2*d.runner.acknowledgementDelay.GetUpperBound())
+		d.runner.config.Sender.Send(d.coordinator, &d.relay)
+	}
+}
+
+// findRunningMembers returns the members that have not already missed a grace period in this session.
+func (d *dispute) findRunningMembers() protocol.IndexSet {
+	members := d.session.GetAllIndices()
+	if !d.session.IsReshare() {
+		members = d.held | d.acknowledged
+	}
+	return members &^ (d.ejectedMembers | d.unresponsiveMembers)
+}
+
+func (d *dispute) markServed() {
+	for dealer := range (d.held &^ d.served).All() {
+		d.dealers[dealer-1].serveTime = d.now
+	}
+	d.served = d.held
+}
+
+// serveDealings sends each member the dealings that it has neither accepted nor been sent, unless the coordinator's
+// copies may still be in transit.
+func (d *dispute) serveDealings() {
+	if missing, _ := d.findMissing(); d.held != d.served &&
+		(missing&^d.unresponsiveDealers == 0 || d.hasPassed(max(d.firstServeTime, d.lastServeTime)+serveInterval)) {
+		d.lastServeTime = d.now
+		d.markServed()
+	}
+	for member := range (d.session.GetAllIndices() &^ d.ejectedMembers).All() {
+		state := &d.members[member-1]
+		unsent := d.served &^ (state.sent | state.getAccepted() | d.ejectedDealers)
+		if (d.relay.Members &^ d.acknowledged).Contains(member) && !d.hasPassed(d.relayDeadline) {
+			unsent = 0
+		}
+		if unsent != 0 {
+			d.sendUpdate(d.session.GetMember(member).SigningKey, unsent, false)
+		}
+	}
+}
+
+func (m *memberState) getAccepted() protocol.IndexSet {
+	if m.acknowledgement == nil {
+		return 0
+	}
+	return m.acknowledgement.Accepted
+}
+
+// sendUpdate sends an operator those of the offered dealings that it has not accepted.
+// With repeatRequests, it also asks for a dealing or a justification that the operator has not sent.
+func (d *dispute) sendUpdate(operator signature.PublicKey, offered protocol.IndexSet, repeatRequests bool) {
+	s := d.session
+	update := &message.DisputeUpdate{Signed: s.Signed, Held: d.served}
+	dealer, member := s.FindRoles(operator)
+	if dealer != 0 && repeatRequests && !d.ejectedDealers.Contains(dealer) {
+		state := &d.dealers[dealer-1]
+		update.NeedDealing = state.header == nil
+		if state.stage == stageRequested {
+			update.Recipients = state.recipients
+		}
+	}
+	if member != 0 && !d.ejectedMembers.Contains(member) {
+		state := &d.members[member-1]
+		offered &= d.served &^ (state.getAccepted() | d.ejectedDealers)
+		for dealer := range (offered &^ state.sent).All() {
+			state.sendTimes[dealer-1] = d.now
+		}
+		state.sent |= offered
+		update.Dealings = d.listDealings(offered)
+	}
+	if update.NeedDealing || update.Recipients != 0 || len(update.Dealings) > 0 {
+		d.runner.config.Sender.Send(operator, update)
+	}
+}
+
+// broadcastUpdate repeats every request.
+func (d *dispute) broadcastUpdate(offered protocol.IndexSet) {
+	for _, operator := range d.session.ListOperators() {
+		d.sendUpdate(operator, offered, true)
+	}
+}

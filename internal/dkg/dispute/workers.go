@@ -1,0 +1,131 @@
+package dispute
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+const (
+	// A worker has stalled after twice the recent upper bound of its delay, within these limits. The lower floor applies
+	// with idle cores.
+	minIdleStallTimeout = 150 * time.Millisecond
+	minStallTimeout     = time.Second
+	maxStallTimeout     = 20 * time.Second
+	// stallPenalty and workerWarmUp are how long others are preferred to a worker that stalled, or that has just
+	// connected and may not have its operators' links yet.
+	stallPenalty = 10 * time.Second
+	workerWarmUp = time.Second
+)
+
+// worker is a coordinator, or a replica as a runner of disputes.
+type worker struct {
+	protocol.Party
+	// index is that in the genesis.
+	index                           int
+	isConnected                     bool
+	penaltyDeadline, warmUpDeadline time.Duration
+	// sessionCount lasts until sessions close, so a coordinator that causes disputes gets fewer sessions.
+	sessionCount   int
+	lastAssignment uint64
+	lastResultTime time.Duration
+}
+
+type workerPool struct {
+	workers         []*worker
+	assignmentCount uint64
+}
+
+// assignment is one worker's part in one session.
+type assignment struct {
+	*worker
+	// startTime is that of the assignment, and lastTime that of the runner's latest message.
+	startTime, lastTime time.Duration
+	// messageCount counts a coordinator's reports and results.
+	messageCount           int
+	hasStalled, isReleased bool
+}
+
+// assignmentList is in order of time.
+type assignmentList []*assignment
+
+func newWorkerPool(parties []protocol.Party) (pool workerPool) {
+	for index, party := range parties {
+		pool.workers = append(pool.workers, &worker{Party: party, index: index})
+	}
+	return pool
+}
+
+func (p *workerPool) findWorker(key signature.PublicKey) *worker {
+	for _, w := range p.workers {
+		if w.Key == key {
+			return w
+		}
+	}
+	return nil
+}
+
+// chooseWorker prefers a candidate that has not stalled, then one that has warmed up, then the least loaded, then the
+// least recently used. It returns nil if none is connected.
+func (p *workerPool) chooseWorker(now time.Duration, isCandidate func(*worker) bool) (best *worker) {
+	var bestRank [3]uint64
+	for _, w := range p.workers {
+		rank := [3]uint64{1: uint64(w.sessionCount), 2: w.lastAssignment}
+		if now < w.penaltyDeadline {
+			rank[0] = 2
+		} else if now < w.warmUpDeadline {
+			rank[0] = 1
+		}
+		if w.isConnected && isCandidate(w) && (best == nil || slices.Compare(rank[:], bestRank[:]) < 0) {
+			best, bestRank = w, rank
+		}
+	}
+	return best
+}
+
+func (p *workerPool) newAssignment(w *worker, now time.Duration) *assignment {
+	p.assignmentCount++
+	w.sessionCount++
+	w.lastAssignment = p.assignmentCount
+	return &assignment{worker: w, startTime: now, lastTime: now}
+}
+
+func (a *assignment) recordStall(now time.Duration) {
+	a.hasStalled, a.penaltyDeadline = true, now+stallPenalty
+}
+
+// recordFirstResult lifts the penalty of a worker that has stalled, but was still faster than its replacement.
+func (a *assignment) recordFirstResult(now time.Duration) {
+	if a.lastResultTime = now; a.hasStalled {
+		a.penaltyDeadline = 0
+	}
+}
+
+// getLatestWorker returns nil for an empty list.
+func (l assignmentList) getLatestWorker() *worker {
+	if len(l) == 0 {
+		return nil
+	}
+	return l[len(l)-1].worker
+}
+
+func (l assignmentList) findAssignment(key signature.PublicKey) *assignment {
+	for _, candidate := range l {
+		if candidate.Key == key {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// computeStallTimeout uses the lower floor only if allowHedge is set, cores are idle and the usual delay is known.
+func (a *Arbiter) computeStallTimeout(delay *dkg.DelayEstimator, allowHedge bool) time.Duration {
+	floor := minStallTimeout
+	if allowHedge && delay.HasSample() && a.config.Admission.IsIdle() {
+		floor = minIdleStallTimeout
+	}
+	return dkg.ClampDuration(2*delay.GetUpperBound(), floor, maxStallTimeout)
+}

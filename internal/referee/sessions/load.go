@@ -1,0 +1,66 @@
+package sessions
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
+)
+
+const (
+	// maxIdleSessionCount is the most open sessions, waiting ones included, with which cores count as idle.
+	maxIdleSessionCount = 32
+	// maxOpenSessionCount bounds the memory of sessions that wait without a permit.
+	maxOpenSessionCount = 2 * admission.MaxLimit
+)
+
+// hasCapacity reports whether the load allows another session. Disputes that are due go first.
+func (m *manager) hasCapacity() bool {
+	return m.limiter.HasCapacity() && !m.arbiter.HasDueDisputes() && len(m.sessions) < maxOpenSessionCount
+}
+
+// IsIdle implements dispute.Admission.
+func (m *manager) IsIdle() bool { return len(m.requests) <= maxIdleSessionCount }
+
+// ReportDelay implements dispute.Admission. The session's duration so far depends only on its t-th answers.
+func (m *manager) ReportDelay(id protocol.SessionID, isEndorsing bool) {
+	if isEndorsing {
+		m.releasePermit(m.sessions[id], admission.KindEndorsing)
+	} else {
+		m.releasePermit(m.sessions[id], admission.KindDealing)
+	}
+}
+
+// releasePermit frees the session's permit, if it still has one, and samples its duration.
+func (m *manager) releasePermit(s *openSession, kind admission.Kind) {
+	if r := s.request; r.permit != nil && !s.isResumed {
+		m.limiter.Release(r.permit, kind, m.Now())
+		r.permit = nil
+	}
+	m.cancelPermit(s.request)
+}
+
+// cancelPermit frees the request's permit, if it has one.
+func (m *manager) cancelPermit(r *request) {
+	if r.permit != nil {
+		m.limiter.Cancel(r.permit)
+		r.permit = nil
+	}
+}
+
+// AcquireDisputePermit implements dispute.Admission.
+func (m *manager) AcquireDisputePermit() func(hasResult bool) {
+	limit := m.Settings.MaxDisputes
+	if m.GetView().HasVersion3Rules() {
+		limit *= protocol.RefereeCount
+	}
+	if !m.disputeLimiter.HasCapacity() || m.arbiter.GetStatistics().ActiveDisputes >= limit {
+		return nil
+	}
+	permit := m.disputeLimiter.Acquire(m.Now())
+	return func(hasResult bool) {
+		if hasResult {
+			m.disputeLimiter.Release(permit, admission.KindComplete, m.Now())
+		} else {
+			m.disputeLimiter.Cancel(permit)
+		}
+	}
+}
