@@ -96,6 +96,10 @@ func TestEvidenceIsResentUntilSettled(t *testing.T) {
 	f.sendFromReplica(2, &message.DisputeUpdate{Signed: session.Signed,
 		Dealings: []protocol.Dealing{*session.CorruptShares(3, protocol.NewIndexRange(1), 1)}})
 	f.loop.Advance(5 * networkDelay)
+	if count := len(listReceived[*message.EvidenceSubmission](f)); count != 1 {
+		t.Fatalf("the runner received %d submissions, expected 1", count)
+	}
+	f.received = nil
 
 	p = f.startProcess(p.crashProcess(0))
 	f.loop.Advance(time.Minute)

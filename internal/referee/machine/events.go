@@ -59,10 +59,6 @@ type PoolCondition struct {
 	IsInGrace bool
 	// IsSettled is set once enough of them have found it that new sessions would not become disputes.
 	IsSettled bool
-	// IsFailureSuspected is set while many operators are overdue or have just been marked offline.
-	IsFailureSuspected bool
-	// DrawsOverdueMembers is set while a failure is suspected and new draws do not skip its operators yet.
-	DrawsOverdueMembers bool
 }
 
 // OperatorExpired reports that an operator has been offline for Settings.LostAfter.

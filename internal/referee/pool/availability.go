@@ -1,8 +1,6 @@
 package pool
 
 import (
-	"time"
-
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
@@ -13,15 +11,11 @@ import (
 // settledPercent of the operators that the ledger shows online must reach a new leader before it opens sessions.
 const settledPercent = 90
 
-// newlyOfflinePeriod covers the grace periods of the sessions that were open when an operator was marked offline.
-const newlyOfflinePeriod = 1500 * time.Millisecond
-
 var availabilityTransitionsMetric = machine.NewMetric("referee_availability_transitions_total",
 	"Changes between online, offline and lost.")
 
 func (p *monitor) handleTick(machine.Tick) {
 	p.detector.Tick(p.Now())
-	p.updateSuspicion()
 	for _, operator := range p.registry.Operators {
 		p.publishReachability(operator.ID)
 	}
@@ -46,8 +40,7 @@ func (p *monitor) publishReachability(id protocol.OperatorID) bool {
 
 func (p *monitor) publishCondition() {
 	condition := machine.PoolCondition{OnlineCount: p.onlineCount, IsInGrace: p.detector.IsInGrace(),
-		IsSettled:          p.isSettled(),
-		IsFailureSuspected: p.suspicion.IsActive(), DrawsOverdueMembers: p.drawsOverdueMembers}
+		IsSettled: p.isSettled()}
 	if condition != p.condition {
 		p.condition = condition
 		p.Publish(condition)
@@ -112,7 +105,6 @@ func (p *monitor) proposeTransitions(transitions []record.Transition, observatio
 		if p.registry.Operators[transition.Operator].Availability == record.AvailabilityOnline {
 			state := p.operators[transition.Operator]
 			state.absenceLimit.RecordAbsence(p.Now())
-			state.newlyOfflineUntil = p.Now() + newlyOfflinePeriod
 		}
 	}
 	unobserved := record.SetAvailability{Transitions: transitions}
@@ -128,24 +120,6 @@ func (p *monitor) proposeTransitions(transitions []record.Transition, observatio
 			clear(p.observations[:]) // A replica's key may have been replaced.
 		}
 	})
-}
-
-// updateSuspicion suspects a failure if the average committee has a member that is overdue or has just
-// been marked offline, as after the loss of a failure domain.
-func (p *monitor) updateSuspicion() {
-	overdueCount, newlyOfflineCount := 0, 0
-	for _, operator := range p.registry.Operators {
-		switch isOnline := operator.Availability == record.AvailabilityOnline; {
-		case !operator.IsDrawable():
-		case isOnline && p.detector.IsOverdue(operator.ID):
-			overdueCount++
-		case !isOnline && p.Now() < p.operators[operator.ID].newlyOfflineUntil:
-			newlyOfflineCount++
-		}
-	}
-	committeeSize := int(p.Genesis.CommitteeSize)
-	p.suspicion.Tick((overdueCount+newlyOfflineCount)*committeeSize >= max(p.onlineCount, 1))
-	p.drawsOverdueMembers = p.suspicion.IsActive() && overdueCount*committeeSize >= p.onlineCount
 }
 
 func (p *monitor) computeAvailability(operator *ledger.Operator, version protocol.Version) record.Availability {

@@ -31,8 +31,6 @@ type monitor struct {
 	coordinatorVersions []protocol.Version
 	replicaReports      *machine.ReplicaReports
 	isProposing         bool
-	suspicion           liveness.Suspicion
-	drawsOverdueMembers bool
 	// suspected is the last list of absences that the followers were asked to confirm.
 	suspected                  []record.Transition
 	nextObservationRequestTime time.Duration
@@ -54,9 +52,8 @@ type operatorState struct {
 	reachability liveness.State
 	possession   machine.PossessionStatus
 	// isExpired is set if the operator has been silent for Settings.LostAfter.
-	isExpired         bool
-	absenceLimit      liveness.AbsenceLimit
-	newlyOfflineUntil time.Duration
+	isExpired    bool
+	absenceLimit liveness.AbsenceLimit
 }
 
 // Start starts the leader's machine.

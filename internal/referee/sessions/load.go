@@ -1,13 +1,16 @@
 package sessions
 
 import (
+	"time"
+
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 )
 
 const (
-	// maxIdleSessionCount is the most open sessions, waiting ones included, with which cores count as idle.
-	maxIdleSessionCount = 32
+	// Cores count as idle once at most maxIdleRequestCount requests, waiting ones included, have been open for idleDelay.
+	maxIdleRequestCount = 32
+	idleDelay           = 250 * time.Millisecond
 	// maxOpenSessionCount bounds the memory of sessions that wait without a permit.
 	maxOpenSessionCount = 2 * admission.MaxLimit
 )
@@ -18,7 +21,12 @@ func (m *manager) hasCapacity() bool {
 }
 
 // IsIdle implements dispute.Admission.
-func (m *manager) IsIdle() bool { return len(m.requests) <= maxIdleSessionCount }
+func (m *manager) IsIdle() bool {
+	if len(m.requests) > maxIdleRequestCount {
+		m.idleTime = m.Now() + idleDelay
+	}
+	return m.Now() >= m.idleTime
+}
 
 // ReportDelay implements dispute.Admission. The session's duration so far depends only on its t-th answers.
 func (m *manager) ReportDelay(id protocol.SessionID, isEndorsing bool) {

@@ -2,6 +2,8 @@
 package sessions
 
 import (
+	"time"
+
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
@@ -18,6 +20,8 @@ type manager struct {
 	// limiter bounds the sessions that work toward unanimity, and disputeLimiter the running disputes. A session that
 	// waits for a member counts against neither.
 	limiter, disputeLimiter *admission.Limiter
+	// idleTime is the time from which cores count as idle, unless the load rises again.
+	idleTime time.Duration
 	// registry is the one whose availabilities the arbiter has seen.
 	registry *ledger.Registry
 	// requests holds, by vault hash, every request that is queued, in a session or between two.

@@ -15,13 +15,15 @@ import (
 // maxVerifiedSessionCount bounds the sessions that a verifier remembers per runner. Forgetting one costs a retry.
 const maxVerifiedSessionCount = 256
 
-// verifier believes nothing that a runner sends. It need not have applied a session: its signature binds the
-// descriptor, which the ledger compares with its own.
+// verifier believes nothing that a runner sends. Its signature binds the descriptor, which the ledger compares with
+// its own. It signs a new key only once it has applied the draw, or a leader could hide whom that skipped.
 type verifier struct {
 	*machine.Context
 	attempts *machine.AttemptClock
 	// sessions is indexed by the runner's index in the genesis, so that one runner cannot disturb another.
 	sessions [protocol.RefereeCount]*simplelru.LRU[attemptID, *verifiedSession]
+	// hasUnappliedDraft is set if a draft waits for the record that opens its session.
+	hasUnappliedDraft bool
 }
 
 type verifiedSession struct {
@@ -63,6 +65,14 @@ func (v *verifier) handleCommit(event machine.Committed) {
 				for _, id := range listAttemptIDs(result.Session.ID) {
 					sessions.Remove(id)
 				}
+			}
+		}
+	}
+	if v.hasUnappliedDraft {
+		v.hasUnappliedDraft = false
+		for _, sessions := range v.sessions {
+			for _, s := range sessions.Values() {
+				v.verifyDraft(s)
 			}
 		}
 	}
@@ -127,6 +137,10 @@ func (v *verifier) assembleCertificate(id protocol.SessionID, addPart func(*veri
 // verifyDraft answers the latest draft, unless it is still verifying an earlier one.
 func (v *verifier) verifyDraft(s *verifiedSession) {
 	if s.isVerifying || s.draft == nil {
+		return
+	}
+	if !s.IsReshare() && s.OpenIndex >= v.GetView().Size {
+		v.hasUnappliedDraft = true
 		return
 	}
 	draft, response := s.draft, &message.KeyVerification{SessionID: s.SessionID, DraftDigest: s.draft.ComputeDigest()}
