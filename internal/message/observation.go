@@ -25,16 +25,22 @@ type HeartbeatRequest struct{}
 // Transcode implements wire.Value.
 func (*HeartbeatRequest) Transcode(*wire.Codec) {}
 
-// ReturnReport is a follower's objection to the ledger's availabilities, from protocol version 3. Both lists ascend.
+// MaxRegistrationCount limits ReturnReport.Registrations.
+const MaxRegistrationCount = 16
+
+// ReturnReport is a follower's objection to whom draws skip, from protocol version 3. The lists ascend.
 type ReturnReport struct {
 	// Operators answer the sender, although its ledger shows them offline.
 	Operators []protocol.OperatorID
-	// RefusedOpenIndices are those of the open sessions whose keys the sender does not sign for that reason.
+	// RefusedOpenIndices are those of the open sessions whose keys the sender does not sign.
 	RefusedOpenIndices []uint64
+	// Registrations are valid first epochs that the sender's ledger lacks.
+	Registrations []record.RegisterEpoch
 }
 
 // Transcode implements wire.Value.
 func (m *ReturnReport) Transcode(c *wire.Codec) {
 	wire.UintList(c, &m.Operators, record.MaxBatchSize)
 	wire.UintList(c, &m.RefusedOpenIndices, record.MaxBatchSize)
+	wire.List(c, &m.Registrations, MaxRegistrationCount)
 }

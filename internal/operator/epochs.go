@@ -152,12 +152,21 @@ func (m *epochManager) reconcileEpochs() {
 		m.updateKeyFile(erasable, mustReplace, mustRotate)
 	case !isActive:
 	case unregistered != nil:
-		m.node.link.SendToLeader(&message.EpochRegistration{Keys: unregistered.keyring.GetEpochKeys()})
+		m.sendRegistration(&message.EpochRegistration{Keys: unregistered.keyring.GetEpochKeys()})
 		m.timer = m.node.loop.Schedule(registrationRetryInterval, m.reconcileEpochs)
 	case isMissing:
 		m.timer = m.node.loop.Schedule(m.nextReplacement-m.node.loop.Now(), m.reconcileEpochs)
 	case m.node.options.RotationInterval > 0:
 		m.timer = m.node.loop.Schedule(min(m.node.options.RotationInterval, rotationCheckInterval), m.reconcileEpochs)
+	}
+}
+
+// sendRegistration sends a first epoch to every replica, so that a leader cannot keep the operator out of draws.
+func (m *epochManager) sendRegistration(registration *message.EpochRegistration) {
+	for _, replica := range m.node.options.Genesis.Referees {
+		if m.registration.Epoch == 0 || m.node.link.IsLeader(replica.Key) {
+			m.node.options.Sender.Send(replica.Key, registration)
+		}
 	}
 }
 

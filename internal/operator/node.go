@@ -186,7 +186,7 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 	}
 	switch received := received.(type) {
 	case *message.Registration:
-		if n.link.IsLeader(from) {
+		if n.link.IsLeader(from) || n.epochs.registration.Membership == 0 {
 			n.queryStatement(replica, delivery{from: from, message: received}, received)
 		}
 	case *message.EvidenceSettled:

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
 )
 
@@ -35,16 +37,38 @@ func TestDrawThatOmitsAReturnYieldsNoKey(t *testing.T) {
 	c := startWithReturnedOperator(t, func(m *refereetest.Message) bool {
 		return ignoresReports && refereetest.HasType[*message.ReturnReport](m)
 	})
+	requireNoKeyUntilReported(c, &ignoresReports)
+}
+
+func TestDrawThatOmitsAFirstEpochYieldsNoKey(t *testing.T) {
+	c, ignoresReports := refereetest.StartCluster(t, refereetest.Options{}), true
+	admission := ledgertest.NewAdmission(c.Genesis, "admitted", "other")
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.From == c.Leader.GetIdentityKey() && m.To == admission.SigningKey &&
+			refereetest.HasType[*message.Registration](m) ||
+			m.To == c.Leader.GetIdentityKey() && refereetest.HasType[*message.EpochRegistration](m) ||
+			ignoresReports && refereetest.HasType[*message.ReturnReport](m)
+	}
+	c.Leader.SubmitAdminAction(&record.Admit{Admission: admission}, func(_ uint64, err error) { c.RequireSuccess(err) })
+	c.Loop.Advance(50 * time.Millisecond)
+	c.StartOperator(admission.Name)
+	c.Loop.Advance(5 * time.Second)
+	requireNoKeyUntilReported(c, &ignoresReports)
+}
+
+// requireNoKeyUntilReported clears ignoresReports, and then requires another draw, from all five operators.
+func requireNoKeyUntilReported(c *refereetest.Cluster, ignoresReports *bool) {
+	c.Helper()
 	call := c.StartCreate(c.Leader, "vault")
 	c.Loop.Advance(10 * time.Second)
-	c.RequireEqual("the key count while the return is omitted", int(c.Leader.GetView().Counters.Keys), 0)
+	c.RequireEqual("the key count during the omission", int(c.Leader.GetView().Counters.Keys), 0)
 
-	ignoresReports = false
+	*ignoresReports = false
 	c.RequireSuccess(c.WaitForCall(call, 10*time.Second))
-	if openIndex, returnIndex := c.GetKey(c.Leader, "vault").Session.OpenIndex,
-		c.Leader.GetView().Registry.Operators[0].AvailabilityIndex; openIndex < returnIndex {
-		t.Fatalf("the key was drawn at ledger index %d, expected one after the return at %d", openIndex, returnIndex)
+	if c.GetKey(c.Leader, "vault").Session.Attempt == 0 {
+		c.Fatal("the key has the refused draw, expected a later one")
 	}
+	c.RequireEqual("onlineCount", c.GetMetric(c.Leader, "ledger_online_operators"), 5)
 }
 
 func TestFollowerAcknowledgesNoKeyThatItsLedgerLacks(t *testing.T) {

@@ -28,9 +28,10 @@ const (
 type observer struct {
 	*machine.Context
 	// clock advances by probeInterval per round of probes, so neither a pause nor the wall clock moves it.
-	clock     time.Duration
-	subjects  map[protocol.OperatorID]*subject
-	omissions machine.OmittedReturns
+	clock       time.Duration
+	subjects    map[protocol.OperatorID]*subject
+	firstEpochs map[protocol.OperatorID]*firstEpoch
+	omissions   machine.OmittedReturns
 }
 
 // subject is the state of one probed operator. Its times are on observer.clock.
@@ -45,9 +46,11 @@ type subject struct {
 
 // StartObserver starts the machine by which every replica confirms the absences that the leader wants to record.
 func StartObserver(c *machine.Context) {
-	o := &observer{Context: c, subjects: make(map[protocol.OperatorID]*subject)}
+	o := &observer{Context: c, subjects: make(map[protocol.OperatorID]*subject),
+		firstEpochs: make(map[protocol.OperatorID]*firstEpoch)}
 	machine.HandleMessage(c, machine.RoleReplica, o.handleRequest)
 	machine.HandleMessage(c, machine.RoleOperator, o.handleHeartbeat)
+	machine.HandleMessage(c, machine.RoleOperator, o.handleEpochRegistration)
 	machine.HandleEvent(c, o.handleLoss)
 	machine.HandleEvent(c, o.addStatus)
 	machine.HandleEvent(c, func(machine.TermStarted) { o.publishOmissions() })

@@ -40,6 +40,11 @@ func (o *observer) updateOmissions() {
 			endIndex = max(endIndex, operator.AvailabilityIndex)
 		}
 	}
+	for id, e := range o.firstEpochs {
+		if o.clock-e.startTime > refusalDelay {
+			isOmitted, endIndex = isOmitted || needsFirstEpoch(view.Registry.FindOperator(id)), view.Size
+		}
+	}
 	switch {
 	case isOmitted == o.hasCurrentOmission():
 		return
@@ -86,7 +91,9 @@ func (o *observer) reportReturns() {
 		return
 	}
 	o.updateOmissions()
-	report := &message.ReturnReport{RefusedOpenIndices: o.listRefusedSessions()}
+	o.requestFirstEpochs()
+	report := &message.ReturnReport{RefusedOpenIndices: o.listRefusedSessions(),
+		Registrations: o.listOverdueRegistrations()}
 	for id, s := range o.subjects {
 		if o.clock-s.answerStart > reportDelay {
 			report.Operators = append(report.Operators, id)
@@ -94,7 +101,7 @@ func (o *observer) reportReturns() {
 	}
 	slices.Sort(report.Operators)
 	switch report.Operators = report.Operators[:min(len(report.Operators), record.MaxBatchSize)]; {
-	case len(report.Operators) == 0 && len(report.RefusedOpenIndices) == 0:
+	case len(report.Operators) == 0 && len(report.RefusedOpenIndices) == 0 && len(report.Registrations) == 0:
 	case leader == o.ReplicaIndex:
 		o.Publish(ownReport{report})
 	default:
@@ -111,6 +118,11 @@ type receivedReport struct {
 // handleReturnReport aborts the sessions whose keys would get too few signatures. Their requests open new ones.
 func (p *monitor) handleReturnReport(replica int, report *message.ReturnReport) {
 	p.returnReports[replica] = receivedReport{*report, p.Now() + reportValidity}
+	for _, forwarded := range report.Registrations {
+		if operator := p.registry.FindOperator(forwarded.Operator); needsFirstEpoch(operator) {
+			p.registerEpoch(machine.Peer{Operator: operator}, &message.EpochRegistration{Keys: forwarded.Keys})
+		}
+	}
 	for _, openIndex := range report.RefusedOpenIndices {
 		if p.abortingSessions[openIndex] ||
 			!isReported(p, openIndex, func(r *receivedReport) []uint64 { return r.RefusedOpenIndices }) {
