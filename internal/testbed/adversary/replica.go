@@ -201,10 +201,10 @@ func (m *timeoutNow) Transcode(c *wire.Codec) {
 // forgeApprovals returns one of the imitations of count signatures of digest that one key can make.
 func (r *Replica) forgeApprovals(digest protocol.Digest, count int) []protocol.Approval {
 	approvals := slices.Repeat([]protocol.Approval{{Signer: r.index, Signature: r.keys.SigningKey.Sign(digest)}}, count)
-	switch r.random.IntN(3) {
-	case 0:
+	switch r.random.IntN(4) {
+	case 0, 1:
 		return approvals[:1]
-	case 1:
+	case 2:
 		for offset := range approvals {
 			approvals[offset].Signer = min(r.index, uint8(protocol.RefereeCount-count)) + uint8(offset)
 		}

@@ -128,8 +128,8 @@ func (r *Replica) sendForgedOutcomes(victim signature.PublicKey, request message
 	if r.Network.Send(victim, batch); !isKnown {
 		r.victims = append(r.victims, victim)
 	}
-	for count := range time.Duration(followUpCount) {
-		r.Loop.Schedule(attackInterval+count*followUpInterval, followUp)
+	for count := range followUpCount {
+		r.Loop.Schedule(attackInterval+time.Duration(count)*followUpInterval, followUp)
 	}
 	r.reportAttack(name, cheat.StageInjected)
 	return true

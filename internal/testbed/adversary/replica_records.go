@@ -113,7 +113,7 @@ func (r *Replica) forgeRedraw(t *target) *ledger.Command {
 func (r *Replica) forgeRetirement(t *target) *ledger.Command {
 	signed := &record.SignedAction{Expiry: math.MaxInt64,
 		Action: &record.Retire{Operator: t.view.Registry.Operators[r.drawMember(t).Operator].Name, Immediate: true}}
-	for signer := range uint8(r.Genesis.AdministratorQuorum) {
+	for signer := range r.Genesis.AdministratorQuorum {
 		signed.Approvals = append(signed.Approvals, protocol.Approval{Signer: signer,
 			Signature: r.keys.SigningKey.Sign(signed.ComputeDigest(r.Genesis.ClusterID))})
 	}

@@ -59,7 +59,7 @@ func TestLyingLeaderCannotDeleteEvidence(t *testing.T) {
 	s.addCheaters(cheat.InvalidShare, 1, s.operators[0])
 	groups := s.coalition.plan.Groups
 	groups[0], groups[1] = groups[1], groups[0]
-	groups[0].StartSeconds, s.coalition.cheatsOnce = 11, true
+	groups[0].StartSeconds, groups[0].VictimCount, s.coalition.cheatsOnce = 11, int(s.genesis.CommitteeSize), true
 	for start := 11 * time.Second; start < 18*time.Second; start += time.Second {
 		s.scheduleCreate(start)
 	}

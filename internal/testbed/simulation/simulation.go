@@ -164,6 +164,7 @@ func (s *simulation) advanceClock() {
 		s.monitorReferee(n)
 	}
 	s.monitorReturns()
+	s.reportViolation(s.checkEvidenceIsKept())
 }
 
 // reportViolation ends the run, unless err is nil.
