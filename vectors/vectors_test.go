@@ -88,6 +88,7 @@ var getSuite = sync.OnceValue(func() *suite {
 		evidence.Justification = full.Justify(dealer, protocol.NewIndexRange(10)<<21)
 		full.addRejected("valid-justification", evidence, protocol.OffenseInvalidJustification, "is valid")
 	}
+	s.addEncryptionSchemeCases(operatorCount)
 	slices.SortFunc(s.vectors, func(a, b vector) int { return cmp.Compare(a.File, b.File) })
 	s.files["manifest.json"] = encodeFile(s.vectors)
 	return s

@@ -4,6 +4,7 @@ import (
 	"crypto/sha512"
 	"encoding/binary"
 	"hash"
+	"slices"
 )
 
 // Transcript is a domain-separated SHA-512 hash of a list of byte strings, for
@@ -64,14 +65,20 @@ func (t *Transcript) ExpandDigest(size int) []byte {
 func (t *Transcript) ComputeWeights(count int) []Scalar {
 	const weightSize = 16
 	stream := t.ExpandDigest(count * weightSize)
-	low := t.group.NewScalar()
-	shift := t.group.NewScalar().SetUint64(1 << 32)
-	shift.Multiply(shift, shift)
 	weights := make([]Scalar, count)
 	for i := range weights {
-		block := stream[i*weightSize:]
-		weight := t.group.NewScalar().SetUint64(binary.BigEndian.Uint64(block))
-		weights[i] = weight.Multiply(weight, shift).Add(weight, low.SetUint64(binary.BigEndian.Uint64(block[8:])))
+		weights[i] = ConvertBigEndian(t.group, stream[i*weightSize:][:weightSize])
 	}
 	return weights
+}
+
+// ConvertBigEndian returns a big-endian integer of fewer than ScalarSize bytes, which is below every group's order.
+func ConvertBigEndian(g Group, integer []byte) Scalar {
+	var padded [ScalarSize]byte
+	copy(padded[1:][ScalarSize-1-len(integer):], integer)
+	if g.GetID() == Ed25519 {
+		slices.Reverse(padded[:])
+	}
+	scalar, _ := g.DecodeScalar(padded[:])
+	return scalar
 }

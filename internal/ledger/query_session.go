@@ -3,9 +3,7 @@ package ledger
 import (
 	"fmt"
 
-	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
 // MaxScanRowCount is the most closed sessions that one call of a List method reads, which takes a few milliseconds.
@@ -61,7 +59,7 @@ func (v *View) ListOpenSessions() (sessions []*Session, err error) {
 
 // GetDescriptor expands a session with its members' keys and, for a reshare, the previous generation.
 func (v *View) GetDescriptor(session *Session) (*protocol.Descriptor, error) {
-	members, err := v.expandMembers(session.Members, session.Curve)
+	members, err := v.expandMembers(session)
 	if err != nil {
 		return nil, err
 	}
@@ -81,18 +79,18 @@ func (v *View) GetDescriptor(session *Session) (*protocol.Descriptor, error) {
 	}
 	descriptor.Previous = &protocol.PreviousGeneration{RecordDigest: record.ComputeDigest(),
 		Commitments: record.Commitments}
-	descriptor.Previous.Members, err = v.expandMembers(previous.Members, session.Curve)
+	descriptor.Previous.Members, err = v.expandMembers(previous)
 	return descriptor, err
 }
 
-func (v *View) expandMembers(committee []record.EpochID, curve group.ID) ([]protocol.Member, error) {
-	members := make([]protocol.Member, len(committee))
-	for index, id := range committee {
+func (v *View) expandMembers(session *Session) ([]protocol.Member, error) {
+	members := make([]protocol.Member, len(session.Members))
+	for index, id := range session.Members {
 		operator, keys, err := v.getEpochKeys(id)
 		if err != nil {
 			return nil, err
 		}
-		members[index] = keys.NewMember(id.Operator, operator.SigningKey, curve)
+		members[index] = keys.NewMember(id.Operator, operator.SigningKey, session.Version, session.Curve)
 	}
 	return members, nil
 }

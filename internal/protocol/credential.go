@@ -151,15 +151,17 @@ func (k *EpochKeys) ListCanonicalKeys() ([][]byte, error) {
 }
 
 // NewMember returns the descriptor entry of an operator that takes part with these keys. The curve must be valid.
-func (k *EpochKeys) NewMember(operator OperatorID, signingKey signature.PublicKey, curve group.ID) Member {
+func (k *EpochKeys) NewMember(
+	operator OperatorID, signingKey signature.PublicKey, version Version, curve group.ID,
+) Member {
 	return Member{Operator: operator, SigningKey: signingKey, Epoch: k.Epoch, ExchangeKey: k.Keys[purposeExchange],
-		EncryptionKey: k.Keys[curve]}
+		EncryptionKey: k.Keys[version.selectEncryptionCurve(curve)]}
 }
 
 // isNamedBy reports whether member names exactly these keys.
-func (k *EpochKeys) isNamedBy(member *Member, curve group.ID) bool {
+func (k *EpochKeys) isNamedBy(member *Member, encryptionCurve group.ID) bool {
 	return member.Epoch == k.Epoch && bytes.Equal(member.ExchangeKey, k.Keys[purposeExchange]) &&
-		bytes.Equal(member.EncryptionKey, k.Keys[curve])
+		bytes.Equal(member.EncryptionKey, k.Keys[encryptionCurve])
 }
 
 // Credential links a member's keys to the administrators, independently of the referee.

@@ -32,7 +32,8 @@ func (v *CredentialVerifier) VerifyCommittee(session *Session, credentials []Cre
 	var encoded []byte
 	for index := range credentials {
 		credential, member := &credentials[index], &session.Members[index]
-		if credential.Admission.SigningKey != member.SigningKey || !credential.EpochKeys.isNamedBy(member, session.Curve) {
+		if credential.Admission.SigningKey != member.SigningKey ||
+			!credential.EpochKeys.isNamedBy(member, session.getEncryptionCurve()) {
 			return fmt.Errorf("the credential of operator %q does not match the keys of member %d", credential.Admission.Name,
 				index+1)
 		}

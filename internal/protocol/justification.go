@@ -105,6 +105,21 @@ func (s *Session) ComputeJustificationDigest(header *Header, justification *Just
 	return s.computeDigest("justification", header.Dealer, receiptDigest[:], justification.Encryption)
 }
 
+// getEncryptionScheme depends on the descriptor alone, so old evidence and recovery data keep their scheme.
+func (s *Session) getEncryptionScheme() pve.Scheme {
+	return pve.Scheme{Group: s.Group, KeyGroup: groupByPurpose[s.getEncryptionCurve()]}
+}
+
+func (d *Descriptor) getEncryptionCurve() group.ID { return d.Version.selectEncryptionCurve(d.Curve) }
+
+// selectEncryptionCurve returns the curve on which sessions of this version verifiably encrypt shares of keyCurve.
+func (v Version) selectEncryptionCurve(keyCurve group.ID) group.ID {
+	if v >= Version3 {
+		return group.Ed25519
+	}
+	return keyCurve
+}
+
 // NewEncryptionStatement returns what a justification of dealing with this receipt proves.
 func (s *Session) NewEncryptionStatement(dealing *ParsedDealing, receipt *Receipt) (*pve.Statement, error) {
 	keys, err := s.decodeEncryptionKeys(receipt.Recipients)
@@ -116,21 +131,22 @@ func (s *Session) NewEncryptionStatement(dealing *ParsedDealing, receipt *Receip
 
 func (s *Session) newStatement(dealing *ParsedDealing, receipt *Receipt, keys []group.Point) *pve.Statement {
 	label := s.ComputeReceiptDigest(&dealing.Header, receipt)
-	return &pve.Statement{Group: s.Group, Label: label[:], Commitments: dealing.Commitments,
+	return &pve.Statement{Scheme: s.getEncryptionScheme(), Label: label[:], Commitments: dealing.Commitments,
 		Indices: receipt.Recipients.ListIndices(), Keys: keys}
 }
 
 func (s *Session) decodeEncryptionKeys(members IndexSet) ([]group.Point, error) {
 	var encoded []byte
+	g := s.getEncryptionScheme().KeyGroup
 	for member := range members.All() {
 		key := s.GetMember(member).EncryptionKey
-		if len(key) != s.Group.GetPointSize() {
+		if len(key) != g.GetPointSize() {
 			return nil, fmt.Errorf("encryption key of member %d has %d bytes, expected %d", member, len(key),
-				s.Group.GetPointSize())
+				g.GetPointSize())
 		}
 		encoded = append(encoded, key...)
 	}
-	keys, err := group.DecodePoints(s.Group, encoded)
+	keys, err := group.DecodePoints(g, encoded)
 	if err != nil {
 		return nil, fmt.Errorf("encryption key of member %d: %w", members.ListIndices()[len(keys)], err)
 	}

@@ -3,6 +3,7 @@ package protocol
 import (
 	"crypto/sha512"
 	"fmt"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
@@ -74,10 +75,14 @@ type participant struct {
 	keyring *Keyring
 }
 
-// newParticipant requires that committee names exactly the keys of this keyring.
-func (k *Keyring) newParticipant(session *Session, committee []Member) (participant, error) {
+// newParticipant requires that committee names exactly the keys of this keyring, with the encryption key of one of
+// encryptionCurves.
+func (k *Keyring) newParticipant(
+	session *Session, committee []Member, encryptionCurves ...group.ID,
+) (participant, error) {
 	index := FindIndex(committee, k.signingKey.GetPublicKey())
-	if index == 0 || session.ClusterID != k.clusterID || !k.public.isNamedBy(&committee[index-1], session.Curve) {
+	isNamed := func(curve group.ID) bool { return k.public.isNamedBy(&committee[index-1], curve) }
+	if index == 0 || session.ClusterID != k.clusterID || !slices.ContainsFunc(encryptionCurves, isNamed) {
 		return participant{}, fmt.Errorf("session %s does not name this operator's keys of epoch %d", session.SessionID,
 			k.public.Epoch)
 	}

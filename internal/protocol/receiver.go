@@ -34,7 +34,7 @@ type evaluation struct {
 
 // NewReceiver fails unless the session's members include exactly this keyring's keys.
 func (k *Keyring) NewReceiver(session *Session) (*Receiver, error) {
-	self, err := k.newParticipant(session, session.Members)
+	self, err := k.newParticipant(session, session.Members, session.getEncryptionCurve())
 	if err != nil {
 		return nil, err
 	}

@@ -75,7 +75,7 @@ func (s *Session) NewRecovery(justified []JustifiedDealing) *Recovery {
 func (s *Session) FitsRecoveryLimit(receipts []Receipt) bool {
 	computeSize := func(receiptCount, tagCount, groupCount, recipientCount int) int {
 		const receiptOverhead, groupOverhead = 72, 14
-		rowSize := pve.ChunkCount * s.Group.GetPointSize()
+		rowSize := pve.ChunkCount * s.getEncryptionScheme().KeyGroup.GetPointSize()
 		return receiptCount*receiptOverhead + tagCount*PadTagSize + groupCount*(groupOverhead+rowSize) +
 			recipientCount*(rowSize+group.ScalarSize)
 	}
@@ -126,7 +126,8 @@ func (s *Session) sumJustifications(target *RecoveryGroup, justified []Justified
 		}
 		rows, dealings = append(rows, row), append(dealings, dealing.Dealing)
 	}
-	target.Points = group.AppendPoints(nil, group.CombineRows(s.Group, slices.Repeat([]uint64{1}, len(rows)), rows))
+	g := s.getEncryptionScheme().KeyGroup
+	target.Points = group.AppendPoints(nil, group.CombineRows(g, slices.Repeat([]uint64{1}, len(rows)), rows))
 	for recipient := range target.Recipients.All() {
 		target.Ciphertexts = dealerWeights(nil).combineCiphertexts(s, dealings, recipient).Append(target.Ciphertexts)
 	}
@@ -176,7 +177,8 @@ func (r *Receiver) computeCorrection(ctx context.Context, source *RecoveryGroup)
 	if len(source.Ciphertexts) != recipientCount*group.ScalarSize || source.Dealers&^s.GetAllIndices() != 0 {
 		return nil, errors.New("a recovery group has the wrong size or an unknown dealer")
 	}
-	points, err := pve.DecodeSum(s.Group, source.Points, (recipientCount+1)*pve.ChunkCount)
+	scheme := s.getEncryptionScheme()
+	points, err := pve.DecodeSum(scheme.KeyGroup, source.Points, (recipientCount+1)*pve.ChunkCount)
 	if err != nil {
 		return nil, err
 	}
@@ -185,7 +187,7 @@ func (r *Receiver) computeCorrection(ctx context.Context, source *RecoveryGroup)
 		return nil, err
 	}
 	chunks := points[(index+1)*pve.ChunkCount:][:pve.ChunkCount]
-	correction, err := pve.Decrypt(ctx, s.Group, r.keyring.scalars[s.Curve], points[:pve.ChunkCount], chunks,
+	correction, err := pve.Decrypt(ctx, scheme, r.keyring.scalars[s.getEncryptionCurve()], points[:pve.ChunkCount], chunks,
 		source.Dealers.Count(), s.GetFaultLimit())
 	if err != nil {
 		return nil, err

@@ -2,19 +2,21 @@ package pve
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
 )
 
-// Claim is an output of Encrypt that has passed every check except its equation.
+// Claim is an output of Encrypt that has passed every check except its equations.
 type Claim struct {
 	statement  *Statement
 	ciphertext Ciphertext
-	equation   *pointSum
-	// shareWeights holds the coefficient of each F(n_i), which equation lacks.
+	// keyEquation is in KeyGroup and shareEquation in Group. On one curve, they are the same sum.
+	keyEquation, shareEquation *pointSum
+	// shareWeights holds the coefficient of each F(n_i), which shareEquation lacks.
 	shareWeights []group.Scalar
-	// transcript covers the statement, the whole encoding and any pad commitments.
-	transcript *group.Transcript
+	// digest covers the statement, the whole encoding and any pad commitments.
+	digest *[64]byte
 }
 
 // DecodeClaim is the first half of VerifyHinted, and VerifyClaims the second.
@@ -23,14 +25,20 @@ func DecodeClaim(s *Statement, encoded, hints []byte) (*Claim, error) {
 	if err != nil {
 		return nil, err
 	}
-	p, err := decodeProof(s.Group, transcript, encoded, hints, len(s.Indices))
+	p, err := s.decodeProof(transcript, encoded, hints, len(s.Indices))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidProof, err)
 	}
-	claim := &Claim{statement: s, ciphertext: p.ciphertext, equation: newPointSum(s.Group), transcript: transcript}
-	p.addRandomizerEquations(claim.equation)
-	p.addMaskEquation(claim.equation)
-	p.addPlaintextEquation(claim.equation, s.Keys)
+	equation := newPointSum(s.KeyGroup)
+	p.addRandomizerEquations(equation)
+	p.addMaskEquation(equation, s.listGenerators())
+	p.addPlaintextEquation(equation, s.Keys)
+	claim := &Claim{statement: s, ciphertext: p.ciphertext, keyEquation: equation, shareEquation: equation,
+		digest: transcript.ComputeDigest()}
+	if s.isCrossCurve() {
+		claim.shareEquation, claim.shareWeights = p.buildLinkEquation(s.Group)
+		return claim, nil
+	}
 	for _, weight := range p.weights.recipients {
 		product := s.Group.NewScalar().Multiply(p.challenge, weight)
 		claim.shareWeights = append(claim.shareWeights, product.Negate(product))
@@ -41,23 +49,25 @@ func DecodeClaim(s *Statement, encoded, hints []byte) (*Claim, error) {
 // RequirePadCommitments extends the claim: for each recipient i, commitments[i] + F(n_i) = paddedShares[i] * G.
 // That costs less than computing the commitments.
 func (c *Claim) RequirePadCommitments(commitments []group.Point, paddedShares []group.Scalar) {
-	c.transcript.Append(group.AppendPoints(nil, commitments))
+	g, sum := c.statement.Group, c.shareEquation
+	transcript := group.NewTranscript(g, padDomain).Append(c.digest[:], group.AppendPoints(nil, commitments))
 	for _, share := range paddedShares {
-		c.transcript.Append(share.Append(nil))
+		transcript.Append(share.Append(nil))
 	}
-	weights := c.transcript.ComputeWeights(len(commitments))
-	c.equation.addTerms(weights, commitments)
-	c.equation.base.Subtract(c.equation.base, computeInnerProduct(c.statement.Group, weights, paddedShares))
+	c.digest = transcript.ComputeDigest()
+	weights := transcript.ComputeWeights(len(commitments))
+	sum.addTerms(weights, commitments)
+	sum.base.Subtract(sum.base, computeInnerProduct(g, weights, paddedShares))
 	for i, weight := range c.shareWeights {
 		weight.Add(weight, weights[i])
 	}
 }
 
-// buildEquation returns the sum that is the identity if the claim is true.
-func (c *Claim) buildEquation() *pointSum {
+// listEquations returns one sum for each curve. All are the identity if the claim is true.
+func (c *Claim) listEquations() []*pointSum {
 	g, sum := c.statement.Group, newPointSum(c.statement.Group)
-	sum.base = c.equation.base
-	sum.addTerms(c.equation.scalars, c.equation.points)
+	sum.base = c.shareEquation.base
+	sum.addTerms(c.shareEquation.scalars, c.shareEquation.points)
 	coefficients := make([]group.Scalar, len(c.statement.Commitments))
 	for k := range coefficients {
 		coefficients[k] = g.NewScalar()
@@ -72,16 +82,23 @@ func (c *Claim) buildEquation() *pointSum {
 		}
 	}
 	sum.addTerms(coefficients, c.statement.Commitments)
-	return sum
+	if c.statement.isCrossCurve() {
+		return []*pointSum{sum, c.keyEquation}
+	}
+	return []*pointSum{sum}
 }
 
-// VerifyClaims returns each claim's ciphertext or error. The claims must be of one group. It checks a random
+func (c *Claim) verifyEquations() bool {
+	return !slices.ContainsFunc(c.listEquations(), func(sum *pointSum) bool { return !sum.isIdentity() })
+}
+
+// VerifyClaims returns each claim's ciphertext or error. It checks a random
 // linear combination of their equations, and single equations only if that fails.
 func VerifyClaims(claims []*Claim) ([]*Ciphertext, []error) {
 	ciphertexts, errs := make([]*Ciphertext, len(claims)), make([]error, len(claims))
 	areAllValid := len(claims) > 1 && verifyCombination(claims)
 	for index, claim := range claims {
-		if areAllValid || claim.buildEquation().isIdentity() {
+		if areAllValid || claim.verifyEquations() {
 			ciphertexts[index] = new(claim.ciphertext)
 		} else {
 			errs[index] = fmt.Errorf("%w: the ciphertext is not proven to hold the committed shares", ErrInvalidProof)
@@ -92,11 +109,19 @@ func VerifyClaims(claims []*Claim) ([]*Ciphertext, []error) {
 
 // verifyCombination uses 128-bit weights that depend on every claim, so that errors cannot cancel.
 func verifyCombination(claims []*Claim) bool {
-	transcript := group.NewTranscript(claims[0].statement.Group, batchDomain)
-	var equations []*pointSum
+	var digests [][]byte
+	equationsByGroup := make(map[group.Group][]*pointSum)
 	for _, claim := range claims {
-		transcript.Append(claim.transcript.ComputeDigest()[:])
-		equations = append(equations, claim.buildEquation())
+		digests = append(digests, claim.digest[:])
+		for _, sum := range claim.listEquations() {
+			equationsByGroup[sum.group] = append(equationsByGroup[sum.group], sum)
+		}
 	}
-	return combineSums(transcript.ComputeWeights(len(claims)), equations).isIdentity()
+	for g, equations := range equationsByGroup {
+		weights := group.NewTranscript(g, batchDomain).Append(digests...).ComputeWeights(len(equations))
+		if !combineSums(weights, equations).isIdentity() {
+			return false
+		}
+	}
+	return true
 }

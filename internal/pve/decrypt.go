@@ -47,9 +47,10 @@ func DecodeSum(g group.Group, encoded []byte, count int) ([]group.Point, error) 
 // depend on their values. Oversized chunks take time proportional to their
 // magnitude, up to tens of seconds, and 16 MiB of memory.
 func Decrypt(
-	ctx context.Context, g group.Group, key group.Scalar, randomizers, chunks []group.Point, dealerCount,
+	ctx context.Context, scheme Scheme, key group.Scalar, randomizers, chunks []group.Point, dealerCount,
 	maxRecipientCount int,
 ) (group.Scalar, error) {
+	g := scheme.KeyGroup
 	if len(randomizers) != ChunkCount || len(chunks) != ChunkCount {
 		return nil, fmt.Errorf("ciphertext has %d randomizers and %d chunks, expected %d of each", len(randomizers),
 			len(chunks), ChunkCount)
@@ -64,7 +65,7 @@ func Decrypt(
 	for _, chunk := range chunks {
 		transcript.Append(chunk.Append(nil))
 	}
-	s := &search{group: g, blinding: transcript.ComputeScalar()}
+	s := &search{group: g, shareGroup: scheme.Group, blinding: transcript.ComputeScalar()}
 	for j, chunk := range chunks {
 		target := g.NewPoint().Multiply(key, randomizers[j])
 		s.targets[j] = target.Subtract(chunk, target).Multiply(s.blinding, target)
@@ -83,20 +84,18 @@ func Decrypt(
 	if !s.isComplete() {
 		return nil, ErrChunkOutOfRange
 	}
-	share, radix := g.NewScalar(), g.NewScalar().SetUint64(1<<chunkBits)
-	for _, chunk := range slices.Backward(s.solutions[:]) {
-		share.Multiply(share, radix).Add(share, chunk)
-	}
-	return share, nil
+	return joinChunks(scheme.Group, s.solutions[:]), nil
 }
 
 // search finds the logarithms of the targets to the base blinding * G by
 // baby-step giant-step.
 type search struct {
-	group     group.Group
-	blinding  group.Scalar
-	targets   [ChunkCount]group.Point
-	solutions [ChunkCount]group.Scalar
+	group    group.Group
+	blinding group.Scalar
+	targets  [ChunkCount]group.Point
+	// solutions holds each signed integer modulo the order of shareGroup.
+	solutions  [ChunkCount]group.Scalar
+	shareGroup group.Group
 }
 
 func (s *search) isComplete() bool { return !slices.Contains(s.solutions[:], nil) }
@@ -151,7 +150,7 @@ func (s *search) scanRange(ctx context.Context, tableBits int, center, radius in
 
 func (s *search) checkCandidate(chunk int, value int64) {
 	if s.multiplyBase(value).Equal(s.targets[chunk]) {
-		s.solutions[chunk] = convertInteger(s.group, value)
+		s.solutions[chunk] = convertInteger(s.shareGroup, value)
 	}
 }
 

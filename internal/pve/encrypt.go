@@ -15,12 +15,13 @@ type proverTables struct {
 	base     *group.ShortTable
 	columns  []*group.ShortTable
 	blinding group.Table
+	link     group.Table
 }
 
 var getProverTables = cachePerGroup(func(g group.Group) *proverTables {
 	generators := getGenerators(g)
 	tables := &proverTables{base: group.NewShortTable(g, g.NewPoint().MultiplyBase(g.NewScalar().SetUint64(1)), chunkBits),
-		blinding: g.NewTable(generators[columnCount])}
+		blinding: g.NewTable(generators[blindingGeneratorIndex]), link: g.NewTable(generators[linkGeneratorIndex])}
 	for _, generator := range generators[:columnCount] {
 		tables.columns = append(tables.columns, group.NewShortTable(g, generator, getRangeBits(MaxRecipientCount)))
 	}
@@ -35,7 +36,7 @@ func Encrypt(s *Statement, shares []group.Scalar, random io.Reader) ([]byte, err
 	return encoded, err
 }
 
-// EncryptHinted is Encrypt that also returns the decoding hints of all points, in their order.
+// EncryptHinted is Encrypt that also returns the decoding hints of all points of KeyGroup, in their order.
 func EncryptHinted(s *Statement, shares []group.Scalar, random io.Reader) (encoded, hints []byte, err error) {
 	p, err := newProver(s, shares, random)
 	if err != nil {
@@ -52,17 +53,9 @@ func EncryptHinted(s *Statement, shares []group.Scalar, random io.Reader) (encod
 		}
 		p.tables.base.AddMultiples(points, values, chunkBits)
 	})
-	// Rejection sampling: an accepted response is uniform in [maxSum, 2^K)
-	// whatever the chunks are, and so is the number of attempts.
-	maxSum := getMaxChunkSum(len(shares))
 	for {
 		attempt := p.commitMasks(p.drawMasks())
-		responses := computeRangeResponses(attempt, chunks)
-		var violations uint64
-		for _, response := range responses {
-			violations |= (response - maxSum | response) >> p.rangeBits
-		}
-		if violations == 0 {
+		if responses, areHiding := p.encodeResponses(attempt, chunks); areHiding {
 			encoded = p.finishProof(attempt, responses)
 			return encoded, p.hints, nil
 		}
@@ -78,7 +71,7 @@ func splitShare(share group.Scalar) (chunks [ChunkCount]uint64) {
 
 // prover holds the secrets of one Encrypt call.
 type prover struct {
-	group      group.Group
+	Scheme
 	tables     *proverTables
 	rangeBits  int
 	keys       []group.Point
@@ -93,7 +86,8 @@ type prover struct {
 type rangeAttempt struct {
 	masks       *[repetitionCount]uint64 // sigma
 	blindings   []group.Scalar           // beta
-	commitments []byte                   // V
+	linkMasks   []group.Scalar           // mu
+	commitments []byte                   // V, then L
 	hints       []byte
 	transcript  *group.Transcript
 	challenges  rangeChallenges
@@ -115,13 +109,13 @@ func newProver(s *Statement, shares []group.Scalar, random io.Reader) (*prover, 
 	// if random repeats, as it can in a restored virtual machine.
 	hedge := group.NewTranscript(s.Group, randomnessDomain).Append(seed[:], transcript.ComputeDigest()[:])
 	p := &prover{
-		group:      s.Group,
-		tables:     getProverTables(s.Group),
+		Scheme:     s.Scheme,
+		tables:     getProverTables(s.KeyGroup),
 		rangeBits:  getRangeBits(len(shares)),
 		keys:       s.Keys,
 		stream:     sha3.NewSHAKE256(),
 		transcript: transcript,
-		encoded:    make([]byte, 0, GetEncodedSize(s.Group, len(shares))),
+		encoded:    make([]byte, 0, s.GetEncodedSize(len(shares))),
 	}
 	for _, share := range shares {
 		hedge.Append(share.Append(nil))
@@ -136,7 +130,7 @@ func (p *prover) drawScalars(count int) []group.Scalar {
 	var wide [64]byte
 	for i := range scalars {
 		_, _ = p.stream.Read(wide[:])
-		scalars[i] = p.group.ReduceScalar(&wide)
+		scalars[i] = p.KeyGroup.ReduceScalar(&wide)
 	}
 	return scalars
 }
@@ -153,8 +147,8 @@ func (p *prover) drawMasks() *[repetitionCount]uint64 {
 
 // appendCiphertext appends R and C. addChunks adds each chunk times G to its point, in the order of C.
 func (p *prover) appendCiphertext(addChunks func(points []group.Point)) {
-	points := group.MultiplyBaseEach(p.group, p.randomness)
-	for _, table := range getKeyTables(p.group, p.keys) {
+	points := group.MultiplyBaseEach(p.KeyGroup, p.randomness)
+	for _, table := range getKeyTables(p.KeyGroup, p.keys) {
 		points = append(points, group.MultiplyEach(table, p.randomness)...)
 	}
 	addChunks(points[ChunkCount:])
@@ -172,9 +166,14 @@ func (p *prover) commitMasks(masks *[repetitionCount]uint64) *rangeAttempt {
 		}
 		table.AddMultiples(commitments, column, p.rangeBits)
 	}
+	var linkCommitment []byte
+	if p.isCrossCurve() {
+		attempt.linkMasks, linkCommitment = p.commitLinkMasks(commitments)
+	}
 	attempt.commitments, attempt.hints = group.AppendHintedPoints(nil, commitments)
+	attempt.commitments = append(attempt.commitments, linkCommitment...)
 	attempt.transcript = p.transcript.Clone().Append(attempt.commitments)
-	attempt.challenges = deriveRangeChallenges(attempt.transcript, len(p.keys))
+	attempt.challenges = p.deriveRangeChallenges(attempt.transcript, len(p.keys))
 	return attempt
 }
 
@@ -194,18 +193,27 @@ func computeRangeResponses(attempt *rangeAttempt, chunks [][ChunkCount]uint64) *
 	return &responses
 }
 
-// finishProof appends V and w, then a Schnorr proof that they are consistent
-// with the ciphertext and that the ciphertext is consistent with the commitments.
-func (p *prover) finishProof(attempt *rangeAttempt, responses *[repetitionCount]uint64) []byte {
-	g := p.group
-	var encodedResponses []byte
-	for _, response := range responses {
+// encodeResponses returns w, then y. They must be discarded unless areHiding (rejection sampling): an accepted w is
+// uniform in [maxSum, 2^K) whatever the chunks are, and the number of attempts does not depend on them either.
+func (p *prover) encodeResponses(attempt *rangeAttempt, chunks [][ChunkCount]uint64) (encoded []byte, areHiding bool) {
+	maxSum := getMaxChunkSum(len(chunks))
+	var violations uint64
+	for _, response := range computeRangeResponses(attempt, chunks) {
+		violations |= (response - maxSum | response) >> p.rangeBits
 		var word [8]byte
 		binary.BigEndian.PutUint64(word[:], response)
-		encodedResponses = append(encodedResponses, word[8-rangeResponseSize:]...)
+		encoded = append(encoded, word[8-rangeResponseSize:]...)
 	}
+	encoded, isLinkHiding := p.appendLinkResponses(encoded, attempt, chunks)
+	return encoded, violations == 0 && isLinkHiding == 1
+}
+
+// finishProof appends the commitments and responses of attempt, then a Schnorr proof that they are consistent
+// with the ciphertext and, on one curve, that the ciphertext is consistent with the statement's commitments.
+func (p *prover) finishProof(attempt *rangeAttempt, encodedResponses []byte) []byte {
+	g := p.KeyGroup
 	transcript := attempt.transcript.Append(encodedResponses)
-	weights := deriveCombination(g, transcript, attempt.challenges, len(p.keys))
+	weights := p.deriveCombination(transcript, attempt.challenges, len(p.keys))
 
 	// The witnesses are rho for each recipient, then tau for each generator.
 	var witnesses []group.Scalar
@@ -220,9 +228,12 @@ func (p *prover) finishProof(attempt *rangeAttempt, responses *[repetitionCount]
 		witnesses = append(witnesses, computeInnerProduct(g, weights.rows, column))
 	}
 	witnesses = append(witnesses, computeInnerProduct(g, weights.rows, attempt.blindings))
+	if p.isCrossCurve() {
+		witnesses = append(witnesses, computeInnerProduct(g, attempt.linkMasks, weights.rows))
+	}
 
 	nonces := p.drawScalars(len(witnesses))
-	noncePoints, nonceHints := p.commitNonces(nonces[:len(p.keys)], nonces[len(p.keys):], weights.columns)
+	noncePoints, nonceHints := p.commitNonces(nonces[:len(p.keys)], nonces[len(p.keys):], weights.generators)
 	p.hints = slices.Concat(p.hints, attempt.hints, nonceHints)
 	challenge := transcript.Append(noncePoints).ComputeScalar()
 	encoded := append(append(append(p.encoded, attempt.commitments...), encodedResponses...), noncePoints...)
@@ -234,11 +245,11 @@ func (p *prover) finishProof(attempt *rangeAttempt, responses *[repetitionCount]
 
 // commitNonces returns the encodings of D, U and T.
 func (p *prover) commitNonces(recipientNonces, generatorNonces, columnWeights []group.Scalar) (encoded, hints []byte) {
-	g := p.group
+	g := p.KeyGroup
 	points := group.MultiplyBaseEach(g, append(slices.Clip(recipientNonces), computeInnerProduct(g, columnWeights,
 		generatorNonces)))
 	plaintextPoint := g.SumSecretProducts(recipientNonces, p.keys)
 	plaintextPoint.Subtract(plaintextPoint, points[len(recipientNonces)])
 	return group.AppendHintedPoints(nil, append(points[:len(recipientNonces)], g.SumSecretProducts(generatorNonces,
-		getGenerators(g)), plaintextPoint))
+		p.listGenerators()), plaintextPoint))
 }

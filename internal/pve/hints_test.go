@@ -11,13 +11,14 @@ import (
 )
 
 func TestHintsNeverChangeTheVerificationResult(t *testing.T) {
-	runPerGroup(t, func(t *testing.T, g group.Group) {
-		f := newFixture(g, 1, 2)
+	runPerScheme(t, func(t *testing.T, scheme Scheme) {
+		g := scheme.KeyGroup
+		f := newFixture(scheme, 1, 2)
 		encoded, hints, err := EncryptHinted(f.statement, f.shares, rand.Reader)
 		if err != nil {
 			t.Fatal(err)
 		}
-		p, err := decodeProof(g, group.NewTranscript(g, "test"), encoded, nil, 2)
+		p, err := scheme.decodeProof(group.NewTranscript(g, "test"), encoded, nil, 2)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -31,12 +31,17 @@ const (
 	rowCount        = 16
 	columnCount     = 8
 	repetitionCount = rowCount * columnCount
+	// The generators of the columns precede these two.
+	blindingGeneratorIndex = columnCount
+	linkGeneratorIndex     = columnCount + 1
 	// slackBits makes a mask at least 512 times the sum that it hides, so the
 	// prover's rejection sampling accepts at least 77% of its attempts.
 	slackBits         = 9
 	rangeResponseSize = 6
 
 	transcriptDomain = "keyforge/v1/pve"
+	crossCurveDomain = "keyforge/v1/pve/cross-curve"
+	padDomain        = "keyforge/v1/pve/pads"
 	generatorDomain  = "keyforge/v1/pve/generator"
 	randomnessDomain = "keyforge/v1/pve/randomness"
 	batchDomain      = "keyforge/v1/pve/batch"
@@ -51,11 +56,29 @@ var (
 	ErrInvalidProof = errors.New("invalid verifiable encryption")
 )
 
+// Scheme selects the groups of an encryption. If they differ, Group must be secp256k1 and KeyGroup Ed25519.
+type Scheme struct {
+	// Group has the shares and their commitments.
+	Group group.Group
+	// KeyGroup has the recipients' keys and the ciphertext.
+	KeyGroup group.Group
+}
+
+func (s Scheme) isCrossCurve() bool { return s.Group != s.KeyGroup }
+
+// listGenerators returns H: one generator per mask column, the blinding generator and, across curves, that of the link.
+func (s Scheme) listGenerators() []group.Point {
+	if s.isCrossCurve() {
+		return getGenerators(s.KeyGroup)
+	}
+	return getGenerators(s.KeyGroup)[:linkGeneratorIndex]
+}
+
 // Statement claims that a ciphertext holds, for each i, the share with index
 // Indices[i] of the committed polynomial, encrypted under Keys[i]. Each key
 // needs a verified proof of possession, because recipients share randomizers.
 type Statement struct {
-	Group group.Group
+	Scheme
 	// Label binds the context, the dealer and the purpose.
 	Label       []byte
 	Commitments vss.Commitments
@@ -72,14 +95,25 @@ type Ciphertext struct {
 }
 
 // GetEncodedSize returns the length in bytes of the output of Encrypt.
-func GetEncodedSize(g group.Group, recipientCount int) int {
-	scalarCount := recipientCount + 1 + columnCount
-	return countPoints(recipientCount)*g.GetPointSize() + repetitionCount*rangeResponseSize + scalarCount*group.ScalarSize
+func (s Scheme) GetEncodedSize(recipientCount int) int {
+	size := countPoints(recipientCount)*s.KeyGroup.GetPointSize() + repetitionCount*rangeResponseSize +
+		(recipientCount+len(s.listGenerators()))*group.ScalarSize
+	commitmentSize, responsesSize := s.getLinkSizes()
+	return size + commitmentSize + responsesSize
+}
+
+// getLinkSizes returns the lengths in bytes of L and of all y.
+func (s Scheme) getLinkSizes() (commitmentSize, responsesSize int) {
+	if !s.isCrossCurve() {
+		return 0, 0
+	}
+	return s.Group.GetPointSize(), ChunkCount * linkResponseSize
 }
 
 // GetHintSize returns the length in bytes of the hints of EncryptHinted, on platforms that have them.
 func GetHintSize(recipientCount int) int { return countPoints(recipientCount) * group.HintSize }
 
+// countPoints omits L, which has no hint.
 func countPoints(recipientCount int) int {
 	return ChunkCount*(1+recipientCount) + rowCount + recipientCount + 2
 }
@@ -115,55 +149,64 @@ func (s *Statement) startTranscript() (*group.Transcript, error) {
 		}
 		indices = binary.BigEndian.AppendUint16(indices, uint16(index))
 	}
-	points := group.AppendPublicPoints(nil, slices.Concat([]group.Point(s.Commitments), s.Keys))
-	commitmentsSize := len(s.Commitments) * s.Group.GetPointSize()
-	return group.NewTranscript(s.Group, transcriptDomain).Append(s.Label, points[:commitmentsSize], indices,
-		points[commitmentsSize:]), nil
+	domain := transcriptDomain
+	if s.isCrossCurve() {
+		domain = crossCurveDomain
+	}
+	return group.NewTranscript(s.KeyGroup, domain).Append(s.Label, group.AppendPublicPoints(nil, s.Commitments), indices,
+		group.AppendPublicPoints(nil, s.Keys)), nil
 }
 
-// rangeChallenges holds the bits e, one per chunk and repetition.
-type rangeChallenges []byte
+// rangeChallenges are the challenges that follow the mask commitments.
+type rangeChallenges struct {
+	bits []byte // e, one per chunk and repetition
+	link []byte // x, empty on one curve
+}
 
-func deriveRangeChallenges(transcript *group.Transcript, recipientCount int) rangeChallenges {
-	return transcript.ExpandDigest(recipientCount * ChunkCount * rowCount)
+func (s Scheme) deriveRangeChallenges(transcript *group.Transcript, recipientCount int) rangeChallenges {
+	bitsSize, linkSize := recipientCount*ChunkCount*rowCount, 0
+	if s.isCrossCurve() {
+		linkSize = recipientCount * linkChallengeSize
+	}
+	stream := transcript.ExpandDigest(bitsSize + linkSize)
+	return rangeChallenges{bits: stream[:bitsSize], link: stream[bitsSize:]}
 }
 
 // getRow returns the bits of one row of repetitions, lowest column first.
 func (e rangeChallenges) getRow(recipient, chunk, row int) byte {
-	return e[(recipient*ChunkCount+chunk)*rowCount+row]
+	return e.bits[(recipient*ChunkCount+chunk)*rowCount+row]
 }
 
-// combination is the random linear combination that folds the 128 range
-// equations and the sharing equation of every recipient into one.
+// combination is the random linear combination that folds the 128 range equations into one, together with each
+// recipient's sharing equation or, across curves, each chunk's link equation.
 type combination struct {
-	rows        []group.Scalar   // u
-	columns     []group.Scalar   // v
-	recipients  []group.Scalar   // x
-	repetitions []group.Scalar   // y, the products of u and v
-	chunks      [][]group.Scalar // g
+	rows       []group.Scalar   // u
+	generators []group.Scalar   // v, by the index of the generator that commits to the column
+	recipients []group.Scalar   // x, on one curve
+	responses  []group.Scalar   // the products of u and v: one for each w, then one for each y
+	chunks     [][]group.Scalar // g
 }
 
-func deriveCombination(
-	g group.Group, transcript *group.Transcript, challenges rangeChallenges, recipientCount int,
+func (s Scheme) deriveCombination(
+	transcript *group.Transcript, challenges rangeChallenges, recipientCount int,
 ) *combination {
+	g := s.KeyGroup
 	weights := transcript.ComputeWeights(rowCount + columnCount + recipientCount)
-	c := &combination{
-		rows:       weights[:rowCount],
-		columns:    weights[rowCount : rowCount+columnCount],
-		recipients: weights[rowCount+columnCount:],
-	}
-	for _, row := range c.rows {
-		for _, column := range c.columns {
-			c.repetitions = append(c.repetitions, g.NewScalar().Multiply(row, column))
-		}
-	}
-	radix := g.NewScalar().SetUint64(1 << chunkBits)
-	for _, recipient := range c.recipients {
-		chunkWeights := []group.Scalar{g.NewScalar().Set(recipient)}
+	columns, remainder := weights[rowCount:][:columnCount], weights[rowCount+columnCount:]
+	c := &combination{rows: weights[:rowCount], generators: columns}
+	c.responses = slices.Concat(computeOuterProduct(g, c.rows, columns)...)
+	if s.isCrossCurve() {
+		linkColumn := remainder[:1]
+		linkWeights := computeOuterProduct(g, linkColumn, c.rows[:ChunkCount])[0]
+		c.generators = slices.Concat(columns, []group.Scalar{g.NewScalar()}, linkColumn)
+		c.responses = append(c.responses, linkWeights...)
+		c.chunks = computeOuterProduct(g, convertIntegers(g, challenges.link, linkChallengeSize), linkWeights)
+	} else {
+		radix, powers := g.NewScalar().SetUint64(1<<chunkBits), []group.Scalar{g.NewScalar().SetUint64(1)}
 		for j := range ChunkCount - 1 {
-			chunkWeights = append(chunkWeights, g.NewScalar().Multiply(chunkWeights[j], radix))
+			powers = append(powers, g.NewScalar().Multiply(powers[j], radix))
 		}
-		c.chunks = append(c.chunks, chunkWeights)
+		c.recipients, c.chunks = remainder, computeOuterProduct(g, remainder, powers)
 	}
 	c.addRepetitionWeights(g, challenges)
 	return c
@@ -179,7 +222,7 @@ func (c *combination) addRepetitionWeights(g group.Group, challenges rangeChalle
 	}
 	for first := 0; first < repetitionCount; first += subsetBits {
 		for subset := uint(1); subset < 1<<subsetBits; subset++ {
-			subsetSums[subset].Add(subsetSums[subset&(subset-1)], c.repetitions[first+bits.TrailingZeros(subset)])
+			subsetSums[subset].Add(subsetSums[subset&(subset-1)], c.responses[first+bits.TrailingZeros(subset)])
 		}
 		for i, chunkWeights := range c.chunks {
 			for j, weight := range chunkWeights {
@@ -190,6 +233,19 @@ func (c *combination) addRepetitionWeights(g group.Group, challenges rangeChalle
 	}
 }
 
+// computeOuterProduct returns left[i] * right[j] at [i][j].
+func computeOuterProduct(g group.Group, left, right []group.Scalar) [][]group.Scalar {
+	products := make([][]group.Scalar, len(left))
+	for i := range left {
+		products[i] = make([]group.Scalar, len(right))
+		for j := range right {
+			products[i][j] = g.NewScalar().Multiply(left[i], right[j])
+		}
+	}
+	return products
+}
+
+// computeInnerProduct ignores the elements of right beyond the length of left.
 func computeInnerProduct(g group.Group, left, right []group.Scalar) group.Scalar {
 	sum, term := g.NewScalar(), g.NewScalar()
 	for i := range left {
@@ -207,11 +263,10 @@ func cachePerGroup[T any](build func(group.Group) T) func(group.Group) T {
 	return func(g group.Group) T { return builders[g.GetID()]() }
 }
 
-// getGenerators returns H: one generator per mask column, then the blinding
-// generator. They are hash outputs, so nobody knows a relation among them.
+// getGenerators returns H_0 to H_9. They are hash outputs, so nobody knows a relation among them.
 var getGenerators = cachePerGroup(func(g group.Group) []group.Point {
 	var generators []group.Point
-	for counter := uint32(0); len(generators) <= columnCount; counter++ {
+	for counter := uint32(0); len(generators) <= linkGeneratorIndex; counter++ {
 		digest := group.NewTranscript(g, generatorDomain).Append(binary.BigEndian.AppendUint32(nil, counter)).ComputeDigest()
 		if point, err := g.DecodePoint(digest[:g.GetPointSize()]); err == nil {
 			generators = append(generators, point)

@@ -15,13 +15,24 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/vss"
 )
 
-var allGroups = []group.Group{group.Ed25519Group, group.Secp256k1Group}
+var (
+	edwardsScheme    = Scheme{Group: group.Ed25519Group, KeyGroup: group.Ed25519Group}
+	crossCurveScheme = Scheme{Group: group.Secp256k1Group, KeyGroup: group.Ed25519Group}
+	allSchemes       = []Scheme{edwardsScheme, {group.Secp256k1Group, group.Secp256k1Group}, crossCurveScheme}
+)
 
-func runPerGroup(t *testing.T, test func(t *testing.T, g group.Group)) {
-	for _, g := range allGroups {
-		t.Run(g.GetID().String(), func(t *testing.T) {
+func formatScheme(scheme Scheme) string {
+	if scheme.isCrossCurve() {
+		return "cross-curve"
+	}
+	return scheme.Group.GetID().String()
+}
+
+func runPerScheme(t *testing.T, test func(t *testing.T, scheme Scheme)) {
+	for _, scheme := range allSchemes {
+		t.Run(formatScheme(scheme), func(t *testing.T) {
 			t.Parallel()
-			test(t, g)
+			test(t, scheme)
 		})
 	}
 }
@@ -41,20 +52,21 @@ func drawScalar(g group.Group, random *rand.ChaCha8) group.Scalar {
 }
 
 // newFixture returns the same recipient keys for every seed.
-func newFixture(g group.Group, seed byte, recipientCount int) *fixture {
+func newFixture(scheme Scheme, seed byte, recipientCount int) *fixture {
+	g := scheme.Group
 	f := &fixture{random: rand.NewChaCha8([32]byte{1, seed})}
 	polynomial := make(vss.Polynomial, 21)
 	for i := range polynomial {
 		polynomial[i] = drawScalar(g, f.random)
 	}
-	f.statement = &Statement{Group: g, Label: []byte{seed}, Commitments: polynomial.Commit(g)}
+	f.statement = &Statement{Scheme: scheme, Label: []byte{seed}, Commitments: polynomial.Commit(g)}
 	keySource := rand.NewChaCha8([32]byte{2})
 	for i := range recipientCount {
-		key, index := drawScalar(g, keySource), 3*i+2
+		key, index := drawScalar(scheme.KeyGroup, keySource), 3*i+2
 		f.keys = append(f.keys, key)
 		f.shares = append(f.shares, polynomial.Evaluate(g, index))
 		f.statement.Indices = append(f.statement.Indices, index)
-		f.statement.Keys = append(f.statement.Keys, g.NewPoint().MultiplyBase(key))
+		f.statement.Keys = append(f.statement.Keys, scheme.KeyGroup.NewPoint().MultiplyBase(key))
 	}
 	return f
 }
@@ -88,7 +100,7 @@ func (f *fixture) requireShare(
 	t testing.TB, ciphertext *Ciphertext, recipient, dealerCount int, expected group.Scalar,
 ) {
 	t.Helper()
-	share, err := Decrypt(t.Context(), f.statement.Group, f.keys[recipient], ciphertext.Randomizers,
+	share, err := Decrypt(t.Context(), f.statement.Scheme, f.keys[recipient], ciphertext.Randomizers,
 		ciphertext.Chunks[recipient], dealerCount, len(f.keys))
 	if err != nil {
 		t.Fatal(err)
@@ -112,11 +124,11 @@ func addCiphertext(sum, addend *Ciphertext) *Ciphertext {
 }
 
 func TestRoundTrip(t *testing.T) {
-	runPerGroup(t, func(t *testing.T, g group.Group) {
+	runPerScheme(t, func(t *testing.T, scheme Scheme) {
 		for _, recipientCount := range []int{1, 10, 31} {
-			f := newFixture(g, 1, recipientCount)
+			f := newFixture(scheme, 1, recipientCount)
 			encoded := f.encryptShares(t)
-			if expected := GetEncodedSize(g, recipientCount); len(encoded) != expected {
+			if expected := scheme.GetEncodedSize(recipientCount); len(encoded) != expected {
 				t.Fatalf("encoding has %d bytes, expected %d", len(encoded), expected)
 			}
 			last := recipientCount - 1
@@ -126,14 +138,15 @@ func TestRoundTrip(t *testing.T) {
 }
 
 func TestMaxRecipientCountVerifies(t *testing.T) {
-	f := newFixture(group.Ed25519Group, 1, MaxRecipientCount)
+	f := newFixture(edwardsScheme, 1, MaxRecipientCount)
 	f.requireValid(t, f.encryptShares(t))
 }
 
 func TestExtremeSharesRoundTrip(t *testing.T) {
-	runPerGroup(t, func(t *testing.T, g group.Group) {
+	runPerScheme(t, func(t *testing.T, scheme Scheme) {
+		g := scheme.Group
 		for _, value := range []int64{-1, 1, 1<<chunkBits - 1, 1 << chunkBits} {
-			f := newFixture(g, 1, 1)
+			f := newFixture(scheme, 1, 1)
 			f.shares[0] = convertInteger(g, value)
 			f.statement.Commitments = vss.Polynomial(f.shares).Commit(g)
 			f.requireShare(t, f.requireValid(t, f.encryptShares(t)), 0, 1, f.shares[0])
@@ -142,23 +155,24 @@ func TestExtremeSharesRoundTrip(t *testing.T) {
 }
 
 func TestSumOverDealersDecrypts(t *testing.T) {
-	runPerGroup(t, func(t *testing.T, g group.Group) {
+	runPerScheme(t, func(t *testing.T, scheme Scheme) {
+		g := scheme.Group
 		const dealerCount = 31
 		var sum *Ciphertext
 		expected := g.NewScalar()
 		for dealer := range byte(dealerCount) {
-			f := newFixture(g, dealer, 2)
+			f := newFixture(scheme, dealer, 2)
 			sum = addCiphertext(sum, f.requireValid(t, f.encryptShares(t)))
 			expected.Add(expected, f.shares[1])
 		}
-		newFixture(g, 0, 2).requireShare(t, sum, 1, dealerCount, expected)
+		newFixture(scheme, 0, 2).requireShare(t, sum, 1, dealerCount, expected)
 	})
 }
 
 // An honest prover that fails verification would be ejected.
 func TestHonestProofAlwaysVerifies(t *testing.T) {
 	rapid.Check(t, func(rt *rapid.T) {
-		f := newFixture(group.Ed25519Group, rapid.Byte().Draw(rt, "seed"), rapid.IntRange(1, 4).Draw(rt, "recipientCount"))
+		f := newFixture(edwardsScheme, rapid.Byte().Draw(rt, "seed"), rapid.IntRange(1, 4).Draw(rt, "recipientCount"))
 		if _, err := Verify(f.statement, f.encryptShares(t)); err != nil {
 			rt.Fatal(err)
 		}
@@ -166,8 +180,8 @@ func TestHonestProofAlwaysVerifies(t *testing.T) {
 }
 
 func TestTamperedEncodingIsRejected(t *testing.T) {
-	runPerGroup(t, func(t *testing.T, g group.Group) {
-		f := newFixture(g, 1, 2)
+	runPerScheme(t, func(t *testing.T, scheme Scheme) {
+		f := newFixture(scheme, 1, 2)
 		encoded := f.encryptShares(t)
 		// A stride below the size of a point or scalar alters every one of them.
 		for offset := 0; offset < len(encoded); offset += 29 {
@@ -181,8 +195,8 @@ func TestTamperedEncodingIsRejected(t *testing.T) {
 }
 
 func TestProofIsBoundToStatement(t *testing.T) {
-	runPerGroup(t, func(t *testing.T, g group.Group) {
-		encoded := newFixture(g, 1, 2).encryptShares(t)
+	runPerScheme(t, func(t *testing.T, scheme Scheme) {
+		encoded := newFixture(scheme, 1, 2).encryptShares(t)
 		for description, mutate := range map[string]func(*Statement){
 			"label":      func(s *Statement) { s.Label = []byte("other") },
 			"commitment": func(s *Statement) { s.Commitments[20].Negate(s.Commitments[20]) },
@@ -190,7 +204,7 @@ func TestProofIsBoundToStatement(t *testing.T) {
 			"key order":  func(s *Statement) { slices.Reverse(s.Keys) },
 			"recipients": func(s *Statement) { s.Keys, s.Indices = s.Keys[:1], s.Indices[:1] },
 		} {
-			statement := newFixture(g, 1, 2).statement
+			statement := newFixture(scheme, 1, 2).statement
 			mutate(statement)
 			requireInvalidProof(t, description, statement, encoded)
 		}
@@ -198,8 +212,9 @@ func TestProofIsBoundToStatement(t *testing.T) {
 }
 
 func TestIncorrectSharesAreRejected(t *testing.T) {
-	runPerGroup(t, func(t *testing.T, g group.Group) {
-		f, one := newFixture(g, 1, 3), g.NewScalar().SetUint64(1)
+	runPerScheme(t, func(t *testing.T, scheme Scheme) {
+		g := scheme.Group
+		f, one := newFixture(scheme, 1, 3), g.NewScalar().SetUint64(1)
 		f.shares[0].Add(f.shares[0], one)
 		requireInvalidProof(t, "one incorrect share", f.statement, f.encryptShares(t))
 		f.shares[1].Subtract(f.shares[1], one)
@@ -217,7 +232,7 @@ func TestInvalidStatementIsNotAnInvalidProof(t *testing.T) {
 		"repeated index": func(s *Statement) { s.Indices[0] = s.Indices[1] },
 		"identity key":   func(s *Statement) { s.Keys[0] = g.NewPoint() },
 	} {
-		f := newFixture(g, 1, 2)
+		f := newFixture(edwardsScheme, 1, 2)
 		mutate(f.statement)
 		_, encryptErr := Encrypt(f.statement, f.shares, f.random)
 		_, verifyErr := Verify(f.statement, nil)
@@ -228,7 +243,7 @@ func TestInvalidStatementIsNotAnInvalidProof(t *testing.T) {
 }
 
 func TestRepeatedSeedGivesDistinctRandomizers(t *testing.T) {
-	f := newFixture(group.Ed25519Group, 1, 2)
+	f := newFixture(edwardsScheme, 1, 2)
 	var randomizers [2][]byte
 	for i := range randomizers {
 		f.random, f.statement.Label = rand.NewChaCha8([32]byte{}), []byte{byte(i)}
@@ -240,11 +255,11 @@ func TestRepeatedSeedGivesDistinctRandomizers(t *testing.T) {
 }
 
 func TestDecryptStopsOnCancellation(t *testing.T) {
-	f := newFixture(group.Ed25519Group, 1, 2)
+	f := newFixture(edwardsScheme, 1, 2)
 	ciphertext := f.requireValid(t, f.encryptShares(t))
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := Decrypt(ctx, group.Ed25519Group, f.keys[0], ciphertext.Randomizers, ciphertext.Chunks[1], 31,
+	if _, err := Decrypt(ctx, edwardsScheme, f.keys[0], ciphertext.Randomizers, ciphertext.Chunks[1], 31,
 		2); !errors.Is(err, context.Canceled) {
 		t.Fatalf("Decrypt returned %v, expected context.Canceled", err)
 	}
@@ -253,8 +268,8 @@ func TestDecryptStopsOnCancellation(t *testing.T) {
 func FuzzVerify(f *testing.F) {
 	var fixtures []*fixture
 	var valid [][]byte
-	for i, g := range allGroups {
-		fixtures = append(fixtures, newFixture(g, 1, 1))
+	for i, scheme := range allSchemes {
+		fixtures = append(fixtures, newFixture(scheme, 1, 1))
 		valid = append(valid, fixtures[i].encryptShares(f))
 		f.Add(valid[i])
 	}
@@ -268,9 +283,9 @@ func FuzzVerify(f *testing.F) {
 }
 
 func BenchmarkJustification(b *testing.B) {
-	for _, g := range allGroups {
+	for _, scheme := range allSchemes {
 		for _, recipientCount := range []int{1, 10} {
-			f := newFixture(g, 1, recipientCount)
+			f := newFixture(scheme, 1, recipientCount)
 			encoded := f.encryptShares(b)
 			ciphertext := f.requireValid(b, encoded)
 			for _, operation := range []struct {
@@ -282,7 +297,7 @@ func BenchmarkJustification(b *testing.B) {
 				{"verify", func(b *testing.B) { f.requireValid(b, encoded) }},
 				{"decrypt", func(b *testing.B) { f.requireShare(b, ciphertext, 0, 21, f.shares[0]) }},
 			} {
-				b.Run(fmt.Sprintf("%s/%d/%s", g.GetID(), recipientCount, operation.name), func(b *testing.B) {
+				b.Run(fmt.Sprintf("%s/%d/%s", formatScheme(scheme), recipientCount, operation.name), func(b *testing.B) {
 					for b.Loop() {
 						operation.run(b)
 					}

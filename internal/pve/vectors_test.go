@@ -16,6 +16,7 @@ var updateVectors = flag.Bool("update", false, "rewrite testdata/vectors.json")
 // vector is a valid encryption for other implementations. Points are wire encodings.
 type vector struct {
 	Curve       group.ID `json:"curve"`
+	KeyCurve    group.ID `json:"key_curve"`
 	Generators  []string `json:"generators"`
 	Label       string   `json:"label"`
 	Commitments []string `json:"commitments"`
@@ -35,12 +36,13 @@ func encodePoints(points []group.Point) (encoded []string) {
 func TestEncodingMatchesVectors(t *testing.T) {
 	const path = "testdata/vectors.json"
 	var vectors []vector
-	for _, g := range allGroups {
-		f := newFixture(g, 1, 2)
+	for _, scheme := range allSchemes {
+		f := newFixture(scheme, 1, 2)
 		s, encoded := f.statement, f.encryptShares(t)
 		f.requireValid(t, encoded)
 		vectors = append(vectors, vector{
-			Curve: g.GetID(), Generators: encodePoints(getGenerators(g)), Label: hex.EncodeToString(s.Label),
+			Curve: scheme.Group.GetID(), KeyCurve: scheme.KeyGroup.GetID(),
+			Generators: encodePoints(scheme.listGenerators()), Label: hex.EncodeToString(s.Label),
 			Commitments: encodePoints(s.Commitments), Indices: s.Indices, Keys: encodePoints(s.Keys),
 			Encryption: hex.EncodeToString(encoded),
 		})

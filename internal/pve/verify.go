@@ -12,13 +12,16 @@ import (
 type proof struct {
 	ciphertext         Ciphertext
 	maskCommitments    []group.Point  // V
-	rangeResponses     []group.Scalar // w
+	linkCommitment     group.Point    // L
+	linkResponses      []byte         // y
+	responses          []group.Scalar // w, then y
 	recipientNonces    []group.Point  // D
 	maskNonce          group.Point    // U
 	plaintextNonce     group.Point    // T
 	recipientResponses []group.Scalar // z
 	generatorResponses []group.Scalar // h
 
+	challenges      rangeChallenges
 	weights         *combination
 	challenge       group.Scalar   // c
 	equationWeights []group.Scalar // lambda
@@ -40,10 +43,9 @@ func VerifyHinted(s *Statement, encoded, hints []byte) (*Ciphertext, error) {
 	return ciphertexts[0], errs[0]
 }
 
-func decodeProof(
-	g group.Group, transcript *group.Transcript, encoded, hints []byte, recipientCount int,
-) (*proof, error) {
-	if expected := GetEncodedSize(g, recipientCount); len(encoded) != expected {
+func (s Scheme) decodeProof(transcript *group.Transcript, encoded, hints []byte, recipientCount int) (*proof, error) {
+	g := s.KeyGroup
+	if expected := s.GetEncodedSize(recipientCount); len(encoded) != expected {
 		return nil, fmt.Errorf("length is %d bytes, expected %d for %d recipients", len(encoded), expected, recipientCount)
 	}
 	readSection := func(size int) []byte {
@@ -70,27 +72,23 @@ func decodeProof(
 	rows := slices.Collect(slices.Chunk(points, ChunkCount))
 	p.ciphertext = Ciphertext{Randomizers: rows[0], Chunks: rows[1:]}
 
-	if p.maskCommitments, err = decodePoints("mask commitment", readSection(rowCount*pointSize)); err != nil {
+	linkCommitmentSize, linkResponsesSize := s.getLinkSizes()
+	section := readSection(rowCount*pointSize + linkCommitmentSize)
+	if p.maskCommitments, err = decodePoints("mask commitment", section[:rowCount*pointSize]); err != nil {
 		return nil, err
 	}
-	challenges := deriveRangeChallenges(transcript, recipientCount)
+	if s.isCrossCurve() {
+		if p.linkCommitment, err = s.Group.DecodePoint(section[rowCount*pointSize:]); err != nil {
+			return nil, fmt.Errorf("link commitment: %w", err)
+		}
+	}
+	p.challenges = s.deriveRangeChallenges(transcript, recipientCount)
 
-	rangeBits := getRangeBits(recipientCount)
-	p.rangeResponses, err = decodeElements("range response", readSection(repetitionCount*rangeResponseSize),
-		rangeResponseSize,
-		func(field []byte) (group.Scalar, error) {
-			var word [8]byte
-			copy(word[8-rangeResponseSize:], field)
-			response := binary.BigEndian.Uint64(word[:])
-			if response>>rangeBits != 0 {
-				return nil, fmt.Errorf("%d is not below 2^%d", response, rangeBits)
-			}
-			return g.NewScalar().SetUint64(response), nil
-		})
-	if err != nil {
+	section = readSection(repetitionCount*rangeResponseSize + linkResponsesSize)
+	if err := p.decodeResponses(g, section, getRangeBits(recipientCount)); err != nil {
 		return nil, err
 	}
-	p.weights = deriveCombination(g, transcript, challenges, recipientCount)
+	p.weights = s.deriveCombination(transcript, p.challenges, recipientCount)
 
 	if points, err = decodePoints("nonce point", readSection((recipientCount+2)*pointSize)); err != nil {
 		return nil, err
@@ -106,6 +104,24 @@ func decodeProof(
 	p.recipientResponses, p.generatorResponses = responses[:recipientCount], responses[recipientCount:]
 	p.equationWeights = transcript.ComputeWeights(recipientCount + 1)
 	return p, nil
+}
+
+// decodeResponses parses w and y. The size of a y is its range check.
+func (p *proof) decodeResponses(g group.Group, section []byte, rangeBits int) error {
+	const rangeSize = repetitionCount * rangeResponseSize
+	rangeResponses, err := decodeElements("range response", section[:rangeSize], rangeResponseSize,
+		func(field []byte) (group.Scalar, error) {
+			var word [8]byte
+			copy(word[8-rangeResponseSize:], field)
+			response := binary.BigEndian.Uint64(word[:])
+			if response>>rangeBits != 0 {
+				return nil, fmt.Errorf("%d is not below 2^%d", response, rangeBits)
+			}
+			return g.NewScalar().SetUint64(response), nil
+		})
+	p.linkResponses = section[rangeSize:]
+	p.responses = slices.Concat(rangeResponses, convertIntegers(g, p.linkResponses, linkResponseSize))
+	return err
 }
 
 func decodeElements[T any](name string, section []byte, size int, decode func([]byte) (T, error)) ([]T, error) {
@@ -136,7 +152,7 @@ func (p *proof) addRandomizerEquations(sum *pointSum) {
 }
 
 // addMaskEquation adds lambda_N * (c * sum_a u_a V_a + U - sum_b h_b H_b).
-func (p *proof) addMaskEquation(sum *pointSum) {
+func (p *proof) addMaskEquation(sum *pointSum, generators []group.Point) {
 	g := sum.group
 	lambda := p.equationWeights[len(p.recipientNonces)]
 	factor := g.NewScalar().Multiply(lambda, p.challenge)
@@ -145,13 +161,13 @@ func (p *proof) addMaskEquation(sum *pointSum) {
 	}
 	sum.addTerm(lambda, g.NewScalar().SetUint64(1), p.maskNonce)
 	factor.Negate(lambda)
-	for b, generator := range getGenerators(g) {
+	for b, generator := range generators {
 		sum.addTerm(factor, p.generatorResponses[b], generator)
 	}
 }
 
 // addPlaintextEquation adds
-// c * (sum_ij g_ij C_ij - (sum_k y_k w_k) G) + T - sum_i z_i P_i + (sum_b v_b h_b) G.
+// c * (sum_ij g_ij C_ij - (the weighted sum of w and y) G) + T - sum_i z_i P_i + (sum_b v_b h_b) G.
 func (p *proof) addPlaintextEquation(sum *pointSum, keys []group.Point) {
 	g := sum.group
 	one := g.NewScalar().SetUint64(1)
@@ -163,7 +179,7 @@ func (p *proof) addPlaintextEquation(sum *pointSum, keys []group.Point) {
 		sum.addTerm(minusOne, p.recipientResponses[i], keys[i])
 	}
 	sum.addTerm(one, one, p.plaintextNonce)
-	responseSum := computeInnerProduct(g, p.weights.repetitions, p.rangeResponses)
+	responseSum := computeInnerProduct(g, p.weights.responses, p.responses)
 	sum.base.Add(sum.base, responseSum.Multiply(responseSum, minusChallenge))
-	sum.base.Add(sum.base, computeInnerProduct(g, p.weights.columns, p.generatorResponses))
+	sum.base.Add(sum.base, computeInnerProduct(g, p.weights.generators, p.generatorResponses))
 }

@@ -16,6 +16,8 @@ export interface Descriptor {
   clusterId: Uint8Array;
   sessionId: Uint8Array;
   curve: Curve;
+  /** The curve of the members' encryption keys. */
+  keyCurve: Curve;
   threshold: number;
   members: Member[];
   dealers: Member[];
@@ -59,7 +61,8 @@ export function decodeDescriptor(encoded: Uint8Array): Descriptor {
   );
   refuseUnless(isReshare === generation > 0, `descriptor has generation ${generation}, but previous is ${isReshare ? 'present' : 'absent'}`);
 
-  const descriptor: Descriptor = { context: hashFields('context', encoded), clusterId, sessionId, curve, threshold, members, dealers: members };
+  const keyCurve = version >= 3 ? ed25519Curve : curve;
+  const descriptor: Descriptor = { context: hashFields('context', encoded), clusterId, sessionId, curve, keyCurve, threshold, members, dealers: members };
   if (isReshare) {
     reader.readFixed(32); // record digest
     const commitments = reader.readBytes(limits.previousCommitments);

@@ -71,15 +71,15 @@ function judgeReceiptComplaint(header: VerifiedHeader, receipt: Receipt, complai
 
 function judgeJustification(header: VerifiedHeader, body: Uint8Array, { receipt, encryption, signature }: Justification): Verdict {
   const { descriptor } = header;
-  const { context, curve, members } = descriptor;
+  const { context, curve, keyCurve, members } = descriptor;
   const dealing = requireDealing(header, body);
   const label = verifyReceipt(header, receipt);
   requireSignature(header.signer.signingKey, hashFields('justification', context, header.dealer, label, encryption), signature, 'justification');
   if (isReceiptWellFormed(descriptor, receipt)) {
-    const recipients = receipt.recipients.map((index) => ({ index, key: decodePoint(curve, getMember(members, index, 'recipient').encryptionKey) }));
+    const recipients = receipt.recipients.map((index) => ({ index, key: decodePoint(keyCurve, getMember(members, index, 'recipient').encryptionKey) }));
     const isValid =
       recipients.every(({ index }) => hasPadTag(descriptor, receipt, index, computeImpliedPadPoint(descriptor, dealing, index))) &&
-      verifyEncryption(curve, { label, commitments: dealing.commitments, recipients }, encryption);
+      verifyEncryption(keyCurve, { label, shareCurve: curve, commitments: dealing.commitments, recipients }, encryption);
     refuseUnless(!isValid, `the justification of dealer ${header.dealer} is valid`);
   }
   return { offense: 'invalid-justification', culprit: header.signer };

@@ -106,7 +106,7 @@ func (c *Cluster) newDescriptor(curve group.ID, firstOperator int) *protocol.Des
 		id := (firstOperator + index) % len(c.Operators)
 		operator := c.Operators[id]
 		descriptor.Members = append(descriptor.Members, operator.Credential.EpochKeys.NewMember(protocol.OperatorID(id),
-			operator.SigningKey.GetPublicKey(), curve))
+			operator.SigningKey.GetPublicKey(), descriptor.Version, curve))
 	}
 	return descriptor
 }

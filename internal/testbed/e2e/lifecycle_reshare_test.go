@@ -105,7 +105,8 @@ func TestHoldersRefuseAnUnauthorizedReshare(t *testing.T) {
 			credential.Admission.Approvals = []protocol.Approval{
 				{Signature: outsider.Sign(credential.Admission.ComputeDigest(c.Genesis.ClusterID))}}
 			credential.EpochKeys = protocol.NewKeyring(c.Genesis.ClusterID, outsider, 1, protocol.EpochSecret{1}).GetEpochKeys()
-			signed.Descriptor.Members[0] = credential.EpochKeys.NewMember(31, outsider.GetPublicKey(), signed.Descriptor.Curve)
+			signed.Descriptor.Members[0] = credential.EpochKeys.NewMember(31, outsider.GetPublicKey(),
+				signed.Descriptor.Version, signed.Descriptor.Curve)
 		}
 		digest := protocol.ComputeApprovalDigest(signed.Descriptor.ComputeContext())
 		for signer, replica := range referees[:variant.approvalCount] {
