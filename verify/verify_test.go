@@ -32,13 +32,14 @@ func newChecker(genesis *protocol.Genesis) *verify.Checker {
 
 func exportLedger(f *ledgertest.Fixture) []byte {
 	var buffer bytes.Buffer
-	err := export.WriteLedger(&buffer, f.GetView(), f.SignCheckpoint())
+	err := export.WriteLedger(&buffer, f.GetView(), ledgertest.CertifyView(f.GetView(), 3).GetSigned())
 	return protocoltest.Require(buffer.Bytes(), err)
 }
 
 func exportKey(f *ledgertest.Fixture, vaultID string) []byte {
 	var buffer bytes.Buffer
-	err := export.WriteKey(&buffer, f.GetView(), f.GetVault(vaultID), ledgertest.DeriveSalt(vaultID), f.SignCheckpoint())
+	err := export.WriteKey(&buffer, f.GetView(), f.GetVault(vaultID), ledgertest.DeriveSalt(vaultID),
+		ledgertest.CertifyView(f.GetView(), 3).GetSigned())
 	return protocoltest.Require(buffer.Bytes(), err)
 }
 
@@ -278,4 +279,19 @@ func FuzzVerifyLedger(f *testing.F) {
 			t.Fatalf("accepted another ledger: %s", report)
 		}
 	})
+}
+
+// A restore runs the checker, so one record that only the checker refuses would invalidate every later backup.
+func TestVersion3LeaderCannotMakeTheLedgerUnverifiable(t *testing.T) {
+	f := newFixture()
+	f.CommitBody(f.SignAction(&record.SetProtocolVersion{Version: protocol.Version3}))
+	session := f.OpenSession("vault", group.Ed25519)
+	for _, header := range []protocol.Header{{Dealer: 2}, session.Dealings[1].Header} {
+		f.SubmitCommand(ledger.NewCommand(ledgertest.Now,
+			&record.Abort{SessionID: session.SessionID, Headers: []protocol.Header{session.Dealings[0].Header, header}}))
+	}
+	report, err := newChecker(f.Genesis).VerifyLedger(t.Context(), bytes.NewReader(exportLedger(f)), "")
+	if err != nil || report.AbortedSessionCount != 1 {
+		t.Fatalf("the report is %v and the error is %v, expected 1 aborted session", report, err)
+	}
 }

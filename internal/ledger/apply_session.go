@@ -203,11 +203,31 @@ func prepareAbort(view *View, a *record.Abort) (mutation, error) {
 	if err := session.checkHeaderOrder(a.Headers); err != nil {
 		return nil, err
 	}
+	if view.HasVersion3Rules() && len(a.Headers) > 0 {
+		if err := view.checkHeaderSignatures(session.Session, a.Headers...); err != nil {
+			return nil, err
+		}
+	}
 	return func(t *transaction) {
 		session.vault.AbortCount++
 		view.Counters.AbortedSessions++
 		t.closeSession(session, SessionAborted)
 	}, nil
+}
+
+// checkHeaderSignatures needs only the context, so its result is the same in builds that lack the session's version.
+func (v *View) checkHeaderSignatures(session *Session, headers ...protocol.Header) error {
+	descriptor, err := v.GetDescriptor(session)
+	if err != nil {
+		return err
+	}
+	described := &protocol.Session{Descriptor: descriptor, Context: descriptor.ComputeContext()}
+	for index := range headers {
+		if err := described.VerifyHeader(&headers[index]); err != nil {
+			return newRejection(ErrInvalid, "%v", err)
+		}
+	}
+	return nil
 }
 
 func prepareLateHeader(view *View, l *record.LateHeader) (mutation, error) {
@@ -218,14 +238,8 @@ func prepareLateHeader(view *View, l *record.LateHeader) (mutation, error) {
 	if session.State == SessionOpen {
 		return nil, newRejection(ErrSessionOpen, "session %s has no closing record yet", l.SessionID)
 	}
-	descriptor, err := view.GetDescriptor(session)
-	if err != nil {
+	if err := view.checkHeaderSignatures(session, l.Header); err != nil {
 		return nil, err
-	}
-	// Header signatures need only the context, so this check is the same in builds that lack the session's version.
-	if err := (&protocol.Session{Descriptor: descriptor, Context: descriptor.ComputeContext()}).VerifyHeader(
-		&l.Header); err != nil {
-		return nil, newRejection(ErrInvalid, "%v", err)
 	}
 	switch known, err := view.FindHeader(session, l.Header.Dealer); {
 	case errors.Is(err, ErrNotFound):
