@@ -118,7 +118,10 @@ func (m *replicatedLedger) HandleCommit() {
 	n := (*Node)(m)
 	results := n.applied
 	n.applied = nil
-	n.ledger.Publish()
+	if n.ledger.Publish(); len(results) > 0 {
+		synced := machine.LedgerSynced{Size: n.GetView().Size}
+		n.replica.SyncState(func() { n.router.DeliverEvent(synced) })
+	}
 	n.publishAddresses()
 	n.router.DeliverEvent(machine.Committed{Results: results})
 	if slices.ContainsFunc(results, func(result ledger.Result) bool { return result.Verdict != nil }) {

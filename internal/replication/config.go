@@ -104,9 +104,10 @@ type Limits struct {
 	// The default is 64 MiB.
 	MinLogBytes uint64
 	// MaxLogBytes of applied entries stay in the log for a replica that is down or slow.
-	// One that falls further behind copies the whole state. The default is 4 GiB. The log
-	// exceeds it while two replicas are that far behind.
+	// One that falls further behind copies the whole state. The default is 4 GiB.
 	MaxLogBytes uint64
+	// MaxDegradedLogBytes replaces MaxLogBytes while two replicas are that far behind. The default is 8 GiB.
+	MaxDegradedLogBytes uint64
 	// ChunkBytes is the payload size at which a message is cut. The default and maximum is 1 MiB.
 	ChunkBytes uint64
 }
@@ -119,6 +120,9 @@ func (l Limits) applyDefaults() Limits {
 	}
 	if l.MaxLogBytes == 0 {
 		l.MaxLogBytes = 4 << 30
+	}
+	if l.MaxDegradedLogBytes == 0 {
+		l.MaxDegradedLogBytes = 8 << 30
 	}
 	if l.ChunkBytes == 0 || l.ChunkBytes > maxChunkBytes {
 		l.ChunkBytes = maxChunkBytes

@@ -242,7 +242,7 @@ func (n *Node) handleTick() {
 
 // compactLog drops the entries that are durable in the state and that no peer needs,
 // and syncs the state for the next call. An entry stays until four replicas have applied it,
-// so two can confirm a state transfer after two disks are lost.
+// up to Limits.MaxDegradedLogBytes, so two can confirm a state transfer after two disks are lost.
 func (n *Node) compactLog() {
 	if n.phase != phaseRunning {
 		return
@@ -252,11 +252,18 @@ func (n *Node) compactLog() {
 		indices = append(indices, p.appliedIndex)
 	}
 	slices.Sort(indices)
-	n.log.compactSegments(min(n.syncedIndex, indices[1]), indices[0], n.config.Limits)
+	limits := n.config.Limits
+	n.log.compactSegments(min(n.syncedIndex, indices[1]), indices[0], limits)
+	if limits.MaxLogBytes = limits.MaxDegradedLogBytes; n.log.countBytes() > limits.MaxLogBytes {
+		n.log.compactSegments(n.syncedIndex, 0, limits)
+	}
 	if index := n.applied.Index; index > n.syncedIndex && !n.stateWrites.busy {
 		n.stateWrites.requestSync(func() { n.syncedIndex = index })
 	}
 }
+
+// SyncState calls done once all applied commands are durable in the state, where no leader can replace them.
+func (n *Node) SyncState(done func()) { n.stateWrites.requestSync(done) }
 
 func (n *Node) drawNonce() (drawn nonce) {
 	binary.BigEndian.PutUint64(drawn[:], n.random.Uint64()|1)

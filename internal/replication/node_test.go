@@ -317,3 +317,18 @@ func TestBootstrapRefusesUsedStorage(t *testing.T) {
 		t.Fatal("Bootstrap overwrote existing storage")
 	}
 }
+
+func TestLogIsBoundedWhileTwoReplicasAreDown(t *testing.T) {
+	limits := smallLimits
+	limits.MaxDegradedLogBytes = 2 * limits.MaxLogBytes
+	c, ids := startCluster(t, 1, limits)
+	c.crashReplicas(ids[3:]...)
+	c.commitCommands(ids[0], 1000)
+	c.clock.Advance(time.Second)
+	if size := c.getReplica(ids[0]).node.GetStatus().LogBytes; size <= limits.MaxLogBytes ||
+		size > limits.MaxDegradedLogBytes {
+		t.Fatalf("the log has %d bytes, expected %d to %d", size, limits.MaxLogBytes, limits.MaxDegradedLogBytes)
+	}
+	c.startReplicas(ids[3:]...)
+	c.waitForConvergence(ids...)
+}

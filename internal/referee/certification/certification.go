@@ -1,8 +1,7 @@
 // Package certification collects the replicas' signatures of checkpoints.
 //
 // Replicas apply records in different batches, so one of them chooses a size by signing it, and the others follow.
-// The leader does so with each commit, and its signature shares a packet with the commit index. Any other replica
-// does so when a request needs a size that it has not signed.
+// The leader does so with each commit, and any other replica when a request needs a size that it has not signed.
 package certification
 
 import (
@@ -65,7 +64,8 @@ type request struct {
 
 type collector struct {
 	*machine.Context
-	isLoaded bool
+	// syncedSize is the durable size of the ledger, and awaitedSize its size after the last entry other than an Open.
+	syncedSize, awaitedSize uint64
 	// signatures is indexed by signer. They are verified only when a checkpoint needs them.
 	signatures [protocol.RefereeCount]signatureList
 	// logByQuorum holds the largest log with at least that many signatures, or nil.
@@ -80,11 +80,13 @@ type collector struct {
 func Start(context *machine.Context) {
 	c := &collector{Context: context}
 	machine.HandleEvent(context, func(event machine.LedgerReplaced) {
-		c.isLoaded, c.signatures[c.ReplicaIndex] = event.Size > 0, nil
+		c.syncedSize, c.signatures[c.ReplicaIndex] = event.Size, nil
 		clear(c.logByQuorum[:])
 	})
 	machine.HandleEvent(context, func(machine.LeadershipChanged) { c.signDueSizes() })
 	machine.HandleEvent(context, c.handleCommit)
+	machine.HandleEvent(context, c.handleSync)
+	machine.HandleEvent(context, c.addProblems)
 	machine.HandleEvent(context, c.handleRequest)
 	machine.HandleMessage(context, machine.RoleReplica, c.handleSignature)
 	machine.HandleStop(context, func() {
@@ -100,17 +102,24 @@ func (c *collector) handleCommit(event machine.Committed) {
 		clear(c.logByQuorum[:])
 	}
 	// Nobody waits for the certification of an Open.
-	if c.IsLeader(c.ReplicaIndex) && slices.ContainsFunc(event.Results, func(result ledger.Result) bool {
+	if slices.ContainsFunc(event.Results, func(result ledger.Result) bool {
 		return result.Session == nil || result.ClosedSession != nil
 	}) {
-		c.signSize(c.GetView().Size)
+		c.awaitedSize = c.GetView().Size
+	}
+}
+
+func (c *collector) handleSync(event machine.LedgerSynced) {
+	isAwaited := c.syncedSize < c.awaitedSize
+	if c.syncedSize = event.Size; isAwaited && c.IsLeader(c.ReplicaIndex) {
+		c.signSize(event.Size)
 	}
 	c.signDueSizes()
 }
 
-// signDueSizes signs each peer's largest applied size, and the whole ledger if a request needs more.
+// signDueSizes signs each peer's largest durable size, and the whole ledger if a request needs more.
 func (c *collector) signDueSizes() {
-	size := c.GetView().Size
+	size := c.syncedSize
 	for signer := range c.signatures {
 		c.signSize(c.signatures[signer].findLargestSize(size))
 	}
@@ -120,11 +129,11 @@ func (c *collector) signDueSizes() {
 	}
 }
 
-// signSize does nothing unless the replica has applied size entries and knows a leader, which implies that it has
+// signSize does nothing unless the replica has synced size entries and knows a leader, which implies that it has
 // rejoined: an old or restored disk signs nothing.
 func (c *collector) signSize(size uint64) {
 	own, view := &c.signatures[c.ReplicaIndex], c.GetView()
-	if _, hasLeader := c.GetLeader(); !hasLeader || !c.isLoaded || size == 0 || size > view.Size ||
+	if _, hasLeader := c.GetLeader(); !hasLeader || size == 0 || size > c.syncedSize ||
 		own.findSignature(size) != nil || len(*own) == maxSignatureCount && size < (*own)[0].Size {
 		return
 	}
@@ -206,8 +215,8 @@ func (c *collector) handleRequest(event machine.CertificationRequested) {
 		return
 	}
 	c.requests = append(c.requests, request{event, c.Now() + requestTimeout})
-	if signedSize := c.signatures[c.ReplicaIndex].findLargestSize(c.GetView().Size); signedSize < max(event.Size, 1) {
-		c.signSize(c.GetView().Size)
+	if signedSize := c.signatures[c.ReplicaIndex].findLargestSize(c.syncedSize); signedSize < max(event.Size, 1) {
+		c.signSize(c.syncedSize)
 	} else if event.Quorum > record.CertificationQuorum {
 		c.assembleCheckpoints(signedSize)
 	}

@@ -8,6 +8,9 @@ import (
 // CheckpointCertified reports a larger certified checkpoint of the local ledger. LedgerReplaced invalidates it.
 type CheckpointCertified struct{ Log *ledger.CertifiedLog }
 
+// LedgerSynced reports that the first Size entries of the local ledger survive a power loss.
+type LedgerSynced struct{ Size uint64 }
+
 // CertificationRequested is the event of Context.RequestCertification.
 type CertificationRequested struct {
 	Size   uint64
