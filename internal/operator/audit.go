@@ -30,7 +30,8 @@ type outcomeAudit struct {
 	// instead those that lacked the data to recover a share or to convict its dealer.
 	knownIndices, incompleteIndices []uint64
 	// unrelated is a checkpoint that is smaller than the pinned one and may lie on another branch, or nil.
-	unrelated *validity.CertifiedCheckpoint
+	unrelated       *validity.CertifiedCheckpoint
+	unrelatedSource int
 	// dueSize is the ledger size in the interval's first audit, or 0. A stream that ends the interval below it is stalled.
 	dueSize uint64
 
@@ -121,7 +122,7 @@ func (a *outcomeAudit) sendRequest() {
 	}
 	audit.KnownIndices = slices.Clone(known)
 	if a.pin = s.getPin(); a.unrelated != nil {
-		a.pin = checkpointPin{*a.unrelated.GetSigned(), a.unrelated}
+		a.pin = checkpointPin{*a.unrelated.GetSigned(), a.unrelated, new(a.unrelatedSource)}
 	}
 	a.requestTime = s.node.loop.Now()
 	// The stream's ID is odd.
@@ -136,7 +137,7 @@ func (a *outcomeAudit) handleBatch(replica int, batch *message.CertifiedOutcomeB
 		return
 	}
 	a.request = nil
-	checkpoint, claims, err := s.verifyBatch(batch, a.pin)
+	checkpoint, claims, err := s.verifyBatch(replica, batch, a.pin)
 	if err != nil || batch.Through > s.node.shares.GetProgress().Cursor {
 		return
 	}

@@ -48,23 +48,25 @@ type checkpointPin struct {
 	record.Checkpoint
 	// certified is nil if the operator lacks the signatures.
 	certified *validity.CertifiedCheckpoint
+	// source is the replica that served the checkpoint, or nil for that of the stored progress.
+	source *int
 }
 
 func (s *outcomeStream) getPin() checkpointPin {
 	progress := s.node.shares.GetProgress()
-	return checkpointPin{record.Checkpoint{Size: progress.PinnedSize, Root: progress.PinnedRoot}, s.pinned}
+	return checkpointPin{record.Checkpoint{Size: progress.PinnedSize, Root: progress.PinnedRoot}, s.pinned, nil}
 }
 
 // verifyBatch returns the batch's checkpoint, which extends pin, and its unverified claims, which are in range.
 func (s *outcomeStream) verifyBatch(
-	batch *message.CertifiedOutcomeBatch, pin checkpointPin,
+	replica int, batch *message.CertifiedOutcomeBatch, pin checkpointPin,
 ) (*validity.CertifiedCheckpoint, []*record.OutcomeClaim, error) {
 	checkpoint, err := s.node.verifyCheckpoint(&batch.Checkpoint)
 	if err != nil {
 		return nil, nil, err
 	}
 	if checkpoint.GetSize() < pin.Size {
-		s.audit.unrelated = checkpoint
+		s.audit.unrelated, s.audit.unrelatedSource = checkpoint, replica
 	}
 	if pin.certified != nil {
 		err = checkpoint.VerifyExtension(pin.certified, batch.PinnedRoot, batch.ConsistencyProof)
@@ -72,7 +74,10 @@ func (s *outcomeStream) verifyBatch(
 		err = checkpoint.GetSigned().VerifyConsistency(&pin.Checkpoint, batch.ConsistencyProof)
 	}
 	if fork, isFork := errors.AsType[*validity.ForkError](err); isFork {
-		s.node.recordFork(fork)
+		if pin.source != nil {
+			replica, s.audit.unrelated = *pin.source, nil
+		}
+		s.node.recordFork(fork, replica)
 	}
 	if err != nil {
 		return nil, nil, err

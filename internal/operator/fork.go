@@ -6,6 +6,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/kv"
 	"github.com/fuller-keyforge/keyforge/internal/operator/sharestore"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/validity"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
@@ -23,6 +24,8 @@ type forkState struct {
 	isUnresolved bool
 	// choiceExpiry is that of the last record.ChooseBranch that the operator has followed.
 	choiceExpiry record.Timestamp
+	// sources holds the replicas that have served another branch since the last resolution. It is not stored.
+	sources protocol.IndexSet
 }
 
 // Transcode implements wire.Value.
@@ -54,8 +57,12 @@ func (n *Node) storeForks() {
 	n.syncer.syncNow()
 }
 
-func (n *Node) recordFork(fork *validity.ForkError) {
-	if n.forks.isUnresolved {
+// recordFork stops the operator. An abandoned branch stays certified, so after the first resolution that needs two
+// sources. Each branch of a new fork has two honest replicas.
+func (n *Node) recordFork(fork *validity.ForkError, source int) {
+	hasAbandonedBranch := n.forks.choiceExpiry > 0 || len(n.forks.proofs) > 0
+	if n.forks.sources.Add(protocol.Index(source + 1)); n.forks.isUnresolved ||
+		hasAbandonedBranch && n.forks.sources.Count() < 2 {
 		return
 	}
 	kept := n.forks.proofs[max(len(n.forks.proofs)+1-maxForkCount, 0):]
@@ -75,7 +82,7 @@ func (n *Node) checkBranch() error {
 
 func (n *Node) resolveFork() {
 	if n.forks.isUnresolved {
-		n.forks.isUnresolved = false
+		n.forks.isUnresolved, n.forks.sources = false, 0
 		n.storeForks()
 	}
 }

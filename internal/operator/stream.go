@@ -169,7 +169,7 @@ func (s *outcomeStream) handleBatch(replica int, batch *message.CertifiedOutcome
 		s.audit.handleBatch(replica, batch)
 		return
 	}
-	checkpoint, claims, err := s.verifyBatch(batch, s.getPin())
+	checkpoint, claims, err := s.verifyBatch(replica, batch, s.getPin())
 	if errors.Is(err, protocol.ErrReplacedKey) {
 		return // The request is repeated after its timeout.
 	}
