@@ -15,6 +15,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/validity"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -155,7 +156,8 @@ func (r *replay) replayEntry(entry []byte) error {
 		r.startCheck(result.Index, func() error { return body.VerifyDraw(authority) })
 	case *record.Issue:
 		return r.startSessionCheck(view, result, func(session *protocol.Session) error {
-			return session.VerifyKeyRecord(&body.Key, view.GetAuthorityAt(session.OpenIndex).VRFKey)
+			_, err := validity.VerifyKeyAt(*view.GetAuthorityAt(session.OpenIndex), session.Descriptor, &body.Key)
+			return err
 		})
 	case *record.Abort:
 		return r.startSessionCheck(view, result, func(session *protocol.Session) error {

@@ -2,7 +2,9 @@ package main
 
 import (
 	"maps"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -56,6 +58,27 @@ func TestPackagesFollowTheImportRules(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestOnlyValidityVerifiesKeyRecords(t *testing.T) {
+	const format = `{{if and .Module .Module.Main}}{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}`
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-f", format, ".").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var callers []string
+	for line := range strings.Lines(string(output)) {
+		source, err := os.ReadFile(strings.TrimSpace(line))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if strings.Contains(string(source), ".VerifyKeyRecord(") {
+			callers = append(callers, filepath.Base(filepath.Dir(line)))
+		}
+	}
+	if !slices.Equal(slices.Compact(callers), []string{"validity"}) {
+		t.Errorf("packages %v call VerifyKeyRecord, expected only validity", callers)
 	}
 }
 

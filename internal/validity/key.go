@@ -14,7 +14,7 @@ type Key struct {
 }
 
 // VerifyKey checks descriptor against the genesis, and keyRecord against descriptor and any VRF key that the cluster
-// has had. Replicas and the ledger's checker require the VRF key of the session's opening.
+// has had.
 func VerifyKey(
 	source protocol.AuthoritySource, descriptor *protocol.Descriptor, keyRecord *protocol.KeyRecord,
 ) (*Key, error) {
@@ -35,6 +35,14 @@ func VerifyKey(
 		return nil, err
 	}
 	return &Key{session, keyRecord}, nil
+}
+
+// VerifyKeyAt is VerifyKey for only the VRF key of opening, the authority under which the session opened.
+func VerifyKeyAt(
+	opening protocol.Authority, descriptor *protocol.Descriptor, keyRecord *protocol.KeyRecord,
+) (*Key, error) {
+	opening.Previous = nil
+	return VerifyKey(&opening, descriptor, keyRecord)
 }
 
 // GetSession returns the session that issued the key.
