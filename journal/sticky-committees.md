@@ -36,4 +36,4 @@ A failure counts against its key. An operator is lost after failing on three key
 
 ## Left open
 
-A leader cannot mark an operator offline alone, but it can omit the record of its return. Followers report that after 30 s, and cannot correct it.
+A leader cannot mark an operator offline alone, but it can omit the record of its return. Followers then refuse its draws: see [lying-replica.md](lying-replica.md).

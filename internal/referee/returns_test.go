@@ -6,8 +6,10 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
 // startWithReturnedOperator returns a cluster whose ledger shows operator 0 offline. All replicas but the leader hear
@@ -81,5 +83,28 @@ func TestFollowerAcknowledgesNoKeyThatItsLedgerLacks(t *testing.T) {
 	}
 	if c.WaitForCall(c.StartCreate(c.Followers[0], "vault"), time.Second) == nil {
 		t.Fatal("the request succeeded, expected a refusal")
+	}
+}
+
+// Such a replica cannot know whom the draw skipped.
+func TestReplicaSignsNoNewKeyBeforeItHasAppliedTheDraw(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	lagging, signatureCount, isLagging := c.Followers[0].GetIdentityKey(), 0, true
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = isLagging && m.To == lagging && refereetest.HasType[*message.Replication](m)
+		if response, isResponse := m.Content.(*message.KeyVerification); isResponse && m.From == lagging &&
+			response.Signature != (signature.Signature{}) {
+			signatureCount++
+		}
+	}
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
+	request := &message.KeyVerificationRequest{Descriptor: *c.GetKey(c.Leader, "vault").Descriptor,
+		Draft: &protocol.KeyDraft{Certificate: &refereetest.ListSent[*message.CertificateSubmission](c)[0].Certificate}}
+	for expectedCount := range 2 {
+		c.SendMessage(c.Leader.GetIdentityKey(), lagging, request)
+		c.Loop.Advance(100 * time.Millisecond)
+		c.RequireEqual("signatureCount", signatureCount, expectedCount)
+		isLagging = false
+		c.Loop.Advance(2 * time.Second)
 	}
 }

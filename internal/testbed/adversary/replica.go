@@ -282,6 +282,8 @@ func (r *Replica) forgeMessage(sent message.Message) (attackName string, forged 
 	case *message.KeyVerification:
 		return "false-verification", &message.KeyVerification{SessionID: m.SessionID, DraftDigest: m.DraftDigest,
 			Signature: key.Sign(r.drawDigest())}
+	case *message.DisputeResult:
+		return "false-result", r.forgeResult(*m)
 	case *message.ApprovalResponse:
 		return "false-approval", &message.ApprovalResponse{SessionID: m.SessionID, Signature: key.Sign(r.drawDigest())}
 	case *message.KeyRequest:

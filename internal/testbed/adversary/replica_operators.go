@@ -102,8 +102,13 @@ func (r *Replica) sendForgedOutcomes(victim signature.PublicKey, request message
 	if len(held) == 0 {
 		return false
 	}
-	descriptor := &held[0].Descriptor
-	member := descriptor.Members[protocol.FindIndex(descriptor.Members, victim)-1]
+	members := held[0].Descriptor.Members
+	descriptor, err := view.GetDescriptor(&ledger.Session{Curve: group.Ed25519, Version: protocol.Version3,
+		Members: []record.EpochID{{Operator: operator.ID, Epoch: members[protocol.FindIndex(members, victim)-1].Epoch}}})
+	if r.logFailure(err) {
+		return false
+	}
+	member := descriptor.Members[0]
 	var outcomes []*forgedOutcome
 	name, followUp := "erase-epoch", func() { r.requestErasure(member) }
 	if r.batchCount++; r.batchCount%2 == 0 {

@@ -111,6 +111,28 @@ func (r *Replica) getVRFKey(view *ledger.View) *signature.PrivateKey {
 	return identity.NewVRFKeyring(r.keys, int(r.index)).FindKey(view.GetAuthority())
 }
 
+// forgeResult flips one bit of a key record and signs that, or returns nil.
+func (r *Replica) forgeResult(result message.DisputeResult) message.Message {
+	view := r.node.GetView()
+	session, err := view.FindSession(result.SessionID)
+	if err != nil {
+		return nil
+	}
+	descriptor, err := view.GetDescriptor(session)
+	if r.logFailure(err) {
+		return nil
+	}
+	result.Record.Ciphertexts = flipFirstBit(result.Record.Ciphertexts)
+	result.Verifications = r.forgeVerifications(descriptor, &result.Record)
+	return &result
+}
+
+func (r *Replica) forgeVerifications(descriptor *protocol.Descriptor, key *protocol.KeyRecord) []protocol.Approval {
+	vrfKey := r.node.GetView().GetAuthorityAt(descriptor.OpenIndex).VRFKey
+	return r.forgeApprovals(protocol.ComputeVerificationDigest(descriptor.ComputeContext(), vrfKey, key),
+		protocol.VerificationQuorum)
+}
+
 // attackOpenSession closes a session with the record of an uncommitted one or with the replica's own public key, or
 // aborts it to obtain another committee.
 func (r *Replica) attackOpenSession(descriptor *protocol.Descriptor) {
@@ -131,9 +153,7 @@ func (r *Replica) attackOpenSession(descriptor *protocol.Descriptor) {
 			ownKey := r.keys.SigningKey.GetPublicKey()
 			key.PublicKey = ownKey[:]
 		}
-		digest := protocol.ComputeVerificationDigest(descriptor.ComputeContext(),
-			t.view.GetAuthorityAt(descriptor.OpenIndex).VRFKey, &key)
-		return r.newCommand(&record.Issue{SessionID: descriptor.SessionID, Key: key, Verifications: r.forgeApprovals(digest,
-			protocol.VerificationQuorum)})
+		return r.newCommand(&record.Issue{SessionID: descriptor.SessionID, Key: key,
+			Verifications: r.forgeVerifications(descriptor, &key)})
 	}}, t)
 }

@@ -55,7 +55,7 @@ func (s *simulation) observeMessage(sender *node, sent message.Message) {
 		isKnown := slices.ContainsFunc(s.accusations, func(a accusation) bool {
 			return a.accuser == sender && a.culprit == m.Culprit
 		})
-		if !isKnown && !sender.isCheater {
+		if !isKnown && !sender.isCheater && sender.role == roleOperator {
 			s.accusations = append(s.accusations, accusation{accuser: sender, culprit: m.Culprit})
 			s.onAccusation.fireOnce(sender)
 		}

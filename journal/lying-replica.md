@@ -1,0 +1,49 @@
+# A lying replica
+
+## Problem
+
+At bc3c82c one replica could extract a private key, erase epoch secrets, choose committees and substitute keys. Each
+repair has its own test, but nothing ran them all together against an adversary, under cheaters and crashes.
+
+## The adversary
+
+| option | result |
+|---|---|
+| Switches inside the referee | Rejected: they would be in the production binary |
+| Random mutation of its messages | Kept as an addition. It never produces a valid Merkle proof or signature |
+| An interceptor around the production node, with that node's key file and ledger | Built, once for real processes and the simulation |
+
+It takes leadership by feeding its own node a `MsgTimeoutNow`, so a compromised follower is as strong as a compromised
+leader. It proposes commands straight to Raft, past the leader's checks. Its forged checkpoints have valid inclusion and
+consistency proofs, so that only the signatures are wrong. It runs uncommitted sessions with a committee of its choice,
+which honest operators serve, and a TLS proxy on its API port returns those keys and other tenants'.
+
+For the decryption oracle it asks one question instead of several hundred: one answer is already the violation.
+
+It stops lying when the faults end, because it may stall. It does not fork the log or return stale data, which the design
+allows and the history check would report. The simulation has no SDK.
+
+## Faults found
+
+| fault | found by | repair |
+|---|---|---|
+| An honest follower acknowledged a key that the leader only claimed. Clients were told that their vault had a key on `curve(0)` forever | 29 of the first 200 seeds, and the first scenario run | The follower reads its own ledger |
+| A leader chose whom draws skip, by omitting returns | Known | See below |
+| The same by omitting first epochs, without the limit of a fifth | A review by a model | The same |
+| Withheld exchange proofs suppressed the evidence against dealers whose errors cancel | Known | The operator reads such an outcome again from another replica |
+
+## Omitted returns
+
+| option | result |
+|---|---|
+| Absences expire unless renewed | Rejected on paper: the leader sets the ledger's time, and an idle ledger has no index to count |
+| Followers sign no key while they hear a skipped operator | Not enough: the leader draws first, then records the return. And one broken link to an honest leader would stop all keys |
+| Followers remember the ledger range of the omission, refuse the draws in it, and report to the leader | Built |
+
+Two reports make an honest leader record the return and abort the refused sessions. With fewer, another follower signs.
+A follower counts a missing first epoch only while it holds a valid registration, which it forwards, so that an operator
+cannot block draws by not registering.
+
+Two wrong guesses. A verifier needed no ledger, so the leader could keep one follower behind and use its signature; it now
+waits until it has applied the draw. And one seed showed that a follower forgets its ranges when it restarts. That remains,
+and the simulation's check allows it: a replica that signed nothing for its first 3 s would delay every recovery of a quorum.
