@@ -57,9 +57,8 @@ func TestLyingLeaderCannotSkipAReturnedOperator(t *testing.T) {
 func TestLyingLeaderCannotDeleteEvidence(t *testing.T) {
 	s := newLyingSimulation(t)
 	s.addCheaters(cheat.InvalidShare, 1, s.operators[0])
-	groups := s.coalition.plan.Groups
-	groups[0], groups[1] = groups[1], groups[0]
-	groups[0].StartSeconds, groups[0].VictimCount, s.coalition.cheatsOnce = 11, int(s.genesis.CommitteeSize), true
+	cheaters := &s.coalition.plan.Groups[1]
+	cheaters.StartSeconds, cheaters.VictimCount = 11, int(s.genesis.CommitteeSize)
 	for start := 11 * time.Second; start < 18*time.Second; start += time.Second {
 		s.scheduleCreate(start)
 	}
