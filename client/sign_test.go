@@ -2,9 +2,15 @@ package client
 
 import (
 	"context"
+	"crypto"
+	"crypto/ecdsa"
 	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
 	"errors"
+	"strings"
 	"testing"
+	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
@@ -24,7 +30,11 @@ func (r *stubReplica) Sign(_ context.Context, request *keyforgev1.SignRequest) (
 
 func (r *stubReplica) GetSpendingKey(context.Context, *keyforgev1.GetSpendingKeyRequest) (*SpendingKeyStatus, error) {
 	if r.name == lyingReplicaName {
+		time.Sleep(5 * time.Millisecond)
 		return new(SpendingKeyStatus), nil
+	}
+	if r.name != "referee-2" { // The false status arrives second.
+		time.Sleep(10 * time.Millisecond)
 	}
 	return &SpendingKeyStatus{Sequence: 1, PendingKey: "01"}, nil
 }
@@ -61,6 +71,32 @@ func TestOneReplicaCannotHideAPendingSpendingKey(t *testing.T) {
 		}
 		if _, err := client.CancelEnrollment(t.Context(), nil); !errors.Is(err, ErrVerification) {
 			t.Errorf("the error of an ineffective cancellation is %v, expected ErrVerification", err)
+		}
+	})
+}
+
+// mismatchedSigner reports a public key that is not that of its Signer, like a misconfigured KMS.
+type mismatchedSigner struct{ crypto.Signer }
+
+func (mismatchedSigner) Public() crypto.PublicKey { return stubVaultKey.Public() }
+
+func TestSignRefusesAnUnusableCredentialAndAnOversizeMessage(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		client, _ := startStubReplicas(t, "")
+		client.keys.Add("vault", &Key{Curve: Ed25519, PublicKey: Hex(stubVaultKey.Public().(ed25519.PublicKey))})
+		credential := protocoltest.NewKey("credential").GetSigner()
+		for expectedText, c := range map[string]struct {
+			credential  crypto.Signer
+			messageSize int
+		}{
+			"is on P-384":          {protocoltest.Require(ecdsa.GenerateKey(elliptic.P384(), rand.Reader)), 1},
+			"the signature of key": {mismatchedSigner{credential}, 1},
+			"has 16385 bytes":      {credential, 16385},
+		} {
+			_, err := client.Sign(t.Context(), "vault", make([]byte, c.messageSize), c.credential, SignOptions{})
+			if err == nil || !strings.Contains(err.Error(), expectedText) {
+				t.Errorf("the error is %v, expected %q", err, expectedText)
+			}
 		}
 	})
 }

@@ -8,10 +8,12 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/frost"
+	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/spending"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 // SpendingBackend is the part of LeaderBackend that serves signatures and spending credentials.
@@ -45,8 +47,15 @@ func copyFixedField(destination, source []byte, name string) error {
 	return nil
 }
 
-func parseSpendingSignature(signed *keyforgev1.SpendingSignature) protocol.SpendingSignature {
-	return protocol.SpendingSignature{Key: signed.GetKey(), Value: signed.GetValue()}
+// copySpendingSignature refuses a source that exceeds the limits of the ledger's encoding.
+func copySpendingSignature(
+	destination *protocol.SpendingSignature, source *keyforgev1.SpendingSignature, name string,
+) error {
+	encoded := wire.Encode(&protocol.SpendingSignature{Key: source.GetKey(), Value: source.GetValue()})
+	if err := wire.Decode(encoded, destination); err != nil {
+		return refusal.New(refusal.InvalidArgument, "%s: %v", name, err)
+	}
+	return nil
 }
 
 // parseSpendingRequest returns the caller's record for authorization, without a message digest.
@@ -56,9 +65,13 @@ func (s *server) parseSpendingRequest(
 	if count := len(authorization.GetTweaks()); count > protocol.MaxTweakCount {
 		return nil, refusal.New(refusal.InvalidArgument, "%d tweaks exceed the limit of %d", count, protocol.MaxTweakCount)
 	}
+	if size, limit := len(authorization.GetPublicKey()), group.Secp256k1Group.GetPointSize(); size > limit {
+		return nil, refusal.New(refusal.InvalidArgument, "public_key has %d bytes, expected at most %d", size, limit)
+	}
 	parsed := protocol.Authorization{Purpose: purpose, PublicKey: authorization.GetPublicKey(),
-		Expiry: authorization.GetExpiryMs(), Signature: parseSpendingSignature(authorization.GetSignature())}
+		Expiry: authorization.GetExpiryMs()}
 	tenant, err := getTenant(ctx)
+	err = cmp.Or(err, copySpendingSignature(&parsed.Signature, authorization.GetSignature(), "signature"))
 	for index, tweak := range authorization.GetTweaks() {
 		parsed.Tweaks = append(parsed.Tweaks, frost.Tweak{IsXOnly: tweak.GetXOnly()})
 		err = cmp.Or(err, copyFixedField(parsed.Tweaks[index].Value[:], tweak.GetValue(), "a tweak"))
@@ -157,10 +170,14 @@ func (s *server) EnrollSpendingKey(
 		if err != nil {
 			return nil, err
 		}
-		body := &record.Enroll{ID: record.EnrollmentID{Tenant: tenant, Sequence: request.GetSequence()},
-			Identity: parseSpendingSignature(request.GetIdentity()), Credential: parseSpendingSignature(request.GetCredential())}
+		body := &record.Enroll{ID: record.EnrollmentID{Tenant: tenant, Sequence: request.GetSequence()}}
 		if request.GetPredecessor() != nil {
-			body.Predecessor = new(parseSpendingSignature(request.GetPredecessor()))
+			body.Predecessor = new(protocol.SpendingSignature)
+			err = copySpendingSignature(body.Predecessor, request.GetPredecessor(), "predecessor")
+		}
+		if err := cmp.Or(err, copySpendingSignature(&body.Identity, request.GetIdentity(), "identity"),
+			copySpendingSignature(&body.Credential, request.GetCredential(), "credential")); err != nil {
+			return nil, err
 		}
 		if body.IsDelayed, err = s.Backend.GetView().RequiresEnrollmentDelay(body); err != nil {
 			return nil, err
@@ -179,10 +196,11 @@ func (s *server) CancelEnrollment(
 		if err != nil {
 			return nil, err
 		}
-		index, err := s.Backend.SubmitTenantRecord(ctx, &record.CancelEnrollment{
-			ID:        record.EnrollmentID{Tenant: tenant, Sequence: request.GetSequence()},
-			Signature: parseSpendingSignature(request.GetSignature()),
-		})
+		body := &record.CancelEnrollment{ID: record.EnrollmentID{Tenant: tenant, Sequence: request.GetSequence()}}
+		if err := copySpendingSignature(&body.Signature, request.GetSignature(), "signature"); err != nil {
+			return nil, err
+		}
+		index, err := s.Backend.SubmitTenantRecord(ctx, body)
 		return &keyforgev1.CancelEnrollmentResponse{LedgerIndex: index}, err
 	}, serviceClient.CancelEnrollment)
 }
