@@ -226,9 +226,9 @@ func prepareAdvanceEnrollment(view *View, a *record.AdvanceEnrollment) (mutation
 	if a.DelayStart != 0 {
 		enrollment.Active, enrollment.Pending = enrollment.Pending, nil
 	} else {
-		// The median lies between the two honest readings, if one replica lies.
+		// One honest reading prevents backdating. A median would let two replaced replica keys skip the delay.
 		byTime := func(a, b record.ClockReading) int { return cmp.Compare(a.Time, b.Time) }
-		enrollment.Pending.DelayStart = slices.SortedFunc(slices.Values(a.Readings), byTime)[record.ClockQuorum/2].Time
+		enrollment.Pending.DelayStart = slices.MaxFunc(a.Readings, byTime).Time
 	}
 	return func(t *transaction) { t.putEnrollment(enrollment) }, nil
 }

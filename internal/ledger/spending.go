@@ -45,6 +45,8 @@ func checkSpendingCredential(view *View, r *record.SpendingRequest) error {
 	case !isActive:
 		return newRejection(ErrInvalid, "key %x is not the current spending key of tenant %q; see `keyforge spending-key "+
 			"status`", signed.Key, r.Tenant)
+	case len(view.Registry.listActiveTenantKeys(r.Tenant)) == 0:
+		return newRejection(ErrInvalid, "tenant %s is revoked", r.Tenant)
 	case view.Registry.IsSuspended(enrollment):
 		return newRejection(ErrInvalid, "the tenant has a new certificate; use it to enroll spending key %x again",
 			signed.Key)
@@ -92,9 +94,22 @@ func prepareSpendingRequest(view *View, r *record.SpendingRequest, command *Comm
 	}, nil
 }
 
-// FindExportRequest returns the ledger index of the latest export request for a key. It may be beyond the view.
+// FindExportRequest returns the ledger index of the latest export request for a key. It returns ErrNotFound if the
+// credential that signed it can no longer spend.
 func (v *View) FindExportRequest(publicKey []byte) (uint64, error) {
-	return v.findIndex(tableExportRequests.newKey(publicKey), "export request for key")
+	index, err := v.findIndex(tableExportRequests.newKey(publicKey), "export request for key")
+	if err != nil {
+		return 0, err
+	}
+	request, err := getBody[*record.SpendingRequest](v, index, "spending request")
+	if err != nil {
+		return 0, err
+	}
+	err = checkSpendingCredential(v, request)
+	if _, isRejection := errors.AsType[*Rejection](err); isRejection {
+		return 0, ErrNotFound
+	}
+	return index, err
 }
 
 func prepareConvictSigner(view *View, v *record.ConvictSigner, command *Command) (mutation, error) {

@@ -196,7 +196,7 @@ func TestOnlyThreeReplicasClocksEndTheDelay(t *testing.T) {
 	f.requireRejected(repeated, "repeated")
 	f.requireRejected(forged, "is invalid")
 
-	start := f.newAdvance(0, 600, 1, 500)
+	start := f.newAdvance(0, 2, 500, 1) // Two replicas backdate their readings.
 	f.CommitBody(start)
 	f.requireRejected(f.newAdvance(1, 700, 700, 700), "the delay starts at")
 	start.DelayStart = 500
@@ -278,4 +278,22 @@ func TestAdministratorsCannotRaceTheFirstEnrollment(t *testing.T) {
 		f.CommitBody(f.newCancellation("victim"))
 		f.requireRejected(f.newRequestBy("hostile"), "has a new certificate")
 	})
+}
+
+func TestRevokedTenantCannotSpend(t *testing.T) {
+	f := newSpendingFixture(t, protocol.Version3)
+	f.CommitBody(f.newEnroll("identity", "credential", ""))
+	f.createVault()
+	queued := f.newRequestBy("credential")
+	f.CommitBody(f.SignAction(&record.RevokeTenant{Name: ledgertest.Tenant}))
+	f.requireRejected(queued, "is revoked")
+}
+
+func TestUnknownPurposeAndEvidenceOfAnotherClusterAreRejected(t *testing.T) {
+	f := newSpendingFixture(t, protocol.Version3)
+	request := f.newRequestBy("credential")
+	request.Authorization.Purpose = protocol.PurposeExport + 1
+	f.requireRejected(request, "unknown purpose")
+	f.requireRejected(&record.ConvictSigner{Evidence: protocol.SigningEvidence{
+		Context: protocol.SigningContext{ClusterID: protocol.ClusterID{0xff}}}}, "the evidence is for cluster")
 }

@@ -103,6 +103,7 @@ var prototypes = map[byte]Message{
 	152: (*EnrollmentNotice)(nil),
 	153: (*ExportQuery)(nil),
 	154: (*ExportResponse)(nil),
+	155: (*DelayNotice)(nil),
 
 	164: (*ClosingReport)(nil),
 	165: (*ClosedKeyQuery)(nil),

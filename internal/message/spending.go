@@ -20,6 +20,20 @@ type EnrollmentNotice struct{}
 // Transcode implements wire.Value.
 func (*EnrollmentNotice) Transcode(*wire.Codec) {}
 
+// MaxDelayCount limits DelayNotice.DelayStarts.
+const MaxDelayCount = 4096
+
+// DelayNotice lets an operator count the running enrollment delays on its own clock. It replaces the sender's last one.
+type DelayNotice struct {
+	// DelayStarts identifies each delay by the value that record.SpendingRequest.DelayStart will have.
+	DelayStarts []record.Timestamp
+}
+
+// Transcode implements wire.Value.
+func (m *DelayNotice) Transcode(c *wire.Codec) {
+	wire.ListFunc(c, &m.DelayStarts, MaxDelayCount, func(start *record.Timestamp, c *wire.Codec) { wire.Uint(c, start) })
+}
+
 // ExportQuery asks a replica whether the sender may export its share of a key. The read is linearizable.
 type ExportQuery struct{ OutcomeQuery }
 

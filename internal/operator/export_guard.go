@@ -64,17 +64,20 @@ func (g *exportGuard) handleNotice(replica int) {
 // ExportAuthorizedShare is ExportShare for a share that leaves the daemon. It logs each export and each refusal.
 func (n *Node) ExportAuthorizedShare(publicKey []byte, callback ShareCallback) {
 	logger := n.logger.With("public_key", fmt.Sprintf("%x", publicKey))
-	n.exports.authorizeExport(publicKey, func(err error) {
+	// The lookup comes first, because the connection that supplies the share can also bring the first EnrollmentNotice.
+	n.ExportShare(publicKey, func(share *Share, err error) {
 		if err != nil {
-			logger.Warn("refused to export a share", "error", err)
 			callback(nil, err)
 			return
 		}
-		n.ExportShare(publicKey, func(share *Share, err error) {
-			if err == nil {
-				logger.Warn("exported a share", "generation", share.Generation)
+		n.exports.authorizeExport(publicKey, func(err error) {
+			if err != nil {
+				logger.Warn("refused to export a share", "error", err)
+				callback(nil, err)
+				return
 			}
-			callback(share, err)
+			logger.Warn("exported a share", "generation", share.Generation)
+			callback(share, nil)
 		})
 	})
 }

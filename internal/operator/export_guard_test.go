@@ -32,3 +32,17 @@ func TestTwoReplicasNoticesRestrictExportsAcrossARestart(t *testing.T) {
 		}
 	}
 }
+
+// An operator with a new disk receives the first notice together with the key's record.
+func TestNoticeDuringTheLookupRestrictsTheExport(t *testing.T) {
+	f := newFixture(t)
+	key := f.issueKeys(1)[0]
+	p := f.startProcess(kvtest.NewMemory())
+	var err error
+	p.ExportAuthorizedShare(key.record.PublicKey, func(_ *Share, cause error) { err = cause })
+	f.sendFromReplica(0, new(message.EnrollmentNotice))
+	f.loop.Advance(2 * fetchTimeout)
+	if !errors.Is(err, control.ErrUnavailable) {
+		t.Errorf("the error is %v, expected ErrUnavailable", err)
+	}
+}

@@ -22,6 +22,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/signing"
 )
@@ -87,6 +88,8 @@ type Node struct {
 
 	signer  *signing.Signer
 	exports *exportGuard
+	// reportedDelays holds the sorted content of each replica's latest DelayNotice.
+	reportedDelays [protocol.RefereeCount][]record.Timestamp
 
 	// otherLinks holds the connected peers that are not referee replicas.
 	otherLinks   map[signature.PublicKey]bool
@@ -164,6 +167,9 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 		return
 	case *message.EnrollmentNotice:
 		n.exports.handleNotice(replica)
+		return
+	case *message.DelayNotice:
+		n.handleDelayNotice(replica, received)
 		return
 	case *message.ExportResponse:
 		n.exports.handleResponse(replica, received)

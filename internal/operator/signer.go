@@ -10,7 +10,8 @@ import (
 
 func (n *Node) newSpendingPolicy() signing.Policy {
 	return signing.Policy{Authority: n.options.Authority, WallClock: n.options.WallClock,
-		EnrollmentDelay: n.options.EnrollmentDelay, CheckBranch: func() error { return cmp.Or(n.failure, n.checkBranch()) }}
+		EnrollmentDelay: n.options.EnrollmentDelay, CheckBranch: func() error { return cmp.Or(n.failure, n.checkBranch()) },
+		ReadObservedDelayStart: n.readObservedDelayStart}
 }
 
 func (n *Node) newSigner() *signing.Signer {

@@ -90,7 +90,7 @@ func (r *ClockReading) Transcode(c *wire.Codec) {
 // AdvanceEnrollment starts or ends the delay of a pending credential, independently of the leader's clock.
 type AdvanceEnrollment struct {
 	ID EnrollmentID
-	// DelayStart is 0 in the record that starts the delay, at the median of its readings. A replica signs any other
+	// DelayStart is 0 in the record that starts the delay, at the latest of its readings. A replica signs any other
 	// value only once its own enrollment_delay has passed since, and that record activates the credential.
 	DelayStart Timestamp
 	// Readings has ClockQuorum elements, in ascending signer order.

@@ -16,6 +16,9 @@ type Policy struct {
 	WallClock func() time.Time
 	// EnrollmentDelay is the holder's own setting. Zero selects protocol.DefaultEnrollmentDelay.
 	EnrollmentDelay time.Duration
+	// ReadObservedDelayStart returns when the holder learned of the delay with certifiedStart, or 0 if it did not while
+	// the delay ran. If the read fails, CheckBranch must fail.
+	ReadObservedDelayStart func(certifiedStart record.Timestamp) record.Timestamp
 	// CheckBranch returns an error once the holder has seen conflicting certified checkpoints.
 	CheckBranch func() error
 }
@@ -33,10 +36,13 @@ func (p *Policy) VerifyRequest(
 	if authorization.Purpose != purpose {
 		return nil, fmt.Errorf("the authorization has purpose %d, expected %d", authorization.Purpose, purpose)
 	}
-	delayEnd := request.DelayStart.ToTime().Add(cmp.Or(p.EnrollmentDelay, protocol.DefaultEnrollmentDelay))
-	if request.DelayStart != 0 && p.WallClock().Before(delayEnd) {
-		return nil, fmt.Errorf("this operator's enrollment_delay for the spending key ends at %s",
-			record.NewTimestamp(delayEnd))
+	if request.DelayStart != 0 {
+		delayStart := max(request.DelayStart, p.ReadObservedDelayStart(request.DelayStart))
+		delayEnd := delayStart.ToTime().Add(cmp.Or(p.EnrollmentDelay, protocol.DefaultEnrollmentDelay))
+		if p.WallClock().Before(delayEnd) {
+			return nil, fmt.Errorf("this operator's enrollment_delay for the spending key ends at %s",
+				record.NewTimestamp(delayEnd))
+		}
 	}
 	digest := authorization.ComputeDigest(p.Authority.GetAuthority().Genesis.ClusterID)
 	if err := cmp.Or(p.checkAuthorization(authorization), authorization.Signature.VerifyDigest(digest)); err != nil {

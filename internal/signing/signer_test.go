@@ -50,7 +50,8 @@ func newSignerFixture(t *testing.T) *signerFixture {
 	f.certifyBody(record.CertificationQuorum)
 	f.Signer = NewSigner(SignerConfig{
 		Policy: Policy{Authority: f.genesis, WallClock: func() time.Time { return f.now },
-			CheckBranch: func() error { return f.branchErr }},
+			ReadObservedDelayStart: func(record.Timestamp) record.Timestamp { return 0 },
+			CheckBranch:            func() error { return f.branchErr }},
 		SigningKey: cluster.GetOperator(session.GetMember(1)).SigningKey,
 		Loop:       &f.loop, Sender: f, Random: rand.Reader, Logger: slog.New(slog.DiscardHandler),
 		FindShare: func(_ []byte, _ protocol.SessionID, done func(protocol.Index, group.Scalar)) {
@@ -151,4 +152,20 @@ func TestSignerChecksTheExpiryBeforeEachPartialSignature(t *testing.T) {
 	f.requireResult(f.requestNonce(), "", 1)
 	f.now = f.now.Add(time.Millisecond)
 	f.requireResult(f.requestPartial(0), "expired", 1)
+}
+
+func TestSignerServesOnlyCoordinators(t *testing.T) {
+	f := newSignerFixture(t)
+	if f.HandleMessage(protocoltest.NewKey("other").GetPublicKey(), &f.request) || len(f.sent) > 0 {
+		t.Errorf("the signer consumed the request of another peer, and sent %d messages", len(f.sent))
+	}
+}
+
+func TestSignerRefusesTrailingNonceBytes(t *testing.T) {
+	f := newSignerFixture(t)
+	f.requireResult(f.requestNonce(), "", 1)
+	attempt := protocol.SigningAttempt{Signers: protocol.NewIndexRange(3),
+		Nonces: slices.Repeat(f.sent[0].(*message.NonceResponse).Nonce.Points, 4)}
+	f.requireResult(f.signPartial(f.genesis.Coordinators[0].Key, &message.PartialRequest{Attempt: attempt}),
+		"the nonces have 264 bytes", 1)
 }

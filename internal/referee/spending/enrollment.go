@@ -14,14 +14,20 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/referee/status"
 )
 
-const clockReportInterval = 500 * time.Millisecond
+const (
+	clockReportInterval = 500 * time.Millisecond
+	// maxClockLead limits how far a reading may be ahead of the leader's clock, and so postpone an enrollment.
+	maxClockLead = 10 * time.Minute
+)
 
-// enrollmentMonitor reads its replica's clock for pending enrollments, and tells operators once a tenant is enrolled.
+// enrollmentMonitor reads its replica's clock for pending enrollments, and tells operators about enrollments.
 type enrollmentMonitor struct {
 	*machine.Context
 	pending         []*ledger.Enrollment
 	hasActiveTenant bool
 	timer           eventloop.Timer
+	// delayStarts is the content of the latest DelayNotice.
+	delayStarts []record.Timestamp
 }
 
 // StartEnrollmentMonitor starts that machine on a replica.
@@ -40,6 +46,9 @@ func StartEnrollmentMonitor(c *machine.Context) {
 	machine.HandleEvent(c, func(event machine.Connected) {
 		if event.Role == machine.RoleOperator && m.hasActiveTenant {
 			c.Send(event.Key, new(message.EnrollmentNotice))
+		}
+		if starts := m.listRunningDelays(); event.Role == machine.RoleOperator && len(starts) > 0 {
+			c.Send(event.Key, &message.DelayNotice{DelayStarts: starts})
 		}
 	})
 	machine.HandleEvent(c, func(query *machine.MetricsQuery) {
@@ -76,12 +85,35 @@ func (m *enrollmentMonitor) loadEnrollments() {
 	}
 	if !m.hasActiveTenant && slices.ContainsFunc(enrollments, func(e *ledger.Enrollment) bool { return e.Active != nil }) {
 		m.hasActiveTenant = true
-		for _, operator := range m.GetView().Registry.Operators {
-			m.Send(operator.SigningKey, new(message.EnrollmentNotice))
-		}
+		m.notifyOperators(new(message.EnrollmentNotice))
 	}
 	m.pending = slices.DeleteFunc(enrollments, func(e *ledger.Enrollment) bool { return e.Pending == nil })
+	if starts := m.listRunningDelays(); !slices.Equal(starts, m.delayStarts) {
+		m.delayStarts = starts
+		m.notifyOperators(&message.DelayNotice{DelayStarts: starts})
+	}
 	m.scheduleReports()
+}
+
+func (m *enrollmentMonitor) notifyOperators(notice message.Message) {
+	for _, operator := range m.GetView().Registry.Operators {
+		m.Send(operator.SigningKey, notice)
+	}
+}
+
+func (m *enrollmentMonitor) isDelayRunning(start record.Timestamp) bool {
+	delay := cmp.Or(m.Settings.EnrollmentDelay, protocol.DefaultEnrollmentDelay)
+	return start != 0 && m.WallClock().Before(start.ToTime().Add(delay))
+}
+
+// listRunningDelays omits elapsed delays, which a replica that is catching up would restart for new operators.
+func (m *enrollmentMonitor) listRunningDelays() (starts []record.Timestamp) {
+	for _, enrollment := range m.pending {
+		if start := enrollment.Pending.DelayStart; m.isDelayRunning(start) && len(starts) < message.MaxDelayCount {
+			starts = append(starts, start)
+		}
+	}
+	return starts
 }
 
 func (m *enrollmentMonitor) scheduleReports() {
@@ -94,10 +126,10 @@ func (m *enrollmentMonitor) sendReports() {
 	m.timer = nil
 	m.scheduleReports()
 	leader, hasLeader := m.GetLeader()
-	delay, now := cmp.Or(m.Settings.EnrollmentDelay, protocol.DefaultEnrollmentDelay), record.NewTimestamp(m.WallClock())
+	now := record.NewTimestamp(m.WallClock())
 	for _, enrollment := range m.pending {
 		start := enrollment.Pending.DelayStart
-		if !hasLeader || start != 0 && now.ToTime().Before(start.ToTime().Add(delay)) {
+		if !hasLeader || m.isDelayRunning(start) {
 			continue
 		}
 		approval := protocol.Approval{Signer: uint8(m.ReplicaIndex),
@@ -137,6 +169,9 @@ func (c *clockCollector) handleReport(report *message.ClockReport) {
 	}
 	if enrollment.Pending == nil || enrollment.ID != reported.ID || enrollment.Pending.DelayStart != reported.DelayStart ||
 		len(reported.Readings) != 1 || reported.VerifyReadings(c.GetView().GetAuthority()) != nil {
+		return
+	}
+	if reported.Readings[0].Time > record.NewTimestamp(c.WallClock().Add(maxClockLead)) {
 		return
 	}
 	advance := c.advances[tenant]

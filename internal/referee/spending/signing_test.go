@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
@@ -156,6 +157,27 @@ func TestStalledKeyCreationLeavesSigningFree(t *testing.T) {
 	f.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.DealResponse](m) }
 	for index := range 300 {
 		f.StartCreate(f.Leader, fmt.Sprint("stalled-", index))
+	}
+	f.requireSignature(100 * time.Millisecond)
+}
+
+func TestRemovedOperatorIsNotAskedToSign(t *testing.T) {
+	f := startEnrolledCluster(t, refereetest.Options{})
+	removed := f.Leader.GetView().Registry.Operators[f.GetKey(f.Leader, "vault").Descriptor.Members[0].Operator]
+	f.RequireSuccess(f.SubmitAction(&record.Retire{Operator: removed.Name, Immediate: true}))
+	f.requireSignature(time.Second)
+	holders := refereetest.ListSent[*message.SigningAssignment](f.Cluster)[0].Holders
+	if slices.Contains(holders, removed.SigningKey) {
+		t.Errorf("the holders %v include the retired operator %s", holders, removed.Name)
+	}
+}
+
+func TestResultOfAnotherCoordinatorEndsNoRun(t *testing.T) {
+	f := startEnrolledCluster(t, refereetest.Options{})
+	f.Intercept = func(m *refereetest.Message) {
+		if assignment, isAssignment := m.Content.(*message.SigningAssignment); isAssignment {
+			f.SendMessage(f.Genesis.Coordinators[1].Key, m.From, &message.SigningResult{RunID: assignment.Request.RunID})
+		}
 	}
 	f.requireSignature(100 * time.Millisecond)
 }
