@@ -10,11 +10,22 @@ power to spend.
 | The record's time | A lying leader backdates the enrollment, or postdates its activation and so prevents the cancellation |
 | Each node stores when it first saw the enrollment | A holder with a new disk, or one that joins later, could not sign for seven days |
 | An administrator action sets the delay | Administrators would shorten it |
-| Three replicas sign clock readings (chosen) | The median starts the delay, and three more signatures end it. No node keeps state, and the checker can replay it |
+| The median of three replicas' signed clock readings starts it, and three more signatures end it | Safe against one liar. A review by a model found that two readings control the median, so administrators who replace two replica keys skip the delay |
+| The latest of the three readings starts it (chosen) | One honest reading prevents backdating, and the checker can replay it. A liar can now postdate, so the leader ignores readings over ten minutes ahead. A lying leader can still postpone an enrollment, which the tenant sees, cancels and repeats |
 
-A holder compares the certified start with its own clock and setting. It does not observe the enrollment itself, and
-does not know the tenant of a key, so three colluding replicas can forge one. Closing that gap needs the credential in
-the key's descriptor, which existing keys lack.
+At first a holder only compared the certified start with its clock, so a wrong time source that replicas share shortened
+the delay. Now it also stores when two replicas first reported the running delay, and counts from the later time. One
+report would let a liar restart an old delay on every new disk. A holder without a stored time uses the certified start.
+
+Three colluding replicas can still forge a request, because a holder does not know the tenant of a key. Two remedies
+were weighed and not built:
+
+| option | why not |
+|---|---|
+| Holders open the vault hash, and pin each tenant's credential | The opening shows them the tenant and the vault ID, and a new holder has no pin |
+| Holders distrust three new replica keys for the delay | Signing stops for a week after a legitimate replacement |
+
+Neither stops an administrator quorum, which can admit its own operators and have the key reshared to them.
 
 ## Racing the first enrollment
 
@@ -36,4 +47,5 @@ so the leader resumes nothing after a failover. It repeats a rejected call once,
 
 An operator cannot tell offline whose key a share belongs to. Allowing exports without the referee would let a cut link
 bypass the authorization, and always refusing them would break clusters that never sign. So it refuses them once two
-replicas have reported any enrollment. The share listing for audits now returns public shares only.
+replicas have reported any enrollment. The guard runs after the share lookup: before it, an operator that had just
+connected exported while the reports were in flight. The share listing for audits now returns public shares only.
