@@ -1,7 +1,6 @@
 package client
 
 import (
-	"encoding/json"
 	"errors"
 	"slices"
 	"testing"
@@ -20,7 +19,7 @@ import (
 
 func openOfflineClient(genesis *protocol.Genesis) *Client {
 	return protocoltest.Require(New(Config{Endpoints: []string{"127.0.0.1:1"},
-		Genesis: protocoltest.Require(json.Marshal(genesis))}))
+		Genesis: protocoltest.EncodeGenesis(genesis)}))
 }
 
 func proveEntry(log *ledger.CertifiedLog, index uint64) *keyforgev1.ProvedEntry {
@@ -94,5 +93,28 @@ func TestVerdictMustBeCertifiedAndNameItsCulprit(t *testing.T) {
 		isAccepted(renamed, log)}
 	if !slices.Equal(results, []bool{true, false, false, false}) {
 		t.Fatalf("the results are %v, expected only the first to be accepted", results)
+	}
+}
+
+func TestSecp256k1CommitteesVerifyAcrossVersions(t *testing.T) {
+	f := ledgertest.NewFixture(ledgertest.NewCluster(4, 4, 3), kvtest.NewMemory())
+	claim := protocol.OwnerClaim{Tenant: ledgertest.Tenant, VaultID: "vault", Salt: ledgertest.DeriveSalt("vault")}
+	for generation := range 3 {
+		issued := f.IssueKey("vault", group.Secp256k1)
+		log, descriptor := ledgertest.CertifyView(f.GetView(), 3), protocoltest.Require(
+			f.GetView().GetDescriptor(issued.Session))
+		certificate := &keyforgev1.KeyCertificate{VaultId: "vault", Tenant: claim.Tenant, VaultSalt: claim.Salt[:],
+			LedgerIndex: issued.Index, Issue: proveEntry(log, issued.Index), SessionDescriptor: wire.Encode(descriptor)}
+		for _, approval := range ledgertest.SignAsReplicas(f.Genesis, claim.ComputeDigest(f.Genesis.ClusterID), 2) {
+			certificate.OwnerApprovals = append(certificate.OwnerApprovals, wire.Encode(&approval))
+		}
+		for _, member := range slices.Concat(descriptor.Members, descriptor.GetDealers()) {
+			certificate.Credentials = append(certificate.Credentials, wire.Encode(&f.GetOperator(&member).Credential))
+		}
+		verifier := openOfflineClient(f.Genesis).verifier
+		if _, err := verifier.verifyCertificate(t.Context(), certificate, log.CertifiedCheckpoint); err != nil {
+			t.Fatalf("generation %d: %v", generation, err)
+		}
+		f.CommitBody(f.SignAction(&record.SetProtocolVersion{Version: protocol.Version3}))
 	}
 }

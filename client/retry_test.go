@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"log"
@@ -81,7 +80,7 @@ func startStubReplicas(t *testing.T, keyPrefix string) (*Client, []*stubReplica)
 	t.Helper()
 	genesis := protocoltest.NewCluster(4, 4, 3).Genesis
 	settings := Config{
-		Genesis:     protocoltest.Require(json.Marshal(genesis)),
+		Genesis:     protocoltest.EncodeGenesis(genesis),
 		Certificate: protocoltest.Require(identity.NewClientCredentials("tenant", protocoltest.NewKey("tenant"))).Certificate,
 	}
 	leader := new(atomic.Int32)

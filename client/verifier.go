@@ -62,12 +62,13 @@ func (v *keyVerifier) verifyCertificate(
 		return nil, newVerificationError("certificate of vault %q: %w", certificate.GetVaultId(), err)
 	}
 	session, attached := verified.GetSession(), certificate.GetCredentials()
-	if key.Committee, err = v.verifyCommittee(ctx, session, session.Members, attached); err != nil {
+	if key.Committee, err = v.verifyCommittee(ctx, session, session.Members, attached,
+		v.admissions.VerifyCommittee); err != nil {
 		return nil, err
 	}
 	if session.IsReshare() {
 		if _, err = v.verifyCommittee(ctx, session, session.GetDealers(),
-			attached[min(len(session.Members), len(attached)):]); err != nil {
+			attached[min(len(session.Members), len(attached)):], v.admissions.VerifyDealers); err != nil {
 			return nil, err
 		}
 	}
@@ -101,6 +102,7 @@ func verifyProvedEntry[B record.Body](
 // attached starts with the members' encoded credentials, or is empty.
 func (v *keyVerifier) verifyCommittee(
 	ctx context.Context, session *protocol.Session, members []protocol.Member, attached [][]byte,
+	verifyCredentials func(*protocol.Session, []protocol.Credential) error,
 ) ([]string, error) {
 	credentials := make([]protocol.Credential, len(members))
 	var missing []int
@@ -125,8 +127,7 @@ func (v *keyVerifier) verifyCommittee(
 		v.coldMutex.Lock()
 		defer v.coldMutex.Unlock()
 	}
-	committee := &protocol.Session{Descriptor: &protocol.Descriptor{Curve: session.Curve, Members: members}}
-	if err := v.admissions.VerifyCommittee(committee, credentials); err != nil {
+	if err := verifyCredentials(session, credentials); err != nil {
 		return nil, newVerificationError("committee of session %s: %w", session.SessionID, err)
 	}
 	for _, index := range missing {

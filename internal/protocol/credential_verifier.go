@@ -2,9 +2,11 @@ package protocol
 
 import (
 	"fmt"
+	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -26,14 +28,33 @@ func NewCredentialVerifier(authority AuthoritySource) *CredentialVerifier {
 
 // VerifyCommittee checks that credentials, in index order, admit exactly the session's members and keys.
 func (v *CredentialVerifier) VerifyCommittee(session *Session, credentials []Credential) error {
-	if len(credentials) != len(session.Members) {
-		return fmt.Errorf("%d credentials for %d members", len(credentials), len(session.Members))
+	return v.verifyCredentials(session.Members, credentials, session.getEncryptionCurve())
+}
+
+// VerifyDealers is VerifyCommittee for the session's dealers.
+func (v *CredentialVerifier) VerifyDealers(session *Session, credentials []Credential) error {
+	return v.verifyCredentials(session.GetDealers(), credentials, session.listDealerEncryptionCurves()...)
+}
+
+// listDealerEncryptionCurves allows for a reshare's dealers, who have the keys of the previous descriptor's version.
+func (d *Descriptor) listDealerEncryptionCurves() []group.ID {
+	if d.IsReshare() {
+		return []group.ID{d.getEncryptionCurve(), d.Curve}
+	}
+	return []group.ID{d.getEncryptionCurve()}
+}
+
+func (v *CredentialVerifier) verifyCredentials(
+	members []Member, credentials []Credential, encryptionCurves ...group.ID,
+) error {
+	if len(credentials) != len(members) {
+		return fmt.Errorf("%d credentials for %d members", len(credentials), len(members))
 	}
 	var encoded []byte
 	for index := range credentials {
-		credential, member := &credentials[index], &session.Members[index]
-		if credential.Admission.SigningKey != member.SigningKey ||
-			!credential.EpochKeys.isNamedBy(member, session.getEncryptionCurve()) {
+		credential, member := &credentials[index], &members[index]
+		isNamed := func(curve group.ID) bool { return credential.EpochKeys.isNamedBy(member, curve) }
+		if credential.Admission.SigningKey != member.SigningKey || !slices.ContainsFunc(encryptionCurves, isNamed) {
 			return fmt.Errorf("the credential of operator %q does not match the keys of member %d", credential.Admission.Name,
 				index+1)
 		}

@@ -188,11 +188,7 @@ type Dealer struct {
 // NewDealer derives the operator's polynomial from its dealing key and the session context.
 // For a reshare, previousShare must be its share of the previous generation; otherwise it is ignored.
 func (k *Keyring) NewDealer(session *Session, previousShare group.Scalar) (*Dealer, error) {
-	encryptionCurves := []group.ID{session.getEncryptionCurve()}
-	if session.IsReshare() { // Its dealers have the keys of the previous descriptor, whose version may be below 3.
-		encryptionCurves = append(encryptionCurves, session.Curve)
-	}
-	self, err := k.newParticipant(session, session.GetDealers(), encryptionCurves...)
+	self, err := k.newParticipant(session, session.GetDealers(), session.listDealerEncryptionCurves()...)
 	if err != nil {
 		return nil, err
 	}
