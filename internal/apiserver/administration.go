@@ -75,7 +75,7 @@ func (s *server) RecoverReplica(
 	if err := requireAdministrator(ctx); err != nil {
 		return nil, err
 	}
-	if err := verifyRecovery(s.getAuthority(), request, time.Now()); err != nil {
+	if err := s.recovery.verifyRecovery(s.getAuthority(), request, time.Now()); err != nil {
 		return nil, refusal.New(refusal.PermissionDenied, "authorization: %v", err)
 	}
 	recovery := replication.Recovery{RestartTerm: request.GetRestartTerm()}

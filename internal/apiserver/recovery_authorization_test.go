@@ -18,19 +18,27 @@ func TestRecoveryNeedsAQuorumForExactlyThatRequest(t *testing.T) {
 		signed.Approvals = ledgertest.SignAsCurrentQuorum(authority, digest)[:signerCount]
 		return wire.Encode(signed)
 	}
-	now, recovery := ledgertest.Now, &record.RecoverReferee{Intact: intact}
+	guard := new(recoveryGuard)
+	nonces := []uint64{guard.getNonce()}
+	now, recovery := ledgertest.Now, &record.RecoverReferee{Intact: intact, Nonces: nonces}
 	for name, authorization := range map[string][]byte{
 		"valid":          signAction(recovery, now, 2),
 		"missing":        nil,
 		"one signature":  signAction(recovery, now, 1),
 		"expired":        signAction(recovery, now.Add(-time.Second), 2),
-		"other replicas": signAction(&record.RecoverReferee{Intact: []string{"a", "b", "d"}}, now, 2),
-		"other term":     signAction(&record.RecoverReferee{Intact: intact, RestartTerm: 1}, now, 2),
+		"other replicas": signAction(&record.RecoverReferee{Intact: []string{"a", "b", "d"}, Nonces: nonces}, now, 2),
+		"other term":     signAction(&record.RecoverReferee{Intact: intact, RestartTerm: 1, Nonces: nonces}, now, 2),
 		"other action":   signAction(&record.RevokeAuditor{Name: "a"}, now, 2),
 	} {
 		request := &keyforgev1.RecoverReplicaRequest{Intact: intact, Authorization: authorization}
-		if err := verifyRecovery(authority, request, now); (err == nil) != (name == "valid") {
+		guard.nonce.Store(nonces[0])
+		if err := guard.verifyRecovery(authority, request, now); (err == nil) != (name == "valid") {
 			t.Errorf("%s: the error is %v", name, err)
+		}
+		for _, later := range []*recoveryGuard{guard, new(recoveryGuard)} {
+			if later.getNonce(); later.verifyRecovery(authority, request, now) == nil {
+				t.Errorf("%s: a replay is accepted", name)
+			}
 		}
 	}
 }

@@ -58,6 +58,7 @@ type server struct {
 	ownIndex     int
 	vaultHashKey identity.Secret
 	peers        peerLinks
+	recovery     recoveryGuard
 	// checkpoint and certifiedCheckpoint are the last results of signView.
 	checkpoint, certifiedCheckpoint atomic.Pointer[signedView]
 	renderedKeys                    *lru.Cache[uint64, *keyforgev1.Key] // By ledger index.

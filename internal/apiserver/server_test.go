@@ -3,7 +3,6 @@ package apiserver_test
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"log/slog"
 	"net"
 	"sync"
@@ -150,7 +149,7 @@ func (s *service) openClient(t *testing.T, name string, settings client.Config) 
 	if settings.Endpoints == nil {
 		settings.Endpoints = s.endpoints[1:2]
 	}
-	settings.Genesis = protocoltest.Require(json.Marshal(s.fixture.Genesis))
+	settings.Genesis = protocoltest.EncodeGenesis(s.fixture.Genesis)
 	settings.Certificate = protocoltest.Require(identity.NewClientCredentials(name, protocoltest.NewKey(name))).Certificate
 	opened := protocoltest.Require(client.New(settings))
 	t.Cleanup(func() { _ = opened.Close() })

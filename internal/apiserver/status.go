@@ -29,6 +29,9 @@ func (s *server) GetStatus(
 		OpenSessionCount: uint32(replica.OpenSessionCount), DisputedSessionCount: uint32(replica.DisputedSessionCount),
 		QueuedRequestCount: uint32(replica.QueuedRequestCount),
 	}
+	if request.GetLocal() {
+		response.RecoveryNonce = s.recovery.getNonce()
+	}
 	for _, problem := range replica.Problems {
 		response.Problems = append(response.Problems, convertProblem(problem))
 	}

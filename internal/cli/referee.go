@@ -93,7 +93,8 @@ func newRecoverCommand() *cobra.Command {
 		Long: `After all replicas have stopped, each one waits until it has compared logs with all four peers.
 
 If a replica is permanently lost, name at least three whose disks have lost no write with --intact.
-Naming a disk that was restored or rolled back can lose issued keys.
+Naming a disk that was restored or rolled back can lose issued keys. So can a missing replica that
+is only paused or cut off: stop its process before it reaches the others again.
 
 If fewer than three disks survive, restore a backup, start all five replicas and use --from-backup.
 It prints the keys that the operators hold and the backup lacks.`}
@@ -109,6 +110,7 @@ It prints the keys that the operators hold and the backup lacks.`}
 		}
 		request := &keyforgev1.RecoverReplicaRequest{Intact: intact}
 		var targets []int
+		var nonces []uint64
 		var ledgerSize uint64
 		var longestEndpoint int
 		var probeErrors []error
@@ -120,6 +122,7 @@ It prints the keys that the operators hold and the backup lacks.`}
 					fmt.Errorf("endpoint %d of the profile does not respond; start its replica or correct its address: %w", endpoint+1,
 						err))
 			} else if fromBackup || slices.Contains(intact, status.GetReplica()) {
+				nonces = append(nonces, status.GetRecoveryNonce())
 				if targets = append(targets, endpoint); status.GetLedgerSize() > ledgerSize {
 					ledgerSize, longestEndpoint = status.GetLedgerSize(), endpoint
 				}
@@ -138,7 +141,7 @@ It prints the keys that the operators hold and the backup lacks.`}
 			}
 			request.RestartTerm = uint64(time.Now().Unix())
 		}
-		if err := authorizeRecovery(call, request, proposalPath); err != nil {
+		if err := authorizeRecovery(call, request, nonces, proposalPath); err != nil {
 			return err
 		}
 		var errs []error

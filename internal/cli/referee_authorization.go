@@ -15,17 +15,19 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-// recoveryValidity bounds the time in which one administrator can repeat a recovery that a quorum has signed.
+// recoveryValidity bounds the time from the proposal of a recovery to its use.
 const recoveryValidity = 4 * time.Hour
 
 // authorizeRecovery adds a quorum's signatures to request. They come from the profile and from the proposal file at
 // path, which it creates or updates if signatures are missing. path may be empty.
-func authorizeRecovery(client *clientInvocation, request *keyforgev1.RecoverReplicaRequest, path string) error {
+func authorizeRecovery(
+	client *clientInvocation, request *keyforgev1.RecoverReplicaRequest, nonces []uint64, path string,
+) error {
 	call, err := newAdminInvocation(client)
 	if err != nil {
 		return err
 	}
-	expected := &record.RecoverReferee{Intact: request.GetIntact(), RestartTerm: request.GetRestartTerm()}
+	expected := &record.RecoverReferee{Intact: request.GetIntact(), RestartTerm: request.GetRestartTerm(), Nonces: nonces}
 	proposal, err := call.readProposal(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		changes := []*administration.Change{newActionChange(expected, recoveryValidity)}
@@ -34,7 +36,7 @@ func authorizeRecovery(client *clientInvocation, request *keyforgev1.RecoverRepl
 	if err != nil {
 		return err
 	}
-	// The description covers every field except the value of the term, which the proposal's author chose.
+	// The description covers every field except the term and the nonces, which the proposal's author chose.
 	if change := proposal.Changes[0]; len(proposal.Changes) != 1 || change.Describe() != expected.Describe() {
 		return fmt.Errorf("%s proposes another change: the administrators %s", path, change.Describe())
 	}

@@ -93,6 +93,8 @@ type RecoverReferee struct {
 	Intact []string
 	// RestartTerm is the Raft term from which replicas continue after a restore from a backup.
 	RestartTerm uint64
+	// Nonces holds the current recovery nonce of each addressed replica, so that the authorization cannot be replayed.
+	Nonces []uint64
 }
 
 // Transcode implements wire.Value.
@@ -101,6 +103,7 @@ func (r *RecoverReferee) Transcode(c *wire.Codec) {
 		c.String(name, protocol.MaxNameSize)
 	})
 	wire.Uint(c, &r.RestartTerm)
+	wire.UintList(c, &r.Nonces, protocol.RefereeCount)
 }
 
 // Describe implements Action.
