@@ -11,7 +11,7 @@ import (
 
 func TestFilesOfFormat1StayValid(t *testing.T) {
 	readFile := func(name string) []byte { return protocoltest.Require(os.ReadFile("v1/" + name)) }
-	checker := protocoltest.Require(verify.NewChecker(readFile("genesis.json")))
+	checker := protocoltest.Require(verify.NewChecker(readFile("genesis.json"))).WithUncertifiedFiles()
 	key, err := checker.VerifyKey(bytes.NewReader(readFile("key.json")))
 	if err != nil || len(key.Generations) != 3 {
 		t.Errorf("key report is %v with error %v, expected 3 generations", key, err)

@@ -10,8 +10,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/validity"
 )
 
-func newCheckerAt(authority *protocol.Authority) *Checker {
-	return &Checker{genesis: authority.Genesis, authority: authority,
+func (c *Checker) withAuthority(authority *protocol.Authority) *Checker {
+	return &Checker{genesis: authority.Genesis, authority: authority, allowsUncertified: c.allowsUncertified,
 		credentials: protocol.NewCredentialVerifier(authority)}
 }
 
@@ -22,7 +22,7 @@ func (c *Checker) WithAuthorityFile(path string) (*Checker, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newCheckerAt(authority), nil
+	return c.withAuthority(authority), nil
 }
 
 // followChanges returns the checker for a file that lists changes.
@@ -44,7 +44,7 @@ func (c *Checker) followChanges(changes export.AuthorityChanges) (*Checker, erro
 	case c.authority.Extends(listed):
 		return c, nil
 	case listed.Extends(c.authority):
-		return newCheckerAt(listed), nil
+		return c.withAuthority(listed), nil
 	}
 	return nil, errors.New("the file's authority changes conflict with those of the authority file")
 }

@@ -1,7 +1,6 @@
 package verify_test
 
 import (
-	"encoding/json"
 	"regexp"
 	"strings"
 	"testing"
@@ -20,7 +19,7 @@ func TestLedgerSignedByAKeyThatItReplacesIsRefused(t *testing.T) {
 	f := ledgertest.NewFixture(cluster, kvtest.NewMemory())
 	node := protocol.Party{Name: "referee-1", Key: ledgertest.NewParty("new").Key}
 	f.CommitAction(ledgertest.NewVRFKeyChange(f.GetView().GetAuthority(), "vrf-2", node))
-	checker := protocoltest.Require(verify.NewChecker(protocoltest.Require(json.Marshal(f.Genesis))))
+	checker := protocoltest.Require(verify.NewChecker(protocoltest.EncodeGenesis(f.Genesis)))
 	for _, firstKey := range []string{"referee-1", "new"} {
 		checkpoint := f.GetView().ComputeCheckpoint()
 		for signer, name := range []string{firstKey, "referee-2", "referee-3"} {

@@ -30,8 +30,13 @@ func TestOneSignatureSufficesOnlyBeforeVersion3(t *testing.T) {
 			var keyFile, ledgerFile bytes.Buffer
 			protocoltest.Require(0, errors.Join(export.WriteLedger(&ledgerFile, f.GetView(), &checkpoint),
 				export.WriteKey(&keyFile, f.GetView(), f.GetVault(vaultID), ledgertest.DeriveSalt(vaultID), &checkpoint)))
-			report, keyErr := checker.VerifyKey(&keyFile)
-			_, ledgerErr := checker.VerifyLedger(t.Context(), &ledgerFile, t.TempDir())
+			_, keyErr := checker.VerifyKey(bytes.NewReader(keyFile.Bytes()))
+			_, ledgerErr := checker.VerifyLedger(t.Context(), bytes.NewReader(ledgerFile.Bytes()), t.TempDir())
+			if (keyErr == nil) != (signatureCount == 3) || (ledgerErr == nil) != (signatureCount == 3) {
+				t.Errorf("by default, %d signatures have the errors %v and %v", signatureCount, keyErr, ledgerErr)
+			}
+			report, keyErr := checker.WithUncertifiedFiles().VerifyKey(&keyFile)
+			_, ledgerErr = checker.WithUncertifiedFiles().VerifyLedger(t.Context(), &ledgerFile, t.TempDir())
 			isValid := vaultID == "old" || signatureCount == 3
 			if (keyErr == nil) != isValid || (ledgerErr == nil) != isValid ||
 				isValid && report.Checkpoint.IsCertified != (signatureCount == 3) {

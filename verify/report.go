@@ -32,9 +32,13 @@ func (c *Checker) verifyCheckpoint(checkpoint *record.Checkpoint) (*validity.Che
 // checkCertification accepts an uncertified checkpoint only if a release before protocol version 3 could have signed
 // it.
 func (c *Checker) checkCertification(checkpoint CheckpointReport, hasVersion3Records bool) error {
-	if checkpoint.IsCertified ||
-		!hasVersion3Records && c.genesis.ProtocolVersion < protocol.Version3 && c.authority.Number == 0 {
+	mayBeOld := !hasVersion3Records && c.genesis.ProtocolVersion < protocol.Version3 && c.authority.Number == 0
+	if checkpoint.IsCertified || mayBeOld && c.allowsUncertified {
 		return nil
+	}
+	if mayBeOld {
+		return fmt.Errorf("the checkpoint is not certified: only %s signed it; export it again, or pass "+
+			"--allow-uncertified for a file of an earlier release", strings.Join(checkpoint.Signers, " and "))
 	}
 	return fmt.Errorf("the checkpoint is not certified: %d signatures, expected at least %d from protocol version 3 on",
 		len(checkpoint.Signers), record.CertificationQuorum)

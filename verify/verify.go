@@ -8,9 +8,10 @@ import (
 
 // Checker verifies the files of one cluster. It is safe for concurrent use.
 type Checker struct {
-	genesis     *protocol.Genesis
-	authority   *protocol.Authority
-	credentials *protocol.CredentialVerifier
+	genesis           *protocol.Genesis
+	authority         *protocol.Authority
+	credentials       *protocol.CredentialVerifier
+	allowsUncertified bool
 }
 
 // NewChecker returns a checker for the cluster with this genesis file content.
@@ -19,7 +20,15 @@ func NewChecker(genesisFile []byte) (*Checker, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newCheckerAt(genesis.GetAuthority()), nil
+	return new(Checker).withAuthority(genesis.GetAuthority()), nil
+}
+
+// WithUncertifiedFiles returns a checker that also accepts the key and ledger files of releases before protocol
+// version 3. They have one signature, so one compromised replica can forge them.
+func (c *Checker) WithUncertifiedFiles() *Checker {
+	copied := *c
+	copied.allowsUncertified = true
+	return &copied
 }
 
 // listSigners returns the names of the signers of verified approvals.

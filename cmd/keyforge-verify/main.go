@@ -4,7 +4,6 @@ package main
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -57,8 +56,8 @@ func newCheckCommand(kind, summary string, check checkFunc) *cobra.Command {
 		"genesis file of the cluster, obtained from a source that you trust (required)")
 	authorityPath := cmd.Flags().String("authority", "",
 		"a client's .authority `FILE`: refuse checkpoints that a since replaced key has signed")
-	requiresCertified := cmd.Flags().Bool("require-certified", false,
-		"refuse the key and ledger files of earlier releases, which only one replica signed")
+	allowsUncertified := cmd.Flags().Bool("allow-uncertified", false,
+		"accept the key and ledger files of earlier releases, which one replica can forge")
 	printsJSON := cmd.Flags().Bool("json", false, "print the report as JSON")
 	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
 		if *genesisPath == "" {
@@ -71,6 +70,9 @@ func newCheckCommand(kind, summary string, check checkFunc) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if *allowsUncertified {
+			checker = checker.WithUncertifiedFiles()
+		}
 		input := cmd.InOrStdin()
 		if arguments[0] != "-" {
 			file, err := os.Open(arguments[0])
@@ -81,9 +83,6 @@ func newCheckCommand(kind, summary string, check checkFunc) *cobra.Command {
 			input = file
 		}
 		report, err := check(cmd.Context(), checker, input)
-		if err == nil && *requiresCertified && !isCertified(report) {
-			err = errors.New("its checkpoint is not certified; export it again")
-		}
 		if err != nil {
 			return fmt.Errorf("%s %s is not verified: %w", kind, arguments[0], err)
 		}
@@ -94,16 +93,6 @@ func newCheckCommand(kind, summary string, check checkFunc) *cobra.Command {
 		return err
 	}
 	return cmd
-}
-
-func isCertified(report fmt.Stringer) bool {
-	switch report := report.(type) {
-	case *verify.KeyReport:
-		return report.Checkpoint.IsCertified
-	case *verify.LedgerReport:
-		return report.Checkpoint.IsCertified
-	}
-	return true // Evidence needs no checkpoint.
 }
 
 func loadChecker(genesisPath string) (*verify.Checker, error) {

@@ -145,10 +145,10 @@ func (f *fixture) waitForOutput(arguments ...string) (output []byte) {
 }
 
 // verifyExport returns the JSON report of keyforge-verify. kind is "key", "evidence" or "ledger".
-func (f *fixture) verifyExport(kind, path string) []byte {
+func (f *fixture) verifyExport(kind, path string, flags ...string) []byte {
 	f.Helper()
-	report, err := f.runProgram(f.clientBuild.getPath("keyforge-verify"), kind, path,
-		"--genesis", f.GetGenesisPath(), "--json")
+	report, err := f.runProgram(f.clientBuild.getPath("keyforge-verify"),
+		append([]string{kind, path, "--genesis", f.GetGenesisPath(), "--json"}, flags...)...)
 	f.requireNoError(err)
 	return report
 }

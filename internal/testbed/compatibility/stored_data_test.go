@@ -29,7 +29,7 @@ func TestReleasedExportsYieldTheSameReports(t *testing.T) {
 		}
 		for _, path := range paths {
 			expected := f.readFile(filepath.Join("reports", kind, filepath.Base(path)))
-			f.requireNoError(compareOutput(path, f.verifyExport(kind, path), expected))
+			f.requireNoError(compareOutput(path, f.verifyExport(kind, path, "--allow-uncertified"), expected))
 		}
 	}
 }
