@@ -131,9 +131,9 @@ func TestDeploymentGuide(t *testing.T) {
 	defer s.startServers(commandLines...)()
 	issued := s.runScript(s.findExample(page, "keyforge status"))
 	s.runScript(`cp alice.crt alice.key bob.crt bob.key cluster/clients; cd cluster/clients
-		keyforge admin sign-genesis --output signing.json --profile alice.toml
-		keyforge admin approve signing.json --profile bob.toml
-		keyforge admin submit signing.json --profile alice.toml | grep "ledger index .*signed the genesis"`)
+		keyforge admin replace-vrf-key --output change.json --profile alice.toml
+		keyforge admin approve change.json --profile bob.toml
+		keyforge admin submit change.json --profile alice.toml | grep "ledger index .*VRF key"`)
 	if output := s.runScript("! keyforge console --profile cluster/clients/custody.toml 2>&1"); !strings.Contains(output,
 		"administrator") {
 		t.Errorf("the console printed %q for a tenant, expected a refusal", output)

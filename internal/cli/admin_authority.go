@@ -74,17 +74,6 @@ func newAuthorityCommand(
 	})
 }
 
-func newSignGenesisCommand() *cobra.Command {
-	return newAuthorityCommand(&cobra.Command{
-		Use: "sign-genesis", Short: "Sign the digest of the whole genesis, with its nodes' keys", Args: cobra.NoArgs,
-	}, func(_ []string, current *protocol.Authority, _ *protocol.AuthorityChange) error {
-		if current.IsGenesisSigned() {
-			return errors.New("a quorum has already signed the genesis")
-		}
-		return nil
-	})
-}
-
 func newReplaceNodeKeyCommand() *cobra.Command {
 	return newAuthorityCommand(&cobra.Command{
 		Use: "replace-node-key NODE CERTIFICATE", Short: "Replace the key of a referee replica or a coordinator",

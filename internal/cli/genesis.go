@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -49,23 +50,57 @@ func newGenesisCommand() *cobra.Command {
 		Short: "Check that a genesis has the parameters and the pool of your copy of the proposal",
 		Args:  cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
-			genesis, genesisErr := config.LoadGenesis(arguments[0])
-			proposal, proposalErr := cluster.ReadProposal(arguments[1])
-			if err := cmp.Or(genesisErr, proposalErr); err != nil {
+			genesis, err := config.LoadGenesis(arguments[0])
+			if err != nil {
 				return err
 			}
-			if err := proposal.CompareGenesis(genesis); err != nil {
-				return fmt.Errorf("%s does not match %s: %w", arguments[0], arguments[1], err)
-			}
-			text := formatGenesisProposal(proposal)
-			for _, party := range genesis.Referees {
-				text += fmt.Sprintf("referee        %s  %q\n", party.Key, party.Name)
-			}
-			_, err := fmt.Fprintf(cmd.OutOrStdout(), "The genesis matches:\n%sdigest         %s\n", text,
-				genesis.ComputeDigest())
-			return err
+			return compareGenesis(cmd.OutOrStdout(), genesis, arguments[1])
+		},
+	}, &cobra.Command{
+		Use:   "sign GENESIS PROPOSAL PRIVATE_KEY",
+		Short: "Check a new genesis against your copy of the proposal, and print your signature of all of it",
+		Args:  cobra.ExactArgs(3),
+		RunE:  signGenesis,
+	}, &cobra.Command{
+		Use:   "complete DIR SIGNATURE...",
+		Short: `Add a quorum's signatures to the genesis in the output of "keyforge init"`,
+		Args:  cobra.MinimumNArgs(2),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			return cluster.CompleteGenesis(arguments[0], arguments[1:])
 		},
 	})
+}
+
+func signGenesis(cmd *cobra.Command, arguments []string) error {
+	genesis, genesisErr := cluster.ReadUnsignedGenesis(arguments[0])
+	key, keyErr := identity.ReadPrivateKey(arguments[2])
+	if err := cmp.Or(genesisErr, keyErr); err != nil {
+		return err
+	}
+	if err := compareGenesis(cmd.ErrOrStderr(), genesis, arguments[1]); err != nil {
+		return err
+	}
+	if genesis.Sign(key); len(genesis.Approvals) == 0 {
+		return fmt.Errorf("%s is not the key of an administrator in %s", arguments[2], arguments[0])
+	}
+	return json.NewEncoder(cmd.OutOrStdout()).Encode(&genesis.Approvals[0])
+}
+
+// compareGenesis describes genesis on output if it matches the proposal at proposalPath.
+func compareGenesis(output io.Writer, genesis *protocol.Genesis, proposalPath string) error {
+	proposal, err := cluster.ReadProposal(proposalPath)
+	if err != nil {
+		return err
+	}
+	if err := proposal.CompareGenesis(genesis); err != nil {
+		return fmt.Errorf("the genesis does not match %s: %w", proposalPath, err)
+	}
+	text := formatGenesisProposal(proposal)
+	for _, party := range genesis.Referees {
+		text += fmt.Sprintf("referee        %s  %q\n", party.Key, party.Name)
+	}
+	_, err = fmt.Fprintf(output, "The genesis matches:\n%sdigest         %s\n", text, genesis.ComputeDigest())
+	return err
 }
 
 func formatGenesisProposal(proposal *cluster.Proposal) string {

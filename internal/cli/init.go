@@ -53,7 +53,7 @@ no secret of any operator, tenant or administrator.`,
 				approvals[0].ClusterID, len(approvals[0].Operators), len(topology.Machines), filepath.Join(outputDirectory,
 					cluster.BundlesDirectoryName))
 			if topology.ProtocolVersion >= protocol.Version3 && len(keys) < int(topology.AdministratorQuorum) {
-				fmt.Fprintln(cmd.OutOrStdout(), `Once it runs, a quorum signs the nodes' keys with "keyforge admin sign-genesis".`)
+				fmt.Fprintln(cmd.OutOrStdout(), `Before that, a quorum must sign the genesis: see "keyforge genesis sign".`)
 			}
 			return nil
 		},

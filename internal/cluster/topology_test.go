@@ -122,6 +122,16 @@ func TestWriteBundles(t *testing.T) {
 		t.Fatal(err)
 	}
 	expectError(t, topology.WriteBundles("output", approvals), "already exists")
+	genesis, err := ReadUnsignedGenesis(filepath.Join("output", GenesisFileName))
+	if err != nil {
+		t.Fatal(err)
+	}
+	genesis.Sign(keys["a"], keys["c"])
+	if err := errors.Join(writeJSON(genesis.Approvals[0], "a.json", "."), writeJSON(genesis.Approvals[1], "c.json", "."),
+		CompleteGenesis("output", []string{"c.json", "a.json"})); err != nil {
+		t.Fatal(err)
+	}
+	expectError(t, CompleteGenesis("output", []string{"a.json"}), "1 signatures, expected at least 2")
 	var nodes []*Node
 	for _, machine := range topology.Machines {
 		// A bundle works wherever it is copied.

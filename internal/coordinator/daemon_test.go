@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"log/slog"
 	"os"
@@ -43,7 +42,7 @@ func writeSettings(t *testing.T, cluster *protocoltest.Cluster, keyName string) 
 	settings := &config.Coordinator{Listen: "127.0.0.1:0",
 		Node: config.Node{Genesis: filepath.Join(directory, "genesis.json"), KeyFile: filepath.Join(directory, "key.json")}}
 	if err := errors.Join(
-		os.WriteFile(settings.Genesis, protocoltest.Require(json.Marshal(cluster.Genesis)), 0o600),
+		os.WriteFile(settings.Genesis, protocoltest.EncodeGenesis(cluster.Genesis), 0o600),
 		identity.CreateKeyFile(settings.KeyFile, &identity.KeyFile{SigningKey: protocoltest.NewKey(keyName)}),
 	); err != nil {
 		t.Fatal(err)

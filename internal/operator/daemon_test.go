@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"log/slog"
 	"os"
@@ -80,7 +79,7 @@ func TestDaemonServesStoredSharesWithoutReferee(t *testing.T) {
 		DataDirectory: filepath.Join(directory, "data"),
 	}
 	if err := errors.Join(
-		os.WriteFile(settings.Genesis, protocoltest.Require(json.Marshal(f.cluster.Genesis)), 0o600),
+		os.WriteFile(settings.Genesis, protocoltest.EncodeGenesis(f.cluster.Genesis), 0o600),
 		identity.CreateKeyFile(settings.KeyFile, f.keyFile.readKeys()),
 	); err != nil {
 		t.Fatal(err)

@@ -23,3 +23,7 @@ test('refuses a genesis that was changed after it was signed', () => {
   const changed = parseGenesis(Buffer.from(readVector('genesis.json').toString().replace('"referee-1"', '"referee-9"')));
   assert.throws(() => verifyEvidence(changed, readVector('accepted.json')), /approval by administrator 0/);
 });
+
+test('refuses an unsigned genesis of protocol version 3', () => {
+  assert.throws(() => verifyEvidence({ ...genesis, approvals: [] }, readVector('accepted.json')), /the genesis has 0 approvals/);
+});

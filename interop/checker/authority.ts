@@ -51,7 +51,7 @@ function decodeSignedChange(bytes: Uint8Array, subject: string) {
 export function listAdministratorSets(genesis: Genesis, signedChanges: Uint8Array[]): Administrators[] {
   let current: Administrators = genesis;
   let digest = genesis.digest;
-  if (genesis.approvals.length > 0) requireQuorum(current, digest, genesis.approvals, 'the genesis');
+  if (genesis.needsApprovals || genesis.approvals.length > 0) requireQuorum(current, digest, genesis.approvals, 'the genesis');
   const sets = [current];
   for (const [index, bytes] of signedChanges.entries()) {
     const subject = `authority change ${index + 1}`;

@@ -58,7 +58,8 @@ export function parseGenesis(bytes: Uint8Array) {
     encodeList(fields.operators.readArray().map(parseAdmission), encodeAdmission),
   ]);
   const approvals = fields.approvals ? parseApprovals(fields.approvals) : [];
-  return { clusterId, administratorKeys, quorum, approvals, digest: hashFields('genesis', encoding) };
+  const needsApprovals = fields.protocol_version.readInteger(0, limits.uint8) >= 3;
+  return { clusterId, administratorKeys, quorum, approvals, needsApprovals, digest: hashFields('genesis', encoding) };
 }
 
 export function requireAscending(values: number[], fieldName: string): void {
