@@ -2,7 +2,7 @@
 
 ## Problem and options
 
-Most keys are on secp256k1, where a justification for ten recipients took 11.6 ms to prove and 3.5 ms to verify, against 3.0 and 1.3 ms on Ed25519.
+Most keys are on secp256k1, where a justification for ten recipients took 11.6 ms to prove and 3.5 ms to verify, against 3.0 and 1.3 ms on Ed25519. [disputed-key-arithmetic.md](disputed-key-arithmetic.md) has the gain of this change.
 
 | option | outcome |
 |---|---|
