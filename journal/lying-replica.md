@@ -47,3 +47,38 @@ cannot block draws by not registering.
 Two wrong guesses. A verifier needed no ledger, so the leader could keep one follower behind and use its signature; it now
 waits until it has applied the draw. And one seed showed that a follower forgets its ranges when it restarts. That remains,
 and the simulation's check allows it: a replica that signed nothing for its first 3 s would delay every recovery of a quorum.
+
+## Runs
+
+At fc31064, `simulate --lying-replica --seeds 1500` had no violation in 266,374 attacks, 31,846 faults and 14,369 keys.
+It started 413 recoveries from recovery data and erased 251 epochs. A seed took 0.90 s of CPU time on a busy machine.
+
+## Planted defects
+
+Each defect is a removed check, built with `go build -overlay`. The simulation ran seeds 1 to 30. The scenario is
+`lying-replica-coalition.json`, run once per defect.
+
+| defect | failed seeds | typical violation | scenario's violations |
+|---|---|---|---|
+| Operators accept outcomes with one signature | 16 | The decryption oracle answered (5 seeds); a share is missing | 2, both missing shares |
+| They also accept one replica's registration and erasure | 21 | A live epoch secret was erased (6 seeds) | |
+| Verifications are not checked | 18 | A key record is invalid | |
+| One verification suffices | 13 | The replica committed its own key | 9 |
+| The draw proof is not checked | 30 | The replica chose the seed | 14 |
+| Absences need no observations | 28 | The replica marked operators lost | |
+| Each attempt of a reshare is a new draw | 24 | A member was replaced without a request | |
+| A redraw needs no tenant's signature | 30 | No tenant requested the committee | |
+| Followers sign despite an omitted return | 1; 6 of 200 earlier | The draw skipped an operator that answered | |
+| The vault hash is not recomputed | 30 | A vault has another's hash | |
+| One replica settles evidence | 3 | Evidence was deleted without a verdict | |
+| A follower believes the leader's response | 6 | An acknowledged key is missing | |
+| Signers accept a request with one signature | 14 | A signature without an authorization | |
+| Nonces are derived from the run | 18 | A nonce was used twice | |
+| The second header of an equivocation is not verified | 29 | A forged verdict was committed | |
+| Recovery yields a wrong share | 4 | No convergence | |
+| The SDK accepts one signature | no SDK | The ledger lacks a returned key | 16 |
+| The SDK does not compare the tenant | no SDK | A vault's key changed | 15 |
+
+The first run with the SDK's one-signature defect passed. A client avoids a replica for a minute after one invalid response,
+so the run had five such forgeries, and only a third of all forgeries then had a single signature. Half have now, and a run
+can still miss that defect; `client/certification_test.go` covers it deterministically.

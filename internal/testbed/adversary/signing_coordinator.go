@@ -110,8 +110,10 @@ func (c *signingCoordinator) Send(to signature.PublicKey, sent message.Message) 
 	switch m := sent.(type) {
 	case *message.PartialRequest:
 		if run, found := c.runs.Get(m.RunID); found {
-			if run.attempt = m.Attempt; run.variant == variantReuseNonces {
-				defer c.Network.Send(to, repeatOwnNonce(m, protocol.Index(slices.Index(run.Holders, to)+1)))
+			// A lying replica may have assigned the run again, with other holders.
+			index := protocol.Index(slices.Index(run.Holders, to) + 1)
+			if run.attempt = m.Attempt; run.variant == variantReuseNonces && index > 0 && m.Attempt.Signers.Contains(index) {
+				defer c.Network.Send(to, repeatOwnNonce(m, index))
 			}
 		}
 	case *message.SigningResult:
