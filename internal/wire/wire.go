@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 )
 
 // ErrMalformed is wrapped by every decoding error.
@@ -29,8 +30,18 @@ type Codec struct {
 	err      error
 }
 
+// encoders keep their buffers, so that Encode allocates once, whatever the size of the value.
+var encoders = sync.Pool{New: func() any { return new(Codec) }}
+
 // Encode returns the encoding of value. Length limits apply only to decoding.
-func Encode(value Value) []byte { return Append(make([]byte, 0, 256), value) }
+func Encode(value Value) []byte {
+	c := encoders.Get().(*Codec)
+	defer encoders.Put(c)
+	*c = Codec{buffer: c.buffer[:0]}
+	value.Transcode(c)
+	defer clear(c.buffer) // The value may be a secret.
+	return append([]byte{}, c.buffer...)
+}
 
 // Append appends the encoding of value to destination.
 func Append(destination []byte, value Value) []byte {
@@ -54,6 +65,15 @@ func Decode(data []byte, value Value) error {
 
 // IsDecoding reports whether fields are read from the buffer.
 func (c *Codec) IsDecoding() bool { return c.decoding }
+
+// HasSuffix reports whether fields follow that a later protocol version has appended to a whole message. When encoding,
+// that is isPresent.
+func (c *Codec) HasSuffix(isPresent bool) bool {
+	if c.decoding {
+		return len(c.buffer) > 0
+	}
+	return isPresent
+}
 
 // Fail records a decoding error unless one is already recorded.
 func (c *Codec) Fail(format string, arguments ...any) {
