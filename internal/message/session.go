@@ -123,6 +123,12 @@ type CertificateSubmission struct {
 func (m *CertificateSubmission) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	m.Certificate.Transcode(c)
+	// Only a session of protocol version 3 or later has proof hints.
+	if hints := &m.Certificate.ProofHints; c.HasSuffix(len(hints.Signatures) > 0) {
+		if m.Certificate.TranscodeHints(c); len(hints.Signatures) == 0 {
+			c.Fail("the hints of a certificate's signatures are empty")
+		}
+	}
 }
 
 // DisputeRequest hands a session that is not unanimous from its coordinator to the leader.

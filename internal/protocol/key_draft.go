@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/vss"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -22,13 +24,23 @@ type KeyDraft struct {
 
 // Transcode implements wire.Value.
 func (d *KeyDraft) Transcode(c *wire.Codec) {
+	if (*unhintedDraft)(d).Transcode(c); d.Certificate != nil {
+		d.Certificate.TranscodeHints(c)
+	}
+}
+
+type unhintedDraft KeyDraft
+
+func (d *unhintedDraft) Transcode(c *wire.Codec) {
 	wire.Optional(c, &d.Certificate)
 	wire.Optional(c, &d.Dispute)
 	wire.Uint(c, &d.Qualified)
 }
 
-// ComputeDigest returns the hash of the whole draft.
-func (d *KeyDraft) ComputeDigest() Digest { return computeValueDigest("key-draft", d) }
+// ComputeDigest returns the hash of the draft without its decoding hints.
+func (d *KeyDraft) ComputeDigest() Digest {
+	return computeValueDigest("key-draft", (*unhintedDraft)(d))
+}
 
 // DisputeInputs holds what a disputed key record sums, by dealer index - 1.
 type DisputeInputs struct {
@@ -70,10 +82,20 @@ func (s *Session) BuildKey(draft *KeyDraft, inputs *DisputeInputs, vrfKey *signa
 		return nil, err
 	}
 	// More than f members can make the dealings sum to the identity, which has no valid encoding.
-	if _, err := s.DecodeCommitments(&key.Record.Transcript); err != nil {
+	if err := s.checkCommitments(key.Record); err != nil {
 		return nil, fmt.Errorf("joint commitments: %w", err)
 	}
 	return key, nil
+}
+
+// checkCommitments takes a result of NewKeyRecord, whose offset has outdated the first hint.
+func (s *Session) checkCommitments(record *KeyRecord) error {
+	if _, err := s.decodeConstant(record.Commitments); err != nil {
+		return err
+	}
+	_, err := vss.DecodeHintedCommitments(s.Group, record.Commitments[s.Group.GetPointSize():],
+		record.Hints[min(group.HintSize, len(record.Hints)):], int(s.Threshold)-1)
+	return err
 }
 
 func (s *Session) buildDisputedKey(

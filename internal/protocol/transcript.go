@@ -187,6 +187,8 @@ type Certificate struct {
 	Possession []byte
 	// Endorsements holds every member's signature of the joint digest, in index order. It is empty after a dispute.
 	Endorsements []signature.Signature
+	// ProofHints are not part of the encoding. A message may carry them beside it.
+	ProofHints ProofHints
 }
 
 // Transcode implements wire.Value.
@@ -200,7 +202,7 @@ func (r *Certificate) Transcode(c *wire.Codec) {
 
 // VerifyUnanimousCertificate checks a certificate that a coordinator submits.
 func (s *Session) VerifyUnanimousCertificate(certificate *Certificate) error {
-	var batch signature.Batch
+	batch := signature.Batch{NonceHints: certificate.ProofHints.Signatures}
 	if err := s.verifyDealers(certificate, &batch); err != nil {
 		return err
 	}
@@ -231,16 +233,15 @@ func (s *Session) verifyDealers(certificate *Certificate, batch *signature.Batch
 		labels = append(labels, s.ComputePossessionLabel(header.Dealer))
 		encodedConstants = append(encodedConstants, header.Constant)
 	}
-	if !vss.VerifyAggregatePossession(s.Group, labels, encodedConstants, certificate.Possession) {
+	constants, isValid := vss.VerifyHintedPossession(s.Group, labels, encodedConstants, certificate.Possession,
+		certificate.ProofHints.Possession)
+	if !isValid {
 		return errors.New("the aggregate proof of possession is invalid")
 	}
-	// The valid proof implies that each constant term is one point.
-	points, err := group.DecodePoints(s.Group, append(slices.Concat(encodedConstants...),
-		certificate.Commitments[:s.Group.GetPointSize()]...))
+	jointConstant, err := s.decodeConstant(certificate.Commitments)
 	if err != nil {
-		return fmt.Errorf("joint constant term: %w", err)
+		return err
 	}
-	constants, jointConstant := points[:len(labels)], points[len(labels)]
 	if err := s.checkResharedConstants(certificate.GetQualified().ListIndices(), constants); err != nil {
 		return err
 	}

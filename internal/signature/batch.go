@@ -5,6 +5,8 @@ import (
 	"crypto/sha512"
 	"slices"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/fuller-keyforge/keyforge/internal/group"
 )
 
@@ -13,7 +15,30 @@ const batchWeightSize = 16
 
 // Batch verifies several signatures faster than Verify, and accepts the same
 // signatures. The zero value is an empty batch.
-type Batch struct{ entries []batchEntry }
+type Batch struct {
+	// NonceHints are those of group.DecodeHintedPoints for the signatures' nonce points. They are optional.
+	NonceHints []byte
+	entries    []batchEntry
+}
+
+// decodedKeys caches decodeKey. lru.New fails only for a capacity below 1.
+var decodedKeys, _ = lru.New[PublicKey, group.Point](expandedKeyCapacity)
+
+// decodeKey returns a shared point, or nil if key is no wire point.
+func decodeKey(key PublicKey) group.Point {
+	if point, found := decodedKeys.Get(key); found {
+		return point
+	}
+	point, err := group.Ed25519Group.DecodePoint(slices.Clone(key[:]))
+	if err != nil {
+		return nil
+	}
+	decodedKeys.Add(key, point)
+	return point
+}
+
+// GetNoncePoint returns the encoding of the signature's R.
+func (s Signature) GetNoncePoint() []byte { return s[:32] }
 
 type batchEntry struct {
 	key       PublicKey
@@ -34,11 +59,12 @@ func (b *Batch) Verify() bool {
 	g, count := group.Ed25519Group, len(b.entries)
 	random := make([]byte, count*batchWeightSize)
 	rand.Read(random)
-	encoded, factors := make([]byte, 0, 2*count*g.GetPointSize()), make([]group.Scalar, 0, 2*count)
+	encoded, factors := make([]byte, 0, count*g.GetPointSize()), make([]group.Scalar, count, 2*count)
+	keys := make([]group.Point, 0, count)
 	keyFactors, baseFactor := make(map[PublicKey]group.Scalar, count), g.NewScalar()
 	for i := range b.entries {
 		entry := &b.entries[i]
-		noncePoint := entry.signature[:32]
+		noncePoint := entry.signature.GetNoncePoint()
 		response, err := g.DecodeScalar(entry.signature[32:])
 		if err != nil {
 			return false
@@ -47,7 +73,7 @@ func (b *Batch) Verify() bool {
 		copy(padded[:batchWeightSize], random[i*batchWeightSize:])
 		weight, _ := g.DecodeScalar(padded[:]) // Every 128-bit integer is below the group order.
 		baseFactor.Add(baseFactor, response.Multiply(response, weight))
-		encoded, factors = append(encoded, noncePoint...), append(factors, weight)
+		encoded, factors[i] = append(encoded, noncePoint...), weight
 
 		challenge := g.ReduceScalar(new(sha512.Sum512(slices.Concat(noncePoint, entry.key[:], entry.digest[:]))))
 		challenge.Multiply(challenge, weight)
@@ -55,13 +81,14 @@ func (b *Batch) Verify() bool {
 			factor.Add(factor, challenge)
 		} else {
 			keyFactors[entry.key] = challenge
-			encoded, factors = append(encoded, entry.key[:]...), append(factors, challenge)
+			keys, factors = append(keys, decodeKey(entry.key)), append(factors, challenge)
 		}
 	}
-	points, err := group.DecodePoints(g, encoded)
-	if err != nil { // ZIP 215 also accepts non-canonical and small-order points, which are no wire points.
+	points, err := group.DecodeHintedPoints(g, encoded, b.NonceHints)
+	// ZIP 215 also accepts non-canonical and small-order points, which are no wire points.
+	if err != nil || slices.Contains(keys, nil) {
 		return !slices.ContainsFunc(b.entries, func(e batchEntry) bool { return !Verify(e.key, e.digest, e.signature) })
 	}
 	baseFactor.Multiply(baseFactor, g.NewScalar().SetUint64(8))
-	return g.MultiplyMany(factors, points).Equal(g.NewPoint().MultiplyBase(baseFactor))
+	return g.MultiplyMany(factors, append(points, keys...)).Equal(g.NewPoint().MultiplyBase(baseFactor))
 }

@@ -59,21 +59,28 @@ func AggregatePossession(g group.Group, labels, publics, proofs [][]byte) ([]byt
 // VerifyAggregatePossession reports whether aggregate shows knowledge of the
 // discrete logarithm of every wire point in publics.
 func VerifyAggregatePossession(g group.Group, labels, publics [][]byte, aggregate []byte) bool {
+	_, isValid := VerifyHintedPossession(g, labels, publics, aggregate, nil)
+	return isValid
+}
+
+// VerifyHintedPossession is VerifyAggregatePossession that also returns the decoded publics. hints are those of
+// group.DecodeHintedPoints, for publics followed by the nonce points of aggregate.
+func VerifyHintedPossession(g group.Group, labels, publics [][]byte, aggregate, hints []byte) ([]group.Point, bool) {
 	size, count := g.GetPointSize(), len(publics)
 	if count == 0 || len(labels) != count || len(aggregate) != count*size+group.ScalarSize {
-		return false
+		return nil, false
 	}
 	noncePoints := aggregate[:count*size]
 	response, err := g.DecodeScalar(aggregate[count*size:])
 	if err != nil {
-		return false
+		return nil, false
 	}
 	if slices.ContainsFunc(publics, func(public []byte) bool { return len(public) != size }) {
-		return false
+		return nil, false
 	}
-	points, err := group.DecodePoints(g, append(slices.Concat(publics...), noncePoints...))
+	points, err := group.DecodeHintedPoints(g, append(slices.Concat(publics...), noncePoints...), hints)
 	if err != nil {
-		return false
+		return nil, false
 	}
 	weights := computeAggregateWeights(g, labels, publics, noncePoints)
 	scalars := make([]group.Scalar, 0, 2*count)
@@ -82,7 +89,7 @@ func VerifyAggregatePossession(g group.Group, labels, publics [][]byte, aggregat
 		scalars = append(scalars, challenge.Multiply(challenge, weight))
 	}
 	scalars = append(scalars, weights...)
-	return g.MultiplyMany(scalars, points).Equal(g.NewPoint().MultiplyBase(response))
+	return points[:count], g.MultiplyMany(scalars, points).Equal(g.NewPoint().MultiplyBase(response))
 }
 
 func computePossessionChallenge(g group.Group, label, public, noncePoint []byte) group.Scalar {
