@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -57,16 +58,40 @@ func (v *View) readStoredHashes(storedIndices []int64) (hashes []tlog.Hash, err 
 	hashes = make([]tlog.Hash, len(storedIndices))
 	for index, storedIndex := range storedIndices {
 		level, subtreeIndex := tlog.SplitStoredHashIndex(storedIndex)
-		if uint64(subtreeIndex)+1 == v.Size>>level {
-			hashes[index] = v.frontier[level]
-		} else if hashes[index], err = v.readSubtreeHash(level, uint64(subtreeIndex)); err != nil {
+		if hashes[index], err = v.getSubtreeHash(level, uint64(subtreeIndex)); err != nil {
 			return nil, err
 		}
 	}
 	return hashes, nil
 }
 
+// hashCache is direct-mapped by stored hash index. The proofs for a key's client and members need the same hashes.
+type hashCache [1 << 14]atomic.Pointer[cachedHash]
+
+type cachedHash struct {
+	storedIndex int64
+	hash        tlog.Hash
+}
+
+// getSubtreeHash is readSubtreeHash through the frontier and the cache.
+func (v *View) getSubtreeHash(level int, index uint64) (tlog.Hash, error) {
+	if index+1 == v.Size>>level {
+		return v.frontier[level], nil
+	}
+	storedIndex := tlog.StoredHashIndex(level, int64(index))
+	slot := &v.hashCache[storedIndex%int64(len(v.hashCache))]
+	if cached := slot.Load(); cached != nil && cached.storedIndex == storedIndex {
+		return cached.hash, nil
+	}
+	hash, err := v.readSubtreeHash(level, index)
+	if err == nil {
+		slot.Store(&cachedHash{storedIndex, hash})
+	}
+	return hash, err
+}
+
 func (v *View) loadFrontier() (err error) {
+	v.hashCache = new(hashCache)
 	for level := 0; v.Size>>level > 0 && err == nil; level++ {
 		v.frontier[level], err = v.readSubtreeHash(level, v.Size>>level-1)
 	}

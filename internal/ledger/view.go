@@ -56,6 +56,7 @@ type View struct {
 
 	reader       Reader
 	frontier     frontier
+	hashCache    *hashCache
 	summary      *summary
 	vaultHashKey protocol.Secret
 	// encodeBuffer is used only by Apply.
