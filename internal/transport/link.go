@@ -44,6 +44,10 @@ type link struct {
 	queue        *[]byte // frames that the writer has not taken yet, or nil
 	inFlightSize int     // size of the batch that the writer has taken
 	hasSent      bool    // since the last tick
+
+	getMinRoundTrip func() time.Duration
+	needsLossProbes bool
+	lossProbeTimer  *time.Timer
 }
 
 func (e *Endpoint) newLink(peer *peerState, conn *tls.Conn, socket *socket, remote *hello, isDialed bool) *link {
@@ -58,6 +62,7 @@ func (e *Endpoint) newLink(peer *peerState, conn *tls.Conn, socket *socket, remo
 	}
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	l.writerWakeUp.L = &l.mutex
+	l.getMinRoundTrip, l.needsLossProbes = socket.getMinRoundTrip, true
 	socket.afterRead = l.chargeBytes
 	socket.isBuffering = true
 	return l
@@ -132,7 +137,7 @@ func (l *link) waitForTokens(limiter *rate.Limiter, count int) {
 func (l *link) checkLiveness() {
 	l.mutex.Lock()
 	if !l.hasSent && l.queue == nil {
-		_ = l.enqueueFrame(func(destination []byte) []byte { return destination }) // an empty frame fits any limit
+		l.enqueueEmptyFrame()
 	}
 	l.hasSent = false
 	l.mutex.Unlock()

@@ -45,6 +45,12 @@ func (l *link) enqueueMessage(m message.Message) {
 	}
 	l.hasSent = true
 	l.endpoint.metrics.sentMessages.Inc()
+	l.scheduleLossProbe(m)
+}
+
+// enqueueEmptyFrame requires l.mutex.
+func (l *link) enqueueEmptyFrame() {
+	_ = l.enqueueFrame(func(destination []byte) []byte { return destination }) // an empty frame fits any limit
 }
 
 // enqueueFrame requires l.mutex.
