@@ -203,7 +203,7 @@ type keyCall func(serviceClient, *keyforgev1.KeyQuery, *keyforgev1.Pin) (keyResp
 
 // waitForKey is requestKey for a call that waits for a session.
 func (c *Client) waitForKey(ctx context.Context, vaultID string, call keyCall) (*Key, error) {
-	choose := choosePreferred
+	choose := chooseNearest
 	if c.createCount.Add(1) > maxDirectCallCount {
 		choose = chooseFollower
 	}

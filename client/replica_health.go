@@ -15,6 +15,8 @@ import (
 
 const (
 	probeTimeout = 5 * time.Second
+	// minRemoteRoundTrip separates replicas at other sites from those at the client's.
+	minRemoteRoundTrip = 30 * time.Millisecond
 	// minProbeInterval separates the end of a link's probe from the start of its next one.
 	minProbeInterval = 25 * time.Millisecond
 	// A link has stalled if its probe is overtaken by one that started stallMargin and its usual latency later.
@@ -44,8 +46,10 @@ type linkHealth struct {
 	// progressTime is when the link last received a part of a healthy response.
 	progressTime time.Time
 	// probeTime is when the last successful probe started.
-	probeTime  time.Time
-	minLatency time.Duration
+	probeTime time.Time
+	// minLatency is a network round trip if hasRoundTrip is set. Otherwise it may include the wait for a session.
+	minLatency   time.Duration
+	hasRoundTrip bool
 	// penaltyEnd is the time until which requests prefer other links, and distrustEnd that until which hedges do.
 	penaltyEnd, distrustEnd time.Time
 }
@@ -72,6 +76,23 @@ func (l *replicaLink) recordLatency(latency time.Duration) {
 			h.minLatency = latency
 		}
 	})
+}
+
+// isMuchNearer reports whether the link's replica is at the client's site, and the other's is not. It starts the probes
+// that it lacks to tell.
+func (l *replicaLink) isMuchNearer(other *replicaLink) bool {
+	near, far := l.getHealth(), other.getHealth()
+	switch {
+	case far.minLatency < minRemoteRoundTrip:
+	case !far.hasRoundTrip:
+		other.startProbe()
+	case !l.isUsable():
+	case !near.hasRoundTrip:
+		l.startProbe()
+	default:
+		return 2*near.minLatency+minRemoteRoundTrip < far.minLatency
+	}
+	return false
 }
 
 // distrustFor excludes a replica whose probes succeed although its responses are unusable.
@@ -129,8 +150,8 @@ func (l *replicaLink) startProbe() {
 		return
 	}
 	go func() {
-		if startTime := time.Now(); l.sendProbe() {
-			l.updateHealth(func(h *linkHealth) { h.probeTime = startTime })
+		if startTime, wasConnected := time.Now(), l.IsConnected(); l.sendProbe() {
+			l.updateHealth(func(h *linkHealth) { h.probeTime, h.hasRoundTrip = startTime, h.hasRoundTrip || wasConnected })
 		} else {
 			l.applyPenalty()
 		}

@@ -57,9 +57,24 @@ type replicaChooser func(*replicaSet) int32
 
 func choosePreferred(s *replicaSet) int32 { return s.preferred.Load() }
 
-// chooseFollower returns the usable replica with the fewest requests in flight, other than the preferred
+// chooseNearest is for calls that wait for a session. A follower at the client's site certifies a key while the
+// leader still waits for its signature, which saves a round trip.
+func chooseNearest(s *replicaSet) int32 { return s.replaceRemoteLink(s.preferred.Load()) }
+
+// chooseFollower relieves the leader, unless that takes a request to another site.
+func chooseFollower(s *replicaSet) int32 { return s.replaceRemoteLink(s.findLeastLoadedFollower()) }
+
+// replaceRemoteLink returns index, unless a usable replica is much nearer.
+func (s *replicaSet) replaceRemoteLink(index int32) int32 {
+	if near := s.findNextLink(index, func(l *replicaLink) bool { return l.isMuchNearer(s.links[index]) }); near != nil {
+		return near.index
+	}
+	return index
+}
+
+// findLeastLoadedFollower returns the usable replica with the fewest requests in flight, other than the preferred
 // one. It never waits for a connection: without one, it returns the preferred replica.
-func chooseFollower(s *replicaSet) int32 {
+func (s *replicaSet) findLeastLoadedFollower() int32 {
 	preferred, count := s.preferred.Load(), uint32(len(s.links))
 	chosen, rotation := preferred, s.choiceCount.Add(1)
 	for offset := range count - 1 {

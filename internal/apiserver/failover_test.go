@@ -72,6 +72,20 @@ func TestSaturationAndDistanceCauseNoHedge(t *testing.T) {
 	}
 }
 
+func TestClientSendsCreatesToTheReplicaAtItsSite(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.setConditions(nettest.Conditions{Delay: 35 * time.Millisecond})
+		s.replicas[3].SetConditions(nettest.Conditions{Delay: time.Millisecond})
+		alice := s.connectClient(t, "alice", s.endpoints...)
+		for number := range 20 {
+			measureCreate(t, alice, fmt.Sprint("v", number))
+		}
+		if count := s.replicas[3].servedCount.Load(); count < 15 {
+			t.Errorf("the near replica served %d of 20 creates, expected at least 15", count)
+		}
+	})
+}
+
 func TestClientLeavesAnImpairedReplicaUntilItRecovers(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
 		alice, leader := s.connectClient(t, "alice", s.endpoints...), s.replicas[0]
