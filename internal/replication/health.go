@@ -224,6 +224,11 @@ func (n *Node) isSlower(latency, reference time.Duration) bool {
 	return latency > 2*reference+n.computeTolerance()
 }
 
+// isMoreDistant needs less margin than isSlower, because a minimum has no noise. A key takes three such round trips.
+func (n *Node) isMoreDistant(baseRoundTrip, reference time.Duration) bool {
+	return baseRoundTrip > reference+reference/4+n.computeTolerance()
+}
+
 // findCause compares the local measurement with the second best of the peers.
 func (n *Node) findCause() Cause {
 	h, base := &n.health, n.computeBaseRoundTrip()
@@ -235,7 +240,7 @@ func (n *Node) findCause() Cause {
 		return 0
 	case h.OperatorCount < counts[len(counts)-2]/4*3:
 		return CauseOperators
-	case !n.isSlower(h.getCommitLatency(), max(latency, base)) && !n.isSlower(base, latency):
+	case !n.isSlower(h.getCommitLatency(), max(latency, base)) && !n.isMoreDistant(base, latency):
 		return 0
 	case 4*(h.SyncLatency-syncLatency) > 3*(h.getCommitLatency()-latency): // A starved CPU raises both parts.
 		return CauseDisk

@@ -124,6 +124,10 @@ func TestThreeSitesSeeNoElection(t *testing.T) {
 			}
 			c.waitForLeader(leader)
 			termCount := len(c.leaders)
+			if siteByID[leader] == 2 { // A quorum is twice as far from this site as from the others.
+				c.runUnderLoad(5 * time.Second)
+				leader, termCount = c.waitForLeader(1, 2, 3, 4), termCount+1
+			}
 			for end := c.clock.Now() + 30*time.Minute; c.clock.Now() < end; c.clock.Advance(900 * time.Millisecond) {
 				c.proposeCommand(leader)
 				for _, r := range c.replicas {
