@@ -1,7 +1,10 @@
 package protocol
 
 import (
+	"slices"
+
 	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -21,19 +24,25 @@ func (r *Certificate) TranscodeHints(c *wire.Codec) {
 	c.Bytes(&r.ProofHints.Signatures, 2*MaxCommitteeSize*group.HintSize)
 }
 
-// ComputeProofHints returns the hints for a certificate, which need not be valid.
+// ComputeProofHints returns the hints for a certificate without its endorsements. It need not be valid.
 func (s *Session) ComputeProofHints(certificate *Certificate) ProofHints {
 	var points, nonces []byte
 	for index := range certificate.Headers {
 		points = append(points, certificate.Headers[index].Constant...)
 		nonces = append(nonces, certificate.Headers[index].Signature.GetNoncePoint()...)
 	}
-	for index := range certificate.Endorsements {
-		nonces = append(nonces, certificate.Endorsements[index].GetNoncePoint()...)
-	}
 	points = append(points, certificate.Possession[:max(len(certificate.Possession)-group.ScalarSize, 0)]...)
 	return ProofHints{Possession: computeHints(s.Group, points),
 		Signatures: computeHints(group.Ed25519Group, nonces)}
+}
+
+// AddEndorsements completes a result of ComputeProofHints.
+func (h *ProofHints) AddEndorsements(endorsements []signature.Signature) {
+	var nonces []byte
+	for index := range endorsements {
+		nonces = append(nonces, endorsements[index].GetNoncePoint()...)
+	}
+	h.Signatures = slices.Concat(h.Signatures, computeHints(group.Ed25519Group, nonces))
 }
 
 // computeHints returns nil unless all points are valid.

@@ -28,6 +28,7 @@ func TestCertificateHintsChangeNoResult(t *testing.T) {
 		plain := s.NewCertificate()
 		expected := protocoltest.Require(buildKey(plain)).Record.ComputeDigest()
 		hints := s.ComputeProofHints(plain)
+		hints.AddEndorsements(plain.Endorsements)
 		if len(hints.Possession) != 14*group.HintSize || len(hints.Signatures) != 14*group.HintSize {
 			t.Fatalf("%s: hints have %d and %d bytes, expected 14 each", curve, len(hints.Possession), len(hints.Signatures))
 		}
@@ -61,6 +62,7 @@ func BenchmarkBuildKey(b *testing.B) {
 		s := protocoltest.NewCluster(31, 31, 21).NewSession(curve)
 		plain, hinted := s.NewCertificate(), s.NewCertificate()
 		plain.Hints, hinted.ProofHints = nil, s.ComputeProofHints(hinted)
+		hinted.ProofHints.AddEndorsements(hinted.Endorsements)
 		for name, certificate := range map[string]*protocol.Certificate{"plain": plain, "hinted": hinted} {
 			b.Run(curve.String()+"/"+name, func(b *testing.B) {
 				for b.Loop() {

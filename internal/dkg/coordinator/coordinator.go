@@ -271,7 +271,7 @@ func (c *Coordinator) finishPhase(s *coordinatedSession) {
 		s.usedGrace = c.config.Loop.Now() - s.quorumTime
 		c.proposeTranscript(s)
 	case s.phase == phaseEndorsing && isComplete:
-		c.submitResult(s, &message.CertificateSubmission{SessionID: s.SessionID, Certificate: s.certificate})
+		c.submitCertificate(s)
 	case s.answered != s.awaited:
 		c.reportDelay(s)
 	default:
@@ -334,11 +334,23 @@ func buildProposals(
 	if certificate.Possession, err = session.AggregatePossession(parsed); err != nil {
 		return certificate, nil, err
 	}
+	if session.Version >= protocol.Version3 {
+		certificate.ProofHints = session.ComputeProofHints(&certificate)
+	}
 	for _, check := range session.NewCombinationChecks(parsed, checkWeights) {
 		proposals = append(proposals, &message.JointProposal{SessionID: session.SessionID, Transcript: certificate.Transcript,
 			Check: check})
 	}
 	return certificate, proposals, nil
+}
+
+// submitCertificate adds decoding hints from protocol version 3.
+func (c *Coordinator) submitCertificate(s *coordinatedSession) {
+	submission := &message.CertificateSubmission{SessionID: s.SessionID, Certificate: s.certificate}
+	if s.Version >= protocol.Version3 {
+		submission.Certificate.ProofHints.AddEndorsements(s.certificate.Endorsements)
+	}
+	c.submitResult(s, submission)
 }
 
 func (c *Coordinator) submitResult(s *coordinatedSession, result message.Message) {
