@@ -5,7 +5,6 @@ package dispute
 import (
 	"cmp"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
@@ -190,9 +189,8 @@ func (a *Arbiter) FinishSession(id protocol.SessionID) {
 		return
 	}
 	a.releaseCoordinators(s, false)
-	for _, finished := range slices.Concat(s.coordinators, s.runners) {
-		finished.sessionCount--
-	}
+	a.coordinators.finishAssignments(s.coordinators, a.config.Loop.Now())
+	a.runners.finishAssignments(s.runners, a.config.Loop.Now())
 	a.leaveDispute(s)
 	s.timer.StopTimer()
 	s.phase = phaseFinished
@@ -241,7 +239,7 @@ func (a *Arbiter) HandleMessage(from signature.PublicKey, received message.Messa
 // HandleConnect makes a coordinator or a replica eligible.
 func (a *Arbiter) HandleConnect(peer signature.PublicKey) {
 	if w := cmp.Or(a.coordinators.findWorker(peer), a.runners.findWorker(peer)); w != nil {
-		w.isConnected, w.warmUpDeadline = true, a.config.Loop.Now()+workerWarmUp
+		w.isConnected, w.warmUpDeadline, w.minDuration = true, a.config.Loop.Now()+workerWarmUp, 0
 	}
 }
 

@@ -1,6 +1,7 @@
 package dispute
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,6 +20,9 @@ const (
 	// connected and may not have its operators' links yet.
 	stallPenalty = 10 * time.Second
 	workerWarmUp = time.Second
+	// A worker is distant if even its fastest session took distanceMargin longer than the recent mean of all. Load or
+	// faults on the others raise that mean, so it needs no trial sessions. See journal/wide-area.md.
+	distanceMargin = 20 * time.Millisecond
 )
 
 // worker is a coordinator, or a replica as a runner of disputes.
@@ -32,11 +36,14 @@ type worker struct {
 	sessionCount   int
 	lastAssignment uint64
 	lastResultTime time.Duration
+	// minDuration is the shortest time from an assignment to the close of its session, or 0.
+	minDuration time.Duration
 }
 
 type workerPool struct {
 	workers         []*worker
 	assignmentCount uint64
+	sessionDuration dkg.DelayEstimator
 }
 
 // assignment is one worker's part in one session.
@@ -68,15 +75,17 @@ func (p *workerPool) findWorker(key signature.PublicKey) *worker {
 	return nil
 }
 
-// chooseWorker prefers a candidate that has not stalled, then one that has warmed up, then the least loaded, then the
-// least recently used. It returns nil if none is connected.
+// chooseWorker prefers a candidate that has not stalled, then one that has warmed up, then a near one, then the least
+// loaded, then the least recently used. It returns nil if none is connected.
 func (p *workerPool) chooseWorker(now time.Duration, isCandidate func(*worker) bool) (best *worker) {
 	var bestRank [3]uint64
 	for _, w := range p.workers {
 		rank := [3]uint64{1: uint64(w.sessionCount), 2: w.lastAssignment}
 		if now < w.penaltyDeadline {
-			rank[0] = 2
+			rank[0] = 3
 		} else if now < w.warmUpDeadline {
+			rank[0] = 2
+		} else if w.minDuration > p.sessionDuration.GetMean()+distanceMargin {
 			rank[0] = 1
 		}
 		if w.isConnected && isCandidate(w) && (best == nil || slices.Compare(rank[:], bestRank[:]) < 0) {
@@ -91,6 +100,18 @@ func (p *workerPool) newAssignment(w *worker, now time.Duration) *assignment {
 	w.sessionCount++
 	w.lastAssignment = p.assignmentCount
 	return &assignment{worker: w, startTime: now, lastTime: now}
+}
+
+// finishAssignments takes those of a session that closes at now.
+func (p *workerPool) finishAssignments(assignments assignmentList, now time.Duration) {
+	for _, finished := range assignments {
+		duration := now - finished.startTime
+		finished.sessionCount--
+		p.sessionDuration.AddSample(duration)
+		if len(assignments) == 1 { // Otherwise another worker may have done the work.
+			finished.minDuration = min(cmp.Or(finished.minDuration, duration), duration)
+		}
+	}
 }
 
 func (a *assignment) recordStall(now time.Duration) {
