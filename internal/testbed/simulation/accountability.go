@@ -86,7 +86,7 @@ func (s *simulation) isEjected(operator signature.PublicKey) bool {
 // checkEvidenceIsKept requires that evidence leaves an outbox only after its verdict.
 func (s *simulation) checkEvidenceIsKept() error {
 	for _, a := range s.accusations {
-		if p := a.accuser.process; p != nil && a.isDurable && !s.isEjected(a.culprit) &&
+		if p := a.accuser.process; p != nil && p.operator != nil && a.isDurable && !s.isEjected(a.culprit) &&
 			p.operator.GetStatus().PendingEvidenceCount == 0 {
 			return fmt.Errorf("%s deleted its evidence against %s, which is not ejected", a.accuser.name, a.culprit)
 		}
