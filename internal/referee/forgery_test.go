@@ -1,0 +1,108 @@
+package referee_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/referee"
+	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/refusal"
+)
+
+func TestBudgetLimitsOperatorsAndUnknownKeysGetNone(t *testing.T) {
+	const messageCount, burst = 25, 10
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.Loop.Advance(burst * time.Second) // Refills the buckets.
+	for name, expectedCount := range map[string]int{"operator-1": messageCount - burst, "unknown": 0} {
+		previousCount := c.GetMetric(c.Leader, "referee_dropped_messages_total")
+		for range messageCount {
+			c.Leader.HandleMessage(protocoltest.NewKey(name).GetPublicKey(), new(message.EpochRegistration))
+		}
+		c.RequireEqual("the number of messages beyond the budget of "+name,
+			c.GetMetric(c.Leader, "referee_dropped_messages_total")-previousCount, expectedCount)
+	}
+}
+
+func TestQueriesBeyondTheBudgetAreNotAnswered(t *testing.T) {
+	const burst = 1000
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.Sent = nil
+	for range burst + 1 {
+		c.Leader.HandleMessage(c.Genesis.Operators[0].SigningKey, new(message.ExportQuery))
+	}
+	c.Loop.Advance(time.Second)
+	c.RequireEqual("the number of responses", len(refereetest.ListSent[*message.ExportResponse](c)), burst)
+}
+
+func TestInvalidApprovalDoesNotPreventAReshare(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
+	c.Intercept = func(m *refereetest.Message) {
+		response, isResponse := m.Content.(*message.ApprovalResponse)
+		if isResponse && m.From == c.Followers[0].GetIdentityKey() {
+			response.Signature[40] ^= 1
+		} else if isResponse {
+			m.Delay = 20 * time.Millisecond // The invalid approval arrives first.
+		}
+	}
+	c.RequireSuccess(c.WaitForCall(c.StartReshare(c.Leader, "vault", 0), 5*time.Second))
+	c.RequireEqual("the attempt", int(c.GetKey(c.Leader, "vault").Session.Attempt), 0)
+}
+
+func TestFollowerCannotAnswerARelayedRequest(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.Intercept = func(m *refereetest.Message) {
+		if request, isRequest := m.Content.(*message.KeyRequest); isRequest {
+			c.SendMessage(c.Followers[1].GetIdentityKey(), m.From, &message.KeyResponse{ID: request.ID,
+				Result: message.KeyResultRefused, Refusal: refusal.Error{Reason: refusal.Rejected}})
+		}
+	}
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Followers[0], "vault"), 5*time.Second))
+	c.RequireEqual("the number of responses", len(refereetest.ListSent[*message.KeyResponse](c)), 2)
+}
+
+func TestInvalidObservationDoesNotKeepAnOperatorOnline(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 10})
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.From == c.Genesis.Operators[0].SigningKey
+		response, isResponse := m.Content.(*message.ObservationResponse)
+		if isResponse && m.From == c.Followers[0].GetIdentityKey() {
+			response.Signature[40] ^= 1
+		} else if isResponse {
+			m.Delay = 500 * time.Millisecond // The invalid observation arrives first.
+		}
+	}
+	c.WaitUntil("operator-1 is offline", time.Minute, func() bool {
+		return c.Leader.GetView().Registry.Operators[0].Availability == record.AvailabilityOffline
+	})
+}
+
+func TestOnlyTheLeaderObtainsObservations(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 10})
+	follower := c.Followers[0].GetIdentityKey()
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.From == c.Genesis.Operators[0].SigningKey
+		if refereetest.HasType[*message.ObservationRequest](m) && m.From != follower && m.To != follower {
+			c.SendMessage(follower, m.To, m.Content)
+		}
+		if refereetest.HasType[*message.ObservationResponse](m) && m.To == follower {
+			t.Error("a follower received an observation")
+		}
+	}
+	c.WaitUntil("operator-1 is offline", time.Minute, func() bool {
+		return c.Leader.GetView().Registry.Operators[0].Availability == record.AvailabilityOffline
+	})
+}
+
+func TestReplicaRefusesTheSecretOfAnotherCluster(t *testing.T) {
+	_, err := referee.NewNode(referee.Options{Name: "referee-1", Genesis: protocoltest.NewCluster(4, 4, 3).Genesis,
+		Keys: &identity.KeyFile{SigningKey: protocoltest.NewKey("referee-1"), RefereeSecret: new(identity.Secret)}})
+	if err == nil || !strings.Contains(err.Error(), "does not match vrf_key") {
+		t.Fatalf("the error is %v, expected a refusal of the referee secret", err)
+	}
+}
