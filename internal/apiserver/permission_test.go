@@ -94,8 +94,11 @@ func TestOnlyAdministratorsAndAuditorsSeeTenantsAndTheConsole(t *testing.T) {
 		certificate := protocoltest.Require(identity.NewClientCredentials(name, protocoltest.NewKey(name))).Certificate
 		transport := &http.Transport{DisableKeepAlives: true,
 			TLSClientConfig: identity.NewReplicaClientConfig(certificate, protocol.NewAuthorityTracker(s.fixture.Genesis))}
-		page := protocoltest.Require(transport.RoundTrip(protocoltest.Require(http.NewRequestWithContext(t.Context(),
-			http.MethodGet, "https://"+s.endpoints[0]+console.Path+"evidence?index=1", nil))))
+		page, err := transport.RoundTrip(protocoltest.Require(http.NewRequestWithContext(t.Context(),
+			http.MethodGet, "https://"+s.endpoints[0]+console.Path+"evidence?index=1", nil)))
+		if err != nil {
+			t.Fatal(err)
+		}
 		// The ledger has no verdict, so a caller that may read the console receives 404.
 		if page.Body.Close(); (page.StatusCode == http.StatusNotFound) != isPermitted {
 			t.Errorf("%s received status %d from the console", name, page.StatusCode)
