@@ -28,6 +28,14 @@ func requireAdministrator(ctx context.Context) error {
 	return nil
 }
 
+// requireDirectAdministrator is for methods that no replica forwards. A compromised one can name any caller.
+func requireDirectAdministrator(ctx context.Context) error {
+	if getCaller(ctx).isForwarded {
+		return refusal.New(refusal.PermissionDenied, "a replica cannot call this method for an administrator")
+	}
+	return requireAdministrator(ctx)
+}
+
 // SubmitAdminAction implements keyforgev1.KeyforgeServiceHandler.
 func (s *server) SubmitAdminAction(
 	ctx context.Context, request *keyforgev1.SubmitAdminActionRequest,
@@ -51,7 +59,7 @@ func (s *server) BackUpReferee(
 	ctx context.Context, request *keyforgev1.BackUpRefereeRequest,
 	stream *connect.ServerStream[keyforgev1.BackUpRefereeResponse],
 ) error {
-	if err := requireAdministrator(ctx); err != nil {
+	if err := requireDirectAdministrator(ctx); err != nil {
 		return err
 	}
 	_, proof, err := s.readLedger(ctx, request.GetPin())
@@ -72,7 +80,7 @@ func (s *server) BackUpReferee(
 func (s *server) RecoverReplica(
 	ctx context.Context, request *keyforgev1.RecoverReplicaRequest,
 ) (*keyforgev1.RecoverReplicaResponse, error) {
-	if err := requireAdministrator(ctx); err != nil {
+	if err := requireDirectAdministrator(ctx); err != nil {
 		return nil, err
 	}
 	if err := s.recovery.verifyRecovery(s.getAuthority(), request, time.Now()); err != nil {
@@ -96,7 +104,7 @@ func (s *server) RecoverReplica(
 func (s *server) ListMissingKeys(
 	ctx context.Context, _ *keyforgev1.ListMissingKeysRequest,
 ) (*keyforgev1.ListMissingKeysResponse, error) {
-	if err := requireAdministrator(ctx); err != nil {
+	if err := requireDirectAdministrator(ctx); err != nil {
 		return nil, err
 	}
 	missing, err := s.Backend.ListMissingKeys(ctx, getResponseTimeout(ctx, inventoryTimeout))

@@ -31,9 +31,10 @@ type signedView struct {
 }
 
 // signView returns a certified checkpoint or, for a caller that does not require that, one with one signature.
+// From protocol version 3, only the certification machine signs: view may not be durable yet.
 func (s *server) signView(ctx context.Context, view *ledger.View, isCertified bool) (_ *signedView, err error) {
 	cache := &s.checkpoint
-	if isCertified {
+	if isCertified = isCertified || view.HasVersion3Rules(); isCertified {
 		cache = &s.certifiedCheckpoint
 	}
 	if signed := cache.Load(); signed != nil && signed.view == view {

@@ -1,0 +1,62 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/replication"
+)
+
+// isolatedBackend is a replica that reaches no peer.
+type isolatedBackend struct {
+	Backend
+	view *ledger.View
+}
+
+func (b isolatedBackend) GetView() *ledger.View { return b.view }
+
+func (isolatedBackend) RecoverReplica(replication.Recovery) error { return nil }
+
+func (isolatedBackend) WaitForCertification(context.Context, uint64) (*ledger.CertifiedLog, error) {
+	return nil, refusal.New(refusal.NoQuorum, "no peer signs")
+}
+
+func newIsolatedServer(genesis *protocol.Genesis) *server {
+	view := protocoltest.Require(ledger.Load(kvtest.NewMemory(), genesis)).GetView()
+	return &server{Options: Options{Backend: isolatedBackend{view: view}, Genesis: genesis,
+		Authority: protocol.NewAuthorityTracker(genesis),
+		Keys:      &identity.KeyFile{SigningKey: protocoltest.NewKey(genesis.Referees[0].Name)}}}
+}
+
+func TestReplicaCannotStartARecoveryAsTheOnlyAdministrator(t *testing.T) {
+	s := newIsolatedServer(protocoltest.NewCluster(4, 4, 3).Genesis)
+	for _, isForwarded := range []bool{false, true} {
+		ctx := context.WithValue(t.Context(), callerContextKey{}, caller{isAdministrator: true, isForwarded: isForwarded})
+		_, err := s.RecoverReplica(ctx, &keyforgev1.RecoverReplicaRequest{RestartTerm: 1})
+		refused, isRefused := errors.AsType[*refusal.Error](err)
+		if isRefused != isForwarded || isRefused && refused.Reason != refusal.PermissionDenied {
+			t.Errorf("isForwarded is %t, and the error is %v", isForwarded, err)
+		}
+	}
+}
+
+func TestAPISignsNoCheckpointItselfFromVersion3(t *testing.T) {
+	for _, version := range []protocol.Version{protocol.VersionJointCheck, protocol.Version3} {
+		cluster := ledgertest.NewCluster(4, 4, 3)
+		cluster.Genesis.ProtocolVersion = version
+		s := newIsolatedServer(cluster.Genesis)
+		_, err := s.signView(t.Context(), s.Backend.GetView(), false)
+		if (err == nil) != (version < protocol.Version3) {
+			t.Errorf("at protocol version %d, the error is %v", version, err)
+		}
+	}
+}
