@@ -84,6 +84,8 @@ func newEpochSet(clusterID protocol.ClusterID, keys *identity.KeyFile, previous 
 type epochManager struct {
 	node *Node
 	set  epochSet
+	// erasing lists the epochs that have left set, but not yet the key file.
+	erasing []uint32
 	// registration is the leader's latest one, or zero.
 	registration message.Registration
 	// reloadedFor is the registration for which the key file was last read and synced.
@@ -202,7 +204,7 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 		return nil
 	}
 	var err error
-	m.isUpdating = true
+	m.isUpdating, m.erasing = true, erasable
 	m.node.loop.Offload(func() {
 		if len(erasable) > 0 {
 			if err = options.Database.Sync(); err != nil {
@@ -218,7 +220,7 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 			m.node.stopOnError(fmt.Errorf("update the key file: %w", err))
 			return
 		}
-		m.set, m.reloadedFor, m.isUpdating = set, registration, false
+		m.set, m.reloadedFor, m.isUpdating, m.erasing = set, registration, false, nil
 		if len(erasable) > 0 {
 			m.node.logger.Info("erased the secrets of retired epochs", "epochs", erasable)
 			m.node.reviewUnrecorded()

@@ -111,6 +111,7 @@ func (n *Node) GetStatus() *control.Status {
 		status.Coordinators = append(status.Coordinators, control.Link{Name: coordinator.Name,
 			Connected: n.otherLinks[coordinator.Key]})
 	}
+	status.StoredEpochs = append(status.StoredEpochs, n.epochs.erasing...)
 	for _, e := range n.epochs.set {
 		status.StoredEpochs = append(status.StoredEpochs, e.getNumber())
 	}
