@@ -25,8 +25,9 @@ func (a *Arbiter) ReleaseSession(id protocol.SessionID) {
 }
 
 // AbortSession takes the decision of the leader's own Runner. No follower can cause a new draw.
-func (a *Arbiter) AbortSession(id protocol.SessionID, abort Abort) {
-	if s := a.sessions[id]; s != nil && s.closing == nil {
+// An earlier leader may have forged session.
+func (a *Arbiter) AbortSession(session *protocol.Session, abort Abort) {
+	if s := a.sessions[session.SessionID]; s != nil && s.Context == session.Context && s.closing == nil {
 		s.closing = func(done func(error)) { a.config.Ledger.ProposeAbort(s.Session, abort, done) }
 		a.proposeClosing(s)
 	}

@@ -92,7 +92,7 @@ func (a *Arbiter) checkRedraw(s *arbitratedSession) {
 	isBlocked := s.phase == PhaseDisputeQueued && !a.startDispute(s)
 	if s.AllowRedraw && (isBlocked || offline.Count() > s.GetFaultLimit()) {
 		s.AllowRedraw = false
-		a.AbortSession(s.SessionID, Abort{Reason: AbortMemberOffline})
+		a.AbortSession(s.Session, Abort{Reason: AbortMemberOffline})
 	}
 }
 

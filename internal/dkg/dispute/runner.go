@@ -38,7 +38,7 @@ type RunnerConfig struct {
 	// ReportEvidence receives evidence that the runner has found. Its dispute stays open until the call of done.
 	ReportEvidence func(evidence *protocol.Evidence, culprit signature.PublicKey, done func())
 	// ReportAbort receives a dispute that has ended without a key. It has an effect only on the leader.
-	ReportAbort func(id protocol.SessionID, abort Abort)
+	ReportAbort func(session *protocol.Session, abort Abort)
 	Logger      *slog.Logger
 }
 
@@ -264,5 +264,5 @@ func (r *Runner) issueKey(d *dispute, draft *protocol.KeyDraft, inputs *protocol
 
 func (r *Runner) abortDispute(d *dispute, reason AbortReason) {
 	r.FinishSession(d.session.SessionID)
-	r.config.ReportAbort(d.session.SessionID, d.newAbort(reason))
+	r.config.ReportAbort(d.session.Session, d.newAbort(reason))
 }

@@ -17,8 +17,8 @@ var (
 
 // disputeAborted reports that this replica's runner has ended a dispute without a key.
 type disputeAborted struct {
-	sessionID protocol.SessionID
-	abort     dispute.Abort
+	session *protocol.Session
+	abort   dispute.Abort
 }
 
 // StartRunner starts the machine by which every replica runs disputes.
@@ -31,7 +31,7 @@ func StartRunner(c *machine.Context) {
 		ReportEvidence: func(evidence *protocol.Evidence, culprit signature.PublicKey, done func()) {
 			c.Publish(machine.VerdictRequested{Evidence: evidence, Culprit: culprit, Done: done})
 		},
-		ReportAbort: func(id protocol.SessionID, abort dispute.Abort) { c.Publish(disputeAborted{id, abort}) },
+		ReportAbort: func(session *protocol.Session, abort dispute.Abort) { c.Publish(disputeAborted{session, abort}) },
 	})
 	routeMessage[*message.DisputeAssignment](c, machine.RoleReplica, runner.HandleMessage)
 	routeMessage[*message.AnswerNotice](c, machine.RoleReplica, runner.HandleMessage)
