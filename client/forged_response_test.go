@@ -67,7 +67,7 @@ func newForgeryFixture(t *testing.T) *forgeryFixture {
 	f := &forgeryFixture{Fixture: ledgertest.NewFixture(protocoltest.NewCluster(5, 4, 3), kvtest.NewMemory())}
 	credentials := protocoltest.Require(identity.NewClientCredentials("tenant", protocoltest.NewKey(ledgertest.Tenant)))
 	f.client = protocoltest.Require(New(Config{Endpoints: []string{"replica.test:1"}, Certificate: credentials.Certificate,
-		Genesis:     protocoltest.Require(json.Marshal(f.Genesis)),
+		Genesis:     protocoltest.EncodeGenesis(f.Genesis),
 		DialContext: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }}))
 	t.Cleanup(func() { _ = f.client.Close() })
 	for _, link := range f.client.replicas.links {
