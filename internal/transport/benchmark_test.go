@@ -47,7 +47,8 @@ func BenchmarkFanOut(b *testing.B) {
 		runEchoProcess(b, address)
 	}
 	server, err := New(Options{
-		Identity: newTestIdentity(b, processCount), Listen: "127.0.0.1:0",
+		KeepaliveInterval: time.Second,
+		Identity:          newTestIdentity(b, processCount), Listen: "127.0.0.1:0",
 		Authorize: func(signature.PublicKey) (Role, error) { return RoleOperator, nil },
 	})
 	if err != nil {
@@ -104,7 +105,7 @@ func startEchoProcess(b *testing.B, address string, seed int) func() time.Durati
 // runEchoProcess echoes messages until standard input closes, then prints its CPU time and exits.
 func runEchoProcess(b *testing.B, address string) {
 	seed, _ := strconv.Atoi(os.Getenv(echoSeedVariable))
-	endpoint, err := New(Options{Identity: newTestIdentity(b, seed)})
+	endpoint, err := New(Options{Identity: newTestIdentity(b, seed), KeepaliveInterval: time.Second})
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -24,8 +24,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-const defaultKeepaliveInterval = time.Second
-
 var (
 	errNoLink       = errors.New("no link has been established yet")
 	errDisconnected = errors.New("the peer was disconnected locally")
@@ -58,9 +56,6 @@ type Endpoint struct {
 func New(options Options) (*Endpoint, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
-	}
-	if options.keepaliveInterval == 0 {
-		options.keepaliveInterval = defaultKeepaliveInterval
 	}
 	e := &Endpoint{
 		options:  options,
@@ -195,7 +190,7 @@ func (e *Endpoint) Disconnect(key signature.PublicKey) {
 // monitorLinks sends keepalives and closes silent links until the endpoint is closed. One ticker
 // serves all links, so an idle process has one timer wake-up per interval.
 func (e *Endpoint) monitorLinks() {
-	ticker := time.NewTicker(e.options.keepaliveInterval)
+	ticker := time.NewTicker(e.options.KeepaliveInterval)
 	defer ticker.Stop()
 	for {
 		select {

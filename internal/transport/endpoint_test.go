@@ -202,7 +202,7 @@ func TestPeerThatDoesNotReadLosesOnlyItsOwnLink(t *testing.T) {
 }
 
 func TestSilentLinkClosesAndIdleOrBlockedLinkStays(t *testing.T) {
-	server, client := startPair(t, func(o *Options) { o.keepaliveInterval = 250 * time.Millisecond })
+	server, client := startPair(t, func(o *Options) { o.KeepaliveInterval = 250 * time.Millisecond })
 	// One more message than the server's handler can buffer blocks its reader.
 	for sequence := range uint64(cap(server.messages) + 1) {
 		client.Send(server.key, newTestMessage(sequence, 0))

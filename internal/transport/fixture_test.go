@@ -67,7 +67,7 @@ func startNode(t *testing.T, seed int, customize ...func(*Options)) *testNode {
 		Authorize: func(signature.PublicKey) (Role, error) { return RoleOperator, nil },
 		Logger:    slog.New(slog.NewTextHandler(node, nil)),
 		// Tests of the silence timeout shorten this. No other test may depend on it.
-		keepaliveInterval: testTimeout,
+		KeepaliveInterval: testTimeout,
 	}
 	for _, change := range customize {
 		change(&options)

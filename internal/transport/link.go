@@ -146,7 +146,7 @@ func (l *link) checkLiveness() {
 	if l.hasReceived.Swap(false) || !l.socket.isReading.Load() {
 		l.silentTicks = 0
 	} else if l.silentTicks++; l.silentTicks >= maxSilentTicks {
-		l.abortLink(fmt.Errorf("the peer sent nothing for %s", maxSilentTicks*l.endpoint.options.keepaliveInterval))
+		l.abortLink(fmt.Errorf("the peer sent nothing for %s", maxSilentTicks*l.endpoint.options.KeepaliveInterval))
 	}
 }
 

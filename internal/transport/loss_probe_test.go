@@ -6,7 +6,7 @@ import (
 )
 
 func TestEmptyFrameFollowsABurstOnlyOnALongLink(t *testing.T) {
-	server := startNode(t, 1, func(o *Options) { o.keepaliveInterval = time.Hour })
+	server := startNode(t, 1, func(o *Options) { o.KeepaliveInterval = time.Hour })
 	conn, key := dialRaw(t, server, 2)
 	server.waitForEvents(t, 1, 0)
 	l, reader := server.getSendLinks(key)[0], frameReader{source: conn, maxSize: 1 << 20}

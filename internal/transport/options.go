@@ -71,7 +71,6 @@ type Options struct {
 	// Logger and Metrics may be nil.
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
-
-	// keepaliveInterval replaces defaultKeepaliveInterval in tests.
-	keepaliveInterval time.Duration
+	// KeepaliveInterval is required, and must be equal at both ends. A link closes after maxSilentTicks silent ones.
+	KeepaliveInterval time.Duration
 }
