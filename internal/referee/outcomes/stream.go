@@ -39,7 +39,9 @@ var sentOutcomesMetric = machine.NewMetric("referee_sent_outcomes_total",
 type server struct {
 	*machine.Context
 	// loadedSize is the ledger size at the last Load, or 0 while the replica has no state.
-	loadedSize  uint64
+	loadedSize uint64
+	// syncedSize is the durable size of the ledger.
+	syncedSize  uint64
 	subscribers []*subscriber // By operator ID.
 	// cache holds recent encoded outcomes. It is used outside the loop.
 	cache *lru.Cache[cacheKey, []byte]
@@ -80,6 +82,7 @@ func Start(c *machine.Context) {
 	o.cache, _ = lru.New[cacheKey, []byte](outcomeCacheSize) // Fails only for a size below 1.
 	machine.HandleEvent(c, func(event machine.LedgerReplaced) { o.resetStreams(event.Size) })
 	machine.HandleEvent(c, func(event machine.Committed) { o.handleCommit(event.Results) })
+	machine.HandleEvent(c, func(event machine.LedgerSynced) { o.syncedSize = event.Size })
 	machine.HandleEvent(c, func(peer machine.Disconnected) {
 		if peer.Role == machine.RoleOperator {
 			o.closeStreams(peer.Operator.ID)
@@ -100,7 +103,7 @@ func (o *server) resetStreams(loadedSize uint64) {
 	for id := range o.subscribers {
 		o.closeStreams(protocol.OperatorID(id))
 	}
-	o.subscribers, o.loadedSize = nil, loadedSize
+	o.subscribers, o.loadedSize, o.syncedSize = nil, loadedSize, loadedSize
 	o.cache.Purge()
 }
 
@@ -243,7 +246,8 @@ func (o *server) startRead(sub *subscriber, s *stream, request *message.Certifie
 	size := o.GetView().Size
 	if !s.isCertified {
 		read := uncertifiedBatchRead{batchRead: o.newRead(sub, request)}
-		if !s.isStarted || o.Now() >= s.nextCheckpointTime && size != request.PinnedSize {
+		maySign := size <= o.syncedSize || !o.GetView().HasVersion3Rules() // The signature counts toward a certification.
+		if maySign && (!s.isStarted || o.Now() >= s.nextCheckpointTime && size != request.PinnedSize) {
 			read.checkpointKey, s.nextCheckpointTime = o.SigningKey, o.Now()+checkpointInterval
 		}
 		o.sendBatch(sub, s, read.batchRead, read.readBatch)
