@@ -23,7 +23,7 @@ Go limits a certificate message to 256 KiB, so all changes together may have 240
 ## Wrong guesses
 
 - Changes were to expire like other actions. But nodes accept a change on its signatures, without a clock, so an expired one would leave them on a branch that the ledger refuses. Changes therefore never expire, and a leader commits any that it knows and its ledger lacks, which also repairs a ledger restored from a backup.
-- `genesis approve` was to sign the whole genesis. It runs before `init` has generated the VRF key and the coordinators' keys, so that takes a second round, which is authority change 1.
+- `genesis approve` was to sign the whole genesis. It runs before `init` has generated the VRF key and the coordinators' keys, so that takes a second round. It was first an optional action on the running cluster, which nothing enforced. It is now `genesis sign`, and an unsigned version 3 genesis is refused. An upgraded cluster signs in authority change 1.
 - Open sessions were to survive the replacement of a replica's key. A test showed a reshare stalling, because members refused a descriptor that the old key had approved. The leader now aborts and reopens them.
 
 ## Limits

@@ -32,7 +32,7 @@ The old salt depends on the tenant, but only the referee can check that. From ve
 
 ## Exports
 
-One signature suffices only for a file that an earlier release could have written. Offline, nothing shows that a cluster with an old genesis has been upgraded, so the report says that such a file is uncertified, and `--require-certified` refuses it.
+One signature suffices only for a file that an earlier release could have written. Offline, nothing shows that a cluster with an old genesis has been upgraded, so the checker refuses such a file unless it gets `--allow-uncertified`. Accepting it with a warning left the exit status 0 for a forgery.
 
 ## Cost
 

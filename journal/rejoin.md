@@ -44,11 +44,13 @@ With one replica down and two restarted, service waited for an administrator. Th
 
 So a replica promises its peers to drop the Raft messages of those that are down. Two running replicas that hold this *fence* from the previous boot of each restarted one know that the other three formed no quorum. The promise binds until at most one peer can hold it, which takes one probe after the fenced replica returns. The price: if both holders stop before it returns, the other three wait for either of them, or for an administrator. A short silent partition therefore fences nobody.
 
+A second model reviewed the rule against two old or empty disks, case by case, and found one counterexample, which a test reproduced. `recover --intact` withdraws a fence without its holders. If the two holders are only cut off, the three commit, all three stop, and one returns to the holders with a damaged disk, the stale fence admits it. The holders see the same messages as in the safe case, so only a lease would tell them apart. The command therefore requires that the missing replicas are stopped; a restart discards their fences.
+
 ## State from a compromised peer
 
 One snapshot message used to make a replica erase its state and load the sender's. Now two peers hash a snapshot at one index, and the copy is staged, checked against that digest, and must extend the local Merkle log. Three things then stalled in random runs:
 
-- Only one replica held the state after two disks were lost. The log now keeps an entry until four replicas have applied it.
+- Only one replica held the state after two disks were lost. The log now keeps an entry until four replicas have applied it, up to 8 GiB: beyond that, full disks are the larger risk.
 - Two holders without a leader stayed at different indices. The lower one now advances to the other's.
 - A replica that had copied the state became its only holder, and had no log to serve. After a cold rejoin it now copies the log too.
 

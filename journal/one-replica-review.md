@@ -1,0 +1,23 @@
+# Review against one compromised replica
+
+## Problem
+
+Certified records, two verifiers and confirmed transfers were each built and tested alone. A language model that wrote none of them read the handlers of replicas' messages and the ledger's transitions against the goal in [security.md](../docs/security.md#one-compromised-replica).
+
+## Faults
+
+| fault | fix | rejected |
+|---|---|---|
+| Apply did not verify an abort's headers, but the checker did. One forged header made every later export invalid and every later backup unrestorable | Apply verifies them from version 3 | Relaxing the checker: the forged header would also mask a dealer's equivocation |
+| A replica names the caller of a forwarded request. With an administrator quorum of one, it could start a lossy recovery on a peer, which then copies one replica's state unconfirmed | Methods that are never forwarded refuse forwarded callers | Clients signing every request: it breaks curl |
+| A leader could assign a dispute with a future session's ID and a larger committee. Its timeout made the next leader panic | An abort must match the session's context | Checking assignments against the ledger: a follower may not have applied the opening |
+| A replica signed records up to 200 ms before they were durable in its state. After a power loss, a leader could replace them | It syncs first, on all three paths that sign. That puts one more sync on each key's latency; the cost is not measured | Storing the commit index in the log: the same sync, and a new format |
+| An abandoned branch stays certified, so one replica could stop operators after every choice | After a resolution, a fork needs two sources | A branch number in checkpoints: it changes a signed encoding |
+| A leader can give followers different entries with one index and term, and no replica noticed | Status compares the roots that peers sign | Stopping: one false signature would stop a replica |
+| A recovery's authorization could be replayed for four hours | It lists each replica's single-use nonce | Storing used ones: recoveries follow lost disks |
+| The SDK compared committees with a descriptor that lacked its version, and refused every version 3 secp256k1 key | It uses the real session | |
+
+## Wrong guesses
+
+- Guarding the certification machine seemed to be enough for durable signatures. The API and the outcome stream of earlier releases sign the same digest.
+- Dropping evidence against keys that were never admitted seemed to be a safe bound on an operator's outbox. But a leader can keep two replicas behind an admission, and those three would confirm it. The outbox stays unbounded against forged sessions.
