@@ -2,12 +2,19 @@ package verify_test
 
 import (
 	"bytes"
+	"encoding/hex"
 	"encoding/json"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/export"
 	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 func TestKeyFileCannotNameAnotherCurve(t *testing.T) {
@@ -24,4 +31,16 @@ func TestKeyFileCannotCombineTheRecordsOfTwoSessions(t *testing.T) {
 	file.Generations[0].Issue = file.Generations[1].Issue
 	_, err := h.checker.VerifyKey(bytes.NewReader(protocoltest.Require(json.Marshal(file))))
 	requireError(t, err, "the issuing record is for another session")
+}
+
+func TestExportCannotReplaceTheChangesOfTheAuthorityFile(t *testing.T) {
+	f, path := newFixture(), filepath.Join(t.TempDir(), "known.authority")
+	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version3})
+	initial := f.GetView().GetAuthority()
+	known := ledgertest.SignCurrentAction(initial, ledgertest.NewAdministratorChange(initial, "dana"))
+	protocoltest.Require(0, os.WriteFile(path, hex.AppendEncode(nil, wire.Encode(known)), 0o600))
+	f.CommitAction(ledgertest.NewAdministratorChange(initial, "erin"))
+	checker := protocoltest.Require(newChecker(f.Genesis).WithAuthorityFile(path))
+	_, err := checker.VerifyLedger(t.Context(), bytes.NewReader(exportLedger(f)), t.TempDir())
+	requireError(t, err, "conflict with those of the authority file")
 }

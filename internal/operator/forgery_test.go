@@ -163,3 +163,33 @@ func TestKeyFileOfAnotherOperatorIsNotModified(t *testing.T) {
 		t.Fatalf("the key file has epochs %v, and the failure is %v", f.keyFile.listEpochs(), p.failure)
 	}
 }
+
+// A database from before certified checkpoints holds only the size and the root of its pin.
+func TestBatchMustExtendAPinWithoutSignatures(t *testing.T) {
+	f := newFixture(t)
+	f.issueKeys(1)
+	p := f.startProcess(kvtest.NewMemory())
+	own := f.certifyOutcomes(0).Checkpoint
+	f.issueKeys(1)
+	batch := f.newBatch(message.OutcomeRequest{PinnedSize: own.Size}, 2, nil)
+	for _, root := range []protocol.Digest{own.Root, {1}} {
+		_, _, err := p.stream.verifyBatch(0, batch, checkpointPin{Checkpoint: record.Checkpoint{Size: own.Size, Root: root}})
+		if (err == nil) != (root == own.Root) {
+			t.Errorf("the error for pinned root %s is %v", root, err)
+		}
+	}
+}
+
+func TestRegisteredOperatorTakesRegistrationsOnlyFromTheLeader(t *testing.T) {
+	f := newFixture(t)
+	f.startProcess(kvtest.NewMemory())
+	f.loop.Advance(time.Second)
+	for _, replica := range []int{f.leader + 1, f.leader} {
+		f.received = nil
+		f.sendFromReplica(replica, new(f.registration))
+		f.loop.Advance(time.Second)
+		if queries := listReceived[*message.StatementQuery](f); (len(queries) > 0) != (replica == f.leader) {
+			t.Errorf("the registration from replica %d caused %d queries", replica, len(queries))
+		}
+	}
+}

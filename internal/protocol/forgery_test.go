@@ -248,3 +248,24 @@ func TestOnlyAFormerlyValidSignatureYieldsErrReplacedKey(t *testing.T) {
 		}
 	}
 }
+
+func TestCredentialAdmitsOnlyItsOwnKeys(t *testing.T) {
+	cluster, s := newSmallSession()
+	var credentials []protocol.Credential
+	for _, operator := range cluster.Operators {
+		credentials = append(credentials, operator.Credential)
+	}
+	verifier := protocol.NewCredentialVerifier(cluster.Genesis)
+	requireSuccess(t, verifier.VerifyCommittee(s.Session, credentials))
+	s.Members[0].ExchangeKey = s.Members[1].ExchangeKey
+	requireError(t, verifier.VerifyCommittee(s.Session, credentials), "does not match the keys of member 1")
+}
+
+func TestThresholdMustExceedTwiceTheFaultLimit(t *testing.T) {
+	_, s := newSmallSession()
+	for _, c := range []struct{ threshold, memberCount uint8 }{{1, 1}, {5, 4}, {2, 3}} {
+		descriptor := *s.Descriptor
+		descriptor.Threshold, descriptor.Members = c.threshold, s.Members[:c.memberCount]
+		requireError(t, getError(protocol.NewSession(&descriptor)), "is invalid for committee size")
+	}
+}

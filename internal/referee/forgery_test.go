@@ -1,12 +1,14 @@
 package referee_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee"
@@ -67,19 +69,46 @@ func TestFollowerCannotAnswerARelayedRequest(t *testing.T) {
 }
 
 func TestInvalidObservationDoesNotKeepAnOperatorOnline(t *testing.T) {
-	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 10})
+	for _, defect := range []string{"another signer", "an invalid signature"} {
+		t.Run(defect, func(t *testing.T) {
+			c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 10})
+			forger := c.Followers[0].GetIdentityKey()
+			// The forger's copy of each observation arrives first.
+			c.Intercept = func(m *refereetest.Message) {
+				m.IsDropped = m.From == c.Genesis.Operators[0].SigningKey
+				switch response, isResponse := m.Content.(*message.ObservationResponse); {
+				case isResponse && m.From != forger:
+					c.SendMessage(forger, m.To, response)
+				case isResponse && defect == "an invalid signature":
+					response.Signer = uint8(protocol.FindParty(c.Genesis.Referees, forger))
+					response.Signature[40] ^= 1
+				case isResponse:
+					m.IsDropped = c.Genesis.Referees[response.Signer].Key == forger
+				}
+			}
+			c.WaitUntil("the first leader marks operator-1 offline", 20*time.Second, func() bool {
+				return c.Leader.IsLeading() && c.Leader.GetView().Registry.Operators[0].Availability == record.AvailabilityOffline
+			})
+		})
+	}
+}
+
+func TestOnlyReplicasSendReplicationMessages(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	// A peer's index is that within its role, so each coordinator has the index of a replica.
+	for c.Leader != c.Replicas[0] && c.Leader != c.Replicas[1] {
+		c.RestartReplica(c.Leader)
+		c.WaitForLeader()
+	}
+	follower, coordinatorKey := c.Followers[0], c.Genesis.Coordinators[slices.Index(c.Replicas, c.Leader)].Key
 	c.Intercept = func(m *refereetest.Message) {
-		m.IsDropped = m.From == c.Genesis.Operators[0].SigningKey
-		response, isResponse := m.Content.(*message.ObservationResponse)
-		if isResponse && m.From == c.Followers[0].GetIdentityKey() {
-			response.Signature[40] ^= 1
-		} else if isResponse {
-			m.Delay = 500 * time.Millisecond // The invalid observation arrives first.
+		if refereetest.HasType[*message.Replication](m) && m.To == follower.GetIdentityKey() {
+			m.From, m.IsDropped = coordinatorKey, m.From != c.Leader.GetIdentityKey()
 		}
 	}
-	c.WaitUntil("operator-1 is offline", time.Minute, func() bool {
-		return c.Leader.GetView().Registry.Operators[0].Availability == record.AvailabilityOffline
-	})
+	c.CreateKeys(c.Leader, 1)
+	c.Loop.Advance(time.Second)
+	c.RequireEqual("the follower's key count", int(follower.GetView().Counters.Keys), 0)
 }
 
 func TestOnlyTheLeaderObtainsObservations(t *testing.T) {
@@ -105,4 +134,19 @@ func TestReplicaRefusesTheSecretOfAnotherCluster(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "does not match vrf_key") {
 		t.Fatalf("the error is %v, expected a refusal of the referee secret", err)
 	}
+}
+
+func TestOwnerResponseWithoutSignaturesIsIgnored(t *testing.T) {
+	c, hasForged := refereetest.StartCluster(t, refereetest.Options{}), false
+	c.Intercept = func(m *refereetest.Message) {
+		if response, isResponse := m.Content.(*message.OwnerResponse); isResponse && !hasForged {
+			response.Signatures, hasForged = nil, true
+		}
+	}
+	var approvals [][]protocol.Approval
+	c.Leader.ApproveOwners(c.Genesis.Tenants[0].Key, []string{"vault"}, func(result [][]protocol.Approval, err error) {
+		c.RequireSuccess(err)
+		approvals = result
+	})
+	c.WaitUntil("another replica approves", 5*time.Second, func() bool { return hasForged && len(approvals) == 1 })
 }

@@ -11,11 +11,17 @@ import (
 
 func TestForgedReportsDoNotPreventAClosing(t *testing.T) {
 	c := startClosing(t, time.Minute)
+	forger := c.Followers[0].GetIdentityKey()
+	// A forged copy follows each report, before the next replica's arrives.
 	c.Intercept = func(m *refereetest.Message) {
-		if report, isReport := m.Content.(*message.ClosingReport); isReport && m.From == c.Followers[0].GetIdentityKey() {
-			report.Approval.Signature[40] ^= 1
-		} else if isReport {
-			m.Delay = 500 * time.Millisecond // The forged report arrives first.
+		if report, isReport := m.Content.(*message.ClosingReport); isReport {
+			m.Delay += time.Duration(report.Approval.Signer) * 10 * time.Millisecond
+			if m.From == forger {
+				report.Approval.Signature[40] ^= 1
+				m.Delay++
+			} else {
+				c.SendMessage(forger, m.To, report)
+			}
 		}
 	}
 	c.waitForState(ledger.VaultClosed, 2*closingDelay)
