@@ -153,7 +153,7 @@ func (k *keyChain) decodeSession(source *export.KeyGeneration, open *record.Open
 		SessionID: open.DeriveSessionID(),
 		OpenIndex: source.Open.Index, VaultHash: open.VaultHash, Generation: open.Generation, Curve: open.Curve,
 		Threshold: k.genesis.Threshold, Members: claimed.Members, Previous: k.previous}
-	if len(claimed.Members) != int(k.genesis.CommitteeSize) || !bytes.Equal(wire.Encode(expected), source.Descriptor) {
+	if !bytes.Equal(wire.Encode(expected), source.Descriptor) {
 		return nil, errors.New("the descriptor does not match the genesis, the opening record or the previous generation")
 	}
 	return protocol.NewSession(expected)

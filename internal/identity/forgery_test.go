@@ -2,6 +2,7 @@ package identity
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/pem"
 	"os"
 	"path/filepath"
@@ -30,6 +31,16 @@ func TestCertificateFileMustBeSelfSigned(t *testing.T) {
 		}
 		if _, err := readCertificate(path); (err == nil) != (index == 1) {
 			t.Errorf("the error for certificate %d of the chain is %v", index, err)
+		}
+	}
+}
+
+func TestLeafMustDeclareEd25519(t *testing.T) {
+	leaf := *newTestIdentity(t, 1).root
+	for _, leaf.SignatureAlgorithm = range []x509.SignatureAlgorithm{x509.PureEd25519, x509.ECDSAWithSHA256} {
+		_, err := verifyChain([]*x509.Certificate{&leaf}, leaf.NotBefore)
+		if (err == nil) != (leaf.SignatureAlgorithm == x509.PureEd25519) {
+			t.Errorf("the error for algorithm %s is %v", leaf.SignatureAlgorithm, err)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/record"
@@ -190,6 +191,17 @@ func TestRegisteredOperatorTakesRegistrationsOnlyFromTheLeader(t *testing.T) {
 		f.loop.Advance(time.Second)
 		if queries := listReceived[*message.StatementQuery](f); (len(queries) > 0) != (replica == f.leader) {
 			t.Errorf("the registration from replica %d caused %d queries", replica, len(queries))
+		}
+	}
+}
+
+func TestOffsetsAreTakenOnlyFromTheRecoveringReplica(t *testing.T) {
+	f := newFixture(t)
+	p, replicas := f.startProcess(kvtest.NewMemory()), f.cluster.Genesis.Referees
+	p.inventory.replica, p.inventory.pending = replicas[1].Key, []*sharestore.Pending{{}}
+	for index, replica := range replicas[:2] {
+		if p.inventory.handleOffsets(replica.Key, new(message.OffsetResponse)); len(p.inventory.pending) != 1-index {
+			t.Fatalf("%d shares await an offset after the response of %s", len(p.inventory.pending), replica.Name)
 		}
 	}
 }

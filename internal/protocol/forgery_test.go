@@ -148,6 +148,10 @@ func TestRecoveryYieldsOnlyAValidShareFromTheRecordedData(t *testing.T) {
 	requireError(t, getError(s.Receivers[3].RecoverShare(t.Context(), poisoned, empty)), "does not match the key record")
 	poisoned.Dispute.RecoveryDigest = empty.ComputeDigest()
 	requireError(t, getError(s.Receivers[3].RecoverShare(t.Context(), poisoned, empty)), protocol.ErrInvalidShare.Error())
+	malformed := &protocol.Recovery{Groups: []protocol.RecoveryGroup{{Dealers: 0b10001, Recipients: 0b1000,
+		Ciphertexts: make([]byte, group.ScalarSize)}}}
+	poisoned.Dispute.RecoveryDigest = malformed.ComputeDigest()
+	requireError(t, getError(s.Receivers[3].RecoverShare(t.Context(), poisoned, malformed)), "dealer")
 }
 
 func TestDraftNeedsJustificationsOfItsOwnDealings(t *testing.T) {
