@@ -52,7 +52,7 @@ Commit d3342ff as a whole took an honest secp256k1 session, all roles, from 42.6
 | with access to the coordinates | 17.1 / 20.7 | 171 / 213 |
 | with the portable file instead | 25.1 / 37.1 | 296 / 345 |
 
-The second column overstates the gain, because the portable short product is a full one. The first does not use it. secp256k1 now has such a view too, for the first three rows above.
+The second column overstates the gain, because the portable short product is a full one. An honest session has no short products. secp256k1 now has such a view too, for the first three rows above.
 
 ## What failed or was not built
 
