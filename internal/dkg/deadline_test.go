@@ -155,3 +155,43 @@ func TestRejectionEndsOnlyItsSendersWindow(t *testing.T) {
 		h.requireKey(s, 0b0111110)
 	})
 }
+
+func TestEarlyRequestIsRepeatedForFurtherRecipients(t *testing.T) {
+	h := newHarnessWithUnresponsiveMember(t)
+	s := h.cluster.NewSession(group.Ed25519)
+	h.filter = func(e *envelope) {
+		if _, isDealing := e.Message.(*message.DealResponse); !isDealing {
+			dropFrom(s, e, 0b0100000)
+		}
+		dropFrom(s, e, 0b1000000)
+	}
+	h.requireKey(s, 0b0011111)
+}
+
+func TestInvalidUnsignedJustificationEjectsNobodyAndIsNotTakenAgain(t *testing.T) {
+	h := newHarness(t, protocoltest.NewCluster(7, 7, 5))
+	var unsignedCounts [7]int
+	for range 2 {
+		s := h.cluster.NewSession(group.Ed25519)
+		h.filter = func(e *envelope) {
+			if sent, isProof := e.Message.(*message.JustificationSubmission); isProof && !sent.Justification.IsSigned() {
+				if unsignedCounts[sent.Justification.Receipt.Dealer-1]++; isSentBy(s, e, 0b1) {
+					invalid := sent.Justification
+					invalid.Encryption = invalid.Encryption[1:]
+					e.Message = &message.JustificationSubmission{SessionID: s.SessionID, Justification: invalid}
+					evidence := s.NewDealingEvidence(s.Dealings[0])
+					evidence.Justification = &invalid
+					if verdict, err := evidence.Judge(); err == nil {
+						t.Errorf("an unsigned justification gives the verdict %v", verdict.Offense)
+					}
+				}
+			}
+			dropFrom(s, e, 0b1000000)
+		}
+		h.requireKey(s, 0b0111111)
+		h.requireEjected(s, 0, 0)
+	}
+	if expected := [7]int{1, 2, 2, 2, 2, 2, 0}; unsignedCounts != expected {
+		t.Fatalf("the dealers sent %v unsigned justifications, expected %v", unsignedCounts, expected)
+	}
+}

@@ -47,7 +47,7 @@ type DealRequest struct {
 // Transcode implements wire.Value.
 func (m *DealRequest) Transcode(c *wire.Codec) { transcodeSigned(c, &m.Signed) }
 
-// DealResponse carries an operator's dealing to the coordinator or the leader that asked for it.
+// DealResponse carries an operator's dealing to the coordinator or the runner that asked for it.
 type DealResponse struct {
 	SessionID protocol.SessionID
 	Dealing   protocol.Dealing
@@ -131,7 +131,7 @@ func (m *CertificateSubmission) Transcode(c *wire.Codec) {
 	}
 }
 
-// DisputeRequest hands a session that is not unanimous from its coordinator to the leader.
+// DisputeRequest hands a session that cannot be unanimous from its coordinator to the leader.
 type DisputeRequest struct {
 	SessionID protocol.SessionID
 	Dealings  []protocol.Dealing
@@ -143,17 +143,19 @@ func (m *DisputeRequest) Transcode(c *wire.Codec) {
 	wire.List(c, &m.Dealings, protocol.MaxCommitteeSize)
 }
 
-// DisputeUpdate (from the leader) tells an operator what a dispute needs from it. It is self-contained and idempotent.
+// DisputeUpdate (from a runner) tells an operator what a dispute needs from it. It is self-contained and idempotent.
 type DisputeUpdate struct {
 	Signed *protocol.SignedDescriptor
 	// NeedDealing asks the operator for its dealing.
 	NeedDealing bool
-	// Held lists the dealers whose dealings the leader serves. An acknowledgement accepts no others.
+	// Held lists the dealers whose dealings the runner serves. An acknowledgement accepts no others.
 	Held protocol.IndexSet
 	// Dealings are those to check and acknowledge. Sessions from protocol version 3 also carry their hints.
 	Dealings []protocol.Dealing
 	// Recipients, unless empty, asks the operator to justify its dealing for these members.
 	Recipients protocol.IndexSet
+	// AllowUnsigned permits a justification of which only the receipt is signed. It exists from protocol version 3.
+	AllowUnsigned bool
 }
 
 // Transcode implements wire.Value.
@@ -163,6 +165,7 @@ func (m *DisputeUpdate) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.Held)
 	if m.Signed.Descriptor.Version >= protocol.Version3 {
 		wire.ListFunc(c, &m.Dealings, protocol.MaxCommitteeSize, transcodeHintedDealing)
+		c.Bool(&m.AllowUnsigned)
 	} else {
 		wire.List(c, &m.Dealings, protocol.MaxCommitteeSize)
 		wire.Optional(c, new(*protocol.CombinationCheck)) // Never sent, and ignored.
@@ -170,7 +173,7 @@ func (m *DisputeUpdate) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.Recipients)
 }
 
-// AcknowledgementSubmission carries a member's acknowledgement to the leader.
+// AcknowledgementSubmission carries a member's acknowledgement to a runner.
 type AcknowledgementSubmission struct {
 	SessionID       protocol.SessionID
 	Acknowledgement protocol.Acknowledgement
@@ -182,7 +185,7 @@ func (m *AcknowledgementSubmission) Transcode(c *wire.Codec) {
 	m.Acknowledgement.Transcode(c)
 }
 
-// JustificationSubmission carries a dealer's justification to the leader.
+// JustificationSubmission carries a dealer's justification to a runner.
 type JustificationSubmission struct {
 	SessionID     protocol.SessionID
 	Justification protocol.Justification

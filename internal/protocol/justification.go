@@ -99,6 +99,9 @@ func (j *Justification) Transcode(c *wire.Codec) {
 	c.Fixed(j.Signature[:])
 }
 
+// IsSigned reports whether the justification has a signature beside its receipt's. Only then can it be evidence.
+func (j *Justification) IsSigned() bool { return j.Signature != signature.Signature{} }
+
 // ComputeJustificationDigest returns what the dealer of header signs as its justification.
 func (s *Session) ComputeJustificationDigest(header *Header, justification *Justification) Digest {
 	receiptDigest := s.ComputeReceiptDigest(header, &justification.Receipt)
@@ -188,6 +191,19 @@ func (s *Session) tagPadCommitments(dealer Index, recipients IndexSet, commitmen
 // CreateJustification encrypts the recipients' shares of the dealer's own dealing.
 // It verifies the result before signing, because a signed invalid justification ejects the dealer.
 func (d *Dealer) CreateJustification(dealing *Dealing, recipients IndexSet, random io.Reader) (*Justification, error) {
+	return d.createJustification(dealing, recipients, random, true)
+}
+
+// CreateUnsignedJustification signs only the receipt. That saves the verification: an invalid result is no evidence.
+func (d *Dealer) CreateUnsignedJustification(
+	dealing *Dealing, recipients IndexSet, random io.Reader,
+) (*Justification, error) {
+	return d.createJustification(dealing, recipients, random, false)
+}
+
+func (d *Dealer) createJustification(
+	dealing *Dealing, recipients IndexSet, random io.Reader, isSigned bool,
+) (*Justification, error) {
 	s := d.Session
 	if err := s.validateRecipients(recipients); err != nil {
 		return nil, err
@@ -215,11 +231,14 @@ func (d *Dealer) CreateJustification(dealing *Dealing, recipients IndexSet, rand
 	}
 	hints, padHints := group.AppendHintedPoints(justification.Hints, padCommitments)
 	justification.Hints = append(hints, padHints...)
+	justification.Receipt.Signature = d.keyring.signingKey.Sign(s.ComputeReceiptDigest(&dealing.Header,
+		&justification.Receipt))
+	if !isSigned {
+		return justification, nil
+	}
 	if _, err := pve.VerifyHinted(statement, justification.Encryption, justification.Hints); err != nil {
 		return nil, fmt.Errorf("verify own justification: %w", err)
 	}
-	justification.Receipt.Signature = d.keyring.signingKey.Sign(s.ComputeReceiptDigest(&dealing.Header,
-		&justification.Receipt))
 	justification.Signature = d.keyring.signingKey.Sign(s.ComputeJustificationDigest(&dealing.Header, justification))
 	return justification, nil
 }

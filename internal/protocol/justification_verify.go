@@ -20,12 +20,16 @@ type JustificationCheck struct {
 
 // VerifyJustification checks the signatures and the content of a justification of a valid dealing.
 func (s *Session) VerifyJustification(dealing *ParsedDealing, justification *Justification) (*pve.Ciphertext, error) {
+	if !justification.IsSigned() {
+		return nil, fmt.Errorf("the justification of dealer %d has no signature", dealing.Header.Dealer)
+	}
 	check := &JustificationCheck{Dealing: dealing, Justification: justification}
 	s.VerifyJustifications([]*JustificationCheck{check})
 	return check.Ciphertext, check.Err
 }
 
 // VerifyJustifications gives each check the result of VerifyJustification, at a lower cost if all are valid.
+// Unlike that, it also verifies justifications of which only the receipt is signed.
 func (s *Session) VerifyJustifications(checks []*JustificationCheck) {
 	areAllAuthentic := len(checks) > 1 && s.authenticateJustifications(checks)
 	keysByRecipients := make(map[IndexSet][]group.Point)
@@ -70,8 +74,8 @@ func (s *Session) authenticateJustification(header *Header, justification *Justi
 	if err := s.authenticateReceipt(header, &justification.Receipt); err != nil {
 		return err
 	}
-	if !signature.Verify(s.GetDealer(header.Dealer).SigningKey, s.ComputeJustificationDigest(header, justification),
-		justification.Signature) {
+	if justification.IsSigned() && !signature.Verify(s.GetDealer(header.Dealer).SigningKey,
+		s.ComputeJustificationDigest(header, justification), justification.Signature) {
 		return fmt.Errorf("the justification of dealer %d has an invalid signature", header.Dealer)
 	}
 	return nil
@@ -87,7 +91,9 @@ func (s *Session) authenticateJustifications(checks []*JustificationCheck) bool 
 		}
 		key := s.GetDealer(header.Dealer).SigningKey
 		batch.Add(key, s.ComputeReceiptDigest(header, receipt), receipt.Signature)
-		batch.Add(key, s.ComputeJustificationDigest(header, check.Justification), check.Justification.Signature)
+		if check.Justification.IsSigned() {
+			batch.Add(key, s.ComputeJustificationDigest(header, check.Justification), check.Justification.Signature)
+		}
 	}
 	return batch.Verify()
 }

@@ -1,7 +1,9 @@
 package coordinator
 
 import (
-	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"slices"
+	"time"
+
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
@@ -9,11 +11,16 @@ import (
 
 // reportDelay lets the leader start a dispute beside the current phase, which continues.
 func (c *Coordinator) reportDelay(s *coordinatedSession) {
-	now, wait := c.config.Loop.Now(), dkg.MaxMemberWait
+	now := c.config.Loop.Now()
+	var waits []time.Duration
 	for index := range (s.awaited &^ s.answered).All() {
 		operator := s.getCommittee()[index-1].SigningKey
 		c.responses.RecordRequest(operator, now)
-		wait = min(wait, c.lateness.recordOverdue(operator, s.SessionID, s.phaseStart, now))
+		waits = append(waits, c.lateness.recordOverdue(operator, s.SessionID, s.phaseStart, now))
+	}
+	wait := slices.Max(waits)
+	if slices.Contains(waits, 0) { // One answer that will not come makes the dispute certain.
+		wait = 0
 	}
 	s.isDelayReported = true
 	c.restartExpiry(s)

@@ -1,19 +1,26 @@
 package dispute
 
 import (
+	"cmp"
+	"time"
+
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
+// delayPerDispute estimates how much one dispute delays another on the same replica.
+const delayPerDispute = 5 * time.Millisecond
+
 func (a *Arbiter) getLocalRunner() *worker { return a.runners.workers[a.config.ReplicaIndex] }
 
-// chooseRunner returns the least loaded replica. In a tie it is the leader, which saves a round trip. Before protocol
-// version 3 it always is, because nobody else would verify a follower's result.
+// chooseRunner returns the least loaded replica. With idle cores, the leader keeps a dispute unless its backlog
+// outweighs the round trip. Before protocol version 3 it always does, because nobody would verify a follower's result.
 func (a *Arbiter) chooseRunner(s *arbitratedSession) *worker {
-	local := a.getLocalRunner()
+	local, isIdle := a.getLocalRunner(), a.config.Admission.IsIdle()
 	return a.runners.chooseWorker(a.config.Loop.Now(), func(w *worker) bool {
-		return w == local || s.Version >= protocol.Version3 && w.sessionCount < local.sessionCount &&
+		backlog := time.Duration(local.sessionCount-w.sessionCount) * delayPerDispute
+		return w == local || s.Version >= protocol.Version3 && backlog > 0 && (!isIdle || backlog > w.roundTrip) &&
 			!a.config.IsReplicaImpaired(w.index)
 	})
 }
@@ -57,7 +64,7 @@ func (a *Arbiter) handleProgress(from signature.PublicKey, progress *message.Dis
 		s.progress.MissingDealers = progress.MissingDealers & s.GetAllIndices()
 		s.progress.MissingMembers = progress.MissingMembers & s.GetAllIndices()
 		a.progressDelay.AddSample(max(now-source.lastTime, progressInterval))
-		source.lastTime = now
+		source.lastTime, source.roundTrip = now, min(now-source.startTime, cmp.Or(source.roundTrip, maxStallTimeout))
 		a.watchRunner(s, source)
 	}
 }

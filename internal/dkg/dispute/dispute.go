@@ -1,6 +1,7 @@
 package dispute
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
@@ -9,23 +10,29 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-// disputeMessageBudget is how many messages of one operator a runner handles per dispute.
-const disputeMessageBudget = 96
+const (
+	// disputeMessageBudget is how many messages of one operator a runner handles per dispute.
+	disputeMessageBudget = 96
+	// dealingBatchSize spreads the verification of an assignment's dealings over several cores.
+	dealingBatchSize = 8
+)
 
 // dispute collects and verifies the dealings, acknowledgements and justifications of one session.
 // Its evaluateRounds method decides what follows from them.
 type dispute struct {
-	runner     *Runner
-	session    dkg.SignedSession
-	round      round
-	isFinished bool
-	// closingDraft is the final draft, and result its key. Each is nil until it exists, and once it is outdated.
-	closingDraft *protocol.KeyDraft
-	result       *message.DisputeResult
-	dealers      []dealerState // By dealer index - 1.
-	members      []memberState // By member index - 1.
+	runner  *Runner
+	session dkg.SignedSession
+	round   round
+	// isClosing is set once the draft is final, and isFinished once the runner has dropped the dispute.
+	isClosing, isFinished bool
+	// draft is the latest one, or nil.
+	draft   *draft
+	dealers []dealerState // By dealer index - 1.
+	members []memberState // By member index - 1.
 	// held lists the dealers with a valid dealing, and served those of them that members were sent.
 	held, served protocol.IndexSet
+	// dealtInTime lists the members whose dealings were among the first served. It is empty in a reshare.
+	dealtInTime protocol.IndexSet
 	// coordinator, unless zero, is asked to relay the first dealings. relay is that request.
 	coordinator                    signature.PublicKey
 	relay                          message.RelayRequest
@@ -36,8 +43,6 @@ type dispute struct {
 	unresponsiveDealers, unresponsiveMembers protocol.IndexSet
 	// recipients is the set of the latest request for a justification.
 	recipients protocol.IndexSet
-	// preparedState holds the dealers and the acknowledging members of the latest call of PrepareKey.
-	preparedState [2]protocol.IndexSet
 	// pendingCount counts running verifications, and holdCount evidence that is not yet judged and applied.
 	pendingCount, holdCount int
 	// unverified holds the justifications of the next batch, the first of which arrived at batchStartTime.
@@ -55,7 +60,7 @@ type memberState struct {
 	sendTimes []time.Duration
 }
 
-// dealerStage is the progress of a served dealing. Only repeatJustifications lowers it.
+// dealerStage is the progress of a served dealing. Only a repeated request lowers it.
 type dealerStage uint8
 
 const (
@@ -77,8 +82,10 @@ type dealerState struct {
 	dealing                *protocol.ParsedDealing
 	acceptedBy, rejectedBy protocol.IndexSet
 	// recipients is set when the justification is requested. That is nil until it arrives, and if it is invalid.
-	recipients                                     protocol.IndexSet
-	justification                                  *protocol.JustificationCheck
+	recipients    protocol.IndexSet
+	justification *protocol.JustificationCheck
+	// earlyJustification answers a request that preceded stageRequested. It is verified only if the recipients stay.
+	earlyJustification                             *protocol.Justification
 	serveTime, quorumTime, requestTime, answerTime time.Duration
 }
 
@@ -127,9 +134,13 @@ func (d *dispute) addDealings(dealings []protocol.Dealing) {
 			unknown = append(unknown, dealing)
 		}
 	}
-	if len(unknown) == 0 {
-		return
+	for batch := range slices.Chunk(unknown, dealingBatchSize) {
+		d.verifyDealings(batch)
 	}
+}
+
+func (d *dispute) verifyDealings(unknown []*protocol.Dealing) {
+	s := d.session
 	isAuthentic, parsed := make([]bool, len(unknown)), make([]*protocol.ParsedDealing, len(unknown))
 	d.offloadVerification(func() {
 		for index, dealing := range unknown {

@@ -7,6 +7,16 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
 
+// draft is a key that the dispute may issue, and the state of its verification.
+type draft struct {
+	*protocol.KeyDraft
+	inputs      *protocol.DisputeInputs
+	isVerifying bool
+	// The verification sets either key or err.
+	key *protocol.VerifiedKey
+	err error
+}
+
 // newDraft returns the draft of a key from at least t qualified dealers, or nils if no t of them fit the size limit.
 func (d *dispute) newDraft(qualified protocol.IndexSet) (*protocol.KeyDraft, *protocol.DisputeInputs) {
 	s := d.session
@@ -59,17 +69,46 @@ func (d *dispute) trimDealers(qualified protocol.IndexSet) (protocol.IndexSet, [
 	return qualified, receipts
 }
 
-// prepareKey has the key that the dispute is likely to issue verified while its deadlines run. It does so once per
-// set of dealers and of acknowledging members, so faulty members can cause only 2f repetitions.
-func (d *dispute) prepareKey(answered protocol.IndexSet) {
-	state := [2]protocol.IndexSet{answered, d.acknowledged}
-	isInDraft := func(check *protocol.JustificationCheck) bool { return answered.Contains(check.Dealing.Header.Dealer) }
-	if answered.Count() < int(d.session.Threshold) || slices.ContainsFunc(d.unverified, isInDraft) ||
-		state == d.preparedState {
+// updateDraft makes the dispute's draft one from these dealers, and reports false if they yield none. It keeps the
+// draft if the inputs are the same, so that a late acknowledgement repeats no verification. It also does so if only a
+// late dealer's header is new, unless time remains: members report that header after the closing.
+func (d *dispute) updateDraft(dealers protocol.IndexSet) bool {
+	isQueued := func(check *protocol.JustificationCheck) bool {
+		dealer := check.Dealing.Header.Dealer
+		return dealers.Contains(dealer) && d.findUnserved(&d.dealers[dealer-1]) != 0
+	}
+	if dealers.Count() < int(d.session.Threshold) || slices.ContainsFunc(d.unverified, isQueued) {
+		return false
+	}
+	content, inputs := d.newDraft(dealers)
+	if content == nil {
+		return false
+	}
+	isNew := d.draft == nil || *d.draft.inputs != *inputs ||
+		len(d.draft.Dispute.ExcludedHeaders) != len(content.Dispute.ExcludedHeaders) && d.now < d.getProofCutoff()
+	if isNew {
+		d.draft = &draft{KeyDraft: content, inputs: inputs}
+	}
+	if !slices.ContainsFunc(content.Dispute.Receipts, func(receipt protocol.Receipt) bool {
+		return d.dealers[receipt.Dealer-1].stage != stageJustified
+	}) {
+		d.verifyDraft(d.draft)
+	} else if isNew {
+		d.runner.config.Verifier.PrepareKey(d.session.Session, content, inputs)
+	}
+	return true
+}
+
+// verifyDraft has the key built and signed, usually before the deadline. The key stays here until the draft is final.
+func (d *dispute) verifyDraft(current *draft) {
+	if current.isVerifying {
 		return
 	}
-	d.preparedState = state
-	if draft, inputs := d.newDraft(answered); draft != nil {
-		d.runner.config.Verifier.PrepareKey(d.session.Session, draft, inputs)
-	}
+	current.isVerifying = true
+	d.runner.config.Verifier.VerifyKey(d.session.Session, current.KeyDraft, current.inputs,
+		func(key *protocol.VerifiedKey, err error) {
+			if current.key, current.err = key, err; d.draft == current {
+				d.runner.sendResult(d)
+			}
+		})
 }

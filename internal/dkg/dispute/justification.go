@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
@@ -39,12 +38,19 @@ func (d *dispute) chooseRecipients(unserved protocol.IndexSet) protocol.IndexSet
 	return unserved
 }
 
+// requestJustification sends no request if the early one has named the same recipients.
 func (d *dispute) requestJustification(dealer protocol.Index, recipients protocol.IndexSet) {
 	s, state := d.session, &d.dealers[dealer-1]
-	state.stage, state.recipients, state.justification, state.requestTime = stageRequested, recipients, nil, d.now
-	d.recipients = recipients
-	d.runner.config.Sender.Send(s.GetDealer(dealer).SigningKey,
-		&message.DisputeUpdate{Signed: s.Signed, Held: d.served, Recipients: recipients})
+	isRequested := state.stage == stageAccepted && state.recipients == recipients
+	state.stage, state.recipients, state.justification, d.recipients = stageRequested, recipients, nil, recipients
+	if !isRequested {
+		operator := s.GetDealer(dealer).SigningKey
+		update := d.newUpdate(operator)
+		update.Recipients, state.requestTime = recipients, d.runner.config.Loop.Now()
+		d.runner.config.Sender.Send(operator, update)
+	} else if state.earlyJustification != nil {
+		d.queueJustification(state.earlyJustification)
+	}
 }
 
 // repeatJustifications is for justifications that exceed the size limit, because more than f members were unserved when
@@ -61,14 +67,27 @@ func (d *dispute) repeatJustifications(dealers protocol.IndexSet) (hasRequested 
 	return hasRequested
 }
 
-// addJustification verifies at most one justification per request. It ignores one for any other set of recipients.
+// addJustification takes at most one justification per request. It ignores one for any other set of recipients.
 func (d *dispute) addJustification(from signature.PublicKey, justification *protocol.Justification) {
-	s, receipt := d.session, &justification.Receipt
-	if receipt.Dealer == 0 || receipt.Dealer != protocol.FindIndex(s.GetDealers(), from) {
+	receipt := &justification.Receipt
+	if receipt.Dealer == 0 || receipt.Dealer != protocol.FindIndex(d.session.GetDealers(), from) {
 		return
 	}
-	state := &d.dealers[receipt.Dealer-1]
-	if state.stage != stageRequested || state.recipients != receipt.Recipients {
+	switch state := &d.dealers[receipt.Dealer-1]; {
+	case state.recipients != receipt.Recipients:
+	case state.stage < stageRequested && state.recipients != 0:
+		state.earlyJustification = justification
+	case state.stage == stageRequested:
+		d.queueJustification(justification)
+		d.evaluateRounds()
+	}
+}
+
+func (d *dispute) queueJustification(justification *protocol.Justification) {
+	dealer := justification.Receipt.Dealer
+	state := &d.dealers[dealer-1]
+	if !justification.IsSigned() && d.runner.mustSign[d.session.GetDealer(dealer).SigningKey] {
+		d.requestJustification(dealer, state.recipients)
 		return
 	}
 	state.stage, state.answerTime = stageAnswered, d.runner.config.Loop.Now()
@@ -78,7 +97,6 @@ func (d *dispute) addJustification(from signature.PublicKey, justification *prot
 	}
 	state.justification = &protocol.JustificationCheck{Dealing: state.dealing, Justification: justification}
 	d.unverified = append(d.unverified, state.justification)
-	d.evaluateRounds()
 }
 
 // verifyDueJustifications starts to verify the batch once it is full, has timed out, or can grow no further.
@@ -86,7 +104,7 @@ func (d *dispute) verifyDueJustifications() {
 	checks := d.unverified
 	isAwaited := func(state dealerState) bool { return state.stage == stageRequested }
 	if len(checks) == 0 || len(checks) < JustificationBatchSize && slices.ContainsFunc(d.dealers, isAwaited) &&
-		d.now < d.batchStartTime+maxBatchDelay {
+		!d.hasPassed(d.batchStartTime+maxBatchDelay) {
 		return
 	}
 	d.unverified = nil
@@ -98,12 +116,16 @@ func (d *dispute) verifyDueJustifications() {
 }
 
 func (d *dispute) recordJustification(check *protocol.JustificationCheck) {
-	state := &d.dealers[check.Justification.Receipt.Dealer-1]
+	dealer := check.Justification.Receipt.Dealer
+	state := &d.dealers[dealer-1]
 	if check.Err == nil {
 		state.stage = stageJustified
 		return
 	}
-	if state.justification = nil; errors.Is(check.Err, protocol.ErrInvalidJustification) {
+	if state.justification = nil; !check.Justification.IsSigned() {
+		d.runner.mustSign[d.session.GetDealer(dealer).SigningKey] = true
+		d.requestJustification(dealer, state.recipients)
+	} else if errors.Is(check.Err, protocol.ErrInvalidJustification) {
 		evidence := d.session.NewDealingEvidence(check.Dealing.Dealing)
 		evidence.Justification = check.Justification
 		d.convictDealer(evidence)

@@ -72,7 +72,10 @@ func (d *dispute) computeWindowEnd(dealer protocol.Index) (end time.Duration) {
 		if recipient := &d.members[member-1]; recipient.sent.Contains(dealer) {
 			sendTime = recipient.sendTimes[dealer-1]
 		}
-		end = max(end, sendTime+window)
+		if end = max(end, sendTime+window); d.dealtInTime.Contains(member) {
+			// It is known to be running, so under load its complaint may be in a queue.
+			end = max(end, sendTime+min(4*d.observedDelay, maxComplaintWindow))
+		}
 	}
 	return end
 }
@@ -104,6 +107,6 @@ func (d *dispute) updateProofDeadline(dealers protocol.IndexSet) {
 	if answerCount < int(d.session.Threshold) {
 		d.proofDeadline = 0
 	} else if d.proofDeadline == 0 {
-		d.proofDeadline = max(d.now+min(2*duration, maxComplaintWindow), d.getDeadline()-d.getComplaintWindow()/4)
+		d.proofDeadline = max(d.now+min(2*duration, maxComplaintWindow), d.getProofCutoff())
 	}
 }

@@ -54,11 +54,16 @@ func (c *disputeClock) hasPassed(deadline time.Duration) bool {
 }
 
 func (c *disputeClock) getComplaintWindow() time.Duration {
-	return dkg.ClampDuration(3*c.observedDelay, dkg.MinComplaintWindow, maxComplaintWindow)
+	return dkg.ClampDuration(2*c.observedDelay, dkg.MinComplaintWindow, maxComplaintWindow)
 }
 
 // getDeadline returns the time from which the dispute closes as soon as t dealers qualify.
 func (c *disputeClock) getDeadline() time.Duration { return c.firstServeTime + c.getComplaintWindow() }
+
+// getProofCutoff returns the last time at which a new input can be verified before the deadline.
+func (c *disputeClock) getProofCutoff() time.Duration {
+	return c.getDeadline() - c.getComplaintWindow()/4
+}
 
 // getGracePeriod returns how long the dispute waits for further acknowledgements once it has t.
 func (c *disputeClock) getGracePeriod() time.Duration {
@@ -75,7 +80,7 @@ func (d *dispute) startRounds() {
 
 // evaluateRounds sends what is due, closes the dispute if it can, and otherwise sets its timer.
 func (d *dispute) evaluateRounds() {
-	if d.closingDraft != nil || d.isFinished {
+	if d.isClosing || d.isFinished {
 		return
 	}
 	s, loop := d.session, d.runner.config.Loop
@@ -100,7 +105,7 @@ func (d *dispute) evaluateRounds() {
 	if d.closeIfDecided(result) {
 		return
 	}
-	d.prepareKey(result.expected)
+	d.updateDraft(result.expected)
 	for d.hasPassed(d.retransmitTime) {
 		d.broadcastUpdate(d.served)
 		d.retransmitInterval *= 2
@@ -118,8 +123,8 @@ func (d *dispute) closeIfDecided(result qualification) bool {
 	isExpired := d.hasPassed(d.abortTime) && !isVerifying
 	hasEnoughMembers := d.ejectedMembers.Count() <= s.GetFaultLimit()
 	if hasEnoughMembers && result.qualified.Count() >= int(s.Threshold) && (result.isFinal || isExpired) {
-		if draft, inputs := d.newDraft(result.qualified); draft != nil {
-			d.runner.issueKey(d, draft, inputs)
+		if d.updateDraft(result.qualified) {
+			d.runner.closeDispute(d)
 			return true
 		}
 		if !isExpired && !isVerifying && d.repeatJustifications(result.qualified) {

@@ -57,6 +57,8 @@ type Runner struct {
 	config    RunnerConfig
 	disputes  map[protocol.SessionID]*dispute
 	responses dkg.ResponseTracker
+	// mustSign lists the dealers that have sent an invalid justification without a signature.
+	mustSign map[signature.PublicKey]bool
 	// acknowledgementDelay is the time from serving a dispute's dealings to t acknowledgements.
 	acknowledgementDelay dkg.DelayEstimator
 	statistics           RunnerStatistics
@@ -64,7 +66,8 @@ type Runner struct {
 
 // NewRunner returns a runner without disputes.
 func NewRunner(config RunnerConfig) *Runner {
-	return &Runner{config: config, disputes: make(map[protocol.SessionID]*dispute), responses: make(dkg.ResponseTracker)}
+	return &Runner{config: config, disputes: make(map[protocol.SessionID]*dispute), responses: make(dkg.ResponseTracker),
+		mustSign: make(map[signature.PublicKey]bool)}
 }
 
 // GetStatistics returns the totals since the start of the process.
@@ -125,7 +128,7 @@ func (r *Runner) handleAssignment(assignment *message.DisputeAssignment) {
 // answer from the key record, or from a notice if it is too late for that.
 func (r *Runner) admitAnswer(id protocol.SessionID, operator signature.PublicKey) *dispute {
 	d := r.chargeBudget(id, operator)
-	if r.responses.RecordAnswer(operator) && (d == nil || d.closingDraft != nil) {
+	if r.responses.RecordAnswer(operator) && (d == nil || d.isClosing) {
 		for _, replica := range r.config.Genesis.Referees {
 			r.config.Sender.Send(replica.Key, &message.AnswerNotice{Operator: operator})
 		}
@@ -161,7 +164,7 @@ func (r *Runner) listDisputes() []*dispute {
 // HandleConnect repeats to an operator what its disputes need.
 func (r *Runner) HandleConnect(peer signature.PublicKey) {
 	for _, d := range r.listDisputes() {
-		if d.round > roundVerifying && d.closingDraft == nil && r.chargeBudget(d.session.SessionID, peer) != nil {
+		if d.round > roundVerifying && !d.isClosing && r.chargeBudget(d.session.SessionID, peer) != nil {
 			d.now = r.config.Loop.Now()
 			d.sendUpdate(peer, d.served, true)
 		}
@@ -179,7 +182,7 @@ func (r *Runner) HandleLeaderChange() {
 func (r *Runner) HandleEjection(operator signature.PublicKey) {
 	for _, d := range r.listDisputes() {
 		if dealer, member := d.session.FindRoles(operator); dealer != 0 || member != 0 {
-			d.closingDraft, d.result = nil, nil
+			d.isClosing, d.draft = false, nil
 			d.refreshEjected()
 			d.evaluateRounds()
 		}
@@ -226,7 +229,7 @@ func (r *Runner) sendToLeader(m message.Message) {
 }
 
 func (r *Runner) sendProgress(d *dispute) {
-	if d.isFinished || d.result != nil {
+	if d.isFinished || d.isClosing && d.draft.key != nil {
 		return
 	}
 	progress := &message.DisputeProgress{SessionID: d.session.SessionID}
@@ -235,31 +238,27 @@ func (r *Runner) sendProgress(d *dispute) {
 	r.config.Loop.Schedule(progressInterval, func() { r.sendProgress(d) })
 }
 
+// sendResult sends the leader the key of a final draft, if its verification has ended.
 func (r *Runner) sendResult(d *dispute) {
-	if d.result != nil {
-		r.sendToLeader(d.result)
+	switch id := d.session.SessionID; {
+	case !d.isClosing || d.isFinished:
+	case d.holdCount > 0: // The end of the hold starts another evaluation.
+		d.isClosing = false
+	case d.draft.err != nil:
+		r.config.Logger.Warn("the qualified dealings yield no valid key", "session", id, "error", d.draft.err)
+		r.abortDispute(d, AbortInvalidKey)
+	case d.draft.key != nil:
+		key := d.draft.key
+		r.sendToLeader(&message.DisputeResult{SessionID: id, Record: *key.Record, Recovery: key.Recovery,
+			Verifications: key.Verifications})
 	}
 }
 
-// issueKey has a final draft verified, and sends its key to the leader.
-func (r *Runner) issueKey(d *dispute, draft *protocol.KeyDraft, inputs *protocol.DisputeInputs) {
-	id := d.session.SessionID
-	d.closingDraft = draft
+// closeDispute makes the dispute's draft final.
+func (r *Runner) closeDispute(d *dispute) {
+	d.isClosing = true
 	d.timer.RestartTimer(r.config.Loop, resultRetention, func() { r.abortDispute(d, AbortTooFewDealers) })
-	r.config.Verifier.VerifyKey(d.session.Session, draft, inputs, func(key *protocol.VerifiedKey, err error) {
-		switch {
-		case d.isFinished || d.closingDraft != draft:
-		case err != nil:
-			r.config.Logger.Warn("the qualified dealings yield no valid key", "session", id, "error", err)
-			r.abortDispute(d, AbortInvalidKey)
-		case d.holdCount > 0: // The end of the hold starts another evaluation.
-			d.closingDraft = nil
-		default:
-			d.result = &message.DisputeResult{SessionID: id, Record: *key.Record, Recovery: key.Recovery,
-				Verifications: key.Verifications}
-			r.sendResult(d)
-		}
-	})
+	r.sendResult(d)
 }
 
 func (r *Runner) abortDispute(d *dispute, reason AbortReason) {

@@ -31,12 +31,17 @@ func (d *dispute) collectDealings() {
 		return
 	}
 	d.round, d.firstServeTime = roundAcknowledging, d.now
-	d.markServed()
+	if d.markServed(); !s.IsReshare() {
+		d.dealtInTime = d.served
+	}
 	if d.coordinator != (signature.PublicKey{}) {
 		// A member that has not dealt may have no link to the coordinator, and its window should start at once.
 		d.relay = message.RelayRequest{SessionID: s.SessionID, Dealers: d.served, Members: d.findRunningMembers()}
 		d.relayDeadline = d.now + max(dkg.MinComplaintWindow, 2*d.runner.acknowledgementDelay.GetUpperBound())
 		d.runner.config.Sender.Send(d.coordinator, &d.relay)
+	} else if missing&^d.unresponsiveDealers == 0 {
+		// The recipients are all but certain, so the dealings carry an early request for justifications.
+		d.recipients = d.unresponsiveMembers &^ d.ejectedMembers
 	}
 }
 
@@ -83,16 +88,22 @@ func (m *memberState) getAccepted() protocol.IndexSet {
 	return m.acknowledgement.Accepted
 }
 
+func (d *dispute) newUpdate(operator signature.PublicKey) *message.DisputeUpdate {
+	return &message.DisputeUpdate{Signed: d.session.Signed, Held: d.served, AllowUnsigned: !d.runner.mustSign[operator]}
+}
+
 // sendUpdate sends an operator those of the offered dealings that it has not accepted.
 // With repeatRequests, it also asks for a dealing or a justification that the operator has not sent.
 func (d *dispute) sendUpdate(operator signature.PublicKey, offered protocol.IndexSet, repeatRequests bool) {
 	s := d.session
-	update := &message.DisputeUpdate{Signed: s.Signed, Held: d.served}
+	update := d.newUpdate(operator)
 	dealer, member := s.FindRoles(operator)
-	if dealer != 0 && repeatRequests && !d.ejectedDealers.Contains(dealer) {
+	if dealer != 0 && !d.ejectedDealers.Contains(dealer) {
 		state := &d.dealers[dealer-1]
-		update.NeedDealing = state.header == nil
-		if state.stage == stageRequested {
+		update.NeedDealing = repeatRequests && state.header == nil
+		if d.round == roundAcknowledging && d.served.Contains(dealer) && state.recipients != d.recipients {
+			update.Recipients, state.recipients, state.requestTime = d.recipients, d.recipients, d.now
+		} else if repeatRequests && state.stage == stageRequested {
 			update.Recipients = state.recipients
 		}
 	}

@@ -38,6 +38,8 @@ type worker struct {
 	lastResultTime time.Duration
 	// minDuration is the shortest time from an assignment to the close of its session, or 0.
 	minDuration time.Duration
+	// roundTrip is a runner's shortest time from an assignment to a heartbeat, or 0 before the first.
+	roundTrip time.Duration
 }
 
 type workerPool struct {

@@ -10,8 +10,9 @@ import (
 
 // justificationRequest is a replica's request for a justification.
 type justificationRequest struct {
-	runner     signature.PublicKey
-	recipients protocol.IndexSet
+	runner        signature.PublicKey
+	recipients    protocol.IndexSet
+	allowUnsigned bool
 }
 
 func (m *Member) handleDisputeUpdate(s *session, runner signature.PublicKey, update *message.DisputeUpdate) {
@@ -25,7 +26,7 @@ func (m *Member) handleDisputeUpdate(s *session, runner signature.PublicKey, upd
 		return
 	}
 	if update.Recipients != 0 {
-		s.requested = &justificationRequest{runner, update.Recipients}
+		s.requested = &justificationRequest{runner, update.Recipients, update.AllowUnsigned}
 	}
 	if m.isKnownOpen(s, runner) {
 		m.sendJustification(s)
@@ -76,11 +77,16 @@ func (m *Member) sendJustification(s *session) {
 		return
 	}
 	s.requested = nil
-	if s.justification == nil || s.justification.Receipt.Recipients != request.recipients {
+	if s.justification == nil || s.justification.Receipt.Recipients != request.recipients ||
+		!request.allowUnsigned && !s.justification.IsSigned() {
 		if !m.chargeBudget(s, request.runner) {
 			return
 		}
-		justification, err := s.dealer.CreateJustification(s.dealing, request.recipients, m.config.Random)
+		createJustification := s.dealer.CreateJustification
+		if request.allowUnsigned {
+			createJustification = s.dealer.CreateUnsignedJustification
+		}
+		justification, err := createJustification(s.dealing, request.recipients, m.config.Random)
 		if err != nil {
 			m.config.Logger.Error("cannot justify", "session", s.SessionID, "error", err)
 			return

@@ -173,7 +173,7 @@ func TestRoundTripAndSilentMemberAreNoCongestion(t *testing.T) {
 		delayLink(m)
 		dropAnswers(m)
 	}
-	requireLatency(c, 150, time.Second/25, 850*time.Millisecond)
+	requireLatency(c, 150, time.Second/25, 750*time.Millisecond)
 }
 
 func TestThreeSitesCauseNoDispute(t *testing.T) {

@@ -3,13 +3,16 @@ package sessions
 import (
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 )
 
 const (
-	// Cores count as idle once at most maxIdleRequestCount requests, waiting ones included, have been open for idleDelay.
-	maxIdleRequestCount = 32
+	// Cores count as idle once, for idleDelay, at most maxIdleRequestCount requests have been open, waiting ones
+	// included, and at most maxIdleRate sessions have opened per second. All of those may become disputes.
+	maxIdleRequestCount = 40
+	maxIdleRate         = 40
 	idleDelay           = 250 * time.Millisecond
 	// maxOpenSessionCount bounds the memory of sessions that wait without a permit.
 	maxOpenSessionCount = 2 * admission.MaxLimit
@@ -26,6 +29,13 @@ func (m *manager) IsIdle() bool {
 		m.idleTime = m.Now() + idleDelay
 	}
 	return m.Now() >= m.idleTime
+}
+
+// countOpening takes each new session.
+func (m *manager) countOpening() {
+	if !m.idleOpenings.AllowN(dkg.ConvertLoopTime(m.Now()), 1) {
+		m.idleTime = m.Now() + idleDelay
+	}
 }
 
 // ReportDelay implements dispute.Admission. The session's duration so far depends only on its t-th answers.

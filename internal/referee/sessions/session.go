@@ -102,6 +102,7 @@ func (m *manager) arbitrateSession(s *openSession) {
 		m.abortSession(s, err.Error())
 		return
 	}
+	m.countOpening()
 	m.Publish(machine.SessionStarted{Session: session.Session})
 	m.arbiter.StartSession(session,
 		dispute.SessionOptions{AllowRedraw: s.request.attemptCount == 1, IsResumed: s.isResumed})

@@ -2,6 +2,8 @@
 package sessions
 
 import (
+	"golang.org/x/time/rate"
+
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
@@ -21,7 +23,8 @@ type manager struct {
 	// waits for a member counts against neither.
 	limiter, disputeLimiter *admission.Limiter
 	// idleTime is the time from which cores count as idle, unless the load rises again.
-	idleTime time.Duration
+	idleTime     time.Duration
+	idleOpenings *rate.Limiter
 	// registry is the one whose availabilities the arbiter has seen.
 	registry *ledger.Registry
 	// requests holds, by vault hash, every request that is queued, in a session or between two.
@@ -46,6 +49,7 @@ func Start(c *machine.Context) {
 		Context:         c,
 		limiter:         admission.NewLimiter(0),
 		disputeLimiter:  admission.NewLimiter(dkg.MinComplaintWindow),
+		idleOpenings:    rate.NewLimiter(maxIdleRate, maxIdleRequestCount),
 		requests:        make(map[protocol.Digest]*request),
 		cancelByRequest: make(map[*machine.KeyRequest]func()),
 		sessions:        make(map[protocol.SessionID]*openSession),
