@@ -29,7 +29,7 @@ func ExplainMemberState(state keyforgev1.MemberState) string {
 	case keyforgev1.MemberState_MEMBER_STATE_EXCLUDED:
 		return "sent no dealing in time; this session only"
 	case keyforgev1.MemberState_MEMBER_STATE_DISQUALIFIED:
-		return "dealt, but did not acknowledge or justify in time; this session only"
+		return "dealt, but was late to acknowledge or justify, or did not fit the record; this session only"
 	case keyforgev1.MemberState_MEMBER_STATE_EJECTED:
 		return "permanently, by a verdict on signed evidence"
 	default:
