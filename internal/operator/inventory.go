@@ -28,7 +28,7 @@ func (i *inventory) handleRequest(replica signature.PublicKey, request *message.
 		return
 	}
 	i.replica, i.request, i.pending, i.isBusy = replica, *request, nil, true
-	i.node.pending.saveShares(func() {
+	i.node.pending.saveForInventory(func() {
 		if err := i.node.shares.ScanPending(func(pending *sharestore.Pending) error {
 			i.pending = append(i.pending, pending)
 			return nil

@@ -17,6 +17,8 @@ type pendingShares struct {
 	node *Node
 	// notices holds the excerpts of disputed sessions that the leader has proposed.
 	notices map[protocol.SessionID]*protocol.Excerpt
+	// lostReplicas holds the replicas, from 1, that were disconnected since an inventory last saved shares.
+	lostReplicas protocol.IndexSet
 }
 
 func newPendingShares(n *Node) pendingShares {
@@ -38,11 +40,24 @@ func (p *pendingShares) handleReplicaLoss() {
 	for replica := range protocol.RefereeCount {
 		if p.node.link.IsConnected(replica) {
 			connectedCount++
+		} else {
+			p.lostReplicas.Add(protocol.Index(replica + 1))
 		}
 	}
 	if connectedCount < record.CertificationQuorum {
 		p.saveShares(func() {})
 	}
+}
+
+// saveForInventory calls saveShares only if enough replicas were disconnected to lose a record, and otherwise just
+// done. One replica can sign a new key's descriptor, and could otherwise fill the store with invented sessions.
+func (p *pendingShares) saveForInventory(done func()) {
+	if p.lostReplicas.Count() < record.CertificationQuorum {
+		done()
+		return
+	}
+	p.lostReplicas = 0
+	p.saveShares(done)
 }
 
 // saveShares stores the share of each open session with a known transcript, starts a sync, and calls done.
@@ -132,10 +147,15 @@ func (p *pendingShares) completeShare(
 	}
 	entry := pending.Entry
 	entry.PublicKey = publicKey.AppendPublic(nil)
+	t.DeletePending(pending)
+	// No real session yields the identity, or creates a key that exists.
+	if existing, err := n.shares.GetEntry(entry.PublicKey); err != nil || publicKey.IsIdentity() ||
+		existing != nil && entry.Generation == 0 {
+		return err
+	}
 	if err := entry.SealShare(n.epochs.set.findKeyring(entry.Epoch), share.Value, n.options.Random); err != nil {
 		return err
 	}
-	t.DeletePending(pending)
 	t.PutUnrecorded(&entry)
 	return nil
 }

@@ -138,6 +138,12 @@ func TestReplicaWithALeaderRevealsNoOffsetOfARecordedSession(t *testing.T) {
 	for _, name := range []string{"open", "open with a false session ID", "open beyond the follower's ledger", "closed"} {
 		t.Run(name, func(t *testing.T) {
 			c := refereetest.StartCluster(t, refereetest.Options{})
+			for _, n := range c.Operators {
+				for _, replica := range c.Followers {
+					n.HandleDisconnect(replica.GetIdentityKey())
+					n.HandleConnect(replica.GetIdentityKey())
+				}
+			}
 			follower := c.Genesis.Referees[slices.Index(c.Replicas, c.Followers[0])].Key
 			c.Intercept = func(m *refereetest.Message) {
 				switch content := m.Content.(type) {
@@ -165,6 +171,17 @@ func TestReplicaWithALeaderRevealsNoOffsetOfARecordedSession(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOneReplicaCannotMakeOperatorsStorePendingShares(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.Endorsement](m) }
+	c.StartCreate(c.Leader, "vault")
+	c.WaitUntil("a member endorses", time.Second, func() bool {
+		return len(refereetest.ListSent[*message.Endorsement](c)) > 0
+	})
+	listMissingKeys(c)
+	c.RequireEqual("the offset request count", len(refereetest.ListSent[*message.OffsetRequest](c)), 0)
 }
 
 func TestReplicaRevealsNoOffsetWithoutAnInventory(t *testing.T) {
