@@ -36,6 +36,12 @@ func TestRotationAuditorAndRecoveryCommands(t *testing.T) {
 		keyforge status --json --profile auditor.toml | grep custody
 		expect_failure "belong to tenants" key create vault --profile auditor.toml
 
+		keyforge referee backup 2>&1 > /dev/null | grep "redirect it to a file"
+		keyforge referee backup --no-record > /dev/null
+		keyforge referee backup > referee.backup
+		keyforge referee verify-backup referee.backup --genesis genesis.json 2> warnings
+		test ! -s warnings
+
 		address=$(grep -m 1 ^listen coordinators/coordinator-1/config.toml | grep -o '127[0-9.:]*')
 		keyforge admin set-address coordinator-1 $address --output earlier.json
 		keyforge admin set-address coordinator-1 $address

@@ -77,6 +77,10 @@ func restoreBackup(cmd *cobra.Command, genesisPath, backupPath, directory string
 	if err != nil {
 		return err
 	}
+	if report.CorrectedRowCount > 0 {
+		cmd.PrintErrf("warning: %d rows of the backup contradict its ledger entries, and a restore rebuilds them; "+
+			"examine the replica that served it\n", report.CorrectedRowCount)
+	}
 	_, err = fmt.Fprintf(cmd.OutOrStdout(), "The backup is valid: %d ledger entries, %d keys and %d verdicts.\nIt "+
 		"lacks every record from ledger index %d on, that is, after %s.\n",
 		report.EntryCount, report.KeyCount, len(report.Verdicts), report.EntryCount,

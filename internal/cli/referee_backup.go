@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fuller-keyforge/keyforge/internal/command"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -29,6 +30,12 @@ Operators then erase the epoch secrets that were retired before the backup. Olde
 so keep this one.`}
 	skipRecord := cmd.Flags().Bool("no-record", false, "do not record the backup: for a copy that will not be kept")
 	return newRequestCommand(cmd, backupTimeout, func(ctx context.Context, call *clientInvocation) error {
+		if file, isFile := call.stdout.(*os.File); isFile && !*skipRecord {
+			if info, err := file.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
+				return command.NewUsageError("standard output is a terminal or /dev/null, but a recorded backup " +
+					"makes older ones unusable; redirect it to a file, or pass --no-record")
+			}
+		}
 		admin, err := newAdminInvocation(call)
 		if err != nil {
 			return err

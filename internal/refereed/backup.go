@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/config"
 	"github.com/fuller-keyforge/keyforge/internal/fileio"
+	"github.com/fuller-keyforge/keyforge/internal/kv"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
 	"github.com/fuller-keyforge/keyforge/verify"
@@ -26,6 +26,8 @@ type BackupReport struct {
 	EntryCount uint64
 	// LastRecordTime is when the last record was proposed. Later keys are not in the backup.
 	LastRecordTime time.Time
+	// CorrectedRowCount counts the rows that contradicted the entries, and were rebuilt from them.
+	CorrectedRowCount uint64
 }
 
 // RestoreBackup fills the empty dataDirectory from the backup at path, and verifies its whole ledger.
@@ -95,12 +97,18 @@ func unpackBackup(ctx context.Context, genesisPath, path, dataDirectory string) 
 	if err != nil {
 		return nil, err
 	}
-	var readCount uint64
-	report, err := checker.VerifyEntries(ctx, func() ([]byte, error) {
-		if readCount++; readCount > view.Size {
-			return nil, io.EOF
-		}
-		return view.GetEntry(readCount - 1)
-	}, view.ComputeCheckpoint().Root, dataDirectory)
-	return &BackupReport{LedgerReport: report, EntryCount: view.Size, LastRecordTime: last.Time.ToTime()}, err
+	report := &BackupReport{EntryCount: view.Size, LastRecordTime: last.Time.ToTime()}
+	// One replica served the backup, and the recorded root covers only its entries.
+	report.LedgerReport, err = checker.VerifyStore(ctx, view, dataDirectory, func(replayed *ledger.View) error {
+		return view.RebuildTables(replayed, func(key, value []byte) error {
+			batch := storage.State.NewBatch()
+			if report.CorrectedRowCount++; value == nil {
+				batch.Delete(key)
+			} else {
+				batch.Set(key, value)
+			}
+			return batch.Commit(kv.NoSync)
+		})
+	})
+	return report, errors.Join(err, storage.State.Sync())
 }
