@@ -107,9 +107,9 @@ func drawMembers(o *record.Open, view *View) ([]record.EpochID, error) {
 	if o.Generation > 0 {
 		getPool = view.Registry.getResharePool
 	}
-	seed, err := o.DrawProof.ComputeOutput()
+	seed, err := view.findDrawOutput(o)
 	if err != nil {
-		return nil, newRejection(ErrInvalid, "draw proof: %v", err)
+		return nil, err
 	}
 	pool, err := getPool()
 	if err != nil {

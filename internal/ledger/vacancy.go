@@ -49,7 +49,7 @@ func (v *View) rankForKey(vault *Vault, redrawCount uint64) (iter.Seq[*Operator]
 	if err != nil {
 		return nil, err
 	}
-	output, err := open.DrawProof.ComputeOutput()
+	output, err := v.findDrawOutput(open)
 	return rankOperators(deriveRankingSeed(&output, redrawCount), v.Registry.Operators), err
 }
 

@@ -11,8 +11,8 @@ import (
 const (
 	// After k aborted sessions of a new key, the next one waits 2^k ms, unless k is below freeAttemptCount.
 	freeAttemptCount = 8
-	// maxAttemptExponent keeps that delay within a time.Duration.
-	maxAttemptExponent = 40
+	// maxAttemptExponent caps that delay, because later attempts only repeat earlier draws.
+	maxAttemptExponent = ledger.MaxDrawCount - 1
 )
 
 // AttemptClock enforces the delay between the sessions of a new key, on this replica's monotonic clock. Every replica

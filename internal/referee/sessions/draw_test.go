@@ -69,6 +69,13 @@ func TestNoReplicaSignsAKeyBeforeTheDelayOfItsAttempt(t *testing.T) {
 	c.RequireEqual("the attempt", int(c.GetKey(c.Leader, "vault").Session.Attempt), attempt)
 }
 
+func TestVaultGetsItsKeyAfterALeaderAbortedFortySessions(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	skipToAttempt(c, "vault", 40)
+	c.Loop.Advance(35 * time.Second)
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
+}
+
 func TestAbortsBeforeVersion3CauseNoDelay(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.VersionJointCheck})
 	skipToAttempt(c, "vault", 30)
