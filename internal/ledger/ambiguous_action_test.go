@@ -46,7 +46,7 @@ func TestNewSpellingOfANodeOrFailureDomainIsRefused(t *testing.T) {
 		request := protocol.NewJoinRequest(name, domain, protocoltest.NewKey("new operator"))
 		admission := protocol.Admission{JoinRequest: request}
 		admission.Approvals = ledgertest.SignAsQuorum(f.Genesis, admission.ComputeDigest(f.Genesis.ClusterID))
-		return &record.Admit{Admission: admission}
+		return f.proveTicket(&record.Admit{Admission: admission})
 	}
 	for _, name := range []string{"Operator_01", "Referee1", "referee-1"} {
 		f.requireRejection(t, newAdmit(name, domain), ledger.ErrDuplicate)

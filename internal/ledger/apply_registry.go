@@ -17,9 +17,12 @@ func prepareAdmit(view *View, a *record.Admit) (mutation, error) {
 	if err := checkOperatorSpelling(view, &a.Admission.JoinRequest); err != nil {
 		return nil, err
 	}
+	operator := newOperator(protocol.OperatorID(len(view.Registry.Operators)), &a.Admission)
+	storeTicket, err := prepareTicket(view, a, operator)
 	return func(t *transaction) {
-		t.putOperator(newOperator(protocol.OperatorID(len(view.Registry.Operators)), &a.Admission))
-	}, nil
+		storeTicket(t)
+		t.putOperator(operator)
+	}, err
 }
 
 func prepareCompleteRetirement(view *View, r *record.CompleteRetirement) (mutation, error) {

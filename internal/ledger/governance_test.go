@@ -74,7 +74,7 @@ func TestReplacedAdministratorsSignNothingNew(t *testing.T) {
 	admission := ledgertest.NewAdmission(f.Genesis, "late", "late")
 	f.requireBodyResult(&record.Admit{Admission: admission}, ledger.ErrInvalid)
 	admission.Approvals = ledgertest.SignAsCurrentQuorum(f.getAuthority(), admission.ComputeDigest(f.Genesis.ClusterID))
-	f.requireBodyResult(&record.Admit{Admission: admission}, nil)
+	f.requireBodyResult((&record.Admit{Admission: admission}).ProveTicket(f.Genesis.ClusterID, f.VRFKey), nil)
 	if err := f.Operators[0].Credential.Verify(f.GetView()); err != nil {
 		t.Errorf("an earlier admission is refused: %v", err)
 	}

@@ -110,6 +110,7 @@ func (v *View) loadRegistry() error {
 		}),
 		v.loadAuthority(),
 		v.loadAuditors(),
+		v.loadTickets(),
 		scanTable(v, tableTenants, func(tenant *Tenant) { registry.tenantsByKey[tenant.Key] = tenant }),
 		scanTable(v, tableAddresses, func(address *record.SetAddress) { registry.setAddress(*address) }),
 	)

@@ -78,11 +78,12 @@ type Operator struct {
 	Verdict *Verdict
 	// Epochs lists the epochs that are not retired, in ascending order. They have their own rows.
 	Epochs []*Epoch
-	ticket protocol.Digest
+	// Ticket determines the operator's rank for each key. It is derived from the admission, or has its own row.
+	Ticket protocol.Digest
 }
 
 func newOperator(id protocol.OperatorID, admission *protocol.Admission) *Operator {
-	return &Operator{ID: id, Admission: *admission, ticket: deriveTicket(admission)}
+	return &Operator{ID: id, Admission: *admission, Ticket: deriveTicket(admission)}
 }
 
 // Transcode implements wire.Value.
@@ -95,7 +96,7 @@ func (o *Operator) Transcode(c *wire.Codec) {
 	wire.Uint(c, &o.AvailabilityTime)
 	wire.Optional(c, &o.Verdict)
 	if c.IsDecoding() {
-		o.ticket = deriveTicket(&o.Admission)
+		o.Ticket = deriveTicket(&o.Admission)
 	}
 }
 

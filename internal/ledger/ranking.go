@@ -13,15 +13,6 @@ import (
 // rankIndexMask selects the bits of a rank that hold the operator's index. It exceeds protocol.MaxPoolSize.
 const rankIndexMask = 1<<24 - 1
 
-// deriveTicket hashes the first signature of an admission, which the operator cannot predict when it chooses its name
-// and key. Without the hash, the signer could give many operators one ticket, and so adjacent ranks for every key.
-func deriveTicket(admission *protocol.Admission) protocol.Digest {
-	if len(admission.Approvals) == 0 {
-		return protocol.Digest{}
-	}
-	return protocol.ComputeDigest("ticket", admission.SigningKey[:], admission.Approvals[0].Signature[:])
-}
-
 // deriveRankingSeed returns a key's seed after redrawCount requests of its tenant, from the VRF output of the session
 // that creates the key.
 func deriveRankingSeed(output *[64]byte, redrawCount uint64) protocol.Digest {
@@ -35,7 +26,7 @@ func rankOperators(seed protocol.Digest, operators []*Operator) iter.Seq[*Operat
 	ranking := make(rankHeap, len(operators))
 	var encrypted [aes.BlockSize]byte
 	for index, operator := range operators {
-		block.Encrypt(encrypted[:], operator.ticket[:aes.BlockSize])
+		block.Encrypt(encrypted[:], operator.Ticket[:aes.BlockSize])
 		ranking[index] = binary.BigEndian.Uint64(encrypted[:])&^rankIndexMask | uint64(index)
 	}
 	heap.Init(&ranking)

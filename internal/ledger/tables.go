@@ -41,6 +41,7 @@ const (
 	tableEpochKeys        table = 'K' // Canonical epoch key: ledger index.
 	tableMoveTimes        table = 'M' // Node name: proposal time of its address. Absent before protocol version 3.
 	tableOperators        table = 'O' // Operator ID: Operator. Absent for an unchanged genesis operator.
+	tableTickets          table = 'Q' // Operator ID: its ticket. Absent for an admission before protocol version 3.
 	tableRetirements      table = 'R' // Operator ID, epoch: ledger index of the RetireEpoch.
 	tableSummary          table = 'S' // summary.
 	tableTenants          table = 'T' // Identity key: Tenant. Absent for an unchanged genesis tenant.

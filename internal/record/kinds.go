@@ -28,6 +28,7 @@ var bodyKinds = wire.NewUnion(map[uint8]Body{
 	44: (*ConvictSigner)(nil),
 	22: (*RequestRedraw)(nil),
 	23: (*SetObservedAvailability)(nil),
+	26: (*provedAdmit)(nil),
 
 	30: (*ConfirmShares)(nil),
 	31: (*Backup)(nil),

@@ -2,6 +2,7 @@ package record
 
 import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -34,6 +35,8 @@ func (id *EpochID) Transcode(c *wire.Codec) {
 // Admit adds an operator to the pool. A signing key or name is never admitted twice.
 type Admit struct {
 	Admission protocol.Admission
+	// TicketProof is set by the leader, exactly from protocol version 3. Record.Transcode encodes it.
+	TicketProof *signature.VRFProof
 }
 
 // Transcode implements wire.Value.

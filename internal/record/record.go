@@ -51,12 +51,16 @@ func (r *Record) Transcode(c *wire.Codec) {
 	body := r.Body
 	if issue, isIssue := body.(*Issue); isIssue && len(issue.Verifications) > 0 {
 		body = (*verifiedIssue)(issue)
+	} else if admit, isAdmit := body.(*Admit); isAdmit && admit.TicketProof != nil {
+		body = (*provedAdmit)(admit)
 	}
 	if bodyKinds.Transcode(c, &body); !c.IsDecoding() {
 		return
 	}
 	if verified, isVerified := body.(*verifiedIssue); isVerified {
 		body = (*Issue)(verified)
+	} else if proved, isProved := body.(*provedAdmit); isProved {
+		body = (*Admit)(proved)
 	}
 	r.Body = body
 }

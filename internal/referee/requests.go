@@ -71,6 +71,9 @@ func (n *Node) SubmitAdminAction(body record.Body, done func(index uint64, err e
 		done(0, err)
 		return
 	}
+	if admit, isAdmit := body.(*record.Admit); isAdmit && n.GetView().HasVersion3Rules() {
+		body = admit.ProveTicket(n.config.Genesis.ClusterID, n.process.GetVRFKey(n.GetView().Size))
+	}
 	n.router.RunStep(func() {
 		n.process.CheckAndPropose(n.config.NewCommand(body), func(index uint64, err error) {
 			if errors.Is(err, ledger.ErrAlreadyApplied) {
