@@ -22,7 +22,7 @@ A member's share is its joint share plus the offset. It knows the joint share wh
 | Keep transcripts in memory, and write the shares when the referee is lost | Unanimous: no work. Disputed: 136 to 148 µs on the leader, and 5,768 bytes and 10 to 13 µs per member | If every key is disputed: 0.3 cores before TLS, and 116 MB/s from the leader |
 | **The same, but a dispute sends each member only its excerpt** | Disputed: 117 to 124 µs on the leader, and 1,744 bytes and 0.3 to 0.6 µs per member | 0.1 cores, and 35 MB/s |
 
-The last option is built. `referee recover --from-backup` makes a replica recompute the offsets, and each member verifies the proof. A replica does that only while it has no leader, and hashes the input itself: otherwise it would be an oracle for offsets and draws.
+The last option is built. `referee recover --from-backup` makes a replica recompute the offsets, and each member verifies the proof. A replica hashes the input itself and, once it has a leader, leaves out its ledger's own sessions: otherwise it would be an oracle for offsets and draws. The first version refused everything with a leader, which lost a key with ten absent members and one holder that was offline during the restore. It also stored shares at any one replica's request; now three replicas must have been disconnected.
 
 It does not cover members that crash together with the replicas. It also does not wait for the delivery of a dispute's excerpts, which are sent before the record is proposed.
 
@@ -43,3 +43,7 @@ The ledger checks the confirmations and the backup, so an operator verifies one 
 ## The superseded export
 
 The first guess was an operator that got no answer for seconds. The logs of failing runs showed an operator without any link: it redials every 100 to 200 ms, and the replicas started, elected a leader and reshared within one interval. The export returned the stored share at once, because it knew no leader. It now waits 1 s for one, and needs two replicas' answers, since a certified outcome can be stale.
+
+## A backup's tables
+
+One replica serves a backup, and the recorded root covers only the entries. A restore already replays those, so it rebuilds every row that differs. Refusing the backup was rejected: after an erasure it may be the only usable one. Owners and recovery data are not in the entries, and stay unverified.

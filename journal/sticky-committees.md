@@ -37,3 +37,9 @@ A failure counts against its key. An operator is lost after failing on three key
 ## Left open
 
 A leader cannot mark an operator offline alone, but it can omit the record of its return. Followers then refuse its draws: see [lying-replica.md](lying-replica.md).
+
+## Tickets and attempts, revised
+
+The first ticket was the start of a signature, which is its nonce point. One administrator that reused a nonce gave 21 operators adjacent ranks for every key: in a pool of 300 they took more than ten seats in 15 of 200 draws, and all 21 in seven. A hash stops that, but not a search for one target key. So an admission now carries a VRF proof of the signature, and a search needs an administrator and a replica together.
+
+The delay between a new key's attempts first doubled without a cap, so 40 aborts blocked a vault for 35 years. A cap alone would allow any number of draws, because only signing is delayed. So the seeds repeat after 16 attempts. The price: a vault whose 16 committees each have over ten silent members waits until the pool or the VRF key changes.
