@@ -44,3 +44,13 @@ func TestExportCannotReplaceTheChangesOfTheAuthorityFile(t *testing.T) {
 	_, err := checker.VerifyLedger(t.Context(), bytes.NewReader(exportLedger(f)), t.TempDir())
 	requireError(t, err, "conflict with those of the authority file")
 }
+
+func TestUncertifiedLedgerStillNeedsAValidSignature(t *testing.T) {
+	f := newFixture()
+	checkpoint := f.SignCheckpoint()
+	checkpoint.Approvals[0].Signature[40] ^= 1
+	var file bytes.Buffer
+	protocoltest.Require(0, export.WriteLedger(&file, f.GetView(), checkpoint))
+	_, err := newChecker(f.Genesis).WithUncertifiedFiles().VerifyLedger(t.Context(), &file, t.TempDir())
+	requireError(t, err, "checkpoint of size")
+}

@@ -58,8 +58,9 @@ func TestMemberRepeatsOnlyAuthenticLateHeadersUntilAReplicaSettlesThem(t *testin
 	subject, coordinatorKey := h.members[s.GetMember(1).SigningKey], h.cluster.Genesis.Coordinators[0].Key
 	subject.HandleMessage(coordinatorKey, &message.DealRequest{Signed: s.Signed})
 	// The unsigned header of dealer 2 must not replace the signed one.
-	subject.HandleMessage(coordinatorKey, &message.JointProposal{SessionID: s.SessionID,
-		Transcript: protocol.Transcript{Headers: []protocol.Header{s.Dealings[1].Header, {Dealer: 2}, {Dealer: 3}}}})
+	headers := []protocol.Header{s.Dealings[1].Header, {Dealer: 2}, {Dealer: 3}, {Dealer: 5}}
+	subject.HandleMessage(coordinatorKey,
+		&message.JointProposal{SessionID: s.SessionID, Transcript: protocol.Transcript{Headers: headers}})
 	subject.HandleOutcome(&protocol.Outcome{Descriptor: *s.Descriptor})
 	requireSentCount[*message.LateHeader](h, sent, 1)
 	for index, from := range []signature.PublicKey{coordinatorKey, h.leader} {
@@ -210,4 +211,28 @@ func TestMemberIgnoresTheDealingOfAnUnknownDealer(t *testing.T) {
 			&message.DisputeUpdate{Signed: s.Signed, Dealings: []protocol.Dealing{{Header: protocol.Header{Dealer: dealer}}}})
 		requireSentCount[*message.DealingRejection](h, sent, expectedCount)
 	}
+}
+
+func TestMemberCannotAcknowledgeOrJustifyForAnother(t *testing.T) {
+	h, s, _ := startRecording(t)
+	forger := s.GetMember(1).SigningKey
+	var digests protocol.HeaderDigests
+	for index, dealing := range s.Dealings {
+		digests[index] = s.ComputeHeaderDigest(&dealing.Header)
+	}
+	// Each forgery arrives before the message from which it is made.
+	h.filter = func(e *envelope) {
+		switch dropFrom(s, e, 0b0001); sent := e.Message.(type) {
+		case *message.AcknowledgementSubmission:
+			forged := *sent
+			forged.Acknowledgement.Signature = s.SignAsDealer(1,
+				s.ComputeAcknowledgementDigest(sent.Acknowledgement.Member, sent.Acknowledgement.Accepted, &digests))
+			h.loop.Schedule(0, func() { h.arbiter.HandleMessage(forger, &forged) })
+		case *message.JustificationSubmission:
+			forged := *sent
+			forged.Justification.Signature[40] ^= 1
+			h.loop.Schedule(0, func() { h.arbiter.HandleMessage(forger, &forged) })
+		}
+	}
+	h.requireKey(s, 0b1110)
 }

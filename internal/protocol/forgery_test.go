@@ -109,6 +109,9 @@ func TestSignedDescriptorMustMatchTheGenesis(t *testing.T) {
 	withoutPrevious := *original.Descriptor
 	withoutPrevious.Generation = 1
 	requireError(t, getError(protocol.NewSession(&withoutPrevious)), "does not match the previous committee")
+	reshare := cluster.NewReshare(original, original.IssueUnanimous(), 0).Descriptor
+	reshare.Previous.Members = reshare.Previous.Members[1:]
+	requireError(t, getError(protocol.NewSession(reshare)), "does not match the previous committee")
 }
 
 // A complaint would reveal the secret that the member shares with an honest dealer.
@@ -272,4 +275,24 @@ func TestThresholdMustExceedTwiceTheFaultLimit(t *testing.T) {
 		descriptor.Threshold, descriptor.Members = c.threshold, s.Members[:c.memberCount]
 		requireError(t, getError(protocol.NewSession(&descriptor)), "is invalid for committee size")
 	}
+}
+
+func TestApprovalOfAnUnknownSignerIsRefused(t *testing.T) {
+	replicas := protocoltest.NewCluster(4, 4, 3).Genesis.Referees
+	approvals := []protocol.Approval{{Signer: protocol.RefereeCount}}
+	requireError(t, protocol.VerifyApprovals(replicas, 1, protocol.Digest{}, approvals), "is unknown")
+}
+
+func TestDerivedShareMustMatchTheCommitments(t *testing.T) {
+	_, s := newSmallSession()
+	changed := s.IssueUnanimous()
+	changed.Ciphertexts[0] ^= 1
+	requireError(t, getError(s.Receivers[0].DeriveShare(changed)), protocol.ErrInvalidShare.Error())
+}
+
+func TestTranscriptCannotRepeatADealer(t *testing.T) {
+	_, s := newSmallSession()
+	transcript := s.NewCertificate().Transcript
+	transcript.Headers[1] = transcript.Headers[0]
+	requireError(t, s.ValidateTranscript(&transcript), "not in ascending order")
 }

@@ -150,3 +150,20 @@ func TestOwnerResponseWithoutSignaturesIsIgnored(t *testing.T) {
 	})
 	c.WaitUntil("another replica approves", 5*time.Second, func() bool { return hasForged && len(approvals) == 1 })
 }
+
+func TestVerifierIgnoresTheEndorsementOfANonMember(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 5})
+	c.Intercept = func(m *refereetest.Message) {
+		if !refereetest.HasType[*message.Endorsement](m) {
+			return
+		}
+		members := refereetest.ListSent[*message.Assignment](c)[0].Signed.Descriptor.Members
+		for _, admitted := range c.Genesis.Operators {
+			if protocol.FindIndex(members, m.From) != 0 && protocol.FindIndex(members, admitted.SigningKey) == 0 {
+				c.SendMessage(admitted.SigningKey, m.To, m.Content)
+			}
+		}
+	}
+	c.CreateKeys(c.Leader, 1)
+	c.RequireEqual("the number of unanimous sessions", int(c.Leader.GetView().Counters.UnanimousSessions), 1)
+}
