@@ -9,6 +9,7 @@ Certified records, two verifiers and confirmed transfers were each built and tes
 | fault | fix | rejected |
 |---|---|---|
 | Apply did not verify an abort's headers, but the checker did. One forged header made every later export invalid and every later backup unrestorable | Apply verifies them from version 3 | Relaxing the checker: the forged header would also mask a dealer's equivocation |
+| An operator that had not stored a share yet believed one replica's "no such key", and admitted a loss to honest challengers. Three such keys make it lost and vacate its seats | It believes only the challenger or the challenged record. Silence after a query for that record does not count | Two answers: a leader can keep a second replica behind |
 | A replica names the caller of a forwarded request. With an administrator quorum of one, it could start a lossy recovery on a peer, which then copies one replica's state unconfirmed | Methods that are never forwarded refuse forwarded callers | Clients signing every request: it breaks curl |
 | A leader could assign a dispute with a future session's ID and a larger committee. Its timeout made the next leader panic | An abort must match the session's context | Checking assignments against the ledger: a follower may not have applied the opening |
 | A replica signed records up to 200 ms before they were durable in its state. After a power loss, a leader could replace them | It syncs first, on all three paths that sign. That puts one more sync on each key's latency; the cost is not measured | Storing the commit index in the log: the same sync, and a new format |

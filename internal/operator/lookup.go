@@ -44,6 +44,10 @@ type lookup struct {
 	publicKey []byte
 	// requiredCount is the number of replicas whose answers complete the lookup.
 	requiredCount int
+	// challenge, unless nil, replaces requiredCount: the lookup needs that session's outcome, or the answer of the
+	// replica with the index challenger. No other replica can then make the operator admit a loss.
+	challenge  *message.PossessionChallenge
+	challenger int
 	// hasFallback ends the lookup after leaderTimeout unless a leader is known.
 	hasFallback bool
 	// done runs once the lookup is complete or has timed out.
@@ -58,7 +62,16 @@ type lookup struct {
 	timer     eventloop.Timer
 }
 
-func (l *lookup) isComplete() bool { return len(l.responders) >= l.requiredCount }
+func (l *lookup) isComplete() bool {
+	if l.challenge != nil {
+		return l.isChallenged(l.outcome) || slices.Contains(l.responders, l.challenger)
+	}
+	return len(l.responders) >= l.requiredCount
+}
+
+func (l *lookup) isChallenged(outcome *validity.Outcome) bool {
+	return l.challenge != nil && outcome != nil && outcome.GetOutcome().Descriptor.SessionID == l.challenge.SessionID
+}
 
 // readShare returns the stored share of a key, or nil if there is none that the key file decrypts.
 func (n *Node) readShare(publicKey []byte) *Share {
@@ -93,7 +106,7 @@ func (n *Node) fetchShare(publicKey []byte, callback ShareCallback) {
 }
 
 func (n *Node) startLookup(l *lookup) {
-	if len(n.lookups) >= maxLookupCount {
+	if n.countLookups(l) >= maxLookupCount {
 		l.done()
 		return
 	}
@@ -104,6 +117,16 @@ func (n *Node) startLookup(l *lookup) {
 	l.startTime, l.replica = n.loop.Now(), n.stream.replica
 	n.lookups = append(n.lookups, l)
 	n.continueLookup(l)
+}
+
+// countLookups counts the lookups with the requester of l, so that one replica cannot crowd out another's.
+func (n *Node) countLookups(l *lookup) (count int) {
+	for _, other := range n.lookups {
+		if (other.challenge == nil) == (l.challenge == nil) && other.challenger == l.challenger {
+			count++
+		}
+	}
+	return count
 }
 
 // continueLookup ends the lookup, or asks the next replica.
@@ -118,7 +141,11 @@ func (n *Node) continueLookup(l *lookup) {
 		l.done()
 		return
 	}
-	if replica, found := n.stream.findReplica(l.replica); found {
+	replica, found := n.stream.findReplica(l.replica)
+	if l.challenge != nil { // Otherwise one replica's challenges could exhaust the operator's query budget at the others.
+		replica = l.challenger
+	}
+	if found {
 		n.options.Sender.Send(n.options.Genesis.Referees[replica].Key, &message.CertifiedOutcomeQuery{QueryID: l.queryID,
 			PublicKey: l.publicKey})
 		l.replica = replica + 1
@@ -141,7 +168,7 @@ func (n *Node) handleOutcomeResponse(replica int, response *message.CertifiedOut
 		if outcome.Record == nil || !bytes.Equal(outcome.Record.PublicKey, l.publicKey) {
 			return
 		}
-		if l.outcome == nil || outcome.LedgerIndex > l.outcome.GetOutcome().LedgerIndex {
+		if l.outcome == nil || l.isChallenged(certified) || outcome.LedgerIndex > l.outcome.GetOutcome().LedgerIndex {
 			l.outcome = certified
 		}
 	}

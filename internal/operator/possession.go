@@ -29,7 +29,13 @@ func (n *Node) handlePossessionChallenge(replica signature.PublicKey, challenge 
 	}
 	if stored := n.readShare(challenge.PublicKey); stored != nil && stored.SessionID == challenge.SessionID {
 		respond(stored, nil)
-	} else {
-		n.fetchShare(challenge.PublicKey, respond)
+		return
 	}
+	l := &lookup{publicKey: challenge.PublicKey, challenge: challenge, challenger: n.link.FindReplica(replica)}
+	l.done = func() {
+		if l.isComplete() {
+			n.resolveLookup(l, respond)
+		}
+	}
+	n.startLookup(l)
 }

@@ -20,3 +20,9 @@ type LossObserved struct {
 	Operator protocol.OperatorID
 	IsLost   bool
 }
+
+// KeyQueried reports that an operator has asked this replica for the record of a key.
+type KeyQueried struct {
+	Operator  protocol.OperatorID
+	PublicKey []byte
+}

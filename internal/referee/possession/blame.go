@@ -72,7 +72,7 @@ func (p *checker) recordResults(check *possessionCheck) (failed protocol.IndexSe
 		state := p.getState(operator.ID)
 		epoch := state.epochs[member.Epoch]
 		// Silence counts only if most members answered, which rules out the replica's own links and overload.
-		if isProvable && check.done == nil && check.awaited.Contains(index) &&
+		if isProvable && check.done == nil && (check.awaited &^ check.querying).Contains(index) &&
 			p.getReachability(operator) == liveness.Online {
 			if state.silenceCount++; state.silenceCount >= maxSilenceCount {
 				failed.Add(index)
