@@ -23,16 +23,13 @@ type DelayEstimator struct {
 
 // AddSample updates the estimate with one observed delay.
 func (e *DelayEstimator) AddSample(sample time.Duration) {
-	if !e.HasSample() {
+	if e.mean == 0 {
 		e.mean, e.deviation = sample, sample/2
 		return
 	}
 	e.deviation += ((sample - e.mean).Abs() - e.deviation) / 16
 	e.mean += (sample - e.mean) / 16
 }
-
-// HasSample reports whether the estimator has had a positive sample.
-func (e *DelayEstimator) HasSample() bool { return e.mean > 0 }
 
 // GetMean returns the moving average.
 func (e *DelayEstimator) GetMean() time.Duration { return e.mean }

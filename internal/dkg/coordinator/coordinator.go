@@ -34,9 +34,10 @@ type Config struct {
 // Coordinator relays the unanimous case of the sessions that the leader assigns to it, and reports those that are
 // delayed or refused. Nobody trusts it, so it verifies no signature. It implements message.Handler.
 type Coordinator struct {
-	config      Config
-	sessions    map[protocol.SessionID]*coordinatedSession
-	quorumDelay dkg.DelayEstimator
+	config   Config
+	sessions map[protocol.SessionID]*coordinatedSession
+	// answerDelay samples the t-th and the last answer of each phase.
+	answerDelay dkg.DelayEstimator
 	responses   dkg.ResponseTracker
 	lateness    latenessTracker
 	archive     *dkg.Archive
@@ -236,6 +237,9 @@ func (c *Coordinator) recordAnswer(s *coordinatedSession, index protocol.Index) 
 		c.startGracePeriod(s)
 	}
 	missing := s.awaited &^ s.answered
+	if missing == 0 && s.answered.Count() > int(s.Threshold) {
+		c.answerDelay.AddSample(min(c.config.Loop.Now()-s.phaseStart, 4*(s.quorumTime-s.phaseStart), dkg.MaxMemberWait))
+	}
 	if missing == 0 || s.answered.Count() >= int(s.Threshold) && missing&^s.unresponsive == 0 && !s.isDelayReported {
 		c.finishPhase(s)
 	}
@@ -250,9 +254,9 @@ func (c *Coordinator) startGracePeriod(s *coordinatedSession) {
 	if s.IsReshare() && s.phase == phaseDealing {
 		floor = minReshareGracePeriod
 	}
-	// Across sites, the last answer takes as long as the t-th did in committees with more distant members.
-	c.quorumDelay.AddSample(elapsed)
-	grace := dkg.ClampDuration(c.quorumDelay.GetUpperBound()-elapsed, elapsed/2, 3*elapsed)
+	// Across sites, the last answer regularly takes several times as long as the t-th.
+	c.answerDelay.AddSample(elapsed)
+	grace := dkg.ClampDuration(c.answerDelay.GetUpperBound()-elapsed, elapsed/2, 3*elapsed)
 	s.timer.RestartTimer(c.config.Loop, dkg.ClampDuration(grace, floor, dkg.MaxMemberWait), func() { c.finishPhase(s) })
 }
 

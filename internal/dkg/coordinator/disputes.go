@@ -9,6 +9,10 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
+// maxIdleSessionCount is the most sessions with which a coordinator expects a delay to cause a dispute. Above it,
+// reports omit the dealings, which would saturate the leader, and a runner requests them from the dealers.
+const maxIdleSessionCount = 20
+
 // reportDelay lets the leader start a dispute beside the current phase, which continues.
 func (c *Coordinator) reportDelay(s *coordinatedSession) {
 	now := c.config.Loop.Now()
@@ -24,8 +28,12 @@ func (c *Coordinator) reportDelay(s *coordinatedSession) {
 	}
 	s.isDelayReported = true
 	c.restartExpiry(s)
-	c.config.Sender.Send(s.leader, &message.DelayReport{SessionID: s.SessionID, Dealings: s.takeUnreported(),
-		IsEndorsing: s.phase == phaseEndorsing, WaitMilliseconds: uint16(wait.Milliseconds())})
+	report := &message.DelayReport{SessionID: s.SessionID, IsEndorsing: s.phase == phaseEndorsing,
+		WaitMilliseconds: uint16(wait.Milliseconds())}
+	if wait == 0 || len(c.sessions) <= maxIdleSessionCount {
+		report.Dealings = s.takeUnreported()
+	}
+	c.config.Sender.Send(s.leader, report)
 }
 
 // requestDispute ends the unanimous attempt.

@@ -65,6 +65,8 @@ type Admission interface {
 	IsIdle() bool
 	// ReportDelay says that a session has stopped working and waits for members, or for a dispute.
 	ReportDelay(id protocol.SessionID, isEndorsing bool)
+	// ReportCertificate says that a session works again, if it was delayed.
+	ReportCertificate(id protocol.SessionID)
 	// AcquireDisputePermit returns nil if disputes are at their limit. Otherwise the arbiter calls release once, with
 	// whether the dispute has produced a key.
 	AcquireDisputePermit() (release func(hasResult bool))
@@ -190,7 +192,9 @@ func (a *Arbiter) FinishSession(id protocol.SessionID) {
 	}
 	a.releaseCoordinators(s, false)
 	a.coordinators.finishAssignments(s.coordinators, a.config.Loop.Now())
-	a.runners.finishAssignments(s.runners, a.config.Loop.Now())
+	for _, runner := range s.runners { // A dispute's duration depends on its members, not on its runner's distance.
+		runner.sessionCount--
+	}
 	a.leaveDispute(s)
 	s.timer.StopTimer()
 	s.phase = phaseFinished

@@ -104,6 +104,7 @@ func (a *Arbiter) handleCertificate(from signature.PublicKey, submission *messag
 	if source == nil || s.hasCertificate {
 		return
 	}
+	a.config.Admission.ReportCertificate(s.SessionID)
 	if s.hasCertificate = true; s.phase == PhaseDisputeQueued {
 		a.queueDispute(s, dkg.MaxMemberWait)
 	}

@@ -3,18 +3,13 @@ package dispute
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-const (
-	// JustificationBatchSize balances the saving of a batch against the use of several cores (journal/dispute-cost.md).
-	JustificationBatchSize = 7
-	// maxBatchDelay is how long a justification waits for others.
-	maxBatchDelay = 25 * time.Millisecond
-)
+// JustificationBatchSize balances the saving of a batch against the use of several cores (journal/dispute-cost.md).
+const JustificationBatchSize = 7
 
 // collectUnserved returns the members that have not accepted one of these dealers' dealings, although t others have.
 func (d *dispute) collectUnserved(dealers protocol.IndexSet) (members protocol.IndexSet) {
@@ -99,12 +94,12 @@ func (d *dispute) queueJustification(justification *protocol.Justification) {
 	d.unverified = append(d.unverified, state.justification)
 }
 
-// verifyDueJustifications starts to verify the batch once it is full, has timed out, or can grow no further.
+// verifyDueJustifications starts to verify the batch once it is full, has had a grace period, or can grow no further.
 func (d *dispute) verifyDueJustifications() {
 	checks := d.unverified
 	isAwaited := func(state dealerState) bool { return state.stage == stageRequested }
 	if len(checks) == 0 || len(checks) < JustificationBatchSize && slices.ContainsFunc(d.dealers, isAwaited) &&
-		!d.hasPassed(d.batchStartTime+maxBatchDelay) {
+		!d.hasPassed(d.batchStartTime+d.getGracePeriod()) {
 		return
 	}
 	d.unverified = nil

@@ -144,10 +144,10 @@ func (l assignmentList) findAssignment(key signature.PublicKey) *assignment {
 	return nil
 }
 
-// computeStallTimeout uses the lower floor only if allowHedge is set, cores are idle and the usual delay is known.
+// computeStallTimeout uses the lower floor only if allowHedge is set and cores are idle.
 func (a *Arbiter) computeStallTimeout(delay *dkg.DelayEstimator, allowHedge bool) time.Duration {
 	floor := minStallTimeout
-	if allowHedge && delay.HasSample() && a.config.Admission.IsIdle() {
+	if allowHedge && a.config.Admission.IsIdle() {
 		floor = minIdleStallTimeout
 	}
 	return dkg.ClampDuration(2*delay.GetUpperBound(), floor, maxStallTimeout)

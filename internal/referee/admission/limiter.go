@@ -40,8 +40,10 @@ const (
 	KindComplete Kind = iota
 	KindDealing
 	KindEndorsing
+	// KindVerifying is the second permit of a session that has waited.
+	KindVerifying
 
-	kindCount = 3
+	kindCount = 4
 )
 
 // Limiter adapts the number of working sessions so that the cluster is saturated and little more.
@@ -151,7 +153,10 @@ func (l *Limiter) recordLatency(permit *Permit, kind Kind, now time.Duration) {
 	}
 	latencies := &l.window.latencies
 	latencies[kind] = append(latencies[kind], max(now-permit.start, l.minLatency, time.Millisecond))
-	count := len(latencies[KindComplete]) + len(latencies[KindDealing]) + len(latencies[KindEndorsing])
+	count := 0
+	for _, samples := range latencies {
+		count += len(samples)
+	}
 	if count >= max(MinLimit, l.window.peakCount/2) {
 		l.adjustLimit(count)
 	}

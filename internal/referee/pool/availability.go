@@ -9,7 +9,11 @@ import (
 )
 
 // settledPercent of the operators that the ledger shows online must reach a new leader before it opens sessions.
-const settledPercent = 90
+// minSettledPercent suffices after a tick without another one: the rest may have failed with the last leader.
+const (
+	settledPercent    = 90
+	minSettledPercent = 67
+)
 
 var availabilityTransitionsMetric = machine.NewMetric("referee_availability_transitions_total",
 	"Changes between online, offline and lost.")
@@ -33,7 +37,7 @@ func (p *monitor) publishReachability(id protocol.OperatorID) bool {
 	if state == p.operators[id].reachability {
 		return false
 	}
-	p.operators[id].reachability = state
+	p.operators[id].reachability, p.reachabilityChangeTime = state, p.Now()
 	p.Publish(machine.ReachabilityChanged{Operator: id, State: state})
 	return true
 }
@@ -52,14 +56,17 @@ func (p *monitor) isSettled() bool {
 	if p.condition.IsSettled {
 		return true
 	}
-	reachableCount := 0
+	reachableCount, percent := 0, settledPercent
 	for _, operator := range p.registry.Operators {
 		if operator.IsDrawable() && operator.Availability == record.AvailabilityOnline && p.isReachable(operator.ID) {
 			reachableCount++
 		}
 	}
+	if p.Now()-p.reachabilityChangeTime >= liveness.TickInterval {
+		percent = minSettledPercent
+	}
 	return !p.detector.IsInGrace() || reachableCount >= int(p.Genesis.Threshold) &&
-		100*reachableCount >= settledPercent*p.onlineCount
+		100*reachableCount >= percent*p.onlineCount
 }
 
 func (p *monitor) isReachable(id protocol.OperatorID) bool {

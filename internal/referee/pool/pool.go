@@ -39,6 +39,8 @@ type monitor struct {
 	returnReports [protocol.RefereeCount]receivedReport
 	// abortingSessions holds the open indices of the refused sessions whose Abort is proposed.
 	abortingSessions map[uint64]bool
+	// reachabilityChangeTime is that of the last ReachabilityChanged.
+	reachabilityChangeTime time.Duration
 	// condition is the last one that was published.
 	condition machine.PoolCondition
 }

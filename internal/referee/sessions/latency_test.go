@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/referee"
 	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
@@ -161,6 +162,10 @@ func TestBusyClusterWaitsForASlowMemberAtTheFullRate(t *testing.T) {
 	if disputedCount := requireLatency(c, 600, time.Second/150, 2500*time.Millisecond); disputedCount > 150 {
 		t.Fatalf("%d keys are disputed, expected only those of the first second", disputedCount)
 	}
+	reports := refereetest.ListSent[*message.DelayReport](c)
+	if slices.ContainsFunc(reports[300:900], func(r *message.DelayReport) bool { return len(r.Dealings) > 0 }) {
+		t.Fatal("a busy coordinator sent the leader dealings")
+	}
 }
 
 func TestRoundTripAndSilentMemberAreNoCongestion(t *testing.T) {
@@ -189,7 +194,8 @@ func TestThreeSitesCauseNoDispute(t *testing.T) {
 	c.Intercept = func(m *refereetest.Message) { m.Delay += roundTrips[sites[m.From]][sites[m.To]] * time.Millisecond / 2 }
 	requireLatency(c, 40, time.Second, time.Second)
 	c.RequireEqual("the number of disputes", countDisputes(c), 0)
-	c.RequireEqual("the number of stalls", c.GetMetric(c.Leader, "referee_coordinator_stalls_total"), 0)
+	// Only a leader's first session lacks an estimate of the delay.
+	c.RequireEqual("the number of stalls", c.GetMetric(c.Leader, "referee_coordinator_stalls_total"), 1)
 }
 
 func TestEveryReplicaRunsDisputesFromVersion3(t *testing.T) {
@@ -220,4 +226,18 @@ func TestPausedMachineIsHedged(t *testing.T) {
 		c.GetMetric(c.Leader, "referee_runner_stalls_total") == 0 {
 		t.Fatal("expected a stall of a coordinator and one of a runner")
 	}
+}
+
+func TestNewLeaderWaitsForNoNodeThatFailedWithItsPredecessor(t *testing.T) {
+	c := startCluster(t)
+	paused := []signature.PublicKey{c.Leader.GetIdentityKey(), c.Genesis.Coordinators[0].Key,
+		c.Genesis.Operators[0].SigningKey, c.Genesis.Operators[1].SigningKey}
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = slices.Contains(paused, m.From) || slices.Contains(paused, m.To)
+	}
+	c.WaitUntil("another replica leads", time.Second, func() bool {
+		return slices.ContainsFunc(c.Followers, (*referee.Node).IsLeading)
+	})
+	call := c.StartCreate(c.Followers[slices.IndexFunc(c.Followers, (*referee.Node).IsLeading)], "vault")
+	c.RequireSuccess(c.WaitForCall(call, 250*time.Millisecond+oneDeadline))
 }

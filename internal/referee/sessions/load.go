@@ -47,6 +47,13 @@ func (m *manager) ReportDelay(id protocol.SessionID, isEndorsing bool) {
 	}
 }
 
+// ReportCertificate implements dispute.Admission. The session does not wait for its permit, but new ones wait for it.
+func (m *manager) ReportCertificate(id protocol.SessionID) {
+	if s := m.sessions[id]; s.request.permit == nil {
+		s.request.permit, s.finalKind = m.limiter.Acquire(m.Now()), admission.KindVerifying
+	}
+}
+
 // releasePermit frees the session's permit, if it still has one, and samples its duration.
 func (m *manager) releasePermit(s *openSession, kind admission.Kind) {
 	if r := s.request; r.permit != nil && !s.isResumed {

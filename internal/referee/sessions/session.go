@@ -24,6 +24,8 @@ type openSession struct {
 	startTime time.Duration
 	// isResumed is set if an earlier leader opened the session.
 	isResumed bool
+	// finalKind is that of the permit that a unanimous issue releases.
+	finalKind admission.Kind
 	// signed and approvalDigest are set while a reshare collects its approvals.
 	signed         *protocol.SignedDescriptor
 	approvalDigest protocol.Digest
@@ -143,7 +145,7 @@ func (m *manager) finishSession(result *ledger.Result) {
 	case *record.Issue:
 		m.countExclusions(result.ClosedSession, body.Key.GetQualified())
 		if result.ClosedSession.State == ledger.SessionUnanimous {
-			m.releasePermit(s, admission.KindComplete)
+			m.releasePermit(s, s.finalKind)
 		}
 		m.finishRequest(r, nil)
 	}

@@ -261,6 +261,7 @@ func (c *collector) buildRecord(
 }
 
 func (c *collector) handleResponse(from machine.Peer, response *message.KeyVerification) {
+	c.replicas.states[from.Index].lastResponseTime = c.Now()
 	c.replicas.checkProbe(from.Index, response)
 	for _, id := range listAttemptIDs(response.SessionID) {
 		s := c.collections[id]
@@ -338,6 +339,9 @@ func (c *collector) startTimer(s *collection, timeout time.Duration) {
 		for replica, state := range r.signers {
 			switch {
 			case replica == c.ReplicaIndex || state == signerDone:
+			case state == signerAwaited && c.Now()-c.replicas.states[replica].lastResponseTime < timeout/2 &&
+				c.Now()-r.requestTimes[replica] < 3*timeout/2:
+				// It answers other requests, so it gets one more timeout: a replacement would add to the load.
 			case !hasIdle:
 				s.sentInputs[replica] = nil
 				c.setSigner(r, replica, signerIdle)

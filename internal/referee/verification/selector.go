@@ -21,7 +21,8 @@ type replicaSelector struct {
 }
 
 type replicaState struct {
-	pendingCount int
+	pendingCount     int
+	lastResponseTime time.Duration
 	// isSuspected is set from a timeout, or a refusal of a valid draft, until the replica answers a probe in time.
 	isSuspected bool
 	// The latest probe was sent at probeTime, and needs a signature of probeDigest until probeDeadline.

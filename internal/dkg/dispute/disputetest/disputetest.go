@@ -65,6 +65,8 @@ func (p leaderPorts) IsIdle() bool { return !p.IsBusy }
 
 func (leaderPorts) ReportDelay(protocol.SessionID, bool) {}
 
+func (leaderPorts) ReportCertificate(protocol.SessionID) {}
+
 func (p leaderPorts) AcquireDisputePermit() func(bool) {
 	if p.freePermitCount == 0 {
 		return nil
