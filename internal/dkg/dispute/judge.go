@@ -73,7 +73,7 @@ func NewJudge(config JudgeConfig) *Judge {
 
 // StartSession grants the members of an open session their evidence allowances.
 func (j *Judge) StartSession(session *protocol.Session) {
-	if j.sessions[session.SessionID] == nil {
+	if known := j.sessions[session.SessionID]; known == nil || known.Context != session.Context {
 		j.sessions[session.SessionID] = &judgedSession{Session: session}
 	}
 }

@@ -170,11 +170,11 @@ func (l *Limiter) adjustLimit(sampleCount int) {
 			continue
 		}
 		slices.Sort(latencies)
-		median, weight := latencies[len(latencies)/2], time.Duration(len(latencies))
+		median := latencies[len(latencies)/2]
 		l.updateBaseline(Kind(kind), median)
-		baselineSum += weight * l.baselines[kind]
-		targetSum += weight * computeTarget(l.baselines[kind])
-		medianSum += weight * median
+		baselineSum += time.Duration(len(latencies)) * l.baselines[kind]
+		targetSum += time.Duration(len(latencies)) * computeTarget(l.baselines[kind])
+		medianSum += time.Duration(len(latencies)) * median
 	}
 	factor := min(max(float64(targetSum)/float64(medianSum), minGrowthFactor), maxGrowthFactor)
 	if peakCount <= maxDoublingCount && 4*(medianSum-baselineSum) < targetSum-baselineSum {

@@ -28,7 +28,11 @@ func (a arbiterLedger) ProposeIssue(session *protocol.Session, key *protocol.Ver
 	command := a.NewCommand(
 		&record.Issue{SessionID: session.SessionID, Key: *key.Record, Verifications: key.Verifications})
 	command.Recovery = key.Recovery
-	a.ProposeCommand(command, func(_ uint64, err error) { done(err) })
+	propose := a.ProposeCommand
+	if key.Record.Dispute != nil { // A follower may have sent it, and members get its transcript before it commits.
+		propose = a.CheckAndPropose
+	}
+	propose(command, func(_ uint64, err error) { done(err) })
 }
 
 func (a arbiterLedger) ProposeAbort(session *protocol.Session, abort dispute.Abort, done func(error)) {

@@ -1,22 +1,12 @@
 package sessions
 
 import (
-	"time"
-
-	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 )
 
-const (
-	// Cores count as idle once, for idleDelay, at most maxIdleRequestCount requests have been open, waiting ones
-	// included, and at most maxIdleRate sessions have opened per second. All of those may become disputes.
-	maxIdleRequestCount = 40
-	maxIdleRate         = 40
-	idleDelay           = 250 * time.Millisecond
-	// maxOpenSessionCount bounds the memory of sessions that wait without a permit.
-	maxOpenSessionCount = 2 * admission.MaxLimit
-)
+// maxOpenSessionCount bounds the memory of sessions that wait without a permit.
+const maxOpenSessionCount = 2 * admission.MaxLimit
 
 // hasCapacity reports whether the load allows another session. Disputes that are due go first.
 func (m *manager) hasCapacity() bool {
@@ -24,19 +14,7 @@ func (m *manager) hasCapacity() bool {
 }
 
 // IsIdle implements dispute.Admission.
-func (m *manager) IsIdle() bool {
-	if len(m.requests) > maxIdleRequestCount {
-		m.idleTime = m.Now() + idleDelay
-	}
-	return m.Now() >= m.idleTime
-}
-
-// countOpening takes each new session.
-func (m *manager) countOpening() {
-	if !m.idleOpenings.AllowN(dkg.ConvertLoopTime(m.Now()), 1) {
-		m.idleTime = m.Now() + idleDelay
-	}
-}
+func (m *manager) IsIdle() bool { return m.idleDetector.IsIdle(len(m.requests), m.Now()) }
 
 // ReportDelay implements dispute.Admission. The session's duration so far depends only on its t-th answers.
 func (m *manager) ReportDelay(id protocol.SessionID, isEndorsing bool) {
@@ -57,6 +35,7 @@ func (m *manager) ReportCertificate(id protocol.SessionID) {
 // releasePermit frees the session's permit, if it still has one, and samples its duration.
 func (m *manager) releasePermit(s *openSession, kind admission.Kind) {
 	if r := s.request; r.permit != nil && !s.isResumed {
+		m.idleDetector.RecordWork(r.permit, m.Now())
 		m.limiter.Release(r.permit, kind, m.Now())
 		r.permit = nil
 	}

@@ -254,7 +254,11 @@ func (m *manager) proposeProvenOpen(r *request, open *record.Open) {
 	if open.Generation == 0 {
 		command.Owner = &r.owner
 	}
+	proposalTime := m.Now()
 	m.ProposeCommand(command, func(_ uint64, err error) {
+		if err == nil {
+			m.idleDetector.RecordOpening(m.Now()-proposalTime, m.Now())
+		}
 		if errors.Is(err, ledger.ErrInvalid) && open.VerifyDraw(m.GetView()) != nil {
 			// A follower has lied, or the VRF key has been replaced.
 			r.firstDrawProof = nil

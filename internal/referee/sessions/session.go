@@ -104,7 +104,6 @@ func (m *manager) arbitrateSession(s *openSession) {
 		m.abortSession(s, err.Error())
 		return
 	}
-	m.countOpening()
 	m.Publish(machine.SessionStarted{Session: session.Session})
 	m.arbiter.StartSession(session,
 		dispute.SessionOptions{AllowRedraw: s.request.attemptCount == 1, IsResumed: s.isResumed})

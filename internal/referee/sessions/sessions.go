@@ -2,10 +2,6 @@
 package sessions
 
 import (
-	"golang.org/x/time/rate"
-
-	"time"
-
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
@@ -22,9 +18,7 @@ type manager struct {
 	// limiter bounds the sessions that work toward unanimity, and disputeLimiter the running disputes. A session that
 	// waits for a member counts against neither.
 	limiter, disputeLimiter *admission.Limiter
-	// idleTime is the time from which cores count as idle, unless the load rises again.
-	idleTime     time.Duration
-	idleOpenings *rate.Limiter
+	idleDetector            *admission.IdleDetector
 	// registry is the one whose availabilities the arbiter has seen.
 	registry *ledger.Registry
 	// requests holds, by vault hash, every request that is queued, in a session or between two.
@@ -49,7 +43,7 @@ func Start(c *machine.Context) {
 		Context:         c,
 		limiter:         admission.NewLimiter(0),
 		disputeLimiter:  admission.NewLimiter(dkg.MinComplaintWindow),
-		idleOpenings:    rate.NewLimiter(maxIdleRate, maxIdleRequestCount),
+		idleDetector:    admission.NewIdleDetector(),
 		requests:        make(map[protocol.Digest]*request),
 		cancelByRequest: make(map[*machine.KeyRequest]func()),
 		sessions:        make(map[protocol.SessionID]*openSession),
