@@ -21,6 +21,25 @@ The `overload` scenario offers three times the saturation rate for 10 s. On 12 s
 
 `max_disputes` went from 96 to 48 in 6b0e121, together with a longer justification timeout that keeps starved honest dealers qualified. No measurement of that step alone was recorded. The model's 44 for 32 cores agrees with it.
 
+## Limiting work, not waiting
+
+The limit above took every delay for congestion. With 700 ms added to one machine of twelve, it fell to its floor, and the rate to 2.7%. The rules of the next two sections were removed in favor of these; [one-deadline.md](one-deadline.md) has the measurements.
+
+- **A session frees its permit when its coordinator reports a delay.** Its sample then covers only the first t answers, which no ten members can slow. It takes a permit again with its certificate, so that an overloaded verifier still stops new sessions.
+- **Disputes have their own limit**, and those that are due precede new sessions. That limiter treats latencies below one complaint window as equal, because otherwise a dispute without a window would make all others look queued.
+- **A latency that persists with half as many sessions becomes the baseline**, and the reductions are undone. That is how a longer round trip shows.
+- **Up to 32 sessions without queueing, the limit doubles.** Doubling at any size failed in the model: after the round trip grew, it oscillated at 78% of the peak rate with a p99 of 1.6 s.
+
+### When are cores idle?
+
+The leader cannot see operators' processors, and a needless dispute costs 5 to 15 honest keys.
+
+| rule for disputing at once | result |
+|---|---|
+| At most 32 open requests | At 150 keys a second on 32 cores, fewer than 32 are open. Jitter started disputes, which caused more jitter: p99 422 and 899 ms with everyone honest |
+| At most 40 open requests and 40 sessions a second | p99 200 ms there. But 32 requests saturate a small cluster at 25 keys a second: `slowness-70-percent` on 14 shared cores excluded 2.2% of honest members while saturated, and 0.28% at 70% |
+| Also, work takes under 250 ms plus 12 commit delays (kept) | The commit delay stands for the round trip, so distance is not taken for queueing |
+
 ## Losing a failure domain
 
 `failover-partition` offers half the saturation rate. When the unanimous case became faster, it missed its limit of 3 s (3,385 ms on shared cores). In the second before partitioned operators are marked offline, nearly every new session becomes a dispute, and disputes had not become cheaper.
