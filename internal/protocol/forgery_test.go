@@ -296,3 +296,15 @@ func TestTranscriptCannotRepeatADealer(t *testing.T) {
 	transcript.Headers[1] = transcript.Headers[0]
 	requireError(t, s.ValidateTranscript(&transcript), "not in ascending order")
 }
+
+func TestUnsignedJustificationNeedsASignedReceipt(t *testing.T) {
+	_, s := newSmallSession()
+	check := &protocol.JustificationCheck{Dealing: protocoltest.Require(s.ParseDealing(s.Dealings[0])),
+		Justification: s.Justify(1, 0b1000)}
+	check.Justification.Signature = signature.Signature{}
+	s.VerifyJustifications([]*protocol.JustificationCheck{check})
+	requireSuccess(t, check.Err)
+	check.Justification.Receipt.Signature[40] ^= 1
+	s.VerifyJustifications([]*protocol.JustificationCheck{check})
+	requireError(t, check.Err, "not signed by dealer 1")
+}
