@@ -72,11 +72,16 @@ func TestAbortedResharesAllHaveTheSameMembers(t *testing.T) {
 
 func TestNineHoldersWithOldKeyFilesAreReportedAndRepaired(t *testing.T) {
 	c, members := startFullSizeCluster(t, 31)
+	// The first key is at its limit of reshares. The second is not, so the holders can prove it again at once.
+	for generation := range uint32(3) {
+		c.RequireSuccess(c.WaitForCall(c.StartReshare(c.Leader, "0", generation), 5*time.Second))
+	}
+	c.CreateKeys(c.Leader, 1)
 	for _, member := range members[:9] {
 		c.RestoreOperator(member.Operator)
 	}
 	c.WaitUntil("status reports the failures", 30*time.Second, func() bool { return hasLeaderProblem(c, "possession") })
-	c.WaitUntil("the key is reshared", 30*time.Second, func() bool { return c.Leader.GetView().Counters.Reshares > 0 })
+	c.WaitUntil("the key is reshared", time.Minute, func() bool { return c.Leader.GetView().Counters.Reshares >= 5 })
 	c.Loop.Advance(3 * time.Second)
 	key := c.GetKey(c.Leader, "0")
 	c.RequireSharing(c.ExportShares(key.Record.PublicKey), key.Record.PublicKey, key.Session.Generation, 31)
