@@ -18,7 +18,7 @@ Measured at befc069, with one later test. "Before" is the same tree without the 
 |---|---|---|---|
 | protocol | 156 | 51 | 3 |
 | ledger | 94 | 14 | 3 |
-| referee, refereed | 64 | 34 | 20 |
+| referee | 63 | 33 | 20 |
 | operator | 55 | 22 | 6 |
 | dkg | 48 | 31 | 12 |
 | verify | 33 | 4 | 0 |
@@ -36,7 +36,7 @@ Each of the eleven now fails a test. Other checks that had no test:
 - the proofs of possession and the receipts' signatures of a disputed record;
 - the draw proof of a reshare at version 3, and the cluster ID of evidence;
 - the fork check before an erasure or a share's deletion;
-- the verification of a restored backup.
+- the verification of a restored backup (mutated at 3a9a9df; the tool does not select its later form).
 
 No test found a wrong guard. One was redundant and is deleted: the checker compared a key's committee size twice.
 
