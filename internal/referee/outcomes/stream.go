@@ -19,8 +19,10 @@ import (
 
 const (
 	// minBatchInterval follows a batch with outcomes, so that a busy operator gets several per message and sync.
-	minBatchInterval   = 500 * time.Millisecond
-	checkpointInterval = 5 * time.Second
+	// The interval grows with the pool, so that all streams together need at most 2,000 batches a second.
+	minBatchInterval         = 500 * time.Millisecond
+	batchIntervalPerOperator = 500 * time.Microsecond
+	checkpointInterval       = 5 * time.Second
 	// An operator's next batch, on any of its streams, waits batchPause, plus outcomePause per outcome,
 	// plus scanPause per ledger entry that a scan has passed.
 	batchPause   = 5 * time.Millisecond
@@ -290,7 +292,8 @@ func (o *server) sendBatch(sub *subscriber, s *stream, read *batchRead, readBatc
 			o.Send(sub.key, batch)
 			o.RecordMetric(sentOutcomesMetric, read.outcomeCount)
 			if read.outcomeCount > 0 && !read.isTruncated {
-				s.nextBatchTime = now + minBatchInterval
+				poolInterval := time.Duration(len(read.view.Registry.Operators)) * batchIntervalPerOperator
+				s.nextBatchTime = now + max(minBatchInterval, poolInterval)
 			}
 		}
 		pause := time.Duration(read.outcomeCount) * outcomePause
