@@ -62,8 +62,8 @@ type Operation struct {
 // SetKey records key as the result of the operation.
 func (o *Operation) SetKey(key *client.Key) {
 	encoded := make([]byte, 0, 2<<10)
-	for _, text := range append([]string{key.VaultID, key.Curve, key.SessionID, strconv.FormatBool(key.Disputed)},
-		key.Committee...) {
+	for _, text := range append([]string{key.VaultID, key.Curve, key.SessionID, key.State,
+		strconv.FormatBool(key.Disputed)}, key.Committee...) {
 		encoded = appendField(encoded, text)
 	}
 	encoded = appendField(encoded, key.PublicKey)
