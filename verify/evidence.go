@@ -5,7 +5,9 @@ import (
 	"io"
 
 	"github.com/fuller-keyforge/keyforge/internal/export"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
 // Conviction says who provably did what.
@@ -15,15 +17,17 @@ type Conviction struct {
 	SigningKey string `json:"signing_key"`
 	Offense    string `json:"offense"`
 	SessionID  string `json:"session_id"`
-	// Explanation describes the offense in terms of committee indices.
+	// Explanation describes the offense. An evidence file names only the culprit, so other members appear by index.
 	Explanation string `json:"explanation"`
 }
 
-func newConviction(evidence protocol.OffenseProof, verdict protocol.Verdict, operatorName string) Conviction {
+func newConviction(
+	evidence protocol.OffenseProof, verdict protocol.Verdict, operatorName, explanation string,
+) Conviction {
 	_, sessionID := evidence.GetSession()
 	return Conviction{Operator: operatorName, SigningKey: verdict.Culprit.SigningKey.String(),
 		Offense:   verdict.Offense.String(),
-		SessionID: sessionID.String(), Explanation: verdict.Explanation}
+		SessionID: sessionID.String(), Explanation: explanation}
 }
 
 func (c Conviction) String() string {
@@ -68,6 +72,12 @@ func (c *Checker) VerifyEvidence(input io.Reader) (*Conviction, error) {
 	case verdict.Offense.String() != file.Offense:
 		return nil, fmt.Errorf("offense is %.64q, the evidence proves %s", file.Offense, verdict.Offense)
 	}
-	conviction := newConviction(evidence, verdict, file.Operator)
+	explanation := ledger.ExplainVerdict(evidence, verdict, func(key signature.PublicKey) string {
+		if key == file.Admission.SigningKey {
+			return file.Operator
+		}
+		return ""
+	})
+	conviction := newConviction(evidence, verdict, file.Operator, explanation)
 	return &conviction, nil
 }

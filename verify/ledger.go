@@ -176,9 +176,13 @@ func (r *replay) replayEntry(entry []byte) error {
 
 func (r *replay) addVerdict(view *ledger.View, result ledger.Result, evidence protocol.OffenseProof) error {
 	verdict, err := evidence.Judge()
-	conviction := newConviction(evidence, verdict, view.Registry.Operators[result.Verdict.Operator].Name)
+	if err != nil {
+		return err
+	}
+	conviction := newConviction(evidence, verdict, view.Registry.Operators[result.Verdict.Operator].Name,
+		view.Registry.ExplainVerdict(evidence, verdict))
 	r.report.Verdicts = append(r.report.Verdicts, Verdict{result.Index, result.Command.Time.String(), conviction})
-	return err
+	return nil
 }
 
 func verifyHeaders(session *protocol.Session, headers []protocol.Header) error {

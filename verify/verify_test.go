@@ -114,7 +114,7 @@ func TestExportsVerifyAndSayWhoDidWhat(t *testing.T) {
 	h := getHistory()
 	conviction := protocoltest.Require(h.checker.VerifyEvidence(bytes.NewReader(h.evidenceFile)))
 	requireText(t, conviction.String(), "Operator "+h.culprit+" ", "equivocation",
-		"dealer 2 signed two different dealings")
+		h.culprit+" signed two different dealings")
 
 	key := protocoltest.Require(h.checker.VerifyKey(bytes.NewReader(h.keyFile)))
 	requireText(t, key.String(), `Vault "vault-a"`, "4 dealers created the key unanimously", "Generation 2",

@@ -10,10 +10,22 @@ import (
 
 // ExplainVerdict returns the explanation of the verdict on proof, with operator names in place of committee indices.
 func (r *Registry) ExplainVerdict(proof protocol.OffenseProof, verdict protocol.Verdict) string {
+	return ExplainVerdict(proof, verdict, func(key signature.PublicKey) string {
+		if operator := r.FindOperatorByKey(key); operator != nil {
+			return operator.Name
+		}
+		return ""
+	})
+}
+
+// ExplainVerdict is Registry.ExplainVerdict without a registry. A member keeps its index if findName returns "".
+func ExplainVerdict(
+	proof protocol.OffenseProof, verdict protocol.Verdict, findName func(signature.PublicKey) string,
+) string {
 	var replacements []string
 	addName := func(role string, index protocol.Index, key signature.PublicKey) {
-		if operator := r.FindOperatorByKey(key); operator != nil {
-			replacements = append(replacements, fmt.Sprintf("%s %d ", role, index), operator.Name+" ")
+		if name := findName(key); name != "" {
+			replacements = append(replacements, fmt.Sprintf("%s %d ", role, index), name+" ")
 		}
 	}
 	switch evidence := proof.(type) {
