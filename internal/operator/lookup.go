@@ -199,7 +199,8 @@ func (n *Node) resolveLookup(l *lookup, callback ShareCallback) {
 			control.ErrUnavailable, publicKey))
 		return
 	case certified == nil:
-		callback(nil, fmt.Errorf("%w: the ledger has no key %x", control.ErrNotFound, publicKey))
+		callback(nil, fmt.Errorf("%w: the ledger has no key %x; expected a public key as `keyforge key get` prints it",
+			control.ErrNotFound, publicKey))
 		return
 	}
 	outcome := certified.GetOutcome()

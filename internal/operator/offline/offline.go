@@ -127,7 +127,7 @@ func (r *recovery) deriveSelected(ctx context.Context) error {
 		return fmt.Errorf("the ledger has no operator with the key file's signing key %s", r.Keys.SigningKey.GetPublicKey())
 	}
 	for _, publicKey := range r.PublicKeys {
-		vault, err := r.view.FindVaultByPublicKey(publicKey)
+		vault, err := r.view.SearchVault(publicKey)
 		if err != nil {
 			r.OnFailure(publicKey, err)
 		} else if err := r.deriveShare(ctx, vault.GetCurrentGeneration().OpenIndex, nil); err != nil {

@@ -61,6 +61,9 @@ func TestSharesAreRecoveredFromAnExport(t *testing.T) {
 		!errors.Is(failures[1], protocol.ErrShareNeedsRecovery) {
 		t.Fatalf("recovered %v with failures %v and error %v, expected 2 failures", shares, failures, err)
 	}
+	if shares, failures, err = recoverShares(entries.String(), reshared.PublicKey[1:]); err != nil || len(shares) != 1 {
+		t.Fatalf("recovered %v with failures %v and error %v by x coordinate, expected 1 share", shares, failures, err)
+	}
 	var forged strings.Builder
 	checkpoint.Approvals[0].Signature[0]++
 	protocoltest.Require(0, export.WriteLedger(&forged, f.GetView(), checkpoint))
