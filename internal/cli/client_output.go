@@ -76,10 +76,10 @@ func (c *clientInvocation) newKeyRowPrinter(useCSV bool) func(*client.Key) error
 		return func(key *client.Key) error { return printJSONLine(c.stdout, key) }
 	case useCSV:
 		writer := csv.NewWriter(c.stdout)
-		header := [][]string{{"vault_id", "curve", "public_key"}}
+		header := [][]string{{"vault_id", "curve", "public_key", "state"}}
 		return func(key *client.Key) error {
 			//nolint:gocritic // header is dropped.
-			rows := append(header, []string{vaultfile.MarkAsText(key.VaultID), key.Curve, key.PublicKey.String()})
+			rows := append(header, []string{vaultfile.MarkAsText(key.VaultID), key.Curve, key.PublicKey.String(), key.State})
 			header = nil
 			return writer.WriteAll(rows)
 		}

@@ -89,7 +89,8 @@ func createKeysFromFile(ctx context.Context, call *clientInvocation, flags *bulk
 	fmt.Fprintf(call.stderr, "%d of %d vaults have a key, after %s\n", progress.keyCount, len(vaults),
 		time.Since(startTime).Round(time.Millisecond))
 	if progress.conflictCount > 0 {
-		return fmt.Errorf("%d of %d vaults already have a key on another curve", progress.conflictCount, len(vaults))
+		return fmt.Errorf("%d of %d vaults are closed or already have a key on another curve", progress.conflictCount,
+			len(vaults))
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ package e2e
 import (
 	"bytes"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -73,6 +74,10 @@ func TestVaultIsFoundAddressedReopenedAndClosed(t *testing.T) {
 		{"key", "create", "v", "--curve", "secp256k1"}, {"key", "address", "v", "--chain", "bitcoin-taproot"}} {
 		requireOutput("error: closed", arguments...)
 	}
+	table := requireOutput("vault_id,curve,public_key,state\nv,secp256k1,"+publicKey+",closed", "key", "list", "--csv")
+	tablePath := filepath.Join(t.TempDir(), "vaults.csv")
+	requireNoError(t, os.WriteFile(tablePath, []byte(table), 0o600))
+	requireOutput("error: 1 of 1 vaults are closed", "key", "create", "--file", tablePath)
 	if _, err := api.GetAddress(ctx, addressRequest); err == nil {
 		t.Error("the API returns the address of a closed vault")
 	}
