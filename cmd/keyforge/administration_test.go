@@ -23,8 +23,19 @@ func TestRotationAuditorAndRecoveryCommands(t *testing.T) {
 		for name in first second auditor dana; do create_profile $name; done
 
 		keyforge admin add-tenant custody first.crt
+		keyforge spending-key create spending.pem
+		keyforge spending-key enroll spending.pem --profile first.toml
 		keyforge key create vault --profile first.toml
-		keyforge admin add-tenant custody second.crt --rotate
+		expect_failure "certificate" spending-key enroll spending.pem --profile second.toml
+		keyforge spending-key enroll spending.pem --wait --timeout 1m --profile second.toml > enrollment 2>&1 &
+		until test -s enrollment; do sleep 0.05; done
+		keyforge admin add-tenant custody second.crt --rotate 2> notes
+		grep "spending-key enroll" notes
+		wait $!
+		keyforge sign vault --message 0x --spending-key spending.pem --profile first.toml
+		expect_failure "is empty" sign vault --message "" --spending-key spending.pem --profile first.toml
+		expect_failure "^keyforge: key .* is not the current" sign vault --message 00 --spending-key dana.key \
+			--profile first.toml
 		keyforge key get vault --profile first.toml
 		expect_failure "select one" admin revoke-tenant custody
 		keyforge admin revoke-tenant custody --certificate first.crt
@@ -56,8 +67,8 @@ func TestRotationAuditorAndRecoveryCommands(t *testing.T) {
 		recover="referee recover --intact referee-1,referee-2,referee-3"
 		expect_failure "pass --proposal" $recover
 		expect_failure "lacks 1 signatures" $recover --proposal recovery.json
-		keyforge admin approve recovery.json --profile dana.toml
+		keyforge admin approve recovery.json --profile dana.toml | grep "Next: .*referee recover"
 		expect_failure "another change" $recover,referee-4 --proposal recovery.json
-		expect_failure "not a record" admin submit recovery.json
+		expect_failure "authorizes a recovery" admin submit recovery.json
 		keyforge $recover --proposal recovery.json`)
 }

@@ -129,8 +129,10 @@ func newAddTenantCommand() *cobra.Command {
 	isRotation := cmd.Flags().Bool("rotate", false, "add a second certificate; the first works until it is revoked")
 	return newActionCommand(cmd, func(arguments []string) ([]record.Action, error) {
 		party, err := readParty(arguments[0], arguments[1])
-		if *isRotation {
-			return []record.Action{&record.AddTenantKey{Party: party}}, err
+		if *isRotation && err == nil {
+			cmd.PrintErrln("note: once this is committed, the tenant cannot sign until it has run " +
+				"`keyforge spending-key enroll FILE` with the new certificate; it can start that early with --wait")
+			return []record.Action{&record.AddTenantKey{Party: party}}, nil
 		}
 		return []record.Action{&record.AddTenant{Party: party}}, err
 	})

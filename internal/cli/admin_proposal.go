@@ -172,8 +172,23 @@ func newSubmitProposalCommand() *cobra.Command {
 				return fmt.Errorf(`%s lacks %d of %d signatures: collect them with "keyforge admin approve"`, call.arguments[0],
 					missingCount, proposal.GetQuorum())
 			}
+			if isRecoveryProposal(proposal) {
+				return command.NewUsageError("%s authorizes a recovery: %s", call.arguments[0], recoveryInstruction)
+			}
 			return call.submitProposal(ctx, proposal)
 		})
+}
+
+const recoveryInstruction = `repeat the "keyforge referee recover" command that wrote this file`
+
+// isRecoveryProposal reports whether proposal is for replicas without a leader, which cannot commit a submission.
+func isRecoveryProposal(proposal *administration.Proposal) bool {
+	signed := proposal.Changes[0].GetSignedAction()
+	if signed == nil {
+		return false
+	}
+	_, isRecovery := signed.Action.(*record.RecoverReferee)
+	return isRecovery
 }
 
 func (c *adminInvocation) approveProposal(proposal *administration.Proposal) error {
@@ -220,6 +235,8 @@ func (c *adminInvocation) printProposal(proposal *administration.Proposal) error
 	nextStep := `Next: "keyforge admin submit".`
 	if missingCount > 0 {
 		nextStep = fmt.Sprintf(`Next: "keyforge admin approve", by %d more.`, missingCount)
+	} else if isRecoveryProposal(proposal) {
+		nextStep = "Next: " + recoveryInstruction + "."
 	}
 	_, err := fmt.Fprintf(c.stdout,
 		"Once submitted, the ledger of cluster %s records that the administrators\n  %s\nSigned by: %s. %s\n",

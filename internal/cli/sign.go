@@ -55,6 +55,9 @@ The signature follows RFC 8032 on ed25519, and BIP 340 on secp256k1. Keyforge ha
 so it cannot spend from an Ethereum address, or from a Bitcoin address older than Taproot.`,
 		Args: cobra.ExactArgs(1),
 	}, true, func(ctx context.Context, call *clientInvocation, credential crypto.Signer) error {
+		if strings.TrimSpace(messageText) == "" { // Usually an unset shell variable.
+			return command.NewUsageError("--message is empty; pass 0x to sign a message of zero bytes")
+		}
 		message, err := parseHexFlag("message", messageText)
 		if err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"crypto/ed25519"
 	"crypto/elliptic"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"time"
 
@@ -67,21 +68,48 @@ func newSpendingKeyCreateCommand() *cobra.Command {
 }
 
 func newSpendingKeyEnrollCommand() *cobra.Command {
-	return newAuthorizedCommand(&cobra.Command{
+	var shouldWait bool
+	cmd := newAuthorizedCommand(&cobra.Command{
 		Use:   "enroll FILE",
 		Short: "Make the key in FILE the tenant's spending key",
 		Long: `Make the key in FILE the tenant's spending key.
 
 That takes effect at once with the current key in --spending-key, or if the tenant has neither a vault nor a
-spending key. Otherwise the key is pending for the enrollment delay, seven days by default.`,
+spending key. Otherwise the key is pending for the enrollment delay, seven days by default.
+
+A new certificate of the tenant suspends signing until it enrolls the current key again. To keep that short,
+start this command with the new certificate, --wait and a long --timeout before the administrators submit it.`,
 		Args: cobra.ExactArgs(1),
 	}, false, func(ctx context.Context, call *clientInvocation, current crypto.Signer) error {
 		credential, err := identity.ReadSpendingKey(call.arguments[0])
 		if err != nil {
 			return err
 		}
+		if shouldWait {
+			if err := call.waitForAccess(ctx); err != nil {
+				return err
+			}
+		}
 		return call.printSpendingKeyStatus(call.client.EnrollSpendingKey(ctx, credential, current))
 	})
+	cmd.Flags().BoolVar(&shouldWait, "wait", false, "wait until the administrators have added the profile's certificate")
+	return cmd
+}
+
+// waitForAccess returns once the ledger lists the profile's certificate as a tenant's.
+func (c *clientInvocation) waitForAccess(ctx context.Context) error {
+	const pollInterval = 100 * time.Millisecond
+	_, err := c.client.GetSpendingKey(ctx)
+	if errors.Is(err, client.ErrAccessDenied) {
+		fmt.Fprintln(c.stderr, "waiting for the administrators to add this certificate")
+	}
+	for errors.Is(err, client.ErrAccessDenied) && ctx.Err() == nil {
+		time.Sleep(pollInterval)
+		if _, nextErr := c.client.GetSpendingKey(ctx); ctx.Err() == nil { // A timeout reports the last denial.
+			err = nextErr
+		}
+	}
+	return err
 }
 
 func newSpendingKeyStatusCommand() *cobra.Command {

@@ -154,10 +154,15 @@ func (c *Context) CheckAndPropose(command *ledger.Command, done func(index uint6
 
 // ConvertRejection turns a *ledger.Rejection into a refusal, and returns any other err unchanged.
 func ConvertRejection(err error) error {
-	if _, isRejection := errors.AsType[*ledger.Rejection](err); isRejection {
+	rejection, isRejection := errors.AsType[*ledger.Rejection](err)
+	switch {
+	case !isRejection:
+		return err
+	case errors.Is(err, ledger.ErrInvalid): // Users would read "invalid command" as an error in their command line.
+		return refusal.New(refusal.Rejected, "%s", rejection.Detail)
+	default:
 		return refusal.New(refusal.Rejected, "%v", err)
 	}
-	return err
 }
 
 // RequestReadBarrier emits the effect of that name.
