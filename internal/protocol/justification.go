@@ -213,12 +213,15 @@ func (d *Dealer) createJustification(
 		return nil, err
 	}
 	// pad * G equals the pad commitment of NewReceipt if the share matches the commitments, which pve.VerifyHinted checks
-	// below.
+	// below. Without that check, each pad must be the derived one, whose tag cannot convict the dealer.
 	var shares, pads []group.Scalar
 	for recipient := range recipients.All() {
 		share := d.polynomial.Evaluate(s.Group, int(recipient))
-		shares, pads = append(shares, share), append(pads, s.Group.NewScalar().Subtract(parsed.Ciphertexts[recipient-1],
-			share))
+		pad := s.Group.NewScalar().Subtract(parsed.Ciphertexts[recipient-1], share)
+		if !isSigned && !pad.Equal(d.pads[recipient-1]) {
+			return nil, fmt.Errorf("the dealing does not hold the dealer's share for member %d", recipient)
+		}
+		shares, pads = append(shares, share), append(pads, pad)
 	}
 	padCommitments := group.MultiplyBaseEach(s.Group, pads)
 	justification := &Justification{Receipt: s.tagPadCommitments(dealing.Header.Dealer, recipients, padCommitments)}

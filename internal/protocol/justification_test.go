@@ -74,6 +74,13 @@ func TestBatchVerificationNamesExactlyTheInvalidJustifications(t *testing.T) {
 	}
 }
 
+func TestDealerSignsNoReceiptForACorruptedShare(t *testing.T) {
+	s := protocoltest.NewCluster(7, 7, 5).NewSession(group.Ed25519)
+	_, err := s.Dealers[0].CreateUnsignedJustification(s.CorruptShares(1, 0b1000000, 1), 0b1100000,
+		protocoltest.NewRandom("unsigned"))
+	requireError(t, err, "share for member 7")
+}
+
 // A dealer that alters encrypted shares would like the tags of the true pads, with which no recipient can convict it.
 func TestHintedPadCommitmentsMustMatchTheDealing(t *testing.T) {
 	for _, curve := range protocoltest.Curves {
