@@ -195,3 +195,30 @@ func TestInvalidUnsignedJustificationEjectsNobodyAndIsNotTakenAgain(t *testing.T
 		t.Fatalf("the dealers sent %v unsigned justifications, expected %v", unsignedCounts, expected)
 	}
 }
+
+func TestSplitRecipientSetsAreRepairedBeforeTheDeadline(t *testing.T) {
+	t.Parallel()
+	cluster := protocoltest.NewCluster(31, 31, 21)
+	h, s := newHarness(t, cluster), cluster.NewSession(group.Ed25519)
+	faulty := protocol.NewIndexRange(10)
+	h.filter = func(e *envelope) {
+		rewriteAcknowledgements(s, e, faulty, func(member protocol.Index) protocol.IndexSet { return 1 << (9 + member) })
+		switch e.Message.(type) {
+		case *message.Endorsement:
+			dropFrom(s, e, faulty)
+		case *message.AcknowledgementSubmission:
+			if isSentBy(s, e, 1<<30) {
+				e.Delay = 40 * time.Millisecond
+			}
+		case *message.JustificationSubmission:
+			e.Delay = 40 * time.Millisecond
+			dropFrom(s, e, faulty)
+		}
+	}
+	h.requireKey(s, s.GetAllIndices()&^faulty)
+	const limit = dkg.MinGracePeriod + dkg.MinComplaintWindow + 20*linkDelay
+	proofCount := h.arbiter.Runner.GetStatistics().Justifications
+	if h.closeTime > limit || proofCount <= 21 {
+		t.Fatalf("closed after %v and %d justifications, expected at most %v and over 21", h.closeTime, proofCount, limit)
+	}
+}

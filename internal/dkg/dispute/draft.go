@@ -84,6 +84,9 @@ func (d *dispute) updateDraft(dealers protocol.IndexSet) bool {
 	if content == nil {
 		return false
 	}
+	if d.isDraftSufficient(dealers, content) {
+		return true
+	}
 	isNew := d.draft == nil || *d.draft.inputs != *inputs ||
 		len(d.draft.Dispute.ExcludedHeaders) != len(content.Dispute.ExcludedHeaders) && d.now < d.getProofCutoff()
 	if isNew {
@@ -97,6 +100,17 @@ func (d *dispute) updateDraft(dealers protocol.IndexSet) bool {
 		d.runner.config.Verifier.PrepareKey(d.session.Session, content, inputs)
 	}
 	return true
+}
+
+// isDraftSufficient reports whether the draft that is being signed is still valid, and better than starting again with
+// content. Otherwise faulty members could cause a new draft with each dealer that they accept, up to the deadline.
+func (d *dispute) isDraftSufficient(dealers protocol.IndexSet, content *protocol.KeyDraft) bool {
+	current := d.draft
+	if current == nil || !current.isVerifying || current.Qualified&^dealers != 0 || len(content.Dispute.Receipts) == 0 {
+		return false
+	}
+	return d.now > d.proofDeadline || current.Qualified == content.Qualified &&
+		len(current.Dispute.ExcludedHeaders) == len(content.Dispute.ExcludedHeaders)
 }
 
 // verifyDraft has the key built and signed, usually before the deadline. The key stays here until the draft is final.

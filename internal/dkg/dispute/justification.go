@@ -48,16 +48,27 @@ func (d *dispute) requestJustification(dealer protocol.Index, recipients protoco
 	}
 }
 
-// repeatJustifications is for justifications that exceed the size limit, because more than f members were unserved when
-// they were requested. Once at most f are, it asks the dealers for that one set, and reports whether it asked any.
+// repeatJustifications is for t or more justifications that exceed the size limit, because more than f members were
+// unserved when they were requested. Once at most f are, it asks the dealers for one set. If it has asked any, it
+// starts another evaluation and reports true.
 func (d *dispute) repeatJustifications(dealers protocol.IndexSet) (hasRequested bool) {
-	recipients := d.collectUnserved(dealers)
+	if dealers.Count() < int(d.session.Threshold) || d.session.IsReshare() || d.now >= d.abortTime {
+		return false
+	}
+	unserved := d.collectUnserved(dealers)
+	if _, receipts := d.trimDealers(dealers); d.session.FitsRecoveryLimit(receipts) ||
+		unserved.Count() > d.session.GetFaultLimit() {
+		return false
+	}
+	recipients := d.chooseRecipients(unserved)
 	for dealer := range dealers.All() {
-		state := &d.dealers[dealer-1]
-		if recipients.Count() <= d.session.GetFaultLimit() && d.findUnserved(state) != 0 && state.recipients != recipients {
+		if state := &d.dealers[dealer-1]; d.findUnserved(state) != 0 && state.recipients != recipients {
 			d.requestJustification(dealer, recipients)
 			hasRequested, d.proofDeadline = true, 0
 		}
+	}
+	if hasRequested {
+		d.evaluateRounds()
 	}
 	return hasRequested
 }
@@ -96,10 +107,13 @@ func (d *dispute) queueJustification(justification *protocol.Justification) {
 
 // verifyDueJustifications starts to verify the batch once it is full, has had a grace period, or can grow no further.
 func (d *dispute) verifyDueJustifications() {
-	checks := d.unverified
+	checks, dueTime := d.unverified, d.batchStartTime+d.getGracePeriod()
+	if d.batchStartTime <= d.getProofCutoff() {
+		dueTime = min(dueTime, d.getProofCutoff())
+	}
 	isAwaited := func(state dealerState) bool { return state.stage == stageRequested }
 	if len(checks) == 0 || len(checks) < JustificationBatchSize && slices.ContainsFunc(d.dealers, isAwaited) &&
-		!d.hasPassed(d.batchStartTime+d.getGracePeriod()) {
+		!d.hasPassed(dueTime) {
 		return
 	}
 	d.unverified = nil
@@ -113,13 +127,16 @@ func (d *dispute) verifyDueJustifications() {
 func (d *dispute) recordJustification(check *protocol.JustificationCheck) {
 	dealer := check.Justification.Receipt.Dealer
 	state := &d.dealers[dealer-1]
-	if check.Err == nil {
+	isCurrent := state.justification == check // A repeated request may have replaced it.
+	if isCurrent && check.Err == nil {
 		state.stage = stageJustified
-		return
+	} else if isCurrent {
+		state.justification = nil
 	}
-	if state.justification = nil; !check.Justification.IsSigned() {
-		d.runner.mustSign[d.session.GetDealer(dealer).SigningKey] = true
-		d.requestJustification(dealer, state.recipients)
+	if check.Err != nil && !check.Justification.IsSigned() {
+		if d.runner.mustSign[d.session.GetDealer(dealer).SigningKey] = true; isCurrent {
+			d.requestJustification(dealer, state.recipients)
+		}
 	} else if errors.Is(check.Err, protocol.ErrInvalidJustification) {
 		evidence := d.session.NewDealingEvidence(check.Dealing.Dealing)
 		evidence.Justification = check.Justification

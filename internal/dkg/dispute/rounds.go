@@ -102,7 +102,7 @@ func (d *dispute) evaluateRounds() {
 	if d.round == roundJustifying {
 		result = d.qualifyDealers()
 	}
-	if d.closeIfDecided(result) {
+	if d.repeatJustifications(result.expected) || d.closeIfDecided(result) {
 		return
 	}
 	d.updateDraft(result.expected)
@@ -127,8 +127,7 @@ func (d *dispute) closeIfDecided(result qualification) bool {
 			d.runner.closeDispute(d)
 			return true
 		}
-		if !isExpired && !isVerifying && d.repeatJustifications(result.qualified) {
-			d.evaluateRounds()
+		if d.repeatJustifications(result.qualified) {
 			return true
 		}
 	}

@@ -190,8 +190,10 @@ func TestThreeSitesCauseNoDispute(t *testing.T) {
 	for index, operator := range c.Genesis.Operators {
 		sites[operator.SigningKey] = index % 3
 	}
-	roundTrips := [3][3]time.Duration{{0, 70, 140}, {70, 0, 200}, {140, 200, 0}}
-	c.Intercept = func(m *refereetest.Message) { m.Delay += roundTrips[sites[m.From]][sites[m.To]] * time.Millisecond / 2 }
+	roundTrips := [3][3]int{{0, 70, 140}, {70, 0, 200}, {140, 200, 0}}
+	c.Intercept = func(m *refereetest.Message) {
+		m.Delay += time.Duration(roundTrips[sites[m.From]][sites[m.To]]) * time.Millisecond / 2
+	}
 	requireLatency(c, 40, time.Second, time.Second)
 	c.RequireEqual("the number of disputes", countDisputes(c), 0)
 	// Only a leader's first session lacks an estimate of the delay.
