@@ -15,6 +15,7 @@ import (
 )
 
 func TestTenantIsAddedByProposalAndRevoked(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	l, directory := newLifecycle(ctx, t, c), t.TempDir()
 	prefix, proposalPath := filepath.Join(directory, "acme"), filepath.Join(directory, "proposal.json")
@@ -48,7 +49,7 @@ func TestTenantIsAddedByProposalAndRevoked(t *testing.T) {
 }
 
 func TestAdministrationErrorsNameTheirCause(t *testing.T) {
-	t.Parallel()
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	l, directory := newLifecycle(ctx, t, c), t.TempDir()
 	protocoltest.Require(runProgram(ctx, programs.Keyforge, "operator", "init", "--name", "acme", "--failure-domain",

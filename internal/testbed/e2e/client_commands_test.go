@@ -43,6 +43,7 @@ func requireClientOutput(
 }
 
 func TestClientCommands(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx := newTestContext(t)
 	s := scenario.NewDefault()
 	s.Cluster.Operators, s.Adversaries = 32, []scenario.Adversary{{Behavior: "invalid-share", Operators: 1}}

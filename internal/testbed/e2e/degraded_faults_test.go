@@ -10,6 +10,7 @@ import (
 
 // A key needs two commits in sequence, so it takes at least two delays.
 func TestSlowDiskDelaysCommits(t *testing.T) {
+	acquireClusterSlot(t)
 	scenarioPath := filepath.Join(t.TempDir(), "scenario.json")
 	requireNoError(t, os.WriteFile(scenarioPath, []byte(`{"cluster": {"operators": 31},
 		"phases": [{"duration_s": 1}, {"duration_s": 0.1, "burst": 1}],

@@ -92,7 +92,7 @@ func (l *lifecycle) requireExportedKeys(keys []*client.Key) {
 }
 
 func TestDisasterRecoveryUnderLoadLosesNoAcknowledgedKey(t *testing.T) {
-	t.Parallel()
+	acquireClusterSlot(t)
 	ctx, c := startClusterWithPool(t, 33, scenario.Adversary{Behavior: cheat.InvalidShare, Operators: 1})
 	l, referees := newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleReferee)
 	maps.DeleteFunc(l.operators, func(name string, _ *cluster.Node) bool { return c.IsFixedCheater(name) })

@@ -17,6 +17,7 @@ import (
 )
 
 func TestFailedWriteOrSyncStopsItsNodeAndLosesNothing(t *testing.T) {
+	acquireClusterSlot(t)
 	faults := []struct {
 		name          string
 		inject        func(*os.Process) error
@@ -63,6 +64,7 @@ func corruptFiles(t *testing.T, pattern string) {
 }
 
 func TestCorruptFileStopsItsNodeAndLosesNothing(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	referee, operator := c.ListNodes(cluster.RoleReferee)[0], c.ListNodes(cluster.RoleOperator)[0]
 	runUnderLoad(t, ctx, c, func() {
@@ -95,6 +97,7 @@ func TestCorruptFileStopsItsNodeAndLosesNothing(t *testing.T) {
 }
 
 func TestDiskWatermarkRefusesCreatesButServesReads(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	key, err := c.Administrator.CreateKey(ctx, "issued", client.CreateOptions{})
 	requireNoError(t, err)

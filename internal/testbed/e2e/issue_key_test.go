@@ -52,6 +52,7 @@ func requireValidShares(t *testing.T, ctx context.Context, c *localcluster.Clust
 }
 
 func TestExportedSharesInterpolateWhileRefereeIsDown(t *testing.T) {
+	t.Parallel() // It is the longest test and mostly idle, so it waits for no slot.
 	ctx, c := startClusterWithPool(t, *poolSize)
 	groups := []group.Group{group.Ed25519Group, group.Secp256k1Group}
 	var keys []*client.Key
@@ -92,6 +93,7 @@ func TestExportedSharesInterpolateWhileRefereeIsDown(t *testing.T) {
 }
 
 func TestConcurrentAndRepeatedCreatesReturnOneKey(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx, c := startClusterWithPool(t, *poolSize)
 	keys := make([]*client.Key, 9)
 	var creates errgroup.Group
@@ -114,6 +116,7 @@ func TestConcurrentAndRepeatedCreatesReturnOneKey(t *testing.T) {
 }
 
 func TestTenKilledMembersAreToleratedAndElevenAreNot(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	victims := c.ListNodes(cluster.RoleOperator)[:11]
 	// Paused members cannot finish the session between its draw and their kill.
@@ -156,6 +159,7 @@ func TestTenKilledMembersAreToleratedAndElevenAreNot(t *testing.T) {
 }
 
 func TestKeyIsIssuedWithTenMembersKilledAfterTheDraw(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx, c := startClusterWithPool(t, *poolSize)
 	// The committee is unknown before the draw, so the whole pool is paused until the kill.
 	var resumptions []func() error
@@ -194,6 +198,7 @@ func TestKeyIsIssuedWithTenMembersKilledAfterTheDraw(t *testing.T) {
 }
 
 func TestInvalidShareEjectsItsDealer(t *testing.T) {
+	acquireClusterSlot(t)
 	// The pool must still fill a committee after the ejection.
 	operatorCount := max(*poolSize, 32)
 	// No committee includes the cheater with a probability below 1e-4.
@@ -208,6 +213,7 @@ func TestInvalidShareEjectsItsDealer(t *testing.T) {
 }
 
 func TestKeysSurviveKillsOfLeaderAndOfEveryProcess(t *testing.T) {
+	acquireClusterSlot(t)
 	result := runScenario(t, *poolSize,
 		`"phases": [{"duration_s": 5, "concurrency": 2, "retry_fraction": 0.3, "reads_per_s": 20, "verdict_reads_per_s": 5}],
 		"faults": [{"at_s": 1, "action": "kill", "target": "referee-leader", "duration_s": 1, "disk": "old"},

@@ -15,6 +15,7 @@ import (
 )
 
 func TestTransferLeaderFailsNoRequest(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	var load errgroup.Group
 	var isFinished atomic.Bool
@@ -40,6 +41,7 @@ func TestTransferLeaderFailsNoRequest(t *testing.T) {
 }
 
 func TestTwoReplicasRestartBesideADeadOne(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	referees := c.ListNodes(cluster.RoleReferee)
 	requireNoError(t, c.KillNodes(referees[:1]))

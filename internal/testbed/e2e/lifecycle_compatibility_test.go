@@ -34,6 +34,7 @@ const (
 )
 
 func TestDataDirectoriesOfFormat1StayUsable(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx, directory := newTestContext(t), t.TempDir()
 	extractArchive(t, directory)
 	var keys []*client.Key

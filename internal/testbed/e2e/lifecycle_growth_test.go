@@ -15,6 +15,7 @@ import (
 )
 
 func TestRecoveryDataIsDroppedOnceEveryAbsentMemberHasItsShare(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	l, absent := newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleOperator)[:3]
 	checkRecoveryCount := func(expected int) error {

@@ -62,6 +62,7 @@ func TestCertificateRenewalUnderLoadFailsNoRequest(t *testing.T) {
 func moveAddress(address string) string { return strings.Replace(address, "127.0.0.1", "127.0.0.2", 1) }
 
 func TestNodesAndClientsReachAReplacementAtANewAddress(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	l := newLifecycle(ctx, t, c)
 	first := protocoltest.Require(l.createKey(0))

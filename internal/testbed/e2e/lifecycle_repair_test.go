@@ -92,7 +92,7 @@ func TestSamplingFindsAnOperatorThatLostItsShares(t *testing.T) {
 }
 
 func TestStolenKeyFileIsRetiredAndItsShareSuperseded(t *testing.T) {
-	t.Parallel()
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	l, stolen := newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleOperator)[0]
 	key := protocoltest.Require(l.createKey(0))
@@ -118,7 +118,7 @@ func TestStolenKeyFileIsRetiredAndItsShareSuperseded(t *testing.T) {
 }
 
 func TestRetirementWaitsForAKeyUntilItIsExempt(t *testing.T) {
-	t.Parallel()
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	l, operators := newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleOperator)
 	first := protocoltest.Require(l.createKey(0))
@@ -139,7 +139,7 @@ func TestRetirementWaitsForAKeyUntilItIsExempt(t *testing.T) {
 }
 
 func TestOneOperatorCannotRedrawACommitteeWithoutLimit(t *testing.T) {
-	t.Parallel()
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	l, rotating := newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleOperator)[0]
 	key := protocoltest.Require(l.createKey(0))

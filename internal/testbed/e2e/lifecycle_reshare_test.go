@@ -30,7 +30,7 @@ import (
 )
 
 func TestDealerThatResharesAWrongConstantIsEjected(t *testing.T) {
-	t.Parallel()
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t, scenario.Adversary{Behavior: cheat.WrongConstant, Operators: 1})
 	l := newLifecycle(ctx, t, c)
 	key := protocoltest.Require(l.createKey(0))
@@ -84,7 +84,7 @@ func (r *dealRequester) HandleMessage(_ signature.PublicKey, received message.Me
 func (*dealRequester) HandleDisconnect(signature.PublicKey) {}
 
 func TestHoldersRefuseAnUnauthorizedReshare(t *testing.T) {
-	t.Parallel()
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	l, referees := newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleReferee)
 	key := protocoltest.Require(l.createKey(0))

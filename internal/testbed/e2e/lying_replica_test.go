@@ -10,6 +10,7 @@ import (
 
 // With seed 2 the lying replica leads from the start, so the clients prefer it.
 func TestClientsRefuseTheKeysOfALyingReplica(t *testing.T) {
+	acquireClusterSlot(t)
 	scenarioPath := filepath.Join(t.TempDir(), "scenario.json")
 	requireNoError(t, os.WriteFile(scenarioPath, []byte(`{"seed": 2, "cluster": {"operators": 31}, "tenants": {"count": 4},
 		"phases": [{"duration_s": 3, "creates_per_s": 5, "arrival": "uniform", "reads_per_s": 10}],

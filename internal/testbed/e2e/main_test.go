@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
@@ -63,6 +64,17 @@ func installPrograms(directory string) error {
 	}
 	return errors.Join(os.WriteFile(programs.Keyforge, executable, 0o700), os.Link(programs.Keyforge, programs.Testbed),
 		os.Setenv("GORACE", "halt_on_error=1 atexit_sleep_ms=0"))
+}
+
+// clusterSlots limits the number of concurrent clusters, each of which has about 40 processes.
+var clusterSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/8))
+
+// acquireClusterSlot marks t as parallel, and holds one of clusterSlots until its cluster has stopped.
+// A test that calls t.Setenv cannot use it.
+func acquireClusterSlot(t *testing.T) {
+	t.Parallel()
+	clusterSlots <- struct{}{}
+	t.Cleanup(func() { <-clusterSlots })
 }
 
 func newTestContext(t *testing.T) context.Context {

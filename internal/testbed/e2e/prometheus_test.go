@@ -52,6 +52,7 @@ func TestEachAlertLinksToItsRunbook(t *testing.T) {
 }
 
 func TestAlertsAndRunbooksNameOnlyExportedMetrics(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	_, err := c.Administrator.CreateKey(ctx, "vault", client.CreateOptions{})
 	requireNoError(t, err)

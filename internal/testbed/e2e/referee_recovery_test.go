@@ -50,6 +50,7 @@ func requireServiceResumes(t *testing.T, ctx context.Context, c *localcluster.Cl
 }
 
 func TestRecoverStartsReplicasWithoutADeadPeer(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	key, err := c.Administrator.CreateKey(ctx, "vault", client.CreateOptions{})
 	requireNoError(t, err)
@@ -63,6 +64,7 @@ func TestRecoverStartsReplicasWithoutADeadPeer(t *testing.T) {
 }
 
 func TestBackupRestoresARefereeThatLostEveryDisk(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	key, err := c.Administrator.CreateKey(ctx, "vault", client.CreateOptions{})
 	requireNoError(t, err)
@@ -97,6 +99,7 @@ func TestBackupRestoresARefereeThatLostEveryDisk(t *testing.T) {
 }
 
 func TestStaleBackupNamesTheKeysThatItLacks(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	l, referees := newLifecycle(ctx, t, c), c.ListNodes(cluster.RoleReferee)
 	unchanged, reshared := protocoltest.Require(l.createKey(0)), protocoltest.Require(l.createKey(1))
@@ -159,6 +162,7 @@ func TestStaleBackupNamesTheKeysThatItLacks(t *testing.T) {
 }
 
 func TestCorruptStoreStopsItsReplicaAndLosesNothing(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	key, err := c.Administrator.CreateKey(ctx, "vault", client.CreateOptions{})
 	requireNoError(t, err)

@@ -6,6 +6,7 @@ import "testing"
 
 // The audit lists the verdict through the SDK, and verifies its evidence file and the ledger export.
 func TestCheatersStopNoSignatureAndAnInvalidPartialEjects(t *testing.T) {
+	acquireClusterSlot(t)
 	result := runScenario(t, 33, `"phases": [{"duration_s": 4, "burst": 2, "signature_concurrency": 2}],
 		"adversaries": [{"behavior": "invalid-partial", "operators": 2}, {"behavior": "delay-signing", "operators": 8},
 		{"behavior": "cheat-signing", "coordinators": 1}]`)

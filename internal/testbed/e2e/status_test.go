@@ -16,6 +16,7 @@ import (
 )
 
 func TestStatusNamesAnOperatorThatDealsLate(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	slow := c.ListNodes(cluster.RoleOperator)[0]
 	for number := range 3 {

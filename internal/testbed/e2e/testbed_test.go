@@ -24,6 +24,7 @@ import (
 )
 
 func TestBenchPrintsSummaryLast(t *testing.T) {
+	acquireClusterSlot(t)
 	output, err := runProgram(newTestContext(t), programs.Testbed, "bench", "--operators", "31", "--concurrency", "2",
 		"--warmup", "100ms", "--duration", "3s", "--report", filepath.Join(t.TempDir(), "report.json"))
 	if err != nil || !regexp.MustCompile(`\nkeys_per_hour=[1-9]\d* p99_ms=[1-9]\d* cpu_ms_per_key=[1-9][\d.]*\n$`).Match(
@@ -33,6 +34,7 @@ func TestBenchPrintsSummaryLast(t *testing.T) {
 }
 
 func TestScenarioResharesItsKeys(t *testing.T) {
+	acquireClusterSlot(t)
 	scenarioPath := filepath.Join(t.TempDir(), "scenario.json")
 	requireNoError(t, os.WriteFile(scenarioPath,
 		[]byte(`{"cluster": {"operators": 40}, "expect": {"keys_issued": {"min": 2}, "keys_not_issued": {"max": 0}},
@@ -44,6 +46,7 @@ func TestScenarioResharesItsKeys(t *testing.T) {
 }
 
 func TestLoadAndShareAuditOfRunningCluster(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	scenarioPath := filepath.Join(t.TempDir(), "scenario.json")
 	requireNoError(t, os.WriteFile(scenarioPath, []byte(`{"phases": [{"duration_s": 0.2, "burst": 2}]}`), 0o600))
@@ -68,6 +71,7 @@ func TestLoadAndShareAuditOfRunningCluster(t *testing.T) {
 }
 
 func TestDemoConvictsCheater(t *testing.T) {
+	acquireClusterSlot(t)
 	output, err := runProgram(newTestContext(t), programs.Testbed, "demo")
 	if err != nil || !strings.Contains(string(output), "The altered file is refused") {
 		t.Fatalf("output %s, error %v", output, err)
@@ -93,6 +97,7 @@ func (e plantedExporter) ExportLedger(ctx context.Context, output io.Writer) err
 }
 
 func TestLedgerAuditDetectsPlantedBugs(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t, scenario.Adversary{Behavior: cheat.MalformedDealing, Operators: 1})
 	requireNoError(t, c.UpdatePlan(func(plan *cheat.Plan) { plan.StartTime = time.Now() }))
 	key, err := c.Administrator.CreateKey(ctx, "vault", client.CreateOptions{})

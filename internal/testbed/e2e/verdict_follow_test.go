@@ -21,6 +21,7 @@ import (
 )
 
 func TestVerdictFollowSurvivesRefereeRestartAndResumes(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx, s := newTestContext(t), scenario.NewDefault()
 	adversary := scenario.Adversary{Behavior: cheat.InvalidShare, Operators: 1, Start: 3600}
 	s.Cluster.Operators, s.Adversaries = 33, []scenario.Adversary{adversary, adversary}
