@@ -20,13 +20,9 @@ const (
 // maxPendingProposalBytes bounds the commands that are proposed but not yet applied.
 const maxPendingProposalBytes = 64 << 20
 
-// A batch of proposals costs all replicas together 36 messages, ten syncs and a certified checkpoint, whatever its
-// size. The next one therefore waits, and longer as the load grows. See journal/referee-load.md.
-const (
-	minProposalInterval, maxProposalInterval = 10 * time.Millisecond, 40 * time.Millisecond
-	// intervalPerProposal applies to each proposal of the last proposalRateWindow, so a burst causes no longer wait.
-	intervalPerProposal, proposalRateWindow = 20 * time.Microsecond, time.Second
-)
+// minProposalInterval separates two batches of proposals. Each batch costs all replicas together 16
+// messages and five syncs, whatever its size. See journal/referee-load.md.
+const minProposalInterval = 10 * time.Millisecond
 
 type proposal struct {
 	data []byte
@@ -39,17 +35,6 @@ type proposalQueue struct {
 	// submittedCount is the length of the prefix of pending that Raft has received.
 	submittedCount int
 	byteCount      int
-	// windowCount proposals were submitted since windowStart. interval follows from the window before.
-	windowCount           int
-	windowStart, interval time.Duration
-}
-
-func (q *proposalQueue) countProposals(count int, now time.Duration) {
-	if elapsed := now - q.windowStart; elapsed >= proposalRateWindow {
-		q.interval = time.Duration(q.windowCount) * intervalPerProposal / (elapsed / proposalRateWindow)
-		q.windowStart, q.windowCount = now, 0
-	}
-	q.windowCount += count
 }
 
 // Propose replicates command. Unless it returns an error, it calls done once: with the
@@ -76,7 +61,7 @@ func (n *Node) enqueueProposal(data []byte, done func(any, error)) {
 	}
 }
 
-// submitProposals passes the new proposals to Raft as one batch. It waits for the proposal interval
+// submitProposals passes the new proposals to Raft as one batch. It waits for minProposalInterval
 // and for the log write in progress, so batches grow with the load. Raft would drop a batch during a handover.
 func (n *Node) submitProposals() {
 	q := &n.proposals
@@ -84,8 +69,7 @@ func (n *Node) submitProposals() {
 		n.raft.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
-	q.countProposals(len(q.pending)-q.submittedCount, n.config.Loop.Now())
-	n.proposalTimer = n.config.Loop.Schedule(min(max(q.interval, minProposalInterval), maxProposalInterval), func() {
+	n.proposalTimer = n.config.Loop.Schedule(minProposalInterval, func() {
 		n.proposalTimer = nil
 		n.advanceRaft()
 	})
