@@ -68,17 +68,24 @@ func checkVerifications(i *record.Issue, view *View, session *Session) error {
 		}
 		return nil
 	}
-	descriptor, err := view.GetDescriptor(session)
+	digest, err := view.computeVerificationDigest(i, session)
 	if err != nil {
 		return err
 	}
-	vrfKey := view.GetAuthorityAt(session.OpenIndex).VRFKey
-	digest := protocol.ComputeVerificationDigest(descriptor.ComputeContext(), vrfKey, &i.Key)
 	err = view.GetAuthority().VerifyReplicaApprovals(protocol.VerificationQuorum, digest, i.Verifications)
 	if err != nil {
 		return newRejection(ErrInvalid, "verifications of session %s: %v", i.SessionID, err)
 	}
 	return nil
+}
+
+func (v *View) computeVerificationDigest(i *record.Issue, session *Session) (protocol.Digest, error) {
+	descriptor, err := v.GetDescriptor(session)
+	if err != nil {
+		return protocol.Digest{}, err
+	}
+	vrfKey := v.GetAuthorityAt(session.OpenIndex).VRFKey
+	return protocol.ComputeVerificationDigest(descriptor.ComputeContext(), vrfKey, &i.Key), nil
 }
 
 func checkDealers(i *record.Issue, view *View, session *closingSession) error {

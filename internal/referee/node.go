@@ -105,6 +105,7 @@ func NewNode(options Options) (*Node, error) {
 		ID: getReplicaID(config.ReplicaIndex), GenesisDigest: genesis.ComputeDigest(), StateMachine: (*replicatedLedger)(n),
 		Loop: options.Loop, Storage: options.Storage, Random: options.Random, Logger: options.Logger,
 		Limits: options.ReplicationLimits, OnLeadershipChange: n.handleLeadershipChange, OnFailure: n.stopOnError,
+		OnAppend: n.verifyInAdvance,
 		Send: func(to replication.ReplicaID, payload []byte) {
 			n.sender.Send(genesis.Referees[to-1].Key, &message.Replication{Payload: payload})
 		},

@@ -104,6 +104,19 @@ func (m *replicatedLedger) CheckSuccessor(state kv.Reader) error {
 	return nil
 }
 
+// verifyInAdvance uses other cores while Raft replicates commands.
+func (n *Node) verifyInAdvance(commands [][]byte) {
+	const commandsPerTask = 8
+	view := n.GetView()
+	for chunk := range slices.Chunk(commands, commandsPerTask) {
+		n.options.Loop.Offload(func() {
+			for _, command := range chunk {
+				view.VerifyInAdvance(command)
+			}
+		}, func() {})
+	}
+}
+
 // Apply implements replication.StateMachine.
 func (m *replicatedLedger) Apply(batch kv.ReadWriter, command []byte) (any, error) {
 	result, err := m.ledger.Apply(batch, command)

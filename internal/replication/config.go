@@ -91,6 +91,8 @@ type Config struct {
 	// OnLeadershipChange is called whenever the Leadership changes. When the local replica
 	// loses leadership, it is called before the outstanding proposals fail.
 	OnLeadershipChange func(Leadership)
+	// OnAppend, if set, receives the commands that enter the local log. They may never commit.
+	OnAppend func(commands [][]byte)
 	// OnFailure is called once, when a storage or Apply error has stopped the node for
 	// good. The process must exit.
 	OnFailure func(error)

@@ -82,6 +82,18 @@ func (n *Node) submitProposals() {
 	n.stepRaft(batch)
 }
 
+func (n *Node) announceCommands(entries []*raftpb.Entry) {
+	var commands [][]byte
+	for _, e := range entries {
+		if data := e.GetData(); len(data) > 0 && data[0] == entryCommand {
+			commands = append(commands, data[1:])
+		}
+	}
+	if len(commands) > 0 && n.config.OnAppend != nil {
+		n.config.OnAppend(commands)
+	}
+}
+
 // applyEntries ends a batch at each index whose snapshot a peer awaits.
 func (n *Node) applyEntries(entries []*raftpb.Entry) {
 	start := 0

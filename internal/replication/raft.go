@@ -125,6 +125,7 @@ func (n *Node) processReady(ready raft.Ready, mayContinue bool) {
 	if len(ready.Entries) > 0 {
 		entries := convertFromRaftEntries(ready.Entries)
 		n.observeRejoins(entries)
+		n.announceCommands(ready.Entries)
 		n.log.appendEntries(ready.Entries[0].GetIndex(), entries)
 	}
 	node := n.raft

@@ -30,6 +30,9 @@ func expandKey(key PublicKey) *ed25519.ExpandedPublicKey {
 
 // Verify reports whether s is a valid ZIP 215 signature of digest by key.
 func Verify(key PublicKey, digest [32]byte, s Signature) bool {
+	if validSignatures.containsInput(s[:], batchEntry{key, digest, s}) {
+		return true
+	}
 	expanded := expandKey(key)
 	return expanded != nil && ed25519.VerifyExpandedWithOptions(expanded, digest[:], s[:], zip215Options)
 }

@@ -20,7 +20,14 @@ func (k *PrivateKey) ProveVRF(input []byte) VRFProof {
 
 // VerifyVRF reports whether proof is valid for key and input.
 func VerifyVRF(key PublicKey, input []byte, proof VRFProof) bool {
+	arguments := vrfInput{key, string(input), proof}
+	if validVRFProofs.containsInput(proof[:], arguments) {
+		return true
+	}
 	valid, _ := ecvrf.Verify(key[:], proof[:], input)
+	if valid {
+		validVRFProofs.getSlot(proof[:]).Store(&arguments)
+	}
 	return valid
 }
 

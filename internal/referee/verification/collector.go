@@ -273,9 +273,24 @@ func (c *collector) handleResponse(from machine.Peer, response *message.KeyVerif
 			response.DraftDigest != known.DraftDigest {
 			continue
 		}
-		if s.responses[from.Index] = response; s.round != nil {
-			c.advanceRound(s)
-		}
+		c.addResponse(s, from.Index, response)
+	}
+}
+
+// addResponse verifies the signature of an awaited replica's first response outside the loop.
+func (c *collector) addResponse(s *collection, replica int, response *message.KeyVerification) {
+	r, isFirst := s.round, s.responses[replica] == nil
+	switch s.responses[replica] = response; {
+	case r == nil:
+	case isFirst && r.key != nil && r.signers[replica] == signerAwaited:
+		key, digest := c.GetView().GetAuthority().Referees[replica].Key, r.signedDigest
+		c.Offload(func() { signature.VerifyInAdvance(key, digest, response.Signature) }, func() {
+			if s.round == r {
+				c.advanceRound(s)
+			}
+		})
+	default:
+		c.advanceRound(s)
 	}
 }
 

@@ -1,0 +1,32 @@
+package ledger
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+// VerifyInAdvance fills the caches of package signature for a command that Raft has not committed yet, so that the
+// serial Apply finds its proofs verified. It changes no result, even if the view is out of date by then.
+func (v *View) VerifyInAdvance(encoded []byte) {
+	var command Command
+	if !v.HasVersion3Rules() || wire.Decode(encoded, &command) != nil {
+		return
+	}
+	switch body := command.Body.(type) {
+	case *record.Open:
+		_ = body.VerifyDraw(v)
+	case *record.Issue:
+		session, err := v.FindSession(body.SessionID)
+		if err != nil {
+			return
+		}
+		digest, err := v.computeVerificationDigest(body, session)
+		for _, approval := range body.Verifications {
+			if err == nil && approval.Signer < protocol.RefereeCount {
+				signature.VerifyInAdvance(v.GetAuthority().Referees[approval.Signer].Key, digest, approval.Signature)
+			}
+		}
+	}
+}

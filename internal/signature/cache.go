@@ -1,0 +1,38 @@
+package signature
+
+import (
+	"encoding/binary"
+	"sync/atomic"
+)
+
+// resultCache is a direct-mapped set of inputs that have passed verification. It lets a replica verify on any core
+// what its event loop will ask for. See journal/referee-load.md.
+type resultCache[T comparable] [1 << 12]atomic.Pointer[T]
+
+// getSlot takes a signature or proof, whose first bytes are pseudorandom.
+func (c *resultCache[T]) getSlot(proof []byte) *atomic.Pointer[T] {
+	return &c[int(binary.LittleEndian.Uint16(proof))%len(c)]
+}
+
+func (c *resultCache[T]) containsInput(proof []byte, input T) bool {
+	cached := c.getSlot(proof).Load()
+	return cached != nil && *cached == input
+}
+
+type vrfInput struct {
+	key   PublicKey
+	input string
+	proof VRFProof
+}
+
+var (
+	validSignatures resultCache[batchEntry]
+	validVRFProofs  resultCache[vrfInput]
+)
+
+// VerifyInAdvance makes a call of Verify with the same arguments fast, if it follows soon and s is valid.
+func VerifyInAdvance(key PublicKey, digest [32]byte, s Signature) {
+	if Verify(key, digest, s) {
+		validSignatures.getSlot(s[:]).Store(&batchEntry{key, digest, s})
+	}
+}

@@ -1,0 +1,36 @@
+package signature_test
+
+import (
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+func TestCachedResultsCoverOnlyIdenticalInputs(t *testing.T) {
+	signer, otherKey := protocoltest.NewKey("signer"), protocoltest.NewKey("other").GetPublicKey()
+	key, digest, otherDigest := signer.GetPublicKey(), [32]byte{1}, [32]byte{2}
+	signed, proof := signer.Sign(digest), signer.ProveVRF(digest[:])
+	changed, changedProof := signed, proof
+	changed[40]++
+	changedProof[40]++
+	for range 2 {
+		signature.VerifyInAdvance(key, digest, signed)
+		signature.VerifyInAdvance(key, digest, changed)
+		if !signature.Verify(key, digest, signed) || !signature.VerifyVRF(key, digest[:], proof) {
+			t.Error("a valid signature or proof is refused")
+		}
+		if signature.Verify(key, digest, changed) || signature.Verify(otherKey, digest, signed) ||
+			signature.Verify(key, otherDigest, signed) {
+			t.Error("an invalid signature is accepted")
+		}
+		if signature.VerifyVRF(otherKey, digest[:], proof) || signature.VerifyVRF(key, otherDigest[:], proof) {
+			t.Error("a proof is accepted for another key or input")
+		}
+		for range 2 {
+			if signature.VerifyVRF(key, digest[:], changedProof) {
+				t.Error("an invalid proof is accepted")
+			}
+		}
+	}
+}
