@@ -34,6 +34,9 @@ func (e *DelayEstimator) AddSample(sample time.Duration) {
 // GetMean returns the moving average.
 func (e *DelayEstimator) GetMean() time.Duration { return e.mean }
 
+// GetLowEstimate returns a delay that occasional long samples do not raise.
+func (e *DelayEstimator) GetLowEstimate() time.Duration { return e.mean - e.deviation }
+
 // GetUpperBound returns a delay that few samples exceed.
 func (e *DelayEstimator) GetUpperBound() time.Duration { return e.mean + 4*e.deviation }
 

@@ -224,6 +224,12 @@ func (n *Node) isSlower(latency, reference time.Duration) bool {
 	return latency > 2*reference+n.computeTolerance()
 }
 
+// IsDistant reports whether a peer is much farther from the local replica than a quorum is.
+func (n *Node) IsDistant(id ReplicaID) bool {
+	p := n.getPeer(id)
+	return p != nil && n.isMoreDistant(p.health.roundTrips.minimum, n.computeBaseRoundTrip())
+}
+
 // isMoreDistant needs less margin than isSlower, because a minimum has no noise. A key takes three such round trips.
 func (n *Node) isMoreDistant(baseRoundTrip, reference time.Duration) bool {
 	return baseRoundTrip > reference+reference/4+n.computeTolerance()

@@ -20,8 +20,8 @@ const (
 	// connected and may not have its operators' links yet.
 	stallPenalty = 10 * time.Second
 	workerWarmUp = time.Second
-	// A worker is distant if even its fastest session took distanceMargin longer than the recent mean of all. Load or
-	// faults on the others raise that mean, so it needs no trial sessions. See journal/wide-area.md.
+	// A worker is distant if even its fastest session took distanceMargin longer than recent ones usually do. Load
+	// or faults on the others raise that duration, so it needs no trial sessions. See journal/wide-area.md.
 	distanceMargin = 20 * time.Millisecond
 )
 
@@ -77,17 +77,28 @@ func (p *workerPool) findWorker(key signature.PublicKey) *worker {
 	return nil
 }
 
+// computeUsualDuration is at least the shortest duration, so the nearest worker is never distant.
+func (p *workerPool) computeUsualDuration() (shortest time.Duration) {
+	for _, w := range p.workers {
+		if w.isConnected && w.minDuration > 0 {
+			shortest = min(cmp.Or(shortest, w.minDuration), w.minDuration)
+		}
+	}
+	return max(shortest, p.sessionDuration.GetLowEstimate())
+}
+
 // chooseWorker prefers a candidate that has not stalled, then one that has warmed up, then a near one, then the least
 // loaded, then the least recently used. It returns nil if none is connected.
 func (p *workerPool) chooseWorker(now time.Duration, isCandidate func(*worker) bool) (best *worker) {
 	var bestRank [3]uint64
+	usualDuration := p.computeUsualDuration()
 	for _, w := range p.workers {
 		rank := [3]uint64{1: uint64(w.sessionCount), 2: w.lastAssignment}
 		if now < w.penaltyDeadline {
 			rank[0] = 3
 		} else if now < w.warmUpDeadline {
 			rank[0] = 2
-		} else if w.minDuration > p.sessionDuration.GetMean()+distanceMargin {
+		} else if w.minDuration > usualDuration+distanceMargin {
 			rank[0] = 1
 		}
 		if w.isConnected && isCandidate(w) && (best == nil || slices.Compare(rank[:], bestRank[:]) < 0) {

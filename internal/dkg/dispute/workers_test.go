@@ -13,11 +13,11 @@ func TestDistantWorkerGetsSessionsOnlyWhileTheOthersAreAsSlow(t *testing.T) {
 		w.isConnected = true
 	}
 	var now time.Duration
-	runSessions := func(milliseconds ...time.Duration) (counts [3]int) {
+	runSessions := func(milliseconds ...int) (counts [3]int) {
 		for range 100 {
 			w := pool.chooseWorker(now, func(*worker) bool { return true })
 			current := pool.newAssignment(w, now)
-			now += milliseconds[w.index] * time.Millisecond
+			now += time.Duration(milliseconds[w.index]) * time.Millisecond
 			pool.finishAssignments(assignmentList{current}, now)
 			counts[w.index]++
 		}

@@ -58,6 +58,8 @@ type Host interface {
 	IsDiskLow() bool
 	// IsReplicaImpaired reports whether the replica at index serves worse than its peers, and should get no work.
 	IsReplicaImpaired(index int) bool
+	// IsReplicaDistant reports whether the replica at index is much farther away than a quorum.
+	IsReplicaDistant(index int) bool
 }
 
 // Context gives state machines their inputs and collects their effects. It implements eventloop.Loop and

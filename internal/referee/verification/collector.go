@@ -134,8 +134,12 @@ func (c *collector) chooseEarlyVerifier(session *protocol.Session, draft *protoc
 		return nil
 	}
 	s := c.getCollection(session, draft)
-	if !s.hasEarlyVerifier || !c.replicas.isReliable(s.earlyVerifier) {
-		s.earlyVerifier, s.hasEarlyVerifier = c.replicas.chooseReplica(func(int) bool { return true })
+	for _, acceptsDistant := range []bool{false, true} {
+		if !s.hasEarlyVerifier || !c.replicas.isReliable(s.earlyVerifier) {
+			s.earlyVerifier, s.hasEarlyVerifier = c.replicas.chooseReplica(func(replica int) bool {
+				return acceptsDistant || !c.IsReplicaDistant(replica)
+			})
+		}
 	}
 	if !s.hasEarlyVerifier {
 		return nil
