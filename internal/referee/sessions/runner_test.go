@@ -1,6 +1,7 @@
 package sessions_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/referee"
 	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
 )
 
@@ -90,4 +92,17 @@ func TestOnlyTheLeaderAssignsDisputes(t *testing.T) {
 		&message.DisputeAssignment{Signed: refereetest.ListSent[*message.Assignment](c)[0].Signed})
 	c.Loop.Advance(time.Second)
 	c.RequireEqual("the number of disputes", countDisputes(c), 0)
+}
+
+func TestLeaderIgnoresTheResultOfAnUnassignedReplica(t *testing.T) {
+	c := startCluster(t)
+	dropAnswers := delayAnswers(c, silent)
+	c.Intercept = func(m *refereetest.Message) {
+		if dropAnswers(m); refereetest.HasType[*message.DisputeResult](m) {
+			other := slices.IndexFunc(c.Followers, func(n *referee.Node) bool { return n.GetIdentityKey() != m.From })
+			m.From = c.Followers[other].GetIdentityKey()
+		}
+	}
+	offerLoad(c, 2, 0)
+	c.RequireEqual("the leader's number of disputes", c.GetMetric(c.Leader, "referee_disputes_total"), 2)
 }
