@@ -27,7 +27,7 @@ run_workload() {
 	case $name in
 	ed25519) run_bench --concurrency "${concurrency:-256}" ;;
 	secp256k1) run_bench --concurrency "${concurrency:-128}" --curve secp256k1 ;;
-	silent | flood | late | withhold-answer | worst-delay)
+	silent | flood | late | withhold-answer | worst-delay | worst-cost)
 		run_bench --concurrency "${concurrency:-40}" --faulty-per-committee 10 --fault-mode "$name"
 		;;
 	reads) run_bench --concurrency "${concurrency:-256}" --reads-per-second 20000 ;;

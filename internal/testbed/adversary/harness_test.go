@@ -131,7 +131,10 @@ func (h *harness) GetTime() time.Time            { return time.Unix(1, 0).Add(h.
 func (h *harness) ReportEvent(event cheat.Event) { h.events = append(h.events, event) }
 
 func (h *harness) LoadKeys(name string) (*identity.KeyFile, error) {
-	if !slices.ContainsFunc(h.plan.Groups, func(group cheat.Group) bool { return slices.Contains(group.Nodes, name) }) {
+	if !slices.ContainsFunc(h.plan.Groups, func(group cheat.Group) bool {
+		return slices.Contains(group.Nodes, name) ||
+			group.PerCommittee > 0 && slices.Contains(h.listReporters(cheat.StageInjected), name)
+	}) {
 		h.t.Errorf("a cheater loaded the keys of the honest node %s", name)
 	}
 	keys := &identity.KeyFile{SigningKey: protocoltest.NewKey(name)}

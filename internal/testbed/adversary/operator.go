@@ -20,6 +20,8 @@ type operator struct {
 	sessions *simplelru.LRU[protocol.SessionID, *operatorSession]
 	// peers lists the connected nodes, for the garbage behavior.
 	peers []signature.PublicKey
+	// delayVariants holds the strategies of worst-delay and worst-cost.
+	delayVariants map[cheat.Behavior][]delayParameters
 }
 
 // operatorSession is the state of a session in which the operator cheats.
@@ -33,7 +35,7 @@ type operatorSession struct {
 	victims protocol.IndexSet
 	// constants holds those of the dealings that the leader has served.
 	constants constantTerms
-	// delay is set for the worst-delay behavior.
+	// delay is set for worst-delay and worst-cost.
 	delay *delayStrategy
 }
 
@@ -41,7 +43,7 @@ type operatorSession struct {
 func NewOperator(options Options) Interceptor {
 	// Fails only for a size below 1.
 	sessions, _ := simplelru.NewLRU[protocol.SessionID, *operatorSession](maxTrackedSessions, nil)
-	return newSigner(&operator{cheater: newCheater(options), sessions: sessions})
+	return newSigner(&operator{cheater: newCheater(options), sessions: sessions, delayVariants: delayVariants})
 }
 
 // WrapHandler implements Interceptor.
@@ -60,7 +62,7 @@ func (o *operator) openSession(descriptor *protocol.Descriptor) *operatorSession
 	if plan := o.planSession(descriptor); plan != nil && plan.groups[o.key] != nil {
 		s = &operatorSession{sessionPlan: plan, group: plan.groups[o.key], dealer: protocol.FindIndex(plan.GetDealers(),
 			o.key)}
-		if s.group.Behavior == cheat.WorstDelay {
+		if o.delayVariants[s.group.Behavior] != nil {
 			s.delay = newDelayStrategy(o, s)
 		}
 	}
@@ -114,7 +116,7 @@ func (o *operator) HandleMessage(from signature.PublicKey, received message.Mess
 // admitProposal reports whether the honest node may answer a coordinator's proposal.
 func (o *operator) admitProposal(s *operatorSession, coordinator signature.PublicKey) bool {
 	switch s.group.Behavior {
-	case cheat.Silent, cheat.WorstDelay:
+	case cheat.Silent:
 		return false
 	case cheat.FalseAccusation, cheat.AccusationFlood, cheat.WithholdAnswer, cheat.InvalidJustification, cheat.BiasKey:
 		// These cheats take place in a dispute.
@@ -139,8 +141,8 @@ func (o *operator) rewriteUpdate(s *operatorSession, runner signature.PublicKey,
 	case cheat.Silent:
 		o.reportStage(s, cheat.StageInjected)
 		return false
-	case cheat.WorstDelay:
-		s.delay.observeUpdate(update)
+	case cheat.WorstDelay, cheat.WorstCost:
+		s.delay.observeUpdate(runner, update)
 	case cheat.AccusationFlood:
 		o.reportStage(s, cheat.StageInjected)
 		update.Held &^= s.honestDealers // Unlike a removed dealing, this keeps the combination check valid.

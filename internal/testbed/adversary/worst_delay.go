@@ -6,76 +6,157 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )
 
-const (
-	// maxMemberWait is the longest time that a coordinator under load waits for a member.
-	maxMemberWait = 3 * time.Second
-	// acknowledgerCount is the number of colluders that acknowledge in turn. The others deal in turn.
-	acknowledgerCount = 5
-	// windowsPerAcknowledgement is the interval between two acknowledgements, in complaint windows.
-	windowsPerAcknowledgement = 4
-)
+// withheld is the delay of an answer that is not sent.
+const withheld = time.Hour
 
-// delayStrategy is one member's part of the worst-delay behavior in one session. The colluders answer only when the
-// session would otherwise continue without them, and in turn, so that every timer that an answer restarts runs again.
-// Each sends a replica some answer, so none counts as absent. journal/worst-delay.md has the reasoning.
+// delayParameters select one strategy of worst-delay or worst-cost. See journal/worst-delay.md.
+type delayParameters struct {
+	// dealingDelay applies to a coordinator's request, and lateDealingDelay to a runner's.
+	dealingDelay, lateDealingDelay time.Duration
+	// endorsementDelay is that of an endorsement with an invalid signature, which only a replica detects.
+	endorsementDelay time.Duration
+	// splitsRecipients makes each colluder accept other honest dealers, so that their recipient sets can differ.
+	// Otherwise the first acknowledgement accepts no dealer.
+	splitsRecipients bool
+	// targetsDealers makes it accept all but f honest dealers, so that t dealers qualify without a justification.
+	targetsDealers bool
+	// The colluders accept their own dealings at acceptanceTime. Once asked to justify, they accept one more honest
+	// dealer every acceptanceInterval, unless that is zero. Times count from the first served dealings.
+	acceptanceTime, acceptanceInterval time.Duration
+	// The colluders justify justificationInterval apart, from justificationTime. The last one never does.
+	justificationTime, justificationInterval time.Duration
+	// corruptsUnsignedProof costs no evidence, but works once per dealer and replica process.
+	corruptsUnsignedProof bool
+}
+
+// delayVariants holds, by behavior, the strategies from which each session draws one.
+var delayVariants = map[cheat.Behavior][]delayParameters{
+	cheat.WorstDelay: {
+		// Forces a second round of justifications if an honest member is slow.
+		{dealingDelay: subtractMargin(dkg.MinGracePeriod), endorsementDelay: withheld, splitsRecipients: true,
+			acceptanceTime: withheld, justificationTime: 180 * time.Millisecond, justificationInterval: 27 * time.Millisecond},
+		// Changes the draft just before the deadline.
+		{dealingDelay: subtractMargin(dkg.MinGracePeriod), endorsementDelay: withheld, splitsRecipients: true,
+			acceptanceTime: dkg.MinComplaintWindow - 10*time.Millisecond, justificationTime: withheld},
+	},
+	cheat.WorstCost: {{acceptanceTime: withheld, acceptanceInterval: 9 * time.Millisecond, splitsRecipients: true,
+		corruptsUnsignedProof: true}},
+}
+
+// delayStrategy is one member's part of a strategy in one session. It sends a replica some answer, so it
+// does not count as unresponsive, and no rejection, so its complaint window runs in full.
 type delayStrategy struct {
+	delayParameters
 	operator *operator
 	session  *operatorSession
-	// rank is the member's index in an order of the colluding dealers that all of them derive, or -1 if it is none.
-	rank             int
-	isDisputed       bool
-	disputeStartTime time.Duration
-	// acknowledgementTime is zero until a replica has served the member's dealing.
-	acknowledgementTime time.Duration
+	// colluders lists the colluding dealers. rank is the member's position among them, or -1 if it is none.
+	colluders protocol.IndexSet
+	rank      int
+	// served lists the dealings that a runner has served, the first of them at serveTime.
+	served    protocol.IndexSet
+	serveTime time.Duration
+	digests   protocol.HeaderDigests
+	accepted  protocol.IndexSet
+	// isRequested is set once a runner has asked for a justification.
+	isRequested bool
+	signingKey  *signature.PrivateKey
 }
 
 func newDelayStrategy(o *operator, s *operatorSession) *delayStrategy {
-	dealers := slices.Collect(s.selectDealers(s.group).All())
-	s.newRandom("ranks").Shuffle(len(dealers), func(i, j int) { dealers[i], dealers[j] = dealers[j], dealers[i] })
 	o.reportStage(s, cheat.StageInjected)
-	return &delayStrategy{operator: o, session: s, rank: slices.Index(dealers, s.dealer)}
+	colluders, variants := s.selectDealers(s.group), o.delayVariants[s.group.Behavior]
+	return &delayStrategy{delayParameters: variants[s.drawVariant(len(variants))], operator: o, session: s,
+		colluders: colluders, rank: slices.Index(slices.Collect(colluders.All()), s.dealer),
+		signingKey: o.loadSigningKey(o.Name)}
 }
 
 // subtractMargin returns a delay after which a message still arrives before timeout.
 func subtractMargin(timeout time.Duration) time.Duration { return timeout * 9 / 10 }
 
-// observeUpdate measures the replica's timing. It changes update so that the node accepts no dealing, which makes every
-// dealer justify, and does not justify its own.
-func (d *delayStrategy) observeUpdate(update *message.DisputeUpdate) {
-	now := d.operator.Loop.Now()
-	if !d.isDisputed {
-		d.isDisputed, d.disputeStartTime = true, now
+// observeUpdate schedules the member's acknowledgements, and removes the dealings so that the node sends none.
+func (d *delayStrategy) observeUpdate(runner signature.PublicKey, update *message.DisputeUpdate) {
+	isFirst := d.served == 0
+	for index := range update.Dealings {
+		if header := &update.Dealings[index].Header; d.session.GetAllIndices().Contains(header.Dealer) {
+			d.served.Add(header.Dealer)
+			d.digests[header.Dealer-1] = d.session.ComputeHeaderDigest(header)
+		}
 	}
-	isAcknowledger := 0 <= d.rank && d.rank < acknowledgerCount
-	if isAcknowledger && d.acknowledgementTime == 0 && update.Held.Contains(d.session.dealer) {
-		// The round trip of the member's dealing estimates the delay by which the replica scales its timers.
-		window := max(dkg.MinComplaintWindow, 2*(now-d.disputeStartTime))
-		windowCount := 1 + d.rank*windowsPerAcknowledgement
-		d.acknowledgementTime = d.disputeStartTime + subtractMargin(time.Duration(windowCount)*window)
+	// The first honest dealer stays unaccepted, which keeps the dispute open.
+	honestDealers := slices.Collect((d.session.GetAllIndices() &^ d.colluders).All())
+	honestDealers = honestDealers[min(1, len(honestDealers)):]
+	if update.Dealings = nil; isFirst && d.served != 0 {
+		d.serveTime = d.operator.Loop.Now()
+		for position, dealer := range honestDealers {
+			if d.splitsRecipients && d.rank < position%max(1, d.colluders.Count()) ||
+				d.targetsDealers && position+1 >= d.session.GetFaultLimit() {
+				d.accepted.Add(dealer)
+			}
+		}
+		if d.targetsDealers {
+			d.accepted |= d.colluders
+		}
+		d.scheduleAcknowledgement(runner, 0, 0)
+		d.scheduleAcknowledgement(runner, d.acceptanceTime, d.colluders)
 	}
-	update.Held, update.Recipients = 0, 0
+	if update.Recipients != 0 && !d.isRequested && d.acceptanceInterval > 0 {
+		d.isRequested = true
+		var dealers protocol.IndexSet
+		for position, dealer := range honestDealers {
+			dealers.Add(dealer)
+			d.scheduleAcknowledgement(runner, time.Duration(position+1)*d.acceptanceInterval, dealers)
+		}
+	}
 }
 
-// sendAnswer delays or drops one of the node's answers.
-func (d *delayStrategy) sendAnswer(to signature.PublicKey, answer message.Message) {
-	now := d.operator.Loop.Now()
-	_, isDealing := answer.(*message.DealResponse)
-	_, isAcknowledgement := answer.(*message.AcknowledgementSubmission)
-	var sendTime time.Duration
-	switch {
-	case isDealing && !d.isDisputed:
-		sendTime = now + subtractMargin(maxMemberWait)
-	case isDealing:
-		windowCount := max(0, d.rank+1-acknowledgerCount)
-		sendTime = d.disputeStartTime + subtractMargin(time.Duration(windowCount)*dkg.MinComplaintWindow)
-	case isAcknowledgement && d.acknowledgementTime != 0:
-		sendTime = d.acknowledgementTime
-	default:
-		return
+// scheduleAcknowledgement adds dealers to the accepted set after delay, and acknowledges that.
+func (d *delayStrategy) scheduleAcknowledgement(
+	runner signature.PublicKey, delay time.Duration, dealers protocol.IndexSet,
+) {
+	o, s := d.operator, d.session
+	d.scheduleAnswer(delay, func() {
+		d.accepted |= dealers
+		if member, accepted := protocol.FindIndex(s.Members, o.key), d.accepted&d.served; d.signingKey != nil && member != 0 {
+			o.Network.Send(runner, &message.AcknowledgementSubmission{SessionID: s.SessionID,
+				Acknowledgement: protocol.Acknowledgement{Member: member, Accepted: accepted,
+					Signature: d.signingKey.Sign(s.ComputeAcknowledgementDigest(member, accepted, &d.digests))}})
+		}
+	})
+}
+
+func (d *delayStrategy) scheduleAnswer(delay time.Duration, send func()) {
+	if delay < withheld/2 {
+		d.operator.Loop.Schedule(max(0, delay), send)
 	}
-	d.operator.Loop.Schedule(max(0, sendTime-now), func() { d.operator.Network.Send(to, answer) })
+}
+
+// sendAnswer changes and delays one of the node's answers.
+func (d *delayStrategy) sendAnswer(to signature.PublicKey, answer message.Message) {
+	delay := withheld
+	switch m := answer.(type) {
+	case *message.DealResponse:
+		if delay = d.dealingDelay; protocol.ContainsParty(d.operator.Genesis.Referees, to) {
+			delay = d.lateDealingDelay
+		}
+	case *message.Endorsement:
+		invalid := *m
+		invalid.Signature[len(invalid.Signature)/2] ^= 1
+		answer, delay = &invalid, d.endorsementDelay
+	case *message.JustificationSubmission:
+		if d.corruptsUnsignedProof && !m.Justification.IsSigned() {
+			invalid := *m
+			invalid.Justification.Encryption = slices.Clone(m.Justification.Encryption)
+			invalid.Justification.Encryption[len(m.Justification.Encryption)-16] ^= 1
+			answer = &invalid
+		}
+		if d.rank < d.colluders.Count()-1 {
+			delay = d.serveTime + d.justificationTime + time.Duration(d.rank)*d.justificationInterval - d.operator.Loop.Now()
+		}
+	}
+	d.scheduleAnswer(delay, func() { d.operator.Network.Send(to, answer) })
 }

@@ -9,8 +9,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )
 
-func TestWorstDelayGivesNoEvidence(t *testing.T) {
-	runVariants(t, cheat.WorstDelay, cheaterNames, 2, func(t *testing.T, h *harness, s *protocoltest.Session) {
+func TestWorstDelayGivesNoEvidence(t *testing.T) { requireNoEvidence(t, cheat.WorstDelay) }
+
+func TestWorstCostGivesNoEvidence(t *testing.T) { requireNoEvidence(t, cheat.WorstCost) }
+
+func requireNoEvidence(t *testing.T, behavior cheat.Behavior) {
+	runVariants(t, behavior, cheaterNames, 2, func(t *testing.T, h *harness, s *protocoltest.Session) {
 		h.requireKey(s)
 		record := s.IssueUnanimous()
 		h.previousShares = s.DeriveShares(record)
@@ -23,15 +27,18 @@ func TestWorstDelayGivesNoEvidence(t *testing.T) {
 // A failure means that the timers have changed, and that worst-delay must adopt the behavior that is now slower.
 func TestNoBehaviorDelaysLongerThanWorstDelay(t *testing.T) {
 	t.Parallel()
-	measureSession := func(behavior cheat.Behavior) time.Duration {
+	measureSession := func(behavior cheat.Behavior, seed uint64) time.Duration {
 		cluster := protocoltest.NewCluster(10, 10, 7)
-		h := newHarness(t, cluster, 1, cheat.Group{Behavior: behavior, PerCommittee: 3, Probability: 1})
+		h := newHarness(t, cluster, seed, cheat.Group{Behavior: behavior, PerCommittee: 3, Probability: 1})
 		h.runSession(cluster.NewSession(group.Ed25519))
 		return h.loop.Now()
 	}
-	worstDuration := measureSession(cheat.WorstDelay)
+	var worstDuration time.Duration
+	for seed := range uint64(4) { // The seed selects the variant.
+		worstDuration = max(worstDuration, measureSession(cheat.WorstDelay, seed))
+	}
 	for _, behavior := range cheat.ListUnprovableBehaviors() {
-		if duration := measureSession(behavior); duration > worstDuration {
+		if duration := measureSession(behavior, 1); duration > worstDuration {
 			t.Errorf("a session takes %v with %s, and only %v with worst-delay", duration, behavior, worstDuration)
 		}
 	}

@@ -27,6 +27,8 @@ const (
 	Garbage Behavior = "garbage"
 	// WorstDelay combines the other unprovable behaviors so as to delay a session most.
 	WorstDelay Behavior = "worst-delay"
+	// WorstCost combines them so that a session costs the most computation.
+	WorstCost Behavior = "worst-cost"
 )
 
 // Behaviors of coordinators.
@@ -67,10 +69,10 @@ var (
 
 // ListUnprovableBehaviors returns every behavior of an operator that leaves no evidence.
 func ListUnprovableBehaviors() []Behavior {
-	return append(slices.Clone(unprovableBehaviors), WorstDelay, DelaySigning)
+	return append(slices.Clone(unprovableBehaviors), WorstDelay, WorstCost, DelaySigning)
 }
 
-// ListOperatorBehaviors returns every elementary behavior of an operator, which excludes WorstDelay.
+// ListOperatorBehaviors returns every elementary behavior of an operator, which excludes WorstDelay and WorstCost.
 func ListOperatorBehaviors() []Behavior { return slices.Concat(provableBehaviors, unprovableBehaviors) }
 
 // ListCoordinatorBehaviors returns every behavior of a coordinator in a session.

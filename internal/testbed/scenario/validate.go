@@ -151,7 +151,8 @@ func (s *Scenario) validateAdversaries() error {
 }
 
 func (a *Adversary) validate() error {
-	behaviors := append(cheat.ListOperatorBehaviors(), cheat.WorstDelay, cheat.InvalidPartial, cheat.DelaySigning)
+	behaviors := append(cheat.ListOperatorBehaviors(), cheat.WorstDelay, cheat.WorstCost, cheat.InvalidPartial,
+		cheat.DelaySigning)
 	switch {
 	case countTrue(a.Operators != 0, a.PerCommittee != 0, a.Coordinators != 0, a.Referees != 0) != 1:
 		return errors.New("expected exactly one of operators, per_committee, coordinators and referees")

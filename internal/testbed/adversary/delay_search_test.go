@@ -1,0 +1,179 @@
+package adversary
+
+import (
+	"flag"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
+)
+
+var strategyCount = flag.Int("strategy-count", 0, "the number of random strategies that TestSearchDelayStrategies runs")
+
+// colludingCluster is a cluster whose first f operators run the worst-delay behavior. It is their Coalition.
+type colludingCluster struct {
+	*refereetest.Cluster
+	plan      cheat.Plan
+	colluders map[signature.PublicKey]*operator
+	// slowMemberDelay is added to the acknowledgements of the last operator, which is honest.
+	slowMemberDelay time.Duration
+	// linkDelay is added to every message.
+	linkDelay time.Duration
+	// isForwarding is set while a message that has passed a colluder's interceptor is sent.
+	isForwarding bool
+	cost         sessionCost
+}
+
+type sessionCost struct {
+	latency time.Duration
+	// proofCount counts honest dealers' justifications, and excludedCount honest dealers that did not qualify.
+	proofCount, draftCount, excludedCount int
+}
+
+func (c *colludingCluster) GetPlan() *cheat.Plan    { return &c.plan }
+func (c *colludingCluster) GetTime() time.Time      { return c.ReadWallClock() }
+func (c *colludingCluster) ReportEvent(cheat.Event) {}
+
+func (c *colludingCluster) LoadKeys(name string) (*identity.KeyFile, error) {
+	return c.KeyFiles[name], nil
+}
+
+// colluderPort connects both sides of an interceptor to the cluster's network.
+type colluderPort struct {
+	message.Handler
+	cluster *colludingCluster
+	key     signature.PublicKey
+}
+
+func (p colluderPort) Send(to signature.PublicKey, m message.Message) {
+	p.cluster.forwardMessage(p.key, to, m)
+}
+
+func (p colluderPort) HandleMessage(from signature.PublicKey, m message.Message) {
+	p.cluster.forwardMessage(from, p.key, m)
+}
+
+func (c *colludingCluster) forwardMessage(from, to signature.PublicKey, m message.Message) {
+	c.isForwarding = true
+	c.SendMessage(from, to, m)
+	c.isForwarding = false
+}
+
+func startColludingCluster(t *testing.T, faultLimit int, parameters delayParameters) *colludingCluster {
+	c := &colludingCluster{colluders: make(map[signature.PublicKey]*operator), Cluster: refereetest.StartCluster(t,
+		refereetest.Options{CommitteeSize: 3*faultLimit + 1, Threshold: 2*faultLimit + 1})}
+	c.Intercept = c.interceptMessage
+	c.measureSession() // Gives the delay estimates a sample.
+	group := cheat.Group{Behavior: cheat.WorstDelay, Probability: 1}
+	for _, admitted := range c.Genesis.Operators[:faultLimit] {
+		port := colluderPort{cluster: c, key: admitted.SigningKey}
+		colluder := NewOperator(Options{Name: admitted.Name, Genesis: c.Genesis, Loop: &c.Loop, Network: port, Coalition: c,
+			Logger: slog.New(slog.DiscardHandler)}).(*signer).operator
+		colluder.WrapHandler(port)
+		colluder.delayVariants = map[cheat.Behavior][]delayParameters{group.Behavior: {parameters}}
+		c.colluders[port.key], group.Nodes = colluder, append(group.Nodes, admitted.Name)
+	}
+	c.plan = cheat.Plan{Groups: []cheat.Group{group}, StartTime: c.GetTime()}
+	return c
+}
+
+// interceptMessage routes the colluders' messages through their interceptors. Computation takes no virtual time, so
+// it adds an assumed duration to each honest answer.
+func (c *colludingCluster) interceptMessage(m *refereetest.Message) {
+	sender, receiver := c.colluders[m.From], c.colluders[m.To]
+	m.Delay += c.linkDelay
+	switch {
+	case c.isForwarding && receiver != nil:
+		m.Delay = 0
+	case c.isForwarding:
+	case sender != nil:
+		m.IsDropped = true
+		sender.Send(m.To, m.Content)
+	case receiver != nil:
+		m.IsDropped = true
+		c.Loop.Schedule(m.Delay, func() { receiver.HandleMessage(m.From, m.Content) })
+	default:
+		c.chargeComputation(m)
+	}
+}
+
+func (c *colludingCluster) chargeComputation(m *refereetest.Message) {
+	switch content := m.Content.(type) {
+	case *message.DealResponse, *message.Endorsement:
+		m.Delay += 3 * time.Millisecond
+	case *message.AcknowledgementSubmission:
+		if m.Delay += 8 * time.Millisecond; m.From == c.Genesis.Operators[len(c.Operators)-1].SigningKey {
+			m.Delay += c.slowMemberDelay
+		}
+	case *message.JustificationSubmission:
+		m.Delay += 25 * time.Millisecond
+		c.cost.proofCount++
+	case *message.KeyVerificationRequest:
+		if content.Draft != nil && content.Draft.Dispute != nil {
+			m.Delay += time.Duration(5+3*min(len(content.Justifications), 7)) * time.Millisecond
+			c.cost.draftCount++
+		}
+	}
+}
+
+func (c *colludingCluster) measureSession() sessionCost {
+	c.Helper()
+	c.cost = sessionCost{}
+	startTime := c.Loop.Now()
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, fmt.Sprint(startTime)), time.Minute))
+	c.cost.latency = c.Loop.Now() - startTime
+	if results := refereetest.ListSent[*message.DisputeResult](c.Cluster); len(results) > 0 {
+		assignments := refereetest.ListSent[*message.Assignment](c.Cluster)
+		c.cost.excludedCount = len(c.Operators) - len(c.colluders)
+		for dealer := range results[len(results)-1].Record.GetQualified().All() {
+			if c.colluders[assignments[len(assignments)-1].Signed.Descriptor.Members[dealer-1].SigningKey] == nil {
+				c.cost.excludedCount--
+			}
+		}
+	}
+	c.RequireEqual("the number of verdicts", len(c.Leader.GetView().Registry.Verdicts), 0)
+	return c.cost
+}
+
+func drawDelayParameters(random *rand.Rand) delayParameters {
+	drawDelay := func(milliseconds ...int) time.Duration {
+		return time.Duration(milliseconds[random.IntN(len(milliseconds))]) * time.Millisecond
+	}
+	const never = int(withheld / time.Millisecond)
+	return delayParameters{
+		dealingDelay: drawDelay(0, 22, 22, 22, 60, never), lateDealingDelay: drawDelay(0, 15, 150, 240),
+		endorsementDelay: drawDelay(0, 5, never), splitsRecipients: random.IntN(2) == 0,
+		acceptanceTime: drawDelay(180, 240, 246, never, never), acceptanceInterval: drawDelay(0, 0, 5, 9),
+		justificationTime:     drawDelay(0, 160, 180, 184, 230, never),
+		justificationInterval: drawDelay(0, 0, 3, 14, 27), corruptsUnsignedProof: random.IntN(3) == 0,
+		targetsDealers: random.IntN(8) == 0,
+	}
+}
+
+// With -v and -strategy-count, it logs the cost of each strategy, also with a slow honest member and with slow links.
+func TestSearchDelayStrategies(t *testing.T) {
+	if *strategyCount == 0 {
+		t.Skip("-strategy-count is 0")
+	}
+	for seed := range uint64(*strategyCount) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			parameters := drawDelayParameters(rand.New(rand.NewPCG(seed, 0)))
+			c := startColludingCluster(t, 10, parameters)
+			const delay = 40 * time.Millisecond
+			for _, delays := range [][2]time.Duration{{0, 0}, {delay, 0}, {0, delay}} {
+				c.slowMemberDelay, c.linkDelay = delays[0], delays[1]
+				cost := c.measureSession()
+				t.Logf("slow member %v,link=%v: %d ms, %d proofs, %d drafts, seed %d %+v", c.slowMemberDelay, c.linkDelay,
+					cost.latency.Milliseconds(), cost.proofCount, cost.draftCount, seed, parameters)
+				c.RequireEqual("the number of excluded honest dealers", cost.excludedCount, 0)
+			}
+		})
+	}
+}
