@@ -11,8 +11,8 @@ import (
 const (
 	// maxFlushSize is the largest part of a batch that is encrypted and written at once.
 	maxFlushSize = 128 << 10
-	// maxPooledSize keeps the buffers of bulk transfers out of bufferPool.
-	maxPooledSize = 2 * maxFlushSize
+	// maxPooledSize keeps the buffers of bulk transfers out of bufferPool, but not those of a busy leader.
+	maxPooledSize = 16 * maxFlushSize
 )
 
 // bufferPool holds queues and ciphertext buffers, so that an idle link holds neither.
