@@ -243,7 +243,8 @@ func (a *Arbiter) HandleMessage(from signature.PublicKey, received message.Messa
 // HandleConnect makes a coordinator or a replica eligible.
 func (a *Arbiter) HandleConnect(peer signature.PublicKey) {
 	if w := cmp.Or(a.coordinators.findWorker(peer), a.runners.findWorker(peer)); w != nil {
-		w.isConnected, w.warmUpDeadline, w.minDuration = true, a.config.Loop.Now()+workerWarmUp, 0
+		w.isConnected, w.warmUpDeadline = true, a.config.Loop.Now()+workerWarmUp
+		w.minDuration, w.sampleCount = 0, 0
 	}
 }
 

@@ -23,6 +23,8 @@ const (
 	// A worker is distant if even its fastest session took distanceMargin longer than recent ones usually do. Load
 	// or faults on the others raise that duration, so it needs no trial sessions. See journal/wide-area.md.
 	distanceMargin = 20 * time.Millisecond
+	// minSampleCount sessions precede that judgement, because the first ones meet cold caches and connections.
+	minSampleCount = 4
 )
 
 // worker is a coordinator, or a replica as a runner of disputes.
@@ -38,6 +40,7 @@ type worker struct {
 	lastResultTime time.Duration
 	// minDuration is the shortest time from an assignment to the close of its session, or 0.
 	minDuration time.Duration
+	sampleCount int
 	// roundTrip is a runner's shortest time from an assignment to a heartbeat, or 0 before the first.
 	roundTrip time.Duration
 }
@@ -98,7 +101,7 @@ func (p *workerPool) chooseWorker(now time.Duration, isCandidate func(*worker) b
 			rank[0] = 3
 		} else if now < w.warmUpDeadline {
 			rank[0] = 2
-		} else if w.minDuration > usualDuration+distanceMargin {
+		} else if w.sampleCount >= minSampleCount && w.minDuration > usualDuration+distanceMargin {
 			rank[0] = 1
 		}
 		if w.isConnected && isCandidate(w) && (best == nil || slices.Compare(rank[:], bestRank[:]) < 0) {
@@ -123,6 +126,7 @@ func (p *workerPool) finishAssignments(assignments assignmentList, now time.Dura
 		p.sessionDuration.AddSample(duration)
 		if len(assignments) == 1 { // Otherwise another worker may have done the work.
 			finished.minDuration = min(cmp.Or(finished.minDuration, duration), duration)
+			finished.sampleCount++
 		}
 	}
 }

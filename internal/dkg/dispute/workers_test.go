@@ -23,8 +23,8 @@ func TestDistantWorkerGetsSessionsOnlyWhileTheOthersAreAsSlow(t *testing.T) {
 		}
 		return counts
 	}
-	if counts := runSessions(350, 360, 540); counts[2] > 1 || min(counts[0], counts[1]) < 45 {
-		t.Errorf("session counts are %v, expected the two near workers to share all but one", counts)
+	if counts := runSessions(350, 360, 540); counts[2] > minSampleCount || min(counts[0], counts[1]) < 45 {
+		t.Errorf("session counts are %v, expected the two near workers to share all but the first few", counts)
 	}
 	if counts := runSessions(900, 900, 540); counts[2] < 25 {
 		t.Errorf("session counts are %v, expected the distant worker to relieve the slow ones", counts)
