@@ -43,6 +43,19 @@ Commit d3342ff as a whole took an honest secp256k1 session, all roles, from 42.6
 
 **Constant time.** Welch's t between zero and random secrets, over 60,000 timings, stayed within ±1.5 for short and fixed-base products on both curves. The variable-time controls gave 93 and 254.
 
+## Result
+
+Ten silent members of every committee, 300 operators on 32 cores, three alternating runs of 7 s. f24223f also has the new disputes, unsigned proofs and certified records. The host withheld 13 to 25% of the requested CPU time, least in the last run of f24223f.
+
+| curve, commit and outstanding requests | thousand keys an hour | CPU per key, ms | p99, s |
+|---|---|---|---|
+| Ed25519, bc3c82c, 40 | 180; 200; 182 | 372; 341; 359 | 1.7; 1.1; 1.2 |
+| Ed25519, f24223f, 56 | 204; 215; 268 | 394; 363; 323 | 1.6; 1.5; 1.5 |
+| secp256k1, bc3c82c, 24 | 70; 63; 76 | 1,089; 1,134; 1,059 | 2.1; 2.8; 1.9 |
+| secp256k1, f24223f, 44 | 152; 169; 202 | 501; 486; 450 | 1.7; 1.7; 1.2 |
+
+The medians give 1.18 and 2.39 times, so **both targets are missed**, and no run had a p99 under 1 s. An Ed25519 key takes as much CPU as before: the operators' share fell from 269 to 229 ms, and the referee's rose from 86 to 128.
+
 ## The `unsafe` views are kept
 
 `BenchmarkSession/ed25519` at 348b096, best / median of six runs in ms:
