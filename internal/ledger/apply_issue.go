@@ -72,11 +72,13 @@ func checkVerifications(i *record.Issue, view *View, session *Session) error {
 	if err != nil {
 		return err
 	}
-	err = view.GetAuthority().VerifyReplicaApprovals(protocol.VerificationQuorum, digest, i.Verifications)
-	if err != nil {
-		return newRejection(ErrInvalid, "verifications of session %s: %v", i.SessionID, err)
-	}
-	return nil
+	authority := view.GetAuthority()
+	return view.runProofCheck(func() error {
+		if err := authority.VerifyReplicaApprovals(protocol.VerificationQuorum, digest, i.Verifications); err != nil {
+			return newRejection(ErrInvalid, "verifications of session %s: %v", i.SessionID, err)
+		}
+		return nil
+	})
 }
 
 func (v *View) computeVerificationDigest(i *record.Issue, session *Session) (protocol.Digest, error) {

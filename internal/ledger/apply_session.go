@@ -91,12 +91,16 @@ func (v *View) checkNewOwner(owner *Owner) error {
 
 // checkDrawProof omits the proof of a new key before protocol version 3.
 func checkDrawProof(o *record.Open, view *View) error {
-	if o.Generation > 0 || view.HasVersion3Rules() {
-		if err := o.VerifyDraw(view); err != nil {
+	if o.Generation == 0 && !view.HasVersion3Rules() {
+		return nil
+	}
+	authority := view.GetAuthority()
+	return view.runProofCheck(func() error {
+		if err := o.VerifyDraw(authority); err != nil {
 			return newRejection(ErrInvalid, "%v", err)
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 func drawMembers(o *record.Open, view *View) ([]record.EpochID, error) {

@@ -61,6 +61,8 @@ type View struct {
 	vaultHashKey protocol.Secret
 	// encodeBuffer is used only by Apply.
 	encodeBuffer []byte
+	// startCheck is set only during ReplayConcurrently.
+	startCheck func(func() error)
 }
 
 // HasVersion3Rules reports whether the next record follows the rules of protocol version 3. Once true, it stays true.

@@ -8,7 +8,10 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fuller-keyforge/keyforge/internal/export"
 	"github.com/fuller-keyforge/keyforge/internal/group"
@@ -88,14 +91,19 @@ func replayLedger(ctx context.Context, options Options, reader *export.LedgerRea
 	if err != nil {
 		return nil, err
 	}
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(2 * runtime.GOMAXPROCS(0))
 	for index := range reader.Checkpoint.Size {
 		entry, err := reader.ReadEntry()
 		if err == nil && index > 0 { // The root covers the genesis record.
-			err = replayEntry(replayed, options.Scratch, entry)
+			err = replayEntry(replayed, options.Scratch, entry, checks)
 		}
 		if err := cmp.Or(ctx.Err(), err); err != nil {
-			return nil, fmt.Errorf("ledger index %d: %w", index, err)
+			return nil, cmp.Or(checks.Wait(), fmt.Errorf("ledger index %d: %w", index, err))
 		}
+	}
+	if err := checks.Wait(); err != nil {
+		return nil, err
 	}
 	replayed.Publish()
 	view := replayed.GetView()
@@ -107,14 +115,14 @@ func replayLedger(ctx context.Context, options Options, reader *export.LedgerRea
 	return view, err
 }
 
-func replayEntry(replayed *ledger.Ledger, store kv.Store, entry []byte) error {
+func replayEntry(replayed *ledger.Ledger, store kv.Store, entry []byte, checks *errgroup.Group) error {
 	var decoded record.Record
 	if err := wire.Decode(entry, &decoded); err != nil {
 		return err
 	}
 	batch := store.NewBatch()
 	defer batch.Close()
-	result, err := replayed.Replay(batch, decoded)
+	result, err := replayed.ReplayConcurrently(batch, decoded, checks.Go)
 	if err := cmp.Or(err, result.Rejection); err != nil {
 		return err
 	}

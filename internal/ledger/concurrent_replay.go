@@ -1,0 +1,30 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/fuller-keyforge/keyforge/internal/record"
+)
+
+// ReplayConcurrently is Replay, but passes the checks of draw proofs and of replicas' verifications to startCheck,
+// which may run them on any goroutine. The ledger is valid only once all of them have returned nil.
+func (l *Ledger) ReplayConcurrently(batch Batch, decoded record.Record, startCheck func(func() error)) (Result, error) {
+	l.applied.startCheck = startCheck
+	defer func() { l.applied.startCheck = nil }()
+	return l.Replay(batch, decoded)
+}
+
+// runProofCheck returns the result of check, which must not read the view. ReplayConcurrently only starts it.
+func (v *View) runProofCheck(check func() error) error {
+	if v.startCheck == nil {
+		return check()
+	}
+	index := v.Size
+	v.startCheck(func() error {
+		if err := check(); err != nil {
+			return fmt.Errorf("ledger index %d: %w", index, err)
+		}
+		return nil
+	})
+	return nil
+}
