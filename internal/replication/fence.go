@@ -73,7 +73,10 @@ func (n *Node) updateFence() {
 			n.fence.bounds[p.id-1] = fenceBound{term: n.log.term, last: n.log.getLast()}
 		}
 	}
-	n.fence.replicas = down
+	if n.phase == phaseRunning { // The rejoin has invalidated the fences of earlier boots.
+		n.storeFence(down | n.listFencedReplicas())
+	}
+	n.fence.replicas = down & n.log.fence.durable
 }
 
 // promiseFence returns the fence for the probe to holder at sendTime. A peer that answers no probes gets none,

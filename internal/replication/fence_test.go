@@ -45,26 +45,58 @@ func TestSilentReplicaIsFencedAfterTimeout(t *testing.T) {
 	c.waitForConvergence(ids[:4]...)
 }
 
-func TestFenceBindsUntilWitnessOrAdministratorReleasesIt(t *testing.T) {
-	for _, restartsWitness := range []bool{true, false} {
-		c, ids := startCluster(t, 1, Limits{})
-		c.closesLinks = true
-		c.partitionNetwork(ids[4])
-		c.runUnderLoad(time.Second)
-		c.crashReplicas(ids[:2]...)
-		c.removePartition()
-		c.requireWaiting(ids[2], testNames[ids[4]-1]+" was down")
-		for _, id := range ids[2:] {
-			if restartsWitness {
-				c.startReplicas(ids[0])
-				break
+// The witnesses are only cut off. If the other three committed, the witnesses would later admit one of them with an
+// empty disk, and lose those commits.
+func TestFenceBindsRecoveriesUntilAWitnessRestarts(t *testing.T) {
+	for _, restartsPromiser := range []bool{false, true} {
+		t.Run(fmt.Sprintf("restarted=%v", restartsPromiser), func(t *testing.T) {
+			c, ids := startCluster(t, 1, Limits{})
+			c.closesLinks = true
+			witnesses, promiser, quorum := ids[:2], ids[2], ids[2:]
+			c.crashReplicas(ids[3:]...)
+			c.runUnderLoad(2 * time.Second)
+			c.partitionNetwork(witnesses...)
+			if c.startReplicas(ids[3:]...); restartsPromiser {
+				c.crashReplicas(promiser)
+				c.startReplicas(promiser)
 			}
-			if err := c.getReplica(id).node.Recover(Recovery{Intact: ids[2:]}); err != nil {
-				t.Fatal(err)
+			c.clock.Advance(3 * time.Second)
+			for _, id := range quorum {
+				if err := c.getReplica(id).node.Recover(Recovery{Intact: quorum}); (err != nil) != (id == promiser) {
+					t.Fatalf("replica %d returned %v, expected an error from replica %d only", id, err, promiser)
+				}
 			}
-		}
-		c.waitForConvergence(ids[2:]...)
+			c.runUnderLoad(5 * time.Second)
+			for _, id := range quorum {
+				if leader := c.getReplica(id).node.GetStatus().Leader; leader != 0 {
+					t.Fatalf("replica %d follows %d, expected no leader", id, leader)
+				}
+			}
+			c.crashReplicas(witnesses...)
+			c.replaceDisk(witnesses[0], newEmptyDisk())
+			c.removePartition()
+			c.startReplicas(witnesses[0])
+			c.clock.Advance(time.Second)
+			for _, id := range quorum {
+				if err := c.getReplica(id).node.Recover(Recovery{Intact: quorum}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			c.waitForConvergence(quorum...)
+		})
 	}
+}
+
+func TestFenceBindsUntilAWitnessReleasesIt(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	c.closesLinks = true
+	c.partitionNetwork(ids[4])
+	c.runUnderLoad(time.Second)
+	c.crashReplicas(ids[:2]...)
+	c.removePartition()
+	c.requireWaiting(ids[2], testNames[ids[4]-1]+" was down")
+	c.startReplicas(ids[0])
+	c.waitForConvergence(ids[2:]...)
 }
 
 // The witnesses receive the fence, but not the entries or the term that preceded it.

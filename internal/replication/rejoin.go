@@ -62,7 +62,7 @@ func (t *pollTally) decideTerm(quorumSize int, restartTerm uint64) (term uint64,
 	return max(t.term+1, restartTerm), t.last.Index > 0 && (t.initializedCount >= quorumSize || restartTerm != 0)
 }
 
-// Recover applies an administrator's recovery. A replica that has rejoined only withdraws its fences.
+// Recover applies an administrator's recovery. It has no effect on a replica that has rejoined.
 func (n *Node) Recover(recovery Recovery) error {
 	intact := slices.Compact(slices.Sorted(slices.Values(recovery.Intact)))
 	switch {
@@ -77,8 +77,8 @@ func (n *Node) Recover(recovery Recovery) error {
 	case !n.log.initialized:
 		return fmt.Errorf("the disk of %s is not intact: it was wiped or restored from a backup", n.getName(n.config.ID))
 	}
-	for _, p := range n.peers {
-		clear(p.fenceSendTimes[:])
+	if err := n.checkStoredFence(intact); err != nil {
+		return err
 	}
 	if n.phase == phaseRejoining || n.phase == phaseCatchingUp {
 		n.config.Logger.Warn("an administrator started a recovery", "intact", fmt.Sprintf("%d", intact), "accepts_loss",

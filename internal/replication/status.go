@@ -60,7 +60,7 @@ func (n *Node) describeWait() string {
 		for _, p := range n.peers {
 			if n.isReachable(p) && n.listFencedReplicas().containsReplica(p.id) {
 				return fmt.Sprintf("waiting for a leader: %s was down, and may vote once another replica confirms its return%s",
-					n.getName(p.id), n.describeUnreachable(n.peers, "; start one of %s, or run `keyforge referee recover`"))
+					n.getName(p.id), n.describeUnreachable(n.peers, "; start one of %s, even with an empty disk"))
 			}
 		}
 		return fmt.Sprintf("waiting for a leader: %d of the %d replicas that an election needs are running and reachable%s",
@@ -101,4 +101,18 @@ func (n *Node) describeUnreachable(peers []*peer, format string) string {
 		return ""
 	}
 	return fmt.Sprintf(format, strings.Join(names, ", "))
+}
+
+// IsQuorumRejoining reports whether QuorumSize replicas are known to wait for a rejoin, so that none can lead.
+func (n *Node) IsQuorumRejoining() bool {
+	waitingCount := 0
+	if n.phase != phaseRunning {
+		waitingCount++
+	}
+	for _, p := range n.peers {
+		if n.isReachable(p) && p.phase != phaseRunning {
+			waitingCount++
+		}
+	}
+	return waitingCount >= QuorumSize
 }
