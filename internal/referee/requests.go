@@ -106,7 +106,7 @@ func (n *Node) checkAdminAction(body record.Body) error {
 // ListMissingKeys calls done once every connected operator has listed its shares beyond the local ledger, or after
 // timeout.
 func (n *Node) ListMissingKeys(timeout time.Duration, done func(*status.MissingKeys, error)) {
-	n.router.DeliverEvent(inventory.Request{Timeout: timeout, Done: done})
+	n.router.DeliverEvent(inventory.Request{Timeout: timeout, Done: done, IsQuorumRejoining: n.replica.IsQuorumRejoining})
 }
 
 // RequestReadBarrier calls done(nil) once the local ledger holds every record that was committed

@@ -25,6 +25,8 @@ const maxMissingKeyCount = 1 << 15
 type Request struct {
 	Timeout time.Duration
 	Done    func(*status.MissingKeys, error)
+	// IsQuorumRejoining reports whether the referee is stopped, rather than out of this replica's reach.
+	IsQuorumRejoining func() bool
 }
 
 type generation struct {
@@ -46,6 +48,8 @@ type collector struct {
 	result     *status.MissingKeys
 	timer      eventloop.Timer
 	done       func(*status.MissingKeys, error)
+
+	isQuorumRejoining func() bool
 }
 
 // Start starts the machine of every replica.
@@ -67,8 +71,8 @@ func (c *collector) startCollection(request Request) {
 	*c = collector{Context: c.Context, request: message.InventoryRequest{StartIndex: view.Size},
 		faultLimit: uint32(c.Genesis.CommitteeSize - c.Genesis.Threshold),
 		awaited:    make(map[protocol.OperatorID]bool), holderCounts: make(map[generation]map[uint64]uint32),
-		proving: make(map[protocol.OperatorID]bool),
-		result:  new(status.MissingKeys), timer: c.Schedule(request.Timeout, c.finishCollection), done: done}
+		proving: make(map[protocol.OperatorID]bool), isQuorumRejoining: request.IsQuorumRejoining,
+		result: new(status.MissingKeys), timer: c.Schedule(request.Timeout, c.finishCollection), done: done}
 	for _, operator := range view.Registry.Operators {
 		if operator.IsRemoved() {
 			continue

@@ -2,6 +2,7 @@ package inventory_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -135,7 +136,8 @@ func listMissingKeys(c *refereetest.Cluster) []status.MissingKey {
 }
 
 func TestReplicaWithALeaderRevealsNoOffsetOfARecordedSession(t *testing.T) {
-	for _, name := range []string{"open", "open with a false session ID", "open beyond the follower's ledger", "closed"} {
+	for _, name := range []string{"open", "open with a false session ID", "open beyond the follower's ledger", "closed",
+		"open while the follower is cut off"} {
 		t.Run(name, func(t *testing.T) {
 			c := refereetest.StartCluster(t, refereetest.Options{})
 			for _, n := range c.Operators {
@@ -156,12 +158,15 @@ func TestReplicaWithALeaderRevealsNoOffsetOfARecordedSession(t *testing.T) {
 				case *message.InventoryRequest, *message.OffsetResponse:
 				default:
 					m.IsDropped = c.Leader.GetView().Counters.Keys > 0 && !protocol.ContainsParty(c.Genesis.Referees, m.To) ||
-						name == "open beyond the follower's ledger" && m.To == follower &&
+						strings.Contains(name, "follower") && m.To == follower &&
 							protocol.ContainsParty(c.Genesis.Referees, m.From)
 				}
 			}
 			c.StartCreate(c.Leader, "vault")
-			c.Loop.Advance(50 * time.Millisecond)
+			if c.Loop.Advance(50 * time.Millisecond); strings.HasSuffix(name, "cut off") {
+				c.Followers[0].HandleDisconnect(c.Leader.GetIdentityKey())
+				c.Loop.Advance(time.Millisecond)
+			}
 			c.RequireEqual("the missing key count", len(listMissingKeys(c)), 0)
 			c.RequireEqual("the request count", len(refereetest.ListSent[*message.OffsetRequest](c)), 4)
 			for _, response := range refereetest.ListSent[*message.OffsetResponse](c) {

@@ -10,8 +10,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-// proveOffsets recomputes the offsets of lost sessions. With a leader it leaves out the ledger's own sessions, because
-// a member that learned the offset of an open one could bias the key.
+// proveOffsets recomputes the offsets of lost sessions. Unless the referee is stopped, it leaves out the ledger's own
+// sessions, because a member that learned the offset of an open one could bias the key.
 func (c *collector) proveOffsets(from machine.Peer, request *message.OffsetRequest) {
 	operator, proving := from.Operator.ID, c.proving
 	if !c.awaited[operator] || proving[operator] || request.Request != c.request {
@@ -32,7 +32,7 @@ func (c *collector) proveOffsets(from machine.Peer, request *message.OffsetReque
 			}
 		}
 	}
-	if _, hasLeader := c.GetLeader(); !hasLeader {
+	if c.isQuorumRejoining() {
 		c.Offload(func() { computeProofs(nil) }, sendResponse)
 		return
 	}
