@@ -46,7 +46,11 @@ func (m *Member) reportEvidence(s *session, evidence *protocol.Evidence) {
 		s.evidence = make(map[protocol.Index]*message.EvidenceSubmission)
 	}
 	s.evidence[evidence.Header.Dealer] = submission
-	m.config.Host.ReportEvidence(submission)
+	if s.quota.admitCulprit(submission.Culprit) {
+		m.config.Host.ReportEvidence(submission)
+	} else {
+		s.deferredEvidence = append(s.deferredEvidence, submission)
+	}
 }
 
 // HandleOutcome forgets a closed session, after comparing the headers that the member saw with those of the closing
@@ -54,15 +58,23 @@ func (m *Member) reportEvidence(s *session, evidence *protocol.Evidence) {
 func (m *Member) HandleOutcome(outcome *protocol.Outcome) {
 	m.replayFilter.recordOutcome(outcome)
 	s, found := m.sessions.Peek(outcome.Descriptor.SessionID)
-	if !found || s.OpenIndex != outcome.Descriptor.OpenIndex {
+	if found && s.conflicting != nil {
+		s = m.findSession(&outcome.Descriptor)
+	}
+	if s == nil || s.OpenIndex != outcome.Descriptor.OpenIndex {
 		return
 	}
-	m.sessions.Remove(s.SessionID)
+	m.removeSessions(s)
 	unlisted := s.GetAllIndices()
 	known := outcome.ListKnownHeaders()
 	for index := range known {
 		m.compareHeader(s, &known[index])
 		unlisted.Remove(known[index].Dealer)
+	}
+	if s.deferredEvidence != nil && s.Context == outcome.Descriptor.ComputeContext() {
+		for _, submission := range s.deferredEvidence {
+			m.config.Host.ReportEvidence(submission)
+		}
 	}
 	for dealer := range unlisted.All() {
 		if header := &s.seenHeaders[dealer-1]; header.Dealer != 0 && s.evidence[dealer] == nil &&

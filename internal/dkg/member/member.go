@@ -61,10 +61,16 @@ type Member struct {
 	lateHeaders       lateHeaderQueue
 	// openRefusals lists the sessions whose refusal the member still repeats.
 	openRefusals map[protocol.SessionID]bool
+	quotas       [protocol.RefereeCount]replicaQuota
 }
 
 type session struct {
 	dkg.SignedSession
+	quota *replicaQuota
+	// conflicting holds the sessions with the same ID and other descriptors. At most one of all is the ledger's.
+	conflicting []*session
+	// deferredEvidence exceeded the quota, and waits for the outcome to show that the session is the ledger's.
+	deferredEvidence []*message.EvidenceSubmission
 	// expiryCount is the number of expiry checks that found the outcome stream current.
 	expiryCount int
 	receiver    *protocol.Receiver // Nil unless the operator is a member.
@@ -99,7 +105,8 @@ func New(config Config) *Member {
 	if config.Authority == nil {
 		config.Authority = config.Genesis
 	}
-	sessions, _ := simplelru.NewLRU[protocol.SessionID, *session](maxMemberSessions, nil) // Fails only for a size below 1.
+	// The quotas prevent evictions. NewLRU fails only for a size below 1.
+	sessions, _ := simplelru.NewLRU[protocol.SessionID, *session](protocol.RefereeCount*maxMemberSessions, nil)
 	return &Member{config: config, verifier: protocol.NewCredentialVerifier(config.Authority), sessions: sessions,
 		replayFilter: newReplayFilter(), openRefusals: make(map[protocol.SessionID]bool),
 		warningLimiter: rate.NewLimiter(warningsPerSecond, warningBurst), lateHeaders: lateHeaderQueue{loop: config.Loop,
@@ -129,10 +136,11 @@ func (m *Member) HandleMessage(from signature.PublicKey, received message.Messag
 	case *message.SessionConfirmation:
 		m.handleSessionConfirmation(from, received)
 	case *message.DisputeUpdate:
-		if !protocol.ContainsParty(m.config.Genesis.Referees, from) {
+		replica := protocol.FindParty(m.config.Genesis.Referees, from)
+		if replica < 0 {
 			return
 		}
-		if s, err := m.openSession(received.Signed); err == nil {
+		if s, err := m.openSession(received.Signed, &m.quotas[replica]); err == nil {
 			m.handleDisputeUpdate(s, from, received)
 		}
 	case *message.LateHeaderSettled:

@@ -49,7 +49,7 @@ func (m *Member) auditDealings(from signature.PublicKey, received *message.Signe
 	}
 	s := m.findSession(&received.Signed.Descriptor)
 	if s == nil {
-		s, _ = m.newSession(received.Signed)
+		s, _ = m.newSession(received.Signed, m.getSignerQuota(received.Signed))
 	}
 	if s == nil || s.receiver == nil {
 		return

@@ -3,6 +3,7 @@ package member
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
@@ -11,8 +12,6 @@ import (
 )
 
 const (
-	// maxMemberSessions bounds a member's memory. Forgetting a session is as harmless as a restart.
-	maxMemberSessions = 2048
 	// A session whose outcome never arrives is dropped after maxExpiryCount checks, expiryInterval apart.
 	// A check counts only while the outcome stream is current, so a member that is cut off keeps the headers that it saw.
 	expiryInterval = time.Minute
@@ -32,12 +31,13 @@ func (m *Member) openCoordinatedSession(coordinator signature.PublicKey, signed 
 		now) {
 		return nil
 	}
-	// Replays must not evict a session, which would lose the headers that the member has seen.
-	if m.replayFilter.mayBeReplayed(&signed.Descriptor) && m.sessions.Len() >= maxMemberSessions/2 &&
-		!m.sessions.Contains(signed.Descriptor.SessionID) {
+	// Replays must leave room for new sessions.
+	quota := m.getSignerQuota(signed)
+	if m.replayFilter.mayBeReplayed(&signed.Descriptor) && quota.sessionCount >= maxMemberSessions/2 &&
+		m.findSession(&signed.Descriptor) == nil {
 		return nil
 	}
-	s, err := m.openSession(signed)
+	s, err := m.openSession(signed, quota)
 	if errors.Is(err, errInvalidDescriptor) {
 		m.replayFilter.chargeToken(coordinator, now)
 	}
@@ -46,25 +46,59 @@ func (m *Member) openCoordinatedSession(coordinator signature.PublicKey, signed 
 
 // findSession returns the session that the member remembers for descriptor, or nil.
 func (m *Member) findSession(descriptor *protocol.Descriptor) *session {
-	if s, found := m.sessions.Get(descriptor.SessionID); found && s.Context == descriptor.ComputeContext() {
-		return s
+	selected, found := m.sessions.Get(descriptor.SessionID)
+	if !found {
+		return nil
+	}
+	context := descriptor.ComputeContext()
+	if selected.Context == context {
+		return selected
+	}
+	for index, s := range selected.conflicting {
+		if s.Context == context {
+			selected.conflicting = slices.Delete(selected.conflicting, index, index+1)
+			m.selectSession(s)
+			return s
+		}
 	}
 	return nil
 }
 
+// selectSession directs the messages that carry only an ID to s. The session that it displaces keeps its headers.
+func (m *Member) selectSession(s *session) {
+	if displaced, found := m.sessions.Peek(s.SessionID); found {
+		s.conflicting, displaced.conflicting = displaced.conflicting, nil
+		s.conflicting, s.expiryCount = append(s.conflicting, displaced), 0
+	}
+	m.sessions.Add(s.SessionID, s)
+}
+
+// removeSessions forgets selected and the sessions that conflict with it.
+func (m *Member) removeSessions(selected *session) {
+	for _, s := range selected.conflicting {
+		s.quota.sessionCount--
+	}
+	selected.quota.sessionCount--
+	m.sessions.Remove(selected.SessionID)
+}
+
 // openSession returns the session of an authorized descriptor.
-func (m *Member) openSession(signed *protocol.SignedDescriptor) (*session, error) {
+func (m *Member) openSession(signed *protocol.SignedDescriptor, quota *replicaQuota) (*session, error) {
 	if s := m.findSession(&signed.Descriptor); s != nil {
 		return s, nil
 	}
-	s, err := m.newSession(signed)
+	s, err := m.newSession(signed, quota)
+	if err == nil && quota.sessionCount == maxMemberSessions {
+		err = fmt.Errorf("%d sessions of the same replica have no outcome", maxMemberSessions)
+	}
 	if err != nil {
 		if m.warningLimiter.AllowN(dkg.ConvertLoopTime(m.config.Loop.Now()), 1) {
 			m.config.Logger.Warn("refused a session", "session", signed.Descriptor.SessionID, "error", err)
 		}
 		return nil, err
 	}
-	m.sessions.Add(s.SessionID, s)
+	quota.sessionCount++
+	m.selectSession(s)
 	if !m.isExpiryScheduled {
 		m.expireSessions()
 	}
@@ -75,7 +109,7 @@ func (m *Member) expireSessions() {
 	if m.config.Host.HasCurrentOutcomes() {
 		for _, s := range m.sessions.Values() {
 			if s.expiryCount++; s.expiryCount == maxExpiryCount {
-				m.sessions.Remove(s.SessionID)
+				m.removeSessions(s)
 			}
 		}
 	}
@@ -84,7 +118,7 @@ func (m *Member) expireSessions() {
 	}
 }
 
-func (m *Member) newSession(signed *protocol.SignedDescriptor) (*session, error) {
+func (m *Member) newSession(signed *protocol.SignedDescriptor, quota *replicaQuota) (*session, error) {
 	described, err := dkg.NewSignedSession(signed)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalidDescriptor, err)
@@ -105,7 +139,7 @@ func (m *Member) newSession(signed *protocol.SignedDescriptor) (*session, error)
 		return nil, fmt.Errorf("%w: %w", errInvalidDescriptor, err)
 	}
 	s := &session{SignedSession: described, seenHeaders: make([]protocol.Header, len(described.Members)),
-		messageCounts: make(map[signature.PublicKey]int)}
+		messageCounts: make(map[signature.PublicKey]int), quota: quota}
 	if member != 0 {
 		keyring, err := m.getKeyring(s.GetMember(member))
 		if err != nil {

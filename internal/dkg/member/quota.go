@@ -1,0 +1,38 @@
+package member
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+const (
+	// maxMemberSessions bounds the sessions of one quota. The member refuses further ones.
+	maxMemberSessions = 2048
+	// maxCulpritCount bounds the culprits that one quota's sessions put into the outbox before their outcomes.
+	maxCulpritCount = 256
+)
+
+// replicaQuota accounts for the sessions that one replica has signed or sent. A descriptor needs only one signature,
+// so a replica can invent sessions, and dealers that no verdict ever settles.
+type replicaQuota struct {
+	sessionCount int
+	culprits     map[signature.PublicKey]bool
+}
+
+// getSignerQuota returns the quota of a descriptor's first signer. It is arbitrary if the approvals are invalid.
+func (m *Member) getSignerQuota(signed *protocol.SignedDescriptor) *replicaQuota {
+	if len(signed.Approvals) == 0 {
+		return &m.quotas[0]
+	}
+	return &m.quotas[signed.Approvals[0].Signer%protocol.RefereeCount]
+}
+
+func (q *replicaQuota) admitCulprit(culprit signature.PublicKey) bool {
+	if q.culprits == nil {
+		q.culprits = make(map[signature.PublicKey]bool)
+	}
+	if len(q.culprits) < maxCulpritCount {
+		q.culprits[culprit] = true
+	}
+	return q.culprits[culprit]
+}
