@@ -8,6 +8,7 @@ import (
 	"io"
 	"runtime"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,7 +41,7 @@ func (c *Checker) VerifyLedger(ctx context.Context, input io.Reader, scratchDire
 	report, err := c.verifyEntries(ctx, reader.ReadEntry, reader.Checkpoint.Root, scratchDirectory,
 		func(view *ledger.View) error {
 			return reader.ScanRecoveryData(view, func(uint64, *protocol.Recovery) error { return nil })
-		})
+		}, false)
 	if err != nil {
 		return nil, err
 	}
@@ -59,15 +60,16 @@ func (c *Checker) VerifyLedger(ctx context.Context, input io.Reader, scratchDire
 func (c *Checker) VerifyEntries(
 	ctx context.Context, readEntry func() ([]byte, error), expectedRoot [32]byte, scratchDirectory string,
 ) (*LedgerReport, error) {
-	return c.verifyEntries(ctx, readEntry, expectedRoot, scratchDirectory, func(*ledger.View) error { return nil })
+	return c.verifyEntries(ctx, readEntry, expectedRoot, scratchDirectory, func(*ledger.View) error { return nil }, false)
 }
 
 // verifyEntries calls checkResult with the replayed ledger, once that has the expected root.
 func (c *Checker) verifyEntries(
 	ctx context.Context, readEntry func() ([]byte, error), expectedRoot [32]byte, scratchDirectory string,
-	checkResult func(*ledger.View) error,
+	checkResult func(*ledger.View) error, listsInvalidRecords bool,
 ) (_ *LedgerReport, err error) {
-	r := &replay{Checker: c, report: &LedgerReport{Changes: []Change{}, Verdicts: []Verdict{}}}
+	r := &replay{Checker: c, report: &LedgerReport{Changes: []Change{}, Verdicts: []Verdict{}},
+		listsInvalidRecords: listsInvalidRecords}
 	if r.store, err = openScratchStore(scratchDirectory); err != nil {
 		return nil, err
 	}
@@ -108,6 +110,9 @@ type replay struct {
 	ledger  *ledger.Ledger
 	workers *errgroup.Group
 	report  *LedgerReport
+	// listsInvalidRecords sends a failed check from before protocol version 3 to report.InvalidRecords, under mutex.
+	listsInvalidRecords bool
+	mutex               sync.Mutex
 }
 
 func (r *replay) replayEntries(ctx context.Context, readEntry func() ([]byte, error)) error {
@@ -157,7 +162,10 @@ func (r *replay) replayEntry(entry []byte) error {
 	case *record.Issue:
 		return r.startSessionCheck(view, result, func(session *protocol.Session) error {
 			_, err := validity.VerifyKeyAt(*view.GetAuthorityAt(session.OpenIndex), session.Descriptor, &body.Key)
-			return err
+			if err != nil {
+				return fmt.Errorf("%w (public key %x)", err, body.Key.PublicKey)
+			}
+			return nil
 		})
 	case *record.Abort:
 		return r.startSessionCheck(view, result, func(session *protocol.Session) error {
@@ -203,8 +211,11 @@ func (r *replay) addChange(result ledger.Result, approvals []protocol.Approval, 
 
 // startCheck blocks while all workers are busy, which bounds the entries in memory.
 func (r *replay) startCheck(index uint64, check func() error) {
+	isTolerated := r.listsInvalidRecords && !r.ledger.GetView().HasVersion3Rules()
 	r.workers.Go(func() error {
-		if err := check(); err != nil {
+		if err := check(); err != nil && isTolerated {
+			r.addInvalidRecord(index, err)
+		} else if err != nil {
 			return fmt.Errorf("ledger index %d: %w", index, err)
 		}
 		return nil

@@ -77,6 +77,10 @@ func restoreBackup(cmd *cobra.Command, genesisPath, backupPath, directory string
 	if err != nil {
 		return err
 	}
+	for _, invalid := range report.InvalidRecords {
+		cmd.PrintErrf("warning: ledger index %d, from before protocol version 3, is invalid; do not use its key: %v\n",
+			invalid.LedgerIndex, invalid.Cause)
+	}
 	if report.CorrectedRowCount > 0 {
 		cmd.PrintErrf("warning: %d rows of the backup contradict its ledger entries, and a restore rebuilds them; "+
 			"examine the replica that served it\n", report.CorrectedRowCount)
@@ -97,8 +101,8 @@ func newRecoverCommand() *cobra.Command {
 		Long: `After all replicas have stopped, each one waits until it has compared logs with all four peers.
 
 If a replica is permanently lost, name at least three whose disks have lost no write with --intact.
-Naming a disk that was restored or rolled back can lose issued keys. So can a missing replica that
-is only paused or cut off: stop its process before it reaches the others again.
+Naming a disk that was restored or rolled back can lose issued keys. If one of the three
+was down before the other two stopped, a fourth must run, even with an empty disk.
 
 If fewer than three disks survive, restore a backup, start all five replicas and use --from-backup.
 It prints the keys that the operators hold and the backup lacks.`}

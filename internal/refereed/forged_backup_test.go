@@ -1,6 +1,7 @@
 package refereed_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,7 +17,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-func TestBackupWithAForgedDrawIsNotRestored(t *testing.T) {
+func TestRestoreReportsInvalidRecordsFromBeforeVersion3(t *testing.T) {
 	// Replicas of protocol version 2 do not verify the draw proof of a new key.
 	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.VersionJointCheck})
 	open := protocoltest.Require(c.Leader.GetView().GetVault(protocol.Digest{1})).PlanOpen(group.Ed25519)
@@ -24,16 +25,20 @@ func TestBackupWithAForgedDrawIsNotRestored(t *testing.T) {
 	command := ledger.NewCommand(c.ReadWallClock(), open)
 	command.Owner = new(c.GetOwner("vault"))
 	c.RequireSuccess(c.Leader.GetReplica().Propose(wire.Encode(command), func(any, error) {}))
+	issue := &record.Issue{SessionID: open.DeriveSessionID(),
+		Key: *protocoltest.NewCluster(4, 4, 3).NewSession(group.Ed25519).IssueUnanimous()}
+	command = ledger.NewCommand(c.ReadWallClock(), issue)
+	c.RequireSuccess(c.Leader.GetReplica().Propose(wire.Encode(command), func(any, error) {}))
 	c.RequireSuccess(c.SubmitAction(&record.SetProtocolVersion{Version: protocol.Version3}))
 	genesisPath, backupPath := filepath.Join(t.TempDir(), "genesis.json"), filepath.Join(t.TempDir(), "backup")
 	c.RequireSuccess(os.WriteFile(genesisPath, protocoltest.EncodeGenesis(c.Genesis), 0o600))
 	c.RequireSuccess(os.WriteFile(backupPath, c.TakeBackup(), 0o600))
-	dataDirectory := t.TempDir()
-	_, err := refereed.RestoreBackup(t.Context(), genesisPath, backupPath, dataDirectory)
-	if err == nil || !strings.Contains(err.Error(), "draw proof") {
-		t.Errorf("the error is %v, expected one for the draw proof", err)
-	}
-	if restored := protocoltest.Require(os.ReadDir(dataDirectory)); len(restored) > 0 {
-		t.Errorf("the data directory holds %v, expected nothing", restored)
+	report, err := refereed.RestoreBackup(t.Context(), genesisPath, backupPath, t.TempDir())
+	c.RequireSuccess(err)
+	c.RequireEqual("the number of invalid records", len(report.InvalidRecords), 2)
+	for index, expected := range []string{"draw proof", fmt.Sprintf("public key %x", issue.Key.PublicKey)} {
+		if cause := report.InvalidRecords[index].Cause; !strings.Contains(cause.Error(), expected) {
+			t.Errorf("cause %d is %v, expected it to contain %q", index, cause, expected)
+		}
 	}
 }
