@@ -73,7 +73,12 @@ func (s *server) BackUpReferee(
 	if err := s.Backend.WriteBackup(output); err != nil {
 		return err
 	}
-	return output.Flush()
+	if err := output.Flush(); err != nil {
+		return err
+	}
+	return s.Backend.GetView().ScanVaultSalts(func(pairs []byte) error {
+		return stream.Send(&keyforgev1.BackUpRefereeResponse{VaultSalts: pairs})
+	})
 }
 
 // RecoverReplica implements keyforgev1.KeyforgeServiceHandler.

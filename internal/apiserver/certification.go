@@ -9,6 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
@@ -56,12 +57,22 @@ func (s *server) signView(ctx context.Context, view *ledger.View, isCertified bo
 }
 
 // signExport is signView for a file. Before version 3, the other replicas may not sign checkpoints yet.
-func (s *server) signExport(ctx context.Context, view *ledger.View, pin *keyforgev1.Pin) (*signedView, error) {
+// The resulting view covers the checkpoint, and its authority, which the file carries, accepts the signatures.
+func (s *server) signExport(
+	ctx context.Context, view *ledger.View, pin *keyforgev1.Pin,
+) (*ledger.View, *record.Checkpoint, error) {
 	signed, err := s.signView(ctx, view, true)
 	if err != nil && !pin.GetCertified() && !view.HasVersion3Rules() {
-		return s.signView(ctx, view, false)
+		signed, err = s.signView(ctx, view, false)
 	}
-	return signed, err
+	if err != nil {
+		return nil, nil, err
+	}
+	latest := s.Backend.GetView()
+	if latest.GetAuthority().Number != view.GetAuthority().Number {
+		return nil, nil, refusal.New(refusal.NoQuorum, "the administrators replaced a key during the export; repeat it")
+	}
+	return latest, signed.checkpoint, nil
 }
 
 // proveEntry returns the record at index with its inclusion proof for the checkpoint of proof.

@@ -86,12 +86,12 @@ func (s *server) ExportKey(
 	if err != nil {
 		return nil, err
 	}
-	signed, err := s.signExport(ctx, vault.view, request.GetPin())
+	view, checkpoint, err := s.signExport(ctx, vault.view, request.GetPin())
 	if err != nil {
 		return nil, err
 	}
 	var file strings.Builder
-	err = export.WriteKey(&file, s.Backend.GetView(), vault.Vault, s.deriveSalt(vault.Owner), signed.checkpoint)
+	err = export.WriteKey(&file, view, vault.Vault, s.deriveSalt(vault.Owner), checkpoint)
 	return &keyforgev1.ExportKeyResponse{File: file.String(), Ledger: vault.proof}, err
 }
 
@@ -123,16 +123,16 @@ func (s *server) ExportLedger(
 	if err != nil {
 		return err
 	}
-	signed, err := s.signExport(ctx, view, request.GetPin())
+	view, checkpoint, err := s.signExport(ctx, view, request.GetPin())
 	if err != nil {
 		return err
 	}
 	send := func(chunk []byte, proof *keyforgev1.LedgerProof) error {
 		return stream.Send(&keyforgev1.ExportLedgerResponse{Chunk: chunk, Ledger: proof})
 	}
-	output, view := &chunkWriter{send, proof}, s.Backend.GetView()
-	if err := export.WriteLedger(output, view, signed.checkpoint); err != nil || !request.GetIncludeRecoveryData() {
+	output := &chunkWriter{send, proof}
+	if err := export.WriteLedger(output, view, checkpoint); err != nil || !request.GetIncludeRecoveryData() {
 		return err
 	}
-	return export.WriteRecoveryData(output, view, signed.checkpoint)
+	return export.WriteRecoveryData(output, view, checkpoint)
 }

@@ -60,17 +60,26 @@ func (c *adminInvocation) writeBackup(ctx context.Context) (*record.Checkpoint, 
 	if err != nil {
 		return nil, err
 	}
+	checker := ledger.NewPrivateRowChecker(c.genesis)
 	reader, writer := io.Pipe()
 	scanned := make(chan error, 1)
 	go func() {
-		err := replication.ScanBackup(reader, digest, hasher.AddRow)
+		err := replication.ScanBackup(reader, digest, func(key, value []byte) error {
+			return cmp.Or(hasher.AddRow(key, value), checker.AddRow(key, value))
+		})
 		reader.CloseWithError(err)
 		scanned <- err
 	}()
-	err = c.client.BackUpReferee(ctx, io.MultiWriter(c.stdout, writer))
+	var salts []byte
+	err = c.client.BackUpRefereeWithSalts(ctx, io.MultiWriter(c.stdout, writer),
+		func(pairs []byte) { salts = append(salts, pairs...) })
 	writer.CloseWithError(err)
 	if err := cmp.Or(err, <-scanned); err != nil {
 		return nil, err
+	}
+	if err := checker.CheckRows(salts); err != nil {
+		return nil, fmt.Errorf("the backup contradicts its ledger entries: %w; discard it, examine the replica that "+
+			"served it, and use another endpoint", err)
 	}
 	if file, isFile := c.stdout.(*os.File); isFile {
 		if info, statErr := file.Stat(); statErr == nil && info.Mode().IsRegular() {
