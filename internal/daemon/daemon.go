@@ -102,7 +102,7 @@ func Open(options Options) (*Process, error) {
 	s.Endpoint, err = transport.New(transport.Options{
 		Identity: tlsIdentity, ClusterID: s.Genesis.ClusterID, Listen: options.Listen, SourceHost: options.Node.SourceHost,
 		Authorize: s.translateAuthorization(options.Authorize), Logger: s.Logger, Metrics: options.Telemetry.Registry,
-		KeepaliveInterval: time.Second,
+		KeepaliveInterval: time.Second, IsOperator: options.Listen == "",
 	})
 	if err != nil {
 		return nil, err

@@ -8,22 +8,17 @@ import (
 )
 
 // handleConfirmationRequest signs that the stored share matches the requested commitments, or stays silent.
+// It runs inside the loop, so each link has at most one request in progress.
 func (n *Node) handleConfirmationRequest(replica signature.PublicKey, request *message.ConfirmationRequest) {
 	share := n.readShare(request.PublicKey)
 	if share == nil || share.SessionID != request.SessionID || request.ReleasesRecovery && !share.CanConfirm {
 		return
 	}
-	var response *message.SignedConfirmation
-	n.loop.Offload(func() {
-		g, _ := group.Get(share.Curve) // The share's value was decoded in this group.
-		commitments, err := vss.DecodeCommitments(g, request.Commitments, int(n.options.Genesis.Threshold))
-		if err == nil && commitments.VerifyShare(g, int(share.Index), share.Value) {
-			response = &message.SignedConfirmation{SessionID: request.SessionID, ReleasesRecovery: request.ReleasesRecovery,
-				Signature: n.options.Keys.SigningKey.Sign(request.ComputeDigest(n.options.Genesis.ClusterID))}
-		}
-	}, func() {
-		if response != nil {
-			n.options.Sender.Send(replica, response)
-		}
-	})
+	g, _ := group.Get(share.Curve) // The share's value was decoded in this group.
+	commitments, err := vss.DecodeCommitments(g, request.Commitments, int(n.options.Genesis.Threshold))
+	if err == nil && commitments.VerifyShare(g, int(share.Index), share.Value) {
+		n.options.Sender.Send(replica, &message.SignedConfirmation{SessionID: request.SessionID,
+			ReleasesRecovery: request.ReleasesRecovery,
+			Signature:        n.options.Keys.SigningKey.Sign(request.ComputeDigest(n.options.Genesis.ClusterID))})
+	}
 }

@@ -48,6 +48,12 @@ func (r Role) GetLimits() Limits {
 	}[r]
 }
 
+// The rate limits of a replica at an operator.
+const (
+	replicaBytesPerSecond    = 64 << 20
+	replicaMessagesPerSecond = 5_000
+)
+
 // Peer is a node that an endpoint dials.
 type Peer struct {
 	Name    string
@@ -68,6 +74,8 @@ type Options struct {
 	// Authorize returns the role of an inbound peer, or an error that is sent to that peer as the
 	// reason for the refusal. It is called concurrently, and is required if Listen is set.
 	Authorize func(signature.PublicKey) (Role, error)
+	// IsOperator limits the rate of links from replicas, which then carry no replication.
+	IsOperator bool
 	// Logger and Metrics may be nil.
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer

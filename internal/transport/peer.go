@@ -52,6 +52,9 @@ func (e *Endpoint) getOrCreatePeer(key signature.PublicKey, role Role) *peerStat
 	peer := e.peers[key]
 	if peer == nil {
 		limits := role.GetLimits()
+		if role == RoleReferee && e.options.IsOperator {
+			limits.BytesPerSecond, limits.MessagesPerSecond = replicaBytesPerSecond, replicaMessagesPerSecond
+		}
 		peer = &peerState{
 			key:            key,
 			role:           role,
