@@ -39,8 +39,7 @@ func (p *planner) observeCheck(check machine.KeyChecked) {
 	if !p.GetView().HasVersion3Rules() || check.Proved.Count() < int(p.Genesis.Threshold) {
 		return
 	}
-	key.isDue = key.isDue || isWithinKeyLimit(key.session,
-		clampTimestamp(p.WallClock().Add(-p.Settings.MinGenerationAge))) ||
+	key.isDue = key.isDue || isWithinKeyLimit(key.session, p.WallClock(), p.Settings.MinGenerationAge) ||
 		p.claimUrgentRepair(key)
 	generation := ledger.Generation{OpenIndex: key.session.OpenIndex, IssueIndex: issueIndex}
 	if key.isDue && !slices.Contains(p.outdated, generation) {

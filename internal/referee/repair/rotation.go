@@ -32,12 +32,12 @@ type rotationPolicy struct {
 	view *ledger.View
 	// majorityEpoch is the highest epoch number that more than half of the pool has reached.
 	majorityEpoch uint32
-	// openedBefore is the opening time up to which a generation has the minimum age.
-	openedBefore record.Timestamp
+	now           time.Time
+	minAge        time.Duration
 }
 
-func newRotationPolicy(view *ledger.View, openedBefore time.Time) rotationPolicy {
-	policy := rotationPolicy{view: view, openedBefore: clampTimestamp(openedBefore)}
+func newRotationPolicy(view *ledger.View, now time.Time, minAge time.Duration) rotationPolicy {
+	policy := rotationPolicy{view: view, now: now, minAge: minAge}
 	var epochs []uint32
 	for _, operator := range view.Registry.Operators {
 		if operator.IsDrawable() {
@@ -66,12 +66,14 @@ func (r rotationPolicy) isReshareDue(closed *ledger.ClosedSession) (bool, error)
 		return false, nil
 	}
 	session, err := r.view.GetSession(closed.OpenIndex)
-	return err == nil && isWithinKeyLimit(session, r.openedBefore), err
+	return err == nil && isWithinKeyLimit(session, r.now, r.minAge), err
 }
 
 // isWithinKeyLimit reports whether a single holder may cause a reshare of the generation that session issued.
-func isWithinKeyLimit(session *ledger.Session, openedBefore record.Timestamp) bool {
-	return session.Generation < unrestrictedGenerationCount || session.OpenTime <= openedBefore
+// An opening time more than minAge in the future counts as old, so a misdated record cannot prevent reshares.
+func isWithinKeyLimit(session *ledger.Session, now time.Time, minAge time.Duration) bool {
+	return session.Generation < unrestrictedGenerationCount || session.OpenTime <= clampTimestamp(now.Add(-minAge)) ||
+		session.OpenTime > clampTimestamp(now.Add(minAge))
 }
 
 // clampTimestamp converts a time that may precede 1970.
@@ -82,7 +84,7 @@ func clampTimestamp(value time.Time) record.Timestamp {
 // scanOutdated reads one page of a pass for the keys that rotationPolicy selects.
 func (p *planner) scanOutdated() {
 	var found []ledger.Generation
-	cursor, openedBefore := p.outdatedCursor, p.WallClock().Add(-p.Settings.MinGenerationAge)
+	cursor, now, minAge := p.outdatedCursor, p.WallClock(), p.Settings.MinGenerationAge
 	if p.isScanning = true; cursor == 0 {
 		p.passStartTime, p.passRepairCount = p.Now(), p.repairCount
 	}
@@ -96,7 +98,7 @@ func (p *planner) scanOutdated() {
 		}); cursor >= view.Size {
 			cursor = 0
 		}
-		policy := newRotationPolicy(view, openedBefore)
+		policy := newRotationPolicy(view, now, minAge)
 		for _, closed := range current {
 			if isDue, err := policy.isReshareDue(closed); err != nil {
 				return err

@@ -26,7 +26,7 @@ func TestMinorityRotationsCauseALimitedNumberOfDraws(t *testing.T) {
 	requireDue := func(generation int, openedBefore time.Time, expected bool) {
 		t.Helper()
 		if isDue := protocoltest.Require(newRotationPolicy(f.GetView(),
-			openedBefore).isReshareDue(generations[generation])); isDue != expected {
+			openedBefore.Add(time.Hour), time.Hour).isReshareDue(generations[generation])); isDue != expected {
 			t.Fatalf("isReshareDue is %t for generation %d and openedBefore %v, expected %t", isDue, generation, openedBefore,
 				expected)
 		}
@@ -54,7 +54,17 @@ func TestRotationFromEpochZeroIsLimited(t *testing.T) {
 		closed = f.IssueKey("vault", group.Ed25519).ClosedSession
 	}
 	f.CommitBody(&record.RegisterEpoch{Keys: firstEpochKeys})
-	if protocoltest.Require(newRotationPolicy(f.GetView(), ledgertest.Now.Add(-time.Second)).isReshareDue(closed)) {
+	if protocoltest.Require(newRotationPolicy(f.GetView(), ledgertest.Now, time.Second).isReshareDue(closed)) {
 		t.Fatal("a rotation from epoch 0 is exempt from the per-key limit")
+	}
+}
+
+func TestOpeningTimeInTheFuturePreventsNoReshare(t *testing.T) {
+	for offset, expected := range map[time.Duration]bool{-2 * time.Hour: true, time.Minute: false, 2 * time.Hour: true} {
+		session := &ledger.Session{Generation: unrestrictedGenerationCount,
+			OpenTime: record.NewTimestamp(ledgertest.Now.Add(offset))}
+		if actual := isWithinKeyLimit(session, ledgertest.Now, time.Hour); actual != expected {
+			t.Errorf("the result for an opening time offset of %s is %v, expected %v", offset, actual, expected)
+		}
 	}
 }
