@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
@@ -61,9 +62,9 @@ func TestDrawThatOmitsAFirstEpochYieldsNoKey(t *testing.T) {
 // requireNoKeyUntilReported clears ignoresReports, and then requires another draw, from all five operators.
 func requireNoKeyUntilReported(c *refereetest.Cluster, ignoresReports *bool) {
 	c.Helper()
-	call := c.StartCreate(c.Leader, "vault")
+	keyCount, call := int(c.Leader.GetView().Counters.Keys), c.StartCreate(c.Leader, "vault")
 	c.Loop.Advance(10 * time.Second)
-	c.RequireEqual("the key count during the omission", int(c.Leader.GetView().Counters.Keys), 0)
+	c.RequireEqual("the key count during the omission", int(c.Leader.GetView().Counters.Keys), keyCount)
 
 	*ignoresReports = false
 	c.RequireSuccess(c.WaitForCall(call, 10*time.Second))
@@ -107,4 +108,34 @@ func TestReplicaSignsNoNewKeyBeforeItHasAppliedTheDraw(t *testing.T) {
 		isLagging = false
 		c.Loop.Advance(2 * time.Second)
 	}
+}
+
+func TestDrawThatOmitsALostOperatorsReturnYieldsNoKey(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 5,
+		Settings: machine.Settings{LostAfter: 5 * time.Second}})
+	c.CreateKeys(c.Leader, 3)
+	operatorKey, isSilent, ignoresReports := c.Genesis.Operators[0].SigningKey, true, true
+	c.Intercept = func(m *refereetest.Message) {
+		// Without approvals no reshare starts, so the operator keeps shares to prove.
+		m.IsDropped = m.From == operatorKey && (isSilent || m.To == c.Leader.GetIdentityKey()) || ignoresReports &&
+			(refereetest.HasType[*message.ReturnReport](m) || refereetest.HasType[*message.ApprovalRequest](m))
+	}
+	c.WaitUntil("the operator is lost", 20*time.Second, func() bool {
+		return c.Leader.GetView().Registry.Operators[0].Availability == record.AvailabilityLost
+	})
+	isSilent = false
+	c.Loop.Advance(20 * time.Second)
+	c.RequireEqual("the reshare count", int(c.Leader.GetView().Counters.Reshares), 0)
+	requireNoKeyUntilReported(c, &ignoresReports)
+}
+
+func TestOperatorsThatEachAnswerOneFollowerStallNoKey(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 12})
+	c.Intercept = func(m *refereetest.Message) {
+		for id, follower := range c.Followers {
+			m.IsDropped = m.IsDropped || m.From == c.Genesis.Operators[id].SigningKey && m.To != follower.GetIdentityKey()
+		}
+	}
+	c.Loop.Advance(10 * time.Second)
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), time.Minute))
 }

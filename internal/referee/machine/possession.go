@@ -21,6 +21,19 @@ type LossObserved struct {
 	IsLost   bool
 }
 
+// ReturnSuspected asks a follower to check the shares of a lost operator that answers it. IsFirst discards earlier
+// proofs.
+type ReturnSuspected struct {
+	Operator protocol.OperatorID
+	IsFirst  bool
+}
+
+// ReturnObserved answers ReturnSuspected with the result of the checks so far.
+type ReturnObserved struct {
+	Operator protocol.OperatorID
+	IsProven bool
+}
+
 // KeyQueried reports that an operator has asked this replica for the record of a key.
 type KeyQueried struct {
 	Operator  protocol.OperatorID

@@ -132,10 +132,13 @@ func (p *monitor) proposeTransitions(transitions []record.Transition, observatio
 func (p *monitor) computeAvailability(operator *ledger.Operator, version protocol.Version) record.Availability {
 	state, link := p.operators[operator.ID], p.detector.GetState(operator.ID)
 	// An operator that lacks the cluster's protocol version takes part in no session, so draws must skip it.
-	isUsable := link == liveness.Online && state.latestVersion >= version || p.isReturnReported(operator.ID)
+	hasReturned := p.isReturnReported(operator.ID)
+	isUsable := link == liveness.Online && state.latestVersion >= version || hasReturned
 	isLost := operator.Availability == record.AvailabilityLost
 	state.isExpired = state.isExpired && !isUsable
 	switch {
+	case hasReturned: // Followers report a lost operator only once it has proved its shares to them.
+		return record.AvailabilityOnline
 	case link == liveness.Unknown && !isUsable:
 		return operator.Availability
 	case state.possession == machine.PossessionFailed, state.isExpired,

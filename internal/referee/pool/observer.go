@@ -20,11 +20,13 @@ const (
 	suspicionTimeout = time.Second
 	// lossValidity is how long failed possession checks support an observation.
 	lossValidity = 10 * time.Second
+	// possessionDelay is how long a lost operator answers before followers check it. An honest leader needs less.
+	possessionDelay = 10 * time.Second
 	// returnTimeout is how long an operator may answer while the ledger shows it offline before that is a problem.
 	returnTimeout = 30 * time.Second
 )
 
-// observer is a replica's own view of the operators that the leader suspects or that the ledger shows offline.
+// observer is a replica's own view of the operators that the leader suspects or that the ledger shows absent.
 type observer struct {
 	*machine.Context
 	// clock advances by probeInterval per round of probes, so neither a pause nor the wall clock moves it.
@@ -42,6 +44,10 @@ type subject struct {
 	// It advances while no leader could record a return.
 	answerStart              time.Duration
 	suspicionEnd, lossExpiry time.Duration
+	// lostAnswerDuration is how long the operator has answered while lost, and isProven whether it has proved its
+	// shares meanwhile. It then counts as offline.
+	lostAnswerDuration time.Duration
+	isProven           bool
 }
 
 // StartObserver starts the machine by which every replica confirms the absences that the leader wants to record.
@@ -52,6 +58,7 @@ func StartObserver(c *machine.Context) {
 	machine.HandleMessage(c, machine.RoleOperator, o.handleHeartbeat)
 	machine.HandleMessage(c, machine.RoleOperator, o.handleEpochRegistration)
 	machine.HandleEvent(c, o.handleLoss)
+	machine.HandleEvent(c, func(event machine.ReturnObserved) { o.getSubject(event.Operator).isProven = event.IsProven })
 	machine.HandleEvent(c, o.addStatus)
 	machine.HandleEvent(c, func(machine.TermStarted) { o.publishOmissions() })
 	machine.HandleEvent(c, func(machine.Committed) {
@@ -75,7 +82,8 @@ func (o *observer) probeSubjects() {
 	view := o.GetView()
 	for _, operator := range view.Registry.Operators {
 		s, isOffline := o.subjects[operator.ID], operator.Availability == record.AvailabilityOffline
-		if operator.IsRemoved() || !isOffline && (s == nil || o.clock > s.suspicionEnd) {
+		isLost := operator.Availability == record.AvailabilityLost && view.HasVersion3Rules() && !o.IsLeader(o.ReplicaIndex)
+		if operator.IsRemoved() || !isOffline && !isLost && (s == nil || o.clock > s.suspicionEnd) {
 			delete(o.subjects, operator.ID)
 			continue
 		}
@@ -83,7 +91,13 @@ func (o *observer) probeSubjects() {
 		if view.HasVersion3Rules() && !o.IsLeader(o.ReplicaIndex) && o.IsConnected(operator.SigningKey) {
 			o.Send(operator.SigningKey, new(message.HeartbeatRequest))
 		}
-		if !isOffline || o.clock-s.silenceStart >= probeTimeout {
+		isSilent := o.clock-s.silenceStart >= probeTimeout
+		if !isLost || isSilent {
+			s.lostAnswerDuration, s.isProven = 0, false
+		} else if s.lostAnswerDuration += probeInterval; s.lostAnswerDuration >= possessionDelay {
+			o.Publish(machine.ReturnSuspected{Operator: operator.ID, IsFirst: s.lostAnswerDuration == possessionDelay})
+		}
+		if !isOffline && !s.isProven || isSilent {
 			s.answerStart = o.clock
 		} else if _, hasLeader := o.GetLeader(); !hasLeader {
 			s.answerStart += probeInterval

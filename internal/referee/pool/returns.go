@@ -34,7 +34,7 @@ func (o *observer) updateOmissions() {
 	for id, s := range o.subjects {
 		if operator := view.Registry.FindOperator(id); operator == nil || o.clock-s.answerStart <= refusalDelay {
 			continue
-		} else if operator.Availability == record.AvailabilityOffline {
+		} else if operator.Availability != record.AvailabilityOnline {
 			isOmitted = true
 		} else {
 			endIndex = max(endIndex, operator.AvailabilityIndex)
@@ -143,12 +143,14 @@ func (p *monitor) isReturnReported(id protocol.OperatorID) bool {
 }
 
 // isReported reports whether the leader acts on value, in the ascending list that getList selects from each report.
+// The followers of a quorum need not list the same value: each refuses draws for its own.
 func isReported[T cmp.Ordered](p *monitor, value T, getList func(*receivedReport) []T) bool {
-	reportCount := 0
+	reportCount, isListed := 0, false
 	for replica := range p.returnReports {
 		report := &p.returnReports[replica]
-		if _, found := slices.BinarySearch(getList(report), value); found && p.Now() < report.expiry {
-			if reportCount++; reportCount == reportQuorum || replica == p.ReplicaIndex {
+		if _, found := slices.BinarySearch(getList(report), value); len(getList(report)) > 0 && p.Now() < report.expiry {
+			reportCount, isListed = reportCount+1, isListed || found
+			if isListed && reportCount >= reportQuorum || found && replica == p.ReplicaIndex {
 				return true
 			}
 		}

@@ -23,6 +23,20 @@ func StartObserver(c *machine.Context) {
 		return liveness.Offline
 	}
 	machine.HandleEvent(c, o.probeOperator)
+	machine.HandleEvent(c, o.probeReturn)
+}
+
+func (o observer) probeReturn(event machine.ReturnSuspected) {
+	operator, state := o.GetView().Registry.Operators[event.Operator], o.getState(event.Operator)
+	if event.IsFirst {
+		clear(state.epochs)
+	}
+	o.Publish(machine.ReturnObserved{Operator: operator.ID,
+		IsProven: state.computeStatus(operator) == machine.PossessionProven})
+	if epoch := state.selectEpoch(operator.Epochs); epoch != nil && o.Now() >= state.nextProbeTime &&
+		o.hasCapacity(samplingRequester) {
+		o.probeEpoch(operator.ID, epoch, max(o.Settings.SampleInterval, possessionTimeout))
+	}
 }
 
 func (o observer) probeOperator(event machine.LossSuspected) {
