@@ -22,3 +22,19 @@ Certified records, two verifiers and confirmed transfers were each built and tes
 
 - Guarding the certification machine seemed to be enough for durable signatures. The API and the outcome stream of earlier releases sign the same digest.
 - Dropping evidence against keys that were never admitted seemed to be a safe bound on an operator's outbox. But a leader can keep two replicas behind an admission, and those three would confirm it. The outbox stays unbounded against forged sessions.
+
+## Second pass
+
+| fault | rule | rejected |
+|---|---|---|
+| Forged descriptors evicted or replaced a member's sessions | A quota per replica that refuses and never evicts. Sessions with one ID coexist | Evicting within the quota: a leader would evict its own real sessions. A second signature: one more round trip |
+| Invented culprits filled the outbox | 256 per replica and process; further evidence waits for the outcome | Operators hold no registry to check admissions against |
+| A replica could flood an operator | A rate limit. Confirmations run inside the loop, where each was an unbounded goroutine | A limit on CPU time would slow an honest leader at saturation. The effect of a flood within the limit is not measured |
+| A leader kept an operator lost | After 10 s of answers, followers check its shares, and then treat it like an omitted return | |
+| Four operators that each answered one follower stalled every key: all followers refused draws, and no two reports agreed | The leader acts once any two followers report | |
+| A replica that was only cut off revealed the offsets of running sessions to an administrator's inventory | It must see three replicas that wait to rejoin | Never revealing them: a lost key whose opening the backup holds needs its offset |
+| An invalid record from before version 3 blocked restores | A restore lists it. The checker of exports still fails | |
+| A backup with forged owners or recovery data was recorded | The command checks them against the entries, with one salt per vault from the replica | Sending the vault hash key, which would outlast an administrator's term. A second download |
+| An opening dated in the future prevented reshares | It counts as old | |
+
+A misdated record can still apply an expired action. Monotonic record times would let a leader expire every action for good with one future date. Replicas' signatures of the time need a new record kind for every consumer of actions. The leader could have applied the same action before its expiry.

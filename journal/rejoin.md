@@ -44,7 +44,9 @@ With one replica down and two restarted, service waited for an administrator. Th
 
 So a replica promises its peers to drop the Raft messages of those that are down. Two running replicas that hold this *fence* from the previous boot of each restarted one know that the other three formed no quorum. The promise binds until at most one peer can hold it, which takes one probe after the fenced replica returns. The price: if both holders stop before it returns, the other three wait for either of them, or for an administrator. A short silent partition therefore fences nobody.
 
-A second model reviewed the rule against two old or empty disks, case by case, and found one counterexample, which a test reproduced. `recover --intact` withdraws a fence without its holders. If the two holders are only cut off, the three commit, all three stop, and one returns to the holders with a damaged disk, the stale fence admits it. The holders see the same messages as in the safe case, so only a lease would tell them apart. The command therefore requires that the missing replicas are stopped; a restart discards their fences.
+A second model reviewed the rule against two old or empty disks, case by case, and found one counterexample, which a test reproduced. `recover --intact` withdraws a fence without its holders. If the two holders are only cut off, the three commit, all three stop, and one returns to the holders with a damaged disk, the stale fence admits it. The holders see the same messages as in the safe case, so only a lease would tell them apart. The first answer was a sentence in the manual, which enforces nothing.
+
+Removing the withdrawal was not enough: a replica that restarts has forgotten its promise, and `--intact` then forms the same quorum. So the set of fenced replicas is synced before a probe promises it, and `--intact` refuses to name one of them while two peers are unreachable. With a fourth replica up, at most one witness remains. The set ignores who holds the fence, so it also refuses some safe recoveries. An earlier release ignores the stored set.
 
 ## State from a compromised peer
 
