@@ -160,14 +160,23 @@ func (c *Client) acceptKeyPage(
 	ctx context.Context, afterVaultID string, page *keyforgev1.ListKeysResponse, checkpoint *validity.CertifiedCheckpoint,
 ) (keys []*Key, err error) {
 	keys = make([]*Key, max(len(page.GetKeys()), len(page.GetCertificates())))
+	acceptKey := func(ctx context.Context, index int) (err error) {
+		keys[index], err = c.acceptKey(ctx, getElement(page.GetKeys(), index), getElement(page.GetCertificates(), index),
+			checkpoint)
+		return err
+	}
+	startIndex := 0
+	// With an empty cache, every worker would fetch the credentials that the committees have in common.
+	if len(keys) > 0 && c.verifier != nil && c.verifier.credentials.Len() == 0 {
+		if err := acceptKey(ctx, 0); err != nil {
+			return nil, err
+		}
+		startIndex = 1
+	}
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(runtime.GOMAXPROCS(0))
-	for index := range keys {
-		workers.Go(func() (err error) {
-			keys[index], err = c.acceptKey(ctx, getElement(page.GetKeys(), index), getElement(page.GetCertificates(), index),
-				checkpoint)
-			return err
-		})
+	for index := startIndex; index < len(keys); index++ {
+		workers.Go(func() error { return acceptKey(ctx, index) })
 	}
 	if err := workers.Wait(); err != nil {
 		return nil, err
