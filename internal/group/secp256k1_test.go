@@ -12,7 +12,7 @@ import (
 // The points repeat, cancel and include the identity.
 func TestAdditionChainSumMatchesTheLibrary(t *testing.T) {
 	g := secpGroup{}
-	for _, count := range []int{16, 62, 189, 1203} {
+	for _, count := range []int{16, 62, 100, 189, 599, 1203, 3605} {
 		scalars, factor := NewTranscript(Secp256k1Group, "scalars").ComputeWeights(count),
 			NewTranscript(Secp256k1Group, "factor").ComputeScalar()
 		for _, s := range scalars[count/8:] {

@@ -126,3 +126,27 @@ func TestChoiceOfABranchResolvesOneFork(t *testing.T) {
 		}
 	}
 }
+
+func TestBatchNeedsACheckpointWithValidSignatures(t *testing.T) {
+	for name, corruptCheckpoint := range map[string]func(*record.Checkpoint){
+		"no checkpoint":     func(checkpoint *record.Checkpoint) { *checkpoint = record.Checkpoint{} },
+		"invalid signature": func(checkpoint *record.Checkpoint) { checkpoint.Approvals[0].Signature[40] ^= 1 },
+		"unchanged":         func(*record.Checkpoint) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			p := f.startProcess(kvtest.NewMemory())
+			f.loop.Advance(time.Second)
+			key := f.issueWhileAbsent(false)
+			batch := f.newBatch(*p.stream.request, 1, nil)
+			f.outcomes = nil
+			corruptCheckpoint(&batch.Checkpoint)
+			p.HandleMessage(f.cluster.Genesis.Referees[p.stream.replica].Key, batch)
+			if f.loop.Advance(time.Second); name == "unchanged" {
+				p.requireShares(key)
+			} else {
+				p.requireShares()
+			}
+		})
+	}
+}

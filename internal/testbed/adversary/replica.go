@@ -162,9 +162,9 @@ func (r *Replica) drawMember(t *target) protocol.Member {
 	return t.Descriptor.Members[r.random.IntN(len(t.Descriptor.Members))]
 }
 
-func (r *Replica) reportAttack(name string, stage cheat.Stage) {
+func (r *Replica) reportAttack(name string, stage cheat.Stage, victims ...string) {
 	r.Coalition.ReportEvent(cheat.Event{Time: r.Coalition.GetTime(), Stage: stage, Node: r.Name,
-		Behavior: cheat.LyingReplica, Attack: name})
+		Behavior: cheat.LyingReplica, Attack: name, Victims: victims})
 }
 
 // changeRole hands over leadership, or takes it by telling the node that the leader hands over.

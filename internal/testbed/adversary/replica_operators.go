@@ -226,7 +226,7 @@ func (r *Replica) withholdEvidence(accuser, culprit signature.PublicKey) bool {
 		return false
 	}
 	r.Network.Send(accuser, &message.EvidenceSettled{Culprit: culprit})
-	r.reportAttack("delete-evidence", cheat.StageInjected)
+	r.reportAttack(cheat.DeleteEvidenceAttack, cheat.StageInjected, r.names[culprit])
 	return true
 }
 

@@ -139,8 +139,6 @@ func (a *EjectionAudit) findFirstDetectableCheats(
 	for _, key := range a.Keys {
 		keyBySession[key.SessionID] = key
 	}
-	// A lying replica can delay evidence until the key is issued. The dealer must still be ejected.
-	hasLyingReplica := slices.ContainsFunc(a.Events, func(e cheat.Event) bool { return e.Behavior == cheat.LyingReplica })
 	firstCheats, poisonedSessions := make(map[string]cheat.Event), make(map[string]bool)
 	for _, event := range a.Events {
 		if !event.Behavior.IsProvable() {
@@ -152,7 +150,7 @@ func (a *EjectionAudit) findFirstDetectableCheats(
 			slices.Index(key.Committee, event.Node))
 		isDelivered := event.Stage == cheat.StageDelivered
 		wasReceived := isDelivered && a.wasReceived(&event)
-		if wasReceived && isDealingQualified && !hasLyingReplica {
+		if wasReceived && isDealingQualified && !a.wasEvidenceWithheld(&event) {
 			violations.addViolation("operator %s is qualified in session %s although its %s reached a connected honest member",
 				event.Node, event.SessionID, event.Behavior)
 		}
@@ -201,4 +199,13 @@ func CountExclusions(key *client.Key, isHonest, isRunning func(operator string) 
 		}
 	}
 	return count
+}
+
+// wasEvidenceWithheld reports whether a lying replica withheld evidence against the cheater at the time of event.
+// The cheater can then qualify, and must still be ejected.
+func (a *EjectionAudit) wasEvidenceWithheld(event *cheat.Event) bool {
+	return slices.ContainsFunc(a.Events, func(attack cheat.Event) bool {
+		return attack.Attack == cheat.DeleteEvidenceAttack && slices.Contains(attack.Victims, event.Node) &&
+			attack.Time.Sub(event.Time).Abs() <= deliveryMargin
+	})
 }

@@ -37,6 +37,12 @@ func TestEjectionAuditDetectsPlantedBugs(t *testing.T) {
 	qualifyCheater := func(a *EjectionAudit) {
 		a.Keys[0].Qualified, a.Verdicts[0].LedgerIndex = append(a.Keys[0].Qualified, 1), a.Keys[0].LedgerIndex+5
 	}
+	withholdEvidence := func(culprit string, delay time.Duration) mutation {
+		return func(a *EjectionAudit) {
+			a.Events = append(a.Events, cheat.Event{Time: cheatTime.Add(delay), Behavior: cheat.LyingReplica,
+				Attack: cheat.DeleteEvidenceAttack, Victims: []string{culprit}})
+		}
+	}
 	for name, test := range map[string]struct {
 		mutations []mutation
 		violation string
@@ -57,6 +63,9 @@ func TestEjectionAuditDetectsPlantedBugs(t *testing.T) {
 		"honest operator ejected": {[]mutation{func(a *EjectionAudit) {
 			a.Verdicts[0].Operator = "operator-9"
 		}}, "operator-9 did nothing provable"},
+		"evidence withheld":       {[]mutation{qualifyCheater, withholdEvidence("operator-1", 0)}, ""},
+		"other evidence withheld": {[]mutation{qualifyCheater, withholdEvidence("operator-3", 0)}, "is qualified in"},
+		"evidence withheld later": {[]mutation{qualifyCheater, withholdEvidence("operator-1", time.Hour)}, "is qualified in"},
 		"ejected twice": {[]mutation{func(a *EjectionAudit) {
 			a.Verdicts = slices.Repeat(a.Verdicts, 2)
 		}}, "second verdict"},

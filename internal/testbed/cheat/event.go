@@ -28,6 +28,9 @@ const (
 	StageSucceeded Stage = "succeeded"
 )
 
+// DeleteEvidenceAttack is the Event.Attack of a lying replica that withholds the evidence against Event.Victims.
+const DeleteEvidenceAttack = "delete-evidence"
+
 // Event is one report of a cheating process.
 type Event struct {
 	Time  time.Time `json:"time"`

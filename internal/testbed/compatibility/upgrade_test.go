@@ -31,7 +31,15 @@ func TestRollingUpgradeAndRollbackFailNoRequest(t *testing.T) {
 				load.waitForAnySession()
 			}
 			load.step.Store(step + " of " + name)
-			f.stopNodes(name)
+			if step == "second upgrade" {
+				f.stopNodes(name)
+			} else { // Each build also opens the files that a crash of the other has left.
+				process := f.supervisor.GetProcess(f.getNode(name))
+				if !process.IsRunning() {
+					t.Fatal(process.DescribeExit())
+				}
+				f.requireNoError(process.Kill())
+			}
 			f.startReadyNodes(b, name)
 		}
 		load.waitForBothSessionKinds()

@@ -51,6 +51,8 @@ func TestKeysSurviveReplacementOfWholePool(t *testing.T) {
 	}
 	// The default margin is 26. The ejection of the one provable cheater does not wait for a repair.
 	for _, key := range slices.Concat(keys, stopLoad()) {
+		protocoltest.Require(l.Administrator.AuthorizeExport(ctx, key.VaultID, credential))
+		l.requireUsableKey(key, 25)
 		l.waitForProvenHolders(key, 25)
 		l.requireSignature(key, credential)
 	}
@@ -123,6 +125,22 @@ func TestEpochRotationUnderLoadErasesOldSecrets(t *testing.T) {
 		}
 	}
 	for _, key := range append(stopLoad(), first) {
+		l.requireUsableKey(key, 31)
+	}
+	l.requireEjectedCheaters(0)
+}
+
+func TestRollingKillUnderLoadFailsNoRequest(t *testing.T) {
+	ctx, c := startCluster(t)
+	l := newLifecycle(ctx, t, c)
+	stopLoad := l.startLoad()
+	for _, node := range slices.Concat(c.ListNodes(cluster.RoleReferee), c.ListNodes(cluster.RoleCoordinator)) {
+		l.restartNodes(node)
+	}
+	for nodes := range slices.Chunk(c.ListNodes(cluster.RoleOperator), 8) {
+		l.restartNodes(nodes...)
+	}
+	for _, key := range stopLoad() {
 		l.requireUsableKey(key, 31)
 	}
 	l.requireEjectedCheaters(0)

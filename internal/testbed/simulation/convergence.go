@@ -107,6 +107,10 @@ func (s *simulation) visitHonestShares(key *ledger.Key, visit func(*node, *share
 // checkShares verifies each honest member's share against the record's commitments.
 func (s *simulation) checkShares(key *ledger.Key) error {
 	session := protocoltest.Require(protocol.NewSession(key.Descriptor))
+	authority := s.referees[0].process.getView().GetAuthorityAt(session.OpenIndex)
+	if err := session.VerifyKeyRecord(key.Record, authority.VRFKey); err != nil {
+		return err
+	}
 	commitments := protocoltest.Require(session.DecodeCommitments(&key.Record.Transcript))
 	return s.visitHonestShares(key, func(n *node, entry *sharestore.Entry) error {
 		keys := n.readKeyFile()

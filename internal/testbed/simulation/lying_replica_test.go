@@ -2,8 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 	"testing"
 	"time"
 
@@ -49,7 +47,7 @@ func TestLyingLeaderCannotSkipAReturnedOperator(t *testing.T) {
 	s.scheduleCreate(17 * time.Second)
 	s.requirePromises(t)
 	s.requireAttacks(t, "take-leadership")
-	if !slices.Contains(slices.Collect(maps.Values(s.chosenSessions)), true) {
+	if len(s.chosenSessions) == 0 {
 		t.Error("no draw skipped the returned operator")
 	}
 }

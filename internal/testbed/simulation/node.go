@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/coordinator"
@@ -208,7 +209,7 @@ func (s *simulation) crashNode(n *node) {
 	n.process = nil
 	s.discardAccusations(n, false)
 	if n.role == roleReferee && !n.isCheater {
-		clear(s.chosenSessions) // A replica keeps the omitted returns only in memory.
+		s.replicaCrashTimes[slices.Index(s.referees, n)] = s.clock.Now()
 	}
 	for index, store := range n.disk {
 		n.disk[index] = store.Crash(s.random.IntN(store.CountUnsynced() + 1))

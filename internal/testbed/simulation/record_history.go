@@ -20,15 +20,17 @@ type recordHistory struct {
 	// redrawRequests holds the digests that tenants have signed, and redrawnKeys the public keys of those in the ledger.
 	redrawRequests map[protocol.Digest]bool
 	redrawnKeys    map[string]bool
-	// chosenSessions were opened while the ledger omitted an operator's return for over maxReturnDelay.
-	chosenSessions map[protocol.SessionID]bool
-	retiredEpochs  map[record.EpochID]bool
-	vaultHashKey   protocol.Secret
+	// chosenSessions holds the opening times of those for which the ledger omitted a return for over maxReturnDelay.
+	chosenSessions map[protocol.SessionID]time.Duration
+	// replicaCrashTimes holds each honest replica's latest crash, in which it forgets the omitted returns.
+	replicaCrashTimes [protocol.RefereeCount]time.Duration
+	retiredEpochs     map[record.EpochID]bool
+	vaultHashKey      protocol.Secret
 }
 
 func newRecordHistory(vaultHashKey protocol.Secret) recordHistory {
 	return recordHistory{redrawRequests: make(map[protocol.Digest]bool), redrawnKeys: make(map[string]bool),
-		chosenSessions: make(map[protocol.SessionID]bool), retiredEpochs: make(map[record.EpochID]bool),
+		chosenSessions: make(map[protocol.SessionID]time.Duration), retiredEpochs: make(map[record.EpochID]bool),
 		vaultHashKey: vaultHashKey}
 }
 
@@ -55,7 +57,10 @@ func (s *simulation) checkRecord(view *ledger.View, index uint64) error {
 		return s.checkOpen(view, index, body)
 	case *record.Issue:
 		session := protocoltest.Require(view.FindSession(body.SessionID))
-		if s.chosenSessions[session.ID] {
+		openTime, isChosen := s.chosenSessions[session.ID]
+		if isChosen && !slices.ContainsFunc(body.Verifications, func(verification protocol.Approval) bool {
+			return s.replicaCrashTimes[verification.Signer] >= openTime
+		}) {
 			return fmt.Errorf("the draw of session %s skipped an operator that had answered for over %v", session.ID,
 				maxReturnDelay)
 		}
@@ -90,10 +95,12 @@ func (s *simulation) checkOpen(view *ledger.View, index uint64, open *record.Ope
 		return err
 	}
 	if open.Generation == 0 {
-		s.chosenSessions[session.ID] = slices.ContainsFunc(view.Registry.Operators, func(o *ledger.Operator) bool {
+		if slices.ContainsFunc(view.Registry.Operators, func(o *ledger.Operator) bool {
 			return s.clock.Now() > s.operators[o.ID].returnTime+maxReturnDelay && o.IsDrawable() &&
 				o.Availability == record.AvailabilityOffline
-		})
+		}) {
+			s.chosenSessions[session.ID] = s.clock.Now()
+		}
 		return nil
 	}
 	previous := protocoltest.Require(view.GetKey(session.Previous))

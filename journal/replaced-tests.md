@@ -1,0 +1,70 @@
+# Replaced tests
+
+## Problem
+
+A redesign can pass by weakening its tests. A model that wrote neither the changes nor the replacements compared them
+with bc3c82c.
+
+## Method
+
+Of the 494 Go test, fuzz and example functions of bc3c82c, 325 had the same tokens at 463c3d7 (ignoring case and moved
+packages), 155 differed and 14 were gone. Every difference was read; most are renames or additions, and the tables list
+the rest. So were the differences in the audit, the history check, the simulation and the session and replication
+harnesses, and the removed lines of the TypeScript tests. Other fixtures were not compared. No scenario file of bc3c82c
+has changed.
+
+## Weaker without need, and now restored
+
+| test | what was lost | now |
+|---|---|---|
+| `TestRollbackAndUpgradeUnderLoadFailNoRequest` | its replacement used SIGTERM, and 5 of 7 | The first upgrade and the rollback use SIGKILL. `TestRollingKillUnderLoadFailsNoRequest` kills every node at 21 of 31. Selecting a lower version is gone by design |
+| audit: a cheater qualified although a connected victim got its dealing | off for a whole run with a lying replica | off only for a cheater whose evidence that replica withheld at the time |
+| simulation: a draw skipped a returned operator (new, relaxed after a failure) | any honest replica's crash exempted every open session | only the crash of a replica that then signed the key |
+| simulation: stored keys verify at the end | verified only when applied | both |
+| `TestKeysSurviveReplacementOfWholePool` | polled for 25 proven holders, and interpolated one key | again interpolates every key from 25 shares, and also signs |
+| `TestOneMispredictionExcludesNobodyAndRestoresTheGracePeriod` | no replacement | `TestReturnOfAnUnresponsiveMemberExcludesNobodyAndRestoresUnanimity` |
+| `TestEarlyDisputeKeepsTheVictimsComplaintWindow` | one victim in place of two | also `TestEachOfTwoSlowVictimsDisqualifiesItsDealer` |
+| `TestBatchNeedsSignedCheckpoint` | tested too few signatures, but no missing checkpoint or invalid signature | `TestBatchNeedsACheckpointWithValidSignatures` |
+| `TestBucketSumMatchesTheLibrary` | three sizes, including the largest | restored in `TestAdditionChainSumMatchesTheLibrary` |
+
+All passed without a change of the product, as did 300 seeds and two scenarios with a lying replica.
+
+## As strict, or required by the design
+
+| test | change | judgment |
+|---|---|---|
+| `TestPersistentSilenceCostsOnlyTheComplaintWindow` | a full window in three sessions, then none | the one exception to the window. New tests cover each of its conditions |
+| `TestRestartsAtEveryStepEjectNobody` | restart times follow the 25 ms grace period | as strict: 12 times in place of 11 |
+| `TestFewSessionsOpen…`, `TestFewDisputesRun…`, `TestPermanentSuspicion…` | deleted | required: an absent member must not shrink admission |
+| `TestStalledMemberOfABusyClusterCausesNoDispute` | 64 requests in place of 16 | weaker, by design: an idle cluster disputes early. That up to 40 requests count as idle is a tuning choice |
+| three tests of delegated verification | two verifiers | as strict. A key without any follower's answer is no longer allowed |
+| `TestVersion1MemberIgnoresACombinationCheck`, version 1 cases elsewhere | members refuse version 1 | required. Its stored data is still tested |
+| `TestFlappingOperatorAddsFewRecordsAndReturns` | disconnects from all replicas | stricter: the same bound, and online after every return |
+| `TestSamplingFindsAnOperatorThatLostItsShares` | named by `status`, not lost | required: one key marks nobody lost |
+| `TestStolenKeyFileIsRetired…` | the key moves by itself | required, and stricter |
+| `TestForkedLedgerIsRefusedUntilReset`, `TestStaleBackup…` | a lost key's share is no ordinary entry | required. The first verifies its export |
+| `TestSecretIsErased…`, `TestOlderKeyFile…`, `TestEpochRotation…` | erasure needs a certificate and a backup | required |
+| `TestDiskWithLostHistoryIsKept` | waits in place of exiting | required, and compares the state |
+| `TestTransferSurvivesLossOfDonor` | crashes the actual source | as strict |
+| referee's relay, request, stream and pool tests | observe messages and metrics, not fields | as strict |
+| `TestEvidenceIsResentUntilSettled`, `TestRecoveryDoesNotStoreSupersededShare` | current messages, a real record | as strict |
+| four SDK retry tests | virtual time | the same assertions |
+| `TestSeedDeterminesRun`, and every seed's schedule | seed 9 for 7; more faults and cheaters | as strict |
+| share audit | verifies the public share that an operator computes | required: listings hold no secrets |
+| format 1 exports | need `--allow-uncertified` | the product is stricter; the changelog says so |
+| `TestAlertsAndRunbooksNameOnlyExportedMetrics` | polls | required: unknown values are absent |
+| `MultiplyOuter` and `SetIf` cases | deleted with the functions | no loss |
+| TypeScript checker: mutated fields | 8 for signing evidence | still 12 for the old kinds |
+| TypeScript signer and console | the service signs; new page texts | required. The BIP 86 vector moved to Go |
+| `TestOnlyThreeReplicasClocksEndTheDelay` (new) | two backdated readings, not the median | stricter |
+| `TestReplicaWithALeaderRevealsNoOffset` (new) | two tests with narrower conditions | follows a changed recovery rule; not compared in detail |
+| `lying-replica-coalition.json` (new) | kills 12 operators, not 3 | the same limits |
+
+## Exclusions, windows and ejections
+
+No test or scenario limit on them is looser, with two exceptions: the unresponsive operator's window, and the audit's
+exemption above, which needs a compromised replica. The window's floor and cap and the abort timeout are unchanged.
+
+Two timers of the product are shorter by design. The grace period's floor fell from 75 to 25 ms. A dealer had at least
+1 s to justify, and now has three quarters of the window, or twice the others' time. No test noticed that this let
+colluders exclude honest dealers: see [worst-delay.md](worst-delay.md).
