@@ -106,6 +106,13 @@ func TryLockFile(path string) (io.Closer, error) {
 	return acquireLock(path, syscall.LOCK_EX|syscall.LOCK_NB)
 }
 
+type lockedFile struct{ *os.File }
+
+// Close unlocks explicitly, because a child process shares the lock between its fork and its exec.
+func (f lockedFile) Close() error {
+	return errors.Join(syscall.Flock(int(f.Fd()), syscall.LOCK_UN), f.File.Close())
+}
+
 func acquireLock(path string, operation int) (io.Closer, error) {
 	// Whoever owns FILE must be able to open FILE.lock.
 	file, err := openWithOwnerOf(selectOwnerReference(strings.TrimSuffix(path, ".lock")), path, os.O_RDONLY, 0o600)
@@ -116,7 +123,7 @@ func acquireLock(path string, operation int) (io.Closer, error) {
 		err = syscall.Flock(int(file.Fd()), operation)
 		switch {
 		case err == nil:
-			return file, nil
+			return lockedFile{file}, nil
 		case errors.Is(err, syscall.EINTR):
 			continue
 		case errors.Is(err, syscall.EWOULDBLOCK):

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 )
 
@@ -39,6 +40,24 @@ func TestLockIsExclusiveUntilClosed(t *testing.T) {
 		t.Fatalf("TryLockFile returned %v, expected ErrLocked", err)
 	}
 	lock.Close()
+	if lock, err = TryLockFile(path); err != nil {
+		t.Fatal(err)
+	}
+	lock.Close()
+}
+
+// A child process has a duplicate of every descriptor between its fork and its exec.
+func TestCloseReleasesALockWithADuplicateDescriptor(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "lock")
+	lock, err := LockFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	duplicate, err := syscall.Dup(int(lock.(interface{ Fd() uintptr }).Fd()))
+	if err := errors.Join(err, lock.Close()); err != nil {
+		t.Fatal(err)
+	}
+	defer os.NewFile(uintptr(duplicate), path).Close()
 	if lock, err = TryLockFile(path); err != nil {
 		t.Fatal(err)
 	}
