@@ -20,6 +20,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/refusal"
 )
 
 func startVersion3Service(t *testing.T) *service {
@@ -97,5 +98,19 @@ func TestOnlyTheCurrentReplicaKeyForwardsForATenant(t *testing.T) {
 		if link.Close(); (err == nil) != (name == "new") {
 			t.Errorf("the error for key %s is %v", name, err)
 		}
+	}
+}
+
+func TestReplacedReplicaRefusesAForwardedRequestAsRetryable(t *testing.T) {
+	s := startVersion3Service(t)
+	node := protocol.Party{Name: "referee-2", Key: ledgertest.NewParty("new").Key}
+	s.fixture.CommitAction(ledgertest.NewVRFKeyChange(s.fixture.GetView().GetAuthority(), "vrf-2", node))
+	credentials := protocoltest.Require(identity.NewClientCredentials("alice", protocoltest.NewKey("alice")))
+	link := apilink.New(apilink.Options{Address: s.endpoints[1],
+		TLS: identity.NewReplicaClientConfig(credentials.Certificate, protocol.NewAuthorityTracker(s.fixture.Genesis))})
+	defer link.Close()
+	_, err := link.Service.CreateKey(t.Context(), &keyforgev1.CreateKeyRequest{VaultId: "v"})
+	if refused := apilink.ParseRefusal(err); refused == nil || refused.Reason != refusal.NoQuorum {
+		t.Fatalf("the error is %v, expected a refusal with reason NoQuorum", err)
 	}
 }

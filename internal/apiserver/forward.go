@@ -131,6 +131,10 @@ func forwardRequest[Request, Response any](
 	}
 	refused := apilink.ParseRefusal(err)
 	switch {
+	case refused != nil && refused.Reason == refusal.Unauthenticated:
+		// This replica has authenticated the caller, so its own key is replaced or its ledger is behind.
+		return response, s.newQuorumRefusal(fmt.Errorf("%s refused the forwarded request: %w",
+			s.getReplicaName(leader), refused))
 	case refused != nil && refused.Reason != refusal.NoQuorum:
 		return response, refused
 	case ctx.Err() != nil:
