@@ -78,3 +78,17 @@ func TestPrivateRowCheckerRefusesForgedBackups(t *testing.T) {
 		}
 	}
 }
+
+func TestVaultSaltsSpanPages(t *testing.T) {
+	f := ledgertest.NewFixture(ledgertest.NewCluster(4, 4, 3), kvtest.NewMemory())
+	for index := range 513 {
+		f.CommitCommand(f.NewOpenCommand(fmt.Sprint("vault-", index), group.Ed25519))
+	}
+	var pairCounts []int
+	if err := f.GetView().ScanVaultSalts(func(pairs []byte) error {
+		pairCounts = append(pairCounts, len(pairs)/64)
+		return nil
+	}); err != nil || !slices.Equal(pairCounts, []int{512, 1}) {
+		t.Errorf("the pages have %v pairs and the error is %v, expected 512 and 1", pairCounts, err)
+	}
+}
