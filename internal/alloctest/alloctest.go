@@ -6,10 +6,13 @@ import (
 	"testing"
 )
 
+var instrumentationFactor = 1
+
 // RequireAtMost fails the test if the process allocates more than maxBytes during run.
 // The test must not be parallel.
 func RequireAtMost(t testing.TB, maxBytes int, run func()) {
 	t.Helper()
+	maxBytes *= instrumentationFactor
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	run()
