@@ -22,6 +22,7 @@ import (
 )
 
 func TestKeysSurviveReplacementOfWholePool(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t,
 		scenario.Adversary{Behavior: cheat.InvalidShare, Operators: 1},
 		scenario.Adversary{Behavior: cheat.AccusationFlood, Operators: 1, Probability: new(0.2)})
@@ -68,6 +69,7 @@ func TestKeysSurviveReplacementOfWholePool(t *testing.T) {
 }
 
 func TestKillsDuringResharesLeaveKeysUsable(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	l := newLifecycle(ctx, t, c)
 	keys := []*client.Key{protocoltest.Require(l.createKey(0)), protocoltest.Require(l.createKey(1))}
@@ -105,6 +107,7 @@ func TestKillsDuringResharesLeaveKeysUsable(t *testing.T) {
 }
 
 func TestEpochRotationUnderLoadErasesOldSecrets(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	l := newLifecycle(ctx, t, c)
 	first := protocoltest.Require(l.createKey(0))
@@ -131,6 +134,7 @@ func TestEpochRotationUnderLoadErasesOldSecrets(t *testing.T) {
 }
 
 func TestRollingKillUnderLoadFailsNoRequest(t *testing.T) {
+	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	l := newLifecycle(ctx, t, c)
 	stopLoad := l.startLoad()
