@@ -31,3 +31,9 @@ The pair key cache is a map without pointers, which the garbage collector does n
 After a 60 s warm-up, 3,000 operators took 86.9 ms per key against 47.9 for 300: **1.8 times, which misses the target.** That is one run, at cdbbbc4, which still had the vector arithmetic. Of the 39 ms between them, idle work explains about 20: roughly 2 ms a second at both ends, times 3,000, over 305 keys a second. That share is a cost per operator and second, so it shrinks when a larger pool also has more machines.
 
 At 99bd933, without the vector arithmetic, three runs took 78.1, 75.9 and 94.8 ms (1%, 0% and 5% steal time). The one run with 300 operators on that host took 47.7 ms at 5% steal time, and quiet runs on another host 40 to 44 ms. At equal steal time the ratio is about 1.9.
+
+## 3,000 operators on twelve machines
+
+A busy operator got a proved batch of outcomes every 500 ms, which for 3,000 is about 5,000 a second (computed). The interval now grows with the pool, to 1.5 s. That change was not measured alone.
+
+One run had five 8-core replicas, 30 silent operators and 70% secp256k1. At 91 keys a second, with a quarter of the sessions disputed, the replicas were 61 to 69% idle, so 2-core replicas would not suffice. Justifications were 26% of their profile, and applying records, draws included, 5%. At 4 keys a second the median was 57 ms and the slowest of 90 keys 312 ms. A burst gave 1,099,000 keys an hour.

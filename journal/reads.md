@@ -43,3 +43,17 @@ At an 80 ms round trip, a create with an unknown committee member took two more 
 ## The pin
 
 A request's pin first carried only a size, and the client checked the proof in the response. That is too late for a create: a restored ledger that had regrown past the pin had already issued a second key. The pin now carries the root hash, which the replica checks first (ac27cd0).
+
+## Separate machines, with certified checkpoints
+
+20,000 reads a second, one run each. All miss the p99 of 20 ms.
+
+| replicas | creates a second | variant | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 2 cores | 300 | before certificate hints | 64 | 188 |
+| 2 cores | 300 | with them (the first run had 25% steal time) | 84, 35 | 280, 124 |
+| 2 cores | 300 | six threads | 63 | 211 |
+| 2 cores | 300 | 5 ms batches, and one verification per core | 54 | 188 |
+| 8 cores | 600 | d7a1b43 | 18 | 40 |
+
+Small followers were 70 to 85% busy. A read also waits for the event loops that its barrier passes, and then for the certification of its view, which takes a sync and a round trip. We did not measure those parts separately. Answering from the latest certified checkpoint, when that holds the key, would remove the last one; it is not built.

@@ -65,3 +65,31 @@ With real keys and the smaller cache (95ced74, 2-core referees), peak RSS at sat
 
 - The 500 ms interval made an end-to-end test fail, and exposed a wrong answer. After a restore from a stale backup, a repeated reshare has the session ID of the lost one, and an operator exported the lost share until the new outcome arrived. An export now checks the share against the record (45f099c).
 - A model review found that a follower that was behind relayed a revoked tenant's create, and that a create which joined another on a deposed leader could return a superseded generation. The leader now checks the tenant's key, and a request that opens no session waits for a read barrier (5b42260).
+
+## After two verifiers and certification
+
+Protocol version 3 halved the rate of five 2-core replicas: 402 and 496 Ed25519 keys a second, against bc3c82c's 1,022 on the same twelve pool machines. Every figure below is one 10 s run, on virtual machines with up to 17% steal time, so differences below 20% are noise.
+
+| change | keys a second | CPU ms per key: leader | follower |
+|---|---|---|---|
+| none (e6c555c) | 402, 496 | 2.5, 1.9 | 3.2, 2.7 |
+| hints in certificates (77be47a, 08f47ef), a cache of subtree hashes, a reused encoding buffer, longer Raft batches | 536, 617 | 1.8, 1.7 | 2.1, 1.9 |
+| the same with 10 ms batches (kept) | 625, and later 499 | 1.6, 1.9 | 2.0, 2.3 |
+| the second row without coalescing | 579 | 1.8 | 1.9 |
+| the second row with all creates at the leader | 614 | 1.8 | 1.7 |
+| the second row with one verification per core, and a spare thread for I/O | 564 | 1.9 | 2.1 |
+
+- **Hints** took square roots from 18% of the replicas' profile to 2%. They cost a secp256k1 coordinator 10% of its time. Hash reads (3%) and buffer growth (3% to 2%) are visible only in profiles.
+- **Longer batches** (9a190a7, up to 40 ms) were expected to amortize certification. That guess was wrong, and be0abc9 removed them.
+- **Coalescing** stays: without it the leader received 27% more packets at a lower rate.
+- **The relay** no longer raises the rate, because the followers are the bottleneck. It stays because it [saves a round trip](wide-area.md) across sites.
+
+**Roofline.** By the profile, a key needs two multiscalar checks of 155 points (2.4 ms), five verifications of its draw (0.7), twelve of replicas' signatures (0.6) and four VRF proofs (0.5): 4.2 ms. Five 2-core machines leave about 6 cores to the replicas, after the kernel and the tunnel. That allows about 1,400 keys a second without any storage or API, which is three times the rate of three pool machines (357 to 411). With two verifiers, that ratio needs larger replicas. We measured 1.4.
+
+Not built: one multiscalar check for 25 sessions would save about a tenth (computed). Each member also receives 3 KB of other members' signatures, only to hash the entry; removing that needs another leaf format.
+
+### Eight cores
+
+Three and twelve pool machines gave 411 and 966 keys a second, and at 966 every machine was about half idle. The leader's event loop was 99% busy, a third of it in signatures and draw proofs. df528e2 verifies those on other cores while Raft replicates, into a cache that Apply consults: 1,200 keys a second, or 2.9 times. Pooling larger send buffers (1976769) gave 1,193, at 2.1 instead of 2.4 ms on the leader.
+
+The loop is still the limit, at 0.8 ms per key: store reads 17%, encoding 15%, and no other large part.

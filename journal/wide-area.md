@@ -1,0 +1,46 @@
+# Keys across three sites
+
+## Problem
+
+Sites A, B and C are 70 ms (A to B), 140 ms (A to C) and 200 ms (B to C) apart. They have 2, 2 and 1 replicas, and a third of the operators and coordinators each. The client is at A. The targets for p99 are 650 ms, and 800 ms with 0.1% loss.
+
+A key takes one round trip from the client to the leader, three from the leader to a quorum, one from the leader to the coordinator, and two from the coordinator to its farthest member. With everything at A that is 490 ms. Nothing preferred A.
+
+## Placement
+
+Savings are computed from those round trips.
+
+| rule | saves, ms |
+|---|---|
+| Prefer coordinators whose fastest session was about as fast as recent sessions | up to 260 |
+| A leader hands over if its quorum is a quarter farther away than its peers' | 280 or more, once per term at C |
+| The SDK calls a replica at its own site, which certifies the key before the leader does | 70 |
+| The second verifier is no farther away than a quorum | up to 95 |
+
+## Loss
+
+TCP repeats the last packet of a burst only after a round trip plus 200 ms, and a session waits for 124 such packets. On links of 20 ms or more, an empty frame now follows each burst after 5 ms, so that its acknowledgement shows the gap. Sending every message twice would hide a loss completely, but doubles the bandwidth and needs a second connection. Not built.
+
+## Runs
+
+Separate machines, 8 keys a second, 70% secp256k1, about 200 keys and one run per row, so a p99 is the second or third slowest key.
+
+| variant | loss | leader | p50, ms | p99, ms |
+|---|---|---|---|---|
+| Coordinators judged against the mean; no empty frames | 0.1% | B | 710 | 1,124 |
+| The same with empty frames | 0.1% | B | 676 | 968 |
+| Judged against the mean less its deviation; a near verifier | none | B | 656 | 1,191 |
+| Also never below the fastest coordinator | none | B | 659 | 750 |
+| **Also judged only after four sessions** | none | A | 612 | 666 |
+| **The same** | 0.1% | A | 595 | 746 |
+
+The target with loss is met in that run, and the one without is missed. A leader at B adds up to 70 ms (computed), and nothing moves it to A.
+
+**Wrong guesses.** Sessions with losses raise a mean enough to readmit distant coordinators. The mean less its deviation starts below every coordinator, so all were equally distant. With one sample each, latencies fell into two groups in the ratio 4 to 1, which suggests that a cold first session had excluded three of the four nearest coordinators. Each distant coordinator now gets four sessions per term.
+
+## Equal distances
+
+At 80 ms between all machines, the median is 623 ms against bc3c82c's 512 (33 keys each). That is certification's round trip and 31 ms more, which misses the budget of one round trip. On one busy machine the fastest keys differed by 90 ms. Two options were not built:
+
+- Starting a session before its `Open` commits saves a round trip, but members would hold dealings and evidence for sessions that no ledger has.
+- The leader could ask members to deal while it assigns the coordinator. That saves half a round trip here, and nothing across three sites.
