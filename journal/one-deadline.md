@@ -44,6 +44,14 @@ The four changes were measured together. Each row is mostly the effect of one:
 - **No hedges above 40 sessions a second, and the longest wait of the missing members instead of the shortest** (the slow operators: 219 disputes became 54). The shortest had let an honest member with a moment's delay cut the wait for a slow one.
 - **Requests for justifications that travel with the dealings, and a leader that keeps disputes while its backlog is less than a round trip** (80 ms round trips: two fewer). There the leader uses 2.7 times a follower's CPU, instead of 1.3.
 
+Commit bc3c82c against 97107db, alternately, one run each of 20 to 70 keys, so the p99 is the maximum:
+
+| workload | before | after |
+|---|---|---|
+| Flood at 4,000 keys an hour | 323 / 339 | 147 / 168, which misses the target of 150 |
+| 10 operators always silent, after 600 keys | 351 / 384 | 66 / 109; 72 / 290 on shared cores |
+| 30 operators silent, late or withholding | 1,163 / 2,216 | 307 / 336 |
+
 On separate machines with 2-core replicas, one run each:
 
 | workload | before | first version | now |
@@ -67,6 +75,7 @@ Slowest request at 3 keys a second, one fault each, on shared cores:
 
 - **A grace period from the t-th answers alone.** Across three sites, a few near committees in a row shrank it below the distant members' round trip, and one session of 40 was disputed in virtual time. It now also samples last answers, capped at four times the t-th.
 - **A complaint window of 3q for everyone,** as the replacement of the extension. It lengthens every wide-area dispute. Only members that dealt in time now get more than 2q.
+- **Repairing split recipient sets after the deadline.** Faulty members that each accept other dealers could then add a whole round of proofs. The runner now repeats its request as soon as the expected record is too large.
 
 ## Rejected designs
 
