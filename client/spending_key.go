@@ -40,27 +40,60 @@ func (c *Client) EnrollSpendingKey(ctx context.Context, credential, current cryp
 			status.GetPendingKey() == encodedKey && (current == nil || status.GetSuspended())
 	}
 	return c.changeEnrollment(ctx, isEnrolled, func(status *SpendingKeyStatus, clusterID protocol.ClusterID) error {
-		identityKey, err := protocol.NewSpendingKey(c.identity.Public())
-		if err != nil {
-			return err
-		}
 		signers := []crypto.Signer{c.identity, credential}
 		if status.GetActiveKey() == encodedKey {
 			signers = append(signers, credential)
 		} else if current != nil {
 			signers = append(signers, current)
 		}
-		id := record.EnrollmentID{Tenant: status.GetTenant(), Sequence: status.GetSequence() + 1}
-		signatures, err := collectSignatures(id.ComputeEnrollmentDigest(clusterID, identityKey, key), signers...)
-		if err != nil {
-			return err
+		return c.submitEnrollment(ctx, status, clusterID, signers...)
+	})
+}
+
+// ApproveCertificate lets administrators add the certificate with certificateKey without suspending the tenant's
+// current credential. It discards a pending credential. The next enrollment or approval withdraws an unused approval.
+func (c *Client) ApproveCertificate(
+	ctx context.Context, certificateKey, current crypto.Signer,
+) (*SpendingKeyStatus, error) {
+	key, err := protocol.NewSpendingKey(certificateKey.Public())
+	if err != nil {
+		return nil, newArgumentError(err)
+	}
+	var submittedSequence uint64
+	isApproved := func(status *SpendingKeyStatus) bool {
+		// If administrators added the certificate first, the record is an ordinary enrollment by it.
+		return status.GetApprovedCertificateKey() == hex.EncodeToString(key) ||
+			status.GetApprovedCertificateKey() == "" && submittedSequence != 0 && status.GetSequence() == submittedSequence
+	}
+	return c.changeEnrollment(ctx, isApproved, func(status *SpendingKeyStatus, clusterID protocol.ClusterID) error {
+		err := c.submitEnrollment(ctx, status, clusterID, certificateKey, current, current)
+		if err == nil {
+			submittedSequence = status.GetSequence() + 1
 		}
-		_, err = invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.EnrollSpendingKeyResponse, error) {
-			return service.EnrollSpendingKey(ctx, &keyforgev1.EnrollSpendingKeyRequest{Sequence: id.Sequence,
-				Identity: signatures[0], Credential: signatures[1], Predecessor: getElement(signatures, 2)})
-		})
 		return err
 	})
+}
+
+// submitEnrollment sends the enrollment after status. signers are the identity key, the credential and, optionally,
+// its predecessor.
+func (c *Client) submitEnrollment(
+	ctx context.Context, status *SpendingKeyStatus, clusterID protocol.ClusterID, signers ...crypto.Signer,
+) error {
+	identityKey, identityErr := protocol.NewSpendingKey(signers[0].Public())
+	key, err := protocol.NewSpendingKey(signers[1].Public())
+	if err := cmp.Or(identityErr, err); err != nil {
+		return newArgumentError(err)
+	}
+	id := record.EnrollmentID{Tenant: status.GetTenant(), Sequence: status.GetSequence() + 1}
+	signatures, err := collectSignatures(id.ComputeEnrollmentDigest(clusterID, identityKey, key), signers...)
+	if err != nil {
+		return err
+	}
+	_, err = invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.EnrollSpendingKeyResponse, error) {
+		return service.EnrollSpendingKey(ctx, &keyforgev1.EnrollSpendingKeyRequest{Sequence: id.Sequence,
+			Identity: signatures[0], Credential: signatures[1], Predecessor: getElement(signatures, 2)})
+	})
+	return err
 }
 
 // CancelEnrollment discards the pending credential, if there is one. signer is the current credential, or nil for

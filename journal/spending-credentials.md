@@ -40,6 +40,15 @@ Administrators can enroll under a tenant name that has no vault, and then give t
 A revoked certificate can cancel, or administrators would revoke first. The price: a stolen certificate can block a
 tenant that has no usable spending key.
 
+## Rotating a certificate without an outage
+
+| option | result |
+|---|---|
+| The new certificate polls until it is added, then enrolls | Built and removed: requests between the two records failed |
+| The spending key alone approves the new certificate | Administrators would approve their victim's certificate, which is public, for their own credential |
+| The old certificate keeps signing | It is the administrators' certificate in the race above |
+| The new certificate's key and the spending key sign the enrollment first, and the old certificate submits it (chosen) | The same signatures in the other order, and no new record kind. It cannot replace the credential or end a suspension |
+
 ## Replays and exports
 
 The ledger refuses a repeated request ID even from the same client. The SDK signs a new authorization for each attempt,

@@ -20,18 +20,22 @@ func TestRotationAuditorAndRecoveryCommands(t *testing.T) {
 				echo "keyforge $* did not fail with '$expected':" >&2; cat output >&2; exit 1
 			fi
 		}
-		for name in first second auditor dana; do create_profile $name; done
+		for name in first second third auditor dana; do create_profile $name; done
 
 		keyforge admin add-tenant custody first.crt
 		keyforge spending-key create spending.pem
 		keyforge spending-key enroll spending.pem --profile first.toml
 		keyforge key create vault --profile first.toml
 		expect_failure "certificate" spending-key enroll spending.pem --profile second.toml
-		keyforge spending-key enroll spending.pem --wait --timeout 1m --profile second.toml > enrollment 2>&1 &
-		until test -s enrollment; do sleep 0.05; done
+		expect_failure "is not the current" spending-key approve-certificate second.key --spending-key dana.key \
+			--profile first.toml
+		keyforge spending-key approve-certificate second.key --spending-key spending.pem --profile first.toml | grep approved
+		expect_failure "certificate" sign vault --message 00 --spending-key spending.pem --profile second.toml
+		keyforge sign vault --message 00 --spending-key spending.pem --profile first.toml
 		keyforge admin add-tenant custody second.crt --rotate 2> notes
-		grep "spending-key enroll" notes
-		wait $!
+		grep "spending-key approve-certificate" notes
+		keyforge sign vault --message 00 --spending-key spending.pem --profile second.toml
+		expect_failure "is not the current" sign vault --message 00 --spending-key second.key --profile second.toml
 		keyforge sign vault --message 0x --spending-key spending.pem --profile first.toml
 		expect_failure "is empty" sign vault --message "" --spending-key spending.pem --profile first.toml
 		expect_failure "^keyforge: key .* is not the current" sign vault --message 00 --spending-key dana.key \
@@ -40,6 +44,11 @@ func TestRotationAuditorAndRecoveryCommands(t *testing.T) {
 		expect_failure "select one" admin revoke-tenant custody
 		keyforge admin revoke-tenant custody --certificate first.crt
 		keyforge key get vault --profile second.toml
+		keyforge sign vault --message 00 --spending-key spending.pem --profile second.toml
+		keyforge admin add-tenant custody third.crt --rotate
+		expect_failure "new certificate" sign vault --message 00 --spending-key spending.pem --profile second.toml
+		keyforge spending-key approve-certificate third.key --spending-key spending.pem --profile second.toml
+		keyforge sign vault --message 00 --spending-key spending.pem --profile third.toml
 		expect_failure revoked key get vault --profile first.toml
 
 		expect_failure "at most 2160h" admin add-auditor auditor auditor.crt --valid-for 2161h

@@ -151,7 +151,9 @@ func (s *server) GetSpendingKey(
 	response := &keyforgev1.GetSpendingKeyResponse{Tenant: tenant, Sequence: enrollment.ID.Sequence}
 	if active := enrollment.Active; active != nil {
 		response.ActiveKey = hex.EncodeToString(active.Key)
-		response.Suspended = s.Backend.GetView().Registry.IsSuspended(enrollment)
+		registry := s.Backend.GetView().Registry
+		response.Suspended = registry.IsSuspended(enrollment)
+		response.ApprovedCertificateKey = hex.EncodeToString(registry.FindApprovedKey(enrollment))
 	}
 	if pending := enrollment.Pending; pending != nil {
 		if response.PendingKey = hex.EncodeToString(pending.Key); pending.DelayStart != 0 {

@@ -130,8 +130,8 @@ func newAddTenantCommand() *cobra.Command {
 	return newActionCommand(cmd, func(arguments []string) ([]record.Action, error) {
 		party, err := readParty(arguments[0], arguments[1])
 		if *isRotation && err == nil {
-			cmd.PrintErrln("note: once this is committed, the tenant cannot sign until it has run " +
-				"`keyforge spending-key enroll FILE` with the new certificate; it can start that early with --wait")
+			cmd.PrintErrln("note: this suspends the tenant's signing, unless it has run " +
+				"`keyforge spending-key approve-certificate` for the new certificate")
 			return []record.Action{&record.AddTenantKey{Party: party}}, nil
 		}
 		return []record.Action{&record.AddTenant{Party: party}}, err

@@ -8,7 +8,6 @@ import (
 	"crypto/ed25519"
 	"crypto/elliptic"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"time"
 
@@ -23,7 +22,7 @@ import (
 func newSpendingKeyCommand() *cobra.Command {
 	return newCommandGroup("spending-key", "Manage the credential that authorizes a tenant's signatures",
 		newSpendingKeyCreateCommand(), newSpendingKeyEnrollCommand(), newSpendingKeyStatusCommand(),
-		newSpendingKeyCancelCommand(), newAuthorizeExportCommand())
+		newSpendingKeyCancelCommand(), newApproveCertificateCommand(), newAuthorizeExportCommand())
 }
 
 func generateSpendingKey(algorithm string) (crypto.Signer, error) {
@@ -68,8 +67,7 @@ func newSpendingKeyCreateCommand() *cobra.Command {
 }
 
 func newSpendingKeyEnrollCommand() *cobra.Command {
-	var shouldWait bool
-	cmd := newAuthorizedCommand(&cobra.Command{
+	return newAuthorizedCommand(&cobra.Command{
 		Use:   "enroll FILE",
 		Short: "Make the key in FILE the tenant's spending key",
 		Long: `Make the key in FILE the tenant's spending key.
@@ -77,39 +75,34 @@ func newSpendingKeyEnrollCommand() *cobra.Command {
 That takes effect at once with the current key in --spending-key, or if the tenant has neither a vault nor a
 spending key. Otherwise the key is pending for the enrollment delay, seven days by default.
 
-A new certificate of the tenant suspends signing until it enrolls the current key again. To keep that short,
-start this command with the new certificate, --wait and a long --timeout before the administrators submit it.`,
+A new certificate that was not approved with approve-certificate suspends signing until it enrolls the current key.`,
 		Args: cobra.ExactArgs(1),
 	}, false, func(ctx context.Context, call *clientInvocation, current crypto.Signer) error {
 		credential, err := identity.ReadSpendingKey(call.arguments[0])
 		if err != nil {
 			return err
 		}
-		if shouldWait {
-			if err := call.waitForAccess(ctx); err != nil {
-				return err
-			}
-		}
 		return call.printSpendingKeyStatus(call.client.EnrollSpendingKey(ctx, credential, current))
 	})
-	cmd.Flags().BoolVar(&shouldWait, "wait", false, "wait until the administrators have added the profile's certificate")
-	return cmd
 }
 
-// waitForAccess returns once the ledger lists the profile's certificate as a tenant's.
-func (c *clientInvocation) waitForAccess(ctx context.Context) error {
-	const pollInterval = 100 * time.Millisecond
-	_, err := c.client.GetSpendingKey(ctx)
-	if errors.Is(err, client.ErrAccessDenied) {
-		fmt.Fprintln(c.stderr, "waiting for the administrators to add this certificate")
-	}
-	for errors.Is(err, client.ErrAccessDenied) && ctx.Err() == nil {
-		time.Sleep(pollInterval)
-		if _, nextErr := c.client.GetSpendingKey(ctx); ctx.Err() == nil { // A timeout reports the last denial.
-			err = nextErr
+func newApproveCertificateCommand() *cobra.Command {
+	return newAuthorizedCommand(&cobra.Command{
+		Use:   "approve-certificate PRIVATE_KEY_FILE --spending-key FILE",
+		Short: "Approve the tenant's next certificate, so that adding it does not suspend signing",
+		Long: `Approve the tenant's next certificate, so that adding it does not suspend signing.
+
+Run this with the current certificate's profile before "keyforge admin add-tenant --rotate". PRIVATE_KEY_FILE is the
+new certificate's .key file. A pending spending key is discarded. The next enrollment or approval withdraws an unused
+approval.`,
+		Args: cobra.ExactArgs(1),
+	}, true, func(ctx context.Context, call *clientInvocation, current crypto.Signer) error {
+		certificateKey, err := identity.ReadSpendingKey(call.arguments[0])
+		if err != nil {
+			return err
 		}
-	}
-	return err
+		return call.printSpendingKeyStatus(call.client.ApproveCertificate(ctx, certificateKey, current))
+	})
 }
 
 func newSpendingKeyStatusCommand() *cobra.Command {
@@ -155,6 +148,9 @@ func (c *clientInvocation) printSpendingKeyStatus(status *client.SpendingKeyStat
 		text := fmt.Sprintf("tenant   %s\nactive   %s\n", status.GetTenant(), cmp.Or(status.GetActiveKey(), "none"))
 		if status.GetSuspended() {
 			text += "         suspended until it is enrolled again with the tenant's new certificate\n"
+		}
+		if key := status.GetApprovedCertificateKey(); key != "" {
+			text += fmt.Sprintf("approved certificate key %s\n", key)
 		}
 		if status.GetPendingKey() != "" {
 			text += fmt.Sprintf("pending  %s\n         active after the enrollment delay (default 7 days) from %s\n"+

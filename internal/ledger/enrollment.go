@@ -18,7 +18,8 @@ import (
 type SpendingCredential struct {
 	Key protocol.SpendingKey
 	// Identities holds the tenant's identity keys as of the enrollment. Each of them enrolled the credential or a
-	// predecessor, could have canceled it, or was revoked before the first vault.
+	// predecessor, could have canceled it, or was revoked before the first vault. The last one may be an approved key
+	// that administrators have not added yet.
 	Identities []Tenant
 	// DelayStart is 0 for an enrollment without a delay, and until three replicas have read their clocks.
 	// A credential inherits it from the one that it replaces.
@@ -59,10 +60,21 @@ func (v *View) ListEnrollments() (enrollments []*Enrollment, err error) {
 	return enrollments, err
 }
 
-// IsSuspended reports whether the tenant has gained an identity key since it enrolled its active credential.
+// IsSuspended reports whether the tenant has an identity key that is missing from the active credential's Identities.
 // Otherwise administrators could enroll one under a tenant name, and then give that name to their victim.
 func (r *Registry) IsSuspended(enrollment *Enrollment) bool {
-	return len(r.listIdentities(enrollment.ID.Tenant)) > len(enrollment.Active.Identities)
+	return r.hasUnlistedIdentity(enrollment, nil)
+}
+
+// hasUnlistedIdentity is IsSuspended, disregarding the identity with ignoredKey.
+func (r *Registry) hasUnlistedIdentity(enrollment *Enrollment, ignoredKey []byte) bool {
+	return slices.ContainsFunc(r.listIdentities(enrollment.ID.Tenant), func(identity Tenant) bool {
+		return !bytes.Equal(identity.Key[:], ignoredKey) && !enrollment.Active.hasIdentity(identity.Key[:])
+	})
+}
+
+func (s *SpendingCredential) hasIdentity(key []byte) bool {
+	return slices.ContainsFunc(s.Identities, func(identity Tenant) bool { return bytes.Equal(identity.Key[:], key) })
 }
 
 func (t *transaction) putEnrollment(enrollment *Enrollment) {
@@ -106,14 +118,10 @@ func (v *View) RequiresEnrollmentDelay(e *record.Enroll) (bool, error) {
 		return false, err
 	}
 	if active := enrollment.Active; active != nil {
-		newIdentityCount := len(v.Registry.listIdentities(e.ID.Tenant)) - len(active.Identities)
-		isNewIdentity := !slices.ContainsFunc(active.Identities, func(identity Tenant) bool {
-			return bytes.Equal(identity.Key[:], e.Identity.Key)
-		})
-		if e.Predecessor != nil && (newIdentityCount == 0 || newIdentityCount == 1 && isNewIdentity) {
+		if e.Predecessor != nil && !v.Registry.hasUnlistedIdentity(enrollment, e.Identity.Key) {
 			return false, nil
 		}
-		if !isNewIdentity {
+		if active.hasIdentity(e.Identity.Key) {
 			return true, nil
 		}
 	}
@@ -129,9 +137,6 @@ func (v *View) RequiresEnrollmentDelay(e *record.Enroll) (bool, error) {
 }
 
 func verifyEnrollSignatures(view *View, e *record.Enroll, active *SpendingCredential) error {
-	if identity := view.Registry.findIdentity(e.ID.Tenant, e.Identity.Key); identity == nil || identity.IsRevoked {
-		return newRejection(ErrInvalid, "key %x is not the identity key of tenant %q", e.Identity.Key, e.ID.Tenant)
-	}
 	if view.Registry.findIdentity(e.ID.Tenant, e.Credential.Key) != nil {
 		return newRejection(ErrInvalid, "the key of a TLS certificate cannot be a spending key; create a separate one")
 	}
@@ -160,6 +165,11 @@ func prepareEnroll(view *View, e *record.Enroll) (mutation, error) {
 	}
 	if err := verifyEnrollSignatures(view, e, enrollment.Active); err != nil {
 		return nil, err
+	}
+	if identity := view.Registry.findIdentity(e.ID.Tenant, e.Identity.Key); identity == nil && e.Predecessor != nil {
+		return prepareCertificateApproval(view, e, enrollment)
+	} else if identity == nil || identity.IsRevoked {
+		return nil, newRejection(ErrInvalid, "key %x is not the identity key of tenant %q", e.Identity.Key, e.ID.Tenant)
 	}
 	switch requiresDelay, err := view.RequiresEnrollmentDelay(e); {
 	case err != nil:

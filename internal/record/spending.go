@@ -42,7 +42,8 @@ func (e *EnrollmentID) ComputeClockDigest(clusterID protocol.ClusterID, delaySta
 		binary.AppendUvarint(nil, uint64(delayStart)), binary.AppendUvarint(nil, uint64(now)))
 }
 
-// Enroll gives a tenant a spending credential.
+// Enroll gives a tenant a spending credential. If the current credential is both Credential and Predecessor, Identity
+// may be by a key that administrators have not added yet, which approves that key.
 type Enroll struct {
 	ID EnrollmentID
 	// IsDelayed leaves the credential pending. View.RequiresEnrollmentDelay supplies it, and nobody signs it.

@@ -464,9 +464,11 @@ type GetSpendingKeyResponse struct {
 	// Hex public key of the credential that waits for the enrollment delay, or empty.
 	PendingKey string `protobuf:"bytes,5,opt,name=pending_key,json=pendingKey,proto3" json:"pending_key,omitempty"`
 	// RFC 3339 start of that delay. Empty until three replicas have read their clocks.
-	PendingSince  string `protobuf:"bytes,6,opt,name=pending_since,json=pendingSince,proto3" json:"pending_since,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PendingSince string `protobuf:"bytes,6,opt,name=pending_since,json=pendingSince,proto3" json:"pending_since,omitempty"`
+	// Hex key of a certificate that administrators can add without suspending active_key, or empty.
+	ApprovedCertificateKey string `protobuf:"bytes,7,opt,name=approved_certificate_key,json=approvedCertificateKey,proto3" json:"approved_certificate_key,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *GetSpendingKeyResponse) Reset() {
@@ -541,11 +543,19 @@ func (x *GetSpendingKeyResponse) GetPendingSince() string {
 	return ""
 }
 
+func (x *GetSpendingKeyResponse) GetApprovedCertificateKey() string {
+	if x != nil {
+		return x.ApprovedCertificateKey
+	}
+	return ""
+}
+
 type EnrollSpendingKeyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// GetSpendingKeyResponse.sequence plus 1.
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// By the key of the tenant's certificate.
+	// By the key of the tenant's certificate. To approve a future certificate, by its key, with the current
+	// credential as both credential and predecessor.
 	Identity *SpendingSignature `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
 	// By the new credential.
 	Credential *SpendingSignature `protobuf:"bytes,3,opt,name=credential,proto3" json:"credential,omitempty"`
@@ -786,7 +796,7 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\rauthorization\x18\x01 \x01(\v2\x1a.keyforge.v1.AuthorizationR\rauthorization\"<\n" +
 	"\x17AuthorizeExportResponse\x12!\n" +
 	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\"\x17\n" +
-	"\x15GetSpendingKeyRequest\"\xcf\x01\n" +
+	"\x15GetSpendingKeyRequest\"\x89\x02\n" +
 	"\x16GetSpendingKeyResponse\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -795,7 +805,8 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\tsuspended\x18\x04 \x01(\bR\tsuspended\x12\x1f\n" +
 	"\vpending_key\x18\x05 \x01(\tR\n" +
 	"pendingKey\x12#\n" +
-	"\rpending_since\x18\x06 \x01(\tR\fpendingSince\"\xf4\x01\n" +
+	"\rpending_since\x18\x06 \x01(\tR\fpendingSince\x128\n" +
+	"\x18approved_certificate_key\x18\a \x01(\tR\x16approvedCertificateKey\"\xf4\x01\n" +
 	"\x18EnrollSpendingKeyRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12:\n" +
 	"\bidentity\x18\x02 \x01(\v2\x1e.keyforge.v1.SpendingSignatureR\bidentity\x12>\n" +
