@@ -109,6 +109,12 @@ func (d *dispute) isDraftSufficient(dealers protocol.IndexSet, content *protocol
 	if current == nil || !current.isVerifying || current.Qualified&^dealers != 0 || len(content.Dispute.Receipts) == 0 {
 		return false
 	}
+	for dealer := range (content.Qualified &^ current.Qualified).All() {
+		state := &d.dealers[dealer-1]
+		if cmp.Or(state.answerTime, d.now) <= d.computeAnswerDeadline(state) {
+			return false
+		}
+	}
 	return d.now > d.proofDeadline || current.Qualified == content.Qualified &&
 		len(current.Dispute.ExcludedHeaders) == len(content.Dispute.ExcludedHeaders)
 }

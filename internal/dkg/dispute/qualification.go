@@ -29,7 +29,7 @@ func (d *dispute) qualifyDealers() (result qualification) {
 	d.updateProofDeadline(candidates)
 
 	// timely lists the dealers whose answers and complaint windows the deadline covers, and pending those of them that
-	// are still proving or being verified.
+	// are still proving, being verified, or in a complaint window.
 	var timely, pending, answered protocol.IndexSet
 	for dealer := range candidates.All() {
 		state := &d.dealers[dealer-1]
@@ -40,13 +40,15 @@ func (d *dispute) qualifyDealers() (result qualification) {
 		if !needsProof || state.stage == stageJustified && d.hasPassed(windowEnd) {
 			result.qualified.Add(dealer)
 		}
-		isLate := needsProof && d.proofDeadline != 0 && state.answerTime > d.proofDeadline
+		answerDeadline := d.computeAnswerDeadline(state)
+		isLate := needsProof && d.proofDeadline != 0 && state.answerTime > answerDeadline
 		if isLate || state.serveTime > d.firstServeTime && windowEnd > max(d.now, d.getDeadline()) {
 			continue
 		}
 		timely.Add(dealer)
-		isProving := state.stage == stageRequested && (d.proofDeadline == 0 || !d.hasPassed(d.proofDeadline))
-		if needsProof && (isProving || state.stage == stageAnswered && state.justification != nil) {
+		isProving := (state.stage == stageAccepted || state.stage == stageRequested) &&
+			(d.proofDeadline == 0 || !d.hasPassed(answerDeadline))
+		if needsProof && (isProving || state.justification != nil && !result.qualified.Contains(dealer)) {
 			pending.Add(dealer)
 		}
 	}
@@ -61,6 +63,15 @@ func (d *dispute) qualifyDealers() (result qualification) {
 	isComplete := s.GetAllIndices()&^(result.qualified|d.ejectedDealers|d.unresponsiveDealers) == 0
 	result.isFinal = isComplete || d.hasPassed(d.getDeadline()) && pending == 0
 	return result
+}
+
+// computeAnswerDeadline returns when a dealer's justification is due. Faulty members can make a dealer the last to be
+// asked, so unless its dealing was late, its time also counts from when its request is due.
+func (d *dispute) computeAnswerDeadline(state *dealerState) time.Duration {
+	if state.serveTime > d.firstServeTime {
+		return d.proofDeadline
+	}
+	return max(d.proofDeadline, state.quorumTime+d.getGracePeriod()+max(d.proofTimeout, d.getComplaintWindow()/2))
 }
 
 // computeWindowEnd returns when the last member's time to complain about a served dealing ends. A member's window
@@ -107,6 +118,7 @@ func (d *dispute) updateProofDeadline(dealers protocol.IndexSet) {
 	if answerCount < int(d.session.Threshold) {
 		d.proofDeadline = 0
 	} else if d.proofDeadline == 0 {
-		d.proofDeadline = max(d.now+min(2*duration, maxComplaintWindow), d.getProofCutoff())
+		d.proofTimeout = min(2*duration, maxComplaintWindow)
+		d.proofDeadline = max(d.now+d.proofTimeout, d.getProofCutoff())
 	}
 }

@@ -39,7 +39,9 @@ type disputeClock struct {
 	// It is zero until they have.
 	observedDelay time.Duration
 	// proofDeadline ends the grace period of the t-th justification. It is zero until t dealers have answered.
-	proofDeadline                      time.Duration
+	proofDeadline time.Duration
+	// proofTimeout is the length of that grace period.
+	proofTimeout                       time.Duration
 	retransmitTime, retransmitInterval time.Duration
 	// now is the time of the running evaluation, and nextTime the earliest at which its result changes without a message.
 	now, nextTime time.Duration

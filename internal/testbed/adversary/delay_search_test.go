@@ -10,6 +10,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
@@ -129,13 +130,10 @@ func (c *colludingCluster) measureSession() sessionCost {
 	startTime := c.Loop.Now()
 	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, fmt.Sprint(startTime)), time.Minute))
 	c.cost.latency = c.Loop.Now() - startTime
-	if results := refereetest.ListSent[*message.DisputeResult](c.Cluster); len(results) > 0 {
-		assignments := refereetest.ListSent[*message.Assignment](c.Cluster)
-		c.cost.excludedCount = len(c.Operators) - len(c.colluders)
-		for dealer := range results[len(results)-1].Record.GetQualified().All() {
-			if c.colluders[assignments[len(assignments)-1].Signed.Descriptor.Members[dealer-1].SigningKey] == nil {
-				c.cost.excludedCount--
-			}
+	key := c.GetKey(c.Leader, fmt.Sprint(startTime))
+	for index, dealer := range key.Descriptor.Members {
+		if c.colluders[dealer.SigningKey] == nil && !key.Record.GetQualified().Contains(protocol.Index(index+1)) {
+			c.cost.excludedCount++
 		}
 	}
 	c.RequireEqual("the number of verdicts", len(c.Leader.GetView().Registry.Verdicts), 0)
@@ -175,5 +173,16 @@ func TestSearchDelayStrategies(t *testing.T) {
 				c.RequireEqual("the number of excluded honest dealers", cost.excludedCount, 0)
 			}
 		})
+	}
+}
+
+// With t dealers that need no justification, the grace period for proofs could start before any was requested.
+func TestColludersCannotExcludeTargetedDealers(t *testing.T) {
+	c := startColludingCluster(t, 3, delayParameters{targetsDealers: true, acceptanceTime: withheld})
+	for _, c.linkDelay = range []time.Duration{0, 40 * time.Millisecond, 100 * time.Millisecond} {
+		for _, c.slowMemberDelay = range []time.Duration{0, 130 * time.Millisecond} {
+			c.RequireEqual(fmt.Sprintf("with linkDelay %v and slowMemberDelay %v, the number of excluded honest dealers",
+				c.linkDelay, c.slowMemberDelay), c.measureSession().excludedCount, 0)
+		}
 	}
 }
