@@ -35,7 +35,7 @@ All passed without a change of the product, as did 300 seeds and two scenarios w
 |---|---|---|
 | `TestPersistentSilenceCostsOnlyTheComplaintWindow` | a full window in three sessions, then none | the one exception to the window. New tests cover each of its conditions |
 | `TestRestartsAtEveryStepEjectNobody` | restart times follow the 25 ms grace period | as strict: 12 times in place of 11 |
-| `TestFewSessionsOpen…`, `TestFewDisputesRun…`, `TestPermanentSuspicion…` | deleted | required: an absent member must not shrink admission |
+| `TestFewSessionsOpen…`, `TestFewDisputesRun…`, `TestPermanentSuspicion…` | `TestDueDisputesPrecedeNewSessions` | required: an absent member must not shrink admission |
 | `TestStalledMemberOfABusyClusterCausesNoDispute` | 64 requests in place of 16 | weaker, by design: an idle cluster disputes early. That up to 40 requests count as idle is a tuning choice |
 | three tests of delegated verification | two verifiers | as strict. A key without any follower's answer is no longer allowed |
 | `TestVersion1MemberIgnoresACombinationCheck`, version 1 cases elsewhere | members refuse version 1 | required. Its stored data is still tested |
@@ -58,6 +58,9 @@ All passed without a change of the product, as did 300 seeds and two scenarios w
 | TypeScript signer and console | the service signs; new page texts | required. The BIP 86 vector moved to Go |
 | `TestOnlyThreeReplicasClocksEndTheDelay` (new) | two backdated readings, not the median | stricter |
 | `TestReplicaWithALeaderRevealsNoOffset` (new) | two tests with narrower conditions | follows a changed recovery rule; not compared in detail |
+| `late` behavior | deals about 25 ms late, not 75 | as strict: it follows the grace period |
+| `TestFenceBindsUntilWitnessOrAdministratorReleasesIt` (new) | two tests; a recovery is refused beside live witnesses | stricter |
+| `TestDistantWorkerGetsSessions…` (new) | a distant worker gets `minSampleCount` sessions, not 1 | weaker; follows a change of load balancing, and guards no promise |
 | `lying-replica-coalition.json` (new) | kills 12 operators, not 3 | the same limits |
 
 ## Exclusions, windows and ejections
@@ -65,6 +68,16 @@ All passed without a change of the product, as did 300 seeds and two scenarios w
 No test or scenario limit on them is looser, with two exceptions: the unresponsive operator's window, and the audit's
 exemption above, which needs a compromised replica. The window's floor and cap and the abort timeout are unchanged.
 
-Two timers of the product are shorter by design. The grace period's floor fell from 75 to 25 ms. A dealer had at least
-1 s to justify, and now has three quarters of the window, or twice the others' time. No test noticed that this let
-colluders exclude honest dealers: see [worst-delay.md](worst-delay.md).
+The product's timers are shorter, however, which follows from the single deadline. q is the time of t acknowledgements.
+
+| timer | bc3c82c | now |
+|---|---|---|
+| complaint window of a member that has dealt | max(250 ms, 2q) + max(100 ms, 6q) | max(250 ms, 4q) |
+| time to justify | at least 1 s | twice the others' time, and at least half a window |
+| grace period's floor | 75 ms | 25 ms |
+| wait for a late dealing | half a window | none, if t others qualify |
+| a reshare's wait for dealings under load | up to 600 ms | a grace period of at least 75 ms |
+
+No test noticed that the second row let colluders exclude honest dealers: see [worst-delay.md](worst-delay.md). Three
+unchanged scenarios missed an ejection or exclusion limit on 8 to 14 contended cores, and later passed on 32 quiet
+ones. They were not repeated on few cores.
