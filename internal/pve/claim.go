@@ -29,7 +29,7 @@ func DecodeClaim(s *Statement, encoded, hints []byte) (*Claim, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidProof, err)
 	}
-	equation := newPointSum(s.KeyGroup)
+	equation := newPointSum(s.KeyGroup, len(encoded)/s.KeyGroup.GetPointSize())
 	p.addRandomizerEquations(equation)
 	p.addMaskEquation(equation, s.listGenerators())
 	p.addPlaintextEquation(equation, s.Keys)
@@ -65,7 +65,8 @@ func (c *Claim) RequirePadCommitments(commitments []group.Point, paddedShares []
 
 // listEquations returns one sum for each curve. All are the identity if the claim is true.
 func (c *Claim) listEquations() []*pointSum {
-	g, sum := c.statement.Group, newPointSum(c.statement.Group)
+	g := c.statement.Group
+	sum := newPointSum(g, len(c.shareEquation.points)+len(c.statement.Commitments))
 	sum.base = c.shareEquation.base
 	sum.addTerms(c.shareEquation.scalars, c.shareEquation.points)
 	coefficients := make([]group.Scalar, len(c.statement.Commitments))

@@ -71,7 +71,7 @@ func (p *prover) appendLinkResponses(
 
 // buildLinkEquation returns L - (sum_j 2^(24j) y_j) G, and the coefficient x_i of each F(n_i).
 func (p *proof) buildLinkEquation(g group.Group) (sum *pointSum, shareWeights []group.Scalar) {
-	sum = newPointSum(g)
+	sum = newPointSum(g, 1)
 	sum.addTerms([]group.Scalar{g.NewScalar().SetUint64(1)}, []group.Point{p.linkCommitment})
 	sum.base.Negate(joinChunks(g, convertIntegers(g, p.linkResponses, linkResponseSize)))
 	return sum, convertIntegers(g, p.challenges.link, linkChallengeSize)

@@ -10,7 +10,10 @@ type pointSum struct {
 	points  []group.Point
 }
 
-func newPointSum(g group.Group) *pointSum { return &pointSum{group: g, base: g.NewScalar()} }
+func newPointSum(g group.Group, termCapacity int) *pointSum {
+	return &pointSum{group: g, base: g.NewScalar(), scalars: make([]group.Scalar, 0, termCapacity),
+		points: make([]group.Point, 0, termCapacity)}
+}
 
 // addTerm adds factor * coefficient * point.
 func (s *pointSum) addTerm(factor, coefficient group.Scalar, point group.Point) {
@@ -29,7 +32,7 @@ func (s *pointSum) isIdentity() bool {
 
 // combineSums returns a linear combination. A point that the first sum shares with others has one term.
 func combineSums(weights []group.Scalar, sums []*pointSum) *pointSum {
-	combined, product := newPointSum(sums[0].group), sums[0].group.NewScalar()
+	combined, product := newPointSum(sums[0].group, len(sums)*len(sums[0].points)), sums[0].group.NewScalar()
 	coefficients := make(map[group.Point]group.Scalar, len(sums[0].points))
 	for index, weight := range weights {
 		sum := sums[index]
