@@ -110,7 +110,7 @@ type SignedDealings struct {
 // Transcode implements wire.Value.
 func (m *SignedDealings) Transcode(c *wire.Codec) {
 	transcodeSigned(c, &m.Signed)
-	wire.List(c, &m.Dealings, protocol.MaxCommitteeSize)
+	wire.ListFunc(c, &m.Dealings, protocol.MaxCommitteeSize, transcodeHintedDealing)
 }
 
 // CertificateSubmission carries a unanimous certificate from a coordinator to the leader.

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"slices"
+
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
@@ -10,8 +12,12 @@ const archivedSessionCount = 512
 
 // archiveDealings precedes the proposals. A follower gets a copy, which outlasts a restart of the coordinator.
 func (c *Coordinator) archiveDealings(s *coordinatedSession, dealings []protocol.Dealing) {
-	signed := &message.SignedDealings{Signed: s.Signed, Dealings: dealings}
-	c.archive.StoreDealings(signed)
+	c.archive.StoreDealings(&message.SignedDealings{Signed: s.Signed, Dealings: dealings})
+	// The follower's copy is sent in every session and rarely decoded, so it omits the hints.
+	signed := &message.SignedDealings{Signed: s.Signed, Dealings: slices.Clone(dealings)}
+	for index := range signed.Dealings {
+		signed.Dealings[index].Hints = nil
+	}
 	for offset := range protocol.RefereeCount {
 		index := (c.lastArchiveReplica + 1 + offset) % protocol.RefereeCount
 		if key := c.config.Genesis.Referees[index].Key; c.isReplicaConnected[index] && key != s.leader {
