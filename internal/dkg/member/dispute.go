@@ -146,7 +146,10 @@ func (m *Member) checkDealing(s *session, dealing *protocol.Dealing, proofs prot
 	if !m.compareHeader(s, &dealing.Header) {
 		return false
 	}
-	if s.receiver.HasValidShare(dealing) {
+	header := &dealing.Header
+	if s.validShareDealers.Contains(header.Dealer) && protocol.ComputeBodyDigest(dealing.Body) == header.BodyDigest ||
+		s.receiver.HasValidShare(dealing) {
+		s.validShareDealers.Add(header.Dealer)
 		return true
 	}
 	if _, evidence := s.receiver.CheckDealing(dealing, proofs); evidence != nil {

@@ -35,6 +35,7 @@ func (m *Member) compareHeader(s *session, header *protocol.Header) bool {
 			return false
 		}
 	}
+	s.validShareDealers.Remove(header.Dealer)
 	*seen = *header
 	seen.Constant = bytes.Clone(header.Constant) // The original keeps its whole message in memory.
 	return true

@@ -81,6 +81,8 @@ type session struct {
 	// seenHeaders holds the first header of each dealer, by member index - 1. Its signature is verified only on a
 	// conflict.
 	seenHeaders []protocol.Header
+	// validShareDealers lists the dealers whose dealing with the header in seenHeaders has passed HasValidShare.
+	validShareDealers protocol.IndexSet
 	// endorsed is the transcript that the member endorsed last, or nil.
 	endorsed *protocol.Transcript
 	// accepted lists the dealers whose dealings gave a valid share, and acceptedDigests their headers.
