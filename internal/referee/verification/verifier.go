@@ -24,6 +24,8 @@ type verifier struct {
 	sessions [protocol.RefereeCount]*simplelru.LRU[attemptID, *verifiedSession]
 	// hasUnappliedDraft is set if a draft waits for the record that opens its session.
 	hasUnappliedDraft bool
+	// pendingBatchCount is the number of offloaded batches of justifications, in all sessions.
+	pendingBatchCount int
 }
 
 type verifiedSession struct {
@@ -182,9 +184,17 @@ func (v *verifier) verifyInputs(s *verifiedSession, done func()) {
 			}
 		}
 	}, func() {
-		for batch := range slices.Chunk(checks, dispute.JustificationBatchSize) {
+		batchSize := dispute.JustificationBatchSize
+		if v.pendingBatchCount > 0 { // Sessions already run in parallel, and one batch takes less CPU time than several.
+			batchSize = protocol.MaxCommitteeSize
+		}
+		for batch := range slices.Chunk(checks, batchSize) {
 			pendingCount++
-			v.Offload(func() { s.VerifyJustifications(batch) }, finishPart)
+			v.pendingBatchCount++
+			v.Offload(func() { s.VerifyJustifications(batch) }, func() {
+				v.pendingBatchCount--
+				finishPart()
+			})
 		}
 		finishPart()
 	})
