@@ -1,5 +1,7 @@
 # Admission control
 
+> **Superseded in part** by [one-deadline](one-deadline.md): the sections "Losing a failure domain" and "Disputes without a fault".
+
 ## Problem
 
 Overload makes honest members late, a late member causes a dispute, and a dispute costs ten times as much as a unanimous session. Without a limit on open sessions, overload therefore increases itself.

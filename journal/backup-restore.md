@@ -1,5 +1,7 @@
 # Backing up and restoring the referee
 
+> **Superseded in part** by [disaster-recovery](disaster-recovery.md): what a restore verifies, and how lost keys are found.
+
 ## Problem
 
 Replication tolerates two lost disks. Beyond that only a backup remains, and it is always stale. A restore must never replace newer history, and when records really are lost, the administrator must learn which keys.

@@ -1,5 +1,7 @@
 # Client connections and reads
 
+> **Superseded in part** by [hedging](hedging.md): the detection of a paused replica.
+
 ## Connections per replica
 
 The SDK first used one HTTP/2 connection per replica, so that a failover costs one handshake instead of one per waiting request. The guess that one connection would carry 20,000 reads a second was wrong. At 5,000 a second the read p99 was 11.5 ms; at 20,000 reads queued for seconds, and creates queued behind them.

@@ -1,5 +1,7 @@
 # What a dispute costs
 
+> **Superseded in part** by [one-deadline](one-deadline.md), [two-verifiers](two-verifiers.md), [disputed-key-arithmetic](disputed-key-arithmetic.md): the timers, the leader as sole verifier, the combination check and the bucket method.
+
 ## Problem
 
 Ten silent or flooding members force a dispute in every session, without penalty. The target is 200,000 such keys an hour on 32 cores at a p99 under 1 s, and a p99 under 500 ms at 4,000 keys an hour. Commit 7f2d2ed met the second (401 ms silent, 361 ms flooding) and missed the first: 165,600 keys an hour at 1,133 ms and 422 ms of CPU per key with silent members, and 159,000 at 1,014 ms and 500 ms under a flood (one run each, AMD EPYC with AVX2 only).

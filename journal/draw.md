@@ -1,5 +1,7 @@
 # The committee draw
 
+> **Superseded in part** by [sticky-committees](sticky-committees.md), [two-verifiers](two-verifiers.md): from protocol version 3, the shuffle, a reshare's draw and unverified draw proofs.
+
 ## Problem
 
 Every replica and the outside checker must compute the same committee, at a cost that does not grow with the pool, while the draw bounds failure domains and skips offline operators.

@@ -1,5 +1,7 @@
 # Finding keys by operator without a row per member
 
+> **Superseded in part** by [sticky-committees](sticky-committees.md): the retirement margin.
+
 ## Problem
 
 Three features ask which keys an operator holds: its resumable stream of outcomes, the rule that an epoch retires only when no current key names it, and repair. Each operator holds a tenth of all keys. The budgets are 10 KB and about 150 µs per key on each replica, of which the key record alone takes 8.8 KB, and a departure must not rewrite ten million rows in one apply.

@@ -1,5 +1,7 @@
 # When epoch secrets are created and erased
 
+> **Superseded in part** by [disaster-recovery](disaster-recovery.md): the conditions for erasure.
+
 ## Problem
 
 The ledger plus 21 epoch secrets gives a key, so old secrets must be erased. An epoch secret is also the only thing that an operator cannot recompute, so erasing one too early destroys shares.

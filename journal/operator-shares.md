@@ -1,5 +1,7 @@
 # How an operator keeps its shares
 
+> **Superseded in part** by [disaster-recovery](disaster-recovery.md): the export's fallback to the stored share.
+
 ## Problem
 
 A share must survive any crash, an old disk and an empty disk. At 1,000 keys a second each of 300 operators receives about 100 shares a second, and hundreds of operators share one disk with the referee's log.

@@ -1,5 +1,7 @@
 # The outside checker
 
+> **Superseded in part** by [offline-replay](offline-replay.md): sequential replay.
+
 ## Bounded memory with the same transition function
 
 Replaying a ledger needs its state: every vault, session and public key, and earlier records for reshares and late headers.

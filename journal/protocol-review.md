@@ -1,5 +1,7 @@
 # Review of the protocol
 
+> **Superseded in part** by [two-verifiers](two-verifiers.md): trust in the leader's checks of a dispute.
+
 Status: **model-reviewed**. A language model that had not written the code read `internal/pve`, `internal/vss`, `internal/protocol`, `internal/dkg` and the Ed25519 half of `internal/group`. It is not an audit or a proof, and no cryptographer has read the code.
 
 ## A second checker first

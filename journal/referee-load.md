@@ -1,5 +1,7 @@
 # Spreading the referee leader's load
 
+> **Superseded in part** by [two-verifiers](two-verifiers.md), [certified-records](certified-records.md): verification by one follower, and abbreviated outcomes.
+
 ## Problem
 
 On five 2-core referee machines, 3, 6 and 12 eight-core pool machines gave 697,000, 894,000 and 770,000 keys an hour. The leader used 99% of its CPU, and each follower 25%. The leader's profile at ff83456: certificate verification and the offset 31%, API handlers 9%, applying records 7%, and most of the rest sockets and the scheduler.

@@ -1,5 +1,7 @@
 # When and how fast keys are reshared
 
+> **Superseded in part** by [sticky-committees](sticky-committees.md): a new committee for each reshare, and the margin for retirements.
+
 ## Problem
 
 If a tenth of the operators leave each year, nearly a fifth of three-year-old keys fall below 21 holders. Resharing fixes that, but each reshare costs as much storage as a key, competes with clients, and is a new draw for faulty operators.

@@ -1,5 +1,7 @@
 # What a reshare costs
 
+> **Superseded in part** by [two-verifiers](two-verifiers.md): sessions of protocol version 1, and trust in the leader's checks of a dispute.
+
 ## Problem
 
 Repair, retirement and the erasure of an epoch secret all wait for reshares. The target is 200,000 an hour. `bench --reshare` first showed 758 ms of CPU per reshare, 669 of them in operators: every new member verified all 31 dealings and computed 21 Lagrange-weighted sums, as protocol version 1 does for new keys.

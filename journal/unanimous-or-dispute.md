@@ -1,5 +1,7 @@
 # Two paths, and nothing between them
 
+> **Superseded in part** by [one-deadline](one-deadline.md): the timers, and the leader as the only runner of disputes.
+
 ## Problem
 
 The starting design let a coordinator propose any t or more dealings after a grace period, and propose again when a dealer was ejected. Each extra case is state in the least trusted role, and gives that role a choice of dealers.

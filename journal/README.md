@@ -1,0 +1,99 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their figures, and the wrong guesses. Figures belong to the commits that they name. The [manual](../README.md#documentation) describes today's product. A superseded entry says at its top which part no longer holds.
+
+## Protocol
+
+| entry | topic | superseded in part by |
+|---|---|---|
+| [unanimous-or-dispute](unanimous-or-dispute.md) | Two paths for a session | [one-deadline](one-deadline.md) |
+| [joint-check](joint-check.md) | One joint share instead of n dealings | |
+| [one-deadline](one-deadline.md) | Dispute timers and runners | |
+| [two-verifiers](two-verifiers.md) | Two replicas verify each key | |
+| [refused-proposals](refused-proposals.md) | Evidence for a refused proposal | |
+| [evidence-delivery](evidence-delivery.md) | Evidence under rate limits | |
+| [dispute-storage](dispute-storage.md) | What a disputed key stores | |
+| [draw](draw.md) | The committee draw | [sticky-committees](sticky-committees.md), [two-verifiers](two-verifiers.md) |
+| [sticky-committees](sticky-committees.md) | Reshares that keep their members | |
+| [certified-records](certified-records.md) | Three signatures on each record | |
+
+## Cryptography
+
+| entry | topic | superseded in part by |
+|---|---|---|
+| [point-encoding](point-encoding.md) | Cofactors and decoding hints | |
+| [justification-parameters](justification-parameters.md) | Parameters of the verifiable encryption | |
+| [cross-curve-encryption](cross-curve-encryption.md) | secp256k1 shares encrypted on Ed25519 | |
+| [threshold-signatures](threshold-signatures.md) | One core for RFC 9591 and BIP 445 | |
+| [disputed-key-arithmetic](disputed-key-arithmetic.md) | Arithmetic of a dispute | |
+| [vector-arithmetic](vector-arithmetic.md) | Vector arithmetic, built and removed | |
+
+## Signing and vaults
+
+| entry | topic | superseded in part by |
+|---|---|---|
+| [signing-service](signing-service.md) | ROAST on the holders | |
+| [spending-credentials](spending-credentials.md) | Who may spend | |
+| [closing-vaults](closing-vaults.md) | Closing a vault | |
+
+## Referee and operators
+
+| entry | topic | superseded in part by |
+|---|---|---|
+| [state-machines](state-machines.md) | The referee's structure | |
+| [rejoin](rejoin.md) | Old and empty disks | |
+| [leader-health](leader-health.md) | Replacing an impaired leader | |
+| [admission](admission.md) | Admission control | [one-deadline](one-deadline.md) |
+| [ledger-indices](ledger-indices.md) | Finding keys by operator | [sticky-committees](sticky-committees.md) |
+| [repair-policy](repair-policy.md) | When keys are reshared | [sticky-committees](sticky-committees.md) |
+| [authority-changes](authority-changes.md) | Replacing keys and administrators | |
+| [backup-restore](backup-restore.md) | Referee backups | [disaster-recovery](disaster-recovery.md) |
+| [disaster-recovery](disaster-recovery.md) | Erasure and restores | |
+| [operator-shares](operator-shares.md) | Share storage | [disaster-recovery](disaster-recovery.md) |
+| [operator-epochs](operator-epochs.md) | Epoch secrets | [disaster-recovery](disaster-recovery.md) |
+| [disk-faults](disk-faults.md) | Disk faults under Pebble | |
+| [transport](transport.md) | Links between nodes | |
+
+## Clients
+
+| entry | topic | superseded in part by |
+|---|---|---|
+| [client-api](client-api.md) | Connections per replica | [hedging](hedging.md) |
+| [hedging](hedging.md) | Leaving a failed replica | |
+| [stream-resumption](stream-resumption.md) | Transfers on slow links | |
+| [api-fairness](api-fairness.md) | Isolating callers | |
+| [bulk-creation](bulk-creation.md) | Creating 100,000 keys | |
+| [ambiguous-input](ambiguous-input.md) | Ambiguous and oversize input | |
+| [console](console.md) | Console and alerts | |
+| [outside-checker](outside-checker.md) | The offline checker | [offline-replay](offline-replay.md) |
+| [offline-replay](offline-replay.md) | Replay on all cores | |
+
+## Speed
+
+| entry | topic | superseded in part by |
+|---|---|---|
+| [baseline](baseline.md) | The commit before speed work | |
+| [roofline](roofline.md) | Bounds of a unanimous key | |
+| [speed-steps](speed-steps.md) | Gains on the whole cluster | |
+| [process-overhead](process-overhead.md) | The last 15% of CPU per key | |
+| [dispute-cost](dispute-cost.md) | Cost of a dispute | [one-deadline](one-deadline.md), [two-verifiers](two-verifiers.md), [disputed-key-arithmetic](disputed-key-arithmetic.md) |
+| [reshare-cost](reshare-cost.md) | Cost of a reshare | [two-verifiers](two-verifiers.md) |
+| [referee-load](referee-load.md) | Spreading the leader's load | [two-verifiers](two-verifiers.md), [certified-records](certified-records.md) |
+| [reads](reads.md) | Linearizable reads | |
+| [large-pools](large-pools.md) | 3,000 operators | |
+| [wide-area](wide-area.md) | Three sites | |
+
+## Tests and reviews by models
+
+| entry | topic | superseded in part by |
+|---|---|---|
+| [testbed](testbed.md) | The testbed | |
+| [simulation](simulation.md) | Whole-cluster simulation | |
+| [slow-disk-fault](slow-disk-fault.md) | Injecting slow syncs | |
+| [worst-delay](worst-delay.md) | The slowest collusion | |
+| [lying-replica](lying-replica.md) | A replica as adversary | |
+| [guard-mutation](guard-mutation.md) | Mutation testing | |
+| [replaced-tests](replaced-tests.md) | Replaced tests compared with their originals | |
+| [promise-check](promise-check.md) | Independent check of the promises | |
+| [protocol-review](protocol-review.md) | Review of the protocol | [two-verifiers](two-verifiers.md) |
+| [one-replica-review](one-replica-review.md) | Review against one compromised replica | |
