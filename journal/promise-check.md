@@ -8,7 +8,7 @@ processes. This is testing, not formal model checking, a proof or an external au
 
 ## Promises
 
-Numbers 1 to 7 are the brief's, and the others the manual's.
+Numbers 1 to 7 are the product's requirements, and the others come from the manual.
 
 | | promise | check |
 |---|---|---|
