@@ -13,7 +13,7 @@ Each file records one design decision: the problem, the options with their figur
 | [refused-proposals](refused-proposals.md) | Evidence for a refused proposal | |
 | [evidence-delivery](evidence-delivery.md) | Evidence under rate limits | |
 | [dispute-storage](dispute-storage.md) | What a disputed key stores | |
-| [draw](draw.md) | The committee draw | [sticky-committees](sticky-committees.md), [two-verifiers](two-verifiers.md) |
+| [draw](draw.md) | The committee draw | [sticky-committees](sticky-committees.md) |
 | [sticky-committees](sticky-committees.md) | Reshares that keep their members | |
 | [certified-records](certified-records.md) | Three signatures on each record | |
 
@@ -77,6 +77,7 @@ Each file records one design decision: the problem, the options with their figur
 | [speed-steps](speed-steps.md) | Gains on the whole cluster | |
 | [process-overhead](process-overhead.md) | The last 15% of CPU per key | |
 | [dispute-cost](dispute-cost.md) | Cost of a dispute | [one-deadline](one-deadline.md), [two-verifiers](two-verifiers.md), [disputed-key-arithmetic](disputed-key-arithmetic.md) |
+| [disputed-key-counts](disputed-key-counts.md) | Operations per disputed key | |
 | [reshare-cost](reshare-cost.md) | Cost of a reshare | [two-verifiers](two-verifiers.md) |
 | [referee-load](referee-load.md) | Spreading the leader's load | [two-verifiers](two-verifiers.md), [certified-records](certified-records.md) |
 | [reads](reads.md) | Linearizable reads | |

@@ -1,6 +1,6 @@
 # The committee draw
 
-> **Superseded in part** by [sticky-committees](sticky-committees.md), [two-verifiers](two-verifiers.md): from protocol version 3, the shuffle, a reshare's draw and unverified draw proofs.
+> **Superseded in part** by [sticky-committees](sticky-committees.md): from protocol version 3, the shuffle and a reshare's draw. Every replica now verifies every draw proof.
 
 ## Problem
 
