@@ -52,8 +52,15 @@ func AppendPublicPoints(dst []byte, points []Point) []byte {
 // MultiplyBaseEach returns each scalar times the generator.
 func MultiplyBaseEach(g Group, scalars []Scalar) []Point {
 	products := make([]Point, len(scalars))
+	for i := range products {
+		products[i] = g.NewPoint()
+	}
+	if g.GetID() == Secp256k1 {
+		multiplySecpGenerator(products, scalars)
+		return products
+	}
 	for i, s := range scalars {
-		products[i] = g.NewPoint().MultiplyBase(s)
+		products[i].MultiplyBase(s)
 	}
 	return products
 }

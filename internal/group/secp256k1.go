@@ -191,10 +191,7 @@ func (v *secpPoint) Multiply(s Scalar, p Point) Point {
 }
 
 func (v *secpPoint) MultiplyBase(s Scalar) Point {
-	var padded multiplier
-	s.AppendLittleEndian(padded[:1])
-	v.value.Identity()
-	getSecpBaseTable().addMultiple(v, &padded, 8*ScalarSize)
+	multiplySecpGenerator([]Point{v}, []Scalar{s})
 	return v
 }
 
