@@ -1,10 +1,6 @@
 package group
 
-import (
-	"unsafe"
-
-	"gitlab.com/yawning/secp256k1-voi"
-)
+import _ "unsafe" // Required by go:linkname.
 
 // secpElement has the memory layout of secp256k1-voi's field.Element: a reduced value in Montgomery form.
 // The library does not export that type, so this file links to its constant-time methods. Each stores its result in
@@ -30,15 +26,3 @@ func invertElement(dst, a *secpElement) *secpElement
 //go:linkname negateElementIf gitlab.com/yawning/secp256k1-voi/internal/field.(*Element).ConditionalNegate
 //go:noescape
 func negateElementIf(dst, a *secpElement, condition uint64) *secpElement
-
-// secpAffinePoint is a point other than the identity.
-type secpAffinePoint struct{ x, y secpElement }
-
-func (p *secpAffinePoint) getBlock() *limbBlock { return (*limbBlock)(unsafe.Pointer(p)) }
-
-// convertToProjective stores p in dst, and returns the coordinates of dst.
-func (p *secpAffinePoint) convertToProjective(dst *secp256k1.Point) *secpCoordinates {
-	coordinates := getSecpCoordinates(dst.Identity())
-	coordinates.x, coordinates.y, coordinates.z = p.x, p.y, secpOne
-	return coordinates
-}

@@ -2,7 +2,6 @@ package group
 
 import (
 	"encoding/binary"
-	"slices"
 	"sync"
 
 	"gitlab.com/yawning/secp256k1-voi"
@@ -64,10 +63,10 @@ func (t *generatorTable) selectTerms(terms []secpAffinePoint, stride int, s Scal
 	}
 }
 
-// generatorBuffers takes 4 KB per scalar, so it is pooled.
+// generatorBuffers takes over 4 KB per scalar, so it is pooled.
 type generatorBuffers struct {
-	terms    []secpAffinePoint
-	products []secpElement
+	terms     []secpAffinePoint
+	additions []affineAddition
 }
 
 var generatorBufferPool = sync.Pool{New: func() any { return new(generatorBuffers) }}
@@ -98,47 +97,15 @@ func multiplySecpGenerator(products []Point, scalars []Scalar) {
 }
 
 // mergeRanges adds the count terms of window w + span to those of window w, for each multiple w of 2 * span.
-// The slopes share one inversion (Montgomery's trick), so an addition takes 6 multiplications instead of 14.
 func (b *generatorBuffers) mergeRanges(count, span int) {
-	rangeCount := (generatorWindowCount + span - 1) / span
-	b.products = resizeBuffer(b.products, rangeCount/2*count)
-	var difference, slope, x secpElement
-	product := secpOne
-	for pair := range rangeCount / 2 {
-		for index := range count {
-			p, q := &b.terms[2*pair*span*count+index], &b.terms[(2*pair+1)*span*count+index]
-			b.products[pair*count+index] = product
-			multiplyElements(&product, &product, subtractElements(&difference, &q.x, &p.x))
+	b.additions = resizeBuffer(b.additions, len(b.terms)/2)[:0]
+	for window := 0; window+span < generatorWindowCount; window += 2 * span {
+		for index := window * count; index < (window+1)*count; index++ {
+			b.additions = append(b.additions, affineAddition{target: &b.terms[index], source: &b.terms[index+span*count]})
 		}
 	}
-	var inverse secpElement
-	invertElement(&inverse, &product)
-	for pair := rangeCount/2 - 1; pair >= 0; pair-- {
-		for index, preceding := range slices.Backward(b.products[pair*count:][:count]) {
-			p, q := &b.terms[2*pair*span*count+index], &b.terms[(2*pair+1)*span*count+index]
-			multiplyElements(&slope, subtractElements(&slope, &q.y, &p.y), multiplyElements(&x, &preceding, &inverse))
-			multiplyElements(&inverse, &inverse, subtractElements(&difference, &q.x, &p.x))
-			subtractElements(&x, subtractElements(&x, squareElement(&x, &slope), &p.x), &q.x)
-			multiplyElements(&slope, &slope, subtractElements(&difference, &p.x, &x))
-			subtractElements(&p.y, &slope, &p.y)
-			p.x = x
-		}
+	if !runAffineAdditions(b.additions, invertSecretElement) {
+		panic("group: two ranges of odd digits have the same x coordinate")
 	}
-	clear(b.products)
-}
-
-// addDistinctPoint adds q to p, which must be neither q, -q nor the identity. It uses the mixed projective addition
-// of Cohen, Miyaji and Ono (ASIACRYPT 1998), which takes 11 multiplications.
-func (p *secpCoordinates) addDistinctPoint(q *secpAffinePoint) {
-	var u, v, vCubed, r, a secpElement
-	subtractElements(&u, multiplyElements(&u, &q.y, &p.z), &p.y)
-	subtractElements(&v, multiplyElements(&v, &q.x, &p.z), &p.x)
-	multiplyElements(&vCubed, squareElement(&r, &v), &v)
-	multiplyElements(&r, &r, &p.x)
-	subtractElements(&a, multiplyElements(&a, squareElement(&a, &u), &p.z), &vCubed)
-	subtractElements(&a, subtractElements(&a, &a, &r), &r)
-	multiplyElements(&p.x, &v, &a)
-	multiplyElements(&r, subtractElements(&r, &r, &a), &u)
-	subtractElements(&p.y, &r, multiplyElements(&p.y, &p.y, &vCubed))
-	multiplyElements(&p.z, &p.z, &vCubed)
+	clear(b.additions)
 }
