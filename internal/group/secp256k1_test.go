@@ -42,7 +42,7 @@ func TestSecpCoordinateLayout(t *testing.T) {
 	}
 }
 
-// The scalars are q - 1, repeated bytes for long carry chains, and every digit of every window.
+// The scalars are q - 1, repeated bytes, and every 6-bit value at every sixth bit offset.
 func TestSecpBaseTableMatchesTheLibrary(t *testing.T) {
 	g := Secp256k1Group
 	scalars := []Scalar{g.NewScalar().Negate(g.NewScalar().SetUint64(1))}
