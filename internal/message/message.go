@@ -61,6 +61,7 @@ var prototypes = map[byte]Message{
 	30: (*RelayedUpdate)(nil),
 	31: (*DealingRejection)(nil),
 	48: (*AnswerNotice)(nil),
+	49: (*EarlyDealRequest)(nil),
 
 	32: (*LeaderAnnouncement)(nil),
 	33: (*Directory)(nil),

@@ -47,16 +47,36 @@ type DealRequest struct {
 // Transcode implements wire.Value.
 func (m *DealRequest) Transcode(c *wire.Codec) { transcodeSigned(c, &m.Signed) }
 
+// EarlyDealRequest (from the leader, from protocol version 3) asks a member to send Coordinator its dealing, half a
+// round trip before the coordinator's DealRequest can.
+type EarlyDealRequest struct {
+	DealRequest
+	Coordinator signature.PublicKey
+}
+
+// Transcode implements wire.Value.
+func (m *EarlyDealRequest) Transcode(c *wire.Codec) {
+	m.DealRequest.Transcode(c)
+	c.Fixed(m.Coordinator[:])
+}
+
 // DealResponse carries an operator's dealing to the coordinator or the runner that asked for it.
 type DealResponse struct {
 	SessionID protocol.SessionID
 	Dealing   protocol.Dealing
+	// IsEarly marks the response to an EarlyDealRequest. It is an optional suffix of the encoding.
+	IsEarly bool
 }
 
 // Transcode implements wire.Value.
 func (m *DealResponse) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	transcodeHintedDealing(&m.Dealing, c)
+	if c.HasSuffix(m.IsEarly) {
+		if c.Bool(&m.IsEarly); !m.IsEarly {
+			c.Fail("a DealResponse has a suffix without IsEarly")
+		}
+	}
 }
 
 func transcodeHintedDealing(dealing *protocol.Dealing, c *wire.Codec) {

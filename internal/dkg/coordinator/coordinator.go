@@ -4,6 +4,7 @@ package coordinator
 import (
 	"io"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
@@ -110,14 +111,7 @@ func (c *Coordinator) HandleMessage(from signature.PublicKey, received message.M
 	case *message.RelayRequest:
 		c.relayDealings(from, received)
 	case *message.DealResponse:
-		c.observeAnswer(from, received.SessionID)
-		if s := c.sessions[received.SessionID]; s != nil && s.phase == phaseDealing {
-			if dealer := protocol.FindIndex(s.GetDealers(), from); dealer == received.Dealing.Header.Dealer &&
-				s.isAwaiting(dealer) {
-				s.dealings[dealer-1] = &received.Dealing
-				c.recordAnswer(s, dealer)
-			}
-		}
+		c.handleDealing(from, received)
 	case *message.Endorsement:
 		c.observeAnswer(from, received.SessionID)
 		if s, member := c.findEndorser(received.SessionID, from); s != nil {
@@ -142,7 +136,7 @@ func (c *Coordinator) HandleConnect(peer signature.PublicKey) {
 		case s.phase == phaseSubmitted && peer == s.leader:
 			c.config.Sender.Send(peer, s.result)
 		case s.phase != phaseSubmitted && (dealer != 0 || member != 0):
-			c.config.Sender.Send(peer, s.newDealRequest())
+			c.config.Sender.Send(peer, s.NewDealRequest())
 			if s.phase == phaseEndorsing && s.isAwaiting(member) {
 				c.config.Sender.Send(peer, s.proposals[member-1])
 			}
@@ -157,13 +151,6 @@ func (c *Coordinator) recordLink(peer signature.PublicKey, isConnected bool) {
 	if index := protocol.FindParty(c.config.Genesis.Referees, peer); index >= 0 {
 		c.isReplicaConnected[index] = isConnected
 	}
-}
-
-// newDealRequest omits the exchange proofs, 64 bytes per dealer, which only a complaint needs.
-func (s *coordinatedSession) newDealRequest() *message.DealRequest {
-	withoutProofs := *s.Signed
-	withoutProofs.ExchangeProofs = nil
-	return &message.DealRequest{Signed: &withoutProofs}
 }
 
 func (s *coordinatedSession) isAwaiting(index protocol.Index) bool {
@@ -202,7 +189,7 @@ func (c *Coordinator) handleAssignment(leader signature.PublicKey, assignment *m
 		len(described.Members))}
 	c.sessions[s.SessionID] = s
 	c.startPhase(s, phaseDealing, s.GetAllIndices()&^assignment.SkippedDealers)
-	request := s.newDealRequest()
+	request := s.NewDealRequest()
 	for _, operator := range s.ListOperators() {
 		c.config.Sender.Send(operator, request)
 	}
@@ -228,6 +215,27 @@ func (c *Coordinator) removeSession(s *coordinatedSession) {
 func (c *Coordinator) observeAnswer(operator signature.PublicKey, id protocol.SessionID) {
 	c.responses.RecordAnswer(operator)
 	c.lateness.recordAnswer(operator, id, c.config.Loop.Now())
+}
+
+// handleDealing counts an early dealing only toward a complete set. It starts no grace period, because its
+// arrival time is not a round trip of this coordinator.
+func (c *Coordinator) handleDealing(from signature.PublicKey, response *message.DealResponse) {
+	c.observeAnswer(from, response.SessionID)
+	s, dealer := c.sessions[response.SessionID], response.Dealing.Header.Dealer
+	if s == nil || s.phase != phaseDealing || dealer != protocol.FindIndex(s.GetDealers(), from) ||
+		!s.isAwaiting(dealer) {
+		return
+	}
+	s.dealings[dealer-1] = &response.Dealing
+	if !slices.Contains(s.dealings, nil) && (response.IsEarly || s.answered.Count()+1 < len(s.dealings)) {
+		if s.answered.Count() < int(s.Threshold) {
+			s.quorumTime = c.config.Loop.Now()
+		}
+		s.answered = s.awaited
+		c.finishPhase(s)
+	} else if !response.IsEarly {
+		c.recordAnswer(s, dealer)
+	}
 }
 
 // recordAnswer ends the phase with the last expected answer, and starts the grace period with the t-th.

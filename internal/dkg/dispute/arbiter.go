@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/message"
@@ -105,9 +107,10 @@ type Arbiter struct {
 	sessions              map[protocol.SessionID]*arbitratedSession
 	coordinators, runners workerPool
 	// disputeQueue holds the sessions whose dispute has not started, by ascending dueTime.
-	disputeQueue []*arbitratedSession
-	queueTimer   eventloop.Timer
-	statistics   Statistics
+	disputeQueue        []*arbitratedSession
+	queueTimer          eventloop.Timer
+	statistics          Statistics
+	earlyDealingLimiter *rate.Limiter
 	// resultDelay is the time from an assignment to the coordinator's first message, progressDelay that between a
 	// runner's messages, and disputeDelay a dispute's duration.
 	resultDelay, progressDelay, disputeDelay dkg.DelayEstimator
@@ -163,7 +166,8 @@ type arbitratedSession struct {
 
 // NewArbiter returns an arbiter without sessions.
 func NewArbiter(config ArbiterConfig) *Arbiter {
-	a := &Arbiter{config: config, sessions: make(map[protocol.SessionID]*arbitratedSession),
+	a := &Arbiter{earlyDealingLimiter: rate.NewLimiter(earlySessionsPerSecond, earlySessionsPerSecond),
+		config: config, sessions: make(map[protocol.SessionID]*arbitratedSession),
 		coordinators: newWorkerPool(config.Genesis.Coordinators), runners: newWorkerPool(config.Genesis.Referees)}
 	a.getLocalRunner().isConnected = true
 	return a

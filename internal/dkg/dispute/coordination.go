@@ -38,6 +38,7 @@ func (a *Arbiter) assignCoordinator(s *arbitratedSession) {
 	}
 	a.config.Sender.Send(coordinator.Key, request)
 	a.config.Verifier.PrepareCertificate(s.Session, coordinator.Key)
+	a.requestEarlyDealings(s, coordinator.Key)
 	a.startStallTimer(s, current, true)
 }
 

@@ -81,13 +81,18 @@ func (p *workerPool) findWorker(key signature.PublicKey) *worker {
 }
 
 // computeUsualDuration is at least the shortest duration, so the nearest worker is never distant.
-func (p *workerPool) computeUsualDuration() (shortest time.Duration) {
+func (p *workerPool) computeUsualDuration() time.Duration {
+	return max(p.findShortestDuration(), p.sessionDuration.GetLowEstimate())
+}
+
+// findShortestDuration returns 0 until a connected worker has finished a session.
+func (p *workerPool) findShortestDuration() (shortest time.Duration) {
 	for _, w := range p.workers {
 		if w.isConnected && w.minDuration > 0 {
 			shortest = min(cmp.Or(shortest, w.minDuration), w.minDuration)
 		}
 	}
-	return max(shortest, p.sessionDuration.GetLowEstimate())
+	return shortest
 }
 
 // chooseWorker prefers a candidate that has not stalled, then one that has warmed up, then a near one, then the least

@@ -125,6 +125,8 @@ func (m *Member) HandleMessage(from signature.PublicKey, received message.Messag
 		if s := m.openCoordinatedSession(from, received.Signed); m.chargeBudget(s, from) {
 			m.sendDealing(s, from)
 		}
+	case *message.EarlyDealRequest:
+		m.sendEarlyDealing(from, received)
 	case *message.VerifierAssignment:
 		if s, found := m.sessions.Peek(received.SessionID); found {
 			s.verifier = received
@@ -185,6 +187,18 @@ func (m *Member) prepareDealing(s *session) bool {
 func (m *Member) sendDealing(s *session, to signature.PublicKey) {
 	if m.prepareDealing(s) {
 		m.config.Sender.Send(to, &message.DealResponse{SessionID: s.SessionID, Dealing: *s.dealing})
+	}
+}
+
+// sendEarlyDealing charges the replica's limits, so that it cannot exhaust those of the coordinator that it names.
+func (m *Member) sendEarlyDealing(replica signature.PublicKey, request *message.EarlyDealRequest) {
+	if !protocol.ContainsParty(m.config.Genesis.Referees, replica) ||
+		!protocol.ContainsParty(m.config.Genesis.Coordinators, request.Coordinator) {
+		return
+	}
+	if s := m.openCoordinatedSession(replica, request.Signed); m.chargeBudget(s, replica) && m.prepareDealing(s) {
+		m.config.Sender.Send(request.Coordinator,
+			&message.DealResponse{SessionID: s.SessionID, Dealing: *s.dealing, IsEarly: true})
 	}
 }
 

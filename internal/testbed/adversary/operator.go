@@ -83,8 +83,11 @@ func (o *operator) reportStage(s *operatorSession, stage cheat.Stage) {
 func (o *operator) HandleMessage(from signature.PublicKey, received message.Message) {
 	switch m := received.(type) {
 	case *message.DealRequest:
-		if s := o.openSession(&m.Signed.Descriptor); s != nil && s.group.Behavior == cheat.Silent {
-			o.reportStage(s, cheat.StageInjected)
+		if !o.admitDealRequest(m) {
+			return
+		}
+	case *message.EarlyDealRequest:
+		if !o.admitDealRequest(&m.DealRequest) {
 			return
 		}
 	case *message.DisputeUpdate:
@@ -111,6 +114,16 @@ func (o *operator) HandleMessage(from signature.PublicKey, received message.Mess
 		}
 	}
 	o.Handler.HandleMessage(from, received)
+}
+
+// admitDealRequest reports whether the honest node may receive request.
+func (o *operator) admitDealRequest(request *message.DealRequest) bool {
+	s := o.openSession(&request.Signed.Descriptor)
+	if s != nil && s.group.Behavior == cheat.Silent {
+		o.reportStage(s, cheat.StageInjected)
+		return false
+	}
+	return true
 }
 
 // admitProposal reports whether the honest node may answer a coordinator's proposal.
@@ -174,7 +187,7 @@ func (o *operator) Send(to signature.PublicKey, sent message.Message) {
 			if dealing == nil {
 				return
 			}
-			sent = &message.DealResponse{SessionID: m.SessionID, Dealing: *dealing}
+			sent = &message.DealResponse{SessionID: m.SessionID, Dealing: *dealing, IsEarly: m.IsEarly}
 		}
 		if o.names[to] == "" { // The leader waits half a complaint window for dealings.
 			deadline = dkg.MinComplaintWindow / 2
