@@ -42,7 +42,8 @@ func countRequests(c *refereetest.Cluster, replica signature.PublicKey) (count i
 
 // dropSessionMessages makes the first operator silent in sessions.
 func dropSessionMessages(c *refereetest.Cluster, m *refereetest.Message) {
-	if refereetest.HasType[*message.DealRequest](m) || refereetest.HasType[*message.DisputeUpdate](m) {
+	if refereetest.HasType[*message.DealRequest](m) || refereetest.HasType[*message.EarlyDealRequest](m) ||
+		refereetest.HasType[*message.DisputeUpdate](m) {
 		m.IsDropped = m.IsDropped || m.To == c.Genesis.Operators[0].SigningKey
 	}
 }
