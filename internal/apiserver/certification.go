@@ -22,7 +22,7 @@ type CertificationBackend interface {
 	ApproveOwners(ctx context.Context, tenantKey signature.PublicKey, vaultIDs []string) ([][]protocol.Approval, error)
 }
 
-// signedView is a checkpoint of a view's ledger, with the proofs that callers have asked for.
+// signedView is a checkpoint that covers a view, with the proofs that callers have asked for.
 type signedView struct {
 	view       *ledger.View
 	checkpoint *record.Checkpoint
@@ -31,21 +31,19 @@ type signedView struct {
 	proofs     sync.Map // From a pinnedCheckpoint to its *keyforgev1.LedgerProof.
 }
 
-// signView returns a checkpoint of at least minSize entries, which view must have. Unless isCertified is set, it may
-// have one signature. From protocol version 3, only the certification machine signs: view may not be durable yet.
-func (s *server) signView(
-	ctx context.Context, view *ledger.View, minSize uint64, isCertified bool,
-) (_ *signedView, err error) {
+// signView returns a certified checkpoint or, for a caller that does not require that, one with one signature.
+// From protocol version 3, only the certification machine signs: view may not be durable yet.
+func (s *server) signView(ctx context.Context, view *ledger.View, isCertified bool) (_ *signedView, err error) {
 	cache := &s.checkpoint
 	if isCertified = isCertified || view.HasVersion3Rules(); isCertified {
 		cache = &s.certifiedCheckpoint
 	}
-	if signed := cache.Load(); signed != nil && signed.view == view && signed.checkpoint.Size >= minSize {
+	if signed := cache.Load(); signed != nil && signed.view == view {
 		return signed, nil
 	}
 	signed := &signedView{view: view, prover: view}
 	if isCertified {
-		log, err := s.Backend.WaitForCertification(ctx, minSize)
+		log, err := s.Backend.WaitForCertification(ctx, view.Size)
 		if err != nil {
 			return nil, err
 		}
@@ -63,9 +61,9 @@ func (s *server) signView(
 func (s *server) signExport(
 	ctx context.Context, view *ledger.View, pin *keyforgev1.Pin,
 ) (*ledger.View, *record.Checkpoint, error) {
-	signed, err := s.signView(ctx, view, view.Size, true)
+	signed, err := s.signView(ctx, view, true)
 	if err != nil && !pin.GetCertified() && !view.HasVersion3Rules() {
-		signed, err = s.signView(ctx, view, view.Size, false)
+		signed, err = s.signView(ctx, view, false)
 	}
 	if err != nil {
 		return nil, nil, err

@@ -54,7 +54,7 @@ func TestAPISignsNoCheckpointItselfFromVersion3(t *testing.T) {
 		cluster := ledgertest.NewCluster(4, 4, 3)
 		cluster.Genesis.ProtocolVersion = version
 		s := newIsolatedServer(cluster.Genesis)
-		_, err := s.signView(t.Context(), s.Backend.GetView(), s.Backend.GetView().Size, false)
+		_, err := s.signView(t.Context(), s.Backend.GetView(), false)
 		if (err == nil) != (version < protocol.Version3) {
 			t.Errorf("at protocol version %d, the error is %v", version, err)
 		}

@@ -40,22 +40,16 @@ type issuedVault struct {
 }
 
 // readVault is a linearizable read of the caller's vault, which must have a key.
-// The proof covers the vault's generations, and perhaps no later record.
 func (s *server) readVault(ctx context.Context, vaultID string, pin *keyforgev1.Pin) (issuedVault, error) {
 	owner, err := getOwner(ctx, vaultID)
 	if err != nil {
 		return issuedVault{}, err
 	}
-	view, _, err := s.readLedger(ctx, nil)
+	view, proof, err := s.readLedger(ctx, pin)
 	if err != nil {
 		return issuedVault{}, err
 	}
 	vault, err := s.getVault(view, owner)
-	if err != nil {
-		return issuedVault{}, err
-	}
-	// A ledger that does not extend pin must not report a lost key as not found.
-	proof, err := s.provePrefix(ctx, view, computeProofSize(view, vault), pin)
 	if err == nil && !vault.IsIssued() {
 		err = refusal.New(refusal.NotFound, "vault %q has no key", vaultID)
 	}
@@ -192,12 +186,11 @@ func (s *server) GetKeys(
 			return nil, err
 		}
 	}
-	view, _, err := s.readLedger(ctx, nil)
+	view, proof, err := s.readLedger(ctx, request.GetPin())
 	if err != nil {
 		return nil, err
 	}
-	var proofSize uint64
-	response := &keyforgev1.GetKeysResponse{Results: make([]*keyforgev1.KeyResult, len(lookups))}
+	response := &keyforgev1.GetKeysResponse{Results: make([]*keyforgev1.KeyResult, len(lookups)), Ledger: proof}
 	certificates := make([]*keyforgev1.KeyCertificate, len(lookups))
 	for index, lookup := range lookups {
 		vault, err := s.getVault(view, owners[index])
@@ -213,12 +206,8 @@ func (s *server) GetKeys(
 			}
 		}
 		response.Results[index], certificates[index] = result, result.Certificate
-		proofSize = max(proofSize, computeProofSize(view, vault))
 	}
-	if response.Ledger, err = s.provePrefix(ctx, view, proofSize, request.GetPin()); err != nil {
-		return nil, err
-	}
-	return response, s.certifyKeys(ctx, request.GetPin(), response.Ledger, certificates...)
+	return response, s.certifyKeys(ctx, request.GetPin(), proof, certificates...)
 }
 
 // ReshareKey implements keyforgev1.KeyforgeServiceHandler.

@@ -49,14 +49,13 @@ func (s *server) readLocalLedger(
 	if tenant := getCaller(ctx).tenant; tenant != "" && origin.tenant != tenant {
 		return nil, nil, refusal.New(refusal.Unauthenticated, "the certificate of tenant %s is revoked", tenant)
 	}
-	proof, err := s.provePrefix(ctx, view, view.Size, pin)
+	proof, err := s.proveView(ctx, view, pin)
 	return view, proof, err
 }
 
-// provePrefix returns a checkpoint that extends pin and covers the first minSize entries of view, or nil for a nil pin.
-// The view must be current, or a newer pin would be reported as lost data.
-func (s *server) provePrefix(
-	ctx context.Context, view *ledger.View, minSize uint64, pin *keyforgev1.Pin,
+// proveView returns nil for a nil pin. The view must be current, or a newer pin would be reported as lost data.
+func (s *server) proveView(
+	ctx context.Context, view *ledger.View, pin *keyforgev1.Pin,
 ) (*keyforgev1.LedgerProof, error) {
 	if pin == nil {
 		return nil, nil
@@ -65,7 +64,7 @@ func (s *server) provePrefix(
 	if err != nil {
 		return nil, err
 	}
-	signed, err := s.signView(ctx, view, min(max(minSize, pinned.size), view.Size), pin.GetCertified())
+	signed, err := s.signView(ctx, view, pin.GetCertified())
 	if err != nil {
 		return nil, err
 	}
@@ -81,18 +80,6 @@ func (s *server) provePrefix(
 		signed.proofs.Store(pinned, proof)
 	}
 	return proof, nil
-}
-
-// computeProofSize returns how many entries of view a checkpoint must cover in a response with vault's key.
-// A read thus waits for the certification of no later record. See journal/reads.md.
-func computeProofSize(view *ledger.View, vault *ledger.Vault) uint64 {
-	switch {
-	case !vault.IsIssued():
-		return 0
-	case vault.Closing.State != ledger.VaultOpen:
-		return view.Size
-	}
-	return vault.GetCurrentGeneration().IssueIndex + 1
 }
 
 // checkPin returns a view that extends pin. It waits for a read barrier only if the local ledger is shorter than pin.

@@ -41,8 +41,6 @@ type service struct {
 	endpoints []string
 	// leadership, if set, is the result of WatchLeader.
 	leadership atomic.Pointer[context.Context]
-	// certifiedView, if set, is the last view that a quorum signs.
-	certifiedView atomic.Pointer[ledger.View]
 	// isStalled keeps sessions open.
 	isStalled atomic.Bool
 	// onReadBarrier, if set, runs in each read barrier of the replica at index.
