@@ -40,9 +40,9 @@ Best / median of nine alternating runs on one thread:
 | The 21 columns of a combination check share an inversion per step | 31 rows | 2.57 / 3.00 ms | 1.95 / 2.89 ms |
 | The same, as user time in three runs | 100 times 31 rows | 0.32, 0.37, 0.42 s | 0.26, 0.25, 0.31 s |
 
-[An earlier entry](disputed-key-arithmetic.md) rejected affine additions, because the only exported field is slow. We now call secp256k1-voi's own field methods through `go:linkname`. That ties us to five unexported method names, whose removal would fail the link, and adds two point formulas of our own on secrets.
+[An earlier entry](disputed-key-arithmetic.md) rejected affine additions, because the only exported field is slow. These changes called secp256k1-voi's own field methods through `go:linkname`. That tied us to five unexported method names, whose removal would fail the link, and added two point formulas of our own on secrets.
 
-Those formulas are wrong for the identity and for equal x coordinates. For products, odd digits exclude both; the argument is in `secp256k1_generator.go`. Dealers choose the points of a combination check, so the library takes over at its first exceptional step. Removing that guard, or the check that the inputs are affine, fails a test.
+Those formulas are wrong for the identity and for equal x coordinates. For products, odd digits exclude both; the argument is in `secp256k1_generator.go` at 716d90f. Dealers choose the points of a combination check, so the library takes over at its first exceptional step. Removing that guard, or the check that the inputs are affine, fails a test.
 
 **Constant time.** Welch's t between zero and random scalars was −0.4 for one product (60,000 timings) and 1.1 for 21 (8,000), without the slowest fifth. The variable-time control gave −98.
 
@@ -66,3 +66,7 @@ The total fell by 4, 5 and 9%, where the profile predicts about 14%. Neither rea
 | Hints in place of 64 of those square roots | About 1% of a session (computed), and invisible in the benchmark. Removed |
 | Reserving the send buffer for a batch of outcomes | Its growth fell from 8.0 to 6.5% of the replicas' allocated bytes. Removed |
 | Smaller outcomes, or no archive on a follower | Reading and decoding all messages is about 6% of the replicas' time. Not built |
+
+## Decision
+
+Both changes (716d90f, 186fd48) are removed again. They gained 4 to 9% on one curve and reached no target. The price was incomplete addition formulas of our own on every dealer's secrets, reviewed by nobody else, and links to a library's unexported methods.

@@ -20,9 +20,6 @@ func CombineRows(g Group, weights []uint64, rows [][]Point) []Point {
 		integers[i][0], registers[i] = weight, g.NewPoint()
 	}
 	chain := slices.Collect(generateAdditionChain(integers))
-	if g.GetID() == Secp256k1 {
-		rows, chain = applyAffineSteps(chain, rows)
-	}
 	sums := make([]Point, len(rows[0]))
 	for column := range sums {
 		for i, row := range rows {

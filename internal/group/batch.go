@@ -52,15 +52,8 @@ func AppendPublicPoints(dst []byte, points []Point) []byte {
 // MultiplyBaseEach returns each scalar times the generator.
 func MultiplyBaseEach(g Group, scalars []Scalar) []Point {
 	products := make([]Point, len(scalars))
-	for i := range products {
-		products[i] = g.NewPoint()
-	}
-	if g.GetID() == Secp256k1 {
-		multiplySecpGenerator(products, scalars)
-		return products
-	}
 	for i, s := range scalars {
-		products[i].MultiplyBase(s)
+		products[i] = g.NewPoint().MultiplyBase(s)
 	}
 	return products
 }

@@ -58,7 +58,6 @@ func BenchmarkOperations(b *testing.B) {
 			{"HashToScalar", func() { g.ReduceScalar(new(sha512.Sum512(wire))) }},
 			{"ScalarMultiplyAdd", func() { scalars[0].Multiply(scalars[0], s).Add(scalars[0], s) }},
 			{"MultiplyBase", func() { result.MultiplyBase(s) }},
-			{"MultiplyBaseEach21", func() { MultiplyBaseEach(g, scalars[:21]) }},
 			{"Multiply", func() { result.Multiply(s, p) }},
 			{"NewTable", func() { g.NewTable(p) }},
 			{"Table.Multiply", func() { table.Multiply(s) }},

@@ -191,7 +191,10 @@ func (v *secpPoint) Multiply(s Scalar, p Point) Point {
 }
 
 func (v *secpPoint) MultiplyBase(s Scalar) Point {
-	multiplySecpGenerator([]Point{v}, []Scalar{s})
+	var padded multiplier
+	s.AppendLittleEndian(padded[:1])
+	v.value.Identity()
+	getSecpBaseTable().addMultiple(v, &padded, 8*ScalarSize)
 	return v
 }
 

@@ -3,21 +3,20 @@ package group
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 	"unsafe"
 
 	dcrd "github.com/decred/dcrd/dcrec/secp256k1/v4"
 	"gitlab.com/yawning/secp256k1-voi"
 )
 
-// secpCoordinates has the memory layout of secp256k1.Point, which exports no projective coordinates.
-// TestSecpCoordinateLayout fails if an upgrade changes it.
+// secpCoordinates has the memory layout of secp256k1.Point, which exports no projective coordinates. Each has four
+// limbs in Montgomery form. Only this file relies on that, and TestSecpCoordinateLayout fails if an upgrade changes it.
 type secpCoordinates struct {
-	x, y, z secpElement
-	_       bool
+	xy limbBlock
+	z  [4]uint64
+	_  bool
 }
-
-// getBlock returns x and y.
-func (p *secpCoordinates) getBlock() *limbBlock { return (*limbBlock)(unsafe.Pointer(p)) }
 
 // This declaration compiles only if the two types have the same size.
 var _ [unsafe.Sizeof(secp256k1.Point{})]byte = [unsafe.Sizeof(secpCoordinates{})]byte{}
@@ -57,8 +56,8 @@ func appendSecpPoints(dst []byte, points []Point) (extended, hints []byte) {
 	dst, hints = slices.Grow(dst, len(points)*secp256k1.CompressedPointSize), make([]byte, 0, len(points)*HintSize)
 	for i, point := range points {
 		coordinates := getSecpCoordinates(getSecpPoint(point))
-		loadSecpLimbs(&x, coordinates.x[:]).Mul(&inverses[i]).Normalize()
-		loadSecpLimbs(&y, coordinates.y[:]).Mul(&inverses[i]).Normalize()
+		loadSecpLimbs(&x, coordinates.xy[:4]).Mul(&inverses[i]).Normalize()
+		loadSecpLimbs(&y, coordinates.xy[4:]).Mul(&inverses[i]).Normalize()
 		dst = append(append(dst, compressedPrefix|byte(y.IsOddBit())), x.Bytes()[:]...)
 		hints = append(hints, y.Bytes()[:]...)
 	}
@@ -74,6 +73,13 @@ const (
 // secpWindowTable holds the affine coordinates of listWindowMultiples. It is empty for the identity.
 type secpWindowTable []limbBlock
 
+// getSecpBaseTable needs 43 additions for a product, and the library's table 64.
+var getSecpBaseTable = sync.OnceValue(func() secpWindowTable {
+	generator := new(secpPoint)
+	generator.value.Generator()
+	return newSecpWindowTable(generator, 8*ScalarSize)
+})
+
 // secpOne is the z of an affine point.
 var secpOne = getSecpCoordinates(secp256k1.NewGeneratorPoint()).z
 
@@ -81,21 +87,15 @@ func newSecpWindowTable(p Point, maxBits int) (table secpWindowTable) {
 	if p.IsIdentity() {
 		return nil
 	}
-	for window := range slices.Chunk(listWindowMultiples(secpGroup{}, p, maxBits, secpDigitBits), secpWindowSize) {
-		identity := getSecpCoordinates(getSecpPoint(window[0]))
-		table = appendAffineBlocks(append(table, *identity.getBlock()), window[1:])
+	g := secpGroup{}
+	for window := range slices.Chunk(listWindowMultiples(g, p, maxBits, secpDigitBits), secpWindowSize) {
+		encoded, hints := appendSecpPoints(nil, window[1:])
+		affine, _ := DecodeHintedPoints(g, encoded, hints) // Only window[0] is the identity.
+		for _, point := range append(window[:1], affine...) {
+			table = append(table, getSecpCoordinates(getSecpPoint(point)).xy)
+		}
 	}
 	return table
-}
-
-// appendAffineBlocks appends the affine coordinates of points, none of which may be the identity.
-func appendAffineBlocks(dst []limbBlock, points []Point) []limbBlock {
-	encoded, hints := appendSecpPoints(nil, points)
-	affine, _ := DecodeHintedPoints(secpGroup{}, encoded, hints) // Fails only for the identity.
-	for _, point := range affine {
-		dst = append(dst, *getSecpCoordinates(getSecpPoint(point)).getBlock())
-	}
-	return dst
 }
 
 func (t secpWindowTable) addMultiple(sum Point, value *multiplier, bitCount int) {
@@ -106,7 +106,7 @@ func (t secpWindowTable) addMultiple(sum Point, value *multiplier, bitCount int)
 	total, coordinates := getSecpPoint(sum), getSecpCoordinates(selected.Identity())
 	for window := range countWindows(bitCount, secpDigitBits) {
 		magnitude, isNegative := value.getBoothDigit(window, secpDigitBits)
-		selectBlock(coordinates.getBlock(), t[window*secpWindowSize:][:secpWindowSize], magnitude)
+		selectBlock(&coordinates.xy, t[window*secpWindowSize:][:secpWindowSize], magnitude)
 		nonZeroMask := uint64(-int64(magnitude) >> 63)
 		for i, limb := range &secpOne {
 			coordinates.z[i] = limb & nonZeroMask
