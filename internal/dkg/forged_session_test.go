@@ -124,3 +124,25 @@ func TestRunnerTakesADealingOnlyFromItsDealer(t *testing.T) {
 		}
 	}
 }
+
+// The outcome stream can overtake the link of an honest replica that runs disputes.
+func TestUpdatesOfClosedSessionsDoNotExhaustTheQuota(t *testing.T) {
+	cluster := protocoltest.NewCluster(4, 4, 3)
+	h, s := newHarness(t, cluster), cluster.NewSession(group.Ed25519)
+	receiver, replica := h.members[s.GetMember(2).SigningKey], cluster.Genesis.Referees[1].Key
+	var previousCount int
+	const closedCount = 2100
+	for attempt := range uint32(closedCount + 1) {
+		next := forgeSession(h, s, func(d *protocol.Descriptor) {
+			d.OpenIndex, d.SessionID = d.OpenIndex+uint64(attempt), protocol.DeriveSessionID(d.VaultHash, 0, attempt)
+		})
+		if attempt < closedCount {
+			receiver.HandleOutcome(&protocol.Outcome{Descriptor: *next.Descriptor})
+		}
+		previousCount = receiver.GetSessionCount()
+		receiver.HandleMessage(replica, &message.DisputeUpdate{Signed: next.Signed})
+	}
+	if receiver.GetSessionCount() != previousCount+1 {
+		t.Errorf("the member refused an open session while it held %d closed ones", previousCount)
+	}
+}

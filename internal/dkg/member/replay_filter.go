@@ -65,6 +65,10 @@ func (f *replayFilter) mayBeReplayed(descriptor *protocol.Descriptor) bool {
 	return f.lowWatermark == 0 || descriptor.OpenIndex <= f.lowWatermark
 }
 
+func (f *replayFilter) mayHaveSeenOutcome(descriptor *protocol.Descriptor) bool {
+	return f.isClosed(descriptor) || descriptor.OpenIndex <= f.lowWatermark
+}
+
 func (f *replayFilter) hasTokens(coordinator signature.PublicKey, now time.Duration) bool {
 	limiter := f.limiters[coordinator]
 	return limiter == nil || limiter.TokensAt(dkg.ConvertLoopTime(now)) >= 1

@@ -21,7 +21,10 @@ const (
 	warningBurst      = 20
 )
 
-var errInvalidDescriptor = errors.New("invalid descriptor")
+var (
+	errInvalidDescriptor = errors.New("invalid descriptor")
+	errStaleSession      = errors.New("the session may be closed, and half of the quota is in use")
+)
 
 // openCoordinatedSession is openSession for a coordinator, which may forge or replay descriptors. It returns nil on a
 // refusal.
@@ -86,6 +89,10 @@ func (m *Member) removeSessions(selected *session) {
 func (m *Member) openSession(signed *protocol.SignedDescriptor, quota *replicaQuota) (*session, error) {
 	if s := m.findSession(&signed.Descriptor); s != nil {
 		return s, nil
+	}
+	// An outcome can overtake a DisputeUpdate. Only the expiry removes such a session, so it must not block new ones.
+	if quota.sessionCount >= maxMemberSessions/2 && m.replayFilter.mayHaveSeenOutcome(&signed.Descriptor) {
+		return nil, errStaleSession
 	}
 	s, err := m.newSession(signed, quota)
 	if err == nil && quota.sessionCount == maxMemberSessions {
