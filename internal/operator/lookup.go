@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -217,6 +218,9 @@ func (n *Node) resolveLookup(l *lookup, callback ShareCallback) {
 		case d.entry.State == sharestore.StateRecovering:
 			callback(nil, fmt.Errorf("%w: the share of key %x is being decrypted from its justifications; retry in a minute",
 				control.ErrUnavailable, publicKey))
+		case errors.Is(d.err, errMissingEpoch) && n.isEpochErased(d.entry.Epoch):
+			callback(nil, fmt.Errorf("%w: the share of key %x was erased after its vault was closed or reshared: %w",
+				control.ErrNotFound, publicKey, d.err))
 		case d.err != nil:
 			callback(nil, fmt.Errorf("cannot derive the share of key %x: %w", publicKey, d.err))
 		default:

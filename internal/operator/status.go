@@ -44,6 +44,9 @@ type entryCounts struct{ stored, recovering, lost uint64 }
 // countEntries counts stored shares whose epoch secret has left the key file as lost.
 func (n *Node) countEntries() (counts entryCounts) {
 	for _, usage := range n.shares.ListEpochUsage() {
+		if n.isEpochErased(usage.Epoch) {
+			continue
+		}
 		counts.recovering += usage.EntryCounts[sharestore.StateRecovering]
 		counts.lost += usage.EntryCounts[sharestore.StateLost]
 		if n.epochs.set.findEpoch(usage.Epoch) != nil {
@@ -53,6 +56,12 @@ func (n *Node) countEntries() (counts entryCounts) {
 		}
 	}
 	return counts
+}
+
+// isEpochErased reports whether epoch is retired and absent from the key file. No open vault has a share in such an
+// epoch, but a replay recreates the entries of closed ones.
+func (n *Node) isEpochErased(epoch uint32) bool {
+	return epoch <= n.epochs.registration.RetiredEpoch && n.epochs.set.findEpoch(epoch) == nil
 }
 
 func (n *Node) hasSharesOfEpoch(epoch uint32) bool {

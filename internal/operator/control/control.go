@@ -16,7 +16,8 @@ import (
 
 // Errors that keep their identity across the socket.
 var (
-	// ErrNotFound means that the operator is not in the current committee of a key, or that the key does not exist.
+	// ErrNotFound means that a key does not exist, that the operator is not in its current committee, or that its
+	// share was erased with a retired epoch.
 	ErrNotFound = errors.New("share not found")
 	// ErrUnavailable means that the request needs the referee, or a running recovery, and may succeed later.
 	ErrUnavailable = errors.New("temporarily unavailable")

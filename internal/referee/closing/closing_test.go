@@ -1,6 +1,7 @@
 package closing_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,6 +10,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/operator"
+	"github.com/fuller-keyforge/keyforge/internal/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
@@ -114,4 +117,32 @@ func TestRotationErasesTheSharesOfAClosedVaultOnlyWithAProof(t *testing.T) {
 	c.Loop.Advance(70 * time.Second)
 	c.RequireEqual("the warning count after a replay", len(c.Operators[holder].GetStatus().Warnings), 0)
 	c.RequireEqual("the problem count", len(c.Leader.GetStatus().Problems), 0)
+}
+
+// A backup lacks its own record and the erasures that follow it.
+func TestErasedShareOfAClosedVaultIsNotReportedLostAfterARestore(t *testing.T) {
+	c := startClosing(t, time.Minute)
+	c.waitForState(ledger.VaultClosed, 2*closingDelay)
+	c.RequireSuccess(c.SubmitAction(new(record.RotatePool)))
+	c.Loop.Advance(15 * time.Second)
+	backup := c.TakeBackup()
+	c.WaitUntil("epoch 1 is erased", 2*time.Minute, func() bool { return c.HasEpochs(2) })
+	c.RestoreBackup(backup)
+	c.AcceptLoss()
+
+	holder := c.Operators[c.key.Session.Members[0].Operator]
+	if status := holder.GetStatus(); !status.CaughtUp || status.LostShareCount > 0 || len(status.Warnings) > 0 {
+		t.Errorf("the status is %+v, expected a caught-up operator without lost shares or warnings", status)
+	}
+	var exportErr error
+	holder.ExportShare(c.key.Record.PublicKey, func(_ *operator.Share, err error) { exportErr = err })
+	c.Loop.Advance(time.Second)
+	if !errors.Is(exportErr, control.ErrNotFound) || !strings.Contains(exportErr.Error(), "closed") {
+		t.Errorf("the export error is %v, expected ErrNotFound that names the closing", exportErr)
+	}
+	if problems := fmt.Sprint(c.Leader.GetStatus().Problems); !strings.Contains(problems, "erasure is not certified") {
+		t.Errorf("the problems are %s, expected an uncertified erasure", problems)
+	}
+	c.TakeBackup()
+	c.WaitUntil("no problem remains", 10*time.Second, func() bool { return len(c.Leader.GetStatus().Problems) == 0 })
 }

@@ -45,7 +45,7 @@ func (n *notifier) addProblems(report *status.Replica) {
 	}
 	addOperators(unconfirmed, "keep a retired epoch secret until the new members of its keys confirm their shares",
 		"if that lasts, bring offline operators back")
-	addOperators(withoutBackup, "keep a retired epoch secret until a backup covers its reshares",
+	addOperators(withoutBackup, "have a retired epoch whose erasure is not certified until a backup covers its reshares",
 		"run `keyforge referee backup`, and keep that backup")
 	if n.IsLeader(n.ReplicaIndex) && n.proposedIndex > n.certifiedIndex {
 		report.AddProblem(status.Degraded, "if that lasts, bring offline replicas back",
