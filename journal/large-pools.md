@@ -37,3 +37,9 @@ At 99bd933, without the vector arithmetic, three runs took 78.1, 75.9 and 94.8 m
 A busy operator got a proved batch of outcomes every 500 ms, which for 3,000 is about 5,000 a second (computed). The interval now grows with the pool, to 1.5 s. That change was not measured alone.
 
 One run had five 8-core replicas, 30 silent operators and 70% secp256k1. At 91 keys a second, with a quarter of the sessions disputed, the replicas were 61 to 69% idle, so 2-core replicas would not suffice. Justifications were 26% of their profile, and applying records, draws included, 5%. At 4 keys a second the median was 57 ms and the slowest of 90 keys 312 ms. A burst gave 1,099,000 keys an hour.
+
+## Availability changes without a fault
+
+One run's leader logged 127 availability changes. A second start of 3,000 operators on 12 machines, with 2-core replicas, shows the likely cause. The leader marked 2,592 operators offline 2 s after its election, because they had not reached it yet, and 18 further lines reported their return within 20 s. None followed, also not during 15 s with 30 creates a second. A faster leader commits smaller batches, and so more of them; the first run's log was not examined.
+
+Three replicas reported themselves impaired during that start, with round trips of 186 to 641 ms or syncs of 665 ms, and recovered before the load. Those measurements describe real delays, so neither rule was changed.

@@ -56,4 +56,19 @@ A request's pin first carried only a size, and the client checked the proof in t
 | 2 cores | 300 | 5 ms batches, and one verification per core | 54 | 188 |
 | 8 cores | 600 | d7a1b43 | 18 | 40 |
 
-Small followers were 70 to 85% busy. A read also waits for the event loops that its barrier passes, and then for the certification of its view, which takes a sync and a round trip. We did not measure those parts separately. Answering from the latest certified checkpoint, when that holds the key, would remove the last one; it is not built.
+Small followers were 70 to 85% busy. A read also waits for the event loops that its barrier passes, and then for the certification of its view, which takes a sync and a round trip. We did not measure those parts separately.
+
+## Older certified checkpoints
+
+bf8b09b still reads behind the barrier, but accepts any certified checkpoint that covers the returned keys and the pin. Alternating runs on 2-core replicas:
+
+| load | variant | read p50, ms | read p99, ms |
+|---|---|---|---|
+| 20,000 reads and 250 creates a second | whole view (the first run had cold memory) | 60, 35 | 389, 109 |
+| | older checkpoint (the third run was profiled) | 50, 53, 37 | 190, 166, 125 |
+| 2,000 reads and 30 creates a second, 80 ms round trips | whole view | 293 | 345 |
+| | older checkpoint | 258 | 316 |
+
+**Wrong guess.** Certification is not what delays reads on a local network. The followers were 75 to 85% busy, with about a third of their time in the kernel. In the replicas' profiles `GetKeys` takes 11%, vault lookups in the store as much, and the verification of new keys 23%. Reads probably queue for a processor behind those verifications.
+
+f1354c3 removes the change: one pair of wide-area runs does not justify a new meaning for `LedgerProof.checkpoint`. Not tried: a cache of vault hashes (at most 7% of the CPU), and priority for reads over verifications.

@@ -40,7 +40,25 @@ The target with loss is met in that run, and the one without is missed. A leader
 
 ## Equal distances
 
-At 80 ms between all machines, the median is 623 ms against bc3c82c's 512 (33 keys each). That is certification's round trip and 31 ms more, which misses the budget of one round trip. On one busy machine the fastest keys differed by 90 ms. Two options were not built:
+At 80 ms between all machines, the median was 623 ms against bc3c82c's 512 (33 keys each). That is certification's round trip and 31 ms more, which missed the budget of one round trip. On one busy machine the fastest keys differed by 90 ms.
+
+A create took seven round trips: client to leader, `Open`, leader to coordinator, dealing, endorsing, `Issue` and certification. Two options were not built:
 
 - Starting a session before its `Open` commits saves a round trip, but members would hold dealings and evidence for sessions that no ledger has.
-- The leader could ask members to deal while it assigns the coordinator. That saves half a round trip here, and nothing across three sites.
+- Followers could send their Raft acknowledgements to each other, and so commit and sign half a round trip earlier. But a follower could then return a key before the leader's commit index covers it, and a later ReadIndex would miss that key.
+
+## Early dealings
+
+The leader now asks the members to deal while it assigns the coordinator (fb21b3e). The `Open` has committed by then. It does so for at most 10 creates a second, while the cluster is idle and even its fastest session took 120 ms. Each costs 62 more messages.
+
+The coordinator still sends its own requests, and only their responses start a grace period. An early dealing can arrive just after the assignment, so timing it would shorten the grace period of distant members. A lost one costs only the gain.
+
+| variant | virtual time to the commit, ms | median of 24 or 25 keys on separate machines, ms |
+|---|---|---|
+| bc3c82c | | 519 |
+| without early dealings | 400 (one early request is dropped) | 602, 614 |
+| **with them** | 360 | 585, 567, 566 |
+
+All three runs are within one 80 ms round trip of bc3c82c, which ran once.
+
+Across three sites without loss, the leader was at B in all runs (196 keys each). The median was 668 and 659 ms with early dealings, and 670 without. The p99 was 797 and 755, against 920. No gain is expected there, since the coordinator is usually at the leader's site, and the target of 650 ms is still missed.
