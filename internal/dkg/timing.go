@@ -9,6 +9,8 @@ import (
 const (
 	// MinGracePeriod is the least time that a round waits for the remaining answers once it has t.
 	MinGracePeriod = 25 * time.Millisecond
+	// MinMemberWait is the wait for an operator that has not been late before. It covers a queue for a processor.
+	MinMemberWait = 500 * time.Millisecond
 	// MaxMemberWait is the longest that a session waits for slow members before its dispute is due.
 	MaxMemberWait = 3 * time.Second
 	// MinComplaintWindow is the least time that a member has to complain about a dealing before it can qualify without

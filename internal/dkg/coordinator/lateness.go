@@ -8,9 +8,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-// minMemberWait is the wait for an operator that has not been late before. It covers a queue for a processor.
-const minMemberWait = 500 * time.Millisecond
-
 // latenessTracker times one overdue request per operator, also beyond the end of its session.
 type latenessTracker map[signature.PublicKey]*lateness
 
@@ -40,7 +37,7 @@ func (t latenessTracker) recordOverdue(
 	if 2*l.lastDelay > dkg.MaxMemberWait { // A session needs two answers.
 		return 0
 	}
-	return max(2*l.lastDelay, minMemberWait)
+	return max(2*l.lastDelay, dkg.MinMemberWait)
 }
 
 func (t latenessTracker) recordAnswer(operator signature.PublicKey, id protocol.SessionID, now time.Duration) {

@@ -74,6 +74,18 @@ func (a *Arbiter) HasDueDisputes() bool {
 	return len(a.disputeQueue) > 0 && a.disputeQueue[0].dueTime <= a.config.Loop.Now()
 }
 
+// CountWaitingSessions returns the number of sessions that have waited for a member for longer than dkg.MinMemberWait,
+// and whose dispute is not due. They neither use a processor nor wait for one.
+func (a *Arbiter) CountWaitingSessions() (count int) {
+	now := a.config.Loop.Now()
+	for _, s := range a.disputeQueue {
+		if s.dueTime > now && now-s.queueTime > dkg.MinMemberWait {
+			count++
+		}
+	}
+	return count
+}
+
 // HandleAvailabilityChange must be called after the ledger has marked operators offline.
 func (a *Arbiter) HandleAvailabilityChange() {
 	for _, s := range dkg.ListByOpenIndex(a.sessions) {

@@ -47,7 +47,7 @@ func (d *IdleDetector) RecordWork(permit *Permit, now time.Duration) {
 	d.workTime.AddSample(now - permit.start)
 }
 
-// IsIdle takes the number of requests that are queued, working or waiting.
+// IsIdle takes the number of requests that are queued or working, without those that wait for a member.
 func (d *IdleDetector) IsIdle(requestCount int, now time.Duration) bool {
 	isQueueing := d.workTime.GetUpperBound() > maxIdleWorkTime+idleCommitCount*d.minCommitDelay
 	if requestCount > maxIdleRequestCount || requestCount > MinLimit && isQueueing {

@@ -17,7 +17,7 @@ func TestIdleDetectorTellsDistanceFromQueueing(t *testing.T) {
 		"long round trips":     {40 * ms, 80 * ms, 500 * ms, 25, true},
 		"few saturated cores":  {40 * ms, 3 * ms, 500 * ms, 25, false},
 		"high rate":            {7 * ms, 3 * ms, 40 * ms, 6, false},
-		"many waiting members": {40 * ms, 3 * ms, 40 * ms, 50, false},
+		"many active requests": {40 * ms, 3 * ms, 40 * ms, 50, false},
 	} {
 		detector, now := NewIdleDetector(), time.Duration(0)
 		for range 100 {

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"container/list"
 	"slices"
 	"time"
@@ -30,6 +31,8 @@ const (
 	minStallTimeout = 2 * time.Second
 	// maxStalledCount is the most stalled sessions that do not count against the limit.
 	maxStalledCount = 64
+	// networkDelayPeriod is long enough to include a sample without queueing. A longer delay shows within two periods.
+	networkDelayPeriod = 3 * time.Second
 )
 
 // Kind separates permits whose latencies differ on an idle cluster.
@@ -57,6 +60,9 @@ type Limiter struct {
 	baselines [kindCount]time.Duration // 0 until measured.
 	// minLatency is the longest wait that a permit may include on an idle cluster.
 	minLatency time.Duration
+	// networkDelay is the part of a permit's latency that is spent in round trips, without a processor.
+	// It is the lowest sample of the previous period and the current one, and periodMinDelay that of the current one.
+	networkDelay, periodMinDelay, periodEnd time.Duration
 	// references holds, by kind, the window that started the current series of reductions.
 	references [kindCount]reference
 	// running holds each *Permit that has not stalled, oldest first.
@@ -89,6 +95,23 @@ type Permit struct {
 // NewLimiter returns a limiter at InitialLimit, which treats all latencies up to minLatency as equal.
 func NewLimiter(minLatency time.Duration) *Limiter {
 	return &Limiter{limit: InitialLimit, minLatency: minLatency, meanLatency: maxQueueingDelay}
+}
+
+// RecordNetworkDelay takes an upper bound of how long a permit waits for the network. The constants of this file
+// describe work alone, so latencies grow by the lowest recent sample, and session counts by the sessions in transit.
+func (l *Limiter) RecordNetworkDelay(sample, now time.Duration) {
+	if now >= l.periodEnd {
+		l.networkDelay, l.periodMinDelay, l.periodEnd = cmp.Or(l.periodMinDelay, sample), sample, now+networkDelayPeriod
+	}
+	l.networkDelay, l.periodMinDelay = min(l.networkDelay, sample), min(l.periodMinDelay, sample)
+	if l.roundNumber == 0 {
+		l.limit = l.addSessionsInTransit(InitialLimit)
+	}
+}
+
+// addSessionsInTransit returns the number of permits of which workingCount are not waiting for the network.
+func (l *Limiter) addSessionsInTransit(workingCount int) int {
+	return workingCount * int(1+l.networkDelay/(l.minLatency+maxQueueingDelay))
 }
 
 // GetLimit returns the current limit.
@@ -129,7 +152,7 @@ func (l *Limiter) Release(permit *Permit, kind Kind, now time.Duration) {
 // ExpireStalled stops counting sessions that wait for something other than the processor, such as
 // unreachable members, so that they do not block all others. Each one counts as a slow sample.
 func (l *Limiter) ExpireStalled(now time.Duration) {
-	timeout := max(minStallTimeout, stallFactor*computeTarget(slices.Max(l.baselines[:])))
+	timeout := max(minStallTimeout, stallFactor*l.computeTarget(slices.Max(l.baselines[:])))
 	for l.running.Len() > 0 {
 		permit := l.running.Front().Value.(*Permit)
 		if now-permit.start < timeout {
@@ -152,7 +175,8 @@ func (l *Limiter) recordLatency(permit *Permit, kind Kind, now time.Duration) {
 		return
 	}
 	latencies := &l.window.latencies
-	latencies[kind] = append(latencies[kind], max(now-permit.start, l.minLatency, time.Millisecond))
+	// Grace periods vary by several round trips, so a latency below networkDelay is no evidence of queueing.
+	latencies[kind] = append(latencies[kind], max(now-permit.start, l.minLatency, l.networkDelay, time.Millisecond))
 	count := 0
 	for _, samples := range latencies {
 		count += len(samples)
@@ -173,11 +197,11 @@ func (l *Limiter) adjustLimit(sampleCount int) {
 		median := latencies[len(latencies)/2]
 		l.updateBaseline(Kind(kind), median)
 		baselineSum += time.Duration(len(latencies)) * l.baselines[kind]
-		targetSum += time.Duration(len(latencies)) * computeTarget(l.baselines[kind])
+		targetSum += time.Duration(len(latencies)) * l.computeTarget(l.baselines[kind])
 		medianSum += time.Duration(len(latencies)) * median
 	}
 	factor := min(max(float64(targetSum)/float64(medianSum), minGrowthFactor), maxGrowthFactor)
-	if peakCount <= maxDoublingCount && 4*(medianSum-baselineSum) < targetSum-baselineSum {
+	if peakCount <= l.addSessionsInTransit(maxDoublingCount) && 4*(medianSum-baselineSum) < targetSum-baselineSum {
 		factor = maxGrowthFactor
 	}
 	scaled := int(factor * float64(min(peakCount, l.limit)))
@@ -202,13 +226,13 @@ func (l *Limiter) updateBaseline(kind Kind, median time.Duration) {
 	case peakCount <= MinLimit:
 		*baseline = median
 	case *baseline == 0:
-		*baseline = min(median, maxAssumedBaseline)
-	case isUnchanged && 2*peakCount <= earlier.peakCount && median < latencyObjective:
+		*baseline = min(median, maxAssumedBaseline+l.networkDelay)
+	case isUnchanged && 2*peakCount <= earlier.peakCount && median < latencyObjective+l.networkDelay:
 		*baseline, l.limit = median, max(l.limit, earlier.peakCount)
 	default:
 		*baseline = min(median, *baseline)
 	}
-	if median <= computeTarget(*baseline) {
+	if median <= l.computeTarget(*baseline) {
 		*earlier = reference{}
 	} else if !isUnchanged {
 		*earlier = reference{median, peakCount}
@@ -217,6 +241,6 @@ func (l *Limiter) updateBaseline(kind Kind, median time.Duration) {
 
 // computeTarget returns the median latency to aim for. It leaves half of the time between baseline
 // and latencyObjective to the slower sessions.
-func computeTarget(baseline time.Duration) time.Duration {
-	return baseline + min(maxQueueingDelay, max((latencyObjective-baseline)/2, baseline/10))
+func (l *Limiter) computeTarget(baseline time.Duration) time.Duration {
+	return baseline + min(maxQueueingDelay, max((latencyObjective+l.networkDelay-baseline)/2, baseline/10))
 }

@@ -1,6 +1,8 @@
 package sessions
 
 import (
+	"time"
+
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 )
@@ -8,13 +10,28 @@ import (
 // maxOpenSessionCount bounds the memory of sessions that wait without a permit.
 const maxOpenSessionCount = 2 * admission.MaxLimit
 
+// The most round trips in sequence that a permit covers, with its commits and a dispute's complaint window.
+const (
+	sessionRoundTripCount = 6
+	disputeRoundTripCount = 10
+)
+
+// recordOpening takes the time that a new session's record took to commit, which is at least one round trip.
+func (m *manager) recordOpening(commitDelay time.Duration) {
+	m.idleDetector.RecordOpening(commitDelay, m.Now())
+	m.limiter.RecordNetworkDelay(sessionRoundTripCount*commitDelay, m.Now())
+	m.disputeLimiter.RecordNetworkDelay(disputeRoundTripCount*commitDelay, m.Now())
+}
+
 // hasCapacity reports whether the load allows another session. Disputes that are due go first.
 func (m *manager) hasCapacity() bool {
 	return m.limiter.HasCapacity() && !m.arbiter.HasDueDisputes() && len(m.sessions) < maxOpenSessionCount
 }
 
 // IsIdle implements dispute.Admission.
-func (m *manager) IsIdle() bool { return m.idleDetector.IsIdle(len(m.requests), m.Now()) }
+func (m *manager) IsIdle() bool {
+	return m.idleDetector.IsIdle(len(m.requests)-m.arbiter.CountWaitingSessions(), m.Now())
+}
 
 // ReportDelay implements dispute.Admission. The session's duration so far depends only on its t-th answers.
 func (m *manager) ReportDelay(id protocol.SessionID, isEndorsing bool) {

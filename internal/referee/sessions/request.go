@@ -257,7 +257,7 @@ func (m *manager) proposeProvenOpen(r *request, open *record.Open) {
 	proposalTime := m.Now()
 	m.ProposeCommand(command, func(_ uint64, err error) {
 		if err == nil {
-			m.idleDetector.RecordOpening(m.Now()-proposalTime, m.Now())
+			m.recordOpening(m.Now() - proposalTime)
 		}
 		if errors.Is(err, ledger.ErrInvalid) && open.VerifyDraw(m.GetView()) != nil {
 			// A follower has lied, or the VRF key has been replaced.
