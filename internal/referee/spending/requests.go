@@ -20,6 +20,8 @@ const (
 	maxJobCount = 256
 	// requestTimeout is the time from a request's admission to its refusal.
 	requestTimeout = 10 * time.Second
+	// jobRoundTripCount covers the commit, its certification, the assignment and two signing rounds.
+	jobRoundTripCount = 5
 )
 
 var signaturesMetric = machine.NewMetric("referee_signatures_total", "Signatures that this replica obtained as leader.")
@@ -130,11 +132,13 @@ func (d *dispatcher) startJob(j *job) {
 				"A holder also refuses if its clock or its enrollment_delay contradicts the authorization",
 			d.Genesis.Threshold, requestTimeout))
 	})
+	proposalTime := d.Now()
 	d.CheckAndPropose(d.NewCommand(j.Record), func(index uint64, err error) {
 		if err != nil {
 			d.finishJob(j, Signature{}, machine.ConvertRejection(err))
 			return
 		}
+		d.limiter.RecordNetworkDelay(jobRoundTripCount*(d.Now()-proposalTime), d.Now())
 		d.RequestCertifiedEntry(index, record.CertificationQuorum, func(certified *record.CertifiedEntry, err error) {
 			if j.certified = certified; err != nil {
 				d.finishJob(j, Signature{}, err)
