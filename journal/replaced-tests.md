@@ -63,6 +63,19 @@ All passed without a change of the product, as did 300 seeds and two scenarios w
 | `TestDistantWorkerGetsSessions…` (new) | a distant worker gets `minSampleCount` sessions, not 1 | weaker; follows a change of load balancing, and guards no promise |
 | `lying-replica-coalition.json` (new) | kills 12 operators, not 3 | the same limits |
 
+## Later changes, up to f1354c3
+
+Read by a model that wrote none of them.
+
+| test | change | judgment |
+|---|---|---|
+| `TestBackupWithAForgedDrawIsNotRestored` (new) | a version 2 record is restored and reported | required, but no test refused a store any more. `TestStoreWithAnInvalidVersion3KeyIsRefused` does, at the checker |
+| `measureSession` of the delay search | reads exclusions from the ledger | stricter: it had counted none |
+| `dropSessionMessages` | also drops early deal requests | as strict: the operator is silent again |
+| `TestRotationAuditorAndRecoveryCommands` | `approve-certificate` replaces `enroll --wait` | stricter: three more refusals, and a signature before and after the rotation |
+| `TestReadNeedsTheCertificationOfOnlyItsKeyAndItsPin` (new) | reverted with its feature | no loss |
+| `alloctest.RequireAtMost` | doubled limits in race builds | as strict in CI, which also runs every such test without the race detector |
+
 ## Exclusions, windows and ejections
 
 No test or scenario limit on them is looser, with two exceptions: the unresponsive operator's window, and the audit's
