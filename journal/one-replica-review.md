@@ -38,3 +38,14 @@ Certified records, two verifiers and confirmed transfers were each built and tes
 | An opening dated in the future prevented reshares | It counts as old | |
 
 A misdated record can still apply an expired action. Monotonic record times would let a leader expire every action for good with one future date. Replicas' signatures of the time need a new record kind for every consumer of actions. The leader could have applied the same action before its expiry.
+
+## Honest replicas and the quota
+
+Another model asked whether honest replicas can reach the quota. Tests showed two ways.
+
+| fault | fix | rejected |
+|---|---|---|
+| A dispute update that its outcome had overtaken reopened the session until its expiry. After 2,048, the member refused new sessions of that replica | Such sessions get half of the quota | Refusing them all: a restored ledger can reuse a session's ID and index |
+| The leader's bound was 4,096. With 2,500 requests and a stalled member in a small pool, it opened 2,048 sessions in virtual time | It opens 1,024 per average operator | A larger quota, which a faulty replica could fill with forged sessions |
+
+The bound is an average: reshares that share their old holders load them more. The rate limit only delays messages.

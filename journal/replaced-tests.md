@@ -63,7 +63,7 @@ All passed without a change of the product, as did 300 seeds and two scenarios w
 | `TestDistantWorkerGetsSessions…` (new) | a distant worker gets `minSampleCount` sessions, not 1 | weaker; follows a change of load balancing, and guards no promise |
 | `lying-replica-coalition.json` (new) | kills 12 operators, not 3 | the same limits |
 
-## Later changes, up to f1354c3
+## Later changes, up to a8c938b
 
 Read by a model that wrote none of them.
 
@@ -75,6 +75,7 @@ Read by a model that wrote none of them.
 | `TestRotationAuditorAndRecoveryCommands` | `approve-certificate` replaces `enroll --wait` | stricter: three more refusals, and a signature before and after the rotation |
 | `TestReadNeedsTheCertificationOfOnlyItsKeyAndItsPin` (new) | reverted with its feature | no loss |
 | `alloctest.RequireAtMost` | doubled limits in race builds | as strict in CI, which also runs every such test without the race detector |
+| tests of affine secp256k1 sums (new) | reverted with their code | no loss |
 
 ## Exclusions, windows and ejections
 

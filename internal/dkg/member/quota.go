@@ -1,13 +1,13 @@
 package member
 
 import (
+	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
 const (
-	// maxMemberSessions bounds the sessions of one quota. The member refuses further ones.
-	maxMemberSessions = 2048
+	maxMemberSessions = dkg.MaxMemberSessions
 	// maxCulpritCount bounds the culprits that one quota's sessions put into the outbox before their outcomes.
 	maxCulpritCount = 256
 )

@@ -25,7 +25,8 @@ func (m *manager) recordOpening(commitDelay time.Duration) {
 
 // hasCapacity reports whether the load allows another session. Disputes that are due go first.
 func (m *manager) hasCapacity() bool {
-	return m.limiter.HasCapacity() && !m.arbiter.HasDueDisputes() && len(m.sessions) < maxOpenSessionCount
+	return m.limiter.HasCapacity() && !m.arbiter.HasDueDisputes() && len(m.sessions) < maxOpenSessionCount &&
+		m.hasPoolCapacity()
 }
 
 // IsIdle implements dispute.Admission.

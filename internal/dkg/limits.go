@@ -1,0 +1,4 @@
+package dkg
+
+// MaxMemberSessions bounds the sessions of one replica that a member holds without an outcome. It refuses further ones.
+const MaxMemberSessions = 2048
