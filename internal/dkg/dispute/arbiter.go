@@ -106,6 +106,8 @@ type Arbiter struct {
 	config                ArbiterConfig
 	sessions              map[protocol.SessionID]*arbitratedSession
 	coordinators, runners workerPool
+	// hadUnresponsiveMember refers to the last dispute of the leader's own Runner.
+	hadUnresponsiveMember bool
 	// disputeQueue holds the sessions whose dispute has not started, by ascending dueTime.
 	disputeQueue        []*arbitratedSession
 	queueTimer          eventloop.Timer

@@ -9,19 +9,33 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-// delayPerDispute estimates how much one dispute delays another on the same replica.
-const delayPerDispute = 5 * time.Millisecond
+const (
+	// delayPerDispute estimates how much one dispute delays another on the same replica.
+	delayPerDispute = 5 * time.Millisecond
+	// maxUnresponsiveBacklog is the backlog up to which an idle leader keeps disputes with an unresponsive member. A
+	// follower that runs few disputes has not observed that member, and would wait for a complaint window.
+	maxUnresponsiveBacklog = 4 * delayPerDispute
+)
 
 func (a *Arbiter) getLocalRunner() *worker { return a.runners.workers[a.config.ReplicaIndex] }
+
+// RecordLocalDispute takes the result of Runner.HasUnresponsiveMember for each dispute that the leader runs.
+func (a *Arbiter) RecordLocalDispute(hasUnresponsiveMember bool) {
+	a.hadUnresponsiveMember = hasUnresponsiveMember
+}
 
 // chooseRunner returns the least loaded replica. With idle cores, the leader keeps a dispute unless its backlog
 // outweighs the round trip. Before protocol version 3 it always does, because nobody would verify a follower's result.
 func (a *Arbiter) chooseRunner(s *arbitratedSession) *worker {
 	local, isIdle := a.getLocalRunner(), a.config.Admission.IsIdle()
+	var allowedBacklog time.Duration
+	if isIdle && a.hadUnresponsiveMember {
+		allowedBacklog = maxUnresponsiveBacklog
+	}
 	return a.runners.chooseWorker(a.config.Loop.Now(), func(w *worker) bool {
 		backlog := time.Duration(local.sessionCount-w.sessionCount) * delayPerDispute
-		return w == local || s.Version >= protocol.Version3 && backlog > 0 && (!isIdle || backlog > w.roundTrip) &&
-			!a.config.IsReplicaImpaired(w.index)
+		return w == local || s.Version >= protocol.Version3 && backlog > allowedBacklog &&
+			(!isIdle || backlog > w.roundTrip) && !a.config.IsReplicaImpaired(w.index)
 	})
 }
 

@@ -154,6 +154,11 @@ func (r *Runner) chargeBudget(id protocol.SessionID, operator signature.PublicKe
 // RecordAnswer restores the wait for an operator whose answer the ledger shows.
 func (r *Runner) RecordAnswer(operator signature.PublicKey) { r.responses.RecordAnswer(operator) }
 
+// HasUnresponsiveMember reports whether a member of session would get no complaint window.
+func (r *Runner) HasUnresponsiveMember(session *protocol.Session) bool {
+	return r.responses.SelectUnresponsive(session.Members, session.GetFaultLimit(), r.config.Loop.Now()) != 0
+}
+
 // listDisputes returns the disputes in a deterministic order.
 func (r *Runner) listDisputes() []*dispute {
 	return slices.SortedFunc(maps.Values(r.disputes), func(a, b *dispute) int {

@@ -29,6 +29,7 @@ func (m *manager) startArbiter() {
 	machine.HandleEvent(c, func(peer machine.Disconnected) { m.arbiter.HandleDisconnect(peer.Key) })
 	machine.HandleEvent(c, func(event machine.JudgmentStarted) { m.arbiter.HoldSession(event.SessionID) })
 	machine.HandleEvent(c, func(event machine.JudgmentFinished) { m.arbiter.ReleaseSession(event.SessionID) })
+	machine.HandleEvent(c, func(event disputeStarted) { m.arbiter.RecordLocalDispute(event.hasUnresponsiveMember) })
 	machine.HandleEvent(c, func(event disputeAborted) { m.arbiter.AbortSession(event.session, event.abort) })
 	routeMessage[*message.CertificateSubmission](c, machine.RoleCoordinator, m.handleArbiterMessage)
 	routeMessage[*message.DelayReport](c, machine.RoleCoordinator, m.handleArbiterMessage)

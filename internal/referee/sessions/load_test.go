@@ -52,3 +52,10 @@ func TestRateRecoversAfterTheRoundTripGrows(t *testing.T) {
 	requireLatency(c, 450, interval, 6*time.Second)
 	requireLatency(c, 60, interval, 1300*time.Millisecond)
 }
+
+func TestConcurrentDisputesWithUnresponsiveOperatorsCostNoTimer(t *testing.T) {
+	c := startCluster(t)
+	c.Intercept = delayAnswers(c, silent, silent)
+	requireLatency(c, 10, time.Second, oneDeadline)
+	requireLatency(c, 3, 0, 25*refereetest.NetworkDelay)
+}

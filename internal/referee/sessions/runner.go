@@ -21,12 +21,19 @@ type disputeAborted struct {
 	abort   dispute.Abort
 }
 
+// disputeStarted reports that this replica's runner has started a dispute.
+type disputeStarted struct{ hasUnresponsiveMember bool }
+
 // StartRunner starts the machine by which every replica runs disputes.
 func StartRunner(c *machine.Context) {
-	runner := dispute.NewRunner(dispute.RunnerConfig{
+	var runner *dispute.Runner
+	runner = dispute.NewRunner(dispute.RunnerConfig{
 		Genesis: c.Genesis, Loop: c, Sender: c, Verifier: keyVerifier{c}, Logger: c.Logger,
 		GetLeader: c.GetLeader, IsEjected: arbiterLedger{c}.IsEjected,
-		OnStart:  func(session *protocol.Session) { c.Publish(machine.SessionStarted{Session: session}) },
+		OnStart: func(session *protocol.Session) {
+			c.Publish(machine.SessionStarted{Session: session})
+			c.Publish(disputeStarted{runner.HasUnresponsiveMember(session)})
+		},
 		OnFinish: func(id protocol.SessionID) { c.Publish(machine.DisputeFinished{SessionID: id}) },
 		ReportEvidence: func(evidence *protocol.Evidence, culprit signature.PublicKey, done func()) {
 			c.Publish(machine.VerdictRequested{Evidence: evidence, Culprit: culprit, Done: done})
