@@ -42,6 +42,41 @@ The leader cannot see operators' processors, and a needless dispute costs 5 to 1
 | At most 40 open requests and 40 sessions a second | p99 200 ms there. But 32 requests saturate a small cluster at 25 keys a second: `slowness-70-percent` on 14 shared cores excluded 2.2% of honest members while saturated, and 0.28% at 70% |
 | Also, work takes under 250 ms plus 12 commit delays (kept) | The commit delay stands for the round trip, so distance is not taken for queueing |
 
+### Waiting that still counted as work
+
+At a 200 ms round trip, the sweep fell from 148 keys a second to 6 to 8, on idle cores. It needed no fault. A healthy session takes up to six round trips, but the limiter assumed a baseline of at most 500 ms, and undid no reduction above 900 ms. So it fell to its floor, and grew slowly past 64.
+
+The lowest commit delay of the last 3 to 6 s now stands for the round trip. Each limiter adds its permits' round trips to its latency bounds, and the sessions in transit to its initial limit and its range of doubling. That left 4,355 ms in the second row below, because a slow member lengthens grace periods, which halved the limit. Latencies within those round trips now count as equal.
+
+Two related defects:
+
+- Sessions that waited for a slow member kept the cluster busy, so later ones waited too. They now count for their first 500 ms only. Not counting them at all turned one 400 ms stall into 48 disputes among 64 sessions.
+- At low load, a follower ran only the occasional overlapping dispute, so it had not observed the unresponsive members. An idle leader that has observed them now keeps four more disputes.
+
+Highest latency in ms, in virtual time, with small committees and no CPU cost:
+
+| workload | before | after |
+|---|---|---|
+| 200 ms round trip, cold start, 150 keys a second for 4 s | 22,773 | 1,749 |
+| The same, one member 700 ms slow | over 60,000 | 3,623 |
+| The same, one member silent | 17,703 | 4,243 |
+| The round trip grows to 200 ms, at 30 keys a second | 6,377 | 4,743 |
+| 200 ms round trip, the last of 400 signatures in 4 s | 10,070 | 1,010 |
+| 20 keys a second, one member 1.4 s slow, 5 s after a burst | 2,812 | 285 |
+| Three concurrent keys, two unresponsive members | 268 | 20 |
+
+The sweep at 200 ms afterwards, on 32 shared cores with a load average of 20 to 90, one run each. Every request got its key:
+
+| 30 operators | offered, per second | issued during the fault | p50, ms | p99, ms | recovery, s |
+|---|---|---|---|---|---|
+| healthy (two runs) | 100 | 101 | 1,860, 1,867 | 2,012, 1,996 | 0, 5.9 |
+| slow | 100 | 83 | 3,511 | 4,178 | 1.0 |
+| slow (first version of the rule) | 148 | 79 | 4,374 | 6,511 | 2.3 |
+| silent | 100 | 42 | 8,725 | 13,239 | over 7 |
+| silent (first version) | 148 | 46 | 9,776 | 13,568 | over 7 |
+
+The silent rows offer more disputes than the 61 a second that 32 quiet cores compute, so they leave a backlog.
+
 ## Losing a failure domain
 
 `failover-partition` offers half the saturation rate. When the unanimous case became faster, it missed its limit of 3 s (3,385 ms on shared cores). In the second before partitioned operators are marked offline, nearly every new session becomes a dispute, and disputes had not become cheaper.
