@@ -4,6 +4,7 @@
 # Usage: scripts/measure.sh WORKLOAD[:CONCURRENCY]...
 # Run it in a checkout, after `go build -o bin/ ./cmd/...`. It requires jq.
 # The full reports are written to bin/WORKLOAD.report.json.
+# CURVE (ed25519) is the curve of the closed-loop workloads with faulty members.
 # DURATION (15) and PEAK_DURATION (300) are the lengths in seconds of closed-loop and peak workloads.
 set -euo pipefail
 
@@ -15,10 +16,10 @@ run_bench() {
 	bin/keyforge-testbed bench --report "$report_path" --duration "${DURATION:-15}s" "$@"
 }
 
-# run_peak runs scenarios/peak.json, modified by the jq filter $1.
+# run_peak runs scenarios/peak.json with 70% secp256k1, modified by the jq filter $1.
 run_peak() {
-	jq ".phases[0].duration_s = ${PEAK_DURATION:-300} | .expect = {keys_not_issued: {max: 0}} | $1" \
-		scenarios/peak.json >"$output_directory/scenario.json"
+	jq ".phases[0].duration_s = ${PEAK_DURATION:-300} | .expect = {keys_not_issued: {max: 0}}
+		| .curves = {ed25519: 0.3, secp256k1: 0.7} | $1" scenarios/peak.json >"$output_directory/scenario.json"
 	bin/keyforge-testbed run "$output_directory/scenario.json" --report "$report_path"
 }
 
@@ -28,13 +29,16 @@ run_workload() {
 	ed25519) run_bench --concurrency "${concurrency:-256}" ;;
 	secp256k1) run_bench --concurrency "${concurrency:-128}" --curve secp256k1 ;;
 	silent | flood | late | withhold-answer | worst-delay | worst-cost)
-		run_bench --concurrency "${concurrency:-40}" --faulty-per-committee 10 --fault-mode "$name"
+		run_bench --concurrency "${concurrency:-40}" --faulty-per-committee 10 --fault-mode "$name" \
+			--curve "${CURVE:-ed25519}"
 		;;
 	reads) run_bench --concurrency "${concurrency:-256}" --reads-per-second 20000 ;;
 	pool-3000) run_bench --concurrency "${concurrency:-256}" --operators 3000 --warmup 60s ;;
 	reshare) run_bench --concurrency "${concurrency:-64}" --reshare --warmup 12s ;;
 	peak-honest) run_peak . ;;
-	peak-silent) run_peak '.adversaries = [{behavior: "silent", per_committee: 10}]' ;;
+	peak-silent | peak-late | peak-withhold-answer | peak-worst-cost)
+		run_peak ".adversaries = [{behavior: \"${name#peak-}\", per_committee: 10}]"
+		;;
 	peak-flood) run_peak '.adversaries = [{behavior: "accusation-flood", per_committee: 10}]' ;;
 	peak-round-trip) run_peak '.cluster.round_trip_ms = 80' ;;
 	*) bin/keyforge-testbed run "scenarios/$name.json" --report "$report_path" ;;
