@@ -48,6 +48,11 @@ Two wrong guesses. A verifier needed no ledger, so the leader could keep one fol
 waits until it has applied the draw. And one seed showed that a follower forgets its ranges when it restarts. That remains,
 and the simulation's check allows it: a replica that signed nothing for its first 3 s would delay every recovery of a quorum.
 
+Seeds 3025 and 16989 of 20,000 at f762cba then failed: a follower signed, just after its restart, a draw made while it was
+down. A replica that starts with an offline operator in its ledger now signs no new key for 1.5 s. If that operator answers
+within 3 s, the replica refuses every earlier open draw at once. Backdating the first heartbeat alone cured neither seed:
+one follower signed 44 ms after its start. The check is unchanged.
+
 ## Runs
 
 At fc31064, `simulate --lying-replica --seeds 1500` had no violation in 266,374 attacks, 31,846 faults and 14,369 keys.

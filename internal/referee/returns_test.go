@@ -43,6 +43,28 @@ func TestDrawThatOmitsAReturnYieldsNoKey(t *testing.T) {
 	requireNoKeyUntilReported(c, &ignoresReports)
 }
 
+func TestRestartedFollowerRefusesADrawThatOmitsAReturn(t *testing.T) {
+	ignoresReports := true
+	c := startWithReturnedOperator(t, func(m *refereetest.Message) bool {
+		return ignoresReports && refereetest.HasType[*message.ReturnReport](m)
+	})
+	c.RestartReplica(c.Followers[0]).HandleConnect(c.Genesis.Operators[0].SigningKey)
+	requireNoKeyUntilReported(c, &ignoresReports)
+}
+
+func TestRestartedFollowerSignsWhileAnOperatorStaysOffline(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 5})
+	restarted := c.Followers[0].GetIdentityKey()
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.From == c.Genesis.Operators[0].SigningKey ||
+			m.From != restarted && refereetest.HasType[*message.KeyVerification](m)
+	}
+	c.Loop.Advance(5 * time.Second)
+	c.RestartReplica(c.Followers[0])
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), time.Minute))
+	c.RequireEqual("the attempt", int(c.GetKey(c.Leader, "vault").Session.Attempt), 0)
+}
+
 func TestDrawThatOmitsAFirstEpochYieldsNoKey(t *testing.T) {
 	c, ignoresReports := refereetest.StartCluster(t, refereetest.Options{}), true
 	admission := ledgertest.NewAdmission(c.Genesis, "admitted", "other")

@@ -34,6 +34,8 @@ type observer struct {
 	subjects    map[protocol.OperatorID]*subject
 	firstEpochs map[protocol.OperatorID]*firstEpoch
 	omissions   machine.OmittedReturns
+	// isCheckingReturns withholds signatures of new keys while a subject with mayHaveReturned may be connecting.
+	isCheckingReturns bool
 }
 
 // subject is the state of one probed operator. Its times are on observer.clock.
@@ -48,12 +50,22 @@ type subject struct {
 	// shares meanwhile. It then counts as offline.
 	lostAnswerDuration time.Duration
 	isProven           bool
+	// mayHaveReturned is set until the first heartbeat of an operator that was offline when this process started.
+	mayHaveReturned bool
 }
 
 // StartObserver starts the machine by which every replica confirms the absences that the leader wants to record.
 func StartObserver(c *machine.Context) {
 	o := &observer{Context: c, subjects: make(map[protocol.OperatorID]*subject),
 		firstEpochs: make(map[protocol.OperatorID]*firstEpoch)}
+	for _, operator := range c.GetView().Registry.Operators {
+		if operator.Availability == record.AvailabilityOffline && !operator.IsRemoved() && c.GetView().HasVersion3Rules() {
+			o.getSubject(operator.ID).mayHaveReturned, o.isCheckingReturns = true, true
+		}
+	}
+	if o.isCheckingReturns {
+		o.Schedule(0, o.publishOmissions)
+	}
 	machine.HandleMessage(c, machine.RoleReplica, o.handleRequest)
 	machine.HandleMessage(c, machine.RoleOperator, o.handleHeartbeat)
 	machine.HandleMessage(c, machine.RoleOperator, o.handleEpochRegistration)
@@ -107,6 +119,11 @@ func (o *observer) probeSubjects() {
 		}
 	}
 	o.reportReturns()
+	if o.isCheckingReturns && o.clock >= liveness.ElectionGrace {
+		o.updateOmissions()
+		o.isCheckingReturns = false
+		o.publishOmissions()
+	}
 }
 
 func (o *observer) isExpired(s *subject) bool {
@@ -116,6 +133,10 @@ func (o *observer) isExpired(s *subject) bool {
 func (o *observer) handleHeartbeat(from machine.Peer, heartbeat *message.Heartbeat) {
 	if s := o.subjects[from.Operator.ID]; s != nil && heartbeat.LatestVersion >= o.GetView().ProtocolVersion {
 		s.silenceStart = o.clock + probeInterval
+		if s.mayHaveReturned && o.clock <= refusalDelay { // A restart must not grant the leader another refusalDelay.
+			s.answerStart = o.clock - refusalDelay - probeInterval
+		}
+		s.mayHaveReturned = false
 	}
 }
 

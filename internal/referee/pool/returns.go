@@ -48,6 +48,8 @@ func (o *observer) updateOmissions() {
 	switch {
 	case isOmitted == o.hasCurrentOmission():
 		return
+	case isOmitted && o.clock <= refusalDelay+probeInterval: // The omission may be older than this process.
+		o.omissions = machine.OmittedReturns{{End: math.MaxUint64}}
 	case isOmitted:
 		o.omissions = append(o.omissions, machine.IndexRange{Start: view.Size, End: math.MaxUint64})
 	default:
@@ -60,7 +62,13 @@ func (o *observer) hasCurrentOmission() bool {
 	return len(o.omissions) > 0 && o.omissions[len(o.omissions)-1].End == math.MaxUint64
 }
 
-func (o *observer) publishOmissions() { o.Publish(slices.Clone(o.omissions)) }
+func (o *observer) publishOmissions() {
+	omissions := slices.Clone(o.omissions)
+	if o.isCheckingReturns { // No report lists this range, so it aborts no session.
+		omissions = machine.OmittedReturns{{End: math.MaxUint64}}
+	}
+	o.Publish(omissions)
+}
 
 // listRefusedSessions returns the open indices of the sessions in o.omissions, and drops those once none is needed.
 func (o *observer) listRefusedSessions() (openIndices []uint64) {
