@@ -1,89 +1,103 @@
 # Independent check of the promises
 
-The testbed shares its authors and its assumptions with the product. So the promises were also model-checked: a
-language model that did not write the code listed them, wrote its own recorder and checker, and ran them against real
-processes. This is testing, not formal model checking, a proof or an external audit.
+The testbed shares its authors and its assumptions with the product. So a language model that did not write the code
+listed what the requirements and the manual promise, and wrote its own recorder and checker. A second model reviewed
+the checker, fixed what the first run found, and made the later runs. This is testing, not a proof or an external audit.
 
-**At 99bd933, after the last fix, the whole check found no violation.** It took 422 s on 32 cores.
+**At 9a5e51c the check found no violation, on one machine and on 12 virtual machines with power loss.** Both runs
+include disaster recovery, and each was made once.
 
 ## Promises
 
-Numbers 1 to 7 are the product's requirements, and the others come from the manual.
-
-| | promise | check |
-|---|---|---|
-| 1 | A key is issued only once it is recorded with at least 21 dealers | Each acknowledged key is in the final ledger, at its index, with those dealers |
-| 2 | It never changes or disappears | All responses for one generation are equal. None says "not found" afterwards |
-| 3 | Every honest member holds a valid share | Every key's stored shares interpolate to degree 20 and to all 21 commitments |
-| 4 | Only stored, signed evidence ejects. Crashes, slowness and accusation floods never do | Each verdict has a provable cheat by that operator in that session, and both offline checkers convict it |
-| 5 | A dealer of an invalid share or conflicting messages is disqualified, and soon ejected | It is not qualified, also in reshares, unless each victim had a fault within 2 s. It is ejected within 10 s of fault-free time, and is not drawn again |
-| 6 | No wrong or partial key. Each has its own draw and session, after the request | Responses match records. No committee repeats. No opening record precedes its request |
-| 7 | Verdicts have one order, and each read shows all acknowledged ones | Each list is a current prefix of the final one. Watches yield each once. The five ledgers agree |
-| 8 | Reads are linearizable on every replica | No superseded generation, and no gap in a page |
-| 9 | Creates are idempotent, and another curve is an error | Creates race on two replicas, with equal and different curves |
-| 10 | Nodes return from old or empty disks unattended | Ready within 60 s. None exits by itself. Every vault gets its key |
-| 11 | A replica can move while others keep its old address | The leader and a follower move under load |
-| 12 | A restored replica loses nothing. After a total loss, lost keys are listed and exportable, and pinned clients refuse the ledger | The procedures of the referee guide |
-| 13 | A reshare keeps the public key, and old shares are erased | Operators list exactly their current shares |
-| 14 | The SDK retries through failures, and errors are the documented ones | Under faults the API returns only retryable codes, and no SDK call fails within 90 s, except for curve conflicts |
-| 15 | A ledger export verifies offline | A second Merkle root and signature check, and `keyforge-verify` |
-| 16 | Tenants see only their own vaults, and revocation holds | Tenants share vault IDs. One is revoked while a follower lags |
-| 17 | `share export` finds a key that was issued a moment ago | A member is asked right after the response |
-| 18 | Keys with fewer than 26 live holders are repaired | None remains after the ejections |
-| 19 | Ejection takes 1 s, failover 3 s, and a total restart 10 s, at most | One scenario, with no other cluster of the check running |
+| promise | check |
+|---|---|
+| A key is complete, and has its own draw | 21 commitments, 31 distinct members and at least 21 dealers. No committee of a new key repeats |
+| It never changes or disappears | All responses for one generation are equal. No later read or listing lacks it |
+| Creates are idempotent, and tenants are isolated | Creates race with equal and different curves. Two tenants use the same vault IDs |
+| Reads are linearizable on every replica | A response shows the ledger at or after the highest index that any client had received before the call |
+| Verdicts have one order | Each list and watch is a prefix of the final list. A list omits no acknowledged verdict |
+| Every honest member holds a valid share | Exported shares of a sample of keys match the commitments. Every honest operator counts the expected shares, and none as lost |
+| Shares can be recovered offline | 6 operators recover all of theirs from a key file and a ledger export |
+| Only evidence ejects | Each verdict matches a logged cheat, and `keyforge-verify` convicts that operator |
+| A cheater is disqualified and ejected | It is not a qualified dealer, is ejected within 30 s, and is not drawn again |
+| Keys are repaired, and a reshare keeps the public key | No open key keeps an ejected member. Each reshare advances the generation |
+| Nodes return from old or empty disks unattended | Every honest operator ends ready and active, without a fork |
+| A secret is erased only after a backup | Every operator holds epoch 1 before the backup, and no honest one does afterwards |
+| Signatures are valid and authorized | Ed25519, BIP 340 and Taproot signatures verify. Another spending key gets none |
+| Closing is delayed and then permanent | No vault closes early or after a reopening. A closed one never signs, reshares or reopens |
+| The SDK retries, and errors are documented | No SDK call fails with a retryable error within 90 s, except while all replicas are destroyed |
+| A disaster loses no acknowledged key | Each key that the backup lacks is listed, and 21 holders export valid shares. Pinned clients refuse the restored ledger. The other rules hold on it |
 
 ## Method
 
-The checker is a Go program outside the repository. It imports only the SDK, decodes the ledger from
-[formats.md](../docs/formats.md), and interpolates with `math/big`, filippo's edwards25519 and dcrd. Its ordering rule
-spans all vaults: a response must show the ledger at or after the highest index that any client had received before
-the call. It detected all 37 wrong responses and shares that were planted in its own input.
+Both programs are outside the repository. The recorder uses the SDK, the CLI, and each replica's JSON API without
+retries. The checker imports nothing of the product: it uses btcec, filippo's edwards25519 and `crypto/ed25519`. In the
+records of every run it detected all 42 planted violations.
 
-Every part has 300 operators, 5 referees, 4 coordinators and both curves. The first three start with `keyforge dev`, and
-record the JSON API of each replica without retries, the SDK and the CLI. Their proxies cut replicas from each other,
-also in one direction, while clients still reach them; the testbed's partitions cannot. Faults of replicas overlap
-those of operators and coordinators. They include a kill of every process with one old and one empty referee disk, and
-a rollback of two of the only three replicas that hold the newest records. The last three parts are new testbed
-scenarios, whose histories are checked again after `keyforge dev` has resumed the cluster.
+A cluster comes from `keyforge init`, with 60 operators in 6 racks, 5 replicas, 2 coordinators and a closing delay of
+7 s. Clients create, read, reshare, sign, close and reopen on both curves while the whole pool rotates. Eleven operators
+and one coordinator misbehave: invalid shares, equivocation, malformed dealings, a wrong constant, false accusations,
+invalid partial signatures, floods, framing, silence and delay.
 
-| part | keys | reshares | responses | shares | faults | verdicts |
-|---|---|---|---|---|---|---|
-| 13 operator and 6 coordinator behaviors | 2,394 | 1,684 | 107,916 | 74,214 | 42 | 28 |
-| The same, mostly in reshares | 272 | 3,218 | 120,662 | 8,432 | 41 | 28 |
-| Moves, restores and recovery | 5,781 | 1,266 | 88,282 | 179,211 | 31 | 0 |
-| Silent, flooding and late members in every committee | 310 | 7 | 16,736 | 9,610 | 15 | 0 |
-| Cheaters in reshares, slow followers | 412 | 105 | 47,648 | 12,772 | 19 | 13 |
-| Time limits, at 40 creates a second | 1,295 | 0 | 11,494 | 40,145 | 4 | 4 |
-| total | 10,464 | 6,280 | 392,738 | 324,384 | 152 | 73 |
+- **One machine, 75 s of load.** The leader and a rack are killed, partitioned, paused and wiped. Disks are rolled back,
+  including two of the only three replicas with the newest records. Then every process is killed.
+- **12 virtual machines, 100 s of load.** Each replica has 2 cores; each rack and the client have 4. Power loss, which
+  drops unsynced writes, hits one replica, one rack, all replicas, and then all 11 servers. A replica and a rack are
+  partitioned, wiped and rolled back, and a replica is paused. These faults do not select the leader.
+- **Disaster, after either.** A backup is taken and operators erase epoch 1. Under new load, all five replicas are
+  killed or lose power, and their disks are wiped. The backup is restored by the manual's procedure.
 
-Responses include 15,040 refusals and connection errors, and count each key of a page or batch. Faults include 18
-pauses for copying disks. Followers relayed 13,627 keys, and the leader delegated 8,934 verifications. At least 3,157
-generations came from disputes. Twice a dealer qualified with invalid shares for absent members, which
-[security.md](../docs/security.md#limits) allows; it was ejected, and the members had valid shares.
+## Every run
 
-In the last part, the slowest ejection took 169 ms, the slowest create during failovers 367 ms, and the total restart
-1.6 s. The other parts share the machine with one or two more clusters, and were much slower: an ejection took up to
-5.2 s, and the fourth part built a backlog, with a median of 18 s and a maximum of 58 s. That backlog was not served in
-order of arrival, probably because each new leader rebuilds the queue from retries. No promise covers that order.
+| commit | setting | responses | keys | reshares | signatures | shares | verdicts | lost keys | violations |
+|---|---|---|---|---|---|---|---|---|---|
+| about fd160df | one machine | 22,059 | 209 | 357 | 562 | 2,119 | 6 | 27 | **27** |
+| 9052059 | one machine | 21,754 | 216 | 385 | 565 | 2,186 | 7 | 27 | 0 |
+| 9052059 | the per-machine scripts on loopback | 30,602 | 284 | 525 | 763 | 2,642 | 7 | 36 | 0 |
+| 9a5e51c | one machine | 21,970 | 215 | 384 | 552 | 2,210 | 7 | 28 | 0 |
+| 9a5e51c | 12 virtual machines | 29,218 | 271 | 503 | 703 | 2,369 | 7 | 28 | 0 |
 
-## Every failure
+Responses include refusals and connection errors: 3,060 and 5,457 in the last two runs. Lost keys are acknowledged keys
+that the backup lacks; all were listed and exportable. In those two runs the slowest ejection took 141 and 110 ms, and
+the slowest successful SDK call 2.8 and 4.6 s. The second had two outages of 3 s. The single machine was shared and
+busy, and the virtual machines' clocks differ by tens of milliseconds.
 
-None was traced to the product, and no product code changed because of this check.
+## What the first run found
 
-| commit | report | cause | fix |
-|---|---|---|---|
-| 2241cdc | A replica never returned from a pause | It ended during SIGSTOP, when it cannot exit by itself, and as the shell that had started the checker exited. The signal was not recorded, so the cause is inferred | The checker detaches nodes from its process group, and logs each exit status |
-| f9c9cd3 | `verdict list --follow` printed 14 of 28 verdicts, without an error | The previous fix let the checker's threads exit, which sends a parent-death signal. The output stops at such an exit. Also inferred | The checker starts it from a permanent thread |
-| 4bd0715 | An equivocator was qualified in a reshare | The rule was wrong. A late coordinator signed the second dealing 129 ms after a client had received the key. The dealer was ejected | A cheat that is signed after that moment requires ejection only. A second model reviewed the change |
+All three were wrong reports, and no share of an open vault was lost. 9052059 fixes them.
+`TestErasedShareOfAClosedVaultIsNotReportedLostAfterARestore` fails on each without the fix.
 
-None recurred: not in the whole check at 7870ae6, which preceded the third, nor in the first three parts with new seeds
-at 150ae25 and 99bd933, nor in the final run. The third's seed was not repeated; a seed does not fix the scheduling.
+| report | cause | fix |
+|---|---|---|
+| After the restore, 27 honest operators reported a lost share | All were members of one closed vault, whose epoch they had erased. The replay recreated its entry, and the restored ledger lacked the erasure record that removes it | Entries of an epoch that is retired and absent from the key file are not counted |
+| `share export` said that the key file lacked a secret | That vault was closed too, and the ejected operator had correctly erased its epochs | The export reports "not found", and says why |
+| `status` said that 54 operators kept a secret that they had erased | A backup cannot contain its own record, so the restored ledger waits for another | The problem says that the erasure is not certified. Its remedy, a new backup, was right |
 
-## Not checked
+The first proposal was to delete such entries on a proof of closing. That needs a query per key, reports lost shares
+until it ends, and would delete unrecorded shares before a backup holds the closing. It was not built.
 
-- Power loss, because SIGKILL keeps unsynced writes. Full or corrupt disks, and clock jumps.
-- Several machines, packet loss, runs of more than a few minutes, and the figures of performance.md.
-- Secrecy, key bias and the soundness of the proofs. The evidence checkers are the project's own.
-- New ways to cheat. The cheaters, and their log of what they did, are the testbed's. `garbage` was not run.
-- Whether outcomes were abbreviated and grace periods skipped. The loads meet the conditions, but only results were checked.
-- Admission, retirement, epoch erasure, possession checks, key exports, upgrades, bulk creation, gRPC and the console.
+The checker's author corrected two of its rules after that run. One compared a listing with a vault ID that the call
+ignores; the review confirmed the correction. The other matched an invalid partial signature by session ID, which the
+cheat log lacks. That correction would have accepted a verdict from long before the cheat, so the review added a bound:
+from 1 s before it, for clock skew, to 30 s after. The first run also had no equivocation, which needs a colluding
+coordinator. The checker now requires such a verdict.
+
+## The check of protocol version 2
+
+Another checker found no violation at 99bd933, with 300 operators on one machine: 10,464 keys, 6,280 reshares, 392,738
+responses and 152 faults. This file at bc3c82c describes it. None of its three failed runs was traced to the product:
+
+| commit | report | cause |
+|---|---|---|
+| 2241cdc | A replica never returned from a pause | Inferred: a signal when the checker's shell exited |
+| f9c9cd3 | `verdict list --follow` printed 14 of 28 verdicts | Inferred: a parent-death signal when a checker thread exited |
+| 4bd0715 | An equivocator was qualified | The rule was wrong: the second dealing was signed 129 ms after a client had the key |
+
+## Not checked at 9a5e51c
+
+- 300 operators, high load, packet loss, and runs of more than a few minutes.
+- A lying replica, and new ways to cheat. The cheaters and their log are the testbed's.
+- Secrecy, key bias, the soundness of the proofs, and erasure on raw disks. `keyforge-verify` is the project's own.
+- Full or corrupt disks, clock jumps, and operators that lose power during the disaster, which can lose the last keys.
+- Admission, retirement, moved replicas, key replacement, certificate rotation, revocation, delayed enrollment,
+  recovery from intact disks, upgrades, bulk creation and the console.
