@@ -43,6 +43,7 @@ func (m *manager) resumeSessions(event machine.TermStarted) {
 	for _, session := range sessions {
 		m.startSession(session, true)
 	}
+	m.abortAfterReplicaChange()
 	m.Logger.Info("leading", "term", event.Term, "resumed_sessions", len(sessions))
 }
 

@@ -35,6 +35,8 @@ type manager struct {
 	pool           *machine.PoolCondition
 	reachability   machine.Reachability
 	replicaReports *machine.ReplicaReports
+	// authorityNumber is that of the last authority against which the open sessions were checked.
+	authorityNumber uint32
 }
 
 // Start starts the leader's machine.
@@ -84,7 +86,7 @@ func (m *manager) handleCommit(event machine.Committed) {
 		case result.Verdict != nil:
 			m.arbiter.HandleEjection(m.GetView().Registry.Operators[result.Verdict.Operator].SigningKey)
 		default:
-			m.abortAfterReplicaChange(result)
+			m.abortAfterReplicaChange()
 		}
 	}
 	if registry := m.GetView().Registry; registry != m.registry {
