@@ -135,15 +135,6 @@ func (s *server) createKey(
 		}
 	} else {
 		vault, err = s.waitForSession(ctx, owner, request.GetPin(), func(ctx context.Context) error {
-			err := s.Backend.CreateKey(ctx, getCaller(ctx).key, owner, curve, request.GetLowPriority())
-			// Selecting version 3 changes the hash of a vault whose request is still queued.
-			if refused, ok := errors.AsType[*refusal.Error](err); !ok || refused.Reason != refusal.Rejected ||
-				view.HasVersion3Rules() {
-				return err
-			}
-			if err := s.waitForReadBarrier(ctx); err != nil {
-				return err
-			}
 			return s.Backend.CreateKey(ctx, getCaller(ctx).key, owner, curve, request.GetLowPriority())
 		})
 	}

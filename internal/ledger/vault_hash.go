@@ -1,6 +1,13 @@
 package ledger
 
-import "github.com/fuller-keyforge/keyforge/internal/protocol"
+import (
+	"fmt"
+
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+)
+
+// ErrVaultHash is the ErrInvalid of an Open whose vault hash does not follow from its owner.
+var ErrVaultHash = fmt.Errorf("%w", ErrInvalid)
 
 // SetVaultHashKey sets the secret from which Apply and ComputeVaultHash derive salts. It precedes the first Apply.
 func (l *Ledger) SetVaultHashKey(key protocol.Secret) {
@@ -25,7 +32,7 @@ func (v *View) ComputeVaultHash(owner Owner) (protocol.Digest, error) {
 func (v *View) checkVaultHash(owner Owner, hash protocol.Digest) error {
 	expected, err := v.ComputeVaultHash(owner)
 	if err == nil && hash != expected && v.HasVersion3Rules() {
-		return newRejection(ErrInvalid, "the vault hash is %s, expected %s", hash, expected)
+		return newRejection(ErrVaultHash, "the vault hash is %s, expected %s", hash, expected)
 	}
 	return err
 }

@@ -266,6 +266,10 @@ func (m *manager) proposeProvenOpen(r *request, open *record.Open) {
 			m.openSessions()
 			return
 		}
+		if errors.Is(err, ledger.ErrVaultHash) {
+			err = refusal.NewWithDelay(refusal.InProgress, refusal.MinRetryDelay,
+				"protocol version 3 was selected during the request, which changed the vault's hash; repeat the request")
+		}
 		if errors.Is(err, ledger.ErrNoCommittee) {
 			err = refusal.NewWithDelay(refusal.TooFewOperators, refusal.UnavailableRetryDelay, "%v", err)
 		}
