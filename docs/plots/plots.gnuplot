@@ -9,6 +9,6 @@ set ylabel "keys per second during the fault"
 set lmargin 16
 set key top left
 formatLabel(row) = sprintf("%d %s%s, round trip %d ms", column("faulty_operators"), strcol("fault"), \
-    column("delay_ms") ? sprintf(" by %d ms", column("delay_ms")) : "", column("round_trip_ms"))
+    column("delay_ms") > 0 ? sprintf(" by %d ms", column("delay_ms")) : "", column("round_trip_ms"))
 plot "sweep.tsv" using "creates_per_s":xtic(formatLabel(0)) title "requested" linecolor "#bbbbbb", \
     "" using "keys_per_s" title "issued" linecolor "#1f77b4"
