@@ -8,7 +8,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
@@ -16,9 +15,9 @@ import (
 // the trace digest of a repeated run.
 var sealedVRFKeys sync.Map
 
-// submitAdminRecord sends the leader a record that needs protocol version 3, once.
+// submitAdminRecord sends the leader a record, once.
 func (s *simulation) submitAdminRecord(create func(*ledger.View) record.Body) {
-	if p := s.findLeader().process; p != nil && s.genesis.ProtocolVersion >= protocol.Version3 {
+	if p := s.findLeader().process; p != nil {
 		p.Schedule(0, func() {
 			p.referee.SubmitAdminAction(create(p.getView()), func(index uint64, err error) {
 				s.logger.Info("administrator record", "ledger_index", index, "error", err)

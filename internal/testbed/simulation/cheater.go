@@ -45,7 +45,7 @@ func (s *simulation) drawCheater() {
 	case variant == 2: // Only the victim can detect these.
 		behaviors = []cheat.Behavior{cheat.InvalidShare, cheat.PoisonAbsent}
 	}
-	if s.genesis.ProtocolVersion >= protocol.Version3 && !c.crashesVictim && s.drawBool(0.3) {
+	if !c.crashesVictim && s.drawBool(0.3) {
 		if behaviors = []cheat.Behavior{cheat.InvalidPartial, cheat.DelaySigning}; candidates[0].role == roleCoordinator {
 			behaviors = []cheat.Behavior{cheat.CheatSigning}
 		}

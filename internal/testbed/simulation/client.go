@@ -87,7 +87,7 @@ func (s *simulation) attemptRequest(r request) {
 func (s *simulation) requestReshare(r request, p *process, done func(error)) (cancel func()) {
 	tenantKey, view := protocoltest.NewKey(r.owner.Tenant), p.referee.GetView()
 	redraw := &record.RequestRedraw{Generation: r.minGeneration - 1, TenantKey: tenantKey.GetPublicKey()}
-	if p.referee.IsLeading() && view.HasVersion3Rules() {
+	if p.referee.IsLeading() {
 		if vault, err := view.FindVault(r.owner); err == nil && vault.IsIssued() {
 			if key, err := view.GetKeyRecord(vault.GetCurrentGeneration().IssueIndex); err == nil {
 				redraw.PublicKey = key.PublicKey

@@ -97,8 +97,7 @@ func (s *simulation) createNodes(needsLatestVersion bool) {
 	}
 	committeeSize := 3*faultLimit + 1
 	s.genesis = protocoltest.NewCluster(committeeSize+2, committeeSize, committeeSize-faultLimit).Genesis
-	s.genesis.ProtocolVersion = protocol.MinSessionVersion +
-		protocol.Version(s.random.IntN(int(protocol.LatestVersion-protocol.MinSessionVersion)+1))
+	s.genesis.ProtocolVersion = drawElement(s, []protocol.Version{protocol.Version3, protocol.LatestVersion})
 	if needsLatestVersion {
 		s.genesis.ProtocolVersion = protocol.LatestVersion
 	}

@@ -91,7 +91,7 @@ func (s *simulation) checkOpen(view *ledger.View, index uint64, open *record.Ope
 		open.VaultHash != protocol.ComputeVaultHash(salt, owner.VaultID) {
 		return fmt.Errorf("vault %v has the hash of another vault", owner)
 	}
-	if err := open.VerifyDraw(view.GetAuthorityAt(index)); err != nil || !view.HasVersion3Rules() {
+	if err := open.VerifyDraw(view.GetAuthorityAt(index)); err != nil {
 		return err
 	}
 	if open.Generation == 0 {

@@ -29,9 +29,6 @@ func getSpendingKey(tenant string) crypto.Signer {
 // scheduleSignatures signs with an acknowledged key: within the second in which its reshare may start, and at the
 // time of another request, which the faults prefer.
 func (s *simulation) scheduleSignatures(key acknowledgedKey) {
-	if s.genesis.ProtocolVersion < protocol.Version3 {
-		return
-	}
 	delays := [signaturesPerKey]time.Duration{s.drawDuration(time.Second), drawElement(s, s.requestTimes) - s.clock.Now()}
 	for _, delay := range delays {
 		signed := fmt.Append(nil, "message-", s.random.Uint64())
