@@ -54,7 +54,7 @@ func TestKeyMustBeCertifiedAndBelongToTheTenant(t *testing.T) {
 		if err := verifyAs(claim.Tenant, 1, 2, log); err != nil {
 			t.Fatal(err)
 		}
-		if err := verifyAs(claim.Tenant, 1, 1, log); (err == nil) != (version == protocol.Version3) {
+		if err := verifyAs(claim.Tenant, 1, 1, log); (err == nil) != (version >= protocol.Version3) {
 			t.Errorf("version %d with one owner approval: the error is %v", version, err)
 		}
 		if verifyAs("other", 2, 2, log) == nil {

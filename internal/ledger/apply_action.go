@@ -112,9 +112,10 @@ func prepareSetProtocolVersion(view *View, s *record.SetProtocolVersion) (mutati
 	if s.Version == 0 {
 		return nil, newRejection(ErrInvalid, "protocol version is 0, expected at least 1")
 	}
-	if view.HasVersion3Rules() && s.Version < protocol.Version3 {
+	if view.HasVersion3Rules() && s.Version < view.highestVersion {
 		return nil, newRejection(ErrInvalid,
-			"protocol version is %d, but a cluster cannot return from version 3 to a lower one", s.Version)
+			"protocol version is %d, but a cluster cannot return from version %d to a lower one", s.Version,
+			view.highestVersion)
 	}
 	return func(t *transaction) {
 		t.view.ProtocolVersion = s.Version

@@ -68,6 +68,9 @@ type View struct {
 // HasVersion3Rules reports whether the next record follows the rules of protocol version 3. Once true, it stays true.
 func (v *View) HasVersion3Rules() bool { return v.highestVersion >= protocol.Version3 }
 
+// HasVersion4Rules reports whether the next record follows the rules of protocol version 4. Once true, it stays true.
+func (v *View) HasVersion4Rules() bool { return v.highestVersion >= protocol.Version4 }
+
 // GetEntry returns the encoded record at index.
 func (v *View) GetEntry(index uint64) ([]byte, error) {
 	if index >= v.Size {

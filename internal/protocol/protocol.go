@@ -25,10 +25,12 @@ const (
 	VersionJointCheck Version = 2
 	// Version3 activates the ledger rules that builds for version 2 lack. A cluster never leaves it for a lower one.
 	Version3 Version = 3
+	// Version4 pins each key to its tenant's credentials, and records lossy recoveries. Selecting it is permanent too.
+	Version4 Version = 4
 	// MinSessionVersion is the lowest version whose sessions this build runs.
 	MinSessionVersion = VersionJointCheck
 	// LatestVersion is the highest version that this build implements.
-	LatestVersion = Version3
+	LatestVersion = Version4
 )
 
 // CheckSessionSupport returns an error unless this build runs sessions of the version.

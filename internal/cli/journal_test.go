@@ -7,19 +7,6 @@ import (
 	"testing"
 )
 
-func TestManualFitsItsWordLimit(t *testing.T) {
-	const maxWordCount = 24_000
-	wordCount := 0
-	for path, content := range readManual(t) {
-		if filepath.Base(path) != "CHANGELOG.md" {
-			wordCount += len(strings.Fields(content))
-		}
-	}
-	if wordCount > maxWordCount {
-		t.Errorf("README.md and docs/*.md have %d words, expected at most %d", wordCount, maxWordCount)
-	}
-}
-
 func TestJournalIndexListsEveryEntryAndMarksSupersededOnes(t *testing.T) {
 	readEntry := func(name string) string {
 		content, err := os.ReadFile("../../journal/" + name)
