@@ -4,10 +4,19 @@
 # Usage: scripts/measure.sh WORKLOAD[:CONCURRENCY]...
 # Run it in a checkout, after `go build -o bin/ ./cmd/...`. It requires jq.
 # The full reports are written to bin/WORKLOAD.report.json.
-# CURVE (ed25519) is the curve of the closed-loop workloads with faulty members.
+# To measure an earlier release with the same workloads, run this file from that release's checkout.
+#
+# Workloads, where BEHAVIOR is a value of `keyforge-testbed bench --fault-mode`:
+#   ed25519, secp256k1, mixed   closed loop, everyone honest; mixed is 70% secp256k1
+#   BEHAVIOR                    closed loop, 10 faulty members in every committee
+#   COUNT-BEHAVIOR              closed loop, COUNT faulty operators of 300, as in 9-silent
+#   peak-honest, peak-BEHAVIOR  4,000 keys an hour, with 10 faulty members in every committee
+#   reads, pool-3000, reshare, peak-round-trip, or the name of a file in scenarios/
+# CURVE (mixed) is the curve of the closed-loop workloads with faulty members.
 # DURATION (15) and PEAK_DURATION (300) are the lengths in seconds of closed-loop and peak workloads.
 set -euo pipefail
 
+scenario_directory=$(dirname "$0")/../scenarios
 output_directory=$(mktemp -d)
 trap 'rm -rf "$output_directory"' EXIT
 report_path=$output_directory/report.json
@@ -19,29 +28,44 @@ run_bench() {
 # run_peak runs scenarios/peak.json with 70% secp256k1, modified by the jq filter $1.
 run_peak() {
 	jq ".phases[0].duration_s = ${PEAK_DURATION:-300} | .expect = {keys_not_issued: {max: 0}}
-		| .curves = {ed25519: 0.3, secp256k1: 0.7} | $1" scenarios/peak.json >"$output_directory/scenario.json"
+		| .curves = {ed25519: 0.3, secp256k1: 0.7} | $1" "$scenario_directory/peak.json" >"$output_directory/scenario.json"
 	bin/keyforge-testbed run "$output_directory/scenario.json" --report "$report_path"
+}
+
+# resolve_behavior prints the testbed's name of behavior $1. In a release without probes, silent is selectively silent.
+resolve_behavior() {
+	if [[ $1 == flood ]]; then
+		echo accusation-flood
+	elif [[ $1 == selectively-silent && $(bin/keyforge-testbed bench --help) != *selectively-silent* ]]; then
+		echo silent
+	else
+		echo "$1"
+	fi
 }
 
 run_workload() {
 	local name=$1 concurrency=$2
+	if [[ -f $scenario_directory/$name.json ]]; then
+		bin/keyforge-testbed run "$scenario_directory/$name.json" --report "$report_path"
+		return
+	fi
 	case $name in
-	ed25519) run_bench --concurrency "${concurrency:-256}" ;;
+	ed25519 | mixed) run_bench --concurrency "${concurrency:-256}" --curve "$name" ;;
 	secp256k1) run_bench --concurrency "${concurrency:-128}" --curve secp256k1 ;;
-	silent | flood | late | withhold-answer | worst-delay | worst-cost)
-		run_bench --concurrency "${concurrency:-40}" --faulty-per-committee 10 --fault-mode "$name" \
-			--curve "${CURVE:-ed25519}"
-		;;
 	reads) run_bench --concurrency "${concurrency:-256}" --reads-per-second 20000 ;;
 	pool-3000) run_bench --concurrency "${concurrency:-256}" --operators 3000 --warmup 60s ;;
 	reshare) run_bench --concurrency "${concurrency:-64}" --reshare --warmup 12s ;;
 	peak-honest) run_peak . ;;
-	peak-silent | peak-late | peak-withhold-answer | peak-worst-cost)
-		run_peak ".adversaries = [{behavior: \"${name#peak-}\", per_committee: 10}]"
-		;;
-	peak-flood) run_peak '.adversaries = [{behavior: "accusation-flood", per_committee: 10}]' ;;
 	peak-round-trip) run_peak '.cluster.round_trip_ms = 80' ;;
-	*) bin/keyforge-testbed run "scenarios/$name.json" --report "$report_path" ;;
+	peak-*) run_peak ".adversaries = [{behavior: \"$(resolve_behavior "${name#peak-}")\", per_committee: 10}]" ;;
+	[0-9]*-*)
+		run_bench --concurrency "${concurrency:-256}" --faulty-operators "${name%%-*}" --warmup 10s \
+			--fault-mode "$(resolve_behavior "${name#*-}")" --curve "${CURVE:-mixed}"
+		;;
+	*)
+		run_bench --concurrency "${concurrency:-40}" --faulty-per-committee 10 \
+			--fault-mode "$(resolve_behavior "$name")" --curve "${CURVE:-mixed}"
+		;;
 	esac
 }
 
@@ -67,6 +91,9 @@ print_summary() {
 			"steal=\(100 * ($after.steal - $before.steal) / ($after.total - $before.total) | round)%",
 			(select(.honest_exclusion_fraction > 0) | "excluded=\((.honest_exclusion_fraction * 1e5 | round) / 1e3)%"),
 			(select($workload | startswith("reads")) | "reads=\(.reads) failed=\(.reads_failed) read_ms=\(.read_latency_ms | join_values)"),
+			(select(.phases | length > 1) | "phases=\([.phases[] | "\(.keys_per_hour / 3600 | round)/s:\(.latency_ms.p99 | round)ms"] | join(","))"),
+			(select(.tenant_latency_ms | length == 2) | "small_tenant_ms=\(.phases[-1].tenant_latency_ms["tenant-2"] // {} | join_values)"),
+			(select(.signatures > 0) | "signatures=\(.signatures) sign_ms=\(.signature_latency_ms | join_values)"),
 			(select(.ejected_cheaters > 0) | "ejection_ms=\(.ejection_latency_ms | join_values)"),
 			(select(.keys_not_issued > 0) | "not_issued=\(.keys_not_issued)"),
 			((.violations // [])[:3][] | "VIOLATION: \(.[:120])")

@@ -105,11 +105,12 @@ func TestPoisonersQualifyAndAreEjectedWhenTheVictimReturns(t *testing.T) {
 func TestUnprovableCheatersAreNotEjected(t *testing.T) {
 	// Each behavior maps to the dealers that must be disqualified and those that may be.
 	for behavior, disqualified := range map[cheat.Behavior][2]protocol.IndexSet{
-		cheat.Silent:          {cheaterIndices, cheaterIndices},
-		cheat.WithholdAnswer:  {cheaterIndices, cheaterIndices},
-		cheat.AccusationFlood: {0, 0},
-		cheat.Late:            {0, cheaterIndices},
-		cheat.BiasKey:         {0, cheaterIndices},
+		cheat.Silent:            {cheaterIndices, cheaterIndices},
+		cheat.SelectivelySilent: {cheaterIndices, cheaterIndices},
+		cheat.WithholdAnswer:    {cheaterIndices, cheaterIndices},
+		cheat.AccusationFlood:   {0, 0},
+		cheat.Late:              {0, cheaterIndices},
+		cheat.BiasKey:           {0, cheaterIndices},
 	} {
 		runVariants(t, behavior, cheaterNames, 4, func(t *testing.T, h *harness, s *protocoltest.Session) {
 			if actual := allIndices &^ h.requireKey(s).GetQualified(); disqualified[0]&^actual != 0 ||
@@ -188,6 +189,14 @@ func TestGroupIsHonestBeforeItsStartAndOutsideItsProbability(t *testing.T) {
 	if record := h.requireKey(cluster.NewSession(group.Ed25519)); record.Dispute != nil || len(h.events) > 0 {
 		t.Fatalf("the session was disputed, with events %v", h.events)
 	}
+}
+
+func TestPerCommitteeGroupsOfOtherPeriodsTakeNoMembers(t *testing.T) {
+	cluster := protocoltest.NewCluster(7, 7, 5)
+	h := newHarness(t, cluster, 1,
+		cheat.Group{Behavior: cheat.Late, PerCommittee: 6, Probability: 1, StartSeconds: 60},
+		cheat.Group{Behavior: cheat.Silent, PerCommittee: 2, Probability: 1})
+	requireEqual(t, "qualified dealer count", h.requireKey(cluster.NewSession(group.Ed25519)).GetQualified().Count(), 5)
 }
 
 func TestGarbageProvesNothing(t *testing.T) {

@@ -42,8 +42,11 @@ func (c *cheater) planSession(descriptor *protocol.Descriptor) *sessionPlan {
 	s.honestDealers, s.honestMembers = s.GetAllIndices(), s.GetAllIndices()
 	for index := range s.plan.Groups {
 		group := &s.plan.Groups[index]
-		isActive := c.isGroupActive(s.plan, group) &&
-			s.newRandom("probability "+strconv.Itoa(index)).Float64() < group.Probability
+		isCurrent := c.isGroupActive(s.plan, group)
+		if !isCurrent && group.PerCommittee > 0 {
+			continue // Its members are available to the groups of other periods.
+		}
+		isActive := isCurrent && s.newRandom("probability "+strconv.Itoa(index)).Float64() < group.Probability
 		var dealers, members protocol.IndexSet
 		for _, key := range append(operators, c.key) {
 			dealer, member := selectKey(s.GetDealers(), key), selectKey(s.Members, key)

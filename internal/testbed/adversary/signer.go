@@ -83,7 +83,7 @@ func (s *signer) HandleMessage(from signature.PublicKey, received message.Messag
 	switch m := received.(type) {
 	case *message.NonceRequest:
 		switch run := s.planRun(m); run.behavior {
-		case cheat.Silent:
+		case cheat.Silent, cheat.SelectivelySilent:
 			s.reportSigningCheat(run.behavior, cheat.StageInjected)
 			return
 		case cheat.WorstDelay, cheat.DelaySigning:

@@ -107,7 +107,7 @@ func (f *benchFlags) buildAdversaries() (adversaries []scenario.Adversary, err e
 		case !slices.Contains(choices, behavior):
 			return nil, command.NewUsageError("--fault-mode is %q, expected flood or any of %v", mode, choices)
 		case count == 0:
-		case f.faultyOperatorCount != 0 || behavior == cheat.Garbage: // Garbage belongs to no session.
+		case f.faultyOperatorCount != 0 || !behavior.IsPerSession():
 			adversaries = append(adversaries, scenario.Adversary{Behavior: behavior, Operators: count})
 		default:
 			adversaries = append(adversaries, scenario.Adversary{Behavior: behavior, PerCommittee: count})

@@ -45,6 +45,16 @@ func TestParseRefusesInvalidScenarios(t *testing.T) {
 	}
 }
 
+func TestPerCommitteeIsSummedOnlyOverSimultaneousEntries(t *testing.T) {
+	for secondStart, isValid := range map[string]bool{"9": false, "10": true} {
+		_, err := Parse([]byte(`{` + onePhase + `, "adversaries": [{"behavior": "late", "per_committee": 20, "end_s": 10},
+			{"behavior": "silent", "per_committee": 20, "start_s": ` + secondStart + `}]}`))
+		if (err == nil) != isValid {
+			t.Errorf("second start_s %s: error %v, expected validity %v", secondStart, err, isValid)
+		}
+	}
+}
+
 func TestRandomFaultsAreSeededAndSequential(t *testing.T) {
 	parsed, err := Parse([]byte(`{"seed": 1, ` + onePhase + `, "random_faults": [{"mean_gap_s": 2, "choices": [
 		{"action": "kill", "target": "referee-follower", "count": 2, "disk": "empty", "duration_s": 3},
