@@ -88,6 +88,11 @@ var prototypes = map[byte]Message{
 	69: (*ConfirmationRequest)(nil),
 	70: (*SignedConfirmation)(nil),
 	71: (*EpochStatus)(nil),
+	72: (*RetentionNotice)(nil),
+	73: (*RetainedRecordRequest)(nil),
+	74: (*RetainedRecords)(nil),
+	75: (*RecoveryNotice)(nil),
+	76: (*MissingKeyNotice)(nil),
 
 	82: (*KeyRequest)(nil),
 	83: (*KeyCancellation)(nil),

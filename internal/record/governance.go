@@ -86,8 +86,8 @@ func (r *RevokeAuditor) Transcode(c *wire.Codec) { c.String(&r.Name, protocol.Ma
 // Describe implements Action.
 func (r *RevokeAuditor) Describe() string { return "revoked auditor " + r.Name }
 
-// RecoverReferee authorizes one `keyforge referee recover`. It is addressed to replicas that cannot commit,
-// so the ledger never holds it.
+// RecoverReferee authorizes one `keyforge referee recover`. It is addressed to replicas that cannot commit.
+// From protocol version 4, the ledger then records one that accepts a loss.
 type RecoverReferee struct {
 	// Intact names the replicas whose disks have lost no write. It is empty if RestartTerm is set.
 	Intact []string
@@ -95,6 +95,9 @@ type RecoverReferee struct {
 	RestartTerm uint64
 	// Nonces holds the current recovery nonce of each addressed replica, so that the authorization cannot be replayed.
 	Nonces []uint64
+	// Size and Root name the ledger from which the replicas continue. They are encoded only if RestartTerm is set.
+	Size uint64
+	Root protocol.Digest
 }
 
 // Transcode implements wire.Value.
@@ -104,12 +107,17 @@ func (r *RecoverReferee) Transcode(c *wire.Codec) {
 	})
 	wire.Uint(c, &r.RestartTerm)
 	wire.UintList(c, &r.Nonces, protocol.RefereeCount)
+	if r.RestartTerm != 0 {
+		wire.Uint(c, &r.Size)
+		c.Fixed(r.Root[:])
+	}
 }
 
 // Describe implements Action.
 func (r *RecoverReferee) Describe() string {
 	if r.RestartTerm != 0 {
-		return "let the referee continue from a backup, and accepted the loss of all later records"
+		return fmt.Sprintf("let the referee continue from the %d ledger entries with root %s, and accepted the loss of "+
+			"all later records", r.Size, r.Root)
 	}
 	return "let the referee continue from the intact disks of " + strings.Join(r.Intact, ", ")
 }

@@ -54,6 +54,8 @@ type Host interface {
 	// GetLeader returns the leader's index in Genesis.Referees, if the replica knows a leader.
 	GetLeader() (index int, isKnown bool)
 	IsConnected(peer signature.PublicKey) bool
+	// IsQuorumRejoining reports whether the referee is stopped, rather than out of this replica's reach.
+	IsQuorumRejoining() bool
 	// IsDiskLow reports whether free disk space is below Settings.MinFreeDiskBytes.
 	IsDiskLow() bool
 	// IsReplicaImpaired reports whether the replica at index serves worse than its peers, and should get no work.

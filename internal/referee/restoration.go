@@ -1,0 +1,3 @@
+package referee
+
+func (h host) IsQuorumRejoining() bool { return h.replica.IsQuorumRejoining() }
