@@ -40,12 +40,16 @@ func requireDirectAdministrator(ctx context.Context) error {
 func (s *server) SubmitAdminAction(
 	ctx context.Context, request *keyforgev1.SubmitAdminActionRequest,
 ) (*keyforgev1.SubmitAdminActionResponse, error) {
-	if err := requireAdministrator(ctx); err != nil {
+	isArchivist := getCaller(ctx).isArchivist
+	if err := requireAdministrator(ctx); err != nil && !isArchivist {
 		return nil, err
 	}
 	var decoded record.Record
 	if err := wire.Decode(request.GetAction(), &decoded); err != nil {
 		return nil, refusal.New(refusal.InvalidArgument, "action: %v", err)
+	}
+	if _, isBackup := decoded.Body.(*record.Backup); isArchivist && !isBackup {
+		return nil, errArchivistRestricted
 	}
 	return serveOnLeader(ctx, s, request,
 		func(ctx context.Context, _ *keyforgev1.SubmitAdminActionRequest) (*keyforgev1.SubmitAdminActionResponse, error) {

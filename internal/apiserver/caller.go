@@ -14,10 +14,11 @@ import (
 // caller is the authenticated origin of a request.
 type caller struct {
 	key signature.PublicKey
-	// tenant is empty for an auditor, and for an administrator that is not a tenant.
+	// tenant is empty for an auditor or an archivist, and for an administrator that is not a tenant.
 	tenant          string
 	isAdministrator bool
 	isAuditor       bool
+	isArchivist     bool
 	// isForwarded is set if another replica relays the request.
 	isForwarded bool
 }
@@ -58,13 +59,13 @@ func (s *server) authenticateRequest(request *http.Request) (caller, error) {
 // resolveCaller sets the rights that view grants to the caller's key, and fails if there are none.
 func (s *server) resolveCaller(origin *caller, view *ledger.View) error {
 	origin.isAdministrator, origin.tenant = protocol.ContainsParty(s.getAuthority().Administrators, origin.key), ""
-	auditor := view.Registry.FindAuditorByKey(origin.key)
-	origin.isAuditor = auditor != nil && !auditor.IsRevoked
+	origin.isAuditor = view.Registry.HasRole(origin.key, ledger.RoleAuditor)
+	origin.isArchivist = !origin.isAdministrator && view.Registry.HasRole(origin.key, ledger.RoleArchivist)
 	tenant := view.Registry.FindTenantByKey(origin.key)
 	switch {
 	case tenant != nil && !tenant.IsRevoked:
 		origin.tenant = tenant.Name
-	case origin.isAdministrator || origin.isAuditor:
+	case origin.isAdministrator || origin.isAuditor || origin.isArchivist:
 	case tenant != nil:
 		return refusal.New(refusal.Unauthenticated, "the certificate of tenant %s is revoked", tenant.Name)
 	default:

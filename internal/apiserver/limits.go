@@ -54,7 +54,7 @@ func classifyRequest(path string) requestClass {
 	case keyforgev1.KeyforgeServiceListVerdictsProcedure:
 		return classWatch
 	case keyforgev1.KeyforgeServiceListKeysProcedure, keyforgev1.KeyforgeServiceExportLedgerProcedure,
-		keyforgev1.KeyforgeServiceBackUpRefereeProcedure:
+		keyforgev1.KeyforgeServiceBackUpRefereeProcedure, keyforgev1.KeyforgeServiceReadArchivePageProcedure:
 		return classBulk
 	default:
 		return classOther

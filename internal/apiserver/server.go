@@ -168,6 +168,9 @@ func (s *server) requireCaller(next http.Handler) http.Handler {
 			response.Header().Set(apilink.ImpairedHeader, "true")
 		}
 		authenticated, err := s.authenticateRequest(request)
+		if err == nil && authenticated.isArchivist && !acceptsArchivist(request.URL.Path) {
+			err = errArchivistRestricted
+		}
 		var slot quotaKey
 		if err == nil {
 			slot, err = s.admitRequest(request, authenticated)

@@ -25,7 +25,7 @@ func newAdminCommand() *cobra.Command {
 	cmd := newCommandGroup("admin", "Change the pool, tenants, keys, addresses and protocol version",
 		newAdmitCommand(), newRetireCommand(), newAddTenantCommand(), newRevokeTenantCommand(),
 		newSetAddressCommand(), newChooseBranchCommand(), newSetProtocolVersionCommand(), newRotatePoolCommand(),
-		newAddAuditorCommand(), newRevokeAuditorCommand(),
+		newAddAuditorCommand(), newRevokeAuditorCommand(), newAddArchivistCommand(), newRevokeArchivistCommand(),
 		newChangeAdministratorsCommand(), newReplaceNodeKeyCommand(), newReplaceVRFKeyCommand(),
 		newExemptKeysCommand(), newShowProposalCommand(), newApproveProposalCommand(), newSubmitProposalCommand(),
 	)

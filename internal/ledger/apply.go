@@ -89,9 +89,13 @@ func prepareAction(view *View, signed *record.SignedAction, command *Command) (m
 	case *record.AddTenantKey:
 		return prepareAddTenantKey(view, action)
 	case *record.AddAuditor:
-		return prepareAddAuditor(view, action)
+		return prepareAddObserver(view, RoleAuditor, action.Party)
 	case *record.RevokeAuditor:
-		return prepareRevokeAuditor(view, action)
+		return prepareRevokeObserver(view, RoleAuditor, action.Name)
+	case *record.AddArchivist:
+		return prepareAddObserver(view, RoleArchivist, action.Party)
+	case *record.RevokeArchivist:
+		return prepareRevokeObserver(view, RoleArchivist, action.Name)
 	case *record.RecoverReferee:
 		return nil, newRejection(ErrInvalid, "a recovery is not a record; pass it to `keyforge referee recover --proposal`")
 	case *record.SetProtocolVersion:

@@ -27,6 +27,9 @@ func NewCertifiedLog(view *View, checkpoint *validity.CertifiedCheckpoint) *Cert
 	return &CertifiedLog{checkpoint, view}
 }
 
+// GetView returns a view that extends the checkpoint.
+func (l *CertifiedLog) GetView() *View { return l.view }
+
 // ComputePrefixCheckpoint returns the unsigned checkpoint of the view's first size entries.
 func (v *View) ComputePrefixCheckpoint(size uint64) (*record.Checkpoint, error) {
 	if size == 0 || size > v.Size {

@@ -61,7 +61,7 @@ func (s EpochState) IsErasable() bool {
 
 // ListEpochStates returns the state of each of operators.
 func (v *View) ListEpochStates(operators ...*Operator) ([]EpochState, error) {
-	backupSize, err := v.getBackupSize()
+	backupSize, err := v.GetBackupSize()
 	if err != nil {
 		return nil, err
 	}
@@ -168,7 +168,18 @@ func prepareRotatePool(view *View, r *record.RotatePool) (mutation, error) {
 	}, nil
 }
 
-func (v *View) getBackupSize() (uint64, error) {
+// NeedsBackup reports whether the erasure of an epoch waits for a recorded backup. So does an operator that has left
+// the pool, before it destroys its key file.
+func (v *View) NeedsBackup() (bool, error) {
+	if !v.HasVersion3Rules() {
+		return false, nil
+	}
+	states, err := v.ListEpochStates(v.Registry.Operators...)
+	return slices.ContainsFunc(states, func(state EpochState) bool { return state.NeedsBackup }), err
+}
+
+// GetBackupSize returns the number of entries of the latest recorded backup, or 0. It may reflect later entries.
+func (v *View) GetBackupSize() (uint64, error) {
 	var size indexRow
 	_, err := v.findRow(tableBackup.newKey(nil), &size)
 	return uint64(size), err
@@ -178,14 +189,15 @@ func prepareBackup(view *View, b *record.Backup) (mutation, error) {
 	if err := requireErasureRules(view, b); err != nil {
 		return nil, err
 	}
-	if !protocol.ContainsParty(view.GetAuthority().Administrators, b.Administrator) ||
-		!signature.Verify(b.Administrator, b.ComputeDigest(view.Genesis.ClusterID), b.Signature) {
-		return nil, newRejection(ErrInvalid, "the backup lacks a valid signature of an administrator")
+	isPermitted := protocol.ContainsParty(view.GetAuthority().Administrators, b.Administrator) ||
+		view.Registry.HasRole(b.Administrator, RoleArchivist)
+	if !isPermitted || !signature.Verify(b.Administrator, b.ComputeDigest(view.Genesis.ClusterID), b.Signature) {
+		return nil, newRejection(ErrInvalid, "the backup lacks a valid signature of an administrator or an archivist")
 	}
 	if b.Size == 0 || b.Size > view.Size {
 		return nil, newRejection(ErrInvalid, "the backup has %d entries, expected 1 to %d", b.Size, view.Size)
 	}
-	recordedSize, sizeErr := view.getBackupSize()
+	recordedSize, sizeErr := view.GetBackupSize()
 	prefix, err := view.ComputePrefixCheckpoint(b.Size)
 	switch err := cmp.Or(sizeErr, err); {
 	case err != nil:

@@ -109,7 +109,7 @@ func (v *View) loadRegistry() error {
 			}
 		}),
 		v.loadAuthority(),
-		v.loadAuditors(),
+		v.loadObservers(),
 		v.loadTickets(),
 		scanTable(v, tableTenants, func(tenant *Tenant) { registry.tenantsByKey[tenant.Key] = tenant }),
 		scanTable(v, tableAddresses, func(address *record.SetAddress) { registry.setAddress(*address) }),

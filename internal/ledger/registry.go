@@ -41,7 +41,7 @@ type Registry struct {
 	operatorsByKey   map[signature.PublicKey]protocol.OperatorID
 	operatorsByName  map[string]protocol.OperatorID
 	tenantsByKey     map[signature.PublicKey]*Tenant
-	auditorsByKey    map[signature.PublicKey]*Auditor
+	observersByKey   map[signature.PublicKey]*Observer
 	getKeyPool       func() (*drawPool, error)
 	getResharePool   func() (*drawPool, error)
 }
@@ -148,10 +148,10 @@ func (r *Registry) checkNewIdentity(key signature.PublicKey) error {
 	if err := signature.ValidatePublicKey(key); err != nil {
 		return newRejection(ErrInvalid, "key %s: %v", key, err)
 	}
-	if r.FindOperatorByKey(key) != nil || r.tenantsByKey[key] != nil || r.auditorsByKey[key] != nil ||
+	if r.FindOperatorByKey(key) != nil || r.tenantsByKey[key] != nil || r.observersByKey[key] != nil ||
 		r.authority.HasListedNodeKey(key) {
-		return newRejection(ErrDuplicate, "key %s already belongs to an operator, tenant, auditor, referee or coordinator",
-			key)
+		return newRejection(ErrDuplicate,
+			"key %s already belongs to an operator, tenant, auditor, archivist, referee or coordinator", key)
 	}
 	return nil
 }

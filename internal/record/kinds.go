@@ -55,6 +55,8 @@ var actionKinds = wire.NewUnion(map[uint8]Action{
 	21: (*AddAuditor)(nil),
 	22: (*RevokeAuditor)(nil),
 	23: (*RecoverReferee)(nil),
+	24: (*AddArchivist)(nil),
+	25: (*RevokeArchivist)(nil),
 
 	15: (*RotatePool)(nil),
 })

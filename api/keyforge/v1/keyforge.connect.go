@@ -98,6 +98,9 @@ const (
 	// KeyforgeServiceBackUpRefereeProcedure is the fully-qualified name of the KeyforgeService's
 	// BackUpReferee RPC.
 	KeyforgeServiceBackUpRefereeProcedure = "/keyforge.v1.KeyforgeService/BackUpReferee"
+	// KeyforgeServiceReadArchivePageProcedure is the fully-qualified name of the KeyforgeService's
+	// ReadArchivePage RPC.
+	KeyforgeServiceReadArchivePageProcedure = "/keyforge.v1.KeyforgeService/ReadArchivePage"
 	// KeyforgeServiceRecoverReplicaProcedure is the fully-qualified name of the KeyforgeService's
 	// RecoverReplica RPC.
 	KeyforgeServiceRecoverReplicaProcedure = "/keyforge.v1.KeyforgeService/RecoverReplica"
@@ -155,8 +158,11 @@ type KeyforgeServiceClient interface {
 	GetSession(context.Context, *GetSessionRequest) (*GetSessionResponse, error)
 	// Commits an action that a quorum of administrators has signed.
 	SubmitAdminAction(context.Context, *SubmitAdminActionRequest) (*SubmitAdminActionResponse, error)
-	// Streams a backup of the replica's state. Administrators only: it holds every tenant's vault IDs.
+	// Streams a backup file, which is never recorded. Administrators only: it holds every tenant's vault IDs.
 	BackUpReferee(context.Context, *BackUpRefereeRequest) (*connect.ServerStreamForClient[BackUpRefereeResponse], error)
+	// Returns the certified entries that follow an archive, with their owners and recovery data.
+	// Administrators and archivists only.
+	ReadArchivePage(context.Context, *ReadArchivePageRequest) (*ReadArchivePageResponse, error)
 	// Lets the replica that is called rejoin without some of its peers. Administrators only.
 	RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error)
 	// Moves leadership to another replica, and returns once that leads. Administrators only.
@@ -315,6 +321,12 @@ func NewKeyforgeServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(keyforgeServiceMethods.ByName("BackUpReferee")),
 			connect.WithClientOptions(opts...),
 		),
+		readArchivePage: connect.NewClient[ReadArchivePageRequest, ReadArchivePageResponse](
+			httpClient,
+			baseURL+KeyforgeServiceReadArchivePageProcedure,
+			connect.WithSchema(keyforgeServiceMethods.ByName("ReadArchivePage")),
+			connect.WithClientOptions(opts...),
+		),
 		recoverReplica: connect.NewClient[RecoverReplicaRequest, RecoverReplicaResponse](
 			httpClient,
 			baseURL+KeyforgeServiceRecoverReplicaProcedure,
@@ -361,6 +373,7 @@ type keyforgeServiceClient struct {
 	getSession        *connect.Client[GetSessionRequest, GetSessionResponse]
 	submitAdminAction *connect.Client[SubmitAdminActionRequest, SubmitAdminActionResponse]
 	backUpReferee     *connect.Client[BackUpRefereeRequest, BackUpRefereeResponse]
+	readArchivePage   *connect.Client[ReadArchivePageRequest, ReadArchivePageResponse]
 	recoverReplica    *connect.Client[RecoverReplicaRequest, RecoverReplicaResponse]
 	transferLeader    *connect.Client[TransferLeaderRequest, TransferLeaderResponse]
 	listMissingKeys   *connect.Client[ListMissingKeysRequest, ListMissingKeysResponse]
@@ -565,6 +578,15 @@ func (c *keyforgeServiceClient) BackUpReferee(ctx context.Context, req *BackUpRe
 	return c.backUpReferee.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// ReadArchivePage calls keyforge.v1.KeyforgeService.ReadArchivePage.
+func (c *keyforgeServiceClient) ReadArchivePage(ctx context.Context, req *ReadArchivePageRequest) (*ReadArchivePageResponse, error) {
+	response, err := c.readArchivePage.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // RecoverReplica calls keyforge.v1.KeyforgeService.RecoverReplica.
 func (c *keyforgeServiceClient) RecoverReplica(ctx context.Context, req *RecoverReplicaRequest) (*RecoverReplicaResponse, error) {
 	response, err := c.recoverReplica.CallUnary(ctx, connect.NewRequest(req))
@@ -638,8 +660,11 @@ type KeyforgeServiceHandler interface {
 	GetSession(context.Context, *GetSessionRequest) (*GetSessionResponse, error)
 	// Commits an action that a quorum of administrators has signed.
 	SubmitAdminAction(context.Context, *SubmitAdminActionRequest) (*SubmitAdminActionResponse, error)
-	// Streams a backup of the replica's state. Administrators only: it holds every tenant's vault IDs.
+	// Streams a backup file, which is never recorded. Administrators only: it holds every tenant's vault IDs.
 	BackUpReferee(context.Context, *BackUpRefereeRequest, *connect.ServerStream[BackUpRefereeResponse]) error
+	// Returns the certified entries that follow an archive, with their owners and recovery data.
+	// Administrators and archivists only.
+	ReadArchivePage(context.Context, *ReadArchivePageRequest) (*ReadArchivePageResponse, error)
 	// Lets the replica that is called rejoin without some of its peers. Administrators only.
 	RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error)
 	// Moves leadership to another replica, and returns once that leads. Administrators only.
@@ -794,6 +819,12 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 		connect.WithSchema(keyforgeServiceMethods.ByName("BackUpReferee")),
 		connect.WithHandlerOptions(opts...),
 	)
+	keyforgeServiceReadArchivePageHandler := connect.NewUnaryHandlerSimple(
+		KeyforgeServiceReadArchivePageProcedure,
+		svc.ReadArchivePage,
+		connect.WithSchema(keyforgeServiceMethods.ByName("ReadArchivePage")),
+		connect.WithHandlerOptions(opts...),
+	)
 	keyforgeServiceRecoverReplicaHandler := connect.NewUnaryHandlerSimple(
 		KeyforgeServiceRecoverReplicaProcedure,
 		svc.RecoverReplica,
@@ -860,6 +891,8 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 			keyforgeServiceSubmitAdminActionHandler.ServeHTTP(w, r)
 		case KeyforgeServiceBackUpRefereeProcedure:
 			keyforgeServiceBackUpRefereeHandler.ServeHTTP(w, r)
+		case KeyforgeServiceReadArchivePageProcedure:
+			keyforgeServiceReadArchivePageHandler.ServeHTTP(w, r)
 		case KeyforgeServiceRecoverReplicaProcedure:
 			keyforgeServiceRecoverReplicaHandler.ServeHTTP(w, r)
 		case KeyforgeServiceTransferLeaderProcedure:
@@ -965,6 +998,10 @@ func (UnimplementedKeyforgeServiceHandler) SubmitAdminAction(context.Context, *S
 
 func (UnimplementedKeyforgeServiceHandler) BackUpReferee(context.Context, *BackUpRefereeRequest, *connect.ServerStream[BackUpRefereeResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.BackUpReferee is not implemented"))
+}
+
+func (UnimplementedKeyforgeServiceHandler) ReadArchivePage(context.Context, *ReadArchivePageRequest) (*ReadArchivePageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.ReadArchivePage is not implemented"))
 }
 
 func (UnimplementedKeyforgeServiceHandler) RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error) {

@@ -2550,7 +2550,7 @@ var File_keyforge_v1_keyforge_proto protoreflect.FileDescriptor
 
 const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\n" +
-	"\x1akeyforge/v1/keyforge.proto\x12\vkeyforge.v1\x1a\x18keyforge/v1/ledger.proto\x1a\x1akeyforge/v1/spending.proto\x1a\x18keyforge/v1/status.proto\x1a\x17keyforge/v1/vault.proto\"\xe5\x02\n" +
+	"\x1akeyforge/v1/keyforge.proto\x12\vkeyforge.v1\x1a\x19keyforge/v1/archive.proto\x1a\x18keyforge/v1/ledger.proto\x1a\x1akeyforge/v1/spending.proto\x1a\x18keyforge/v1/status.proto\x1a\x17keyforge/v1/vault.proto\"\xe5\x02\n" +
 	"\x03Key\x12\x19\n" +
 	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12\x14\n" +
 	"\x05curve\x18\x02 \x01(\tR\x05curve\x12\x1d\n" +
@@ -2733,7 +2733,7 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x19HOLDER_RESULT_NO_RESPONSE\x10\x02\x12\x18\n" +
 	"\x14HOLDER_RESULT_FAILED\x10\x03\x12\x19\n" +
 	"\x15HOLDER_RESULT_EJECTED\x10\x04\x12\x19\n" +
-	"\x15HOLDER_RESULT_RETIRED\x10\x052\xfe\x10\n" +
+	"\x15HOLDER_RESULT_RETIRED\x10\x052\xdc\x11\n" +
 	"\x0fKeyforgeService\x12J\n" +
 	"\tCreateKey\x12\x1d.keyforge.v1.CreateKeyRequest\x1a\x1e.keyforge.v1.CreateKeyResponse\x12A\n" +
 	"\x06GetKey\x12\x1a.keyforge.v1.GetKeyRequest\x1a\x1b.keyforge.v1.GetKeyResponse\x12D\n" +
@@ -2760,7 +2760,8 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\n" +
 	"GetSession\x12\x1e.keyforge.v1.GetSessionRequest\x1a\x1f.keyforge.v1.GetSessionResponse\x12b\n" +
 	"\x11SubmitAdminAction\x12%.keyforge.v1.SubmitAdminActionRequest\x1a&.keyforge.v1.SubmitAdminActionResponse\x12X\n" +
-	"\rBackUpReferee\x12!.keyforge.v1.BackUpRefereeRequest\x1a\".keyforge.v1.BackUpRefereeResponse0\x01\x12Y\n" +
+	"\rBackUpReferee\x12!.keyforge.v1.BackUpRefereeRequest\x1a\".keyforge.v1.BackUpRefereeResponse0\x01\x12\\\n" +
+	"\x0fReadArchivePage\x12#.keyforge.v1.ReadArchivePageRequest\x1a$.keyforge.v1.ReadArchivePageResponse\x12Y\n" +
 	"\x0eRecoverReplica\x12\".keyforge.v1.RecoverReplicaRequest\x1a#.keyforge.v1.RecoverReplicaResponse\x12Y\n" +
 	"\x0eTransferLeader\x12\".keyforge.v1.TransferLeaderRequest\x1a#.keyforge.v1.TransferLeaderResponse\x12\\\n" +
 	"\x0fListMissingKeys\x12#.keyforge.v1.ListMissingKeysRequest\x1a$.keyforge.v1.ListMissingKeysResponseB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"
@@ -2836,16 +2837,18 @@ var file_keyforge_v1_keyforge_proto_goTypes = []any{
 	(*CancelEnrollmentRequest)(nil),   // 53: keyforge.v1.CancelEnrollmentRequest
 	(*GetStatusRequest)(nil),          // 54: keyforge.v1.GetStatusRequest
 	(*GetSessionRequest)(nil),         // 55: keyforge.v1.GetSessionRequest
-	(*GetVaultResponse)(nil),          // 56: keyforge.v1.GetVaultResponse
-	(*GetAddressResponse)(nil),        // 57: keyforge.v1.GetAddressResponse
-	(*CloseKeyResponse)(nil),          // 58: keyforge.v1.CloseKeyResponse
-	(*SignResponse)(nil),              // 59: keyforge.v1.SignResponse
-	(*AuthorizeExportResponse)(nil),   // 60: keyforge.v1.AuthorizeExportResponse
-	(*GetSpendingKeyResponse)(nil),    // 61: keyforge.v1.GetSpendingKeyResponse
-	(*EnrollSpendingKeyResponse)(nil), // 62: keyforge.v1.EnrollSpendingKeyResponse
-	(*CancelEnrollmentResponse)(nil),  // 63: keyforge.v1.CancelEnrollmentResponse
-	(*GetStatusResponse)(nil),         // 64: keyforge.v1.GetStatusResponse
-	(*GetSessionResponse)(nil),        // 65: keyforge.v1.GetSessionResponse
+	(*ReadArchivePageRequest)(nil),    // 56: keyforge.v1.ReadArchivePageRequest
+	(*GetVaultResponse)(nil),          // 57: keyforge.v1.GetVaultResponse
+	(*GetAddressResponse)(nil),        // 58: keyforge.v1.GetAddressResponse
+	(*CloseKeyResponse)(nil),          // 59: keyforge.v1.CloseKeyResponse
+	(*SignResponse)(nil),              // 60: keyforge.v1.SignResponse
+	(*AuthorizeExportResponse)(nil),   // 61: keyforge.v1.AuthorizeExportResponse
+	(*GetSpendingKeyResponse)(nil),    // 62: keyforge.v1.GetSpendingKeyResponse
+	(*EnrollSpendingKeyResponse)(nil), // 63: keyforge.v1.EnrollSpendingKeyResponse
+	(*CancelEnrollmentResponse)(nil),  // 64: keyforge.v1.CancelEnrollmentResponse
+	(*GetStatusResponse)(nil),         // 65: keyforge.v1.GetStatusResponse
+	(*GetSessionResponse)(nil),        // 66: keyforge.v1.GetSessionResponse
+	(*ReadArchivePageResponse)(nil),   // 67: keyforge.v1.ReadArchivePageResponse
 }
 var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	2,  // 0: keyforge.v1.CreateKeyRequest.query:type_name -> keyforge.v1.KeyQuery
@@ -2914,37 +2917,39 @@ var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	55, // 63: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
 	31, // 64: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
 	33, // 65: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
-	35, // 66: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
-	37, // 67: keyforge.v1.KeyforgeService.TransferLeader:input_type -> keyforge.v1.TransferLeaderRequest
-	39, // 68: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
-	4,  // 69: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
-	6,  // 70: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
-	9,  // 71: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
-	12, // 72: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
-	15, // 73: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
-	17, // 74: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
-	56, // 75: keyforge.v1.KeyforgeService.GetVault:output_type -> keyforge.v1.GetVaultResponse
-	57, // 76: keyforge.v1.KeyforgeService.GetAddress:output_type -> keyforge.v1.GetAddressResponse
-	58, // 77: keyforge.v1.KeyforgeService.CloseKey:output_type -> keyforge.v1.CloseKeyResponse
-	59, // 78: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
-	60, // 79: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
-	61, // 80: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
-	62, // 81: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
-	63, // 82: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
-	21, // 83: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
-	24, // 84: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
-	26, // 85: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
-	28, // 86: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
-	30, // 87: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
-	64, // 88: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
-	65, // 89: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
-	32, // 90: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
-	34, // 91: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
-	36, // 92: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
-	38, // 93: keyforge.v1.KeyforgeService.TransferLeader:output_type -> keyforge.v1.TransferLeaderResponse
-	40, // 94: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
-	69, // [69:95] is the sub-list for method output_type
-	43, // [43:69] is the sub-list for method input_type
+	56, // 66: keyforge.v1.KeyforgeService.ReadArchivePage:input_type -> keyforge.v1.ReadArchivePageRequest
+	35, // 67: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
+	37, // 68: keyforge.v1.KeyforgeService.TransferLeader:input_type -> keyforge.v1.TransferLeaderRequest
+	39, // 69: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
+	4,  // 70: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
+	6,  // 71: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
+	9,  // 72: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
+	12, // 73: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
+	15, // 74: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
+	17, // 75: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
+	57, // 76: keyforge.v1.KeyforgeService.GetVault:output_type -> keyforge.v1.GetVaultResponse
+	58, // 77: keyforge.v1.KeyforgeService.GetAddress:output_type -> keyforge.v1.GetAddressResponse
+	59, // 78: keyforge.v1.KeyforgeService.CloseKey:output_type -> keyforge.v1.CloseKeyResponse
+	60, // 79: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
+	61, // 80: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
+	62, // 81: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
+	63, // 82: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
+	64, // 83: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
+	21, // 84: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
+	24, // 85: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
+	26, // 86: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
+	28, // 87: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
+	30, // 88: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
+	65, // 89: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
+	66, // 90: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
+	32, // 91: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
+	34, // 92: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
+	67, // 93: keyforge.v1.KeyforgeService.ReadArchivePage:output_type -> keyforge.v1.ReadArchivePageResponse
+	36, // 94: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
+	38, // 95: keyforge.v1.KeyforgeService.TransferLeader:output_type -> keyforge.v1.TransferLeaderResponse
+	40, // 96: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
+	70, // [70:97] is the sub-list for method output_type
+	43, // [43:70] is the sub-list for method input_type
 	43, // [43:43] is the sub-list for extension type_name
 	43, // [43:43] is the sub-list for extension extendee
 	0,  // [0:43] is the sub-list for field type_name
@@ -2955,6 +2960,7 @@ func file_keyforge_v1_keyforge_proto_init() {
 	if File_keyforge_v1_keyforge_proto != nil {
 		return
 	}
+	file_keyforge_v1_archive_proto_init()
 	file_keyforge_v1_ledger_proto_init()
 	file_keyforge_v1_spending_proto_init()
 	file_keyforge_v1_status_proto_init()

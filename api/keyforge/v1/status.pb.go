@@ -454,6 +454,10 @@ type GetStatusResponse struct {
 	// By the ledger index of a key, the members that failed its latest possession check under this leader.
 	// Bit i stands for share index i+1.
 	FailedHolders map[uint64]uint64 `protobuf:"bytes,25,rep,name=failed_holders,json=failedHolders,proto3" json:"failed_holders,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Entries that a following archive has synced, as far as this replica knows. 0 if none has reported.
+	ArchiveSize uint64 `protobuf:"varint,40,opt,name=archive_size,json=archiveSize,proto3" json:"archive_size,omitempty"`
+	// Entries that the latest recorded backup holds. An archive or a file with fewer may need erased secrets.
+	RecordedBackupSize uint64 `protobuf:"varint,41,opt,name=recorded_backup_size,json=recordedBackupSize,proto3" json:"recorded_backup_size,omitempty"`
 	// Set for a local request. The authorization of this replica's next recovery must list it.
 	RecoveryNonce uint64 `protobuf:"varint,30,opt,name=recovery_nonce,json=recoveryNonce,proto3" json:"recovery_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -628,6 +632,20 @@ func (x *GetStatusResponse) GetFailedHolders() map[uint64]uint64 {
 		return x.FailedHolders
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetArchiveSize() uint64 {
+	if x != nil {
+		return x.ArchiveSize
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetRecordedBackupSize() uint64 {
+	if x != nil {
+		return x.RecordedBackupSize
+	}
+	return 0
 }
 
 func (x *GetStatusResponse) GetRecoveryNonce() uint64 {
@@ -1214,7 +1232,7 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"^\n" +
 	"\x10GetStatusRequest\x12\x14\n" +
 	"\x05local\x18\x01 \x01(\bR\x05local\x124\n" +
-	"\x16include_failed_holders\x18\x02 \x01(\bR\x14includeFailedHolders\"\xce\a\n" +
+	"\x16include_failed_holders\x18\x02 \x01(\bR\x14includeFailedHolders\"\xa3\b\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1238,7 +1256,9 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\fcoordinators\x18\x11 \x03(\v2\x17.keyforge.v1.NodeStatusR\fcoordinators\x129\n" +
 	"\toperators\x18\x12 \x03(\v2\x1b.keyforge.v1.OperatorStatusR\toperators\x123\n" +
 	"\atenants\x18\x13 \x03(\v2\x19.keyforge.v1.TenantStatusR\atenants\x12X\n" +
-	"\x0efailed_holders\x18\x19 \x03(\v21.keyforge.v1.GetStatusResponse.FailedHoldersEntryR\rfailedHolders\x12%\n" +
+	"\x0efailed_holders\x18\x19 \x03(\v21.keyforge.v1.GetStatusResponse.FailedHoldersEntryR\rfailedHolders\x12!\n" +
+	"\farchive_size\x18( \x01(\x04R\varchiveSize\x120\n" +
+	"\x14recorded_backup_size\x18) \x01(\x04R\x12recordedBackupSize\x12%\n" +
 	"\x0erecovery_nonce\x18\x1e \x01(\x04R\rrecoveryNonce\x1a@\n" +
 	"\x12FailedHoldersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
