@@ -16,7 +16,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
-	"github.com/fuller-keyforge/keyforge/internal/validity"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -155,22 +154,14 @@ func (r *replay) replayEntry(entry []byte) error {
 	}
 	r.ledger.Publish()
 	view := r.ledger.GetView()
-	authority := view.GetAuthorityAt(result.Index)
+	check, err := view.PrepareRecordCheck(result)
+	if err != nil {
+		return err
+	}
+	if check != nil {
+		r.startCheck(result.Index, check)
+	}
 	switch body := decoded.Body.(type) {
-	case *record.Open:
-		r.startCheck(result.Index, func() error { return body.VerifyDraw(authority) })
-	case *record.Issue:
-		return r.startSessionCheck(view, result, func(session *protocol.Session) error {
-			_, err := validity.VerifyKeyAt(*view.GetAuthorityAt(session.OpenIndex), session.Descriptor, &body.Key)
-			if err != nil {
-				return fmt.Errorf("%w (public key %x)", err, body.Key.PublicKey)
-			}
-			return nil
-		})
-	case *record.Abort:
-		return r.startSessionCheck(view, result, func(session *protocol.Session) error {
-			return verifyHeaders(session, body.Headers)
-		})
 	case record.Conviction:
 		return r.addVerdict(view, result, body.GetProof())
 	case *record.Admit:
@@ -193,15 +184,6 @@ func (r *replay) addVerdict(view *ledger.View, result ledger.Result, evidence pr
 	return nil
 }
 
-func verifyHeaders(session *protocol.Session, headers []protocol.Header) error {
-	for index := range headers {
-		if err := session.VerifyHeader(&headers[index]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (r *replay) addChange(result ledger.Result, approvals []protocol.Approval, description string) {
 	administrators := r.ledger.GetView().GetAuthorityAt(result.Index).Administrators
 	signers := strings.Join(listSigners(administrators, approvals), ", ")
@@ -220,19 +202,4 @@ func (r *replay) startCheck(index uint64, check func() error) {
 		}
 		return nil
 	})
-}
-
-func (r *replay) startSessionCheck(view *ledger.View, result ledger.Result, check func(*protocol.Session) error) error {
-	descriptor, err := view.GetDescriptor(result.Session)
-	if err != nil {
-		return err
-	}
-	r.startCheck(result.Index, func() error {
-		session, err := protocol.NewSession(descriptor)
-		if err != nil {
-			return err
-		}
-		return check(session)
-	})
-	return nil
 }

@@ -16,7 +16,8 @@ func prepareIssue(view *View, i *record.Issue, command *Command) (mutation, erro
 	if err := checkPublicKey(i, view, session); err != nil {
 		return nil, err
 	}
-	if err := checkRecovery(i, command); err != nil {
+	storeRecovery, err := prepareRecoveryStorage(i, command)
+	if err != nil {
 		return nil, err
 	}
 	if err := checkVerifications(i, view, session.Session); err != nil {
@@ -26,9 +27,9 @@ func prepareIssue(view *View, i *record.Issue, command *Command) (mutation, erro
 	if err != nil {
 		return nil, err
 	}
-	var supersededRecovery []byte
+	var releaseRecovery mutation
 	if session.previous.State == SessionDisputed {
-		if supersededRecovery, err = view.findValue(tableRecoveries.newIndexKey(session.Previous.IssueIndex)); err != nil {
+		if releaseRecovery, err = view.prepareRecoveryRelease(session.Previous.IssueIndex); err != nil {
 			return nil, err
 		}
 	}
@@ -42,11 +43,11 @@ func prepareIssue(view *View, i *record.Issue, command *Command) (mutation, erro
 			pinEpochs(t)
 			session.previous.SupersededIndex = t.index
 			t.writeRow(tableClosedSessions.newIndexKey(session.Previous.IssueIndex), &session.previous)
-			t.deleteRecovery(session.Previous.IssueIndex, len(supersededRecovery))
 		}
-		if command.Recovery != nil {
-			t.insertRow(tableRecoveries.newIndexKey(t.index), command.Recovery)
+		if releaseRecovery != nil {
+			releaseRecovery(t)
 		}
+		storeRecovery(t)
 		session.vault.Generations = append(session.vault.Generations, Generation{OpenIndex: session.OpenIndex,
 			IssueIndex: t.index})
 		session.vault.AbortCount = 0
@@ -124,52 +125,4 @@ func checkPublicKey(i *record.Issue, view *View, session *closingSession) error 
 		return newRejection(ErrInvalid, "reshare %s changes the public key to %x", i.SessionID, i.Key.PublicKey)
 	}
 	return nil
-}
-
-func checkRecovery(i *record.Issue, command *Command) error {
-	var expected, actual protocol.Digest
-	if i.Key.Dispute != nil {
-		expected = i.Key.Dispute.RecoveryDigest
-	}
-	if command.Recovery != nil {
-		actual = command.Recovery.ComputeDigest()
-	}
-	if actual != expected && !command.isReplay {
-		return newRejection(ErrInvalid, "the recovery data of session %s has digest %s, expected %s", i.SessionID, actual,
-			expected)
-	}
-	return nil
-}
-
-// deleteRecovery drops the recovery row of size bytes. Size 0 means that there is none.
-func (t *transaction) deleteRecovery(issueIndex uint64, size int) {
-	if key := tableRecoveries.newIndexKey(issueIndex); size > 0 {
-		t.writer.Delete(key)
-		t.view.Counters.StoredBytes -= uint64(len(key) + size)
-	}
-}
-
-func prepareReleaseRecovery(view *View, r *record.ReleaseRecovery, command *Command) (mutation, error) {
-	if view.HasVersion3Rules() {
-		return nil, newRejection(ErrInvalid, "from protocol version 3, a release needs its recipients' signatures")
-	}
-	sizes, hasEffect := make([]int, len(r.IssueIndices)), command.isReplay
-	for index, issueIndex := range r.IssueIndices {
-		if issueIndex >= view.Size || index > 0 && issueIndex <= r.IssueIndices[index-1] {
-			return nil, newRejection(ErrInvalid, "issue index %d is out of range or not in ascending order", issueIndex)
-		}
-		recovery, err := view.findValue(tableRecoveries.newIndexKey(issueIndex))
-		if err != nil {
-			return nil, err
-		}
-		sizes[index], hasEffect = len(recovery), hasEffect || recovery != nil
-	}
-	if !hasEffect {
-		return nil, newRejection(ErrAlreadyApplied, "none of the %d keys has recovery data", len(r.IssueIndices))
-	}
-	return func(t *transaction) {
-		for index, issueIndex := range r.IssueIndices {
-			t.deleteRecovery(issueIndex, sizes[index])
-		}
-	}, nil
 }

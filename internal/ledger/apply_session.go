@@ -17,14 +17,17 @@ func prepareOpen(view *View, o *record.Open, command *Command) (mutation, error)
 		return nil, err
 	}
 	isFirstSession := vault.LastOpenIndex == 0
-	if isFirstSession && !command.isReplay {
+	storesOwner := isFirstSession && (!command.isReplay || command.isRebuild)
+	if storesOwner {
 		if err := view.checkNewOwner(command.Owner); err != nil {
 			return nil, err
 		}
-		if err := view.checkVaultHash(*command.Owner, o.VaultHash); err != nil {
+		vault.Owner = *command.Owner
+	}
+	if isFirstSession && !command.isReplay {
+		if err := view.checkVaultHash(vault.Owner, o.VaultHash); err != nil {
 			return nil, err
 		}
-		vault.Owner = *command.Owner
 	}
 	members, applySelection, err := selectMembers(o, view, vault)
 	if err != nil {
@@ -41,7 +44,7 @@ func prepareOpen(view *View, o *record.Open, command *Command) (mutation, error)
 		vault.Curve, vault.LastOpenIndex, vault.HasOpenSession = o.Curve, t.index, true
 		if isFirstSession {
 			t.insertRow(tableVaults.newKey(vault.Hash[:]), vault)
-			if !command.isReplay {
+			if storesOwner {
 				t.insertRow(newOwnerKey(vault.Owner), (*digestRow)(&vault.Hash))
 			}
 		} else {
@@ -89,9 +92,13 @@ func (v *View) checkNewOwner(owner *Owner) error {
 	return err
 }
 
-// checkDrawProof omits the proof of a new key before protocol version 3.
+// omitsDrawProof reports whether the transition accepts any proof, as it does for a new key before protocol version 3.
+func omitsDrawProof(o *record.Open, view *View) bool {
+	return o.Generation == 0 && !view.HasVersion3Rules()
+}
+
 func checkDrawProof(o *record.Open, view *View) error {
-	if o.Generation == 0 && !view.HasVersion3Rules() {
+	if omitsDrawProof(o, view) {
 		return nil
 	}
 	authority := view.GetAuthority()

@@ -106,7 +106,7 @@ func prepareRequestClosing(view *View, r *record.RequestClosing, command *Comman
 		requiredState, nextState = nextState, requiredState
 	}
 	switch identity, latest := view.Registry.FindTenantByKey(r.TenantKey), &vault.Closing; {
-	case identity == nil || identity.IsRevoked || !command.isReplay && identity.Name != vault.Owner.Tenant:
+	case identity == nil || identity.IsRevoked || !view.isTenantOf(vault, identity.Name, command):
 		err = newRejection(ErrInvalid, "key %s is not a current key of the vault's tenant", r.TenantKey)
 	case !signature.Verify(r.TenantKey, r.ComputeDigest(view.Genesis.ClusterID), r.Signature):
 		err = newRejection(ErrInvalid, "the closing signature of tenant %s is invalid", identity.Name)

@@ -30,6 +30,8 @@ type Command struct {
 
 	// isReplay waives Owner and Recovery, which a ledger export does not contain.
 	isReplay bool
+	// isRebuild is set, with isReplay, by a Rebuilder. That has verified Owner, and may lack Recovery.
+	isRebuild bool
 }
 
 // NewCommand returns a command for body, with the proposer's current time.

@@ -9,9 +9,13 @@ import (
 // ReplayConcurrently is Replay, but passes the checks of draw proofs and of replicas' verifications to startCheck,
 // which may run them on any goroutine. The ledger is valid only once all of them have returned nil.
 func (l *Ledger) ReplayConcurrently(batch Batch, decoded record.Record, startCheck func(func() error)) (Result, error) {
+	return l.applyConcurrently(batch, &Command{Record: decoded, isReplay: true}, startCheck)
+}
+
+func (l *Ledger) applyConcurrently(batch Batch, command *Command, startCheck func(func() error)) (Result, error) {
 	l.applied.startCheck = startCheck
 	defer func() { l.applied.startCheck = nil }()
-	return l.Replay(batch, decoded)
+	return l.applyCommand(batch, command)
 }
 
 // runProofCheck returns the result of check, which must not read the view. ReplayConcurrently only starts it.

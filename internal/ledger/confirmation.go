@@ -116,13 +116,8 @@ func prepareConfirmation(view *View, c *record.Confirmation, signatures *signatu
 	} else if err != nil {
 		return nil, err
 	}
-	key := tableUnconfirmed.newIndexKey(c.OpenIndex)
-	if c.ReleasesRecovery {
-		key = tableRecoveries.newIndexKey(session.CloseIndex)
-	}
-	row, rowErr := view.findValue(key)
-	keyRecord, recordErr := view.GetKeyRecord(session.CloseIndex)
-	if err := errors.Join(rowErr, recordErr); err != nil {
+	keyRecord, err := view.GetKeyRecord(session.CloseIndex)
+	if err != nil {
 		return nil, err
 	}
 	digest := record.ComputeConfirmationDigest(view.Genesis.ClusterID, session.ID, keyRecord.Commitments,
@@ -142,15 +137,12 @@ func prepareConfirmation(view *View, c *record.Confirmation, signatures *signatu
 	case !c.ReleasesRecovery && signers.Count() < int(view.Genesis.Threshold):
 		return nil, newRejection(ErrInvalid, "%d members confirm session %s, expected at least %d", signers.Count(),
 			session.ID, view.Genesis.Threshold)
-	case row == nil:
-		return nil, nil
 	case c.ReleasesRecovery:
-		return func(t *transaction) { t.deleteRecovery(session.CloseIndex, len(row)) }, nil
+		return view.prepareRecoveryRelease(session.CloseIndex)
+	}
+	key := tableUnconfirmed.newIndexKey(c.OpenIndex)
+	if row, err := view.findValue(key); row == nil {
+		return nil, err
 	}
 	return func(t *transaction) { t.writer.Delete(key) }, nil
-}
-
-// FindEncodedRecovery returns the encoded protocol.Recovery of the Issue at issueIndex, or nil if none is stored.
-func (v *View) FindEncodedRecovery(issueIndex uint64) ([]byte, error) {
-	return v.findValue(tableRecoveries.newIndexKey(issueIndex))
 }

@@ -98,7 +98,7 @@ func prepareRequestRedraw(view *View, r *record.RequestRedraw, command *Command)
 	}
 	digest, tenant := r.ComputeDigest(view.Genesis.ClusterID), view.Registry.FindTenantByKey(r.TenantKey)
 	switch {
-	case tenant == nil || tenant.IsRevoked || !command.isReplay && tenant.Name != vault.Owner.Tenant:
+	case tenant == nil || tenant.IsRevoked || !view.isTenantOf(vault, tenant.Name, command):
 		return nil, newRejection(ErrInvalid, "key %s is not a current key of the vault's tenant", r.TenantKey)
 	case !signature.Verify(r.TenantKey, digest, r.Signature):
 		return nil, newRejection(ErrInvalid, "the redraw signature of tenant %s is invalid", tenant.Name)

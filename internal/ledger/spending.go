@@ -23,7 +23,7 @@ func (v *View) PlanSpendingRequest(
 // checkSpendableVault decides whether the vault of a request may sign or export. No other code does.
 func checkSpendableVault(view *View, r *record.SpendingRequest, command *Command) error {
 	vault, err := view.FindVaultByPublicKey(r.Authorization.PublicKey)
-	if errors.Is(err, ErrNotFound) || err == nil && !command.isReplay && vault.Owner.Tenant != r.Tenant {
+	if errors.Is(err, ErrNotFound) || err == nil && !view.isTenantOf(vault, r.Tenant, command) {
 		return newRejection(ErrUnknownTarget, "tenant %s has no key %x", r.Tenant, r.Authorization.PublicKey)
 	}
 	// An export stays possible, as the last resort for a deposit into a closed vault.

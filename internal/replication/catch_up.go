@@ -208,9 +208,12 @@ func (n *Node) handleLogResponse(from *peer, m *logResponse) {
 			n.abandonSource()
 		}
 	case logMismatch:
-		if c.previous == n.applied {
+		switch {
+		case n.applied == detachedEntryID:
+			n.startTransfer()
+		case c.previous == n.applied:
 			n.rejectSource(newDivergenceError(n.applied))
-		} else {
+		default:
 			n.requestEntriesAfter(n.applied)
 		}
 	case logCompacted:
@@ -226,7 +229,7 @@ func (n *Node) handleLogResponse(from *peer, m *logResponse) {
 func (n *Node) storeEntries(entries []entry) {
 	c := n.catchUp
 	previous, target := c.previous, n.getCopyTarget()
-	if len(entries) == 0 || n.applied.Index == 0 || previous.Index+uint64(len(entries)) > target.Index ||
+	if len(entries) == 0 || n.applied.Term == 0 || previous.Index+uint64(len(entries)) > target.Index ||
 		!hasOrderedTerms(previous.Term, entries, target.Term) {
 		n.rejectSource(errors.New("its entries do not lead to the requested one"))
 		return
