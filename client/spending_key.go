@@ -85,7 +85,7 @@ func (c *Client) submitEnrollment(
 		return newArgumentError(err)
 	}
 	id := record.EnrollmentID{Tenant: status.GetTenant(), Sequence: status.GetSequence() + 1}
-	signatures, err := collectSignatures(id.ComputeEnrollmentDigest(clusterID, identityKey, key), signers...)
+	signatures, err := collectSignatures(id.ComputeEnrollmentDigest(clusterID, identityKey, key, nil), signers...)
 	if err != nil {
 		return err
 	}

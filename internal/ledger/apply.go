@@ -47,6 +47,8 @@ func prepareMutation(view *View, command *Command) (mutation, error) {
 		return prepareReleaseRecovery(view, body, command)
 	case *record.Enroll:
 		return prepareEnroll(view, body)
+	case *record.ExtendChain:
+		return prepareExtendChain(view, body)
 	case *record.CancelEnrollment:
 		return prepareCancelEnrollment(view, body)
 	case *record.AdvanceEnrollment:

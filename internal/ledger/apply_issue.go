@@ -51,6 +51,10 @@ func prepareIssue(view *View, i *record.Issue, command *Command) (mutation, erro
 		session.vault.Generations = append(session.vault.Generations, Generation{OpenIndex: session.OpenIndex,
 			IssueIndex: t.index})
 		session.vault.AbortCount = 0
+		if session.Pin != session.vault.Pin {
+			session.vault.Pin = session.Pin
+			counters.PinnedKeys++
+		}
 		if i.Key.Dispute == nil {
 			counters.UnanimousSessions++
 			t.closeSession(session, SessionUnanimous)

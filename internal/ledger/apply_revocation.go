@@ -18,7 +18,7 @@ func prepareRevokeTenant(view *View, r *record.RevokeTenant) (mutation, error) {
 		return nil, newRejection(ErrStale, "tenant %s has had several keys, and this revocation names none; "+
 			"sign a new one with --key", r.Name)
 	}
-	return newRevocation(tenant), nil
+	return prepareRevocation(view, tenant)
 }
 
 func prepareRevokeTenantKey(view *View, r *record.RevokeTenantKey) (mutation, error) {
@@ -30,10 +30,17 @@ func prepareRevokeTenantKey(view *View, r *record.RevokeTenantKey) (mutation, er
 	case tenant.IsRevoked:
 		return nil, newRejection(ErrStale, "key %s of tenant %s is already revoked; nothing changed", r.Key, r.Name)
 	default:
-		return newRevocation(tenant), nil
+		return prepareRevocation(view, tenant)
 	}
 }
 
-func newRevocation(tenant *Tenant) mutation {
-	return func(t *transaction) { t.putTenant(&Tenant{Party: tenant.Party, IsRevoked: true}) }
+// prepareRevocation also cancels the tenant's pending enrollment, which the revoked certificate may have requested.
+func prepareRevocation(view *View, tenant *Tenant) (mutation, error) {
+	enrollment, err := view.GetEnrollment(tenant.Name)
+	return func(t *transaction) {
+		t.putTenant(&Tenant{Party: tenant.Party, IsRevoked: true})
+		if view.HasVersion4Rules() {
+			t.cancelEnrollment(enrollment)
+		}
+	}, err
 }

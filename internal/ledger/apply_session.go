@@ -29,13 +29,19 @@ func prepareOpen(view *View, o *record.Open, command *Command) (mutation, error)
 			return nil, err
 		}
 	}
+	pin, err := selectPin(view, o, vault, command)
+	if err != nil {
+		return nil, err
+	}
 	members, applySelection, err := selectMembers(o, view, vault)
 	if err != nil {
 		return nil, err
 	}
 	return func(t *transaction) {
+		o.Pin = pin
 		session := &Session{ID: o.DeriveSessionID(), OpenIndex: t.index, OpenTime: command.Time, VaultHash: o.VaultHash,
-			Generation: o.Generation, Attempt: o.Attempt, Curve: o.Curve, Version: view.ProtocolVersion, Members: members}
+			Generation: o.Generation, Attempt: o.Attempt, Curve: o.Curve, Version: view.ProtocolVersion, Members: members,
+			Pin: pin}
 		if vault.IsIssued() {
 			session.Previous = vault.GetCurrentGeneration()
 		}

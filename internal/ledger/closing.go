@@ -85,8 +85,14 @@ func (t *transaction) putClosing(vault *Vault, closing Closing) {
 	t.writeRow(tableClosings.newKey(vault.Hash[:]), &closing)
 }
 
-// checkClosingIdentity refuses an identity key that administrators could have added without the tenant.
-func checkClosingIdentity(view *View, identity *Tenant) error {
+// checkClosingSigners requires the recovery key of a tenant with a chain. For another tenant, it refuses an identity
+// key that administrators could have added without it.
+func checkClosingSigners(view *View, r *record.RequestClosing, identity *Tenant) error {
+	hasChain, err := checkApproval(view, identity.Name, protocol.PurposeExport, r.Approval,
+		r.ComputeDigest(view.Genesis.ClusterID), "pass that recovery key in --recovery-key")
+	if hasChain || err != nil {
+		return err
+	}
 	enrollment, err := view.GetEnrollment(identity.Name)
 	if err != nil || enrollment.Active != nil && slices.Contains(enrollment.Active.Identities, *identity) ||
 		protocol.ContainsParty(view.Genesis.Tenants, identity.Key) || len(view.Registry.listIdentities(identity.Name)) == 1 {
@@ -115,7 +121,10 @@ func prepareRequestClosing(view *View, r *record.RequestClosing, command *Comman
 	case latest.State != requiredState:
 		err = cmp.Or(vault.CheckNotClosed(), newRejection(ErrStale, "the vault is %s already", latest.State))
 	case !r.IsReopening:
-		err = checkClosingIdentity(view, identity)
+		err = checkClosingSigners(view, r, identity)
+	case r.Approval != nil:
+		err = newRejection(ErrInvalid, "a request to reopen a vault has a signature by key %x, expected none",
+			r.Approval.Key)
 	}
 	closing := Closing{Request: *r, State: nextState, ChangeTime: command.Time}
 	return func(t *transaction) { t.putClosing(vault, closing) }, err

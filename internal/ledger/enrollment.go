@@ -38,6 +38,12 @@ type Enrollment struct {
 	// ID is that of the latest enrollment. Its sequence is 0 before the first.
 	ID              record.EnrollmentID
 	Active, Pending *SpendingCredential
+	// Chain is set from the record at ChainIndex on, for good. Active.Key is then that of its highest link.
+	Chain      *protocol.CredentialChain
+	ChainIndex uint64
+	// PendingRecoveryKey is set if Pending will start a chain, and IsPendingEndorsed if Active has also signed that.
+	PendingRecoveryKey protocol.SpendingKey
+	IsPendingEndorsed  bool
 }
 
 // Transcode implements wire.Value.
@@ -45,6 +51,12 @@ func (e *Enrollment) Transcode(c *wire.Codec) {
 	e.ID.Transcode(c)
 	wire.Optional(c, &e.Active)
 	wire.Optional(c, &e.Pending)
+	if c.HasSuffix(e.Chain != nil || len(e.PendingRecoveryKey) > 0) {
+		wire.Optional(c, &e.Chain)
+		wire.Uint(c, &e.ChainIndex)
+		e.PendingRecoveryKey.Transcode(c)
+		c.Bool(&e.IsPendingEndorsed)
+	}
 }
 
 // GetEnrollment returns the state of tenant, also if it has never enrolled. It may reflect entries beyond the view.
@@ -62,8 +74,9 @@ func (v *View) ListEnrollments() (enrollments []*Enrollment, err error) {
 
 // IsSuspended reports whether the tenant has an identity key that is missing from the active credential's Identities.
 // Otherwise administrators could enroll one under a tenant name, and then give that name to their victim.
+// A chain is never suspended: the victim's SDK refuses the keys that pin it.
 func (r *Registry) IsSuspended(enrollment *Enrollment) bool {
-	return r.hasUnlistedIdentity(enrollment, nil)
+	return enrollment.Chain == nil && r.hasUnlistedIdentity(enrollment, nil)
 }
 
 // hasUnlistedIdentity is IsSuspended, disregarding the identity with ignoredKey.
@@ -79,6 +92,27 @@ func (s *SpendingCredential) hasIdentity(key []byte) bool {
 
 func (t *transaction) putEnrollment(enrollment *Enrollment) {
 	t.writeRow(tableEnrollments.newKey([]byte(enrollment.ID.Tenant)), enrollment)
+	t.result.ChangesEnrollment = true
+}
+
+// cancelEnrollment discards the pending credential, if there is one.
+func (t *transaction) cancelEnrollment(enrollment *Enrollment) {
+	if enrollment.Pending != nil {
+		enrollment.Pending, enrollment.PendingRecoveryKey, enrollment.IsPendingEndorsed = nil, nil, false
+		t.putEnrollment(enrollment)
+	}
+}
+
+// activateCredential makes credential the active one, and starts a chain if recoveryKey is set.
+func (t *transaction) activateCredential(
+	id record.EnrollmentID, credential *SpendingCredential, recoveryKey protocol.SpendingKey,
+) {
+	activated := &Enrollment{ID: id, Active: credential}
+	if len(recoveryKey) > 0 {
+		root := protocol.ChainRoot{Tenant: id.Tenant, SpendingKey: credential.Key, RecoveryKey: recoveryKey}
+		activated.Chain, activated.ChainIndex = &protocol.CredentialChain{Root: root}, t.index
+	}
+	t.putEnrollment(activated)
 }
 
 // loadEnrollment is GetEnrollment for a transition.
@@ -118,10 +152,12 @@ func (v *View) RequiresEnrollmentDelay(e *record.Enroll) (bool, error) {
 		return false, err
 	}
 	if active := enrollment.Active; active != nil {
-		if e.Predecessor != nil && !v.Registry.hasUnlistedIdentity(enrollment, e.Identity.Key) {
+		isEndorsed := e.Predecessor != nil && !v.Registry.hasUnlistedIdentity(enrollment, e.Identity.Key)
+		// A leaked spending key must not name a recovery key at once.
+		if isEndorsed && len(e.RecoveryKey) == 0 {
 			return false, nil
 		}
-		if active.hasIdentity(e.Identity.Key) {
+		if !isEndorsed && active.hasIdentity(e.Identity.Key) {
 			return true, nil
 		}
 	}
@@ -140,8 +176,9 @@ func verifyEnrollSignatures(view *View, e *record.Enroll, active *SpendingCreden
 	if view.Registry.findIdentity(e.ID.Tenant, e.Credential.Key) != nil {
 		return newRejection(ErrInvalid, "the key of a TLS certificate cannot be a spending key; create a separate one")
 	}
-	digest := e.ID.ComputeEnrollmentDigest(view.Genesis.ClusterID, e.Identity.Key, e.Credential.Key)
-	err := errors.Join(e.Identity.VerifyDigest(digest), e.Credential.VerifyPossession(digest))
+	digest := e.ID.ComputeEnrollmentDigest(view.Genesis.ClusterID, e.Identity.Key, e.Credential.Key, e.RecoveryKey)
+	err := errors.Join(e.Identity.VerifyDigest(digest),
+		cmp.Or(e.Credential.Key.ValidateKey(), e.Credential.VerifyDigest(digest)))
 	if e.Predecessor != nil {
 		if active == nil || !bytes.Equal(active.Key, e.Predecessor.Key) {
 			return newRejection(ErrInvalid, "key %x is not the current spending key of tenant %s", e.Predecessor.Key,
@@ -155,6 +192,20 @@ func verifyEnrollSignatures(view *View, e *record.Enroll, active *SpendingCreden
 	return nil
 }
 
+// checkEnrollmentKind decides whether the protocol version and the tenant's state admit an Enroll like e.
+func checkEnrollmentKind(view *View, e *record.Enroll, enrollment *Enrollment) error {
+	switch {
+	case enrollment.Chain != nil:
+		return newRejection(ErrInvalid, "tenant %s has recovery key %x, which alone replaces its spending key; pass it to "+
+			"`keyforge spending-key enroll --recovery-key`", e.ID.Tenant, enrollment.Chain.Root.RecoveryKey)
+	case len(e.RecoveryKey) > 0 && !view.HasVersion4Rules():
+		return newRejection(ErrInvalid, "a recovery key needs protocol version 4")
+	case len(e.RecoveryKey) > 0:
+		return checkCredentialKeys(view, e.ID.Tenant, e.Credential.Key, e.RecoveryKey)
+	}
+	return nil
+}
+
 func prepareEnroll(view *View, e *record.Enroll) (mutation, error) {
 	enrollment, err := view.loadEnrollment(e.ID.Tenant)
 	if err != nil {
@@ -163,31 +214,37 @@ func prepareEnroll(view *View, e *record.Enroll) (mutation, error) {
 	if e.ID.Sequence != enrollment.ID.Sequence+1 {
 		return nil, newRejection(ErrStale, "sequence is %d, expected %d", e.ID.Sequence, enrollment.ID.Sequence+1)
 	}
-	if err := verifyEnrollSignatures(view, e, enrollment.Active); err != nil {
+	err = cmp.Or(checkEnrollmentKind(view, e, enrollment), verifyEnrollSignatures(view, e, enrollment.Active))
+	if err != nil {
 		return nil, err
 	}
-	if identity := view.Registry.findIdentity(e.ID.Tenant, e.Identity.Key); identity == nil && e.Predecessor != nil {
+	identity := view.Registry.findIdentity(e.ID.Tenant, e.Identity.Key)
+	if identity == nil && e.Predecessor != nil && len(e.RecoveryKey) == 0 {
 		return prepareCertificateApproval(view, e, enrollment)
 	} else if identity == nil || identity.IsRevoked {
 		return nil, newRejection(ErrInvalid, "key %x is not the identity key of tenant %q", e.Identity.Key, e.ID.Tenant)
 	}
-	switch requiresDelay, err := view.RequiresEnrollmentDelay(e); {
+	requiresDelay, err := view.RequiresEnrollmentDelay(e)
+	switch {
 	case err != nil:
 		return nil, err
 	case requiresDelay && !e.IsDelayed:
 		return nil, newRejection(ErrStale, "the enrollment of tenant %s needs a delay; repeat it", e.ID.Tenant)
-	case e.IsDelayed && enrollment.Pending != nil:
+	// From version 4 it supersedes that, so it is valid in a restored ledger that lacks the canceling request.
+	case e.IsDelayed && enrollment.Pending != nil && !view.HasVersion4Rules():
 		return nil, newRejection(ErrDuplicate, "spending key %x is pending; run `keyforge spending-key cancel` first",
 			enrollment.Pending.Key)
 	}
 	credential := &SpendingCredential{Key: e.Credential.Key, Identities: view.Registry.listIdentities(e.ID.Tenant)}
-	updated := &Enrollment{ID: e.ID, Active: credential}
 	if e.IsDelayed {
-		updated.Active, updated.Pending = enrollment.Active, credential
-	} else if enrollment.Active != nil {
+		updated := &Enrollment{ID: e.ID, Active: enrollment.Active, Pending: credential, PendingRecoveryKey: e.RecoveryKey,
+			IsPendingEndorsed: len(e.RecoveryKey) > 0 && e.Predecessor != nil}
+		return func(t *transaction) { t.putEnrollment(updated) }, nil
+	}
+	if enrollment.Active != nil {
 		credential.DelayStart = enrollment.Active.DelayStart
 	}
-	return func(t *transaction) { t.putEnrollment(updated) }, nil
+	return func(t *transaction) { t.activateCredential(e.ID, credential, e.RecoveryKey) }, nil
 }
 
 func (v *View) loadPendingEnrollment(id record.EnrollmentID) (*Enrollment, error) {
@@ -198,26 +255,34 @@ func (v *View) loadPendingEnrollment(id record.EnrollmentID) (*Enrollment, error
 	return enrollment, err
 }
 
-// prepareCancelEnrollment accepts revoked identity keys, or administrators could revoke a tenant and enroll for it.
+// mayCancel reports whether key may cancel the pending enrollment. From protocol version 4, a leaked certificate loses
+// that right with its revocation, and a leaked spending key if the tenant's copy signed the enrollment.
+func (v *View) mayCancel(enrollment *Enrollment, key protocol.SpendingKey) bool {
+	active, identity := enrollment.Active, v.Registry.findIdentity(enrollment.ID.Tenant, key)
+	switch {
+	case active != nil && bytes.Equal(active.Key, key):
+		return !enrollment.IsPendingEndorsed
+	case identity == nil:
+		return false
+	case v.HasVersion4Rules():
+		return !identity.IsRevoked
+	default:
+		return active == nil || !slices.Contains(active.Identities, Tenant{Party: identity.Party, IsRevoked: true})
+	}
+}
+
 func prepareCancelEnrollment(view *View, c *record.CancelEnrollment) (mutation, error) {
 	enrollment, err := view.loadPendingEnrollment(c.ID)
 	if err != nil {
 		return nil, err
 	}
-	identity := view.Registry.findIdentity(c.ID.Tenant, c.Signature.Key)
-	isAuthorized := identity != nil
-	if active := enrollment.Active; active != nil {
-		isAuthorized = bytes.Equal(active.Key, c.Signature.Key) ||
-			isAuthorized && !slices.Contains(active.Identities, Tenant{Party: identity.Party, IsRevoked: true})
-	}
-	if !isAuthorized {
+	if !view.mayCancel(enrollment, c.Signature.Key) {
 		return nil, newRejection(ErrInvalid, "key %x cannot cancel an enrollment of tenant %s", c.Signature.Key, c.ID.Tenant)
 	}
 	if err := c.Signature.VerifyDigest(c.ID.ComputeCancellationDigest(view.Genesis.ClusterID)); err != nil {
 		return nil, newRejection(ErrInvalid, "%v", err)
 	}
-	enrollment.Pending = nil
-	return func(t *transaction) { t.putEnrollment(enrollment) }, nil
+	return func(t *transaction) { t.cancelEnrollment(enrollment) }, nil
 }
 
 func prepareAdvanceEnrollment(view *View, a *record.AdvanceEnrollment) (mutation, error) {
@@ -233,12 +298,14 @@ func prepareAdvanceEnrollment(view *View, a *record.AdvanceEnrollment) (mutation
 	if err := a.VerifyReadings(view.GetAuthority()); err != nil {
 		return nil, newRejection(ErrInvalid, "clock readings: %v", err)
 	}
-	if a.DelayStart != 0 {
-		enrollment.Active, enrollment.Pending = enrollment.Pending, nil
-	} else {
+	if a.DelayStart == 0 {
 		// One honest reading prevents backdating. A median would let two replaced replica keys skip the delay.
 		byTime := func(a, b record.ClockReading) int { return cmp.Compare(a.Time, b.Time) }
 		enrollment.Pending.DelayStart = slices.MaxFunc(a.Readings, byTime).Time
+		return func(t *transaction) { t.putEnrollment(enrollment) }, nil
 	}
-	return func(t *transaction) { t.putEnrollment(enrollment) }, nil
+	if enrollment.IsPendingEndorsed { // Holders whose own delay ends later must not interrupt the tenant's signatures.
+		enrollment.Pending.DelayStart = enrollment.Active.DelayStart
+	}
+	return func(t *transaction) { t.activateCredential(a.ID, enrollment.Pending, enrollment.PendingRecoveryKey) }, nil
 }

@@ -36,6 +36,8 @@ type Result struct {
 	Session *Session
 	// ClosedSession is set by an Issue or Abort.
 	ClosedSession *ClosedSession
+	// ChangesEnrollment is set if the record changed a tenant's Enrollment.
+	ChangesEnrollment bool
 	// Closing is set by a RequestClosing or AdvanceClosing.
 	Closing *Closing
 	// ReleasedIssueIndex is that of the last generation of a vault that the record closed, or 0.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
@@ -104,6 +105,11 @@ func prepareRequestRedraw(view *View, r *record.RequestRedraw, command *Command)
 		return nil, newRejection(ErrInvalid, "the redraw signature of tenant %s is invalid", tenant.Name)
 	case uint64(r.Generation) >= uint64(len(vault.Generations)):
 		return nil, newRejection(ErrUnknownTarget, "the key has no generation %d", r.Generation)
+	}
+	_, err = checkApproval(view, tenant.Name, protocol.PurposeSign, r.Approval, digest,
+		"pass that spending key in --spending-key")
+	if err != nil {
+		return nil, err
 	}
 	latest, err := view.getRedraw(vault)
 	if err != nil {

@@ -36,6 +36,8 @@ type Vault struct {
 	HasOpenSession bool
 	// AbortCount is the number of aborted sessions since the last issued one.
 	AbortCount uint32
+	// Pin is that of the current generation. Once set, it never changes. It may reflect entries beyond the view.
+	Pin protocol.Digest
 	// Closing has its own row, and may reflect entries beyond the view.
 	Closing Closing
 }
@@ -48,7 +50,13 @@ func (v *Vault) Transcode(c *wire.Codec) {
 	wire.Uint(c, &v.LastOpenIndex)
 	c.Bool(&v.HasOpenSession)
 	wire.Uint(c, &v.AbortCount)
+	if c.HasSuffix(v.IsPinned()) {
+		c.Fixed(v.Pin[:])
+	}
 }
+
+// IsPinned reports whether the key's holders verify its tenant's credential chain.
+func (v *Vault) IsPinned() bool { return v.Pin != protocol.Digest{} }
 
 // IsIssued reports whether the vault has a key.
 func (v *Vault) IsIssued() bool { return len(v.Generations) > 0 }
@@ -97,6 +105,8 @@ type Session struct {
 	State    SessionState
 	// CloseIndex is the ledger index of the Issue or Abort, or 0.
 	CloseIndex uint64
+	// Pin is that of the descriptor.
+	Pin protocol.Digest
 }
 
 // Transcode implements wire.Value.
@@ -112,6 +122,9 @@ func (s *Session) Transcode(c *wire.Codec) {
 	s.Previous.Transcode(c)
 	wire.Uint(c, &s.State)
 	wire.Uint(c, &s.CloseIndex)
+	if s.Version >= protocol.Version4 {
+		protocol.TranscodePin(c, &s.Pin)
+	}
 	if c.IsDecoding() {
 		s.ID = protocol.DeriveSessionID(s.VaultHash, s.Generation, s.Attempt)
 	}

@@ -20,31 +20,43 @@ func (v *View) PlanSpendingRequest(
 	return request, err
 }
 
-// checkSpendableVault decides whether the vault of a request may sign or export. No other code does.
-func checkSpendableVault(view *View, r *record.SpendingRequest, command *Command) error {
+// loadSpendableVault decides whether the vault of a request may sign or export. No other code does.
+func loadSpendableVault(view *View, r *record.SpendingRequest, command *Command) (*Vault, error) {
 	vault, err := view.FindVaultByPublicKey(r.Authorization.PublicKey)
 	if errors.Is(err, ErrNotFound) || err == nil && !view.isTenantOf(vault, r.Tenant, command) {
-		return newRejection(ErrUnknownTarget, "tenant %s has no key %x", r.Tenant, r.Authorization.PublicKey)
+		return nil, newRejection(ErrUnknownTarget, "tenant %s has no key %x", r.Tenant, r.Authorization.PublicKey)
 	}
 	// An export stays possible, as the last resort for a deposit into a closed vault.
 	if err == nil && r.Authorization.Purpose == protocol.PurposeSign {
-		return vault.CheckNotClosed()
+		err = vault.CheckNotClosed()
 	}
-	return err
+	return vault, err
 }
 
-func checkSpendingCredential(view *View, r *record.SpendingRequest) error {
-	enrollment, err := view.loadEnrollment(r.Tenant)
-	if err != nil {
+// checkSigner returns a rejection unless authorization names the key that may sign it now.
+func (e *Enrollment) checkSigner(authorization *protocol.Authorization) error {
+	switch key := authorization.Signature.Key; {
+	case e.Chain != nil:
+		if err := e.Chain.CheckSigner(authorization); err != nil {
+			return newRejection(ErrInvalid, "%v", err)
+		}
+		return nil
+	case e.Active != nil && bytes.Equal(e.Active.Key, key):
+		return nil
+	case e.Pending != nil && bytes.Equal(e.Pending.Key, key):
+		return newRejection(ErrInvalid, "spending key %x is pending until its enrollment delay ends", key)
+	default:
+		return newRejection(ErrInvalid, "key %x is not the current spending key of tenant %q; see `keyforge spending-key "+
+			"status`", key, e.ID.Tenant)
+	}
+}
+
+func checkSpendingCredential(view *View, r *record.SpendingRequest, enrollment *Enrollment) error {
+	if err := enrollment.checkSigner(&r.Authorization); err != nil {
 		return err
 	}
 	signed, active := &r.Authorization.Signature, enrollment.Active
-	switch isActive := active != nil && bytes.Equal(active.Key, signed.Key); {
-	case !isActive && enrollment.Pending != nil && bytes.Equal(enrollment.Pending.Key, signed.Key):
-		return newRejection(ErrInvalid, "spending key %x is pending until its enrollment delay ends", signed.Key)
-	case !isActive:
-		return newRejection(ErrInvalid, "key %x is not the current spending key of tenant %q; see `keyforge spending-key "+
-			"status`", signed.Key, r.Tenant)
+	switch {
 	case len(view.Registry.listActiveTenantKeys(r.Tenant)) == 0:
 		return newRejection(ErrInvalid, "tenant %s is revoked", r.Tenant)
 	case view.Registry.IsSuspended(enrollment):
@@ -67,19 +79,28 @@ func prepareSpendingRequest(view *View, r *record.SpendingRequest, command *Comm
 	if err := authorization.CheckExpiry(now); err != nil {
 		return nil, newRejection(ErrStale, "%v", err)
 	}
-	if limit := record.NewTimestamp(now.Add(protocol.MaxAuthorizationLifetime)); authorization.Expiry > uint64(limit) {
-		return nil, newRejection(ErrInvalid, "the authorization expires after %s, more than %v from now", limit,
-			protocol.MaxAuthorizationLifetime)
-	}
-	if err := checkSpendingCredential(view, r); err != nil {
+	enrollment, err := view.loadEnrollment(r.Tenant)
+	if err != nil {
 		return nil, err
 	}
-	if err := checkSpendableVault(view, r, command); err != nil {
+	if err := authorization.CheckLifetime(now, enrollment.Chain != nil); err != nil {
+		return nil, newRejection(ErrInvalid, "%v", err)
+	}
+	if err := checkSpendingCredential(view, r, enrollment); err != nil {
+		return nil, err
+	}
+	vault, err := loadSpendableVault(view, r, command)
+	if err != nil {
+		return nil, err
+	}
+	opening, err := selectOpening(view, r, enrollment.Chain, vault, command)
+	if err != nil {
 		return nil, err
 	}
 	var usedIndex indexRow
 	requestKey := append(tableRequestIDs.newKey(authorization.RequestID[:]), r.Tenant...)
-	switch isUsed, err := view.findRow(requestKey, &usedIndex); {
+	isUsed, err := view.findRow(requestKey, &usedIndex)
+	switch {
 	case err != nil:
 		return nil, err
 	case isUsed:
@@ -87,7 +108,12 @@ func prepareSpendingRequest(view *View, r *record.SpendingRequest, command *Comm
 			authorization.RequestID, usedIndex)
 	}
 	return func(t *transaction) {
+		r.Opening = opening
 		t.insertIndexRow(requestKey, t.index)
+		// A certificate alone replaces only a spending key that is not in use.
+		if view.HasVersion4Rules() && !enrollment.IsPendingEndorsed {
+			t.cancelEnrollment(enrollment)
+		}
 		if authorization.Purpose == protocol.PurposeExport {
 			t.insertIndexRow(tableExportRequests.newKey(authorization.PublicKey), t.index)
 		}
@@ -105,7 +131,11 @@ func (v *View) FindExportRequest(publicKey []byte) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	err = checkSpendingCredential(v, request)
+	enrollment, err := v.GetEnrollment(request.Tenant)
+	if err != nil {
+		return 0, err
+	}
+	err = checkSpendingCredential(v, request, enrollment)
 	if _, isRejection := errors.AsType[*Rejection](err); isRejection {
 		return 0, ErrNotFound
 	}

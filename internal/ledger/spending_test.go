@@ -167,7 +167,7 @@ func TestEnrollmentNeedsEverySignature(t *testing.T) {
 	smallOrder := f.newEnroll("identity", "credential", "")
 	smallOrder.Credential = protocol.SpendingSignature{Key: []byte{1, 31: 0}, Value: []byte{1, 63: 0}}
 	smallOrder.Identity = protocoltest.Require(protocol.NewSpendingSignature(deriveSigner("identity"),
-		smallOrder.ID.ComputeEnrollmentDigest(f.Genesis.ClusterID, smallOrder.Identity.Key, smallOrder.Credential.Key)))
+		smallOrder.ID.ComputeEnrollmentDigest(f.Genesis.ClusterID, smallOrder.Identity.Key, smallOrder.Credential.Key, nil)))
 	f.requireRejected(smallOrder, "public key 01")
 	first := f.newEnroll("identity", "credential", "")
 	f.CommitBody(first)

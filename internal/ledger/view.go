@@ -12,6 +12,8 @@ import (
 type Counters struct {
 	// Keys counts issued vaults, and Reshares their later generations.
 	Keys, Reshares uint64
+	// PinnedKeys counts the issued vaults with a pin.
+	PinnedKeys uint64
 	// Sessions of both kinds, by state.
 	OpenSessions, UnanimousSessions, DisputedSessions, AbortedSessions uint64
 	// StoredBytes is the size of the keys and values of the log, its indices and the recovery data,
@@ -42,6 +44,9 @@ func (h *head) Transcode(c *wire.Codec) {
 	for _, field := range [...]*uint64{&h.Size, &h.HolderChangeIndex, &n.Keys, &n.Reshares,
 		&n.OpenSessions, &n.UnanimousSessions, &n.DisputedSessions, &n.AbortedSessions, &n.StoredBytes} {
 		wire.Uint(c, field)
+	}
+	if h.highestVersion >= protocol.Version4 {
+		wire.Uint(c, &n.PinnedKeys)
 	}
 }
 

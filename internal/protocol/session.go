@@ -61,6 +61,8 @@ type Descriptor struct {
 	Members []Member
 	// Previous is set exactly when Generation is above 0.
 	Previous *PreviousGeneration
+	// Pin is the result of ComputePin. It is zero before Version4, and if the tenant has no credential chain.
+	Pin Digest
 }
 
 // Transcode implements wire.Value.
@@ -75,6 +77,9 @@ func (d *Descriptor) Transcode(c *wire.Codec) {
 	wire.Uint(c, &d.Threshold)
 	wire.List(c, &d.Members, MaxCommitteeSize)
 	wire.Optional(c, &d.Previous)
+	if d.Version >= Version4 {
+		TranscodePin(c, &d.Pin)
+	}
 }
 
 // ComputeContext returns the session context, which every signature, proof and pad of the session binds.

@@ -23,6 +23,8 @@ const (
 	MaxTweakCount = 16
 	// MaxAuthorizationLifetime limits the time from an authorization's record to its expiry.
 	MaxAuthorizationLifetime = 10 * time.Minute
+	// MaxExportLifetime replaces that for an export that a recovery key authorizes, possibly on an offline machine.
+	MaxExportLifetime = time.Hour
 	// DefaultEnrollmentDelay is the default of the enrollment_delay setting of replicas and operators.
 	DefaultEnrollmentDelay = 7 * 24 * time.Hour
 
@@ -49,6 +51,17 @@ func NewSpendingKey(public crypto.PublicKey) (SpendingKey, error) {
 
 // Transcode implements wire.Value.
 func (k *SpendingKey) Transcode(c *wire.Codec) { c.Bytes((*[]byte)(k), p256KeySize) }
+
+// ValidateKey refuses a key for which nobody can sign, and the Ed25519 keys for which anyone can.
+func (k SpendingKey) ValidateKey() error {
+	if len(k) == ed25519.PublicKeySize {
+		return signature.ValidatePublicKey(signature.PublicKey(k))
+	}
+	if _, err := ecdsa.ParseUncompressedPublicKey(elliptic.P256(), k); err != nil {
+		return fmt.Errorf("key %x is neither an Ed25519 key nor an uncompressed P-256 point", k)
+	}
+	return nil
+}
 
 // SpendingSignature is an Ed25519 signature whose message is a digest, or an ASN.1 ECDSA signature whose hash it is.
 type SpendingSignature struct {
@@ -89,16 +102,6 @@ func (s *SpendingSignature) VerifyDigest(digest Digest) error {
 		return fmt.Errorf("the signature of key %x is invalid", s.Key)
 	}
 	return nil
-}
-
-// VerifyPossession is VerifyDigest for a new key. It also refuses the Ed25519 keys for which anyone can sign.
-func (s *SpendingSignature) VerifyPossession(digest Digest) error {
-	if len(s.Key) == ed25519.PublicKeySize {
-		if err := signature.ValidatePublicKey(signature.PublicKey(s.Key)); err != nil {
-			return err
-		}
-	}
-	return s.VerifyDigest(digest)
 }
 
 // Purpose says what an Authorization allows.
@@ -171,6 +174,19 @@ func (a *Authorization) CheckExpiry(now time.Time) error {
 	if uint64(max(now.UnixMilli(), 0)) > a.Expiry {
 		return errors.New("the authorization expired at " + time.UnixMilli(int64(a.Expiry)).UTC().Format(time.RFC3339) +
 			"; check the clock of the host that signed it")
+	}
+	return nil
+}
+
+// CheckLifetime returns an error if the authorization stays in force for too long after now.
+func (a *Authorization) CheckLifetime(now time.Time, hasChain bool) error {
+	limit := MaxAuthorizationLifetime
+	if hasChain && a.Purpose == PurposeExport {
+		limit = MaxExportLifetime
+	}
+	if latest := now.Add(limit); a.Expiry > uint64(max(latest.UnixMilli(), 0)) {
+		return fmt.Errorf("the authorization expires after %s, more than %v from now; check the clock of the host that "+
+			"signed it", latest.UTC().Format(time.RFC3339), limit)
 	}
 	return nil
 }

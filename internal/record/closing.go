@@ -38,9 +38,12 @@ type RequestClosing struct {
 	TenantKey signature.PublicKey
 	// Signature is TenantKey's, of ComputeDigest.
 	Signature signature.Signature
+	// Approval is the recovery key's signature of the same digest. Only a tenant with a credential chain needs it, and
+	// only to close.
+	Approval *protocol.SpendingSignature
 }
 
-// Transcode implements wire.Value.
+// Transcode implements wire.Value. It omits Approval.
 func (r *RequestClosing) Transcode(c *wire.Codec) {
 	r.ClosingID.Transcode(c)
 	c.Bool(&r.IsReopening)

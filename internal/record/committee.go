@@ -21,9 +21,11 @@ type RequestRedraw struct {
 	TenantKey signature.PublicKey
 	// Signature is TenantKey's, of ComputeDigest.
 	Signature signature.Signature
+	// Approval is the spending key's signature of the same digest, if the tenant has a credential chain.
+	Approval *protocol.SpendingSignature
 }
 
-// Transcode implements wire.Value.
+// Transcode implements wire.Value. It omits Approval.
 func (r *RequestRedraw) Transcode(c *wire.Codec) {
 	c.Bytes(&r.PublicKey, maxPublicKeySize)
 	wire.Uint(c, &r.Generation)

@@ -26,6 +26,11 @@ var bodyKinds = wire.NewUnion(map[uint8]Body{
 	42: (*AdvanceEnrollment)(nil),
 	43: (*SpendingRequest)(nil),
 	44: (*ConvictSigner)(nil),
+	45: (*chainEnroll)(nil),
+	46: (*ExtendChain)(nil),
+	47: (*openedRequest)(nil),
+	48: (*pinnedOpen)(nil),
+	49: (*approvedRedraw)(nil),
 	22: (*RequestRedraw)(nil),
 	23: (*SetObservedAvailability)(nil),
 	26: (*provedAdmit)(nil),
@@ -36,6 +41,7 @@ var bodyKinds = wire.NewUnion(map[uint8]Body{
 
 	50: (*RequestClosing)(nil),
 	51: (*AdvanceClosing)(nil),
+	52: (*approvedClosing)(nil),
 })
 
 // actionKinds assigns each action kind its number, which never changes.

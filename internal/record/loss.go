@@ -31,6 +31,7 @@ var prototypesByLossRule = map[LossRule][]any{
 		(*Convict)(nil),
 		(*ConvictSigner)(nil),
 		(*Enroll)(nil),
+		(*ExtendChain)(nil),
 		(*CancelEnrollment)(nil),
 		(*AdvanceEnrollment)(nil),
 

@@ -8,7 +8,7 @@ import (
 func TestEveryRecordKindHasALossRule(t *testing.T) {
 	for kind := range math.MaxUint8 + 1 {
 		switch body, found := bodyKinds.NewValue(uint8(kind)); body.(type) {
-		case *SignedAction, *verifiedIssue, *provedAdmit: // The last two decode as Issue and Admit.
+		case *SignedAction, variant: // A variant decodes as its base.
 		default:
 			if found && GetLossRule(body) == 0 {
 				t.Errorf("record kind %d (%T) has no loss rule; add it to prototypesByLossRule", kind, body)

@@ -48,19 +48,13 @@ type Record struct {
 func (r *Record) Transcode(c *wire.Codec) {
 	c.Version(FormatVersion)
 	wire.Uint(c, &r.Time)
-	body := r.Body
-	if issue, isIssue := body.(*Issue); isIssue && len(issue.Verifications) > 0 {
-		body = (*verifiedIssue)(issue)
-	} else if admit, isAdmit := body.(*Admit); isAdmit && admit.TicketProof != nil {
-		body = (*provedAdmit)(admit)
-	}
-	if bodyKinds.Transcode(c, &body); !c.IsDecoding() {
+	body := selectVariant(r.Body)
+	bodyKinds.Transcode(c, &body)
+	if !c.IsDecoding() {
 		return
 	}
-	if verified, isVerified := body.(*verifiedIssue); isVerified {
-		body = (*Issue)(verified)
-	} else if proved, isProved := body.(*provedAdmit); isProved {
-		body = (*Admit)(proved)
+	if extended, isVariant := body.(variant); isVariant {
+		body = extended.getBase()
 	}
 	r.Body = body
 }

@@ -19,9 +19,11 @@ type Open struct {
 	Curve   group.ID
 	// DrawProof is set by ProveDraw.
 	DrawProof signature.VRFProof
+	// Pin is that of the session's descriptor. The ledger sets it when it applies the record.
+	Pin protocol.Digest
 }
 
-// Transcode implements wire.Value.
+// Transcode implements wire.Value. It omits Pin.
 func (o *Open) Transcode(c *wire.Codec) {
 	c.Fixed(o.VaultHash[:])
 	wire.Uint(c, &o.Generation)

@@ -24,10 +24,14 @@ func (e *EnrollmentID) Transcode(c *wire.Codec) {
 	wire.Uint(c, &e.Sequence)
 }
 
-// ComputeEnrollmentDigest returns what every signature of an Enroll signs.
+// ComputeEnrollmentDigest returns what every signature of an Enroll signs. recoveryKey may be empty.
 func (e *EnrollmentID) ComputeEnrollmentDigest(
-	clusterID protocol.ClusterID, identityKey, spendingKey protocol.SpendingKey,
+	clusterID protocol.ClusterID, identityKey, spendingKey, recoveryKey protocol.SpendingKey,
 ) protocol.Digest {
+	if len(recoveryKey) > 0 {
+		return protocol.ComputeDigest("chain-enrollment", clusterID[:], wire.Encode(e), identityKey, spendingKey,
+			recoveryKey)
+	}
 	return protocol.ComputeDigest("enrollment", clusterID[:], wire.Encode(e), identityKey, spendingKey)
 }
 
@@ -52,9 +56,11 @@ type Enroll struct {
 	Identity, Credential protocol.SpendingSignature
 	// Predecessor, if set, is by the current credential.
 	Predecessor *protocol.SpendingSignature
+	// RecoveryKey, if set, starts the tenant's credential chain.
+	RecoveryKey protocol.SpendingKey
 }
 
-// Transcode implements wire.Value.
+// Transcode implements wire.Value. It omits RecoveryKey.
 func (e *Enroll) Transcode(c *wire.Codec) {
 	e.ID.Transcode(c)
 	c.Bool(&e.IsDelayed)
@@ -63,10 +69,18 @@ func (e *Enroll) Transcode(c *wire.Codec) {
 	wire.Optional(c, &e.Predecessor)
 }
 
+// ExtendChain replaces the spending key of a tenant with a credential chain. It verifies without a ledger.
+type ExtendChain struct {
+	Chain protocol.CredentialChain
+}
+
+// Transcode implements wire.Value.
+func (e *ExtendChain) Transcode(c *wire.Codec) { e.Chain.Transcode(c) }
+
 // CancelEnrollment discards a pending credential.
 type CancelEnrollment struct {
 	ID EnrollmentID
-	// Signature is by the current credential, or by an identity key that was not yet revoked when that was enrolled.
+	// Signature is by the current credential, or by an identity key.
 	Signature protocol.SpendingSignature
 }
 
@@ -126,9 +140,11 @@ type SpendingRequest struct {
 	// own clock that its enrollment_delay has passed since.
 	DelayStart    Timestamp
 	Authorization protocol.Authorization
+	// Opening is set if the tenant has a credential chain. The ledger sets it when it applies the record.
+	Opening *protocol.PinOpening
 }
 
-// Transcode implements wire.Value.
+// Transcode implements wire.Value. It omits Opening.
 func (r *SpendingRequest) Transcode(c *wire.Codec) {
 	c.String(&r.Tenant, protocol.MaxNameSize)
 	wire.Uint(c, &r.DelayStart)

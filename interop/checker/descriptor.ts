@@ -23,6 +23,8 @@ export interface Descriptor {
   dealers: Member[];
   /** Present only in a reshare. */
   previousCommitments?: Point[];
+  /** Present only if the key pins a credential chain. */
+  pin?: Uint8Array;
 }
 
 function readMembers(reader: ByteReader): Member[] {
@@ -71,6 +73,10 @@ export function decodeDescriptor(encoded: Uint8Array): Descriptor {
     descriptor.previousCommitments = decodePoints(curve, commitments);
     descriptor.dealers = readMembers(reader);
     refuseUnless(descriptor.dealers.length === memberCount, `previous has ${descriptor.dealers.length} members, expected ${memberCount}`);
+  }
+  if (version >= 4 && reader.readUint(1) === 1) {
+    descriptor.pin = reader.readFixed(32);
+    refuseUnless(descriptor.pin.some((byte) => byte !== 0), 'descriptor has a pin of zeros');
   }
   reader.requireEnd();
   return descriptor;

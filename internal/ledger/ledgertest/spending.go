@@ -15,7 +15,7 @@ func NewEnroll(view *ledger.View, tenant string, identity, credential, predecess
 	enroll.ID.Sequence++
 	digest := enroll.ID.ComputeEnrollmentDigest(view.Genesis.ClusterID,
 		protocoltest.Require(protocol.NewSpendingKey(identity.Public())),
-		protocoltest.Require(protocol.NewSpendingKey(credential.Public())))
+		protocoltest.Require(protocol.NewSpendingKey(credential.Public())), enroll.RecoveryKey)
 	enroll.Identity = protocoltest.Require(protocol.NewSpendingSignature(identity, digest))
 	enroll.Credential = protocoltest.Require(protocol.NewSpendingSignature(credential, digest))
 	if predecessor != nil {

@@ -39,7 +39,7 @@ func StartEnrollmentMonitor(c *machine.Context) {
 		}
 	})
 	machine.HandleEvent(c, func(event machine.Committed) {
-		if slices.ContainsFunc(event.Results, changesEnrollment) {
+		if slices.ContainsFunc(event.Results, func(result ledger.Result) bool { return result.ChangesEnrollment }) {
 			m.loadEnrollments()
 		}
 	})
@@ -67,14 +67,6 @@ func StartEnrollmentMonitor(c *machine.Context) {
 				"a new spending key is pending for %s", protocol.FormatNames(tenants))
 		}
 	})
-}
-
-func changesEnrollment(result ledger.Result) bool {
-	switch result.Command.Body.(type) {
-	case *record.Enroll, *record.CancelEnrollment, *record.AdvanceEnrollment:
-		return true
-	}
-	return false
 }
 
 func (m *enrollmentMonitor) loadEnrollments() {
