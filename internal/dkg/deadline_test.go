@@ -39,12 +39,6 @@ func (h *harness) requireSlowVictimDisqualifies(victim, silent protocol.IndexSet
 		if substituteDealings(s, e); isSentBy(s, e, victim) {
 			e.Delay = dkg.MinComplaintWindow - 10*linkDelay
 		}
-		if relayed, isRelayed := e.Message.(*message.RelayedUpdate); isRelayed &&
-			victim.Contains(protocol.FindIndex(s.Members, e.To)) {
-			censored := *relayed
-			censored.Update.Dealings = relayed.Update.Dealings[1:]
-			e.Message = &censored
-		}
 		if _, isDealing := e.Message.(*message.DealResponse); isDealing && h.arbiter.IsBusy {
 			e.Delay = linkDelay
 		}
@@ -101,26 +95,10 @@ func TestCoordinatorsCannotMakeAMemberUnresponsive(t *testing.T) {
 	h.requireSlowVictimDisqualifies(0b1000000, 0)
 }
 
-func TestCoordinatorThatRelaysNoInvalidShareShortensNoWindow(t *testing.T) {
+func TestLoadShortensNoWindow(t *testing.T) {
 	h := newHarness(t, protocoltest.NewCluster(7, 7, 5))
 	h.arbiter.IsBusy = true
 	h.requireSlowVictimDisqualifies(0b0100000, 0b1000000)
-}
-
-func TestBusyRunnerSendsBodiesOnlyToMembersThatHaveNotAcknowledged(t *testing.T) {
-	cluster := protocoltest.NewCluster(7, 7, 5)
-	h, s := newHarness(t, cluster), cluster.NewSession(group.Ed25519)
-	h.arbiter.IsBusy = true
-	var recipients protocol.IndexSet
-	h.filter = func(e *envelope) {
-		if update, isUpdate := e.Message.(*message.DisputeUpdate); isUpdate && len(update.Dealings) > 0 {
-			recipients.Add(protocol.FindIndex(s.Members, e.To))
-		}
-		dropFrom(s, e, 0b1000000)
-	}
-	if h.requireKey(s, 0b0111111); recipients != 0b1000000 {
-		t.Fatalf("the runner sent bodies to members %v, expected only 7", recipients.ListIndices())
-	}
 }
 
 func TestLateDealingsAreAwaitedWhileFewerThanThresholdQualify(t *testing.T) {

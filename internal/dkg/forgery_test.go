@@ -103,8 +103,6 @@ func TestCoordinatorChecksTheSenderOfEachMessage(t *testing.T) {
 	}
 	requireSentCount[*message.JointProposal](h, sent, len(s.Members))
 	for index, from := range []signature.PublicKey{memberKey, h.leader} {
-		subject.HandleMessage(from, &message.RelayRequest{SessionID: s.SessionID, Members: 0b0001})
-		requireSentCount[*message.RelayedUpdate](h, sent, index)
 		if subject.HandleMessage(from, &message.Release{SessionID: s.SessionID}); subject.GetSessionCount() != 1-index {
 			t.Fatalf("the session count is %d after release %d", subject.GetSessionCount(), index)
 		}

@@ -7,7 +7,7 @@ import (
 )
 
 // DelayReport (from a coordinator) tells the leader that answers are missing after a grace period. The unanimous
-// attempt continues.
+// attempt continues until the leader starts a dispute.
 type DelayReport struct {
 	SessionID protocol.SessionID
 	// Dealings omits those of an earlier report.
@@ -30,15 +30,15 @@ func (m *DelayReport) Transcode(c *wire.Codec) {
 type DisputeAssignment struct {
 	Signed   *protocol.SignedDescriptor
 	Dealings []protocol.Dealing
-	// Coordinator, unless zero, holds Dealings and should relay them to the members.
-	Coordinator signature.PublicKey
+	// reserved is sent as zeros, and ignored.
+	reserved [32]byte
 }
 
 // Transcode implements wire.Value.
 func (m *DisputeAssignment) Transcode(c *wire.Codec) {
 	transcodeSigned(c, &m.Signed)
 	wire.ListFunc(c, &m.Dealings, protocol.MaxCommitteeSize, transcodeHintedDealing)
-	c.Fixed(m.Coordinator[:])
+	c.Fixed(m.reserved[:])
 }
 
 // DisputeProgress is a runner's heartbeat to the leader.
@@ -69,32 +69,6 @@ func (m *DisputeResult) Transcode(c *wire.Codec) {
 	m.Record.Transcode(c)
 	wire.Optional(c, &m.Recovery)
 	wire.List(c, &m.Verifications, protocol.VerificationQuorum)
-}
-
-// RelayRequest (from a runner) asks a coordinator to send Members the dealings of Dealers, in a RelayedUpdate.
-type RelayRequest struct {
-	SessionID        protocol.SessionID
-	Dealers, Members protocol.IndexSet
-}
-
-// Transcode implements wire.Value.
-func (m *RelayRequest) Transcode(c *wire.Codec) {
-	c.Fixed(m.SessionID[:])
-	wire.Uint(c, &m.Dealers)
-	wire.Uint(c, &m.Members)
-}
-
-// RelayedUpdate (from a coordinator) asks a member to acknowledge dealings to a runner. Requests in Update are ignored.
-type RelayedUpdate struct {
-	// Runner is an index in the genesis.
-	Runner uint8
-	Update DisputeUpdate
-}
-
-// Transcode implements wire.Value.
-func (m *RelayedUpdate) Transcode(c *wire.Codec) {
-	transcodeReplicaIndex(c, &m.Runner)
-	m.Update.Transcode(c)
 }
 
 func transcodeReplicaIndex(c *wire.Codec, index *uint8) {

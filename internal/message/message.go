@@ -28,7 +28,7 @@ type Handler interface {
 // ErrUnknownType is returned for a message type that this build does not know, such as one of a later version.
 var ErrUnknownType = errors.New("unknown message type")
 
-// prototypes assigns each message its type byte, which never changes. Bytes 5, 80 and 81 are reserved.
+// prototypes assigns each message its type byte, which never changes. Bytes 5, 29, 30, 80 and 81 are reserved.
 var prototypes = map[byte]Message{
 	1:  (*Assignment)(nil),
 	2:  (*Release)(nil),
@@ -57,8 +57,6 @@ var prototypes = map[byte]Message{
 	26: (*DisputeAssignment)(nil),
 	27: (*DisputeProgress)(nil),
 	28: (*DisputeResult)(nil),
-	29: (*RelayRequest)(nil),
-	30: (*RelayedUpdate)(nil),
 	31: (*DealingRejection)(nil),
 	48: (*AnswerNotice)(nil),
 	49: (*EarlyDealRequest)(nil),

@@ -64,8 +64,8 @@ type coordinatedSession struct {
 	timer      dkg.DeadlineTimer
 	// quorumTime is that of the current phase's t-th answer. usedGrace is how long the last dealing followed the t-th.
 	quorumTime, usedGrace time.Duration
-	// isDelayReported refers to the current phase, and hasRelayed to the session.
-	isDelayReported, hasRelayed bool
+	// isDelayReported refers to the current phase.
+	isDelayReported bool
 	// unresponsive lists those of the current phase that get no grace period, and reported the dealers whose dealings
 	// the leader was sent.
 	unresponsive, reported protocol.IndexSet
@@ -108,8 +108,6 @@ func (c *Coordinator) HandleMessage(from signature.PublicKey, received message.M
 			}
 			c.removeSession(s)
 		}
-	case *message.RelayRequest:
-		c.relayDealings(from, received)
 	case *message.DealResponse:
 		c.handleDealing(from, received)
 	case *message.Endorsement:

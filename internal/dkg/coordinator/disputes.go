@@ -6,14 +6,13 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
 // maxIdleSessionCount is the most sessions with which a coordinator expects a delay to cause a dispute. Above it,
 // reports omit the dealings, which would saturate the leader, and a runner requests them from the dealers.
 const maxIdleSessionCount = 20
 
-// reportDelay lets the leader start a dispute beside the current phase, which continues.
+// reportDelay lets the leader start a dispute. The current phase continues until it does.
 func (c *Coordinator) reportDelay(s *coordinatedSession) {
 	now := c.config.Loop.Now()
 	var waits []time.Duration
@@ -48,18 +47,4 @@ func (s *coordinatedSession) takeUnreported() []protocol.Dealing {
 		s.reported.Add(dealings[index].Header.Dealer)
 	}
 	return dealings
-}
-
-// relayDealings serves a session's first request.
-func (c *Coordinator) relayDealings(from signature.PublicKey, request *message.RelayRequest) {
-	s, runner := c.sessions[request.SessionID], protocol.FindParty(c.config.Genesis.Referees, from)
-	if s == nil || runner < 0 || s.hasRelayed {
-		return
-	}
-	s.hasRelayed = true
-	update := &message.RelayedUpdate{Runner: uint8(runner), Update: message.DisputeUpdate{Signed: s.Signed,
-		Held: request.Dealers, Dealings: s.listDealings(request.Dealers)}}
-	for member := range (request.Members & s.GetAllIndices()).All() {
-		c.config.Sender.Send(s.GetMember(member).SigningKey, update)
-	}
 }

@@ -37,7 +37,7 @@ func (t latenessTracker) recordOverdue(
 	if 2*l.lastDelay > dkg.MaxMemberWait { // A session needs two answers.
 		return 0
 	}
-	return max(2*l.lastDelay, dkg.MinMemberWait)
+	return max(2*l.lastDelay, dkg.MaxMemberWait/2)
 }
 
 func (t latenessTracker) recordAnswer(operator signature.PublicKey, id protocol.SessionID, now time.Duration) {

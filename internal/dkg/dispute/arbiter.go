@@ -119,7 +119,8 @@ type Arbiter struct {
 	isClosed                                 bool
 }
 
-// SessionPhase is the progress of an open session. It only increases. The unanimous attempt continues in all phases.
+// SessionPhase is the progress of an open session. It only increases. The unanimous attempt continues until a dispute
+// starts.
 type SessionPhase uint8
 
 // Phases of an open session.
@@ -159,6 +160,9 @@ type arbitratedSession struct {
 	resultCounts [protocol.RefereeCount]int
 	// hasCertificate is set once a certificate has gone to the verifier.
 	hasCertificate bool
+	// hasRunner is set once a runner of any term may have served dealings. A certificate then closes nothing, because it
+	// could overtake a complaint about them.
+	hasRunner bool
 	// holdCount counts evidence for this session that is not yet judged and applied. It delays the closing.
 	holdCount int
 	// closing proposes a finished record. It is set while that waits for holdCount, or for an earlier proposal.

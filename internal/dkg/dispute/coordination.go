@@ -99,10 +99,10 @@ func (a *Arbiter) recordCoordinatorMessage(
 	return s, source
 }
 
-// handleCertificate has a session's first certificate verified. A dispute that has started continues meanwhile.
+// handleCertificate has a session's first certificate verified.
 func (a *Arbiter) handleCertificate(from signature.PublicKey, submission *message.CertificateSubmission) {
 	s, source := a.recordCoordinatorMessage(submission.SessionID, from)
-	if source == nil || s.hasCertificate {
+	if source == nil || s.hasCertificate || s.hasRunner {
 		return
 	}
 	a.config.Admission.ReportCertificate(s.SessionID)
@@ -111,6 +111,9 @@ func (a *Arbiter) handleCertificate(from signature.PublicKey, submission *messag
 	}
 	draft := &protocol.KeyDraft{Certificate: &submission.Certificate}
 	a.config.Verifier.VerifyKey(s.Session, draft, nil, func(key *protocol.VerifiedKey, err error) {
+		if s.hasRunner {
+			return
+		}
 		if err == nil {
 			a.issueKey(s, key)
 			return

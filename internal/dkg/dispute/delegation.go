@@ -42,11 +42,8 @@ func (a *Arbiter) chooseRunner(s *arbitratedSession) *worker {
 // assignRunner starts the session's dispute on runner, or asks it for its result again.
 func (a *Arbiter) assignRunner(s *arbitratedSession, runner *worker) {
 	request := &message.DisputeAssignment{Signed: s.Signed, Dealings: s.dealings}
-	// A relay spares the runner's link, but costs a network delay, and a second window for a member that it misses.
-	if len(s.runners) == 0 && len(s.coordinators) == 1 && !s.coordinators[0].isReleased &&
-		s.Version >= protocol.Version3 && !a.config.Admission.IsIdle() {
-		request.Coordinator = s.coordinators[0].Key
-	}
+	s.hasRunner = true
+	a.releaseCoordinators(s, true)
 	current := s.runners.findAssignment(runner.Key)
 	if current == nil {
 		current = a.runners.newAssignment(runner, a.config.Loop.Now())
@@ -80,6 +77,9 @@ func (a *Arbiter) handleProgress(from signature.PublicKey, progress *message.Dis
 		a.progressDelay.AddSample(max(now-source.lastTime, progressInterval))
 		source.lastTime, source.roundTrip = now, min(now-source.startTime, cmp.Or(source.roundTrip, maxStallTimeout))
 		a.watchRunner(s, source)
+	} else if s.IsResumed && !s.hasRunner {
+		s.hasRunner = true
+		a.requireDispute(s)
 	}
 }
 

@@ -32,10 +32,7 @@ type dispute struct {
 	// held lists the dealers with a valid dealing, and served those of them that members were sent.
 	held, served protocol.IndexSet
 	// dealtInTime lists the members whose dealings were among the first served. It is empty in a reshare.
-	dealtInTime protocol.IndexSet
-	// coordinator, unless zero, is asked to relay the first dealings. relay is that request.
-	coordinator                    signature.PublicKey
-	relay                          message.RelayRequest
+	dealtInTime                    protocol.IndexSet
 	headerDigests                  protocol.HeaderDigests
 	acknowledged                   protocol.IndexSet // The members that sent any acknowledgement.
 	ejectedDealers, ejectedMembers protocol.IndexSet
@@ -227,6 +224,12 @@ func (d *dispute) listDealings(dealers protocol.IndexSet) []protocol.Dealing {
 func (d *dispute) findMissing() (dealers, members protocol.IndexSet) {
 	all := d.session.GetAllIndices()
 	return all &^ (d.held | d.ejectedDealers), all &^ (d.acknowledged | d.ejectedMembers)
+}
+
+func (d *dispute) newProgress() *message.DisputeProgress {
+	progress := &message.DisputeProgress{SessionID: d.session.SessionID}
+	progress.MissingDealers, progress.MissingMembers = d.findMissing()
+	return progress
 }
 
 func (d *dispute) countAccusations() (count uint64) {

@@ -10,8 +10,9 @@ const (
 	maxComplaintWindow = 10 * time.Second
 	minAbortTimeout    = 4 * time.Second
 	maxAbortTimeout    = time.Minute
-	// minRetransmitInterval doubles with each retransmission.
+	// The interval between retransmissions doubles within these limits.
 	minRetransmitInterval = 600 * time.Millisecond
+	maxRetransmitInterval = 5 * time.Second
 )
 
 // round is the progress of a dispute. It only increases, and each round continues the work of the earlier ones.
@@ -31,8 +32,8 @@ const (
 // disputeClock holds the times from which a dispute derives its deadline.
 type disputeClock struct {
 	startTime, abortTime time.Duration
-	// collectionDeadline ends the grace period of the t-th dealing, and relayDeadline the wait for relayed dealings.
-	collectionDeadline, relayDeadline time.Duration
+	// collectionDeadline ends the grace period of the t-th dealing.
+	collectionDeadline time.Duration
 	// firstServeTime is when t dealings were served, and lastServeTime when a later one last was.
 	firstServeTime, lastServeTime time.Duration
 	// observedDelay is the time that t members took to acknowledge, or the recent average if that is longer.
@@ -41,8 +42,8 @@ type disputeClock struct {
 	// proofDeadline ends the grace period of the t-th justification. It is zero until t dealers have answered.
 	proofDeadline time.Duration
 	// proofTimeout is the length of that grace period.
-	proofTimeout                       time.Duration
-	retransmitTime, retransmitInterval time.Duration
+	proofTimeout                                           time.Duration
+	retransmitTime, lastRetransmitTime, retransmitInterval time.Duration
 	// now is the time of the running evaluation, and nextTime the earliest at which its result changes without a message.
 	now, nextTime time.Duration
 }
@@ -76,7 +77,7 @@ func (d *dispute) startRounds() {
 	expectedDelay := d.runner.acknowledgementDelay.GetUpperBound()
 	d.startTime = d.runner.config.Loop.Now()
 	d.abortTime = d.startTime + dkg.ClampDuration(16*expectedDelay, minAbortTimeout, maxAbortTimeout)
-	d.retransmitInterval = max(minRetransmitInterval, 2*expectedDelay)
+	d.retransmitInterval = dkg.ClampDuration(2*expectedDelay, minRetransmitInterval, maxRetransmitInterval)
 	d.retransmitTime = d.startTime + d.retransmitInterval
 }
 
@@ -110,8 +111,8 @@ func (d *dispute) evaluateRounds() {
 	d.updateDraft(result.expected)
 	for d.hasPassed(d.retransmitTime) {
 		d.broadcastUpdate(d.served)
-		d.retransmitInterval *= 2
-		d.retransmitTime = d.now + d.retransmitInterval
+		d.retransmitInterval = min(2*d.retransmitInterval, maxRetransmitInterval)
+		d.lastRetransmitTime, d.retransmitTime = d.now, d.now+d.retransmitInterval
 	}
 	d.timer.RestartTimer(loop, d.nextTime-d.now, d.evaluateRounds)
 }
@@ -155,10 +156,10 @@ func (d *dispute) markAcceptedDealings() {
 // startJustifying fixes the dispute's time scale from elapsed, the time that the first t acknowledgements took.
 func (d *dispute) startJustifying(elapsed time.Duration) {
 	estimator := &d.runner.acknowledgementDelay
-	estimator.AddSample(min(elapsed, maxComplaintWindow))
+	// The answers may follow a retransmission, whose timeout must not be sampled into its own estimate.
+	estimator.AddSample(min(elapsed, d.now-d.lastRetransmitTime))
 	d.round, d.observedDelay = roundJustifying, max(elapsed, estimator.GetMean())
 	d.abortTime = max(d.abortTime, d.now+minAbortTimeout/2+min(8*d.getComplaintWindow(), maxAbortTimeout))
-	d.relayDeadline = min(d.relayDeadline, d.now+d.getGracePeriod())
 	// The t answers show that the runner's own links work, so the silence of the others is an observation.
 	for _, operator := range d.session.ListOperators() {
 		if dealer, member := d.session.FindRoles(operator); d.messageCounts[operator] == 0 && !d.held.Contains(dealer) &&

@@ -32,6 +32,8 @@ type RunnerConfig struct {
 	GetLeader func() (index int, isKnown bool)
 	// IsEjected reports whether the replica has applied a verdict against the operator.
 	IsEjected func(operator signature.PublicKey) bool
+	// IsBusy, if set, reports whether the cluster has no idle cores.
+	IsBusy func() bool
 	// OnStart receives the session of each new dispute, and OnFinish its ID once the runner has dropped it.
 	OnStart  func(session *protocol.Session)
 	OnFinish func(id protocol.SessionID)
@@ -112,7 +114,7 @@ func (r *Runner) handleAssignment(assignment *message.DisputeAssignment) {
 	if d == nil || d.session.Context != session.Context {
 		r.FinishSession(session.SessionID)
 		d = newDispute(r, session)
-		d.coordinator, r.disputes[session.SessionID] = assignment.Coordinator, d
+		r.disputes[session.SessionID] = d
 		r.statistics.Disputes++
 		r.config.OnStart(session.Session)
 		d.startRounds()
@@ -176,9 +178,11 @@ func (r *Runner) HandleConnect(peer signature.PublicKey) {
 	}
 }
 
-// HandleLeaderChange gives the new leader the results that its predecessor has not committed.
+// HandleLeaderChange tells the new leader which sessions are disputed, and gives it the results that its predecessor
+// has not committed.
 func (r *Runner) HandleLeaderChange() {
 	for _, d := range r.listDisputes() {
+		r.sendToLeader(d.newProgress())
 		r.sendResult(d)
 	}
 }
@@ -237,9 +241,7 @@ func (r *Runner) sendProgress(d *dispute) {
 	if d.isFinished || d.isClosing && d.draft.key != nil {
 		return
 	}
-	progress := &message.DisputeProgress{SessionID: d.session.SessionID}
-	progress.MissingDealers, progress.MissingMembers = d.findMissing()
-	r.sendToLeader(progress)
+	r.sendToLeader(d.newProgress())
 	r.config.Loop.Schedule(progressInterval, func() { r.sendProgress(d) })
 }
 

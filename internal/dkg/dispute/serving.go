@@ -34,12 +34,7 @@ func (d *dispute) collectDealings() {
 	if d.markServed(); !s.IsReshare() {
 		d.dealtInTime = d.served
 	}
-	if d.coordinator != (signature.PublicKey{}) {
-		// A member that has not dealt may have no link to the coordinator, and its window should start at once.
-		d.relay = message.RelayRequest{SessionID: s.SessionID, Dealers: d.served, Members: d.findRunningMembers()}
-		d.relayDeadline = d.now + max(dkg.MinComplaintWindow, 2*d.runner.acknowledgementDelay.GetUpperBound())
-		d.runner.config.Sender.Send(d.coordinator, &d.relay)
-	} else if missing&^d.unresponsiveDealers == 0 {
+	if missing&^d.unresponsiveDealers == 0 {
 		// The recipients are all but certain, so the dealings carry an early request for justifications.
 		d.recipients = d.unresponsiveMembers &^ d.ejectedMembers
 	}
@@ -61,8 +56,7 @@ func (d *dispute) markServed() {
 	d.served = d.held
 }
 
-// serveDealings sends each member the dealings that it has neither accepted nor been sent, unless the coordinator's
-// copies may still be in transit.
+// serveDealings sends each member the dealings that it has neither accepted nor been sent.
 func (d *dispute) serveDealings() {
 	if missing, _ := d.findMissing(); d.held != d.served &&
 		(missing&^d.unresponsiveDealers == 0 || d.hasPassed(max(d.firstServeTime, d.lastServeTime)+serveInterval)) {
@@ -72,9 +66,6 @@ func (d *dispute) serveDealings() {
 	for member := range (d.session.GetAllIndices() &^ d.ejectedMembers).All() {
 		state := &d.members[member-1]
 		unsent := d.served &^ (state.sent | state.getAccepted() | d.ejectedDealers)
-		if (d.relay.Members &^ d.acknowledged).Contains(member) && !d.hasPassed(d.relayDeadline) {
-			unsent = 0
-		}
 		if unsent != 0 {
 			d.sendUpdate(d.session.GetMember(member).SigningKey, unsent, false)
 		}

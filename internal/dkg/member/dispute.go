@@ -1,8 +1,6 @@
 package member
 
 import (
-	"slices"
-
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
@@ -13,6 +11,12 @@ type justificationRequest struct {
 	runner        signature.PublicKey
 	recipients    protocol.IndexSet
 	allowUnsigned bool
+}
+
+// acceptance lists the dealers whose dealings from one runner gave a valid share, with the digests of their headers.
+type acceptance struct {
+	dealers protocol.IndexSet
+	digests protocol.HeaderDigests
 }
 
 func (m *Member) handleDisputeUpdate(s *session, runner signature.PublicKey, update *message.DisputeUpdate) {
@@ -36,23 +40,6 @@ func (m *Member) handleDisputeUpdate(s *session, runner signature.PublicKey, upd
 		if replica.Key != runner {
 			m.config.Sender.Send(replica.Key, &message.SessionQuery{SessionID: s.SessionID, OpenIndex: s.OpenIndex})
 		}
-	}
-}
-
-// handleRelayedUpdate answers only a session's first one, so that coordinators cannot exhaust the member's message
-// budget at the runner. They cannot withdraw an acceptance either.
-func (m *Member) handleRelayedUpdate(relayed *message.RelayedUpdate) {
-	update := relayed.Update
-	if s := m.findSession(&update.Signed.Descriptor); s != nil && !s.hasRelayedUpdate {
-		s.hasRelayedUpdate = true
-		update.Dealings = slices.DeleteFunc(slices.Clone(update.Dealings), func(dealing protocol.Dealing) bool {
-			return s.accepted.Contains(dealing.Header.Dealer)
-		})
-		runner := m.config.Genesis.Referees[relayed.Runner].Key
-		if runner == s.lastRunner { // A later update of the runner has overtaken this one.
-			update.Held |= s.lastHeld
-		}
-		m.answerDealings(s, runner, &update)
 	}
 }
 
@@ -106,10 +93,11 @@ func (m *Member) answerDealings(
 	if s.receiver == nil || len(update.Dealings) == 0 {
 		return 0
 	}
-	s.lastRunner, s.lastHeld = runner, update.Held
-	if s.acceptedDigests == nil {
-		s.acceptedDigests = new(protocol.HeaderDigests)
+	replica := protocol.FindParty(m.config.Genesis.Referees, runner)
+	if s.acceptances[replica] == nil {
+		s.acceptances[replica] = new(acceptance)
 	}
+	state := s.acceptances[replica]
 	var offered protocol.IndexSet
 	for index := range update.Dealings {
 		dealing := &update.Dealings[index]
@@ -118,16 +106,16 @@ func (m *Member) answerDealings(
 		}
 		offered.Add(dealing.Header.Dealer)
 		dealer, digest := dealing.Header.Dealer, s.ComputeHeaderDigest(&dealing.Header)
-		if s.accepted.Contains(dealer) && s.acceptedDigests[dealer-1] == digest {
+		if state.dealers.Contains(dealer) && state.digests[dealer-1] == digest {
 			continue
 		}
-		s.accepted.Remove(dealer)
+		state.dealers.Remove(dealer)
 		if m.checkDealing(s, dealing, update.Signed.ExchangeProofs) {
-			s.accepted.Add(dealer)
-			s.acceptedDigests[dealer-1] = digest
+			state.dealers.Add(dealer)
+			state.digests[dealer-1] = digest
 		}
 	}
-	accepted := s.accepted & update.Held
+	accepted := state.dealers & update.Held
 	rejected := offered &^ accepted
 	// The outbox sends evidence only to the leader. The runner must have it before the acknowledgement.
 	for dealer := range rejected.All() {
@@ -137,7 +125,7 @@ func (m *Member) answerDealings(
 		}
 	}
 	m.config.Sender.Send(runner, &message.AcknowledgementSubmission{SessionID: s.SessionID,
-		Acknowledgement: s.receiver.CreateAcknowledgement(accepted, s.acceptedDigests)})
+		Acknowledgement: s.receiver.CreateAcknowledgement(accepted, &state.digests)})
 	return rejected
 }
 

@@ -85,13 +85,9 @@ type session struct {
 	validShareDealers protocol.IndexSet
 	// endorsed is the transcript that the member endorsed last, or nil.
 	endorsed *protocol.Transcript
-	// accepted lists the dealers whose dealings gave a valid share, and acceptedDigests their headers.
-	accepted        protocol.IndexSet
-	acceptedDigests *protocol.HeaderDigests
-	// lastHeld is the Held of the last update that the member has answered, and lastRunner the answer's recipient.
-	lastHeld         protocol.IndexSet
-	lastRunner       signature.PublicKey
-	hasRelayedUpdate bool
+	// acceptances is indexed like the replicas of the genesis, so that what one runner sends changes no acknowledgement
+	// for another.
+	acceptances [protocol.RefereeCount]*acceptance
 	// evidence holds what this member has found against each dealer. It is nil until there is any.
 	evidence      map[protocol.Index]*message.EvidenceSubmission
 	justification *protocol.Justification
@@ -135,8 +131,6 @@ func (m *Member) HandleMessage(from signature.PublicKey, received message.Messag
 		m.answerProposal(from, received)
 	case *message.SignedDealings:
 		m.auditDealings(from, received)
-	case *message.RelayedUpdate:
-		m.handleRelayedUpdate(received)
 	case *message.SessionConfirmation:
 		m.handleSessionConfirmation(from, received)
 	case *message.DisputeUpdate:

@@ -142,10 +142,10 @@ func TestUnresponsiveOperatorsCostNoTimer(t *testing.T) {
 	requireLatency(c, 2, time.Second, 25*refereetest.NetworkDelay)
 }
 
-func TestUnanimousAttemptOvertakesItsDispute(t *testing.T) {
+func TestDisputeWithOneLateDealingEndsWithTheLastAcknowledgement(t *testing.T) {
 	c := startCluster(t)
-	c.Intercept = delayAnswers(c, answerDelays{dealing: 60 * time.Millisecond, acknowledgement: never})
-	c.RequireEqual("the number of disputed keys", requireLatency(c, 1, 0, 80*time.Millisecond), 0)
+	c.Intercept = delayAnswers(c, answerDelays{dealing: 30 * time.Millisecond})
+	c.RequireEqual("the number of disputed keys", requireLatency(c, 1, 0, 80*time.Millisecond), 1)
 	c.RequireEqual("the number of disputes", countDisputes(c), 1)
 }
 
