@@ -28,7 +28,8 @@ import (
 
 var archiveOutputPath = flag.String("write-archive", "", "write a new cluster archive to this `FILE`")
 
-// TestWriteArchive runs only the released programs. Never replace an archive to make a test pass.
+// TestWriteArchive runs only the programs of `scripts/build-previous-release bc3c82c`.
+// Never replace an archive to make a test pass.
 func TestWriteArchive(t *testing.T) {
 	if *archiveOutputPath == "" {
 		t.Skip("needs -write-archive")

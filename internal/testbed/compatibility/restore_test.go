@@ -3,7 +3,6 @@
 package compatibility
 
 import (
-	"flag"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,27 +14,20 @@ import (
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/operator/control"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
 
-var restoresWithReleasedBuild = flag.Bool("restore-with-released-build", false,
-	"run the TestRestore tests with the previous release, which fails them")
-
-// startNewCluster starts a pool of 9 with committees of 5 of 7, at the latest protocol version of its build.
+// startNewCluster starts a pool of 9 with committees of 5 of 7, at the latest protocol version.
 func startNewCluster(t *testing.T) *fixture {
 	t.Parallel()
-	b, spec := currentBuild, cluster.Spec{OperatorCount: 9, FailureDomainCount: 9, CommitteeSize: 7, Threshold: 5}
-	if *restoresWithReleasedBuild {
-		b, spec.ProtocolVersion = getReleasedBuild(t), protocol.VersionJointCheck
-	}
-	f := openFixture(t, b, func(directory string) error {
+	spec := cluster.Spec{OperatorCount: 9, FailureDomainCount: 9, CommitteeSize: 7, Threshold: 5}
+	f := openFixture(t, currentBuild, func(directory string) error {
 		created, err := cluster.Create(directory, spec)
 		if err == nil {
 			created.Close()
 		}
 		return err
 	})
-	f.startReadyNodes(b, f.listNames(cluster.RoleReferee, cluster.RoleCoordinator, cluster.RoleOperator)...)
+	f.startReadyNodes(currentBuild, f.listNames(cluster.RoleReferee, cluster.RoleCoordinator, cluster.RoleOperator)...)
 	return f
 }
 

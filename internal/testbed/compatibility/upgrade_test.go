@@ -9,6 +9,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/cluster"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )
 
@@ -23,6 +24,7 @@ func TestRollingUpgradeAndRollbackFailNoRequest(t *testing.T) {
 	f.assignBehavior(operators[len(operators)/2], cheat.Silent)
 	f.startReadyNodes(released, f.listActiveNodes()...)
 	f.requireEjectedCheaters()
+	f.selectProtocolVersion(int(protocol.Version3))
 	load := f.startLoad(released)
 
 	replaceNodes := func(step string, b build, names []string) {
