@@ -18,7 +18,7 @@ func newSimulateCommand() *cobra.Command {
 	var isVerbose bool
 	var options simulation.Options
 	cmd := &cobra.Command{
-		Use:   "simulate [--seeds N] [--first-seed K] [--lying-replica] [--verbose]",
+		Use:   "simulate [--seeds N] [--first-seed K] [--lying-replica] [--disaster] [--verbose]",
 		Short: "Run seeded simulations of a whole cluster under faults, one per core",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -38,6 +38,7 @@ func newSimulateCommand() *cobra.Command {
 	cmd.Flags().Uint64Var(&firstSeed, "first-seed", 1, "start at seed `K`")
 	cmd.Flags().BoolVar(&isVerbose, "verbose", false, "print the faults and the logs of all nodes (needs --seeds 1)")
 	cmd.Flags().BoolVar(&options.HasLyingReplica, "lying-replica", false, "give every seed a lying replica")
+	cmd.Flags().BoolVar(&options.HasDisaster, "disaster", false, "end every seed with the loss of all replicas' disks")
 	return cmd
 }
 
@@ -57,20 +58,21 @@ func runSimulations(cmd *cobra.Command, firstSeed, seedCount uint64, options sim
 				return nil
 			}
 			cmd.PrintErrf("violation: seed %d: %v\n", result.Seed, result.Violation)
-			return fmt.Errorf("a promise was violated; replay it with --first-seed %d --seeds 1 --lying-replica=%t --verbose",
-				result.Seed, options.HasLyingReplica)
+			return fmt.Errorf("a promise was violated; replay it with the same flags and --first-seed %d --seeds 1 --verbose",
+				result.Seed)
 		})
 	}
 	err := workers.Wait()
 	fmt.Fprintf(cmd.OutOrStdout(), "seeds=%d violations=%d faults=%d messages=%d reads=%d keys=%d reshares=%d "+
 		"disputed=%d aborted=%d ejected=%d shares_verified=%d signatures=%d partials=%d "+
 		"relayed=%d delegated=%d abbreviated=%d recoveries=%d erasures=%d authority_changes=%d attacks=%d "+
-		"max_convergence=%v\n",
+		"actions=%d retirements=%d lying_replicas=%d upgrades=%d disasters=%d forks=%d max_convergence=%v\n",
 		summary.SeedCount, summary.ViolationCount, summary.Faults, summary.Messages, summary.Reads, summary.Keys,
 		summary.Reshares,
 		summary.Disputed, summary.Aborted, summary.Verdicts, summary.Shares, summary.Signatures, summary.Partials,
 		summary.Relayed, summary.Delegated,
 		summary.Abbreviated, summary.Recoveries, summary.Erasures, summary.AuthorityChanges, summary.Attacks,
+		summary.Actions, summary.Retirements, summary.LyingReplicas, summary.Upgrades, summary.Disasters, summary.Forks,
 		summary.MaxConvergenceTime.Round(time.Millisecond))
 	if err != nil {
 		return err

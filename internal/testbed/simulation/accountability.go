@@ -78,9 +78,7 @@ func (a *accountability) discardAccusations(accuser *node, isDiskLost bool) {
 }
 
 func (s *simulation) isEjected(operator signature.PublicKey) bool {
-	return slices.ContainsFunc(s.history.verdicts, func(verdict ledger.Verdict) bool {
-		return s.operators[verdict.Operator].key == operator
-	})
+	return s.history.view.Registry.IsEjected(operator)
 }
 
 // checkEvidenceIsKept requires that evidence leaves an outbox only after its verdict.

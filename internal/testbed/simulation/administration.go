@@ -1,47 +1,162 @@
 package simulation
 
 import (
+	"encoding/binary"
 	"fmt"
-	"sync"
+	"math"
+	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/referee"
 )
 
-// sealedVRFKeys holds the first encryption of each VRF key by its name. Encryption is randomized, and would change
-// the trace digest of a repeated run.
-var sealedVRFKeys sync.Map
+// signAction returns action with the signatures of a quorum of authority.
+func signAction(authority *protocol.Authority, nonce uint64, action record.Action) *record.SignedAction {
+	signed := &record.SignedAction{Expiry: math.MaxInt64, Action: action}
+	binary.BigEndian.PutUint64(signed.Nonce[:], nonce)
+	signed.Approvals = ledgertest.SignAsCurrentQuorum(authority, signed.ComputeDigest(authority.Genesis.ClusterID))
+	return signed
+}
 
-// submitAdminRecord sends the leader a record, once.
-func (s *simulation) submitAdminRecord(create func(*ledger.View) record.Body) {
-	if p := s.findLeader().process; p != nil {
-		p.Schedule(0, func() {
-			p.referee.SubmitAdminAction(create(p.getView()), func(index uint64, err error) {
-				s.logger.Info("administrator record", "ledger_index", index, "error", err)
-			})
+// commitAction has the current administrators sign action for each attempt, with one nonce.
+func (s *simulation) commitAction(action record.Action, next func()) {
+	nonce := s.random.Uint64()
+	s.commitRecord(action.Describe(), (*referee.Node).SubmitAdminAction, func(view *ledger.View) record.Body {
+		return signAction(view.GetAuthority(), nonce, action)
+	}, next)
+}
+
+// scheduleUpgrade restarts each node with support for the latest protocol version, and then selects that.
+func (s *simulation) scheduleUpgrade() {
+	if s.genesis.ProtocolVersion == protocol.LatestVersion {
+		return
+	}
+	duration := s.drawDuration(faultDuration - time.Second)
+	for _, n := range s.nodes {
+		n.maxVersion = s.genesis.ProtocolVersion
+		s.clock.Schedule(s.drawDuration(duration), func() {
+			n.maxVersion = protocol.LatestVersion
+			s.restartNode(n, s.drawDuration(300*time.Millisecond))
+		})
+	}
+	s.clock.Schedule(duration, func() {
+		s.commitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion}, func() { s.result.Upgrades++ })
+	})
+}
+
+// replaceOperators admits up to f+1 operators, and then retires as many honest ones. A restore loses a key that all of
+// those held, unless one of their key files still exists.
+func (s *simulation) replaceOperators() {
+	if len(s.operators) > len(s.genesis.Operators) {
+		return
+	}
+	count := 1 + s.random.IntN(int(s.genesis.CommitteeSize-s.genesis.Threshold)+1)
+	departing := slices.DeleteFunc(slices.Clone(s.operators), func(n *node) bool { return n.isCheater })
+	s.random.Shuffle(len(departing), func(i, j int) { departing[i], departing[j] = departing[j], departing[i] })
+	for _, n := range departing[:count] {
+		s.admitOperator(func() {
+			n.isRetiring = true
+			s.commitAction(&record.Retire{Operator: n.name}, nil)
 		})
 	}
 }
 
-// recordBackup allows the erasure of the retired epochs.
-func (s *simulation) recordBackup(*node, time.Duration) {
-	s.submitAdminRecord(func(view *ledger.View) record.Body { return ledgertest.NewBackup(view) })
+// admitOperator starts a new operator, and calls next once it can be drawn.
+func (s *simulation) admitOperator(next func()) {
+	n := s.addOperator(s.allocateName("operator"))
+	n.oldDisks = append(n.oldDisks, n.disk.cloneStores())
+	s.startNode(n)
+	s.commitRecord("admit "+n.name, (*referee.Node).SubmitAdminAction, func(view *ledger.View) record.Body {
+		admission := ledgertest.NewAdmission(s.genesis, n.name, n.name)
+		admission.Approvals = ledgertest.SignAsCurrentQuorum(view.GetAuthority(),
+			admission.ComputeDigest(s.genesis.ClusterID))
+		return &record.Admit{Admission: admission}
+	}, func() {
+		s.waitForCondition("register "+n.name, func() error {
+			if operator := s.history.view.Registry.FindOperatorByKey(n.key); operator == nil || !operator.IsDrawable() {
+				return fmt.Errorf("%s has no epoch", n.name)
+			}
+			return nil
+		}, next)
+	})
 }
 
-// changeAuthority replaces the VRF key, or the administrators other than the first.
-func (s *simulation) changeAuthority(*node, time.Duration) {
-	s.submitAdminRecord(func(view *ledger.View) record.Body {
-		authority := view.GetAuthority()
-		name := fmt.Sprint("replacement-", authority.Number)
-		change := ledgertest.NewAdministratorChange(authority, s.genesis.Administrators[0].Name, name)
-		if s.drawBool(0.5) {
-			change = ledgertest.NewVRFKeyChange(authority, name)
-			sealed, _ := sealedVRFKeys.LoadOrStore(name, change.SealedVRFKeys)
-			change.SealedVRFKeys = sealed.([]identity.SealedSecret)
+// destroyKeyFiles removes each honest operator as soon as its status allows the destruction of its key file.
+func (s *simulation) destroyKeyFiles() {
+	for _, n := range s.operators {
+		if n.isRetiring && !n.isCheater && n.process != nil && n.process.operator.GetStatus().Membership == "retired" {
+			s.logger.Info("key file destroyed", "node", n.name)
+			s.crashNode(n)
+			s.discardAccusations(n, true)
+			n.isDestroyed = true
+			s.result.Retirements++
 		}
-		return ledgertest.SignCurrentAction(authority, change)
+	}
+}
+
+// retireCheater follows the theft of a key file.
+func (s *simulation) retireCheater() {
+	index := slices.IndexFunc(s.operators, func(n *node) bool { return n.isCheater && !n.isRetiring })
+	if index < 0 {
+		return
+	}
+	n, nonce := s.operators[index], s.random.Uint64()
+	n.isRetiring = true
+	s.commitRecord("retire "+n.name, (*referee.Node).SubmitAdminAction, func(view *ledger.View) record.Body {
+		if view.Registry.FindOperatorByKey(n.key).IsRemoved() {
+			return nil
+		}
+		return signAction(view.GetAuthority(), nonce, &record.Retire{Operator: n.name, Immediate: true})
+	}, nil)
+}
+
+// rotatePool takes a backup afterwards, which allows the erasure of the retired epochs.
+func (s *simulation) rotatePool() {
+	s.commitAction(new(record.RotatePool), func() { s.delayStep(4*time.Second, s.takeBackup) })
+}
+
+// exemptKey exempts a superseded generation, because the exemption of a current one abandons its key.
+func (s *simulation) exemptKey() {
+	for _, key := range s.history.acknowledged.keys {
+		if vault, err := s.history.view.FindVault(key.owner); err == nil && len(vault.Generations) > 1 {
+			s.commitAction(&record.ExemptKeys{IssueIndices: []uint64{vault.Generations[0].IssueIndex}}, nil)
+			return
+		}
+	}
+}
+
+// moveNode changes only the ledger, because the simulated network has no addresses.
+func (s *simulation) moveNode() {
+	if !s.isMovingNode {
+		s.isMovingNode = true
+		s.commitAction(&record.MoveNode{ProposalTime: record.NewTimestamp(s.coalition.GetTime()),
+			SetAddress: record.SetAddress{Node: drawElement(s, s.coordinators).name,
+				Address: s.allocateName("host") + ".invalid:7410"}}, func() { s.isMovingNode = false })
+	}
+}
+
+func (s *simulation) addAndRevokeAuditor() {
+	auditor := ledgertest.NewParty(s.allocateName("auditor"))
+	s.commitAction(&record.AddAuditor{Party: auditor}, func() {
+		s.takeBackupBeforeChange(func() {
+			s.commitAction(&record.RevokeAuditor{Name: auditor.Name}, func() {
+				s.revoked.auditors = append(s.revoked.auditors, auditor)
+			})
+		})
+	})
+}
+
+func (s *simulation) addAndRevokeTenant() {
+	tenant := ledgertest.NewParty(s.allocateName("customer"))
+	s.commitAction(&record.AddTenant{Party: tenant}, func() {
+		s.takeBackupBeforeChange(func() {
+			s.commitAction(&record.RevokeTenant{Name: tenant.Name}, func() {
+				s.revoked.certificates = append(s.revoked.certificates, tenant)
+			})
+		})
 	})
 }

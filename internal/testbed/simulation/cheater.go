@@ -60,6 +60,9 @@ func (s *simulation) drawCheater() {
 	if c.crashesVictim {
 		group.StartSeconds, group.Probability, c.mutationRate, c.cheatsOnce = 0, 1, 0, false
 	}
+	if s.ending != endingNone && candidates[0].role == roleCoordinator { // Signing needs an honest coordinator.
+		group.EndSeconds = faultDuration.Seconds()
+	}
 	c.plan.Groups = []cheat.Group{group}
 	if group.Behavior == cheat.Equivocate { // Whichever coordinator carries the session splits the dealings.
 		for _, n := range s.coordinators {
@@ -71,13 +74,13 @@ func (s *simulation) drawCheater() {
 
 // crashVictim makes an honest member absent before the cheaters deal, because random crashes rarely do.
 func (s *simulation) crashVictim(descriptor *protocol.Descriptor) {
-	isCheater := func(member protocol.Member) bool { return s.operators[member.Operator].isCheater }
+	isCheater := func(member protocol.Member) bool { return s.findOperator(member.SigningKey).isCheater }
 	if descriptor.IsReshare() || s.result.Recoveries > 0 || s.clock.Now() >= faultDuration ||
 		len(s.coalition.GetPlan().OfflineOperators) > 0 || !slices.ContainsFunc(descriptor.Members, isCheater) {
 		return
 	}
 	victim := drawElement(s, slices.DeleteFunc(slices.Clone(descriptor.Members), isCheater))
-	s.restartNode(s.operators[victim.Operator], s.limitDuration(attemptTimeout))
+	s.restartNode(s.findOperator(victim.SigningKey), s.limitDuration(attemptTimeout))
 }
 
 // newInterceptor returns nil for an honest node.

@@ -43,7 +43,16 @@ func (s *simulation) scheduleClients() {
 	}
 }
 
+func (s *simulation) startRequest(r request) {
+	s.pendingRequestCount++
+	s.attemptRequest(r)
+}
+
 func (s *simulation) attemptRequest(r request) {
+	if getVaultState(s.history.view, r.owner) == ledger.VaultClosed {
+		s.pendingRequestCount--
+		return
+	}
 	p := s.findLeader().process
 	s.clock.Schedule(s.drawDuration(30*time.Millisecond), s.readLedger)
 	if s.drawBool(0.5) {
@@ -75,7 +84,7 @@ func (s *simulation) attemptRequest(r request) {
 	}
 	p.Schedule(0, func() {
 		if r.minGeneration == 0 {
-			cancel = p.referee.CreateKey(protocoltest.NewKey(r.owner.Tenant).GetPublicKey(), r.owner, r.curve,
+			cancel = p.referee.CreateKey(s.findTenant(r.owner.Tenant).getCertificate().GetPublicKey(), r.owner, r.curve,
 				admission.PriorityLive, done)
 		} else {
 			cancel = s.requestReshare(r, p, done)
@@ -85,7 +94,7 @@ func (s *simulation) attemptRequest(r request) {
 
 // requestReshare signs for a new committee if p can commit that request, and otherwise sends an unsigned one.
 func (s *simulation) requestReshare(r request, p *process, done func(error)) (cancel func()) {
-	tenantKey, view := protocoltest.NewKey(r.owner.Tenant), p.referee.GetView()
+	tenantKey, view := s.findTenant(r.owner.Tenant).getCertificate(), p.referee.GetView()
 	redraw := &record.RequestRedraw{Generation: r.minGeneration - 1, TenantKey: tenantKey.GetPublicKey()}
 	if p.referee.IsLeading() {
 		if vault, err := view.FindVault(r.owner); err == nil && vault.IsIssued() {

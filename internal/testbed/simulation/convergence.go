@@ -17,22 +17,25 @@ import (
 // checkConvergence returns the first liveness condition that does not hold yet.
 func (s *simulation) checkConvergence() error {
 	for _, n := range s.nodes {
-		if n.process == nil {
-			return fmt.Errorf("%s is down", n.name)
+		if err := n.checkRunning(); err != nil && !n.isDestroyed {
+			return err
 		}
 	}
 	for _, n := range s.referees {
-		if reason := n.process.referee.GetReplica().GetStatus().WaitingFor; reason != "" {
-			return fmt.Errorf("%s is %s", n.name, reason)
-		}
 		if size := n.process.getView().Size; size != uint64(len(s.history.entries)) {
 			return fmt.Errorf("%s has %d ledger entries, expected %d", n.name, size, len(s.history.entries))
 		}
 	}
 	view := s.referees[0].process.getView()
+	if len(s.tasks) > 0 {
+		return fmt.Errorf("the task %q is pending: %w", s.tasks[0].name, s.tasks[0].lastError)
+	}
 	if s.pendingRequestCount > 0 || view.Counters.OpenSessions > 0 {
 		return fmt.Errorf("%d requests are pending and %d sessions are open", s.pendingRequestCount,
 			view.Counters.OpenSessions)
+	}
+	if err := errors.Join(s.checkAuthorities(), s.checkDelaysEnded(), s.checkRetirementsEnded()); err != nil {
+		return err
 	}
 	return errors.Join(s.checkAccusedAreEjected(), s.visitCurrentKeys(view, func(key *ledger.Key) error {
 		return errors.Join(s.checkInvalidDealersAreEjected(key),
@@ -40,6 +43,15 @@ func (s *simulation) checkConvergence() error {
 				return nil
 			}))
 	}))
+}
+
+func (s *simulation) checkRetirementsEnded() error {
+	for _, operator := range s.history.view.Registry.Operators {
+		if operator.Status == ledger.StatusRetiring {
+			return fmt.Errorf("%s is retiring, and holds %d keys", operator.Name, operator.CountKeys())
+		}
+	}
+	return nil
 }
 
 // checkFinalState runs the checks that need a converged cluster.
@@ -72,9 +84,17 @@ func readLedgerRows(store kv.Reader) map[string][]byte {
 	return rows
 }
 
+func listVaults(view *ledger.View, tenant string) []*ledger.Vault {
+	return protocoltest.Require(view.ListVaults(tenant, "", int(view.Counters.Keys)))
+}
+
+// visitCurrentKeys skips closed vaults.
 func (s *simulation) visitCurrentKeys(view *ledger.View, visit func(*ledger.Key) error) error {
 	for _, tenant := range s.genesis.Tenants {
-		for _, vault := range protocoltest.Require(view.ListVaults(tenant.Name, "", int(view.Counters.Keys))) {
+		for _, vault := range listVaults(view, tenant.Name) {
+			if vault.Closing.State == ledger.VaultClosed {
+				continue
+			}
 			if err := visit(protocoltest.Require(view.GetKey(vault.GetCurrentGeneration()))); err != nil {
 				return fmt.Errorf("generation %d of vault %v: %w", len(vault.Generations)-1, vault.Owner, err)
 			}
@@ -85,10 +105,13 @@ func (s *simulation) visitCurrentKeys(view *ledger.View, visit func(*ledger.Key)
 
 // visitHonestShares fails unless every honest member's database holds a share of that generation.
 func (s *simulation) visitHonestShares(key *ledger.Key, visit func(*node, *sharestore.Entry) error) error {
-	for index, member := range key.Session.Members {
-		n := s.operators[member.Operator]
+	for index, member := range key.Descriptor.Members {
+		n := s.findOperator(member.SigningKey)
 		if n.isCheater {
 			continue
+		}
+		if n.isDestroyed {
+			return fmt.Errorf("member %s has destroyed its key file", n.name)
 		}
 		store := protocoltest.Require(sharestore.Open(n.disk[0].Clone(), sharestore.Owner{ClusterID: s.genesis.ClusterID,
 			SigningKey: n.key}))

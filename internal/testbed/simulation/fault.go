@@ -40,18 +40,11 @@ var faultKinds = []faultKind{
 	{"hung-disk", (*simulation).hangDisk},
 	{"transfer-leader", (*simulation).transferLeadership},
 	{"restart-quorum", (*simulation).restartQuorum},
-	{"record-backup", (*simulation).recordBackup},
-	{"change-authority", (*simulation).changeAuthority},
 }
 
 // scheduleFaults enables a random subset of the kinds, so that rare combinations dominate some runs.
 func (s *simulation) scheduleFaults() {
-	kinds := []faultKind{drawElement(s, faultKinds)}
-	for _, kind := range faultKinds {
-		if s.drawBool(0.5) {
-			kinds = append(kinds, kind)
-		}
-	}
+	kinds := drawSubset(s, faultKinds)
 	for range 1 + s.random.IntN(maxFaultCount) {
 		kind, start := drawElement(s, kinds), s.drawFaultTime()
 		duration := min(s.drawDuration(drawElement(s, []time.Duration{300 * time.Millisecond, 3 * time.Second,
@@ -202,7 +195,9 @@ func (s *simulation) pauseProcess(target *node, duration time.Duration) {
 // shiftClocks moves the monotonic clock forward by duration, and sets the wall clock up to two days off.
 func (s *simulation) shiftClocks(target *node, duration time.Duration) {
 	const maxWallClockOffset = 48 * time.Hour
-	target.wallClockOffset = s.drawDuration(2*maxWallClockOffset) - maxWallClockOffset
+	if s.ending == endingNone { // Every key must sign after a recovery, which needs correct clocks.
+		target.wallClockOffset = s.drawDuration(2*maxWallClockOffset) - maxWallClockOffset
+	}
 	if p := target.process; p != nil {
 		p.origin -= duration
 		p.runDueTimers()

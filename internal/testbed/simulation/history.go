@@ -5,13 +5,18 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 )
 
 // history is what the run has observed. Every replica must agree with it.
 type history struct {
 	// entries holds each ledger entry as the first replica applied it.
-	entries      [][]byte
+	entries [][]byte
+	// view is a replica's ledger with exactly those entries. It is shorter only until a replica has rejoined.
+	view         *ledger.View
 	verdicts     []ledger.Verdict
 	acknowledged acknowledgedState
 }
@@ -31,6 +36,12 @@ type acknowledgedKey struct {
 
 func (p *process) getView() *ledger.View { return p.referee.GetView() }
 
+func (s *simulation) monitorReferees() {
+	for _, n := range s.referees {
+		s.monitorReferee(n)
+	}
+}
+
 // monitorReferee compares a rejoined replica with the history. It does nothing for any other node.
 func (s *simulation) monitorReferee(n *node) {
 	p := n.process
@@ -43,6 +54,7 @@ func (s *simulation) monitorReferee(n *node) {
 		return
 	}
 	newIndex := uint64(len(s.history.entries))
+	isLongest := view.Size > s.history.view.Size
 	err := s.history.compareEntries(view, p.checkedSize)
 	if err == nil {
 		err = s.checkVerdicts(view)
@@ -50,9 +62,33 @@ func (s *simulation) monitorReferee(n *node) {
 	for ; err == nil && newIndex < view.Size; newIndex++ {
 		err = s.checkRecord(view, newIndex)
 	}
-	if p.checkedSize = view.Size; err != nil {
+	if isLongest {
+		// A view reads the live store, which a state transfer replaces.
+		s.history.view = protocoltest.Require(ledger.Load(n.disk[1].Clone(), s.genesis)).GetView()
+		s.monitorSpendingKeys(view)
+	}
+	p.checkedSize = view.Size
+	if err != nil {
 		s.reportViolation(fmt.Errorf("ledger of %s: %w", n.name, err))
 	}
+}
+
+// truncateHistory forgets the entries from ledger index size on, and what depends on them.
+func (s *simulation) truncateHistory(size uint64) {
+	h := &s.history
+	s.scanAuthorizations()
+	h.verdicts = slices.DeleteFunc(h.verdicts, func(verdict ledger.Verdict) bool { return verdict.LedgerIndex >= size })
+	h.acknowledged = acknowledgedState{ledgerSize: size, verdictCount: len(h.verdicts),
+		keys: slices.DeleteFunc(slices.Clone(h.acknowledged.keys), func(key acknowledgedKey) bool {
+			return protocoltest.Require(h.view.FindVault(key.owner)).Generations[key.generation].IssueIndex >= size
+		})}
+	h.entries, h.view = h.entries[:size], newGenesisView(s.genesis)
+	s.signingHistory.scannedCount = int(size)
+	s.accountability = accountability{}
+}
+
+func newGenesisView(genesis *protocol.Genesis) *ledger.View {
+	return protocoltest.Require(ledger.Load(kvtest.NewMemory(), genesis)).GetView()
 }
 
 // compareEntries compares the entries from startIndex with the history, and appends the new ones to it.
@@ -82,7 +118,7 @@ func (s *simulation) checkVerdicts(view *ledger.View) error {
 			continue
 		}
 		h.verdicts = append(h.verdicts, *verdict)
-		ejected := s.operators[verdict.Operator]
+		ejected := s.findOperator(view.Registry.Operators[verdict.Operator].SigningKey)
 		if !ejected.isCheater {
 			return fmt.Errorf("honest operator %s was ejected for %v at ledger index %d", ejected.name, verdict.Offense,
 				verdict.LedgerIndex)

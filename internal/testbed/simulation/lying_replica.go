@@ -7,6 +7,7 @@ import (
 // addLyingReplica makes one replica lie until the faults end, because it can prevent convergence. In half of the
 // runs all coordinators cheat too.
 func (s *simulation) addLyingReplica() {
+	s.result.LyingReplicas++
 	s.addCheaters(cheat.LyingReplica, 1, drawElement(s, s.referees))
 	if s.drawBool(0.5) {
 		s.addCheaters(drawElement(s, append(cheat.ListCoordinatorBehaviors(), cheat.CheatSigning)), 0.5, s.coordinators...)

@@ -3,10 +3,13 @@ package simulation
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/validity"
 )
 
 const (
@@ -51,17 +54,50 @@ func (l *link) findEnd(n *node) int {
 	return 1
 }
 
-// createLinks joins the referees with all nodes, and the coordinators with the operators.
-func (s *simulation) createLinks() {
-	for index, first := range s.nodes {
-		for _, second := range s.nodes[index+1:] {
-			if first.role == roleReferee || first.role != second.role {
-				l := &link{ends: [2]*node{first, second}}
-				first.links[second.key], second.links[first.key] = l, l
-				s.network.links = append(s.network.links, l)
-			}
+// createLinks joins a new node with the earlier ones: referees with all nodes, and coordinators with operators.
+// The new node, and any referee, dials.
+func (s *simulation) createLinks(second *node) {
+	for _, first := range s.nodes {
+		if first.role == roleReferee || first.role != second.role {
+			l := &link{ends: [2]*node{first, second}}
+			first.links[second.key], second.links[first.key] = l, l
+			s.network.links = append(s.network.links, l)
 		}
 	}
+}
+
+// isAuthorized reports whether the daemon of p accepts the key of peer.
+func (p *process) isAuthorized(peer *process) bool {
+	authority, key := p.node.authority.GetAuthority(), peer.signingKey
+	switch {
+	case peer.node.role == roleReferee:
+		return protocol.ContainsParty(authority.Referees, key)
+	case peer.node.role == roleCoordinator:
+		return protocol.ContainsParty(authority.Coordinators, key)
+	case p.referee != nil:
+		_, isFound := p.referee.FindPeer(key)
+		return isFound
+	case p.directory != nil:
+		return slices.Contains(p.directory.Operators, key)
+	}
+	return slices.ContainsFunc(authority.Genesis.Operators, func(a protocol.Admission) bool { return a.SigningKey == key })
+}
+
+// performHandshake passes authority changes to each end that dials, and reports whether the ends accept each other.
+func performHandshake(processes [2]*process) bool {
+	for end, dialer := range processes {
+		known, offered := dialer.node.authority, processes[1-end].node.authority.GetAuthority()
+		if (end == 1 || processes[1].referee != nil) && offered.Number > known.GetAuthority().Number {
+			validity.LearnAuthority(known, offered.ListChanges(0))
+		}
+	}
+	return processes[0].isAuthorized(processes[1]) && processes[1].isAuthorized(processes[0])
+}
+
+// isRevoked reports whether an end has learned that the key of the other is replaced or removed.
+func (c *connection) isRevoked() bool {
+	server, dialer := c.processes[0], c.processes[1]
+	return !dialer.isAuthorized(server) || (server.referee == nil || dialer.operator == nil) && !server.isAuthorized(dialer)
 }
 
 // updateLinks closes broken connections and redials, each after a random delay.
@@ -72,12 +108,15 @@ func (s *simulation) updateLinks() {
 		isBlocked := now < max(l.blockedUntil[0], l.blockedUntil[1])
 		switch {
 		case l.connection != nil:
-			if (l.connection.processes != processes || isBlocked && now >= l.disconnectTime) && s.drawBool(0.7) {
+			isBroken := l.connection.processes != processes || isBlocked && now >= l.disconnectTime
+			if l.connection.isRevoked() || isBroken && s.drawBool(0.7) {
 				l.closeConnection()
 			}
 		case processes[0] != nil && processes[1] != nil && !isBlocked && s.drawBool(0.7):
-			l.connection = &connection{processes: processes}
-			l.notifyEnds(message.Handler.HandleConnect)
+			if performHandshake(processes) {
+				l.connection = &connection{processes: processes}
+				l.notifyEnds(message.Handler.HandleConnect)
+			}
 		}
 	}
 }
@@ -117,7 +156,7 @@ func (s *simulation) sendMessage(from *process, to signature.PublicKey, m messag
 		if err != nil {
 			s.reportViolation(fmt.Errorf("decode a %T from %s: %w", m, from.node.name, err))
 		} else if receiver := current.processes[1-end]; l.connection == current {
-			receiver.Schedule(0, func() { receiver.handler.HandleMessage(from.node.key, decoded) })
+			receiver.Schedule(0, func() { receiver.receiveMessage(from, decoded) })
 		}
 	}
 	if s.drawBool(s.network.duplicationRate) {

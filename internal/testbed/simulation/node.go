@@ -55,7 +55,12 @@ func (d disk) getStorage() replication.Storage { return replication.Storage{Log:
 type node struct {
 	name string
 	role role
-	key  signature.PublicKey
+	// key identifies the node, also after the replacement of the signing key in its key file.
+	key signature.PublicKey
+	// authority survives a crash and the loss of disk, as its file is beside the key file.
+	authority *protocol.AuthorityTracker
+	// maxVersion is the highest protocol version that the next process supports.
+	maxVersion protocol.Version
 	// keyFile is the encoded key file. No fault damages it.
 	keyFile []byte
 	disk    disk
@@ -64,6 +69,8 @@ type node struct {
 	// isDamaged is set from the replacement of a referee's disk until the replica has rejoined.
 	isDamaged bool
 	isCheater bool
+	// isRetiring is set once administrators retire an operator, and isDestroyed once its key file no longer exists.
+	isRetiring, isDestroyed bool
 	// process is nil while the node is down.
 	process         *process
 	links           map[signature.PublicKey]*link
@@ -90,7 +97,7 @@ func (p *process) updateKeyFile(update func(*identity.KeyFile) error) (*identity
 	return keys, nil
 }
 
-func (s *simulation) createNodes(needsLatestVersion bool) {
+func (s *simulation) createNodes() {
 	faultLimit := 1
 	if s.drawBool(0.125) { // Larger committees allow collusion, but are slower to simulate.
 		faultLimit = 2
@@ -98,9 +105,6 @@ func (s *simulation) createNodes(needsLatestVersion bool) {
 	committeeSize := 3*faultLimit + 1
 	s.genesis = protocoltest.NewCluster(committeeSize+2, committeeSize, committeeSize-faultLimit).Genesis
 	s.genesis.ProtocolVersion = drawElement(s, []protocol.Version{protocol.Version3, protocol.LatestVersion})
-	if needsLatestVersion {
-		s.genesis.ProtocolVersion = protocol.LatestVersion
-	}
 	secret := identity.Secret(protocol.ComputeDigest("simulation-referee-secret", fmt.Append(nil, s.result.Seed)))
 	refereeKeys := &identity.KeyFile{RefereeSecret: &secret}
 	s.genesis.VRFKey = refereeKeys.DeriveVRFKey().GetPublicKey()
@@ -118,24 +122,54 @@ func (s *simulation) createNodes(needsLatestVersion bool) {
 		s.coordinators = append(s.coordinators, s.addNode(party.Name, roleCoordinator, 0, nil))
 	}
 	for _, admission := range s.genesis.Operators {
-		s.operators = append(s.operators, s.addNode(admission.Name, roleOperator, 1, nil))
+		s.addOperator(admission.Name)
 	}
+	for _, party := range s.genesis.Tenants {
+		s.tenants = append(s.tenants, &tenant{name: party.Name, certificateName: party.Name})
+	}
+	s.history.view = newGenesisView(s.genesis)
+}
+
+func (s *simulation) addOperator(name string) *node {
+	n := s.addNode(name, roleOperator, 1, nil)
+	s.operators = append(s.operators, n)
+	return n
+}
+
+// findOperator returns the node of a registry entry. A restore can change the IDs of admitted operators.
+func (s *simulation) findOperator(key signature.PublicKey) *node {
+	return s.operators[slices.IndexFunc(s.operators, func(n *node) bool { return n.key == key })]
+}
+
+// checkRunning returns an error while the node is down, or is a replica that cannot serve.
+func (n *node) checkRunning() error {
+	if n.process == nil {
+		return fmt.Errorf("%s is down", n.name)
+	}
+	if n.role == roleReferee {
+		if reason := n.process.referee.GetReplica().GetStatus().WaitingFor; reason != "" {
+			return fmt.Errorf("%s is %s", n.name, reason)
+		}
+	}
+	return nil
 }
 
 func (s *simulation) addNode(name string, role role, storeCount int, refereeSecret *identity.Secret) *node {
 	keys := identity.KeyFile{SigningKey: protocoltest.NewKey(name), RefereeSecret: refereeSecret}
 	n := &node{name: name, role: role, key: keys.SigningKey.GetPublicKey(), keyFile: protocoltest.Require(keys.Encode()),
-		disk: newEmptyDisk(storeCount), links: make(map[signature.PublicKey]*link), maxOffloadDelay: defaultMaxOffloadDelay}
+		disk: newEmptyDisk(storeCount), links: make(map[signature.PublicKey]*link), maxOffloadDelay: defaultMaxOffloadDelay,
+		authority: protocol.NewAuthorityTracker(s.genesis), maxVersion: protocol.LatestVersion}
+	s.createLinks(n)
 	s.nodes = append(s.nodes, n)
 	return n
 }
 
-// startNode does nothing if the node is up.
+// startNode does nothing if the node is up or destroyed.
 func (s *simulation) startNode(n *node) {
-	if n.process != nil {
+	if n.process != nil || n.isDestroyed {
 		return
 	}
-	p := &process{simulation: s, node: n, origin: s.clock.Now()}
+	p := &process{simulation: s, node: n, origin: s.clock.Now(), signingKey: n.readKeyFile().SigningKey.GetPublicKey()}
 	n.process = p
 	logger := s.logger.With("node", n.name)
 	logger.Info("start")
@@ -157,23 +191,24 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 	}
 	switch n.role {
 	case roleReferee:
-		settings := machine.Settings{EnrollmentDelay: enrollmentDelay}
+		settings := machine.Settings{EnrollmentDelay: enrollmentDelay, ClosingDelay: closingDelay, MaxVersion: n.maxVersion}
 		if s.result.Seed%2 == 0 {
 			settings.Load = new(machine.LoadLimits) // Delegates and coalesces at any load.
 		}
 		p.referee, err = referee.NewNode(referee.Options{Genesis: s.genesis, Keys: n.readKeyFile(),
-			Storage: n.disk.getStorage(),
-			Loop:    p, Sender: sender, Random: random, WallClock: p.readWallClock, Logger: logger,
+			Name: n.name, Authority: n.authority, Storage: n.disk.getStorage(), OnLeadershipChange: p.handleLeadership,
+			Loop: p, Sender: sender, Random: random, WallClock: p.readWallClock, Logger: logger,
 			Settings: settings, ReplicationLimits: s.limits, OnFailure: p.handleFailure})
 		if p.handler = p.referee; err == nil {
 			err = p.referee.Start()
 		}
 	case roleCoordinator:
 		p.handler = coordinator.NewNode(coordinator.Options{Genesis: s.genesis, Loop: p, Sender: sender, Random: random,
-			Logger: logger})
+			Authority: n.authority, MaxVersion: n.maxVersion, Logger: logger,
+			OnDirectory: func(directory *message.Directory) { p.directory = directory }})
 	case roleOperator:
 		p.operator, err = operator.NewNode(context.Background(), operator.Options{Name: n.name, Genesis: s.genesis,
-			Keys:            n.readKeyFile(),
+			Keys: n.readKeyFile(), Authority: n.authority, MaxVersion: n.maxVersion,
 			EnrollmentDelay: enrollmentDelay, RunSlowTask: s.runRecovery,
 			UpdateKeyFile: p.updateKeyFile, Database: n.disk[0], Loop: p, Sender: sender, Random: random,
 			WallClock: p.readWallClock, Logger: logger, OnFailure: p.handleFailure})

@@ -7,6 +7,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/operator"
 	"github.com/fuller-keyforge/keyforge/internal/referee"
+	"github.com/fuller-keyforge/keyforge/internal/replication"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -19,6 +20,10 @@ type process struct {
 	referee      *referee.Node
 	operator     *operator.Node
 	signingInbox *signingInbox
+	// signingKey authenticates the links of the process.
+	signingKey signature.PublicKey
+	// directory is the latest one that a coordinator has received, or nil.
+	directory *message.Directory
 
 	// timers trails the process's monotonic clock, which is zero at the simulation time origin.
 	timers      eventloop.Virtual
@@ -73,6 +78,21 @@ func (p *process) Send(to signature.PublicKey, m message.Message) {
 		}
 	}
 	s.sendMessage(p, to, m)
+}
+
+// receiveMessage drops the messages of a replaced key, as the daemon does until the link has closed.
+func (p *process) receiveMessage(from *process, m message.Message) {
+	if from.operator != nil || p.isAuthorized(from) {
+		p.handler.HandleMessage(from.node.key, m)
+	}
+}
+
+func (p *process) handleLeadership(replication.Leadership) {
+	p.Schedule(0, func() {
+		if onLeadership := p.simulation.onLeadership; onLeadership != nil && p.referee.IsLeading() {
+			onLeadership(p.referee)
+		}
+	})
 }
 
 func (p *process) runDueTimers() {

@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
 // maxReturnDelay is how long draws may skip an operator that answers every replica.
@@ -24,30 +25,40 @@ type recordHistory struct {
 	chosenSessions map[protocol.SessionID]time.Duration
 	// replicaCrashTimes holds each honest replica's latest crash, in which it forgets the omitted returns.
 	replicaCrashTimes [protocol.RefereeCount]time.Duration
-	retiredEpochs     map[record.EpochID]bool
+	retiredEpochs     map[operatorEpoch]bool
 	vaultHashKey      protocol.Secret
+}
+
+type operatorEpoch struct {
+	operator signature.PublicKey
+	epoch    uint32
 }
 
 func newRecordHistory(vaultHashKey protocol.Secret) recordHistory {
 	return recordHistory{redrawRequests: make(map[protocol.Digest]bool), redrawnKeys: make(map[string]bool),
-		chosenSessions: make(map[protocol.SessionID]time.Duration), retiredEpochs: make(map[record.EpochID]bool),
+		chosenSessions: make(map[protocol.SessionID]time.Duration), retiredEpochs: make(map[operatorEpoch]bool),
 		vaultHashKey: vaultHashKey}
 }
 
 // monitorReturns updates each operator's returnTime.
 func (s *simulation) monitorReturns() {
 	now := s.clock.Now()
-	for id, n := range s.operators {
+	for _, n := range s.operators {
 		if s.network.conditions != (conditions{}) || slices.ContainsFunc(s.referees, func(replica *node) bool {
 			l, p := n.links[replica.key], replica.process
 			return l.connection == nil || l.connection.processes != [2]*process{p, n.process} ||
 				now <= max(l.blockedUntil[0], l.blockedUntil[1], p.pausedUntil, n.process.pausedUntil) ||
 				p.referee.GetLeadership().Leader == 0 ||
-				p.getView().Registry.Operators[id].Availability != record.AvailabilityOffline
+				!isShownOffline(p.getView(), n)
 		}) {
 			n.returnTime = now
 		}
 	}
+}
+
+func isShownOffline(view *ledger.View, n *node) bool {
+	operator := view.Registry.FindOperatorByKey(n.key)
+	return operator != nil && operator.Availability == record.AvailabilityOffline
 }
 
 // checkRecord checks a new ledger entry against what the run has really done, without the ledger's own rules.
@@ -68,14 +79,18 @@ func (s *simulation) checkRecord(view *ledger.View, index uint64) error {
 		return protocoltest.Require(protocol.NewSession(descriptor)).VerifyKeyRecord(&body.Key,
 			view.GetAuthorityAt(session.OpenIndex).VRFKey)
 	case *record.RetireEpoch:
-		s.retiredEpochs[body.EpochID] = true
+		s.retiredEpochs[operatorEpoch{view.Registry.Operators[body.Operator].SigningKey, body.Epoch}] = true
+	case *record.Backup:
+		if !s.backups.markRecorded(body.Size) {
+			return fmt.Errorf("no backup of %d entries was taken", body.Size)
+		}
 	case *record.RequestRedraw:
 		if s.redrawnKeys[string(body.PublicKey)] = true; !s.redrawRequests[body.ComputeDigest(s.genesis.ClusterID)] {
 			return fmt.Errorf("no tenant requested a new committee for key %x", body.PublicKey)
 		}
 	}
-	for id, operator := range view.Registry.Operators {
-		if !s.operators[id].isCheater && (operator.Status != ledger.StatusActive ||
+	for _, operator := range view.Registry.Operators {
+		if n := s.findOperator(operator.SigningKey); !n.isCheater && (operator.Status != ledger.StatusActive && !n.isRetiring ||
 			operator.Availability == record.AvailabilityLost) {
 			return fmt.Errorf("honest operator %s is %v and %v", operator.Name, operator.Status, operator.Availability)
 		}
@@ -96,7 +111,7 @@ func (s *simulation) checkOpen(view *ledger.View, index uint64, open *record.Ope
 	}
 	if open.Generation == 0 {
 		if slices.ContainsFunc(view.Registry.Operators, func(o *ledger.Operator) bool {
-			return s.clock.Now() > s.operators[o.ID].returnTime+maxReturnDelay && o.IsDrawable() &&
+			return s.clock.Now() > s.findOperator(o.SigningKey).returnTime+maxReturnDelay && o.IsDrawable() &&
 				o.Availability == record.AvailabilityOffline
 		}) {
 			s.chosenSessions[session.ID] = s.clock.Now()
@@ -105,7 +120,8 @@ func (s *simulation) checkOpen(view *ledger.View, index uint64, open *record.Ope
 	}
 	previous := protocoltest.Require(view.GetKey(session.Previous))
 	for offset, member := range previous.Session.Members {
-		if n := s.operators[member.Operator]; session.Members[offset].Operator != member.Operator && !n.isCheater &&
+		n := s.findOperator(previous.Descriptor.Members[offset].SigningKey)
+		if session.Members[offset].Operator != member.Operator && !n.isCheater && !n.isRetiring &&
 			!s.redrawnKeys[string(previous.Record.PublicKey)] {
 			return fmt.Errorf("a reshare of vault %v replaces %s without its tenant's request", owner, n.name)
 		}
@@ -115,14 +131,13 @@ func (s *simulation) checkOpen(view *ledger.View, index uint64, open *record.Ope
 
 // checkErasure requires that the ledger has retired each epoch that an operator erases.
 func (s *simulation) checkErasure(n *node, before, after *identity.KeyFile) error {
-	for _, replica := range s.referees {
-		s.monitorReferee(replica)
-	}
+	s.monitorReferees()
 	for _, epoch := range before.Epochs {
-		if id := (record.EpochID{Operator: protocol.OperatorID(slices.Index(s.operators, n)),
-			Epoch: epoch.Epoch}); slices.Contains(after.Epochs, epoch) {
+		if slices.Contains(after.Epochs, epoch) {
 			continue
-		} else if s.result.Erasures++; !s.retiredEpochs[id] {
+		}
+		s.result.Erasures++
+		if !s.retiredEpochs[operatorEpoch{n.key, epoch.Epoch}] {
 			return fmt.Errorf("%s erased the secret of epoch %d, which the ledger has not retired", n.name, epoch.Epoch)
 		}
 	}

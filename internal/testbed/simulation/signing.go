@@ -1,101 +1,100 @@
 package simulation
 
 import (
-	"crypto"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/frost"
 	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/referee"
 	"github.com/fuller-keyforge/keyforge/internal/referee/spending"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )
 
-const (
-	enrollmentDelay = 2 * time.Second
-	// signaturesPerKey is the number of signatures that follow each acknowledged key or reshare.
-	signaturesPerKey = 2
-)
-
-func getSpendingKey(tenant string) crypto.Signer {
-	return protocoltest.NewKey("spending-" + tenant).GetSigner()
-}
-
 // scheduleSignatures signs with an acknowledged key: within the second in which its reshare may start, and at the
 // time of another request, which the faults prefer.
 func (s *simulation) scheduleSignatures(key acknowledgedKey) {
-	delays := [signaturesPerKey]time.Duration{s.drawDuration(time.Second), drawElement(s, s.requestTimes) - s.clock.Now()}
-	for _, delay := range delays {
-		signed := fmt.Append(nil, "message-", s.random.Uint64())
+	for _, delay := range []time.Duration{s.drawDuration(time.Second), drawElement(s, s.requestTimes) - s.clock.Now()} {
 		s.pendingRequestCount++
-		s.clock.Schedule(max(delay, 0), func() { s.attemptSignature(key, signed) })
+		s.clock.Schedule(max(delay, 0), func() {
+			s.pendingRequestCount--
+			s.startSignature(key.owner)
+		})
 	}
 }
 
-// isSigningPromised reports whether the clocks are right and a coordinator is honest.
+func (s *simulation) areClocksCorrect() bool {
+	return !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.wallClockOffset != 0 })
+}
+
+// isSigningPromised reports whether the clocks are right and a coordinator is honest at the end of the run.
 func (s *simulation) isSigningPromised() bool {
 	blocksAllCoordinators := func(g cheat.Group) bool {
-		return (g.Behavior == cheat.Stall || g.Behavior == cheat.CheatSigning) && len(g.Nodes) == len(s.coordinators)
+		return (g.Behavior == cheat.Stall || g.Behavior == cheat.CheatSigning) && len(g.Nodes) == len(s.coordinators) &&
+			g.EndSeconds == 0
 	}
-	return !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.wallClockOffset != 0 }) &&
-		!slices.ContainsFunc(s.coalition.plan.Groups, blocksAllCoordinators)
+	return s.areClocksCorrect() && !slices.ContainsFunc(s.coalition.plan.Groups, blocksAllCoordinators)
 }
 
-// attemptSignature makes one call, and schedules the next unless that yields a signature.
-func (s *simulation) attemptSignature(key acknowledgedKey, signed []byte) {
-	isFinished := false
-	finishAttempt := func(hasSignature bool) {
-		switch {
-		case isFinished:
-		case hasSignature || !s.isSigningPromised():
-			s.pendingRequestCount--
-		default:
-			s.clock.Schedule(s.drawDuration(maxRetryDelay), func() { s.attemptSignature(key, signed) })
+// startSignature repeats a request until it yields a signature or the vault is closed. It enrolls the tenant first.
+func (s *simulation) startSignature(owner ledger.Owner) {
+	t := s.findTenant(owner.Tenant)
+	s.repeatAttempt(fmt.Sprint("sign with ", owner), func(finish func(error)) {
+		done := func(err error) {
+			if !s.isSigningPromised() || getVaultState(s.history.view, owner) == ledger.VaultClosed {
+				err = nil
+			}
+			finish(err)
 		}
-		isFinished = true
-	}
-	s.clock.Schedule(attemptTimeout, func() { finishAttempt(false) })
-	if p := s.findLeader().process; p != nil {
-		p.Schedule(0, func() { s.requestSignature(p, key, signed, finishAttempt) })
-	}
+		s.clock.Schedule(attemptTimeout-time.Millisecond, func() { done(errors.New("no response")) })
+		s.callLeader(done, func(leader *referee.Node) {
+			enrollment := getEnrollment(leader.GetView(), t)
+			key := t.findSpendingKey(enrollment.Active)
+			if key != nil && !leader.GetView().Registry.IsSuspended(enrollment) {
+				s.requestSignature(leader, owner, key, done)
+				return
+			}
+			if enrollment.Pending == nil {
+				t.startChange(func(done func()) { s.enrollSpendingKey(t, true, done) })
+			}
+			done(fmt.Errorf("%s has no usable spending key", t.name))
+		})
+	}, nil)
 }
 
-// requestSignature enrolls the key's tenant instead, if the ledger of p lacks that.
-func (s *simulation) requestSignature(p *process, key acknowledgedKey, signed []byte, done func(hasSignature bool)) {
-	tenant, clusterID := key.owner.Tenant, s.genesis.ClusterID
-	if !p.referee.IsLeading() {
-		done(false)
+// requestSignature authorizes a new message with key, and verifies the signature.
+func (s *simulation) requestSignature(leader *referee.Node, owner ledger.Owner, key *spendingKey, done func(error)) {
+	publicKey, err := readPublicKey(leader.GetView(), owner, 0)
+	if err != nil {
+		done(err)
 		return
 	}
-	if protocoltest.Require(p.getView().GetEnrollment(tenant)).ID.Sequence == 0 {
-		enroll := ledgertest.NewEnroll(p.getView(), tenant, protocoltest.NewKey(tenant).GetSigner(), getSpendingKey(tenant),
-			nil)
-		p.referee.SubmitTenantRecord(enroll, func(uint64, error) { done(false) })
-		return
-	}
+	signed, clusterID := fmt.Append(nil, "message-", s.random.Uint64()), s.genesis.ClusterID
 	var requestID protocol.RequestID
 	binary.BigEndian.PutUint64(requestID[:], s.random.Uint64())
-	authorization := ledgertest.SignAuthorization(clusterID, getSpendingKey(tenant), protocol.Authorization{
-		Purpose: protocol.PurposeSign, PublicKey: key.publicKey, RequestID: requestID,
+	authorization := ledgertest.SignAuthorization(clusterID, key, protocol.Authorization{
+		Purpose: protocol.PurposeSign, PublicKey: publicKey, RequestID: requestID,
 		MessageDigest: protocol.ComputeMessageDigest(protocol.Digest{}, signed),
 		Expiry:        uint64(startTime.Add(s.clock.Now() + time.Minute).UnixMilli()),
 	})
-	s.signingHistory.requests[authorization.ComputeDigest(clusterID)] = &signingRequest{publicKey: key.publicKey,
-		message: signed}
-	body := protocoltest.Require(p.getView().PlanSpendingRequest(tenant, authorization))
-	p.referee.SignMessage(&spending.SignRequest{Record: body, Message: signed, Done: func(result spending.Signature,
+	s.signingHistory.requests[authorization.ComputeDigest(clusterID)] = &signingRequest{publicKey: publicKey,
+		message: signed, isRevoked: key.isRevoked}
+	body := protocoltest.Require(leader.GetView().PlanSpendingRequest(owner.Tenant, authorization))
+	leader.SignMessage(&spending.SignRequest{Record: body, Message: signed, Done: func(result spending.Signature,
 		err error) {
-		s.logger.Debug("signature", "node", p.node.name, "vault", key.owner, "error", err)
+		s.logger.Debug("signature", "vault", owner, "error", err)
 		if err == nil {
 			s.result.Signatures++
-			s.reportViolation(checkSignature(key.publicKey, signed, result.Value))
+			s.reportViolation(checkSignature(publicKey, signed, result.Value))
 		}
-		done(err == nil)
+		done(err)
 	}})
 }
 

@@ -25,6 +25,8 @@ type signingHistory struct {
 type signingRequest struct {
 	publicKey, message []byte
 	isInLedger         bool
+	// isRevoked is set if the spending key was revoked before it made the request.
+	isRevoked bool
 }
 
 // signingInbox records the signing requests that reach an operator's process.
@@ -91,13 +93,14 @@ func (s *simulation) checkPartial(signer *node, response *message.PartialRespons
 		return fmt.Errorf("%s signed %q with key %x without an authorization in the ledger", signer.name, session.Message,
 			session.PublicKey)
 	}
+	if h.requests[session.AuthorizationDigest].isRevoked {
+		return fmt.Errorf("%s signed for a revoked spending key", signer.name)
+	}
 	return nil
 }
 
 func (s *simulation) scanAuthorizations() {
-	for _, n := range s.referees {
-		s.monitorReferee(n)
-	}
+	s.monitorReferees()
 	for h := &s.signingHistory; h.scannedCount < len(s.history.entries); h.scannedCount++ {
 		var entry record.Record
 		s.reportViolation(wire.Decode(s.history.entries[h.scannedCount], &entry))

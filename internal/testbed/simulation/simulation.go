@@ -5,6 +5,7 @@ package simulation
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"hash"
 	"io"
@@ -31,6 +32,11 @@ const (
 // startTime is the wall clock time at which every run starts.
 var startTime = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 
+var (
+	errViolation = errors.New("a check has failed")
+	errNoLeader  = errors.New("no current leader is known")
+)
+
 // Counters measure what runs have exercised.
 type Counters struct {
 	Faults, Messages, Reads, Keys, Reshares, Disputed, Aborted, Verdicts, Shares uint64
@@ -41,6 +47,10 @@ type Counters struct {
 	// Recoveries counts the decryptions of recovery data, Erasures the erased epoch secrets, and Attacks those of lying
 	// replicas.
 	Recoveries, Erasures, AuthorityChanges, Attacks uint64
+	// Actions counts the acknowledged records of administrators and tenants, and Retirements the destroyed key files.
+	Actions, Retirements uint64
+	// Each of these is at most 1 per run.
+	LyingReplicas, Upgrades, Disasters, Forks uint64
 }
 
 // Result describes one run.
@@ -67,6 +77,8 @@ type simulation struct {
 
 	// nodes is the concatenation of the three roles.
 	nodes, referees, coordinators, operators []*node
+	tenants                                  []*tenant
+	ending                                   ending
 
 	network        network
 	coalition      coalition
@@ -79,22 +91,42 @@ type simulation struct {
 	attackCounts map[string]int
 	// requestTimes holds the start times of the client requests.
 	requestTimes []time.Duration
-	// pendingRequestCount is the number of client requests without an acknowledgement.
+	// pendingRequestCount is the number of requests for a key without an acknowledgement.
 	pendingRequestCount int
+
+	tasks     []*task
+	nameCount int
+	backups   backups
+	revoked   revocations
+	// isChangingAuthority and isMovingNode are set during those actions, of which one runs at a time.
+	isChangingAuthority, isMovingNode bool
+	// isRecovering is set while a restored ledger may lack revocations.
+	isRecovering bool
+	// earliestConvergence is the time before which the run does not end.
+	earliestConvergence time.Duration
 }
+
+// ending is what happens after the cluster has converged.
+type ending int
+
+const (
+	endingNone ending = iota
+	endingDisaster
+)
 
 // Options apply to a run in addition to its seed.
 type Options struct {
 	// LogOutput, if set, receives the faults and the logs of all nodes.
 	LogOutput io.Writer
-	// HasLyingReplica selects the latest protocol version and one lying replica. Otherwise the seed decides both.
-	HasLyingReplica bool
+	// HasLyingReplica adds a lying replica, and HasDisaster the loss of all replicas' disks. Otherwise the seed decides.
+	HasLyingReplica, HasDisaster bool
 }
 
 // RunSeed runs the simulation of seed.
 func RunSeed(seed uint64, options Options) Result {
 	s := newSimulation(seed, options)
 	s.scheduleFaults()
+	s.scheduleActions()
 	return s.runToCompletion()
 }
 
@@ -104,11 +136,13 @@ func newSimulation(seed uint64, options Options) *simulation {
 	s.logger = s.newLogger(options.LogOutput)
 	s.signingHistory = signingHistory{requests: make(map[protocol.Digest]*signingRequest),
 		usedNonces: make(map[string]bool)}
-	hasLyingReplica := options.HasLyingReplica || seed%3 == 0
-	s.createNodes(hasLyingReplica)
-	s.createLinks()
+	if options.HasDisaster {
+		s.ending = endingDisaster
+		s.scheduleFirstBackup()
+	}
+	s.createNodes()
 	s.drawCheater()
-	if hasLyingReplica {
+	if options.HasLyingReplica || seed%3 == 0 {
 		s.addLyingReplica()
 	}
 	s.scheduleClients()
@@ -130,7 +164,7 @@ func (s *simulation) newLogger(output io.Writer) *slog.Logger {
 
 func (s *simulation) runToCompletion() (result Result) {
 	defer func() {
-		if cause := recover(); cause != nil {
+		if cause := recover(); cause != nil { // After errViolation, the first violation stays.
 			s.reportViolation(fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
 		}
 		s.result.TraceDigest = protocol.Digest(s.trace.Sum(nil))
@@ -139,35 +173,57 @@ func (s *simulation) runToCompletion() (result Result) {
 	for _, n := range s.nodes {
 		s.startNode(n)
 	}
-	for s.result.Violation == nil && s.clock.Now() < faultDuration {
-		s.advanceClock()
-	}
+	s.advanceBy(faultDuration)
 	s.endFaults()
-	for s.result.Violation == nil {
-		s.advanceClock()
-		s.result.ConvergenceTime = s.clock.Now() - faultDuration
-		if err := s.checkConvergence(); err == nil {
-			s.reportViolation(s.checkFinalState())
-			break
-		} else if s.result.ConvergenceTime >= convergenceTimeout {
-			s.reportViolation(fmt.Errorf("no convergence within %v of the last fault: %w", convergenceTimeout, err))
-		}
+	s.waitForConvergence()
+	s.result.ConvergenceTime = s.clock.Now() - faultDuration
+	if s.ending == endingDisaster {
+		s.runDisaster()
 	}
 	return s.result
 }
 
+// advanceClock ends the run, by a panic with errViolation, once a check has failed.
 func (s *simulation) advanceClock() {
 	s.updateLinks()
 	s.clock.Advance(monitorInterval)
 	s.markDurableAccusations()
-	for _, n := range s.referees {
-		s.monitorReferee(n)
-	}
+	s.monitorReferees()
 	s.monitorReturns()
+	s.destroyKeyFiles()
 	s.reportViolation(s.checkEvidenceIsKept())
+	if s.result.Violation != nil {
+		panic(errViolation)
+	}
 }
 
-// reportViolation ends the run, unless err is nil.
+func (s *simulation) advanceBy(duration time.Duration) {
+	for end := s.clock.Now() + duration; s.clock.Now() < end; {
+		s.advanceClock()
+	}
+}
+
+// waitUntil advances the clock until checkCondition returns nil, and reports a violation after convergenceTimeout.
+func (s *simulation) waitUntil(description string, checkCondition func() error) {
+	for deadline := s.clock.Now() + convergenceTimeout; ; {
+		s.advanceClock()
+		err := checkCondition()
+		if err == nil {
+			return
+		}
+		if s.clock.Now() >= deadline {
+			s.reportViolation(fmt.Errorf("expected within %v that %s: %w", convergenceTimeout, description, err))
+		}
+	}
+}
+
+func (s *simulation) waitForConvergence() {
+	s.advanceBy(s.earliestConvergence - s.clock.Now())
+	s.waitUntil("the cluster converges", s.checkConvergence)
+	s.reportViolation(s.checkFinalState())
+}
+
+// reportViolation ends the run at the next advanceClock, unless err is nil.
 func (s *simulation) reportViolation(err error) {
 	if err != nil && s.result.Violation == nil {
 		s.logger.Error("violation", "error", err)
@@ -183,3 +239,14 @@ func (s *simulation) drawDuration(limit time.Duration) time.Duration {
 func (s *simulation) drawBool(probability float64) bool { return s.random.Float64() < probability }
 
 func drawElement[T any](s *simulation, elements []T) T { return elements[s.random.IntN(len(elements))] }
+
+// drawSubset returns about half of elements, and at least one.
+func drawSubset[T any](s *simulation, elements []T) []T {
+	subset := []T{drawElement(s, elements)}
+	for _, element := range elements {
+		if s.drawBool(0.5) {
+			subset = append(subset, element)
+		}
+	}
+	return subset
+}

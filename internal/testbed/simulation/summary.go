@@ -33,6 +33,12 @@ func (s *Summary) AddResult(result Result) {
 	s.Erasures += result.Erasures
 	s.AuthorityChanges += result.AuthorityChanges
 	s.Attacks += result.Attacks
+	s.Actions += result.Actions
+	s.Retirements += result.Retirements
+	s.LyingReplicas += result.LyingReplicas
+	s.Upgrades += result.Upgrades
+	s.Disasters += result.Disasters
+	s.Forks += result.Forks
 	s.Relayed += result.Relayed
 	s.Delegated += result.Delegated
 	s.Abbreviated += result.Abbreviated

@@ -3,6 +3,8 @@ package simulation
 import (
 	"slices"
 	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/referee"
 )
 
 // triggers hold the faults that wait for an event, because a random time would rarely coincide with it.
@@ -10,6 +12,8 @@ type triggers struct {
 	// onAcknowledgement runs when a referee has acknowledged a key, and onAccusation before an honest
 	// operator sends new evidence.
 	onAcknowledgement, onAccusation trigger
+	// onLeadership runs on each replica that starts to lead.
+	onLeadership func(*referee.Node)
 }
 
 type trigger func(source *node)

@@ -1,0 +1,147 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
+	"github.com/fuller-keyforge/keyforge/internal/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/replication"
+)
+
+// propagationDelay is the time that a record has to reach the operators before a disaster.
+const propagationDelay = 2 * time.Second
+
+// scheduleFirstBackup ensures that a disaster has a backup to restore.
+func (s *simulation) scheduleFirstBackup() {
+	s.clock.Schedule(s.drawDuration(faultDuration), s.takeBackup)
+}
+
+// runDisaster destroys the disks of all replicas of a converged cluster, and recovers it from the latest recorded
+// backup, as "When fewer than three disks survive" in docs/referee.md describes.
+func (s *simulation) runDisaster() {
+	s.advanceBy(propagationDelay)
+	lost, source := s.history.view, s.backups.latestRecorded
+	s.startUnfinishedCreates()
+	s.logger.Info("disaster", "ledger_size", lost.Size, "backup_size", source.size)
+	s.result.Disasters++
+	s.isRecovering = true
+	areMachinesRebuilt := s.drawBool(0.5)
+	for _, n := range s.referees {
+		s.crashNode(n)
+		n.disk = newEmptyDisk(len(n.disk))
+		if areMachinesRebuilt {
+			n.authority = protocol.NewAuthorityTracker(s.genesis)
+		}
+	}
+	for _, n := range slices.Concat(s.coordinators, s.operators) {
+		if s.drawBool(0.3) {
+			s.restartNode(n, s.drawDuration(2*time.Second))
+		}
+	}
+	s.truncateHistory(source.size)
+	restored := drawElement(s, s.referees)
+	s.restoreBackup(source, restored)
+	for _, n := range s.referees {
+		s.clock.Schedule(s.drawDuration(time.Second), func() { s.startNode(n) })
+	}
+	s.advanceBy(3 * time.Second)
+	s.waitUntil("the lost keys are listed", func() error { return s.checkLostKeys(restored, lost, source.size) })
+	s.acceptLoss()
+	s.useRevokedCredentials()
+	s.waitUntil("a replica leads", s.checkLeader)
+	for _, n := range s.operators {
+		s.clock.Schedule(s.drawDuration(2*time.Second), func() { s.resetCheckpoint(n) })
+	}
+	s.advanceBy(2 * time.Second)
+	s.waitUntil("the restored ledger has every revocation", func() error { return s.checkRevocations(lost) })
+	s.isRecovering = false
+	s.useEveryKey(lost)
+	s.waitForConvergence()
+	s.reportViolation(s.checkReopenedVaults(lost))
+}
+
+// startUnfinishedCreates starts sessions that the disaster interrupts. No client waits for them.
+func (s *simulation) startUnfinishedCreates() {
+	t, p := drawElement(s, s.tenants), s.findLeader().process
+	for range s.random.IntN(3) {
+		p.referee.CreateKey(t.getCertificate().GetPublicKey(), ledger.Owner{Tenant: t.name, VaultID: s.allocateName("vault")},
+			drawElement(s, protocoltest.Curves), admission.PriorityLive, func(error) {})
+	}
+	s.clock.Advance(s.drawDuration(60 * time.Millisecond))
+}
+
+// checkLostKeys requires that replica lists the current generation of each open vault in lost that is newer than the
+// backup.
+func (s *simulation) checkLostKeys(replica *node, lost *ledger.View, backupSize uint64) error {
+	var missing *status.MissingKeys
+	err := errors.New("the replica does not respond")
+	replica.process.referee.ListMissingKeys(time.Second, func(result *status.MissingKeys, listError error) {
+		missing, err = result, listError
+	})
+	for deadline := s.clock.Now() + attemptTimeout; missing == nil && s.clock.Now() < deadline; {
+		s.advanceClock()
+	}
+	if err != nil {
+		return err
+	}
+	return s.visitCurrentKeys(lost, func(key *ledger.Key) error {
+		if key.Session.CloseIndex >= backupSize && !slices.ContainsFunc(missing.Keys, func(listed status.MissingKey) bool {
+			return listed.PublicKey == string(key.Record.PublicKey)
+		}) {
+			return fmt.Errorf("%d of %d operators have responded, and the key is not listed",
+				missing.RespondingOperatorCount, missing.OperatorCount)
+		}
+		return nil
+	})
+}
+
+func (s *simulation) acceptLoss() {
+	for _, n := range s.referees {
+		s.reportViolation(n.process.referee.GetReplica().Recover(replication.Recovery{
+			RestartTerm: uint64(s.coalition.GetTime().Unix())}))
+	}
+}
+
+func (s *simulation) resetCheckpoint(n *node) {
+	if p := n.process; p != nil {
+		p.Schedule(0, func() { p.operator.ReplayOutcomes(true) })
+	}
+}
+
+func (s *simulation) checkLeader() error {
+	if !slices.ContainsFunc(s.referees, func(n *node) bool { return n.process != nil && n.process.referee.IsLeading() }) {
+		return errors.Join(errNoLeader, s.referees[0].checkRunning())
+	}
+	return nil
+}
+
+// useEveryKey signs with each key of the ledger whose vault was not closed in lost, and creates another key.
+func (s *simulation) useEveryKey(lost *ledger.View) {
+	for _, t := range s.tenants {
+		for _, vault := range listVaults(s.history.view, t.name) {
+			if getVaultState(lost, vault.Owner) != ledger.VaultClosed {
+				s.startSignature(vault.Owner)
+			}
+		}
+	}
+	s.startRequest(request{owner: ledger.Owner{Tenant: drawElement(s, s.tenants).name, VaultID: s.allocateName("vault")},
+		curve: drawElement(s, protocoltest.Curves)})
+}
+
+// checkReopenedVaults requires that no vault is closed that was open in lost.
+func (s *simulation) checkReopenedVaults(lost *ledger.View) error {
+	for _, t := range s.tenants {
+		for _, vault := range listVaults(s.history.view, t.name) {
+			if vault.Closing.State != ledger.VaultOpen && getVaultState(lost, vault.Owner) == ledger.VaultOpen {
+				return fmt.Errorf("vault %v was open before the restore, and is %v", vault.Owner, vault.Closing.State)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/referee"
+	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
+)
+
+const (
+	// misuseDuration covers the recovery and both delays that it can start again.
+	misuseDuration = 10 * time.Second
+	misuseInterval = 500 * time.Millisecond
+)
+
+// revocations holds the credentials whose revocation or replacement the referee has acknowledged. Each tenant holds its
+// own revoked spending keys.
+type revocations struct {
+	certificates, auditors []protocol.Party
+	// quorums holds the authorities whose administrators were replaced.
+	quorums []*protocol.Authority
+}
+
+// useRevokedCredentials presents each one to every new leader at once, and to the current one for misuseDuration.
+func (s *simulation) useRevokedCredentials() {
+	s.onLeadership = s.presentRevokedCredentials
+	for delay := misuseInterval; delay <= misuseDuration; delay += misuseInterval {
+		s.clock.Schedule(delay, func() { s.callLeader(func(error) {}, s.presentRevokedCredentials) })
+	}
+	s.earliestConvergence = s.clock.Now() + misuseDuration
+}
+
+// presentRevokedCredentials reports a violation if leader carries out a request with a revoked credential.
+func (s *simulation) presentRevokedCredentials(leader *referee.Node) {
+	requireRefusal := func(description string) func(error) {
+		return func(err error) {
+			if err == nil {
+				s.reportViolation(fmt.Errorf("the referee accepted %s", description))
+			}
+		}
+	}
+	for _, quorum := range s.revoked.quorums {
+		done := requireRefusal("an action of the removed " + quorum.Administrators[0].Name)
+		leader.SubmitAdminAction(signAction(quorum, 0, &record.AddAuditor{Party: ledgertest.NewParty("intruder")}),
+			func(_ uint64, err error) { done(err) })
+	}
+	for _, certificate := range s.revoked.certificates {
+		// The API server authenticates only the certificates that its ledger lists.
+		if leader.GetView().Registry.FindTenantByKey(certificate.Key) != nil {
+			leader.CreateKey(certificate.Key, ledger.Owner{Tenant: certificate.Name, VaultID: "intruder"}, group.Ed25519,
+				admission.PriorityLive, requireRefusal("a revoked certificate of "+certificate.Name))
+		}
+	}
+	for _, t := range s.tenants {
+		vaults := listVaults(leader.GetView(), t.name)
+		for _, key := range t.spendingKeys {
+			if key.isRevoked && len(vaults) > 0 {
+				s.requestSignature(leader, drawElement(s, vaults).Owner, key, requireRefusal("a revoked spending key of "+t.name))
+			}
+		}
+	}
+}
+
+// checkRevocations requires that the ledger has undone no revocation, replacement or retirement of lost.
+func (s *simulation) checkRevocations(lost *ledger.View) error {
+	view := s.history.view
+	registry := view.Registry
+	if !view.GetAuthority().Extends(lost.GetAuthority()) {
+		return fmt.Errorf("the ledger has %d authority changes, expected %d", view.GetAuthority().Number,
+			lost.GetAuthority().Number)
+	}
+	for _, certificate := range s.revoked.certificates {
+		if identity := registry.FindTenantByKey(certificate.Key); identity != nil && !identity.IsRevoked {
+			return fmt.Errorf("a revoked certificate of %s is valid", certificate.Name)
+		}
+	}
+	for _, party := range s.revoked.auditors {
+		if registry.HasRole(party.Key, ledger.RoleAuditor) {
+			return fmt.Errorf("the revoked %s is an auditor", party.Name)
+		}
+	}
+	for _, before := range lost.Registry.Operators {
+		operator := registry.FindOperatorByKey(before.SigningKey)
+		isRetired := before.Status == ledger.StatusRetiring || before.Status == ledger.StatusRetired
+		if isRetired && operator != nil && operator.Status == ledger.StatusActive {
+			return fmt.Errorf("the %v operator %s is active", before.Status, before.Name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,218 @@
+package simulation
+
+import (
+	"crypto"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/referee"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+const (
+	enrollmentDelay = 2 * time.Second
+	closingDelay    = 3500 * time.Millisecond
+)
+
+// tenant holds the private keys of one tenant of the genesis.
+type tenant struct {
+	name string
+	// certificateName is the argument of protocoltest.NewKey for the current certificate.
+	certificateName string
+	// spendingKeys holds every key that the tenant has generated.
+	spendingKeys []*spendingKey
+	// isChanging is set during a change of the certificate or the spending key.
+	isChanging bool
+}
+
+type spendingKey struct {
+	crypto.Signer
+	public protocol.SpendingKey
+	// isEnrolled is set once a ledger has shown the key as active or pending, and isRevoked once a later one has not.
+	isEnrolled, isRevoked bool
+}
+
+func (t *tenant) getCertificate() *signature.PrivateKey {
+	return protocoltest.NewKey(t.certificateName)
+}
+
+// findSpendingKey returns nil if credential is nil or revoked.
+func (t *tenant) findSpendingKey(credential *ledger.SpendingCredential) *spendingKey {
+	for _, key := range t.spendingKeys {
+		if credential != nil && slices.Equal(key.public, credential.Key) && !key.isRevoked {
+			return key
+		}
+	}
+	return nil
+}
+
+func (s *simulation) findTenant(name string) *tenant {
+	return s.tenants[protocol.FindPartyByName(s.genesis.Tenants, name)]
+}
+
+func (s *simulation) generateSpendingKey(t *tenant) *spendingKey {
+	signer := protocoltest.NewKey(s.allocateName("spending")).GetSigner()
+	key := &spendingKey{Signer: signer, public: protocoltest.Require(protocol.NewSpendingKey(signer.Public()))}
+	t.spendingKeys = append(t.spendingKeys, key)
+	return key
+}
+
+func getEnrollment(view *ledger.View, t *tenant) *ledger.Enrollment {
+	return protocoltest.Require(view.GetEnrollment(t.name))
+}
+
+// monitorSpendingKeys marks the keys that view shows for the first time, and those that it no longer shows.
+func (s *simulation) monitorSpendingKeys(view *ledger.View) {
+	for _, t := range s.tenants {
+		enrollment := getEnrollment(view, t)
+		for _, key := range t.spendingKeys {
+			if key == t.findSpendingKey(enrollment.Active) || key == t.findSpendingKey(enrollment.Pending) {
+				key.isEnrolled = true
+			} else if key.isEnrolled && !s.isRecovering {
+				key.isRevoked = true
+			}
+		}
+	}
+}
+
+// startChange runs change, which calls done at its end, unless another change of t is in progress.
+func (t *tenant) startChange(change func(done func())) {
+	if !t.isChanging {
+		t.isChanging = true
+		change(func() { t.isChanging = false })
+	}
+}
+
+func (s *simulation) commitTenantRecord(name string, create func(*ledger.View) record.Body, next func()) {
+	s.commitRecord(name, (*referee.Node).SubmitTenantRecord, create, next)
+}
+
+// enrollSpendingKey enrolls a new key, unless one is pending. With usesActiveKey, the active key signs too.
+func (s *simulation) enrollSpendingKey(t *tenant, usesActiveKey bool, next func()) {
+	key := s.generateSpendingKey(t)
+	s.commitTenantRecord("enroll for "+t.name, func(view *ledger.View) record.Body {
+		enrollment := getEnrollment(view, t)
+		if key.isEnrolled || enrollment.Pending != nil {
+			return nil
+		}
+		var predecessor crypto.Signer
+		if active := t.findSpendingKey(enrollment.Active); active != nil && usesActiveKey {
+			predecessor = active
+		}
+		return ledgertest.NewEnroll(view, t.name, t.getCertificate().GetSigner(), key, predecessor)
+	}, next)
+}
+
+func (s *simulation) replaceSpendingKey() {
+	t := drawElement(s, s.tenants)
+	t.startChange(func(done func()) { s.enrollSpendingKey(t, true, done) })
+}
+
+// enrollAndCancel enrolls with the certificate alone. The key takes effect if the cancellation is late.
+func (s *simulation) enrollAndCancel() {
+	t := drawElement(s, s.tenants)
+	createCancellation := func(view *ledger.View) record.Body {
+		enrollment := getEnrollment(view, t)
+		if enrollment.Pending == nil {
+			return nil
+		}
+		signer := t.getCertificate().GetSigner()
+		if active := t.findSpendingKey(enrollment.Active); active != nil {
+			signer = active
+		}
+		return &record.CancelEnrollment{ID: enrollment.ID, Signature: protocoltest.Require(
+			protocol.NewSpendingSignature(signer, enrollment.ID.ComputeCancellationDigest(s.genesis.ClusterID)))}
+	}
+	t.startChange(func(done func()) {
+		s.enrollSpendingKey(t, false, func() {
+			s.takeBackupBeforeChange(func() { s.commitTenantRecord("cancel for "+t.name, createCancellation, done) })
+		})
+	})
+}
+
+// rotateCertificate approves a new certificate, has it added, and has the old one revoked.
+func (s *simulation) rotateCertificate() {
+	t := drawElement(s, s.tenants)
+	name := s.allocateName(t.name)
+	key := protocoltest.NewKey(name)
+	old := protocol.Party{Name: t.name, Key: t.getCertificate().GetPublicKey()}
+	createApproval := func(view *ledger.View) record.Body {
+		enrollment := getEnrollment(view, t)
+		if active := t.findSpendingKey(enrollment.Active); active != nil {
+			return ledgertest.NewEnroll(view, t.name, key.GetSigner(), active, active)
+		}
+		return nil
+	}
+	if getEnrollment(s.history.view, t).Pending != nil {
+		return
+	}
+	t.startChange(func(done func()) {
+		s.commitTenantRecord("approve "+name, createApproval, func() {
+			s.commitAction(&record.AddTenantKey{Party: protocol.Party{Name: t.name, Key: key.GetPublicKey()}}, func() {
+				t.certificateName = name
+				s.commitAction(&record.RevokeTenantKey{Party: old}, func() {
+					s.revoked.certificates = append(s.revoked.certificates, old)
+					done()
+				})
+			})
+		})
+	})
+}
+
+// getVaultState returns ledger.VaultOpen for a vault that view lacks.
+func getVaultState(view *ledger.View, owner ledger.Owner) ledger.VaultState {
+	if vault, err := view.FindVault(owner); err == nil {
+		return vault.Closing.State
+	}
+	return ledger.VaultOpen
+}
+
+// closeVault usually reopens the vault, which fails if the closing delay has ended.
+func (s *simulation) closeVault() {
+	if len(s.history.acknowledged.keys) == 0 {
+		return
+	}
+	key := drawElement(s, s.history.acknowledged.keys)
+	t := s.findTenant(key.owner.Tenant)
+	requestChange := func(requiredState ledger.VaultState, next func()) {
+		s.commitTenantRecord("change the state of "+key.owner.VaultID, func(view *ledger.View) record.Body {
+			if getVaultState(view, key.owner) != requiredState {
+				return nil
+			}
+			return ledgertest.NewClosingRequest(view, key.publicKey, t.certificateName, requiredState != ledger.VaultOpen,
+				s.coalition.GetTime().Add(time.Minute))
+		}, next)
+	}
+	if t.certificateName != t.name { // A later certificate can close only after another enrollment.
+		return
+	}
+	t.startChange(func(done func()) {
+		requestChange(ledger.VaultOpen, func() {
+			if s.drawBool(0.3) {
+				done()
+				return
+			}
+			s.takeBackupBeforeChange(func() { requestChange(ledger.VaultClosing, done) })
+		})
+	})
+}
+
+// checkDelaysEnded requires that no closing or enrollment is pending, unless a wall clock is wrong.
+func (s *simulation) checkDelaysEnded() error {
+	view := s.history.view
+	if closings := protocoltest.Require(view.ListPendingClosings()); len(closings) > 0 && s.areClocksCorrect() {
+		return fmt.Errorf("%d vaults are closing", len(closings))
+	}
+	for _, t := range s.tenants {
+		if getEnrollment(view, t).Pending != nil && s.areClocksCorrect() {
+			return fmt.Errorf("an enrollment of %s is pending", t.name)
+		}
+	}
+	return nil
+}
