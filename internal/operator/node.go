@@ -174,8 +174,11 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 	case *message.ExportResponse:
 		n.exports.handleResponse(replica, received)
 		return
-	case *message.CertifiedAction, *message.AuthorityChanges:
+	case *message.CertifiedAction, *message.AuthorityChanges, *message.HeartbeatRequest:
 		n.link.HandleMessage(from, received)
+		return
+	case *message.PossessionChallenge:
+		n.handlePossessionChallenge(from, received)
 		return
 	case *message.StatementConfirmation:
 		n.handleStatementConfirmation(replica, received)
@@ -211,8 +214,6 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 		n.handleClosedKeyProof(received)
 	case *message.EpochStatus:
 		n.handleEpochStatus(replica, received)
-	case *message.PossessionChallenge:
-		n.handlePossessionChallenge(from, received)
 	default:
 		n.host.deliverMessage(delivery{from: from, message: received})
 	}

@@ -66,6 +66,7 @@ type Node struct {
 
 	replica    *replication.Node
 	leadership replication.Leadership
+	peerSizes  *machine.PeerSizes
 	store      ledgerStore
 	ledger     *ledger.Ledger
 	// applied holds the accepted commands of the batch that is not committed yet.
@@ -155,6 +156,7 @@ func newMachineConfig(options Options) (*machine.Config, error) {
 // Start starts the state machines and begins to rejoin the other replicas. It precedes every message and request.
 func (n *Node) Start() error {
 	n.process = n.router.StartMachines(n.config, host{n}, replicaMachines...)
+	n.peerSizes = machine.TrackPeerSizes(n.process)
 	if observe := n.options.OnSessionClosed; observe != nil {
 		machine.HandleEvent(n.process, func(event machine.SessionFinished) { observe(event.State, event.Duration) })
 	}

@@ -112,7 +112,15 @@ func (n *Node) ListMissingKeys(timeout time.Duration, done func(*status.MissingK
 // RequestReadBarrier calls done(nil) once the local ledger holds every record that was committed
 // before the call. Any other result is a *refusal.Error.
 func (n *Node) RequestReadBarrier(done func(error)) {
-	n.replica.RequestReadBarrier(func(err error) { done(convertReplicationError(err)) })
+	requiredSize := n.peerSizes.GetRequiredSize()
+	n.replica.RequestReadBarrier(func(err error) {
+		// An honest leader's read index covers every entry that a peer has signed.
+		if size := n.GetView().Size; err == nil && size < requiredSize {
+			err = refusal.New(refusal.NoQuorum, "the leader withholds ledger entries: this replica has %d, and two peers "+
+				"have signed %d", size, requiredSize)
+		}
+		done(convertReplicationError(err))
+	})
 }
 
 // WaitForVerdict calls done once the local ledger holds a verdict above afterIndex, unless cancel is called first.

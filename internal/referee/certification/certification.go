@@ -84,6 +84,7 @@ func Start(context *machine.Context) {
 		clear(c.logByQuorum[:])
 	})
 	machine.HandleEvent(context, func(machine.LeadershipChanged) { c.signDueSizes() })
+	machine.HandleEvent(context, c.handleConnect)
 	machine.HandleEvent(context, c.handleCommit)
 	machine.HandleEvent(context, c.handleSync)
 	machine.HandleEvent(context, c.addProblems)
@@ -94,6 +95,13 @@ func Start(context *machine.Context) {
 			c.Defer(func() { r.Done(nil, refusal.New(refusal.NoQuorum, "the replica is stopping")) })
 		}
 	})
+}
+
+// handleConnect repeats the largest signature, from which a replica learns whether its ledger is stale.
+func (c *collector) handleConnect(peer machine.Connected) {
+	if own := c.signatures[c.ReplicaIndex]; peer.Role == machine.RoleReplica && len(own) > 0 {
+		c.Send(peer.Key, own[len(own)-1])
+	}
 }
 
 func (c *collector) handleCommit(event machine.Committed) {

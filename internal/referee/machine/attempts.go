@@ -23,14 +23,14 @@ type AttemptClock struct {
 	loadTime time.Duration
 	// abortTimes holds the time of each abort whose delay may still run, by the ID of the next session.
 	abortTimes map[protocol.SessionID]time.Duration
-	omissions  OmittedReturns
+	omissions  *OmittedReturns
 }
 
 // TrackAttempts follows Committed, LedgerReplaced and OmittedReturns.
 func TrackAttempts(c *Context) *AttemptClock {
-	a := &AttemptClock{context: c, loadTime: c.Now(), abortTimes: make(map[protocol.SessionID]time.Duration)}
+	a := &AttemptClock{context: c, loadTime: c.Now(), abortTimes: make(map[protocol.SessionID]time.Duration),
+		omissions: TrackOmissions(c)}
 	HandleEvent(c, func(LedgerReplaced) { a.loadTime = c.Now() })
-	HandleEvent(c, func(event OmittedReturns) { a.omissions = event })
 	HandleEvent(c, func(event Committed) {
 		for _, result := range event.Results {
 			if s := result.Session; s != nil && s.State == ledger.SessionAborted && s.Generation == 0 &&
@@ -61,13 +61,17 @@ func (a *AttemptClock) ComputeWait(vaultHash protocol.Digest, attempt uint32) ti
 	return max(abortTime+time.Millisecond<<abortCount-a.context.Now(), 0)
 }
 
-// IsDue reports whether this replica may sign the key of a session, which its ledger may not hold yet.
+// IsDue reports whether this replica may sign the key of a session. It judges the draw of a new key only once
+// its ledger holds that, and the draw of a reshare when it approves the descriptor.
 func (a *AttemptClock) IsDue(descriptor *protocol.Descriptor) bool {
-	if !descriptor.IsReshare() && a.omissions.ContainsIndex(descriptor.OpenIndex) {
+	if descriptor.IsReshare() {
+		return true
+	}
+	if descriptor.OpenIndex >= a.context.GetView().Size || a.omissions.ContainsIndex(descriptor.OpenIndex) {
 		return false
 	}
 	for attempt := range uint32(freeAttemptCount) {
-		if descriptor.IsReshare() || descriptor.SessionID == protocol.DeriveSessionID(descriptor.VaultHash, 0, attempt) {
+		if descriptor.SessionID == protocol.DeriveSessionID(descriptor.VaultHash, 0, attempt) {
 			return true
 		}
 	}

@@ -8,17 +8,20 @@ import (
 // KeyChecked reports the leader's possession check of a current generation.
 type KeyChecked struct {
 	Session *ledger.Session
-	// Proved lists the members with a valid proof. Failed lists those that responded without one or keep ignoring checks.
+	// Proved lists the members with a valid proof. Failed lists those that responded without one.
 	Proved, Failed protocol.IndexSet
 }
 
 // LossSuspected asks a follower to check an operator's shares itself, because the leader claims that it is lost.
 type LossSuspected struct{ Operator protocol.OperatorID }
 
-// LossObserved reports whether an operator is lost according to a follower's own possession checks, after each of them.
-type LossObserved struct {
+// PossessionObserved reports the results of a follower's own possession checks of an operator.
+type PossessionObserved struct {
 	Operator protocol.OperatorID
-	IsLost   bool
+	// Status is PossessionFailed from the first failure that no proof has followed.
+	Status PossessionStatus
+	// IsLost is set if a check has just ended, and the failures suffice to make the operator lost.
+	IsLost bool
 }
 
 // ReturnSuspected asks a follower to check the shares of a lost operator that answers it. IsFirst discards earlier
@@ -26,16 +29,4 @@ type LossObserved struct {
 type ReturnSuspected struct {
 	Operator protocol.OperatorID
 	IsFirst  bool
-}
-
-// ReturnObserved answers ReturnSuspected with the result of the checks so far.
-type ReturnObserved struct {
-	Operator protocol.OperatorID
-	IsProven bool
-}
-
-// KeyQueried reports that an operator has asked this replica for the record of a key.
-type KeyQueried struct {
-	Operator  protocol.OperatorID
-	PublicKey []byte
 }

@@ -31,7 +31,6 @@ func (o *server) handleUncertifiedQuery(from machine.Peer, query *message.Outcom
 
 // handleQuery sends nothing without a quorum: the operator retries.
 func (o *server) handleQuery(from machine.Peer, query *message.CertifiedOutcomeQuery) {
-	o.Publish(machine.KeyQueried{Operator: from.Operator.ID, PublicKey: query.PublicKey})
 	o.RequestReadBarrier(func(err error) {
 		if err != nil {
 			return

@@ -21,6 +21,8 @@ const registrationValidity = 3 * time.Second
 type firstEpoch struct {
 	record.RegisterEpoch
 	startTime, expiry time.Duration
+	// judgedSize is the ledger size up to which draws are accepted or refused.
+	judgedSize uint64
 }
 
 func needsFirstEpoch(operator *ledger.Operator) bool {
@@ -30,9 +32,7 @@ func needsFirstEpoch(operator *ledger.Operator) bool {
 // requestFirstEpochs makes operators register even if the leader tells them nothing.
 func (o *observer) requestFirstEpochs() {
 	registry := o.GetView().Registry
-	maps.DeleteFunc(o.firstEpochs, func(id protocol.OperatorID, e *firstEpoch) bool {
-		return o.clock > e.expiry || !needsFirstEpoch(registry.FindOperator(id))
-	})
+	maps.DeleteFunc(o.firstEpochs, func(_ protocol.OperatorID, e *firstEpoch) bool { return o.clock > e.expiry })
 	if o.clock%reportDelay != 0 {
 		return
 	}
@@ -55,7 +55,7 @@ func (o *observer) handleEpochRegistration(from machine.Peer, registration *mess
 		if err != nil {
 			return
 		}
-		e := cmp.Or(o.firstEpochs[body.Operator], &firstEpoch{startTime: o.clock})
+		e := cmp.Or(o.firstEpochs[body.Operator], &firstEpoch{startTime: o.clock, judgedSize: o.trackedSize})
 		e.RegisterEpoch, e.expiry, o.firstEpochs[body.Operator] = body, o.clock+registrationValidity, e
 	})
 }

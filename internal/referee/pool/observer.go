@@ -20,8 +20,8 @@ const (
 	suspicionTimeout = time.Second
 	// lossValidity is how long failed possession checks support an observation.
 	lossValidity = 10 * time.Second
-	// possessionDelay is how long a lost operator answers before followers check it. An honest leader needs less.
-	possessionDelay = 10 * time.Second
+	// proofTimeout is how long a lost operator that answers is awaited to pass or fail a possession check.
+	proofTimeout = 7 * time.Second
 	// returnTimeout is how long an operator may answer while the ledger shows it offline before that is a problem.
 	returnTimeout = 30 * time.Second
 )
@@ -29,63 +29,93 @@ const (
 // observer is a replica's own view of the operators that the leader suspects or that the ledger shows absent.
 type observer struct {
 	*machine.Context
+	peerSizes *machine.PeerSizes
 	// clock advances by probeInterval per round of probes, so neither a pause nor the wall clock moves it.
-	clock       time.Duration
-	subjects    map[protocol.OperatorID]*subject
-	firstEpochs map[protocol.OperatorID]*firstEpoch
-	omissions   machine.OmittedReturns
-	// isCheckingReturns withholds signatures of new keys while a subject with mayHaveReturned may be connecting.
-	isCheckingReturns bool
+	clock    time.Duration
+	subjects map[protocol.OperatorID]*subject
+	// answerStarts holds the last time at which this replica found each operator absent, on clock. It advances while
+	// no leader could record a return.
+	answerStarts map[protocol.OperatorID]time.Duration
+	firstEpochs  map[protocol.OperatorID]*firstEpoch
+
+	// registry and trackedSize describe the last view that judgeDraws has seen.
+	registry      *ledger.Registry
+	trackedSize   uint64
+	refusedRanges []refusedRange
+	// omissions is the last value that was published.
+	omissions machine.OmittedReturns
 }
 
 // subject is the state of one probed operator. Its times are on observer.clock.
 type subject struct {
 	// silenceStart is the time of the first round of probes after the last heartbeat.
-	silenceStart time.Duration
-	// answerStart is the time of the last round in which the operator was silent or the ledger showed it online.
-	// It advances while no leader could record a return.
-	answerStart              time.Duration
+	silenceStart             time.Duration
 	suspicionEnd, lossExpiry time.Duration
-	// lostAnswerDuration is how long the operator has answered while lost, and isProven whether it has proved its
-	// shares meanwhile. It then counts as offline.
-	lostAnswerDuration time.Duration
-	isProven           bool
-	// mayHaveReturned is set until the first heartbeat of an operator that was offline when this process started.
-	mayHaveReturned bool
+	hasAnswered              bool
+	// judgedSize is the ledger size up to which the draws that skip the operator are accepted or refused.
+	judgedSize uint64
+	// skippedDuration is how long the operator has answered while the ledger showed it absent.
+	skippedDuration time.Duration
+	// possession is the result of this replica's checks. A lost operator counts as offline unless it has failed.
+	possession machine.PossessionStatus
+	// proofWait is how long a lost operator has answered without such a result.
+	proofWait time.Duration
 }
 
-// StartObserver starts the machine by which every replica confirms the absences that the leader wants to record.
+func (s *subject) isAwaitingProof(operator *ledger.Operator) bool {
+	return operator.Availability == record.AvailabilityLost && s.possession == machine.PossessionUnknown &&
+		s.proofWait < proofTimeout
+}
+
+// StartObserver starts the machine by which every replica confirms the absences that the leader wants to record, and
+// refuses the draws that skip an operator which answers.
 func StartObserver(c *machine.Context) {
-	o := &observer{Context: c, subjects: make(map[protocol.OperatorID]*subject),
-		firstEpochs: make(map[protocol.OperatorID]*firstEpoch)}
-	for _, operator := range c.GetView().Registry.Operators {
-		if operator.Availability == record.AvailabilityOffline && !operator.IsRemoved() && c.GetView().HasVersion3Rules() {
-			o.getSubject(operator.ID).mayHaveReturned, o.isCheckingReturns = true, true
+	view := c.GetView()
+	o := &observer{Context: c, peerSizes: machine.TrackPeerSizes(c), subjects: make(map[protocol.OperatorID]*subject),
+		answerStarts: make(map[protocol.OperatorID]time.Duration), firstEpochs: make(map[protocol.OperatorID]*firstEpoch),
+		trackedSize: view.Size}
+	for _, operator := range view.Registry.Operators {
+		if operator.Availability != record.AvailabilityOnline {
+			o.startProbes(operator.ID).judgedSize = 0 // A leader may have skipped it before this process started.
 		}
-	}
-	if o.isCheckingReturns {
-		o.Schedule(0, o.publishOmissions)
 	}
 	machine.HandleMessage(c, machine.RoleReplica, o.handleRequest)
 	machine.HandleMessage(c, machine.RoleOperator, o.handleHeartbeat)
 	machine.HandleMessage(c, machine.RoleOperator, o.handleEpochRegistration)
-	machine.HandleEvent(c, o.handleLoss)
-	machine.HandleEvent(c, func(event machine.ReturnObserved) { o.getSubject(event.Operator).isProven = event.IsProven })
+	machine.HandleEvent(c, o.handleConnect)
+	machine.HandleEvent(c, o.handleProposal)
+	machine.HandleEvent(c, o.handlePossession)
 	machine.HandleEvent(c, o.addStatus)
-	machine.HandleEvent(c, func(machine.TermStarted) { o.publishOmissions() })
-	machine.HandleEvent(c, func(machine.Committed) {
-		if o.hasCurrentOmission() {
-			o.updateOmissions()
-		}
-	})
+	machine.HandleEvent(c, func(machine.TermStarted) { o.Publish(o.omissions) })
+	machine.HandleEvent(c, func(machine.Committed) { o.judgeDraws() })
+	machine.HandleEvent(c, func(machine.LedgerReplaced) { o.judgeDraws() })
 	o.Schedule(probeInterval, o.probeSubjects)
 }
 
-func (o *observer) getSubject(id protocol.OperatorID) *subject {
+func (o *observer) startProbes(id protocol.OperatorID) *subject {
 	if o.subjects[id] == nil {
-		o.subjects[id] = &subject{silenceStart: o.clock + probeInterval, answerStart: o.clock}
+		o.subjects[id] = &subject{silenceStart: o.clock + probeInterval, judgedSize: o.trackedSize}
 	}
 	return o.subjects[id]
+}
+
+// getAnswerStart presumes that an operator has always answered, unless this replica has found it absent.
+func (o *observer) getAnswerStart(id protocol.OperatorID) time.Duration {
+	if answerStart, found := o.answerStarts[id]; found {
+		return answerStart
+	}
+	return -2 * refusalDelay
+}
+
+// isStarting reports whether operators are still connecting to this process, so that silence means nothing.
+func (o *observer) isStarting() bool { return o.clock < liveness.ElectionGrace }
+
+func (o *observer) isSilent(operator *ledger.Operator, s *subject) bool {
+	return !o.isStarting() && (!o.IsConnected(operator.SigningKey) || o.clock-s.silenceStart >= probeTimeout)
+}
+
+func (o *observer) isExpired(s *subject) bool {
+	return o.clock-s.silenceStart >= max(o.Settings.LostAfter, probeTimeout)
 }
 
 func (o *observer) probeSubjects() {
@@ -93,95 +123,143 @@ func (o *observer) probeSubjects() {
 	o.clock += probeInterval
 	view := o.GetView()
 	for _, operator := range view.Registry.Operators {
-		s, isOffline := o.subjects[operator.ID], operator.Availability == record.AvailabilityOffline
-		isLost := operator.Availability == record.AvailabilityLost && view.HasVersion3Rules() && !o.IsLeader(o.ReplicaIndex)
-		if operator.IsRemoved() || !isOffline && !isLost && (s == nil || o.clock > s.suspicionEnd) {
+		s := o.subjects[operator.ID]
+		if s == nil {
+			continue
+		}
+		if operator.IsRemoved() || operator.Availability == record.AvailabilityOnline && o.clock > s.suspicionEnd &&
+			(s.findUnjudgedRange(view, operator).IsEmpty() || !view.HasVersion3Rules()) {
 			delete(o.subjects, operator.ID)
 			continue
 		}
-		s = o.getSubject(operator.ID)
-		if view.HasVersion3Rules() && !o.IsLeader(o.ReplicaIndex) && o.IsConnected(operator.SigningKey) {
-			o.Send(operator.SigningKey, new(message.HeartbeatRequest))
-		}
-		isSilent := o.clock-s.silenceStart >= probeTimeout
-		if !isLost || isSilent {
-			s.lostAnswerDuration, s.isProven = 0, false
-		} else if s.lostAnswerDuration += probeInterval; s.lostAnswerDuration >= possessionDelay {
-			o.Publish(machine.ReturnSuspected{Operator: operator.ID, IsFirst: s.lostAnswerDuration == possessionDelay})
-		}
-		if !isOffline && !s.isProven || isSilent {
-			s.answerStart = o.clock
-		} else if _, hasLeader := o.GetLeader(); !hasLeader {
-			s.answerStart += probeInterval
-		}
-		if o.isExpired(s) {
-			o.Publish(machine.OperatorExpired{Operator: operator.ID})
-		}
+		o.probeSubject(operator, s)
 	}
 	o.reportReturns()
-	if o.isCheckingReturns && o.clock >= liveness.ElectionGrace {
-		o.updateOmissions()
-		o.isCheckingReturns = false
-		o.publishOmissions()
-	}
+	o.judgeDraws()
 }
 
-func (o *observer) isExpired(s *subject) bool {
-	return o.clock-s.silenceStart >= max(o.Settings.LostAfter, probeTimeout)
+func (o *observer) probeSubject(operator *ledger.Operator, s *subject) {
+	// The leader receives heartbeats anyway, and another machine checks the shares of lost operators for it.
+	isProbing := o.GetView().HasVersion3Rules() && !o.IsLeader(o.ReplicaIndex)
+	if isProbing && o.IsConnected(operator.SigningKey) {
+		o.Send(operator.SigningKey, new(message.HeartbeatRequest))
+	}
+	isLost, isSilent := operator.Availability == record.AvailabilityLost, o.isSilent(operator, s)
+	if !isLost || isSilent || !isProbing {
+		s.proofWait = 0
+	} else if s.hasAnswered {
+		o.Publish(machine.ReturnSuspected{Operator: operator.ID, IsFirst: s.proofWait == 0})
+		s.proofWait += probeInterval
+	}
+	_, hasLeader := o.GetLeader()
+	_, wasAbsent := o.answerStarts[operator.ID]
+	switch {
+	case isSilent || isLost && (!isProbing || s.possession == machine.PossessionFailed):
+		o.answerStarts[operator.ID], s.skippedDuration, s.proofWait = o.clock, 0, min(s.proofWait, probeInterval)
+	case operator.Availability == record.AvailabilityOnline:
+		s.skippedDuration = 0
+	case hasLeader && s.hasAnswered && !s.isAwaitingProof(operator):
+		s.skippedDuration += probeInterval
+	case wasAbsent:
+		o.answerStarts[operator.ID] += probeInterval
+	}
+	if !isLost && o.isExpired(s) {
+		o.Publish(machine.OperatorExpired{Operator: operator.ID})
+	}
 }
 
 func (o *observer) handleHeartbeat(from machine.Peer, heartbeat *message.Heartbeat) {
 	if s := o.subjects[from.Operator.ID]; s != nil && heartbeat.LatestVersion >= o.GetView().ProtocolVersion {
-		s.silenceStart = o.clock + probeInterval
-		if s.mayHaveReturned && o.clock <= refusalDelay { // A restart must not grant the leader another refusalDelay.
-			s.answerStart = o.clock - refusalDelay - probeInterval
-		}
-		s.mayHaveReturned = false
+		s.silenceStart, s.hasAnswered = o.clock+probeInterval, true
 	}
 }
 
-func (o *observer) handleLoss(event machine.LossObserved) {
-	if s := o.subjects[event.Operator]; s != nil {
-		if s.lossExpiry = 0; event.IsLost {
-			s.lossExpiry = o.clock + lossValidity
+// handleConnect ignores the first links of a process: a restart must not grant the leader another refusalDelay.
+func (o *observer) handleConnect(peer machine.Connected) {
+	if peer.Role == machine.RoleOperator && !o.isStarting() {
+		o.answerStarts[peer.Operator.ID] = o.clock
+	}
+}
+
+// handleProposal records the absences that this replica has found as the leader.
+func (o *observer) handleProposal(event machine.Proposed) {
+	if body, hasAbsences := event.Body.(*record.SetObservedAvailability); hasAbsences {
+		for _, transition := range body.Transitions {
+			if transition.Availability != record.AvailabilityOnline {
+				o.answerStarts[transition.Operator] = o.clock
+			}
 		}
 	}
 }
 
-func (o *observer) handleRequest(from machine.Peer, request *message.ObservationRequest) {
-	view := o.GetView()
-	if !o.IsLeader(from.Index) || !view.HasVersion3Rules() {
+func (o *observer) handlePossession(event machine.PossessionObserved) {
+	s := o.subjects[event.Operator]
+	if s == nil {
 		return
 	}
-	observation := record.Observation{Signer: uint8(o.ReplicaIndex), LedgerSize: view.Size}
+	if s.possession = event.Status; event.Status != machine.PossessionFailed {
+		s.lossExpiry = 0
+		return
+	}
+	if event.IsLost {
+		s.lossExpiry = o.clock + lossValidity
+	}
+	o.answerStarts[event.Operator] = o.clock
+}
+
+// handleRequest signs only with a ledger as long as two peers have signed. A leader could otherwise keep this replica
+// at a state in which current holders appear to have lost their shares.
+func (o *observer) handleRequest(from machine.Peer, request *message.ObservationRequest) {
+	if !o.IsLeader(from.Index) || !o.GetView().HasVersion3Rules() {
+		return
+	}
+	if len(o.observeAbsences(request)) == 0 {
+		return
+	}
+	sendObservation := func(err error) {
+		observation := record.Observation{Signer: uint8(o.ReplicaIndex), LedgerSize: o.GetView().Size,
+			Absences: o.observeAbsences(request)}
+		if err == nil && len(observation.Absences) > 0 {
+			observation.Signature = o.SigningKey.Sign(observation.ComputeDigest(o.Genesis.ClusterID))
+			o.Send(from.Key, &message.ObservationResponse{Observation: observation})
+		}
+	}
+	if o.GetView().Size >= o.peerSizes.GetRequiredSize() {
+		sendObservation(nil)
+	} else {
+		o.RequestReadBarrier(sendObservation)
+	}
+}
+
+// observeAbsences starts to probe the request's operators, and returns the absences that this replica has found itself.
+func (o *observer) observeAbsences(request *message.ObservationRequest) (absences []record.Transition) {
 	for _, absence := range request.Absences {
-		operator := view.Registry.FindOperator(absence.Operator)
+		operator := o.GetView().Registry.FindOperator(absence.Operator)
 		if operator == nil {
 			continue
 		}
-		s := o.getSubject(operator.ID)
+		s := o.startProbes(operator.ID)
 		s.suspicionEnd = o.clock + suspicionTimeout
 		observed := o.observeAvailability(operator, s)
-		if absence.Availability == record.AvailabilityLost && observed == record.AvailabilityOnline {
+		if observed != record.AvailabilityOnline {
+			o.answerStarts[operator.ID] = o.clock
+		} else if absence.Availability == record.AvailabilityLost {
 			o.Publish(machine.LossSuspected{Operator: operator.ID})
 		}
 		if absence.Availability = min(absence.Availability, observed); absence.Availability > operator.Availability {
-			observation.Absences = append(observation.Absences, absence)
+			absences = append(absences, absence)
 		}
 	}
-	if len(observation.Absences) > 0 {
-		observation.Signature = o.SigningKey.Sign(observation.ComputeDigest(o.Genesis.ClusterID))
-		o.Send(from.Key, &message.ObservationResponse{Observation: observation})
-	}
+	return absences
 }
 
 func (o *observer) observeAvailability(operator *ledger.Operator, s *subject) record.Availability {
 	switch {
-	case o.clock < liveness.ElectionGrace: // Operators are still connecting to this process.
+	case o.isStarting():
 		return record.AvailabilityOnline
 	case o.isExpired(s) || o.clock < s.lossExpiry:
 		return record.AvailabilityLost
-	case !o.IsConnected(operator.SigningKey) || o.clock-s.silenceStart >= probeTimeout:
+	case o.isSilent(operator, s):
 		return record.AvailabilityOffline
 	}
 	return record.AvailabilityOnline
@@ -190,7 +268,7 @@ func (o *observer) observeAvailability(operator *ledger.Operator, s *subject) re
 func (o *observer) addStatus(replica *status.Replica) {
 	var names []string
 	for _, operator := range o.GetView().Registry.Operators {
-		if s := o.subjects[operator.ID]; s != nil && o.clock-s.answerStart > returnTimeout {
+		if s := o.subjects[operator.ID]; s != nil && s.skippedDuration > returnTimeout {
 			names = append(names, operator.Name)
 		}
 	}

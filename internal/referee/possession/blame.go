@@ -7,22 +7,16 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 )
 
-const (
-	// maxSilenceCount is the number of background checks in a row that a reachable operator may leave unanswered.
-	maxSilenceCount = 3
-	// lostKeyCount is the number of different keys on which an operator must fail to be lost.
-	lostKeyCount = 3
-)
+// lostKeyCount is the number of different keys on which an operator must fail to be lost.
+const lostKeyCount = 3
 
 // operatorState is what the checks have shown about one operator.
 type operatorState struct {
 	// epochs is by epoch number. An epoch's secret derives all of its shares, so one proof speaks for the epoch.
 	epochs        map[uint32]epochState
-	silenceCount  int
 	nextProbeTime time.Duration
 }
 
@@ -60,6 +54,7 @@ func (s *operatorState) computeStatus(operator *ledger.Operator) machine.Possess
 }
 
 // recordResults returns the members that have failed check. It blames them only if t others have proved the key.
+// Silence is no failure, because a leader can keep an operator from learning its share.
 func (p *checker) recordResults(check *possessionCheck) (failed protocol.IndexSet) {
 	session, failed := check.session, check.result.Failed
 	isProvable := check.result.Proved.Count() >= int(p.Genesis.Threshold)
@@ -71,16 +66,12 @@ func (p *checker) recordResults(check *possessionCheck) (failed protocol.IndexSe
 		}
 		state := p.getState(operator.ID)
 		epoch := state.epochs[member.Epoch]
-		// Silence counts only if most members answered, which rules out the replica's own links and overload.
-		if isProvable && check.done == nil && (check.awaited &^ check.querying).Contains(index) &&
-			p.getReachability(operator) == liveness.Online {
-			if state.silenceCount++; state.silenceCount >= maxSilenceCount {
-				failed.Add(index)
-			}
-		}
 		switch {
 		case check.result.Proved.Contains(index):
-			state.silenceCount, epoch = 0, epochState{isCleared: true}
+			if !epoch.isCleared { // The operator's next epoch can be checked at once.
+				state.nextProbeTime = 0
+			}
+			epoch = epochState{isCleared: true}
 		case !failed.Contains(index):
 		case isUnprovable:
 			epoch.isCleared = len(epoch.failedVaults) == 0

@@ -1,6 +1,8 @@
 package possession
 
 import (
+	"maps"
+
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/liveness"
@@ -29,10 +31,9 @@ func StartObserver(c *machine.Context) {
 func (o observer) probeReturn(event machine.ReturnSuspected) {
 	operator, state := o.GetView().Registry.Operators[event.Operator], o.getState(event.Operator)
 	if event.IsFirst {
-		clear(state.epochs)
+		maps.DeleteFunc(state.epochs, func(_ uint32, epoch epochState) bool { return epoch.isCleared })
 	}
-	o.Publish(machine.ReturnObserved{Operator: operator.ID,
-		IsProven: state.computeStatus(operator) == machine.PossessionProven})
+	o.publishPossession(operator, false)
 	if epoch := state.selectEpoch(operator.Epochs); epoch != nil && o.Now() >= state.nextProbeTime &&
 		o.hasCapacity(samplingRequester) {
 		o.probeEpoch(operator.ID, epoch, max(o.Settings.SampleInterval, possessionTimeout))
@@ -55,8 +56,19 @@ func (o observer) probeOperator(event machine.LossSuspected) {
 func (o observer) publishResult(check *possessionCheck, failed protocol.IndexSet) {
 	for index := range (failed | check.result.Proved).All() {
 		if operator := o.GetView().Registry.FindOperator(check.session.Members[index-1].Operator); operator != nil {
-			o.Publish(machine.LossObserved{Operator: operator.ID,
-				IsLost: o.getState(operator.ID).computeStatus(operator) == machine.PossessionFailed})
+			o.publishPossession(operator, true)
 		}
 	}
+}
+
+func (o observer) publishPossession(operator *ledger.Operator, isNewResult bool) {
+	state := o.getState(operator.ID)
+	event := machine.PossessionObserved{Operator: operator.ID, Status: state.computeStatus(operator)}
+	event.IsLost = isNewResult && event.Status == machine.PossessionFailed
+	for _, epoch := range state.epochs {
+		if len(epoch.failedVaults) > 0 {
+			event.Status = machine.PossessionFailed
+		}
+	}
+	o.Publish(event)
 }

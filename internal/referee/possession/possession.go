@@ -2,7 +2,6 @@
 package possession
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -56,9 +55,7 @@ type possessionCheck struct {
 	group       group.Group
 	commitments vss.Commitments
 	// awaited lists the challenged members that have not responded.
-	awaited protocol.IndexSet
-	// querying lists the members that have asked for the key's record. A leader can withhold the answer.
-	querying     protocol.IndexSet
+	awaited      protocol.IndexSet
 	pendingCount int
 	result       machine.CheckResult
 	timer        eventloop.Timer
@@ -69,7 +66,6 @@ type possessionCheck struct {
 func startChecker(c *machine.Context) *checker {
 	p := &checker{Context: c, onReadError: c.StopOnError, operators: make(map[protocol.OperatorID]*operatorState)}
 	machine.HandleMessage(c, machine.RoleOperator, p.handleProof)
-	machine.HandleEvent(c, p.handleQuery)
 	machine.HandleStop(c, p.cancelChecks)
 	return p
 }
@@ -141,15 +137,6 @@ func (p *checker) startCheck(request machine.CheckRequested) error {
 		p.finishCheck(check)
 	}
 	return nil
-}
-
-func (p *checker) handleQuery(event machine.KeyQueried) {
-	for _, check := range p.checks {
-		if member := ledger.FindMember(check.session.Members, event.Operator); member != 0 &&
-			bytes.Equal(check.challenge.PublicKey, event.PublicKey) {
-			check.querying.Add(member)
-		}
-	}
 }
 
 // handleProof verifies the first response of each challenged member.

@@ -49,31 +49,56 @@ func (m *manager) handleApproval(from machine.Peer, response *message.ApprovalRe
 	}
 }
 
-type approver struct{ *machine.Context }
+type approver struct {
+	*machine.Context
+	omissions *machine.OmittedReturns
+}
 
 // StartApprover starts the machine by which every replica approves the leader's reshares.
 func StartApprover(c *machine.Context) {
-	machine.HandleMessage(c, machine.RoleReplica, approver{c}.handleRequest)
+	machine.HandleMessage(c, machine.RoleReplica, approver{c, machine.TrackOmissions(c)}.handleRequest)
 }
 
 // handleRequest signs the descriptor that this replica's own ledger holds for an open reshare.
 // Applying its record has verified the VRF proof and repeated the draw. The read barrier waits for that
 // record, and keeps a replica that is behind from approving a session that has closed.
 func (a approver) handleRequest(from machine.Peer, request *message.ApprovalRequest) {
-	id := request.SessionID
-	a.ServeLinearizableRead(from.Key, func(view *ledger.View) (message.Message, error) {
-		session, err := view.FindSession(id)
-		if errors.Is(err, ledger.ErrNotFound) || err == nil && (session.State != ledger.SessionOpen ||
-			session.Generation == 0) {
-			return nil, nil
-		} else if err != nil {
-			return nil, err
-		}
-		descriptor, err := view.GetDescriptor(session)
+	a.RequestReadBarrier(func(err error) {
 		if err != nil {
-			return nil, err
+			return
 		}
-		digest := protocol.ComputeApprovalDigest(descriptor.ComputeContext())
-		return &message.ApprovalResponse{SessionID: id, Signature: a.SigningKey.Sign(digest)}, nil
+		omissions := *a.omissions
+		var response *message.ApprovalResponse
+		a.OffloadRead(func(view *ledger.View) (err error) {
+			response, err = a.approveReshare(view, omissions, request.SessionID)
+			return err
+		}, func() {
+			if response != nil {
+				a.Send(from.Key, response)
+			}
+		})
 	})
+}
+
+// approveReshare returns nil unless id names an open reshare whose draw is outside omissions.
+func (a approver) approveReshare(
+	view *ledger.View, omissions machine.OmittedReturns, id protocol.SessionID,
+) (*message.ApprovalResponse, error) {
+	session, err := view.FindSession(id)
+	if errors.Is(err, ledger.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	// The store may hold entries beyond the view, which omissions does not cover.
+	if session.State != ledger.SessionOpen || session.Generation == 0 || session.OpenIndex >= view.Size ||
+		omissions.ContainsIndex(session.OpenIndex) {
+		return nil, nil
+	}
+	descriptor, err := view.GetDescriptor(session)
+	if err != nil {
+		return nil, err
+	}
+	digest := protocol.ComputeApprovalDigest(descriptor.ComputeContext())
+	return &message.ApprovalResponse{SessionID: id, Signature: a.SigningKey.Sign(digest)}, nil
 }
