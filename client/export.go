@@ -54,21 +54,16 @@ func (c *Client) exportLedger(ctx context.Context, output io.Writer, includeReco
 	return copyChunks(ctx, c, output, func(ctx context.Context, service serviceClient,
 		pin *keyforgev1.Pin) (*connect.ServerStreamForClient[keyforgev1.ExportLedgerResponse], error) {
 		return service.ExportLedger(ctx, &keyforgev1.ExportLedgerRequest{Pin: pin, IncludeRecoveryData: includeRecoveryData})
-	}, func(*keyforgev1.ExportLedgerResponse) {})
+	})
 }
 
-// BackUpReferee streams a backup with every record that was committed before the call. It needs an
-// administrator's certificate, and fails over like ExportLedger.
+// BackUpReferee streams one replica's backup file, with every record that was committed before the call. It
+// verifies nothing, needs an administrator's certificate, and fails over like ExportLedger.
 func (c *Client) BackUpReferee(ctx context.Context, output io.Writer) error {
-	return c.BackUpRefereeWithSalts(ctx, output, func([]byte) {})
-}
-
-// BackUpRefereeWithSalts is BackUpReferee, and passes the vault_salts of each response to visitSalts.
-func (c *Client) BackUpRefereeWithSalts(ctx context.Context, output io.Writer, visitSalts func(pairs []byte)) error {
 	return copyChunks(ctx, c, output, func(ctx context.Context, service serviceClient,
 		pin *keyforgev1.Pin) (*connect.ServerStreamForClient[keyforgev1.BackUpRefereeResponse], error) {
 		return service.BackUpReferee(ctx, &keyforgev1.BackUpRefereeRequest{Pin: pin})
-	}, func(response *keyforgev1.BackUpRefereeResponse) { visitSalts(response.GetVaultSalts()) })
+	})
 }
 
 type chunkResponse[T any] interface {
@@ -81,7 +76,6 @@ type chunkResponse[T any] interface {
 func copyChunks[T any, Chunk chunkResponse[T]](
 	ctx context.Context, c *Client, output io.Writer,
 	open func(context.Context, serviceClient, *keyforgev1.Pin) (*connect.ServerStreamForClient[T], error),
-	visit func(Chunk),
 ) error {
 	ctx, cancel := context.WithCancel(ctx) // Ends the stream on every path.
 	defer cancel()
@@ -106,7 +100,6 @@ func copyChunks[T any, Chunk chunkResponse[T]](
 		if _, err := output.Write(message.GetChunk()); err != nil {
 			return err
 		}
-		visit(message)
 		writtenSize += len(message.GetChunk())
 		if message, err = receiveNext(); err != nil {
 			if apilink.IsConnectionError(err) {

@@ -8,7 +8,6 @@ import (
 	"io"
 	"runtime"
 	"strings"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,7 +39,7 @@ func (c *Checker) VerifyLedger(ctx context.Context, input io.Reader, scratchDire
 	report, err := c.verifyEntries(ctx, reader.ReadEntry, reader.Checkpoint.Root, scratchDirectory,
 		func(view *ledger.View) error {
 			return reader.ScanRecoveryData(view, func(uint64, *protocol.Recovery) error { return nil })
-		}, false)
+		})
 	if err != nil {
 		return nil, err
 	}
@@ -59,16 +58,15 @@ func (c *Checker) VerifyLedger(ctx context.Context, input io.Reader, scratchDire
 func (c *Checker) VerifyEntries(
 	ctx context.Context, readEntry func() ([]byte, error), expectedRoot [32]byte, scratchDirectory string,
 ) (*LedgerReport, error) {
-	return c.verifyEntries(ctx, readEntry, expectedRoot, scratchDirectory, func(*ledger.View) error { return nil }, false)
+	return c.verifyEntries(ctx, readEntry, expectedRoot, scratchDirectory, func(*ledger.View) error { return nil })
 }
 
 // verifyEntries calls checkResult with the replayed ledger, once that has the expected root.
 func (c *Checker) verifyEntries(
 	ctx context.Context, readEntry func() ([]byte, error), expectedRoot [32]byte, scratchDirectory string,
-	checkResult func(*ledger.View) error, listsInvalidRecords bool,
+	checkResult func(*ledger.View) error,
 ) (_ *LedgerReport, err error) {
-	r := &replay{Checker: c, report: &LedgerReport{Changes: []Change{}, Verdicts: []Verdict{}},
-		listsInvalidRecords: listsInvalidRecords}
+	r := &replay{Checker: c, report: &LedgerReport{Changes: []Change{}, Verdicts: []Verdict{}}}
 	if r.store, err = openScratchStore(scratchDirectory); err != nil {
 		return nil, err
 	}
@@ -109,9 +107,6 @@ type replay struct {
 	ledger  *ledger.Ledger
 	workers *errgroup.Group
 	report  *LedgerReport
-	// listsInvalidRecords sends a failed check from before protocol version 3 to report.InvalidRecords, under mutex.
-	listsInvalidRecords bool
-	mutex               sync.Mutex
 }
 
 func (r *replay) replayEntries(ctx context.Context, readEntry func() ([]byte, error)) error {
@@ -193,11 +188,8 @@ func (r *replay) addChange(result ledger.Result, approvals []protocol.Approval, 
 
 // startCheck blocks while all workers are busy, which bounds the entries in memory.
 func (r *replay) startCheck(index uint64, check func() error) {
-	isTolerated := r.listsInvalidRecords && !r.ledger.GetView().HasVersion3Rules()
 	r.workers.Go(func() error {
-		if err := check(); err != nil && isTolerated {
-			r.addInvalidRecord(index, err)
-		} else if err != nil {
+		if err := check(); err != nil {
 			return fmt.Errorf("ledger index %d: %w", index, err)
 		}
 		return nil

@@ -65,8 +65,6 @@ type LedgerReport struct {
 	// Changes lists what administrators did, and Verdicts the ejections, both in ledger order.
 	Changes  []Change  `json:"changes"`
 	Verdicts []Verdict `json:"verdicts"`
-	// InvalidRecords is in ledger order. Only VerifyStore succeeds with any.
-	InvalidRecords []InvalidRecord `json:"-"`
 
 	hasVersion3Records bool
 

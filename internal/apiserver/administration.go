@@ -74,15 +74,10 @@ func (s *server) BackUpReferee(
 		send: func(chunk []byte, proof *keyforgev1.LedgerProof) error {
 			return stream.Send(&keyforgev1.BackUpRefereeResponse{Chunk: chunk, Ledger: proof})
 		}}, backupChunkSize)
-	if err := s.Backend.WriteBackup(output); err != nil {
+	if err := s.Backend.WriteBackup(ctx, output); err != nil {
 		return err
 	}
-	if err := output.Flush(); err != nil {
-		return err
-	}
-	return s.Backend.GetView().ScanVaultSalts(func(pairs []byte) error {
-		return stream.Send(&keyforgev1.BackUpRefereeResponse{VaultSalts: pairs})
-	})
+	return output.Flush()
 }
 
 // RecoverReplica implements keyforgev1.KeyforgeServiceHandler.

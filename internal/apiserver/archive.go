@@ -5,7 +5,10 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/archive"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 var errArchivistRestricted = refusal.New(refusal.PermissionDenied,
@@ -19,10 +22,32 @@ func acceptsArchivist(path string) bool {
 
 // ReadArchivePage implements keyforgev1.KeyforgeServiceHandler.
 func (s *server) ReadArchivePage(
-	ctx context.Context, _ *keyforgev1.ReadArchivePageRequest,
+	ctx context.Context, request *keyforgev1.ReadArchivePageRequest,
 ) (*keyforgev1.ReadArchivePageResponse, error) {
-	if err := requireDirectAdministrator(ctx); err != nil {
+	if origin := getCaller(ctx); origin.isForwarded || !origin.isArchivist && !origin.isAdministrator {
+		return nil, refusal.New(refusal.PermissionDenied, "this method needs an administrator's certificate, or an archivist's")
+	}
+	view, _, err := s.readLedger(ctx, nil)
+	if err != nil {
 		return nil, err
 	}
-	return nil, refusal.New(refusal.Rejected, "this build serves no archive pages")
+	if _, err := s.checkPin(ctx, request.GetPin()); err != nil {
+		return nil, err
+	}
+	start := max(request.GetPin().GetSize(), 1)
+	if request.GetFollow() {
+		s.Backend.ReportArchive(start)
+	}
+	log, err := s.Backend.WaitForCertification(ctx, max(view.Size, start))
+	if err != nil {
+		return nil, err
+	}
+	page, err := archive.ReadPage(log, start, archive.MaxPageSize)
+	if err != nil {
+		return nil, err
+	}
+	encoded := wire.Encode(page)
+	approval := protocol.Approval{Signer: uint8(s.ownIndex),
+		Signature: s.Keys.SigningKey.Sign(archive.ComputePageDigest(s.Genesis.ClusterID, encoded))}
+	return &keyforgev1.ReadArchivePageResponse{Page: encoded, Approval: wire.Encode(&approval)}, nil
 }

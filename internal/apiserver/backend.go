@@ -33,8 +33,10 @@ type Backend interface {
 	WaitForVerdict(ctx context.Context, afterIndex uint64) error
 	// GetStatus never fails and never blocks.
 	GetStatus() *status.Replica
-	// WriteBackup writes a snapshot of the replica's state.
-	WriteBackup(output io.Writer) error
+	// WriteBackup writes a backup file of the local ledger.
+	WriteBackup(ctx context.Context, output io.Writer) error
+	// ReportArchive notes that a following archive has synced the first size entries.
+	ReportArchive(size uint64)
 	// TransferLeadership starts a handover to the replica at an index in the genesis, or to the fastest one if target
 	// is -1, and returns that index.
 	TransferLeadership(target int) (int, error)

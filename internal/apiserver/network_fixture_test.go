@@ -91,7 +91,7 @@ func (r *virtualReplica) CreateKey(
 }
 
 // WriteBackup writes other bytes at each call, as snapshots differ. The first 32 are the seed of the rest.
-func (*virtualReplica) WriteBackup(output io.Writer) error {
+func (*virtualReplica) WriteBackup(_ context.Context, output io.Writer) error {
 	var seed [32]byte
 	for index := range seed {
 		seed[index] = byte(rand.Uint32())

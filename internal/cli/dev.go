@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,7 +28,8 @@ A node that exits is not restarted; DIR/cluster.json has the command that restar
 The first run creates the cluster in DIR, and later runs resume it. DIR holds the secrets of
 every party, so its keys must never protect anything of value.`,
 		Example: "  keyforge dev --dir /tmp/cluster --operators 40\n  keyforge key create vault-1 --profile " +
-			"/tmp/cluster/client.toml",
+			"/tmp/cluster/client.toml\n" +
+			"  keyforge referee backup --output /tmp/archive --follow --profile /tmp/cluster/client.toml",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if directory == "" {
@@ -40,6 +42,8 @@ every party, so its keys must never protect anything of value.`,
 			defer c.Close()
 			err = runLocalCluster(cmd.Context(), c, func(supervisor *cluster.Supervisor) error {
 				fmt.Fprintf(cmd.OutOrStdout(), "ready: %s; profile %s\n", describeNodes(c), c.GetProfilePath())
+				cmd.PrintErrf("to keep a backup, run: keyforge referee backup --output %s --follow --profile %s\n",
+					filepath.Join(c.Directory, "archive"), c.GetProfilePath())
 				supervisor.WatchAll(cmd.Context(), false, func(err error) { cmd.PrintErrln(err) })
 				return nil
 			})

@@ -1,105 +1,119 @@
 package cli
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"io"
+	"log/slog"
 	"os"
-	"time"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"github.com/fuller-keyforge/keyforge/internal/archive"
+	"github.com/fuller-keyforge/keyforge/internal/archive/archiver"
 	"github.com/fuller-keyforge/keyforge/internal/command"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
-	"github.com/fuller-keyforge/keyforge/internal/ledger"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/record"
-	"github.com/fuller-keyforge/keyforge/internal/replication"
-	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-const backupTimeout = 24 * time.Hour
+type backupFlags struct {
+	output, replayDirectory string
+	follow, skipRecord      bool
+}
 
 func newBackupCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "backup", Short: "Write a backup of the running referee to standard output",
-		Args: cobra.NoArgs,
-		Long: `Write a backup of the running referee to standard output, and record it in the ledger.
+	cmd := &cobra.Command{Use: "backup [--output DIRECTORY [--follow]]", Args: cobra.NoArgs,
+		Short: "Create or extend the referee's archive, or write a backup file to standard output",
+		Long: `Append the certified ledger entries that the archive in DIRECTORY lacks, sync them, and verify them by replay.
 
-Operators then erase the epoch secrets that were retired before the backup. Older backups may need those secrets,
-so keep this one.`}
-	skipRecord := cmd.Flags().Bool("no-record", false, "do not record the backup: for a copy that will not be kept")
-	return newRequestCommand(cmd, backupTimeout, func(ctx context.Context, call *clientInvocation) error {
-		if file, isFile := call.stdout.(*os.File); isFile && !*skipRecord {
-			if info, err := file.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
-				return command.NewUsageError("standard output is a terminal or /dev/null, but a recorded backup " +
-					"makes older ones unusable; redirect it to a file, or pass --no-record")
-			}
+If an erasure or a retirement waits for a backup, the command then records how far the archive reaches. Operators
+erase secrets that only shorter backups need, so keep the archive.
+
+Without --output, it writes a backup file to standard output, which is never recorded.
+The profile must be an archivist's or an administrator's. --timeout limits the time without progress.`,
+		Example: "  keyforge referee backup --output /var/lib/keyforge-archive/archive --follow --profile archivist.toml"}
+	var flags backupFlags
+	cmd.Flags().StringVar(&flags.output, "output", "", "`DIRECTORY` of the archive")
+	cmd.Flags().BoolVar(&flags.follow, "follow", false, "extend the archive until SIGINT or SIGTERM, through any outage")
+	cmd.Flags().BoolVar(&flags.skipRecord, "no-record", false, "never record the archive: for one that will not be kept")
+	cmd.Flags().StringVar(&flags.replayDirectory, "replay-directory", "",
+		"`DIRECTORY` of the replayed ledger, a cache as large as the archive (default: --output with the suffix .replay)")
+	return newAdminSubcommand(cmd, func(ctx context.Context, call *adminInvocation) error {
+		options := archiver.Options{Replicas: call.client, Genesis: call.genesis, Timeout: call.timeout,
+			Logger: slog.New(slog.NewTextHandler(call.stderr, nil))}
+		switch {
+		case flags.output != "":
+			return call.extendArchive(ctx, options, flags)
+		case flags.follow || flags.replayDirectory != "" || cmd.Flags().Changed("output"):
+			return command.NewUsageError("expected --output DIRECTORY")
 		}
-		admin, err := newAdminInvocation(call)
-		if err != nil {
-			return err
-		}
-		checkpoint, err := admin.writeBackup(ctx)
-		if err != nil || *skipRecord {
-			return err
-		}
-		ctx, cancel := context.WithTimeout(ctx, sessionTimeout)
-		defer cancel()
-		if err := admin.recordBackup(ctx, &record.Backup{Size: checkpoint.Size, Root: checkpoint.Root}); err != nil {
-			return fmt.Errorf("the backup is complete, but not recorded, so it allows no erasure: %w", err)
-		}
-		return nil
+		return call.writeBackupFile(ctx, options)
 	})
 }
 
-// writeBackup returns the checkpoint of the entries that it has written, and synced if the output is a file.
-func (c *adminInvocation) writeBackup(ctx context.Context) (*record.Checkpoint, error) {
-	digest := c.genesis.ComputeDigest()
-	hasher, err := ledger.NewRowHasher(digest)
+func (c *adminInvocation) extendArchive(ctx context.Context, options archiver.Options, flags backupFlags) (err error) {
+	if !flags.skipRecord {
+		if options.Key, err = identity.ReadPrivateKey(c.keyPaths[0]); err != nil {
+			return err
+		}
+	}
+	if flags.replayDirectory == "" {
+		absolutePath, err := filepath.Abs(flags.output)
+		if err != nil {
+			return err
+		}
+		flags.replayDirectory = absolutePath + ".replay"
+	}
+	directory, err := archiver.OpenDirectory(ctx, flags.output, flags.replayDirectory, c.genesis, options.Logger)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	checker := ledger.NewPrivateRowChecker(c.genesis)
-	reader, writer := io.Pipe()
-	scanned := make(chan error, 1)
-	go func() {
-		err := replication.ScanBackup(reader, digest, func(key, value []byte) error {
-			return cmp.Or(hasher.AddRow(key, value), checker.AddRow(key, value))
-		})
-		reader.CloseWithError(err)
-		scanned <- err
-	}()
-	var salts []byte
-	err = c.client.BackUpRefereeWithSalts(ctx, io.MultiWriter(c.stdout, writer),
-		func(pairs []byte) { salts = append(salts, pairs...) })
-	writer.CloseWithError(err)
-	if err := cmp.Or(err, <-scanned); err != nil {
-		return nil, err
+	defer func() { err = errors.Join(err, directory.Close()) }()
+	options.Archive, options.CheckStorage = directory.Archive, directory.CheckStorage
+	extender := archiver.New(options)
+	if flags.follow {
+		options.Logger.Info("following the ledger", "directory", flags.output, "entry_count", directory.GetSize())
+		return ignoreInterrupt(ctx, extender.Follow(ctx))
 	}
-	if err := checker.CheckRows(salts); err != nil {
-		return nil, fmt.Errorf("the backup contradicts its ledger entries: %w; discard it, examine the replica that "+
-			"served it, and use another endpoint", err)
+	if err := extender.CatchUp(ctx); err != nil {
+		return fmt.Errorf("the archive in %s ends after %d ledger entries: %w", flags.output, directory.GetSize(), err)
 	}
-	if file, isFile := c.stdout.(*os.File); isFile {
+	recordedSize, err := extender.Record(ctx)
+	if err != nil {
+		return err
+	}
+	view, outcome := directory.GetView(), "It was not recorded, because no erasure or retirement waits for a backup."
+	switch {
+	case c.json:
+		return printJSONLine(c.stdout, map[string]any{"entry_count": view.Size, "key_count": view.Counters.Keys,
+			"recorded": recordedSize > 0})
+	case recordedSize > 0:
+		outcome = fmt.Sprintf("The ledger records a backup of %d entries. Operators now erase secrets that shorter ones need.",
+			recordedSize)
+	case flags.skipRecord:
+		outcome = "It was not recorded, because of --no-record."
+	}
+	_, err = fmt.Fprintf(c.stdout, "The archive in %s is verified: %d ledger entries and %d keys.\n%s\n", flags.output,
+		view.Size, view.Counters.Keys, outcome)
+	return err
+}
+
+func (c *adminInvocation) writeBackupFile(ctx context.Context, options archiver.Options) error {
+	writer := archive.NewFileWriter(c.stdout, c.genesis)
+	options.Archive = archive.NewUnreplayed(c.genesis, writer)
+	err := archiver.New(options).CatchUp(ctx)
+	if err == nil {
+		err = writer.Finish()
+	}
+	if file, isFile := c.stdout.(*os.File); isFile && err == nil {
 		if info, statErr := file.Stat(); statErr == nil && info.Mode().IsRegular() {
 			err = file.Sync()
 		}
 	}
-	return hasher.ComputeCheckpoint(), err
-}
-
-// recordBackup signs backup with the profile's key. The ledger refuses it unless its entries are the ledger's own.
-func (c *adminInvocation) recordBackup(ctx context.Context, backup *record.Backup) error {
-	status, err := c.client.GetStatus(ctx)
-	if err != nil || protocol.Version(status.GetProtocolVersion()) < protocol.Version3 {
-		return err
-	}
-	key, err := identity.ReadPrivateKey(c.keyPaths[0])
 	if err != nil {
-		return err
+		return fmt.Errorf("the backup file is incomplete: %w", err)
 	}
-	backup.Administrator, backup.Signature = key.GetPublicKey(), key.Sign(backup.ComputeDigest(c.genesis.ClusterID))
-	_, err = c.client.SubmitAdminAction(ctx, wire.Encode(&record.Record{Body: backup}))
+	_, err = fmt.Fprintf(c.stderr, "note: this backup of %d ledger entries is not recorded, so it allows no erasure, and "+
+		"it is superseded once an archive is recorded; prefer --output DIRECTORY\n", options.Archive.GetSize())
 	return err
 }

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"time"
 
@@ -9,12 +11,14 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/command"
 	"github.com/fuller-keyforge/keyforge/internal/config"
+	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/refereed"
 )
 
 func newVerifyBackupCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "verify-backup BACKUP --genesis FILE",
-		Short: "Verify every record of a backup, in a temporary directory", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "verify-backup BACKUP --genesis FILE", Args: cobra.ExactArgs(1),
+		Short: "Verify every record of an archive or a backup file, by restoring it in a temporary directory"}
 	genesisPath := cmd.Flags().String("genesis", "", "genesis `FILE` of the cluster (required)")
 	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
 		if *genesisPath == "" {
@@ -25,14 +29,20 @@ func newVerifyBackupCommand() *cobra.Command {
 			return err
 		}
 		defer os.RemoveAll(directory)
-		return restoreBackup(cmd, *genesisPath, arguments[0], directory)
+		report, err := restoreBackup(cmd, *genesisPath, nil, arguments[0], directory)
+		if err == nil && report.Damage != nil {
+			return fmt.Errorf("%s: %w; `keyforge referee restore` restores the intact part", arguments[0], report.Damage)
+		}
+		return err
 	}
 	return cmd
 }
 
 func newRestoreCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "restore BACKUP --config FILE",
-		Short: "Fill a stopped replica's empty data directory from a backup, and verify it", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "restore BACKUP --config FILE", Args: cobra.ExactArgs(1),
+		Short: "Rebuild a stopped replica's empty data directory from an archive or a backup file",
+		Long: `Verify every record of an archive or a backup file, and rebuild a stopped replica's empty data directory
+from them. Of a damaged backup, it restores the intact part, and prints a warning.`}
 	path := cmd.Flags().String("config", "", "configuration `FILE` of the replica (required)")
 	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
 		if *path == "" {
@@ -42,8 +52,17 @@ func newRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := restoreBackup(cmd, settings.Genesis, arguments[0], settings.DataDirectory); err != nil {
+		vaultHashKey, err := readVaultHashKey(settings.KeyFile)
+		if err != nil {
 			return err
+		}
+		report, err := restoreBackup(cmd, settings.Genesis, vaultHashKey, arguments[0], settings.DataDirectory)
+		if err != nil {
+			return err
+		}
+		if report.Damage != nil {
+			cmd.PrintErrf("warning: %s: %v\nOnly its intact part is restored. Prefer an undamaged copy: operators may have "+
+				"erased the secrets of keys that the missing part reshared.\n", arguments[0], report.Damage)
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(),
 			"Restored into %s. Start the replica: it copies later records from its peers.\n"+
@@ -54,22 +73,46 @@ func newRestoreCommand() *cobra.Command {
 	return cmd
 }
 
-func restoreBackup(cmd *cobra.Command, genesisPath, backupPath, directory string) error {
-	report, err := refereed.RestoreBackup(cmd.Context(), genesisPath, backupPath, directory)
+// readVaultHashKey returns nil if the key file has not been installed yet.
+func readVaultHashKey(keyFilePath string) (*protocol.Secret, error) {
+	keys, err := identity.ReadKeyFile(keyFilePath)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, nil
+	case err != nil:
+		return nil, err
+	case keys.RefereeSecret == nil:
+		return nil, fmt.Errorf("key_file %s is not that of a referee replica", keyFilePath)
+	}
+	return new(keys.DeriveVaultHashKey()), nil
+}
+
+func restoreBackup(
+	cmd *cobra.Command, genesisPath string, vaultHashKey *protocol.Secret, backupPath, directory string,
+) (*refereed.BackupReport, error) {
+	genesis, err := config.LoadGenesis(genesisPath)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	report, err := refereed.RestoreBackup(cmd.Context(), genesis, vaultHashKey, backupPath, directory)
+	if err != nil {
+		return nil, err
 	}
 	for _, invalid := range report.InvalidRecords {
 		cmd.PrintErrf("warning: ledger index %d, from before protocol version 3, is invalid; do not use its key: %v\n",
 			invalid.LedgerIndex, invalid.Cause)
 	}
-	if report.CorrectedRowCount > 0 {
-		cmd.PrintErrf("warning: %d rows of the backup contradict its ledger entries, and a restore rebuilds them; "+
-			"examine the replica that served it\n", report.CorrectedRowCount)
+	if report.ForeignOwnerCount > 0 {
+		cmd.PrintErrf("warning: the hashes of %d vaults from before protocol version 3 contradict their owners\n",
+			report.ForeignOwnerCount)
 	}
-	_, err = fmt.Fprintf(cmd.OutOrStdout(), "The backup is valid: %d ledger entries, %d keys and %d verdicts.\nIt "+
-		"lacks every record from ledger index %d on, that is, after %s.\n",
-		report.EntryCount, report.KeyCount, len(report.Verdicts), report.EntryCount,
+	subject := "The backup is valid:"
+	if report.Damage != nil {
+		subject = "The backup is damaged. Its intact part has"
+	}
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s %d ledger entries, %d keys and %d verdicts.\n"+
+		"It lacks every record from ledger index %d on, that is, after %s.\n", subject,
+		report.EntryCount, report.KeyCount, report.VerdictCount, report.EntryCount,
 		report.LastRecordTime.Format(time.RFC3339))
-	return err
+	return report, err
 }

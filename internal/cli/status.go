@@ -55,6 +55,7 @@ func formatStatus(status *keyforgev1.GetStatusResponse) string {
 	writeRow("leader", "%s, term %d", cmp.Or(status.GetLeader(), "none"), status.GetTerm())
 	writeRow("ledger", "%d entries, %d keys, %d verdicts", status.GetLedgerSize(), status.GetKeyCount(),
 		status.GetVerdictCount())
+	writeRow("archive", "%s", formatArchive(status))
 	writeRow("sessions", "%d open, %d of them disputed; %d requests queued", status.GetOpenSessionCount(),
 		status.GetDisputedSessionCount(), status.GetQueuedRequestCount())
 	writeRow("referees", "%s", formatNodes(status.GetReferees()))
@@ -76,6 +77,17 @@ func formatStatus(status *keyforgev1.GetStatusResponse) string {
 		text.WriteString(formatProblem(problem))
 	}
 	return text.String()
+}
+
+func formatArchive(status *keyforgev1.GetStatusResponse) string {
+	text := "none follows the ledger"
+	if status.GetArchiveSize() > 0 {
+		text = fmt.Sprintf("%d entries synced", status.GetArchiveSize())
+	}
+	if status.GetRecordedBackupSize() > 0 {
+		text += fmt.Sprintf("; the latest recorded backup has %d", status.GetRecordedBackupSize())
+	}
+	return text
 }
 
 // listSlowOperators returns the online operators that dealt late or were excluded, most often first.

@@ -63,7 +63,7 @@ func (m *epochManager) listErasableEpochs() (erasable []uint32) {
 // describeErasureDelay says what the erasure of the oldest secret waits for. It returns "" if that secret is current.
 func (n *Node) describeErasureDelay() string {
 	registration := n.epochs.registration
-	if len(n.epochs.set) == 0 || n.epochs.set[0].getNumber() >= registration.Epoch {
+	if len(n.epochs.set) == 0 || n.epochs.set[0].getNumber() >= registration.Epoch && !n.hasLeftPool() {
 		return ""
 	}
 	var status message.EpochStatus
@@ -79,7 +79,27 @@ func (n *Node) describeErasureDelay() string {
 	case status.UnconfirmedKeyCount > 0:
 		condition = fmt.Sprintf("the new members of %d keys confirm their shares", status.UnconfirmedKeyCount)
 	case status.NeedsBackup:
-		condition = `an administrator runs "keyforge referee backup"`
+		condition = `a recorded backup covers its reshares ("keyforge referee backup --output")`
 	}
 	return fmt.Sprintf("the secret of epoch %d is kept until %s", oldest, condition)
+}
+
+func (n *Node) hasLeftPool() bool {
+	membership := n.epochs.registration.Membership
+	return membership == message.MembershipRetired || membership == message.MembershipEjected
+}
+
+// isKeyFileNeeded reports whether a key of the ledger or of the latest recorded backup may depend on the key file.
+// It does not trust the leader's word: only a certified record erases the last secret.
+func (n *Node) isKeyFileNeeded() bool {
+	return !n.hasLeftPool() || len(n.epochs.set) > 0 || len(n.epochs.erasing) > 0
+}
+
+// describeKeyFileUse tells the owner of an operator that has left the pool what to do with its key file.
+func (n *Node) describeKeyFileUse() string {
+	if n.isKeyFileNeeded() {
+		return "keep the key file and its backups, because a restore of the referee may need them: " +
+			n.describeErasureDelay()
+	}
+	return "the key file holds no epoch secret any more: destroy it and its backups"
 }

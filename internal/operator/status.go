@@ -29,7 +29,7 @@ func checkMembership(membership message.Membership) error {
 		return errors.New("the administrators are retiring this operator: keep it running until its keys have moved and " +
 			"its membership is retired")
 	case message.MembershipRetired:
-		return errors.New("this operator is retired and can be shut down")
+		return errors.New("this operator is retired and may stop")
 	case message.MembershipEjected:
 		return errors.New(
 			`this operator was ejected permanently: "keyforge verdict list" shows ` +
@@ -78,8 +78,8 @@ func (n *Node) CheckReadiness() error {
 	switch {
 	case n.failure != nil:
 		return n.failure
-	case membership == message.MembershipRetired || membership == message.MembershipEjected:
-		return fmt.Errorf("%w: %w", telemetry.ErrNeverReady, checkMembership(membership))
+	case n.hasLeftPool():
+		return fmt.Errorf("%w: %w; %s", telemetry.ErrNeverReady, checkMembership(membership), n.describeKeyFileUse())
 	case n.checkBranch() != nil:
 		return n.checkBranch()
 	case !hasLeader:

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/apiserver"
+	"github.com/fuller-keyforge/keyforge/internal/archive"
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/group"
-	"github.com/fuller-keyforge/keyforge/internal/kv"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
@@ -28,9 +28,8 @@ var errStopping = refusal.New(refusal.NoQuorum, "the replica is stopping")
 
 // backend implements apiserver.Backend with blocking calls into a Node's loop.
 type backend struct {
-	node  *referee.Node
-	loop  *eventloop.Real
-	state kv.Store
+	node *referee.Node
+	loop *eventloop.Real
 	// leaderID mirrors the node's knowledge, so that responses can name the leader without entering the loop.
 	leaderID atomic.Uint64
 	// leaderMutex guards leadership, which ends when leaderID changes and is nil until it is watched.
@@ -115,11 +114,15 @@ func (b *backend) GetStatus() *status.Replica {
 	return replica
 }
 
-func (b *backend) WriteBackup(output io.Writer) error {
-	snapshot := b.state.NewSnapshot()
-	defer snapshot.Close()
-	return replication.WriteBackup(output, snapshot, b.GetView().Genesis.ComputeDigest())
+func (b *backend) WriteBackup(ctx context.Context, output io.Writer) error {
+	log, err := b.WaitForCertification(ctx, b.GetView().Size)
+	if err != nil {
+		return err
+	}
+	return archive.WriteFile(output, log)
 }
+
+func (b *backend) ReportArchive(size uint64) { b.loop.Do(func() { b.node.ReportArchive(size) }) }
 
 func (b *backend) RecoverReplica(recovery replication.Recovery) (err error) {
 	if !b.loop.Do(func() { err = b.node.GetReplica().Recover(recovery) }) {

@@ -10,43 +10,51 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/config"
+	"github.com/fuller-keyforge/keyforge/internal/archive"
 	"github.com/fuller-keyforge/keyforge/internal/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/kv/pebblekv"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
-	"github.com/fuller-keyforge/keyforge/verify"
 )
 
-const stagingDirectoryName = "incomplete-restore"
+const (
+	stagingDirectoryName = "incomplete-restore"
+	scratchDirectoryName = "unpacked-backup"
+)
 
-// BackupReport describes the ledger of a verified backup.
+// BackupReport describes the ledger of a restored backup.
 type BackupReport struct {
-	*verify.LedgerReport
-	EntryCount uint64
+	ledger.RebuildReport
+	EntryCount, KeyCount uint64
+	VerdictCount         int
 	// LastRecordTime is when the last record was proposed. Later keys are not in the backup.
 	LastRecordTime time.Time
-	// CorrectedRowCount counts the rows that contradicted the entries, and were rebuilt from them.
-	CorrectedRowCount uint64
+	// Damage is nil, or says why only the first EntryCount entries of the backup are intact.
+	Damage error
 }
 
-// RestoreBackup fills the empty dataDirectory from the backup at path, and verifies its whole ledger.
-// The replica then counts as wiped, so it adopts any newer history that its peers hold.
-// The stores enter dataDirectory only once verified, so no replica starts from a refused backup.
-func RestoreBackup(ctx context.Context, genesisPath, path, dataDirectory string) (_ *BackupReport, err error) {
+// RestoreBackup fills the empty dataDirectory from the archive or the backup file at path. It verifies every entry, and
+// rebuilds every table. vaultHashKey may be nil. The replica then counts as wiped, so it adopts any newer history that
+// its peers hold. The stores enter dataDirectory only once complete, so no replica starts from a refused backup.
+func RestoreBackup(
+	ctx context.Context, genesis *protocol.Genesis, vaultHashKey *protocol.Secret, path, dataDirectory string,
+) (_ *BackupReport, err error) {
 	if err := prepareEmptyDirectory(dataDirectory); err != nil {
 		return nil, err
 	}
 	stagingDirectory := filepath.Join(dataDirectory, stagingDirectoryName)
 	defer func() { err = errors.Join(err, os.RemoveAll(stagingDirectory)) }()
-	report, err := unpackBackup(ctx, genesisPath, path, stagingDirectory)
+	report, err := rebuildStorage(ctx, genesis, vaultHashKey, path, stagingDirectory)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	stores, err := os.ReadDir(stagingDirectory)
 	for _, store := range stores {
-		err = errors.Join(err, os.Rename(filepath.Join(stagingDirectory, store.Name()),
-			filepath.Join(dataDirectory, store.Name())))
+		if name := store.Name(); name != scratchDirectoryName {
+			err = errors.Join(err, os.Rename(filepath.Join(stagingDirectory, name), filepath.Join(dataDirectory, name)))
+		}
 	}
 	return report, errors.Join(err, fileio.SyncDirectory(dataDirectory))
 }
@@ -65,50 +73,46 @@ func prepareEmptyDirectory(directory string) error {
 	return err
 }
 
-func unpackBackup(ctx context.Context, genesisPath, path, dataDirectory string) (_ *BackupReport, err error) {
-	genesisFile, err := fileio.ReadFile(genesisPath, config.MaxGenesisSize)
-	if err != nil {
-		return nil, err
-	}
-	genesis, genesisErr := config.LoadGenesis(genesisPath)
-	checker, checkerErr := verify.NewChecker(genesisFile)
-	if err := errors.Join(genesisErr, checkerErr); err != nil {
-		return nil, err
-	}
-	backup, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer backup.Close()
-	storage, err := replication.OpenStorage(dataDirectory, slog.New(slog.DiscardHandler))
+func rebuildStorage(
+	ctx context.Context, genesis *protocol.Genesis, vaultHashKey *protocol.Secret, path, directory string,
+) (_ *BackupReport, err error) {
+	storage, err := replication.OpenStorage(directory, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, storage.Close()) }()
-	if err := replication.RestoreBackup(bufio.NewReader(backup), storage, genesis.ComputeDigest()); err != nil {
-		return nil, fmt.Errorf("restore %s: %w", path, err)
-	}
-	restored, err := ledger.Load(storage.State, genesis)
+	rebuilder, err := ledger.NewRebuilder(storage.State, genesis, vaultHashKey)
 	if err != nil {
 		return nil, err
 	}
-	view := restored.GetView()
+	damage := readBackup(ctx, path, rebuilder, filepath.Join(directory, scratchDirectoryName))
+	view := rebuilder.GetView()
+	if damage != nil && (!errors.Is(damage, archive.ErrDamaged) || view.Size == 1) {
+		return nil, damage
+	}
+	if view.Size == 1 {
+		return nil, errors.New("the backup holds no record")
+	}
 	last, err := view.GetRecord(view.Size - 1)
 	if err != nil {
 		return nil, err
 	}
-	report := &BackupReport{EntryCount: view.Size, LastRecordTime: last.Time.ToTime()}
-	// One replica served the backup, and the recorded root covers only its entries.
-	report.LedgerReport, err = checker.VerifyStore(ctx, view, dataDirectory, func(replayed *ledger.View) error {
-		return view.RebuildTables(replayed, func(key, value []byte) error {
-			batch := storage.State.NewBatch()
-			if report.CorrectedRowCount++; value == nil {
-				batch.Delete(key)
-			} else {
-				batch.Set(key, value)
-			}
-			return batch.Commit(kv.NoSync)
-		})
+	report := &BackupReport{RebuildReport: rebuilder.Report, EntryCount: view.Size, KeyCount: view.Counters.Keys,
+		VerdictCount: len(view.Registry.Verdicts), LastRecordTime: last.Time.ToTime(), Damage: damage}
+	return report, replication.MarkRestored(storage, genesis.ComputeDigest())
+}
+
+func readBackup(ctx context.Context, path string, rebuilder *ledger.Rebuilder, scratchDirectory string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if info, err := file.Stat(); err == nil && info.IsDir() {
+		return archive.RestoreDirectory(ctx, path, rebuilder)
+	}
+	return archive.RestoreFile(ctx, bufio.NewReader(file), rebuilder, func() (kv.Store, error) {
+		return pebblekv.Open(scratchDirectory, pebblekv.Options{Profile: pebblekv.ProfileLarge,
+			Logger: slog.New(slog.DiscardHandler)})
 	})
-	return report, errors.Join(err, storage.State.Sync())
 }

@@ -67,7 +67,7 @@ func RunWithMiddleware(
 	}
 
 	failures := make(chan error, 1)
-	api := &backend{loop: process.Loop, state: storage.State}
+	api := &backend{loop: process.Loop}
 	durations := prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "keyforge_referee_session_duration_seconds",
 		Help: "Time from the opening of a session to its closing record.", Buckets: prometheus.ExponentialBuckets(0.005, 2,
 			13)}, []string{"outcome"})

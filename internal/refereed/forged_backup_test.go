@@ -30,10 +30,9 @@ func TestRestoreReportsInvalidRecordsFromBeforeVersion3(t *testing.T) {
 	command = ledger.NewCommand(c.ReadWallClock(), issue)
 	c.RequireSuccess(c.Leader.GetReplica().Propose(wire.Encode(command), func(any, error) {}))
 	c.RequireSuccess(c.SubmitAction(&record.SetProtocolVersion{Version: protocol.Version3}))
-	genesisPath, backupPath := filepath.Join(t.TempDir(), "genesis.json"), filepath.Join(t.TempDir(), "backup")
-	c.RequireSuccess(os.WriteFile(genesisPath, protocoltest.EncodeGenesis(c.Genesis), 0o600))
+	backupPath := filepath.Join(t.TempDir(), "backup")
 	c.RequireSuccess(os.WriteFile(backupPath, c.TakeBackup(), 0o600))
-	report, err := refereed.RestoreBackup(t.Context(), genesisPath, backupPath, t.TempDir())
+	report, err := refereed.RestoreBackup(t.Context(), c.Genesis, nil, backupPath, t.TempDir())
 	c.RequireSuccess(err)
 	c.RequireEqual("the number of invalid records", len(report.InvalidRecords), 2)
 	for index, expected := range []string{"draw proof", fmt.Sprintf("public key %x", issue.Key.PublicKey)} {

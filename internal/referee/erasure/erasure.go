@@ -1,5 +1,6 @@
 // Package erasure tells operators when to rotate, and when they may erase a retired epoch's secret. It runs on
-// every replica, because an operator rotates only at the request of a majority.
+// every replica, because an operator rotates only at the request of a majority. It also watches the archive,
+// on which erasures depend.
 package erasure
 
 import (
@@ -39,6 +40,7 @@ func Start(c *machine.Context) {
 	machine.HandleEvent(c, func(machine.LeadershipChanged) { clear(n.sent) })
 	machine.HandleEvent(c, n.addProblems)
 	c.Schedule(refreshInterval, n.refreshStates)
+	startArchiveMonitor(c)
 }
 
 func (n *notifier) refreshStates() {

@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/status"
@@ -8,10 +9,13 @@ import (
 
 // addProblems reports each stage that a rotation has not passed.
 func (n *notifier) addProblems(report *status.Replica) {
-	var unrotated, unconfirmed, withoutBackup []string
+	var unrotated, unconfirmed, withoutBackup, neededKeyFiles []string
 	var outdatedShareCount, shareCount int64
 	for id, state := range n.states {
 		operator := n.operators[id]
+		if operator.Status == ledger.StatusRetired && (len(operator.Epochs) > 0 || state.NextErasedEpoch > 0) {
+			neededKeyFiles = append(neededKeyFiles, operator.Name)
+		}
 		if !operator.IsDrawable() {
 			continue
 		}
@@ -40,13 +44,18 @@ func (n *notifier) addProblems(report *status.Replica) {
 	addOperators(unrotated, "have not registered the epoch that the pool's rotation requires",
 		"each does so once it reaches three replicas; if that lasts, ask its owner to run `keyforge operator status`")
 	if outdatedShareCount > 0 {
-		report.AddProblem(status.Degraded, "wait for the reshares, then run `keyforge referee backup`",
+		report.AddProblem(status.Degraded, "wait for the reshares, and keep `keyforge referee backup --output DIRECTORY --follow` running",
 			"the pool's rotation has moved %d of %d shares", shareCount-outdatedShareCount, shareCount)
 	}
 	addOperators(unconfirmed, "keep a retired epoch secret until the new members of its keys confirm their shares",
 		"if that lasts, bring offline operators back")
 	addOperators(withoutBackup, "have a retired epoch whose erasure is not certified until a backup covers its reshares",
-		"run `keyforge referee backup`, and keep that backup")
+		"run `keyforge referee backup --output DIRECTORY`, and keep that archive")
+	if len(neededKeyFiles) > 0 {
+		report.AddProblem(status.Notice, "once their keys have moved, run `keyforge referee backup --output DIRECTORY`",
+			"%d retired operators must keep their key files until a recorded backup covers their reshares: %s",
+			len(neededKeyFiles), protocol.FormatNames(neededKeyFiles))
+	}
 	if n.IsLeader(n.ReplicaIndex) && n.proposedIndex > n.certifiedIndex {
 		report.AddProblem(status.Degraded, "if that lasts, bring offline replicas back",
 			"operators keep retired epoch secrets until %d replicas certify ledger index %d", record.ErasureQuorum,

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/archive/archivetest"
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
@@ -16,22 +17,26 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/vss"
 )
 
 // TakeBackup returns a backup of the leader, and records it.
 func (c *Cluster) TakeBackup() []byte {
 	c.Helper()
-	var backup bytes.Buffer
-	c.RequireSuccess(replication.WriteBackup(&backup, c.storages[slices.Index(c.Replicas, c.Leader)].State,
-		c.Genesis.ComputeDigest()))
+	var keys []*signature.PrivateKey
+	for _, party := range c.Genesis.Referees {
+		keys = append(keys, c.KeyFiles[party.Name].SigningKey)
+	}
+	view := c.Leader.GetView()
+	backup := archivetest.EncodeLog(archivetest.CertifyView(view, keys...))
 	isRecorded := false
-	c.Leader.SubmitAdminAction(ledgertest.NewBackup(c.Leader.GetView()), func(_ uint64, err error) {
+	c.Leader.SubmitAdminAction(ledgertest.NewBackup(view), func(_ uint64, err error) {
 		c.RequireSuccess(err)
 		isRecorded = true
 	})
 	c.WaitUntil("the backup is recorded", 5*time.Second, func() bool { return isRecorded })
-	return backup.Bytes()
+	return backup
 }
 
 // RestoreBackup destroys all replicas at once, and starts new ones, of which the first holds backup.
@@ -49,7 +54,9 @@ func (c *Cluster) RestoreBackup(backup []byte) (missing *status.MissingKeys) {
 	for index := range c.Replicas {
 		c.storages[index] = replication.Storage{Log: kvtest.NewMemory(), State: kvtest.NewMemory()}
 	}
-	c.RequireSuccess(replication.RestoreBackup(bytes.NewReader(backup), c.storages[0], c.Genesis.ComputeDigest()))
+	vaultHashKey := c.KeyFiles[c.Genesis.Referees[0].Name].DeriveVaultHashKey()
+	c.RequireSuccess(archivetest.RestoreFile(backup, c.storages[0].State, c.Genesis, &vaultHashKey))
+	c.RequireSuccess(replication.MarkRestored(c.storages[0], c.Genesis.ComputeDigest()))
 	for index, party := range c.Genesis.Referees {
 		c.startReplica(index)
 		for id, admitted := range c.Genesis.Operators {

@@ -50,6 +50,8 @@ type Replica struct {
 	Problems []Problem
 	// IsConnected covers the replicas and coordinators.
 	IsConnected map[signature.PublicKey]bool
+	// ArchiveSize is the number of entries that a following archive has reported, or 0.
+	ArchiveSize uint64
 	// The remaining fields are set only on the leader.
 	OpenSessionCount, DisputedSessionCount, QueuedRequestCount int
 	Operators                                                  map[protocol.OperatorID]OperatorCounts

@@ -16,13 +16,13 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/archive/archivetest"
 	"github.com/fuller-keyforge/keyforge/internal/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/replication"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
 	"github.com/fuller-keyforge/keyforge/internal/vss"
 	"github.com/fuller-keyforge/keyforge/verify"
@@ -246,9 +246,9 @@ func (l *lifecycle) downloadLedger() *ledger.View {
 	l.Helper()
 	var backup bytes.Buffer
 	requireNoError(l.T, l.Administrator.BackUpReferee(l.ctx, &backup))
-	storage := replication.Storage{Log: kvtest.NewMemory(), State: kvtest.NewMemory()}
-	requireNoError(l.T, replication.RestoreBackup(&backup, storage, l.Genesis.ComputeDigest()))
-	return protocoltest.Require(ledger.Load(storage.State, l.Genesis)).GetView()
+	store := kvtest.NewMemory()
+	requireNoError(l.T, archivetest.RestoreFile(backup.Bytes(), store, l.Genesis, nil))
+	return protocoltest.Require(ledger.Load(store, l.Genesis)).GetView()
 }
 
 func loadChecker(c *cluster.Cluster) *verify.Checker {

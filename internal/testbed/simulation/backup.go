@@ -1,14 +1,16 @@
 package simulation
 
 import (
-	"bytes"
 	"slices"
 
+	"github.com/fuller-keyforge/keyforge/internal/archive"
+	"github.com/fuller-keyforge/keyforge/internal/archive/archivetest"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
 // backup holds the first size entries of the ledger.
@@ -36,16 +38,13 @@ func (s *simulation) takeBackupBefore(next func()) {
 			s.backups.latestRecorded.size >= recorded.Size {
 			return nil
 		}
-		var content bytes.Buffer
+		var keys []*signature.PrivateKey
 		for _, n := range s.referees {
-			if n.process != nil && n.process.getView() == view {
-				s.reportViolation(replication.WriteBackup(&content, n.disk.getStorage().State, s.genesis.ComputeDigest()))
-			}
+			keys = append(keys, n.readKeyFile().SigningKey)
 		}
-		s.backups.taken = append(s.backups.taken, &backup{view.Size, content.Bytes()})
-		key := protocoltest.NewKey(view.GetAuthority().Administrators[0].Name)
-		recorded = &record.Backup{Size: view.Size, Root: view.ComputeCheckpoint().Root, Administrator: key.GetPublicKey()}
-		recorded.Signature = key.Sign(recorded.ComputeDigest(s.genesis.ClusterID))
+		content := archivetest.EncodeLog(archivetest.CertifyView(view, keys...))
+		s.backups.taken = append(s.backups.taken, &backup{view.Size, content})
+		recorded = archive.SignRecord(view, protocoltest.NewKey(view.GetAuthority().Administrators[0].Name))
 		return recorded
 	}, next)
 }
@@ -71,6 +70,7 @@ func (b *backups) markRecorded(size uint64) bool {
 
 // restoreBackup fills the empty disk of a stopped replica.
 func (s *simulation) restoreBackup(source *backup, n *node) {
-	s.reportViolation(replication.RestoreBackup(bytes.NewReader(source.content), n.disk.getStorage(),
-		s.genesis.ComputeDigest()))
+	storage, vaultHashKey := n.disk.getStorage(), n.readKeyFile().DeriveVaultHashKey()
+	s.reportViolation(archivetest.RestoreFile(source.content, storage.State, s.genesis, &vaultHashKey))
+	s.reportViolation(replication.MarkRestored(storage, s.genesis.ComputeDigest()))
 }

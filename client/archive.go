@@ -1,0 +1,40 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+)
+
+// GetLinkCount returns the number of links. Link i connects to endpoint i modulo GetEndpointCount.
+func (c *Client) GetLinkCount() int { return len(c.replicas.links) }
+
+// ReadArchivePage makes one request on one link, and verifies nothing. `keyforge referee backup` is its caller.
+func (c *Client) ReadArchivePage(
+	ctx context.Context, linkIndex int, request *keyforgev1.ReadArchivePageRequest,
+) (*keyforgev1.ReadArchivePageResponse, error) {
+	response, err := c.replicas.links[linkIndex].Service.ReadArchivePage(ctx, request)
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return nil, fmt.Errorf("%w: the replica's release serves no archive; upgrade it, or use that release's program",
+			errors.ErrUnsupported)
+	}
+	return response, unwrapRefusal(err)
+}
+
+// SubmitBackupRecord sends an encoded backup record on one link. Only the ledger shows whether it was committed.
+func (c *Client) SubmitBackupRecord(ctx context.Context, linkIndex int, record []byte) error {
+	request := &keyforgev1.SubmitAdminActionRequest{Action: record}
+	_, err := c.replicas.links[linkIndex].Service.SubmitAdminAction(ctx, request)
+	return unwrapRefusal(err)
+}
+
+func unwrapRefusal(err error) error {
+	if refusal := parseRefusal(err); refusal != nil {
+		return refusal
+	}
+	return err
+}

@@ -1,0 +1,83 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/fuller-keyforge/keyforge/internal/archive"
+	"github.com/fuller-keyforge/keyforge/internal/kv/pebblekv"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+)
+
+// storeName is the only entry of a replay directory, and the only one that is ever deleted.
+const storeName = "replayed-ledger"
+
+// Directory is an open archive on disk, with the ledger that its replay has produced.
+type Directory struct {
+	*archive.Archive
+	path   string
+	writer *archive.DirectoryWriter
+	store  *pebblekv.Store
+}
+
+// OpenDirectory opens or creates the archive at path. It recomputes replayDirectory if that does not match the archive.
+func OpenDirectory(
+	ctx context.Context, path, replayDirectory string, genesis *protocol.Genesis, logger *slog.Logger,
+) (*Directory, error) {
+	writer, err := archive.OpenDirectory(path, genesis)
+	if err != nil {
+		return nil, err
+	}
+	d, storePath := &Directory{path: path, writer: writer}, filepath.Join(replayDirectory, storeName)
+	err = d.resumeArchive(ctx, storePath, genesis, logger)
+	if errors.Is(err, archive.ErrForeignReplay) {
+		logger.Warn("replaying the whole archive again", "directory", replayDirectory, "cause", err)
+		err = os.RemoveAll(storePath)
+		if err == nil {
+			err = d.resumeArchive(ctx, storePath, genesis, logger)
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(d.explainDamage(err), writer.Close())
+	}
+	return d, nil
+}
+
+func (d *Directory) resumeArchive(
+	ctx context.Context, storePath string, genesis *protocol.Genesis, logger *slog.Logger,
+) (err error) {
+	d.store, err = pebblekv.Open(storePath, pebblekv.Options{Profile: pebblekv.ProfileLarge, Logger: logger})
+	if err != nil {
+		return fmt.Errorf("%w; delete it, or pass another --replay-directory", err)
+	}
+	rebuilder, err := ledger.NewRebuilder(d.store, genesis, nil)
+	if err != nil {
+		err = fmt.Errorf("%w: %w", archive.ErrForeignReplay, err)
+	} else {
+		d.Archive, err = d.writer.Resume(ctx, rebuilder)
+	}
+	if err != nil {
+		return errors.Join(err, d.store.Close())
+	}
+	return nil
+}
+
+// CheckStorage is Options.CheckStorage.
+func (d *Directory) CheckStorage(ctx context.Context, view *ledger.View) error {
+	return d.explainDamage(archive.CheckDirectory(ctx, d.path, view))
+}
+
+func (d *Directory) explainDamage(err error) error {
+	if !errors.Is(err, archive.ErrDamaged) {
+		return err
+	}
+	return fmt.Errorf("%s: %w; keep it until an archive in a new directory is complete", d.path, err)
+}
+
+// Close releases both directories.
+func (d *Directory) Close() error { return errors.Join(d.store.Close(), d.writer.Close()) }
