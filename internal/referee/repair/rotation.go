@@ -54,10 +54,14 @@ func (r rotationPolicy) isReshareDue(closed *ledger.ClosedSession) (bool, error)
 	hasRotatedHolder := false
 	for _, member := range closed.Members {
 		if isRotated(r.view.Registry, member) {
-			// Only the rotation that reaches the majority's epoch is exempt. Epoch 0 precedes every rotation of the pool.
+			// A rotation is exempt if it reaches the majority's epoch, or if the administrators required it. Epoch 0
+			// precedes the first epoch of every honest operator.
 			current := r.view.Registry.Operators[member.Operator].GetCurrentEpoch().Keys.Epoch
 			if max(member.Epoch, 1) < r.majorityEpoch && r.majorityEpoch <= current {
 				return true, nil
+			}
+			if isRequired, err := r.view.PrecedesPoolRotation(member); isRequired || err != nil {
+				return isRequired, err
 			}
 			hasRotatedHolder = true
 		}

@@ -68,3 +68,36 @@ func TestOpeningTimeInTheFuturePreventsNoReshare(t *testing.T) {
 		}
 	}
 }
+
+func TestPoolRotationMovesKeysWhateverTheEpochNumbers(t *testing.T) {
+	f := ledgertest.NewFixture(ledgertest.NewCluster(4, 4, 3), kvtest.NewMemory())
+	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version3})
+	rotateEpoch := func(id protocol.OperatorID, epoch uint32) {
+		operator := f.Operators[id]
+		operator.Keyring = protocol.NewKeyring(f.Genesis.ClusterID, operator.SigningKey, epoch, operator.Secret)
+		operator.Credential.EpochKeys = operator.Keyring.GetEpochKeys()
+		f.CommitBody(&record.RegisterEpoch{Operator: id, Keys: operator.Keyring.GetEpochKeys()})
+	}
+	closed := &ledger.ClosedSession{Members: []record.EpochID{{Operator: 0, Epoch: 1}}}
+	for range unrestrictedGenerationCount + 1 {
+		closed.OpenIndex = f.IssueKey("vault", group.Ed25519).ClosedSession.OpenIndex
+	}
+	requireDue := func(expected bool) {
+		t.Helper()
+		policy := newRotationPolicy(f.GetView(), ledgertest.Now, time.Hour)
+		if isDue := protocoltest.Require(policy.isReshareDue(closed)); isDue != expected {
+			t.Fatalf("isReshareDue is %t for the members %v, expected %t", isDue, closed.Members, expected)
+		}
+	}
+	for id := range protocol.OperatorID(3) {
+		rotateEpoch(id+1, 5)
+	}
+	f.CommitAction(new(record.RotatePool))
+	requireDue(false)
+	rotateEpoch(0, 2)
+	requireDue(true)
+	// The operator's further rotations are its own, and so are limited.
+	closed.Members[0].Epoch = 2
+	rotateEpoch(0, 3)
+	requireDue(false)
+}
