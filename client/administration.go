@@ -2,18 +2,41 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 // SubmitAdminAction commits an action that a quorum of administrators has signed, and returns its ledger
-// index. action is one encoded ledger record (docs/formats.md), which `keyforge admin` builds from a proposal.
+// index, or 0 if it was already in effect and the index is unknown.
+// action is one encoded ledger record (docs/formats.md), which `keyforge admin` builds from a proposal.
 func (c *Client) SubmitAdminAction(ctx context.Context, action []byte) (uint64, error) {
 	response, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.SubmitAdminActionResponse,
 		error) {
 		return service.SubmitAdminAction(ctx, &keyforgev1.SubmitAdminActionRequest{Action: action})
 	})
+	// An administrator that has removed itself is refused, but the refusal carries the change.
+	if err != nil && c.hasAuthorityChange(action) {
+		return 0, nil
+	}
 	return response.GetLedgerIndex(), err
+}
+
+// hasAuthorityChange reports whether action is an authority change that the client has received and verified.
+func (c *Client) hasAuthorityChange(action []byte) bool {
+	var submitted record.Record
+	if wire.Decode(action, &submitted) != nil {
+		return false
+	}
+	signed, isAction := submitted.Body.(*record.SignedAction)
+	authority := c.authority.GetAuthority()
+	return isAction && slices.ContainsFunc(authority.ListChanges(0), func(encoded []byte) bool {
+		var applied record.SignedAction
+		return wire.Decode(encoded, &applied) == nil &&
+			applied.ComputeDigest(authority.Genesis.ClusterID) == signed.ComputeDigest(authority.Genesis.ClusterID)
+	})
 }
 
 // RecoverReplica sends an administrator's recovery to the replica at an index in Config.Endpoints. It does not retry.

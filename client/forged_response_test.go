@@ -53,7 +53,7 @@ func (s *scriptedService) ReshareKey(
 }
 
 func (*scriptedService) GetVault(context.Context, *keyforgev1.GetVaultRequest) (*keyforgev1.GetVaultResponse, error) {
-	return &keyforgev1.GetVaultResponse{VaultId: "vault", State: StateClosing}, nil
+	return &keyforgev1.GetVaultResponse{VaultId: "vault", State: StateClosing, CloseTime: "2030-01-01T00:00:00Z"}, nil
 }
 
 // forgeryFixture certifies every record of its ledger, as a dishonest majority of the replicas would.

@@ -34,7 +34,8 @@ type stubReplica struct {
 	refuse          atomic.Pointer[func() error]
 	connectionCount atomic.Int32
 	// pause blocks all writes to the replica's sockets while it is locked.
-	pause sync.RWMutex
+	pause   sync.RWMutex
+	closing *closingStub
 }
 
 func (r *stubReplica) GetStatus(

@@ -24,6 +24,8 @@ const (
 	StateClosed = "closed"
 )
 
+const closingPollInterval = 100 * time.Millisecond
+
 // Chain names.
 const (
 	BitcoinTaproot = string(address.BitcoinTaproot)
@@ -106,9 +108,28 @@ func (c *Client) ReopenKey(ctx context.Context, vaultID string) (*VaultStatus, e
 	return c.requestClosing(ctx, key, true)
 }
 
+// waitForClosingDecision returns the vault's status once no closing request awaits the replicas' clocks, which reopen
+// the vault if the request has expired.
+func (c *Client) waitForClosingDecision(ctx context.Context, vaultID string) (*VaultStatus, error) {
+	for {
+		status, err := c.GetVault(ctx, vaultID)
+		if err != nil || status.GetState() != StateClosing || status.GetCloseTime() != "" {
+			return status, err
+		}
+		select {
+		case <-ctx.Done(): // The next read returns the error.
+		case <-time.After(closingPollInterval):
+		}
+	}
+}
+
 func (c *Client) requestClosing(ctx context.Context, key *Key, isReopening bool) (*VaultStatus, error) {
 	isChanged := func(status *VaultStatus) bool { return (status.GetState() == StateOpen) == isReopening }
-	status, err := c.GetVault(ctx, key.VaultID)
+	getStatus := c.waitForClosingDecision
+	if isReopening {
+		getStatus = c.GetVault
+	}
+	status, err := getStatus(ctx, key.VaultID)
 	if err != nil || isChanged(status) {
 		return status, err
 	}
@@ -133,7 +154,7 @@ func (c *Client) requestClosing(ctx context.Context, key *Key, isReopening bool)
 	if submitErr != nil && !errors.Is(submitErr, ErrConflict) {
 		return nil, submitErr
 	}
-	if status, err = c.GetVault(ctx, key.VaultID); err != nil || isChanged(status) {
+	if status, err = getStatus(ctx, key.VaultID); err != nil || isChanged(status) {
 		return status, err
 	}
 	return nil, cmp.Or(submitErr, newVerificationError("a replica confirmed the request, but vault %q is %s; check this "+

@@ -79,5 +79,9 @@ func TestRotationAuditorAndRecoveryCommands(t *testing.T) {
 		keyforge admin approve recovery.json --profile dana.toml | grep "Next: .*referee recover"
 		expect_failure "another change" $recover,referee-4 --proposal recovery.json
 		expect_failure "authorizes a recovery" admin submit recovery.json
-		keyforge $recover --proposal recovery.json`)
+		keyforge $recover --proposal recovery.json
+		keyforge admin change-administrators --remove admin --quorum 1 --output removal.json
+		keyforge admin approve removal.json --profile dana.toml
+		keyforge admin submit removal.json
+		keyforge admin submit removal.json | grep "already in effect"`)
 }

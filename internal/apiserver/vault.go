@@ -59,9 +59,9 @@ func (s *server) GetVault(
 	publicKey, err := vault.readPublicKey()
 	response := &keyforgev1.GetVaultResponse{VaultId: vault.Owner.VaultID, PublicKey: hex.EncodeToString(publicKey),
 		State: vault.Closing.State.String(), Sequence: vault.Closing.Request.Sequence}
-	if closing := vault.Closing; closing.State == ledger.VaultClosing {
+	if closing := vault.Closing; closing.State == ledger.VaultClosing && closing.NextStep > 0 {
 		delay := cmp.Or(time.Duration(s.Settings.ClosingDelay), record.DefaultClosingDelay)
-		delay -= delay / record.LastClosingStep * time.Duration(max(closing.NextStep, 1)-1)
+		delay -= delay / record.LastClosingStep * time.Duration(closing.NextStep-1)
 		response.CloseTime = closing.ChangeTime.ToTime().Add(delay).UTC().Format(time.RFC3339)
 	}
 	return response, err
