@@ -55,6 +55,23 @@ func TestAmbiguousFilesAreRefusedWithTheLine(t *testing.T) {
 	}
 }
 
+func TestCurveThatCannotServeTheAssetIsRefused(t *testing.T) {
+	for line, expectedError := range map[string]string{
+		"ETH,secp256k1,": "has no ECDSA", "ETH,ed25519,": "has no ECDSA", "ETH,,": "has no ECDSA",
+		"Bitcoin Cash,secp256k1,": "has no ECDSA", "BTC,secp256k1,ECDSA": "has no ECDSA",
+		"BTC,secp256k1,P2WPKH": "has no ECDSA", "USDC,secp256k1,": "not known to accept", "USDC,,": "not known to accept",
+		"BTC,ed25519,": "does not match", "SOL,secp256k1,": "does not match", "SOL,,": "does not match",
+		",ed25519,Taproot": "does not match",
+		"BTC,secp256k1,":   "", "BTC,,": "", "SOL,ed25519,": "", "USDC,ed25519,": "", "L-BTC,secp256k1,bip340": "",
+	} {
+		_, err := Parse([]byte("vault_id,asset,curve,algorithm\nE1,"+line+"\n"), group.Secp256k1)
+		if (err == nil) != (expectedError == "") ||
+			err != nil && (!strings.HasPrefix(err.Error(), "line 2: ") || !strings.Contains(err.Error(), expectedError)) {
+			t.Errorf("%s: the error is %v, expected %q", line, err, expectedError)
+		}
+	}
+}
+
 func TestSimilarUnambiguousFilesAreAccepted(t *testing.T) {
 	for content, expectedCount := range map[string]int{
 		"vault_id,algorithm\na,MPC_EDDSA_ED25519\n":                   1,

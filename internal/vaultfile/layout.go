@@ -88,11 +88,15 @@ func (l *layout) parseRow(current row, defaultCurve group.ID) (vault Vault, err 
 	if vault.ID, err = parseVaultID(current.getCell(l.vaultColumn), l.publicKeyColumn >= 0, hasKey); err != nil {
 		return vault, err
 	}
-	if name := current.getCell(l.curveColumn); name != "" {
-		if vault.Curve, err = group.ParseID(strings.ToLower(name)); err != nil && l.header == nil {
-			err = fmt.Errorf("%w; %s", err, quotingHint)
-		}
+	curveName := current.getCell(l.curveColumn)
+	if curveName != "" {
+		vault.Curve, err = group.ParseID(strings.ToLower(curveName))
+	}
+	switch {
+	case err != nil && l.header == nil:
+		return vault, fmt.Errorf("%w; %s", err, quotingHint)
+	case err != nil || l.header == nil:
 		return vault, err
 	}
-	return vault, l.checkDefaultCurve(current, defaultCurve)
+	return vault, l.checkCurve(current, vault.Curve, curveName != "")
 }

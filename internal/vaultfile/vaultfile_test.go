@@ -70,7 +70,7 @@ func TestParseNamesTheLineOfAnError(t *testing.T) {
 		"a,ed25519,note\n":                    "line 1: 3 columns",
 		"vault_id\na,secp256k1\n":             "line 2: 2 columns",
 		"vault_id,curve\n,ed25519\n":          "line 2: the vault ID is empty",
-		"vault_id,type\na,secp256k1\n":        `line 2: column "type" has the curve secp256k1`,
+		"vault_id,type\na,secp256k1\n":        `line 2: column "type" has "secp256k1", which does not match`,
 		"vault_id,curve,Curve\n":              `line 1: the header has the column "Curve" twice`,
 		"vault_id,curve\na\ncurve,vault_id\n": "line 3: the header",
 		"Vaults for May\nvault_id\na\n":       `line 1: "Vaults for May" precedes the header on line 2`,
