@@ -187,6 +187,9 @@ func listEpochNumbers(keys *identity.KeyFile) (numbers []uint32) {
 func readPassphrase(cmd *cobra.Command, path string, prompts ...string) (string, error) {
 	if path != "" {
 		content, err := fileio.ReadFile(path, maxPassphraseSize)
+		if failure, isPathError := errors.AsType[*fs.PathError](err); isPathError {
+			return "", fmt.Errorf("--passphrase-file: %w", failure.Err) // The value may be the passphrase itself.
+		}
 		line, _, _ := strings.Cut(string(content), "\n")
 		return strings.TrimSuffix(line, "\r"), err
 	}

@@ -9,10 +9,13 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/fuller-keyforge/keyforge/internal/fileio"
 )
 
 // Exit statuses of every program.
@@ -56,6 +59,10 @@ func RunMain(run func(ctx context.Context, arguments []string, stdout, stderr io
 // function causes ExitFailure unless WithExitStatus annotated it. An error that precedes RunE (an
 // unknown command, a bad flag, a wrong argument count) causes ExitUsage.
 func Execute(ctx context.Context, root *cobra.Command, arguments []string, stdout, stderr io.Writer) int {
+	if index := slices.IndexFunc(arguments, fileio.HasKeyContent); index >= 0 {
+		fmt.Fprintf(stderr, "%s: argument %d %v; pass the file's path instead\n", root.Name(), index+1, fileio.ErrKeyContent)
+		return ExitUsage
+	}
 	root.SetArgs(append([]string{}, arguments...)) // cobra replaces nil with os.Args
 	root.SetOut(stdout)
 	root.SetErr(stderr)

@@ -71,6 +71,9 @@ func DecodeFile(path string, target any) error {
 	if err != nil {
 		return err
 	}
+	if fileio.HasKeyContent(strings.ReplaceAll(string(content), `\"`, `"`)) {
+		return fmt.Errorf("%s %w; a setting takes that file's path", path, fileio.ErrKeyContent)
+	}
 	if err := decodeStrictly(content, target); err != nil {
 		return fmt.Errorf("%s is not a valid %s file: %w", path, strings.ToLower(reflect.TypeOf(target).Elem().Name()), err)
 	}

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/fileio"
 )
 
 // Duration is a time.Duration that is written as a string such as "250ms".
@@ -84,6 +86,9 @@ func (s setting) resolvePath(directory string) {
 
 // Set parses text into the field.
 func (s setting) Set(text string) error {
+	if fileio.HasKeyContent(text) {
+		return fmt.Errorf("the value %w; pass the file's path instead", fileio.ErrKeyContent)
+	}
 	if unmarshaler, ok := s.value.Addr().Interface().(encoding.TextUnmarshaler); ok {
 		return unmarshaler.UnmarshalText([]byte(text))
 	}

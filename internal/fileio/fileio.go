@@ -20,7 +20,7 @@ var ErrLocked = errors.New("locked by another process")
 func ReadFile(path string, maxSize int64) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, redactMissingPath(err)
 	}
 	defer file.Close()
 	info, err := file.Stat()

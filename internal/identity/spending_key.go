@@ -29,6 +29,9 @@ func ReadSpendingKey(path string) (crypto.Signer, error) {
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
 		var parsed any
 		switch block.Type {
+		case "OPENSSH PRIVATE KEY":
+			return nil, fmt.Errorf("%s is in OpenSSH's format, expected PKCS #8; generate a key with "+
+				"`keyforge spending-key create` or `openssl genpkey -algorithm ed25519`", path)
 		case "PRIVATE KEY":
 			parsed, err = x509.ParsePKCS8PrivateKey(block.Bytes)
 		case "EC PRIVATE KEY":

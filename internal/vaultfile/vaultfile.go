@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/fuller-keyforge/keyforge/internal/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/group"
 )
 
@@ -39,6 +40,9 @@ func Parse(content []byte, defaultCurve group.ID) ([]Vault, error) {
 	decoded, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
 	if err != nil {
 		return nil, fmt.Errorf("decode text: %w", err)
+	}
+	if fileio.HasKeyContent(string(decoded[:min(len(decoded), maxRowSize)])) {
+		return nil, fmt.Errorf("the file %w, expected vault IDs", fileio.ErrKeyContent)
 	}
 	if bytes.ContainsRune(decoded, '\r') {
 		decoded = bytes.ReplaceAll(decoded, []byte("\r\n"), []byte("\n"))
