@@ -77,6 +77,18 @@ Read by a model that wrote none of them.
 | `alloctest.RequireAtMost` | doubled limits in race builds | as strict in CI, which also runs every such test without the race detector |
 | tests of affine secp256k1 sums (new) | reverted with their code | no loss |
 
+## Tests of the leader that moved
+
+`disputetest.Leader` no longer contains the real leader, so these run on whole replicas in `referee/sessions`.
+
+| test | change |
+|---|---|
+| `TestStalledCoordinatorsAreReplacedThenBypassed`, `TestDisputeEndsTheUnanimousAttempt` | The same assertions |
+| `TestQueuedDisputeWithAnOfflineMemberIsRedrawn` | The member goes offline by its heartbeats, and five disputes run instead of two |
+| `TestCertificateDoesNotOvertakeAComplaintWithinItsWindow` | Asserts the rule, that no key is unanimous once a runner has served dealings, in both orders of arrival |
+| `TestLeaderIgnoresTheResultOfAReplicaWithoutAnAssignment` | Removed; `TestLeaderIgnoresTheResultOfAnUnassignedReplica` asserts the same |
+| `TestDueDisputesPrecedeNewSessions` | Sets the wait of 500 ms itself, which coordinators no longer report |
+
 ## Exclusions, windows and ejections
 
 No test or scenario limit on them is looser, with two exceptions: the unresponsive operator's window, and the audit's

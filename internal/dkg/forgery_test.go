@@ -189,19 +189,6 @@ func TestOnlyEvidenceOfAMemberAboutItsSessionIsExemptFromTheBudget(t *testing.T)
 	}
 }
 
-// Before protocol version 3, the ledger does not detect a record that no replica has verified.
-func TestLeaderIgnoresTheResultOfAReplicaWithoutAnAssignment(t *testing.T) {
-	runVariants(t, func(t *testing.T, h *harness, s *protocoltest.Session) {
-		h.filter = func(e *envelope) { e.Message = nil }
-		h.startSession(s)
-		h.arbiter.HandleMessage(h.cluster.Genesis.Referees[1].Key,
-			&message.DisputeResult{SessionID: s.SessionID, Record: *s.IssueUnanimous()})
-		if h.loop.Advance(5 * linkDelay); h.outcomes[s.SessionID] != nil {
-			t.Fatal("the leader has proposed the follower's record")
-		}
-	})
-}
-
 func TestMemberIgnoresTheDealingOfAnUnknownDealer(t *testing.T) {
 	h, s, sent := startRecording(t)
 	for expectedCount, dealer := range []protocol.Index{5, 4} {

@@ -41,7 +41,6 @@ type harness struct {
 
 	coordinators   map[signature.PublicKey]*coordinator.Coordinator
 	previousShares []group.Scalar
-	offline        map[signature.PublicKey]bool
 	verdicts       map[signature.PublicKey]protocol.Offense
 	outcomes       map[protocol.SessionID]*protocol.Outcome
 	aborts         map[protocol.SessionID]dispute.Abort
@@ -89,7 +88,7 @@ func newHarness(t testing.TB, cluster *protocoltest.Cluster) *harness {
 	h := &harness{t: t, cluster: cluster, leader: cluster.Genesis.Referees[0].Key, filter: func(*envelope) {},
 		members: map[signature.PublicKey]*member.Member{}, handlers: map[signature.PublicKey]func(signature.PublicKey,
 			message.Message){},
-		offline: map[signature.PublicKey]bool{}, cutOff: map[signature.PublicKey]bool{},
+		cutOff:   map[signature.PublicKey]bool{},
 		verdicts: map[signature.PublicKey]protocol.Offense{},
 		outcomes: map[protocol.SessionID]*protocol.Outcome{}, aborts: map[protocol.SessionID]dispute.Abort{}}
 	h.coordinators = make(map[signature.PublicKey]*coordinator.Coordinator)
@@ -126,16 +125,12 @@ func (h *harness) restartLeader() {
 	if h.arbiter != nil {
 		h.arbiter.Close()
 	}
-	h.arbiter = disputetest.NewLeader(dispute.ArbiterConfig{Genesis: h.cluster.Genesis, Loop: &h.loop,
-		Sender: endpoint{h, h.leader}, Ledger: h, Logger: slog.New(slog.DiscardHandler)}, 2, h.cluster.VRFKey)
+	h.arbiter = disputetest.NewLeader(disputetest.Config{Genesis: h.cluster.Genesis, Loop: &h.loop,
+		Sender: endpoint{h, h.leader}, Ledger: h, VRFKey: h.cluster.VRFKey, Logger: slog.New(slog.DiscardHandler)})
 	h.handlers[h.leader] = h.arbiter.HandleMessage
-	for _, party := range h.cluster.Genesis.Coordinators {
-		h.arbiter.HandleConnect(party.Key)
-	}
 }
 
 func (h *harness) IsEjected(operator signature.PublicKey) bool { return h.verdicts[operator] != 0 }
-func (h *harness) IsOffline(operator signature.PublicKey) bool { return h.offline[operator] }
 
 func (h *harness) FindHeader(id protocol.SessionID, dealer protocol.Index) (*protocol.Descriptor, *protocol.Header) {
 	outcome := h.outcomes[id]
@@ -217,7 +212,7 @@ func (h *harness) ProposeLateHeader(session *protocol.Session, header protocol.H
 }
 
 func (h *harness) startSession(s *protocoltest.Session) {
-	if err := h.arbiter.StartSession(s.Signed, true); err != nil {
+	if err := h.arbiter.StartSession(s.Signed); err != nil {
 		h.t.Fatal(err)
 	}
 }

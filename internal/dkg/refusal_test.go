@@ -64,15 +64,12 @@ func TestInvalidShareConvictsADealerThatFallsSilent(t *testing.T) {
 func TestInvalidShareConvictsItsDealerAfterARedraw(t *testing.T) {
 	cluster := protocoltest.NewCluster(7, 7, 5)
 	h, s := newHarness(t, cluster), cluster.NewSession(group.Ed25519)
-	s.Dealings[0], h.offline[s.GetMember(2).SigningKey] = s.CorruptShares(1, 0b1000000, 1), true
-	// Two earlier sessions take both dispute slots.
-	h.filter = func(e *envelope) { dropFrom(s, e, 0b10) }
-	h.startSession(cluster.NewSession(group.Ed25519))
-	h.startSession(cluster.NewSession(group.Ed25519))
-	h.loop.Advance(100 * time.Millisecond)
+	s.Dealings[0] = s.CorruptShares(1, 0b1000000, 1)
 	h.filter = func(e *envelope) {
-		if sent, isDealing := e.Message.(*message.DealResponse); isDealing && sent.SessionID == s.SessionID {
-			substituteDealings(s, e)
+		substituteDealings(s, e)
+		if _, isRequest := e.Message.(*message.DisputeRequest); isRequest { // The leader redraws instead.
+			e.Message = nil
+			h.ProposeAbort(s.Session, dispute.Abort{Reason: dispute.AbortMemberOffline}, func(error) {})
 		}
 	}
 	h.startSession(s)

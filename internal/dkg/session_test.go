@@ -87,9 +87,8 @@ func TestAccusationFloodCostsOneJustificationPerDealer(t *testing.T) {
 		}
 	}
 	h.requireKey(s, s.GetAllIndices())
-	if statistics := h.arbiter.Runner.GetStatistics(); statistics.Accusations != 210 || statistics.Justifications != 21 ||
-		h.arbiter.GetStatistics().ActiveDisputes != 0 {
-		t.Fatalf("statistics are %+v, expected 210 accusations, 21 justifications and no active dispute", statistics)
+	if statistics := h.arbiter.Runner.GetStatistics(); statistics.Accusations != 210 || statistics.Justifications != 21 {
+		t.Fatalf("statistics are %+v, expected 210 accusations and 21 justifications", statistics)
 	}
 }
 
@@ -231,23 +230,6 @@ func TestForgedHeaderFramesNobody(t *testing.T) {
 	})
 }
 
-func TestStalledCoordinatorsAreReplacedThenBypassed(t *testing.T) {
-	for stalledCount := 1; stalledCount <= 2; stalledCount++ {
-		runVariants(t, func(t *testing.T, h *harness, s *protocoltest.Session) {
-			h.filter = func(e *envelope) {
-				if slices.ContainsFunc(h.cluster.Genesis.Coordinators[:stalledCount], func(p protocol.Party) bool {
-					return p.Key == e.From
-				}) {
-					e.Message = nil
-				}
-			}
-			if record := h.requireKey(s, allSeven); (record.Dispute != nil) != (stalledCount == 2) {
-				t.Fatalf("disputed: %t with %d stalled coordinators", record.Dispute != nil, stalledCount)
-			}
-		})
-	}
-}
-
 func TestRestartsAtEveryStepEjectNobody(t *testing.T) {
 	cluster := protocoltest.NewCluster(7, 7, 5)
 	s := cluster.NewSession(group.Ed25519)
@@ -266,21 +248,5 @@ func TestRestartsAtEveryStepEjectNobody(t *testing.T) {
 			h.requireKey(s, 0b0111111)
 			h.requireEjected(s, 0, 0)
 		}
-	}
-}
-
-func TestQueuedDisputeWithAnOfflineMemberIsRedrawn(t *testing.T) {
-	cluster := protocoltest.NewCluster(7, 7, 5)
-	h := newHarness(t, cluster)
-	sessions := []*protocoltest.Session{cluster.NewSession(group.Ed25519), cluster.NewSession(group.Ed25519),
-		cluster.NewSession(group.Ed25519)}
-	h.filter = func(e *envelope) { dropFrom(sessions[0], e, 0b1) }
-	h.offline[sessions[0].GetMember(1).SigningKey] = true
-	for _, s := range sessions {
-		h.startSession(s)
-	}
-	h.loop.Advance(time.Minute)
-	if len(h.outcomes) != 3 || len(h.aborts) != 1 || h.aborts[sessions[2].SessionID].Reason != dispute.AbortMemberOffline {
-		t.Fatalf("%d sessions closed with aborts %+v, expected 3 with the last redrawn", len(h.outcomes), h.aborts)
 	}
 }

@@ -87,6 +87,9 @@ func TestDueDisputesPrecedeNewSessions(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{Settings: machine.Settings{MaxDisputes: 1}})
 	c.Intercept = func(m *refereetest.Message) {
 		m.IsDropped = m.From == c.Genesis.Operators[0].SigningKey && !refereetest.HasType[*message.Heartbeat](m)
+		if report, isReport := m.Content.(*message.DelayReport); isReport {
+			report.WaitMilliseconds = 500
+		}
 	}
 	var calls []*refereetest.Call
 	for index := range 30 {

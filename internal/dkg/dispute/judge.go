@@ -202,7 +202,7 @@ func (j *Judge) proposeNextVerdict(culprit signature.PublicKey) {
 			return
 		}
 		if errors.Is(err, ErrProposalNotDecided) {
-			j.config.Loop.Schedule(proposalRetryDelay, func() { j.proposeNextVerdict(culprit) })
+			j.config.Loop.Schedule(ProposalRetryDelay, func() { j.proposeNextVerdict(culprit) })
 			return
 		}
 		if err != nil {

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// progressInterval separates a runner's heartbeats for one dispute.
-	progressInterval = 40 * time.Millisecond
+	// ProgressInterval separates a runner's heartbeats for one dispute.
+	ProgressInterval = 40 * time.Millisecond
 	// resultRetention is how long a runner keeps a closing dispute whose record it has not applied.
 	resultRetention = time.Minute
 )
@@ -242,7 +242,7 @@ func (r *Runner) sendProgress(d *dispute) {
 		return
 	}
 	r.sendToLeader(d.newProgress())
-	r.config.Loop.Schedule(progressInterval, func() { r.sendProgress(d) })
+	r.config.Loop.Schedule(ProgressInterval, func() { r.sendProgress(d) })
 }
 
 // sendResult sends the leader the key of a final draft, if its verification has ended.

@@ -22,30 +22,30 @@ func findApproval(approvals []protocol.Approval, signer uint8) (index int, found
 }
 
 // requestApprovals asks the replicas that have not signed a reshare's descriptor, until enough have.
-func (m *manager) requestApprovals(s *openSession) {
-	request := &message.ApprovalRequest{SessionID: s.ID}
+func (m *manager) requestApprovals(s *session) {
+	request := &message.ApprovalRequest{SessionID: s.SessionID}
 	for index, party := range m.Genesis.Referees {
-		if _, found := findApproval(s.signed.Approvals, uint8(index)); !found {
+		if _, found := findApproval(s.Signed.Approvals, uint8(index)); !found {
 			m.Send(party.Key, request)
 		}
 	}
-	s.approvalTimer = m.Schedule(approvalRetryInterval, func() { m.requestApprovals(s) })
+	s.timer.RestartTimer(m, approvalRetryInterval, func() { m.requestApprovals(s) })
 }
 
 func (m *manager) handleApproval(from machine.Peer, response *message.ApprovalResponse) {
 	s, signer := m.sessions[response.SessionID], uint8(from.Index)
-	if s == nil || s.signed == nil {
+	if s == nil || s.phase != phaseApproving {
 		return
 	}
-	index, found := findApproval(s.signed.Approvals, signer)
+	index, found := findApproval(s.Signed.Approvals, signer)
 	key := m.GetView().GetAuthority().Referees[signer].Key
-	if found || !signature.Verify(key, s.approvalDigest, response.Signature) {
+	if found || !signature.Verify(key, protocol.ComputeApprovalDigest(s.Context), response.Signature) {
 		return
 	}
-	s.signed.Approvals = slices.Insert(s.signed.Approvals, index, protocol.Approval{Signer: signer,
+	s.Signed.Approvals = slices.Insert(s.Signed.Approvals, index, protocol.Approval{Signer: signer,
 		Signature: response.Signature})
-	if len(s.signed.Approvals) >= protocol.ReshareQuorum {
-		m.arbitrateSession(s)
+	if len(s.Signed.Approvals) >= protocol.ReshareQuorum {
+		m.runSession(s)
 	}
 }
 

@@ -25,33 +25,33 @@ func (m *manager) recordOpening(commitDelay time.Duration) {
 
 // hasCapacity reports whether the load allows another session. Disputes that are due go first.
 func (m *manager) hasCapacity() bool {
-	return m.limiter.HasCapacity() && !m.arbiter.HasDueDisputes() && len(m.sessions) < maxOpenSessionCount &&
+	return m.limiter.HasCapacity() && !m.hasDueDisputes() && len(m.sessions) < maxOpenSessionCount &&
 		m.hasPoolCapacity()
 }
 
-// IsIdle implements dispute.Admission.
-func (m *manager) IsIdle() bool {
-	return m.idleDetector.IsIdle(len(m.requests)-m.arbiter.CountWaitingSessions(), m.Now())
+// isIdle reports whether the cluster can afford work that may turn out to be needless.
+func (m *manager) isIdle() bool {
+	return m.idleDetector.IsIdle(len(m.requests)-m.countWaitingSessions(), m.Now())
 }
 
-// ReportDelay implements dispute.Admission. The session's duration so far depends only on its t-th answers.
-func (m *manager) ReportDelay(id protocol.SessionID, isEndorsing bool) {
+// reportDelay frees the permit of a session that waits. Its duration so far depends only on its t-th answers.
+func (m *manager) reportDelay(s *session, isEndorsing bool) {
 	if isEndorsing {
-		m.releasePermit(m.sessions[id], admission.KindEndorsing)
+		m.releasePermit(s, admission.KindEndorsing)
 	} else {
-		m.releasePermit(m.sessions[id], admission.KindDealing)
+		m.releasePermit(s, admission.KindDealing)
 	}
 }
 
-// ReportCertificate implements dispute.Admission. The session does not wait for its permit, but new ones wait for it.
-func (m *manager) ReportCertificate(id protocol.SessionID) {
-	if s := m.sessions[id]; s.request.permit == nil {
+// reportCertificate counts a session that works again. It does not wait for its permit, but new ones wait for it.
+func (m *manager) reportCertificate(s *session) {
+	if s.request.permit == nil {
 		s.request.permit, s.finalKind = m.limiter.Acquire(m.Now()), admission.KindVerifying
 	}
 }
 
 // releasePermit frees the session's permit, if it still has one, and samples its duration.
-func (m *manager) releasePermit(s *openSession, kind admission.Kind) {
+func (m *manager) releasePermit(s *session, kind admission.Kind) {
 	if r := s.request; r.permit != nil && !s.isResumed {
 		m.idleDetector.RecordWork(r.permit, m.Now())
 		m.limiter.Release(r.permit, kind, m.Now())
@@ -68,13 +68,13 @@ func (m *manager) cancelPermit(r *request) {
 	}
 }
 
-// AcquireDisputePermit implements dispute.Admission.
-func (m *manager) AcquireDisputePermit() func(hasResult bool) {
+// acquireDisputePermit returns nil if disputes are at their limit, and otherwise the function that frees the permit.
+func (m *manager) acquireDisputePermit() func(hasResult bool) {
 	limit := m.Settings.MaxDisputes
 	if m.GetView().HasVersion3Rules() {
 		limit *= protocol.RefereeCount
 	}
-	if !m.disputeLimiter.HasCapacity() || m.arbiter.GetStatistics().ActiveDisputes >= limit {
+	if !m.disputeLimiter.HasCapacity() || m.disputeCount >= limit {
 		return nil
 	}
 	permit := m.disputeLimiter.Acquire(m.Now())

@@ -15,24 +15,9 @@ var (
 		"Sessions that were taken from a coordinator.")
 )
 
-// listArbiterTotals returns the totals of this term, which are recorded only when it ends.
-func (m *manager) listArbiterTotals() []machine.RecordMetric {
-	statistics := m.arbiter.GetStatistics()
-	return []machine.RecordMetric{
-		{Metric: runnerStallsMetric, Value: statistics.RunnerStalls},
-		{Metric: coordinatorStallsMetric, Value: statistics.CoordinatorStalls},
-	}
-}
-
-func (m *manager) countDisputes() int {
-	statistics := m.arbiter.GetStatistics()
-	return statistics.ActiveDisputes + statistics.QueuedDisputes
-}
+func (m *manager) countDisputes() int { return m.disputeCount + len(m.disputeQueue) }
 
 func (m *manager) addMetrics(query *machine.MetricsQuery) {
-	for _, total := range m.listArbiterTotals() {
-		query.Values.RecordValue(total.Metric, total.Value)
-	}
 	if refused := m.checkAdmission(); refused != nil || m.pool.IsSettled {
 		query.AddFlag("referee_can_issue", "1 if the pool and the disks allow new sessions.", refused == nil)
 	}

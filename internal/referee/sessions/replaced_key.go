@@ -1,10 +1,6 @@
 package sessions
 
-import (
-	"cmp"
-	"maps"
-	"slices"
-)
+import "slices"
 
 // abortAfterReplicaChange aborts the sessions that opened before a replica's key was replaced, also in an earlier term.
 // The old key may have approved their descriptors or verified their records, which members and the ledger now refuse.
@@ -15,9 +11,8 @@ func (m *manager) abortAfterReplicaChange() {
 		return
 	}
 	m.authorityNumber = view.GetAuthority().Number
-	byOpenIndex := func(a, b *openSession) int { return cmp.Compare(a.OpenIndex, b.OpenIndex) }
-	for _, s := range slices.SortedFunc(maps.Values(m.sessions), byOpenIndex) {
-		if !slices.Equal(view.GetAuthorityAt(s.OpenIndex).Referees, view.GetAuthority().Referees) {
+	for _, s := range m.listSessions() {
+		if !slices.Equal(view.GetAuthorityAt(s.opened.OpenIndex).Referees, view.GetAuthority().Referees) {
 			m.abortSession(s, "a replica's key was replaced")
 		}
 	}

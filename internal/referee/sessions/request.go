@@ -51,7 +51,7 @@ type request struct {
 
 	entry   *admission.Entry[*request]
 	permit  *admission.Permit
-	session *openSession
+	session *session
 }
 
 func (m *manager) submitRequest(event machine.KeyRequested) {

@@ -29,7 +29,8 @@ func StartRunner(c *machine.Context) {
 	var runner *dispute.Runner
 	runner = dispute.NewRunner(dispute.RunnerConfig{
 		Genesis: c.Genesis, Loop: c, Sender: c, Verifier: keyVerifier{c}, Logger: c.Logger,
-		GetLeader: c.GetLeader, IsEjected: arbiterLedger{c}.IsEjected,
+		GetLeader: c.GetLeader,
+		IsEjected: func(operator signature.PublicKey) bool { return c.GetView().Registry.IsEjected(operator) },
 		OnStart: func(session *protocol.Session) {
 			c.Publish(machine.SessionStarted{Session: session})
 			c.Publish(disputeStarted{runner.HasUnresponsiveMember(session)})
@@ -69,6 +70,12 @@ func StartRunner(c *machine.Context) {
 		query.Values.RecordValue(machine.AccusationsMetric, statistics.Accusations)
 		query.Values.RecordValue(justificationsMetric, statistics.Justifications)
 	})
+}
+
+func routeMessage[M message.Message](
+	c *machine.Context, role machine.Role, handle func(signature.PublicKey, message.Message),
+) {
+	machine.HandleMessage(c, role, func(from machine.Peer, received M) { handle(from.Key, received) })
 }
 
 func applyResult(runner *dispute.Runner, registry *ledger.Registry, result *ledger.Result) {

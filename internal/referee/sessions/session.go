@@ -1,35 +1,104 @@
 package sessions
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
-	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute"
-	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-// abortRetryDelay separates attempts to abort a session that the arbiter does not run.
-const abortRetryDelay = 100 * time.Millisecond
+// sessionPhase is the progress of an open session. It only increases.
+type sessionPhase uint8
 
-// openSession is a session that the ledger has opened and not closed.
-type openSession struct {
-	*ledger.Session
+const (
+	// phaseOpened is that of a session that cannot run, until its abort is applied.
+	phaseOpened sessionPhase = iota
+	// phaseApproving collects the signatures of a reshare's descriptor.
+	phaseApproving
+	phaseCoordinated
+	// phaseDisputeQueued waits for late members, or for a permit. The unanimous attempt may continue.
+	phaseDisputeQueued
+	phaseDisputed
+	phaseFinished
+)
+
+// session is the leader's state of a session that the ledger has opened and not closed.
+type session struct {
+	// SignedSession is set from phaseApproving.
+	dkg.SignedSession
+	opened    *ledger.Session
 	request   *request
+	phase     sessionPhase
 	startTime time.Duration
 	// isResumed is set if an earlier leader opened the session.
 	isResumed bool
+	// allowRedraw permits dispute.AbortMemberOffline. Only a request's first attempt has it.
+	allowRedraw bool
 	// finalKind is that of the permit that a unanimous issue releases.
 	finalKind admission.Kind
-	// signed and approvalDigest are set while a reshare collects its approvals.
-	signed         *protocol.SignedDescriptor
-	approvalDigest protocol.Digest
-	approvalTimer  eventloop.Timer
+	// timer repeats the requests for approvals, and detects a stall of the coordinator or of the runner.
+	timer dkg.DeadlineTimer
+	// coordinators and runners list the nodes that were given the session. All of them continue, and the first result
+	// wins.
+	coordinators, runners assignmentList
+	// dealings holds what coordinators have reported, unverified.
+	dealings []protocol.Dealing
+	// queueTime is when the session entered the queue. From dueTime, its dispute starts even without idle cores.
+	queueTime, dueTime time.Duration
+	releasePermit      func(hasResult bool)
+	progress           message.DisputeProgress
+	hasDisputeResult   bool
+	// resultCounts limits the results per replica.
+	resultCounts [protocol.RefereeCount]int
+	// hasCertificate is set once a certificate has gone to the verifier.
+	hasCertificate bool
+	// hasRunner is set once a runner of any term may have served dealings. A certificate then closes nothing, because it
+	// could overtake a complaint about them.
+	hasRunner bool
+	// holdCount counts evidence for this session that is not yet judged and applied. It delays the closing.
+	holdCount int
+	// closing proposes a finished record. It is set while that waits for holdCount, or for an earlier proposal.
+	closing     func(done func(error))
+	isProposing bool
+}
+
+func (s *session) isRunning() bool { return s.phase >= phaseCoordinated && s.phase < phaseFinished }
+
+// findRunningSession returns nil unless the session is open and its descriptor has all approvals.
+func (m *manager) findRunningSession(id protocol.SessionID) *session {
+	if s := m.sessions[id]; s != nil && s.isRunning() {
+		return s
+	}
+	return nil
+}
+
+// listSessions returns the open sessions in ledger order.
+func (m *manager) listSessions() []*session {
+	return slices.SortedFunc(maps.Values(m.sessions), func(a, b *session) int {
+		return cmp.Compare(a.opened.OpenIndex, b.opened.OpenIndex)
+	})
+}
+
+func (m *manager) listRunningSessions() []*session {
+	return slices.DeleteFunc(m.listSessions(), func(s *session) bool { return !s.isRunning() })
+}
+
+func (m *manager) isEjected(key signature.PublicKey) bool { return m.GetView().Registry.IsEjected(key) }
+
+// isOffline reports whether new draws skip the operator.
+func (m *manager) isOffline(key signature.PublicKey) bool {
+	operator := m.GetView().Registry.FindOperatorByKey(key)
+	return operator == nil || operator.IsUnavailable()
 }
 
 // resumeSessions takes over the sessions that earlier leaders left open. Their clients' retries join them.
@@ -62,68 +131,56 @@ func (m *manager) startSession(opened *ledger.Session, isResumed bool) {
 			permit: m.limiter.Acquire(now)}
 		m.addRequest(r)
 	}
-	s := &openSession{Session: opened, request: r, startTime: m.Now(), isResumed: isResumed}
-	r.session, m.sessions[s.ID] = s, s
+	s := &session{opened: opened, request: r, startTime: m.Now(), isResumed: isResumed, allowRedraw: r.attemptCount == 1}
+	r.session, m.sessions[opened.ID] = s, s
 	m.RecordMetric(peakOpenSessionsMetric, len(m.sessions))
 	// A draw skips only a fifth of the pool, so it can yield a committee that is known to fail.
-	if unreachable := m.listUnreachable(s.Members); len(s.Members)-len(unreachable) < int(m.Genesis.Threshold) {
-		m.abortSession(s, fmt.Sprintf("%d of %d members are unreachable: %s", len(unreachable), len(s.Members),
+	if unreachable := m.listUnreachable(opened.Members); len(opened.Members)-len(unreachable) < int(m.Genesis.Threshold) {
+		m.abortSession(s, fmt.Sprintf("%d of %d members are unreachable: %s", len(unreachable), len(opened.Members),
 			protocol.FormatNames(unreachable)))
 		return
 	}
+	signed, err := m.signDescriptor(opened)
+	if err != nil {
+		m.StopOnError(err)
+		return
+	}
+	if s.SignedSession, err = dkg.NewSignedSession(signed); err != nil {
+		m.abortSession(s, err.Error())
+	} else if s.IsReshare() {
+		s.phase = phaseApproving
+		m.requestApprovals(s)
+	} else {
+		m.runSession(s)
+	}
+}
+
+// signDescriptor returns the descriptor with the leader's approval, and with the proofs that members check.
+func (m *manager) signDescriptor(opened *ledger.Session) (*protocol.SignedDescriptor, error) {
 	view := m.GetView()
 	descriptor, err := view.GetDescriptor(opened)
 	if err != nil {
-		m.StopOnError(err)
-		return
+		return nil, err
 	}
-	s.approvalDigest = protocol.ComputeApprovalDigest(descriptor.ComputeContext())
-	s.signed = &protocol.SignedDescriptor{Descriptor: *descriptor,
-		Approvals: []protocol.Approval{{Signer: uint8(m.ReplicaIndex), Signature: m.SigningKey.Sign(s.approvalDigest)}}}
-	if s.signed.ExchangeProofs, err = view.ListExchangeProofs(descriptor); err != nil {
-		m.StopOnError(err)
-		return
+	digest := protocol.ComputeApprovalDigest(descriptor.ComputeContext())
+	signed := &protocol.SignedDescriptor{Descriptor: *descriptor,
+		Approvals: []protocol.Approval{{Signer: uint8(m.ReplicaIndex), Signature: m.SigningKey.Sign(digest)}}}
+	if signed.ExchangeProofs, err = view.ListExchangeProofs(descriptor); err == nil && descriptor.IsReshare() {
+		signed.Credentials, err = view.ListCredentials(opened.Members)
 	}
-	if !descriptor.IsReshare() {
-		m.arbitrateSession(s)
-		return
-	}
-	if s.signed.Credentials, err = view.ListCredentials(s.Members); err != nil {
-		m.StopOnError(err)
-		return
-	}
-	m.requestApprovals(s)
+	return signed, err
 }
 
-// arbitrateSession hands a session whose descriptor has all its approvals to the arbiter.
-func (m *manager) arbitrateSession(s *openSession) {
-	signed := s.signed
-	s.signed = nil
-	eventloop.StopTimer(s.approvalTimer)
-	session, err := dkg.NewSignedSession(signed)
-	if err != nil {
-		m.abortSession(s, err.Error())
-		return
+// runSession starts a session whose descriptor has all its approvals.
+func (m *manager) runSession(s *session) {
+	s.phase = phaseCoordinated
+	s.timer.StopTimer()
+	m.Publish(machine.SessionStarted{Session: s.Session})
+	if !s.IsReshare() && dkg.SelectIndices(s.Members, m.isEjected) != 0 {
+		m.requireDispute(s)
+	} else {
+		m.assignCoordinator(s)
 	}
-	m.Publish(machine.SessionStarted{Session: session.Session})
-	m.arbiter.StartSession(session,
-		dispute.SessionOptions{AllowRedraw: s.request.attemptCount == 1, IsResumed: s.isResumed})
-}
-
-func (m *manager) abortSession(s *openSession, reason string) {
-	if m.sessions[s.ID] != s {
-		return
-	}
-	m.ProposeRecord(newAbort(s.ID, reason, nil), func(err error) {
-		if err != nil {
-			m.Schedule(abortRetryDelay, func() { m.abortSession(s, reason) })
-		}
-	})
-}
-
-// newAbort truncates reason, which is ASCII, to the ledger's limit.
-func newAbort(id protocol.SessionID, reason string, headers []protocol.Header) *record.Abort {
-	return &record.Abort{SessionID: id, Reason: reason[:min(len(reason), record.MaxAbortReasonSize)], Headers: headers}
 }
 
 // finishSession handles an applied Issue or Abort.
@@ -133,14 +190,21 @@ func (m *manager) finishSession(result *ledger.Result) {
 		return
 	}
 	r := s.request
-	delete(m.sessions, s.ID)
-	eventloop.StopTimer(s.approvalTimer)
-	m.arbiter.FinishSession(s.ID)
+	delete(m.sessions, s.opened.ID)
+	m.releaseCoordinators(s, false)
+	m.coordinators.finishAssignments(s.coordinators, now)
+	for _, runner := range s.runners { // A dispute's duration depends on its members, not on its runner's distance.
+		runner.sessionCount--
+	}
+	m.leaveDispute(s)
+	s.timer.StopTimer()
+	s.phase = phaseFinished
+	m.startQueuedDisputes()
 	m.Publish(machine.SessionFinished{State: result.ClosedSession.State, Duration: now - s.startTime})
 	switch body := result.Command.Body.(type) {
 	case *record.Abort:
 		m.RecordMetric(abortedSessionsMetric, 1)
-		m.Logger.Info("session aborted", "session", s.ID, "attempt", s.Attempt, "reason", body.Reason)
+		m.Logger.Info("session aborted", "session", s.opened.ID, "attempt", s.opened.Attempt, "reason", body.Reason)
 		m.reopenRequest(r, body.Reason)
 	case *record.Issue:
 		m.countExclusions(result.ClosedSession, body.Key.GetQualified())

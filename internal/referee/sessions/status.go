@@ -1,7 +1,6 @@
 package sessions
 
 import (
-	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/status"
 )
@@ -57,12 +56,14 @@ func (m *manager) describeRequest(query *RequestQuery) {
 	result := &status.Request{Curve: r.curve, Generation: r.generation, LastFailure: r.lastFailure,
 		OpenSessionCount: len(m.sessions), QueuedRequestCount: m.queue.Count()}
 	if s := r.session; s != nil {
-		progress, _ := m.arbiter.GetSessionStatus(s.ID)
-		result.Session, result.Elapsed, result.Coordinator = s.Session, m.Now()-s.startTime, progress.Coordinator
-		result.IsDisputed = progress.Phase == dispute.PhaseDisputed || progress.Phase == dispute.PhaseDisputeQueued
-		if progress.Phase == dispute.PhaseDisputed {
-			result.MissingMembers = progress.MissingMembers
-			result.AnsweredMembers = protocol.NewIndexRange(len(s.Members)) &^ progress.MissingMembers
+		result.Session, result.Elapsed = s.opened, m.Now()-s.startTime
+		if coordinator := s.coordinators.getLatestWorker(); coordinator != nil {
+			result.Coordinator = coordinator.Name
+		}
+		result.IsDisputed = s.phase == phaseDisputed || s.phase == phaseDisputeQueued
+		if s.phase == phaseDisputed {
+			result.MissingMembers = s.progress.MissingMembers
+			result.AnsweredMembers = s.GetAllIndices() &^ s.progress.MissingMembers
 		}
 	}
 	query.Result = result

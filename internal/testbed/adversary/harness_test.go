@@ -110,8 +110,8 @@ func newHarness(t *testing.T, cluster *protocoltest.Cluster, seed uint64, groups
 			Random: protocoltest.NewRandom(p.key.String()), Logger: logger})})
 	}
 	leader := &port{harness: h, key: genesis.Referees[0].Key}
-	h.arbiter = disputetest.NewLeader(dispute.ArbiterConfig{Genesis: genesis, Loop: &h.loop,
-		Sender: leader, Ledger: h, Logger: logger}, 4, cluster.VRFKey)
+	h.arbiter = disputetest.NewLeader(disputetest.Config{Genesis: genesis, Loop: &h.loop,
+		Sender: leader, Ledger: h, VRFKey: cluster.VRFKey, Logger: logger})
 	for _, party := range genesis.Referees[1:] {
 		h.handlers[party.Key] = follower{port: &port{harness: h, key: party.Key}}
 	}
@@ -121,7 +121,6 @@ func newHarness(t *testing.T, cluster *protocoltest.Cluster, seed uint64, groups
 		h.handlers[p.key] = p.interceptor.WrapHandler(dkgcoordinator.New(dkgcoordinator.Config{Genesis: genesis,
 			Loop:   &h.loop,
 			Sender: p.interceptor, Random: protocoltest.NewRandom(party.Name), Logger: logger}))
-		h.arbiter.HandleConnect(p.key)
 	}
 	return h
 }
@@ -148,8 +147,6 @@ func (h *harness) LoadKeys(name string) (*identity.KeyFile, error) {
 func (h *harness) IsEjected(operator signature.PublicKey) bool {
 	return h.verdicts[h.names[operator]] != 0
 }
-
-func (*harness) IsOffline(signature.PublicKey) bool { return false }
 
 func (*harness) FindHeader(protocol.SessionID, protocol.Index) (*protocol.Descriptor, *protocol.Header) {
 	return nil, nil
@@ -191,7 +188,7 @@ func (h *harness) ProposeVerdict(evidence *protocol.Evidence, done func(error)) 
 func (h *harness) runSession(s *protocoltest.Session) *protocol.KeyRecord {
 	h.t.Helper()
 	h.outcome = nil
-	if err := h.arbiter.StartSession(s.Signed, false); err != nil {
+	if err := h.arbiter.StartSession(s.Signed); err != nil {
 		h.t.Fatal(err)
 	}
 	for deadline := h.loop.Now() + time.Minute; h.outcome == nil; {

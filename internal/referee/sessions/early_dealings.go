@@ -1,4 +1,4 @@
-package dispute
+package sessions
 
 import (
 	"time"
@@ -17,13 +17,13 @@ const (
 )
 
 // requestEarlyDealings saves a create half a round trip on a wide-area network. See journal/wide-area.md.
-func (a *Arbiter) requestEarlyDealings(s *arbitratedSession, coordinator signature.PublicKey) {
-	if s.Version < protocol.Version3 || s.IsReshare() || a.coordinators.findShortestDuration() < minWideAreaDuration ||
-		!a.config.Admission.IsIdle() || !a.earlyDealingLimiter.AllowN(dkg.ConvertLoopTime(a.config.Loop.Now()), 1) {
+func (m *manager) requestEarlyDealings(s *session, coordinator signature.PublicKey) {
+	if s.Version < protocol.Version3 || s.IsReshare() || m.coordinators.findShortestDuration() < minWideAreaDuration ||
+		!m.isIdle() || !m.earlyDealingLimiter.AllowN(dkg.ConvertLoopTime(m.Now()), 1) {
 		return
 	}
 	request := &message.EarlyDealRequest{DealRequest: *s.NewDealRequest(), Coordinator: coordinator}
 	for _, operator := range s.ListOperators() {
-		a.config.Sender.Send(operator, request)
+		m.Send(operator, request)
 	}
 }

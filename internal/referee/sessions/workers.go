@@ -1,4 +1,4 @@
-package dispute
+package sessions
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -165,10 +166,34 @@ func (l assignmentList) findAssignment(key signature.PublicKey) *assignment {
 }
 
 // computeStallTimeout uses the lower floor only if allowHedge is set and cores are idle.
-func (a *Arbiter) computeStallTimeout(delay *dkg.DelayEstimator, allowHedge bool) time.Duration {
+func (m *manager) computeStallTimeout(delay *dkg.DelayEstimator, allowHedge bool) time.Duration {
 	floor := minStallTimeout
-	if allowHedge && a.config.Admission.IsIdle() {
+	if allowHedge && m.isIdle() {
 		floor = minIdleStallTimeout
 	}
 	return dkg.ClampDuration(2*delay.GetUpperBound(), floor, maxStallTimeout)
+}
+
+// handleConnect makes a coordinator or a replica eligible.
+func (m *manager) handleConnect(peer signature.PublicKey) {
+	if w := cmp.Or(m.coordinators.findWorker(peer), m.runners.findWorker(peer)); w != nil {
+		w.isConnected, w.warmUpDeadline = true, m.Now()+workerWarmUp
+		w.minDuration, w.sampleCount = 0, 0
+	}
+}
+
+// handleDisconnect gives the sessions of a lost coordinator or replica to another one.
+func (m *manager) handleDisconnect(peer machine.Disconnected) {
+	w := cmp.Or(m.coordinators.findWorker(peer.Key), m.runners.findWorker(peer.Key))
+	if w == nil {
+		return
+	}
+	w.isConnected = false
+	for _, s := range m.listRunningSessions() {
+		if s.phase == phaseCoordinated && !s.hasCertificate && s.coordinators.getLatestWorker() == w {
+			m.assignCoordinator(s)
+		} else if s.runners.getLatestWorker() == w && !s.hasDisputeResult {
+			m.assignRunner(s, m.getLocalRunner())
+		}
+	}
 }

@@ -1,4 +1,4 @@
-package dispute
+package sessions
 
 import (
 	"testing"
