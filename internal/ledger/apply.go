@@ -99,7 +99,7 @@ func prepareAction(view *View, signed *record.SignedAction, command *Command) (m
 	case *record.RevokeArchivist:
 		return prepareRevokeObserver(view, RoleArchivist, action.Name)
 	case *record.RecoverReferee:
-		return nil, newRejection(ErrInvalid, "a recovery is not a record; pass it to `keyforge referee recover --proposal`")
+		return prepareRecovery(view, signed, action)
 	case *record.SetProtocolVersion:
 		return prepareSetProtocolVersion(view, action)
 	}

@@ -140,7 +140,7 @@ func prepareAdvanceClosing(view *View, a *record.AdvanceClosing, command *Comman
 		a.IsRevoked != view.Registry.FindTenantByKey(closing.Request.TenantKey).IsRevoked {
 		return nil, newRejection(ErrStale, "step %d of closing %d does not follow the vault's state", a.Number, a.Sequence)
 	}
-	digest := a.ComputeDigest(view.Genesis.ClusterID)
+	digest := a.ComputeDigest(view.GetStatementScope())
 	if err := view.GetAuthority().VerifyReplicaApprovals(record.ClockQuorum, digest, a.Approvals); err != nil {
 		return nil, newRejection(ErrInvalid, "step %d of closing %d: %v", a.Number, a.Sequence, err)
 	}

@@ -295,7 +295,7 @@ func prepareAdvanceEnrollment(view *View, a *record.AdvanceEnrollment) (mutation
 	case len(a.Readings) != record.ClockQuorum:
 		return nil, newRejection(ErrInvalid, "%d clock readings, expected %d", len(a.Readings), record.ClockQuorum)
 	}
-	if err := a.VerifyReadings(view.GetAuthority()); err != nil {
+	if err := a.VerifyReadings(view.GetAuthority(), view.GetStatementScope()); err != nil {
 		return nil, newRejection(ErrInvalid, "clock readings: %v", err)
 	}
 	if a.DelayStart == 0 {

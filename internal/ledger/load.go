@@ -78,7 +78,8 @@ func loadView(store Reader, genesis *protocol.Genesis) (*View, error) {
 		}
 		view.Registry.appendOperator(newOperator(protocol.OperatorID(index), admission))
 	}
-	for _, loadPart := range []func() error{view.loadFrontier, view.loadRegistry, view.loadReferences} {
+	for _, loadPart := range []func() error{view.loadFrontier, view.loadRegistry, view.loadReferences,
+		view.loadRetention} {
 		if err := loadPart(); err != nil {
 			return nil, err
 		}

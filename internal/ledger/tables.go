@@ -39,7 +39,9 @@ const (
 	tableHead              table = 'H' // head.
 	tableAuditors          table = 'I' // Identity key: Auditor.
 	tableEpochKeys         table = 'K' // Canonical epoch key: ledger index.
+	tableRetained          table = 'L' // Ledger index: RetainedEntry.
 	tableMoveTimes         table = 'M' // Node name: proposal time of its address. Absent before protocol version 3.
+	tableRetention         table = 'N' // retentionState.
 	tableOperators         table = 'O' // Operator ID: Operator. Absent for an unchanged genesis operator.
 	tableTickets           table = 'Q' // Operator ID: its ticket. Absent for an admission before protocol version 3.
 	tableRetirements       table = 'R' // Operator ID, epoch: ledger index of the RetireEpoch.

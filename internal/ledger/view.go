@@ -63,6 +63,7 @@ type View struct {
 	frontier     frontier
 	hashCache    *hashCache
 	summary      *summary
+	retention    retentionState
 	vaultHashKey protocol.Secret
 	// encodeBuffer is used only by Apply.
 	encodeBuffer []byte

@@ -73,9 +73,9 @@ func (s *ClosingStep) Transcode(c *wire.Codec) {
 	c.Bool(&s.IsExpired)
 }
 
-// ComputeDigest returns what a replica signs.
-func (s *ClosingStep) ComputeDigest(clusterID protocol.ClusterID) protocol.Digest {
-	return protocol.ComputeDigest("closing-step", clusterID[:], wire.Encode(s))
+// ComputeDigest returns what a replica signs. scope is the result of ledger.View.GetStatementScope.
+func (s *ClosingStep) ComputeDigest(scope protocol.ClusterID) protocol.Digest {
+	return protocol.ComputeDigest("closing-step", scope[:], wire.Encode(s))
 }
 
 // AdvanceClosing records a step.

@@ -1,6 +1,12 @@
 package record
 
-import "reflect"
+import (
+	"reflect"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+)
 
 // LossRule says what happens to a record that a ledger lacks after a restore from a backup.
 // docs/disaster-recovery.md describes each rule for administrators.
@@ -98,3 +104,32 @@ func GetLossRule(body Body) LossRule {
 	}
 	return lossRuleByType[reflect.TypeOf(body)]
 }
+
+// IsReinstated reports whether a recovery proposes body again.
+func IsReinstated(body Body) bool {
+	if registration, isRegistration := body.(*RegisterEpoch); isRegistration {
+		return registration.Keys.Epoch == 1
+	}
+	return GetLossRule(body) == LossReinstated
+}
+
+// GetClosedKey returns the public key of the vault that body closes for good, or nil.
+func GetClosedKey(body Body) []byte {
+	if advance, isAdvance := body.(*AdvanceClosing); isAdvance && advance.ClosesVault() {
+		return advance.PublicKey
+	}
+	return nil
+}
+
+// GetRecovery returns the action of a body that authorizes a lossy recovery, or nil.
+func GetRecovery(body Body) *RecoverReferee {
+	if signed, isAction := body.(*SignedAction); isAction {
+		if recovery, isRecovery := signed.Action.(*RecoverReferee); isRecovery && recovery.RestartTerm != 0 {
+			return recovery
+		}
+	}
+	return nil
+}
+
+// ComputeEntryDigest identifies an encoded Record independently of its ledger index.
+func ComputeEntryDigest(entry []byte) protocol.Digest { return protocol.Digest(tlog.RecordHash(entry)) }

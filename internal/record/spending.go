@@ -40,9 +40,9 @@ func (e *EnrollmentID) ComputeCancellationDigest(clusterID protocol.ClusterID) p
 	return protocol.ComputeDigest("enrollment-cancellation", clusterID[:], wire.Encode(e))
 }
 
-// ComputeClockDigest returns what a ClockReading signs.
-func (e *EnrollmentID) ComputeClockDigest(clusterID protocol.ClusterID, delayStart, now Timestamp) protocol.Digest {
-	return protocol.ComputeDigest("enrollment-clock", clusterID[:], wire.Encode(e),
+// ComputeClockDigest returns what a ClockReading signs. scope is the result of ledger.View.GetStatementScope.
+func (e *EnrollmentID) ComputeClockDigest(scope protocol.ClusterID, delayStart, now Timestamp) protocol.Digest {
+	return protocol.ComputeDigest("enrollment-clock", scope[:], wire.Encode(e),
 		binary.AppendUvarint(nil, uint64(delayStart)), binary.AppendUvarint(nil, uint64(now)))
 }
 
@@ -120,12 +120,12 @@ func (a *AdvanceEnrollment) Transcode(c *wire.Codec) {
 }
 
 // VerifyReadings checks the signature of each reading, and their order.
-func (a *AdvanceEnrollment) VerifyReadings(authority *protocol.Authority) error {
+func (a *AdvanceEnrollment) VerifyReadings(authority *protocol.Authority, scope protocol.ClusterID) error {
 	for index, reading := range a.Readings {
 		if index > 0 && reading.Approval.Signer <= a.Readings[index-1].Approval.Signer {
 			return fmt.Errorf("signer %d is repeated or not in ascending order", reading.Approval.Signer)
 		}
-		digest := a.ID.ComputeClockDigest(authority.Genesis.ClusterID, a.DelayStart, reading.Time)
+		digest := a.ID.ComputeClockDigest(scope, a.DelayStart, reading.Time)
 		if err := authority.VerifyReplicaApprovals(1, digest, []protocol.Approval{reading.Approval}); err != nil {
 			return err
 		}

@@ -51,7 +51,7 @@ func (c *collector) handleReport(report *message.ClosingReport) {
 	view, step, publicKey := c.GetView(), report.Step, string(report.Step.PublicKey)
 	closing := findClosing(c.Context, step.PublicKey)
 	if !closing.IsNextStep(&step) || closing.ChangeIndex >= view.Size || view.GetAuthority().VerifyReplicaApprovals(1,
-		step.ComputeDigest(c.Genesis.ClusterID), []protocol.Approval{report.Approval}) != nil {
+		step.ComputeDigest(view.GetStatementScope()), []protocol.Approval{report.Approval}) != nil {
 		return
 	}
 	if c.reports[publicKey] == nil {

@@ -45,6 +45,8 @@ func StartMonitor(c *machine.Context) {
 		for index := range event.Results {
 			if closing := event.Results[index].Closing; closing != nil {
 				m.updateClosing(closing)
+			} else if record.GetRecovery(event.Results[index].Command.Body) != nil {
+				clear(m.pending)
 			}
 		}
 	})
@@ -122,7 +124,7 @@ func (m *monitor) sendReport(closing *ledger.Closing) {
 	step := record.ClosingStep{ClosingID: closing.Request.ClosingID, Number: closing.NextStep,
 		IsExpired: closing.NextStep == 0 && record.NewTimestamp(m.WallClock()) > closing.Request.Expiry}
 	report := &message.ClosingReport{Step: step, Approval: protocol.Approval{Signer: uint8(m.ReplicaIndex),
-		Signature: m.SigningKey.Sign(step.ComputeDigest(m.Genesis.ClusterID))}}
+		Signature: m.SigningKey.Sign(step.ComputeDigest(m.GetView().GetStatementScope()))}}
 	if leader, hasLeader := m.GetLeader(); m.IsLeader(m.ReplicaIndex) {
 		m.Publish(report)
 	} else if hasLeader {

@@ -125,7 +125,7 @@ func (m *enrollmentMonitor) sendReports() {
 			continue
 		}
 		approval := protocol.Approval{Signer: uint8(m.ReplicaIndex),
-			Signature: m.SigningKey.Sign(enrollment.ID.ComputeClockDigest(m.Genesis.ClusterID, start, now))}
+			Signature: m.SigningKey.Sign(enrollment.ID.ComputeClockDigest(m.GetView().GetStatementScope(), start, now))}
 		report := &message.ClockReport{Advance: record.AdvanceEnrollment{ID: enrollment.ID, DelayStart: start,
 			Readings: []record.ClockReading{{Time: now, Approval: approval}}}}
 		if leader == m.ReplicaIndex {
@@ -160,7 +160,8 @@ func (c *clockCollector) handleReport(report *message.ClockReport) {
 		return
 	}
 	if enrollment.Pending == nil || enrollment.ID != reported.ID || enrollment.Pending.DelayStart != reported.DelayStart ||
-		len(reported.Readings) != 1 || reported.VerifyReadings(c.GetView().GetAuthority()) != nil {
+		len(reported.Readings) != 1 ||
+		reported.VerifyReadings(c.GetView().GetAuthority(), c.GetView().GetStatementScope()) != nil {
 		return
 	}
 	if reported.Readings[0].Time > record.NewTimestamp(c.WallClock().Add(maxClockLead)) {
