@@ -48,6 +48,8 @@ var prototypesByLossRule = map[LossRule][]any{
 		(*RevokeTenantKey)(nil),
 		(*AddAuditor)(nil),
 		(*RevokeAuditor)(nil),
+		(*AddArchivist)(nil),
+		(*RevokeArchivist)(nil),
 		(*SetAddress)(nil),
 		(*MoveNode)(nil),
 		(*SetProtocolVersion)(nil),
