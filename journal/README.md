@@ -65,6 +65,7 @@ Each file records one design decision: the problem, the options with their figur
 | [api-fairness](api-fairness.md) | Isolating callers | |
 | [bulk-creation](bulk-creation.md) | Creating 100,000 keys | |
 | [ambiguous-input](ambiguous-input.md) | Ambiguous and oversize input | |
+| [truthful-commands](truthful-commands.md) | Exit statuses, secrets in errors, curves in files | |
 | [console](console.md) | Console and alerts | |
 | [outside-checker](outside-checker.md) | The offline checker | [offline-replay](offline-replay.md) |
 | [offline-replay](offline-replay.md) | Replay on all cores | |

@@ -85,6 +85,7 @@ type GetVaultResponse struct {
 	// The number of recorded requests to close or reopen the vault.
 	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// While closing: the earliest time at which the vault closes by this replica's closing_delay, in RFC 3339.
+	// Empty until three replicas have checked the request's expiry; an expired request reopens the vault.
 	CloseTime     string `protobuf:"bytes,5,opt,name=close_time,json=closeTime,proto3" json:"close_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
