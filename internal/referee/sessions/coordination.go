@@ -135,7 +135,6 @@ func (m *manager) handleDelayReport(from signature.PublicKey, report *message.De
 		return
 	}
 	if s.phase == phaseCoordinated {
-		m.reportMissingDealings(s, report.Dealings)
 		m.reportDelay(s, report.IsEndorsing)
 	}
 	// A runner requests directly what exceeds the limit of a message.
@@ -149,14 +148,4 @@ func (m *manager) handleDelayReport(from signature.PublicKey, report *message.De
 	if !source.isReleased {
 		m.queueDispute(s, time.Duration(report.WaitMilliseconds)*time.Millisecond)
 	}
-}
-
-func (m *manager) reportMissingDealings(s *session, dealings []protocol.Dealing) {
-	missing := s.GetAllIndices()
-	for index := range dealings {
-		if dealer := dealings[index].Header.Dealer; missing.Contains(dealer) {
-			missing.Remove(dealer)
-		}
-	}
-	m.countLateDealings(s.Session, missing)
 }

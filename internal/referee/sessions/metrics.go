@@ -15,7 +15,19 @@ var (
 		"Sessions that were taken from a coordinator.")
 )
 
-func (m *manager) countDisputes() int { return m.disputeCount + len(m.disputeQueue) }
+// isDisputed reports whether the session's dispute runs, or is due and waits for a permit.
+func (m *manager) isDisputed(s *session) bool {
+	return s.phase == phaseDisputed || s.phase == phaseDisputeQueued && s.dueTime <= m.Now()
+}
+
+func (m *manager) countDisputes() (count int) {
+	for _, s := range m.sessions {
+		if m.isDisputed(s) {
+			count++
+		}
+	}
+	return count
+}
 
 func (m *manager) addMetrics(query *machine.MetricsQuery) {
 	if refused := m.checkAdmission(); refused != nil || m.pool.IsSettled {

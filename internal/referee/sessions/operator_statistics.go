@@ -7,11 +7,14 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
 
-// The status calls an operator slow after minLateDealingCount late dealings, until none has followed for
-// lateDealingTimeout.
+// A late dealing adds lateDealingScore to an operator's score, and a timely one subtracts 1. The status calls the
+// operator slow from slowScore, until no late dealing has followed for lateDealingTimeout. At any rate of sessions,
+// that takes three late dealings, and more than a fifth of its recent ones.
 const (
-	minLateDealingCount = 3
-	lateDealingTimeout  = 5 * time.Minute
+	lateDealingScore   = 4
+	slowScore          = 3 * lateDealingScore
+	maxScore           = 2 * slowScore
+	lateDealingTimeout = 5 * time.Minute
 )
 
 // operatorStatistics covers this term.
@@ -27,28 +30,42 @@ func (m *manager) getStatistics(operator protocol.OperatorID) *operatorStatistic
 	return m.statistics[operator]
 }
 
-// lateDealings counts an operator's dealings that missed a coordinator's deadline. Coordinators are
-// not trusted, so the counts affect nothing but the status.
+// lateDealings counts the dealings that were missing when a session became a dispute. Coordinators are not trusted,
+// so the counts affect nothing but the status.
 type lateDealings struct {
-	totalCount, recentCount uint64
-	lastTime                time.Duration
+	totalCount uint64
+	score      int
+	lastTime   time.Duration
 }
 
 func (d *lateDealings) isFrequent(now time.Duration) bool {
-	return d.recentCount >= minLateDealingCount && now-d.lastTime < lateDealingTimeout
+	return d.score >= slowScore && now-d.lastTime < lateDealingTimeout
 }
 
-func (m *manager) countLateDealings(session *protocol.Session, dealers protocol.IndexSet) {
-	if session.IsReshare() { // A reshare does not wait for every dealer.
+// countLateDealings takes a session that has issued its key.
+func (m *manager) countLateDealings(s *session) {
+	if !s.isRunning() || s.IsReshare() { // A reshare does not wait for every dealer.
 		return
 	}
-	now := m.Now()
-	for dealer := range dealers.All() {
-		late := &m.getStatistics(session.Members[dealer-1].Operator).lateDealings
-		if now-late.lastTime >= lateDealingTimeout {
-			late.recentCount = 0
+	var missing protocol.IndexSet
+	if s.phase == phaseDisputed {
+		missing = s.GetAllIndices()
+		for index := range s.dealings {
+			if dealer := s.dealings[index].Header.Dealer; missing.Contains(dealer) {
+				missing.Remove(dealer)
+			}
 		}
-		late.totalCount, late.recentCount, late.lastTime = late.totalCount+1, late.recentCount+1, now
+	}
+	if missing.Count() > s.GetFaultLimit() { // The coordinator is the likelier cause.
+		return
+	}
+	for dealer := range s.GetAllIndices().All() {
+		late := &m.getStatistics(s.GetDealer(dealer).Operator).lateDealings
+		if missing.Contains(dealer) {
+			late.totalCount, late.score, late.lastTime = late.totalCount+1, min(late.score+lateDealingScore, maxScore), m.Now()
+		} else {
+			late.score = max(late.score-1, 0)
+		}
 	}
 }
 

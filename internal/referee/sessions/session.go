@@ -190,6 +190,9 @@ func (m *manager) finishSession(result *ledger.Result) {
 		return
 	}
 	r := s.request
+	if result.ClosedSession.State != ledger.SessionAborted {
+		m.countLateDealings(s)
+	}
 	delete(m.sessions, s.opened.ID)
 	m.releaseCoordinators(s, false)
 	m.coordinators.finishAssignments(s.coordinators, now)

@@ -60,7 +60,7 @@ func (m *manager) describeRequest(query *RequestQuery) {
 		if coordinator := s.coordinators.getLatestWorker(); coordinator != nil {
 			result.Coordinator = coordinator.Name
 		}
-		result.IsDisputed = s.phase == phaseDisputed || s.phase == phaseDisputeQueued
+		result.IsDisputed = m.isDisputed(s)
 		if s.phase == phaseDisputed {
 			result.MissingMembers = s.progress.MissingMembers
 			result.AnsweredMembers = s.GetAllIndices() &^ s.progress.MissingMembers
