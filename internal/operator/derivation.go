@@ -50,7 +50,7 @@ func deriveStoredShare(
 	}
 	d.entry = &sharestore.Entry{
 		PublicKey: record.PublicKey, Curve: descriptor.Curve, Generation: descriptor.Generation,
-		SessionID:   descriptor.SessionID,
+		SessionID: descriptor.SessionID, Pin: descriptor.Pin,
 		LedgerIndex: outcome.LedgerIndex, Index: index, Epoch: descriptor.Members[index-1].Epoch, State: sharestore.StateLost,
 	}
 	if d.err = d.createReceiver(epochs); d.err != nil {
@@ -90,17 +90,25 @@ func (d *derivation) createReceiver(epochs epochSet) error {
 
 // recoverShare decrypts the justifications if the ordinary share is invalid. It can take about a minute.
 func (d *derivation) recoverShare(ctx context.Context) {
-	if d.entry.State == sharestore.StateRecovering {
-		d.entry.State = sharestore.StateLost
+	if d.entry.State != sharestore.StateRecovering {
+		return
+	}
+	d.entry.State = sharestore.StateLost
+	// Pads bind an ordinary share to its descriptor, and so to its pin. A justification decrypts under any descriptor.
+	if d.err = d.receiver.Session.VerifyKeyOrigin(d.outcome.Record); d.err == nil {
 		d.share, d.err = d.receiver.RecoverShare(ctx, d.outcome.Record, d.outcome.Recovery)
 	}
 }
 
 // storeDerivation adds the effect of an outcome to transaction.
 func (n *Node) storeDerivation(transaction *sharestore.Transaction, d *derivation) error {
-	switch {
-	case d.outcome.Record == nil:
+	if d.outcome.Record == nil {
 		return nil
+	}
+	if err := transaction.PinEarlierGenerations(d.outcome.Record.PublicKey, &d.outcome.Descriptor); err != nil {
+		return err
+	}
+	switch {
 	case d.entry == nil:
 		return transaction.DeleteSuperseded(d.outcome.Record.PublicKey, d.outcome.Descriptor.Generation)
 	case d.err == nil:

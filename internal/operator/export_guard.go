@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/signing"
 )
 
 // exportQuorum is the number of replicas whose unsigned statements the guard believes. One of them is honest.
@@ -22,7 +24,7 @@ const exportQuorum = 2
 var enrollmentMarkerKey = []byte{'S'}
 
 // exportGuard keeps the shares of an enrolled tenant's keys in the daemon, unless the tenant authorizes their export.
-// An operator does not know the tenant of a key, so it asks the referee as soon as any tenant has enrolled.
+// An operator does not know the tenant of an unpinned key, so it asks the referee as soon as any tenant has enrolled.
 type exportGuard struct {
 	node *Node
 	// notifiedBy holds the replicas that sent an EnrollmentNotice.
@@ -33,6 +35,8 @@ type exportGuard struct {
 
 type exportQuery struct {
 	message.ExportQuery
+	// pins holds those of the shares to export. It is empty for an unpinned key.
+	pins                 []protocol.Digest
 	done                 func(error)
 	deadline             time.Duration
 	timer                eventloop.Timer
@@ -63,6 +67,11 @@ func (g *exportGuard) handleNotice(replica int) {
 
 // ExportAuthorizedShare is ExportShare for a share that leaves the daemon. It logs each export and each refusal.
 func (n *Node) ExportAuthorizedShare(publicKey []byte, callback ShareCallback) {
+	n.ExportGrantedShare(publicKey, nil, callback)
+}
+
+// ExportGrantedShare is ExportAuthorizedShare with a grant, which replaces the referee for a pinned key. It may be nil.
+func (n *Node) ExportGrantedShare(publicKey []byte, grant *protocol.Grant, callback ShareCallback) {
 	logger := n.logger.With("public_key", fmt.Sprintf("%x", publicKey))
 	// The lookup comes first, because the connection that supplies the share can also bring the first EnrollmentNotice.
 	n.ExportShare(publicKey, func(share *Share, err error) {
@@ -70,7 +79,7 @@ func (n *Node) ExportAuthorizedShare(publicKey []byte, callback ShareCallback) {
 			callback(nil, err)
 			return
 		}
-		n.exports.authorizeExport(publicKey, func(err error) {
+		n.exports.authorizeExport(share, grant, func(err error) {
 			if err != nil {
 				logger.Warn("refused to export a share", "error", err)
 				callback(nil, err)
@@ -82,18 +91,37 @@ func (n *Node) ExportAuthorizedShare(publicKey []byte, callback ShareCallback) {
 	})
 }
 
-func (g *exportGuard) authorizeExport(publicKey []byte, done func(error)) {
+func (g *exportGuard) listPins(share *Share) (pins []protocol.Digest, err error) {
+	for _, generation := range append([]*Share{share}, share.OtherGenerations...) {
+		pin, err := g.node.readPin(generation)
+		if err != nil {
+			return nil, err
+		}
+		if pin != (protocol.Digest{}) {
+			pins = append(pins, pin)
+		}
+	}
+	return pins, nil
+}
+
+func (g *exportGuard) authorizeExport(share *Share, grant *protocol.Grant, done func(error)) {
 	n := g.node
-	if !g.hasMarker && g.notifiedBy == 0 {
-		done(nil)
+	pins, err := g.listPins(share)
+	if err != nil || len(pins) == 0 && !g.hasMarker && g.notifiedBy == 0 {
+		done(err)
 		return
 	}
-	query := &exportQuery{done: done, deadline: n.loop.Now() + fetchTimeout}
+	query := &exportQuery{pins: pins, done: done, deadline: n.loop.Now() + fetchTimeout}
+	query.PublicKey = share.PublicKey
+	if policy := n.newSpendingPolicy(); len(pins) > 0 && grant != nil {
+		done(cmp.Or(policy.VerifyGrant(grant, protocol.PurposeExport), query.checkGrant(&policy, grant)))
+		return
+	}
 	if _, err := io.ReadFull(n.options.Random, query.QueryID[:]); err != nil {
 		done(fmt.Errorf("generate a query ID: %w", err))
 		return
 	}
-	query.PublicKey, g.queries[query.QueryID] = publicKey, query
+	g.queries[query.QueryID] = query
 	g.sendQuery(query)
 }
 
@@ -101,7 +129,7 @@ func (g *exportGuard) sendQuery(query *exportQuery) {
 	n := g.node
 	if n.loop.Now() >= query.deadline {
 		g.finishQuery(query, fmt.Errorf("%w: a tenant has enrolled a spending key, so an export needs the referee, "+
-			"which does not answer", control.ErrUnavailable))
+			"which does not answer; a pinned key also exports with --grant", control.ErrUnavailable))
 		return
 	}
 	for index, replica := range n.options.Genesis.Referees {
@@ -123,13 +151,13 @@ func (g *exportGuard) handleResponse(replica int, response *message.ExportRespon
 	if query == nil {
 		return
 	}
-	if !response.IsEnrolled {
+	if !response.IsEnrolled && len(query.pins) == 0 {
 		if query.allowedBy.Add(protocol.Index(replica + 1)); query.allowedBy.Count() >= exportQuorum {
 			g.finishQuery(query, nil)
 		}
 		return
 	}
-	if err := g.verifyRequest(query.PublicKey, response.Request); err == nil {
+	if err := g.verifyRequest(query, response.Request); err == nil {
 		g.finishQuery(query, nil)
 	} else if query.refusedBy.Add(protocol.Index(replica + 1)); query.refusedBy.Count() >= exportQuorum {
 		g.finishQuery(query, fmt.Errorf("the tenant of key %x has a spending key, and must first run "+
@@ -137,14 +165,25 @@ func (g *exportGuard) handleResponse(replica int, response *message.ExportRespon
 	}
 }
 
-func (g *exportGuard) verifyRequest(publicKey []byte, request *record.CertifiedEntry) error {
+func (g *exportGuard) verifyRequest(query *exportQuery, request *record.CertifiedEntry) error {
 	if request == nil {
 		return errors.New("the ledger has no authorization")
 	}
 	policy := g.node.newSpendingPolicy()
-	authorization, err := policy.VerifyRequest(request, protocol.PurposeExport)
-	if err == nil && !bytes.Equal(authorization.PublicKey, publicKey) {
-		return fmt.Errorf("the authorization is for key %x", authorization.PublicKey)
+	grant, err := policy.VerifyRequest(request, protocol.PurposeExport)
+	if err != nil {
+		return err
+	}
+	return query.checkGrant(&policy, grant)
+}
+
+// checkGrant checks that a grant is for the query's key, and opens its pins.
+func (q *exportQuery) checkGrant(policy *signing.Policy, grant *protocol.Grant) (err error) {
+	if !bytes.Equal(grant.Authorization.PublicKey, q.PublicKey) {
+		return fmt.Errorf("the authorization is for key %x", grant.Authorization.PublicKey)
+	}
+	for _, pin := range q.pins {
+		err = cmp.Or(err, policy.VerifyPin(grant, pin))
 	}
 	return err
 }

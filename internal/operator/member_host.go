@@ -40,7 +40,7 @@ func (h *memberHost) GetKeyring(epoch uint32) *protocol.Keyring {
 // it fetches the share and then repeats the message that asked for it.
 func (h *memberHost) GetPreviousShare(reshare *protocol.Session) group.Scalar {
 	if h.delivery.fetchedShare != nil {
-		return h.delivery.fetchedShare.Value
+		return h.node.releaseToReshare(h.delivery.fetchedShare, reshare)
 	}
 	constant, err := reshare.Group.DecodePoint(reshare.Previous.Commitments[:reshare.Group.GetPointSize()])
 	if err != nil {
@@ -49,7 +49,7 @@ func (h *memberHost) GetPreviousShare(reshare *protocol.Session) group.Scalar {
 	publicKey := constant.AppendPublic(nil)
 	isPrevious := func(entry *sharestore.Entry) bool { return entry.Generation+1 == reshare.Generation }
 	if stored := h.node.readShare(publicKey); stored != nil && isPrevious(stored.Entry) {
-		return stored.Value
+		return h.node.releaseToReshare(stored, reshare)
 	}
 	repeated := h.delivery
 	h.node.fetchShare(publicKey, func(share *Share, err error) {

@@ -2,8 +2,11 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
@@ -159,4 +162,14 @@ type Grant struct {
 func (g *Grant) Transcode(c *wire.Codec) {
 	g.Authorization.Transcode(c)
 	wire.Optional(c, &g.Opening)
+}
+
+// ParseGrant decodes the hexadecimal encoding of a grant. It verifies nothing.
+func ParseGrant(text string) (*Grant, error) {
+	grant := new(Grant)
+	encoded, err := hex.DecodeString(strings.TrimSpace(text))
+	if err := cmp.Or(err, wire.Decode(encoded, grant)); err != nil {
+		return nil, fmt.Errorf("expected a grant as `keyforge spending-key authorize-export` prints it: %w", err)
+	}
+	return grant, nil
 }

@@ -122,12 +122,9 @@ func (s *Session) verifyKeyRecord(record *KeyRecord, vrfKey signature.PublicKey)
 			return fmt.Errorf("joint commitments: %w", err)
 		}
 	}
-	publicKey, err := s.decodeConstant(record.Commitments)
+	err := s.checkPublicKey(record)
 	if err != nil {
 		return err
-	}
-	if !bytes.Equal(publicKey.AppendPublic(nil), record.PublicKey) {
-		return errors.New("the public key is not the joint constant term")
 	}
 	if s.IsReshare() && record.OffsetProof != (signature.VRFProof{}) ||
 		!s.IsReshare() && !signature.VerifyVRF(vrfKey, s.computeOffsetInput(record.Headers), record.OffsetProof) {
@@ -141,6 +138,27 @@ func (s *Session) verifyKeyRecord(record *KeyRecord, vrfKey signature.PublicKey)
 		return s.VerifyUnanimousCertificate(&certificate)
 	}
 	return s.verifyDisputedCertificate(&certificate, record.Dispute)
+}
+
+// VerifyKeyOrigin checks that the record's public key arose in this session: only its dealers can prove possession of
+// its summands under the session's context. Unlike VerifyKeyRecord, it trusts no key of the referee.
+func (s *Session) VerifyKeyOrigin(record *KeyRecord) (err error) {
+	if err := s.checkPublicKey(record); err != nil {
+		return err
+	}
+	certificate := record.Certificate
+	if certificate.Transcript, err = s.RemoveOffset(record); err != nil {
+		return err
+	}
+	return s.verifyDealers(&certificate, new(signature.Batch))
+}
+
+func (s *Session) checkPublicKey(record *KeyRecord) error {
+	publicKey, err := s.decodeConstant(record.Commitments)
+	if err == nil && !bytes.Equal(publicKey.AppendPublic(nil), record.PublicKey) {
+		return errors.New("the public key is not the joint constant term")
+	}
+	return err
 }
 
 // Outcome is how a session ended, as its operators learn it from the referee.

@@ -20,6 +20,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/vss"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -29,6 +30,8 @@ type faultyFollower struct {
 	identityKey signature.PublicKey
 	// issued is a key whose unanimous session closed long ago.
 	issued *ledger.Key
+	// omitsPossession makes forgeOutcome act as for a key that its dealers did not create.
+	omitsPossession bool
 }
 
 func runWithFaultyFollower(t *testing.T, runTest func(*faultyFollower)) {
@@ -38,7 +41,7 @@ func runWithFaultyFollower(t *testing.T, runTest func(*faultyFollower)) {
 				Settings: machine.Settings{Load: new(machine.LoadLimits)}})
 			c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
 			c.Loop.Advance(10 * time.Minute)
-			runTest(&faultyFollower{c, c.Followers[0].GetIdentityKey(), c.GetKey(c.Leader, "vault")})
+			runTest(&faultyFollower{c, c.Followers[0].GetIdentityKey(), c.GetKey(c.Leader, "vault"), false})
 		})
 	}
 }
@@ -126,14 +129,22 @@ func (f *faultyFollower) forgeOutcome(victim protocol.Member) *protocol.Outcome 
 	}
 	session := protocoltest.Require(protocol.NewSession(&descriptor))
 	key := &protocol.KeyRecord{OffsetProof: dealerKeys[0].ProveVRF(nil)}
+	var dealings []*protocol.ParsedDealing
 	for index, dealerKey := range dealerKeys {
-		header := protocol.Header{Dealer: protocol.Index(index + 2)}
+		header := protocol.Header{Dealer: protocol.Index(index + 2), Constant: generator.Append(nil)}
 		header.Signature = dealerKey.Sign(session.ComputeHeaderDigest(&header))
 		key.Headers = append(key.Headers, header)
+		dealings = append(dealings, &protocol.ParsedDealing{Dealing: &protocol.Dealing{Header: header},
+			Possession: vss.ProvePossession(g, session.ComputePossessionLabel(header.Dealer), g.NewScalar().SetUint64(1),
+				header.Constant)})
 	}
-	// The victim's share equals the offset, so the plaintext of every chunk is 0.
-	constant := g.NewPoint().MultiplyBase(protocoltest.Require(session.DeriveOffset(key)))
-	key.PublicKey, key.Ciphertexts = constant.AppendPublic(nil), make([]byte, len(descriptor.Members)*group.ScalarSize)
+	if !f.omitsPossession {
+		key.Possession = protocoltest.Require(session.AggregatePossession(dealings))
+	}
+	// The victim's share equals its ciphertext, the sum of the constants, plus the offset. So every chunk decrypts to 0.
+	sum := g.NewScalar().SetUint64(uint64(len(dealerKeys)))
+	constant := g.NewPoint().MultiplyBase(g.NewScalar().Add(sum, protocoltest.Require(session.DeriveOffset(key))))
+	key.PublicKey, key.Ciphertexts = constant.AppendPublic(nil), slices.Repeat(sum.Append(nil), len(descriptor.Members))
 	key.Commitments = group.AppendPoints(nil, []group.Point{constant, generator, g.NewPoint().Negate(generator)})
 	receipt := protocol.Receipt{Dealer: 2, Recipients: protocol.NewIndexRange(1),
 		PadTags: make([]byte, protocol.PadTagSize)}
@@ -198,6 +209,16 @@ func (f *faultyFollower) requireUnchangedHolders() {
 		f.Fatal("a key file does not hold exactly epoch 1")
 	}
 	f.RequireSharing(f.ExportShares(f.issued.Record.PublicKey), f.issued.Record.PublicKey, 0, len(f.Operators))
+}
+
+// Otherwise the replicas could present a pinned key's justifications under a descriptor without the pin.
+func TestOperatorDecryptsOnlyForAKeyThatTheDescribedSessionCreated(t *testing.T) {
+	runWithFaultyFollower(t, func(f *faultyFollower) {
+		f.omitsPossession = true
+		if f.queryDecryption(f.issued.Descriptor.Members[0], f.signAsQuorum) {
+			f.Fatal("the member recovered a share although the dealers proved no possession")
+		}
+	})
 }
 
 // A key extraction needs the justifications of a closed session as ciphertexts, and an operator that reveals whether

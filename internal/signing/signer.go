@@ -4,6 +4,8 @@ package signing
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/sha3"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +14,7 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/time/rate"
 
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/frost"
@@ -19,6 +22,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 const (
@@ -26,6 +30,11 @@ const (
 	runTimeout = 10 * time.Second
 	// maxRunCount limits the runs of one coordinator, there and on each holder. A further one evicts the oldest.
 	maxRunCount = 1024
+	// maxRunsPerAuthorization limits those that have one authorization. The leader starts at most six within runTimeout.
+	maxRunsPerAuthorization = 8
+	// warningsPerSecond and warningBurst limit the log lines about refused requests.
+	warningsPerSecond = 1
+	warningBurst      = 20
 )
 
 // SignerConfig holds the ports of a Signer.
@@ -34,45 +43,73 @@ type SignerConfig struct {
 	SigningKey *signature.PrivateKey
 	Loop       eventloop.Loop
 	Sender     message.Sender
-	// Random must be cryptographically secure, and must never repeat: two partial signatures with one nonce can
-	// reveal the share.
+	// Random must be cryptographically secure. If its output repeats, nonces repeat only within the same run. Two
+	// partial signatures with one nonce can reveal the share.
 	Random io.Reader
 	Logger *slog.Logger
 	// FindShare calls done, inside the loop, if the operator has a share of publicKey from that session.
-	FindShare func(publicKey []byte, session protocol.SessionID, done func(protocol.Index, group.Scalar))
+	FindShare func(publicKey []byte, session protocol.SessionID, done func(Share))
+}
+
+// Share is a holder's share of one generation of a key.
+type Share struct {
+	Index protocol.Index
+	Value group.Scalar
+	// Pin is zero unless the holder knows that the key is pinned.
+	Pin protocol.Digest
 }
 
 // Signer is an operator's part. Its methods must be called inside the loop.
 type Signer struct {
 	config            SignerConfig
-	runsByCoordinator map[signature.PublicKey]*simplelru.LRU[message.RunID, *signerRun]
+	runsByCoordinator map[signature.PublicKey]*coordinatorRuns
+	warningLimiter    *rate.Limiter
+}
+
+type coordinatorRuns struct {
+	*simplelru.LRU[message.RunID, *signerRun]
+	countByAuthorization map[protocol.Digest]int
 }
 
 type signerRun struct {
 	*protocol.SigningSession
-	id            message.RunID
-	authorization *protocol.Authorization
-	timer         eventloop.Timer
-	attemptCount  int
+	id           message.RunID
+	coordinator  signature.PublicKey
+	grant        *protocol.Grant
+	timer        eventloop.Timer
+	attemptCount int
+	hasSigned    bool
 
-	// The remaining fields are set once the share is found.
-	index       protocol.Index
-	share       group.Scalar
+	// The remaining fields are set once the share is found, if its pin admits the grant.
+	share       *Share
 	secretNonce frost.SecretNonce
 	publicNonce frost.PublicNonce
 }
 
 // NewSigner returns a signer without runs.
 func NewSigner(config SignerConfig) *Signer {
-	s := &Signer{config, make(map[signature.PublicKey]*simplelru.LRU[message.RunID, *signerRun])}
+	s := &Signer{config, make(map[signature.PublicKey]*coordinatorRuns), rate.NewLimiter(warningsPerSecond, warningBurst)}
 	for _, coordinator := range config.Authority.GetAuthority().Genesis.Coordinators {
-		// NewLRU fails only for a size below 1.
-		s.runsByCoordinator[coordinator.Key], _ = simplelru.NewLRU(maxRunCount, func(_ message.RunID, run *signerRun) {
-			run.timer.Stop()
-			run.secretNonce.EraseSecret()
-		})
+		runs := &coordinatorRuns{countByAuthorization: make(map[protocol.Digest]int)}
+		runs.LRU, _ = simplelru.NewLRU(maxRunCount, runs.discardRun) // NewLRU fails only for a size below 1.
+		s.runsByCoordinator[coordinator.Key] = runs
 	}
 	return s
+}
+
+func (r *coordinatorRuns) discardRun(_ message.RunID, run *signerRun) {
+	run.timer.Stop()
+	run.secretNonce.EraseSecret()
+	r.countByAuthorization[run.AuthorizationDigest]--
+	if r.countByAuthorization[run.AuthorizationDigest] == 0 {
+		delete(r.countByAuthorization, run.AuthorizationDigest)
+	}
+}
+
+func (s *Signer) logRefusal(coordinator signature.PublicKey, context *protocol.SigningContext, err error) {
+	if s.warningLimiter.AllowN(time.Unix(0, int64(s.config.Loop.Now())), 1) {
+		s.config.Logger.Warn("refused to sign", "coordinator", coordinator, "session", context.SessionID, "error", err)
+	}
 }
 
 // HandleMessage reports whether received is of a type that a signer consumes, and from a coordinator.
@@ -80,29 +117,29 @@ func (s *Signer) HandleMessage(from signature.PublicKey, received message.Messag
 	if s.runsByCoordinator[from] == nil {
 		return false
 	}
-	var err error
 	switch received := received.(type) {
 	case *message.NonceRequest:
-		err = s.joinRun(from, received)
+		if err := s.joinRun(from, received); err != nil {
+			s.logRefusal(from, &received.Context, err)
+		}
 	case *message.PartialRequest:
-		err = s.signPartial(from, received)
+		if err := s.signPartial(from, received); err != nil { // Routine after a restart or a reconnection.
+			s.config.Logger.Debug("refused a partial signature", "coordinator", from, "error", err)
+		}
 	default:
 		return false
-	}
-	if err != nil {
-		s.config.Logger.Debug("refused to sign", "coordinator", from, "error", err)
 	}
 	return true
 }
 
-// verifyRequest checks everything but the generation. The coordinator chooses that, which is safe: under commitments
-// that the share does not match, frost.Session.SignPartial returns nothing.
+// verifyRequest checks everything but the pin and the generation. The coordinator chooses that, which is safe: under
+// commitments that the share does not match, frost.Session.SignPartial returns nothing.
 func (s *Signer) verifyRequest(request *message.NonceRequest) (*signerRun, error) {
-	authorization, err := s.config.VerifyRequest(&request.Request, protocol.PurposeSign)
+	grant, err := s.config.VerifyRequest(&request.Request, protocol.PurposeSign)
 	if err != nil {
 		return nil, err
 	}
-	genesis := s.config.Authority.GetAuthority().Genesis
+	authorization, genesis := &grant.Authorization, s.config.Authority.GetAuthority().Genesis
 	session, err := protocol.NewSigningSession(&request.Context)
 	switch {
 	case err != nil:
@@ -116,7 +153,7 @@ func (s *Signer) verifyRequest(request *message.NonceRequest) (*signerRun, error
 	case protocol.ComputeMessageDigest(request.Salt, session.Message) != authorization.MessageDigest:
 		return nil, errors.New("the authorization is for another message")
 	}
-	return &signerRun{SigningSession: session, id: request.RunID, authorization: authorization}, nil
+	return &signerRun{SigningSession: session, id: request.RunID, grant: grant}, nil
 }
 
 func (s *Signer) joinRun(coordinator signature.PublicKey, request *message.NonceRequest) error {
@@ -127,23 +164,43 @@ func (s *Signer) joinRun(coordinator signature.PublicKey, request *message.Nonce
 		}
 		return nil
 	}
+	if runs.countByAuthorization[request.Context.AuthorizationDigest] == maxRunsPerAuthorization {
+		return fmt.Errorf("the coordinator already has %d runs with this authorization", maxRunsPerAuthorization)
+	}
 	run, err := s.verifyRequest(request)
 	if err != nil {
 		return err
 	}
-	run.timer = s.config.Loop.Schedule(runTimeout, func() { runs.Remove(run.id) })
+	run.coordinator, run.timer = coordinator, s.config.Loop.Schedule(runTimeout, func() { runs.Remove(run.id) })
 	runs.Add(run.id, run)
-	s.config.FindShare(run.PublicKey, run.SessionID, func(index protocol.Index, share group.Scalar) {
-		if current, _ := runs.Peek(run.id); current == run {
-			run.index, run.share = index, share
-			s.config.Sender.Send(coordinator, new(s.generateNonce(run)))
+	runs.countByAuthorization[run.AuthorizationDigest]++
+	s.config.FindShare(run.PublicKey, run.SessionID, func(share Share) {
+		if current, _ := runs.Peek(run.id); current != run {
+			return
 		}
+		if err := s.config.VerifyPin(run.grant, share.Pin); err != nil {
+			s.logRefusal(coordinator, run.SigningContext, err)
+			return
+		}
+		run.share = &share
+		s.config.Sender.Send(coordinator, new(s.generateNonce(run)))
 	})
 	return nil
 }
 
+// generateNonce hashes the run into the randomness, so that a cloned machine does not use a nonce for two requests.
 func (s *Signer) generateNonce(run *signerRun) message.NonceResponse {
-	run.secretNonce, run.publicNonce = frost.GenerateNonce(s.config.Random, run.Group, run.share)
+	binding := protocol.ComputeDigest("nonce", run.coordinator[:], run.id[:], []byte{byte(run.attemptCount)},
+		run.SessionID[:], run.AuthorizationDigest[:])
+	var random [64]byte
+	defer clear(random[:])
+	if _, err := io.ReadFull(s.config.Random, random[:]); err != nil {
+		panic(fmt.Errorf("read the randomness of a nonce: %w", err)) // Like crypto/rand.Read.
+	}
+	source := sha3.NewCSHAKE256(nil, binding[:])
+	defer source.Reset()
+	_, _ = source.Write(random[:]) // Never fails.
+	run.secretNonce, run.publicNonce = frost.GenerateNonce(source, run.Group, run.share.Value)
 	return message.NonceResponse{RunID: run.id, Nonce: run.publicNonce}
 }
 
@@ -153,22 +210,30 @@ func (s *Signer) signPartial(coordinator signature.PublicKey, request *message.P
 		return fmt.Errorf("run %x is unknown", request.RunID)
 	}
 	faultLimit := int(s.config.Authority.GetAuthority().Genesis.CommitteeSize) - run.Threshold
-	if run.attemptCount++; run.attemptCount > faultLimit+1 {
+	run.attemptCount++
+	if run.attemptCount > faultLimit+1 {
 		return fmt.Errorf("run %x exceeds the %d attempts that ROAST can need", run.id, faultLimit+1)
 	}
-	if err := s.config.checkAuthorization(run.authorization); err != nil {
+	if err := cmp.Or(s.config.CheckBranch(), s.config.checkRevocation(run.grant)); err != nil {
 		return err
 	}
 	attempt, err := run.DecodeAttempt(&request.Attempt, request.Hints)
 	if err != nil {
 		return err
 	}
-	value, err := attempt.SignPartial(int(run.index), run.share, run.secretNonce)
+	value, err := attempt.SignPartial(int(run.share.Index), run.share.Value, run.secretNonce)
 	if err != nil {
 		return err
 	}
 	partial := protocol.PartialSignature{Value: [group.ScalarSize]byte(value)}
-	partial.Signature = s.config.SigningKey.Sign(run.ComputePartialDigest(&request.Attempt, run.index, partial.Value))
+	digest := run.ComputePartialDigest(&request.Attempt, run.share.Index, partial.Value)
+	partial.Signature = s.config.SigningKey.Sign(digest)
+	if authorization := &run.grant.Authorization; !run.hasSigned {
+		s.config.Logger.Info("signed", "public_key", wire.Hex(run.PublicKey), "request_id",
+			wire.Hex(authorization.RequestID[:]), "spending_key", wire.Hex(authorization.Signature.Key), "pinned",
+			run.share.Pin != protocol.Digest{})
+	}
+	run.hasSigned = true
 	s.config.Sender.Send(coordinator, &message.PartialResponse{Partial: partial, Next: s.generateNonce(run)})
 	return nil
 }

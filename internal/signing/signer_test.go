@@ -34,6 +34,10 @@ type signerFixture struct {
 	body      record.SpendingRequest
 	request   message.NonceRequest
 	sent      []message.Message
+	// pin is that of the share.
+	pin         protocol.Digest
+	lookupCount int
+	log         strings.Builder
 }
 
 func newSignerFixture(t *testing.T) *signerFixture {
@@ -48,14 +52,18 @@ func newSignerFixture(t *testing.T) *signerFixture {
 		protocol.Authorization{Purpose: protocol.PurposeSign, PublicKey: key.PublicKey, Expiry: uint64(f.now.UnixMilli()),
 			MessageDigest: protocol.ComputeMessageDigest(f.request.Salt, f.request.Context.Message)})
 	f.certifyBody(record.CertificationQuorum)
+	share, links := session.DeriveShares(key)[0], map[protocol.Digest]protocol.ChainLink{}
 	f.Signer = NewSigner(SignerConfig{
 		Policy: Policy{Authority: f.genesis, WallClock: func() time.Time { return f.now },
 			ReadObservedDelayStart: func(record.Timestamp) record.Timestamp { return 0 },
+			ReadLink:               func(root protocol.Digest) (protocol.ChainLink, error) { return links[root], nil },
+			StoreLink:              func(root protocol.Digest, link *protocol.ChainLink) error { links[root] = *link; return nil },
 			CheckBranch:            func() error { return f.branchErr }},
 		SigningKey: cluster.GetOperator(session.GetMember(1)).SigningKey,
-		Loop:       &f.loop, Sender: f, Random: rand.Reader, Logger: slog.New(slog.DiscardHandler),
-		FindShare: func(_ []byte, _ protocol.SessionID, done func(protocol.Index, group.Scalar)) {
-			done(1, session.DeriveShares(key)[0])
+		Loop:       &f.loop, Sender: f, Random: rand.Reader, Logger: slog.New(slog.NewTextHandler(&f.log, nil)),
+		FindShare: func(_ []byte, _ protocol.SessionID, done func(Share)) {
+			f.lookupCount++
+			done(Share{Index: 1, Value: share, Pin: f.pin})
 		},
 	})
 	return f

@@ -9,6 +9,7 @@ import (
 )
 
 // NewClosingRequest returns the next request for publicKey, signed by the key with the name signer.
+// The recovery key of a tenant with a credential chain approves a closing.
 func NewClosingRequest(
 	view *ledger.View, publicKey []byte, signer string, isReopening bool, expiry time.Time,
 ) *record.RequestClosing {
@@ -17,5 +18,9 @@ func NewClosingRequest(
 		ClosingID:   record.ClosingID{PublicKey: publicKey, Sequence: latest.Request.Sequence + 1},
 		IsReopening: isReopening, Expiry: record.NewTimestamp(expiry), TenantKey: key.GetPublicKey()}
 	request.Signature = key.Sign(request.ComputeDigest(view.Genesis.ClusterID))
+	if identity := view.Registry.FindTenantByKey(request.TenantKey); identity != nil && !isReopening &&
+		protocoltest.Require(view.GetEnrollment(identity.Name)).Chain != nil {
+		request.Approval = SignDigest(GetRecoveryKey(identity.Name), request.ComputeDigest(view.Genesis.ClusterID))
+	}
 	return request
 }

@@ -13,6 +13,9 @@ import (
 	"net/url"
 	"strings"
 	"syscall"
+
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 const maxErrorSize = 4 << 10
@@ -53,6 +56,12 @@ func (c *Client) ReplayOutcomes(ctx context.Context, resetCheckpoint bool) (*Sta
 // ExportShare implements Service.
 func (c *Client) ExportShare(ctx context.Context, publicKey []byte) (*Share, error) {
 	return fetchValue[Share](ctx, c, http.MethodGet, sharesPath+"/"+hex.EncodeToString(publicKey))
+}
+
+// ExportGrantedShare implements Service.
+func (c *Client) ExportGrantedShare(ctx context.Context, publicKey []byte, grant *protocol.Grant) (*Share, error) {
+	return fetchValue[Share](ctx, c, http.MethodGet, fmt.Sprintf("%s/%x?grant=%x", sharesPath, publicKey,
+		wire.Encode(grant)))
 }
 
 // ListShares implements Service.

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
 
 var testShare = Share{PublicKey: bytes.Repeat([]byte{2}, 32), Curve: group.Ed25519, Generation: 1, Index: 7,
@@ -39,6 +40,10 @@ func (s fakeService) ExportShare(_ context.Context, publicKey []byte) (*Share, e
 	share := testShare
 	share.PublicKey = publicKey
 	return &share, s.err
+}
+
+func (s fakeService) ExportGrantedShare(ctx context.Context, _ []byte, grant *protocol.Grant) (*Share, error) {
+	return s.ExportShare(ctx, grant.Authorization.PublicKey)
 }
 
 func (s fakeService) ListShares(_ context.Context, visit func(Share) error) error {

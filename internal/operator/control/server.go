@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/fileio"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
 
 const (
@@ -98,7 +99,7 @@ func newHandler(service Service) http.Handler {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
-		share, err := service.ExportShare(r.Context(), publicKey)
+		share, err := exportShare(r, service, publicKey)
 		writeResponse(w, share, err)
 	})
 	mux.HandleFunc("GET "+sharesPath, func(w http.ResponseWriter, r *http.Request) {
@@ -112,6 +113,17 @@ func newHandler(service Service) http.Handler {
 		_ = encoder.Encode(last) // Fails only if the client has disconnected.
 	})
 	return mux
+}
+
+func exportShare(r *http.Request, service Service, publicKey []byte) (*Share, error) {
+	if !r.URL.Query().Has("grant") {
+		return service.ExportShare(r.Context(), publicKey)
+	}
+	grant, err := protocol.ParseGrant(r.URL.Query().Get("grant"))
+	if err != nil {
+		return nil, err
+	}
+	return service.ExportGrantedShare(r.Context(), publicKey, grant)
 }
 
 func writeResponse(w http.ResponseWriter, result any, err error) {

@@ -25,6 +25,8 @@ const (
 	prefixUnrecorded = 'd' // See buildUnrecordedKey.
 	prefixRecorded   = 'k' // Followed by the public key. The value is a ledger index.
 	prefixPending    = 'n' // Followed by the session's context.
+	prefixPin        = 'p' // Followed by the public key.
+	prefixLink       = 'l' // Followed by the digest of a protocol.ChainRoot.
 )
 
 const (
@@ -59,7 +61,9 @@ type Entry struct {
 	Epoch       uint32
 	// CanConfirm is set if the operator is a recipient of the record's recovery data and does not need it.
 	CanConfirm bool
-	State      State
+	// Pin is that of the descriptor from which the share was derived. Store.GetPin decides what may use the share.
+	Pin   protocol.Digest
+	State State
 	// sealedShare is a nonce and an AES-256-GCM ciphertext that authenticates all other fields.
 	sealedShare []byte
 }
@@ -72,11 +76,33 @@ func (e *Entry) Transcode(c *wire.Codec) {
 	wire.Uint(c, &e.LedgerIndex)
 	wire.Uint(c, &e.Index)
 	wire.Uint(c, &e.Epoch)
-	c.Bool(&e.CanConfirm)
+	e.transcodeFlags(c)
 	wire.Uint(c, &e.State)
 	c.Bytes(&e.sealedShare, sealedSize)
 	if c.IsDecoding() && (e.State >= stateCount || e.State == StateStored && len(e.sealedShare) != sealedSize) {
 		c.Fail("entry has state %d and %d bytes of ciphertext", e.State, len(e.sealedShare))
+	}
+}
+
+// transcodeFlags keeps the encoding of an entry without a pin that of earlier builds, which have only CanConfirm.
+func (e *Entry) transcodeFlags(c *wire.Codec) {
+	const canConfirm, isPinned = 1, 2
+	var flags uint8
+	if e.CanConfirm {
+		flags |= canConfirm
+	}
+	if e.Pin != (protocol.Digest{}) {
+		flags |= isPinned
+	}
+	wire.Uint(c, &flags)
+	if flags > canConfirm|isPinned {
+		c.Fail("entry has the unknown flags %d", flags)
+	}
+	if c.IsDecoding() {
+		e.CanConfirm = flags&canConfirm != 0
+	}
+	if flags&isPinned != 0 {
+		c.Fixed(e.Pin[:])
 	}
 }
 

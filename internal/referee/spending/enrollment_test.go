@@ -1,6 +1,7 @@
 package spending_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -44,9 +45,14 @@ func TestHoldersEnforceTheirOwnEnrollmentDelay(t *testing.T) {
 // requireExport requires a share if expectedText is empty, and otherwise an error with that text.
 func (f *fixture) requireExport(publicKey []byte, expectedText string) {
 	f.Helper()
+	f.requireGrantedExport(publicKey, nil, expectedText)
+}
+
+func (f *fixture) requireGrantedExport(publicKey []byte, grant *protocol.Grant, expectedText string) {
+	f.Helper()
 	var share *operator.Share
 	var err error
-	f.Operators[0].ExportAuthorizedShare(publicKey, func(result *operator.Share, cause error) {
+	f.Operators[0].ExportGrantedShare(publicKey, grant, func(result *operator.Share, cause error) {
 		share, err = result, cause
 	})
 	f.WaitUntil("the export finishes", time.Minute, func() bool { return share != nil || err != nil })
@@ -56,7 +62,14 @@ func (f *fixture) requireExport(publicKey []byte, expectedText string) {
 }
 
 func TestExportNeedsTheAuthorizationOfAnEnrolledTenant(t *testing.T) {
-	f := startEnrolledCluster(t, refereetest.Options{})
+	for _, version := range []protocol.Version{protocol.Version3, protocol.Version4} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			startEnrolledCluster(t, refereetest.Options{ProtocolVersion: version}).checkExportAuthorization()
+		})
+	}
+}
+
+func (f *fixture) checkExportAuthorization() {
 	f.RequireSuccess(f.WaitForCall(f.StartCreate(f.Leader, "second"), time.Second))
 	f.Intercept = func(m *refereetest.Message) {
 		if response, isResponse := m.Content.(*message.ExportResponse); isResponse && m.From == f.Genesis.Referees[0].Key {
@@ -95,7 +108,7 @@ func TestExportStaysFreeForATenantThatHasNotEnrolled(t *testing.T) {
 }
 
 func TestReplacingTheCredentialRevokesItsExportAuthorization(t *testing.T) {
-	f := startEnrolledCluster(t, refereetest.Options{})
+	f := startEnrolledCluster(t, refereetest.Options{ProtocolVersion: protocol.Version3})
 	f.submitRecord(f.newRequest(protocol.PurposeExport))
 	f.Intercept = func(m *refereetest.Message) { // One replica's early refusal does not prevent the export.
 		if response, isResponse := m.Content.(*message.ExportResponse); isResponse && m.From == f.Genesis.Referees[0].Key {

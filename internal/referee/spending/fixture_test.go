@@ -1,6 +1,7 @@
 package spending_test
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"testing"
@@ -52,13 +53,21 @@ func (f *fixture) createVault() {
 	f.publicKey = f.GetKey(f.Leader, "vault").Record.PublicKey
 }
 
+func (f *fixture) getRecoveryKey() crypto.Signer {
+	return ledgertest.GetRecoveryKey(f.Genesis.Tenants[0].Name)
+}
+
 func (f *fixture) newRequest(purpose protocol.Purpose) *record.SpendingRequest {
 	authorization := protocol.Authorization{Purpose: purpose, PublicKey: f.publicKey,
 		MessageDigest: protocol.ComputeMessageDigest(protocol.Digest{}, signedMessage),
 		Expiry:        uint64(f.ReadWallClock().Add(time.Minute).UnixMilli())}
 	rand.Read(authorization.RequestID[:])
+	signer := credential
+	if purpose == protocol.PurposeExport && f.Leader.GetView().HasVersion4Rules() {
+		signer = f.getRecoveryKey()
+	}
 	return protocoltest.Require(f.Leader.GetView().PlanSpendingRequest(f.Genesis.Tenants[0].Name,
-		ledgertest.SignAuthorization(f.Genesis.ClusterID, credential, authorization)))
+		ledgertest.SignAuthorization(f.Genesis.ClusterID, signer, authorization)))
 }
 
 // startSignature fails the test if the call returns a signature that crypto/ed25519 refuses.

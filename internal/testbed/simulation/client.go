@@ -102,6 +102,7 @@ func (s *simulation) requestReshare(r request, p *process, done func(error)) (ca
 				redraw.PublicKey = key.PublicKey
 				binary.BigEndian.PutUint64(redraw.Nonce[:], uint64(s.clock.Now()))
 				redraw.Signature = tenantKey.Sign(redraw.ComputeDigest(s.genesis.ClusterID))
+				s.findTenant(r.owner.Tenant).approveRedraw(view, redraw)
 				s.redrawRequests[redraw.ComputeDigest(s.genesis.ClusterID)] = true
 				return p.referee.RedrawKey(redraw, done)
 			}

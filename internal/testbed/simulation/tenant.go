@@ -94,6 +94,7 @@ func (s *simulation) commitTenantRecord(name string, create func(*ledger.View) r
 }
 
 // enrollSpendingKey enrolls a new key, unless one is pending. With usesActiveKey, the active key signs too.
+// Once the tenant has a credential chain, its recovery key signs instead.
 func (s *simulation) enrollSpendingKey(t *tenant, usesActiveKey bool, next func()) {
 	key := s.generateSpendingKey(t)
 	s.commitTenantRecord("enroll for "+t.name, func(view *ledger.View) record.Body {
@@ -101,12 +102,23 @@ func (s *simulation) enrollSpendingKey(t *tenant, usesActiveKey bool, next func(
 		if key.isEnrolled || enrollment.Pending != nil {
 			return nil
 		}
+		if enrollment.Chain != nil {
+			return ledgertest.NewLink(view, t.name, key)
+		}
 		var predecessor crypto.Signer
 		if active := t.findSpendingKey(enrollment.Active); active != nil && usesActiveKey {
 			predecessor = active
 		}
 		return ledgertest.NewEnroll(view, t.name, t.getCertificate().GetSigner(), key, predecessor)
 	}, next)
+}
+
+// approveRedraw adds the spending key's signature, if the tenant has a credential chain.
+func (t *tenant) approveRedraw(view *ledger.View, redraw *record.RequestRedraw) {
+	enrollment := getEnrollment(view, t)
+	if key := t.findSpendingKey(enrollment.Active); key != nil && enrollment.Chain != nil {
+		redraw.Approval = ledgertest.SignDigest(key, redraw.ComputeDigest(view.Genesis.ClusterID))
+	}
 }
 
 func (s *simulation) replaceSpendingKey() {
@@ -123,7 +135,7 @@ func (s *simulation) enrollAndCancel() {
 			return nil
 		}
 		signer := t.getCertificate().GetSigner()
-		if active := t.findSpendingKey(enrollment.Active); active != nil {
+		if active := t.findSpendingKey(enrollment.Active); active != nil && !enrollment.IsPendingEndorsed {
 			signer = active
 		}
 		return &record.CancelEnrollment{ID: enrollment.ID, Signature: protocoltest.Require(
@@ -144,8 +156,8 @@ func (s *simulation) rotateCertificate() {
 	old := protocol.Party{Name: t.name, Key: t.getCertificate().GetPublicKey()}
 	createApproval := func(view *ledger.View) record.Body {
 		enrollment := getEnrollment(view, t)
-		if active := t.findSpendingKey(enrollment.Active); active != nil {
-			return ledgertest.NewEnroll(view, t.name, key.GetSigner(), active, active)
+		if active := t.findSpendingKey(enrollment.Active); active != nil && enrollment.Chain == nil {
+			return ledgertest.NewEnrollWithRecoveryKey(view, t.name, key.GetSigner(), active, active, nil)
 		}
 		return nil
 	}
