@@ -7,15 +7,23 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg/coordinator"
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/fairshare"
 	"github.com/fuller-keyforge/keyforge/internal/leaderlink"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/signing"
 )
+
+// assignmentCost is charged for an assignment from a replica that is not the known leader, within followerLimits.
+// Members charge the coordinator for forged descriptors, so it must forward fewer than they admit.
+const assignmentCost = 10 * time.Millisecond
+
+var followerLimits = fairshare.Limits{TotalRate: 0.2, PeerRate: 0.1, Burst: time.Second}
 
 // Options are the ports of a Node.
 type Options struct {
@@ -39,6 +47,8 @@ type Node struct {
 	link     *leaderlink.Link
 	sessions *coordinator.Coordinator
 	signing  *signing.Coordinator
+	loop     eventloop.Loop
+	meter    *fairshare.Meter
 }
 
 // NewNode returns a coordinator without links.
@@ -47,6 +57,7 @@ func NewNode(options Options) *Node {
 		options.Authority = protocol.NewAuthorityTracker(options.Genesis)
 	}
 	n := &Node{
+		loop: options.Loop, meter: fairshare.NewMeter(followerLimits),
 		link: leaderlink.New(leaderlink.Options{
 			Loop: options.Loop, Sender: options.Sender, Referees: options.Genesis.Referees, Authority: options.Authority,
 			LatestVersion: min(cmp.Or(options.MaxVersion, protocol.LatestVersion), protocol.LatestVersion),
@@ -62,6 +73,10 @@ func NewNode(options Options) *Node {
 
 // HandleMessage implements message.Handler.
 func (n *Node) HandleMessage(from signature.PublicKey, received message.Message) {
+	_, isAssignment := received.(*message.Assignment)
+	if isAssignment && !n.link.IsLeader(from) && !n.meter.AdmitWork(from, assignmentCost, n.loop.Now()) {
+		return
+	}
 	if !n.link.HandleMessage(from, received) {
 		n.sessions.HandleMessage(from, received)
 		n.signing.HandleMessage(from, received)

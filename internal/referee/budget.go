@@ -5,96 +5,103 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/fuller-keyforge/keyforge/internal/fairshare"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-// budgetClass groups the messages that cost the referee much more than their size suggests.
-// Messages of a dispute have their own budget in dispute.Arbiter, and outcome streams are paced instead.
-type budgetClass uint8
+// requestLimits apply to the work that a replica has not asked for. Answers are bounded by the requests for them, and
+// outcome streams are paced.
+var requestLimits = fairshare.Limits{TotalRate: 0.5, PeerRate: 0.1, Burst: 200 * time.Millisecond}
 
+// The processor time that is charged for a request.
 const (
-	budgetHeartbeat budgetClass = iota
-	budgetEvidence
-	budgetLateHeader
-	budgetEpoch
-	budgetQuery
-	budgetConfirmation
-	budgetClassCount
+	confirmationCost = 5 * time.Microsecond // Per share.
+	signatureCost    = 100 * time.Microsecond
+	queryCost        = 200 * time.Microsecond
+	evidenceCost     = time.Millisecond
+	// proofCost is that of a justification for the largest committee.
+	proofCost = 10 * time.Millisecond
+	// abuseFactor multiplies the cost of a request that no honest member of the pool sends.
+	abuseFactor = 100
 )
 
 var droppedMessagesMetric = machine.NewMetric("referee_dropped_messages_total", "Messages beyond a peer's budget.")
 
-// budgetRates holds each class's limits per peer.
-var budgetRates = [budgetClassCount]budgetRate{
-	budgetHeartbeat:    {perSecond: 20, burst: 40},
-	budgetEvidence:     {perSecond: 10, burst: 100},
-	budgetLateHeader:   {perSecond: 200, burst: 2000},
-	budgetEpoch:        {perSecond: 1, burst: 10},
-	budgetQuery:        {perSecond: 500, burst: 1000},
-	budgetConfirmation: {perSecond: 2000, burst: 10_000},
+// peerBudgets survive a reconnection.
+type peerBudgets struct {
+	requests *fairshare.Meter
+	// Heartbeats and epoch registrations have rates of their own, so that no debt makes an operator look offline.
+	heartbeats, registrations map[signature.PublicKey]*rate.Limiter
 }
 
-// removedQueryTokenCount is the cost of a query by an ejected or retired operator.
-const removedQueryTokenCount = 100
-
-// peerBudgets holds a peer's token bucket for each class that it has used.
-type peerBudgets [budgetClassCount]*rate.Limiter
-
-// chargeBudget reports whether the peer may have the message handled now. Budgets survive a reconnection.
-func (n *Node) chargeBudget(peer signature.PublicKey, received message.Message) bool {
-	class, tokenCount := n.classifyMessage(peer, received)
-	if tokenCount == 0 {
-		return true
-	}
-	budgets := n.budgets[peer]
-	if budgets == nil {
-		budgets = new(peerBudgets)
-		n.budgets[peer] = budgets
-	}
-	if budgets[class] == nil {
-		budgets[class] = rate.NewLimiter(budgetRates[class].perSecond, budgetRates[class].burst)
-	}
-	if !budgets[class].AllowN(time.Unix(0, int64(n.options.Loop.Now())), tokenCount) {
-		n.metrics.RecordValue(droppedMessagesMetric, 1)
-		return false
-	}
-	return true
+func newPeerBudgets() peerBudgets {
+	return peerBudgets{fairshare.NewMeter(requestLimits), make(map[signature.PublicKey]*rate.Limiter),
+		make(map[signature.PublicKey]*rate.Limiter)}
 }
 
-func (n *Node) classifyMessage(peer signature.PublicKey, received message.Message) (class budgetClass, tokenCount int) {
-	switch received := received.(type) {
+// chargeBudget reports whether the peer may have the message handled now.
+func (n *Node) chargeBudget(peer machine.Peer, received message.Message) (isAdmitted bool) {
+	now := n.options.Loop.Now()
+	takeToken := func(limiters map[signature.PublicKey]*rate.Limiter, perSecond rate.Limit, burst int) bool {
+		if limiters[peer.Key] == nil {
+			limiters[peer.Key] = rate.NewLimiter(perSecond, burst)
+		}
+		return limiters[peer.Key].AllowN(time.Unix(0, int64(now)), 1)
+	}
+	switch received.(type) {
 	case *message.Heartbeat:
-		return budgetHeartbeat, 1
-	case *message.EvidenceSubmission:
-		if n.GetView().Registry.IsEjected(received.Culprit) {
-			break
-		}
-		query := &machine.EvidenceAllowanceQuery{From: peer, Submission: received}
-		if n.router.DeliverEvent(query); !query.IsExempt {
-			return budgetEvidence, 1
-		}
-	case *message.LateHeader:
-		return budgetLateHeader, 1
+		isAdmitted = takeToken(n.budgets.heartbeats, 20, 40)
 	case *message.EpochRegistration:
-		return budgetEpoch, 1
+		isAdmitted = takeToken(n.budgets.registrations, 1, 10)
+	default:
+		cost := n.estimateCost(peer, received)
+		isAdmitted = cost == 0 || n.budgets.requests.AdmitWork(peer.Key, cost, now)
+	}
+	if !isAdmitted {
+		n.metrics.RecordValue(droppedMessagesMetric, 1)
+	}
+	return isAdmitted
+}
+
+// estimateCost returns 0 for a message that is always handled.
+func (n *Node) estimateCost(peer machine.Peer, received message.Message) time.Duration {
+	switch received := received.(type) {
+	case *message.EvidenceSubmission:
+		return n.estimateEvidenceCost(peer, received)
 	case *message.SigningEvidenceSubmission:
-		return budgetEvidence, 1
+		return proofCost
+	case *message.LateHeader, *message.Refusal:
+		return signatureCost
+	case *message.ApprovalRequest:
+		if !n.process.IsLeader(peer.Index) {
+			return queryCost
+		}
+	case *message.OffsetRequest:
+		return evidenceCost + time.Duration(len(received.Inputs))*signatureCost
 	case *message.SessionQuery, *message.OutcomeQuery, *message.CertifiedOutcomeQuery, *message.StatementQuery,
 		*message.ExportQuery, *message.ClosedKeyQuery:
-		if operator := n.GetView().Registry.FindOperatorByKey(peer); operator != nil && operator.IsRemoved() {
-			return budgetQuery, removedQueryTokenCount
+		if peer.Role == machine.RoleOperator && peer.Operator.IsRemoved() {
+			return abuseFactor * queryCost
 		}
-		return budgetQuery, 1
+		return queryCost
 	case *message.ShareConfirmation:
-		return budgetConfirmation, len(received.Sessions)
+		return time.Duration(len(received.Sessions)) * confirmationCost
 	}
-	return 0, 0
+	return 0
 }
 
-// budgetRate is the refill rate and the capacity of a token bucket.
-type budgetRate struct {
-	perSecond rate.Limit
-	burst     int
+func (n *Node) estimateEvidenceCost(peer machine.Peer, submission *message.EvidenceSubmission) time.Duration {
+	query := &machine.EvidenceAllowanceQuery{From: peer.Key, Submission: submission}
+	n.router.DeliverEvent(query)
+	switch {
+	case query.IsExempt || n.GetView().Registry.IsEjected(submission.Culprit):
+		return 0
+	case submission.Evidence.Justification == nil:
+		return evidenceCost
+	case peer.Role == machine.RoleReplica: // Only replicas receive justifications.
+		return proofCost
+	}
+	return abuseFactor * proofCost
 }

@@ -76,7 +76,7 @@ type Node struct {
 	verdictWaiters machine.WaiterList
 
 	connected          map[signature.PublicKey]bool
-	budgets            map[signature.PublicKey]*peerBudgets
+	budgets            peerBudgets
 	connectedOperators map[signature.PublicKey]bool
 	problems           status.History
 	problemTimer       eventloop.Timer
@@ -98,7 +98,7 @@ func NewNode(options Options) (*Node, error) {
 	}
 	n := &Node{options: options, config: config, metrics: make(machine.MetricValues),
 		connectedOperators: make(map[signature.PublicKey]bool),
-		connected:          make(map[signature.PublicKey]bool), budgets: make(map[signature.PublicKey]*peerBudgets)}
+		connected:          make(map[signature.PublicKey]bool), budgets: newPeerBudgets()}
 	n.sender, n.router = newCoalescingSender(n), machine.NewRouter(n.executeEffect)
 
 	genesis := options.Genesis

@@ -54,7 +54,7 @@ func (n *Node) HandleDisconnect(key signature.PublicKey) {
 func (n *Node) HandleMessage(from signature.PublicKey, received message.Message) {
 	peer, found := n.FindPeer(from)
 	isReplica := peer.Role == machine.RoleReplica
-	if n.isStopped || !found || !isReplica && !n.chargeBudget(from, received) {
+	if n.isStopped || !found || !n.chargeBudget(peer, received) {
 		return
 	}
 	if replicated, isReplication := received.(*message.Replication); isReplication && isReplica {

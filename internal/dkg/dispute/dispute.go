@@ -96,6 +96,14 @@ func newDispute(runner *Runner, s dkg.SignedSession) *dispute {
 	return d
 }
 
+// findMemberIndex returns 0 for a dealer of a reshare that is no member.
+func (d *dispute) findMemberIndex(dealer protocol.Index) protocol.Index {
+	if !d.session.IsReshare() {
+		return dealer
+	}
+	return protocol.FindIndex(d.session.Members, d.session.GetDealer(dealer).SigningKey)
+}
+
 func (d *dispute) refreshEjected() {
 	d.ejectedDealers = dkg.SelectIndices(d.session.GetDealers(), d.runner.config.IsEjected)
 	d.ejectedMembers = dkg.SelectIndices(d.session.Members, d.runner.config.IsEjected)

@@ -54,7 +54,7 @@ func (d *dispute) trimDealers(qualified protocol.IndexSet) (protocol.IndexSet, [
 	// Dealers that need a justification themselves go first, and then rare recipient sets, which add recovery groups.
 	unserved := d.collectUnserved(qualified)
 	computeRank := func(receipt protocol.Receipt) int {
-		if unserved.Contains(protocol.FindIndex(s.Members, s.GetDealer(receipt.Dealer).SigningKey)) {
+		if unserved.Contains(d.findMemberIndex(receipt.Dealer)) {
 			return 0
 		}
 		return dealerCounts[receipt.Recipients]

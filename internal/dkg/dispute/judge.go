@@ -119,11 +119,12 @@ type accusation struct {
 
 // HasEvidenceAllowance reports whether submission is exempt from every limit, because dropping it could let a
 // cheater qualify. A member has one such submission per dealer of each open session, until one of them is false.
+// Members receive no justifications, so those are never exempt.
 func (j *Judge) HasEvidenceAllowance(from signature.PublicKey, submission *message.EvidenceSubmission) bool {
 	evidence := &submission.Evidence
 	s, dealer := j.sessions[evidence.Descriptor.SessionID], evidence.Header.Dealer
 	return s != nil && !j.falseAccusers[from] && protocol.FindIndex(s.Members, from) != 0 &&
-		s.GetAllIndices().Contains(dealer) &&
+		s.GetAllIndices().Contains(dealer) && evidence.Justification == nil &&
 		!slices.Contains(s.accusations, accusation{from, dealer}) && evidence.Descriptor.ComputeContext() == s.Context
 }
 

@@ -42,7 +42,7 @@ func (d *dispute) qualifyDealers() (result qualification) {
 		}
 		answerDeadline := d.computeAnswerDeadline(state)
 		isLate := needsProof && d.proofDeadline != 0 && state.answerTime > answerDeadline
-		if isLate || state.serveTime > d.firstServeTime && windowEnd > max(d.now, d.getDeadline()) {
+		if isLate || d.isLateDealing(state) && windowEnd > max(d.now, d.getDeadline()) {
 			continue
 		}
 		timely.Add(dealer)
@@ -65,10 +65,16 @@ func (d *dispute) qualifyDealers() (result qualification) {
 	return result
 }
 
+// isLateDealing reports whether a dealing followed the first t by more than two of the dispute's round trips. The runner
+// requests what its assignment lacks, which takes one.
+func (d *dispute) isLateDealing(state *dealerState) bool {
+	return state.serveTime > d.firstServeTime+2*d.observedDelay
+}
+
 // computeAnswerDeadline returns when a dealer's justification is due. Faulty members can make a dealer the last to be
 // asked, so unless its dealing was late, its time also counts from when its request is due.
 func (d *dispute) computeAnswerDeadline(state *dealerState) time.Duration {
-	if state.serveTime > d.firstServeTime {
+	if d.isLateDealing(state) {
 		return d.proofDeadline
 	}
 	return max(d.proofDeadline, state.quorumTime+d.getGracePeriod()+max(d.proofTimeout, d.getComplaintWindow()/2))
@@ -106,9 +112,14 @@ func (d *dispute) requestJustifications(dealers protocol.IndexSet) {
 
 // updateProofDeadline starts the grace period of the dealers that are still proving, once t others have answered. It
 // scales with the duration of those answers, and lasts at least until a quarter of the window before the deadline.
+// A dealer that has not accepted the others' dealings does not count: colluders need no proof for each other, and
+// could start the period when half of the honest dealers have answered.
 func (d *dispute) updateProofDeadline(dealers protocol.IndexSet) {
-	answerCount, duration := 0, d.observedDelay
+	answerCount, duration, unserved := 0, d.observedDelay, d.collectUnserved(dealers)
 	for dealer := range dealers.All() {
+		if unserved.Contains(d.findMemberIndex(dealer)) {
+			continue
+		}
 		if state := &d.dealers[dealer-1]; d.findUnserved(state) == 0 {
 			answerCount++
 		} else if state.justification != nil {

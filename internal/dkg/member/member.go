@@ -10,14 +10,12 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/fairshare"
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
-
-// peerMessageBudget is how many messages of one coordinator, or justifications for one replica, a session may cost.
-const peerMessageBudget = 16
 
 // Host is the operator that a Member runs on.
 type Host interface {
@@ -57,6 +55,7 @@ type Member struct {
 	sessions          *simplelru.LRU[protocol.SessionID, *session]
 	isExpiryScheduled bool
 	replayFilter      *replayFilter
+	meter             *fairshare.Meter
 	warningLimiter    *rate.Limiter
 	lateHeaders       lateHeaderQueue
 	// openRefusals lists the sessions whose refusal the member still repeats.
@@ -87,7 +86,8 @@ type session struct {
 	endorsed *protocol.Transcript
 	// acceptances is indexed like the replicas of the genesis, so that what one runner sends changes no acknowledgement
 	// for another.
-	acceptances [protocol.RefereeCount]*acceptance
+	acceptances  [protocol.RefereeCount]*acceptance
+	updateCounts [protocol.RefereeCount]int
 	// evidence holds what this member has found against each dealer. It is nil until there is any.
 	evidence      map[protocol.Index]*message.EvidenceSubmission
 	justification *protocol.Justification
@@ -106,7 +106,8 @@ func New(config Config) *Member {
 	// The quotas prevent evictions. NewLRU fails only for a size below 1.
 	sessions, _ := simplelru.NewLRU[protocol.SessionID, *session](protocol.RefereeCount*maxMemberSessions, nil)
 	return &Member{config: config, verifier: protocol.NewCredentialVerifier(config.Authority), sessions: sessions,
-		replayFilter: newReplayFilter(), openRefusals: make(map[protocol.SessionID]bool),
+		replayFilter: newReplayFilter(), meter: fairshare.NewMeter(suspectLimits),
+		openRefusals:   make(map[protocol.SessionID]bool),
 		warningLimiter: rate.NewLimiter(warningsPerSecond, warningBurst), lateHeaders: lateHeaderQueue{loop: config.Loop,
 			host: config.Host}}
 }
@@ -134,11 +135,7 @@ func (m *Member) HandleMessage(from signature.PublicKey, received message.Messag
 	case *message.SessionConfirmation:
 		m.handleSessionConfirmation(from, received)
 	case *message.DisputeUpdate:
-		replica := protocol.FindParty(m.config.Genesis.Referees, from)
-		if replica < 0 {
-			return
-		}
-		if s, err := m.openSession(received.Signed, &m.quotas[replica]); err == nil {
+		if s := m.openDisputedSession(from, received.Signed); s != nil {
 			m.handleDisputeUpdate(s, from, received)
 		}
 	case *message.LateHeaderSettled:
@@ -146,14 +143,6 @@ func (m *Member) HandleMessage(from signature.PublicKey, received message.Messag
 			m.lateHeaders.removeHeader(received.HeaderID)
 		}
 	}
-}
-
-func (m *Member) chargeBudget(s *session, peer signature.PublicKey) bool {
-	if s == nil {
-		return false
-	}
-	s.messageCounts[peer]++
-	return s.messageCounts[peer] <= peerMessageBudget
 }
 
 // prepareDealing creates the operator's dealing once, and reports whether it has one.

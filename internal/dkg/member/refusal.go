@@ -44,7 +44,7 @@ func (m *Member) scheduleRefusal(coordinator signature.PublicKey, refusal *messa
 // auditDealings reports the offenses in the dealings of a refused proposal. The session may have closed, and the
 // member may have restarted.
 func (m *Member) auditDealings(from signature.PublicKey, received *message.SignedDealings) {
-	if !m.replayFilter.chargeToken(from, m.config.Loop.Now()) {
+	if !m.chargePeer(from, descriptorCost) {
 		return
 	}
 	s := m.findSession(&received.Signed.Descriptor)

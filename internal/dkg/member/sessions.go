@@ -29,10 +29,11 @@ var (
 // openCoordinatedSession is openSession for a coordinator, which may forge or replay descriptors. It returns nil on a
 // refusal.
 func (m *Member) openCoordinatedSession(coordinator signature.PublicKey, signed *protocol.SignedDescriptor) *session {
-	now := m.config.Loop.Now()
-	if !m.replayFilter.hasTokens(coordinator, now) || !m.replayFilter.admitDescriptor(coordinator, &signed.Descriptor,
-		now) {
+	if !m.meter.HasCredit(coordinator, m.config.Loop.Now()) || m.replayFilter.isClosed(&signed.Descriptor) {
 		return nil
+	}
+	if m.replayFilter.mayBeReplayed(&signed.Descriptor) {
+		m.chargePeer(coordinator, descriptorCost)
 	}
 	// Replays must leave room for new sessions.
 	quota := m.getSignerQuota(signed)
@@ -42,7 +43,27 @@ func (m *Member) openCoordinatedSession(coordinator signature.PublicKey, signed 
 	}
 	s, err := m.openSession(signed, quota)
 	if errors.Is(err, errInvalidDescriptor) {
-		m.replayFilter.chargeToken(coordinator, now)
+		m.chargePeer(coordinator, descriptorCost)
+	}
+	return s
+}
+
+// openDisputedSession is openSession for a runner's update. It returns nil on a refusal.
+func (m *Member) openDisputedSession(runner signature.PublicKey, signed *protocol.SignedDescriptor) *session {
+	replica := protocol.FindParty(m.config.Genesis.Referees, runner)
+	if replica < 0 || !m.meter.HasCredit(runner, m.config.Loop.Now()) {
+		return nil
+	}
+	s, err := m.openSession(signed, &m.quotas[replica])
+	if errors.Is(err, errInvalidDescriptor) {
+		m.chargePeer(runner, descriptorCost)
+	}
+	if err != nil {
+		return nil
+	}
+	s.updateCounts[replica]++
+	if s.updateCounts[replica] > freeUpdateCount {
+		m.chargePeer(runner, updateCost)
 	}
 	return s
 }

@@ -20,6 +20,7 @@ const maxVerifiedSessionCount = 256
 type verifier struct {
 	*machine.Context
 	attempts *machine.AttemptClock
+	budget   *draftBudget
 	// sessions is indexed by the runner's index in the genesis, so that one runner cannot disturb another.
 	sessions [protocol.RefereeCount]*simplelru.LRU[attemptID, *verifiedSession]
 	// hasUnappliedDraft is set if a draft waits for the record that opens its session.
@@ -49,7 +50,7 @@ type verifiedSession struct {
 
 // StartVerifier starts the machine of every replica.
 func StartVerifier(c *machine.Context) {
-	v := &verifier{Context: c, attempts: machine.TrackAttempts(c)}
+	v := &verifier{Context: c, attempts: machine.TrackAttempts(c), budget: startDraftBudget(c)}
 	for index := range v.sessions {
 		// NewLRU fails only for a size below 1.
 		v.sessions[index], _ = simplelru.NewLRU[attemptID, *verifiedSession](maxVerifiedSessionCount, nil)
@@ -146,10 +147,12 @@ func (v *verifier) verifyDraft(s *verifiedSession) {
 		return
 	}
 	draft, response := s.draft, &message.KeyVerification{SessionID: s.SessionID, DraftDigest: s.draft.ComputeDigest()}
-	switch s.draft = nil; {
+	s.draft = nil
+	isAdmitted := v.budget.admitDraft(s)
+	switch {
 	case s.signed != nil && s.signed.DraftDigest == response.DraftDigest:
 		v.Send(s.runner, s.signed)
-	case !v.attempts.IsDue(s.Descriptor):
+	case !v.attempts.IsDue(s.Descriptor) || !isAdmitted:
 		v.Send(s.runner, response)
 	case draft.Dispute == nil:
 		s.isVerifying = true

@@ -1,0 +1,65 @@
+package dkg_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+)
+
+// Colluders accept each other, so they need no proof. One honest proof is slow.
+func TestFloodingDealersDoNotStartTheProofTimer(t *testing.T) {
+	t.Parallel()
+	cluster := protocoltest.NewCluster(31, 31, 21)
+	h, s := newHarness(t, cluster), cluster.NewSession(protocoltest.Curves[0])
+	flooders := protocol.NewIndexRange(10)
+	h.filter = func(e *envelope) {
+		rewriteAcknowledgements(s, e, flooders, func(protocol.Index) protocol.IndexSet { return flooders })
+		switch sent := e.Message.(type) {
+		case *message.Endorsement:
+			dropFrom(s, e, flooders)
+		case *message.JustificationSubmission:
+			if sent.Justification.Receipt.Dealer == 31 {
+				e.Delay = time.Second
+			}
+		}
+	}
+	h.requireKey(s, s.GetAllIndices())
+}
+
+// Every answer takes 40 ms, and the coordinator omits the dealing of member 9, which the runner must then request.
+func TestDealingThatTheRunnerRequestsIsNotLate(t *testing.T) {
+	cluster := protocoltest.NewCluster(10, 10, 7)
+	h, s := newHarness(t, cluster), cluster.NewSession(protocoltest.Curves[0])
+	h.filter = func(e *envelope) {
+		if isSentBy(s, e, s.GetAllIndices()) {
+			e.Delay = 40 * linkDelay
+		}
+		if protocol.ContainsParty(cluster.Genesis.Coordinators, e.To) {
+			dropFrom(s, e, 1<<8)
+		}
+		dropFrom(s, e, 1<<9)
+	}
+	h.requireKey(s, protocol.NewIndexRange(9))
+}
+
+func TestRetransmissionIntervalIsCapped(t *testing.T) {
+	cluster := protocoltest.NewCluster(7, 7, 5)
+	h, s := newHarness(t, cluster), cluster.NewSession(protocoltest.Curves[0])
+	h.undecidedVerdictCount = 1 << 30 // The unapplied verdict keeps the dispute open.
+	s.Dealings[0] = s.CorruptShares(1, 0b10, 1)
+	var lastTime time.Duration
+	h.filter = func(e *envelope) {
+		if _, isUpdate := e.Message.(*message.DisputeUpdate); isUpdate {
+			lastTime = h.loop.Now()
+		}
+		substituteDealings(s, e)
+		dropFrom(s, e, 0b1000000)
+	}
+	h.startSession(s)
+	if h.loop.Advance(70 * time.Second); h.loop.Now()-lastTime > 5*time.Second {
+		t.Fatalf("the last update was sent at %v, expected one in the 5 s before %v", lastTime, h.loop.Now())
+	}
+}
