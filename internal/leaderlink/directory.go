@@ -23,7 +23,8 @@ func (l *Link) handleAction(claim *message.CertifiedAction) {
 	if err != nil {
 		return
 	}
-	if _, isChoice := certified.GetBody().Action.(*record.ChooseBranch); isChoice && l.options.OnBranch != nil {
+	_, isChoice := certified.GetBody().Action.(*record.ChooseBranch)
+	if (isChoice || record.GetRecovery(certified.GetBody()) != nil) && l.options.OnBranch != nil {
 		l.options.OnBranch(certified)
 	}
 	moved, proposalTime := record.GetAddress(certified.GetBody().Action)

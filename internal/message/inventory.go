@@ -1,6 +1,8 @@
 package message
 
 import (
+	"math"
+
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
@@ -9,7 +11,12 @@ import (
 // MaxInventoryCount limits the entries of an Inventory. In a pool of 300 it covers 40 hours at 4,000 keys per hour.
 const MaxInventoryCount = 1 << 14
 
-// InventoryRequest asks an operator which of its shares stem from ledger index StartIndex or later.
+// ClosingGeneration is the generation of an InventoryEntry that reports the closing of the key's vault. Operators know
+// of closings from protocol version 4.
+const ClosingGeneration = math.MaxUint32
+
+// InventoryRequest asks an operator which of its shares stem from ledger index StartIndex or later, or are
+// known to be missing from the ledger.
 type InventoryRequest struct {
 	StartIndex uint64
 }

@@ -60,7 +60,7 @@ func (n *Node) storeForks() {
 // recordFork stops the operator. An abandoned branch stays certified, so after the first resolution that needs two
 // sources. Each branch of a new fork has two honest replicas.
 func (n *Node) recordFork(fork *validity.ForkError, source int) {
-	hasAbandonedBranch := n.forks.choiceExpiry > 0 || len(n.forks.proofs) > 0
+	hasAbandonedBranch := n.forks.choiceExpiry > 0 || len(n.forks.proofs) > 0 || n.retention.restartTerm > 0
 	if n.forks.sources.Add(protocol.Index(source + 1)); n.forks.isUnresolved ||
 		hasAbandonedBranch && n.forks.sources.Count() < 2 {
 		return
@@ -89,6 +89,10 @@ func (n *Node) resolveFork() {
 
 // followBranch resolves a fork in favor of the ledger that certifies choice. A choice resolves one fork only.
 func (n *Node) followBranch(choice *validity.Certified[*record.SignedAction]) {
+	if record.GetRecovery(choice.GetBody()) != nil {
+		n.followRecovery(choice)
+		return
+	}
 	expiry, isUnresolved := choice.GetBody().Expiry, n.forks.isUnresolved
 	// An operator that is behind may yet find the fork.
 	isBehind := !n.stream.isCaughtUp || n.shares.GetProgress().Cursor < choice.GetIndex()
@@ -100,8 +104,13 @@ func (n *Node) followBranch(choice *validity.Certified[*record.SignedAction]) {
 		return
 	}
 	n.logger.Warn("following the branch that the administrators chose", "ledger_index", choice.GetIndex())
+	n.switchBranch(choice.GetCheckpoint())
+}
+
+// switchBranch replays the ledger that extends checkpoint, whatever the operator has pinned before.
+func (n *Node) switchBranch(checkpoint *validity.CertifiedCheckpoint) {
 	n.ReplayOutcomes(true)
-	n.stream.pinned = choice.GetCheckpoint()
+	n.stream.pinned = checkpoint
 	n.stream.rewindStream(func(t *sharestore.Transaction) {
 		t.Progress.PinnedSize, t.Progress.PinnedRoot = n.stream.pinned.GetSize(), n.stream.pinned.GetSigned().Root
 	})

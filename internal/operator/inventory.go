@@ -87,23 +87,38 @@ func (i *inventory) handleOffsets(replica signature.PublicKey, response *message
 // sendEntries syncs first, so that every listed share survives a power loss.
 func (i *inventory) sendEntries() {
 	n, response := i.node, &message.Inventory{Request: i.request}
-	addEntry := func(entry *sharestore.Entry) error {
-		if entry.LedgerIndex >= response.Request.StartIndex || entry.LedgerIndex == 0 {
-			response.Entries = append(response.Entries, message.InventoryEntry{PublicKey: string(entry.PublicKey),
-				Generation: entry.Generation, LedgerIndex: entry.LedgerIndex})
-		}
+	startIndex := response.Request.StartIndex
+	if n.shares.IsReconciling() { // The lost shares are not unrecorded yet.
+		startIndex = min(startIndex, n.retention.restoredSize)
+	}
+	addEntry := func(entry message.InventoryEntry) error {
+		response.Entries = append(response.Entries, entry)
 		if len(response.Entries) == message.MaxInventoryCount {
 			return errInventoryFull
 		}
-		return n.ctx.Err()
+		return nil
+	}
+	addShares := func(startIndex uint64) func(*sharestore.Entry) error {
+		return func(entry *sharestore.Entry) error {
+			if entry.LedgerIndex < startIndex {
+				return n.ctx.Err()
+			}
+			return addEntry(message.InventoryEntry{PublicKey: string(entry.PublicKey), Generation: entry.Generation,
+				LedgerIndex: entry.LedgerIndex})
+		}
 	}
 	var err error
 	n.loop.Offload(func() {
-		if err = n.options.Database.Sync(); err == nil {
-			err = n.shares.ScanUnrecorded(nil, addEntry)
+		// A reconciliation moves entries to the unrecorded shares meanwhile, so those are read second.
+		err = n.options.Database.Sync()
+		if err == nil {
+			err = n.shares.ScanEntries(addShares(startIndex))
 		}
 		if err == nil {
-			err = n.shares.ScanEntries(addEntry)
+			err = n.shares.ScanUnrecorded(nil, addShares(0))
+		}
+		if err == nil {
+			err = n.retention.scanClosings(startIndex, addEntry)
 		}
 	}, func() {
 		i.isBusy = false

@@ -82,6 +82,7 @@ type Node struct {
 	erasure   erasureState
 	pending   pendingShares
 	inventory inventory
+	retention retention
 	forks     forkState
 	// statements is indexed by the replica that made them.
 	statements [protocol.RefereeCount][]pendingStatement
@@ -118,7 +119,7 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		ctx: ctx, otherLinks: make(map[signature.PublicKey]bool),
 	}
 	n.host.node, n.epochs.node, n.stream.node, n.outbox.node, n.syncer.node = n, n, n, n, n
-	n.inventory.node, n.pending = n, newPendingShares(n)
+	n.inventory.node, n.retention.node, n.pending = n, n, newPendingShares(n)
 	n.epochs.set = newEpochSet(options.Genesis.ClusterID, options.Keys, nil)
 	n.link = leaderlink.New(leaderlink.Options{
 		Loop: n.loop, Sender: options.Sender, Referees: options.Genesis.Referees, LatestVersion: options.MaxVersion,
@@ -137,7 +138,8 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		SigningKey: n.signingKey}); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(n.outbox.loadCulprits(), n.loadForks(), n.stream.loadCertification()); err != nil {
+	if err := errors.Join(n.outbox.loadCulprits(), n.loadForks(), n.retention.loadProgress(),
+		n.stream.loadCertification()); err != nil {
 		return nil, err
 	}
 	n.stream.rewindForRestoredEpochs()
@@ -171,6 +173,9 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 	case *message.DelayNotice:
 		n.handleDelayNotice(replica, received)
 		return
+	case *message.MissingKeyNotice:
+		n.exports.handleMissingKey(replica, received)
+		return
 	case *message.ExportResponse:
 		n.exports.handleResponse(replica, received)
 		return
@@ -185,6 +190,9 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 		return
 	case *message.InventoryRequest:
 		n.inventory.handleRequest(from, received)
+		return
+	case *message.RetentionNotice, *message.RetainedRecords, *message.RetainedRecordRequest:
+		n.retention.handleMessage(replica, from, received)
 		return
 	case *message.OffsetResponse:
 		n.inventory.handleOffsets(from, received)

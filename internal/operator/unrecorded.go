@@ -34,6 +34,7 @@ func (n *Node) acceptRestoredLedger() {
 	n.sweepTimer = nil
 	n.erasure = erasureState{}
 	n.outbox.resubmitSettled()
+	n.retention.rewindCopy()
 }
 
 // reviewUnrecorded asks the referee about each key with an unrecorded reshare. The ledger may hold an earlier

@@ -46,6 +46,7 @@ var replicaMachines = []func(*machine.Context){
 	verification.StartCollector,
 	verification.StartVerifier,
 	inventory.Start,
+	inventory.StartRetentionServer,
 	certification.StartActionRelay,
 	erasure.Start,
 	spending.StartEnrollmentMonitor,
@@ -90,7 +91,7 @@ func (n *Node) handleLeadershipChange(leadership replication.Leadership) {
 		n.options.OnLeadershipChange(leadership)
 	}
 	n.router.DeliverEvent(machine.LeadershipChanged{})
-	if n.process.IsLeader(n.config.ReplicaIndex) && !n.isStopped {
+	if n.process.IsLeader(n.config.ReplicaIndex) && !n.isStopped && !n.restoration.isPending {
 		n.term = n.router.StartMachines(n.config, host{n}, leaderMachines...)
 		n.router.DeliverEvent(machine.TermStarted{Term: leadership.Term})
 	}

@@ -74,6 +74,7 @@ type Node struct {
 	// addresses is the last value of Registry.Addresses that was published.
 	addresses      []record.SetAddress
 	verdictWaiters machine.WaiterList
+	restoration    restoration
 
 	connected          map[signature.PublicKey]bool
 	budgets            peerBudgets
@@ -159,6 +160,9 @@ func (n *Node) Start() error {
 	n.peerSizes = machine.TrackPeerSizes(n.process)
 	if observe := n.options.OnSessionClosed; observe != nil {
 		machine.HandleEvent(n.process, func(event machine.SessionFinished) { observe(event.State, event.Duration) })
+	}
+	if err := n.startRestoration(); err != nil {
+		return err
 	}
 	n.watchProblems()
 	return n.replica.Start()

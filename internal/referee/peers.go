@@ -19,6 +19,9 @@ func (n *Node) FindPeer(key signature.PublicKey) (peer machine.Peer, found bool)
 	if index := protocol.FindParty(n.config.Genesis.Coordinators, key); index >= 0 {
 		return machine.Peer{Key: key, Role: machine.RoleCoordinator, Index: index}, true
 	}
+	if _, isReturned := n.restoration.returnedOperators.Load(key); isReturned {
+		return machine.Peer{Key: key, Role: machine.RoleReturnedOperator}, true
+	}
 	return machine.Peer{Key: key}, false
 }
 
@@ -31,7 +34,7 @@ func (n *Node) HandleConnect(key signature.PublicKey) {
 	if peer.Role == machine.RoleReplica {
 		n.replica.HandleConnect(getReplicaID(peer.Index))
 	}
-	if peer.Role == machine.RoleOperator {
+	if peer.Role == machine.RoleOperator || peer.Role == machine.RoleReturnedOperator {
 		n.connectedOperators[key] = true
 		n.replica.SetOperatorCount(len(n.connectedOperators))
 	}

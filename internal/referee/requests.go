@@ -106,7 +106,7 @@ func (n *Node) checkAdminAction(body record.Body) error {
 // ListMissingKeys calls done once every connected operator has listed its shares beyond the local ledger, or after
 // timeout.
 func (n *Node) ListMissingKeys(timeout time.Duration, done func(*status.MissingKeys, error)) {
-	n.router.DeliverEvent(inventory.Request{Timeout: timeout, Done: done, IsQuorumRejoining: n.replica.IsQuorumRejoining})
+	n.router.DeliverEvent(inventory.Request{Timeout: timeout, Done: done})
 }
 
 // RequestReadBarrier calls done(nil) once the local ledger holds every record that was committed
@@ -114,6 +114,9 @@ func (n *Node) ListMissingKeys(timeout time.Duration, done func(*status.MissingK
 func (n *Node) RequestReadBarrier(done func(error)) {
 	requiredSize := n.peerSizes.GetRequiredSize()
 	n.replica.RequestReadBarrier(func(err error) {
+		if err == nil && n.restoration.isPending {
+			err = errRecoveryPending
+		}
 		// An honest leader's read index covers every entry that a peer has signed.
 		if size := n.GetView().Size; err == nil && size < requiredSize {
 			err = refusal.New(refusal.NoQuorum, "the leader withholds ledger entries: this replica has %d, and two peers "+

@@ -17,6 +17,9 @@ func (n *Node) CheckReadiness() error {
 	if waitingFor := n.replica.GetStatus().WaitingFor; waitingFor != "" {
 		return errors.New(waitingFor)
 	}
+	if n.restoration.isPending {
+		return errRecoveryPending
+	}
 	if cause := n.replica.GetHealth(getReplicaID(n.config.ReplicaIndex)).DescribeCause(); cause != "" {
 		return fmt.Errorf("the replica is impaired: %s", cause)
 	}

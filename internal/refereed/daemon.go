@@ -146,7 +146,7 @@ func authorizePeer(node *referee.Node, key signature.PublicKey) (transport.Role,
 		return transport.RoleReferee, nil
 	case machine.RoleCoordinator:
 		return transport.RoleCoordinator, nil
-	case machine.RoleOperator:
+	case machine.RoleOperator, machine.RoleReturnedOperator:
 		return transport.RoleOperator, nil
 	}
 	return 0, fmt.Errorf("identity key %s is not that of a referee, a coordinator or an admitted operator", key)

@@ -18,7 +18,8 @@ const actionRepeatInterval = 10 * time.Second
 
 type actionRelay struct {
 	*machine.Context
-	// indexBySubject locates the latest address of each node by its name, and the latest choice of a branch by "".
+	// indexBySubject locates the latest address of each node by its name, the latest choice of a branch by "",
+	// and the latest lossy recovery by "/".
 	indexBySubject map[string]uint64
 	// certified holds the messages for indexBySubject, once they are proved.
 	certified []*message.CertifiedAction
@@ -52,6 +53,8 @@ func addAction(indexBySubject map[string]uint64, signed *record.SignedAction, in
 		indexBySubject[address.Node] = index
 	} else if _, isChoice := signed.Action.(*record.ChooseBranch); isChoice {
 		indexBySubject[""] = index
+	} else if record.GetRecovery(signed) != nil {
+		indexBySubject["/"] = index
 	}
 }
 

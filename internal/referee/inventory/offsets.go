@@ -12,19 +12,19 @@ import (
 
 // proveOffsets recomputes the offsets of lost sessions. Unless the referee is stopped, it leaves out the ledger's own
 // sessions, because a member that learned the offset of an open one could bias the key.
-func (c *collector) proveOffsets(from machine.Peer, request *message.OffsetRequest) {
-	operator, proving := from.Operator.ID, c.proving
-	if !c.awaited[operator] || proving[operator] || request.Request != c.request {
+func (r *restorer) proveOffsets(from machine.Peer, request *message.OffsetRequest) {
+	l := r.listing
+	if l == nil || !l.awaited[from.Key] || l.proving[from.Key] || request.Request != l.request {
 		return
 	}
-	proving[operator] = true
-	response := &message.OffsetResponse{Request: c.request, Proofs: make([]signature.VRFProof, len(request.Inputs))}
+	l.proving[from.Key] = true
+	response := &message.OffsetResponse{Request: l.request, Proofs: make([]signature.VRFProof, len(request.Inputs))}
 	sendResponse := func() {
-		delete(proving, operator)
-		c.Send(from.Key, response)
+		delete(l.proving, from.Key)
+		r.Send(from.Key, response)
 	}
 	// The lost sessions are the latest ones, and the restored ledger may lack the change to their VRF key.
-	vrfKey := c.VRFKeys.FindKey(c.Authority.GetAuthority())
+	vrfKey := r.VRFKeys.FindKey(r.Authority.GetAuthority())
 	computeProofs := func(isRecorded map[protocol.Digest]bool) {
 		for index, input := range request.Inputs {
 			if vrfKey != nil && !isRecorded[input.Context] {
@@ -32,17 +32,17 @@ func (c *collector) proveOffsets(from machine.Peer, request *message.OffsetReque
 			}
 		}
 	}
-	if c.isQuorumRejoining() {
-		c.Offload(func() { computeProofs(nil) }, sendResponse)
+	if r.IsQuorumRejoining() {
+		r.Offload(func() { computeProofs(nil) }, sendResponse)
 		return
 	}
 	// Members deal after a session's opening has committed, so the barrier covers every session with real headers.
-	c.RequestReadBarrier(func(err error) {
+	r.RequestReadBarrier(func(err error) {
 		if err != nil {
 			sendResponse()
 			return
 		}
-		c.OffloadRead(func(view *ledger.View) error {
+		r.OffloadRead(func(view *ledger.View) error {
 			isRecorded, err := collectContexts(view, request.SessionIDs)
 			if err == nil {
 				computeProofs(isRecorded)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
-	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
@@ -90,18 +89,4 @@ type Request struct {
 	IsDisputed  bool
 	// AnsweredMembers and MissingMembers are empty unless a dispute is running.
 	AnsweredMembers, MissingMembers protocol.IndexSet
-}
-
-// MissingKey is a generation that operators hold and the ledger lacks.
-type MissingKey struct {
-	message.InventoryEntry
-	HolderCount uint32
-}
-
-// MissingKeys is the result of an inventory of the operators' shares.
-type MissingKeys struct {
-	// Keys is in ledger order.
-	Keys                                   []MissingKey
-	OperatorCount, RespondingOperatorCount uint32
-	IsTruncated                            bool
 }

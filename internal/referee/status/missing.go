@@ -1,0 +1,39 @@
+package status
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+)
+
+// MissingKey is a generation, or the closing of a vault, that operators hold and the ledger lacks.
+type MissingKey struct {
+	message.InventoryEntry
+	HolderCount uint32
+}
+
+// MissingRecord is a record that operators have retained and the ledger lacks.
+type MissingRecord struct {
+	// LedgerIndex is that of the lost ledger.
+	LedgerIndex uint64
+	Time        record.Timestamp
+	Description string
+}
+
+// MissingKeys is the result of an inventory of the operators.
+type MissingKeys struct {
+	// Keys, Closings and Records are in the order of the lost ledger.
+	Keys, Closings []MissingKey
+	Records        []MissingRecord
+	// OperatorCount counts the responding and the silent operators.
+	OperatorCount, RespondingOperatorCount uint32
+	// SilentOperators names those that did not respond and were not told to leave, including returned admissions.
+	SilentOperators []string
+	// UnconfirmedKeyCount counts the missing keys that too few operators report to rule out a lie.
+	UnconfirmedKeyCount uint32
+	IsTruncated         bool
+}
+
+// IsComplete reports whether nothing suggests that more is missing.
+func (m *MissingKeys) IsComplete() bool {
+	return len(m.SilentOperators) == 0 && m.UnconfirmedKeyCount == 0 && !m.IsTruncated
+}
