@@ -58,6 +58,13 @@ groups:
         annotations:
           summary: "Free disk space of the replica at {{ $labels.instance }} is below the watermark"
           runbook: docs/runbooks.md#keyforgedisklow
+      - alert: KeyforgeArchiveBehind
+        expr: min(keyforge_archive_lag_seconds) > 10
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "A disaster would lose at least {{ $value | humanizeDuration }} of records, which no archive holds"
+          runbook: docs/runbooks.md#keyforgearchivebehind
       - alert: KeyforgeNodeDown
         expr: up{job="keyforge"} == 0
         for: 2m

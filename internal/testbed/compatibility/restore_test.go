@@ -64,7 +64,7 @@ func (f *fixture) waitForRotation() {
 func (f *fixture) requireErasureAfterBackup() {
 	f.Helper()
 	f.waitForRotation()
-	f.requireOutput("referee", "backup")
+	f.requireOutput("referee", "backup", "--output", "archive")
 	f.waitForOperators("erases epoch 1", func(status control.Status) bool {
 		return slices.Equal(status.StoredEpochs, []uint32{2})
 	})

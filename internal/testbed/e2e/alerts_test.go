@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -37,6 +38,8 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 	operators := slices.DeleteFunc(c.ListNodes(cluster.RoleOperator), func(node *cluster.Node) bool {
 		return c.IsFixedCheater(node.Name)
 	})
+	archiveDirectory := filepath.Join(t.TempDir(), "archive")
+	killArchive := startFollowingArchive(ctx, t, archiveDirectory, c.GetProfilePath(), "--no-record")
 	p := startPrometheus(t, program, c.Nodes)
 
 	requestKeys := func() {
@@ -129,7 +132,9 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 	requireNoError(t, c.RestartNodes(operators[1:12]))
 	p.waitForQuery(`ALERTS{alertstate="firing", remedy=~".*referee backup.*"}`, nil)
 	p.waitUntilFiring(nil, "KeyforgeProblemPersists")
-	protocoltest.Require(runProgram(ctx, programs.Keyforge, "referee", "backup", "--profile", c.GetProfilePath()))
+	killArchive()
+	p.waitUntilFiring(requestKeys, "KeyforgeArchiveBehind")
+	startFollowingArchive(ctx, t, archiveDirectory, c.GetProfilePath())
 	p.waitUntilClear()
 
 	for _, name := range listAlertNames(t) {

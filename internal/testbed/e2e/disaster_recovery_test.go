@@ -145,7 +145,7 @@ func TestDisasterRecoveryUnderLoadLosesNoAcknowledgedKey(t *testing.T) {
 	waitForOutput(t, ctx, c, "1 verdicts", "status")
 	l.requireEjectedCheaters(1)
 	l.waitForBackupRequest()
-	l.runClient("referee", "backup")
+	l.runClient("referee", "backup", "--output", filepath.Join(t.TempDir(), "archive"))
 	for _, node := range l.operators {
 		l.waitForStatus(node, func(status *control.Status) bool { return slices.Equal(status.StoredEpochs, []uint32{2}) })
 	}

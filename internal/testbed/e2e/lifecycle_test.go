@@ -5,6 +5,7 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -119,7 +120,7 @@ func TestEpochRotationUnderLoadErasesOldSecrets(t *testing.T) {
 		}
 	}
 	l.waitForBackupRequest()
-	l.runClient("referee", "backup")
+	l.runClient("referee", "backup", "--output", filepath.Join(t.TempDir(), "archive"))
 	for _, node := range l.operators {
 		l.waitForStatus(node, func(status *control.Status) bool { return slices.Equal(status.StoredEpochs, []uint32{2}) })
 		if epochs := protocoltest.Require(identity.ReadKeyFile(node.KeyFile)).Epochs; len(epochs) != 1 ||
