@@ -48,7 +48,8 @@ Each file records one design decision: the problem, the options with their figur
 | [ledger-indices](ledger-indices.md) | Finding keys by operator | [sticky-committees](sticky-committees.md) |
 | [repair-policy](repair-policy.md) | When keys are reshared | [sticky-committees](sticky-committees.md) |
 | [authority-changes](authority-changes.md) | Replacing keys and administrators | |
-| [backup-restore](backup-restore.md) | Referee backups | [disaster-recovery](disaster-recovery.md) |
+| [archive](archive.md) | The continuous backup | |
+| [backup-restore](backup-restore.md) | Referee backups | [archive](archive.md), [disaster-recovery](disaster-recovery.md) |
 | [disaster-recovery](disaster-recovery.md) | Erasure and restores | |
 | [operator-shares](operator-shares.md) | Share storage | [disaster-recovery](disaster-recovery.md) |
 | [operator-epochs](operator-epochs.md) | Epoch secrets | [disaster-recovery](disaster-recovery.md) |

@@ -107,3 +107,14 @@ The product's timers are shorter, however, which follows from the single deadlin
 No test noticed that the second row let colluders exclude honest dealers: see [worst-delay.md](worst-delay.md). Three
 unchanged scenarios missed an ejection or exclusion limit on 8 to 14 contended cores, and later passed on 32 quiet
 ones. They were not repeated on few cores.
+
+## The archive
+
+Snapshots, their checker and the correction of their rows were [removed](archive.md), and their tests with them.
+
+| removed or changed | replacement |
+|---|---|
+| `TestPrivateRowCheckerRefusesForgedBackups`, `TestHonestBackupPassesBeforeAndAfterTheReleaseOfRecoveryData` | `TestForgedPagesAreRefused`, `TestOneLyingReplicaCannotChangeOrShortenTheArchive`, `TestReleasedRecoveryDataNeedsTwoReplicas` |
+| `TestRestoreRebuildsTablesThatContradictTheEntries` | `TestEarlierBackupRestoresWhateverDerivedRowsAndRaftTermItClaims`, which also forges the head, the summary and the term |
+| `TestStoreWithAnInvalidVersion3KeyIsRefused` | `TestArchiveWithAnInvalidVersion3KeyDoesNotRestore` |
+| Tests that allowed an erasure with `referee backup` | They pass `--output`. Another requires that standard output is not recorded |

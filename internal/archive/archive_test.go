@@ -140,6 +140,16 @@ func TestRestoreRefusesAStoredPageThatIsNotCertified(t *testing.T) {
 	}
 }
 
+func TestArchiveWithAnInvalidVersion3KeyDoesNotRestore(t *testing.T) {
+	f := newFixture()
+	foreignKey := f.OpenSession("other", group.Ed25519).IssueUnanimous()
+	f.CommitCommand(ledgertest.NewIssueCommand(f.OpenSession("vault", group.Ed25519), foreignKey, nil))
+	err := archivetest.RestoreFile(archivetest.EncodeLog(certifyLedger(f)), kvtest.NewMemory(), f.Genesis, nil)
+	if err == nil || !strings.Contains(err.Error(), "(public key ") {
+		t.Errorf("the error is %v, expected one that names the invalid key", err)
+	}
+}
+
 func FuzzRestoreFile(f *testing.F) {
 	fixture := ledgertest.NewFixture(ledgertest.NewCluster(4, 4, 3), kvtest.NewMemory())
 	f.Add(archivetest.EncodeLog(certifyLedger(fixture)))

@@ -174,6 +174,19 @@ func TestOneLyingReplicaCannotChangeOrShortenTheArchive(t *testing.T) {
 	}
 }
 
+func TestReleasedRecoveryDataNeedsTwoReplicas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplicas()
+		r.IssueKey("later", group.Ed25519) // The next generation releases the recovery data.
+		protocoltest.Require(0, r.newArchiver().CatchUp(t.Context()))
+		r.requireCurrentArchive(t)
+		page := protocoltest.Require(archivetest.NewMemory(r.Genesis).VerifyPage(r.memory.Pages[0]))
+		if len(page.Unproved) != 2 {
+			t.Errorf("indices %v are unproved, expected one owner and one recovery", page.Unproved)
+		}
+	})
+}
+
 func TestOneReplicaCannotConfirmItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, signer := newReplicas(), uint8(0)
