@@ -24,6 +24,17 @@ func (c *Client) GetReplicaStatus(ctx context.Context, endpointIndex int) (*keyf
 	return service.GetStatus(ctx, &keyforgev1.GetStatusRequest{Local: true})
 }
 
+// GetReplicaConsistencyProof returns the unverified proof that the ledger of the replica at an index in
+// Config.Endpoints extends its first prefixSize entries.
+func (c *Client) GetReplicaConsistencyProof(ctx context.Context, endpointIndex int, prefixSize uint64) ([]byte, error) {
+	service, err := c.getEndpointService(endpointIndex)
+	if err != nil {
+		return nil, err
+	}
+	status, err := service.GetStatus(ctx, &keyforgev1.GetStatusRequest{Local: true, PrefixSize: prefixSize})
+	return status.GetConsistencyProof(), err
+}
+
 // GetSession returns the progress or outcome of the session with a hex ID.
 func (c *Client) GetSession(ctx context.Context, sessionID string) (*keyforgev1.Session, error) {
 	if err := new(protocol.SessionID).UnmarshalText([]byte(sessionID)); err != nil {

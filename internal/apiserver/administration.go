@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
@@ -91,6 +92,13 @@ func (s *server) RecoverReplica(
 		return nil, refusal.New(refusal.PermissionDenied, "authorization: %v", err)
 	}
 	recovery := replication.Recovery{RestartTerm: request.GetRestartTerm()}
+	if recovery.RestartTerm != 0 {
+		var root protocol.Digest
+		if err := root.UnmarshalText([]byte(request.GetLedgerRoot())); err != nil {
+			return nil, refusal.New(refusal.InvalidArgument, "restart_term needs ledger_size and ledger_root: %v", err)
+		}
+		recovery.Checkpoint = replication.Checkpoint{Size: request.GetLedgerSize(), Root: root}
+	}
 	idByName := make(map[string]replication.ReplicaID)
 	for index, referee := range s.Genesis.Referees {
 		idByName[referee.Name] = replication.ReplicaID(index + 1)

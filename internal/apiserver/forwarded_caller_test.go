@@ -3,6 +3,7 @@ package apiserver
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -41,7 +42,8 @@ func TestReplicaCannotStartARecoveryAsTheOnlyAdministrator(t *testing.T) {
 	s := newIsolatedServer(protocoltest.NewCluster(4, 4, 3).Genesis)
 	for _, isForwarded := range []bool{false, true} {
 		ctx := context.WithValue(t.Context(), callerContextKey{}, caller{isAdministrator: true, isForwarded: isForwarded})
-		_, err := s.RecoverReplica(ctx, &keyforgev1.RecoverReplicaRequest{RestartTerm: 1})
+		_, err := s.RecoverReplica(ctx, &keyforgev1.RecoverReplicaRequest{RestartTerm: 1, LedgerSize: 1,
+			LedgerRoot: strings.Repeat("00", 32)})
 		refused, isRefused := errors.AsType[*refusal.Error](err)
 		if isRefused != isForwarded || isRefused && refused.Reason != refusal.PermissionDenied {
 			t.Errorf("isForwarded is %t, and the error is %v", isForwarded, err)

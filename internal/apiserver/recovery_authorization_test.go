@@ -6,6 +6,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
@@ -40,5 +41,21 @@ func TestRecoveryNeedsAQuorumForExactlyThatRequest(t *testing.T) {
 				t.Errorf("%s: a replay is accepted", name)
 			}
 		}
+	}
+}
+
+func TestLossyRecoveryNeedsTheSignedSizeAndRoot(t *testing.T) {
+	authority, guard := ledgertest.NewCluster(4, 4, 3).Genesis.GetAuthority(), new(recoveryGuard)
+	recovery := &record.RecoverReferee{RestartTerm: 1, Nonces: []uint64{guard.getNonce()}, Size: 7, Root: [32]byte{1}}
+	signed := ledgertest.SignCurrentAction(authority, recovery)
+	verify := func(size uint64, root protocol.Digest) error {
+		return guard.verifyRecovery(authority, &keyforgev1.RecoverReplicaRequest{RestartTerm: 1, LedgerSize: size,
+			LedgerRoot: root.String(), Authorization: wire.Encode(signed)}, signed.Expiry.ToTime())
+	}
+	if verify(8, recovery.Root) == nil || verify(7, protocol.Digest{2}) == nil {
+		t.Fatal("a request with another size or root is accepted")
+	}
+	if err := verify(7, recovery.Root); err != nil {
+		t.Fatal(err)
 	}
 }

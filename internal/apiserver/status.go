@@ -30,7 +30,8 @@ func (s *server) GetStatus(
 		QueuedRequestCount: uint32(replica.QueuedRequestCount),
 	}
 	if request.GetLocal() {
-		response.RecoveryNonce = s.recovery.getNonce()
+		response.RecoveryNonce, response.LedgerRoot = s.recovery.getNonce(), view.ComputeCheckpoint().Root.String()
+		response.ConsistencyProof, _ = view.ProveConsistency(request.GetPrefixSize()) // Empty for a size out of range.
 	}
 	for _, problem := range replica.Problems {
 		response.Problems = append(response.Problems, convertProblem(problem))

@@ -31,7 +31,7 @@ func newRefereeCommand() *cobra.Command {
 
 func newRecoverCommand() *cobra.Command {
 	var intact []string
-	var proposalPath string
+	var proposalPath, source string
 	var fromBackup, acceptLoss bool
 	cmd := &cobra.Command{Use: "recover (--intact NAME,NAME,NAME | --from-backup)",
 		Short: "Let waiting replicas start without their missing peers", Args: cobra.NoArgs,
@@ -46,6 +46,7 @@ It prints the keys that the operators hold and the backup lacks.`}
 	cmd.Flags().StringSliceVar(&intact, "intact", nil, "replicas whose disks have lost no write")
 	cmd.Flags().BoolVar(&fromBackup, "from-backup", false,
 		"continue from the longest ledger that any of the five replicas holds")
+	cmd.Flags().StringVar(&source, "source", "", "with --from-backup, continue from the ledger of the replica `NAME`")
 	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "confirm --from-backup, although later records may be lost")
 	cmd.Flags().StringVar(&proposalPath, "proposal", "",
 		"`FILE` that collects the signatures of a quorum, if the profile holds too few keys")
@@ -56,8 +57,7 @@ It prints the keys that the operators hold and the backup lacks.`}
 		request := &keyforgev1.RecoverReplicaRequest{Intact: intact}
 		var targets []int
 		var nonces []uint64
-		var ledgerSize uint64
-		var longestEndpoint int
+		statuses := make(map[int]*keyforgev1.GetStatusResponse)
 		var probeErrors []error
 		for endpoint := range call.client.GetEndpointCount() {
 			probe, cancel := context.WithTimeout(ctx, replicaProbeTimeout)
@@ -68,9 +68,7 @@ It prints the keys that the operators hold and the backup lacks.`}
 						err))
 			} else if fromBackup || slices.Contains(intact, status.GetReplica()) {
 				nonces = append(nonces, status.GetRecoveryNonce())
-				if targets = append(targets, endpoint); status.GetLedgerSize() > ledgerSize {
-					ledgerSize, longestEndpoint = status.GetLedgerSize(), endpoint
-				}
+				targets, statuses[endpoint] = append(targets, endpoint), status
 			}
 		}
 		if expected := cmp.Or(len(intact), protocol.RefereeCount); len(targets) != expected {
@@ -78,13 +76,18 @@ It prints the keys that the operators hold and the backup lacks.`}
 				cmp.Or(strings.Join(intact, ", "), "all"), expected), errors.Join(probeErrors...))
 		}
 		if fromBackup {
-			if err := printMissingKeys(ctx, call, longestEndpoint); err != nil {
+			chosen, err := chooseLedger(ctx, call, statuses, source)
+			if err != nil {
+				return err
+			}
+			if err := printMissingKeys(ctx, call, chosen.endpoint); err != nil {
 				return err
 			}
 			if !acceptLoss {
-				return describeLoss(ledgerSize, call.client.GetPinnedSize())
+				return describeLoss(chosen.Size, call.client.GetPinnedSize())
 			}
 			request.RestartTerm = uint64(time.Now().Unix())
+			request.LedgerSize, request.LedgerRoot = chosen.Size, chosen.Root.String()
 		}
 		if err := authorizeRecovery(call, request, nonces, proposalPath); err != nil {
 			return err

@@ -28,6 +28,12 @@ func authorizeRecovery(
 		return err
 	}
 	expected := &record.RecoverReferee{Intact: request.GetIntact(), RestartTerm: request.GetRestartTerm(), Nonces: nonces}
+	if expected.RestartTerm != 0 {
+		expected.Size = request.GetLedgerSize()
+		if err := expected.Root.UnmarshalText([]byte(request.GetLedgerRoot())); err != nil {
+			return err
+		}
+	}
 	proposal, err := call.readProposal(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		changes := []*administration.Change{newActionChange(expected, recoveryValidity)}

@@ -11,6 +11,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
+// MaxLedgerSize keeps sizes within the range in which tlog's arithmetic cannot overflow.
+const MaxLedgerSize = 1 << 56
+
 // Checkpoint commits to the first Size entries of the ledger.
 type Checkpoint struct {
 	Size uint64 `json:"size"`

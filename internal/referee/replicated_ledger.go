@@ -8,9 +8,11 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/kv"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/referee/pool"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/replication"
 )
 
 var errStateTransfer = error(refusal.New(refusal.NoQuorum, "the replica is copying its state from a peer"))
@@ -102,6 +104,21 @@ func (m *replicatedLedger) CheckSuccessor(state kv.Reader) error {
 		return fmt.Errorf("its ledger does not extend the %d entries of this replica: %w", own.Size, err)
 	}
 	return nil
+}
+
+// NewRebuild implements replication.StateMachine.
+func (m *replicatedLedger) NewRebuild(checkpoint replication.Checkpoint) (replication.Rebuild, error) {
+	return ledger.NewPeerRebuild(m.options.Storage.State, m.ledger.GetView(),
+		&record.Checkpoint{Size: checkpoint.Size, Root: checkpoint.Root})
+}
+
+// ServeRebuild implements replication.StateMachine.
+func (m *replicatedLedger) ServeRebuild(request []byte, maxBytes int) []byte {
+	response, err := ledger.ServePeerRebuild(m.options.Storage.State, request, maxBytes)
+	if err != nil {
+		m.config.Logger.Debug("cannot serve the rebuild of a peer", "error", err)
+	}
+	return response
 }
 
 // verifyInAdvance uses other cores while Raft replicates commands.

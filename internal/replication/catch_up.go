@@ -133,7 +133,7 @@ func (n *Node) isSourceUsable(c *catchUp) bool {
 	default:
 		// Each peer that has the snapshot answers each retransmission, for as long as it computes the summary.
 		defer clear(t.summaries)
-		return len(t.summaries) >= n.countRequiredSummaries() &&
+		return len(t.summaries) >= requiredSummaryCount &&
 			slices.Contains(slices.Collect(maps.Values(t.summaries)), stateSummary{})
 	}
 }

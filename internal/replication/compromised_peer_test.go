@@ -1,9 +1,9 @@
 package replication
 
 import (
-	"bytes"
 	"fmt"
 	"math"
+	"reflect"
 	"testing"
 	"time"
 
@@ -175,11 +175,11 @@ func TestStateThatLacksAppliedRecordIsNotInstalled(t *testing.T) {
 	if err := batch.Commit(kv.Sync); err != nil {
 		t.Fatal(err)
 	}
-	before := c.takeBackup(r.id)
+	before := c.readRows(r.id)
 	c.commitCommands(ids[0], 300)
 	c.removePartition()
 	c.clock.Advance(10 * time.Second)
-	if c.sentCounts[kindStateChunk] == 0 || r.failure != nil || !bytes.Equal(c.takeBackup(r.id), before) {
+	if c.sentCounts[kindStateChunk] == 0 || r.failure != nil || !reflect.DeepEqual(c.readRows(r.id), before) {
 		t.Fatalf("after %d chunks, the replica changed its state or stopped: %v", c.sentCounts[kindStateChunk], r.failure)
 	}
 }

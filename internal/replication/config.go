@@ -45,7 +45,7 @@ var (
 )
 
 // StateMachine is the replicated application. It keeps its state in Storage.State,
-// which it may read at any time between Load and Unload, and writes only in Apply.
+// which it may read at any time between Load and Unload, and writes only in Apply and in a Rebuild.
 type StateMachine interface {
 	// Load rebuilds in-memory state from the store. Start calls it unless the disk is
 	// empty, and it is called again after each state transfer.
@@ -54,6 +54,11 @@ type StateMachine interface {
 	Unload()
 	// CheckSuccessor returns an error unless state, a copy from a peer, holds every record of the loaded state.
 	CheckSuccessor(state kv.Reader) error
+	// NewRebuild prepares to extend the state to checkpoint. It fails if the state contradicts that.
+	NewRebuild(checkpoint Checkpoint) (Rebuild, error)
+	// ServeRebuild answers a peer's Rebuild with about maxBytes from the store, or returns nil. It runs outside the
+	// loop, loaded or not.
+	ServeRebuild(request []byte, maxBytes int) []byte
 	// Apply executes a committed command. It must be deterministic. Consecutive commands
 	// may share one batch. It may retain but not modify command. result goes to the
 	// callback of Propose; a refused command is a result, because an error stops the node.

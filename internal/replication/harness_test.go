@@ -46,6 +46,9 @@ func encodeListKey(index uint64) []byte { return encodeLogKey('l', index) }
 
 func (m *listMachine) Load() error {
 	encoded, err := m.state.Get(countKey)
+	if errors.Is(err, kv.ErrNotFound) { // A rebuild starts without rows.
+		encoded, err = make([]byte, 8), nil
+	}
 	if err != nil {
 		return err
 	}

@@ -32,6 +32,8 @@ const (
 	kindFenceReport
 	kindSummaryRequest
 	kindSummaryResponse
+	kindRebuildRequest
+	kindRebuildResponse
 )
 
 // body is the content of a message between replicas.
@@ -68,6 +70,10 @@ func newBody(kind messageKind) body {
 		return &summaryRequest{}
 	case kindSummaryResponse:
 		return &summaryResponse{}
+	case kindRebuildRequest:
+		return &rebuildRequest{}
+	case kindRebuildResponse:
+		return &rebuildResponse{}
 	default:
 		return nil
 	}

@@ -237,7 +237,7 @@ func (m *model) visitRejoinSteps(s *modelState, i int, visit modelVisitor) {
 		startCatchUp("starts a warm rejoin", r.grant, r.grant.getLastTerm())
 	}
 	missingCount := m.replicaCount - bits.OnesCount8(r.peers)
-	term, isAllowed := r.getTally().decideTerm(m.getQuorumSize(), 0)
+	term, isAllowed := r.getTally().decideTerm(m.getQuorumSize())
 	if (missingCount == 0 || missingCount == 1 && m.mutation == mutationColdSkipsOnePeer) &&
 		(isAllowed || m.mutation == mutationColdCountsEmptyDisks) {
 		target := r.target

@@ -55,9 +55,11 @@ type Node struct {
 	syncedIndex uint64
 
 	// peers holds the other four replicas.
-	peers   []*peer
-	rejoin  rejoinState
+	peers  []*peer
+	rejoin rejoinState
+	// In phaseCatchingUp, exactly one of catchUp and rebuild is set.
 	catchUp *catchUp
+	rebuild *rebuild
 	// sourceError is the reason why the last source of a catch-up was rejected, until the replica runs.
 	sourceError   error
 	transferCount int
@@ -209,6 +211,10 @@ func (n *Node) HandleMessage(from ReplicaID, message []byte) {
 		n.handleSummaryRequest(p, m)
 	case *summaryResponse:
 		n.handleSummaryResponse(p, m)
+	case *rebuildRequest:
+		n.handleRebuildRequest(p, m)
+	case *rebuildResponse:
+		n.handleRebuildResponse(p, m)
 	}
 }
 
@@ -229,7 +235,11 @@ func (n *Node) handleTick() {
 	}
 	switch n.phase {
 	case phaseCatchingUp:
-		n.tickCatchUp()
+		if n.rebuild != nil {
+			n.tickRebuild()
+		} else {
+			n.tickCatchUp()
+		}
 	case phaseRunning:
 		n.callRaft(n.tickElection)
 	case phaseStopped, phaseRejoining:

@@ -22,7 +22,7 @@ func (p *pair) Transcode(c *wire.Codec) {
 
 func (p *pair) getSize() uint64 { return uint64(len(p.key)+len(p.value)) + entryOverheadBytes }
 
-// pairList is the unit in which state transfers and backups copy the state.
+// pairList is the unit in which state transfers copy the state.
 type pairList []pair
 
 func (l *pairList) Transcode(c *wire.Codec) { wire.List(c, (*[]pair)(l), maxListLength) }

@@ -12,11 +12,11 @@ type Recovery struct {
 	// Intact lists at least QuorumSize replicas, including the local one, whose disks have
 	// lost no write. The cold rejoin then polls only these.
 	Intact []ReplicaID
-	// RestartTerm, if it is not zero, accepts the loss of committed commands: the cold rejoin
-	// polls all replicas, and adopts the best log however few disks are initialized. It must
-	// exceed every term that the cluster has used. Intact must be empty. The replica then also
-	// copies a state that only one peer holds.
+	// RestartTerm, if it is not zero, accepts the loss of committed commands: once all replicas
+	// are reachable, each rebuilds the state of Checkpoint, and starts a new log in that term.
+	// It must exceed every term that the cluster has used. Intact must be empty.
 	RestartTerm uint64
+	Checkpoint  Checkpoint
 }
 
 // rejoinState is the progress of phaseRejoining.
@@ -58,8 +58,8 @@ func (t *pollTally) addResponse(response *pollResponse) (isBest bool) {
 }
 
 // decideTerm returns the lowest term in which the replica may run, unless too few disks hold the history.
-func (t *pollTally) decideTerm(quorumSize int, restartTerm uint64) (term uint64, isAllowed bool) {
-	return max(t.term+1, restartTerm), t.last.Index > 0 && (t.initializedCount >= quorumSize || restartTerm != 0)
+func (t *pollTally) decideTerm(quorumSize int) (term uint64, isAllowed bool) {
+	return t.term + 1, t.last.Term > 0 && t.initializedCount >= quorumSize
 }
 
 // Recover applies an administrator's recovery. It has no effect on a replica that has rejoined.
@@ -69,6 +69,9 @@ func (n *Node) Recover(recovery Recovery) error {
 	case recovery.RestartTerm != 0:
 		if len(intact) > 0 {
 			return errors.New("a recovery either names intact disks or accepts loss, not both")
+		}
+		if _, err := n.newRebuild(recovery); err != nil {
+			return fmt.Errorf("%s: %w", n.getName(n.config.ID), err)
 		}
 	case len(intact) < QuorumSize || intact[0] < 1 || intact[len(intact)-1] > ReplicaCount ||
 		!slices.Contains(intact, n.config.ID):
@@ -157,6 +160,11 @@ func (n *Node) retryRejoin() {
 		n.rejoin.poll = nil
 		return
 	}
+	if n.rejoin.recovery.RestartTerm != 0 && absent == 0 {
+		n.rejoin.poll = nil
+		n.startRebuild()
+		return
+	}
 	if n.rejoin.poll == nil || n.rejoin.poll.absent != absent {
 		n.rejoin.poll = &poll{id: n.allocateRequestID(), absent: absent}
 	}
@@ -212,7 +220,7 @@ func (n *Node) handlePollResponse(from *peer, m *pollResponse) {
 			next.source = p
 		}
 	}
-	term, isAllowed := tally.decideTerm(QuorumSize, n.rejoin.recovery.RestartTerm)
+	term, isAllowed := tally.decideTerm(QuorumSize)
 	if current.absent != 0 {
 		isAllowed = n.checkFences(current, tally)
 	}

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"bytes"
 	"strings"
 	"testing"
 	"time"
@@ -155,74 +154,4 @@ func TestRecoverWithOneReplicaDeadForGood(t *testing.T) {
 		}
 	}
 	c.waitForConvergence(ids[1:]...)
-}
-
-func (c *testCluster) takeBackup(id ReplicaID) []byte {
-	c.t.Helper()
-	var backup bytes.Buffer
-	if err := WriteBackup(&backup, c.getReplica(id).disk.state, testGenesisDigest); err != nil {
-		c.t.Fatal(err)
-	}
-	return backup.Bytes()
-}
-
-func (c *testCluster) restoreBackup(id ReplicaID, backup []byte) {
-	c.t.Helper()
-	c.replaceDisk(id, newEmptyDisk())
-	if err := RestoreBackup(bytes.NewReader(backup), c.getReplica(id).disk.getStorage(), testGenesisDigest); err != nil {
-		c.t.Fatal(err)
-	}
-	c.startReplicas(id)
-}
-
-func (c *testCluster) acceptLoss() {
-	c.t.Helper()
-	for _, r := range c.replicas {
-		if err := r.node.Recover(Recovery{RestartTerm: 1000}); err != nil {
-			c.t.Fatal(err)
-		}
-	}
-}
-
-func TestStaleBackupsDoNotOutvoteSurvivingDisk(t *testing.T) {
-	c, ids := startCluster(t, 1, Limits{})
-	backup := c.takeBackup(ids[0])
-	c.commitCommands(ids[0], 5)
-	c.crashReplicas(ids...)
-	for _, id := range ids[1:] {
-		c.restoreBackup(id, backup)
-	}
-	c.startReplicas(ids[0])
-	c.requireWaiting(ids[1], "only 1 of 5")
-	c.acceptLoss()
-	c.waitForConvergence(ids...)
-}
-
-func TestDiskWithLostHistoryIsKept(t *testing.T) {
-	c, ids := startCluster(t, 1, Limits{})
-	backup, backupCount := c.takeBackup(ids[0]), c.getReplica(ids[0]).machine.count
-	c.commitCommands(ids[0], 5)
-	newerDisk := c.getReplica(ids[0]).disk.clone()
-	c.restoreBackup(ids[0], backup)
-	for _, id := range ids[1:] {
-		c.replaceDisk(id, newEmptyDisk())
-	}
-	c.startReplicas(ids[1:]...)
-	c.requireWaiting(ids[0], "only 0 of 5")
-	c.history, c.acknowledgedCount, c.lastCommit = c.history[:backupCount], backupCount, EntryID{}
-	for _, r := range c.replicas {
-		r.heldCommit = EntryID{}
-	}
-	c.acceptLoss()
-	c.waitForConvergence(ids...)
-	c.commitCommands(c.waitForLeader(ids...), 10)
-
-	c.replaceDisk(ids[0], newerDisk)
-	c.startReplicas(ids[0])
-	r := c.getReplica(ids[0])
-	before := c.takeBackup(r.id)
-	c.requireWaiting(r.id, "restored from an older backup")
-	if r.failure != nil || !bytes.Equal(c.takeBackup(r.id), before) {
-		t.Fatalf("the replica changed its state or stopped: %v", r.failure)
-	}
 }

@@ -13,6 +13,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
+// requiredSummaryCount peers include an honest one.
+const requiredSummaryCount = 2
+
 // stateSummary identifies the state at one entry. A replica copies a state only if two peers report its summary.
 type stateSummary struct {
 	applied   EntryID
@@ -66,15 +69,7 @@ func (n *Node) predictSnapshotIndex() uint64 {
 	}
 	slices.Sort(indices)
 	n.transferCount++
-	return indices[len(indices)-1-n.transferCount%n.countRequiredSummaries()]
-}
-
-// countRequiredSummaries returns 1 if an administrator has accepted the only remaining copy of the state.
-func (n *Node) countRequiredSummaries() int {
-	if n.rejoin.recovery.RestartTerm != 0 {
-		return 1
-	}
-	return 2
+	return indices[len(indices)-1-n.transferCount%requiredSummaryCount]
 }
 
 func (n *Node) handleSummaryRequest(from *peer, m *summaryRequest) {

@@ -43,6 +43,9 @@ func (n *Node) describeWait() string {
 		return n.describeRejoin()
 	case phaseCatchingUp:
 		switch c := n.catchUp; {
+		case n.rebuild != nil:
+			return fmt.Sprintf("rebuilding the state from %s: %d of %d records", n.getName(n.rebuild.source.id),
+				n.rebuild.size, n.rebuild.recovery.Checkpoint.Size)
 		case c.source == nil:
 			return "waiting for the disk to record the rejoin"
 		case c.transfer != nil && !c.transfer.isConfirmed():

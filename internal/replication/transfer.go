@@ -56,8 +56,8 @@ func (n *Node) handleSummaryResponse(from *peer, m *summaryResponse) {
 	t := c.transfer
 	t.summaries[from.id] = m.summary
 	sources := slices.DeleteFunc(n.listPeersFrom(c.source), func(p *peer) bool { return t.summaries[p.id] != m.summary })
-	if len(sources) < n.countRequiredSummaries() || m.summary.applied.Index <= n.applied.Index ||
-		n.log.containsEntryID(m.summary.applied) {
+	if len(sources) < requiredSummaryCount || m.summary.applied.Index <= n.applied.Index ||
+		m.summary.applied == detachedEntryID || n.log.containsEntryID(m.summary.applied) {
 		return
 	}
 	c.source, c.idleTicks = sources[0], 0

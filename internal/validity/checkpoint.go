@@ -10,15 +10,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-// maxLedgerSize keeps sizes within the range in which tlog's arithmetic cannot overflow.
-const maxLedgerSize = 1 << 56
-
 // Checkpoint is a checkpoint that a replica of the cluster has signed. The zero value is that of an empty ledger.
 type Checkpoint struct{ signed record.Checkpoint }
 
 // VerifyCheckpoint checks that at least one replica signed the checkpoint, and that no signature is invalid.
 func VerifyCheckpoint(source protocol.AuthoritySource, signed *record.Checkpoint) (*Checkpoint, error) {
-	if signed.Size == 0 || signed.Size > maxLedgerSize {
+	if signed.Size == 0 || signed.Size > record.MaxLedgerSize {
 		return nil, fmt.Errorf("checkpoint size is %d, expected 1 to 2^56", signed.Size)
 	}
 	authority := source.GetAuthority()

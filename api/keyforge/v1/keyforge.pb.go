@@ -2178,6 +2178,9 @@ type RecoverReplicaRequest struct {
 	RestartTerm uint64 `protobuf:"varint,2,opt,name=restart_term,json=restartTerm,proto3" json:"restart_term,omitempty"`
 	// The other fields as a signed action (docs/formats.md). Required if the administrator quorum exceeds 1.
 	Authorization []byte `protobuf:"bytes,3,opt,name=authorization,proto3" json:"authorization,omitempty"`
+	// Required with restart_term: the ledger from which every replica continues. The root is in hex.
+	LedgerSize    uint64 `protobuf:"varint,4,opt,name=ledger_size,json=ledgerSize,proto3" json:"ledger_size,omitempty"`
+	LedgerRoot    string `protobuf:"bytes,5,opt,name=ledger_root,json=ledgerRoot,proto3" json:"ledger_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2231,6 +2234,20 @@ func (x *RecoverReplicaRequest) GetAuthorization() []byte {
 		return x.Authorization
 	}
 	return nil
+}
+
+func (x *RecoverReplicaRequest) GetLedgerSize() uint64 {
+	if x != nil {
+		return x.LedgerSize
+	}
+	return 0
+}
+
+func (x *RecoverReplicaRequest) GetLedgerRoot() string {
+	if x != nil {
+		return x.LedgerRoot
+	}
+	return ""
 }
 
 type RecoverReplicaResponse struct {
@@ -2701,11 +2718,15 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\x120\n" +
 	"\x06ledger\x18\x02 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\x12\x1f\n" +
 	"\vvault_salts\x18\x03 \x01(\fR\n" +
-	"vaultSalts\"x\n" +
+	"vaultSalts\"\xba\x01\n" +
 	"\x15RecoverReplicaRequest\x12\x16\n" +
 	"\x06intact\x18\x01 \x03(\tR\x06intact\x12!\n" +
 	"\frestart_term\x18\x02 \x01(\x04R\vrestartTerm\x12$\n" +
-	"\rauthorization\x18\x03 \x01(\fR\rauthorization\"\x18\n" +
+	"\rauthorization\x18\x03 \x01(\fR\rauthorization\x12\x1f\n" +
+	"\vledger_size\x18\x04 \x01(\x04R\n" +
+	"ledgerSize\x12\x1f\n" +
+	"\vledger_root\x18\x05 \x01(\tR\n" +
+	"ledgerRoot\"\x18\n" +
 	"\x16RecoverReplicaResponse\"G\n" +
 	"\x15TransferLeaderRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x16\n" +

@@ -375,8 +375,10 @@ type GetStatusRequest struct {
 	Local bool `protobuf:"varint,1,opt,name=local,proto3" json:"local,omitempty"`
 	// Set failed_holders. Administrators and auditors only.
 	IncludeFailedHolders bool `protobuf:"varint,2,opt,name=include_failed_holders,json=includeFailedHolders,proto3" json:"include_failed_holders,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// With local, set consistency_proof for the replica's first prefix_size ledger entries.
+	PrefixSize    uint64 `protobuf:"varint,3,opt,name=prefix_size,json=prefixSize,proto3" json:"prefix_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusRequest) Reset() {
@@ -423,6 +425,13 @@ func (x *GetStatusRequest) GetIncludeFailedHolders() bool {
 	return false
 }
 
+func (x *GetStatusRequest) GetPrefixSize() uint64 {
+	if x != nil {
+		return x.PrefixSize
+	}
+	return 0
+}
+
 // GetStatusResponse comes from the leader or, if there is none, from the replica that was called.
 type GetStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -460,8 +469,12 @@ type GetStatusResponse struct {
 	RecordedBackupSize uint64 `protobuf:"varint,41,opt,name=recorded_backup_size,json=recordedBackupSize,proto3" json:"recorded_backup_size,omitempty"`
 	// Set for a local request. The authorization of this replica's next recovery must list it.
 	RecoveryNonce uint64 `protobuf:"varint,30,opt,name=recovery_nonce,json=recoveryNonce,proto3" json:"recovery_nonce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set for a local request: the Merkle root of the replica's ledger_size entries, in hex. It is not signed.
+	LedgerRoot string `protobuf:"bytes,31,opt,name=ledger_root,json=ledgerRoot,proto3" json:"ledger_root,omitempty"`
+	// Shows that ledger_root extends the first prefix_size entries, if the replica has that many.
+	ConsistencyProof []byte `protobuf:"bytes,32,opt,name=consistency_proof,json=consistencyProof,proto3" json:"consistency_proof,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -653,6 +666,20 @@ func (x *GetStatusResponse) GetRecoveryNonce() uint64 {
 		return x.RecoveryNonce
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetLedgerRoot() string {
+	if x != nil {
+		return x.LedgerRoot
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetConsistencyProof() []byte {
+	if x != nil {
+		return x.ConsistencyProof
+	}
+	return nil
 }
 
 // Problem is a condition and its remedy.
@@ -1229,10 +1256,12 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x18keyforge/v1/status.proto\x12\vkeyforge.v1\"`\n" +
 	"\vErrorDetail\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.keyforge.v1.ReasonR\x06reason\x12$\n" +
-	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"^\n" +
+	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"\x7f\n" +
 	"\x10GetStatusRequest\x12\x14\n" +
 	"\x05local\x18\x01 \x01(\bR\x05local\x124\n" +
-	"\x16include_failed_holders\x18\x02 \x01(\bR\x14includeFailedHolders\"\xa3\b\n" +
+	"\x16include_failed_holders\x18\x02 \x01(\bR\x14includeFailedHolders\x12\x1f\n" +
+	"\vprefix_size\x18\x03 \x01(\x04R\n" +
+	"prefixSize\"\xf1\b\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1259,7 +1288,10 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x0efailed_holders\x18\x19 \x03(\v21.keyforge.v1.GetStatusResponse.FailedHoldersEntryR\rfailedHolders\x12!\n" +
 	"\farchive_size\x18( \x01(\x04R\varchiveSize\x120\n" +
 	"\x14recorded_backup_size\x18) \x01(\x04R\x12recordedBackupSize\x12%\n" +
-	"\x0erecovery_nonce\x18\x1e \x01(\x04R\rrecoveryNonce\x1a@\n" +
+	"\x0erecovery_nonce\x18\x1e \x01(\x04R\rrecoveryNonce\x12\x1f\n" +
+	"\vledger_root\x18\x1f \x01(\tR\n" +
+	"ledgerRoot\x12+\n" +
+	"\x11consistency_proof\x18  \x01(\fR\x10consistencyProof\x1a@\n" +
 	"\x12FailedHoldersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"v\n" +

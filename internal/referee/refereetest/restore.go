@@ -2,6 +2,7 @@ package refereetest
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -9,14 +10,13 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/archive/archivetest"
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
-	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/operator"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/referee"
 	"github.com/fuller-keyforge/keyforge/internal/referee/status"
-	"github.com/fuller-keyforge/keyforge/internal/replication"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/vss"
 )
@@ -52,11 +52,9 @@ func (c *Cluster) RestoreBackup(backup []byte) (missing *status.MissingKeys) {
 	}
 	c.Loop.Advance(time.Minute)
 	for index := range c.Replicas {
-		c.storages[index] = replication.Storage{Log: kvtest.NewMemory(), State: kvtest.NewMemory()}
+		c.storages[index] = newEmptyStorage()
 	}
-	vaultHashKey := c.KeyFiles[c.Genesis.Referees[0].Name].DeriveVaultHashKey()
-	c.RequireSuccess(archivetest.RestoreFile(backup, c.storages[0].State, c.Genesis, &vaultHashKey))
-	c.RequireSuccess(replication.MarkRestored(c.storages[0], c.Genesis.ComputeDigest()))
+	c.storages[0] = c.newRestoredStorage(backup)
 	for index, party := range c.Genesis.Referees {
 		c.startReplica(index)
 		for id, admitted := range c.Genesis.Operators {
@@ -76,9 +74,9 @@ func (c *Cluster) RestoreBackup(backup []byte) (missing *status.MissingKeys) {
 // AcceptLoss completes RestoreBackup on the replicas and the operators.
 func (c *Cluster) AcceptLoss() {
 	c.Helper()
-	for _, n := range c.Replicas {
-		c.RequireSuccess(n.GetReplica().Recover(replication.Recovery{RestartTerm: uint64(c.ReadWallClock().Unix())}))
-	}
+	c.AuthorizeRecovery(slices.MaxFunc(c.Replicas, func(a, b *referee.Node) int {
+		return cmp.Compare(a.GetView().Size, b.GetView().Size)
+	}).GetView().ComputeCheckpoint())
 	c.WaitForLeader()
 	for _, n := range c.Operators {
 		n.ReplayOutcomes(true)

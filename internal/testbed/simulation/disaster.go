@@ -9,6 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
@@ -52,7 +53,7 @@ func (s *simulation) runDisaster() {
 	}
 	s.advanceBy(3 * time.Second)
 	s.waitUntil("the lost keys are listed", func() error { return s.checkLostKeys(restored, lost, source.size) })
-	s.acceptLoss()
+	s.acceptLoss(restored.process.referee.GetView().ComputeCheckpoint())
 	s.useRevokedCredentials()
 	s.waitUntil("a replica leads", s.checkLeader)
 	for _, n := range s.operators {
@@ -101,10 +102,11 @@ func (s *simulation) checkLostKeys(replica *node, lost *ledger.View, backupSize 
 	})
 }
 
-func (s *simulation) acceptLoss() {
+func (s *simulation) acceptLoss(checkpoint *record.Checkpoint) {
 	for _, n := range s.referees {
 		s.reportViolation(n.process.referee.GetReplica().Recover(replication.Recovery{
-			RestartTerm: uint64(s.coalition.GetTime().Unix())}))
+			RestartTerm: uint64(s.coalition.GetTime().Unix()),
+			Checkpoint:  replication.Checkpoint{Size: checkpoint.Size, Root: checkpoint.Root}}))
 	}
 }
 
