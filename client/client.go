@@ -43,6 +43,9 @@ type Config struct {
 	// CheckpointFile keeps the pinned checkpoint between runs. If empty, the pin lasts until Close.
 	// A second file, with the suffix .authority, keeps the signed replacements of keys.
 	CheckpointFile string
+	// IgnoreCheckpoint neither reads nor writes the checkpoint in CheckpointFile. Such a client can list the keys of a
+	// ledger that was restored from a backup, before another accepts that ledger with ResetCheckpoint.
+	IgnoreCheckpoint bool
 	// KeyCacheSize is the number of verified keys to remember. A cached key is still read from the
 	// referee every time, but its certificate is not transferred or verified again.
 	KeyCacheSize int
@@ -127,6 +130,9 @@ func New(settings Config) (*Client, error) {
 		return nil, fmt.Errorf("KeyCacheSize is %d: %w", settings.KeyCacheSize, err)
 	}
 	tenant := newTenantIdentity(client.authority, settings.Certificate)
+	if settings.IgnoreCheckpoint {
+		settings.CheckpointFile = ""
+	}
 	if client.pin, err = loadCheckpointPin(client.authority, tenant, settings.CheckpointFile); err != nil {
 		return nil, err
 	}

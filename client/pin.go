@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -158,14 +159,31 @@ func (p *checkpointPin) advanceCheckpoint(
 	return verified, nil
 }
 
+// ResetCheckpoint forgets the pinned checkpoint and deletes its file, so that the client accepts a ledger that was
+// restored from a backup. Call it while no request runs, once you know which of your keys that ledger lacks.
+func (c *Client) ResetCheckpoint() error {
+	p := c.pin
+	p.saveMutex.Lock()
+	defer p.saveMutex.Unlock()
+	p.latest.Store(new(record.Checkpoint))
+	c.keys.Purge() // The restored ledger repeats the ledger indices that identify cached keys.
+	if p.path == "" {
+		return nil
+	}
+	if err := os.Remove(p.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 // addResetAdvice appends the next step to an ErrLedgerDiverged.
 func (p *checkpointPin) addResetAdvice(err error) error {
 	reset := "open a new client"
 	if p.path != "" {
-		reset = "delete " + p.path
+		reset = "repeat that with --accept-loss, or delete " + p.path
 	}
-	return fmt.Errorf("%w; if the administrators confirm the restore, check which of your keys the ledger lacks, then %s",
-		err, reset)
+	return fmt.Errorf("%w; if the administrators confirm the restore, find the keys that the ledger lacks with "+
+		"`keyforge key reconcile`, then %s", err, reset)
 }
 
 type pinnedResponse interface {

@@ -21,7 +21,8 @@ import (
 func newKeyCommand() *cobra.Command {
 	return newCommandGroup("key", "Create, read, check, reshare and close vault keys",
 		newKeyCreateCommand(), newKeyGetCommand(), newKeyListCommand(), newKeyCheckCommand(), newKeyReshareCommand(),
-		newKeyExportCommand(), newKeyAddressCommand(), newKeyCloseCommand(), newKeyReopenCommand())
+		newKeyExportCommand(), newKeyAddressCommand(), newKeyCloseCommand(), newKeyReopenCommand(),
+		newKeyReconcileCommand())
 }
 
 func newKeyCreateCommand() *cobra.Command {
