@@ -56,7 +56,7 @@ func TestRotationAuditorAndRecoveryCommands(t *testing.T) {
 		keyforge status --json --profile auditor.toml | grep custody
 		expect_failure "belong to tenants" key create vault --profile auditor.toml
 
-		keyforge referee backup 2>&1 > /dev/null | grep "redirect it to a file"
+		keyforge referee backup 2>&1 > /dev/null | grep "is not recorded"
 		keyforge referee backup --no-record > /dev/null
 		keyforge referee backup > referee.backup
 		keyforge referee verify-backup referee.backup --genesis genesis.json 2> warnings

@@ -25,7 +25,8 @@ func (s *server) ReadArchivePage(
 	ctx context.Context, request *keyforgev1.ReadArchivePageRequest,
 ) (*keyforgev1.ReadArchivePageResponse, error) {
 	if origin := getCaller(ctx); origin.isForwarded || !origin.isArchivist && !origin.isAdministrator {
-		return nil, refusal.New(refusal.PermissionDenied, "this method needs an administrator's certificate, or an archivist's")
+		return nil, refusal.New(refusal.PermissionDenied,
+			"this method needs an administrator's certificate, or an archivist's")
 	}
 	view, _, err := s.readLedger(ctx, nil)
 	if err != nil {

@@ -16,7 +16,8 @@ import (
 func TestOnlyArchivistsAndAdministratorsReadPagesAndArchivistsDoNothingElse(t *testing.T) {
 	s, ctx := startVersion3Service(t), t.Context()
 	for _, action := range []record.Action{&record.SetProtocolVersion{Version: protocol.Version4},
-		&record.AddAuditor{Party: ledgertest.NewParty("auditor")}, &record.AddArchivist{Party: ledgertest.NewParty("archivist")},
+		&record.AddAuditor{Party: ledgertest.NewParty("auditor")},
+		&record.AddArchivist{Party: ledgertest.NewParty("archivist")},
 		&record.AddArchivist{Party: ledgertest.NewParty("revoked")}, &record.RevokeArchivist{Name: "revoked"}} {
 		s.fixture.CommitAction(action)
 	}

@@ -115,7 +115,8 @@ func TestArchiveIsNotConfusedWithAnotherLedgerOrDirectory(t *testing.T) {
 		t.Errorf("the check against another branch returned %v", err)
 	}
 	defer protocoltest.Require(archive.OpenDirectory(directory, f.Genesis)).Close()
-	for expected, path := range map[string]string{"another process": directory, "an empty directory": filepath.Dir(directory)} {
+	for expected, path := range map[string]string{"another process": directory,
+		"an empty directory": filepath.Dir(directory)} {
 		if _, err := archive.OpenDirectory(path, f.Genesis); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("the error is %v, expected one with %q", err, expected)
 		}

@@ -88,8 +88,8 @@ func (c *adminInvocation) extendArchive(ctx context.Context, options archiver.Op
 		return printJSONLine(c.stdout, map[string]any{"entry_count": view.Size, "key_count": view.Counters.Keys,
 			"recorded": recordedSize > 0})
 	case recordedSize > 0:
-		outcome = fmt.Sprintf("The ledger records a backup of %d entries. Operators now erase secrets that shorter ones need.",
-			recordedSize)
+		outcome = fmt.Sprintf("The ledger records a backup of %d entries, so operators erase secrets that "+
+			"only shorter ones need.", recordedSize)
 	case flags.skipRecord:
 		outcome = "It was not recorded, because of --no-record."
 	}

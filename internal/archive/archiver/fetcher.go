@@ -204,7 +204,8 @@ func (f *fetcher) callLink(ctx context.Context) (*servedPage, error) {
 		return nil, err
 	}
 	page, approval := new(archive.Page), protocol.Approval{}
-	if err := errors.Join(wire.Decode(response.GetPage(), page), wire.Decode(response.GetApproval(), &approval)); err != nil {
+	err = errors.Join(wire.Decode(response.GetPage(), page), wire.Decode(response.GetApproval(), &approval))
+	if err != nil {
 		return nil, err
 	}
 	verified, err := f.archive.VerifyPage(page)

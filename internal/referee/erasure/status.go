@@ -44,7 +44,8 @@ func (n *notifier) addProblems(report *status.Replica) {
 	addOperators(unrotated, "have not registered the epoch that the pool's rotation requires",
 		"each does so once it reaches three replicas; if that lasts, ask its owner to run `keyforge operator status`")
 	if outdatedShareCount > 0 {
-		report.AddProblem(status.Degraded, "wait for the reshares, and keep `keyforge referee backup --output DIRECTORY --follow` running",
+		report.AddProblem(status.Degraded,
+			"wait for the reshares, and keep `keyforge referee backup --output DIRECTORY --follow` running",
 			"the pool's rotation has moved %d of %d shares", shareCount-outdatedShareCount, shareCount)
 	}
 	addOperators(unconfirmed, "keep a retired epoch secret until the new members of its keys confirm their shares",

@@ -18,7 +18,9 @@ import (
 )
 
 // startFollowingArchive returns the function that kills the process with SIGKILL.
-func startFollowingArchive(ctx context.Context, t *testing.T, directory, profile string, flags ...string) (kill func()) {
+func startFollowingArchive(
+	ctx context.Context, t *testing.T, directory, profile string, flags ...string,
+) (kill func()) {
 	process := exec.CommandContext(ctx, programs.Keyforge,
 		append([]string{"referee", "backup", "--output", directory, "--follow", "--profile", profile}, flags...)...)
 	process.Stderr = t.Output()
