@@ -1,12 +1,11 @@
 package adversary
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
@@ -16,7 +15,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/referee"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
-	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 const (
@@ -29,7 +27,7 @@ const (
 )
 
 // Replica is the Interceptor of cheat.LyingReplica. It has its own key file and ledger, and no other secret.
-// It follows Raft, except that it starts elections, so its own ledger is correct.
+// Its own ledger is correct, because it changes only the Raft messages that it sends.
 type Replica struct {
 	cheater
 	node   *referee.Node
@@ -45,7 +43,16 @@ type Replica struct {
 	// nextElectionTime limits the attempts to change the role.
 	nextElectionTime time.Duration
 	// envelopes holds the version and boot nonces of each peer's last replication message.
-	envelopes map[signature.PublicKey][]byte
+	envelopes map[signature.PublicKey][envelopeSize]byte
+	raftAttacks
+	// observation is a follower's latest one, or nil.
+	observation *record.Observation
+	// keepsObservations withholds observations from the node, which would record them at once.
+	keepsObservations bool
+	// ignoredUntil holds the time until which the heartbeats of an observed operator do not reach the node.
+	ignoredUntil map[protocol.OperatorID]time.Duration
+	// staleBatch is the first batch of outcomes that the node has sent, or nil.
+	staleBatch *message.CertifiedOutcomeBatch
 
 	// victims are the operators that get forged outcomes. Each then ignores this replica for a minute.
 	victims []signature.PublicKey
@@ -80,13 +87,16 @@ var attacks = []attack{
 	{"impersonate-leader", (*Replica).impersonateLeader},
 	{attackSignature, (*Replica).requestOwnSignature},
 	{"repeat-signing-run", (*Replica).repeatSigningRun},
+	{"starve-followers", (*Replica).starveFollowers},
 }
 
 // NewReplica returns the interceptor of a referee replica.
 func NewReplica(options Options) *Replica {
 	return &Replica{cheater: newCheater(options), index: uint8(protocol.FindPartyByName(options.Genesis.Referees,
 		options.Name)),
-		envelopes: make(map[signature.PublicKey][]byte), withheldUntil: make(map[signature.PublicKey]time.Duration)}
+		envelopes:     make(map[signature.PublicKey][envelopeSize]byte),
+		withheldUntil: make(map[signature.PublicKey]time.Duration),
+		ignoredUntil:  make(map[protocol.OperatorID]time.Duration)}
 }
 
 // WrapHandler implements Interceptor. node is a *referee.Node.
@@ -99,7 +109,7 @@ func (r *Replica) WrapHandler(node message.Handler) message.Handler {
 	r.random = rand.New(rand.NewChaCha8(protocol.ComputeDigest("lying-replica",
 		fmt.Append(nil, r.Coalition.GetPlan().Seed, r.Coalition.GetTime().UnixNano()))))
 	r.tickCount, r.proposalCount = r.random.IntN(ticksPerAttack*len(attacks)), r.random.IntN(len(recordForgeries))
-	r.batchCount = r.random.IntN(2)
+	r.batchCount, r.keepsObservations = r.random.IntN(2), r.Coalition.GetPlan().Seed/4%2 == 0
 	r.Loop.Schedule(attackInterval, r.handleTick)
 	return r
 }
@@ -111,6 +121,12 @@ func (r *Replica) handleTick() {
 		return slices.Contains(g.Nodes, r.Name)
 	})]
 	r.isActive, r.probability = r.isGroupActive(plan, group) && r.node.GetReplica().GetStatus().Running, group.Probability
+	if group.ForkSeconds > 0 && r.Coalition.GetTime().Sub(plan.StartTime).Seconds() >= group.ForkSeconds &&
+		!plan.StartTime.IsZero() {
+		r.isActive = false
+		r.forkLedger()
+		return
+	}
 	if !r.isActive {
 		if len(r.victims) > 0 { // They would ignore this leader.
 			r.changeRole(false)
@@ -127,6 +143,7 @@ func (r *Replica) handleTick() {
 		r.reportAttack(next.name, cheat.StageInjected)
 	}
 	if r.node.IsLeading() {
+		r.collectObservations(view)
 		r.proposalCount++
 		r.proposeForgery(recordForgeries[r.proposalCount%len(recordForgeries)], t)
 	}
@@ -141,10 +158,10 @@ func (r *Replica) drawDigest() protocol.Digest {
 	return protocol.ComputeDigest("random", fmt.Append(nil, r.random.Uint64()))
 }
 
-// drawTarget returns nil if the ledger has no key.
+// drawTarget returns nil if the ledger has no key, or once the administrators have replaced the replica's key.
 func (r *Replica) drawTarget(view *ledger.View) *target {
 	vault, err := view.FindNextVault(r.drawDigest())
-	if r.logFailure(err) || vault == nil {
+	if r.logFailure(err) || vault == nil || r.getVRFKey(view) == nil {
 		return nil
 	}
 	return r.loadTarget(view, vault)
@@ -167,37 +184,6 @@ func (r *Replica) reportAttack(name string, stage cheat.Stage, victims ...string
 		Behavior: cheat.LyingReplica, Attack: name, Victims: victims})
 }
 
-// changeRole hands over leadership, or takes it by telling the node that the leader hands over.
-func (r *Replica) changeRole(shouldLead bool) {
-	leadership := r.node.GetLeadership()
-	if shouldLead == r.node.IsLeading() || leadership.Leader == 0 || r.Loop.Now() < r.nextElectionTime {
-		return
-	}
-	if r.nextElectionTime = r.Loop.Now() + time.Second; !shouldLead {
-		_, err := r.node.GetReplica().TransferLeadership(0)
-		r.logFailure(err)
-		return
-	}
-	leader := r.Genesis.Referees[leadership.Leader-1].Key
-	r.Handler.HandleMessage(leader, &message.Replication{Payload: wire.Append(r.envelopes[leader],
-		&timeoutNow{leadership.Term})})
-	r.reportAttack("take-leadership", cheat.StageInjected)
-}
-
-// envelopeSize is that of the version and the two boot nonces that start a replication message.
-const envelopeSize = 17
-
-// timeoutNow is the rest of a replication message that holds Raft's MsgTimeoutNow.
-type timeoutNow struct{ term uint64 }
-
-// Transcode implements wire.Value.
-func (m *timeoutNow) Transcode(c *wire.Codec) {
-	const raftKind, emptyFieldCount = 1, 7
-	c.Fixed([]byte{raftKind, byte(raftpb.MsgTimeoutNow)})
-	wire.Uint(c, &m.term)
-	c.Fixed(make([]byte, emptyFieldCount))
-}
-
 // forgeApprovals returns one of the imitations of count signatures of digest that one key can make.
 func (r *Replica) forgeApprovals(digest protocol.Digest, count int) []protocol.Approval {
 	approvals := slices.Repeat([]protocol.Approval{{Signer: r.index, Signature: r.keys.SigningKey.Sign(digest)}}, count)
@@ -216,7 +202,9 @@ func (r *Replica) forgeApprovals(digest protocol.Digest, count int) []protocol.A
 func (r *Replica) HandleMessage(from signature.PublicKey, received message.Message) {
 	switch m := received.(type) {
 	case *message.Replication:
-		r.envelopes[from] = slices.Clone(m.Payload[:min(envelopeSize, len(m.Payload))])
+		r.envelopes[from] = [envelopeSize]byte(m.Payload)
+	case *message.CheckpointSignature:
+		r.certifyOtherBranch(from, m)
 	case *message.PossessionProof:
 		if m.Nonce == oracleNonce && len(m.Proof) > 0 {
 			r.reportAttack(attackOracle, cheat.StageSucceeded)
@@ -249,10 +237,14 @@ func (r *Replica) interceptMessage(from signature.PublicKey, received message.Me
 		r.reportAttack("false-observation", cheat.StageInjected)
 	case *message.Heartbeat:
 		operator := r.node.GetView().Registry.FindOperatorByKey(from)
-		if r.node.IsLeading() && operator != nil && operator.Availability == record.AvailabilityOffline {
+		if r.node.IsLeading() && operator != nil &&
+			(operator.Availability == record.AvailabilityOffline || r.Loop.Now() < r.ignoredUntil[operator.ID]) {
 			r.reportAttack("omit-return", cheat.StageInjected)
 			return true
 		}
+	case *message.ObservationResponse:
+		r.keepObservation(m.Observation)
+		return r.keepsObservations
 	case *message.ReturnReport:
 		return true
 	}
@@ -263,6 +255,22 @@ func (r *Replica) interceptMessage(from signature.PublicKey, received message.Me
 func (r *Replica) Send(to signature.PublicKey, sent message.Message) {
 	if assignment, isAssignment := sent.(*message.SigningAssignment); isAssignment {
 		r.assignment = assignment
+	}
+	if slices.Contains(r.followers, to) {
+		sent = r.rewriteForFollower(to, sent)
+	}
+	switch sent.(type) {
+	case nil:
+		return
+	case *message.CertifiedOutcomeBatch:
+		if r.isStarving() { // The operator then turns to a follower, which may be a starved one.
+			return
+		}
+	case *message.AuthorityChanges:
+		if r.isActive {
+			r.reportAttack("withhold-authority-change", cheat.StageInjected)
+			return
+		}
 	}
 	if r.drawAttack(0.25) {
 		if name, forged := r.forgeMessage(sent); forged != nil {
@@ -297,6 +305,11 @@ func (r *Replica) forgeMessage(sent message.Message) (attackName string, forged 
 		return "false-checkpoint", &message.CheckpointSignature{Size: m.Size, Root: checkpoint.Root,
 			Signature: key.Sign(checkpoint.ComputeDigest(r.Genesis.ClusterID))}
 	case *message.CertifiedOutcomeBatch:
+		r.staleBatch = cmp.Or(r.staleBatch, m)
+		if r.staleBatch.Checkpoint.Size < m.Checkpoint.Size && r.random.IntN(4) == 0 {
+			return "stale-outcomes", &message.CertifiedOutcomeBatch{Request: m.Request, Through: m.Request.After,
+				CertifiedOutcomes: message.CertifiedOutcomes{Checkpoint: r.staleBatch.Checkpoint}}
+		}
 		return r.omitOutcomeData(*m)
 	}
 	return "", nil

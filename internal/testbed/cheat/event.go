@@ -28,8 +28,15 @@ const (
 	StageSucceeded Stage = "succeeded"
 )
 
-// DeleteEvidenceAttack is the Event.Attack of a lying replica that withholds the evidence against Event.Victims.
-const DeleteEvidenceAttack = "delete-evidence"
+// The values of Event.Attack that checks depend on.
+const (
+	// DeleteEvidenceAttack withholds the evidence against Event.Victims.
+	DeleteEvidenceAttack = "delete-evidence"
+	// StaleReadAttack gives the follower in Event.Victims an old read index.
+	StaleReadAttack = "stale-read-index"
+	// ForkAttack gives the two followers in Event.Victims another ledger.
+	ForkAttack = "fork"
+)
 
 // Event is one report of a cheating process.
 type Event struct {

@@ -22,6 +22,8 @@ type Group struct {
 	StartSeconds float64 `json:"start_s"`
 	// EndSeconds, if positive, is the time after Plan.StartTime from which the group is honest again.
 	EndSeconds float64 `json:"end_s,omitempty"`
+	// ForkSeconds, if positive, is the time after Plan.StartTime at which a lying replica forks the ledger.
+	ForkSeconds float64 `json:"fork_s,omitempty"`
 	// Probability is the fraction of sessions in which the group cheats.
 	Probability float64 `json:"probability"`
 	// VictimCount is the number of honest members that receive the invalid share or the conflicting

@@ -43,9 +43,11 @@ func (s *simulation) scheduleUpgrade() {
 			s.restartNode(n, s.drawDuration(300*time.Millisecond))
 		})
 	}
-	s.clock.Schedule(duration, func() {
-		s.commitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion}, func() { s.result.Upgrades++ })
-	})
+	s.clock.Schedule(duration, s.selectLatestVersion)
+}
+
+func (s *simulation) selectLatestVersion() {
+	s.commitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion}, func() { s.result.Upgrades++ })
 }
 
 // replaceOperators admits up to f+1 operators, and then retires as many honest ones. A restore loses a key that all of
@@ -60,7 +62,7 @@ func (s *simulation) replaceOperators() {
 	for _, n := range departing[:count] {
 		s.admitOperator(func() {
 			n.isRetiring = true
-			s.commitAction(&record.Retire{Operator: n.name}, nil)
+			s.commitAction(&record.Retire{Operator: n.name}, func() { s.delayStep(4*time.Second, s.takeBackup) })
 		})
 	}
 }
@@ -88,7 +90,10 @@ func (s *simulation) admitOperator(next func()) {
 // destroyKeyFiles removes each honest operator as soon as its status allows the destruction of its key file.
 func (s *simulation) destroyKeyFiles() {
 	for _, n := range s.operators {
-		if n.isRetiring && !n.isCheater && n.process != nil && n.process.operator.GetStatus().Membership == "retired" {
+		if !n.isRetiring || n.isCheater || n.process == nil {
+			continue
+		}
+		if status := n.process.operator.GetStatus(); status.Membership == "retired" && len(status.StoredEpochs) == 0 {
 			s.logger.Info("key file destroyed", "node", n.name)
 			s.crashNode(n)
 			s.discardAccusations(n, true)
@@ -116,7 +121,15 @@ func (s *simulation) retireCheater() {
 
 // rotatePool takes a backup afterwards, which allows the erasure of the retired epochs.
 func (s *simulation) rotatePool() {
-	s.commitAction(new(record.RotatePool), func() { s.delayStep(4*time.Second, s.takeBackup) })
+	operators := s.history.view.Registry.Operators
+	s.commitAction(new(record.RotatePool), func() {
+		for _, operator := range operators {
+			if operator.IsDrawable() {
+				s.rotatedEpochs[operator.SigningKey] = operator.GetCurrentEpoch().Keys.Epoch
+			}
+		}
+		s.delayStep(4*time.Second, s.takeBackup)
+	})
 }
 
 // exemptKey exempts a superseded generation, because the exemption of a current one abandons its key.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -19,13 +20,11 @@ import (
 // would change the trace digest of a repeated run.
 var sealedVRFKeys sync.Map
 
-// changeAuthority commits one change at a time, and resubmits the same signed change. The next can start after finish
-// has called its argument.
-func (s *simulation) changeAuthority(
-	create func(*protocol.Authority) *record.ChangeAuthority, finish func(done func()),
-) {
-	if s.isChangingAuthority {
-		return
+// changeAuthority commits the result of create, and reports true, unless another change is in progress. Every attempt
+// submits the same signed change.
+func (s *simulation) changeAuthority(create func(*protocol.Authority) *record.ChangeAuthority) bool {
+	if s.isChangingAuthority || s.isReplacingNodeKey {
+		return false
 	}
 	s.isChangingAuthority = true
 	previous := s.history.view.GetAuthority()
@@ -35,16 +34,15 @@ func (s *simulation) changeAuthority(
 			if !slices.Equal(previous.Administrators, s.history.view.GetAuthority().Administrators) {
 				s.revoked.quorums = append(s.revoked.quorums, previous)
 			}
-			finish(func() { s.isChangingAuthority = false })
+			s.isChangingAuthority = false
 		})
+	return true
 }
-
-func finishAtOnce(done func()) { done() }
 
 func (s *simulation) replaceAdministrator() {
 	s.changeAuthority(func(authority *protocol.Authority) *record.ChangeAuthority {
 		return ledgertest.NewAdministratorChange(authority, s.allocateName("administrator"))
-	}, finishAtOnce)
+	})
 }
 
 func (s *simulation) newVRFKeyChange(authority *protocol.Authority, nodes ...protocol.Party) *record.ChangeAuthority {
@@ -57,31 +55,43 @@ func (s *simulation) newVRFKeyChange(authority *protocol.Authority, nodes ...pro
 func (s *simulation) replaceVRFKey() {
 	s.changeAuthority(func(authority *protocol.Authority) *record.ChangeAuthority {
 		return s.newVRFKeyChange(authority)
-	}, finishAtOnce)
+	})
 }
 
 func (s *simulation) replaceNodeKey() {
 	s.replaceKeyOf(drawElement(s, slices.Concat(s.referees, s.coordinators)))
 }
 
-// replaceKeyOf restarts n with its new key once the change is committed, and waits until a replica has rejoined.
+// replaceKeyOf restarts n with its new key once a replica lists that, because the others may then refuse the old one.
 func (s *simulation) replaceKeyOf(n *node) {
 	key := protocoltest.NewKey(s.allocateName(n.name))
 	party := protocol.Party{Name: n.name, Key: key.GetPublicKey()}
-	s.changeAuthority(func(authority *protocol.Authority) *record.ChangeAuthority {
+	isStarted := s.changeAuthority(func(authority *protocol.Authority) *record.ChangeAuthority {
 		if n.role == roleReferee {
 			return s.newVRFKeyChange(authority, party)
 		}
 		change := record.NewChangeAuthority(authority)
 		change.Nodes = []protocol.Party{party}
 		return change
-	}, func(done func()) {
+	})
+	if !isStarted {
+		return
+	}
+	s.isReplacingNodeKey = true
+	s.waitForCondition("list the new key of "+n.name, func() error {
+		if !slices.ContainsFunc(s.referees, func(replica *node) bool {
+			return replica.authority.GetAuthority().HasListedNodeKey(party.Key)
+		}) {
+			return errors.New("no replica lists it")
+		}
+		return nil
+	}, func() {
 		s.delayStep(time.Second, func() {
 			keys := n.readKeyFile()
 			keys.SigningKey = key
 			n.keyFile = protocoltest.Require(keys.Encode())
 			s.restartNode(n, 0)
-			s.waitForCondition("restart "+n.name, n.checkRunning, done)
+			s.waitForCondition("restart "+n.name, n.checkRunning, func() { s.isReplacingNodeKey = false })
 		})
 	})
 }

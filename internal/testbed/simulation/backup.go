@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/archive"
@@ -10,17 +11,21 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
-	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-// backup holds the first size entries of the ledger.
+// maxPageSize gives a backup several pages.
+const maxPageSize = 16 << 10
+
+// backup is a prefix of the archive, with the first size entries of the ledger.
 type backup struct {
-	size    uint64
-	content []byte
+	size      uint64
+	pageCount int
 }
 
 type backups struct {
-	taken []*backup
+	// archive is nil until the first backup.
+	archive *archivetest.Memory
+	taken   []*backup
 	// latestRecorded is the longest backup that the ledger has recorded, or nil.
 	latestRecorded *backup
 	// areStopped prevents further backups.
@@ -29,24 +34,49 @@ type backups struct {
 
 func (s *simulation) takeBackup() { s.takeBackupBefore(nil) }
 
-// takeBackupBefore reads a backup from the leader, records it, and calls next.
+// takeBackupBefore copies the certified ledger of a random replica, records that, and calls next.
 func (s *simulation) takeBackupBefore(next func()) {
-	var recorded *record.Backup
-	isStopped := s.backups.areStopped
-	s.commitRecord("record a backup", (*referee.Node).SubmitAdminAction, func(view *ledger.View) record.Body {
-		if isStopped || recorded != nil && s.backups.latestRecorded != nil &&
-			s.backups.latestRecorded.size >= recorded.Size {
-			return nil
+	if s.backups.areStopped {
+		s.delayStep(0, next)
+		return
+	}
+	var view *ledger.View
+	s.repeatAttempt("take a backup", func(done func(error)) {
+		p := drawElement(s, s.referees).process
+		if p == nil {
+			done(errors.New("the replica is down"))
+			return
 		}
-		var keys []*signature.PrivateKey
-		for _, n := range s.referees {
-			keys = append(keys, n.readKeyFile().SigningKey)
-		}
-		content := archivetest.EncodeLog(archivetest.CertifyView(view, keys...))
-		s.backups.taken = append(s.backups.taken, &backup{view.Size, content})
-		recorded = archive.SignRecord(view, protocoltest.NewKey(view.GetAuthority().Administrators[0].Name))
-		return recorded
-	}, next)
+		p.Schedule(0, func() {
+			p.referee.RequestCertification(s.history.view.Size, record.CertificationQuorum,
+				func(log *ledger.CertifiedLog, err error) {
+					if err == nil {
+						view, err = s.copyLog(log)
+					}
+					done(err)
+				})
+		})
+	}, func() {
+		s.commitRecord("record a backup", (*referee.Node).SubmitAdminAction, func(current *ledger.View) record.Body {
+			if latest := s.backups.latestRecorded; latest != nil && latest.size >= view.Size {
+				return nil
+			}
+			return archive.SignRecord(view, protocoltest.NewKey(current.GetAuthority().Administrators[0].Name))
+		}, next)
+	})
+}
+
+// copyLog extends the archive, and returns its ledger.
+func (s *simulation) copyLog(log *ledger.CertifiedLog) (*ledger.View, error) {
+	b := &s.backups
+	if b.archive == nil {
+		b.archive = archivetest.NewMemory(s.genesis)
+	}
+	if err := b.archive.CopyLog(log, maxPageSize); err != nil {
+		return nil, err
+	}
+	b.taken = append(b.taken, &backup{b.archive.GetSize(), len(b.archive.Pages)})
+	return b.archive.GetView(), nil
 }
 
 // takeBackupBeforeChange sometimes takes the run's last backup before next, so that a restore undoes that change.
@@ -71,6 +101,7 @@ func (b *backups) markRecorded(size uint64) bool {
 // restoreBackup fills the empty disk of a stopped replica.
 func (s *simulation) restoreBackup(source *backup, n *node) {
 	storage, vaultHashKey := n.disk.getStorage(), n.readKeyFile().DeriveVaultHashKey()
-	s.reportViolation(archivetest.RestoreFile(source.content, storage.State, s.genesis, &vaultHashKey))
+	prefix := archivetest.Memory{Archive: s.backups.archive.Archive, Pages: s.backups.archive.Pages[:source.pageCount]}
+	s.reportViolation(archivetest.RestoreFile(prefix.EncodeFile(), storage.State, s.genesis, &vaultHashKey))
 	s.reportViolation(replication.MarkRestored(storage, s.genesis.ComputeDigest()))
 }

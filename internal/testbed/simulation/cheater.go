@@ -128,6 +128,7 @@ func (c *coalition) ReportEvent(event cheat.Event) {
 		c.simulation.recordAttack(event)
 		return
 	}
+	c.simulation.observeCheat(event)
 	isInvalidShare := slices.Contains([]cheat.Behavior{cheat.InvalidShare, cheat.CancelingShares, cheat.PoisonAbsent},
 		event.Behavior)
 	c.simulation.isNextDealingInvalid = isInvalidShare && event.Stage == cheat.StageInjected

@@ -3,6 +3,8 @@ package simulation
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
@@ -129,16 +131,24 @@ func (s *simulation) finishRequest(r request, p *process) {
 	s.clock.Schedule(s.drawDuration(time.Second), func() { s.attemptRequest(r) })
 }
 
-// readLedger checks that a linearizable read shows all that any client saw before the read started.
+// readLedger checks that a linearizable read shows all that any client saw before the read started. If a lying
+// leader has answered it, the read must show what two honest peers had signed.
 func (s *simulation) readLedger() {
 	p, expected := drawElement(s, s.referees).process, s.history.acknowledged
 	if p == nil {
 		return
 	}
 	p.Schedule(0, func() {
+		start, signedSizes := s.clock.Now(), slices.Sorted(maps.Values(p.signedSizes))
 		p.referee.RequestReadBarrier(func(err error) {
 			if err != nil {
 				return
+			}
+			if p.node.staleReadTime >= start {
+				expected = acknowledgedState{}
+				if len(signedSizes) >= 2 {
+					expected.ledgerSize = signedSizes[len(signedSizes)-2]
+				}
 			}
 			s.result.Reads++
 			s.monitorReferee(p.node)

@@ -34,7 +34,7 @@ func (s *simulation) checkConvergence() error {
 		return fmt.Errorf("%d requests are pending and %d sessions are open", s.pendingRequestCount,
 			view.Counters.OpenSessions)
 	}
-	if err := errors.Join(s.checkAuthorities(), s.checkDelaysEnded(), s.checkRetirementsEnded()); err != nil {
+	if err := errors.Join(s.checkAuthorities(), s.checkDelaysEnded()); err != nil {
 		return err
 	}
 	return errors.Join(s.checkAccusedAreEjected(), s.visitCurrentKeys(view, func(key *ledger.Key) error {
@@ -45,10 +45,17 @@ func (s *simulation) checkConvergence() error {
 	}))
 }
 
-func (s *simulation) checkRetirementsEnded() error {
+// checkKeysMoved requires that retirements have ended, and that no key has an epoch from before a rotation of the pool.
+func (s *simulation) checkKeysMoved() error {
 	for _, operator := range s.history.view.Registry.Operators {
 		if operator.Status == ledger.StatusRetiring {
 			return fmt.Errorf("%s is retiring, and holds %d keys", operator.Name, operator.CountKeys())
+		}
+		for _, epoch := range operator.Epochs {
+			if epoch.Keys.Epoch <= s.rotatedEpochs[operator.SigningKey] && epoch.IsReferenced() && !operator.IsRemoved() {
+				return fmt.Errorf("%d keys have epoch %d of %s after a rotation of the pool", epoch.GetKeyCount(),
+					epoch.Keys.Epoch, operator.Name)
+			}
 		}
 	}
 	return nil

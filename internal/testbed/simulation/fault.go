@@ -98,6 +98,7 @@ func (s *simulation) degradeNetwork(_ *node, duration time.Duration) {
 	s.network.conditions = conditions{lossRate: drawElement(s, rates), duplicationRate: drawElement(s, rates),
 		reorderRate: drawElement(s, rates),
 		maxJitter:   drawElement(s, []time.Duration{0, 20 * time.Millisecond, 300 * time.Millisecond})}
+	s.network.degradedUntil = max(s.network.degradedUntil, s.clock.Now()+duration+s.network.maxJitter)
 	s.clock.Schedule(duration, func() { s.network.conditions = conditions{} })
 }
 
@@ -183,7 +184,8 @@ func (s *simulation) replaceDisk(target *node, replacement disk, downtime time.D
 // delayOffloads models an overloaded processor.
 func (s *simulation) delayOffloads(target *node, duration time.Duration) {
 	target.maxOffloadDelay = s.drawDuration(time.Second)
-	s.clock.Schedule(duration, func() { target.maxOffloadDelay = defaultMaxOffloadDelay })
+	target.markImpaired(s.clock.Now() + duration + target.maxOffloadDelay)
+	s.clock.Schedule(duration, func() { target.maxOffloadDelay = s.maxOffloadDelay })
 }
 
 func (s *simulation) pauseProcess(target *node, duration time.Duration) {
@@ -200,6 +202,7 @@ func (s *simulation) shiftClocks(target *node, duration time.Duration) {
 	}
 	if p := target.process; p != nil {
 		p.origin -= duration
+		target.markImpaired(s.clock.Now())
 		p.runDueTimers()
 	}
 }

@@ -85,6 +85,9 @@ func (s *simulation) truncateHistory(size uint64) {
 	h.entries, h.view = h.entries[:size], newGenesisView(s.genesis)
 	s.signingHistory.scannedCount = int(size)
 	s.accountability = accountability{}
+	clear(s.sessions)
+	clear(s.rotatedEpochs)
+	clear(s.chosenSessions)
 }
 
 func newGenesisView(genesis *protocol.Genesis) *ledger.View {

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"slices"
+
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )
 
@@ -30,4 +32,9 @@ func (s *simulation) recordAttack(event cheat.Event) {
 	s.result.Attacks++
 	s.attackCounts[event.Attack]++
 	s.reportViolation(event.CheckFailure())
+	for _, n := range s.referees {
+		if event.Attack == cheat.StaleReadAttack && slices.Contains(event.Victims, n.name) {
+			n.staleReadTime = s.clock.Now()
+		}
+	}
 }

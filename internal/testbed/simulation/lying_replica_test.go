@@ -14,6 +14,7 @@ import (
 func newLyingSimulation(t *testing.T) *simulation {
 	t.Parallel()
 	s := newSimulation(0, Options{HasLyingReplica: true})
+	s.clock.Schedule(0, s.selectLatestVersion)
 	s.coalition = coalition{simulation: s, plan: cheat.Plan{StartTime: startTime}}
 	for _, n := range s.nodes {
 		n.isCheater = false
@@ -52,6 +53,17 @@ func TestLyingLeaderCannotSkipAReturnedOperator(t *testing.T) {
 	}
 }
 
+func TestLyingLeaderCannotSkipAnOperatorWithAnOldObservation(t *testing.T) {
+	s := newLyingSimulation(t)
+	s.scheduleCreate(3 * time.Second)
+	s.clock.Schedule(11*time.Second, func() { s.restartNode(s.operators[0], 300*time.Millisecond) })
+	for start := 16 * time.Second; start < 19*time.Second; start += 300 * time.Millisecond {
+		s.scheduleCreate(start)
+	}
+	s.requirePromises(t)
+	s.requireAttacks(t, "commit-old-observations")
+}
+
 func TestLyingLeaderCannotDeleteEvidence(t *testing.T) {
 	s := newLyingSimulation(t)
 	s.addCheaters(cheat.InvalidShare, 1, s.operators[0])
@@ -76,5 +88,5 @@ func TestLyingReplicaTriesEachKindOfAttack(t *testing.T) {
 		"unauthorized-signature",
 		"false-verification", "false-checkpoint", "commit-own-key", "commit-chosen-seed",
 		"commit-foreign-vault", "commit-absences",
-		"commit-redraw", "commit-verdict")
+		"commit-redraw", "commit-verdict", "starve-followers", cheat.StaleReadAttack, "stale-outcomes")
 }

@@ -28,7 +28,9 @@ type conditions struct {
 
 type network struct {
 	conditions
-	links []*link
+	// degradedUntil is the time by which the messages that conditions have delayed in order have arrived.
+	degradedUntil time.Duration
+	links         []*link
 }
 
 // link joins two nodes. Its arrays are indexed by the sending end.
@@ -45,6 +47,7 @@ type link struct {
 type connection struct {
 	processes   [2]*process
 	lastArrival [2]time.Duration
+	startTime   time.Duration
 }
 
 func (l *link) findEnd(n *node) int {
@@ -97,7 +100,8 @@ func performHandshake(processes [2]*process) bool {
 // isRevoked reports whether an end has learned that the key of the other is replaced or removed.
 func (c *connection) isRevoked() bool {
 	server, dialer := c.processes[0], c.processes[1]
-	return !dialer.isAuthorized(server) || (server.referee == nil || dialer.operator == nil) && !server.isAuthorized(dialer)
+	return !dialer.isAuthorized(server) ||
+		(server.referee == nil || dialer.operator == nil) && !server.isAuthorized(dialer)
 }
 
 // updateLinks closes broken connections and redials, each after a random delay.
@@ -114,7 +118,7 @@ func (s *simulation) updateLinks() {
 			}
 		case processes[0] != nil && processes[1] != nil && !isBlocked && s.drawBool(0.7):
 			if performHandshake(processes) {
-				l.connection = &connection{processes: processes}
+				l.connection = &connection{processes: processes, startTime: now}
 				l.notifyEnds(message.Handler.HandleConnect)
 			}
 		}
@@ -130,7 +134,10 @@ func (l *link) closeConnection() {
 
 func (l *link) notifyEnds(notify func(message.Handler, signature.PublicKey)) {
 	for end, p := range l.connection.processes {
-		p.Schedule(0, func() { notify(p.handler, l.ends[1-end].key) })
+		p.Schedule(0, func() {
+			delete(p.signedSizes, l.ends[1-end])
+			notify(p.handler, l.ends[1-end].key)
+		})
 	}
 }
 

@@ -22,7 +22,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/testbed/adversary"
 )
 
-const defaultMaxOffloadDelay = 2 * time.Millisecond
+// offloadDelays holds the bounds on the usual delay of offloaded work, from idle machines to busy ones.
+var offloadDelays = []time.Duration{2 * time.Millisecond, 2 * time.Millisecond, 10 * time.Millisecond,
+	40 * time.Millisecond}
 
 type role int
 
@@ -78,7 +80,10 @@ type node struct {
 	maxOffloadDelay time.Duration
 	// syncDelay is added to each offloaded disk write until slowDiskUntil.
 	syncDelay, slowDiskUntil time.Duration
-	// returnTime is the last time at which a replica could not hear this operator, or did not show it offline.
+	// impairedUntil is the end of the latest fault that slowed the node, and staleReadTime the time of the latest old
+	// read index that a lying leader has sent it.
+	impairedUntil, staleReadTime time.Duration
+	// returnTime is the last time at which a draw could skip this operator.
 	returnTime time.Duration
 }
 
@@ -102,6 +107,7 @@ func (s *simulation) createNodes() {
 	if s.drawBool(0.125) { // Larger committees allow collusion, but are slower to simulate.
 		faultLimit = 2
 	}
+	s.maxOffloadDelay = drawElement(s, offloadDelays)
 	committeeSize := 3*faultLimit + 1
 	s.genesis = protocoltest.NewCluster(committeeSize+2, committeeSize, committeeSize-faultLimit).Genesis
 	s.genesis.ProtocolVersion = drawElement(s, []protocol.Version{protocol.Version3, protocol.LatestVersion})
@@ -157,7 +163,7 @@ func (n *node) checkRunning() error {
 func (s *simulation) addNode(name string, role role, storeCount int, refereeSecret *identity.Secret) *node {
 	keys := identity.KeyFile{SigningKey: protocoltest.NewKey(name), RefereeSecret: refereeSecret}
 	n := &node{name: name, role: role, key: keys.SigningKey.GetPublicKey(), keyFile: protocoltest.Require(keys.Encode()),
-		disk: newEmptyDisk(storeCount), links: make(map[signature.PublicKey]*link), maxOffloadDelay: defaultMaxOffloadDelay,
+		disk: newEmptyDisk(storeCount), links: make(map[signature.PublicKey]*link), maxOffloadDelay: s.maxOffloadDelay,
 		authority: protocol.NewAuthorityTracker(s.genesis), maxVersion: protocol.LatestVersion}
 	s.createLinks(n)
 	s.nodes = append(s.nodes, n)
@@ -169,7 +175,8 @@ func (s *simulation) startNode(n *node) {
 	if n.process != nil || n.isDestroyed {
 		return
 	}
-	p := &process{simulation: s, node: n, origin: s.clock.Now(), signingKey: n.readKeyFile().SigningKey.GetPublicKey()}
+	p := &process{simulation: s, node: n, origin: s.clock.Now(), signingKey: n.readKeyFile().SigningKey.GetPublicKey(),
+		signedSizes: make(map[*node]uint64)}
 	n.process = p
 	logger := s.logger.With("node", n.name)
 	logger.Info("start")

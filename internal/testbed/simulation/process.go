@@ -31,6 +31,8 @@ type process struct {
 	pausedUntil time.Duration
 	// checkedSize is the number of ledger entries that were compared with the history.
 	checkedSize uint64
+	// signedSizes holds the longest ledger whose signature each honest peer has sent a replica on its current link.
+	signedSizes map[*node]uint64
 	// offloadCount is the number of unfinished Offload calls.
 	offloadCount int
 }
@@ -69,6 +71,9 @@ func (p *process) Send(to signature.PublicKey, m message.Message) {
 	if response, isPartial := m.(*message.PartialResponse); isPartial && !p.node.isCheater && p.isRunning() {
 		s.reportViolation(s.checkPartial(p.node, response))
 	}
+	if response, isObservation := m.(*message.ObservationResponse); isObservation && !p.node.isCheater && p.isRunning() {
+		s.reportViolation(s.checkObservation(p.node, &response.Observation))
+	}
 	// A mutated Raft message could fork the log, and a replica's other mutations could prevent convergence.
 	_, isReplication := m.(*message.Replication)
 	mayMutate := p.node.role != roleReferee || !isReplication && s.clock.Now() < faultDuration
@@ -82,9 +87,18 @@ func (p *process) Send(to signature.PublicKey, m message.Message) {
 
 // receiveMessage drops the messages of a replaced key, as the daemon does until the link has closed.
 func (p *process) receiveMessage(from *process, m message.Message) {
-	if from.operator != nil || p.isAuthorized(from) {
-		p.handler.HandleMessage(from.node.key, m)
+	if from.operator == nil && !p.isAuthorized(from) {
+		return
 	}
+	switch m := m.(type) {
+	case *message.EvidenceSubmission:
+		p.simulation.observeComplaint(from.node, p, m)
+	case *message.CheckpointSignature:
+		if from.referee != nil && !from.node.isCheater {
+			p.signedSizes[from.node] = max(p.signedSizes[from.node], m.Size)
+		}
+	}
+	p.handler.HandleMessage(from.node.key, m)
 }
 
 func (p *process) handleLeadership(replication.Leadership) {
@@ -102,6 +116,7 @@ func (p *process) runDueTimers() {
 
 func (p *process) pauseFor(duration time.Duration) {
 	p.pausedUntil = max(p.pausedUntil, p.simulation.clock.Now()+duration)
+	p.node.markImpaired(p.pausedUntil)
 	p.simulation.clock.Schedule(duration, p.runDueTimers)
 }
 

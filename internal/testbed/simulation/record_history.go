@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -26,7 +27,10 @@ type recordHistory struct {
 	// replicaCrashTimes holds each honest replica's latest crash, in which it forgets the omitted returns.
 	replicaCrashTimes [protocol.RefereeCount]time.Duration
 	retiredEpochs     map[operatorEpoch]bool
-	vaultHashKey      protocol.Secret
+	// rotatedEpochs holds each operator's current epoch at the latest rotation of the pool.
+	rotatedEpochs map[signature.PublicKey]uint32
+	sessions      map[string]*sessionHistory
+	vaultHashKey  protocol.Secret
 }
 
 type operatorEpoch struct {
@@ -37,23 +41,39 @@ type operatorEpoch struct {
 func newRecordHistory(vaultHashKey protocol.Secret) recordHistory {
 	return recordHistory{redrawRequests: make(map[protocol.Digest]bool), redrawnKeys: make(map[string]bool),
 		chosenSessions: make(map[protocol.SessionID]time.Duration), retiredEpochs: make(map[operatorEpoch]bool),
-		vaultHashKey: vaultHashKey}
+		rotatedEpochs: make(map[signature.PublicKey]uint32),
+		sessions:      make(map[string]*sessionHistory), vaultHashKey: vaultHashKey}
 }
 
-// monitorReturns updates each operator's returnTime.
+// monitorReturns updates each operator's returnTime. Before protocol version 4, and for a cheater, the delay starts
+// only once every replica shows the operator offline.
 func (s *simulation) monitorReturns() {
 	now := s.clock.Now()
 	for _, n := range s.operators {
-		if s.network.conditions != (conditions{}) || slices.ContainsFunc(s.referees, func(replica *node) bool {
-			l, p := n.links[replica.key], replica.process
-			return l.connection == nil || l.connection.processes != [2]*process{p, n.process} ||
-				now <= max(l.blockedUntil[0], l.blockedUntil[1], p.pausedUntil, n.process.pausedUntil) ||
-				p.referee.GetLeadership().Leader == 0 ||
-				!isShownOffline(p.getView(), n)
-		}) {
+		isAnswering := !n.isCheater && s.history.view.HasVersion4Rules()
+		if s.isRecovering || !s.areLinksHealthy(n, s.referees, now-monitorInterval) ||
+			slices.ContainsFunc(s.referees, func(replica *node) bool {
+				p := replica.process
+				return p.referee.GetLeadership().Leader == 0 || !isAnswering && !isShownOffline(p.getView(), n)
+			}) {
 			n.returnTime = now
 		}
 	}
+}
+
+// checkObservation requires that an honest replica calls no honest operator absent that it could reach.
+func (s *simulation) checkObservation(replica *node, observation *record.Observation) error {
+	view := replica.process.getView()
+	for _, absence := range observation.Absences {
+		operator := view.Registry.Operators[absence.Operator]
+		n := s.findOperator(operator.SigningKey)
+		if view.HasVersion4Rules() && !n.isCheater && !operator.IsRemoved() && !s.isRecovering &&
+			s.areLinksHealthy(n, []*node{replica}, s.clock.Now()-maxReturnDelay) {
+			return fmt.Errorf("%s observed %s as %v, which it has reached for over %v", replica.name, n.name,
+				absence.Availability, maxReturnDelay)
+		}
+	}
+	return nil
 }
 
 func isShownOffline(view *ledger.View, n *node) bool {
@@ -63,7 +83,8 @@ func isShownOffline(view *ledger.View, n *node) bool {
 
 // checkRecord checks a new ledger entry against what the run has really done, without the ledger's own rules.
 func (s *simulation) checkRecord(view *ledger.View, index uint64) error {
-	switch body := protocoltest.Require(view.GetRecord(index)).Body.(type) {
+	entry := protocoltest.Require(view.GetRecord(index))
+	switch body := entry.Body.(type) {
 	case *record.Open:
 		return s.checkOpen(view, index, body)
 	case *record.Issue:
@@ -76,8 +97,9 @@ func (s *simulation) checkRecord(view *ledger.View, index uint64) error {
 				maxReturnDelay)
 		}
 		descriptor := protocoltest.Require(view.GetDescriptor(session))
-		return protocoltest.Require(protocol.NewSession(descriptor)).VerifyKeyRecord(&body.Key,
-			view.GetAuthorityAt(session.OpenIndex).VRFKey)
+		return errors.Join(s.checkQualifiedDealers(descriptor, &body.Key, entry.Time),
+			protocoltest.Require(protocol.NewSession(descriptor)).VerifyKeyRecord(&body.Key,
+				view.GetAuthorityAt(session.OpenIndex).VRFKey))
 	case *record.RetireEpoch:
 		s.retiredEpochs[operatorEpoch{view.Registry.Operators[body.Operator].SigningKey, body.Epoch}] = true
 	case *record.Backup:
@@ -90,7 +112,8 @@ func (s *simulation) checkRecord(view *ledger.View, index uint64) error {
 		}
 	}
 	for _, operator := range view.Registry.Operators {
-		if n := s.findOperator(operator.SigningKey); !n.isCheater && (operator.Status != ledger.StatusActive && !n.isRetiring ||
+		n := s.findOperator(operator.SigningKey)
+		if !n.isCheater && (operator.Status != ledger.StatusActive && !n.isRetiring ||
 			operator.Availability == record.AvailabilityLost) {
 			return fmt.Errorf("honest operator %s is %v and %v", operator.Name, operator.Status, operator.Availability)
 		}
@@ -101,6 +124,7 @@ func (s *simulation) checkRecord(view *ledger.View, index uint64) error {
 func (s *simulation) checkOpen(view *ledger.View, index uint64, open *record.Open) error {
 	session, owner := protocoltest.Require(view.GetSession(index)),
 		protocoltest.Require(view.GetVault(open.VaultHash)).Owner
+	s.getSessionHistory(session.ID.String())
 	salt := protocol.DeriveVaultSalt(s.vaultHashKey, owner.Tenant, owner.VaultID)
 	if open.VaultHash != protocol.ComputeTenantVaultHash(salt, owner.Tenant, owner.VaultID) &&
 		open.VaultHash != protocol.ComputeVaultHash(salt, owner.VaultID) {

@@ -21,10 +21,12 @@ func (n *node) getSyncDelay(now time.Duration) time.Duration {
 
 func (s *simulation) slowDisk(target *node, duration time.Duration) {
 	target.syncDelay, target.slowDiskUntil = s.drawDuration(time.Second), s.clock.Now()+duration
+	target.markImpaired(target.slowDiskUntil)
 }
 
 func (s *simulation) hangDisk(target *node, duration time.Duration) {
 	target.syncDelay, target.slowDiskUntil = duration, s.clock.Now()+duration
+	target.markImpaired(target.slowDiskUntil)
 }
 
 func (s *simulation) transferLeadership(*node, time.Duration) {

@@ -118,6 +118,7 @@ func (s *simulation) duplicateOperator(_ *node, duration time.Duration) {
 	var swapProcesses func()
 	swapProcesses = func() {
 		s.discardAccusations(n, true)
+		n.markImpaired(s.clock.Now())
 		n.process, n.disk, otherProcess, otherDisk = otherProcess, otherDisk, n.process, n.disk
 		if s.startNode(n); n.process == nil {
 			return

@@ -4,6 +4,7 @@
 package simulation
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -25,6 +26,8 @@ const (
 	faultDuration = 30 * time.Second
 	// convergenceTimeout is the virtual time after the last fault within which the cluster must converge.
 	convergenceTimeout = 90 * time.Second
+	// repairTimeout is the further time for retirements and rotations, whose scans back off for up to a minute each.
+	repairTimeout = 4 * time.Minute
 	// monitorInterval separates the comparisons of the replicas' ledgers.
 	monitorInterval = 100 * time.Millisecond
 )
@@ -74,6 +77,8 @@ type simulation struct {
 	genesis *protocol.Genesis
 	limits  replication.Limits
 	result  Result
+	// maxOffloadDelay is that of every node without a fault.
+	maxOffloadDelay time.Duration
 
 	// nodes is the concatenation of the three roles.
 	nodes, referees, coordinators, operators []*node
@@ -98,8 +103,8 @@ type simulation struct {
 	nameCount int
 	backups   backups
 	revoked   revocations
-	// isChangingAuthority and isMovingNode are set during those actions, of which one runs at a time.
-	isChangingAuthority, isMovingNode bool
+	// These are set during those actions, of which one runs at a time.
+	isChangingAuthority, isReplacingNodeKey, isMovingNode bool
 	// isRecovering is set while a restored ledger may lack revocations.
 	isRecovering bool
 	// earliestConvergence is the time before which the run does not end.
@@ -176,7 +181,6 @@ func (s *simulation) runToCompletion() (result Result) {
 	s.advanceBy(faultDuration)
 	s.endFaults()
 	s.waitForConvergence()
-	s.result.ConvergenceTime = s.clock.Now() - faultDuration
 	if s.ending == endingDisaster {
 		s.runDisaster()
 	}
@@ -203,16 +207,20 @@ func (s *simulation) advanceBy(duration time.Duration) {
 	}
 }
 
-// waitUntil advances the clock until checkCondition returns nil, and reports a violation after convergenceTimeout.
 func (s *simulation) waitUntil(description string, checkCondition func() error) {
-	for deadline := s.clock.Now() + convergenceTimeout; ; {
+	s.waitWithTimeout(description, convergenceTimeout, checkCondition)
+}
+
+// waitWithTimeout advances the clock until checkCondition returns nil, and reports a violation after timeout.
+func (s *simulation) waitWithTimeout(description string, timeout time.Duration, checkCondition func() error) {
+	for deadline := s.clock.Now() + timeout; ; {
 		s.advanceClock()
 		err := checkCondition()
 		if err == nil {
 			return
 		}
 		if s.clock.Now() >= deadline {
-			s.reportViolation(fmt.Errorf("expected within %v that %s: %w", convergenceTimeout, description, err))
+			s.reportViolation(fmt.Errorf("expected within %v that %s: %w", timeout, description, err))
 		}
 	}
 }
@@ -220,6 +228,13 @@ func (s *simulation) waitUntil(description string, checkCondition func() error) 
 func (s *simulation) waitForConvergence() {
 	s.advanceBy(s.earliestConvergence - s.clock.Now())
 	s.waitUntil("the cluster converges", s.checkConvergence)
+	s.result.ConvergenceTime = cmp.Or(s.result.ConvergenceTime, s.clock.Now()-faultDuration)
+	s.waitWithTimeout("all keys have moved", repairTimeout, func() error {
+		if err := s.checkKeysMoved(); err != nil {
+			return err
+		}
+		return s.checkConvergence()
+	})
 	s.reportViolation(s.checkFinalState())
 }
 

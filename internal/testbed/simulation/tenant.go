@@ -58,7 +58,7 @@ func (s *simulation) findTenant(name string) *tenant {
 
 func (s *simulation) generateSpendingKey(t *tenant) *spendingKey {
 	signer := protocoltest.NewKey(s.allocateName("spending")).GetSigner()
-	key := &spendingKey{Signer: signer, public: protocoltest.Require(protocol.NewSpendingKey(signer.Public()))}
+	key := &spendingKey{Signer: signer, public: ledgertest.EncodeKey(signer)}
 	t.spendingKeys = append(t.spendingKeys, key)
 	return key
 }
@@ -93,7 +93,8 @@ func (s *simulation) commitTenantRecord(name string, create func(*ledger.View) r
 	s.commitRecord(name, (*referee.Node).SubmitTenantRecord, create, next)
 }
 
-// enrollSpendingKey enrolls a new key, unless one is pending. With usesActiveKey, the active key signs too.
+// enrollSpendingKey enrolls a new key, unless one is pending. The recovery key signs if the tenant has a credential
+// chain, and otherwise the certificate and, with usesActiveKey, the active key.
 // Once the tenant has a credential chain, its recovery key signs instead.
 func (s *simulation) enrollSpendingKey(t *tenant, usesActiveKey bool, next func()) {
 	key := s.generateSpendingKey(t)
@@ -101,6 +102,9 @@ func (s *simulation) enrollSpendingKey(t *tenant, usesActiveKey bool, next func(
 		enrollment := getEnrollment(view, t)
 		if key.isEnrolled || enrollment.Pending != nil {
 			return nil
+		}
+		if enrollment.Chain != nil {
+			return ledgertest.NewLink(view, t.name, key)
 		}
 		if enrollment.Chain != nil {
 			return ledgertest.NewLink(view, t.name, key)
@@ -127,8 +131,9 @@ func (s *simulation) replaceSpendingKey() {
 }
 
 // enrollAndCancel enrolls with the certificate alone. The key takes effect if the cancellation is late.
-func (s *simulation) enrollAndCancel() {
-	t := drawElement(s, s.tenants)
+func (s *simulation) enrollAndCancel() { s.enrollAndCancelFor(drawElement(s, s.tenants)) }
+
+func (s *simulation) enrollAndCancelFor(t *tenant) {
 	createCancellation := func(view *ledger.View) record.Body {
 		enrollment := getEnrollment(view, t)
 		if enrollment.Pending == nil {

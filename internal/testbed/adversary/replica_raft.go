@@ -1,0 +1,171 @@
+package adversary
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+const (
+	// envelopeSize is that of the version and the two boot nonces that start a replication message.
+	envelopeSize = 17
+	// raftKind follows the envelope of a Raft message, and commandKind starts a Raft entry with a ledger.Command.
+	raftKind, commandKind = 1, 1
+	// starvationDuration is how long two followers receive no entry.
+	starvationDuration = 6 * time.Second
+)
+
+// raftMessage is a replication message that holds a Raft message. Package replication does not export its encoding.
+type raftMessage struct {
+	envelope                                 [envelopeSize]byte
+	messageType                              uint8
+	term, logTerm, index, commit, rejectHint uint64
+	isRejection                              bool
+	context                                  []byte
+	entries                                  []raftEntry
+}
+
+type raftEntry struct {
+	term uint64
+	data []byte
+}
+
+// Transcode implements wire.Value.
+func (e *raftEntry) Transcode(c *wire.Codec) {
+	wire.Uint(c, &e.term)
+	c.Bytes(&e.data, math.MaxInt32)
+}
+
+// Transcode implements wire.Value.
+func (m *raftMessage) Transcode(c *wire.Codec) {
+	c.Fixed(m.envelope[:])
+	c.Version(raftKind)
+	wire.Uint(c, &m.messageType)
+	for _, field := range []*uint64{&m.term, &m.logTerm, &m.index, &m.commit} {
+		wire.Uint(c, field)
+	}
+	c.Bool(&m.isRejection)
+	wire.Uint(c, &m.rejectHint)
+	c.Bytes(&m.context, math.MaxInt32)
+	wire.List(c, &m.entries, math.MaxInt32)
+}
+
+func (m *raftMessage) hasType(messageType raftpb.MessageType) bool {
+	return m.messageType == uint8(messageType)
+}
+
+// raftAttacks is the state of the attacks in which a leader gives two followers another log than its own.
+type raftAttacks struct {
+	// followers holds the two victims.
+	followers []signature.PublicKey
+	// starvationEnd is the time until which they receive no entry, and staleIndex a Raft index that they have applied.
+	starvationEnd time.Duration
+	staleIndex    uint64
+	// forkIndex is the Raft index from which they receive other commands, or 0.
+	forkIndex uint64
+}
+
+// changeRole hands over leadership, or takes it by telling the node that the leader hands over.
+func (r *Replica) changeRole(shouldLead bool) {
+	leadership := r.node.GetLeadership()
+	if shouldLead == r.node.IsLeading() || leadership.Leader == 0 || r.Loop.Now() < r.nextElectionTime {
+		return
+	}
+	r.nextElectionTime = r.Loop.Now() + time.Second
+	if !shouldLead {
+		_, err := r.node.GetReplica().TransferLeadership(0)
+		r.logFailure(err)
+		return
+	}
+	leader := r.Genesis.Referees[leadership.Leader-1].Key
+	r.Handler.HandleMessage(leader, &message.Replication{Payload: wire.Encode(&raftMessage{envelope: r.envelopes[leader],
+		messageType: uint8(raftpb.MsgTimeoutNow), term: leadership.Term})})
+	r.reportAttack("take-leadership", cheat.StageInjected)
+}
+
+// drawFollowers selects the two victims, and returns their names.
+func (r *Replica) drawFollowers() (names []string) {
+	peers := slices.Delete(slices.Clone(r.Genesis.Referees), int(r.index), int(r.index)+1)
+	r.followers = nil
+	for _, index := range r.random.Perm(len(peers))[:2] {
+		r.followers, names = append(r.followers, peers[index].Key), append(names, peers[index].Name)
+	}
+	return names
+}
+
+func (r *Replica) isStarving() bool { return r.isActive && r.Loop.Now() < r.starvationEnd }
+
+// starveFollowers keeps two followers connected, and tells them that their ledgers are current.
+func (r *Replica) starveFollowers(t *target) bool {
+	if !r.node.IsLeading() || r.isStarving() || !t.view.HasVersion4Rules() {
+		return false
+	}
+	r.drawFollowers()
+	r.starvationEnd, r.staleIndex = r.Loop.Now()+starvationDuration, r.node.GetReplica().GetStatus().AppliedIndex
+	return true
+}
+
+// forkLedger takes the lead, and then changes the time of every later command for two followers.
+func (r *Replica) forkLedger() {
+	if !r.node.IsLeading() {
+		r.changeRole(true)
+	} else if r.forkIndex == 0 {
+		r.forkIndex = r.node.GetReplica().GetStatus().LastIndex + 1
+		r.reportAttack(cheat.ForkAttack, cheat.StageInjected, r.drawFollowers()...)
+	}
+}
+
+// rewriteForFollower returns the message that a victim receives in place of sent, or nil.
+func (r *Replica) rewriteForFollower(follower signature.PublicKey, sent message.Message) message.Message {
+	if _, isSignature := sent.(*message.CheckpointSignature); isSignature && r.forkIndex > 0 {
+		return nil
+	}
+	var m raftMessage
+	replicationMessage, isReplication := sent.(*message.Replication)
+	if !isReplication || r.forkIndex == 0 && !r.isStarving() || wire.Decode(replicationMessage.Payload, &m) != nil {
+		return sent
+	}
+	switch {
+	case r.forkIndex > 0:
+		for offset := range m.entries {
+			if m.index+1+uint64(offset) >= r.forkIndex {
+				m.entries[offset].data = changeCommandTime(m.entries[offset].data)
+			}
+		}
+	case m.hasType(raftpb.MsgApp) && m.index+uint64(len(m.entries)) > r.staleIndex, m.hasType(raftpb.MsgSnap):
+		return nil
+	case m.hasType(raftpb.MsgReadIndexResp) && m.index > r.staleIndex:
+		m.index = r.staleIndex
+		r.reportAttack(cheat.StaleReadAttack, cheat.StageInjected,
+			r.Genesis.Referees[protocol.FindParty(r.Genesis.Referees, follower)].Name)
+	}
+	return &message.Replication{Payload: wire.Encode(&m)}
+}
+
+func changeCommandTime(entry []byte) []byte {
+	var command ledger.Command
+	if len(entry) == 0 || entry[0] != commandKind || wire.Decode(entry[1:], &command) != nil {
+		return entry
+	}
+	command.Time++
+	return wire.Append([]byte{commandKind}, &command)
+}
+
+// certifyOtherBranch adds the third signature to a checkpoint of the two victims.
+func (r *Replica) certifyOtherBranch(follower signature.PublicKey, signed *message.CheckpointSignature) {
+	if r.forkIndex > 0 && slices.Contains(r.followers, follower) {
+		checkpoint := record.Checkpoint{Size: signed.Size, Root: signed.Root}
+		r.Network.Send(follower, &message.CheckpointSignature{Size: signed.Size, Root: signed.Root,
+			Signature: r.keys.SigningKey.Sign(checkpoint.ComputeDigest(r.Genesis.ClusterID))})
+	}
+}
