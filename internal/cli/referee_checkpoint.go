@@ -33,6 +33,15 @@ func parseReplicaLedger(endpoint int, status *keyforgev1.GetStatusResponse) (*re
 func chooseLedger(
 	ctx context.Context, call *clientInvocation, statuses map[int]*keyforgev1.GetStatusResponse, source string,
 ) (*replicaLedger, error) {
+	return selectLedger(statuses, source, func(endpoint int, prefixSize uint64) ([]byte, error) {
+		return call.client.GetReplicaConsistencyProof(ctx, endpoint, prefixSize)
+	})
+}
+
+func selectLedger(
+	statuses map[int]*keyforgev1.GetStatusResponse, source string,
+	getConsistencyProof func(endpoint int, prefixSize uint64) ([]byte, error),
+) (*replicaLedger, error) {
 	var ledgers []*replicaLedger
 	for endpoint, status := range statuses {
 		parsed, err := parseReplicaLedger(endpoint, status)
@@ -49,7 +58,7 @@ func chooseLedger(
 	})
 	longest := ledgers[0]
 	for _, other := range ledgers[1:] {
-		proof, err := call.client.GetReplicaConsistencyProof(ctx, longest.endpoint, other.Size)
+		proof, err := getConsistencyProof(longest.endpoint, other.Size)
 		if err != nil {
 			return nil, fmt.Errorf("ask %s for a consistency proof: %w", longest.name, err)
 		}
