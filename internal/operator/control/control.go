@@ -104,6 +104,8 @@ type Status struct {
 	Ready      bool   `json:"ready"`
 	// Reason says why the operator is not ready.
 	Reason string `json:"reason,omitempty"`
+	// KeyFileNeeded is false once the operator has left the pool, and a recorded backup covers its reshares.
+	KeyFileNeeded bool `json:"key_file_needed"`
 	// Warnings describe conditions that need a person, each with the next step.
 	Warnings           []string `json:"warnings,omitempty"`
 	MaxProtocolVersion int      `json:"max_protocol_version"`

@@ -26,7 +26,8 @@ func TestRetiredOperatorKeepsItsKeyFileUntilABackupCoversItsReshares(t *testing.
 				isListed := strings.Contains(problems, "must keep their key files until a recorded backup covers their "+
 					"reshares: "+name)
 				if status.Membership != "retired" || !strings.Contains(status.Reason, expectedReason) ||
-					len(c.KeyFiles[name].Epochs) != expectedEpochCount || isListed != (expectedEpochCount > 0) {
+					len(c.KeyFiles[name].Epochs) != expectedEpochCount || isListed != (expectedEpochCount > 0) ||
+					status.KeyFileNeeded != isListed {
 					t.Fatalf("the status is %+v and the problems are %s, expected %q", status, problems, expectedReason)
 				}
 			}
