@@ -2176,7 +2176,8 @@ type RecoverReplicaRequest struct {
 	Intact []string `protobuf:"bytes,1,rep,name=intact,proto3" json:"intact,omitempty"`
 	// Accepts the loss of records that no disk holds. It must exceed every Raft term so far.
 	RestartTerm uint64 `protobuf:"varint,2,opt,name=restart_term,json=restartTerm,proto3" json:"restart_term,omitempty"`
-	// The other fields as a signed action (docs/formats.md). Required if the administrator quorum exceeds 1.
+	// The other fields as a signed action (docs/formats.md). Required with restart_term, and if the
+	// administrator quorum exceeds 1.
 	Authorization []byte `protobuf:"bytes,3,opt,name=authorization,proto3" json:"authorization,omitempty"`
 	// Required with restart_term: the ledger from which every replica continues. The root is in hex.
 	LedgerSize    uint64 `protobuf:"varint,4,opt,name=ledger_size,json=ledgerSize,proto3" json:"ledger_size,omitempty"`
@@ -2424,12 +2425,24 @@ type ListMissingKeysResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In ledger order. A key is listed if more operators report it than a committee may have faulty members.
 	Keys []*MissingKey `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	// Operators in the pool, by the replica's ledger.
+	// Operators in the pool, including those whose admission the ledger lacks, less silent ones that were told to leave.
 	OperatorCount uint32 `protobuf:"varint,2,opt,name=operator_count,json=operatorCount,proto3" json:"operator_count,omitempty"`
 	// Those of them that responded in time.
 	RespondingOperatorCount uint32 `protobuf:"varint,3,opt,name=responding_operator_count,json=respondingOperatorCount,proto3" json:"responding_operator_count,omitempty"`
 	// Set if there are more keys than one response holds.
-	Truncated     bool `protobuf:"varint,4,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	Truncated bool `protobuf:"varint,4,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// Vaults that were closed, and are open or missing in the ledger. Their generation is not set.
+	ClosedVaults []*MissingKey `protobuf:"bytes,5,rep,name=closed_vaults,json=closedVaults,proto3" json:"closed_vaults,omitempty"`
+	// Records that the operators return. A recovery reinstates them, so afterwards only rejected ones are listed.
+	Records []*MissingRecord `protobuf:"bytes,6,rep,name=records,proto3" json:"records,omitempty"`
+	// Names of the operators that did not respond.
+	SilentOperators []string `protobuf:"bytes,7,rep,name=silent_operators,json=silentOperators,proto3" json:"silent_operators,omitempty"`
+	// Further keys that too few operators report.
+	UnconfirmedKeyCount uint32 `protobuf:"varint,8,opt,name=unconfirmed_key_count,json=unconfirmedKeyCount,proto3" json:"unconfirmed_key_count,omitempty"`
+	// No operator is silent, no key is unconfirmed, and nothing is truncated.
+	Complete bool `protobuf:"varint,9,opt,name=complete,proto3" json:"complete,omitempty"`
+	// The replica follows a leader, and no recovery is pending.
+	Serving       bool `protobuf:"varint,10,opt,name=serving,proto3" json:"serving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2492,6 +2505,111 @@ func (x *ListMissingKeysResponse) GetTruncated() bool {
 	return false
 }
 
+func (x *ListMissingKeysResponse) GetClosedVaults() []*MissingKey {
+	if x != nil {
+		return x.ClosedVaults
+	}
+	return nil
+}
+
+func (x *ListMissingKeysResponse) GetRecords() []*MissingRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *ListMissingKeysResponse) GetSilentOperators() []string {
+	if x != nil {
+		return x.SilentOperators
+	}
+	return nil
+}
+
+func (x *ListMissingKeysResponse) GetUnconfirmedKeyCount() uint32 {
+	if x != nil {
+		return x.UnconfirmedKeyCount
+	}
+	return 0
+}
+
+func (x *ListMissingKeysResponse) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *ListMissingKeysResponse) GetServing() bool {
+	if x != nil {
+		return x.Serving
+	}
+	return false
+}
+
+// MissingRecord is an administrator action, an admission, a verdict or a change of a tenant's credentials.
+type MissingRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The index in the lost ledger.
+	LedgerIndex uint64 `protobuf:"varint,1,opt,name=ledger_index,json=ledgerIndex,proto3" json:"ledger_index,omitempty"`
+	// RFC 3339.
+	Time          string `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	Description   string `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissingRecord) Reset() {
+	*x = MissingRecord{}
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissingRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissingRecord) ProtoMessage() {}
+
+func (x *MissingRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissingRecord.ProtoReflect.Descriptor instead.
+func (*MissingRecord) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *MissingRecord) GetLedgerIndex() uint64 {
+	if x != nil {
+		return x.LedgerIndex
+	}
+	return 0
+}
+
+func (x *MissingRecord) GetTime() string {
+	if x != nil {
+		return x.Time
+	}
+	return ""
+}
+
+func (x *MissingRecord) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
 // MissingKey is a generation of a key that the operators hold and the ledger lacks.
 type MissingKey struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -2507,7 +2625,7 @@ type MissingKey struct {
 
 func (x *MissingKey) Reset() {
 	*x = MissingKey{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[40]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2637,7 @@ func (x *MissingKey) String() string {
 func (*MissingKey) ProtoMessage() {}
 
 func (x *MissingKey) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[40]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2650,7 @@ func (x *MissingKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingKey.ProtoReflect.Descriptor instead.
 func (*MissingKey) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{40}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MissingKey) GetPublicKey() string {
@@ -2733,12 +2851,23 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x06source\x18\x02 \x01(\tR\x06source\"0\n" +
 	"\x16TransferLeaderResponse\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\"\x18\n" +
-	"\x16ListMissingKeysRequest\"\xc7\x01\n" +
+	"\x16ListMissingKeysRequest\"\xd0\x03\n" +
 	"\x17ListMissingKeysResponse\x12+\n" +
 	"\x04keys\x18\x01 \x03(\v2\x17.keyforge.v1.MissingKeyR\x04keys\x12%\n" +
 	"\x0eoperator_count\x18\x02 \x01(\rR\roperatorCount\x12:\n" +
 	"\x19responding_operator_count\x18\x03 \x01(\rR\x17respondingOperatorCount\x12\x1c\n" +
-	"\ttruncated\x18\x04 \x01(\bR\ttruncated\"\x91\x01\n" +
+	"\ttruncated\x18\x04 \x01(\bR\ttruncated\x12<\n" +
+	"\rclosed_vaults\x18\x05 \x03(\v2\x17.keyforge.v1.MissingKeyR\fclosedVaults\x124\n" +
+	"\arecords\x18\x06 \x03(\v2\x1a.keyforge.v1.MissingRecordR\arecords\x12)\n" +
+	"\x10silent_operators\x18\a \x03(\tR\x0fsilentOperators\x122\n" +
+	"\x15unconfirmed_key_count\x18\b \x01(\rR\x13unconfirmedKeyCount\x12\x1a\n" +
+	"\bcomplete\x18\t \x01(\bR\bcomplete\x12\x18\n" +
+	"\aserving\x18\n" +
+	" \x01(\bR\aserving\"h\n" +
+	"\rMissingRecord\x12!\n" +
+	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\tR\x04time\x12 \n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescription\"\x91\x01\n" +
 	"\n" +
 	"MissingKey\x12\x1d\n" +
 	"\n" +
@@ -2800,7 +2929,7 @@ func file_keyforge_v1_keyforge_proto_rawDescGZIP() []byte {
 }
 
 var file_keyforge_v1_keyforge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keyforge_v1_keyforge_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_keyforge_v1_keyforge_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_keyforge_v1_keyforge_proto_goTypes = []any{
 	(HolderResult)(0),                 // 0: keyforge.v1.HolderResult
 	(*Key)(nil),                       // 1: keyforge.v1.Key
@@ -2843,137 +2972,140 @@ var file_keyforge_v1_keyforge_proto_goTypes = []any{
 	(*TransferLeaderResponse)(nil),    // 38: keyforge.v1.TransferLeaderResponse
 	(*ListMissingKeysRequest)(nil),    // 39: keyforge.v1.ListMissingKeysRequest
 	(*ListMissingKeysResponse)(nil),   // 40: keyforge.v1.ListMissingKeysResponse
-	(*MissingKey)(nil),                // 41: keyforge.v1.MissingKey
-	(*Pin)(nil),                       // 42: keyforge.v1.Pin
-	(*KeyCertificate)(nil),            // 43: keyforge.v1.KeyCertificate
-	(*LedgerProof)(nil),               // 44: keyforge.v1.LedgerProof
-	(*ProvedEntry)(nil),               // 45: keyforge.v1.ProvedEntry
-	(*GetVaultRequest)(nil),           // 46: keyforge.v1.GetVaultRequest
-	(*GetAddressRequest)(nil),         // 47: keyforge.v1.GetAddressRequest
-	(*CloseKeyRequest)(nil),           // 48: keyforge.v1.CloseKeyRequest
-	(*SignRequest)(nil),               // 49: keyforge.v1.SignRequest
-	(*AuthorizeExportRequest)(nil),    // 50: keyforge.v1.AuthorizeExportRequest
-	(*GetSpendingKeyRequest)(nil),     // 51: keyforge.v1.GetSpendingKeyRequest
-	(*EnrollSpendingKeyRequest)(nil),  // 52: keyforge.v1.EnrollSpendingKeyRequest
-	(*CancelEnrollmentRequest)(nil),   // 53: keyforge.v1.CancelEnrollmentRequest
-	(*GetStatusRequest)(nil),          // 54: keyforge.v1.GetStatusRequest
-	(*GetSessionRequest)(nil),         // 55: keyforge.v1.GetSessionRequest
-	(*ReadArchivePageRequest)(nil),    // 56: keyforge.v1.ReadArchivePageRequest
-	(*GetVaultResponse)(nil),          // 57: keyforge.v1.GetVaultResponse
-	(*GetAddressResponse)(nil),        // 58: keyforge.v1.GetAddressResponse
-	(*CloseKeyResponse)(nil),          // 59: keyforge.v1.CloseKeyResponse
-	(*SignResponse)(nil),              // 60: keyforge.v1.SignResponse
-	(*AuthorizeExportResponse)(nil),   // 61: keyforge.v1.AuthorizeExportResponse
-	(*GetSpendingKeyResponse)(nil),    // 62: keyforge.v1.GetSpendingKeyResponse
-	(*EnrollSpendingKeyResponse)(nil), // 63: keyforge.v1.EnrollSpendingKeyResponse
-	(*CancelEnrollmentResponse)(nil),  // 64: keyforge.v1.CancelEnrollmentResponse
-	(*GetStatusResponse)(nil),         // 65: keyforge.v1.GetStatusResponse
-	(*GetSessionResponse)(nil),        // 66: keyforge.v1.GetSessionResponse
-	(*ReadArchivePageResponse)(nil),   // 67: keyforge.v1.ReadArchivePageResponse
+	(*MissingRecord)(nil),             // 41: keyforge.v1.MissingRecord
+	(*MissingKey)(nil),                // 42: keyforge.v1.MissingKey
+	(*Pin)(nil),                       // 43: keyforge.v1.Pin
+	(*KeyCertificate)(nil),            // 44: keyforge.v1.KeyCertificate
+	(*LedgerProof)(nil),               // 45: keyforge.v1.LedgerProof
+	(*ProvedEntry)(nil),               // 46: keyforge.v1.ProvedEntry
+	(*GetVaultRequest)(nil),           // 47: keyforge.v1.GetVaultRequest
+	(*GetAddressRequest)(nil),         // 48: keyforge.v1.GetAddressRequest
+	(*CloseKeyRequest)(nil),           // 49: keyforge.v1.CloseKeyRequest
+	(*SignRequest)(nil),               // 50: keyforge.v1.SignRequest
+	(*AuthorizeExportRequest)(nil),    // 51: keyforge.v1.AuthorizeExportRequest
+	(*GetSpendingKeyRequest)(nil),     // 52: keyforge.v1.GetSpendingKeyRequest
+	(*EnrollSpendingKeyRequest)(nil),  // 53: keyforge.v1.EnrollSpendingKeyRequest
+	(*CancelEnrollmentRequest)(nil),   // 54: keyforge.v1.CancelEnrollmentRequest
+	(*GetStatusRequest)(nil),          // 55: keyforge.v1.GetStatusRequest
+	(*GetSessionRequest)(nil),         // 56: keyforge.v1.GetSessionRequest
+	(*ReadArchivePageRequest)(nil),    // 57: keyforge.v1.ReadArchivePageRequest
+	(*GetVaultResponse)(nil),          // 58: keyforge.v1.GetVaultResponse
+	(*GetAddressResponse)(nil),        // 59: keyforge.v1.GetAddressResponse
+	(*CloseKeyResponse)(nil),          // 60: keyforge.v1.CloseKeyResponse
+	(*SignResponse)(nil),              // 61: keyforge.v1.SignResponse
+	(*AuthorizeExportResponse)(nil),   // 62: keyforge.v1.AuthorizeExportResponse
+	(*GetSpendingKeyResponse)(nil),    // 63: keyforge.v1.GetSpendingKeyResponse
+	(*EnrollSpendingKeyResponse)(nil), // 64: keyforge.v1.EnrollSpendingKeyResponse
+	(*CancelEnrollmentResponse)(nil),  // 65: keyforge.v1.CancelEnrollmentResponse
+	(*GetStatusResponse)(nil),         // 66: keyforge.v1.GetStatusResponse
+	(*GetSessionResponse)(nil),        // 67: keyforge.v1.GetSessionResponse
+	(*ReadArchivePageResponse)(nil),   // 68: keyforge.v1.ReadArchivePageResponse
 }
 var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	2,  // 0: keyforge.v1.CreateKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	42, // 1: keyforge.v1.CreateKeyRequest.pin:type_name -> keyforge.v1.Pin
+	43, // 1: keyforge.v1.CreateKeyRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 2: keyforge.v1.CreateKeyResponse.key:type_name -> keyforge.v1.Key
-	43, // 3: keyforge.v1.CreateKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	44, // 4: keyforge.v1.CreateKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	44, // 3: keyforge.v1.CreateKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	45, // 4: keyforge.v1.CreateKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	2,  // 5: keyforge.v1.GetKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	42, // 6: keyforge.v1.GetKeyRequest.pin:type_name -> keyforge.v1.Pin
+	43, // 6: keyforge.v1.GetKeyRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 7: keyforge.v1.GetKeyResponse.key:type_name -> keyforge.v1.Key
-	43, // 8: keyforge.v1.GetKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	44, // 9: keyforge.v1.GetKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	44, // 8: keyforge.v1.GetKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	45, // 9: keyforge.v1.GetKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	8,  // 10: keyforge.v1.GetKeysRequest.lookups:type_name -> keyforge.v1.KeyLookup
-	42, // 11: keyforge.v1.GetKeysRequest.pin:type_name -> keyforge.v1.Pin
+	43, // 11: keyforge.v1.GetKeysRequest.pin:type_name -> keyforge.v1.Pin
 	2,  // 12: keyforge.v1.KeyLookup.query:type_name -> keyforge.v1.KeyQuery
 	10, // 13: keyforge.v1.GetKeysResponse.results:type_name -> keyforge.v1.KeyResult
-	44, // 14: keyforge.v1.GetKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	45, // 14: keyforge.v1.GetKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	1,  // 15: keyforge.v1.KeyResult.key:type_name -> keyforge.v1.Key
-	43, // 16: keyforge.v1.KeyResult.certificate:type_name -> keyforge.v1.KeyCertificate
-	42, // 17: keyforge.v1.ListKeysRequest.pin:type_name -> keyforge.v1.Pin
+	44, // 16: keyforge.v1.KeyResult.certificate:type_name -> keyforge.v1.KeyCertificate
+	43, // 17: keyforge.v1.ListKeysRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 18: keyforge.v1.ListKeysResponse.keys:type_name -> keyforge.v1.Key
-	43, // 19: keyforge.v1.ListKeysResponse.certificates:type_name -> keyforge.v1.KeyCertificate
-	44, // 20: keyforge.v1.ListKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	44, // 19: keyforge.v1.ListKeysResponse.certificates:type_name -> keyforge.v1.KeyCertificate
+	45, // 20: keyforge.v1.ListKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	2,  // 21: keyforge.v1.ReshareKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	42, // 22: keyforge.v1.ReshareKeyRequest.pin:type_name -> keyforge.v1.Pin
+	43, // 22: keyforge.v1.ReshareKeyRequest.pin:type_name -> keyforge.v1.Pin
 	14, // 23: keyforge.v1.ReshareKeyRequest.redraw:type_name -> keyforge.v1.RedrawAuthorization
 	1,  // 24: keyforge.v1.ReshareKeyResponse.key:type_name -> keyforge.v1.Key
-	43, // 25: keyforge.v1.ReshareKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	44, // 26: keyforge.v1.ReshareKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	44, // 25: keyforge.v1.ReshareKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	45, // 26: keyforge.v1.ReshareKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	18, // 27: keyforge.v1.CheckKeyResponse.holders:type_name -> keyforge.v1.Holder
 	0,  // 28: keyforge.v1.Holder.result:type_name -> keyforge.v1.HolderResult
-	45, // 29: keyforge.v1.Verdict.conviction:type_name -> keyforge.v1.ProvedEntry
-	42, // 30: keyforge.v1.ListVerdictsRequest.pin:type_name -> keyforge.v1.Pin
+	46, // 29: keyforge.v1.Verdict.conviction:type_name -> keyforge.v1.ProvedEntry
+	43, // 30: keyforge.v1.ListVerdictsRequest.pin:type_name -> keyforge.v1.Pin
 	19, // 31: keyforge.v1.ListVerdictsResponse.verdicts:type_name -> keyforge.v1.Verdict
-	44, // 32: keyforge.v1.ListVerdictsResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	45, // 32: keyforge.v1.ListVerdictsResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	22, // 33: keyforge.v1.GetCredentialsRequest.ids:type_name -> keyforge.v1.CredentialID
-	42, // 34: keyforge.v1.ExportEvidenceRequest.pin:type_name -> keyforge.v1.Pin
-	44, // 35: keyforge.v1.ExportEvidenceResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	42, // 36: keyforge.v1.ExportKeyRequest.pin:type_name -> keyforge.v1.Pin
-	44, // 37: keyforge.v1.ExportKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	42, // 38: keyforge.v1.ExportLedgerRequest.pin:type_name -> keyforge.v1.Pin
-	44, // 39: keyforge.v1.ExportLedgerResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	42, // 40: keyforge.v1.BackUpRefereeRequest.pin:type_name -> keyforge.v1.Pin
-	44, // 41: keyforge.v1.BackUpRefereeResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	41, // 42: keyforge.v1.ListMissingKeysResponse.keys:type_name -> keyforge.v1.MissingKey
-	3,  // 43: keyforge.v1.KeyforgeService.CreateKey:input_type -> keyforge.v1.CreateKeyRequest
-	5,  // 44: keyforge.v1.KeyforgeService.GetKey:input_type -> keyforge.v1.GetKeyRequest
-	7,  // 45: keyforge.v1.KeyforgeService.GetKeys:input_type -> keyforge.v1.GetKeysRequest
-	11, // 46: keyforge.v1.KeyforgeService.ListKeys:input_type -> keyforge.v1.ListKeysRequest
-	13, // 47: keyforge.v1.KeyforgeService.ReshareKey:input_type -> keyforge.v1.ReshareKeyRequest
-	16, // 48: keyforge.v1.KeyforgeService.CheckKey:input_type -> keyforge.v1.CheckKeyRequest
-	46, // 49: keyforge.v1.KeyforgeService.GetVault:input_type -> keyforge.v1.GetVaultRequest
-	47, // 50: keyforge.v1.KeyforgeService.GetAddress:input_type -> keyforge.v1.GetAddressRequest
-	48, // 51: keyforge.v1.KeyforgeService.CloseKey:input_type -> keyforge.v1.CloseKeyRequest
-	49, // 52: keyforge.v1.KeyforgeService.Sign:input_type -> keyforge.v1.SignRequest
-	50, // 53: keyforge.v1.KeyforgeService.AuthorizeExport:input_type -> keyforge.v1.AuthorizeExportRequest
-	51, // 54: keyforge.v1.KeyforgeService.GetSpendingKey:input_type -> keyforge.v1.GetSpendingKeyRequest
-	52, // 55: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
-	53, // 56: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
-	20, // 57: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
-	23, // 58: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
-	25, // 59: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
-	27, // 60: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
-	29, // 61: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
-	54, // 62: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
-	55, // 63: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
-	31, // 64: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
-	33, // 65: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
-	56, // 66: keyforge.v1.KeyforgeService.ReadArchivePage:input_type -> keyforge.v1.ReadArchivePageRequest
-	35, // 67: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
-	37, // 68: keyforge.v1.KeyforgeService.TransferLeader:input_type -> keyforge.v1.TransferLeaderRequest
-	39, // 69: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
-	4,  // 70: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
-	6,  // 71: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
-	9,  // 72: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
-	12, // 73: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
-	15, // 74: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
-	17, // 75: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
-	57, // 76: keyforge.v1.KeyforgeService.GetVault:output_type -> keyforge.v1.GetVaultResponse
-	58, // 77: keyforge.v1.KeyforgeService.GetAddress:output_type -> keyforge.v1.GetAddressResponse
-	59, // 78: keyforge.v1.KeyforgeService.CloseKey:output_type -> keyforge.v1.CloseKeyResponse
-	60, // 79: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
-	61, // 80: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
-	62, // 81: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
-	63, // 82: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
-	64, // 83: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
-	21, // 84: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
-	24, // 85: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
-	26, // 86: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
-	28, // 87: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
-	30, // 88: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
-	65, // 89: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
-	66, // 90: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
-	32, // 91: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
-	34, // 92: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
-	67, // 93: keyforge.v1.KeyforgeService.ReadArchivePage:output_type -> keyforge.v1.ReadArchivePageResponse
-	36, // 94: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
-	38, // 95: keyforge.v1.KeyforgeService.TransferLeader:output_type -> keyforge.v1.TransferLeaderResponse
-	40, // 96: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
-	70, // [70:97] is the sub-list for method output_type
-	43, // [43:70] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	43, // 34: keyforge.v1.ExportEvidenceRequest.pin:type_name -> keyforge.v1.Pin
+	45, // 35: keyforge.v1.ExportEvidenceResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	43, // 36: keyforge.v1.ExportKeyRequest.pin:type_name -> keyforge.v1.Pin
+	45, // 37: keyforge.v1.ExportKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	43, // 38: keyforge.v1.ExportLedgerRequest.pin:type_name -> keyforge.v1.Pin
+	45, // 39: keyforge.v1.ExportLedgerResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	43, // 40: keyforge.v1.BackUpRefereeRequest.pin:type_name -> keyforge.v1.Pin
+	45, // 41: keyforge.v1.BackUpRefereeResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	42, // 42: keyforge.v1.ListMissingKeysResponse.keys:type_name -> keyforge.v1.MissingKey
+	42, // 43: keyforge.v1.ListMissingKeysResponse.closed_vaults:type_name -> keyforge.v1.MissingKey
+	41, // 44: keyforge.v1.ListMissingKeysResponse.records:type_name -> keyforge.v1.MissingRecord
+	3,  // 45: keyforge.v1.KeyforgeService.CreateKey:input_type -> keyforge.v1.CreateKeyRequest
+	5,  // 46: keyforge.v1.KeyforgeService.GetKey:input_type -> keyforge.v1.GetKeyRequest
+	7,  // 47: keyforge.v1.KeyforgeService.GetKeys:input_type -> keyforge.v1.GetKeysRequest
+	11, // 48: keyforge.v1.KeyforgeService.ListKeys:input_type -> keyforge.v1.ListKeysRequest
+	13, // 49: keyforge.v1.KeyforgeService.ReshareKey:input_type -> keyforge.v1.ReshareKeyRequest
+	16, // 50: keyforge.v1.KeyforgeService.CheckKey:input_type -> keyforge.v1.CheckKeyRequest
+	47, // 51: keyforge.v1.KeyforgeService.GetVault:input_type -> keyforge.v1.GetVaultRequest
+	48, // 52: keyforge.v1.KeyforgeService.GetAddress:input_type -> keyforge.v1.GetAddressRequest
+	49, // 53: keyforge.v1.KeyforgeService.CloseKey:input_type -> keyforge.v1.CloseKeyRequest
+	50, // 54: keyforge.v1.KeyforgeService.Sign:input_type -> keyforge.v1.SignRequest
+	51, // 55: keyforge.v1.KeyforgeService.AuthorizeExport:input_type -> keyforge.v1.AuthorizeExportRequest
+	52, // 56: keyforge.v1.KeyforgeService.GetSpendingKey:input_type -> keyforge.v1.GetSpendingKeyRequest
+	53, // 57: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
+	54, // 58: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
+	20, // 59: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
+	23, // 60: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
+	25, // 61: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
+	27, // 62: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
+	29, // 63: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
+	55, // 64: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
+	56, // 65: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
+	31, // 66: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
+	33, // 67: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
+	57, // 68: keyforge.v1.KeyforgeService.ReadArchivePage:input_type -> keyforge.v1.ReadArchivePageRequest
+	35, // 69: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
+	37, // 70: keyforge.v1.KeyforgeService.TransferLeader:input_type -> keyforge.v1.TransferLeaderRequest
+	39, // 71: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
+	4,  // 72: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
+	6,  // 73: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
+	9,  // 74: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
+	12, // 75: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
+	15, // 76: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
+	17, // 77: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
+	58, // 78: keyforge.v1.KeyforgeService.GetVault:output_type -> keyforge.v1.GetVaultResponse
+	59, // 79: keyforge.v1.KeyforgeService.GetAddress:output_type -> keyforge.v1.GetAddressResponse
+	60, // 80: keyforge.v1.KeyforgeService.CloseKey:output_type -> keyforge.v1.CloseKeyResponse
+	61, // 81: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
+	62, // 82: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
+	63, // 83: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
+	64, // 84: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
+	65, // 85: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
+	21, // 86: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
+	24, // 87: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
+	26, // 88: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
+	28, // 89: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
+	30, // 90: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
+	66, // 91: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
+	67, // 92: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
+	32, // 93: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
+	34, // 94: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
+	68, // 95: keyforge.v1.KeyforgeService.ReadArchivePage:output_type -> keyforge.v1.ReadArchivePageResponse
+	36, // 96: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
+	38, // 97: keyforge.v1.KeyforgeService.TransferLeader:output_type -> keyforge.v1.TransferLeaderResponse
+	40, // 98: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
+	72, // [72:99] is the sub-list for method output_type
+	45, // [45:72] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_keyforge_v1_keyforge_proto_init() }
@@ -2993,7 +3125,7 @@ func file_keyforge_v1_keyforge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keyforge_v1_keyforge_proto_rawDesc), len(file_keyforge_v1_keyforge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
