@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -12,27 +13,35 @@ import (
 // SubmitAdminAction commits an action that a quorum of administrators has signed, and returns its ledger
 // index, or 0 if it was already in effect and the index is unknown.
 // action is one encoded ledger record (docs/formats.md), which `keyforge admin` builds from a proposal.
+// A replacement of keys goes to every endpoint, so that no replica can block its own.
 func (c *Client) SubmitAdminAction(ctx context.Context, action []byte) (uint64, error) {
-	response, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.SubmitAdminActionResponse,
-		error) {
+	submit := func(ctx context.Context, service serviceClient) (*keyforgev1.SubmitAdminActionResponse, error) {
 		return service.SubmitAdminAction(ctx, &keyforgev1.SubmitAdminActionRequest{Action: action})
+	}
+	var submitted record.Record
+	_ = wire.Decode(action, &submitted) // The referee explains a malformed action.
+	signed, _ := record.GetAuthorityChange(submitted.Body)
+	if signed == nil {
+		response, err := invokeWithRetry(ctx, c.replicas,
+			func(service serviceClient) (*keyforgev1.SubmitAdminActionResponse, error) {
+				return submit(ctx, service)
+			})
+		return response.GetLedgerIndex(), err
+	}
+	response, err := readAgreed(ctx, c, "ledger index", submit, func(a, b *keyforgev1.SubmitAdminActionResponse) bool {
+		return a.GetLedgerIndex() == b.GetLedgerIndex()
 	})
 	// An administrator that has removed itself is refused, but the refusal carries the change.
-	if err != nil && c.hasAuthorityChange(action) {
+	if errors.Is(err, ErrAccessDenied) && c.hasAuthorityChange(signed) {
 		return 0, nil
 	}
 	return response.GetLedgerIndex(), err
 }
 
-// hasAuthorityChange reports whether action is an authority change that the client has received and verified.
-func (c *Client) hasAuthorityChange(action []byte) bool {
-	var submitted record.Record
-	if wire.Decode(action, &submitted) != nil {
-		return false
-	}
-	signed, isAction := submitted.Body.(*record.SignedAction)
+// hasAuthorityChange reports whether the client has received and verified signed.
+func (c *Client) hasAuthorityChange(signed *record.SignedAction) bool {
 	authority := c.authority.GetAuthority()
-	return isAction && slices.ContainsFunc(authority.ListChanges(0), func(encoded []byte) bool {
+	return slices.ContainsFunc(authority.ListChanges(0), func(encoded []byte) bool {
 		var applied record.SignedAction
 		return wire.Decode(encoded, &applied) == nil &&
 			applied.ComputeDigest(authority.Genesis.ClusterID) == signed.ComputeDigest(authority.Genesis.ClusterID)

@@ -200,6 +200,11 @@ func TestReshareThatChangesThePublicKeyIsRefused(t *testing.T) {
 	}
 }
 
+// CloseKey confirms a request, and changes nothing.
+func (*scriptedService) CloseKey(context.Context, *keyforgev1.CloseKeyRequest) (*keyforgev1.CloseKeyResponse, error) {
+	return new(keyforgev1.CloseKeyResponse), nil
+}
+
 func TestCloseKeyNeedsTheWholePublicKey(t *testing.T) {
 	f := newForgeryFixture(t)
 	f.IssueKey("vault", group.Ed25519)

@@ -129,9 +129,10 @@ func (c *Client) requestClosing(ctx context.Context, key *Key, isReopening bool)
 	if isReopening {
 		getStatus = c.GetVault
 	}
+	// The request is sent even if status needs no change, because status may be stale.
 	status, err := getStatus(ctx, key.VaultID)
-	if err != nil || isChanged(status) {
-		return status, err
+	if err != nil {
+		return nil, err
 	}
 	identityKey, err := protocol.NewSpendingKey(c.identity.Public())
 	if err != nil {

@@ -52,11 +52,24 @@ func (s *server) SubmitAdminAction(
 	if _, isBackup := decoded.Body.(*record.Backup); isArchivist && !isBackup {
 		return nil, errArchivistRestricted
 	}
-	return serveOnLeader(ctx, s, request,
-		func(ctx context.Context, _ *keyforgev1.SubmitAdminActionRequest) (*keyforgev1.SubmitAdminActionResponse, error) {
-			index, err := s.Backend.SubmitAdminAction(ctx, decoded.Body)
-			return &keyforgev1.SubmitAdminActionResponse{LedgerIndex: index}, err
-		}, serviceClient.SubmitAdminAction)
+	submitToLeader := func(ctx context.Context) (*keyforgev1.SubmitAdminActionResponse, error) {
+		return serveOnLeader(ctx, s, request,
+			func(ctx context.Context, _ *keyforgev1.SubmitAdminActionRequest) (*keyforgev1.SubmitAdminActionResponse, error) {
+				index, err := s.Backend.SubmitAdminAction(ctx, decoded.Body)
+				return &keyforgev1.SubmitAdminActionResponse{LedgerIndex: index}, err
+			}, serviceClient.SubmitAdminAction)
+	}
+	signed, change := record.GetAuthorityChange(decoded.Body)
+	if change == nil || getCaller(ctx).isForwarded {
+		return submitToLeader(ctx)
+	}
+	// The leader goes first, so that its ledger orders concurrent changes. Its response may be a lie.
+	limited, cancel := context.WithTimeout(ctx, getResponseTimeout(ctx, authorityCommitTimeout))
+	defer cancel()
+	_, _ = submitToLeader(limited)
+	_ = s.waitForReadBarrier(ctx) // A leader that blocks its replacement can also block this.
+	index, err := s.acceptAuthorityChange(signed, change)
+	return &keyforgev1.SubmitAdminActionResponse{LedgerIndex: index}, err
 }
 
 // BackUpReferee implements keyforgev1.KeyforgeServiceHandler.

@@ -4,15 +4,49 @@ import (
 	"encoding/base64"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/validity"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
+
+// authorityCommitTimeout is how long a replica waits for the leader before it adopts an authority change by itself.
+const authorityCommitTimeout = 2 * time.Second
 
 // getAuthority returns the latest authority that the replica knows, from its ledger or from its peers.
 func (s *server) getAuthority() *protocol.Authority {
 	s.Authority.AdvanceTo(s.Backend.GetView().GetAuthority())
 	return s.Authority.GetAuthority()
+}
+
+// acceptAuthorityChange returns the change's index in the local ledger. If that lacks a valid change, the replica adopts
+// it anyway and returns a retryable refusal: it then announces the change, and any honest leader commits it.
+func (s *server) acceptAuthorityChange(signed *record.SignedAction, change *record.ChangeAuthority) (uint64, error) {
+	view := s.Backend.GetView()
+	if index, err := view.FindActionIndex(signed); err == nil && index > 0 {
+		return index, nil
+	}
+	previous := s.getAuthority().FindLatest(func(a *protocol.Authority) bool { return a.Number+1 == change.Number })
+	if previous != nil && change.Number > view.GetAuthority().Number {
+		next, err := validity.ExtendAuthority(previous, wire.Encode(signed))
+		if err != nil {
+			return 0, refusal.New(refusal.Rejected, "%v", err)
+		}
+		if err := view.CheckAuthorityChange(change); err != nil {
+			return 0, machine.ConvertRejection(err)
+		}
+		if s.Authority.AdvanceTo(next); s.getAuthority().Extends(next) {
+			return 0, refusal.New(refusal.NoQuorum, "%s follows authority change %d, but no leader has committed it yet",
+				s.getReplicaName(s.ownIndex), change.Number)
+		}
+	}
+	return 0, refusal.New(refusal.Rejected, "the authority change has number %d, expected %d; sign a new one",
+		change.Number, s.getAuthority().Number+1)
 }
 
 // attachAuthorityChanges adds the changes that the client lacks to each response. It selects them when the response

@@ -21,6 +21,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 func startVersion3Service(t *testing.T) *service {
@@ -113,4 +114,45 @@ func TestReplacedReplicaRefusesAForwardedRequestAsRetryable(t *testing.T) {
 	if refused := apilink.ParseRefusal(err); refused == nil || refused.Reason != refusal.NoQuorum {
 		t.Fatalf("the error is %v, expected a refusal with reason NoQuorum", err)
 	}
+}
+
+// SubmitAdminAction is that of a leader which confirms each action, and commits none.
+func (*virtualReplica) SubmitAdminAction(context.Context, record.Body) (uint64, error) { return 1, nil }
+
+func TestEveryReplicaAdoptsAChangeThatTheLeaderWithholds(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version3})
+		authority := s.fixture.GetView().GetAuthority()
+		submitChange := func(signed *record.SignedAction) error {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			administrator := s.connectClient(t, s.getAdministratorName(), s.endpoints...)
+			_, err := administrator.SubmitAdminAction(ctx, wire.Encode(&record.Record{Body: signed}))
+			return err
+		}
+		requireChangeCount := func(expected int) {
+			t.Helper()
+			for _, endpoint := range s.endpoints {
+				reader := s.connectClient(t, s.getAdministratorName(), endpoint)
+				protocoltest.Require(reader.GetReplicaStatus(t.Context(), 0))
+				if count := len(reader.ListAuthorityChanges()); count != expected {
+					t.Errorf("%s knows %d changes, expected %d", endpoint, count, expected)
+				}
+			}
+		}
+		tenantKey := protocol.Party{Name: "referee-2", Key: ledgertest.NewParty("alice").Key}
+		for expected, signed := range map[string]*record.SignedAction{
+			"administrator quorum": {Action: ledgertest.NewVRFKeyChange(authority, "vrf-2")},
+			"already belongs": ledgertest.SignCurrentAction(authority,
+				ledgertest.NewVRFKeyChange(authority, "vrf-2", tenantKey)),
+		} {
+			requireErrorText(t, submitChange(signed), expected)
+		}
+		requireChangeCount(0)
+		requireErrorText(t, submitChange(ledgertest.SignCurrentAction(authority,
+			ledgertest.NewVRFKeyChange(authority, "vrf-2"))), "no leader has committed it")
+		requireChangeCount(1)
+		requireErrorText(t, submitChange(ledgertest.SignCurrentAction(authority,
+			ledgertest.NewVRFKeyChange(authority, "other"))), "has number 1, expected 2")
+	})
 }

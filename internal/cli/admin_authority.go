@@ -54,11 +54,15 @@ func (c *adminInvocation) hasVersion3Rules() bool {
 		c.status.GetProtocolVersion() >= uint32(protocol.Version3)
 }
 
-// newAuthorityCommand makes cmd sign the next authority change, which edit completes.
-func newAuthorityCommand(
-	cmd *cobra.Command, edit func(arguments []string, current *protocol.Authority, change *protocol.AuthorityChange) error,
-) *cobra.Command {
+// authorityEditor completes the change after current from a command's arguments.
+type authorityEditor func(arguments []string, current *protocol.Authority, change *protocol.AuthorityChange) error
+
+// newAuthorityCommand makes cmd sign the next authority change.
+func newAuthorityCommand(cmd *cobra.Command, edit authorityEditor) *cobra.Command {
 	return newChangeCommand(cmd, func(_ context.Context, call *adminInvocation) ([]*administration.Change, error) {
+		if err := call.checkPendingChange(edit); err != nil {
+			return nil, err
+		}
 		current := call.getAuthority()
 		change := record.NewChangeAuthority(current)
 		if err := edit(call.arguments, current, &change.AuthorityChange); err != nil {

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -25,6 +26,8 @@ type adminInvocation struct {
 	*clientInvocation
 	genesis  *protocol.Genesis
 	keyPaths []string
+	// pendingPath holds the signed authority change whose submission has not finished.
+	pendingPath string
 	// status is set while a change is built, if a replica responds.
 	status *keyforgev1.GetStatusResponse
 }
@@ -40,7 +43,8 @@ func newAdminInvocation(call *clientInvocation) (*adminInvocation, error) {
 	}
 	genesis, err := config.LoadGenesis(profile.Genesis)
 	return &adminInvocation{clientInvocation: call, genesis: genesis,
-		keyPaths: append([]string{profile.PrivateKey}, profile.AdministratorKeys...)}, err
+		pendingPath: cmp.Or(profile.CheckpointFile, path) + ".pending",
+		keyPaths:    append([]string{profile.PrivateKey}, profile.AdministratorKeys...)}, err
 }
 
 func newAdminSubcommand(cmd *cobra.Command, run func(context.Context, *adminInvocation) error) *cobra.Command {
@@ -62,7 +66,9 @@ func newChangeCommand(
 	return newAdminSubcommand(cmd, func(ctx context.Context, call *adminInvocation) error {
 		call.status = call.probeReplicas(ctx)
 		changes, err := build(ctx, call)
-		if err != nil {
+		if pending, isRepetition := errors.AsType[*pendingChangeError](err); isRepetition && *outputPath == "" {
+			return call.submitAndRetain(ctx, pending.proposal)
+		} else if err != nil {
 			return err
 		}
 		proposal := administration.NewProposal(call.getAuthority(), changes)
@@ -83,7 +89,7 @@ func newChangeCommand(
 					`--output FILE and collect the others with "keyforge admin approve"`,
 				len(proposal.ListSigners()), proposal.GetQuorum())
 		}
-		return call.submitProposal(ctx, proposal)
+		return call.submitAndRetain(ctx, proposal)
 	})
 }
 

@@ -46,6 +46,9 @@ type Link struct {
 	term             uint64
 	lastAnnouncement time.Duration
 
+	// sharedNumber is that of the latest authority change that all connected replicas have been sent.
+	sharedNumber uint32
+
 	addresses []certifiedAddress
 	// operators is that of the last directory, or of the genesis.
 	operators []signature.PublicKey
@@ -107,6 +110,7 @@ func (l *Link) HandleConnect(peer signature.PublicKey) {
 	if index := l.FindReplica(peer); index >= 0 {
 		l.isConnected[index] = true
 		l.ForgetLeader(peer) // If peer still leads, it announces that on the new link.
+		l.shareAuthority(index)
 	}
 }
 
@@ -135,6 +139,7 @@ func (l *Link) HandleMessage(from signature.PublicKey, m message.Message) bool {
 		}
 	case *message.AuthorityChanges:
 		validity.LearnAuthority(l.options.Authority, m.Changes)
+		l.shareAuthority(-1)
 	case *message.CertifiedAction:
 		if l.FindReplica(from) >= 0 {
 			l.handleAction(m)
@@ -152,6 +157,18 @@ func (l *Link) HandleMessage(from signature.PublicKey, m message.Message) bool {
 		return false
 	}
 	return true
+}
+
+// shareAuthority sends the known changes to the connected replicas that have not been sent them, which include the one
+// at newIndex. A replica may have given a change to only some nodes, or a restored ledger may lack it.
+func (l *Link) shareAuthority(newIndex int) {
+	authority := l.options.Authority.GetAuthority()
+	for index, party := range l.options.Referees {
+		if authority.Number > 0 && l.isConnected[index] && (index == newIndex || authority.Number > l.sharedNumber) {
+			l.options.Sender.Send(party.Key, &message.AuthorityChanges{Changes: authority.ListChanges(0)})
+		}
+	}
+	l.sharedNumber = authority.Number
 }
 
 func (l *Link) handleAnnouncement(from signature.PublicKey, term uint64) {

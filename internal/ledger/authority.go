@@ -19,12 +19,27 @@ func (v *View) GetAuthorityAt(index uint64) *protocol.Authority {
 	return v.GetAuthority().FindLatest(func(a *protocol.Authority) bool { return int(a.Number) == number })
 }
 
+// CheckAuthorityChange applies the ledger's rules for change that validity.ExtendAuthority lacks.
+func (v *View) CheckAuthorityChange(change *record.ChangeAuthority) error {
+	if !v.HasVersion3Rules() {
+		return newRejection(ErrInvalid, "replacing a key needs protocol version 3")
+	}
+	for _, node := range change.Nodes {
+		if err := v.Registry.checkNewIdentity(node.Key); err != nil {
+			return err
+		}
+	}
+	for _, administrator := range change.Administrators {
+		if v.Registry.FindOperatorByKey(administrator.Key) != nil {
+			return newRejection(ErrDuplicate, "key %s belongs to an operator", administrator.Key)
+		}
+	}
+	return nil
+}
+
 func prepareChangeAuthority(view *View, signed *record.SignedAction, change *record.ChangeAuthority) (mutation, error) {
 	registry := view.Registry
-	switch {
-	case !view.HasVersion3Rules():
-		return nil, newRejection(ErrInvalid, "replacing a key needs protocol version 3")
-	case change.Number != registry.authority.Number+1:
+	if view.HasVersion3Rules() && change.Number != registry.authority.Number+1 {
 		return nil, newRejection(ErrStale, "the authority change has number %d, expected %d; sign a new one",
 			change.Number, registry.authority.Number+1)
 	}
@@ -32,15 +47,8 @@ func prepareChangeAuthority(view *View, signed *record.SignedAction, change *rec
 	if err != nil {
 		return nil, newRejection(ErrInvalid, "%v", err)
 	}
-	for _, node := range change.Nodes {
-		if err := registry.checkNewIdentity(node.Key); err != nil {
-			return nil, err
-		}
-	}
-	for _, administrator := range change.Administrators {
-		if registry.FindOperatorByKey(administrator.Key) != nil {
-			return nil, newRejection(ErrDuplicate, "key %s belongs to an operator", administrator.Key)
-		}
+	if err := view.CheckAuthorityChange(change); err != nil {
+		return nil, err
 	}
 	return func(t *transaction) {
 		t.insertIndexRow(tableAuthorityChanges.newIndexKey(uint64(next.Number)), t.index)

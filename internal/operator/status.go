@@ -132,6 +132,10 @@ func (n *Node) listWarnings(status *control.Status) (warnings []string) {
 	if n.epochs.registration.Membership == message.MembershipRetiring {
 		warnings = append(warnings, checkMembership(message.MembershipRetiring).Error())
 	}
+	if number := n.options.Authority.GetConflictNumber(); number > 0 {
+		warnings = append(warnings, fmt.Sprintf("administrators have signed two different authority changes with number "+
+			"%d, and this operator may follow the wrong one: tell them", number))
+	}
 	if delay := n.describeErasureDelay(); delay != "" {
 		warnings = append(warnings, delay)
 	}

@@ -8,6 +8,8 @@ import (
 // AuthorityTracker holds the latest authority that one node or client has verified. It is safe for concurrent use.
 type AuthorityTracker struct {
 	latest atomic.Pointer[Authority]
+	// conflictNumber is that of a known change for which administrators have also signed another one, or 0.
+	conflictNumber atomic.Uint32
 	// mutex orders the calls of subscribers.
 	mutex       sync.Mutex
 	subscribers []func(*Authority)
@@ -23,6 +25,12 @@ func NewAuthorityTracker(genesis *Genesis) *AuthorityTracker {
 
 // GetAuthority implements AuthoritySource.
 func (t *AuthorityTracker) GetAuthority() *Authority { return t.latest.Load() }
+
+// RecordConflict records that administrators have signed a change number other than the known one.
+func (t *AuthorityTracker) RecordConflict(number uint32) { t.conflictNumber.Store(number) }
+
+// GetConflictNumber returns the last argument of RecordConflict, or 0.
+func (t *AuthorityTracker) GetConflictNumber() uint32 { return t.conflictNumber.Load() }
 
 // AddSubscriber calls onChange with each later authority, in the goroutine of AdvanceTo, which it must not call.
 func (t *AuthorityTracker) AddSubscriber(onChange func(*Authority)) {

@@ -72,6 +72,8 @@ func (n *Node) estimateCost(peer machine.Peer, received message.Message) time.Du
 		return n.estimateEvidenceCost(peer, received)
 	case *message.SigningEvidenceSubmission:
 		return proofCost
+	case *message.AuthorityChanges:
+		return evidenceCost
 	case *message.LateHeader, *message.Refusal:
 		return signatureCost
 	case *message.ApprovalRequest:

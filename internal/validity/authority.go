@@ -39,8 +39,39 @@ func ExtendAuthority(authority *protocol.Authority, signedChanges ...[]byte) (*p
 	return authority, nil
 }
 
-// LearnAuthority advances tracker by the valid prefix of signedChanges, which may come from anyone.
+// LearnAuthority advances tracker by the valid prefix of signedChanges, which may come from anyone. It records a
+// conflict if one of them is a valid alternative to a change that tracker holds.
 func LearnAuthority(tracker *protocol.AuthorityTracker, signedChanges [][]byte) {
-	next, _ := ExtendAuthority(tracker.GetAuthority(), signedChanges...)
+	known := tracker.GetAuthority()
+	next, _ := ExtendAuthority(known, signedChanges...)
 	tracker.AdvanceTo(next)
+	if tracker.GetConflictNumber() == 0 {
+		if number := findConflict(known, signedChanges); number > 0 {
+			tracker.RecordConflict(number)
+		}
+	}
+}
+
+// findConflict returns the number of a validly signed change that differs from that of known, or 0. It verifies at most
+// one change.
+func findConflict(known *protocol.Authority, signedChanges [][]byte) uint32 {
+	for _, encoded := range signedChanges {
+		var signed record.SignedAction
+		if wire.Decode(encoded, &signed) != nil {
+			return 0
+		}
+		change, isChange := signed.Action.(*record.ChangeAuthority)
+		if !isChange || change.Number == 0 || change.Number > known.Number {
+			return 0
+		}
+		own := known.FindLatest(func(a *protocol.Authority) bool { return a.Number == change.Number })
+		if bytes.Equal(wire.Encode(own.Change), wire.Encode(&change.AuthorityChange)) {
+			continue
+		}
+		if _, err := ExtendAuthority(own.Previous, encoded); err != nil {
+			return 0
+		}
+		return change.Number
+	}
+	return 0
 }

@@ -2,44 +2,68 @@
 package authority
 
 import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/validity"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+const (
+	// pollInterval bounds the delay for a change that the API or a TLS handshake has added to the tracker.
+	pollInterval = 250 * time.Millisecond
+	// commitTimeout is how long the ledger may lack a known change before that is a problem.
+	commitTimeout = 5 * time.Second
 )
 
 type announcer struct {
 	*machine.Context
-	// announcement holds the changes that connected peers have been sent.
-	announcement *message.AuthorityChanges
+	// announcement holds the changes that connected peers have been sent, since announcementTime.
+	announcement     *message.AuthorityChanges
+	announcementTime time.Duration
 }
 
-// StartAnnouncer starts the machine by which every replica tells operators and coordinators of each change.
+// StartAnnouncer starts the machine by which every replica learns signed changes from any peer, and tells all peers of
+// each one. No leader can therefore keep a change from the cluster, or give it to only a part.
 // It must precede the machines that send records which depend on a change.
 func StartAnnouncer(c *machine.Context) {
-	a := &announcer{c, new(message.AuthorityChanges)}
+	a := &announcer{Context: c, announcement: new(message.AuthorityChanges)}
 	machine.HandleEvent(c, func(machine.Committed) { a.announceChanges() })
 	machine.HandleEvent(c, func(machine.LedgerReplaced) { a.announceChanges() })
-	machine.HandleEvent(c, func(peer machine.Connected) {
-		if peer.Role != machine.RoleReplica {
-			a.sendChanges(peer.Key)
-		}
-	})
+	machine.HandleEvent(c, func(peer machine.Connected) { a.sendChanges(peer.Key) })
+	for _, role := range []machine.Role{machine.RoleReplica, machine.RoleCoordinator, machine.RoleOperator} {
+		machine.HandleMessage(c, role, func(_ machine.Peer, received *message.AuthorityChanges) {
+			validity.LearnAuthority(c.Authority, received.Changes)
+			a.announceChanges()
+		})
+	}
 	machine.HandleEvent(c, a.reportProblems)
+	a.Schedule(pollInterval, a.pollTracker)
+}
+
+func (a *announcer) pollTracker() {
+	a.Schedule(pollInterval, a.pollTracker)
+	a.announceChanges()
 }
 
 func (a *announcer) announceChanges() {
 	view := a.GetView()
-	authority := view.GetAuthority()
+	a.Authority.AdvanceTo(view.GetAuthority())
+	authority := a.Authority.GetAuthority()
 	if int(authority.Number) <= len(a.announcement.Changes) {
 		return
 	}
-	a.Authority.AdvanceTo(authority)
-	a.announcement = &message.AuthorityChanges{Changes: authority.ListChanges(0)}
-	for _, coordinator := range a.Genesis.Coordinators {
-		a.sendChanges(coordinator.Key)
+	a.announcement, a.announcementTime = &message.AuthorityChanges{Changes: authority.ListChanges(0)}, a.Now()
+	for _, party := range slices.Concat(a.Genesis.Referees, a.Genesis.Coordinators) {
+		a.sendChanges(party.Key)
 	}
 	for _, operator := range view.Registry.Operators {
 		a.sendChanges(operator.SigningKey)
@@ -61,6 +85,15 @@ func (a *announcer) reportProblems(replica *status.Replica) {
 		replica.AddProblem(status.Blocking, "run `keyforge admin replace-vrf-key`", "%s cannot decrypt VRF key %s",
 			listed.Name, authority.VRFKey)
 	}
+	committed := a.GetView().GetAuthority()
+	switch number := a.Authority.GetConflictNumber(); {
+	case number > 0 || committed.Number <= authority.Number && !authority.Extends(committed):
+		replica.AddProblem(status.Degraded, "see Conflicting changes in administration.md",
+			"administrators have signed two different authority changes with number %d", cmp.Or(number, committed.Number))
+	case committed.Number < authority.Number && a.Now() > a.announcementTime+commitTimeout:
+		replica.AddProblem(status.Degraded, "if the referee has a leader, replace its key",
+			"the ledger of %s lacks authority change %d", a.Genesis.Referees[a.ReplicaIndex].Name, committed.Number+1)
+	}
 }
 
 // StartProposer starts the machine by which the leader commits the changes that it learned from its peers and its
@@ -78,11 +111,12 @@ func StartProposer(c *machine.Context) {
 		signed := new(record.SignedAction)
 		_ = wire.Decode(missing[0], signed) // The tracker holds only changes that were decoded and verified.
 		c.ProposeCommand(c.NewCommand(signed), func(_ uint64, err error) {
-			if err != nil {
+			if err != nil && !errors.Is(err, ledger.ErrAlreadyApplied) {
 				c.Logger.Warn("cannot commit a signed authority change", "number", number+1, "error", err)
 			}
 		})
 	}
 	machine.HandleEvent(c, func(machine.TermStarted) { proposeNextChange() })
 	machine.HandleEvent(c, func(machine.Committed) { proposeNextChange() })
+	machine.HandleEvent(c, func(machine.Tick) { proposeNextChange() })
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,7 +13,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/referee"
 	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/validity"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
@@ -92,5 +95,82 @@ func TestReplacingAReplicaKeyStallsNoOpenSession(t *testing.T) {
 		c.RestartReplica(replica)
 		c.Loop.Advance(3 * time.Second)
 		c.WaitForLeader()
+	}
+}
+
+func signVRFKeyChange(c *refereetest.Cluster, name string) *message.AuthorityChanges {
+	authority := c.Genesis.GetAuthority()
+	signed := ledgertest.SignCurrentAction(authority, ledgertest.NewVRFKeyChange(authority, name))
+	return &message.AuthorityChanges{Changes: [][]byte{wire.Encode(signed)}}
+}
+
+func requireAuthorityEverywhere(c *refereetest.Cluster, number int) {
+	c.Helper()
+	c.RequireEqual("the ledger's authority number", int(c.Leader.GetView().GetAuthority().Number), number)
+	for name, tracker := range c.Authorities {
+		if !tracker.GetAuthority().Extends(c.Leader.GetView().GetAuthority()) {
+			c.Errorf("%s does not follow the ledger's authority", name)
+		}
+	}
+}
+
+func TestChangeThatOneOperatorReceivesReachesTheLedger(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.SendMessage(c.Followers[0].GetIdentityKey(), c.Genesis.Operators[0].SigningKey, signVRFKeyChange(c, "withheld"))
+	c.Loop.Advance(time.Second)
+	c.RequireSuccess(c.SubmitAction(ledgertest.NewAdministratorChange(c.Leader.GetView().GetAuthority(), "dana")))
+	c.Loop.Advance(time.Second)
+	requireAuthorityEverywhere(c, 2)
+}
+
+func hasProblem(n *referee.Node, text string) bool {
+	return slices.ContainsFunc(n.GetStatus().Problems, func(problem status.Problem) bool {
+		return strings.Contains(problem.Description, text)
+	})
+}
+
+// The API adds a change to the tracker of the replica that an administrator calls.
+func TestChangeThatTheLeaderIgnoresReachesEveryNode(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	leader := c.Leader
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.To == leader.GetIdentityKey() && refereetest.HasType[*message.AuthorityChanges](m)
+	}
+	validity.LearnAuthority(c.Authorities[c.Followers[0].GetStatus().Name], signVRFKeyChange(c, "vrf").Changes)
+	c.Loop.Advance(6 * time.Second)
+	c.RequireEqual("an operator's authority number",
+		int(c.Authorities[c.Genesis.Operators[0].Name].GetAuthority().Number), 1)
+	if !hasProblem(c.Followers[1], "lacks authority change 1") {
+		t.Errorf("the problems are %v, expected the uncommitted change", c.Followers[1].GetStatus().Problems)
+	}
+	leader.Stop()
+	c.WaitForLeader()
+	c.Loop.Advance(time.Second)
+	c.RequireEqual("the ledger's authority number", int(c.Leader.GetView().GetAuthority().Number), 1)
+}
+
+func TestConflictingChangeIsAProblem(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	operatorKey, withheld := c.Genesis.Operators[0].SigningKey, signVRFKeyChange(c, "first-attempt")
+	c.Intercept = func(m *refereetest.Message) {
+		if m.From == operatorKey && refereetest.HasType[*message.AuthorityChanges](m) {
+			m.Delay = time.Second
+		}
+	}
+	c.SendMessage(c.Followers[0].GetIdentityKey(), operatorKey, withheld)
+	c.RequireSuccess(c.SubmitAction(ledgertest.NewVRFKeyChange(c.Genesis.GetAuthority(), "second-attempt")))
+
+	forged := &record.SignedAction{Action: ledgertest.NewVRFKeyChange(c.Genesis.GetAuthority(), "unsigned")}
+	c.SendMessage(c.Followers[0].GetIdentityKey(), c.Leader.GetIdentityKey(),
+		&message.AuthorityChanges{Changes: [][]byte{wire.Encode(forged)}})
+	c.Loop.Advance(100 * time.Millisecond)
+	const description = "two different authority changes with number 1"
+	if hasProblem(c.Leader, description) {
+		t.Fatal("an unsigned change counts as a conflict")
+	}
+	c.Loop.Advance(time.Second)
+	if warnings := c.Operators[0].GetStatus().Warnings; !hasProblem(c.Leader, description) ||
+		!strings.Contains(strings.Join(warnings, " "), description) {
+		t.Fatalf("the problems are %v and the warnings %v, expected the conflict", c.Leader.GetStatus().Problems, warnings)
 	}
 }
