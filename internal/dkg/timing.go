@@ -1,10 +1,6 @@
 package dkg
 
-import (
-	"time"
-
-	"github.com/fuller-keyforge/keyforge/internal/eventloop"
-)
+import "time"
 
 const (
 	// MinGracePeriod is the least time that a round waits for the remaining answers once it has t.
@@ -49,31 +45,3 @@ func ConvertLoopTime(now time.Duration) time.Time { return time.Unix(0, int64(no
 func ClampDuration(value, floor, ceiling time.Duration) time.Duration {
 	return min(max(value, floor), ceiling)
 }
-
-const (
-	// A timer that fires later than maxTimerLateness shows that its own process was not running.
-	maxTimerLateness   = 10 * time.Millisecond
-	maxTimerPostponing = 200 * time.Millisecond
-)
-
-// DeadlineTimer is a restartable timer. If it fires late, it waits once more, so that a paused or
-// starved process reads the messages that arrived in time before it treats their senders as silent.
-type DeadlineTimer struct {
-	timer eventloop.Timer
-}
-
-// RestartTimer replaces the pending callback.
-func (t *DeadlineTimer) RestartTimer(loop eventloop.Loop, delay time.Duration, callback func()) {
-	t.StopTimer()
-	deadline := loop.Now() + delay
-	t.timer = loop.Schedule(delay, func() {
-		if lateness := loop.Now() - deadline; lateness > maxTimerLateness {
-			t.timer = loop.Schedule(min(lateness, maxTimerPostponing), callback)
-			return
-		}
-		callback()
-	})
-}
-
-// StopTimer cancels the pending callback, if any.
-func (t *DeadlineTimer) StopTimer() { eventloop.StopTimer(t.timer) }

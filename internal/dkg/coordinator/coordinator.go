@@ -61,7 +61,7 @@ type coordinatedSession struct {
 	leader     signature.PublicKey
 	phase      coordinatorPhase
 	phaseStart time.Duration
-	timer      dkg.DeadlineTimer
+	timer      eventloop.DeadlineTimer
 	// quorumTime is that of the current phase's t-th answer. usedGrace is how long the last dealing followed the t-th.
 	quorumTime, usedGrace time.Duration
 	// isDelayReported refers to the current phase.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
@@ -46,7 +47,7 @@ type dispute struct {
 	unverified     []*protocol.JustificationCheck
 	batchStartTime time.Duration
 	messageCounts  map[signature.PublicKey]int
-	timer          dkg.DeadlineTimer
+	timer          eventloop.DeadlineTimer
 	disputeClock
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -47,7 +48,7 @@ type session struct {
 	// finalKind is that of the permit that a unanimous issue releases.
 	finalKind admission.Kind
 	// timer repeats the requests for approvals, and detects a stall of the coordinator or of the runner.
-	timer dkg.DeadlineTimer
+	timer eventloop.DeadlineTimer
 	// coordinators and runners list the nodes that were given the session. All of them continue, and the first result
 	// wins.
 	coordinators, runners assignmentList

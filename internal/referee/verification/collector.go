@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
@@ -81,7 +82,7 @@ type round struct {
 	signatures   [protocol.RefereeCount]signature.Signature
 	requestTimes [protocol.RefereeCount]time.Duration
 	delay        *dkg.DelayEstimator
-	timer        dkg.DeadlineTimer
+	timer        eventloop.DeadlineTimer
 }
 
 // StartCollector starts the machine of every replica.

@@ -50,7 +50,7 @@ type Leader struct {
 
 type session struct {
 	dkg.SignedSession
-	timer                   dkg.DeadlineTimer
+	timer                   eventloop.DeadlineTimer
 	isDisputed, isProposing bool
 }
 
