@@ -18,7 +18,7 @@ func newSimulateCommand() *cobra.Command {
 	var isVerbose bool
 	var options simulation.Options
 	cmd := &cobra.Command{
-		Use:   "simulate [--seeds N] [--first-seed K] [--lying-replica] [--disaster] [--verbose]",
+		Use:   "simulate [--seeds N] [--first-seed K] [--lying-replica] [--disaster | --fork] [--verbose]",
 		Short: "Run seeded simulations of a whole cluster under faults, one per core",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -39,6 +39,8 @@ func newSimulateCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&isVerbose, "verbose", false, "print the faults and the logs of all nodes (needs --seeds 1)")
 	cmd.Flags().BoolVar(&options.HasLyingReplica, "lying-replica", false, "give every seed a lying replica")
 	cmd.Flags().BoolVar(&options.HasDisaster, "disaster", false, "end every seed with the loss of all replicas' disks")
+	cmd.Flags().BoolVar(&options.HasFork, "fork", false, "end every seed with a fork by a lying replica")
+	cmd.MarkFlagsMutuallyExclusive("disaster", "fork")
 	return cmd
 }
 

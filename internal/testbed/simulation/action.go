@@ -32,11 +32,12 @@ var actionKinds = []actionKind{
 	{"replace-administrator", (*simulation).replaceAdministrator},
 	{"replace-vrf-key", (*simulation).replaceVRFKey},
 	{"replace-node-key", (*simulation).replaceNodeKey},
-	{"add-and-revoke-auditor", (*simulation).addAndRevokeAuditor},
+	{"add-and-revoke-observer", (*simulation).addAndRevokeObserver},
 	{"add-and-revoke-tenant", (*simulation).addAndRevokeTenant},
 	{"rotate-certificate", (*simulation).rotateCertificate},
 	{"replace-spending-key", (*simulation).replaceSpendingKey},
 	{"cancel-enrollment", (*simulation).enrollAndCancel},
+	{"authorize-export", (*simulation).authorizeExport},
 	{"close-vault", (*simulation).closeVault},
 }
 

@@ -152,13 +152,15 @@ func (s *simulation) moveNode() {
 	}
 }
 
-func (s *simulation) addAndRevokeAuditor() {
-	auditor := ledgertest.NewParty(s.allocateName("auditor"))
-	s.commitAction(&record.AddAuditor{Party: auditor}, func() {
+func (s *simulation) addAndRevokeObserver() {
+	observer := ledgertest.NewParty(s.allocateName("observer"))
+	var addition, revocation record.Action = &record.AddAuditor{Party: observer}, &record.RevokeAuditor{Name: observer.Name}
+	if s.history.view.HasVersion4Rules() && s.drawBool(0.5) {
+		addition, revocation = &record.AddArchivist{Party: observer}, &record.RevokeArchivist{Name: observer.Name}
+	}
+	s.commitAction(addition, func() {
 		s.takeBackupBeforeChange(func() {
-			s.commitAction(&record.RevokeAuditor{Name: auditor.Name}, func() {
-				s.revoked.auditors = append(s.revoked.auditors, auditor)
-			})
+			s.commitAction(revocation, func() { s.revoked.observers = append(s.revoked.observers, observer) })
 		})
 	})
 }

@@ -60,8 +60,16 @@ func (s *simulation) runDisaster() {
 		s.clock.Schedule(s.drawDuration(2*time.Second), func() { s.resetCheckpoint(n) })
 	}
 	s.advanceBy(2 * time.Second)
+	s.finishRecovery(lost)
+}
+
+// finishRecovery checks the recovered ledger against lost, the last one before the recovery.
+func (s *simulation) finishRecovery(lost *ledger.View) {
 	s.waitUntil("the restored ledger has every revocation", func() error { return s.checkRevocations(lost) })
 	s.isRecovering = false
+	for _, n := range s.nodes {
+		n.markImpaired(s.clock.Now())
+	}
 	s.useEveryKey(lost)
 	s.waitForConvergence()
 	s.reportViolation(s.checkReopenedVaults(lost))

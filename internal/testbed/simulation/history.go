@@ -45,7 +45,7 @@ func (s *simulation) monitorReferees() {
 // monitorReferee compares a rejoined replica with the history. It does nothing for any other node.
 func (s *simulation) monitorReferee(n *node) {
 	p := n.process
-	if p == nil || p.referee == nil || !p.referee.GetReplica().GetStatus().Running {
+	if p == nil || p.referee == nil || n.hasOtherLedger || !p.referee.GetReplica().GetStatus().Running {
 		return
 	}
 	n.isDamaged = false

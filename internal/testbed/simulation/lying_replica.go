@@ -36,5 +36,8 @@ func (s *simulation) recordAttack(event cheat.Event) {
 		if event.Attack == cheat.StaleReadAttack && slices.Contains(event.Victims, n.name) {
 			n.staleReadTime = s.clock.Now()
 		}
+		if event.Attack == cheat.ForkAttack && slices.Contains(event.Victims, n.name) {
+			n.hasOtherLedger = true
+		}
 	}
 }

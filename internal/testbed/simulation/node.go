@@ -71,6 +71,8 @@ type node struct {
 	// isDamaged is set from the replacement of a referee's disk until the replica has rejoined.
 	isDamaged bool
 	isCheater bool
+	// hasOtherLedger is set while a replica is on an abandoned branch or has a forged disk.
+	hasOtherLedger bool
 	// isRetiring is set once administrators retire an operator, and isDestroyed once its key file no longer exists.
 	isRetiring, isDestroyed bool
 	// process is nil while the node is down.

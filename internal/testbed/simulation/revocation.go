@@ -22,7 +22,7 @@ const (
 // revocations holds the credentials whose revocation or replacement the referee has acknowledged. Each tenant holds its
 // own revoked spending keys.
 type revocations struct {
-	certificates, auditors []protocol.Party
+	certificates, observers []protocol.Party
 	// quorums holds the authorities whose administrators were replaced.
 	quorums []*protocol.Authority
 }
@@ -80,9 +80,9 @@ func (s *simulation) checkRevocations(lost *ledger.View) error {
 			return fmt.Errorf("a revoked certificate of %s is valid", certificate.Name)
 		}
 	}
-	for _, party := range s.revoked.auditors {
-		if registry.HasRole(party.Key, ledger.RoleAuditor) {
-			return fmt.Errorf("the revoked %s is an auditor", party.Name)
+	for _, party := range s.revoked.observers {
+		if registry.HasRole(party.Key, ledger.RoleAuditor) || registry.HasRole(party.Key, ledger.RoleArchivist) {
+			return fmt.Errorf("the revoked %s has its role", party.Name)
 		}
 	}
 	for _, before := range lost.Registry.Operators {

@@ -13,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee"
 	"github.com/fuller-keyforge/keyforge/internal/referee/spending"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
@@ -61,12 +62,31 @@ func (s *simulation) startSignature(owner ledger.Owner) {
 				s.requestSignature(leader, owner, key, done)
 				return
 			}
-			if enrollment.Pending == nil {
+			if enrollment.Pending == nil && s.drawBool(0.2) {
+				s.enrollAndCancelFor(t)
+			} else if enrollment.Pending == nil {
 				t.startChange(func(done func()) { s.enrollSpendingKey(t, true, done) })
 			}
 			done(fmt.Errorf("%s has no usable spending key", t.name))
 		})
 	}, nil)
+}
+
+// authorizeRequest returns the request to sign the message signed with publicKey or, if signed is nil, to export that.
+func (s *simulation) authorizeRequest(
+	view *ledger.View, tenant string, key *spendingKey, publicKey, signed []byte,
+) *record.SpendingRequest {
+	authorization := protocol.Authorization{Purpose: protocol.PurposeExport, PublicKey: publicKey,
+		Expiry: uint64(s.coalition.GetTime().Add(time.Minute).UnixMilli())}
+	binary.BigEndian.PutUint64(authorization.RequestID[:], s.random.Uint64())
+	if signed != nil {
+		authorization.Purpose = protocol.PurposeSign
+		authorization.MessageDigest = protocol.ComputeMessageDigest(protocol.Digest{}, signed)
+	}
+	authorization = ledgertest.SignAuthorization(s.genesis.ClusterID, key, authorization)
+	s.signingHistory.requests[authorization.ComputeDigest(s.genesis.ClusterID)] = &signingRequest{publicKey: publicKey,
+		message: signed, isRevoked: key.isRevoked}
+	return protocoltest.Require(view.PlanSpendingRequest(tenant, authorization))
 }
 
 // requestSignature authorizes a new message with key, and verifies the signature.
@@ -76,17 +96,8 @@ func (s *simulation) requestSignature(leader *referee.Node, owner ledger.Owner, 
 		done(err)
 		return
 	}
-	signed, clusterID := fmt.Append(nil, "message-", s.random.Uint64()), s.genesis.ClusterID
-	var requestID protocol.RequestID
-	binary.BigEndian.PutUint64(requestID[:], s.random.Uint64())
-	authorization := ledgertest.SignAuthorization(clusterID, key, protocol.Authorization{
-		Purpose: protocol.PurposeSign, PublicKey: publicKey, RequestID: requestID,
-		MessageDigest: protocol.ComputeMessageDigest(protocol.Digest{}, signed),
-		Expiry:        uint64(startTime.Add(s.clock.Now() + time.Minute).UnixMilli()),
-	})
-	s.signingHistory.requests[authorization.ComputeDigest(clusterID)] = &signingRequest{publicKey: publicKey,
-		message: signed, isRevoked: key.isRevoked}
-	body := protocoltest.Require(leader.GetView().PlanSpendingRequest(owner.Tenant, authorization))
+	signed := fmt.Append(nil, "message-", s.random.Uint64())
+	body := s.authorizeRequest(leader.GetView(), owner.Tenant, key, publicKey, signed)
 	leader.SignMessage(&spending.SignRequest{Record: body, Message: signed, Done: func(result spending.Signature,
 		err error) {
 		s.logger.Debug("signature", "vault", owner, "error", err)

@@ -117,14 +117,16 @@ type ending int
 const (
 	endingNone ending = iota
 	endingDisaster
+	endingFork
 )
 
 // Options apply to a run in addition to its seed.
 type Options struct {
 	// LogOutput, if set, receives the faults and the logs of all nodes.
 	LogOutput io.Writer
-	// HasLyingReplica adds a lying replica, and HasDisaster the loss of all replicas' disks. Otherwise the seed decides.
-	HasLyingReplica, HasDisaster bool
+	// HasLyingReplica adds a lying replica, HasDisaster the loss of all replicas' disks, and HasFork a lying replica that
+	// forks the ledger. Otherwise the seed decides.
+	HasLyingReplica, HasDisaster, HasFork bool
 }
 
 // RunSeed runs the simulation of seed.
@@ -144,10 +146,12 @@ func newSimulation(seed uint64, options Options) *simulation {
 	if options.HasDisaster {
 		s.ending = endingDisaster
 		s.scheduleFirstBackup()
+	} else if options.HasFork {
+		s.ending = endingFork
 	}
 	s.createNodes()
 	s.drawCheater()
-	if options.HasLyingReplica || seed%3 == 0 {
+	if options.HasLyingReplica || s.ending == endingFork || seed%3 == 0 {
 		s.addLyingReplica()
 	}
 	s.scheduleClients()
@@ -181,8 +185,12 @@ func (s *simulation) runToCompletion() (result Result) {
 	s.advanceBy(faultDuration)
 	s.endFaults()
 	s.waitForConvergence()
-	if s.ending == endingDisaster {
+	switch s.ending {
+	case endingNone:
+	case endingDisaster:
 		s.runDisaster()
+	case endingFork:
+		s.runFork()
 	}
 	return s.result
 }

@@ -95,16 +95,12 @@ func (s *simulation) commitTenantRecord(name string, create func(*ledger.View) r
 
 // enrollSpendingKey enrolls a new key, unless one is pending. The recovery key signs if the tenant has a credential
 // chain, and otherwise the certificate and, with usesActiveKey, the active key.
-// Once the tenant has a credential chain, its recovery key signs instead.
 func (s *simulation) enrollSpendingKey(t *tenant, usesActiveKey bool, next func()) {
 	key := s.generateSpendingKey(t)
 	s.commitTenantRecord("enroll for "+t.name, func(view *ledger.View) record.Body {
 		enrollment := getEnrollment(view, t)
 		if key.isEnrolled || enrollment.Pending != nil {
 			return nil
-		}
-		if enrollment.Chain != nil {
-			return ledgertest.NewLink(view, t.name, key)
 		}
 		if enrollment.Chain != nil {
 			return ledgertest.NewLink(view, t.name, key)
@@ -143,8 +139,8 @@ func (s *simulation) enrollAndCancelFor(t *tenant) {
 		if active := t.findSpendingKey(enrollment.Active); active != nil && !enrollment.IsPendingEndorsed {
 			signer = active
 		}
-		return &record.CancelEnrollment{ID: enrollment.ID, Signature: protocoltest.Require(
-			protocol.NewSpendingSignature(signer, enrollment.ID.ComputeCancellationDigest(s.genesis.ClusterID)))}
+		return &record.CancelEnrollment{ID: enrollment.ID, Signature: *ledgertest.SignDigest(signer,
+			enrollment.ID.ComputeCancellationDigest(s.genesis.ClusterID))}
 	}
 	t.startChange(func(done func()) {
 		s.enrollSpendingKey(t, false, func() {
@@ -182,6 +178,26 @@ func (s *simulation) rotateCertificate() {
 	})
 }
 
+// authorizeExport records the permission to export the shares of a key.
+func (s *simulation) authorizeExport() {
+	if len(s.history.acknowledged.keys) == 0 {
+		return
+	}
+	key := drawElement(s, s.history.acknowledged.keys)
+	t := s.findTenant(key.owner.Tenant)
+	s.commitTenantRecord("authorize an export of "+key.owner.VaultID, func(view *ledger.View) record.Body {
+		enrollment := getEnrollment(view, t)
+		active := t.findSpendingKey(enrollment.Active)
+		if active == nil || view.Registry.IsSuspended(enrollment) || !s.areClocksCorrect() {
+			return nil
+		}
+		if enrollment.Chain != nil {
+			active = &spendingKey{Signer: ledgertest.GetRecoveryKey(t.name)}
+		}
+		return s.authorizeRequest(view, t.name, active, key.publicKey, nil)
+	}, nil)
+}
+
 // getVaultState returns ledger.VaultOpen for a vault that view lacks.
 func getVaultState(view *ledger.View, owner ledger.Owner) ledger.VaultState {
 	if vault, err := view.FindVault(owner); err == nil {
@@ -206,7 +222,8 @@ func (s *simulation) closeVault() {
 				s.coalition.GetTime().Add(time.Minute))
 		}, next)
 	}
-	if t.certificateName != t.name { // A later certificate can close only after another enrollment.
+	// Without a chain, a later certificate can close only after another enrollment.
+	if t.certificateName != t.name && getEnrollment(s.history.view, t).Chain == nil {
 		return
 	}
 	t.startChange(func(done func()) {
