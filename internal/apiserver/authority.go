@@ -24,7 +24,7 @@ func (s *server) getAuthority() *protocol.Authority {
 	return s.Authority.GetAuthority()
 }
 
-// acceptAuthorityChange returns the change's index in the local ledger. If that lacks a valid change, the replica adopts
+// acceptAuthorityChange returns the index of change in the ledger. If that lacks a valid change, the replica adopts
 // it anyway and returns a retryable refusal: it then announces the change, and any honest leader commits it.
 func (s *server) acceptAuthorityChange(signed *record.SignedAction, change *record.ChangeAuthority) (uint64, error) {
 	view := s.Backend.GetView()
