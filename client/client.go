@@ -41,8 +41,11 @@ type Config struct {
 	// Certificate identifies a tenant or an administrator.
 	Certificate tls.Certificate
 	// CheckpointFile keeps the pinned checkpoint between runs. If empty, the pin lasts until Close.
-	// A second file, with the suffix .authority, keeps the signed replacements of keys.
+	// A second file, with the suffix .authority, keeps the signed replacements of keys, and a third, with the suffix
+	// .chain, the tenant's TrustedChain.
 	CheckpointFile string
+	// TrustedChain, if set, takes precedence over that file.
+	TrustedChain *TrustedChain
 	// IgnoreCheckpoint neither reads nor writes the checkpoint in CheckpointFile. Such a client can list the keys of a
 	// ledger that was restored from a backup, before another accepts that ledger with ResetCheckpoint.
 	IgnoreCheckpoint bool
@@ -90,6 +93,7 @@ type Client struct {
 	identity crypto.Signer
 	replicas *replicaSet
 	pin      *checkpointPin
+	chains   *chainStore
 	// verifier is nil if Config.SkipKeyVerification is set.
 	verifier            *keyVerifier
 	keys                *lru.Cache[string, *Key]
@@ -136,10 +140,13 @@ func New(settings Config) (*Client, error) {
 	if client.pin, err = loadCheckpointPin(client.authority, tenant, settings.CheckpointFile); err != nil {
 		return nil, err
 	}
+	if client.chains, err = loadChainStore(&settings, tenant.key[:]); err != nil {
+		return nil, err
+	}
 	client.redraws = redrawSigner{genesis.ClusterID, settings.Certificate.PrivateKey}
 	client.reads = &readBatcher{replicas: client.replicas, pin: client.pin}
 	if !settings.SkipKeyVerification {
-		client.verifier = newKeyVerifier(client.authority, tenant, client.replicas)
+		client.verifier = newKeyVerifier(client.authority, tenant, client.chains, client.replicas)
 	}
 	if settings.DialContext == nil {
 		settings.DialContext = new(netdial.Dialer).DialContext

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/validity"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
@@ -39,6 +40,8 @@ type Key struct {
 	SessionID  string `json:"session_id"`
 	// Disputed reports whether that session needed the referee's complaint and justification rounds.
 	Disputed bool `json:"disputed"`
+	// Pinned reports whether the holders verify the tenant's credential chain themselves, instead of trusting the referee.
+	Pinned bool `json:"pinned"`
 	// State is StateOpen, StateClosing or StateClosed, as one replica reports it. GetVault asks two.
 	State string `json:"state"`
 }
@@ -72,6 +75,7 @@ func convertKey(message *keyforgev1.Key) (*Key, error) {
 		Generation:  message.GetGeneration(),
 		SessionID:   message.GetSessionId(),
 		Disputed:    message.GetDisputed(),
+		Pinned:      message.GetPinned(),
 	}
 	for _, index := range message.GetQualified() {
 		key.Qualified = append(key.Qualified, int(index))
@@ -101,5 +105,6 @@ func convertVerifiedKey(verified *validity.Key, certificate *keyforgev1.KeyCerti
 		Generation:  session.Generation,
 		SessionID:   session.SessionID.String(),
 		Disputed:    keyRecord.Dispute != nil,
+		Pinned:      session.Pin != protocol.Digest{},
 	}, err
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"iter"
@@ -82,12 +83,18 @@ func (c *Client) readKeyInBatch(ctx context.Context, vaultID string) (*Key, erro
 }
 
 // ReshareKey moves the vault's key to a new committee, and returns the new generation. The public key does not change.
+// A tenant with a recovery key calls ReshareKeyWithSigner instead.
 func (c *Client) ReshareKey(ctx context.Context, vaultID string) (*Key, error) {
+	return c.ReshareKeyWithSigner(ctx, vaultID, nil)
+}
+
+// ReshareKeyWithSigner is ReshareKey with one signature by the tenant's spending key, unless that is nil.
+func (c *Client) ReshareKeyWithSigner(ctx context.Context, vaultID string, spendingKey crypto.Signer) (*Key, error) {
 	previous, err := c.GetKey(ctx, vaultID)
 	if err != nil {
 		return nil, err
 	}
-	redraw, err := c.redraws.signRedraw(previous)
+	redraw, err := c.redraws.signRedraw(previous, spendingKey)
 	if err != nil {
 		return nil, err
 	}

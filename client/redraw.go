@@ -18,7 +18,7 @@ type redrawSigner struct {
 	privateKey crypto.PrivateKey
 }
 
-func (s redrawSigner) signRedraw(key *Key) (*keyforgev1.RedrawAuthorization, error) {
+func (s redrawSigner) signRedraw(key *Key, spendingKey crypto.Signer) (*keyforgev1.RedrawAuthorization, error) {
 	var tenantKey ed25519.PublicKey
 	signer, isSigner := s.privateKey.(crypto.Signer)
 	if isSigner {
@@ -35,5 +35,13 @@ func (s redrawSigner) signRedraw(key *Key) (*keyforgev1.RedrawAuthorization, err
 	if err != nil {
 		return nil, fmt.Errorf("sign the reshare request: %w", err)
 	}
-	return &keyforgev1.RedrawAuthorization{Nonce: request.Nonce[:], Signature: signed}, nil
+	authorization := &keyforgev1.RedrawAuthorization{Nonce: request.Nonce[:], Signature: signed}
+	if spendingKey != nil {
+		approval, err := protocol.NewSpendingSignature(spendingKey, digest)
+		if err != nil {
+			return nil, err
+		}
+		authorization.Approval = convertSpendingSignature(approval)
+	}
+	return authorization, nil
 }

@@ -93,7 +93,8 @@ func (o *SignOptions) tweakKey(g group.Group, publicKey []byte) (tweaked []byte,
 }
 
 // AuthorizeExport lets each holder of the vault's key run `keyforge share export` until the returned time.
-// A threshold of exported shares is the private key, and nothing revokes them.
+// A threshold of exported shares is the private key, and nothing revokes them. credential is the tenant's recovery key
+// if it has one, and otherwise its spending key.
 func (c *Client) AuthorizeExport(ctx context.Context, vaultID string, credential crypto.Signer) (time.Time, error) {
 	key, err := c.getAnyGeneration(ctx, vaultID)
 	if err != nil {

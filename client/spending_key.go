@@ -20,15 +20,20 @@ type SpendingKeyStatus = keyforgev1.GetSpendingKeyResponse
 // GetSpendingKey returns a status on which two endpoints agree, if there are two, so that one replica cannot hide a
 // pending credential. Call it more often than the enrollment delay. It also works with a revoked certificate.
 func (c *Client) GetSpendingKey(ctx context.Context) (*SpendingKeyStatus, error) {
-	return readAgreed(ctx, c, "spending keys",
+	status, err := readAgreed(ctx, c, "spending keys",
 		func(ctx context.Context, service serviceClient) (*SpendingKeyStatus, error) {
 			return service.GetSpendingKey(ctx, new(keyforgev1.GetSpendingKeyRequest))
 		}, func(a, b *SpendingKeyStatus) bool { return proto.Equal(a, b) })
+	if err != nil {
+		return nil, err
+	}
+	return status, c.followPendingChain(status)
 }
 
 // EnrollSpendingKey enrolls an Ed25519 or P-256 credential. That takes effect at once if current is the tenant's
 // current credential, or if the tenant has neither a vault nor a credential. Otherwise pass nil: the result then
 // shows credential as pending, until the enrollment delay ends. Repeating the call changes nothing.
+// From protocol version 4 it only resumes a suspended credential; call EnrollCredentials or ReplaceSpendingKey instead.
 func (c *Client) EnrollSpendingKey(ctx context.Context, credential, current crypto.Signer) (*SpendingKeyStatus, error) {
 	key, keyErr := protocol.NewSpendingKey(credential.Public())
 	if keyErr != nil {
@@ -46,12 +51,13 @@ func (c *Client) EnrollSpendingKey(ctx context.Context, credential, current cryp
 		} else if current != nil {
 			signers = append(signers, current)
 		}
-		return c.submitEnrollment(ctx, status, clusterID, signers...)
+		return c.submitEnrollment(ctx, status, clusterID, nil, signers...)
 	})
 }
 
 // ApproveCertificate lets administrators add the certificate with certificateKey without suspending the tenant's
 // current credential. It discards a pending credential. The next enrollment or approval withdraws an unused approval.
+// A tenant with a recovery key needs no approval, so the call then changes nothing.
 func (c *Client) ApproveCertificate(
 	ctx context.Context, certificateKey, current crypto.Signer,
 ) (*SpendingKeyStatus, error) {
@@ -62,11 +68,11 @@ func (c *Client) ApproveCertificate(
 	var submittedSequence uint64
 	isApproved := func(status *SpendingKeyStatus) bool {
 		// If administrators added the certificate first, the record is an ordinary enrollment by it.
-		return status.GetApprovedCertificateKey() == hex.EncodeToString(key) ||
+		return status.GetRecoveryKey() != "" || status.GetApprovedCertificateKey() == hex.EncodeToString(key) ||
 			status.GetApprovedCertificateKey() == "" && submittedSequence != 0 && status.GetSequence() == submittedSequence
 	}
 	return c.changeEnrollment(ctx, isApproved, func(status *SpendingKeyStatus, clusterID protocol.ClusterID) error {
-		err := c.submitEnrollment(ctx, status, clusterID, certificateKey, current, current)
+		err := c.submitEnrollment(ctx, status, clusterID, nil, certificateKey, current, current)
 		if err == nil {
 			submittedSequence = status.GetSequence() + 1
 		}
@@ -75,9 +81,10 @@ func (c *Client) ApproveCertificate(
 }
 
 // submitEnrollment sends the enrollment after status. signers are the identity key, the credential and, optionally,
-// its predecessor.
+// its predecessor. recoveryKey may be empty.
 func (c *Client) submitEnrollment(
-	ctx context.Context, status *SpendingKeyStatus, clusterID protocol.ClusterID, signers ...crypto.Signer,
+	ctx context.Context, status *SpendingKeyStatus, clusterID protocol.ClusterID, recoveryKey protocol.SpendingKey,
+	signers ...crypto.Signer,
 ) error {
 	identityKey, identityErr := protocol.NewSpendingKey(signers[0].Public())
 	key, err := protocol.NewSpendingKey(signers[1].Public())
@@ -85,19 +92,20 @@ func (c *Client) submitEnrollment(
 		return newArgumentError(err)
 	}
 	id := record.EnrollmentID{Tenant: status.GetTenant(), Sequence: status.GetSequence() + 1}
-	signatures, err := collectSignatures(id.ComputeEnrollmentDigest(clusterID, identityKey, key, nil), signers...)
+	signatures, err := collectSignatures(id.ComputeEnrollmentDigest(clusterID, identityKey, key, recoveryKey), signers...)
 	if err != nil {
 		return err
 	}
 	_, err = invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.EnrollSpendingKeyResponse, error) {
 		return service.EnrollSpendingKey(ctx, &keyforgev1.EnrollSpendingKeyRequest{Sequence: id.Sequence,
-			Identity: signatures[0], Credential: signatures[1], Predecessor: getElement(signatures, 2)})
+			Identity: signatures[0], Credential: signatures[1], Predecessor: getElement(signatures, 2),
+			RecoveryKey: recoveryKey})
 	})
 	return err
 }
 
 // CancelEnrollment discards the pending credential, if there is one. signer is the current credential, or nil for
-// the key of the client's certificate, which may be revoked.
+// the key of the client's certificate. From protocol version 4, that must not be revoked.
 func (c *Client) CancelEnrollment(ctx context.Context, signer crypto.Signer) (*SpendingKeyStatus, error) {
 	if signer == nil {
 		signer = c.identity

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"time"
@@ -86,8 +87,16 @@ func (c *Client) readVaultStatus(ctx context.Context, request *keyforgev1.GetVau
 }
 
 // CloseKey starts the delay after which the vault's key is neither repaired nor signs, for good. publicKey confirms the
-// choice of the vault. Repeating the call changes nothing.
+// choice of the vault. Repeating the call changes nothing. A tenant with a recovery key calls CloseKeyWithSigner.
 func (c *Client) CloseKey(ctx context.Context, vaultID string, publicKey []byte) (*VaultStatus, error) {
+	return c.CloseKeyWithSigner(ctx, vaultID, publicKey, nil)
+}
+
+// CloseKeyWithSigner is CloseKey with one signature by the tenant's recovery key, unless that is nil. It may be an
+// *OfflineSigner.
+func (c *Client) CloseKeyWithSigner(
+	ctx context.Context, vaultID string, publicKey []byte, recoveryKey crypto.Signer,
+) (*VaultStatus, error) {
 	key, err := c.GetKey(ctx, vaultID)
 	if err != nil {
 		return nil, err
@@ -96,7 +105,7 @@ func (c *Client) CloseKey(ctx context.Context, vaultID string, publicKey []byte)
 		return nil, newArgumentError(fmt.Errorf("%x is not the public key of vault %q; nothing was closed", publicKey,
 			vaultID))
 	}
-	return c.requestClosing(ctx, key, false)
+	return c.requestClosing(ctx, key, false, recoveryKey)
 }
 
 // ReopenKey cancels the closing of a vault. It fails with ErrConflict once the vault is closed.
@@ -105,7 +114,7 @@ func (c *Client) ReopenKey(ctx context.Context, vaultID string) (*VaultStatus, e
 	if err != nil {
 		return nil, err
 	}
-	return c.requestClosing(ctx, key, true)
+	return c.requestClosing(ctx, key, true, nil)
 }
 
 // waitForClosingDecision returns the vault's status once no closing request awaits the replicas' clocks, which reopen
@@ -123,7 +132,9 @@ func (c *Client) waitForClosingDecision(ctx context.Context, vaultID string) (*V
 	}
 }
 
-func (c *Client) requestClosing(ctx context.Context, key *Key, isReopening bool) (*VaultStatus, error) {
+func (c *Client) requestClosing(
+	ctx context.Context, key *Key, isReopening bool, recoveryKey crypto.Signer,
+) (*VaultStatus, error) {
 	isChanged := func(status *VaultStatus) bool { return (status.GetState() == StateOpen) == isReopening }
 	getStatus := c.waitForClosingDecision
 	if isReopening {
@@ -140,16 +151,24 @@ func (c *Client) requestClosing(ctx context.Context, key *Key, isReopening bool)
 	}
 	body := new(record.RequestClosing)
 	body.PublicKey, body.Sequence = key.PublicKey, status.GetSequence()+1
-	body.IsReopening, body.Expiry = isReopening, record.NewTimestamp(time.Now().Add(protocol.MaxAuthorizationLifetime))
+	body.IsReopening, body.Expiry = isReopening, computeExpiry(recoveryKey, protocol.MaxAuthorizationLifetime)
 	copy(body.TenantKey[:], identityKey)
 	digest := body.ComputeDigest(c.authority.GetAuthority().Genesis.ClusterID)
 	signed, err := protocol.NewSpendingSignature(c.identity, digest)
 	if err != nil {
 		return nil, err
 	}
+	var approval *keyforgev1.SpendingSignature
+	if recoveryKey != nil {
+		approved, err := c.signStatement(recoveryKey, &closingStatement{*body})
+		if err != nil {
+			return nil, err
+		}
+		approval = convertSpendingSignature(approved)
+	}
 	_, submitErr := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.CloseKeyResponse, error) {
 		return service.CloseKey(ctx, &keyforgev1.CloseKeyRequest{VaultId: key.VaultID, Sequence: body.Sequence,
-			Reopen: isReopening, ExpiryMs: uint64(body.Expiry), Signature: signed.Value})
+			Reopen: isReopening, ExpiryMs: uint64(body.Expiry), Signature: signed.Value, Approval: approval})
 	})
 	// A retry conflicts with an attempt that was committed, so the status decides.
 	if submitErr != nil && !errors.Is(submitErr, ErrConflict) {

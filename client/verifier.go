@@ -32,6 +32,7 @@ type credentialID struct {
 type keyVerifier struct {
 	authority   protocol.AuthoritySource
 	tenant      *tenantIdentity
+	chains      *chainStore
 	replicas    *replicaSet
 	admissions  *protocol.CredentialVerifier
 	credentials *lru.Cache[credentialID, *protocol.Credential]
@@ -42,9 +43,11 @@ type keyVerifier struct {
 
 func (v *keyVerifier) isCacheCold() bool { return v.hitCount.Load() < warmHitCount }
 
-func newKeyVerifier(authority protocol.AuthoritySource, tenant *tenantIdentity, replicas *replicaSet) *keyVerifier {
+func newKeyVerifier(
+	authority protocol.AuthoritySource, tenant *tenantIdentity, chains *chainStore, replicas *replicaSet,
+) *keyVerifier {
 	credentials, _ := lru.New[credentialID, *protocol.Credential](credentialCacheSize) // Fails only for a size below 1.
-	return &keyVerifier{authority: authority, tenant: tenant, replicas: replicas,
+	return &keyVerifier{authority: authority, tenant: tenant, chains: chains, replicas: replicas,
 		admissions:  protocol.NewCredentialVerifier(authority),
 		credentials: credentials}
 }
@@ -87,6 +90,9 @@ func (v *keyVerifier) verifyRecord(
 		return nil, err
 	}
 	if err := v.tenant.verifyOwner(certificate, descriptor.VaultHash); err != nil {
+		return nil, err
+	}
+	if err := v.chains.verifyPin(certificate.GetTenant(), certificate.GetVaultId(), &descriptor); err != nil {
 		return nil, err
 	}
 	return validity.VerifyKey(v.authority, &descriptor, &issue.GetBody().Key)

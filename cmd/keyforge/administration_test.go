@@ -6,7 +6,7 @@ import "testing"
 
 func TestRotationAuditorAndRecoveryCommands(t *testing.T) {
 	s := newShell(t)
-	defer s.startServers("keyforge dev --dir cluster --operators 31 --coordinators 2")()
+	defer s.startServers("keyforge dev --dir cluster --operators 31 --coordinators 2 --protocol-version 3")()
 	s.runScript(`cd cluster
 		export KEYFORGE_PROFILE=client.toml
 		create_profile() {
@@ -50,6 +50,8 @@ func TestRotationAuditorAndRecoveryCommands(t *testing.T) {
 		keyforge spending-key approve-certificate third.key --spending-key spending.pem --profile second.toml
 		keyforge sign vault --message 00 --spending-key spending.pem --profile third.toml
 		expect_failure revoked key get vault --profile first.toml
+		expect_failure "needs protocol version 4" spending-key enroll spending.pem --recovery-key dana.key --profile third.toml
+		keyforge admin set-protocol-version 4
 
 		expect_failure "at most 2160h" admin add-auditor auditor auditor.crt --valid-for 2161h
 		keyforge admin add-auditor auditor auditor.crt

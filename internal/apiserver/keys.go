@@ -312,7 +312,8 @@ func renderKey(view *ledger.View, vault *ledger.Vault, key *ledger.Key) (*keyfor
 	rendered := &keyforgev1.Key{VaultId: vault.Owner.VaultID, Curve: session.Curve.String(),
 		PublicKey: hex.EncodeToString(key.Record.PublicKey),
 		Threshold: uint32(session.Threshold), LedgerIndex: key.Session.CloseIndex, Generation: session.Generation,
-		SessionId: session.SessionID.String(), Disputed: key.Record.Dispute != nil, State: vault.Closing.State.String()}
+		SessionId: session.SessionID.String(), Disputed: key.Record.Dispute != nil, State: vault.Closing.State.String(),
+		Pinned: session.Pin != protocol.Digest{}}
 	for _, member := range session.Members {
 		rendered.Committee = append(rendered.Committee, view.Registry.Operators[member.Operator].Name)
 	}

@@ -28,6 +28,9 @@ func (s *server) runReshare(
 		return refusal.New(refusal.InvalidArgument, "redraw.nonce has %d bytes and redraw.signature %d, expected %d and %d",
 			len(nonce), len(signed), len(redraw.Nonce), len(redraw.Signature))
 	}
+	if redraw.Approval, err = parseOptionalSignature(authorization.GetApproval(), "redraw.approval"); err != nil {
+		return err
+	}
 	copy(redraw.Nonce[:], nonce)
 	copy(redraw.Signature[:], signed)
 	return s.Backend.RedrawKey(ctx, redraw)

@@ -24,11 +24,12 @@ type SpendingBackend interface {
 	SubmitTenantRecord(ctx context.Context, body record.Body) (uint64, error)
 }
 
-// acceptsRevokedTenant reports whether a revoked certificate may call procedure. Otherwise administrators could
-// revoke a tenant, and enroll a credential that it cannot cancel.
+// acceptsRevokedTenant reports whether a revoked certificate may call procedure. The ledger then decides by the
+// signature of a spending key or recovery key, so that administrators cannot silence those by a revocation.
 func acceptsRevokedTenant(procedure string) bool {
 	return procedure == keyforgev1.KeyforgeServiceGetSpendingKeyProcedure ||
-		procedure == keyforgev1.KeyforgeServiceCancelEnrollmentProcedure
+		procedure == keyforgev1.KeyforgeServiceCancelEnrollmentProcedure ||
+		procedure == keyforgev1.KeyforgeServiceReplaceSpendingKeyProcedure
 }
 
 // getPossiblyRevokedTenant is getTenant for those procedures.
@@ -113,6 +114,11 @@ func (s *server) AuthorizeExport(
 			return nil, err
 		}
 		index, err := s.Backend.SubmitTenantRecord(ctx, body)
+		if err != nil { // A retry finds its own record, and so needs no second signature of an offline key.
+			if recorded, findErr := s.Backend.GetView().FindRequestIndex(body); findErr == nil {
+				index, err = recorded, nil
+			}
+		}
 		return &keyforgev1.AuthorizeExportResponse{LedgerIndex: index}, err
 	}, serviceClient.AuthorizeExport)
 }
@@ -149,6 +155,7 @@ func (s *server) GetSpendingKey(
 		return nil, err
 	}
 	response := &keyforgev1.GetSpendingKeyResponse{Tenant: tenant, Sequence: enrollment.ID.Sequence}
+	describeChain(response, s.Backend.GetView(), enrollment)
 	if active := enrollment.Active; active != nil {
 		response.ActiveKey = hex.EncodeToString(active.Key)
 		registry := s.Backend.GetView().Registry
@@ -173,9 +180,9 @@ func (s *server) EnrollSpendingKey(
 			return nil, err
 		}
 		body := &record.Enroll{ID: record.EnrollmentID{Tenant: tenant, Sequence: request.GetSequence()}}
-		if request.GetPredecessor() != nil {
-			body.Predecessor = new(protocol.SpendingSignature)
-			err = copySpendingSignature(body.Predecessor, request.GetPredecessor(), "predecessor")
+		body.Predecessor, err = parseOptionalSignature(request.GetPredecessor(), "predecessor")
+		if body.RecoveryKey = request.GetRecoveryKey(); len(body.RecoveryKey) > 0 && body.RecoveryKey.ValidateKey() != nil {
+			err = refusal.New(refusal.InvalidArgument, "recovery_key is not an Ed25519 key or an uncompressed P-256 point")
 		}
 		if err := cmp.Or(err, copySpendingSignature(&body.Identity, request.GetIdentity(), "identity"),
 			copySpendingSignature(&body.Credential, request.GetCredential(), "credential")); err != nil {

@@ -100,6 +100,9 @@ func (s *server) CloseKey(
 		if err == nil {
 			body.PublicKey, err = vault.readPublicKey()
 		}
+		if err == nil {
+			body.Approval, err = parseOptionalSignature(request.GetApproval(), "approval")
+		}
 		if err := cmp.Or(err, copyFixedField(body.Signature[:], request.GetSignature(), "signature")); err != nil {
 			return nil, err
 		}

@@ -130,7 +130,7 @@ func newAddTenantCommand() *cobra.Command {
 	return newActionCommand(cmd, func(arguments []string) ([]record.Action, error) {
 		party, err := readParty(arguments[0], arguments[1])
 		if *isRotation && err == nil {
-			cmd.PrintErrln("note: this suspends the tenant's signing, unless it has run " +
+			cmd.PrintErrln("note: this suspends the tenant's signing, unless it has a recovery key or has run " +
 				"`keyforge spending-key approve-certificate` for the new certificate")
 			return []record.Action{&record.AddTenantKey{Party: party}}, nil
 		}

@@ -65,8 +65,10 @@ ledger index  %d
 session       %s
 committee     %s
 state         %s
+pinned        %t
 `, formatVaultID(key.VaultID), key.Curve, key.PublicKey, key.Threshold, len(key.Committee), len(key.Qualified),
-		key.Generation, key.LedgerIndex, key.SessionID, strings.Join(key.Committee, " "), key.State) + limitation
+		key.Generation, key.LedgerIndex, key.SessionID, strings.Join(key.Committee, " "), key.State, key.Pinned) +
+		limitation
 }
 
 // newKeyRowPrinter returns a function that prints a key as one line, with one write.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto"
 	"fmt"
 	"iter"
 	"os"
@@ -117,12 +118,12 @@ func newKeyGetCommand() *cobra.Command {
 }
 
 func newKeyReshareCommand() *cobra.Command {
-	return newRequestCommand(&cobra.Command{
-		Use:   "reshare VAULT_ID",
+	return newAuthorizedCommand(&cobra.Command{
+		Use:   "reshare VAULT_ID [--spending-key FILE]",
 		Short: "Move a key to a new committee and wait; the public key stays the same",
 		Args:  cobra.ExactArgs(1),
-	}, sessionTimeout, func(ctx context.Context, call *clientInvocation) error {
-		return call.printKeyResult(call.client.ReshareKey(ctx, call.arguments[0]))
+	}, false, func(ctx context.Context, call *clientInvocation, spendingKey crypto.Signer) error {
+		return call.printKeyResult(call.client.ReshareKeyWithSigner(ctx, call.arguments[0], spendingKey))
 	})
 }
 

@@ -45,20 +45,21 @@ func newKeyAddressCommand() *cobra.Command {
 
 func newKeyCloseCommand() *cobra.Command {
 	var confirmation string
-	cmd := newRequestCommand(&cobra.Command{
-		Use:   "close VAULT_ID --confirm PUBLIC_KEY",
+	cmd := newRecoveryCommand(&cobra.Command{
+		Use:   "close VAULT_ID --confirm PUBLIC_KEY [--recovery-key FILE]",
 		Short: "End repair and signing for a vault, after a delay",
 		Long: `End repair and signing for a vault, for good. Move its funds first.
 
 That happens after the cluster's closing delay, seven days by default. Until then the key works as before,
-and "keyforge key reopen" cancels the closing. The vault never gets another key.`,
+and "keyforge key reopen" cancels the closing. The vault never gets another key.
+A tenant with a recovery key must pass --recovery-key.`,
 		Args: cobra.ExactArgs(1),
-	}, sessionTimeout, func(ctx context.Context, call *clientInvocation) error {
+	}, false, func(ctx context.Context, call *clientInvocation, keys tenantKeys) error {
 		publicKey, err := parseHexFlag("confirm", confirmation)
 		if err != nil {
 			return err
 		}
-		return call.printVaultStatus(call.client.CloseKey(ctx, call.arguments[0], publicKey))
+		return call.printVaultStatus(call.client.CloseKeyWithSigner(ctx, call.arguments[0], publicKey, keys.recovery))
 	})
 	cmd.Flags().StringVar(&confirmation, "confirm", "", "the vault's `PUBLIC_KEY`, in hex")
 	cobra.CheckErr(cmd.MarkFlagRequired("confirm"))

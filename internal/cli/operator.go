@@ -16,6 +16,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/coordinator"
 	"github.com/fuller-keyforge/keyforge/internal/operator"
 	"github.com/fuller-keyforge/keyforge/internal/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
 
 func newCoordinatorCommand() *cobra.Command {
@@ -75,7 +76,12 @@ func newControlCommand(cmd *cobra.Command, run func(context.Context, *controlInv
 }
 
 func newShareCommand() *cobra.Command {
-	return newCommandGroup("share", "Read an operator's own shares", newControlCommand(&cobra.Command{
+	return newCommandGroup("share", "Read an operator's own shares", newShareExportCommand(), newShareRecoverCommand())
+}
+
+func newShareExportCommand() *cobra.Command {
+	var grantText string
+	cmd := newControlCommand(&cobra.Command{
 		Use:   "export PUBLIC_KEY --config FILE",
 		Short: "Print this operator's secret share of a key",
 		Long: `Print this operator's secret share of a key, with its index. The operator daemon must be running.
@@ -88,15 +94,25 @@ it is the stored one, and is marked as unconfirmed.`,
 		if err != nil {
 			return command.WithExitStatus(command.ExitUsage, err)
 		}
-		share, err := call.client.ExportShare(ctx, publicKey)
-		if err != nil {
-			return err
+		if grantText == "" {
+			return call.printShare(call.client.ExportShare(ctx, publicKey))
 		}
-		return call.printShare(share)
-	}), newShareRecoverCommand())
+		grant, err := protocol.ParseGrant(grantText)
+		if err != nil {
+			return command.NewUsageError("--grant: %w", err)
+		}
+		return call.printShare(call.client.ExportGrantedShare(ctx, publicKey, grant))
+	})
+	cmd.Flags().StringVar(&grantText, "grant", "",
+		"the tenant's authorization in `HEX`, with which a pinned key needs no referee")
+	return cmd
 }
 
-func (c *controlInvocation) printShare(share *control.Share) error {
+// printShare prints share, or returns err.
+func (c *controlInvocation) printShare(share *control.Share, err error) error {
+	if err != nil {
+		return err
+	}
 	if share.Unconfirmed {
 		fmt.Fprintf(c.stderr,
 			"warning: the share is unconfirmed: the referee does not answer, or its ledger lacks generation %d\n",
@@ -108,7 +124,7 @@ func (c *controlInvocation) printShare(share *control.Share) error {
 	if count := len(share.OtherGenerations); count > 0 {
 		fmt.Fprintf(c.stderr, "note: --json also prints the shares of %d generations that the ledger lacks\n", count)
 	}
-	_, err := fmt.Fprintf(c.stdout, "curve       %s\ngeneration  %d\nindex       %d\nshare       %x\n", share.Curve,
+	_, err = fmt.Fprintf(c.stdout, "curve       %s\ngeneration  %d\nindex       %d\nshare       %x\n", share.Curve,
 		share.Generation, share.Index, []byte(share.Share))
 	return err
 }

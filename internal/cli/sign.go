@@ -14,19 +14,28 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 )
 
+func addSpendingKeyFlag(cmd *cobra.Command) {
+	cmd.Flags().String("spending-key", "", "`FILE` with the tenant's current spending key")
+}
+
+// readSpendingKeyFlag returns nil if --spending-key is absent.
+func readSpendingKeyFlag(cmd *cobra.Command) (crypto.Signer, error) {
+	if !cmd.Flags().Changed("spending-key") {
+		return nil, nil
+	}
+	return identity.ReadSpendingKey(cmd.Flag("spending-key").Value.String())
+}
+
 // newAuthorizedCommand is newRequestCommand with --spending-key. run receives nil if that optional flag is absent.
 func newAuthorizedCommand(
 	cmd *cobra.Command, isKeyRequired bool, run func(context.Context, *clientInvocation, crypto.Signer) error,
 ) *cobra.Command {
-	path := cmd.Flags().String("spending-key", "", "`FILE` with the tenant's current spending key")
+	addSpendingKeyFlag(cmd)
 	if isKeyRequired {
 		cobra.CheckErr(cmd.MarkFlagRequired("spending-key"))
 	}
 	return newRequestCommand(cmd, sessionTimeout, func(ctx context.Context, call *clientInvocation) error {
-		if !cmd.Flags().Changed("spending-key") {
-			return run(ctx, call, nil)
-		}
-		credential, err := identity.ReadSpendingKey(*path)
+		credential, err := readSpendingKeyFlag(cmd)
 		if err != nil {
 			return err
 		}

@@ -55,6 +55,9 @@ func formatStatus(status *keyforgev1.GetStatusResponse) string {
 	writeRow("leader", "%s, term %d", cmp.Or(status.GetLeader(), "none"), status.GetTerm())
 	writeRow("ledger", "%d entries, %d keys, %d verdicts", status.GetLedgerSize(), status.GetKeyCount(),
 		status.GetVerdictCount())
+	if count := status.GetUnpinnedKeyCount(); count > 0 {
+		writeRow("", "%d of the keys are unpinned", count)
+	}
 	writeRow("archive", "%s", formatArchive(status))
 	writeRow("sessions", "%d open, %d of them disputed; %d requests queued", status.GetOpenSessionCount(),
 		status.GetDisputedSessionCount(), status.GetQueuedRequestCount())

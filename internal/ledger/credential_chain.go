@@ -49,9 +49,14 @@ func prepareExtendChain(view *View, e *record.ExtendChain) (mutation, error) {
 		checkCredentialKeys(view, root.Tenant, link.SpendingKey, root.RecoveryKey)
 }
 
+// DeriveTenantSalt returns the result of protocol.DeriveTenantSalt. The referee reveals it only to tenant.
+func (v *View) DeriveTenantSalt(tenant string) protocol.Digest {
+	return protocol.DeriveTenantSalt(v.vaultHashKey, tenant)
+}
+
 // DerivePinSalt returns the salt of the pin of owner's vault, also if the ledger lacks that.
 func (v *View) DerivePinSalt(owner Owner) protocol.Digest {
-	return protocol.DerivePinSalt(v.deriveSalt(owner))
+	return protocol.DerivePinSalt(v.DeriveTenantSalt(owner.Tenant), owner.VaultID)
 }
 
 // selectPin returns the pin of the session that o opens, or zero. Each replica computes it, so a proposal needs none.

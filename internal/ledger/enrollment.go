@@ -38,8 +38,9 @@ type Enrollment struct {
 	// ID is that of the latest enrollment. Its sequence is 0 before the first.
 	ID              record.EnrollmentID
 	Active, Pending *SpendingCredential
-	// Chain is set from the record at ChainIndex on, for good. Active.Key is then that of its highest link.
-	Chain      *protocol.CredentialChain
+	// Chain, once set, stays. Active.Key is then that of its highest link.
+	Chain *protocol.CredentialChain
+	// ChainIndex is that of the record that ended the chain's delay, or 0 if the tenant had no vault before it.
 	ChainIndex uint64
 	// PendingRecoveryKey is set if Pending will start a chain, and IsPendingEndorsed if Active has also signed that.
 	PendingRecoveryKey protocol.SpendingKey
@@ -105,12 +106,12 @@ func (t *transaction) cancelEnrollment(enrollment *Enrollment) {
 
 // activateCredential makes credential the active one, and starts a chain if recoveryKey is set.
 func (t *transaction) activateCredential(
-	id record.EnrollmentID, credential *SpendingCredential, recoveryKey protocol.SpendingKey,
+	id record.EnrollmentID, credential *SpendingCredential, recoveryKey protocol.SpendingKey, chainIndex uint64,
 ) {
 	activated := &Enrollment{ID: id, Active: credential}
 	if len(recoveryKey) > 0 {
 		root := protocol.ChainRoot{Tenant: id.Tenant, SpendingKey: credential.Key, RecoveryKey: recoveryKey}
-		activated.Chain, activated.ChainIndex = &protocol.CredentialChain{Root: root}, t.index
+		activated.Chain, activated.ChainIndex = &protocol.CredentialChain{Root: root}, chainIndex
 	}
 	t.putEnrollment(activated)
 }
@@ -202,6 +203,9 @@ func checkEnrollmentKind(view *View, e *record.Enroll, enrollment *Enrollment) e
 		return newRejection(ErrInvalid, "a recovery key needs protocol version 4")
 	case len(e.RecoveryKey) > 0:
 		return checkCredentialKeys(view, e.ID.Tenant, e.Credential.Key, e.RecoveryKey)
+	case view.HasVersion4Rules() && (e.Predecessor == nil || !bytes.Equal(e.Predecessor.Key, e.Credential.Key)):
+		return newRejection(ErrInvalid, "from protocol version 4, a new spending key needs a recovery key; use the "+
+			"current `keyforge spending-key enroll`, or EnrollCredentials in the SDK")
 	}
 	return nil
 }
@@ -244,7 +248,7 @@ func prepareEnroll(view *View, e *record.Enroll) (mutation, error) {
 	if enrollment.Active != nil {
 		credential.DelayStart = enrollment.Active.DelayStart
 	}
-	return func(t *transaction) { t.activateCredential(e.ID, credential, e.RecoveryKey) }, nil
+	return func(t *transaction) { t.activateCredential(e.ID, credential, e.RecoveryKey, 0) }, nil
 }
 
 func (v *View) loadPendingEnrollment(id record.EnrollmentID) (*Enrollment, error) {
@@ -307,5 +311,7 @@ func prepareAdvanceEnrollment(view *View, a *record.AdvanceEnrollment) (mutation
 	if enrollment.IsPendingEndorsed { // Holders whose own delay ends later must not interrupt the tenant's signatures.
 		enrollment.Pending.DelayStart = enrollment.Active.DelayStart
 	}
-	return func(t *transaction) { t.activateCredential(a.ID, enrollment.Pending, enrollment.PendingRecoveryKey) }, nil
+	return func(t *transaction) {
+		t.activateCredential(a.ID, enrollment.Pending, enrollment.PendingRecoveryKey, t.index)
+	}, nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 // PlanSpendingRequest returns the record of an authorization by the active credential of tenant.
@@ -98,7 +99,7 @@ func prepareSpendingRequest(view *View, r *record.SpendingRequest, command *Comm
 		return nil, err
 	}
 	var usedIndex indexRow
-	requestKey := append(tableRequestIDs.newKey(authorization.RequestID[:]), r.Tenant...)
+	requestKey := newRequestKey(r)
 	isUsed, err := view.findRow(requestKey, &usedIndex)
 	switch {
 	case err != nil:
@@ -118,6 +119,23 @@ func prepareSpendingRequest(view *View, r *record.SpendingRequest, command *Comm
 			t.insertIndexRow(tableExportRequests.newKey(authorization.PublicKey), t.index)
 		}
 	}, nil
+}
+
+func newRequestKey(r *record.SpendingRequest) []byte {
+	return append(tableRequestIDs.newKey(r.Authorization.RequestID[:]), r.Tenant...)
+}
+
+// FindRequestIndex returns the ledger index of the request with the same tenant and authorization as r, or ErrNotFound.
+func (v *View) FindRequestIndex(r *record.SpendingRequest) (uint64, error) {
+	index, err := v.findIndex(newRequestKey(r), "request")
+	if err != nil {
+		return 0, err
+	}
+	recorded, err := getBody[*record.SpendingRequest](v, index, "spending request")
+	if err == nil && !bytes.Equal(wire.Encode(&recorded.Authorization), wire.Encode(&r.Authorization)) {
+		return 0, ErrNotFound
+	}
+	return index, err
 }
 
 // FindExportRequest returns the ledger index of the latest export request for a key. It returns ErrNotFound if the

@@ -96,8 +96,15 @@ func (h *CredentialChain) VerifyLink(clusterID ClusterID) error {
 	return nil
 }
 
-// DerivePinSalt returns the salt of a vault's pin. Unlike vaultSalt, it does not let a holder test a guessed vault ID.
-func DerivePinSalt(vaultSalt Digest) Digest { return ComputeDigest("pin-salt", vaultSalt[:]) }
+// DeriveTenantSalt returns the value from which a tenant derives the salts of its pins, also without the referee.
+func DeriveTenantSalt(vaultHashKey [32]byte, tenant string) Digest {
+	return ComputeDigest("tenant-salt", vaultHashKey[:], []byte(tenant))
+}
+
+// DerivePinSalt returns the salt of one vault's pin. It does not let a holder test a guessed vault ID.
+func DerivePinSalt(tenantSalt Digest, vaultID string) Digest {
+	return ComputeDigest("pin-salt", tenantSalt[:], []byte(vaultID))
+}
 
 // ComputePin returns Descriptor.Pin. The salt hides which keys have the same tenant.
 func ComputePin(pinSalt, rootDigest Digest) Digest {

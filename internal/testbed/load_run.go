@@ -56,8 +56,8 @@ func newLoadRun(
 		return nil, err
 	}
 	for index := range clients.tenants {
-		if tenant := &clients.tenants[index]; s.HasSignatures() {
-			if tenant.SignMessage, err = enrollTenant(tenant.Service.(*client.Client), tenantProfiles[index]); err != nil {
+		if s.HasSignatures() {
+			if err := enrollTenant(&clients.tenants[index], tenantProfiles[index]); err != nil {
 				clients.closeAll()
 				return nil, err
 			}

@@ -2,6 +2,7 @@ package testbed
 
 import (
 	"context"
+	"crypto"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -16,30 +17,53 @@ import (
 
 // enrollTenant enrolls a spending key that it derives from the certificate of profile, so that a later run against
 // the same cluster has it too. That suits only a tenant without funds.
-func enrollTenant(connection *client.Client, profile string) (load.SignFunc, error) {
+func enrollTenant(tenant *load.Tenant, profile string) error {
+	connection := tenant.Service.(*client.Client)
 	settings, err := client.LoadProfile(profile)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	seed := protocol.ComputeDigest("testbed-spending-key", settings.Certificate.PrivateKey.(ed25519.PrivateKey))
 	credential := signature.NewPrivateKey(seed).GetSigner()
 	ctx, cancel := context.WithTimeout(context.Background(), refereeTimeout)
 	defer cancel()
-	status, err := connection.EnrollSpendingKey(ctx, credential, nil)
+	status, err := connection.GetSpendingKey(ctx)
+	if err == nil && status.GetSupportsRecoveryKey() {
+		recoveryKey := signature.NewPrivateKey(protocol.ComputeDigest("testbed-recovery-key", seed[:])).GetSigner()
+		status, err = connection.EnrollCredentials(ctx,
+			client.Enrollment{SpendingKey: credential, RecoveryKey: recoveryKey.Public()})
+	} else if err == nil {
+		status, err = connection.EnrollSpendingKey(ctx, credential, nil)
+	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if status.GetPendingKey() != "" {
 		_, err := connection.CancelEnrollment(ctx, nil)
-		return nil, errors.Join(err, fmt.Errorf(
+		return errors.Join(err, fmt.Errorf(
 			"tenant %s already has vaults or another spending key; a scenario with signatures needs a new tenant",
 			status.GetTenant()))
 	}
-	return func(ctx context.Context, key *client.Key, message []byte) error {
+	if status.GetRecoveryKey() != "" {
+		tenant.Service = enrolledClient{connection, credential}
+	}
+	tenant.SignMessage = func(ctx context.Context, key *client.Key, message []byte) error {
 		_, err := connection.Sign(ctx, key.VaultID, message, credential,
 			client.SignOptions{Taproot: key.Curve == client.Secp256k1})
 		return err
-	}, nil
+	}
+	return nil
+}
+
+// enrolledClient signs its reshare requests, as a tenant with a recovery key must.
+type enrolledClient struct {
+	*client.Client
+	spendingKey crypto.Signer
+}
+
+// ReshareKey implements load.Service.
+func (c enrolledClient) ReshareKey(ctx context.Context, vaultID string) (*client.Key, error) {
+	return c.ReshareKeyWithSigner(ctx, vaultID, c.spendingKey)
 }
 
 // reportSignatures measures as reportRates does: a benchmark's window is that of its CPU measurement.

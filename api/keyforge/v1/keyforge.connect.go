@@ -71,6 +71,9 @@ const (
 	// KeyforgeServiceCancelEnrollmentProcedure is the fully-qualified name of the KeyforgeService's
 	// CancelEnrollment RPC.
 	KeyforgeServiceCancelEnrollmentProcedure = "/keyforge.v1.KeyforgeService/CancelEnrollment"
+	// KeyforgeServiceReplaceSpendingKeyProcedure is the fully-qualified name of the KeyforgeService's
+	// ReplaceSpendingKey RPC.
+	KeyforgeServiceReplaceSpendingKeyProcedure = "/keyforge.v1.KeyforgeService/ReplaceSpendingKey"
 	// KeyforgeServiceListVerdictsProcedure is the fully-qualified name of the KeyforgeService's
 	// ListVerdicts RPC.
 	KeyforgeServiceListVerdictsProcedure = "/keyforge.v1.KeyforgeService/ListVerdicts"
@@ -142,6 +145,8 @@ type KeyforgeServiceClient interface {
 	EnrollSpendingKey(context.Context, *EnrollSpendingKeyRequest) (*EnrollSpendingKeyResponse, error)
 	// Discards the pending spending credential. Accepts a revoked certificate.
 	CancelEnrollment(context.Context, *CancelEnrollmentRequest) (*CancelEnrollmentResponse, error)
+	// Adds a link to the tenant's credential chain, at once. A revoked certificate may call it.
+	ReplaceSpendingKey(context.Context, *ReplaceSpendingKeyRequest) (*ReplaceSpendingKeyResponse, error)
 	// Returns one page of verdicts in ledger order, optionally waiting for one.
 	ListVerdicts(context.Context, *ListVerdictsRequest) (*ListVerdictsResponse, error)
 	// Returns the credentials that verify the members of a key certificate.
@@ -267,6 +272,12 @@ func NewKeyforgeServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(keyforgeServiceMethods.ByName("CancelEnrollment")),
 			connect.WithClientOptions(opts...),
 		),
+		replaceSpendingKey: connect.NewClient[ReplaceSpendingKeyRequest, ReplaceSpendingKeyResponse](
+			httpClient,
+			baseURL+KeyforgeServiceReplaceSpendingKeyProcedure,
+			connect.WithSchema(keyforgeServiceMethods.ByName("ReplaceSpendingKey")),
+			connect.WithClientOptions(opts...),
+		),
 		listVerdicts: connect.NewClient[ListVerdictsRequest, ListVerdictsResponse](
 			httpClient,
 			baseURL+KeyforgeServiceListVerdictsProcedure,
@@ -350,33 +361,34 @@ func NewKeyforgeServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // keyforgeServiceClient implements KeyforgeServiceClient.
 type keyforgeServiceClient struct {
-	createKey         *connect.Client[CreateKeyRequest, CreateKeyResponse]
-	getKey            *connect.Client[GetKeyRequest, GetKeyResponse]
-	getKeys           *connect.Client[GetKeysRequest, GetKeysResponse]
-	listKeys          *connect.Client[ListKeysRequest, ListKeysResponse]
-	reshareKey        *connect.Client[ReshareKeyRequest, ReshareKeyResponse]
-	checkKey          *connect.Client[CheckKeyRequest, CheckKeyResponse]
-	getVault          *connect.Client[GetVaultRequest, GetVaultResponse]
-	getAddress        *connect.Client[GetAddressRequest, GetAddressResponse]
-	closeKey          *connect.Client[CloseKeyRequest, CloseKeyResponse]
-	sign              *connect.Client[SignRequest, SignResponse]
-	authorizeExport   *connect.Client[AuthorizeExportRequest, AuthorizeExportResponse]
-	getSpendingKey    *connect.Client[GetSpendingKeyRequest, GetSpendingKeyResponse]
-	enrollSpendingKey *connect.Client[EnrollSpendingKeyRequest, EnrollSpendingKeyResponse]
-	cancelEnrollment  *connect.Client[CancelEnrollmentRequest, CancelEnrollmentResponse]
-	listVerdicts      *connect.Client[ListVerdictsRequest, ListVerdictsResponse]
-	getCredentials    *connect.Client[GetCredentialsRequest, GetCredentialsResponse]
-	exportEvidence    *connect.Client[ExportEvidenceRequest, ExportEvidenceResponse]
-	exportKey         *connect.Client[ExportKeyRequest, ExportKeyResponse]
-	exportLedger      *connect.Client[ExportLedgerRequest, ExportLedgerResponse]
-	getStatus         *connect.Client[GetStatusRequest, GetStatusResponse]
-	getSession        *connect.Client[GetSessionRequest, GetSessionResponse]
-	submitAdminAction *connect.Client[SubmitAdminActionRequest, SubmitAdminActionResponse]
-	backUpReferee     *connect.Client[BackUpRefereeRequest, BackUpRefereeResponse]
-	readArchivePage   *connect.Client[ReadArchivePageRequest, ReadArchivePageResponse]
-	recoverReplica    *connect.Client[RecoverReplicaRequest, RecoverReplicaResponse]
-	transferLeader    *connect.Client[TransferLeaderRequest, TransferLeaderResponse]
-	listMissingKeys   *connect.Client[ListMissingKeysRequest, ListMissingKeysResponse]
+	createKey          *connect.Client[CreateKeyRequest, CreateKeyResponse]
+	getKey             *connect.Client[GetKeyRequest, GetKeyResponse]
+	getKeys            *connect.Client[GetKeysRequest, GetKeysResponse]
+	listKeys           *connect.Client[ListKeysRequest, ListKeysResponse]
+	reshareKey         *connect.Client[ReshareKeyRequest, ReshareKeyResponse]
+	checkKey           *connect.Client[CheckKeyRequest, CheckKeyResponse]
+	getVault           *connect.Client[GetVaultRequest, GetVaultResponse]
+	getAddress         *connect.Client[GetAddressRequest, GetAddressResponse]
+	closeKey           *connect.Client[CloseKeyRequest, CloseKeyResponse]
+	sign               *connect.Client[SignRequest, SignResponse]
+	authorizeExport    *connect.Client[AuthorizeExportRequest, AuthorizeExportResponse]
+	getSpendingKey     *connect.Client[GetSpendingKeyRequest, GetSpendingKeyResponse]
+	enrollSpendingKey  *connect.Client[EnrollSpendingKeyRequest, EnrollSpendingKeyResponse]
+	cancelEnrollment   *connect.Client[CancelEnrollmentRequest, CancelEnrollmentResponse]
+	replaceSpendingKey *connect.Client[ReplaceSpendingKeyRequest, ReplaceSpendingKeyResponse]
+	listVerdicts       *connect.Client[ListVerdictsRequest, ListVerdictsResponse]
+	getCredentials     *connect.Client[GetCredentialsRequest, GetCredentialsResponse]
+	exportEvidence     *connect.Client[ExportEvidenceRequest, ExportEvidenceResponse]
+	exportKey          *connect.Client[ExportKeyRequest, ExportKeyResponse]
+	exportLedger       *connect.Client[ExportLedgerRequest, ExportLedgerResponse]
+	getStatus          *connect.Client[GetStatusRequest, GetStatusResponse]
+	getSession         *connect.Client[GetSessionRequest, GetSessionResponse]
+	submitAdminAction  *connect.Client[SubmitAdminActionRequest, SubmitAdminActionResponse]
+	backUpReferee      *connect.Client[BackUpRefereeRequest, BackUpRefereeResponse]
+	readArchivePage    *connect.Client[ReadArchivePageRequest, ReadArchivePageResponse]
+	recoverReplica     *connect.Client[RecoverReplicaRequest, RecoverReplicaResponse]
+	transferLeader     *connect.Client[TransferLeaderRequest, TransferLeaderResponse]
+	listMissingKeys    *connect.Client[ListMissingKeysRequest, ListMissingKeysResponse]
 }
 
 // CreateKey calls keyforge.v1.KeyforgeService.CreateKey.
@@ -499,6 +511,15 @@ func (c *keyforgeServiceClient) EnrollSpendingKey(ctx context.Context, req *Enro
 // CancelEnrollment calls keyforge.v1.KeyforgeService.CancelEnrollment.
 func (c *keyforgeServiceClient) CancelEnrollment(ctx context.Context, req *CancelEnrollmentRequest) (*CancelEnrollmentResponse, error) {
 	response, err := c.cancelEnrollment.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReplaceSpendingKey calls keyforge.v1.KeyforgeService.ReplaceSpendingKey.
+func (c *keyforgeServiceClient) ReplaceSpendingKey(ctx context.Context, req *ReplaceSpendingKeyRequest) (*ReplaceSpendingKeyResponse, error) {
+	response, err := c.replaceSpendingKey.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -644,6 +665,8 @@ type KeyforgeServiceHandler interface {
 	EnrollSpendingKey(context.Context, *EnrollSpendingKeyRequest) (*EnrollSpendingKeyResponse, error)
 	// Discards the pending spending credential. Accepts a revoked certificate.
 	CancelEnrollment(context.Context, *CancelEnrollmentRequest) (*CancelEnrollmentResponse, error)
+	// Adds a link to the tenant's credential chain, at once. A revoked certificate may call it.
+	ReplaceSpendingKey(context.Context, *ReplaceSpendingKeyRequest) (*ReplaceSpendingKeyResponse, error)
 	// Returns one page of verdicts in ledger order, optionally waiting for one.
 	ListVerdicts(context.Context, *ListVerdictsRequest) (*ListVerdictsResponse, error)
 	// Returns the credentials that verify the members of a key certificate.
@@ -765,6 +788,12 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 		connect.WithSchema(keyforgeServiceMethods.ByName("CancelEnrollment")),
 		connect.WithHandlerOptions(opts...),
 	)
+	keyforgeServiceReplaceSpendingKeyHandler := connect.NewUnaryHandlerSimple(
+		KeyforgeServiceReplaceSpendingKeyProcedure,
+		svc.ReplaceSpendingKey,
+		connect.WithSchema(keyforgeServiceMethods.ByName("ReplaceSpendingKey")),
+		connect.WithHandlerOptions(opts...),
+	)
 	keyforgeServiceListVerdictsHandler := connect.NewUnaryHandlerSimple(
 		KeyforgeServiceListVerdictsProcedure,
 		svc.ListVerdicts,
@@ -873,6 +902,8 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 			keyforgeServiceEnrollSpendingKeyHandler.ServeHTTP(w, r)
 		case KeyforgeServiceCancelEnrollmentProcedure:
 			keyforgeServiceCancelEnrollmentHandler.ServeHTTP(w, r)
+		case KeyforgeServiceReplaceSpendingKeyProcedure:
+			keyforgeServiceReplaceSpendingKeyHandler.ServeHTTP(w, r)
 		case KeyforgeServiceListVerdictsProcedure:
 			keyforgeServiceListVerdictsHandler.ServeHTTP(w, r)
 		case KeyforgeServiceGetCredentialsProcedure:
@@ -962,6 +993,10 @@ func (UnimplementedKeyforgeServiceHandler) EnrollSpendingKey(context.Context, *E
 
 func (UnimplementedKeyforgeServiceHandler) CancelEnrollment(context.Context, *CancelEnrollmentRequest) (*CancelEnrollmentResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.CancelEnrollment is not implemented"))
+}
+
+func (UnimplementedKeyforgeServiceHandler) ReplaceSpendingKey(context.Context, *ReplaceSpendingKeyRequest) (*ReplaceSpendingKeyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.ReplaceSpendingKey is not implemented"))
 }
 
 func (UnimplementedKeyforgeServiceHandler) ListVerdicts(context.Context, *ListVerdictsRequest) (*ListVerdictsResponse, error) {

@@ -106,7 +106,9 @@ type Key struct {
 	// That session needed the referee's complaint and justification rounds.
 	Disputed bool `protobuf:"varint,11,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	// The vault's state: "open", "closing" or "closed".
-	State         string `protobuf:"bytes,12,opt,name=state,proto3" json:"state,omitempty"`
+	State string `protobuf:"bytes,12,opt,name=state,proto3" json:"state,omitempty"`
+	// The holders of this generation verify the tenant's credential chain themselves.
+	Pinned        bool `protobuf:"varint,13,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +225,13 @@ func (x *Key) GetState() string {
 		return x.State
 	}
 	return ""
+}
+
+func (x *Key) GetPinned() bool {
+	if x != nil {
+		return x.Pinned
+	}
+	return false
 }
 
 // KeyQuery selects the form in which a key is returned.
@@ -992,7 +1001,9 @@ type RedrawAuthorization struct {
 	// 16 random bytes. A retry repeats them.
 	Nonce []byte `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// Ed25519, by the key of the caller's certificate.
-	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Of the same digest, by the spending key. Required exactly if the tenant has a recovery key.
+	Approval      *SpendingSignature `protobuf:"bytes,3,opt,name=approval,proto3" json:"approval,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1037,6 +1048,13 @@ func (x *RedrawAuthorization) GetNonce() []byte {
 func (x *RedrawAuthorization) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *RedrawAuthorization) GetApproval() *SpendingSignature {
+	if x != nil {
+		return x.Approval
 	}
 	return nil
 }
@@ -2685,7 +2703,7 @@ var File_keyforge_v1_keyforge_proto protoreflect.FileDescriptor
 
 const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\n" +
-	"\x1akeyforge/v1/keyforge.proto\x12\vkeyforge.v1\x1a\x19keyforge/v1/archive.proto\x1a\x18keyforge/v1/ledger.proto\x1a\x1akeyforge/v1/spending.proto\x1a\x18keyforge/v1/status.proto\x1a\x17keyforge/v1/vault.proto\"\xe5\x02\n" +
+	"\x1akeyforge/v1/keyforge.proto\x12\vkeyforge.v1\x1a\x19keyforge/v1/archive.proto\x1a\x18keyforge/v1/ledger.proto\x1a\x1akeyforge/v1/spending.proto\x1a\x18keyforge/v1/status.proto\x1a\x17keyforge/v1/vault.proto\"\xfd\x02\n" +
 	"\x03Key\x12\x19\n" +
 	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12\x14\n" +
 	"\x05curve\x18\x02 \x01(\tR\x05curve\x12\x1d\n" +
@@ -2703,7 +2721,8 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"session_id\x18\n" +
 	" \x01(\tR\tsessionId\x12\x1a\n" +
 	"\bdisputed\x18\v \x01(\bR\bdisputed\x12\x14\n" +
-	"\x05state\x18\f \x01(\tR\x05state\"~\n" +
+	"\x05state\x18\f \x01(\tR\x05state\x12\x16\n" +
+	"\x06pinned\x18\r \x01(\bR\x06pinned\"~\n" +
 	"\bKeyQuery\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\bR\vcertificate\x12.\n" +
 	"\x13cached_ledger_index\x18\x02 \x01(\x04R\x11cachedLedgerIndex\x12 \n" +
@@ -2756,10 +2775,11 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"generation\x12+\n" +
 	"\x05query\x18\x03 \x01(\v2\x15.keyforge.v1.KeyQueryR\x05query\x12\"\n" +
 	"\x03pin\x18\x04 \x01(\v2\x10.keyforge.v1.PinR\x03pin\x128\n" +
-	"\x06redraw\x18\x05 \x01(\v2 .keyforge.v1.RedrawAuthorizationR\x06redraw\"I\n" +
+	"\x06redraw\x18\x05 \x01(\v2 .keyforge.v1.RedrawAuthorizationR\x06redraw\"\x85\x01\n" +
 	"\x13RedrawAuthorization\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xa9\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12:\n" +
+	"\bapproval\x18\x03 \x01(\v2\x1e.keyforge.v1.SpendingSignatureR\bapproval\"\xa9\x01\n" +
 	"\x12ReshareKeyResponse\x12\"\n" +
 	"\x03key\x18\x01 \x01(\v2\x10.keyforge.v1.KeyR\x03key\x12=\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1b.keyforge.v1.KeyCertificateR\vcertificate\x120\n" +
@@ -2883,7 +2903,7 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x19HOLDER_RESULT_NO_RESPONSE\x10\x02\x12\x18\n" +
 	"\x14HOLDER_RESULT_FAILED\x10\x03\x12\x19\n" +
 	"\x15HOLDER_RESULT_EJECTED\x10\x04\x12\x19\n" +
-	"\x15HOLDER_RESULT_RETIRED\x10\x052\xdc\x11\n" +
+	"\x15HOLDER_RESULT_RETIRED\x10\x052\xc3\x12\n" +
 	"\x0fKeyforgeService\x12J\n" +
 	"\tCreateKey\x12\x1d.keyforge.v1.CreateKeyRequest\x1a\x1e.keyforge.v1.CreateKeyResponse\x12A\n" +
 	"\x06GetKey\x12\x1a.keyforge.v1.GetKeyRequest\x1a\x1b.keyforge.v1.GetKeyResponse\x12D\n" +
@@ -2900,7 +2920,8 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x0fAuthorizeExport\x12#.keyforge.v1.AuthorizeExportRequest\x1a$.keyforge.v1.AuthorizeExportResponse\x12Y\n" +
 	"\x0eGetSpendingKey\x12\".keyforge.v1.GetSpendingKeyRequest\x1a#.keyforge.v1.GetSpendingKeyResponse\x12b\n" +
 	"\x11EnrollSpendingKey\x12%.keyforge.v1.EnrollSpendingKeyRequest\x1a&.keyforge.v1.EnrollSpendingKeyResponse\x12_\n" +
-	"\x10CancelEnrollment\x12$.keyforge.v1.CancelEnrollmentRequest\x1a%.keyforge.v1.CancelEnrollmentResponse\x12S\n" +
+	"\x10CancelEnrollment\x12$.keyforge.v1.CancelEnrollmentRequest\x1a%.keyforge.v1.CancelEnrollmentResponse\x12e\n" +
+	"\x12ReplaceSpendingKey\x12&.keyforge.v1.ReplaceSpendingKeyRequest\x1a'.keyforge.v1.ReplaceSpendingKeyResponse\x12S\n" +
 	"\fListVerdicts\x12 .keyforge.v1.ListVerdictsRequest\x1a!.keyforge.v1.ListVerdictsResponse\x12Y\n" +
 	"\x0eGetCredentials\x12\".keyforge.v1.GetCredentialsRequest\x1a#.keyforge.v1.GetCredentialsResponse\x12Y\n" +
 	"\x0eExportEvidence\x12\".keyforge.v1.ExportEvidenceRequest\x1a#.keyforge.v1.ExportEvidenceResponse\x12J\n" +
@@ -2931,75 +2952,78 @@ func file_keyforge_v1_keyforge_proto_rawDescGZIP() []byte {
 var file_keyforge_v1_keyforge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_keyforge_v1_keyforge_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_keyforge_v1_keyforge_proto_goTypes = []any{
-	(HolderResult)(0),                 // 0: keyforge.v1.HolderResult
-	(*Key)(nil),                       // 1: keyforge.v1.Key
-	(*KeyQuery)(nil),                  // 2: keyforge.v1.KeyQuery
-	(*CreateKeyRequest)(nil),          // 3: keyforge.v1.CreateKeyRequest
-	(*CreateKeyResponse)(nil),         // 4: keyforge.v1.CreateKeyResponse
-	(*GetKeyRequest)(nil),             // 5: keyforge.v1.GetKeyRequest
-	(*GetKeyResponse)(nil),            // 6: keyforge.v1.GetKeyResponse
-	(*GetKeysRequest)(nil),            // 7: keyforge.v1.GetKeysRequest
-	(*KeyLookup)(nil),                 // 8: keyforge.v1.KeyLookup
-	(*GetKeysResponse)(nil),           // 9: keyforge.v1.GetKeysResponse
-	(*KeyResult)(nil),                 // 10: keyforge.v1.KeyResult
-	(*ListKeysRequest)(nil),           // 11: keyforge.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),          // 12: keyforge.v1.ListKeysResponse
-	(*ReshareKeyRequest)(nil),         // 13: keyforge.v1.ReshareKeyRequest
-	(*RedrawAuthorization)(nil),       // 14: keyforge.v1.RedrawAuthorization
-	(*ReshareKeyResponse)(nil),        // 15: keyforge.v1.ReshareKeyResponse
-	(*CheckKeyRequest)(nil),           // 16: keyforge.v1.CheckKeyRequest
-	(*CheckKeyResponse)(nil),          // 17: keyforge.v1.CheckKeyResponse
-	(*Holder)(nil),                    // 18: keyforge.v1.Holder
-	(*Verdict)(nil),                   // 19: keyforge.v1.Verdict
-	(*ListVerdictsRequest)(nil),       // 20: keyforge.v1.ListVerdictsRequest
-	(*ListVerdictsResponse)(nil),      // 21: keyforge.v1.ListVerdictsResponse
-	(*CredentialID)(nil),              // 22: keyforge.v1.CredentialID
-	(*GetCredentialsRequest)(nil),     // 23: keyforge.v1.GetCredentialsRequest
-	(*GetCredentialsResponse)(nil),    // 24: keyforge.v1.GetCredentialsResponse
-	(*ExportEvidenceRequest)(nil),     // 25: keyforge.v1.ExportEvidenceRequest
-	(*ExportEvidenceResponse)(nil),    // 26: keyforge.v1.ExportEvidenceResponse
-	(*ExportKeyRequest)(nil),          // 27: keyforge.v1.ExportKeyRequest
-	(*ExportKeyResponse)(nil),         // 28: keyforge.v1.ExportKeyResponse
-	(*ExportLedgerRequest)(nil),       // 29: keyforge.v1.ExportLedgerRequest
-	(*ExportLedgerResponse)(nil),      // 30: keyforge.v1.ExportLedgerResponse
-	(*SubmitAdminActionRequest)(nil),  // 31: keyforge.v1.SubmitAdminActionRequest
-	(*SubmitAdminActionResponse)(nil), // 32: keyforge.v1.SubmitAdminActionResponse
-	(*BackUpRefereeRequest)(nil),      // 33: keyforge.v1.BackUpRefereeRequest
-	(*BackUpRefereeResponse)(nil),     // 34: keyforge.v1.BackUpRefereeResponse
-	(*RecoverReplicaRequest)(nil),     // 35: keyforge.v1.RecoverReplicaRequest
-	(*RecoverReplicaResponse)(nil),    // 36: keyforge.v1.RecoverReplicaResponse
-	(*TransferLeaderRequest)(nil),     // 37: keyforge.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil),    // 38: keyforge.v1.TransferLeaderResponse
-	(*ListMissingKeysRequest)(nil),    // 39: keyforge.v1.ListMissingKeysRequest
-	(*ListMissingKeysResponse)(nil),   // 40: keyforge.v1.ListMissingKeysResponse
-	(*MissingRecord)(nil),             // 41: keyforge.v1.MissingRecord
-	(*MissingKey)(nil),                // 42: keyforge.v1.MissingKey
-	(*Pin)(nil),                       // 43: keyforge.v1.Pin
-	(*KeyCertificate)(nil),            // 44: keyforge.v1.KeyCertificate
-	(*LedgerProof)(nil),               // 45: keyforge.v1.LedgerProof
-	(*ProvedEntry)(nil),               // 46: keyforge.v1.ProvedEntry
-	(*GetVaultRequest)(nil),           // 47: keyforge.v1.GetVaultRequest
-	(*GetAddressRequest)(nil),         // 48: keyforge.v1.GetAddressRequest
-	(*CloseKeyRequest)(nil),           // 49: keyforge.v1.CloseKeyRequest
-	(*SignRequest)(nil),               // 50: keyforge.v1.SignRequest
-	(*AuthorizeExportRequest)(nil),    // 51: keyforge.v1.AuthorizeExportRequest
-	(*GetSpendingKeyRequest)(nil),     // 52: keyforge.v1.GetSpendingKeyRequest
-	(*EnrollSpendingKeyRequest)(nil),  // 53: keyforge.v1.EnrollSpendingKeyRequest
-	(*CancelEnrollmentRequest)(nil),   // 54: keyforge.v1.CancelEnrollmentRequest
-	(*GetStatusRequest)(nil),          // 55: keyforge.v1.GetStatusRequest
-	(*GetSessionRequest)(nil),         // 56: keyforge.v1.GetSessionRequest
-	(*ReadArchivePageRequest)(nil),    // 57: keyforge.v1.ReadArchivePageRequest
-	(*GetVaultResponse)(nil),          // 58: keyforge.v1.GetVaultResponse
-	(*GetAddressResponse)(nil),        // 59: keyforge.v1.GetAddressResponse
-	(*CloseKeyResponse)(nil),          // 60: keyforge.v1.CloseKeyResponse
-	(*SignResponse)(nil),              // 61: keyforge.v1.SignResponse
-	(*AuthorizeExportResponse)(nil),   // 62: keyforge.v1.AuthorizeExportResponse
-	(*GetSpendingKeyResponse)(nil),    // 63: keyforge.v1.GetSpendingKeyResponse
-	(*EnrollSpendingKeyResponse)(nil), // 64: keyforge.v1.EnrollSpendingKeyResponse
-	(*CancelEnrollmentResponse)(nil),  // 65: keyforge.v1.CancelEnrollmentResponse
-	(*GetStatusResponse)(nil),         // 66: keyforge.v1.GetStatusResponse
-	(*GetSessionResponse)(nil),        // 67: keyforge.v1.GetSessionResponse
-	(*ReadArchivePageResponse)(nil),   // 68: keyforge.v1.ReadArchivePageResponse
+	(HolderResult)(0),                  // 0: keyforge.v1.HolderResult
+	(*Key)(nil),                        // 1: keyforge.v1.Key
+	(*KeyQuery)(nil),                   // 2: keyforge.v1.KeyQuery
+	(*CreateKeyRequest)(nil),           // 3: keyforge.v1.CreateKeyRequest
+	(*CreateKeyResponse)(nil),          // 4: keyforge.v1.CreateKeyResponse
+	(*GetKeyRequest)(nil),              // 5: keyforge.v1.GetKeyRequest
+	(*GetKeyResponse)(nil),             // 6: keyforge.v1.GetKeyResponse
+	(*GetKeysRequest)(nil),             // 7: keyforge.v1.GetKeysRequest
+	(*KeyLookup)(nil),                  // 8: keyforge.v1.KeyLookup
+	(*GetKeysResponse)(nil),            // 9: keyforge.v1.GetKeysResponse
+	(*KeyResult)(nil),                  // 10: keyforge.v1.KeyResult
+	(*ListKeysRequest)(nil),            // 11: keyforge.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),           // 12: keyforge.v1.ListKeysResponse
+	(*ReshareKeyRequest)(nil),          // 13: keyforge.v1.ReshareKeyRequest
+	(*RedrawAuthorization)(nil),        // 14: keyforge.v1.RedrawAuthorization
+	(*ReshareKeyResponse)(nil),         // 15: keyforge.v1.ReshareKeyResponse
+	(*CheckKeyRequest)(nil),            // 16: keyforge.v1.CheckKeyRequest
+	(*CheckKeyResponse)(nil),           // 17: keyforge.v1.CheckKeyResponse
+	(*Holder)(nil),                     // 18: keyforge.v1.Holder
+	(*Verdict)(nil),                    // 19: keyforge.v1.Verdict
+	(*ListVerdictsRequest)(nil),        // 20: keyforge.v1.ListVerdictsRequest
+	(*ListVerdictsResponse)(nil),       // 21: keyforge.v1.ListVerdictsResponse
+	(*CredentialID)(nil),               // 22: keyforge.v1.CredentialID
+	(*GetCredentialsRequest)(nil),      // 23: keyforge.v1.GetCredentialsRequest
+	(*GetCredentialsResponse)(nil),     // 24: keyforge.v1.GetCredentialsResponse
+	(*ExportEvidenceRequest)(nil),      // 25: keyforge.v1.ExportEvidenceRequest
+	(*ExportEvidenceResponse)(nil),     // 26: keyforge.v1.ExportEvidenceResponse
+	(*ExportKeyRequest)(nil),           // 27: keyforge.v1.ExportKeyRequest
+	(*ExportKeyResponse)(nil),          // 28: keyforge.v1.ExportKeyResponse
+	(*ExportLedgerRequest)(nil),        // 29: keyforge.v1.ExportLedgerRequest
+	(*ExportLedgerResponse)(nil),       // 30: keyforge.v1.ExportLedgerResponse
+	(*SubmitAdminActionRequest)(nil),   // 31: keyforge.v1.SubmitAdminActionRequest
+	(*SubmitAdminActionResponse)(nil),  // 32: keyforge.v1.SubmitAdminActionResponse
+	(*BackUpRefereeRequest)(nil),       // 33: keyforge.v1.BackUpRefereeRequest
+	(*BackUpRefereeResponse)(nil),      // 34: keyforge.v1.BackUpRefereeResponse
+	(*RecoverReplicaRequest)(nil),      // 35: keyforge.v1.RecoverReplicaRequest
+	(*RecoverReplicaResponse)(nil),     // 36: keyforge.v1.RecoverReplicaResponse
+	(*TransferLeaderRequest)(nil),      // 37: keyforge.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil),     // 38: keyforge.v1.TransferLeaderResponse
+	(*ListMissingKeysRequest)(nil),     // 39: keyforge.v1.ListMissingKeysRequest
+	(*ListMissingKeysResponse)(nil),    // 40: keyforge.v1.ListMissingKeysResponse
+	(*MissingRecord)(nil),              // 41: keyforge.v1.MissingRecord
+	(*MissingKey)(nil),                 // 42: keyforge.v1.MissingKey
+	(*Pin)(nil),                        // 43: keyforge.v1.Pin
+	(*KeyCertificate)(nil),             // 44: keyforge.v1.KeyCertificate
+	(*LedgerProof)(nil),                // 45: keyforge.v1.LedgerProof
+	(*SpendingSignature)(nil),          // 46: keyforge.v1.SpendingSignature
+	(*ProvedEntry)(nil),                // 47: keyforge.v1.ProvedEntry
+	(*GetVaultRequest)(nil),            // 48: keyforge.v1.GetVaultRequest
+	(*GetAddressRequest)(nil),          // 49: keyforge.v1.GetAddressRequest
+	(*CloseKeyRequest)(nil),            // 50: keyforge.v1.CloseKeyRequest
+	(*SignRequest)(nil),                // 51: keyforge.v1.SignRequest
+	(*AuthorizeExportRequest)(nil),     // 52: keyforge.v1.AuthorizeExportRequest
+	(*GetSpendingKeyRequest)(nil),      // 53: keyforge.v1.GetSpendingKeyRequest
+	(*EnrollSpendingKeyRequest)(nil),   // 54: keyforge.v1.EnrollSpendingKeyRequest
+	(*CancelEnrollmentRequest)(nil),    // 55: keyforge.v1.CancelEnrollmentRequest
+	(*ReplaceSpendingKeyRequest)(nil),  // 56: keyforge.v1.ReplaceSpendingKeyRequest
+	(*GetStatusRequest)(nil),           // 57: keyforge.v1.GetStatusRequest
+	(*GetSessionRequest)(nil),          // 58: keyforge.v1.GetSessionRequest
+	(*ReadArchivePageRequest)(nil),     // 59: keyforge.v1.ReadArchivePageRequest
+	(*GetVaultResponse)(nil),           // 60: keyforge.v1.GetVaultResponse
+	(*GetAddressResponse)(nil),         // 61: keyforge.v1.GetAddressResponse
+	(*CloseKeyResponse)(nil),           // 62: keyforge.v1.CloseKeyResponse
+	(*SignResponse)(nil),               // 63: keyforge.v1.SignResponse
+	(*AuthorizeExportResponse)(nil),    // 64: keyforge.v1.AuthorizeExportResponse
+	(*GetSpendingKeyResponse)(nil),     // 65: keyforge.v1.GetSpendingKeyResponse
+	(*EnrollSpendingKeyResponse)(nil),  // 66: keyforge.v1.EnrollSpendingKeyResponse
+	(*CancelEnrollmentResponse)(nil),   // 67: keyforge.v1.CancelEnrollmentResponse
+	(*ReplaceSpendingKeyResponse)(nil), // 68: keyforge.v1.ReplaceSpendingKeyResponse
+	(*GetStatusResponse)(nil),          // 69: keyforge.v1.GetStatusResponse
+	(*GetSessionResponse)(nil),         // 70: keyforge.v1.GetSessionResponse
+	(*ReadArchivePageResponse)(nil),    // 71: keyforge.v1.ReadArchivePageResponse
 }
 var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	2,  // 0: keyforge.v1.CreateKeyRequest.query:type_name -> keyforge.v1.KeyQuery
@@ -3026,86 +3050,89 @@ var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	2,  // 21: keyforge.v1.ReshareKeyRequest.query:type_name -> keyforge.v1.KeyQuery
 	43, // 22: keyforge.v1.ReshareKeyRequest.pin:type_name -> keyforge.v1.Pin
 	14, // 23: keyforge.v1.ReshareKeyRequest.redraw:type_name -> keyforge.v1.RedrawAuthorization
-	1,  // 24: keyforge.v1.ReshareKeyResponse.key:type_name -> keyforge.v1.Key
-	44, // 25: keyforge.v1.ReshareKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	45, // 26: keyforge.v1.ReshareKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	18, // 27: keyforge.v1.CheckKeyResponse.holders:type_name -> keyforge.v1.Holder
-	0,  // 28: keyforge.v1.Holder.result:type_name -> keyforge.v1.HolderResult
-	46, // 29: keyforge.v1.Verdict.conviction:type_name -> keyforge.v1.ProvedEntry
-	43, // 30: keyforge.v1.ListVerdictsRequest.pin:type_name -> keyforge.v1.Pin
-	19, // 31: keyforge.v1.ListVerdictsResponse.verdicts:type_name -> keyforge.v1.Verdict
-	45, // 32: keyforge.v1.ListVerdictsResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	22, // 33: keyforge.v1.GetCredentialsRequest.ids:type_name -> keyforge.v1.CredentialID
-	43, // 34: keyforge.v1.ExportEvidenceRequest.pin:type_name -> keyforge.v1.Pin
-	45, // 35: keyforge.v1.ExportEvidenceResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	43, // 36: keyforge.v1.ExportKeyRequest.pin:type_name -> keyforge.v1.Pin
-	45, // 37: keyforge.v1.ExportKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	43, // 38: keyforge.v1.ExportLedgerRequest.pin:type_name -> keyforge.v1.Pin
-	45, // 39: keyforge.v1.ExportLedgerResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	43, // 40: keyforge.v1.BackUpRefereeRequest.pin:type_name -> keyforge.v1.Pin
-	45, // 41: keyforge.v1.BackUpRefereeResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	42, // 42: keyforge.v1.ListMissingKeysResponse.keys:type_name -> keyforge.v1.MissingKey
-	42, // 43: keyforge.v1.ListMissingKeysResponse.closed_vaults:type_name -> keyforge.v1.MissingKey
-	41, // 44: keyforge.v1.ListMissingKeysResponse.records:type_name -> keyforge.v1.MissingRecord
-	3,  // 45: keyforge.v1.KeyforgeService.CreateKey:input_type -> keyforge.v1.CreateKeyRequest
-	5,  // 46: keyforge.v1.KeyforgeService.GetKey:input_type -> keyforge.v1.GetKeyRequest
-	7,  // 47: keyforge.v1.KeyforgeService.GetKeys:input_type -> keyforge.v1.GetKeysRequest
-	11, // 48: keyforge.v1.KeyforgeService.ListKeys:input_type -> keyforge.v1.ListKeysRequest
-	13, // 49: keyforge.v1.KeyforgeService.ReshareKey:input_type -> keyforge.v1.ReshareKeyRequest
-	16, // 50: keyforge.v1.KeyforgeService.CheckKey:input_type -> keyforge.v1.CheckKeyRequest
-	47, // 51: keyforge.v1.KeyforgeService.GetVault:input_type -> keyforge.v1.GetVaultRequest
-	48, // 52: keyforge.v1.KeyforgeService.GetAddress:input_type -> keyforge.v1.GetAddressRequest
-	49, // 53: keyforge.v1.KeyforgeService.CloseKey:input_type -> keyforge.v1.CloseKeyRequest
-	50, // 54: keyforge.v1.KeyforgeService.Sign:input_type -> keyforge.v1.SignRequest
-	51, // 55: keyforge.v1.KeyforgeService.AuthorizeExport:input_type -> keyforge.v1.AuthorizeExportRequest
-	52, // 56: keyforge.v1.KeyforgeService.GetSpendingKey:input_type -> keyforge.v1.GetSpendingKeyRequest
-	53, // 57: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
-	54, // 58: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
-	20, // 59: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
-	23, // 60: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
-	25, // 61: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
-	27, // 62: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
-	29, // 63: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
-	55, // 64: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
-	56, // 65: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
-	31, // 66: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
-	33, // 67: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
-	57, // 68: keyforge.v1.KeyforgeService.ReadArchivePage:input_type -> keyforge.v1.ReadArchivePageRequest
-	35, // 69: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
-	37, // 70: keyforge.v1.KeyforgeService.TransferLeader:input_type -> keyforge.v1.TransferLeaderRequest
-	39, // 71: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
-	4,  // 72: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
-	6,  // 73: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
-	9,  // 74: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
-	12, // 75: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
-	15, // 76: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
-	17, // 77: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
-	58, // 78: keyforge.v1.KeyforgeService.GetVault:output_type -> keyforge.v1.GetVaultResponse
-	59, // 79: keyforge.v1.KeyforgeService.GetAddress:output_type -> keyforge.v1.GetAddressResponse
-	60, // 80: keyforge.v1.KeyforgeService.CloseKey:output_type -> keyforge.v1.CloseKeyResponse
-	61, // 81: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
-	62, // 82: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
-	63, // 83: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
-	64, // 84: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
-	65, // 85: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
-	21, // 86: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
-	24, // 87: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
-	26, // 88: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
-	28, // 89: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
-	30, // 90: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
-	66, // 91: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
-	67, // 92: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
-	32, // 93: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
-	34, // 94: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
-	68, // 95: keyforge.v1.KeyforgeService.ReadArchivePage:output_type -> keyforge.v1.ReadArchivePageResponse
-	36, // 96: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
-	38, // 97: keyforge.v1.KeyforgeService.TransferLeader:output_type -> keyforge.v1.TransferLeaderResponse
-	40, // 98: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
-	72, // [72:99] is the sub-list for method output_type
-	45, // [45:72] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	46, // 24: keyforge.v1.RedrawAuthorization.approval:type_name -> keyforge.v1.SpendingSignature
+	1,  // 25: keyforge.v1.ReshareKeyResponse.key:type_name -> keyforge.v1.Key
+	44, // 26: keyforge.v1.ReshareKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	45, // 27: keyforge.v1.ReshareKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	18, // 28: keyforge.v1.CheckKeyResponse.holders:type_name -> keyforge.v1.Holder
+	0,  // 29: keyforge.v1.Holder.result:type_name -> keyforge.v1.HolderResult
+	47, // 30: keyforge.v1.Verdict.conviction:type_name -> keyforge.v1.ProvedEntry
+	43, // 31: keyforge.v1.ListVerdictsRequest.pin:type_name -> keyforge.v1.Pin
+	19, // 32: keyforge.v1.ListVerdictsResponse.verdicts:type_name -> keyforge.v1.Verdict
+	45, // 33: keyforge.v1.ListVerdictsResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	22, // 34: keyforge.v1.GetCredentialsRequest.ids:type_name -> keyforge.v1.CredentialID
+	43, // 35: keyforge.v1.ExportEvidenceRequest.pin:type_name -> keyforge.v1.Pin
+	45, // 36: keyforge.v1.ExportEvidenceResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	43, // 37: keyforge.v1.ExportKeyRequest.pin:type_name -> keyforge.v1.Pin
+	45, // 38: keyforge.v1.ExportKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	43, // 39: keyforge.v1.ExportLedgerRequest.pin:type_name -> keyforge.v1.Pin
+	45, // 40: keyforge.v1.ExportLedgerResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	43, // 41: keyforge.v1.BackUpRefereeRequest.pin:type_name -> keyforge.v1.Pin
+	45, // 42: keyforge.v1.BackUpRefereeResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	42, // 43: keyforge.v1.ListMissingKeysResponse.keys:type_name -> keyforge.v1.MissingKey
+	42, // 44: keyforge.v1.ListMissingKeysResponse.closed_vaults:type_name -> keyforge.v1.MissingKey
+	41, // 45: keyforge.v1.ListMissingKeysResponse.records:type_name -> keyforge.v1.MissingRecord
+	3,  // 46: keyforge.v1.KeyforgeService.CreateKey:input_type -> keyforge.v1.CreateKeyRequest
+	5,  // 47: keyforge.v1.KeyforgeService.GetKey:input_type -> keyforge.v1.GetKeyRequest
+	7,  // 48: keyforge.v1.KeyforgeService.GetKeys:input_type -> keyforge.v1.GetKeysRequest
+	11, // 49: keyforge.v1.KeyforgeService.ListKeys:input_type -> keyforge.v1.ListKeysRequest
+	13, // 50: keyforge.v1.KeyforgeService.ReshareKey:input_type -> keyforge.v1.ReshareKeyRequest
+	16, // 51: keyforge.v1.KeyforgeService.CheckKey:input_type -> keyforge.v1.CheckKeyRequest
+	48, // 52: keyforge.v1.KeyforgeService.GetVault:input_type -> keyforge.v1.GetVaultRequest
+	49, // 53: keyforge.v1.KeyforgeService.GetAddress:input_type -> keyforge.v1.GetAddressRequest
+	50, // 54: keyforge.v1.KeyforgeService.CloseKey:input_type -> keyforge.v1.CloseKeyRequest
+	51, // 55: keyforge.v1.KeyforgeService.Sign:input_type -> keyforge.v1.SignRequest
+	52, // 56: keyforge.v1.KeyforgeService.AuthorizeExport:input_type -> keyforge.v1.AuthorizeExportRequest
+	53, // 57: keyforge.v1.KeyforgeService.GetSpendingKey:input_type -> keyforge.v1.GetSpendingKeyRequest
+	54, // 58: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
+	55, // 59: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
+	56, // 60: keyforge.v1.KeyforgeService.ReplaceSpendingKey:input_type -> keyforge.v1.ReplaceSpendingKeyRequest
+	20, // 61: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
+	23, // 62: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
+	25, // 63: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
+	27, // 64: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
+	29, // 65: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
+	57, // 66: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
+	58, // 67: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
+	31, // 68: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
+	33, // 69: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
+	59, // 70: keyforge.v1.KeyforgeService.ReadArchivePage:input_type -> keyforge.v1.ReadArchivePageRequest
+	35, // 71: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
+	37, // 72: keyforge.v1.KeyforgeService.TransferLeader:input_type -> keyforge.v1.TransferLeaderRequest
+	39, // 73: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
+	4,  // 74: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
+	6,  // 75: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
+	9,  // 76: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
+	12, // 77: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
+	15, // 78: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
+	17, // 79: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
+	60, // 80: keyforge.v1.KeyforgeService.GetVault:output_type -> keyforge.v1.GetVaultResponse
+	61, // 81: keyforge.v1.KeyforgeService.GetAddress:output_type -> keyforge.v1.GetAddressResponse
+	62, // 82: keyforge.v1.KeyforgeService.CloseKey:output_type -> keyforge.v1.CloseKeyResponse
+	63, // 83: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
+	64, // 84: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
+	65, // 85: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
+	66, // 86: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
+	67, // 87: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
+	68, // 88: keyforge.v1.KeyforgeService.ReplaceSpendingKey:output_type -> keyforge.v1.ReplaceSpendingKeyResponse
+	21, // 89: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
+	24, // 90: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
+	26, // 91: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
+	28, // 92: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
+	30, // 93: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
+	69, // 94: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
+	70, // 95: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
+	32, // 96: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
+	34, // 97: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
+	71, // 98: keyforge.v1.KeyforgeService.ReadArchivePage:output_type -> keyforge.v1.ReadArchivePageResponse
+	36, // 99: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
+	38, // 100: keyforge.v1.KeyforgeService.TransferLeader:output_type -> keyforge.v1.TransferLeaderResponse
+	40, // 101: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
+	74, // [74:102] is the sub-list for method output_type
+	46, // [46:74] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_keyforge_v1_keyforge_proto_init() }

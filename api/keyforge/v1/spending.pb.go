@@ -467,8 +467,24 @@ type GetSpendingKeyResponse struct {
 	PendingSince string `protobuf:"bytes,6,opt,name=pending_since,json=pendingSince,proto3" json:"pending_since,omitempty"`
 	// Hex key of a certificate that administrators can add without suspending active_key, or empty.
 	ApprovedCertificateKey string `protobuf:"bytes,7,opt,name=approved_certificate_key,json=approvedCertificateKey,proto3" json:"approved_certificate_key,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The cluster has selected protocol version 4. The remaining fields are empty before that.
+	SupportsRecoveryKey bool `protobuf:"varint,8,opt,name=supports_recovery_key,json=supportsRecoveryKey,proto3" json:"supports_recovery_key,omitempty"`
+	// Hex public keys of link 0 of the tenant's credential chain, or empty.
+	RecoveryKey      string `protobuf:"bytes,9,opt,name=recovery_key,json=recoveryKey,proto3" json:"recovery_key,omitempty"`
+	FirstSpendingKey string `protobuf:"bytes,10,opt,name=first_spending_key,json=firstSpendingKey,proto3" json:"first_spending_key,omitempty"`
+	// Sequence and hex signature of the link that names active_key. 0 and empty for link 0.
+	LinkSequence  uint64 `protobuf:"varint,11,opt,name=link_sequence,json=linkSequence,proto3" json:"link_sequence,omitempty"`
+	LinkSignature string `protobuf:"bytes,12,opt,name=link_signature,json=linkSignature,proto3" json:"link_signature,omitempty"`
+	// Every session that opened at this ledger index or later pins the chain.
+	ChainStartIndex uint64 `protobuf:"varint,13,opt,name=chain_start_index,json=chainStartIndex,proto3" json:"chain_start_index,omitempty"`
+	// Hex public recovery key of the pending enrollment, or empty.
+	PendingRecoveryKey string `protobuf:"bytes,14,opt,name=pending_recovery_key,json=pendingRecoveryKey,proto3" json:"pending_recovery_key,omitempty"`
+	// active_key has signed the pending enrollment, and so does not cancel it.
+	PendingEndorsed bool `protobuf:"varint,15,opt,name=pending_endorsed,json=pendingEndorsed,proto3" json:"pending_endorsed,omitempty"`
+	// Hex value from which the salts of the tenant's pins derive.
+	TenantSalt    string `protobuf:"bytes,16,opt,name=tenant_salt,json=tenantSalt,proto3" json:"tenant_salt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetSpendingKeyResponse) Reset() {
@@ -550,6 +566,69 @@ func (x *GetSpendingKeyResponse) GetApprovedCertificateKey() string {
 	return ""
 }
 
+func (x *GetSpendingKeyResponse) GetSupportsRecoveryKey() bool {
+	if x != nil {
+		return x.SupportsRecoveryKey
+	}
+	return false
+}
+
+func (x *GetSpendingKeyResponse) GetRecoveryKey() string {
+	if x != nil {
+		return x.RecoveryKey
+	}
+	return ""
+}
+
+func (x *GetSpendingKeyResponse) GetFirstSpendingKey() string {
+	if x != nil {
+		return x.FirstSpendingKey
+	}
+	return ""
+}
+
+func (x *GetSpendingKeyResponse) GetLinkSequence() uint64 {
+	if x != nil {
+		return x.LinkSequence
+	}
+	return 0
+}
+
+func (x *GetSpendingKeyResponse) GetLinkSignature() string {
+	if x != nil {
+		return x.LinkSignature
+	}
+	return ""
+}
+
+func (x *GetSpendingKeyResponse) GetChainStartIndex() uint64 {
+	if x != nil {
+		return x.ChainStartIndex
+	}
+	return 0
+}
+
+func (x *GetSpendingKeyResponse) GetPendingRecoveryKey() string {
+	if x != nil {
+		return x.PendingRecoveryKey
+	}
+	return ""
+}
+
+func (x *GetSpendingKeyResponse) GetPendingEndorsed() bool {
+	if x != nil {
+		return x.PendingEndorsed
+	}
+	return false
+}
+
+func (x *GetSpendingKeyResponse) GetTenantSalt() string {
+	if x != nil {
+		return x.TenantSalt
+	}
+	return ""
+}
+
 type EnrollSpendingKeyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// GetSpendingKeyResponse.sequence plus 1.
@@ -559,8 +638,11 @@ type EnrollSpendingKeyRequest struct {
 	Identity *SpendingSignature `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
 	// By the new credential.
 	Credential *SpendingSignature `protobuf:"bytes,3,opt,name=credential,proto3" json:"credential,omitempty"`
-	// By the current credential. Optional; it avoids the delay.
-	Predecessor   *SpendingSignature `protobuf:"bytes,4,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	// By the current credential. Optional; without recovery_key, it avoids the delay.
+	Predecessor *SpendingSignature `protobuf:"bytes,4,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	// Starts the tenant's credential chain. From protocol version 4, only an enrollment that keeps the current
+	// credential may omit it.
+	RecoveryKey   []byte `protobuf:"bytes,5,opt,name=recovery_key,json=recoveryKey,proto3" json:"recovery_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +705,13 @@ func (x *EnrollSpendingKeyRequest) GetPredecessor() *SpendingSignature {
 	return nil
 }
 
+func (x *EnrollSpendingKeyRequest) GetRecoveryKey() []byte {
+	if x != nil {
+		return x.RecoveryKey
+	}
+	return nil
+}
+
 type EnrollSpendingKeyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LedgerIndex   uint64                 `protobuf:"varint,1,opt,name=ledger_index,json=ledgerIndex,proto3" json:"ledger_index,omitempty"`
@@ -667,6 +756,113 @@ func (x *EnrollSpendingKeyResponse) GetLedgerIndex() uint64 {
 	return 0
 }
 
+type ReplaceSpendingKeyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Above GetSpendingKeyResponse.link_sequence. Use the Unix time in milliseconds if that is higher.
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// 32 bytes for Ed25519, or an uncompressed P-256 point.
+	SpendingKey []byte `protobuf:"bytes,2,opt,name=spending_key,json=spendingKey,proto3" json:"spending_key,omitempty"`
+	// The recovery key's signature of the link digest.
+	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplaceSpendingKeyRequest) Reset() {
+	*x = ReplaceSpendingKeyRequest{}
+	mi := &file_keyforge_v1_spending_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplaceSpendingKeyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplaceSpendingKeyRequest) ProtoMessage() {}
+
+func (x *ReplaceSpendingKeyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_spending_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplaceSpendingKeyRequest.ProtoReflect.Descriptor instead.
+func (*ReplaceSpendingKeyRequest) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReplaceSpendingKeyRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ReplaceSpendingKeyRequest) GetSpendingKey() []byte {
+	if x != nil {
+		return x.SpendingKey
+	}
+	return nil
+}
+
+func (x *ReplaceSpendingKeyRequest) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+type ReplaceSpendingKeyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LedgerIndex   uint64                 `protobuf:"varint,1,opt,name=ledger_index,json=ledgerIndex,proto3" json:"ledger_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplaceSpendingKeyResponse) Reset() {
+	*x = ReplaceSpendingKeyResponse{}
+	mi := &file_keyforge_v1_spending_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplaceSpendingKeyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplaceSpendingKeyResponse) ProtoMessage() {}
+
+func (x *ReplaceSpendingKeyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_spending_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplaceSpendingKeyResponse.ProtoReflect.Descriptor instead.
+func (*ReplaceSpendingKeyResponse) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReplaceSpendingKeyResponse) GetLedgerIndex() uint64 {
+	if x != nil {
+		return x.LedgerIndex
+	}
+	return 0
+}
+
 type CancelEnrollmentRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// GetSpendingKeyResponse.sequence.
@@ -679,7 +875,7 @@ type CancelEnrollmentRequest struct {
 
 func (x *CancelEnrollmentRequest) Reset() {
 	*x = CancelEnrollmentRequest{}
-	mi := &file_keyforge_v1_spending_proto_msgTypes[11]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +887,7 @@ func (x *CancelEnrollmentRequest) String() string {
 func (*CancelEnrollmentRequest) ProtoMessage() {}
 
 func (x *CancelEnrollmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_spending_proto_msgTypes[11]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +900,7 @@ func (x *CancelEnrollmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelEnrollmentRequest.ProtoReflect.Descriptor instead.
 func (*CancelEnrollmentRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{11}
+	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CancelEnrollmentRequest) GetSequence() uint64 {
@@ -730,7 +926,7 @@ type CancelEnrollmentResponse struct {
 
 func (x *CancelEnrollmentResponse) Reset() {
 	*x = CancelEnrollmentResponse{}
-	mi := &file_keyforge_v1_spending_proto_msgTypes[12]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +938,7 @@ func (x *CancelEnrollmentResponse) String() string {
 func (*CancelEnrollmentResponse) ProtoMessage() {}
 
 func (x *CancelEnrollmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_spending_proto_msgTypes[12]
+	mi := &file_keyforge_v1_spending_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +951,7 @@ func (x *CancelEnrollmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelEnrollmentResponse.ProtoReflect.Descriptor instead.
 func (*CancelEnrollmentResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{12}
+	return file_keyforge_v1_spending_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CancelEnrollmentResponse) GetLedgerIndex() uint64 {
@@ -796,7 +992,7 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\rauthorization\x18\x01 \x01(\v2\x1a.keyforge.v1.AuthorizationR\rauthorization\"<\n" +
 	"\x17AuthorizeExportResponse\x12!\n" +
 	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\"\x17\n" +
-	"\x15GetSpendingKeyRequest\"\x89\x02\n" +
+	"\x15GetSpendingKeyRequest\"\x84\x05\n" +
 	"\x16GetSpendingKeyResponse\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -806,15 +1002,33 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\vpending_key\x18\x05 \x01(\tR\n" +
 	"pendingKey\x12#\n" +
 	"\rpending_since\x18\x06 \x01(\tR\fpendingSince\x128\n" +
-	"\x18approved_certificate_key\x18\a \x01(\tR\x16approvedCertificateKey\"\xf4\x01\n" +
+	"\x18approved_certificate_key\x18\a \x01(\tR\x16approvedCertificateKey\x122\n" +
+	"\x15supports_recovery_key\x18\b \x01(\bR\x13supportsRecoveryKey\x12!\n" +
+	"\frecovery_key\x18\t \x01(\tR\vrecoveryKey\x12,\n" +
+	"\x12first_spending_key\x18\n" +
+	" \x01(\tR\x10firstSpendingKey\x12#\n" +
+	"\rlink_sequence\x18\v \x01(\x04R\flinkSequence\x12%\n" +
+	"\x0elink_signature\x18\f \x01(\tR\rlinkSignature\x12*\n" +
+	"\x11chain_start_index\x18\r \x01(\x04R\x0fchainStartIndex\x120\n" +
+	"\x14pending_recovery_key\x18\x0e \x01(\tR\x12pendingRecoveryKey\x12)\n" +
+	"\x10pending_endorsed\x18\x0f \x01(\bR\x0fpendingEndorsed\x12\x1f\n" +
+	"\vtenant_salt\x18\x10 \x01(\tR\n" +
+	"tenantSalt\"\x97\x02\n" +
 	"\x18EnrollSpendingKeyRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12:\n" +
 	"\bidentity\x18\x02 \x01(\v2\x1e.keyforge.v1.SpendingSignatureR\bidentity\x12>\n" +
 	"\n" +
 	"credential\x18\x03 \x01(\v2\x1e.keyforge.v1.SpendingSignatureR\n" +
 	"credential\x12@\n" +
-	"\vpredecessor\x18\x04 \x01(\v2\x1e.keyforge.v1.SpendingSignatureR\vpredecessor\">\n" +
+	"\vpredecessor\x18\x04 \x01(\v2\x1e.keyforge.v1.SpendingSignatureR\vpredecessor\x12!\n" +
+	"\frecovery_key\x18\x05 \x01(\fR\vrecoveryKey\">\n" +
 	"\x19EnrollSpendingKeyResponse\x12!\n" +
+	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\"x\n" +
+	"\x19ReplaceSpendingKeyRequest\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
+	"\fspending_key\x18\x02 \x01(\fR\vspendingKey\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"?\n" +
+	"\x1aReplaceSpendingKeyResponse\x12!\n" +
 	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\"s\n" +
 	"\x17CancelEnrollmentRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12<\n" +
@@ -834,21 +1048,23 @@ func file_keyforge_v1_spending_proto_rawDescGZIP() []byte {
 	return file_keyforge_v1_spending_proto_rawDescData
 }
 
-var file_keyforge_v1_spending_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_keyforge_v1_spending_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_keyforge_v1_spending_proto_goTypes = []any{
-	(*SpendingSignature)(nil),         // 0: keyforge.v1.SpendingSignature
-	(*Tweak)(nil),                     // 1: keyforge.v1.Tweak
-	(*Authorization)(nil),             // 2: keyforge.v1.Authorization
-	(*SignRequest)(nil),               // 3: keyforge.v1.SignRequest
-	(*SignResponse)(nil),              // 4: keyforge.v1.SignResponse
-	(*AuthorizeExportRequest)(nil),    // 5: keyforge.v1.AuthorizeExportRequest
-	(*AuthorizeExportResponse)(nil),   // 6: keyforge.v1.AuthorizeExportResponse
-	(*GetSpendingKeyRequest)(nil),     // 7: keyforge.v1.GetSpendingKeyRequest
-	(*GetSpendingKeyResponse)(nil),    // 8: keyforge.v1.GetSpendingKeyResponse
-	(*EnrollSpendingKeyRequest)(nil),  // 9: keyforge.v1.EnrollSpendingKeyRequest
-	(*EnrollSpendingKeyResponse)(nil), // 10: keyforge.v1.EnrollSpendingKeyResponse
-	(*CancelEnrollmentRequest)(nil),   // 11: keyforge.v1.CancelEnrollmentRequest
-	(*CancelEnrollmentResponse)(nil),  // 12: keyforge.v1.CancelEnrollmentResponse
+	(*SpendingSignature)(nil),          // 0: keyforge.v1.SpendingSignature
+	(*Tweak)(nil),                      // 1: keyforge.v1.Tweak
+	(*Authorization)(nil),              // 2: keyforge.v1.Authorization
+	(*SignRequest)(nil),                // 3: keyforge.v1.SignRequest
+	(*SignResponse)(nil),               // 4: keyforge.v1.SignResponse
+	(*AuthorizeExportRequest)(nil),     // 5: keyforge.v1.AuthorizeExportRequest
+	(*AuthorizeExportResponse)(nil),    // 6: keyforge.v1.AuthorizeExportResponse
+	(*GetSpendingKeyRequest)(nil),      // 7: keyforge.v1.GetSpendingKeyRequest
+	(*GetSpendingKeyResponse)(nil),     // 8: keyforge.v1.GetSpendingKeyResponse
+	(*EnrollSpendingKeyRequest)(nil),   // 9: keyforge.v1.EnrollSpendingKeyRequest
+	(*EnrollSpendingKeyResponse)(nil),  // 10: keyforge.v1.EnrollSpendingKeyResponse
+	(*ReplaceSpendingKeyRequest)(nil),  // 11: keyforge.v1.ReplaceSpendingKeyRequest
+	(*ReplaceSpendingKeyResponse)(nil), // 12: keyforge.v1.ReplaceSpendingKeyResponse
+	(*CancelEnrollmentRequest)(nil),    // 13: keyforge.v1.CancelEnrollmentRequest
+	(*CancelEnrollmentResponse)(nil),   // 14: keyforge.v1.CancelEnrollmentResponse
 }
 var file_keyforge_v1_spending_proto_depIdxs = []int32{
 	1, // 0: keyforge.v1.Authorization.tweaks:type_name -> keyforge.v1.Tweak
@@ -877,7 +1093,7 @@ func file_keyforge_v1_spending_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keyforge_v1_spending_proto_rawDesc), len(file_keyforge_v1_spending_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -445,12 +445,14 @@ type GetStatusResponse struct {
 	// The cluster can issue keys now.
 	Ready bool `protobuf:"varint,5,opt,name=ready,proto3" json:"ready,omitempty"`
 	// Conditions that need attention, most severe first.
-	Problems             []*Problem        `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
-	ProtocolVersion      uint32            `protobuf:"varint,7,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	CommitteeSize        uint32            `protobuf:"varint,8,opt,name=committee_size,json=committeeSize,proto3" json:"committee_size,omitempty"`
-	Threshold            uint32            `protobuf:"varint,9,opt,name=threshold,proto3" json:"threshold,omitempty"`
-	LedgerSize           uint64            `protobuf:"varint,10,opt,name=ledger_size,json=ledgerSize,proto3" json:"ledger_size,omitempty"`
-	KeyCount             uint64            `protobuf:"varint,11,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	Problems        []*Problem `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
+	ProtocolVersion uint32     `protobuf:"varint,7,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	CommitteeSize   uint32     `protobuf:"varint,8,opt,name=committee_size,json=committeeSize,proto3" json:"committee_size,omitempty"`
+	Threshold       uint32     `protobuf:"varint,9,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	LedgerSize      uint64     `protobuf:"varint,10,opt,name=ledger_size,json=ledgerSize,proto3" json:"ledger_size,omitempty"`
+	KeyCount        uint64     `protobuf:"varint,11,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	// Keys without a pin, including closed ones and those of tenants that have no recovery key. 0 before version 4.
+	UnpinnedKeyCount     uint64            `protobuf:"varint,50,opt,name=unpinned_key_count,json=unpinnedKeyCount,proto3" json:"unpinned_key_count,omitempty"`
 	VerdictCount         uint64            `protobuf:"varint,12,opt,name=verdict_count,json=verdictCount,proto3" json:"verdict_count,omitempty"`
 	OpenSessionCount     uint32            `protobuf:"varint,13,opt,name=open_session_count,json=openSessionCount,proto3" json:"open_session_count,omitempty"`
 	DisputedSessionCount uint32            `protobuf:"varint,14,opt,name=disputed_session_count,json=disputedSessionCount,proto3" json:"disputed_session_count,omitempty"`
@@ -580,6 +582,13 @@ func (x *GetStatusResponse) GetLedgerSize() uint64 {
 func (x *GetStatusResponse) GetKeyCount() uint64 {
 	if x != nil {
 		return x.KeyCount
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetUnpinnedKeyCount() uint64 {
+	if x != nil {
+		return x.UnpinnedKeyCount
 	}
 	return 0
 }
@@ -1261,7 +1270,7 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\x05local\x18\x01 \x01(\bR\x05local\x124\n" +
 	"\x16include_failed_holders\x18\x02 \x01(\bR\x14includeFailedHolders\x12\x1f\n" +
 	"\vprefix_size\x18\x03 \x01(\x04R\n" +
-	"prefixSize\"\xf1\b\n" +
+	"prefixSize\"\x9f\t\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1276,7 +1285,8 @@ const file_keyforge_v1_status_proto_rawDesc = "" +
 	"\vledger_size\x18\n" +
 	" \x01(\x04R\n" +
 	"ledgerSize\x12\x1b\n" +
-	"\tkey_count\x18\v \x01(\x04R\bkeyCount\x12#\n" +
+	"\tkey_count\x18\v \x01(\x04R\bkeyCount\x12,\n" +
+	"\x12unpinned_key_count\x182 \x01(\x04R\x10unpinnedKeyCount\x12#\n" +
 	"\rverdict_count\x18\f \x01(\x04R\fverdictCount\x12,\n" +
 	"\x12open_session_count\x18\r \x01(\rR\x10openSessionCount\x124\n" +
 	"\x16disputed_session_count\x18\x0e \x01(\rR\x14disputedSessionCount\x120\n" +

@@ -264,7 +264,9 @@ type CloseKeyRequest struct {
 	// Unix time in milliseconds. The vault reopens unless its delay has started by then.
 	ExpiryMs uint64 `protobuf:"varint,4,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
 	// Ed25519, by the key of the caller's certificate.
-	Signature     []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	Signature []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Of the same digest, by the recovery key. Required exactly to close a vault of a tenant that has one.
+	Approval      *SpendingSignature `protobuf:"bytes,6,opt,name=approval,proto3" json:"approval,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +336,13 @@ func (x *CloseKeyRequest) GetSignature() []byte {
 	return nil
 }
 
+func (x *CloseKeyRequest) GetApproval() *SpendingSignature {
+	if x != nil {
+		return x.Approval
+	}
+	return nil
+}
+
 type CloseKeyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LedgerIndex   uint64                 `protobuf:"varint,1,opt,name=ledger_index,json=ledgerIndex,proto3" json:"ledger_index,omitempty"`
@@ -382,7 +391,7 @@ var File_keyforge_v1_vault_proto protoreflect.FileDescriptor
 
 const file_keyforge_v1_vault_proto_rawDesc = "" +
 	"\n" +
-	"\x17keyforge/v1/vault.proto\x12\vkeyforge.v1\"K\n" +
+	"\x17keyforge/v1/vault.proto\x12\vkeyforge.v1\x1a\x1akeyforge/v1/spending.proto\"K\n" +
 	"\x0fGetVaultRequest\x12\x19\n" +
 	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12\x1d\n" +
 	"\n" +
@@ -399,13 +408,14 @@ const file_keyforge_v1_vault_proto_rawDesc = "" +
 	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\tR\x05chain\".\n" +
 	"\x12GetAddressResponse\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x9b\x01\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xd7\x01\n" +
 	"\x0fCloseKeyRequest\x12\x19\n" +
 	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06reopen\x18\x03 \x01(\bR\x06reopen\x12\x1b\n" +
 	"\texpiry_ms\x18\x04 \x01(\x04R\bexpiryMs\x12\x1c\n" +
-	"\tsignature\x18\x05 \x01(\fR\tsignature\"5\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignature\x12:\n" +
+	"\bapproval\x18\x06 \x01(\v2\x1e.keyforge.v1.SpendingSignatureR\bapproval\"5\n" +
 	"\x10CloseKeyResponse\x12!\n" +
 	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndexB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"
 
@@ -429,13 +439,15 @@ var file_keyforge_v1_vault_proto_goTypes = []any{
 	(*GetAddressResponse)(nil), // 3: keyforge.v1.GetAddressResponse
 	(*CloseKeyRequest)(nil),    // 4: keyforge.v1.CloseKeyRequest
 	(*CloseKeyResponse)(nil),   // 5: keyforge.v1.CloseKeyResponse
+	(*SpendingSignature)(nil),  // 6: keyforge.v1.SpendingSignature
 }
 var file_keyforge_v1_vault_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	6, // 0: keyforge.v1.CloseKeyRequest.approval:type_name -> keyforge.v1.SpendingSignature
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_keyforge_v1_vault_proto_init() }
@@ -443,6 +455,7 @@ func file_keyforge_v1_vault_proto_init() {
 	if File_keyforge_v1_vault_proto != nil {
 		return
 	}
+	file_keyforge_v1_spending_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

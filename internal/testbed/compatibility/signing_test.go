@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/frost"
 	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
 
 func (f *fixture) requireRefusal(expectedText string, arguments ...string) {
@@ -59,7 +60,8 @@ func TestReleasedKeysSignAfterTheEnrollmentDelay(t *testing.T) {
 	key := decodeJSON[client.Key](f, f.requireOutput("key", "create", "new", "--json"))
 	f.requireOutput("spending-key", "create", "second.pem", "--algorithm", "p256")
 	f.requireRefusal("exists", "spending-key", "create", "second.pem")
-	f.requireOutput("spending-key", "enroll", "second.pem", "--spending-key", "first.pem")
+	f.requireRefusal("--recovery-key", "spending-key", "enroll", "second.pem", "--spending-key", "first.pem")
+	f.requireOutput("spending-key", "enroll", "second.pem", "--recovery-key", "first.pem.recovery")
 	f.requireRefusal("not the current spending key", listSignArguments(key, "first.pem")...)
 	f.requireSignature(key, "second.pem")
 	f.requireRefusal("needs a secp256k1 key", append(listSignArguments(key, "second.pem"), "--taproot")...)
@@ -69,7 +71,8 @@ func TestReleasedKeysSignAfterTheEnrollmentDelay(t *testing.T) {
 	holder := f.getNode(slices.DeleteFunc(key.Committee, isAbsentOperator)[0])
 	exportArguments := []string{"share", "export", key.PublicKey.String(), "--config", holder.Config}
 	f.requireRefusal("authorize-export", exportArguments...)
-	f.requireOutput("spending-key", "authorize-export", key.VaultID, "--spending-key", "second.pem")
+	f.requireRefusal("--recovery-key", "spending-key", "authorize-export", key.VaultID, "--spending-key", "second.pem")
+	f.requireOutput("spending-key", "authorize-export", key.VaultID, "--recovery-key", "first.pem.recovery")
 	f.requireOutput(exportArguments...)
 	f.verifyLedger()
 }
@@ -77,7 +80,7 @@ func TestReleasedKeysSignAfterTheEnrollmentDelay(t *testing.T) {
 func TestRevokedTenantCancelsAnEnrollment(t *testing.T) {
 	f := openArchive(t)
 	f.startReadyNodes(currentBuild, f.listActiveNodes()...)
-	f.selectProtocolVersion(latestVersion)
+	f.selectProtocolVersion(int(protocol.Version3)) // From version 4, the revocation itself cancels it.
 	f.requireOutput("spending-key", "create", "key.pem")
 	f.requireOutput("spending-key", "enroll", "key.pem", "--profile", tenantProfileName)
 	f.requireOutput("admin", "revoke-tenant", "tenant-1")

@@ -97,7 +97,9 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 	restartNodes(referees[:1])
 	p.waitUntilClear()
 
-	_, err = c.Administrator.EnrollSpendingKey(ctx, protocoltest.NewKey("credential").GetSigner(), nil)
+	_, err = c.Administrator.EnrollCredentials(ctx, client.Enrollment{
+		SpendingKey: protocoltest.NewKey("credential").GetSigner(),
+		RecoveryKey: protocoltest.NewKey("recovery").GetSigner().Public()})
 	requireNoError(t, err)
 	key := protocoltest.Require(c.Administrator.CreateKey(ctx, "closing", client.CreateOptions{}))
 	protocoltest.Require(c.Administrator.CloseKey(ctx, key.VaultID, key.PublicKey))

@@ -28,10 +28,11 @@ func TestKeysSurviveReplacementOfWholePool(t *testing.T) {
 		scenario.Adversary{Behavior: cheat.InvalidShare, Operators: 1},
 		scenario.Adversary{Behavior: cheat.AccusationFlood, Operators: 1, Probability: new(0.2)})
 	l := newLifecycle(ctx, t, c)
-	credential := protocoltest.NewKey("spending").GetSigner()
-	protocoltest.Require(l.Administrator.EnrollSpendingKey(ctx, credential, nil))
+	credential, recoveryKey := protocoltest.NewKey("spending").GetSigner(), protocoltest.NewKey("recovery").GetSigner()
+	protocoltest.Require(l.Administrator.EnrollCredentials(ctx,
+		client.Enrollment{SpendingKey: credential, RecoveryKey: recoveryKey.Public()}))
 	keys := []*client.Key{protocoltest.Require(l.createKey(0)), protocoltest.Require(l.createKey(1))}
-	protocoltest.Require(l.Administrator.AuthorizeExport(ctx, keys[0].VaultID, credential))
+	protocoltest.Require(l.Administrator.AuthorizeExport(ctx, keys[0].VaultID, recoveryKey))
 	_, oldShares := l.requireUsableKey(keys[0], 31)
 	l.joinOperators("spare", 2)
 	requireNoError(t, c.UpdatePlan(func(plan *cheat.Plan) { plan.StartTime = time.Now() }))
@@ -53,12 +54,12 @@ func TestKeysSurviveReplacementOfWholePool(t *testing.T) {
 	}
 	// The default margin is 26. The ejection of the one provable cheater does not wait for a repair.
 	for _, key := range slices.Concat(keys, stopLoad()) {
-		protocoltest.Require(l.Administrator.AuthorizeExport(ctx, key.VaultID, credential))
+		protocoltest.Require(l.Administrator.AuthorizeExport(ctx, key.VaultID, recoveryKey))
 		l.requireUsableKey(key, 25)
 		l.waitForProvenHolders(key, 25)
 		l.requireSignature(key, credential)
 	}
-	protocoltest.Require(l.Administrator.AuthorizeExport(ctx, keys[0].VaultID, credential))
+	protocoltest.Require(l.Administrator.AuthorizeExport(ctx, keys[0].VaultID, recoveryKey))
 	current, mixed := l.requireUsableKey(keys[0], 25)
 	for index := 1; index <= 15; index++ {
 		mixed[index] = oldShares[index]

@@ -58,8 +58,10 @@ func TestVaultIsFoundAddressedReopenedAndClosed(t *testing.T) {
 	}
 
 	requireOutput("error: nothing was closed", "key", "close", "v", "--confirm", strings.Repeat("02", 33))
+	requireOutput("error: --recovery-key", "key", "close", "v", "--confirm", publicKey)
+	closing := []string{"key", "close", "v", "--confirm", publicKey, "--recovery-key", spendingKey + ".recovery"}
 	requireState(client.StateOpen)
-	requireOutput("vault v is closing", "key", "close", "v", "--confirm", publicKey)
+	requireOutput("vault v is closing", closing...)
 	requireState(client.StateClosing)
 	requireOutput("signature", sign...)
 	requireOutput("vault v is open", "key", "reopen", "v")
@@ -67,10 +69,11 @@ func TestVaultIsFoundAddressedReopenedAndClosed(t *testing.T) {
 
 	t.Setenv("KEYFORGE_CLOSING_DELAY", "1s")
 	newLifecycle(ctx, t, c).restartNodes(c.ListNodes(cluster.RoleReferee)...)
-	requireOutput("vault v is clos", "key", "close", "v", "--confirm", publicKey)
+	requireOutput("vault v is clos", closing...)
 	waitForOutput(t, ctx, c, `"state":"closed"`, "key", "get", "v", "--json")
 	requireState(client.StateClosed)
-	for _, arguments := range [][]string{sign, {"key", "reopen", "v"}, {"key", "reshare", "v"},
+	for _, arguments := range [][]string{sign, {"key", "reopen", "v"},
+		{"key", "reshare", "v", "--spending-key", spendingKey},
 		{"key", "create", "v", "--curve", "secp256k1"}, {"key", "address", "v", "--chain", "bitcoin-taproot"}} {
 		requireOutput("error: closed", arguments...)
 	}

@@ -1,0 +1,198 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"time"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+)
+
+// convertChain returns the active or pending chain that status claims, or nil.
+func convertChain(status *SpendingKeyStatus) (*TrustedChain, error) {
+	chain := &TrustedChain{Tenant: status.GetTenant(), StartIndex: status.GetChainStartIndex()}
+	spendingKey, recoveryKey := status.GetFirstSpendingKey(), status.GetRecoveryKey()
+	if recoveryKey == "" {
+		spendingKey, recoveryKey, chain.IsPending = status.GetPendingKey(), status.GetPendingRecoveryKey(), true
+	}
+	if recoveryKey == "" {
+		return nil, nil
+	}
+	if err := errors.Join(chain.FirstSpendingKey.UnmarshalText([]byte(spendingKey)),
+		chain.RecoveryKey.UnmarshalText([]byte(recoveryKey)),
+		chain.Salt.UnmarshalText([]byte(status.GetTenantSalt()))); err != nil {
+		return nil, newVerificationError("the credential chain of tenant %s: %w", chain.Tenant, err)
+	}
+	return chain, nil
+}
+
+// followPendingChain notes the end of the enrollment delay of the client's trusted chain.
+func (c *Client) followPendingChain(status *SpendingKeyStatus) error {
+	trusted := c.chains.findChain(status.GetTenant())
+	if trusted == nil || !trusted.IsPending {
+		return nil
+	}
+	claimed, err := convertChain(status)
+	if claimed == nil || claimed.IsPending || !claimed.hasSameRoot(trusted) {
+		return err
+	}
+	return c.chains.saveChain(claimed)
+}
+
+// selectChain returns the active chain in status. It must have recoveryKey, and be the client's own if that is active.
+func (c *Client) selectChain(status *SpendingKeyStatus, recoveryKey protocol.SpendingKey) (*TrustedChain, error) {
+	claimed, err := convertChain(status)
+	trusted := c.chains.findChain(status.GetTenant())
+	switch {
+	case err != nil:
+		return nil, err
+	case trusted != nil && !trusted.IsPending && (claimed == nil || !claimed.hasSameRoot(trusted)):
+		return nil, newVerificationError("the referee lacks the credential chain with recovery key %s, which this client "+
+			"enrolled; tell the administrators", trusted.RecoveryKey)
+	case claimed == nil || claimed.IsPending:
+		return nil, newConflictError("tenant %s has no recovery key yet; see `keyforge spending-key status`",
+			status.GetTenant())
+	case !bytes.Equal(claimed.RecoveryKey, recoveryKey):
+		return nil, newConflictError("key %x is not the recovery key of tenant %s, which is %s for good", recoveryKey,
+			status.GetTenant(), claimed.RecoveryKey)
+	case trusted != nil && !trusted.IsPending:
+		return new(*trusted), nil
+	}
+	return claimed, nil
+}
+
+func newConflictError(format string, arguments ...any) error {
+	return &Error{Reason: keyforgev1.Reason_REASON_REJECTED, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// Enrollment names the keys that start a tenant's credential chain. Each is Ed25519 or P-256.
+type Enrollment struct {
+	// SpendingKey authorizes signatures.
+	SpendingKey crypto.Signer
+	// RecoveryKey alone replaces the spending key, and authorizes exports and closings. Nothing replaces it.
+	RecoveryKey crypto.PublicKey
+	// CurrentKey is the spending key that the tenant enrolled before protocol version 4, if that is not SpendingKey.
+	// Without either, a signature by that key cancels the enrollment.
+	CurrentKey crypto.Signer
+}
+
+// EnrollCredentials starts the tenant's credential chain, and from then on refuses keys that do not pin it. If the
+// tenant has a vault, the result shows the keys as pending until the enrollment delay ends. Repeating the call changes
+// nothing in the ledger, so each of the tenant's hosts can make it. It needs protocol version 4.
+func (c *Client) EnrollCredentials(ctx context.Context, enrollment Enrollment) (*SpendingKeyStatus, error) {
+	spendingKey, spendingErr := protocol.NewSpendingKey(enrollment.SpendingKey.Public())
+	recoveryKey, recoveryErr := protocol.NewSpendingKey(enrollment.RecoveryKey)
+	if err := cmp.Or(spendingErr, recoveryErr); err != nil {
+		return nil, newArgumentError(err)
+	}
+	status, err := c.GetSpendingKey(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case !status.GetSupportsRecoveryKey():
+		return nil, newConflictError("a recovery key needs protocol version 4; administrators select it with " +
+			"`keyforge admin set-protocol-version 4`")
+	case status.GetRecoveryKey() != "":
+		return status, c.trustActiveChain(status, spendingKey, recoveryKey)
+	case status.GetActiveKey() == hex.EncodeToString(spendingKey):
+		enrollment.CurrentKey = enrollment.SpendingKey
+	}
+	if status.GetSuspended() && status.GetActiveKey() == hex.EncodeToString(spendingKey) {
+		if _, err := c.EnrollSpendingKey(ctx, enrollment.SpendingKey, nil); err != nil { // Resumes signing at once.
+			return nil, err
+		}
+	}
+	expected := &TrustedChain{Tenant: status.GetTenant(), FirstSpendingKey: Hex(spendingKey), RecoveryKey: Hex(recoveryKey)}
+	var claimed *TrustedChain
+	isEnrolled := func(status *SpendingKeyStatus) bool {
+		claimed, _ = convertChain(status) // nil after an error.
+		return claimed != nil && claimed.hasSameRoot(expected) &&
+			(!claimed.IsPending || enrollment.CurrentKey == nil || status.GetPendingEndorsed())
+	}
+	signers := []crypto.Signer{c.identity, enrollment.SpendingKey}
+	if enrollment.CurrentKey != nil {
+		signers = append(signers, enrollment.CurrentKey)
+	}
+	status, err = c.changeEnrollment(ctx, isEnrolled, func(status *SpendingKeyStatus, id protocol.ClusterID) error {
+		return c.submitEnrollment(ctx, status, id, recoveryKey, signers...)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return status, c.chains.saveChain(claimed)
+}
+
+// trustActiveChain saves the chain in status, if its highest link shows that the caller's own keys made it.
+func (c *Client) trustActiveChain(status *SpendingKeyStatus, spendingKey, recoveryKey protocol.SpendingKey) error {
+	trusted, err := c.selectChain(status, recoveryKey)
+	if err != nil {
+		return err
+	}
+	if status.GetActiveKey() != hex.EncodeToString(spendingKey) {
+		return newConflictError("tenant %s has spending key %s; only a signature by its recovery key replaces that",
+			trusted.Tenant, status.GetActiveKey())
+	}
+	chain := protocol.CredentialChain{Root: *trusted.getRoot()}
+	if !bytes.Equal(chain.Root.SpendingKey, spendingKey) {
+		chain.Latest = &protocol.ChainLink{Sequence: status.GetLinkSequence(), SpendingKey: spendingKey}
+		chain.Latest.Signature, _ = hex.DecodeString(status.GetLinkSignature()) // A malformed one does not verify.
+	}
+	if err := chain.VerifyLink(c.getClusterID()); err != nil {
+		return newVerificationError("%w", err)
+	}
+	return c.chains.saveChain(trusted)
+}
+
+func (c *Client) getClusterID() protocol.ClusterID {
+	return c.authority.GetAuthority().Genesis.ClusterID
+}
+
+// ReplaceSpendingKey makes spendingKey the only one that authorizes signatures, at once. recoveryKey signs once, and
+// may be an *OfflineSigner. The call needs neither the replaced key nor an unrevoked certificate.
+func (c *Client) ReplaceSpendingKey(
+	ctx context.Context, spendingKey crypto.PublicKey, recoveryKey crypto.Signer,
+) (*SpendingKeyStatus, error) {
+	key, keyErr := protocol.NewSpendingKey(spendingKey)
+	signerKey, signerErr := protocol.NewSpendingKey(recoveryKey.Public())
+	if err := cmp.Or(keyErr, signerErr); err != nil {
+		return nil, newArgumentError(err)
+	}
+	status, err := c.GetSpendingKey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	trusted, err := c.selectChain(status, signerKey)
+	if err != nil {
+		return nil, err
+	}
+	// The time outranks any link that the tenant signed earlier, also one that this ledger has lost or never received.
+	link := protocol.ChainLink{SpendingKey: key,
+		Sequence: max(status.GetLinkSequence()+1, uint64(max(time.Now().UnixMilli(), 0)))}
+	signed, err := c.signStatement(recoveryKey, &linkStatement{Root: *trusted.getRoot(), Link: link})
+	if err != nil {
+		return nil, err
+	}
+	_, submitErr := invokeWithRetry(ctx, c.replicas,
+		func(service serviceClient) (*keyforgev1.ReplaceSpendingKeyResponse, error) {
+			return service.ReplaceSpendingKey(ctx, &keyforgev1.ReplaceSpendingKeyRequest{Sequence: link.Sequence,
+				SpendingKey: key, Signature: signed.Value})
+		})
+	// A retry conflicts with an attempt that was committed, so the status decides.
+	if submitErr != nil && !errors.Is(submitErr, ErrConflict) {
+		return nil, submitErr
+	}
+	if status, err = c.GetSpendingKey(ctx); err != nil {
+		return nil, err
+	}
+	if status.GetLinkSequence() < link.Sequence || status.GetActiveKey() != hex.EncodeToString(key) {
+		return nil, cmp.Or(submitErr, newVerificationError(
+			"a replica confirmed the new spending key, but two others show key %s", status.GetActiveKey()))
+	}
+	return status, c.chains.saveChain(trusted)
+}

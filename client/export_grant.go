@@ -1,0 +1,81 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto"
+	"crypto/rand"
+	"time"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+// ExportGrant lets the holders of a pinned key run `keyforge share export --grant`, which needs no referee.
+type ExportGrant struct {
+	Expiry time.Time `json:"expiry"`
+	Grant  Hex       `json:"grant,omitempty"`
+}
+
+// GrantOptions holds the optional parameters of GrantExport.
+type GrantOptions struct {
+	// PublicKey names the vault's key, for a referee that is down or has lost it. Nothing is recorded then, and a client
+	// with a trusted chain makes no request at all.
+	PublicKey []byte
+}
+
+// GrantExport is AuthorizeExport for a tenant with a credential chain. recoveryKey signs once, and may be an
+// *OfflineSigner. A threshold of exported shares is the private key, and nothing revokes them or the grant.
+func (c *Client) GrantExport(
+	ctx context.Context, vaultID string, recoveryKey crypto.Signer, options GrantOptions,
+) (*ExportGrant, error) {
+	if err := protocol.ValidateVaultID(vaultID); err != nil {
+		return nil, newArgumentError(err)
+	}
+	chain, err := c.loadChain(ctx, recoveryKey)
+	if err != nil {
+		return nil, err
+	}
+	authorization := protocol.Authorization{Purpose: protocol.PurposeExport, PublicKey: options.PublicKey}
+	if len(options.PublicKey) == 0 {
+		key, err := c.getAnyGeneration(ctx, vaultID)
+		if err != nil {
+			return nil, err
+		}
+		authorization.PublicKey = key.PublicKey
+	}
+	rand.Read(authorization.RequestID[:])
+	expiry := computeExpiry(recoveryKey, authorizationLifetime)
+	authorization.Expiry = uint64(expiry)
+	if authorization.Signature, err = c.signStatement(recoveryKey, &exportStatement{authorization}); err != nil {
+		return nil, err
+	}
+	if len(options.PublicKey) == 0 {
+		request := &keyforgev1.AuthorizeExportRequest{Authorization: convertAuthorization(authorization)}
+		_, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.AuthorizeExportResponse, error) {
+			return service.AuthorizeExport(ctx, request)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return &ExportGrant{Expiry: expiry.ToTime(),
+		Grant: wire.Encode(&protocol.Grant{Authorization: authorization, Opening: chain.newOpening(vaultID)})}, nil
+}
+
+// loadChain returns the chain with recoveryKey. It asks the referee unless that is the client's trusted chain.
+func (c *Client) loadChain(ctx context.Context, recoveryKey crypto.Signer) (*TrustedChain, error) {
+	key, err := protocol.NewSpendingKey(recoveryKey.Public())
+	if err != nil {
+		return nil, newArgumentError(err)
+	}
+	if chain := c.GetTrustedChain(); chain != nil && bytes.Equal(chain.RecoveryKey, key) {
+		return chain, nil
+	}
+	status, err := c.GetSpendingKey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.selectChain(status, key)
+}

@@ -1,0 +1,158 @@
+package client
+
+import (
+	"cmp"
+	"crypto"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
+)
+
+// offlineLifetime is the time in which a person carries a request to an offline machine, and its signature back.
+const offlineLifetime = protocol.MaxExportLifetime / 2
+
+// OfflineSigner stands for a recovery key on a machine without a network. It is a crypto.Signer only for the methods
+// that take a recovery key.
+type OfflineSigner struct {
+	PublicKey crypto.PublicKey
+	// RequestSignature returns the result of ParseRecoveryRequest(request) and SignRequest on that machine.
+	RequestSignature func(request string) (Hex, error)
+}
+
+// Public implements crypto.Signer.
+func (s *OfflineSigner) Public() crypto.PublicKey { return s.PublicKey }
+
+// Sign implements crypto.Signer. It fails, because the key's holder could not tell what a digest authorizes.
+func (*OfflineSigner) Sign(io.Reader, []byte, crypto.SignerOpts) ([]byte, error) {
+	return nil, errors.New("an offline signer signs only for ReplaceSpendingKey, GrantExport and CloseKeyWithSigner")
+}
+
+// computeExpiry returns the time after lifetime, or after offlineLifetime for an offline signer.
+func computeExpiry(signer crypto.Signer, lifetime time.Duration) record.Timestamp {
+	if _, isOffline := signer.(*OfflineSigner); isOffline {
+		lifetime = offlineLifetime
+	}
+	return record.NewTimestamp(time.Now().Add(lifetime))
+}
+
+// statement is something that a recovery key signs.
+type statement interface {
+	wire.Value
+	ComputeDigest(protocol.ClusterID) protocol.Digest
+	describeEffect() string
+}
+
+type (
+	linkStatement struct {
+		Root protocol.ChainRoot
+		Link protocol.ChainLink
+	}
+	exportStatement  struct{ protocol.Authorization }
+	closingStatement struct{ record.RequestClosing }
+)
+
+var statementKinds = wire.NewUnion(map[uint8]statement{
+	1: (*linkStatement)(nil),
+	2: (*exportStatement)(nil),
+	3: (*closingStatement)(nil),
+})
+
+func (s *linkStatement) Transcode(c *wire.Codec) {
+	s.Root.Transcode(c)
+	s.Link.Transcode(c)
+}
+
+func (s *linkStatement) ComputeDigest(clusterID protocol.ClusterID) protocol.Digest {
+	return s.Link.ComputeDigest(s.Root.ComputeDigest(clusterID))
+}
+
+func (s *linkStatement) describeEffect() string {
+	return fmt.Sprintf("make %x the only spending key of tenant %q, by link %d (%s) of the chain that began with "+
+		"spending key %x", s.Link.SpendingKey, s.Root.Tenant, s.Link.Sequence, record.Timestamp(s.Link.Sequence),
+		s.Root.SpendingKey)
+}
+
+func (s *exportStatement) Transcode(c *wire.Codec) {
+	s.Authorization.Transcode(c)
+	if s.Purpose != protocol.PurposeExport {
+		c.Fail("the authorization has purpose %d, expected an export", s.Purpose)
+	}
+}
+
+func (s *exportStatement) describeEffect() string {
+	return fmt.Sprintf("let the holders of key %x export their shares until %s", s.PublicKey, record.Timestamp(s.Expiry))
+}
+
+func (s *closingStatement) Transcode(c *wire.Codec) {
+	s.RequestClosing.Transcode(c)
+	if s.IsReopening {
+		c.Fail("the request reopens a vault, which needs no recovery key")
+	}
+}
+
+func (s *closingStatement) describeEffect() string {
+	return fmt.Sprintf("close the vault of key %x for good, if the delay starts before %s", s.PublicKey, s.Expiry)
+}
+
+// RecoveryRequest is what an OfflineSigner passes to the machine with the recovery key.
+type RecoveryRequest struct {
+	clusterID protocol.ClusterID
+	signer    protocol.SpendingKey
+	statement statement
+}
+
+type encodedRequest RecoveryRequest
+
+func (r *encodedRequest) Transcode(c *wire.Codec) {
+	c.Fixed(r.clusterID[:])
+	r.signer.Transcode(c)
+	statementKinds.Transcode(c, &r.statement)
+}
+
+// ParseRecoveryRequest decodes the argument of OfflineSigner.RequestSignature. It needs no network.
+func ParseRecoveryRequest(text string) (*RecoveryRequest, error) {
+	request := new(RecoveryRequest)
+	encoded, err := hex.DecodeString(strings.Join(strings.Fields(text), ""))
+	if err := cmp.Or(err, wire.Decode(encoded, (*encodedRequest)(request))); err != nil {
+		return nil, newArgumentError(fmt.Errorf("the request is not one for a recovery key: %w", err))
+	}
+	return request, nil
+}
+
+// String says what a signature of the request allows. Read it first: the machine that sent it may be compromised.
+func (r *RecoveryRequest) String() string {
+	return fmt.Sprintf("in cluster %s, %s", r.clusterID, r.statement.describeEffect())
+}
+
+// SignRequest returns the signature of recoveryKey.
+func (r *RecoveryRequest) SignRequest(recoveryKey crypto.Signer) (Hex, error) {
+	signed, err := protocol.NewSpendingSignature(recoveryKey, r.statement.ComputeDigest(r.clusterID))
+	if err == nil && string(signed.Key) != string(r.signer) {
+		return nil, newArgumentError(fmt.Errorf("the request is for recovery key %x, not %x", r.signer, signed.Key))
+	}
+	return signed.Value, err
+}
+
+// signStatement returns the verified signature of recoveryKey.
+func (c *Client) signStatement(recoveryKey crypto.Signer, s statement) (signed protocol.SpendingSignature, err error) {
+	digest := s.ComputeDigest(c.getClusterID())
+	offline, isOffline := recoveryKey.(*OfflineSigner)
+	if !isOffline {
+		return protocol.NewSpendingSignature(recoveryKey, digest)
+	}
+	if signed.Key, err = protocol.NewSpendingKey(offline.PublicKey); err != nil {
+		return signed, newArgumentError(err)
+	}
+	request := hex.EncodeToString(wire.Encode(&encodedRequest{c.getClusterID(), signed.Key, s}))
+	if signed.Value, err = offline.RequestSignature(request); err != nil {
+		return signed, err
+	}
+	return signed, signed.VerifyDigest(digest)
+}

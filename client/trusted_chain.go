@@ -1,0 +1,161 @@
+package client
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/fuller-keyforge/keyforge/internal/fileio"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+)
+
+const (
+	chainFileSuffix  = ".chain"
+	maxChainFileSize = 1 << 20
+)
+
+// TrustedChain is link 0 of a tenant's credential chain, as a client saw it when it enrolled. With it, the client
+// refuses every key that another party could spend from. It holds no private key.
+type TrustedChain struct {
+	Tenant string `json:"tenant"`
+	// CertificateKey is that of the client. It selects the chain even if replicas lie about the tenant's name.
+	CertificateKey   Hex `json:"certificate_key"`
+	FirstSpendingKey Hex `json:"first_spending_key"`
+	RecoveryKey      Hex `json:"recovery_key"`
+	// Salt hides which keys belong to the tenant.
+	Salt Hex `json:"salt"`
+	// IsPending is set until the client has seen the end of the enrollment delay.
+	IsPending bool `json:"pending,omitempty"`
+	// StartIndex is the ledger index after which every session pins the chain.
+	StartIndex uint64 `json:"start_index"`
+}
+
+func (t *TrustedChain) getRoot() *protocol.ChainRoot {
+	return &protocol.ChainRoot{Tenant: t.Tenant, SpendingKey: []byte(t.FirstSpendingKey),
+		RecoveryKey: []byte(t.RecoveryKey)}
+}
+
+func (t *TrustedChain) hasSameRoot(other *TrustedChain) bool {
+	return t.Tenant == other.Tenant && bytes.Equal(t.FirstSpendingKey, other.FirstSpendingKey) &&
+		bytes.Equal(t.RecoveryKey, other.RecoveryKey)
+}
+
+// newOpening omits the chain's later links, which decide only who signs messages.
+func (t *TrustedChain) newOpening(vaultID string) *protocol.PinOpening {
+	var salt protocol.Digest
+	copy(salt[:], t.Salt)
+	return &protocol.PinOpening{Salt: protocol.DerivePinSalt(salt, vaultID),
+		Chain: protocol.CredentialChain{Root: *t.getRoot()}}
+}
+
+// verifyDescriptor checks the pin of a generation of the vault with vaultID.
+func (t *TrustedChain) verifyDescriptor(vaultID string, descriptor *protocol.Descriptor) error {
+	switch {
+	case descriptor.Pin != protocol.Digest{}:
+		return t.newOpening(vaultID).VerifyPin(descriptor.ClusterID, descriptor.Pin)
+	case !t.IsPending && descriptor.OpenIndex >= t.StartIndex:
+		return fmt.Errorf("its session has no pin, although it follows the enrollment of recovery key %s", t.RecoveryKey)
+	}
+	return nil
+}
+
+// chainStore holds the trusted chains of the tenants that share a checkpoint file. It is safe for concurrent use.
+type chainStore struct {
+	certificateKey []byte
+	// path is empty if the chains are not kept between runs.
+	path      string
+	chains    atomic.Pointer[[]*TrustedChain]
+	saveMutex sync.Mutex
+}
+
+func loadChainStore(settings *Config, certificateKey []byte) (*chainStore, error) {
+	s := &chainStore{certificateKey: certificateKey}
+	if settings.CheckpointFile != "" {
+		s.path = settings.CheckpointFile + chainFileSuffix
+	}
+	chains, err := s.readChains()
+	if settings.TrustedChain != nil {
+		configured := *settings.TrustedChain
+		configured.CertificateKey = certificateKey
+		chains = slices.Insert(chains, 0, &configured)
+	}
+	s.chains.Store(&chains)
+	return s, err
+}
+
+func (s *chainStore) readChains() (chains []*TrustedChain, err error) {
+	if s.path == "" {
+		return nil, nil
+	}
+	data, err := fileio.ReadFile(s.path, maxChainFileSize)
+	if err == nil {
+		err = json.Unmarshal(data, &chains)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("credential chain file %s: %w; if it is damaged, delete it and repeat "+
+			"`keyforge spending-key enroll`", s.path, err)
+	}
+	return slices.DeleteFunc(chains, func(chain *TrustedChain) bool { return chain == nil }), nil
+}
+
+func (s *chainStore) isOwnChain(chain *TrustedChain, tenant string) bool {
+	return chain.Tenant == tenant || bytes.Equal(chain.CertificateKey, s.certificateKey)
+}
+
+// findChain returns the chain of the client's certificate or of tenant, or nil. The caller must not modify it.
+func (s *chainStore) findChain(tenant string) *TrustedChain {
+	for _, chain := range *s.chains.Load() {
+		if s.isOwnChain(chain, tenant) {
+			return chain
+		}
+	}
+	return nil
+}
+
+// saveChain replaces the chain of the client's tenant.
+func (s *chainStore) saveChain(chain *TrustedChain) error {
+	s.saveMutex.Lock()
+	defer s.saveMutex.Unlock()
+	chain.CertificateKey = s.certificateKey
+	s.chains.Store(&[]*TrustedChain{chain})
+	if s.path == "" {
+		return nil
+	}
+	lock, err := fileio.LockFile(s.path + ".lock")
+	if err != nil {
+		return fmt.Errorf("save the credential chain: %w", err)
+	}
+	defer lock.Close()
+	chains, err := s.readChains()
+	if err != nil {
+		return err
+	}
+	chains = slices.DeleteFunc(chains, func(other *TrustedChain) bool { return s.isOwnChain(other, chain.Tenant) })
+	data, err := json.MarshalIndent(append(chains, chain), "", "  ")
+	if err != nil {
+		return err
+	}
+	return fileio.ReplaceFile(s.path, data, 0o600)
+}
+
+// verifyPin accepts any pin if the client has never enrolled.
+func (s *chainStore) verifyPin(tenant, vaultID string, descriptor *protocol.Descriptor) error {
+	if chain := s.findChain(tenant); chain != nil {
+		return chain.verifyDescriptor(vaultID, descriptor)
+	}
+	return nil
+}
+
+// GetTrustedChain returns the chain against which the client checks each key's pin, or nil. Pass it in
+// Config.TrustedChain to the tenant's hosts that have no CheckpointFile.
+func (c *Client) GetTrustedChain() *TrustedChain {
+	if chain := c.chains.findChain(""); chain != nil {
+		return new(*chain)
+	}
+	return nil
+}
