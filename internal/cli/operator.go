@@ -76,7 +76,7 @@ func newControlCommand(cmd *cobra.Command, run func(context.Context, *controlInv
 }
 
 func newShareCommand() *cobra.Command {
-	return newCommandGroup("share", "Read an operator's own shares", newShareExportCommand(), newShareRecoverCommand())
+	return newCommandGroup("share", "Export and combine shares", newShareExportCommand(), newShareRecoverCommand(), newShareCombineCommand())
 }
 
 func newShareExportCommand() *cobra.Command {

@@ -16,11 +16,17 @@ import (
 // ErrLocked reports that another open file description holds a lock.
 var ErrLocked = errors.New("locked by another process")
 
+// Open is os.Open, with an error that cannot reveal a secret that was passed as path.
+func Open(path string) (*os.File, error) {
+	file, err := os.Open(path)
+	return file, redactMissingPath(err)
+}
+
 // ReadFile returns the content of path, or an error if it exceeds maxSize bytes.
 func ReadFile(path string, maxSize int64) ([]byte, error) {
-	file, err := os.Open(path)
+	file, err := Open(path)
 	if err != nil {
-		return nil, redactMissingPath(err)
+		return nil, err
 	}
 	defer file.Close()
 	info, err := file.Stat()
