@@ -10,8 +10,6 @@ import (
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
-	"github.com/fuller-keyforge/keyforge/internal/address"
-	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 )
@@ -27,46 +25,12 @@ const (
 
 const closingPollInterval = 100 * time.Millisecond
 
-// Chain names.
-const (
-	BitcoinTaproot = string(address.BitcoinTaproot)
-	Solana         = string(address.Solana)
-)
-
 // VaultStatus holds the state of a vault.
 type VaultStatus = keyforgev1.GetVaultResponse
-
-// DeriveAddress returns the deposit address of an open vault on chain. Chains that need ECDSA are refused.
-func (k *Key) DeriveAddress(chain string) (string, error) {
-	if k.State == StateClosing || k.State == StateClosed {
-		return "", &Error{Reason: keyforgev1.Reason_REASON_REJECTED,
-			Message: fmt.Sprintf("vault %q is %s: %v", k.VaultID, k.State, address.ErrVaultNotOpen)}
-	}
-	curve, curveErr := group.ParseID(k.Curve)
-	derived, err := address.DeriveAddress(address.Chain(chain), curve, k.PublicKey)
-	if err := cmp.Or(curveErr, err); err != nil {
-		return "", newArgumentError(err)
-	}
-	return derived, nil
-}
 
 // hasPublicKey also accepts the x coordinate of a secp256k1 key.
 func (k *Key) hasPublicKey(publicKey []byte) bool {
 	return len(publicKey) >= 32 && bytes.HasSuffix(k.PublicKey, publicKey)
-}
-
-// FindKey is GetKey for the tenant's vault with publicKey, which may also be the x coordinate of a secp256k1 key.
-func (c *Client) FindKey(ctx context.Context, publicKey []byte) (*Key, error) {
-	status, err := c.readVaultStatus(ctx, &keyforgev1.GetVaultRequest{PublicKey: Hex(publicKey).String()})
-	if err != nil {
-		return nil, err
-	}
-	key, err := c.GetKey(ctx, status.GetVaultId())
-	if err == nil && !key.hasPublicKey(publicKey) {
-		return nil, newVerificationError("requested public key %x, received vault %q with %s", publicKey, key.VaultID,
-			key.PublicKey)
-	}
-	return key, err
 }
 
 // GetVault returns a state on which two endpoints agree, if there are two, so that one replica cannot hide a closing.

@@ -2,6 +2,7 @@
 package address
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,10 +20,25 @@ type Chain string
 
 // The supported chains.
 const (
-	// BitcoinTaproot is a mainnet output without a script path (BIP 86).
+	// BitcoinTaproot is an output without a script path (BIP 86).
 	BitcoinTaproot Chain = "bitcoin-taproot"
 	Solana         Chain = "solana"
 )
+
+// Network names a chain's main network or one of its test networks. The empty name stands for Mainnet.
+type Network string
+
+// The networks. Solana has the same address on each of its own.
+const (
+	Mainnet Network = "mainnet"
+	Testnet Network = "testnet"
+	Signet  Network = "signet"
+	Regtest Network = "regtest"
+)
+
+const taprootWitnessVersion = 1
+
+var bitcoinPrefixes = map[Network]string{Mainnet: "bc", Testnet: "tb", Signet: "tb", Regtest: "bcrt"}
 
 // ErrNeedsECDSA refuses a chain on which Keyforge could not spend.
 var ErrNeedsECDSA = errors.New("spending needs ECDSA signatures, and Keyforge signs only with Ed25519 and " +
@@ -53,19 +69,36 @@ func ParseChain(name string) (Chain, error) {
 		name, BitcoinTaproot, Solana)
 }
 
-// DeriveAddress returns the address on chain of an untweaked publicKey in its public (RFC 9591) encoding.
-func DeriveAddress(chain Chain, curve group.ID, publicKey []byte) (string, error) {
+// GetCurve returns the curve of the keys that have an address on the chain.
+func (c Chain) GetCurve() group.ID { return chainCurves[c] }
+
+// ParseNetwork returns the network of chain with the given name, ignoring case and surrounding whitespace.
+func ParseNetwork(chain Chain, name string) (Network, error) {
+	network := cmp.Or(Network(strings.ToLower(strings.TrimSpace(name))), Mainnet)
+	switch {
+	case bitcoinPrefixes[network] == "":
+		return "", fmt.Errorf("unknown network %q: expected mainnet, testnet, signet or regtest", name)
+	case chain == Solana && network != Mainnet && network != Testnet:
+		return "", fmt.Errorf("network %s is Bitcoin's; a Solana address is the same on every network", network)
+	}
+	return network, nil
+}
+
+// DeriveAddress returns the address of an untweaked publicKey in its public (RFC 9591) encoding.
+func DeriveAddress(chain Chain, network Network, curve group.ID, publicKey []byte) (string, error) {
 	chain, err := ParseChain(string(chain))
-	if err != nil {
+	if err == nil {
+		network, err = ParseNetwork(chain, string(network))
+	}
+	switch {
+	case err != nil:
 		return "", err
-	}
-	if curve != chainCurves[chain] {
-		return "", fmt.Errorf("chain %s needs a key on %s, and this key is on %s", chain, chainCurves[chain], curve)
-	}
-	if chain == Solana {
+	case curve != chain.GetCurve():
+		return "", fmt.Errorf("chain %s needs a key on %s, and this key is on %s", chain, chain.GetCurve(), curve)
+	case chain == Solana:
 		return encodeSolana(publicKey)
 	}
-	return encodeTaproot(publicKey)
+	return encodeTaproot(bitcoinPrefixes[network], publicKey)
 }
 
 func encodeSolana(publicKey []byte) (string, error) {
@@ -75,19 +108,27 @@ func encodeSolana(publicKey []byte) (string, error) {
 	return base58.Encode(publicKey), nil
 }
 
-func encodeTaproot(publicKey []byte) (string, error) {
-	const mainnetPrefix, witnessVersion = "bc", 1
+// DeriveTaprootOutputKey returns the x coordinate of a secp256k1 publicKey after the tweak of BIP 86.
+func DeriveTaprootOutputKey(publicKey []byte) ([]byte, error) {
 	point, err := group.Secp256k1Group.DecodePublicPoint(publicKey)
 	if err != nil {
-		return "", fmt.Errorf("public key: %w", err)
+		return nil, fmt.Errorf("public key: %w", err)
 	}
 	outputKey, err := frost.NewKey(group.Secp256k1Group, []group.Point{point}, frost.ComputeTaprootTweak(point, nil))
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	program, err := bech32.ConvertBits(outputKey.GetPublicKey(), 8, 5, true)
+	return outputKey.GetPublicKey(), nil
+}
+
+func encodeTaproot(prefix string, publicKey []byte) (string, error) {
+	outputKey, err := DeriveTaprootOutputKey(publicKey)
 	if err != nil {
 		return "", err
 	}
-	return bech32.EncodeM(mainnetPrefix, append([]byte{witnessVersion}, program...))
+	program, err := bech32.ConvertBits(outputKey, 8, 5, true)
+	if err != nil {
+		return "", err
+	}
+	return bech32.EncodeM(prefix, append([]byte{taprootWitnessVersion}, program...))
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/config"
 	"github.com/fuller-keyforge/keyforge/internal/console"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
 
@@ -62,6 +63,7 @@ type server struct {
 	// checkpoint and certifiedCheckpoint are the last results of signView.
 	checkpoint, certifiedCheckpoint atomic.Pointer[signedView]
 	renderedKeys                    *lru.Cache[uint64, *keyforgev1.Key] // By ledger index.
+	taprootIndex                    ledger.TaprootIndex
 	quotas                          requestQuotas
 	connections                     *connectionTable
 	streams                         streamTable

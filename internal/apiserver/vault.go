@@ -26,7 +26,8 @@ func (s *server) readVaultByPublicKey(ctx context.Context, encoded string) (foun
 	if found.view, _, err = s.readLedger(ctx, nil); err != nil {
 		return found, err
 	}
-	if found.Vault, err = found.view.SearchVault(publicKey); err == nil && found.Owner.Tenant != tenant {
+	found.Vault, err = s.taprootIndex.SearchVault(ctx, found.view, publicKey)
+	if err == nil && found.Owner.Tenant != tenant {
 		err = ledger.ErrNotFound
 	}
 	return found, convertNotFound(err, "tenant %s has no vault with public key %x", tenant, publicKey)
@@ -82,7 +83,8 @@ func (s *server) GetAddress(
 	if err != nil {
 		return nil, err
 	}
-	derived, err := address.DeriveAddress(address.Chain(request.GetChain()), vault.Curve, publicKey)
+	derived, err := address.DeriveAddress(address.Chain(request.GetChain()), address.Network(request.GetNetwork()),
+		vault.Curve, publicKey)
 	if err != nil {
 		return nil, refusal.New(refusal.InvalidArgument, "%v", err)
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/csv"
 	"encoding/json"
 	"fmt"
@@ -71,30 +72,49 @@ pinned        %t
 		limitation
 }
 
-// newKeyRowPrinter returns a function that prints a key as one line, with one write.
-func (c *clientInvocation) newKeyRowPrinter(useCSV bool) func(*client.Key) error {
-	switch {
-	case c.json:
-		return func(key *client.Key) error { return printJSONLine(c.stdout, key) }
-	case useCSV:
-		writer := csv.NewWriter(c.stdout)
-		header := [][]string{{"vault_id", "curve", "public_key", "state"}}
-		return func(key *client.Key) error {
-			//nolint:gocritic // header is dropped.
-			rows := append(header, []string{vaultfile.MarkAsText(key.VaultID), key.Curve, key.PublicKey.String(), key.State})
+// keyRow is a key in a listing. Address is nil unless the listing has addresses.
+type keyRow struct {
+	*client.Key
+	Address *string `json:"address,omitempty"`
+}
+
+// newKeyRowPrinter returns a function that prints a key as one line, with one write. deriveAddress may be nil.
+func (c *clientInvocation) newKeyRowPrinter(useCSV bool, deriveAddress addressDeriver) func(*client.Key) error {
+	writer, header := csv.NewWriter(c.stdout), []string{"vault_id", "curve", "public_key", "state", "address"}
+	return func(key *client.Key) error {
+		row, cells := keyRow{Key: key},
+			[]string{vaultfile.MarkAsText(key.VaultID), key.Curve, key.PublicKey.String(), key.State}
+		if deriveAddress != nil {
+			derived, err := deriveAddress(key)
+			if err != nil {
+				return err
+			}
+			row.Address, cells = &derived, append(cells, derived)
+		}
+		switch {
+		case c.json:
+			return printJSONLine(c.stdout, row)
+		case !useCSV:
+			_, err := fmt.Fprintln(c.stdout, row.formatText())
+			return err
+		case header != nil:
+			rows := [][]string{header[:len(cells)], cells}
 			header = nil
 			return writer.WriteAll(rows)
 		}
-	default:
-		return func(key *client.Key) error {
-			row := fmt.Sprintf("%-24s  %-9s  %s", formatVaultID(key.VaultID), key.Curve, key.PublicKey)
-			if key.State != client.StateOpen {
-				row += "  " + key.State
-			}
-			_, err := fmt.Fprintln(c.stdout, row)
-			return err
-		}
+		return writer.WriteAll([][]string{cells})
 	}
+}
+
+func (r keyRow) formatText() string {
+	text := fmt.Sprintf("%-24s  %-9s  %s", formatVaultID(r.VaultID), r.Curve, r.PublicKey)
+	if r.Address != nil {
+		text += "  " + cmp.Or(*r.Address, "-")
+	}
+	if r.State != client.StateOpen {
+		text += "  " + r.State
+	}
+	return text
 }
 
 func printJSONLine(output io.Writer, value any) error {

@@ -91,15 +91,15 @@ func isVaultFileName(argument string) bool {
 }
 
 func newKeyGetCommand() *cobra.Command {
-	var publicKeyText string
+	var publicKeyText, addressText string
 	cmd := newRequestCommand(&cobra.Command{
-		Use:   "get {VAULT_ID | --public-key HEX}",
+		Use:   "get {VAULT_ID | --public-key HEX | --address ADDRESS}",
 		Short: "Verify and print a vault's key with its current committee",
 		Args: func(cmd *cobra.Command, arguments []string) error {
-			if !cmd.Flags().Changed("public-key") {
+			if !cmd.Flags().Changed("public-key") && !cmd.Flags().Changed("address") {
 				return cobra.ExactArgs(1)(cmd, arguments)
 			} else if len(arguments) > 0 {
-				return fmt.Errorf("expected either VAULT_ID or --public-key, received both")
+				return fmt.Errorf("expected only one of VAULT_ID, --public-key and --address")
 			}
 			return nil
 		},
@@ -107,13 +107,19 @@ func newKeyGetCommand() *cobra.Command {
 		if len(call.arguments) == 1 {
 			return call.printKeyResult(call.client.GetKey(ctx, call.arguments[0]))
 		}
+		if addressText != "" {
+			return call.printKeyResult(call.client.FindKeyByAddress(ctx, addressText))
+		}
 		publicKey, err := parseHexFlag("public-key", publicKeyText)
 		if err != nil {
 			return err
 		}
 		return call.printKeyResult(call.client.FindKey(ctx, publicKey))
 	})
-	cmd.Flags().StringVar(&publicKeyText, "public-key", "", "find the tenant's vault with this public key in `HEX`")
+	cmd.Flags().StringVar(&publicKeyText, "public-key", "",
+		"find the vault with this public or Taproot output key, in `HEX`")
+	cmd.Flags().StringVar(&addressText, "address", "", "find the vault with this Taproot or Solana `ADDRESS`")
+	cmd.MarkFlagsMutuallyExclusive("public-key", "address")
 	return cmd
 }
 
@@ -130,14 +136,22 @@ func newKeyReshareCommand() *cobra.Command {
 func newKeyListCommand() *cobra.Command {
 	var after string
 	var useCSV bool
+	var format *addressFlags
 	cmd := newClientCommand(&cobra.Command{
 		Use:   "list",
 		Short: "Verify and print the tenant's keys, ordered by vault ID",
 		Args:  cobra.NoArgs,
 	}, readTimeout, func(ctx context.Context, call *clientInvocation) error {
+		deriveAddress, err := format.newDeriver()
+		if err != nil {
+			return err
+		} else if deriveAddress != nil {
+			call.warnWithoutSpendingKey(ctx)
+		}
 		list := func(ctx context.Context) iter.Seq2[*client.Key, error] { return call.client.ListKeys(ctx, after) }
-		return printSequence(ctx, call.timeout, list, call.newKeyRowPrinter(useCSV))
+		return printSequence(ctx, call.timeout, list, call.newKeyRowPrinter(useCSV, deriveAddress))
 	})
+	format = addAddressFlags(cmd, "add each open vault's address on `CHAIN`")
 	cmd.Flags().StringVar(&after, "after", "", "start after this `VAULT_ID`")
 	addCSVFlag(cmd, &useCSV)
 	return cmd

@@ -75,7 +75,7 @@ func createKeysFromFile(ctx context.Context, call *clientInvocation, flags *bulk
 		}
 	}()
 
-	printKey := call.newKeyRowPrinter(flags.csv)
+	printKey := call.newKeyRowPrinter(flags.csv, nil)
 	startTime := time.Now()
 	progress := bulkProgress{output: call.stderr, totalCount: len(vaults), samples: []progressSample{{time: startTime}}}
 	ticker := time.NewTicker(bulkProgressInterval)

@@ -53,7 +53,7 @@ With --accept-loss it then resets the pinned checkpoint, so that other commands 
 		var differenceCount int
 		var err error
 		if len(call.arguments) == 0 {
-			err = visitUnpinnedKeys(ctx, call, call.newKeyRowPrinter(false))
+			err = visitUnpinnedKeys(ctx, call, call.newKeyRowPrinter(false, nil))
 		} else {
 			differenceCount, err = printKeyDifferences(ctx, call, call.arguments[0])
 		}

@@ -7,41 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/address"
-	"github.com/fuller-keyforge/keyforge/internal/command"
 )
-
-func newKeyAddressCommand() *cobra.Command {
-	var chainName string
-	cmd := newRequestCommand(&cobra.Command{
-		Use:   "address VAULT_ID --chain CHAIN",
-		Short: "Verify an open vault's key and print its deposit address",
-		Args:  cobra.ExactArgs(1),
-	}, readTimeout, func(ctx context.Context, call *clientInvocation) error {
-		chain, err := address.ParseChain(chainName)
-		if err != nil {
-			return command.NewUsageError("--chain: %w", err)
-		}
-		key, err := call.client.GetKey(ctx, call.arguments[0])
-		if err != nil {
-			return err
-		}
-		derived, err := key.DeriveAddress(string(chain))
-		if err != nil {
-			return err
-		}
-		if call.json {
-			return printJSONLine(call.stdout, map[string]any{"vault_id": key.VaultID, "chain": chain, "address": derived})
-		}
-		_, err = fmt.Fprintln(call.stdout, derived)
-		return err
-	})
-	cmd.Flags().StringVar(&chainName, "chain", "", "`CHAIN` of the address: bitcoin-taproot or solana")
-	cobra.CheckErr(cmd.MarkFlagRequired("chain"))
-	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("chain",
-		cobra.FixedCompletions([]string{client.BitcoinTaproot, client.Solana}, cobra.ShellCompDirectiveNoFileComp)))
-	return cmd
-}
 
 func newKeyCloseCommand() *cobra.Command {
 	var confirmation string

@@ -27,7 +27,8 @@ func createSecretFiles(t *testing.T) []string {
 	created := protocoltest.Require(cluster.Create(t.TempDir(), cluster.Spec{OperatorCount: 31}))
 	t.Chdir(created.Directory)
 	t.Setenv(profileVariable, created.GetProfilePath())
-	if status := Run(t.Context(), []string{"spending-key", "create", "spending.pem"}, t.Output(), t.Output()); status != 0 {
+	arguments := []string{"spending-key", "create", "spending.pem"}
+	if status := Run(t.Context(), arguments, t.Output(), t.Output()); status != 0 {
 		t.Fatalf("spending-key create exited with %d", status)
 	}
 	keyFilePaths, _ := filepath.Glob("*/*/key*") // The pattern is valid.

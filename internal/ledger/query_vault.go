@@ -64,12 +64,17 @@ func (v *View) FindVaultByPublicKey(publicKey []byte) (*Vault, error) {
 	if err != nil {
 		return nil, err
 	}
+	return v.getIssuedVault(openIndex)
+}
+
+// getIssuedVault returns the vault whose key the session at openIndex has issued within the view.
+func (v *View) getIssuedVault(openIndex uint64) (*Vault, error) {
 	session, err := v.GetSession(openIndex)
 	if err != nil {
 		return nil, err
 	}
 	if !session.State.IsIssued() {
-		return nil, fmt.Errorf("public key %x: %w", publicKey, ErrNotFound)
+		return nil, fmt.Errorf("public key: %w", ErrNotFound)
 	}
 	return v.GetVault(session.VaultHash)
 }

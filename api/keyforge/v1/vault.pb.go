@@ -25,7 +25,7 @@ const (
 type GetVaultRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	VaultId string                 `protobuf:"bytes,1,opt,name=vault_id,json=vaultId,proto3" json:"vault_id,omitempty"`
-	// Hex, in RFC 9591 encoding or as the x coordinate of a secp256k1 key, without a Taproot tweak.
+	// Hex, in RFC 9591 encoding or as the x coordinate of a secp256k1 key or of its Taproot output key (BIP 86).
 	PublicKey     string `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -160,7 +160,9 @@ type GetAddressRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	VaultId string                 `protobuf:"bytes,1,opt,name=vault_id,json=vaultId,proto3" json:"vault_id,omitempty"`
 	// "bitcoin-taproot" or "solana".
-	Chain         string `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
+	Chain string `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
+	// "mainnet" (the default), "testnet", "signet" or "regtest".
+	Network       string `protobuf:"bytes,3,opt,name=network,proto3" json:"network,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +207,13 @@ func (x *GetAddressRequest) GetVaultId() string {
 func (x *GetAddressRequest) GetChain() string {
 	if x != nil {
 		return x.Chain
+	}
+	return ""
+}
+
+func (x *GetAddressRequest) GetNetwork() string {
+	if x != nil {
+		return x.Network
 	}
 	return ""
 }
@@ -403,10 +412,11 @@ const file_keyforge_v1_vault_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
-	"close_time\x18\x05 \x01(\tR\tcloseTime\"D\n" +
+	"close_time\x18\x05 \x01(\tR\tcloseTime\"^\n" +
 	"\x11GetAddressRequest\x12\x19\n" +
 	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12\x14\n" +
-	"\x05chain\x18\x02 \x01(\tR\x05chain\".\n" +
+	"\x05chain\x18\x02 \x01(\tR\x05chain\x12\x18\n" +
+	"\anetwork\x18\x03 \x01(\tR\anetwork\".\n" +
 	"\x12GetAddressResponse\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xd7\x01\n" +
 	"\x0fCloseKeyRequest\x12\x19\n" +

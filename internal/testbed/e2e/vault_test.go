@@ -41,6 +41,13 @@ func TestVaultIsFoundAddressedReopenedAndClosed(t *testing.T) {
 	requireOutput(`"vault_id":"v"`, "key", "get", "--public-key", "0x"+strings.ToUpper(publicKey), "--json")
 	requireOutput("error: ECDSA", "key", "address", "v", "--chain", "ethereum")
 	address := requireOutput("bc1p", "key", "address", "v", "--chain", "bitcoin-taproot")
+	testAddress := requireOutput("bcrt1p", "key", "address", "v", "--chain", "bitcoin-taproot", "--network", "regtest")
+	requireOutput(publicKey, "key", "get", "--address", testAddress)
+	requireOutput("error: has no vault", "key", "get", "--address",
+		"bc1p5cyxnuxmeuwuvkwfem96lqzszd02n6xdcjrs20cac6yqjjwudpxqkedrcr")
+	requireOutput("state,address\nv,secp256k1,"+publicKey+",open,"+address, "key", "list", "--csv", "--chain",
+		"bitcoin-taproot")
+	requireOutput(`"address":""`, "key", "list", "--json", "--chain", "solana")
 	profile := protocoltest.Require(client.LoadProfile(c.GetProfilePath()))
 	transport := &http.Transport{DisableKeepAlives: true, TLSClientConfig: identity.NewReplicaClientConfig(
 		profile.Certificate, protocol.NewAuthorityTracker(protocoltest.Require(protocol.ParseGenesis(profile.Genesis))))}
