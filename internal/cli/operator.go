@@ -76,7 +76,8 @@ func newControlCommand(cmd *cobra.Command, run func(context.Context, *controlInv
 }
 
 func newShareCommand() *cobra.Command {
-	return newCommandGroup("share", "Export and combine shares", newShareExportCommand(), newShareRecoverCommand(), newShareCombineCommand())
+	return newCommandGroup("share", "Export and combine shares",
+		newShareExportCommand(), newShareRecoverCommand(), newShareCombineCommand())
 }
 
 func newShareExportCommand() *cobra.Command {
