@@ -3,23 +3,17 @@ package apiserver
 import (
 	"bufio"
 	"context"
-	"encoding/hex"
-	"time"
 
 	"connectrpc.com/connect"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
-	"github.com/fuller-keyforge/keyforge/internal/replication"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 const (
 	backupChunkSize = 256 << 10
-	// inventoryTimeout covers an operator's scan of all its shares.
-	inventoryTimeout = 5 * time.Minute
 )
 
 func requireAdministrator(ctx context.Context) error {
@@ -92,55 +86,4 @@ func (s *server) BackUpReferee(
 		return err
 	}
 	return output.Flush()
-}
-
-// RecoverReplica implements keyforgev1.KeyforgeServiceHandler.
-func (s *server) RecoverReplica(
-	ctx context.Context, request *keyforgev1.RecoverReplicaRequest,
-) (*keyforgev1.RecoverReplicaResponse, error) {
-	if err := requireDirectAdministrator(ctx); err != nil {
-		return nil, err
-	}
-	if err := s.recovery.verifyRecovery(s.getAuthority(), request, time.Now()); err != nil {
-		return nil, refusal.New(refusal.PermissionDenied, "authorization: %v", err)
-	}
-	recovery := replication.Recovery{RestartTerm: request.GetRestartTerm()}
-	if recovery.RestartTerm != 0 {
-		var root protocol.Digest
-		if err := root.UnmarshalText([]byte(request.GetLedgerRoot())); err != nil {
-			return nil, refusal.New(refusal.InvalidArgument, "restart_term needs ledger_size and ledger_root: %v", err)
-		}
-		recovery.Checkpoint = replication.Checkpoint{Size: request.GetLedgerSize(), Root: root}
-	}
-	idByName := make(map[string]replication.ReplicaID)
-	for index, referee := range s.Genesis.Referees {
-		idByName[referee.Name] = replication.ReplicaID(index + 1)
-	}
-	for _, name := range request.GetIntact() {
-		if idByName[name] == 0 {
-			return nil, refusal.New(refusal.InvalidArgument, "intact lists %q, which is not a referee of the genesis", name)
-		}
-		recovery.Intact = append(recovery.Intact, idByName[name])
-	}
-	return new(keyforgev1.RecoverReplicaResponse), s.Backend.RecoverReplica(recovery)
-}
-
-// ListMissingKeys implements keyforgev1.KeyforgeServiceHandler.
-func (s *server) ListMissingKeys(
-	ctx context.Context, _ *keyforgev1.ListMissingKeysRequest,
-) (*keyforgev1.ListMissingKeysResponse, error) {
-	if err := requireDirectAdministrator(ctx); err != nil {
-		return nil, err
-	}
-	missing, err := s.Backend.ListMissingKeys(ctx, getResponseTimeout(ctx, inventoryTimeout))
-	if err != nil {
-		return nil, err
-	}
-	response := &keyforgev1.ListMissingKeysResponse{OperatorCount: missing.OperatorCount,
-		RespondingOperatorCount: missing.RespondingOperatorCount, Truncated: missing.IsTruncated}
-	for _, key := range missing.Keys {
-		response.Keys = append(response.Keys, &keyforgev1.MissingKey{PublicKey: hex.EncodeToString([]byte(key.PublicKey)),
-			Generation: key.Generation, LedgerIndex: key.LedgerIndex, HolderCount: key.HolderCount})
-	}
-	return response, nil
 }

@@ -41,7 +41,8 @@ type Backend interface {
 	// is -1, and returns that index.
 	TransferLeadership(target int) (int, error)
 	// RecoverReplica applies an administrator's recovery. A recovery that the replica refuses is a refusal.Error.
-	RecoverReplica(recovery replication.Recovery) error
+	// authorization is verified, or nil.
+	RecoverReplica(recovery replication.Recovery, authorization *record.SignedAction) error
 	// ListMissingKeys asks the operators for the keys that the local ledger lacks, and waits at most timeout for them.
 	ListMissingKeys(ctx context.Context, timeout time.Duration) (*status.MissingKeys, error)
 

@@ -13,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
 )
@@ -25,7 +26,7 @@ type isolatedBackend struct {
 
 func (b isolatedBackend) GetView() *ledger.View { return b.view }
 
-func (isolatedBackend) RecoverReplica(replication.Recovery) error { return nil }
+func (isolatedBackend) RecoverReplica(replication.Recovery, *record.SignedAction) error { return nil }
 
 func (isolatedBackend) WaitForCertification(context.Context, uint64) (*ledger.CertifiedLog, error) {
 	return nil, refusal.New(refusal.NoQuorum, "no peer signs")

@@ -124,8 +124,8 @@ func (b *backend) WriteBackup(ctx context.Context, output io.Writer) error {
 
 func (b *backend) ReportArchive(size uint64) { b.loop.Do(func() { b.node.ReportArchive(size) }) }
 
-func (b *backend) RecoverReplica(recovery replication.Recovery) (err error) {
-	if !b.loop.Do(func() { err = b.node.GetReplica().Recover(recovery) }) {
+func (b *backend) RecoverReplica(recovery replication.Recovery, authorization *record.SignedAction) (err error) {
+	if !b.loop.Do(func() { err = b.node.Recover(recovery, authorization) }) {
 		return errStopping
 	}
 	if err != nil {

@@ -126,13 +126,7 @@ func TestHolderThatWasOfflineDuringTheRestoreCompletesItsShareLater(t *testing.T
 }
 
 func listMissingKeys(c *refereetest.Cluster) []status.MissingKey {
-	var missing *status.MissingKeys
-	c.Followers[0].ListMissingKeys(time.Second, func(result *status.MissingKeys, err error) {
-		c.RequireSuccess(err)
-		missing = result
-	})
-	c.WaitUntil("the inventory finishes", 2*time.Second, func() bool { return missing != nil })
-	return missing.Keys
+	return c.ListMissingKeys(c.Followers[0]).Keys
 }
 
 func TestReplicaWithALeaderRevealsNoOffsetOfARecordedSession(t *testing.T) {

@@ -124,6 +124,8 @@ func (r *restorer) finishListingIfComplete() {
 		}
 	}
 	l.result.OperatorCount = l.result.RespondingOperatorCount + uint32(len(l.result.SilentOperators))
+	_, hasLeader := r.GetLeader()
+	l.result.IsServing = hasLeader && r.pending == nil
 	view, records := r.GetView(), r.collection.listRecords()
 	var err error
 	r.Offload(func() { err = errors.Join(l.addMissingKeys(view), l.addMissingRecords(view, records)) }, func() {

@@ -2,9 +2,11 @@ package refereetest
 
 import (
 	"slices"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/archive/archivetest"
 	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
+	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
@@ -47,11 +49,33 @@ func (c *Cluster) startReplicaOn(index int, storage replication.Storage) {
 	c.connectNode(party.Key, peers, c.Replicas[index])
 }
 
+// RestartAllReplicas stops all replicas at once, and starts new processes on their disks.
+func (c *Cluster) RestartAllReplicas() {
+	for index := range c.Replicas {
+		c.stopReplica(index)
+	}
+	c.Loop.Advance(0) // Completes their offloaded writes.
+	for index, storage := range c.storages {
+		c.startReplicaOn(index, storage)
+	}
+}
+
 // AuthorizeRecovery lets every waiting replica continue from checkpoint.
 func (c *Cluster) AuthorizeRecovery(checkpoint *record.Checkpoint) {
 	c.Helper()
+	recovery, authorization := SignRecovery(c.Authorities[c.Genesis.Operators[0].Name].GetAuthority(), checkpoint,
+		c.ReadWallClock())
 	for _, n := range c.Replicas {
-		c.RequireSuccess(n.GetReplica().Recover(replication.Recovery{RestartTerm: uint64(c.ReadWallClock().Unix()),
-			Checkpoint: replication.Checkpoint{Size: checkpoint.Size, Root: checkpoint.Root}}))
+		c.RequireSuccess(n.Recover(recovery, authorization))
 	}
+}
+
+// SignRecovery returns the arguments of referee.Node.Recover for a lossy recovery by the administrators of authority.
+func SignRecovery(
+	authority *protocol.Authority, checkpoint *record.Checkpoint, now time.Time,
+) (replication.Recovery, *record.SignedAction) {
+	action := &record.RecoverReferee{RestartTerm: uint64(now.Unix()), Size: checkpoint.Size, Root: checkpoint.Root}
+	return replication.Recovery{RestartTerm: action.RestartTerm,
+			Checkpoint: replication.Checkpoint{Size: action.Size, Root: action.Root}},
+		ledgertest.SignCurrentAction(authority, action)
 }

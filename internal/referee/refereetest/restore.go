@@ -13,7 +13,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/operator"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/referee"
 	"github.com/fuller-keyforge/keyforge/internal/referee/status"
@@ -39,47 +38,54 @@ func (c *Cluster) TakeBackup() []byte {
 	return backup
 }
 
-// RestoreBackup destroys all replicas at once, and starts new ones, of which the first holds backup.
+// RestoreBackup destroys the machines of all replicas at once, and starts new ones, of which the first holds backup.
 // It returns the keys that this replica lacks.
-func (c *Cluster) RestoreBackup(backup []byte) (missing *status.MissingKeys) {
+func (c *Cluster) RestoreBackup(backup []byte) *status.MissingKeys {
 	c.Helper()
 	for index, party := range c.Genesis.Referees {
-		c.Replicas[index].Stop()
-		delete(c.handlers, party.Key)
-		for _, n := range c.Operators {
-			n.HandleDisconnect(party.Key)
-		}
+		c.stopReplica(index)
+		delete(c.Authorities, party.Name)
 	}
 	c.Loop.Advance(time.Minute)
-	for index := range c.Replicas {
-		c.storages[index] = newEmptyStorage()
-	}
-	c.storages[0] = c.newRestoredStorage(backup)
-	for index, party := range c.Genesis.Referees {
-		c.startReplica(index)
-		for id, admitted := range c.Genesis.Operators {
-			c.connectNode(admitted.SigningKey, []protocol.Party{party}, c.Operators[id])
-		}
-		c.connectNode(party.Key, c.Genesis.Coordinators, c.Replicas[index])
+	c.startReplicaOn(0, c.newRestoredStorage(backup))
+	for index := 1; index < len(c.Replicas); index++ {
+		c.startReplicaOn(index, newEmptyStorage())
 	}
 	c.Loop.Advance(time.Second)
-	c.Replicas[0].ListMissingKeys(time.Minute, func(result *status.MissingKeys, err error) {
+	// A replica accepts the link of an operator that is not in the genesis once it knows the admission.
+	for _, n := range c.Operators[min(len(c.Operators), len(c.Genesis.Operators)):] {
+		key := c.KeyFiles[n.GetStatus().Name].SigningKey.GetPublicKey()
+		for index, replica := range c.Replicas {
+			if _, isKnown := replica.FindPeer(key); isKnown {
+				c.connectNode(key, c.Genesis.Referees[index:][:1], n)
+			}
+		}
+	}
+	return c.ListMissingKeys(c.Replicas[0])
+}
+
+// ListMissingKeys returns what n's ledger lacks.
+func (c *Cluster) ListMissingKeys(n *referee.Node) (missing *status.MissingKeys) {
+	c.Helper()
+	n.ListMissingKeys(time.Second, func(result *status.MissingKeys, err error) {
 		c.RequireSuccess(err)
 		missing = result
 	})
-	c.WaitUntil("every operator lists its keys", 5*time.Second, func() bool { return missing != nil })
+	c.WaitUntil("every operator lists its keys", 2*time.Second, func() bool { return missing != nil })
 	return missing
 }
 
-// AcceptLoss completes RestoreBackup on the replicas and the operators.
+// AcceptLoss completes RestoreBackup on the replicas and, before protocol version 4, on the operators.
 func (c *Cluster) AcceptLoss() {
 	c.Helper()
 	c.AuthorizeRecovery(slices.MaxFunc(c.Replicas, func(a, b *referee.Node) int {
 		return cmp.Compare(a.GetView().Size, b.GetView().Size)
 	}).GetView().ComputeCheckpoint())
 	c.WaitForLeader()
-	for _, n := range c.Operators {
-		n.ReplayOutcomes(true)
+	if !c.Leader.GetView().HasVersion4Rules() {
+		for _, n := range c.Operators {
+			n.ReplayOutcomes(true)
+		}
 	}
 	c.Loop.Advance(10 * time.Second)
 }

@@ -31,6 +31,8 @@ type MissingKeys struct {
 	// UnconfirmedKeyCount counts the missing keys that too few operators report to rule out a lie.
 	UnconfirmedKeyCount uint32
 	IsTruncated         bool
+	// IsServing is set if the replica follows a leader, and no recovery is pending.
+	IsServing bool
 }
 
 // IsComplete reports whether nothing suggests that more is missing.
