@@ -66,10 +66,7 @@ var prototypes = map[byte]Message{
 	34: (*Heartbeat)(nil),
 	35: (*Registration)(nil),
 	36: (*EpochRegistration)(nil),
-	37: (*OutcomeRequest)(nil),
-	38: (*OutcomeBatch)(nil),
-	39: (*OutcomeQuery)(nil),
-	40: (*OutcomeResponse)(nil),
+	// Types 37 to 40 were those of uncertified outcomes.
 	41: (*ShareConfirmation)(nil),
 	42: (*PossessionChallenge)(nil),
 	43: (*PossessionProof)(nil),

@@ -82,7 +82,7 @@ func (n *Node) estimateCost(peer machine.Peer, received message.Message) time.Du
 		}
 	case *message.OffsetRequest:
 		return evidenceCost + time.Duration(len(received.Inputs))*signatureCost
-	case *message.SessionQuery, *message.OutcomeQuery, *message.CertifiedOutcomeQuery, *message.StatementQuery,
+	case *message.SessionQuery, *message.CertifiedOutcomeQuery, *message.StatementQuery,
 		*message.ExportQuery, *message.ClosedKeyQuery, *message.RetainedRecordRequest:
 		if peer.Role == machine.RoleOperator && peer.Operator.IsRemoved() {
 			return abuseFactor * queryCost

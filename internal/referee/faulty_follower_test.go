@@ -71,16 +71,13 @@ func (f *faultyFollower) interceptStream(victim signature.PublicKey) (request me
 	return request
 }
 
-// sendOutcome sends outcome in the uncertified batch of the previous release, and then as the next ledger entry under
-// a checkpoint with the approvals of signDigest.
+// sendOutcome sends outcome as the next ledger entry, under a checkpoint with the approvals of signDigest.
 func (f *faultyFollower) sendOutcome(
 	victim signature.PublicKey, outcome *protocol.Outcome, signDigest func(protocol.Digest) []protocol.Approval,
 ) {
 	request := f.interceptStream(victim)
 	view := f.Leader.GetView()
 	outcome.LedgerIndex = view.Size
-	f.SendMessage(f.identityKey, victim,
-		&message.OutcomeBatch{Request: request, Through: view.Size, Outcomes: [][]byte{wire.Encode(outcome)}})
 
 	var stored []tlog.Hash
 	reader := tlog.HashReaderFunc(func(indices []int64) (hashes []tlog.Hash, err error) {
@@ -181,11 +178,6 @@ func (f *faultyFollower) queryDecryption(
 	challenge := &message.PossessionChallenge{Nonce: protocol.Digest{1}, SessionID: outcome.Descriptor.SessionID,
 		PublicKey: outcome.Record.PublicKey}
 	f.Sent = nil
-	f.Intercept = func(m *refereetest.Message) {
-		if query, isQuery := m.Content.(*message.CertifiedOutcomeQuery); isQuery {
-			f.SendMessage(f.identityKey, m.From, &message.OutcomeResponse{QueryID: query.QueryID, Outcome: outcome})
-		}
-	}
 	// The victim ignores the sender of a refused batch for one minute, so the second challenge follows that.
 	for range 2 {
 		f.SendMessage(f.identityKey, victim.SigningKey, challenge)

@@ -1,6 +1,7 @@
 package referee_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -65,15 +66,19 @@ func TestRepeatedScansArePacedByTheirLength(t *testing.T) {
 	c.CreateKeys(c.Leader, 4)
 	c.Loop.Advance(time.Second)
 	c.Intercept = func(m *refereetest.Message) {
-		m.IsDropped = refereetest.HasType[*message.CertifiedOutcomeRequest](m)
+		request, isRequest := m.Content.(*message.CertifiedOutcomeRequest)
+		m.IsDropped = isRequest && request.StreamID != 2 && request.StreamID != 4
 	}
 	replica := c.RestartReplica(c.Followers[0]) // Its memory lists no closed session.
 	c.Loop.Advance(5 * time.Second)
 	readBatch := func(streamID uint64) (sendTime time.Duration) {
 		c.Sent = nil
 		c.SendMessage(c.Genesis.Operators[0].SigningKey, replica.GetIdentityKey(),
-			&message.OutcomeRequest{StreamID: streamID})
-		c.WaitUntil("a batch", time.Second, func() bool { return len(refereetest.ListSent[*message.OutcomeBatch](c)) > 0 })
+			&message.CertifiedOutcomeRequest{OutcomeRequest: message.OutcomeRequest{StreamID: streamID}})
+		c.WaitUntil("a batch", time.Second, func() bool {
+			return slices.ContainsFunc(refereetest.ListSent[*message.CertifiedOutcomeBatch](c),
+				func(batch *message.CertifiedOutcomeBatch) bool { return batch.Request.StreamID == streamID })
+		})
 		return c.Loop.Now()
 	}
 	const batchPause, outcomePause, scanPause = 5 * time.Millisecond, 200 * time.Microsecond, 5 * time.Microsecond

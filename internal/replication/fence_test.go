@@ -167,7 +167,7 @@ func TestReplicasWithoutProbesHoldNoFence(t *testing.T) {
 	c.startReplicas(allReplicas...)
 	c.waitForConvergence(allReplicas...)
 	c.crashReplicas(5)
-	c.runUnderLoad(2 * discoveryTicks * tickInterval)
+	c.runUnderLoad(10 * time.Second)
 	c.startReplicas(5)
 	c.waitForConvergence(allReplicas...)
 }

@@ -12,8 +12,6 @@ import (
 const (
 	// probeTicks is the period of probes and of health samples.
 	probeTicks = 2
-	// discoveryTicks is the period of probes to a peer that has sent none, such as one of an earlier release.
-	discoveryTicks = 100
 	// idleSyncTicks is the period in which a log without writes is synced, to measure the disk.
 	idleSyncTicks = 10
 	// windowSize is the number of samples in a mean.
@@ -177,7 +175,7 @@ func (n *Node) tickHealth() {
 func (n *Node) sendProbes() {
 	n.updateFence()
 	for _, p := range n.peers {
-		if n.isReachable(p) && (p.health.expiryTick > 0 || n.tickCount%discoveryTicks == 0) {
+		if n.isReachable(p) {
 			n.sendProbe(p)
 		}
 	}

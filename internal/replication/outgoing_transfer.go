@@ -54,12 +54,6 @@ func (n *Node) expireOutgoingTransfer(p *peer) {
 }
 
 func (n *Node) handleStateRequest(from *peer, m *stateRequest) {
-	// A replica of the first release sends no summaryRequest.
-	if (from.outgoingTransfer == nil || m.id > from.outgoingTransfer.id) && m.sequence == 0 && n.applied.Index > 0 {
-		from.closeOutgoingTransfer()
-		from.outgoingTransfer = &outgoingTransfer{id: m.id, applied: n.applied, startKeys: [][]byte{nil},
-			snapshot: n.config.Storage.State.NewSnapshot()}
-	}
 	d := from.outgoingTransfer
 	if d == nil || d.snapshot == nil || m.id != d.id || m.sequence < d.acknowledgedCount ||
 		m.sequence-d.acknowledgedCount >= uint64(len(d.startKeys)) {

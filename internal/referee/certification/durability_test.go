@@ -26,25 +26,6 @@ func TestReplicaSignsOnlyWhatSurvivesAPowerLoss(t *testing.T) {
 	protocoltest.Require(certifyLedger(c, c.Followers[0], protocol.RefereeCount))
 }
 
-func TestEarlierOutcomeStreamGetsNoSignatureOfUnsyncedEntries(t *testing.T) {
-	c := refereetest.StartCluster(t, refereetest.Options{})
-	operator, leader := c.Genesis.Operators[0].SigningKey, c.Leader.GetIdentityKey()
-	leaderIndex := slices.Index(c.Replicas, c.Leader)
-	c.StartCreate(c.Leader, "vault")
-	c.WaitUntil("an applied entry is not durable", time.Second, func() bool {
-		return c.LoadDurableView(leaderIndex).Size < c.Leader.GetView().Size
-	})
-	for streamID, isSigned := range []bool{false, true} {
-		c.Sent = nil
-		c.Leader.HandleMessage(operator, &message.OutcomeRequest{StreamID: uint64(streamID + 1)})
-		c.Loop.Advance(time.Second)
-		batches := refereetest.ListSent[*message.OutcomeBatch](c)
-		if len(batches) != 1 || (len(batches[0].Checkpoint) > 0) != isSigned {
-			t.Fatalf("%s sent the batches %v, expected one with isSigned = %t", leader, batches, isSigned)
-		}
-	}
-}
-
 func TestStatusNamesAReplicaThatSignsAnotherLedger(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{})
 	diverged := c.Genesis.Referees[0]

@@ -6,7 +6,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 const (
@@ -17,18 +16,14 @@ const (
 	maxCachedOutcomeBytes = 64 << 10
 )
 
-// cacheKey selects a record.OutcomeClaim if isClaim is set, and otherwise a protocol.Outcome.
-type cacheKey struct {
-	openIndex uint64
-	isClaim   bool
-}
-
 // batchRead is the part of answering a request that runs outside the loop.
 type batchRead struct {
 	view     *ledger.View
-	cache    *lru.Cache[cacheKey, []byte]
+	log      *ledger.CertifiedLog
+	cache    *lru.Cache[uint64, []byte]
 	operator protocol.OperatorID
 	request  message.OutcomeRequest
+	audit    *message.OutcomeAudit
 	// closedSessions lists all of the operator's closed sessions after the request's cursor, unless needsScan is set.
 	closedSessions []listedOutcome
 	needsScan      bool
@@ -70,21 +65,18 @@ func (r *batchRead) visitOutcomes(addOutcome func(listedOutcome) (byteCount int,
 	return nil
 }
 
-func (r *batchRead) encodeOutcome(key cacheKey) (encoded []byte, err error) {
-	if encoded, found := r.cache.Get(key); found {
+// readClaim returns the encoded record.OutcomeClaim of a closed session.
+func (r *batchRead) readClaim(openIndex uint64) ([]byte, error) {
+	if encoded, found := r.cache.Get(openIndex); found {
 		return encoded, nil
 	}
-	outcome, err := r.view.GetOutcome(key.openIndex)
+	outcome, err := r.view.GetOutcome(openIndex)
 	if err != nil {
 		return nil, err
 	}
-	if !key.isClaim {
-		encoded = wire.Append(make([]byte, 0, typicalOutcomeBytes), outcome)
-	} else if encoded, err = encodeClaim(r.view, outcome); err != nil {
-		return nil, err
+	encoded, err := encodeClaim(r.view, outcome)
+	if err == nil && !r.needsScan && len(encoded) <= maxCachedOutcomeBytes {
+		r.cache.Add(openIndex, encoded)
 	}
-	if !r.needsScan && len(encoded) <= maxCachedOutcomeBytes {
-		r.cache.Add(key, encoded)
-	}
-	return encoded, nil
+	return encoded, err
 }

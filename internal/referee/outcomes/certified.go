@@ -10,14 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-// certifiedBatchRead fills a message.CertifiedOutcomeBatch outside the loop.
-type certifiedBatchRead struct {
-	*batchRead
-	log   *ledger.CertifiedLog
-	audit *message.OutcomeAudit
-}
-
-func (r certifiedBatchRead) readBatch() (message.Message, error) {
+func (r *batchRead) readBatch() (message.Message, error) {
 	var knownIndices []uint64
 	if r.through = r.log.GetSize() - 1; r.audit != nil {
 		r.through, knownIndices = min(r.through, r.audit.Limit), r.audit.KnownIndices
@@ -31,7 +24,7 @@ func (r certifiedBatchRead) readBatch() (message.Message, error) {
 		var claim []byte
 		if closed.abbreviated != nil && r.request.AcceptsAbbreviated {
 			claim = closed.abbreviated
-		} else if claim, err = r.encodeOutcome(cacheKey{closed.openIndex, true}); err != nil {
+		} else if claim, err = r.readClaim(closed.openIndex); err != nil {
 			return 0, err
 		}
 		batch.Claims, indices = append(batch.Claims, claim), append(indices, closed.closeIndex)

@@ -22,13 +22,6 @@ func findCurrentOutcome(view *ledger.View, publicKey []byte) (*protocol.Outcome,
 	return view.GetOutcome(vault.GetCurrentGeneration().OpenIndex)
 }
 
-func (o *server) handleUncertifiedQuery(from machine.Peer, query *message.OutcomeQuery) {
-	o.ServeLinearizableRead(from.Key, func(view *ledger.View) (message.Message, error) {
-		outcome, err := findCurrentOutcome(view, query.PublicKey)
-		return &message.OutcomeResponse{QueryID: query.QueryID, Outcome: outcome}, err
-	})
-}
-
 // handleQuery sends nothing without a quorum: the operator retries.
 func (o *server) handleQuery(from machine.Peer, query *message.CertifiedOutcomeQuery) {
 	o.RequestReadBarrier(func(err error) {

@@ -22,7 +22,6 @@ const (
 	// The interval grows with the pool, so that all streams together need at most 2,000 batches a second.
 	minBatchInterval         = 500 * time.Millisecond
 	batchIntervalPerOperator = 500 * time.Microsecond
-	checkpointInterval       = 5 * time.Second
 	// An operator's next batch, on any of its streams, waits batchPause, plus outcomePause per outcome,
 	// plus scanPause per ledger entry that a scan has passed.
 	batchPause   = 5 * time.Millisecond
@@ -41,12 +40,10 @@ var sentOutcomesMetric = machine.NewMetric("referee_sent_outcomes_total",
 type server struct {
 	*machine.Context
 	// loadedSize is the ledger size at the last Load, or 0 while the replica has no state.
-	loadedSize uint64
-	// syncedSize is the durable size of the ledger.
-	syncedSize  uint64
+	loadedSize  uint64
 	subscribers []*subscriber // By operator ID.
-	// cache holds recent encoded outcomes. It is used outside the loop.
-	cache *lru.Cache[cacheKey, []byte]
+	// cache holds recent encoded claims by open index. It is used outside the loop.
+	cache *lru.Cache[uint64, []byte]
 }
 
 type subscriber struct {
@@ -73,30 +70,23 @@ type stream struct {
 	deadline time.Duration
 	timer    eventloop.Timer
 	// dueTime is that of the timer, or 0.
-	dueTime                           time.Duration
-	isStarted, isCertified            bool
-	nextBatchTime, nextCheckpointTime time.Duration
+	dueTime       time.Duration
+	isStarted     bool
+	nextBatchTime time.Duration
 }
 
 // Start starts the machine of every replica.
 func Start(c *machine.Context) {
 	o := &server{Context: c}
-	o.cache, _ = lru.New[cacheKey, []byte](outcomeCacheSize) // Fails only for a size below 1.
+	o.cache, _ = lru.New[uint64, []byte](outcomeCacheSize) // Fails only for a size below 1.
 	machine.HandleEvent(c, func(event machine.LedgerReplaced) { o.resetStreams(event.Size) })
 	machine.HandleEvent(c, func(event machine.Committed) { o.handleCommit(event.Results) })
-	machine.HandleEvent(c, func(event machine.LedgerSynced) { o.syncedSize = event.Size })
 	machine.HandleEvent(c, func(peer machine.Disconnected) {
 		if peer.Role == machine.RoleOperator {
 			o.closeStreams(peer.Operator.ID)
 		}
 	})
-	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, request *message.CertifiedOutcomeRequest) {
-		o.handleRequest(from, request, true)
-	})
-	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, request *message.OutcomeRequest) {
-		o.handleRequest(from, &message.CertifiedOutcomeRequest{OutcomeRequest: *request}, false)
-	})
-	machine.HandleMessage(c, machine.RoleOperator, o.handleUncertifiedQuery)
+	machine.HandleMessage(c, machine.RoleOperator, o.handleRequest)
 	machine.HandleMessage(c, machine.RoleOperator, o.handleQuery)
 }
 
@@ -105,7 +95,7 @@ func (o *server) resetStreams(loadedSize uint64) {
 	for id := range o.subscribers {
 		o.closeStreams(protocol.OperatorID(id))
 	}
-	o.subscribers, o.loadedSize, o.syncedSize = nil, loadedSize, loadedSize
+	o.subscribers, o.loadedSize = nil, loadedSize
 	o.cache.Purge()
 }
 
@@ -130,7 +120,7 @@ func (s *stream) cancelTimer() {
 	s.dueTime = 0
 }
 
-func (o *server) handleRequest(from machine.Peer, request *message.CertifiedOutcomeRequest, isCertified bool) {
+func (o *server) handleRequest(from machine.Peer, request *message.CertifiedOutcomeRequest) {
 	sub := o.getSubscriber(from.Operator.ID)
 	sub.key = from.Key
 	s := &stream{id: request.StreamID}
@@ -142,7 +132,7 @@ func (o *server) handleRequest(from machine.Peer, request *message.CertifiedOutc
 		sub.streams = slices.Delete(sub.streams, 0, 1)
 	}
 	sub.streams = append(sub.streams, s)
-	s.request, s.deadline, s.isCertified = request, o.Now()+message.OutcomePollTimeout, isCertified
+	s.request, s.deadline = request, o.Now()+message.OutcomePollTimeout
 	s.isStarted = s.isStarted && request.Audit == nil
 	o.serveStreams(sub)
 }
@@ -246,15 +236,6 @@ func (o *server) answerRequest(sub *subscriber, s *stream) {
 
 func (o *server) startRead(sub *subscriber, s *stream, request *message.CertifiedOutcomeRequest) {
 	size := o.GetView().Size
-	if !s.isCertified {
-		read := uncertifiedBatchRead{batchRead: o.newRead(sub, request)}
-		maySign := size <= o.syncedSize || !o.GetView().HasVersion3Rules() // The signature counts toward a certification.
-		if maySign && (!s.isStarted || o.Now() >= s.nextCheckpointTime && size != request.PinnedSize) {
-			read.checkpointKey, s.nextCheckpointTime = o.SigningKey, o.Now()+checkpointInterval
-		}
-		o.sendBatch(sub, s, read.batchRead, read.readBatch)
-		return
-	}
 	// Under load, a checkpoint that the replicas have signed anyway covers the operator's last outcome.
 	if sub.hasClosedSessionAfter(request.After) {
 		size = min(size, max(sub.recent[len(sub.recent)-1].closeIndex+1, request.PinnedSize))
@@ -264,14 +245,15 @@ func (o *server) startRead(sub *subscriber, s *stream, request *message.Certifie
 			o.finishRead(sub, 0)
 			return
 		}
-		read := certifiedBatchRead{o.newRead(sub, request), log, request.Audit}
-		o.sendBatch(sub, s, read.batchRead, read.readBatch)
+		o.sendBatch(sub, s, o.newRead(sub, request, log))
 	})
 }
 
-func (o *server) newRead(sub *subscriber, request *message.CertifiedOutcomeRequest) *batchRead {
+func (o *server) newRead(
+	sub *subscriber, request *message.CertifiedOutcomeRequest, log *ledger.CertifiedLog,
+) *batchRead {
 	read := &batchRead{view: o.GetView(), cache: o.cache, operator: sub.id, request: request.OutcomeRequest,
-		needsScan: sub.needsScan(request.After)}
+		log: log, audit: request.Audit, needsScan: sub.needsScan(request.After)}
 	if start := slices.IndexFunc(sub.recent, func(c listedOutcome) bool {
 		return c.closeIndex > request.After
 	}); start >= 0 && !read.needsScan {
@@ -280,12 +262,12 @@ func (o *server) newRead(sub *subscriber, request *message.CertifiedOutcomeReque
 	return read
 }
 
-func (o *server) sendBatch(sub *subscriber, s *stream, read *batchRead, readBatch func() (message.Message, error)) {
+func (o *server) sendBatch(sub *subscriber, s *stream, read *batchRead) {
 	now := o.Now()
 	s.isStarted = true
 	var batch message.Message
 	var err error
-	o.Offload(func() { batch, err = readBatch() }, func() {
+	o.Offload(func() { batch, err = read.readBatch() }, func() {
 		if err != nil {
 			o.StopOnError(err)
 		} else if slices.Contains(sub.streams, s) {
