@@ -118,3 +118,14 @@ Snapshots, their checker and the correction of their rows were [removed](archive
 | `TestRestoreRebuildsTablesThatContradictTheEntries` | `TestEarlierBackupRestoresWhateverDerivedRowsAndRaftTermItClaims`, which also forges the head, the summary and the term |
 | `TestStoreWithAnInvalidVersion3KeyIsRefused` | `TestArchiveWithAnInvalidVersion3KeyDoesNotRestore` |
 | Tests that allowed an erasure with `referee backup` | They pass `--output`. Another requires that standard output is not recorded |
+
+## Protocol version 2
+
+Its sessions no longer run, and replicas no longer serve the programs of bc3c82c.
+
+| removed or changed | replacement |
+|---|---|
+| `TestVersion2LeaderVerifiesEveryKeyItself`, `TestCreateDuringTheSelectionOfVersion3IsRetryable`, `TestVersion3RulesCannotBeDeactivated` | `TestClusterOfAnEarlierVersionNamesTheUpgradeStep`, `TestOpenSessionOfVersion2IsAbortedAndItsVaultKeepsItsHash` |
+| `TestForgedCombinationCheckMakesNoMemberAcceptAnInvalidShare`, `TestEarlierOutcomeStreamGetsNoSignatureOfUnsyncedEntries`, and the uncertified messages of the faulty follower | None: that field and those messages no longer decode |
+| `TestSecondVerifierAddsNoNetworkDelay` compared version 3 with version 2 | Its limits are the 160 and 300 ms that version 2 took |
+| Tests that ran versions 2 and 3 | They run versions 3 and 4. `TestMutatedRecordsStopNoNode` therefore no longer commits mutated key records without verifications |

@@ -99,9 +99,9 @@ func TestReplayedDescriptorsCannotEvictSessions(t *testing.T) {
 	}
 }
 
-func TestMemberRefusesASessionOfVersion1(t *testing.T) {
+func TestMemberRefusesASessionOfVersion2(t *testing.T) {
 	cluster := protocoltest.NewCluster(7, 7, 5)
-	cluster.Genesis.ProtocolVersion = protocol.VersionFullCheck
+	cluster.Genesis.ProtocolVersion = protocol.VersionJointCheck
 	if newHarness(t, cluster).answersDealRequest(0, cluster.NewSession(group.Ed25519).Signed) {
 		t.Fatal("the member dealt")
 	}

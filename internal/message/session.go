@@ -170,11 +170,11 @@ type DisputeUpdate struct {
 	NeedDealing bool
 	// Held lists the dealers whose dealings the runner serves. An acknowledgement accepts no others.
 	Held protocol.IndexSet
-	// Dealings are those to check and acknowledge. Sessions from protocol version 3 also carry their hints.
+	// Dealings are those to check and acknowledge. They carry their hints.
 	Dealings []protocol.Dealing
 	// Recipients, unless empty, asks the operator to justify its dealing for these members.
 	Recipients protocol.IndexSet
-	// AllowUnsigned permits a justification of which only the receipt is signed. It exists from protocol version 3.
+	// AllowUnsigned permits a justification of which only the receipt is signed.
 	AllowUnsigned bool
 }
 
@@ -183,13 +183,8 @@ func (m *DisputeUpdate) Transcode(c *wire.Codec) {
 	transcodeSigned(c, &m.Signed)
 	c.Bool(&m.NeedDealing)
 	wire.Uint(c, &m.Held)
-	if m.Signed.Descriptor.Version >= protocol.Version3 {
-		wire.ListFunc(c, &m.Dealings, protocol.MaxCommitteeSize, transcodeHintedDealing)
-		c.Bool(&m.AllowUnsigned)
-	} else {
-		wire.List(c, &m.Dealings, protocol.MaxCommitteeSize)
-		wire.Optional(c, new(*protocol.CombinationCheck)) // Never sent, and ignored.
-	}
+	wire.ListFunc(c, &m.Dealings, protocol.MaxCommitteeSize, transcodeHintedDealing)
+	c.Bool(&m.AllowUnsigned)
 	wire.Uint(c, &m.Recipients)
 }
 

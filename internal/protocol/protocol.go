@@ -21,14 +21,14 @@ type Version uint8
 const (
 	// VersionFullCheck had every member check every dealing. Its records verify, but its sessions do not run.
 	VersionFullCheck Version = 1
-	// VersionJointCheck has every member check one joint share.
+	// VersionJointCheck introduced the check of one joint share. Its sessions do not run either.
 	VersionJointCheck Version = 2
 	// Version3 activates the ledger rules that builds for version 2 lack. A cluster never leaves it for a lower one.
 	Version3 Version = 3
 	// Version4 pins each key to its tenant's credentials, and records lossy recoveries. Selecting it is permanent too.
 	Version4 Version = 4
 	// MinSessionVersion is the lowest version whose sessions this build runs.
-	MinSessionVersion = VersionJointCheck
+	MinSessionVersion = Version3
 	// LatestVersion is the highest version that this build implements.
 	LatestVersion = Version4
 )

@@ -7,11 +7,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 func TestReplicaThatOmitsOrStallsOutcomesCostsNoShare(t *testing.T) {
@@ -81,7 +85,15 @@ func TestReplicasConfirmOnlyTrueSettlements(t *testing.T) {
 
 func TestVaultKeepsItsKeyAndGetsOwnerApprovalsAfterTheUpgrade(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.Version3 - 1})
-	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "old"), time.Second))
+	owner := c.GetOwner("old")
+	open := &record.Open{VaultHash: protocoltest.Require(c.Leader.GetView().ComputeVaultHash(owner)), Curve: group.Ed25519}
+	// The ledger does not verify a key record of protocol version 2.
+	for _, body := range []record.Body{open, &record.Issue{SessionID: open.DeriveSessionID(),
+		Key: *protocoltest.NewCluster(4, 4, 3).NewSession(group.Ed25519).IssueUnanimous()}} {
+		command := ledger.NewCommand(c.ReadWallClock(), body)
+		command.Owner = &owner
+		c.RequireSuccess(c.Leader.GetReplica().Propose(wire.Encode(command), func(any, error) {}))
+	}
 	c.RequireSuccess(c.SubmitAction(&record.SetProtocolVersion{Version: protocol.Version3}))
 	c.Loop.Advance(time.Second)
 	for _, vaultID := range []string{"old", "new", "new"} {

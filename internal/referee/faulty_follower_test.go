@@ -35,7 +35,7 @@ type faultyFollower struct {
 }
 
 func runWithFaultyFollower(t *testing.T, runTest func(*faultyFollower)) {
-	for _, version := range []protocol.Version{protocol.VersionJointCheck, protocol.Version3} {
+	for _, version := range []protocol.Version{protocol.Version3, protocol.LatestVersion} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: version,
 				Settings: machine.Settings{Load: new(machine.LoadLimits)}})

@@ -69,7 +69,7 @@ func mutateValue(random *rand.Rand, target any) {
 func runSeeds(t *testing.T, seedCount uint64, test func(*refereetest.Cluster, *rand.Rand)) {
 	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			options := refereetest.Options{OperatorCount: 5, ProtocolVersion: protocol.Version3 - protocol.Version(seed%2),
+			options := refereetest.Options{OperatorCount: 5, ProtocolVersion: protocol.Version3 + protocol.Version(seed%2),
 				Settings: machine.Settings{SampleInterval: time.Second}}
 			test(refereetest.StartCluster(t, options), rand.New(rand.NewPCG(seed, 0)))
 		})
@@ -120,7 +120,6 @@ func TestMutatedMessagesStopNoNode(t *testing.T) {
 	})
 }
 
-// Protocol version 2 accepts key records that nobody has verified.
 func TestMutatedRecordsStopNoNode(t *testing.T) {
 	runSeeds(t, 8, func(c *refereetest.Cluster, random *rand.Rand) {
 		proposeCommand := func(encoded []byte) {

@@ -344,9 +344,7 @@ func buildProposals(
 	if certificate.Possession, err = session.AggregatePossession(parsed); err != nil {
 		return certificate, nil, err
 	}
-	if session.Version >= protocol.Version3 {
-		certificate.ProofHints = session.ComputeProofHints(&certificate)
-	}
+	certificate.ProofHints = session.ComputeProofHints(&certificate)
 	for _, check := range session.NewCombinationChecks(parsed, checkWeights) {
 		proposals = append(proposals, &message.JointProposal{SessionID: session.SessionID, Transcript: certificate.Transcript,
 			Check: check})
@@ -354,12 +352,10 @@ func buildProposals(
 	return certificate, proposals, nil
 }
 
-// submitCertificate adds decoding hints from protocol version 3.
+// submitCertificate adds decoding hints.
 func (c *Coordinator) submitCertificate(s *coordinatedSession) {
 	submission := &message.CertificateSubmission{SessionID: s.SessionID, Certificate: s.certificate}
-	if s.Version >= protocol.Version3 {
-		submission.Certificate.ProofHints.AddEndorsements(s.certificate.Endorsements)
-	}
+	submission.Certificate.ProofHints.AddEndorsements(s.certificate.Endorsements)
 	c.submitResult(s, submission)
 }
 

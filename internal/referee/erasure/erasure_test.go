@@ -107,8 +107,7 @@ func TestErasureNeedsFourSignaturesOnTheOperatorsOwnRecord(t *testing.T) {
 }
 
 func TestNothingIsErasedBeforeVersion3(t *testing.T) {
-	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.MinSessionVersion})
-	c.CreateKeys(c.Leader, 1)
+	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.VersionJointCheck})
 	for _, n := range c.Operators {
 		protocoltest.Require(n.RotateEpoch())
 	}

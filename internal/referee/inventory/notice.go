@@ -12,7 +12,7 @@ import (
 func StartNotifier(c *machine.Context) {
 	machine.HandleEvent(c, func(proposed machine.Proposed) {
 		issue, isIssue := proposed.Body.(*record.Issue)
-		if !isIssue || issue.Key.Dispute == nil || !c.GetView().HasVersion3Rules() {
+		if !isIssue || issue.Key.Dispute == nil {
 			return
 		}
 		// This is not offloaded, so that the notices are sent before the record can commit.

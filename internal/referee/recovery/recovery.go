@@ -29,7 +29,7 @@ const (
 type recoveryTracker struct {
 	*machine.Context
 	tracked *simplelru.LRU[protocol.SessionID, *trackedRecovery]
-	// releasable lists the keys for the next ReleaseRecovery. They stay tracked until it is applied, so that the sweep
+	// releasable lists the keys for the next release. They stay tracked until it is applied, so that the sweep
 	// does not repeat it.
 	releasable    []*trackedRecovery
 	sweepCursor   uint64
@@ -173,23 +173,20 @@ func (t *recoveryTracker) removeRecipients(id protocol.SessionID, hasConfirmed f
 }
 
 func (t *recoveryTracker) releaseConfirmed(machine.MaintenanceDue) {
+	if !t.GetView().HasVersion3Rules() { // The ledger accepts no confirmation yet.
+		return
+	}
 	for batch := range slices.Chunk(t.releasable, record.MaxBatchSize) {
-		var openIndices, issueIndices []uint64
+		var openIndices []uint64
 		for _, tracked := range batch {
 			openIndices = append(openIndices, tracked.generation.OpenIndex)
-			issueIndices = append(issueIndices, tracked.generation.IssueIndex)
 		}
 		stopTracking := func() {
 			for _, tracked := range batch {
 				t.tracked.Remove(tracked.sessionID) // The sweep repeats a failed release.
 			}
 		}
-		if t.GetView().HasVersion3Rules() {
-			t.releases.collectConfirmations(openIndices, func() { t.Schedule(recoverySweepInterval, stopTracking) })
-			continue
-		}
-		slices.Sort(issueIndices)
-		t.ProposeRecord(&record.ReleaseRecovery{IssueIndices: slices.Compact(issueIndices)}, func(error) { stopTracking() })
+		t.releases.collectConfirmations(openIndices, func() { t.Schedule(recoverySweepInterval, stopTracking) })
 	}
 	t.releasable = nil
 }

@@ -35,8 +35,7 @@ func (p *planner) observeCheck(check machine.KeyChecked) {
 	if len(p.failures) < maxRepairListLength {
 		p.failures[issueIndex] = key
 	}
-	// Before protocol version 3 the reshare would be a new draw.
-	if !p.GetView().HasVersion3Rules() || check.Proved.Count() < int(p.Genesis.Threshold) {
+	if check.Proved.Count() < int(p.Genesis.Threshold) {
 		return
 	}
 	key.isDue = key.isDue || isWithinKeyLimit(key.session, p.WallClock(), p.Settings.MinGenerationAge) ||

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -16,7 +17,7 @@ import (
 )
 
 func TestFollowerCannotChooseTheDrawSeed(t *testing.T) {
-	for _, version := range []protocol.Version{protocol.VersionJointCheck, protocol.Version3} {
+	for _, version := range []protocol.Version{protocol.Version3, protocol.LatestVersion} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: version})
 			c.Intercept = func(m *refereetest.Message) {
@@ -78,7 +79,16 @@ func TestVaultGetsItsKeyAfterALeaderAbortedFortySessions(t *testing.T) {
 
 func TestAbortsBeforeVersion3CauseNoDelay(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.VersionJointCheck})
-	skipToAttempt(c, "vault", 30)
+	owner := c.GetOwner("vault")
+	open := &record.Open{VaultHash: protocoltest.Require(c.Leader.GetView().ComputeVaultHash(owner)), Curve: group.Ed25519}
+	for ; open.Attempt < 30; open.Attempt++ {
+		for _, body := range []record.Body{open, &record.Abort{SessionID: open.DeriveSessionID()}} {
+			command := ledger.NewCommand(c.ReadWallClock(), body)
+			command.Owner = &owner
+			c.RequireSuccess(c.Leader.GetReplica().Propose(wire.Encode(command), func(any, error) {}))
+		}
+	}
+	c.RequireSuccess(c.SubmitAction(&record.SetProtocolVersion{Version: protocol.Version3}))
 	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
 	c.RequireEqual("the attempt", int(c.GetKey(c.Leader, "vault").Session.Attempt), 30)
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/message"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee"
 	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
@@ -200,16 +199,12 @@ func TestThreeSitesCauseNoDispute(t *testing.T) {
 	c.RequireEqual("the number of stalls", c.GetMetric(c.Leader, "referee_coordinator_stalls_total"), 1)
 }
 
-func TestEveryReplicaRunsDisputesFromVersion3(t *testing.T) {
-	for version, expected := range map[protocol.Version]int{protocol.MinSessionVersion: 10, protocol.Version3: 2} {
-		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
-			c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: version})
-			c.Intercept = delayAnswers(c, silent)
-			requireLatency(c, 10, 0, oneDeadline)
-			c.RequireEqual("the number of disputes", countDisputes(c), 10)
-			c.RequireEqual("the leader's number of disputes", c.GetMetric(c.Leader, "referee_disputes_total"), expected)
-		})
-	}
+func TestEveryReplicaRunsDisputes(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.Intercept = delayAnswers(c, silent)
+	requireLatency(c, 10, 0, oneDeadline)
+	c.RequireEqual("the number of disputes", countDisputes(c), 10)
+	c.RequireEqual("the leader's number of disputes", c.GetMetric(c.Leader, "referee_disputes_total"), 2)
 }
 
 // Each follower is the runner of one session and the verifier of another.

@@ -129,11 +129,8 @@ func (c *collector) handleCommit(event machine.Committed) {
 	}
 }
 
-// chooseEarlyVerifier returns nil if the session needs no second replica, or if none is available.
+// chooseEarlyVerifier returns nil if no replica is available.
 func (c *collector) chooseEarlyVerifier(session *protocol.Session, draft *protocol.KeyDraft) *collection {
-	if !c.GetView().HasVersion3Rules() {
-		return nil
-	}
 	s := c.getCollection(session, draft)
 	for _, acceptsDistant := range []bool{false, true} {
 		if !s.hasEarlyVerifier || !c.replicas.isReliable(s.earlyVerifier) {
@@ -212,7 +209,7 @@ func (c *collector) startRound(request machine.VerificationRequested) {
 	if s.round = r; r.Draft.Dispute != nil {
 		r.delay = &c.disputedDelay
 	}
-	if r.Draft.Dispute != nil || s.hasEarlyVerifier || !c.GetView().HasVersion3Rules() {
+	if r.Draft.Dispute != nil || s.hasEarlyVerifier {
 		c.verifyLocally(s)
 	} else {
 		c.buildRecord(s, func(vrfKey *signature.PrivateKey) (*protocol.VerifiedKey, error) {
@@ -302,13 +299,6 @@ func (c *collector) addResponse(s *collection, replica int, response *message.Ke
 // advanceRound finishes the round, or makes sure that enough replicas work on it.
 func (c *collector) advanceRound(s *collection) {
 	r := s.round
-	if !c.GetView().HasVersion3Rules() { // The other replicas may run a build that cannot sign.
-		if r.signers[c.ReplicaIndex] == signerDone {
-			c.endRound(s)
-			c.Defer(func() { r.Done(r.key, nil) })
-		}
-		return
-	}
 	c.checkResponses(s)
 	if r.countSigners(signerDone) >= protocol.VerificationQuorum {
 		c.finishRound(s)

@@ -144,47 +144,26 @@ func TestStalledReplicaDelaysNoKeyUntilItAnswersAProbe(t *testing.T) {
 	c.RequireEqual("the number of requests after an answered probe", countRequests(c, stalled)-requestCount, 2)
 }
 
-// Version 2 has one verifier, so it is the reference.
+// The limits are the durations with one verifier, as protocol version 2 had.
 func TestSecondVerifierAddsNoNetworkDelay(t *testing.T) {
-	for _, isDisputed := range []bool{false, true} {
-		var durations [2]time.Duration
+	for isDisputed, limit := range map[bool]time.Duration{false: 160 * time.Millisecond, true: 300 * time.Millisecond} {
 		t.Run(fmt.Sprint("isDisputed=", isDisputed), func(t *testing.T) {
-			for index, version := range []protocol.Version{protocol.VersionJointCheck, protocol.Version3} {
-				t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
-					c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: version})
-					c.CreateKeys(c.Leader, 1)
-					c.Loop.Advance(2 * time.Second)
-					var startTime time.Duration
-					c.Intercept = func(m *refereetest.Message) {
-						if m.Delay = 20 * time.Millisecond; refereetest.HasType[*message.Assignment](m) {
-							startTime = c.Loop.Now()
-						} else if isDisputed {
-							dropSessionMessages(c, m)
-						}
-					}
-					c.StartCreate(c.Leader, "vault")
-					c.WaitUntil("the key is issued", 5*time.Second, func() bool { return c.Leader.GetView().Counters.Keys == 2 })
-					durations[index] = c.Loop.Now() - startTime
-				})
+			c := refereetest.StartCluster(t, refereetest.Options{})
+			c.CreateKeys(c.Leader, 1)
+			c.Loop.Advance(2 * time.Second)
+			var startTime time.Duration
+			c.Intercept = func(m *refereetest.Message) {
+				if m.Delay = 20 * time.Millisecond; refereetest.HasType[*message.Assignment](m) {
+					startTime = c.Loop.Now()
+				} else if isDisputed {
+					dropSessionMessages(c, m)
+				}
+			}
+			c.StartCreate(c.Leader, "vault")
+			c.WaitUntil("the key is issued", 5*time.Second, func() bool { return c.Leader.GetView().Counters.Keys == 2 })
+			if duration := c.Loop.Now() - startTime; duration > limit {
+				t.Errorf("a session takes %v, expected at most %v", duration, limit)
 			}
 		})
-		if t.Log(isDisputed, durations); durations[1] > durations[0] {
-			t.Errorf("with isDisputed=%t, a session takes %v, expected at most %v", isDisputed, durations[1], durations[0])
-		}
 	}
-}
-
-func TestVersion2LeaderVerifiesEveryKeyItself(t *testing.T) {
-	options := highLoadOptions
-	options.ProtocolVersion = protocol.VersionJointCheck
-	c := refereetest.StartCluster(t, options)
-	c.CreateKeys(c.Leader, 2)
-	c.Intercept = func(m *refereetest.Message) {
-		if submission, isCertificate := m.Content.(*message.CertificateSubmission); isCertificate {
-			submission.Certificate.Ciphertexts[0] ^= 1
-		}
-	}
-	c.CreateKeys(c.Leader, 1)
-	c.RequireEqual("the number of requests", len(refereetest.ListSent[*message.KeyVerificationRequest](c)), 0)
-	requireValidKeys(c, 3)
 }
