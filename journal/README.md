@@ -12,6 +12,8 @@ Each file records one design decision: the problem, the options with their figur
 | [two-verifiers](two-verifiers.md) | Two replicas verify each key | |
 | [refused-proposals](refused-proposals.md) | Evidence for a refused proposal | |
 | [evidence-delivery](evidence-delivery.md) | Evidence under rate limits | |
+| [complaint-races](complaint-races.md) | Races between a complaint and the closing | |
+| [fair-share](fair-share.md) | A share of the processor for each peer | |
 | [dispute-storage](dispute-storage.md) | What a disputed key stores | |
 | [draw](draw.md) | The committee draw | [sticky-committees](sticky-committees.md) |
 | [sticky-committees](sticky-committees.md) | Reshares that keep their members | |

@@ -129,3 +129,13 @@ Its sessions no longer run, and replicas no longer serve the programs of bc3c82c
 | `TestForgedCombinationCheckMakesNoMemberAcceptAnInvalidShare`, `TestEarlierOutcomeStreamGetsNoSignatureOfUnsyncedEntries`, and the uncertified messages of the faulty follower | None: that field and those messages no longer decode |
 | `TestSecondVerifierAddsNoNetworkDelay` compared version 3 with version 2 | Its limits are the 160 and 300 ms that version 2 took |
 | Tests that ran versions 2 and 3 | They run versions 3 and 4. `TestMutatedRecordsStopNoNode` therefore no longer commits mutated key records without verifications |
+
+## Disputes
+
+A dispute now [ends the unanimous attempt](complaint-races.md), and coordinators relay nothing.
+
+| removed or changed | replacement |
+|---|---|
+| `TestUnanimousAttemptOvertakesItsDispute` | It required the race that broke promise 4. `TestCertificateDoesNotOvertakeAComplaintWithinItsWindow` requires the opposite, and `TestDisputeWithOneLateDealingEndsWithTheLastAcknowledgement` keeps its limit of 80 ms for a member that answers |
+| `TestBusyRunnerSendsBodiesOnlyToMembersThatHaveNotAcknowledged`, and the relay's sender check | Deleted with the relay |
+| `TestCoordinatorThatRelaysNoInvalidShareShortensNoWindow` | `TestLoadShortensNoWindow`, with the same victim and delays |

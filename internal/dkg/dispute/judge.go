@@ -18,7 +18,8 @@ const maxPendingJudgments = 24
 // ErrProposalNotDecided is wrapped by the error of a verdict that the ledger has neither applied nor rejected.
 var ErrProposalNotDecided = errors.New("the ledger has not decided on the proposal")
 
-// JudgeLedger is the replica's applied ledger, with the callback rules of ArbiterLedger.
+// JudgeLedger is the replica's applied ledger. Each proposal's callback runs inside the loop, after the call has
+// returned.
 type JudgeLedger interface {
 	IsEjected(operator signature.PublicKey) bool
 	// FindHeader returns the descriptor of a closed session, or nil, and the header that the ledger

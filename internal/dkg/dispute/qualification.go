@@ -65,8 +65,8 @@ func (d *dispute) qualifyDealers() (result qualification) {
 	return result
 }
 
-// isLateDealing reports whether a dealing followed the first t by more than two of the dispute's round trips. The runner
-// requests what its assignment lacks, which takes one.
+// isLateDealing reports whether a dealing followed the first t by more than two of the dispute's round trips. The
+// runner requests what its assignment lacks, which takes one.
 func (d *dispute) isLateDealing(state *dealerState) bool {
 	return state.serveTime > d.firstServeTime+2*d.observedDelay
 }
