@@ -25,6 +25,8 @@ type KeyReport struct {
 	Threshold   int              `json:"threshold"`
 	Checkpoint  CheckpointReport `json:"checkpoint"`
 	Generations []Generation     `json:"generations"`
+	// Pin is nil for a key that is not pinned.
+	Pin *PinReport `json:"pin,omitempty"`
 }
 
 // Generation describes one verified sharing of a key.
@@ -58,11 +60,12 @@ func (r *KeyReport) String() string {
 			generation.LedgerIndex, generation.Time, len(generation.Qualified), dealing, ending, generation.SessionID,
 			strings.Join(generation.Committee, ", ")))
 	}
-	return strings.Join(append(lines, r.Checkpoint.String()), "\n")
+	return strings.Join(append(lines, r.Pin.String(), r.Checkpoint.String()), "\n")
 }
 
 // VerifyKey checks the output of `keyforge key export`: every generation's certificate, its members'
-// admissions, and its inclusion in a signed checkpoint. Only VerifyLedger recomputes committees and ejections.
+// admissions, its pin, and its inclusion in a signed checkpoint.
+// Only VerifyLedger recomputes committees and ejections.
 func (c *Checker) VerifyKey(input io.Reader) (*KeyReport, error) {
 	file, err := export.ReadKey(input)
 	if err != nil {
@@ -88,6 +91,9 @@ func (c *Checker) VerifyKey(input io.Reader) (*KeyReport, error) {
 		}
 		report.Generations = append(report.Generations, *generation)
 	}
+	if report.Pin, err = chain.verifyPin(); err != nil {
+		return nil, err
+	}
 	if err := c.checkCertification(report.Checkpoint, chain.highestVersion >= protocol.Version3); err != nil {
 		return nil, err
 	}
@@ -102,6 +108,9 @@ type keyChain struct {
 	// previous describes the last verified generation, or is nil.
 	previous       *protocol.PreviousGeneration
 	highestVersion protocol.Version
+	// pin is that of the last verified generation, or zero.
+	pin                   protocol.Digest
+	firstPinnedGeneration int
 }
 
 func (k *keyChain) verifyGeneration(number int) (*Generation, error) {
@@ -124,6 +133,9 @@ func (k *keyChain) verifyGeneration(number int) (*Generation, error) {
 	}
 	session, err := k.decodeSession(source, open)
 	if err != nil {
+		return nil, err
+	}
+	if err := k.followPin(number, session.Pin); err != nil {
 		return nil, err
 	}
 	committee, err := k.verifyCommittee(session, source.Credentials)
@@ -153,7 +165,7 @@ func (k *keyChain) decodeSession(source *export.KeyGeneration, open *record.Open
 		SessionID: open.DeriveSessionID(),
 		OpenIndex: source.Open.Index, VaultHash: open.VaultHash, Generation: open.Generation, Curve: open.Curve,
 		Threshold: k.genesis.Threshold, Members: claimed.Members, Previous: k.previous, Pin: open.Pin}
-	if !bytes.Equal(wire.Encode(expected), source.Descriptor) {
+	if claimed.Pin != open.Pin || !bytes.Equal(wire.Encode(expected), source.Descriptor) {
 		return nil, errors.New("the descriptor does not match the genesis, the opening record or the previous generation")
 	}
 	return protocol.NewSession(expected)

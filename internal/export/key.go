@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 
@@ -30,6 +31,8 @@ type KeyFile struct {
 	Checkpoint  record.Checkpoint `json:"checkpoint"`
 	Authority   AuthorityChanges  `json:"authority,omitempty"`
 	Generations []KeyGeneration   `json:"generations"`
+	// PinOpening is an encoded protocol.PinOpening, if the last generation has a pin.
+	PinOpening Hex `json:"pin_opening,omitempty"`
 }
 
 // ComputeVaultHash returns the hash that the file's opening records must name.
@@ -85,8 +88,21 @@ func WriteKey(
 			return err
 		}
 		file.PublicKey, file.Generations = key.Record.PublicKey, append(file.Generations, exported)
+		if key.Session.Pin != (protocol.Digest{}) && file.PinOpening == nil {
+			if file.PinOpening, err = encodePinOpening(view, vault.Owner); err != nil {
+				return err
+			}
+		}
 	}
 	return WriteJSON(output, file)
+}
+
+func encodePinOpening(view *ledger.View, owner ledger.Owner) (Hex, error) {
+	enrollment, err := view.GetEnrollment(owner.Tenant)
+	if err != nil || enrollment.Chain == nil {
+		return nil, cmp.Or(err, fmt.Errorf("the key is pinned, and tenant %s has no credential chain", owner.Tenant))
+	}
+	return wire.Encode(&protocol.PinOpening{Salt: view.DerivePinSalt(owner), Chain: *enrollment.Chain}), nil
 }
 
 func newKeyGeneration(view *ledger.View, size uint64, key *ledger.Key) (generation KeyGeneration, err error) {

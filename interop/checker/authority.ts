@@ -18,7 +18,7 @@ export function requireQuorum({ administratorKeys, quorum }: Administrators, dig
   requireAscending(approvals.map(({ signer }) => signer), `the signers of ${subject}`);
   for (const { signer, signature } of approvals) {
     const key = administratorKeys[signer];
-    refuseUnless(key !== undefined, `no administrator has index ${signer}`);
+    refuseUnless(key !== undefined, `no signer of ${subject} has index ${signer}`);
     requireSignature(key, digest, signature, `approval by administrator ${signer}`);
   }
 }
@@ -26,25 +26,22 @@ export function requireQuorum({ administratorKeys, quorum }: Administrators, dig
 function decodeSignedChange(bytes: Uint8Array, subject: string) {
   const reader = new ByteReader(bytes, subject);
   const readList = <T>(maximumCount: number, readElement: () => T) => Array.from({ length: reader.readUint(maximumCount) }, readElement);
-  const readPartyKey = () => {
-    reader.readBytes(64); // The name.
-    return reader.readFixed(32);
-  };
+  const readParty = () => ({ name: Buffer.from(reader.readBytes(64)).toString(), key: reader.readFixed(32) });
   reader.readFixed(16); // The nonce.
   reader.readUint64(); // The expiry, which does not apply.
   refuseUnless(reader.readUint(limits.uint8) === changeAuthorityKind, `${subject} is another kind of action`);
   const changeStart = reader.getOffset();
   const number = reader.readUint(limits.uint32);
   const previousDigest = reader.readFixed(32);
-  readList(10_000, readPartyKey); // Nodes' keys, and below the VRF key, sign no evidence.
-  const administrators = { administratorKeys: readList(32, readPartyKey), quorum: reader.readUint(limits.uint8) };
-  reader.readFixed(32);
+  const nodes = readList(10_000, readParty);
+  const administrators = { administratorKeys: readList(32, readParty).map(({ key }) => key), quorum: reader.readUint(limits.uint8) };
+  reader.readFixed(32); // The VRF key.
   readList(5, () => reader.readFixed(80));
   const changeEnd = reader.getOffset();
   const approvals = readList(32, () => ({ signer: reader.readUint(limits.uint8), signature: reader.readFixed(64) }));
   reader.requireEnd();
   const unsigned = concatBytes(bytes.subarray(0, changeEnd), Uint8Array.of(0));
-  return { number, previousDigest, administrators, approvals, unsigned, digest: hashFields('authority', bytes.subarray(changeStart, changeEnd)) };
+  return { number, previousDigest, nodes, administrators, approvals, unsigned, digest: hashFields('authority', bytes.subarray(changeStart, changeEnd)) };
 }
 
 /** Verifies the genesis's approvals and `signedChanges`, and returns every set of administrators so far. */
@@ -67,4 +64,11 @@ export function listAdministratorSets(genesis: Genesis, signedChanges: Uint8Arra
     }
   }
   return sets;
+}
+
+/** Verifies `signedChanges`, and returns the replicas' keys after the last one. */
+export function listReplicaKeys(genesis: Genesis, signedChanges: Uint8Array[]): Uint8Array[] {
+  listAdministratorSets(genesis, signedChanges);
+  const replacements = signedChanges.flatMap((bytes) => decodeSignedChange(bytes, 'an authority change').nodes);
+  return genesis.referees.map(({ name, key }) => replacements.filter((node) => node.name === name).at(-1)?.key ?? key);
 }

@@ -7,7 +7,7 @@ export const maximumEvidenceSize = 1 << 20;
 const evidenceFormat = 'keyforge-evidence/1';
 const signatureSize = 64;
 
-/** The parts of the genesis that evidence depends on. */
+/** The parts of the genesis that the checker depends on. */
 export type Genesis = ReturnType<typeof parseGenesis>;
 export type DealingEvidence = ReturnType<typeof parseDealingEvidence>;
 export type Admission = ReturnType<typeof parseAdmission>;
@@ -59,7 +59,7 @@ export function parseGenesis(bytes: Uint8Array) {
   ]);
   const approvals = fields.approvals ? parseApprovals(fields.approvals) : [];
   const needsApprovals = fields.protocol_version.readInteger(0, limits.uint8) >= 3;
-  return { clusterId, administratorKeys, quorum, approvals, needsApprovals, digest: hashFields('genesis', encoding) };
+  return { clusterId, referees: parseParties(fields.referees), administratorKeys, quorum, approvals, needsApprovals, digest: hashFields('genesis', encoding) };
 }
 
 export function requireAscending(values: number[], fieldName: string): void {
@@ -67,7 +67,7 @@ export function requireAscending(values: number[], fieldName: string): void {
   refuseUnless(isAscending, `${fieldName} are not strictly ascending`);
 }
 
-function parseApprovals(value: JsonValue) {
+export function parseApprovals(value: JsonValue) {
   return value.readArray().map((approval) => {
     const { signer, signature } = approval.readObject(['signer', 'signature']);
     return { signer: signer.readInteger(0, limits.uint8), signature: signature.readFixedHex(signatureSize) };
