@@ -49,6 +49,9 @@ func formatStatus(status *keyforgev1.GetStatusResponse) string {
 	if status.GetReady() {
 		state = "ready"
 	}
+	if status.GetReady() && !statustext.HasCoordinator(status) {
+		state = "ready to issue keys, but nothing can sign"
+	}
 	writeRow("state", "%s, according to %s", state, status.GetReplica())
 	writeRow("cluster", "%s, protocol version %d, threshold %d of %d", status.GetClusterId(), status.GetProtocolVersion(),
 		status.GetThreshold(), status.GetCommitteeSize())

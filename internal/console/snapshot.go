@@ -7,6 +7,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
 // snapshot is the state of the cluster from which one page is built.
@@ -41,9 +42,14 @@ func (s *snapshot) getHealth() health {
 	if len(s.Status.GetFailedHolders()) > 0 { // Those holders may also lack the shares of unchecked keys.
 		unusableKeys = "At least " + unusableKeys
 	}
+	hasCoordinator := statustext.HasCoordinator(s.Status)
 	switch {
 	case !s.IsCurrent:
 		return health{"No quorum", "critical"}
+	case !hasCoordinator && !s.Status.GetReady():
+		return health{"Nothing can sign; cannot issue keys", "critical"}
+	case !hasCoordinator:
+		return health{"Nothing can sign", "critical"}
 	case unusableCount > 0 && !s.Status.GetReady():
 		return health{unusableKeys + " cannot sign; cannot issue keys", "critical"}
 	case unusableCount > 0:

@@ -3,6 +3,7 @@ package message
 import (
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -14,3 +15,9 @@ type ImpairmentNotice struct{}
 
 // Transcode implements wire.Value.
 func (*ImpairmentNotice) Transcode(*wire.Codec) {}
+
+// ClockSample is a replica's wall-clock time. From protocol version 4, it sends one to the other replicas every second.
+type ClockSample struct{ Time record.Timestamp }
+
+// Transcode implements wire.Value.
+func (m *ClockSample) Transcode(c *wire.Codec) { wire.Uint(c, &m.Time) }

@@ -123,6 +123,9 @@ var prototypes = map[byte]Message{
 
 	128: (*AuthorityChanges)(nil),
 	136: (*ImpairmentNotice)(nil),
+	137: (*ClockSample)(nil),
+	138: (*LoadRequest)(nil),
+	139: (*LoadReport)(nil),
 
 	112: (*ObservationRequest)(nil),
 	113: (*ObservationResponse)(nil),

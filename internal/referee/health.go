@@ -15,6 +15,7 @@ var remedyByCause = map[replication.Cause]string{
 	replication.CauseDisk:      "check or replace its disk",
 	replication.CauseRoundTrip: "check its link and its CPU load",
 	replication.CauseOperators: "check its firewall and its published address",
+	replication.CauseClock:     "correct its clock",
 }
 
 // IsReplicaImpaired reports whether the replica at index has measured that it serves worse than its peers.
@@ -41,6 +42,7 @@ func (n *Node) addImpairments(replica *status.Replica) {
 // watchProblems evaluates the status periodically, which records the start of each problem.
 func (n *Node) watchProblems() {
 	n.problemTimer = n.options.Loop.Schedule(problemCheckInterval, func() {
+		n.compareClocks()
 		n.GetStatus()
 		n.announceImpairment()
 		n.watchProblems()

@@ -59,3 +59,45 @@ func TestOperatorsLeaveImpairedFollower(t *testing.T) {
 	c.Loop.Advance(10 * time.Second)
 	c.RequireEqual("outcome requests to the impaired follower", requestCount, 0)
 }
+
+func TestLeaderWithALowDiskHandsOverUnlessAllAreLow(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	low := c.Leader
+	low.SetFreeDiskSpace(0)
+	c.WaitUntil("the leader hands over", time.Second, func() bool { return !low.IsLeading() })
+	c.WaitForLeader()
+	c.CreateKeys(c.Leader, 1)
+	for _, replica := range c.Replicas {
+		replica.SetFreeDiskSpace(0)
+	}
+	c.Loop.Advance(time.Second)
+	term := low.GetLeadership().Term
+	c.Loop.Advance(20 * time.Second)
+	c.RequireEqual("the term", int(low.GetLeadership().Term), int(term))
+	c.RequireSuccess(low.CheckReadiness())
+}
+
+func TestOnlyAMinorityOfClocksIsWrong(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.ReplicaClockOffsets = [...]time.Duration{6 * time.Minute, 6 * time.Minute, 0, 50 * time.Second, 0}
+	c.Loop.Advance(5 * time.Second)
+	for index, replica := range c.Replicas {
+		if err := replica.CheckReadiness(); (err != nil && strings.Contains(err.Error(), "wall clock")) != (index < 2) {
+			t.Errorf("the readiness check of replica %d returned %v", index, err)
+		}
+	}
+	clear(c.ReplicaClockOffsets[:])
+	c.Loop.Advance(6 * time.Second)
+	c.RequireSuccess(c.Replicas[0].CheckReadiness())
+}
+
+func TestStatusSaysThatNothingCanSignWithoutCoordinators(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	for index, coordinator := range c.Genesis.Coordinators {
+		c.Leader.HandleDisconnect(coordinator.Key)
+		problem := c.Leader.GetStatus().Problems[0]
+		if strings.HasPrefix(problem.Description, "nothing can sign") != (index == len(c.Genesis.Coordinators)-1) {
+			t.Errorf("with %d coordinators down, the first problem is %q", index+1, problem.Description)
+		}
+	}
+}

@@ -80,6 +80,7 @@ type Node struct {
 	budgets            peerBudgets
 	connectedOperators map[signature.PublicKey]bool
 	problems           status.History
+	clockSamples       [protocol.RefereeCount]clockSample
 	problemTimer       eventloop.Timer
 	isDiskLow          bool
 	isStopped          bool
@@ -164,6 +165,7 @@ func (n *Node) Start() error {
 	if err := n.startRestoration(); err != nil {
 		return err
 	}
+	machine.HandleMessage(n.process, machine.RoleReplica, n.recordClockSample)
 	n.watchProblems()
 	return n.replica.Start()
 }
@@ -219,4 +221,5 @@ func (n *Node) SetFreeDiskSpace(freeBytes uint64) {
 			n.config.Settings.MinFreeDiskBytes)
 	}
 	n.isDiskLow = isLow
+	n.replica.SetDiskLow(isLow)
 }

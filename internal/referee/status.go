@@ -3,6 +3,7 @@ package referee
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -43,8 +44,13 @@ func (n *Node) GetStatus() *status.Replica {
 		replica.AddProblem(status.Blocking,
 			"start or reconnect the replicas; if one is permanently lost, see `keyforge referee recover`", "%s", waitingFor)
 	}
+	isConnected := func(party protocol.Party) bool { return n.connected[party.Key] }
+	if n.term != nil && !slices.ContainsFunc(n.config.Genesis.Coordinators, isConnected) {
+		replica.AddProblem(status.Degraded, "start a coordinator or check the network",
+			"nothing can sign, and every session is a dispute, because no coordinator is connected")
+	}
 	addDisconnected(n.config.Genesis.Referees, "the referee needs 3 of 5")
-	addDisconnected(n.config.Genesis.Coordinators, "without any coordinator, every session is a dispute")
+	addDisconnected(n.config.Genesis.Coordinators, "signing needs one coordinator")
 	n.addImpairments(replica)
 	n.router.DeliverEvent(replica)
 	n.problems.SetStartTimes(replica.Problems, n.options.WallClock())

@@ -86,7 +86,7 @@ func (n *Node) tickHandover() {
 		if h.lastTarget = nil; elapsedTicks <= reliefTicks && n.findCause() == 0 {
 			h.loadLatency = h.lastLatency
 		}
-	case !n.health.isSlow || n.findCause() == 0 || status.LeadTransferee != raft.None:
+	case !n.health.isDiskLow && (!n.health.isSlow || n.findCause() == 0), status.LeadTransferee != raft.None:
 	case h.lastTarget == nil || elapsedTicks >= handoverRetryTicks:
 		if h.lastTarget = n.findSuccessor(h.lastTarget); h.lastTarget != nil {
 			h.lastTick, h.lastLatency = n.tickCount, n.health.getCommitLatency()

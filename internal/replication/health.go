@@ -63,6 +63,7 @@ const (
 	// CauseRoundTrip covers slow or lossy links and a starved CPU.
 	CauseRoundTrip
 	CauseOperators
+	CauseClock
 )
 
 // Health is a replica's measurement of itself.
@@ -86,6 +87,8 @@ func (h Health) DescribeCause() string {
 			h.RoundTrip.Round(time.Millisecond))
 	case CauseOperators:
 		return fmt.Sprintf("only %d operators are connected to it", h.OperatorCount)
+	case CauseClock:
+		return "its wall clock differs from those of the other replicas"
 	}
 	return ""
 }
@@ -97,6 +100,8 @@ type healthState struct {
 	// isSlow is also set for a replica at a distant site, which should not lead but is not impaired.
 	isSlow     bool
 	isImpaired atomic.Bool
+	// hasWrongClock and isDiskLow come from the replica's owner.
+	hasWrongClock, isDiskLow bool
 }
 
 // peerHealth is the result of the probes of one boot of a peer.
@@ -117,6 +122,12 @@ func (n *Node) IsImpaired() bool { return n.health.isImpaired.Load() }
 // SetOperatorCount reports the number of operators that are connected to this replica.
 func (n *Node) SetOperatorCount(count int) { n.health.OperatorCount = uint32(count) }
 
+// SetWrongClock reports whether this replica's wall clock is wrong, which impairs it.
+func (n *Node) SetWrongClock(isWrong bool) { n.health.hasWrongClock = isWrong }
+
+// SetDiskLow reports whether this replica lacks the disk space to lead. It still serves reads, so it is not impaired.
+func (n *Node) SetDiskLow(isLow bool) { n.health.isDiskLow = isLow }
+
 // GetHealth returns the latest measurement of any replica, or the zero value if there is no current one.
 func (n *Node) GetHealth(id ReplicaID) Health {
 	if id == n.config.ID {
@@ -134,7 +145,7 @@ func (n *Node) hasCurrentReport(p *peer) bool {
 
 func (n *Node) sendProbe(p *peer) {
 	now := n.getUptime()
-	n.sendMessage(p, &probe{sendTime: now, Health: n.health.Health, isSlow: n.health.score > 0,
+	n.sendMessage(p, &probe{sendTime: now, Health: n.health.Health, isSlow: n.health.score > 0 || n.health.isDiskLow,
 		loadLatency: n.handover.loadLatency, fence: n.promiseFence(p, now), applied: n.applied})
 }
 
@@ -242,6 +253,8 @@ func (n *Node) findCause() Cause {
 	switch {
 	case len(counts) < 2:
 		return 0
+	case h.hasWrongClock:
+		return CauseClock
 	case h.OperatorCount < counts[len(counts)-2]/4*3:
 		return CauseOperators
 	case !n.isSlower(h.getCommitLatency(), max(latency, base)) && !n.isMoreDistant(base, latency):
@@ -261,7 +274,7 @@ func (n *Node) judgeHealth() {
 	switch h.sampleTime = now; {
 	case cause == 0:
 		step = -step
-	case cause != CauseOperators && latest < h.getCommitLatency()/2: // Only earlier samples raise the mean.
+	case cause < CauseOperators && latest < h.getCommitLatency()/2: // Only earlier samples raise the mean.
 		step /= 2
 	case latest > 4*n.computeTolerance():
 		step *= 2

@@ -54,6 +54,8 @@ type Cluster struct {
 	Intercept func(*Message)
 	// WallClockOffset moves the wall clock of all nodes.
 	WallClockOffset time.Duration
+	// ReplicaClockOffsets also moves that of single replicas, by index in the genesis.
+	ReplicaClockOffsets [protocol.RefereeCount]time.Duration
 
 	settings    machine.Settings
 	handlers    map[signature.PublicKey]message.Handler
@@ -108,7 +110,8 @@ func (c *Cluster) startReplica(index int) {
 		Genesis: c.Genesis, Keys: c.KeyFiles[party.Name], Storage: c.storages[index], Settings: c.settings,
 		Loop: &c.Loop, Sender: sender{c, party.Key}, Random: protocoltest.NewRandom(party.Name + strings.Repeat("+",
 			c.startCounts[index])),
-		WallClock: c.ReadWallClock, Logger: slog.New(slog.DiscardHandler), OnFailure: c.RequireSuccess,
+		WallClock: func() time.Time { return c.ReadWallClock().Add(c.ReplicaClockOffsets[index]) },
+		Logger:    slog.New(slog.DiscardHandler), OnFailure: c.RequireSuccess,
 	}))
 	c.startCounts[index]++
 	c.RequireSuccess(c.Replicas[index].Start())
