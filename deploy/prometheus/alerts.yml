@@ -77,7 +77,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "The disk, link or CPU of the replica at {{ $labels.instance }} is slower than its peers'"
+          summary: "The replica at {{ $labels.instance }} has a slower disk, link or CPU than its peers, or a wrong clock"
           runbook: docs/runbooks.md#keyforgereplicaimpaired
       - alert: KeyforgeNodeNotReady
         expr: keyforge_ready == 0 unless on (instance) keyforge_operator_membership{state=~"ejected|retired"} == 1
