@@ -132,10 +132,11 @@ func recoverFromBackup(
 			continue
 		}
 		missing, err := waitForMissingKeys(ctx, call, endpoint)
-		if err == nil && missing.GetServing() && flags.acceptsLoss {
-			return errors.New("the referee serves, so no recovery was started; omit --accept-loss to list what it lacks")
-		} else if err != nil || missing.GetServing() {
-			return cmp.Or(err, printMissingKeys(call, missing))
+		if err != nil {
+			return err
+		}
+		if missing.GetServing() {
+			return cmp.Or(printMissingKeys(call, missing), call.printNote("The referee serves, and needs no recovery.\n"))
 		}
 	}
 	if probeErr != nil {
@@ -224,6 +225,7 @@ func reportRecovery(ctx context.Context, call *clientInvocation, endpoint int) e
 		}
 		return call.printNote("The referee serves again. Each tenant now runs `keyforge key reconcile`.\n")
 	}
-	return command.WithExitStatus(command.ExitUnavailable, fmt.Errorf("the replicas have accepted the recovery, and "+
-		"do not serve after %v; `keyforge status` says what they wait for", call.timeout))
+	fmt.Fprintf(call.stderr, "warning: the replicas have accepted the recovery, and do not serve yet after %v. Once "+
+		"`keyforge status` is ready, repeat this command without --accept-loss to see what remains.\n", call.timeout)
+	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"reflect"
 	"slices"
 	"time"
 
@@ -224,6 +223,15 @@ func describeRecord(returned *returnedRecord) string {
 		return "the referee ejected the operator with key " + returned.culprit.String()
 	case *record.RegisterEpoch:
 		return fmt.Sprintf("operator %d registered epoch %d", body.Operator, body.Keys.Epoch)
+	case *record.Enroll:
+		return fmt.Sprintf("tenant %s enrolled spending key %x", body.ID.Tenant, body.Credential.Key)
+	case *record.ExtendChain:
+		return fmt.Sprintf("tenant %s replaced its spending key with %x", body.Chain.Root.Tenant,
+			body.Chain.GetHighestLink().SpendingKey)
+	case *record.CancelEnrollment:
+		return fmt.Sprintf("tenant %s canceled its enrollment %d", body.ID.Tenant, body.ID.Sequence)
+	case *record.AdvanceEnrollment:
+		return fmt.Sprintf("the delay of enrollment %d of tenant %s advanced", body.ID.Sequence, body.ID.Tenant)
 	}
-	return fmt.Sprintf("a tenant's credentials changed (%s)", reflect.TypeOf(returned.Body).Elem().Name())
+	return fmt.Sprintf("a record of type %T", returned.Body)
 }

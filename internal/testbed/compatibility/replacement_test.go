@@ -105,13 +105,14 @@ func TestReplacingEveryKeyFailsNoRequest(t *testing.T) {
 	}
 	f.auditCluster(len(acknowledged))
 
-	// A ledger from before the changes must learn them again, or no replica could sign its checkpoints.
+	// A ledger from before the changes must learn them from the operators, or no replica could sign its checkpoints.
 	referees := f.listNames(cluster.RoleReferee)
 	for _, name := range referees {
-		f.requireNoError(os.RemoveAll(f.getNode(name).DataDirectory))
+		f.requireNoError(errors.Join(os.RemoveAll(f.getNode(name).DataDirectory),
+			os.Remove(filepath.Join(filepath.Dir(f.getNode(name).Config), name+".authority"))))
 		f.requireOutput("referee", "restore", "earlier.backup", "--config", f.getNode(name).Config)
 	}
-	f.startNodes(currentBuild, referees...)
+	f.startNodes(currentBuild, slices.Concat(referees, f.listActiveOperators())...)
 	f.waitForOutput("referee", "recover", "--from-backup", "--accept-loss", "--timeout", "2s", "--profile", "dana.toml")
 	f.writeFile("restored.jsonl", f.waitForOutput("ledger", "export", "--profile", "dana.toml"))
 	f.verifyExport("ledger", "restored.jsonl")

@@ -5,7 +5,6 @@ package e2e
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -18,7 +17,6 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/cluster"
-	"github.com/fuller-keyforge/keyforge/internal/config"
 	"github.com/fuller-keyforge/keyforge/internal/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
@@ -123,9 +121,6 @@ func TestDisasterRecoveryUnderLoadLosesNoAcknowledgedKey(t *testing.T) {
 		referees[0].Config))
 	requireNoError(t, c.RestartNodes(referees))
 	waitForOutput(t, ctx, c, "would be lost", "referee", "recover", "--from-backup")
-	for _, node := range l.operators {
-		l.waitForStatus(node, func(status *control.Status) bool { return status.Referees[0].Connected })
-	}
 	listed := string(l.runClient("referee", "recover", "--from-backup", "--accept-loss"))
 	for _, key := range append(lost, recorded) {
 		if !strings.Contains(listed, fmt.Sprintf("%x  generation", []byte(key.PublicKey))) {
@@ -133,13 +128,7 @@ func TestDisasterRecoveryUnderLoadLosesNoAcknowledgedKey(t *testing.T) {
 		}
 	}
 	requireNoError(t, c.WaitUntilReady(ctx, referees))
-	for _, node := range l.operators {
-		protocoltest.Require(runProgram(ctx, programs.Keyforge, "operator", "replay", "--reset-checkpoint", "--config",
-			node.Config))
-	}
-	requireNoError(t, errors.Join(c.Administrator.Close(),
-		os.Remove(protocoltest.Require(config.LoadProfile(c.GetProfilePath())).CheckpointFile)))
-	c.Administrator = protocoltest.Require(client.Open(c.GetProfilePath()))
+	requireNoError(t, c.Administrator.ResetCheckpoint())
 
 	// The verdict returns, the rotation repeats, and the next backup allows the erasure.
 	waitForOutput(t, ctx, c, "1 verdicts", "status")

@@ -16,7 +16,6 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/cluster"
-	"github.com/fuller-keyforge/keyforge/internal/config"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
@@ -141,14 +140,8 @@ func TestStaleBackupNamesTheKeysThatItLacks(t *testing.T) {
 		t.Fatalf("reading the lost key with a pinned checkpoint returned %v, expected ErrLedgerDiverged", err)
 	}
 
-	// Operators and clients accept the shorter ledger only when told to.
-	for _, node := range l.operators {
-		protocoltest.Require(runProgram(ctx, programs.Keyforge, "operator", "replay", "--reset-checkpoint", "--config",
-			node.Config))
-	}
-	requireNoError(t, errors.Join(c.Administrator.Close(),
-		os.Remove(protocoltest.Require(config.LoadProfile(c.GetProfilePath())).CheckpointFile)))
-	c.Administrator = protocoltest.Require(client.Open(c.GetProfilePath()))
+	// Operators follow the record of the recovery. A client accepts the shorter ledger only when told to.
+	requireNoError(t, c.Administrator.ResetCheckpoint())
 	requireServiceResumes(t, ctx, c, unchanged)
 	l.waitForStoredShares(3)
 	if !l.exportShares(missing).yieldsKey(missing) {
