@@ -139,3 +139,10 @@ A dispute now [ends the unanimous attempt](complaint-races.md), and coordinators
 | `TestUnanimousAttemptOvertakesItsDispute` | It required the race that broke promise 4. `TestCertificateDoesNotOvertakeAComplaintWithinItsWindow` requires the opposite, and `TestDisputeWithOneLateDealingEndsWithTheLastAcknowledgement` keeps its limit of 80 ms for a member that answers |
 | `TestBusyRunnerSendsBodiesOnlyToMembersThatHaveNotAcknowledged`, and the relay's sender check | Deleted with the relay |
 | `TestCoordinatorThatRelaysNoInvalidShareShortensNoWindow` | `TestLoadShortensNoWindow`, with the same victim and delays |
+
+## The lossy recovery
+
+| changed | why it is as strict |
+|---|---|
+| `TestReplacingEveryKeyFailsNoRequest` restored five replicas without any operator | A recovery now [waits for the operators](lossy-recovery.md), so the test starts them. It also deletes the replicas' `.authority` files, which it had kept |
+| Tests of a restore ran `operator replay --reset-checkpoint` | At version 4 they omit it, and require the same results |
