@@ -38,6 +38,8 @@ An operator copies from one replica, that of its outcome stream. Copying from al
 
 The ledger's index of these records exists from version 4, because replicas of two releases compare their tables. Version 3 therefore gets only the authority changes.
 
+The simulation found the gap between the two: a backup and a revocation at version 3, and then the selection of version 4, brought the credential back in 18 of 100 seeds. Indexing the earlier records at the selection would read the whole ledger inside one transition. Instead, the selection waits for a recorded backup, like an erasure.
+
 ## Serving nothing meanwhile
 
 The authorization is the last record of a recovery. Until a replica's ledger holds it, the replica starts no leader's machine and passes no read barrier.

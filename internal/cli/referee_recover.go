@@ -158,7 +158,7 @@ func recoverFromBackup(
 	if err := sendRecovery(ctx, call, request, statuses, flags.proposalPath); err != nil {
 		return err
 	}
-	return reportRecovery(ctx, call, chosen.endpoint)
+	return reportRecovery(ctx, call, chosen.endpoint, protocol.Version(statuses[chosen.endpoint].GetProtocolVersion()))
 }
 
 func newLossError(ledgerSize, pinnedSize uint64) error {
@@ -200,8 +200,9 @@ func waitForMissingKeys(
 	}
 }
 
-// reportRecovery waits until the replica at endpoint serves, and says what remains to be done.
-func reportRecovery(ctx context.Context, call *clientInvocation, endpoint int) error {
+// reportRecovery waits until the replica at endpoint serves, and says what remains to be done. restoredVersion is
+// that of the ledger before the recovery.
+func reportRecovery(ctx context.Context, call *clientInvocation, endpoint int, restoredVersion protocol.Version) error {
 	for sleepUnlessDone(ctx) {
 		status, err := call.client.GetReplicaStatus(ctx, endpoint)
 		if err != nil || status.GetLeader() == "" {
@@ -218,10 +219,13 @@ func reportRecovery(ctx context.Context, call *clientInvocation, endpoint int) e
 		if len(missing.GetRecords()) > 0 {
 			fmt.Fprint(call.stderr, "warning: "+formatMissingRecords(missing))
 		}
+		if restoredVersion < protocol.Version4 {
+			fmt.Fprintln(call.stderr, "warning: of the records from before protocol version 4, only authority changes are "+
+				"reinstated. Repeat every other administrator action, enrollment, cancellation and reopening since the backup.")
+		}
 		if protocol.Version(status.GetProtocolVersion()) < protocol.Version4 {
-			fmt.Fprint(call.stderr, "warning: before protocol version 4, only authority changes are reinstated. Repeat "+
-				"every other administrator action, enrollment, cancellation and reopening since the backup. Operators stay "+
-				"offline until they run `keyforge operator replay --reset-checkpoint`.\n")
+			fmt.Fprintln(call.stderr,
+				"warning: operators stay offline until they run `keyforge operator replay --reset-checkpoint`.")
 		}
 		return call.printNote("The referee serves again. Each tenant now runs `keyforge key reconcile`.\n")
 	}

@@ -169,10 +169,13 @@ func prepareRotatePool(view *View, r *record.RotatePool) (mutation, error) {
 }
 
 // NeedsBackup reports whether the erasure of an epoch waits for a recorded backup. So does an operator that has left
-// the pool, before it destroys its key file.
+// the pool, before it destroys its key file, and so does the selection of protocol version 4.
 func (v *View) NeedsBackup() (bool, error) {
 	if !v.HasVersion3Rules() {
 		return false, nil
+	}
+	if hasGap, err := v.HasRetentionGap(); hasGap || err != nil {
+		return hasGap, err
 	}
 	states, err := v.ListEpochStates(v.Registry.Operators...)
 	return slices.ContainsFunc(states, func(state EpochState) bool { return state.NeedsBackup }), err

@@ -41,6 +41,22 @@ func (v *View) ScanRetainedEntries(startIndex uint64, visit func(*RetainedEntry)
 	return scanRows(v, tableRetained.newIndexKey(min(startIndex, v.Size)), tableRetained.newIndexKey(v.Size), visit)
 }
 
+// HasRetentionGap reports whether the latest recorded backup predates the selection of protocol version 4. A restore
+// would then lose the records in between, which no operator retains.
+func (v *View) HasRetentionGap() (hasGap bool, err error) {
+	if v.Genesis.ProtocolVersion >= protocol.Version4 {
+		return false, nil
+	}
+	backupSize, err := v.GetBackupSize()
+	if err == nil {
+		err = v.ScanRetainedEntries(0, func(selection *RetainedEntry) bool {
+			hasGap = backupSize <= selection.Index
+			return false
+		})
+	}
+	return hasGap, err
+}
+
 func (v *View) isRetained(body record.Body) bool {
 	// Every operator would store the first epoch of every other one, although each backup holds those of the genesis.
 	if registration, isRegistration := body.(*record.RegisterEpoch); isRegistration &&

@@ -245,6 +245,25 @@ func TestBackupFromBeforeVersion4GetsTheLaterRecords(t *testing.T) {
 	f.createKey("later")
 }
 
+func TestSelectionOfVersion4WaitsForARecordedBackup(t *testing.T) {
+	f := startFixture(t, refereetest.Options{ProtocolVersion: protocol.Version3})
+	requireGap := func(expected bool) {
+		t.Helper()
+		isReported := slices.ContainsFunc(f.Leader.GetStatus().Problems, func(problem status.Problem) bool {
+			return strings.Contains(problem.Description, "selection of protocol version 4")
+		})
+		if isNeeded := protocoltest.Require(f.Leader.GetView().NeedsBackup()); isNeeded != expected || isReported != expected {
+			t.Fatalf("NeedsBackup is %t and isReported is %t, expected %t", isNeeded, isReported, expected)
+		}
+	}
+	f.TakeBackup()
+	requireGap(false)
+	f.commitAction(&record.SetProtocolVersion{Version: protocol.Version4})
+	requireGap(true)
+	f.TakeBackup()
+	requireGap(false)
+}
+
 func TestVersion3RecoversWithOperatorsThatRetainNothing(t *testing.T) {
 	f := startFixture(t, refereetest.Options{ProtocolVersion: protocol.Version3})
 	f.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.RetainedRecordRequest](m) }

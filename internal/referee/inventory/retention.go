@@ -7,6 +7,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -29,6 +30,13 @@ func StartRetentionServer(c *machine.Context) {
 		}
 	})
 	machine.HandleMessage(c, machine.RoleOperator, s.serveRequest)
+	machine.HandleEvent(c, func(replica *status.Replica) {
+		// The read fails during a state transfer, which is a problem of its own.
+		if hasGap, _ := c.GetView().HasRetentionGap(); hasGap {
+			replica.AddProblem(status.Notice, "run `keyforge referee backup --output DIRECTORY`, and keep that archive",
+				"no recorded backup covers the selection of protocol version 4, so a restore could undo earlier revocations")
+		}
+	})
 }
 
 func (s *retentionServer) broadcastChange() {
