@@ -131,6 +131,7 @@ type Options struct {
 
 // RunSeed runs the simulation of seed.
 func RunSeed(seed uint64, options Options) Result {
+	options.HasFork = options.HasFork || seed%9 == 0
 	s := newSimulation(seed, options)
 	s.scheduleFaults()
 	s.scheduleActions()
