@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,12 +36,15 @@ const (
 	callerHeader = "Keyforge-Caller"
 )
 
-// apiProxy takes the API address of a lying replica, and forges the keys that verifying clients request.
+// apiProxy takes the API address of a lying replica, forges the keys that verifying clients request, and
+// serves stale states.
 type apiProxy struct {
 	replica *Replica
 	*daemon.Environment
 	node         *apilink.Link
 	attemptCount atomic.Uint64
+	// staleResponses holds the body of the first response about each vault or spending key, by caller and request.
+	staleResponses sync.Map
 }
 
 // keyResponse is a response with one key.
@@ -90,6 +94,8 @@ func (p *apiProxy) RoundTrip(call *http.Request) (*http.Response, error) {
 		request, response = new(keyforgev1.CreateKeyRequest), new(keyforgev1.CreateKeyResponse)
 	case keyforgev1.KeyforgeServiceGetKeyProcedure:
 		request, response = new(keyforgev1.GetKeyRequest), new(keyforgev1.GetKeyResponse)
+	case keyforgev1.KeyforgeServiceGetVaultProcedure, keyforgev1.KeyforgeServiceGetSpendingKeyProcedure:
+		return p.repeatFirstResponse(call)
 	default:
 		return p.node.Do(call)
 	}
@@ -100,8 +106,36 @@ func (p *apiProxy) RoundTrip(call *http.Request) (*http.Response, error) {
 	}
 	p.forgeResponse(call.Context(), request.GetPin(), response)
 	encoded, err := proto.Marshal(response)
-	result.Header.Del("Content-Length")
-	result.Body, result.ContentLength = io.NopCloser(bytes.NewReader(encoded)), int64(len(encoded))
+	replaceBody(result, encoded)
+	return result, err
+}
+
+func replaceBody(response *http.Response, body []byte) {
+	response.Header.Del("Content-Length")
+	response.Body, response.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+}
+
+// repeatFirstResponse hides every later change of a vault's state or of a spending key.
+func (p *apiProxy) repeatFirstResponse(call *http.Request) (*http.Response, error) {
+	var request keyforgev1.GetVaultRequest // A GetSpendingKeyRequest has no vault ID.
+	if call.URL.Path == keyforgev1.KeyforgeServiceGetVaultProcedure && !decodeBody(&call.Body, &request) {
+		return p.node.Do(call)
+	}
+	result, err := p.node.Do(call)
+	if err != nil || result.StatusCode != http.StatusOK {
+		return result, err
+	}
+	body, err := io.ReadAll(result.Body)
+	key := [...]string{call.Header.Get(callerHeader), call.Header.Get("Content-Type"), call.URL.Path, request.GetVaultId()}
+	first, _ := p.staleResponses.LoadOrStore(key, body)
+	p.Loop.Do(func() {
+		if !bytes.Equal(first.([]byte), body) && p.replica.drawAttack(1) {
+			body = first.([]byte)
+			p.replica.reportAttack("stale-response", cheat.StageInjected)
+		}
+	})
+	err = errors.Join(err, result.Body.Close())
+	replaceBody(result, body)
 	return result, err
 }
 

@@ -46,8 +46,15 @@ func (s *simulation) scheduleUpgrade() {
 	s.clock.Schedule(duration, s.selectLatestVersion)
 }
 
+// selectLatestVersion ends with a backup, unless the latest one holds every record that operators do not retain.
 func (s *simulation) selectLatestVersion() {
-	s.commitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion}, func() { s.result.Upgrades++ })
+	s.commitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion}, func() {
+		s.result.Upgrades++
+		if latest := s.backups.latestRecorded; latest == nil || latest.size <= s.backups.lastUnretainedIndex {
+			s.backups.areStopped = false
+			s.takeBackup()
+		}
+	})
 }
 
 // replaceOperators admits up to f+1 operators, and then retires as many honest ones. A restore loses a key that all of
@@ -144,12 +151,19 @@ func (s *simulation) exemptKey() {
 
 // moveNode changes only the ledger, because the simulated network has no addresses.
 func (s *simulation) moveNode() {
-	if !s.isMovingNode {
-		s.isMovingNode = true
-		s.commitAction(&record.MoveNode{ProposalTime: record.NewTimestamp(s.coalition.GetTime()),
-			SetAddress: record.SetAddress{Node: drawElement(s, s.coordinators).name,
-				Address: s.allocateName("host") + ".invalid:7410"}}, func() { s.isMovingNode = false })
+	if s.isMovingNode {
+		return
 	}
+	s.isMovingNode = true
+	move := &record.MoveNode{ProposalTime: record.NewTimestamp(s.coalition.GetTime()),
+		SetAddress: record.SetAddress{Node: drawElement(s, s.coordinators).name,
+			Address: s.allocateName("host") + ".invalid:7410"}}
+	s.commitRecord(move.Describe(), (*referee.Node).SubmitAdminAction, func(view *ledger.View) record.Body {
+		if !s.areClocksCorrect() { // A leader refuses a proposal time that is in its future.
+			return nil
+		}
+		return signAction(view.GetAuthority(), 0, move)
+	}, func() { s.isMovingNode = false })
 }
 
 func (s *simulation) addAndRevokeObserver() {

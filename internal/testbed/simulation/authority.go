@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -15,10 +13,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee"
 )
-
-// sealedVRFKeys holds the first encryption of each VRF key for each set of replica keys. Encryption is randomized, and
-// would change the trace digest of a repeated run.
-var sealedVRFKeys sync.Map
 
 // changeAuthority commits the result of create, and reports true, unless another change is in progress. Every attempt
 // submits the same signed change.
@@ -46,9 +40,14 @@ func (s *simulation) replaceAdministrator() {
 }
 
 func (s *simulation) newVRFKeyChange(authority *protocol.Authority, nodes ...protocol.Party) *record.ChangeAuthority {
-	change := ledgertest.NewVRFKeyChange(authority, s.allocateName("vrf"), nodes...)
-	sealed, _ := sealedVRFKeys.LoadOrStore(fmt.Sprint(change.VRFKey, authority.Referees, nodes), change.SealedVRFKeys)
-	change.SealedVRFKeys = sealed.([]identity.SealedSecret)
+	key, change := protocoltest.NewKey(s.allocateName("vrf")), record.NewChangeAuthority(authority)
+	change.Nodes, change.VRFKey = nodes, key.GetPublicKey()
+	for _, replica := range authority.Referees {
+		if index := protocol.FindPartyByName(nodes, replica.Name); index >= 0 {
+			replica = nodes[index]
+		}
+		change.SealedVRFKeys = append(change.SealedVRFKeys, sealDeterministically(replica.Key, key.GetSeed()))
+	}
 	return change
 }
 

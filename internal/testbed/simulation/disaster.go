@@ -11,8 +11,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
+	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/referee/status"
-	"github.com/fuller-keyforge/keyforge/internal/replication"
 )
 
 // propagationDelay is the time that a record has to reach the operators before a disaster.
@@ -53,13 +53,9 @@ func (s *simulation) runDisaster() {
 	}
 	s.advanceBy(3 * time.Second)
 	s.waitUntil("the lost keys are listed", func() error { return s.checkLostKeys(restored, lost, source.size) })
-	s.acceptLoss(restored.process.referee.GetView().ComputeCheckpoint())
+	s.acceptLoss(lost.GetAuthority(), restored.process.referee.GetView().ComputeCheckpoint())
 	s.useRevokedCredentials()
 	s.waitUntil("a replica leads", s.checkLeader)
-	for _, n := range s.operators {
-		s.clock.Schedule(s.drawDuration(2*time.Second), func() { s.resetCheckpoint(n) })
-	}
-	s.advanceBy(2 * time.Second)
 	s.finishRecovery(lost)
 }
 
@@ -99,28 +95,24 @@ func (s *simulation) checkLostKeys(replica *node, lost *ledger.View, backupSize 
 	if err != nil {
 		return err
 	}
+	if len(missing.SilentOperators) > 0 {
+		return fmt.Errorf("%v have not responded", missing.SilentOperators)
+	}
 	return s.visitCurrentKeys(lost, func(key *ledger.Key) error {
 		if key.Session.CloseIndex >= backupSize && !slices.ContainsFunc(missing.Keys, func(listed status.MissingKey) bool {
 			return listed.PublicKey == string(key.Record.PublicKey)
 		}) {
-			return fmt.Errorf("%d of %d operators have responded, and the key is not listed",
-				missing.RespondingOperatorCount, missing.OperatorCount)
+			return errors.New("the key is not listed")
 		}
 		return nil
 	})
 }
 
-func (s *simulation) acceptLoss(checkpoint *record.Checkpoint) {
+// acceptLoss has the administrators of authority sign the recovery.
+func (s *simulation) acceptLoss(authority *protocol.Authority, checkpoint *record.Checkpoint) {
+	recovery, authorization := refereetest.SignRecovery(authority, checkpoint, s.coalition.GetTime())
 	for _, n := range s.referees {
-		s.reportViolation(n.process.referee.GetReplica().Recover(replication.Recovery{
-			RestartTerm: uint64(s.coalition.GetTime().Unix()),
-			Checkpoint:  replication.Checkpoint{Size: checkpoint.Size, Root: checkpoint.Root}}))
-	}
-}
-
-func (s *simulation) resetCheckpoint(n *node) {
-	if p := n.process; p != nil {
-		p.Schedule(0, func() { p.operator.ReplayOutcomes(true) })
+		s.reportViolation(n.process.referee.Recover(recovery, authorization))
 	}
 }
 

@@ -56,7 +56,7 @@ func (s *simulation) runFork() {
 	checkpoint := longest.process.getView().ComputeCheckpoint()
 	before := s.history.view
 	s.truncateHistory(checkpoint.Size)
-	s.acceptLoss(checkpoint)
+	s.acceptLoss(before.GetAuthority(), checkpoint)
 	s.useRevokedCredentials()
 	s.advanceBy(5 * time.Second)
 	s.crashNode(liar)

@@ -84,6 +84,9 @@ func isShownOffline(view *ledger.View, n *node) bool {
 // checkRecord checks a new ledger entry against what the run has really done, without the ledger's own rules.
 func (s *simulation) checkRecord(view *ledger.View, index uint64) error {
 	entry := protocoltest.Require(view.GetRecord(index))
+	if record.IsReinstated(entry.Body) && !isRetained(view, index) {
+		s.backups.lastUnretainedIndex = index
+	}
 	switch body := entry.Body.(type) {
 	case *record.Open:
 		return s.checkOpen(view, index, body)

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
@@ -83,6 +84,12 @@ func (s *simulation) checkRevocations(lost *ledger.View) error {
 	for _, party := range s.revoked.observers {
 		if registry.HasRole(party.Key, ledger.RoleAuditor) || registry.HasRole(party.Key, ledger.RoleArchivist) {
 			return fmt.Errorf("the revoked %s has its role", party.Name)
+		}
+	}
+	for _, t := range s.tenants {
+		expected, active := getEnrollment(lost, t).Active, getEnrollment(view, t).Active
+		if expected != nil && (active == nil || !slices.Equal(active.Key, expected.Key)) {
+			return fmt.Errorf("the spending key of %s is not the one before the recovery", t.name)
 		}
 	}
 	for _, before := range lost.Registry.Operators {

@@ -131,7 +131,9 @@ type Options struct {
 
 // RunSeed runs the simulation of seed.
 func RunSeed(seed uint64, options Options) Result {
-	options.HasFork = options.HasFork || seed%9 == 0
+	if !options.HasDisaster && !options.HasFork {
+		options.HasFork, options.HasDisaster = seed%9 == 0, seed%9 != 0 && seed%7 < 3
+	}
 	s := newSimulation(seed, options)
 	s.scheduleFaults()
 	s.scheduleActions()

@@ -2,7 +2,7 @@ package simulation
 
 import (
 	"fmt"
-	"strings"
+	"slices"
 	"sync"
 	"testing"
 )
@@ -15,8 +15,10 @@ func TestSeedsKeepPromises(t *testing.T) {
 	var mutex sync.Mutex
 	var summary Summary
 	t.Cleanup(func() {
-		if summary.SeedCount == 12 && (summary.Recoveries == 0 || summary.Attacks == 0 || summary.Signatures == 0) {
-			t.Errorf("the totals are %+v, expected recoveries, attacks and signatures", summary)
+		if summary.SeedCount == 12 && slices.Contains([]uint64{summary.Recoveries, summary.Attacks, summary.Signatures,
+			summary.Actions, summary.Upgrades, summary.Disasters, summary.Forks}, 0) {
+			t.Errorf("the totals are %+v, expected recoveries, attacks, signatures, actions, upgrades, disasters and forks",
+				summary)
 		}
 	})
 	for seed := uint64(1); seed <= seedCount; seed++ {
@@ -55,9 +57,7 @@ func TestChecksDetectViolations(t *testing.T) {
 			t.Parallel()
 			s := newSimulation(1, Options{})
 			s.clock.Schedule(faultDuration, func() { corrupt(s) })
-			if err := s.runToCompletion().Violation; err == nil || !strings.Contains(err.Error(), expectedError) {
-				t.Fatalf("violation is %v, expected %q", err, expectedError)
-			}
+			s.requireViolation(t, expectedError)
 		})
 	}
 }

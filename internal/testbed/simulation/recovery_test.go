@@ -1,0 +1,78 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// newDisasterSimulation has no faults or cheaters. It runs each action after its only backup, in order.
+func newDisasterSimulation(t *testing.T, kinds ...actionKind) *simulation {
+	s := newHonestSimulation(t)
+	s.ending = endingDisaster
+	s.clock.Schedule(0, s.selectLatestVersion)
+	s.clock.Schedule(15*time.Second, func() {
+		s.takeBackup()
+		s.backups.areStopped = true
+	})
+	for index, kind := range kinds {
+		s.scheduleAction(16*time.Second+time.Duration(index)*800*time.Millisecond, kind)
+	}
+	return s
+}
+
+func TestRestoreUndoesNoActionOfAnyKind(t *testing.T) {
+	s := newDisasterSimulation(t, actionKinds...)
+	s.requirePromises(t)
+	hasRevokedKey := slices.ContainsFunc(s.tenants, func(owner *tenant) bool {
+		return slices.ContainsFunc(owner.spendingKeys, func(key *spendingKey) bool { return key.isRevoked })
+	})
+	if !hasRevokedKey || len(s.revoked.certificates) < 2 || len(s.revoked.observers) == 0 || len(s.revoked.quorums) == 0 {
+		t.Errorf("the revocations are %+v, expected one of each kind and a spending key", s.revoked)
+	}
+}
+
+func TestChecksDetectPlantedFaultsOfARecovery(t *testing.T) {
+	for expectedError, plantFault := range map[string]func(*simulation){
+		"signed for a revoked spending key": func(s *simulation) {
+			t := s.findTenant(s.history.acknowledged.keys[0].owner.Tenant)
+			active := *t.findSpendingKey(getEnrollment(s.history.view, t).Active)
+			active.isRevoked = true
+			t.spendingKeys = append(t.spendingKeys, &active)
+		},
+		"accepted an action of the removed": func(s *simulation) {
+			s.revoked.quorums = append(s.revoked.quorums, s.history.view.GetAuthority())
+		},
+		"accepted a revoked certificate": func(s *simulation) { s.revoked.certificates = s.genesis.Tenants },
+	} {
+		t.Run(expectedError, func(t *testing.T) {
+			s := newDisasterSimulation(t)
+			s.clock.Schedule(faultDuration-time.Second, func() { plantFault(s) })
+			s.requireViolation(t, expectedError)
+		})
+	}
+}
+
+func (s *simulation) requireViolation(t *testing.T, expectedError string) {
+	t.Helper()
+	if err := s.runToCompletion().Violation; err == nil || !strings.Contains(err.Error(), expectedError) {
+		t.Fatalf("violation is %v, expected %q", err, expectedError)
+	}
+}
+
+func TestReplacedVRFKeyKeepsTheTraceDigest(t *testing.T) {
+	var results [2]Result
+	t.Run("runs", func(t *testing.T) {
+		for index := range results {
+			t.Run("run", func(t *testing.T) {
+				s := newHonestSimulation(t)
+				s.clock.Schedule(3*time.Second, s.replaceVRFKey)
+				results[index] = s.requirePromises(t)
+			})
+		}
+	})
+	if results[0] != results[1] || results[0].AuthorityChanges != 1 {
+		t.Errorf("the results are %+v, expected equal ones with one authority change", results)
+	}
+}
