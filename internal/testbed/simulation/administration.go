@@ -168,7 +168,8 @@ func (s *simulation) moveNode() {
 
 func (s *simulation) addAndRevokeObserver() {
 	observer := ledgertest.NewParty(s.allocateName("observer"))
-	var addition, revocation record.Action = &record.AddAuditor{Party: observer}, &record.RevokeAuditor{Name: observer.Name}
+	var addition, revocation record.Action = &record.AddAuditor{Party: observer},
+		&record.RevokeAuditor{Name: observer.Name}
 	if s.history.view.HasVersion4Rules() && s.drawBool(0.5) {
 		addition, revocation = &record.AddArchivist{Party: observer}, &record.RevokeArchivist{Name: observer.Name}
 	}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +14,11 @@ import (
 // newLyingSimulation has no faults and no other cheater. Its lying replica leads from 10 s to 20 s.
 func newLyingSimulation(t *testing.T) *simulation {
 	t.Parallel()
-	s := newSimulation(0, Options{HasLyingReplica: true})
+	return newLyingSimulationOfSeed(0)
+}
+
+func newLyingSimulationOfSeed(seed uint64) *simulation {
+	s := newSimulation(seed, Options{HasLyingReplica: true})
 	s.clock.Schedule(0, s.selectLatestVersion)
 	s.coalition = coalition{simulation: s, plan: cheat.Plan{StartTime: startTime}}
 	for _, n := range s.nodes {
@@ -78,15 +83,22 @@ func TestLyingLeaderCannotDeleteEvidence(t *testing.T) {
 	s.requireAttacks(t, "delete-evidence")
 }
 
+// Some attacks are random, so further seeds run until each has occurred.
 func TestLyingReplicaTriesEachKindOfAttack(t *testing.T) {
-	s := newLyingSimulation(t)
-	for start := 2 * time.Second; start < faultDuration; start += 400 * time.Millisecond {
-		s.scheduleCreate(start)
+	t.Parallel()
+	missing := []string{"decryption-oracle", "erase-epoch", "replay-session", "impersonate-leader", "uncommitted-session",
+		"unauthorized-signature", "false-verification", "false-checkpoint", "commit-own-key", "commit-chosen-seed",
+		"commit-foreign-vault", "commit-absences", "commit-redraw", "commit-verdict", "starve-followers",
+		cheat.StaleReadAttack, "stale-outcomes"}
+	for seed := uint64(0); seed < 5 && len(missing) > 0; seed++ {
+		s := newLyingSimulationOfSeed(seed)
+		for start := 2 * time.Second; start < faultDuration; start += 400 * time.Millisecond {
+			s.scheduleCreate(start)
+		}
+		s.requirePromises(t)
+		missing = slices.DeleteFunc(missing, func(name string) bool { return s.attackCounts[name] > 0 })
 	}
-	s.requirePromises(t)
-	s.requireAttacks(t, "decryption-oracle", "erase-epoch", "replay-session", "impersonate-leader", "uncommitted-session",
-		"unauthorized-signature",
-		"false-verification", "false-checkpoint", "commit-own-key", "commit-chosen-seed",
-		"commit-foreign-vault", "commit-absences",
-		"commit-redraw", "commit-verdict", "starve-followers", cheat.StaleReadAttack, "stale-outcomes")
+	if len(missing) > 0 {
+		t.Errorf("the attacks %v did not occur", missing)
+	}
 }
