@@ -31,40 +31,24 @@ type signedView struct {
 	proofs     sync.Map // From a pinnedCheckpoint to its *keyforgev1.LedgerProof.
 }
 
-// signView returns a certified checkpoint or, for a caller that does not require that, one with one signature.
-// From protocol version 3, only the certification machine signs: view may not be durable yet.
-func (s *server) signView(ctx context.Context, view *ledger.View, isCertified bool) (_ *signedView, err error) {
-	cache := &s.checkpoint
-	if isCertified = isCertified || view.HasVersion3Rules(); isCertified {
-		cache = &s.certifiedCheckpoint
-	}
-	if signed := cache.Load(); signed != nil && signed.view == view {
+// certifyView returns a certified checkpoint that covers view.
+func (s *server) certifyView(ctx context.Context, view *ledger.View) (*signedView, error) {
+	if signed := s.certifiedView.Load(); signed != nil && signed.view == view {
 		return signed, nil
 	}
-	signed := &signedView{view: view, prover: view}
-	if isCertified {
-		log, err := s.Backend.WaitForCertification(ctx, view.Size)
-		if err != nil {
-			return nil, err
-		}
-		signed.checkpoint, signed.prover = log.GetSigned(), log
-	} else if signed.checkpoint, err = view.SignCheckpoint(s.Keys.SigningKey); err != nil {
+	log, err := s.Backend.WaitForCertification(ctx, view.Size)
+	if err != nil {
 		return nil, err
 	}
-	signed.encoded = wire.Encode(signed.checkpoint)
-	cache.Store(signed)
+	signed := &signedView{view: view, checkpoint: log.GetSigned(), prover: log, encoded: wire.Encode(log.GetSigned())}
+	s.certifiedView.Store(signed)
 	return signed, nil
 }
 
-// signExport is signView for a file. Before version 3, the other replicas may not sign checkpoints yet.
-// The resulting view covers the checkpoint, and its authority, which the file carries, accepts the signatures.
-func (s *server) signExport(
-	ctx context.Context, view *ledger.View, pin *keyforgev1.Pin,
-) (*ledger.View, *record.Checkpoint, error) {
-	signed, err := s.signView(ctx, view, true)
-	if err != nil && !pin.GetCertified() && !view.HasVersion3Rules() {
-		signed, err = s.signView(ctx, view, false)
-	}
+// certifyExport is certifyView for a file. The resulting view covers the checkpoint, and its authority, which the file
+// carries, accepts the signatures.
+func (s *server) certifyExport(ctx context.Context, view *ledger.View) (*ledger.View, *record.Checkpoint, error) {
+	signed, err := s.certifyView(ctx, view)
 	if err != nil {
 		return nil, nil, err
 	}

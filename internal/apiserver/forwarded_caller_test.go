@@ -52,14 +52,9 @@ func TestReplicaCannotStartARecoveryAsTheOnlyAdministrator(t *testing.T) {
 	}
 }
 
-func TestAPISignsNoCheckpointItselfFromVersion3(t *testing.T) {
-	for _, version := range []protocol.Version{protocol.VersionJointCheck, protocol.Version3} {
-		cluster := ledgertest.NewCluster(4, 4, 3)
-		cluster.Genesis.ProtocolVersion = version
-		s := newIsolatedServer(cluster.Genesis)
-		_, err := s.signView(t.Context(), s.Backend.GetView(), false)
-		if (err == nil) != (version < protocol.Version3) {
-			t.Errorf("at protocol version %d, the error is %v", version, err)
-		}
+func TestAPISignsNoCheckpointItself(t *testing.T) {
+	s := newIsolatedServer(ledgertest.NewCluster(4, 4, 3).Genesis)
+	if _, err := s.proveView(t.Context(), s.Backend.GetView(), new(keyforgev1.Pin)); err == nil {
+		t.Error("a replica without peers returned a signed checkpoint")
 	}
 }

@@ -86,7 +86,7 @@ func (s *server) ExportKey(
 	if err != nil {
 		return nil, err
 	}
-	view, checkpoint, err := s.signExport(ctx, vault.view, request.GetPin())
+	view, checkpoint, err := s.certifyExport(ctx, vault.view)
 	if err != nil {
 		return nil, err
 	}
@@ -123,7 +123,7 @@ func (s *server) ExportLedger(
 	if err != nil {
 		return err
 	}
-	view, checkpoint, err := s.signExport(ctx, view, request.GetPin())
+	view, checkpoint, err := s.certifyExport(ctx, view)
 	if err != nil {
 		return err
 	}

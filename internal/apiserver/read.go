@@ -64,7 +64,7 @@ func (s *server) proveView(
 	if err != nil {
 		return nil, err
 	}
-	signed, err := s.signView(ctx, view, pin.GetCertified())
+	signed, err := s.certifyView(ctx, view)
 	if err != nil {
 		return nil, err
 	}

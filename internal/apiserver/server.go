@@ -60,15 +60,15 @@ type server struct {
 	vaultHashKey identity.Secret
 	peers        peerLinks
 	recovery     recoveryGuard
-	// checkpoint and certifiedCheckpoint are the last results of signView.
-	checkpoint, certifiedCheckpoint atomic.Pointer[signedView]
-	renderedKeys                    *lru.Cache[uint64, *keyforgev1.Key] // By ledger index.
-	taprootIndex                    ledger.TaprootIndex
-	quotas                          requestQuotas
-	connections                     *connectionTable
-	streams                         streamTable
-	refusals                        *refusalLog
-	unknownKeys                     *rate.Limiter
+	// certifiedView is the last result of certifyView.
+	certifiedView atomic.Pointer[signedView]
+	renderedKeys  *lru.Cache[uint64, *keyforgev1.Key] // By ledger index.
+	taprootIndex  ledger.TaprootIndex
+	quotas        requestQuotas
+	connections   *connectionTable
+	streams       streamTable
+	refusals      *refusalLog
+	unknownKeys   *rate.Limiter
 	// handlers is read-locked by each running handler, and write-locked permanently when Serve returns.
 	handlers sync.RWMutex
 }

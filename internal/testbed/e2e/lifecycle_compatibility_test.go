@@ -11,11 +11,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
 )
@@ -54,6 +56,9 @@ func TestDataDirectoriesOfFormat1StayUsable(t *testing.T) {
 	for _, node := range l.ListNodes(cluster.RoleReferee, cluster.RoleCoordinator) {
 		protocoltest.Require(supervisor.Start(node))
 	}
+	// Sessions of the archived protocol version no longer run.
+	protocoltest.Require(runProgram(ctx, programs.Keyforge, "admin", "set-protocol-version",
+		strconv.Itoa(int(protocol.LatestVersion)), "--profile", l.GetProfilePath()))
 	for _, key := range keys {
 		l.requireUsableKey(key, 4)
 		protocoltest.Require(l.Administrator.ReshareKey(ctx, key.VaultID))
