@@ -32,7 +32,7 @@ type Options struct {
 	// OnDirectory, if set, receives each directory of the leader and, while there is none, of any replica.
 	// Its addresses come only from certified actions.
 	OnDirectory func(*message.Directory)
-	// OnBranch, if set, receives each certified record.ChooseBranch, also repeatedly.
+	// OnBranch, if set, receives each certified record.ChooseBranch and record.RecoverReferee, also repeatedly.
 	OnBranch func(*validity.Certified[*record.SignedAction])
 }
 
