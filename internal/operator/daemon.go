@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/config"
@@ -30,7 +31,8 @@ func Run(ctx context.Context, settings *config.Operator, t *telemetry.Telemetry)
 func RunWithMiddleware(
 	ctx context.Context, settings *config.Operator, t *telemetry.Telemetry, middleware daemon.Middleware,
 ) (err error) {
-	tuneGarbageCollector()
+	unmapStartupPages()
+	go tuneGarbageCollector(ctx)
 	process, err := daemon.Open(daemon.Options{
 		Node: &settings.Node, Telemetry: t, Referees: settings.Referees, Coordinators: settings.Coordinators,
 		Middleware: middleware,
@@ -89,6 +91,8 @@ func RunWithMiddleware(
 		served <- control.Serve(ctx, listener, local)
 		stop()
 	}()
+	debug.FreeOSMemory() // The genesis of a large pool leaves megabytes of garbage.
+	unmapStartupPages()
 	process.Run(ctx, node)
 	return <-served
 }
