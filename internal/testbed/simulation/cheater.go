@@ -21,8 +21,6 @@ type coalition struct {
 	cheatsOnce bool
 	// crashesVictim crashes an honest member of each new key's session with a cheater, until a share is recovered.
 	crashesVictim bool
-	// deliveredCheats holds, by session ID, the victims of the latest provable cheat. It is nil unless a test reads it.
-	deliveredCheats map[string][]string
 }
 
 // isRecoverySeed reports whether the run makes a member recover its share from recovery data.
@@ -131,9 +129,6 @@ func (c *coalition) ReportEvent(event cheat.Event) {
 		return
 	}
 	c.simulation.observeCheat(event)
-	if event.Stage == cheat.StageDelivered && c.deliveredCheats != nil {
-		c.deliveredCheats[event.SessionID] = event.Victims
-	}
 	isInvalidShare := slices.Contains([]cheat.Behavior{cheat.InvalidShare, cheat.CancelingShares, cheat.PoisonAbsent},
 		event.Behavior)
 	c.simulation.isNextDealingInvalid = isInvalidShare && event.Stage == cheat.StageInjected

@@ -15,8 +15,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/referee/status"
 )
 
-// propagationDelay is the time that a record has to reach the operators before a disaster.
-const propagationDelay = 2 * time.Second
+const (
+	// propagationDelay is the time that a record has to reach the operators before a disaster.
+	propagationDelay = 2 * time.Second
+	// shareSyncDelay is the further time after which operators have synced their shares.
+	shareSyncDelay = 5 * time.Second
+)
 
 // scheduleFirstBackup ensures that a disaster has a backup to restore.
 func (s *simulation) scheduleFirstBackup() {
@@ -27,6 +31,10 @@ func (s *simulation) scheduleFirstBackup() {
 // backup, as "When fewer than three disks survive" in docs/referee.md describes.
 func (s *simulation) runDisaster() {
 	s.advanceBy(propagationDelay)
+	hasPowerLoss := s.drawBool(0.3)
+	if hasPowerLoss {
+		s.advanceBy(shareSyncDelay)
+	}
 	lost, source := s.history.view, s.backups.latestRecorded
 	s.startUnfinishedCreates()
 	s.logger.Info("disaster", "ledger_size", lost.Size, "backup_size", source.size)
@@ -41,7 +49,7 @@ func (s *simulation) runDisaster() {
 		}
 	}
 	for _, n := range slices.Concat(s.coordinators, s.operators) {
-		if s.drawBool(0.3) {
+		if hasPowerLoss && s.drawBool(0.7) {
 			s.restartNode(n, s.drawDuration(2*time.Second))
 		}
 	}
