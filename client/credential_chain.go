@@ -108,7 +108,8 @@ func (c *Client) EnrollCredentials(ctx context.Context, enrollment Enrollment) (
 			return nil, err
 		}
 	}
-	expected := &TrustedChain{Tenant: status.GetTenant(), FirstSpendingKey: Hex(spendingKey), RecoveryKey: Hex(recoveryKey)}
+	expected := &TrustedChain{Tenant: status.GetTenant(), FirstSpendingKey: Hex(spendingKey),
+		RecoveryKey: Hex(recoveryKey)}
 	var claimed *TrustedChain
 	isEnrolled := func(status *SpendingKeyStatus) bool {
 		claimed, _ = convertChain(status) // nil after an error.

@@ -111,8 +111,15 @@ func (c *Client) CancelEnrollment(ctx context.Context, signer crypto.Signer) (*S
 		signer = c.identity
 	}
 	isCanceled := func(status *SpendingKeyStatus) bool { return status.GetPendingKey() == "" }
-	return c.changeEnrollment(ctx, isCanceled, func(status *SpendingKeyStatus, clusterID protocol.ClusterID) error {
+	status, err := c.GetSpendingKey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.submitChange(ctx, status, isCanceled, func(status *SpendingKeyStatus, clusterID protocol.ClusterID) error {
 		id := record.EnrollmentID{Tenant: status.GetTenant(), Sequence: status.GetSequence()}
+		if isCanceled(status) { // The status may be stale, and then hides the next enrollment.
+			id.Sequence++
+		}
 		signatures, err := collectSignatures(id.ComputeCancellationDigest(clusterID), signer)
 		if err != nil {
 			return err
@@ -134,8 +141,16 @@ func (c *Client) changeEnrollment(
 	if err != nil || isChanged(status) {
 		return status, err
 	}
+	return c.submitChange(ctx, status, isChanged, submit)
+}
+
+// submitChange calls submit with status, and then requires that the new status satisfies isChanged.
+func (c *Client) submitChange(
+	ctx context.Context, status *SpendingKeyStatus, isChanged func(*SpendingKeyStatus) bool,
+	submit func(*SpendingKeyStatus, protocol.ClusterID) error,
+) (_ *SpendingKeyStatus, err error) {
 	// A retry conflicts with an attempt that was committed, so the status decides.
-	submitErr := submit(status, c.authority.GetAuthority().Genesis.ClusterID)
+	submitErr := submit(status, c.getClusterID())
 	if submitErr != nil && !errors.Is(submitErr, ErrConflict) {
 		return nil, submitErr
 	}

@@ -24,8 +24,8 @@ func (r *PinReport) String() string {
 	if r == nil {
 		return "The key is not pinned to a recovery key."
 	}
-	return fmt.Sprintf("From generation %d, the key is pinned to recovery key %s of tenant %q. Link %d names spending key %s.",
-		r.Generation, r.RecoveryKey, r.Tenant, r.LinkSequence, r.SpendingKey)
+	return fmt.Sprintf("From generation %d, the key is pinned to recovery key %s of tenant %q. "+
+		"Link %d names spending key %s.", r.Generation, r.RecoveryKey, r.Tenant, r.LinkSequence, r.SpendingKey)
 }
 
 // followPin requires that a generation keeps the pin of its predecessor.

@@ -50,7 +50,8 @@ func TestRotationAuditorAndRecoveryCommands(t *testing.T) {
 		keyforge spending-key approve-certificate third.key --spending-key spending.pem --profile second.toml
 		keyforge sign vault --message 00 --spending-key spending.pem --profile third.toml
 		expect_failure revoked key get vault --profile first.toml
-		expect_failure "needs protocol version 4" spending-key enroll spending.pem --recovery-key dana.key --profile third.toml
+		expect_failure "needs protocol version 4" spending-key enroll spending.pem --recovery-key dana.key \
+			--profile third.toml
 		keyforge admin set-protocol-version 4
 
 		expect_failure "at most 2160h" admin add-auditor auditor auditor.crt --valid-for 2161h

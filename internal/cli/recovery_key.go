@@ -58,11 +58,12 @@ func newRecoveryCommand(
 		defer cancel()
 		timer := time.AfterFunc(call.timeout, cancel)
 		defer timer.Stop()
-		keys.recovery = &client.OfflineSigner{PublicKey: publicKey, RequestSignature: func(request string) (client.Hex, error) {
+		requestSignature := func(request string) (client.Hex, error) {
 			timer.Stop()
 			defer timer.Reset(call.timeout)
 			return requestOfflineSignature(ctx, cmd, request)
-		}}
+		}
+		keys.recovery = &client.OfflineSigner{PublicKey: publicKey, RequestSignature: requestSignature}
 		return run(ctx, call, keys)
 	})
 }
@@ -71,7 +72,8 @@ func newRecoveryCommand(
 func readInputLine(ctx context.Context, cmd *cobra.Command) (string, error) {
 	lines := make(chan string, 1)
 	go func() {
-		line, _ := bufio.NewReader(io.LimitReader(cmd.InOrStdin(), maxInputLineSize)).ReadString('\n') // Empty after an error.
+		// After an error, the caller refuses the incomplete line.
+		line, _ := bufio.NewReader(io.LimitReader(cmd.InOrStdin(), maxInputLineSize)).ReadString('\n')
 		lines <- strings.TrimSpace(line)
 	}()
 	select {
@@ -82,7 +84,9 @@ func readInputLine(ctx context.Context, cmd *cobra.Command) (string, error) {
 	}
 }
 
-func requestOfflineSignature(ctx context.Context, cmd *cobra.Command, request string) (signature client.Hex, err error) {
+func requestOfflineSignature(
+	ctx context.Context, cmd *cobra.Command, request string,
+) (signature client.Hex, err error) {
 	cmd.PrintErrf("On the machine with the private recovery key, run:\n\n"+
 		"  keyforge spending-key sign-request %s --recovery-key FILE\n\nThen enter the signature that it prints:\n", request)
 	line, err := readInputLine(ctx, cmd)

@@ -37,7 +37,8 @@ func ReadSpendingKey(path string) (crypto.Signer, error) {
 	return key, err
 }
 
-// ReadKeyOrPublicKey is ReadSpendingKey for a file that may hold only a public key in PKIX form. The signer is then nil.
+// ReadKeyOrPublicKey is ReadSpendingKey for a file that may hold only a public key in PKIX form.
+// The signer is then nil.
 func ReadKeyOrPublicKey(path string) (_ crypto.Signer, publicKey crypto.PublicKey, _ error) {
 	content, err := fileio.ReadFile(path, maxPEMFileSize)
 	if err != nil {

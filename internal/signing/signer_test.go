@@ -57,8 +57,11 @@ func newSignerFixture(t *testing.T) *signerFixture {
 		Policy: Policy{Authority: f.genesis, WallClock: func() time.Time { return f.now },
 			ReadObservedDelayStart: func(record.Timestamp) record.Timestamp { return 0 },
 			ReadLink:               func(root protocol.Digest) (protocol.ChainLink, error) { return links[root], nil },
-			StoreLink:              func(root protocol.Digest, link *protocol.ChainLink) error { links[root] = *link; return nil },
-			CheckBranch:            func() error { return f.branchErr }},
+			StoreLink: func(root protocol.Digest, link *protocol.ChainLink) error {
+				links[root] = *link
+				return nil
+			},
+			CheckBranch: func() error { return f.branchErr }},
 		SigningKey: cluster.GetOperator(session.GetMember(1)).SigningKey,
 		Loop:       &f.loop, Sender: f, Random: rand.Reader, Logger: slog.New(slog.NewTextHandler(&f.log, nil)),
 		FindShare: func(_ []byte, _ protocol.SessionID, done func(Share)) {

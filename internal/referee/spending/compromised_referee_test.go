@@ -38,7 +38,9 @@ func (f *fixture) listForgedOpenings() []*protocol.PinOpening {
 	return []*protocol.PinOpening{nil, f.getOpening(), own, linked}
 }
 
-func (f *fixture) newGrant(purpose protocol.Purpose, signer crypto.Signer, opening *protocol.PinOpening) *protocol.Grant {
+func (f *fixture) newGrant(
+	purpose protocol.Purpose, signer crypto.Signer, opening *protocol.PinOpening,
+) *protocol.Grant {
 	return &protocol.Grant{Opening: opening,
 		Authorization: ledgertest.SignAuthorization(f.Genesis.ClusterID, signer, f.newRequest(purpose).Authorization)}
 }
@@ -174,12 +176,16 @@ func TestHoldersDealOnlyIntoAReshareThatKeepsThePin(t *testing.T) {
 func startLateEnrollment(t *testing.T) *fixture {
 	f := &fixture{Cluster: refereetest.StartCluster(t, refereetest.Options{})}
 	f.createVault()
+	f.enrollAndEndDelay()
+	return f
+}
+
+func (f *fixture) enrollAndEndDelay() {
 	f.enrollCredential()
 	f.Loop.Advance(time.Second)
 	f.WallClockOffset = protocol.DefaultEnrollmentDelay + time.Minute
 	f.Loop.Advance(time.Second)
 	f.requireSignature(time.Second)
-	return f
 }
 
 // This is the limit that docs/security.md states: without a pin, a holder has no source but the referee.

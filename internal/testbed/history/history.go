@@ -63,7 +63,7 @@ type Operation struct {
 func (o *Operation) SetKey(key *client.Key) {
 	encoded := make([]byte, 0, 2<<10)
 	for _, text := range append([]string{key.VaultID, key.Curve, key.SessionID, key.State,
-		strconv.FormatBool(key.Disputed)}, key.Committee...) {
+		strconv.FormatBool(key.Disputed), strconv.FormatBool(key.Pinned)}, key.Committee...) {
 		encoded = appendField(encoded, text)
 	}
 	encoded = appendField(encoded, key.PublicKey)

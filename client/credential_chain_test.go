@@ -1,0 +1,198 @@
+package client
+
+import (
+	"context"
+	"crypto"
+	"encoding/hex"
+	"errors"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+)
+
+var (
+	ownSpendingKey = protocoltest.NewKey("spending").GetSigner()
+	ownRecoveryKey = ledgertest.GetRecoveryKey(ledgertest.Tenant)
+	foreignKey     = protocoltest.NewKey("foreign").GetSigner()
+)
+
+func formatPublicKey(signer crypto.Signer) string {
+	return hex.EncodeToString(ledgertest.EncodeKey(signer))
+}
+
+// chainService reports status, and confirms every replacement without an effect.
+type chainService struct {
+	*scriptedService
+	status *SpendingKeyStatus
+}
+
+func (s chainService) GetSpendingKey(context.Context, *keyforgev1.GetSpendingKeyRequest) (*SpendingKeyStatus, error) {
+	return s.status, nil
+}
+
+func (chainService) ReplaceSpendingKey(
+	context.Context, *keyforgev1.ReplaceSpendingKeyRequest,
+) (*keyforgev1.ReplaceSpendingKeyResponse, error) {
+	return new(keyforgev1.ReplaceSpendingKeyResponse), nil
+}
+
+// CancelEnrollment shows the sequence that it received in the status.
+func (s chainService) CancelEnrollment(
+	_ context.Context, request *keyforgev1.CancelEnrollmentRequest,
+) (*keyforgev1.CancelEnrollmentResponse, error) {
+	s.status.Sequence = request.GetSequence()
+	return new(keyforgev1.CancelEnrollmentResponse), nil
+}
+
+// reportOwnChain makes the replicas report the chain of the tenant's own keys, whatever their ledger holds.
+func (f *forgeryFixture) reportOwnChain() *SpendingKeyStatus {
+	status := &SpendingKeyStatus{Tenant: ledgertest.Tenant, SupportsRecoveryKey: true,
+		ActiveKey: formatPublicKey(ownSpendingKey), FirstSpendingKey: formatPublicKey(ownSpendingKey),
+		RecoveryKey: formatPublicKey(ownRecoveryKey), TenantSalt: f.GetView().DeriveTenantSalt(ledgertest.Tenant).String()}
+	for _, link := range f.client.replicas.links {
+		service := chainService{&f.scriptedService, status}
+		link.Service, link.hedgedService = service, service
+	}
+	return status
+}
+
+func (f *forgeryFixture) enrollOwnKeys(ctx context.Context) error {
+	return getError(f.client.EnrollCredentials(ctx,
+		Enrollment{SpendingKey: ownSpendingKey, RecoveryKey: ownRecoveryKey.Public()}))
+}
+
+func requireErrorText(t *testing.T, err error, expectedText string) {
+	t.Helper()
+	if (err == nil) != (expectedText == "") || err != nil && !strings.Contains(err.Error(), expectedText) {
+		t.Fatalf("the error is %v, expected %q", err, expectedText)
+	}
+}
+
+func TestEnrolledClientRefusesAKeyWithAnotherPinOrWithoutOne(t *testing.T) {
+	for name, c := range map[string]struct {
+		// ledgerKey is the spending key of the ledger's chain, or nil.
+		ledgerKey    crypto.Signer
+		startIndex   uint64
+		expectedText string
+	}{
+		"its own pin":                 {ownSpendingKey, 0, ""},
+		"another pin":                 {foreignKey, 1000, "is not that of the credential chain"},
+		"no pin":                      {nil, 0, "has no pin"},
+		"no pin, before a late chain": {nil, 1000, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newForgeryFixture(t)
+			f.reportOwnChain().ChainStartIndex = c.startIndex
+			requireErrorText(t, f.enrollOwnKeys(t.Context()), "")
+			if c.ledgerKey != nil {
+				f.CommitBody(ledgertest.NewEnroll(f.GetView(), ledgertest.Tenant,
+					protocoltest.NewKey(ledgertest.Tenant).GetSigner(), c.ledgerKey, nil))
+			}
+			f.IssueKey("vault", group.Ed25519)
+			f.addResponse("vault", 0)
+			key, err := f.client.CreateKey(t.Context(), "vault", CreateOptions{})
+			requireErrorText(t, err, c.expectedText)
+			if err == nil && key.Pinned != (c.ledgerKey != nil) || err != nil && !errors.Is(err, ErrVerification) {
+				t.Errorf("the key is %+v with error %v", key, err)
+			}
+		})
+	}
+}
+
+func TestClientTrustsOnlyAChainThatItsOwnKeysMade(t *testing.T) {
+	f, ctx := newForgeryFixture(t), t.Context()
+	f.reportOwnChain().RecoveryKey = formatPublicKey(foreignKey)
+	requireErrorText(t, f.enrollOwnKeys(ctx), "is not the recovery key")
+	f.reportOwnChain().ActiveKey = formatPublicKey(foreignKey)
+	requireErrorText(t, f.enrollOwnKeys(ctx), "only a signature by its recovery key")
+	status := f.reportOwnChain()
+	status.FirstSpendingKey, status.LinkSequence = formatPublicKey(foreignKey), 1
+	requireErrorText(t, f.enrollOwnKeys(ctx), "is invalid")
+	if chain := f.client.GetTrustedChain(); chain != nil {
+		t.Fatalf("the client trusts %+v after three failures", chain)
+	}
+
+	f.reportOwnChain()
+	requireErrorText(t, f.enrollOwnKeys(ctx), "")
+	next := protocoltest.NewKey("next").GetSigner().Public()
+	requireErrorText(t, getError(f.client.ReplaceSpendingKey(ctx, next, ownRecoveryKey)), "two others show")
+	f.reportOwnChain().FirstSpendingKey = formatPublicKey(foreignKey)
+	requireErrorText(t, getError(f.client.ReplaceSpendingKey(ctx, next, ownRecoveryKey)), "which this client enrolled")
+}
+
+func TestClientRequiresPinsOnceItSeesTheEndOfTheDelay(t *testing.T) {
+	f := newForgeryFixture(t)
+	status := f.reportOwnChain()
+	status.PendingKey, status.PendingRecoveryKey = status.GetActiveKey(), status.GetRecoveryKey()
+	status.ActiveKey, status.RecoveryKey = "", ""
+	requireErrorText(t, f.enrollOwnKeys(t.Context()), "")
+	f.IssueKey("vault", group.Ed25519)
+	f.IssueKey("later", group.Ed25519)
+	f.addResponse("vault", 0)
+	requireErrorText(t, getError(f.client.GetKey(t.Context(), "vault")), "")
+
+	f.reportOwnChain().ChainStartIndex = f.Fixture.GetVault("later").LastOpenIndex
+	protocoltest.Require(f.client.GetSpendingKey(t.Context()))
+	f.certificates = nil
+	f.addResponse("later", 0)
+	requireErrorText(t, getError(f.client.GetKey(t.Context(), "later")), "has no pin")
+}
+
+func TestCancellationIsSentAlthoughTheStatusShowsNoPendingKey(t *testing.T) {
+	f := newForgeryFixture(t)
+	f.reportOwnChain().Sequence = 4
+	if status, err := f.client.CancelEnrollment(t.Context(), nil); status.GetSequence() != 5 {
+		t.Errorf("the status is %v with error %v, expected a cancellation of enrollment 5", status, err)
+	}
+}
+
+func TestChainFileKeepsEachTenantsChain(t *testing.T) {
+	settings := &Config{CheckpointFile: filepath.Join(t.TempDir(), "checkpoint")}
+	for index, tenant := range []string{"alice", "bob"} {
+		store := protocoltest.Require(loadChainStore(settings, []byte{byte(index)}))
+		requireErrorText(t, store.saveChain(&TrustedChain{Tenant: tenant}), "")
+	}
+	alice, rotated := protocoltest.Require(loadChainStore(settings, []byte{0})),
+		protocoltest.Require(loadChainStore(settings, []byte{2}))
+	if alice.findChain("a false name") == nil || alice.findChain("a false name").Tenant != "alice" ||
+		rotated.findChain("bob") == nil || rotated.findChain("carol") != nil {
+		t.Errorf("the file holds %+v, expected one chain per tenant", *alice.chains.Load())
+	}
+	settings.TrustedChain = &TrustedChain{Tenant: "configured"}
+	configured := protocoltest.Require(loadChainStore(settings, []byte{0}))
+	if chain := configured.findChain("alice"); chain.Tenant != "configured" {
+		t.Errorf("the chain of %s precedes Config.TrustedChain", chain.Tenant)
+	}
+}
+
+func TestOfflineSignerSeesWhatItGrants(t *testing.T) {
+	f := newForgeryFixture(t)
+	f.reportOwnChain()
+	requireErrorText(t, f.enrollOwnKeys(t.Context()), "")
+	for _, link := range f.client.replicas.links { // Any request now panics.
+		link.Service, link.hedgedService = nil, nil
+	}
+	var description string
+	signer := &OfflineSigner{PublicKey: ownRecoveryKey.Public(), RequestSignature: func(text string) (Hex, error) {
+		request := protocoltest.Require(ParseRecoveryRequest(text))
+		description = request.String()
+		requireErrorText(t, getError(request.SignRequest(foreignKey)), "the request is for recovery key")
+		requireErrorText(t, getError(ParseRecoveryRequest(text+"00")), "trailing")
+		return request.SignRequest(ownRecoveryKey)
+	}}
+	options := GrantOptions{PublicKey: []byte{0xab, 31: 0xcd}}
+	granted := protocoltest.Require(f.client.GrantExport(t.Context(), "lost", signer, options))
+	grant := protocoltest.Require(protocol.ParseGrant(granted.Grant.String()))
+	if !strings.Contains(description, "holders of key "+hex.EncodeToString(options.PublicKey)+" export") ||
+		grant.Authorization.Signature.VerifyDigest(grant.Authorization.ComputeDigest(f.Genesis.ClusterID)) != nil {
+		t.Errorf("the grant is %+v, and its description %q", grant, description)
+	}
+	signer.RequestSignature = func(string) (Hex, error) { return make(Hex, 64), nil }
+	requireErrorText(t, getError(f.client.GrantExport(t.Context(), "lost", signer, options)), "is invalid")
+}
