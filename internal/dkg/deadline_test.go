@@ -174,7 +174,22 @@ func TestInvalidUnsignedJustificationEjectsNobodyAndIsNotTakenAgain(t *testing.T
 	}
 }
 
-func TestSplitRecipientSetsAreRepairedBeforeTheDeadline(t *testing.T) {
+func TestFaultyMembersCannotSplitTheRecipientSetBeforeTheDeadline(t *testing.T) {
+	const limit = dkg.MinGracePeriod + dkg.MinComplaintWindow + 20*linkDelay
+	if closeTime, proofCount := runSplitAcknowledgements(t, 40*time.Millisecond); closeTime > limit || proofCount != 21 {
+		t.Fatalf("closed after %v and %d justifications, expected at most %v and 21", closeTime, proofCount, limit)
+	}
+}
+
+func TestSplitRecipientSetsAreRepairedAfterTheDeadline(t *testing.T) {
+	const delay = 2 * dkg.MinComplaintWindow
+	if closeTime, proofCount := runSplitAcknowledgements(t, delay); closeTime > 2*delay || proofCount <= 21 {
+		t.Fatalf("closed after %v and %d justifications, expected at most %v and over 21", closeTime, proofCount, 2*delay)
+	}
+}
+
+// runSplitAcknowledgements has ten faulty members each accept another dealer, while an honest one is slow by delay.
+func runSplitAcknowledgements(t *testing.T, delay time.Duration) (closeTime time.Duration, proofCount uint64) {
 	t.Parallel()
 	cluster := protocoltest.NewCluster(31, 31, 21)
 	h, s := newHarness(t, cluster), cluster.NewSession(group.Ed25519)
@@ -186,7 +201,7 @@ func TestSplitRecipientSetsAreRepairedBeforeTheDeadline(t *testing.T) {
 			dropFrom(s, e, faulty)
 		case *message.AcknowledgementSubmission:
 			if isSentBy(s, e, 1<<30) {
-				e.Delay = 40 * time.Millisecond
+				e.Delay = delay
 			}
 		case *message.JustificationSubmission:
 			e.Delay = 40 * time.Millisecond
@@ -194,9 +209,5 @@ func TestSplitRecipientSetsAreRepairedBeforeTheDeadline(t *testing.T) {
 		}
 	}
 	h.requireKey(s, s.GetAllIndices()&^faulty)
-	const limit = dkg.MinGracePeriod + dkg.MinComplaintWindow + 20*linkDelay
-	proofCount := h.arbiter.Runner.GetStatistics().Justifications
-	if h.closeTime > limit || proofCount <= 21 {
-		t.Fatalf("closed after %v and %d justifications, expected at most %v and over 21", h.closeTime, proofCount, limit)
-	}
+	return h.closeTime, h.arbiter.Runner.GetStatistics().Justifications
 }

@@ -63,3 +63,26 @@ func TestRetransmissionIntervalIsCapped(t *testing.T) {
 		t.Fatalf("the last update was sent at %v, expected one in the 5 s before %v", lastTime, h.loop.Now())
 	}
 }
+
+// Every answer takes 100 ms. Member 8 needs 350 ms to acknowledge, and dealer 9 needs 600 ms to justify.
+func TestBusyRunnerWaitsForTheSlowestAnswers(t *testing.T) {
+	cluster := protocoltest.NewCluster(10, 10, 7)
+	h, s := newHarness(t, cluster), cluster.NewSession(protocoltest.Curves[0])
+	h.arbiter.IsBusy = true
+	h.filter = func(e *envelope) {
+		switch e.Message.(type) {
+		case *message.AcknowledgementSubmission:
+			if e.Delay = 100 * time.Millisecond; isSentBy(s, e, 1<<7) {
+				e.Delay = 350 * time.Millisecond
+			}
+		case *message.JustificationSubmission:
+			if e.Delay = 100 * time.Millisecond; isSentBy(s, e, 1<<8) {
+				e.Delay = 600 * time.Millisecond
+			}
+		}
+		dropFrom(s, e, 1<<9|1<<6)
+	}
+	if recipients := h.requireKey(s, 0b0110111111).Dispute.GetRecipients(); recipients != 1<<9|1<<6 {
+		t.Fatalf("the recipients are %v, expected only members 7 and 10", recipients.ListIndices())
+	}
+}

@@ -32,6 +32,8 @@ type dispute struct {
 	members []memberState // By member index - 1.
 	// held lists the dealers with a valid dealing, and served those of them that members were sent.
 	held, served protocol.IndexSet
+	// firstServed lists the dealers whose dealings were served first.
+	firstServed protocol.IndexSet
 	// dealtInTime lists the members whose dealings were among the first served. It is empty in a reshare.
 	dealtInTime                    protocol.IndexSet
 	headerDigests                  protocol.HeaderDigests
@@ -62,7 +64,7 @@ type memberState struct {
 type dealerStage uint8
 
 const (
-	// stageUnaccepted lasts until t members have accepted the dealing.
+	// stageUnaccepted lasts until t members have accepted the dealing, and all that were served first.
 	stageUnaccepted dealerStage = iota
 	// stageAccepted starts at quorumTime.
 	stageAccepted

@@ -65,10 +65,10 @@ func (d *dispute) qualifyDealers() (result qualification) {
 	return result
 }
 
-// isLateDealing reports whether a dealing followed the first t by more than two of the dispute's round trips. The
-// runner requests what its assignment lacks, which takes one.
+// isLateDealing reports whether a dealing followed the first t by more than two of the dispute's round trips.
+// The runner requests what its assignment lacks, which takes one.
 func (d *dispute) isLateDealing(state *dealerState) bool {
-	return state.serveTime > d.firstServeTime+2*d.observedDelay
+	return state.serveTime > d.firstServeTime+d.addSlack(2*d.observedDelay)
 }
 
 // computeAnswerDeadline returns when a dealer's justification is due. Faulty members can make a dealer the last to be
@@ -129,7 +129,7 @@ func (d *dispute) updateProofDeadline(dealers protocol.IndexSet) {
 	if answerCount < int(d.session.Threshold) {
 		d.proofDeadline = 0
 	} else if d.proofDeadline == 0 {
-		d.proofTimeout = min(2*duration, maxComplaintWindow)
+		d.proofTimeout = d.addSlack(2 * duration)
 		d.proofDeadline = max(d.now+d.proofTimeout, d.getProofCutoff())
 	}
 }

@@ -10,6 +10,9 @@ const (
 	maxComplaintWindow = 10 * time.Second
 	minAbortTimeout    = 4 * time.Second
 	maxAbortTimeout    = time.Minute
+	// busySlack multiplies the waits for members that are running, if the cluster is busy. The slowest answer from a
+	// saturated machine takes several times as long as the t-th, and waiting uses no processor time.
+	busySlack = 3
 	// The interval between retransmissions doubles within these limits.
 	minRetransmitInterval = 600 * time.Millisecond
 	maxRetransmitInterval = 5 * time.Second
@@ -31,6 +34,8 @@ const (
 
 // disputeClock holds the times from which a dispute derives its deadline.
 type disputeClock struct {
+	// isBusy is the cluster's state at startTime.
+	isBusy               bool
 	startTime, abortTime time.Duration
 	// collectionDeadline ends the grace period of the t-th dealing.
 	collectionDeadline time.Duration
@@ -70,12 +75,20 @@ func (c *disputeClock) getProofCutoff() time.Duration {
 
 // getGracePeriod returns how long the dispute waits for further acknowledgements once it has t.
 func (c *disputeClock) getGracePeriod() time.Duration {
-	return max(dkg.MinGracePeriod, c.observedDelay)
+	return max(dkg.MinGracePeriod, c.addSlack(c.observedDelay))
+}
+
+func (c *disputeClock) addSlack(wait time.Duration) time.Duration {
+	if c.isBusy {
+		wait *= busySlack
+	}
+	return min(wait, maxComplaintWindow)
 }
 
 func (d *dispute) startRounds() {
 	expectedDelay := d.runner.acknowledgementDelay.GetUpperBound()
 	d.startTime = d.runner.config.Loop.Now()
+	d.isBusy = d.runner.config.IsBusy != nil && d.runner.config.IsBusy()
 	d.abortTime = d.startTime + dkg.ClampDuration(16*expectedDelay, minAbortTimeout, maxAbortTimeout)
 	d.retransmitInterval = dkg.ClampDuration(2*expectedDelay, minRetransmitInterval, maxRetransmitInterval)
 	d.retransmitTime = d.startTime + d.retransmitInterval
@@ -141,14 +154,23 @@ func (d *dispute) closeIfDecided(result qualification) bool {
 	return isAborted
 }
 
+// markAcceptedDealings marks none until t members have accepted all of the first, or until the deadline. The other
+// members are then one set of recipients for all dealers, whichever dealings faulty members accept.
 func (d *dispute) markAcceptedDealings() {
+	faultLimit, unserved := d.session.GetFaultLimit(), d.ejectedMembers
+	for dealer := range (d.firstServed &^ d.ejectedDealers).All() {
+		unserved |= d.findUnserved(&d.dealers[dealer-1])
+	}
 	for dealer := range (d.served &^ d.ejectedDealers).All() {
 		state := &d.dealers[dealer-1]
-		if state.stage == stageUnaccepted && (state.acceptedBy&^d.ejectedMembers).Count() >= int(d.session.Threshold) {
+		if state.stage != stageUnaccepted || (d.findUnserved(state)|d.ejectedMembers).Count() > faultLimit {
+			continue
+		}
+		if d.round == roundAcknowledging {
+			d.startJustifying(d.now - state.serveTime)
+		}
+		if unserved.Count() <= faultLimit || d.hasPassed(d.getDeadline()) {
 			state.stage, state.quorumTime = stageAccepted, d.now
-			if d.round == roundAcknowledging {
-				d.startJustifying(d.now - state.serveTime)
-			}
 		}
 	}
 }

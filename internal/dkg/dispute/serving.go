@@ -31,7 +31,9 @@ func (d *dispute) collectDealings() {
 		return
 	}
 	d.round, d.firstServeTime = roundAcknowledging, d.now
-	if d.markServed(); !s.IsReshare() {
+	d.markServed()
+	d.firstServed = d.served
+	if !s.IsReshare() {
 		d.dealtInTime = d.served
 	}
 	if missing&^d.unresponsiveDealers == 0 {

@@ -66,6 +66,7 @@ func NewLeader(config Config) *Leader {
 	l.Runner = dispute.NewRunner(dispute.RunnerConfig{
 		Genesis: config.Genesis, Loop: config.Loop, Sender: l, Verifier: l.verifier, Logger: config.Logger,
 		GetLeader: func() (int, bool) { return 0, true }, IsEjected: config.Ledger.IsEjected,
+		IsBusy:  func() bool { return l.IsBusy },
 		OnStart: l.Judge.StartSession, OnFinish: func(protocol.SessionID) {}, ReportEvidence: l.ProposeVerdict,
 		ReportAbort: func(s *protocol.Session, abort dispute.Abort) { config.Ledger.ProposeAbort(s, abort, func(error) {}) },
 	})
