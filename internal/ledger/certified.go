@@ -30,6 +30,11 @@ func NewCertifiedLog(view *View, checkpoint *validity.CertifiedCheckpoint) *Cert
 // GetView returns a view that extends the checkpoint.
 func (l *CertifiedLog) GetView() *View { return l.view }
 
+// AttachCheckpoint is NewCertifiedLog for the view.
+func (v *View) AttachCheckpoint(checkpoint *validity.CertifiedCheckpoint) *CertifiedLog {
+	return NewCertifiedLog(v, checkpoint)
+}
+
 // ComputePrefixCheckpoint returns the unsigned checkpoint of the view's first size entries.
 func (v *View) ComputePrefixCheckpoint(size uint64) (*record.Checkpoint, error) {
 	if size == 0 || size > v.Size {

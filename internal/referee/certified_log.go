@@ -9,7 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-// RequestCertification is machine.Context.RequestCertification for callers outside the state machines.
+// RequestCertification is machine.Scope.RequestCertification for callers outside the state machines.
 func (n *Node) RequestCertification(size uint64, quorum int, done func(*ledger.CertifiedLog, error)) {
 	if n.isStopped {
 		done(nil, refusal.New(refusal.NoQuorum, "the replica is stopping"))

@@ -3,6 +3,7 @@ package referee
 import (
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/referee/authority"
 	"github.com/fuller-keyforge/keyforge/internal/referee/certification"
 	"github.com/fuller-keyforge/keyforge/internal/referee/closing"
@@ -24,51 +25,84 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-// An event reaches its subscribers in the order of these two lists.
-
-// replicaMachines run on every replica, until it stops.
-var replicaMachines = []func(*machine.Context){
-	authority.StartAnnouncer,
-	certification.Start,
-	certification.StartOwnerApprover,
-	outcomes.Start,
-	relay.StartClient,
-	pool.StartDirectoryRelay,
-	pool.StartReporter,
-	pool.StartConfirmer,
-	pool.StartObserver,
-	possession.StartObserver,
-	sessions.StartApprover,
-	sessions.StartConfirmer,
-	sessions.StartRunner,
-	verdicts.Start,
-	verdicts.StartArchive,
-	verification.StartCollector,
-	verification.StartVerifier,
-	inventory.Start,
-	inventory.StartRetentionServer,
-	certification.StartActionRelay,
-	erasure.Start,
-	spending.StartEnrollmentMonitor,
-	spending.StartExportServer,
-	spending.StartJudge,
-	closing.StartMonitor,
+// contexts holds the dependencies of each package's machines. A machine has no secret that this does not pass to it.
+type contexts struct {
+	authority     *authority.Context
+	certification *certification.Context
+	closing       *closing.Context
+	erasure       *erasure.Context
+	outcomes      *outcomes.Context
+	recovery      *recovery.Context
+	relay         *relay.Context
+	repair        *repair.Context
+	full          *machine.Context
 }
 
-// leaderMachines run for one term in which the replica leads.
-var leaderMachines = []func(*machine.Context){
-	relay.StartServer,
-	pool.Start, // Announces the leader before sessions sends anything, and updates the pool's condition before it admits.
-	sessions.Start,
-	spending.StartDispatcher,
-	spending.StartClockCollector,
-	closing.StartCollector,
-	ticker.Start,
-	possession.Start,
-	repair.Start,
-	recovery.Start,
-	inventory.StartNotifier,
-	authority.StartProposer,
+func (n *Node) newContexts(scope *machine.Scope) contexts {
+	signingKey, tracker := n.options.Keys.SigningKey, n.options.Authority
+	return contexts{
+		authority:     authority.NewContext(scope, signingKey.GetPublicKey(), tracker, n.vrfKeys),
+		certification: certification.NewContext(scope, signingKey, n.options.Keys.DeriveVaultHashKey()),
+		closing:       closing.NewContext(scope, signingKey),
+		erasure:       erasure.NewContext(scope),
+		outcomes:      outcomes.NewContext(scope),
+		recovery:      recovery.NewContext(scope),
+		relay:         relay.NewContext(scope, n.getVRFKey, n.computeVaultHash),
+		repair:        repair.NewContext(scope),
+		full: &machine.Context{Scope: scope, SigningKey: signingKey, GetVRFKey: n.getVRFKey,
+			Authority: tracker, VRFKeys: n.vrfKeys,
+			Reader: machine.NewReader(scope, func(view *ledger.View) *ledger.View { return view })},
+	}
+}
+
+// An event reaches its subscribers in the order in which these two functions start them.
+
+// startReplicaMachines starts those that run on every replica, until it stops.
+func (n *Node) startReplicaMachines(scope *machine.Scope) {
+	c := n.newContexts(scope)
+	authority.StartAnnouncer(c.authority)
+	certification.Start(c.certification)
+	certification.StartOwnerApprover(c.certification)
+	outcomes.Start(c.outcomes)
+	relay.StartClient(c.relay)
+	pool.StartDirectoryRelay(c.full)
+	pool.StartReporter(c.full)
+	pool.StartConfirmer(c.full)
+	pool.StartObserver(c.full)
+	possession.StartObserver(c.full)
+	sessions.StartApprover(c.full)
+	sessions.StartConfirmer(c.full)
+	sessions.StartRunner(c.full)
+	verdicts.Start(c.full)
+	verdicts.StartArchive(c.full)
+	verification.StartCollector(c.full)
+	verification.StartVerifier(c.full)
+	inventory.Start(c.full)
+	inventory.StartRetentionServer(c.full)
+	certification.StartActionRelay(c.certification)
+	erasure.Start(c.erasure)
+	spending.StartEnrollmentMonitor(c.full)
+	spending.StartExportServer(c.full)
+	spending.StartJudge(c.full)
+	closing.StartMonitor(c.closing)
+}
+
+// startLeaderMachines starts those that run for one term in which the replica leads.
+func (n *Node) startLeaderMachines(scope *machine.Scope) {
+	c := n.newContexts(scope)
+	relay.StartServer(c.relay)
+	// The pool announces the leader before sessions sends anything, and updates its condition before it admits.
+	pool.Start(c.full)
+	sessions.Start(c.full)
+	spending.StartDispatcher(c.full)
+	spending.StartClockCollector(c.full)
+	closing.StartCollector(c.closing)
+	ticker.Start(scope)
+	possession.Start(c.full)
+	repair.Start(c.repair)
+	recovery.Start(c.recovery)
+	inventory.StartNotifier(c.full)
+	authority.StartProposer(c.authority)
 }
 
 // host implements machine.Host.
@@ -92,7 +126,7 @@ func (n *Node) handleLeadershipChange(leadership replication.Leadership) {
 	}
 	n.router.DeliverEvent(machine.LeadershipChanged{})
 	if n.process.IsLeader(n.config.ReplicaIndex) && !n.isStopped && !n.restoration.isPending {
-		n.term = n.router.StartMachines(n.config, host{n}, leaderMachines...)
+		n.term = n.router.StartMachines(n.config, host{n}, n.startLeaderMachines)
 		n.router.DeliverEvent(machine.TermStarted{Term: leadership.Term})
 	}
 }

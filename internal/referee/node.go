@@ -58,10 +58,11 @@ type Options struct {
 type Node struct {
 	options Options
 	config  *machine.Config
+	vrfKeys *identity.VRFKeyring
 	sender  message.Sender
 	router  *machine.Router
-	// process is the context of replicaMachines, and term that of leaderMachines, or nil unless this replica leads.
-	process, term *machine.Context
+	// process is the scope of every replica's machines, and term that of the leader's, or nil unless this replica leads.
+	process, term *machine.Scope
 	metrics       machine.MetricValues
 
 	replica    *replication.Node
@@ -94,6 +95,9 @@ func Bootstrap(storage replication.Storage, genesis *protocol.Genesis) error {
 
 // NewNode reads the storage. It may be called outside the loop, and calls no callback.
 func NewNode(options Options) (*Node, error) {
+	if options.Authority == nil {
+		options.Authority = protocol.NewAuthorityTracker(options.Genesis)
+	}
 	config, err := newMachineConfig(options)
 	if err != nil {
 		return nil, err
@@ -101,7 +105,8 @@ func NewNode(options Options) (*Node, error) {
 	n := &Node{options: options, config: config, metrics: make(machine.MetricValues),
 		connectedOperators: make(map[signature.PublicKey]bool),
 		connected:          make(map[signature.PublicKey]bool), budgets: newPeerBudgets()}
-	n.sender, n.router = newCoalescingSender(n), machine.NewRouter(n.executeEffect)
+	n.sender, n.router = newCoalescingSender(n), machine.NewRouter(n.executeEffect, n.GetView)
+	n.vrfKeys = identity.NewVRFKeyring(options.Keys, config.ReplicaIndex)
 
 	genesis := options.Genesis
 	replicaConfig := replication.Config{
@@ -122,7 +127,7 @@ func NewNode(options Options) (*Node, error) {
 	if err := n.openLedger(); err != nil {
 		return nil, err
 	}
-	n.ledger.SetVaultHashKey(config.VaultHashKey)
+	n.ledger.SetVaultHashKey(options.Keys.DeriveVaultHashKey())
 	return n, nil
 }
 
@@ -131,9 +136,6 @@ func newMachineConfig(options Options) (*machine.Config, error) {
 	index := protocol.FindParty(genesis.Referees, keys.SigningKey.GetPublicKey())
 	if index < 0 {
 		index = protocol.FindPartyByName(genesis.Referees, options.Name)
-	}
-	if options.Authority == nil {
-		options.Authority = protocol.NewAuthorityTracker(genesis)
 	}
 	settings, err := options.Settings.ApplyDefaults(genesis)
 	switch {
@@ -148,16 +150,14 @@ func newMachineConfig(options Options) (*machine.Config, error) {
 		return nil, errors.New("the referee secret does not match vrf_key of the genesis: check key_file and genesis")
 	}
 	return &machine.Config{
-		Genesis: genesis, Authority: options.Authority, Settings: settings, ReplicaIndex: index,
-		VRFKeys:    identity.NewVRFKeyring(keys, index),
-		SigningKey: keys.SigningKey, VaultHashKey: keys.DeriveVaultHashKey(),
+		Genesis: genesis, Settings: settings, ReplicaIndex: index,
 		Logger: options.Logger, Random: options.Random, WallClock: options.WallClock,
 	}, nil
 }
 
 // Start starts the state machines and begins to rejoin the other replicas. It precedes every message and request.
 func (n *Node) Start() error {
-	n.process = n.router.StartMachines(n.config, host{n}, replicaMachines...)
+	n.process = n.router.StartMachines(n.config, host{n}, n.startReplicaMachines)
 	n.peerSizes = machine.TrackPeerSizes(n.process)
 	if observe := n.options.OnSessionClosed; observe != nil {
 		machine.HandleEvent(n.process, func(event machine.SessionFinished) { observe(event.State, event.Duration) })

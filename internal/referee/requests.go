@@ -34,7 +34,7 @@ func (n *Node) ReshareKey(
 }
 
 func (n *Node) submitRequest(request *machine.KeyRequest) (cancel func()) {
-	request.VaultHash = n.process.ComputeVaultHash(request.Owner)
+	request.VaultHash = n.computeVaultHash(request.Owner)
 	switch {
 	case n.isStopped:
 		request.Done(refusal.ErrNotLeader)
@@ -52,7 +52,7 @@ func (n *Node) CheckKey(owner ledger.Owner, done func(machine.CheckResult, error
 		done(machine.CheckResult{}, refusal.ErrNotLeader)
 		return
 	}
-	switch vault, err := n.GetView().GetVault(n.process.ComputeVaultHash(owner)); {
+	switch vault, err := n.GetView().GetVault(n.computeVaultHash(owner)); {
 	case err != nil:
 		n.stopOnError(err)
 		done(machine.CheckResult{}, err)
@@ -72,7 +72,7 @@ func (n *Node) SubmitAdminAction(body record.Body, done func(index uint64, err e
 		return
 	}
 	if admit, isAdmit := body.(*record.Admit); isAdmit && n.GetView().HasVersion3Rules() {
-		body = admit.ProveTicket(n.config.Genesis.ClusterID, n.process.GetVRFKey(n.GetView().Size))
+		body = admit.ProveTicket(n.config.Genesis.ClusterID, n.getVRFKey(n.GetView().Size))
 	}
 	n.router.RunStep(func() {
 		n.process.CheckAndPropose(n.config.NewCommand(body), func(index uint64, err error) {

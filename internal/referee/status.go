@@ -59,7 +59,7 @@ func (n *Node) GetStatus() *status.Replica {
 
 // DescribeVault returns the vault's request, queued or in a session, or nil.
 func (n *Node) DescribeVault(owner ledger.Owner) (*status.Request, error) {
-	return n.describeRequest(&sessions.RequestQuery{VaultHash: n.process.ComputeVaultHash(owner)})
+	return n.describeRequest(&sessions.RequestQuery{VaultHash: n.computeVaultHash(owner)})
 }
 
 // DescribeSession returns the request of the open session with id, or nil.

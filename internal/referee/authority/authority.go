@@ -25,7 +25,7 @@ const (
 )
 
 type announcer struct {
-	*machine.Context
+	*Context
 	// announcement holds the changes that connected peers have been sent, since announcementTime.
 	announcement     *message.AuthorityChanges
 	announcementTime time.Duration
@@ -34,7 +34,7 @@ type announcer struct {
 // StartAnnouncer starts the machine by which every replica learns signed changes from any peer, and tells all peers of
 // each one. No leader can therefore keep a change from the cluster, or give it to only a part.
 // It must precede the machines that send records which depend on a change.
-func StartAnnouncer(c *machine.Context) {
+func StartAnnouncer(c *Context) {
 	a := &announcer{Context: c, announcement: new(message.AuthorityChanges)}
 	machine.HandleEvent(c, func(machine.Committed) { a.announceChanges() })
 	machine.HandleEvent(c, func(machine.LedgerReplaced) { a.announceChanges() })
@@ -65,7 +65,7 @@ func (a *announcer) announceChanges() {
 	for _, party := range slices.Concat(a.Genesis.Referees, a.Genesis.Coordinators) {
 		a.sendChanges(party.Key)
 	}
-	for _, operator := range view.Registry.Operators {
+	for _, operator := range view.GetRegistry().Operators {
 		a.sendChanges(operator.SigningKey)
 	}
 }
@@ -78,9 +78,9 @@ func (a *announcer) sendChanges(peer signature.PublicKey) {
 
 func (a *announcer) reportProblems(replica *status.Replica) {
 	authority := a.Authority.GetAuthority()
-	if listed := authority.Referees[a.ReplicaIndex]; listed.Key != a.SigningKey.GetPublicKey() {
+	if listed := authority.Referees[a.ReplicaIndex]; listed.Key != a.PublicKey {
 		replica.AddProblem(status.Blocking, "restart it with the listed key, or run `keyforge admin replace-node-key`",
-			"%s runs with key %s, and the administrators list %s", listed.Name, a.SigningKey.GetPublicKey(), listed.Key)
+			"%s runs with key %s, and the administrators list %s", listed.Name, a.PublicKey, listed.Key)
 	} else if a.VRFKeys.FindKey(authority) == nil {
 		replica.AddProblem(status.Blocking, "run `keyforge admin replace-vrf-key`", "%s cannot decrypt VRF key %s",
 			listed.Name, authority.VRFKey)
@@ -98,7 +98,7 @@ func (a *announcer) reportProblems(replica *status.Replica) {
 
 // StartProposer starts the machine by which the leader commits the changes that it learned from its peers and its
 // ledger lacks, as after a restore from a backup. Otherwise the ledger would accept replaced keys again.
-func StartProposer(c *machine.Context) {
+func StartProposer(c *Context) {
 	var proposedNumber uint32
 	proposeNextChange := func() {
 		view := c.GetView()

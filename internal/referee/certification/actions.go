@@ -17,7 +17,7 @@ import (
 const actionRepeatInterval = 10 * time.Second
 
 type actionRelay struct {
-	*machine.Context
+	*Context
 	// indexBySubject locates the latest address of each node by its name, the latest choice of a branch by "",
 	// and the latest lossy recovery by "/".
 	indexBySubject map[string]uint64
@@ -29,7 +29,7 @@ type actionRelay struct {
 }
 
 // StartActionRelay starts the machine by which every replica sends message.CertifiedAction.
-func StartActionRelay(c *machine.Context) {
+func StartActionRelay(c *Context) {
 	r := &actionRelay{Context: c, indexBySubject: make(map[string]uint64)}
 	machine.HandleEvent(c, r.loadActions)
 	machine.HandleEvent(c, func(event machine.Committed) {
@@ -64,7 +64,7 @@ func (r *actionRelay) loadActions(event machine.LedgerReplaced) {
 	if r.revision++; event.Size == 0 {
 		return
 	}
-	r.OffloadRead(func(view *ledger.View) error {
+	r.OffloadRead(func(view Ledger) error {
 		indices, err := view.ListActionIndices()
 		for _, index := range indices {
 			decoded, err := view.GetRecord(index)
@@ -90,7 +90,7 @@ func (r *actionRelay) certifyActions() {
 	}
 	r.revision++
 	revision, indices := r.revision, slices.Sorted(maps.Values(r.indexBySubject))
-	r.RequestCertification(r.GetView().Size, record.CertificationQuorum, func(log *ledger.CertifiedLog, err error) {
+	r.RequestCertification(r.GetView().GetSize(), record.CertificationQuorum, func(log *ledger.CertifiedLog, err error) {
 		var certified []*message.CertifiedAction
 		r.Offload(func() {
 			if err == nil {
@@ -124,7 +124,7 @@ func (r *actionRelay) broadcastActions() {
 	for _, coordinator := range r.Genesis.Coordinators {
 		r.sendActions(coordinator.Key)
 	}
-	for _, operator := range r.GetView().Registry.Operators {
+	for _, operator := range r.GetView().GetRegistry().Operators {
 		r.sendActions(operator.SigningKey)
 	}
 	r.timer = r.Schedule(actionRepeatInterval, r.broadcastActions)

@@ -63,7 +63,7 @@ type request struct {
 }
 
 type collector struct {
-	*machine.Context
+	*Context
 	// syncedSize is the durable size of the ledger, and awaitedSize its size after the last entry other than an Open.
 	syncedSize, awaitedSize uint64
 	// signatures is indexed by signer. They are verified only when a checkpoint needs them.
@@ -77,7 +77,7 @@ type collector struct {
 }
 
 // Start starts the machine of every replica.
-func Start(context *machine.Context) {
+func Start(context *Context) {
 	c := &collector{Context: context}
 	machine.HandleEvent(context, func(event machine.LedgerReplaced) {
 		c.syncedSize, c.signatures[c.ReplicaIndex] = event.Size, nil
@@ -113,7 +113,7 @@ func (c *collector) handleCommit(event machine.Committed) {
 	if slices.ContainsFunc(event.Results, func(result ledger.Result) bool {
 		return result.Session == nil || result.ClosedSession != nil
 	}) {
-		c.awaitedSize = c.GetView().Size
+		c.awaitedSize = c.GetView().GetSize()
 	}
 }
 
@@ -157,7 +157,7 @@ func (c *collector) signSize(size uint64) {
 	c.assembleCheckpoints(size)
 }
 
-func sendToPeers(c *machine.Context, sent message.Message) {
+func sendToPeers(c *Context, sent message.Message) {
 	for index, party := range c.Genesis.Referees {
 		if index != c.ReplicaIndex {
 			c.Send(party.Key, sent)
@@ -196,7 +196,7 @@ func (c *collector) assembleCheckpoints(size uint64) {
 		if checkpoint == nil {
 			return
 		}
-		c.logByQuorum[quorum] = ledger.NewCertifiedLog(c.GetView(), checkpoint)
+		c.logByQuorum[quorum] = c.GetView().AttachCheckpoint(checkpoint)
 		if quorum == record.CertificationQuorum {
 			c.Publish(machine.CheckpointCertified{Log: c.logByQuorum[quorum]})
 		}

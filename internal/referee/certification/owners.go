@@ -19,13 +19,13 @@ type OwnerRequest struct {
 }
 
 type ownerApprover struct {
-	*machine.Context
+	*Context
 	pending map[uint64]OwnerRequest
 	lastID  uint64
 }
 
 // StartOwnerApprover starts the machine by which every replica vouches for the owners of vaults.
-func StartOwnerApprover(c *machine.Context) {
+func StartOwnerApprover(c *Context) {
 	a := &ownerApprover{Context: c, pending: make(map[uint64]OwnerRequest)}
 	machine.HandleEvent(c, func(request OwnerRequest) {
 		a.lastID++
@@ -57,7 +57,7 @@ func (a *ownerApprover) finishRequest(id uint64, approvals [][]protocol.Approval
 
 // computeDigests takes the tenant and the salts from the replica's own ledger and secret. It is safe outside the loop.
 func (a *ownerApprover) computeDigests(tenantKey signature.PublicKey, vaultIDs []string) (digests []protocol.Digest) {
-	tenant := a.GetView().Registry.FindTenantByKey(tenantKey)
+	tenant := a.GetView().GetRegistry().FindTenantByKey(tenantKey)
 	if tenant == nil {
 		return nil
 	}

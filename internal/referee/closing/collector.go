@@ -14,13 +14,13 @@ import (
 
 // collector turns the replicas' reports into records.
 type collector struct {
-	*machine.Context
+	*Context
 	// reports holds, by public key, each replica's latest report of the next step.
 	reports map[string]map[uint8]*message.ClosingReport
 }
 
 // StartCollector starts the leader's machine.
-func StartCollector(context *machine.Context) {
+func StartCollector(context *Context) {
 	c := &collector{context, make(map[string]map[uint8]*message.ClosingReport)}
 	machine.HandleEvent(context, c.handleReport)
 	machine.HandleMessage(context, machine.RoleReplica, func(_ machine.Peer, report *message.ClosingReport) {
@@ -36,7 +36,7 @@ func StartCollector(context *machine.Context) {
 }
 
 // findClosing returns the zero value for an unknown key.
-func findClosing(c *machine.Context, publicKey []byte) ledger.Closing {
+func findClosing(c *Context, publicKey []byte) ledger.Closing {
 	vault, err := c.GetView().FindVaultByPublicKey(publicKey)
 	if err == nil {
 		return vault.Closing
@@ -50,7 +50,7 @@ func findClosing(c *machine.Context, publicKey []byte) ledger.Closing {
 func (c *collector) handleReport(report *message.ClosingReport) {
 	view, step, publicKey := c.GetView(), report.Step, string(report.Step.PublicKey)
 	closing := findClosing(c.Context, step.PublicKey)
-	if !closing.IsNextStep(&step) || closing.ChangeIndex >= view.Size || view.GetAuthority().VerifyReplicaApprovals(1,
+	if !closing.IsNextStep(&step) || closing.ChangeIndex >= view.GetSize() || view.GetAuthority().VerifyReplicaApprovals(1,
 		step.ComputeDigest(view.GetStatementScope()), []protocol.Approval{report.Approval}) != nil {
 		return
 	}
@@ -59,7 +59,7 @@ func (c *collector) handleReport(report *message.ClosingReport) {
 	}
 	c.reports[publicKey][report.Approval.Signer] = report
 	advance := &record.AdvanceClosing{ClosingStep: step,
-		IsRevoked: view.Registry.FindTenantByKey(closing.Request.TenantKey).IsRevoked}
+		IsRevoked: view.GetRegistry().FindTenantByKey(closing.Request.TenantKey).IsRevoked}
 	for _, other := range c.reports[publicKey] {
 		if other.Step.IsExpired == step.IsExpired {
 			advance.Approvals = append(advance.Approvals, other.Approval)

@@ -29,7 +29,7 @@ type pendingStep struct {
 }
 
 type monitor struct {
-	*machine.Context
+	*Context
 	// pending holds the closings in ledger.VaultClosing, by public key.
 	pending map[string]*ledger.Closing
 	// queues holds the steps with number 0, and the later ones. Each is in ledger order, and so in order of due times.
@@ -38,7 +38,7 @@ type monitor struct {
 }
 
 // StartMonitor starts the machine of every replica.
-func StartMonitor(c *machine.Context) {
+func StartMonitor(c *Context) {
 	m := &monitor{Context: c, pending: make(map[string]*ledger.Closing)}
 	machine.HandleEvent(c, m.loadClosings)
 	machine.HandleEvent(c, func(event machine.Committed) {
@@ -133,7 +133,7 @@ func (m *monitor) sendReport(closing *ledger.Closing) {
 }
 
 func (m *monitor) addProblem(replica *status.Replica) {
-	names, registry := make(map[string]bool), m.GetView().Registry
+	names, registry := make(map[string]bool), m.GetView().GetRegistry()
 	for _, closing := range m.pending {
 		if tenant := registry.FindTenantByKey(closing.Request.TenantKey); tenant != nil {
 			names[tenant.Name] = true

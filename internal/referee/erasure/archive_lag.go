@@ -15,13 +15,13 @@ type ArchiveReport struct{ Size uint64 }
 
 // archiveMonitor reports what a disaster would lose now. Its state is in memory, because an archive repeats its report.
 type archiveMonitor struct {
-	*machine.Context
+	*Context
 	startTime time.Duration
 	// size is the largest reported one, or 0.
 	size uint64
 }
 
-func startArchiveMonitor(c *machine.Context) {
+func startArchiveMonitor(c *Context) {
 	m := &archiveMonitor{Context: c, startTime: c.Now()}
 	machine.HandleEvent(c, func(report ArchiveReport) { m.size = max(m.size, report.Size) })
 	machine.HandleEvent(c, m.addStatus)
@@ -36,7 +36,7 @@ func startArchiveMonitor(c *machine.Context) {
 // computeLag returns the age of the oldest unarchived entry, but at most the time since the replica started.
 func (m *archiveMonitor) computeLag() time.Duration {
 	view, index, uptime := m.GetView(), max(m.size, 1), m.Now()-m.startTime
-	if index >= view.Size {
+	if index >= view.GetSize() {
 		return 0
 	}
 	oldest, err := view.GetRecord(index)
@@ -49,9 +49,9 @@ func (m *archiveMonitor) computeLag() time.Duration {
 func (m *archiveMonitor) addStatus(report *status.Replica) {
 	view := m.GetView()
 	report.ArchiveSize = m.size
-	if lag := m.computeLag(); lag >= maxArchiveLag && (m.size > 0 || view.Registry.HasArchivist()) {
+	if lag := m.computeLag(); lag >= maxArchiveLag && (m.size > 0 || view.GetRegistry().HasArchivist()) {
 		report.AddProblem(status.Degraded, "start `keyforge referee backup --output DIRECTORY --follow`, or read its log",
 			"the archive is %s behind: it has reported %d of %d ledger entries, and a disaster would lose the rest",
-			lag.Truncate(time.Second), m.size, view.Size)
+			lag.Truncate(time.Second), m.size, view.GetSize())
 	}
 }

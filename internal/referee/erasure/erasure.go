@@ -20,7 +20,7 @@ const (
 )
 
 type notifier struct {
-	*machine.Context
+	*Context
 	// operators and states are the result of the latest refresh, by operator ID.
 	operators []*ledger.Operator
 	states    []ledger.EpochState
@@ -34,7 +34,7 @@ type notifier struct {
 }
 
 // Start starts the machine of every replica.
-func Start(c *machine.Context) {
+func Start(c *Context) {
 	n := &notifier{Context: c, sent: make(map[signature.PublicKey]ledger.EpochState)}
 	machine.HandleEvent(c, func(peer machine.Connected) { delete(n.sent, peer.Key) })
 	machine.HandleEvent(c, func(machine.LeadershipChanged) { clear(n.sent) })
@@ -56,14 +56,14 @@ func (n *notifier) refreshStates() {
 	view := n.GetView()
 	var states []ledger.EpochState
 	var err error
-	n.Offload(func() { states, err = view.ListEpochStates(view.Registry.Operators...) }, func() {
+	n.Offload(func() { states, err = view.ListEpochStates(view.GetRegistry().Operators...) }, func() {
 		n.Schedule(refreshInterval, n.refreshStates)
 		if err != nil {
 			// A state transfer can replace the store during the read.
 			n.Logger.Warn("cannot read the operators' epoch states", "error", err)
 			return
 		}
-		n.operators, n.states = view.Registry.Operators, states
+		n.operators, n.states = view.GetRegistry().Operators, states
 		for id, state := range states {
 			if key := n.operators[id].SigningKey; state != n.sent[key] {
 				n.sendStatus(key, state)

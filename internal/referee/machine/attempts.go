@@ -18,7 +18,7 @@ const (
 // AttemptClock enforces the delay between the sessions of a new key, on this replica's monotonic clock. Every replica
 // can predict draws, so a leader would otherwise abort sessions until it reaches a committee of its choice.
 type AttemptClock struct {
-	context *Context
+	scope *Scope
 	// loadTime stands for the time of every abort that no Committed event has reported.
 	loadTime time.Duration
 	// abortTimes holds the time of each abort whose delay may still run, by the ID of the next session.
@@ -27,8 +27,9 @@ type AttemptClock struct {
 }
 
 // TrackAttempts follows Committed, LedgerReplaced and OmittedReturns.
-func TrackAttempts(c *Context) *AttemptClock {
-	a := &AttemptClock{context: c, loadTime: c.Now(), abortTimes: make(map[protocol.SessionID]time.Duration),
+func TrackAttempts(owner Scoped) *AttemptClock {
+	c := owner.getScope()
+	a := &AttemptClock{scope: c, loadTime: c.Now(), abortTimes: make(map[protocol.SessionID]time.Duration),
 		omissions: TrackOmissions(c)}
 	HandleEvent(c, func(LedgerReplaced) { a.loadTime = c.Now() })
 	HandleEvent(c, func(event Committed) {
@@ -58,7 +59,7 @@ func (a *AttemptClock) ComputeWait(vaultHash protocol.Digest, attempt uint32) ti
 		return 0
 	}
 	abortTime := max(a.abortTimes[protocol.DeriveSessionID(vaultHash, 0, attempt)], a.loadTime)
-	return max(abortTime+time.Millisecond<<abortCount-a.context.Now(), 0)
+	return max(abortTime+time.Millisecond<<abortCount-a.scope.Now(), 0)
 }
 
 // IsDue reports whether this replica may sign the key of a session. It judges the draw of a new key only once
@@ -67,7 +68,7 @@ func (a *AttemptClock) IsDue(descriptor *protocol.Descriptor) bool {
 	if descriptor.IsReshare() {
 		return true
 	}
-	if descriptor.OpenIndex >= a.context.GetView().Size || a.omissions.ContainsIndex(descriptor.OpenIndex) {
+	if descriptor.OpenIndex >= a.scope.router.getView().Size || a.omissions.ContainsIndex(descriptor.OpenIndex) {
 		return false
 	}
 	for attempt := range uint32(freeAttemptCount) {
@@ -80,9 +81,9 @@ func (a *AttemptClock) IsDue(descriptor *protocol.Descriptor) bool {
 }
 
 func (a *AttemptClock) findSession(id protocol.SessionID) *ledger.Session {
-	session, err := a.context.GetView().FindSession(id)
+	session, err := a.scope.router.getView().FindSession(id)
 	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
-		a.context.StopOnError(err)
+		a.scope.StopOnError(err)
 	}
 	return session
 }

@@ -11,7 +11,7 @@ type CheckpointCertified struct{ Log *ledger.CertifiedLog }
 // LedgerSynced reports that the first Size entries of the local ledger survive a power loss.
 type LedgerSynced struct{ Size uint64 }
 
-// CertificationRequested is the event of Context.RequestCertification.
+// CertificationRequested is the event of Scope.RequestCertification.
 type CertificationRequested struct {
 	Size   uint64
 	Quorum int
@@ -20,7 +20,7 @@ type CertificationRequested struct {
 
 // RequestCertification passes done a log of at least size entries that at least quorum replicas have signed, or a
 // *refusal.Error after two seconds. The local ledger need not have that size yet.
-func (c *Context) RequestCertification(size uint64, quorum int, done func(*ledger.CertifiedLog, error)) {
+func (c *Scope) RequestCertification(size uint64, quorum int, done func(*ledger.CertifiedLog, error)) {
 	c.Publish(CertificationRequested{size, quorum, func(log *ledger.CertifiedLog, err error) {
 		if !c.isStopped {
 			done(log, err)
@@ -29,7 +29,7 @@ func (c *Context) RequestCertification(size uint64, quorum int, done func(*ledge
 }
 
 // RequestCertifiedEntry is RequestCertification for the record at index and its proof.
-func (c *Context) RequestCertifiedEntry(index uint64, quorum int, done func(*record.CertifiedEntry, error)) {
+func (c *Scope) RequestCertifiedEntry(index uint64, quorum int, done func(*record.CertifiedEntry, error)) {
 	c.RequestCertification(index+1, quorum, func(log *ledger.CertifiedLog, err error) {
 		if err != nil {
 			done(nil, err)

@@ -27,7 +27,8 @@ func (o OmittedReturns) ContainsIndex(openIndex uint64) bool {
 }
 
 // TrackOmissions follows OmittedReturns.
-func TrackOmissions(c *Context) *OmittedReturns {
+func TrackOmissions(owner Scoped) *OmittedReturns {
+	c := owner.getScope()
 	omissions := new(OmittedReturns)
 	HandleEvent(c, func(event OmittedReturns) { *omissions = event })
 	return omissions

@@ -12,7 +12,8 @@ import (
 type PeerSizes [protocol.RefereeCount]uint64
 
 // TrackPeerSizes follows message.CheckpointSignature.
-func TrackPeerSizes(c *Context) *PeerSizes {
+func TrackPeerSizes(owner Scoped) *PeerSizes {
+	c := owner.getScope()
 	sizes := new(PeerSizes)
 	HandleMessage(c, RoleReplica, func(from Peer, signed *message.CheckpointSignature) {
 		sizes[from.Index] = max(sizes[from.Index], signed.Size)

@@ -8,7 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-// A request is an event with a callback. The machine that serves it calls that at most once, through Context.Defer.
+// A request is an event with a callback. The machine that serves it calls that at most once, through Scope.Defer.
 
 // KeyRequest is the demand for one generation of one vault's key. Its address identifies it.
 type KeyRequest struct {

@@ -43,7 +43,7 @@ type topic struct {
 }
 
 type subscription struct {
-	owner  *Context
+	owner  *Scope
 	handle func(Peer, any)
 }
 
@@ -51,14 +51,15 @@ type subscription struct {
 // Its methods must be called inside the loop and outside any step.
 type Router struct {
 	executeEffect func(Effect)
+	getView       func() *ledger.View
 	subscriptions map[topic][]subscription
 	// effects holds those of the running step.
 	effects []Effect
 }
 
 // NewRouter returns a router without subscriptions. executeEffect may call the router.
-func NewRouter(executeEffect func(Effect)) *Router {
-	return &Router{executeEffect: executeEffect, subscriptions: make(map[topic][]subscription)}
+func NewRouter(executeEffect func(Effect), getView func() *ledger.View) *Router {
+	return &Router{executeEffect: executeEffect, getView: getView, subscriptions: make(map[topic][]subscription)}
 }
 
 // RunStep calls step and then executes its effects. The effects that one of them causes precede the next one.
@@ -86,18 +87,14 @@ func (r *Router) deliverValue(from Peer, value any) {
 }
 
 // StartMachines starts state machines with a common lifetime, which StopMachines ends.
-func (r *Router) StartMachines(config *Config, host Host, startFunctions ...func(*Context)) *Context {
-	c := &Context{Config: config, Host: host, router: r}
-	r.RunStep(func() {
-		for _, start := range startFunctions {
-			start(c)
-		}
-	})
+func (r *Router) StartMachines(config *Config, host Host, start func(*Scope)) *Scope {
+	c := &Scope{Config: config, Host: host, router: r}
+	r.RunStep(func() { start(c) })
 	return c
 }
 
 // StopMachines drops the subscriptions, timers and continuations of c, and runs its stop handlers.
-func (r *Router) StopMachines(c *Context) {
+func (r *Router) StopMachines(c *Scope) {
 	c.isStopped = true
 	for key, subscriptions := range r.subscriptions {
 		// A delivery may be iterating over the original.
@@ -110,19 +107,24 @@ func (r *Router) StopMachines(c *Context) {
 	}
 }
 
-func (c *Context) addSubscription(key topic, handle func(Peer, any)) {
+func (c *Scope) addSubscription(key topic, handle func(Peer, any)) {
 	c.router.subscriptions[key] = append(c.router.subscriptions[key], subscription{c, handle})
 }
 
 // HandleEvent subscribes handle to the events of type E.
-func HandleEvent[E any](c *Context, handle func(E)) {
+func HandleEvent[E any](owner Scoped, handle func(E)) {
+	c := owner.getScope()
 	c.addSubscription(topic{roleNone, reflect.TypeFor[E]()}, func(_ Peer, event any) { handle(event.(E)) })
 }
 
 // HandleMessage subscribes handle to the messages of type M from peers with role.
-func HandleMessage[M message.Message](c *Context, role Role, handle func(Peer, M)) {
+func HandleMessage[M message.Message](owner Scoped, role Role, handle func(Peer, M)) {
+	c := owner.getScope()
 	c.addSubscription(topic{role, reflect.TypeFor[M]()}, func(from Peer, received any) { handle(from, received.(M)) })
 }
 
 // HandleStop registers the machine's last step, in which it fails the requests that it holds.
-func HandleStop(c *Context, handle func()) { c.stopHandlers = append(c.stopHandlers, handle) }
+func HandleStop(owner Scoped, handle func()) {
+	c := owner.getScope()
+	c.stopHandlers = append(c.stopHandlers, handle)
+}

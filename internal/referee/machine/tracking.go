@@ -12,14 +12,16 @@ import (
 type Reachability map[protocol.OperatorID]liveness.State
 
 // TrackReachability follows ReachabilityChanged.
-func TrackReachability(c *Context) Reachability {
+func TrackReachability(owner Scoped) Reachability {
+	c := owner.getScope()
 	states := make(Reachability)
 	HandleEvent(c, func(event ReachabilityChanged) { states[event.Operator] = event.State })
 	return states
 }
 
 // TrackPoolCondition follows PoolCondition.
-func TrackPoolCondition(c *Context) *PoolCondition {
+func TrackPoolCondition(owner Scoped) *PoolCondition {
+	c := owner.getScope()
 	condition := new(PoolCondition)
 	HandleEvent(c, func(event PoolCondition) { *condition = event })
 	return condition
@@ -29,7 +31,8 @@ func TrackPoolCondition(c *Context) *PoolCondition {
 type ReplicaReports [protocol.RefereeCount]*message.ReplicaReport
 
 // TrackReplicaReports follows message.ReplicaReport.
-func TrackReplicaReports(c *Context) *ReplicaReports {
+func TrackReplicaReports(owner Scoped) *ReplicaReports {
+	c := owner.getScope()
 	reports := new(ReplicaReports)
 	HandleMessage(c, RoleReplica, func(from Peer, report *message.ReplicaReport) { reports[from.Index] = report })
 	HandleEvent(c, func(event Disconnected) {

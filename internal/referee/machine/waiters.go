@@ -17,8 +17,8 @@ func (w *WaiterList) AddWaiter(done func(error)) (cancel func()) {
 func (w *WaiterList) CountWaiters() int { return w.callbacks.Len() }
 
 // NotifyWaiters removes all callbacks, and defers their calls with err.
-func (w *WaiterList) NotifyWaiters(c *Context, err error) {
+func (w *WaiterList) NotifyWaiters(owner Scoped, err error) {
 	for w.callbacks.Len() > 0 {
-		c.Respond(w.callbacks.Remove(w.callbacks.Front()).(func(error)), err)
+		owner.getScope().Respond(w.callbacks.Remove(w.callbacks.Front()).(func(error)), err)
 	}
 }

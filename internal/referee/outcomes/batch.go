@@ -18,7 +18,7 @@ const (
 
 // batchRead is the part of answering a request that runs outside the loop.
 type batchRead struct {
-	view     *ledger.View
+	view     Ledger
 	log      *ledger.CertifiedLog
 	cache    *lru.Cache[uint64, []byte]
 	operator protocol.OperatorID

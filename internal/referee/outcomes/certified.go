@@ -54,7 +54,7 @@ func proveClaims(outcomes *message.CertifiedOutcomes, log *ledger.CertifiedLog, 
 	return err
 }
 
-func encodeClaim(view *ledger.View, outcome *protocol.Outcome) ([]byte, error) {
+func encodeClaim(view Ledger, outcome *protocol.Outcome) ([]byte, error) {
 	entry, err := view.GetEntry(outcome.LedgerIndex)
 	return wire.Append(make([]byte, 0, typicalOutcomeBytes), record.NewOutcomeClaim(outcome, entry)), err
 }

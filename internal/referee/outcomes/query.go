@@ -12,7 +12,7 @@ import (
 )
 
 // findCurrentOutcome returns nil if the ledger has no such key.
-func findCurrentOutcome(view *ledger.View, publicKey []byte) (*protocol.Outcome, error) {
+func findCurrentOutcome(view Ledger, publicKey []byte) (*protocol.Outcome, error) {
 	vault, err := view.FindVaultByPublicKey(publicKey)
 	if errors.Is(err, ledger.ErrNotFound) {
 		return nil, nil
@@ -29,12 +29,12 @@ func (o *server) handleQuery(from machine.Peer, query *message.CertifiedOutcomeQ
 			return
 		}
 		view := o.GetView()
-		o.RequestCertification(view.Size, record.CertificationQuorum, func(log *ledger.CertifiedLog, err error) {
+		o.RequestCertification(view.GetSize(), record.CertificationQuorum, func(log *ledger.CertifiedLog, err error) {
 			if err != nil {
 				return
 			}
 			response := &message.CertifiedOutcomeResponse{QueryID: query.QueryID}
-			o.OffloadRead(func(*ledger.View) error {
+			o.OffloadRead(func(Ledger) error {
 				return readCurrentClaim(&response.CertifiedOutcomes, view, log, query.PublicKey)
 			}, func() { o.Send(from.Key, response) })
 		})
@@ -42,7 +42,7 @@ func (o *server) handleQuery(from machine.Peer, query *message.CertifiedOutcomeQ
 }
 
 func readCurrentClaim(
-	result *message.CertifiedOutcomes, view *ledger.View, log *ledger.CertifiedLog, publicKey []byte,
+	result *message.CertifiedOutcomes, view Ledger, log *ledger.CertifiedLog, publicKey []byte,
 ) error {
 	outcome, err := findCurrentOutcome(view, publicKey)
 	if outcome == nil {

@@ -38,7 +38,7 @@ var sentOutcomesMetric = machine.NewMetric("referee_sent_outcomes_total",
 	"Session outcomes that were sent to operators.")
 
 type server struct {
-	*machine.Context
+	*Context
 	// loadedSize is the ledger size at the last Load, or 0 while the replica has no state.
 	loadedSize  uint64
 	subscribers []*subscriber // By operator ID.
@@ -76,7 +76,7 @@ type stream struct {
 }
 
 // Start starts the machine of every replica.
-func Start(c *machine.Context) {
+func Start(c *Context) {
 	o := &server{Context: c}
 	o.cache, _ = lru.New[uint64, []byte](outcomeCacheSize) // Fails only for a size below 1.
 	machine.HandleEvent(c, func(event machine.LedgerReplaced) { o.resetStreams(event.Size) })
@@ -188,8 +188,8 @@ func (sub *subscriber) hasClosedSessionAfter(index uint64) bool {
 // needsScan reports whether outcomes after index may be missing from recent.
 func (sub *subscriber) needsScan(index uint64) bool { return index < max(sub.recentStart, 1)-1 }
 
-func isAhead(request *message.CertifiedOutcomeRequest, view *ledger.View) bool {
-	return request.After >= view.Size || request.PinnedSize > view.Size
+func isAhead(request *message.CertifiedOutcomeRequest, view Ledger) bool {
+	return request.After >= view.GetSize() || request.PinnedSize > view.GetSize()
 }
 
 // serveStreams answers a request of the operator that is due, and sets timers for the others.
@@ -235,7 +235,7 @@ func (o *server) answerRequest(sub *subscriber, s *stream) {
 }
 
 func (o *server) startRead(sub *subscriber, s *stream, request *message.CertifiedOutcomeRequest) {
-	size := o.GetView().Size
+	size := o.GetView().GetSize()
 	// Under load, a checkpoint that the replicas have signed anyway covers the operator's last outcome.
 	if sub.hasClosedSessionAfter(request.After) {
 		size = min(size, max(sub.recent[len(sub.recent)-1].closeIndex+1, request.PinnedSize))
@@ -274,7 +274,7 @@ func (o *server) sendBatch(sub *subscriber, s *stream, read *batchRead) {
 			o.Send(sub.key, batch)
 			o.RecordMetric(sentOutcomesMetric, read.outcomeCount)
 			if read.outcomeCount > 0 && !read.isTruncated {
-				poolInterval := time.Duration(len(read.view.Registry.Operators)) * batchIntervalPerOperator
+				poolInterval := time.Duration(len(read.view.GetRegistry().Operators)) * batchIntervalPerOperator
 				s.nextBatchTime = now + max(minBatchInterval, poolInterval)
 			}
 		}

@@ -30,7 +30,7 @@ const (
 // collector requests one kind of signed confirmation, and proposes each complete set. It runs from protocol version 3.
 // Losing its state repeats the requests.
 type collector struct {
-	*machine.Context
+	*Context
 	// releasesRecovery selects the generations with recovery data instead of the unconfirmed reshares.
 	releasesRecovery bool
 	collections      *simplelru.LRU[protocol.SessionID, *collection]
@@ -52,7 +52,7 @@ type collection struct {
 	nextRequestTime, requestDelay time.Duration
 }
 
-func newCollector(c *machine.Context, releasesRecovery bool) *collector {
+func newCollector(c *Context, releasesRecovery bool) *collector {
 	s := &collector{Context: c, releasesRecovery: releasesRecovery}
 	// Fails only for a size below 1.
 	s.collections, _ = simplelru.NewLRU[protocol.SessionID, *collection](maxCollectionCount, nil)
@@ -68,7 +68,7 @@ func (s *collector) sweepUnconfirmed(machine.MaintenanceDue) {
 	s.isReading = true
 	cursor := s.cursor
 	var indices []uint64
-	s.OffloadRead(func(view *ledger.View) (err error) {
+	s.OffloadRead(func(view Ledger) (err error) {
 		indices, err = view.ListUnconfirmedIndices(cursor, pageSize)
 		return err
 	}, func() {
@@ -84,7 +84,7 @@ func (s *collector) sweepUnconfirmed(machine.MaintenanceDue) {
 // collectConfirmations requests the missing signatures of the sessions at openIndices, and then calls done.
 func (s *collector) collectConfirmations(openIndices []uint64, done func()) {
 	var loaded []*collection
-	s.OffloadRead(func(view *ledger.View) error {
+	s.OffloadRead(func(view Ledger) error {
 		for _, openIndex := range openIndices {
 			session, err := view.GetSession(openIndex)
 			if err != nil {
@@ -96,7 +96,7 @@ func (s *collector) collectConfirmations(openIndices []uint64, done func()) {
 			if err != nil {
 				return err
 			}
-			loaded = append(loaded, newCollection(view.Registry, session, keyRecord, s.releasesRecovery))
+			loaded = append(loaded, newCollection(view.GetRegistry(), session, keyRecord, s.releasesRecovery))
 		}
 		return nil
 	}, func() {
@@ -134,7 +134,7 @@ func (s *collector) requestSignatures(c *collection) {
 	c.requestDelay = min(max(2*c.requestDelay, recoverySweepInterval/2), maxRequestDelay)
 	c.nextRequestTime, c.responded = s.Now()+c.requestDelay, 0
 	for member := range c.unsigned.All() {
-		s.Send(s.GetView().Registry.Operators[c.members[member-1].Operator].SigningKey, &c.request)
+		s.Send(s.GetView().GetRegistry().Operators[c.members[member-1].Operator].SigningKey, &c.request)
 	}
 }
 
@@ -166,7 +166,7 @@ func (s *collector) checkCompletion(c *collection) {
 		return
 	}
 	for member := range c.unsigned.All() {
-		if s.GetView().Registry.Operators[c.members[member-1].Operator].IsRemoved() {
+		if s.GetView().GetRegistry().Operators[c.members[member-1].Operator].IsRemoved() {
 			c.unsigned.Remove(member)
 		}
 	}

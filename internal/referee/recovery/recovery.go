@@ -27,7 +27,7 @@ const (
 )
 
 type recoveryTracker struct {
-	*machine.Context
+	*Context
 	tracked *simplelru.LRU[protocol.SessionID, *trackedRecovery]
 	// releasable lists the keys for the next release. They stay tracked until it is applied, so that the sweep
 	// does not repeat it.
@@ -46,7 +46,7 @@ type trackedRecovery struct {
 }
 
 // Start starts the leader's machine.
-func Start(c *machine.Context) {
+func Start(c *Context) {
 	t, reshares := &recoveryTracker{Context: c, releases: newCollector(c, true)}, newCollector(c, false)
 	machine.HandleEvent(c, reshares.sweepUnconfirmed)
 	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, signed *message.SignedConfirmation) {
@@ -100,7 +100,7 @@ func (t *recoveryTracker) handleConfirmation(from machine.Peer, confirmation *me
 		return
 	}
 	var keys []*ledger.Key
-	t.OffloadRead(func(view *ledger.View) error {
+	t.OffloadRead(func(view Ledger) error {
 		for _, id := range untracked {
 			key, err := findKeyWithRecovery(view, id)
 			if err != nil {
@@ -119,7 +119,7 @@ func (t *recoveryTracker) handleConfirmation(from machine.Peer, confirmation *me
 }
 
 // findKeyWithRecovery returns the key of a session, without its descriptor, or nil unless it has recovery data.
-func findKeyWithRecovery(view *ledger.View, id protocol.SessionID) (*ledger.Key, error) {
+func findKeyWithRecovery(view Ledger, id protocol.SessionID) (*ledger.Key, error) {
 	session, err := view.FindSession(id)
 	if errors.Is(err, ledger.ErrNotFound) {
 		return nil, nil
@@ -133,7 +133,7 @@ func findKeyWithRecovery(view *ledger.View, id protocol.SessionID) (*ledger.Key,
 	return loadIssuedKey(view, session.CloseIndex)
 }
 
-func loadIssuedKey(view *ledger.View, issueIndex uint64) (*ledger.Key, error) {
+func loadIssuedKey(view Ledger, issueIndex uint64) (*ledger.Key, error) {
 	decoded, err := view.GetRecord(issueIndex)
 	if err != nil {
 		return nil, err
@@ -163,7 +163,7 @@ func (t *recoveryTracker) removeRecipients(id protocol.SessionID, hasConfirmed f
 	if !found || len(tracked.unconfirmed) == 0 {
 		return
 	}
-	operators := t.GetView().Registry.Operators
+	operators := t.GetView().GetRegistry().Operators
 	tracked.unconfirmed = slices.DeleteFunc(tracked.unconfirmed, func(recipient protocol.OperatorID) bool {
 		return hasConfirmed(recipient) || operators[recipient].IsRemoved()
 	})
@@ -198,7 +198,7 @@ func (t *recoveryTracker) sweepUnconfirmed(machine.MaintenanceDue) {
 	}
 	var key *ledger.Key
 	cursor := t.sweepCursor
-	t.OffloadRead(func(view *ledger.View) error {
+	t.OffloadRead(func(view Ledger) error {
 		indices, err := view.ListRecoveryIndices(cursor, 1)
 		if err == nil && len(indices) > 0 {
 			key, err = loadIssuedKey(view, indices[0])

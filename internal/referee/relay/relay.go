@@ -23,7 +23,7 @@ var relayedKeysMetric = machine.NewMetric("referee_relayed_keys_total",
 	"Relayed requests that this follower completed with a new key.")
 
 type client struct {
-	*machine.Context
+	*Context
 	// pending holds the requests by their IDs, and idByRequest is its inverse.
 	pending     map[uint64]*machine.KeyRequest
 	idByRequest map[*machine.KeyRequest]uint64
@@ -33,7 +33,7 @@ type client struct {
 }
 
 // StartClient starts the machine of every replica.
-func StartClient(c *machine.Context) {
+func StartClient(c *Context) {
 	r := &client{Context: c, pending: make(map[uint64]*machine.KeyRequest),
 		idByRequest: make(map[*machine.KeyRequest]uint64)}
 	machine.HandleEvent(c, r.relayRequest)
@@ -61,7 +61,7 @@ func (r *client) relayRequest(request machine.RelayRequested) {
 	r.pending[id], r.idByRequest[request.KeyRequest] = request.KeyRequest, id
 	r.scheduleCheck()
 	open := &record.Open{VaultHash: request.VaultHash, Generation: request.Generation, Curve: request.Curve}
-	vrfKey := r.GetVRFKey(r.GetView().Size)
+	vrfKey := r.GetVRFKey(r.GetView().GetSize())
 	r.Offload(func() { open.ProveDraw(r.Genesis.ClusterID, vrfKey) }, func() {
 		if r.pending[id] != nil {
 			r.sendToLeader(&message.KeyRequest{
@@ -138,7 +138,7 @@ func (r *client) handleResponse(from machine.Peer, response *message.KeyResponse
 }
 
 func (r *client) finishAppliedRequests() {
-	for len(r.unapplied) > 0 && r.unapplied[0].LedgerSize <= r.GetView().Size {
+	for len(r.unapplied) > 0 && r.unapplied[0].LedgerSize <= r.GetView().GetSize() {
 		id := r.unapplied[0].ID
 		r.unapplied = r.unapplied[1:]
 		if request := r.pending[id]; request != nil {

@@ -14,13 +14,13 @@ import (
 )
 
 type server struct {
-	*machine.Context
+	*Context
 	// pending holds the relayed requests, by the follower's index in the genesis and the ID.
 	pending [protocol.RefereeCount]map[uint64]*machine.KeyRequest
 }
 
 // StartServer starts the leader's machine.
-func StartServer(c *machine.Context) {
+func StartServer(c *Context) {
 	s := &server{Context: c}
 	for index := range s.pending {
 		s.pending[index] = make(map[uint64]*machine.KeyRequest)
@@ -49,7 +49,7 @@ func (s *server) handleRequest(from machine.Peer, received *message.KeyRequest) 
 
 func (s *server) sendResponse(to machine.Peer, id uint64, err error) {
 	delete(s.pending[to.Index], id)
-	response := &message.KeyResponse{ID: id, LedgerSize: s.GetView().Size}
+	response := &message.KeyResponse{ID: id, LedgerSize: s.GetView().GetSize()}
 	if refused, isRefusal := errors.AsType[*refusal.Error](err); isRefusal {
 		response.Result, response.Refusal = message.KeyResultRefused, *refused
 	} else if err == nil {

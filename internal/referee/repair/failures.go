@@ -50,7 +50,8 @@ func (p *planner) observeCheck(check machine.KeyChecked) {
 func (p *planner) claimUrgentRepair(key *failedKey) bool {
 	liveCount := 0
 	for index, member := range key.session.Members {
-		if p.GetView().Registry.Operators[member.Operator].IsLiveHolder() && !key.failed.Contains(protocol.Index(index+1)) {
+		if p.GetView().GetRegistry().Operators[member.Operator].IsLiveHolder() &&
+			!key.failed.Contains(protocol.Index(index+1)) {
 			liveCount++
 		}
 	}

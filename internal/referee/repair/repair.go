@@ -34,7 +34,7 @@ var repairsMetric = machine.NewMetric("referee_repairs_total",
 	"Reshares that the referee started and completed by itself.")
 
 type planner struct {
-	*machine.Context
+	*Context
 	// report is that of the last scan, less the repairs since.
 	report ledger.RepairReport
 	// failures holds the current generations whose last possession check had failures, by issue index.
@@ -49,7 +49,7 @@ type planner struct {
 	// scanSize is the ledger size at the start of the last scan for keys below the margin.
 	scanSize uint64
 	// reportView is the view that report describes, and supersededKeys lists the reshares during the running scan.
-	reportView     *ledger.View
+	reportView     Ledger
 	supersededKeys []supersededKey
 	// freshHolderCount is the registry's at scanSize.
 	freshHolderCount int
@@ -77,7 +77,7 @@ type planner struct {
 }
 
 // Start starts the leader's machine.
-func Start(c *machine.Context) {
+func Start(c *Context) {
 	p := &planner{Context: c, rescanDelay: minRescanDelay, retiredEpochCounts: make(map[protocol.OperatorID]int),
 		termStartTime: c.Now(), failures: make(map[uint64]*failedKey),
 		urgentRepairTimes: make(map[protocol.Digest]time.Duration)}

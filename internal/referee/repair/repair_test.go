@@ -20,8 +20,8 @@ func (h clockHost) Now() time.Duration { return h.loop.Now() }
 
 func TestOnlyUrgentRepairsCompeteWithClients(t *testing.T) {
 	loop := new(eventloop.Virtual)
-	p := &planner{Context: &machine.Context{Host: clockHost{loop: loop},
-		Config: &machine.Config{Genesis: &protocol.Genesis{Threshold: 21}}}}
+	p := &planner{Context: NewContext(&machine.Scope{Host: clockHost{loop: loop},
+		Config: &machine.Config{Genesis: &protocol.Genesis{Threshold: 21}}})}
 	requireLimit := func(liveHolderCount, expected int) {
 		t.Helper()
 		p.belowMargin = nil

@@ -29,17 +29,17 @@ func isRotated(registry *ledger.Registry, id record.EpochID) bool {
 // rotationPolicy decides which keys are reshared because a holder has rotated. Each reshare is a permanent record,
 // so without a limit one faulty operator could fill the replicas' disks.
 type rotationPolicy struct {
-	view *ledger.View
+	view Ledger
 	// majorityEpoch is the highest epoch number that more than half of the pool has reached.
 	majorityEpoch uint32
 	now           time.Time
 	minAge        time.Duration
 }
 
-func newRotationPolicy(view *ledger.View, now time.Time, minAge time.Duration) rotationPolicy {
+func newRotationPolicy(view Ledger, now time.Time, minAge time.Duration) rotationPolicy {
 	policy := rotationPolicy{view: view, now: now, minAge: minAge}
 	var epochs []uint32
-	for _, operator := range view.Registry.Operators {
+	for _, operator := range view.GetRegistry().Operators {
 		if operator.IsDrawable() {
 			epochs = append(epochs, operator.GetCurrentEpoch().Keys.Epoch)
 		}
@@ -53,10 +53,10 @@ func newRotationPolicy(view *ledger.View, now time.Time, minAge time.Duration) r
 func (r rotationPolicy) isReshareDue(closed *ledger.ClosedSession) (bool, error) {
 	hasRotatedHolder := false
 	for _, member := range closed.Members {
-		if isRotated(r.view.Registry, member) {
+		if isRotated(r.view.GetRegistry(), member) {
 			// A rotation is exempt if it reaches the majority's epoch, or if the administrators required it. Epoch 0
 			// precedes the first epoch of every honest operator.
-			current := r.view.Registry.Operators[member.Operator].GetCurrentEpoch().Keys.Epoch
+			current := r.view.GetRegistry().Operators[member.Operator].GetCurrentEpoch().Keys.Epoch
 			if max(member.Epoch, 1) < r.majorityEpoch && r.majorityEpoch <= current {
 				return true, nil
 			}
@@ -92,14 +92,14 @@ func (p *planner) scanOutdated() {
 	if p.isScanning = true; cursor == 0 {
 		p.passStartTime, p.passRepairCount = p.Now(), p.repairCount
 	}
-	p.OffloadRead(func(view *ledger.View) (err error) {
+	p.OffloadRead(func(view Ledger) (err error) {
 		var current []*ledger.ClosedSession
 		if cursor, err = view.ScanClosedSessions(cursor, ledger.MaxScanRowCount, func(closed *ledger.ClosedSession) bool {
 			if closed.IsCurrent() {
 				current = append(current, closed)
 			}
 			return true
-		}); cursor >= view.Size {
+		}); cursor >= view.GetSize() {
 			cursor = 0
 		}
 		policy := newRotationPolicy(view, now, minAge)
@@ -123,7 +123,7 @@ func (p *planner) scanOutdated() {
 
 // retireEpochs proposes to retire each replaced epoch that nothing names, and reports whether keys still name one.
 func (p *planner) retireEpochs() (hasOutdatedKeys bool) {
-	registry, canPropose := p.GetView().Registry, p.retirementCount == 0
+	registry, canPropose := p.GetView().GetRegistry(), p.retirementCount == 0
 	retirementLimit := epochRetirementBurst + int((p.Now()-p.termStartTime)/epochRetirementInterval)
 	for _, operator := range registry.Operators {
 		if len(operator.Epochs) == 0 || len(operator.Epochs) == 1 && !operator.IsRemoved() {

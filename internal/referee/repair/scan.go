@@ -42,9 +42,9 @@ type poolSummary struct {
 	availabilityIndex uint64
 }
 
-func (p *planner) summarizePool(view *ledger.View) (pool poolSummary) {
+func (p *planner) summarizePool(view Ledger) (pool poolSummary) {
 	liveCount, onlineCount := int(p.Genesis.CommitteeSize), int(p.Genesis.CommitteeSize)
-	for _, operator := range view.Registry.Operators {
+	for _, operator := range view.GetRegistry().Operators {
 		pool.hasRetiringOperator = pool.hasRetiringOperator || operator.Status == ledger.StatusRetiring
 		pool.availabilityIndex = max(pool.availabilityIndex, operator.AvailabilityIndex)
 		if !slices.ContainsFunc(operator.Epochs, (*ledger.Epoch).IsReferenced) {
@@ -64,12 +64,13 @@ func (p *planner) summarizePool(view *ledger.View) (pool poolSummary) {
 }
 
 // hasPoolChanged reports whether the last scan had other live holders, replacements or rules than view.
-func (p *planner) hasPoolChanged(view *ledger.View) bool {
-	return view.HolderChangeIndex >= p.scanSize || view.Registry.ComputeFreshHolderCount() != p.freshHolderCount ||
+func (p *planner) hasPoolChanged(view Ledger) bool {
+	return view.GetHolderChangeIndex() >= p.scanSize ||
+		view.GetRegistry().ComputeFreshHolderCount() != p.freshHolderCount ||
 		view.HasVersion3Rules() != p.reportView.HasVersion3Rules()
 }
 
-func (p *planner) scanMargins(view *ledger.View) {
+func (p *planner) scanMargins(view Ledger) {
 	scan, err := view.NewRepairScan(p.Settings.MinLiveHolders, maxRepairListLength)
 	if err != nil {
 		p.StopOnError(err)
@@ -81,7 +82,7 @@ func (p *planner) scanMargins(view *ledger.View) {
 		return
 	}
 	isChange := p.hasPoolChanged(view)
-	p.isScanning, p.scanSize, p.freshHolderCount = true, view.Size, view.Registry.ComputeFreshHolderCount()
+	p.isScanning, p.scanSize, p.freshHolderCount = true, view.GetSize(), view.GetRegistry().ComputeFreshHolderCount()
 	p.hasUnscannedKeys = slices.ContainsFunc(sessions, func(s *ledger.Session) bool {
 		return view.NeedsRepair(s.Members, p.Settings.MinLiveHolders)
 	})
@@ -91,9 +92,9 @@ func (p *planner) scanMargins(view *ledger.View) {
 	p.advanceScan(view, scan, p.Now())
 }
 
-func (p *planner) advanceScan(view *ledger.View, scan *ledger.RepairScan, startTime time.Duration) {
+func (p *planner) advanceScan(view Ledger, scan *ledger.RepairScan, startTime time.Duration) {
 	var report *ledger.RepairReport
-	p.OffloadRead(func(*ledger.View) (err error) {
+	p.OffloadRead(func(Ledger) (err error) {
 		report, err = scan.ScanNextPage()
 		return err
 	}, func() {
@@ -142,12 +143,12 @@ type supersededKey struct {
 
 func (p *planner) removeFromReport(key supersededKey) {
 	view, margin := p.reportView, p.Settings.MinLiveHolders
-	if view == nil || key.issueIndex >= view.Size || !view.NeedsRepair(key.members, margin) {
+	if view == nil || key.issueIndex >= view.GetSize() || !view.NeedsRepair(key.members, margin) {
 		return
 	}
 	// The counts lack a key that was below the threshold at the scan, so they can be 0.
 	p.report.RepairableCount = max(p.report.RepairableCount, 1) - 1
-	if view.Registry.CountLiveHolders(key.members) < margin {
+	if view.GetRegistry().CountLiveHolders(key.members) < margin {
 		p.report.BelowMarginCount = max(p.report.BelowMarginCount, 1) - 1
 	}
 }

@@ -24,7 +24,7 @@ func formatExamples(keys ledger.KeyGroup) string {
 // scan in a way that may have raised it.
 func (p *planner) checkReport() (isRepairCountKnown, isUnavailableCountKnown bool) {
 	view, report := p.GetView(), &p.report
-	pool, isCurrent := p.summarizePool(view), view.HolderChangeIndex < report.ScanSize
+	pool, isCurrent := p.summarizePool(view), view.GetHolderChangeIndex() < report.ScanSize
 	return !pool.mayNeedRepair || isCurrent || report.RepairableCount+report.BelowThresholdCount > 0,
 		!pool.mayBeUnavailable || isCurrent && pool.availabilityIndex < report.ScanSize || report.Unavailable.Count > 0
 }
@@ -74,7 +74,7 @@ func (p *planner) addFailureStatus(replica *status.Replica) {
 		}
 		provable.AddKey(issueIndex)
 		for index := range key.failed.All() {
-			names[p.GetView().Registry.Operators[key.session.Members[index-1].Operator].Name] = true
+			names[p.GetView().GetRegistry().Operators[key.session.Members[index-1].Operator].Name] = true
 		}
 	}
 	if unprovable.Count > 0 {
@@ -94,7 +94,7 @@ func (p *planner) addMetrics(query *machine.MetricsQuery) {
 	for _, key := range p.failures {
 		missing := key.failed
 		for offset, member := range key.session.Members {
-			if p.GetView().Registry.Operators[member.Operator].IsUnavailable() {
+			if p.GetView().GetRegistry().Operators[member.Operator].IsUnavailable() {
 				missing.Add(protocol.Index(offset + 1))
 			}
 		}

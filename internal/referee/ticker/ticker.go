@@ -13,14 +13,14 @@ import (
 const maintenanceInterval = 250 * time.Millisecond
 
 type ticker struct {
-	*machine.Context
+	*machine.Scope
 	pool                                      *machine.PoolCondition
 	nextAnnouncementTime, nextMaintenanceTime time.Duration
 }
 
 // Start starts the leader's machine.
-func Start(c *machine.Context) {
-	t := &ticker{Context: c, pool: machine.TrackPoolCondition(c), nextAnnouncementTime: c.Now() +
+func Start(c *machine.Scope) {
+	t := &ticker{Scope: c, pool: machine.TrackPoolCondition(c), nextAnnouncementTime: c.Now() +
 		message.AnnouncementInterval}
 	machine.HandleEvent(c, func(machine.TermStarted) { t.scheduleTick() })
 	machine.HandleEvent(c, t.handleTick)
