@@ -131,6 +131,8 @@ var prototypes = map[byte]Message{
 	113: (*ObservationResponse)(nil),
 	114: (*HeartbeatRequest)(nil),
 	115: (*ReturnReport)(nil),
+	116: (*DealProbe)(nil),
+	117: (*DealProbeResponse)(nil),
 }
 
 var kinds = wire.NewUnion(prototypes)

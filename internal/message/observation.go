@@ -25,6 +25,25 @@ type HeartbeatRequest struct{}
 // Transcode implements wire.Value.
 func (*HeartbeatRequest) Transcode(*wire.Codec) {}
 
+// DealProbe asks an operator whether it could deal with the epoch that draws name. Any replica may send it, from
+// protocol version 4.
+type DealProbe struct {
+	Epoch       uint32
+	ExchangeKey [32]byte
+}
+
+// Transcode implements wire.Value.
+func (m *DealProbe) Transcode(c *wire.Codec) {
+	wire.Uint(c, &m.Epoch)
+	c.Fixed(m.ExchangeKey[:])
+}
+
+// DealProbeResponse answers a DealProbe. It proves nothing, since a liar can always answer and still not deal.
+type DealProbeResponse struct{}
+
+// Transcode implements wire.Value.
+func (*DealProbeResponse) Transcode(*wire.Codec) {}
+
 // MaxRegistrationCount limits ReturnReport.Registrations.
 const MaxRegistrationCount = 16
 

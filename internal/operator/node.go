@@ -182,6 +182,9 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 	case *message.CertifiedAction, *message.AuthorityChanges, *message.HeartbeatRequest:
 		n.link.HandleMessage(from, received)
 		return
+	case *message.DealProbe:
+		n.handleDealProbe(from, received)
+		return
 	case *message.PossessionChallenge:
 		n.handlePossessionChallenge(from, received)
 		return
