@@ -35,6 +35,11 @@ type contexts struct {
 	recovery      *recovery.Context
 	relay         *relay.Context
 	repair        *repair.Context
+	pool          *pool.Context
+	possession    *possession.Context
+	inventory     *inventory.Context
+	spending      *spending.Context
+	verdicts      *verdicts.Context
 	full          *machine.Context
 }
 
@@ -49,8 +54,12 @@ func (n *Node) newContexts(scope *machine.Scope) contexts {
 		recovery:      recovery.NewContext(scope),
 		relay:         relay.NewContext(scope, n.getVRFKey, n.computeVaultHash),
 		repair:        repair.NewContext(scope),
+		pool:          pool.NewContext(scope, signingKey),
+		possession:    possession.NewContext(scope),
+		inventory:     inventory.NewContext(scope, tracker, n.vrfKeys),
+		spending:      spending.NewContext(scope, signingKey),
+		verdicts:      verdicts.NewContext(scope),
 		full: &machine.Context{Scope: scope, SigningKey: signingKey, GetVRFKey: n.getVRFKey,
-			Authority: tracker, VRFKeys: n.vrfKeys,
 			Reader: machine.NewReader(scope, func(view *ledger.View) *ledger.View { return view })},
 	}
 }
@@ -65,25 +74,25 @@ func (n *Node) startReplicaMachines(scope *machine.Scope) {
 	certification.StartOwnerApprover(c.certification)
 	outcomes.Start(c.outcomes)
 	relay.StartClient(c.relay)
-	pool.StartDirectoryRelay(c.full)
-	pool.StartReporter(c.full)
-	pool.StartConfirmer(c.full)
-	pool.StartObserver(c.full)
-	possession.StartObserver(c.full)
+	pool.StartDirectoryRelay(c.pool)
+	pool.StartReporter(c.pool)
+	pool.StartConfirmer(c.pool)
+	pool.StartObserver(c.pool)
+	possession.StartObserver(c.possession)
 	sessions.StartApprover(c.full)
 	sessions.StartConfirmer(c.full)
 	sessions.StartRunner(c.full)
-	verdicts.Start(c.full)
-	verdicts.StartArchive(c.full)
+	verdicts.Start(c.verdicts)
+	verdicts.StartArchive(c.verdicts)
 	verification.StartCollector(c.full)
 	verification.StartVerifier(c.full)
-	inventory.Start(c.full)
-	inventory.StartRetentionServer(c.full)
+	inventory.Start(c.inventory)
+	inventory.StartRetentionServer(c.inventory)
 	certification.StartActionRelay(c.certification)
 	erasure.Start(c.erasure)
-	spending.StartEnrollmentMonitor(c.full)
-	spending.StartExportServer(c.full)
-	spending.StartJudge(c.full)
+	spending.StartEnrollmentMonitor(c.spending)
+	spending.StartExportServer(c.spending)
+	spending.StartJudge(c.spending)
 	closing.StartMonitor(c.closing)
 }
 
@@ -92,16 +101,16 @@ func (n *Node) startLeaderMachines(scope *machine.Scope) {
 	c := n.newContexts(scope)
 	relay.StartServer(c.relay)
 	// The pool announces the leader before sessions sends anything, and updates its condition before it admits.
-	pool.Start(c.full)
+	pool.Start(c.pool)
 	sessions.Start(c.full)
-	spending.StartDispatcher(c.full)
-	spending.StartClockCollector(c.full)
+	spending.StartDispatcher(c.spending)
+	spending.StartClockCollector(c.spending)
 	closing.StartCollector(c.closing)
 	ticker.Start(scope)
-	possession.Start(c.full)
+	possession.Start(c.possession)
 	repair.Start(c.repair)
 	recovery.Start(c.recovery)
-	inventory.StartNotifier(c.full)
+	inventory.StartNotifier(c.inventory)
 	authority.StartProposer(c.authority)
 }
 

@@ -49,7 +49,7 @@ type receivedPage struct {
 
 // collection gathers the retained records from ledger index startIndex on, from every operator.
 type collection struct {
-	*machine.Context
+	*Context
 	startIndex uint64
 	// authorityNumber is that of the ledger at startIndex. Replica keys that were replaced by then certify nothing.
 	authorityNumber uint32
@@ -60,7 +60,7 @@ type collection struct {
 	queue []receivedPage
 }
 
-func newCollection(c *machine.Context, startIndex uint64) *collection {
+func newCollection(c *Context, startIndex uint64) *collection {
 	return &collection{Context: c, startIndex: startIndex, startTime: c.Now(),
 		authorityNumber: c.GetView().GetAuthorityAt(startIndex).Number,
 		records:         make(map[protocol.Digest]*returnedRecord), sources: make(map[signature.PublicKey]*source)}
@@ -83,7 +83,7 @@ type poolMember struct {
 
 // listPool omits the operators that the ledger has removed.
 func (c *collection) listPool() (pool []poolMember) {
-	registry := c.GetView().Registry
+	registry := c.GetView().GetRegistry()
 	for _, operator := range registry.Operators {
 		if !operator.IsRemoved() {
 			pool = append(pool, poolMember{operator.Name, operator.SigningKey, operator.Status == ledger.StatusActive})

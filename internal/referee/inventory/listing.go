@@ -61,7 +61,7 @@ func (r *restorer) startListing(request Request) {
 		r.Defer(func() { request.Done(nil, err) })
 		return
 	}
-	size := r.GetView().Size
+	size := r.GetView().GetSize()
 	l := &listing{request: message.InventoryRequest{StartIndex: size - min(size-1, overlapSize)},
 		deadline: r.Now() + request.Timeout, done: request.Done, awaited: make(map[signature.PublicKey]bool),
 		responded: make(map[signature.PublicKey]bool), proving: make(map[signature.PublicKey]bool),
@@ -137,9 +137,9 @@ func (r *restorer) finishListingIfComplete() {
 
 // addMissingKeys adds the generations and closings that the ledger lacks. A key whose outcome reached no operator has
 // ledger index 0, and is listed last.
-func (l *listing) addMissingKeys(view *ledger.View) error {
+func (l *listing) addMissingKeys(view Ledger) error {
 	// At most this many operators may report one key falsely.
-	faultLimit := uint32(view.Genesis.CommitteeSize - view.Genesis.Threshold)
+	faultLimit := uint32(view.GetGenesis().CommitteeSize - view.GetGenesis().Threshold)
 	var keys []status.MissingKey
 	for reported, counts := range l.holderCounts {
 		key := status.MissingKey{InventoryEntry: message.InventoryEntry{PublicKey: reported.publicKey,
@@ -175,7 +175,7 @@ func (l *listing) addMissingKeys(view *ledger.View) error {
 	return nil
 }
 
-func isMissingFromLedger(view *ledger.View, reported generation) (bool, error) {
+func isMissingFromLedger(view Ledger, reported generation) (bool, error) {
 	vault, err := view.FindVaultByPublicKey([]byte(reported.publicKey))
 	switch {
 	case errors.Is(err, ledger.ErrNotFound):
@@ -189,7 +189,7 @@ func isMissingFromLedger(view *ledger.View, reported generation) (bool, error) {
 }
 
 // addMissingRecords adds the returned records that the ledger lacks, except for the epochs that accompany admissions.
-func (l *listing) addMissingRecords(view *ledger.View, records []*returnedRecord) error {
+func (l *listing) addMissingRecords(view Ledger, records []*returnedRecord) error {
 	isMissing := make(map[protocol.Digest]bool)
 	for _, returned := range records {
 		_, isEpoch := returned.Body.(*record.RegisterEpoch)

@@ -9,7 +9,7 @@ import (
 
 // StartNotifier starts the leader's machine that sends the transcript of a disputed session to its members while the
 // key record commits. With it they can complete their shares if every replica is lost before the outcome reaches them.
-func StartNotifier(c *machine.Context) {
+func StartNotifier(c *Context) {
 	machine.HandleEvent(c, func(proposed machine.Proposed) {
 		issue, isIssue := proposed.Body.(*record.Issue)
 		if !isIssue || issue.Key.Dispute == nil {
@@ -22,7 +22,7 @@ func StartNotifier(c *machine.Context) {
 	})
 }
 
-func sendNotices(c *machine.Context, issue *record.Issue) error {
+func sendNotices(c *Context, issue *record.Issue) error {
 	opened, err := c.GetView().FindSession(issue.SessionID)
 	if err != nil {
 		return err

@@ -42,7 +42,7 @@ func (r *restorer) proveOffsets(from machine.Peer, request *message.OffsetReques
 			sendResponse()
 			return
 		}
-		r.OffloadRead(func(view *ledger.View) error {
+		r.OffloadRead(func(view Ledger) error {
 			isRecorded, err := collectContexts(view, request.SessionIDs)
 			if err == nil {
 				computeProofs(isRecorded)
@@ -53,7 +53,7 @@ func (r *restorer) proveOffsets(from machine.Peer, request *message.OffsetReques
 }
 
 // collectContexts returns the contexts of the open sessions, and of the closed ones among sessionIDs.
-func collectContexts(view *ledger.View, sessionIDs []protocol.SessionID) (map[protocol.Digest]bool, error) {
+func collectContexts(view Ledger, sessionIDs []protocol.SessionID) (map[protocol.Digest]bool, error) {
 	sessions, err := view.ListOpenSessions()
 	if err != nil {
 		return nil, err

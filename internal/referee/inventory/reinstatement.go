@@ -32,7 +32,7 @@ type reinstatement struct {
 func (r *restorer) startReinstatement() {
 	recovery := r.pending
 	if recovery == nil || recovery.isProposing || recovery.rejection != nil || !r.IsLeader(r.ReplicaIndex) ||
-		r.GetView().Size < recovery.action.Size || !r.collection.isSettled() || r.collection.isBeforeVersion4() {
+		r.GetView().GetSize() < recovery.action.Size || !r.collection.isSettled() || r.collection.isBeforeVersion4() {
 		return
 	}
 	recovery.isProposing = true

@@ -21,7 +21,7 @@ const pollInterval = 100 * time.Millisecond
 // restorer collects the operators' retained records while the referee is stopped, a recovery is pending or a listing
 // runs. Every replica does, because any can become the leader, and must accept the links of all operators.
 type restorer struct {
-	*machine.Context
+	*Context
 	// collection, listing and pending are nil while there is none.
 	collection *collection
 	listing    *listing
@@ -30,7 +30,7 @@ type restorer struct {
 }
 
 // Start starts the machine of every replica.
-func Start(c *machine.Context) {
+func Start(c *Context) {
 	r := &restorer{Context: c}
 	machine.HandleEvent(c, r.startListing)
 	machine.HandleEvent(c, func(event machine.RecoveryAuthorized) { r.setPending(event.Authorization) })
@@ -90,7 +90,7 @@ func (r *restorer) advanceState() {
 func (r *restorer) updateCollection() {
 	view := r.GetView()
 	if r.collection == nil || r.collection.authorityNumber != view.GetAuthorityAt(r.collection.startIndex).Number {
-		startIndex := view.Size
+		startIndex := view.GetSize()
 		if latest := view.GetLatestRecovery(); r.pending != nil {
 			startIndex = r.pending.action.Size
 		} else if latest.Index > 0 && !r.isStopped() {
@@ -150,7 +150,7 @@ func (r *restorer) finishRecovery() {
 	view, action := r.GetView(), r.pending.action
 	_, hasLeader := r.GetLeader()
 	if view.GetLatestRecovery().RestartTerm >= action.RestartTerm ||
-		hasLeader && view.Size >= action.Size && r.collection.isBeforeVersion4() && r.collection.isSettled() {
+		hasLeader && view.GetSize() >= action.Size && r.collection.isBeforeVersion4() && r.collection.isSettled() {
 		r.pending = nil
 		r.Publish(machine.PendingRecoveryChanged{})
 	}
@@ -177,8 +177,8 @@ func (r *restorer) reportMissingKey(from machine.Peer, query *message.ExportQuer
 		return
 	}
 	isMissing := true
-	r.OffloadRead(func(view *ledger.View) error {
-		if view.Counters.Keys == 0 { // A replica with an empty disk cannot read tables.
+	r.OffloadRead(func(view Ledger) error {
+		if view.GetCounters().Keys == 0 { // A replica with an empty disk cannot read tables.
 			return nil
 		}
 		_, err := view.FindVaultByPublicKey(query.PublicKey)

@@ -13,14 +13,14 @@ import (
 
 // retentionServer lets operators copy the records that they retain.
 type retentionServer struct {
-	*machine.Context
+	*Context
 	notice message.RetentionNotice
 	// isServing holds the operators whose page is being read.
 	isServing map[signature.PublicKey]bool
 }
 
 // StartRetentionServer starts that machine on a replica.
-func StartRetentionServer(c *machine.Context) {
+func StartRetentionServer(c *Context) {
 	s := &retentionServer{Context: c, isServing: make(map[signature.PublicKey]bool)}
 	machine.HandleEvent(c, func(machine.Committed) { s.broadcastChange() })
 	machine.HandleEvent(c, func(machine.LedgerReplaced) { s.broadcastChange() })
@@ -45,7 +45,7 @@ func (s *retentionServer) broadcastChange() {
 		return
 	}
 	s.notice.EndIndex = view.GetRetentionEndIndex()
-	for _, operator := range view.Registry.Operators {
+	for _, operator := range view.GetRegistry().Operators {
 		s.sendNotice(operator.SigningKey)
 	}
 }
@@ -77,7 +77,7 @@ func (s *retentionServer) serveRequest(from machine.Peer, request *message.Retai
 	})
 }
 
-func fillPage(page *message.RetainedRecords, view *ledger.View, log *ledger.CertifiedLog) error {
+func fillPage(page *message.RetainedRecords, view Ledger, log *ledger.CertifiedLog) error {
 	var proofErr error
 	scanErr := view.ScanRetainedEntries(page.StartIndex, func(retained *ledger.RetainedEntry) bool {
 		if retained.Index >= log.GetSize() {

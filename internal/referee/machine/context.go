@@ -1,9 +1,7 @@
 package machine
 
 import (
-	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -13,6 +11,4 @@ type Context struct {
 	Reader[*ledger.View]
 	SigningKey *signature.PrivateKey
 	GetVRFKey  func(openIndex uint64) *signature.PrivateKey
-	Authority  *protocol.AuthorityTracker
-	VRFKeys    *identity.VRFKeyring
 }

@@ -82,7 +82,7 @@ func (p *monitor) updateAvailability() {
 			continue
 		}
 		transition := record.Transition{Operator: operator.ID,
-			Availability: p.computeAvailability(operator, view.ProtocolVersion)}
+			Availability: p.computeAvailability(operator, view.GetProtocolVersion())}
 		if operator.Availability == record.AvailabilityOnline && !p.operators[operator.ID].absenceLimit.IsAllowed(p.Now()) {
 			continue
 		}

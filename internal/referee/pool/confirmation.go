@@ -3,7 +3,6 @@ package pool
 import (
 	"slices"
 
-	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/liveness"
@@ -42,13 +41,13 @@ func (p *monitor) handleObservation(from machine.Peer, response *message.Observa
 // confirmTransitions lowers each transition to what a quorum has observed, and drops those without an effect.
 // It also returns the observations that the ledger needs for the result.
 func (p *monitor) confirmTransitions(
-	view *ledger.View, transitions []record.Transition,
+	view Ledger, transitions []record.Transition,
 ) (confirmed []record.Transition, observations []record.Observation) {
 	ownIndex := 0
 	for index, observation := range p.observations {
 		if index == p.ReplicaIndex {
 			ownIndex = len(observations)
-			observation = &record.Observation{Signer: uint8(index), LedgerSize: view.Size, Absences: transitions}
+			observation = &record.Observation{Signer: uint8(index), LedgerSize: view.GetSize(), Absences: transitions}
 		}
 		if observation != nil {
 			observations = append(observations, *observation)
@@ -58,7 +57,7 @@ func (p *monitor) confirmTransitions(
 	for _, transition := range transitions {
 		if transition.Availability != record.AvailabilityOnline {
 			transition.Availability = min(transition.Availability, tally.GetConfirmed(transition.Operator))
-			if transition.Availability <= view.Registry.Operators[transition.Operator].Availability {
+			if transition.Availability <= view.GetRegistry().Operators[transition.Operator].Availability {
 				continue
 			}
 			hasAbsence = true

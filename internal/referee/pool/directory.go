@@ -35,11 +35,11 @@ func NewDirectory(genesis *protocol.Genesis, registry *ledger.Registry, includeO
 	return directory
 }
 
-type directoryRelay struct{ *machine.Context }
+type directoryRelay struct{ *Context }
 
 // StartDirectoryRelay starts the machine by which a follower tells operators and coordinators which nodes have moved.
 // A peer's configuration may name an old address of the leader, from which it then cannot learn the new one.
-func StartDirectoryRelay(c *machine.Context) {
+func StartDirectoryRelay(c *Context) {
 	r := directoryRelay{c}
 	machine.HandleEvent(c, func(machine.AddressesChanged) { r.broadcastDirectory() })
 	machine.HandleEvent(c, func(machine.LeadershipChanged) { r.broadcastDirectory() })
@@ -47,7 +47,7 @@ func StartDirectoryRelay(c *machine.Context) {
 }
 
 func (r directoryRelay) sendDirectory(peer signature.PublicKey, role machine.Role) {
-	registry := r.GetView().Registry
+	registry := r.GetView().GetRegistry()
 	leader, isKnown := r.GetLeader()
 	isFollower := isKnown && leader != r.ReplicaIndex
 	if isFollower && len(registry.Addresses) > 0 && r.IsConnected(peer) && role != machine.RoleReplica {
@@ -59,7 +59,7 @@ func (r directoryRelay) broadcastDirectory() {
 	for _, coordinator := range r.Genesis.Coordinators {
 		r.sendDirectory(coordinator.Key, machine.RoleCoordinator)
 	}
-	for _, operator := range r.GetView().Registry.Operators {
+	for _, operator := range r.GetView().GetRegistry().Operators {
 		r.sendDirectory(operator.SigningKey, machine.RoleOperator)
 	}
 }

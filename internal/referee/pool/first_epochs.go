@@ -31,7 +31,7 @@ func needsFirstEpoch(operator *ledger.Operator) bool {
 
 // requestFirstEpochs makes operators register even if the leader tells them nothing.
 func (o *observer) requestFirstEpochs() {
-	registry := o.GetView().Registry
+	registry := o.GetView().GetRegistry()
 	maps.DeleteFunc(o.firstEpochs, func(_ protocol.OperatorID, e *firstEpoch) bool { return o.clock > e.expiry })
 	if o.clock%reportDelay != 0 {
 		return

@@ -28,7 +28,7 @@ const (
 
 // observer is a replica's own view of the operators that the leader suspects or that the ledger shows absent.
 type observer struct {
-	*machine.Context
+	*Context
 	peerSizes *machine.PeerSizes
 	// clock advances by probeInterval per round of probes, so neither a pause nor the wall clock moves it.
 	clock    time.Duration
@@ -69,12 +69,12 @@ func (s *subject) isAwaitingProof(operator *ledger.Operator) bool {
 
 // StartObserver starts the machine by which every replica confirms the absences that the leader wants to record, and
 // refuses the draws that skip an operator which answers.
-func StartObserver(c *machine.Context) {
+func StartObserver(c *Context) {
 	view := c.GetView()
 	o := &observer{Context: c, peerSizes: machine.TrackPeerSizes(c), subjects: make(map[protocol.OperatorID]*subject),
 		answerStarts: make(map[protocol.OperatorID]time.Duration), firstEpochs: make(map[protocol.OperatorID]*firstEpoch),
-		trackedSize: view.Size}
-	for _, operator := range view.Registry.Operators {
+		trackedSize: view.GetSize()}
+	for _, operator := range view.GetRegistry().Operators {
 		if operator.Availability != record.AvailabilityOnline {
 			o.startProbes(operator.ID).judgedSize = 0 // A leader may have skipped it before this process started.
 		}
@@ -122,7 +122,7 @@ func (o *observer) probeSubjects() {
 	o.Schedule(probeInterval, o.probeSubjects)
 	o.clock += probeInterval
 	view := o.GetView()
-	for _, operator := range view.Registry.Operators {
+	for _, operator := range view.GetRegistry().Operators {
 		s := o.subjects[operator.ID]
 		if s == nil {
 			continue
@@ -169,7 +169,7 @@ func (o *observer) probeSubject(operator *ledger.Operator, s *subject) {
 }
 
 func (o *observer) handleHeartbeat(from machine.Peer, heartbeat *message.Heartbeat) {
-	if s := o.subjects[from.Operator.ID]; s != nil && heartbeat.LatestVersion >= o.GetView().ProtocolVersion {
+	if s := o.subjects[from.Operator.ID]; s != nil && heartbeat.LatestVersion >= o.GetView().GetProtocolVersion() {
 		s.silenceStart, s.hasAnswered = o.clock+probeInterval, true
 	}
 }
@@ -217,14 +217,14 @@ func (o *observer) handleRequest(from machine.Peer, request *message.Observation
 		return
 	}
 	sendObservation := func(err error) {
-		observation := record.Observation{Signer: uint8(o.ReplicaIndex), LedgerSize: o.GetView().Size,
+		observation := record.Observation{Signer: uint8(o.ReplicaIndex), LedgerSize: o.GetView().GetSize(),
 			Absences: o.observeAbsences(request)}
 		if err == nil && len(observation.Absences) > 0 {
 			observation.Signature = o.SigningKey.Sign(observation.ComputeDigest(o.Genesis.ClusterID))
 			o.Send(from.Key, &message.ObservationResponse{Observation: observation})
 		}
 	}
-	if o.GetView().Size >= o.peerSizes.GetRequiredSize() {
+	if o.GetView().GetSize() >= o.peerSizes.GetRequiredSize() {
 		sendObservation(nil)
 	} else {
 		o.RequestReadBarrier(sendObservation)
@@ -234,7 +234,7 @@ func (o *observer) handleRequest(from machine.Peer, request *message.Observation
 // observeAbsences starts to probe the request's operators, and returns the absences that this replica has found itself.
 func (o *observer) observeAbsences(request *message.ObservationRequest) (absences []record.Transition) {
 	for _, absence := range request.Absences {
-		operator := o.GetView().Registry.FindOperator(absence.Operator)
+		operator := o.GetView().GetRegistry().FindOperator(absence.Operator)
 		if operator == nil {
 			continue
 		}
@@ -267,7 +267,7 @@ func (o *observer) observeAvailability(operator *ledger.Operator, s *subject) re
 
 func (o *observer) addStatus(replica *status.Replica) {
 	var names []string
-	for _, operator := range o.GetView().Registry.Operators {
+	for _, operator := range o.GetView().GetRegistry().Operators {
 		if s := o.subjects[operator.ID]; s != nil && s.skippedDuration > returnTimeout {
 			names = append(names, operator.Name)
 		}

@@ -22,24 +22,24 @@ type refusedRange struct {
 
 // trackTransitions starts to probe the operators whose availability has changed since the last call. It compares
 // registries, because one batch or state transfer can hold both an absence and its end.
-func (o *observer) trackTransitions(view *ledger.View) {
-	if view.Registry != o.registry {
-		for _, operator := range view.Registry.Operators {
+func (o *observer) trackTransitions(view Ledger) {
+	if view.GetRegistry() != o.registry {
+		for _, operator := range view.GetRegistry().Operators {
 			if operator.AvailabilityIndex >= o.trackedSize && operator.AvailabilityIndex > 0 {
 				s := o.startProbes(operator.ID)
 				s.judgedSize = min(s.judgedSize, o.trackedSize)
 			}
 		}
 	}
-	o.registry, o.trackedSize = view.Registry, view.Size
+	o.registry, o.trackedSize = view.GetRegistry(), view.GetSize()
 }
 
 // findUnjudgedRange returns the indices at which draws may have skipped the operator, and that s has not judged.
-func (s *subject) findUnjudgedRange(view *ledger.View, operator *ledger.Operator) machine.IndexRange {
+func (s *subject) findUnjudgedRange(view Ledger, operator *ledger.Operator) machine.IndexRange {
 	if operator.Availability == record.AvailabilityOnline {
 		return machine.IndexRange{Start: s.judgedSize, End: operator.AvailabilityIndex}
 	}
-	return machine.IndexRange{Start: s.judgedSize, End: view.Size}
+	return machine.IndexRange{Start: s.judgedSize, End: view.GetSize()}
 }
 
 // judgeDraws accepts or refuses the draws that the ledger has gained, by this replica's own knowledge of the operators
@@ -52,7 +52,7 @@ func (o *observer) judgeDraws() {
 	refused := machine.IndexRange{Start: math.MaxUint64}
 	withheld := refused
 	for id, s := range o.subjects {
-		operator := view.Registry.FindOperator(id)
+		operator := view.GetRegistry().FindOperator(id)
 		if operator == nil || operator.IsRemoved() {
 			continue
 		}
@@ -64,13 +64,13 @@ func (o *observer) judgeDraws() {
 		default:
 			refused = refused.Extend(unjudged)
 		}
-		s.judgedSize = view.Size
+		s.judgedSize = view.GetSize()
 	}
 	for id, e := range o.firstEpochs {
-		if o.clock-e.startTime > refusalDelay && e.judgedSize < view.Size {
-			refused = refused.Extend(machine.IndexRange{Start: e.judgedSize, End: view.Size})
+		if o.clock-e.startTime > refusalDelay && e.judgedSize < view.GetSize() {
+			refused = refused.Extend(machine.IndexRange{Start: e.judgedSize, End: view.GetSize()})
 		}
-		if e.judgedSize = view.Size; !needsFirstEpoch(view.Registry.FindOperator(id)) {
+		if e.judgedSize = view.GetSize(); !needsFirstEpoch(view.GetRegistry().FindOperator(id)) {
 			delete(o.firstEpochs, id)
 		}
 	}

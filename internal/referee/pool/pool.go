@@ -15,7 +15,7 @@ import (
 )
 
 type monitor struct {
-	*machine.Context
+	*Context
 	term     uint64
 	detector *liveness.Detector
 
@@ -59,13 +59,13 @@ type operatorState struct {
 }
 
 // Start starts the leader's machine.
-func Start(c *machine.Context) {
+func Start(c *Context) {
 	p := &monitor{Context: c, detector: liveness.NewDetector(c.Now()), replicaReports: machine.TrackReplicaReports(c),
 		coordinatorVersions: make([]protocol.Version, len(c.Genesis.Coordinators)), abortingSessions: make(map[uint64]bool)}
 	machine.HandleEvent(c, p.startTerm)
 	machine.HandleEvent(c, p.handleTick)
 	machine.HandleEvent(c, func(machine.AnnouncementDue) { p.announceLeadership() })
-	machine.HandleEvent(c, func(machine.Committed) { p.handleRegistry(p.GetView().Registry) })
+	machine.HandleEvent(c, func(machine.Committed) { p.handleRegistry(p.GetView().GetRegistry()) })
 	machine.HandleEvent(c, func(peer machine.Connected) { p.Send(peer.Key, &message.LeaderAnnouncement{Term: p.term}) })
 	machine.HandleEvent(c, p.handleDisconnect)
 	machine.HandleEvent(c, p.handlePossessionChange)
@@ -84,7 +84,7 @@ func Start(c *machine.Context) {
 
 func (p *monitor) startTerm(event machine.TermStarted) {
 	p.term = event.Term
-	p.handleRegistry(p.GetView().Registry)
+	p.handleRegistry(p.GetView().GetRegistry())
 	p.announceLeadership()
 }
 
@@ -100,7 +100,7 @@ func (p *monitor) announceLeadership() {
 			announceTo(party.Key)
 		}
 	}
-	for _, operator := range p.GetView().Registry.Operators {
+	for _, operator := range p.GetView().GetRegistry().Operators {
 		announceTo(operator.SigningKey)
 	}
 }

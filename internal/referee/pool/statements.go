@@ -10,13 +10,13 @@ import (
 )
 
 // StartConfirmer starts the machine by which every replica checks what another one has told an operator.
-func StartConfirmer(c *machine.Context) {
+func StartConfirmer(c *Context) {
 	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, query *message.StatementQuery) {
 		statement, err := message.Decode(query.Statement)
 		if err != nil {
 			return
 		}
-		c.ServeLinearizableRead(from.Key, func(view *ledger.View) (message.Message, error) {
+		c.ServeLinearizableRead(from.Key, func(view Ledger) (message.Message, error) {
 			isTrue, err := checkStatement(view, from.Key, statement)
 			if isTrue {
 				return &message.StatementConfirmation{QueryID: query.QueryID}, nil
@@ -28,20 +28,20 @@ func StartConfirmer(c *machine.Context) {
 	})
 }
 
-func checkStatement(view *ledger.View, operatorKey signature.PublicKey, statement message.Message) (bool, error) {
+func checkStatement(view Ledger, operatorKey signature.PublicKey, statement message.Message) (bool, error) {
 	switch statement := statement.(type) {
 	case *message.Registration:
-		operator := view.Registry.FindOperatorByKey(operatorKey)
+		operator := view.GetRegistry().FindOperatorByKey(operatorKey)
 		return operator != nil && newRegistration(operator) == *statement, nil
 	case *message.EvidenceSettled:
-		return view.Registry.IsEjected(statement.Culprit), nil
+		return view.GetRegistry().IsEjected(statement.Culprit), nil
 	case *message.LateHeader:
 		return isHeaderSettled(view, statement)
 	}
 	return false, nil
 }
 
-func isHeaderSettled(view *ledger.View, late *message.LateHeader) (bool, error) {
+func isHeaderSettled(view Ledger, late *message.LateHeader) (bool, error) {
 	session, err := view.FindSession(late.SessionID)
 	if err != nil {
 		return false, err
@@ -51,5 +51,5 @@ func isHeaderSettled(view *ledger.View, late *message.LateHeader) (bool, error) 
 		return err == nil, err
 	}
 	descriptor, err := view.GetDescriptor(session)
-	return err == nil && view.Registry.IsEjected(descriptor.GetDealers()[known.Dealer-1].SigningKey), err
+	return err == nil && view.GetRegistry().IsEjected(descriptor.GetDealers()[known.Dealer-1].SigningKey), err
 }

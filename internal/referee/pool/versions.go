@@ -16,7 +16,7 @@ func (p *monitor) checkAction(query *machine.ActionQuery) {
 
 // checkVersionSupport refuses to raise the protocol version while a reachable node lacks it.
 func (p *monitor) checkVersionSupport(version protocol.Version) error {
-	if version <= p.GetView().ProtocolVersion {
+	if version <= p.GetView().GetProtocolVersion() {
 		return nil
 	}
 	if !p.isSettled() || p.detector.IsInGrace() {
@@ -50,7 +50,7 @@ func (p *monitor) checkVersionSupport(version protocol.Version) error {
 }
 
 // StartReporter starts the machine by which every replica tells the leader its version and the state of its disk.
-func StartReporter(c *machine.Context) {
+func StartReporter(c *Context) {
 	machine.HandleMessage(c, machine.RoleReplica, func(from machine.Peer, _ *message.LeaderAnnouncement) {
 		c.Send(from.Key, &message.ReplicaReport{LatestVersion: c.Settings.MaxVersion, IsDiskLow: c.IsDiskLow()})
 	})

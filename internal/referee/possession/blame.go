@@ -60,7 +60,7 @@ func (p *checker) recordResults(check *possessionCheck) (failed protocol.IndexSe
 	isProvable := check.result.Proved.Count() >= int(p.Genesis.Threshold)
 	isUnprovable := failed.Count() > int(p.Genesis.CommitteeSize-p.Genesis.Threshold)
 	for sliceIndex, member := range session.Members {
-		index, operator := protocol.Index(sliceIndex+1), p.GetView().Registry.FindOperator(member.Operator)
+		index, operator := protocol.Index(sliceIndex+1), p.GetView().GetRegistry().FindOperator(member.Operator)
 		if operator == nil { // A state transfer is replacing this follower's ledger.
 			continue
 		}

@@ -13,7 +13,7 @@ import (
 type observer struct{ *checker }
 
 // StartObserver starts the machine by which every replica checks the operators that the leader claims are lost.
-func StartObserver(c *machine.Context) {
+func StartObserver(c *Context) {
 	o := observer{startChecker(c)}
 	o.onResult = o.publishResult
 	// A state transfer can replace a follower's ledger during a check, so a failed read only ends that check.
@@ -29,7 +29,7 @@ func StartObserver(c *machine.Context) {
 }
 
 func (o observer) probeReturn(event machine.ReturnSuspected) {
-	operator, state := o.GetView().Registry.Operators[event.Operator], o.getState(event.Operator)
+	operator, state := o.GetView().GetRegistry().Operators[event.Operator], o.getState(event.Operator)
 	if event.IsFirst {
 		maps.DeleteFunc(state.epochs, func(_ uint32, epoch epochState) bool { return epoch.isCleared })
 	}
@@ -41,7 +41,7 @@ func (o observer) probeReturn(event machine.ReturnSuspected) {
 }
 
 func (o observer) probeOperator(event machine.LossSuspected) {
-	operator, state := o.GetView().Registry.Operators[event.Operator], o.getState(event.Operator)
+	operator, state := o.GetView().GetRegistry().Operators[event.Operator], o.getState(event.Operator)
 	if o.Now() < state.nextProbeTime || !o.hasCapacity(samplingRequester) {
 		return
 	}
@@ -55,7 +55,7 @@ func (o observer) probeOperator(event machine.LossSuspected) {
 
 func (o observer) publishResult(check *possessionCheck, failed protocol.IndexSet) {
 	for index := range (failed | check.result.Proved).All() {
-		if operator := o.GetView().Registry.FindOperator(check.session.Members[index-1].Operator); operator != nil {
+		if operator := o.GetView().GetRegistry().FindOperator(check.session.Members[index-1].Operator); operator != nil {
 			o.publishPossession(operator, true)
 		}
 	}

@@ -38,7 +38,7 @@ var (
 
 // checker runs possession checks and keeps what they show about each operator.
 type checker struct {
-	*machine.Context
+	*Context
 	getReachability func(*ledger.Operator) liveness.State
 	// onResult runs after a check of a current generation, with the members that have failed it.
 	onResult    func(check *possessionCheck, failed protocol.IndexSet)
@@ -63,7 +63,7 @@ type possessionCheck struct {
 	done func(machine.CheckResult, error)
 }
 
-func startChecker(c *machine.Context) *checker {
+func startChecker(c *Context) *checker {
 	p := &checker{Context: c, onReadError: c.StopOnError, operators: make(map[protocol.OperatorID]*operatorState)}
 	machine.HandleMessage(c, machine.RoleOperator, p.handleProof)
 	machine.HandleStop(c, p.cancelChecks)
@@ -86,7 +86,7 @@ func (p *checker) hasCapacity(requester string) bool {
 	return checkCount < maxCheckCount
 }
 
-func loadCheck(view *ledger.View, generation ledger.Generation) (*possessionCheck, error) {
+func loadCheck(view Ledger, generation ledger.Generation) (*possessionCheck, error) {
 	session, err := view.GetSession(generation.OpenIndex)
 	if err != nil {
 		return nil, err
@@ -100,7 +100,7 @@ func loadCheck(view *ledger.View, generation ledger.Generation) (*possessionChec
 	if check.group, err = group.Get(session.Curve); err != nil {
 		return nil, err
 	}
-	check.commitments, err = vss.DecodeCommitments(check.group, record.Commitments, int(view.Genesis.Threshold))
+	check.commitments, err = vss.DecodeCommitments(check.group, record.Commitments, int(view.GetGenesis().Threshold))
 	if err != nil { // Only one replica verified a record of protocol version 2.
 		return nil, refusal.New(refusal.Rejected, "the key at ledger index %d is invalid: %v", generation.IssueIndex, err)
 	}
@@ -124,7 +124,7 @@ func (p *checker) startCheck(request machine.CheckRequested) error {
 		return err
 	}
 	for index, member := range check.session.Members {
-		operator := p.GetView().Registry.Operators[member.Operator]
+		operator := p.GetView().GetRegistry().Operators[member.Operator]
 		isSelected := request.Operators == nil || slices.Contains(request.Operators, operator.ID)
 		if isSelected && !operator.IsRemoved() && p.getReachability(operator) != liveness.Offline {
 			check.awaited.Add(protocol.Index(index + 1))

@@ -53,11 +53,11 @@ func (p *checker) probeEpoch(operator protocol.OperatorID, epoch *ledger.Epoch, 
 // findCurrentKey searches cyclically from index on for a current generation that names epoch, and returns nil if it
 // finds none. It returns one of failedVaults only if it finds no other.
 func findCurrentKey(
-	view *ledger.View, index uint64, epoch record.EpochID, failedVaults []protocol.Digest,
+	view Ledger, index uint64, epoch record.EpochID, failedVaults []protocol.Digest,
 ) (found *ledger.Session, err error) {
 	var openIndices []uint64
 	for pageCount := 0; pageCount < maxSearchPageCount && len(openIndices) <= len(failedVaults); pageCount++ {
-		index, err = view.ScanClosedSessions(index%view.Size, ledger.MaxScanRowCount,
+		index, err = view.ScanClosedSessions(index%view.GetSize(), ledger.MaxScanRowCount,
 			func(closed *ledger.ClosedSession) bool {
 				if closed.IsCurrent() && slices.Contains(closed.Members, epoch) {
 					openIndices = append(openIndices, closed.OpenIndex)

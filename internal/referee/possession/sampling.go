@@ -19,7 +19,7 @@ type sampler struct {
 }
 
 // Start starts the leader's machine.
-func Start(c *machine.Context) {
+func Start(c *Context) {
 	p := &sampler{checker: startChecker(c), published: make(map[protocol.OperatorID]machine.PossessionStatus),
 		nextSampleTime: c.Now() + c.Settings.SampleInterval}
 	reachability := machine.TrackReachability(c)
@@ -41,7 +41,7 @@ func (p *sampler) publishResult(check *possessionCheck, failed protocol.IndexSet
 }
 
 func (p *sampler) publishStatus(id protocol.OperatorID) {
-	if status := p.getState(id).computeStatus(p.GetView().Registry.Operators[id]); status != p.published[id] {
+	if status := p.getState(id).computeStatus(p.GetView().GetRegistry().Operators[id]); status != p.published[id] {
 		p.published[id] = status
 		p.Publish(machine.PossessionChanged{Operator: id, Status: status})
 	}
@@ -56,7 +56,7 @@ func (p *sampler) sampleKeys(machine.MaintenanceDue) {
 		p.checkRandomKey()
 	}
 	probeCount := 0
-	for _, operator := range p.GetView().Registry.Operators {
+	for _, operator := range p.GetView().GetRegistry().Operators {
 		if operator.IsRemoved() || p.getReachability(operator) != liveness.Online {
 			continue
 		}
@@ -81,7 +81,7 @@ func (p *sampler) checkRandomKey() {
 		return
 	}
 	var vault *ledger.Vault
-	p.OffloadRead(func(view *ledger.View) (err error) {
+	p.OffloadRead(func(view Ledger) (err error) {
 		vault, err = view.FindNextVault(start)
 		return err
 	}, func() {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/frost"
-	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
@@ -47,8 +46,8 @@ type run struct {
 }
 
 // loadSigningSession returns the session and the members for the current generation of a request's key.
-func loadSigningSession(view *ledger.View, request *SignRequest) (*protocol.SigningSession, []record.EpochID, error) {
-	authorization, clusterID := &request.Record.Authorization, view.Genesis.ClusterID
+func loadSigningSession(view Ledger, request *SignRequest) (*protocol.SigningSession, []record.EpochID, error) {
+	authorization, clusterID := &request.Record.Authorization, view.GetGenesis().ClusterID
 	vault, err := view.FindVaultByPublicKey(authorization.PublicKey)
 	if err != nil {
 		return nil, nil, err
@@ -91,7 +90,7 @@ func (d *dispatcher) listHolders(members []record.EpochID) ([]signature.PublicKe
 	holders := make([]signature.PublicKey, len(members))
 	var unreachable []string
 	for offset, member := range members {
-		operator := d.GetView().Registry.Operators[member.Operator]
+		operator := d.GetView().GetRegistry().Operators[member.Operator]
 		if !operator.IsRemoved() {
 			holders[offset] = operator.SigningKey
 		}

@@ -22,7 +22,7 @@ const (
 
 // enrollmentMonitor reads its replica's clock for pending enrollments, and tells operators about enrollments.
 type enrollmentMonitor struct {
-	*machine.Context
+	*Context
 	pending         []*ledger.Enrollment
 	hasActiveTenant bool
 	timer           eventloop.Timer
@@ -31,7 +31,7 @@ type enrollmentMonitor struct {
 }
 
 // StartEnrollmentMonitor starts that machine on a replica.
-func StartEnrollmentMonitor(c *machine.Context) {
+func StartEnrollmentMonitor(c *Context) {
 	m := &enrollmentMonitor{Context: c}
 	machine.HandleEvent(c, func(event machine.LedgerReplaced) {
 		if m.pending = nil; event.Size > 0 {
@@ -88,7 +88,7 @@ func (m *enrollmentMonitor) loadEnrollments() {
 }
 
 func (m *enrollmentMonitor) notifyOperators(notice message.Message) {
-	for _, operator := range m.GetView().Registry.Operators {
+	for _, operator := range m.GetView().GetRegistry().Operators {
 		m.Send(operator.SigningKey, notice)
 	}
 }
@@ -138,13 +138,13 @@ func (m *enrollmentMonitor) sendReports() {
 
 // clockCollector turns ClockReports into records.
 type clockCollector struct {
-	*machine.Context
+	*Context
 	// advances holds the incomplete record of each tenant.
 	advances map[string]*record.AdvanceEnrollment
 }
 
 // StartClockCollector starts that machine on the leader.
-func StartClockCollector(c *machine.Context) {
+func StartClockCollector(c *Context) {
 	collector := &clockCollector{c, make(map[string]*record.AdvanceEnrollment)}
 	machine.HandleEvent(c, collector.handleReport)
 	machine.HandleMessage(c, machine.RoleReplica, func(_ machine.Peer, report *message.ClockReport) {

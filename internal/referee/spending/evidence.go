@@ -10,11 +10,11 @@ import (
 const maxPendingJudgments = 4
 
 // StartJudge starts a replica's machine for evidence of invalid partial signatures.
-func StartJudge(c *machine.Context) {
+func StartJudge(c *Context) {
 	pendingCounts := make([]int, len(c.Genesis.Coordinators))
 	machine.HandleMessage(c, machine.RoleCoordinator, func(from machine.Peer, m *message.SigningEvidenceSubmission) {
 		switch culprit := m.Evidence.SigningKey; {
-		case c.GetView().Registry.IsEjected(culprit):
+		case c.GetView().GetRegistry().IsEjected(culprit):
 			c.Send(from.Key, &message.EvidenceSettled{Culprit: culprit})
 		case c.IsLeader(c.ReplicaIndex) && pendingCounts[from.Index] < maxPendingJudgments:
 			pendingCounts[from.Index]++

@@ -10,7 +10,7 @@ import (
 )
 
 // StartExportServer starts a replica's machine for message.ExportQuery. It does not respond without a quorum.
-func StartExportServer(c *machine.Context) {
+func StartExportServer(c *Context) {
 	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, query *message.ExportQuery) {
 		c.RequestReadBarrier(func(err error) {
 			if err == nil {
@@ -20,10 +20,10 @@ func StartExportServer(c *machine.Context) {
 	})
 }
 
-func serveExportQuery(c *machine.Context, from machine.Peer, query *message.ExportQuery) {
+func serveExportQuery(c *Context, from machine.Peer, query *message.ExportQuery) {
 	response := &message.ExportResponse{QueryID: query.QueryID}
 	var requestIndex uint64
-	c.OffloadRead(func(view *ledger.View) (err error) {
+	c.OffloadRead(func(view Ledger) (err error) {
 		if response.IsEnrolled, requestIndex, err = readExportState(view, query.PublicKey); errors.Is(err,
 			ledger.ErrNotFound) {
 			return nil
@@ -42,7 +42,7 @@ func serveExportQuery(c *machine.Context, from machine.Peer, query *message.Expo
 	})
 }
 
-func readExportState(view *ledger.View, publicKey []byte) (isEnrolled bool, requestIndex uint64, err error) {
+func readExportState(view Ledger, publicKey []byte) (isEnrolled bool, requestIndex uint64, err error) {
 	vault, err := view.FindVaultByPublicKey(publicKey)
 	if err != nil {
 		return false, 0, err

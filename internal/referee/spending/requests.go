@@ -46,7 +46,7 @@ type SignRequested struct{ *SignRequest }
 type SignCanceled struct{ *SignRequest }
 
 type dispatcher struct {
-	*machine.Context
+	*Context
 	reachability machine.Reachability
 	queue        admission.Queue[*SignRequest]
 	queued       map[*SignRequest]*admission.Entry[*SignRequest]
@@ -69,7 +69,7 @@ type job struct {
 }
 
 // StartDispatcher starts the leader's machine that serves SignRequested.
-func StartDispatcher(c *machine.Context) {
+func StartDispatcher(c *Context) {
 	d := &dispatcher{Context: c, reachability: machine.TrackReachability(c), limiter: admission.NewLimiter(0),
 		queued: make(map[*SignRequest]*admission.Entry[*SignRequest]), runs: make(map[message.RunID]*run),
 		coordinators: make([]coordinatorState, len(c.Genesis.Coordinators))}

@@ -11,7 +11,7 @@ import (
 const archivedSessionCount = 128
 
 // StartArchive starts the machine by which every replica keeps coordinators' dealings for members that refuse them.
-func StartArchive(c *machine.Context) {
+func StartArchive(c *Context) {
 	archives := make([]*dkg.Archive, len(c.Genesis.Coordinators))
 	for index := range archives {
 		archives[index] = dkg.NewArchive(c, archivedSessionCount)

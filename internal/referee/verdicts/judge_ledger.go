@@ -10,7 +10,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
-	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -18,10 +17,10 @@ import (
 const forwardInterval = 50 * time.Millisecond
 
 // judgeLedger implements dispute.JudgeLedger.
-type judgeLedger struct{ *machine.Context }
+type judgeLedger struct{ *Context }
 
 func (j judgeLedger) IsEjected(key signature.PublicKey) bool {
-	return j.GetView().Registry.IsEjected(key)
+	return j.GetView().GetRegistry().IsEjected(key)
 }
 
 func (j judgeLedger) FindHeader(id protocol.SessionID, dealer protocol.Index) (*protocol.Descriptor, *protocol.Header) {
@@ -34,7 +33,7 @@ func (j judgeLedger) FindHeader(id protocol.SessionID, dealer protocol.Index) (*
 }
 
 func findHeader(
-	view *ledger.View, id protocol.SessionID, dealer protocol.Index,
+	view Ledger, id protocol.SessionID, dealer protocol.Index,
 ) (*protocol.Descriptor, *protocol.Header, error) {
 	session, err := view.FindSession(id)
 	if err != nil || session.State == ledger.SessionOpen {

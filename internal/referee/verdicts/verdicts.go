@@ -9,7 +9,7 @@ import (
 )
 
 // Start starts the machine of every replica. A follower judges the evidence of its disputes, and forwards it.
-func Start(c *machine.Context) {
+func Start(c *Context) {
 	v := &evidenceHandler{Context: c}
 	v.judge = dispute.NewJudge(dispute.JudgeConfig{
 		Loop: c, Sender: c, Ledger: judgeLedger{c}, Logger: c.Logger,
@@ -40,7 +40,7 @@ func Start(c *machine.Context) {
 }
 
 type evidenceHandler struct {
-	*machine.Context
+	*Context
 	judge *dispute.Judge
 }
 
@@ -56,7 +56,7 @@ func (v *evidenceHandler) handleCommit(event machine.Committed) {
 		if result.ClosedSession != nil {
 			v.judge.FinishSession(result.Session.ID)
 		} else if verdict := result.Verdict; verdict != nil {
-			v.Logger.Warn("ejected an operator", "operator", v.GetView().Registry.Operators[verdict.Operator].Name,
+			v.Logger.Warn("ejected an operator", "operator", v.GetView().GetRegistry().Operators[verdict.Operator].Name,
 				"offense", verdict.Offense.String(), "session", verdict.SessionID, "ledger_index", result.Index)
 		}
 	}

@@ -1,0 +1,38 @@
+package pool
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/signature"
+)
+
+// Ledger lists the queries of *ledger.View that this package makes.
+type Ledger interface {
+	CheckCommand(command *ledger.Command) error
+	FindHeader(session *ledger.Session, dealer protocol.Index) (*protocol.Header, error)
+	FindSession(id protocol.SessionID) (*ledger.Session, error)
+	GetDescriptor(session *ledger.Session) (*protocol.Descriptor, error)
+	GetProtocolVersion() protocol.Version
+	GetRegistry() *ledger.Registry
+	GetSession(openIndex uint64) (*ledger.Session, error)
+	GetSize() uint64
+	HasVersion3Rules() bool
+	ListOpenSessions() (sessions []*ledger.Session, err error)
+	TallyObservations(observations []record.Observation) ledger.ObservationTally
+	VerifyObservation(observation *record.Observation) error
+}
+
+// Context holds the dependencies of this package's machines.
+type Context struct {
+	*machine.Scope
+	machine.Reader[Ledger]
+	SigningKey *signature.PrivateKey
+}
+
+// NewContext returns the dependencies for the lifetime of scope.
+func NewContext(scope *machine.Scope, signingKey *signature.PrivateKey) *Context {
+	reader := machine.NewReader(scope, func(view *ledger.View) Ledger { return view })
+	return &Context{scope, reader, signingKey}
+}
