@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -38,7 +39,7 @@ func (s *simulation) runDisaster() {
 	lost, source := s.history.view, s.backups.latestRecorded
 	s.startUnfinishedCreates()
 	s.logger.Info("disaster", "ledger_size", lost.Size, "backup_size", source.size)
-	s.result.Disasters++
+	s.result.Disasters = 1
 	s.isRecovering = true
 	areMachinesRebuilt := s.drawBool(0.5)
 	for _, n := range s.referees {
@@ -62,8 +63,9 @@ func (s *simulation) runDisaster() {
 	s.advanceBy(3 * time.Second)
 	s.waitUntil("the lost keys are listed", func() error { return s.checkLostKeys(restored, lost, source.size) })
 	s.acceptLoss(lost.GetAuthority(), restored.process.referee.GetView().ComputeCheckpoint())
+	s.scheduleRecoveryFaults()
 	s.useRevokedCredentials()
-	s.waitUntil("a replica leads", s.checkLeader)
+	s.waitForLeader(lost.GetAuthority())
 	s.finishRecovery(lost)
 }
 
@@ -122,6 +124,44 @@ func (s *simulation) acceptLoss(authority *protocol.Authority, checkpoint *recor
 	for _, n := range s.referees {
 		s.reportViolation(n.process.referee.Recover(recovery, authorization))
 	}
+}
+
+// scheduleRecoveryFaults interrupts a recovery that has just been accepted, and lets a lying replica attack it.
+func (s *simulation) scheduleRecoveryFaults() {
+	for range s.random.IntN(4) {
+		inject := drawElement(s, []func(*node, time.Duration){s.restartNode, s.pauseProcess, s.partitionNetwork,
+			s.degradeNetwork, s.delayOffloads})
+		s.clock.Schedule(s.drawDuration(drawElement(s, []time.Duration{50 * time.Millisecond, time.Second})), func() {
+			target, duration := s.drawTarget(), s.drawDuration(2*time.Second)
+			s.logger.Info("fault during the recovery", "node", target.name, "duration", duration)
+			s.result.Faults++
+			inject(target, duration)
+		})
+	}
+	if group := s.findLyingGroup(); group != nil && s.drawBool(0.5) {
+		group.EndSeconds = (s.clock.Now() + misuseDuration/2).Seconds()
+	}
+}
+
+// waitForLeader repeats the recovery from the longest ledger, because a replica that restarts can forget it.
+func (s *simulation) waitForLeader(authority *protocol.Authority) {
+	nextAttemptTime := s.clock.Now() + attemptTimeout
+	s.waitUntil("a replica leads", func() error {
+		err := s.checkLeader()
+		isDown := func(n *node) bool { return n.process == nil }
+		if err != nil && s.clock.Now() >= nextAttemptTime && !slices.ContainsFunc(s.referees, isDown) {
+			nextAttemptTime = s.clock.Now() + attemptTimeout
+			s.acceptLoss(authority, findLongestLedger(s.referees))
+		}
+		return err
+	})
+}
+
+// findLongestLedger requires that replicas run.
+func findLongestLedger(replicas []*node) *record.Checkpoint {
+	return slices.MaxFunc(replicas, func(a, b *node) int {
+		return cmp.Compare(a.process.getView().Size, b.process.getView().Size)
+	}).process.getView().ComputeCheckpoint()
 }
 
 func (s *simulation) checkLeader() error {

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,8 +21,7 @@ import (
 func (s *simulation) runFork() {
 	s.result.Forks++
 	liar := s.referees[slices.IndexFunc(s.referees, func(n *node) bool { return n.isCheater })]
-	groups := s.coalition.plan.Groups
-	group := &groups[slices.IndexFunc(groups, func(g cheat.Group) bool { return g.Behavior == cheat.LyingReplica })]
+	group := s.findLyingGroup()
 	group.ForkSeconds = s.clock.Now().Seconds()
 	s.isRecovering = true
 	s.waitUntil("the replica forks", func() error {
@@ -50,10 +48,7 @@ func (s *simulation) runFork() {
 	}
 	s.forgeDisk(liar)
 	s.advanceBy(3 * time.Second)
-	longest := slices.MaxFunc(chosen, func(a, b *node) int {
-		return cmp.Compare(a.process.getView().Size, b.process.getView().Size)
-	})
-	checkpoint := longest.process.getView().ComputeCheckpoint()
+	checkpoint := findLongestLedger(chosen)
 	before := s.history.view
 	s.truncateHistory(checkpoint.Size)
 	s.acceptLoss(before.GetAuthority(), checkpoint)

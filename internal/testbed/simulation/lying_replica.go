@@ -16,6 +16,16 @@ func (s *simulation) addLyingReplica() {
 	}
 }
 
+// findLyingGroup returns nil if no replica lies.
+func (s *simulation) findLyingGroup() *cheat.Group {
+	for index, group := range s.coalition.plan.Groups {
+		if group.Behavior == cheat.LyingReplica {
+			return &s.coalition.plan.Groups[index]
+		}
+	}
+	return nil
+}
+
 // addCheaters adds a group that cheats until the faults end.
 func (s *simulation) addCheaters(behavior cheat.Behavior, probability float64, nodes ...*node) {
 	group := cheat.Group{Behavior: behavior, Probability: probability, EndSeconds: faultDuration.Seconds()}

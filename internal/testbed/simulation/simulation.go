@@ -192,6 +192,9 @@ func (s *simulation) runToCompletion() (result Result) {
 	case endingNone:
 	case endingDisaster:
 		s.runDisaster()
+		if s.drawBool(0.2) { // The backup then lacks the first recovery too.
+			s.runDisaster()
+		}
 	case endingFork:
 		s.runFork()
 	}
