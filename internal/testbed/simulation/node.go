@@ -251,9 +251,6 @@ func (s *simulation) crashNode(n *node) {
 	s.monitorReferee(n)
 	n.process = nil
 	s.discardAccusations(n, false)
-	if n.role == roleReferee && !n.isCheater {
-		s.replicaCrashTimes[slices.Index(s.referees, n)] = s.clock.Now()
-	}
 	for index, store := range n.disk {
 		n.disk[index] = store.Crash(s.random.IntN(store.CountUnsynced() + 1))
 	}

@@ -22,15 +22,18 @@ type recordHistory struct {
 	// redrawRequests holds the digests that tenants have signed, and redrawnKeys the public keys of those in the ledger.
 	redrawRequests map[protocol.Digest]bool
 	redrawnKeys    map[string]bool
-	// chosenSessions holds the opening times of those for which the ledger omitted a return for over maxReturnDelay.
-	chosenSessions map[protocol.SessionID]time.Duration
-	// replicaCrashTimes holds each honest replica's latest crash, in which it forgets the omitted returns.
-	replicaCrashTimes [protocol.RefereeCount]time.Duration
-	retiredEpochs     map[operatorEpoch]bool
+	// chosenSessions holds those whose draws skipped an operator that had answered for over maxReturnDelay.
+	chosenSessions map[protocol.SessionID]chosenDraw
+	retiredEpochs  map[operatorEpoch]bool
 	// rotatedEpochs holds each operator's current epoch at the latest rotation of the pool.
 	rotatedEpochs map[signature.PublicKey]uint32
 	sessions      map[string]*sessionHistory
 	vaultHashKey  protocol.Secret
+}
+
+type chosenDraw struct {
+	openTime time.Duration
+	skipped  *node
 }
 
 type operatorEpoch struct {
@@ -40,7 +43,7 @@ type operatorEpoch struct {
 
 func newRecordHistory(vaultHashKey protocol.Secret) recordHistory {
 	return recordHistory{redrawRequests: make(map[protocol.Digest]bool), redrawnKeys: make(map[string]bool),
-		chosenSessions: make(map[protocol.SessionID]time.Duration), retiredEpochs: make(map[operatorEpoch]bool),
+		chosenSessions: make(map[protocol.SessionID]chosenDraw), retiredEpochs: make(map[operatorEpoch]bool),
 		rotatedEpochs: make(map[signature.PublicKey]uint32),
 		sessions:      make(map[string]*sessionHistory), vaultHashKey: vaultHashKey}
 }
@@ -92,12 +95,8 @@ func (s *simulation) checkRecord(view *ledger.View, index uint64) error {
 		return s.checkOpen(view, index, body)
 	case *record.Issue:
 		session := protocoltest.Require(view.FindSession(body.SessionID))
-		openTime, isChosen := s.chosenSessions[session.ID]
-		if isChosen && !slices.ContainsFunc(body.Verifications, func(verification protocol.Approval) bool {
-			return s.replicaCrashTimes[verification.Signer] >= openTime
-		}) {
-			return fmt.Errorf("the draw of session %s skipped an operator that had answered for over %v", session.ID,
-				maxReturnDelay)
+		if err := s.checkChosenDraw(body); err != nil {
+			return err
 		}
 		descriptor := protocoltest.Require(view.GetDescriptor(session))
 		return errors.Join(s.checkQualifiedDealers(descriptor, &body.Key, entry.Time),
@@ -124,6 +123,20 @@ func (s *simulation) checkRecord(view *ledger.View, index uint64) error {
 	return nil
 }
 
+// checkChosenDraw accepts a key from such a draw only if an honest verifier has since lost its link to the skipped
+// operator. A verifier that has restarted or was starved judges the draw by what it finds then.
+func (s *simulation) checkChosenDraw(issue *record.Issue) error {
+	draw, isChosen := s.chosenSessions[issue.SessionID]
+	if isChosen && !slices.ContainsFunc(issue.Verifications, func(verification protocol.Approval) bool {
+		verifier := s.referees[verification.Signer]
+		return !verifier.isCheater && !s.areLinksHealthy(draw.skipped, []*node{verifier}, draw.openTime)
+	}) {
+		return fmt.Errorf("the draw of session %s skipped %s, which had answered for over %v", issue.SessionID,
+			draw.skipped.name, maxReturnDelay)
+	}
+	return nil
+}
+
 func (s *simulation) checkOpen(view *ledger.View, index uint64, open *record.Open) error {
 	session, owner := protocoltest.Require(view.GetSession(index)),
 		protocoltest.Require(view.GetVault(open.VaultHash)).Owner
@@ -137,11 +150,11 @@ func (s *simulation) checkOpen(view *ledger.View, index uint64, open *record.Ope
 		return err
 	}
 	if open.Generation == 0 {
-		if slices.ContainsFunc(view.Registry.Operators, func(o *ledger.Operator) bool {
-			return s.clock.Now() > s.findOperator(o.SigningKey).returnTime+maxReturnDelay && o.IsDrawable() &&
-				o.Availability == record.AvailabilityOffline
-		}) {
-			s.chosenSessions[session.ID] = s.clock.Now()
+		for _, operator := range view.Registry.Operators {
+			n := s.findOperator(operator.SigningKey)
+			if s.clock.Now() > n.returnTime+maxReturnDelay && operator.IsDrawable() && isShownOffline(view, n) {
+				s.chosenSessions[session.ID] = chosenDraw{s.clock.Now(), n}
+			}
 		}
 		return nil
 	}
