@@ -45,6 +45,7 @@ func (p *pendingShares) handleReplicaLoss() {
 		}
 	}
 	if connectedCount < record.CertificationQuorum {
+		p.node.syncer.syncNow() // The ledger may be lost, and with it the means to recompute the unsynced shares.
 		p.saveShares(func() {})
 	}
 }

@@ -252,7 +252,8 @@ func TestSelectionOfVersion4WaitsForARecordedBackup(t *testing.T) {
 		isReported := slices.ContainsFunc(f.Leader.GetStatus().Problems, func(problem status.Problem) bool {
 			return strings.Contains(problem.Description, "selection of protocol version 4")
 		})
-		if isNeeded := protocoltest.Require(f.Leader.GetView().NeedsBackup()); isNeeded != expected || isReported != expected {
+		isNeeded := protocoltest.Require(f.Leader.GetView().NeedsBackup())
+		if isNeeded != expected || isReported != expected {
 			t.Fatalf("NeedsBackup is %t and isReported is %t, expected %t", isNeeded, isReported, expected)
 		}
 	}
