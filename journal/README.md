@@ -97,6 +97,7 @@ Each file records one design decision: the problem, the options with their figur
 | entry | topic | superseded in part by |
 |---|---|---|
 | [testbed](testbed.md) | The testbed | |
+| [simulated-recovery](simulated-recovery.md) | Actions, disasters and forks in the simulation | |
 | [simulation](simulation.md) | Whole-cluster simulation | |
 | [slow-disk-fault](slow-disk-fault.md) | Injecting slow syncs | |
 | [worst-delay](worst-delay.md) | The slowest collusion | |

@@ -146,3 +146,11 @@ A dispute now [ends the unanimous attempt](complaint-races.md), and coordinators
 |---|---|
 | `TestReplacingEveryKeyFailsNoRequest` restored five replicas without any operator | A recovery now [waits for the operators](lossy-recovery.md), so the test starts them. It also deletes the replicas' `.authority` files, which it had kept |
 | Tests of a restore ran `operator replay --reset-checkpoint` | At version 4 they omit it, and require the same results |
+
+## The simulation
+
+| changed | why |
+|---|---|
+| A key from a draw that skipped an answering operator was accepted if a verifier had crashed since | It is accepted if an honest verifier has lost its link to that operator since, because a starved one [judges the draw late](simulated-recovery.md#wrong-checks). In return, the 4 s now count from the operator's return, not from its offline record |
+| `TestLyingReplicaTriesEachKindOfAttack` ran one seed | It runs up to five, until every attack has occurred. Each must keep every promise |
+| `TestEquivocatorDoesNotQualifyOnABusyMachine` had its own check | It uses that of every seed, and starts 1 s later for that. 3 of its 48 seeds fail at cb8afe3 |
