@@ -136,7 +136,8 @@ func (n *Node) listWarnings(status *control.Status) (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("administrators have signed two different authority changes with number "+
 			"%d, and this operator may follow the wrong one: tell them", number))
 	}
-	if delay := n.describeErasureDelay(); delay != "" {
+	// After the operator has left the pool, the delay is part of the reason.
+	if delay := n.describeErasureDelay(); delay != "" && !n.hasLeftPool() {
 		warnings = append(warnings, delay)
 	}
 	if len(status.MissingEpochs) > 0 {

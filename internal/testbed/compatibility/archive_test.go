@@ -48,8 +48,10 @@ var cheaters = []string{invalidShareDealer, falseAccuser, poisoningDealer}
 
 var curves = []string{"ed25519", "secp256k1"}
 
-func extractArchive(directory string) error {
-	compressed, err := os.ReadFile(archivePath)
+func extractArchive(directory string) error { return extractArchiveFile(archivePath, directory) }
+
+func extractArchiveFile(path, directory string) error {
+	compressed, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func TestWriteArchive(t *testing.T) {
 		t.Skip("needs -write-archive")
 	}
 	released := getReleasedBuild(t)
-	f := openFixture(t, released, func(path string) error { return createSmallCluster(released, t.TempDir(), path) })
+	f := openFixture(t, released, func(path string) error { return createSmallCluster(released, t.TempDir(), path, 1) })
 	f.assignBehavior(invalidShareDealer, cheat.InvalidShare)
 	f.assignBehavior(falseAccuser, cheat.FalseAccusation)
 	f.assignBehavior(poisoningDealer, cheat.PoisonAbsent)
@@ -73,6 +73,7 @@ func TestWriteArchive(t *testing.T) {
 	f.collectShares(shares, slices.DeleteFunc(f.listActiveOperators(), isAbsentOperator)...)
 	f.stopNodes(slices.DeleteFunc(operators, isAbsentOperator)...)
 	f.writeExportsAndBackups()
+	f.writeProposal()
 	f.stopNodes(servers...)
 	// Sockets cannot be archived, and the logs and the manifest hold absolute paths.
 	f.requireNoError(removeFiles(f.Directory, "*/*/data/control/*", "*/*/node.log", cluster.ManifestFileName))
@@ -100,12 +101,12 @@ func (f *fixture) writeArchive(path string) {
 	f.requireNoError(os.WriteFile(path, encoder.EncodeAll(content.Bytes(), nil), 0o600))
 }
 
-func createSmallCluster(released build, scratchDirectory, directory string) error {
+func createSmallCluster(released build, scratchDirectory, directory string, protocolVersion int) error {
 	script, err := filepath.Abs("testdata/create-cluster")
 	if err != nil {
 		return err
 	}
-	process := exec.Command(script, released.getPath("keyforge"), directory)
+	process := exec.Command(script, released.getPath("keyforge"), directory, fmt.Sprint(protocolVersion))
 	process.Dir, process.Stderr = scratchDirectory, os.Stderr
 	return process.Run()
 }
@@ -228,6 +229,9 @@ func (f *fixture) writeExportsAndBackups() {
 	f.writeFile(passphraseName, []byte("passphrase of this test"))
 	f.requireOutput("operator", "backup", operatorBackupName,
 		"--key-file", f.getNode(absentOperator).KeyFile, "--passphrase-file", passphraseName)
+}
+
+func (f *fixture) writeProposal() {
 	f.requireOutput("credentials", "create", proposedTenant, "--dir", "clients")
 	f.requireOutput("admin", "add-tenant", proposedTenant, "clients/"+proposedTenant+".crt",
 		"--output", proposalName, "--valid-for", "876000h")

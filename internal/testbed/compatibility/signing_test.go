@@ -25,9 +25,10 @@ func listSignArguments(key client.Key, spendingKeyFile string) []string {
 	return []string{"sign", key.VaultID, "--message", "0102", "--spending-key", spendingKeyFile, "--json"}
 }
 
-func (f *fixture) requireSignature(key client.Key, spendingKeyFile string) {
+func (f *fixture) requireSignature(key client.Key, spendingKeyFile string, flags ...string) {
 	f.Helper()
-	signed := decodeJSON[client.Signature](f, f.requireOutput(listSignArguments(key, spendingKeyFile)...)).Signature
+	output := f.requireOutput(append(listSignArguments(key, spendingKeyFile), flags...)...)
+	signed := decodeJSON[client.Signature](f, output).Signature
 	if message := []byte{1, 2}; key.Curve == client.Ed25519 && !ed25519.Verify([]byte(key.PublicKey), message, signed) ||
 		key.Curve == client.Secp256k1 && !frost.VerifySignature(group.Secp256k1Group, key.PublicKey[1:], message, signed) {
 		f.Fatalf("the signature of vault %s is invalid", key.VaultID)

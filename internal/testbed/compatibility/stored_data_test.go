@@ -23,14 +23,19 @@ func openArchive(t *testing.T) *fixture {
 func TestReleasedExportsYieldTheSameReports(t *testing.T) {
 	f := openArchive(t)
 	for _, kind := range []string{"key", "evidence", "ledger"} {
-		paths, err := fs.Glob(os.DirFS(f.Directory), "exports/"+kind+"/*")
-		if len(paths) == 0 {
-			t.Fatalf("the archive has no %s export, error %v", kind, err)
-		}
-		for _, path := range paths {
-			expected := f.readFile(filepath.Join("reports", kind, filepath.Base(path)))
-			f.requireNoError(compareOutput(path, f.verifyExport(kind, path, "--allow-uncertified"), expected))
-		}
+		f.requireArchivedReports(kind, "--allow-uncertified")
+	}
+}
+
+func (f *fixture) requireArchivedReports(kind string, flags ...string) {
+	f.Helper()
+	paths, err := fs.Glob(os.DirFS(f.Directory), "exports/"+kind+"/*")
+	if len(paths) == 0 {
+		f.Fatalf("the archive has no %s export, error %v", kind, err)
+	}
+	for _, path := range paths {
+		expected := f.readFile(filepath.Join("reports", kind, filepath.Base(path)))
+		f.requireNoError(compareOutput(path, f.verifyExport(kind, path, flags...), expected))
 	}
 }
 
