@@ -15,9 +15,22 @@ type additionStep struct{ target, source int }
 // CombineRows returns, for each column, the sum of weights[i] * rows[i][column].
 // There must be one weight per row, and at least one row. The running time depends on weights.
 func CombineRows(g Group, weights []uint64, rows [][]Point) []Point {
-	integers, registers := make([]uint256, len(weights)), make([]Point, len(rows)+1)
+	integers := make([]uint256, len(weights))
 	for i, weight := range weights {
-		integers[i][0], registers[i] = weight, g.NewPoint()
+		integers[i][0] = weight
+	}
+	return combineRows(g, integers, rows)
+}
+
+// CombineRowsByScalars is CombineRows for weights of any size.
+func CombineRowsByScalars(g Group, weights []Scalar, rows [][]Point) []Point {
+	return combineRows(g, convertScalars(weights), rows)
+}
+
+func combineRows(g Group, integers []uint256, rows [][]Point) []Point {
+	registers := make([]Point, len(rows)+1)
+	for i := range rows {
+		registers[i] = g.NewPoint()
 	}
 	chain := slices.Collect(generateAdditionChain(integers))
 	sums := make([]Point, len(rows[0]))
@@ -36,19 +49,27 @@ func CombineRows(g Group, weights []uint64, rows [][]Point) []Point {
 
 // sumByAdditionChain implements MultiplyMany.
 func sumByAdditionChain(g Group, scalars []Scalar, points []Point) Point {
-	integers, registers := make([]uint256, len(scalars)), make([]Point, len(points), len(points)+1)
+	registers := make([]Point, len(points), len(points)+1)
+	for i, point := range points {
+		registers[i] = g.NewPoint().Set(point)
+	}
+	registers = append(registers, g.NewPoint())
+	for step := range generateAdditionChain(convertScalars(scalars)) {
+		step.applyTo(registers)
+	}
+	return registers[len(points)]
+}
+
+func convertScalars(scalars []Scalar) []uint256 {
+	integers := make([]uint256, len(scalars))
 	var encoded []byte
 	for i, scalar := range scalars {
-		encoded, registers[i] = scalar.AppendLittleEndian(encoded[:0]), g.NewPoint().Set(points[i])
+		encoded = scalar.AppendLittleEndian(encoded[:0])
 		for limb := range integers[i] {
 			integers[i][limb] = binary.LittleEndian.Uint64(encoded[8*limb:])
 		}
 	}
-	registers = append(registers, g.NewPoint())
-	for step := range generateAdditionChain(integers) {
-		step.applyTo(registers)
-	}
-	return registers[len(points)]
+	return integers
 }
 
 func (s additionStep) applyTo(registers []Point) {

@@ -172,6 +172,8 @@ type DisputeUpdate struct {
 	Held protocol.IndexSet
 	// Dealings are those to check and acknowledge. They carry their hints.
 	Dealings []protocol.Dealing
+	// Headers, from protocol version 4, are those of dealings to acknowledge by a protocol.PadCombination.
+	Headers []protocol.Header
 	// Recipients, unless empty, asks the operator to justify its dealing for these members.
 	Recipients protocol.IndexSet
 	// AllowUnsigned permits a justification of which only the receipt is signed.
@@ -186,6 +188,9 @@ func (m *DisputeUpdate) Transcode(c *wire.Codec) {
 	wire.ListFunc(c, &m.Dealings, protocol.MaxCommitteeSize, transcodeHintedDealing)
 	c.Bool(&m.AllowUnsigned)
 	wire.Uint(c, &m.Recipients)
+	if m.Signed.Descriptor.Version >= protocol.Version4 {
+		wire.List(c, &m.Headers, protocol.MaxCommitteeSize)
+	}
 }
 
 // AcknowledgementSubmission carries a member's acknowledgement to a runner.
@@ -198,6 +203,11 @@ type AcknowledgementSubmission struct {
 func (m *AcknowledgementSubmission) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	m.Acknowledgement.Transcode(c)
+	if basis := &m.Acknowledgement.Basis; c.HasSuffix(*basis != protocol.AcknowledgementBasis{}) {
+		if basis.Transcode(c); *basis == (protocol.AcknowledgementBasis{}) {
+			c.Fail("the basis of an acknowledgement is empty")
+		}
+	}
 }
 
 // JustificationSubmission carries a dealer's justification to a runner.

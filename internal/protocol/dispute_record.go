@@ -14,6 +14,8 @@ type Acknowledgement struct {
 	Member    Index
 	Accepted  IndexSet
 	Signature signature.Signature
+	// Basis is not part of the encoding. From protocol version 4, a message carries it beside that.
+	Basis AcknowledgementBasis
 }
 
 // Transcode implements wire.Value.
@@ -26,13 +28,17 @@ func (a *Acknowledgement) Transcode(c *wire.Codec) {
 // HeaderDigests maps each dealer, by member index - 1, to the digest of its header.
 type HeaderDigests [MaxCommitteeSize]Digest
 
+func (h *HeaderDigests) concatenate(dealers IndexSet) []byte {
+	digests := make([]byte, 0, dealers.Count()*len(Digest{}))
+	for dealer := range dealers.All() {
+		digests = append(digests, h[dealer-1][:]...)
+	}
+	return digests
+}
+
 // ComputeAcknowledgementDigest returns what member signs to accept the headers of the given dealers.
 func (s *Session) ComputeAcknowledgementDigest(member Index, accepted IndexSet, headerDigests *HeaderDigests) Digest {
-	digests := make([]byte, 0, accepted.Count()*len(Digest{}))
-	for dealer := range accepted.All() {
-		digests = append(digests, headerDigests[dealer-1][:]...)
-	}
-	return s.computeDigest("acknowledgement", member, encodeInteger(accepted), digests)
+	return s.computeDigest("acknowledgement", member, encodeInteger(accepted), headerDigests.concatenate(accepted))
 }
 
 // DisputeRecord shows why each dealer of a disputed session is qualified.

@@ -60,23 +60,31 @@ func (s *Session) decodeCheckWeights(encoded []byte) dealerWeights {
 
 // NewCombinationChecks returns each member's check of at least one dealing, by member index - 1.
 func (s *Session) NewCombinationChecks(dealings []*ParsedDealing, encodedWeights []byte) []CombinationCheck {
-	weights := s.decodeCheckWeights(encodedWeights)
-	ciphertexts := make([]group.Scalar, len(s.Members))
-	for member := range s.GetAllIndices().All() {
-		ciphertexts[member-1] = weights.combineCiphertexts(s, dealings, member)
-	}
-	padCommitments := group.MultiplyBaseEach(s.Group, ciphertexts)
-	combined := vss.Commitments(group.CombineRows(s.Group, decodeCheckIntegers(encodedWeights), listCommitments(dealings)))
-	for index, publicShare := range combined.ListPublicShares(s.Group, len(s.Members)) {
-		padCommitments[index].Subtract(padCommitments[index], publicShare)
-	}
-	encoded := group.AppendPoints(nil, padCommitments)
+	combined := group.CombineRows(s.Group, decodeCheckIntegers(encodedWeights), listCommitments(dealings))
+	encoded := group.AppendPoints(nil,
+		s.computeCombinedPadCommitments(dealings, s.decodeCheckWeights(encodedWeights), combined))
 	checks := make([]CombinationCheck, len(s.Members))
 	for index := range checks {
 		checks[index] = CombinationCheck{Weights: encodedWeights, PadCommitment: getElement(encoded, index,
 			s.Group.GetPointSize())}
 	}
 	return checks
+}
+
+// computeCombinedPadCommitments returns, by member index - 1, the weighted sum of the commitments to the pads under which
+// the member's shares are valid. combined is the weighted sum of the dealings' commitments.
+func (s *Session) computeCombinedPadCommitments(
+	dealings []*ParsedDealing, weights dealerWeights, combined vss.Commitments,
+) []group.Point {
+	ciphertexts := make([]group.Scalar, len(s.Members))
+	for member := range s.GetAllIndices().All() {
+		ciphertexts[member-1] = weights.combineCiphertexts(s, dealings, member)
+	}
+	padCommitments := group.MultiplyBaseEach(s.Group, ciphertexts)
+	for index, publicShare := range combined.ListPublicShares(s.Group, len(s.Members)) {
+		padCommitments[index].Subtract(padCommitments[index], publicShare)
+	}
+	return padCommitments
 }
 
 // VerifyCombination checks this member's pads against a CombinationCheck of the dealings with these headers.

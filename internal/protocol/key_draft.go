@@ -47,6 +47,8 @@ type DisputeInputs struct {
 	// Dealings have bodies that match their headers.
 	Dealings       [MaxCommitteeSize]*ParsedDealing
 	Justifications [MaxCommitteeSize]*JustificationCheck
+	// Combination is nil, or an earlier result of CombinePads in the same session.
+	Combination *PadCombination
 }
 
 // VerifiedKey is what the ledger needs to issue a key.
@@ -122,6 +124,9 @@ func (s *Session) buildDisputedKey(
 		return nil, err
 	}
 	if err := s.verifyDisputedCertificate(certificate, &dispute); err != nil {
+		return nil, err
+	}
+	if err := s.verifyBases(certificate, draft, inputs); err != nil {
 		return nil, err
 	}
 	if dispute.RecoveryDigest = (Digest{}); len(justified) > 0 {

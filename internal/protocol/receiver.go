@@ -93,8 +93,15 @@ func (r *Receiver) CreateComplaint(dealer Index, subject Digest) *Complaint {
 
 // CreateAcknowledgement accepts dealings that passed CheckDealing.
 func (r *Receiver) CreateAcknowledgement(accepted IndexSet, headerDigests *HeaderDigests) Acknowledgement {
-	digest := r.Session.ComputeAcknowledgementDigest(r.Index, accepted, headerDigests)
-	return Acknowledgement{Member: r.Index, Accepted: accepted, Signature: r.keyring.signingKey.Sign(digest)}
+	return r.CreateCombinedAcknowledgement(accepted, headerDigests, nil)
+}
+
+// CreateCombinedAcknowledgement also accepts unchecked dealings of the member's own combination, unless that is nil.
+// Only a session of protocol version 4 or later may have one: no earlier verifier would check it.
+func (r *Receiver) CreateCombinedAcknowledgement(
+	accepted IndexSet, headerDigests *HeaderDigests, combination *PadCombination,
+) Acknowledgement {
+	return r.Session.SignAcknowledgement(r.keyring.signingKey, r.Index, accepted, headerDigests, combination)
 }
 
 // EndorseTranscript signs the joint digest if the transcript gives this member a valid joint share.

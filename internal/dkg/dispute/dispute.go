@@ -23,7 +23,9 @@ const (
 type dispute struct {
 	runner  *Runner
 	session dkg.SignedSession
-	round   round
+	// withoutProofs is the signed descriptor for messages that can cause no complaint.
+	withoutProofs *protocol.SignedDescriptor
+	round         round
 	// isClosing is set once the draft is final, and isFinished once the runner has dropped the dispute.
 	isClosing, isFinished bool
 	// draft is the latest one, or nil.
@@ -34,6 +36,11 @@ type dispute struct {
 	held, served protocol.IndexSet
 	// firstServed lists the dealers whose dealings were served first.
 	firstServed protocol.IndexSet
+	// combined equals firstServed from protocol version 4, and is empty before. combination is nil until it is computed.
+	combined    protocol.IndexSet
+	combination *protocol.PadCombination
+	// sentHeaders lists the members that were sent the headers of combined.
+	sentHeaders protocol.IndexSet
 	// dealtInTime lists the members whose dealings were among the first served. It is empty in a reshare.
 	dealtInTime                    protocol.IndexSet
 	headerDigests                  protocol.HeaderDigests
@@ -55,7 +62,13 @@ type dispute struct {
 
 type memberState struct {
 	acknowledgement *protocol.Acknowledgement
-	// sent lists the dealings that the runner itself has sent, and sendTimes when it first did, by dealer index - 1.
+	// unverified is the latest acknowledgement that arrived before the combination, or nil.
+	unverified *protocol.Acknowledgement
+	// needsDealings is set after an acknowledgement that is invalid, which it is if a combined share is.
+	needsDealings bool
+	// rejected lists the dealings that the member neither accepts nor complains about.
+	rejected protocol.IndexSet
+	// sent lists the dealings that the runner has sent in full, and sendTimes when it first did, by dealer index - 1.
 	sent      protocol.IndexSet
 	sendTimes []time.Duration
 }
@@ -90,7 +103,8 @@ type dealerState struct {
 }
 
 func newDispute(runner *Runner, s dkg.SignedSession) *dispute {
-	d := &dispute{runner: runner, session: s, dealers: make([]dealerState, len(s.Members)),
+	d := &dispute{runner: runner, session: s, withoutProofs: s.NewDealRequest().Signed,
+		dealers: make([]dealerState, len(s.Members)),
 		members: make([]memberState, len(s.Members)), messageCounts: make(map[signature.PublicKey]int)}
 	for index := range d.members {
 		d.members[index].sendTimes = make([]time.Duration, len(s.Members))
@@ -183,44 +197,6 @@ func (d *dispute) recordDealing(dealing *protocol.Dealing, parsed *protocol.Pars
 		state.header, state.dealing = header, parsed
 		d.headerDigests[header.Dealer-1] = s.ComputeHeaderDigest(header)
 		d.held.Add(header.Dealer)
-	}
-}
-
-// addAcknowledgement keeps a member's acknowledgement if it extends the previous one.
-func (d *dispute) addAcknowledgement(from signature.PublicKey, acknowledgement *protocol.Acknowledgement) {
-	s, member := d.session, acknowledgement.Member
-	if member == 0 || member != protocol.FindIndex(s.Members, from) || acknowledgement.Accepted&^d.served != 0 {
-		return
-	}
-	previous := d.members[member-1].acknowledgement
-	if previous != nil && acknowledgement.Accepted&^previous.Accepted == 0 {
-		return
-	}
-	if !signature.Verify(from, s.ComputeAcknowledgementDigest(member, acknowledgement.Accepted, &d.headerDigests),
-		acknowledgement.Signature) {
-		return
-	}
-	if previous != nil && previous.Accepted&^acknowledgement.Accepted != 0 {
-		// The member has restarted, and must check the earlier dealings again to sign one complete acknowledgement.
-		d.runner.config.Sender.Send(from, &message.DisputeUpdate{Signed: s.Signed, Held: d.served,
-			Dealings: d.listDealings(previous.Accepted)})
-		return
-	}
-	d.members[member-1].acknowledgement = acknowledgement
-	d.acknowledged.Add(member)
-	for dealer := range acknowledgement.Accepted.All() {
-		d.dealers[dealer-1].acceptedBy.Add(member)
-	}
-	d.evaluateRounds()
-}
-
-// addRejection ends a member's complaint window for dealings that it has checked.
-func (d *dispute) addRejection(from signature.PublicKey, dealers protocol.IndexSet) {
-	if member := protocol.FindIndex(d.session.Members, from); member != 0 {
-		for dealer := range (dealers & d.members[member-1].sent).All() {
-			d.dealers[dealer-1].rejectedBy.Add(member)
-		}
-		d.evaluateRounds()
 	}
 }
 

@@ -29,7 +29,8 @@ func (d *dispute) newDraft(qualified protocol.IndexSet) (*protocol.KeyDraft, *pr
 	for member := range d.acknowledged.All() {
 		record.Acknowledgements = append(record.Acknowledgements, *d.members[member-1].acknowledgement)
 	}
-	for dealer := range qualified.All() {
+	inputs.Combination = d.combination
+	for dealer := range (qualified | d.combined).All() {
 		inputs.Dealings[dealer-1] = d.dealers[dealer-1].dealing
 	}
 	for _, receipt := range receipts {

@@ -112,10 +112,10 @@ func (d *dispute) requestJustifications(dealers protocol.IndexSet) {
 
 // updateProofDeadline starts the grace period of the dealers that are still proving, once t others have answered. It
 // scales with the duration of those answers, and lasts at least until a quarter of the window before the deadline.
-// A dealer that has not accepted the others' dealings does not count: colluders need no proof for each other, and
+// A dealer that has not accepted the first dealings does not count: colluders need no proof for each other, and
 // could start the period when half of the honest dealers have answered.
 func (d *dispute) updateProofDeadline(dealers protocol.IndexSet) {
-	answerCount, duration, unserved := 0, d.observedDelay, d.collectUnserved(dealers)
+	answerCount, duration, unserved := 0, d.observedDelay, d.collectUnserved(dealers&d.firstServed)
 	for dealer := range dealers.All() {
 		if unserved.Contains(d.findMemberIndex(dealer)) {
 			continue

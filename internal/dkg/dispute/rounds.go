@@ -73,6 +73,11 @@ func (c *disputeClock) getProofCutoff() time.Duration {
 	return c.getDeadline() - c.getComplaintWindow()/4
 }
 
+// getHeaderDeadline returns when a member that has not acknowledged the headers is sent the dealings.
+func (c *disputeClock) getHeaderDeadline() time.Duration {
+	return c.firstServeTime + c.addSlack(c.observedDelay)
+}
+
 // getGracePeriod returns how long the dispute waits for further acknowledgements once it has t.
 func (c *disputeClock) getGracePeriod() time.Duration {
 	return max(dkg.MinGracePeriod, c.addSlack(c.observedDelay))

@@ -40,6 +40,34 @@ func (d *dispute) collectDealings() {
 		// The recipients are all but certain, so the dealings carry an early request for justifications.
 		d.recipients = d.unresponsiveMembers &^ d.ejectedMembers
 	}
+	if s.Version >= protocol.Version4 {
+		d.serveHeaders()
+	}
+}
+
+// serveHeaders lets the members that are running acknowledge the first dealings without receiving their bodies.
+func (d *dispute) serveHeaders() {
+	d.combined = d.firstServed
+	d.combinePads()
+	headers := d.listHeaders(d.combined)
+	for member := range d.findRunningMembers().All() {
+		operator := d.session.GetMember(member).SigningKey
+		update := d.newUpdate(operator)
+		update.Headers = headers
+		d.addEarlyRequest(update, protocol.FindIndex(d.session.GetDealers(), operator))
+		d.runner.config.Sender.Send(operator, update)
+		d.sentHeaders.Add(member)
+	}
+}
+
+// addEarlyRequest adds the recipients that are known in advance to the first update of dealer, which may be 0.
+func (d *dispute) addEarlyRequest(update *message.DisputeUpdate, dealer protocol.Index) {
+	if d.round != roundAcknowledging || !(d.served &^ d.ejectedDealers).Contains(dealer) {
+		return
+	}
+	if state := &d.dealers[dealer-1]; state.recipients != d.recipients {
+		update.Recipients, state.recipients, state.requestTime = d.recipients, d.recipients, d.now
+	}
 }
 
 // findRunningMembers returns the members that have not already missed a grace period in this session.
@@ -58,7 +86,8 @@ func (d *dispute) markServed() {
 	d.served = d.held
 }
 
-// serveDealings sends each member the dealings that it has neither accepted nor been sent.
+// serveDealings sends each member the dealings that it has neither answered nor been sent, unless it may still
+// acknowledge their headers.
 func (d *dispute) serveDealings() {
 	if missing, _ := d.findMissing(); d.held != d.served &&
 		(missing&^d.unresponsiveDealers == 0 || d.hasPassed(max(d.firstServeTime, d.lastServeTime)+serveInterval)) {
@@ -67,22 +96,19 @@ func (d *dispute) serveDealings() {
 	}
 	for member := range (d.session.GetAllIndices() &^ d.ejectedMembers).All() {
 		state := &d.members[member-1]
-		unsent := d.served &^ (state.sent | state.getAccepted() | d.ejectedDealers)
+		unsent := d.served &^ (state.sent | state.getAccepted() | state.rejected | d.ejectedDealers)
+		if unsent&d.combined != 0 && d.sentHeaders.Contains(member) && !state.needsDealings &&
+			(d.round < roundJustifying || !d.hasPassed(d.getHeaderDeadline())) {
+			unsent &^= d.combined
+		}
 		if unsent != 0 {
 			d.sendUpdate(d.session.GetMember(member).SigningKey, unsent, false)
 		}
 	}
 }
 
-func (m *memberState) getAccepted() protocol.IndexSet {
-	if m.acknowledgement == nil {
-		return 0
-	}
-	return m.acknowledgement.Accepted
-}
-
 func (d *dispute) newUpdate(operator signature.PublicKey) *message.DisputeUpdate {
-	return &message.DisputeUpdate{Signed: d.session.Signed, Held: d.served, AllowUnsigned: !d.runner.mustSign[operator]}
+	return &message.DisputeUpdate{Signed: d.withoutProofs, Held: d.served, AllowUnsigned: !d.runner.mustSign[operator]}
 }
 
 // sendUpdate sends an operator those of the offered dealings that it has not accepted.
@@ -94,9 +120,8 @@ func (d *dispute) sendUpdate(operator signature.PublicKey, offered protocol.Inde
 	if dealer != 0 && !d.ejectedDealers.Contains(dealer) {
 		state := &d.dealers[dealer-1]
 		update.NeedDealing = repeatRequests && state.header == nil
-		if d.round == roundAcknowledging && d.served.Contains(dealer) && state.recipients != d.recipients {
-			update.Recipients, state.recipients, state.requestTime = d.recipients, d.recipients, d.now
-		} else if repeatRequests && state.stage == stageRequested {
+		d.addEarlyRequest(update, dealer)
+		if repeatRequests && state.stage == stageRequested {
 			update.Recipients = state.recipients
 		}
 	}
@@ -107,7 +132,9 @@ func (d *dispute) sendUpdate(operator signature.PublicKey, offered protocol.Inde
 			state.sendTimes[dealer-1] = d.now
 		}
 		state.sent |= offered
-		update.Dealings = d.listDealings(offered)
+		if offered != 0 {
+			update.Signed, update.Dealings = s.Signed, d.listDealings(offered)
+		}
 	}
 	if update.NeedDealing || update.Recipients != 0 || len(update.Dealings) > 0 {
 		d.runner.config.Sender.Send(operator, update)

@@ -17,6 +17,14 @@ type justificationRequest struct {
 type acceptance struct {
 	dealers protocol.IndexSet
 	digests protocol.HeaderDigests
+	// unchecked lists those of dealers whose shares the runner checks, by combination.
+	unchecked   protocol.IndexSet
+	combination *protocol.PadCombination
+}
+
+func (a *acceptance) dropCombination() {
+	a.dealers &^= a.unchecked
+	a.unchecked, a.combination = 0, nil
 }
 
 func (m *Member) handleDisputeUpdate(s *session, runner signature.PublicKey, update *message.DisputeUpdate) {
@@ -84,28 +92,43 @@ func (m *Member) sendJustification(s *session) {
 		&message.JustificationSubmission{SessionID: s.SessionID, Justification: *s.justification})
 }
 
-// answerDealings updates the accepted set, so that it refers to the runner's version of each dealing, and acknowledges
-// it. It checks every share itself: with a combination check, the runner could make it accept invalid ones.
-// It returns the dealers of update that it neither accepts nor has evidence against.
-func (m *Member) answerDealings(
-	s *session, runner signature.PublicKey, update *message.DisputeUpdate,
-) protocol.IndexSet {
-	if s.receiver == nil || len(update.Dealings) == 0 {
-		return 0
-	}
-	replica := protocol.FindParty(m.config.Genesis.Referees, runner)
-	if s.acceptances[replica] == nil {
-		s.acceptances[replica] = new(acceptance)
-	}
-	state := s.acceptances[replica]
-	var offered protocol.IndexSet
-	for index := range update.Dealings {
-		dealing := &update.Dealings[index]
-		if !s.GetAllIndices().Contains(dealing.Header.Dealer) {
+// acceptHeaders replaces the combination of state with that of headers, and returns their dealers.
+func (m *Member) acceptHeaders(s *session, state *acceptance, headers []protocol.Header) (offered protocol.IndexSet) {
+	state.dropCombination()
+	for index := range headers {
+		header := &headers[index]
+		if !s.GetAllIndices().Contains(header.Dealer) || offered.Contains(header.Dealer) {
 			continue
 		}
-		offered.Add(dealing.Header.Dealer)
-		dealer, digest := dealing.Header.Dealer, s.ComputeHeaderDigest(&dealing.Header)
+		offered.Add(header.Dealer)
+		state.dealers.Remove(header.Dealer)
+		state.digests[header.Dealer-1] = s.ComputeHeaderDigest(header)
+		if m.compareHeader(s, header) {
+			state.unchecked.Add(header.Dealer)
+		}
+	}
+	if state.unchecked != 0 {
+		state.dealers |= state.unchecked
+		state.combination = s.receiver.CombinePads(offered, &state.digests)
+	}
+	return offered
+}
+
+// acceptDealings checks each share of update, and returns the dealers. A dealing of the combination ends that.
+func (m *Member) acceptDealings(
+	s *session, state *acceptance, update *message.DisputeUpdate,
+) (offered protocol.IndexSet) {
+	for index := range update.Dealings {
+		dealing := &update.Dealings[index]
+		dealer := dealing.Header.Dealer
+		if !s.GetAllIndices().Contains(dealer) {
+			continue
+		}
+		offered.Add(dealer)
+		if state.combination != nil && state.combination.Dealers.Contains(dealer) {
+			state.dropCombination()
+		}
+		digest := s.ComputeHeaderDigest(&dealing.Header)
 		if state.dealers.Contains(dealer) && state.digests[dealer-1] == digest {
 			continue
 		}
@@ -115,6 +138,27 @@ func (m *Member) answerDealings(
 			state.digests[dealer-1] = digest
 		}
 	}
+	return offered
+}
+
+// answerDealings updates the accepted set, so that it refers to the runner's version of each dealing, and acknowledges
+// it. It returns the dealers of update that it neither accepts nor has evidence against.
+func (m *Member) answerDealings(
+	s *session, runner signature.PublicKey, update *message.DisputeUpdate,
+) protocol.IndexSet {
+	if s.receiver == nil || len(update.Dealings)+len(update.Headers) == 0 {
+		return 0
+	}
+	replica := protocol.FindParty(m.config.Genesis.Referees, runner)
+	if s.acceptances[replica] == nil {
+		s.acceptances[replica] = new(acceptance)
+	}
+	state := s.acceptances[replica]
+	var offered protocol.IndexSet
+	if len(update.Headers) > 0 && s.Version >= protocol.Version4 {
+		offered = m.acceptHeaders(s, state, update.Headers)
+	}
+	offered |= m.acceptDealings(s, state, update)
 	accepted := state.dealers & update.Held
 	rejected := offered &^ accepted
 	// The outbox sends evidence only to the leader. The runner must have it before the acknowledgement.
@@ -125,7 +169,7 @@ func (m *Member) answerDealings(
 		}
 	}
 	m.config.Sender.Send(runner, &message.AcknowledgementSubmission{SessionID: s.SessionID,
-		Acknowledgement: s.receiver.CreateAcknowledgement(accepted, &state.digests)})
+		Acknowledgement: s.receiver.CreateCombinedAcknowledgement(accepted, &state.digests, state.combination)})
 	return rejected
 }
 

@@ -159,12 +159,12 @@ func (v *verifier) verifyDraft(s *verifiedSession) {
 		v.signDraft(s, draft, response)
 	default:
 		s.isVerifying = true
-		v.verifyInputs(s, func() { v.signDraft(s, draft, response) })
+		v.verifyInputs(s, draft, func() { v.signDraft(s, draft, response) })
 	}
 }
 
 // verifyInputs brings s.inputs up to date with what the runner has sent, on several cores, and then calls done.
-func (v *verifier) verifyInputs(s *verifiedSession, done func()) {
+func (v *verifier) verifyInputs(s *verifiedSession, draft *protocol.KeyDraft, done func()) {
 	dealings, justifications, inputs := s.dealings, s.justifications, &s.inputs
 	var checks []*protocol.JustificationCheck
 	pendingCount := 1
@@ -199,7 +199,7 @@ func (v *verifier) verifyInputs(s *verifiedSession, done func()) {
 				finishPart()
 			})
 		}
-		finishPart()
+		v.Offload(func() { inputs.Combination = s.CombineDraftPads(draft, inputs) }, finishPart)
 	})
 }
 

@@ -110,7 +110,7 @@ func TestRogueKeyFailsOnlyOnItsProofOfPossession(t *testing.T) {
 		s := protocoltest.NewCluster(31, 31, 21).NewSession(curve)
 		var constants constantTerms
 		for _, dealing := range s.Dealings[:30] {
-			constants.recordDealings(s.Session, []protocol.Dealing{*dealing})
+			constants.recordHeaders(s.Session, []protocol.Header{dealing.Header})
 		}
 		honest, rogue := protocoltest.Require(s.ParseDealing(s.Dealings[30])),
 			protocoltest.Require(s.ParseDealing(s.Dealings[30]))

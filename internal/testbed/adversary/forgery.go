@@ -123,11 +123,10 @@ func cancelConstants(
 // constantTerms holds the constant term of each dealing seen, by dealer index - 1.
 type constantTerms [protocol.MaxCommitteeSize]group.Point
 
-func (c *constantTerms) recordDealings(s *protocol.Session, dealings []protocol.Dealing) {
-	for _, dealing := range dealings {
-		if constant, err := s.Group.DecodePoint(dealing.Header.Constant); err == nil &&
-			s.GetAllIndices().Contains(dealing.Header.Dealer) {
-			c[dealing.Header.Dealer-1] = constant
+func (c *constantTerms) recordHeaders(s *protocol.Session, headers []protocol.Header) {
+	for _, header := range headers {
+		if constant, err := s.Group.DecodePoint(header.Constant); err == nil && s.GetAllIndices().Contains(header.Dealer) {
+			c[header.Dealer-1] = constant
 		}
 	}
 }
