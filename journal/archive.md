@@ -56,3 +56,18 @@ The first idea was a new record for "this operator may destroy its key file". It
 ## A damaged backup
 
 `restore` restores the intact part with a warning and exit status 0, while `verify-backup` fails. Refusing by default would need a flag in the middle of a disaster, and nothing is lost until administrators accept the loss that `referee recover` lists.
+
+A following process checks the old files beside its fetching. The first version therefore masked damage under a supervisor: each restart appended and reported new pages before the check failed again, so no alert fired. It now deletes its replay when it finds damage, and the next start fails before it reports.
+
+## Measurements
+
+32 cores, 300 operators, three runs each, with the archive on the same cores.
+
+| | result |
+|---|---|
+| Saturation rate, 70% secp256k1 | Median 1,379,000 keys an hour without the archive, and 1,302,000 with it. The archive took 68 s of CPU time per run, about 5 ms per key |
+| Entries not yet reported at saturation | 1,789 to 3,104, or 2.5 to 4 s |
+| Keys lost at 200 a second | 6, 2 and 50 |
+| Restore of 71,845 keys | 26.4 to 27.8 s, in 195 MB. cb8afe3 needed 716 MB for 20,000 |
+
+The restore kept only 9.5 of 32 cores busy. Reading, hashing and applying a page are serial, and the checks of one page end before the next is read. Overlapping them is the next step if a larger ledger misses 10 minutes per million keys.

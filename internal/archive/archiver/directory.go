@@ -20,9 +20,10 @@ const storeName = "replayed-ledger"
 // Directory is an open archive on disk, with the ledger that its replay has produced.
 type Directory struct {
 	*archive.Archive
-	path   string
-	writer *archive.DirectoryWriter
-	store  *pebblekv.Store
+	path, storePath string
+	isDamaged       bool
+	writer          *archive.DirectoryWriter
+	store           *pebblekv.Store
 }
 
 // OpenDirectory opens or creates the archive at path. It recomputes replayDirectory if that does not match the archive.
@@ -33,13 +34,13 @@ func OpenDirectory(
 	if err != nil {
 		return nil, err
 	}
-	d, storePath := &Directory{path: path, writer: writer}, filepath.Join(replayDirectory, storeName)
-	err = d.resumeArchive(ctx, storePath, genesis, logger)
+	d := &Directory{path: path, storePath: filepath.Join(replayDirectory, storeName), writer: writer}
+	err = d.resumeArchive(ctx, genesis, logger)
 	if errors.Is(err, archive.ErrForeignReplay) {
 		logger.Warn("replaying the whole archive again", "directory", replayDirectory, "cause", err)
-		err = os.RemoveAll(storePath)
+		err = os.RemoveAll(d.storePath)
 		if err == nil {
-			err = d.resumeArchive(ctx, storePath, genesis, logger)
+			err = d.resumeArchive(ctx, genesis, logger)
 		}
 	}
 	if err != nil {
@@ -48,10 +49,8 @@ func OpenDirectory(
 	return d, nil
 }
 
-func (d *Directory) resumeArchive(
-	ctx context.Context, storePath string, genesis *protocol.Genesis, logger *slog.Logger,
-) (err error) {
-	d.store, err = pebblekv.Open(storePath, pebblekv.Options{Profile: pebblekv.ProfileLarge, Logger: logger})
+func (d *Directory) resumeArchive(ctx context.Context, genesis *protocol.Genesis, logger *slog.Logger) (err error) {
+	d.store, err = pebblekv.Open(d.storePath, pebblekv.Options{Profile: pebblekv.ProfileLarge, Logger: logger})
 	if err != nil {
 		return fmt.Errorf("%w; delete it, or pass another --replay-directory", err)
 	}
@@ -69,7 +68,9 @@ func (d *Directory) resumeArchive(
 
 // CheckStorage is Options.CheckStorage.
 func (d *Directory) CheckStorage(ctx context.Context, view *ledger.View) error {
-	return d.explainDamage(archive.CheckDirectory(ctx, d.path, view))
+	err := archive.CheckDirectory(ctx, d.path, view)
+	d.isDamaged = errors.Is(err, archive.ErrDamaged)
+	return d.explainDamage(err)
 }
 
 func (d *Directory) explainDamage(err error) error {
@@ -79,5 +80,12 @@ func (d *Directory) explainDamage(err error) error {
 	return fmt.Errorf("%s: %w; keep it until an archive in a new directory is complete", d.path, err)
 }
 
-// Close releases both directories.
-func (d *Directory) Close() error { return errors.Join(d.store.Close(), d.writer.Close()) }
+// Close releases both directories. It deletes the replay of a damaged archive, so that OpenDirectory fails from then
+// on. Otherwise a process that is restarted after each failure would keep reporting the archive as current.
+func (d *Directory) Close() error {
+	err := d.store.Close()
+	if d.isDamaged {
+		err = errors.Join(err, os.RemoveAll(d.storePath))
+	}
+	return errors.Join(err, d.writer.Close())
+}
