@@ -139,15 +139,25 @@ func (c *Client) trustActiveChain(status *SpendingKeyStatus, spendingKey, recove
 		return newConflictError("tenant %s has spending key %s; only a signature by its recovery key replaces that",
 			trusted.Tenant, status.GetActiveKey())
 	}
-	chain := protocol.CredentialChain{Root: *trusted.getRoot()}
-	if !bytes.Equal(chain.Root.SpendingKey, spendingKey) {
-		chain.Latest = &protocol.ChainLink{Sequence: status.GetLinkSequence(), SpendingKey: spendingKey}
-		chain.Latest.Signature, _ = hex.DecodeString(status.GetLinkSignature()) // A malformed one does not verify.
-	}
-	if err := chain.VerifyLink(c.getClusterID()); err != nil {
-		return newVerificationError("%w", err)
+	if _, err := c.verifyHighestLink(status, trusted); err != nil {
+		return err
 	}
 	return c.chains.saveChain(trusted)
+}
+
+// verifyHighestLink returns trusted with the link that names the active key in status.
+func (c *Client) verifyHighestLink(status *SpendingKeyStatus, trusted *TrustedChain) (protocol.CredentialChain, error) {
+	chain := protocol.CredentialChain{Root: *trusted.getRoot()}
+	if status.GetLinkSequence() > 0 || status.GetActiveKey() != trusted.FirstSpendingKey.String() {
+		chain.Latest = &protocol.ChainLink{Sequence: status.GetLinkSequence()}
+		// A malformed field does not verify.
+		chain.Latest.SpendingKey, _ = hex.DecodeString(status.GetActiveKey())
+		chain.Latest.Signature, _ = hex.DecodeString(status.GetLinkSignature())
+	}
+	if err := chain.VerifyLink(c.getClusterID()); err != nil {
+		return chain, newVerificationError("%w", err)
+	}
+	return chain, nil
 }
 
 func (c *Client) getClusterID() protocol.ClusterID {
@@ -172,10 +182,14 @@ func (c *Client) ReplaceSpendingKey(
 	if err != nil {
 		return nil, err
 	}
+	chain, err := c.verifyHighestLink(status, trusted)
+	if err != nil {
+		return nil, err
+	}
 	// The time outranks any link that the tenant signed earlier, also one that this ledger has lost or never received.
 	link := protocol.ChainLink{SpendingKey: key,
 		Sequence: max(status.GetLinkSequence()+1, uint64(max(time.Now().UnixMilli(), 0)))}
-	signed, err := c.signStatement(recoveryKey, &linkStatement{Root: *trusted.getRoot(), Link: link})
+	signed, err := c.signStatement(recoveryKey, &linkStatement{Chain: chain, Link: link})
 	if err != nil {
 		return nil, err
 	}

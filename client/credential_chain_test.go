@@ -5,6 +5,7 @@ import (
 	"crypto"
 	"encoding/hex"
 	"errors"
+	"math"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 var (
@@ -122,6 +124,8 @@ func TestClientTrustsOnlyAChainThatItsOwnKeysMade(t *testing.T) {
 	requireErrorText(t, f.enrollOwnKeys(ctx), "")
 	next := protocoltest.NewKey("next").GetSigner().Public()
 	requireErrorText(t, getError(f.client.ReplaceSpendingKey(ctx, next, ownRecoveryKey)), "two others show")
+	f.reportOwnChain().LinkSequence = math.MaxUint64 - 1
+	requireErrorText(t, getError(f.client.ReplaceSpendingKey(ctx, next, ownRecoveryKey)), "is invalid")
 	f.reportOwnChain().FirstSpendingKey = formatPublicKey(foreignKey)
 	requireErrorText(t, getError(f.client.ReplaceSpendingKey(ctx, next, ownRecoveryKey)), "which this client enrolled")
 }
@@ -195,4 +199,20 @@ func TestOfflineSignerSeesWhatItGrants(t *testing.T) {
 	}
 	signer.RequestSignature = func(string) (Hex, error) { return make(Hex, 64), nil }
 	requireErrorText(t, getError(f.client.GrantExport(t.Context(), "lost", signer, options)), "is invalid")
+}
+
+func TestOfflineMachineRefusesARequestThatHidesItsEffect(t *testing.T) {
+	forgedChain := protocol.CredentialChain{Latest: &protocol.ChainLink{Sequence: math.MaxUint64 - 1}}
+	closing := new(closingStatement)
+	closing.IsReopening = true
+	for expectedText, s := range map[string]statement{
+		"expected at most":   &linkStatement{Link: protocol.ChainLink{Sequence: math.MaxUint64}},
+		"is invalid":         &linkStatement{forgedChain, protocol.ChainLink{Sequence: math.MaxUint64}},
+		"expected an export": &exportStatement{protocol.Authorization{Purpose: protocol.PurposeSign}},
+		"reopens a vault":    closing,
+	} {
+		// Encoding ignores the failures that decoding reports.
+		text := hex.EncodeToString(wire.Append(nil, &encodedRequest{statement: s}))
+		requireErrorText(t, getError(ParseRecoveryRequest(text)), expectedText)
+	}
 }

@@ -15,8 +15,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-// offlineLifetime is the time in which a person carries a request to an offline machine, and its signature back.
-const offlineLifetime = protocol.MaxExportLifetime / 2
+const (
+	// offlineLifetime is the time in which a person carries a request to an offline machine, and its signature back.
+	offlineLifetime = protocol.MaxExportLifetime / 2
+	// maxTimeSequence is the highest link sequence that can be a Unix time in milliseconds.
+	maxTimeSequence = 1 << 48
+)
 
 // OfflineSigner stands for a recovery key on a machine without a network. It is a crypto.Signer only for the methods
 // that take a recovery key.
@@ -51,8 +55,9 @@ type statement interface {
 
 type (
 	linkStatement struct {
-		Root protocol.ChainRoot
-		Link protocol.ChainLink
+		// Chain is the one that Link extends.
+		Chain protocol.CredentialChain
+		Link  protocol.ChainLink
 	}
 	exportStatement  struct{ protocol.Authorization }
 	closingStatement struct{ record.RequestClosing }
@@ -65,18 +70,25 @@ var statementKinds = wire.NewUnion(map[uint8]statement{
 })
 
 func (s *linkStatement) Transcode(c *wire.Codec) {
-	s.Root.Transcode(c)
+	s.Chain.Transcode(c)
 	s.Link.Transcode(c)
 }
 
 func (s *linkStatement) ComputeDigest(clusterID protocol.ClusterID) protocol.Digest {
-	return s.Link.ComputeDigest(s.Root.ComputeDigest(clusterID))
+	return s.Link.ComputeDigest(s.Chain.Root.ComputeDigest(clusterID))
+}
+
+// checkSequence keeps replicas or a compromised host from obtaining a link that no later sequence can exceed.
+func (s *linkStatement) checkSequence(clusterID protocol.ClusterID) error {
+	if limit := max(s.Chain.GetHighestLink().Sequence+1, maxTimeSequence); s.Link.Sequence > limit {
+		return fmt.Errorf("the link's sequence is %d, expected at most %d", s.Link.Sequence, limit)
+	}
+	return s.Chain.VerifyLink(clusterID)
 }
 
 func (s *linkStatement) describeEffect() string {
-	return fmt.Sprintf("make %x the only spending key of tenant %q, by link %d (%s) of the chain that began with "+
-		"spending key %x", s.Link.SpendingKey, s.Root.Tenant, s.Link.Sequence, record.Timestamp(s.Link.Sequence),
-		s.Root.SpendingKey)
+	return fmt.Sprintf("make %x the spending key of tenant %q instead of %x", s.Link.SpendingKey, s.Chain.Root.Tenant,
+		s.Chain.GetHighestLink().SpendingKey)
 }
 
 func (s *exportStatement) Transcode(c *wire.Codec) {
@@ -122,6 +134,11 @@ func ParseRecoveryRequest(text string) (*RecoveryRequest, error) {
 	encoded, err := hex.DecodeString(strings.Join(strings.Fields(text), ""))
 	if err := cmp.Or(err, wire.Decode(encoded, (*encodedRequest)(request))); err != nil {
 		return nil, newArgumentError(fmt.Errorf("the request is not one for a recovery key: %w", err))
+	}
+	if link, isLink := request.statement.(*linkStatement); isLink {
+		if err := link.checkSequence(request.clusterID); err != nil {
+			return nil, newArgumentError(err)
+		}
 	}
 	return request, nil
 }

@@ -54,9 +54,10 @@ func newRecoveryCommand(
 			defer cancel()
 			return run(ctx, call, keys)
 		}
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		timer := time.AfterFunc(call.timeout, cancel)
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		timeoutErr := fmt.Errorf("%w: no result within --timeout %s", client.ErrUnavailable, call.timeout)
+		timer := time.AfterFunc(call.timeout, func() { cancel(timeoutErr) })
 		defer timer.Stop()
 		requestSignature := func(request string) (client.Hex, error) {
 			timer.Stop()
@@ -64,7 +65,10 @@ func newRecoveryCommand(
 			return requestOfflineSignature(ctx, cmd, request)
 		}
 		keys.recovery = &client.OfflineSigner{PublicKey: publicKey, RequestSignature: requestSignature}
-		return run(ctx, call, keys)
+		if err = run(ctx, call, keys); errors.Is(err, context.Canceled) {
+			return context.Cause(ctx)
+		}
+		return err
 	})
 }
 

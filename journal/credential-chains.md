@@ -1,0 +1,87 @@
+# Credential chains
+
+**Problem.** A holder verified an authorization under the key that the authorization itself carried, and left it to the
+referee whether that key was the tenant's. A review by a model showed what follows. Three replica keys obtained a
+signature for any vault, without a record or a log line. Two unrelated flaws in the referee's tables each became a theft.
+A leaked back-end host replaced the spending key at once, and its revoked certificate then canceled every recovery.
+
+[spending-credentials](spending-credentials.md) had rejected pins because a holder would learn the tenant, and a new
+holder would have no pin. A salted hash in the descriptor has neither problem: the pads of every share bind the
+descriptor, so a share and its pin arrive together or not at all.
+
+## The chain
+
+| option | result |
+|---|---|
+| Each link signs its predecessor, and may name a new recovery key | A request grows with every replacement. A replaced recovery key can sign a longer fork, so holders must require that a chain extends the one that they know. Then one link that a restore loses, and the tenant signs again, stops its keys for good |
+| Link 0 and the highest link only, all signed by one recovery key (chosen) | Constant size, and one signature check per holder and link. The price: the recovery key is permanent |
+| Consecutive sequence numbers | A leader withholds link 1, the tenant signs another link 1, and holders disagree. The SDK now uses the time in milliseconds, so the later signature wins |
+
+Free sequence numbers have their own flaw, which the first version had: a lying status, or a compromised host, could get
+link 2^64 - 1 signed, and nothing could replace it. The SDK now verifies the previous link before it adds 1, and the
+offline machine does the same.
+
+## Who computes the pin
+
+The first plan had the leader propose the pin and the chain, and replicas compare them. Each activation of a chain would
+then reject the creates and signatures in flight, and need a retry path in the scheduler. Instead every replica writes
+both into the record when it applies the proposal. A replay has no secret, takes them from the entry, and checks that a
+reshare keeps the pin and that each request opens it.
+
+The pin's salt first derived from the vault's salt. A tenant could then not authorize the export of a key that a restore
+had lost, because it had never stored that salt. It now derives from one salt per tenant, which the SDK saves with link 0.
+
+## Ways around a pin
+
+Each was found while writing the test with five replica keys, and has a test.
+
+| attack | defense |
+|---|---|
+| A reshare without the pin | A dealer compares the pins |
+| The outcome of the generation before the pin, from which a holder derives its old share again | A row per public key remembers the first pin of a reshare, also on a member that left |
+| Withhold the outcome of the pinning reshare | The dealer writes that row when it deals. 21 dealers include 11 honest ones, so at most 20 old shares stay unpinned |
+| Present a disputed record under a descriptor without the pin. Pads would differ, but a justification decrypts under any descriptor | Before it decrypts, a holder verifies the proofs of possession, which bind the descriptor and need the private key |
+| Answer an export query with "not enrolled" | Ignored for a pinned share |
+
+**One remains: the decryption oracle** of [cross-curve-encryption](cross-curve-encryption.md). Any runner can collect
+justifications for all 31 members, ten at a time. Three replica keys can then certify sessions of invented dealers, whose
+recovery data are those ciphertexts with a shift, and observe whether and when each member obtains a share.
+`TestFollowerObtainsNeitherJustificationsNorADecryptionOracle` asks one such question in its control case; nobody has run
+the several hundred per share.
+
+| remedy | why it is not built |
+|---|---|
+| A dealer justifies for at most f members of a session in total, and stores that set | This closes it. But a runner names the slowest members, and a second runner names others, so disputes would have to change first |
+| At most 20 members in total | Needs the same stored state, and one corrupt member defeats it |
+| Recover only from sessions of admitted dealers | Outcomes carry no admissions, and one corrupt operator defeats it |
+| Stop after the first failed decryption | The duration of a successful one also answers |
+
+## Tenants that already have vaults
+
+The spending key alone must not name a recovery key at once, or its thief would. So the old delay stays, with fewer rules.
+
+- A revoked certificate could cancel, so that administrators could not revoke a tenant and enroll for it. That also let a
+  thief cancel forever. An administrator quorum can take keys in another way, so now the revocation wins. The spending key
+  still vetoes an enrollment that it did not sign. A victim of a leak has a copy of that key, signs, and cannot be vetoed.
+- A pending enrollment used to block the next. Operators retain enrollments but not the signature request that canceled
+  one, so a restored ledger would have refused the later enrollment and its chain. It now supersedes the pending one.
+- Holders count the delay from when they learned of it, a moment after the replicas. With a new start at the chain's
+  activation, they would have refused the tenant's unchanged spending key for that moment. An enrollment that the old key
+  signs keeps the old start.
+
+Suspension and certificate approval no longer apply to a chain. Their code stays, because old ledgers must replay and a
+tenant without a chain still needs them. So the rules that a new tenant must know are shorter, and the code is longer.
+
+## What the SDK cannot check
+
+A client without link 0 accepts any pin. Refusing would stop every host of a tenant at its first certificate rotation or
+new container. After a late enrollment, the client knows from the descriptor's open index whether a key must be pinned,
+and three replicas can lie about that index. The key then shows `pinned: false`.
+
+A tenant that never enrolls has no anchor but its certificate, which administrators replace. Its keys stay unpinned.
+
+## Nonces and runs
+
+Repeated randomness gave one nonce for two messages, so the nonce now also hashes the authorization, the run and the
+attempt. A snapshot that resumes inside one run can still repeat it. One authorization, sent 200 times, caused 200 reads
+of the key record; eight live runs per coordinator cover the leader's six.
