@@ -36,7 +36,8 @@ Each file records one design decision: the problem, the options with their figur
 | entry | topic | superseded in part by |
 |---|---|---|
 | [signing-service](signing-service.md) | ROAST on the holders | |
-| [spending-credentials](spending-credentials.md) | Who may spend | |
+| [spending-credentials](spending-credentials.md) | Who may spend | [credential-chains](credential-chains.md) |
+| [credential-chains](credential-chains.md) | Pins, and the recovery key | |
 | [closing-vaults](closing-vaults.md) | Closing a vault | |
 
 ## Referee and operators

@@ -154,3 +154,11 @@ A dispute now [ends the unanimous attempt](complaint-races.md), and coordinators
 | A key from a draw that skipped an answering operator was accepted if a verifier had crashed since | It is accepted if an honest verifier has lost its link to that operator since, because a starved one [judges the draw late](simulated-recovery.md#wrong-checks). In return, the 4 s now count from the operator's return, not from its offline record |
 | `TestLyingReplicaTriesEachKindOfAttack` ran one seed | It runs up to five, until every attack has occurred. Each must keep every promise |
 | `TestEquivocatorDoesNotQualifyOnABusyMachine` had its own check | It uses that of every seed, and starts 1 s later for that. 3 of its 48 seeds fail at cb8afe3 |
+
+## Credential chains
+
+| changed | why it is as strict |
+|---|---|
+| `TestRevokedTenantCancelsAnEnrollment`, `TestReplacingTheCredentialRevokesItsExportAuthorization` and the certificate approvals of `TestRotationAuditorAndRecoveryCommands` ran at the latest version | They are unchanged at version 3, whose rules they test. `ledger/credential_chain_test.go` has [those of version 4](credential-chains.md) |
+| Tests that export, close or replace a spending key | They sign with the recovery key, and most also require the refusal without it |
+| The forged outcome of `TestFollowerObtainsNeitherJustificationsNorADecryptionOracle` | It gained proofs of possession, so that its control case still decrypts. The assertions are unchanged |
