@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"flag"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -30,14 +31,19 @@ func compileSources(t *testing.T) []protoreflect.FileDescriptor {
 		Resolver:       &protocompile.SourceResolver{ImportPaths: []string{"../.."}},
 		SourceInfoMode: protocompile.SourceInfoStandard,
 	}
-	compiled, err := compiler.Compile(t.Context(), "keyforge/v1/keyforge.proto", "keyforge/v1/ledger.proto",
-		"keyforge/v1/status.proto")
+	compiled, err := compiler.Compile(t.Context(), "keyforge/v1/keyforge.proto")
 	if err != nil {
 		t.Fatal(err)
 	}
-	var files []protoreflect.FileDescriptor
-	for _, file := range compiled {
-		files = append(files, file)
+	files := []protoreflect.FileDescriptor{compiled[0]}
+	for index := 0; index < len(files); index++ {
+		for importIndex := range files[index].Imports().Len() {
+			imported := files[index].Imports().Get(importIndex).FileDescriptor
+			isImported := func(file protoreflect.FileDescriptor) bool { return file.Path() == imported.Path() }
+			if !slices.ContainsFunc(files, isImported) {
+				files = append(files, imported)
+			}
+		}
 	}
 	return files
 }
@@ -101,8 +107,10 @@ func buildOpenAPI(files []protoreflect.FileDescriptor) object {
 		}
 	}
 	return object{
-		"openapi":    "3.1.0",
-		"info":       addDescription(object{"title": "Keyforge API", "version": "1"}, service),
+		"openapi": "3.1.0",
+		"info":    addDescription(object{"title": "Keyforge API", "version": "1"}, service),
+		"servers": []object{{"url": "https://{endpoint}", "variables": object{"endpoint": object{
+			"default": "localhost:7401", "description": "One of the endpoints in the client's profile."}}}},
 		"security":   []object{{"clientCertificate": []string{}}},
 		"paths":      paths,
 		"components": object{"schemas": schemas, "securitySchemes": object{"clientCertificate": object{"type": "mutualTLS"}}},
@@ -151,7 +159,7 @@ func buildValueSchema(field protoreflect.FieldDescriptor) object {
 	case protoreflect.StringKind:
 		return object{"type": "string"}
 	case protoreflect.BytesKind:
-		return object{"type": "string", "contentEncoding": "base64"}
+		return object{"type": "string", "format": "byte", "contentEncoding": "base64"}
 	case protoreflect.Uint32Kind:
 		return object{"type": "integer", "format": "uint32"}
 	case protoreflect.Uint64Kind:
@@ -162,17 +170,23 @@ func buildValueSchema(field protoreflect.FieldDescriptor) object {
 }
 
 func buildEnumSchema(enum protoreflect.EnumDescriptor) object {
-	var values []object
+	var names []protoreflect.Name
+	var descriptions []string
 	for index := range enum.Values().Len() {
 		value := enum.Values().Get(index)
-		values = append(values, addDescription(object{"const": value.Name()}, value))
+		names, descriptions = append(names, value.Name()), append(descriptions, getComment(value))
 	}
-	return addDescription(object{"type": "string", "oneOf": values}, enum)
+	return addDescription(object{"type": "string", "enum": names, "x-enum-descriptions": descriptions}, enum)
+}
+
+func getComment(descriptor protoreflect.Descriptor) string {
+	comment := descriptor.ParentFile().SourceLocations().ByDescriptor(descriptor).LeadingComments
+	return strings.Join(strings.Fields(comment), " ")
 }
 
 func addDescription(schema object, descriptor protoreflect.Descriptor) object {
-	if comment := descriptor.ParentFile().SourceLocations().ByDescriptor(descriptor).LeadingComments; comment != "" {
-		schema["description"] = strings.Join(strings.Fields(comment), " ")
+	if comment := getComment(descriptor); comment != "" {
+		schema["description"] = comment
 	}
 	return schema
 }
