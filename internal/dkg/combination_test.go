@@ -36,8 +36,9 @@ func TestMemberAcknowledgesHeadersOnlyFromVersion4(t *testing.T) {
 	runVariants(t, func(t *testing.T, h *harness, s *protocoltest.Session) {
 		hasAcknowledged := false
 		h.filter = func(e *envelope) {
-			_, isAcknowledgement := e.Message.(*message.AcknowledgementSubmission)
-			hasAcknowledged = hasAcknowledged || isAcknowledgement
+			if sent, isAcknowledgement := e.Message.(*message.AcknowledgementSubmission); isAcknowledgement {
+				hasAcknowledged = sent.Acknowledgement.Accepted != 0
+			}
 		}
 		h.handlers[s.GetMember(2).SigningKey](h.leader,
 			&message.DisputeUpdate{Signed: s.Signed, Held: 0b1, Headers: []protocol.Header{s.Dealings[0].Header}})
