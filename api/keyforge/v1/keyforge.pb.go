@@ -2129,9 +2129,7 @@ type BackUpRefereeResponse struct {
 	// The concatenated chunks are the input for `keyforge referee restore`.
 	Chunk []byte `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	// Set in the first message only.
-	Ledger *LedgerProof `protobuf:"bytes,2,opt,name=ledger,proto3" json:"ledger,omitempty"`
-	// Pairs of a vault hash and its salt, 32 bytes each, which prove the backup's owners. They follow the last chunk.
-	VaultSalts    []byte `protobuf:"bytes,3,opt,name=vault_salts,json=vaultSalts,proto3" json:"vault_salts,omitempty"`
+	Ledger        *LedgerProof `protobuf:"bytes,2,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2176,13 +2174,6 @@ func (x *BackUpRefereeResponse) GetChunk() []byte {
 func (x *BackUpRefereeResponse) GetLedger() *LedgerProof {
 	if x != nil {
 		return x.Ledger
-	}
-	return nil
-}
-
-func (x *BackUpRefereeResponse) GetVaultSalts() []byte {
-	if x != nil {
-		return x.VaultSalts
 	}
 	return nil
 }
@@ -2851,12 +2842,10 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x19SubmitAdminActionResponse\x12!\n" +
 	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\":\n" +
 	"\x14BackUpRefereeRequest\x12\"\n" +
-	"\x03pin\x18\x01 \x01(\v2\x10.keyforge.v1.PinR\x03pin\"\x80\x01\n" +
+	"\x03pin\x18\x01 \x01(\v2\x10.keyforge.v1.PinR\x03pin\"e\n" +
 	"\x15BackUpRefereeResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\x120\n" +
-	"\x06ledger\x18\x02 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\x12\x1f\n" +
-	"\vvault_salts\x18\x03 \x01(\fR\n" +
-	"vaultSalts\"\xba\x01\n" +
+	"\x06ledger\x18\x02 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledgerJ\x04\b\x03\x10\x04\"\xba\x01\n" +
 	"\x15RecoverReplicaRequest\x12\x16\n" +
 	"\x06intact\x18\x01 \x03(\tR\x06intact\x12!\n" +
 	"\frestart_term\x18\x02 \x01(\x04R\vrestartTerm\x12$\n" +
