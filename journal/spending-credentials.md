@@ -1,6 +1,6 @@
 # Spending credentials
 
-From protocol version 4, [credential-chains](credential-chains.md) supersedes all but the timing of the delay.
+> **Superseded in part** by [credential-chains](credential-chains.md): from protocol version 4, all but the timing of the delay.
 
 **Problem.** Administrators assign tenant names to certificates, and the leader dates records. Neither may gain the
 power to spend.

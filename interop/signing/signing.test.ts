@@ -61,7 +61,7 @@ describe('the cluster signs transactions', { timeout: 900_000 }, () => {
   test('a Taproot spend, before and after a reshare, and with a script tree', async () => {
     const internalKey = (await createKey('bitcoin', 'secp256k1')).subarray(1);
     await checkTaprootSpend('bitcoin', p2tr(internalKey));
-    await cluster.runClientCommand<unknown>('key', 'reshare', 'bitcoin');
+    await cluster.runClientCommand<unknown>('key', 'reshare', 'bitcoin', '--spending-key', spendingKeyFile);
     await checkTaprootSpend('bitcoin', p2tr(internalKey));
     const output = p2tr(internalKey, { script: p2tr_pk(schnorr.keygen().publicKey).script });
     await checkTaprootSpend('bitcoin', output, '--merkle-root', bytesToHex(output.tapMerkleRoot));

@@ -129,7 +129,7 @@ func (d *dispatcher) startJob(j *job) {
 	j.deadlineTimer = d.Schedule(requestTimeout, func() {
 		d.finishJob(j, Signature{}, refusal.New(refusal.InProgress,
 			"no coordinator obtained %d partial signatures within %v; see `keyforge key check` and `keyforge status`. "+
-				"A holder also refuses if its clock or its enrollment_delay contradicts the authorization",
+				"A holder logs a refusal, such as for its clock, its enrollment_delay or the key's pin",
 			d.Genesis.Threshold, requestTimeout))
 	})
 	proposalTime := d.Now()
