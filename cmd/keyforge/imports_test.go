@@ -14,7 +14,7 @@ import (
 const modulePrefix = "github.com/fuller-keyforge/keyforge/"
 
 // refereeLibraries are the subpackages of referee that are not state machines.
-const refereeLibraries = "internal/referee/(machine|status|admission|liveness)"
+const refereeLibraries = "internal/referee/(machine|quorum|status|admission|liveness)"
 
 // importRule forbids direct and indirect imports. Its fields are regular expressions for whole import paths.
 type importRule struct{ importers, exemptImporters, forbidden, allowed string }

@@ -1,12 +1,12 @@
 package certification
 
 import (
-	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/referee/quorum"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
@@ -83,19 +83,19 @@ func (a *ownerApprover) handleResponse(from machine.Peer, response *message.Owne
 	if !isPending || len(response.Signatures) != len(request.VaultIDs) || from.Index == a.ReplicaIndex {
 		return
 	}
-	peerKey := a.GetView().GetAuthority().Referees[from.Index].Key
+	authority := a.GetView().GetAuthority()
 	var approvals [][]protocol.Approval
 	a.Offload(func() {
 		for index, digest := range a.computeDigests(request.TenantKey, request.VaultIDs) {
-			if !signature.Verify(peerKey, digest, response.Signatures[index]) {
+			var signatures quorum.SignatureCollector
+			approval := protocol.Approval{Signer: uint8(from.Index), Signature: response.Signatures[index]}
+			isValid := signatures.AddSignature(authority, struct{}{}, digest, approval)
+			if !isValid {
 				return
 			}
-			pair := []protocol.Approval{{Signer: uint8(from.Index), Signature: response.Signatures[index]},
-				{Signer: uint8(a.ReplicaIndex), Signature: a.SigningKey.Sign(digest)}}
-			if from.Index > a.ReplicaIndex {
-				slices.Reverse(pair)
-			}
-			approvals = append(approvals, pair)
+			signatures.AddOwnSignature(struct{}{}, digest,
+				protocol.Approval{Signer: uint8(a.ReplicaIndex), Signature: a.SigningKey.Sign(digest)})
+			approvals = append(approvals, signatures.ListApprovals(digest))
 		}
 	}, func() {
 		if len(approvals) == len(request.VaultIDs) {

@@ -1,27 +1,25 @@
 package closing
 
 import (
-	"cmp"
 	"errors"
-	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/referee/quorum"
 )
 
 // collector turns the replicas' reports into records.
 type collector struct {
 	*Context
 	// reports holds, by public key, each replica's latest report of the next step.
-	reports map[string]map[uint8]*message.ClosingReport
+	reports map[string]*quorum.SignatureCollector
 }
 
 // StartCollector starts the leader's machine.
 func StartCollector(context *Context) {
-	c := &collector{context, make(map[string]map[uint8]*message.ClosingReport)}
+	c := &collector{context, make(map[string]*quorum.SignatureCollector)}
 	machine.HandleEvent(context, c.handleReport)
 	machine.HandleMessage(context, machine.RoleReplica, func(_ machine.Peer, report *message.ClosingReport) {
 		c.handleReport(report)
@@ -50,23 +48,17 @@ func findClosing(c *Context, publicKey []byte) ledger.Closing {
 func (c *collector) handleReport(report *message.ClosingReport) {
 	view, step, publicKey := c.GetView(), report.Step, string(report.Step.PublicKey)
 	closing := findClosing(c.Context, step.PublicKey)
-	if !closing.IsNextStep(&step) || closing.ChangeIndex >= view.GetSize() || view.GetAuthority().VerifyReplicaApprovals(1,
-		step.ComputeDigest(view.GetStatementScope()), []protocol.Approval{report.Approval}) != nil {
+	if !closing.IsNextStep(&step) || closing.ChangeIndex >= view.GetSize() {
 		return
 	}
 	if c.reports[publicKey] == nil {
-		c.reports[publicKey] = make(map[uint8]*message.ClosingReport)
+		c.reports[publicKey] = new(quorum.SignatureCollector)
 	}
-	c.reports[publicKey][report.Approval.Signer] = report
-	advance := &record.AdvanceClosing{ClosingStep: step,
+	reports, digest := c.reports[publicKey], step.ComputeDigest(view.GetStatementScope())
+	isValid := reports.AddSignature(view.GetAuthority(), struct{}{}, digest, report.Approval)
+	advance := &record.AdvanceClosing{ClosingStep: step, Approvals: reports.ListApprovals(digest),
 		IsRevoked: view.GetRegistry().FindTenantByKey(closing.Request.TenantKey).IsRevoked}
-	for _, other := range c.reports[publicKey] {
-		if other.Step.IsExpired == step.IsExpired {
-			advance.Approvals = append(advance.Approvals, other.Approval)
-		}
-	}
-	if len(advance.Approvals) == record.ClockQuorum {
-		slices.SortFunc(advance.Approvals, func(a, b protocol.Approval) int { return cmp.Compare(a.Signer, b.Signer) })
+	if isValid && len(advance.Approvals) == record.ClockQuorum {
 		delete(c.reports, publicKey)
 		c.CheckAndPropose(c.NewCommand(advance), func(uint64, error) {}) // After a failure, the replicas report again.
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/referee/quorum"
 	"github.com/fuller-keyforge/keyforge/internal/referee/status"
 )
 
@@ -140,12 +141,17 @@ func (m *enrollmentMonitor) sendReports() {
 type clockCollector struct {
 	*Context
 	// advances holds the incomplete record of each tenant.
-	advances map[string]*record.AdvanceEnrollment
+	advances map[string]*pendingAdvance
+}
+
+type pendingAdvance struct {
+	record.AdvanceEnrollment
+	readings quorum.Collector[record.ClockReading]
 }
 
 // StartClockCollector starts that machine on the leader.
 func StartClockCollector(c *Context) {
-	collector := &clockCollector{c, make(map[string]*record.AdvanceEnrollment)}
+	collector := &clockCollector{c, make(map[string]*pendingAdvance)}
 	machine.HandleEvent(c, collector.handleReport)
 	machine.HandleMessage(c, machine.RoleReplica, func(_ machine.Peer, report *message.ClockReport) {
 		collector.handleReport(report)
@@ -160,24 +166,23 @@ func (c *clockCollector) handleReport(report *message.ClockReport) {
 		return
 	}
 	if enrollment.Pending == nil || enrollment.ID != reported.ID || enrollment.Pending.DelayStart != reported.DelayStart ||
-		len(reported.Readings) != 1 ||
-		reported.VerifyReadings(c.GetView().GetAuthority(), c.GetView().GetStatementScope()) != nil {
-		return
-	}
-	if reported.Readings[0].Time > record.NewTimestamp(c.WallClock().Add(maxClockLead)) {
+		len(reported.Readings) != 1 || reported.Readings[0].Time > record.NewTimestamp(c.WallClock().Add(maxClockLead)) {
 		return
 	}
 	advance := c.advances[tenant]
 	if advance == nil || advance.ID != reported.ID || advance.DelayStart != reported.DelayStart {
-		advance = &record.AdvanceEnrollment{ID: reported.ID, DelayStart: reported.DelayStart}
+		advance = new(pendingAdvance)
+		advance.ID, advance.DelayStart = reported.ID, reported.DelayStart
 		c.advances[tenant] = advance
 	}
-	bySigner := func(a, b record.ClockReading) int { return cmp.Compare(a.Approval.Signer, b.Approval.Signer) }
-	if index, found := slices.BinarySearchFunc(advance.Readings, reported.Readings[0], bySigner); !found {
-		advance.Readings = slices.Insert(advance.Readings, index, reported.Readings[0])
+	view, reading := c.GetView(), reported.Readings[0]
+	if !advance.readings.HasSigner(reading.Approval.Signer) {
+		digest := advance.ID.ComputeClockDigest(view.GetStatementScope(), advance.DelayStart, reading.Time)
+		advance.readings.AddSignature(view.GetAuthority(), reading, digest, reading.Approval)
 	}
+	advance.Readings = advance.readings.ListStatements()
 	if len(advance.Readings) == record.ClockQuorum {
 		delete(c.advances, tenant)
-		c.ProposeRecord(advance, func(error) {}) // After a failure, the replicas report again.
+		c.ProposeRecord(&advance.AdvanceEnrollment, func(error) {}) // After a failure, the replicas report again.
 	}
 }
