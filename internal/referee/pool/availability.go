@@ -31,6 +31,12 @@ func (p *monitor) handlePossessionChange(event machine.PossessionChanged) {
 	p.operators[event.Operator].possession = event.Status
 }
 
+// handleDealerChange may precede the first registry of the term.
+func (p *monitor) handleDealerChange(event dealerChanged) {
+	p.addOperators(int(event.operator) + 1)
+	p.operators[event.operator].isDealerBlocked = event.isBlocked
+}
+
 // publishReachability publishes the operator's state if it has changed, and reports whether it has.
 func (p *monitor) publishReachability(id protocol.OperatorID) bool {
 	state := p.detector.GetState(id)
@@ -144,7 +150,7 @@ func (p *monitor) computeAvailability(operator *ledger.Operator, version protoco
 	case state.possession == machine.PossessionFailed, state.isExpired,
 		isLost && (!isUsable || state.possession != machine.PossessionProven):
 		return record.AvailabilityLost
-	case isUsable:
+	case isUsable && (isLost || !state.isDealerBlocked): // No record leads from lost to offline.
 		return record.AvailabilityOnline
 	}
 	return record.AvailabilityOffline

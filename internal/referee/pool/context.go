@@ -19,6 +19,7 @@ type Ledger interface {
 	GetSession(openIndex uint64) (*ledger.Session, error)
 	GetSize() uint64
 	HasVersion3Rules() bool
+	HasVersion4Rules() bool
 	ListOpenSessions() (sessions []*ledger.Session, err error)
 	TallyObservations(observations []record.Observation) ledger.ObservationTally
 	VerifyObservation(observation *record.Observation) error

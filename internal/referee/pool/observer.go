@@ -36,6 +36,7 @@ type observer struct {
 	// answerStarts holds the last time at which this replica found each operator absent, on clock. It advances while
 	// no leader could record a return.
 	answerStarts map[protocol.OperatorID]time.Duration
+	dealProbes   map[protocol.OperatorID]*dealProbe
 	firstEpochs  map[protocol.OperatorID]*firstEpoch
 
 	// registry and trackedSize describe the last view that judgeDraws has seen.
@@ -73,7 +74,7 @@ func StartObserver(c *Context) {
 	view := c.GetView()
 	o := &observer{Context: c, peerSizes: machine.TrackPeerSizes(c), subjects: make(map[protocol.OperatorID]*subject),
 		answerStarts: make(map[protocol.OperatorID]time.Duration), firstEpochs: make(map[protocol.OperatorID]*firstEpoch),
-		trackedSize: view.GetSize()}
+		dealProbes: make(map[protocol.OperatorID]*dealProbe), trackedSize: view.GetSize()}
 	for _, operator := range view.GetRegistry().Operators {
 		if operator.Availability != record.AvailabilityOnline {
 			o.startProbes(operator.ID).judgedSize = 0 // A leader may have skipped it before this process started.
@@ -82,11 +83,16 @@ func StartObserver(c *Context) {
 	machine.HandleMessage(c, machine.RoleReplica, o.handleRequest)
 	machine.HandleMessage(c, machine.RoleOperator, o.handleHeartbeat)
 	machine.HandleMessage(c, machine.RoleOperator, o.handleEpochRegistration)
+	machine.HandleMessage(c, machine.RoleOperator, o.handleDealProbeResponse)
+	machine.HandleEvent(c, o.probeAbsentMembers)
 	machine.HandleEvent(c, o.handleConnect)
 	machine.HandleEvent(c, o.handleProposal)
 	machine.HandleEvent(c, o.handlePossession)
 	machine.HandleEvent(c, o.addStatus)
-	machine.HandleEvent(c, func(machine.TermStarted) { o.Publish(o.omissions) })
+	machine.HandleEvent(c, func(machine.TermStarted) {
+		o.Publish(o.omissions)
+		o.republishDealers()
+	})
 	machine.HandleEvent(c, func(machine.Committed) { o.judgeDraws() })
 	machine.HandleEvent(c, func(machine.LedgerReplaced) { o.judgeDraws() })
 	o.Schedule(probeInterval, o.probeSubjects)
@@ -123,6 +129,7 @@ func (o *observer) probeSubjects() {
 	o.clock += probeInterval
 	view := o.GetView()
 	for _, operator := range view.GetRegistry().Operators {
+		o.probeDealer(operator)
 		s := o.subjects[operator.ID]
 		if s == nil {
 			continue
@@ -139,13 +146,13 @@ func (o *observer) probeSubjects() {
 }
 
 func (o *observer) probeSubject(operator *ledger.Operator, s *subject) {
-	// The leader receives heartbeats anyway, and another machine checks the shares of lost operators for it.
-	isProbing := o.GetView().HasVersion3Rules() && !o.IsLeader(o.ReplicaIndex)
-	if isProbing && o.IsConnected(operator.SigningKey) {
+	if o.GetView().HasVersion3Rules() && o.IsConnected(operator.SigningKey) {
 		o.Send(operator.SigningKey, new(message.HeartbeatRequest))
 	}
+	// Another machine checks the shares of lost operators for the leader.
+	checksShares := o.GetView().HasVersion3Rules() && !o.IsLeader(o.ReplicaIndex)
 	isLost, isSilent := operator.Availability == record.AvailabilityLost, o.isSilent(operator, s)
-	if !isLost || isSilent || !isProbing {
+	if !isLost || isSilent || !checksShares {
 		s.proofWait = 0
 	} else if s.hasAnswered {
 		o.Publish(machine.ReturnSuspected{Operator: operator.ID, IsFirst: s.proofWait == 0})
@@ -154,11 +161,12 @@ func (o *observer) probeSubject(operator *ledger.Operator, s *subject) {
 	_, hasLeader := o.GetLeader()
 	_, wasAbsent := o.answerStarts[operator.ID]
 	switch {
-	case isSilent || isLost && (!isProbing || s.possession == machine.PossessionFailed):
+	case isSilent || o.isDealerSilent(operator.ID, probeTimeout) ||
+		isLost && (!checksShares || s.possession == machine.PossessionFailed):
 		o.answerStarts[operator.ID], s.skippedDuration, s.proofWait = o.clock, 0, min(s.proofWait, probeInterval)
 	case operator.Availability == record.AvailabilityOnline:
 		s.skippedDuration = 0
-	case hasLeader && s.hasAnswered && !s.isAwaitingProof(operator):
+	case hasLeader && o.hasAnswered(operator, s) && !s.isAwaitingProof(operator):
 		s.skippedDuration += probeInterval
 	case wasAbsent:
 		o.answerStarts[operator.ID] += probeInterval
@@ -176,8 +184,14 @@ func (o *observer) handleHeartbeat(from machine.Peer, heartbeat *message.Heartbe
 
 // handleConnect ignores the first links of a process: a restart must not grant the leader another refusalDelay.
 func (o *observer) handleConnect(peer machine.Connected) {
-	if peer.Role == machine.RoleOperator && !o.isStarting() {
+	if peer.Role != machine.RoleOperator {
+		return
+	}
+	if !o.isStarting() {
 		o.answerStarts[peer.Operator.ID] = o.clock
+	}
+	if o.dealProbes[peer.Operator.ID] != nil { // Its return waits for the answer.
+		o.sendDealProbe(peer.Operator)
 	}
 }
 
@@ -259,7 +273,7 @@ func (o *observer) observeAvailability(operator *ledger.Operator, s *subject) re
 		return record.AvailabilityOnline
 	case o.isExpired(s) || o.clock < s.lossExpiry:
 		return record.AvailabilityLost
-	case o.isSilent(operator, s):
+	case o.isSilent(operator, s) || o.isDealerSilent(operator.ID, dealProbeTimeout):
 		return record.AvailabilityOffline
 	}
 	return record.AvailabilityOnline

@@ -58,7 +58,7 @@ func (o *observer) judgeDraws() {
 		}
 		switch unjudged := s.findUnjudgedRange(view, operator); {
 		case unjudged.IsEmpty() || o.clock-o.getAnswerStart(id) <= refusalDelay:
-		case !s.hasAnswered || s.isAwaitingProof(operator):
+		case !o.hasAnswered(operator, s) || s.isAwaitingProof(operator):
 			withheld = withheld.Extend(unjudged)
 			continue
 		default:

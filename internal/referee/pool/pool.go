@@ -54,8 +54,10 @@ type operatorState struct {
 	reachability liveness.State
 	possession   machine.PossessionStatus
 	// isExpired is set if the operator has been silent for Settings.LostAfter.
-	isExpired    bool
-	absenceLimit liveness.AbsenceLimit
+	isExpired bool
+	// isDealerBlocked is the last value of dealerChanged.
+	isDealerBlocked bool
+	absenceLimit    liveness.AbsenceLimit
 }
 
 // Start starts the leader's machine.
@@ -70,6 +72,7 @@ func Start(c *Context) {
 	machine.HandleEvent(c, p.handleDisconnect)
 	machine.HandleEvent(c, p.handlePossessionChange)
 	machine.HandleEvent(c, func(event machine.OperatorExpired) { p.operators[event.Operator].isExpired = true })
+	machine.HandleEvent(c, p.handleDealerChange)
 	machine.HandleEvent(c, p.checkAction)
 	machine.HandleEvent(c, p.addStatus)
 	machine.HandleMessage(c, machine.RoleReplica, p.handleObservation)
@@ -105,6 +108,12 @@ func (p *monitor) announceLeadership() {
 	}
 }
 
+func (p *monitor) addOperators(operatorCount int) {
+	for len(p.operators) < operatorCount {
+		p.operators = append(p.operators, new(operatorState))
+	}
+}
+
 // handleRegistry updates the derived state, and sends peers the changes that concern them.
 func (p *monitor) handleRegistry(registry *ledger.Registry) {
 	previous, previousDirectory := p.registry, p.coordinatorDirectory
@@ -114,9 +123,7 @@ func (p *monitor) handleRegistry(registry *ledger.Registry) {
 	p.registry, p.onlineCount = registry, 0
 	p.operatorDirectory, p.coordinatorDirectory = NewDirectory(p.Genesis, registry, false),
 		NewDirectory(p.Genesis, registry, true)
-	for len(p.operators) < len(registry.Operators) {
-		p.operators = append(p.operators, new(operatorState))
-	}
+	p.addOperators(len(registry.Operators))
 	for _, operator := range registry.Operators {
 		if operator.IsDrawable() && operator.Availability == record.AvailabilityOnline {
 			p.onlineCount++
