@@ -149,6 +149,9 @@ func buildMessageSchema(message protoreflect.MessageDescriptor) object {
 }
 
 func buildValueSchema(field protoreflect.FieldDescriptor) object {
+	if field.IsMap() {
+		return object{"type": "object", "additionalProperties": buildValueSchema(field.MapValue())}
+	}
 	switch field.Kind() {
 	case protoreflect.MessageKind:
 		return buildReference(field.Message().Name())
@@ -159,7 +162,7 @@ func buildValueSchema(field protoreflect.FieldDescriptor) object {
 	case protoreflect.StringKind:
 		return object{"type": "string"}
 	case protoreflect.BytesKind:
-		return object{"type": "string", "format": "byte", "contentEncoding": "base64"}
+		return object{"type": "string", "contentEncoding": "base64"}
 	case protoreflect.Uint32Kind:
 		return object{"type": "integer", "format": "uint32"}
 	case protoreflect.Uint64Kind:
