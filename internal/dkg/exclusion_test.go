@@ -64,7 +64,7 @@ func TestRetransmissionIntervalIsCapped(t *testing.T) {
 	}
 }
 
-// Every answer takes 100 ms. Member 8 needs 350 ms to acknowledge, and dealer 9 needs 600 ms to justify.
+// Every answer takes 100 ms. Member 8 needs 350 ms to acknowledge, and dealer 1 needs 900 ms to justify.
 func TestBusyRunnerWaitsForTheSlowestAnswers(t *testing.T) {
 	cluster := protocoltest.NewCluster(10, 10, 7)
 	h, s := newHarness(t, cluster), cluster.NewSession(protocoltest.Curves[0])
@@ -76,13 +76,43 @@ func TestBusyRunnerWaitsForTheSlowestAnswers(t *testing.T) {
 				e.Delay = 350 * time.Millisecond
 			}
 		case *message.JustificationSubmission:
-			if e.Delay = 100 * time.Millisecond; isSentBy(s, e, 1<<8) {
-				e.Delay = 600 * time.Millisecond
+			if e.Delay = 100 * time.Millisecond; isSentBy(s, e, 0b1) {
+				e.Delay = 900 * time.Millisecond
 			}
 		}
 		dropFrom(s, e, 1<<9|1<<6)
 	}
 	if recipients := h.requireKey(s, 0b0110111111).Dispute.GetRecipients(); recipients != 1<<9|1<<6 {
 		t.Fatalf("the recipients are %v, expected only members 7 and 10", recipients.ListIndices())
+	}
+}
+
+func TestBusyRunnerAsksOnlyThresholdDealersUnlessOneFails(t *testing.T) {
+	const allTen protocol.IndexSet = 1<<10 - 1
+	for name, test := range map[string]struct {
+		flooders, withholding, qualified protocol.IndexSet
+		proofCount, unaskedCount         uint64
+	}{
+		"one flooder":            {flooders: 0b1, qualified: 0b0011111111, proofCount: 7, unaskedCount: 2},
+		"f flooders":             {flooders: 0b111, qualified: allTen, proofCount: 7},
+		"one answer is withheld": {flooders: 0b1, withholding: 0b10, qualified: allTen &^ 0b10, proofCount: 8},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := protocoltest.NewCluster(10, 10, 7)
+			h, s := newHarness(t, cluster), cluster.NewSession(protocoltest.Curves[0])
+			h.arbiter.IsBusy = true
+			h.filter = func(e *envelope) {
+				rewriteAcknowledgements(s, e, test.flooders, func(protocol.Index) protocol.IndexSet { return test.flooders })
+				if _, isJustification := e.Message.(*message.JustificationSubmission); isJustification {
+					dropFrom(s, e, test.withholding)
+				}
+			}
+			h.requireKey(s, test.qualified)
+			statistics := h.arbiter.Runner.GetStatistics()
+			if statistics.Justifications != test.proofCount || statistics.UnaskedDealers != test.unaskedCount {
+				t.Fatalf("the statistics are %+v, expected %d justifications and %d unasked dealers", statistics,
+					test.proofCount, test.unaskedCount)
+			}
+		})
 	}
 }

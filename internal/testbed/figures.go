@@ -18,6 +18,7 @@ const maxErrorKinds = 20
 const (
 	accusationsMetric    = "keyforge_referee_accusations_total"
 	justificationsMetric = "keyforge_referee_justifications_total"
+	unaskedDealersMetric = "keyforge_referee_unasked_dealers_total"
 	abortsMetric         = "keyforge_referee_sessions_aborted_total"
 	peakSessionsMetric   = "keyforge_referee_open_sessions_peak"
 	appliedIndexMetric   = "keyforge_raft_applied_index"
@@ -81,6 +82,7 @@ func (r *loadRun) reportLoad(isCheater func(operator, sessionID string) bool, ou
 		figures.TenantLatencies, figures.HonestExclusionFraction
 	r.report.ReadLatency, r.report.ReadCount, r.report.FailedReadCount = report.ComputePercentiles(r.result.ReadLatencies),
 		len(r.result.ReadLatencies), r.result.FailedReadCount
+	r.report.HonestSeats = total.exclusions.DrawnCount
 	r.reportRates(issued, byPhase)
 	r.reportSignatures()
 }
@@ -146,6 +148,9 @@ func reportResources(output *report.Report, c *localcluster.Cluster, first, last
 		return report.ComputeRatio(last.MetricMaxima[metric]-first.MetricMaxima[metric], output.KeysIssued)
 	}
 	output.Accusations, output.Justifications = getIncrease(accusationsMetric), getIncrease(justificationsMetric)
+	output.UnaskedDealers = getIncrease(unaskedDealersMetric)
+	output.LateExclusionFraction = max(0,
+		output.HonestExclusionFraction-report.ComputeRatio(output.UnaskedDealers, output.HonestSeats))
 	output.Sessions.Aborted, output.Sessions.PeakConcurrent = getIncrease(abortsMetric),
 		int(last.MetricMaxima[peakSessionsMetric])
 	output.RaftEntriesPerKey, output.LedgerBytesPerKey = getGrowthPerKey(appliedIndexMetric),

@@ -50,6 +50,8 @@ type dispute struct {
 	unresponsiveDealers, unresponsiveMembers protocol.IndexSet
 	// recipients is the set of the latest request for a justification.
 	recipients protocol.IndexSet
+	// spares lists the dealers whose justifications are due, but not requested.
+	spares protocol.IndexSet
 	// pendingCount counts running verifications, and holdCount evidence that is not yet judged and applied.
 	pendingCount, holdCount int
 	// unverified holds the justifications of the next batch, the first of which arrived at batchStartTime.

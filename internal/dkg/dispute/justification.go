@@ -33,6 +33,60 @@ func (d *dispute) chooseRecipients(unserved protocol.IndexSet) protocol.IndexSet
 	return unserved
 }
 
+// requestJustifications asks each dealer that t members have accepted, apart from the spares. A justification costs more
+// than the rest of the session, so members that are known to be running first get a grace period.
+func (d *dispute) requestJustifications(dealers protocol.IndexSet) {
+	var due, asked protocol.IndexSet
+	running := d.findRunningMembers()
+	for dealer := range dealers.All() {
+		state := &d.dealers[dealer-1]
+		unserved := d.findUnserved(state)
+		if state.stage >= stageRequested {
+			asked.Add(dealer)
+		} else if state.stage == stageAccepted && unserved != 0 &&
+			(unserved&running&^state.rejectedBy == 0 || d.hasPassed(state.quorumTime+d.getGracePeriod())) {
+			due.Add(dealer)
+		}
+	}
+	d.spares = d.selectSpares(d.selectCooperative(dealers), due, asked)
+	for dealer := range (due &^ d.spares).All() {
+		d.requestJustification(dealer, d.chooseRecipients(d.findUnserved(&d.dealers[dealer-1])))
+	}
+}
+
+// selectSpares returns the due dealers that a busy runner does not ask. It asks t of the cooperative ones, and the others
+// only if t have not answered in time. Dealers that need no justification displace none: with f faulty members, every
+// honest dealer is asked.
+func (d *dispute) selectSpares(cooperative, due, asked protocol.IndexSet) protocol.IndexSet {
+	threshold := int(d.session.Threshold)
+	if !d.isBusy || due == 0 || cooperative.Count() < threshold {
+		return 0
+	}
+	if asked == 0 {
+		d.spareTime = d.now + max(d.getComplaintWindow(), d.addSlack(2*d.observedDelay))
+	}
+	if d.proofDeadline == 0 && d.hasPassed(d.spareTime) {
+		return 0
+	}
+	for dealer := range (due & cooperative).All() {
+		if asked.Count() < threshold {
+			asked.Add(dealer)
+		}
+	}
+	return due &^ asked
+}
+
+// selectCooperative returns those of dealers that, as members, have accepted every dealing that was served first.
+func (d *dispute) selectCooperative(dealers protocol.IndexSet) protocol.IndexSet {
+	unserved := d.collectUnserved(d.firstServed &^ d.ejectedDealers)
+	for dealer := range dealers.All() {
+		if unserved.Contains(d.findMemberIndex(dealer)) {
+			dealers.Remove(dealer)
+		}
+	}
+	return dealers
+}
+
 // requestJustification sends no request if the early one has named the same recipients.
 func (d *dispute) requestJustification(dealer protocol.Index, recipients protocol.IndexSet) {
 	s, state := d.session, &d.dealers[dealer-1]
@@ -106,14 +160,15 @@ func (d *dispute) queueJustification(justification *protocol.Justification) {
 }
 
 // verifyDueJustifications starts to verify the batch once it is full, has had a grace period, or can grow no further.
+// A busy runner prefers one batch, which takes less processor time than several.
 func (d *dispute) verifyDueJustifications() {
 	checks, dueTime := d.unverified, d.batchStartTime+d.getGracePeriod()
 	if d.batchStartTime <= d.getProofCutoff() {
 		dueTime = min(dueTime, d.getProofCutoff())
 	}
 	isAwaited := func(state dealerState) bool { return state.stage == stageRequested }
-	if len(checks) == 0 || len(checks) < JustificationBatchSize && slices.ContainsFunc(d.dealers, isAwaited) &&
-		!d.hasPassed(dueTime) {
+	isFull := len(checks) >= JustificationBatchSize && !d.isBusy
+	if len(checks) == 0 || !isFull && slices.ContainsFunc(d.dealers, isAwaited) && !d.hasPassed(dueTime) {
 		return
 	}
 	d.unverified = nil

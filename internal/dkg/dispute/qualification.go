@@ -12,6 +12,8 @@ type qualification struct {
 	qualified, expected protocol.IndexSet
 	// isFinal is set if the dispute waits for no other dealer.
 	isFinal bool
+	// isProving is set while it waits for a dealer's justification.
+	isProving bool
 }
 
 // findUnserved returns the members that are not ejected and have not accepted the dealing.
@@ -25,8 +27,10 @@ func (d *dispute) qualifyDealers() (result qualification) {
 	if !s.IsReshare() {
 		candidates &= d.acknowledged
 	}
-	d.requestJustifications(candidates)
 	d.updateProofDeadline(candidates)
+	d.requestJustifications(candidates)
+	d.updateProofDeadline(candidates) // A request may have found its early answer.
+	candidates &^= d.spares
 
 	// timely lists the dealers whose answers and complaint windows the deadline covers, and pending those of them that
 	// are still proving, being verified, or in a complaint window.
@@ -50,6 +54,7 @@ func (d *dispute) qualifyDealers() (result qualification) {
 			(d.proofDeadline == 0 || !d.hasPassed(answerDeadline))
 		if needsProof && (isProving || state.justification != nil && !result.qualified.Contains(dealer)) {
 			pending.Add(dealer)
+			result.isProving = result.isProving || isProving
 		}
 	}
 
@@ -60,7 +65,7 @@ func (d *dispute) qualifyDealers() (result qualification) {
 	if (result.qualified & timely).Count() >= int(s.Threshold) {
 		result.qualified &= timely
 	}
-	isComplete := s.GetAllIndices()&^(result.qualified|d.ejectedDealers|d.unresponsiveDealers) == 0
+	isComplete := s.GetAllIndices()&^(result.qualified|d.ejectedDealers|d.unresponsiveDealers|d.spares) == 0
 	result.isFinal = isComplete || d.hasPassed(d.getDeadline()) && pending == 0
 	return result
 }
@@ -97,29 +102,13 @@ func (d *dispute) computeWindowEnd(dealer protocol.Index) (end time.Duration) {
 	return end
 }
 
-// requestJustifications asks each dealer that t members have accepted. A justification costs more than the rest of the
-// session, so members that are known to be running first get a grace period.
-func (d *dispute) requestJustifications(dealers protocol.IndexSet) {
-	running := d.findRunningMembers()
-	for dealer := range dealers.All() {
-		state := &d.dealers[dealer-1]
-		if unserved := d.findUnserved(state); state.stage == stageAccepted && unserved != 0 &&
-			(unserved&running&^state.rejectedBy == 0 || d.hasPassed(state.quorumTime+d.getGracePeriod())) {
-			d.requestJustification(dealer, d.chooseRecipients(unserved))
-		}
-	}
-}
-
 // updateProofDeadline starts the grace period of the dealers that are still proving, once t others have answered. It
 // scales with the duration of those answers, and lasts at least until a quarter of the window before the deadline.
 // A dealer that has not accepted the first dealings does not count: colluders need no proof for each other, and
 // could start the period when half of the honest dealers have answered.
 func (d *dispute) updateProofDeadline(dealers protocol.IndexSet) {
-	answerCount, duration, unserved := 0, d.observedDelay, d.collectUnserved(dealers&d.firstServed)
-	for dealer := range dealers.All() {
-		if unserved.Contains(d.findMemberIndex(dealer)) {
-			continue
-		}
+	answerCount, duration := 0, d.observedDelay
+	for dealer := range d.selectCooperative(dealers).All() {
 		if state := &d.dealers[dealer-1]; d.findUnserved(state) == 0 {
 			answerCount++
 		} else if state.justification != nil {

@@ -46,6 +46,8 @@ type disputeClock struct {
 	observedDelay time.Duration
 	// proofDeadline ends the grace period of the t-th justification. It is zero until t dealers have answered.
 	proofDeadline time.Duration
+	// spareTime is when the spares are asked, unless t dealers have answered.
+	spareTime time.Duration
 	// proofTimeout is the length of that grace period.
 	proofTimeout                                           time.Duration
 	retransmitTime, lastRetransmitTime, retransmitInterval time.Duration
@@ -126,7 +128,9 @@ func (d *dispute) evaluateRounds() {
 	if d.repeatJustifications(result.expected) || d.closeIfDecided(result) {
 		return
 	}
-	d.updateDraft(result.expected)
+	if !d.isBusy || !result.isProving { // Each further answer would outdate the draft.
+		d.updateDraft(result.expected)
+	}
 	for d.hasPassed(d.retransmitTime) {
 		d.broadcastUpdate(d.served)
 		d.retransmitInterval = min(2*d.retransmitInterval, maxRetransmitInterval)

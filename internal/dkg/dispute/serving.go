@@ -36,7 +36,7 @@ func (d *dispute) collectDealings() {
 	if !s.IsReshare() {
 		d.dealtInTime = d.served
 	}
-	if missing&^d.unresponsiveDealers == 0 {
+	if missing&^d.unresponsiveDealers == 0 && !d.isBusy {
 		// The recipients are all but certain, so the dealings carry an early request for justifications.
 		d.recipients = d.unresponsiveMembers &^ d.ejectedMembers
 	}
