@@ -29,7 +29,7 @@ func (s *simulation) scheduleFirstBackup() {
 }
 
 // runDisaster destroys the disks of all replicas of a converged cluster, and recovers it from the latest recorded
-// backup, as "When fewer than three disks survive" in docs/referee.md describes.
+// backup, as docs/disaster-recovery.md describes.
 func (s *simulation) runDisaster() {
 	s.advanceBy(propagationDelay)
 	hasPowerLoss := s.drawBool(0.3)
