@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -220,8 +221,9 @@ func (v *View) readRecoveries(issueIndices []uint64, maxBytes int) (recoveries [
 
 // proveSegment loads the head and the frontier into a view that has only a reader.
 func (v *View) proveSegment(request *peerRequest, response *peerResponse, maxBytes int) error {
-	if err := v.readRow(tableHead.newKey(nil), &v.head); err != nil {
-		return err
+	hasHead, err := v.findRow(tableHead.newKey(nil), &v.head)
+	if !hasHead || err != nil {
+		return cmp.Or(err, fmt.Errorf("ledger entries after the genesis: %w", ErrNotFound))
 	}
 	if err := v.loadFrontier(); err != nil {
 		return err

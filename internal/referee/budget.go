@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/fairshare"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/referee/verdicts"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -95,7 +96,7 @@ func (n *Node) estimateCost(peer machine.Peer, received message.Message) time.Du
 }
 
 func (n *Node) estimateEvidenceCost(peer machine.Peer, submission *message.EvidenceSubmission) time.Duration {
-	query := &machine.EvidenceAllowanceQuery{From: peer.Key, Submission: submission}
+	query := &verdicts.EvidenceAllowanceQuery{From: peer.Key, Submission: submission}
 	n.router.DeliverEvent(query)
 	switch {
 	case query.IsExempt || n.GetView().Registry.IsEjected(submission.Culprit):

@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/referee/inventory"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/referee/relay"
 	"github.com/fuller-keyforge/keyforge/internal/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
@@ -39,7 +40,7 @@ func (n *Node) submitRequest(request *machine.KeyRequest) (cancel func()) {
 	case n.isStopped:
 		request.Done(refusal.ErrNotLeader)
 	case n.term == nil:
-		n.router.DeliverEvent(machine.RelayRequested{KeyRequest: request})
+		n.router.DeliverEvent(relay.KeyRequested{KeyRequest: request})
 	default:
 		n.router.DeliverEvent(machine.KeyRequested{KeyRequest: request})
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/kv"
 	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/referee/inventory"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
@@ -50,17 +51,17 @@ func (n *Node) Recover(recovery replication.Recovery, authorization *record.Sign
 	if err := n.replica.Recover(recovery); err != nil {
 		return err
 	}
-	n.router.DeliverEvent(machine.RecoveryAuthorized{Authorization: authorization})
+	n.router.DeliverEvent(inventory.RecoveryAuthorized{Authorization: authorization})
 	return nil
 }
 
 // startRestoration subscribes to the events of package inventory, and resumes a stored recovery.
 func (n *Node) startRestoration() error {
 	c := n.process
-	machine.HandleEvent(c, func(event machine.PendingRecoveryChanged) {
+	machine.HandleEvent(c, func(event inventory.PendingRecoveryChanged) {
 		c.Defer(func() { n.setPendingRecovery(event.Authorization) })
 	})
-	machine.HandleEvent(c, func(event machine.AdmissionReturned) {
+	machine.HandleEvent(c, func(event inventory.AdmissionReturned) {
 		n.restoration.returnedOperators.Store(event.SigningKey, true)
 	})
 	machine.HandleEvent(c, func(peer machine.Connected) {
@@ -79,7 +80,7 @@ func (n *Node) startRestoration() error {
 	if err != nil {
 		return fmt.Errorf("read the pending recovery: %w", err)
 	}
-	n.router.DeliverEvent(machine.RecoveryAuthorized{Authorization: authorization})
+	n.router.DeliverEvent(inventory.RecoveryAuthorized{Authorization: authorization})
 	return nil
 }
 

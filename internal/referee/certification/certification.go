@@ -197,9 +197,6 @@ func (c *collector) assembleCheckpoints(size uint64) {
 			return
 		}
 		c.logByQuorum[quorum] = c.GetView().AttachCheckpoint(checkpoint)
-		if quorum == record.CertificationQuorum {
-			c.Publish(machine.CheckpointCertified{Log: c.logByQuorum[quorum]})
-		}
 		c.completeRequests()
 	}
 }

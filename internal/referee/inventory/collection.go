@@ -10,7 +10,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
-	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/validity"
 )
@@ -163,7 +162,7 @@ func (c *collection) verifyNextPage() {
 		for _, returned := range verified {
 			c.records[returned.digest] = returned
 			if admit, isAdmit := returned.Body.(*record.Admit); isAdmit {
-				c.Publish(machine.AdmissionReturned{SigningKey: admit.Admission.SigningKey})
+				c.Publish(AdmissionReturned{SigningKey: admit.Admission.SigningKey})
 			}
 		}
 		s := c.sources[page.operator]

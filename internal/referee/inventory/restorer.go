@@ -33,7 +33,7 @@ type restorer struct {
 func Start(c *Context) {
 	r := &restorer{Context: c}
 	machine.HandleEvent(c, r.startListing)
-	machine.HandleEvent(c, func(event machine.RecoveryAuthorized) { r.setPending(event.Authorization) })
+	machine.HandleEvent(c, func(event RecoveryAuthorized) { r.setPending(event.Authorization) })
 	machine.HandleEvent(c, func(machine.LeadershipChanged) { r.schedulePoll() })
 	machine.HandleEvent(c, func(machine.Committed) { r.finishRecovery() })
 	machine.HandleEvent(c, func(peer machine.Connected) {
@@ -105,7 +105,7 @@ func (r *restorer) updateCollection() {
 func (r *restorer) setPending(authorization *record.SignedAction) {
 	r.pending = &pendingRecovery{authorization: authorization, action: record.GetRecovery(authorization)}
 	r.collection = nil
-	r.Publish(machine.PendingRecoveryChanged{Authorization: authorization})
+	r.Publish(PendingRecoveryChanged{Authorization: authorization})
 	for index, replica := range r.Genesis.Referees {
 		if index != r.ReplicaIndex {
 			r.sendNotice(replica.Key)
@@ -152,7 +152,7 @@ func (r *restorer) finishRecovery() {
 	if view.GetLatestRecovery().RestartTerm >= action.RestartTerm ||
 		hasLeader && view.GetSize() >= action.Size && r.collection.isBeforeVersion4() && r.collection.isSettled() {
 		r.pending = nil
-		r.Publish(machine.PendingRecoveryChanged{})
+		r.Publish(PendingRecoveryChanged{})
 	}
 }
 

@@ -5,9 +5,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
-// CheckpointCertified reports a larger certified checkpoint of the local ledger. LedgerReplaced invalidates it.
-type CheckpointCertified struct{ Log *ledger.CertifiedLog }
-
 // LedgerSynced reports that the first Size entries of the local ledger survive a power loss.
 type LedgerSynced struct{ Size uint64 }
 

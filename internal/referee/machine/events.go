@@ -4,11 +4,9 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
-	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/liveness"
-	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
 // An event's type selects its subscribers. Nobody modifies a published event, except for a query: the replica
@@ -96,13 +94,6 @@ type JudgmentStarted struct{ SessionID protocol.SessionID }
 
 // JudgmentFinished reports that evidence was refused, or that the ledger has decided on it.
 type JudgmentFinished struct{ SessionID protocol.SessionID }
-
-// EvidenceAllowanceQuery asks whether a submission is exempt from its sender's budget.
-type EvidenceAllowanceQuery struct {
-	From       signature.PublicKey
-	Submission *message.EvidenceSubmission
-	IsExempt   bool
-}
 
 // ActionQuery asks the leader's machines for a reason, beyond the ledger's rules, not to propose Action.
 type ActionQuery struct {

@@ -29,9 +29,6 @@ type KeyRequest struct {
 // KeyRequested submits a request on the leader.
 type KeyRequested struct{ *KeyRequest }
 
-// RelayRequested submits a request on any other replica.
-type RelayRequested struct{ *KeyRequest }
-
 // KeyCanceled withdraws a request's callback. An open session continues.
 type KeyCanceled struct{ *KeyRequest }
 

@@ -47,7 +47,7 @@ func StartClient(c *Context) {
 	machine.HandleStop(c, func() { r.failRequests(refusal.ErrNotLeader) })
 }
 
-func (r *client) relayRequest(request machine.RelayRequested) {
+func (r *client) relayRequest(request KeyRequested) {
 	var random [8]byte
 	err := refusal.ErrNotLeader
 	if _, hasLeader := r.GetLeader(); hasLeader {

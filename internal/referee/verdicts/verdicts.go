@@ -26,7 +26,7 @@ func Start(c *Context) {
 	machine.HandleEvent(c, func(request machine.VerdictRequested) {
 		v.judge.ProposeVerdict(request.Evidence, request.Culprit, func() { c.Defer(request.Done) })
 	})
-	machine.HandleEvent(c, func(query *machine.EvidenceAllowanceQuery) {
+	machine.HandleEvent(c, func(query *EvidenceAllowanceQuery) {
 		query.IsExempt = v.judge.HasEvidenceAllowance(query.From, query.Submission)
 	})
 	machine.HandleMessage(c, machine.RoleOperator, v.handleEvidence)

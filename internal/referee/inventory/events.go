@@ -1,4 +1,4 @@
-package machine
+package inventory
 
 import (
 	"github.com/fuller-keyforge/keyforge/internal/record"
