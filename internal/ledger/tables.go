@@ -37,7 +37,7 @@ const (
 	tableEpochs            table = 'E' // Operator ID, epoch: epochRow.
 	tableAuthorityChanges  table = 'G' // Authority number: ledger index.
 	tableHead              table = 'H' // head.
-	tableAuditors          table = 'I' // Identity key: Auditor.
+	tableAuditors          table = 'I' // Identity key: Observer, which is an auditor or an archivist.
 	tableEpochKeys         table = 'K' // Canonical epoch key: ledger index.
 	tableRetained          table = 'L' // Ledger index: RetainedEntry.
 	tableMoveTimes         table = 'M' // Node name: proposal time of its address. Absent before protocol version 3.
