@@ -109,8 +109,8 @@ func buildOpenAPI(files []protoreflect.FileDescriptor) object {
 	return object{
 		"openapi": "3.1.0",
 		"info":    addDescription(object{"title": "Keyforge API", "version": "1"}, service),
-		"servers": []object{{"url": "https://{endpoint}", "variables": object{"endpoint": object{
-			"default": "localhost:7401", "description": "One of the endpoints in the client's profile."}}}},
+		"servers": []object{{"url": "https://{endpoint}", "description": "One of the endpoints in the client's profile.",
+			"variables": object{"endpoint": object{"default": "localhost:7401"}}}},
 		"security":   []object{{"clientCertificate": []string{}}},
 		"paths":      paths,
 		"components": object{"schemas": schemas, "securitySchemes": object{"clientCertificate": object{"type": "mutualTLS"}}},
