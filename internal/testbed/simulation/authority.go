@@ -12,6 +12,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee"
+	"github.com/fuller-keyforge/keyforge/internal/validity"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 // changeAuthority commits the result of create, and reports true, unless another change is in progress. Every attempt
@@ -23,13 +25,27 @@ func (s *simulation) changeAuthority(create func(*protocol.Authority) *record.Ch
 	s.isChangingAuthority = true
 	previous := s.history.view.GetAuthority()
 	signed := signAction(previous, 0, create(previous))
-	s.commitRecord(signed.Action.Describe(), (*referee.Node).SubmitAdminAction,
-		func(*ledger.View) record.Body { return signed }, func() {
-			if !slices.Equal(previous.Administrators, s.history.view.GetAuthority().Administrators) {
-				s.revoked.quorums = append(s.revoked.quorums, previous)
-			}
-			s.isChangingAuthority = false
-		})
+	finishChange := func() {
+		if !slices.Equal(previous.Administrators, s.history.view.GetAuthority().Administrators) {
+			s.revoked.quorums = append(s.revoked.quorums, previous)
+		}
+		s.isChangingAuthority = false
+	}
+	if s.drawBool(0.6) {
+		s.commitRecord(signed.Action.Describe(), (*referee.Node).SubmitAdminAction,
+			func(*ledger.View) record.Body { return signed }, finishChange)
+		return true
+	}
+	// The API of every replica accepts a change that the leader has ignored.
+	s.waitForCondition(signed.Action.Describe(), func() error {
+		if s.history.view.GetAuthority().Number > previous.Number {
+			return nil
+		}
+		if n := drawElement(s, s.referees); n.process != nil {
+			validity.LearnAuthority(n.authority, [][]byte{wire.Encode(signed)})
+		}
+		return errors.New("the ledger lacks the change")
+	}, finishChange)
 	return true
 }
 

@@ -28,8 +28,8 @@ func (s *simulation) scheduleFirstBackup() {
 	s.clock.Schedule(s.drawDuration(faultDuration), s.takeBackup)
 }
 
-// runDisaster destroys the disks of all replicas of a converged cluster, and recovers it from the latest recorded
-// backup, as docs/disaster-recovery.md describes.
+// runDisaster destroys at least three disks of the replicas of a converged cluster, and usually all five. It recovers
+// from the latest recorded backup, as docs/disaster-recovery.md describes.
 func (s *simulation) runDisaster() {
 	s.advanceBy(propagationDelay)
 	hasPowerLoss := s.drawBool(0.3)
@@ -39,30 +39,39 @@ func (s *simulation) runDisaster() {
 	lost, source := s.history.view, s.backups.latestRecorded
 	s.startUnfinishedCreates()
 	s.logger.Info("disaster", "ledger_size", lost.Size, "backup_size", source.size)
-	s.result.Disasters = 1
 	s.isRecovering = true
-	areMachinesRebuilt := s.drawBool(0.5)
-	for _, n := range s.referees {
+	replicas := slices.Clone(s.referees)
+	s.random.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
+	survivorCount, areMachinesRebuilt := drawElement(s, []int{0, 0, 0, 0, 1, 2}), s.drawBool(0.5)
+	for index, n := range replicas {
 		s.crashNode(n)
+		if index < survivorCount {
+			if s.result.Disasters == 0 && s.drawBool(0.7) { // The copies predate the first recovery.
+				n.disk = drawElement(s, n.oldDisks).cloneStores()
+			}
+			continue
+		}
 		n.disk = newEmptyDisk(len(n.disk))
 		if areMachinesRebuilt {
 			n.authority = protocol.NewAuthorityTracker(s.genesis)
 		}
 	}
+	s.result.Disasters = 1
 	for _, n := range slices.Concat(s.coordinators, s.operators) {
 		if hasPowerLoss && s.drawBool(0.7) {
 			s.restartNode(n, s.drawDuration(2*time.Second))
 		}
 	}
-	s.truncateHistory(source.size)
-	restored := drawElement(s, s.referees)
-	s.restoreBackup(source, restored)
+	s.restoreBackup(source, replicas[survivorCount])
 	for _, n := range s.referees {
 		s.clock.Schedule(s.drawDuration(time.Second), func() { s.startNode(n) })
 	}
 	s.advanceBy(3 * time.Second)
-	s.waitUntil("the lost keys are listed", func() error { return s.checkLostKeys(restored, lost, source.size) })
-	s.acceptLoss(lost.GetAuthority(), restored.process.referee.GetView().ComputeCheckpoint())
+	longest := findLongestLedger(s.referees)
+	checkpoint := longest.process.getView().ComputeCheckpoint()
+	s.truncateHistory(checkpoint.Size)
+	s.waitUntil("the lost keys are listed", func() error { return s.checkLostKeys(longest, lost, checkpoint.Size) })
+	s.acceptLoss(lost.GetAuthority(), checkpoint)
 	s.scheduleRecoveryFaults()
 	s.useRevokedCredentials()
 	s.waitForLeader(lost.GetAuthority())
@@ -91,9 +100,9 @@ func (s *simulation) startUnfinishedCreates() {
 	s.clock.Advance(s.drawDuration(60 * time.Millisecond))
 }
 
-// checkLostKeys requires that replica lists the current generation of each open vault in lost that is newer than the
-// backup.
-func (s *simulation) checkLostKeys(replica *node, lost *ledger.View, backupSize uint64) error {
+// checkLostKeys requires that replica lists the current generation of each open vault in lost that is not among
+// the first restoredSize entries.
+func (s *simulation) checkLostKeys(replica *node, lost *ledger.View, restoredSize uint64) error {
 	var missing *status.MissingKeys
 	err := errors.New("the replica does not respond")
 	replica.process.referee.ListMissingKeys(time.Second, func(result *status.MissingKeys, listError error) {
@@ -109,7 +118,7 @@ func (s *simulation) checkLostKeys(replica *node, lost *ledger.View, backupSize 
 		return fmt.Errorf("%v have not responded", missing.SilentOperators)
 	}
 	return s.visitCurrentKeys(lost, func(key *ledger.Key) error {
-		if key.Session.CloseIndex >= backupSize && !slices.ContainsFunc(missing.Keys, func(listed status.MissingKey) bool {
+		if key.Session.CloseIndex >= restoredSize && !slices.ContainsFunc(missing.Keys, func(listed status.MissingKey) bool {
 			return listed.PublicKey == string(key.Record.PublicKey)
 		}) {
 			return errors.New("the key is not listed")
@@ -151,17 +160,17 @@ func (s *simulation) waitForLeader(authority *protocol.Authority) {
 		isDown := func(n *node) bool { return n.process == nil }
 		if err != nil && s.clock.Now() >= nextAttemptTime && !slices.ContainsFunc(s.referees, isDown) {
 			nextAttemptTime = s.clock.Now() + attemptTimeout
-			s.acceptLoss(authority, findLongestLedger(s.referees))
+			s.acceptLoss(authority, findLongestLedger(s.referees).process.getView().ComputeCheckpoint())
 		}
 		return err
 	})
 }
 
 // findLongestLedger requires that replicas run.
-func findLongestLedger(replicas []*node) *record.Checkpoint {
+func findLongestLedger(replicas []*node) *node {
 	return slices.MaxFunc(replicas, func(a, b *node) int {
 		return cmp.Compare(a.process.getView().Size, b.process.getView().Size)
-	}).process.getView().ComputeCheckpoint()
+	})
 }
 
 func (s *simulation) checkLeader() error {

@@ -48,7 +48,7 @@ func (s *simulation) runFork() {
 	}
 	s.forgeDisk(liar)
 	s.advanceBy(3 * time.Second)
-	checkpoint := findLongestLedger(chosen)
+	checkpoint := findLongestLedger(chosen).process.getView().ComputeCheckpoint()
 	before := s.history.view
 	s.truncateHistory(checkpoint.Size)
 	s.acceptLoss(before.GetAuthority(), checkpoint)
