@@ -31,6 +31,7 @@ func (s *simulation) scheduleFirstBackup() {
 // runDisaster destroys at least three disks of the replicas of a converged cluster, and usually all five. It recovers
 // from the latest recorded backup, as docs/disaster-recovery.md describes.
 func (s *simulation) runDisaster() {
+	settled := s.history.view // A repair can add a generation that no operator has synced at the disaster.
 	s.advanceBy(propagationDelay)
 	hasPowerLoss := s.drawBool(0.3)
 	if hasPowerLoss {
@@ -70,7 +71,7 @@ func (s *simulation) runDisaster() {
 	longest := findLongestLedger(s.referees)
 	checkpoint := longest.process.getView().ComputeCheckpoint()
 	s.truncateHistory(checkpoint.Size)
-	s.waitUntil("the lost keys are listed", func() error { return s.checkLostKeys(longest, lost, checkpoint.Size) })
+	s.waitUntil("the lost keys are listed", func() error { return s.checkLostKeys(longest, settled, checkpoint.Size) })
 	s.acceptLoss(lost.GetAuthority(), checkpoint)
 	s.scheduleRecoveryFaults()
 	s.useRevokedCredentials()
