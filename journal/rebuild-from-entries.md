@@ -64,3 +64,14 @@ Such a hash binds the vault ID through its salt, but only the referee secret bin
 A rebuild with the secret finds the real tenant by trying each one. If the vault ID is wrong too, it accepts that owner
 only after all four peers were asked. From version 4 such a vault gets a new hash if it has no key yet. If it has one,
 nobody can spend through the referee, and its tenant needs `share recover`.
+
+## Speed
+
+A restore of 71,845 keys took 26.4 to 27.8 s on 32 cores, in 195 MB ([archive](archive.md#measurements)). That
+extrapolates to 6.3 minutes for a million keys, which was not run. `BenchmarkRebuild` reached 1,043 keys a second with
+`-cpu 8`, in one run on a machine with a load of 80, so a small replica misses ten minutes.
+
+In one recovery of real processes, four empty replicas each rebuilt 1,500 keys from the restored one in 2.3 to 2.4 s,
+after its restore had taken 1.8 s; the machine had a load above 100. The two steps are consecutive, so restoring the
+archive on every replica at once about halves the outage. A replica has one request outstanding, which adds a round
+trip per 4 MiB, or about 400 keys.

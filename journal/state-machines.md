@@ -36,3 +36,23 @@ The simulation does not reach the API server, status or metrics, so the digests 
 - One `refusal.Error` passes from a machine through the relay to the API server. The protobuf detail and the SDK's error are public, and `ledger.Rejection` is deterministic state, so those stay.
 - The representations of a key that remain are public (API, SDK, export, checker report) or stored. Only the code that converts between them was merged.
 - Sessions of protocol version 1 were deleted: version 2 does the same with less work ([joint-check.md](joint-check.md)), and both have the same records. Version 3 gates new ledger rules on the highest version ever selected, which the stored head already had.
+
+## Dependencies
+
+`machine.Context` gave all 36 machines the signing key, the VRF keys, the vault hash key and every ledger query. Nothing showed which of them could sign.
+
+| option | judgment |
+|---|---|
+| One `Context` per machine | 36 constructors, although the machines of a package share helpers and queries |
+| A struct per package that copies the view's fields | No change to call sites, but a copy per read and a second representation of a view |
+| One `Context` per package, with a `Ledger` interface and only its keys | Chosen. `machine.Scope` keeps the lifetime and the effects, and `referee/machines.go` shows who gets which key. A new query costs one line |
+
+Erasure, outcomes, possession checks, recovery data, repair, verdicts and the ticker turned out to need no key, and the authority machines no signing key. The simulation's sorted logs of seeds 1 to 12 were equal before and after each of the first two steps.
+
+An event that only the replica and one package use is declared in that package. An event between two packages stays in `machine`. Declaring it at its publisher would make machines import each other, and `pool` and `possession` publish to each other.
+
+## One collector of signatures
+
+`quorum.Collector` verifies a replica's signature under its current key, keeps one statement per replica, and lists them in signer order. Requests, retries and timeouts stay with each machine, because they differ: a closing is reported periodically, a verification is hedged, and an observation is requested when a suspicion changes.
+
+Checkpoints do not use it. They keep a window of sizes per replica, and verify only as many signatures as a quorum needs, inside `validity`, which alone may construct a certified checkpoint.
