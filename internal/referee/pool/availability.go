@@ -130,7 +130,7 @@ func (p *monitor) proposeTransitions(transitions []record.Transition, observatio
 		if p.isProposing = false; err == nil {
 			p.logTransitions(transitions)
 		} else {
-			clear(p.observations[:]) // A replica's key may have been replaced.
+			p.observations = observationCollector{} // A replica's key may have been replaced.
 		}
 	})
 }

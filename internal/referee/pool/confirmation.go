@@ -4,19 +4,23 @@ import (
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/message"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/referee/quorum"
 )
 
 // observationRequestInterval separates the repetitions of an unchanged request.
 const observationRequestInterval = liveness.TickInterval
 
+type observationCollector = quorum.Collector[record.Observation]
+
 // requestObservations asks the followers to confirm the suspected absences.
 func (p *monitor) requestObservations(suspected []record.Transition) {
 	isRepetition := slices.Equal(suspected, p.suspected)
 	if p.suspected = suspected; len(suspected) == 0 {
-		clear(p.observations[:])
+		p.observations = observationCollector{}
 		return
 	}
 	if isRepetition && p.Now() < p.nextObservationRequestTime {
@@ -31,9 +35,13 @@ func (p *monitor) requestObservations(suspected []record.Transition) {
 }
 
 func (p *monitor) handleObservation(from machine.Peer, response *message.ObservationResponse) {
-	if len(p.suspected) > 0 && int(response.Signer) == from.Index &&
-		p.GetView().VerifyObservation(&response.Observation) == nil {
-		p.observations[from.Index] = &response.Observation
+	if len(p.suspected) == 0 || int(response.Signer) != from.Index {
+		return
+	}
+	approval := protocol.Approval{Signer: response.Signer, Signature: response.Signature}
+	isValid := p.observations.AddSignature(p.GetView().GetAuthority(), response.Observation,
+		response.ComputeDigest(p.Genesis.ClusterID), approval)
+	if isValid {
 		p.updateAvailability()
 	}
 }
@@ -43,16 +51,11 @@ func (p *monitor) handleObservation(from machine.Peer, response *message.Observa
 func (p *monitor) confirmTransitions(
 	view Ledger, transitions []record.Transition,
 ) (confirmed []record.Transition, observations []record.Observation) {
-	ownIndex := 0
-	for index, observation := range p.observations {
-		if index == p.ReplicaIndex {
-			ownIndex = len(observations)
-			observation = &record.Observation{Signer: uint8(index), LedgerSize: view.GetSize(), Absences: transitions}
-		}
-		if observation != nil {
-			observations = append(observations, *observation)
-		}
-	}
+	// The leader signs its own observation only once the ledger needs it.
+	all, signer := p.observations, uint8(p.ReplicaIndex)
+	all.AddOwnSignature(record.Observation{Signer: signer, LedgerSize: view.GetSize(), Absences: transitions},
+		protocol.Digest{}, protocol.Approval{Signer: signer})
+	observations = all.ListStatements()
 	tally, hasAbsence := view.TallyObservations(observations), false
 	for _, transition := range transitions {
 		if transition.Availability != record.AvailabilityOnline {
@@ -67,7 +70,7 @@ func (p *monitor) confirmTransitions(
 	if !hasAbsence {
 		return confirmed, nil
 	}
-	own := &observations[ownIndex]
+	own := &observations[slices.IndexFunc(observations, func(o record.Observation) bool { return o.Signer == signer })]
 	own.Signature = p.SigningKey.Sign(own.ComputeDigest(p.Genesis.ClusterID))
 	return confirmed, observations
 }

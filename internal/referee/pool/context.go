@@ -13,6 +13,7 @@ type Ledger interface {
 	CheckCommand(command *ledger.Command) error
 	FindHeader(session *ledger.Session, dealer protocol.Index) (*protocol.Header, error)
 	FindSession(id protocol.SessionID) (*ledger.Session, error)
+	GetAuthority() *protocol.Authority
 	GetDescriptor(session *ledger.Session) (*protocol.Descriptor, error)
 	GetProtocolVersion() protocol.Version
 	GetRegistry() *ledger.Registry
@@ -22,7 +23,6 @@ type Ledger interface {
 	HasVersion4Rules() bool
 	ListOpenSessions() (sessions []*ledger.Session, err error)
 	TallyObservations(observations []record.Observation) ledger.ObservationTally
-	VerifyObservation(observation *record.Observation) error
 }
 
 // Context holds the dependencies of this package's machines.

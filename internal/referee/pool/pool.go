@@ -34,8 +34,8 @@ type monitor struct {
 	// suspected is the last list of absences that the followers were asked to confirm.
 	suspected                  []record.Transition
 	nextObservationRequestTime time.Duration
-	// observations holds each follower's last verified response, by index in the genesis.
-	observations  [protocol.RefereeCount]*record.Observation
+	// observations holds each follower's last verified response.
+	observations  observationCollector
 	returnReports [protocol.RefereeCount]receivedReport
 	// abortingSessions holds the open indices of the refused sessions whose Abort is proposed.
 	abortingSessions map[uint64]bool
