@@ -155,12 +155,23 @@ func (m *CertificateSubmission) Transcode(c *wire.Codec) {
 type DisputeRequest struct {
 	SessionID protocol.SessionID
 	Dealings  []protocol.Dealing
+	// HasHints adds the dealings' hints as a suffix, from protocol version 4.
+	HasHints bool
 }
 
 // Transcode implements wire.Value.
 func (m *DisputeRequest) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	wire.List(c, &m.Dealings, protocol.MaxCommitteeSize)
+	if !c.HasSuffix(m.HasHints) {
+		return
+	}
+	if c.IsDecoding() {
+		m.HasHints = true
+	}
+	for index := range m.Dealings {
+		m.Dealings[index].Hints.Transcode(c)
+	}
 }
 
 // DisputeUpdate (from a runner) tells an operator what a dispute needs from it. It is self-contained and idempotent.

@@ -1,6 +1,7 @@
 package dispute
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -92,6 +93,8 @@ const (
 
 type dealerState struct {
 	stage dealerStage
+	// received is the latest dealing whose verification has started.
+	received *protocol.Dealing
 	// header is the first authentic header, even that of a malformed dealing.
 	header                 *protocol.Header
 	dealing                *protocol.ParsedDealing
@@ -102,6 +105,14 @@ type dealerState struct {
 	// earlyJustification answers a request that preceded stageRequested. It is verified only if the recipients stay.
 	earlyJustification                             *protocol.Justification
 	serveTime, quorumTime, requestTime, answerTime time.Duration
+}
+
+// isKnown reports whether verifying dealing would add nothing. The coordinator and the dealer often send the same one.
+func (s *dealerState) isKnown(dealing *protocol.Dealing) bool {
+	header := &dealing.Header
+	return s.dealing != nil && s.header.HasSameContent(header) || s.received != nil &&
+		s.received.Header.HasSameContent(header) && s.received.Header.Signature == header.Signature &&
+		bytes.Equal(s.received.Body, dealing.Body)
 }
 
 func newDispute(runner *Runner, s dkg.SignedSession) *dispute {
@@ -153,9 +164,11 @@ func (d *dispute) addDealings(dealings []protocol.Dealing) {
 	var unknown []*protocol.Dealing
 	for index := range dealings {
 		dealing := &dealings[index]
-		if dealer := dealing.Header.Dealer; s.GetAllIndices().Contains(dealer) && (!d.held.Contains(dealer) ||
-			!d.dealers[dealer-1].header.HasSameContent(&dealing.Header)) {
-			unknown = append(unknown, dealing)
+		if !s.GetAllIndices().Contains(dealing.Header.Dealer) {
+			continue
+		}
+		if state := &d.dealers[dealing.Header.Dealer-1]; !state.isKnown(dealing) {
+			state.received, unknown = dealing, append(unknown, dealing)
 		}
 	}
 	for batch := range slices.Chunk(unknown, dealingBatchSize) {
