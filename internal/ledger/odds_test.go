@@ -10,7 +10,9 @@ import (
 // The model behind the odds in docs/security.md. Faulty operators never leave or give up a seat, and each honest
 // operator that leaves the pool is replaced by a new honest one. Failure domains are ignored.
 const (
-	modelPoolSize      = 300
+	modelPoolSize = 300
+	// modelSkippedCount is the most operators that draws skip. The worst case is that all of them are honest.
+	modelSkippedCount  = modelPoolSize / 5
 	modelCommitteeSize = 31
 	modelThreshold     = 21
 	modelFreezeCount   = modelCommitteeSize - modelThreshold + 1
@@ -38,11 +40,11 @@ func (d *faultDistribution) sumFrom(minFaultyCount int) (sum float64) {
 }
 
 // computeFirstDraw returns the hypergeometric distribution.
-func computeFirstDraw(poolFaultyCount int) *faultDistribution {
+func computeFirstDraw(poolSize, poolFaultyCount int) *faultDistribution {
 	distribution := &faultDistribution{1}
 	for drawnCount := range modelCommitteeSize {
 		distribution.addFaultyMember(func(faultyCount int) float64 {
-			return float64(poolFaultyCount-faultyCount) / float64(modelPoolSize-drawnCount)
+			return float64(poolFaultyCount-faultyCount) / float64(poolSize-drawnCount)
 		})
 	}
 	return distribution
@@ -51,15 +53,15 @@ func computeFirstDraw(poolFaultyCount int) *faultDistribution {
 // computeLifetime returns the distribution after modelHourCount hours. Each vacancy goes to a uniform non-member,
 // which overstates the faulty operators' share: a newcomer's ticket is likelier to rank first than one that the key has
 // passed over. With isAbrupt, a departing member does not deal, so one faulty member fewer freezes the key.
-func computeLifetime(poolFaultyCount int, isAbrupt bool) *faultDistribution {
-	distribution := computeFirstDraw(poolFaultyCount)
+func computeLifetime(poolSize, poolFaultyCount int, isAbrupt bool) *faultDistribution {
+	distribution := computeFirstDraw(poolSize, poolFaultyCount)
 	for range modelHourCount {
 		distribution.addFaultyMember(func(faultyCount int) float64 {
 			departure := modelDepartureRate * float64(modelCommitteeSize-faultyCount)
 			if isAbrupt && faultyCount == modelFreezeCount-1 {
 				return departure
 			}
-			return departure * float64(poolFaultyCount-faultyCount) / (modelPoolSize - modelCommitteeSize)
+			return departure * float64(poolFaultyCount-faultyCount) / float64(poolSize-modelCommitteeSize)
 		})
 	}
 	return distribution
@@ -70,13 +72,16 @@ func TestSecurityPageHasTheOddsOfTheModel(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, poolFaultyCount := range []int{10, 15, 30, 60} {
-		graceful := computeLifetime(poolFaultyCount, false)
-		expected := fmt.Sprintf("| %d | %.2g | %.2g | %.2g | %.2g |", poolFaultyCount,
-			computeFirstDraw(poolFaultyCount).sumFrom(modelFreezeCount), graceful.sumFrom(modelFreezeCount),
-			computeLifetime(poolFaultyCount, true).sumFrom(modelFreezeCount), graceful.sumFrom(modelThreshold))
-		if !strings.Contains(string(page), expected) {
-			t.Errorf("docs/security.md lacks the row %s", expected)
+	for _, poolFaultyCount := range []int{10, 11, 15, 30, 60} {
+		for _, skippedCount := range []int{0, modelSkippedCount} {
+			poolSize := modelPoolSize - skippedCount
+			graceful := computeLifetime(poolSize, poolFaultyCount, false)
+			expected := fmt.Sprintf("| %d | %d | %.2g | %.2g | %.2g | %.2g |", poolFaultyCount, skippedCount,
+				computeFirstDraw(poolSize, poolFaultyCount).sumFrom(modelFreezeCount), graceful.sumFrom(modelFreezeCount),
+				computeLifetime(poolSize, poolFaultyCount, true).sumFrom(modelFreezeCount), graceful.sumFrom(modelThreshold))
+			if !strings.Contains(string(page), expected) {
+				t.Errorf("docs/security.md lacks the row %s", expected)
+			}
 		}
 	}
 }
