@@ -14,7 +14,7 @@ import (
 const modulePrefix = "github.com/fuller-keyforge/keyforge/"
 
 // refereeLibraries are the subpackages of referee that are not state machines.
-const refereeLibraries = "internal/referee/(machine|quorum|status|admission|liveness)"
+const refereeLibraries = "internal/referee/(machine|quorum|status|liveness)"
 
 // importRule forbids direct and indirect imports. Its fields are regular expressions for whole import paths.
 type importRule struct{ importers, exemptImporters, forbidden, allowed string }
@@ -22,6 +22,7 @@ type importRule struct{ importers, exemptImporters, forbidden, allowed string }
 var importRules = []importRule{
 	{importers: "internal/(record|validity)", forbidden: "internal/.*",
 		allowed: "internal/(record|protocol|frost|group|vss|pve|signature|wire)"},
+	{importers: "internal/scheduler", forbidden: "internal/.*", allowed: "internal/eventloop"},
 	{importers: "internal/signing", forbidden: "internal/(dkg.*|ledger|replication|referee.*)"},
 	{importers: "internal/ledger", forbidden: "internal/(message|replication|eventloop|dkg.*|referee.*)"},
 	{importers: "internal/dkg(/[a-z]+)?", forbidden: "internal/(dkg/.*|ledger|replication|referee.*)"},

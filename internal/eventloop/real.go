@@ -12,6 +12,7 @@ type Real struct {
 	origin    time.Time
 	closed    bool
 	offloaded sync.WaitGroup
+	busyTime  time.Duration
 }
 
 // NewReal returns a running loop.
@@ -25,9 +26,14 @@ func (r *Real) Do(callback func()) bool {
 	if r.closed {
 		return false
 	}
+	startTime := r.Now()
 	callback()
+	r.busyTime += r.Now() - startTime
 	return true
 }
+
+// GetBusyTime returns the total duration of the finished callbacks. It must be called inside the loop.
+func (r *Real) GetBusyTime() time.Duration { return r.busyTime }
 
 // Close discards all later callbacks and waits for offloaded work. It must be called from outside the loop.
 func (r *Real) Close() {

@@ -26,6 +26,8 @@ type Options struct {
 	Authority *protocol.AuthorityTracker
 	// LatestVersion is the highest protocol version that heartbeats advertise.
 	LatestVersion protocol.Version
+	// MeasureLoad, if set, returns the CPU utilization as cpuload.Meter does.
+	MeasureLoad func() int
 	// OnLeader, if set, is called when the leader or its term changes, and when the leader reconnects.
 	// The leader may have lost every earlier message by then.
 	OnLeader func()
@@ -45,6 +47,8 @@ type Link struct {
 	hasLeader        bool
 	term             uint64
 	lastAnnouncement time.Duration
+	// busyDeadline is when the leader's last notice of a busy cluster expires.
+	busyDeadline time.Duration
 
 	// sharedNumber is that of the latest authority change that all connected replicas have been sent.
 	sharedNumber uint32
@@ -59,6 +63,9 @@ type Link struct {
 
 // New returns a Link without a leader.
 func New(options Options) *Link {
+	if options.MeasureLoad == nil {
+		options.MeasureLoad = func() int { return 0 }
+	}
 	if options.OnLeader == nil {
 		options.OnLeader = func() {}
 	}
@@ -148,6 +155,10 @@ func (l *Link) HandleMessage(from signature.PublicKey, m message.Message) bool {
 		if l.FindReplica(from) >= 0 {
 			l.options.Sender.Send(from, new(l.heartbeat))
 		}
+	case *message.LoadRequest:
+		if l.IsLeader(from) {
+			l.handleLoadRequest(m)
+		}
 	case *message.Directory:
 		if _, hasLeader := l.GetLeader(); l.IsLeader(from) || !hasLeader && l.FindReplica(from) >= 0 {
 			l.heartbeat.DirectoryRevision, l.operators = m.Revision, m.Operators
@@ -158,6 +169,17 @@ func (l *Link) HandleMessage(from signature.PublicKey, m message.Message) bool {
 	}
 	return true
 }
+
+func (l *Link) handleLoadRequest(request *message.LoadRequest) {
+	l.busyDeadline = 0
+	if request.IsBusy {
+		l.busyDeadline = l.options.Loop.Now() + message.LoadLifetime
+	}
+	l.SendToLeader(request.NewReport(l.options.MeasureLoad()))
+}
+
+// IsBusy reports whether the cluster has no idle cores. The leader tells all coordinators, but only some operators.
+func (l *Link) IsBusy() bool { return l.options.Loop.Now() < l.busyDeadline }
 
 // shareAuthority sends the known changes to the connected replicas that have not been sent them, which include the one
 // at newIndex. A replica may have given a change to only some nodes, or a restored ledger may lack it.

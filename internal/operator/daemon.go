@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/config"
+	"github.com/fuller-keyforge/keyforge/internal/cpuload"
 	"github.com/fuller-keyforge/keyforge/internal/daemon"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/kv/pebblekv"
@@ -66,6 +67,7 @@ func RunWithMiddleware(
 			},
 			Loop: process.Loop, Sender: process.Sender, Random: rand.Reader, WallClock: time.Now, Logger: t.Logger,
 			OnDirectory: process.ApplyDirectory, RunSlowTask: runOnExtraProcessor,
+			MeasureLoad:      cpuload.NewMeter(process.Loop).MeasureLoad,
 			MaxVersion:       protocol.Version(settings.MaxProtocolVersion),
 			EnrollmentDelay:  time.Duration(settings.EnrollmentDelay),
 			RotationInterval: time.Duration(settings.EpochRotationInterval),

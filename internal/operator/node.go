@@ -48,6 +48,8 @@ type Options struct {
 	// OnFailure receives the first error after which the node must not be used: a failed read, write or sync.
 	OnFailure func(error)
 
+	// MeasureLoad, if set, returns the CPU utilization as cpuload.Meter does.
+	MeasureLoad func() int
 	// OnDirectory, if set, receives the addresses that the ledger holds.
 	OnDirectory func(*message.Directory)
 	// RunSlowTask, if set, is called outside the loop to run a computation that can take a minute.
@@ -124,6 +126,7 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 	n.link = leaderlink.New(leaderlink.Options{
 		Loop: n.loop, Sender: options.Sender, Referees: options.Genesis.Referees, LatestVersion: options.MaxVersion,
 		Authority: options.Authority, OnLeader: n.handleLeader, OnDirectory: options.OnDirectory, OnBranch: n.followBranch,
+		MeasureLoad: options.MeasureLoad,
 	})
 	n.member = member.New(member.Config{
 		Genesis: options.Genesis, Authority: options.Authority, SigningKey: n.signingKey, MaxVersion: options.MaxVersion,

@@ -8,27 +8,17 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-const (
-	// A replica is busy while its ledger grows by at least LoadLimits.BusyEntryCount entries per loadWindow.
-	// Raft messages then leave for the leader or each follower every 10 ms.
-	loadWindow = 100 * time.Millisecond
-	// maxDeferral is how long a deferred message waits for another one.
-	maxDeferral = 25 * time.Millisecond
-)
+// maxDeferral is how long a deferred message waits for another one. In a busy cluster, Raft messages leave for the
+// leader or each follower every 10 ms.
+const maxDeferral = 25 * time.Millisecond
 
 // coalescingSender makes a busy replica's per-key messages share the packets of others: it defers them
 // until the next message to the same peer. It preserves each peer's order. See journal/referee-load.md.
 type coalescingSender struct {
-	network        message.Sender
-	loop           eventloop.Loop
-	getLedgerSize  func() uint64
-	busyEntryCount uint64
-	deferred       map[signature.PublicKey]*deferredMessages
-
-	windowStart     time.Duration
-	windowStartSize uint64
-	// entriesPerWindow is the growth of the ledger before windowStart.
-	entriesPerWindow uint64
+	network  message.Sender
+	loop     eventloop.Loop
+	isBusy   func() bool
+	deferred map[signature.PublicKey]*deferredMessages
 }
 
 type deferredMessages struct {
@@ -36,11 +26,8 @@ type deferredMessages struct {
 	timer    eventloop.Timer
 }
 
-func newCoalescingSender(n *Node) *coalescingSender {
-	return &coalescingSender{network: n.options.Sender, loop: n.options.Loop, getLedgerSize: func() uint64 {
-		return n.GetView().Size
-	},
-		busyEntryCount: n.config.Settings.Load.BusyEntryCount, deferred: make(map[signature.PublicKey]*deferredMessages)}
+func newCoalescingSender(network message.Sender, loop eventloop.Loop, isBusy func() bool) *coalescingSender {
+	return &coalescingSender{network, loop, isBusy, make(map[signature.PublicKey]*deferredMessages)}
 }
 
 func isDeferrable(m message.Message) bool {
@@ -57,7 +44,7 @@ func isDeferrable(m message.Message) bool {
 
 // Send implements message.Sender.
 func (s *coalescingSender) Send(to signature.PublicKey, m message.Message) {
-	if !isDeferrable(m) || !s.checkBusy() {
+	if !isDeferrable(m) || !s.isBusy() {
 		s.flushMessages(to)
 		s.network.Send(to, m)
 		return
@@ -76,15 +63,4 @@ func (s *coalescingSender) flushMessages(to signature.PublicKey) {
 			s.network.Send(to, m)
 		}
 	}
-}
-
-func (s *coalescingSender) checkBusy() bool {
-	if elapsed := s.loop.Now() - s.windowStart; elapsed >= loadWindow {
-		size := s.getLedgerSize()
-		if s.entriesPerWindow = 0; s.windowStartSize > 0 && size > s.windowStartSize {
-			s.entriesPerWindow = (size - s.windowStartSize) / uint64(elapsed/loadWindow)
-		}
-		s.windowStart, s.windowStartSize = s.windowStart+elapsed, size
-	}
-	return s.entriesPerWindow >= s.busyEntryCount
 }

@@ -14,12 +14,10 @@ type recordingSender []message.Message
 func (s *recordingSender) Send(_ signature.PublicKey, m message.Message) { *s = append(*s, m) }
 
 func TestMessagesAreDeferredOnlyUnderLoadAndKeepTheirOrder(t *testing.T) {
-	const busyEntryCount = 30
 	var loop eventloop.Virtual
 	var sent recordingSender
-	ledgerSize := uint64(1)
-	sender := &coalescingSender{busyEntryCount: busyEntryCount, network: &sent, loop: &loop,
-		getLedgerSize: func() uint64 { return ledgerSize }, deferred: make(map[signature.PublicKey]*deferredMessages)}
+	isBusy := false
+	sender := newCoalescingSender(&sent, &loop, func() bool { return isBusy })
 	peer, deferrable, urgent := signature.PublicKey{1}, &message.Release{}, &message.Release{Disputed: true}
 	requireSent := func(expected ...message.Message) {
 		t.Helper()
@@ -28,15 +26,11 @@ func TestMessagesAreDeferredOnlyUnderLoadAndKeepTheirOrder(t *testing.T) {
 		}
 		sent = nil
 	}
-	sendAfterWindow := func(entryCount uint64) {
-		ledgerSize += entryCount
-		loop.Advance(loadWindow)
-		sender.Send(peer, deferrable)
-	}
-	sendAfterWindow(0)
+	sender.Send(peer, deferrable)
 	requireSent(deferrable)
 
-	sendAfterWindow(busyEntryCount)
+	isBusy = true
+	sender.Send(peer, deferrable)
 	sender.Send(signature.PublicKey{2}, urgent)
 	requireSent(urgent)
 	sender.Send(peer, urgent)
@@ -45,6 +39,7 @@ func TestMessagesAreDeferredOnlyUnderLoadAndKeepTheirOrder(t *testing.T) {
 	loop.Advance(maxDeferral)
 	requireSent(deferrable)
 
-	sendAfterWindow(busyEntryCount - 1)
+	isBusy = false
+	sender.Send(peer, deferrable)
 	requireSent(deferrable)
 }

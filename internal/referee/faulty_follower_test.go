@@ -17,7 +17,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/pve"
 	"github.com/fuller-keyforge/keyforge/internal/record"
-	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/vss"
@@ -37,8 +36,7 @@ type faultyFollower struct {
 func runWithFaultyFollower(t *testing.T, runTest func(*faultyFollower)) {
 	for _, version := range []protocol.Version{protocol.Version3, protocol.LatestVersion} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
-			c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: version,
-				Settings: machine.Settings{Load: new(machine.LoadLimits)}})
+			c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: version})
 			c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
 			c.Loop.Advance(10 * time.Minute)
 			runTest(&faultyFollower{c, c.Followers[0].GetIdentityKey(), c.GetKey(c.Leader, "vault"), false})

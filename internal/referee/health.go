@@ -23,9 +23,6 @@ func (n *Node) IsReplicaImpaired(index int) bool {
 	return n.replica.GetHealth(getReplicaID(index)).Cause != 0
 }
 
-// IsReplicaDistant implements machine.Host.
-func (n *Node) IsReplicaDistant(index int) bool { return n.replica.IsDistant(getReplicaID(index)) }
-
 func (n *Node) addImpairments(replica *status.Replica) {
 	for index, party := range n.config.Genesis.Referees {
 		health, severity := n.replica.GetHealth(getReplicaID(index)), status.Degraded

@@ -22,6 +22,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/referee/verdicts"
 	"github.com/fuller-keyforge/keyforge/internal/referee/verification"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
+	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -102,8 +103,13 @@ func (n *Node) startLeaderMachines(scope *machine.Scope) {
 	relay.StartServer(c.relay)
 	// The pool announces the leader before sessions sends anything, and updates its condition before it admits.
 	pool.Start(c.pool)
-	sessions.Start(c.full)
-	spending.StartDispatcher(c.spending)
+	// Sessions and signatures share one limiter, which calls them only in steps of its own.
+	limiter := scheduler.NewLimiter(scope, scope, scope.Defer)
+	machine.HandleEvent(scope, func(machine.Tick) { limiter.Tick() })
+	machine.HandleStop(scope, limiter.Stop)
+	n.loadMonitor = startLoadMonitor(n, scope, limiter)
+	sessions.Start(c.full, limiter)
+	spending.StartDispatcher(c.spending, limiter)
 	spending.StartClockCollector(c.spending)
 	closing.StartCollector(c.closing)
 	ticker.Start(scope)
@@ -142,7 +148,7 @@ func (n *Node) handleLeadershipChange(leadership replication.Leadership) {
 
 func (n *Node) endTerm() {
 	if term := n.term; term != nil {
-		n.term = nil
+		n.term, n.loadMonitor = nil, nil
 		n.router.StopMachines(term)
 	}
 }

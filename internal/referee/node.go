@@ -43,6 +43,8 @@ type Options struct {
 	Logger            *slog.Logger
 	Settings          machine.Settings
 	ReplicationLimits replication.Limits
+	// MeasureLoad, if set, returns the CPU utilization as cpuload.Meter does.
+	MeasureLoad func() int
 	// OnFailure is called once, when an error has stopped the node permanently. The process must exit.
 	OnFailure func(error)
 	// OnDirectory, if set, receives the addresses that the ledger holds whenever they change.
@@ -64,6 +66,9 @@ type Node struct {
 	// process is the scope of every replica's machines, and term that of the leader's, or nil unless this replica leads.
 	process, term *machine.Scope
 	metrics       machine.MetricValues
+	// loadMonitor is nil unless term is set. busyDeadline is when the leader's last notice of a busy cluster expires.
+	loadMonitor  *loadMonitor
+	busyDeadline time.Duration
 
 	replica    *replication.Node
 	leadership replication.Leadership
@@ -102,10 +107,14 @@ func NewNode(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	if options.MeasureLoad == nil {
+		options.MeasureLoad = func() int { return 0 }
+	}
 	n := &Node{options: options, config: config, metrics: make(machine.MetricValues),
 		connectedOperators: make(map[signature.PublicKey]bool),
 		connected:          make(map[signature.PublicKey]bool), budgets: newPeerBudgets()}
-	n.sender, n.router = newCoalescingSender(n), machine.NewRouter(n.executeEffect, n.GetView)
+	n.sender = newCoalescingSender(options.Sender, options.Loop, n.IsBusy)
+	n.router = machine.NewRouter(n.executeEffect, n.GetView)
 	n.vrfKeys = identity.NewVRFKeyring(options.Keys, config.ReplicaIndex)
 
 	genesis := options.Genesis
@@ -113,7 +122,7 @@ func NewNode(options Options) (*Node, error) {
 		ID: getReplicaID(config.ReplicaIndex), GenesisDigest: genesis.ComputeDigest(), StateMachine: (*replicatedLedger)(n),
 		Loop: options.Loop, Storage: options.Storage, Random: options.Random, Logger: options.Logger,
 		Limits: options.ReplicationLimits, OnLeadershipChange: n.handleLeadershipChange, OnFailure: n.stopOnError,
-		OnAppend: n.verifyInAdvance,
+		OnAppend: n.verifyInAdvance, IsSaturated: n.isClusterSaturated,
 		Send: func(to replication.ReplicaID, payload []byte) {
 			n.sender.Send(genesis.Referees[to-1].Key, &message.Replication{Payload: payload})
 		},
@@ -166,6 +175,7 @@ func (n *Node) Start() error {
 		return err
 	}
 	machine.HandleMessage(n.process, machine.RoleReplica, n.recordClockSample)
+	machine.HandleMessage(n.process, machine.RoleReplica, n.handleLoadRequest)
 	n.watchProblems()
 	return n.replica.Start()
 }

@@ -12,10 +12,10 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 )
 
 func TestConcurrentRequestsOfOneVaultShareASession(t *testing.T) {
@@ -29,7 +29,7 @@ func TestConcurrentRequestsOfOneVaultShareASession(t *testing.T) {
 
 func TestFullQueueRefusesOnlyItsTenant(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{})
-	for index := range admission.InitialLimit + admission.MaxTenantLength {
+	for index := range scheduler.InitialLimit + scheduler.MaxFlowLength {
 		if call := c.StartCreate(c.Leader, fmt.Sprint(index)); call.IsFinished {
 			t.Fatalf("request %d ended with %v", index, call.Err)
 		}
@@ -40,7 +40,7 @@ func TestFullQueueRefusesOnlyItsTenant(t *testing.T) {
 	}
 	isIssued := false
 	c.Leader.CreateKey(c.Genesis.Tenants[1].Key, ledger.Owner{Tenant: c.Genesis.Tenants[1].Name, VaultID: "vault"},
-		group.Ed25519, admission.PriorityLive, func(err error) {
+		group.Ed25519, scheduler.PriorityLive, func(err error) {
 			isIssued = err == nil
 		})
 	if c.Loop.Advance(50 * time.Millisecond); !isIssued {
@@ -76,11 +76,13 @@ func TestStalledMemberOfABusyClusterCausesNoDispute(t *testing.T) {
 			m.Delay = 400 * time.Millisecond
 		}
 	}
+	c.SaturateProcessors()
 	c.CreateKeys(c.Leader, 64)
 	c.RequireEqual("the dispute count of the busy cluster", len(listDisputedSessions(c)), 0)
+	c.UtilizationPercent = 0
 	c.Loop.Advance(time.Second)
-	c.CreateKeys(c.Leader, 1)
-	c.RequireEqual("the dispute count of the idle cluster", len(listDisputedSessions(c)), 1)
+	c.CreateKeys(c.Leader, 10)
+	c.RequireEqual("the dispute count of the idle cluster", len(listDisputedSessions(c)), 10)
 }
 
 func TestDueDisputesPrecedeNewSessions(t *testing.T) {

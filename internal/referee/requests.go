@@ -7,12 +7,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/record"
-	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/referee/inventory"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/referee/relay"
 	"github.com/fuller-keyforge/keyforge/internal/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -20,7 +20,7 @@ import (
 // results are refusal.ErrNotLeader and *refusal.Error. After cancel, an open session continues.
 // A follower relays the request to the leader, which refuses it if tenantKey, the caller's key, is revoked.
 func (n *Node) CreateKey(
-	tenantKey signature.PublicKey, owner ledger.Owner, curve group.ID, priority admission.Priority, done func(error),
+	tenantKey signature.PublicKey, owner ledger.Owner, curve group.ID, priority scheduler.Priority, done func(error),
 ) (cancel func()) {
 	return n.submitRequest(&machine.KeyRequest{TenantKey: tenantKey, Owner: owner, Curve: curve, Priority: priority,
 		Done: done})

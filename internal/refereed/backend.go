@@ -16,11 +16,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee"
-	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
+	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -149,9 +149,9 @@ func (b *backend) TransferLeadership(target int) (int, error) {
 func (b *backend) CreateKey(
 	ctx context.Context, tenantKey signature.PublicKey, owner ledger.Owner, curve group.ID, lowPriority bool,
 ) error {
-	var priority admission.Priority
+	var priority scheduler.Priority
 	if lowPriority {
-		priority = admission.PriorityBulk
+		priority = scheduler.PriorityBulk
 	}
 	return b.waitForCompletion(ctx, func(done func(error)) func() {
 		return b.node.CreateKey(tenantKey, owner, curve, priority, done)

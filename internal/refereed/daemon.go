@@ -17,6 +17,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/apiserver"
 	"github.com/fuller-keyforge/keyforge/internal/config"
+	"github.com/fuller-keyforge/keyforge/internal/cpuload"
 	"github.com/fuller-keyforge/keyforge/internal/daemon"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -75,7 +76,7 @@ func RunWithMiddleware(
 		Name: settings.Name, Authority: process.Authority, Loop: process.Loop, Sender: process.Sender,
 		Random: rand.Reader, WallClock: time.Now, Logger: t.Logger, Settings: convertSettings(settings),
 		OnFailure: func(err error) { failures <- err }, OnDirectory: process.ApplyDirectory,
-		OnLeadershipChange: api.setLeadership,
+		OnLeadershipChange: api.setLeadership, MeasureLoad: cpuload.NewMeter(process.Loop).MeasureLoad,
 		OnSessionClosed: func(state ledger.SessionState, duration time.Duration) {
 			durations.WithLabelValues(state.String()).Observe(duration.Seconds())
 		}})

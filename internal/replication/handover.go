@@ -95,8 +95,11 @@ func (n *Node) tickHandover() {
 	}
 }
 
-// computeTolerance covers the latency that the load has caused on a recent leader.
+// computeTolerance covers the latency of a saturated cluster, and that which the load has caused on a recent leader.
 func (n *Node) computeTolerance() time.Duration {
+	if n.config.IsSaturated != nil && n.config.IsSaturated() {
+		return maxTolerance
+	}
 	loadLatency := n.handover.loadLatency
 	for _, p := range n.peers {
 		if n.hasCurrentReport(p) {

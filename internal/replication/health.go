@@ -47,6 +47,10 @@ func (w *latencyWindow) getLatest() time.Duration {
 	return w.samples[(w.count+windowSize-1)%windowSize]
 }
 
+func (w *latencyWindow) findRecentMinimum() time.Duration {
+	return slices.Min(w.samples[:min(max(w.count, 1), windowSize)])
+}
+
 func (w *latencyWindow) computeMean() (mean time.Duration) {
 	for _, sample := range w.samples {
 		mean += sample
@@ -233,10 +237,17 @@ func (n *Node) isSlower(latency, reference time.Duration) bool {
 	return latency > 2*reference+n.computeTolerance()
 }
 
-// IsDistant reports whether a peer is much farther from the local replica than a quorum is.
-func (n *Node) IsDistant(id ReplicaID) bool {
-	p := n.getPeer(id)
-	return p != nil && n.isMoreDistant(p.health.roundTrips.minimum, n.computeBaseRoundTrip())
+// GetRoundTrip returns the lowest recent round trip to a peer, or 0 for the local replica.
+func (n *Node) GetRoundTrip(id ReplicaID) time.Duration {
+	if p := n.getPeer(id); p != nil {
+		return p.health.roundTrips.findRecentMinimum()
+	}
+	return 0
+}
+
+// GetQuorumRoundTrip returns the lowest recent round trip in which a quorum answers.
+func (n *Node) GetQuorumRoundTrip() time.Duration {
+	return n.findSecondLowest(func(p *peerHealth) time.Duration { return p.roundTrips.findRecentMinimum() })
 }
 
 // isMoreDistant needs less margin than isSlower, because a minimum has no noise. A key takes three such round trips.

@@ -4,7 +4,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
+	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -19,7 +19,7 @@ type KeyRequest struct {
 	Generation uint32
 	// Curve applies only to generation 0.
 	Curve    group.ID
-	Priority admission.Priority
+	Priority scheduler.Priority
 	// FirstDrawProof, if set, is the draw proof of the generation's attempt 0, from a follower.
 	FirstDrawProof *signature.VRFProof
 	// Done receives nil once the local ledger holds the generation, or refusal.ErrNotLeader, or a *refusal.Error.
@@ -33,7 +33,7 @@ type KeyRequested struct{ *KeyRequest }
 type KeyCanceled struct{ *KeyRequest }
 
 // RequestAdmitted reports that the leader has taken on a request that joins no earlier one.
-type RequestAdmitted struct{ Priority admission.Priority }
+type RequestAdmitted struct{ Priority scheduler.Priority }
 
 // CheckRequested asks the reachable members of a generation to prove possession against a fresh challenge.
 type CheckRequested struct {
@@ -53,7 +53,7 @@ type CheckResult struct {
 	Proved, Failed protocol.IndexSet
 }
 
-// CoordinatorAssigned reports that this replica has given a session to a coordinator.
+// CoordinatorAssigned reports a session whose verifier should work beside its coordinator, to save a round trip.
 type CoordinatorAssigned struct {
 	Session     *protocol.Session
 	Coordinator signature.PublicKey

@@ -13,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -51,10 +52,10 @@ type Host interface {
 	IsQuorumRejoining() bool
 	// IsDiskLow reports whether free disk space is below Settings.MinFreeDiskBytes.
 	IsDiskLow() bool
-	// IsReplicaImpaired reports whether the replica at index serves worse than its peers, and should get no work.
-	IsReplicaImpaired(index int) bool
-	// IsReplicaDistant reports whether the replica at index is much farther away than a quorum.
-	IsReplicaDistant(index int) bool
+	scheduler.Load
+	// GetReplicaLink and GetCoordinatorLink take an index in the genesis. Only the leader knows coordinators' round trips.
+	GetReplicaLink(index int) scheduler.Link
+	GetCoordinatorLink(index int) scheduler.Link
 }
 
 // Scope is the common lifetime of some state machines, and collects their effects. It implements eventloop.Loop and

@@ -31,23 +31,10 @@ type Settings struct {
 	ClosingDelay time.Duration
 	// MaxVersion is the highest protocol version to advertise. The default is protocol.LatestVersion.
 	MaxVersion protocol.Version
-	// Load is nil for the defaults.
-	Load *LoadLimits
-}
-
-// LoadLimits are the loads from which a replica relieves the leader, which delays each key. See
-// journal/referee-load.md.
-type LoadLimits struct {
-	// BusyEntryCount is the ledger's growth per 100 ms from which messages are coalesced. The default, 30, is 150 keys a
-	// second.
-	BusyEntryCount uint64
-	// LocalVerificationBurst is how many certificates the leader verifies before it delegates any. The default is 8.
-	LocalVerificationBurst int
 }
 
 // ApplyDefaults returns the complete settings, or an error if they do not suit genesis.
 func (s Settings) ApplyDefaults(genesis *protocol.Genesis) (Settings, error) {
-	s.Load = cmp.Or(s.Load, &LoadLimits{BusyEntryCount: 30, LocalVerificationBurst: 8})
 	committeeSize, threshold := int(genesis.CommitteeSize), int(genesis.Threshold)
 	s.MaxDisputes = cmp.Or(s.MaxDisputes, 48)
 	s.MinFreeDiskBytes = cmp.Or(s.MinFreeDiskBytes, 1<<30)

@@ -52,6 +52,8 @@ type Cluster struct {
 	// Sent holds every message so far. Intercept, if set, may change each one before its delivery is scheduled.
 	Sent      []*Message
 	Intercept func(*Message)
+	// UtilizationPercent is the CPU utilization that every node measures.
+	UtilizationPercent int
 	// WallClockOffset moves the wall clock of all nodes.
 	WallClockOffset time.Duration
 	// ReplicaClockOffsets also moves that of single replicas, by index in the genesis.
@@ -112,6 +114,7 @@ func (c *Cluster) startReplica(index int) {
 			c.startCounts[index])),
 		WallClock: func() time.Time { return c.ReadWallClock().Add(c.ReplicaClockOffsets[index]) },
 		Logger:    slog.New(slog.DiscardHandler), OnFailure: c.RequireSuccess,
+		MeasureLoad: c.measureLoad,
 	}))
 	c.startCounts[index]++
 	c.RequireSuccess(c.Replicas[index].Start())
@@ -137,6 +140,7 @@ func (c *Cluster) StartOperator(name string) {
 		UpdateKeyFile: func(update func(*identity.KeyFile) error) (*identity.KeyFile, error) { return keys, update(keys) },
 		Loop:          &c.Loop, Sender: sender{c, key}, Random: protocoltest.NewRandom(name),
 		WallClock: c.ReadWallClock, Logger: slog.New(slog.DiscardHandler), OnFailure: c.RequireSuccess,
+		MeasureLoad: c.measureLoad,
 	}))
 	c.KeyFiles[name], c.Operators = keys, append(c.Operators, n)
 	c.connectNode(key, slices.Concat(c.Genesis.Referees, c.Genesis.Coordinators), n)
@@ -160,6 +164,16 @@ func (c *Cluster) WaitForLeader() {
 		return len(c.Followers) == len(c.Replicas)-1
 	})
 	c.Leader = c.Replicas[slices.IndexFunc(c.Replicas, (*referee.Node).IsLeading)]
+}
+
+func (c *Cluster) measureLoad() int { return c.UtilizationPercent }
+
+// SaturateProcessors makes every node report that it has no idle cores, and waits until all replicas know.
+func (c *Cluster) SaturateProcessors() {
+	c.UtilizationPercent = 100
+	c.WaitUntil("the replicas are busy", 3*time.Second, func() bool {
+		return !slices.ContainsFunc(c.Replicas, func(n *referee.Node) bool { return !n.IsBusy() })
+	})
 }
 
 // ReadWallClock returns the wall-clock time of all nodes.

@@ -10,7 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee"
-	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
+	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 )
 
 // Call is one request for a generation of a key.
@@ -49,7 +49,7 @@ func (c *Cluster) newCall(n *referee.Node, vaultID string) (call *Call, done fun
 // StartCreate requests an Ed25519 key from n.
 func (c *Cluster) StartCreate(n *referee.Node, vaultID string) *Call {
 	call, done := c.newCall(n, vaultID)
-	call.Cancel = n.CreateKey(c.Genesis.Tenants[0].Key, c.GetOwner(vaultID), group.Ed25519, admission.PriorityLive, done)
+	call.Cancel = n.CreateKey(c.Genesis.Tenants[0].Key, c.GetOwner(vaultID), group.Ed25519, scheduler.PriorityLive, done)
 	return call
 }
 

@@ -10,9 +10,9 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/record"
-	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 )
 
 // relayCheckInterval separates the read barriers by which a follower with relayed requests
@@ -66,7 +66,7 @@ func (r *client) relayRequest(request KeyRequested) {
 		if r.pending[id] != nil {
 			r.sendToLeader(&message.KeyRequest{
 				ID: id, TenantKey: request.TenantKey, Tenant: request.Owner.Tenant, VaultID: request.Owner.VaultID,
-				Generation: open.Generation, Curve: open.Curve, IsBulk: request.Priority == admission.PriorityBulk,
+				Generation: open.Generation, Curve: open.Curve, IsBulk: request.Priority == scheduler.PriorityBulk,
 				DrawProof: open.DrawProof,
 			})
 		}

@@ -8,9 +8,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 )
 
 type server struct {
@@ -41,7 +41,7 @@ func (s *server) handleRequest(from machine.Peer, received *message.KeyRequest) 
 		Done: func(err error) { s.sendResponse(from, received.ID, err) },
 	}
 	if received.IsBulk {
-		request.Priority = admission.PriorityBulk
+		request.Priority = scheduler.PriorityBulk
 	}
 	s.pending[from.Index][received.ID] = request
 	s.Publish(machine.KeyRequested{KeyRequest: request})

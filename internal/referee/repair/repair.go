@@ -7,9 +7,9 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 )
 
 const (
@@ -91,7 +91,7 @@ func Start(c *Context) {
 }
 
 func (p *planner) observeRequest(event machine.RequestAdmitted) {
-	p.hasClientRequest = p.hasClientRequest || event.Priority != admission.PriorityRepair
+	p.hasClientRequest = p.hasClientRequest || event.Priority != scheduler.PriorityRepair
 }
 
 // startRepairs queues reshares at the configured rate, behind all client requests.
@@ -144,7 +144,7 @@ func (p *planner) startRepair(generation ledger.Generation) error {
 	}
 	p.runningCount++
 	p.Publish(machine.KeyRequested{KeyRequest: &machine.KeyRequest{VaultHash: vault.Hash, Owner: vault.Owner,
-		Generation: session.Generation + 1, Priority: admission.PriorityRepair, Done: p.finishRepair}})
+		Generation: session.Generation + 1, Priority: scheduler.PriorityRepair, Done: p.finishRepair}})
 	return nil
 }
 

@@ -7,8 +7,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 )
 
 type clockHost struct {
@@ -32,9 +32,9 @@ func TestOnlyUrgentRepairsCompeteWithClients(t *testing.T) {
 		}
 	}
 	requireLimit(25, maxRepairCount)
-	p.observeRequest(machine.RequestAdmitted{Priority: admission.PriorityRepair})
+	p.observeRequest(machine.RequestAdmitted{Priority: scheduler.PriorityRepair})
 	requireLimit(25, maxRepairCount)
-	p.observeRequest(machine.RequestAdmitted{Priority: admission.PriorityLive})
+	p.observeRequest(machine.RequestAdmitted{Priority: scheduler.PriorityLive})
 	requireLimit(23, backgroundRepairCount)
 	requireLimit(22, maxRepairCount)
 	loop.Advance(clientActivityTimeout)

@@ -119,13 +119,13 @@ func (m *manager) proposeClosing(s *session) {
 	})
 }
 
-// resumeSession follows a failed proposal. Without another record to propose, the leader's own runner makes one.
+// resumeSession follows a failed proposal. Without another record to propose, another runner makes one.
 func (m *manager) resumeSession(s *session) {
 	switch s.isProposing = false; {
 	case s.closing != nil:
 		m.proposeClosing(s)
 	case s.phase == phaseDisputed:
-		m.assignRunner(s, m.getLocalRunner())
+		m.addRunner(s)
 	default:
 		m.requireDispute(s)
 	}

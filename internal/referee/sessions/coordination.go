@@ -1,13 +1,14 @@
 package sessions
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
-	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 )
 
 const (
@@ -15,32 +16,66 @@ const (
 	maxCoordinatorCount = 2
 	// maxReportCount allows a coordinator one DelayReport per phase, and one DisputeRequest.
 	maxReportCount = 3
+	// stallWait is the wait for stalled coordinators that have no replacement, if the cluster cannot speculate.
+	stallWait = time.Second
+	// minWideAreaDistance is the round trip from which saving half of one is worth 125 more messages.
+	minWideAreaDistance = 20 * time.Millisecond
 )
 
-// assignCoordinator adds a coordinator to the session, or starts a dispute if it has had its last.
-func (m *manager) assignCoordinator(s *session) {
-	now := m.Now()
-	coordinator := m.coordinators.chooseWorker(now, func(w *worker) bool {
-		return s.coordinators.findAssignment(w.Key) == nil
+// assignment is one coordinator's part in a session. Its task lasts until the session closes, so a coordinator that
+// causes disputes gets fewer sessions.
+type assignment struct {
+	*scheduler.Task
+	// messageCount counts the coordinator's reports and results.
+	messageCount int
+	isReleased   bool
+}
+
+func (s *session) findAssignment(coordinator int) *assignment {
+	if index := slices.IndexFunc(s.coordinators, func(a *assignment) bool { return a.Worker == coordinator }); index >= 0 {
+		return s.coordinators[index]
+	}
+	return nil
+}
+
+func (s *session) cancelCoordinatorHedges() {
+	for _, current := range s.coordinators {
+		current.CancelHedge()
+	}
+}
+
+// addCoordinator gives the session to another coordinator. Without one, the session's dispute is due after wait.
+func (m *manager) addCoordinator(s *session, wait time.Duration) {
+	coordinator, found := m.coordinators.ChooseWorker(func(candidate int) bool {
+		return len(s.coordinators) < maxCoordinatorCount && s.findAssignment(candidate) == nil &&
+			!m.coordinators.IsDown(candidate)
 	})
-	if len(s.coordinators) >= maxCoordinatorCount {
-		m.requireDispute(s)
+	if !found {
+		m.waitForMembers(s, wait)
 		return
 	}
-	if coordinator == nil {
-		s.timer.RestartTimer(m, minIdleStallTimeout, func() { m.requireDispute(s) })
-		return
-	}
-	current := m.coordinators.newAssignment(coordinator, now)
-	s.coordinators = append(s.coordinators, current)
-	request := &message.Assignment{Signed: s.Signed}
+	s.cancelCoordinatorHedges()
+	task := m.coordinators.StartTask(coordinator, len(s.coordinators), func() {
+		m.RecordMetric(coordinatorStallsMetric, 1)
+		m.addCoordinator(s, stallWait)
+	})
+	s.coordinators = append(s.coordinators, &assignment{Task: task})
+	key, request := m.Genesis.Coordinators[coordinator].Key, &message.Assignment{Signed: s.Signed}
 	if s.IsReshare() {
 		request.SkippedDealers = m.selectSkippedDealers(s)
 	}
-	m.Send(coordinator.Key, request)
-	m.Publish(machine.CoordinatorAssigned{Session: s.Session, Coordinator: coordinator.Key})
-	m.requestEarlyDealings(s, coordinator.Key)
-	m.startStallTimer(s, current, true)
+	m.Send(key, request)
+	if m.GetDistance() < minWideAreaDistance || m.IsBusy() {
+		return
+	}
+	// The verifier and the dealers start beside the coordinator. See journal/wide-area.md.
+	m.Publish(machine.CoordinatorAssigned{Session: s.Session, Coordinator: key})
+	if !s.IsReshare() {
+		early := &message.EarlyDealRequest{DealRequest: *s.NewDealRequest(), Coordinator: key}
+		for _, operator := range s.ListOperators() {
+			m.Send(operator, early)
+		}
+	}
 }
 
 // selectSkippedDealers leaves out offline dealers only while t others remain.
@@ -53,63 +88,48 @@ func (m *manager) selectSkippedDealers(s *session) protocol.IndexSet {
 	return ejected
 }
 
-// startStallTimer grants one extension to a coordinator that delivered other results meanwhile:
-// it is overloaded rather than unreachable, and a reassignment would add to the load.
-func (m *manager) startStallTimer(s *session, current *assignment, allowExtension bool) {
-	hasReplacement := len(s.coordinators) < min(maxCoordinatorCount, len(m.coordinators.workers))
-	timeout := m.computeStallTimeout(&m.resultDelay, allowExtension && hasReplacement)
-	s.timer.RestartTimer(m, timeout, func() {
-		now := m.Now()
-		if allowExtension && now-current.lastResultTime < timeout/2 {
-			m.startStallTimer(s, current, false)
-			return
-		}
-		current.recordStall(now)
-		m.RecordMetric(coordinatorStallsMetric, 1)
-		m.assignCoordinator(s)
-	})
-}
-
 // releaseCoordinators ends the coordinators' part. With isDisputed, they first hand over their dealings.
 func (m *manager) releaseCoordinators(s *session, isDisputed bool) {
 	for _, current := range s.coordinators {
 		if !current.isReleased {
 			current.isReleased = true
-			m.Send(current.Key, &message.Release{SessionID: s.SessionID, Disputed: isDisputed})
+			m.Send(m.Genesis.Coordinators[current.Worker].Key, &message.Release{SessionID: s.SessionID, Disputed: isDisputed})
 		}
 	}
 }
 
-// recordCoordinatorMessage returns the open session with id and the sender's assignment, or nil for the latter.
-func (m *manager) recordCoordinatorMessage(
-	id protocol.SessionID, from signature.PublicKey,
-) (*session, *assignment) {
+// recordCoordinatorMessage returns the open session with id, or nil unless the sender may send another message for it.
+func (m *manager) recordCoordinatorMessage(id protocol.SessionID, from machine.Peer) *session {
 	s := m.findRunningSession(id)
 	if s == nil {
-		return nil, nil
+		return nil
 	}
-	source := s.coordinators.findAssignment(from)
-	if source == nil {
-		return s, nil
+	source := s.findAssignment(from.Index)
+	if source == nil || source.messageCount >= maxReportCount {
+		return nil
 	}
-	if source.messageCount++; s.phase == phaseCoordinated && !s.hasCertificate {
-		source.recordFirstResult(m.Now())
-		m.resultDelay.AddSample(source.lastResultTime - source.startTime)
-		s.timer.StopTimer()
+	source.messageCount++
+	if source.isReleased { // The message may answer the release.
+		source.RecordAnswer()
+	} else {
+		source.SampleAnswer()
 	}
-	return s, source
+	return s
 }
 
 // handleCertificate has a session's first certificate verified.
-func (m *manager) handleCertificate(from signature.PublicKey, submission *message.CertificateSubmission) {
-	s, source := m.recordCoordinatorMessage(submission.SessionID, from)
-	if source == nil || s.hasCertificate || s.hasRunner {
+func (m *manager) handleCertificate(from machine.Peer, submission *message.CertificateSubmission) {
+	s := m.recordCoordinatorMessage(submission.SessionID, from)
+	if s == nil || s.hasCertificate || s.hasRunner {
 		return
 	}
-	m.reportCertificate(s)
-	if s.hasCertificate = true; s.phase == phaseDisputeQueued {
-		m.queueDispute(s, dkg.MaxMemberWait)
+	if r := s.request; s.phase != phaseCoordinated { // The session works again. New ones wait for it.
+		r.permit.Cancel()
+		r.permit = m.limiter.Acquire(m.newSessionWork(r))
 	}
+	s.phase, s.hasCertificate = phaseVerifying, true
+	s.timer.StopTimer()
+	s.cancelCoordinatorHedges()
 	draft := &protocol.KeyDraft{Certificate: &submission.Certificate}
 	keyVerifier{m.Context}.VerifyKey(s.Session, draft, nil, func(key *protocol.VerifiedKey, err error) {
 		if s.hasRunner {
@@ -124,28 +144,39 @@ func (m *manager) handleCertificate(from signature.PublicKey, submission *messag
 	})
 }
 
-func (m *manager) handleDisputeRequest(from signature.PublicKey, request *message.DisputeRequest) {
-	m.handleDelayReport(from,
-		&message.DelayReport{SessionID: request.SessionID, Dealings: request.Dealings, IsEndorsing: true})
+func (m *manager) handleDisputeRequest(from machine.Peer, request *message.DisputeRequest) {
+	m.handleDelayReport(from, &message.DelayReport{SessionID: request.SessionID, Dealings: request.Dealings})
 }
 
-func (m *manager) handleDelayReport(from signature.PublicKey, report *message.DelayReport) {
-	s, source := m.recordCoordinatorMessage(report.SessionID, from)
-	if source == nil || source.messageCount > maxReportCount {
+func (m *manager) handleDelayReport(from machine.Peer, report *message.DelayReport) {
+	s := m.recordCoordinatorMessage(report.SessionID, from)
+	if s == nil {
 		return
-	}
-	if s.phase == phaseCoordinated {
-		m.reportDelay(s, report.IsEndorsing)
 	}
 	// A runner requests directly what exceeds the limit of a message.
 	dealings := report.Dealings[:min(len(report.Dealings), protocol.MaxCommitteeSize-len(s.dealings))]
 	s.dealings = append(s.dealings, dealings...)
 	if len(dealings) > 0 && !s.hasDisputeResult {
 		for _, runner := range s.runners {
-			m.Send(runner.Key, &message.DisputeAssignment{Signed: s.Signed, Dealings: dealings})
+			m.Send(m.Genesis.Referees[runner.Worker].Key, &message.DisputeAssignment{Signed: s.Signed, Dealings: dealings})
 		}
 	}
-	if !source.isReleased {
-		m.queueDispute(s, time.Duration(report.WaitMilliseconds)*time.Millisecond)
+	m.waitForMembers(s, time.Duration(report.WaitMilliseconds)*time.Millisecond)
+}
+
+// handleDisconnect gives the sessions of a lost coordinator or replica to another one.
+func (m *manager) handleDisconnect(peer machine.Disconnected) {
+	if peer.Role != machine.RoleCoordinator && peer.Role != machine.RoleReplica {
+		return
+	}
+	for _, s := range m.listRunningSessions() {
+		switch {
+		case peer.Role == machine.RoleCoordinator && s.phase == phaseCoordinated && len(s.coordinators) > 0 &&
+			s.coordinators[len(s.coordinators)-1].Worker == peer.Index:
+			m.addCoordinator(s, 0)
+		case peer.Role == machine.RoleReplica && s.phase == phaseDisputed && !s.hasDisputeResult &&
+			s.runners[len(s.runners)-1].Worker == peer.Index:
+			m.addRunner(s)
+		}
 	}
 }

@@ -1,100 +1,97 @@
 package sessions
 
 import (
-	"cmp"
+	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 )
 
 const (
-	// delayPerDispute estimates how much one dispute delays another on the same replica.
-	delayPerDispute = 5 * time.Millisecond
-	// maxUnresponsiveBacklog is the backlog up to which an idle leader keeps disputes with an unresponsive member. A
-	// follower that runs few disputes has not observed that member, and would wait for a complaint window.
-	maxUnresponsiveBacklog = 4 * delayPerDispute
+	// maxFollowerCount is how many followers may fail before the leader runs a dispute. Only it can abort one.
+	maxFollowerCount = 2
+	// unresponsivePenalty makes an idle leader keep a few more disputes with an unresponsive member. A follower that
+	// runs few disputes has not observed that member, and would wait for a complaint window.
+	unresponsivePenalty = 20 * time.Millisecond
 )
 
-func (m *manager) getLocalRunner() *worker { return m.runners.workers[m.ReplicaIndex] }
-
-// chooseRunner returns the least loaded replica. With idle cores, the leader keeps a dispute unless its backlog
-// outweighs the round trip. Before protocol version 3 it always does, because nobody would verify a follower's result.
-func (m *manager) chooseRunner(s *session) *worker {
-	local, isIdle := m.getLocalRunner(), m.isIdle()
-	var allowedBacklog time.Duration
-	if isIdle && m.hadUnresponsiveMember {
-		allowedBacklog = maxUnresponsiveBacklog
+func (m *manager) getRunnerLink(replica int) scheduler.Link {
+	link := m.GetReplicaLink(replica)
+	if replica != m.ReplicaIndex && m.hadUnresponsiveMember && !m.IsBusy() {
+		link.RoundTrip += unresponsivePenalty
 	}
-	return m.runners.chooseWorker(m.Now(), func(w *worker) bool {
-		backlog := time.Duration(local.sessionCount-w.sessionCount) * delayPerDispute
-		return w == local || s.Version >= protocol.Version3 && backlog > allowedBacklog &&
-			(!isIdle || backlog > w.roundTrip) && !m.IsReplicaImpaired(w.index)
-	})
+	return link
 }
 
-// assignRunner starts the session's dispute on runner, or asks it for its result again.
-func (m *manager) assignRunner(s *session, runner *worker) {
-	request := &message.DisputeAssignment{Signed: s.Signed, Dealings: s.dealings}
+func (s *session) findRunner(replica int) *scheduler.Task {
+	if index := slices.IndexFunc(s.runners, func(t *scheduler.Task) bool { return t.Worker == replica }); index >= 0 {
+		return s.runners[index]
+	}
+	return nil
+}
+
+func (s *session) cancelRunnerHedges() {
+	for _, runner := range s.runners {
+		runner.CancelHedge()
+	}
+}
+
+// addRunner starts the session's dispute on another replica. Once the leader runs it, it asks that for its result.
+func (m *manager) addRunner(s *session) {
 	s.hasRunner = true
 	m.releaseCoordinators(s, true)
-	current := s.runners.findAssignment(runner.Key)
-	if current == nil {
-		current = m.runners.newAssignment(runner, m.Now())
-		s.runners = append(s.runners, current)
+	s.cancelRunnerHedges()
+	runner := m.ReplicaIndex
+	if s.findRunner(runner) == nil {
+		runner, _ = m.runners.ChooseWorker(func(candidate int) bool { // The leader is always available.
+			return candidate == m.ReplicaIndex || len(s.runners) < maxFollowerCount && s.findRunner(candidate) == nil
+		})
+		var onStall func()
+		if runner != m.ReplicaIndex {
+			onStall = func() {
+				m.RecordMetric(runnerStallsMetric, 1)
+				m.addRunner(s)
+			}
+		}
+		s.runners = append(s.runners, m.runners.StartTask(runner, len(s.runners), onStall))
 	}
-	m.Send(runner.Key, request)
-	m.watchRunner(s, current)
+	m.Send(m.Genesis.Referees[runner].Key, &message.DisputeAssignment{Signed: s.Signed, Dealings: s.dealings})
 }
 
-// watchRunner makes the leader run the dispute too, if a follower's heartbeats stop or its result is overdue.
-func (m *manager) watchRunner(s *session, current *assignment) {
-	if s.timer.StopTimer(); s.runners.getLatestWorker() == m.getLocalRunner() {
-		return
-	}
-	resultTimeout := current.startTime + m.computeStallTimeout(&m.disputeDelay, false) - m.Now()
-	s.timer.RestartTimer(m, max(0, min(resultTimeout, m.computeStallTimeout(&m.progressDelay, true))), func() {
-		current.recordStall(m.Now())
-		m.RecordMetric(runnerStallsMetric, 1)
-		m.assignRunner(s, m.getLocalRunner())
-	})
-}
-
-func (m *manager) handleProgress(from signature.PublicKey, progress *message.DisputeProgress) {
-	s, now := m.findRunningSession(progress.SessionID), m.Now()
+func (m *manager) handleProgress(from machine.Peer, progress *message.DisputeProgress) {
+	s := m.findRunningSession(progress.SessionID)
 	if s == nil || s.hasDisputeResult {
 		return
 	}
-	if source := s.runners.findAssignment(from); source != nil {
+	if source := s.findRunner(from.Index); source != nil {
 		s.progress.MissingDealers = progress.MissingDealers & s.GetAllIndices()
 		s.progress.MissingMembers = progress.MissingMembers & s.GetAllIndices()
-		m.progressDelay.AddSample(max(now-source.lastTime, dispute.ProgressInterval))
-		source.lastTime, source.roundTrip = now, min(now-source.startTime, cmp.Or(source.roundTrip, maxStallTimeout))
-		m.watchRunner(s, source)
+		source.RecordProgress()
 	} else if s.isResumed && !s.hasRunner {
 		s.hasRunner = true
+		m.releaseCoordinators(s, true)
 		m.requireDispute(s)
 	}
 }
 
 // handleResult proposes a runner's key. A follower has one result, and one more for each ejection that outdates it.
-func (m *manager) handleResult(from signature.PublicKey, result *message.DisputeResult) {
-	s, runner := m.findRunningSession(result.SessionID), m.runners.findWorker(from)
-	if s == nil || runner == nil {
+func (m *manager) handleResult(from machine.Peer, result *message.DisputeResult) {
+	s := m.findRunningSession(result.SessionID)
+	if s == nil {
 		return
 	}
-	source := s.runners.findAssignment(from)
-	if s.resultCounts[runner.index]++; runner != m.getLocalRunner() && (source == nil && !s.isResumed ||
-		s.Version < protocol.Version3 || s.resultCounts[runner.index] > 1+s.GetFaultLimit()) {
+	source := s.findRunner(from.Index)
+	s.resultCounts[from.Index]++
+	if from.Index != m.ReplicaIndex && (source == nil && !s.isResumed || s.resultCounts[from.Index] > 1+s.GetFaultLimit()) {
 		return
 	}
-	if source != nil && !s.hasDisputeResult {
+	if source != nil {
 		s.hasDisputeResult = true
-		s.timer.StopTimer()
-		source.recordFirstResult(m.Now())
-		m.disputeDelay.AddSample(source.lastResultTime - source.startTime)
+		s.cancelRunnerHedges()
+		source.RecordAnswer() // A dispute's duration depends on its members, not on its runner.
 	}
 	m.issueKey(s, &protocol.VerifiedKey{Record: &result.Record, Recovery: result.Recovery,
 		Verifications: result.Verifications})

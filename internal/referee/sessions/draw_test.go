@@ -60,7 +60,12 @@ func TestNoReplicaSignsAKeyBeforeTheDelayOfItsAttempt(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{})
 	startTime := c.Loop.Now()
 	skipToAttempt(c, "vault", attempt)
-	c.Loop.Advance(startTime + delay - c.Loop.Now())
+	c.Loop.Advance(startTime + delay - time.Second - c.Loop.Now())
+	assignments := refereetest.ListSent[*message.Assignment](c)
+	c.SendMessage(c.Leader.GetIdentityKey(), c.Followers[0].GetIdentityKey(), &message.KeyVerificationRequest{
+		Descriptor: assignments[len(assignments)-1].Signed.Descriptor,
+		Draft:      &protocol.KeyDraft{Certificate: &refereetest.ListSent[*message.CertificateSubmission](c)[0].Certificate}})
+	c.Loop.Advance(time.Second)
 	responses := refereetest.ListSent[*message.KeyVerification](c)
 	if len(responses) != 1 || responses[0].Signature != (signature.Signature{}) {
 		t.Fatalf("%d responses, expected only a refusal of the certificate that the members sent", len(responses))

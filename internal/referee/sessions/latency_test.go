@@ -157,6 +157,7 @@ func countDisputes(c *refereetest.Cluster) (count int) {
 
 func TestBusyClusterWaitsForASlowMemberAtTheFullRate(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.SaturateProcessors()
 	c.Intercept = delayAnswers(c, newUniformDelays(700*time.Millisecond))
 	if disputedCount := requireLatency(c, 600, time.Second/150, 2500*time.Millisecond); disputedCount > 150 {
 		t.Fatalf("%d keys are disputed, expected only those of the first second", disputedCount)

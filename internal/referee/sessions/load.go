@@ -3,86 +3,61 @@ package sessions
 import (
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
+	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 )
 
-// maxOpenSessionCount bounds the memory of sessions that wait without a permit.
-const maxOpenSessionCount = 2 * admission.MaxLimit
+// The costs of a session's unanimous attempt, up to its first wait for a member, and of its dispute. A dispute includes
+// a complaint window. See journal/scheduler.md.
+var (
+	sessionCost = scheduler.Cost{Weight: 1, Target: 140 * time.Millisecond}
+	disputeCost = scheduler.Cost{Weight: 3, Target: 400 * time.Millisecond}
+)
 
-// The most round trips in sequence that a permit covers, with its commits and a dispute's complaint window.
 const (
-	sessionRoundTripCount = 6
-	disputeRoundTripCount = 10
+	// maxOpenSessionCount bounds the memory of sessions that wait without a permit.
+	maxOpenSessionCount = 2 * scheduler.MaxLimit
+	// disputeHistoryLength is the number of recent sessions from which the probability of a dispute follows.
+	disputeHistoryLength = 16
 )
 
-// recordOpening takes the time that a new session's record took to commit, which is at least one round trip.
-func (m *manager) recordOpening(commitDelay time.Duration) {
-	m.idleDetector.RecordOpening(commitDelay, m.Now())
-	m.limiter.RecordNetworkDelay(sessionRoundTripCount*commitDelay, m.Now())
-	m.disputeLimiter.RecordNetworkDelay(disputeRoundTripCount*commitDelay, m.Now())
+// getFlow returns the unit among which the limiter is fair.
+func (r *request) getFlow() string { return "keys/" + r.owner.Tenant }
+
+func (m *manager) newSessionWork(r *request) scheduler.Work {
+	return scheduler.Work{Flow: r.getFlow(), Cost: sessionCost}
 }
 
-// hasCapacity reports whether the load allows another session. Disputes that are due go first.
-func (m *manager) hasCapacity() bool {
-	return m.limiter.HasCapacity() && !m.hasDueDisputes() && len(m.sessions) < maxOpenSessionCount &&
-		m.hasPoolCapacity()
+func (m *manager) newDisputeWork(r *request) scheduler.Work {
+	return scheduler.Work{Flow: r.getFlow(), Cost: disputeCost, CanStart: func() bool {
+		return m.disputeCount < m.Settings.MaxDisputes*protocol.RefereeCount
+	}}
 }
 
-// isIdle reports whether the cluster can afford work that may turn out to be needless.
-func (m *manager) isIdle() bool {
-	return m.idleDetector.IsIdle(len(m.requests)-m.countWaitingSessions(), m.Now())
+// canOpenSession holds the bounds that do not depend on the load. The average operator may use half of its session
+// quota; the other half covers uneven draws and outcomes that are in transit.
+func (m *manager) canOpenSession() bool {
+	committeeSize := int(m.Genesis.CommitteeSize)
+	admittedCount := len(m.requests) - m.queuedCount // Unlike m.sessions, it includes uncommitted openings.
+	return m.pool.IsSettled && admittedCount < maxOpenSessionCount &&
+		admittedCount*committeeSize < dkg.MaxMemberSessions/2*max(m.pool.OnlineCount, committeeSize)
 }
 
-// reportDelay frees the permit of a session that waits. Its duration so far depends only on its t-th answers.
-func (m *manager) reportDelay(s *session, isEndorsing bool) {
-	if isEndorsing {
-		m.releasePermit(s, admission.KindEndorsing)
-	} else {
-		m.releasePermit(s, admission.KindDealing)
-	}
+// reserveDispute makes new sessions leave room for the dispute that the request's session needs with probability.
+func (m *manager) reserveDispute(r *request, probability float64) {
+	r.reservation.Cancel()
+	r.reservation = m.limiter.Reserve(m.newDisputeWork(r), probability)
 }
 
-// reportCertificate counts a session that works again. It does not wait for its permit, but new ones wait for it.
-func (m *manager) reportCertificate(s *session) {
-	if s.request.permit == nil {
-		s.request.permit, s.finalKind = m.limiter.Acquire(m.Now()), admission.KindVerifying
-	}
+// updateDisputeProbability takes 1 for a dispute that was due, and 0 for a unanimous key. A speculative dispute does
+// not show whether it was needed.
+func (m *manager) updateDisputeProbability(outcome float64) {
+	m.disputeProbability += (outcome - m.disputeProbability) / disputeHistoryLength
 }
 
-// releasePermit frees the session's permit, if it still has one, and samples its duration.
-func (m *manager) releasePermit(s *session, kind admission.Kind) {
-	if r := s.request; r.permit != nil && !s.isResumed {
-		m.idleDetector.RecordWork(r.permit, m.Now())
-		m.limiter.Release(r.permit, kind, m.Now())
-		r.permit = nil
-	}
-	m.cancelPermit(s.request)
-}
-
-// cancelPermit frees the request's permit, if it has one.
-func (m *manager) cancelPermit(r *request) {
-	if r.permit != nil {
-		m.limiter.Cancel(r.permit)
-		r.permit = nil
-	}
-}
-
-// acquireDisputePermit returns nil if disputes are at their limit, and otherwise the function that frees the permit.
-func (m *manager) acquireDisputePermit() func(hasResult bool) {
-	limit := m.Settings.MaxDisputes
-	if m.GetView().HasVersion3Rules() {
-		limit *= protocol.RefereeCount
-	}
-	if !m.disputeLimiter.HasCapacity() || m.disputeCount >= limit {
-		return nil
-	}
-	permit := m.disputeLimiter.Acquire(m.Now())
-	return func(hasResult bool) {
-		if hasResult {
-			m.disputeLimiter.Release(permit, admission.KindComplete, m.Now())
-		} else {
-			m.disputeLimiter.Cancel(permit)
-		}
-	}
+// cancelPermits frees the request's share of the limit.
+func (r *request) cancelPermits() {
+	r.permit.Cancel()
+	r.reservation.Cancel()
 }

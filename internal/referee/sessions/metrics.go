@@ -10,19 +10,19 @@ var (
 	refusedRequestsMetric  = machine.NewMetric("referee_refused_requests_total",
 		"Requests that were told to retry or were refused.")
 	runnerStallsMetric = machine.NewMetric("referee_runner_stalls_total",
-		"Disputes that the leader also ran, because a follower had stalled.")
+		"Disputes that another replica also ran, because a follower had stalled.")
 	coordinatorStallsMetric = machine.NewMetric("referee_coordinator_stalls_total",
 		"Sessions that were taken from a coordinator.")
 )
 
 // isDisputed reports whether the session's dispute runs, or is due and waits for a permit.
-func (m *manager) isDisputed(s *session) bool {
-	return s.phase == phaseDisputed || s.phase == phaseDisputeQueued && s.dueTime <= m.Now()
+func (s *session) isDisputed() bool {
+	return s.phase == phaseDisputed || s.phase == phaseDisputeQueued
 }
 
 func (m *manager) countDisputes() (count int) {
 	for _, s := range m.sessions {
-		if m.isDisputed(s) {
+		if s.isDisputed() {
 			count++
 		}
 	}
@@ -34,8 +34,8 @@ func (m *manager) addMetrics(query *machine.MetricsQuery) {
 		query.AddFlag("referee_can_issue", "1 if the pool and the disks allow new sessions.", refused == nil)
 	}
 	query.AddSample("referee_open_sessions", "Open sessions.", uint64(len(m.sessions)))
-	query.AddSample("referee_session_limit", "Adaptive limit on working sessions.", uint64(m.limiter.GetLimit()))
-	query.AddSample("referee_dispute_limit", "Adaptive limit on running disputes.", uint64(m.disputeLimiter.GetLimit()))
-	query.AddSample("referee_queued_requests", "Requests that wait for admission.", uint64(m.queue.Count()))
+	query.AddSample("referee_session_limit", "Adaptive limit on sessions, disputes and signatures, in sessions.",
+		uint64(m.limiter.GetLimit()))
+	query.AddSample("referee_queued_requests", "Requests that wait for admission.", uint64(m.queuedCount))
 	query.AddSample("referee_open_disputes", "Disputes that are running or queued.", uint64(m.countDisputes()))
 }

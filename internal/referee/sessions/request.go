@@ -11,9 +11,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
-	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -37,7 +37,7 @@ type request struct {
 	owner      ledger.Owner
 	generation uint32
 	curve      group.ID
-	priority   admission.Priority
+	priority   scheduler.Priority
 	// firstDrawProof, if set, is the draw proof of the generation's attempt 0, from a follower.
 	firstDrawProof *signature.VRFProof
 	// sequence orders requests by arrival.
@@ -49,9 +49,11 @@ type request struct {
 	// lastFailure explains the last abort.
 	lastFailure string
 
-	entry   *admission.Entry[*request]
-	permit  *admission.Permit
-	session *session
+	// permit is that of the request's current step, and reservation that of the dispute that may follow.
+	permit, reservation *scheduler.Permit
+	// isQueued is set while the request waits for the permit to open a session.
+	isQueued bool
+	session  *session
 }
 
 func (m *manager) submitRequest(event machine.KeyRequested) {
@@ -79,7 +81,6 @@ func (m *manager) submitRequest(event machine.KeyRequested) {
 		removeWaiter()
 		r.expiry = m.Now() + abandonedRequestTimeout
 	}
-	m.openSessions()
 }
 
 func (m *manager) cancelRequest(event machine.KeyCanceled) {
@@ -112,8 +113,8 @@ func (m *manager) admitRequest(tenantKey signature.PublicKey, submitted *request
 	if existing := m.requests[submitted.vaultHash]; existing != nil {
 		return m.joinRequest(existing, submitted.priority)
 	}
-	if tenant := submitted.owner.Tenant; !m.queue.HasCapacity(submitted.priority, tenant) {
-		queuedCount := m.queue.CountTenant(submitted.priority, tenant)
+	if flow := submitted.getFlow(); !m.limiter.CanEnqueue(flow, submitted.priority) {
+		queuedCount := m.limiter.CountQueued(flow, submitted.priority)
 		return nil, refusal.NewWithDelay(refusal.Overloaded, m.estimateRetryDelay(),
 			"the queue is full: %d requests of this tenant wait", queuedCount)
 	}
@@ -128,17 +129,18 @@ func (m *manager) admitRequest(tenantKey signature.PublicKey, submitted *request
 // estimateRetryDelay returns the time in which a quarter of the queue drains, so that it never runs empty while clients
 // wait.
 func (m *manager) estimateRetryDelay() time.Duration {
-	return min(max(m.limiter.EstimateWait(m.queue.Count()/4), refusal.MinRetryDelay), maxOverloadRetryDelay)
+	return min(max(m.limiter.EstimateWait(sessionCost, m.queuedCount/4), refusal.MinRetryDelay), maxOverloadRetryDelay)
 }
 
-func (m *manager) joinRequest(r *request, priority admission.Priority) (*request, error) {
+func (m *manager) joinRequest(r *request, priority scheduler.Priority) (*request, error) {
 	if r.waiters.CountWaiters() >= maxWaiterCount {
 		return nil, refusal.NewWithDelay(refusal.Overloaded, refusal.UnavailableRetryDelay,
 			"%d requests already wait for this vault", maxWaiterCount)
 	}
-	if priority < r.priority && m.queue.HasCapacity(priority, r.owner.Tenant) {
-		if r.priority = priority; r.entry != nil {
-			r.entry.Remove()
+	if priority < r.priority && m.limiter.CanEnqueue(r.getFlow(), priority) {
+		if r.priority = priority; r.isQueued {
+			m.queuedCount--
+			r.permit.Cancel()
 			m.enqueueRequest(r)
 		}
 	}
@@ -153,16 +155,18 @@ func (m *manager) addRequest(r *request) {
 }
 
 func (m *manager) enqueueRequest(r *request) {
+	work := m.newSessionWork(r)
+	work.CanStart = m.canOpenSession
+	m.queuedCount++
+	r.isQueued, r.permit = true, m.limiter.Enqueue(work, r.priority, func() { m.openSession(r) })
 	if r.attemptCount > 0 {
-		r.entry = m.queue.PushFront(r.priority, r.owner.Tenant, r)
-	} else {
-		r.entry = m.queue.Push(r.priority, r.owner.Tenant, r)
+		r.permit.MoveToFront()
 	}
 }
 
 // finishRequest removes a request that is not queued, and gives err to its waiters.
 func (m *manager) finishRequest(r *request, err error) {
-	m.cancelPermit(r)
+	r.cancelPermits()
 	delete(m.requests, r.vaultHash)
 	m.notifyWaiters(r, err)
 }
@@ -199,16 +203,14 @@ func (m *manager) refuseWaitersIfUnavailable() {
 	m.wasRefusing = refused != nil
 }
 
-// openSessions admits queued requests while the load allows it. See journal/admission.md.
-func (m *manager) openSessions() {
-	for m.queue.Count() > 0 && m.hasCapacity() && m.pool.IsSettled {
-		r, _ := m.queue.Pop()
-		r.entry = nil
-		if r.waiters.CountWaiters() == 0 && m.Now() >= r.expiry {
-			m.finishRequest(r, nil)
-		} else if err := m.proposeOpen(r); err != nil {
-			m.finishRequest(r, err)
-		}
+// openSession takes a request that has received its permit.
+func (m *manager) openSession(r *request) {
+	m.queuedCount--
+	r.isQueued = false
+	if r.waiters.CountWaiters() == 0 && m.Now() >= r.expiry {
+		m.finishRequest(r, nil)
+	} else if err := m.proposeOpen(r); err != nil {
+		m.finishRequest(r, err)
 	}
 }
 
@@ -237,9 +239,8 @@ func (m *manager) proposeOpen(r *request) error {
 		return nil
 	}
 	r.attemptCount++
-	r.permit = m.limiter.Acquire(m.Now())
-	// Before version 3, nobody would verify a follower's proof.
-	if r.firstDrawProof != nil && open.Generation == r.generation && open.Attempt == 0 && m.GetView().HasVersion3Rules() {
+	m.reserveDispute(r, m.disputeProbability)
+	if r.firstDrawProof != nil && open.Generation == r.generation && open.Attempt == 0 {
 		open.DrawProof = *r.firstDrawProof
 		m.proposeProvenOpen(r, open)
 	} else {
@@ -254,21 +255,12 @@ func (m *manager) proposeProvenOpen(r *request, open *record.Open) {
 	if open.Generation == 0 {
 		command.Owner = &r.owner
 	}
-	proposalTime := m.Now()
 	m.ProposeCommand(command, func(_ uint64, err error) {
-		if err == nil {
-			m.recordOpening(m.Now() - proposalTime)
-		}
 		if errors.Is(err, ledger.ErrInvalid) && open.VerifyDraw(m.GetView()) != nil {
 			// A follower has lied, or the VRF key has been replaced.
 			r.firstDrawProof = nil
 			m.reopenRequest(r, err.Error())
-			m.openSessions()
 			return
-		}
-		if errors.Is(err, ledger.ErrVaultHash) {
-			err = refusal.NewWithDelay(refusal.InProgress, refusal.MinRetryDelay,
-				"protocol version 3 was selected during the request, which changed the vault's hash; repeat the request")
 		}
 		if errors.Is(err, ledger.ErrNoCommittee) {
 			err = refusal.NewWithDelay(refusal.TooFewOperators, refusal.UnavailableRetryDelay, "%v", err)
@@ -281,7 +273,7 @@ func (m *manager) proposeProvenOpen(r *request, open *record.Open) {
 
 // reopenRequest queues a request again after its session was aborted for reason, or ends it.
 func (m *manager) reopenRequest(r *request, reason string) {
-	m.cancelPermit(r)
+	r.cancelPermits()
 	r.session, r.lastFailure = nil, reason
 	switch {
 	case r.attemptCount >= maxAttemptCount:
@@ -295,8 +287,6 @@ func (m *manager) reopenRequest(r *request, reason string) {
 }
 
 func (m *manager) enqueueAfter(r *request, delay time.Duration) {
-	m.Schedule(delay, func() {
-		m.enqueueRequest(r)
-		m.openSessions()
-	})
+	r.cancelPermits()
+	m.Schedule(delay, func() { m.enqueueRequest(r) })
 }

@@ -31,7 +31,7 @@ func StartRunner(c *machine.Context) {
 	var runner *dispute.Runner
 	runner = dispute.NewRunner(dispute.RunnerConfig{
 		Genesis: c.Genesis, Loop: c, Sender: c, Verifier: keyVerifier{c}, Logger: c.Logger,
-		GetLeader: c.GetLeader,
+		GetLeader: c.GetLeader, IsBusy: c.IsBusy,
 		IsEjected: func(operator signature.PublicKey) bool { return c.GetView().Registry.IsEjected(operator) },
 		OnStart: func(session *protocol.Session) {
 			c.Publish(machine.SessionStarted{Session: session})

@@ -13,12 +13,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
-	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-// sessionPhase is the progress of an open session. It only increases.
+// sessionPhase is the progress of an open session.
 type sessionPhase uint8
 
 const (
@@ -27,7 +27,11 @@ const (
 	// phaseApproving collects the signatures of a reshare's descriptor.
 	phaseApproving
 	phaseCoordinated
-	// phaseDisputeQueued waits for late members, or for a permit. The unanimous attempt may continue.
+	// phaseWaiting waits for late members, without a permit.
+	phaseWaiting
+	// phaseVerifying has a certificate, or another record to propose.
+	phaseVerifying
+	// phaseDisputeQueued waits for a permit. The unanimous attempt may continue.
 	phaseDisputeQueued
 	phaseDisputed
 	phaseFinished
@@ -45,20 +49,17 @@ type session struct {
 	isResumed bool
 	// allowRedraw permits dispute.AbortMemberOffline. Only a request's first attempt has it.
 	allowRedraw bool
-	// finalKind is that of the permit that a unanimous issue releases.
-	finalKind admission.Kind
-	// timer repeats the requests for approvals, and detects a stall of the coordinator or of the runner.
-	timer eventloop.DeadlineTimer
+	// timer repeats the requests for approvals, and ends the wait for late members, at the latest at waitDeadline.
+	timer        eventloop.DeadlineTimer
+	waitDeadline time.Duration
 	// coordinators and runners list the nodes that were given the session. All of them continue, and the first result
 	// wins.
-	coordinators, runners assignmentList
+	coordinators []*assignment
+	runners      []*scheduler.Task
 	// dealings holds what coordinators have reported, unverified.
-	dealings []protocol.Dealing
-	// queueTime is when the session entered the queue. From dueTime, its dispute starts even without idle cores.
-	queueTime, dueTime time.Duration
-	releasePermit      func(hasResult bool)
-	progress           message.DisputeProgress
-	hasDisputeResult   bool
+	dealings         []protocol.Dealing
+	progress         message.DisputeProgress
+	hasDisputeResult bool
 	// resultCounts limits the results per replica.
 	resultCounts [protocol.RefereeCount]int
 	// hasCertificate is set once a certificate has gone to the verifier.
@@ -128,8 +129,7 @@ func (m *manager) startSession(opened *ledger.Session, isResumed bool) {
 		}
 		now := m.Now()
 		r = &request{vaultHash: vault.Hash, owner: vault.Owner, generation: opened.Generation, curve: opened.Curve,
-			priority: admission.PriorityBulk, attemptCount: 1, expiry: now + abandonedRequestTimeout,
-			permit: m.limiter.Acquire(now)}
+			priority: scheduler.PriorityBulk, attemptCount: 1, expiry: now + abandonedRequestTimeout}
 		m.addRequest(r)
 	}
 	s := &session{opened: opened, request: r, startTime: m.Now(), isResumed: isResumed, allowRedraw: r.attemptCount == 1}
@@ -177,16 +177,22 @@ func (m *manager) runSession(s *session) {
 	s.phase = phaseCoordinated
 	s.timer.StopTimer()
 	m.Publish(machine.SessionStarted{Session: s.Session})
-	if !s.IsReshare() && dkg.SelectIndices(s.Members, m.isEjected) != 0 {
+	switch r := s.request; {
+	case !s.IsReshare() && dkg.SelectIndices(s.Members, m.isEjected) != 0:
 		m.requireDispute(s)
-	} else {
-		m.assignCoordinator(s)
+	case s.isResumed:
+		r.permit = m.limiter.Enqueue(m.newSessionWork(r), scheduler.PriorityDue, func() {
+			m.reserveDispute(r, m.disputeProbability)
+			m.addCoordinator(s, 0)
+		})
+	default:
+		m.addCoordinator(s, 0)
 	}
 }
 
 // finishSession handles an applied Issue or Abort.
 func (m *manager) finishSession(result *ledger.Result) {
-	s, now := m.sessions[result.Session.ID], m.Now()
+	s := m.sessions[result.Session.ID]
 	if s == nil { // A storage failure is stopping the replica.
 		return
 	}
@@ -196,15 +202,18 @@ func (m *manager) finishSession(result *ledger.Result) {
 	}
 	delete(m.sessions, s.opened.ID)
 	m.releaseCoordinators(s, false)
-	m.coordinators.finishAssignments(s.coordinators, now)
-	for _, runner := range s.runners { // A dispute's duration depends on its members, not on its runner's distance.
-		runner.sessionCount--
+	for _, coordinator := range s.coordinators {
+		coordinator.Finish()
 	}
-	m.leaveDispute(s)
+	for _, runner := range s.runners {
+		runner.Finish()
+	}
+	if s.phase == phaseDisputed {
+		m.disputeCount--
+	}
 	s.timer.StopTimer()
 	s.phase = phaseFinished
-	m.startQueuedDisputes()
-	m.Publish(machine.SessionFinished{State: result.ClosedSession.State, Duration: now - s.startTime})
+	m.Publish(machine.SessionFinished{State: result.ClosedSession.State, Duration: m.Now() - s.startTime})
 	switch body := result.Command.Body.(type) {
 	case *record.Abort:
 		m.RecordMetric(abortedSessionsMetric, 1)
@@ -213,8 +222,9 @@ func (m *manager) finishSession(result *ledger.Result) {
 	case *record.Issue:
 		m.countExclusions(result.ClosedSession, body.Key.GetQualified())
 		if result.ClosedSession.State == ledger.SessionUnanimous {
-			m.releasePermit(s, s.finalKind)
+			m.updateDisputeProbability(0)
 		}
+		r.permit.Release()
 		m.finishRequest(r, nil)
 	}
 }

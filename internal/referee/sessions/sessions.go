@@ -2,48 +2,31 @@
 package sessions
 
 import (
-	"slices"
-
-	"golang.org/x/time/rate"
-
-	"github.com/fuller-keyforge/keyforge/internal/dkg"
-	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
-	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
-	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 )
 
 // manager holds nothing durable: the next leader rebuilds it from the ledger and from the clients' retries.
 type manager struct {
 	*machine.Context
-	queue admission.Queue[*request]
-	// limiter bounds the sessions that work toward unanimity, and disputeLimiter the running disputes. A session that
-	// waits for a member counts against neither.
-	limiter, disputeLimiter *admission.Limiter
-	idleDetector            *admission.IdleDetector
+	limiter *scheduler.Limiter
 	// registry is the one whose availabilities the open sessions were checked against.
 	registry *ledger.Registry
 	// requests holds, by vault hash, every request that is queued, in a session or between two.
 	requests     map[protocol.Digest]*request
 	requestCount uint64
 	// cancelByRequest holds the cancel function of each waiter.
-	cancelByRequest       map[*machine.KeyRequest]func()
-	sessions              map[protocol.SessionID]*session
-	coordinators, runners workerPool
+	cancelByRequest map[*machine.KeyRequest]func()
+	sessions        map[protocol.SessionID]*session
+	// queuedCount counts the requests that wait for a session, and disputeCount the sessions in phaseDisputed.
+	queuedCount, disputeCount int
+	// disputeProbability is the recent fraction of sessions that needed a dispute.
+	disputeProbability    float64
+	coordinators, runners *scheduler.Pool
 	// hadUnresponsiveMember refers to the last dispute of the leader's own Runner.
 	hadUnresponsiveMember bool
-	// disputeQueue holds the sessions whose dispute has not started, by ascending dueTime.
-	disputeQueue []*session
-	queueTimer   eventloop.Timer
-	// disputeCount counts the sessions in phaseDisputed.
-	disputeCount        int
-	earlyDealingLimiter *rate.Limiter
-	// resultDelay is the time from an assignment to the coordinator's first message, progressDelay that between a
-	// runner's messages, and disputeDelay a dispute's duration.
-	resultDelay, progressDelay, disputeDelay dkg.DelayEstimator
 	// wasRefusing is whether checkAdmission failed at the last tick.
 	wasRefusing bool
 	statistics  map[protocol.OperatorID]*operatorStatistics
@@ -57,47 +40,35 @@ type manager struct {
 }
 
 // Start starts the leader's machine.
-func Start(c *machine.Context) {
+func Start(c *machine.Context, limiter *scheduler.Limiter) {
 	m := &manager{
-		Context:             c,
-		limiter:             admission.NewLimiter(0),
-		disputeLimiter:      admission.NewLimiter(dkg.MinComplaintWindow),
-		idleDetector:        admission.NewIdleDetector(),
-		requests:            make(map[protocol.Digest]*request),
-		cancelByRequest:     make(map[*machine.KeyRequest]func()),
-		sessions:            make(map[protocol.SessionID]*session),
-		statistics:          make(map[protocol.OperatorID]*operatorStatistics),
-		attempts:            machine.TrackAttempts(c),
-		pool:                machine.TrackPoolCondition(c),
-		reachability:        machine.TrackReachability(c),
-		replicaReports:      machine.TrackReplicaReports(c),
-		coordinators:        newWorkerPool(c.Genesis.Coordinators),
-		runners:             newWorkerPool(c.Genesis.Referees),
-		earlyDealingLimiter: rate.NewLimiter(earlySessionsPerSecond, earlySessionsPerSecond),
+		Context:         c,
+		limiter:         limiter,
+		requests:        make(map[protocol.Digest]*request),
+		cancelByRequest: make(map[*machine.KeyRequest]func()),
+		sessions:        make(map[protocol.SessionID]*session),
+		statistics:      make(map[protocol.OperatorID]*operatorStatistics),
+		attempts:        machine.TrackAttempts(c),
+		pool:            machine.TrackPoolCondition(c),
+		reachability:    machine.TrackReachability(c),
+		replicaReports:  machine.TrackReplicaReports(c),
+		coordinators:    scheduler.NewPool(c, c, len(c.Genesis.Coordinators), c.GetCoordinatorLink),
 	}
-	m.getLocalRunner().isConnected = true
-	machine.HandleEvent(c, func(machine.TermStarted) {
-		for _, party := range slices.Concat(c.Genesis.Coordinators, c.Genesis.Referees) {
-			if c.IsConnected(party.Key) {
-				m.handleConnect(party.Key)
-			}
-		}
-	})
-	machine.HandleEvent(c, func(peer machine.Connected) { m.handleConnect(peer.Key) })
+	m.runners = scheduler.NewPool(c, c, protocol.RefereeCount, m.getRunnerLink)
 	machine.HandleEvent(c, m.handleDisconnect)
 	machine.HandleEvent(c, func(event machine.JudgmentStarted) { m.holdSession(event.SessionID) })
 	machine.HandleEvent(c, func(event machine.JudgmentFinished) { m.releaseSession(event.SessionID) })
 	machine.HandleEvent(c, func(event disputeStarted) { m.hadUnresponsiveMember = event.hasUnresponsiveMember })
 	machine.HandleEvent(c, m.handleRunnerAbort)
-	handleSessionMessage(m, machine.RoleCoordinator, m.handleCertificate)
-	handleSessionMessage(m, machine.RoleCoordinator, m.handleDelayReport)
-	handleSessionMessage(m, machine.RoleCoordinator, m.handleDisputeRequest)
-	handleSessionMessage(m, machine.RoleReplica, m.handleProgress)
-	handleSessionMessage(m, machine.RoleReplica, m.handleResult)
+	machine.HandleMessage(c, machine.RoleCoordinator, m.handleCertificate)
+	machine.HandleMessage(c, machine.RoleCoordinator, m.handleDelayReport)
+	machine.HandleMessage(c, machine.RoleCoordinator, m.handleDisputeRequest)
+	machine.HandleMessage(c, machine.RoleReplica, m.handleProgress)
+	machine.HandleMessage(c, machine.RoleReplica, m.handleResult)
 	machine.HandleEvent(c, m.resumeSessions)
 	machine.HandleEvent(c, m.submitRequest)
 	machine.HandleEvent(c, m.cancelRequest)
-	machine.HandleEvent(c, m.handleTick)
+	machine.HandleEvent(c, func(machine.Tick) { m.refuseWaitersIfUnavailable() })
 	machine.HandleEvent(c, m.handleCommit)
 	machine.HandleEvent(c, m.addStatus)
 	machine.HandleEvent(c, m.addMetrics)
@@ -109,21 +80,6 @@ func Start(c *machine.Context) {
 			s.phase = phaseFinished // A pending verification calls back also after the term.
 		}
 	})
-}
-
-func handleSessionMessage[M message.Message](m *manager, role machine.Role, handle func(signature.PublicKey, M)) {
-	machine.HandleMessage(m.Context, role, func(from machine.Peer, received M) {
-		handle(from.Key, received)
-		m.openSessions() // A delayed session has freed its permit.
-	})
-}
-
-func (m *manager) handleTick(machine.Tick) {
-	m.limiter.ExpireStalled(m.Now())
-	m.disputeLimiter.ExpireStalled(m.Now())
-	m.startQueuedDisputes()
-	m.refuseWaitersIfUnavailable()
-	m.openSessions()
 }
 
 func (m *manager) handleCommit(event machine.Committed) {
@@ -143,5 +99,4 @@ func (m *manager) handleCommit(event machine.Committed) {
 		m.registry = registry
 		m.handleAvailabilityChange()
 	}
-	m.openSessions()
 }

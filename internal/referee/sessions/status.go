@@ -14,7 +14,7 @@ func (m *manager) addStatus(replica *status.Replica) {
 			"add disk space; no session opens once the leader or a second replica is affected",
 			"free disk space on %s is below the watermark", protocol.FormatNames(names))
 	}
-	replica.OpenSessionCount, replica.QueuedRequestCount = len(m.sessions), m.queue.Count()
+	replica.OpenSessionCount, replica.QueuedRequestCount = len(m.sessions), m.queuedCount
 	replica.DisputedSessionCount = m.countDisputes()
 	replica.Operators = make(map[protocol.OperatorID]status.OperatorCounts)
 	var slowNames []string
@@ -54,13 +54,13 @@ func (m *manager) describeRequest(query *RequestQuery) {
 		return
 	}
 	result := &status.Request{Curve: r.curve, Generation: r.generation, LastFailure: r.lastFailure,
-		OpenSessionCount: len(m.sessions), QueuedRequestCount: m.queue.Count()}
+		OpenSessionCount: len(m.sessions), QueuedRequestCount: m.queuedCount}
 	if s := r.session; s != nil {
 		result.Session, result.Elapsed = s.opened, m.Now()-s.startTime
-		if coordinator := s.coordinators.getLatestWorker(); coordinator != nil {
-			result.Coordinator = coordinator.Name
+		if count := len(s.coordinators); count > 0 {
+			result.Coordinator = m.Genesis.Coordinators[s.coordinators[count-1].Worker].Name
 		}
-		result.IsDisputed = m.isDisputed(s)
+		result.IsDisputed = s.isDisputed()
 		if s.phase == phaseDisputed {
 			result.MissingMembers = s.progress.MissingMembers
 			result.AnsweredMembers = s.GetAllIndices() &^ s.progress.MissingMembers

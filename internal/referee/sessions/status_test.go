@@ -21,6 +21,7 @@ func findLatenessProblem(c *refereetest.Cluster) string {
 
 func TestSessionsThatWaitForASlowMemberAreNeitherDisputedNorLate(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.SaturateProcessors()
 	c.Intercept = delayAnswers(c, newUniformDelays(700*time.Millisecond))
 	var calls []*refereetest.Call
 	for index := range 100 {

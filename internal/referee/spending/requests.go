@@ -3,6 +3,8 @@
 package spending
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -10,9 +12,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
-	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 )
 
 const (
@@ -20,9 +22,10 @@ const (
 	maxJobCount = 256
 	// requestTimeout is the time from a request's admission to its refusal.
 	requestTimeout = 10 * time.Second
-	// jobRoundTripCount covers the commit, its certification, the assignment and two signing rounds.
-	jobRoundTripCount = 5
 )
+
+// jobCost covers the commit, its certification and two signing rounds.
+var jobCost = scheduler.Cost{Weight: 1, Target: 140 * time.Millisecond}
 
 var signaturesMetric = machine.NewMetric("referee_signatures_total", "Signatures that this replica obtained as leader.")
 
@@ -48,49 +51,43 @@ type SignCanceled struct{ *SignRequest }
 type dispatcher struct {
 	*Context
 	reachability machine.Reachability
-	queue        admission.Queue[*SignRequest]
-	queued       map[*SignRequest]*admission.Entry[*SignRequest]
-	// jobs is in order of admission.
-	jobs []*job
-	// limiter is separate from that of key generation, so neither takes the other's permits.
-	limiter      *admission.Limiter
+	limiter      *scheduler.Limiter
+	coordinators *scheduler.Pool
+	jobs         map[*SignRequest]*job
 	runs         map[message.RunID]*run
-	coordinators []coordinatorState
+	// requestCount numbers the jobs, and admittedCount counts those that are neither queued nor finished.
+	requestCount, admittedCount int
 }
 
-// job is an admitted request.
+// job is an accepted request.
 type job struct {
 	*SignRequest
-	certified                 *record.CertifiedEntry
-	runs                      []*run
-	deadlineTimer, stallTimer eventloop.Timer
-	permit                    *admission.Permit
-	isFinished                bool
+	sequence  int
+	permit    *scheduler.Permit
+	certified *record.CertifiedEntry
+	runs      []*run
+	// deadlineTimer is nil while the job is queued.
+	deadlineTimer eventloop.Timer
+	isFinished    bool
 }
 
 // StartDispatcher starts the leader's machine that serves SignRequested.
-func StartDispatcher(c *Context) {
-	d := &dispatcher{Context: c, reachability: machine.TrackReachability(c), limiter: admission.NewLimiter(0),
-		queued: make(map[*SignRequest]*admission.Entry[*SignRequest]), runs: make(map[message.RunID]*run),
-		coordinators: make([]coordinatorState, len(c.Genesis.Coordinators))}
+func StartDispatcher(c *Context, limiter *scheduler.Limiter) {
+	d := &dispatcher{Context: c, reachability: machine.TrackReachability(c), limiter: limiter,
+		coordinators: scheduler.NewPool(c, c, len(c.Genesis.Coordinators), c.GetCoordinatorLink),
+		jobs:         make(map[*SignRequest]*job), runs: make(map[message.RunID]*run)}
 	machine.HandleEvent(c, d.handleRequest)
-	machine.HandleEvent(c, func(machine.Tick) {
-		d.limiter.ExpireStalled(c.Now())
-		d.admitRequests()
-	})
 	machine.HandleEvent(c, func(event SignCanceled) {
-		if entry := d.queued[event.SignRequest]; entry != nil {
-			entry.Remove()
-			delete(d.queued, event.SignRequest)
+		if j := d.jobs[event.SignRequest]; j != nil && j.permit.IsQueued() {
+			j.permit.Cancel()
+			delete(d.jobs, event.SignRequest)
 		}
 	})
 	machine.HandleMessage(c, machine.RoleCoordinator, d.handleResult)
 	machine.HandleStop(c, func() {
-		for _, j := range d.jobs {
+		bySequence := func(a, b *job) int { return cmp.Compare(a.sequence, b.sequence) }
+		for _, j := range slices.SortedFunc(maps.Values(d.jobs), bySequence) {
 			d.refuseRequest(j.SignRequest, refusal.ErrNotLeader)
-		}
-		for request, found := d.queue.Pop(); found; request, found = d.queue.Pop() {
-			d.refuseRequest(request, refusal.ErrNotLeader)
 		}
 	})
 }
@@ -100,45 +97,34 @@ func (d *dispatcher) refuseRequest(request *SignRequest, err error) {
 }
 
 func (d *dispatcher) handleRequest(event SignRequested) {
-	switch request, tenant := event.SignRequest, event.Record.Tenant; {
+	switch request, flow := event.SignRequest, "signatures/"+event.Record.Tenant; {
 	case d.IsDiskLow():
 		d.refuseRequest(request, refusal.NewWithDelay(refusal.DiskFull, refusal.UnavailableRetryDelay,
 			"the leader's free disk space is below the watermark, and the rest is kept for verdicts; add disk space"))
-	case !d.queue.HasCapacity(admission.PriorityLive, tenant):
+	case !d.limiter.CanEnqueue(flow, scheduler.PriorityLive):
 		d.refuseRequest(request, refusal.NewWithDelay(refusal.Overloaded, refusal.MinRetryDelay,
 			"too many signature requests are queued"))
 	default:
-		d.queued[request] = d.queue.Push(admission.PriorityLive, tenant, request)
-		d.admitRequests()
-	}
-}
-
-func (d *dispatcher) admitRequests() {
-	for d.limiter.HasCapacity() && len(d.jobs) < maxJobCount {
-		request, found := d.queue.Pop()
-		if !found {
-			return
-		}
-		delete(d.queued, request)
-		d.startJob(&job{SignRequest: request, permit: d.limiter.Acquire(d.Now())})
+		d.requestCount++
+		j := &job{SignRequest: request, sequence: d.requestCount}
+		work := scheduler.Work{Flow: flow, Cost: jobCost, CanStart: func() bool { return d.admittedCount < maxJobCount }}
+		d.jobs[request], j.permit = j, d.limiter.Enqueue(work, scheduler.PriorityLive, func() { d.startJob(j) })
 	}
 }
 
 func (d *dispatcher) startJob(j *job) {
-	d.jobs = append(d.jobs, j)
+	d.admittedCount++
 	j.deadlineTimer = d.Schedule(requestTimeout, func() {
 		d.finishJob(j, Signature{}, refusal.New(refusal.InProgress,
 			"no coordinator obtained %d partial signatures within %v; see `keyforge key check` and `keyforge status`. "+
 				"A holder logs a refusal, such as for its clock, its enrollment_delay or the key's pin",
 			d.Genesis.Threshold, requestTimeout))
 	})
-	proposalTime := d.Now()
 	d.CheckAndPropose(d.NewCommand(j.Record), func(index uint64, err error) {
 		if err != nil {
 			d.finishJob(j, Signature{}, machine.ConvertRejection(err))
 			return
 		}
-		d.limiter.RecordNetworkDelay(jobRoundTripCount*(d.Now()-proposalTime), d.Now())
 		d.RequestCertifiedEntry(index, record.CertificationQuorum, func(certified *record.CertifiedEntry, err error) {
 			if j.certified = certified; err != nil {
 				d.finishJob(j, Signature{}, err)
@@ -155,16 +141,15 @@ func (d *dispatcher) finishJob(j *job, result Signature, err error) {
 	}
 	j.isFinished = true
 	j.deadlineTimer.Stop()
-	eventloop.StopTimer(j.stallTimer)
 	for _, r := range j.runs {
-		d.removeRun(r)
+		r.task.Finish()
+		delete(d.runs, r.id)
 	}
-	d.jobs = slices.DeleteFunc(d.jobs, func(other *job) bool { return other == j })
+	delete(d.jobs, j.SignRequest)
+	d.admittedCount--
 	d.Defer(func() { j.Done(result, err) })
 	if err == nil {
-		d.limiter.Release(j.permit, admission.KindComplete, d.Now())
-	} else {
-		d.limiter.Cancel(j.permit)
+		j.permit.Release()
 	}
-	d.admitRequests()
+	j.permit.Cancel()
 }

@@ -11,9 +11,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/record"
-	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -143,7 +143,7 @@ func TestStalledSignaturesLeaveKeyCreationFreeAndEndWithARefusal(t *testing.T) {
 	}
 	f.RequireSuccess(f.WaitForCall(f.StartCreate(f.Leader, "second"), 150*time.Millisecond))
 	f.RequireEqual("the assignment count", len(refereetest.ListSent[*message.SigningAssignment](f.Cluster)),
-		admission.InitialLimit)
+		scheduler.InitialLimit)
 	f.RequireRefusal(f.WaitForCall(calls[0], 10*time.Second), refusal.InProgress)
 	f.RestartReplica(f.Leader)
 	isOpen := func(call *refereetest.Call) bool { return !call.IsFinished }

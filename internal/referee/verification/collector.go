@@ -5,21 +5,17 @@ package verification
 import (
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/dkg"
-	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
+// Once every replica has failed, the runner asks them again after minRetryDelay, which doubles up to maxRetryDelay.
 const (
-	// The runner verifies one unanimous session per localVerificationInterval itself, in bursts of up to
-	// LocalVerificationBurst. That saves a round trip while the load is low. Two other replicas verify the rest.
-	localVerificationInterval = 100 * time.Millisecond
-	// The runner asks further replicas after twice the recent upper bound of a response's delay, within these limits.
-	minResponseTimeout = 150 * time.Millisecond
-	maxResponseTimeout = 2 * time.Second
+	minRetryDelay = 150 * time.Millisecond
+	maxRetryDelay = 2 * time.Second
 )
 
 var delegatedVerificationsMetric = machine.NewMetric("referee_delegated_verifications_total",
@@ -28,11 +24,8 @@ var delegatedVerificationsMetric = machine.NewMetric("referee_delegated_verifica
 type collector struct {
 	*machine.Context
 	attempts    *machine.AttemptClock
-	replicas    replicaSelector
+	verifiers   *scheduler.Pool
 	collections map[attemptID]*collection
-	// localFullTime is when the token bucket of local verifications is full again.
-	localFullTime                 time.Duration
-	unanimousDelay, disputedDelay dkg.DelayEstimator
 }
 
 // attemptID names the unanimous attempt of a session, or its dispute. The two can run at the same time.
@@ -67,8 +60,9 @@ type signerState uint8
 const (
 	signerIdle signerState = iota
 	signerAwaited
-	// signerFailed has timed out or sent no valid signature. A later one still counts.
-	signerFailed
+	// signerStalled has timed out, and signerRefused has sent no valid signature. A later one still counts.
+	signerStalled
+	signerRefused
 	signerDone
 )
 
@@ -80,15 +74,19 @@ type round struct {
 	signedDigest protocol.Digest
 	signers      [protocol.RefereeCount]signerState
 	signatures   [protocol.RefereeCount]signature.Signature
-	requestTimes [protocol.RefereeCount]time.Duration
-	delay        *dkg.DelayEstimator
-	timer        eventloop.DeadlineTimer
+	// tasks holds the latest request to each other replica. hedgeCount counts those that have stalled.
+	tasks      [protocol.RefereeCount]*scheduler.Task
+	hedgeCount int
+	// retryDelay is that of the latest retry, which is pending if isRetrying is set.
+	retryDelay time.Duration
+	isRetrying bool
 }
 
 // StartCollector starts the machine of every replica.
 func StartCollector(context *machine.Context) {
 	c := &collector{Context: context, attempts: machine.TrackAttempts(context),
-		replicas: replicaSelector{Context: context}, collections: make(map[attemptID]*collection)}
+		collections: make(map[attemptID]*collection),
+		verifiers:   scheduler.NewPool(context, context, protocol.RefereeCount, context.GetReplicaLink)}
 	machine.HandleEvent(context, c.assignVerifier)
 	machine.HandleEvent(context, c.sendEarlyDraft)
 	machine.HandleEvent(context, c.startRound)
@@ -132,12 +130,10 @@ func (c *collector) handleCommit(event machine.Committed) {
 // chooseEarlyVerifier returns nil if no replica is available.
 func (c *collector) chooseEarlyVerifier(session *protocol.Session, draft *protocol.KeyDraft) *collection {
 	s := c.getCollection(session, draft)
-	for _, acceptsDistant := range []bool{false, true} {
-		if !s.hasEarlyVerifier || !c.replicas.isReliable(s.earlyVerifier) {
-			s.earlyVerifier, s.hasEarlyVerifier = c.replicas.chooseReplica(func(replica int) bool {
-				return acceptsDistant || !c.IsReplicaDistant(replica)
-			})
-		}
+	if !s.hasEarlyVerifier || !c.verifiers.IsReliable(s.earlyVerifier) {
+		s.earlyVerifier, s.hasEarlyVerifier = c.verifiers.ChooseWorker(func(replica int) bool {
+			return replica != c.ReplicaIndex
+		})
 	}
 	if !s.hasEarlyVerifier {
 		return nil
@@ -146,23 +142,10 @@ func (c *collector) chooseEarlyVerifier(session *protocol.Session, draft *protoc
 }
 
 func (c *collector) assignVerifier(event machine.CoordinatorAssigned) {
-	if !c.acquireLocalToken() {
-		return
-	}
 	if s := c.chooseEarlyVerifier(event.Session, nil); s != nil {
 		c.sendDraft(s, s.earlyVerifier, nil, nil)
 		c.Send(event.Coordinator, &message.VerifierAssignment{SessionID: s.SessionID, Replica: uint8(s.earlyVerifier)})
 	}
-}
-
-func (c *collector) acquireLocalToken() bool {
-	now := c.Now()
-	fullTime := max(c.localFullTime, now) + localVerificationInterval
-	if fullTime-now > time.Duration(c.Settings.Load.LocalVerificationBurst)*localVerificationInterval {
-		return false
-	}
-	c.localFullTime = fullTime
-	return true
 }
 
 func (c *collector) sendEarlyDraft(event machine.KeyDrafted) {
@@ -198,17 +181,15 @@ func (c *collector) startRound(request machine.VerificationRequested) {
 		c.endRound(s)
 	}
 	if !c.attempts.IsDue(s.Descriptor) { // Another leader has opened the session.
-		c.Schedule(minResponseTimeout, func() {
+		c.Schedule(minRetryDelay, func() {
 			if c.collections[newAttemptID(s.Session, request.Draft)] == s {
 				c.startRound(request)
 			}
 		})
 		return
 	}
-	r := &round{VerificationRequested: request, draftDigest: request.Draft.ComputeDigest(), delay: &c.unanimousDelay}
-	if s.round = r; r.Draft.Dispute != nil {
-		r.delay = &c.disputedDelay
-	}
+	r := &round{VerificationRequested: request, draftDigest: request.Draft.ComputeDigest()}
+	s.round = r
 	if r.Draft.Dispute != nil || s.hasEarlyVerifier {
 		c.verifyLocally(s)
 	} else {
@@ -217,13 +198,12 @@ func (c *collector) startRound(request machine.VerificationRequested) {
 			return &protocol.VerifiedKey{Record: record}, err
 		}, false)
 	}
-	c.startTimer(s, 2*r.delay.GetUpperBound())
 	c.advanceRound(s)
 }
 
 func (c *collector) verifyLocally(s *collection) {
 	r := s.round
-	c.setSigner(r, c.ReplicaIndex, signerAwaited)
+	r.signers[c.ReplicaIndex] = signerAwaited
 	c.buildRecord(s, func(vrfKey *signature.PrivateKey) (*protocol.VerifiedKey, error) {
 		return s.BuildKey(r.Draft, r.Inputs, vrfKey)
 	}, true)
@@ -255,7 +235,7 @@ func (c *collector) buildRecord(
 		default:
 			if r.key, r.signedDigest = key, digest; isVerified {
 				r.signatures[c.ReplicaIndex] = ownSignature
-				c.setSigner(r, c.ReplicaIndex, signerDone)
+				r.signers[c.ReplicaIndex] = signerDone
 			}
 			c.advanceRound(s)
 		}
@@ -263,8 +243,6 @@ func (c *collector) buildRecord(
 }
 
 func (c *collector) handleResponse(from machine.Peer, response *message.KeyVerification) {
-	c.replicas.states[from.Index].lastResponseTime = c.Now()
-	c.replicas.checkProbe(from.Index, response)
 	for _, id := range listAttemptIDs(response.SessionID) {
 		s := c.collections[id]
 		if s == nil {
@@ -304,63 +282,81 @@ func (c *collector) advanceRound(s *collection) {
 		c.finishRound(s)
 		return
 	}
-	isIdle := func(replica int) bool { return r.signers[replica] == signerIdle }
+	isIdle := func(replica int) bool { return replica != c.ReplicaIndex && r.signers[replica] == signerIdle }
 	for r.countSigners(signerDone)+r.countSigners(signerAwaited) < protocol.VerificationQuorum {
 		replica, found := s.earlyVerifier, s.hasEarlyVerifier
-		if !found || !isIdle(replica) || !c.replicas.isReliable(replica) {
-			replica, found = c.replicas.chooseReplica(isIdle)
+		if !found || !isIdle(replica) || !c.verifiers.IsReliable(replica) {
+			replica, found = c.verifiers.ChooseWorker(isIdle)
 		}
 		switch {
-		case isIdle(c.ReplicaIndex) && (!found || !c.replicas.isReliable(replica) || r.countSigners(signerFailed) > 0):
+		case r.signers[c.ReplicaIndex] == signerIdle &&
+			(!found || !c.verifiers.IsReliable(replica) || r.countSigners(signerRefused) > 0):
 			c.verifyLocally(s) // Only its own verification tells the runner that a draft is invalid.
 		case found:
-			c.setSigner(r, replica, signerAwaited)
-			c.sendDraft(s, replica, r.Draft, r.Inputs)
+			c.requestSignature(s, replica)
 		default:
+			c.scheduleRetry(s)
 			return
 		}
 	}
+}
+
+func (c *collector) requestSignature(s *collection, replica int) {
+	r := s.round
+	if previous := r.tasks[replica]; previous != nil {
+		previous.Finish()
+	}
+	r.signers[replica] = signerAwaited
+	r.tasks[replica] = c.verifiers.StartTask(replica, r.hedgeCount/protocol.VerificationQuorum, func() {
+		r.signers[replica] = signerStalled
+		r.hedgeCount++
+		c.advanceRound(s)
+	})
+	c.sendDraft(s, replica, r.Draft, r.Inputs)
 }
 
 // checkResponses consumes the responses to the round's draft, once the runner has built the record.
 func (c *collector) checkResponses(s *collection) {
 	r := s.round
 	for replica, response := range s.responses {
+		if response == nil || response.DraftDigest != r.draftDigest || r.signers[replica] == signerDone {
+			continue
+		}
+		task, key := r.tasks[replica], c.GetView().GetAuthority().Referees[replica].Key
 		switch {
-		case response == nil || response.DraftDigest != r.draftDigest || r.signers[replica] == signerDone:
 		case r.key == nil:
-			c.setSigner(r, replica, signerAwaited)
-		case c.replicas.checkSignature(replica, r.signedDigest, response):
-			r.delay.AddSample(min(c.Now()-r.requestTimes[replica], maxResponseTimeout))
-			r.signatures[replica] = response.Signature
-			c.setSigner(r, replica, signerDone)
+			r.signers[replica] = signerAwaited
+		case signature.Verify(key, r.signedDigest, response.Signature):
+			r.signers[replica], r.signatures[replica] = signerDone, response.Signature
 		default:
-			s.responses[replica], s.sentInputs[replica] = nil, nil
-			c.setSigner(r, replica, signerFailed)
+			r.signers[replica], s.responses[replica], s.sentInputs[replica] = signerRefused, nil, nil
+		}
+		if task == nil {
+			continue
+		}
+		if task.Finish(); r.signers[replica] == signerDone {
+			task.SampleAnswer()
 		}
 	}
 }
 
-// startTimer gives up on the awaited replicas after a timeout that doubles. Once all have failed, it asks them again.
-func (c *collector) startTimer(s *collection, timeout time.Duration) {
-	r, timeout := s.round, dkg.ClampDuration(timeout, minResponseTimeout, maxResponseTimeout)
-	r.timer.RestartTimer(c, timeout, func() {
-		_, hasIdle := c.replicas.chooseReplica(func(replica int) bool { return r.signers[replica] == signerIdle })
+// scheduleRetry asks the replicas that have failed again.
+func (c *collector) scheduleRetry(s *collection) {
+	r := s.round
+	if r.isRetrying {
+		return
+	}
+	r.isRetrying, r.retryDelay = true, min(max(2*r.retryDelay, minRetryDelay), maxRetryDelay)
+	c.Schedule(r.retryDelay, func() {
+		if s.round != r {
+			return
+		}
+		r.isRetrying = false
 		for replica, state := range r.signers {
-			switch {
-			case replica == c.ReplicaIndex || state == signerDone:
-			case state == signerAwaited && c.Now()-c.replicas.states[replica].lastResponseTime < timeout/2 &&
-				c.Now()-r.requestTimes[replica] < 3*timeout/2:
-				// It answers other requests, so it gets one more timeout: a replacement would add to the load.
-			case !hasIdle:
-				s.sentInputs[replica] = nil
-				c.setSigner(r, replica, signerIdle)
-			case state == signerAwaited:
-				c.replicas.suspectReplica(replica)
-				c.setSigner(r, replica, signerFailed)
+			if state == signerStalled || state == signerRefused {
+				r.signers[replica], s.sentInputs[replica] = signerIdle, nil
 			}
 		}
-		c.startTimer(s, 2*timeout)
 		c.advanceRound(s)
 	})
 }
@@ -368,8 +364,8 @@ func (c *collector) startTimer(s *collection, timeout time.Duration) {
 func (c *collector) finishRound(s *collection) {
 	r := s.round
 	for replica, state := range r.signers {
-		if state == signerFailed {
-			c.replicas.suspectReplica(replica)
+		if state == signerRefused {
+			c.verifiers.SuspectWorker(replica)
 		} else if state == signerDone && len(r.key.Verifications) < protocol.VerificationQuorum {
 			r.key.Verifications = append(r.key.Verifications,
 				protocol.Approval{Signer: uint8(replica), Signature: r.signatures[replica]})
@@ -378,27 +374,17 @@ func (c *collector) finishRound(s *collection) {
 	if r.signers[c.ReplicaIndex] == signerIdle {
 		c.RecordMetric(delegatedVerificationsMetric, 1)
 	}
-	c.replicas.sendProbes(r)
 	c.endRound(s)
 	c.Defer(func() { r.Done(r.key, nil) })
 }
 
 func (c *collector) endRound(s *collection) {
-	for replica := range protocol.RefereeCount {
-		c.setSigner(s.round, replica, signerIdle)
+	for _, task := range s.round.tasks {
+		if task != nil {
+			task.Finish()
+		}
 	}
-	s.round.timer.StopTimer()
 	s.round = nil
-}
-
-func (c *collector) setSigner(r *round, replica int, state signerState) {
-	if wasAwaited := r.signers[replica] == signerAwaited; wasAwaited && state != signerAwaited {
-		c.replicas.states[replica].pendingCount--
-	} else if !wasAwaited && state == signerAwaited {
-		c.replicas.states[replica].pendingCount++
-		r.requestTimes[replica] = c.Now()
-	}
-	r.signers[replica] = state
 }
 
 func (r *round) countSigners(state signerState) (count int) {

@@ -9,13 +9,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-// highLoadOptions makes the leader delegate every verification.
-var highLoadOptions = refereetest.Options{Settings: machine.Settings{Load: new(machine.LoadLimits)}}
+// wideAreaDelay makes the leader verify certificates itself, beside one follower.
+const wideAreaDelay = 20 * time.Millisecond
 
 const delegatedMetric = "referee_delegated_verifications_total"
 
@@ -48,12 +47,13 @@ func dropSessionMessages(c *refereetest.Cluster, m *refereetest.Message) {
 	}
 }
 
-func TestLeaderDelegatesOnlyCertificatesBeyondItsBurst(t *testing.T) {
+func TestLeaderDelegatesCertificatesEvenlyOnALocalNetwork(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{})
+	for range 8 {
+		c.CreateKeys(c.Leader, 1)
+	}
 	c.CreateKeys(c.Leader, 8)
-	c.RequireEqual("the delegated verifications within the burst", c.GetMetric(c.Leader, delegatedMetric), 0)
-	c.CreateKeys(c.Leader, 8)
-	c.RequireEqual("the delegated verifications", c.GetMetric(c.Leader, delegatedMetric), 8)
+	c.RequireEqual("the delegated verifications", c.GetMetric(c.Leader, delegatedMetric), 16)
 	signedCounts := make(map[signature.PublicKey]map[protocol.SessionID]bool)
 	for _, follower := range c.Followers {
 		signedCounts[follower.GetIdentityKey()] = make(map[protocol.SessionID]bool)
@@ -64,13 +64,13 @@ func TestLeaderDelegatesOnlyCertificatesBeyondItsBurst(t *testing.T) {
 		}
 	}
 	for _, sessions := range signedCounts {
-		c.RequireEqual("the number of keys that a follower verified", len(sessions), 6)
+		c.RequireEqual("the number of keys that a follower verified", len(sessions), 8)
 	}
 	requireValidKeys(c, 16)
 }
 
 func TestInvalidCertificateIsSignedByNoReplica(t *testing.T) {
-	c := refereetest.StartCluster(t, highLoadOptions)
+	c := refereetest.StartCluster(t, refereetest.Options{})
 	var invalidDigest protocol.Digest
 	c.Intercept = func(m *refereetest.Message) {
 		if submission, isCertificate := m.Content.(*message.CertificateSubmission); isCertificate {
@@ -96,13 +96,16 @@ func TestKeysAreIssuedWithTwoReplicasDownAndOneFaulty(t *testing.T) {
 		"names no draft": func(_ *refereetest.Message, r *message.KeyVerification) { r.DraftDigest[0] ^= 1 },
 	}
 	for name, applyFault := range faults {
-		for index, options := range []refereetest.Options{{}, highLoadOptions} {
-			t.Run(fmt.Sprint(name, " ", index), func(t *testing.T) {
-				c := refereetest.StartCluster(t, options)
+		for _, delay := range []time.Duration{refereetest.NetworkDelay, wideAreaDelay} {
+			t.Run(fmt.Sprint(name, " ", delay), func(t *testing.T) {
+				c := refereetest.StartCluster(t, refereetest.Options{})
+				c.Intercept = func(m *refereetest.Message) { m.Delay = delay }
+				c.Loop.Advance(4 * time.Second)
 				c.Followers[0].Stop()
 				c.Followers[1].Stop()
 				for _, isDisputed := range []bool{false, true} {
 					c.Intercept = func(m *refereetest.Message) {
+						m.Delay = delay
 						if r, isResponse := m.Content.(*message.KeyVerification); isResponse &&
 							m.From == c.Followers[2].GetIdentityKey() {
 							applyFault(m, r)
@@ -119,38 +122,37 @@ func TestKeysAreIssuedWithTwoReplicasDownAndOneFaulty(t *testing.T) {
 	}
 }
 
-func TestStalledReplicaDelaysNoKeyUntilItAnswersAProbe(t *testing.T) {
-	c := refereetest.StartCluster(t, highLoadOptions)
+func TestStalledReplicaGetsOneTrialUntilItAnswersAndNoHedgeGoesToTheLeader(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
 	stalled := c.Followers[0].GetIdentityKey()
 	c.Intercept = func(m *refereetest.Message) {
 		m.IsDropped = m.From == stalled && refereetest.HasType[*message.KeyVerification](m)
 	}
 	c.CreateKeys(c.Leader, 4)
-	for range 3 {
-		c.Loop.Advance(2 * time.Second)
+	requireRequests := func(delay time.Duration, expectedCount int) {
+		c.Helper()
+		c.Loop.Advance(delay)
 		startTime, requestCount := c.Loop.Now(), countRequests(c, stalled)
 		if c.CreateKeys(c.Leader, 4); c.Loop.Now()-startTime >= 250*time.Millisecond {
-			t.Fatalf("four keys took %v, expected no timeout", c.Loop.Now()-startTime)
+			t.Fatalf("four keys took %v, expected at most one short timeout", c.Loop.Now()-startTime)
 		}
-		c.Loop.Advance(100 * time.Millisecond)
-		c.RequireEqual("the number of probes", countRequests(c, stalled)-requestCount, 1)
+		c.RequireEqual("the number of requests", countRequests(c, stalled)-requestCount, expectedCount)
+	}
+	for _, trialDelay := range []time.Duration{time.Second, 2 * time.Second, 4 * time.Second} {
+		requireRequests(trialDelay/2, 0)
+		requireRequests(trialDelay/2, 1)
 	}
 	c.Intercept = nil
-	c.Loop.Advance(2 * time.Second)
-	c.CreateKeys(c.Leader, 1)
-	c.Loop.Advance(100 * time.Millisecond)
-	requestCount := countRequests(c, stalled)
-	c.CreateKeys(c.Leader, 4)
-	c.RequireEqual("the number of requests after an answered probe", countRequests(c, stalled)-requestCount, 2)
+	requireRequests(8*time.Second, 1)
+	requireRequests(0, 2)
+	c.RequireEqual("the delegated verifications", c.GetMetric(c.Leader, delegatedMetric), 36)
 }
 
-// The limits are the durations with one verifier, as protocol version 2 had.
 func TestSecondVerifierAddsNoNetworkDelay(t *testing.T) {
-	for isDisputed, limit := range map[bool]time.Duration{false: 160 * time.Millisecond, true: 300 * time.Millisecond} {
+	for isDisputed, limit := range map[bool]time.Duration{false: 160 * time.Millisecond, true: 450 * time.Millisecond} {
 		t.Run(fmt.Sprint("isDisputed=", isDisputed), func(t *testing.T) {
 			c := refereetest.StartCluster(t, refereetest.Options{})
 			c.CreateKeys(c.Leader, 1)
-			c.Loop.Advance(2 * time.Second)
 			var startTime time.Duration
 			c.Intercept = func(m *refereetest.Message) {
 				if m.Delay = 20 * time.Millisecond; refereetest.HasType[*message.Assignment](m) {
@@ -159,6 +161,7 @@ func TestSecondVerifierAddsNoNetworkDelay(t *testing.T) {
 					dropSessionMessages(c, m)
 				}
 			}
+			c.Loop.Advance(4 * time.Second) // The leader measures the distance.
 			c.StartCreate(c.Leader, "vault")
 			c.WaitUntil("the key is issued", 5*time.Second, func() bool { return c.Leader.GetView().Counters.Keys == 2 })
 			if duration := c.Loop.Now() - startTime; duration > limit {

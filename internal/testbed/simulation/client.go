@@ -11,7 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/record"
-	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
+	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 )
 
 const (
@@ -87,7 +87,7 @@ func (s *simulation) attemptRequest(r request) {
 	p.Schedule(0, func() {
 		if r.minGeneration == 0 {
 			cancel = p.referee.CreateKey(s.findTenant(r.owner.Tenant).getCertificate().GetPublicKey(), r.owner, r.curve,
-				admission.PriorityLive, done)
+				scheduler.PriorityLive, done)
 		} else {
 			cancel = s.requestReshare(r, p, done)
 		}

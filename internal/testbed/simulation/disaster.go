@@ -11,9 +11,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/record"
-	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
 	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 )
 
 const (
@@ -96,7 +96,7 @@ func (s *simulation) startUnfinishedCreates() {
 	t, p := drawElement(s, s.tenants), s.findLeader().process
 	for range s.random.IntN(3) {
 		p.referee.CreateKey(t.getCertificate().GetPublicKey(), ledger.Owner{Tenant: t.name, VaultID: s.allocateName("vault")},
-			drawElement(s, protocoltest.Curves), admission.PriorityLive, func(error) {})
+			drawElement(s, protocoltest.Curves), scheduler.PriorityLive, func(error) {})
 	}
 	s.clock.Advance(s.drawDuration(60 * time.Millisecond))
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/record"
-	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
+	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )
 
@@ -92,7 +92,7 @@ func TestSessionAbortsWithoutMessagesAndStaysAbortedAfterRestarts(t *testing.T) 
 	}
 	s.clock.Schedule(3*time.Second, func() {
 		s.findLeader().process.referee.CreateKey(protocoltest.NewKey(owner.Tenant).GetPublicKey(), owner, group.Ed25519,
-			admission.PriorityLive, func(error) {})
+			scheduler.PriorityLive, func(error) {})
 		for _, n := range slices.Concat(s.coordinators, s.operators) {
 			n.process.pauseFor(s.limitDuration(faultDuration))
 		}

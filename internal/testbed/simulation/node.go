@@ -201,13 +201,10 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 	switch n.role {
 	case roleReferee:
 		settings := machine.Settings{EnrollmentDelay: enrollmentDelay, ClosingDelay: closingDelay, MaxVersion: n.maxVersion}
-		if s.result.Seed%2 == 0 {
-			settings.Load = new(machine.LoadLimits) // Delegates and coalesces at any load.
-		}
 		p.referee, err = referee.NewNode(referee.Options{Genesis: s.genesis, Keys: n.readKeyFile(),
 			Name: n.name, Authority: n.authority, Storage: n.disk.getStorage(), OnLeadershipChange: p.handleLeadership,
 			Loop: p, Sender: sender, Random: random, WallClock: p.readWallClock, Logger: logger,
-			Settings: settings, ReplicationLimits: s.limits, OnFailure: p.handleFailure})
+			Settings: settings, ReplicationLimits: s.limits, OnFailure: p.handleFailure, MeasureLoad: p.measureLoad})
 		if p.handler = p.referee; err == nil {
 			err = p.referee.Start()
 		}
@@ -260,3 +257,6 @@ func (s *simulation) restartNode(n *node, downtime time.Duration) {
 	s.crashNode(n)
 	s.clock.Schedule(downtime, func() { s.startNode(n) })
 }
+
+// measureLoad makes half of the seeds busy.
+func (p *process) measureLoad() int { return 100 * int(1-p.simulation.result.Seed%2) }

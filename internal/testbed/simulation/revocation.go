@@ -11,7 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee"
-	"github.com/fuller-keyforge/keyforge/internal/referee/admission"
+	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 )
 
 const (
@@ -55,7 +55,7 @@ func (s *simulation) presentRevokedCredentials(leader *referee.Node) {
 		// The API server authenticates only the certificates that its ledger lists.
 		if leader.GetView().Registry.FindTenantByKey(certificate.Key) != nil {
 			leader.CreateKey(certificate.Key, ledger.Owner{Tenant: certificate.Name, VaultID: "intruder"}, group.Ed25519,
-				admission.PriorityLive, requireRefusal("a revoked certificate of "+certificate.Name))
+				scheduler.PriorityLive, requireRefusal("a revoked certificate of "+certificate.Name))
 		}
 	}
 	for _, t := range s.tenants {

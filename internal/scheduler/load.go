@@ -1,0 +1,38 @@
+// Package scheduler decides when the referee starts work, and on which node. It knows nothing about the protocol.
+//
+//   - Load is the measured state of the cluster: whether cores are idle, and how far apart the nodes are.
+//   - Limiter admits sessions, disputes and signatures, by priority and fairly among tenants.
+//   - Pool chooses the node for a task, and says when to hedge it with another one.
+//
+// It is deterministic, and its methods must be called inside the event loop. See journal/scheduler.md.
+package scheduler
+
+import (
+	"slices"
+	"time"
+)
+
+// The cluster is busy from a CPU utilization of busyPercent, until that is below idlePercent.
+const (
+	busyPercent = 75
+	idlePercent = 60
+)
+
+// Load is what the limiter and the pools know about the cluster.
+type Load interface {
+	// IsBusy reports whether most operators, or most replicas, have no idle cores.
+	IsBusy() bool
+	// GetDistance returns the round trip between the cluster's nodes without queueing.
+	GetDistance() time.Duration
+}
+
+// IsSaturated takes the CPU utilization of each node of one role, in percent, and reports whether the median node has
+// no idle cores. wasSaturated is the previous result. It sorts percents.
+func IsSaturated(percents []int, wasSaturated bool) bool {
+	if len(percents) == 0 {
+		return false
+	}
+	slices.Sort(percents)
+	median := percents[(len(percents)-1)/2]
+	return median >= busyPercent || wasSaturated && median >= idlePercent
+}
