@@ -3,7 +3,6 @@ package referee
 import (
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/referee/authority"
 	"github.com/fuller-keyforge/keyforge/internal/referee/certification"
 	"github.com/fuller-keyforge/keyforge/internal/referee/closing"
@@ -41,7 +40,8 @@ type contexts struct {
 	inventory     *inventory.Context
 	spending      *spending.Context
 	verdicts      *verdicts.Context
-	full          *machine.Context
+	sessions      *sessions.Context
+	verification  *verification.Context
 }
 
 func (n *Node) newContexts(scope *machine.Scope) contexts {
@@ -60,8 +60,8 @@ func (n *Node) newContexts(scope *machine.Scope) contexts {
 		inventory:     inventory.NewContext(scope, tracker, n.vrfKeys),
 		spending:      spending.NewContext(scope, signingKey),
 		verdicts:      verdicts.NewContext(scope),
-		full: &machine.Context{Scope: scope, SigningKey: signingKey, GetVRFKey: n.getVRFKey,
-			Reader: machine.NewReader(scope, func(view *ledger.View) *ledger.View { return view })},
+		sessions:      sessions.NewContext(scope, signingKey, n.getVRFKey),
+		verification:  verification.NewContext(scope, signingKey, n.getVRFKey),
 	}
 }
 
@@ -80,13 +80,13 @@ func (n *Node) startReplicaMachines(scope *machine.Scope) {
 	pool.StartConfirmer(c.pool)
 	pool.StartObserver(c.pool)
 	possession.StartObserver(c.possession)
-	sessions.StartApprover(c.full)
-	sessions.StartConfirmer(c.full)
-	sessions.StartRunner(c.full)
+	sessions.StartApprover(c.sessions)
+	sessions.StartConfirmer(c.sessions)
+	sessions.StartRunner(c.sessions)
 	verdicts.Start(c.verdicts)
 	verdicts.StartArchive(c.verdicts)
-	verification.StartCollector(c.full)
-	verification.StartVerifier(c.full)
+	verification.StartCollector(c.verification)
+	verification.StartVerifier(c.verification)
 	inventory.Start(c.inventory)
 	inventory.StartRetentionServer(c.inventory)
 	certification.StartActionRelay(c.certification)
@@ -108,7 +108,7 @@ func (n *Node) startLeaderMachines(scope *machine.Scope) {
 	machine.HandleEvent(scope, func(machine.Tick) { limiter.Tick() })
 	machine.HandleStop(scope, limiter.Stop)
 	n.loadMonitor = startLoadMonitor(n, scope, limiter)
-	sessions.Start(c.full, limiter)
+	sessions.Start(c.sessions, limiter)
 	spending.StartDispatcher(c.spending, limiter)
 	spending.StartClockCollector(c.spending)
 	closing.StartCollector(c.closing)

@@ -50,12 +50,12 @@ func (m *manager) handleApproval(from machine.Peer, response *message.ApprovalRe
 }
 
 type approver struct {
-	*machine.Context
+	*Context
 	omissions *machine.OmittedReturns
 }
 
 // StartApprover starts the machine by which every replica approves the leader's reshares.
-func StartApprover(c *machine.Context) {
+func StartApprover(c *Context) {
 	machine.HandleMessage(c, machine.RoleReplica, approver{c, machine.TrackOmissions(c)}.handleRequest)
 }
 
@@ -69,7 +69,7 @@ func (a approver) handleRequest(from machine.Peer, request *message.ApprovalRequ
 		}
 		omissions := *a.omissions
 		var response *message.ApprovalResponse
-		a.OffloadRead(func(view *ledger.View) (err error) {
+		a.OffloadRead(func(view Ledger) (err error) {
 			response, err = a.approveReshare(view, omissions, request.SessionID)
 			return err
 		}, func() {
@@ -82,7 +82,7 @@ func (a approver) handleRequest(from machine.Peer, request *message.ApprovalRequ
 
 // approveReshare returns nil unless id names an open reshare whose draw is outside omissions.
 func (a approver) approveReshare(
-	view *ledger.View, omissions machine.OmittedReturns, id protocol.SessionID,
+	view Ledger, omissions machine.OmittedReturns, id protocol.SessionID,
 ) (*message.ApprovalResponse, error) {
 	session, err := view.FindSession(id)
 	if errors.Is(err, ledger.ErrNotFound) {
@@ -91,7 +91,7 @@ func (a approver) approveReshare(
 		return nil, err
 	}
 	// The store may hold entries beyond the view, which omissions does not cover.
-	if session.State != ledger.SessionOpen || session.Generation == 0 || session.OpenIndex >= view.Size ||
+	if session.State != ledger.SessionOpen || session.Generation == 0 || session.OpenIndex >= view.GetSize() ||
 		omissions.ContainsIndex(session.OpenIndex) {
 		return nil, nil
 	}

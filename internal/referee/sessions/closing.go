@@ -78,7 +78,7 @@ func (m *manager) describeAbort(s *session, abort dispute.Abort) string {
 
 // listMissingOperators returns the names of the given dealers and members, each once.
 func (m *manager) listMissingOperators(s *session, dealers, members protocol.IndexSet) (names []string) {
-	operators := m.GetView().Registry.Operators
+	operators := m.GetView().GetRegistry().Operators
 	for dealer := range dealers.All() {
 		names = append(names, operators[s.GetDealer(dealer).Operator].Name)
 	}

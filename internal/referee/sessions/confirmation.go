@@ -9,9 +9,9 @@ import (
 )
 
 // StartConfirmer starts the machine by which every replica tells dealers that a session is open.
-func StartConfirmer(c *machine.Context) {
+func StartConfirmer(c *Context) {
 	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, query *message.SessionQuery) {
-		c.ServeLinearizableRead(from.Key, func(view *ledger.View) (message.Message, error) {
+		c.ServeLinearizableRead(from.Key, func(view Ledger) (message.Message, error) {
 			switch session, err := view.GetSession(query.OpenIndex); {
 			case errors.Is(err, ledger.ErrNotFound):
 				return nil, nil

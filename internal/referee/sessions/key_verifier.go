@@ -6,7 +6,7 @@ import (
 )
 
 // keyVerifier implements dispute.KeyVerifier with the events of package verification.
-type keyVerifier struct{ *machine.Context }
+type keyVerifier struct{ *Context }
 
 func (v keyVerifier) PrepareKey(session *protocol.Session, draft *protocol.KeyDraft, inputs *protocol.DisputeInputs) {
 	v.Publish(machine.KeyDrafted{Session: session, Draft: draft, Inputs: inputs})

@@ -1,8 +1,6 @@
 package sessions
 
-import (
-	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
-)
+import "github.com/fuller-keyforge/keyforge/internal/referee/machine"
 
 var (
 	abortedSessionsMetric  = machine.NewMetric("referee_sessions_aborted_total", "Sessions that ended without a key.")

@@ -16,7 +16,7 @@ const diskRetryDelay = 5 * time.Second
 
 // checkAdmission returns the reason why no session can open now, or nil.
 func (m *manager) checkAdmission() *refusal.Error {
-	if err := m.GetView().ProtocolVersion.CheckSessionSupport(); err != nil {
+	if err := m.GetView().GetProtocolVersion().CheckSessionSupport(); err != nil {
 		return refusal.New(refusal.Rejected, "%v; administrators must select one with `keyforge admin set-protocol-version`",
 			err)
 	}
@@ -26,7 +26,7 @@ func (m *manager) checkAdmission() *refusal.Error {
 			"free disk space on %s is below the watermark, and the rest is kept for verdicts; add disk space",
 			protocol.FormatNames(names))
 	}
-	if err := m.GetView().Registry.CheckPool(); err != nil {
+	if err := m.GetView().GetRegistry().CheckPool(); err != nil {
 		return refusal.NewWithDelay(refusal.TooFewOperators, refusal.UnavailableRetryDelay,
 			"%v; start the admitted operators, or admit more", err)
 	}
@@ -69,7 +69,7 @@ func (m *manager) checkDealers(vault *ledger.Vault) error {
 // listUnreachable returns the names of the operators of a committee that are removed or that the leader does not reach.
 func (m *manager) listUnreachable(committee []record.EpochID) (names []string) {
 	for _, member := range committee {
-		if operator := m.GetView().Registry.Operators[member.Operator]; operator.IsRemoved() ||
+		if operator := m.GetView().GetRegistry().Operators[member.Operator]; operator.IsRemoved() ||
 			m.reachability[operator.ID] == liveness.Offline {
 			names = append(names, operator.Name)
 		}
@@ -79,7 +79,7 @@ func (m *manager) listUnreachable(committee []record.EpochID) (names []string) {
 
 // listUnavailableOperators returns the names of the drawable operators that are not online.
 func (m *manager) listUnavailableOperators() (names []string) {
-	for _, operator := range m.GetView().Registry.Operators {
+	for _, operator := range m.GetView().GetRegistry().Operators {
 		if operator.IsDrawable() && operator.IsUnavailable() {
 			names = append(names, operator.Name)
 		}

@@ -94,7 +94,7 @@ func (m *manager) cancelRequest(event machine.KeyCanceled) {
 // request nor an error if the generation exists.
 func (m *manager) admitRequest(tenantKey signature.PublicKey, submitted *request) (*request, error) {
 	// The follower that authenticated the caller may not have applied the revocation.
-	if tenant := m.GetView().Registry.FindTenantByKey(tenantKey); tenant != nil && tenant.IsRevoked {
+	if tenant := m.GetView().GetRegistry().FindTenantByKey(tenantKey); tenant != nil && tenant.IsRevoked {
 		return nil, refusal.New(refusal.Unauthenticated, "the certificate of tenant %s is revoked", tenant.Name)
 	}
 	vault, err := m.GetView().GetVault(submitted.vaultHash)
@@ -244,7 +244,7 @@ func (m *manager) proposeOpen(r *request) error {
 		open.DrawProof = *r.firstDrawProof
 		m.proposeProvenOpen(r, open)
 	} else {
-		vrfKey := m.GetVRFKey(m.GetView().Size)
+		vrfKey := m.GetVRFKey(m.GetView().GetSize())
 		m.Offload(func() { open.ProveDraw(m.Genesis.ClusterID, vrfKey) }, func() { m.proposeProvenOpen(r, open) })
 	}
 	return nil

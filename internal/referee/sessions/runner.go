@@ -27,12 +27,12 @@ type disputeAborted struct {
 type disputeStarted struct{ hasUnresponsiveMember bool }
 
 // StartRunner starts the machine by which every replica runs disputes.
-func StartRunner(c *machine.Context) {
+func StartRunner(c *Context) {
 	var runner *dispute.Runner
 	runner = dispute.NewRunner(dispute.RunnerConfig{
 		Genesis: c.Genesis, Loop: c, Sender: c, Verifier: keyVerifier{c}, Logger: c.Logger,
 		GetLeader: c.GetLeader, IsBusy: c.IsBusy,
-		IsEjected: func(operator signature.PublicKey) bool { return c.GetView().Registry.IsEjected(operator) },
+		IsEjected: func(operator signature.PublicKey) bool { return c.GetView().GetRegistry().IsEjected(operator) },
 		OnStart: func(session *protocol.Session) {
 			c.Publish(machine.SessionStarted{Session: session})
 			c.Publish(disputeStarted{runner.HasUnresponsiveMember(session)})
@@ -63,7 +63,7 @@ func StartRunner(c *machine.Context) {
 	machine.HandleEvent(c, func(machine.TermStarted) { c.Schedule(0, runner.HandleLeaderChange) })
 	machine.HandleEvent(c, func(event machine.Committed) {
 		for index := range event.Results {
-			applyResult(runner, c.GetView().Registry, &event.Results[index])
+			applyResult(runner, c.GetView().GetRegistry(), &event.Results[index])
 		}
 	})
 	machine.HandleEvent(c, func(query *machine.MetricsQuery) {
@@ -76,7 +76,7 @@ func StartRunner(c *machine.Context) {
 }
 
 func routeMessage[M message.Message](
-	c *machine.Context, role machine.Role, handle func(signature.PublicKey, message.Message),
+	c *Context, role machine.Role, handle func(signature.PublicKey, message.Message),
 ) {
 	machine.HandleMessage(c, role, func(from machine.Peer, received M) { handle(from.Key, received) })
 }

@@ -18,14 +18,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
-// sessionPhase is the progress of an open session.
+// sessionPhase is the progress of an open session. It stays zero for one that is aborted at once.
 type sessionPhase uint8
 
 const (
-	// phaseOpened is that of a session that cannot run, until its abort is applied.
-	phaseOpened sessionPhase = iota
 	// phaseApproving collects the signatures of a reshare's descriptor.
-	phaseApproving
+	phaseApproving sessionPhase = iota + 1
 	phaseCoordinated
 	// phaseWaiting waits for late members, without a permit.
 	phaseWaiting
@@ -95,11 +93,13 @@ func (m *manager) listRunningSessions() []*session {
 	return slices.DeleteFunc(m.listSessions(), func(s *session) bool { return !s.isRunning() })
 }
 
-func (m *manager) isEjected(key signature.PublicKey) bool { return m.GetView().Registry.IsEjected(key) }
+func (m *manager) isEjected(key signature.PublicKey) bool {
+	return m.GetView().GetRegistry().IsEjected(key)
+}
 
 // isOffline reports whether new draws skip the operator.
 func (m *manager) isOffline(key signature.PublicKey) bool {
-	operator := m.GetView().Registry.FindOperatorByKey(key)
+	operator := m.GetView().GetRegistry().FindOperatorByKey(key)
 	return operator == nil || operator.IsUnavailable()
 }
 

@@ -10,7 +10,7 @@ import (
 
 // manager holds nothing durable: the next leader rebuilds it from the ledger and from the clients' retries.
 type manager struct {
-	*machine.Context
+	*Context
 	limiter *scheduler.Limiter
 	// registry is the one whose availabilities the open sessions were checked against.
 	registry *ledger.Registry
@@ -40,7 +40,7 @@ type manager struct {
 }
 
 // Start starts the leader's machine.
-func Start(c *machine.Context, limiter *scheduler.Limiter) {
+func Start(c *Context, limiter *scheduler.Limiter) {
 	m := &manager{
 		Context:         c,
 		limiter:         limiter,
@@ -90,12 +90,12 @@ func (m *manager) handleCommit(event machine.Committed) {
 		case result.Session != nil:
 			m.startSession(result.Session, false)
 		case result.Verdict != nil:
-			m.handleEjection(m.GetView().Registry.Operators[result.Verdict.Operator].SigningKey)
+			m.handleEjection(m.GetView().GetRegistry().Operators[result.Verdict.Operator].SigningKey)
 		default:
 			m.abortAfterReplicaChange()
 		}
 	}
-	if registry := m.GetView().Registry; registry != m.registry {
+	if registry := m.GetView().GetRegistry(); registry != m.registry {
 		m.registry = registry
 		m.handleAvailabilityChange()
 	}

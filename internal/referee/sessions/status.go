@@ -18,7 +18,7 @@ func (m *manager) addStatus(replica *status.Replica) {
 	replica.DisputedSessionCount = m.countDisputes()
 	replica.Operators = make(map[protocol.OperatorID]status.OperatorCounts)
 	var slowNames []string
-	for _, operator := range m.GetView().Registry.Operators {
+	for _, operator := range m.GetView().GetRegistry().Operators {
 		statistics := m.statistics[operator.ID]
 		if statistics == nil {
 			continue

@@ -23,13 +23,13 @@ var draftLimits = fairshare.Limits{TotalRate: 0.25, PeerRate: 0.1, Burst: time.S
 
 // draftBudget bounds the work that another replica can request from a verifier.
 type draftBudget struct {
-	*machine.Context
+	*Context
 	meter *fairshare.Meter
 	// spent holds, for each open session, the part of its allowance that each runner has used.
 	spent map[protocol.SessionID]map[signature.PublicKey]time.Duration
 }
 
-func startDraftBudget(c *machine.Context) *draftBudget {
+func startDraftBudget(c *Context) *draftBudget {
 	b := &draftBudget{c, fairshare.NewMeter(draftLimits),
 		make(map[protocol.SessionID]map[signature.PublicKey]time.Duration)}
 	machine.HandleEvent(c, func(machine.LedgerReplaced) { clear(b.spent) })

@@ -22,7 +22,7 @@ var delegatedVerificationsMetric = machine.NewMetric("referee_delegated_verifica
 	"Key records that two other replicas verified for this replica.")
 
 type collector struct {
-	*machine.Context
+	*Context
 	attempts    *machine.AttemptClock
 	verifiers   *scheduler.Pool
 	collections map[attemptID]*collection
@@ -83,7 +83,7 @@ type round struct {
 }
 
 // StartCollector starts the machine of every replica.
-func StartCollector(context *machine.Context) {
+func StartCollector(context *Context) {
 	c := &collector{Context: context, attempts: machine.TrackAttempts(context),
 		collections: make(map[attemptID]*collection),
 		verifiers:   scheduler.NewPool(context, context, protocol.RefereeCount, context.GetReplicaLink)}

@@ -18,7 +18,7 @@ const maxVerifiedSessionCount = 256
 // verifier believes nothing that a runner sends. Its signature binds the descriptor, which the ledger compares with
 // its own. It signs a new key only once it has applied the draw, or a leader could hide whom that skipped.
 type verifier struct {
-	*machine.Context
+	*Context
 	attempts *machine.AttemptClock
 	budget   *draftBudget
 	// sessions is indexed by the runner's index in the genesis, so that one runner cannot disturb another.
@@ -49,7 +49,7 @@ type verifiedSession struct {
 }
 
 // StartVerifier starts the machine of every replica.
-func StartVerifier(c *machine.Context) {
+func StartVerifier(c *Context) {
 	v := &verifier{Context: c, attempts: machine.TrackAttempts(c), budget: startDraftBudget(c)}
 	for index := range v.sessions {
 		// NewLRU fails only for a size below 1.
@@ -142,7 +142,7 @@ func (v *verifier) verifyDraft(s *verifiedSession) {
 	if s.isVerifying || s.draft == nil {
 		return
 	}
-	if !s.IsReshare() && s.OpenIndex >= v.GetView().Size {
+	if !s.IsReshare() && s.OpenIndex >= v.GetView().GetSize() {
 		v.hasUnappliedDraft = true
 		return
 	}
