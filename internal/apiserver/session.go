@@ -107,12 +107,12 @@ func describeRecordedSession(view *ledger.View, session *ledger.Session) (*keyfo
 	if err != nil {
 		return nil, convertNotFound(err, "session %s has just opened; repeat the request", session.ID)
 	}
-	var dealt, qualified protocol.IndexSet
+	var dealt, qualified, spares protocol.IndexSet
 	for _, header := range outcome.ListKnownHeaders() {
 		dealt.Add(header.Dealer)
 	}
 	if outcome.Record != nil {
-		qualified = outcome.Record.GetQualified()
+		qualified, spares = outcome.Record.GetQualified(), outcome.Record.FindSpareDealers(int(view.Genesis.Threshold))
 	}
 	dealers := *session
 	dealers.Members = nil
@@ -128,8 +128,9 @@ func describeRecordedSession(view *ledger.View, session *ledger.Session) (*keyfo
 				return keyforgev1.MemberState_MEMBER_STATE_EJECTED
 			case !dealt.Contains(index):
 				return keyforgev1.MemberState_MEMBER_STATE_EXCLUDED
-			case outcome.Record == nil, session.Generation > 0 && qualified.Count() == int(view.Genesis.Threshold):
-				// A reshare omits the dealers that it does not need, so the record does not show who failed.
+			case outcome.Record == nil, session.Generation == 0 && spares.Contains(index),
+				session.Generation > 0 && qualified.Count() == int(view.Genesis.Threshold):
+				// The record omits dealers that it does not need, and so does not show who failed.
 				return keyforgev1.MemberState_MEMBER_STATE_DEALT
 			}
 			return keyforgev1.MemberState_MEMBER_STATE_DISQUALIFIED

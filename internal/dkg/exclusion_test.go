@@ -107,7 +107,10 @@ func TestBusyRunnerAsksOnlyThresholdDealersUnlessOneFails(t *testing.T) {
 					dropFrom(s, e, test.withholding)
 				}
 			}
-			h.requireKey(s, test.qualified)
+			spares := h.requireKey(s, test.qualified).FindSpareDealers(int(s.Threshold))
+			if spares.Count() != int(test.unaskedCount) {
+				t.Errorf("the record shows the spare dealers %v, expected %d", spares.ListIndices(), test.unaskedCount)
+			}
 			statistics := h.arbiter.Runner.GetStatistics()
 			if statistics.Justifications != test.proofCount || statistics.UnaskedDealers != test.unaskedCount {
 				t.Fatalf("the statistics are %+v, expected %d justifications and %d unasked dealers", statistics,

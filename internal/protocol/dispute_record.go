@@ -72,6 +72,15 @@ func (r *DisputeRecord) GetRecipients() (recipients IndexSet) {
 	return recipients
 }
 
+// FindSpareDealers returns the unqualified dealers that a busy runner may not have asked to justify: it asks threshold
+// of those that are no recipients. It needs the record of a new key.
+func (r *KeyRecord) FindSpareDealers(threshold int) IndexSet {
+	if r.Dispute == nil || len(r.Dispute.Receipts) != threshold {
+		return 0
+	}
+	return collectDealers(r.Dispute.ExcludedHeaders) &^ (r.Dispute.GetRecipients() | r.Dispute.Ejected)
+}
+
 // verifyDisputedCertificate checks that every member that is not ejected has acknowledged each qualified
 // dealing or is a recipient of its justification. The referee alone has checked the justifications' proofs.
 func (s *Session) verifyDisputedCertificate(certificate *Certificate, dispute *DisputeRecord) error {

@@ -71,8 +71,8 @@ func (s *Session) NewCombinationChecks(dealings []*ParsedDealing, encodedWeights
 	return checks
 }
 
-// computeCombinedPadCommitments returns, by member index - 1, the weighted sum of the commitments to the pads under which
-// the member's shares are valid. combined is the weighted sum of the dealings' commitments.
+// computeCombinedPadCommitments returns, by member index - 1, the weighted sum of the commitments to the pads under
+// which the member's shares are valid. combined is the weighted sum of the dealings' commitments.
 func (s *Session) computeCombinedPadCommitments(
 	dealings []*ParsedDealing, weights dealerWeights, combined vss.Commitments,
 ) []group.Point {

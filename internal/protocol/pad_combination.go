@@ -27,8 +27,8 @@ func (b *AcknowledgementBasis) Transcode(c *wire.Codec) {
 }
 
 // PadCombination holds members' commitments to a weighted sum of their pads. A member computes its own from its pads,
-// and anyone computes all of them from the dealings. The two agree only if each of the member's shares is valid, because
-// the weights have 128 bits and are hashed from all headers. It is immutable.
+// and anyone computes all of them from the dealings. The two agree only if each of the member's shares is valid,
+// because the weights have 128 bits and are hashed from all headers. It is immutable.
 type PadCombination struct {
 	Dealers IndexSet
 	seed    Digest
@@ -83,7 +83,7 @@ func (s *Session) CombinePads(dealings []*ParsedDealing, cached *PadCombination)
 	return combination
 }
 
-// SignAcknowledgement returns member's acknowledgement. combination is nil if it has checked every accepted share itself.
+// SignAcknowledgement returns member's acknowledgement. combination is nil if it has checked every accepted share.
 func (s *Session) SignAcknowledgement(
 	key *signature.PrivateKey, member Index, accepted IndexSet, headerDigests *HeaderDigests, combination *PadCombination,
 ) Acknowledgement {

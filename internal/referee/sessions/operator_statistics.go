@@ -69,13 +69,15 @@ func (m *manager) countLateDealings(s *session) {
 	}
 }
 
-func (m *manager) countExclusions(closed *ledger.ClosedSession, qualified protocol.IndexSet) {
-	dealers := closed.Members
+func (m *manager) countExclusions(closed *ledger.ClosedSession, key *protocol.KeyRecord) {
+	dealers, qualified := closed.Members, key.GetQualified()
 	if len(closed.PreviousMembers) > 0 {
 		if qualified.Count() == int(m.Genesis.Threshold) { // The record may omit dealers that were in time.
 			return
 		}
 		dealers = closed.PreviousMembers
+	} else {
+		qualified |= key.FindSpareDealers(int(m.Genesis.Threshold))
 	}
 	for dealer := range (protocol.NewIndexRange(len(dealers)) &^ qualified).All() {
 		m.getStatistics(dealers[dealer-1].Operator).exclusionCount++

@@ -220,7 +220,7 @@ func (m *manager) finishSession(result *ledger.Result) {
 		m.Logger.Info("session aborted", "session", s.opened.ID, "attempt", s.opened.Attempt, "reason", body.Reason)
 		m.reopenRequest(r, body.Reason)
 	case *record.Issue:
-		m.countExclusions(result.ClosedSession, body.Key.GetQualified())
+		m.countExclusions(result.ClosedSession, &body.Key)
 		if result.ClosedSession.State == ledger.SessionUnanimous {
 			m.updateDisputeProbability(0)
 		}
