@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/referee/quorum"
 	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
@@ -73,7 +74,7 @@ type round struct {
 	key          *protocol.VerifiedKey
 	signedDigest protocol.Digest
 	signers      [protocol.RefereeCount]signerState
-	signatures   [protocol.RefereeCount]signature.Signature
+	signatures   quorum.SignatureCollector
 	// tasks holds the latest request to each other replica. hedgeCount counts those that have stalled.
 	tasks      [protocol.RefereeCount]*scheduler.Task
 	hedgeCount int
@@ -234,7 +235,8 @@ func (c *collector) buildRecord(
 			c.Defer(func() { r.Done(nil, err) })
 		default:
 			if r.key, r.signedDigest = key, digest; isVerified {
-				r.signatures[c.ReplicaIndex] = ownSignature
+				r.signatures.AddOwnSignature(struct{}{}, digest,
+					protocol.Approval{Signer: uint8(c.ReplicaIndex), Signature: ownSignature})
 				r.signers[c.ReplicaIndex] = signerDone
 			}
 			c.advanceRound(s)
@@ -322,12 +324,14 @@ func (c *collector) checkResponses(s *collection) {
 		if response == nil || response.DraftDigest != r.draftDigest || r.signers[replica] == signerDone {
 			continue
 		}
-		task, key := r.tasks[replica], c.GetView().GetAuthority().Referees[replica].Key
+		task, approval := r.tasks[replica], protocol.Approval{Signer: uint8(replica), Signature: response.Signature}
+		isValid := r.key != nil &&
+			r.signatures.AddSignature(c.GetView().GetAuthority(), struct{}{}, r.signedDigest, approval)
 		switch {
 		case r.key == nil:
 			r.signers[replica] = signerAwaited
-		case signature.Verify(key, r.signedDigest, response.Signature):
-			r.signers[replica], r.signatures[replica] = signerDone, response.Signature
+		case isValid:
+			r.signers[replica] = signerDone
 		default:
 			r.signers[replica], s.responses[replica], s.sentInputs[replica] = signerRefused, nil, nil
 		}
@@ -366,11 +370,10 @@ func (c *collector) finishRound(s *collection) {
 	for replica, state := range r.signers {
 		if state == signerRefused {
 			c.verifiers.SuspectWorker(replica)
-		} else if state == signerDone && len(r.key.Verifications) < protocol.VerificationQuorum {
-			r.key.Verifications = append(r.key.Verifications,
-				protocol.Approval{Signer: uint8(replica), Signature: r.signatures[replica]})
 		}
 	}
+	approvals := r.signatures.ListApprovals(r.signedDigest)
+	r.key.Verifications = approvals[:min(len(approvals), protocol.VerificationQuorum)]
 	if r.signers[c.ReplicaIndex] == signerIdle {
 		c.RecordMetric(delegatedVerificationsMetric, 1)
 	}
