@@ -28,6 +28,7 @@ var faultKinds = []faultKind{
 	{"old-disk", (*simulation).restoreOldDisk},
 	{"empty-disk", (*simulation).wipeDisk},
 	{"slow-offload", (*simulation).delayOffloads},
+	{"change-load", (*simulation).changeLoad},
 	{"pause", (*simulation).pauseProcess},
 	{"clock-jump", (*simulation).shiftClocks},
 	{"rotate-epoch", (*simulation).rotateEpoch},
@@ -44,6 +45,7 @@ var faultKinds = []faultKind{
 
 // scheduleFaults enables a random subset of the kinds, so that rare combinations dominate some runs.
 func (s *simulation) scheduleFaults() {
+	s.changeLoad(nil, 0)
 	kinds := drawSubset(s, faultKinds)
 	for range 1 + s.random.IntN(maxFaultCount) {
 		kind, start := drawElement(s, kinds), s.drawFaultTime()
@@ -186,6 +188,11 @@ func (s *simulation) delayOffloads(target *node, duration time.Duration) {
 	target.maxOffloadDelay = s.drawDuration(time.Second)
 	target.markImpaired(s.clock.Now() + duration + target.maxOffloadDelay)
 	s.clock.Schedule(duration, func() { target.maxOffloadDelay = s.maxOffloadDelay })
+}
+
+// changeLoad makes the cluster idle or busy, or leaves it between the two thresholds, until the next change.
+func (s *simulation) changeLoad(*node, time.Duration) {
+	s.utilization = drawElement(s, []int{0, 0, 70, 100, 100})
 }
 
 func (s *simulation) pauseProcess(target *node, duration time.Duration) {

@@ -214,7 +214,7 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 			OnDirectory: func(directory *message.Directory) { p.directory = directory }})
 	case roleOperator:
 		p.operator, err = operator.NewNode(context.Background(), operator.Options{Name: n.name, Genesis: s.genesis,
-			Keys: n.readKeyFile(), Authority: n.authority, MaxVersion: n.maxVersion,
+			Keys: n.readKeyFile(), Authority: n.authority, MaxVersion: n.maxVersion, MeasureLoad: p.measureLoad,
 			EnrollmentDelay: enrollmentDelay, RunSlowTask: s.runRecovery,
 			UpdateKeyFile: p.updateKeyFile, Database: n.disk[0], Loop: p, Sender: sender, Random: random,
 			WallClock: p.readWallClock, Logger: logger, OnFailure: p.handleFailure})
@@ -258,5 +258,10 @@ func (s *simulation) restartNode(n *node, downtime time.Duration) {
 	s.clock.Schedule(downtime, func() { s.startNode(n) })
 }
 
-// measureLoad makes half of the seeds busy.
-func (p *process) measureLoad() int { return 100 * int(1-p.simulation.result.Seed%2) }
+// measureLoad reports a node with delayed offloads as saturated, and any other with the utilization of the cluster.
+func (p *process) measureLoad() int {
+	if p.node.maxOffloadDelay > p.simulation.maxOffloadDelay {
+		return 100
+	}
+	return p.simulation.utilization
+}

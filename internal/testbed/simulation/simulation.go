@@ -79,6 +79,8 @@ type simulation struct {
 	result  Result
 	// maxOffloadDelay is that of every node without a fault.
 	maxOffloadDelay time.Duration
+	// utilization is the percentage of its processors that every node reports as used.
+	utilization int
 
 	// nodes is the concatenation of the three roles.
 	nodes, referees, coordinators, operators []*node
