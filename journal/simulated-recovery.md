@@ -49,6 +49,9 @@ interceptor now withholds that operator's heartbeats.
   100 seeds. Operators retain records only from version 4, so the upgrade ends with a backup.
 - A replica that had just stopped leading signed that a healthy operator was offline. It sent no probes as the leader,
   but applied their timeout to ordinary heartbeats.
+- An operator never learned an authority change whose five announcements its links had dropped, and went on trusting the
+  removed administrator until it reconnected: 1 seed in about 7,000. Replicas now repeat an announcement at the ages 4 s,
+  8 s and so on. A number in each heartbeat would be exact, but changes a message that earlier builds decode.
 - If operators lose power with the referee, a key from the last 5 s can vanish unlisted, because shares are synced
   lazily: 4 of 624 disasters. No recorded backup holds such a key. The manual now states it, and the simulation waits.
 
@@ -58,6 +61,7 @@ interceptor now withholds that operator's heartbeats.
   in between, four refused the old key and waited for it. It now acts on what the replicas list, as `status` advises.
 - A read was expected to cover signatures from an earlier link, although a peer may have been restored since.
 - A starved follower applies an opening record late. If the skipped operator has failed by then, it rightly signs.
+- A `silent` operator is offline since replicas probe it, although its links are healthy.
 - Retirements were expected within 90 s, but each scan can back off for a minute. They have four more minutes.
 - `crypto/hpke` accepts no random source, so a replaced VRF key changed the trace digest between processes. A cache had
   hidden that from the test. The simulation now seals with a derived ephemeral key.

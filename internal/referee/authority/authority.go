@@ -22,6 +22,9 @@ const (
 	pollInterval = 250 * time.Millisecond
 	// commitTimeout is how long the ledger may lack a known change before that is a problem.
 	commitTimeout = 5 * time.Second
+	// firstRepeatAge is the age at which an announcement is first repeated, because a link can drop it. That age then
+	// doubles.
+	firstRepeatAge = 4 * time.Second
 )
 
 type announcer struct {
@@ -29,6 +32,8 @@ type announcer struct {
 	// announcement holds the changes that connected peers have been sent, since announcementTime.
 	announcement     *message.AuthorityChanges
 	announcementTime time.Duration
+	// repeatAge is the age of announcement at its next repetition.
+	repeatAge time.Duration
 }
 
 // StartAnnouncer starts the machine by which every replica learns signed changes from any peer, and tells all peers of
@@ -52,20 +57,28 @@ func StartAnnouncer(c *Context) {
 func (a *announcer) pollTracker() {
 	a.Schedule(pollInterval, a.pollTracker)
 	a.announceChanges()
+	if age := a.Now() - a.announcementTime; len(a.announcement.Changes) > 0 && age >= a.repeatAge {
+		a.repeatAge = 2 * age
+		a.broadcastChanges()
+	}
 }
 
 func (a *announcer) announceChanges() {
-	view := a.GetView()
-	a.Authority.AdvanceTo(view.GetAuthority())
+	a.Authority.AdvanceTo(a.GetView().GetAuthority())
 	authority := a.Authority.GetAuthority()
 	if int(authority.Number) <= len(a.announcement.Changes) {
 		return
 	}
 	a.announcement, a.announcementTime = &message.AuthorityChanges{Changes: authority.ListChanges(0)}, a.Now()
+	a.repeatAge = firstRepeatAge
+	a.broadcastChanges()
+}
+
+func (a *announcer) broadcastChanges() {
 	for _, party := range slices.Concat(a.Genesis.Referees, a.Genesis.Coordinators) {
 		a.sendChanges(party.Key)
 	}
-	for _, operator := range view.GetRegistry().Operators {
+	for _, operator := range a.GetView().GetRegistry().Operators {
 		a.sendChanges(operator.SigningKey)
 	}
 }

@@ -174,3 +174,17 @@ func TestConflictingChangeIsAProblem(t *testing.T) {
 		t.Fatalf("the problems are %v and the warnings %v, expected the conflict", c.Leader.GetStatus().Problems, warnings)
 	}
 }
+
+func TestOperatorLearnsAChangeWhoseAnnouncementsWereDropped(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	operator := c.Genesis.Operators[0]
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.To == operator.SigningKey && refereetest.HasType[*message.AuthorityChanges](m)
+	}
+	c.RequireSuccess(c.SubmitAction(ledgertest.NewAdministratorChange(c.Genesis.GetAuthority(), "dana")))
+	c.Loop.Advance(10 * time.Second)
+	c.Intercept = nil
+	c.WaitUntil("the operator knows the change", 10*time.Second, func() bool {
+		return c.Authorities[operator.Name].GetAuthority().Number == 1
+	})
+}

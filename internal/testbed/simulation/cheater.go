@@ -137,3 +137,10 @@ func (c *coalition) ReportEvent(event cheat.Event) {
 	}
 	c.simulation.logger.Info("cheat", "stage", event.Stage, "session", event.SessionID, "victims", event.Victims)
 }
+
+// isSilent reports whether the operator answers no probe, so that it is rightly offline.
+func (s *simulation) isSilent(n *node) bool {
+	return slices.ContainsFunc(s.coalition.plan.Groups, func(group cheat.Group) bool {
+		return group.Behavior == cheat.Silent && slices.Contains(group.Nodes, n.name)
+	})
+}
