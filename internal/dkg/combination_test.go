@@ -8,7 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 )
 
-func TestOnlyVictimsAndAbsentMembersAreSentBodiesFromVersion4(t *testing.T) {
+func TestBusyRunnerSendsBodiesOnlyToVictimsAndAbsentMembers(t *testing.T) {
 	runVariants(t, func(t *testing.T, h *harness, s *protocoltest.Session) {
 		s.Dealings[0] = s.CorruptShares(1, 0b0000100, 1)
 		var recipients protocol.IndexSet
@@ -22,7 +22,7 @@ func TestOnlyVictimsAndAbsentMembersAreSentBodiesFromVersion4(t *testing.T) {
 		h.requireKey(s, 0b0111110)
 		h.requireEjected(s, 0b1, protocol.OffenseInvalidShare)
 		expected := protocol.IndexSet(0b1000100)
-		if s.Version < protocol.Version4 {
+		if !h.arbiter.IsBusy {
 			expected = allSeven
 		}
 		if recipients != expected {

@@ -16,7 +16,7 @@ import (
 
 const allSeven protocol.IndexSet = 0b1111111
 
-// runVariants runs test on a 5-of-7 session for each protocol version and curve.
+// runVariants runs test on a 5-of-7 session for each protocol version and curve, and once with a busy runner.
 func runVariants(t *testing.T, test func(*testing.T, *harness, *protocoltest.Session)) {
 	t.Helper()
 	for version := protocol.MinSessionVersion; version <= protocol.LatestVersion; version++ {
@@ -29,6 +29,13 @@ func runVariants(t *testing.T, test func(*testing.T, *harness, *protocoltest.Ses
 			})
 		}
 	}
+	t.Run("busy", func(t *testing.T) {
+		t.Parallel()
+		cluster := protocoltest.NewCluster(10, 7, 5)
+		h := newHarness(t, cluster)
+		h.arbiter.IsBusy, h.allowsSpares = true, true
+		test(t, h, cluster.NewSession(group.Secp256k1))
+	})
 }
 
 func TestHonestSessionIsUnanimousWithFourMessagesPerMember(t *testing.T) {

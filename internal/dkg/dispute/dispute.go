@@ -37,7 +37,7 @@ type dispute struct {
 	held, served protocol.IndexSet
 	// firstServed lists the dealers whose dealings were served first.
 	firstServed protocol.IndexSet
-	// combined equals firstServed from protocol version 4, and is empty before. combination is nil until it is computed.
+	// combined is firstServed if only the headers were served, or empty. combination is nil until it is computed.
 	combined    protocol.IndexSet
 	combination *protocol.PadCombination
 	// sentHeaders lists the members that were sent the headers of combined.

@@ -33,8 +33,8 @@ func (d *dispute) chooseRecipients(unserved protocol.IndexSet) protocol.IndexSet
 	return unserved
 }
 
-// requestJustifications asks each dealer that t members have accepted, apart from the spares. A justification costs more
-// than the rest of the session, so members that are known to be running first get a grace period.
+// requestJustifications asks each dealer that t members have accepted, apart from the spares. A justification costs
+// more than the rest of the session, so members that are known to be running first get a grace period.
 func (d *dispute) requestJustifications(dealers protocol.IndexSet) {
 	var due, asked protocol.IndexSet
 	running := d.findRunningMembers()
@@ -54,9 +54,9 @@ func (d *dispute) requestJustifications(dealers protocol.IndexSet) {
 	}
 }
 
-// selectSpares returns the due dealers that a busy runner does not ask. It asks t of the cooperative ones, and the others
-// only if t have not answered in time. Dealers that need no justification displace none: with f faulty members, every
-// honest dealer is asked.
+// selectSpares returns the due dealers that a busy runner does not ask. It asks t of the cooperative ones, and the
+// others only if t have not answered in time. Dealers that need no justification displace none: with f faulty members,
+// every honest dealer is asked.
 func (d *dispute) selectSpares(cooperative, due, asked protocol.IndexSet) protocol.IndexSet {
 	threshold := int(d.session.Threshold)
 	if !d.isBusy || due == 0 || cooperative.Count() < threshold {

@@ -36,16 +36,16 @@ func (d *dispute) collectDealings() {
 	if !s.IsReshare() {
 		d.dealtInTime = d.served
 	}
-	if missing&^d.unresponsiveDealers == 0 && !d.isBusy {
+	if !d.isBusy && missing&^d.unresponsiveDealers == 0 {
 		// The recipients are all but certain, so the dealings carry an early request for justifications.
 		d.recipients = d.unresponsiveMembers &^ d.ejectedMembers
-	}
-	if s.Version >= protocol.Version4 {
+	} else if d.isBusy && s.Version >= protocol.Version4 {
 		d.serveHeaders()
 	}
 }
 
-// serveHeaders lets the members that are running acknowledge the first dealings without receiving their bodies.
+// serveHeaders lets the members that are running acknowledge the first dealings without receiving their bodies. It
+// delays the complaint window of one that does not answer, so an idle runner sends the bodies at once.
 func (d *dispute) serveHeaders() {
 	d.combined = d.firstServed
 	d.combinePads()
@@ -54,19 +54,8 @@ func (d *dispute) serveHeaders() {
 		operator := d.session.GetMember(member).SigningKey
 		update := d.newUpdate(operator)
 		update.Headers = headers
-		d.addEarlyRequest(update, protocol.FindIndex(d.session.GetDealers(), operator))
 		d.runner.config.Sender.Send(operator, update)
 		d.sentHeaders.Add(member)
-	}
-}
-
-// addEarlyRequest adds the recipients that are known in advance to the first update of dealer, which may be 0.
-func (d *dispute) addEarlyRequest(update *message.DisputeUpdate, dealer protocol.Index) {
-	if d.round != roundAcknowledging || !(d.served &^ d.ejectedDealers).Contains(dealer) {
-		return
-	}
-	if state := &d.dealers[dealer-1]; state.recipients != d.recipients {
-		update.Recipients, state.recipients, state.requestTime = d.recipients, d.recipients, d.now
 	}
 }
 
@@ -120,8 +109,9 @@ func (d *dispute) sendUpdate(operator signature.PublicKey, offered protocol.Inde
 	if dealer != 0 && !d.ejectedDealers.Contains(dealer) {
 		state := &d.dealers[dealer-1]
 		update.NeedDealing = repeatRequests && state.header == nil
-		d.addEarlyRequest(update, dealer)
-		if repeatRequests && state.stage == stageRequested {
+		if d.round == roundAcknowledging && d.served.Contains(dealer) && state.recipients != d.recipients {
+			update.Recipients, state.recipients, state.requestTime = d.recipients, d.recipients, d.now
+		} else if repeatRequests && state.stage == stageRequested {
 			update.Recipients = state.recipients
 		}
 	}
