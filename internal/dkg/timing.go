@@ -5,8 +5,6 @@ import "time"
 const (
 	// MinGracePeriod is the least time that a round waits for the remaining answers once it has t.
 	MinGracePeriod = 25 * time.Millisecond
-	// MinMemberWait is the wait for an operator that has not been late before. It covers a queue for a processor.
-	MinMemberWait = 500 * time.Millisecond
 	// MaxMemberWait is the longest that a session waits for slow members before its dispute is due.
 	MaxMemberWait = 3 * time.Second
 	// MinComplaintWindow is the least time that a member has to complain about a dealing before it can qualify without
@@ -31,9 +29,6 @@ func (e *DelayEstimator) AddSample(sample time.Duration) {
 
 // GetMean returns the moving average.
 func (e *DelayEstimator) GetMean() time.Duration { return e.mean }
-
-// GetLowEstimate returns a delay that occasional long samples do not raise.
-func (e *DelayEstimator) GetLowEstimate() time.Duration { return e.mean - e.deviation }
 
 // GetUpperBound returns a delay that few samples exceed.
 func (e *DelayEstimator) GetUpperBound() time.Duration { return e.mean + 4*e.deviation }

@@ -275,7 +275,8 @@ func (p *Permit) Cancel() {
 	l := p.limiter
 	if p.state == stateQueued {
 		l.queue.remove(p)
-	} else if p.state == stateRunning {
+	}
+	if p.state == stateRunning {
 		l.running.Remove(p.element)
 	}
 	if p.isSpeculation {

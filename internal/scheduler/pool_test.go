@@ -81,8 +81,8 @@ func TestTimeoutGrowsWithHedgesBacklogLoadAndDistance(t *testing.T) {
 	timeouts = append(timeouts, f.measureTimeout(p, 0))
 	f.distance = 100 * time.Millisecond
 	timeouts = append(timeouts, f.measureTimeout(p, 0))
-	for index, milliseconds := range []time.Duration{150, 600, 20_000, 250, 1100, 1400} {
-		if timeouts[index] != milliseconds*time.Millisecond {
+	for index, milliseconds := range []int64{150, 600, 20_000, 250, 1100, 1400} {
+		if timeouts[index].Milliseconds() != milliseconds {
 			t.Errorf("timeout %d is %v, expected %d ms", index, timeouts[index], milliseconds)
 		}
 	}

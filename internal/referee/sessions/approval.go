@@ -1,31 +1,22 @@
 package sessions
 
 import (
-	"cmp"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
-	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
 const approvalRetryInterval = 500 * time.Millisecond
-
-func findApproval(approvals []protocol.Approval, signer uint8) (index int, found bool) {
-	return slices.BinarySearchFunc(approvals, signer, func(approval protocol.Approval, signer uint8) int {
-		return cmp.Compare(approval.Signer, signer)
-	})
-}
 
 // requestApprovals asks the replicas that have not signed a reshare's descriptor, until enough have.
 func (m *manager) requestApprovals(s *session) {
 	request := &message.ApprovalRequest{SessionID: s.SessionID}
 	for index, party := range m.Genesis.Referees {
-		if _, found := findApproval(s.Signed.Approvals, uint8(index)); !found {
+		if !s.approvals.HasSigner(uint8(index)) {
 			m.Send(party.Key, request)
 		}
 	}
@@ -34,16 +25,13 @@ func (m *manager) requestApprovals(s *session) {
 
 func (m *manager) handleApproval(from machine.Peer, response *message.ApprovalResponse) {
 	s, signer := m.sessions[response.SessionID], uint8(from.Index)
-	if s == nil || s.phase != phaseApproving {
+	if s == nil || s.phase != phaseApproving || s.approvals.HasSigner(signer) {
 		return
 	}
-	index, found := findApproval(s.Signed.Approvals, signer)
-	key := m.GetView().GetAuthority().Referees[signer].Key
-	if found || !signature.Verify(key, protocol.ComputeApprovalDigest(s.Context), response.Signature) {
-		return
-	}
-	s.Signed.Approvals = slices.Insert(s.Signed.Approvals, index, protocol.Approval{Signer: signer,
-		Signature: response.Signature})
+	digest, approval := protocol.ComputeApprovalDigest(s.Context), protocol.Approval{Signer: signer,
+		Signature: response.Signature}
+	s.approvals.AddSignature(m.GetView().GetAuthority(), struct{}{}, digest, approval)
+	s.Signed.Approvals = s.approvals.ListApprovals(digest)
 	if len(s.Signed.Approvals) >= protocol.ReshareQuorum {
 		m.runSession(s)
 	}

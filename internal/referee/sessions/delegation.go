@@ -85,7 +85,8 @@ func (m *manager) handleResult(from machine.Peer, result *message.DisputeResult)
 	}
 	source := s.findRunner(from.Index)
 	s.resultCounts[from.Index]++
-	if from.Index != m.ReplicaIndex && (source == nil && !s.isResumed || s.resultCounts[from.Index] > 1+s.GetFaultLimit()) {
+	isExpected := (source != nil || s.isResumed) && s.resultCounts[from.Index] <= 1+s.GetFaultLimit()
+	if from.Index != m.ReplicaIndex && !isExpected {
 		return
 	}
 	if source != nil {

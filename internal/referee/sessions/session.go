@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/referee/quorum"
 	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
@@ -47,6 +48,8 @@ type session struct {
 	isResumed bool
 	// allowRedraw permits dispute.AbortMemberOffline. Only a request's first attempt has it.
 	allowRedraw bool
+	// approvals is set for a reshare.
+	approvals *quorum.SignatureCollector
 	// timer repeats the requests for approvals, and ends the wait for late members, at the latest at waitDeadline.
 	timer        eventloop.DeadlineTimer
 	waitDeadline time.Duration
@@ -149,7 +152,8 @@ func (m *manager) startSession(opened *ledger.Session, isResumed bool) {
 	if s.SignedSession, err = dkg.NewSignedSession(signed); err != nil {
 		m.abortSession(s, err.Error())
 	} else if s.IsReshare() {
-		s.phase = phaseApproving
+		s.phase, s.approvals = phaseApproving, new(quorum.SignatureCollector)
+		s.approvals.AddOwnSignature(struct{}{}, protocol.ComputeApprovalDigest(s.Context), signed.Approvals[0])
 		m.requestApprovals(s)
 	} else {
 		m.runSession(s)
