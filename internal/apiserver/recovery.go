@@ -66,12 +66,12 @@ func (s *server) ListMissingKeys(
 	response := &keyforgev1.ListMissingKeysResponse{OperatorCount: missing.OperatorCount,
 		RespondingOperatorCount: missing.RespondingOperatorCount, SilentOperators: missing.SilentOperators,
 		UnconfirmedKeyCount: missing.UnconfirmedKeyCount, Truncated: missing.IsTruncated, Complete: missing.IsComplete(),
-		Serving: missing.IsServing}
+		Serving: missing.IsServing, MissingBackupSize: missing.MissingBackupSize}
 	for _, key := range missing.Keys {
 		response.Keys = append(response.Keys, convertMissingKey(key))
 	}
 	for _, closing := range missing.Closings {
-		closing.Generation = 0
+		closing.Generation, closing.IsReshare = 0, false
 		response.ClosedVaults = append(response.ClosedVaults, convertMissingKey(closing))
 	}
 	for _, lost := range missing.Records {
@@ -83,5 +83,5 @@ func (s *server) ListMissingKeys(
 
 func convertMissingKey(key status.MissingKey) *keyforgev1.MissingKey {
 	return &keyforgev1.MissingKey{PublicKey: hex.EncodeToString([]byte(key.PublicKey)), Generation: key.Generation,
-		LedgerIndex: key.LedgerIndex, HolderCount: key.HolderCount}
+		LedgerIndex: key.LedgerIndex, HolderCount: key.HolderCount, Reshare: key.IsReshare}
 }

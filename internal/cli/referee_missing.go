@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -14,8 +15,12 @@ func printMissingKeys(call *clientInvocation, missing *keyforgev1.ListMissingKey
 		fmt.Fprintf(&text, "%d of %d operators responded. They hold %d keys or reshares that the replicas lack.\n",
 			missing.GetRespondingOperatorCount(), missing.GetOperatorCount(), len(missing.GetKeys()))
 		for _, key := range missing.GetKeys() {
-			fmt.Fprintf(&text, "  %s  generation %d, ledger index %d, %d holders\n", key.GetPublicKey(), key.GetGeneration(),
-				key.GetLedgerIndex(), key.GetHolderCount())
+			kind := "LOST KEY"
+			if key.GetReshare() {
+				kind = "lost reshare"
+			}
+			fmt.Fprintf(&text, "  %s  generation %d, ledger index %d, %d holders: %s\n", key.GetPublicKey(),
+				key.GetGeneration(), key.GetLedgerIndex(), key.GetHolderCount(), kind)
 		}
 		if len(missing.GetClosedVaults()) > 0 {
 			text.WriteString("The replicas lack the closings of these vaults, which their tenants must repeat:\n")
@@ -25,6 +30,27 @@ func printMissingKeys(call *clientInvocation, missing *keyforgev1.ListMissingKey
 		}
 		return text.String() + formatMissingRecords(missing) + formatCompleteness(missing)
 	})
+}
+
+// checkRecordedBackup returns an error if operators may have erased secrets that the restored ledger needs.
+func checkRecordedBackup(missing *keyforgev1.ListMissingKeysResponse, ledgerSize uint64) error {
+	if missing.GetMissingBackupSize() == 0 {
+		return nil
+	}
+	return fmt.Errorf("the replicas' %d ledger entries do not contain the latest recorded backup, which has %d. "+
+		"Operators may have erased secrets since, so keys of this ledger may never sign. Restore that backup or a longer "+
+		"one; if none survives, add --accept-erased-secrets to --accept-loss", ledgerSize, missing.GetMissingBackupSize())
+}
+
+// mergeMissingRecords adds the records that only other lists.
+func mergeMissingRecords(missing, other *keyforgev1.ListMissingKeysResponse) {
+	for _, lost := range other.GetRecords() {
+		if !slices.ContainsFunc(missing.GetRecords(), func(listed *keyforgev1.MissingRecord) bool {
+			return listed.GetTime() == lost.GetTime() && listed.GetDescription() == lost.GetDescription()
+		}) {
+			missing.Records = append(missing.Records, lost)
+		}
+	}
 }
 
 func formatMissingRecords(missing *keyforgev1.ListMissingKeysResponse) string {

@@ -27,6 +27,7 @@ type recoverFlags struct {
 	intact                  []string
 	proposalPath, source    string
 	fromBackup, acceptsLoss bool
+	acceptsErasedSecrets    bool
 }
 
 // replicaStatuses holds the local status of each responding replica, by the index of its endpoint.
@@ -52,6 +53,8 @@ without --accept-loss. docs/disaster-recovery.md has an example.`}
 		"with --from-backup, continue from the ledger of the replica `NAME`")
 	cmd.Flags().BoolVar(&flags.acceptsLoss, "accept-loss", false,
 		"confirm --from-backup, although later records may be lost")
+	cmd.Flags().BoolVar(&flags.acceptsErasedSecrets, "accept-erased-secrets", false,
+		"with --accept-loss, continue from less than the latest recorded backup, although keys may then not sign")
 	cmd.Flags().StringVar(&flags.proposalPath, "proposal", "",
 		"`FILE` that collects the signatures of a quorum, if the profile holds too few keys")
 	return newRequestCommand(cmd, sessionTimeout, func(ctx context.Context, call *clientInvocation) error {
@@ -86,7 +89,9 @@ func probeReplicas(ctx context.Context, call *clientInvocation, names []string) 
 	}
 	if expectedCount := cmp.Or(len(names), protocol.RefereeCount); len(statuses) != expectedCount {
 		return statuses, errors.Join(fmt.Errorf("%d of the required replicas (%s) respond, expected %d", len(statuses),
-			cmp.Or(strings.Join(names, ", "), "all"), expectedCount), errors.Join(probeErrors...))
+			cmp.Or(strings.Join(names, ", "), "all"), expectedCount), errors.Join(probeErrors...),
+			errors.New("a restored replica that cannot confirm its state may not know this administrator: check the "+
+				"profile, and start an operator, or copy its .authority file as docs/disaster-recovery.md describes"))
 	}
 	return statuses, nil
 }
@@ -136,6 +141,7 @@ func recoverFromBackup(
 			return err
 		}
 		if missing.GetServing() {
+			confirmMissingRecords(ctx, call, endpoint, missing)
 			return cmp.Or(printMissingKeys(call, missing), call.printNote("The referee serves, and needs no recovery.\n"))
 		}
 	}
@@ -149,6 +155,9 @@ func recoverFromBackup(
 	missing, err := waitForMissingKeys(ctx, call, chosen.endpoint)
 	if err == nil {
 		err = printMissingKeys(call, missing)
+	}
+	if err == nil && !flags.acceptsErasedSecrets {
+		err = checkRecordedBackup(missing, chosen.Size)
 	}
 	if err != nil || !flags.acceptsLoss {
 		return cmp.Or(err, newLossError(chosen.Size, call.client.GetPinnedSize()))
@@ -200,6 +209,25 @@ func waitForMissingKeys(
 	}
 }
 
+// confirmMissingRecords adds the records that a second replica finds missing, because the one at endpoint may have led
+// the recovery and omitted them.
+func confirmMissingRecords(
+	ctx context.Context, call *clientInvocation, endpoint int, missing *keyforgev1.ListMissingKeysResponse,
+) {
+	endpointCount := call.client.GetEndpointCount()
+	for offset := 1; offset < endpointCount; offset++ {
+		attempt, cancel := context.WithTimeout(ctx, call.timeout/4)
+		other, err := call.client.ListMissingKeys(attempt, (endpoint+offset)%endpointCount)
+		cancel()
+		if err == nil && other.GetServing() {
+			mergeMissingRecords(missing, other)
+			return
+		}
+	}
+	fmt.Fprintln(call.stderr, "warning: no second replica has confirmed the list; repeat `keyforge referee recover "+
+		"--from-backup`")
+}
+
 // reportRecovery waits until the replica at endpoint serves, and says what remains to be done. restoredVersion is
 // that of the ledger before the recovery.
 func reportRecovery(ctx context.Context, call *clientInvocation, endpoint int, restoredVersion protocol.Version) error {
@@ -216,6 +244,7 @@ func reportRecovery(ctx context.Context, call *clientInvocation, endpoint int, r
 		if status, err = call.client.GetReplicaStatus(ctx, endpoint); err != nil {
 			continue
 		}
+		confirmMissingRecords(ctx, call, endpoint, missing)
 		if len(missing.GetRecords()) > 0 {
 			fmt.Fprint(call.stderr, "warning: "+formatMissingRecords(missing))
 		}

@@ -41,6 +41,14 @@ func (v *View) ScanRetainedEntries(startIndex uint64, visit func(*RetainedEntry)
 	return scanRows(v, tableRetained.newIndexKey(min(startIndex, v.Size)), tableRetained.newIndexKey(v.Size), visit)
 }
 
+// HasActionBefore reports whether one of the first size entries holds signed.
+func (v *View) HasActionBefore(signed *record.SignedAction, size uint64) (bool, error) {
+	var index indexRow
+	digest := signed.ComputeDigest(v.Genesis.ClusterID)
+	isFound, err := v.findRow(tableActions.newKey(digest[:]), &index)
+	return isFound && uint64(index) < size, err
+}
+
 // HasRetentionGap reports whether the latest recorded backup predates the selection of protocol version 4. A restore
 // would then lose the records in between, which no operator retains.
 func (v *View) HasRetentionGap() (hasGap bool, err error) {
@@ -63,7 +71,8 @@ func (v *View) isRetained(body record.Body) bool {
 		int(registration.Operator) < len(v.Genesis.Operators) {
 		return false
 	}
-	return v.HasVersion4Rules() && (record.IsReinstated(body) || record.GetClosedKey(body) != nil)
+	_, isBackup := body.(*record.Backup)
+	return v.HasVersion4Rules() && (isBackup || record.IsReinstated(body) || record.GetClosedKey(body) != nil)
 }
 
 // indexRetainedEntry follows the record's mutation, so that the selection of version 4 is retained too.

@@ -22,6 +22,9 @@ import (
 // retentionRetryInterval is how long a replica has to send a page before the next one is asked.
 const retentionRetryInterval = 500 * time.Millisecond
 
+// maxReturnedRecoveryCount keeps the last page within the limit of message.RetainedRecords.
+const maxReturnedRecoveryCount = 32
+
 // The database keys of the retention.
 const (
 	retentionProgressKey = "Retention/progress"
@@ -30,6 +33,10 @@ const (
 	retainedRecordPrefix = "Retention/record/"
 	// retainedClosingPrefix is followed by the ledger index and the public key. The value is a message.InventoryEntry.
 	retainedClosingPrefix = "Retention/closing/"
+	// retainedRecoveryPrefix is followed by the complement of the restart term, so that the latest recovery is first.
+	// The value is a record.CertifiedEntry, as is that of retainedBackupKey.
+	retainedRecoveryPrefix = "Retention/recovery/"
+	retainedBackupKey      = "Retention/backup"
 )
 
 type retentionProgress struct {
@@ -37,12 +44,15 @@ type retentionProgress struct {
 	nextIndex uint64
 	// restartTerm and restoredSize are those of the last lossy recovery that the operator has followed, or 0.
 	restartTerm, restoredSize uint64
+	// backupTime is that of the record under retainedBackupKey, or 0.
+	backupTime record.Timestamp
 }
 
 func (p *retentionProgress) Transcode(c *wire.Codec) {
 	wire.Uint(c, &p.nextIndex)
 	wire.Uint(c, &p.restartTerm)
 	wire.Uint(c, &p.restoredSize)
+	wire.Uint(c, &p.backupTime)
 }
 
 // retention copies the records that a restored ledger must not lack, and returns them to its replicas.
@@ -133,6 +143,7 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 	}
 	batch := n.options.Database.NewBatch()
 	defer batch.Close()
+	backupTime := r.backupTime
 	for _, entry := range page.Entries {
 		certified, err := validity.VerifyInclusion[record.Body](checkpoint, entry.Index, entry.Entry, entry.Proof)
 		if err != nil {
@@ -141,9 +152,17 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 		if link, isLink := certified.GetBody().(*record.ExtendChain); isLink {
 			n.rememberChain(&link.Chain)
 		}
-		if record.IsReinstated(certified.GetBody()) {
+		entry.Checkpoint = *checkpoint.GetSigned()
+		if recovery := record.GetRecovery(certified.GetBody()); recovery != nil {
+			batch.Set(buildRetentionKey(retainedRecoveryPrefix, ^recovery.RestartTerm, nil), wire.Encode(&entry))
+		}
+		if _, isBackup := certified.GetBody().(*record.Backup); isBackup {
+			if certified.GetTime() >= backupTime { // After a restore, the copy repeats earlier records.
+				backupTime = certified.GetTime()
+				batch.Set([]byte(retainedBackupKey), wire.Encode(&entry))
+			}
+		} else if record.IsReinstated(certified.GetBody()) {
 			digest := record.ComputeEntryDigest(entry.Entry)
-			entry.Checkpoint = *checkpoint.GetSigned()
 			batch.Set(buildRetentionKey(retainedRecordPrefix, entry.Index, digest[:]), wire.Encode(&entry))
 		} else if publicKey := record.GetClosedKey(certified.GetBody()); publicKey == nil {
 			return
@@ -152,7 +171,7 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 				PublicKey: string(publicKey), Generation: message.ClosingGeneration, LedgerIndex: entry.Index}))
 		}
 	}
-	r.nextIndex = page.GetNextIndex()
+	r.nextIndex, r.backupTime = page.GetNextIndex(), backupTime
 	r.commitBatch(batch)
 	r.requestPage(n.stream.replica)
 }
@@ -165,15 +184,37 @@ func (r *retention) scanRows(prefix string, startIndex uint64, visit func(value 
 
 func (r *retention) returnPage(replica signature.PublicKey, startIndex uint64) {
 	page := &message.RetainedRecords{StartIndex: startIndex}
-	if err := r.scanRows(retainedRecordPrefix, startIndex, func(value []byte) (bool, error) {
+	err := r.scanRows(retainedRecordPrefix, startIndex, func(value []byte) (bool, error) {
 		entry := new(record.CertifiedEntry)
 		err := wire.Decode(value, entry)
 		return err == nil && page.AddEntry(entry), err
-	}); err != nil {
+	})
+	if err == nil && !page.HasMore {
+		err = r.appendBackupAndRecoveries(page)
+	}
+	if err != nil {
 		r.node.stopOnError(fmt.Errorf("read retained records: %w", err))
 		return
 	}
 	r.node.options.Sender.Send(replica, page)
+}
+
+// appendBackupAndRecoveries adds the records that matter whatever their ledger index, because the restored ledger can
+// belong to another branch than they do.
+func (r *retention) appendBackupAndRecoveries(page *message.RetainedRecords) error {
+	maxEntryCount := len(page.Entries) + maxReturnedRecoveryCount
+	appendEntry := func(value []byte) (bool, error) {
+		page.Entries = append(page.Entries, record.CertifiedEntry{})
+		return len(page.Entries) < maxEntryCount, wire.Decode(value, &page.Entries[len(page.Entries)-1])
+	}
+	backup, err := r.node.options.Database.Get([]byte(retainedBackupKey))
+	if err == nil {
+		_, err = appendEntry(backup)
+	}
+	if err != nil && !errors.Is(err, kv.ErrNotFound) {
+		return err
+	}
+	return r.scanRows(retainedRecoveryPrefix, 0, appendEntry)
 }
 
 // scanClosings visits the closings of the operator's keys from a ledger index on. It is safe outside the loop.

@@ -55,7 +55,7 @@ var prototypesByLossRule = map[LossRule][]any{
 		(*SetProtocolVersion)(nil),
 		(*ChangeAuthority)(nil),
 		(*ChooseBranch)(nil), // Rejected if it names a lost entry, and then superseded by the recovery.
-		(*ExemptKeys)(nil),   // Rejected if it names a lost key.
+		(*ExemptKeys)(nil),   // Only listed, because its ledger indices can name other keys in another branch.
 		(*RotatePool)(nil),
 		(*RecoverReferee)(nil),
 	},
@@ -75,7 +75,7 @@ var prototypesByLossRule = map[LossRule][]any{
 		(*SetObservedAvailability)(nil),
 		(*ConfirmShares)(nil),
 		(*ReleaseRecovery)(nil),
-		(*Backup)(nil),
+		(*Backup)(nil), // Operators retain the latest one, to report a restore from a shorter backup.
 	},
 	LossDiscarded: {
 		(*Open)(nil),

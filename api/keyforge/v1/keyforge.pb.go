@@ -2451,9 +2451,12 @@ type ListMissingKeysResponse struct {
 	// No operator is silent, no key is unconfirmed, and nothing is truncated.
 	Complete bool `protobuf:"varint,9,opt,name=complete,proto3" json:"complete,omitempty"`
 	// The replica follows a leader, and no recovery is pending.
-	Serving       bool `protobuf:"varint,10,opt,name=serving,proto3" json:"serving,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Serving bool `protobuf:"varint,10,opt,name=serving,proto3" json:"serving,omitempty"`
+	// The entry count of the latest recorded backup if the ledger does not extend that, and otherwise 0. Operators may
+	// then have erased the secrets of this ledger's keys.
+	MissingBackupSize uint64 `protobuf:"varint,11,opt,name=missing_backup_size,json=missingBackupSize,proto3" json:"missing_backup_size,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListMissingKeysResponse) Reset() {
@@ -2556,6 +2559,13 @@ func (x *ListMissingKeysResponse) GetServing() bool {
 	return false
 }
 
+func (x *ListMissingKeysResponse) GetMissingBackupSize() uint64 {
+	if x != nil {
+		return x.MissingBackupSize
+	}
+	return 0
+}
+
 // MissingRecord is an administrator action, an admission, a verdict or a change of a tenant's credentials.
 type MissingRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2627,7 +2637,9 @@ type MissingKey struct {
 	// 0 if no operator has seen the record, which may then not have been committed.
 	LedgerIndex uint64 `protobuf:"varint,3,opt,name=ledger_index,json=ledgerIndex,proto3" json:"ledger_index,omitempty"`
 	// Operators that report a share of it.
-	HolderCount   uint32 `protobuf:"varint,4,opt,name=holder_count,json=holderCount,proto3" json:"holder_count,omitempty"`
+	HolderCount uint32 `protobuf:"varint,4,opt,name=holder_count,json=holderCount,proto3" json:"holder_count,omitempty"`
+	// The ledger holds an earlier generation. Otherwise it lacks the key, whatever the generation.
+	Reshare       bool `protobuf:"varint,5,opt,name=reshare,proto3" json:"reshare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2688,6 +2700,13 @@ func (x *MissingKey) GetHolderCount() uint32 {
 		return x.HolderCount
 	}
 	return 0
+}
+
+func (x *MissingKey) GetReshare() bool {
+	if x != nil {
+		return x.Reshare
+	}
+	return false
 }
 
 var File_keyforge_v1_keyforge_proto protoreflect.FileDescriptor
@@ -2860,7 +2879,7 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x06source\x18\x02 \x01(\tR\x06source\"0\n" +
 	"\x16TransferLeaderResponse\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\"\x18\n" +
-	"\x16ListMissingKeysRequest\"\xd0\x03\n" +
+	"\x16ListMissingKeysRequest\"\x80\x04\n" +
 	"\x17ListMissingKeysResponse\x12+\n" +
 	"\x04keys\x18\x01 \x03(\v2\x17.keyforge.v1.MissingKeyR\x04keys\x12%\n" +
 	"\x0eoperator_count\x18\x02 \x01(\rR\roperatorCount\x12:\n" +
@@ -2872,11 +2891,12 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x15unconfirmed_key_count\x18\b \x01(\rR\x13unconfirmedKeyCount\x12\x1a\n" +
 	"\bcomplete\x18\t \x01(\bR\bcomplete\x12\x18\n" +
 	"\aserving\x18\n" +
-	" \x01(\bR\aserving\"h\n" +
+	" \x01(\bR\aserving\x12.\n" +
+	"\x13missing_backup_size\x18\v \x01(\x04R\x11missingBackupSize\"h\n" +
 	"\rMissingRecord\x12!\n" +
 	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\tR\x04time\x12 \n" +
-	"\vdescription\x18\x03 \x01(\tR\vdescription\"\x91\x01\n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescription\"\xab\x01\n" +
 	"\n" +
 	"MissingKey\x12\x1d\n" +
 	"\n" +
@@ -2885,7 +2905,8 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12!\n" +
 	"\fledger_index\x18\x03 \x01(\x04R\vledgerIndex\x12!\n" +
-	"\fholder_count\x18\x04 \x01(\rR\vholderCount*\xb6\x01\n" +
+	"\fholder_count\x18\x04 \x01(\rR\vholderCount\x12\x18\n" +
+	"\areshare\x18\x05 \x01(\bR\areshare*\xb6\x01\n" +
 	"\fHolderResult\x12\x1d\n" +
 	"\x19HOLDER_RESULT_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14HOLDER_RESULT_PROVED\x10\x01\x12\x1d\n" +

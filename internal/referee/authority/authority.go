@@ -104,7 +104,7 @@ func (a *announcer) reportProblems(replica *status.Replica) {
 		replica.AddProblem(status.Degraded, "see Conflicting changes in administration.md",
 			"administrators have signed two different authority changes with number %d", cmp.Or(number, committed.Number))
 	case committed.Number < authority.Number && a.Now() > a.announcementTime+commitTimeout:
-		replica.AddProblem(status.Degraded, "if the referee has a leader, replace its key",
+		replica.AddProblem(status.Degraded, "finish any recovery; otherwise replace the leader's key",
 			"the ledger of %s lacks authority change %d", a.Genesis.Referees[a.ReplicaIndex].Name, committed.Number+1)
 	}
 }

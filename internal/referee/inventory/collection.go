@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -49,7 +50,9 @@ type receivedPage struct {
 // collection gathers the retained records from ledger index startIndex on, from every operator.
 type collection struct {
 	*Context
-	startIndex uint64
+	// restoredSize is that of the ledger whose missing records are collected. startIndex is lower if the operators have
+	// followed a branch that leaves that ledger earlier.
+	startIndex, restoredSize uint64
 	// authorityNumber is that of the ledger at startIndex. Replica keys that were replaced by then certify nothing.
 	authorityNumber uint32
 	startTime       time.Duration
@@ -60,16 +63,72 @@ type collection struct {
 }
 
 func newCollection(c *Context, startIndex uint64) *collection {
-	return &collection{Context: c, startIndex: startIndex, startTime: c.Now(),
+	return &collection{Context: c, startIndex: startIndex, restoredSize: startIndex, startTime: c.Now(),
 		authorityNumber: c.GetView().GetAuthorityAt(startIndex).Number,
 		records:         make(map[protocol.Digest]*returnedRecord), sources: make(map[signature.PublicKey]*source)}
 }
 
-// listRecords returns the records in the order of the lost ledger.
+// findForkIndex returns the lowest ledger size from which a recovery continued that the restored ledger lacks, or
+// startIndex if that is lower. The records after such a recovery can have any index from that size on.
+func (c *collection) findForkIndex() (uint64, error) {
+	view, forkIndex := c.GetView(), c.startIndex
+	if view.GetSize() < c.restoredSize { // The replica is still copying that ledger.
+		return forkIndex, nil
+	}
+	for _, returned := range c.records {
+		if recovery := record.GetRecovery(returned.Body); recovery != nil && recovery.Size < forkIndex {
+			isRestored, err := view.HasActionBefore(returned.Body.(*record.SignedAction), c.restoredSize)
+			if err != nil {
+				return 0, err
+			}
+			if !isRestored {
+				forkIndex = recovery.Size
+			}
+		}
+	}
+	return forkIndex, nil
+}
+
+// restartFrom returns a collection that asks every operator again, from startIndex.
+func (c *collection) restartFrom(startIndex uint64) *collection {
+	next := newCollection(c.Context, startIndex)
+	next.restoredSize, next.records = c.restoredSize, maps.Clone(c.records)
+	for operator, s := range c.sources {
+		next.sources[operator] = &source{nextIndex: startIndex, requestTime: c.Now() - pageTimeout,
+			hasResponded: s.hasResponded}
+	}
+	return next
+}
+
+// listRecords returns the records to reinstate, in the order of the lost ledger.
 func (c *collection) listRecords() []*returnedRecord {
-	return slices.SortedFunc(maps.Values(c.records), func(a, b *returnedRecord) int {
+	records := slices.SortedFunc(maps.Values(c.records), func(a, b *returnedRecord) int {
 		return cmp.Or(cmp.Compare(a.index, b.index), cmp.Compare(a.Time, b.Time), slices.Compare(a.digest[:], b.digest[:]))
 	})
+	return slices.DeleteFunc(records, func(returned *returnedRecord) bool {
+		return returned.index < c.startIndex || !record.IsReinstated(returned.Body)
+	})
+}
+
+// findMissingBackupSize returns the size of a returned backup that the ledger does not extend, or 0. It disregards one
+// from before the ledger's latest recovery, whose administrators have accepted that.
+func (c *collection) findMissingBackupSize() (missingSize uint64, err error) {
+	view := c.GetView()
+	recoveryTime := record.NewTimestamp(time.Unix(int64(view.GetLatestRecovery().RestartTerm), 0))
+	for _, returned := range c.records {
+		backup, isBackup := returned.Body.(*record.Backup)
+		if !isBackup || returned.Time < recoveryTime {
+			continue
+		}
+		prefix, err := view.ComputePrefixCheckpoint(backup.Size)
+		if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+			return 0, err
+		}
+		if err != nil || prefix.Root != backup.Root {
+			missingSize = max(missingSize, backup.Size)
+		}
+	}
+	return missingSize, nil
 }
 
 // poolMember is an operator of the ledger, or one with a returned admission.
@@ -78,6 +137,8 @@ type poolMember struct {
 	key  signature.PublicKey
 	// isExpected is false if the operator was told to leave, and may have stopped for good.
 	isExpected bool
+	// isLost is set if repair has stopped counting on the operator's shares.
+	isLost bool
 }
 
 // listPool omits the operators that the ledger has removed.
@@ -85,7 +146,8 @@ func (c *collection) listPool() (pool []poolMember) {
 	registry := c.GetView().GetRegistry()
 	for _, operator := range registry.Operators {
 		if !operator.IsRemoved() {
-			pool = append(pool, poolMember{operator.Name, operator.SigningKey, operator.Status == ledger.StatusActive})
+			pool = append(pool, poolMember{operator.Name, operator.SigningKey, operator.Status == ledger.StatusActive,
+				operator.Availability == record.AvailabilityLost})
 		}
 	}
 	isRetired, isEjected := make(map[string]bool), make(map[signature.PublicKey]bool)
@@ -93,7 +155,7 @@ func (c *collection) listPool() (pool []poolMember) {
 		switch body := returned.Body.(type) {
 		case *record.Admit:
 			if registry.FindOperatorByKey(body.Admission.SigningKey) == nil {
-				pool = append(pool, poolMember{body.Admission.Name, body.Admission.SigningKey, true})
+				pool = append(pool, poolMember{body.Admission.Name, body.Admission.SigningKey, true, false})
 			}
 		case *record.SignedAction:
 			if retire, isRetire := body.Action.(*record.Retire); isRetire {
@@ -142,12 +204,13 @@ func (c *collection) addPage(operator signature.PublicKey, page *message.Retaine
 }
 
 // verifyNextPage ends an operator's responses at its first invalid entry. That bounds the work that a liar can cause.
+// The last page is verified to its end, because it also holds records that replaced keys may have certified.
 func (c *collection) verifyNextPage() {
 	page, authority := c.queue[0], c.Authority.GetAuthority()
 	var verified []*returnedRecord
 	isValid := true
 	c.Offload(func() { // Only this continuation writes c.records.
-		for index := 0; index < len(page.Entries) && isValid; index++ {
+		for index := 0; index < len(page.Entries) && (isValid || !page.HasMore); index++ {
 			entry := &page.Entries[index]
 			if known := c.records[record.ComputeEntryDigest(entry.Entry)]; known != nil && known.index <= entry.Index {
 				continue
@@ -160,7 +223,9 @@ func (c *collection) verifyNextPage() {
 		}
 	}, func() {
 		for _, returned := range verified {
-			c.records[returned.digest] = returned
+			if known := c.records[returned.digest]; known == nil || returned.index < known.index {
+				c.records[returned.digest] = returned
+			}
 			if admit, isAdmit := returned.Body.(*record.Admit); isAdmit {
 				c.Publish(AdmissionReturned{SigningKey: admit.Admission.SigningKey})
 			}
@@ -178,8 +243,8 @@ func (c *collection) verifyNextPage() {
 	})
 }
 
-// verifyEntry returns nil unless the entry is certified, by any replica keys since startIndex, and of a kind that is
-// reinstated. The ledger checks the record's own signatures when it is proposed.
+// verifyEntry returns nil unless the entry is certified, by any replica keys since startIndex, and of a kind that
+// operators return. The ledger checks the record's own signatures when it is proposed.
 func (c *collection) verifyEntry(latest *protocol.Authority, entry *record.CertifiedEntry) *returnedRecord {
 	var certified *validity.Certified[record.Body]
 	latest.FindLatest(func(authority *protocol.Authority) bool {
@@ -188,10 +253,15 @@ func (c *collection) verifyEntry(latest *protocol.Authority, entry *record.Certi
 		}
 		return certified != nil
 	})
-	if certified == nil || entry.Index < c.startIndex || !record.IsReinstated(certified.GetBody()) {
+	if certified == nil {
 		return nil
 	}
-	returned := &returnedRecord{Record: record.Record{Time: certified.GetTime(), Body: certified.GetBody()},
+	body := certified.GetBody()
+	_, isBackup := body.(*record.Backup)
+	if !isBackup && record.GetRecovery(body) == nil && (entry.Index < c.startIndex || !record.IsReinstated(body)) {
+		return nil
+	}
+	returned := &returnedRecord{Record: record.Record{Time: certified.GetTime(), Body: body},
 		digest: record.ComputeEntryDigest(entry.Entry), index: entry.Index}
 	if conviction, isConviction := returned.Body.(record.Conviction); isConviction {
 		verdict, err := conviction.GetProof().Judge()
@@ -209,8 +279,9 @@ func (c *collection) isReceiving(operator signature.PublicKey) bool {
 	return s != nil && s.hasResponded && !s.isComplete
 }
 
-// countResponses counts the expected operators, and those of them that have returned all their records.
-func (c *collection) countResponses() (completeCount, expectedCount int) {
+// countResponses counts the expected operators, those of them that have returned all their records, and the others
+// that are lost.
+func (c *collection) countResponses() (completeCount, lostCount, expectedCount int) {
 	for _, member := range c.listPool() {
 		if !member.isExpected {
 			continue
@@ -218,17 +289,22 @@ func (c *collection) countResponses() (completeCount, expectedCount int) {
 		expectedCount++
 		if s := c.sources[member.key]; s != nil && s.isComplete {
 			completeCount++
+		} else if member.isLost {
+			lostCount++
 		}
 	}
-	return completeCount, expectedCount
+	return completeCount, lostCount, expectedCount
 }
 
 // isSettled reports whether a recovery may continue with the records so far. Every operator retains every record, so
-// a majority of the pool holds an honest copy. Before protocol version 4, operators need not respond at all.
+// a majority of the pool holds an honest copy. Lost operators may be gone for good, so a majority of the others
+// suffices if it could also sign. Before protocol version 4, operators need not respond at all.
 func (c *collection) isSettled() bool {
-	completeCount, expectedCount := c.countResponses()
+	completeCount, lostCount, expectedCount := c.countResponses()
+	hasMajority := 2*completeCount > expectedCount ||
+		2*completeCount > expectedCount-lostCount && completeCount >= int(c.Genesis.Threshold)
 	return completeCount == expectedCount ||
-		c.Now()-c.startTime >= collectionTimeout && (2*completeCount > expectedCount || c.isBeforeVersion4())
+		c.Now()-c.startTime >= collectionTimeout && (hasMajority || c.isBeforeVersion4())
 }
 
 // isBeforeVersion4 reports whether neither the ledger nor its lost part has selected protocol version 4.

@@ -26,6 +26,7 @@ func TestReturnedEntryNeedsAReinstatedKindAndKeysFromAfterTheBackup(t *testing.T
 		"key replaced after the backup":  {collection{}, action, true},
 		"key replaced before the backup": {collection{authorityNumber: 1}, action, false},
 		"index within the backup":        {collection{startIndex: 1}, action, false},
+		"backup within the ledger":       {collection{startIndex: 1}, new(record.Backup), true},
 		"kind that is not reinstated":    {collection{}, new(record.RequestClosing), false},
 	} {
 		entry := &record.CertifiedEntry{Entry: wire.Encode(&record.Record{Body: test.body})}

@@ -4,11 +4,13 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 )
 
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
+	ComputePrefixCheckpoint(size uint64) (*record.Checkpoint, error)
 	FindSession(id protocol.SessionID) (*ledger.Session, error)
 	FindVaultByPublicKey(publicKey []byte) (*ledger.Vault, error)
 	GetAuthority() *protocol.Authority
@@ -20,6 +22,7 @@ type Ledger interface {
 	GetRegistry() *ledger.Registry
 	GetRetentionEndIndex() uint64
 	GetSize() uint64
+	HasActionBefore(signed *record.SignedAction, size uint64) (bool, error)
 	HasRetentionGap() (hasGap bool, err error)
 	HasVersion4Rules() bool
 	ListOpenSessions() (sessions []*ledger.Session, err error)

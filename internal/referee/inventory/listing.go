@@ -127,7 +127,8 @@ func (r *restorer) finishListingIfComplete() {
 	l.result.IsServing = hasLeader && r.pending == nil
 	view, records := r.GetView(), r.collection.listRecords()
 	var err error
-	r.Offload(func() { err = errors.Join(l.addMissingKeys(view), l.addMissingRecords(view, records)) }, func() {
+	l.result.MissingBackupSize, err = r.collection.findMissingBackupSize()
+	r.Offload(func() { err = errors.Join(err, l.addMissingKeys(view), l.addMissingRecords(view, records)) }, func() {
 		if err != nil {
 			r.StopOnError(err)
 		}
@@ -150,13 +151,16 @@ func (l *listing) addMissingKeys(view Ledger) error {
 				key.LedgerIndex = ledgerIndex
 			}
 		}
-		isMissing, err := isMissingFromLedger(view, reported)
-		switch {
-		case err != nil:
+		vault, err := view.FindVaultByPublicKey([]byte(reported.publicKey))
+		if err != nil && !errors.Is(err, ledger.ErrNotFound) {
 			return err
+		}
+		key.IsReshare = err == nil
+		isMissing := !key.IsReshare || isMissingFromVault(vault, reported.number)
+		switch {
 		case isMissing && key.HolderCount > faultLimit:
 			keys = append(keys, key)
-		case isMissing && key.LedgerIndex > 0 && reported.number == 0:
+		case isMissing && key.LedgerIndex > 0 && !key.IsReshare:
 			l.result.UnconfirmedKeyCount++
 		}
 	}
@@ -175,17 +179,11 @@ func (l *listing) addMissingKeys(view Ledger) error {
 	return nil
 }
 
-func isMissingFromLedger(view Ledger, reported generation) (bool, error) {
-	vault, err := view.FindVaultByPublicKey([]byte(reported.publicKey))
-	switch {
-	case errors.Is(err, ledger.ErrNotFound):
-		return true, nil
-	case err != nil:
-		return false, err
-	case reported.number == message.ClosingGeneration:
-		return vault.Closing.State != ledger.VaultClosed, nil
+func isMissingFromVault(vault *ledger.Vault, generationNumber uint32) bool {
+	if generationNumber == message.ClosingGeneration {
+		return vault.Closing.State != ledger.VaultClosed
 	}
-	return len(vault.Generations) <= int(reported.number), nil
+	return len(vault.Generations) <= int(generationNumber)
 }
 
 // addMissingRecords adds the returned records that the ledger lacks, except for the epochs that accompany admissions.

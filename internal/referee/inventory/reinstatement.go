@@ -36,12 +36,21 @@ func (r *restorer) startReinstatement() {
 		return
 	}
 	recovery.isProposing = true
-	// An earlier recovery with a later term would end this one prematurely.
-	queue := slices.DeleteFunc(r.collection.listRecords(), func(returned *returnedRecord) bool {
-		earlier := record.GetRecovery(returned.Body)
-		return earlier != nil && earlier.RestartTerm >= recovery.action.RestartTerm
-	})
+	queue := slices.DeleteFunc(r.collection.listRecords(), recovery.isOmitted)
 	(&reinstatement{restorer: r, recovery: recovery, queue: queue}).proposeNext()
+}
+
+// isOmitted reports whether the recovery must not propose returned, although the ledger might accept it.
+func (p *pendingRecovery) isOmitted(returned *returnedRecord) bool {
+	if signed, isAction := returned.Body.(*record.SignedAction); isAction {
+		switch action := signed.Action.(type) {
+		case *record.RecoverReferee: // An earlier recovery with a later term would end this one prematurely.
+			return action.RestartTerm >= p.action.RestartTerm
+		case *record.ExemptKeys: // In another branch, its ledger indices are those of other keys.
+			return true
+		}
+	}
+	return false
 }
 
 // proposeRecord passes done the ledger's rejection, or nil. After any other error, the next poll starts over.

@@ -98,6 +98,12 @@ func (r *restorer) updateCollection() {
 		}
 		r.collection = newCollection(r.Context, startIndex)
 	}
+	forkIndex, err := r.collection.findForkIndex()
+	if err != nil {
+		r.StopOnError(err)
+	} else if forkIndex < r.collection.startIndex {
+		r.collection = r.collection.restartFrom(forkIndex)
+	}
 	r.collection.sendRequests()
 }
 
@@ -165,7 +171,7 @@ func (r *restorer) addProblem(replica *status.Replica) {
 			"the ledger has rejected the recovery: %v", r.pending.rejection)
 		return
 	}
-	completeCount, expectedCount := r.collection.countResponses()
+	completeCount, _, expectedCount := r.collection.countResponses()
 	replica.AddProblem(status.Blocking, "wait, and start or reconnect operators until most have responded",
 		"the recovery is reinstating lost records, and %d of %d operators have returned theirs", completeCount,
 		expectedCount)

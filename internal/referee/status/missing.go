@@ -9,6 +9,8 @@ import (
 type MissingKey struct {
 	message.InventoryEntry
 	HolderCount uint32
+	// IsReshare is set if the ledger holds an earlier generation of the key.
+	IsReshare bool
 }
 
 // MissingRecord is a record that operators have retained and the ledger lacks.
@@ -33,6 +35,8 @@ type MissingKeys struct {
 	IsTruncated         bool
 	// IsServing is set if the replica follows a leader, and no recovery is pending.
 	IsServing bool
+	// MissingBackupSize is the entry count of the latest recorded backup if the ledger does not extend that, or 0.
+	MissingBackupSize uint64
 }
 
 // IsComplete reports whether nothing suggests that more is missing.
