@@ -28,11 +28,17 @@ func CombineRowsByScalars(g Group, weights []Scalar, rows [][]Point) []Point {
 }
 
 func combineRows(g Group, integers []uint256, rows [][]Point) []Point {
+	if g.GetID() == Secp256k1 {
+		return combineSecpRows(integers, rows)
+	}
 	registers := make([]Point, len(rows)+1)
 	for i := range rows {
 		registers[i] = g.NewPoint()
 	}
-	chain := slices.Collect(generateAdditionChain(integers))
+	var chain []additionStep
+	for round := range generateAdditionChain(integers, 1) {
+		chain = append(chain, round...)
+	}
 	sums := make([]Point, len(rows[0]))
 	for column := range sums {
 		for i, row := range rows {
@@ -41,23 +47,10 @@ func combineRows(g Group, integers []uint256, rows [][]Point) []Point {
 		sums[column] = g.NewPoint()
 		registers[len(rows)] = sums[column]
 		for _, step := range chain {
-			step.applyTo(registers)
+			registers[step.target].Add(registers[step.target], registers[step.source])
 		}
 	}
 	return sums
-}
-
-// sumByAdditionChain implements MultiplyMany.
-func sumByAdditionChain(g Group, scalars []Scalar, points []Point) Point {
-	registers := make([]Point, len(points), len(points)+1)
-	for i, point := range points {
-		registers[i] = g.NewPoint().Set(point)
-	}
-	registers = append(registers, g.NewPoint())
-	for step := range generateAdditionChain(convertScalars(scalars)) {
-		step.applyTo(registers)
-	}
-	return registers[len(points)]
 }
 
 func convertScalars(scalars []Scalar) []uint256 {
@@ -72,77 +65,49 @@ func convertScalars(scalars []Scalar) []uint256 {
 	return integers
 }
 
-func (s additionStep) applyTo(registers []Point) {
-	registers[s.target].Add(registers[s.target], registers[s.source])
-}
-
-// generateAdditionChain uses the method of Bos and Coster: for the two largest weights a >= b,
-// it rewrites aP + bQ as (a-b)P + b(P+Q). That needs no tables and almost no doublings.
-func generateAdditionChain(weights []uint256) iter.Seq[additionStep] {
-	return func(yield func(additionStep) bool) {
-		heap := newWeightHeap(weights)
-		for {
-			first, second := heap.getTwoLargest()
-			largest, next := &heap.weights[first], &heap.weights[second]
-			if *largest == (uint256{}) {
+// generateAdditionChain uses the method of Bos and Coster: for the two largest weights a >= b, it rewrites aP + bQ as
+// (a-b)P + b(P+Q). That needs no tables and almost no doublings. A round also does so for the following pairs, in up to
+// roundSize steps that share no register. The chain is shortest if roundSize is 1. A round is valid until the next one.
+func generateAdditionChain(weights []uint256, roundSize int) iter.Seq[[]additionStep] {
+	return func(yield func([]additionStep) bool) {
+		// The register of the sum has the weight zero, and stays last in order.
+		weights := append(slices.Clone(weights), uint256{})
+		order, sumRegister := make([]int, len(weights)), len(weights)-1
+		for index := range order {
+			order[index] = index
+		}
+		round := make([]additionStep, 0, roundSize)
+		for sortByWeight(order, weights); weights[order[0]] != (uint256{}); sortByWeight(order, weights) {
+			round = round[:0]
+			for pair := range slices.Chunk(order[:min(2*roundSize, len(order)&^1)], 2) {
+				larger, smaller := &weights[pair[0]], &weights[pair[1]]
+				if quarter := larger.shiftRight(2); !quarter.isBelow(smaller) {
+					break
+				}
+				larger.subtractValue(smaller)
+				round = append(round, additionStep{pair[1], pair[0]})
+			}
+			// Halving bounds the length of the chain when one weight dominates.
+			if largest := &weights[order[0]]; len(round) == 0 && largest[0]%2 == 1 {
+				largest[0]--
+				round = append(round, additionStep{sumRegister, order[0]})
+			} else if len(round) == 0 {
+				*largest = largest.shiftRight(1)
+				round = append(round, additionStep{order[0], order[0]})
+			}
+			if !yield(round) {
 				return
 			}
-			if quarter := largest.shiftRight(2); quarter.isBelow(next) {
-				largest.subtractValue(next)
-				if !yield(additionStep{second, first}) {
-					return
-				}
-			} else { // Halving bounds the length of the chain when one weight dominates.
-				if largest[0]%2 == 1 && !yield(additionStep{len(weights), first}) {
-					return
-				}
-				if *largest = largest.shiftRight(1); *largest != (uint256{}) && !yield(additionStep{first, first}) {
-					return
-				}
-			}
-			heap.siftDown(0)
 		}
 	}
 }
 
-// weightHeap is a binary max-heap of indices into weights.
-type weightHeap struct {
-	weights []uint256
-	indices []int
-}
-
-// newWeightHeap copies weights and appends zeros, so that the root always has two children.
-func newWeightHeap(weights []uint256) *weightHeap {
-	h := &weightHeap{weights: slices.Concat(weights, make([]uint256, 3))}
-	for index := range h.weights {
-		h.indices = append(h.indices, index)
-	}
-	for node := len(h.indices) / 2; node >= 0; node-- {
-		h.siftDown(node)
-	}
-	return h
-}
-
-func (h *weightHeap) isBelow(node, other int) bool {
-	return h.weights[h.indices[node]].isBelow(&h.weights[h.indices[other]])
-}
-
-func (h *weightHeap) findLargerChild(node int) int {
-	child := 2*node + 1
-	if child+1 < len(h.indices) && h.isBelow(child, child+1) {
-		child++
-	}
-	return child
-}
-
-func (h *weightHeap) getTwoLargest() (first, second int) {
-	return h.indices[0], h.indices[h.findLargerChild(0)]
-}
-
-func (h *weightHeap) siftDown(node int) {
-	for child := h.findLargerChild(node); child < len(h.indices) && h.isBelow(node, child); {
-		h.indices[node], h.indices[child] = h.indices[child], h.indices[node]
-		node, child = child, h.findLargerChild(child)
+// sortByWeight is a stable insertion sort in descending order. A round leaves few indices out of order.
+func sortByWeight(order []int, weights []uint256) {
+	for end := 1; end < len(order); end++ {
+		for i := end; i > 0 && weights[order[i-1]].isBelow(&weights[order[i]]); i-- {
+			order[i-1], order[i] = order[i], order[i-1]
+		}
 	}
 }
 
@@ -168,4 +133,16 @@ func (a *uint256) subtractValue(b *uint256) {
 func (a *uint256) shiftRight(count uint) uint256 {
 	return uint256{a[0]>>count | a[1]<<(64-count), a[1]>>count | a[2]<<(64-count), a[2]>>count | a[3]<<(64-count),
 		a[3] >> count}
+}
+
+// readBits returns the 64 bits from position upward. Those above the highest limb are zero.
+func (a *uint256) readBits(position int) (word uint64) {
+	limb, shift := position/64, position%64
+	if limb < len(a) {
+		word = a[limb] >> shift
+	}
+	if limb+1 < len(a) {
+		word |= a[limb+1] << (64 - shift)
+	}
+	return word
 }

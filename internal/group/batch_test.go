@@ -96,7 +96,17 @@ func TestAdditionChainIsCorrectAndBounded(t *testing.T) {
 			registers[i].Lsh(big.NewInt(1), uint(64*i))
 			expected.Add(expected, new(big.Int).Mul(&registers[i], new(big.Int).SetUint64(weight)))
 		}
-		chain := slices.Collect(generateAdditionChain(integers))
+		var chain []additionStep
+		for round := range generateAdditionChain(integers, rapid.IntRange(1, 8).Draw(t, "roundSize")) {
+			for i, step := range round {
+				if slices.ContainsFunc(round[:i], func(other additionStep) bool {
+					return other.target == step.target || other.target == step.source || other.source == step.target
+				}) {
+					t.Fatalf("the steps of the round %v share a register", round)
+				}
+			}
+			chain = append(chain, round...)
+		}
 		for _, step := range chain {
 			registers[step.target].Add(&registers[step.target], &registers[step.source])
 		}

@@ -44,7 +44,8 @@ func BenchmarkOperations(b *testing.B) {
 		}
 		manyPoints := MultiplyBaseEach(g, manyScalars)
 		encoded, hints := AppendHintedPoints(nil, points)
-		rows := slices.Repeat([][]Point{points[:21]}, 31)
+		decoded, _ := DecodePoints(g, AppendPoints(nil, manyPoints[:31*21]))
+		rows := slices.Collect(slices.Chunk(decoded, 21))
 		runBenchmarkCases(b, g.GetID().String()+"/", []benchmarkCase{
 			{"MultiplyMany62", func() { g.MultiplyMany(manyScalars[:62], manyPoints[:62]) }},
 			{"MultiplyMany100", func() { g.MultiplyMany(manyScalars[:100], manyPoints[:100]) }},
@@ -54,6 +55,7 @@ func BenchmarkOperations(b *testing.B) {
 			{"MultiplyMany31", func() { g.MultiplyMany(scalars, points) }},
 			{"MultiplyMany31Short", func() { g.MultiplyMany(shortScalars, points) }},
 			{"CombineRows31x21", func() { CombineRows(g, weights, rows) }},
+			{"CombineRowsByScalars31x21", func() { CombineRowsByScalars(g, shortScalars, rows) }},
 			{"Add", func() { result.Add(result, p) }},
 			{"HashToScalar", func() { g.ReduceScalar(new(sha512.Sum512(wire))) }},
 			{"ScalarMultiplyAdd", func() { scalars[0].Multiply(scalars[0], s).Add(scalars[0], s) }},

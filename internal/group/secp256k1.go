@@ -82,10 +82,9 @@ func getSecpTerms(scalars []Scalar, points []Point) ([]*secp256k1.Scalar, []*sec
 	return scalarPointers, pointPointers
 }
 
-func (g secpGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
-	const minChainPointCount = 16 // Below it, the library's method is faster.
-	if len(points) >= minChainPointCount {
-		return sumByAdditionChain(g, scalars, points)
+func (secpGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
+	if len(points) > 1 { // For one point, the library uses the curve's endomorphism.
+		return sumSecpProducts(convertScalars(scalars), points)
 	}
 	sum := new(secpPoint)
 	sum.value.MultiScalarMultVartime(getSecpTerms(scalars, points))

@@ -2,24 +2,27 @@ package group
 
 import (
 	"bytes"
+	"math"
+	"math/big"
 	"reflect"
 	"slices"
 	"testing"
 
 	"gitlab.com/yawning/secp256k1-voi"
+	"pgregory.net/rapid"
 )
 
 // The points repeat, cancel and include the identity.
-func TestAdditionChainSumMatchesTheLibrary(t *testing.T) {
+func TestSecpSumOfProductsMatchesTheLibrary(t *testing.T) {
 	g := secpGroup{}
-	for _, count := range []int{16, 62, 100, 189, 599, 1203, 3605} {
+	for _, count := range []int{4, 16, 62, 100, 189, 599, 1203, 3605} {
 		scalars, factor := NewTranscript(Secp256k1Group, "scalars").ComputeWeights(count),
 			NewTranscript(Secp256k1Group, "factor").ComputeScalar()
 		for _, s := range scalars[count/8:] {
 			s.Multiply(s, factor)
 		}
 		distinct := []Point{g.NewPoint()}
-		for _, s := range scalars[:11] {
+		for _, s := range scalars[:min(count, 11)] {
 			point := g.NewPoint().MultiplyBase(s)
 			distinct = append(distinct, point, g.NewPoint().Negate(point))
 		}
@@ -64,4 +67,54 @@ func TestSecpBaseTableMatchesTheLibrary(t *testing.T) {
 			t.Fatalf("the product for the scalar %x differs from the library's", s.Append(nil))
 		}
 	}
+}
+
+// Small multiples of one point make every batch mix sums, doublings, cancellations and the identity.
+func TestAffineBatchAddsEveryPairOfSmallMultiples(t *testing.T) {
+	g := Secp256k1Group
+	multiples := []Point{g.NewPoint()}
+	for factor := range uint64(12) {
+		point := g.NewPoint().MultiplyBase(g.NewScalar().SetUint64(factor + 1))
+		decoded, _ := g.DecodePoint(point.Append(nil))
+		multiples = append(multiples, decoded, g.NewPoint().Negate(point))
+	}
+	var batch affineBatch
+	var sums [][]affinePoint
+	for _, addend := range loadAffinePoints(multiples) {
+		row := loadAffinePoints(multiples)
+		for column := range row {
+			batch.addPoint(&row[column], addend)
+		}
+		sums = append(sums, row)
+	}
+	batch.flushAdditions()
+	for i, row := range sums {
+		for j, sum := range row {
+			actual, expected := sum.storeIn(new(secpPoint)).Append(nil), g.NewPoint().Add(multiples[i], multiples[j]).Append(nil)
+			if !bytes.Equal(actual, expected) {
+				t.Errorf("the sum of the points %d and %d is %x, expected %x", i, j, actual, expected)
+			}
+		}
+	}
+}
+
+func TestNAFTermsSumToTheirWeight(t *testing.T) {
+	limbs := rapid.OneOf(rapid.Uint64(), rapid.SampledFrom([]uint64{0, 1 << 63, math.MaxUint64}))
+	rapid.Check(t, func(t *rapid.T) {
+		weight, actual, expected := uint256(rapid.SliceOfN(limbs, 4, 4).Draw(t, "weight")), new(big.Int), new(big.Int)
+		for _, limb := range slices.Backward(weight[:]) {
+			expected.Lsh(expected, 64).Add(expected, new(big.Int).SetUint64(limb))
+		}
+		for position, terms := range listNAFTerms([]uint256{weight}) {
+			for _, term := range terms {
+				if term.digit%2 == 0 || max(term.digit, -term.digit) > 2*oddMultipleCount {
+					t.Fatalf("the digit at position %d is %d, expected an odd one of the table", position, term.digit)
+				}
+				actual.Add(actual, new(big.Int).Lsh(big.NewInt(int64(term.digit)), uint(position)))
+			}
+		}
+		if actual.Cmp(expected) != 0 {
+			t.Fatalf("the terms sum to %x, expected %x", actual, expected)
+		}
+	})
 }

@@ -1,0 +1,117 @@
+package group
+
+import (
+	"math/bits"
+	"slices"
+)
+
+const (
+	// nafWidth balances the 8 odd multiples of a point against one addition per 6 bits of its scalar.
+	nafWidth         = 5
+	oddMultipleCount = 1 << (nafWidth - 2)
+	// secpRoundSize balances the length of an addition chain against its inversions, which are one per round.
+	secpRoundSize = 5
+)
+
+// nafTerm is digit times the point with pointIndex. The digit is odd.
+type nafTerm struct{ pointIndex, digit int32 }
+
+// sumSecpProducts implements MultiplyMany by the method of Straus. It first sums the terms of each bit position, which
+// are independent of the other positions and so fill affine batches.
+func sumSecpProducts(weights []uint256, points []Point) Point {
+	var batch affineBatch
+	multiples, terms := tabulateOddMultiples(&batch, loadAffinePoints(points)), listNAFTerms(weights)
+	sums := make([]affinePoint, len(terms))
+	for round, isDone := 0, false; !isDone; round++ {
+		isDone = true
+		for position := range terms {
+			if round >= len(terms[position]) {
+				continue
+			}
+			term := terms[position][round]
+			addend := multiples[max(term.digit, -term.digit)/2][term.pointIndex]
+			if term.digit < 0 {
+				addend.y.Neg(&addend.y)
+			}
+			batch.addPoint(&sums[position], addend)
+			isDone = false
+		}
+		batch.flushAdditions()
+	}
+	var total, addend secpPoint
+	total.value.Identity()
+	for _, sum := range slices.Backward(sums) {
+		if total.value.Double(&total.value); !sum.isIdentity() {
+			total.Add(&total, sum.storeIn(&addend))
+		}
+	}
+	return &total
+}
+
+// tabulateOddMultiples returns (2i + 1) * points[j] at [i][j].
+func tabulateOddMultiples(batch *affineBatch, points []affinePoint) (multiples [oddMultipleCount][]affinePoint) {
+	addVectors := func(left, right []affinePoint) []affinePoint {
+		sums := slices.Clone(left)
+		for j := range sums {
+			batch.addPoint(&sums[j], right[j])
+		}
+		batch.flushAdditions()
+		return sums
+	}
+	doubles := addVectors(points, points)
+	multiples[0] = points
+	for i := 1; i < oddMultipleCount; i++ {
+		multiples[i] = addVectors(multiples[i-1], doubles)
+	}
+	return multiples
+}
+
+// listNAFTerms returns the nonzero digits of the weights' non-adjacent forms by bit position, up to the highest one.
+func listNAFTerms(weights []uint256) [][]nafTerm {
+	const positionCount = 8*ScalarSize + 1
+	terms, usedCount := make([][]nafTerm, positionCount), 0
+	expectedLength := len(weights)/nafWidth + 4
+	storage := make([]nafTerm, positionCount*expectedLength)
+	for position := range terms {
+		terms[position] = storage[position*expectedLength:][:0:expectedLength]
+	}
+	for index := range weights {
+		var carry uint64
+		for position := 0; position < positionCount; {
+			window := weights[index].readBits(position)&(1<<nafWidth-1) + carry
+			if window%2 == 0 {
+				position += min(bits.TrailingZeros64(window), nafWidth)
+				continue
+			}
+			carry = window >> (nafWidth - 1)
+			terms[position] = append(terms[position], nafTerm{int32(index), int32(window) - int32(carry<<nafWidth)})
+			usedCount = max(usedCount, position+1)
+			position += nafWidth
+		}
+	}
+	return terms[:usedCount]
+}
+
+// combineSecpRows implements combineRows with one affine batch per round of the chain, for all columns together.
+func combineSecpRows(weights []uint256, rows [][]Point) []Point {
+	var batch affineBatch
+	columnCount := len(rows[0])
+	registers := make([][]affinePoint, 0, len(rows)+1)
+	for _, row := range rows {
+		registers = append(registers, loadAffinePoints(row[:columnCount]))
+	}
+	registers = append(registers, make([]affinePoint, columnCount))
+	for round := range generateAdditionChain(weights, secpRoundSize) {
+		for _, step := range round {
+			for column, addend := range registers[step.source] {
+				batch.addPoint(&registers[step.target][column], addend)
+			}
+		}
+		batch.flushAdditions()
+	}
+	sums := make([]Point, columnCount)
+	for column, sum := range registers[len(rows)] {
+		sums[column] = sum.storeIn(new(secpPoint))
+	}
+	return sums
+}
