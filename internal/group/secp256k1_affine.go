@@ -1,34 +1,39 @@
 package group
 
-import (
-	"slices"
+import "slices"
 
-	"github.com/consensys/gnark-crypto/ecc/secp256k1/fp"
-)
+// affinePoint is a public secp256k1 point: every operation on it runs in variable time. The zero value is the identity,
+// because no curve point has y = 0.
+type affinePoint struct{ x, y secpElement }
 
-// affinePoint is a public secp256k1 point: package fp runs in variable time. The zero value is the identity, because no
-// curve point has y = 0. Package fp and secp256k1-voi both store a coordinate as four reduced limbs in Montgomery form.
-type affinePoint struct{ x, y fp.Element }
+func (p *affinePoint) isIdentity() bool { return p.y[0]|p.y[1]|p.y[2]|p.y[3] == 0 }
 
-func (p *affinePoint) isIdentity() bool { return p.y.IsZero() }
+func (p *affinePoint) negatePoint() { subtractElements(&p.y, new(secpElement), &p.y) }
 
 // loadAffinePoints shares one inversion among the points that need one. A decoded point does not.
 func loadAffinePoints(points []Point) []affinePoint {
-	affine := make([]affinePoint, len(points))
-	var scaled []*affinePoint
-	var denominators []fp.Element
+	affine, product := make([]affinePoint, len(points)), secpOne
+	var scaledIndices []int
 	for i, point := range points {
-		c := getSecpCoordinates(getSecpPoint(point))
-		if c.z == [4]uint64{} {
-			continue
-		}
-		if affine[i] = (affinePoint{fp.Element(c.xy[:4]), fp.Element(c.xy[4:])}); c.z != secpOne {
-			scaled, denominators = append(scaled, &affine[i]), append(denominators, c.z)
+		switch c := getSecpCoordinates(getSecpPoint(point)); c.z {
+		case secpElement{}:
+		case secpOne:
+			affine[i] = affinePoint{secpElement(c.xy[:4]), secpElement(c.xy[4:])}
+		default:
+			affine[i].x, scaledIndices = product, append(scaledIndices, i)
+			multiplyElements(&product, &product, &c.z)
 		}
 	}
-	for i, inverse := range fp.BatchInvert(denominators) {
-		scaled[i].x.Mul(&scaled[i].x, &inverse)
-		scaled[i].y.Mul(&scaled[i].y, &inverse)
+	if len(scaledIndices) > 0 {
+		product = invertPublicElement(&product)
+	}
+	var inverse secpElement
+	for _, i := range slices.Backward(scaledIndices) {
+		c := getSecpCoordinates(getSecpPoint(points[i]))
+		multiplyElements(&inverse, &affine[i].x, &product)
+		multiplyElements(&product, &product, &c.z)
+		multiplyElements(&affine[i].x, (*secpElement)(c.xy[:4]), &inverse)
+		multiplyElements(&affine[i].y, (*secpElement)(c.xy[4:]), &inverse)
 	}
 	return affine
 }
@@ -36,7 +41,7 @@ func loadAffinePoints(points []Point) []affinePoint {
 // storeIn sets dst to the point and returns dst.
 func (p *affinePoint) storeIn(dst *secpPoint) *secpPoint {
 	if c := getSecpCoordinates(dst.value.Identity()); !p.isIdentity() {
-		*(*fp.Element)(c.xy[:4]), *(*fp.Element)(c.xy[4:]), c.z = p.x, p.y, secpOne
+		*(*secpElement)(c.xy[:4]), *(*secpElement)(c.xy[4:]), c.z = p.x, p.y, secpOne
 	}
 	return dst
 }
@@ -49,41 +54,47 @@ const affineBatchSize = 256
 type affineBatch struct {
 	additions []affineAddition
 	// product is that of the additions' denominators.
-	product fp.Element
+	product secpElement
 }
 
 type affineAddition struct {
 	sum     *affinePoint
-	addendX fp.Element
+	addendX secpElement
 	// The slope is numerator / (denominator * the denominators of all earlier additions).
-	numerator, denominator fp.Element
+	numerator, denominator secpElement
 }
 
 // addPoint adds addend to sum, at the latest in the next call of flushAdditions. Nothing else may use sum until then.
-func (b *affineBatch) addPoint(sum *affinePoint, addend affinePoint) {
-	addition := affineAddition{sum: sum, addendX: addend.x}
+// The two may be the same.
+func (b *affineBatch) addPoint(sum, addend *affinePoint) {
 	switch {
 	case addend.isIdentity():
 		return
 	case sum.isIdentity():
-		*sum = addend
+		*sum = *addend
 		return
-	case !sum.x.Equal(&addend.x):
-		addition.numerator.Sub(&addend.y, &sum.y)
-		addition.denominator.Sub(&addend.x, &sum.x)
-	case sum.y.Equal(&addend.y): // The tangent has the slope 3x^2 / 2y.
-		fp.MulBy3(addition.numerator.Square(&sum.x))
-		addition.denominator.Double(&sum.y)
-	default:
+	case sum.x == addend.x && sum.y != addend.y:
 		*sum = affinePoint{}
 		return
 	}
 	if len(b.additions) == 0 {
-		b.product.SetOne()
+		b.additions, b.product = slices.Grow(b.additions, affineBatchSize), secpOne
 	}
-	addition.numerator.Mul(&addition.numerator, &b.product)
-	b.product.Mul(&b.product, &addition.denominator)
-	if b.additions = append(b.additions, addition); len(b.additions) == affineBatchSize {
+	b.additions = b.additions[:len(b.additions)+1]
+	addition := &b.additions[len(b.additions)-1]
+	addition.sum, addition.addendX = sum, addend.x
+	numerator, denominator := &addition.numerator, &addition.denominator
+	if subtractElements(denominator, &addend.x, &sum.x); *denominator != (secpElement{}) {
+		subtractElements(numerator, &addend.y, &sum.y)
+	} else { // The tangent has the slope 3x^2 / 2y.
+		squareElement(denominator, &sum.x)
+		addElements(numerator, denominator, denominator)
+		addElements(numerator, numerator, denominator)
+		addElements(denominator, &sum.y, &sum.y)
+	}
+	multiplyElements(numerator, numerator, &b.product)
+	multiplyElements(&b.product, &b.product, denominator)
+	if len(b.additions) == affineBatchSize {
 		b.flushAdditions()
 	}
 }
@@ -93,17 +104,20 @@ func (b *affineBatch) flushAdditions() {
 	if len(b.additions) == 0 {
 		return
 	}
-	var inverse, slope, x, rise fp.Element
-	inverse.Inverse(&b.product)
-	for i := range slices.Backward(b.additions) {
+	var slope, x, rise secpElement
+	inverse := invertPublicElement(&b.product)
+	for i := len(b.additions) - 1; i >= 0; i-- {
 		addition := &b.additions[i]
 		sum := addition.sum
-		slope.Mul(&addition.numerator, &inverse)
-		inverse.Mul(&inverse, &addition.denominator)
-		x.Square(&slope).Sub(&x, &sum.x).Sub(&x, &addition.addendX)
-		rise.Sub(&sum.x, &x).Mul(&rise, &slope)
+		multiplyElements(&slope, &addition.numerator, &inverse)
+		multiplyElements(&inverse, &inverse, &addition.denominator)
+		squareElement(&x, &slope)
+		subtractElements(&x, &x, &sum.x)
+		subtractElements(&x, &x, &addition.addendX)
+		subtractElements(&rise, &sum.x, &x)
+		multiplyElements(&rise, &rise, &slope)
+		subtractElements(&sum.y, &rise, &sum.y)
 		sum.x = x
-		sum.y.Sub(&rise, &sum.y)
 	}
 	b.additions = b.additions[:0]
 }

@@ -14,7 +14,7 @@ import (
 // limbs in Montgomery form. Only this file relies on that, and TestSecpCoordinateLayout fails if an upgrade changes it.
 type secpCoordinates struct {
 	xy limbBlock
-	z  [4]uint64
+	z  secpElement
 	_  bool
 }
 

@@ -31,9 +31,9 @@ func sumSecpProducts(weights []uint256, points []Point) Point {
 			term := terms[position][round]
 			addend := multiples[max(term.digit, -term.digit)/2][term.pointIndex]
 			if term.digit < 0 {
-				addend.y.Neg(&addend.y)
+				addend.negatePoint()
 			}
-			batch.addPoint(&sums[position], addend)
+			batch.addPoint(&sums[position], &addend)
 			isDone = false
 		}
 		batch.flushAdditions()
@@ -53,7 +53,7 @@ func tabulateOddMultiples(batch *affineBatch, points []affinePoint) (multiples [
 	addVectors := func(left, right []affinePoint) []affinePoint {
 		sums := slices.Clone(left)
 		for j := range sums {
-			batch.addPoint(&sums[j], right[j])
+			batch.addPoint(&sums[j], &right[j])
 		}
 		batch.flushAdditions()
 		return sums
@@ -103,8 +103,8 @@ func combineSecpRows(weights []uint256, rows [][]Point) []Point {
 	registers = append(registers, make([]affinePoint, columnCount))
 	for round := range generateAdditionChain(weights, secpRoundSize) {
 		for _, step := range round {
-			for column, addend := range registers[step.source] {
-				batch.addPoint(&registers[step.target][column], addend)
+			for column := range columnCount {
+				batch.addPoint(&registers[step.target][column], &registers[step.source][column])
 			}
 		}
 		batch.flushAdditions()

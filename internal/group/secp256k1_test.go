@@ -83,7 +83,7 @@ func TestAffineBatchAddsEveryPairOfSmallMultiples(t *testing.T) {
 	for _, addend := range loadAffinePoints(multiples) {
 		row := loadAffinePoints(multiples)
 		for column := range row {
-			batch.addPoint(&row[column], addend)
+			batch.addPoint(&row[column], &addend)
 		}
 		sums = append(sums, row)
 	}
