@@ -40,7 +40,7 @@ func BenchmarkOperations(b *testing.B) {
 		points, shortScalars := MultiplyBaseEach(g, scalars), NewTranscript(g, "benchmark").ComputeWeights(31)
 		manyScalars := NewTranscript(g, "benchmark").ComputeWeights(1200)
 		for _, weight := range manyScalars {
-			weight.Multiply(weight, s)
+			weight.Multiply(weight, weight).Multiply(weight, s) // One factor would leave a lattice, which shortens chains.
 		}
 		manyPoints := MultiplyBaseEach(g, manyScalars)
 		encoded, hints := AppendHintedPoints(nil, points)
@@ -50,8 +50,10 @@ func BenchmarkOperations(b *testing.B) {
 			{"MultiplyMany62", func() { g.MultiplyMany(manyScalars[:62], manyPoints[:62]) }},
 			{"MultiplyMany100", func() { g.MultiplyMany(manyScalars[:100], manyPoints[:100]) }},
 			{"MultiplyMany189", func() { g.MultiplyMany(manyScalars[:189], manyPoints[:189]) }},
+			{"MultiplyMany441", func() { g.MultiplyMany(manyScalars[:441], manyPoints[:441]) }},
 			{"MultiplyMany1200", func() { g.MultiplyMany(manyScalars, manyPoints) }},
 			{"MultiplyMany2", func() { g.MultiplyMany(scalars[:2], points[:2]) }},
+			{"MultiplyMany4", func() { g.MultiplyMany(scalars[:4], points[:4]) }},
 			{"MultiplyMany31", func() { g.MultiplyMany(scalars, points) }},
 			{"MultiplyMany31Short", func() { g.MultiplyMany(shortScalars, points) }},
 			{"CombineRows31x21", func() { CombineRows(g, weights, rows) }},
@@ -60,6 +62,7 @@ func BenchmarkOperations(b *testing.B) {
 			{"HashToScalar", func() { g.ReduceScalar(new(sha512.Sum512(wire))) }},
 			{"ScalarMultiplyAdd", func() { scalars[0].Multiply(scalars[0], s).Add(scalars[0], s) }},
 			{"MultiplyBase", func() { result.MultiplyBase(s) }},
+			{"MultiplyBaseEach21", func() { MultiplyBaseEach(g, scalars[:21]) }},
 			{"Multiply", func() { result.Multiply(s, p) }},
 			{"NewTable", func() { g.NewTable(p) }},
 			{"Table.Multiply", func() { table.Multiply(s) }},

@@ -83,7 +83,8 @@ func getSecpTerms(scalars []Scalar, points []Point) ([]*secp256k1.Scalar, []*sec
 }
 
 func (secpGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
-	if len(points) > 1 { // For one point, the library uses the curve's endomorphism.
+	const minAffinePointCount = 4 // Below it, the library's method is faster.
+	if len(points) >= minAffinePointCount {
 		return sumSecpProducts(convertScalars(scalars), points)
 	}
 	sum := new(secpPoint)

@@ -46,7 +46,7 @@ func (p *affinePoint) storeIn(dst *secpPoint) *secpPoint {
 	return dst
 }
 
-// affineBatchSize keeps a batch in the first-level cache. Its inversion costs as much as 14 additions.
+// affineBatchSize keeps a batch in the first-level cache. Its inversion costs as much as 11 additions.
 const affineBatchSize = 256
 
 // affineBatch shares one inversion among independent additions (Montgomery's trick). Each then takes 6 field

@@ -10,7 +10,7 @@ const (
 	nafWidth         = 5
 	oddMultipleCount = 1 << (nafWidth - 2)
 	// secpRoundSize balances the length of an addition chain against its inversions, which are one per round.
-	secpRoundSize = 5
+	secpRoundSize = 4
 )
 
 // nafTerm is digit times the point with pointIndex. The digit is odd.
