@@ -83,7 +83,7 @@ func getSecpTerms(scalars []Scalar, points []Point) ([]*secp256k1.Scalar, []*sec
 }
 
 func (secpGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
-	const minAffinePointCount = 4 // Below it, the library's method is faster.
+	const minAffinePointCount = 5 // Below it, the library's method is faster.
 	if len(points) >= minAffinePointCount {
 		return sumSecpProducts(convertScalars(scalars), points)
 	}
