@@ -14,19 +14,19 @@ const (
 	edwardsWindowSize = 1<<(edwardsDigitBits-1) + 1
 )
 
-// nielsPoint is an affine point as y + x, y - x and 2dxy, padded to two blocks.
+// nielsPoint is an affine point as y + x, y - x and 2dxy, padded to four blocks.
 type nielsPoint struct {
 	sum, difference, product field.Element
 	_                        uint64
 }
 
 // This declaration compiles only if the two types have the same size.
-var _ [unsafe.Sizeof(nielsPoint{})]byte = [unsafe.Sizeof([2]limbBlock{})]byte{}
+var _ [unsafe.Sizeof(nielsPoint{})]byte = [unsafe.Sizeof([4]limbBlock{})]byte{}
 
-func (n *nielsPoint) getBlocks() *[2]limbBlock { return (*[2]limbBlock)(unsafe.Pointer(n)) }
+func (n *nielsPoint) getBlocks() *[4]limbBlock { return (*[4]limbBlock)(unsafe.Pointer(n)) }
 
-// edwardsWindowTable holds the first and the second block of each nielsPoint of listWindowMultiples.
-type edwardsWindowTable [2][]limbBlock
+// edwardsWindowTable holds the nielsPoints of listWindowMultiples, in one slice for each of their blocks.
+type edwardsWindowTable [4][]limbBlock
 
 func newEdwardsWindowTable(p Point, maxBits int) windowTable {
 	g, table := edwardsGroup{}, new(edwardsWindowTable)
@@ -38,8 +38,8 @@ func newEdwardsWindowTable(p Point, maxBits int) windowTable {
 		n.sum.Add(&affine.y, &affine.x)
 		n.difference.Subtract(&affine.y, &affine.x)
 		n.product.Multiply(&affine.x, &affine.y).Multiply(&n.product, edwardsD).Add(&n.product, &n.product)
-		for half, block := range n.getBlocks() {
-			table[half] = append(table[half], block)
+		for part, block := range n.getBlocks() {
+			table[part] = append(table[part], block)
 		}
 	}
 	return table
@@ -56,8 +56,8 @@ func (t *edwardsWindowTable) addMultiple(sum Point, value *multiplier, bitCount 
 	var a, b, c, d, e, f, g, h field.Element
 	for window := range countWindows(bitCount, edwardsDigitBits) {
 		magnitude, isNegative := value.getBoothDigit(window, edwardsDigitBits)
-		for half, blocks := range t {
-			selectBlock(&selected.getBlocks()[half], blocks[window*edwardsWindowSize:][:edwardsWindowSize], magnitude)
+		for part, blocks := range t {
+			selectBlock(&selected.getBlocks()[part], blocks[window*edwardsWindowSize:][:edwardsWindowSize], int(magnitude))
 		}
 		// Negating x swaps y + x with y - x, and negates c, which swaps f with g.
 		selected.sum.Swap(&selected.difference, int(isNegative))

@@ -192,9 +192,8 @@ func (v *secpPoint) Multiply(s Scalar, p Point) Point {
 
 func (v *secpPoint) MultiplyBase(s Scalar) Point {
 	var padded multiplier
-	s.AppendLittleEndian(padded[:1])
-	v.value.Identity()
-	getSecpBaseTable().addMultiple(v, &padded, 8*ScalarSize)
+	s.(*secpScalar).AppendLittleEndian(padded[:1]) // The concrete type keeps padded on the stack.
+	getSecpBaseTable().multiplyInto(&v.value, &padded, 8*ScalarSize)
 	return v
 }
 

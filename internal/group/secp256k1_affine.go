@@ -18,7 +18,7 @@ func loadAffinePoints(points []Point) []affinePoint {
 		switch c := getSecpCoordinates(getSecpPoint(point)); c.z {
 		case secpElement{}:
 		case secpOne:
-			affine[i] = affinePoint{secpElement(c.xy[:4]), secpElement(c.xy[4:])}
+			affine[i] = affinePoint{c.x, c.y}
 		default:
 			affine[i].x, scaledIndices = product, append(scaledIndices, i)
 			multiplyElements(&product, &product, &c.z)
@@ -32,8 +32,8 @@ func loadAffinePoints(points []Point) []affinePoint {
 		c := getSecpCoordinates(getSecpPoint(points[i]))
 		multiplyElements(&inverse, &affine[i].x, &product)
 		multiplyElements(&product, &product, &c.z)
-		multiplyElements(&affine[i].x, (*secpElement)(c.xy[:4]), &inverse)
-		multiplyElements(&affine[i].y, (*secpElement)(c.xy[4:]), &inverse)
+		multiplyElements(&affine[i].x, &c.x, &inverse)
+		multiplyElements(&affine[i].y, &c.y, &inverse)
 	}
 	return affine
 }
@@ -41,7 +41,7 @@ func loadAffinePoints(points []Point) []affinePoint {
 // storeIn sets dst to the point and returns dst.
 func (p *affinePoint) storeIn(dst *secpPoint) *secpPoint {
 	if c := getSecpCoordinates(dst.value.Identity()); !p.isIdentity() {
-		*(*secpElement)(c.xy[:4]), *(*secpElement)(c.xy[4:]), c.z = p.x, p.y, secpOne
+		c.x, c.y, c.z = p.x, p.y, secpOne
 	}
 	return dst
 }

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"crypto/subtle"
 	"encoding/binary"
 	"slices"
 	"sync"
@@ -11,11 +12,10 @@ import (
 )
 
 // secpCoordinates has the memory layout of secp256k1.Point, which exports no projective coordinates. Each has four
-// limbs in Montgomery form. Only this file relies on that, and TestSecpCoordinateLayout fails if an upgrade changes it.
+// limbs in Montgomery form. TestSecpCoordinateLayout fails if an upgrade changes it.
 type secpCoordinates struct {
-	xy limbBlock
-	z  secpElement
-	_  bool
+	x, y, z secpElement
+	_       bool
 }
 
 // This declaration compiles only if the two types have the same size.
@@ -56,8 +56,8 @@ func appendSecpPoints(dst []byte, points []Point) (extended, hints []byte) {
 	dst, hints = slices.Grow(dst, len(points)*secp256k1.CompressedPointSize), make([]byte, 0, len(points)*HintSize)
 	for i, point := range points {
 		coordinates := getSecpCoordinates(getSecpPoint(point))
-		loadSecpLimbs(&x, coordinates.xy[:4]).Mul(&inverses[i]).Normalize()
-		loadSecpLimbs(&y, coordinates.xy[4:]).Mul(&inverses[i]).Normalize()
+		loadSecpLimbs(&x, coordinates.x[:]).Mul(&inverses[i]).Normalize()
+		loadSecpLimbs(&y, coordinates.y[:]).Mul(&inverses[i]).Normalize()
 		dst = append(append(dst, compressedPrefix|byte(y.IsOddBit())), x.Bytes()[:]...)
 		hints = append(hints, y.Bytes()[:]...)
 	}
@@ -67,14 +67,15 @@ func appendSecpPoints(dst []byte, points []Point) (extended, hints []byte) {
 const (
 	// secpDigitBits balances the scan of a window against the additions that combine the windows.
 	secpDigitBits  = 6
-	secpWindowSize = 1<<(secpDigitBits-1) + 1
+	secpWindowSize = 1 << (secpDigitBits - 1)
 )
 
-// secpWindowTable holds the affine coordinates of listWindowMultiples. It is empty for the identity.
-type secpWindowTable []limbBlock
+// secpWindowTable holds the affine coordinates of listWindowMultiples, without each window's identity. It is empty for
+// the identity.
+type secpWindowTable struct{ xs, ys []secpElement }
 
 // getSecpBaseTable needs 43 additions for a product, and the library's table 64.
-var getSecpBaseTable = sync.OnceValue(func() secpWindowTable {
+var getSecpBaseTable = sync.OnceValue(func() *secpWindowTable {
 	generator := new(secpPoint)
 	generator.value.Generator()
 	return newSecpWindowTable(generator, 8*ScalarSize)
@@ -83,34 +84,54 @@ var getSecpBaseTable = sync.OnceValue(func() secpWindowTable {
 // secpOne is the z of an affine point.
 var secpOne = getSecpCoordinates(secp256k1.NewGeneratorPoint()).z
 
-func newSecpWindowTable(p Point, maxBits int) (table secpWindowTable) {
-	if p.IsIdentity() {
-		return nil
-	}
-	g := secpGroup{}
-	for window := range slices.Chunk(listWindowMultiples(g, p, maxBits, secpDigitBits), secpWindowSize) {
-		encoded, hints := appendSecpPoints(nil, window[1:])
-		affine, _ := DecodeHintedPoints(g, encoded, hints) // Only window[0] is the identity.
-		for _, point := range append(window[:1], affine...) {
-			table = append(table, getSecpCoordinates(getSecpPoint(point)).xy)
+// newSecpWindowTable takes a public point.
+func newSecpWindowTable(p Point, maxBits int) *secpWindowTable {
+	table := new(secpWindowTable)
+	for _, multiple := range loadAffinePoints(listWindowMultiples(secpGroup{}, p, maxBits, secpDigitBits)) {
+		if !multiple.isIdentity() {
+			table.xs, table.ys = append(table.xs, multiple.x), append(table.ys, multiple.y)
 		}
 	}
 	return table
 }
 
-func (t secpWindowTable) addMultiple(sum Point, value *multiplier, bitCount int) {
-	if len(t) == 0 {
-		return
+func (t *secpWindowTable) addMultiple(sum Point, value *multiplier, bitCount int) {
+	if len(t.xs) > 0 {
+		t.addWindows(getSecpCoordinates(getSecpPoint(sum)), value, 0, countWindows(bitCount, secpDigitBits))
 	}
-	var selected secp256k1.Point
-	total, coordinates := getSecpPoint(sum), getSecpCoordinates(selected.Identity())
-	for window := range countWindows(bitCount, secpDigitBits) {
-		magnitude, isNegative := value.getBoothDigit(window, secpDigitBits)
-		selectBlock(&coordinates.xy, t[window*secpWindowSize:][:secpWindowSize], magnitude)
-		nonZeroMask := uint64(-int64(magnitude) >> 63)
-		for i, limb := range &secpOne {
-			coordinates.z[i] = limb & nonZeroMask
-		}
-		total.Add(total, selected.ConditionalNegate(&selected, isNegative))
+}
+
+// multiplyInto saves the first addition of addMultiple. The table must not be empty.
+func (t *secpWindowTable) multiplyInto(product *secp256k1.Point, value *multiplier, bitCount int) {
+	first := secpCoordinates{z: secpOne}
+	total := getSecpCoordinates(product.Identity())
+	total.assignIf(t.selectMultiple(&first, value, 0), &first)
+	t.addWindows(total, value, 1, countWindows(bitCount, secpDigitBits))
+}
+
+// addWindows computes a sum for a zero digit too, and discards it, as the library does with its own table.
+func (t *secpWindowTable) addWindows(total *secpCoordinates, value *multiplier, start, end int) {
+	var multiple, sum secpCoordinates
+	for window := start; window < end; window++ {
+		isNonZero := t.selectMultiple(&multiple, value, window)
+		addAffinePoint(&sum, total, &multiple.x, &multiple.y)
+		total.assignIf(isNonZero, &sum)
 	}
+}
+
+// selectMultiple sets x and y of dst for a window's digit, in constant time. They are invalid if isNonZero is 0.
+func (t *secpWindowTable) selectMultiple(dst *secpCoordinates, value *multiplier, window int) (isNonZero int) {
+	magnitude, isNegative := value.getBoothDigit(window, secpDigitBits)
+	selectBlock(&dst.x, t.xs[window*secpWindowSize:][:secpWindowSize], int(magnitude)-1)
+	selectBlock(&dst.y, t.ys[window*secpWindowSize:][:secpWindowSize], int(magnitude)-1)
+	var negated secpElement
+	subtractElements(&negated, &negated, &dst.y)
+	assignBlockIf(int(isNegative), &dst.y, &negated)
+	return 1 - subtle.ConstantTimeEq(int32(magnitude), 0)
+}
+
+func (c *secpCoordinates) assignIf(condition int, source *secpCoordinates) {
+	assignBlockIf(condition, &c.x, &source.x)
+	assignBlockIf(condition, &c.y, &source.y)
+	assignBlockIf(condition, &c.z, &source.z)
 }

@@ -11,7 +11,7 @@ import (
 // secpElement is a coordinate as secp256k1-voi stores it: four reduced limbs in Montgomery form, least significant
 // first. The library's field, which fiat-crypto generated with a proof, is in an internal package, so this file links to
 // it. Linking fails if an upgrade removes a function. dst may alias an operand.
-type secpElement [4]uint64
+type secpElement = limbBlock
 
 //go:linkname addElements gitlab.com/yawning/secp256k1-voi/internal/fiat/secp256k1montgomery.Add
 //go:noescape
@@ -28,6 +28,13 @@ func multiplyElements(dst, a, b *secpElement)
 //go:linkname squareElement gitlab.com/yawning/secp256k1-voi/internal/fiat/secp256k1montgomery.Square
 //go:noescape
 func squareElement(dst, a *secpElement)
+
+// addAffinePoint is the library's complete addition of p and an affine point, which cannot be the identity. It sets only
+// the coordinates of dst.
+//
+//go:linkname addAffinePoint gitlab.com/yawning/secp256k1-voi.(*Point).addMixed
+//go:noescape
+func addAffinePoint(dst, p *secpCoordinates, x, y *secpElement) *secpCoordinates
 
 // secpRadixCube is R^3 for the Montgomery radix R = 2^256.
 var secpRadixCube = convertToElement(new(big.Int).Exp(big.NewInt(2), big.NewInt(3*256), dcrd.Params().P))

@@ -1,6 +1,10 @@
 package group
 
-import "encoding/binary"
+import (
+	"crypto/subtle"
+	"encoding/binary"
+	"math/bits"
+)
 
 // ShortTable multiplies one fixed point by short secret integers in constant
 // time. It is safe for concurrent use.
@@ -12,7 +16,7 @@ type windowTable interface {
 	addMultiple(sum Point, value *multiplier, bitCount int)
 }
 
-// NewShortTable prepares p for multipliers below 2^maxBits.
+// NewShortTable prepares the public point p for multipliers below 2^maxBits.
 func NewShortTable(g Group, p Point, maxBits int) *ShortTable {
 	if g.GetID() == Ed25519 {
 		return &ShortTable{newEdwardsWindowTable(p, maxBits)}
@@ -60,16 +64,32 @@ func listWindowMultiples(g Group, p Point, maxBits, digitBits int) (multiples []
 	return multiples
 }
 
-// limbBlock is as many limbs as selectBlock can keep in registers.
-type limbBlock [8]uint64
+// limbBlock is as many limbs as selectBlock can keep in registers. With eight, it spills and takes twice as long.
+type limbBlock = [4]uint64
 
-// selectBlock stores blocks[index] in dst. It reads every block and does not branch on index.
-func selectBlock(dst *limbBlock, blocks []limbBlock, index uint64) {
-	var l0, l1, l2, l3, l4, l5, l6, l7 uint64
+// selectBlock stores blocks[index] in dst, or zeros if index is out of range. It reads every block and does not branch
+// on index.
+func selectBlock(dst *limbBlock, blocks []limbBlock, index int) {
+	var l0, l1, l2, l3 uint64
 	for candidate := range blocks {
-		block, mask := &blocks[candidate], uint64(int64((uint64(candidate)^index)-1)>>63)
-		l0, l1, l2, l3 = l0|block[0]&mask, l1|block[1]&mask, l2|block[2]&mask, l3|block[3]&mask
-		l4, l5, l6, l7 = l4|block[4]&mask, l5|block[5]&mask, l6|block[6]&mask, l7|block[7]&mask
+		block, isSelected := &blocks[candidate], subtle.ConstantTimeEq(int32(candidate), int32(index))
+		l0, l1 = selectLimb(isSelected, block[0], l0), selectLimb(isSelected, block[1], l1)
+		l2, l3 = selectLimb(isSelected, block[2], l2), selectLimb(isSelected, block[3], l3)
 	}
-	*dst = limbBlock{l0, l1, l2, l3, l4, l5, l6, l7}
+	dst[0], dst[1], dst[2], dst[3] = l0, l1, l2, l3
+}
+
+// assignBlockIf copies source to dst if condition is 1, and not if it is 0, in constant time.
+func assignBlockIf(condition int, dst, source *limbBlock) {
+	for i, limb := range source {
+		dst[i] = selectLimb(condition, limb, dst[i])
+	}
+}
+
+// selectLimb is subtle.ConstantTimeSelect for 64 bits.
+func selectLimb(condition int, ifOne, ifZero uint64) uint64 {
+	if bits.UintSize == 64 {
+		return uint64(subtle.ConstantTimeSelect(condition, int(ifOne), int(ifZero)))
+	}
+	return ifZero ^ (ifOne^ifZero)&-uint64(condition)
 }
