@@ -130,21 +130,27 @@ func TestAlteredHintsDoNotInvalidateAJustification(t *testing.T) {
 	}
 }
 
-// BenchmarkVerifyJustifications measures the leader's verification of 21 justifications for 10 recipients.
+// BenchmarkVerifyJustifications measures a replica's verification of 21 justifications.
 func BenchmarkVerifyJustifications(b *testing.B) {
 	for _, curve := range protocoltest.Curves {
 		s := protocoltest.NewCluster(31, 31, 21).NewSession(curve)
-		checks := newJustificationChecks(s, protocol.NewIndexRange(21), s.GetAllIndices()&^protocol.NewIndexRange(21))
-		for _, batchSize := range []int{1, 7, 21} {
-			b.Run(fmt.Sprintf("%v/batch=%d", curve, batchSize), func(b *testing.B) {
-				for b.Loop() {
-					for batch := range slices.Chunk(checks, batchSize) {
-						if s.VerifyJustifications(batch); batch[0].Err != nil {
-							b.Fatal(batch[0].Err)
+		for _, recipientCount := range []int{1, 2, 3, 4, 10} {
+			var recipients protocol.IndexSet
+			for i := range recipientCount {
+				recipients.Add(protocol.Index(22 + i))
+			}
+			checks := newJustificationChecks(s, protocol.NewIndexRange(21), recipients)
+			for _, batchSize := range []int{1, 7, 21} {
+				b.Run(fmt.Sprintf("%v/recipients=%d/batch=%d", curve, recipientCount, batchSize), func(b *testing.B) {
+					for b.Loop() {
+						for batch := range slices.Chunk(checks, batchSize) {
+							if s.VerifyJustifications(batch); batch[0].Err != nil {
+								b.Fatal(batch[0].Err)
+							}
 						}
 					}
-				}
-			})
+				})
+			}
 		}
 	}
 }

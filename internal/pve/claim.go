@@ -7,6 +7,10 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/group"
 )
 
+// maxEvaluatedRecipientCount is the number of recipients up to which computing each F(n_i), with about 6 additions per
+// commitment, is cheaper on secp256k1 than a term with a full-size scalar for each. Ed25519's sums are vectorized.
+const maxEvaluatedRecipientCount = 3
+
 // Claim is an output of Encrypt that has passed every check except its equations.
 type Claim struct {
 	statement  *Statement
@@ -69,6 +73,20 @@ func (c *Claim) listEquations() []*pointSum {
 	sum := newPointSum(g, len(c.shareEquation.points)+len(c.statement.Commitments))
 	sum.base = c.shareEquation.base
 	sum.addTerms(c.shareEquation.scalars, c.shareEquation.points)
+	if indices := c.statement.Indices; g == group.Secp256k1Group && len(indices) <= maxEvaluatedRecipientCount {
+		sum.addTerms(c.shareWeights, c.statement.Commitments.EvaluateEach(g, indices))
+	} else {
+		sum.addTerms(c.computeCommitmentWeights(), c.statement.Commitments)
+	}
+	if c.statement.isCrossCurve() {
+		return []*pointSum{sum, c.keyEquation}
+	}
+	return []*pointSum{sum}
+}
+
+// computeCommitmentWeights returns the coefficient of each commitment in the weighted sum of all F(n_i).
+func (c *Claim) computeCommitmentWeights() []group.Scalar {
+	g := c.statement.Group
 	coefficients := make([]group.Scalar, len(c.statement.Commitments))
 	for k := range coefficients {
 		coefficients[k] = g.NewScalar()
@@ -82,11 +100,7 @@ func (c *Claim) listEquations() []*pointSum {
 			term.Multiply(term, index)
 		}
 	}
-	sum.addTerms(coefficients, c.statement.Commitments)
-	if c.statement.isCrossCurve() {
-		return []*pointSum{sum, c.keyEquation}
-	}
-	return []*pointSum{sum}
+	return coefficients
 }
 
 func (c *Claim) verifyEquations() bool {

@@ -179,6 +179,19 @@ func TestHonestProofAlwaysVerifies(t *testing.T) {
 	})
 }
 
+// The verifier forms the public shares in two ways, depending on the number of recipients.
+func TestWrongShareIsRejectedForEachRecipientCount(t *testing.T) {
+	runPerScheme(t, func(t *testing.T, scheme Scheme) {
+		for recipientCount := 1; recipientCount <= maxEvaluatedRecipientCount+1; recipientCount++ {
+			f := newFixture(scheme, 1, recipientCount)
+			f.requireValid(t, f.encryptShares(t))
+			share := f.shares[recipientCount-1]
+			share.Add(share, scheme.Group.NewScalar().SetUint64(1))
+			requireInvalidProof(t, fmt.Sprintf("%d recipients", recipientCount), f.statement, f.encryptShares(t))
+		}
+	})
+}
+
 func TestTamperedEncodingIsRejected(t *testing.T) {
 	runPerScheme(t, func(t *testing.T, scheme Scheme) {
 		f := newFixture(scheme, 1, 2)
