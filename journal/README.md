@@ -28,7 +28,8 @@ Each file records one design decision: the problem, the options with their figur
 | [cross-curve-encryption](cross-curve-encryption.md) | secp256k1 shares encrypted on Ed25519 | |
 | [threshold-signatures](threshold-signatures.md) | One core for RFC 9591 and BIP 445 | |
 | [disputed-key-arithmetic](disputed-key-arithmetic.md) | Arithmetic of a dispute | |
-| [honest-key-cost](honest-key-cost.md) | CPU of a unanimous key; affine secp256k1 additions, removed again | |
+| [honest-key-cost](honest-key-cost.md) | CPU of a unanimous key; affine secp256k1 additions, removed again | [affine-batches](affine-batches.md) |
+| [affine-batches](affine-batches.md) | Affine sums of public secp256k1 points, and a faster table scan | |
 | [vector-arithmetic](vector-arithmetic.md) | Vector arithmetic, built and removed | |
 
 ## Signing and vaults

@@ -1,5 +1,7 @@
 # The cost of a unanimous key
 
+> **Superseded in part** by [affine-batches](affine-batches.md): the links to the library's field are back, but our formulas see only public points.
+
 ## Problem
 
 With everyone honest, 32 cores saturated at about 0.8 times bc3c82c's rate on Ed25519 and 0.93 times on secp256k1. The targets are 1.0 and 1.3. Every figure here is from a machine at a load average of 100 to 280. **Saturation on a quiet machine was not measured after these changes, and they do not affect Ed25519.**

@@ -13,7 +13,7 @@ import (
 type additionStep struct{ target, source int }
 
 // CombineRows returns, for each column, the sum of weights[i] * rows[i][column].
-// There must be one weight per row, and at least one row. The running time depends on weights.
+// There must be one weight per row, and at least one row. It runs in variable time, so all arguments must be public.
 func CombineRows(g Group, weights []uint64, rows [][]Point) []Point {
 	integers := make([]uint256, len(weights))
 	for i, weight := range weights {

@@ -58,6 +58,14 @@ func MultiplyBaseEach(g Group, scalars []Scalar) []Point {
 	return products
 }
 
+// MultiplyBaseEachPublic is MultiplyBaseEach in variable time. It is faster for 20 or more scalars.
+func MultiplyBaseEachPublic(g Group, scalars []Scalar) []Point {
+	if g.GetID() == Secp256k1 {
+		return multiplySecpBasePublic(scalars)
+	}
+	return MultiplyBaseEach(g, scalars)
+}
+
 // MultiplyEach returns each scalar times the point of table.
 func MultiplyEach(table Table, scalars []Scalar) []Point {
 	products := make([]Point, len(scalars))

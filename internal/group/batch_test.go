@@ -70,7 +70,7 @@ func TestBatchEncodingMatchesSingleEncoding(t *testing.T) {
 
 func TestCombineRowsMatchesScalarArithmetic(t *testing.T) {
 	checkPerGroup(t, func(t *rapid.T, g Group) {
-		weights := rapid.SliceOfN(rapid.Uint64(), 1, 6).Draw(t, "weights")
+		weights := rapid.SliceOfN(rapid.Uint64(), 1, 12).Draw(t, "weights")
 		rows, expected := make([][]Point, len(weights)), slices.Repeat([]Scalar{g.NewScalar()}, drawBatchSize(t))
 		for i, weight := range weights {
 			var logarithms []Scalar

@@ -2,22 +2,25 @@ package group
 
 import "slices"
 
-// affinePoint is a public secp256k1 point: every operation on it runs in variable time. The zero value is the identity,
-// because no curve point has y = 0.
+// affinePoint is a secp256k1 point. The zero value is the identity, because no curve point has y = 0.
 type affinePoint struct{ x, y secpElement }
 
-func (p *affinePoint) isIdentity() bool { return p.y[0]|p.y[1]|p.y[2]|p.y[3] == 0 }
+func (p *affinePoint) isIdentity() bool { return areLimbsEqual(&p.y, &secpElement{}) }
 
-func (p *affinePoint) negatePoint() { subtractElements(&p.y, new(secpElement), &p.y) }
-
-// loadAffinePoints shares one inversion among the points that need one. A decoded point does not.
+// loadAffinePoints takes public points.
 func loadAffinePoints(points []Point) []affinePoint {
+	return normalizePoints(points, invertPublicElement)
+}
+
+// normalizePoints shares one inversion among the points that need one (Montgomery's trick). A decoded point does not.
+// Apart from invert, the running time depends only on which points have a z of 0 or 1.
+func normalizePoints(points []Point, invert func(dst, a *secpElement) *secpElement) []affinePoint {
 	affine, product := make([]affinePoint, len(points)), secpOne
 	var scaledIndices []int
 	for i, point := range points {
-		switch c := getSecpCoordinates(getSecpPoint(point)); c.z {
-		case secpElement{}:
-		case secpOne:
+		switch c := getSecpCoordinates(getSecpPoint(point)); {
+		case areLimbsEqual(&c.z, &secpElement{}):
+		case areLimbsEqual(&c.z, &secpOne):
 			affine[i] = affinePoint{c.x, c.y}
 		default:
 			affine[i].x, scaledIndices = product, append(scaledIndices, i)
@@ -25,7 +28,7 @@ func loadAffinePoints(points []Point) []affinePoint {
 		}
 	}
 	if len(scaledIndices) > 0 {
-		product = invertPublicElement(&product)
+		invert(&product, &product)
 	}
 	var inverse secpElement
 	for _, i := range slices.Backward(scaledIndices) {
@@ -38,19 +41,23 @@ func loadAffinePoints(points []Point) []affinePoint {
 	return affine
 }
 
-// storeIn sets dst to the point and returns dst.
-func (p *affinePoint) storeIn(dst *secpPoint) *secpPoint {
-	if c := getSecpCoordinates(dst.value.Identity()); !p.isIdentity() {
-		c.x, c.y, c.z = p.x, p.y, secpOne
+func convertToProjectivePoints(affine []affinePoint) []Point {
+	values, points := make([]secpPoint, len(affine)), make([]Point, len(affine))
+	for i := range affine {
+		c := getSecpCoordinates(values[i].value.Identity())
+		if !affine[i].isIdentity() {
+			c.x, c.y, c.z = affine[i].x, affine[i].y, secpOne
+		}
+		points[i] = &values[i]
 	}
-	return dst
+	return points
 }
 
 // affineBatchSize keeps a batch in the first-level cache. Its inversion costs as much as 11 additions.
 const affineBatchSize = 256
 
-// affineBatch shares one inversion among independent additions (Montgomery's trick). Each then takes 6 field
-// multiplications, where the library's projective addition takes 14. See journal/affine-batches.md.
+// affineBatch shares one inversion among independent additions of public points, in variable time. Each then takes 6
+// field multiplications, where the library's projective addition takes 14. See journal/affine-batches.md.
 type affineBatch struct {
 	additions []affineAddition
 	// product is that of the additions' denominators.
@@ -73,7 +80,7 @@ func (b *affineBatch) addPoint(sum, addend *affinePoint) {
 	case sum.isIdentity():
 		*sum = *addend
 		return
-	case sum.x == addend.x && sum.y != addend.y:
+	case areLimbsEqual(&sum.x, &addend.x) && sum.y != addend.y:
 		*sum = affinePoint{}
 		return
 	}
@@ -84,7 +91,8 @@ func (b *affineBatch) addPoint(sum, addend *affinePoint) {
 	addition := &b.additions[len(b.additions)-1]
 	addition.sum, addition.addendX = sum, addend.x
 	numerator, denominator := &addition.numerator, &addition.denominator
-	if subtractElements(denominator, &addend.x, &sum.x); *denominator != (secpElement{}) {
+	if !areLimbsEqual(&sum.x, &addend.x) {
+		subtractElements(denominator, &addend.x, &sum.x)
 		subtractElements(numerator, &addend.y, &sum.y)
 	} else { // The tangent has the slope 3x^2 / 2y.
 		squareElement(denominator, &sum.x)
@@ -99,13 +107,21 @@ func (b *affineBatch) addPoint(sum, addend *affinePoint) {
 	}
 }
 
+// addSignedPoint is addPoint of addend or its negation.
+func (b *affineBatch) addSignedPoint(sum *affinePoint, addend affinePoint, isNegative bool) {
+	if isNegative {
+		subtractElements(&addend.y, &secpElement{}, &addend.y)
+	}
+	b.addPoint(sum, &addend)
+}
+
 // flushAdditions completes the pending additions.
 func (b *affineBatch) flushAdditions() {
 	if len(b.additions) == 0 {
 		return
 	}
-	var slope, x, rise secpElement
-	inverse := invertPublicElement(&b.product)
+	var inverse, slope, x, rise secpElement
+	invertPublicElement(&inverse, &b.product)
 	for i := len(b.additions) - 1; i >= 0; i-- {
 		addition := &b.additions[i]
 		sum := addition.sum

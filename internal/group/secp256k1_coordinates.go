@@ -2,12 +2,10 @@ package group
 
 import (
 	"crypto/subtle"
-	"encoding/binary"
 	"slices"
 	"sync"
 	"unsafe"
 
-	dcrd "github.com/decred/dcrd/dcrec/secp256k1/v4"
 	"gitlab.com/yawning/secp256k1-voi"
 )
 
@@ -25,41 +23,16 @@ func getSecpCoordinates(p *secp256k1.Point) *secpCoordinates {
 	return (*secpCoordinates)(unsafe.Pointer(p))
 }
 
-// loadSecpLimbs keeps the Montgomery factor, which cancels in a quotient of two coordinates.
-func loadSecpLimbs(dst *dcrd.FieldVal, limbs []uint64) *dcrd.FieldVal {
-	var encoded [secp256k1.CoordSize]byte
-	for i, limb := range limbs {
-		binary.BigEndian.PutUint64(encoded[24-8*i:], limb)
-	}
-	dst.SetBytes(&encoded)
-	return dst
-}
-
-// appendSecpPoints shares one inversion among all points (Montgomery's trick). Its running time depends only on
-// whether a point is the identity, which has no hint. The hints are the y coordinates.
+// appendSecpPoints runs in constant time, except for the identity, which has no hint, and for decoded points. The hints
+// are the y coordinates.
 func appendSecpPoints(dst []byte, points []Point) (extended, hints []byte) {
 	if len(points) == 0 || slices.ContainsFunc(points, Point.IsIdentity) {
 		return appendEachPoint(dst, points), nil
 	}
-	var product, x, y, z dcrd.FieldVal
-	inverses := make([]dcrd.FieldVal, len(points))
-	product.SetInt(1)
-	for i, point := range points {
-		inverses[i] = product
-		product.Mul(loadSecpLimbs(&z, getSecpCoordinates(getSecpPoint(point)).z[:]))
-	}
-	product.Inverse()
-	for i, point := range slices.Backward(points) {
-		inverses[i].Mul(&product)
-		product.Mul(loadSecpLimbs(&z, getSecpCoordinates(getSecpPoint(point)).z[:]))
-	}
 	dst, hints = slices.Grow(dst, len(points)*secp256k1.CompressedPointSize), make([]byte, 0, len(points)*HintSize)
-	for i, point := range points {
-		coordinates := getSecpCoordinates(getSecpPoint(point))
-		loadSecpLimbs(&x, coordinates.x[:]).Mul(&inverses[i]).Normalize()
-		loadSecpLimbs(&y, coordinates.y[:]).Mul(&inverses[i]).Normalize()
-		dst = append(append(dst, compressedPrefix|byte(y.IsOddBit())), x.Bytes()[:]...)
-		hints = append(hints, y.Bytes()[:]...)
+	for _, affine := range normalizePoints(points, invertElement) {
+		hints = appendElement(hints, &affine.y)
+		dst = appendElement(append(dst, compressedPrefix|hints[len(hints)-1]&1), &affine.x)
 	}
 	return dst, hints
 }

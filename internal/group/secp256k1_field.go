@@ -3,14 +3,13 @@ package group
 import (
 	"encoding/binary"
 	"math/big"
+	"slices"
 	_ "unsafe" // For go:linkname.
-
-	dcrd "github.com/decred/dcrd/dcrec/secp256k1/v4"
 )
 
 // secpElement is a coordinate as secp256k1-voi stores it: four reduced limbs in Montgomery form, least significant
-// first. The library's field, which fiat-crypto generated with a proof, is in an internal package, so this file links to
-// it. Linking fails if an upgrade removes a function. dst may alias an operand.
+// first. The library's field, which fiat-crypto generated with a proof, is in an internal package, so this file links
+// to its constant-time functions. Linking fails if an upgrade removes one. dst may alias an operand.
 type secpElement = limbBlock
 
 //go:linkname addElements gitlab.com/yawning/secp256k1-voi/internal/fiat/secp256k1montgomery.Add
@@ -29,33 +28,58 @@ func multiplyElements(dst, a, b *secpElement)
 //go:noescape
 func squareElement(dst, a *secpElement)
 
-// addAffinePoint is the library's complete addition of p and an affine point, which cannot be the identity. It sets only
-// the coordinates of dst.
+// invertElement maps zero to zero.
+//
+//go:linkname invertElement gitlab.com/yawning/secp256k1-voi/internal/field.(*Element).Invert
+//go:noescape
+func invertElement(dst, a *secpElement) *secpElement
+
+// addAffinePoint is the library's complete addition of p and an affine point, which cannot be the identity. It sets
+// only the coordinates of dst.
 //
 //go:linkname addAffinePoint gitlab.com/yawning/secp256k1-voi.(*Point).addMixed
 //go:noescape
 func addAffinePoint(dst, p *secpCoordinates, x, y *secpElement) *secpCoordinates
 
-// secpRadixCube is R^3 for the Montgomery radix R = 2^256.
-var secpRadixCube = convertToElement(new(big.Int).Exp(big.NewInt(2), big.NewInt(3*256), dcrd.Params().P))
+var (
+	// secpPrime is 2^256 - 2^32 - 977.
+	secpPrime = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 256), big.NewInt(1<<32+977))
+	// secpRadixCube is R^3 for the Montgomery radix R = 2^256.
+	secpRadixCube = convertToLimbs(new(big.Int).Exp(big.NewInt(2), big.NewInt(3*256), secpPrime))
+)
 
-func convertToElement(value *big.Int) (element secpElement) {
+// appendElement appends the big-endian value of a, without the Montgomery factor.
+func appendElement(dst []byte, a *secpElement) []byte {
+	value := limbBlock{1}
+	multiplyElements(&value, &value, a)
+	return appendLimbs(dst, &value)
+}
+
+func appendLimbs(dst []byte, limbs *limbBlock) []byte {
+	for _, limb := range slices.Backward(limbs[:]) {
+		dst = binary.BigEndian.AppendUint64(dst, limb)
+	}
+	return dst
+}
+
+func convertToLimbs(value *big.Int) (limbs limbBlock) {
 	var encoded [32]byte
 	value.FillBytes(encoded[:])
-	for i := range element {
-		element[i] = binary.BigEndian.Uint64(encoded[24-8*i:])
+	for i := range limbs {
+		limbs[i] = binary.BigEndian.Uint64(encoded[24-8*i:])
 	}
-	return element
+	return limbs
 }
 
 // invertPublicElement takes a nonzero element. It runs in variable time, and takes half as long as the library.
-func invertPublicElement(a *secpElement) secpElement {
-	var encoded [32]byte
-	for i, limb := range a {
-		binary.BigEndian.PutUint64(encoded[24-8*i:], limb)
-	}
-	value := new(big.Int).SetBytes(encoded[:])
-	inverse := convertToElement(value.ModInverse(value, dcrd.Params().P))
-	multiplyElements(&inverse, &inverse, &secpRadixCube) // It turns 1/(aR) into R/a.
-	return inverse
+func invertPublicElement(dst, a *secpElement) *secpElement {
+	value := new(big.Int).SetBytes(appendLimbs(make([]byte, 0, 32), a))
+	*dst = convertToLimbs(value.ModInverse(value, secpPrime))
+	multiplyElements(dst, dst, &secpRadixCube) // It turns 1/(aR) into R/a.
+	return dst
+}
+
+// areLimbsEqual compares all limbs, unlike the operator ==.
+func areLimbsEqual(a, b *limbBlock) bool {
+	return (a[0]^b[0])|(a[1]^b[1])|(a[2]^b[2])|(a[3]^b[3]) == 0
 }

@@ -29,23 +29,39 @@ func sumSecpProducts(weights []uint256, points []Point) Point {
 				continue
 			}
 			term := terms[position][round]
-			addend := multiples[max(term.digit, -term.digit)/2][term.pointIndex]
-			if term.digit < 0 {
-				addend.negatePoint()
-			}
-			batch.addPoint(&sums[position], &addend)
+			batch.addSignedPoint(&sums[position], multiples[max(term.digit, -term.digit)/2][term.pointIndex], term.digit < 0)
 			isDone = false
 		}
 		batch.flushAdditions()
 	}
-	var total, addend secpPoint
-	total.value.Identity()
+	total := new(secpPoint)
+	coordinates := getSecpCoordinates(total.value.Identity())
 	for _, sum := range slices.Backward(sums) {
-		if total.value.Double(&total.value); !sum.isIdentity() {
-			total.Add(&total, sum.storeIn(&addend))
+		total.value.Double(&total.value)
+		if !sum.isIdentity() {
+			addAffinePoint(coordinates, coordinates, &sum.x, &sum.y)
 		}
 	}
-	return &total
+	return total
+}
+
+// multiplySecpBasePublic implements MultiplyBaseEachPublic with the table of MultiplyBase, in one batch per window.
+func multiplySecpBasePublic(scalars []Scalar) []Point {
+	var batch affineBatch
+	table, multipliers, sums := getSecpBaseTable(), make([]multiplier, len(scalars)), make([]affinePoint, len(scalars))
+	for i, s := range scalars {
+		s.AppendLittleEndian(multipliers[i][:1])
+	}
+	for window := range countWindows(8*ScalarSize, secpDigitBits) {
+		for i := range sums {
+			if magnitude, isNegative := multipliers[i].getBoothDigit(window, secpDigitBits); magnitude > 0 {
+				entry := window*secpWindowSize + int(magnitude) - 1
+				batch.addSignedPoint(&sums[i], affinePoint{table.xs[entry], table.ys[entry]}, isNegative == 1)
+			}
+		}
+		batch.flushAdditions()
+	}
+	return convertToProjectivePoints(sums)
 }
 
 // tabulateOddMultiples returns (2i + 1) * points[j] at [i][j].
@@ -109,9 +125,5 @@ func combineSecpRows(weights []uint256, rows [][]Point) []Point {
 		}
 		batch.flushAdditions()
 	}
-	sums := make([]Point, columnCount)
-	for column, sum := range registers[len(rows)] {
-		sums[column] = sum.storeIn(new(secpPoint))
-	}
-	return sums
+	return convertToProjectivePoints(registers[len(rows)])
 }

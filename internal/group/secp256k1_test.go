@@ -60,10 +60,12 @@ func TestSecpBaseTableMatchesTheLibrary(t *testing.T) {
 		}
 		unit.Multiply(unit, g.NewScalar().SetUint64(1<<secpDigitBits))
 	}
-	for _, s := range scalars {
+	publicProducts := MultiplyBaseEachPublic(g, scalars)
+	for i, s := range scalars {
 		expected := new(secpPoint)
 		expected.value.ScalarBaseMult(getSecpScalar(s))
-		if !bytes.Equal(g.NewPoint().MultiplyBase(s).Append(nil), expected.Append(nil)) {
+		if !bytes.Equal(g.NewPoint().MultiplyBase(s).Append(nil), expected.Append(nil)) ||
+			!bytes.Equal(publicProducts[i].Append(nil), expected.Append(nil)) {
 			t.Fatalf("the product for the scalar %x differs from the library's", s.Append(nil))
 		}
 	}
@@ -89,8 +91,8 @@ func TestAffineBatchAddsEveryPairOfSmallMultiples(t *testing.T) {
 	}
 	batch.flushAdditions()
 	for i, row := range sums {
-		for j, sum := range row {
-			actual, expected := sum.storeIn(new(secpPoint)).Append(nil), g.NewPoint().Add(multiples[i], multiples[j]).Append(nil)
+		for j, sum := range convertToProjectivePoints(row) {
+			actual, expected := sum.Append(nil), g.NewPoint().Add(multiples[i], multiples[j]).Append(nil)
 			if !bytes.Equal(actual, expected) {
 				t.Errorf("the sum of the points %d and %d is %x, expected %x", i, j, actual, expected)
 			}

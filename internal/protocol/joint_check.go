@@ -80,7 +80,7 @@ func (s *Session) computeCombinedPadCommitments(
 	for member := range s.GetAllIndices().All() {
 		ciphertexts[member-1] = weights.combineCiphertexts(s, dealings, member)
 	}
-	padCommitments := group.MultiplyBaseEach(s.Group, ciphertexts)
+	padCommitments := group.MultiplyBaseEachPublic(s.Group, ciphertexts)
 	for index, publicShare := range combined.ListPublicShares(s.Group, len(s.Members)) {
 		padCommitments[index].Subtract(padCommitments[index], publicShare)
 	}
