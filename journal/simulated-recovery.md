@@ -52,6 +52,9 @@ interceptor now withholds that operator's heartbeats.
 - An operator never learned an authority change whose five announcements its links had dropped, and went on trusting the
   removed administrator until it reconnected: 1 seed in about 7,000. Replicas now repeat an announcement at the ages 4 s,
   8 s and so on. A number in each heartbeat would be exact, but changes a message that earlier builds decode.
+- A recovery reinstated the exemption of a generation that had been superseded, and that the restore had made current
+  again. Two of its four holders then completed their retirements, and a key of the recorded backup no longer signed:
+  1 seed in about 8,000. A recovery now only lists an exemption.
 - If operators lose power with the referee, a key from the last 5 s can vanish unlisted, because shares are synced
   lazily: 4 of 624 disasters. No recorded backup holds such a key. The manual now states it, and the simulation waits.
 

@@ -67,11 +67,16 @@ func (s *simulation) replaceOperators() {
 	departing := slices.DeleteFunc(slices.Clone(s.operators), func(n *node) bool { return n.isCheater })
 	s.random.Shuffle(len(departing), func(i, j int) { departing[i], departing[j] = departing[j], departing[i] })
 	for _, n := range departing[:count] {
-		s.admitOperator(func() {
-			n.isRetiring = true
-			s.commitAction(&record.Retire{Operator: n.name}, func() { s.delayStep(4*time.Second, s.takeBackup) })
-		})
+		s.replaceOperator(n)
 	}
+}
+
+// replaceOperator ends with a backup, after which the retired operator erases its secrets.
+func (s *simulation) replaceOperator(n *node) {
+	s.admitOperator(func() {
+		n.isRetiring = true
+		s.commitAction(&record.Retire{Operator: n.name}, func() { s.delayStep(4*time.Second, s.takeBackup) })
+	})
 }
 
 // admitOperator starts a new operator, and calls next once it can be drawn.

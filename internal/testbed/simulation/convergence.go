@@ -48,8 +48,9 @@ func (s *simulation) checkConvergence() error {
 // checkKeysMoved requires that retirements have ended, and that no key has an epoch from before a rotation of the pool.
 func (s *simulation) checkKeysMoved() error {
 	for _, operator := range s.history.view.Registry.Operators {
-		if operator.Status == ledger.StatusRetiring {
-			return fmt.Errorf("%s is retiring, and holds %d keys", operator.Name, operator.CountKeys())
+		isHonest := !s.findOperator(operator.SigningKey).isCheater
+		if operator.Status == ledger.StatusRetiring || isHonest && operator.IsRemoved() && operator.CountKeys() > 0 {
+			return fmt.Errorf("%s is %v, and holds %d keys", operator.Name, operator.Status, operator.CountKeys())
 		}
 		for _, epoch := range operator.Epochs {
 			if epoch.Keys.Epoch <= s.rotatedEpochs[operator.SigningKey] && epoch.IsReferenced() && !operator.IsRemoved() {

@@ -5,6 +5,11 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
 // newDisasterSimulation has no faults or cheaters. It runs each action after its only backup, in order.
@@ -31,6 +36,32 @@ func TestRestoreUndoesNoActionOfAnyKind(t *testing.T) {
 	if !hasRevokedKey || len(s.revoked.certificates) < 2 || len(s.revoked.observers) == 0 || len(s.revoked.quorums) == 0 {
 		t.Errorf("the revocations are %+v, expected one of each kind and a spending key", s.revoked)
 	}
+}
+
+// The exempt generation is superseded when the administrators sign, and current again after the restore.
+func TestRestoreRevivesNoExemptionOfAKeyThatHadMoved(t *testing.T) {
+	s := newDisasterSimulation(t)
+	owner := ledger.Owner{Tenant: s.tenants[0].name, VaultID: "exempt"}
+	s.clock.Schedule(3*time.Second, func() { s.startRequest(request{owner: owner, curve: group.Ed25519}) })
+	s.clock.Schedule(16*time.Second, func() {
+		generation := protocoltest.Require(s.history.view.FindVault(owner)).GetCurrentGeneration()
+		holders := protocoltest.Require(s.history.view.GetKey(generation)).Descriptor.Members
+		for _, holder := range holders[:s.genesis.CommitteeSize-s.genesis.Threshold+1] {
+			n := s.findOperator(holder.SigningKey)
+			s.replaceOperator(n)
+			for start := faultDuration; start < 2*faultDuration; start += monitorInterval / 10 {
+				s.clock.Schedule(start-s.clock.Now(), func() { // The pause delays the repair beyond the retirement.
+					if s.isRecovering && s.onLeadership != nil {
+						s.pauseProcess(n, attemptTimeout)
+					}
+				})
+			}
+		}
+		s.clock.Schedule(10*time.Second, func() {
+			s.commitAction(&record.ExemptKeys{IssueIndices: []uint64{generation.IssueIndex}}, nil)
+		})
+	})
+	s.requirePromises(t)
 }
 
 func TestChecksDetectPlantedFaultsOfARecovery(t *testing.T) {
