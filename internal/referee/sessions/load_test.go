@@ -5,7 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 )
 
 func TestColdStartWithLongRoundTripSustainsTheRate(t *testing.T) {
@@ -58,4 +62,33 @@ func TestConcurrentDisputesWithUnresponsiveOperatorsCostNoTimer(t *testing.T) {
 	c.Intercept = delayAnswers(c, silent, silent)
 	requireLatency(c, 10, time.Second, oneDeadline)
 	requireLatency(c, 3, 0, 25*refereetest.NetworkDelay)
+}
+
+func TestSmallTenantPassesTheDisputesOfALargeOne(t *testing.T) {
+	c := startCluster(t)
+	c.SaturateProcessors()
+	c.Intercept = delayAnswers(c, answerDelays{endorsement: never, acknowledgement: never})
+	for index := range 120 {
+		c.StartCreate(c.Leader, fmt.Sprint(index))
+	}
+	small := c.Genesis.Tenants[1]
+	for index := range 4 {
+		c.Loop.Advance(500 * time.Millisecond)
+		isIssued := false
+		c.Leader.CreateKey(small.Key, ledger.Owner{Tenant: small.Name, VaultID: fmt.Sprint(index)}, group.Ed25519,
+			scheduler.PriorityLive, func(err error) { isIssued = err == nil })
+		c.WaitUntil("the small tenant has its key", oneDeadline+50*time.Millisecond, func() bool { return isIssued })
+	}
+}
+
+func TestSessionsDoNotWaitForCoordinatorsThatAreDown(t *testing.T) {
+	c := startCluster(t)
+	c.SaturateProcessors()
+	c.Intercept = func(m *refereetest.Message) { m.IsDropped = protocol.ContainsParty(c.Genesis.Coordinators, m.From) }
+	offerLoad(c, 100, time.Second/20)
+	stallCount := c.GetMetric(c.Leader, "referee_coordinator_stalls_total")
+	offerLoad(c, 100, time.Second/20)
+	if trialCount := c.GetMetric(c.Leader, "referee_coordinator_stalls_total") - stallCount; trialCount > 4 {
+		t.Fatalf("%d of 100 sessions waited for a coordinator, expected only trials", trialCount)
+	}
 }
