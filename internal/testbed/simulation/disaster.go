@@ -132,7 +132,10 @@ func (s *simulation) checkLostKeys(replica *node, lost *ledger.View, restoredSiz
 func (s *simulation) acceptLoss(authority *protocol.Authority, checkpoint *record.Checkpoint) {
 	recovery, authorization := refereetest.SignRecovery(authority, checkpoint, s.coalition.GetTime())
 	for _, n := range s.referees {
-		s.reportViolation(n.process.referee.Recover(recovery, authorization))
+		err := n.process.referee.Recover(recovery, authorization)
+		if !n.hasOtherLedger { // A forged disk can contradict checkpoint.
+			s.reportViolation(err)
+		}
 	}
 }
 

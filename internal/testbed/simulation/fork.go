@@ -38,10 +38,7 @@ func (s *simulation) runFork() {
 	group.ForkSeconds = 0
 	chosen := slices.DeleteFunc(slices.Clone(s.referees), func(n *node) bool { return n.isCheater || n.hasOtherLedger })
 	for _, n := range s.referees {
-		if !slices.Contains(chosen, n) {
-			s.crashNode(n)
-			s.clock.Schedule(time.Second+s.drawDuration(time.Second), func() { s.startNode(n) })
-		}
+		s.restartNode(n, time.Second+s.drawDuration(time.Second))
 		if n.hasOtherLedger {
 			n.disk, n.hasOtherLedger = newEmptyDisk(len(n.disk)), false
 		}
