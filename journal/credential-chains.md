@@ -43,18 +43,33 @@ Each was found while writing the test with five replica keys, and has a test.
 | Present a disputed record under a descriptor without the pin. Pads would differ, but a justification decrypts under any descriptor | Before it decrypts, a holder verifies the proofs of possession, which bind the descriptor and need the private key |
 | Answer an export query with "not enrolled" | Ignored for a pinned share |
 
-**One remains: the decryption oracle** of [cross-curve-encryption](cross-curve-encryption.md). Any runner can collect
-justifications for all 31 members, ten at a time. Three replica keys can then certify sessions of invented dealers, whose
-recovery data are those ciphertexts with a shift, and observe whether and when each member obtains a share.
-`TestFollowerObtainsNeitherJustificationsNorADecryptionOracle` asks one such question in its control case; nobody has run
-the several hundred per share.
+## The decryption oracle
 
-| remedy | why it is not built |
+[cross-curve-encryption](cross-curve-encryption.md) had noted it, and pins did not close it. Any runner could collect
+justifications for all 31 members, ten at a time, even of a closed session. Three replica keys can then certify sessions
+of invented dealers, whose recovery data are those ciphertexts with a shift, and observe whether and when each member
+obtains a share. `TestFollowerObtainsNeitherJustificationsNorADecryptionOracle` asks one such question in its control
+case; nobody has run the several hundred per share.
+
+| remedy | result |
 |---|---|
-| A dealer justifies for at most f members of a session in total, and stores that set | This closes it. But a runner names the slowest members, and a second runner names others, so disputes would have to change first |
-| At most 20 members in total | Needs the same stored state, and one corrupt member defeats it |
+| The holder decrypts only ciphertexts that are bound to the session | A sum carries no proof. Each dealer's ciphertext and proof would have to be stored, and earlier versions' records would stay an oracle for the same key |
 | Recover only from sessions of admitted dealers | Outcomes carry no admissions, and one corrupt operator defeats it |
 | Stop after the first failed decryption | The duration of a successful one also answers |
+| A dealer refuses sessions below a stored ledger index | One replica signs a descriptor with a huge index, and the dealer never justifies again |
+| A dealer justifies for at most 20 members in total | No dispute changes, but one corrupt member defeats it |
+| At most f members in total, stored per session (chosen) | With f liars, 20 points of an honest dealer's polynomial are known, and its constant stays hidden. One unsynced row of 30 bytes per justified session |
+
+The oracle itself remains, and has at most f of each dealer's shares to reveal. The limit costs an abort only if more than
+f different members were named in one session. Three cases needed work.
+
+- A second runner names other slow members. The dealer answers with its earlier set, which the runner takes once the
+  others have accepted.
+- Ten liars each accepted another dealer while one honest member was slow. The split sets exceeded the size limit, and
+  the common set of the repeated request no longer fit: `TestSplitRecipientSetsAreRepairedAfterTheDeadline` aborted. The
+  runner now waits for a common set until half the time to the abort, and that case takes 21 proofs instead of more.
+- Not solved: an early request names a member that has just returned, and ten liars then complain. That session aborts.
+  So does one with an absent member, if a compromised follower has used up the dealers' sets.
 
 ## Tenants that already have vaults
 

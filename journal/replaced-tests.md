@@ -162,3 +162,4 @@ A dispute now [ends the unanimous attempt](complaint-races.md), and coordinators
 | `TestRevokedTenantCancelsAnEnrollment`, `TestReplacingTheCredentialRevokesItsExportAuthorization` and the certificate approvals of `TestRotationAuditorAndRecoveryCommands` ran at the latest version | They are unchanged at version 3, whose rules they test. `ledger/credential_chain_test.go` has [those of version 4](credential-chains.md) |
 | Tests that export, close or replace a spending key | They sign with the recovery key, and most also require the refusal without it |
 | The forged outcome of `TestFollowerObtainsNeitherJustificationsNorADecryptionOracle` | It gained proofs of possession, so that its control case still decrypts. The assertions are unchanged |
+| `TestSplitRecipientSetsAreRepairedAfterTheDeadline` ran at the latest version | It is unchanged at version 3. At version 4, `TestSlowMemberIsNotNamedWhileMoreThanFMembersAreUnserved` has the same faults and time limit, and allows no repeated proof |

@@ -176,22 +176,62 @@ func TestInvalidUnsignedJustificationEjectsNobodyAndIsNotTakenAgain(t *testing.T
 
 func TestFaultyMembersCannotSplitTheRecipientSetBeforeTheDeadline(t *testing.T) {
 	const limit = dkg.MinGracePeriod + dkg.MinComplaintWindow + 20*linkDelay
-	if closeTime, proofCount := runSplitAcknowledgements(t, 40*time.Millisecond); closeTime > limit || proofCount != 21 {
+	closeTime, proofCount := runSplitAcknowledgements(t, protocol.LatestVersion, 40*time.Millisecond)
+	if closeTime > limit || proofCount != 21 {
 		t.Fatalf("closed after %v and %d justifications, expected at most %v and 21", closeTime, proofCount, limit)
 	}
 }
 
 func TestSplitRecipientSetsAreRepairedAfterTheDeadline(t *testing.T) {
 	const delay = 2 * dkg.MinComplaintWindow
-	if closeTime, proofCount := runSplitAcknowledgements(t, delay); closeTime > 2*delay || proofCount <= 21 {
+	closeTime, proofCount := runSplitAcknowledgements(t, protocol.Version3, delay)
+	if closeTime > 2*delay || proofCount <= 21 {
 		t.Fatalf("closed after %v and %d justifications, expected at most %v and over 21", closeTime, proofCount, 2*delay)
 	}
 }
 
+func TestSlowMemberIsNotNamedWhileMoreThanFMembersAreUnserved(t *testing.T) {
+	const delay = 2 * dkg.MinComplaintWindow
+	closeTime, proofCount := runSplitAcknowledgements(t, protocol.LatestVersion, delay)
+	if closeTime > 2*delay || proofCount != 21 {
+		t.Fatalf("closed after %v and %d justifications, expected at most %v and 21", closeTime, proofCount, 2*delay)
+	}
+}
+
+// An earlier runner has named members 1 and 2, or only 1. This one names 2, which is absent, and the slow member 3.
+func TestRunnerFollowsADealerWhoseEarlierRecipientsLeaveNoRoom(t *testing.T) {
+	for _, earlier := range []protocol.IndexSet{0b11, 0b01} {
+		cluster := protocoltest.NewCluster(7, 7, 5)
+		h, s := newHarness(t, cluster), cluster.NewSession(group.Ed25519)
+		for _, dealer := range s.Members {
+			h.recipients.ReserveRecipients(dealer.SigningKey, s.Session, earlier)
+		}
+		isRefused := false
+		h.filter = func(e *envelope) {
+			switch sent := e.Message.(type) {
+			case *message.AcknowledgementSubmission:
+				if isSentBy(s, e, 0b100) {
+					e.Delay = 2 * dkg.MinComplaintWindow
+				}
+			case *message.DisputeUpdate:
+				isRefused = isRefused || sent.Recipients == 0b110
+			}
+			dropFrom(s, e, 0b10)
+		}
+		h.requireKey(s, allSeven&^0b11) // The size limit admits t justifications for two members.
+		if !isRefused {
+			t.Errorf("after recipients %b, the runner requested nothing that the dealers refuse", earlier)
+		}
+	}
+}
+
 // runSplitAcknowledgements has ten faulty members each accept another dealer, while an honest one is slow by delay.
-func runSplitAcknowledgements(t *testing.T, delay time.Duration) (closeTime time.Duration, proofCount uint64) {
+func runSplitAcknowledgements(
+	t *testing.T, version protocol.Version, delay time.Duration,
+) (closeTime time.Duration, proofCount uint64) {
 	t.Parallel()
 	cluster := protocoltest.NewCluster(31, 31, 21)
+	cluster.Genesis.ProtocolVersion = version
 	h, s := newHarness(t, cluster), cluster.NewSession(group.Ed25519)
 	faulty := protocol.NewIndexRange(10)
 	h.filter = func(e *envelope) {

@@ -30,14 +30,15 @@ type envelope struct {
 
 // harness runs one leader, two coordinators and a pool in virtual time. It is the leader's ledger.
 type harness struct {
-	t        testing.TB
-	loop     eventloop.Virtual
-	cluster  *protocoltest.Cluster
-	leader   signature.PublicKey
-	arbiter  *disputetest.Leader
-	members  map[signature.PublicKey]*member.Member
-	handlers map[signature.PublicKey]func(signature.PublicKey, message.Message)
-	filter   func(*envelope)
+	recipients protocoltest.RecipientLog
+	t          testing.TB
+	loop       eventloop.Virtual
+	cluster    *protocoltest.Cluster
+	leader     signature.PublicKey
+	arbiter    *disputetest.Leader
+	members    map[signature.PublicKey]*member.Member
+	handlers   map[signature.PublicKey]func(signature.PublicKey, message.Message)
+	filter     func(*envelope)
 
 	coordinators   map[signature.PublicKey]*coordinator.Coordinator
 	previousShares []group.Scalar
@@ -79,6 +80,10 @@ func (h memberHost) GetKeyring(uint32) *protocol.Keyring { return h.keyring }
 func (h memberHost) ReportEvidence(submission *message.EvidenceSubmission) {
 	h.SendToLeader(submission)
 }
+func (h memberHost) ReserveRecipients(s *protocol.Session, recipients protocol.IndexSet) protocol.IndexSet {
+	return h.recipients.ReserveRecipients(h.key, s, recipients)
+}
+
 func (h memberHost) HasCurrentOutcomes() bool       { return !h.cutOff[h.key] }
 func (h memberHost) SendToLeader(m message.Message) { h.Send(h.leader, m) }
 

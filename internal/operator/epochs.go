@@ -224,6 +224,7 @@ func (m *epochManager) updateKeyFile(erasable []uint32, mustReplace, mustRotate 
 		if len(erasable) > 0 {
 			m.node.logger.Info("erased the secrets of retired epochs", "epochs", erasable)
 			m.node.reviewUnrecorded()
+			m.node.deleteRecipients(erasable)
 		}
 		if isReplacement {
 			m.replacementDelay = min(max(2*m.replacementDelay, minReplacementDelay), maxReplacementDelay)

@@ -71,3 +71,35 @@ func (h *memberHost) HasCurrentOutcomes() bool { return h.node.stream.isCaughtUp
 
 // SendToLeader implements member.Host.
 func (h *memberHost) SendToLeader(m message.Message) { h.node.link.SendToLeader(m) }
+
+// ReserveRecipients implements member.Host.
+func (h *memberHost) ReserveRecipients(session *protocol.Session, recipients protocol.IndexSet) protocol.IndexSet {
+	n := h.node
+	epoch := session.GetDealer(protocol.FindIndex(session.GetDealers(), n.signingKey)).Epoch
+	earlier, err := n.shares.GetRecipients(epoch, session.Context)
+	switch union := earlier | recipients; {
+	case err != nil:
+		n.stopOnError(err)
+		return 0
+	case union.Count() > session.GetFaultLimit():
+		return earlier
+	case union != earlier:
+		isStored := n.updateShares(func(t *sharestore.Transaction) error {
+			t.PutRecipients(epoch, session.Context, union)
+			return nil
+		})
+		if !isStored {
+			return 0
+		}
+	}
+	return recipients
+}
+
+func (n *Node) deleteRecipients(erasedEpochs []uint32) {
+	n.updateShares(func(t *sharestore.Transaction) error {
+		for _, epoch := range erasedEpochs {
+			t.DeleteRecipients(epoch)
+		}
+		return nil
+	})
+}

@@ -103,7 +103,9 @@ type dealerState struct {
 	recipients    protocol.IndexSet
 	justification *protocol.JustificationCheck
 	// earlyJustification answers a request that preceded stageRequested. It is verified only if the recipients stay.
-	earlyJustification                             *protocol.Justification
+	earlyJustification *protocol.Justification
+	// substitute is the answer of a dealer whose earlier recipients leave no room for the requested ones, or nil.
+	substitute                                     *protocol.Justification
 	serveTime, quorumTime, requestTime, answerTime time.Duration
 }
 

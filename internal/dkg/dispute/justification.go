@@ -41,6 +41,9 @@ func (d *dispute) requestJustifications(dealers protocol.IndexSet) {
 	for dealer := range dealers.All() {
 		state := &d.dealers[dealer-1]
 		unserved := d.findUnserved(state)
+		if state.stage == stageRequested && state.substitute != nil {
+			d.followSubstitute(dealer)
+		}
 		if state.stage >= stageRequested {
 			asked.Add(dealer)
 		} else if state.stage == stageAccepted && unserved != 0 &&
@@ -51,6 +54,26 @@ func (d *dispute) requestJustifications(dealers protocol.IndexSet) {
 	d.spares = d.selectSpares(d.selectCooperative(dealers), due, asked)
 	for dealer := range (due &^ d.spares).All() {
 		d.requestJustification(dealer, d.chooseRecipients(d.findUnserved(&d.dealers[dealer-1])))
+	}
+}
+
+// exceedsRecipientLimit reports whether a dealer that has justified for earlier refuses to do so for recipients.
+func (d *dispute) exceedsRecipientLimit(earlier, recipients protocol.IndexSet) bool {
+	return d.session.Version >= protocol.Version4 && (earlier|recipients).Count() > d.session.GetFaultLimit()
+}
+
+// followSubstitute takes the justification that a dealer sent instead of the requested one, once all other members have
+// accepted its dealing. If the dealer can add the missing members before that, it asks for them.
+func (d *dispute) followSubstitute(dealer protocol.Index) {
+	state := &d.dealers[dealer-1]
+	substitute, unserved := state.substitute, d.findUnserved(state)
+	earlier := substitute.Receipt.Recipients
+	if unserved&^earlier == 0 {
+		state.substitute, state.recipients = nil, earlier
+		d.queueJustification(substitute)
+		d.nextTime = d.now // The next evaluation verifies it.
+	} else if !d.exceedsRecipientLimit(earlier, unserved) {
+		d.requestJustification(dealer, earlier|unserved)
 	}
 }
 
@@ -92,6 +115,7 @@ func (d *dispute) requestJustification(dealer protocol.Index, recipients protoco
 	s, state := d.session, &d.dealers[dealer-1]
 	isRequested := state.stage == stageAccepted && state.recipients == recipients
 	state.stage, state.recipients, state.justification, d.recipients = stageRequested, recipients, nil, recipients
+	state.substitute = nil
 	if !isRequested {
 		operator := s.GetDealer(dealer).SigningKey
 		update := d.newUpdate(operator)
@@ -116,7 +140,9 @@ func (d *dispute) repeatJustifications(dealers protocol.IndexSet) (hasRequested 
 	}
 	recipients := d.chooseRecipients(unserved)
 	for dealer := range dealers.All() {
-		if state := &d.dealers[dealer-1]; d.findUnserved(state) != 0 && state.recipients != recipients {
+		state := &d.dealers[dealer-1]
+		if d.findUnserved(state) != 0 && state.recipients != recipients &&
+			!d.exceedsRecipientLimit(state.recipients, recipients) {
 			d.requestJustification(dealer, recipients)
 			hasRequested, d.proofDeadline = true, 0
 		}
@@ -127,7 +153,8 @@ func (d *dispute) repeatJustifications(dealers protocol.IndexSet) (hasRequested 
 	return hasRequested
 }
 
-// addJustification takes at most one justification per request. It ignores one for any other set of recipients.
+// addJustification takes at most one justification per request. It ignores one for any other set of recipients,
+// unless that set is why the dealer refuses the request.
 func (d *dispute) addJustification(from signature.PublicKey, justification *protocol.Justification) {
 	receipt := &justification.Receipt
 	if receipt.Dealer == 0 || receipt.Dealer != protocol.FindIndex(d.session.GetDealers(), from) {
@@ -135,6 +162,10 @@ func (d *dispute) addJustification(from signature.PublicKey, justification *prot
 	}
 	switch state := &d.dealers[receipt.Dealer-1]; {
 	case state.recipients != receipt.Recipients:
+		if state.stage == stageRequested && d.exceedsRecipientLimit(receipt.Recipients, state.recipients) {
+			state.substitute = justification
+			d.evaluateRounds()
+		}
 	case state.stage < stageRequested && state.recipients != 0:
 		state.earlyJustification = justification
 	case state.stage == stageRequested:

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
 
 const (
@@ -163,7 +164,7 @@ func (d *dispute) closeIfDecided(result qualification) bool {
 	return isAborted
 }
 
-// markAcceptedDealings marks none until t members have accepted all of the first, or until the deadline. The other
+// markAcceptedDealings marks none until t members have accepted all of the first, or until getSplitTime. The other
 // members are then one set of recipients for all dealers, whichever dealings faulty members accept.
 func (d *dispute) markAcceptedDealings() {
 	faultLimit, unserved := d.session.GetFaultLimit(), d.ejectedMembers
@@ -178,10 +179,19 @@ func (d *dispute) markAcceptedDealings() {
 		if d.round == roundAcknowledging {
 			d.startJustifying(d.now - state.serveTime)
 		}
-		if unserved.Count() <= faultLimit || d.hasPassed(d.getDeadline()) {
+		if unserved.Count() <= faultLimit || d.hasPassed(d.getSplitTime()) {
 			state.stage, state.quorumTime = stageAccepted, d.now
 		}
 	}
+}
+
+// getSplitTime returns the time from which dealers may be asked for different recipients. Such sets can exceed a new
+// key's size limit, and from version 4 a dealer may have no room left for a common one. So slow members get longer.
+func (d *dispute) getSplitTime() time.Duration {
+	if d.session.Version < protocol.Version4 || d.session.IsReshare() {
+		return d.getDeadline()
+	}
+	return max(d.getDeadline(), (d.startTime+d.abortTime)/2)
 }
 
 // startJustifying fixes the dispute's time scale from elapsed, the time that the first t acknowledgements took.

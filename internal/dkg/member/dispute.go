@@ -72,6 +72,14 @@ func (m *Member) sendJustification(s *session) {
 		return
 	}
 	s.requested = nil
+	// Replicas that forge records can use a recipient as a decryption oracle, so they must never hold encryptions of more
+	// than f shares of this dealing. The earlier recipients tell an honest runner what it can still request.
+	if s.Version >= protocol.Version4 && request.recipients&^s.GetAllIndices() == 0 {
+		request.recipients = m.config.Host.ReserveRecipients(s.Session, request.recipients)
+	}
+	if request.recipients == 0 {
+		return
+	}
 	if s.justification == nil || s.justification.Receipt.Recipients != request.recipients ||
 		!request.allowUnsigned && !s.justification.IsSigned() {
 		if !m.chargeBudget(s, request.runner) {

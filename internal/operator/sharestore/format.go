@@ -26,6 +26,7 @@ const (
 	prefixRecorded   = 'k' // Followed by the public key. The value is a ledger index.
 	prefixPending    = 'n' // Followed by the session's context.
 	prefixPin        = 'p' // Followed by the public key.
+	prefixRecipients = 'j' // See buildRecipientsKey.
 	prefixLink       = 'l' // Followed by the digest of a protocol.ChainRoot.
 )
 

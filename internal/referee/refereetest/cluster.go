@@ -59,10 +59,11 @@ type Cluster struct {
 	// ReplicaClockOffsets also moves that of single replicas, by index in the genesis.
 	ReplicaClockOffsets [protocol.RefereeCount]time.Duration
 
-	settings    machine.Settings
-	handlers    map[signature.PublicKey]message.Handler
-	storages    [protocol.RefereeCount]replication.Storage
-	startCounts [protocol.RefereeCount]int
+	operatorDisks map[string]*kvtest.Memory
+	settings      machine.Settings
+	handlers      map[signature.PublicKey]message.Handler
+	storages      [protocol.RefereeCount]replication.Storage
+	startCounts   [protocol.RefereeCount]int
 }
 
 // StartCluster marks t as parallel, and returns a cluster with a leader and online operators.
@@ -75,7 +76,8 @@ func StartCluster(t *testing.T, options Options) *Cluster {
 	secret := new(identity.Secret)
 	genesis.VRFKey = (&identity.KeyFile{RefereeSecret: secret}).DeriveVRFKey().GetPublicKey()
 	c := &Cluster{T: t, Genesis: genesis, Replicas: make([]*referee.Node, protocol.RefereeCount),
-		settings: options.Settings, Authorities: make(map[string]*protocol.AuthorityTracker),
+		operatorDisks: make(map[string]*kvtest.Memory),
+		settings:      options.Settings, Authorities: make(map[string]*protocol.AuthorityTracker),
 		KeyFiles: make(map[string]*identity.KeyFile), handlers: make(map[signature.PublicKey]message.Handler)}
 	for index, party := range genesis.Referees {
 		c.KeyFiles[party.Name] = &identity.KeyFile{SigningKey: protocoltest.NewKey(party.Name), RefereeSecret: secret}
@@ -132,16 +134,20 @@ func (c *Cluster) RestartReplica(n *referee.Node) *referee.Node {
 
 // StartOperator starts an admitted operator with a new key file and an empty disk.
 func (c *Cluster) StartOperator(name string) {
-	keys := &identity.KeyFile{SigningKey: protocoltest.NewKey(name)}
+	c.startOperatorOn(name, &identity.KeyFile{SigningKey: protocoltest.NewKey(name)}, kvtest.NewMemory())
+}
+
+func (c *Cluster) startOperatorOn(name string, keys *identity.KeyFile, database *kvtest.Memory) {
 	key := keys.SigningKey.GetPublicKey()
 	n := protocoltest.Require(operator.NewNode(c.Context(), operator.Options{
 		Authority: c.getAuthorityTracker(name),
-		Name:      name, Genesis: c.Genesis, Keys: keys, Database: kvtest.NewMemory(),
+		Name:      name, Genesis: c.Genesis, Keys: keys, Database: database,
 		UpdateKeyFile: func(update func(*identity.KeyFile) error) (*identity.KeyFile, error) { return keys, update(keys) },
 		Loop:          &c.Loop, Sender: sender{c, key}, Random: protocoltest.NewRandom(name),
 		WallClock: c.ReadWallClock, Logger: slog.New(slog.DiscardHandler), OnFailure: c.RequireSuccess,
 		MeasureLoad: c.measureLoad,
 	}))
+	c.operatorDisks[name] = database
 	c.KeyFiles[name], c.Operators = keys, append(c.Operators, n)
 	c.connectNode(key, slices.Concat(c.Genesis.Referees, c.Genesis.Coordinators), n)
 }

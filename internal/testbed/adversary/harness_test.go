@@ -44,6 +44,7 @@ type harness struct {
 
 // port is a node's link to the network, and a member's member.Host.
 type port struct {
+	recipients protocoltest.RecipientLog
 	*harness
 	key         signature.PublicKey
 	keyring     *protocol.Keyring
@@ -61,7 +62,11 @@ func (p *port) Send(to signature.PublicKey, m message.Message) {
 
 func (p *port) GetKeyring(uint32) *protocol.Keyring          { return p.keyring }
 func (p *port) ReportEvidence(m *message.EvidenceSubmission) { p.SendToLeader(m) }
-func (p *port) HasCurrentOutcomes() bool                     { return true }
+func (p *port) ReserveRecipients(s *protocol.Session, recipients protocol.IndexSet) protocol.IndexSet {
+	return p.recipients.ReserveRecipients(p.key, s, recipients)
+}
+
+func (p *port) HasCurrentOutcomes() bool { return true }
 
 func (p *port) SendToLeader(m message.Message) {
 	p.interceptor.Send(p.cluster.Genesis.Referees[0].Key, m)
