@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"runtime"
 	"sync"
 	"time"
 )
@@ -47,9 +48,19 @@ func (r *Real) Now() time.Duration { return time.Since(r.origin) }
 // Offload implements Loop. Callers bound the amount of outstanding work.
 func (r *Real) Offload(work, done func()) {
 	r.offloaded.Go(func() {
+		growStack()
 		work()
 		r.Do(done)
 	})
+}
+
+// growStack enlarges a new goroutine's stack while it is empty. Otherwise the runtime copies it at each doubling, which
+// took 2% of a replica's processor time.
+//
+//go:noinline
+func growStack() {
+	var frame [20 << 10]byte
+	runtime.KeepAlive(&frame)
 }
 
 type realTimer struct {
