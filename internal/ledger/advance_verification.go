@@ -7,9 +7,18 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-// VerifyInAdvance fills the caches of package signature for a command that Raft has not committed yet, so that the
-// serial Apply finds its proofs verified. It changes no result, even if the view is out of date by then.
-func (v *View) VerifyInAdvance(encoded []byte) {
+// VerifyInAdvance fills the caches of package signature for commands that Raft has not committed yet, so that the
+// serial Apply finds their proofs verified. It changes no result, even if the view is out of date by then.
+func (v *View) VerifyInAdvance(commands [][]byte) {
+	var batch signature.Batch
+	for _, encoded := range commands {
+		v.collectProofs(encoded, &batch)
+	}
+	batch.VerifyInAdvance()
+}
+
+// collectProofs verifies the draw of an encoded command, or adds its replicas' signatures to batch.
+func (v *View) collectProofs(encoded []byte, batch *signature.Batch) {
 	var command Command
 	if !v.HasVersion3Rules() || wire.Decode(encoded, &command) != nil {
 		return
@@ -25,7 +34,7 @@ func (v *View) VerifyInAdvance(encoded []byte) {
 		digest, err := v.computeVerificationDigest(body, session)
 		for _, approval := range body.Verifications {
 			if err == nil && approval.Signer < protocol.RefereeCount {
-				signature.VerifyInAdvance(v.GetAuthority().Referees[approval.Signer].Key, digest, approval.Signature)
+				batch.Add(v.GetAuthority().Referees[approval.Signer].Key, digest, approval.Signature)
 			}
 		}
 	}

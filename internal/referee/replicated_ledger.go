@@ -126,11 +126,7 @@ func (n *Node) verifyInAdvance(commands [][]byte) {
 	const commandsPerTask = 8
 	view := n.GetView()
 	for chunk := range slices.Chunk(commands, commandsPerTask) {
-		n.options.Loop.Offload(func() {
-			for _, command := range chunk {
-				view.VerifyInAdvance(command)
-			}
-		}, func() {})
+		n.options.Loop.Offload(func() { view.VerifyInAdvance(chunk) }, func() {})
 	}
 }
 

@@ -2,6 +2,7 @@ package signature
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 )
 
@@ -34,5 +35,21 @@ var (
 func VerifyInAdvance(key PublicKey, digest [32]byte, s Signature) {
 	if Verify(key, digest, s) {
 		validSignatures.getSlot(s[:]).Store(&batchEntry{key, digest, s})
+	}
+}
+
+// VerifyInAdvance calls the function of that name for each signature, at a lower cost if all are valid.
+func (b *Batch) VerifyInAdvance() {
+	const minBatchSize = 4 // Below it, single verifications are faster.
+	unknown := Batch{entries: slices.DeleteFunc(slices.Clone(b.entries), func(entry batchEntry) bool {
+		return validSignatures.containsInput(entry.signature[:], entry)
+	})}
+	areAllValid := len(unknown.entries) >= minBatchSize && unknown.Verify()
+	for _, entry := range unknown.entries {
+		if areAllValid {
+			validSignatures.getSlot(entry.signature[:]).Store(&entry)
+		} else {
+			VerifyInAdvance(entry.key, entry.digest, entry.signature)
+		}
 	}
 }

@@ -34,3 +34,27 @@ func TestCachedResultsCoverOnlyIdenticalInputs(t *testing.T) {
 		}
 	}
 }
+
+func TestBatchInAdvanceCachesNoInvalidSignature(t *testing.T) {
+	privateKey := signature.NewPrivateKey([32]byte{3})
+	key := privateKey.GetPublicKey()
+	const count = 5
+	for invalidIndex := range count + 1 {
+		var batch signature.Batch
+		var signatures [count]signature.Signature
+		for index := range signatures {
+			digest := [32]byte{byte(invalidIndex), byte(index)}
+			if signatures[index] = privateKey.Sign(digest); index == invalidIndex {
+				signatures[index][40]++
+			}
+			batch.Add(key, digest, signatures[index])
+		}
+		batch.VerifyInAdvance()
+		for index, signed := range signatures {
+			isValid := signature.Verify(key, [32]byte{byte(invalidIndex), byte(index)}, signed)
+			if isValid != (index != invalidIndex) {
+				t.Errorf("Verify returned %t for signature %d, and the invalid one is %d", isValid, index, invalidIndex)
+			}
+		}
+	}
+}
