@@ -50,14 +50,18 @@ func (s *Session) DecodeCommitments(transcript *Transcript) (vss.Commitments, er
 	return vss.DecodeCommitments(s.Group, transcript.Commitments, int(s.Threshold))
 }
 
-// ListPublicCommitments returns the RFC 9591 encodings of the record's commitments.
+// ListPublicCommitments returns the RFC 9591 encodings of a verified record's commitments.
 func (s *Session) ListPublicCommitments(record *KeyRecord) ([]wire.Hex, error) {
-	commitments, err := s.DecodeCommitments(&record.Transcript)
-	if err != nil {
-		return nil, err
+	encoded := slices.Clone(record.Commitments)
+	// The two encodings of secp256k1 are equal, and from version 3 a record is valid only if its commitments decode.
+	if s.Curve != group.Secp256k1 || s.Version < Version3 {
+		commitments, err := s.DecodeCommitments(&record.Transcript)
+		if err != nil {
+			return nil, err
+		}
+		encoded = group.AppendPublicPoints(nil, commitments)
 	}
-	encoded := wire.Hex(group.AppendPublicPoints(nil, commitments))
-	return slices.Collect(slices.Chunk(encoded, len(encoded)/len(commitments))), nil
+	return slices.Collect(slices.Chunk(wire.Hex(encoded), s.Group.GetPointSize())), nil
 }
 
 func (s *Session) computeOffsetInput(headers []Header) []byte {
