@@ -24,7 +24,18 @@ func CombineRows(g Group, weights []uint64, rows [][]Point) []Point {
 
 // CombineRowsByScalars is CombineRows for weights of any size.
 func CombineRowsByScalars(g Group, weights []Scalar, rows [][]Point) []Point {
-	return combineRows(g, convertScalars(weights), rows)
+	if g.GetID() == Secp256k1 {
+		return combineRows(g, convertScalars(weights), rows)
+	}
+	// From 128 bits, the library's vectorized sums are faster than a chain of its single additions.
+	sums, points := make([]Point, len(rows[0])), make([]Point, len(rows))
+	for column := range sums {
+		for i, row := range rows {
+			points[i] = row[column]
+		}
+		sums[column] = g.MultiplyMany(weights, points)
+	}
+	return sums
 }
 
 func combineRows(g Group, integers []uint256, rows [][]Point) []Point {

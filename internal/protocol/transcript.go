@@ -112,15 +112,7 @@ func (w dealerWeights) combineCommitments(s *Session, dealings []*ParsedDealing)
 	if w == nil {
 		return group.CombineRows(s.Group, slices.Repeat([]uint64{1}, len(dealings)), listCommitments(dealings))
 	}
-	combined := make(vss.Commitments, s.Threshold)
-	points := make([]group.Point, len(dealings))
-	for degree := range combined {
-		for index, dealing := range dealings {
-			points[index] = dealing.Commitments[degree]
-		}
-		combined[degree] = w.combinePoints(s.Group, points)
-	}
-	return combined
+	return group.CombineRowsByScalars(s.Group, w, listCommitments(dealings))
 }
 
 // combineCiphertexts returns the weighted sum of the dealings' encrypted shares for member.
