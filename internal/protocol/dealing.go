@@ -145,14 +145,18 @@ func (s *Session) ValidateDealing(dealing *Dealing) (*ParsedDealing, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !vss.VerifyPossession(s.Group, s.ComputePossessionLabel(dealing.Header.Dealer), dealing.Header.Constant,
-		parsed.Possession) {
+	if !s.verifyPossession(parsed) {
 		return nil, errors.New("the proof of possession of the constant term is invalid")
 	}
 	if err := s.checkResharedConstant(dealing.Header.Dealer, parsed.Commitments[0]); err != nil {
 		return nil, err
 	}
 	return parsed, nil
+}
+
+func (s *Session) verifyPossession(dealing *ParsedDealing) bool {
+	header := &dealing.Header
+	return vss.VerifyPossession(s.Group, s.ComputePossessionLabel(header.Dealer), header.Constant, dealing.Possession)
 }
 
 // ComputePossessionLabel returns the label of a dealer's proof of possession.

@@ -11,6 +11,7 @@ const (
 	possessionNonceDomain     = "keyforge/v1/possession/nonce"
 	possessionChallengeDomain = "keyforge/v1/possession/challenge"
 	possessionAggregateDomain = "keyforge/v1/possession/aggregate"
+	possessionBatchDomain     = "keyforge/v1/possession/batch"
 )
 
 // ProvePossession returns a deterministic Schnorr proof R || s of knowledge of
@@ -45,13 +46,9 @@ func AggregatePossession(g group.Group, labels, publics, proofs [][]byte) ([]byt
 		}
 		aggregate = append(aggregate, proof[:size]...)
 	}
-	sum := g.NewScalar()
-	for i, weight := range computeAggregateWeights(g, labels, publics, aggregate) {
-		response, err := g.DecodeScalar(proofs[i][size:])
-		if err != nil {
-			return nil, fmt.Errorf("proof of possession %d: %w", i, err)
-		}
-		sum.Add(sum, response.Multiply(response, weight))
+	sum, err := sumResponses(g, proofs, computeAggregateWeights(g, labels, publics, aggregate))
+	if err != nil {
+		return nil, err
 	}
 	return sum.Append(aggregate), nil
 }
@@ -83,13 +80,56 @@ func VerifyHintedPossession(g group.Group, labels, publics [][]byte, aggregate, 
 		return nil, false
 	}
 	weights := computeAggregateWeights(g, labels, publics, noncePoints)
-	scalars := make([]group.Scalar, 0, 2*count)
+	return points[:count], verifyWeightedPossession(g, labels, publics, noncePoints, points, weights, response)
+}
+
+// VerifyPossessionBatch reports whether VerifyPossession accepts every proof. The slices have equal lengths, and points
+// holds the decoded publics. Unlike those of an aggregate, its weights depend on the responses, so errors cannot cancel.
+func VerifyPossessionBatch(g group.Group, labels, publics, proofs [][]byte, points []group.Point) bool {
+	size, transcript := g.GetPointSize(), group.NewTranscript(g, possessionBatchDomain)
+	var noncePoints []byte
+	for i, proof := range proofs {
+		if len(proof) != size+group.ScalarSize {
+			return false
+		}
+		transcript.Append(labels[i], publics[i], proof)
+		noncePoints = append(noncePoints, proof[:size]...)
+	}
+	nonces, err := group.DecodePoints(g, noncePoints)
+	if err != nil {
+		return false
+	}
+	weights := transcript.ComputeWeights(len(proofs))
+	response, err := sumResponses(g, proofs, weights)
+	return err == nil &&
+		verifyWeightedPossession(g, labels, publics, noncePoints, slices.Concat(points, nonces), weights, response)
+}
+
+// sumResponses takes proofs of the right size.
+func sumResponses(g group.Group, proofs [][]byte, weights []group.Scalar) (group.Scalar, error) {
+	sum := g.NewScalar()
+	for i, weight := range weights {
+		response, err := g.DecodeScalar(proofs[i][g.GetPointSize():])
+		if err != nil {
+			return nil, fmt.Errorf("proof of possession %d: %w", i, err)
+		}
+		sum.Add(sum, response.Multiply(response, weight))
+	}
+	return sum, nil
+}
+
+// verifyWeightedPossession checks the weighted sum of the proofs' equations. points holds the decoded publics, and then
+// the decoded noncePoints.
+func verifyWeightedPossession(
+	g group.Group, labels, publics [][]byte, noncePoints []byte, points []group.Point, weights []group.Scalar,
+	response group.Scalar,
+) bool {
+	size, scalars := g.GetPointSize(), make([]group.Scalar, 0, len(points))
 	for i, weight := range weights {
 		challenge := computePossessionChallenge(g, labels[i], publics[i], noncePoints[i*size:(i+1)*size])
 		scalars = append(scalars, challenge.Multiply(challenge, weight))
 	}
-	scalars = append(scalars, weights...)
-	return points[:count], g.MultiplyMany(scalars, points).Equal(g.NewPoint().MultiplyBase(response))
+	return g.MultiplyMany(append(scalars, weights...), points).Equal(g.NewPoint().MultiplyBase(response))
 }
 
 func computePossessionChallenge(g group.Group, label, public, noncePoint []byte) group.Scalar {
