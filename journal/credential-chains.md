@@ -100,3 +100,17 @@ A tenant that never enrolls has no anchor but its certificate, which administrat
 Repeated randomness gave one nonce for two messages, so the nonce now also hashes the authorization, the run and the
 attempt. A snapshot that resumes inside one run can still repeat it. One authorization, sent 200 times, caused 200 reads
 of the key record; eight live runs per coordinator cover the leader's six.
+
+## Cost
+
+Runs of 15 s on 32 cores with 300 operators and mixed curves, alternating. The host was contended, and 886c7a5 holds other
+changes too, so they bound the cost only loosely. The pair with the least contention gave 0.99 for keys.
+
+| | cb8afe3 | 886c7a5, every key pinned | ratio of the medians |
+|---|---|---|---|
+| Signatures a second | 202; 487; 472 | 517; 314; 537 | 1.10 |
+| Thousand keys an hour | 788; 1,282; 1,363 | 555; 786; 1,353 | 0.61 |
+| The same again | 570; 622; 712 | 450; 592; 732 | 0.95 |
+
+The limit on recipients came later. With it, 60 simulated seeds had 185 aborts instead of 188. In one run each with 100
+operators and ten flooding, silent or late members per committee, 0.76% of honest dealers were excluded instead of 0.84%.
