@@ -1,19 +1,23 @@
 package archive_test
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/archive"
 	"github.com/fuller-keyforge/keyforge/internal/archive/archivetest"
+	"github.com/fuller-keyforge/keyforge/internal/kv"
 	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -51,5 +55,28 @@ func TestEarlierBackupRestoresWhateverDerivedRowsAndRaftTermItClaims(t *testing.
 		if !errors.Is(err, archive.ErrDamaged) || len(readRows(restored)) > 0 {
 			t.Errorf("a damaged file restored %d rows with error %v", len(readRows(restored)), err)
 		}
+	}
+}
+
+func TestEveryDamageOfAnEarlierBackupIsRefused(t *testing.T) {
+	f := ledgertest.NewFixture(ledgertest.NewCluster(4, 4, 3), kvtest.NewMemory())
+	file := encodeSnapshot(f.Genesis, readRows(f.Store), 1)
+	requireNoError(t, archivetest.RestoreFile(file, kvtest.NewMemory(), f.Genesis, nil))
+	restored := kvtest.NewMemory()
+	rebuilder := protocoltest.Require(ledger.NewRebuilder(restored, f.Genesis, nil))
+	openScratch := func() (kv.Store, error) { return kvtest.NewMemory(), nil }
+	for offset := range file {
+		flipped := bytes.Clone(file)
+		flipped[offset] ^= 1
+		for _, damaged := range [][]byte{flipped, file[:offset]} {
+			err := archive.RestoreFile(t.Context(), bytes.NewReader(damaged), rebuilder, openScratch)
+			if size := rebuilder.GetView().Size; err == nil || size > 1 {
+				t.Fatalf("damage at byte %d restores %d entries with error %v, expected an error and 1", offset, size, err)
+			}
+		}
+	}
+	err := archivetest.RestoreFile(file, kvtest.NewMemory(), ledgertest.NewCluster(5, 4, 3).Genesis, nil)
+	if err == nil || !strings.Contains(err.Error(), "belongs to genesis") {
+		t.Errorf("the backup of another cluster returned %v", err)
 	}
 }

@@ -293,8 +293,8 @@ func TestFollowerCannotCommitItsOwnPublicKey(t *testing.T) {
 				f.RequireSuccess(session.VerifyKeyRecord(key.Record, f.Genesis.VRFKey))
 			}
 		}
-		if (replacedCount > 0) != (f.Genesis.ProtocolVersion >= protocol.Version3) {
-			f.Fatalf("the follower sent %d verifications, expected some at version 3 and none before", replacedCount)
+		if replacedCount == 0 {
+			f.Fatal("the follower sent no verification, expected at least one")
 		}
 	})
 }

@@ -132,6 +132,7 @@ func TestFloodCostsNoComplaintWindow(t *testing.T) {
 	c := startCluster(t)
 	c.Intercept = delayAnswers(c, answerDelays{rejectsAll: true}, answerDelays{rejectsAll: true})
 	c.RequireEqual("the number of disputed keys", requireLatency(c, 2, time.Second, 25*refereetest.NetworkDelay), 2)
+	c.RequireEqual("the number of open disputes", c.GetMetric(c.Leader, "referee_open_disputes"), 0)
 }
 
 func TestUnresponsiveOperatorsCostNoTimer(t *testing.T) {
@@ -142,10 +143,14 @@ func TestUnresponsiveOperatorsCostNoTimer(t *testing.T) {
 }
 
 func TestDisputeWithOneLateDealingEndsWithTheLastAcknowledgement(t *testing.T) {
-	c := startCluster(t)
-	c.Intercept = delayAnswers(c, answerDelays{dealing: 30 * time.Millisecond})
-	c.RequireEqual("the number of disputed keys", requireLatency(c, 1, 0, 80*time.Millisecond), 1)
-	c.RequireEqual("the number of disputes", countDisputes(c), 1)
+	for _, delay := range []time.Duration{30 * time.Millisecond, 60 * time.Millisecond} {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			c := startCluster(t)
+			c.Intercept = delayAnswers(c, answerDelays{dealing: delay})
+			c.RequireEqual("the number of disputed keys", requireLatency(c, 1, 0, delay+50*time.Millisecond), 1)
+			c.RequireEqual("the number of disputes", countDisputes(c), 1)
+		})
+	}
 }
 
 func countDisputes(c *refereetest.Cluster) (count int) {
