@@ -56,6 +56,7 @@ Each file records one design decision: the problem, the options with their figur
 | [backup-restore](backup-restore.md) | Referee backups | [archive](archive.md), [disaster-recovery](disaster-recovery.md) |
 | [disaster-recovery](disaster-recovery.md) | Erasure and restores | |
 | [lossy-recovery](lossy-recovery.md) | What a restore must not undo | |
+| [restore-review](restore-review.md) | Recoveries from the manual alone, and what they found | |
 | [rebuild-from-entries](rebuild-from-entries.md) | Trusting no table of one replica | |
 | [operator-shares](operator-shares.md) | Share storage | [disaster-recovery](disaster-recovery.md) |
 | [operator-epochs](operator-epochs.md) | Epoch secrets | [disaster-recovery](disaster-recovery.md) |

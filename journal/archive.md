@@ -55,7 +55,7 @@ The first idea was a new record for "this operator may destroy its key file". It
 
 ## A damaged backup
 
-`restore` restores the intact part with a warning and exit status 0, while `verify-backup` fails. Refusing by default would need a flag in the middle of a disaster, and nothing is lost until administrators accept the loss that `referee recover` lists.
+`restore` restores the intact part with a warning and exit status 0, while `verify-backup` fails. Refusing by default would need a flag in the middle of a disaster, and nothing is lost until administrators accept the loss that `referee recover` lists. That list did not mention erased secrets until the [review](restore-review.md).
 
 A following process checks the old files beside its fetching. The first version therefore masked damage under a supervisor: each restart appended and reported new pages before the check failed again, so no alert fired. It now deletes its replay when it finds damage, and the next start fails before it reports.
 

@@ -59,6 +59,8 @@ A pinned key needs no referee. For another key, an operator cannot tell whether 
 
 ## Not done
 
+The [review](restore-review.md) later added the recorded backup and the recoveries to what operators return.
+
 - The submitting command does not wait for the operators' copies. That would block an emergency revocation while the pool is unreachable.
 - Followers do not refuse to serve if the leader omitted a record. A follower can honestly have one that the leader lacks, and would stay closed for good. The listing shows such records instead.
 - A member completes its last share under the latest VRF key. If that key was replaced within the half second between a key's record and its outcome, and all replicas died in the same half second, the share is wrong. The descriptor does not name its VRF key.

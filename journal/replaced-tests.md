@@ -163,3 +163,28 @@ A dispute now [ends the unanimous attempt](complaint-races.md), and coordinators
 | Tests that export, close or replace a spending key | They sign with the recovery key, and most also require the refusal without it |
 | The forged outcome of `TestFollowerObtainsNeitherJustificationsNorADecryptionOracle` | It gained proofs of possession, so that its control case still decrypts. The assertions are unchanged |
 | `TestSplitRecipientSetsAreRepairedAfterTheDeadline` ran at the latest version | It is unchanged at version 3. At version 4, `TestSlowMemberIsNotNamedWhileMoreThanFMembersAreUnserved` has the same faults and time limit, and allows no repeated proof |
+
+## Review of the replacements since cb8afe3
+
+A model that wrote none of them read every changed and deleted test from cb8afe3 to 19cc77e, which is 77 changed files. No scenario file was changed or deleted. Replacements that are not named here are as strict as their originals.
+
+| replacement | what it had lost | now |
+|---|---|---|
+| `TestDisputeWithOneLateDealingEndsWithTheLastAcknowledgement` | It kept the limit of 80 ms by halving the member's delay. With the original 60 ms a key takes 107 ms, which is the price of ending the race | It runs both delays, each with 50 ms on top |
+| `TestAccusationFloodCostsOneJustificationPerDealer`, not listed | The check that no dispute stays active | `TestFloodCostsNoComplaintWindow` makes it on whole replicas |
+| `TestStalledWorkLowersTheLimitAndBlocksNothingForGood`, not listed | The bound of 128 stalled sessions. The new limiter has none | `TestStalledSessionsAreBounded` requires it of a leader, whose sessions have deadlines |
+| `TestEveryDamagedBackupIsRefused`, not listed | The files of earlier releases got two kinds of damage instead of every flipped byte and every truncation, and no foreign genesis | `TestEveryDamageOfAnEarlierBackupIsRefused`. The new format's test takes every 29th byte, which hits each frame's hash |
+| `TestVersion3RulesCannotBeDeactivated` | No test refused a return from version 4 to 3 on a running cluster, or reshared a key at the new version | `TestVersion4RulesCannotBeDeactivatedAndApplyToEarlierKeys` |
+| `TestCreateDuringTheSelectionOfVersion3IsRetryable` | Its replacements create no key during a selection | `TestCreateDuringTheSelectionOfVersion4Succeeds` |
+
+These changes were not listed either, and need nothing:
+
+| change | why |
+|---|---|
+| The disputed limit of `TestSecondVerifierAddsNoNetworkDelay` rose from 300 to 450 ms | The test measures from the last assignment. In its original form, in which the leader has not measured the distance, that is a hedge 156 ms after the first, and the result is still 294 ms. The key takes 490 ms from its request in both forms |
+| The tests of `referee/admission` and of the dispute's workers | They moved to `scheduler` with their workloads and limits. That of the idle detector went with its code |
+| `TestStalledReplicaDelaysNoKeyUntilItAnswersAProbe`, `TestLeaderDelegatesOnlyCertificatesBeyondItsBurst` | They follow the new scheduler, with the same 250 ms and exact counts |
+| `TestSplitRecipientSetsAreRepairedBeforeTheDeadline` | Its workload now needs exactly 21 justifications within the same time, and a second test covers the repair |
+| `TestAPISignsNoCheckpointItselfFromVersion3`, `TestClusterAtVersion1NamesTheUpgradeStep`, `TestMemberRefusesASessionOfVersion1`, `TestEveryReplicaRunsDisputesFromVersion3` | Renamed, without their cases for running version 2 |
+| `FuzzRestoreBackup`, `TestBackupOfSeveralFramesRestoresIdentically` | `FuzzRestoreFile` and `TestRestoreYieldsEveryRowForAnyPageSize` |
+| `TestVaultSaltsSpanPages`, `TestManualFitsItsWordLimit` | The salts' stream and the word limit are gone |

@@ -42,6 +42,17 @@ func checkRecordedBackup(missing *keyforgev1.ListMissingKeysResponse, ledgerSize
 		"one; if none survives, add --accept-erased-secrets to --accept-loss", ledgerSize, missing.GetMissingBackupSize())
 }
 
+// checkResponseCount returns an error if only faulty operators may have responded, which can hide a recorded backup.
+func checkResponseCount(missing *keyforgev1.ListMissingKeysResponse, genesis *protocol.Genesis) error {
+	requiredCount := uint32(genesis.CommitteeSize-genesis.Threshold) + 1
+	if missing.GetRespondingOperatorCount() >= requiredCount {
+		return nil
+	}
+	return fmt.Errorf("%d operators responded, expected at least %d to rule out that a longer backup was recorded; "+
+		"start the operators, since the referee does not serve without them", missing.GetRespondingOperatorCount(),
+		requiredCount)
+}
+
 // mergeMissingRecords adds the records that only other lists.
 func mergeMissingRecords(missing, other *keyforgev1.ListMissingKeysResponse) {
 	for _, lost := range other.GetRecords() {

@@ -159,6 +159,14 @@ func recoverFromBackup(
 	if err == nil && !flags.acceptsErasedSecrets {
 		err = checkRecordedBackup(missing, chosen.Size)
 	}
+	restoredVersion := protocol.Version(statuses[chosen.endpoint].GetProtocolVersion())
+	if err == nil && restoredVersion >= protocol.Version4 {
+		var administrator *adminInvocation
+		administrator, err = newAdminInvocation(call)
+		if err == nil {
+			err = checkResponseCount(missing, administrator.genesis)
+		}
+	}
 	if err != nil || !flags.acceptsLoss {
 		return cmp.Or(err, newLossError(chosen.Size, call.client.GetPinnedSize()))
 	}
@@ -167,7 +175,7 @@ func recoverFromBackup(
 	if err := sendRecovery(ctx, call, request, statuses, flags.proposalPath); err != nil {
 		return err
 	}
-	return reportRecovery(ctx, call, chosen.endpoint, protocol.Version(statuses[chosen.endpoint].GetProtocolVersion()))
+	return reportRecovery(ctx, call, chosen.endpoint, restoredVersion)
 }
 
 func newLossError(ledgerSize, pinnedSize uint64) error {
