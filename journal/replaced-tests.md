@@ -188,3 +188,5 @@ These changes were not listed either, and need nothing:
 | `TestAPISignsNoCheckpointItselfFromVersion3`, `TestClusterAtVersion1NamesTheUpgradeStep`, `TestMemberRefusesASessionOfVersion1`, `TestEveryReplicaRunsDisputesFromVersion3` | Renamed, without their cases for running version 2 |
 | `FuzzRestoreBackup`, `TestBackupOfSeveralFramesRestoresIdentically` | `FuzzRestoreFile` and `TestRestoreYieldsEveryRowForAnyPageSize` |
 | `TestVaultSaltsSpanPages`, `TestManualFitsItsWordLimit` | The salts' stream and the word limit are gone |
+
+The reviewer changed one test itself. `TestStaleResponsesHideNoClosingAndAForkEndsByTheManual` passed either surviving disk to `--source`, and failed once when that had 62 entries and the other 69: a replica rightly refuses to abandon entries. It now names the longer one. Its assertions are unchanged.

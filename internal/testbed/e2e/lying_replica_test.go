@@ -82,13 +82,11 @@ func TestStaleResponsesHideNoClosingAndAForkEndsByTheManual(t *testing.T) {
 		return errors.New("no operator has detected the fork")
 	})
 
-	referees, source := c.ListNodes(cluster.RoleReferee), ""
+	referees := c.ListNodes(cluster.RoleReferee)
 	requireNoError(t, c.KillNodes(referees))
 	for _, node := range referees {
 		if node.Name == fork.Node || slices.Contains(fork.Victims, node.Name) {
 			requireNoError(t, c.ReplaceDisk(node, scenario.Empty))
-		} else {
-			source = node.Name
 		}
 	}
 	c.RemoveAdversary(fork.Node)
@@ -97,7 +95,15 @@ func TestStaleResponsesHideNoClosingAndAForkEndsByTheManual(t *testing.T) {
 	requireNoError(t, errors.Join(c.Administrator.Close(),
 		os.Remove(protocoltest.Require(config.LoadProfile(c.GetProfilePath())).CheckpointFile)))
 	c.Administrator = protocoltest.Require(client.Open(c.GetProfilePath()))
-	waitForOutput(t, ctx, c, "would be lost", "referee", "recover", "--from-backup", "--source", source)
+	waitForOutput(t, ctx, c, "would be lost", "referee", "recover", "--from-backup")
+	// The two remaining disks hold one branch, and either can have been behind.
+	source, sourceSize := "", uint64(0)
+	for endpoint := range referees {
+		status := protocoltest.Require(c.Administrator.GetReplicaStatus(ctx, endpoint))
+		if status.GetLedgerSize() > sourceSize {
+			source, sourceSize = status.GetReplica(), status.GetLedgerSize()
+		}
+	}
 	l.runClient("referee", "recover", "--from-backup", "--source", source, "--accept-loss")
 	requireNoError(t, c.WaitUntilReady(ctx, referees))
 	requireNoError(t, l.runAdmin("choose-branch", l.saveOutput("ledger", "export")))
