@@ -21,14 +21,24 @@ type agreedRead[T any] func(context.Context, serviceClient) (*T, error)
 func readAgreed[T any](
 	ctx context.Context, c *Client, subject string, read agreedRead[T], isEqual func(a, b *T) bool,
 ) (*T, error) {
+	findResult := func() *T { return findAgreedResult(ctx, c, read, isEqual) }
+	return repeatUntilConfirmed(ctx, c, subject, findResult, func() (*T, error) {
+		return invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*T, error) { return read(ctx, service) })
+	})
+}
+
+// repeatUntilConfirmed returns findConfirmed's first result other than nil or, with one endpoint, readOne's.
+func repeatUntilConfirmed[T any](
+	ctx context.Context, c *Client, subject string, findConfirmed func() *T, readOne func() (*T, error),
+) (*T, error) {
 	for {
 		if c.GetEndpointCount() > 1 {
-			if result := findAgreedResult(ctx, c, read, isEqual); result != nil {
+			if result := findConfirmed(); result != nil {
 				return result, nil
 			}
 		}
 		// This call finds the reason for a permanent failure, and waits out any other.
-		result, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*T, error) { return read(ctx, service) })
+		result, err := readOne()
 		if err != nil || c.GetEndpointCount() == 1 {
 			return result, err
 		}
@@ -40,33 +50,44 @@ func readAgreed[T any](
 	}
 }
 
+type endpointResponse[T any] struct {
+	result *T
+	err    error
+}
+
+func (r endpointResponse[T]) isFinalRefusal() bool {
+	refusal := parseRefusal(r.err)
+	return refusal != nil && !refusal.isRetryable()
+}
+
+// callEndpoints calls read for every endpoint at once. The channel receives one response from each.
+func callEndpoints[T any](ctx context.Context, c *Client, read agreedRead[T]) <-chan endpointResponse[T] {
+	responses := make(chan endpointResponse[T], c.GetEndpointCount())
+	for _, link := range c.replicas.links[:c.GetEndpointCount()] {
+		go func() {
+			result, err := read(ctx, link.Service)
+			responses <- endpointResponse[T]{result, err}
+		}()
+	}
+	return responses
+}
+
 // findAgreedResult asks every endpoint once. It returns nil unless two of them report the same result.
 func findAgreedResult[T any](
 	ctx context.Context, c *Client, read agreedRead[T], isEqual func(a, b *T) bool,
 ) (agreed *T) {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
-	links := c.replicas.links[:c.GetEndpointCount()]
-	type response struct {
-		result *T
-		err    error
-	}
-	responses := make(chan response, len(links))
-	for _, link := range links {
-		go func() {
-			result, err := read(ctx, link.Service)
-			responses <- response{result, err}
-		}()
-	}
+	responses := callEndpoints(ctx, c, read)
 	var received []*T
 	var graceEnd <-chan time.Time
 	refusalCount := 0
-	for range links {
+	for range c.GetEndpointCount() {
 		select {
 		case <-graceEnd:
 			return agreed
 		case r := <-responses:
-			if refusal := parseRefusal(r.err); refusal != nil && !refusal.isRetryable() {
+			if r.isFinalRefusal() {
 				refusalCount++
 			} else if r.err == nil {
 				isConfirmed := slices.ContainsFunc(received, func(other *T) bool { return isEqual(r.result, other) })

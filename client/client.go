@@ -94,6 +94,8 @@ type Client struct {
 	replicas *replicaSet
 	pin      *checkpointPin
 	chains   *chainStore
+	// tenantSalt is the referee's GetSpendingKeyResponse.tenant_salt, once a client without a trusted chain has signed.
+	tenantSalt atomic.Pointer[Hex]
 	// verifier is nil if Config.SkipKeyVerification is set.
 	verifier            *keyVerifier
 	keys                *lru.Cache[string, *Key]

@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto"
 	"errors"
-	"fmt"
 	"iter"
 	"runtime"
 	"time"
@@ -17,6 +16,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/validity"
 )
 
@@ -77,7 +77,8 @@ func (c *Client) readKeyInBatch(ctx context.Context, vaultID string) (*Key, erro
 	case err != nil:
 		return nil, err
 	case result.GetNotFound():
-		return nil, &Error{Reason: keyforgev1.Reason_REASON_NOT_FOUND, Message: fmt.Sprintf("vault %q has no key", vaultID)}
+		return nil, &Error{Reason: keyforgev1.Reason_REASON_NOT_FOUND,
+			Message: refusal.NewMissingVault(c.pin.tenant.getName(), vaultID).Message}
 	}
 	return c.acceptResult(ctx, request, result, checkpoint)
 }

@@ -35,6 +35,14 @@ func newTenantIdentity(authority protocol.AuthoritySource, certificate tls.Certi
 	return tenant
 }
 
+// getName returns "" while the name is unknown.
+func (t *tenantIdentity) getName() string {
+	if name := t.name.Load(); name != nil {
+		return *name
+	}
+	return ""
+}
+
 // verifyOwner checks that vaultHash is that of this tenant's vault with the certificate's ID.
 func (t *tenantIdentity) verifyOwner(certificate *keyforgev1.KeyCertificate, vaultHash protocol.Digest) error {
 	claim := protocol.OwnerClaim{TenantKey: t.key, Tenant: certificate.GetTenant(), VaultID: certificate.GetVaultId()}

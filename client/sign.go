@@ -1,23 +1,36 @@
 package client
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"crypto"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/frost"
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/validity"
 	"github.com/fuller-keyforge/keyforge/internal/vss"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-// authorizationLifetime tolerates clocks that differ by five minutes in either direction.
-const authorizationLifetime = protocol.MaxAuthorizationLifetime / 2
+const (
+	// RequestIDSize is the size of Signature.RequestID, in bytes.
+	RequestIDSize = len(protocol.RequestID{})
+	// SaltSize is the size of Signature.Salt, in bytes.
+	SaltSize = len(protocol.Digest{})
+
+	// authorizationLifetime tolerates clocks that differ by five minutes in either direction.
+	authorizationLifetime = protocol.MaxAuthorizationLifetime / 2
+	// legacyReplayAdvice ends the refusal of a repeated authorization by a leader that lacks protocol version 4.
+	legacyReplayAdvice = "sign a new authorization"
+)
 
 // SignOptions holds the optional parameters of Sign.
 type SignOptions struct {
@@ -25,6 +38,10 @@ type SignOptions struct {
 	Taproot bool
 	// MerkleRoot is the 32-byte root of that output's script tree. Empty selects an output without scripts (BIP 86).
 	MerkleRoot []byte
+	// RequestID has RequestIDSize bytes, and is random if empty. For five minutes after its first use, any of the tenant's
+	// hosts can repeat it with the same message, which returns a signature and adds no record. Any other use fails with
+	// ErrConflict. It needs protocol version 4.
+	RequestID []byte
 }
 
 // Signature is a verified signature: RFC 8032 on Ed25519, and BIP 340 on secp256k1. Keyforge has no ECDSA, so it
@@ -34,24 +51,31 @@ type Signature struct {
 	Signature Hex `json:"signature"`
 	// PublicKey has the 32 bytes that verify it. On secp256k1 it is x-only, and includes the Taproot tweak.
 	PublicKey Hex `json:"public_key"`
+	// RequestID and LedgerIndex identify the record of the authorization. LedgerIndex is 0 if a replica without protocol
+	// version 4 responded.
+	RequestID   Hex    `json:"request_id"`
+	LedgerIndex uint64 `json:"ledger_index"`
+	// Salt proves which message that record authorized: see AuditEvent.
+	Salt Hex `json:"salt"`
 }
 
 // Sign has the holders of the vault's key sign message, which has at most 16 KiB. credential is the tenant's enrolled
-// Ed25519 or P-256 spending key. It signs a 32-byte digest for each attempt, and the ledger logs each.
+// Ed25519 or P-256 spending key. It signs one 32-byte digest, and the ledger gains at most one record, however often
+// the request is retried. The retries end with ctx, or after five minutes.
 func (c *Client) Sign(
 	ctx context.Context, vaultID string, message []byte, credential crypto.Signer, options SignOptions,
 ) (*Signature, error) {
 	if err := protocol.ValidateMessage(message); err != nil {
 		return nil, newArgumentError(err)
 	}
+	if size := len(options.RequestID); size != 0 && size != RequestIDSize {
+		return nil, newArgumentError(fmt.Errorf("the request ID has %d bytes, expected %d", size, RequestIDSize))
+	}
 	key, err := c.getAnyGeneration(ctx, vaultID)
 	if err != nil {
 		return nil, err
 	}
-	var salt protocol.Digest
-	rand.Read(salt[:])
-	authorization := protocol.Authorization{Purpose: protocol.PurposeSign, PublicKey: key.PublicKey,
-		MessageDigest: protocol.ComputeMessageDigest(salt, message)}
+	authorization := protocol.Authorization{Purpose: protocol.PurposeSign, PublicKey: key.PublicKey}
 	g, signed := group.Ed25519Group, new(Signature)
 	if key.Curve == Secp256k1 {
 		g = group.Secp256k1Group
@@ -59,8 +83,20 @@ func (c *Client) Sign(
 	if signed.PublicKey, authorization.Tweaks, err = options.tweakKey(g, key.PublicKey); err != nil {
 		return nil, newArgumentError(fmt.Errorf("vault %q: %w", vaultID, err))
 	}
-	return invokeAuthorized(ctx, c, credential, &authorization,
-		func(service serviceClient, encoded *keyforgev1.Authorization) (*Signature, error) {
+	rand.Read(authorization.RequestID[:])
+	copy(authorization.RequestID[:], options.RequestID)
+	salt, hasVersion4, err := c.deriveMessageSalt(ctx, authorization.RequestID)
+	if err != nil {
+		return nil, err
+	}
+	if !hasVersion4 && len(options.RequestID) > 0 {
+		return nil, newConflictError("a request ID needs protocol version 4; administrators select it with " +
+			"`keyforge admin set-protocol-version 4`")
+	}
+	signed.RequestID, signed.Salt = authorization.RequestID[:], salt[:]
+	authorization.MessageDigest = protocol.ComputeMessageDigest(salt, message)
+	return invokeAuthorized(ctx, c, credential, &authorization, !hasVersion4,
+		func(ctx context.Context, service serviceClient, encoded *keyforgev1.Authorization) (*Signature, error) {
 			response, err := service.Sign(ctx, &keyforgev1.SignRequest{Authorization: encoded, Message: message, Salt: salt[:]})
 			if err != nil {
 				return nil, err
@@ -69,8 +105,54 @@ func (c *Client) Sign(
 			if !frost.VerifySignature(g, signed.PublicKey, message, signed.Signature) {
 				return nil, newVerificationError("the signature for vault %q is invalid", vaultID)
 			}
+			if certified := response.GetCertifiedRecord(); hasVersion4 || len(certified) > 0 {
+				if signed.LedgerIndex, err = c.verifyRequestRecord(certified, authorization); err != nil {
+					return nil, newVerificationError("the record of the signature for vault %q: %w", vaultID, err)
+				}
+			}
 			return signed, nil
 		})
+}
+
+// deriveMessageSalt returns the same salt on all of the tenant's hosts or, before protocol version 4, a random one.
+func (c *Client) deriveMessageSalt(
+	ctx context.Context, id protocol.RequestID,
+) (salt protocol.Digest, hasVersion4 bool, err error) {
+	tenantSalt := c.tenantSalt.Load()
+	if chain := c.chains.findChain(""); chain != nil && len(chain.Salt) == len(salt) {
+		tenantSalt = &chain.Salt
+	}
+	if tenantSalt == nil {
+		status, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*SpendingKeyStatus, error) {
+			return service.GetSpendingKey(ctx, new(keyforgev1.GetSpendingKeyRequest))
+		})
+		if err != nil {
+			return salt, false, err
+		}
+		if wire.DecodeHex(salt[:], []byte(status.GetTenantSalt()), "tenant_salt") != nil {
+			rand.Read(salt[:])
+			return salt, false, nil //nolint:nilerr // The field is empty before protocol version 4.
+		}
+		tenantSalt = new(Hex(bytes.Clone(salt[:])))
+		c.tenantSalt.Store(tenantSalt)
+	}
+	return protocol.ComputeDigest("message-salt", *tenantSalt, id[:]), true, nil
+}
+
+// verifyRequestRecord returns the ledger index of a certified record that authorizes the same as expected.
+func (c *Client) verifyRequestRecord(encoded []byte, expected protocol.Authorization) (uint64, error) {
+	var claim record.CertifiedEntry
+	if err := wire.Decode(encoded, &claim); err != nil {
+		return 0, err
+	}
+	certified, err := validity.VerifyCertified[*record.SpendingRequest](c.authority, &claim, record.CertificationQuorum)
+	if err != nil {
+		return 0, err
+	}
+	if !certified.GetBody().Authorization.HasSameRequest(expected) {
+		return 0, fmt.Errorf("ledger index %d holds another request", claim.Index)
+	}
+	return claim.Index, nil
 }
 
 func (o *SignOptions) tweakKey(g group.Group, publicKey []byte) (tweaked []byte, tweaks []frost.Tweak, err error) {
@@ -101,8 +183,9 @@ func (c *Client) AuthorizeExport(ctx context.Context, vaultID string, credential
 		return time.Time{}, err
 	}
 	authorization := protocol.Authorization{Purpose: protocol.PurposeExport, PublicKey: key.PublicKey}
-	_, err = invokeAuthorized(ctx, c, credential, &authorization,
-		func(service serviceClient, encoded *keyforgev1.Authorization) (*keyforgev1.AuthorizeExportResponse, error) {
+	rand.Read(authorization.RequestID[:])
+	_, err = invokeAuthorized(ctx, c, credential, &authorization, c.GetTrustedChain() == nil,
+		func(ctx context.Context, service serviceClient, encoded *keyforgev1.Authorization) (any, error) {
 			return service.AuthorizeExport(ctx, &keyforgev1.AuthorizeExportRequest{Authorization: encoded})
 		})
 	return time.UnixMilli(int64(authorization.Expiry)), err
@@ -116,26 +199,31 @@ func (c *Client) getAnyGeneration(ctx context.Context, vaultID string) (*Key, er
 	return c.GetKey(ctx, vaultID)
 }
 
-// invokeAuthorized is invokeWithRetry with a new request ID, expiry and signature in authorization for each attempt.
+// invokeAuthorized has credential sign authorization, and repeats call with it until it expires. While mayBeUpgrading
+// is set, a leader can be one that refuses a repeated request ID, and only then does credential sign again.
 func invokeAuthorized[Response any](
-	ctx context.Context, c *Client, credential crypto.Signer, authorization *protocol.Authorization,
-	call func(serviceClient, *keyforgev1.Authorization) (Response, error),
-) (Response, error) {
-	var credentialErr error // Kept from the retry loop, which would take a KMS's network error for a replica's.
-	attempt := func(service serviceClient) (response Response, err error) {
-		rand.Read(authorization.RequestID[:])
-		authorization.Expiry = uint64(time.Now().Add(authorizationLifetime).UnixMilli())
-		digest := authorization.ComputeDigest(c.authority.GetAuthority().Genesis.ClusterID)
-		if authorization.Signature, credentialErr = protocol.NewSpendingSignature(credential, digest); credentialErr == nil {
-			response, err = call(service, convertAuthorization(*authorization))
+	ctx context.Context, c *Client, credential crypto.Signer, authorization *protocol.Authorization, mayBeUpgrading bool,
+	call func(context.Context, serviceClient, *keyforgev1.Authorization) (Response, error),
+) (response Response, err error) {
+	expiry := time.Now().Add(authorizationLifetime)
+	authorization.Expiry = uint64(expiry.UnixMilli())
+	ctx, cancel := context.WithDeadline(ctx, expiry)
+	defer cancel()
+	for {
+		digest := authorization.ComputeDigest(c.getClusterID())
+		authorization.Signature, err = protocol.NewSpendingSignature(credential, digest)
+		if err != nil {
+			return response, err
 		}
-		return response, err
+		encoded := convertAuthorization(*authorization)
+		response, err = invokeWithRetry(ctx, c.replicas, func(service serviceClient) (Response, error) {
+			return call(ctx, service, encoded)
+		})
+		if !mayBeUpgrading || !errors.Is(err, ErrConflict) || !strings.HasSuffix(err.Error(), legacyReplayAdvice) {
+			return response, err
+		}
+		rand.Read(authorization.RequestID[:])
 	}
-	response, err := invokeWithRetry(ctx, c.replicas, attempt)
-	if errors.Is(err, ErrConflict) { // The ledger refuses a hedged copy of a request as a replay. Other refusals recur.
-		response, err = invokeWithRetry(ctx, c.replicas, attempt)
-	}
-	return response, cmp.Or(credentialErr, err)
 }
 
 func convertAuthorization(authorization protocol.Authorization) *keyforgev1.Authorization {

@@ -22,6 +22,9 @@ const lyingReplicaName = "referee-1"
 var stubVaultKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
 func (r *stubReplica) Sign(_ context.Context, request *keyforgev1.SignRequest) (*keyforgev1.SignResponse, error) {
+	if refuse := r.refuse.Load(); refuse != nil {
+		return nil, (*refuse)()
+	}
 	if r.name == lyingReplicaName {
 		request.Message = []byte("another message")
 	}

@@ -38,6 +38,7 @@ Each file records one design decision: the problem, the options with their figur
 |---|---|---|
 | [signing-service](signing-service.md) | ROAST on the holders | |
 | [spending-credentials](spending-credentials.md) | Who may spend | [credential-chains](credential-chains.md) |
+| [audit-log](audit-log.md) | Listing authorizations, and retries without a second record | |
 | [credential-chains](credential-chains.md) | Pins, and the recovery key | |
 | [closing-vaults](closing-vaults.md) | Closing a vault | |
 

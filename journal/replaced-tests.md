@@ -190,3 +190,9 @@ These changes were not listed either, and need nothing:
 | `TestVaultSaltsSpanPages`, `TestManualFitsItsWordLimit` | The salts' stream and the word limit are gone |
 
 The reviewer changed one test itself. `TestStaleResponsesHideNoClosingAndAForkEndsByTheManual` passed either surviving disk to `--source`, and failed once when that had 62 entries and the other 69: a replica rightly refuses to abandon entries. It now names the longer one. Its assertions are unchanged.
+
+## Repeated signatures
+
+| changed | why it is as strict |
+|---|---|
+| `TestHonestCommitteeSignsInOneAttemptAndRefusesAReplay` required a refusal of the same authorization | That is now [a success](audit-log.md#retries). `TestRepeatedRequestsShareOneRecordAndOneRun` requires what the refusal protected: one record and one run for 40 repeats, and a refusal of another message |

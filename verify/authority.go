@@ -11,8 +11,10 @@ import (
 )
 
 func (c *Checker) withAuthority(authority *protocol.Authority) *Checker {
-	return &Checker{genesis: authority.Genesis, authority: authority, allowsUncertified: c.allowsUncertified,
-		credentials: protocol.NewCredentialVerifier(authority)}
+	copied := *c
+	copied.genesis, copied.authority = authority.Genesis, authority
+	copied.credentials = protocol.NewCredentialVerifier(authority)
+	return &copied
 }
 
 // WithAuthorityFile returns a checker that refuses the checkpoint signatures of keys that the changes in a node's or

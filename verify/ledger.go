@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fuller-keyforge/keyforge/internal/auditlog"
 	"github.com/fuller-keyforge/keyforge/internal/export"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -66,7 +67,8 @@ func (c *Checker) verifyEntries(
 	ctx context.Context, readEntry func() ([]byte, error), expectedRoot [32]byte, scratchDirectory string,
 	checkResult func(*ledger.View) error,
 ) (_ *LedgerReport, err error) {
-	r := &replay{Checker: c, report: &LedgerReport{Changes: []Change{}, Verdicts: []Verdict{}}}
+	r := &replay{Checker: c, report: &LedgerReport{Changes: []Change{}, Verdicts: []Verdict{},
+		Events: []*AuditEvent{}}}
 	if r.store, err = openScratchStore(scratchDirectory); err != nil {
 		return nil, err
 	}
@@ -90,6 +92,11 @@ func (c *Checker) verifyEntries(
 	}
 	if err := checkResult(view); err != nil {
 		return nil, err
+	}
+	if len(c.listedKey) > 0 {
+		if _, err := view.SearchVault(c.listedKey); err != nil {
+			return nil, fmt.Errorf("list the signatures of key %x, which must be untweaked: %w", c.listedKey, err)
+		}
 	}
 	counters, report := view.Counters, r.report
 	report.hasVersion3Records = view.HasVersion3Rules()
@@ -156,6 +163,9 @@ func (r *replay) replayEntry(entry []byte) error {
 	if check != nil {
 		r.startCheck(result.Index, check)
 	}
+	if event := auditlog.NewEvent(result.Index, decoded.Time, decoded.Body); event != nil {
+		r.addEvent(event)
+	}
 	switch body := decoded.Body.(type) {
 	case record.Conviction:
 		return r.addVerdict(view, result, body.GetProof())
@@ -166,6 +176,27 @@ func (r *replay) replayEntry(entry []byte) error {
 		r.addChange(result, body.Approvals, body.Action.Describe())
 	}
 	return nil
+}
+
+// WithSignatures returns a checker whose ledger reports list the signing authorizations: those of publicKey, which may
+// be x-only, or all if that is empty. They take about 1 KB of memory each.
+func (c *Checker) WithSignatures(publicKey []byte) *Checker {
+	copied := *c
+	copied.listsSignatures, copied.listedKey = true, publicKey
+	return &copied
+}
+
+func (r *replay) addEvent(event *AuditEvent) {
+	switch event.Kind {
+	case auditlog.KindExport:
+		r.report.ExportCount++
+	case auditlog.KindSign:
+		r.report.SignatureCount++
+		if !r.listsSignatures || !bytes.HasSuffix(event.PublicKey, r.listedKey) {
+			return
+		}
+	}
+	r.report.Events = append(r.report.Events, event)
 }
 
 func (r *replay) addVerdict(view *ledger.View, result ledger.Result, evidence protocol.OffenseProof) error {

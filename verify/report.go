@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/fuller-keyforge/keyforge/internal/auditlog"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/validity"
@@ -62,6 +63,12 @@ type LedgerReport struct {
 	DisputedSessionCount  uint64           `json:"disputed_session_count"`
 	AbortedSessionCount   uint64           `json:"aborted_session_count"`
 	OpenSessionCount      uint64           `json:"open_session_count"`
+	// SignatureCount and ExportCount count authorizations.
+	SignatureCount uint64 `json:"signature_count"`
+	ExportCount    uint64 `json:"export_count"`
+	// Events lists the export authorizations, the changes of spending keys and the restores from backups, in ledger order.
+	// Checker.WithSignatures adds signing authorizations.
+	Events []*AuditEvent `json:"events"`
 	// Changes lists what administrators did, and Verdicts the ejections, both in ledger order.
 	Changes  []Change  `json:"changes"`
 	Verdicts []Verdict `json:"verdicts"`
@@ -71,6 +78,9 @@ type LedgerReport struct {
 	// authority is that after the last entry.
 	authority *protocol.Authority
 }
+
+// AuditEvent is client.AuditEvent.
+type AuditEvent = auditlog.Event
 
 // Change is an admission or another action of the administrators.
 type Change struct {
@@ -90,9 +100,14 @@ func (r *LedgerReport) String() string {
 	lines := []string{r.Checkpoint.String(),
 		fmt.Sprintf("Keys: %d. Reshares: %d. Verdicts: %d.", r.KeyCount, r.ReshareCount, len(r.Verdicts)),
 		fmt.Sprintf("Sessions: %d unanimous, %d disputed, %d aborted, %d open.", r.UnanimousSessionCount,
-			r.DisputedSessionCount, r.AbortedSessionCount, r.OpenSessionCount)}
+			r.DisputedSessionCount, r.AbortedSessionCount, r.OpenSessionCount),
+		fmt.Sprintf("Authorizations: %d to sign, %d to export.", r.SignatureCount, r.ExportCount)}
 	for _, change := range r.Changes {
 		lines = append(lines, fmt.Sprintf("Index %d (%s): %s.", change.LedgerIndex, change.Time, change.Description))
+	}
+	for _, event := range r.Events {
+		lines = append(lines, fmt.Sprintf("Index %d (%s): %s.", event.LedgerIndex, record.NewTimestamp(event.Time),
+			event.Describe()))
 	}
 	for _, verdict := range r.Verdicts {
 		lines = append(lines, fmt.Sprintf("Index %d (%s): %s", verdict.LedgerIndex, verdict.Time, verdict.Conviction))

@@ -8,9 +8,12 @@ import (
 
 // Checker verifies the files of one cluster. It is safe for concurrent use.
 type Checker struct {
-	genesis           *protocol.Genesis
-	authority         *protocol.Authority
-	credentials       *protocol.CredentialVerifier
+	genesis     *protocol.Genesis
+	authority   *protocol.Authority
+	credentials *protocol.CredentialVerifier
+	// listsSignatures and listedKey are the arguments of WithSignatures.
+	listsSignatures   bool
+	listedKey         []byte
 	allowsUncertified bool
 }
 

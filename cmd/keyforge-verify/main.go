@@ -26,13 +26,21 @@ func runProgram(ctx context.Context, arguments []string, stdout, stderr io.Write
 			"FILE may be - for standard input. The exit status is 0 if the file is valid, 1 if not, and 2 for a usage error.",
 	}
 	var scratchDirectory string
+	var listsSignatures bool
+	var publicKey []byte
 	ledgerCommand := newCheckCommand("ledger",
-		"Replay the output of `keyforge ledger export`: checkpoint, draws, keys and verdicts",
+		"Replay the output of `keyforge ledger export`: checkpoint, draws, keys, verdicts and authorizations",
 		func(ctx context.Context, checker *verify.Checker, input io.Reader) (fmt.Stringer, error) {
+			if listsSignatures || len(publicKey) > 0 {
+				checker = checker.WithSignatures(publicKey)
+			}
 			return checker.VerifyLedger(ctx, input, scratchDirectory)
 		})
 	ledgerCommand.Flags().StringVar(&scratchDirectory, "scratch-directory", "",
 		"directory for a temporary file of about the export's size (default $TMPDIR)")
+	ledgerCommand.Flags().BoolVar(&listsSignatures, "signatures", false, "list every signing authorization")
+	ledgerCommand.Flags().BytesHexVar(&publicKey, "public-key", nil,
+		"list the signing authorizations of the key with this public key in `HEX`")
 	root.AddCommand(
 		newCheckCommand("evidence", "Judge the output of `keyforge evidence export`",
 			func(_ context.Context, checker *verify.Checker, input io.Reader) (fmt.Stringer, error) {

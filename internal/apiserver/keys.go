@@ -51,7 +51,7 @@ func (s *server) readVault(ctx context.Context, vaultID string, pin *keyforgev1.
 	}
 	vault, err := s.getVault(view, owner)
 	if err == nil && !vault.IsIssued() {
-		err = refusal.New(refusal.NotFound, "vault %q has no key", vaultID)
+		err = refusal.NewMissingVault(owner.Tenant, vaultID)
 	}
 	return issuedVault{vault, view, proof}, err
 }

@@ -5,10 +5,12 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/frost"
 	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/spending"
@@ -100,7 +102,11 @@ func (s *server) Sign(ctx context.Context, request *keyforgev1.SignRequest) (*ke
 		body.Authorization.MessageDigest = protocol.ComputeMessageDigest(salt, request.GetMessage())
 		signed, err := s.Backend.SignMessage(ctx,
 			&spending.SignRequest{Record: body, Message: request.GetMessage(), Salt: salt})
-		return &keyforgev1.SignResponse{Signature: signed.Value, PublicKey: signed.PublicKey}, err
+		if err != nil {
+			return nil, err
+		}
+		return &keyforgev1.SignResponse{Signature: signed.Value, PublicKey: signed.PublicKey,
+			LedgerIndex: signed.Record.Index, CertifiedRecord: wire.Encode(signed.Record)}, nil
 	}, serviceClient.Sign)
 }
 
@@ -114,8 +120,10 @@ func (s *server) AuthorizeExport(
 			return nil, err
 		}
 		index, err := s.Backend.SubmitTenantRecord(ctx, body)
-		if err != nil { // A retry finds its own record, and so needs no second signature of an offline key.
-			if recorded, findErr := s.Backend.GetView().FindRequestIndex(body); findErr == nil {
+		if refused, isRefusal := errors.AsType[*refusal.Error](err); isRefusal && refused.Reason == refusal.Rejected {
+			// A retry finds its own record, and so needs no second signature.
+			recorded, findErr := s.Backend.GetView().FindRepeatedRequest(ledger.NewCommand(time.Now(), body))
+			if findErr == nil {
 				index, err = recorded, nil
 			}
 		}
@@ -123,7 +131,7 @@ func (s *server) AuthorizeExport(
 	}, serviceClient.AuthorizeExport)
 }
 
-// serveOnceOnLeader is serveOnLeader without its retries, which the ledger could refuse as replays.
+// serveOnceOnLeader is serveOnLeader without its retries, which the ledger could refuse as repeated records.
 func serveOnceOnLeader[Request, Response any](
 	ctx context.Context, s *server, request Request, serve func() (Response, error),
 	method func(serviceClient, context.Context, Request) (Response, error),

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"strings"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -13,24 +14,30 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
 )
 
-// readVaultByPublicKey is readVault for a hex public key. Another tenant's key is refused like an unknown one.
-func (s *server) readVaultByPublicKey(ctx context.Context, encoded string) (found issuedVault, err error) {
+// searchVault returns any tenant's vault with a hex public key, or ledger.ErrNotFound.
+func (s *server) searchVault(ctx context.Context, encoded string) (found issuedVault, err error) {
 	publicKey, err := hex.DecodeString(encoded)
 	if err != nil || len(publicKey) != 32 && len(publicKey) != 33 {
 		return found, refusal.New(refusal.InvalidArgument, "public_key is %.80q, expected 32 or 33 bytes in hex", encoded)
-	}
-	tenant, err := getTenant(ctx)
-	if err != nil {
-		return found, err
 	}
 	if found.view, _, err = s.readLedger(ctx, nil); err != nil {
 		return found, err
 	}
 	found.Vault, err = s.taprootIndex.SearchVault(ctx, found.view, publicKey)
+	return found, err
+}
+
+// readVaultByPublicKey is readVault for a hex public key. Another tenant's key is refused like an unknown one.
+func (s *server) readVaultByPublicKey(ctx context.Context, encoded string) (found issuedVault, err error) {
+	tenant, err := getTenant(ctx)
+	if err != nil {
+		return found, err
+	}
+	found, err = s.searchVault(ctx, encoded)
 	if err == nil && found.Owner.Tenant != tenant {
 		err = ledger.ErrNotFound
 	}
-	return found, convertNotFound(err, "tenant %s has no vault with public key %x", tenant, publicKey)
+	return found, convertNotFound(err, "tenant %s has no vault with public key %s", tenant, strings.ToLower(encoded))
 }
 
 func (v issuedVault) readPublicKey() ([]byte, error) {

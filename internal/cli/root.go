@@ -27,6 +27,7 @@ Exit status: 0 success, 1 failure, 2 usage, 3 referee unreachable or overloaded,
 	root.AddCommand(
 		newKeyCommand(),
 		newSignCommand(),
+		newSignatureCommand(),
 		newSpendingKeyCommand(),
 		newAdminCommand(),
 		newShareCommand(),

@@ -115,11 +115,12 @@ func TestRecoveryKeyAloneReplacesTheSpendingKey(t *testing.T) {
 	f.requireRejected(f.newRequest(deriveSigner("third"), protocol.MaxExportLifetime), "more than 10m")
 	export := f.newExport(recoveryName, protocol.MaxExportLifetime)
 	index := f.CommitBody(export).Index
-	if found := protocoltest.Require(f.GetView().FindRequestIndex(export)); found != index {
+	repeat := ledger.NewCommand(ledgertest.Now, export)
+	if found := protocoltest.Require(f.GetView().FindRepeatedRequest(repeat)); found != index {
 		t.Errorf("the request is at ledger index %d, expected %d", found, index)
 	}
 	export.Authorization.Expiry--
-	if _, err := f.GetView().FindRequestIndex(export); err == nil {
+	if _, err := f.GetView().FindRepeatedRequest(ledger.NewCommand(ledgertest.Now, export)); err == nil {
 		t.Error("another authorization with the same request ID counts as recorded")
 	}
 }

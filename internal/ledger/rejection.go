@@ -23,6 +23,8 @@ var (
 	ErrUnknownTarget = errors.New("unknown target")
 	// ErrDuplicate means that a name or key is already registered.
 	ErrDuplicate = errors.New("duplicate name or key")
+	// ErrRequestIDUsed means that a spending request is valid, except that its tenant has used its request ID.
+	ErrRequestIDUsed = errors.New("duplicate request ID")
 	// ErrOperatorRemoved means that the operator is ejected or retired.
 	ErrOperatorRemoved = errors.New("operator removed")
 	// ErrEpochInUse means that an epoch cannot be retired, or that too many are not retired.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
-	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 // PlanSpendingRequest returns the record of an authorization by the active credential of tenant.
@@ -72,25 +71,31 @@ func checkSpendingCredential(view *View, r *record.SpendingRequest, enrollment *
 	return nil
 }
 
-func prepareSpendingRequest(view *View, r *record.SpendingRequest, command *Command) (mutation, error) {
+// checkSpendingRequest holds every check of r, at the time of command, except that of its request ID.
+func checkSpendingRequest(view *View, r *record.SpendingRequest, command *Command) (*Enrollment, *Vault, error) {
 	authorization, now := &r.Authorization, command.Time.ToTime()
 	if authorization.Purpose != protocol.PurposeSign && authorization.Purpose != protocol.PurposeExport {
-		return nil, newRejection(ErrInvalid, "the authorization has the unknown purpose %d", authorization.Purpose)
+		return nil, nil, newRejection(ErrInvalid, "the authorization has the unknown purpose %d", authorization.Purpose)
 	}
 	if err := authorization.CheckExpiry(now); err != nil {
-		return nil, newRejection(ErrStale, "%v", err)
+		return nil, nil, newRejection(ErrInvalid, "%v", err)
 	}
 	enrollment, err := view.loadEnrollment(r.Tenant)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := authorization.CheckLifetime(now, enrollment.Chain != nil); err != nil {
-		return nil, newRejection(ErrInvalid, "%v", err)
+		return nil, nil, newRejection(ErrInvalid, "%v", err)
 	}
 	if err := checkSpendingCredential(view, r, enrollment); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	vault, err := loadSpendableVault(view, r, command)
+	return enrollment, vault, err
+}
+
+func prepareSpendingRequest(view *View, r *record.SpendingRequest, command *Command) (mutation, error) {
+	enrollment, vault, err := checkSpendingRequest(view, r, command)
 	if err != nil {
 		return nil, err
 	}
@@ -99,14 +104,13 @@ func prepareSpendingRequest(view *View, r *record.SpendingRequest, command *Comm
 		return nil, err
 	}
 	var usedIndex indexRow
-	requestKey := newRequestKey(r)
+	authorization, requestKey := &r.Authorization, newRequestKey(r)
 	isUsed, err := view.findRow(requestKey, &usedIndex)
 	switch {
 	case err != nil:
 		return nil, err
 	case isUsed:
-		return nil, newRejection(ErrStale, "request ID %x was used at ledger index %d; sign a new authorization",
-			authorization.RequestID, usedIndex)
+		return nil, newRejection(ErrRequestIDUsed, "%x was used at ledger index %d", authorization.RequestID, usedIndex)
 	}
 	return func(t *transaction) {
 		r.Opening = opening
@@ -125,17 +129,35 @@ func newRequestKey(r *record.SpendingRequest) []byte {
 	return append(tableRequestIDs.newKey(r.Authorization.RequestID[:]), r.Tenant...)
 }
 
-// FindRequestIndex returns the ledger index of the request with the same tenant and authorization as r, or ErrNotFound.
-func (v *View) FindRequestIndex(r *record.SpendingRequest) (uint64, error) {
+// FindRepeatedRequest returns the ledger index of the record that the spending request in command repeats: one with the
+// same tenant, request ID, purpose, key, tweaks and message. It returns a rejection unless both are valid now.
+func (v *View) FindRepeatedRequest(command *Command) (uint64, error) {
+	r := command.Body.(*record.SpendingRequest)
+	if _, _, err := checkSpendingRequest(v, r, command); err != nil {
+		return 0, err
+	}
 	index, err := v.findIndex(newRequestKey(r), "request")
 	if err != nil {
 		return 0, err
 	}
 	recorded, err := getBody[*record.SpendingRequest](v, index, "spending request")
-	if err == nil && !bytes.Equal(wire.Encode(&recorded.Authorization), wire.Encode(&r.Authorization)) {
-		return 0, ErrNotFound
+	if err != nil {
+		return 0, err
 	}
-	return index, err
+	first := &recorded.Authorization
+	var reason string
+	switch {
+	case !first.HasSameRequest(r.Authorization):
+		reason = "for another message, salt, key or purpose"
+	case first.CheckExpiry(command.Time.ToTime()) != nil:
+		reason = "by an authorization that expired at " + record.Timestamp(first.Expiry).String()
+	case !bytes.Equal(first.Signature.Key, r.Authorization.Signature.Key):
+		reason = "by a spending key that has been replaced"
+	default:
+		return index, nil
+	}
+	return 0, newRejection(ErrInvalid, "request ID %x was used at ledger index %d %s; use a new request ID",
+		first.RequestID, index, reason)
 }
 
 // FindExportRequest returns the ledger index of the latest export request for a key. It returns ErrNotFound if the

@@ -38,6 +38,7 @@ const (
 	tableAuthorityChanges  table = 'G' // Authority number: ledger index.
 	tableHead              table = 'H' // head.
 	tableAuditors          table = 'I' // Identity key: Observer, which is an auditor or an archivist.
+	tableAuditIndex        table = 'J' // Scope, ledger index: the record's time.
 	tableEpochKeys         table = 'K' // Canonical epoch key: ledger index.
 	tableRetained          table = 'L' // Ledger index: RetainedEntry.
 	tableMoveTimes         table = 'M' // Node name: proposal time of its address. Absent before protocol version 3.

@@ -75,6 +75,9 @@ func (t *transaction) appendEntry(entry *record.Record) error {
 	t.insertValue(tableEntries.newIndexKey(t.index), view.encodeBuffer)
 	t.insertValue(tableHashes.newIndexKey(t.index), hashes)
 	t.indexRetainedEntry(entry.Body, view.encodeBuffer)
+	if err := t.extendAuditIndex(entry); err != nil {
+		return err
+	}
 	view.Size++
 	t.writeRow(tableHead.newKey(nil), &view.head)
 	// Load finds no closed session for the release of a key, so it needs a summary.

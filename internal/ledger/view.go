@@ -33,6 +33,8 @@ type head struct {
 
 	genesisDigest  protocol.Digest
 	highestVersion protocol.Version
+	// auditIndexSize is the number of entries that tableAuditIndex covers.
+	auditIndexSize uint64
 }
 
 func (h *head) Transcode(c *wire.Codec) {
@@ -47,6 +49,7 @@ func (h *head) Transcode(c *wire.Codec) {
 	}
 	if h.highestVersion >= protocol.Version4 {
 		wire.Uint(c, &n.PinnedKeys)
+		wire.Uint(c, &h.auditIndexSize)
 	}
 }
 

@@ -1,12 +1,12 @@
 package protocol
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/elliptic"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"time"
 
@@ -113,7 +113,7 @@ const (
 	PurposeExport
 )
 
-// RequestID is random, and the ledger accepts it once per tenant.
+// RequestID identifies an authorization. The ledger records it once per tenant.
 type RequestID [16]byte
 
 // Authorization is a tenant's permission for the holders of one key to sign one message, or to export their shares.
@@ -169,11 +169,17 @@ func (a *Authorization) ComputeDigest(clusterID ClusterID) Digest {
 	return computeValueDigest("spending-authorization", &unsigned, clusterID[:])
 }
 
+// HasSameRequest reports whether other differs at most in its expiry and its signature.
+func (a *Authorization) HasSameRequest(other Authorization) bool {
+	other.Expiry, other.Signature = a.Expiry, a.Signature
+	return bytes.Equal(wire.Encode(a), wire.Encode(&other))
+}
+
 // CheckExpiry returns an error unless the authorization is in force at now.
 func (a *Authorization) CheckExpiry(now time.Time) error {
 	if uint64(max(now.UnixMilli(), 0)) > a.Expiry {
-		return errors.New("the authorization expired at " + time.UnixMilli(int64(a.Expiry)).UTC().Format(time.RFC3339) +
-			"; check the clock of the host that signed it")
+		return fmt.Errorf("the authorization expired at %s, and the time is %s; the clock of the host that signed it may "+
+			"be slow", time.UnixMilli(int64(a.Expiry)).UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 	}
 	return nil
 }
@@ -185,8 +191,8 @@ func (a *Authorization) CheckLifetime(now time.Time, hasChain bool) error {
 		limit = MaxExportLifetime
 	}
 	if latest := now.Add(limit); a.Expiry > uint64(max(latest.UnixMilli(), 0)) {
-		return fmt.Errorf("the authorization expires after %s, more than %v from now; check the clock of the host that "+
-			"signed it", latest.UTC().Format(time.RFC3339), limit)
+		return fmt.Errorf("the authorization expires after %s, more than %v from now; the clock of the host that signed "+
+			"it may be fast", latest.UTC().Format(time.RFC3339), limit)
 	}
 	return nil
 }

@@ -58,3 +58,13 @@ func New(reason Reason, format string, arguments ...any) *Error {
 func NewWithDelay(reason Reason, retryAfter time.Duration, format string, arguments ...any) *Error {
 	return &Error{Reason: reason, Message: fmt.Sprintf(format, arguments...), RetryAfter: retryAfter}
 }
+
+// NewMissingVault refuses a request for a vault that tenant lacks. tenant may be empty if its name is unknown.
+func NewMissingVault(tenant, vaultID string) *Error {
+	owner := "this certificate's tenant"
+	if tenant != "" {
+		owner = "tenant " + tenant
+	}
+	return New(NotFound, "vault %q has no key under %s; another tenant's vault needs that tenant's profile, also for an "+
+		"administrator", vaultID, owner)
+}

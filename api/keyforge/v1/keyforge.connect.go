@@ -62,6 +62,9 @@ const (
 	// KeyforgeServiceAuthorizeExportProcedure is the fully-qualified name of the KeyforgeService's
 	// AuthorizeExport RPC.
 	KeyforgeServiceAuthorizeExportProcedure = "/keyforge.v1.KeyforgeService/AuthorizeExport"
+	// KeyforgeServiceListAuditEventsProcedure is the fully-qualified name of the KeyforgeService's
+	// ListAuditEvents RPC.
+	KeyforgeServiceListAuditEventsProcedure = "/keyforge.v1.KeyforgeService/ListAuditEvents"
 	// KeyforgeServiceGetSpendingKeyProcedure is the fully-qualified name of the KeyforgeService's
 	// GetSpendingKey RPC.
 	KeyforgeServiceGetSpendingKeyProcedure = "/keyforge.v1.KeyforgeService/GetSpendingKey"
@@ -135,10 +138,12 @@ type KeyforgeServiceClient interface {
 	GetAddress(context.Context, *GetAddressRequest) (*GetAddressResponse, error)
 	// Starts or cancels the delay after which a key is neither repaired nor signs. A recorded sequence is refused.
 	CloseKey(context.Context, *CloseKeyRequest) (*CloseKeyResponse, error)
-	// Logs an authorization and has the key's holders sign. A retry needs a new authorization.
+	// Logs an authorization and has the key's holders sign. A repeated request ID adds no record.
 	Sign(context.Context, *SignRequest) (*SignResponse, error)
 	// Lets the key's holders export their shares until the authorization expires.
 	AuthorizeExport(context.Context, *AuthorizeExportRequest) (*AuthorizeExportResponse, error)
+	// Returns one page of the signing and export authorizations of a key or a tenant, in ledger order.
+	ListAuditEvents(context.Context, *ListAuditEventsRequest) (*ListAuditEventsResponse, error)
 	// Returns the tenant's current and pending spending credentials. Accepts a revoked certificate.
 	GetSpendingKey(context.Context, *GetSpendingKeyRequest) (*GetSpendingKeyResponse, error)
 	// Enrolls a spending credential, at once or after the enrollment delay.
@@ -252,6 +257,12 @@ func NewKeyforgeServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+KeyforgeServiceAuthorizeExportProcedure,
 			connect.WithSchema(keyforgeServiceMethods.ByName("AuthorizeExport")),
+			connect.WithClientOptions(opts...),
+		),
+		listAuditEvents: connect.NewClient[ListAuditEventsRequest, ListAuditEventsResponse](
+			httpClient,
+			baseURL+KeyforgeServiceListAuditEventsProcedure,
+			connect.WithSchema(keyforgeServiceMethods.ByName("ListAuditEvents")),
 			connect.WithClientOptions(opts...),
 		),
 		getSpendingKey: connect.NewClient[GetSpendingKeyRequest, GetSpendingKeyResponse](
@@ -372,6 +383,7 @@ type keyforgeServiceClient struct {
 	closeKey           *connect.Client[CloseKeyRequest, CloseKeyResponse]
 	sign               *connect.Client[SignRequest, SignResponse]
 	authorizeExport    *connect.Client[AuthorizeExportRequest, AuthorizeExportResponse]
+	listAuditEvents    *connect.Client[ListAuditEventsRequest, ListAuditEventsResponse]
 	getSpendingKey     *connect.Client[GetSpendingKeyRequest, GetSpendingKeyResponse]
 	enrollSpendingKey  *connect.Client[EnrollSpendingKeyRequest, EnrollSpendingKeyResponse]
 	cancelEnrollment   *connect.Client[CancelEnrollmentRequest, CancelEnrollmentResponse]
@@ -484,6 +496,15 @@ func (c *keyforgeServiceClient) Sign(ctx context.Context, req *SignRequest) (*Si
 // AuthorizeExport calls keyforge.v1.KeyforgeService.AuthorizeExport.
 func (c *keyforgeServiceClient) AuthorizeExport(ctx context.Context, req *AuthorizeExportRequest) (*AuthorizeExportResponse, error) {
 	response, err := c.authorizeExport.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListAuditEvents calls keyforge.v1.KeyforgeService.ListAuditEvents.
+func (c *keyforgeServiceClient) ListAuditEvents(ctx context.Context, req *ListAuditEventsRequest) (*ListAuditEventsResponse, error) {
+	response, err := c.listAuditEvents.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -655,10 +676,12 @@ type KeyforgeServiceHandler interface {
 	GetAddress(context.Context, *GetAddressRequest) (*GetAddressResponse, error)
 	// Starts or cancels the delay after which a key is neither repaired nor signs. A recorded sequence is refused.
 	CloseKey(context.Context, *CloseKeyRequest) (*CloseKeyResponse, error)
-	// Logs an authorization and has the key's holders sign. A retry needs a new authorization.
+	// Logs an authorization and has the key's holders sign. A repeated request ID adds no record.
 	Sign(context.Context, *SignRequest) (*SignResponse, error)
 	// Lets the key's holders export their shares until the authorization expires.
 	AuthorizeExport(context.Context, *AuthorizeExportRequest) (*AuthorizeExportResponse, error)
+	// Returns one page of the signing and export authorizations of a key or a tenant, in ledger order.
+	ListAuditEvents(context.Context, *ListAuditEventsRequest) (*ListAuditEventsResponse, error)
 	// Returns the tenant's current and pending spending credentials. Accepts a revoked certificate.
 	GetSpendingKey(context.Context, *GetSpendingKeyRequest) (*GetSpendingKeyResponse, error)
 	// Enrolls a spending credential, at once or after the enrollment delay.
@@ -768,6 +791,12 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 		KeyforgeServiceAuthorizeExportProcedure,
 		svc.AuthorizeExport,
 		connect.WithSchema(keyforgeServiceMethods.ByName("AuthorizeExport")),
+		connect.WithHandlerOptions(opts...),
+	)
+	keyforgeServiceListAuditEventsHandler := connect.NewUnaryHandlerSimple(
+		KeyforgeServiceListAuditEventsProcedure,
+		svc.ListAuditEvents,
+		connect.WithSchema(keyforgeServiceMethods.ByName("ListAuditEvents")),
 		connect.WithHandlerOptions(opts...),
 	)
 	keyforgeServiceGetSpendingKeyHandler := connect.NewUnaryHandlerSimple(
@@ -896,6 +925,8 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 			keyforgeServiceSignHandler.ServeHTTP(w, r)
 		case KeyforgeServiceAuthorizeExportProcedure:
 			keyforgeServiceAuthorizeExportHandler.ServeHTTP(w, r)
+		case KeyforgeServiceListAuditEventsProcedure:
+			keyforgeServiceListAuditEventsHandler.ServeHTTP(w, r)
 		case KeyforgeServiceGetSpendingKeyProcedure:
 			keyforgeServiceGetSpendingKeyHandler.ServeHTTP(w, r)
 		case KeyforgeServiceEnrollSpendingKeyProcedure:
@@ -981,6 +1012,10 @@ func (UnimplementedKeyforgeServiceHandler) Sign(context.Context, *SignRequest) (
 
 func (UnimplementedKeyforgeServiceHandler) AuthorizeExport(context.Context, *AuthorizeExportRequest) (*AuthorizeExportResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.AuthorizeExport is not implemented"))
+}
+
+func (UnimplementedKeyforgeServiceHandler) ListAuditEvents(context.Context, *ListAuditEventsRequest) (*ListAuditEventsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.ListAuditEvents is not implemented"))
 }
 
 func (UnimplementedKeyforgeServiceHandler) GetSpendingKey(context.Context, *GetSpendingKeyRequest) (*GetSpendingKeyResponse, error) {

@@ -2713,7 +2713,7 @@ var File_keyforge_v1_keyforge_proto protoreflect.FileDescriptor
 
 const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\n" +
-	"\x1akeyforge/v1/keyforge.proto\x12\vkeyforge.v1\x1a\x19keyforge/v1/archive.proto\x1a\x18keyforge/v1/ledger.proto\x1a\x1akeyforge/v1/spending.proto\x1a\x18keyforge/v1/status.proto\x1a\x17keyforge/v1/vault.proto\"\xfd\x02\n" +
+	"\x1akeyforge/v1/keyforge.proto\x12\vkeyforge.v1\x1a\x19keyforge/v1/archive.proto\x1a\x17keyforge/v1/audit.proto\x1a\x18keyforge/v1/ledger.proto\x1a\x1akeyforge/v1/spending.proto\x1a\x18keyforge/v1/status.proto\x1a\x17keyforge/v1/vault.proto\"\xfd\x02\n" +
 	"\x03Key\x12\x19\n" +
 	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12\x14\n" +
 	"\x05curve\x18\x02 \x01(\tR\x05curve\x12\x1d\n" +
@@ -2913,7 +2913,7 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x19HOLDER_RESULT_NO_RESPONSE\x10\x02\x12\x18\n" +
 	"\x14HOLDER_RESULT_FAILED\x10\x03\x12\x19\n" +
 	"\x15HOLDER_RESULT_EJECTED\x10\x04\x12\x19\n" +
-	"\x15HOLDER_RESULT_RETIRED\x10\x052\xc3\x12\n" +
+	"\x15HOLDER_RESULT_RETIRED\x10\x052\xa1\x13\n" +
 	"\x0fKeyforgeService\x12J\n" +
 	"\tCreateKey\x12\x1d.keyforge.v1.CreateKeyRequest\x1a\x1e.keyforge.v1.CreateKeyResponse\x12A\n" +
 	"\x06GetKey\x12\x1a.keyforge.v1.GetKeyRequest\x1a\x1b.keyforge.v1.GetKeyResponse\x12D\n" +
@@ -2927,7 +2927,8 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"GetAddress\x12\x1e.keyforge.v1.GetAddressRequest\x1a\x1f.keyforge.v1.GetAddressResponse\x12G\n" +
 	"\bCloseKey\x12\x1c.keyforge.v1.CloseKeyRequest\x1a\x1d.keyforge.v1.CloseKeyResponse\x12;\n" +
 	"\x04Sign\x12\x18.keyforge.v1.SignRequest\x1a\x19.keyforge.v1.SignResponse\x12\\\n" +
-	"\x0fAuthorizeExport\x12#.keyforge.v1.AuthorizeExportRequest\x1a$.keyforge.v1.AuthorizeExportResponse\x12Y\n" +
+	"\x0fAuthorizeExport\x12#.keyforge.v1.AuthorizeExportRequest\x1a$.keyforge.v1.AuthorizeExportResponse\x12\\\n" +
+	"\x0fListAuditEvents\x12#.keyforge.v1.ListAuditEventsRequest\x1a$.keyforge.v1.ListAuditEventsResponse\x12Y\n" +
 	"\x0eGetSpendingKey\x12\".keyforge.v1.GetSpendingKeyRequest\x1a#.keyforge.v1.GetSpendingKeyResponse\x12b\n" +
 	"\x11EnrollSpendingKey\x12%.keyforge.v1.EnrollSpendingKeyRequest\x1a&.keyforge.v1.EnrollSpendingKeyResponse\x12_\n" +
 	"\x10CancelEnrollment\x12$.keyforge.v1.CancelEnrollmentRequest\x1a%.keyforge.v1.CancelEnrollmentResponse\x12e\n" +
@@ -3015,25 +3016,27 @@ var file_keyforge_v1_keyforge_proto_goTypes = []any{
 	(*CloseKeyRequest)(nil),            // 50: keyforge.v1.CloseKeyRequest
 	(*SignRequest)(nil),                // 51: keyforge.v1.SignRequest
 	(*AuthorizeExportRequest)(nil),     // 52: keyforge.v1.AuthorizeExportRequest
-	(*GetSpendingKeyRequest)(nil),      // 53: keyforge.v1.GetSpendingKeyRequest
-	(*EnrollSpendingKeyRequest)(nil),   // 54: keyforge.v1.EnrollSpendingKeyRequest
-	(*CancelEnrollmentRequest)(nil),    // 55: keyforge.v1.CancelEnrollmentRequest
-	(*ReplaceSpendingKeyRequest)(nil),  // 56: keyforge.v1.ReplaceSpendingKeyRequest
-	(*GetStatusRequest)(nil),           // 57: keyforge.v1.GetStatusRequest
-	(*GetSessionRequest)(nil),          // 58: keyforge.v1.GetSessionRequest
-	(*ReadArchivePageRequest)(nil),     // 59: keyforge.v1.ReadArchivePageRequest
-	(*GetVaultResponse)(nil),           // 60: keyforge.v1.GetVaultResponse
-	(*GetAddressResponse)(nil),         // 61: keyforge.v1.GetAddressResponse
-	(*CloseKeyResponse)(nil),           // 62: keyforge.v1.CloseKeyResponse
-	(*SignResponse)(nil),               // 63: keyforge.v1.SignResponse
-	(*AuthorizeExportResponse)(nil),    // 64: keyforge.v1.AuthorizeExportResponse
-	(*GetSpendingKeyResponse)(nil),     // 65: keyforge.v1.GetSpendingKeyResponse
-	(*EnrollSpendingKeyResponse)(nil),  // 66: keyforge.v1.EnrollSpendingKeyResponse
-	(*CancelEnrollmentResponse)(nil),   // 67: keyforge.v1.CancelEnrollmentResponse
-	(*ReplaceSpendingKeyResponse)(nil), // 68: keyforge.v1.ReplaceSpendingKeyResponse
-	(*GetStatusResponse)(nil),          // 69: keyforge.v1.GetStatusResponse
-	(*GetSessionResponse)(nil),         // 70: keyforge.v1.GetSessionResponse
-	(*ReadArchivePageResponse)(nil),    // 71: keyforge.v1.ReadArchivePageResponse
+	(*ListAuditEventsRequest)(nil),     // 53: keyforge.v1.ListAuditEventsRequest
+	(*GetSpendingKeyRequest)(nil),      // 54: keyforge.v1.GetSpendingKeyRequest
+	(*EnrollSpendingKeyRequest)(nil),   // 55: keyforge.v1.EnrollSpendingKeyRequest
+	(*CancelEnrollmentRequest)(nil),    // 56: keyforge.v1.CancelEnrollmentRequest
+	(*ReplaceSpendingKeyRequest)(nil),  // 57: keyforge.v1.ReplaceSpendingKeyRequest
+	(*GetStatusRequest)(nil),           // 58: keyforge.v1.GetStatusRequest
+	(*GetSessionRequest)(nil),          // 59: keyforge.v1.GetSessionRequest
+	(*ReadArchivePageRequest)(nil),     // 60: keyforge.v1.ReadArchivePageRequest
+	(*GetVaultResponse)(nil),           // 61: keyforge.v1.GetVaultResponse
+	(*GetAddressResponse)(nil),         // 62: keyforge.v1.GetAddressResponse
+	(*CloseKeyResponse)(nil),           // 63: keyforge.v1.CloseKeyResponse
+	(*SignResponse)(nil),               // 64: keyforge.v1.SignResponse
+	(*AuthorizeExportResponse)(nil),    // 65: keyforge.v1.AuthorizeExportResponse
+	(*ListAuditEventsResponse)(nil),    // 66: keyforge.v1.ListAuditEventsResponse
+	(*GetSpendingKeyResponse)(nil),     // 67: keyforge.v1.GetSpendingKeyResponse
+	(*EnrollSpendingKeyResponse)(nil),  // 68: keyforge.v1.EnrollSpendingKeyResponse
+	(*CancelEnrollmentResponse)(nil),   // 69: keyforge.v1.CancelEnrollmentResponse
+	(*ReplaceSpendingKeyResponse)(nil), // 70: keyforge.v1.ReplaceSpendingKeyResponse
+	(*GetStatusResponse)(nil),          // 71: keyforge.v1.GetStatusResponse
+	(*GetSessionResponse)(nil),         // 72: keyforge.v1.GetSessionResponse
+	(*ReadArchivePageResponse)(nil),    // 73: keyforge.v1.ReadArchivePageResponse
 }
 var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	2,  // 0: keyforge.v1.CreateKeyRequest.query:type_name -> keyforge.v1.KeyQuery
@@ -3093,53 +3096,55 @@ var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	50, // 54: keyforge.v1.KeyforgeService.CloseKey:input_type -> keyforge.v1.CloseKeyRequest
 	51, // 55: keyforge.v1.KeyforgeService.Sign:input_type -> keyforge.v1.SignRequest
 	52, // 56: keyforge.v1.KeyforgeService.AuthorizeExport:input_type -> keyforge.v1.AuthorizeExportRequest
-	53, // 57: keyforge.v1.KeyforgeService.GetSpendingKey:input_type -> keyforge.v1.GetSpendingKeyRequest
-	54, // 58: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
-	55, // 59: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
-	56, // 60: keyforge.v1.KeyforgeService.ReplaceSpendingKey:input_type -> keyforge.v1.ReplaceSpendingKeyRequest
-	20, // 61: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
-	23, // 62: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
-	25, // 63: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
-	27, // 64: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
-	29, // 65: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
-	57, // 66: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
-	58, // 67: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
-	31, // 68: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
-	33, // 69: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
-	59, // 70: keyforge.v1.KeyforgeService.ReadArchivePage:input_type -> keyforge.v1.ReadArchivePageRequest
-	35, // 71: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
-	37, // 72: keyforge.v1.KeyforgeService.TransferLeader:input_type -> keyforge.v1.TransferLeaderRequest
-	39, // 73: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
-	4,  // 74: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
-	6,  // 75: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
-	9,  // 76: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
-	12, // 77: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
-	15, // 78: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
-	17, // 79: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
-	60, // 80: keyforge.v1.KeyforgeService.GetVault:output_type -> keyforge.v1.GetVaultResponse
-	61, // 81: keyforge.v1.KeyforgeService.GetAddress:output_type -> keyforge.v1.GetAddressResponse
-	62, // 82: keyforge.v1.KeyforgeService.CloseKey:output_type -> keyforge.v1.CloseKeyResponse
-	63, // 83: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
-	64, // 84: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
-	65, // 85: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
-	66, // 86: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
-	67, // 87: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
-	68, // 88: keyforge.v1.KeyforgeService.ReplaceSpendingKey:output_type -> keyforge.v1.ReplaceSpendingKeyResponse
-	21, // 89: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
-	24, // 90: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
-	26, // 91: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
-	28, // 92: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
-	30, // 93: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
-	69, // 94: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
-	70, // 95: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
-	32, // 96: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
-	34, // 97: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
-	71, // 98: keyforge.v1.KeyforgeService.ReadArchivePage:output_type -> keyforge.v1.ReadArchivePageResponse
-	36, // 99: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
-	38, // 100: keyforge.v1.KeyforgeService.TransferLeader:output_type -> keyforge.v1.TransferLeaderResponse
-	40, // 101: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
-	74, // [74:102] is the sub-list for method output_type
-	46, // [46:74] is the sub-list for method input_type
+	53, // 57: keyforge.v1.KeyforgeService.ListAuditEvents:input_type -> keyforge.v1.ListAuditEventsRequest
+	54, // 58: keyforge.v1.KeyforgeService.GetSpendingKey:input_type -> keyforge.v1.GetSpendingKeyRequest
+	55, // 59: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
+	56, // 60: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
+	57, // 61: keyforge.v1.KeyforgeService.ReplaceSpendingKey:input_type -> keyforge.v1.ReplaceSpendingKeyRequest
+	20, // 62: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
+	23, // 63: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
+	25, // 64: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
+	27, // 65: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
+	29, // 66: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
+	58, // 67: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
+	59, // 68: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
+	31, // 69: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
+	33, // 70: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
+	60, // 71: keyforge.v1.KeyforgeService.ReadArchivePage:input_type -> keyforge.v1.ReadArchivePageRequest
+	35, // 72: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
+	37, // 73: keyforge.v1.KeyforgeService.TransferLeader:input_type -> keyforge.v1.TransferLeaderRequest
+	39, // 74: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
+	4,  // 75: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
+	6,  // 76: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
+	9,  // 77: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
+	12, // 78: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
+	15, // 79: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
+	17, // 80: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
+	61, // 81: keyforge.v1.KeyforgeService.GetVault:output_type -> keyforge.v1.GetVaultResponse
+	62, // 82: keyforge.v1.KeyforgeService.GetAddress:output_type -> keyforge.v1.GetAddressResponse
+	63, // 83: keyforge.v1.KeyforgeService.CloseKey:output_type -> keyforge.v1.CloseKeyResponse
+	64, // 84: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
+	65, // 85: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
+	66, // 86: keyforge.v1.KeyforgeService.ListAuditEvents:output_type -> keyforge.v1.ListAuditEventsResponse
+	67, // 87: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
+	68, // 88: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
+	69, // 89: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
+	70, // 90: keyforge.v1.KeyforgeService.ReplaceSpendingKey:output_type -> keyforge.v1.ReplaceSpendingKeyResponse
+	21, // 91: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
+	24, // 92: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
+	26, // 93: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
+	28, // 94: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
+	30, // 95: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
+	71, // 96: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
+	72, // 97: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
+	32, // 98: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
+	34, // 99: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
+	73, // 100: keyforge.v1.KeyforgeService.ReadArchivePage:output_type -> keyforge.v1.ReadArchivePageResponse
+	36, // 101: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
+	38, // 102: keyforge.v1.KeyforgeService.TransferLeader:output_type -> keyforge.v1.TransferLeaderResponse
+	40, // 103: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
+	75, // [75:104] is the sub-list for method output_type
+	46, // [46:75] is the sub-list for method input_type
 	46, // [46:46] is the sub-list for extension type_name
 	46, // [46:46] is the sub-list for extension extendee
 	0,  // [0:46] is the sub-list for field type_name
@@ -3151,6 +3156,7 @@ func file_keyforge_v1_keyforge_proto_init() {
 		return
 	}
 	file_keyforge_v1_archive_proto_init()
+	file_keyforge_v1_audit_proto_init()
 	file_keyforge_v1_ledger_proto_init()
 	file_keyforge_v1_spending_proto_init()
 	file_keyforge_v1_status_proto_init()

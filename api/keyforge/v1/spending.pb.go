@@ -138,7 +138,8 @@ type Authorization struct {
 	PublicKey []byte `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// At most 16, applied in order.
 	Tweaks []*Tweak `protobuf:"bytes,2,rep,name=tweaks,proto3" json:"tweaks,omitempty"`
-	// 16 random bytes. The ledger accepts an ID once, so a retry needs a new authorization.
+	// 16 random bytes. The ledger records an ID once. Until that record expires, a request with the same ID, key,
+	// tweaks, message and salt succeeds without another record.
 	RequestId []byte `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Milliseconds since the Unix epoch, at most ten minutes ahead.
 	ExpiryMs      uint64             `protobuf:"varint,4,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
@@ -217,7 +218,7 @@ type SignRequest struct {
 	Authorization *Authorization         `protobuf:"bytes,1,opt,name=authorization,proto3" json:"authorization,omitempty"`
 	// At most 16384 bytes.
 	Message []byte `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	// 32 random bytes that hide the message from the readers of the ledger.
+	// 32 unpredictable bytes that hide the message from the readers of the ledger.
 	Salt          []byte `protobuf:"bytes,3,opt,name=salt,proto3" json:"salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -279,9 +280,13 @@ type SignResponse struct {
 	// 64 bytes: RFC 8032 on Ed25519, BIP 340 on secp256k1. Never ECDSA.
 	Signature []byte `protobuf:"bytes,1,opt,name=signature,proto3" json:"signature,omitempty"`
 	// 32 bytes: the tweaked key that verifies signature, x-only on secp256k1.
-	PublicKey     []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PublicKey []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// Index of the record that authorized the signature.
+	LedgerIndex uint64 `protobuf:"varint,3,opt,name=ledger_index,json=ledgerIndex,proto3" json:"ledger_index,omitempty"`
+	// Canonical encoding of that record with a certified checkpoint and its inclusion proof.
+	CertifiedRecord []byte `protobuf:"bytes,4,opt,name=certified_record,json=certifiedRecord,proto3" json:"certified_record,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SignResponse) Reset() {
@@ -324,6 +329,20 @@ func (x *SignResponse) GetSignature() []byte {
 func (x *SignResponse) GetPublicKey() []byte {
 	if x != nil {
 		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *SignResponse) GetLedgerIndex() uint64 {
+	if x != nil {
+		return x.LedgerIndex
+	}
+	return 0
+}
+
+func (x *SignResponse) GetCertifiedRecord() []byte {
+	if x != nil {
+		return x.CertifiedRecord
 	}
 	return nil
 }
@@ -983,11 +1002,13 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\vSignRequest\x12@\n" +
 	"\rauthorization\x18\x01 \x01(\v2\x1a.keyforge.v1.AuthorizationR\rauthorization\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12\x12\n" +
-	"\x04salt\x18\x03 \x01(\fR\x04salt\"K\n" +
+	"\x04salt\x18\x03 \x01(\fR\x04salt\"\x99\x01\n" +
 	"\fSignResponse\x12\x1c\n" +
 	"\tsignature\x18\x01 \x01(\fR\tsignature\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"Z\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\x12!\n" +
+	"\fledger_index\x18\x03 \x01(\x04R\vledgerIndex\x12)\n" +
+	"\x10certified_record\x18\x04 \x01(\fR\x0fcertifiedRecord\"Z\n" +
 	"\x16AuthorizeExportRequest\x12@\n" +
 	"\rauthorization\x18\x01 \x01(\v2\x1a.keyforge.v1.AuthorizationR\rauthorization\"<\n" +
 	"\x17AuthorizeExportResponse\x12!\n" +

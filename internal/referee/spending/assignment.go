@@ -13,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 var replacementsMetric = machine.NewMetric("referee_signing_reassignments_total",
@@ -27,8 +28,13 @@ type run struct {
 }
 
 // loadSigningSession returns the session and the members for the current generation of a request's key.
-func loadSigningSession(view Ledger, request *SignRequest) (*protocol.SigningSession, []record.EpochID, error) {
-	authorization, clusterID := &request.Record.Authorization, view.GetGenesis().ClusterID
+func loadSigningSession(view Ledger, j *job) (*protocol.SigningSession, []record.EpochID, error) {
+	var entry record.Record // A repeated request may have another expiry than its record.
+	if err := wire.Decode(j.certified.Entry, &entry); err != nil {
+		return nil, nil, err
+	}
+	request := entry.Body.(*record.SpendingRequest)
+	authorization, clusterID := &request.Authorization, view.GetGenesis().ClusterID
 	vault, err := view.FindVaultByPublicKey(authorization.PublicKey)
 	if err != nil {
 		return nil, nil, err
@@ -39,7 +45,7 @@ func loadSigningSession(view Ledger, request *SignRequest) (*protocol.SigningSes
 	}
 	session, err := protocol.NewSigningSession(&protocol.SigningContext{
 		ClusterID: clusterID, SessionID: key.Session.ID, Curve: key.Session.Curve, Commitments: key.Record.Commitments,
-		AuthorizationDigest: authorization.ComputeDigest(clusterID), Tweaks: authorization.Tweaks, Message: request.Message,
+		AuthorizationDigest: authorization.ComputeDigest(clusterID), Tweaks: authorization.Tweaks, Message: j.Message,
 	})
 	if err != nil {
 		return nil, nil, refusal.New(refusal.InvalidArgument, "%v", err)
@@ -53,7 +59,7 @@ func (d *dispatcher) assignJob(j *job) {
 	var session *protocol.SigningSession
 	var members []record.EpochID
 	var err error
-	d.Offload(func() { session, members, err = loadSigningSession(view, j.SignRequest) }, func() {
+	d.Offload(func() { session, members, err = loadSigningSession(view, j) }, func() {
 		if j.isFinished {
 			return
 		}
@@ -125,7 +131,7 @@ func (d *dispatcher) handleResult(from machine.Peer, result *message.SigningResu
 		return
 	}
 	delete(d.runs, r.id)
-	signed, isValid := Signature{result.Signature[:], r.session.Key.GetPublicKey()}, false
+	signed, isValid := Signature{Value: result.Signature[:], PublicKey: r.session.Key.GetPublicKey()}, false
 	d.Offload(func() {
 		isValid = frost.VerifySignature(r.session.Group, signed.PublicKey, r.session.Message, signed.Value)
 	}, func() {

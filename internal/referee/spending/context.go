@@ -10,6 +10,7 @@ import (
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
 	FindExportRequest(publicKey []byte) (uint64, error)
+	FindRepeatedRequest(command *ledger.Command) (uint64, error)
 	FindVaultByPublicKey(publicKey []byte) (*ledger.Vault, error)
 	GetAuthority() *protocol.Authority
 	GetEnrollment(tenant string) (*ledger.Enrollment, error)

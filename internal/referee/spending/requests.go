@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -40,7 +42,11 @@ type SignRequest struct {
 }
 
 // Signature is a signature with the tweaked public key that verifies it.
-type Signature struct{ Value, PublicKey []byte }
+type Signature struct {
+	Value, PublicKey []byte
+	// Record is the certified record that authorized the signature.
+	Record *record.CertifiedEntry
+}
 
 // SignRequested submits a request on the leader.
 type SignRequested struct{ *SignRequest }
@@ -55,6 +61,9 @@ type dispatcher struct {
 	coordinators *scheduler.Pool
 	jobs         map[*SignRequest]*job
 	runs         map[message.RunID]*run
+	// signingJobs and signatures hold the running and the recent signatures, by the ledger index of their record.
+	signingJobs map[uint64]*job
+	signatures  *simplelru.LRU[uint64, Signature]
 	// requestCount numbers the jobs, and admittedCount counts those that are neither queued nor finished.
 	requestCount, admittedCount int
 }
@@ -66,6 +75,8 @@ type job struct {
 	permit    *scheduler.Permit
 	certified *record.CertifiedEntry
 	runs      []*run
+	// repeats wait for the result of this job.
+	repeats []*job
 	// deadlineTimer is nil while the job is queued.
 	deadlineTimer eventloop.Timer
 	isFinished    bool
@@ -75,7 +86,9 @@ type job struct {
 func StartDispatcher(c *Context, limiter *scheduler.Limiter) {
 	d := &dispatcher{Context: c, reachability: machine.TrackReachability(c), limiter: limiter,
 		coordinators: scheduler.NewPool(c, c, len(c.Genesis.Coordinators), c.GetCoordinatorLink),
-		jobs:         make(map[*SignRequest]*job), runs: make(map[message.RunID]*run)}
+		jobs:         make(map[*SignRequest]*job), runs: make(map[message.RunID]*run),
+		signingJobs: make(map[uint64]*job)}
+	d.signatures, _ = simplelru.NewLRU[uint64, Signature](maxCachedSignatureCount, nil) // Fails only for a size below 1.
 	machine.HandleEvent(c, d.handleRequest)
 	machine.HandleEvent(c, func(event SignCanceled) {
 		if j := d.jobs[event.SignRequest]; j != nil && j.permit.IsQueued() {
@@ -120,16 +133,16 @@ func (d *dispatcher) startJob(j *job) {
 				"A holder logs a refusal, such as for its clock, its enrollment_delay or the key's pin",
 			d.Genesis.Threshold, requestTimeout))
 	})
-	d.CheckAndPropose(d.NewCommand(j.Record), func(index uint64, err error) {
+	d.commitRequest(j.Record, func(index uint64, err error) {
 		if err != nil {
-			d.finishJob(j, Signature{}, machine.ConvertRejection(err))
+			d.finishJob(j, Signature{}, err)
 			return
 		}
 		d.RequestCertifiedEntry(index, record.CertificationQuorum, func(certified *record.CertifiedEntry, err error) {
 			if j.certified = certified; err != nil {
 				d.finishJob(j, Signature{}, err)
 			} else {
-				d.assignJob(j)
+				d.signRecord(j)
 			}
 		})
 	})
@@ -147,6 +160,8 @@ func (d *dispatcher) finishJob(j *job, result Signature, err error) {
 	}
 	delete(d.jobs, j.SignRequest)
 	d.admittedCount--
+	d.finishRepeats(j, result, err)
+	result.Record = j.certified
 	d.Defer(func() { j.Done(result, err) })
 	if err == nil {
 		j.permit.Release()

@@ -21,11 +21,10 @@ func (f *fixture) countAttempts() int {
 	return len(refereetest.ListSent[*message.PartialRequest](f.Cluster)) / int(f.Genesis.Threshold)
 }
 
-func TestHonestCommitteeSignsInOneAttemptAndRefusesAReplay(t *testing.T) {
+func TestHonestCommitteeSignsInOneAttempt(t *testing.T) {
 	f := startEnrolledCluster(t, refereetest.Options{})
 	body := f.newRequest(protocol.PurposeSign)
 	f.RequireSuccess(f.WaitForCall(f.startSignature(body), 100*time.Millisecond))
-	f.RequireRefusal(f.WaitForCall(f.startSignature(body), time.Second), refusal.Rejected)
 	f.Loop.Advance(time.Second)
 	f.RequireEqual("the attempt count", f.countAttempts(), 1)
 }

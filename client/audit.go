@@ -1,0 +1,186 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/auditlog"
+	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/validity"
+)
+
+const auditPageSize = 500
+
+// AuditEvent describes an authorization, a change of a spending key, or a restore. docs/signing.md lists its fields.
+// MatchesMessage(salt, message) reports whether it authorized a signature of message.
+type AuditEvent = auditlog.Event
+
+// The values of AuditEvent.Kind.
+const (
+	// EventSign authorizes one signature. The ledger does not record whether the holders produced it.
+	EventSign   = auditlog.KindSign
+	EventExport = auditlog.KindExport
+	// These need AuditOptions.IncludeEnrollments.
+	EventEnrollment   = auditlog.KindEnrollment
+	EventActivation   = auditlog.KindActivation
+	EventCancellation = auditlog.KindCancellation
+	EventReplacement  = auditlog.KindReplacement
+	// EventRecovery is a restore from a backup, which may have lost the events just before it. Every listing has those.
+	EventRecovery = auditlog.KindRecovery
+)
+
+// AuditOptions selects events. At most one of VaultID, PublicKey and Tenant is set; the default is the client's tenant.
+// Another tenant, or its key, needs an auditor's or an administrator's certificate.
+type AuditOptions struct {
+	VaultID string
+	// PublicKey may also be x-only, or a Taproot output key without scripts.
+	PublicKey []byte
+	Tenant    string
+	// Since omits events with an earlier time, and StartIndex those with a lower ledger index.
+	Since      time.Time
+	StartIndex uint64
+	// IncludeEnrollments adds the changes of the tenant's spending keys.
+	IncludeEnrollments bool
+	// OnProgress, if set, is called after each page. A page of a ledger that is not indexed yet may hold no event.
+	OnProgress func()
+}
+
+// auditPage is one replica's verified response. It can only omit events.
+type auditPage struct {
+	tenant, publicKey string
+	events            []*AuditEvent
+	// endIndex bounds the ledger indices for which the page claims to be complete.
+	endIndex uint64
+}
+
+// ListAuditEvents iterates in ledger order over the signing and export authorizations, including all that were
+// committed before the call. It verifies each against a certified checkpoint, and joins the listings of two endpoints,
+// if there are two, so that one replica cannot hide an event. An error ends the iteration.
+func (c *Client) ListAuditEvents(ctx context.Context, options AuditOptions) iter.Seq2[*AuditEvent, error] {
+	return func(yield func(*AuditEvent, error) bool) {
+		for remaining := options; remaining.StartIndex != math.MaxUint64; {
+			page, err := c.readAuditPage(ctx, remaining)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, event := range page.events {
+				if !yield(event, nil) {
+					return
+				}
+			}
+			if remaining.StartIndex = page.endIndex; options.OnProgress != nil {
+				options.OnProgress()
+			}
+		}
+	}
+}
+
+func (o *AuditOptions) requestPage(
+	ctx context.Context, service serviceClient, pin *keyforgev1.Pin,
+) (*keyforgev1.ListAuditEventsResponse, error) {
+	request := &keyforgev1.ListAuditEventsRequest{VaultId: o.VaultID, PublicKey: hex.EncodeToString(o.PublicKey),
+		Tenant: o.Tenant, IncludeEnrollments: o.IncludeEnrollments, StartIndex: o.StartIndex, PageSize: auditPageSize,
+		Pin: pin}
+	if !o.Since.IsZero() {
+		request.Since = o.Since.UTC().Format(time.RFC3339Nano)
+	}
+	return service.ListAuditEvents(ctx, request)
+}
+
+func (o *AuditOptions) verifyPage(
+	response *keyforgev1.ListAuditEventsResponse, checkpoint *validity.CertifiedCheckpoint,
+) (*auditPage, error) {
+	page := &auditPage{tenant: response.GetTenant(), publicKey: response.GetPublicKey(), endIndex: math.MaxUint64}
+	if response.GetHasMore() {
+		// A replica must not prolong the listing with short pages.
+		page.endIndex = response.GetNextIndex()
+		if page.endIndex > checkpoint.GetSize() ||
+			len(response.GetEvents()) < auditPageSize && page.endIndex < o.StartIndex+auditlog.PageSpan {
+			return nil, newVerificationError("the page from ledger index %d cannot end at %d", o.StartIndex, page.endIndex)
+		}
+	}
+	publicKey, err := hex.DecodeString(page.publicKey)
+	if err != nil {
+		return nil, newVerificationError("the listing's public key: %w", err)
+	}
+	minIndex := o.StartIndex
+	filter := auditlog.Filter{PublicKey: publicKey, Tenant: page.tenant, IncludesEnrollments: o.IncludeEnrollments,
+		Since: o.Since}
+	for _, listed := range response.GetEvents() {
+		index := listed.GetLedgerIndex()
+		entry, err := verifyProvedEntry[record.Body](checkpoint, index, listed.GetProof())
+		if err != nil {
+			return nil, newVerificationError("the event at ledger index %d: %w", index, err)
+		}
+		event := auditlog.NewEvent(index, entry.GetTime(), entry.GetBody())
+		if index < minIndex || index >= page.endIndex || !filter.Matches(event) {
+			return nil, newVerificationError("the record at ledger index %d does not belong to the listing", index)
+		}
+		page.events, minIndex = append(page.events, event), index+1
+	}
+	return page, nil
+}
+
+// joinPages returns the events of a and b up to the lower of their ends.
+func joinPages(a, b *auditPage) *auditPage {
+	joined := &auditPage{events: slices.Concat(a.events, b.events), endIndex: min(a.endIndex, b.endIndex)}
+	slices.SortFunc(joined.events, func(a, b *AuditEvent) int { return cmp.Compare(a.LedgerIndex, b.LedgerIndex) })
+	joined.events = slices.CompactFunc(joined.events,
+		func(a, b *AuditEvent) bool { return a.LedgerIndex == b.LedgerIndex })
+	joined.events = slices.DeleteFunc(joined.events, func(e *AuditEvent) bool { return e.LedgerIndex >= joined.endIndex })
+	return joined
+}
+
+func (c *Client) readAuditPage(ctx context.Context, options AuditOptions) (*auditPage, error) {
+	findPage := func() *auditPage { return c.findJoinedPage(ctx, &options) }
+	return repeatUntilConfirmed(ctx, c, "audit events", findPage, func() (*auditPage, error) {
+		return invokeCertified(ctx, c, choosePreferred,
+			func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ListAuditEventsResponse, error) {
+				return options.requestPage(ctx, service, pin)
+			}, options.verifyPage)
+	})
+}
+
+// findJoinedPage asks every endpoint once. It joins the first two valid pages with the same subject, or returns nil.
+func (c *Client) findJoinedPage(ctx context.Context, options *AuditOptions) *auditPage {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	var received []*auditPage
+	refusalCount := 0
+	responses := callEndpoints(ctx, c, func(ctx context.Context, service serviceClient) (*auditPage, error) {
+		pinned := c.pin.latest.Load()
+		response, err := options.requestPage(ctx, service, c.pin.newPin(pinned))
+		if err != nil {
+			return nil, err
+		}
+		checkpoint, err := c.pin.advanceCheckpoint(pinned, response.GetLedger())
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		return options.verifyPage(response, checkpoint)
+	})
+	for range c.GetEndpointCount() {
+		response := <-responses
+		if page := response.result; response.err == nil {
+			for _, other := range received {
+				if other.tenant == page.tenant && other.publicKey == page.publicKey {
+					return joinPages(other, page)
+				}
+			}
+			received = append(received, page)
+		} else if response.isFinalRefusal() {
+			refusalCount++
+		}
+		if refusalCount > 1 {
+			break
+		}
+	}
+	return nil
+}
