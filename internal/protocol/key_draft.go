@@ -66,28 +66,62 @@ func ComputeVerificationDigest(context Digest, vrfKey signature.PublicKey, recor
 	return ComputeDigest("key-verification", context[:], vrfKey[:], recordDigest[:])
 }
 
+// KeyBuild holds the arguments and the results of one call of BuildKey.
+type KeyBuild struct {
+	Session *Session
+	Draft   *KeyDraft
+	Inputs  *DisputeInputs
+	VRFKey  *signature.PrivateKey
+	// BuildKeys sets either Key or Err.
+	Key *VerifiedKey
+	Err error
+}
+
 // BuildKey verifies a draft from any source, and returns its key without Verifications. Only a dispute needs inputs.
 func (s *Session) BuildKey(draft *KeyDraft, inputs *DisputeInputs, vrfKey *signature.PrivateKey) (*VerifiedKey, error) {
-	key := new(VerifiedKey)
-	var err error
-	switch {
-	case (draft.Certificate == nil) == (draft.Dispute == nil):
-		err = errors.New("the draft must have either a certificate or a dispute")
-	case draft.Dispute != nil:
-		key, err = s.buildDisputedKey(draft, inputs, vrfKey)
-	default:
-		if err = s.VerifyUnanimousCertificate(draft.Certificate); err == nil {
-			key.Record, err = s.NewKeyRecord(draft.Certificate, nil, vrfKey)
+	build := &KeyBuild{Session: s, Draft: draft, Inputs: inputs, VRFKey: vrfKey}
+	BuildKeys([]*KeyBuild{build})
+	return build.Key, build.Err
+}
+
+// BuildKeys gives each build the result of BuildKey. It verifies the signatures of all unanimous drafts together.
+func BuildKeys(builds []*KeyBuild) {
+	var unanimous []*KeyBuild
+	var batches []*signature.Batch
+	for _, b := range builds {
+		switch {
+		case (b.Draft.Certificate == nil) == (b.Draft.Dispute == nil):
+			b.Err = errors.New("the draft must have either a certificate or a dispute")
+		case b.Draft.Dispute != nil:
+			b.finishBuild(b.Session.buildDisputedKey(b.Draft, b.Inputs, b.VRFKey))
+		default:
+			batch := new(signature.Batch)
+			if b.Err = b.Session.prepareUnanimousCertificate(b.Draft.Certificate, batch); b.Err == nil {
+				unanimous, batches = append(unanimous, b), append(batches, batch)
+			}
 		}
 	}
-	if err != nil {
-		return nil, err
+	for index, isValid := range signature.VerifyBatches(batches) {
+		b := unanimous[index]
+		if !isValid {
+			b.Err = errCertificateSignature
+			continue
+		}
+		record, err := b.Session.NewKeyRecord(b.Draft.Certificate, nil, b.VRFKey)
+		b.finishBuild(&VerifiedKey{Record: record}, err)
+	}
+}
+
+func (b *KeyBuild) finishBuild(key *VerifiedKey, err error) {
+	if b.Err = err; err != nil {
+		return
 	}
 	// More than f members can make the dealings sum to the identity, which has no valid encoding.
-	if err := s.checkCommitments(key.Record); err != nil {
-		return nil, fmt.Errorf("joint commitments: %w", err)
+	if err := b.Session.checkCommitments(key.Record); err != nil {
+		b.Err = fmt.Errorf("joint commitments: %w", err)
+		return
 	}
-	return key, nil
+	b.Key = key
 }
 
 // checkCommitments takes a result of NewKeyRecord, whose offset has outdated the first hint.

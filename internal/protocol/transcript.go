@@ -194,8 +194,20 @@ func (r *Certificate) Transcode(c *wire.Codec) {
 
 // VerifyUnanimousCertificate checks a certificate that a coordinator submits.
 func (s *Session) VerifyUnanimousCertificate(certificate *Certificate) error {
-	batch := signature.Batch{NonceHints: certificate.ProofHints.Signatures}
-	if err := s.verifyDealers(certificate, &batch); err != nil {
+	var batch signature.Batch
+	err := s.prepareUnanimousCertificate(certificate, &batch)
+	if err == nil && !batch.Verify() {
+		return errCertificateSignature
+	}
+	return err
+}
+
+var errCertificateSignature = errors.New("a header or an endorsement has an invalid signature")
+
+// prepareUnanimousCertificate checks everything but the signatures, which it adds to the empty batch.
+func (s *Session) prepareUnanimousCertificate(certificate *Certificate, batch *signature.Batch) error {
+	batch.NonceHints = certificate.ProofHints.Signatures
+	if err := s.verifyDealers(certificate, batch); err != nil {
 		return err
 	}
 	if len(certificate.Endorsements) != len(s.Members) || !s.IsReshare() && len(certificate.Headers) != len(s.Members) {
@@ -206,9 +218,6 @@ func (s *Session) VerifyUnanimousCertificate(certificate *Certificate) error {
 	for member := range s.GetAllIndices().All() {
 		batch.Add(s.GetMember(member).SigningKey, s.ComputeEndorsementDigest(member, jointDigest),
 			certificate.Endorsements[member-1])
-	}
-	if !batch.Verify() {
-		return errors.New("a header or an endorsement has an invalid signature")
 	}
 	return nil
 }

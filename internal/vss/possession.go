@@ -84,7 +84,7 @@ func VerifyHintedPossession(g group.Group, labels, publics [][]byte, aggregate, 
 }
 
 // VerifyPossessionBatch reports whether VerifyPossession accepts every proof. The slices have equal lengths, and points
-// holds the decoded publics. Unlike those of an aggregate, its weights depend on the responses, so errors cannot cancel.
+// holds the decoded publics. Unlike an aggregate's, its weights depend on the responses, so errors cannot cancel.
 func VerifyPossessionBatch(g group.Group, labels, publics, proofs [][]byte, points []group.Point) bool {
 	size, transcript := g.GetPointSize(), group.NewTranscript(g, possessionBatchDomain)
 	var noncePoints []byte

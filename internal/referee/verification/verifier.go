@@ -27,6 +27,9 @@ type verifier struct {
 	hasUnappliedDraft bool
 	// pendingBatchCount is the number of offloaded batches of justifications, in all sessions.
 	pendingBatchCount int
+	// queuedCertificates wait until one of the certificateBatchCount offloaded batches ends.
+	queuedCertificates    []*signingTask
+	certificateBatchCount int
 }
 
 type verifiedSession struct {
@@ -156,10 +159,10 @@ func (v *verifier) verifyDraft(s *verifiedSession) {
 		v.Send(s.runner, response)
 	case draft.Dispute == nil:
 		s.isVerifying = true
-		v.signDraft(s, draft, response)
+		v.queueCertificate(v.newSigningTask(s, draft, response))
 	default:
 		s.isVerifying = true
-		v.verifyInputs(s, draft, func() { v.signDraft(s, draft, response) })
+		v.verifyInputs(s, draft, func() { v.signDrafts([]*signingTask{v.newSigningTask(s, draft, response)}, func() {}) })
 	}
 }
 
@@ -200,25 +203,5 @@ func (v *verifier) verifyInputs(s *verifiedSession, draft *protocol.KeyDraft, do
 			})
 		}
 		v.Offload(func() { inputs.Combination = s.CombineDraftPads(draft, inputs) }, finishPart)
-	})
-}
-
-func (v *verifier) signDraft(s *verifiedSession, draft *protocol.KeyDraft, response *message.KeyVerification) {
-	vrfKey := v.GetVRFKey(s.OpenIndex)
-	var err error
-	v.Offload(func() {
-		var key *protocol.VerifiedKey
-		if key, err = s.BuildKey(draft, &s.inputs, vrfKey); err == nil {
-			response.Signature = v.SigningKey.Sign(
-				protocol.ComputeVerificationDigest(s.Context, vrfKey.GetPublicKey(), key.Record))
-		}
-	}, func() {
-		if s.isVerifying = false; err == nil {
-			s.signed = response
-		} else {
-			v.Logger.Debug("refused a key draft", "session", s.SessionID, "error", err)
-		}
-		v.Send(s.runner, response)
-		v.verifyDraft(s)
 	})
 }
