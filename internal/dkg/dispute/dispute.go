@@ -179,14 +179,13 @@ func (d *dispute) addDealings(dealings []protocol.Dealing) {
 }
 
 func (d *dispute) verifyDealings(unknown []*protocol.Dealing) {
-	s := d.session
-	isAuthentic, parsed := make([]bool, len(unknown)), make([]*protocol.ParsedDealing, len(unknown))
+	var isAuthentic []bool
+	var parsed []*protocol.ParsedDealing
 	d.offloadVerification(func() {
-		for index, dealing := range unknown {
-			if isAuthentic[index] = s.AuthenticateDealing(dealing) == nil; isAuthentic[index] {
-				if parsed[index], _ = s.ValidateDealing(dealing); parsed[index] != nil { // The evidence states the reason.
-					parsed[index].RestoreHints()
-				}
+		isAuthentic, parsed = d.session.ValidateDealings(unknown)
+		for _, dealing := range parsed {
+			if dealing != nil {
+				dealing.RestoreHints()
 			}
 		}
 	}, func() {
