@@ -64,7 +64,8 @@ interceptor now withholds that operator's heartbeats.
   in between, four refused the old key and waited for it. It now acts on what the replicas list, as `status` advises.
 - A read was expected to cover signatures from an earlier link, although a peer may have been restored since.
 - A starved follower applies an opening record late. If the skipped operator has failed by then, it rightly signs.
-- A `silent` operator is offline since replicas probe it, although its links are healthy.
+- A `silent` operator is offline since replicas probe it, although its links are healthy. One that mutates its messages
+  fails possession checks, after which a replica may accept a draw that skips it.
 - Retirements were expected within 90 s, but each scan can back off for a minute. They have four more minutes.
 - `crypto/hpke` accepts no random source, so a replaced VRF key changed the trace digest between processes. A cache had
   hidden that from the test. The simulation now seals with a derived ephemeral key.

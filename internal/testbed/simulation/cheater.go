@@ -138,8 +138,11 @@ func (c *coalition) ReportEvent(event cheat.Event) {
 	c.simulation.logger.Info("cheat", "stage", event.Stage, "session", event.SessionID, "victims", event.Victims)
 }
 
-// isSilent reports whether the operator answers no probe, so that it is rightly offline.
-func (s *simulation) isSilent(n *node) bool {
+// failsProbes reports whether the operator answers no probe or mutates its proofs, so that draws may skip it.
+func (s *simulation) failsProbes(n *node) bool {
+	if n.isCheater && s.coalition.mutationRate > 0 {
+		return true
+	}
 	return slices.ContainsFunc(s.coalition.plan.Groups, func(group cheat.Group) bool {
 		return group.Behavior == cheat.Silent && slices.Contains(group.Nodes, n.name)
 	})

@@ -54,7 +54,7 @@ func (s *simulation) monitorReturns() {
 	now := s.clock.Now()
 	for _, n := range s.operators {
 		isAnswering := !n.isCheater && s.history.view.HasVersion4Rules()
-		if s.isRecovering || s.isSilent(n) || !s.areLinksHealthy(n, s.referees, now-monitorInterval) ||
+		if s.isRecovering || s.failsProbes(n) || !s.areLinksHealthy(n, s.referees, now-monitorInterval) ||
 			slices.ContainsFunc(s.referees, func(replica *node) bool {
 				p := replica.process
 				return p.referee.GetLeadership().Leader == 0 || !isAnswering && !isShownOffline(p.getView(), n)
