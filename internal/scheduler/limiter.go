@@ -23,14 +23,17 @@ const (
 	localDuration = 300 * time.Millisecond
 	// At smallLimit, the targets are twice as long.
 	smallLimit = 32
-	// idleTargetFactor scales the targets while cores are idle. It bounds the queues of the other resources.
-	idleTargetFactor = 3
+	// relaxedTargetFactor scales the targets while cores are idle, and while no small flow would gain from short queues.
+	// Longer ones make larger batches.
+	relaxedTargetFactor = 3
 	// A permit stops counting after expiryTimeout and its round trips, so that stalled work cannot block all other.
 	expiryTimeout = 3 * time.Second
 	// maxOverdraftFactor bounds, relative to the limit, the work that flows below their fair share may add.
 	maxOverdraftFactor = 2
 	// A flow with at most smallFlowSize jobs is small. A busy cluster runs that many speculations for all of those.
 	smallFlowSize = 4
+	// smallFlowTimeout is how long the limiter expects another request after that of a small flow.
+	smallFlowTimeout = 10 * time.Second
 )
 
 // Cost describes one kind of work.
@@ -64,7 +67,9 @@ type Limiter struct {
 	flows     map[string]*usage
 	queue     queue
 	// running holds each running *Permit, oldest first.
-	running                      list.List
+	running list.List
+	// smallFlowDeadline is set when a small flow passes the queue of a larger one.
+	smallFlowDeadline            time.Duration
 	speculationCount             int
 	isDispatchPending, isStopped bool
 }
@@ -164,6 +169,9 @@ func (p *Permit) addUsage(sign int) {
 func (l *Limiter) Enqueue(work Work, priority Priority, start func()) *Permit {
 	p := l.newPermit(work)
 	p.priority, p.start = priority, start
+	if priority == PriorityLive && p.flow.permitCount < smallFlowSize && l.queue.length > p.flow.permitCount {
+		l.smallFlowDeadline = l.loop.Now() + smallFlowTimeout
+	}
 	p.setState(stateQueued, 0)
 	l.queue.push(p)
 	l.scheduleDispatch()
@@ -297,14 +305,16 @@ func (l *Limiter) adjustLimit(p *Permit) {
 	}
 	// The work itself takes longer on a cluster that can run little of it at once.
 	target := p.Cost.Target + p.Cost.Target*smallLimit*unitsPerSession/time.Duration(l.limit)
-	transitTime := l.computeTransitTime()
-	latency := max(l.loop.Now()-p.startTime-transitTime, 0)
+	if !l.load.IsBusy() || l.loop.Now() >= l.smallFlowDeadline {
+		target *= relaxedTargetFactor
+	}
 	// Per generation of permits, the limit nearly doubles with idle cores. Otherwise it changes by half of the relative
 	// error of the whole duration, because larger steps oscillate.
-	scale := 2 * (target + transitTime)
-	if !l.load.IsBusy() {
-		target, scale = idleTargetFactor*target, idleTargetFactor*target
+	transitTime, scale := l.computeTransitTime(), target
+	if l.load.IsBusy() {
+		scale = 2 * (target + transitTime)
 	}
+	latency := max(l.loop.Now()-p.startTime-transitTime, 0)
 	step := time.Duration(p.weight*l.limit/capacity) * max(target-latency, -scale/2) / scale
 	l.limit = min(max(l.limit+int(step), MinLimit*unitsPerSession), MaxLimit*unitsPerSession)
 }

@@ -68,6 +68,8 @@ type modelSession struct {
 type model struct {
 	*fixture
 	sessions []*modelSession
+	// hasSmallFlow adds one request of another flow per second.
+	hasSmallFlow bool
 }
 
 // runWorkload returns the rate and the 99th percentile latency of the sessions that complete within duration.
@@ -83,6 +85,9 @@ func (m *model) runWorkload(w workload, duration time.Duration) (rate float64, p
 			spread := w.cpuTime * time.Duration(random.IntN(41)-20) / 100
 			s := &modelSession{cpuLeft: w.cpuTime + spread, delayLeft: w.fixedDelay}
 			s.permit = m.Enqueue(Work{Cost: w.cost}, PriorityLive, func() { m.sessions = append(m.sessions, s) })
+		}
+		if m.hasSmallFlow && m.loop.Now()%time.Second == 0 {
+			m.Enqueue(Work{Flow: "small", Cost: w.cost}, PriorityLive, func() {}).Cancel()
 		}
 		runnableCount := 0
 		for _, s := range m.sessions {
@@ -133,7 +138,7 @@ func TestLimitConvergesToPeakRateWithBoundedLatency(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m := &model{fixture: newFixture()}
+			m := &model{fixture: newFixture(), hasSmallFlow: true}
 			for phase, w := range workloads {
 				m.runWorkload(w, time.Minute)
 				rate, p99 := m.runWorkload(w, 30*time.Second)
@@ -154,6 +159,16 @@ func TestBottleneckThatTheLoadSignalMissesHasABoundedQueue(t *testing.T) {
 	m.runWorkload(w, 10*time.Second)
 	if rate, p99 := m.runWorkload(w, 10*time.Second); rate < 0.9*w.computePeakRate() || p99 > 1500*time.Millisecond {
 		t.Errorf("rate %.0f/s, p99 %v; expected 90%% of %.0f/s within 1.5s", rate, p99, w.computePeakRate())
+	}
+}
+
+func TestQueuesAreShortOnlyWhileASmallFlowGainsFromThat(t *testing.T) {
+	m := &model{fixture: newFixture()}
+	for _, m.hasSmallFlow = range []bool{false, true, false} {
+		m.runWorkload(honestWorkload, smallFlowTimeout+3*time.Second)
+		if _, p99 := m.runWorkload(honestWorkload, time.Second); (p99 < relaxedTargetFactor*sessionCost.Target) != m.hasSmallFlow {
+			t.Errorf("with a small flow: %t, the p99 is %v", m.hasSmallFlow, p99)
+		}
 	}
 }
 

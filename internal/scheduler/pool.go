@@ -10,6 +10,8 @@ import (
 const (
 	// delayPerTask is how much one unfinished task is assumed to delay another on the same worker.
 	delayPerTask = 5 * time.Millisecond
+	// In a busy cluster, even the shortest round trips include up to busyRoundTripResolution of queueing.
+	busyRoundTripResolution = 25 * time.Millisecond
 	// With idle cores, a hedge is speculation and starts after minIdleTimeout. Otherwise it needs minBusyTimeout.
 	minIdleTimeout = 150 * time.Millisecond
 	minBusyTimeout = time.Second
@@ -74,6 +76,9 @@ func (p *Pool) ChooseWorker(isCandidate func(worker int) bool) (chosen int, foun
 		link, state := p.getLink(worker), &p.workers[worker]
 		if !link.IsConnected || !isCandidate(worker) {
 			continue
+		}
+		if p.load.IsBusy() {
+			link.RoundTrip = link.RoundTrip.Truncate(busyRoundTripResolution)
 		}
 		rank := [3]int{1, state.taskCount + int((link.RoundTrip+delayPerTask-1)/delayPerTask), state.lastChoice}
 		if p.IsReliable(worker) {
