@@ -66,6 +66,8 @@ interceptor now withholds that operator's heartbeats.
 - A starved follower applies an opening record late. If the skipped operator has failed by then, it rightly signs.
 - A `silent` operator is offline since replicas probe it, although its links are healthy. One that mutates its messages
   fails possession checks, after which a replica may accept a draw that skips it.
+- A restored ledger repeats session IDs. The share of a lost generation counted as the new one, and ended the run before
+  its holder had received the repeated notice of the recovery.
 - Retirements were expected within 90 s, but each scan can back off for a minute. They have four more minutes.
 - `crypto/hpke` accepts no random source, so a replaced VRF key changed the trace digest between processes. A cache had
   hidden that from the test. The simulation now seals with a derived ephemeral key.

@@ -124,8 +124,9 @@ func (s *simulation) visitHonestShares(key *ledger.Key, visit func(*node, *share
 		store := protocoltest.Require(sharestore.Open(n.disk[0].Clone(), sharestore.Owner{ClusterID: s.genesis.ClusterID,
 			SigningKey: n.key}))
 		entry := protocoltest.Require(store.GetEntry(key.Record.PublicKey))
-		if entry == nil || entry.SessionID != key.Session.ID || int(entry.Index) != index+1 ||
-			entry.State != sharestore.StateStored {
+		// A restored ledger repeats the session ID of a lost generation.
+		if entry == nil || entry.SessionID != key.Session.ID || entry.LedgerIndex != key.Session.CloseIndex ||
+			int(entry.Index) != index+1 || entry.State != sharestore.StateStored {
 			return fmt.Errorf("%s stores no share with index %d", n.name, index+1)
 		}
 		if err := visit(n, entry); err != nil {

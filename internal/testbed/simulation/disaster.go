@@ -68,7 +68,8 @@ func (s *simulation) runDisaster() {
 		s.clock.Schedule(s.drawDuration(time.Second), func() { s.startNode(n) })
 	}
 	s.advanceBy(3 * time.Second)
-	longest := findLongestLedger(s.referees)
+	// An empty disk is as long as a backup of the genesis, and the first of equal ledgers is chosen.
+	longest := findLongestLedger(append([]*node{replicas[survivorCount]}, replicas...))
 	checkpoint := longest.process.getView().ComputeCheckpoint()
 	s.truncateHistory(checkpoint.Size)
 	s.waitUntil("the lost keys are listed", func() error { return s.checkLostKeys(longest, settled, checkpoint.Size) })
