@@ -112,6 +112,9 @@ func (n *Node) storeDerivation(transaction *sharestore.Transaction, d *derivatio
 	case d.entry == nil:
 		return transaction.DeleteSuperseded(d.outcome.Record.PublicKey, d.outcome.Descriptor.Generation)
 	case d.err == nil:
+		if err := transaction.InheritPin(d.entry, d.outcome.Descriptor.VaultHash); err != nil {
+			return err
+		}
 		if err := d.entry.SealShare(d.keyring, d.share, n.options.Random); err != nil {
 			return err
 		}

@@ -224,6 +224,11 @@ func (n *Node) resolveLookup(l *lookup, callback ShareCallback) {
 		case d.err != nil:
 			callback(nil, fmt.Errorf("cannot derive the share of key %x: %w", publicKey, d.err))
 		default:
+			if err := n.shares.InheritPin(d.entry, outcome.Descriptor.VaultHash); err != nil {
+				n.stopOnError(err)
+				callback(nil, err)
+				return
+			}
 			callback(&Share{Entry: d.entry, Value: d.share}, nil)
 		}
 	})

@@ -65,8 +65,7 @@ func (p *pendingShares) saveForInventory(done func()) {
 func (p *pendingShares) saveShares(done func()) {
 	n, notices := p.node, maps.Clone(p.notices)
 	sessions := n.member.ListOpenSessions()
-	var rows []*sharestore.Pending
-	var shares []group.Scalar
+	var rows []pendingRow
 	n.loop.Offload(func() {
 		for _, open := range sessions {
 			session := open.Receiver.Session
@@ -77,13 +76,13 @@ func (p *pendingShares) saveShares(done func()) {
 			for _, excerpt := range []*protocol.Excerpt{endorsed, notices[session.SessionID]} {
 				if row, share := derivePending(open.Receiver, excerpt); row != nil {
 					row.IsDisputed = excerpt != endorsed
-					rows, shares = append(rows, row), append(shares, share)
+					rows = append(rows, pendingRow{row, share, session.VaultHash})
 				}
 			}
 		}
 	}, func() {
 		if len(rows) > 0 {
-			if !n.updateShares(func(t *sharestore.Transaction) error { return p.storeRows(t, rows, shares) }) {
+			if !n.updateShares(func(t *sharestore.Transaction) error { return p.storeRows(t, rows) }) {
 				return
 			}
 			n.syncer.syncNow()
@@ -109,16 +108,26 @@ func derivePending(receiver *protocol.Receiver, excerpt *protocol.Excerpt) (*sha
 	}}, share
 }
 
-func (p *pendingShares) storeRows(t *sharestore.Transaction, rows []*sharestore.Pending, shares []group.Scalar) error {
+// pendingRow is a row that is not sealed yet.
+type pendingRow struct {
+	*sharestore.Pending
+	share     group.Scalar
+	vaultHash protocol.Digest
+}
+
+func (p *pendingShares) storeRows(t *sharestore.Transaction, rows []pendingRow) error {
 	n := p.node
-	for index, row := range rows {
+	for _, row := range rows {
 		if !n.member.HasSession(row.SessionID) || n.epochs.set.findKeyring(row.Epoch) == nil {
 			continue
 		}
-		if err := row.SealShare(n.epochs.set.findKeyring(row.Epoch), shares[index], n.options.Random); err != nil {
+		if err := t.InheritPin(&row.Entry, row.vaultHash); err != nil {
 			return err
 		}
-		t.PutPending(row)
+		if err := row.SealShare(n.epochs.set.findKeyring(row.Epoch), row.share, n.options.Random); err != nil {
+			return err
+		}
+		t.PutPending(row.Pending)
 	}
 	return nil
 }

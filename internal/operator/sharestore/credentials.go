@@ -50,10 +50,35 @@ func (t *Transaction) PinEarlierGenerations(publicKey []byte, reshare *protocol.
 	if !reshare.IsReshare() || reshare.Pin == (protocol.Digest{}) {
 		return nil
 	}
-	key := buildKey(prefixPin, publicKey)
-	known, err := readOptional(t.batch, key)
-	if known == nil && err == nil {
-		t.batch.Set(key, reshare.Pin[:])
+	for _, key := range [][]byte{buildKey(prefixPin, publicKey), buildKey(prefixVaultPin, reshare.VaultHash[:])} {
+		known, err := readOptional(t.batch, key)
+		if err != nil {
+			return err
+		}
+		if known == nil {
+			t.batch.Set(key, reshare.Pin[:])
+		}
 	}
+	return nil
+}
+
+// InheritPin gives a newly derived entry without a pin that of a later generation of the vault with vaultHash. The
+// entry's public key cannot decide that: replicas can name another one, which differs only by a tweak. The share's pads
+// bind vaultHash.
+func (s *Store) InheritPin(entry *Entry, vaultHash protocol.Digest) error {
+	return inheritPin(s.database, entry, vaultHash)
+}
+
+// InheritPin is Store.InheritPin that also sees the transaction's writes.
+func (t *Transaction) InheritPin(entry *Entry, vaultHash protocol.Digest) error {
+	return inheritPin(t.batch, entry, vaultHash)
+}
+
+func inheritPin(reader kv.Reader, entry *Entry, vaultHash protocol.Digest) error {
+	if entry.Pin != (protocol.Digest{}) {
+		return nil
+	}
+	encoded, err := readOptional(reader, buildKey(prefixVaultPin, vaultHash[:]))
+	copy(entry.Pin[:], encoded)
 	return err
 }

@@ -26,6 +26,7 @@ const (
 	prefixRecorded   = 'k' // Followed by the public key. The value is a ledger index.
 	prefixPending    = 'n' // Followed by the session's context.
 	prefixPin        = 'p' // Followed by the public key.
+	prefixVaultPin   = 'h' // Followed by the vault's hash.
 	prefixRecipients = 'j' // See buildRecipientsKey.
 	prefixLink       = 'l' // Followed by the digest of a protocol.ChainRoot.
 )
@@ -62,7 +63,7 @@ type Entry struct {
 	Epoch       uint32
 	// CanConfirm is set if the operator is a recipient of the record's recovery data and does not need it.
 	CanConfirm bool
-	// Pin is that of the descriptor from which the share was derived. Store.GetPin decides what may use the share.
+	// Pin is that of the share's descriptor, or the result of InheritPin. Store.GetPin decides what may use the share.
 	Pin   protocol.Digest
 	State State
 	// sealedShare is a nonce and an AES-256-GCM ciphertext that authenticates all other fields.
