@@ -105,7 +105,9 @@ type dealerState struct {
 	// earlyJustification answers a request that preceded stageRequested. It is verified only if the recipients stay.
 	earlyJustification *protocol.Justification
 	// substitute is the answer of a dealer whose earlier recipients leave no room for the requested ones, or nil.
-	substitute                                     *protocol.Justification
+	substitute *protocol.Justification
+	// hasOwnRecipients is set once the runner has followed a substitute.
+	hasOwnRecipients                               bool
 	serveTime, quorumTime, requestTime, answerTime time.Duration
 }
 

@@ -44,7 +44,7 @@ func (d *dispute) requestJustifications(dealers protocol.IndexSet) {
 		if state.stage == stageRequested && state.substitute != nil {
 			d.followSubstitute(dealer)
 		}
-		if state.stage >= stageRequested {
+		if state.stage >= stageRequested && !state.hasOwnRecipients {
 			asked.Add(dealer)
 		} else if state.stage == stageAccepted && unserved != 0 &&
 			(unserved&running&^state.rejectedBy == 0 || d.hasPassed(state.quorumTime+d.getGracePeriod())) {
@@ -63,16 +63,18 @@ func (d *dispute) exceedsRecipientLimit(earlier, recipients protocol.IndexSet) b
 }
 
 // followSubstitute takes the justification that a dealer sent instead of the requested one, once all other members have
-// accepted its dealing. If the dealer can add the missing members before that, it asks for them.
+// accepted its dealing. If the dealer can add the missing members before that, it asks for them. The dealer
+// may lie, so its set becomes no other dealer's, and a spare is asked in case that set exceeds the size limit.
 func (d *dispute) followSubstitute(dealer protocol.Index) {
 	state := &d.dealers[dealer-1]
 	substitute, unserved := state.substitute, d.findUnserved(state)
 	earlier := substitute.Receipt.Recipients
 	if unserved&^earlier == 0 {
-		state.substitute, state.recipients = nil, earlier
+		state.substitute, state.recipients, state.hasOwnRecipients = nil, earlier, true
 		d.queueJustification(substitute)
 		d.nextTime = d.now // The next evaluation verifies it.
 	} else if !d.exceedsRecipientLimit(earlier, unserved) {
+		state.hasOwnRecipients = true
 		d.requestJustification(dealer, earlier|unserved)
 	}
 }
@@ -114,8 +116,10 @@ func (d *dispute) selectCooperative(dealers protocol.IndexSet) protocol.IndexSet
 func (d *dispute) requestJustification(dealer protocol.Index, recipients protocol.IndexSet) {
 	s, state := d.session, &d.dealers[dealer-1]
 	isRequested := state.stage == stageAccepted && state.recipients == recipients
-	state.stage, state.recipients, state.justification, d.recipients = stageRequested, recipients, nil, recipients
-	state.substitute = nil
+	state.stage, state.recipients, state.justification, state.substitute = stageRequested, recipients, nil, nil
+	if !state.hasOwnRecipients {
+		d.recipients = recipients
+	}
 	if !isRequested {
 		operator := s.GetDealer(dealer).SigningKey
 		update := d.newUpdate(operator)
