@@ -22,6 +22,9 @@ func prepareCertificateApproval(view *View, e *record.Enroll, enrollment *Enroll
 	case view.Registry.IsSuspended(enrollment):
 		return nil, newRejection(ErrInvalid, "the tenant has a new certificate; use it to enroll spending key %x again",
 			credential.Key)
+	case enrollment.IsPendingEndorsed: // An approval discards that, which a leaked copy of the spending key must not.
+		return nil, newRejection(ErrInvalid, "spending key %x is pending; wait for it, or run `keyforge spending-key "+
+			"cancel` first", enrollment.Pending.Key)
 	case e.IsDelayed || !bytes.Equal(e.Credential.Key, credential.Key):
 		return nil, newRejection(ErrInvalid, "key %x is not the identity key of tenant %q", key, e.ID.Tenant)
 	}

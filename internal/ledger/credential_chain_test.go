@@ -303,3 +303,11 @@ func TestReplayVerifiesPinsAndChains(t *testing.T) {
 		}
 	}
 }
+
+func TestLeakedSpendingKeyDiscardsNoEndorsedEnrollmentByApprovingACertificate(t *testing.T) {
+	f := newUpgradedFixture(t)
+	f.commitDelayed(f.newEnroll("identity", "successor", "credential"))
+	f.requireRejected(f.newEnrollWith("thief", "credential", "credential", nil), "is pending")
+	f.endDelay()
+	f.CommitBody(f.newRequestBy("successor"))
+}
