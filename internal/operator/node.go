@@ -14,6 +14,8 @@ import (
 	"log/slog"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/fuller-keyforge/keyforge/internal/dkg/member"
 	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
@@ -86,8 +88,9 @@ type Node struct {
 	inventory inventory
 	retention retention
 	forks     forkState
-	// statements is indexed by the replica that made them.
-	statements [protocol.RefereeCount][]pendingStatement
+	// statements and statementLimiters are indexed by the replica that made the statements.
+	statements        [protocol.RefereeCount][]pendingStatement
+	statementLimiters [protocol.RefereeCount]*rate.Limiter
 
 	signer  *signing.Signer
 	exports *exportGuard

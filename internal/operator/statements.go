@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/validity"
 )
@@ -16,6 +18,9 @@ const (
 	statementTimeout = 5 * time.Second
 	// maxStatementCount bounds the unconfirmed statements of one replica.
 	maxStatementCount = 256
+	// statementsPerSecond bounds the queries that one replica's statements cause, after a burst of maxStatementCount.
+	// Otherwise it could fill the operator's links to the other replicas, which would then find the operator silent.
+	statementsPerSecond = 50
 )
 
 // pendingStatement is one replica's message about the ledger's state, on which the operator has not acted yet.
@@ -28,6 +33,12 @@ type pendingStatement struct {
 // queryStatement asks all replicas to confirm statement, which received asserts. It needs no retry: the leader
 // repeats received until the operator has acted on it.
 func (n *Node) queryStatement(replica int, received delivery, statement message.Message) {
+	if n.statementLimiters[replica] == nil {
+		n.statementLimiters[replica] = rate.NewLimiter(statementsPerSecond, maxStatementCount)
+	}
+	if !n.statementLimiters[replica].AllowN(time.Unix(0, int64(n.loop.Now())), 1) {
+		return
+	}
 	pending, encoded := n.listPendingStatements(replica), message.Append(nil, statement)
 	position := slices.IndexFunc(pending, func(p pendingStatement) bool { return bytes.Equal(p.query.Statement, encoded) })
 	if position < 0 {

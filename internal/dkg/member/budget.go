@@ -3,7 +3,11 @@ package member
 import (
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/fairshare"
+	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
@@ -16,6 +20,10 @@ const (
 	descriptorCost = time.Millisecond
 	// updateCost is charged for any other update.
 	updateCost = 10 * time.Millisecond
+	// sessionQueriesPerSecond and sessionQueryBurst bound the queries that one runner's updates cause. Otherwise it could
+	// fill the member's links to the other replicas, which would then find the member silent.
+	sessionQueriesPerSecond = 250
+	sessionQueryBurst       = maxMemberSessions / 2
 )
 
 // suspectLimits apply to work that a peer which follows the protocol rarely causes. The burst covers the sessions that
@@ -25,6 +33,15 @@ var suspectLimits = fairshare.Limits{TotalRate: 0.25, PeerRate: 0.05, Burst: max
 // chargePeer reports whether peer has credit for cost.
 func (m *Member) chargePeer(peer signature.PublicKey, cost time.Duration) bool {
 	return m.meter.AdmitWork(peer, cost, m.config.Loop.Now())
+}
+
+// admitSessionQuery reports whether runner may cause another query to the other replicas. It repeats its updates.
+func (m *Member) admitSessionQuery(runner signature.PublicKey) bool {
+	quota := &m.quotas[protocol.FindParty(m.config.Genesis.Referees, runner)]
+	if quota.queryLimiter == nil {
+		quota.queryLimiter = rate.NewLimiter(sessionQueriesPerSecond, sessionQueryBurst)
+	}
+	return quota.queryLimiter.AllowN(dkg.ConvertLoopTime(m.config.Loop.Now()), 1)
 }
 
 // chargeBudget reports whether peer may cause one more answer in s, which may be nil.

@@ -44,6 +44,9 @@ func (m *Member) handleDisputeUpdate(s *session, runner signature.PublicKey, upd
 		m.sendJustification(s)
 		return
 	}
+	if !m.admitSessionQuery(runner) {
+		return
+	}
 	for _, replica := range m.config.Genesis.Referees {
 		if replica.Key != runner {
 			m.config.Sender.Send(replica.Key, &message.SessionQuery{SessionID: s.SessionID, OpenIndex: s.OpenIndex})

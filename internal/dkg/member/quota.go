@@ -1,6 +1,8 @@
 package member
 
 import (
+	"golang.org/x/time/rate"
+
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
@@ -16,6 +18,7 @@ const (
 // so a replica can invent sessions, and dealers that no verdict ever settles.
 type replicaQuota struct {
 	sessionCount int
+	queryLimiter *rate.Limiter
 	culprits     map[signature.PublicKey]bool
 }
 
