@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/group"
@@ -203,10 +204,12 @@ func TestOfflineSignerSeesWhatItGrants(t *testing.T) {
 
 func TestOfflineMachineRefusesARequestThatHidesItsEffect(t *testing.T) {
 	forgedChain := protocol.CredentialChain{Latest: &protocol.ChainLink{Sequence: math.MaxUint64 - 1}}
+	inOneHour := uint64(time.Now().Add(time.Hour).UnixMilli())
 	closing := new(closingStatement)
 	closing.IsReopening = true
 	for expectedText, s := range map[string]statement{
 		"expected at most":   &linkStatement{Link: protocol.ChainLink{Sequence: math.MaxUint64}},
+		"distrust the host":  &linkStatement{Link: protocol.ChainLink{Sequence: inOneHour}},
 		"is invalid":         &linkStatement{forgedChain, protocol.ChainLink{Sequence: math.MaxUint64}},
 		"expected an export": &exportStatement{protocol.Authorization{Purpose: protocol.PurposeSign}},
 		"reopens a vault":    closing,

@@ -18,8 +18,8 @@ import (
 const (
 	// offlineLifetime is the time in which a person carries a request to an offline machine, and its signature back.
 	offlineLifetime = protocol.MaxExportLifetime / 2
-	// maxTimeSequence is the highest link sequence that can be a Unix time in milliseconds.
-	maxTimeSequence = 1 << 48
+	// maxClockLag is how far the clock of an offline machine may be behind that of the host that sent the request.
+	maxClockLag = 5 * time.Minute
 )
 
 // OfflineSigner stands for a recovery key on a machine without a network. It is a crypto.Signer only for the methods
@@ -78,10 +78,15 @@ func (s *linkStatement) ComputeDigest(clusterID protocol.ClusterID) protocol.Dig
 	return s.Link.ComputeDigest(s.Chain.Root.ComputeDigest(clusterID))
 }
 
-// checkSequence keeps replicas or a compromised host from obtaining a link that no later sequence can exceed.
+// checkSequence keeps replicas or a compromised host from obtaining a link that outranks those that the tenant signs
+// later. They could withhold it, and bring its spending key back after a replacement.
 func (s *linkStatement) checkSequence(clusterID protocol.ClusterID) error {
-	if limit := max(s.Chain.GetHighestLink().Sequence+1, maxTimeSequence); s.Link.Sequence > limit {
-		return fmt.Errorf("the link's sequence is %d, expected at most %d", s.Link.Sequence, limit)
+	now := time.Now()
+	limit := max(s.Chain.GetHighestLink().Sequence+1, uint64(max(now.Add(maxClockLag).UnixMilli(), 0)))
+	if s.Link.Sequence > limit {
+		return fmt.Errorf("the link's sequence is %d, expected at most %d; it is a time in milliseconds, so set this "+
+			"machine's clock if it is not %s now, and otherwise distrust the host that sent the request", s.Link.Sequence,
+			limit, now.UTC().Format(time.RFC3339))
 	}
 	return s.Chain.VerifyLink(clusterID)
 }
