@@ -85,6 +85,10 @@ func (f *forgeryFixture) addResponse(vaultID string, generation int) *keyforgev1
 	for _, member := range slices.Concat(descriptor.Members, descriptor.GetDealers()) {
 		certificate.Credentials = append(certificate.Credentials, wire.Encode(&f.GetOperator(&member).Credential))
 	}
+	if descriptor.NeedsOrigin() {
+		origin := protocoltest.Require(f.GetView().GetKey(f.Fixture.GetVault(vaultID).Generations[0]))
+		certificate.OriginDescriptor, certificate.OriginRecord = wire.Encode(origin.Descriptor), wire.Encode(origin.Record)
+	}
 	f.certificates = append(f.certificates, certificate)
 	f.proof = &keyforgev1.LedgerProof{Checkpoint: wire.Encode(log.GetSigned())}
 	return certificate

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -75,7 +77,46 @@ func (v *keyVerifier) verifyCertificate(
 			return nil, err
 		}
 	}
+	if !session.NeedsOrigin() {
+		return key, nil
+	}
+	origin, err := v.verifyOrigin(certificate, verified)
+	if err != nil {
+		return nil, newVerificationError("certificate of vault %q: its generation 0: %w", certificate.GetVaultId(), err)
+	}
+	if _, err := v.verifyCommittee(ctx, origin, origin.Members, nil, v.admissions.VerifyCommittee); err != nil {
+		return nil, err
+	}
 	return key, nil
+}
+
+// verifyOrigin returns the session that created the public key of current, for the same vault. Its dealers' signatures
+// show that, so it needs no proof of inclusion.
+func (v *keyVerifier) verifyOrigin(
+	certificate *keyforgev1.KeyCertificate, current *validity.Key,
+) (*protocol.Session, error) {
+	descriptor, keyRecord := new(protocol.Descriptor), new(protocol.KeyRecord)
+	if err := wire.Decode(certificate.GetOriginDescriptor(), descriptor); err != nil {
+		return nil, fmt.Errorf("descriptor: %w", err)
+	}
+	switch err := wire.Decode(certificate.GetOriginRecord(), keyRecord); {
+	case err != nil:
+		return nil, fmt.Errorf("record: %w", err)
+	case descriptor.Generation != 0:
+		return nil, fmt.Errorf("the descriptor is generation %d", descriptor.Generation)
+	case descriptor.VaultHash != current.GetSession().VaultHash:
+		return nil, errors.New("the descriptor is generation 0 of another vault")
+	case !bytes.Equal(keyRecord.PublicKey, current.GetRecord().PublicKey):
+		return nil, fmt.Errorf("the record has another public key, %x", keyRecord.PublicKey)
+	}
+	if err := v.chains.verifyPin(certificate.GetTenant(), certificate.GetVaultId(), descriptor); err != nil {
+		return nil, err
+	}
+	origin, err := validity.VerifyKey(v.authority, descriptor, keyRecord)
+	if err != nil {
+		return nil, err
+	}
+	return origin.GetSession(), nil
 }
 
 func (v *keyVerifier) verifyRecord(

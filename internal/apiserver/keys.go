@@ -288,6 +288,13 @@ func (s *server) presentKey(
 			VaultSalt: salt[:], State: vault.Closing.State.String(),
 			SessionDescriptor: wire.Append(make([]byte, 0, 4<<10), key.Descriptor), Record: wire.Append(make([]byte, 0, 9<<10),
 				key.Record)}
+		if key.Descriptor.NeedsOrigin() {
+			origin, err := view.GetKey(vault.Generations[0])
+			if err != nil {
+				return nil, nil, err
+			}
+			certificate.OriginDescriptor, certificate.OriginRecord = wire.Encode(origin.Descriptor), wire.Encode(origin.Record)
+		}
 		if query.GetCredentials() {
 			certificate.Credentials, err = encodeCredentials(view, listCredentialIDs(key.Descriptor))
 		}

@@ -123,6 +123,10 @@ func TranscodePin(c *wire.Codec, pin *Digest) {
 	}
 }
 
+// NeedsOrigin reports whether a client must also verify the key's generation 0. Holders deal any unpinned key into a
+// reshare with any vault hash and pin, so those say nothing about who knows the private key.
+func (d *Descriptor) NeedsOrigin() bool { return d.IsReshare() && d.Pin != Digest{} }
+
 // PinOpening shows a holder whose authorization a pinned key needs.
 type PinOpening struct {
 	Salt  Digest

@@ -168,9 +168,13 @@ type KeyCertificate struct {
 	// Two replicas' signatures that the vault is the caller's, unless the vault hash binds the tenant.
 	OwnerApprovals [][]byte `protobuf:"bytes,9,rep,name=owner_approvals,json=ownerApprovals,proto3" json:"owner_approvals,omitempty"`
 	// As in Key. No proof covers it.
-	State         string `protobuf:"bytes,10,opt,name=state,proto3" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	State string `protobuf:"bytes,10,opt,name=state,proto3" json:"state,omitempty"`
+	// The descriptor and the record of generation 0, if this one is later and pinned. They show that the key was created
+	// for this vault, and not reshared into it.
+	OriginDescriptor []byte `protobuf:"bytes,11,opt,name=origin_descriptor,json=originDescriptor,proto3" json:"origin_descriptor,omitempty"`
+	OriginRecord     []byte `protobuf:"bytes,12,opt,name=origin_record,json=originRecord,proto3" json:"origin_record,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *KeyCertificate) Reset() {
@@ -273,6 +277,20 @@ func (x *KeyCertificate) GetState() string {
 	return ""
 }
 
+func (x *KeyCertificate) GetOriginDescriptor() []byte {
+	if x != nil {
+		return x.OriginDescriptor
+	}
+	return nil
+}
+
+func (x *KeyCertificate) GetOriginRecord() []byte {
+	if x != nil {
+		return x.OriginRecord
+	}
+	return nil
+}
+
 // ProvedEntry is a ledger record in the response's checkpoint.
 type ProvedEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -341,7 +359,7 @@ const file_keyforge_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\fR\n" +
 	"checkpoint\x12+\n" +
-	"\x11consistency_proof\x18\x02 \x01(\fR\x10consistencyProof\"\xdd\x02\n" +
+	"\x11consistency_proof\x18\x02 \x01(\fR\x10consistencyProof\"\xaf\x03\n" +
 	"\x0eKeyCertificate\x12\x19\n" +
 	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12!\n" +
 	"\fledger_index\x18\x02 \x01(\x04R\vledgerIndex\x12-\n" +
@@ -354,7 +372,9 @@ const file_keyforge_v1_ledger_proto_rawDesc = "" +
 	"\x06tenant\x18\b \x01(\tR\x06tenant\x12'\n" +
 	"\x0fowner_approvals\x18\t \x03(\fR\x0eownerApprovals\x12\x14\n" +
 	"\x05state\x18\n" +
-	" \x01(\tR\x05state\"L\n" +
+	" \x01(\tR\x05state\x12+\n" +
+	"\x11origin_descriptor\x18\v \x01(\fR\x10originDescriptor\x12#\n" +
+	"\rorigin_record\x18\f \x01(\fR\foriginRecord\"L\n" +
 	"\vProvedEntry\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12'\n" +
 	"\x0finclusion_proof\x18\x02 \x01(\fR\x0einclusionProofB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"
