@@ -39,17 +39,18 @@ groups:
         annotations:
           summary: "At least {{ $value }} keys cannot sign"
           runbook: docs/runbooks.md#keyforgekeyscannotsign
+      # Alertmanager notifies only of a new set of labels, so the labels of an event's alert change with each event.
       - alert: KeyforgeSpendingKeyPending
-        expr: max(keyforge_referee_pending_spending_keys) > 0
+        expr: max by (tenant, sequence) (keyforge_referee_pending_enrollment) > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} tenants have a pending spending key"
+          summary: "Tenant {{ $labels.tenant }} has a pending spending key"
           runbook: docs/runbooks.md#keyforgespendingkeypending
       - alert: KeyforgeVaultsClosing
-        expr: max(keyforge_referee_closing_vaults) > 0
+        expr: max by (tenant, requests) (keyforge_referee_tenant_closing_vaults) > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} vaults are closing"
+          summary: "Closing vaults of tenant {{ $labels.tenant }}: {{ $value }}"
           runbook: docs/runbooks.md#keyforgevaultsclosing
       - alert: KeyforgeDiskLow
         expr: keyforge_referee_disk_low == 1
@@ -96,10 +97,12 @@ groups:
           summary: "{{ $value | humanizePercentage }} of the pool is offline"
           runbook: docs/runbooks.md#keyforgeoperatorsoffline
       - alert: KeyforgeOperatorEjected
-        expr: keyforge:ledger_verdicts:max - min_over_time(keyforge:ledger_verdicts:max[1h]) > 0
+        expr: >
+          (keyforge:ledger_verdicts:max - min_over_time(keyforge:ledger_verdicts:max[1h]) > 0)
+          * on () group_left (verdict_count) count_values("verdict_count", keyforge:ledger_verdicts:max)
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} operators were ejected in the last hour"
+          summary: "Operators ejected in the last hour: {{ $value }}"
           runbook: docs/runbooks.md#keyforgeoperatorejected
       - alert: KeyforgeOperatorWarning
         expr: keyforge_operator_warnings > 0

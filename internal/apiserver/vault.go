@@ -68,9 +68,8 @@ func (s *server) GetVault(
 	response := &keyforgev1.GetVaultResponse{VaultId: vault.Owner.VaultID, PublicKey: hex.EncodeToString(publicKey),
 		State: vault.Closing.State.String(), Sequence: vault.Closing.Request.Sequence}
 	if closing := vault.Closing; closing.State == ledger.VaultClosing && closing.NextStep > 0 {
-		delay := cmp.Or(time.Duration(s.Settings.ClosingDelay), record.DefaultClosingDelay)
-		delay -= delay / record.LastClosingStep * time.Duration(closing.NextStep-1)
-		response.CloseTime = closing.ChangeTime.ToTime().Add(delay).UTC().Format(time.RFC3339)
+		_, closeTime := closing.EstimateDelay(time.Duration(s.Settings.ClosingDelay))
+		response.CloseTime = closeTime.UTC().Format(time.RFC3339)
 	}
 	return response, err
 }

@@ -3,7 +3,9 @@ package ledger
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
@@ -50,12 +52,27 @@ func (r *Closing) IsNextStep(step *record.ClosingStep) bool {
 	return r.State == VaultClosing && r.Request.Sequence == step.Sequence && r.NextStep == step.Number
 }
 
+// EstimateDelay returns when the delay of a closing vault started and will end. The time for which the referee was down
+// postpones both. delay is a replica's closing_delay, or 0 for the default.
+func (r *Closing) EstimateDelay(delay time.Duration) (start, end time.Time) {
+	delay = cmp.Or(delay, record.DefaultClosingDelay)
+	start = r.ChangeTime.ToTime().Add(-delay / record.LastClosingStep * time.Duration(max(r.NextStep, 1)-1))
+	return start, start.Add(delay)
+}
+
 // ListPendingClosings returns the closings in VaultClosing. It may reflect entries beyond the view.
-func (v *View) ListPendingClosings() (closings []*Closing, err error) {
-	err = scanTable(v, tableClosings, func(row *Closing) {
-		if row.State == VaultClosing {
+func (v *View) ListPendingClosings() ([]*Closing, error) {
+	return v.ListClosings(VaultClosing, protocol.Digest{}, math.MaxInt)
+}
+
+// ListClosings returns at most limit closings in state, in the order of their vault hashes from start on. It may
+// reflect entries beyond the view.
+func (v *View) ListClosings(state VaultState, start protocol.Digest, limit int) (closings []*Closing, err error) {
+	err = scanRows(v, tableClosings.newKey(start[:]), (tableClosings + 1).newKey(nil), func(row *Closing) bool {
+		if row.State == state {
 			closings = append(closings, row)
 		}
+		return len(closings) < limit
 	})
 	return closings, err
 }

@@ -70,7 +70,7 @@ func TestPossessionFailuresOnOneKeyKeepItsMembersAndAreLimited(t *testing.T) {
 		t.Fatalf("the committee is %v, expected %v with every member online", current.Members, members)
 	}
 	c.RequireEqual("the generation after three reshares and an urgent one", int(current.Generation), 4)
-	c.WaitUntil("status reports the key", 0, func() bool { return hasLeaderProblem(c, "possession checks of 1 keys") })
+	c.WaitUntil("status reports the key", 0, func() bool { return hasLeaderProblem(c, "possession checks of 1 key:") })
 }
 
 func TestKeysThatNobodyCanProveBlameNobody(t *testing.T) {

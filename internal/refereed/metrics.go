@@ -28,7 +28,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		if machine.IsCounter(m.Name) {
 			valueType = prometheus.CounterValue
 		}
-		output <- prometheus.MustNewConstMetric(prometheus.NewDesc("keyforge_"+m.Name, m.Help, nil, nil), valueType,
+		output <- prometheus.MustNewConstMetric(prometheus.NewDesc("keyforge_"+m.Name, m.Help, nil, m.Labels), valueType,
 			float64(m.Value))
 	}
 }

@@ -47,13 +47,25 @@ func (c cluster) waitForState(state ledger.VaultState, timeout time.Duration) {
 	c.WaitUntil(fmt.Sprint("the vault is ", state), timeout, func() bool { return c.getClosing().State == state })
 }
 
+func TestProblemTakesItsStartAndDeadlineFromTheLedger(t *testing.T) {
+	c := startClosing(t, time.Minute)
+	requestTime := c.ReadWallClock()
+	c.Loop.Advance(closingDelay / 2) // Nothing asks for the status meanwhile, as after a restart.
+	problems := c.Leader.GetStatus().Problems
+	problem := problems[len(problems)-1]
+	deadline := problem.StartTime.Add(closingDelay).UTC().Format(time.RFC3339)
+	if problem.StartTime.Sub(requestTime).Abs() > 2*time.Second || !strings.HasSuffix(problem.Description, deadline) {
+		t.Errorf("the problem is %+v, expected a start at %s and the deadline %s", problem, requestTime, deadline)
+	}
+}
+
 func TestWallClockJumpDoesNotShortenTheDelay(t *testing.T) {
 	c := startClosing(t, time.Minute)
 	for range closingDelay / time.Second {
 		c.Loop.Advance(time.Second)
 		c.WallClockOffset += 24 * time.Hour
 	}
-	if problems := fmt.Sprint(c.Leader.GetStatus().Problems); !strings.Contains(problems, "are closing") {
+	if problems := fmt.Sprint(c.Leader.GetStatus().Problems); !strings.Contains(problems, "is closing") {
 		t.Fatalf("the vault is %s and the problems are %s, expected a closing", c.getClosing().State, problems)
 	}
 	c.waitForState(ledger.VaultClosed, 5*time.Second)

@@ -3,7 +3,6 @@ package closing
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
-	"github.com/fuller-keyforge/keyforge/internal/referee/status"
 )
 
 const (
@@ -51,11 +49,7 @@ func StartMonitor(c *Context) {
 		}
 	})
 	machine.HandleEvent(c, m.addProblem)
-	machine.HandleEvent(c, func(query *machine.MetricsQuery) {
-		if c.IsLeader(c.ReplicaIndex) {
-			query.AddSample("referee_closing_vaults", "Vaults whose closing delay is running.", uint64(len(m.pending)))
-		}
-	})
+	machine.HandleEvent(c, m.addMetrics)
 	machine.HandleMessage(c, machine.RoleOperator, m.proveClosedKey)
 }
 
@@ -129,20 +123,6 @@ func (m *monitor) sendReport(closing *ledger.Closing) {
 		m.Publish(report)
 	} else if hasLeader {
 		m.Send(m.Genesis.Referees[leader].Key, report)
-	}
-}
-
-func (m *monitor) addProblem(replica *status.Replica) {
-	names, registry := make(map[string]bool), m.GetView().GetRegistry()
-	for _, closing := range m.pending {
-		if tenant := registry.FindTenantByKey(closing.Request.TenantKey); tenant != nil {
-			names[tenant.Name] = true
-		}
-	}
-	if len(names) > 0 {
-		replica.AddProblem(status.Notice,
-			"if a tenant did not ask for that, it runs `keyforge key reopen`, or administrators revoke its certificate",
-			"%d vaults of %s are closing", len(m.pending), protocol.FormatNames(slices.Sorted(maps.Keys(names))))
 	}
 }
 

@@ -23,7 +23,7 @@ func TestRetiredOperatorKeepsItsKeyFileUntilABackupCoversItsReshares(t *testing.
 				t.Helper()
 				c.Loop.Advance(time.Minute)
 				status, problems := c.Operators[id].GetStatus(), fmt.Sprint(c.Leader.GetStatus().Problems)
-				isListed := strings.Contains(problems, "must keep their key files until a recorded backup covers their "+
+				isListed := strings.Contains(problems, "must keep its key file until a recorded backup covers the "+
 					"reshares: "+name)
 				if status.Membership != "retired" || !strings.Contains(status.Reason, expectedReason) ||
 					len(c.KeyFiles[name].Epochs) != expectedEpochCount || isListed != (expectedEpochCount > 0) ||

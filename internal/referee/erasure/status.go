@@ -35,27 +35,31 @@ func (n *notifier) addProblems(report *status.Replica) {
 			withoutBackup = append(withoutBackup, operator.Name)
 		}
 	}
-	addOperators := func(names []string, description, remedy string) {
+	addOperators := func(names []string, singularVerb, pluralVerb, description, remedy string) {
 		if len(names) > 0 {
-			report.AddProblem(status.Degraded, remedy, "%d operators %s: %s", len(names), description,
+			report.AddProblem(status.Degraded, remedy, "%s %s: %s",
+				status.FormatCount(len(names), "operator "+singularVerb, "operators "+pluralVerb), description,
 				protocol.FormatNames(names))
 		}
 	}
-	addOperators(unrotated, "have not registered the epoch that the pool's rotation requires",
+	addOperators(unrotated, "has", "have", "not registered the epoch that the pool's rotation requires",
 		"each does so once it reaches three replicas; if that lasts, ask its owner to run `keyforge operator status`")
 	if outdatedShareCount > 0 {
 		report.AddProblem(status.Degraded,
 			"wait for the reshares, and keep `keyforge referee backup --output DIRECTORY --follow` running",
 			"the pool's rotation has moved %d of %d shares", shareCount-outdatedShareCount, shareCount)
 	}
-	addOperators(unconfirmed, "keep a retired epoch secret until the new members of its keys confirm their shares",
+	addOperators(unconfirmed, "keeps", "keep",
+		"a retired epoch secret until the new members of its keys confirm their shares",
 		"if that lasts, bring offline operators back")
-	addOperators(withoutBackup, "have a retired epoch whose erasure is not certified until a backup covers its reshares",
+	addOperators(withoutBackup, "has", "have",
+		"a retired epoch whose erasure is not certified until a backup covers its reshares",
 		"run `keyforge referee backup --output DIRECTORY`, and keep that archive")
 	if len(neededKeyFiles) > 0 {
 		report.AddProblem(status.Notice, "once their keys have moved, run `keyforge referee backup --output DIRECTORY`",
-			"%d retired operators must keep their key files until a recorded backup covers their reshares: %s",
-			len(neededKeyFiles), protocol.FormatNames(neededKeyFiles))
+			"%s until a recorded backup covers the reshares: %s", status.FormatCount(len(neededKeyFiles),
+				"retired operator must keep its key file", "retired operators must keep their key files"),
+			protocol.FormatNames(neededKeyFiles))
 	}
 	if n.IsLeader(n.ReplicaIndex) && n.proposedIndex > n.certifiedIndex {
 		report.AddProblem(status.Degraded, "if that lasts, bring offline replicas back",

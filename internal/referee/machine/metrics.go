@@ -39,6 +39,8 @@ func (v MetricValues) RecordValue(metric *Metric, value uint64) {
 type Sample struct {
 	Name, Help string
 	Value      uint64
+	// Labels may be nil.
+	Labels map[string]string
 }
 
 // MetricsQuery collects the samples of one scrape.
@@ -50,7 +52,12 @@ type MetricsQuery struct {
 
 // AddSample adds a value that is computed for this scrape.
 func (q *MetricsQuery) AddSample(name, help string, value uint64) {
-	q.samples = append(q.samples, Sample{name, help, value})
+	q.AddLabeledSample(name, help, value, nil)
+}
+
+// AddLabeledSample is AddSample for one of several series with the same name.
+func (q *MetricsQuery) AddLabeledSample(name, help string, value uint64, labels map[string]string) {
+	q.samples = append(q.samples, Sample{name, help, value, labels})
 }
 
 // AddFlag adds a gauge that is 1 if isSet, and otherwise 0.
@@ -66,7 +73,7 @@ func (q *MetricsQuery) AddFlag(name, help string, isSet bool) {
 func (q *MetricsQuery) ListSamples() []Sample {
 	samples := slices.Clone(q.samples)
 	for _, metric := range declaredMetrics {
-		samples = append(samples, Sample{metric.name, metric.help, q.Values[metric]})
+		samples = append(samples, Sample{metric.name, metric.help, q.Values[metric], nil})
 	}
 	return samples
 }

@@ -37,27 +37,31 @@ func (p *planner) addStatus(replica *status.Replica) {
 	report, threshold := &p.report, p.Genesis.Threshold
 	if keys := report.Unavailable; keys.Count > 0 {
 		replica.AddProblem(status.Degraded, "bring offline operators back",
-			"%d keys have fewer than %d holders online and cannot sign now: %s", keys.Count, threshold, formatExamples(keys))
+			"%s fewer than %d holders online and cannot sign now: %s",
+			status.FormatCount(keys.Count, "key has", "keys have"), threshold, formatExamples(keys))
 	}
 	if count := report.BelowThresholdCount; count > 0 {
 		replica.AddProblem(status.Degraded, "bring lost operators back with their key files",
-			"%d keys have fewer than %d holders and cannot be reshared", count, threshold)
+			"%s fewer than %d holders and cannot be reshared", status.FormatCount(count, "key has", "keys have"), threshold)
 	}
 	if count := report.BelowMarginCount; count > 0 {
 		replica.AddProblem(status.Degraded, "repair is running; admit operators if it does not progress",
-			"%d keys have fewer than %d live holders", count, p.Settings.MinLiveHolders)
+			"%s fewer than %d live holders", status.FormatCount(count, "key has", "keys have"), p.Settings.MinLiveHolders)
 	}
 	if keys := report.WithoutReplacement; keys.Count > 0 {
 		replica.AddProblem(status.Degraded, "admit operators, in a failure domain that these committees have not filled",
-			"%d keys wait for an eligible replacement: %s", keys.Count, formatExamples(keys))
+			"%s for an eligible replacement: %s", status.FormatCount(keys.Count, "key waits", "keys wait"),
+			formatExamples(keys))
 	}
 	if report.RepairableCount > report.BelowMarginCount {
 		replica.AddProblem(status.Notice, "repair is running; keep retiring operators running",
-			"%d keys with enough live holders still name a departed operator", report.RepairableCount-report.BelowMarginCount)
+			"%s a departed operator", status.FormatCount(report.RepairableCount-report.BelowMarginCount,
+				"key with enough live holders still names", "keys with enough live holders still name"))
 	}
 	if keys := report.BlockingRetirement; keys.Count > 0 && p.rescanDelay > minRescanDelay {
 		replica.AddProblem(status.Degraded, "bring their holders back, or give them up with `keyforge admin exempt-keys`",
-			"retirements wait for %d keys that do not move: %s", keys.Count, formatExamples(keys))
+			"retirements wait for %s not move: %s", status.FormatCount(keys.Count, "key that does", "keys that do"),
+			formatExamples(keys))
 	}
 }
 
@@ -79,13 +83,14 @@ func (p *planner) addFailureStatus(replica *status.Replica) {
 	}
 	if unprovable.Count > 0 {
 		replica.AddProblem(status.Degraded, "restore key files that hold these keys' epochs, or a later referee backup",
-			"%d checked keys have fewer than %d holders that can prove a share: %s", unprovable.Count, p.Genesis.Threshold,
+			"%s fewer than %d holders that can prove a share: %s",
+			status.FormatCount(unprovable.Count, "checked key has", "checked keys have"), p.Genesis.Threshold,
 			formatExamples(unprovable))
 	}
 	if provable.Count > 0 {
 		replica.AddProblem(status.Degraded, "restore their latest key files, or retire them to move all their keys now",
-			"%s failed the possession checks of %d keys: %s", protocol.FormatNames(slices.Sorted(maps.Keys(names))),
-			provable.Count, formatExamples(provable))
+			"%s failed the possession checks of %s: %s", protocol.FormatNames(slices.Sorted(maps.Keys(names))),
+			status.FormatCount(provable.Count, "key", "keys"), formatExamples(provable))
 	}
 }
 

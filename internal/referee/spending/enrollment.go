@@ -12,7 +12,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/referee/quorum"
-	"github.com/fuller-keyforge/keyforge/internal/referee/status"
 )
 
 const (
@@ -52,22 +51,8 @@ func StartEnrollmentMonitor(c *Context) {
 			c.Send(event.Key, &message.DelayNotice{DelayStarts: starts})
 		}
 	})
-	machine.HandleEvent(c, func(query *machine.MetricsQuery) {
-		if c.IsLeader(c.ReplicaIndex) {
-			query.AddSample("referee_pending_spending_keys", "Tenants with a pending spending key.", uint64(len(m.pending)))
-		}
-	})
-	machine.HandleEvent(c, func(replica *status.Replica) {
-		var tenants []string
-		for _, enrollment := range m.pending {
-			tenants = append(tenants, enrollment.ID.Tenant)
-		}
-		if len(tenants) > 0 {
-			replica.AddProblem(status.Degraded,
-				"each of these tenants should run `keyforge spending-key status`, and cancel a key that is not its own",
-				"a new spending key is pending for %s", protocol.FormatNames(tenants))
-		}
-	})
+	machine.HandleEvent(c, m.addMetrics)
+	machine.HandleEvent(c, m.addProblem)
 }
 
 func (m *enrollmentMonitor) loadEnrollments() {

@@ -31,7 +31,7 @@ type Problem struct {
 	Description, Remedy string
 	// Node names the node that has the problem or, for one of the whole cluster, the replica that observes it.
 	Node string
-	// StartTime is when the replica first observed the problem.
+	// StartTime is when the problem started according to the ledger, or else when the replica first observed it.
 	StartTime time.Time
 	format    string
 }
@@ -65,8 +65,18 @@ func (r *Replica) AddProblem(severity Severity, remedy, format string, arguments
 
 // AddNodeProblem is AddProblem for a problem of the named node.
 func (r *Replica) AddNodeProblem(node string, severity Severity, remedy, format string, arguments ...any) {
-	r.Problems = append(r.Problems, Problem{Severity: severity, Description: fmt.Sprintf(format, arguments...),
-		Remedy: remedy, Node: node, format: format})
+	r.insertProblem(Problem{Severity: severity, Remedy: remedy, Node: node, format: format}, arguments)
+}
+
+// AddRecordedProblem is AddProblem for a problem whose start the ledger records. startTime may be zero.
+func (r *Replica) AddRecordedProblem(startTime time.Time, severity Severity, remedy, format string, arguments ...any) {
+	r.insertProblem(Problem{Severity: severity, Remedy: remedy, Node: r.Name, StartTime: startTime, format: format},
+		arguments)
+}
+
+func (r *Replica) insertProblem(problem Problem, arguments []any) {
+	problem.Description = fmt.Sprintf(problem.format, arguments...)
+	r.Problems = append(r.Problems, problem)
 	slices.SortStableFunc(r.Problems, func(a, b Problem) int { return cmp.Compare(a.Severity, b.Severity) })
 }
 

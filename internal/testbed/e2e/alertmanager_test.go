@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"sync"
 	"testing"
 )
@@ -44,6 +45,8 @@ type alertmanager struct {
 	address string
 	// statusByAlert holds the status of each alert's latest notification: "firing" or "resolved".
 	statusByAlert sync.Map
+	// firingAlerts has a key for each notified set of labels, which starts with the alert's name and a space.
+	firingAlerts sync.Map
 }
 
 func startAlertmanager(t *testing.T) *alertmanager {
@@ -52,9 +55,15 @@ func startAlertmanager(t *testing.T) *alertmanager {
 		var notification struct {
 			Status      string
 			GroupLabels map[string]string
+			Alerts      []struct{ Status, Fingerprint string }
 		}
 		if json.NewDecoder(request.Body).Decode(&notification) == nil {
 			a.statusByAlert.Store(notification.GroupLabels["alertname"], notification.Status)
+		}
+		for _, alert := range notification.Alerts {
+			if alert.Status == "firing" {
+				a.firingAlerts.Store(notification.GroupLabels["alertname"]+" "+alert.Fingerprint, nil)
+			}
 		}
 	}))
 	t.Cleanup(receiver.Close)
@@ -68,4 +77,14 @@ func startAlertmanager(t *testing.T) *alertmanager {
 func (a *alertmanager) hasNotified(alertName, expectedStatus string) bool {
 	status, _ := a.statusByAlert.Load(alertName)
 	return status == expectedStatus
+}
+
+// countNotifiedAlerts returns the number of distinct firing alerts with alertName of which the receiver has heard.
+func (a *alertmanager) countNotifiedAlerts(alertName string) (count int) {
+	for key := range a.firingAlerts.Range {
+		if strings.HasPrefix(key.(string), alertName+" ") {
+			count++
+		}
+	}
+	return count
 }

@@ -40,7 +40,7 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 	})
 	archiveDirectory := filepath.Join(t.TempDir(), "archive")
 	killArchive := startFollowingArchive(ctx, t, archiveDirectory, c.GetProfilePath(), "--no-record")
-	p := startPrometheus(t, program, c.Nodes)
+	p := startPrometheus(t, program, c.Nodes, "[8s]")
 
 	requestKeys := func() {
 		limited, cancel := context.WithTimeout(ctx, 2*time.Second)

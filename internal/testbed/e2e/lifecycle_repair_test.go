@@ -51,7 +51,7 @@ func TestKeyBelowItsMarginIsRepairedOnceThePoolAllows(t *testing.T) {
 	l := newLifecycle(ctx, t, c)
 	key, lost := protocoltest.Require(l.createKey(0)), c.ListNodes(cluster.RoleOperator)[:6]
 	l.stopOperators(lost)
-	waitForOutput(t, ctx, c, "1 keys have fewer than 26 live holders", "status")
+	waitForOutput(t, ctx, c, "1 key has fewer than 26 live holders", "status")
 	waitForOutput(t, ctx, c, "25 of 31 holders proved possession", "key", "check", key.VaultID)
 	l.requireReshareCount(0, "every committee includes the 6 lost operators")
 
@@ -81,7 +81,7 @@ func TestSamplingFindsAnOperatorThatLostItsShares(t *testing.T) {
 	requireNoError(t, errors.Join(c.KillNodes(operators[:12]), os.Remove(victim.KeyFile),
 		c.ReplaceDisk(victim, scenario.Empty), runBackupCommand("restore")))
 	l.restartNodes(victim)
-	waitForOutput(t, ctx, c, victim.Name+" failed the possession checks of 1 keys", "status")
+	waitForOutput(t, ctx, c, victim.Name+" failed the possession checks of 1 key:", "status")
 	l.waitForStatus(victim, func(status *control.Status) bool { return status.LostShareCount == 1 })
 
 	l.restartNodes(others...)
@@ -103,7 +103,7 @@ func TestStolenKeyFileIsRetiredAndItsShareSuperseded(t *testing.T) {
 	// The process keeps running, as the thief's would.
 	requireNoError(t, l.runAdmin("retire", "--immediate", stolen.Name))
 	l.waitForOperatorState(keyforgev1.OperatorState_OPERATOR_STATE_RETIRED, stolen)
-	waitForOutput(t, ctx, c, "1 keys wait for an eligible replacement", "status")
+	waitForOutput(t, ctx, c, "1 key waits for an eligible replacement", "status")
 	l.joinOperators("successor", 1)
 	l.waitForGeneration(key, 1)
 	current, shares := l.requireUsableKey(key, 31)
@@ -129,7 +129,7 @@ func TestRetirementWaitsForAKeyUntilItIsExempt(t *testing.T) {
 	l.joinOperators("successor", 1)
 	l.stopOperators(operators[1:12])
 	requireNoError(t, l.runAdmin("retire", operators[0].Name))
-	waitForOutput(t, ctx, c, fmt.Sprint("retirements wait for 1 keys that do not move: ledger indices ", key.LedgerIndex),
+	waitForOutput(t, ctx, c, fmt.Sprint("retirements wait for 1 key that does not move: ledger indices ", key.LedgerIndex),
 		"status")
 	requireNoError(t, l.runAdmin("exempt-keys", fmt.Sprint(key.LedgerIndex)))
 	l.waitForOperatorState(keyforgev1.OperatorState_OPERATOR_STATE_RETIRED, operators[0])

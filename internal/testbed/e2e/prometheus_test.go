@@ -84,11 +84,12 @@ type prometheusServer struct {
 	alertmanager  *alertmanager
 }
 
-func startPrometheus(t *testing.T, program string, nodes []*cluster.Node) *prometheusServer {
+// startPrometheus replaces the range of every rule with window, such as "[8s]".
+func startPrometheus(t *testing.T, program string, nodes []*cluster.Node, window string) *prometheusServer {
 	p, directory := &prometheusServer{t: t, alertmanager: startAlertmanager(t)}, t.TempDir()
 	copyMonitoringFile(t, "prometheus.yml", directory,
 		map[string]string{`_interval: \w+`: "_interval: 500ms", `127\.0\.0\.1:\d+`: p.alertmanager.address})
-	copyMonitoringFile(t, "alerts.yml", directory, map[string]string{` for: \w+`: " for: 1s", `\[\d+[mh]\]`: "[8s]"})
+	copyMonitoringFile(t, "alerts.yml", directory, map[string]string{` for: \w+`: " for: 1s", `\[\d+[mh]\]`: window})
 	var targets []string
 	for _, node := range nodes {
 		targets = append(targets, node.TelemetryAddress)
