@@ -21,7 +21,11 @@ func (c *Client) GetReplicaStatus(ctx context.Context, endpointIndex int) (*keyf
 	if err != nil {
 		return nil, err
 	}
-	return service.GetStatus(ctx, &keyforgev1.GetStatusRequest{Local: true})
+	status, err := service.GetStatus(ctx, &keyforgev1.GetStatusRequest{Local: true})
+	if refusal := parseRefusal(err); refusal != nil {
+		return nil, refusal
+	}
+	return status, err
 }
 
 // GetReplicaConsistencyProof returns the unverified proof that the ledger of the replica at an index in

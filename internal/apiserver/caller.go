@@ -61,13 +61,15 @@ func (s *server) resolveCaller(origin *caller, view *ledger.View) error {
 	origin.isAdministrator, origin.tenant = protocol.ContainsParty(s.getAuthority().Administrators, origin.key), ""
 	origin.isAuditor = view.Registry.HasRole(origin.key, ledger.RoleAuditor)
 	origin.isArchivist = !origin.isAdministrator && view.Registry.HasRole(origin.key, ledger.RoleArchivist)
-	tenant := view.Registry.FindTenantByKey(origin.key)
+	tenant, observer := view.Registry.FindTenantByKey(origin.key), view.Registry.FindObserverByKey(origin.key)
 	switch {
 	case tenant != nil && !tenant.IsRevoked:
 		origin.tenant = tenant.Name
 	case origin.isAdministrator || origin.isAuditor || origin.isArchivist:
 	case tenant != nil:
 		return refusal.New(refusal.Unauthenticated, "the certificate of tenant %s is revoked", tenant.Name)
+	case observer != nil:
+		return refusal.New(refusal.Unauthenticated, "the certificate of %s %s is revoked", observer.Role, observer.Name)
 	default:
 		return refusal.New(refusal.Unauthenticated,
 			"the client certificate's key %s is not that of a tenant or an administrator of this cluster", origin.key)

@@ -39,3 +39,12 @@ func (s consoleSource) FindSession(ctx context.Context, sessionID string) *keyfo
 	response, _ := s.GetSession(ctx, &keyforgev1.GetSessionRequest{SessionId: sessionID})
 	return response.GetSession()
 }
+
+func (s consoleSource) SearchVault(ctx context.Context, view *ledger.View, publicKey []byte) (*ledger.Vault, error) {
+	return s.taprootIndex.SearchVault(ctx, view, publicKey)
+}
+
+func (s consoleSource) GetDelays() console.Delays {
+	return console.Delays{Enrollment: time.Duration(s.Settings.EnrollmentDelay),
+		Closing: time.Duration(s.Settings.ClosingDelay)}
+}

@@ -33,7 +33,7 @@ func newConsoleCommand() *cobra.Command {
 		Use:   "console",
 		Short: "Open the referee's read-only web console through a local link",
 		Long: `Browsers cannot present Ed25519 client certificates, so this command relays the console to a secret
-loopback URL, with the profile's administrator certificate, until SIGINT.`,
+loopback URL, with the profile's administrator or auditor certificate, until SIGINT.`,
 		Args: cobra.NoArgs,
 	}, readTimeout, func(ctx context.Context, call *clientInvocation) error { return serveConsole(ctx, call, port) })
 	cmd.Flags().Uint16Var(&port, "port", 0, "loopback `PORT` of the link (default: a free one)")
@@ -137,9 +137,12 @@ func checkConsoleResponse(response *http.Response) error {
 
 // writeRelayError responds with a page that retries, so that an open console recovers with the referee.
 func writeRelayError(response http.ResponseWriter, _ *http.Request, err error) {
-	if refused, isRefusal := errors.AsType[*consoleRefusal](err); isRefusal {
+	switch refused, isRefusal := errors.AsType[*consoleRefusal](err); {
+	case errors.Is(err, client.ErrAccessDenied):
+		console.WriteErrorPage(response, http.StatusForbidden, fmt.Sprint("The referee refuses this profile: ", err))
+	case isRefusal:
 		console.WriteErrorPage(response, refused.statusCode, refused.Error())
-	} else {
+	default:
 		console.WriteErrorPage(response, http.StatusServiceUnavailable, fmt.Sprint("No referee replica answers: ", err))
 	}
 }
@@ -166,5 +169,6 @@ func (r *consoleRelay) selectEndpoint(ctx context.Context) (string, error) {
 			return r.endpoints[index], nil
 		}
 	}
-	return "", probeErrors[0]
+	isDenied := func(err error) bool { return errors.Is(err, client.ErrAccessDenied) }
+	return "", probeErrors[max(0, slices.IndexFunc(probeErrors, isDenied))]
 }

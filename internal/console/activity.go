@@ -27,8 +27,10 @@ var windows = []window{{"5m", 5 * time.Second}, {"1h", time.Minute}, {"6h", 6 * 
 
 // bucket describes the sessions that closed in one interval.
 type bucket struct {
-	startTime                                   time.Time
-	unanimousCount, disputedCount, abortedCount int
+	startTime time.Time
+	// unanimousCount and disputedCount count new keys.
+	unanimousCount, disputedCount int
+	reshareCount, abortedCount    int
 	// durations are those of evenly spaced issued sessions, in ascending order.
 	durations []time.Duration
 }
@@ -41,10 +43,11 @@ func (b *bucket) getQuantile(fraction float64) time.Duration {
 	return b.durations[int(math.Ceil(fraction*float64(len(b.durations))))-1]
 }
 
-// readActivity returns bucketCount buckets, of which the last contains now. They come from the
-// ledger, so every replica shows the same history, also after a restart.
+// readActivity returns bucketCount buckets, of which the last ends with the current second, so that it is as long as
+// the others. They come from the ledger, so every replica shows the same history, also after a restart.
 func readActivity(view *ledger.View, now time.Time, bucketWidth time.Duration) ([]bucket, error) {
-	buckets, startTime, endIndex := make([]bucket, bucketCount), now.Truncate(bucketWidth), view.Size
+	buckets, endIndex := make([]bucket, bucketCount), view.Size
+	startTime := now.Truncate(time.Second).Add(time.Second - bucketWidth)
 	for index := range slices.Backward(buckets) {
 		startIndex, err := findFirstIndex(view, startTime, endIndex)
 		if err != nil {
@@ -79,6 +82,8 @@ func (b *bucket) addSessions(view *ledger.View, startIndex, endIndex uint64) err
 		case !closed.State.IsIssued():
 			b.abortedCount++
 			return true
+		case len(closed.PreviousMembers) > 0:
+			b.reshareCount++
 		case closed.State == ledger.SessionUnanimous:
 			b.unanimousCount++
 		default:

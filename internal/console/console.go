@@ -34,7 +34,14 @@ type Source interface {
 	ReadStatus(ctx context.Context, isLocal bool) (*keyforgev1.GetStatusResponse, error)
 	// FindSession returns the session with a hex ID, or nil if the replica cannot describe it.
 	FindSession(ctx context.Context, sessionID string) *keyforgev1.Session
+	// SearchVault is ledger.TaprootIndex.SearchVault.
+	SearchVault(ctx context.Context, view *ledger.View, publicKey []byte) (*ledger.Vault, error)
+	// GetDelays returns the replica's settings.
+	GetDelays() Delays
 }
+
+// Delays holds a replica's enrollment_delay and closing_delay. Zero selects the default.
+type Delays struct{ Enrollment, Closing time.Duration }
 
 type console struct {
 	source  Source
@@ -50,6 +57,7 @@ func NewHandler(source Source, logger *slog.Logger, getTime func() time.Time) ht
 	for pattern, build := range map[string]pageBuilder{
 		"{$}": buildOverviewPage, "search": buildSearchPage, "session": buildSessionPage, "verdict": buildVerdictPage,
 		"key": buildKeyPage, "keys": buildKeyListPage, "operator": buildOperatorPage, "operators": buildOperatorListPage,
+		"closings": buildClosingListPage, "tenants": buildTenantListPage, "audit": buildAuditPage, "": buildUnknownPage,
 	} {
 		routes.Handle("GET "+Path+pattern, c.newRoute(build))
 	}
@@ -58,6 +66,10 @@ func NewHandler(source Source, logger *slog.Logger, getTime func() time.Time) ht
 }
 
 type pageBuilder func(s *snapshot, query url.Values) (page, error)
+
+var errUnknownPage = errors.New("the console has no page with this URL; use the links above")
+
+func buildUnknownPage(*snapshot, url.Values) (page, error) { return page{}, errUnknownPage }
 
 func (c *console) newRoute(build pageBuilder) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
@@ -68,6 +80,8 @@ func (c *console) newRoute(build pageBuilder) http.HandlerFunc {
 		}
 		statusCode := http.StatusOK
 		switch {
+		case errors.Is(err, errUnknownPage):
+			statusCode, p = http.StatusNotFound, newErrorPage("Not found", err.Error())
 		case err != nil && !s.IsCurrent: // The ledger may lack the record, or a state transfer is replacing it.
 			statusCode, p = http.StatusServiceUnavailable,
 				newErrorPage("Page unavailable", "The replica cannot show this page until it has caught up with a quorum.")

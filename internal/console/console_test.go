@@ -34,7 +34,7 @@ func TestActivityCountsEachSessionInTheBucketInWhichItClosed(t *testing.T) {
 	for _, milliseconds := range []int{300, 100, 900} {
 		issueKeyAt(f, now.Add(-10*time.Minute), time.Duration(milliseconds)*time.Millisecond)
 	}
-	issueKeyAt(f, now.Add(-30*time.Second), time.Second) // Opens in one bucket and closes in the next.
+	issueKeyAt(f, now.Add(-30*time.Second), time.Second) // In the last bucket, which covers a whole minute.
 
 	buckets := protocoltest.Require(readActivity(f.GetView(), now, time.Minute))
 	for index, b := range buckets {
@@ -47,8 +47,22 @@ func TestActivityCountsEachSessionInTheBucketInWhichItClosed(t *testing.T) {
 		t.Errorf("the quantiles are %s and %s, expected 300ms and 900ms", median, tail)
 	}
 	rate := buildPlots(buckets, time.Minute)[0]
+	if expected := "4 new keys in this period: 4 per hour, and 60 per hour in the last bar"; rate.Summary != expected {
+		t.Errorf("the summary is %q, expected %q", rate.Summary, expected)
+	}
 	if top, bar := rate.ValueTicks[valueTickCount].Label, rate.Columns[49].Segments[0]; top != "200" || bar.Height != 90 {
 		t.Errorf("180 keys per hour have a height of %v%% of %s, expected 90%% of 200", bar.Height, top)
+	}
+}
+
+func TestLastBucketIsAWholeIntervalAndCountsResharesApart(t *testing.T) {
+	f := newFixture()
+	f.IssueKey("vault", protocoltest.Curves[0])
+	f.IssueKey("vault", protocoltest.Curves[0])
+	now := ledgertest.Now.Add(59 * time.Second)
+	last := protocoltest.Require(readActivity(f.GetView(), now, time.Minute))[bucketCount-1]
+	if last.unanimousCount != 1 || last.reshareCount != 1 {
+		t.Errorf("the last bucket is %+v, expected one key and one reshare", last)
 	}
 }
 

@@ -34,6 +34,9 @@ func buildLegend(entries []series) g.Node {
 
 func buildLink(target, text string) g.Node { return h.A(h.Href(target), g.Text(text)) }
 
+// buildName wraps a long name instead of widening its column.
+func buildName(name g.Node) g.Node { return h.Span(h.Class("name"), name) }
+
 func buildEmphasis(class, text string) g.Node { return h.Strong(h.Class(class), g.Text(text)) }
 
 // showIfCurrent hides a value that only a leader with a quorum knows.
@@ -54,6 +57,18 @@ func formatCount[T integer](count T, noun string) string {
 		noun += "s"
 	}
 	return formatNumber(count) + " " + noun
+}
+
+// buildShortID shows the start of an ID, which search accepts. Its tooltip has the rest.
+func buildShortID(id []byte) g.Node {
+	return g.If(len(id) > 0, h.Code(h.Title(fmt.Sprintf("%x", id)), g.Textf("%.6x", id)))
+}
+
+// buildTabs links to the URL of each name, and marks current.
+func buildTabs(label string, names []string, current string, formatURL func(name string) string) g.Node {
+	return h.Nav(h.Aria("label", label), g.Map(names, func(name string) g.Node {
+		return h.A(h.Href(formatURL(name)), g.If(name == current, h.Aria("current", "true")), g.Text(name))
+	}))
 }
 
 func formatEvidenceFileName(ledgerIndex uint64) string {

@@ -45,7 +45,14 @@ func (s *snapshot) buildKeyTable(keys []keyMargin) (g.Node, error) {
 			g.Textf("%d", key.LedgerIndex), s.showIfCurrent(buildNumber(key.LiveCount)),
 			s.showIfCurrent(buildNumber(key.UsableCount)), s.showIfCurrent(buildMargin(key.Margin)))
 	}
-	return t.buildNode(), nil
+	return g.Group{t.buildNode(), g.If(len(keys) > 0, s.buildHolderTerms())}, nil
+}
+
+func (s *snapshot) buildHolderTerms() g.Node {
+	return h.P(h.Small(h.Dfn(g.Text("Usable")), g.Text(" holders can sign now: they are online and have not failed the "+
+		"key's latest possession check. "), h.Dfn(g.Text("Live")), g.Text(" holders are expected to keep their shares, "+
+		"even if they are offline: they are not lost, retiring or removed. The "), h.Dfn(g.Text("margin")),
+		g.Textf(" is the usable holders minus the threshold of %d.", s.Genesis.Threshold)))
 }
 
 // buildKeyListPage lists current generations in ledger order. Its parameters are operator, max_margin and start.
@@ -90,7 +97,7 @@ func buildKeyListPage(s *snapshot, query url.Values) (page, error) {
 	if query.Set("start", fmt.Sprint(nextIndex)); nextIndex < s.Size {
 		footer = buildLink("keys?"+query.Encode(), "Next page")
 	}
-	return newPage(title, buildSection("Keys", table, h.P(footer))), err
+	return newPage(title, buildSection("Keys", buildKeyListTabs(currentTab), table, h.P(footer))), err
 }
 
 // findVault returns the vault of the generation at issueIndex.
@@ -128,7 +135,8 @@ func buildKeyPage(s *snapshot, query url.Values) (page, error) {
 	title := fmt.Sprintf("Key %.6x", publicKey)
 	history := buildSection("Generations", buildHeading("Generations", nil), generations.buildNode())
 	fields := g.Group{h.Class("fields"), buildField("Public key", h.Code(g.Text(hex.EncodeToString(publicKey)))),
-		buildField("Curve", g.Text(vault.Curve.String())), buildField("Vault", g.Text(vault.Closing.State.String()))}
+		buildField("Curve", g.Text(vault.Curve.String())), buildField("Vault", g.Text(s.describeClosing(&vault.Closing))),
+		buildField("Audit", buildLink(fmt.Sprint("audit?key=", issueIndex), "Signing and export authorizations"))}
 	if vault.Closing.State == ledger.VaultClosed {
 		return newPage(title, buildSection("Key", h.Dl(fields), h.P(g.Textf(
 			"Since %s the key neither signs nor is repaired.", formatTime(vault.Closing.ChangeTime.ToTime())))), history), nil
@@ -139,7 +147,8 @@ func buildKeyPage(s *snapshot, query url.Values) (page, error) {
 			buildField("Holders", s.showIfCurrent(
 				g.Textf("%d usable and %d live, of %d", key.UsableCount, key.LiveCount, len(current.Members)))),
 			buildField("Margin", s.showIfCurrent(buildMargin(key.Margin))),
-			g.If(vault.HasOpenSession, buildField("Reshare", g.Textf("Attempt %d is open", vault.AbortCount+1))))),
+			g.If(vault.HasOpenSession, buildField("Reshare", g.Textf("Attempt %d is open", vault.AbortCount+1)))),
+			s.buildHolderTerms()),
 		buildSection("Holders", buildHeading("Holders", nil), s.buildHolderTable(current)), history), nil
 }
 
@@ -151,7 +160,7 @@ func (s *snapshot) buildHolderTable(session *ledger.Session) g.Node {
 		if s.getFailedHolders(session.CloseIndex).Contains(protocol.Index(offset + 1)) {
 			state = g.Group{buildMarker(unprovenState), buildEmphasis("critical", "cannot prove its share")}
 		}
-		t.addRow(operator.ID, buildOperatorLink(operator.Name), g.Text(operator.FailureDomain), state,
+		t.addRow(operator.ID, buildOperatorLink(operator.Name), buildName(g.Text(operator.FailureDomain)), state,
 			g.Text(operator.formatStateTime()), buildNumber(offset+1))
 	}
 	return t.buildNode()

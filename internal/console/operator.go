@@ -74,7 +74,7 @@ func buildOperatorLinks(names []string) (links g.Group) {
 }
 
 func buildDomainLink(name string) g.Node {
-	return buildLink("operators?domain="+url.QueryEscape(name), name)
+	return buildName(buildLink("operators?domain="+url.QueryEscape(name), name))
 }
 
 func (s *snapshot) findOperator(name string) (*ledger.Operator, error) {
@@ -92,11 +92,20 @@ func (s *snapshot) buildOperatorTable(operators []*ledger.Operator) g.Node {
 	t := newTable(4, "Operator", "Domain", "State", "Since", "Keys", "Late dealings", "Exclusions")
 	for _, entry := range operators {
 		o := s.describeOperator(entry)
-		t.addRow(o.ID, buildOperatorLink(o.Name), g.Text(o.FailureDomain), o.buildState(), g.Text(o.formatStateTime()),
-			buildNumber(o.CountKeys()), s.showIfCurrent(buildNumber(o.reported.GetLateDealingCount())),
+		t.addRow(o.ID, buildOperatorLink(o.Name), buildName(g.Text(o.FailureDomain)), o.buildState(),
+			g.Text(o.formatStateTime()), buildNumber(o.CountKeys()),
+			s.showIfCurrent(buildNumber(o.reported.GetLateDealingCount())),
 			s.showIfCurrent(buildNumber(o.reported.GetExclusionCount())))
 	}
-	return buildSection("Operators", t.buildNode(), h.P(g.Text(formatCount(len(operators), "operator"))))
+	return buildSection("Operators", t.buildNode(), h.P(g.Text(formatCount(len(operators), "operator"))),
+		buildOperatorTerms())
+}
+
+func buildOperatorTerms() g.Node {
+	return h.P(h.Small(g.Text("An operator is "), h.Dfn(g.Text("lost")), g.Text(" once it has been offline for so long "+
+		"that repair replaces it. A "), h.Dfn(g.Text("late dealing")), g.Text(" made a session wait, and an "),
+		h.Dfn(g.Text("exclusion")), g.Text(" is a key that was issued without the operator's dealing. Both count from "+
+			"the leader's election, and neither ejects.")))
 }
 
 func buildOperatorListPage(s *snapshot, query url.Values) (page, error) {

@@ -47,7 +47,7 @@ func (s *snapshot) buildTotals() g.Node {
 				status.GetDisputedSessionCount(), status.GetQueuedRequestCount()),
 			buildTotal("Unanimous sessions", buildNumber(counters.UnanimousSessions), "%s disputed, %s aborted",
 				formatNumber(counters.DisputedSessions), formatNumber(counters.AbortedSessions)),
-			buildTotal("Verdicts", buildNumber(len(s.Registry.Verdicts)), "in %s ledger entries", formatNumber(s.Size))}),
+			buildTotal("Verdicts", buildNumber(len(s.Registry.Verdicts)), "in a ledger of size %s", formatNumber(s.Size))}),
 		buildTotal("Connected replicas", buildConnectedCount(status.GetReferees()), "Leader: %s",
 			cmp.Or(status.GetLeader(), "none")),
 		buildTotal("Connected coordinators", buildConnectedCount(status.GetCoordinators()), "")))
@@ -59,11 +59,12 @@ func (s *snapshot) buildActivity(windowName string) (g.Node, error) {
 		return nil, fmt.Errorf("window %q: %w", windowName, ledger.ErrNotFound)
 	}
 	buckets, err := readActivity(s.View, s.Time, windows[index].bucketWidth)
-	links := g.Map(windows, func(w window) g.Node {
-		return h.A(h.Href("?window="+w.Name+"#activity"), g.If(w.Name == windowName, h.Aria("current", "true")),
-			g.Text(w.Name))
-	})
-	return buildSection("Activity", h.ID("activity"), buildHeading("Activity", h.Nav(h.Aria("label", "Period"), links)),
+	var names []string
+	for _, w := range windows {
+		names = append(names, w.Name)
+	}
+	tabs := buildTabs("Period", names, windowName, func(name string) string { return "?window=" + name + "#activity" })
+	return buildSection("Activity", h.ID("activity"), buildHeading("Activity", tabs),
 		h.Div(h.Class("plots"), g.Map(buildPlots(buckets, windows[index].bucketWidth), buildFigure))), err
 }
 
@@ -88,6 +89,6 @@ func (s *snapshot) buildMargins() (g.Node, error) {
 	}
 	table, err := scan.buildKeyTable(scan.Keys)
 	return buildSection("Margins",
-		buildHeading(title, h.Small(g.Text("Margin is usable holders minus the threshold, at "+formatTime(scan.Time)))),
+		buildHeading(title, h.Small(g.Text("Counted at "+formatTime(scan.Time)))),
 		h.P(h.Class("links"), links), table, progress), err
 }

@@ -46,7 +46,11 @@ func newErrorPage(title, explanation string) page {
 
 // WriteErrorPage responds with a page that shows explanation, and retries until the console is available.
 func WriteErrorPage(response http.ResponseWriter, statusCode int, explanation string) {
-	newErrorPage("Console unavailable", explanation).writeDocument(response, statusCode, unknownHealth, time.Now(), nil)
+	title, state := "Console unavailable", unknownHealth
+	if statusCode == http.StatusUnauthorized || statusCode == http.StatusForbidden {
+		title, state = "Access denied", health{"Access denied", "unknown"}
+	}
+	newErrorPage(title, explanation).writeDocument(response, statusCode, state, time.Now(), nil)
 }
 
 func setResponseHeaders(response http.ResponseWriter, contentType string) {
@@ -70,10 +74,11 @@ func (p page) writeDocument(response http.ResponseWriter, statusCode int, state 
 				h.Span(h.ID("stale-cause"))),
 			h.Header(h.A(h.Class("home"), h.Href("./"), g.Text("Keyforge")),
 				h.Strong(h.ID("health"), h.Role("status"), h.Class(state.class), g.Text(state.text)),
-				h.Nav(h.Aria("label", "Pages"), buildLink("keys", "Keys"), buildLink("operators", "Operators")),
+				h.Nav(h.Aria("label", "Pages"), buildLink("keys", "Keys"), buildLink("operators", "Operators"),
+					buildLink("tenants", "Tenants")),
 				h.Form(h.Role("search"), h.Action("search"),
 					h.Input(h.Type("search"), h.Name("query"), h.Required(), h.Aria("label", "Search"),
-						h.Placeholder("Public key, operator, session, index")),
+						h.Placeholder("Key, address, ID, operator, index")),
 					h.Button(g.Text("Search")))),
 			h.Main(h.Div(h.Class("heading"), h.H1(g.Text(p.title)), h.Small(origin, h.Span(g.Text(formatTime(now))))),
 				p.content))))
@@ -115,7 +120,7 @@ func (s *snapshot) buildProblems() g.Node {
 			startTime, err := time.Parse(time.RFC3339, problem.GetStartTime())
 			return h.Div(h.Class("problem"), h.Data("key", problem.GetNode()+problem.GetRemedy()),
 				h.Div(g.Text(problem.GetDescription())),
-				g.If(err == nil, h.Small(g.Textf("Observed by %s since %s. ", s.Status.GetReplica(), formatTime(startTime)))),
+				g.If(err == nil, h.Small(g.Textf("Since %s, according to %s. ", formatTime(startTime), s.Status.GetReplica()))),
 				g.If(problem.GetRemedy() != "", h.Small(g.Text("What to do: "+problem.GetRemedy()))))
 		}))
 }

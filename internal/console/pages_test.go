@@ -38,6 +38,12 @@ func (m *mockSource) ReadStatus(context.Context, bool) (*keyforgev1.GetStatusRes
 
 func (m *mockSource) FindSession(context.Context, string) *keyforgev1.Session { return nil }
 
+func (m *mockSource) SearchVault(ctx context.Context, view *ledger.View, publicKey []byte) (*ledger.Vault, error) {
+	return new(ledger.TaprootIndex).SearchVault(ctx, view, publicKey)
+}
+
+func (m *mockSource) GetDelays() Delays { return Delays{Closing: 7 * time.Hour} }
+
 func (m *mockSource) requirePage(t *testing.T, path string, expectedTexts ...string) string {
 	t.Helper()
 	response := httptest.NewRecorder()

@@ -2,6 +2,7 @@ package console
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	g "maragu.dev/gomponents"
@@ -16,7 +17,7 @@ const (
 // plot is a chart of stacked bars. Offsets are percentages of its area, from the top left.
 type plot struct {
 	Title string
-	// Summary is the tooltip of the last bar, for readers without a pointer.
+	// Summary gives the main figures as text. The default is the tooltip of the last bar that is not empty.
 	Summary               string
 	Series                []series
 	Columns               []column
@@ -44,21 +45,37 @@ type tick struct {
 
 func buildPlots(buckets []bucket, bucketWidth time.Duration) []plot {
 	bucketsPerHour := float64(time.Hour) / float64(bucketWidth)
-	rate := plot{Title: "Keys and reshares per hour", Series: []series{{"unanimous", "primary"},
-		{"after a dispute", "caution"}, {"aborted sessions", "critical"}}}
+	rate := plot{Title: "New keys per hour", Series: []series{{"unanimous", "primary"}, {"after a dispute", "caution"}}}
 	rate.addColumns(buckets, func(b *bucket) ([]float64, string) {
-		return []float64{bucketsPerHour * float64(b.unanimousCount), bucketsPerHour * float64(b.disputedCount),
-				bucketsPerHour * float64(b.abortedCount)},
-			fmt.Sprintf("%d unanimous, %d disputed, %d aborted", b.unanimousCount, b.disputedCount, b.abortedCount)
+		return []float64{bucketsPerHour * float64(b.unanimousCount), bucketsPerHour * float64(b.disputedCount)},
+			fmt.Sprintf("%d unanimous, %d disputed", b.unanimousCount, b.disputedCount)
 	})
+	var keyCount, reshareCount, abortedCount int
+	for _, b := range buckets {
+		keyCount += b.unanimousCount + b.disputedCount
+		reshareCount, abortedCount = reshareCount+b.reshareCount, abortedCount+b.abortedCount
+	}
+	formatRate := func(keyCount float64) string { return formatNumber(int(math.Round(bucketsPerHour * keyCount))) }
+	last := buckets[len(buckets)-1]
+	rate.Summary = fmt.Sprintf("%s in this period: %s per hour, and %s per hour in the last bar",
+		formatCount(keyCount, "new key"), formatRate(float64(keyCount)/bucketCount),
+		formatRate(float64(last.unanimousCount+last.disputedCount)))
+	others := plot{Title: "Other sessions per hour", Series: []series{{"reshares", "secondary"}, {"aborted", "critical"}}}
+	others.addColumns(buckets, func(b *bucket) ([]float64, string) {
+		return []float64{bucketsPerHour * float64(b.reshareCount), bucketsPerHour * float64(b.abortedCount)},
+			fmt.Sprintf("%s, %d aborted", formatCount(b.reshareCount, "reshare"), b.abortedCount)
+	})
+	others.Summary = fmt.Sprintf("%s and %s in this period", formatCount(reshareCount, "reshare"),
+		formatCount(abortedCount, "aborted session"))
 	latency := plot{Title: "Session latency in milliseconds", Series: []series{{"median", "primary"},
 		{"95th percentile", "secondary"}}}
 	latency.addColumns(buckets, func(b *bucket) ([]float64, string) {
 		median, tail := b.getQuantile(0.5), b.getQuantile(0.95)
 		return []float64{float64(median.Milliseconds()), float64((tail - median).Milliseconds())},
-			fmt.Sprintf("median %s, 95th percentile %s, of %d sampled sessions", median, tail, len(b.durations))
+			fmt.Sprintf("median %s, 95th percentile %s, of %s", median, tail,
+				formatCount(len(b.durations), "sampled session"))
 	})
-	return []plot{rate, latency}
+	return []plot{rate, others, latency}
 }
 
 // addColumns adds one column per bucket, and the axes. describeBucket returns one value per series.

@@ -63,7 +63,8 @@ func buildPool(domains []*domain) g.Node {
 			buildNumber(d.retiredCount), buildNumber(d.ejectedCount), buildNumber(d.lateDealingCount),
 			buildNumber(d.exclusionCount))
 	}
-	return buildSection("Pool", buildHeading("Pool by failure domain", buildLegend(states)), t.buildNode())
+	return buildSection("Pool", buildHeading("Pool by failure domain", buildLegend(states)), t.buildNode(),
+		buildOperatorTerms())
 }
 
 // buildOutages names every unavailable operator, in one row per domain, state and start time.
@@ -81,7 +82,7 @@ func buildOutages(domains []*domain) g.Node {
 			}
 		}
 		for _, o := range firstOperators {
-			t.addRow(getOutageKey(o), g.Text(d.name), o.buildState(), g.Text(o.formatStateTime()),
+			t.addRow(getOutageKey(o), buildName(g.Text(d.name)), o.buildState(), g.Text(o.formatStateTime()),
 				h.Div(h.Class("wide"), buildOperatorLinks(namesByOutage[getOutageKey(o)])))
 		}
 	}

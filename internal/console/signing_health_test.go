@@ -8,7 +8,7 @@ import (
 
 func TestHealthIsCriticalWithoutACoordinator(t *testing.T) {
 	for _, isConnected := range []bool{false, true} {
-		s := &snapshot{IsCurrent: true, Status: &keyforgev1.GetStatusResponse{Ready: true,
+		s := &snapshot{View: newFixture().GetView(), IsCurrent: true, Status: &keyforgev1.GetStatusResponse{Ready: true,
 			Coordinators: []*keyforgev1.NodeStatus{{}, {Connected: isConnected}}}}
 		if actual := s.getHealth(); (actual == health{"Nothing can sign", "critical"}) == isConnected {
 			t.Errorf("with a connected coordinator: %t, the health is %v", isConnected, actual)

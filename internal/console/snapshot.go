@@ -10,6 +10,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/statustext"
 )
 
+// ejectionWarningPeriod is the time for which the header reports an ejection.
+const ejectionWarningPeriod = 24 * time.Hour
+
 // snapshot is the state of the cluster from which one page is built.
 type snapshot struct {
 	*ledger.View
@@ -21,11 +24,15 @@ type snapshot struct {
 	Margins margins
 	// describeSession is Source.FindSession for the page's request.
 	describeSession func(protocol.SessionID) *keyforgev1.Session
+	// searchVault is Source.SearchVault for that request.
+	searchVault func(publicKey []byte) (*ledger.Vault, error)
+	delays      Delays
 }
 
 // readSnapshot also returns a snapshot with an error, for the error page.
 func (c *console) readSnapshot(ctx context.Context) (s *snapshot, err error) {
-	s = &snapshot{Time: c.getTime()}
+	s = &snapshot{Time: c.getTime(), delays: c.source.GetDelays()}
+	s.searchVault = func(publicKey []byte) (*ledger.Vault, error) { return c.source.SearchVault(ctx, s.View, publicKey) }
 	s.describeSession = func(id protocol.SessionID) *keyforgev1.Session { return c.source.FindSession(ctx, id.String()) }
 	s.View, s.IsCurrent = c.source.ReadView(ctx)
 	s.Status, err = c.source.ReadStatus(ctx, !s.IsCurrent)
@@ -56,12 +63,29 @@ func (s *snapshot) getHealth() health {
 		return health{unusableKeys + " cannot sign", "critical"}
 	case !s.Status.GetReady():
 		return health{"Cannot issue keys", "critical"}
+	}
+	ejectionCount := s.countRecentEjections()
+	ejections := formatCount(ejectionCount, "ejection") + " in 24 hours"
+	switch {
+	case problemCount > 0 && ejectionCount > 0:
+		return health{formatCount(problemCount, "problem") + "; " + ejections, "caution"}
+	case ejectionCount > 0:
+		return health{ejections, "caution"}
 	case problemCount > 0:
 		return health{formatCount(problemCount, "problem"), "caution"}
 	case s.Margins.Scan == nil:
 		return health{"Counting keys", "caution"}
 	}
 	return health{"Ready", "online"}
+}
+
+func (s *snapshot) countRecentEjections() (count int) {
+	for _, verdict := range s.Registry.Verdicts {
+		if s.Time.Sub(verdict.Time.ToTime()) < ejectionWarningPeriod {
+			count++
+		}
+	}
+	return count
 }
 
 // getFailedHolders returns the members that failed the latest possession check of the generation at issueIndex.

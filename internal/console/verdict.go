@@ -16,9 +16,13 @@ func formatVerdictURL(ledgerIndex uint64) string { return fmt.Sprint("verdict?in
 func (s *snapshot) buildVerdicts() g.Node {
 	t := newTable(5, "Ejected operator", "Time", "Offense", "Meaning", "Evidence")
 	for _, v := range slices.Backward(s.Registry.Verdicts) {
-		t.addRow(v.LedgerIndex, buildLink(formatVerdictURL(v.LedgerIndex), s.Registry.Operators[v.Operator].Name),
+		download := g.Group{buildEvidenceLink(v.LedgerIndex, "Download")}
+		if v.Offense == protocol.OffenseInvalidPartialSignature {
+			download = append(download, buildEmphasis("caution", " (holds the message)"))
+		}
+		t.addRow(v.LedgerIndex, buildName(buildLink(formatVerdictURL(v.LedgerIndex), s.Registry.Operators[v.Operator].Name)),
 			g.Text(formatTime(v.Time.ToTime())), g.Text(v.Offense.String()),
-			h.Div(h.Class("wide"), g.Text(explainOffense(v.Offense))), buildEvidenceLink(v.LedgerIndex, "Download"))
+			h.Div(h.Class("wide"), g.Text(explainOffense(v.Offense))), download)
 	}
 	return buildSection("Verdicts", buildHeading("Verdicts", nil), t.buildNode(),
 		g.If(len(t.rows) == 0, h.P(g.Text("No operator has been ejected."))))
@@ -40,6 +44,13 @@ func buildVerdictPage(s *snapshot, query url.Values) (page, error) {
 	}
 	v := s.Registry.ListVerdicts(index-1, 1)[0]
 	culprit := s.Registry.Operators[v.Operator]
+	signing, isSigning := evidence.(*protocol.SigningEvidence)
+	var subject g.Node
+	if isSigning {
+		subject = s.buildSignatureRequest(&signing.Context)
+	} else {
+		subject = s.buildSession(v.SessionID)
+	}
 	return newPage(fmt.Sprintf("%s was ejected for %s", culprit.Name, v.Offense),
 		buildSection("Verdict", buildHeading("What the evidence proves", nil),
 			h.P(g.Text(explainOffense(v.Offense)+" An honest operator never signs that, however slow or disconnected it is.")),
@@ -50,11 +61,23 @@ func buildVerdictPage(s *snapshot, query url.Values) (page, error) {
 				buildField("Recorded", g.Textf("%s, at ledger index %d", formatTime(v.Time.ToTime()), index)),
 				buildField("Effect", g.Text("It is never drawn again, and its shares no longer count. It is still a member of "),
 					buildLink("keys?operator="+url.QueryEscape(culprit.Name), formatCount(culprit.CountKeys(), "key"))))),
-		s.buildSession(v.SessionID),
+		subject,
 		buildSection("Evidence", buildHeading("Verify it yourself", nil),
+			g.If(isSigning, h.P(buildEmphasis("caution", "This evidence holds the tenant's message in plain text. "+
+				"Ask the tenant before you pass it on."))),
 			h.P(buildEvidenceLink(index, "Download the evidence"),
 				g.Text(". It holds no vault ID, and checking it needs only the genesis file:")),
 			h.Pre(g.Textf("keyforge-verify evidence %s --genesis genesis.json", formatEvidenceFileName(index))))), nil
+}
+
+// buildSignatureRequest omits a key that the ledger lacks. The evidence names it by the session that generated it.
+func (s *snapshot) buildSignatureRequest(context *protocol.SigningContext) g.Node {
+	fields := g.Group{buildField("Message", g.Text(formatCount(len(context.Message), "byte")+", in the evidence"))}
+	if generation, err := s.FindSession(context.SessionID); err == nil && generation.State.IsIssued() {
+		fields = append(fields, buildField("Key", buildLink(formatKeyURL(generation.CloseIndex),
+			fmt.Sprintf("Generation %d, issued at ledger index %d", generation.Generation, generation.CloseIndex))))
+	}
+	return buildSection("Signature", buildHeading("Signature", nil), h.Dl(h.Class("fields"), fields))
 }
 
 func explainOffense(offense protocol.Offense) string {

@@ -43,6 +43,9 @@ func (r *Registry) HasRole(key signature.PublicKey, role Role) bool {
 	return observer != nil && observer.Role == role && !observer.IsRevoked
 }
 
+// FindObserverByKey returns the observer with key, revoked or not, or nil.
+func (r *Registry) FindObserverByKey(key signature.PublicKey) *Observer { return r.observersByKey[key] }
+
 // HasArchivist reports whether any archivist is not revoked.
 func (r *Registry) HasArchivist() bool {
 	for key := range r.observersByKey {

@@ -1,6 +1,11 @@
 package ledger
 
-import "errors"
+import (
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"strings"
+)
 
 // SearchVault is FindVaultByPublicKey for user input, which may also be the x coordinate of a secp256k1 key.
 func (v *View) SearchVault(publicKey []byte) (vault *Vault, err error) {
@@ -11,4 +16,52 @@ func (v *View) SearchVault(publicKey []byte) (vault *Vault, err error) {
 		}
 	}
 	return vault, err
+}
+
+// PrefixMatches holds the results of SearchPrefix.
+type PrefixMatches struct {
+	Vaults   []*Vault
+	Sessions []*Session
+	// RequestIndices are the ledger indices of spending requests.
+	RequestIndices []uint64
+}
+
+// SearchPrefix returns at most limit matches of each kind whose public key, x coordinate, session ID or request ID
+// starts with prefix, which is in lowercase hexadecimal and may have an odd length.
+func (v *View) SearchPrefix(prefix string, limit int) (matches PrefixMatches, err error) {
+	var vaultIndices, sessionIndices []uint64
+	scanIndices := func(t table, prefix string, keySize int, indices *[]uint64) {
+		padding := strings.Repeat("0", len(prefix)%2)
+		start, decodeErr := hex.DecodeString(prefix + padding)
+		if decodeErr != nil || err != nil {
+			return
+		}
+		err = v.reader.Scan(t.newKey(start), (t + 1).newKey(nil), func(key, value []byte) (bool, error) {
+			var index indexRow
+			if len(*indices) == limit || !strings.HasPrefix(hex.EncodeToString(key[2:]), prefix) {
+				return false, nil
+			}
+			err := decodeRow(key, value, &index)
+			if uint64(index) < v.Size && (keySize == 0 || len(key) == 2+keySize) {
+				*indices = append(*indices, uint64(index))
+			}
+			return true, err
+		})
+	}
+	scanIndices(tablePublicKeys, prefix, 0, &vaultIndices)
+	scanIndices(tablePublicKeys, "02"+prefix, compressedKeySize, &vaultIndices)
+	scanIndices(tablePublicKeys, "03"+prefix, compressedKeySize, &vaultIndices)
+	scanIndices(tableSessionIDs, prefix, 0, &sessionIndices)
+	scanIndices(tableRequestIDs, prefix, 0, &matches.RequestIndices)
+	for _, openIndex := range vaultIndices {
+		vault, readErr := v.getIssuedVault(openIndex)
+		if !errors.Is(readErr, ErrNotFound) {
+			matches.Vaults, err = append(matches.Vaults, vault), cmp.Or(err, readErr)
+		}
+	}
+	for _, openIndex := range sessionIndices {
+		session, readErr := v.GetSession(openIndex)
+		matches.Sessions, err = append(matches.Sessions, session), cmp.Or(err, readErr)
+	}
+	return matches, err
 }

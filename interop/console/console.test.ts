@@ -2,6 +2,7 @@
 import assert from 'node:assert/strict';
 import { type ChildProcess, execFileSync, spawn } from 'node:child_process';
 import { once } from 'node:events';
+import { readFile, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { createInterface } from 'node:readline';
 import { after, before, describe, test } from 'node:test';
@@ -10,6 +11,8 @@ import { type Browser, chromium, type Locator, type Page } from 'playwright-core
 import { DevCluster } from '../cluster/dev-cluster.ts';
 
 const VAULT_ID = 'private-vault-name';
+/** Has the maximum length, and no character at which a line may break. */
+const LONG_NAME = 'w'.repeat(64);
 const POLL_INTERVAL_MS = 250;
 
 describe('the console in a browser', { timeout: 300_000 }, () => {
@@ -35,7 +38,7 @@ describe('the console in a browser', { timeout: 300_000 }, () => {
 
   async function searchByKeyboard(text: string, expectedUrl: RegExp): Promise<void> {
     await page.goto(link);
-    for (let count = 0; count < 4; count++) await page.keyboard.press('Tab');
+    for (let count = 0; count < 5; count++) await page.keyboard.press('Tab');
     await page.keyboard.insertText(text);
     await page.keyboard.press('Enter');
     await page.waitForURL(expectedUrl);
@@ -48,6 +51,19 @@ describe('the console in a browser', { timeout: 300_000 }, () => {
 
   async function reloadUntilCount(locator: Locator, expectedCount: number): Promise<void> {
     for (await page.goto(link); (await locator.count()) !== expectedCount; await page.reload()) await setTimeout(POLL_INTERVAL_MS);
+  }
+
+  function runKeyforge(profile: string, ...args: string[]): string {
+    const env = { ...process.env, KEYFORGE_PROFILE: join(cluster.clusterDirectory, `${profile}.toml`) };
+    return execFileSync(cluster.program, args, { cwd: cluster.clusterDirectory, env, encoding: 'utf8', stdio: 'pipe' });
+  }
+
+  /** Gives a new certificate a role, and writes the profile with that role's name. */
+  async function addCertificate(role: 'tenant' | 'auditor', name: string): Promise<void> {
+    runKeyforge('client', 'credentials', 'create', role);
+    runKeyforge('client', 'admin', `add-${role}`, name, `${role}.crt`);
+    const template = await readFile(join(cluster.clusterDirectory, 'client.toml'), 'utf8');
+    await writeFile(join(cluster.clusterDirectory, `${role}.toml`), template.replaceAll(/clients\/admin(?=\.(crt|key))/g, role));
   }
 
   before(async () => {
@@ -70,18 +86,20 @@ describe('the console in a browser', { timeout: 300_000 }, () => {
     await cluster?.stopCluster();
   });
 
-  test('a healthy cluster has bars in both plots of each period, and shows no vault ID', async () => {
+  test('a healthy cluster has bars and a rate in each period, and shows no vault ID', async () => {
     await reloadUntilCount(getSection('Pool').getByTitle(/: online/), 31);
-    await refreshUntilVisible(getHealth('Ready'));
+    await refreshUntilVisible(getHealth(/^1 ejection in 24 hours$/));
+    assert.equal(await page.getByRole('status').getAttribute('class'), 'caution');
     for (const period of ['24h', '5m']) {
       await page.getByRole('link', { name: period, exact: true }).click();
       await page.waitForURL(`${link}?window=${period}#activity`);
       assert.equal(await page.locator('[aria-current]').innerText(), period);
-      for (const name of [/per hour/, /latency/]) {
+      for (const name of [/New keys per hour/, /latency/]) {
         const bar = await page.getByRole('img', { name }).locator('rect[class]').last().boundingBox();
         assert.ok(bar !== null && bar.width > 2 && bar.height > 0, `${period} ${name}: the last bar is ${JSON.stringify(bar)}`);
       }
     }
+    assert.match(await getSection('Activity').innerText(), /\d+ new keys in this period: [\d,]+ per hour/);
     assert.ok(!(await page.content()).includes(VAULT_ID));
     await saveScreenshot('healthy');
   });
@@ -97,10 +115,15 @@ describe('the console in a browser', { timeout: 300_000 }, () => {
     assert.match(execFileSync(`${cluster.program}-verify`, args, { encoding: 'utf8' }), new RegExp(`${culprit}.*invalid-share`));
   });
 
-  test('search by keyboard finds a key and an operator, and shows other input as text', async () => {
+  test('search by keyboard finds a key, a shortened ID, an address and an operator, and shows other input as text', async () => {
     await searchByKeyboard(` 0x${publicKey.toUpperCase()} `, /\/key\?index=/);
     assert.equal(await getSection('Holders').getByRole('link').count(), 31);
     await saveScreenshot('key');
+    assert.match(await getSection('Key').innerText(), /Usable holders can sign now.*Live holders are/);
+    const shortKey = (await page.locator('h1').innerText()).replace('Key ', '');
+    await searchByKeyboard(await getSection('Generations').locator('code').innerText(), /\/session\?id=/);
+    await searchByKeyboard(shortKey, /\/key\?index=/);
+    await searchByKeyboard(runKeyforge('client', 'key', 'address', VAULT_ID, '--chain', 'solana').trim(), /\/key\?index=/);
     await searchByKeyboard(culprit, /\/operator\?name=/);
     assert.match(await getSection('Operator').innerText(), /ejected since \d{4}-/);
     await searchByKeyboard('<b>x</b>', /\/search\?/);
@@ -125,7 +148,7 @@ describe('the console in a browser', { timeout: 300_000 }, () => {
     assert.match(await getSection('Outages').innerText(), /offline\s+\d{4}-.* UTC/);
     assert.ok((await getSection('Pool').getByRole('row').nth(1).innerText()).startsWith(domain));
     assert.ok((await getSection('Problems').innerText()).includes(`${failed.length} of ${failed.length} in ${domain}`));
-    assert.match(await getSection('Problems').innerText(), /referee-\d since \d{4}-/);
+    assert.match(await getSection('Problems').innerText(), /Since \d{4}-.* according to referee-\d/);
     assert.match(await page.getByRole('status').innerText(), /problem/);
 
     assert.deepEqual(await page.evaluate('[document.activeElement.textContent, getSelection().toString()]'), [culprit, culprit]);
@@ -133,6 +156,71 @@ describe('the console in a browser', { timeout: 300_000 }, () => {
     const shift = ((await focused.boundingBox())?.y ?? NaN) - (initialBox?.y ?? NaN);
     assert.ok(Math.abs(shift) < 3, `the focused link moved by ${shift} pixels`);
     await saveScreenshot('failed-domain');
+  });
+
+  test('an address leads to its key, which lists who authorized its signatures and exports', async () => {
+    await addCertificate('tenant', LONG_NAME);
+    const spendingKey = (JSON.parse(runKeyforge('tenant', 'spending-key', 'create', 'spending.pem', '--json')) as { public_key: string }).public_key;
+    runKeyforge('tenant', 'spending-key', 'enroll', 'spending.pem');
+    runKeyforge('tenant', 'key', 'create', VAULT_ID, '--curve', 'secp256k1');
+    const signed = runKeyforge('tenant', 'sign', VAULT_ID, '--message', '00', '--spending-key', 'spending.pem', '--json');
+    const requestId = (JSON.parse(signed) as { request_id: string }).request_id;
+    runKeyforge('tenant', 'spending-key', 'authorize-export', VAULT_ID, '--recovery-key', 'spending.pem.recovery');
+
+    await searchByKeyboard(runKeyforge('tenant', 'key', 'address', VAULT_ID, '--chain', 'bitcoin-taproot').trim(), /\/key\?index=/);
+    await page.getByRole('link', { name: 'Signing and export authorizations' }).click();
+    await page.waitForURL(/audit\?key=/);
+    const rows = getSection('Authorizations').locator('tbody tr');
+    assert.equal(await rows.count(), 2);
+    assert.match(await rows.first().innerText(), new RegExp(`UTC\\s+sign\\s+${LONG_NAME}\\s+${spendingKey.slice(0, 12)}.*${requestId}`, 's'));
+    await rows.last().getByRole('link', { name: LONG_NAME }).click();
+    await page.waitForURL(/audit\?tenant=/);
+    assert.deepEqual(await rows.locator('[data-label=Kind]').allInnerTexts(), ['enrollment', 'sign', 'export']);
+    assert.ok(!(await page.content()).includes(VAULT_ID));
+    await saveScreenshot('audit');
+    await searchByKeyboard(requestId, /audit\?.*start=/);
+  });
+
+  test('a pending enrollment and a closing vault show their deadlines', async () => {
+    runKeyforge('client', 'key', 'close', VAULT_ID, '--confirm', publicKey);
+    runKeyforge('client', 'spending-key', 'create', 'late.pem');
+    runKeyforge('client', 'spending-key', 'enroll', 'late.pem');
+    const assertInAWeek = async (cell: Locator): Promise<void> => {
+      const days = (Date.parse(await cell.innerText()) - Date.now()) / 86_400_000;
+      assert.ok(Math.abs(days - 7) < 0.01, `the deadline is in ${days} days`);
+    };
+    await page.goto(`${link}tenants`);
+    await refreshUntilVisible(page.locator('[data-label="Takes effect"] strong'));
+    await assertInAWeek(page.locator('[data-label="Takes effect"] strong'));
+    await saveScreenshot('tenants');
+    await page.getByRole('link', { name: 'Keys', exact: true }).click();
+    await page.getByRole('link', { name: 'closing', exact: true }).click();
+    await page.waitForURL(/state=closing/);
+    await assertInAWeek(page.getByRole('row', { name: publicKey }).locator('[data-label=Closes]'));
+    await saveScreenshot('closing');
+    await page.getByRole('link', { name: 'closed', exact: true }).click();
+    await page.getByText('with 0 vaults').waitFor();
+    await page.goto(link);
+    assert.match(await getSection('Problems').innerText(), /takes effect at \d{4}-.*1 vault of admin is closing; the earliest deadline is \d{4}-/s);
+  });
+
+  test('a revoked auditor and a mistyped page do not read as outages', async () => {
+    await addCertificate('auditor', 'compliance');
+    const auditorRelay = spawn(cluster.program, ['console', '--profile', join(cluster.clusterDirectory, 'auditor.toml')]);
+    const auditorPage = await page.context().browser()!.newPage();
+    try {
+      const [auditorLink] = (await once(createInterface({ input: auditorRelay.stdout }), 'line')) as [string];
+      assert.equal((await auditorPage.goto(`${auditorLink}opertors`))?.status(), 404);
+      assert.equal(await auditorPage.locator('h1').innerText(), 'Not found');
+      assert.match(await auditorPage.getByRole('status').innerText(), /problem/);
+      runKeyforge('client', 'admin', 'revoke-auditor', 'compliance');
+      while ((await auditorPage.goto(auditorLink))?.ok()) await setTimeout(POLL_INTERVAL_MS);
+      assert.equal(await auditorPage.getByRole('status').innerText(), 'Access denied');
+      assert.match(await auditorPage.locator('#error').innerText(), /auditor compliance is revoked/);
+    } finally {
+      auditorRelay.kill();
+      await auditorPage.close();
+    }
   });
 
   test('the header of every page counts the keys that cannot sign, and a list has them all', async () => {
@@ -147,17 +235,22 @@ describe('the console in a browser', { timeout: 300_000 }, () => {
     assert.equal(await page.getByRole('row', { name: /cannot sign/ }).count(), parseInt(await page.getByRole('status').innerText()));
   });
 
-  test('a phone shows every cell without horizontal scrolling', async () => {
-    await page.setViewportSize({ width: 380, height: 700 });
+  test('a phone and a desktop show every cell without horizontal scrolling, also with the longest names', async () => {
+    runKeyforge('client', 'operator', 'init', '--name', `o${LONG_NAME.slice(1)}`, '--failure-domain', `d${LONG_NAME.slice(1)}`, '--dir', 'joiner');
+    runKeyforge('client', 'admin', 'admit', join('joiner', `o${LONG_NAME.slice(1)}.join.json`));
+    const paths = ['', 'keys', 'operators', 'tenants', `audit?tenant=${LONG_NAME}`, 'closings?state=closing',
+      ...[publicKey, culprit, `o${LONG_NAME.slice(1)}`].map((text) => `search?query=${text}`)];
     await page.emulateMedia({ colorScheme: 'dark' });
-    for (const [index, path] of ['', 'keys', 'operators', `search?query=${publicKey}`, `search?query=${culprit}`].entries()) {
-      await page.goto(link + path);
-      await saveScreenshot(`phone-${index}`);
-      const rightEdges = await page.evaluate<number[]>('[...document.querySelectorAll("td, dd")].map((cell) => cell.getBoundingClientRect().right)');
-      assert.ok(rightEdges.length > 0 && Math.max(...rightEdges) <= 380, `a cell of /${path} ends at ${Math.max(...rightEdges)}`);
-      assert.equal(await page.evaluate('document.documentElement.scrollWidth'), 380);
+    for (const width of [380, 1000, 1200]) {
+      await page.setViewportSize({ width, height: 600 });
+      for (const [index, path] of paths.entries()) {
+        await page.goto(link + path);
+        await saveScreenshot(`width-${width}-${index}`);
+        const rightEdges = await page.evaluate<number[]>('[...document.querySelectorAll("td, dd")].map((cell) => cell.getBoundingClientRect().right)');
+        assert.ok(rightEdges.length > 0 && Math.max(...rightEdges) <= width - 16, `a cell of /${path} ends at ${Math.max(...rightEdges)} of ${width}`);
+        assert.equal(await page.evaluate('document.documentElement.scrollWidth'), width, path);
+      }
     }
-    await page.setViewportSize({ width: 1200, height: 600 });
   });
 
   test('without a quorum the page says so, and shows no availability', async () => {
