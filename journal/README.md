@@ -92,6 +92,7 @@ Each file records one design decision: the problem, the options with their figur
 | [disputed-key-counts](disputed-key-counts.md) | Operations per disputed key | |
 | [reshare-cost](reshare-cost.md) | Cost of a reshare | [two-verifiers](two-verifiers.md) |
 | [referee-load](referee-load.md) | Spreading the leader's load | [two-verifiers](two-verifiers.md), [certified-records](certified-records.md) |
+| [replica-cost](replica-cost.md) | Batched verification; the sum of proofs, measured and not adopted | |
 | [reads](reads.md) | Linearizable reads | |
 | [large-pools](large-pools.md) | 3,000 operators | |
 | [wide-area](wide-area.md) | Three sites | |

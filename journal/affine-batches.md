@@ -3,3 +3,53 @@
 ## Problem
 
 With 70% secp256k1, the library's general point addition was about 30% of all CPU time of a unanimous key: 36% of the operators' profile, 50% of the coordinators' and 14% of the replicas'. In disputes it was 29% of the replicas'. It takes 14 field multiplications. An affine addition takes 6, if many independent ones share an inversion.
+
+The constraint: field arithmetic stays in the libraries, and no formula of our own sees a secret. [honest-key-cost.md](honest-key-cost.md) removed an earlier attempt that broke the second rule.
+
+Figures are the best / median of 7 to 21 alternating runs on one thread of a Zen 5 machine at a load average of 30 to 170. Compare only within a row. [replica-cost.md](replica-cost.md) has the effect on whole clusters.
+
+## Which field
+
+| field | one multiplication, ns | 31 rows of 21 points, 48-bit weights, µs | outcome |
+|---|---|---|---|
+| secp256k1-voi's points, as before | about 44 (778 per addition) | 3,460 / 3,672 | |
+| dcrd | 104 | | too slow |
+| gnark-crypto v0.21.0 (3391adf) | 44 | 2,504 / 2,671 | a third secp256k1 dependency, for 1.4 times |
+| **secp256k1-voi's own, through `go:linkname`** (c1ed07a) | about 44 | 1,961 / 2,086 | kept |
+| our own 4 x 64 bits, with the prime's special form | 26 | | rejected |
+
+gnark-crypto's multiplication matched the library's in a loop on fixed values, and lost in real sums. Its reductions branch on the data, which is the likely cause.
+
+Our own field, under the library's complete formula, would make every addition about twice as fast, those of secrets too: about 17% of a key (computed; only the multiplication was built). It is rejected because it would be unreviewed carry chains under every secret and every verdict.
+
+**The price of the links** is six unexported names of a library that `go.sum` pins. A removed name fails the link. The tests compare every result with the library's exported methods and with dcrd, and pass on 32 bits and without optimization.
+
+## Each change
+
+| change | what was timed, µs | before | after |
+|---|---|---|---|
+| Rounds of an addition chain share an inversion across their steps and all columns | 31 rows of 21 points, 48 bits | 3,692 / 5,248 | 2,218 / 2,833 |
+| | the same, 128 bits | 10,346 / 13,659 | 5,603 / 7,554 |
+| Straus's method, with the terms of each bit position summed in batches | 62 products | 1,928 / 2,644 | 1,015 / 1,353 |
+| | 441 products | 10,012 / 13,544 | 6,509 / 8,787 |
+| The coordinator's 31 products of the generator have public scalars, and use batches (616ca1b) | 31 products | 1,015 / 1,193 | 555 / 632 |
+| Encoding uses this field instead of dcrd's, and inverts nothing for decoded points (616ca1b) | 21 points | 26 / 35 | 17 / 22 |
+| Secrets: the table scan holds four limbs and uses conditional moves (89d87c7) | 21 products of the generator | 609 / 889 | 548 / 852 |
+| Secrets: that, the library's mixed addition, and no addition for the first window (89d87c7) | the same | 587 / 897 | 503 / 748 |
+
+The old scan held eight limbs, spilled registers, and took 57 instructions per entry. The new one takes about 30.
+
+**Exceptional cases.** A batch branches on the identity, equal points and opposite points, which dealers can cause. `TestAffineBatchAddsEveryPairOfSmallMultiples` mixes them all in one batch.
+
+**Constant time.** Welch's t between zero and random secrets, over 60,000 timings without the slowest fifth, was -0.1 and -1.0 for a product of the generator, and -0.8 and -0.5 for a short Ed25519 product. The variable-time control gave -53 and -146.
+
+## What failed
+
+| option | outcome |
+|---|---|
+| The addition chain in affine rounds for a single sum too | Pairing many weights at once lengthens the chain, and short rounds pay for whole inversions. By counted steps: 2.1 ms for 62 products, where the projective chain takes 1.6 and Straus's method 0.9. It wins by 10 to 20% only from about 440 |
+| Digits of 7 bits for the generator | 489 / 744 against 503 / 748 µs for 21 products, with a table of 152 instead of 88 KB in every operator |
+| Conditional moves on eight limbs | Still spills; no gain |
+| The curve's endomorphism in Straus's method | It saves only 128 doublings, about 5% of a sum (computed). Not built |
+
+**A wrong benchmark.** Straus's method first seemed no faster than the chain. The benchmark's scalars were 128-bit integers times one constant, so they lay in a lattice, and the chain of Bos and Coster finds such structure: 1,030 µs for 62 products, against 1,928 for random ones. The figures for 62 to 1,200 terms in [disputed-key-arithmetic.md](disputed-key-arithmetic.md) probably came from that benchmark.

@@ -1,5 +1,26 @@
 # Roofline of a unanimous key
 
+The first section is current. The others describe d0b3aa6, before the second verifier.
+
+## Each role at 3e2f1a8
+
+Cryptography per key with 70% secp256k1, computed from operation counts and the best times below. Since then, a product of the secp256k1 generator takes 16.7 µs, and an [affine addition](affine-batches.md) of public points 0.15 µs.
+
+| role | work | bound, ms |
+|---|---|---|
+| 31 members | 25 products of the generator each: 10.5; encoding and the public share: 2.4; 84 hashed scalars and 31 shares: 1.6; three signatures and a VRF output: 1.8 | 16.3 |
+| coordinator | the combination of 31 rows: 1.5; 31 pad commitments: 0.6; decoding, the sum and 124 square roots for hints: 0.8 | 2.9 |
+| five replicas | twice the proof of possession: 0.9; twice 62 signatures, in batches of 8: 0.5; four VRF proofs and five verifications: 0.8; other signatures and hashes: 0.4 | 2.6 |
+| 124 session messages | 45 µs each | 5.6 |
+| **total** | | **27, or 4.2 million keys an hour on 32 cores** |
+| **with cryptography 1.6 times slower** | | **40, or 2.8 million** |
+
+A member's products are at the limit of the libraries: 42 additions of 13 field multiplications, and a scan that takes a seventh of that. Only [a faster field](affine-batches.md#which-field) or [vectors](vector-arithmetic.md) would lower it, and both are rejected.
+
+Five 2-core replicas issued [about 480 keys a second](replica-cost.md) while 85% busy, which is 18 ms of their machines' time per key. That is seven times their row, but on slower virtual cores, and with the kernel and a network tunnel. Within the replica's process, cryptography was about half of the profile before these changes. No other part exceeded 8%, so removing all of it would at most double the rate.
+
+A disputed key with one to three absent members costs the replicas two verifications of 21 justifications (10 to 15 ms each), two pad combinations if members acknowledge headers (4 to 7 ms each), one validation of the dealings (2 ms) and two or three builds of the key (about 3 ms each). Those are measured best times on a busy machine: 30 to 55 ms, or eight to fifteen times a unanimous key's two builds.
+
 ## Primitives
 
 Microseconds on one core of an AMD EPYC (Zen 5) VM that ran other work, best of 15 to 25 short runs: `go test ./internal/group ./internal/signature -run '^$' -bench Operations -cpu 1`. The rows from hashing on come from a second run, in which the machine was 1.15 to 1.25 times slower.
