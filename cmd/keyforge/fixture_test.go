@@ -131,3 +131,16 @@ func (s *shell) findExample(page, text string) string {
 	s.Fatalf("no code block of %s contains %q", page, text)
 	return ""
 }
+
+// listPromptedCommands returns the command lines of a Markdown page that follow the prompt "$ ", as one script.
+func (s *shell) listPromptedCommands(page string) (script string) {
+	s.Helper()
+	content, err := os.ReadFile(filepath.Join(repositoryRoot, page))
+	s.requireNoError(err)
+	for line := range strings.Lines(string(content)) {
+		if commandLine, hasPrompt := strings.CutPrefix(line, "$ "); hasPrompt {
+			script += commandLine
+		}
+	}
+	return script
+}

@@ -65,8 +65,12 @@ func newGenesisCommand() *cobra.Command {
 		Use:   "complete DIR SIGNATURE...",
 		Short: `Add a quorum's signatures to the genesis in the output of "keyforge init"`,
 		Args:  cobra.MinimumNArgs(2),
-		RunE: func(_ *cobra.Command, arguments []string) error {
-			return cluster.CompleteGenesis(arguments[0], arguments[1:])
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			if err := cluster.CompleteGenesis(arguments[0], arguments[1:]); err != nil {
+				return err
+			}
+			_, err := fmt.Fprintf(cmd.OutOrStdout(), "The genesis is signed.\n%s\n", formatBundleInstruction(arguments[0]))
+			return err
 		},
 	})
 }

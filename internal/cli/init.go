@@ -48,13 +48,12 @@ no secret of any operator, tenant or administrator.`,
 			if err := topology.WriteBundles(outputDirectory, approvals, keys...); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Created cluster %s with %d operators on %d machines.\nCopy each directory in %s "+
-				"to its machine, and run \"keyforge up BUNDLE\" there.\n",
-				approvals[0].ClusterID, len(approvals[0].Operators), len(topology.Machines), filepath.Join(outputDirectory,
-					cluster.BundlesDirectoryName))
+			nextStep := formatBundleInstruction(outputDirectory)
 			if topology.ProtocolVersion >= protocol.Version3 && len(keys) < int(topology.AdministratorQuorum) {
-				fmt.Fprintln(cmd.OutOrStdout(), `Before that, a quorum must sign the genesis: see "keyforge genesis sign".`)
+				nextStep = `Next, a quorum must sign the genesis: see "keyforge genesis sign".`
 			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Created cluster %s with %d operators on %d machines.\n%s\n",
+				approvals[0].ClusterID, len(approvals[0].Operators), len(topology.Machines), nextStep)
 			return nil
 		},
 	}
@@ -82,4 +81,9 @@ func collectApprovals(
 		approvals = append(approvals, proposal.Approve(key))
 	}
 	return approvals, nil
+}
+
+func formatBundleInstruction(outputDirectory string) string {
+	return fmt.Sprintf(`Copy each directory in %s to its machine, and run "keyforge up BUNDLE" there.`,
+		filepath.Join(outputDirectory, cluster.BundlesDirectoryName))
 }

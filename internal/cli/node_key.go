@@ -56,10 +56,21 @@ func readRefereeSecret(configPath string) (*identity.Secret, error) {
 	if err != nil {
 		return nil, err
 	}
+	keys, err := readRefereeKeys(settings)
+	if err != nil {
+		return nil, err
+	}
+	return keys.RefereeSecret, nil
+}
+
+// readRefereeKeys returns settings.KeyFile with its referee secret, which may come from settings.SealedSecret.
+func readRefereeKeys(settings *config.Referee) (*identity.KeyFile, error) {
 	keys, err := identity.ReadKeyFile(settings.KeyFile)
 	if err != nil {
 		return nil, err
 	}
-	err = refereed.OpenRefereeSecret(keys, settings)
-	return keys.RefereeSecret, err
+	if err := refereed.OpenRefereeSecret(keys, settings); err != nil {
+		return nil, fmt.Errorf("%s: %w", settings.KeyFile, err)
+	}
+	return keys, nil
 }

@@ -71,6 +71,9 @@ With --template, DIR becomes a bundle that "keyforge up" runs.`,
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s: keep %s secret; send %s to the administrators\n", name, keyPath, requestPath)
 		}
+		if *templatePath != "" {
+			fmt.Fprintf(cmd.OutOrStdout(), "After the admission, run \"keyforge up %s\".\n", *directory)
+		}
 		return nil
 	}
 	return cmd

@@ -153,6 +153,10 @@ func recoverFromBackup(
 		return err
 	}
 	missing, err := waitForMissingKeys(ctx, call, chosen.endpoint)
+	if err != nil && chosen.Size == 1 { // An empty disk reports the genesis entry, and has no state to list from.
+		return fmt.Errorf("the disk of %s holds no ledger: stop that replica, empty its data directory, run `keyforge "+
+			"referee restore`, and start it again", statuses[chosen.endpoint].GetReplica())
+	}
 	if err == nil {
 		err = printMissingKeys(call, missing)
 	}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/command"
 	"github.com/fuller-keyforge/keyforge/internal/config"
-	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/refereed"
 )
@@ -52,7 +51,7 @@ from them. Of a damaged backup, it restores the intact part, and prints a warnin
 		if err != nil {
 			return err
 		}
-		vaultHashKey, err := readVaultHashKey(settings.KeyFile)
+		vaultHashKey, err := readVaultHashKey(settings)
 		if err != nil {
 			return err
 		}
@@ -74,15 +73,13 @@ from them. Of a damaged backup, it restores the intact part, and prints a warnin
 }
 
 // readVaultHashKey returns nil if the key file has not been installed yet.
-func readVaultHashKey(keyFilePath string) (*protocol.Secret, error) {
-	keys, err := identity.ReadKeyFile(keyFilePath)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
+func readVaultHashKey(settings *config.Referee) (*protocol.Secret, error) {
+	keys, err := readRefereeKeys(settings)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
-	case err != nil:
+	}
+	if err != nil {
 		return nil, err
-	case keys.RefereeSecret == nil:
-		return nil, fmt.Errorf("key_file %s is not that of a referee replica", keyFilePath)
 	}
 	return new(keys.DeriveVaultHashKey()), nil
 }
