@@ -33,7 +33,7 @@ const (
 	// A flow with at most smallFlowSize jobs is small. A busy cluster runs that many speculations for all of those.
 	smallFlowSize = 4
 	// smallFlowTimeout is how long the limiter expects another request after that of a small flow.
-	smallFlowTimeout = 10 * time.Second
+	smallFlowTimeout = time.Minute
 )
 
 // Cost describes one kind of work.
@@ -68,7 +68,7 @@ type Limiter struct {
 	queue     queue
 	// running holds each running *Permit, oldest first.
 	running list.List
-	// smallFlowDeadline is set when a small flow passes the queue of a larger one.
+	// smallFlowDeadline is set when work of a small flow ends while larger flows queue.
 	smallFlowDeadline            time.Duration
 	speculationCount             int
 	isDispatchPending, isStopped bool
@@ -169,9 +169,6 @@ func (p *Permit) addUsage(sign int) {
 func (l *Limiter) Enqueue(work Work, priority Priority, start func()) *Permit {
 	p := l.newPermit(work)
 	p.priority, p.start = priority, start
-	if priority == PriorityLive && p.flow.permitCount < smallFlowSize && l.queue.length > p.flow.permitCount {
-		l.smallFlowDeadline = l.loop.Now() + smallFlowTimeout
-	}
 	p.setState(stateQueued, 0)
 	l.queue.push(p)
 	l.scheduleDispatch()
@@ -263,7 +260,7 @@ func (l *Limiter) Tick() {
 	l.scheduleDispatch()
 }
 
-// IsQueued reports whether the permit still waits. Like the two methods below, it accepts a nil or an ended permit.
+// IsQueued reports whether the permit still waits. Like the methods below, it accepts a nil or an ended permit.
 func (p *Permit) IsQueued() bool { return p != nil && p.state == stateQueued }
 
 // Release ends a permit whose work is complete, or waits for something other than a processor from now on. The
@@ -273,6 +270,14 @@ func (p *Permit) Release() {
 		p.limiter.adjustLimit(p)
 	}
 	p.Cancel()
+}
+
+// ReleaseAs is Release for work that has turned out to have the target of cost.
+func (p *Permit) ReleaseAs(cost Cost) {
+	if p != nil {
+		p.Cost.Target = cost.Target
+	}
+	p.Release()
 }
 
 // Cancel ends a permit in any state. Its duration says nothing about the load.
@@ -297,10 +302,13 @@ func (p *Permit) Cancel() {
 	l.scheduleDispatch()
 }
 
-// adjustLimit changes only a limit that is in use, because the latency says nothing about any other.
+// adjustLimit changes only a limit of which a third is in use, because the latency says nothing about any other.
 func (l *Limiter) adjustLimit(p *Permit) {
+	if p.flow.permitCount <= smallFlowSize && l.queue.length > smallFlowSize {
+		l.smallFlowDeadline = l.loop.Now() + smallFlowTimeout
+	}
 	capacity := l.computeCapacity()
-	if 2*(l.total.running+l.total.reserved) < capacity {
+	if 3*(l.total.running+l.total.reserved) < capacity {
 		return
 	}
 	// The work itself takes longer on a cluster that can run little of it at once.

@@ -11,7 +11,7 @@ import (
 
 var (
 	sessionCost = Cost{Weight: 1, Target: 140 * time.Millisecond}
-	disputeCost = Cost{Weight: 3, Target: 400 * time.Millisecond}
+	disputeCost = Cost{Weight: 3, Target: 330 * time.Millisecond}
 )
 
 // fixture is a limiter in virtual time, and the Load that it sees.
@@ -87,7 +87,7 @@ func (m *model) runWorkload(w workload, duration time.Duration) (rate float64, p
 			s.permit = m.Enqueue(Work{Cost: w.cost}, PriorityLive, func() { m.sessions = append(m.sessions, s) })
 		}
 		if m.hasSmallFlow && m.loop.Now()%time.Second == 0 {
-			m.Enqueue(Work{Flow: "small", Cost: w.cost}, PriorityLive, func() {}).Cancel()
+			m.Acquire(Work{Flow: "small", Cost: Cost{Target: w.cost.Target}}).Release()
 		}
 		runnableCount := 0
 		for _, s := range m.sessions {
@@ -166,7 +166,8 @@ func TestQueuesAreShortOnlyWhileASmallFlowGainsFromThat(t *testing.T) {
 	m := &model{fixture: newFixture()}
 	for _, m.hasSmallFlow = range []bool{false, true, false} {
 		m.runWorkload(honestWorkload, smallFlowTimeout+3*time.Second)
-		if _, p99 := m.runWorkload(honestWorkload, time.Second); (p99 < relaxedTargetFactor*sessionCost.Target) != m.hasSmallFlow {
+		_, p99 := m.runWorkload(honestWorkload, time.Second)
+		if (p99 < relaxedTargetFactor*sessionCost.Target) != m.hasSmallFlow {
 			t.Errorf("with a small flow: %t, the p99 is %v", m.hasSmallFlow, p99)
 		}
 	}

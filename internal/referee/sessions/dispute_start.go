@@ -9,6 +9,13 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
 
+// A session that has just started to wait tries to speculate speculationAttemptCount times, so that a short peak of the
+// load does not cost it the whole wait.
+const (
+	speculationAttemptCount = 4
+	speculationInterval     = 200 * time.Millisecond
+)
+
 // waitForMembers makes the session's dispute due after wait. All waits of a session together are limited to
 // dkg.MaxMemberWait. If the cluster can afford it, the dispute starts at once, as speculation.
 func (m *manager) waitForMembers(s *session, wait time.Duration) {
@@ -17,18 +24,29 @@ func (m *manager) waitForMembers(s *session, wait time.Duration) {
 	}
 	if s.phase == phaseCoordinated {
 		s.phase, s.waitDeadline = phaseWaiting, m.Now()+dkg.MaxMemberWait
-		s.request.permit.Release() // Its duration so far depends only on the t-th answers.
+		s.request.permit.ReleaseAs(partialCost) // Its duration so far depends only on the t-th answers.
 		s.cancelCoordinatorHedges()
 	}
 	if wait == 0 || dkg.SelectIndices(s.Members, m.isOffline) != 0 {
 		m.requireDispute(s)
 		return
 	}
-	if s.request.permit = m.limiter.Speculate(m.newDisputeWork(s.request)); s.request.permit != nil {
-		m.startDispute(s)
-		return
+	m.speculateUntil(s, min(m.Now()+wait, s.waitDeadline))
+}
+
+func (m *manager) speculateUntil(s *session, dueTime time.Duration) {
+	if s.speculationCount < speculationAttemptCount {
+		s.speculationCount++
+		if s.request.permit = m.limiter.Speculate(m.newDisputeWork(s.request)); s.request.permit != nil {
+			m.startDispute(s)
+			return
+		}
 	}
-	s.timer.RestartTimer(m, min(wait, s.waitDeadline-m.Now()), func() { m.requireDispute(s) })
+	if wait := dueTime - m.Now(); wait > speculationInterval && s.speculationCount < speculationAttemptCount {
+		s.timer.RestartTimer(m, speculationInterval, func() { m.speculateUntil(s, dueTime) })
+	} else {
+		s.timer.RestartTimer(m, wait, func() { m.requireDispute(s) })
+	}
 }
 
 // requireDispute queues the session's dispute, unless that is queued or has started. A certificate can still replace

@@ -8,11 +8,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/scheduler"
 )
 
-// The costs of a session's unanimous attempt, up to its first wait for a member, and of its dispute. A dispute includes
-// a complaint window. See journal/scheduler.md.
+// The costs of a session's unanimous attempt, of its parts before and after a wait for a member, and of its dispute.
+// See journal/scheduler.md.
 var (
 	sessionCost = scheduler.Cost{Weight: 1, Target: 140 * time.Millisecond}
-	disputeCost = scheduler.Cost{Weight: 3, Target: 400 * time.Millisecond}
+	partialCost = scheduler.Cost{Weight: sessionCost.Weight, Target: sessionCost.Target / 2}
+	disputeCost = scheduler.Cost{Weight: 3, Target: 330 * time.Millisecond}
 )
 
 const (

@@ -92,3 +92,18 @@ func TestSessionsDoNotWaitForCoordinatorsThatAreDown(t *testing.T) {
 		t.Fatalf("%d of 100 sessions waited for a coordinator, expected only trials", trialCount)
 	}
 }
+
+func TestIdleClusterHasNoLatencyStepAtAnyRate(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.Intercept = delayAnswers(c, newUniformDelays(1400*time.Millisecond))
+	for _, keysPerSecond := range []int{20, 40, 80} {
+		requireLatency(c, 2*keysPerSecond, time.Second/time.Duration(keysPerSecond), 2*oneDeadline)
+	}
+}
+
+func TestShortPeakOfTheLoadDoesNotCostTheWholeWait(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.SaturateProcessors()
+	c.Intercept, c.UtilizationPercent = delayAnswers(c, newUniformDelays(1400*time.Millisecond)), 0
+	requireLatency(c, 8, 0, time.Second)
+}

@@ -53,6 +53,8 @@ type session struct {
 	// timer repeats the requests for approvals, and ends the wait for late members, at the latest at waitDeadline.
 	timer        eventloop.DeadlineTimer
 	waitDeadline time.Duration
+	// speculationCount counts the attempts to start the dispute before it is due.
+	speculationCount int
 	// coordinators and runners list the nodes that were given the session. All of them continue, and the first result
 	// wins.
 	coordinators []*assignment
