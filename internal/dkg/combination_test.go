@@ -2,6 +2,7 @@ package dkg_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
@@ -44,6 +45,32 @@ func TestMemberAcknowledgesHeadersOnlyFromVersion4(t *testing.T) {
 			&message.DisputeUpdate{Signed: s.Signed, Held: 0b1, Headers: []protocol.Header{s.Dealings[0].Header}})
 		if hasAcknowledged != (s.Version >= protocol.Version4) {
 			t.Fatalf("hasAcknowledged is %t", hasAcknowledged)
+		}
+	})
+}
+
+// The slow justifications keep the dispute open beyond a retransmission.
+func TestRejectedDealingsAreNotSentAgain(t *testing.T) {
+	runVariants(t, func(t *testing.T, h *harness, s *protocoltest.Session) {
+		const flooders protocol.IndexSet = 0b1100000
+		var bodyCount int
+		h.filter = func(e *envelope) {
+			switch sent := e.Message.(type) {
+			case *message.DisputeUpdate:
+				if flooders.Contains(protocol.FindIndex(s.Members, e.To)) {
+					rejecting := *sent
+					rejecting.Held, e.Message = 0, &rejecting
+					bodyCount += len(sent.Dealings)
+				}
+			case *message.Endorsement:
+				dropFrom(s, e, flooders)
+			case *message.JustificationSubmission:
+				e.Delay = 2 * time.Second
+			}
+		}
+		h.startSession(s)
+		if h.loop.Advance(time.Minute); h.outcomes[s.SessionID].Record == nil || bodyCount > 2*len(s.Members) {
+			t.Fatalf("the flooders were sent %d bodies, expected a key and at most %d", bodyCount, 2*len(s.Members))
 		}
 	})
 }

@@ -148,13 +148,18 @@ func reportResources(output *report.Report, c *localcluster.Cluster, first, last
 		return report.ComputeRatio(last.MetricMaxima[metric]-first.MetricMaxima[metric], output.KeysIssued)
 	}
 	output.Accusations, output.Justifications = getIncrease(accusationsMetric), getIncrease(justificationsMetric)
-	output.UnaskedDealers = getIncrease(unaskedDealersMetric)
-	output.LateExclusionFraction = max(0,
-		output.HonestExclusionFraction-report.ComputeRatio(output.UnaskedDealers, output.HonestSeats))
+	addUnaskedDealers(output, getIncrease(unaskedDealersMetric))
 	output.Sessions.Aborted, output.Sessions.PeakConcurrent = getIncrease(abortsMetric),
 		int(last.MetricMaxima[peakSessionsMetric])
 	output.RaftEntriesPerKey, output.LedgerBytesPerKey = getGrowthPerKey(appliedIndexMetric),
 		getGrowthPerKey(ledgerBytesMetric)
+}
+
+// addUnaskedDealers must follow reportLoad.
+func addUnaskedDealers(output *report.Report, count int) {
+	output.UnaskedDealers += count
+	output.LateExclusionFraction = max(0,
+		output.HonestExclusionFraction-report.ComputeRatio(output.UnaskedDealers, output.HonestSeats))
 }
 
 func combineByRole(quantity *report.ByRole, role cluster.Role, value float64, combine func(a, b float64) float64) {

@@ -47,10 +47,10 @@ type disputeClock struct {
 	observedDelay time.Duration
 	// proofDeadline ends the grace period of the t-th justification. It is zero until t dealers have answered.
 	proofDeadline time.Duration
-	// spareTime is when the spares are asked, unless t dealers have answered.
-	spareTime time.Duration
 	// proofTimeout is the length of that grace period.
-	proofTimeout                                           time.Duration
+	proofTimeout time.Duration
+	// spareTime is when the spares are asked, unless t dealers have answered.
+	spareTime                                              time.Duration
 	retransmitTime, lastRetransmitTime, retransmitInterval time.Duration
 	// now is the time of the running evaluation, and nextTime the earliest at which its result changes without a message.
 	now, nextTime time.Duration
@@ -98,7 +98,7 @@ func (d *dispute) startRounds() {
 	d.startTime = d.runner.config.Loop.Now()
 	d.isBusy = d.runner.config.IsBusy != nil && d.runner.config.IsBusy()
 	d.abortTime = d.startTime + dkg.ClampDuration(16*expectedDelay, minAbortTimeout, maxAbortTimeout)
-	d.retransmitInterval = dkg.ClampDuration(2*expectedDelay, minRetransmitInterval, maxRetransmitInterval)
+	d.retransmitInterval = min(d.addSlack(max(2*expectedDelay, minRetransmitInterval)), maxRetransmitInterval)
 	d.retransmitTime = d.startTime + d.retransmitInterval
 }
 

@@ -100,7 +100,7 @@ func (d *dispute) newUpdate(operator signature.PublicKey) *message.DisputeUpdate
 	return &message.DisputeUpdate{Signed: d.withoutProofs, Held: d.served, AllowUnsigned: !d.runner.mustSign[operator]}
 }
 
-// sendUpdate sends an operator those of the offered dealings that it has not accepted.
+// sendUpdate sends an operator those of the offered dealings that it has neither accepted nor rejected.
 // With repeatRequests, it also asks for a dealing or a justification that the operator has not sent.
 func (d *dispute) sendUpdate(operator signature.PublicKey, offered protocol.IndexSet, repeatRequests bool) {
 	s := d.session
@@ -117,7 +117,7 @@ func (d *dispute) sendUpdate(operator signature.PublicKey, offered protocol.Inde
 	}
 	if member != 0 && !d.ejectedMembers.Contains(member) {
 		state := &d.members[member-1]
-		offered &= d.served &^ (state.getAccepted() | d.ejectedDealers)
+		offered &= d.served &^ (state.getAccepted() | state.rejected | d.ejectedDealers)
 		for dealer := range (offered &^ state.sent).All() {
 			state.sendTimes[dealer-1] = d.now
 		}
