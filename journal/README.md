@@ -95,6 +95,7 @@ Each file records one design decision: the problem, the options with their figur
 | [replica-cost](replica-cost.md) | Batched verification; the sum of proofs, measured and not adopted | |
 | [reads](reads.md) | Linearizable reads | |
 | [large-pools](large-pools.md) | 3,000 operators | |
+| [deal-probes](deal-probes.md) | Operators that send heartbeats but cannot deal | |
 | [wide-area](wide-area.md) | Three sites | |
 
 ## Tests and reviews by models

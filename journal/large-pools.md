@@ -43,3 +43,20 @@ One run had five 8-core replicas, 30 silent operators and 70% secp256k1. At 91 k
 One run's leader logged 127 availability changes. A second start of 3,000 operators on 12 machines, with 2-core replicas, shows the likely cause. The leader marked 2,592 operators offline 2 s after its election, because they had not reached it yet, and 18 further lines reported their return within 20 s. None followed, also not during 15 s with 30 creates a second. A faster leader commits smaller batches, and so more of them; the first run's log was not examined.
 
 Three replicas reported themselves impaired during that start, with round trips of 186 to 641 ms or syncs of 665 ms, and recovered before the load. Those measurements describe real delays, so neither rule was changed.
+
+## Idle traffic
+
+On 1,000 machines the median was 159 ms against 57 in the rehearsal, and the tunnels took half a core of each coordinator. Each operator keeps eleven links alive, so we suspected the keepalives.
+
+`scenarios/large-pool-idle.json` runs 3,000 operators and six coordinators at 4 keys a second. One run of 20 s, on a machine that other work had overloaded, sent 149,000 TCP segments a second, or 50 per operator. The replicas used 1.9 cores together, the coordinators 1.1, and the operators 5.7. That is 0.4 of a core per replica and 0.2 per coordinator, keys included, and 12,000 segments a second per coordinator (computed). Its latencies mean nothing at that load.
+
+cc5760c made the accepting end send its keepalive in reply to the other's, and the leader its announcement in reply to a heartbeat. A reply carries TCP's acknowledgement, and no process writes to thousands of links in one burst. Three alternating runs with 300 operators and six coordinators, on the same busy machine:
+
+| variant | segments a second | replicas' cores | coordinators' cores | operators' cores | median, ms |
+|---|---|---|---|---|---|
+| one burst a second (kept) | 16,860; 16,965; 16,910 | 0.60; 0.61; 0.64 | 0.22; 0.22; 0.23 | 1.11; 1.15; 1.22 | 93; 89; 129 |
+| replies (removed) | 14,907; 14,904; 14,917 | 0.73; 0.66; 0.71 | 0.32; 0.29; 0.31 | 1.13; 1.04; 1.15 | 85; 91; 123 |
+
+**Wrong guess.** Replies save 12% of the segments, but cost the coordinators a third more CPU, probably because a burst shares its thread wake-ups among all links. The one run of that variant with 3,000 operators gave no report, at a load average of 600, and its cause was not found.
+
+The keepalives stay. A fifth of a core does not limit a coordinator, and a real cut needs a longer interval on coordinators' links, which both ends must negotiate and which slows the recovery from a partition. Whether idle traffic explains the median on 1,000 machines is still unconfirmed.

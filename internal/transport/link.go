@@ -100,7 +100,6 @@ func (l *link) readMessages() error {
 			return err
 		}
 		if len(body) == 0 {
-			l.answerKeepalive()
 			continue
 		}
 		m, err := message.Decode(body)
@@ -132,17 +131,6 @@ func (l *link) waitForTokens(limiter *rate.Limiter, count int) {
 	delay = max(delay, minThrottleDelay)
 	l.endpoint.metrics.throttledSeconds.Add(delay.Seconds())
 	sleepUnlessDone(l.ctx, delay)
-}
-
-// answerKeepalive sends an accepted link's keepalive now instead of at the next tick. It then shares a packet with
-// TCP's acknowledgement and a wake-up with the read, and the keepalives of thousands of links form no burst.
-func (l *link) answerKeepalive() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if !l.isDialed && !l.hasSent && l.queue == nil {
-		l.enqueueEmptyFrame()
-		l.hasSent = true
-	}
 }
 
 // checkLiveness runs once per keepalive interval.

@@ -55,8 +55,6 @@ type operatorState struct {
 	possession   machine.PossessionStatus
 	// isExpired is set if the operator has been silent for Settings.LostAfter.
 	isExpired bool
-	// nextAnnouncementTime is when periodic announcements resume, unless a heartbeat arrives.
-	nextAnnouncementTime time.Duration
 	// isDealerBlocked is the last value of dealerChanged.
 	isDealerBlocked bool
 	absenceLimit    liveness.AbsenceLimit
@@ -105,18 +103,8 @@ func (p *monitor) announceLeadership() {
 			announceTo(party.Key)
 		}
 	}
-	for _, operator := range p.registry.Operators {
-		if p.Now() >= p.operators[operator.ID].nextAnnouncementTime {
-			announceTo(operator.SigningKey)
-		}
-	}
-}
-
-// announceAfterHeartbeat replaces an operator's periodic announcement, so that a large pool causes no burst of them.
-func (p *monitor) announceAfterHeartbeat(operator *ledger.Operator) {
-	if state := p.operators[operator.ID]; p.Now()+message.HeartbeatInterval >= state.nextAnnouncementTime {
-		state.nextAnnouncementTime = p.Now() + message.AnnouncementInterval
-		p.Send(operator.SigningKey, &message.LeaderAnnouncement{Term: p.term})
+	for _, operator := range p.GetView().GetRegistry().Operators {
+		announceTo(operator.SigningKey)
 	}
 }
 
@@ -163,7 +151,6 @@ func (p *monitor) handleRegistry(registry *ledger.Registry) {
 func (p *monitor) handleOperatorHeartbeat(from machine.Peer, heartbeat *message.Heartbeat) {
 	operator := from.Operator
 	p.detector.RecordHeartbeat(operator.ID)
-	p.announceAfterHeartbeat(operator)
 	if p.publishReachability(operator.ID) {
 		p.publishCondition()
 	}
