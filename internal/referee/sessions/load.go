@@ -31,9 +31,11 @@ func (m *manager) newSessionWork(r *request) scheduler.Work {
 }
 
 func (m *manager) newDisputeWork(r *request) scheduler.Work {
-	return scheduler.Work{Flow: r.getFlow(), Cost: disputeCost, CanStart: func() bool {
-		return m.disputeCount < m.Settings.MaxDisputes*protocol.RefereeCount
-	}}
+	return scheduler.Work{Flow: r.getFlow(), Cost: disputeCost, CanStart: m.canStartDispute}
+}
+
+func (m *manager) canStartDispute() bool {
+	return m.disputeCount < m.Settings.MaxDisputes*protocol.RefereeCount
 }
 
 // canOpenSession holds the bounds that do not depend on the load. The average operator may use half of its session
@@ -41,7 +43,7 @@ func (m *manager) newDisputeWork(r *request) scheduler.Work {
 func (m *manager) canOpenSession() bool {
 	committeeSize := int(m.Genesis.CommitteeSize)
 	admittedCount := len(m.requests) - m.queuedCount // Unlike m.sessions, it includes uncommitted openings.
-	return m.pool.IsSettled && admittedCount < maxOpenSessionCount &&
+	return m.pool.IsSettled && m.canStartDispute() && admittedCount < maxOpenSessionCount &&
 		admittedCount*committeeSize < dkg.MaxMemberSessions/2*max(m.pool.OnlineCount, committeeSize)
 }
 
