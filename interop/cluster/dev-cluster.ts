@@ -1,7 +1,7 @@
 // Builds keyforge and runs a temporary `keyforge dev` cluster on loopback.
 import { type ChildProcess, execFile, spawn } from 'node:child_process';
 import { once } from 'node:events';
-import { mkdtemp, readFile, rm } from 'node:fs/promises';
+import { mkdtemp, readFile, rm, writeFile } from 'node:fs/promises';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { createInterface } from 'node:readline';
@@ -41,6 +41,16 @@ export class DevCluster {
   static startClusterWithVerdict(): Promise<DevCluster> {
     return DevCluster.buildAndStart(['keyforge', 'keyforge-testbed', 'keyforge-verify'], async (cluster) => {
       await runFile(`${cluster.program}-testbed`, ['demo', '--dir', cluster.clusterDirectory]);
+      await cluster.startProcess();
+    });
+  }
+
+  /** Resumes the cluster that a run of the testbed leaves. */
+  static startClusterAfterScenario(scenario: object): Promise<DevCluster> {
+    return DevCluster.buildAndStart(['keyforge', 'keyforge-testbed'], async (cluster) => {
+      await writeFile(join(cluster.directory, 'scenario.json'), JSON.stringify(scenario));
+      const args = ['run', 'scenario.json', '--report', 'report.json', '--dir', cluster.clusterDirectory];
+      await runFile(`${cluster.program}-testbed`, args, { cwd: cluster.directory });
       await cluster.startProcess();
     });
   }

@@ -274,4 +274,22 @@ describe('the console in a browser', { timeout: 300_000 }, () => {
     assert.match(await page.getByRole('alert').innerText(), /old data, from \d{4}-.*does not respond/);
     await saveScreenshot('stale');
   });
+
+  test('the verdict of an invalid partial signature warns that its evidence holds the message', async (t) => {
+    await cluster.stopCluster();
+    cluster = await DevCluster.startClusterAfterScenario({
+      name: 'invalid-partial', cluster: { operators: 36 }, phases: [{ duration_s: 3, creates_per_s: 2, signatures_per_s: 10 }],
+      adversaries: [{ behavior: 'invalid-partial', operators: 2 }],
+    });
+    const signingRelay = spawn(cluster.program, ['console', '--profile', join(cluster.clusterDirectory, 'client.toml')]);
+    t.after(() => signingRelay.kill());
+    const [signingLink] = (await once(createInterface({ input: signingRelay.stdout }), 'line')) as [string];
+    await page.goto(signingLink);
+    await getSection('Verdicts').getByRole('row', { name: /holds the message/ }).getByRole('link').first().click();
+    assert.match(await getSection('Evidence').innerText(), /holds the tenant's message/);
+    assert.equal(await getSection('Session').count(), 0);
+    await saveScreenshot('signing-verdict');
+    await getSection('Signature').getByRole('link', { name: /Generation \d/ }).click();
+    await page.waitForURL(/\/key\?index=/);
+  });
 });

@@ -124,6 +124,17 @@ func TestSigningTenantsPinTheirKeysWithoutAFailedRequest(t *testing.T) {
 	f.requireNoError(load.Wait())
 	t.Logf("%d creates, and twice as many signatures", tenants[0].cycleCount.Load()+tenants[1].cycleCount.Load())
 
+	for _, tenant := range tenants { // Released replicas recorded the first enrollment and the first signatures.
+		events := decodeLines[client.AuditEvent](f,
+			f.requireOutput(tenant.addProfile("signature", "list", "--enrollments", "--json")...))
+		isEnrollment := func(event client.AuditEvent) bool { return event.Kind != client.EventSign }
+		firstKind, signatureCount := events[0].Kind, len(slices.DeleteFunc(slices.Clone(events), isEnrollment))
+		if minCount := 2*int(tenant.cycleCount.Load()) + 1; firstKind != client.EventEnrollment || signatureCount < minCount {
+			t.Errorf("the listing starts with kind %s and has %d signatures, expected an enrollment and at least %d",
+				firstKind, signatureCount, minCount)
+		}
+	}
+
 	oldKey := tenants[0].keys[0]
 	f.requireSignature(oldKey, tenants[0].spendingKey)
 	f.writeFile("pinned.json", f.requireOutput("key", "export", oldKey.VaultID))
