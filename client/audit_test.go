@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -133,10 +134,20 @@ func TestFailingSignatureCallsTheSpendingKeyOnce(t *testing.T) {
 			replica.setRefusal(func() error { return newWireRefusal(keyforgev1.Reason_REASON_IN_PROGRESS, "no holders", 500) })
 		}
 		client.keys.Add("vault", &Key{Curve: Ed25519, PublicKey: Hex(stubVaultKey.Public().(ed25519.PublicKey))})
+		client.tenantSalt.Store(new(make(Hex, SaltSize)))
 		credential := &countingSigner{Signer: protocoltest.NewKey("credential").GetSigner()}
 		_, err := client.Sign(t.Context(), "vault", nil, credential, SignOptions{})
-		if !errors.Is(err, ErrIncomplete) || credential.callCount != 1 {
+		if !errors.Is(err, ErrIncomplete) || !strings.Contains(err.Error(), "with request ID") || credential.callCount != 1 {
 			t.Errorf("the error is %v after %d calls of the key, expected ErrIncomplete after 1", err, credential.callCount)
 		}
 	})
+}
+
+func TestKeyThatEnrollsAndEndorsesItselfIsCalledOnce(t *testing.T) {
+	credential := &countingSigner{Signer: protocoltest.NewKey("credential").GetSigner()}
+	signatures, err := collectSignatures(protocol.Digest{}, stubVaultKey, credential, credential)
+	if err != nil || len(signatures) != 3 || signatures[1] != signatures[2] || credential.callCount != 1 {
+		t.Errorf("%d calls returned %v and error %v, expected one call for the last two", credential.callCount, signatures,
+			err)
+	}
 }

@@ -95,7 +95,7 @@ func (c *Client) Sign(
 	}
 	signed.RequestID, signed.Salt = authorization.RequestID[:], salt[:]
 	authorization.MessageDigest = protocol.ComputeMessageDigest(salt, message)
-	return invokeAuthorized(ctx, c, credential, &authorization, !hasVersion4,
+	result, err := invokeAuthorized(ctx, c, credential, &authorization, !hasVersion4,
 		func(ctx context.Context, service serviceClient, encoded *keyforgev1.Authorization) (*Signature, error) {
 			response, err := service.Sign(ctx, &keyforgev1.SignRequest{Authorization: encoded, Message: message, Salt: salt[:]})
 			if err != nil {
@@ -112,6 +112,10 @@ func (c *Client) Sign(
 			}
 			return signed, nil
 		})
+	if hasVersion4 && (errors.Is(err, ErrIncomplete) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded)) {
+		return nil, fmt.Errorf("%w; a retry with request ID %s adds no second record", err, signed.RequestID)
+	}
+	return result, err
 }
 
 // deriveMessageSalt returns the same salt on all of the tenant's hosts or, before protocol version 4, a random one.

@@ -1,11 +1,13 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto"
 	"encoding/hex"
 	"errors"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -161,9 +163,16 @@ func (c *Client) submitChange(
 		newVerificationError("a replica confirmed the change of the spending key, but two others do not show it"))
 }
 
+// collectSignatures calls a key once, also if several of signers have it.
 func collectSignatures(digest protocol.Digest, signers ...crypto.Signer) ([]*keyforgev1.SpendingSignature, error) {
 	var signatures []*keyforgev1.SpendingSignature
 	for _, signer := range signers {
+		key, _ := protocol.NewSpendingKey(signer.Public()) // NewSpendingSignature reports the error.
+		isSameKey := func(signed *keyforgev1.SpendingSignature) bool { return bytes.Equal(signed.GetKey(), key) }
+		if index := slices.IndexFunc(signatures, isSameKey); index >= 0 {
+			signatures = append(signatures, signatures[index])
+			continue
+		}
 		signed, err := protocol.NewSpendingSignature(signer, digest)
 		if err != nil {
 			return nil, err
