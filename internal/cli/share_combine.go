@@ -53,7 +53,7 @@ against the key's commitments, and invalid ones are named and left out.`,
 				publicKey = key.PublicKey
 			}
 		}
-		shares, err := readShares(paths, publicKey)
+		shares, err := readShares(paths, publicKey, cmd.ErrOrStderr())
 		if err != nil {
 			return err
 		}
@@ -91,6 +91,8 @@ against the key's commitments, and invalid ones are named and left out.`,
 	return cmd
 }
 
+var errEmptyFile = errors.New("the file is empty")
+
 // visitJSONValues decodes a file of JSON values, in UTF-8 or with a byte order mark. Errors never quote the content.
 func visitJSONValues[T any](path, producer string, visit func(*T) (isValid bool)) error {
 	file, err := fileio.Open(path)
@@ -102,9 +104,12 @@ func visitJSONValues[T any](path, producer string, visit func(*T) (isValid bool)
 	for count := 0; ; count++ {
 		value := new(T)
 		err := decoder.Decode(value)
-		if errors.Is(err, io.EOF) && count > 0 {
+		switch {
+		case errors.Is(err, io.EOF) && count == 0:
+			return fmt.Errorf("%s: %w, expected an output of %s", path, errEmptyFile, producer)
+		case errors.Is(err, io.EOF):
 			return nil
-		} else if err != nil || !visit(value) {
+		case err != nil || !visit(value):
 			return fmt.Errorf("%s: value %d is not an output of %s", path, count+1, producer)
 		}
 	}
@@ -119,11 +124,12 @@ func readKeyFile(path string) (key *client.Key, err error) {
 	return key, err
 }
 
-// readShares returns the shares of publicKey, or of the only key in the files if publicKey is empty.
-func readShares(paths []string, publicKey []byte) (shares []control.Share, err error) {
+// readShares returns the shares of publicKey, or of the only key in the files if publicKey is empty. It skips
+// an empty file with a warning, because an operator that is not a member leaves one when it redirects its export.
+func readShares(paths []string, publicKey []byte, warnings io.Writer) (shares []control.Share, err error) {
 	hasSeveralKeys := false
 	for _, path := range paths {
-		if err := visitJSONValues(path, "`keyforge share export --json`", func(share *control.Share) bool {
+		err := visitJSONValues(path, "`keyforge share export --json`", func(share *control.Share) bool {
 			switch {
 			case len(publicKey) > 0 && !bytes.Equal(share.PublicKey, publicKey):
 			case len(shares) > 0 && !bytes.Equal(share.PublicKey, shares[0].PublicKey):
@@ -132,14 +138,17 @@ func readShares(paths []string, publicKey []byte) (shares []control.Share, err e
 				shares = slices.Concat(shares, []control.Share{*share}, share.OtherGenerations)
 			}
 			return len(share.PublicKey) > 0 && len(share.Share) > 0
-		}); err != nil {
+		})
+		if errors.Is(err, errEmptyFile) {
+			fmt.Fprintf(warnings, "warning: %s is empty, and is skipped\n", path)
+		} else if err != nil {
 			return nil, err
 		}
 	}
 	if hasSeveralKeys {
 		return nil, command.NewUsageError("the files have shares of several keys; select one with --key or --public-key")
 	} else if len(shares) == 0 {
-		return nil, command.WithExitStatus(command.ExitNotFound, fmt.Errorf("the files have no share of key %x", publicKey))
+		return nil, command.WithExitStatus(command.ExitNotFound, errors.New("the files have no share of the key"))
 	}
 	return shares, nil
 }

@@ -40,6 +40,9 @@ func writeSharingFiles(t *testing.T, g group.Group) {
 	writeFile("invalid.json", share)
 	share.PublicKey = key.Commitments[1]
 	writeFile("foreign.json", share)
+	if err := os.WriteFile("empty.json", nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestCombineChecksSharesAndWritesThePrivateKey(t *testing.T) {
@@ -62,6 +65,9 @@ func TestCombineChecksSharesAndWritesThePrivateKey(t *testing.T) {
 			{"1.json 2.json 3.json --key 1.json", 1, "not an output of `keyforge key get --json`"},
 			{"invalid.json foreign.json 2.json 3.json 5.json --key key.json", 0, "share 1 of key"},
 			{"5.json 1.json 3.json", 1, "exists"},
+			{"empty.json", 4, "no share"},
+			{"1.json 2.json 3.json --key empty.json", 1, "the file is empty"},
+			{"1.json empty.json 2.json 3.json --output third.json", 0, "empty.json is empty, and is skipped"},
 			{"5.json 1.json 3.json --output second.json", 0, "3 shares of generation 0"},
 		} {
 			var output strings.Builder
