@@ -71,7 +71,7 @@ func TestAuditorOnlyReads(t *testing.T) {
 	requireErrorText(t, err, "needs an administrator's")
 	requireErrorText(t, auditor.BackUpReferee(t.Context(), io.Discard), "needs an administrator's")
 	s.fixture.CommitAction(&record.RevokeAuditor{Name: "auditor"})
-	requireErrorText(t, auditor.ExportLedger(t.Context(), io.Discard), "is not that of a tenant")
+	requireErrorText(t, auditor.ExportLedger(t.Context(), io.Discard), "auditor auditor is revoked")
 }
 
 func TestOnlyCurrentAdministratorsReachTheRecoveryCheck(t *testing.T) {
