@@ -1,4 +1,4 @@
-// docs/signing.md, section "Encodings".
+// docs/signing-protocol.md, section "Encodings".
 import { concatBytes } from '@noble/hashes/utils.js';
 import { decodePoints, ed25519Curve, scalarSize, secp256k1Curve } from './curves.ts';
 import { ByteReader, encodeField, encodeUint, hashFields, limits, splitBlocks } from './encoding.ts';

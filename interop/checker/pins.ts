@@ -1,4 +1,5 @@
-// docs/formats.md, section "Key file", and docs/signing.md, section "Encodings": who may spend from a key.
+// docs/formats.md, section "Key file", and docs/signing-protocol.md, section "Encodings":
+// who may spend from a key.
 import { p256 } from '@noble/curves/nist.js';
 import { bytesToHex, equalBytes } from '@noble/curves/utils.js';
 import { listReplicaKeys, requireQuorum } from './authority.ts';

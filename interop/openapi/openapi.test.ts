@@ -41,7 +41,7 @@ test('a generated client creates a key and signs', { timeout: 900_000 }, async (
   const { data: created } = await service.createKey({ vault_id: 'vault-1', curve: 'ed25519' });
   const publicKey = Buffer.from(created.key?.public_key ?? '', 'hex');
 
-  // docs/signing.md defines the digests.
+  // docs/signing-protocol.md defines the digests.
   const clusterId = Buffer.from((JSON.parse(readClusterFile('genesis.json').toString()) as { cluster_id: string }).cluster_id, 'hex');
   const [message, salt, requestId] = [Buffer.from('withdraw'), randomBytes(32), randomBytes(16)];
   const expiry = Date.now() + AUTHORIZATION_LIFETIME_MS;

@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// SpendingSignature signs one of the 32-byte digests in docs/signing.md.
+// SpendingSignature signs one of the 32-byte digests in docs/signing-protocol.md.
 type SpendingSignature struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 32 bytes for Ed25519, or an uncompressed P-256 point.
