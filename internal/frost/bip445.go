@@ -77,8 +77,8 @@ func (bip445) bindNonces(key *Key, indices []int, nonces []noncePoints, message 
 		negationFlag[0] = 1
 	}
 	factor := hashSecpScalar("BIP0445/noncecoef",
-		signerList, hidingSum.AppendPublic(nil), bindingSum.AppendPublic(nil), key.publicKey, negationFlag, message)
-	sum := hidingSum.Add(hidingSum, bindingSum.Multiply(factor, bindingSum))
+		signerList, group.AppendPublicPoints(nil, []group.Point{hidingSum, bindingSum}), key.publicKey, negationFlag, message)
+	sum := hidingSum.Add(hidingSum, g.MultiplyMany([]group.Scalar{factor}, []group.Point{bindingSum}))
 	if sum.IsIdentity() { // A signer canceled the other nonces. The session continues, so that it is identified.
 		sum.MultiplyBase(g.NewScalar().SetUint64(1))
 	}

@@ -83,13 +83,11 @@ func getSecpTerms(scalars []Scalar, points []Point) ([]*secp256k1.Scalar, []*sec
 }
 
 func (secpGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
-	const minAffinePointCount = 5 // Below it, the library's method is faster.
-	if len(points) >= minAffinePointCount {
-		return sumSecpProducts(convertScalars(scalars), points)
+	const minAffinePointCount = 8
+	if len(points) < minAffinePointCount {
+		return sumFewSecpProducts(scalars, points)
 	}
-	sum := new(secpPoint)
-	sum.value.MultiScalarMultVartime(getSecpTerms(scalars, points))
-	return sum
+	return sumSecpProducts(convertScalars(scalars), points)
 }
 
 func (secpGroup) SumSecretProducts(scalars []Scalar, points []Point) Point {
@@ -203,6 +201,10 @@ func (v *secpPoint) IsIdentity() bool   { return v.value.IsIdentity() == 1 }
 func (v *secpPoint) Append(dst []byte) []byte {
 	if v.IsIdentity() {
 		return append(dst, secpIdentityEncoding[:]...)
+	}
+	if c := getSecpCoordinates(&v.value); areLimbsEqual(&c.z, &secpOne) { // A decoded point needs no inversion.
+		y := appendElement(make([]byte, 0, HintSize), &c.y)
+		return appendElement(append(dst, compressedPrefix|y[HintSize-1]&1), &c.x)
 	}
 	return append(dst, v.value.CompressedBytes()...)
 }

@@ -5,6 +5,8 @@ import (
 	"math/big"
 	"slices"
 	_ "unsafe" // For go:linkname.
+
+	"gitlab.com/yawning/secp256k1-voi"
 )
 
 // secpElement is a coordinate as secp256k1-voi stores it: four reduced limbs in Montgomery form, least significant
@@ -40,6 +42,17 @@ func invertElement(dst, a *secpElement) *secpElement
 //go:linkname addAffinePoint gitlab.com/yawning/secp256k1-voi.(*Point).addMixed
 //go:noescape
 func addAffinePoint(dst, p *secpCoordinates, x, y *secpElement) *secpCoordinates
+
+// splitScalar returns k1 and k2 with s = k1 + k2 * lambda. Each of them, or its negation, is below 2^128.
+//
+//go:linkname splitScalar gitlab.com/yawning/secp256k1-voi.(*Scalar).splitGLV
+func splitScalar(s *secp256k1.Scalar) (k1, k2 *secp256k1.Scalar)
+
+// multiplyByLambda applies the curve's endomorphism, in one field multiplication.
+//
+//go:linkname multiplyByLambda gitlab.com/yawning/secp256k1-voi.(*Point).mulBeta
+//go:noescape
+func multiplyByLambda(dst, p *secp256k1.Point) *secp256k1.Point
 
 var (
 	// secpPrime is 2^256 - 2^32 - 977.

@@ -3,6 +3,8 @@ package group
 import (
 	"math/bits"
 	"slices"
+
+	"gitlab.com/yawning/secp256k1-voi"
 )
 
 const (
@@ -43,6 +45,50 @@ func sumSecpProducts(weights []uint256, points []Point) Point {
 		}
 	}
 	return total
+}
+
+// sumFewSecpProducts implements MultiplyMany for too few points to fill affine batches. Doublings then dominate, and
+// the endomorphism halves them.
+func sumFewSecpProducts(scalars []Scalar, points []Point) Point {
+	halves, multiples := make([]Scalar, 2*len(points)), make([][oddMultipleCount]secp256k1.Point, 2*len(points))
+	var double secp256k1.Point
+	for i, point := range points {
+		plain, mapped := &multiples[2*i], &multiples[2*i+1]
+		double.Double(plain[0].Set(getSecpPoint(point)))
+		for j := range plain {
+			if j > 0 {
+				plain[j].Add(&plain[j-1], &double)
+			}
+			multiplyByLambda(&mapped[j], &plain[j])
+		}
+		low, high := splitScalar(getSecpScalar(scalars[i]))
+		halves[2*i], halves[2*i+1] = shortenHalf(low, plain), shortenHalf(high, mapped)
+	}
+	total := new(secpPoint)
+	total.value.Identity()
+	for _, terms := range slices.Backward(listNAFTerms(convertScalars(halves))) {
+		total.value.Double(&total.value)
+		for _, term := range terms {
+			if term.digit > 0 {
+				total.value.Add(&total.value, &multiples[term.pointIndex][term.digit/2])
+			} else {
+				total.value.Subtract(&total.value, &multiples[term.pointIndex][-term.digit/2])
+			}
+		}
+	}
+	return total
+}
+
+// shortenHalf returns a result of splitScalar, or its negation if that is shorter. It then negates multiples too.
+func shortenHalf(half *secp256k1.Scalar, multiples *[oddMultipleCount]secp256k1.Point) Scalar {
+	shortened := new(secpScalar)
+	if shortened.value.Set(half).IsGreaterThanHalfN() == 0 {
+		return shortened
+	}
+	for j := range multiples {
+		multiples[j].Negate(&multiples[j])
+	}
+	return shortened.Negate(shortened)
 }
 
 // multiplySecpBasePublic implements MultiplyBaseEachPublic with the table of MultiplyBase, in one batch per window.

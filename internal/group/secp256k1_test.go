@@ -15,7 +15,7 @@ import (
 // The points repeat, cancel and include the identity.
 func TestSecpSumOfProductsMatchesTheLibrary(t *testing.T) {
 	g := secpGroup{}
-	for _, count := range []int{5, 16, 62, 100, 189, 599, 1203, 3605} {
+	for _, count := range []int{4, 7, 8, 16, 62, 100, 189, 599, 1203, 3605} {
 		scalars, factor := NewTranscript(Secp256k1Group, "scalars").ComputeWeights(count),
 			NewTranscript(Secp256k1Group, "factor").ComputeScalar()
 		for _, s := range scalars[count/8:] {

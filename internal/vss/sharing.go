@@ -5,6 +5,7 @@ package vss
 
 import (
 	"fmt"
+	"math/bits"
 
 	"github.com/fuller-keyforge/keyforge/internal/group"
 )
@@ -107,14 +108,8 @@ func ComputeLagrangeWeights(g group.Group, indices []int) []group.Scalar {
 	weights := make([]group.Scalar, len(xs))
 	denominators := make([]group.Scalar, len(xs))
 	product := g.NewScalar().SetUint64(1)
-	difference := g.NewScalar()
-	for i, x := range xs {
-		denominator := g.NewScalar().Set(x)
-		for j, other := range xs {
-			if j != i {
-				denominator.Multiply(denominator, difference.Subtract(other, x))
-			}
-		}
+	for i := range xs {
+		denominator := computeLagrangeDenominator(g, indices, i)
 		denominators[i] = denominator
 		weights[i] = g.NewScalar().Set(product)
 		product.Multiply(product, denominator)
@@ -125,6 +120,29 @@ func ComputeLagrangeWeights(g group.Group, indices []int) []group.Scalar {
 		product.Multiply(product, denominators[i])
 	}
 	return weights
+}
+
+// computeLagrangeDenominator multiplies in machine words while the product fits one.
+func computeLagrangeDenominator(g group.Group, indices []int, i int) group.Scalar {
+	denominator, factor := g.NewScalar().SetUint64(1), g.NewScalar()
+	word, isNegative := uint64(indices[i]), false
+	for j, other := range indices {
+		if j == i {
+			continue
+		}
+		difference := other - indices[i]
+		magnitude := uint64(max(difference, -difference))
+		if overflow, _ := bits.Mul64(word, magnitude); overflow != 0 {
+			denominator.Multiply(denominator, factor.SetUint64(word))
+			word = 1
+		}
+		word, isNegative = word*magnitude, isNegative != (difference < 0)
+	}
+	denominator.Multiply(denominator, factor.SetUint64(word))
+	if isNegative {
+		denominator.Negate(denominator)
+	}
+	return denominator
 }
 
 // Interpolate returns the constant term of the polynomial whose value at
