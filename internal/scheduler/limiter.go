@@ -30,8 +30,10 @@ const (
 	expiryTimeout = 3 * time.Second
 	// maxOverdraftFactor bounds, relative to the limit, the work that flows below their fair share may add.
 	maxOverdraftFactor = 2
-	// A flow with at most smallFlowSize jobs is small. A busy cluster runs that many speculations for all of those.
-	smallFlowSize = 4
+	// A flow with at most smallFlowSize jobs is small. A busy cluster runs that many speculations for all of those, and
+	// for the flows whose jobs are at most 1/smallFlowDivisor of all.
+	smallFlowSize    = 4
+	smallFlowDivisor = 16
 	// smallFlowTimeout is how long the limiter expects another request after that of a small flow.
 	smallFlowTimeout = time.Minute
 )
@@ -195,8 +197,11 @@ func (l *Limiter) CanRunDue(work Work) bool { return l.canRun(&work, PriorityDue
 // Speculate returns a running permit for work that only saves latency, or nil if the cluster cannot afford it. It has
 // the lowest priority, never waits, and leaves a quarter of the limit to new requests.
 func (l *Limiter) Speculate(work Work) *Permit {
-	hasIdleCores := !l.load.IsBusy() && 4*l.total.running < 3*l.computeCapacity() && l.queue.length == 0
-	isCheap := l.getUsage(work.Flow).jobCount <= smallFlowSize && l.speculationCount < smallFlowSize
+	// Requests that queue behind reservations would not use the idle cores.
+	hasIdleCores := !l.load.IsBusy() && 4*l.total.running < 3*l.computeCapacity() &&
+		(l.queue.length == 0 || l.total.reserved > 2*l.total.running)
+	isCheap := l.getUsage(work.Flow).jobCount <= max(smallFlowSize, l.total.jobCount/smallFlowDivisor) &&
+		l.speculationCount < smallFlowSize
 	if !hasIdleCores && !isCheap || !l.canRun(&work, PriorityDue) {
 		return nil
 	}

@@ -11,7 +11,7 @@ import (
 
 var (
 	sessionCost = Cost{Weight: 1, Target: 140 * time.Millisecond}
-	disputeCost = Cost{Weight: 3, Target: 330 * time.Millisecond}
+	disputeCost = Cost{Weight: 3, Target: 360 * time.Millisecond}
 )
 
 // fixture is a limiter in virtual time, and the Load that it sees.
@@ -265,7 +265,7 @@ func TestSpeculationNeedsIdleCoresAndAnEmptyQueueUnlessItsFlowIsSmall(t *testing
 
 func TestSaturationFollowsTheMedianWithHysteresis(t *testing.T) {
 	actual := []bool{IsSaturated(nil, true), IsSaturated([]int{100, 0, 0, 100, 0}, true),
-		IsSaturated([]int{0, 80, 75}, false), IsSaturated([]int{70}, false), IsSaturated([]int{70}, true)}
+		IsSaturated([]int{0, 85, 80}, false), IsSaturated([]int{75}, false), IsSaturated([]int{75}, true)}
 	if expected := []bool{false, false, true, false, true}; !slices.Equal(actual, expected) {
 		t.Fatalf("the results are %v, expected %v", actual, expected)
 	}

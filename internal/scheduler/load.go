@@ -14,8 +14,8 @@ import (
 
 // The cluster is busy from a CPU utilization of busyPercent, until that is below idlePercent.
 const (
-	busyPercent = 75
-	idlePercent = 60
+	busyPercent = 80
+	idlePercent = 70
 )
 
 // Load is what the limiter and the pools know about the cluster.

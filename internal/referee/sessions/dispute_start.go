@@ -25,6 +25,7 @@ func (m *manager) waitForMembers(s *session, wait time.Duration) {
 	if s.phase == phaseCoordinated {
 		s.phase, s.waitDeadline = phaseWaiting, m.Now()+dkg.MaxMemberWait
 		s.request.permit.ReleaseAs(partialCost) // Its duration so far depends only on the t-th answers.
+		m.reserveDispute(s.request, max(m.disputeProbability, minWaitingReservation))
 		s.cancelCoordinatorHedges()
 	}
 	if wait == 0 || dkg.SelectIndices(s.Members, m.isOffline) != 0 {

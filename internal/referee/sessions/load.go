@@ -13,7 +13,7 @@ import (
 var (
 	sessionCost = scheduler.Cost{Weight: 1, Target: 140 * time.Millisecond}
 	partialCost = scheduler.Cost{Weight: sessionCost.Weight, Target: sessionCost.Target / 2}
-	disputeCost = scheduler.Cost{Weight: 3, Target: 330 * time.Millisecond}
+	disputeCost = scheduler.Cost{Weight: 3, Target: 360 * time.Millisecond}
 )
 
 const (
@@ -21,6 +21,9 @@ const (
 	maxOpenSessionCount = 2 * scheduler.MaxLimit
 	// disputeHistoryLength is the number of recent sessions from which the probability of a dispute follows.
 	disputeHistoryLength = 16
+	// minWaitingReservation is the fraction of a dispute that a waiting session reserves for its remaining work, which
+	// needs no permit. Without it, sessions open faster than they can close.
+	minWaitingReservation = 0.1
 )
 
 // getFlow returns the unit among which the limiter is fair.
