@@ -83,7 +83,6 @@ func getSecpTerms(scalars []Scalar, points []Point) ([]*secp256k1.Scalar, []*sec
 }
 
 func (secpGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
-	const minAffinePointCount = 8
 	if len(points) < minAffinePointCount {
 		return sumFewSecpProducts(scalars, points)
 	}

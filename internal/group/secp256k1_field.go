@@ -75,9 +75,14 @@ func appendLimbs(dst []byte, limbs *limbBlock) []byte {
 	return dst
 }
 
-func convertToLimbs(value *big.Int) (limbs limbBlock) {
+func convertToLimbs(value *big.Int) limbBlock {
 	var encoded [32]byte
 	value.FillBytes(encoded[:])
+	return loadLimbs(&encoded)
+}
+
+// loadLimbs reads a big-endian integer.
+func loadLimbs(encoded *[32]byte) (limbs limbBlock) {
 	for i := range limbs {
 		limbs[i] = binary.BigEndian.Uint64(encoded[24-8*i:])
 	}

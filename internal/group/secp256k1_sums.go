@@ -1,6 +1,7 @@
 package group
 
 import (
+	"iter"
 	"math/bits"
 	"slices"
 
@@ -11,6 +12,10 @@ const (
 	// nafWidth balances the 8 odd multiples of a point against one addition per 6 bits of its scalar.
 	nafWidth         = 5
 	oddMultipleCount = 1 << (nafWidth - 2)
+	// positionCount includes the position of a last carry.
+	positionCount = 8*ScalarSize + 1
+	// minAffinePointCount is the size from which a sum fills affine batches.
+	minAffinePointCount = 8
 	// secpRoundSize balances the length of an addition chain against its inversions, which are one per round.
 	secpRoundSize = 4
 )
@@ -47,48 +52,58 @@ func sumSecpProducts(weights []uint256, points []Point) Point {
 	return total
 }
 
-// sumFewSecpProducts implements MultiplyMany for too few points to fill affine batches. Doublings then dominate, and
-// the endomorphism halves them.
+// sumFewSecpProducts implements MultiplyMany below minAffinePointCount. Doublings then dominate, and the endomorphism
+// halves them.
 func sumFewSecpProducts(scalars []Scalar, points []Point) Point {
-	halves, multiples := make([]Scalar, 2*len(points)), make([][oddMultipleCount]secp256k1.Point, 2*len(points))
+	halves := make([]halfProduct, 0, 4) // The usual one or two points need no allocation.
 	var double secp256k1.Point
+	length := 0
 	for i, point := range points {
-		plain, mapped := &multiples[2*i], &multiples[2*i+1]
-		double.Double(plain[0].Set(getSecpPoint(point)))
-		for j := range plain {
+		halves = append(halves, halfProduct{}, halfProduct{})
+		plain, mapped := &halves[2*i], &halves[2*i+1]
+		double.Double(plain.multiples[0].Set(getSecpPoint(point)))
+		for j := range oddMultipleCount {
 			if j > 0 {
-				plain[j].Add(&plain[j-1], &double)
+				plain.multiples[j].Add(&plain.multiples[j-1], &double)
 			}
-			multiplyByLambda(&mapped[j], &plain[j])
+			multiplyByLambda(&mapped.multiples[j], &plain.multiples[j])
 		}
 		low, high := splitScalar(getSecpScalar(scalars[i]))
-		halves[2*i], halves[2*i+1] = shortenHalf(low, plain), shortenHalf(high, mapped)
+		length = max(length, plain.setDigits(low), mapped.setDigits(high))
 	}
 	total := new(secpPoint)
 	total.value.Identity()
-	for _, terms := range slices.Backward(listNAFTerms(convertScalars(halves))) {
+	for position := length - 1; position >= 0; position-- {
 		total.value.Double(&total.value)
-		for _, term := range terms {
-			if term.digit > 0 {
-				total.value.Add(&total.value, &multiples[term.pointIndex][term.digit/2])
-			} else {
-				total.value.Subtract(&total.value, &multiples[term.pointIndex][-term.digit/2])
+		for i := range halves {
+			if digit := halves[i].digits[position]; digit > 0 {
+				total.value.Add(&total.value, &halves[i].multiples[digit/2])
+			} else if digit < 0 {
+				total.value.Subtract(&total.value, &halves[i].multiples[-digit/2])
 			}
 		}
 	}
 	return total
 }
 
-// shortenHalf returns a result of splitScalar, or its negation if that is shorter. It then negates multiples too.
-func shortenHalf(half *secp256k1.Scalar, multiples *[oddMultipleCount]secp256k1.Point) Scalar {
-	shortened := new(secpScalar)
-	if shortened.value.Set(half).IsGreaterThanHalfN() == 0 {
-		return shortened
+// halfProduct is a point's odd multiples, and the non-adjacent form of a result of splitScalar.
+type halfProduct struct {
+	multiples [oddMultipleCount]secp256k1.Point
+	digits    [positionCount]int8
+}
+
+// setDigits expands half, or its negation with negated digits if that is shorter. It returns the number of positions.
+func (h *halfProduct) setDigits(half *secp256k1.Scalar) (length int) {
+	sign := int8(1)
+	if half.IsGreaterThanHalfN() == 1 {
+		sign = -1
+		half.Negate(half)
 	}
-	for j := range multiples {
-		multiples[j].Negate(&multiples[j])
+	weight := uint256(loadLimbs((*[ScalarSize]byte)(half.Bytes())))
+	for position, digit := range enumerateNAFDigits(&weight) {
+		h.digits[position], length = sign*digit, position+1
 	}
-	return shortened.Negate(shortened)
+	return length
 }
 
 // multiplySecpBasePublic implements MultiplyBaseEachPublic with the table of MultiplyBase, in one batch per window.
@@ -130,7 +145,6 @@ func tabulateOddMultiples(batch *affineBatch, points []affinePoint) (multiples [
 
 // listNAFTerms returns the nonzero digits of the weights' non-adjacent forms by bit position, up to the highest one.
 func listNAFTerms(weights []uint256) [][]nafTerm {
-	const positionCount = 8*ScalarSize + 1
 	terms, usedCount := make([][]nafTerm, positionCount), 0
 	expectedLength := len(weights)/nafWidth + 4
 	storage := make([]nafTerm, positionCount*expectedLength)
@@ -138,20 +152,31 @@ func listNAFTerms(weights []uint256) [][]nafTerm {
 		terms[position] = storage[position*expectedLength:][:0:expectedLength]
 	}
 	for index := range weights {
+		for position, digit := range enumerateNAFDigits(&weights[index]) {
+			terms[position] = append(terms[position], nafTerm{int32(index), int32(digit)})
+			usedCount = max(usedCount, position+1)
+		}
+	}
+	return terms[:usedCount]
+}
+
+// enumerateNAFDigits yields the position and the value of each nonzero digit of a non-adjacent form, lowest first.
+func enumerateNAFDigits(weight *uint256) iter.Seq2[int, int8] {
+	return func(yield func(int, int8) bool) {
 		var carry uint64
 		for position := 0; position < positionCount; {
-			window := weights[index].readBits(position)&(1<<nafWidth-1) + carry
+			window := weight.readBits(position)&(1<<nafWidth-1) + carry
 			if window%2 == 0 {
 				position += min(bits.TrailingZeros64(window), nafWidth)
 				continue
 			}
 			carry = window >> (nafWidth - 1)
-			terms[position] = append(terms[position], nafTerm{int32(index), int32(window) - int32(carry<<nafWidth)})
-			usedCount = max(usedCount, position+1)
+			if !yield(position, int8(window)-int8(carry<<nafWidth)) {
+				return
+			}
 			position += nafWidth
 		}
 	}
-	return terms[:usedCount]
 }
 
 // combineSecpRows implements combineRows with one affine batch per round of the chain, for all columns together.
