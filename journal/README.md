@@ -102,6 +102,7 @@ Each file records one design decision: the problem, the options with their figur
 
 | entry | topic | superseded in part by |
 |---|---|---|
+| [manual](manual.md) | The manual, and a trial from the release archive | |
 | [testbed](testbed.md) | The testbed | |
 | [simulated-recovery](simulated-recovery.md) | Actions, disasters and forks in the simulation | |
 | [simulation](simulation.md) | Whole-cluster simulation | |
