@@ -47,7 +47,8 @@ func (s *simulation) runDisaster() {
 	for index, n := range replicas {
 		s.crashNode(n)
 		if index < survivorCount {
-			if s.result.Disasters == 0 && s.drawBool(0.7) { // The copies predate the first recovery.
+			// The copies predate the first recovery. A run without faults has none.
+			if s.result.Disasters == 0 && s.drawBool(0.7) && len(n.oldDisks) > 0 {
 				n.disk = drawElement(s, n.oldDisks).cloneStores()
 			}
 			continue
