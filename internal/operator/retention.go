@@ -40,7 +40,7 @@ const (
 )
 
 type retentionProgress struct {
-	// nextIndex is the ledger index from which records are yet to be copied.
+	// nextIndex is the ledger index up to which two replicas have supplied their records.
 	nextIndex uint64
 	// restartTerm and restoredSize are those of the last lossy recovery that the operator has followed, or 0.
 	restartTerm, restoredSize uint64
@@ -56,12 +56,14 @@ func (p *retentionProgress) Transcode(c *wire.Codec) {
 }
 
 // retention copies the records that a restored ledger must not lack, and returns them to its replicas.
-// It copies from the replica of the outcome stream, so one that omits a record hides it from a part of the pool only.
+// It copies each page from two replicas, because nothing proves that a page omits no record.
 type retention struct {
 	node *Node
 	retentionProgress
 	// endIndices holds the content of each replica's last RetentionNotice.
 	endIndices [protocol.RefereeCount]uint64
+	// copiedIndices holds the index after the last page of each replica. Only values above nextIndex matter.
+	copiedIndices [protocol.RefereeCount]uint64
 	// replica was asked last.
 	replica int
 	timer   eventloop.Timer
@@ -112,14 +114,18 @@ func (r *retention) requestPage(start int) {
 	r.timer = nil
 	for offset := range protocol.RefereeCount {
 		replica := (start + offset) % protocol.RefereeCount
-		if n.link.IsConnected(replica) && r.endIndices[replica] > r.nextIndex {
+		if n.link.IsConnected(replica) && r.endIndices[replica] > r.getStartIndex(replica) {
 			r.replica = replica
 			n.options.Sender.Send(n.options.Genesis.Referees[replica].Key,
-				&message.RetainedRecordRequest{StartIndex: r.nextIndex})
+				&message.RetainedRecordRequest{StartIndex: r.getStartIndex(replica)})
 			r.scheduleRetry()
 			return
 		}
 	}
+}
+
+func (r *retention) getStartIndex(replica int) uint64 {
+	return max(r.nextIndex, r.copiedIndices[replica])
 }
 
 func (r *retention) scheduleRetry() {
@@ -133,7 +139,8 @@ func buildRetentionKey(prefix string, ledgerIndex uint64, suffix []byte) []byte 
 // storePage ignores a page with an invalid entry, so that the retry asks another replica.
 func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 	n := r.node
-	if r.timer == nil || replica != r.replica || page.StartIndex != r.nextIndex || page.GetNextIndex() == r.nextIndex {
+	if r.timer == nil || replica != r.replica || page.StartIndex != r.getStartIndex(replica) ||
+		page.GetNextIndex() == page.StartIndex {
 		return
 	}
 	checkpoint, err := validity.VerifyCertifiedCheckpoint(n.options.Authority, &page.Entries[0].Checkpoint,
@@ -171,7 +178,9 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 				PublicKey: string(publicKey), Generation: message.ClosingGeneration, LedgerIndex: entry.Index}))
 		}
 	}
-	r.nextIndex, r.backupTime = page.GetNextIndex(), backupTime
+	r.copiedIndices[replica] = page.GetNextIndex()
+	sorted := slices.Sorted(slices.Values(r.copiedIndices[:]))
+	r.nextIndex, r.backupTime = max(r.nextIndex, sorted[len(sorted)-2]), backupTime
 	r.commitBatch(batch)
 	r.requestPage(n.stream.replica)
 }
@@ -230,7 +239,7 @@ func (r *retention) scanClosings(startIndex uint64, visit func(message.Inventory
 
 // rewindCopy copies the records of a restored ledger, whose indices repeat those of the lost one.
 func (r *retention) rewindCopy() {
-	r.nextIndex = 0
+	r.nextIndex, r.copiedIndices = 0, [protocol.RefereeCount]uint64{}
 	r.commitBatch(r.node.options.Database.NewBatch())
 	r.requestPage(r.node.stream.replica)
 }
