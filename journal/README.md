@@ -114,4 +114,5 @@ Each file records one design decision: the problem, the options with their figur
 | [promise-check](promise-check.md) | Independent check of the promises | |
 | [protocol-review](protocol-review.md) | Review of the protocol | [two-verifiers](two-verifiers.md) |
 | [one-replica-review](one-replica-review.md) | Review against one compromised replica | |
+| [version-4-review](version-4-review.md) | Review of pins, deal probes and the cheaper disputes | |
 | [independent-followers](independent-followers.md) | Followers that do not depend on the leader | |

@@ -33,7 +33,7 @@ had lost, because it had never stored that salt. It now derives from one salt pe
 
 ## Ways around a pin
 
-Each was found while writing the test with five replica keys, and has a test.
+Each was found while writing the test with five replica keys, and has a test. A later review [found two more](version-4-review.md).
 
 | attack | defense |
 |---|---|
