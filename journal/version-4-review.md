@@ -42,7 +42,7 @@ Rejected fixes:
 - **Deal probes** carry no secret, and their answer is unsigned and empty, so it convicts nobody. A stale follower, a quota and a debt do not suppress it. An independent calculation gave the odds at the draw; the lifetime model was only read.
 - **Rebuilds, vault owners and authority changes** showed no new fault.
 
-Not tested: whether one replica can exhaust an operator's processor for long enough. The event loop takes one message per link at a time, which should bound the delay, but a replica has four links and 32 free updates per invented session. The manual keeps that limit.
+One replica can keep an operator's event loop busy, with 32 free updates for each session that it invents. The most expensive update that was tried, 64 dealings with invalid shares and signatures, took 12 ms on Ed25519 and 20 ms on secp256k1. The loop takes one message per link at a time, and a replica has four links, so a probe waits about 80 ms of the 500 that it may take. An operator that gets less than a sixth of a core could be made to look offline, and the manual keeps that limit. No running cluster was flooded.
 
 ## Mutation
 
