@@ -22,7 +22,7 @@ gnark-crypto's multiplication matched the library's in a loop on fixed values, a
 
 Our own field, under the library's complete formula, would make every addition about twice as fast, those of secrets too: about 17% of a key (computed; only the multiplication was built). It is rejected because it would be unreviewed carry chains under every secret and every verdict.
 
-**The price of the links** is six unexported names of a library that `go.sum` pins. A removed name fails the link. The tests compare every result with the library's exported methods and with dcrd, and pass on 32 bits and without optimization.
+**The price of the links** is eight unexported names of a library that `go.sum` pins. A removed name fails the link. The tests compare every result with the library's exported methods and with dcrd, and pass on 32 bits and without optimization.
 
 ## Each change
 
@@ -43,6 +43,19 @@ The old scan held eight limbs, spilled registers, and took 57 instructions per e
 
 **Constant time.** Welch's t between zero and random secrets, over 60,000 timings without the slowest fifth, was -0.1 and -1.0 for a product of the generator, and -0.8 and -0.5 for a short Ed25519 product. The variable-time control gave -53 and -146.
 
+## Signatures
+
+With the holders' checks of pins and chains, signing ran at 0.88 times the rate of cb8afe3: 526, 564 and 596 a second against 582, 641 and 671, in alternating runs of 10 s with 300 operators on 32 quiet cores. The holders' new work is a log line (2% of their profile), reading the chain's link (1.3%) and the pin. That explains only a part of the loss, and we did not find the rest. We lowered the arithmetic instead.
+
+| change | what was timed, µs | before | after |
+|---|---|---|---|
+| Sums of up to seven public products use the library's endomorphism and non-adjacent forms (e0bf90f) | two products | 150 / 202 | 102 / 135 |
+| | verifying a partial signature | 321 / 356 | 182 / 266 |
+| That, with one inversion for both nonce sums and Lagrange denominators in machine words (e0bf90f) | a signer's session | 268 / 286 | 174 / 228 |
+| The digits stay on the stack (9682850) | bytes allocated for two products | 20,048 | 240 |
+
+The first version allocated so much that it doubled the holders' time in the allocator, and lost most of its gain in real processes. After the last change, two clusters of 40 operators side by side on a busy machine took 58.3, 58.9 and 62.4 ms of CPU per signature, against cb8afe3's 62.2, 59.5 and 62.9.
+
 ## What failed
 
 | option | outcome |
@@ -50,6 +63,6 @@ The old scan held eight limbs, spilled registers, and took 57 instructions per e
 | The addition chain in affine rounds for a single sum too | Pairing many weights at once lengthens the chain, and short rounds pay for whole inversions. By counted steps: 2.1 ms for 62 products, where the projective chain takes 1.6 and Straus's method 0.9. It wins by 10 to 20% only from about 440 |
 | Digits of 7 bits for the generator | 489 / 744 against 503 / 748 µs for 21 products, with a table of 152 instead of 88 KB in every operator |
 | Conditional moves on eight limbs | Still spills; no gain |
-| The curve's endomorphism in Straus's method | It saves only 128 doublings, about 5% of a sum (computed). Not built |
+| The curve's endomorphism in Straus's method | It saves only 128 doublings, about 5% of a sum of 62 (computed). Built only for short sums |
 
 **A wrong benchmark.** Straus's method first seemed no faster than the chain. The benchmark's scalars were 128-bit integers times one constant, so they lay in a lattice, and the chain of Bos and Coster finds such structure: 1,030 µs for 62 products, against 1,928 for random ones. The figures for 62 to 1,200 terms in [disputed-key-arithmetic.md](disputed-key-arithmetic.md) probably came from that benchmark.

@@ -50,6 +50,8 @@ Five 2-core replicas and twelve 8-core pool machines, 300 operators, 70% secp256
 
 **Both targets are missed in these runs.** The honest gain of 1.29 times exceeds the 1.2 that the profile predicts; we did not find out why.
 
+On one 32-core machine with 300 operators, eab55a4 issued 1.49, 1.52 and 1.58 million keys an hour, and cb8afe3 1.21, 1.35 and 1.41, in alternating runs of 15 s. The medians give 1.13 times, with all other changes between the two commits. CPU per key fell from 70.4 to 63.0 ms: replicas from 15.6 to 12.6, coordinators from 10.0 to 8.1, and operators from 44.8 to 42.1.
+
 ## What failed or was not built
 
 | option | outcome |

@@ -86,23 +86,30 @@ func VerifyHintedPossession(g group.Group, labels, publics [][]byte, aggregate, 
 // VerifyPossessionBatch reports whether VerifyPossession accepts every proof. The slices have equal lengths, and points
 // holds the decoded publics. Unlike an aggregate's, its weights depend on the responses, so errors cannot cancel.
 func VerifyPossessionBatch(g group.Group, labels, publics, proofs [][]byte, points []group.Point) bool {
-	size, transcript := g.GetPointSize(), group.NewTranscript(g, possessionBatchDomain)
+	size := g.GetPointSize()
 	var noncePoints []byte
-	for i, proof := range proofs {
+	for _, proof := range proofs {
 		if len(proof) != size+group.ScalarSize {
 			return false
 		}
-		transcript.Append(labels[i], publics[i], proof)
 		noncePoints = append(noncePoints, proof[:size]...)
 	}
 	nonces, err := group.DecodePoints(g, noncePoints)
 	if err != nil {
 		return false
 	}
-	weights := transcript.ComputeWeights(len(proofs))
+	weights := computeBatchWeights(g, labels, publics, proofs)
 	response, err := sumResponses(g, proofs, weights)
 	return err == nil &&
 		verifyWeightedPossession(g, labels, publics, noncePoints, slices.Concat(points, nonces), weights, response)
+}
+
+func computeBatchWeights(g group.Group, labels, publics, proofs [][]byte) []group.Scalar {
+	transcript := group.NewTranscript(g, possessionBatchDomain)
+	for i, proof := range proofs {
+		transcript.Append(labels[i], publics[i], proof)
+	}
+	return transcript.ComputeWeights(len(proofs))
 }
 
 // sumResponses takes proofs of the right size.
