@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"runtime"
 	"sync"
 
@@ -16,7 +17,7 @@ const (
 	taprootPageSize = 4096
 )
 
-// outputKeyPrefix is long enough that no two keys share one.
+// outputKeyPrefix is long enough that no two issued keys share one. A searched key can still differ after it.
 type outputKeyPrefix [16]byte
 
 // TaprootIndex maps Taproot output keys to vaults. Deriving one takes a point multiplication, which would slow down
@@ -52,12 +53,29 @@ func (x *TaprootIndex) SearchVault(ctx context.Context, view *View, publicKey []
 		case indexErr != nil:
 			return nil, indexErr
 		case isFound && openIndex < view.Size:
-			return view.getIssuedVault(openIndex)
+			return view.getTaprootVault(openIndex, publicKey)
 		case isFound || isComplete:
 			return nil, err
 		}
 	}
 	return nil, context.Cause(ctx)
+}
+
+// getTaprootVault is getIssuedVault, but returns ErrNotFound unless the vault's key has outputKey.
+func (v *View) getTaprootVault(openIndex uint64, outputKey []byte) (*Vault, error) {
+	vault, err := v.getIssuedVault(openIndex)
+	if err != nil {
+		return nil, err
+	}
+	keyRecord, err := v.GetKeyRecord(vault.Generations[0].IssueIndex)
+	if err != nil {
+		return nil, err
+	}
+	derived, err := address.DeriveTaprootOutputKey(keyRecord.PublicKey)
+	if err != nil || !bytes.Equal(derived, outputKey) {
+		return nil, fmt.Errorf("output key %x: %w", outputKey, ErrNotFound)
+	}
+	return vault, nil
 }
 
 func (x *TaprootIndex) indexNextPage(view *View) error {

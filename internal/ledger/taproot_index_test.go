@@ -21,8 +21,12 @@ func TestTaprootIndexFindsKeysThatAreIssuedAfterASearch(t *testing.T) {
 			requireEqual(t, "vault ID", protocoltest.Require(index.SearchVault(t.Context(), f.GetView(), input)).Owner.VaultID,
 				vaultID)
 		}
-		_, err := index.SearchVault(t.Context(), f.GetView(), make([]byte, 32))
-		requireEqual(t, "an unknown key is not found", errors.Is(err, ledger.ErrNotFound), true)
+		alteredKey := protocoltest.Require(address.DeriveTaprootOutputKey(publicKey))
+		alteredKey[len(alteredKey)-1] ^= 1
+		for _, input := range [][]byte{make([]byte, 32), alteredKey} {
+			_, err := index.SearchVault(t.Context(), f.GetView(), input)
+			requireEqual(t, "an unknown key is not found", errors.Is(err, ledger.ErrNotFound), true)
+		}
 	}
 	open := f.OpenSession("open", group.Secp256k1)
 	f.IssueKey("other curve", group.Ed25519)
