@@ -136,13 +136,13 @@ func New(settings Config) (*Client, error) {
 		return nil, fmt.Errorf("KeyCacheSize is %d: %w", settings.KeyCacheSize, err)
 	}
 	tenant := newTenantIdentity(client.authority, settings.Certificate)
+	if client.chains, err = loadChainStore(&settings, tenant.key[:]); err != nil {
+		return nil, err
+	}
 	if settings.IgnoreCheckpoint {
 		settings.CheckpointFile = ""
 	}
 	if client.pin, err = loadCheckpointPin(client.authority, tenant, settings.CheckpointFile); err != nil {
-		return nil, err
-	}
-	if client.chains, err = loadChainStore(&settings, tenant.key[:]); err != nil {
 		return nil, err
 	}
 	client.redraws = redrawSigner{genesis.ClusterID, settings.Certificate.PrivateKey}

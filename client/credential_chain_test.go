@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"math"
+	"net"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
@@ -173,6 +175,23 @@ func TestChainFileKeepsEachTenantsChain(t *testing.T) {
 	configured := protocoltest.Require(loadChainStore(settings, []byte{0}))
 	if chain := configured.findChain("alice"); chain.Tenant != "configured" {
 		t.Errorf("the chain of %s precedes Config.TrustedChain", chain.Tenant)
+	}
+}
+
+func TestClientThatIgnoresItsCheckpointKeepsItsTrustedChain(t *testing.T) {
+	f := newForgeryFixture(t)
+	credentials := protocoltest.Require(identity.NewClientCredentials("tenant", protocoltest.NewKey(ledgertest.Tenant)))
+	settings := Config{Endpoints: []string{"replica.test:1"}, Certificate: credentials.Certificate,
+		Genesis: protocoltest.EncodeGenesis(f.Genesis), CheckpointFile: filepath.Join(t.TempDir(), "checkpoint"),
+		DialContext: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }}
+	store := protocoltest.Require(loadChainStore(&settings, f.client.chains.certificateKey))
+	requireErrorText(t, store.saveChain(&TrustedChain{Tenant: ledgertest.Tenant}), "")
+
+	settings.IgnoreCheckpoint = true
+	client := protocoltest.Require(New(settings))
+	defer client.Close()
+	if chain := client.GetTrustedChain(); chain == nil || client.pin.path != "" {
+		t.Errorf("the trusted chain is %v and the checkpoint file %q, expected only a chain", chain, client.pin.path)
 	}
 }
 
