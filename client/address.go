@@ -33,8 +33,7 @@ func (k *Key) DeriveAddress(chain string) (string, error) {
 // DeriveNetworkAddress is DeriveAddress for any network.
 func (k *Key) DeriveNetworkAddress(chain, network string) (string, error) {
 	if k.State == StateClosing || k.State == StateClosed {
-		return "", &Error{Reason: keyforgev1.Reason_REASON_REJECTED,
-			Message: fmt.Sprintf("vault %q is %s: %v", k.VaultID, k.State, address.ErrVaultNotOpen)}
+		return "", newConflictError("vault %q is %s: %v", k.VaultID, k.State, address.ErrVaultNotOpen)
 	}
 	curve, curveErr := group.ParseID(k.Curve)
 	derived, err := address.DeriveAddress(address.Chain(chain), address.Network(network), curve, k.PublicKey)

@@ -57,8 +57,5 @@ func (c *Client) RecoverReplica(
 		return err
 	}
 	_, err = service.RecoverReplica(ctx, request)
-	if refusal := parseRefusal(err); refusal != nil {
-		return refusal
-	}
-	return err
+	return unwrapRefusal(err)
 }

@@ -31,10 +31,3 @@ func (c *Client) SubmitBackupRecord(ctx context.Context, linkIndex int, record [
 	_, err := c.replicas.links[linkIndex].Service.SubmitAdminAction(ctx, request)
 	return unwrapRefusal(err)
 }
-
-func unwrapRefusal(err error) error {
-	if refusal := parseRefusal(err); refusal != nil {
-		return refusal
-	}
-	return err
-}

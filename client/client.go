@@ -174,3 +174,7 @@ func (c *Client) Close() error {
 	c.replicas.closeLinks()
 	return errors.Join(c.pin.closePin(), c.getAuthorityWriteError())
 }
+
+func (c *Client) getClusterID() protocol.ClusterID {
+	return c.authority.GetAuthority().Genesis.ClusterID
+}

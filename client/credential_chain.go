@@ -7,7 +7,6 @@ import (
 	"crypto"
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -67,10 +66,6 @@ func (c *Client) selectChain(status *SpendingKeyStatus, recoveryKey protocol.Spe
 	return claimed, nil
 }
 
-func newConflictError(format string, arguments ...any) error {
-	return &Error{Reason: keyforgev1.Reason_REASON_REJECTED, Message: fmt.Sprintf(format, arguments...)}
-}
-
 // Enrollment names the keys that start a tenant's credential chain. Each is Ed25519 or P-256.
 type Enrollment struct {
 	// SpendingKey authorizes signatures.
@@ -96,8 +91,7 @@ func (c *Client) EnrollCredentials(ctx context.Context, enrollment Enrollment) (
 	case err != nil:
 		return nil, err
 	case !status.GetSupportsRecoveryKey():
-		return nil, newConflictError("a recovery key needs protocol version 4; administrators select it with " +
-			"`keyforge admin set-protocol-version 4`")
+		return nil, newVersion4Error("a recovery key")
 	case status.GetRecoveryKey() != "":
 		return status, c.trustActiveChain(status, spendingKey, recoveryKey)
 	case status.GetActiveKey() == hex.EncodeToString(spendingKey):
@@ -158,10 +152,6 @@ func (c *Client) verifyHighestLink(status *SpendingKeyStatus, trusted *TrustedCh
 		return chain, newVerificationError("%w", err)
 	}
 	return chain, nil
-}
-
-func (c *Client) getClusterID() protocol.ClusterID {
-	return c.authority.GetAuthority().Genesis.ClusterID
 }
 
 // ReplaceSpendingKey makes spendingKey the only one that authorizes signatures, at once. recoveryKey signs once, and

@@ -73,6 +73,24 @@ func parseRefusal(err error) *Error {
 	return &Error{keyforgev1.Reason(refused.Reason), refused.Message, refused.RetryAfter}
 }
 
+// unwrapRefusal returns the referee's refusal in err, or err itself if it has another origin.
+func unwrapRefusal(err error) error {
+	if refusal := parseRefusal(err); refusal != nil {
+		return refusal
+	}
+	return err
+}
+
+func newConflictError(format string, arguments ...any) error {
+	return &Error{Reason: keyforgev1.Reason_REASON_REJECTED, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// newVersion4Error refuses feature on a cluster that has not selected protocol version 4.
+func newVersion4Error(feature string) error {
+	return newConflictError("%s needs protocol version 4; administrators select it with "+
+		"`keyforge admin set-protocol-version 4`", feature)
+}
+
 func newArgumentError(cause error) error {
 	return &Error{Reason: keyforgev1.Reason_REASON_INVALID_ARGUMENT, Message: cause.Error()}
 }

@@ -14,8 +14,5 @@ func (c *Client) ListMissingKeys(ctx context.Context, endpointIndex int) (*keyfo
 		return nil, err
 	}
 	response, err := service.ListMissingKeys(ctx, new(keyforgev1.ListMissingKeysRequest))
-	if refusal := parseRefusal(err); refusal != nil {
-		return nil, refusal
-	}
-	return response, err
+	return response, unwrapRefusal(err)
 }

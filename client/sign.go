@@ -90,8 +90,7 @@ func (c *Client) Sign(
 		return nil, err
 	}
 	if !hasVersion4 && len(options.RequestID) > 0 {
-		return nil, newConflictError("a request ID needs protocol version 4; administrators select it with " +
-			"`keyforge admin set-protocol-version 4`")
+		return nil, newVersion4Error("a request ID")
 	}
 	signed.RequestID, signed.Salt = authorization.RequestID[:], salt[:]
 	authorization.MessageDigest = protocol.ComputeMessageDigest(salt, message)

@@ -22,10 +22,7 @@ func (c *Client) GetReplicaStatus(ctx context.Context, endpointIndex int) (*keyf
 		return nil, err
 	}
 	status, err := service.GetStatus(ctx, &keyforgev1.GetStatusRequest{Local: true})
-	if refusal := parseRefusal(err); refusal != nil {
-		return nil, refusal
-	}
-	return status, err
+	return status, unwrapRefusal(err)
 }
 
 // GetReplicaConsistencyProof returns the unverified proof that the ledger of the replica at an index in

@@ -117,7 +117,7 @@ func (c *Client) requestClosing(
 	body.PublicKey, body.Sequence = key.PublicKey, status.GetSequence()+1
 	body.IsReopening, body.Expiry = isReopening, computeExpiry(recoveryKey, protocol.MaxAuthorizationLifetime)
 	copy(body.TenantKey[:], identityKey)
-	digest := body.ComputeDigest(c.authority.GetAuthority().Genesis.ClusterID)
+	digest := body.ComputeDigest(c.getClusterID())
 	signed, err := protocol.NewSpendingSignature(c.identity, digest)
 	if err != nil {
 		return nil, err
