@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 )
 
 const (
@@ -42,10 +44,8 @@ func repeatUntilConfirmed[T any](
 		if err != nil || c.GetEndpointCount() == 1 {
 			return result, err
 		}
-		select {
-		case <-ctx.Done():
+		if !eventloop.SleepUnlessDone(ctx, maxRetryDelay) {
 			return nil, fmt.Errorf("%w: no two replicas report the same %s (%w)", ErrUnavailable, subject, ctx.Err())
-		case <-time.After(maxRetryDelay):
 		}
 	}
 }

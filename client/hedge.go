@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 )
 
 // See journal/hedging.md.
@@ -88,7 +89,7 @@ func (l *replicaLink) hedgeWhenStalled(ctx context.Context, request replayableRe
 			probeDelay = maxProbeDelay
 		}
 		if idleTime := min(time.Since(startTime), time.Since(l.getHealth().progressTime)); idleTime < probeDelay {
-			sleepUnlessDone(ctx, probeDelay-idleTime)
+			eventloop.SleepUnlessDone(ctx, probeDelay-idleTime)
 		} else if alternative := l.waitForAlternative(ctx); alternative != nil {
 			response, err := alternative.sendRequest(ctx, request)
 			if err == nil && response.StatusCode != http.StatusServiceUnavailable {
@@ -157,11 +158,4 @@ func (b *observedBody) Read(buffer []byte) (int, error) {
 func (b *observedBody) Close() error {
 	defer b.cancel()
 	return b.ReadCloser.Close()
-}
-
-func sleepUnlessDone(ctx context.Context, delay time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(delay):
-	}
 }

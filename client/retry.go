@@ -11,6 +11,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 )
 
 const (
@@ -59,10 +60,7 @@ func repeatAttempts[Response any](
 		if err != nil {
 			return response, err
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
+		eventloop.SleepUnlessDone(ctx, delay)
 		if err := getContextError(ctx); err != nil {
 			return response, state.explainTimeout(err)
 		}

@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/fuller-keyforge/keyforge/internal/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 )
 
 // resumableBody is the body of a streaming response, which continues on a new connection if its own breaks.
@@ -61,7 +62,7 @@ func (b *resumableBody) resumeStream(cause error) error {
 	b.request.Header.Set(apilink.StreamOffsetHeader, strconv.FormatInt(b.offset, 10))
 	b.request.Header.Set(apilink.StreamIDHeader, b.current.Header.Get(apilink.StreamIDHeader))
 	replica := b.current.Header.Get(apilink.StreamReplicaHeader)
-	for ; ctx.Err() == nil; sleepUnlessDone(ctx, maxRetryDelay) {
+	for ; ctx.Err() == nil; eventloop.SleepUnlessDone(ctx, maxRetryDelay) {
 		for _, link := range b.current.link.set.links {
 			if link.GetAddress() != b.current.link.GetAddress() {
 				continue

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 )
@@ -89,10 +90,7 @@ func (c *Client) waitForClosingDecision(ctx context.Context, vaultID string) (*V
 		if err != nil || status.GetState() != StateClosing || status.GetCloseTime() != "" {
 			return status, err
 		}
-		select {
-		case <-ctx.Done(): // The next read returns the error.
-		case <-time.After(closingPollInterval):
-		}
+		eventloop.SleepUnlessDone(ctx, closingPollInterval) // If ctx ends, the next read returns its error.
 	}
 }
 

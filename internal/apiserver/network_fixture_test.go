@@ -20,6 +20,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/apiserver"
 	"github.com/fuller-keyforge/keyforge/internal/config"
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/group"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
@@ -67,8 +68,8 @@ func (*virtualReplica) GetStatus() *status.Replica { return new(status.Replica) 
 func (r *virtualReplica) CheckHealth(ctx context.Context) error { return r.WaitForReadBarrier(ctx) }
 
 func (r *virtualReplica) WaitForReadBarrier(ctx context.Context) error {
-	sleepUnlessDone(ctx, time.Duration(r.cluster.queueDelay.Load()))
-	for ; ctx.Err() == nil; sleepUnlessDone(ctx, 5*time.Millisecond) {
+	eventloop.SleepUnlessDone(ctx, time.Duration(r.cluster.queueDelay.Load()))
+	for ; ctx.Err() == nil; eventloop.SleepUnlessDone(ctx, 5*time.Millisecond) {
 		if _, isKnown := r.GetLeader(); isKnown {
 			break
 		}
@@ -83,7 +84,7 @@ func (r *virtualReplica) CreateKey(
 	if err := r.WaitForReadBarrier(ctx); err != nil {
 		return err
 	}
-	if sleepUnlessDone(ctx, sessionDuration); ctx.Err() == nil {
+	if eventloop.SleepUnlessDone(ctx, sessionDuration); ctx.Err() == nil {
 		r.servedCount.Add(1)
 		r.issueKey(owner, owner.VaultID, curve)
 	}
@@ -178,10 +179,4 @@ func measureCreate(t *testing.T, tenant *client.Client, vaultID string) time.Dur
 		t.Error(err)
 	}
 	return time.Since(startTime)
-}
-
-func sleepUnlessDone(ctx context.Context, delay time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, delay)
-	defer cancel()
-	<-ctx.Done()
 }

@@ -14,6 +14,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/command"
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 )
 
@@ -191,16 +192,6 @@ func newLossError(ledgerSize, pinnedSize uint64) error {
 		"newer backup, or repeat with --accept-loss", ledgerSize, known)
 }
 
-// sleepUnlessDone reports whether ctx has outlasted recoveryPollInterval.
-func sleepUnlessDone(ctx context.Context) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(recoveryPollInterval):
-		return true
-	}
-}
-
 // waitForMissingKeys repeats the listing until every operator has responded, for at most a third of the timeout.
 // A single listing may take half of it.
 func waitForMissingKeys(
@@ -215,7 +206,7 @@ func waitForMissingKeys(
 		if err != nil {
 			return nil, fmt.Errorf("list the keys that the replicas lack: %w", err)
 		}
-		if len(missing.GetSilentOperators()) == 0 || !sleepUnlessDone(repetition) {
+		if len(missing.GetSilentOperators()) == 0 || !eventloop.SleepUnlessDone(repetition, recoveryPollInterval) {
 			return missing, nil
 		}
 	}
@@ -243,7 +234,7 @@ func confirmMissingRecords(
 // reportRecovery waits until the replica at endpoint serves, and says what remains to be done. restoredVersion is
 // that of the ledger before the recovery.
 func reportRecovery(ctx context.Context, call *clientInvocation, endpoint int, restoredVersion protocol.Version) error {
-	for sleepUnlessDone(ctx) {
+	for eventloop.SleepUnlessDone(ctx, recoveryPollInterval) {
 		status, err := call.client.GetReplicaStatus(ctx, endpoint)
 		if err != nil || status.GetLeader() == "" {
 			continue

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 )
 
 const (
@@ -39,10 +41,8 @@ func (s *Supervisor) watchNode(ctx context.Context, node *Node, shouldRestart bo
 		if time.Since(start) > maxRestartDelay {
 			delay = minRestartDelay
 		}
-		select {
-		case <-ctx.Done():
+		if !eventloop.SleepUnlessDone(ctx, delay) {
 			return
-		case <-time.After(delay):
 		}
 		_, err := s.Start(node)
 		if err == nil {

@@ -133,10 +133,8 @@ func (s service) RotateEpoch(ctx context.Context) (*control.Status, error) {
 		if err != nil || status.CurrentEpoch >= epoch {
 			return status, err
 		}
-		select {
-		case <-ctx.Done():
+		if !eventloop.SleepUnlessDone(ctx, rotationPollInterval) {
 			return nil, ctx.Err()
-		case <-time.After(rotationPollInterval):
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/validity"
 )
@@ -36,7 +37,7 @@ func (n *Node) queryStatement(replica int, received delivery, statement message.
 	if n.statementLimiters[replica] == nil {
 		n.statementLimiters[replica] = rate.NewLimiter(statementsPerSecond, maxStatementCount)
 	}
-	if !n.statementLimiters[replica].AllowN(time.Unix(0, int64(n.loop.Now())), 1) {
+	if !n.statementLimiters[replica].AllowN(eventloop.ConvertLoopTime(n.loop.Now()), 1) {
 		return
 	}
 	pending, encoded := n.listPendingStatements(replica), message.Append(nil, statement)

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/fairshare"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
@@ -49,7 +50,7 @@ func (n *Node) chargeBudget(peer machine.Peer, received message.Message) (isAdmi
 		if limiters[peer.Key] == nil {
 			limiters[peer.Key] = rate.NewLimiter(perSecond, burst)
 		}
-		return limiters[peer.Key].AllowN(time.Unix(0, int64(now)), 1)
+		return limiters[peer.Key].AllowN(eventloop.ConvertLoopTime(now), 1)
 	}
 	switch received.(type) {
 	case *message.Heartbeat:

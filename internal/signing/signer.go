@@ -107,7 +107,7 @@ func (r *coordinatorRuns) discardRun(_ message.RunID, run *signerRun) {
 }
 
 func (s *Signer) logRefusal(coordinator signature.PublicKey, context *protocol.SigningContext, err error) {
-	if s.warningLimiter.AllowN(time.Unix(0, int64(s.config.Loop.Now())), 1) {
+	if s.warningLimiter.AllowN(eventloop.ConvertLoopTime(s.config.Loop.Now()), 1) {
 		s.config.Logger.Warn("refused to sign", "coordinator", coordinator, "session", context.SessionID, "error", err)
 	}
 }

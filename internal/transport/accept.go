@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/identity"
 )
 
@@ -53,7 +54,7 @@ func (e *Endpoint) acceptLinks() {
 			return
 		} else if err != nil {
 			e.logWarning("cannot accept a connection; retrying", "error", err)
-			sleepUnlessDone(e.ctx, acceptRetryDelay)
+			eventloop.SleepUnlessDone(e.ctx, acceptRetryDelay)
 			continue
 		}
 		ctx, releaseSlot := slots[index].acquireSlot(e.ctx)

@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"golang.org/x/time/rate"
 )
 
@@ -58,7 +59,7 @@ func (e *Endpoint) redialUntilDone(ctx context.Context, target Peer, peer *peerS
 			}
 		}
 		delay = min(delay, maxDelay)
-		if !sleepUnlessDone(ctx, delay/2+rand.N(delay/2)) {
+		if !eventloop.SleepUnlessDone(ctx, delay/2+rand.N(delay/2)) {
 			return
 		}
 	}

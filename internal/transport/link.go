@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/message"
 )
 
@@ -130,7 +131,7 @@ func (l *link) waitForTokens(limiter *rate.Limiter, count int) {
 	}
 	delay = max(delay, minThrottleDelay)
 	l.endpoint.metrics.throttledSeconds.Add(delay.Seconds())
-	sleepUnlessDone(l.ctx, delay)
+	eventloop.SleepUnlessDone(l.ctx, delay)
 }
 
 // checkLiveness runs once per keepalive interval.
@@ -147,15 +148,5 @@ func (l *link) checkLiveness() {
 		l.silentTicks = 0
 	} else if l.silentTicks++; l.silentTicks >= maxSilentTicks {
 		l.abortLink(fmt.Errorf("the peer sent nothing for %s", maxSilentTicks*l.endpoint.options.KeepaliveInterval))
-	}
-}
-
-// sleepUnlessDone waits for delay and reports true, or reports false as soon as ctx is done.
-func sleepUnlessDone(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-time.After(delay):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/archive"
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
@@ -99,7 +100,7 @@ func (a *Archiver) copyCommittedEntries(ctx context.Context) error {
 		if len(page.Entries) > 0 && page.Start < targetSize {
 			deadline = time.Now().Add(a.options.Timeout)
 		} else if isRepeated {
-			sleep(ctx, pollInterval)
+			eventloop.SleepUnlessDone(ctx, pollInterval)
 		}
 	}
 	return nil
@@ -116,7 +117,7 @@ func (a *Archiver) Record(ctx context.Context) (recordedSize uint64, err error) 
 		return 0, err
 	}
 	var submitErr error
-	for deadline := time.Now().Add(a.options.Timeout); time.Now().Before(deadline); sleep(ctx, pollInterval) {
+	for deadline := time.Now().Add(a.options.Timeout); time.Now().Before(deadline); eventloop.SleepUnlessDone(ctx, pollInterval) {
 		// The copied ledger decides, because a replica can acknowledge a record that it drops.
 		submitErr = a.submitRecord(ctx, view)
 		if err := a.CatchUp(ctx); err != nil {
@@ -151,7 +152,7 @@ func (a *Archiver) Follow(ctx context.Context) error {
 				return err
 			}
 			if page.GetEnd() == page.Checkpoint.Size {
-				sleep(ctx, pollInterval)
+				eventloop.SleepUnlessDone(ctx, pollInterval)
 			}
 		}
 	})
@@ -174,7 +175,7 @@ func (a *Archiver) recordContinuously(ctx context.Context) error {
 		if isNeeded {
 			a.logRecord(view.Size, a.submitRecord(ctx, view))
 		}
-		sleep(ctx, pause)
+		eventloop.SleepUnlessDone(ctx, pause)
 	}
 	return nil
 }

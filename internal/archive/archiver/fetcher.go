@@ -12,6 +12,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/archive"
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
@@ -91,7 +92,7 @@ func (f *fetcher) fetchPage(ctx context.Context) (*servedPage, error) {
 		if isRepeated {
 			f.lastFailure = fmt.Errorf("%w: no two replicas agree on an owner or on released recovery data from ledger "+
 				"index %d on; list all five in the profile's endpoints", client.ErrUnavailable, page.Start)
-			sleep(ctx, pollInterval)
+			eventloop.SleepUnlessDone(ctx, pollInterval)
 		}
 	}
 }
@@ -190,7 +191,7 @@ func (f *fetcher) handleFailureOfAllLinks(ctx context.Context) error {
 	for index := range f.failures {
 		f.failures[index].penaltyEnd = time.Time{}
 	}
-	sleep(ctx, pollInterval)
+	eventloop.SleepUnlessDone(ctx, pollInterval)
 	return nil
 }
 
@@ -217,11 +218,4 @@ func (f *fetcher) callLink(ctx context.Context) (*servedPage, error) {
 		return nil, fmt.Errorf("the signature of a page: %w", err)
 	}
 	return &servedPage{verified, approval.Signer}, nil
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }
