@@ -150,7 +150,7 @@ func (r *replay) replayEntry(entry []byte) error {
 	if err := wire.Decode(entry, &decoded); err != nil {
 		return err
 	}
-	result, err := r.ledger.ReplayConcurrently(r.store, decoded, r.workers.Go)
+	result, err := r.ledger.Replay(r.store, decoded, r.workers.Go)
 	if err := errors.Join(err, result.Rejection, r.store.flushBatch()); err != nil {
 		return err
 	}

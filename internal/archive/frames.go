@@ -33,9 +33,8 @@ func newDamageError(format string, arguments ...any) error {
 
 // frameChain is the state of one file after its last complete frame.
 type frameChain struct {
-	hash       [sha256.Size]byte
-	frameCount int
-	byteCount  int64
+	hash      [sha256.Size]byte
+	byteCount int64
 }
 
 func (c frameChain) addPayload(payload []byte) frameChain {
@@ -43,7 +42,6 @@ func (c frameChain) addPayload(payload []byte) frameChain {
 	hasher.Write(c.hash[:])
 	hasher.Write(payload)
 	hasher.Sum(c.hash[:0])
-	c.frameCount++
 	c.byteCount += int64(lengthSize + len(payload) + sha256.Size)
 	return c
 }

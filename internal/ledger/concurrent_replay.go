@@ -6,9 +6,10 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/record"
 )
 
-// ReplayConcurrently is Replay, but passes the checks of draw proofs and of replicas' verifications to startCheck,
-// which may run them on any goroutine. The ledger is valid only once all of them have returned nil.
-func (l *Ledger) ReplayConcurrently(batch Batch, decoded record.Record, startCheck func(func() error)) (Result, error) {
+// Replay is Apply for a decoded entry of a ledger export, which has no owners and no recovery data. Unless startCheck
+// is nil, it receives the checks of draw proofs and of replicas' verifications, and may run them on any goroutine.
+// The ledger is then valid only once all of them have returned nil.
+func (l *Ledger) Replay(batch Batch, decoded record.Record, startCheck func(func() error)) (Result, error) {
 	return l.applyConcurrently(batch, &Command{Record: decoded, isReplay: true}, startCheck)
 }
 
@@ -18,7 +19,7 @@ func (l *Ledger) applyConcurrently(batch Batch, command *Command, startCheck fun
 	return l.applyCommand(batch, command)
 }
 
-// runProofCheck returns the result of check, which must not read the view. ReplayConcurrently only starts it.
+// runProofCheck returns the result of check, which must not read the view. With a startCheck, it only starts it.
 func (v *View) runProofCheck(check func() error) error {
 	if v.startCheck == nil {
 		return check()

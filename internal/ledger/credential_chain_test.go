@@ -257,7 +257,7 @@ func (f *spendingFixture) replayChanged(change func(record.Body)) error {
 	for index := uint64(1); index < f.GetView().Size; index++ {
 		entry, batch := protocoltest.Require(f.GetView().GetRecord(index)), store.NewBatch()
 		change(entry.Body)
-		if result := protocoltest.Require(replayed.Replay(batch, *entry)); result.Rejection != nil {
+		if result := protocoltest.Require(replayed.Replay(batch, *entry, nil)); result.Rejection != nil {
 			return result.Rejection
 		}
 		protocoltest.Require(index, batch.Commit(kv.NoSync))

@@ -49,8 +49,8 @@ func (e *Entry) CheckPrivateData(body record.Body) (isProved bool, err error) {
 		return false, errors.New("the entry lacks its owner, or has one although it opens no vault")
 	}
 	var expectedDigest protocol.Digest
-	if issue, isIssue := body.(*record.Issue); isIssue && issue.Key.Dispute != nil {
-		expectedDigest = issue.Key.Dispute.RecoveryDigest
+	if issue, isIssue := body.(*record.Issue); isIssue {
+		expectedDigest = getRecoveryDigest(&issue.Key)
 	}
 	if len(e.Recovery) > 0 {
 		var recovery protocol.Recovery

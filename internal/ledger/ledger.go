@@ -92,11 +92,6 @@ func (l *Ledger) Apply(batch Batch, encoded []byte) (Result, error) {
 	return l.applyCommand(batch, command)
 }
 
-// Replay is Apply for a decoded entry of a ledger export, which has no owners and no recovery data.
-func (l *Ledger) Replay(batch Batch, decoded record.Record) (Result, error) {
-	return l.applyCommand(batch, &Command{Record: decoded, isReplay: true})
-}
-
 func (l *Ledger) applyCommand(batch Batch, command *Command) (Result, error) {
 	view := &l.applied
 	view.reader = batch

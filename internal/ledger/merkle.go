@@ -6,9 +6,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
-	"github.com/fuller-keyforge/keyforge/internal/signature"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
@@ -129,16 +127,4 @@ func (v *View) proveConsistency(size, oldSize uint64) (record.Proof, error) {
 	}
 	hashes, err := tlog.ProveTree(int64(size), int64(oldSize), tlog.HashReaderFunc(v.readStoredHashes))
 	return record.NewProof(hashes), err
-}
-
-// SignCheckpoint returns the view's checkpoint, signed with a replica's identity key.
-func (v *View) SignCheckpoint(key *signature.PrivateKey) (*record.Checkpoint, error) {
-	signer := protocol.FindParty(v.GetAuthority().Referees, key.GetPublicKey())
-	if signer < 0 {
-		return nil, fmt.Errorf("key %s is not the current key of a referee", key.GetPublicKey())
-	}
-	checkpoint := v.ComputeCheckpoint()
-	checkpoint.Approvals = []protocol.Approval{{Signer: uint8(signer),
-		Signature: key.Sign(checkpoint.ComputeDigest(v.Genesis.ClusterID))}}
-	return checkpoint, nil
 }

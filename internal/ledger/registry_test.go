@@ -97,7 +97,7 @@ func TestUnsupportedVersionsNeverMakeReplicasDiverge(t *testing.T) {
 	requireEqual(t, "version of an old session", protocoltest.Require(f.GetView().FindSession(old.SessionID)).Version,
 		protocol.VersionFullCheck)
 
-	_, judgeErr := f.Replay(f.Store.NewBatch(), record.Record{Body: evidence})
+	_, judgeErr := f.Replay(f.Store.NewBatch(), record.Record{Body: evidence}, nil)
 	_, formatErr := f.Apply(f.Store.NewBatch(), []byte{record.FormatVersion + 1})
 	for _, err := range []error{judgeErr, formatErr} {
 		if err == nil || !strings.Contains(err.Error(), "upgrade") {

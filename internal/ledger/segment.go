@@ -76,7 +76,7 @@ func (v *View) ReadSegment(start uint64, maxBytes int) (*Segment, error) {
 	}
 	for index := range segment.Entries {
 		if entry := &segment.Entries[index]; entry.Owner != nil {
-			entry.Salt = protocol.DeriveVaultSalt(v.vaultHashKey, entry.Owner.Tenant, entry.Owner.VaultID)
+			entry.Salt = v.deriveSalt(*entry.Owner)
 		}
 	}
 	return segment, nil

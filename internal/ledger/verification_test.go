@@ -29,7 +29,7 @@ func TestIssueNeedsTwoReplicasSignaturesFromVersion3(t *testing.T) {
 	} {
 		command := ledgertest.NewIssueCommand(s, key, nil)
 		change(command.Body.(*record.Issue))
-		replayed := protocoltest.Require(f.Replay(f.Store.NewBatch(), command.Record))
+		replayed := protocoltest.Require(f.Replay(f.Store.NewBatch(), command.Record, nil))
 		for _, rejection := range []error{replayed.Rejection, f.SubmitCommand(command).Rejection} {
 			if !errors.Is(rejection, ledger.ErrInvalid) {
 				t.Fatalf("with %s, the rejection is %v, expected ErrInvalid", name, rejection)

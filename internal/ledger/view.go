@@ -70,7 +70,7 @@ type View struct {
 	vaultHashKey protocol.Secret
 	// encodeBuffer is used only by Apply.
 	encodeBuffer []byte
-	// startCheck is set only during ReplayConcurrently.
+	// startCheck is set only during Replay.
 	startCheck func(func() error)
 }
 

@@ -12,8 +12,6 @@ type Status struct {
 	Running bool
 	// WaitingFor says in words why the replica cannot serve. It is empty if it can.
 	WaitingFor string
-	// Initialized is false for a wiped or restored disk until the replica has rejoined.
-	Initialized bool
 	// AppliedIndex is zero while the replica has no complete state.
 	AppliedIndex uint64
 	LastIndex    uint64
@@ -27,7 +25,6 @@ func (n *Node) GetStatus() Status {
 		Leadership:   n.leadership,
 		Running:      n.phase == phaseRunning,
 		WaitingFor:   n.describeWait(),
-		Initialized:  n.log.initialized,
 		AppliedIndex: n.applied.Index,
 		LastIndex:    n.log.lastIndex,
 		LogBytes:     n.log.countBytes(),

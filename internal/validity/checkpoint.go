@@ -26,9 +26,6 @@ func VerifyCheckpoint(source protocol.AuthoritySource, signed *record.Checkpoint
 	return &Checkpoint{*signed}, nil
 }
 
-// GetSigned returns the checkpoint with its signatures.
-func (c *Checkpoint) GetSigned() record.Checkpoint { return c.signed }
-
 // GetSize returns the number of entries.
 func (c *Checkpoint) GetSize() uint64 { return c.signed.Size }
 

@@ -162,5 +162,7 @@ func NewEquivocation(session *protocoltest.Session, dealer protocol.Index) *reco
 
 // SignCheckpoint returns the current checkpoint, signed by the first replica.
 func (f *Fixture) SignCheckpoint() *record.Checkpoint {
-	return protocoltest.Require(f.GetView().SignCheckpoint(protocoltest.NewKey(f.Genesis.Referees[0].Name)))
+	checkpoint := f.GetView().ComputeCheckpoint()
+	checkpoint.Approvals = SignAsReplicas(f.Genesis, checkpoint.ComputeDigest(f.Genesis.ClusterID), 1)
+	return checkpoint
 }

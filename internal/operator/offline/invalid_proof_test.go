@@ -39,7 +39,7 @@ func TestOfflineReplaysWaitForConcurrentChecks(t *testing.T) {
 		f := ledgertest.NewFixture(cluster, store)
 		forged := ledger.NewCommand(ledgertest.Now, newBody(f)).Record
 		batch := store.NewBatch()
-		result := protocoltest.Require(f.ReplayConcurrently(batch, forged, func(func() error) {}))
+		result := protocoltest.Require(f.Replay(batch, forged, func(func() error) {}))
 		protocoltest.Require(0, errors.Join(result.Rejection, batch.Commit(kv.NoSync)))
 		f.Publish()
 		var file strings.Builder

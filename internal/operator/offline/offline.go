@@ -122,7 +122,7 @@ func replayEntry(replayed *ledger.Ledger, store kv.Store, entry []byte, checks *
 	}
 	batch := store.NewBatch()
 	defer batch.Close()
-	result, err := replayed.ReplayConcurrently(batch, decoded, checks.Go)
+	result, err := replayed.Replay(batch, decoded, checks.Go)
 	if err := cmp.Or(err, result.Rejection); err != nil {
 		return err
 	}
