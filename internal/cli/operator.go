@@ -95,14 +95,13 @@ it is the stored one, and is marked as unconfirmed.`,
 		if err != nil {
 			return command.WithExitStatus(command.ExitUsage, err)
 		}
-		if grantText == "" {
-			return call.printShare(call.client.ExportShare(ctx, publicKey))
+		var grant *protocol.Grant
+		if grantText != "" {
+			if grant, err = protocol.ParseGrant(grantText); err != nil {
+				return command.NewUsageError("--grant: %w", err)
+			}
 		}
-		grant, err := protocol.ParseGrant(grantText)
-		if err != nil {
-			return command.NewUsageError("--grant: %w", err)
-		}
-		return call.printShare(call.client.ExportGrantedShare(ctx, publicKey, grant))
+		return call.printShare(call.client.ExportShare(ctx, publicKey, grant))
 	})
 	cmd.Flags().StringVar(&grantText, "grant", "",
 		"the tenant's authorization in `HEX`, with which a pinned key needs no referee")

@@ -93,7 +93,7 @@ func TestDaemonServesStoredSharesWithoutReferee(t *testing.T) {
 	}
 	client := control.NewClient(settings.DataDirectory)
 	for _, key := range keys {
-		exported := protocoltest.Require(client.ExportShare(t.Context(), key.record.PublicKey))
+		exported := protocoltest.Require(client.ExportShare(t.Context(), key.record.PublicKey, nil))
 		if expected := key.session.DeriveShares(key.record)[0]; exported.Index != 1 ||
 			!expected.Equal(protocoltest.Require(key.session.Group.DecodeScalar(exported.Share))) {
 			t.Errorf("%v is not the operator's share", exported)

@@ -68,12 +68,8 @@ func (g *exportGuard) handleNotice(replica int) {
 }
 
 // ExportAuthorizedShare is ExportShare for a share that leaves the daemon. It logs each export and each refusal.
-func (n *Node) ExportAuthorizedShare(publicKey []byte, callback ShareCallback) {
-	n.ExportGrantedShare(publicKey, nil, callback)
-}
-
-// ExportGrantedShare is ExportAuthorizedShare with a grant, which replaces the referee for a pinned key. It may be nil.
-func (n *Node) ExportGrantedShare(publicKey []byte, grant *protocol.Grant, callback ShareCallback) {
+// grant replaces the referee for a pinned key. It may be nil.
+func (n *Node) ExportAuthorizedShare(publicKey []byte, grant *protocol.Grant, callback ShareCallback) {
 	logger := n.logger.With("public_key", fmt.Sprintf("%x", publicKey))
 	// The lookup comes first, because the connection that supplies the share can also bring the first EnrollmentNotice.
 	n.ExportShare(publicKey, func(share *Share, err error) {

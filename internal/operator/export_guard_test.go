@@ -25,7 +25,7 @@ func TestTwoReplicasNoticesRestrictExportsAcrossARestart(t *testing.T) {
 		var output strings.Builder
 		p = f.startProcess(p.crashProcess(0), func(o *Options) { o.Logger = slog.New(slog.NewTextHandler(&output, nil)) })
 		var err error
-		p.ExportAuthorizedShare(key.record.PublicKey, func(_ *Share, cause error) { err = cause })
+		p.ExportAuthorizedShare(key.record.PublicKey, nil, func(_ *Share, cause error) { err = cause })
 		f.loop.Advance(2 * fetchTimeout) // The fixture's replicas ignore an ExportQuery.
 		if errors.Is(err, control.ErrUnavailable) != (noticeCount == 2) || !strings.Contains(output.String(), expectedLog) {
 			t.Errorf("after %d notices the error is %v and the log %q, expected %q", noticeCount, err, &output, expectedLog)
@@ -39,7 +39,7 @@ func TestNoticeDuringTheLookupRestrictsTheExport(t *testing.T) {
 	key := f.issueKeys(1)[0]
 	p := f.startProcess(kvtest.NewMemory())
 	var err error
-	p.ExportAuthorizedShare(key.record.PublicKey, func(_ *Share, cause error) { err = cause })
+	p.ExportAuthorizedShare(key.record.PublicKey, nil, func(_ *Share, cause error) { err = cause })
 	f.sendFromReplica(0, new(message.EnrollmentNotice))
 	f.loop.Advance(2 * fetchTimeout)
 	if !errors.Is(err, control.ErrUnavailable) {

@@ -118,13 +118,14 @@ type pendingRow struct {
 func (p *pendingShares) storeRows(t *sharestore.Transaction, rows []pendingRow) error {
 	n := p.node
 	for _, row := range rows {
-		if !n.member.HasSession(row.SessionID) || n.epochs.set.findKeyring(row.Epoch) == nil {
+		keyring := n.epochs.set.findKeyring(row.Epoch)
+		if !n.member.HasSession(row.SessionID) || keyring == nil {
 			continue
 		}
 		if err := t.InheritPin(&row.Entry, row.vaultHash); err != nil {
 			return err
 		}
-		if err := row.SealShare(n.epochs.set.findKeyring(row.Epoch), row.share, n.options.Random); err != nil {
+		if err := row.SealShare(keyring, row.share, n.options.Random); err != nil {
 			return err
 		}
 		t.PutPending(row.Pending)

@@ -75,21 +75,14 @@ func (s service) addLinkErrors(links []control.Link, parties []protocol.Party) {
 }
 
 // ExportShare implements control.Service.
-func (s service) ExportShare(ctx context.Context, publicKey []byte) (*control.Share, error) {
-	return s.ExportGrantedShare(ctx, publicKey, nil)
-}
-
-// ExportGrantedShare implements control.Service.
-func (s service) ExportGrantedShare(
-	ctx context.Context, publicKey []byte, grant *protocol.Grant,
-) (*control.Share, error) {
+func (s service) ExportShare(ctx context.Context, publicKey []byte, grant *protocol.Grant) (*control.Share, error) {
 	var share *Share
 	done := make(chan error, 1)
 	callback := func(found *Share, err error) {
 		share = found
 		done <- err
 	}
-	if !s.loop.Do(func() { s.node.ExportGrantedShare(publicKey, grant, callback) }) {
+	if !s.loop.Do(func() { s.node.ExportAuthorizedShare(publicKey, grant, callback) }) {
 		return nil, errStopping
 	}
 	select {

@@ -54,14 +54,12 @@ func (c *Client) ReplayOutcomes(ctx context.Context, resetCheckpoint bool) (*Sta
 }
 
 // ExportShare implements Service.
-func (c *Client) ExportShare(ctx context.Context, publicKey []byte) (*Share, error) {
-	return fetchValue[Share](ctx, c, http.MethodGet, sharesPath+"/"+hex.EncodeToString(publicKey))
-}
-
-// ExportGrantedShare implements Service.
-func (c *Client) ExportGrantedShare(ctx context.Context, publicKey []byte, grant *protocol.Grant) (*Share, error) {
-	return fetchValue[Share](ctx, c, http.MethodGet, fmt.Sprintf("%s/%x?grant=%x", sharesPath, publicKey,
-		wire.Encode(grant)))
+func (c *Client) ExportShare(ctx context.Context, publicKey []byte, grant *protocol.Grant) (*Share, error) {
+	path := sharesPath + "/" + hex.EncodeToString(publicKey)
+	if grant != nil {
+		path += "?grant=" + hex.EncodeToString(wire.Encode(grant))
+	}
+	return fetchValue[Share](ctx, c, http.MethodGet, path)
 }
 
 // ListShares implements Service.

@@ -35,9 +35,8 @@ type Service interface {
 	// GetStatus returns connectivity and share health.
 	GetStatus(ctx context.Context) (*Status, error)
 	// ExportShare returns the share of a key, and fetches the key's record if it is not stored yet.
-	ExportShare(ctx context.Context, publicKey []byte) (*Share, error)
-	// ExportGrantedShare is ExportShare with the tenant's grant, so that a pinned key needs no referee.
-	ExportGrantedShare(ctx context.Context, publicKey []byte, grant *protocol.Grant) (*Share, error)
+	// With the tenant's grant, a pinned key needs no referee. grant may be nil.
+	ExportShare(ctx context.Context, publicKey []byte, grant *protocol.Grant) (*Share, error)
 	// ListShares calls visit for each stored share, without its secret, in the order of public keys, until visit fails.
 	ListShares(ctx context.Context, visit func(Share) error) error
 	// RotateEpoch registers a new epoch and returns the status once the referee has committed it.

@@ -36,14 +36,10 @@ func (s fakeService) ReplayOutcomes(_ context.Context, resetCheckpoint bool) (*S
 	return &Status{Name: fmt.Sprint("replay ", resetCheckpoint)}, s.err
 }
 
-func (s fakeService) ExportShare(_ context.Context, publicKey []byte) (*Share, error) {
+func (s fakeService) ExportShare(_ context.Context, publicKey []byte, _ *protocol.Grant) (*Share, error) {
 	share := testShare
 	share.PublicKey = publicKey
 	return &share, s.err
-}
-
-func (s fakeService) ExportGrantedShare(ctx context.Context, _ []byte, grant *protocol.Grant) (*Share, error) {
-	return s.ExportShare(ctx, grant.Authorization.PublicKey)
 }
 
 func (s fakeService) ListShares(_ context.Context, visit func(Share) error) error {
@@ -79,11 +75,12 @@ func TestCallsReachService(t *testing.T) {
 		t.Fatalf("the socket's directory is %v, error %v", info, err)
 	}
 	client := NewClient(directory)
-	if share, err := client.ExportShare(t.Context(), testShare.PublicKey); err != nil ||
+	if share, err := client.ExportShare(t.Context(), testShare.PublicKey, nil); err != nil ||
 		!reflect.DeepEqual(*share, testShare) {
 		t.Errorf("exported %v, error %v", share, err)
 	}
-	if _, err := client.ExportShare(t.Context(), []byte{1}); err == nil || !strings.Contains(err.Error(), "expected 64") {
+	if _, err := client.ExportShare(t.Context(), []byte{1}, nil); err == nil ||
+		!strings.Contains(err.Error(), "expected 64") {
 		t.Errorf("error for a short public key is %v", err)
 	}
 	for expected, call := range map[string]func(context.Context) (*Status, error){
@@ -111,7 +108,7 @@ func TestErrorsKeepTheirIdentity(t *testing.T) {
 		}
 		cause := fmt.Errorf("%w: detail", sentinel)
 		stop := startServer(t, directory, fakeService{cause})
-		if _, err := client.ExportShare(t.Context(), testShare.PublicKey); !errors.Is(err, sentinel) ||
+		if _, err := client.ExportShare(t.Context(), testShare.PublicKey, nil); !errors.Is(err, sentinel) ||
 			err.Error() != cause.Error() {
 			t.Errorf("error is %v, expected %v", err, cause)
 		}

@@ -117,13 +117,13 @@ func newHandler(service Service) http.Handler {
 
 func exportShare(r *http.Request, service Service, publicKey []byte) (*Share, error) {
 	if !r.URL.Query().Has("grant") {
-		return service.ExportShare(r.Context(), publicKey)
+		return service.ExportShare(r.Context(), publicKey, nil)
 	}
 	grant, err := protocol.ParseGrant(r.URL.Query().Get("grant"))
 	if err != nil {
 		return nil, err
 	}
-	return service.ExportGrantedShare(r.Context(), publicKey, grant)
+	return service.ExportShare(r.Context(), publicKey, grant)
 }
 
 func writeResponse(w http.ResponseWriter, result any, err error) {

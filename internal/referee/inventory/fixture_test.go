@@ -105,7 +105,7 @@ func (f fixture) signMessage(publicKey []byte, keyName string) (result error) {
 func (f fixture) countAuthorizedExports(publicKey []byte) (shareCount int) {
 	finishedCount := 0
 	for _, n := range f.Operators {
-		n.ExportAuthorizedShare(publicKey, func(_ *operator.Share, err error) {
+		n.ExportAuthorizedShare(publicKey, nil, func(_ *operator.Share, err error) {
 			finishedCount++
 			if err == nil {
 				shareCount++

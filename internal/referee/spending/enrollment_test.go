@@ -52,7 +52,7 @@ func (f *fixture) requireGrantedExport(publicKey []byte, grant *protocol.Grant, 
 	f.Helper()
 	var share *operator.Share
 	var err error
-	f.Operators[0].ExportGrantedShare(publicKey, grant, func(result *operator.Share, cause error) {
+	f.Operators[0].ExportAuthorizedShare(publicKey, grant, func(result *operator.Share, cause error) {
 		share, err = result, cause
 	})
 	f.WaitUntil("the export finishes", time.Minute, func() bool { return share != nil || err != nil })

@@ -200,7 +200,7 @@ func (l *lifecycle) exportShares(key *client.Key) sharing {
 	shares := make(sharing)
 	for _, name := range key.Committee {
 		if node := l.operators[name]; node != nil {
-			if share, err := control.NewClient(node.DataDirectory).ExportShare(l.ctx, key.PublicKey); err == nil &&
+			if share, err := control.NewClient(node.DataDirectory).ExportShare(l.ctx, key.PublicKey, nil); err == nil &&
 				share.Generation == key.Generation {
 				shares[share.Index] = protocoltest.Require(g.DecodeScalar(share.Share))
 			}
