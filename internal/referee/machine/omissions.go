@@ -28,8 +28,7 @@ func (o OmittedReturns) ContainsIndex(openIndex uint64) bool {
 
 // TrackOmissions follows OmittedReturns.
 func TrackOmissions(owner Scoped) *OmittedReturns {
-	c := owner.getScope()
 	omissions := new(OmittedReturns)
-	HandleEvent(c, func(event OmittedReturns) { *omissions = event })
+	HandleEvent(owner, func(event OmittedReturns) { *omissions = event })
 	return omissions
 }

@@ -13,9 +13,8 @@ type PeerSizes [protocol.RefereeCount]uint64
 
 // TrackPeerSizes follows message.CheckpointSignature.
 func TrackPeerSizes(owner Scoped) *PeerSizes {
-	c := owner.getScope()
 	sizes := new(PeerSizes)
-	HandleMessage(c, RoleReplica, func(from Peer, signed *message.CheckpointSignature) {
+	HandleMessage(owner, RoleReplica, func(from Peer, signed *message.CheckpointSignature) {
 		sizes[from.Index] = max(sizes[from.Index], signed.Size)
 	})
 	resetSize := func(peer Peer) {
@@ -23,8 +22,8 @@ func TrackPeerSizes(owner Scoped) *PeerSizes {
 			sizes[peer.Index] = 0
 		}
 	}
-	HandleEvent(c, func(event Connected) { resetSize(event.Peer) })
-	HandleEvent(c, func(event Disconnected) { resetSize(event.Peer) })
+	HandleEvent(owner, func(event Connected) { resetSize(event.Peer) })
+	HandleEvent(owner, func(event Disconnected) { resetSize(event.Peer) })
 	return sizes
 }
 

@@ -13,17 +13,15 @@ type Reachability map[protocol.OperatorID]liveness.State
 
 // TrackReachability follows ReachabilityChanged.
 func TrackReachability(owner Scoped) Reachability {
-	c := owner.getScope()
 	states := make(Reachability)
-	HandleEvent(c, func(event ReachabilityChanged) { states[event.Operator] = event.State })
+	HandleEvent(owner, func(event ReachabilityChanged) { states[event.Operator] = event.State })
 	return states
 }
 
 // TrackPoolCondition follows PoolCondition.
 func TrackPoolCondition(owner Scoped) *PoolCondition {
-	c := owner.getScope()
 	condition := new(PoolCondition)
-	HandleEvent(c, func(event PoolCondition) { *condition = event })
+	HandleEvent(owner, func(event PoolCondition) { *condition = event })
 	return condition
 }
 
@@ -32,10 +30,9 @@ type ReplicaReports [protocol.RefereeCount]*message.ReplicaReport
 
 // TrackReplicaReports follows message.ReplicaReport.
 func TrackReplicaReports(owner Scoped) *ReplicaReports {
-	c := owner.getScope()
 	reports := new(ReplicaReports)
-	HandleMessage(c, RoleReplica, func(from Peer, report *message.ReplicaReport) { reports[from.Index] = report })
-	HandleEvent(c, func(event Disconnected) {
+	HandleMessage(owner, RoleReplica, func(from Peer, report *message.ReplicaReport) { reports[from.Index] = report })
+	HandleEvent(owner, func(event Disconnected) {
 		if event.Role == RoleReplica {
 			reports[event.Index] = nil
 		}
