@@ -58,8 +58,8 @@ func (c *Client) selectChain(status *SpendingKeyStatus, recoveryKey protocol.Spe
 		return nil, newConflictError("tenant %s has no recovery key yet; see `keyforge spending-key status`",
 			status.GetTenant())
 	case !bytes.Equal(claimed.RecoveryKey, recoveryKey):
-		return nil, newConflictError("key %x is not the recovery key of tenant %s, which is %s for good", recoveryKey,
-			status.GetTenant(), claimed.RecoveryKey)
+		return nil, newConflictError("key %x is not the recovery key of tenant %s, which is permanently %s",
+			recoveryKey, status.GetTenant(), claimed.RecoveryKey)
 	case trusted != nil && !trusted.IsPending:
 		return new(*trusted), nil
 	}

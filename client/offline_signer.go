@@ -115,7 +115,7 @@ func (s *closingStatement) Transcode(c *wire.Codec) {
 }
 
 func (s *closingStatement) describeEffect() string {
-	return fmt.Sprintf("close the vault of key %x for good, if the delay starts before %s", s.PublicKey, s.Expiry)
+	return fmt.Sprintf("close the vault of key %x permanently, if the delay starts before %s", s.PublicKey, s.Expiry)
 }
 
 // RecoveryRequest is what an OfflineSigner passes to the machine with the recovery key.

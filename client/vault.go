@@ -51,8 +51,9 @@ func (c *Client) readVaultStatus(ctx context.Context, request *keyforgev1.GetVau
 	})
 }
 
-// CloseKey starts the delay after which the vault's key is neither repaired nor signs, for good. publicKey confirms the
-// choice of the vault. Repeating the call changes nothing. A tenant with a recovery key calls CloseKeyWithSigner.
+// CloseKey starts the delay after which the vault's key is neither repaired nor signs, permanently. publicKey confirms
+// the choice of the vault. Repeating the call changes nothing.
+// A tenant with a recovery key calls CloseKeyWithSigner.
 func (c *Client) CloseKey(ctx context.Context, vaultID string, publicKey []byte) (*VaultStatus, error) {
 	return c.CloseKeyWithSigner(ctx, vaultID, publicKey, nil)
 }

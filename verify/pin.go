@@ -9,7 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
-// PinReport names the keys that the holders of a pinned key obey. Keys are hexadecimal.
+// PinReport names the keys whose authorizations the holders of a pinned key accept. Keys are hexadecimal.
 type PinReport struct {
 	Tenant string `json:"tenant"`
 	// Generation is the first that has the pin.

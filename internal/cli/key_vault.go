@@ -14,7 +14,7 @@ func newKeyCloseCommand() *cobra.Command {
 	cmd := newRecoveryCommand(&cobra.Command{
 		Use:   "close VAULT_ID --confirm PUBLIC_KEY [--recovery-key FILE]",
 		Short: "End repair and signing for a vault, after a delay",
-		Long: `End repair and signing for a vault, for good. Move its funds first.
+		Long: `Permanently end repair and signing for a vault. Move its funds first.
 
 That happens after the cluster's closing delay, seven days by default. Until then the key works as before,
 and "keyforge key reopen" cancels the closing. The vault never gets another key.

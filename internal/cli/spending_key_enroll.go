@@ -19,7 +19,7 @@ func newSpendingKeyEnrollCommand() *cobra.Command {
 		Short: "Make the key in FILE the tenant's spending key",
 		Long: `Make the key in FILE the tenant's spending key.
 
-The first enrollment also names the tenant's recovery key, for good. Its public key suffices. Without --recovery-key,
+The first enrollment also names the tenant's recovery key, permanently. Its public key suffices. Without --recovery-key,
 the command writes a new one to FILE.recovery. If the tenant already has a vault, both keys are pending for the
 enrollment delay, seven days by default. Pass a spending key from before protocol version 4 as FILE or in
 --spending-key, or its next signature cancels the enrollment.

@@ -4,8 +4,8 @@ import "time"
 
 const (
 	// A timer that fires later than maxTimerLateness shows that its own process was not running.
-	maxTimerLateness   = 10 * time.Millisecond
-	maxTimerPostponing = 200 * time.Millisecond
+	maxTimerLateness  = 10 * time.Millisecond
+	maxTimerExtension = 200 * time.Millisecond
 )
 
 // DeadlineTimer is a restartable timer. If it fires late, it waits once more, so that a paused or
@@ -20,7 +20,7 @@ func (t *DeadlineTimer) RestartTimer(loop Loop, delay time.Duration, callback fu
 	deadline := loop.Now() + delay
 	t.timer = loop.Schedule(delay, func() {
 		if lateness := loop.Now() - deadline; lateness > maxTimerLateness {
-			t.timer = loop.Schedule(min(lateness, maxTimerPostponing), callback)
+			t.timer = loop.Schedule(min(lateness, maxTimerExtension), callback)
 			return
 		}
 		callback()

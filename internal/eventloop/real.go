@@ -55,7 +55,7 @@ func (r *Real) Offload(work, done func()) {
 }
 
 // growStack enlarges a new goroutine's stack while it is empty. Otherwise the runtime copies it at each doubling, which
-// took 2% of a replica's processor time.
+// costs 2% of a replica's processor time.
 //
 //go:noinline
 func growStack() {

@@ -28,7 +28,8 @@ type Handler interface {
 // ErrUnknownType is returned for a message type that this build does not know, such as one of a later version.
 var ErrUnknownType = errors.New("unknown message type")
 
-// prototypes assigns each message its type byte, which never changes. Bytes 5, 29, 30, 80 and 81 are reserved.
+// prototypes assigns each message its type byte, which never changes.
+// Bytes 5, 29, 30, 37 to 40, 80 and 81 are reserved.
 var prototypes = map[byte]Message{
 	1:  (*Assignment)(nil),
 	2:  (*Release)(nil),
@@ -66,7 +67,6 @@ var prototypes = map[byte]Message{
 	34: (*Heartbeat)(nil),
 	35: (*Registration)(nil),
 	36: (*EpochRegistration)(nil),
-	// Types 37 to 40 were those of uncertified outcomes.
 	41: (*ShareConfirmation)(nil),
 	42: (*PossessionChallenge)(nil),
 	43: (*PossessionProof)(nil),

@@ -38,7 +38,7 @@ func (m *DealProbe) Transcode(c *wire.Codec) {
 	c.Fixed(m.ExchangeKey[:])
 }
 
-// DealProbeResponse answers a DealProbe. It proves nothing, since a liar can always answer and still not deal.
+// DealProbeResponse answers a DealProbe. It proves nothing: a faulty operator can answer and still not deal.
 type DealProbeResponse struct{}
 
 // Transcode implements wire.Value.

@@ -28,7 +28,7 @@ func (a *Acknowledgement) Transcode(c *wire.Codec) {
 // HeaderDigests maps each dealer, by member index - 1, to the digest of its header.
 type HeaderDigests [MaxCommitteeSize]Digest
 
-func (h *HeaderDigests) concatenate(dealers IndexSet) []byte {
+func (h *HeaderDigests) concatenateDigests(dealers IndexSet) []byte {
 	digests := make([]byte, 0, dealers.Count()*len(Digest{}))
 	for dealer := range dealers.All() {
 		digests = append(digests, h[dealer-1][:]...)
@@ -38,7 +38,7 @@ func (h *HeaderDigests) concatenate(dealers IndexSet) []byte {
 
 // ComputeAcknowledgementDigest returns what member signs to accept the headers of the given dealers.
 func (s *Session) ComputeAcknowledgementDigest(member Index, accepted IndexSet, headerDigests *HeaderDigests) Digest {
-	return s.computeDigest("acknowledgement", member, encodeInteger(accepted), headerDigests.concatenate(accepted))
+	return s.computeDigest("acknowledgement", member, encodeInteger(accepted), headerDigests.concatenateDigests(accepted))
 }
 
 // DisputeRecord shows why each dealer of a disputed session is qualified.

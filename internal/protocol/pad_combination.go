@@ -37,7 +37,7 @@ type PadCombination struct {
 }
 
 func (s *Session) computePadSeed(dealers IndexSet, headerDigests *HeaderDigests) Digest {
-	return ComputeDigest("pad-seed", s.Context[:], encodeInteger(dealers), headerDigests.concatenate(dealers))
+	return ComputeDigest("pad-seed", s.Context[:], encodeInteger(dealers), headerDigests.concatenateDigests(dealers))
 }
 
 func (s *Session) derivePadWeights(combination *PadCombination) dealerWeights {

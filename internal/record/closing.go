@@ -97,5 +97,5 @@ func (a *AdvanceClosing) Transcode(c *wire.Codec) {
 // ReopensVault reports whether the record cancels the closing.
 func (a *AdvanceClosing) ReopensVault() bool { return a.IsExpired || a.IsRevoked }
 
-// ClosesVault reports whether the vault is closed for good from this record on.
+// ClosesVault reports whether the vault is closed permanently from this record on.
 func (a *AdvanceClosing) ClosesVault() bool { return a.Number == LastClosingStep && !a.ReopensVault() }

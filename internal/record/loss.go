@@ -115,7 +115,7 @@ func IsReinstated(body Body) bool {
 	return GetLossRule(body) == LossReinstated
 }
 
-// GetClosedKey returns the public key of the vault that body closes for good, or nil.
+// GetClosedKey returns the public key of the vault that body closes permanently, or nil.
 func GetClosedKey(body Body) []byte {
 	if advance, isAdvance := body.(*AdvanceClosing); isAdvance && advance.ClosesVault() {
 		return advance.PublicKey

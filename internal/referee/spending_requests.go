@@ -25,8 +25,8 @@ func (n *Node) SignMessage(request *spending.SignRequest) (cancel func()) {
 	return func() { n.router.DeliverEvent(spending.SignCanceled{SignRequest: request}) }
 }
 
-// explainSignatureFailure counts a failure. A leader with a wrong clock takes the blame for a rejection, which the
-// client can then retry with its successor.
+// explainSignatureFailure counts a failure. A leader with a wrong clock attributes a rejection to that clock, so that
+// the client retries with its successor.
 func (n *Node) explainSignatureFailure(err error) error {
 	if err == nil || errors.Is(err, refusal.ErrNotLeader) {
 		return err

@@ -53,8 +53,8 @@ type peer struct {
 
 	// outgoingTransfer is the last state transfer to boot. A delayed request cannot reopen it.
 	outgoingTransfer *outgoingTransfer
-	// isServedRebuild is set while the response to a rebuildRequest is read.
-	isServedRebuild bool
+	// isServingRebuild is set while the response to a rebuildRequest is read.
+	isServingRebuild bool
 	// unsentHeartbeat is the latest Raft heartbeat for boot that sendHeartbeats has not sent, or nil.
 	unsentHeartbeat *raftpb.Message
 }

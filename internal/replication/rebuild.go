@@ -239,16 +239,16 @@ func (n *Node) finishRebuild() {
 // handleRebuildRequest is the source's side. It serves one request per peer at a time, in any phase.
 func (n *Node) handleRebuildRequest(from *peer, m *rebuildRequest) {
 	response, boot := &rebuildResponse{id: m.id}, from.boot
-	if n.applied.Index == 0 || from.isServedRebuild {
+	if n.applied.Index == 0 || from.isServingRebuild {
 		n.sendMessage(from, response)
 		return
 	}
-	from.isServedRebuild = true
+	from.isServingRebuild = true
 	n.config.Loop.Offload(func() {
 		response.payload = n.config.StateMachine.ServeRebuild(m.payload,
 			int(chunksPerRebuildResponse*n.config.Limits.ChunkBytes))
 	}, func() {
-		if from.isServedRebuild = false; n.phase != phaseStopped && from.boot == boot {
+		if from.isServingRebuild = false; n.phase != phaseStopped && from.boot == boot {
 			n.sendMessage(from, response)
 		}
 	})

@@ -135,7 +135,7 @@ func (c *collection) findMissingBackupSize() (missingSize uint64, err error) {
 type poolMember struct {
 	name string
 	key  signature.PublicKey
-	// isExpected is false if the operator was told to leave, and may have stopped for good.
+	// isExpected is false if the operator was told to leave, and may have stopped permanently.
 	isExpected bool
 	// isLost is set if repair has stopped counting on the operator's shares.
 	isLost bool
@@ -203,7 +203,7 @@ func (c *collection) addPage(operator signature.PublicKey, page *message.Retaine
 	}
 }
 
-// verifyNextPage ends an operator's responses at its first invalid entry. That bounds the work that a liar can cause.
+// verifyNextPage ends an operator's responses at its first invalid entry. That bounds the work of a faulty operator.
 // The last page is verified to its end, because it also holds records that replaced keys may have certified.
 func (c *collection) verifyNextPage() {
 	page, authority := c.queue[0], c.Authority.GetAuthority()
@@ -297,7 +297,7 @@ func (c *collection) countResponses() (completeCount, lostCount, expectedCount i
 }
 
 // isSettled reports whether a recovery may continue with the records so far. Every operator retains every record, so
-// a majority of the pool holds an honest copy. Lost operators may be gone for good, so a majority of the others
+// a majority of the pool holds an honest copy. Lost operators may never return, so a majority of the others
 // suffices if it could also sign. Before protocol version 4, operators need not respond at all.
 func (c *collection) isSettled() bool {
 	completeCount, lostCount, expectedCount := c.countResponses()
