@@ -120,7 +120,7 @@ func (o *AuditOptions) verifyPage(
 			return nil, newVerificationError("the event at ledger index %d: %w", index, err)
 		}
 		event := auditlog.NewEvent(index, entry.GetTime(), entry.GetBody())
-		if index < minIndex || index >= page.endIndex || !filter.Matches(event) {
+		if index < minIndex || index >= page.endIndex || !filter.MatchesEvent(event) {
 			return nil, newVerificationError("the record at ledger index %d does not belong to the listing", index)
 		}
 		page.events, minIndex = append(page.events, event), index+1

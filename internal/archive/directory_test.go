@@ -24,7 +24,7 @@ func extendDirectory(t *testing.T, f *ledgertest.Fixture, directory string, repl
 	}
 	defer writer.Close()
 	writer.FileSize = 2000
-	extended, err := writer.Resume(t.Context(), protocoltest.Require(ledger.NewRebuilder(replayed, f.Genesis, nil)))
+	extended, err := writer.ResumeArchive(t.Context(), protocoltest.Require(ledger.NewRebuilder(replayed, f.Genesis, nil)))
 	for err == nil && extended.GetSize() < f.GetView().Size {
 		page := protocoltest.Require(archive.ReadPage(certifyLedger(f), extended.GetSize(), 1))
 		err = extended.AppendPage(protocoltest.Require(extended.VerifyPage(page)))

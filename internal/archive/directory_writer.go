@@ -21,7 +21,7 @@ const (
 	DefaultFileSize = 64 << 20
 )
 
-// ErrForeignReplay is the error of Resume for a store that is not a replay of the archive.
+// ErrForeignReplay is the error of ResumeArchive for a store that is not a replay of the archive.
 var ErrForeignReplay = errors.New("the replayed ledger is not that of the archive")
 
 // DirectoryWriter appends pages to an archive's files. It never changes a complete page.
@@ -77,8 +77,8 @@ func checkNewDirectory(directory string) (isNew bool, err error) {
 // Close releases the directory.
 func (w *DirectoryWriter) Close() error { return w.lock.Close() }
 
-// Resume replays the pages that rebuilder's store lacks, and returns the archive. It reads no earlier file.
-func (w *DirectoryWriter) Resume(ctx context.Context, rebuilder *ledger.Rebuilder) (*Archive, error) {
+// ResumeArchive replays the pages that rebuilder's store lacks, and returns the archive. It reads no earlier file.
+func (w *DirectoryWriter) ResumeArchive(ctx context.Context, rebuilder *ledger.Rebuilder) (*Archive, error) {
 	view := rebuilder.GetView()
 	resumed, isOwnReplay := New(nil, rebuilder), view.Size == 1
 	end, err := scanDirectory(ctx, w.directory, w.genesis, view.Size-1, func(page *Page) error {

@@ -19,7 +19,7 @@ type FileWriter struct {
 	pending []byte
 }
 
-// NewFileWriter returns a writer whose file is complete after Finish.
+// NewFileWriter returns a writer whose file is complete after FinishFile.
 func NewFileWriter(output io.Writer, genesis *protocol.Genesis) *FileWriter {
 	frames, start := encodeFileStart(genesis)
 	return &FileWriter{output, frames, start}
@@ -28,8 +28,8 @@ func NewFileWriter(output io.Writer, genesis *protocol.Genesis) *FileWriter {
 // WritePage implements PageWriter.
 func (w *FileWriter) WritePage(page *Page) error { return w.writeFrame(wire.Encode(page)) }
 
-// Finish writes the frame by which a reader knows that the file is not truncated.
-func (w *FileWriter) Finish() error { return w.writeFrame(nil) }
+// FinishFile writes the frame by which a reader knows that the file is not truncated.
+func (w *FileWriter) FinishFile() error { return w.writeFrame(nil) }
 
 func (w *FileWriter) writeFrame(payload []byte) error {
 	_, err := w.output.Write(w.frames.appendFrame(w.pending, payload))
@@ -50,7 +50,7 @@ func WriteFile(output io.Writer, log *ledger.CertifiedLog) error {
 		}
 		size = page.GetEnd()
 	}
-	return writer.Finish()
+	return writer.FinishFile()
 }
 
 // RestoreFile passes the entries of a backup file to rebuilder, whose store must be empty. After ErrDamaged, that store

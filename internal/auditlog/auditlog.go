@@ -180,8 +180,8 @@ type Filter struct {
 	Since time.Time
 }
 
-// Matches reports whether the filter selects event, which may be nil.
-func (f *Filter) Matches(event *Event) bool {
+// MatchesEvent reports whether the filter selects event, which may be nil.
+func (f *Filter) MatchesEvent(event *Event) bool {
 	switch {
 	case event == nil || event.Time.Before(f.Since):
 		return false

@@ -73,12 +73,12 @@ func (c *adminInvocation) extendArchive(ctx context.Context, options archiver.Op
 	extender := archiver.New(options)
 	if flags.follow {
 		options.Logger.Info("following the ledger", "directory", flags.output, "entry_count", directory.GetSize())
-		return ignoreInterrupt(ctx, extender.Follow(ctx))
+		return ignoreInterrupt(ctx, extender.FollowLedger(ctx))
 	}
 	if err := extender.CatchUp(ctx); err != nil {
 		return fmt.Errorf("the archive in %s ends after %d ledger entries: %w", flags.output, directory.GetSize(), err)
 	}
-	recordedSize, err := extender.Record(ctx)
+	recordedSize, err := extender.RecordArchive(ctx)
 	if err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func (c *adminInvocation) writeBackupFile(ctx context.Context, options archiver.
 	options.Archive = archive.NewUnreplayed(c.genesis, writer)
 	err := archiver.New(options).CatchUp(ctx)
 	if err == nil {
-		err = writer.Finish()
+		err = writer.FinishFile()
 	}
 	if file, isFile := c.stdout.(*os.File); isFile && err == nil {
 		if info, statErr := file.Stat(); statErr == nil && info.Mode().IsRegular() {

@@ -91,7 +91,7 @@ func (v *View) ListAuditEvents(
 	endIndex := min(nextIndex+auditlog.PageSpan, v.Size)
 	err = scanRows(v, tableEntries.newIndexKey(nextIndex), tableEntries.newIndexKey(endIndex),
 		func(entry *record.Record) bool {
-			if event := auditlog.NewEvent(nextIndex, entry.Time, entry.Body); filter.Matches(event) {
+			if event := auditlog.NewEvent(nextIndex, entry.Time, entry.Body); filter.MatchesEvent(event) {
 				events = append(events, event)
 			}
 			nextIndex++

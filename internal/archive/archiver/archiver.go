@@ -31,11 +31,12 @@ type Options struct {
 	Replicas Replicas
 	Genesis  *protocol.Genesis
 	Archive  *archive.Archive
-	// CheckStorage fails unless the stored pages are intact and hold the entries of view. Only Record and Follow call it.
+	// CheckStorage fails unless the stored pages are intact and hold the entries of view.
+	// Only RecordArchive and FollowLedger call it.
 	CheckStorage func(ctx context.Context, view *ledger.View) error
 	// Key signs the records. Nil records nothing.
 	Key *signature.PrivateKey
-	// Timeout bounds the time without progress in CatchUp and Record.
+	// Timeout bounds the time without progress in CatchUp and RecordArchive.
 	Timeout time.Duration
 	Logger  *slog.Logger
 }
@@ -106,9 +107,9 @@ func (a *Archiver) copyCommittedEntries(ctx context.Context) error {
 	return nil
 }
 
-// Record checks the stored archive, and records it if an erasure or a retirement waits. It follows CatchUp.
+// RecordArchive checks the stored archive, and records it if an erasure or a retirement waits. It follows CatchUp.
 // It returns the recorded size once the archive itself holds that record, or 0 if nothing waits.
-func (a *Archiver) Record(ctx context.Context) (recordedSize uint64, err error) {
+func (a *Archiver) RecordArchive(ctx context.Context) (recordedSize uint64, err error) {
 	view := a.options.Archive.GetView()
 	if err := a.options.CheckStorage(ctx, view); err != nil {
 		return 0, err
@@ -140,8 +141,8 @@ func (a *Archiver) submitRecord(ctx context.Context, view *ledger.View) error {
 		wire.Encode(&command.Record))
 }
 
-// Follow extends and records the archive until ctx ends or an error is permanent. It outlasts any outage.
-func (a *Archiver) Follow(ctx context.Context) error {
+// FollowLedger extends and records the archive until ctx ends or an error is permanent. It outlasts any outage.
+func (a *Archiver) FollowLedger(ctx context.Context) error {
 	a.fetcher.isFollowing = true
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.recordContinuously(ctx) })

@@ -210,7 +210,7 @@ func TestArchiveIsRecordedOnlyIfItIsIntactAndAnErasureWaits(t *testing.T) {
 			t.Helper()
 			extender := r.newArchiver()
 			protocoltest.Require(0, extender.CatchUp(t.Context()))
-			size, err := extender.Record(t.Context())
+			size, err := extender.RecordArchive(t.Context())
 			if size != r.getRecordedSize() || (size > 0) != isRecorded || (err == nil) != (expectedError == "") ||
 				err != nil && !strings.Contains(err.Error(), expectedError) {
 				t.Fatalf("Record returned %d and %v, and the ledger records %d", size, err, r.getRecordedSize())
@@ -256,7 +256,7 @@ func TestFollowOutlastsAnOutageAndStopsAtALostHistory(t *testing.T) {
 			}
 			return waitForDeadline(ctx, linkIndex)
 		}
-		go func() { result <- r.newArchiver().Follow(t.Context()) }()
+		go func() { result <- r.newArchiver().FollowLedger(t.Context()) }()
 		time.Sleep(11 * time.Minute)
 		if size := r.getRecordedSize(); size != 0 {
 			t.Errorf("recorded %d entries, although no erasure waits", size)

@@ -58,7 +58,7 @@ func (d *Directory) resumeArchive(ctx context.Context, genesis *protocol.Genesis
 	if err != nil {
 		err = fmt.Errorf("%w: %w", archive.ErrForeignReplay, err)
 	} else {
-		d.Archive, err = d.writer.Resume(ctx, rebuilder)
+		d.Archive, err = d.writer.ResumeArchive(ctx, rebuilder)
 	}
 	if err != nil {
 		return errors.Join(err, d.store.Close())

@@ -66,7 +66,7 @@ func (m *Memory) EncodeFile() []byte {
 	for _, page := range m.Pages {
 		protocoltest.Require(0, writer.WritePage(page))
 	}
-	protocoltest.Require(0, writer.Finish())
+	protocoltest.Require(0, writer.FinishFile())
 	return file.Bytes()
 }
 

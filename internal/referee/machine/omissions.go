@@ -11,8 +11,8 @@ func (r IndexRange) IsEmpty() bool { return r.Start >= r.End }
 // ContainsIndex reports whether r holds index.
 func (r IndexRange) ContainsIndex(index uint64) bool { return r.Start <= index && index < r.End }
 
-// Extend returns the range from the lower start to the higher end of r and other.
-func (r IndexRange) Extend(other IndexRange) IndexRange {
+// MergeRange returns the range from the lower start to the higher end of r and other.
+func (r IndexRange) MergeRange(other IndexRange) IndexRange {
 	return IndexRange{min(r.Start, other.Start), max(r.End, other.End)}
 }
 

@@ -59,16 +59,16 @@ func (o *observer) judgeDraws() {
 		switch unjudged := s.findUnjudgedRange(view, operator); {
 		case unjudged.IsEmpty() || o.clock-o.getAnswerStart(id) <= refusalDelay:
 		case !o.hasAnswered(operator, s) || s.isAwaitingProof(operator):
-			withheld = withheld.Extend(unjudged)
+			withheld = withheld.MergeRange(unjudged)
 			continue
 		default:
-			refused = refused.Extend(unjudged)
+			refused = refused.MergeRange(unjudged)
 		}
 		s.judgedSize = view.GetSize()
 	}
 	for id, e := range o.firstEpochs {
 		if o.clock-e.startTime > refusalDelay && e.judgedSize < view.GetSize() {
-			refused = refused.Extend(machine.IndexRange{Start: e.judgedSize, End: view.GetSize()})
+			refused = refused.MergeRange(machine.IndexRange{Start: e.judgedSize, End: view.GetSize()})
 		}
 		if e.judgedSize = view.GetSize(); !needsFirstEpoch(view.GetRegistry().FindOperator(id)) {
 			delete(o.firstEpochs, id)
