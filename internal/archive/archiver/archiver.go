@@ -118,7 +118,8 @@ func (a *Archiver) RecordArchive(ctx context.Context) (recordedSize uint64, err 
 		return 0, err
 	}
 	var submitErr error
-	for deadline := time.Now().Add(a.options.Timeout); time.Now().Before(deadline); eventloop.SleepUnlessDone(ctx, pollInterval) {
+	deadline := time.Now().Add(a.options.Timeout)
+	for ; time.Now().Before(deadline); eventloop.SleepUnlessDone(ctx, pollInterval) {
 		// The copied ledger decides, because a replica can acknowledge a record that it drops.
 		submitErr = a.submitRecord(ctx, view)
 		if err := a.CatchUp(ctx); err != nil {
