@@ -119,6 +119,9 @@ func (m *loadMonitor) evaluateReports() {
 			roundTrips = append(roundTrips, report.roundTrip)
 		}
 	}
+	if 2*len(roundTrips) <= min(panelSize, int(m.Genesis.CommitteeSize)) { // A few operators say nothing about the pool.
+		percents[machine.RoleOperator], roundTrips = nil, nil
+	}
 	// The reports of the previous panel last until the new one has measured.
 	m.areOperatorsBusy = scheduler.IsSaturated(percents[machine.RoleOperator], m.areOperatorsBusy)
 	if len(m.reports) > 0 { // Until then, the previous leader's conclusion holds.
@@ -135,15 +138,26 @@ func (m *loadMonitor) evaluateReports() {
 	m.distances.AddSample(distance)
 }
 
-func (m *loadMonitor) requestReports() {
-	if operators := m.node.GetView().Registry.Operators; m.Now() >= m.panelDeadline || len(m.panel) == 0 {
+// updatePanel also fills a panel that was drawn before most operators had found the leader.
+func (m *loadMonitor) updatePanel() {
+	if m.Now() >= m.panelDeadline {
 		m.panel, m.panelDeadline = nil, m.Now()+panelLifetime
-		for _, index := range rand.New(rand.NewPCG(uint64(m.Now()), 0)).Perm(len(operators)) {
-			if key := operators[index].SigningKey; len(m.panel) < panelSize && m.isCapable[key] {
-				m.panel = append(m.panel, key)
-			}
+	}
+	m.panel = slices.DeleteFunc(m.panel, func(key signature.PublicKey) bool { return !m.isCapable[key] })
+	operators := m.node.GetView().Registry.Operators
+	if len(m.panel) == min(panelSize, len(operators)) {
+		return
+	}
+	for _, index := range rand.New(rand.NewPCG(uint64(m.Now()), 0)).Perm(len(operators)) {
+		key := operators[index].SigningKey
+		if len(m.panel) < panelSize && m.isCapable[key] && !slices.Contains(m.panel, key) {
+			m.panel = append(m.panel, key)
 		}
 	}
+}
+
+func (m *loadMonitor) requestReports() {
+	m.updatePanel()
 	request := &message.LoadRequest{SendTime: uint64(m.Now()),
 		IsBusy: m.areOperatorsBusy || m.areReplicasBusy || m.isLeaderSaturated}
 	recipients := slices.Clone(m.panel)

@@ -91,3 +91,22 @@ func TestSlowCommitIsNoDistance(t *testing.T) {
 	c.Loop.Advance(600 * time.Millisecond)
 	c.RequireEqual("the number of open sessions", c.Leader.GetStatus().OpenSessionCount, scheduler.InitialLimit)
 }
+
+func TestFirstOperatorThatFindsTheLeaderDoesNotSetTheDistance(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	first, joinTime := c.Genesis.Operators[0].SigningKey, c.Loop.Now()+3*time.Second
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = refereetest.HasType[*message.Heartbeat](m) && m.From != first && c.Loop.Now() < joinTime
+		if refereetest.HasType[*message.LoadReport](m) && m.From == first {
+			m.Delay = 700 * time.Millisecond
+		}
+	}
+	c.RestartReplica(c.Leader)
+	c.WaitForLeader()
+	for range 80 {
+		c.Loop.Advance(100 * time.Millisecond)
+		if distance := c.Leader.GetDistance(); distance > 10*refereetest.NetworkDelay {
+			t.Fatalf("the distance is %v, expected that of the local network", distance)
+		}
+	}
+}

@@ -34,6 +34,8 @@ const (
 	// for the flows whose jobs are at most 1/smallFlowDivisor of all.
 	smallFlowSize    = 4
 	smallFlowDivisor = 16
+	// maxQuietPermitCount is the most permits with which even a busy cluster speculates.
+	maxQuietPermitCount = 16
 	// smallFlowTimeout is how long the limiter expects another request after that of a small flow.
 	smallFlowTimeout = time.Minute
 )
@@ -197,8 +199,9 @@ func (l *Limiter) CanRunDue(work Work) bool { return l.canRun(&work, PriorityDue
 // Speculate returns a running permit for work that only saves latency, or nil if the cluster cannot afford it. It has
 // the lowest priority, never waits, and leaves a quarter of the limit to new requests.
 func (l *Limiter) Speculate(work Work) *Permit {
-	// Requests that queue behind reservations would not use the idle cores.
-	hasIdleCores := !l.load.IsBusy() && 4*l.total.running < 3*l.computeCapacity() &&
+	// A few jobs saturate the cores only in bursts. Requests that queue behind reservations would not use idle ones.
+	isQuiet := !l.load.IsBusy() || l.total.permitCount <= maxQuietPermitCount
+	hasIdleCores := isQuiet && 4*l.total.running < 3*l.computeCapacity() &&
 		(l.queue.length == 0 || l.total.reserved > 2*l.total.running)
 	isCheap := l.getUsage(work.Flow).jobCount <= max(smallFlowSize, l.total.jobCount/smallFlowDivisor) &&
 		l.speculationCount < smallFlowSize

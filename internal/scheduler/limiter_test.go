@@ -253,7 +253,7 @@ func TestSpeculationNeedsIdleCoresAndAnEmptyQueueUnlessItsFlowIsSmall(t *testing
 	} {
 		f := newFixture()
 		f.isBusy = test.isBusy
-		for range smallFlowSize + 1 {
+		for range maxQuietPermitCount + 1 {
 			f.Reserve(Work{Flow: "large", Cost: disputeCost}, 0)
 		}
 		f.enqueueWork("large", sessionCost, PriorityLive, test.queuedCount)
