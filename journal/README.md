@@ -8,7 +8,8 @@ Each file records one design decision: the problem, the options with their figur
 |---|---|---|
 | [unanimous-or-dispute](unanimous-or-dispute.md) | Two paths for a session | [one-deadline](one-deadline.md) |
 | [joint-check](joint-check.md) | One joint share instead of n dealings | |
-| [one-deadline](one-deadline.md) | Dispute timers and runners | |
+| [one-deadline](one-deadline.md) | Dispute timers and runners | [complaint-races](complaint-races.md), [cheaper-disputes](cheaper-disputes.md) |
+| [cheaper-disputes](cheaper-disputes.md) | Disputes under load | |
 | [two-verifiers](two-verifiers.md) | Two replicas verify each key | |
 | [refused-proposals](refused-proposals.md) | Evidence for a refused proposal | |
 | [evidence-delivery](evidence-delivery.md) | Evidence under rate limits | |

@@ -1,5 +1,7 @@
 # One deadline, and disputes as a hedge
 
+> **Superseded in part** by [complaint-races](complaint-races.md), [cheaper-disputes](cheaper-disputes.md): the unanimous attempt beside a dispute, the relay, and who must justify.
+
 ## Problem
 
 In a pool of 300, most committees have a slow or absent member, so the dispute is the common path. It had three defects.
