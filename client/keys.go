@@ -127,24 +127,39 @@ func (c *Client) CheckKey(ctx context.Context, vaultID string) (*keyforgev1.Chec
 // which may be empty. It includes every key that was issued before the call. An error ends the iteration.
 func (c *Client) ListKeys(ctx context.Context, afterVaultID string) iter.Seq2[*Key, error] {
 	return func(yield func(*Key, error) bool) {
-		pageSize := uint32(minKeyPageSize)
-		for after, hasMore := afterVaultID, true; hasMore; {
-			var keys []*Key
-			var err error
-			startTime := time.Now()
-			if keys, hasMore, err = c.readKeyPage(ctx, after, pageSize); err != nil {
-				yield(nil, err)
-				return
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		for next := c.startKeyPage(ctx, afterVaultID, minKeyPageSize); next != nil; {
+			page := <-next
+			if next = nil; page.err != nil {
+				yield(nil, page.err)
+			} else if page.hasMore { // The next page is read and verified while the caller handles this one.
+				next = c.startKeyPage(ctx, page.keys[len(page.keys)-1].VaultID, page.nextSize)
 			}
-			pageSize = scalePageSize(pageSize, time.Since(startTime))
-			for _, key := range keys {
-				after = key.VaultID
+			for _, key := range page.keys {
 				if !yield(key, nil) {
 					return
 				}
 			}
 		}
 	}
+}
+
+type keyPage struct {
+	keys     []*Key
+	hasMore  bool
+	nextSize uint32
+	err      error
+}
+
+func (c *Client) startKeyPage(ctx context.Context, afterVaultID string, pageSize uint32) <-chan keyPage {
+	result := make(chan keyPage, 1)
+	go func() {
+		startTime := time.Now()
+		keys, hasMore, err := c.readKeyPage(ctx, afterVaultID, pageSize)
+		result <- keyPage{keys, hasMore, scalePageSize(pageSize, time.Since(startTime)), err}
+	}()
+	return result
 }
 
 func (c *Client) readKeyPage(
