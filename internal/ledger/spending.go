@@ -78,7 +78,7 @@ func checkSpendingRequest(view *View, r *record.SpendingRequest, command *Comman
 		return nil, nil, newRejection(ErrInvalid, "the authorization has the unknown purpose %d", authorization.Purpose)
 	}
 	if err := authorization.CheckExpiry(now); err != nil {
-		return nil, nil, newRejection(ErrInvalid, "%v", err)
+		return nil, nil, newRejection(ErrInvalid, "%v; the clock of the host that signed it may be slow", err)
 	}
 	enrollment, err := view.loadEnrollment(r.Tenant)
 	if err != nil {

@@ -178,8 +178,8 @@ func (a *Authorization) HasSameRequest(other Authorization) bool {
 // CheckExpiry returns an error unless the authorization is in force at now.
 func (a *Authorization) CheckExpiry(now time.Time) error {
 	if uint64(max(now.UnixMilli(), 0)) > a.Expiry {
-		return fmt.Errorf("the authorization expired at %s, and the time is %s; the clock of the host that signed it may "+
-			"be slow", time.UnixMilli(int64(a.Expiry)).UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
+		return fmt.Errorf("the authorization expired at %s, and the time is %s",
+			time.UnixMilli(int64(a.Expiry)).UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 	}
 	return nil
 }
