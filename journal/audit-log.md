@@ -45,3 +45,11 @@ whenever a signature arrives between the two reads. Since a replica can only omi
 
 The first version accepted any page that advanced. A test's replica then advanced by one index per page, beyond the
 ledger's end, and the listing never finished. A page must now be full or cover 32,768 indices, within its checkpoint.
+
+## Timings
+
+With 20,000 keys and 20,000 signatures, one key's listing took 38 ms against 42 ms with five of each, and the whole
+tenant's 1.0 s. Of the other new commands, the first archive (25 s, of which the replay alone is 11 s) and
+`key list --chain` (20 s) were the slowest. The listing fetched and verified a page, and only then derived its addresses.
+Reading the next page meanwhile took 3,000 keys from 2.15, 2.02 and 2.20 s to 1.76, 1.80 and 1.90 s on an idle machine,
+and showed no gain on a busy one. Verification, at 6 ms of CPU time per key, remains. The archive was left as it is.
