@@ -47,8 +47,6 @@ type Link struct {
 	hasLeader        bool
 	term             uint64
 	lastAnnouncement time.Duration
-	// busyDeadline is when the leader's last notice of a busy cluster expires.
-	busyDeadline time.Duration
 
 	// sharedNumber is that of the latest authority change that all connected replicas have been sent.
 	sharedNumber uint32
@@ -157,7 +155,7 @@ func (l *Link) HandleMessage(from signature.PublicKey, m message.Message) bool {
 		}
 	case *message.LoadRequest:
 		if l.IsLeader(from) {
-			l.handleLoadRequest(m)
+			l.SendToLeader(m.NewReport(l.options.MeasureLoad()))
 		}
 	case *message.Directory:
 		if _, hasLeader := l.GetLeader(); l.IsLeader(from) || !hasLeader && l.FindReplica(from) >= 0 {
@@ -169,17 +167,6 @@ func (l *Link) HandleMessage(from signature.PublicKey, m message.Message) bool {
 	}
 	return true
 }
-
-func (l *Link) handleLoadRequest(request *message.LoadRequest) {
-	l.busyDeadline = 0
-	if request.IsBusy {
-		l.busyDeadline = l.options.Loop.Now() + message.LoadLifetime
-	}
-	l.SendToLeader(request.NewReport(l.options.MeasureLoad()))
-}
-
-// IsBusy reports whether the cluster has no idle cores. The leader tells all coordinators, but only some operators.
-func (l *Link) IsBusy() bool { return l.options.Loop.Now() < l.busyDeadline }
 
 // shareAuthority sends the known changes to the connected replicas that have not been sent them, which include the one
 // at newIndex. A replica may have given a change to only some nodes, or a restored ledger may lack it.

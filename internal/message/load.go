@@ -16,7 +16,7 @@ const UnknownUtilization = 255
 type LoadRequest struct {
 	// SendTime is on the leader's monotonic clock, in nanoseconds.
 	SendTime uint64
-	// IsBusy is the leader's conclusion from the earlier reports.
+	// IsBusy is the leader's conclusion from the earlier reports. Only replicas use it.
 	IsBusy bool
 }
 
