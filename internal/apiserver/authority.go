@@ -31,7 +31,7 @@ func (s *server) acceptAuthorityChange(signed *record.SignedAction, change *reco
 	if index, err := view.FindActionIndex(signed); err == nil && index > 0 {
 		return index, nil
 	}
-	previous := s.getAuthority().FindLatest(func(a *protocol.Authority) bool { return a.Number+1 == change.Number })
+	previous := s.getAuthority().FindByNumber(change.Number - 1)
 	if previous != nil && change.Number > view.GetAuthority().Number {
 		next, err := validity.ExtendAuthority(previous, wire.Encode(signed))
 		if err != nil {

@@ -105,7 +105,7 @@ func (p *VerifiedPage) checkEntry(index uint64, entry *ledger.Entry) error {
 		p.RecordedSize = body.Size
 	case *record.SignedAction:
 		if change, isChange := body.Action.(*record.ChangeAuthority); isChange {
-			p.finalAuthority = p.Authority.FindLatest(func(a *protocol.Authority) bool { return a.Number == change.Number })
+			p.finalAuthority = p.Authority.FindByNumber(change.Number)
 		}
 		if p.finalAuthority == nil {
 			return errors.New("the page omits this authority change, so a replaced key may have signed it")

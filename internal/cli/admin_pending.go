@@ -43,7 +43,7 @@ func (c *adminInvocation) checkPendingChange(edit authorityEditor) error {
 		return fmt.Errorf("%s holds no authority change; delete it", c.pendingPath)
 	}
 	current := c.getAuthority()
-	previous := current.FindLatest(func(a *protocol.Authority) bool { return a.Number+1 == pending.Number })
+	previous := current.FindByNumber(pending.Number - 1)
 	var requested protocol.AuthorityChange
 	if previous != nil && edit(c.arguments, previous, &requested) == nil && hasSameEffect(&requested, pending) {
 		return &pendingChangeError{proposal, c.pendingPath}

@@ -16,7 +16,7 @@ func (v *View) GetAuthority() *protocol.Authority { return v.Registry.authority 
 // GetAuthorityAt returns the authority under which the record at index was applied.
 func (v *View) GetAuthorityAt(index uint64) *protocol.Authority {
 	number, _ := slices.BinarySearch(v.Registry.authorityIndices, index)
-	return v.GetAuthority().FindLatest(func(a *protocol.Authority) bool { return int(a.Number) == number })
+	return v.GetAuthority().FindByNumber(uint32(number))
 }
 
 // CheckAuthorityChange applies the ledger's rules for change that validity.ExtendAuthority lacks.

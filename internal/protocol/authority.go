@@ -74,9 +74,14 @@ func (a *Authority) FindLatest(isMatch func(*Authority) bool) *Authority {
 	return a
 }
 
+// FindByNumber returns a or its predecessor with number, or nil.
+func (a *Authority) FindByNumber(number uint32) *Authority {
+	return a.FindLatest(func(a *Authority) bool { return a.Number == number })
+}
+
 // Extends reports whether earlier equals a or one of its predecessors.
 func (a *Authority) Extends(earlier *Authority) bool {
-	a = a.FindLatest(func(a *Authority) bool { return a.Number == earlier.Number })
+	a = a.FindByNumber(earlier.Number)
 	return a != nil && a.ComputeDigest() == earlier.ComputeDigest()
 }
 

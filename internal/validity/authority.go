@@ -64,7 +64,7 @@ func findConflict(known *protocol.Authority, signedChanges [][]byte) uint32 {
 		if !isChange || change.Number == 0 || change.Number > known.Number {
 			return 0
 		}
-		own := known.FindLatest(func(a *protocol.Authority) bool { return a.Number == change.Number })
+		own := known.FindByNumber(change.Number)
 		if bytes.Equal(wire.Encode(own.Change), wire.Encode(&change.AuthorityChange)) {
 			continue
 		}
