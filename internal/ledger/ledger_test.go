@@ -34,7 +34,8 @@ func TestProofsLinkEveryEntryAndCheckpoint(t *testing.T) {
 		checkpoint := checkpoints[sliceIndex+1]
 		requireEqual(t, "signature error", verifyCheckpoint(f.Genesis, checkpoint), nil)
 		for index := range view.Size {
-			entry, proof := protocoltest.Require(view.GetEntry(index)), protocoltest.Require(view.ProveInclusion(index))
+			entry := protocoltest.Require(view.GetEntry(index))
+			proof := protocoltest.Require(view.ProvePrefixInclusion(view.Size, index))
 			requireEqual(t, "inclusion error", checkpoint.VerifyInclusion(index, entry, proof), nil)
 			requireEqual(t, "refusal of another index", checkpoint.VerifyInclusion(index+1, entry, proof) != nil, true)
 		}

@@ -102,12 +102,7 @@ func (v *View) ComputeCheckpoint() *record.Checkpoint {
 	return &record.Checkpoint{Size: v.Size, Root: [32]byte(root)}
 }
 
-// ProveInclusion returns the proof that the view's checkpoint contains the entry at index.
-func (v *View) ProveInclusion(index uint64) (record.Proof, error) {
-	return v.ProvePrefixInclusion(v.Size, index)
-}
-
-// ProvePrefixInclusion is ProveInclusion for the checkpoint of the first size entries.
+// ProvePrefixInclusion returns the proof that the checkpoint of the first size entries contains the entry at index.
 func (v *View) ProvePrefixInclusion(size, index uint64) (record.Proof, error) {
 	if index >= size || size > v.Size {
 		return nil, fmt.Errorf("ledger index %d: %w", index, ErrNotFound)

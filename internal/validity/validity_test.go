@@ -16,7 +16,8 @@ func TestConstructorsRefuseUnverifiableInput(t *testing.T) {
 	index := f.IssueKey("vault", group.Ed25519).Index
 	view := f.GetView()
 	key := protocoltest.Require(view.GetKey(f.GetVault("vault").GetCurrentGeneration()))
-	encoded, proof := protocoltest.Require(view.GetEntry(index)), protocoltest.Require(view.ProveInclusion(index))
+	encoded := protocoltest.Require(view.GetEntry(index))
+	proof := protocoltest.Require(view.ProvePrefixInclusion(view.Size, index))
 	checkpoint := protocoltest.Require(validity.VerifyCheckpoint(f.Genesis, f.SignCheckpoint()))
 	entry := protocoltest.Require(validity.VerifyEntry[*record.Issue](checkpoint, index, encoded, proof))
 	protocoltest.Require(validity.VerifyKey(f.Genesis, key.Descriptor, &entry.GetBody().Key))
