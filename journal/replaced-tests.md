@@ -138,7 +138,6 @@ A dispute now [ends the unanimous attempt](complaint-races.md), and coordinators
 |---|---|
 | `TestUnanimousAttemptOvertakesItsDispute` | It required the race that broke promise 4. `TestCertificateDoesNotOvertakeAComplaintWithinItsWindow` requires the opposite, and `TestDisputeWithOneLateDealingEndsWithTheLastAcknowledgement` keeps its limit of 80 ms for a member that answers |
 | `TestBusyRunnerSendsBodiesOnlyToMembersThatHaveNotAcknowledged`, and the relay's sender check | Deleted with the relay |
-| `TestSplitRecipientSetsAreRepairedBeforeTheDeadline` | It required more than 21 proofs, which [one recipient set](cheaper-disputes.md) avoids. `TestFaultyMembersCannotSplitTheRecipientSetBeforeTheDeadline` has the same workload and time limit, and requires exactly 21. A second test covers a member that is slower than the deadline |
 | `TestCoordinatorThatRelaysNoInvalidShareShortensNoWindow` | `TestLoadShortensNoWindow`, with the same victim and delays |
 
 ## The lossy recovery

@@ -129,7 +129,8 @@ func (d *dispute) evaluateRounds() {
 	if d.repeatJustifications(result.expected) || d.closeIfDecided(result) {
 		return
 	}
-	if !d.isBusy || !result.isProving { // Each further answer would outdate the draft.
+	// Each further answer would outdate a draft, so a busy runner builds only one before the closing.
+	if !d.isBusy || !result.isProving && (d.draft == nil || !d.draft.isVerifying) {
 		d.updateDraft(result.expected)
 	}
 	for d.hasPassed(d.retransmitTime) {

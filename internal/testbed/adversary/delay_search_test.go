@@ -155,7 +155,7 @@ func drawDelayParameters(random *rand.Rand) delayParameters {
 	}
 }
 
-// With -v and -strategy-count, it logs the cost of each strategy, also with a slow honest member and with slow links.
+// With -v and -strategy-count, it logs the cost of each strategy, also with a slow honest member, slow links and load.
 func TestSearchDelayStrategies(t *testing.T) {
 	if *strategyCount == 0 {
 		t.Skip("-strategy-count is 0")
@@ -165,11 +165,15 @@ func TestSearchDelayStrategies(t *testing.T) {
 			parameters := drawDelayParameters(rand.New(rand.NewPCG(seed, 0)))
 			c := startColludingCluster(t, 10, parameters)
 			const delay = 40 * time.Millisecond
-			for _, delays := range [][2]time.Duration{{0, 0}, {delay, 0}, {0, delay}} {
+			for index, delays := range [][2]time.Duration{{0, 0}, {delay, 0}, {0, delay}, {delay, 0}} {
+				isBusy := index == 3
+				if isBusy {
+					c.SaturateProcessors()
+				}
 				c.slowMemberDelay, c.linkDelay = delays[0], delays[1]
 				cost := c.measureSession()
-				t.Logf("slow member %v,link=%v: %d ms, %d proofs, %d drafts, seed %d %+v", c.slowMemberDelay, c.linkDelay,
-					cost.latency.Milliseconds(), cost.proofCount, cost.draftCount, seed, parameters)
+				t.Logf("slow member %v,link=%v,busy=%t: %d ms, %d proofs, %d drafts, seed %d %+v", c.slowMemberDelay,
+					c.linkDelay, isBusy, cost.latency.Milliseconds(), cost.proofCount, cost.draftCount, seed, parameters)
 				c.RequireEqual("the number of excluded honest dealers", cost.excludedCount, 0)
 			}
 		})
@@ -184,5 +188,18 @@ func TestColludersCannotExcludeTargetedDealers(t *testing.T) {
 			c.RequireEqual(fmt.Sprintf("with linkDelay %v and slowMemberDelay %v, the number of excluded honest dealers",
 				c.linkDelay, c.slowMemberDelay), c.measureSession().excludedCount, 0)
 		}
+	}
+}
+
+// The colluders deal late, and then accept one more dealer every 9 ms.
+func TestColludersCannotMakeABusyRunnerRepeatItsDraft(t *testing.T) {
+	const maxRequestCount = 3 // The early draft, and each of two drafts that are signed.
+	c := startColludingCluster(t, 10, delayParameters{dealingDelay: 60 * time.Millisecond,
+		lateDealingDelay: 150 * time.Millisecond, endorsementDelay: withheld, splitsRecipients: true,
+		acceptanceTime: 246 * time.Millisecond, acceptanceInterval: 9 * time.Millisecond,
+		justificationTime: 184 * time.Millisecond, justificationInterval: 14 * time.Millisecond})
+	c.SaturateProcessors()
+	if cost := c.measureSession(); cost.draftCount > maxRequestCount || cost.excludedCount > 0 {
+		t.Fatalf("the cost is %+v, expected at most %d drafts and no exclusion", cost, maxRequestCount)
 	}
 }
