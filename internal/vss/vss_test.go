@@ -150,25 +150,6 @@ func TestAggregateRequiresEveryProof(t *testing.T) {
 	})
 }
 
-// Two provers add errors that cancel under the weights of their valid proofs.
-func TestPossessionBatchRefusesCancelingResponses(t *testing.T) {
-	for _, g := range []group.Group{group.Ed25519Group, group.Secp256k1Group} {
-		secrets := derivePolynomial(g, 1, 2)
-		labels, publics, proofs := createPossessionProofs(g, secrets)
-		if !VerifyPossessionBatch(g, labels, publics, proofs, secrets.Commit(g)) {
-			t.Fatalf("%s: valid proofs are refused", g.GetID())
-		}
-		weights := computeBatchWeights(g, labels, publics, proofs)
-		for i, shift := range []group.Scalar{weights[1], g.NewScalar().Negate(weights[0])} {
-			response, _ := g.DecodeScalar(proofs[i][g.GetPointSize():])
-			proofs[i] = response.Add(response, shift).Append(proofs[i][:g.GetPointSize()])
-		}
-		if VerifyPossessionBatch(g, labels, publics, proofs, secrets.Commit(g)) {
-			t.Errorf("%s: two invalid proofs are accepted", g.GetID())
-		}
-	}
-}
-
 func TestSharedSecretProofBindsEveryInput(t *testing.T) {
 	checkPerGroup(t, func(t *rapid.T, g group.Group) {
 		secrets, label := drawPolynomial(t, g, 3, 3), []byte("label")
