@@ -65,7 +65,7 @@ Dealers that need no proof do not count toward the t. Counting them would halve 
 ## Exclusions by timers
 
 - Ten colluders need no proof for each other, so the proof timer started with the 11th honest proof. It now counts only dealers that have accepted the first dealings. Our first version counted acceptances of late dealings too, which let a liar restart the timer; a latency test caught that.
-- With one liar at saturation, 1.1% remained after that and after admitting later dealings. A trace showed proofs that took three to five times the t-th, and slow honest members among the recipients until the size limit dropped dealers. Both need longer waits, which cost nothing under load.
+- With one liar at saturation, 1.1% remained after that and after admitting later dealings. A trace showed proofs that took three to five times the t-th, and slow honest members among the recipients until the size limit dropped dealers. Both need longer waits, which cost no processor time. One run of `one-faulty-saturated` then had 0.04% beside the unasked dealers.
 
 ## Latency at a low load
 
@@ -78,6 +78,19 @@ Ten faulty members per committee, 4 keys a second, 67 to 69 keys, commit 96d348b
 | `worst-cost` | 293 / 330; 287 / 365; 285 / 316 |
 
 The grace period and the complaint window are 275 ms of that.
+
+## The worst strategies afterwards
+
+`TestSearchDelayStrategies -strategy-count 100`, with ten colluders, in virtual time. Each cell is a maximum, and no strategy excluded an honest dealer.
+
+| condition | ms | honest proofs | drafts |
+|---|---|---|---|
+| 1 ms links | 326 | 21 | 14 |
+| one honest member 40 ms slow | 342 | 21 | 15 |
+| 82 ms round trips | 1,158 | 21 | 9 |
+| busy, and one member 40 ms slow | 486 | 21 | 4 |
+
+The last row first had 14 drafts, so a busy runner now builds one before the closing. `worst-delay` gained the strategy of the first row, after the runs above. Not searched: liars that accept everything beside one that does not, and then justify late. By reading, they delay a busy dispute by 6q and a proof timer, and restore the 30 proofs.
 
 ## Not built
 
