@@ -78,7 +78,7 @@ func rewriteAcknowledgements(
 		}
 		member := sent.Acknowledgement.Member
 		e.Message = &message.AcknowledgementSubmission{SessionID: s.SessionID,
-			Acknowledgement: s.Receivers[member-1].CreateAcknowledgement(selectAccepted(member), &digests)}
+			Acknowledgement: s.Receivers[member-1].CreateAcknowledgement(selectAccepted(member), &digests, nil)}
 	}
 }
 

@@ -89,7 +89,7 @@ func TestAccusationFloodCostsOneJustificationPerDealer(t *testing.T) {
 		case *message.Endorsement:
 			e.Message = &message.Refusal{SessionID: s.SessionID}
 		case *message.AcknowledgementSubmission:
-			accusation := s.Receivers[sent.Acknowledgement.Member-1].CreateAcknowledgement(flooders, &digests)
+			accusation := s.Receivers[sent.Acknowledgement.Member-1].CreateAcknowledgement(flooders, &digests, nil)
 			e.Message = &message.AcknowledgementSubmission{SessionID: s.SessionID, Acknowledgement: accusation}
 		}
 	}

@@ -33,9 +33,6 @@ func (e *DelayEstimator) GetMean() time.Duration { return e.mean }
 // GetUpperBound returns a delay that few samples exceed.
 func (e *DelayEstimator) GetUpperBound() time.Duration { return e.mean + 4*e.deviation }
 
-// ConvertLoopTime returns a time of the event loop in the form that a rate.Limiter takes.
-func ConvertLoopTime(now time.Duration) time.Time { return time.Unix(0, int64(now)) }
-
 // ClampDuration limits value to the range from floor to ceiling.
 func ClampDuration(value, floor, ceiling time.Duration) time.Duration {
 	return min(max(value, floor), ceiling)

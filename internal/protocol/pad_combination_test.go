@@ -23,7 +23,7 @@ func newCombinedDraft(s *protocoltest.Session) *combinedDraft {
 	}
 	for _, receiver := range s.Receivers {
 		d.Dispute.Acknowledgements = append(d.Dispute.Acknowledgements,
-			receiver.CreateCombinedAcknowledgement(0b1111, &digests, receiver.CombinePads(0b1111, &digests)))
+			receiver.CreateAcknowledgement(0b1111, &digests, receiver.CombinePads(0b1111, &digests)))
 	}
 	return d
 }

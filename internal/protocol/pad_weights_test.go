@@ -34,7 +34,7 @@ func TestBasisSignsTheSpecifiedCombination(t *testing.T) {
 	expected := s.SignAsDealer(member, protocol.ComputeDigest("acknowledgement-basis", s.Context[:], []byte{member},
 		acknowledged[:], seed[:], sum.AppendPublic(nil)))
 	receiver := s.Receivers[member-1]
-	acknowledgement := receiver.CreateCombinedAcknowledgement(dealers, digests, receiver.CombinePads(dealers, digests))
+	acknowledgement := receiver.CreateAcknowledgement(dealers, digests, receiver.CombinePads(dealers, digests))
 	if acknowledgement.Basis.Signature != expected {
 		t.Fatal("the basis signs another digest than the specified one")
 	}

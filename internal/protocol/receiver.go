@@ -91,14 +91,10 @@ func (r *Receiver) CreateComplaint(dealer Index, subject Digest) *Complaint {
 	return complaint
 }
 
-// CreateAcknowledgement accepts dealings that passed CheckDealing.
-func (r *Receiver) CreateAcknowledgement(accepted IndexSet, headerDigests *HeaderDigests) Acknowledgement {
-	return r.CreateCombinedAcknowledgement(accepted, headerDigests, nil)
-}
-
-// CreateCombinedAcknowledgement also accepts unchecked dealings of the member's own combination, unless that is nil.
-// Only a session of protocol version 4 or later may have one: no earlier verifier would check it.
-func (r *Receiver) CreateCombinedAcknowledgement(
+// CreateAcknowledgement accepts dealings that passed CheckDealing, and the unchecked ones of the member's own
+// combination, unless that is nil. Only a session of protocol version 4 or later may have one: no earlier verifier
+// would check it.
+func (r *Receiver) CreateAcknowledgement(
 	accepted IndexSet, headerDigests *HeaderDigests, combination *PadCombination,
 ) Acknowledgement {
 	return r.Session.SignAcknowledgement(r.keyring.signingKey, r.Index, accepted, headerDigests, combination)

@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/fairshare"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
@@ -41,7 +41,7 @@ func (m *Member) admitSessionQuery(runner signature.PublicKey) bool {
 	if quota.queryLimiter == nil {
 		quota.queryLimiter = rate.NewLimiter(sessionQueriesPerSecond, sessionQueryBurst)
 	}
-	return quota.queryLimiter.AllowN(dkg.ConvertLoopTime(m.config.Loop.Now()), 1)
+	return quota.queryLimiter.AllowN(eventloop.ConvertLoopTime(m.config.Loop.Now()), 1)
 }
 
 // chargeBudget reports whether peer may cause one more answer in s, which may be nil.

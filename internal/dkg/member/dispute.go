@@ -180,7 +180,7 @@ func (m *Member) answerDealings(
 		}
 	}
 	m.config.Sender.Send(runner, &message.AcknowledgementSubmission{SessionID: s.SessionID,
-		Acknowledgement: s.receiver.CreateCombinedAcknowledgement(accepted, &state.digests, state.combination)})
+		Acknowledgement: s.receiver.CreateAcknowledgement(accepted, &state.digests, state.combination)})
 	return rejected
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/signature"
 )
@@ -120,7 +121,7 @@ func (m *Member) openSession(signed *protocol.SignedDescriptor, quota *replicaQu
 		err = fmt.Errorf("%d sessions of the same replica have no outcome", maxMemberSessions)
 	}
 	if err != nil {
-		if m.warningLimiter.AllowN(dkg.ConvertLoopTime(m.config.Loop.Now()), 1) {
+		if m.warningLimiter.AllowN(eventloop.ConvertLoopTime(m.config.Loop.Now()), 1) {
 			m.config.Logger.Warn("refused a session", "session", signed.Descriptor.SessionID, "error", err)
 		}
 		return nil, err

@@ -225,7 +225,7 @@ func (s *Session) IssueDisputed(qualified, absent protocol.IndexSet) (*protocol.
 	}
 	for member := range (s.GetAllIndices() &^ absent).All() {
 		dispute.Acknowledgements = append(dispute.Acknowledgements, s.Receivers[member-1].CreateAcknowledgement(qualified,
-			&digests))
+			&digests, nil))
 	}
 	recovery := s.NewRecovery(justified)
 	dispute.RecoveryDigest = recovery.ComputeDigest()
