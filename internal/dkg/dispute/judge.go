@@ -51,7 +51,6 @@ type Judge struct {
 	falseAccusers map[signature.PublicKey]bool
 	// proposedHeaders holds the late headers whose proposals are in flight.
 	proposedHeaders map[message.HeaderID]*protocol.Header
-	isClosed        bool
 }
 
 type judgedSession struct {
@@ -82,9 +81,6 @@ func (j *Judge) StartSession(session *protocol.Session) {
 // FinishSession forgets a session once the ledger has closed it.
 func (j *Judge) FinishSession(id protocol.SessionID) { delete(j.sessions, id) }
 
-// Close discards pending results.
-func (j *Judge) Close() { j.isClosed = true }
-
 // HandleMessage handles evidence and late headers, and ignores all other messages.
 func (j *Judge) HandleMessage(from signature.PublicKey, received message.Message) {
 	switch received := received.(type) {
@@ -100,9 +96,7 @@ func (j *Judge) offloadJudgment(peer signature.PublicKey, work, done func()) {
 	j.pendingJudgments[peer]++
 	j.config.Loop.Offload(work, func() {
 		j.releaseJudgment(peer)
-		if !j.isClosed {
-			done()
-		}
+		done()
 	})
 }
 
@@ -196,13 +190,7 @@ func (j *Judge) ProposeVerdict(evidence *protocol.Evidence, culprit signature.Pu
 }
 
 func (j *Judge) proposeNextVerdict(culprit signature.PublicKey) {
-	if j.isClosed {
-		return
-	}
 	j.config.Ledger.ProposeVerdict(j.pendingVerdicts[culprit][0].evidence, func(err error) {
-		if j.isClosed {
-			return
-		}
 		if errors.Is(err, ErrProposalNotDecided) {
 			j.config.Loop.Schedule(ProposalRetryDelay, func() { j.proposeNextVerdict(culprit) })
 			return

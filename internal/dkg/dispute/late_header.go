@@ -41,7 +41,8 @@ func (j *Judge) recordLateHeader(from signature.PublicKey, session *protocol.Ses
 	}
 	j.pendingJudgments[from]++
 	finishJudgment := func(isSettled bool) {
-		if j.releaseJudgment(from); isSettled && !j.isClosed {
+		j.releaseJudgment(from)
+		if isSettled {
 			j.config.Sender.Send(from, &message.LateHeaderSettled{HeaderID: id})
 		}
 	}

@@ -229,13 +229,6 @@ func (r *Runner) FinishSession(id protocol.SessionID) {
 	}
 }
 
-// Close drops all disputes.
-func (r *Runner) Close() {
-	for id := range r.disputes {
-		r.FinishSession(id)
-	}
-}
-
 func (r *Runner) sendToLeader(m message.Message) {
 	if leader, isKnown := r.config.GetLeader(); isKnown {
 		r.config.Sender.Send(r.config.Genesis.Referees[leader].Key, m)

@@ -45,7 +45,7 @@ type Leader struct {
 	config   Config
 	verifier localVerifier
 	sessions map[protocol.SessionID]*session
-	isClosed bool
+	process  *process
 }
 
 type session struct {
@@ -56,7 +56,9 @@ type session struct {
 
 // NewLeader returns a leader without sessions.
 func NewLeader(config Config) *Leader {
-	l := &Leader{config: config, verifier: localVerifier{config.Loop, config.VRFKey},
+	p := &process{Loop: config.Loop, Ledger: config.Ledger}
+	config.Loop, config.Ledger = p, p
+	l := &Leader{config: config, process: p, verifier: localVerifier{config.Loop, config.VRFKey},
 		sessions: make(map[protocol.SessionID]*session)}
 	l.Judge = dispute.NewJudge(dispute.JudgeConfig{
 		Loop: config.Loop, Sender: config.Sender, Ledger: config.Ledger, Logger: config.Logger,
@@ -151,7 +153,7 @@ func (l *Leader) HandleEjection(operator signature.PublicKey) { l.Runner.HandleE
 
 // HandleMessage implements message.Handler.
 func (l *Leader) HandleMessage(from signature.PublicKey, received message.Message) {
-	if l.isClosed {
+	if l.process.isStopped {
 		return
 	}
 	l.Runner.HandleMessage(from, received)
@@ -176,10 +178,8 @@ func (*Leader) HandleDisconnect(signature.PublicKey) {}
 
 // Close stops the leader's process.
 func (l *Leader) Close() {
-	l.isClosed = true
+	l.process.isStopped = true
 	clear(l.sessions)
-	l.Runner.Close()
-	l.Judge.Close()
 }
 
 // AnswerQuery returns the answer of any other replica to a member's message, or nil.
