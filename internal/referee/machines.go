@@ -105,7 +105,7 @@ func (n *Node) startLeaderMachines(scope *machine.Scope) {
 	pool.Start(c.pool)
 	// Sessions and signatures share one limiter, which calls them only in steps of its own.
 	limiter := scheduler.NewLimiter(scope, scope, scope.Defer)
-	machine.HandleEvent(scope, func(machine.Tick) { limiter.Tick() })
+	machine.HandleEvent(scope, func(machine.Tick) { limiter.HandleTick() })
 	machine.HandleStop(scope, limiter.Stop)
 	n.loadMonitor = startLoadMonitor(n, scope, limiter)
 	sessions.Start(c.sessions, limiter)

@@ -169,8 +169,8 @@ func (p *Permit) addUsage(sign int) {
 	}
 }
 
-// Enqueue returns a permit that waits. The limiter calls start, in a later step, once it runs.
-func (l *Limiter) Enqueue(work Work, priority Priority, start func()) *Permit {
+// EnqueueWork returns a permit that waits. The limiter calls start, in a later step, once it runs.
+func (l *Limiter) EnqueueWork(work Work, priority Priority, start func()) *Permit {
 	p := l.newPermit(work)
 	p.priority, p.start = priority, start
 	p.setState(stateQueued, 0)
@@ -179,15 +179,15 @@ func (l *Limiter) Enqueue(work Work, priority Priority, start func()) *Permit {
 	return p
 }
 
-// Acquire returns a running permit even beyond the limit, for work that is too far advanced to wait.
-func (l *Limiter) Acquire(work Work) *Permit {
+// AcquirePermit returns a running permit even beyond the limit, for work that is too far advanced to wait.
+func (l *Limiter) AcquirePermit(work Work) *Permit {
 	p := l.newPermit(work)
 	l.runPermit(p)
 	return p
 }
 
-// Reserve makes new requests, but no due work, leave room for work that will follow with the given probability.
-func (l *Limiter) Reserve(work Work, probability float64) *Permit {
+// ReserveCapacity makes new requests, but no due work, leave room for work that will follow with the given probability.
+func (l *Limiter) ReserveCapacity(work Work, probability float64) *Permit {
 	p := l.newPermit(work)
 	p.setState(stateReserved, int(probability*float64(work.Cost.Weight*unitsPerSession)))
 	return p
@@ -196,9 +196,9 @@ func (l *Limiter) Reserve(work Work, probability float64) *Permit {
 // CanRunDue reports whether work with PriorityDue would start at once.
 func (l *Limiter) CanRunDue(work Work) bool { return l.canRun(&work, PriorityDue) }
 
-// Speculate returns a running permit for work that only saves latency, or nil if the cluster cannot afford it. It has
+// StartSpeculation returns a running permit for work that only saves latency, or nil if the cluster cannot afford it. It has
 // the lowest priority, never waits, and leaves a quarter of the limit to new requests.
-func (l *Limiter) Speculate(work Work) *Permit {
+func (l *Limiter) StartSpeculation(work Work) *Permit {
 	// A few jobs saturate the cores only in bursts. Requests that queue behind reservations would not use idle ones.
 	isQuiet := !l.load.IsBusy() || l.total.permitCount <= maxQuietPermitCount
 	hasIdleCores := isQuiet && 4*l.total.running < 3*l.computeCapacity() &&
@@ -208,7 +208,7 @@ func (l *Limiter) Speculate(work Work) *Permit {
 	if !hasIdleCores && !isCheap || !l.canRun(&work, PriorityDue) {
 		return nil
 	}
-	p := l.Acquire(work)
+	p := l.AcquirePermit(work)
 	p.isSpeculation = true
 	l.speculationCount++
 	return p
@@ -256,8 +256,8 @@ func (l *Limiter) dispatchWork() {
 	l.isDispatchPending = false
 }
 
-// Tick must be called periodically. It expires stalled permits, and starts the work whose CanStart has changed.
-func (l *Limiter) Tick() {
+// HandleTick must be called periodically. It expires stalled permits, and starts the work whose CanStart has changed.
+func (l *Limiter) HandleTick() {
 	for l.running.Len() > 0 {
 		oldest := l.running.Front().Value.(*Permit)
 		if l.loop.Now()-oldest.startTime < expiryTimeout+2*l.computeTransitTime() {

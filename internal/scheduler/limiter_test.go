@@ -34,7 +34,7 @@ func (f *fixture) GetDistance() time.Duration { return f.distance }
 // enqueueWork returns permitCount new permits, of which those that the limit allows are running.
 func (f *fixture) enqueueWork(flow string, cost Cost, priority Priority, permitCount int) (permits []*Permit) {
 	for range permitCount {
-		permits = append(permits, f.Enqueue(Work{Flow: flow, Cost: cost}, priority, func() {}))
+		permits = append(permits, f.EnqueueWork(Work{Flow: flow, Cost: cost}, priority, func() {}))
 	}
 	f.loop.Advance(0)
 	return permits
@@ -80,14 +80,14 @@ func (m *model) runWorkload(w workload, duration time.Duration) (rate float64, p
 	random := rand.New(rand.NewPCG(1, 1))
 	m.distance = w.distance
 	for end := m.loop.Now() + duration; m.loop.Now() < end; m.loop.Advance(step) {
-		for m.Tick(); m.queue.length < 16; {
+		for m.HandleTick(); m.queue.length < 16; {
 			// The spread of 20% keeps sessions from completing in lockstep.
 			spread := w.cpuTime * time.Duration(random.IntN(41)-20) / 100
 			s := &modelSession{cpuLeft: w.cpuTime + spread, delayLeft: w.fixedDelay}
-			s.permit = m.Enqueue(Work{Cost: w.cost}, PriorityLive, func() { m.sessions = append(m.sessions, s) })
+			s.permit = m.EnqueueWork(Work{Cost: w.cost}, PriorityLive, func() { m.sessions = append(m.sessions, s) })
 		}
 		if m.hasSmallFlow && m.loop.Now()%time.Second == 0 {
-			m.Acquire(Work{Flow: "small", Cost: Cost{Target: w.cost.Target}}).Release()
+			m.AcquirePermit(Work{Flow: "small", Cost: Cost{Target: w.cost.Target}}).Release()
 		}
 		runnableCount := 0
 		for _, s := range m.sessions {
@@ -178,7 +178,7 @@ func TestStalledWorkLowersTheLimitAndBlocksNothingForGood(t *testing.T) {
 	permits := f.enqueueWork("tenant", sessionCost, PriorityLive, 200)
 	for range 5 {
 		f.loop.Advance(expiryTimeout)
-		f.Tick()
+		f.HandleTick()
 		f.loop.Advance(0)
 	}
 	requireRunningCount(t, permits, MinLimit)
@@ -194,7 +194,7 @@ func TestUnusedLimitDoesNotChange(t *testing.T) {
 	f := newFixture()
 	for _, latency := range []time.Duration{time.Millisecond, 2 * time.Second} {
 		for range 100 {
-			p := f.Acquire(Work{Cost: sessionCost})
+			p := f.AcquirePermit(Work{Cost: sessionCost})
 			f.loop.Advance(latency)
 			p.Release()
 		}
@@ -228,7 +228,7 @@ func TestFlowBelowItsFairShareDoesNotWait(t *testing.T) {
 func TestReservationDelaysRequestsButNoDueWork(t *testing.T) {
 	f := newFixture()
 	for range InitialLimit {
-		f.Reserve(Work{Flow: "tenant", Cost: disputeCost}, 0.5)
+		f.ReserveCapacity(Work{Flow: "tenant", Cost: disputeCost}, 0.5)
 	}
 	requireRunningCount(t, f.enqueueWork("tenant", sessionCost, PriorityLive, 1), 0)
 	requireRunningCount(t, f.enqueueWork("tenant", disputeCost, PriorityDue, 1), 1)
@@ -236,7 +236,7 @@ func TestReservationDelaysRequestsButNoDueWork(t *testing.T) {
 
 func TestSpeculationNeedsIdleCoresAndAnEmptyQueueUnlessItsFlowIsSmall(t *testing.T) {
 	countSpeculations := func(f *fixture, flow string) (count int) {
-		for f.Speculate(Work{Flow: flow, Cost: disputeCost}) != nil {
+		for f.StartSpeculation(Work{Flow: flow, Cost: disputeCost}) != nil {
 			count++
 		}
 		return count
@@ -254,7 +254,7 @@ func TestSpeculationNeedsIdleCoresAndAnEmptyQueueUnlessItsFlowIsSmall(t *testing
 		f := newFixture()
 		f.isBusy = test.isBusy
 		for range maxQuietPermitCount + 1 {
-			f.Reserve(Work{Flow: "large", Cost: disputeCost}, 0)
+			f.ReserveCapacity(Work{Flow: "large", Cost: disputeCost}, 0)
 		}
 		f.enqueueWork("large", sessionCost, PriorityLive, test.queuedCount)
 		if count := countSpeculations(f, test.flow); count != test.expected {

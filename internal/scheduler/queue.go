@@ -62,7 +62,7 @@ func (l *Limiter) CountQueued(flow string, priority Priority) int {
 	return 0
 }
 
-// CanEnqueue reports whether the queue's limits allow another request of flow. Enqueue does not check them, so that an
+// CanEnqueue reports whether the queue's limits allow another request of flow. EnqueueWork does not check them, so that an
 // accepted request can be queued again.
 func (l *Limiter) CanEnqueue(flow string, priority Priority) bool {
 	length := l.CountQueued(flow, priority)

@@ -12,7 +12,7 @@ import (
 func (f *fixture) popPermit() *Permit { return f.queue.pop(func(*Permit) bool { return true }) }
 
 func (f *fixture) pushPermit(flow string, priority Priority) *Permit {
-	return f.Enqueue(Work{Flow: flow, Cost: sessionCost}, priority, nil)
+	return f.EnqueueWork(Work{Flow: flow, Cost: sessionCost}, priority, nil)
 }
 
 func TestSmallFlowIsServedAfterOneRequestOfEachOtherFlow(t *testing.T) {

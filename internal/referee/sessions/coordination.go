@@ -125,7 +125,7 @@ func (m *manager) handleCertificate(from machine.Peer, submission *message.Certi
 	}
 	if r := s.request; s.phase != phaseCoordinated { // The session works again. New ones wait for it.
 		r.permit.Cancel()
-		r.permit = m.limiter.Acquire(scheduler.Work{Flow: r.getFlow(), Cost: partialCost})
+		r.permit = m.limiter.AcquirePermit(scheduler.Work{Flow: r.getFlow(), Cost: partialCost})
 	}
 	s.phase, s.hasCertificate = phaseVerifying, true
 	s.timer.StopTimer()

@@ -38,7 +38,7 @@ func (m *manager) waitForMembers(s *session, wait time.Duration) {
 func (m *manager) speculateUntil(s *session, dueTime time.Duration) {
 	if s.speculationCount < speculationAttemptCount {
 		s.speculationCount++
-		if s.request.permit = m.limiter.Speculate(m.newDisputeWork(s.request)); s.request.permit != nil {
+		if s.request.permit = m.limiter.StartSpeculation(m.newDisputeWork(s.request)); s.request.permit != nil {
 			m.startDispute(s)
 			return
 		}
@@ -62,7 +62,7 @@ func (m *manager) requireDispute(s *session) {
 	s.cancelCoordinatorHedges()
 	r.permit.Cancel()
 	m.reserveDispute(r, 1)
-	r.permit = m.limiter.Enqueue(m.newDisputeWork(r), scheduler.PriorityDue, func() {
+	r.permit = m.limiter.EnqueueWork(m.newDisputeWork(r), scheduler.PriorityDue, func() {
 		m.updateDisputeProbability(1)
 		m.startDispute(s)
 	})
@@ -104,7 +104,7 @@ func (m *manager) checkRedraw(s *session) {
 	r, work := s.request, m.newDisputeWork(s.request)
 	if s.phase == phaseDisputeQueued && m.limiter.CanRunDue(work) {
 		r.permit.Cancel()
-		r.permit = m.limiter.Acquire(work)
+		r.permit = m.limiter.AcquirePermit(work)
 		m.startDispute(s)
 	}
 	if s.phase == phaseDisputeQueued || offline.Count() > s.GetFaultLimit() {

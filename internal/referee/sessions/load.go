@@ -53,7 +53,7 @@ func (m *manager) canOpenSession() bool {
 // reserveDispute makes new sessions leave room for the dispute that the request's session needs with probability.
 func (m *manager) reserveDispute(r *request, probability float64) {
 	r.reservation.Cancel()
-	r.reservation = m.limiter.Reserve(m.newDisputeWork(r), probability)
+	r.reservation = m.limiter.ReserveCapacity(m.newDisputeWork(r), probability)
 }
 
 // updateDisputeProbability takes 1 for a dispute that was due, and 0 for a unanimous key. A speculative dispute does

@@ -158,7 +158,7 @@ func (m *manager) enqueueRequest(r *request) {
 	work := m.newSessionWork(r)
 	work.CanStart = m.canOpenSession
 	m.queuedCount++
-	r.isQueued, r.permit = true, m.limiter.Enqueue(work, r.priority, func() { m.openSession(r) })
+	r.isQueued, r.permit = true, m.limiter.EnqueueWork(work, r.priority, func() { m.openSession(r) })
 	if r.attemptCount > 0 {
 		r.permit.MoveToFront()
 	}

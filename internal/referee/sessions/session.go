@@ -187,7 +187,7 @@ func (m *manager) runSession(s *session) {
 	case !s.IsReshare() && dkg.SelectIndices(s.Members, m.isEjected) != 0:
 		m.requireDispute(s)
 	case s.isResumed:
-		r.permit = m.limiter.Enqueue(m.newSessionWork(r), scheduler.PriorityDue, func() {
+		r.permit = m.limiter.EnqueueWork(m.newSessionWork(r), scheduler.PriorityDue, func() {
 			m.reserveDispute(r, m.disputeProbability)
 			m.addCoordinator(s, 0)
 		})

@@ -121,7 +121,7 @@ func (d *dispatcher) handleRequest(event SignRequested) {
 		d.requestCount++
 		j := &job{SignRequest: request, sequence: d.requestCount}
 		work := scheduler.Work{Flow: flow, Cost: jobCost, CanStart: func() bool { return d.admittedCount < maxJobCount }}
-		d.jobs[request], j.permit = j, d.limiter.Enqueue(work, scheduler.PriorityLive, func() { d.startJob(j) })
+		d.jobs[request], j.permit = j, d.limiter.EnqueueWork(work, scheduler.PriorityLive, func() { d.startJob(j) })
 	}
 }
 
