@@ -196,8 +196,8 @@ func (l *Limiter) ReserveCapacity(work Work, probability float64) *Permit {
 // CanRunDue reports whether work with PriorityDue would start at once.
 func (l *Limiter) CanRunDue(work Work) bool { return l.canRun(&work, PriorityDue) }
 
-// StartSpeculation returns a running permit for work that only saves latency, or nil if the cluster cannot afford it. It has
-// the lowest priority, never waits, and leaves a quarter of the limit to new requests.
+// StartSpeculation returns a running permit for work that only saves latency, or nil if the cluster lacks capacity.
+// It has the lowest priority, never waits, and leaves a quarter of the limit to new requests.
 func (l *Limiter) StartSpeculation(work Work) *Permit {
 	// A few jobs saturate the cores only in bursts. Requests that queue behind reservations would not use idle ones.
 	isQuiet := !l.load.IsBusy() || l.total.permitCount <= maxQuietPermitCount

@@ -62,8 +62,8 @@ func (l *Limiter) CountQueued(flow string, priority Priority) int {
 	return 0
 }
 
-// CanEnqueue reports whether the queue's limits allow another request of flow. EnqueueWork does not check them, so that an
-// accepted request can be queued again.
+// CanEnqueue reports whether the queue's limits allow another request of flow. EnqueueWork does not check them, so
+// that an accepted request can be queued again.
 func (l *Limiter) CanEnqueue(flow string, priority Priority) bool {
 	length := l.CountQueued(flow, priority)
 	return length < ReservedLength || length < MaxFlowLength && l.queue.getClass(priority).length < MaxLength
