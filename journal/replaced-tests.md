@@ -196,3 +196,19 @@ The reviewer changed one test itself. `TestStaleResponsesHideNoClosingAndAForkEn
 | changed | why it is as strict |
 |---|---|
 | `TestHonestCommitteeSignsInOneAttemptAndRefusesAReplay` required a refusal of the same authorization | That is now [a success](audit-log.md#retries). `TestRepeatedRequestsShareOneRecordAndOneRun` requires what the refusal protected: one record and one run for 40 repeats, and a refusal of another message |
+
+## Review of the changes since 19cc77e
+
+The model that ran the [promise check](promise-check.md) wrote none of these. It read them, and the other changes to the simulation, the end-to-end tests and the compatibility tests up to 479ae48.
+
+| change | result |
+|---|---|
+| `scenarios/large-pool-idle.json` lost its p99 limit of 350 ms in 9a6c68f, which was not listed | **Not justified, and restored.** The reviewer did not run that scenario, so the limit may be missed |
+| A key whose draw skipped an answering operator was accepted only after a verifier's crash. 88edd22 accepts any fault of the link between an honest verifier and that operator | Justified: a replica promises to refuse only while the operator answers it. But the check kept only the last skipped operator of a draw, so that one's fault excused the others. **It now checks each** |
+| Draws may skip a cheater that mutates its messages (1fe210a) | Justified: it fails possession checks, which [the manual](../docs/security.md) names as the exception. The check of honest operators is unchanged |
+| A read that a lying leader answers must show only what two honest peers had signed | Weaker than linearizability, and exactly the manual's limit for a compromised leader. It applies to one follower, and only to reads in progress when the old index is sent. All other reads keep the full check |
+| The fork test continues from the longer surviving disk (17b26fb) | As strict. The faults and assertions are unchanged, and the manual requires that choice |
+| `TestSplitRecipientSetsAreRepairedAfterTheDeadline` at version 3, and its counterpart at version 4 | As strict: the same faults and time limit, and an exact count of proofs |
+| `TestRepeatedRequestsShareOneRecordAndOneRun` instead of the refusal of a replay | As strict under the new rule: it requires one record, one attempt and the refusal of another message |
+| The simulation ignores a refused recovery on a replica with a forged disk | Justified: the manual says that such a replica waits. A refusal by any other replica is still a violation |
+| The simulation's convergence check | Stricter: a retired operator must hold no key, and a share must have its generation's ledger index |

@@ -23,7 +23,7 @@ type recordHistory struct {
 	redrawRequests map[protocol.Digest]bool
 	redrawnKeys    map[string]bool
 	// chosenSessions holds those whose draws skipped an operator that had answered for over maxReturnDelay.
-	chosenSessions map[protocol.SessionID]chosenDraw
+	chosenSessions map[protocol.SessionID][]chosenDraw
 	retiredEpochs  map[operatorEpoch]bool
 	// rotatedEpochs holds each operator's current epoch at the latest rotation of the pool.
 	rotatedEpochs map[signature.PublicKey]uint32
@@ -43,7 +43,7 @@ type operatorEpoch struct {
 
 func newRecordHistory(vaultHashKey protocol.Secret) recordHistory {
 	return recordHistory{redrawRequests: make(map[protocol.Digest]bool), redrawnKeys: make(map[string]bool),
-		chosenSessions: make(map[protocol.SessionID]chosenDraw), retiredEpochs: make(map[operatorEpoch]bool),
+		chosenSessions: make(map[protocol.SessionID][]chosenDraw), retiredEpochs: make(map[operatorEpoch]bool),
 		rotatedEpochs: make(map[signature.PublicKey]uint32),
 		sessions:      make(map[string]*sessionHistory), vaultHashKey: vaultHashKey}
 }
@@ -123,16 +123,17 @@ func (s *simulation) checkRecord(view *ledger.View, index uint64) error {
 	return nil
 }
 
-// checkChosenDraw accepts a key from such a draw only if an honest verifier has since lost its link to the skipped
+// checkChosenDraw accepts a key from such a draw only if an honest verifier has since lost its link to each skipped
 // operator. A verifier that has restarted or was starved judges the draw by what it finds then.
 func (s *simulation) checkChosenDraw(issue *record.Issue) error {
-	draw, isChosen := s.chosenSessions[issue.SessionID]
-	if isChosen && !slices.ContainsFunc(issue.Verifications, func(verification protocol.Approval) bool {
-		verifier := s.referees[verification.Signer]
-		return !verifier.isCheater && !s.areLinksHealthy(draw.skipped, []*node{verifier}, draw.openTime)
-	}) {
-		return fmt.Errorf("the draw of session %s skipped %s, which had answered for over %v", issue.SessionID,
-			draw.skipped.name, maxReturnDelay)
+	for _, draw := range s.chosenSessions[issue.SessionID] {
+		if !slices.ContainsFunc(issue.Verifications, func(verification protocol.Approval) bool {
+			verifier := s.referees[verification.Signer]
+			return !verifier.isCheater && !s.areLinksHealthy(draw.skipped, []*node{verifier}, draw.openTime)
+		}) {
+			return fmt.Errorf("the draw of session %s skipped %s, which had answered for over %v", issue.SessionID,
+				draw.skipped.name, maxReturnDelay)
+		}
 	}
 	return nil
 }
@@ -153,7 +154,7 @@ func (s *simulation) checkOpen(view *ledger.View, index uint64, open *record.Ope
 		for _, operator := range view.Registry.Operators {
 			n := s.findOperator(operator.SigningKey)
 			if s.clock.Now() > n.returnTime+maxReturnDelay && operator.IsDrawable() && isShownOffline(view, n) {
-				s.chosenSessions[session.ID] = chosenDraw{s.clock.Now(), n}
+				s.chosenSessions[session.ID] = append(s.chosenSessions[session.ID], chosenDraw{s.clock.Now(), n})
 			}
 		}
 		return nil
