@@ -50,7 +50,8 @@ Each file records one design decision: the problem, the options with their figur
 | [state-machines](state-machines.md) | The referee's structure | |
 | [rejoin](rejoin.md) | Old and empty disks | |
 | [leader-health](leader-health.md) | Replacing an impaired leader | |
-| [admission](admission.md) | Admission control | [one-deadline](one-deadline.md) |
+| [scheduler](scheduler.md) | One limiter, one worker pool and the load signal | |
+| [admission](admission.md) | Admission control | [one-deadline](one-deadline.md), [scheduler](scheduler.md) |
 | [ledger-indices](ledger-indices.md) | Finding keys by operator | [sticky-committees](sticky-committees.md) |
 | [repair-policy](repair-policy.md) | When keys are reshared | [sticky-committees](sticky-committees.md) |
 | [authority-changes](authority-changes.md) | Replacing keys and administrators | |

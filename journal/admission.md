@@ -1,6 +1,6 @@
 # Admission control
 
-> **Superseded in part** by [one-deadline](one-deadline.md): the sections "Losing a failure domain" and "Disputes without a fault".
+> **Superseded in part** by [one-deadline](one-deadline.md), [scheduler](scheduler.md): the limiters, the idle rule, and the sections "Losing a failure domain" and "Disputes without a fault".
 
 ## Problem
 

@@ -22,6 +22,12 @@ A replica is slow after 1.4 s above twice the second-best peer's figure plus 25 
 
 The leader timeout fell from 500 ms to 250 ms plus three of the slowest recent round trips. At first those included outages, and one pause of 2 s raised it to 3.6 s. Followers campaign in turn, skipping those that are down or impaired.
 
+## Three more causes
+
+- **Saturation.** Healthy leaders of saturated clusters handed over three times in 8 minutes. While most replicas or operators are [busy](scheduler.md), the tolerance is now 500 ms. If a slow leader lowers the rate, the cluster stops being busy, and the usual rule applies.
+- **A low disk** on the leader alone stopped all keys. It now hands over. It is not impaired, because five replicas that fill together would all fail `/readyz`, although reads work.
+- **A wrong clock** on the leader refused every signature and blamed the tenant. Replicas exchange their time every second, and one that is a minute off the median is impaired.
+
 ## Figures
 
 Single runs on a shared machine, with 40 operators and 5 keys a second. The p99 before the fault was 137 to 260 ms.

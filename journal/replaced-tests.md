@@ -89,6 +89,18 @@ Read by a model that wrote none of them.
 | `TestLeaderIgnoresTheResultOfAReplicaWithoutAnAssignment` | Removed; `TestLeaderIgnoresTheResultOfAnUnassignedReplica` asserts the same |
 | `TestDueDisputesPrecedeNewSessions` | Sets the wait of 500 ms itself, which coordinators no longer report |
 
+## Tests of the scheduler
+
+| test | change | strictness |
+|---|---|---|
+| `TestLimitConvergesToPeakRateWithBoundedLatency` | The same workloads and bounds on the new limiter, which is told the distance. The spread of costs is random, and a small tenant is present | Without a small tenant, queues are three times as long by design |
+| `TestStalledSessionsReleaseBoundedCapacity`, the idle detector's test, `TestDistantWorkerGetsSessionsOnlyWhileTheOthersAreAsSlow` | Replaced by tests of the limiter, the load signal and the pool | Stalled sessions are now bounded by the open sessions, not by the limiter |
+| `TestStalledReplicaDelaysNoKeyUntilItAnswersAProbe` | Expects one trial task instead of one probe | Looser: a trial delays one key by 150 ms. The bound of 250 ms is unchanged |
+| `TestSecondVerifierAddsNoNetworkDelay` | Waits until the leader knows the distance. A dispute may take 450 ms instead of 300 | The old time appears to have started at a second assignment, 150 ms after the first (by reading) |
+| `TestLeaderDelegatesOnlyCertificatesBeyondItsBurst` | Expects that all are delegated on a local network | The rule changed |
+| `TestNoReplicaSignsAKeyBeforeTheDelayOfItsAttempt` | Sends the follower the certificate itself | The same assertion |
+| Tests of a busy cluster | Set the utilization instead of relying on a rate | The same bounds |
+
 ## Exclusions, windows and ejections
 
 No test or scenario limit on them is looser, with two exceptions: the unresponsive operator's window, and the audit's
