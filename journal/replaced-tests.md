@@ -224,3 +224,12 @@ The model that ran the [promise check](promise-check.md) wrote none of these. It
 | `TestRepeatedRequestsShareOneRecordAndOneRun` instead of the refusal of a replay | As strict under the new rule: it requires one record, one attempt and the refusal of another message |
 | The simulation ignores a refused recovery on a replica with a forged disk | Justified: the manual says that such a replica waits. A refusal by any other replica is still a violation |
 | The simulation's convergence check | Stricter: a retired operator must hold no key, and a share must have its generation's ledger index |
+
+Four of the [scheduler's replacements](#tests-of-the-scheduler) are looser than their originals:
+
+| test | result |
+|---|---|
+| `TestLimitConvergesToPeakRateWithBoundedLatency` | **Not as strict: the product changed.** With the original workload, which has no small tenant, six of its seven cases miss the p99 limit of 1 s, at 1.16 to 1.53 s and the full rate. Long queues at saturation are a deliberate exchange for throughput, but that case had no upper bound left. It now runs too, with 1.6 s |
+| The bound on stalled sessions | As strict, since `TestStalledSessionsAreBounded` requires at most 128 of a whole leader |
+| A trial task instead of a probe for a stalled replica | Looser, and accepted. One key per trial waits 150 ms, where none did. The interval between trials doubles, and the test keeps its 250 ms and exact counts |
+| `TestSecondVerifierAddsNoNetworkDelay` | Looser as a number, and accepted on the first review's measurement, which was not repeated: the original form still gives 294 ms. The test no longer compares with version 2, so it is now only a bound on the latency |

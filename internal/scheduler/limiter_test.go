@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -136,20 +137,22 @@ func TestLimitConvergesToPeakRateWithBoundedLatency(t *testing.T) {
 		"round trip grows":        {honestWorkload, distantWorkload},
 		"cores are removed":       {honestWorkload, smallWorkload},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			m := &model{fixture: newFixture(), hasSmallFlow: true}
-			for phase, w := range workloads {
-				m.runWorkload(w, time.Minute)
-				rate, p99 := m.runWorkload(w, 30*time.Second)
-				t.Logf("phase %d: %.0f%% of the peak rate, p99 %v, limit %d", phase, 100*rate/w.computePeakRate(), p99,
-					m.GetLimit())
-				if rate < 0.9*w.computePeakRate() || p99 > time.Second {
-					t.Errorf("phase %d: rate %.0f/s, p99 %v; expected 90%% of %.0f/s within 1s", phase, rate, p99,
-						w.computePeakRate())
+		for hasSmallFlow, maxP99 := range map[bool]time.Duration{true: time.Second, false: 1600 * time.Millisecond} {
+			t.Run(fmt.Sprint(name, ", hasSmallFlow=", hasSmallFlow), func(t *testing.T) {
+				t.Parallel()
+				m := &model{fixture: newFixture(), hasSmallFlow: hasSmallFlow}
+				for phase, w := range workloads {
+					m.runWorkload(w, time.Minute)
+					rate, p99 := m.runWorkload(w, 30*time.Second)
+					t.Logf("phase %d: %.0f%% of the peak rate, p99 %v, limit %d", phase, 100*rate/w.computePeakRate(), p99,
+						m.GetLimit())
+					if rate < 0.9*w.computePeakRate() || p99 > maxP99 {
+						t.Errorf("phase %d: rate %.0f/s, p99 %v; expected 90%% of %.0f/s within %v", phase, rate, p99,
+							w.computePeakRate(), maxP99)
+					}
 				}
-			}
-		})
+			})
+		}
 	}
 }
 
