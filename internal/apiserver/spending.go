@@ -13,7 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/record"
-	"github.com/fuller-keyforge/keyforge/internal/referee/spending"
+	"github.com/fuller-keyforge/keyforge/internal/referee/signingservice"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
@@ -21,7 +21,7 @@ import (
 // SpendingBackend is the part of LeaderBackend that serves signatures and spending credentials.
 type SpendingBackend interface {
 	// SignMessage commits the request's record, and returns the holders' signature. It sets request.Done.
-	SignMessage(ctx context.Context, request *spending.SignRequest) (spending.Signature, error)
+	SignMessage(ctx context.Context, request *signingservice.SignRequest) (signingservice.Signature, error)
 	// SubmitTenantRecord commits a record that carries a tenant's signatures, and returns its ledger index.
 	SubmitTenantRecord(ctx context.Context, body record.Body) (uint64, error)
 }
@@ -101,7 +101,7 @@ func (s *server) Sign(ctx context.Context, request *keyforgev1.SignRequest) (*ke
 		}
 		body.Authorization.MessageDigest = protocol.ComputeMessageDigest(salt, request.GetMessage())
 		signed, err := s.Backend.SignMessage(ctx,
-			&spending.SignRequest{Record: body, Message: request.GetMessage(), Salt: salt})
+			&signingservice.SignRequest{Record: body, Message: request.GetMessage(), Salt: salt})
 		if err != nil {
 			return nil, err
 		}

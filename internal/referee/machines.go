@@ -12,11 +12,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/referee/outcomes"
 	"github.com/fuller-keyforge/keyforge/internal/referee/pool"
 	"github.com/fuller-keyforge/keyforge/internal/referee/possession"
-	"github.com/fuller-keyforge/keyforge/internal/referee/recovery"
 	"github.com/fuller-keyforge/keyforge/internal/referee/relay"
 	"github.com/fuller-keyforge/keyforge/internal/referee/repair"
 	"github.com/fuller-keyforge/keyforge/internal/referee/sessions"
-	"github.com/fuller-keyforge/keyforge/internal/referee/spending"
+	"github.com/fuller-keyforge/keyforge/internal/referee/shareconfirmation"
+	"github.com/fuller-keyforge/keyforge/internal/referee/signingservice"
 	"github.com/fuller-keyforge/keyforge/internal/referee/ticker"
 	"github.com/fuller-keyforge/keyforge/internal/referee/verdicts"
 	"github.com/fuller-keyforge/keyforge/internal/referee/verification"
@@ -32,13 +32,13 @@ type contexts struct {
 	closing       *closing.Context
 	erasure       *erasure.Context
 	outcomes      *outcomes.Context
-	recovery      *recovery.Context
+	recovery      *shareconfirmation.Context
 	relay         *relay.Context
 	repair        *repair.Context
 	pool          *pool.Context
 	possession    *possession.Context
 	inventory     *inventory.Context
-	spending      *spending.Context
+	spending      *signingservice.Context
 	verdicts      *verdicts.Context
 	sessions      *sessions.Context
 	verification  *verification.Context
@@ -52,13 +52,13 @@ func (n *Node) newContexts(scope *machine.Scope) contexts {
 		closing:       closing.NewContext(scope, signingKey),
 		erasure:       erasure.NewContext(scope),
 		outcomes:      outcomes.NewContext(scope),
-		recovery:      recovery.NewContext(scope),
+		recovery:      shareconfirmation.NewContext(scope),
 		relay:         relay.NewContext(scope, n.getVRFKey, n.computeVaultHash),
 		repair:        repair.NewContext(scope),
 		pool:          pool.NewContext(scope, signingKey),
 		possession:    possession.NewContext(scope),
 		inventory:     inventory.NewContext(scope, tracker, n.vrfKeys),
-		spending:      spending.NewContext(scope, signingKey),
+		spending:      signingservice.NewContext(scope, signingKey),
 		verdicts:      verdicts.NewContext(scope),
 		sessions:      sessions.NewContext(scope, signingKey, n.getVRFKey),
 		verification:  verification.NewContext(scope, signingKey, n.getVRFKey),
@@ -91,9 +91,9 @@ func (n *Node) startReplicaMachines(scope *machine.Scope) {
 	inventory.StartRetentionServer(c.inventory)
 	certification.StartActionRelay(c.certification)
 	erasure.Start(c.erasure)
-	spending.StartEnrollmentMonitor(c.spending)
-	spending.StartExportServer(c.spending)
-	spending.StartJudge(c.spending)
+	signingservice.StartEnrollmentMonitor(c.spending)
+	signingservice.StartExportServer(c.spending)
+	signingservice.StartJudge(c.spending)
 	closing.StartMonitor(c.closing)
 }
 
@@ -109,13 +109,13 @@ func (n *Node) startLeaderMachines(scope *machine.Scope) {
 	machine.HandleStop(scope, limiter.Stop)
 	n.loadMonitor = startLoadMonitor(n, scope, limiter)
 	sessions.Start(c.sessions, limiter)
-	spending.StartDispatcher(c.spending, limiter)
-	spending.StartClockCollector(c.spending)
+	signingservice.StartDispatcher(c.spending, limiter)
+	signingservice.StartClockCollector(c.spending)
 	closing.StartCollector(c.closing)
 	ticker.Start(scope)
 	possession.Start(c.possession)
 	repair.Start(c.repair)
-	recovery.Start(c.recovery)
+	shareconfirmation.Start(c.recovery)
 	inventory.StartNotifier(c.inventory)
 	authority.StartProposer(c.authority)
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/machine"
-	"github.com/fuller-keyforge/keyforge/internal/referee/spending"
+	"github.com/fuller-keyforge/keyforge/internal/referee/signingservice"
 	"github.com/fuller-keyforge/keyforge/internal/refusal"
 )
 
@@ -14,15 +14,15 @@ var signatureFailuresMetric = machine.NewMetric("referee_signature_failures_tota
 	"Signature requests that this replica refused or could not complete as leader.")
 
 // SignMessage commits the request's record and has the holders sign. After cancel, an admitted request continues.
-func (n *Node) SignMessage(request *spending.SignRequest) (cancel func()) {
+func (n *Node) SignMessage(request *signingservice.SignRequest) (cancel func()) {
 	done := request.Done
-	request.Done = func(result spending.Signature, err error) { done(result, n.explainSignatureFailure(err)) }
+	request.Done = func(result signingservice.Signature, err error) { done(result, n.explainSignatureFailure(err)) }
 	if n.term == nil {
-		request.Done(spending.Signature{}, refusal.ErrNotLeader)
+		request.Done(signingservice.Signature{}, refusal.ErrNotLeader)
 	} else {
-		n.router.DeliverEvent(spending.SignRequested{SignRequest: request})
+		n.router.DeliverEvent(signingservice.SignRequested{SignRequest: request})
 	}
-	return func() { n.router.DeliverEvent(spending.SignCanceled{SignRequest: request}) }
+	return func() { n.router.DeliverEvent(signingservice.SignCanceled{SignRequest: request}) }
 }
 
 // explainSignatureFailure counts a failure. A leader with a wrong clock attributes a rejection to that clock, so that

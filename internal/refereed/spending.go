@@ -4,11 +4,11 @@ import (
 	"context"
 
 	"github.com/fuller-keyforge/keyforge/internal/record"
-	"github.com/fuller-keyforge/keyforge/internal/referee/spending"
+	"github.com/fuller-keyforge/keyforge/internal/referee/signingservice"
 )
 
-func (b *backend) SignMessage(ctx context.Context, request *spending.SignRequest) (spending.Signature, error) {
-	return waitForResult(ctx, b.loop, func(done func(spending.Signature, error)) func() {
+func (b *backend) SignMessage(ctx context.Context, request *signingservice.SignRequest) (signingservice.Signature, error) {
+	return waitForResult(ctx, b.loop, func(done func(signingservice.Signature, error)) func() {
 		request.Done = done
 		return b.node.SignMessage(request)
 	})

@@ -147,7 +147,7 @@ func (c *collector) signSize(size uint64) {
 	}
 	checkpoint, err := view.ComputePrefixCheckpoint(size)
 	if err != nil {
-		c.StopOnError(err)
+		c.ReportFailure(err)
 		return
 	}
 	signed := &message.CheckpointSignature{Size: size, Root: checkpoint.Root,

@@ -40,7 +40,7 @@ func findClosing(c *Context, publicKey []byte) ledger.Closing {
 		return vault.Closing
 	}
 	if !errors.Is(err, ledger.ErrNotFound) {
-		c.StopOnError(err)
+		c.ReportFailure(err)
 	}
 	return ledger.Closing{}
 }

@@ -60,7 +60,7 @@ func (m *monitor) loadClosings(event machine.LedgerReplaced) {
 	}
 	closings, err := m.GetView().ListPendingClosings()
 	if err != nil {
-		m.StopOnError(err)
+		m.ReportFailure(err)
 		return
 	}
 	slices.SortFunc(closings, func(a, b *ledger.Closing) int { return cmp.Compare(a.ChangeIndex, b.ChangeIndex) })

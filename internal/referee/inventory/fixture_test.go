@@ -14,7 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee"
 	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
-	"github.com/fuller-keyforge/keyforge/internal/referee/spending"
+	"github.com/fuller-keyforge/keyforge/internal/referee/signingservice"
 )
 
 // propagationTime is enough for a committed record to reach the operators' disks.
@@ -94,9 +94,9 @@ func (f fixture) signMessage(publicKey []byte, keyName string) (result error) {
 		MessageDigest: protocol.ComputeMessageDigest(protocol.Digest{}, text),
 		Expiry:        uint64(f.ReadWallClock().Add(time.Minute).UnixMilli())})
 	isFinished := false
-	f.Leader.SignMessage(&spending.SignRequest{Message: text,
+	f.Leader.SignMessage(&signingservice.SignRequest{Message: text,
 		Record: protocoltest.Require(f.Leader.GetView().PlanSpendingRequest(f.tenant, authorization)),
-		Done:   func(_ spending.Signature, err error) { isFinished, result = true, err }})
+		Done:   func(_ signingservice.Signature, err error) { isFinished, result = true, err }})
 	f.WaitUntil("the signature request finishes", time.Minute, func() bool { return isFinished })
 	return result
 }

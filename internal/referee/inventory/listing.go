@@ -130,7 +130,7 @@ func (r *restorer) finishListingIfComplete() {
 	l.result.MissingBackupSize, err = r.collection.findMissingBackupSize()
 	r.Offload(func() { err = errors.Join(err, l.addMissingKeys(view), l.addMissingRecords(view, records)) }, func() {
 		if err != nil {
-			r.StopOnError(err)
+			r.ReportFailure(err)
 		}
 		r.Defer(func() { l.done(&l.result, err) })
 	})

@@ -100,7 +100,7 @@ func (r *restorer) updateCollection() {
 	}
 	forkIndex, err := r.collection.findForkIndex()
 	if err != nil {
-		r.StopOnError(err)
+		r.ReportFailure(err)
 	} else if forkIndex < r.collection.startIndex {
 		r.collection = r.collection.restartFrom(forkIndex)
 	}

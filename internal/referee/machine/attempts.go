@@ -83,7 +83,7 @@ func (a *AttemptClock) IsDue(descriptor *protocol.Descriptor) bool {
 func (a *AttemptClock) findSession(id protocol.SessionID) *ledger.Session {
 	session, err := a.scope.router.getView().FindSession(id)
 	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
-		a.scope.StopOnError(err)
+		a.scope.ReportFailure(err)
 	}
 	return session
 }

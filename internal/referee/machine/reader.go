@@ -26,7 +26,7 @@ func (r Reader[L]) OffloadRead(read func(L) error, done func()) {
 	var err error
 	r.scope.Offload(func() { err = read(view) }, func() {
 		if err != nil {
-			r.scope.StopOnError(err)
+			r.scope.ReportFailure(err)
 		} else {
 			done()
 		}

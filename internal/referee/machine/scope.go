@@ -119,8 +119,8 @@ func (c *Scope) RecordMetric(metric *Metric, value int) {
 	c.Emit(RecordMetric{metric, uint64(value)})
 }
 
-// StopOnError emits Fail.
-func (c *Scope) StopOnError(err error) { c.Emit(Fail{err}) }
+// ReportFailure emits Fail, which stops the replica after a storage error and otherwise logs err.
+func (c *Scope) ReportFailure(err error) { c.Emit(Fail{err}) }
 
 // ProposeCommand emits Propose.
 func (c *Scope) ProposeCommand(command *ledger.Command, done func(index uint64, err error)) {

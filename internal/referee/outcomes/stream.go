@@ -269,7 +269,7 @@ func (o *server) sendBatch(sub *subscriber, s *stream, read *batchRead) {
 	var err error
 	o.Offload(func() { batch, err = read.readBatch() }, func() {
 		if err != nil {
-			o.StopOnError(err)
+			o.ReportFailure(err)
 		} else if slices.Contains(sub.streams, s) {
 			o.Send(sub.key, batch)
 			o.RecordMetric(sentOutcomesMetric, read.outcomeCount)

@@ -103,7 +103,7 @@ func (o *observer) listRefusedSessions() (openIndices []uint64) {
 	}
 	sessions, err := o.GetView().ListOpenSessions()
 	if err != nil {
-		o.StopOnError(err)
+		o.ReportFailure(err)
 		return nil
 	}
 	o.refusedRanges = slices.DeleteFunc(o.refusedRanges, func(refused refusedRange) bool {

@@ -65,7 +65,7 @@ func (p *monitor) handleReturnReport(replica int, report *message.ReturnReport) 
 			continue
 		}
 		if session, err := p.GetView().GetSession(openIndex); err != nil {
-			p.StopOnError(err)
+			p.ReportFailure(err)
 		} else if session.State == ledger.SessionOpen {
 			p.abortingSessions[openIndex] = true
 			p.ProposeRecord(&record.Abort{SessionID: session.ID, Reason: "the draw skipped an operator that had returned"},

@@ -64,7 +64,7 @@ type possessionCheck struct {
 }
 
 func startChecker(c *Context) *checker {
-	p := &checker{Context: c, onReadError: c.StopOnError, operators: make(map[protocol.OperatorID]*operatorState)}
+	p := &checker{Context: c, onReadError: c.ReportFailure, operators: make(map[protocol.OperatorID]*operatorState)}
 	machine.HandleMessage(c, machine.RoleOperator, p.handleProof)
 	machine.HandleStop(c, p.cancelChecks)
 	return p

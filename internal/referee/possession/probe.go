@@ -31,7 +31,7 @@ func (s *operatorState) selectEpoch(epochs []*ledger.Epoch) (selected *ledger.Ep
 func (p *checker) probeEpoch(operator protocol.OperatorID, epoch *ledger.Epoch, interval time.Duration) {
 	var random [8]byte
 	if err := p.ReadRandom(random[:]); err != nil {
-		p.StopOnError(err)
+		p.ReportFailure(err)
 		return
 	}
 	state, id := p.getState(operator), record.EpochID{Operator: operator, Epoch: epoch.Keys.Epoch}

@@ -77,7 +77,7 @@ func (p *sampler) sampleKeys(machine.MaintenanceDue) {
 func (p *sampler) checkRandomKey() {
 	var start protocol.Digest
 	if err := p.ReadRandom(start[:]); err != nil {
-		p.StopOnError(err)
+		p.ReportFailure(err)
 		return
 	}
 	var vault *ledger.Vault

@@ -15,7 +15,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/record"
-	"github.com/fuller-keyforge/keyforge/internal/referee/spending"
+	"github.com/fuller-keyforge/keyforge/internal/referee/signingservice"
 	"github.com/fuller-keyforge/keyforge/internal/replication"
 	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
@@ -47,9 +47,9 @@ func (c enrolledCluster) requestSignature(credential crypto.Signer) (result erro
 		MessageDigest: protocol.ComputeMessageDigest(protocol.Digest{}, text),
 		Expiry:        uint64(c.ReadWallClock().Add(time.Minute).UnixMilli())})
 	isFinished := false
-	c.Leader.SignMessage(&spending.SignRequest{Message: text,
+	c.Leader.SignMessage(&signingservice.SignRequest{Message: text,
 		Record: protocoltest.Require(c.Leader.GetView().PlanSpendingRequest(c.Genesis.Tenants[0].Name, authorization)),
-		Done:   func(_ spending.Signature, err error) { isFinished, result = true, err }})
+		Done:   func(_ signingservice.Signature, err error) { isFinished, result = true, err }})
 	c.WaitUntil("the signature request finishes", time.Minute, func() bool { return isFinished })
 	return result
 }

@@ -151,7 +151,7 @@ func (r *client) finishAppliedRequests() {
 func (r *client) confirmIssue(request *machine.KeyRequest) error {
 	vault, err := r.GetView().GetVault(r.ComputeVaultHash(request.Owner))
 	if err != nil {
-		r.StopOnError(err)
+		r.ReportFailure(err)
 		return err
 	}
 	if uint64(len(vault.Generations)) <= uint64(request.Generation) {

@@ -117,7 +117,7 @@ func (p *planner) startDueRepairs(now time.Duration) {
 	}
 	p.nextStartTime += time.Second / time.Duration(p.Settings.RepairRate)
 	if err := p.startRepair(generation); err != nil {
-		p.StopOnError(err)
+		p.ReportFailure(err)
 		return
 	}
 	p.Defer(func() { p.startDueRepairs(now) })

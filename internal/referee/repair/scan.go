@@ -73,12 +73,12 @@ func (p *planner) hasPoolChanged(view Ledger) bool {
 func (p *planner) scanMargins(view Ledger) {
 	scan, err := view.NewRepairScan(p.Settings.MinLiveHolders, maxRepairListLength)
 	if err != nil {
-		p.StopOnError(err)
+		p.ReportFailure(err)
 		return
 	}
 	sessions, err := view.ListOpenSessions()
 	if err != nil {
-		p.StopOnError(err)
+		p.ReportFailure(err)
 		return
 	}
 	isChange := p.hasPoolChanged(view)

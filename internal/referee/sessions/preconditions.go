@@ -54,7 +54,7 @@ func (m *manager) checkDealers(vault *ledger.Vault) error {
 	}
 	current, err := m.GetView().GetSession(vault.GetCurrentGeneration().OpenIndex)
 	if err != nil {
-		m.StopOnError(err)
+		m.ReportFailure(err)
 		return err
 	}
 	unreachable := m.listUnreachable(current.Members)

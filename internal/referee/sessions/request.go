@@ -99,7 +99,7 @@ func (m *manager) admitRequest(tenantKey signature.PublicKey, submitted *request
 	}
 	vault, err := m.GetView().GetVault(submitted.vaultHash)
 	if err != nil {
-		m.StopOnError(err)
+		m.ReportFailure(err)
 		return nil, err
 	}
 	if nextGeneration := uint32(len(vault.Generations)); submitted.generation < nextGeneration {
@@ -221,7 +221,7 @@ func (m *manager) proposeOpen(r *request) error {
 	}
 	vault, err := m.GetView().GetVault(r.vaultHash)
 	if err != nil {
-		m.StopOnError(err)
+		m.ReportFailure(err)
 		return err
 	}
 	if vault.IsIssued() {

@@ -113,7 +113,7 @@ func (m *manager) resumeSessions(event machine.TermStarted) {
 	view := m.GetView()
 	sessions, err := view.ListOpenSessions()
 	if err != nil {
-		m.StopOnError(err)
+		m.ReportFailure(err)
 		return
 	}
 	for _, session := range sessions {
@@ -129,7 +129,7 @@ func (m *manager) startSession(opened *ledger.Session, isResumed bool) {
 	if r == nil {
 		vault, err := m.GetView().GetVault(opened.VaultHash)
 		if err != nil {
-			m.StopOnError(err)
+			m.ReportFailure(err)
 			return
 		}
 		now := m.Now()
@@ -148,7 +148,7 @@ func (m *manager) startSession(opened *ledger.Session, isResumed bool) {
 	}
 	signed, err := m.signDescriptor(opened)
 	if err != nil {
-		m.StopOnError(err)
+		m.ReportFailure(err)
 		return
 	}
 	if s.SignedSession, err = dkg.NewSignedSession(signed); err != nil {

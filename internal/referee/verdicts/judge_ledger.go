@@ -26,7 +26,7 @@ func (j judgeLedger) IsEjected(key signature.PublicKey) bool {
 func (j judgeLedger) FindHeader(id protocol.SessionID, dealer protocol.Index) (*protocol.Descriptor, *protocol.Header) {
 	descriptor, header, err := findHeader(j.GetView(), id, dealer)
 	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
-		j.StopOnError(err)
+		j.ReportFailure(err)
 		return nil, nil
 	}
 	return descriptor, header

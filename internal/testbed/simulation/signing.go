@@ -15,7 +15,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee"
-	"github.com/fuller-keyforge/keyforge/internal/referee/spending"
+	"github.com/fuller-keyforge/keyforge/internal/referee/signingservice"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )
 
@@ -98,7 +98,7 @@ func (s *simulation) requestSignature(leader *referee.Node, owner ledger.Owner, 
 	}
 	signed := fmt.Append(nil, "message-", s.random.Uint64())
 	body := s.authorizeRequest(leader.GetView(), owner.Tenant, key, publicKey, signed)
-	leader.SignMessage(&spending.SignRequest{Record: body, Message: signed, Done: func(result spending.Signature,
+	leader.SignMessage(&signingservice.SignRequest{Record: body, Message: signed, Done: func(result signingservice.Signature,
 		err error) {
 		s.logger.Debug("signature", "vault", owner, "error", err)
 		if err == nil {

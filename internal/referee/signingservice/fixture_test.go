@@ -1,4 +1,4 @@
-package spending_test
+package signingservice_test
 
 import (
 	"crypto"
@@ -12,7 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/record"
 	"github.com/fuller-keyforge/keyforge/internal/referee/refereetest"
-	"github.com/fuller-keyforge/keyforge/internal/referee/spending"
+	"github.com/fuller-keyforge/keyforge/internal/referee/signingservice"
 )
 
 var (
@@ -73,13 +73,13 @@ func (f *fixture) newRequest(purpose protocol.Purpose) *record.SpendingRequest {
 // startSignature fails the test if the call returns a signature that crypto/ed25519 refuses.
 func (f *fixture) startSignature(body *record.SpendingRequest) *refereetest.Call {
 	call := &refereetest.Call{GenerationCount: 1}
-	done := func(signed spending.Signature, err error) {
+	done := func(signed signingservice.Signature, err error) {
 		if call.IsFinished || err == nil && !ed25519.Verify(f.publicKey, signedMessage, signed.Value) {
 			f.Error("the call finished twice, or with an invalid signature")
 		}
 		call.IsFinished, call.Err = true, err
 	}
-	call.Cancel = f.Leader.SignMessage(&spending.SignRequest{Record: body, Message: signedMessage, Done: done})
+	call.Cancel = f.Leader.SignMessage(&signingservice.SignRequest{Record: body, Message: signedMessage, Done: done})
 	return call
 }
 

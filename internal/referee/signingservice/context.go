@@ -1,4 +1,4 @@
-package spending
+package signingservice
 
 import (
 	"github.com/fuller-keyforge/keyforge/internal/ledger"

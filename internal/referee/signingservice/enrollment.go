@@ -1,4 +1,4 @@
-package spending
+package signingservice
 
 import (
 	"cmp"
@@ -58,7 +58,7 @@ func StartEnrollmentMonitor(c *Context) {
 func (m *enrollmentMonitor) loadEnrollments() {
 	enrollments, err := m.GetView().ListEnrollments()
 	if err != nil {
-		m.StopOnError(err)
+		m.ReportFailure(err)
 		return
 	}
 	if !m.hasActiveTenant && slices.ContainsFunc(enrollments, func(e *ledger.Enrollment) bool { return e.Active != nil }) {
@@ -147,7 +147,7 @@ func (c *clockCollector) handleReport(report *message.ClockReport) {
 	reported, tenant := &report.Advance, report.Advance.ID.Tenant
 	enrollment, err := c.GetView().GetEnrollment(tenant)
 	if err != nil {
-		c.StopOnError(err)
+		c.ReportFailure(err)
 		return
 	}
 	if enrollment.Pending == nil || enrollment.ID != reported.ID || enrollment.Pending.DelayStart != reported.DelayStart ||

@@ -1,7 +1,7 @@
-// Package recovery releases a disputed key's recovery data once every recipient that is not removed
+// Package shareconfirmation releases a disputed key's recovery data once every recipient that is not removed
 // has confirmed its ordinary share, and records the members' confirmations of each reshare.
 // Losing its state only delays both.
-package recovery
+package shareconfirmation
 
 import (
 	"errors"

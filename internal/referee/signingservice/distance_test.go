@@ -1,4 +1,4 @@
-package spending_test
+package signingservice_test
 
 import (
 	"testing"

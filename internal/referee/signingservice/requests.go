@@ -1,6 +1,6 @@
-// Package spending holds the referee's state machines for signatures: it commits authorized requests and assigns them
+// Package signingservice holds the referee's state machines for signatures: it commits authorized requests and assigns them
 // to coordinators, times enrollment delays, judges invalid partial signatures, and answers queries about exports.
-package spending
+package signingservice
 
 import (
 	"cmp"

@@ -1,4 +1,4 @@
-package spending
+package signingservice
 
 import (
 	"errors"
