@@ -7,8 +7,8 @@ import (
 	"fmt"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
-	"github.com/fuller-keyforge/keyforge/internal/address"
-	"github.com/fuller-keyforge/keyforge/internal/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/address"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 )
 
 // Chain names.

@@ -3,8 +3,8 @@ package client
 import (
 	"bytes"
 
-	"github.com/fuller-keyforge/keyforge/internal/authorityfile"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/node/authorityfile"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 func (c *Client) openAuthority(genesis *protocol.Genesis, checkpointFile string) (*protocol.AuthorityTracker, error) {

@@ -12,14 +12,14 @@ import (
 	"testing"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
-	"github.com/fuller-keyforge/keyforge/internal/group"
-	"github.com/fuller-keyforge/keyforge/internal/identity"
-	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
-	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/record"
-	"github.com/fuller-keyforge/keyforge/internal/wire"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
 
 // scriptedService is every replica of a client. It answers each call for a key with the next of its certificates, and

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/apilink"
-	"github.com/fuller-keyforge/keyforge/internal/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 )
 
 // See journal/hedging.md.

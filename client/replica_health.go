@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
-	"github.com/fuller-keyforge/keyforge/internal/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/apilink"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 const (

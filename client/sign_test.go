@@ -13,7 +13,7 @@ import (
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
-	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
 // lyingReplicaName is that of the stub that a client calls first.

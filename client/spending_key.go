@@ -12,8 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 // SpendingKeyStatus describes a tenant's current and pending spending credentials.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 // GetStatus returns the leader's view of the cluster or, if no leader is reachable, that of another replica.

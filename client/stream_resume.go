@@ -8,8 +8,8 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/fuller-keyforge/keyforge/internal/apilink"
-	"github.com/fuller-keyforge/keyforge/internal/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 )
 
 // resumableBody is the body of a streaming response, which continues on a new connection if its own breaks.

@@ -11,10 +11,10 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/record"
-	"github.com/fuller-keyforge/keyforge/internal/validity"
-	"github.com/fuller-keyforge/keyforge/internal/wire"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 const (

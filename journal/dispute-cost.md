@@ -10,7 +10,7 @@ In the profile of one silent session, 21 dealers spent 59% on creating and check
 
 ## Computation
 
-`BenchmarkSession/*/silent=10` in `internal/dkg`: all roles on one thread, in ms. Best / worst of eight simultaneous runs on a busy AMD EPYC.
+`BenchmarkSession/*/silent=10` in `internal/session/dkg`: all roles on one thread, in ms. Best / worst of eight simultaneous runs on a busy AMD EPYC.
 
 | commit | Ed25519 | secp256k1 |
 |---|---|---|

@@ -16,7 +16,7 @@ The allowance would let a liar buy 31 judgments per session. No honest member ev
 
 ## The same review's other findings
 
-`internal/dkg/evidence_delivery_test.go` has a test for each.
+`internal/session/dkg/evidence_delivery_test.go` has a test for each.
 
 - A member reported evidence once per session, so a new leader could close that session without it. It now repeats the evidence whenever it is served the accused dealing, before its acknowledgement.
 - An overloaded Raft log looked like a rejection, and the verdict was discarded. It is now retried while the session stays held.

@@ -31,7 +31,7 @@ A coordinator that colludes with both dealers can hide their errors, and only th
 
 ## Later steps
 
-Each row is one change against the commit before it: `BenchmarkUnanimousSteps` in `internal/protocol` on one Zen 5 core of a busy machine, best of 15 alternating runs, in µs. Medians were 1.2 to 1.4 times higher. `Deal` and `Receive` run 31 times per key, `Combine` once. [Decoding hints](point-encoding.md) gained more than all of these.
+Each row is one change against the commit before it: `BenchmarkUnanimousSteps` in `internal/spec/protocol` on one Zen 5 core of a busy machine, best of 15 alternating runs, in µs. Medians were 1.2 to 1.4 times higher. `Deal` and `Receive` run 31 times per key, `Combine` once. [Decoding hints](point-encoding.md) gained more than all of these.
 
 | change | step | Ed25519 | secp256k1 |
 |---|---|---|---|

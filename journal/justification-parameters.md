@@ -8,7 +8,7 @@ Groth's range proof, with 32 challenges of 8 bits, does not allow summing. It sh
 
 ## Options
 
-Each variant is `internal/pve` with other constants. Ed25519, 10 recipients, one thread on an AMD EPYC; milliseconds, best / median / worst of five alternating runs of `BenchmarkJustification`. Decryption searches the honest range of 21 dealers.
+Each variant is `internal/crypto/pve` with other constants. Ed25519, 10 recipients, one thread on an AMD EPYC; milliseconds, best / median / worst of five alternating runs of `BenchmarkJustification`. Decryption searches the honest range of 21 dealers.
 
 | challenges | mask commitments | chunks | prove | verify | bytes | decrypt (best) | summable |
 |---|---|---|---|---|---|---|---|

@@ -8,7 +8,7 @@ A share must survive any crash, an old disk and an empty disk. At 1,000 keys a s
 
 ## Options
 
-`go test -run xxx -bench Outcome -cpu 1 -count 2 ./internal/operator`, committee of 31, AMD EPYC, on a machine shared with other work, before the speed work on the protocol:
+`go test -run xxx -bench Outcome -cpu 1 -count 2 ./internal/pool/operator`, committee of 31, AMD EPYC, on a machine shared with other work, before the speed work on the protocol:
 
 | step | time per share, two runs |
 |---|---|

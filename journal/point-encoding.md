@@ -6,7 +6,7 @@ Edwards25519 has cofactor 8. Members, the referee and outside checkers must acce
 
 ## Measurements
 
-`go test ./internal/group -run '^$' -bench . -cpu 1`, AMD EPYC. Microseconds, best and median of five alternating runs.
+`go test ./internal/crypto/group -run '^$' -bench . -cpu 1`, AMD EPYC. Microseconds, best and median of five alternating runs.
 
 | operation | best | median |
 |---|---|---|

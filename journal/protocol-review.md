@@ -2,7 +2,7 @@
 
 > **Superseded in part** by [two-verifiers](two-verifiers.md): trust in the leader's checks of a dispute.
 
-Status: **model-reviewed**. A language model that had not written the code read `internal/pve`, `internal/vss`, `internal/protocol`, `internal/dkg` and the Ed25519 half of `internal/group`. It is not an audit or a proof, and no cryptographer has read the code.
+Status: **model-reviewed**. A language model that had not written the code read `internal/crypto/pve`, `internal/crypto/vss`, `internal/spec/protocol`, `internal/session/dkg` and the Ed25519 half of `internal/crypto/group`. It is not an audit or a proof, and no cryptographer has read the code.
 
 ## A second checker first
 

@@ -13,7 +13,7 @@ A replica draws a boot nonce, and peers drop the messages of its earlier boots. 
 
 ## Simpler rules
 
-The model checker in `internal/replication` explores every interleaving within small bounds. `TestModelFailsWithoutEachClause` finds a counterexample for each simpler rule:
+The model checker in `internal/replica/replication` explores every interleaving within small bounds. `TestModelFailsWithoutEachClause` finds a counterexample for each simpler rule:
 
 | option | states until the counterexample |
 |---|---|

@@ -8,7 +8,7 @@ Repair, retirement and the erasure of an epoch secret all wait for reshares. The
 
 ## Options
 
-`BenchmarkReshare` in `internal/dkg`, all roles on one thread, in ms. Both designs remain, as protocol versions 1 and 2.
+`BenchmarkReshare` in `internal/session/dkg`, all roles on one thread, in ms. Both designs remain, as protocol versions 1 and 2.
 
 | members check | Ed25519 | secp256k1 |
 |---|---|---|

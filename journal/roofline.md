@@ -23,7 +23,7 @@ A disputed key with one to three absent members costs the replicas two verificat
 
 ## Primitives
 
-Microseconds on one core of an AMD EPYC (Zen 5) VM that ran other work, best of 15 to 25 short runs: `go test ./internal/group ./internal/signature -run '^$' -bench Operations -cpu 1`. The rows from hashing on come from a second run, in which the machine was 1.15 to 1.25 times slower.
+Microseconds on one core of an AMD EPYC (Zen 5) VM that ran other work, best of 15 to 25 short runs: `go test ./internal/crypto/group ./internal/crypto/signature -run '^$' -bench Operations -cpu 1`. The rows from hashing on come from a second run, in which the machine was 1.15 to 1.25 times slower.
 
 | operation | Ed25519 | secp256k1 |
 |---|---|---|

@@ -16,7 +16,7 @@ A reshare keeps its live holders. Each key has a seed that ranks all operators; 
 | three years, graceful departures | at most 3.4e-4 |
 | three years, abrupt departures | at most 1.3e-3 |
 
-The model (`internal/ledger/odds_test.go`) gives each vacancy to a uniform non-member. A fixed ranking favors newcomers, who are honest in the model, so the figures are upper bounds. That giving up a seat gains nothing is an argument, not a proof. The price is 3.1 reshares per key and year, unless operators retire in batches. Superseded records are kept.
+The model (`internal/replica/ledger/odds_test.go`) gives each vacancy to a uniform non-member. A fixed ranking favors newcomers, who are honest in the model, so the figures are upper bounds. That giving up a seat gains nothing is an argument, not a proof. The price is 3.1 reshares per key and year, unless operators retire in batches. Superseded records are kept.
 
 ## Options
 

@@ -21,7 +21,7 @@ Signing needed 21 exported shares. Operators should sign instead, 500 times a se
 21 of 31 on one thread of a shared machine, three runs alternating with `@noble/curves` 2.5.2:
 
 ```sh
-go test ./internal/frost -run '^$' -bench . -cpu 1 -benchtime 300ms
+go test ./internal/crypto/frost -run '^$' -bench . -cpu 1 -benchtime 300ms
 cd interop && npx tsx signing/noble-benchmark.ts
 ```
 

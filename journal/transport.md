@@ -6,7 +6,7 @@ A unanimous key takes about 155 messages, and most of them wake an operator proc
 
 ## Method
 
-`BenchmarkFanOut` in `internal/transport`: one server exchanges 31,000 messages of 2 KB a second with 300 echo processes (GOMAXPROCS=1) over loopback. It reports user plus system CPU per message, so server plus client is the cost at both ends. 32-core AMD EPYC VM, shared with builds; variants alternated, three runs each, all listed.
+`BenchmarkFanOut` in `internal/network/transport`: one server exchanges 31,000 messages of 2 KB a second with 300 echo processes (GOMAXPROCS=1) over loopback. It reports user plus system CPU per message, so server plus client is the cost at both ends. 32-core AMD EPYC VM, shared with builds; variants alternated, three runs each, all listed.
 
 ## Options
 

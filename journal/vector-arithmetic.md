@@ -6,7 +6,7 @@ About three quarters of a session's computation is point arithmetic, and nearly 
 
 ## What was built
 
-Package `internal/group/simd` put one point in each vector lane. Both field primes are 2^256 minus a small number, up to a factor of two, so one set of assembly kernels served both curves. Point formulas, tables and multi-scalar multiplication were Go on top of them.
+Package `internal/crypto/group/simd` put one point in each vector lane. Both field primes are 2^256 minus a small number, up to a factor of two, so one set of assembly kernels served both curves. Point formulas, tables and multi-scalar multiplication were Go on top of them.
 
 - **fe9edda:** eight lanes of five 52-bit limbs on AVX-512 IFMA. A table lookup was one register permutation per limb, and so constant-time.
 - **e32c48b:** four lanes of ten 26-bit limbs on AVX2.

@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/verify"
 )
 

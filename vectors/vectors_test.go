@@ -13,11 +13,11 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/fuller-keyforge/keyforge/internal/export"
-	"github.com/fuller-keyforge/keyforge/internal/group"
-	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/export"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/verify"
 )
 

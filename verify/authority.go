@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/fuller-keyforge/keyforge/internal/authorityfile"
-	"github.com/fuller-keyforge/keyforge/internal/export"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/validity"
+	"github.com/fuller-keyforge/keyforge/internal/node/authorityfile"
+	"github.com/fuller-keyforge/keyforge/internal/spec/export"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 )
 
 func (c *Checker) withAuthority(authority *protocol.Authority) *Checker {

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/fuller-keyforge/keyforge/internal/export"
-	"github.com/fuller-keyforge/keyforge/internal/ledger"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/export"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 // Conviction says who provably did what.

@@ -8,7 +8,7 @@ import (
 
 	"go.etcd.io/bbolt"
 
-	"github.com/fuller-keyforge/keyforge/internal/kv"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
 
 // scratchBatchSize is the number of written bytes that a scratchStore buffers in memory.

@@ -3,7 +3,7 @@
 package verify
 
 import (
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 // Checker verifies the files of one cluster. It is safe for concurrent use.

@@ -2,8 +2,8 @@
 package main
 
 import (
-	"github.com/fuller-keyforge/keyforge/internal/command"
 	testbedcli "github.com/fuller-keyforge/keyforge/internal/testbed/cli"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
 func main() { command.RunMain(testbedcli.Run) }

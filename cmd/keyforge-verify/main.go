@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fuller-keyforge/keyforge/internal/command"
-	"github.com/fuller-keyforge/keyforge/internal/config"
-	"github.com/fuller-keyforge/keyforge/internal/fileio"
+	"github.com/fuller-keyforge/keyforge/internal/node/config"
+	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 	"github.com/fuller-keyforge/keyforge/verify"
 )
 

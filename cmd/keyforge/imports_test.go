@@ -16,7 +16,11 @@ const modulePrefix = "github.com/fuller-keyforge/keyforge/"
 // refereeLibraries are the subpackages of referee that are not state machines.
 const refereeLibraries = "internal/referee/(machine|quorum|status|liveness)"
 
-// importRule forbids direct and indirect imports. Its fields are regular expressions for whole import paths.
+var roleDirectoryPattern = regexp.MustCompile(
+	"^internal/(crypto|spec|session|replica|pool|network|node|storage|tools)/")
+
+// importRule forbids direct and indirect imports. Its fields are regular expressions for whole import paths,
+// without the directory that groups a package by role.
 type importRule struct{ importers, exemptImporters, forbidden, allowed string }
 
 var importRules = []importRule{
@@ -86,7 +90,7 @@ func TestOnlyValidityVerifiesKeyRecords(t *testing.T) {
 func newPathMatcher(included, excluded string) func(importPath string) bool {
 	includedPattern, excludedPattern := regexp.MustCompile("^("+included+")$"), regexp.MustCompile("^("+excluded+")$")
 	return func(importPath string) bool {
-		importPath = strings.TrimPrefix(importPath, modulePrefix)
+		importPath = roleDirectoryPattern.ReplaceAllString(strings.TrimPrefix(importPath, modulePrefix), "internal/")
 		return includedPattern.MatchString(importPath) && !excludedPattern.MatchString(importPath)
 	}
 }

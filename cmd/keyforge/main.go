@@ -2,8 +2,8 @@
 package main
 
 import (
-	"github.com/fuller-keyforge/keyforge/internal/cli"
-	"github.com/fuller-keyforge/keyforge/internal/command"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cli"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
 func main() { command.RunMain(cli.Run) }

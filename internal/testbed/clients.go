@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/load"
 	"github.com/fuller-keyforge/keyforge/verify"
 )

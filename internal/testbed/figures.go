@@ -4,11 +4,11 @@ import (
 	"math"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/audit"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/load"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/report"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
 // maxErrorKinds limits Report.Errors, whose messages may name their sessions.

@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/cluster"
-	"github.com/fuller-keyforge/keyforge/internal/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/audit"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/fault"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
 const (

@@ -1,4 +1,4 @@
-// Compares verifyPartialSignature with the verdicts of internal/frost, whose tests keep the file current.
+// Compares verifyPartialSignature with the verdicts of internal/crypto/frost, whose tests keep the file current.
 import assert from 'node:assert/strict';
 import { readFileSync } from 'node:fs';
 import { test } from 'node:test';
@@ -21,7 +21,7 @@ interface VerdictCase {
   verdict: keyof typeof expectedResults;
 }
 
-const verdictsUrl = new URL('../../internal/frost/testdata/verdicts.jsonl', import.meta.url);
+const verdictsUrl = new URL('../../internal/crypto/frost/testdata/verdicts.jsonl', import.meta.url);
 
 for (const line of readFileSync(verdictsUrl, 'utf8').trim().split('\n')) {
   const input = JSON.parse(line) as VerdictCase;

@@ -1,5 +1,5 @@
 // Prints the CPU time of one 21-of-31 signature with @noble/curves, for comparison with
-// BenchmarkRoles of internal/frost. Key packages are prepared in advance, and only the signers draw nonces.
+// BenchmarkRoles of internal/crypto/frost. Key packages are prepared in advance, and only the signers draw nonces.
 import assert from 'node:assert/strict';
 import type { FROST } from '@noble/curves/abstract/frost.js';
 import { ed25519_FROST } from '@noble/curves/ed25519.js';

@@ -12,16 +12,16 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fuller-keyforge/keyforge/internal/cli"
-	"github.com/fuller-keyforge/keyforge/internal/config"
-	coordinatordaemon "github.com/fuller-keyforge/keyforge/internal/coordinator"
-	"github.com/fuller-keyforge/keyforge/internal/daemon"
-	"github.com/fuller-keyforge/keyforge/internal/identity"
-	"github.com/fuller-keyforge/keyforge/internal/message"
-	operatordaemon "github.com/fuller-keyforge/keyforge/internal/operator"
-	"github.com/fuller-keyforge/keyforge/internal/refereed"
-	"github.com/fuller-keyforge/keyforge/internal/telemetry"
+	"github.com/fuller-keyforge/keyforge/internal/node/config"
+	"github.com/fuller-keyforge/keyforge/internal/node/daemon"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/node/telemetry"
+	coordinatordaemon "github.com/fuller-keyforge/keyforge/internal/pool/coordinator"
+	operatordaemon "github.com/fuller-keyforge/keyforge/internal/pool/operator"
+	"github.com/fuller-keyforge/keyforge/internal/replica/refereed"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cli"
 )
 
 // NewCommand returns the hidden command with which the testbed starts a cheating node:

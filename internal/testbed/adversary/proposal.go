@@ -1,8 +1,8 @@
 package adversary
 
 import (
-	"github.com/fuller-keyforge/keyforge/internal/message"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 // getProposalSessionID reports whether m is a coordinator's proposal, and for which session.

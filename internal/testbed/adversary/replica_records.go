@@ -3,11 +3,11 @@ package adversary
 import (
 	"math"
 
-	"github.com/fuller-keyforge/keyforge/internal/ledger"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/record"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
-	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 // recordForgery creates a command that every ledger must reject, or returns nil.

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/group"
-	"github.com/fuller-keyforge/keyforge/internal/operator/control"
-	"github.com/fuller-keyforge/keyforge/internal/vss"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
+	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
 )
 
 const committeeSize, threshold = 7, 5

@@ -8,12 +8,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/cluster"
-	"github.com/fuller-keyforge/keyforge/internal/command"
-	"github.com/fuller-keyforge/keyforge/internal/config"
-	"github.com/fuller-keyforge/keyforge/internal/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/node/config"
+	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/testbed"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/audit"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
 func newLoadCommand() *cobra.Command {

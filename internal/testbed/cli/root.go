@@ -11,12 +11,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fuller-keyforge/keyforge/internal/command"
 	"github.com/fuller-keyforge/keyforge/internal/testbed"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/adversary"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/report"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
 // maxPrintedViolations limits the terminal output. The report has the rest.

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fuller-keyforge/keyforge/internal/command"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/simulation"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
 func newSimulateCommand() *cobra.Command {

@@ -11,13 +11,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fuller-keyforge/keyforge/internal/cluster"
-	"github.com/fuller-keyforge/keyforge/internal/command"
 	"github.com/fuller-keyforge/keyforge/internal/testbed"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/report"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/sweep"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
 type sweepFlags struct {

@@ -11,9 +11,9 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/fuller-keyforge/keyforge/internal/cli"
-	"github.com/fuller-keyforge/keyforge/internal/command"
 	testbedcli "github.com/fuller-keyforge/keyforge/internal/testbed/cli"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cli"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
 // releasedBuildVariable names the directory that scripts/build-previous-release prints.

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fuller-keyforge/keyforge/internal/cluster"
-	"github.com/fuller-keyforge/keyforge/internal/config"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/node/config"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
 // replaceNodeKey lets the node run with its replaced key until the cluster has dropped it and completed a session.

@@ -12,8 +12,8 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/cluster"
-	"github.com/fuller-keyforge/keyforge/internal/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
 // startNewCluster starts a pool of 9 with committees of 5 of 7, at the latest protocol version.

@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/cluster"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
 func openArchive(t *testing.T) *fixture {

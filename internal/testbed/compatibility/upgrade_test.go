@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/cluster"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
 // A committee tolerates two missing members: the silent one, and the one that restarts.

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/cluster"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
 // version3ArchivePath is like archivePath, for a cluster that cb8afe3 wrote at protocol version 3. Both of its tenants

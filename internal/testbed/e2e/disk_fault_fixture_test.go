@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/cluster"
-	"github.com/fuller-keyforge/keyforge/internal/command"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
 // waitUntilSuccess repeats check until it returns nil.

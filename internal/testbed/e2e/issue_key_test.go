@@ -17,12 +17,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/cluster"
-	"github.com/fuller-keyforge/keyforge/internal/group"
-	"github.com/fuller-keyforge/keyforge/internal/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
+	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/audit"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
-	"github.com/fuller-keyforge/keyforge/internal/vss"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
 // selectOperators returns the operators with these names.

@@ -16,15 +16,15 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/archive/archivetest"
-	"github.com/fuller-keyforge/keyforge/internal/cluster"
-	"github.com/fuller-keyforge/keyforge/internal/group"
-	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
-	"github.com/fuller-keyforge/keyforge/internal/ledger"
-	"github.com/fuller-keyforge/keyforge/internal/operator/control"
-	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
+	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/replica/archive/archivetest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
-	"github.com/fuller-keyforge/keyforge/internal/vss"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 	"github.com/fuller-keyforge/keyforge/verify"
 )
 

@@ -11,13 +11,13 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/cluster"
-	"github.com/fuller-keyforge/keyforge/internal/config"
-	"github.com/fuller-keyforge/keyforge/internal/identity"
-	"github.com/fuller-keyforge/keyforge/internal/operator/control"
-	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/config"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
 // readCertificateKey returns the public key of the leaf certificate that node presents at address.

@@ -17,13 +17,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/cli"
-	"github.com/fuller-keyforge/keyforge/internal/command"
 	"github.com/fuller-keyforge/keyforge/internal/testbed"
 	testbedcli "github.com/fuller-keyforge/keyforge/internal/testbed/cli"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/report"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cli"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
 // testTimeout only ends a test that hangs.

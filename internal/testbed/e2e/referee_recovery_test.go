@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/cluster"
-	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
 // waitForOutput repeats a client command until its output or error contains expected.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fuller-keyforge/keyforge/internal/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
 func TestRecoveryFromLessThanTheRecordedBackupNeedsItsOwnFlag(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/cluster"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
 func TestStatusNamesAnOperatorThatDealsLate(t *testing.T) {

@@ -16,10 +16,10 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/audit"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 	"github.com/fuller-keyforge/keyforge/verify"
 )
 

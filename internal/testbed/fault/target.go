@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
 const (

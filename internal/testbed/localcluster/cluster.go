@@ -18,12 +18,12 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/proxy"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/slowdisk"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/usage"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
 const startTimeout = 3 * time.Minute

@@ -9,9 +9,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/usage"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
 const (

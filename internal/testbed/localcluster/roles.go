@@ -1,8 +1,8 @@
 package localcluster
 
 import (
-	"github.com/fuller-keyforge/keyforge/internal/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
 // RolesByTarget lists the roles among which each target of a fault selects.

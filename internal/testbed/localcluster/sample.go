@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/usage"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
 const scrapeTimeout = 500 * time.Millisecond

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/scenario"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/slowdisk"
+	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
 // SyncLauncherCommand is the subcommand of the testbed that calls slowdisk.ExecuteProgram with its arguments.

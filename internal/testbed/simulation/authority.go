@@ -6,14 +6,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/ledger"
-	"github.com/fuller-keyforge/keyforge/internal/ledger/ledgertest"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/record"
-	"github.com/fuller-keyforge/keyforge/internal/referee"
-	"github.com/fuller-keyforge/keyforge/internal/validity"
-	"github.com/fuller-keyforge/keyforge/internal/wire"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 // changeAuthority commits the result of create, and reports true, unless another change is in progress. Every attempt

@@ -4,13 +4,13 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/fuller-keyforge/keyforge/internal/archive"
-	"github.com/fuller-keyforge/keyforge/internal/archive/archivetest"
-	"github.com/fuller-keyforge/keyforge/internal/ledger"
-	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/record"
-	"github.com/fuller-keyforge/keyforge/internal/referee"
-	"github.com/fuller-keyforge/keyforge/internal/replication"
+	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
+	"github.com/fuller-keyforge/keyforge/internal/replica/archive/archivetest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
+	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 // maxPageSize gives a backup several pages.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/identity"
-	"github.com/fuller-keyforge/keyforge/internal/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/adversary"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )

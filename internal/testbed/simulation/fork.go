@@ -6,14 +6,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/kv"
-	"github.com/fuller-keyforge/keyforge/internal/kv/kvtest"
-	"github.com/fuller-keyforge/keyforge/internal/ledger"
-	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/record"
-	"github.com/fuller-keyforge/keyforge/internal/replication"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
-	"github.com/fuller-keyforge/keyforge/internal/wire"
 )
 
 // runFork has the lying replica fork the ledger of a converged cluster. It then continues from that replica's branch,

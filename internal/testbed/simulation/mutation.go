@@ -3,8 +3,8 @@ package simulation
 import (
 	"reflect"
 
-	"github.com/fuller-keyforge/keyforge/internal/message"
-	"github.com/fuller-keyforge/keyforge/internal/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
 // mutateMessage returns a copy of m with one field changed, or nil if that copy does not decode.

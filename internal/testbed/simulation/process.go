@@ -3,12 +3,12 @@ package simulation
 import (
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/eventloop"
-	"github.com/fuller-keyforge/keyforge/internal/message"
-	"github.com/fuller-keyforge/keyforge/internal/operator"
-	"github.com/fuller-keyforge/keyforge/internal/referee"
-	"github.com/fuller-keyforge/keyforge/internal/replication"
-	"github.com/fuller-keyforge/keyforge/internal/signature"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/pool/operator"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
+	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
 
 // process is one boot of a node. It implements eventloop.Loop and message.Sender.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replication"
+	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 )
 
 func (d disk) countWrites() (count int) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/referee"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 )
 
 // triggers hold the faults that wait for an event, because a random time would rarely coincide with it.

@@ -1,0 +1,143 @@
+package signature
+
+import (
+	"crypto/rand"
+	"crypto/sha512"
+	"slices"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+)
+
+// batchWeightSize gives an invalid signature a chance of 2^-128 to pass.
+const batchWeightSize = 16
+
+// Batch verifies several signatures faster than Verify, and accepts the same
+// signatures. The zero value is an empty batch.
+type Batch struct {
+	// NonceHints are those of group.DecodeHintedPoints for the signatures' nonce points. They are optional.
+	NonceHints []byte
+	entries    []batchEntry
+}
+
+// decodedKeys caches decodeKey. lru.New fails only for a capacity below 1.
+var decodedKeys, _ = lru.New[PublicKey, group.Point](expandedKeyCapacity)
+
+// decodeKey returns a shared point, or nil if key is no wire point.
+func decodeKey(key PublicKey) group.Point {
+	if point, found := decodedKeys.Get(key); found {
+		return point
+	}
+	point, err := group.Ed25519Group.DecodePoint(slices.Clone(key[:]))
+	if err != nil {
+		return nil
+	}
+	decodedKeys.Add(key, point)
+	return point
+}
+
+// GetNoncePoint returns the encoding of the signature's R.
+func (s Signature) GetNoncePoint() []byte { return s[:32] }
+
+type batchEntry struct {
+	key       PublicKey
+	digest    [32]byte
+	signature Signature
+}
+
+// Add appends a signature to the batch.
+func (b *Batch) Add(key PublicKey, digest [32]byte, s Signature) {
+	b.entries = append(b.entries, batchEntry{key, digest, s})
+}
+
+// Verify reports whether every signature is valid. An empty batch is valid.
+func (b *Batch) Verify() bool {
+	sum := newEquationSum(len(b.entries))
+	if !sum.addBatch(b) {
+		return !slices.ContainsFunc(b.entries, func(e batchEntry) bool { return !Verify(e.key, e.digest, e.signature) })
+	}
+	return sum.isSatisfied()
+}
+
+// VerifyBatches returns the result of Verify for each batch, at a lower cost if all are valid.
+func VerifyBatches(batches []*Batch) []bool {
+	entryCount := 0
+	for _, b := range batches {
+		entryCount += len(b.entries)
+	}
+	sum := newEquationSum(entryCount)
+	areAllValid := len(batches) > 1 && !slices.ContainsFunc(batches, func(b *Batch) bool { return !sum.addBatch(b) }) &&
+		sum.isSatisfied()
+	results := make([]bool, len(batches))
+	for index, b := range batches {
+		results[index] = areAllValid || b.Verify()
+	}
+	return results
+}
+
+// equationSum is a random linear combination of the equations 8sG = 8R + 8kA of ZIP 215. Read as wire points, R and A
+// denote the elements 8R and 8A.
+type equationSum struct {
+	baseFactor group.Scalar
+	factors    []group.Scalar
+	points     []group.Point
+	// keyFactors holds the element of factors that belongs to each key.
+	keyFactors map[PublicKey]group.Scalar
+}
+
+func newEquationSum(entryCount int) *equationSum {
+	return &equationSum{baseFactor: group.Ed25519Group.NewScalar(), factors: make([]group.Scalar, 0, 2*entryCount),
+		points: make([]group.Point, 0, 2*entryCount), keyFactors: make(map[PublicKey]group.Scalar, entryCount/2)}
+}
+
+// addBatch returns false, and leaves the sum unusable, if a scalar or a point does not decode. That does not refute the
+// signature: ZIP 215 also accepts non-canonical and small-order points, which are no wire points.
+func (s *equationSum) addBatch(b *Batch) bool {
+	g := group.Ed25519Group
+	encoded := make([]byte, 0, len(b.entries)*g.GetPointSize())
+	for i := range b.entries {
+		encoded = append(encoded, b.entries[i].signature.GetNoncePoint()...)
+	}
+	noncePoints, err := group.DecodeHintedPoints(g, encoded, b.NonceHints)
+	if err != nil {
+		return false
+	}
+	random := make([]byte, len(b.entries)*batchWeightSize)
+	rand.Read(random)
+	for i := range b.entries {
+		weight := group.ConvertBigEndian(g, random[i*batchWeightSize:][:batchWeightSize])
+		if !s.addEntry(&b.entries[i], noncePoints[i], weight) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *equationSum) addEntry(entry *batchEntry, noncePoint group.Point, weight group.Scalar) bool {
+	g := group.Ed25519Group
+	response, err := g.DecodeScalar(entry.signature[32:])
+	if err != nil {
+		return false
+	}
+	s.baseFactor.Add(s.baseFactor, response.Multiply(response, weight))
+	s.factors, s.points = append(s.factors, weight), append(s.points, noncePoint)
+
+	hashed := slices.Concat(entry.signature.GetNoncePoint(), entry.key[:], entry.digest[:])
+	challenge := g.ReduceScalar(new(sha512.Sum512(hashed)))
+	challenge.Multiply(challenge, weight)
+	if factor, found := s.keyFactors[entry.key]; found {
+		factor.Add(factor, challenge)
+		return true
+	}
+	key := decodeKey(entry.key)
+	s.keyFactors[entry.key], s.factors, s.points = challenge, append(s.factors, challenge), append(s.points, key)
+	return key != nil
+}
+
+func (s *equationSum) isSatisfied() bool {
+	g := group.Ed25519Group
+	baseFactor := g.NewScalar().SetUint64(8)
+	return g.MultiplyMany(s.factors, s.points).Equal(g.NewPoint().MultiplyBase(baseFactor.Multiply(baseFactor,
+		s.baseFactor)))
+}

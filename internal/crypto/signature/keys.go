@@ -1,0 +1,81 @@
+// Package signature provides Ed25519 signatures over 32-byte digests, verified
+// by the rules of ZIP 215, and the verifiable random function of RFC 9381.
+package signature
+
+import (
+	"crypto"
+	stded25519 "crypto/ed25519"
+	"encoding/hex"
+	"fmt"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// PublicKey is an RFC 8032 public key. Its text form is hexadecimal.
+type PublicKey [32]byte
+
+// Signature is an RFC 8032 signature. Its text form is hexadecimal.
+type Signature [64]byte
+
+// PrivateKey is an Ed25519 signing key. Every fmt verb prints it redacted.
+type PrivateKey struct {
+	// fmt cannot call Format through an unexported field, and then follows at
+	// most one pointer. The second one makes it print an address.
+	key **ed25519.PrivateKey
+}
+
+// NewPrivateKey expands an RFC 8032 seed.
+func NewPrivateKey(seed [32]byte) *PrivateKey {
+	key := ed25519.NewKeyFromSeed(seed[:])
+	pointer := &key
+	return &PrivateKey{key: &pointer}
+}
+
+// GetPublicKey returns the public key.
+func (k *PrivateKey) GetPublicKey() PublicKey { return PublicKey((**k.key)[ed25519.SeedSize:]) }
+
+// GetSeed returns the secret from which NewPrivateKey recreates the key.
+func (k *PrivateKey) GetSeed() [32]byte { return [32]byte((**k.key)[:ed25519.SeedSize]) }
+
+// Sign returns the deterministic signature of the message digest.
+func (k *PrivateKey) Sign(digest [32]byte) Signature {
+	return Signature(ed25519.Sign(**k.key, digest[:]))
+}
+
+// GetSigner returns the key as the type that crypto/x509 and crypto/tls accept.
+func (k *PrivateKey) GetSigner() crypto.Signer { return stded25519.NewKeyFromSeed((*k.key).Seed()) }
+
+// Format implements fmt.Formatter.
+func (PrivateKey) Format(state fmt.State, _ rune) {
+	_, _ = state.Write([]byte("[redacted private key]"))
+}
+
+// ValidatePublicKey accepts only the canonical encoding of a point of prime
+// order. Verify accepts any curve point, so keys are validated on admission.
+func ValidatePublicKey(key PublicKey) error {
+	if _, err := group.Ed25519Group.DecodePublicPoint(key[:]); err != nil {
+		return fmt.Errorf("public key %s: %w", key, err)
+	}
+	return nil
+}
+
+// String returns the key in hexadecimal.
+func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *PublicKey) UnmarshalText(text []byte) error { return wire.DecodeHex(k[:], text, "public key") }
+
+// String returns the signature in hexadecimal.
+func (s Signature) String() string { return hex.EncodeToString(s[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Signature) UnmarshalText(text []byte) error { return wire.DecodeHex(s[:], text, "signature") }

@@ -1,8 +1,0 @@
-package message
-
-import "github.com/fuller-keyforge/keyforge/internal/record"
-
-// CertifiedAction holds a record.SignedAction that operators and coordinators follow: a node's latest address,
-// the latest choice of a branch, or the latest lossy recovery. Every replica sends each one on a new link, and
-// repeats it.
-type CertifiedAction struct{ record.CertifiedEntry }

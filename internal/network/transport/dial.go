@@ -1,0 +1,91 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"golang.org/x/time/rate"
+)
+
+const (
+	minRedialDelay = 20 * time.Millisecond
+	// maxRedialDelay applies while the peer is unreachable, when an attempt costs one TCP segment.
+	maxRedialDelay = 200 * time.Millisecond
+	// maxRefusedRedialDelay applies while attempts fail after the costly TLS handshake.
+	maxRefusedRedialDelay = 2 * time.Second
+	// minStableDuration is the lifetime after which a link's closing resets the backoff.
+	minStableDuration      = time.Second
+	dialFailureLogInterval = time.Minute
+)
+
+// ErrRefused is wrapped by the error of a link whose peer answered and refused it.
+var ErrRefused = errors.New("the peer refused the link")
+
+// redialUntilDone keeps one link to target open until ctx is done.
+func (e *Endpoint) redialUntilDone(ctx context.Context, target Peer, peer *peerState) {
+	select {
+	case <-e.started:
+	case <-ctx.Done():
+		return
+	}
+	logger := e.logger.With("peer", target.Name, "address", target.Address)
+	failureLog := &rate.Sometimes{Interval: dialFailureLogInterval}
+	for delay := minRedialDelay; ; delay *= 2 {
+		l, err := e.dialLink(ctx, target, peer)
+		maxDelay := maxRedialDelay
+		if err == nil {
+			logger.Info("link established")
+			start := time.Now()
+			if err = e.serveLink(ctx, l); ctx.Err() == nil {
+				logger.Info("link closed", "cause", err)
+			}
+			if time.Since(start) >= minStableDuration {
+				delay, failureLog = minRedialDelay, &rate.Sometimes{Interval: dialFailureLogInterval}
+			}
+		} else if ctx.Err() == nil {
+			e.metrics.failedHandshakes.Inc()
+			e.mutex.Lock()
+			peer.lastError = fmt.Errorf("%s at %s: %w", target.Name, target.Address, err)
+			e.mutex.Unlock()
+			failureLog.Do(func() { logger.Warn("cannot establish a link; retrying", "error", err) })
+			if errors.Is(err, ErrRefused) {
+				maxDelay = maxRefusedRedialDelay
+			}
+		}
+		delay = min(delay, maxDelay)
+		if !eventloop.SleepUnlessDone(ctx, delay/2+rand.N(delay/2)) {
+			return
+		}
+	}
+}
+
+func (e *Endpoint) dialLink(ctx context.Context, target Peer, peer *peerState) (*link, error) {
+	tcpConn, err := e.dialer.DialContext(ctx, "tcp", target.Address)
+	if err != nil {
+		return nil, err
+	}
+	config := configureLinkTLS(e.options.Identity.NewDialConfig(target.Key))
+	wrap := func(conn net.Conn) *tls.Conn { return tls.Client(conn, config) }
+	return establishLink(ctx, tcpConn, wrap, func(conn *tls.Conn, socket *socket) (*link, error) {
+		if err := e.writeHello(conn, peer.role, nil); err != nil {
+			return nil, err
+		}
+		remote, err := readHello(conn)
+		if err != nil {
+			return nil, err
+		}
+		if remote.Refusal != "" {
+			return nil, fmt.Errorf("%w: %q", ErrRefused, remote.Refusal)
+		}
+		if err := e.checkClusterID(remote); err != nil {
+			return nil, err
+		}
+		return e.newLink(peer, conn, socket, remote, true), nil
+	})
+}

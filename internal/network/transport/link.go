@@ -1,0 +1,152 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+)
+
+const (
+	// maxSilentTicks is the number of consecutive keepalive intervals without input that close a
+	// link. A live peer sends at least once in every two. Counting ticks instead of elapsed time
+	// keeps a process that was itself paused from closing its links as idle.
+	maxSilentTicks = 4
+	// minThrottleDelay bounds the timer wake-ups that a peer above its rate limit causes.
+	minThrottleDelay = 10 * time.Millisecond
+)
+
+// link is one established TLS connection.
+type link struct {
+	endpoint *Endpoint
+	peer     *peerState
+	isDialed bool
+	conn     *tls.Conn
+	socket   *socket
+	limits   Limits
+	// maxSendSize is the frame size limit that the peer announced.
+	maxSendSize int
+
+	ctx    context.Context // its cause is the reason why the link closed
+	cancel context.CancelCauseFunc
+
+	hasReceived atomic.Bool // since the last tick
+	silentTicks int         // used only by checkLiveness
+
+	mutex        sync.Mutex
+	writerWakeUp sync.Cond
+	queue        *[]byte // frames that the writer has not taken yet, or nil
+	inFlightSize int     // size of the batch that the writer has taken
+	hasSent      bool    // since the last tick
+
+	getMinRoundTrip func() time.Duration
+	needsLossProbes bool
+	lossProbeTimer  *time.Timer
+}
+
+func (e *Endpoint) newLink(peer *peerState, conn *tls.Conn, socket *socket, remote *hello, isDialed bool) *link {
+	l := &link{
+		endpoint:    e,
+		peer:        peer,
+		isDialed:    isDialed,
+		conn:        conn,
+		socket:      socket,
+		limits:      peer.role.GetLimits(),
+		maxSendSize: int(remote.MaxFrameSize),
+	}
+	l.ctx, l.cancel = context.WithCancelCause(context.Background())
+	l.writerWakeUp.L = &l.mutex
+	l.getMinRoundTrip, l.needsLossProbes = socket.getMinRoundTrip, true
+	socket.afterRead = l.chargeBytes
+	socket.isBuffering = true
+	return l
+}
+
+// abortLink closes the link without waiting for the peer or the handler. The first cause is kept.
+func (l *link) abortLink(cause error) {
+	l.cancel(cause)
+	l.socket.Close()
+}
+
+// exchangeFrames runs the link's reader and writer until it fails, and returns the cause.
+func (l *link) exchangeFrames() error {
+	var writer sync.WaitGroup
+	writer.Go(func() { l.abortLink(l.writeBatches()) })
+	l.abortLink(l.readMessages())
+	l.mutex.Lock()
+	l.writerWakeUp.Signal()
+	l.mutex.Unlock()
+	writer.Wait()
+	return context.Cause(l.ctx)
+}
+
+// readMessages passes each message to the handler until the link fails.
+func (l *link) readMessages() error {
+	e := l.endpoint
+	reader := frameReader{source: l.conn, maxSize: l.limits.MaxFrameSize}
+	for {
+		body, err := reader.readFrame()
+		if err != nil {
+			return err
+		}
+		l.waitForTokens(l.peer.messageLimiter, 1)
+		if err := l.ctx.Err(); err != nil {
+			return err
+		}
+		if len(body) == 0 {
+			continue
+		}
+		m, err := message.Decode(body)
+		if err != nil {
+			// The link stays open, because a newer peer may send a type that this version lacks.
+			e.metrics.malformedMessages.Inc()
+			e.logWarning("discarded a malformed message", "peer", l.peer.key, "role", l.peer.role, "error", err)
+			continue
+		}
+		e.metrics.receivedMessages.Inc()
+		e.handler.HandleMessage(l.peer.key, m)
+	}
+}
+
+// chargeBytes accounts for ciphertext, so that TLS padding counts against the rate limit too.
+func (l *link) chargeBytes(count int) {
+	l.hasReceived.Store(true)
+	l.endpoint.metrics.receivedBytes.Add(float64(count))
+	l.waitForTokens(l.peer.byteLimiter, count)
+}
+
+// waitForTokens delays the reader, so that TCP flow control slows down only the offending peer.
+func (l *link) waitForTokens(limiter *rate.Limiter, count int) {
+	now := time.Now()
+	delay := limiter.ReserveN(now, count).DelayFrom(now)
+	if delay == 0 {
+		return
+	}
+	delay = max(delay, minThrottleDelay)
+	l.endpoint.metrics.throttledSeconds.Add(delay.Seconds())
+	eventloop.SleepUnlessDone(l.ctx, delay)
+}
+
+// checkLiveness runs once per keepalive interval.
+func (l *link) checkLiveness() {
+	l.mutex.Lock()
+	if !l.hasSent && l.queue == nil {
+		l.enqueueEmptyFrame()
+	}
+	l.hasSent = false
+	l.mutex.Unlock()
+
+	// A reader that is throttled or inside the handler cannot tell whether the peer is silent.
+	if l.hasReceived.Swap(false) || !l.socket.isReading.Load() {
+		l.silentTicks = 0
+	} else if l.silentTicks++; l.silentTicks >= maxSilentTicks {
+		l.abortLink(fmt.Errorf("the peer sent nothing for %s", maxSilentTicks*l.endpoint.options.KeepaliveInterval))
+	}
+}

@@ -1,0 +1,151 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/time/rate"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+)
+
+const (
+	// maxLinksPerPeer admits two copies of an operator, each with one link not yet detected as closed.
+	maxLinksPerPeer = 4
+	// burstsPerSecond sets a peer's burst to a quarter of a second of its rate.
+	burstsPerSecond = 4
+	// acceptsPerSecond limits the links that one identity can open, and so its HandleConnect calls.
+	acceptsPerSecond = 10
+)
+
+var errReplaced = fmt.Errorf("the peer opened more than %d links, and this one was the oldest", maxLinksPerPeer)
+
+// peerState is what an endpoint keeps per identity key.
+type peerState struct {
+	key            signature.PublicKey
+	role           Role
+	byteLimiter    *rate.Limiter
+	messageLimiter *rate.Limiter
+	acceptLimiter  *rate.Limiter
+	// eventMutex orders this peer's HandleConnect and HandleDisconnect calls.
+	eventMutex  sync.Mutex
+	isAnnounced bool // the handler regards the peer as connected
+
+	// Endpoint.mutex guards the remaining fields.
+	links      []*link // oldest first; replaced, never modified, so readers may keep the slice
+	lastError  error
+	address    string
+	cancelDial context.CancelFunc
+}
+
+func newLimiter(limit rate.Limit) *rate.Limiter {
+	if limit == rate.Inf {
+		return rate.NewLimiter(rate.Inf, 0)
+	}
+	return rate.NewLimiter(limit, int(limit/burstsPerSecond))
+}
+
+// getOrCreatePeer requires e.mutex.
+func (e *Endpoint) getOrCreatePeer(key signature.PublicKey, role Role) *peerState {
+	peer := e.peers[key]
+	if peer == nil {
+		limits := role.GetLimits()
+		if role == RoleReferee && e.options.IsOperator {
+			limits.BytesPerSecond, limits.MessagesPerSecond = replicaBytesPerSecond, replicaMessagesPerSecond
+		}
+		peer = &peerState{
+			key:            key,
+			role:           role,
+			byteLimiter:    newLimiter(limits.BytesPerSecond),
+			messageLimiter: newLimiter(limits.MessagesPerSecond),
+			acceptLimiter:  rate.NewLimiter(acceptsPerSecond, acceptsPerSecond),
+			lastError:      errNoLink,
+		}
+		e.peers[key] = peer
+	}
+	return peer
+}
+
+func (p *peerState) stopDialing() {
+	if p.cancelDial != nil {
+		p.cancelDial()
+	}
+	p.address, p.cancelDial = "", nil
+}
+
+func (e *Endpoint) getSendLinks(key signature.PublicKey) []*link {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	peer := e.peers[key]
+	if peer == nil {
+		return nil
+	}
+	for index, l := range slices.Backward(peer.links) {
+		if l.isDialed {
+			return peer.links[index : index+1]
+		}
+	}
+	return peer.links
+}
+
+func (e *Endpoint) listLinks() []*link {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	links := make([]*link, 0, len(e.peers))
+	for _, peer := range e.peers {
+		links = append(links, peer.links...)
+	}
+	return links
+}
+
+// serveLink registers l, delivers its messages until it fails or ctx is done, and returns the cause.
+func (e *Endpoint) serveLink(ctx context.Context, l *link) error {
+	defer context.AfterFunc(ctx, func() { l.abortLink(errDisconnected) })()
+	openLinks := e.metrics.openLinks.WithLabelValues(l.peer.role.String())
+	openLinks.Inc()
+	defer openLinks.Dec()
+
+	e.addLink(l)
+	cause := l.exchangeFrames()
+	e.metrics.closedLinks.Inc()
+	e.removeLink(l, cause)
+	return cause
+}
+
+func (e *Endpoint) addLink(l *link) {
+	peer := l.peer
+	peer.eventMutex.Lock()
+	defer peer.eventMutex.Unlock()
+	e.mutex.Lock()
+	peer.links = append(slices.Clone(peer.links), l)
+	if excess := len(peer.links) - maxLinksPerPeer; excess > 0 {
+		peer.links[excess-1].abortLink(errReplaced)
+	}
+	e.mutex.Unlock()
+	if !l.isDialed {
+		// A Disconnect between the handshake's authorization and the registration has missed l.
+		if _, err := e.options.Authorize(peer.key); err != nil {
+			l.abortLink(err)
+			return
+		}
+	}
+	peer.isAnnounced = true
+	e.handler.HandleConnect(peer.key)
+}
+
+func (e *Endpoint) removeLink(l *link, cause error) {
+	peer := l.peer
+	peer.eventMutex.Lock()
+	defer peer.eventMutex.Unlock()
+	e.mutex.Lock()
+	peer.links = slices.DeleteFunc(slices.Clone(peer.links), func(other *link) bool { return other == l })
+	peer.lastError = cause
+	wasLast := len(peer.links) == 0
+	e.mutex.Unlock()
+	if wasLast && peer.isAnnounced {
+		peer.isAnnounced = false
+		e.handler.HandleDisconnect(peer.key)
+	}
+}

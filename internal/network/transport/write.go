@@ -1,0 +1,113 @@
+package transport
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+)
+
+const (
+	// maxFlushSize is the largest part of a batch that is encrypted and written at once.
+	maxFlushSize = 128 << 10
+	// maxPooledSize keeps the buffers of bulk transfers out of bufferPool, but not those of a busy leader.
+	maxPooledSize = 16 * maxFlushSize
+)
+
+// bufferPool holds queues and ciphertext buffers, so that an idle link holds neither.
+var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+func acquireBuffer() *[]byte { return bufferPool.Get().(*[]byte) }
+
+func releaseBuffer(buffer *[]byte) {
+	if cap(*buffer) <= maxPooledSize {
+		*buffer = (*buffer)[:0]
+		bufferPool.Put(buffer)
+	}
+}
+
+func (l *link) enqueueMessage(m message.Message) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.queue != nil && len(*l.queue) >= l.limits.MaxQueueSize {
+		l.abortLink(fmt.Errorf("the peer reads too slowly: the send queue reached its limit of %d bytes",
+			l.limits.MaxQueueSize))
+	}
+	if l.ctx.Err() != nil {
+		l.endpoint.metrics.unsentMessages.Inc()
+		return
+	}
+	if err := l.enqueueFrame(func(destination []byte) []byte { return message.Append(destination, m) }); err != nil {
+		l.endpoint.metrics.unsentMessages.Inc()
+		l.endpoint.logWarning("dropped an outgoing message", "peer", l.peer.key, "type", fmt.Sprintf("%T", m), "error", err)
+		return
+	}
+	l.hasSent = true
+	l.endpoint.metrics.sentMessages.Inc()
+	l.scheduleLossProbe(m)
+}
+
+// enqueueEmptyFrame requires l.mutex.
+func (l *link) enqueueEmptyFrame() {
+	_ = l.enqueueFrame(func(destination []byte) []byte { return destination }) // an empty frame fits any limit
+}
+
+// enqueueFrame requires l.mutex.
+func (l *link) enqueueFrame(appendBody func([]byte) []byte) error {
+	if l.queue == nil {
+		l.queue = acquireBuffer()
+	}
+	extended := appendFrame(*l.queue, appendBody)
+	if size := len(extended) - len(*l.queue) - frameHeaderSize; size > l.maxSendSize {
+		return fmt.Errorf("%w: %d bytes exceed the peer's limit of %d", errOversizedFrame, size, l.maxSendSize)
+	}
+	*l.queue = extended
+	l.writerWakeUp.Signal()
+	return nil
+}
+
+func (l *link) getQueueSize() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.queue == nil {
+		return l.inFlightSize
+	}
+	return l.inFlightSize + len(*l.queue)
+}
+
+// writeBatches writes the queue until the link fails. All frames that are queued during one write
+// leave together in the next, so coalescing grows with the load and adds no delay.
+func (l *link) writeBatches() error {
+	for {
+		batch := l.waitForBatch()
+		if batch == nil {
+			return l.ctx.Err()
+		}
+		for part := range slices.Chunk(*batch, maxFlushSize) {
+			_, err := l.conn.Write(part)
+			if err == nil {
+				err = l.socket.flushOutput()
+			}
+			if err != nil {
+				return fmt.Errorf("write: %w", err)
+			}
+		}
+		l.endpoint.metrics.sentBatches.Inc()
+		l.endpoint.metrics.sentBytes.Add(float64(len(*batch)))
+		releaseBuffer(batch)
+	}
+}
+
+// waitForBatch removes and returns the queue, or returns nil once the link is closed.
+func (l *link) waitForBatch() *[]byte {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for l.inFlightSize = 0; l.ctx.Err() == nil; l.writerWakeUp.Wait() {
+		if batch := l.queue; batch != nil {
+			l.queue, l.inFlightSize = nil, len(*batch)
+			return batch
+		}
+	}
+	return nil
+}

@@ -1,0 +1,62 @@
+// Package authorityfile keeps the authority changes that a node or client has verified, so that it never accepts a
+// replaced key again. The file has one hexadecimal record.SignedAction per line, and is verified when it is read.
+package authorityfile
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
+	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
+)
+
+// maxFileSize allows for two digits per byte and the line ends.
+const maxFileSize = 3 * protocol.MaxAuthorityChainSize
+
+// OpenTracker returns a tracker with the changes in the file at path, which need not exist. The tracker writes each
+// later change to the file, and passes a failure to onWriteError. An empty path selects no file.
+func OpenTracker(genesis *protocol.Genesis, path string, onWriteError func(error)) (*protocol.AuthorityTracker, error) {
+	tracker := protocol.NewAuthorityTracker(genesis)
+	if path == "" {
+		return tracker, nil
+	}
+	switch stored, err := ReadFile(tracker.GetAuthority(), path); {
+	case err == nil:
+		tracker.AdvanceTo(stored)
+	case !errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("%w; check the genesis, or delete the file to learn the changes again", err)
+	}
+	tracker.AddSubscriber(func(authority *protocol.Authority) {
+		var content []byte
+		for _, change := range authority.ListChanges(0) {
+			content = append(hex.AppendEncode(content, change), '\n')
+		}
+		if err := fileio.ReplaceFile(path, content, 0o644); err != nil {
+			onWriteError(fmt.Errorf("store authority change %d: %w", authority.Number, err))
+		}
+	})
+	return tracker, nil
+}
+
+// ReadFile returns initial after the changes in the file at path.
+func ReadFile(initial *protocol.Authority, path string) (*protocol.Authority, error) {
+	content, err := fileio.ReadFile(path, maxFileSize)
+	if err != nil {
+		return nil, err
+	}
+	authority := initial
+	for line := range bytes.FieldsSeq(content) {
+		change, err := hex.AppendDecode(nil, line)
+		if err == nil {
+			authority, err = validity.ExtendAuthority(authority, change)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return authority, nil
+}

@@ -1,0 +1,111 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"reflect"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
+)
+
+// MaxFileSize is the size limit of a TOML file, in bytes.
+const MaxFileSize = 1 << 20
+
+// LoadReferee reads a referee's file. flags is nil or a result of NewFlags.
+func LoadReferee(path string, flags Flags) (*Referee, error) {
+	return loadFile[Referee](path, flags)
+}
+
+// LoadCoordinator reads a coordinator's file. flags is nil or a result of NewFlags.
+func LoadCoordinator(path string, flags Flags) (*Coordinator, error) {
+	return loadFile[Coordinator](path, flags)
+}
+
+// LoadOperator reads an operator's file. flags is nil or a result of NewFlags.
+func LoadOperator(path string, flags Flags) (*Operator, error) {
+	operator, err := loadFile[Operator](path, flags)
+	if err == nil && operator.MaxProcs == 0 {
+		// Operators are packed many to a machine, where idle threads would spin on each other's cores.
+		operator.MaxProcs = 1
+	}
+	return operator, err
+}
+
+// LoadProfile reads a client profile.
+func LoadProfile(path string) (*Profile, error) {
+	return loadFile[Profile](path, nil)
+}
+
+func loadFile[T any, P interface {
+	*T
+	validate() error
+}](path string, flags Flags) (*T, error) {
+	target := new(T)
+	if err := DecodeFile(path, target); err != nil {
+		return nil, err
+	}
+	// A profile is also loaded by programs that use the SDK, whose environment is their own.
+	if _, isProfile := any(target).(*Profile); !isProfile {
+		if err := CheckEnvironment(); err != nil {
+			return nil, err
+		}
+	}
+	if err := applyOverrides(target, flags); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(checkRanges(target), P(target).validate()); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return target, nil
+}
+
+// DecodeFile strictly decodes the TOML file at path into the struct that target points to, and
+// makes the fields tagged kind:"path" absolute. It applies no overrides and no validation.
+func DecodeFile(path string, target any) error {
+	content, err := fileio.ReadFile(path, MaxFileSize)
+	if err != nil {
+		return err
+	}
+	if fileio.HasKeyContent(strings.ReplaceAll(string(content), `\"`, `"`)) {
+		return fmt.Errorf("%s %w; a setting takes that file's path", path, fileio.ErrKeyContent)
+	}
+	if err := decodeStrictly(content, target); err != nil {
+		return fmt.Errorf("%s is not a valid %s file: %w", path, strings.ToLower(reflect.TypeOf(target).Elem().Name()), err)
+	}
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	for _, setting := range listSettings(target) {
+		setting.resolvePath(directory)
+	}
+	return nil
+}
+
+func decodeStrictly(content []byte, target any) error {
+	content = bytes.TrimPrefix(content, []byte("\uFEFF"))
+	if err := checkSchema(content, reflect.TypeOf(target)); err != nil {
+		return err
+	}
+	err := toml.Unmarshal(content, target)
+	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, column := syntax.Position()
+		return fmt.Errorf("line %d, column %d: %w", line, column, err)
+	}
+	return err
+}
+
+// WriteFile writes value, one of this package's file types, to path as TOML. After a nil return the
+// file survives a power loss.
+func WriteFile(path string, value any) error {
+	content, err := toml.Marshal(value)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return fileio.ReplaceFile(path, content, 0o644)
+}

@@ -1,0 +1,169 @@
+// Package daemon is the I/O runtime that the referee, the coordinator and the operator share: the
+// genesis, the key file, the event loop and the links.
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/network/transport"
+	"github.com/fuller-keyforge/keyforge/internal/node/authorityfile"
+	"github.com/fuller-keyforge/keyforge/internal/node/config"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/node/telemetry"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+// Environment is what a node and its Middleware run in.
+type Environment struct {
+	Genesis *protocol.Genesis
+	// Authority is stored in NAME.authority, beside the key file.
+	Authority *protocol.AuthorityTracker
+	// Keys is the content of the key file at the start.
+	Keys   *identity.KeyFile
+	Loop   *eventloop.Real
+	Logger *slog.Logger
+}
+
+// Middleware wraps both directions of a node's messages. Its methods are called once, in this
+// order, and their results are used only inside the loop.
+type Middleware interface {
+	// WrapSender returns the sender that the node uses instead of network.
+	WrapSender(environment *Environment, network message.Sender) message.Sender
+	// WrapHandler returns the handler that the network calls instead of node.
+	WrapHandler(node message.Handler) message.Handler
+}
+
+// Authorizer is transport.Options.Authorize for node IDs.
+type Authorizer func(signature.PublicKey) (transport.Role, error)
+
+// Options configures a Process.
+type Options struct {
+	Node      *config.Node
+	Telemetry *telemetry.Telemetry
+	// Referees and Coordinators are the peers to dial.
+	Referees, Coordinators []config.Peer
+	// Listen and Authorize are those of transport.Options.
+	Listen    string
+	Authorize Authorizer
+	// Middleware may be nil.
+	Middleware Middleware
+}
+
+// Process connects one state machine to the network.
+type Process struct {
+	Environment
+	// Sender is the one that the state machine must use.
+	Sender     message.Sender
+	Endpoint   *transport.Endpoint
+	middleware Middleware
+	// peers is keyed by node ID.
+	peers    map[signature.PublicKey]transport.Peer
+	nodeKeys atomic.Pointer[nodeKeys]
+}
+
+// Open reads the genesis and the key file, and binds options.Listen. The caller must call Close.
+func Open(options Options) (*Process, error) {
+	s := &Process{middleware: options.Middleware, peers: make(map[signature.PublicKey]transport.Peer)}
+	s.Loop, s.Logger = eventloop.NewReal(), options.Telemetry.Logger
+	var err error
+	if s.Genesis, err = config.LoadGenesis(options.Node.Genesis); err != nil {
+		return nil, err
+	}
+	if s.Keys, err = identity.ReadKeyFile(options.Node.KeyFile); err != nil {
+		return nil, err
+	}
+	authorityPath := filepath.Join(filepath.Dir(options.Node.KeyFile), options.Node.Name+".authority")
+	if s.Authority, err = authorityfile.OpenTracker(s.Genesis, authorityPath, func(err error) {
+		s.Logger.Error("after a restart, this node accepts replaced keys until it reaches a current peer", "error", err)
+	}); err != nil {
+		return nil, err
+	}
+	if err := s.addPeers(options.Referees, s.Genesis.Referees, transport.RoleReferee); err != nil {
+		return nil, err
+	}
+	if err := s.addPeers(options.Coordinators, s.Genesis.Coordinators, transport.RoleCoordinator); err != nil {
+		return nil, err
+	}
+	tlsIdentity, err := identity.NewWithRenewalInterval(s.Keys.SigningKey,
+		time.Duration(options.Node.CertificateRenewalInterval))
+	if err != nil {
+		return nil, err
+	}
+	tlsIdentity.SetAuthority(s.Authority)
+	s.Endpoint, err = transport.New(transport.Options{
+		Identity: tlsIdentity, ClusterID: s.Genesis.ClusterID, Listen: options.Listen, SourceHost: options.Node.SourceHost,
+		Authorize: s.translateAuthorization(options.Authorize), Logger: s.Logger, Metrics: options.Telemetry.Registry,
+		KeepaliveInterval: time.Second, IsOperator: options.Listen == "",
+	})
+	if err != nil {
+		return nil, err
+	}
+	if s.Sender = (translatingSender{s}); s.middleware != nil {
+		s.Sender = s.middleware.WrapSender(&s.Environment, s.Sender)
+	}
+	return s, nil
+}
+
+func (s *Process) addPeers(configured []config.Peer, parties []protocol.Party, role transport.Role) error {
+	for _, entry := range configured {
+		index := slices.IndexFunc(parties, func(party protocol.Party) bool { return party.Name == entry.Name })
+		if index < 0 {
+			return fmt.Errorf("the configuration names %s %q, which the genesis does not list", role, entry.Name)
+		}
+		key := parties[index].Key
+		s.peers[key] = transport.Peer{Name: entry.Name, Key: key, Role: role, Address: entry.Address}
+	}
+	return nil
+}
+
+// ApplyDirectory moves the links to the peers whose address the ledger has changed. It must be
+// called inside the loop, and may precede Run.
+func (s *Process) ApplyDirectory(directory *message.Directory) {
+	for _, endpoint := range directory.Endpoints {
+		if peer, found := s.peers[endpoint.Key]; found {
+			peer.Address = endpoint.Address
+			s.peers[endpoint.Key] = peer
+			s.dialPeer(endpoint.Key)
+		}
+	}
+}
+
+func (s *Process) dialPeer(id signature.PublicKey) {
+	if peer, found := s.peers[id]; found {
+		peer.Key = s.getNodeKeys().getKey(id)
+		s.Endpoint.Dial(peer)
+	}
+}
+
+// Run dials the peers and delivers link events to node, inside the loop, until ctx ends.
+func (s *Process) Run(ctx context.Context, node message.Handler) {
+	if s.middleware != nil {
+		s.Loop.Do(func() { node = s.middleware.WrapHandler(node) })
+	}
+	handler := &translatingHandler{s, node, s.getNodeKeys(), make(map[signature.PublicKey]bool)}
+	s.Authority.AddSubscriber(func(authority *protocol.Authority) {
+		s.Logger.Info("learned an authority change", "number", authority.Number)
+		go s.Loop.Do(func() { handler.applyAuthority() }) // The caller may be inside the loop.
+	})
+	s.Loop.Do(func() {
+		for id := range s.peers {
+			s.dialPeer(id)
+		}
+	})
+	s.Endpoint.Run(ctx, transport.Serialize(s.Loop.Do, handler))
+}
+
+// Close closes the links and the loop, and waits for offloaded work. It may be called more than once.
+func (s *Process) Close() {
+	s.Endpoint.Close()
+	s.Loop.Close()
+}

@@ -1,0 +1,201 @@
+// Package leaderlink is the part that operators and coordinators share: it tracks which referee
+// replica leads, sends it heartbeats and receives the directory. It is deterministic.
+package leaderlink
+
+import (
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
+)
+
+// announcementTimeout is how long a leader's last announcement keeps lower terms from replacing it.
+// Terms can decrease when the referee is restored from a backup.
+const announcementTimeout = 4 * message.AnnouncementInterval
+
+// Options are the dependencies of a Link. Callbacks run inside the loop.
+type Options struct {
+	Loop     eventloop.Loop
+	Sender   message.Sender
+	Referees []protocol.Party
+	// Authority receives the authority changes that replicas announce.
+	Authority *protocol.AuthorityTracker
+	// LatestVersion is the highest protocol version that heartbeats advertise.
+	LatestVersion protocol.Version
+	// MeasureLoad, if set, returns the CPU utilization as cpuload.Meter does.
+	MeasureLoad func() int
+	// OnLeader, if set, is called when the leader or its term changes, and when the leader reconnects.
+	// The leader may have lost every earlier message by then.
+	OnLeader func()
+	// OnDirectory, if set, receives each directory of the leader and, while there is none, of any replica.
+	// Its addresses come only from certified actions.
+	OnDirectory func(*message.Directory)
+	// OnBranch, if set, receives each certified record.ChooseBranch and record.RecoverReferee, also repeatedly.
+	OnBranch func(*validity.Certified[*record.SignedAction])
+}
+
+// Link is a node's view of the referee replicas. Its methods must be called inside the loop.
+type Link struct {
+	options     Options
+	isConnected []bool // By index in options.Referees.
+
+	leader           signature.PublicKey
+	hasLeader        bool
+	term             uint64
+	lastAnnouncement time.Duration
+
+	// sharedNumber is that of the latest authority change that all connected replicas have been sent.
+	sharedNumber uint32
+
+	addresses []certifiedAddress
+	// operators is that of the last directory, or of the genesis.
+	operators []signature.PublicKey
+
+	heartbeat      message.Heartbeat
+	heartbeatTimer eventloop.Timer
+}
+
+// New returns a Link without a leader.
+func New(options Options) *Link {
+	if options.MeasureLoad == nil {
+		options.MeasureLoad = func() int { return 0 }
+	}
+	if options.OnLeader == nil {
+		options.OnLeader = func() {}
+	}
+	if options.OnDirectory == nil {
+		options.OnDirectory = func(*message.Directory) {}
+	}
+	var operators []signature.PublicKey
+	for _, admitted := range options.Authority.GetAuthority().Genesis.Operators {
+		operators = append(operators, admitted.SigningKey)
+	}
+	return &Link{
+		operators:   operators,
+		options:     options,
+		isConnected: make([]bool, len(options.Referees)),
+		heartbeat:   message.Heartbeat{LatestVersion: options.LatestVersion},
+	}
+}
+
+// FindReplica returns the index of key in Options.Referees, or -1.
+func (l *Link) FindReplica(key signature.PublicKey) int {
+	return protocol.FindParty(l.options.Referees, key)
+}
+
+// IsConnected reports whether the replica at index has a link.
+func (l *Link) IsConnected(index int) bool { return l.isConnected[index] }
+
+// GetLeader returns the leader, if it is connected and has announced itself recently.
+func (l *Link) GetLeader() (signature.PublicKey, bool) {
+	return l.leader, l.hasLeader && l.options.Loop.Now()-l.lastAnnouncement < announcementTimeout
+}
+
+// IsLeader reports whether peer is the replica that receives the heartbeats.
+func (l *Link) IsLeader(peer signature.PublicKey) bool { return l.hasLeader && peer == l.leader }
+
+// SendToLeader sends m to the leader, or drops it if there is none.
+func (l *Link) SendToLeader(m message.Message) {
+	if l.hasLeader {
+		l.options.Sender.Send(l.leader, m)
+	}
+}
+
+// SetRegistration sets the registration that later heartbeats report.
+func (l *Link) SetRegistration(registration message.Registration) {
+	l.heartbeat.Registration = registration
+}
+
+// HandleConnect records a new link to peer.
+func (l *Link) HandleConnect(peer signature.PublicKey) {
+	if index := l.FindReplica(peer); index >= 0 {
+		l.isConnected[index] = true
+		l.ForgetLeader(peer) // If peer still leads, it announces that on the new link.
+		l.shareAuthority(index)
+	}
+}
+
+// HandleDisconnect records the loss of the link to peer.
+func (l *Link) HandleDisconnect(peer signature.PublicKey) {
+	if index := l.FindReplica(peer); index >= 0 {
+		l.isConnected[index] = false
+		l.ForgetLeader(peer)
+	}
+}
+
+// ForgetLeader stops following peer, if it is the leader, until its next announcement.
+func (l *Link) ForgetLeader(peer signature.PublicKey) {
+	if l.IsLeader(peer) {
+		l.hasLeader = false
+		eventloop.StopTimer(l.heartbeatTimer)
+	}
+}
+
+// HandleMessage reports whether m is of a type that the Link consumes.
+func (l *Link) HandleMessage(from signature.PublicKey, m message.Message) bool {
+	switch m := m.(type) {
+	case *message.LeaderAnnouncement:
+		if l.FindReplica(from) >= 0 {
+			l.handleAnnouncement(from, m.Term)
+		}
+	case *message.AuthorityChanges:
+		validity.LearnAuthority(l.options.Authority, m.Changes)
+		l.shareAuthority(-1)
+	case *message.CertifiedAction:
+		if l.FindReplica(from) >= 0 {
+			l.handleAction(m)
+		}
+	case *message.HeartbeatRequest:
+		if l.FindReplica(from) >= 0 {
+			l.options.Sender.Send(from, new(l.heartbeat))
+		}
+	case *message.LoadRequest:
+		if l.IsLeader(from) {
+			l.SendToLeader(m.NewReport(l.options.MeasureLoad()))
+		}
+	case *message.Directory:
+		if _, hasLeader := l.GetLeader(); l.IsLeader(from) || !hasLeader && l.FindReplica(from) >= 0 {
+			l.heartbeat.DirectoryRevision, l.operators = m.Revision, m.Operators
+			l.publishDirectory()
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// shareAuthority sends the known changes to the connected replicas that have not been sent them, which include the one
+// at newIndex. A replica may have given a change to only some nodes, or a restored ledger may lack it.
+func (l *Link) shareAuthority(newIndex int) {
+	authority := l.options.Authority.GetAuthority()
+	for index, party := range l.options.Referees {
+		if authority.Number > 0 && l.isConnected[index] && (index == newIndex || authority.Number > l.sharedNumber) {
+			l.options.Sender.Send(party.Key, &message.AuthorityChanges{Changes: authority.ListChanges(0)})
+		}
+	}
+	l.sharedNumber = authority.Number
+}
+
+func (l *Link) handleAnnouncement(from signature.PublicKey, term uint64) {
+	now := l.options.Loop.Now()
+	if term < l.term && now-l.lastAnnouncement < announcementTimeout {
+		return
+	}
+	isUnchanged := l.IsLeader(from) && term == l.term
+	l.leader, l.hasLeader, l.term, l.lastAnnouncement = from, true, term, now
+	if !isUnchanged {
+		l.sendHeartbeat()
+		l.options.OnLeader()
+	}
+}
+
+func (l *Link) sendHeartbeat() {
+	heartbeat := l.heartbeat
+	l.SendToLeader(&heartbeat)
+	eventloop.StopTimer(l.heartbeatTimer)
+	l.heartbeatTimer = l.options.Loop.Schedule(message.HeartbeatInterval, l.sendHeartbeat)
+}

@@ -1,0 +1,26 @@
+package operator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
+)
+
+func TestOnlyAValidOrdinaryShareReleasesRecoveryData(t *testing.T) {
+	f := newFixture(t)
+	valid, poisoned := f.issueWhileAbsent(false), f.issueWhileAbsent(true)
+	p := f.startProcess(kvtest.NewMemory())
+	f.loop.Advance(time.Minute)
+	p.requireShares(valid, poisoned)
+	for _, key := range []issuedKey{valid, poisoned} {
+		f.sendFromReplica(f.leader, &message.ConfirmationRequest{SessionID: key.session.SessionID,
+			PublicKey: key.record.PublicKey, Commitments: key.record.Commitments, ReleasesRecovery: true})
+	}
+	f.loop.Advance(time.Second)
+	if signed := listReceived[*message.SignedConfirmation](f); len(signed) != 1 ||
+		signed[0].SessionID != valid.session.SessionID {
+		t.Fatalf("the operator signed %v, expected only the release of session %s", signed, valid.session.SessionID)
+	}
+}

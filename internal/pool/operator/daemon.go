@@ -1,0 +1,100 @@
+package operator
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"runtime/debug"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/config"
+	"github.com/fuller-keyforge/keyforge/internal/node/cpuload"
+	"github.com/fuller-keyforge/keyforge/internal/node/daemon"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/node/telemetry"
+	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv/pebblekv"
+)
+
+// databaseDirectoryName is the subdirectory of the data directory that holds shares and evidence.
+const databaseDirectoryName = "database"
+
+// Run serves as an operator until ctx ends or the disk fails. It tunes the garbage collector, so the
+// operator must be the process's only job.
+func Run(ctx context.Context, settings *config.Operator, t *telemetry.Telemetry) error {
+	return RunWithMiddleware(ctx, settings, t, nil)
+}
+
+// RunWithMiddleware is Run with the node's messages passing through middleware, unless that is nil.
+func RunWithMiddleware(
+	ctx context.Context, settings *config.Operator, t *telemetry.Telemetry, middleware daemon.Middleware,
+) (err error) {
+	unmapStartupPages()
+	go tuneGarbageCollector(ctx)
+	process, err := daemon.Open(daemon.Options{
+		Node: &settings.Node, Telemetry: t, Referees: settings.Referees, Coordinators: settings.Coordinators,
+		Middleware: middleware,
+	})
+	if err != nil {
+		return err
+	}
+	process.Genesis.Operators = nil // An operator never reads the admissions, which grow with the pool.
+	// The database's lock keeps a second daemon out of the data directory.
+	database, err := pebblekv.Open(filepath.Join(settings.DataDirectory, databaseDirectoryName),
+		pebblekv.Options{Profile: pebblekv.ProfileSmall, Logger: t.Logger})
+	if err != nil {
+		process.Close()
+		return err
+	}
+	ctx, stop := context.WithCancel(ctx)
+	var failure error
+	defer func() {
+		stop()
+		process.Close()
+		err = errors.Join(err, failure, database.Close())
+	}()
+
+	var node *Node
+	process.Loop.Do(func() {
+		node, err = NewNode(ctx, Options{
+			Name: settings.Name, Genesis: process.Genesis, Authority: process.Authority, Keys: process.Keys,
+			Database: database,
+			UpdateKeyFile: func(update func(*identity.KeyFile) error) (*identity.KeyFile, error) {
+				return identity.UpdateKeyFile(settings.KeyFile, update)
+			},
+			Loop: process.Loop, Sender: process.Sender, Random: rand.Reader, WallClock: time.Now, Logger: t.Logger,
+			OnDirectory: process.ApplyDirectory, RunSlowTask: runOnExtraProcessor,
+			MeasureLoad:      cpuload.NewMeter(process.Loop).MeasureLoad,
+			MaxVersion:       protocol.Version(settings.MaxProtocolVersion),
+			EnrollmentDelay:  time.Duration(settings.EnrollmentDelay),
+			RotationInterval: time.Duration(settings.EpochRotationInterval),
+			OnFailure: func(cause error) {
+				failure = fmt.Errorf(
+					"%w; the operator stopped: repair the disk and restart it, with an empty data_directory if that is damaged", cause)
+				stop()
+			},
+		})
+	})
+	if err != nil {
+		return fmt.Errorf("start the operator with data_directory %s: %w", settings.DataDirectory, err)
+	}
+	listener, err := control.Listen(settings.DataDirectory)
+	if err != nil {
+		return err
+	}
+	local := service{loop: process.Loop, node: node, checkLink: process.CheckLink}
+	t.SetReadinessCheck(local.checkReadiness)
+	t.Registry.MustRegister(newStatusCollector(local.readStatus))
+	served := make(chan error, 1)
+	go func() {
+		served <- control.Serve(ctx, listener, local)
+		stop()
+	}()
+	debug.FreeOSMemory() // The genesis of a large pool leaves megabytes of garbage.
+	unmapStartupPages()
+	process.Run(ctx, node)
+	return <-served
+}

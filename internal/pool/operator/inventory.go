@@ -1,0 +1,131 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+)
+
+var errInventoryFull = errors.New("the inventory has reached its limit")
+
+// inventory tells a restored replica which keys its ledger lacks. It first completes the pending shares, with offsets
+// that the replica recomputes.
+type inventory struct {
+	node    *Node
+	replica signature.PublicKey
+	request message.InventoryRequest
+	// pending lists the shares that need an offset. Those of the first page are requested.
+	pending []*sharestore.Pending
+	// isBusy is set during work outside the loop. That can scan the whole store, so requests are ignored meanwhile.
+	isBusy bool
+}
+
+func (i *inventory) handleRequest(replica signature.PublicKey, request *message.InventoryRequest) {
+	if i.isBusy {
+		return
+	}
+	i.replica, i.request, i.pending, i.isBusy = replica, *request, nil, true
+	i.node.pending.saveForInventory(func() {
+		if err := i.node.shares.ScanPending(func(pending *sharestore.Pending) error {
+			i.pending = append(i.pending, pending)
+			return nil
+		}); err != nil {
+			i.node.stopOnError(err)
+			return
+		}
+		i.requestOffsets()
+	})
+}
+
+func (i *inventory) getPage() []*sharestore.Pending {
+	return i.pending[:min(len(i.pending), message.MaxOffsetCount)]
+}
+
+func (i *inventory) requestOffsets() {
+	if i.isBusy = len(i.pending) == 0; i.isBusy {
+		i.sendEntries()
+		return
+	}
+	request := &message.OffsetRequest{Request: i.request}
+	for _, pending := range i.getPage() {
+		request.Inputs = append(request.Inputs, pending.Input)
+		request.SessionIDs = append(request.SessionIDs, pending.SessionID)
+	}
+	i.node.options.Sender.Send(i.replica, request)
+}
+
+// handleOffsets keeps a share pending unless its proof is valid.
+func (i *inventory) handleOffsets(replica signature.PublicKey, response *message.OffsetResponse) {
+	n, page := i.node, i.getPage()
+	if i.isBusy || len(page) == 0 || replica != i.replica || response.Request != i.request {
+		return
+	}
+	i.pending, i.isBusy = i.pending[len(page):], true
+	authority := n.options.Authority.GetAuthority()
+	var validIndices []int
+	n.loop.Offload(func() {
+		for index := range min(len(page), len(response.Proofs)) {
+			if signature.VerifyVRF(authority.VRFKey, page[index].Input.ComputeDigest(), response.Proofs[index]) {
+				validIndices = append(validIndices, index)
+			}
+		}
+	}, func() {
+		if n.updateShares(func(t *sharestore.Transaction) (err error) {
+			for _, index := range validIndices {
+				err = errors.Join(err, n.pending.completeShare(t, page[index], response.Proofs[index]))
+			}
+			return err
+		}) {
+			i.requestOffsets()
+		}
+	})
+}
+
+// sendEntries syncs first, so that every listed share survives a power loss.
+func (i *inventory) sendEntries() {
+	n, response := i.node, &message.Inventory{Request: i.request}
+	startIndex := response.Request.StartIndex
+	if n.shares.IsReconciling() { // The lost shares are not unrecorded yet.
+		startIndex = min(startIndex, n.retention.restoredSize)
+	}
+	addEntry := func(entry message.InventoryEntry) error {
+		response.Entries = append(response.Entries, entry)
+		if len(response.Entries) == message.MaxInventoryCount {
+			return errInventoryFull
+		}
+		return nil
+	}
+	addShares := func(startIndex uint64) func(*sharestore.Entry) error {
+		return func(entry *sharestore.Entry) error {
+			if entry.LedgerIndex < startIndex {
+				return n.ctx.Err()
+			}
+			return addEntry(message.InventoryEntry{PublicKey: string(entry.PublicKey), Generation: entry.Generation,
+				LedgerIndex: entry.LedgerIndex})
+		}
+	}
+	var err error
+	n.loop.Offload(func() {
+		// A reconciliation moves entries to the unrecorded shares meanwhile, so those are read second.
+		err = n.options.Database.Sync()
+		if err == nil {
+			err = n.shares.ScanEntries(addShares(startIndex))
+		}
+		if err == nil {
+			err = n.shares.ScanUnrecorded(nil, addShares(0))
+		}
+		if err == nil {
+			err = n.retention.scanClosings(startIndex, addEntry)
+		}
+	}, func() {
+		i.isBusy = false
+		if err == nil || errors.Is(err, errInventoryFull) {
+			n.options.Sender.Send(i.replica, response)
+		} else if n.ctx.Err() == nil {
+			n.stopOnError(fmt.Errorf("read the share store: %w", err))
+		}
+	})
+}

@@ -1,0 +1,283 @@
+// Package operator implements an operator: Node is its deterministic state machine, and Run the
+// daemon that connects a Node to the network, the disk and the control socket.
+//
+// The key file is the only state that an operator cannot lose. Shares are recomputed from it and
+// the ledger, and evidence is kept only until the referee has committed it.
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/pool/leaderlink"
+	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
+	"github.com/fuller-keyforge/keyforge/internal/session/dkg/member"
+	"github.com/fuller-keyforge/keyforge/internal/session/signing"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
+)
+
+// Options are the ports and settings of a Node.
+type Options struct {
+	Name    string
+	Genesis *protocol.Genesis
+	// Authority holds the authority changes that the node knows. Nil starts from Genesis.
+	Authority *protocol.AuthorityTracker
+	// Keys is the content of the key file at the start.
+	Keys *identity.KeyFile
+	// UpdateKeyFile has the contract of identity.UpdateKeyFile. It is called outside the loop.
+	UpdateKeyFile func(update func(*identity.KeyFile) error) (*identity.KeyFile, error)
+	Database      kv.Store
+	Loop          eventloop.Loop
+	Sender        message.Sender
+	// Random must be cryptographically secure. It is read only inside the loop.
+	Random io.Reader
+	// WallClock dates epoch secrets, and ends authorizations and enrollment delays.
+	WallClock func() time.Time
+	Logger    *slog.Logger
+	// OnFailure receives the first error after which the node must not be used: a failed read, write or sync.
+	OnFailure func(error)
+
+	// MeasureLoad, if set, returns the CPU utilization as cpuload.Meter does.
+	MeasureLoad func() int
+	// OnDirectory, if set, receives the addresses that the ledger holds.
+	OnDirectory func(*message.Directory)
+	// RunSlowTask, if set, is called outside the loop to run a computation that can take a minute.
+	RunSlowTask func(task func())
+	// MaxVersion is the highest protocol version to advertise and take part in. Zero selects protocol.LatestVersion.
+	MaxVersion protocol.Version
+	// RotationInterval is the age at which an epoch is replaced. Zero rotates only on request.
+	RotationInterval time.Duration
+	// EnrollmentDelay is that of signing.Policy.
+	EnrollmentDelay time.Duration
+}
+
+// Node is an operator's state machine. It implements message.Handler. Its methods must be called inside the loop.
+type Node struct {
+	options    Options
+	loop       eventloop.Loop
+	logger     *slog.Logger
+	signingKey signature.PublicKey
+	// ctx cancels a running recovery.
+	ctx     context.Context
+	failure error
+
+	link   *leaderlink.Link
+	member *member.Member
+	shares *sharestore.Store
+	host   memberHost
+	epochs epochManager
+	stream outcomeStream
+	outbox evidenceOutbox
+	syncer syncer
+
+	erasure   erasureState
+	pending   pendingShares
+	inventory inventory
+	retention retention
+	forks     forkState
+	// statements and statementLimiters are indexed by the replica that made the statements.
+	statements        [protocol.RefereeCount][]pendingStatement
+	statementLimiters [protocol.RefereeCount]*rate.Limiter
+
+	signer  *signing.Signer
+	exports *exportGuard
+	// reportedDelays holds the sorted content of each replica's latest DelayNotice.
+	reportedDelays [protocol.RefereeCount][]record.Timestamp
+
+	// otherLinks holds the connected peers that are not referee replicas.
+	otherLinks   map[signature.PublicKey]bool
+	lookups      []*lookup
+	isRecovering bool
+	// sweepTimer is set between the pages of a reconciliation.
+	sweepTimer eventloop.Timer
+}
+
+// NewNode loads the node's state from options.Database. It must be called inside the loop.
+// The end of ctx interrupts slow offloaded work, so that the loop can be closed promptly.
+func NewNode(ctx context.Context, options Options) (*Node, error) {
+	options.MaxVersion = cmp.Or(options.MaxVersion, protocol.LatestVersion)
+	if options.MaxVersion > protocol.LatestVersion {
+		return nil, fmt.Errorf("max_protocol_version is %d, this build supports 1 to %d", options.MaxVersion,
+			protocol.LatestVersion)
+	}
+	if options.RunSlowTask == nil {
+		options.RunSlowTask = func(task func()) { task() }
+	}
+	if options.Authority == nil {
+		options.Authority = protocol.NewAuthorityTracker(options.Genesis)
+	}
+	n := &Node{
+		options: options, loop: options.Loop, logger: options.Logger, signingKey: options.Keys.SigningKey.GetPublicKey(),
+		ctx: ctx, otherLinks: make(map[signature.PublicKey]bool),
+	}
+	n.host.node, n.epochs.node, n.stream.node, n.outbox.node, n.syncer.node = n, n, n, n, n
+	n.inventory.node, n.retention.node, n.pending = n, n, newPendingShares(n)
+	n.epochs.set = newEpochSet(options.Genesis.ClusterID, options.Keys, nil)
+	n.link = leaderlink.New(leaderlink.Options{
+		Loop: n.loop, Sender: options.Sender, Referees: options.Genesis.Referees, LatestVersion: options.MaxVersion,
+		Authority: options.Authority, OnLeader: n.handleLeader, OnDirectory: options.OnDirectory, OnBranch: n.followBranch,
+		MeasureLoad: options.MeasureLoad,
+	})
+	n.member = member.New(member.Config{
+		Genesis: options.Genesis, Authority: options.Authority, SigningKey: n.signingKey, MaxVersion: options.MaxVersion,
+		Loop: n.loop, Sender: options.Sender, Host: &n.host, Random: options.Random, Logger: n.logger,
+	})
+	n.signer = n.newSigner()
+	var err error
+	if n.exports, err = loadExportGuard(n); err != nil {
+		return nil, err
+	}
+	if n.shares, err = sharestore.Open(options.Database, sharestore.Owner{ClusterID: options.Genesis.ClusterID,
+		SigningKey: n.signingKey}); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(n.outbox.loadCulprits(), n.loadForks(), n.retention.loadProgress(),
+		n.stream.loadCertification()); err != nil {
+		return nil, err
+	}
+	n.stream.rewindForRestoredEpochs()
+	n.startRecovery()
+	return n, nil
+}
+
+// HandleMessage implements message.Handler.
+func (n *Node) HandleMessage(from signature.PublicKey, received message.Message) {
+	if n.failure != nil {
+		return
+	}
+	if replica := n.link.FindReplica(from); replica >= 0 {
+		n.handleRefereeMessage(replica, from, received)
+	} else if !n.signer.HandleMessage(from, received) {
+		n.host.deliverMessage(delivery{from: from, message: received})
+	}
+}
+
+func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, received message.Message) {
+	switch received := received.(type) { // A replica whose ledger is refused may still send these.
+	case *message.CertifiedOutcomeBatch:
+		n.stream.handleBatch(replica, received)
+		return
+	case *message.ImpairmentNotice:
+		n.stream.avoidReplica(replica)
+		return
+	case *message.EnrollmentNotice:
+		n.exports.handleNotice(replica)
+		return
+	case *message.DelayNotice:
+		n.handleDelayNotice(replica, received)
+		return
+	case *message.MissingKeyNotice:
+		n.exports.handleMissingKey(replica, received)
+		return
+	case *message.ExportResponse:
+		n.exports.handleResponse(replica, received)
+		return
+	case *message.CertifiedAction, *message.AuthorityChanges, *message.HeartbeatRequest:
+		n.link.HandleMessage(from, received)
+		return
+	case *message.DealProbe:
+		n.handleDealProbe(from, received)
+		return
+	case *message.PossessionChallenge:
+		n.handlePossessionChallenge(from, received)
+		return
+	case *message.StatementConfirmation:
+		n.handleStatementConfirmation(replica, received)
+		return
+	case *message.InventoryRequest:
+		n.inventory.handleRequest(from, received)
+		return
+	case *message.RetentionNotice, *message.RetainedRecords, *message.RetainedRecordRequest:
+		n.retention.handleMessage(replica, from, received)
+		return
+	case *message.OffsetResponse:
+		n.inventory.handleOffsets(from, received)
+		return
+	}
+	if n.stream.checkReplica(replica) != nil || n.link.HandleMessage(from, received) {
+		return
+	}
+	switch received := received.(type) {
+	case *message.Registration:
+		if n.link.IsLeader(from) || n.epochs.registration.Membership == 0 {
+			n.queryStatement(replica, delivery{from: from, message: received}, received)
+		}
+	case *message.EvidenceSettled:
+		n.queryStatement(replica, delivery{from: from, message: received}, received)
+	case *message.LateHeaderSettled:
+		if late := n.member.FindLateHeader(received.HeaderID); late != nil {
+			n.queryStatement(replica, delivery{from: from, message: received}, late)
+		}
+	case *message.CertifiedOutcomeResponse:
+		n.handleOutcomeResponse(replica, received)
+	case *message.TranscriptNotice:
+		n.pending.handleNotice(received)
+	case *message.ConfirmationRequest:
+		n.handleConfirmationRequest(from, received)
+	case *message.ClosedKeyProof:
+		n.handleClosedKeyProof(received)
+	case *message.EpochStatus:
+		n.handleEpochStatus(replica, received)
+	default:
+		n.host.deliverMessage(delivery{from: from, message: received})
+	}
+}
+
+// HandleConnect implements message.Handler.
+func (n *Node) HandleConnect(peer signature.PublicKey) {
+	if replica := n.link.FindReplica(peer); replica >= 0 {
+		n.link.HandleConnect(peer)
+		n.stream.handleLinkChange(replica)
+	} else {
+		n.otherLinks[peer] = true
+	}
+}
+
+// HandleDisconnect implements message.Handler.
+func (n *Node) HandleDisconnect(peer signature.PublicKey) {
+	if replica := n.link.FindReplica(peer); replica >= 0 {
+		n.link.HandleDisconnect(peer)
+		n.pending.handleReplicaLoss()
+		n.stream.handleLinkChange(replica)
+	} else {
+		delete(n.otherLinks, peer)
+	}
+}
+
+func (n *Node) handleLeader() {
+	n.outbox.handleLeader()
+	n.epochs.reconcileEpochs()
+}
+
+// RotateEpoch starts the registration of a new epoch and returns its number. GetStatus shows when it is current.
+func (n *Node) RotateEpoch() (uint32, error) { return n.epochs.requestRotation() }
+
+// updateShares commits a change of the share store, and reports whether the node can continue.
+func (n *Node) updateShares(update func(*sharestore.Transaction) error) bool {
+	if err := n.shares.Update(update); err != nil {
+		n.stopOnError(err)
+		return false
+	}
+	n.syncer.scheduleSync()
+	return true
+}
+
+func (n *Node) stopOnError(err error) {
+	if n.failure == nil {
+		n.failure = err
+		n.options.OnFailure(err)
+	}
+}

@@ -1,0 +1,67 @@
+package operator
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+func (n *Node) readLink(rootDigest protocol.Digest) (protocol.ChainLink, error) {
+	link, err := n.shares.GetLink(rootDigest)
+	if err != nil {
+		n.stopOnError(err)
+	}
+	return link, err
+}
+
+func (n *Node) storeLink(rootDigest protocol.Digest, link *protocol.ChainLink) error {
+	isStored := n.updateShares(func(t *sharestore.Transaction) error {
+		t.PutLink(rootDigest, link)
+		return nil
+	})
+	if isStored {
+		n.syncer.syncNow()
+	}
+	return n.failure
+}
+
+// rememberChain makes the operator refuse the spending keys that chain has replaced. It ignores an older chain.
+func (n *Node) rememberChain(chain *protocol.CredentialChain) {
+	policy := n.newSpendingPolicy()
+	if err := policy.RememberChain(chain); err != nil {
+		n.logger.Debug("ignored a credential chain", "error", err)
+	}
+}
+
+// readPin returns the pin that governs share, or zero.
+func (n *Node) readPin(share *Share) (protocol.Digest, error) {
+	pin, err := n.shares.GetPin(share.Entry)
+	if err != nil {
+		n.stopOnError(err)
+	}
+	return pin, err
+}
+
+// releaseToReshare returns the value of share, or nil if reshare drops or changes its pin. If reshare pins the key,
+// that governs share from now on: replicas that withhold the outcome must not keep this generation unpinned.
+func (n *Node) releaseToReshare(share *Share, reshare *protocol.Session) group.Scalar {
+	pin, err := n.readPin(share)
+	switch {
+	case err != nil:
+		return nil
+	case pin == reshare.Pin:
+		return share.Value
+	case pin != protocol.Digest{}:
+		n.logger.Warn("refused a reshare that does not keep the key's pin", "public_key", wire.Hex(share.PublicKey),
+			"session", reshare.SessionID)
+		return nil
+	}
+	isPinned := n.updateShares(func(t *sharestore.Transaction) error {
+		return t.PinEarlierGenerations(share.PublicKey, reshare.Descriptor)
+	})
+	if !isPinned {
+		return nil
+	}
+	return share.Value
+}

@@ -1,0 +1,46 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
+)
+
+// startRecovery decrypts the justifications of one stored outcome whose ordinary share is invalid,
+// unless a decryption is running. The outcome stays in the store until the share replaces it, so
+// a restart repeats the work.
+func (n *Node) startRecovery() {
+	if n.isRecovering || n.countEntries().recovering == 0 {
+		return
+	}
+	outcome, err := n.shares.FindRecovery()
+	if err == nil && outcome == nil {
+		err = errors.New("an outcome that awaits recovery is missing")
+	}
+	if err != nil {
+		n.stopOnError(fmt.Errorf("read the share store: %w", err))
+		return
+	}
+	var d *derivation
+	epochs := n.epochs.set
+	n.isRecovering = true
+	n.loop.Offload(func() {
+		d = deriveStoredShare(outcome, nil, n.signingKey, epochs)
+		n.options.RunSlowTask(func() { d.recoverShare(n.ctx) })
+	}, func() {
+		n.isRecovering = false
+		if n.ctx.Err() == nil && n.updateShares(func(t *sharestore.Transaction) error { return n.storeRecovery(t, d) }) {
+			n.startRecovery()
+		}
+	})
+}
+
+// storeRecovery stores the result of a recovery, unless a reshare has superseded its generation meanwhile.
+func (n *Node) storeRecovery(transaction *sharestore.Transaction, d *derivation) error {
+	current, err := n.shares.GetEntry(d.entry.PublicKey)
+	if err != nil || current == nil || current.SessionID != d.entry.SessionID {
+		return err
+	}
+	return n.storeDerivation(transaction, d)
+}

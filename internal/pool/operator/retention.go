@@ -1,0 +1,275 @@
+package operator
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
+)
+
+// retentionRetryInterval is how long a replica has to send a page before the next one is asked.
+const retentionRetryInterval = 500 * time.Millisecond
+
+// maxReturnedRecoveryCount keeps the last page within the limit of message.RetainedRecords.
+const maxReturnedRecoveryCount = 32
+
+// The database keys of the retention.
+const (
+	retentionProgressKey = "Retention/progress"
+	// retainedRecordPrefix is followed by the ledger index and the entry's digest, so that no branch overwrites
+	// another's record. The value is a record.CertifiedEntry.
+	retainedRecordPrefix = "Retention/record/"
+	// retainedClosingPrefix is followed by the ledger index and the public key. The value is a message.InventoryEntry.
+	retainedClosingPrefix = "Retention/closing/"
+	// retainedRecoveryPrefix is followed by the complement of the restart term, so that the latest recovery is first.
+	// The value is a record.CertifiedEntry, as is that of retainedBackupKey.
+	retainedRecoveryPrefix = "Retention/recovery/"
+	retainedBackupKey      = "Retention/backup"
+)
+
+type retentionProgress struct {
+	// nextIndex is the ledger index up to which two replicas have supplied their records.
+	nextIndex uint64
+	// restartTerm and restoredSize are those of the last lossy recovery that the operator has followed, or 0.
+	restartTerm, restoredSize uint64
+	// backupTime is that of the record under retainedBackupKey, or 0.
+	backupTime record.Timestamp
+}
+
+func (p *retentionProgress) Transcode(c *wire.Codec) {
+	wire.Uint(c, &p.nextIndex)
+	wire.Uint(c, &p.restartTerm)
+	wire.Uint(c, &p.restoredSize)
+	wire.Uint(c, &p.backupTime)
+}
+
+// retention copies the records that a restored ledger must not lack, and returns them to its replicas.
+// It copies each page from two replicas, because nothing proves that a page omits no record.
+type retention struct {
+	node *Node
+	retentionProgress
+	// endIndices holds the content of each replica's last RetentionNotice.
+	endIndices [protocol.RefereeCount]uint64
+	// copiedIndices holds the index after the last page of each replica. Only values above nextIndex matter.
+	copiedIndices [protocol.RefereeCount]uint64
+	// replica was asked last.
+	replica int
+	timer   eventloop.Timer
+}
+
+func (r *retention) loadProgress() error {
+	encoded, err := r.node.options.Database.Get([]byte(retentionProgressKey))
+	if err == nil {
+		err = wire.Decode(encoded, &r.retentionProgress)
+	}
+	if err != nil && !errors.Is(err, kv.ErrNotFound) {
+		return fmt.Errorf("read the progress of the retained records: %w", err)
+	}
+	return nil
+}
+
+// commitBatch adds the progress to batch, and syncs at once: the records may have no other copy.
+func (r *retention) commitBatch(batch kv.Batch) {
+	batch.Set([]byte(retentionProgressKey), wire.Encode(&r.retentionProgress))
+	if err := batch.Commit(kv.NoSync); err != nil {
+		r.node.stopOnError(fmt.Errorf("write retained records: %w", err))
+		return
+	}
+	r.node.syncer.syncNow()
+}
+
+func (r *retention) handleMessage(replica int, from signature.PublicKey, received message.Message) {
+	switch received := received.(type) {
+	case *message.RetentionNotice:
+		r.endIndices[replica] = received.EndIndex
+		if replica == r.node.stream.replica {
+			r.requestPage(replica)
+		} else if r.timer == nil {
+			r.replica = r.node.stream.replica
+			r.scheduleRetry()
+		}
+	case *message.RetainedRecords:
+		r.storePage(replica, received)
+	case *message.RetainedRecordRequest:
+		r.returnPage(from, received.StartIndex)
+	}
+}
+
+// requestPage asks the first connected replica at or after start, unless no replica has announced another record.
+func (r *retention) requestPage(start int) {
+	n := r.node
+	eventloop.StopTimer(r.timer)
+	r.timer = nil
+	for offset := range protocol.RefereeCount {
+		replica := (start + offset) % protocol.RefereeCount
+		if n.link.IsConnected(replica) && r.endIndices[replica] > r.getStartIndex(replica) {
+			r.replica = replica
+			n.options.Sender.Send(n.options.Genesis.Referees[replica].Key,
+				&message.RetainedRecordRequest{StartIndex: r.getStartIndex(replica)})
+			r.scheduleRetry()
+			return
+		}
+	}
+}
+
+func (r *retention) getStartIndex(replica int) uint64 {
+	return max(r.nextIndex, r.copiedIndices[replica])
+}
+
+func (r *retention) scheduleRetry() {
+	r.timer = r.node.loop.Schedule(retentionRetryInterval, func() { r.requestPage(r.replica + 1) })
+}
+
+func buildRetentionKey(prefix string, ledgerIndex uint64, suffix []byte) []byte {
+	return slices.Concat([]byte(prefix), binary.BigEndian.AppendUint64(nil, ledgerIndex), suffix)
+}
+
+// storePage ignores a page with an invalid entry, so that the retry asks another replica.
+func (r *retention) storePage(replica int, page *message.RetainedRecords) {
+	n := r.node
+	if r.timer == nil || replica != r.replica || page.StartIndex != r.getStartIndex(replica) ||
+		page.GetNextIndex() == page.StartIndex {
+		return
+	}
+	checkpoint, err := validity.VerifyCertifiedCheckpoint(n.options.Authority, &page.Entries[0].Checkpoint,
+		record.CertificationQuorum)
+	if err != nil {
+		return
+	}
+	batch := n.options.Database.NewBatch()
+	defer batch.Close()
+	backupTime := r.backupTime
+	for _, entry := range page.Entries {
+		certified, err := validity.VerifyInclusion[record.Body](checkpoint, entry.Index, entry.Entry, entry.Proof)
+		if err != nil {
+			return
+		}
+		if link, isLink := certified.GetBody().(*record.ExtendChain); isLink {
+			n.rememberChain(&link.Chain)
+		}
+		entry.Checkpoint = *checkpoint.GetSigned()
+		if recovery := record.GetRecovery(certified.GetBody()); recovery != nil {
+			batch.Set(buildRetentionKey(retainedRecoveryPrefix, ^recovery.RestartTerm, nil), wire.Encode(&entry))
+		}
+		if _, isBackup := certified.GetBody().(*record.Backup); isBackup {
+			if certified.GetTime() >= backupTime { // After a restore, the copy repeats earlier records.
+				backupTime = certified.GetTime()
+				batch.Set([]byte(retainedBackupKey), wire.Encode(&entry))
+			}
+		} else if record.IsReinstated(certified.GetBody()) {
+			digest := record.ComputeEntryDigest(entry.Entry)
+			batch.Set(buildRetentionKey(retainedRecordPrefix, entry.Index, digest[:]), wire.Encode(&entry))
+		} else if publicKey := record.GetClosedKey(certified.GetBody()); publicKey == nil {
+			return
+		} else if n.readShare(publicKey) != nil {
+			batch.Set(buildRetentionKey(retainedClosingPrefix, entry.Index, publicKey), wire.Encode(&message.InventoryEntry{
+				PublicKey: string(publicKey), Generation: message.ClosingGeneration, LedgerIndex: entry.Index}))
+		}
+	}
+	r.copiedIndices[replica] = page.GetNextIndex()
+	sorted := slices.Sorted(slices.Values(r.copiedIndices[:]))
+	r.nextIndex, r.backupTime = max(r.nextIndex, sorted[len(sorted)-2]), backupTime
+	r.commitBatch(batch)
+	r.requestPage(n.stream.replica)
+}
+
+// scanRows visits the values under prefix from a ledger index on. It is safe outside the loop.
+func (r *retention) scanRows(prefix string, startIndex uint64, visit func(value []byte) (bool, error)) error {
+	return r.node.options.Database.Scan(buildRetentionKey(prefix, startIndex, nil), kv.ComputePrefixEnd([]byte(prefix)),
+		func(_, value []byte) (bool, error) { return visit(bytes.Clone(value)) })
+}
+
+func (r *retention) returnPage(replica signature.PublicKey, startIndex uint64) {
+	page := &message.RetainedRecords{StartIndex: startIndex}
+	err := r.scanRows(retainedRecordPrefix, startIndex, func(value []byte) (bool, error) {
+		entry := new(record.CertifiedEntry)
+		err := wire.Decode(value, entry)
+		return err == nil && page.AddEntry(entry), err
+	})
+	if err == nil && !page.HasMore {
+		err = r.appendBackupAndRecoveries(page)
+	}
+	if err != nil {
+		r.node.stopOnError(fmt.Errorf("read retained records: %w", err))
+		return
+	}
+	r.node.options.Sender.Send(replica, page)
+}
+
+// appendBackupAndRecoveries adds the records that matter whatever their ledger index, because the restored ledger can
+// belong to another branch than they do.
+func (r *retention) appendBackupAndRecoveries(page *message.RetainedRecords) error {
+	maxEntryCount := len(page.Entries) + maxReturnedRecoveryCount
+	appendEntry := func(value []byte) (bool, error) {
+		page.Entries = append(page.Entries, record.CertifiedEntry{})
+		return len(page.Entries) < maxEntryCount, wire.Decode(value, &page.Entries[len(page.Entries)-1])
+	}
+	backup, err := r.node.options.Database.Get([]byte(retainedBackupKey))
+	if err == nil {
+		_, err = appendEntry(backup)
+	}
+	if err != nil && !errors.Is(err, kv.ErrNotFound) {
+		return err
+	}
+	return r.scanRows(retainedRecoveryPrefix, 0, appendEntry)
+}
+
+// scanClosings visits the closings of the operator's keys from a ledger index on. It is safe outside the loop.
+func (r *retention) scanClosings(startIndex uint64, visit func(message.InventoryEntry) error) error {
+	return r.scanRows(retainedClosingPrefix, startIndex, func(value []byte) (bool, error) {
+		var entry message.InventoryEntry
+		if err := wire.Decode(value, &entry); err != nil {
+			return false, err
+		}
+		return true, visit(entry)
+	})
+}
+
+// rewindCopy copies the records of a restored ledger, whose indices repeat those of the lost one.
+func (r *retention) rewindCopy() {
+	r.nextIndex, r.copiedIndices = 0, [protocol.RefereeCount]uint64{}
+	r.commitBatch(r.node.options.Database.NewBatch())
+	r.requestPage(r.node.stream.replica)
+}
+
+// followRecovery accepts the ledger that certifies a lossy recovery, once. The administrators' signatures are checked
+// here too, so that three replicas alone cannot roll the operator back.
+func (n *Node) followRecovery(certified *validity.Certified[*record.SignedAction]) {
+	signed, r := certified.GetBody(), &n.retention
+	recovery := record.GetRecovery(signed)
+	if recovery.RestartTerm <= r.restartTerm {
+		return
+	}
+	if n.options.Authority.GetAuthority().VerifyHistorical(func(authority *protocol.Authority) error {
+		return authority.VerifyAdministratorQuorum(signed.ComputeDigest(n.options.Genesis.ClusterID), signed.Approvals)
+	}) != nil {
+		return
+	}
+	n.logger.Warn("following the ledger that the administrators restored from a backup", "ledger_size", recovery.Size)
+	n.switchBranch(certified.GetCheckpoint())
+	batch := n.options.Database.NewBatch()
+	defer batch.Close()
+	// Every later inventory lists the lost closings, whatever its start index.
+	if err := r.scanClosings(recovery.Size, func(entry message.InventoryEntry) error {
+		batch.Delete(buildRetentionKey(retainedClosingPrefix, entry.LedgerIndex, []byte(entry.PublicKey)))
+		batch.Set(buildRetentionKey(retainedClosingPrefix, math.MaxUint64, []byte(entry.PublicKey)), wire.Encode(&entry))
+		return nil
+	}); err != nil {
+		n.stopOnError(fmt.Errorf("read retained closings: %w", err))
+		return
+	}
+	r.restartTerm, r.restoredSize = recovery.RestartTerm, recovery.Size
+	r.commitBatch(batch)
+}

@@ -1,0 +1,84 @@
+package sharestore
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
+)
+
+// Links and pins only ever restrict what the operator signs, so no reconciliation, reshare or erasure deletes them.
+
+func readOptional(reader kv.Reader, key []byte) ([]byte, error) {
+	value, err := reader.Get(key)
+	if err != nil && !errors.Is(err, kv.ErrNotFound) {
+		return nil, fmt.Errorf("read row %x of the share store: %w", key, err)
+	}
+	return value, nil
+}
+
+// GetLink returns the argument of the last PutLink for rootDigest, or the zero link.
+func (s *Store) GetLink(rootDigest protocol.Digest) (link protocol.ChainLink, err error) {
+	encoded, err := readOptional(s.database, buildKey(prefixLink, rootDigest[:]))
+	if encoded != nil {
+		err = wire.Decode(encoded, &link)
+	}
+	return link, err
+}
+
+// PutLink replaces the highest known link of the credential chain with rootDigest.
+func (t *Transaction) PutLink(rootDigest protocol.Digest, link *protocol.ChainLink) {
+	t.batch.Set(buildKey(prefixLink, rootDigest[:]), wire.Encode(link))
+}
+
+// GetPin returns the pin that governs the share in entry: its own, or else that of a later generation, or zero.
+func (s *Store) GetPin(entry *Entry) (protocol.Digest, error) {
+	pin := entry.Pin
+	if pin != (protocol.Digest{}) {
+		return pin, nil
+	}
+	encoded, err := readOptional(s.database, buildKey(prefixPin, entry.PublicKey))
+	copy(pin[:], encoded)
+	return pin, err
+}
+
+// PinEarlierGenerations applies the first pin of a key's reshares to the shares that precede it. Until their epoch is
+// erased, an old outcome yields those again.
+func (t *Transaction) PinEarlierGenerations(publicKey []byte, reshare *protocol.Descriptor) error {
+	if !reshare.IsReshare() || reshare.Pin == (protocol.Digest{}) {
+		return nil
+	}
+	for _, key := range [][]byte{buildKey(prefixPin, publicKey), buildKey(prefixVaultPin, reshare.VaultHash[:])} {
+		known, err := readOptional(t.batch, key)
+		if err != nil {
+			return err
+		}
+		if known == nil {
+			t.batch.Set(key, reshare.Pin[:])
+		}
+	}
+	return nil
+}
+
+// InheritPin gives a newly derived entry without a pin that of a later generation of the vault with vaultHash. The
+// entry's public key cannot decide that: replicas can name another one, which differs only by a tweak. The share's pads
+// bind vaultHash.
+func (s *Store) InheritPin(entry *Entry, vaultHash protocol.Digest) error {
+	return inheritPin(s.database, entry, vaultHash)
+}
+
+// InheritPin is Store.InheritPin that also sees the transaction's writes.
+func (t *Transaction) InheritPin(entry *Entry, vaultHash protocol.Digest) error {
+	return inheritPin(t.batch, entry, vaultHash)
+}
+
+func inheritPin(reader kv.Reader, entry *Entry, vaultHash protocol.Digest) error {
+	if entry.Pin != (protocol.Digest{}) {
+		return nil
+	}
+	encoded, err := readOptional(reader, buildKey(prefixVaultPin, vaultHash[:]))
+	copy(entry.Pin[:], encoded)
+	return err
+}

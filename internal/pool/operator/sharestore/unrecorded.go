@@ -1,0 +1,108 @@
+package sharestore
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
+)
+
+// An unrecorded share is one whose generation the ledger lacks, after a restore from a backup. Nothing can recompute
+// it, so it is kept apart from the entries: it counts toward no epoch, and is re-encrypted before its epoch is erased.
+
+func buildUnrecordedPrefix(publicKey []byte) []byte {
+	return append([]byte{prefixUnrecorded, byte(len(publicKey))}, publicKey...)
+}
+
+func buildUnrecordedKey(entry *Entry) []byte {
+	key := binary.BigEndian.AppendUint32(buildUnrecordedPrefix(entry.PublicKey), entry.Generation)
+	return append(binary.BigEndian.AppendUint64(key, entry.LedgerIndex), entry.SessionID[:]...)
+}
+
+// ScanUnrecorded visits the unrecorded shares of publicKey by ascending generation, or all if publicKey is nil,
+// until visit fails. It is safe for concurrent use.
+func (s *Store) ScanUnrecorded(publicKey []byte, visit func(*Entry) error) error {
+	prefix := []byte{prefixUnrecorded}
+	if publicKey != nil {
+		prefix = buildUnrecordedPrefix(publicKey)
+	}
+	return s.database.Scan(prefix, kv.ComputePrefixEnd(prefix), func(key, value []byte) (bool, error) {
+		entry, err := decodeEntry(bytes.Clone(key[2:][:key[1]]), bytes.Clone(value))
+		if err != nil {
+			return false, err
+		}
+		return true, visit(entry)
+	})
+}
+
+// PutUnrecorded stores an unrecorded share.
+func (t *Transaction) PutUnrecorded(entry *Entry) {
+	t.batch.Set(buildUnrecordedKey(entry), wire.Encode(entry))
+	t.restore.hasUnrecorded = true
+}
+
+// deleteUnrecorded drops a key's unrecorded shares. Callers have seen the ledger's own generation deal a reshare.
+func (t *Transaction) deleteUnrecorded(publicKey []byte) error {
+	if !t.restore.hasUnrecorded || t.restore.isReconciling {
+		return nil
+	}
+	var keys [][]byte
+	prefix := buildUnrecordedPrefix(publicKey)
+	err := t.batch.Scan(prefix, kv.ComputePrefixEnd(prefix), func(key, _ []byte) (bool, error) {
+		keys = append(keys, bytes.Clone(key))
+		return true, nil
+	})
+	for _, key := range keys {
+		t.batch.Delete(key)
+	}
+	return err
+}
+
+// ResealUnrecorded replaces each unrecorded or pending share for which reseal reports a change. It does not sync.
+func (s *Store) ResealUnrecorded(reseal func(*Entry) (isChanged bool, err error)) error {
+	return s.Update(func(t *Transaction) error {
+		return errors.Join(s.ScanUnrecorded(nil, func(entry *Entry) error {
+			isChanged, err := reseal(entry)
+			if isChanged {
+				t.PutUnrecorded(entry)
+			}
+			return err
+		}), s.ScanPending(func(pending *Pending) error {
+			isChanged, err := reseal(&pending.Entry)
+			if isChanged {
+				t.PutPending(pending)
+			}
+			return err
+		}))
+	})
+}
+
+// HasUnrecorded reports whether the store may hold an unrecorded share.
+func (s *Store) HasUnrecorded() bool { return s.restore.hasUnrecorded }
+
+// GetRecordedIndex returns the argument of the last SetRecordedIndex for publicKey, or 0.
+func (s *Store) GetRecordedIndex(publicKey []byte) (uint64, error) {
+	return readRecordedIndex(s.database, publicKey)
+}
+
+// SetRecordedIndex notes the ledger index of the current generation of a key that also has unrecorded shares.
+// An increase shows that the ledger's sharing was usable, so it drops them.
+func (t *Transaction) SetRecordedIndex(publicKey []byte, ledgerIndex uint64) error {
+	previous, err := readRecordedIndex(t.batch, publicKey)
+	t.batch.Set(buildKey(prefixRecorded, publicKey), binary.AppendUvarint(nil, ledgerIndex))
+	if previous > 0 && ledgerIndex > previous {
+		return t.deleteUnrecorded(publicKey)
+	}
+	return err
+}
+
+func readRecordedIndex(reader kv.Reader, publicKey []byte) (uint64, error) {
+	encoded, err := reader.Get(buildKey(prefixRecorded, publicKey))
+	if errors.Is(err, kv.ErrNotFound) {
+		return 0, nil
+	}
+	ledgerIndex, _ := binary.Uvarint(encoded)
+	return ledgerIndex, err
+}

@@ -1,0 +1,38 @@
+package operator
+
+import (
+	"cmp"
+
+	"github.com/fuller-keyforge/keyforge/internal/session/signing"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+func (n *Node) newSpendingPolicy() signing.Policy {
+	return signing.Policy{Authority: n.options.Authority, WallClock: n.options.WallClock,
+		EnrollmentDelay: n.options.EnrollmentDelay, CheckBranch: func() error { return cmp.Or(n.failure, n.checkBranch()) },
+		ReadObservedDelayStart: n.readObservedDelayStart, ReadLink: n.readLink, StoreLink: n.storeLink}
+}
+
+func (n *Node) newSigner() *signing.Signer {
+	return signing.NewSigner(signing.SignerConfig{
+		Policy: n.newSpendingPolicy(), SigningKey: n.options.Keys.SigningKey, Loop: n.loop, Sender: n.options.Sender,
+		Random: n.options.Random, Logger: n.logger, FindShare: n.findSigningShare,
+	})
+}
+
+// findSigningShare implements signing.SignerConfig.FindShare.
+func (n *Node) findSigningShare(publicKey []byte, session protocol.SessionID, done func(signing.Share)) {
+	report := func(share *Share, err error) {
+		if err != nil || share.SessionID != session {
+			return
+		}
+		if pin, err := n.readPin(share); err == nil {
+			done(signing.Share{Index: share.Index, Value: share.Value, Pin: pin})
+		}
+	}
+	if stored := n.readShare(publicKey); stored != nil && stored.SessionID == session {
+		report(stored, nil)
+	} else {
+		n.fetchShare(publicKey, report)
+	}
+}

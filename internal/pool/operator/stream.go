@@ -1,0 +1,319 @@
+package operator
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
+)
+
+const (
+	// pollTimeout is how long a replica has to answer a request. The loss of its link ends the wait at once.
+	pollTimeout = message.OutcomePollTimeout + time.Second
+	// minPollInterval makes a busy operator receive several outcomes per batch.
+	minPollInterval = 50 * time.Millisecond
+	// preferredRetryDelay is how long the stream avoids its preferred replica after a timeout.
+	preferredRetryDelay = 30 * time.Second
+	// refusalDelay is the pause after a refused batch, and refusalDuration how long that replica is ignored.
+	refusalDelay    = time.Second
+	refusalDuration = time.Minute
+)
+
+// refusal records that a replica's ledger does not extend the pinned checkpoint.
+type refusal struct {
+	cause error
+	until time.Duration
+}
+
+// outcomeStream long-polls one replica at a time for the outcomes of the operator's sessions, and
+// commits each batch of shares together with the cursor.
+type outcomeStream struct {
+	node *Node
+	// preferred is the replica to use while it answers.
+	preferred        int
+	preferredRetryAt time.Duration
+	replica          int
+	// streamID is zero until the next request starts a new stream.
+	streamID uint64
+	// pinned is the checkpoint of the stored progress, or nil if the operator lacks its signatures.
+	pinned *validity.CertifiedCheckpoint
+	audit  outcomeAudit
+	// request is the one that is awaited or whose batch is being processed, or nil.
+	request      *message.OutcomeRequest
+	requestTime  time.Duration
+	isProcessing bool
+	isCaughtUp   bool
+	// needsFullOutcomes is set from an abbreviated outcome that the member cannot expand until the stream has caught up.
+	needsFullOutcomes bool
+	// hadLeader is whether a leader was known at requestTime. Without one, no replica responds.
+	hadLeader bool
+	// failureCount is the number of consecutive requests that timed out or whose batch was refused.
+	failureCount  int
+	timer         eventloop.Timer
+	refusals      [protocol.RefereeCount]refusal
+	impairedUntil [protocol.RefereeCount]time.Duration
+}
+
+// choosePreferredReplica spreads the operators evenly over the followers, because the leader is the
+// busiest replica. A change of the leader moves only the streams of the old and the new one.
+func (s *outcomeStream) choosePreferredReplica() int {
+	n := s.node
+	hash := int(binary.BigEndian.Uint16(n.signingKey[:]))
+	replica := hash % protocol.RefereeCount
+	if n.link.IsLeader(n.options.Genesis.Referees[replica].Key) {
+		replica += 1 + hash%(protocol.RefereeCount-1)
+	}
+	return replica % protocol.RefereeCount
+}
+
+// findReplica returns the first connected replica at or cyclically after start. It prefers one that is not impaired,
+// unless the last request failed.
+func (s *outcomeStream) findReplica(start int) (replica int, found bool) {
+	for _, acceptsImpaired := range []bool{s.failureCount > 0, true} {
+		for offset := range protocol.RefereeCount {
+			replica = (start + offset) % protocol.RefereeCount
+			if s.node.link.IsConnected(replica) && (acceptsImpaired || s.node.loop.Now() >= s.impairedUntil[replica]) {
+				return replica, true
+			}
+		}
+	}
+	return 0, false
+}
+
+// avoidReplica moves the stream away from an impaired replica.
+func (s *outcomeStream) avoidReplica(replica int) {
+	now := s.node.loop.Now()
+	isNew := now >= s.impairedUntil[replica]
+	s.impairedUntil[replica] = now + message.ImpairmentNoticeLifetime
+	if isNew && replica == s.replica && s.request != nil && !s.isProcessing {
+		s.sendRequest()
+	}
+}
+
+// checkReplica returns the reason why the operator ignores replica, or nil.
+func (s *outcomeStream) checkReplica(replica int) error {
+	if r := s.refusals[replica]; s.node.loop.Now() < r.until {
+		return r.cause
+	}
+	return nil
+}
+
+// handleLinkChange repeats a request that the change of a replica's link may have lost or made possible.
+func (s *outcomeStream) handleLinkChange(replica int) {
+	if replica == s.replica {
+		s.streamID, s.isCaughtUp = 0, false
+	}
+	if !s.isProcessing && s.streamID == 0 {
+		s.sendRequest()
+	}
+}
+
+// sendRequest asks for the outcomes after the stored cursor, and abandons any earlier request.
+func (s *outcomeStream) sendRequest() {
+	n := s.node
+	eventloop.StopTimer(s.timer)
+	s.request, s.isProcessing = nil, false
+	s.preferred = s.choosePreferredReplica()
+	start := s.replica
+	if s.failureCount == 0 && n.link.IsConnected(s.preferred) && n.loop.Now() >= s.preferredRetryAt {
+		start = s.preferred
+	}
+	replica, found := s.findReplica(start)
+	if !found {
+		return
+	}
+	if replica != s.replica || s.streamID == 0 {
+		var random [8]byte
+		if _, err := io.ReadFull(n.options.Random, random[:]); err != nil {
+			n.stopOnError(fmt.Errorf("generate a stream ID: %w", err))
+			return
+		}
+		s.replica, s.streamID = replica, binary.BigEndian.Uint64(random[:])|1
+	}
+	progress := n.shares.GetProgress()
+	s.request = &message.OutcomeRequest{StreamID: s.streamID, After: progress.Cursor, PinnedSize: progress.PinnedSize,
+		AcceptsAbbreviated: !s.needsFullOutcomes}
+	_, s.hadLeader = n.link.GetLeader()
+	s.requestTime = n.loop.Now()
+	n.options.Sender.Send(n.options.Genesis.Referees[replica].Key,
+		&message.CertifiedOutcomeRequest{OutcomeRequest: *s.request})
+	s.timer = n.loop.Schedule(pollTimeout, s.switchReplica)
+}
+
+func (s *outcomeStream) switchReplica() {
+	s.failureCount++
+	s.selectReplica(s.replica + 1)
+	s.sendRequest()
+}
+
+// selectReplica makes the next request leave the current replica.
+func (s *outcomeStream) selectReplica(replica int) {
+	if s.replica == s.preferred && s.hadLeader {
+		s.preferredRetryAt = s.node.loop.Now() + preferredRetryDelay
+	}
+	s.replica, s.streamID, s.isCaughtUp = replica%protocol.RefereeCount, 0, false
+}
+
+// handleBatch processes the answer to the current request. A second copy of the operator also
+// receives this copy's batches, and the other way round; the stream ID tells them apart.
+func (s *outcomeStream) handleBatch(replica int, batch *message.CertifiedOutcomeBatch) {
+	n, request := s.node, s.request
+	if request == nil || s.isProcessing || replica != s.replica || batch.Request != *request {
+		s.audit.handleBatch(replica, batch)
+		return
+	}
+	checkpoint, claims, err := s.verifyBatch(replica, batch, s.getPin())
+	if errors.Is(err, protocol.ErrReplacedKey) {
+		return // The request is repeated after its timeout.
+	}
+	if s.timer.Stop(); err != nil {
+		s.refuseBatch(err)
+		return
+	}
+	if len(claims) == 0 {
+		s.commitBatch(batch, checkpoint, nil)
+		return
+	}
+	sessions, epochs := n.collectMemberSessions(claims), n.epochs.set
+	var derivations []*derivation
+	s.isProcessing = true
+	n.loop.Offload(func() {
+		var outcomes []*validity.Outcome
+		outcomes, err = validity.VerifyOutcomes(checkpoint, claims, batch.BatchProof, sessions.findEndorsement)
+		for index, outcome := range outcomes {
+			if outcome != nil { // The audit treats the others as omitted.
+				derivations = append(derivations, deriveShare(outcome, sessions[index].receiver, n.signingKey, epochs))
+			}
+		}
+	}, func() {
+		if s.request != request {
+			return
+		}
+		switch s.isProcessing = false; {
+		case err == nil:
+			s.commitBatch(batch, checkpoint, derivations)
+		case request.AcceptsAbbreviated: // The member may lack an omitted transcript, or hold another one.
+			s.needsFullOutcomes, s.isCaughtUp = true, false
+			s.sendRequest()
+		default:
+			s.refuseBatch(err)
+		}
+	})
+}
+
+func (s *outcomeStream) refuseBatch(cause error) {
+	n, referee := s.node, s.node.options.Genesis.Referees[s.replica]
+	cause = fmt.Errorf("refused the ledger of %s: %w", referee.Name, cause)
+	if s.checkReplica(s.replica) == nil {
+		n.logger.Error("ignoring a referee replica", "error", cause)
+	}
+	s.refusals[s.replica] = refusal{cause: cause, until: n.loop.Now() + refusalDuration}
+	n.link.ForgetLeader(referee.Key)
+	s.request, s.isCaughtUp = nil, false
+	s.timer = n.loop.Schedule(refusalDelay, s.switchReplica)
+}
+
+func (s *outcomeStream) commitBatch(
+	batch *message.CertifiedOutcomeBatch, checkpoint *validity.CertifiedCheckpoint, derivations []*derivation,
+) {
+	n := s.node
+	progress := sharestore.Progress{Cursor: batch.Through, PinnedSize: checkpoint.GetSize(),
+		PinnedRoot: checkpoint.GetSigned().Root}
+	s.pinned, s.failureCount, s.refusals[s.replica] = checkpoint, 0, refusal{}
+	s.audit.recordBatch(batch, derivations)
+	// Evidence is written before the cursor passes its outcome, so that a crash cannot lose only the evidence.
+	var confirmed []protocol.SessionID
+	for _, d := range derivations {
+		n.member.HandleOutcome(d.outcome)
+		for _, evidence := range d.evidence {
+			culprit := evidence.Descriptor.GetDealers()[evidence.Header.Dealer-1].SigningKey
+			n.outbox.addEvidence(&message.EvidenceSubmission{Culprit: culprit, Evidence: *evidence})
+		}
+		if d.entry != nil && d.entry.CanConfirm && d.outcome.Recovery != nil {
+			confirmed = append(confirmed, d.entry.SessionID)
+		}
+	}
+	if progress != n.shares.GetProgress() && !n.updateShares(func(t *sharestore.Transaction) error {
+		t.Progress = progress
+		s.storeCertification(t)
+		for _, d := range derivations {
+			t.SettlePending(&d.outcome.Descriptor)
+			if err := n.storeDerivation(t, d); err != nil {
+				return err
+			}
+		}
+		return nil
+	}) {
+		return
+	}
+	if len(confirmed) > 0 {
+		n.link.SendToLeader(&message.ShareConfirmation{Sessions: confirmed})
+	}
+	s.request, s.isCaughtUp = nil, !batch.HasMore()
+	s.needsFullOutcomes = s.needsFullOutcomes && batch.HasMore()
+	if delay := s.requestTime + minPollInterval - n.loop.Now(); delay > 0 && !batch.HasMore() {
+		s.timer = n.loop.Schedule(delay, s.sendRequest)
+	} else {
+		s.sendRequest()
+	}
+	s.audit.sendRequestIfDue()
+	s.rewindForRestoredEpochs()
+	n.startRecovery()
+	n.sweepUnrecorded()
+	if len(n.epochs.listErasableEpochs()) > 0 {
+		n.epochs.reconcileEpochs()
+	}
+}
+
+// rewindForRestoredEpochs reads outcomes again whose epoch secret was missing and is now in the key file.
+func (s *outcomeStream) rewindForRestoredEpochs() {
+	for _, usage := range s.node.shares.ListEpochUsage() {
+		if usage.MissingSince > 0 && s.node.epochs.set.hasEpoch(usage.Epoch, usage.MissingKey) {
+			s.rewindStream(func(t *sharestore.Transaction) {
+				t.Progress.Cursor = min(t.Progress.Cursor, usage.MissingSince-1)
+				restored := t.GetEpochUsage(usage.Epoch)
+				restored.MissingKey, restored.MissingSince = [32]byte{}, 0
+			})
+		}
+	}
+}
+
+// rewindStream commits a change of the progress and continues from there.
+func (s *outcomeStream) rewindStream(change func(*sharestore.Transaction)) {
+	if s.node.updateShares(func(t *sharestore.Transaction) error {
+		change(t)
+		if s.pinned != nil && s.pinned.GetSigned().Root != t.Progress.PinnedRoot {
+			s.pinned = nil
+		}
+		s.audit.forgetAfter(t.Progress.Cursor)
+		s.storeCertification(t)
+		return nil
+	}) {
+		s.streamID, s.isCaughtUp = 0, false
+		s.sendRequest()
+	}
+}
+
+// ReplayOutcomes reads the whole outcome stream again, and keeps the stored shares meanwhile.
+// With resetCheckpoint it also forgets the pinned checkpoint, to accept a ledger that was restored from a backup.
+func (n *Node) ReplayOutcomes(resetCheckpoint bool) {
+	clear(n.stream.refusals[:])
+	n.stream.rewindStream(func(t *sharestore.Transaction) {
+		t.Progress.Cursor = 0
+		if resetCheckpoint {
+			t.Progress = sharestore.Progress{}
+			t.StartReconciliation()
+		}
+	})
+	if resetCheckpoint {
+		n.resolveFork()
+		n.acceptRestoredLedger()
+	}
+}

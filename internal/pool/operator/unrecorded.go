@@ -1,0 +1,103 @@
+package operator
+
+import (
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
+)
+
+// sweepUnrecorded ends a reconciliation with a restored ledger, once the outcome stream has replayed all of that.
+func (n *Node) sweepUnrecorded() {
+	if n.shares.IsReconciling() && n.stream.isCaughtUp && n.sweepTimer == nil {
+		n.sweepPage(nil)
+	}
+}
+
+func (n *Node) sweepPage(start []byte) {
+	n.sweepTimer = nil
+	switch next, err := n.shares.SweepUnmarked(start); {
+	case err != nil:
+		n.stopOnError(err)
+	case next != nil:
+		n.sweepTimer = n.loop.Schedule(0, func() { n.sweepPage(next) })
+	default:
+		n.syncer.syncNow()
+		n.reviewUnrecorded()
+		n.epochs.reconcileEpochs()
+	}
+}
+
+// acceptRestoredLedger drops or repeats whatever rests on records that the ledger may have lost.
+func (n *Node) acceptRestoredLedger() {
+	eventloop.StopTimer(n.sweepTimer)
+	n.sweepTimer = nil
+	n.erasure = erasureState{}
+	n.outbox.resubmitSettled()
+	n.retention.rewindCopy()
+}
+
+// reviewUnrecorded asks the referee about each key with an unrecorded reshare. The ledger may hold an earlier
+// generation whose committee, and therefore whose outcome stream, does not include the operator.
+func (n *Node) reviewUnrecorded() {
+	var publicKeys [][]byte
+	if err := n.shares.ScanUnrecorded(nil, func(entry *sharestore.Entry) error {
+		if entry.Generation > 0 {
+			publicKeys = append(publicKeys, entry.PublicKey)
+		}
+		return nil
+	}); err != nil {
+		n.stopOnError(err)
+		return
+	}
+	n.reviewKeys(publicKeys)
+}
+
+func (n *Node) reviewKeys(publicKeys [][]byte) {
+	if len(publicKeys) == 0 {
+		return
+	}
+	l := &lookup{publicKey: publicKeys[0], requiredCount: confirmationQuorum}
+	l.done = func() {
+		if !l.isComplete() {
+			n.loop.Schedule(fetchTimeout, func() { n.reviewKeys(publicKeys) })
+		} else if l.outcome == nil || n.updateShares(func(t *sharestore.Transaction) error {
+			return t.SetRecordedIndex(l.publicKey, l.outcome.GetOutcome().LedgerIndex)
+		}) {
+			n.reviewKeys(publicKeys[1:])
+		}
+	}
+	n.startLookup(l)
+}
+
+// listUnrecorded returns the key's unrecorded shares that the key file decrypts, by ascending generation.
+func (n *Node) listUnrecorded(publicKey []byte) (shares []*Share) {
+	if err := n.shares.ScanUnrecorded(publicKey, func(entry *sharestore.Entry) error {
+		if share := n.epochs.set.openShare(entry); share != nil {
+			share.IsUnconfirmed = true
+			shares = append(shares, share)
+		}
+		return nil
+	}); err != nil {
+		n.stopOnError(err)
+	}
+	return shares
+}
+
+// resealUnrecorded encrypts the unrecorded shares of the erased epochs under the latest epoch, unless that is erased
+// too.
+func (n *Node) resealUnrecorded(erased []uint32) error {
+	epochs := n.epochs.set
+	if len(erased) == 0 || len(erased) == len(epochs) {
+		return nil
+	}
+	latest := epochs[len(epochs)-1]
+	return n.shares.ResealUnrecorded(func(entry *sharestore.Entry) (bool, error) {
+		share := epochs.openShare(entry)
+		if share == nil || !slices.Contains(erased, entry.Epoch) {
+			return false, nil
+		}
+		entry.Epoch = latest.getNumber()
+		return true, entry.SealShare(latest.keyring, share.Value, n.options.Random)
+	})
+}

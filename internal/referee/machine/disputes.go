@@ -1,6 +1,0 @@
-package machine
-
-import "github.com/fuller-keyforge/keyforge/internal/protocol"
-
-// DisputeFinished reports that this replica no longer runs a session's dispute.
-type DisputeFinished struct{ SessionID protocol.SessionID }

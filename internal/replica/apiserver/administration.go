@@ -1,0 +1,89 @@
+package apiserver
+
+import (
+	"bufio"
+	"context"
+
+	"connectrpc.com/connect"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+const (
+	backupChunkSize = 256 << 10
+)
+
+func requireAdministrator(ctx context.Context) error {
+	if !getCaller(ctx).isAdministrator {
+		return refusal.New(refusal.PermissionDenied, "this method needs an administrator's certificate")
+	}
+	return nil
+}
+
+// requireDirectAdministrator is for methods that no replica forwards. A compromised one can name any caller.
+func requireDirectAdministrator(ctx context.Context) error {
+	if getCaller(ctx).isForwarded {
+		return refusal.New(refusal.PermissionDenied, "a replica cannot call this method for an administrator")
+	}
+	return requireAdministrator(ctx)
+}
+
+// SubmitAdminAction implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) SubmitAdminAction(
+	ctx context.Context, request *keyforgev1.SubmitAdminActionRequest,
+) (*keyforgev1.SubmitAdminActionResponse, error) {
+	isArchivist := getCaller(ctx).isArchivist
+	if err := requireAdministrator(ctx); err != nil && !isArchivist {
+		return nil, err
+	}
+	var decoded record.Record
+	if err := wire.Decode(request.GetAction(), &decoded); err != nil {
+		return nil, refusal.New(refusal.InvalidArgument, "action: %v", err)
+	}
+	if _, isBackup := decoded.Body.(*record.Backup); isArchivist && !isBackup {
+		return nil, errArchivistRestricted
+	}
+	submitToLeader := func(ctx context.Context) (*keyforgev1.SubmitAdminActionResponse, error) {
+		return serveOnLeader(ctx, s, request,
+			func(ctx context.Context, _ *keyforgev1.SubmitAdminActionRequest) (*keyforgev1.SubmitAdminActionResponse, error) {
+				index, err := s.Backend.SubmitAdminAction(ctx, decoded.Body)
+				return &keyforgev1.SubmitAdminActionResponse{LedgerIndex: index}, err
+			}, serviceClient.SubmitAdminAction)
+	}
+	signed, change := record.GetAuthorityChange(decoded.Body)
+	if change == nil || getCaller(ctx).isForwarded {
+		return submitToLeader(ctx)
+	}
+	// The leader goes first, so that its ledger orders concurrent changes. Its response may be a lie.
+	limited, cancel := context.WithTimeout(ctx, getResponseTimeout(ctx, authorityCommitTimeout))
+	defer cancel()
+	_, _ = submitToLeader(limited)
+	_ = s.waitForReadBarrier(ctx) // A leader that blocks its replacement can also block this.
+	index, err := s.acceptAuthorityChange(signed, change)
+	return &keyforgev1.SubmitAdminActionResponse{LedgerIndex: index}, err
+}
+
+// BackUpReferee implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) BackUpReferee(
+	ctx context.Context, request *keyforgev1.BackUpRefereeRequest,
+	stream *connect.ServerStream[keyforgev1.BackUpRefereeResponse],
+) error {
+	if err := requireDirectAdministrator(ctx); err != nil {
+		return err
+	}
+	_, proof, err := s.readLedger(ctx, request.GetPin())
+	if err != nil {
+		return err
+	}
+	output := bufio.NewWriterSize(&chunkWriter{proof: proof,
+		send: func(chunk []byte, proof *keyforgev1.LedgerProof) error {
+			return stream.Send(&keyforgev1.BackUpRefereeResponse{Chunk: chunk, Ledger: proof})
+		}}, backupChunkSize)
+	if err := s.Backend.WriteBackup(ctx, output); err != nil {
+		return err
+	}
+	return output.Flush()
+}

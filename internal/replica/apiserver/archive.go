@@ -1,0 +1,54 @@
+package apiserver
+
+import (
+	"context"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+var errArchivistRestricted = refusal.New(refusal.PermissionDenied,
+	"this certificate is an archivist's, which can only extend and record a backup")
+
+// acceptsArchivist reports whether an archivist may request path.
+func acceptsArchivist(path string) bool {
+	return path == keyforgev1.KeyforgeServiceReadArchivePageProcedure ||
+		path == keyforgev1.KeyforgeServiceSubmitAdminActionProcedure || path == apilink.ProbePath
+}
+
+// ReadArchivePage implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) ReadArchivePage(
+	ctx context.Context, request *keyforgev1.ReadArchivePageRequest,
+) (*keyforgev1.ReadArchivePageResponse, error) {
+	if origin := getCaller(ctx); origin.isForwarded || !origin.isArchivist && !origin.isAdministrator {
+		return nil, refusal.New(refusal.PermissionDenied,
+			"this method needs an administrator's certificate, or an archivist's")
+	}
+	view, _, err := s.readLedger(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := s.checkPin(ctx, request.GetPin()); err != nil {
+		return nil, err
+	}
+	start := max(request.GetPin().GetSize(), 1)
+	if request.GetFollow() {
+		s.Backend.ReportArchive(start)
+	}
+	log, err := s.Backend.WaitForCertification(ctx, max(view.Size, start))
+	if err != nil {
+		return nil, err
+	}
+	page, err := archive.ReadPage(log, start, archive.MaxPageSize)
+	if err != nil {
+		return nil, err
+	}
+	encoded := wire.Encode(page)
+	approval := protocol.Approval{Signer: uint8(s.ownIndex),
+		Signature: s.Keys.SigningKey.Sign(archive.ComputePageDigest(s.Genesis.ClusterID, encoded))}
+	return &keyforgev1.ReadArchivePageResponse{Page: encoded, Approval: wire.Encode(&approval)}, nil
+}

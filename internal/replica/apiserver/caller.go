@@ -1,0 +1,103 @@
+package apiserver
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+)
+
+// caller is the authenticated origin of a request.
+type caller struct {
+	key signature.PublicKey
+	// tenant is empty for an auditor or an archivist, and for an administrator that is not a tenant.
+	tenant          string
+	isAdministrator bool
+	isAuditor       bool
+	isArchivist     bool
+	// isForwarded is set if another replica relays the request.
+	isForwarded bool
+}
+
+type callerContextKey struct{}
+
+func getCaller(ctx context.Context) caller { return ctx.Value(callerContextKey{}).(caller) }
+
+func (s *server) authenticateRequest(request *http.Request) (caller, error) {
+	key, err := identity.GetPeerKey(*request.TLS)
+	if err != nil {
+		return caller{}, refusal.New(refusal.Unauthenticated, "client certificate: %v", err)
+	}
+	origin := caller{key: key, isForwarded: protocol.ContainsParty(s.getAuthority().Referees, key)}
+	if origin.isForwarded {
+		if err := origin.key.UnmarshalText([]byte(request.Header.Get(callerHeader))); err != nil {
+			return caller{}, refusal.New(refusal.Unauthenticated, "header %s: %v", callerHeader, err)
+		}
+	}
+	view := s.Backend.GetView()
+	if err := s.resolveCaller(&origin, view); err == nil || view.Registry.FindTenantByKey(origin.key) != nil {
+		if acceptsRevokedTenant(request.URL.Path) {
+			return origin, nil
+		}
+		return origin, err // A revocation is permanent.
+	}
+	if !s.unknownKeys.Allow() {
+		return caller{}, &refusal.Error{Reason: refusal.Overloaded, RetryAfter: callerRetryDelay,
+			Message: "this replica does not know the client certificate, and receives too many such requests to check them all"}
+	}
+	// The tenant may have been added by a record that this replica has not applied yet.
+	if err := s.waitForReadBarrier(request.Context()); err != nil {
+		return caller{}, err
+	}
+	return origin, s.resolveCaller(&origin, s.Backend.GetView())
+}
+
+// resolveCaller sets the rights that view grants to the caller's key, and fails if there are none.
+func (s *server) resolveCaller(origin *caller, view *ledger.View) error {
+	origin.isAdministrator, origin.tenant = protocol.ContainsParty(s.getAuthority().Administrators, origin.key), ""
+	origin.isAuditor = view.Registry.HasRole(origin.key, ledger.RoleAuditor)
+	origin.isArchivist = !origin.isAdministrator && view.Registry.HasRole(origin.key, ledger.RoleArchivist)
+	tenant, observer := view.Registry.FindTenantByKey(origin.key), view.Registry.FindObserverByKey(origin.key)
+	switch {
+	case tenant != nil && !tenant.IsRevoked:
+		origin.tenant = tenant.Name
+	case origin.isAdministrator || origin.isAuditor || origin.isArchivist:
+	case tenant != nil:
+		return refusal.New(refusal.Unauthenticated, "the certificate of tenant %s is revoked", tenant.Name)
+	case observer != nil:
+		return refusal.New(refusal.Unauthenticated, "the certificate of %s %s is revoked", observer.Role, observer.Name)
+	default:
+		return refusal.New(refusal.Unauthenticated,
+			"the client certificate's key %s is not that of a tenant or an administrator of this cluster", origin.key)
+	}
+	return nil
+}
+
+func getTenant(ctx context.Context) (string, error) {
+	if tenant := getCaller(ctx).tenant; tenant != "" {
+		return tenant, nil
+	}
+	return "", refusal.New(refusal.PermissionDenied,
+		"this certificate is an administrator's or an auditor's, and vaults belong to tenants; use a tenant's profile")
+}
+
+// getOwner returns the caller's vault with this ID. No other function turns a request into a vault.
+func getOwner(ctx context.Context, vaultID string) (ledger.Owner, error) {
+	if err := protocol.ValidateVaultID(vaultID); err != nil {
+		return ledger.Owner{}, refusal.New(refusal.InvalidArgument, "%v", err)
+	}
+	tenant, err := getTenant(ctx)
+	return ledger.Owner{Tenant: tenant, VaultID: vaultID}, err
+}
+
+// requireAuditor accepts auditors and administrators.
+func requireAuditor(ctx context.Context) error {
+	if origin := getCaller(ctx); !origin.isAdministrator && !origin.isAuditor {
+		return refusal.New(refusal.PermissionDenied, "this method needs an administrator's certificate, or an auditor's")
+	}
+	return nil
+}

@@ -1,0 +1,69 @@
+package apiserver
+
+import (
+	"context"
+	"encoding/hex"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+)
+
+// describeChain sets no field before protocol version 4, so that replicas of both builds report the same status.
+func describeChain(response *keyforgev1.GetSpendingKeyResponse, view *ledger.View, enrollment *ledger.Enrollment) {
+	if !view.HasVersion4Rules() {
+		return
+	}
+	response.SupportsRecoveryKey, response.TenantSalt = true, view.DeriveTenantSalt(enrollment.ID.Tenant).String()
+	response.PendingRecoveryKey = hex.EncodeToString(enrollment.PendingRecoveryKey)
+	response.PendingEndorsed = enrollment.IsPendingEndorsed
+	if chain := enrollment.Chain; chain != nil {
+		link := chain.GetHighestLink()
+		response.RecoveryKey = hex.EncodeToString(chain.Root.RecoveryKey)
+		response.FirstSpendingKey = hex.EncodeToString(chain.Root.SpendingKey)
+		response.LinkSequence, response.LinkSignature = link.Sequence, hex.EncodeToString(link.Signature)
+		response.ChainStartIndex = enrollment.ChainIndex
+	}
+}
+
+// parseOptionalSignature returns nil for an absent source.
+func parseOptionalSignature(source *keyforgev1.SpendingSignature, name string) (*protocol.SpendingSignature, error) {
+	if source == nil {
+		return nil, nil
+	}
+	parsed := new(protocol.SpendingSignature)
+	return parsed, copySpendingSignature(parsed, source, name)
+}
+
+// ReplaceSpendingKey implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) ReplaceSpendingKey(
+	ctx context.Context, request *keyforgev1.ReplaceSpendingKeyRequest,
+) (*keyforgev1.ReplaceSpendingKeyResponse, error) {
+	return serveOnceOnLeader(ctx, s, request, func() (*keyforgev1.ReplaceSpendingKeyResponse, error) {
+		tenant, err := s.getPossiblyRevokedTenant(ctx)
+		if err != nil {
+			return nil, err
+		}
+		link, err := parseOptionalSignature(&keyforgev1.SpendingSignature{Key: request.GetSpendingKey(),
+			Value: request.GetSignature()}, "spending_key or signature")
+		if err != nil {
+			return nil, err
+		}
+		if err := s.waitForReadBarrier(ctx); err != nil {
+			return nil, err
+		}
+		enrollment, err := s.Backend.GetView().GetEnrollment(tenant)
+		if err != nil {
+			return nil, err
+		}
+		if enrollment.Chain == nil {
+			return nil, refusal.New(refusal.Rejected, "tenant %s has no recovery key; call EnrollSpendingKey", tenant)
+		}
+		index, err := s.Backend.SubmitTenantRecord(ctx, &record.ExtendChain{Chain: protocol.CredentialChain{
+			Root:   enrollment.Chain.Root,
+			Latest: &protocol.ChainLink{Sequence: request.GetSequence(), SpendingKey: link.Key, Signature: link.Value}}})
+		return &keyforgev1.ReplaceSpendingKeyResponse{LedgerIndex: index}, err
+	}, serviceClient.ReplaceSpendingKey)
+}

@@ -1,0 +1,54 @@
+package apiserver
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+)
+
+// transferTimeout covers the time for which a leader tries a transfer, and the election.
+const transferTimeout = 3 * time.Second
+
+// TransferLeader implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) TransferLeader(
+	ctx context.Context, request *keyforgev1.TransferLeaderRequest,
+) (*keyforgev1.TransferLeaderResponse, error) {
+	if err := requireAdministrator(ctx); err != nil {
+		return nil, err
+	}
+	return serveOnLeader(ctx, s, request, s.transferOwnLeadership, serviceClient.TransferLeader)
+}
+
+func (s *server) transferOwnLeadership(
+	ctx context.Context, request *keyforgev1.TransferLeaderRequest,
+) (*keyforgev1.TransferLeaderResponse, error) {
+	name, ownName := request.GetTarget(), s.getReplicaName(s.ownIndex)
+	target := slices.IndexFunc(s.Genesis.Referees, func(party protocol.Party) bool { return party.Name == name })
+	switch leader, isKnown := s.Backend.GetLeader(); {
+	case target < 0 && name != "":
+		return nil, refusal.New(refusal.InvalidArgument, "target is %q, which is not a referee of the genesis", name)
+	case !isKnown || leader != s.ownIndex:
+		return nil, refusal.ErrNotLeader
+	case request.GetSource() != "" && request.GetSource() != ownName:
+		return &keyforgev1.TransferLeaderResponse{Leader: ownName}, nil
+	}
+	target, err := s.Backend.TransferLeadership(target)
+	if err != nil {
+		return nil, err
+	}
+	for deadline := time.After(getResponseTimeout(ctx, transferTimeout)); ; {
+		if leader, isKnown := s.Backend.GetLeader(); isKnown && leader == target {
+			return &keyforgev1.TransferLeaderResponse{Leader: s.getReplicaName(leader)}, nil
+		}
+		select {
+		case <-deadline:
+			return nil, refusal.New(refusal.Rejected, "%s did not take over from %s; see `keyforge status`",
+				s.getReplicaName(target), ownName)
+		case <-time.After(leaderPollInterval):
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/spec/export"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+const maxVerdictWait = 30 * time.Second
+
+// ListVerdicts implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) ListVerdicts(
+	ctx context.Context, request *keyforgev1.ListVerdictsRequest,
+) (*keyforgev1.ListVerdictsResponse, error) {
+	pageSize, err := parsePageSize(request.GetPageSize())
+	if err != nil {
+		return nil, err
+	}
+	wait := time.Duration(request.GetWaitMs()) * time.Millisecond
+	if wait > maxVerdictWait {
+		return nil, refusal.New(refusal.InvalidArgument, "wait_ms is %d, expected at most %d", request.GetWaitMs(),
+			maxVerdictWait.Milliseconds())
+	}
+	// The wait is sliced, so that a replica that loses its quorum fails the next read and the caller fails over.
+	for deadline := time.Now().Add(getResponseTimeout(ctx, wait)); ; {
+		view, proof, err := s.readLedger(ctx, request.GetPin())
+		if err != nil {
+			return nil, err
+		}
+		verdicts := view.Registry.ListVerdicts(request.GetAfterLedgerIndex(), pageSize+1)
+		if len(verdicts) == 0 && time.Now().Before(deadline) {
+			limited, cancel := context.WithTimeout(ctx, min(time.Until(deadline), leaderTimeout))
+			err := s.Backend.WaitForVerdict(limited, request.GetAfterLedgerIndex())
+			if cancel(); err != nil && !errors.Is(err, context.DeadlineExceeded) {
+				return nil, err
+			}
+			continue
+		}
+		response := &keyforgev1.ListVerdictsResponse{HasMore: len(verdicts) > pageSize, Ledger: proof}
+		for _, verdict := range verdicts[:min(len(verdicts), pageSize)] {
+			listed := &keyforgev1.Verdict{LedgerIndex: verdict.LedgerIndex,
+				Time:     verdict.Time.String(),
+				Operator: view.Registry.Operators[verdict.Operator].Name, Offense: verdict.Offense.String(),
+				SessionId: verdict.SessionID.String()}
+			if request.GetPin().GetCertified() {
+				listed.Admission = wire.Encode(&view.Registry.Operators[verdict.Operator].Admission)
+				if listed.Conviction, err = s.proveEntry(proof, verdict.LedgerIndex); err != nil {
+					return nil, err
+				}
+			}
+			response.Verdicts = append(response.Verdicts, listed)
+		}
+		return response, nil
+	}
+}
+
+// ExportEvidence implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) ExportEvidence(
+	ctx context.Context, request *keyforgev1.ExportEvidenceRequest,
+) (*keyforgev1.ExportEvidenceResponse, error) {
+	view, proof, err := s.readLedger(ctx, request.GetPin())
+	if err != nil {
+		return nil, err
+	}
+	var file strings.Builder
+	err = export.WriteEvidence(&file, view, request.GetLedgerIndex())
+	return &keyforgev1.ExportEvidenceResponse{File: file.String(), Ledger: proof},
+		convertNotFound(err, "ledger index %d is not that of a verdict; see `keyforge verdict list`",
+			request.GetLedgerIndex())
+}
+
+// ExportKey implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) ExportKey(
+	ctx context.Context, request *keyforgev1.ExportKeyRequest,
+) (*keyforgev1.ExportKeyResponse, error) {
+	vault, err := s.readVault(ctx, request.GetVaultId(), request.GetPin())
+	if err != nil {
+		return nil, err
+	}
+	view, checkpoint, err := s.certifyExport(ctx, vault.view)
+	if err != nil {
+		return nil, err
+	}
+	var file strings.Builder
+	err = export.WriteKey(&file, view, vault.Vault, s.deriveSalt(vault.Owner), checkpoint)
+	return &keyforgev1.ExportKeyResponse{File: file.String(), Ledger: vault.proof}, err
+}
+
+// maxChunkSize lets a caller on a thin link observe progress.
+const maxChunkSize = 32 << 10
+
+// chunkWriter sends messages of at most maxChunkSize bytes. Only the first carries the proof.
+type chunkWriter struct {
+	send  func(chunk []byte, proof *keyforgev1.LedgerProof) error
+	proof *keyforgev1.LedgerProof
+}
+
+func (w *chunkWriter) Write(data []byte) (int, error) {
+	for chunk := range slices.Chunk(data, maxChunkSize) {
+		if err := w.send(chunk, w.proof); err != nil {
+			return 0, err
+		}
+		w.proof = nil
+	}
+	return len(data), nil
+}
+
+// ExportLedger implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) ExportLedger(
+	ctx context.Context, request *keyforgev1.ExportLedgerRequest,
+	stream *connect.ServerStream[keyforgev1.ExportLedgerResponse],
+) error {
+	view, proof, err := s.readLedger(ctx, request.GetPin())
+	if err != nil {
+		return err
+	}
+	view, checkpoint, err := s.certifyExport(ctx, view)
+	if err != nil {
+		return err
+	}
+	send := func(chunk []byte, proof *keyforgev1.LedgerProof) error {
+		return stream.Send(&keyforgev1.ExportLedgerResponse{Chunk: chunk, Ledger: proof})
+	}
+	output := &chunkWriter{send, proof}
+	if err := export.WriteLedger(output, view, checkpoint); err != nil || !request.GetIncludeRecoveryData() {
+		return err
+	}
+	return export.WriteRecoveryData(output, view, checkpoint)
+}

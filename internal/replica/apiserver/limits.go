@@ -1,0 +1,119 @@
+package apiserver
+
+import (
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+)
+
+const (
+	callerRetryDelay = 100 * time.Millisecond
+	// unknownKeyRate limits the read barriers per second, and their burst, for keys that the local ledger lacks.
+	unknownKeyRate = 100
+)
+
+// requestClass selects a quota. Each caller has its own for each class, so its watchers cannot delay its creates.
+type requestClass int
+
+const (
+	classSession requestClass = iota
+	classSign
+	classRead
+	classWatch
+	classBulk
+	classOther
+)
+
+// requestClasses bounds each class at about 256 MiB of requests whose responses are unread.
+var requestClasses = [...]struct {
+	name     string
+	maxCount int
+}{
+	classSession: {"create", 8192},
+	classSign:    {"sign", 4096},
+	classRead:    {"read", 8192},
+	classWatch:   {"watch", 1024},
+	classBulk:    {"bulk", 16},
+	classOther:   {"other", 512},
+}
+
+func classifyRequest(path string) requestClass {
+	switch path {
+	case keyforgev1.KeyforgeServiceCreateKeyProcedure, keyforgev1.KeyforgeServiceReshareKeyProcedure:
+		return classSession
+	case keyforgev1.KeyforgeServiceSignProcedure:
+		return classSign
+	case keyforgev1.KeyforgeServiceGetKeyProcedure, keyforgev1.KeyforgeServiceGetSessionProcedure, apilink.ProbePath:
+		return classRead
+	case keyforgev1.KeyforgeServiceListVerdictsProcedure:
+		return classWatch
+	case keyforgev1.KeyforgeServiceListKeysProcedure, keyforgev1.KeyforgeServiceExportLedgerProcedure,
+		keyforgev1.KeyforgeServiceBackUpRefereeProcedure, keyforgev1.KeyforgeServiceReadArchivePageProcedure:
+		return classBulk
+	default:
+		return classOther
+	}
+}
+
+// getAccountName names the caller in quotas and logs. The certificates of one tenant share an account,
+// and an administrator has its own.
+func (c caller) getAccountName() string {
+	if c.tenant != "" && !c.isAdministrator {
+		return "tenant " + c.tenant
+	}
+	return "key " + c.key.String()
+}
+
+type quotaKey struct {
+	account string
+	class   requestClass
+}
+
+// requestQuotas counts the running requests. The zero value is empty.
+type requestQuotas struct {
+	mutex  sync.Mutex
+	counts map[quotaKey]int
+}
+
+func (q *requestQuotas) acquireSlot(key quotaKey) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if class := requestClasses[key.class]; q.counts[key] >= class.maxCount {
+		return &refusal.Error{Reason: refusal.Overloaded, RetryAfter: callerRetryDelay,
+			Message: fmt.Sprintf("%s has %d concurrent requests of class %s on this replica; read their responses first",
+				key.account, class.maxCount, class.name)}
+	}
+	if q.counts == nil {
+		q.counts = make(map[quotaKey]int)
+	}
+	q.counts[key]++
+	return nil
+}
+
+func (q *requestQuotas) releaseSlot(key quotaKey) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.counts[key]--
+}
+
+// admitRequest charges the request and its connection to origin. After success, the caller releases the slot.
+func (s *server) admitRequest(request *http.Request, origin caller) (quotaKey, error) {
+	key := quotaKey{origin.getAccountName(), classifyRequest(request.URL.Path)}
+	owner := key.account
+	if origin.isForwarded {
+		peerKey, _ := identity.GetPeerKey(*request.TLS) // Authentication has checked it.
+		owner = "replica " + peerKey.String()
+	}
+	s.connections.recordUse(request.Context(), owner)
+	err := s.quotas.acquireSlot(key)
+	if err != nil {
+		s.refusals.recordRefusal(requestClasses[key.class].name, key.account)
+	}
+	return key, err
+}

@@ -1,0 +1,151 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+)
+
+const (
+	barrierTimeout = 2 * time.Second
+	// maxCachedProofAge is the most entries by which the pin of a cached proof is behind its view.
+	maxCachedProofAge = 1024
+	defaultPageSize   = 100
+	maxPageSize       = 500
+)
+
+func (s *server) waitForReadBarrier(ctx context.Context) error {
+	limited, cancel := context.WithTimeout(ctx, getResponseTimeout(ctx, barrierTimeout))
+	defer cancel()
+	err := s.Backend.WaitForReadBarrier(limited)
+	if errors.Is(err, refusal.ErrNotLeader) || errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return s.newQuorumRefusal(errNoLeader)
+	}
+	return err
+}
+
+// readLedger returns a view that holds every record that was committed before the call, and its proof for pin.
+func (s *server) readLedger(ctx context.Context, pin *keyforgev1.Pin) (*ledger.View, *keyforgev1.LedgerProof, error) {
+	if err := s.waitForReadBarrier(ctx); err != nil {
+		return nil, nil, err
+	}
+	return s.readLocalLedger(ctx, pin)
+}
+
+// readLocalLedger is readLedger for a replica that is known to be current. It checks the caller's rights again.
+func (s *server) readLocalLedger(
+	ctx context.Context, pin *keyforgev1.Pin,
+) (*ledger.View, *keyforgev1.LedgerProof, error) {
+	view, origin := s.Backend.GetView(), getCaller(ctx)
+	if err := s.resolveCaller(&origin, view); err != nil {
+		return nil, nil, err
+	}
+	if tenant := getCaller(ctx).tenant; tenant != "" && origin.tenant != tenant {
+		return nil, nil, refusal.New(refusal.Unauthenticated, "the certificate of tenant %s is revoked", tenant)
+	}
+	proof, err := s.proveView(ctx, view, pin)
+	return view, proof, err
+}
+
+// proveView returns nil for a nil pin. The view must be current, or a newer pin would be reported as lost data.
+func (s *server) proveView(
+	ctx context.Context, view *ledger.View, pin *keyforgev1.Pin,
+) (*keyforgev1.LedgerProof, error) {
+	if pin == nil {
+		return nil, nil
+	}
+	pinned, err := parsePin(pin)
+	if err != nil {
+		return nil, err
+	}
+	signed, err := s.certifyView(ctx, view)
+	if err != nil {
+		return nil, err
+	}
+	if cached, found := signed.proofs.Load(pinned); found {
+		return cached.(*keyforgev1.LedgerProof), nil
+	}
+	proof := &keyforgev1.LedgerProof{Checkpoint: signed.encoded}
+	if proof.ConsistencyProof, err = proveExtension(signed.prover, signed.checkpoint, pinned); err != nil {
+		return nil, err
+	}
+	// Clients pin recent sizes, so caching only those bounds the map.
+	if signed.checkpoint.Size-pinned.size < maxCachedProofAge {
+		signed.proofs.Store(pinned, proof)
+	}
+	return proof, nil
+}
+
+// checkPin returns a view that extends pin. It waits for a read barrier only if the local ledger is shorter than pin.
+func (s *server) checkPin(ctx context.Context, pin *keyforgev1.Pin) (*ledger.View, error) {
+	pinned, err := parsePin(pin)
+	if err == nil && pinned.size > s.Backend.GetView().Size {
+		err = s.waitForReadBarrier(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	view := s.Backend.GetView()
+	_, err = proveExtension(view, view.ComputeCheckpoint(), pinned)
+	return view, err
+}
+
+// pinnedCheckpoint is a validated Pin. The zero value pins nothing.
+type pinnedCheckpoint struct {
+	size uint64
+	root protocol.Digest
+}
+
+func parsePin(pin *keyforgev1.Pin) (pinned pinnedCheckpoint, err error) {
+	if pin.GetSize() == 0 {
+		return pinned, nil
+	}
+	if len(pin.GetRoot()) != len(pinned.root) {
+		return pinned, refusal.New(refusal.InvalidArgument, "pin.root has %d bytes, expected %d", len(pin.GetRoot()),
+			len(pinned.root))
+	}
+	return pinnedCheckpoint{pin.GetSize(), protocol.Digest(pin.GetRoot())}, nil
+}
+
+// proveExtension returns the consistency proof from pinned to prover's checkpoint, or a refusal.
+func proveExtension(
+	prover ledger.Prover, checkpoint *record.Checkpoint, pinned pinnedCheckpoint,
+) (record.Proof, error) {
+	if pinned.size == 0 {
+		return nil, nil
+	}
+	if pinned.size <= checkpoint.Size {
+		proof, err := prover.ProveConsistency(pinned.size)
+		if err != nil || checkpoint.VerifyConsistency(&record.Checkpoint{Size: pinned.size, Root: pinned.root},
+			proof) == nil {
+			return proof, err
+		}
+	}
+	return nil, refusal.New(refusal.LedgerBehind,
+		"the ledger of %d entries does not extend the %d that this client has seen: the referee was restored from a stale "+
+			"backup", checkpoint.Size, pinned.size)
+}
+
+func parsePageSize(requested uint32) (int, error) {
+	if requested > maxPageSize {
+		return 0, refusal.New(refusal.InvalidArgument, "page_size is %d, expected at most %d", requested, maxPageSize)
+	}
+	if requested == 0 {
+		return defaultPageSize, nil
+	}
+	return int(requested), nil
+}
+
+// convertNotFound turns ledger.ErrNotFound into a refusal with this message.
+func convertNotFound(err error, format string, arguments ...any) error {
+	if errors.Is(err, ledger.ErrNotFound) {
+		return refusal.New(refusal.NotFound, format, arguments...)
+	}
+	return err
+}

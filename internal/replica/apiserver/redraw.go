@@ -1,0 +1,37 @@
+package apiserver
+
+import (
+	"context"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+)
+
+// runReshare requests a new committee if the tenant has signed for one. Before protocol version 3 every reshare
+// draws one, and the ledger has no record for the signature.
+func (s *server) runReshare(
+	ctx context.Context, view *ledger.View, vault *ledger.Vault, request *keyforgev1.ReshareKeyRequest,
+) error {
+	authorization, tenantKey := request.GetRedraw(), getCaller(ctx).key
+	if authorization == nil || !view.HasVersion3Rules() {
+		return s.Backend.ReshareKey(ctx, tenantKey, vault.Owner, request.GetGeneration())
+	}
+	key, err := view.GetKeyRecord(vault.GetCurrentGeneration().IssueIndex)
+	if err != nil {
+		return err
+	}
+	redraw := &record.RequestRedraw{PublicKey: key.PublicKey, Generation: request.GetGeneration(), TenantKey: tenantKey}
+	nonce, signed := authorization.GetNonce(), authorization.GetSignature()
+	if len(nonce) != len(redraw.Nonce) || len(signed) != len(redraw.Signature) {
+		return refusal.New(refusal.InvalidArgument, "redraw.nonce has %d bytes and redraw.signature %d, expected %d and %d",
+			len(nonce), len(signed), len(redraw.Nonce), len(redraw.Signature))
+	}
+	if redraw.Approval, err = parseOptionalSignature(authorization.GetApproval(), "redraw.approval"); err != nil {
+		return err
+	}
+	copy(redraw.Nonce[:], nonce)
+	copy(redraw.Signature[:], signed)
+	return s.Backend.RedrawKey(ctx, redraw)
+}

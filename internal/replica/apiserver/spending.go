@@ -1,0 +1,223 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"time"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/frost"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/signingservice"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// SpendingBackend is the part of LeaderBackend that serves signatures and spending credentials.
+type SpendingBackend interface {
+	// SignMessage commits the request's record, and returns the holders' signature. It sets request.Done.
+	SignMessage(ctx context.Context, request *signingservice.SignRequest) (signingservice.Signature, error)
+	// SubmitTenantRecord commits a record that carries a tenant's signatures, and returns its ledger index.
+	SubmitTenantRecord(ctx context.Context, body record.Body) (uint64, error)
+}
+
+// acceptsRevokedTenant reports whether a revoked certificate may call procedure. The ledger then decides by the
+// signature of a spending key or recovery key, so that administrators cannot silence those by a revocation.
+func acceptsRevokedTenant(procedure string) bool {
+	return procedure == keyforgev1.KeyforgeServiceGetSpendingKeyProcedure ||
+		procedure == keyforgev1.KeyforgeServiceCancelEnrollmentProcedure ||
+		procedure == keyforgev1.KeyforgeServiceReplaceSpendingKeyProcedure
+}
+
+// getPossiblyRevokedTenant is getTenant for those procedures.
+func (s *server) getPossiblyRevokedTenant(ctx context.Context) (string, error) {
+	if tenant := s.Backend.GetView().Registry.FindTenantByKey(getCaller(ctx).key); tenant != nil {
+		return tenant.Name, nil
+	}
+	return getTenant(ctx)
+}
+
+func copyFixedField(destination, source []byte, name string) error {
+	if len(source) != len(destination) {
+		return refusal.New(refusal.InvalidArgument, "%s has %d bytes, expected %d", name, len(source), len(destination))
+	}
+	copy(destination, source)
+	return nil
+}
+
+// copySpendingSignature refuses a source that exceeds the limits of the ledger's encoding.
+func copySpendingSignature(
+	destination *protocol.SpendingSignature, source *keyforgev1.SpendingSignature, name string,
+) error {
+	encoded := wire.Encode(&protocol.SpendingSignature{Key: source.GetKey(), Value: source.GetValue()})
+	if err := wire.Decode(encoded, destination); err != nil {
+		return refusal.New(refusal.InvalidArgument, "%s: %v", name, err)
+	}
+	return nil
+}
+
+// parseSpendingRequest returns the caller's record for authorization, without a message digest.
+func (s *server) parseSpendingRequest(
+	ctx context.Context, authorization *keyforgev1.Authorization, purpose protocol.Purpose,
+) (*record.SpendingRequest, error) {
+	if count := len(authorization.GetTweaks()); count > protocol.MaxTweakCount {
+		return nil, refusal.New(refusal.InvalidArgument, "%d tweaks exceed the limit of %d", count, protocol.MaxTweakCount)
+	}
+	if size, limit := len(authorization.GetPublicKey()), group.Secp256k1Group.GetPointSize(); size > limit {
+		return nil, refusal.New(refusal.InvalidArgument, "public_key has %d bytes, expected at most %d", size, limit)
+	}
+	parsed := protocol.Authorization{Purpose: purpose, PublicKey: authorization.GetPublicKey(),
+		Expiry: authorization.GetExpiryMs()}
+	tenant, err := getTenant(ctx)
+	err = cmp.Or(err, copySpendingSignature(&parsed.Signature, authorization.GetSignature(), "signature"))
+	for index, tweak := range authorization.GetTweaks() {
+		parsed.Tweaks = append(parsed.Tweaks, frost.Tweak{IsXOnly: tweak.GetXOnly()})
+		err = cmp.Or(err, copyFixedField(parsed.Tweaks[index].Value[:], tweak.GetValue(), "a tweak"))
+	}
+	if err := cmp.Or(err, copyFixedField(parsed.RequestID[:], authorization.GetRequestId(), "request_id")); err != nil {
+		return nil, err
+	}
+	return s.Backend.GetView().PlanSpendingRequest(tenant, parsed)
+}
+
+// Sign implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) Sign(ctx context.Context, request *keyforgev1.SignRequest) (*keyforgev1.SignResponse, error) {
+	var salt protocol.Digest
+	if err := copyFixedField(salt[:], request.GetSalt(), "salt"); err != nil {
+		return nil, err
+	}
+	if err := protocol.ValidateMessage(request.GetMessage()); err != nil {
+		return nil, refusal.New(refusal.InvalidArgument, "%v", err)
+	}
+	return serveOnceOnLeader(ctx, s, request, func() (*keyforgev1.SignResponse, error) {
+		body, err := s.parseSpendingRequest(ctx, request.GetAuthorization(), protocol.PurposeSign)
+		if err != nil {
+			return nil, err
+		}
+		body.Authorization.MessageDigest = protocol.ComputeMessageDigest(salt, request.GetMessage())
+		signed, err := s.Backend.SignMessage(ctx,
+			&signingservice.SignRequest{Record: body, Message: request.GetMessage(), Salt: salt})
+		if err != nil {
+			return nil, err
+		}
+		return &keyforgev1.SignResponse{Signature: signed.Value, PublicKey: signed.PublicKey,
+			LedgerIndex: signed.Record.Index, CertifiedRecord: wire.Encode(signed.Record)}, nil
+	}, serviceClient.Sign)
+}
+
+// AuthorizeExport implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) AuthorizeExport(
+	ctx context.Context, request *keyforgev1.AuthorizeExportRequest,
+) (*keyforgev1.AuthorizeExportResponse, error) {
+	return serveOnceOnLeader(ctx, s, request, func() (*keyforgev1.AuthorizeExportResponse, error) {
+		body, err := s.parseSpendingRequest(ctx, request.GetAuthorization(), protocol.PurposeExport)
+		if err != nil {
+			return nil, err
+		}
+		index, err := s.Backend.SubmitTenantRecord(ctx, body)
+		if refused, isRefusal := errors.AsType[*refusal.Error](err); isRefusal && refused.Reason == refusal.Rejected {
+			// A retry finds its own record, and so needs no second signature.
+			recorded, findErr := s.Backend.GetView().FindRepeatedRequest(ledger.NewCommand(time.Now(), body))
+			if findErr == nil {
+				index, err = recorded, nil
+			}
+		}
+		return &keyforgev1.AuthorizeExportResponse{LedgerIndex: index}, err
+	}, serviceClient.AuthorizeExport)
+}
+
+// serveOnceOnLeader is serveOnLeader without its retries, which the ledger could refuse as repeated records.
+func serveOnceOnLeader[Request, Response any](
+	ctx context.Context, s *server, request Request, serve func() (Response, error),
+	method func(serviceClient, context.Context, Request) (Response, error),
+) (response Response, err error) {
+	if leader, isKnown := s.Backend.GetLeader(); isKnown && leader == s.ownIndex || getCaller(ctx).isForwarded {
+		response, err = serve()
+	} else {
+		response, err = forwardRequest(ctx, s, request, method)
+	}
+	if errors.Is(err, refusal.ErrNotLeader) || errors.Is(err, errNoLeader) {
+		return response, s.newQuorumRefusal(err)
+	}
+	return response, err
+}
+
+// GetSpendingKey implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) GetSpendingKey(
+	ctx context.Context, _ *keyforgev1.GetSpendingKeyRequest,
+) (*keyforgev1.GetSpendingKeyResponse, error) {
+	tenant, err := s.getPossiblyRevokedTenant(ctx)
+	if err == nil {
+		err = s.waitForReadBarrier(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	enrollment, err := s.Backend.GetView().GetEnrollment(tenant)
+	if err != nil {
+		return nil, err
+	}
+	response := &keyforgev1.GetSpendingKeyResponse{Tenant: tenant, Sequence: enrollment.ID.Sequence}
+	describeChain(response, s.Backend.GetView(), enrollment)
+	if active := enrollment.Active; active != nil {
+		response.ActiveKey = hex.EncodeToString(active.Key)
+		registry := s.Backend.GetView().Registry
+		response.Suspended = registry.IsSuspended(enrollment)
+		response.ApprovedCertificateKey = hex.EncodeToString(registry.FindApprovedKey(enrollment))
+	}
+	if pending := enrollment.Pending; pending != nil {
+		if response.PendingKey = hex.EncodeToString(pending.Key); pending.DelayStart != 0 {
+			response.PendingSince = pending.DelayStart.String()
+		}
+	}
+	return response, nil
+}
+
+// EnrollSpendingKey implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) EnrollSpendingKey(
+	ctx context.Context, request *keyforgev1.EnrollSpendingKeyRequest,
+) (*keyforgev1.EnrollSpendingKeyResponse, error) {
+	return serveOnceOnLeader(ctx, s, request, func() (*keyforgev1.EnrollSpendingKeyResponse, error) {
+		tenant, err := getTenant(ctx)
+		if err != nil {
+			return nil, err
+		}
+		body := &record.Enroll{ID: record.EnrollmentID{Tenant: tenant, Sequence: request.GetSequence()}}
+		body.Predecessor, err = parseOptionalSignature(request.GetPredecessor(), "predecessor")
+		if body.RecoveryKey = request.GetRecoveryKey(); len(body.RecoveryKey) > 0 && body.RecoveryKey.ValidateKey() != nil {
+			err = refusal.New(refusal.InvalidArgument, "recovery_key is not an Ed25519 key or an uncompressed P-256 point")
+		}
+		if err := cmp.Or(err, copySpendingSignature(&body.Identity, request.GetIdentity(), "identity"),
+			copySpendingSignature(&body.Credential, request.GetCredential(), "credential")); err != nil {
+			return nil, err
+		}
+		if body.IsDelayed, err = s.Backend.GetView().RequiresEnrollmentDelay(body); err != nil {
+			return nil, err
+		}
+		index, err := s.Backend.SubmitTenantRecord(ctx, body)
+		return &keyforgev1.EnrollSpendingKeyResponse{LedgerIndex: index}, err
+	}, serviceClient.EnrollSpendingKey)
+}
+
+// CancelEnrollment implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) CancelEnrollment(
+	ctx context.Context, request *keyforgev1.CancelEnrollmentRequest,
+) (*keyforgev1.CancelEnrollmentResponse, error) {
+	return serveOnceOnLeader(ctx, s, request, func() (*keyforgev1.CancelEnrollmentResponse, error) {
+		tenant, err := s.getPossiblyRevokedTenant(ctx)
+		if err != nil {
+			return nil, err
+		}
+		body := &record.CancelEnrollment{ID: record.EnrollmentID{Tenant: tenant, Sequence: request.GetSequence()}}
+		if err := copySpendingSignature(&body.Signature, request.GetSignature(), "signature"); err != nil {
+			return nil, err
+		}
+		index, err := s.Backend.SubmitTenantRecord(ctx, body)
+		return &keyforgev1.CancelEnrollmentResponse{LedgerIndex: index}, err
+	}, serviceClient.CancelEnrollment)
+}

@@ -1,0 +1,108 @@
+package apiserver
+
+import (
+	"context"
+	"time"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// GetStatus implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) GetStatus(
+	ctx context.Context, request *keyforgev1.GetStatusRequest,
+) (*keyforgev1.GetStatusResponse, error) {
+	if !request.GetLocal() && !getCaller(ctx).isForwarded {
+		limited, cancel := context.WithTimeout(ctx, getResponseTimeout(ctx, leaderTimeout))
+		defer cancel()
+		if response, err := forwardRequest(limited, s, request, serviceClient.GetStatus); err == nil {
+			return response, nil
+		}
+	}
+	replica, view := s.Backend.GetStatus(), s.Backend.GetView()
+	response := &keyforgev1.GetStatusResponse{
+		Term: replica.Term, Ready: replica.IsReady(),
+		Referees: convertNodes(replica, s.Genesis.Referees), Coordinators: convertNodes(replica, s.Genesis.Coordinators),
+		OpenSessionCount: uint32(replica.OpenSessionCount), DisputedSessionCount: uint32(replica.DisputedSessionCount),
+		QueuedRequestCount: uint32(replica.QueuedRequestCount),
+	}
+	if request.GetLocal() {
+		response.RecoveryNonce, response.LedgerRoot = s.recovery.getNonce(), view.ComputeCheckpoint().Root.String()
+		response.ConsistencyProof, _ = view.ProveConsistency(request.GetPrefixSize()) // Empty for a size out of range.
+	}
+	for _, problem := range replica.Problems {
+		response.Problems = append(response.Problems, convertProblem(problem))
+	}
+	response.ClusterId, response.Replica = s.Genesis.ClusterID.String(), s.getReplicaName(s.ownIndex)
+	if leader, isKnown := s.Backend.GetLeader(); isKnown {
+		response.Leader = s.getReplicaName(leader)
+	}
+	response.ProtocolVersion, response.CommitteeSize, response.Threshold = uint32(view.ProtocolVersion),
+		uint32(s.Genesis.CommitteeSize), uint32(s.Genesis.Threshold)
+	response.LedgerSize, response.KeyCount, response.VerdictCount = view.Size, view.Counters.Keys,
+		uint64(len(view.Registry.Verdicts))
+	if view.HasVersion4Rules() {
+		response.UnpinnedKeyCount = view.Counters.Keys - view.Counters.PinnedKeys
+	}
+	response.ArchiveSize = replica.ArchiveSize
+	response.RecordedBackupSize, _ = view.GetBackupSize() // The status must answer despite a storage error.
+	for index, referee := range response.GetReferees() {
+		referee.Address, _ = s.getAPIAddress(index) // An unknown address stays empty.
+	}
+	for _, operator := range view.Registry.Operators {
+		entry := &keyforgev1.OperatorStatus{Name: operator.Name, FailureDomain: operator.FailureDomain,
+			State:            getOperatorState(operator),
+			ExclusionCount:   replica.Operators[operator.ID].ExclusionCount,
+			LateDealingCount: replica.Operators[operator.ID].LateDealingCount}
+		if epoch := operator.GetCurrentEpoch(); epoch != nil {
+			entry.Epoch = epoch.Keys.Epoch
+		}
+		response.Operators = append(response.Operators, entry)
+	}
+	if requireAuditor(ctx) == nil {
+		if request.GetIncludeFailedHolders() {
+			response.FailedHolders = make(map[uint64]uint64, len(replica.FailedHolders))
+			for issueIndex, failed := range replica.FailedHolders {
+				response.FailedHolders[issueIndex] = uint64(failed)
+			}
+		}
+		for _, tenant := range view.Registry.ListTenants() {
+			response.Tenants = append(response.Tenants, &keyforgev1.TenantStatus{Name: tenant.Name,
+				PublicKey: tenant.Key.String(), Revoked: tenant.IsRevoked})
+		}
+	}
+	return response, nil
+}
+
+func getOperatorState(operator *ledger.Operator) keyforgev1.OperatorState {
+	switch {
+	case operator.Status == ledger.StatusEjected:
+		return keyforgev1.OperatorState_OPERATOR_STATE_EJECTED
+	case operator.Status == ledger.StatusRetired:
+		return keyforgev1.OperatorState_OPERATOR_STATE_RETIRED
+	case operator.Status == ledger.StatusRetiring:
+		return keyforgev1.OperatorState_OPERATOR_STATE_RETIRING
+	case operator.GetCurrentEpoch() == nil:
+		return keyforgev1.OperatorState_OPERATOR_STATE_UNREGISTERED
+	case operator.Availability == record.AvailabilityLost:
+		return keyforgev1.OperatorState_OPERATOR_STATE_LOST
+	case operator.Availability != record.AvailabilityOnline:
+		return keyforgev1.OperatorState_OPERATOR_STATE_OFFLINE
+	}
+	return keyforgev1.OperatorState_OPERATOR_STATE_ONLINE
+}
+
+func convertProblem(problem status.Problem) *keyforgev1.Problem {
+	return &keyforgev1.Problem{Description: problem.Description, Remedy: problem.Remedy, Node: problem.Node,
+		StartTime: problem.StartTime.UTC().Format(time.RFC3339)}
+}
+
+func convertNodes(replica *status.Replica, parties []protocol.Party) (nodes []*keyforgev1.NodeStatus) {
+	for _, party := range parties {
+		nodes = append(nodes, &keyforgev1.NodeStatus{Name: party.Name, Connected: replica.IsConnected[party.Key]})
+	}
+	return nodes
+}

@@ -1,0 +1,183 @@
+package apiserver
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
+)
+
+const (
+	streamBlockSize = 64 << 10
+	// retainedBlockCount covers the caller's flow control window and the blocks that are being written.
+	retainedBlockCount = apilink.StreamWindowSize/streamBlockSize + 4
+)
+
+var errOffsetNotRetained = errors.New("the offset is outside the retained part of the stream")
+
+// resumableStream is a response whose handler outlives the connection. See journal/stream-resumption.md.
+type resumableStream struct {
+	id       string
+	response *http.Response
+
+	// streamTable.mutex guards these two. reader is the request that is being served, or nil.
+	reader      *http.ResponseController
+	expiryTimer *time.Timer
+
+	mutex sync.Mutex
+	// blocks holds the last bytes that were read from response, from startOffset on. Only the final one is short.
+	blocks      [][]byte
+	startOffset uint64
+	endOffset   uint64
+	err         error
+}
+
+// readBlock returns the bytes from offset to the end of their block.
+func (s *resumableStream) readBlock(offset uint64) ([]byte, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if offset == s.endOffset && s.err == nil {
+		block := bytes.NewBuffer(make([]byte, 0, streamBlockSize+bytes.MinRead))
+		_, s.err = io.CopyN(block, s.response.Body, streamBlockSize)
+		s.blocks, s.endOffset = append(s.blocks, block.Bytes()), s.endOffset+uint64(block.Len())
+		if len(s.blocks) > retainedBlockCount {
+			s.blocks, s.startOffset = slices.Delete(s.blocks, 0, 1), s.startOffset+streamBlockSize
+		}
+	}
+	switch {
+	case offset < s.startOffset || offset > s.endOffset:
+		return nil, errOffsetNotRetained
+	case offset == s.endOffset:
+		return nil, s.err
+	}
+	return s.blocks[(offset-s.startOffset)/streamBlockSize][offset%streamBlockSize:], nil
+}
+
+// streamTable holds each caller's resumable streams, oldest first. The zero value is empty.
+type streamTable struct {
+	mutex           sync.Mutex
+	streamsByCaller map[signature.PublicKey][]*resumableStream
+}
+
+// addStream discards the caller's oldest stream without a reader if it has as many as it may read at once.
+func (t *streamTable) addStream(key signature.PublicKey, stream *resumableStream) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.streamsByCaller == nil {
+		t.streamsByCaller = make(map[signature.PublicKey][]*resumableStream)
+	}
+	if streams := t.streamsByCaller[key]; len(streams) >= requestClasses[classBulk].maxCount {
+		if index := slices.IndexFunc(streams, func(s *resumableStream) bool { return s.reader == nil }); index >= 0 {
+			t.discardStream(key, streams[index])
+		}
+	}
+	t.streamsByCaller[key] = append(t.streamsByCaller[key], stream)
+}
+
+// discardStream requires t.mutex.
+func (t *streamTable) discardStream(key signature.PublicKey, stream *resumableStream) {
+	stream.expiryTimer.Stop()
+	_ = stream.response.Body.Close()
+	t.streamsByCaller[key] = slices.DeleteFunc(t.streamsByCaller[key],
+		func(s *resumableStream) bool { return s == stream })
+}
+
+// attachReader returns nil for an unknown id. It ends the previous request, whose connection may be half-open.
+func (t *streamTable) attachReader(
+	key signature.PublicKey, id string, reader *http.ResponseController,
+) *resumableStream {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, stream := range t.streamsByCaller[key] {
+		if stream.id == id {
+			if stream.reader != nil {
+				_ = stream.reader.SetWriteDeadline(time.Unix(1, 0)) // Fails only if the connection is closed.
+			}
+			stream.reader = reader
+			return stream
+		}
+	}
+	return nil
+}
+
+func (t *streamTable) detachReader(key signature.PublicKey, stream *resumableStream, reader *http.ResponseController) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if stream.reader != reader {
+		return
+	}
+	if stream.reader = nil; stream.expiryTimer != nil {
+		stream.expiryTimer.Stop()
+	}
+	stream.expiryTimer = time.AfterFunc(apilink.StreamRetention, func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if stream.reader == nil {
+			t.discardStream(key, stream)
+		}
+	})
+}
+
+// openStream starts the handler of request, independently of its connection.
+func (c localClient) openStream(request *http.Request, reader *http.ResponseController) (*resumableStream, error) {
+	body, err := io.ReadAll(request.Body)
+	if err != nil {
+		return nil, err
+	}
+	detached := request.Clone(context.WithoutCancel(request.Context()))
+	detached.Body = io.NopCloser(bytes.NewReader(body))
+	stream := &resumableStream{id: rand.Text(), reader: reader}
+	if stream.response, err = c.Do(detached); err != nil { //nolint:bodyclose // discardStream closes it.
+		return nil, err
+	}
+	c.streams.addStream(getCaller(request.Context()).key, stream)
+	return stream, nil
+}
+
+func (c localClient) serveResumableStream(response http.ResponseWriter, request *http.Request) {
+	key, reader := getCaller(request.Context()).key, http.NewResponseController(response)
+	response.Header().Set(apilink.StreamReplicaHeader, strconv.Itoa(c.ownIndex))
+	offset, err := strconv.ParseUint(request.Header.Get(apilink.StreamOffsetHeader), 10, 64)
+	if err != nil {
+		http.Error(response, apilink.StreamOffsetHeader+" is not a number of bytes", http.StatusBadRequest)
+		return
+	}
+	var stream *resumableStream
+	if id := request.Header.Get(apilink.StreamIDHeader); id != "" {
+		stream = c.streams.attachReader(key, id, reader)
+	} else if stream, err = c.openStream(request, reader); err != nil {
+		panic(http.ErrAbortHandler)
+	}
+	if stream == nil {
+		http.Error(response, "this replica has no stream with this "+apilink.StreamIDHeader, http.StatusGone)
+		return
+	}
+	defer c.streams.detachReader(key, stream, reader)
+	block, err := stream.readBlock(offset)
+	if errors.Is(err, errOffsetNotRetained) {
+		http.Error(response, err.Error(), http.StatusGone)
+		return
+	}
+	maps.Copy(response.Header(), stream.response.Header)
+	response.Header().Set(apilink.StreamIDHeader, stream.id)
+	response.WriteHeader(stream.response.StatusCode)
+	for err == nil {
+		if _, err = response.Write(block); err == nil {
+			offset += uint64(len(block))
+			block, err = stream.readBlock(offset)
+		}
+	}
+	if !errors.Is(err, io.EOF) {
+		panic(http.ErrAbortHandler)
+	}
+}

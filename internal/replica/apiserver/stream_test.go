@@ -1,0 +1,161 @@
+package apiserver_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/network/nettest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+)
+
+func TestBackupSurvivesPausesAndBrokenConnections(t *testing.T) {
+	for _, isBalanced := range []bool{false, true} {
+		runVirtualService(t, func(t *testing.T, s *virtualService) {
+			endpoints := s.endpoints
+			if isBalanced {
+				endpoints = []string{balancerAddress}
+			}
+			conditions := nettest.Conditions{Delay: 10 * time.Millisecond, BytesPerSecond: 2_500_000}
+			s.setConditions(conditions)
+			time.AfterFunc(100*time.Millisecond, func() {
+				conditions.PauseEnd = time.Now().Add(2500 * time.Millisecond)
+				s.setConditions(conditions)
+			})
+			time.AfterFunc(2700*time.Millisecond, s.replicas[0].ResetConnections)
+			time.AfterFunc(3500*time.Millisecond, s.replicas[0].DropConnections)
+			var actual, expected bytes.Buffer
+			administrator := s.connectClient(t, s.getAdministratorName(), endpoints...)
+			if err := administrator.BackUpReferee(t.Context(), &actual); err != nil {
+				t.Fatal(err)
+			}
+			err := writeSeededBackup(&expected, [32]byte(actual.Bytes()))
+			if err != nil || !bytes.Equal(actual.Bytes(), expected.Bytes()) {
+				t.Errorf("the %d received bytes are not one snapshot of %d bytes (error %v)", actual.Len(), backupSize, err)
+			}
+		})
+	}
+}
+
+func TestBackupFailsIfItsReplicaIsLost(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.setConditions(nettest.Conditions{BytesPerSecond: 2_500_000})
+		time.AfterFunc(time.Second, func() { _ = s.replicas[0].Close() })
+		err := s.connectClient(t, s.getAdministratorName(), balancerAddress).BackUpReferee(t.Context(), io.Discard)
+		requireError(t, err, client.ErrUnavailable, "incomplete")
+	})
+}
+
+func TestOnlyItsCallerResumesAStreamWithinItsRetention(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		requestStream := func(name, id, offset string, expectedStatus int) (responseID string, body []byte) {
+			t.Helper()
+			request := protocoltest.Require(http.NewRequestWithContext(t.Context(), http.MethodPost,
+				"https://"+s.endpoints[0]+keyforgev1.KeyforgeServiceExportLedgerProcedure, bytes.NewReader(make([]byte, 5))))
+			request.Header = http.Header{"Content-Type": {"application/connect+proto"}, apilink.StreamIDHeader: {id},
+				apilink.StreamOffsetHeader: {offset}}
+			response, err := s.newHTTPClient(name, true).Do(request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer response.Body.Close()
+			if response.StatusCode != expectedStatus {
+				t.Fatalf("%s got status %d at offset %s, expected %d", name, response.StatusCode, offset, expectedStatus)
+			}
+			return response.Header.Get(apilink.StreamIDHeader), protocoltest.Require(io.ReadAll(response.Body))
+		}
+		id, complete := requestStream("alice", "", "0", http.StatusOK)
+		if _, rest := requestStream("alice", id, "100", http.StatusOK); !bytes.Equal(rest, complete[100:]) {
+			t.Error("the resumed export differs from the first response")
+		}
+		requestStream("bob", id, "100", http.StatusGone)
+		requestStream("alice", id, "999999999", http.StatusGone)
+		requestStream("alice", id, "-1", http.StatusBadRequest)
+		var newestID string
+		for range 16 {
+			newestID, _ = requestStream("alice", "", "0", http.StatusOK)
+		}
+		requestStream("alice", id, "100", http.StatusGone)
+		requestStream("alice", newestID, "100", http.StatusOK)
+		time.Sleep(apilink.StreamRetention + time.Second)
+		requestStream("alice", newestID, "100", http.StatusGone)
+	})
+}
+
+// postJSON returns status 0 if the connection fails.
+func (s *virtualService) postJSON(caller *http.Client, procedure, body string) (statusCode int, responseBody string) {
+	response, err := caller.Post("https://"+s.endpoints[0]+procedure, "application/json", strings.NewReader(body))
+	if err != nil {
+		return 0, err.Error()
+	}
+	defer response.Body.Close()
+	return response.StatusCode, string(protocoltest.Require(io.ReadAll(response.Body)))
+}
+
+func TestPlainJSONRequestDownloadsTheFile(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		var exported strings.Builder
+		if err := s.connectClient(t, "alice", s.endpoints...).ExportLedger(t.Context(), &exported); err != nil {
+			t.Fatal(err)
+		}
+		for _, test := range []struct {
+			procedure, request, expectedText string
+			expectedStatus                   int
+		}{
+			{keyforgev1.KeyforgeServiceExportLedgerProcedure, "{}", exported.String(), http.StatusOK},
+			{keyforgev1.KeyforgeServiceExportLedgerProcedure, `{"x": 1}`, "invalid_argument", http.StatusBadRequest},
+			{keyforgev1.KeyforgeServiceBackUpRefereeProcedure, "{}", "permission_denied", http.StatusForbidden},
+		} {
+			for _, useHTTP2 := range []bool{false, true} {
+				statusCode, body := s.postJSON(s.newHTTPClient("alice", useHTTP2), test.procedure, test.request)
+				if statusCode != test.expectedStatus || !strings.Contains(body, test.expectedText) ||
+					statusCode == http.StatusOK && body != test.expectedText {
+					t.Errorf("%s returned %d %.200q, expected %d %.200q", test.procedure, statusCode, body, test.expectedStatus,
+						test.expectedText)
+				}
+			}
+		}
+	})
+}
+
+func TestCallMayWaitLongerThanTheWriteTimeout(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		response, err := s.connectClient(t, s.getAdministratorName(), s.endpoints...).ListMissingKeys(ctx, 0)
+		if err != nil || response.GetOperatorCount() != 1 {
+			t.Errorf("received %v and error %v, expected one silent operator", response, err)
+		}
+	})
+}
+
+// TCP carries about 50 KB/s at a round trip of 150 ms with 5% loss. This fixture's keys are smaller too.
+func TestListingMakesSteadyProgressOnAThinLink(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		const keyCount = 150
+		for number := range keyCount {
+			s.issueKey(ledger.Owner{Tenant: "alice", VaultID: fmt.Sprint(number)}, fmt.Sprint(number), group.Ed25519)
+		}
+		s.setConditions(nettest.Conditions{Delay: 75 * time.Millisecond, BytesPerSecond: 10_000})
+		listedCount, progressTime := 0, time.Now()
+		for _, err := range s.connectClient(t, "alice", s.endpoints...).ListKeys(t.Context(), "") {
+			if delay := time.Since(progressTime); err != nil || delay > 5*time.Second {
+				t.Fatalf("key %d took %s with error %v, expected at most 5s", listedCount, delay, err)
+			}
+			listedCount, progressTime = listedCount+1, time.Now()
+		}
+		if listedCount != keyCount {
+			t.Errorf("listed %d keys, expected %d", listedCount, keyCount)
+		}
+	})
+}

@@ -1,0 +1,120 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"strings"
+	"time"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/address"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+)
+
+// searchVault returns any tenant's vault with a hex public key, or ledger.ErrNotFound.
+func (s *server) searchVault(ctx context.Context, encoded string) (found issuedVault, err error) {
+	publicKey, err := hex.DecodeString(encoded)
+	if err != nil || len(publicKey) != 32 && len(publicKey) != 33 {
+		return found, refusal.New(refusal.InvalidArgument, "public_key is %.80q, expected 32 or 33 bytes in hex", encoded)
+	}
+	if found.view, _, err = s.readLedger(ctx, nil); err != nil {
+		return found, err
+	}
+	found.Vault, err = s.taprootIndex.SearchVault(ctx, found.view, publicKey)
+	return found, err
+}
+
+// readVaultByPublicKey is readVault for a hex public key. Another tenant's key is refused like an unknown one.
+func (s *server) readVaultByPublicKey(ctx context.Context, encoded string) (found issuedVault, err error) {
+	tenant, err := getTenant(ctx)
+	if err != nil {
+		return found, err
+	}
+	found, err = s.searchVault(ctx, encoded)
+	if err == nil && found.Owner.Tenant != tenant {
+		err = ledger.ErrNotFound
+	}
+	return found, convertNotFound(err, "tenant %s has no vault with public key %s", tenant, strings.ToLower(encoded))
+}
+
+func (v issuedVault) readPublicKey() ([]byte, error) {
+	key, err := v.view.GetKeyRecord(v.GetCurrentGeneration().IssueIndex)
+	if err != nil {
+		return nil, err
+	}
+	return key.PublicKey, nil
+}
+
+// GetVault implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) GetVault(
+	ctx context.Context, request *keyforgev1.GetVaultRequest,
+) (_ *keyforgev1.GetVaultResponse, err error) {
+	var vault issuedVault
+	switch {
+	case request.GetPublicKey() == "":
+		vault, err = s.readVault(ctx, request.GetVaultId(), nil)
+	case request.GetVaultId() == "":
+		vault, err = s.readVaultByPublicKey(ctx, request.GetPublicKey())
+	default:
+		err = refusal.New(refusal.InvalidArgument, "vault_id and public_key are both set, expected one of them")
+	}
+	if err != nil {
+		return nil, err
+	}
+	publicKey, err := vault.readPublicKey()
+	response := &keyforgev1.GetVaultResponse{VaultId: vault.Owner.VaultID, PublicKey: hex.EncodeToString(publicKey),
+		State: vault.Closing.State.String(), Sequence: vault.Closing.Request.Sequence}
+	if closing := vault.Closing; closing.State == ledger.VaultClosing && closing.NextStep > 0 {
+		_, closeTime := closing.EstimateDelay(time.Duration(s.Settings.ClosingDelay))
+		response.CloseTime = closeTime.UTC().Format(time.RFC3339)
+	}
+	return response, err
+}
+
+// GetAddress implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) GetAddress(
+	ctx context.Context, request *keyforgev1.GetAddressRequest,
+) (*keyforgev1.GetAddressResponse, error) {
+	vault, err := s.readVault(ctx, request.GetVaultId(), nil)
+	if err != nil {
+		return nil, err
+	}
+	if state := vault.Closing.State; state != ledger.VaultOpen {
+		return nil, refusal.New(refusal.Rejected, "vault %q is %s: %v", vault.Owner.VaultID, state, address.ErrVaultNotOpen)
+	}
+	publicKey, err := vault.readPublicKey()
+	if err != nil {
+		return nil, err
+	}
+	derived, err := address.DeriveAddress(address.Chain(request.GetChain()), address.Network(request.GetNetwork()),
+		vault.Curve, publicKey)
+	if err != nil {
+		return nil, refusal.New(refusal.InvalidArgument, "%v", err)
+	}
+	return &keyforgev1.GetAddressResponse{Address: derived}, nil
+}
+
+// CloseKey implements keyforgev1.KeyforgeServiceHandler.
+func (s *server) CloseKey(
+	ctx context.Context, request *keyforgev1.CloseKeyRequest,
+) (*keyforgev1.CloseKeyResponse, error) {
+	return serveOnceOnLeader(ctx, s, request, func() (*keyforgev1.CloseKeyResponse, error) {
+		body := &record.RequestClosing{ClosingID: record.ClosingID{Sequence: request.GetSequence()},
+			IsReopening: request.GetReopen(), Expiry: record.Timestamp(request.GetExpiryMs()), TenantKey: getCaller(ctx).key}
+		vault, err := s.readVault(ctx, request.GetVaultId(), nil)
+		if err == nil {
+			body.PublicKey, err = vault.readPublicKey()
+		}
+		if err == nil {
+			body.Approval, err = parseOptionalSignature(request.GetApproval(), "approval")
+		}
+		if err := cmp.Or(err, copyFixedField(body.Signature[:], request.GetSignature(), "signature")); err != nil {
+			return nil, err
+		}
+		index, err := s.Backend.SubmitTenantRecord(ctx, body)
+		return &keyforgev1.CloseKeyResponse{LedgerIndex: index}, err
+	}, serviceClient.CloseKey)
+}

@@ -1,0 +1,191 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+const (
+	// recordInterval is the minimum time between two records of a following archive.
+	recordInterval = time.Second
+	// checkPauseFactor keeps the reading of the whole archive before each record below a fifth of the time.
+	checkPauseFactor = 4
+	submitTimeout    = 5 * time.Second
+)
+
+// Options configures an Archiver.
+type Options struct {
+	Replicas Replicas
+	Genesis  *protocol.Genesis
+	Archive  *archive.Archive
+	// CheckStorage fails unless the stored pages are intact and hold the entries of view.
+	// Only RecordArchive and FollowLedger call it.
+	CheckStorage func(ctx context.Context, view *ledger.View) error
+	// Key signs the records. Nil records nothing.
+	Key *signature.PrivateKey
+	// Timeout bounds the time without progress in CatchUp and RecordArchive.
+	Timeout time.Duration
+	Logger  *slog.Logger
+}
+
+// Archiver extends one archive. It is not safe for concurrent use.
+type Archiver struct {
+	options Options
+	fetcher fetcher
+	// recordedSize is that of the latest backup record that this Archiver has copied.
+	recordedSize uint64
+	submitCount  int
+}
+
+// New returns an archiver that has not called a replica yet.
+func New(options Options) *Archiver {
+	return &Archiver{options: options, fetcher: fetcher{replicas: options.Replicas, archive: options.Archive,
+		clusterID: options.Genesis.ClusterID, logger: options.Logger, linkIndex: -1, pageTimeout: minPageTimeout,
+		failures: make([]linkFailure, options.Replicas.GetLinkCount())}}
+}
+
+func (a *Archiver) copyPage(ctx context.Context) (*servedPage, error) {
+	page, err := a.fetcher.fetchPage(ctx)
+	if err != nil {
+		return nil, err
+	}
+	a.recordedSize = max(a.recordedSize, page.RecordedSize)
+	return page, a.options.Archive.AppendPage(page.VerifiedPage)
+}
+
+// CatchUp copies every entry that was committed before the call. If another backup is recorded meanwhile, it copies
+// that one's entries too, so that a slow backup does not end with keys whose secrets are erased.
+func (a *Archiver) CatchUp(ctx context.Context) error {
+	if err := a.copyCommittedEntries(ctx); err != nil {
+		return err
+	}
+	for {
+		previousSize := a.options.Archive.GetSize()
+		if err := a.copyCommittedEntries(ctx); err != nil || a.recordedSize <= previousSize {
+			return err
+		}
+	}
+}
+
+// copyCommittedEntries copies up to the larger of two replicas' ledger sizes, since one may report a stale size.
+func (a *Archiver) copyCommittedEntries(ctx context.Context) error {
+	requiredCount := min(2, a.options.Replicas.GetEndpointCount())
+	hasReported := make(map[uint8]bool)
+	var targetSize uint64
+	for deadline := time.Now().Add(a.options.Timeout); len(hasReported) < requiredCount ||
+		a.options.Archive.GetSize() < targetSize; {
+		limited, cancel := context.WithDeadlineCause(ctx, deadline, fmt.Errorf("%w: no progress within %s, with responses "+
+			"of %d of the %d required replicas", client.ErrUnavailable, a.options.Timeout, len(hasReported), requiredCount))
+		page, err := a.copyPage(limited)
+		cancel()
+		if err != nil {
+			return err
+		}
+		isRepeated := hasReported[page.replica]
+		if !isRepeated && len(hasReported) < requiredCount {
+			hasReported[page.replica], targetSize = true, max(targetSize, page.Checkpoint.Size)
+		}
+		if len(page.Entries) > 0 && page.Start < targetSize {
+			deadline = time.Now().Add(a.options.Timeout)
+		} else if isRepeated {
+			eventloop.SleepUnlessDone(ctx, pollInterval)
+		}
+	}
+	return nil
+}
+
+// RecordArchive checks the stored archive, and records it if an erasure or a retirement waits. It follows CatchUp.
+// It returns the recorded size once the archive itself holds that record, or 0 if nothing waits.
+func (a *Archiver) RecordArchive(ctx context.Context) (recordedSize uint64, err error) {
+	view := a.options.Archive.GetView()
+	if err := a.options.CheckStorage(ctx, view); err != nil {
+		return 0, err
+	}
+	if isNeeded, err := view.NeedsBackup(); err != nil || !isNeeded || a.options.Key == nil {
+		return 0, err
+	}
+	var submitErr error
+	deadline := time.Now().Add(a.options.Timeout)
+	for ; time.Now().Before(deadline); eventloop.SleepUnlessDone(ctx, pollInterval) {
+		// The copied ledger decides, because a replica can acknowledge a record that it drops.
+		submitErr = a.submitRecord(ctx, view)
+		if err := a.CatchUp(ctx); err != nil {
+			return 0, fmt.Errorf("the archive is valid, but may not be recorded: %w", err)
+		}
+		if a.recordedSize >= view.Size {
+			return a.recordedSize, nil
+		}
+	}
+	return 0, errors.Join(fmt.Errorf("the archive is valid, but was not recorded within %s, so erasures still wait",
+		a.options.Timeout), submitErr)
+}
+
+func (a *Archiver) submitRecord(ctx context.Context, view *ledger.View) error {
+	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
+	defer cancel()
+	a.submitCount++
+	command := ledger.NewCommand(time.Now(), archive.SignRecord(view, a.options.Key))
+	return a.options.Replicas.SubmitBackupRecord(ctx, a.submitCount%a.options.Replicas.GetLinkCount(),
+		wire.Encode(&command.Record))
+}
+
+// FollowLedger extends and records the archive until ctx ends or an error is permanent. It outlasts any outage.
+func (a *Archiver) FollowLedger(ctx context.Context) error {
+	a.fetcher.isFollowing = true
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return a.recordContinuously(ctx) })
+	group.Go(func() error {
+		for {
+			page, err := a.copyPage(ctx)
+			if err != nil {
+				return err
+			}
+			if page.GetEnd() == page.Checkpoint.Size {
+				eventloop.SleepUnlessDone(ctx, pollInterval)
+			}
+		}
+	})
+	return group.Wait()
+}
+
+// recordContinuously checks the stored archive once at the start, and again before each record.
+func (a *Archiver) recordContinuously(ctx context.Context) error {
+	for isFirst := true; ctx.Err() == nil; isFirst = false {
+		view, startTime := a.options.Archive.GetView(), time.Now()
+		isNeeded, err := view.NeedsBackup()
+		isNeeded = isNeeded && a.options.Key != nil
+		if err == nil && (isFirst || isNeeded) {
+			err = a.options.CheckStorage(ctx, view)
+		}
+		if err != nil {
+			return err
+		}
+		pause := max(recordInterval, checkPauseFactor*time.Since(startTime))
+		if isNeeded {
+			a.logRecord(view.Size, a.submitRecord(ctx, view))
+		}
+		eventloop.SleepUnlessDone(ctx, pause)
+	}
+	return nil
+}
+
+func (a *Archiver) logRecord(size uint64, err error) {
+	if err != nil {
+		a.options.Logger.Warn("cannot record the archive; retrying", "entry_count", size, "error", err)
+	} else {
+		a.options.Logger.Info("submitted the record of the archive", "entry_count", size)
+	}
+}

@@ -1,0 +1,68 @@
+package archive
+
+import (
+	"fmt"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+const (
+	// MaxPageSize is the number of bytes of entries at which a page ends.
+	MaxPageSize   = ledger.SegmentBytes
+	maxListLength = 1 << 16
+)
+
+// Page is a segment of the ledger with its certification. So every sequence of whole pages is a certified ledger.
+type Page struct {
+	ledger.Segment
+	// Checkpoint has at least the segment's end as its size, and Proof shows that it extends the entries up to there.
+	Checkpoint record.Checkpoint
+	Proof      record.Proof
+	// AuthorityChanges leads from the authority at the segment's start, or an earlier one, to that of Checkpoint.
+	AuthorityChanges [][]byte
+}
+
+// Transcode implements wire.Value.
+func (p *Page) Transcode(c *wire.Codec) {
+	p.Segment.Transcode(c)
+	p.Checkpoint.Transcode(c)
+	c.Bytes((*[]byte)(&p.Proof), record.MaxProofSize)
+	wire.ListFunc(c, &p.AuthorityChanges, maxListLength, func(change *[]byte, c *wire.Codec) {
+		c.Bytes(change, record.MaxRecordSize)
+	})
+}
+
+// ReadPage returns the page of log that starts at a ledger index. It has no entries if that is the size of log.
+func ReadPage(log *ledger.CertifiedLog, start uint64, maxBytes int) (*Page, error) {
+	if start > log.GetSize() {
+		return nil, fmt.Errorf("ledger index %d of %d certified entries: %w", start, log.GetSize(), ledger.ErrNotFound)
+	}
+	view := log.GetView()
+	segment, err := view.ReadSegment(start, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	segment.Entries = segment.Entries[:min(segment.GetEnd(), log.GetSize())-start]
+	page := &Page{Segment: *segment, Checkpoint: *log.GetSigned(), AuthorityChanges: view.GetAuthority().ListChanges(0)}
+	page.Proof, err = log.ProveConsistency(page.GetEnd())
+	return page, err
+}
+
+// ComputePageDigest returns what a replica signs to vouch for the private data of an encoded page.
+func ComputePageDigest(clusterID protocol.ClusterID, encodedPage []byte) protocol.Digest {
+	return protocol.ComputeDigest("archive-page", clusterID[:], encodedPage)
+}
+
+func decodeStoredPage(payload []byte, expectedStart uint64) (*Page, error) {
+	page := new(Page)
+	if err := wire.Decode(payload, page); err != nil {
+		return nil, newDamageError("the page at ledger index %d: %v", expectedStart, err)
+	}
+	if page.Start != expectedStart {
+		return nil, newDamageError("a page starts at ledger index %d, expected %d", page.Start, expectedStart)
+	}
+	return page, nil
+}

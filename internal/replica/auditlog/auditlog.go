@@ -1,0 +1,197 @@
+// Package auditlog describes the ledger records that say what a key was authorized to do, and by whom. The API, the
+// SDK, the console and the ledger checker all derive their reports from it.
+package auditlog
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// PageSpan bounds the work for one page of a listing. Every page but the last is full, or covers at least this many
+// ledger indices.
+const PageSpan = 1 << 15
+
+// Kind says what an Event records.
+type Kind string
+
+// The kinds.
+const (
+	// KindSign authorizes one signature. The ledger does not record whether the holders produced it.
+	KindSign Kind = "sign"
+	// KindExport authorizes the holders to export their shares.
+	KindExport Kind = "export"
+	// KindEnrollment names a spending key, which takes effect at once unless the event is delayed.
+	KindEnrollment Kind = "enrollment"
+	// KindActivation ends the delay of the enrollment with the same sequence.
+	KindActivation Kind = "activation"
+	// KindCancellation discards the enrollment with the same sequence.
+	KindCancellation Kind = "cancellation"
+	// KindReplacement is a later link of the tenant's credential chain.
+	KindReplacement Kind = "replacement"
+	// KindRecovery is a restore from a backup, which may have lost events that preceded it.
+	KindRecovery Kind = "recovery"
+)
+
+// Tweak adds Value times the generator to a secp256k1 key.
+type Tweak struct {
+	Value   wire.Hex `json:"value"`
+	IsXOnly bool     `json:"x_only"`
+}
+
+// Event describes one ledger record. The fields that its kind lacks are zero.
+type Event struct {
+	LedgerIndex uint64 `json:"ledger_index"`
+	// Time comes from the clock of the leader that proposed the record. LedgerIndex defines the order.
+	Time   time.Time `json:"time"`
+	Kind   Kind      `json:"kind"`
+	Tenant string    `json:"tenant,omitempty"`
+	// AuthorizedBy is the spending key, recovery key or certificate key that signed the record.
+	AuthorizedBy wire.Hex `json:"authorized_by,omitempty"`
+
+	// PublicKey is the vault's untweaked key.
+	PublicKey     wire.Hex  `json:"public_key,omitempty"`
+	RequestID     wire.Hex  `json:"request_id,omitempty"`
+	MessageDigest wire.Hex  `json:"message_digest,omitempty"`
+	Tweaks        []Tweak   `json:"tweaks,omitempty"`
+	Expiry        time.Time `json:"expiry,omitzero"`
+
+	// Sequence is that of the enrollment, or of the link.
+	Sequence    uint64   `json:"sequence,omitempty"`
+	SpendingKey wire.Hex `json:"spending_key,omitempty"`
+	RecoveryKey wire.Hex `json:"recovery_key,omitempty"`
+	// EndorsedBy is the earlier spending key, if it signed the enrollment too.
+	EndorsedBy wire.Hex `json:"endorsed_by,omitempty"`
+	IsDelayed  bool     `json:"delayed,omitempty"`
+}
+
+// NewEvent describes the record at index, or returns nil for a record of another kind. The result aliases body.
+func NewEvent(index uint64, recordTime record.Timestamp, body record.Body) *Event {
+	var event *Event
+	switch body := body.(type) {
+	case *record.SpendingRequest:
+		event = describeRequest(body)
+	case *record.Enroll:
+		event = &Event{Kind: KindEnrollment, Tenant: body.ID.Tenant, Sequence: body.ID.Sequence, IsDelayed: body.IsDelayed,
+			AuthorizedBy: wire.Hex(body.Identity.Key), SpendingKey: wire.Hex(body.Credential.Key),
+			RecoveryKey: wire.Hex(body.RecoveryKey)}
+		if body.Predecessor != nil {
+			event.EndorsedBy = wire.Hex(body.Predecessor.Key)
+		}
+	case *record.AdvanceEnrollment:
+		if body.DelayStart != 0 {
+			event = &Event{Kind: KindActivation, Tenant: body.ID.Tenant, Sequence: body.ID.Sequence}
+		}
+	case *record.CancelEnrollment:
+		event = &Event{Kind: KindCancellation, Tenant: body.ID.Tenant, Sequence: body.ID.Sequence,
+			AuthorizedBy: wire.Hex(body.Signature.Key)}
+	case *record.ExtendChain:
+		link := body.Chain.GetHighestLink()
+		event = &Event{Kind: KindReplacement, Tenant: body.Chain.Root.Tenant, Sequence: link.Sequence,
+			AuthorizedBy: wire.Hex(body.Chain.Root.RecoveryKey), SpendingKey: wire.Hex(link.SpendingKey)}
+	case *record.SignedAction:
+		if record.GetRecovery(body) != nil {
+			event = &Event{Kind: KindRecovery}
+		}
+	}
+	if event != nil {
+		event.LedgerIndex, event.Time = index, recordTime.ToTime().UTC()
+	}
+	return event
+}
+
+func describeRequest(request *record.SpendingRequest) *Event {
+	authorization := &request.Authorization
+	event := &Event{Kind: KindExport, Tenant: request.Tenant, AuthorizedBy: wire.Hex(authorization.Signature.Key),
+		PublicKey: authorization.PublicKey, RequestID: authorization.RequestID[:],
+		Expiry: record.Timestamp(authorization.Expiry).ToTime().UTC()}
+	if authorization.Purpose == protocol.PurposeSign {
+		event.Kind, event.MessageDigest = KindSign, authorization.MessageDigest[:]
+	}
+	for index := range authorization.Tweaks {
+		tweak := &authorization.Tweaks[index]
+		event.Tweaks = append(event.Tweaks, Tweak{tweak.Value[:], tweak.IsXOnly})
+	}
+	return event
+}
+
+// IsAuthorization reports whether the event has KindSign or KindExport.
+func (e *Event) IsAuthorization() bool { return e.Kind == KindSign || e.Kind == KindExport }
+
+// MatchesMessage reports whether the event authorized a signature of message. salt is that of the signature.
+func (e *Event) MatchesMessage(salt, message []byte) bool {
+	if len(salt) != len(protocol.Digest{}) {
+		return false
+	}
+	digest := protocol.ComputeMessageDigest(protocol.Digest(salt), message)
+	return bytes.Equal(e.MessageDigest, digest[:])
+}
+
+// Describe returns a sentence without the ledger index and the time.
+func (e *Event) Describe() string {
+	switch e.Kind {
+	case KindSign:
+		return fmt.Sprintf("key %s of tenant %s authorized a signature by key %s, with request ID %s and message digest %s",
+			e.AuthorizedBy, e.Tenant, e.PublicKey, e.RequestID, e.MessageDigest)
+	case KindExport:
+		return fmt.Sprintf("key %s of tenant %s authorized an export of the shares of key %s, with request ID %s",
+			e.AuthorizedBy, e.Tenant, e.PublicKey, e.RequestID)
+	case KindEnrollment:
+		return e.describeEnrollment()
+	case KindActivation:
+		return fmt.Sprintf("the delay of enrollment %d of tenant %s ended", e.Sequence, e.Tenant)
+	case KindCancellation:
+		return fmt.Sprintf("key %s canceled enrollment %d of tenant %s", e.AuthorizedBy, e.Sequence, e.Tenant)
+	case KindReplacement:
+		return fmt.Sprintf("recovery key %s of tenant %s named spending key %s", e.AuthorizedBy, e.Tenant, e.SpendingKey)
+	default:
+		return "the referee was restored from a backup, so authorizations from just before may be missing; the " +
+			"holders' logs have them"
+	}
+}
+
+func (e *Event) describeEnrollment() string {
+	text := fmt.Sprintf("certificate key %s of tenant %s enrolled spending key %s", e.AuthorizedBy, e.Tenant,
+		e.SpendingKey)
+	if len(e.RecoveryKey) > 0 {
+		text += fmt.Sprintf(" and recovery key %s", e.RecoveryKey)
+	}
+	if len(e.EndorsedBy) > 0 {
+		text += fmt.Sprintf(", with a signature by spending key %s", e.EndorsedBy)
+	}
+	if e.IsDelayed {
+		text += fmt.Sprintf(", as delayed enrollment %d", e.Sequence)
+	}
+	return text
+}
+
+// Filter selects events. Every filter selects those of KindRecovery, so that no listing hides a loss.
+type Filter struct {
+	// PublicKey selects the authorizations of one key. If it is empty, Tenant selects them.
+	PublicKey []byte
+	Tenant    string
+	// IncludesEnrollments adds the changes of Tenant's spending keys.
+	IncludesEnrollments bool
+	// Since excludes events with an earlier time.
+	Since time.Time
+}
+
+// MatchesEvent reports whether the filter selects event, which may be nil.
+func (f *Filter) MatchesEvent(event *Event) bool {
+	switch {
+	case event == nil || event.Time.Before(f.Since):
+		return false
+	case event.Kind == KindRecovery:
+		return true
+	case !event.IsAuthorization():
+		return f.IncludesEnrollments && event.Tenant == f.Tenant
+	case len(f.PublicKey) > 0:
+		return bytes.Equal(event.PublicKey, f.PublicKey)
+	default:
+		return event.Tenant == f.Tenant
+	}
+}

@@ -1,0 +1,133 @@
+package console
+
+import (
+	"cmp"
+	"fmt"
+	"net/url"
+	"time"
+
+	g "maragu.dev/gomponents"
+	h "maragu.dev/gomponents/html"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/auditlog"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+const (
+	eventPageSize = 100
+	// maxAuditQueryCount bounds the queries of one page load, each of which may find nothing.
+	maxAuditQueryCount = 16
+)
+
+var (
+	auditPeriodNames = []string{"1h", "24h", "30d", "all"}
+	auditPeriods     = map[string]time.Duration{
+		"1h": time.Hour, "24h": 24 * time.Hour, "30d": 30 * 24 * time.Hour, "all": 0}
+)
+
+func formatTenantURL(name string) string { return "audit?tenant=" + url.QueryEscape(name) }
+
+func buildTenantLink(name string) g.Node { return buildName(buildLink(formatTenantURL(name), name)) }
+
+// buildTenantListPage lists the tenants that have enrolled a spending key.
+func buildTenantListPage(s *snapshot, _ url.Values) (page, error) {
+	enrollments, err := s.ListEnrollments()
+	t := newTable(6, "Tenant", "Spending key", "Recovery key", "Pending key", "Pending since", "Takes effect")
+	for _, enrollment := range enrollments {
+		var active, recovery, pending []byte
+		var start, end g.Node
+		if enrollment.Active != nil {
+			active = enrollment.Active.Key
+		}
+		if enrollment.Chain != nil {
+			recovery = enrollment.Chain.Root.RecoveryKey
+		}
+		if enrollment.Pending != nil {
+			pending, end = enrollment.Pending.Key, g.Text("the delay is about to start")
+			if startTime := enrollment.Pending.DelayStart.ToTime(); enrollment.Pending.DelayStart != 0 {
+				start, end = g.Text(formatTime(startTime)), buildEmphasis("caution",
+					formatTime(startTime.Add(cmp.Or(s.delays.Enrollment, protocol.DefaultEnrollmentDelay))))
+			}
+		}
+		t.addRow(enrollment.ID.Tenant, buildTenantLink(enrollment.ID.Tenant), buildShortID(active), buildShortID(recovery),
+			buildShortID(pending), start, end)
+	}
+	return newPage("Tenants", buildSection("Tenants", t.buildNode(), h.P(g.Textf(
+		"%s with an enrollment. Each name leads to the tenant's authorizations.",
+		formatCount(len(enrollments), "tenant"))))), err
+}
+
+// parseAuditFilter reads the parameter tenant, or key, which is the ledger index of a generation.
+func (s *snapshot) parseAuditFilter(query url.Values) (filter *auditlog.Filter, title string, err error) {
+	if tenant := query.Get("tenant"); query.Has("tenant") {
+		if !s.Registry.HasTenant(tenant) {
+			return nil, "", fmt.Errorf("tenant %.80q: %w", tenant, ledger.ErrNotFound)
+		}
+		return &auditlog.Filter{Tenant: tenant, IncludesEnrollments: true}, "Authorizations of tenant " + tenant, nil
+	}
+	issueIndex, err := parseLedgerIndex(query.Get("key"))
+	if err != nil {
+		return nil, "", err
+	}
+	_, publicKey, err := s.findVault(issueIndex)
+	return &auditlog.Filter{PublicKey: publicKey}, fmt.Sprintf("Authorizations of key %.6x", publicKey), err
+}
+
+// buildAuditPage lists events in ledger order. Its other parameters are period and start.
+func buildAuditPage(s *snapshot, query url.Values) (page, error) {
+	filter, title, err := s.parseAuditFilter(query)
+	nextIndex, indexErr := parseLedgerIndex(cmp.Or(query.Get("start"), "0"))
+	if err := cmp.Or(err, indexErr); err != nil {
+		return page{}, err
+	}
+	periodName := cmp.Or(query.Get("period"), "all")
+	period, isKnown := auditPeriods[periodName]
+	if !isKnown {
+		return page{}, errUnknownPage
+	}
+	if period > 0 {
+		filter.Since = s.Time.Add(-period)
+	}
+	t := newTable(6, "Ledger index", "Time", "Kind", "Tenant", "Authorized by", "Details")
+	for count := 0; count < maxAuditQueryCount && nextIndex < s.Size && len(t.rows) < eventPageSize; count++ {
+		var events []*auditlog.Event
+		if events, nextIndex, err = s.ListAuditEvents(filter, nextIndex, eventPageSize-len(t.rows)); err != nil {
+			return page{}, err
+		}
+		for _, event := range events {
+			t.addRow(event.LedgerIndex, g.Textf("%d", event.LedgerIndex), g.Text(formatTime(event.Time)),
+				g.Text(string(event.Kind)), g.If(event.Tenant != "", buildTenantLink(event.Tenant)),
+				buildShortID(event.AuthorizedBy), h.Div(h.Class("wide"), buildEventDetails(event)))
+		}
+	}
+	footer := g.Textf("End of the list, with %s on this page.", formatCount(len(t.rows), "record"))
+	if nextIndex < s.Size {
+		query.Set("start", fmt.Sprint(nextIndex))
+		footer = buildLink("audit?"+query.Encode(), "Next page")
+	}
+	query.Del("start")
+	tabs := buildTabs("Period", auditPeriodNames, periodName, func(name string) string {
+		query.Set("period", name)
+		return "audit?" + query.Encode()
+	})
+	return newPage(title, buildSection("Authorizations", tabs, t.buildNode(), h.P(footer), h.P(h.Small(g.Text(
+		"A record holds only a salted digest of its message. With the tenant's salt, `keyforge signature list --message` "+
+			"finds the record of a message."))))), nil
+}
+
+func buildEventDetails(event *auditlog.Event) g.Node {
+	switch {
+	case event.IsAuthorization():
+		return g.Group{g.Text("Key "), h.A(h.Href("search?query="+event.PublicKey.String()), buildShortID(event.PublicKey)),
+			g.Text(", request "), h.Code(g.Text(event.RequestID.String()))}
+	case event.Kind == auditlog.KindRecovery:
+		return buildEmphasis("caution", event.Describe())
+	case len(event.SpendingKey) == 0:
+		return g.Textf("Enrollment %d", event.Sequence)
+	}
+	return g.Group{g.Text("Spending key "), buildShortID(event.SpendingKey),
+		g.If(len(event.RecoveryKey) > 0, g.Group{g.Text(", recovery key "), buildShortID(event.RecoveryKey)}),
+		g.If(len(event.EndorsedBy) > 0, g.Group{g.Text(", also signed by "), buildShortID(event.EndorsedBy)}),
+		g.If(event.IsDelayed, g.Textf(", as delayed enrollment %d", event.Sequence))}
+}

@@ -1,0 +1,109 @@
+package console
+
+import (
+	"context"
+	"fmt"
+	"html"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// mockSource is a leader that reports no problem.
+type mockSource struct {
+	*ledgertest.Fixture
+	status    *keyforgev1.GetStatusResponse
+	hasQuorum bool
+}
+
+func newMockSource() *mockSource {
+	return &mockSource{newFixture(), &keyforgev1.GetStatusResponse{Ready: true, Replica: "a", Leader: "a"}, true}
+}
+
+func (m *mockSource) ReadView(context.Context) (*ledger.View, bool) { return m.GetView(), m.hasQuorum }
+
+func (m *mockSource) ReadStatus(context.Context, bool) (*keyforgev1.GetStatusResponse, error) {
+	return m.status, nil
+}
+
+func (m *mockSource) FindSession(context.Context, string) *keyforgev1.Session { return nil }
+
+func (m *mockSource) SearchVault(ctx context.Context, view *ledger.View, publicKey []byte) (*ledger.Vault, error) {
+	return new(ledger.TaprootIndex).SearchVault(ctx, view, publicKey)
+}
+
+func (m *mockSource) GetDelays() Delays { return Delays{Closing: 7 * time.Hour} }
+
+func (m *mockSource) requirePage(t *testing.T, path string, expectedTexts ...string) string {
+	t.Helper()
+	response := httptest.NewRecorder()
+	NewHandler(m, slog.Default(), time.Now).ServeHTTP(response, httptest.NewRequest(http.MethodGet, Path+path, nil))
+	_, body, _ := strings.Cut(html.UnescapeString(response.Body.String()), "<body>")
+	for _, text := range expectedTexts {
+		if !strings.Contains(body, text) {
+			t.Fatalf("page %q lacks %q: %.2000s", path, text, body)
+		}
+	}
+	return body
+}
+
+func TestLostSharesCountAgainstTheMargin(t *testing.T) {
+	m := newMockSource()
+	index := m.IssueKey("vault", protocoltest.Curves[0]).Index
+	m.requirePage(t, "", `"online">Ready<`)
+	m.status.FailedHolders = map[uint64]uint64{index: 0b101}
+	body := m.requirePage(t, formatKeyURL(index), `"critical">At least 1 key cannot sign<`, "2 usable and 4 live, of 4")
+	if count := strings.Count(body, "cannot prove its share"); count != 2 {
+		t.Errorf("%d holders are marked, expected 2", count)
+	}
+	for range m.GetView().Registry.Operators {
+		m.status.Operators = append(m.status.Operators,
+			&keyforgev1.OperatorStatus{State: keyforgev1.OperatorState_OPERATOR_STATE_ONLINE})
+	}
+	if count := strings.Count(m.requirePage(t, "operators"), ">"+unprovenState); count != 2 {
+		t.Errorf("%d operators are marked, expected 2", count)
+	}
+}
+
+func TestOnlyALeaderWithAQuorumYieldsAvailability(t *testing.T) {
+	m := newMockSource()
+	index := m.IssueKey("vault", protocoltest.Curves[0]).Index
+	m.status.Leader = "b"
+	m.requirePage(t, formatKeyURL(index), ">No quorum<", "<dt>Margin</dt><dd>unknown<")
+	m.status.Leader, m.hasQuorum = "a", false
+	m.requirePage(t, formatKeyURL(index), ">No quorum<", "<dt>Margin</dt><dd>unknown<")
+	m.status.Problems = []*keyforgev1.Problem{{Description: "a state transfer is running"}}
+	m.requirePage(t, formatKeyURL(index+1), "until it has caught up", "a state transfer is running")
+}
+
+func TestPagesOfTheKeyListHoldEveryAffectedKeyOnce(t *testing.T) {
+	const keyCount = keyPageSize + 2
+	m, outage := newMockSource(), new(record.SetAvailability)
+	for number := range keyCount {
+		m.IssueKey(fmt.Sprint("vault-", number), protocoltest.Curves[0])
+	}
+	m.requirePage(t, "keys?max_margin=0", "with 0 keys")
+	for _, operator := range m.GetView().Registry.Operators {
+		outage.Transitions = append(outage.Transitions,
+			record.Transition{Operator: operator.ID, Availability: record.AvailabilityOffline})
+	}
+	m.CommitBody(outage)
+	first := m.requirePage(t, "keys?max_margin=-1", fmt.Sprint(keyCount, " keys cannot sign"), "Next page")
+	second := m.requirePage(t, regexp.MustCompile(`"([^"]*)">Next page`).FindStringSubmatch(first)[1], "with 2 keys")
+	for number := range keyCount {
+		link := formatKeyURL(m.GetVault(fmt.Sprint("vault-", number)).GetCurrentGeneration().IssueIndex) + `"`
+		if count := strings.Count(first+second, link); count != 1 {
+			t.Errorf("key %d is listed %d times, expected once", number, count)
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package console
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+
+	g "maragu.dev/gomponents"
+	h "maragu.dev/gomponents/html"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/address"
+	"github.com/fuller-keyforge/keyforge/internal/replica/auditlog"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+const (
+	// minPrefixLength is the least number of hexadecimal digits that search takes for the start of an ID.
+	minPrefixLength = 8
+	maxMatchCount   = 20
+)
+
+// match is a search result other than an operator.
+type match struct{ url, description string }
+
+// buildSearchPage redirects to the only match of the parameter query, or lists the matches.
+func buildSearchPage(s *snapshot, query url.Values) (page, error) {
+	input := strings.TrimSpace(query.Get("query"))
+	text := strings.ToLower(input)
+	operators := s.listOperators(func(o *ledger.Operator) bool {
+		return strings.EqualFold(o.Name, text) || hasIDPrefix(o.SigningKey.String(), text)
+	})
+	if len(operators) == 0 {
+		operators = s.listOperators(func(o *ledger.Operator) bool {
+			return strings.Contains(strings.ToLower(o.Name+"\n"+o.FailureDomain), text)
+		})
+	}
+	matches, err := s.findMatches(input)
+	switch title := fmt.Sprintf("Search for %.80q", input); {
+	case err != nil:
+		return page{}, err
+	case len(matches) == 1 && len(operators) == 0:
+		return page{redirectURL: matches[0].url}, nil
+	case len(matches) == 0 && len(operators) == 1:
+		return page{redirectURL: formatOperatorURL(operators[0].Name)}, nil
+	case len(matches) == 0 && len(operators) == 0:
+		return newPage(title, buildSection("Results", h.P(g.Textf("Nothing matches. Enter a deposit address; at least %d "+
+			"digits of a public key, session ID or request ID; the ledger index of a key, verdict or authorization; a "+
+			"tenant's name; or a part of the name of an operator or failure domain. The console knows no vault IDs: a "+
+			"tenant gets a vault's public key with `keyforge key get`.", minPrefixLength)))), nil
+	default:
+		links := g.Map(matches, func(m match) g.Node { return h.P(buildLink(m.url, m.description)) })
+		return newPage(title, g.If(len(matches) > 0, buildSection("Records", links)),
+			g.If(len(operators) > 0, s.buildOperatorTable(operators))), nil
+	}
+}
+
+func hasIDPrefix(id, prefix string) bool {
+	return len(prefix) >= minPrefixLength && strings.HasPrefix(id, prefix)
+}
+
+// findMatches tries every reading of input: the start of an ID can also be a number.
+func (s *snapshot) findMatches(input string) (matches []match, err error) {
+	addMatch := func(found match, findErr error) {
+		if !errors.Is(findErr, ledger.ErrNotFound) && !slices.Contains(matches, found) {
+			matches, err = append(matches, found), cmp.Or(err, findErr)
+		}
+	}
+	prefix := strings.TrimPrefix(strings.ToLower(input), "0x")
+	if s.Registry.HasTenant(input) {
+		addMatch(match{formatTenantURL(input), "Tenant " + input}, nil)
+	}
+	if hasIDPrefix(s.Status.GetClusterId(), prefix) {
+		addMatch(match{"./", "This cluster"}, nil)
+	}
+	if index, parseErr := parseLedgerIndex(strings.ReplaceAll(input, ",", "")); parseErr == nil {
+		addMatch(s.findEntry(index))
+	}
+	var publicKey wire.Hex
+	if publicKey.UnmarshalText([]byte(prefix)) != nil {
+		_, publicKey, _ = address.ParseAddress(input) // nil for other text.
+	}
+	if len(prefix) >= minPrefixLength {
+		found, searchErr := s.SearchPrefix(prefix, maxMatchCount)
+		if searchErr != nil {
+			return nil, searchErr
+		}
+		for _, vault := range found.Vaults {
+			addMatch(newVaultMatch(vault, nil))
+		}
+		for _, session := range found.Sessions {
+			addMatch(match{formatSessionURL(session.ID), "Session " + session.ID.String()}, nil)
+		}
+		for _, index := range found.RequestIndices {
+			addMatch(s.findEntry(index))
+		}
+	}
+	if len(matches) == 0 && len(publicKey) > 0 { // Only this finds a Taproot output key, and it may index every key first.
+		addMatch(newVaultMatch(s.searchVault(publicKey)))
+	}
+	return matches, err
+}
+
+func newVaultMatch(vault *ledger.Vault, err error) (match, error) {
+	if err != nil {
+		return match{}, err
+	}
+	index := vault.Generations[0].IssueIndex
+	return match{formatKeyURL(index), fmt.Sprint("Key issued at ledger index ", index)}, nil
+}
+
+// findEntry returns the page of the record at index, or ledger.ErrNotFound.
+func (s *snapshot) findEntry(index uint64) (match, error) {
+	entry, err := s.GetRecord(index)
+	if err != nil {
+		return match{}, err
+	}
+	description := fmt.Sprint("Ledger entry ", index)
+	switch entry.Body.(type) {
+	case record.Conviction:
+		return match{formatVerdictURL(index), description}, nil
+	case *record.Issue:
+		return match{formatKeyURL(index), description}, nil
+	}
+	if event := auditlog.NewEvent(index, entry.Time, entry.Body); event != nil && event.Tenant != "" {
+		return match{fmt.Sprint(formatTenantURL(event.Tenant), "&start=", index), description}, nil
+	}
+	return match{}, ledger.ErrNotFound
+}

@@ -1,0 +1,141 @@
+package ledger_test
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/replica/auditlog"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
+)
+
+func listEventIndices(t *testing.T, view *ledger.View, filter *auditlog.Filter, limit int) (indices []uint64) {
+	t.Helper()
+	for startIndex := uint64(0); startIndex < view.Size; {
+		events, nextIndex, err := view.ListAuditEvents(filter, startIndex, limit)
+		if err != nil || nextIndex <= startIndex || len(events) > limit {
+			t.Fatalf("the page from %d has %d events, ends at %d and has error %v", startIndex, len(events), nextIndex, err)
+		}
+		for _, event := range events {
+			indices = append(indices, event.LedgerIndex)
+		}
+		startIndex = nextIndex
+	}
+	return indices
+}
+
+func TestAuditListingIsCompleteBeforeDuringAndAfterTheBackfill(t *testing.T) {
+	f, random := newSpendingFixture(t, protocol.Version3), rand.New(rand.NewPCG(1, 2))
+	enrollmentIndex := f.CommitBody(f.newEnroll("identity", "credential", "")).Index
+	var publicKeys [][]byte
+	for _, vaultID := range []string{"a", "b"} {
+		publicKeys = append(publicKeys, f.IssueKey(vaultID, group.Ed25519).Command.Body.(*record.Issue).Key.PublicKey)
+	}
+	var all, ofFirstKey, recent []uint64
+	commitRequest := func() {
+		keyIndex, age := random.IntN(2), time.Duration(random.IntN(4))*time.Second // Leaders' clocks differ.
+		f.publicKey = publicKeys[keyIndex]
+		index := f.CommitCommand(ledger.NewCommand(ledgertest.Now.Add(-age), f.newRequestBy("credential"))).Index
+		if all = append(all, index); keyIndex == 0 {
+			ofFirstKey = append(ofFirstKey, index)
+		}
+		if age <= time.Second {
+			recent = append(recent, index)
+		}
+	}
+	checkListings := func(recoveries ...uint64) {
+		t.Helper()
+		for filter, expected := range map[*auditlog.Filter][]uint64{
+			{Tenant: ledgertest.Tenant}: all, {Tenant: "other", IncludesEnrollments: true}: nil,
+			{Tenant: ledgertest.Tenant, Since: ledgertest.Now.Add(-time.Second)}: recent, {PublicKey: publicKeys[0]}: ofFirstKey,
+			{PublicKey: publicKeys[0], Tenant: ledgertest.Tenant, IncludesEnrollments: true}: slices.Concat(
+				[]uint64{enrollmentIndex}, ofFirstKey),
+		} {
+			expected = slices.Sorted(slices.Values(slices.Concat(expected, recoveries)))
+			for _, limit := range []int{1, 7, 500} {
+				if actual := listEventIndices(t, f.GetView(), filter, limit); !slices.Equal(actual, expected) {
+					t.Fatalf("%+v with limit %d lists %v, expected %v", filter, limit, actual, expected)
+				}
+			}
+		}
+	}
+	for range 400 {
+		commitRequest()
+	}
+	checkListings()
+	f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version4})
+	for range 5 {
+		checkListings()
+		commitRequest()
+		if err := f.Reload(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	recoveryIndex := f.CommitBody(f.SignAction(&record.RecoverReferee{RestartTerm: 5, Size: f.GetView().Size})).Index
+	commitRequest()
+	checkListings(recoveryIndex)
+
+	// A listing reads no entry of another key.
+	batch := f.Store.NewBatch()
+	for _, index := range all {
+		if !slices.Contains(ofFirstKey, index) {
+			batch.Delete(binary.BigEndian.AppendUint64([]byte{ledger.KeyPrefix, 'z'}, index))
+		}
+	}
+	if err := batch.Commit(kv.NoSync); err != nil {
+		t.Fatal(err)
+	}
+	if count := len(listEventIndices(t, f.GetView(), &auditlog.Filter{PublicKey: publicKeys[0]}, 500)); count !=
+		len(ofFirstKey)+1 {
+		t.Errorf("the listing has %d events, expected %d", count, len(ofFirstKey)+1)
+	}
+}
+
+func TestRepeatedRequestNeedsTheSameMessageAndAValidRecord(t *testing.T) {
+	f := newSpendingFixture(t, protocol.Version4)
+	f.CommitBody(f.newEnroll("identity", "credential", ""))
+	f.createVault()
+	first := f.newRequestBy("credential")
+	index := f.CommitBody(first).Index
+	repeatRequest := func(signer string, delay time.Duration, messageDigest protocol.Digest) (uint64, error) {
+		authorization := first.Authorization
+		authorization.Expiry, authorization.MessageDigest = authorization.Expiry+uint64(delay.Milliseconds()), messageDigest
+		return f.GetView().FindRepeatedRequest(ledger.NewCommand(ledgertest.Now.Add(delay), protocoltest.Require(
+			f.GetView().PlanSpendingRequest(ledgertest.Tenant,
+				ledgertest.SignAuthorization(f.Genesis.ClusterID, deriveSigner(signer), authorization)))))
+	}
+	requireRefusal := func(signer string, delay time.Duration, messageDigest protocol.Digest, expectedText string) {
+		t.Helper()
+		if _, err := repeatRequest(signer, delay, messageDigest); !errors.Is(err, ledger.ErrInvalid) ||
+			!strings.Contains(err.Error(), expectedText) {
+			t.Errorf("the error is %v, expected %q", err, expectedText)
+		}
+	}
+	if found, err := repeatRequest("credential", time.Second, protocol.Digest{}); found != index {
+		t.Errorf("the repeat has ledger index %d and error %v, expected %d", found, err, index)
+	}
+	requireRefusal("credential", 0, protocol.Digest{1}, "for another message")
+	requireRefusal("credential", 2*time.Minute, protocol.Digest{}, "authorization that expired")
+	requireRefusal("foreign", 0, protocol.Digest{}, "not the current spending key")
+	f.CommitBody(ledgertest.NewLink(f.GetView(), ledgertest.Tenant, deriveSigner("next")))
+	requireRefusal("credential", 0, protocol.Digest{}, "not the current spending key")
+	requireRefusal("next", 0, protocol.Digest{}, "has been replaced")
+}
+
+func TestRefusalOfAWrongClockSaysWhichWayItIsWrong(t *testing.T) {
+	f := newSpendingFixture(t, protocol.Version4)
+	f.CommitBody(f.newEnroll("identity", "credential", ""))
+	f.createVault()
+	f.requireRejected(f.newRequest(deriveSigner("credential"), time.Hour), "clock of the host that signed it may be fast")
+	f.requireRejected(f.newRequest(deriveSigner("credential"), -time.Hour), "clock of the host that signed it may be slow")
+}

@@ -1,0 +1,85 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// GetAuthority returns the keys that may sign the next record. It implements protocol.AuthoritySource.
+func (v *View) GetAuthority() *protocol.Authority { return v.Registry.authority }
+
+// GetAuthorityAt returns the authority under which the record at index was applied.
+func (v *View) GetAuthorityAt(index uint64) *protocol.Authority {
+	number, _ := slices.BinarySearch(v.Registry.authorityIndices, index)
+	return v.GetAuthority().FindByNumber(uint32(number))
+}
+
+// CheckAuthorityChange applies the ledger's rules for change that validity.ExtendAuthority lacks.
+func (v *View) CheckAuthorityChange(change *record.ChangeAuthority) error {
+	if !v.HasVersion3Rules() {
+		return newRejection(ErrInvalid, "replacing a key needs protocol version 3")
+	}
+	for _, node := range change.Nodes {
+		if err := v.Registry.checkNewIdentity(node.Key); err != nil {
+			return err
+		}
+	}
+	for _, administrator := range change.Administrators {
+		if v.Registry.FindOperatorByKey(administrator.Key) != nil {
+			return newRejection(ErrDuplicate, "key %s belongs to an operator", administrator.Key)
+		}
+	}
+	return nil
+}
+
+func prepareChangeAuthority(view *View, signed *record.SignedAction, change *record.ChangeAuthority) (mutation, error) {
+	registry := view.Registry
+	if view.HasVersion3Rules() && change.Number != registry.authority.Number+1 {
+		return nil, newRejection(ErrStale, "the authority change has number %d, expected %d; sign a new one",
+			change.Number, registry.authority.Number+1)
+	}
+	next, err := validity.ExtendAuthority(registry.authority, wire.Encode(signed))
+	if err != nil {
+		return nil, newRejection(ErrInvalid, "%v", err)
+	}
+	if err := view.CheckAuthorityChange(change); err != nil {
+		return nil, err
+	}
+	return func(t *transaction) {
+		t.insertIndexRow(tableAuthorityChanges.newIndexKey(uint64(next.Number)), t.index)
+		t.editRegistry().appendAuthority(next, t.index)
+	}, nil
+}
+
+func (r *Registry) appendAuthority(next *protocol.Authority, index uint64) {
+	r.authority, r.authorityIndices = next, append(slices.Clip(r.authorityIndices), index)
+}
+
+// loadAuthority verifies the stored changes again, because the store may be a peer's copy.
+func (v *View) loadAuthority() error {
+	var indices []uint64
+	err := scanTable(v, tableAuthorityChanges, func(index *indexRow) { indices = append(indices, uint64(*index)) })
+	if err != nil {
+		return err
+	}
+	for _, index := range indices {
+		signed, err := getBody[*record.SignedAction](v, index, "authority change")
+		if err != nil {
+			return err
+		}
+		next, err := validity.ExtendAuthority(v.GetAuthority(), wire.Encode(signed))
+		if err != nil {
+			return err
+		}
+		if next == v.GetAuthority() {
+			return fmt.Errorf("the ledger store is corrupt: index %d repeats an authority change", index)
+		}
+		v.Registry.appendAuthority(next, index)
+	}
+	return nil
+}

@@ -1,0 +1,47 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// Owner names a vault in private state. It never enters the Merkle log.
+type Owner struct {
+	Tenant  string
+	VaultID string
+}
+
+// Transcode implements wire.Value.
+func (o *Owner) Transcode(c *wire.Codec) {
+	c.String(&o.Tenant, protocol.MaxNameSize)
+	c.String(&o.VaultID, protocol.MaxVaultIDSize)
+}
+
+// Command is what replicas agree on: a record and the data that is stored beside the log.
+type Command struct {
+	record.Record
+	// Owner accompanies an Open of generation 0.
+	Owner *Owner
+	// Recovery accompanies an Issue whose record has a recovery digest.
+	Recovery *protocol.Recovery
+
+	// isReplay waives Owner and Recovery, which a ledger export does not contain.
+	isReplay bool
+	// isRebuild is set, with isReplay, by a Rebuilder. That has verified Owner, and may lack Recovery.
+	isRebuild bool
+}
+
+// NewCommand returns a command for body, with the proposer's current time.
+func NewCommand(now time.Time, body record.Body) *Command {
+	return &Command{Record: record.Record{Time: record.NewTimestamp(now), Body: body}}
+}
+
+// Transcode implements wire.Value.
+func (m *Command) Transcode(c *wire.Codec) {
+	m.Record.Transcode(c)
+	wire.Optional(c, &m.Owner)
+	wire.Optional(c, &m.Recovery)
+}

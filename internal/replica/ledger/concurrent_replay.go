@@ -1,0 +1,35 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// Replay is Apply for a decoded entry of a ledger export, which has no owners and no recovery data. Unless startCheck
+// is nil, it receives the checks of draw proofs and of replicas' verifications, and may run them on any goroutine.
+// The ledger is then valid only once all of them have returned nil.
+func (l *Ledger) Replay(batch Batch, decoded record.Record, startCheck func(func() error)) (Result, error) {
+	return l.applyConcurrently(batch, &Command{Record: decoded, isReplay: true}, startCheck)
+}
+
+func (l *Ledger) applyConcurrently(batch Batch, command *Command, startCheck func(func() error)) (Result, error) {
+	l.applied.startCheck = startCheck
+	defer func() { l.applied.startCheck = nil }()
+	return l.applyCommand(batch, command)
+}
+
+// runProofCheck returns the result of check, which must not read the view. With a startCheck, it only starts it.
+func (v *View) runProofCheck(check func() error) error {
+	if v.startCheck == nil {
+		return check()
+	}
+	index := v.Size
+	v.startCheck(func() error {
+		if err := check(); err != nil {
+			return fmt.Errorf("ledger index %d: %w", index, err)
+		}
+		return nil
+	})
+	return nil
+}

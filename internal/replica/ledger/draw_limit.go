@@ -1,0 +1,28 @@
+package ledger
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// MaxDrawCount is the number of seeds that the sessions of a new key use in turn, from protocol version 3.
+// It bounds the committees among which a leader can choose by aborting sessions.
+const MaxDrawCount = 16
+
+// findDrawOutput returns the VRF output from which the session of o draws: that of the vault's first session under
+// protocol version 3 with the same attempt modulo MaxDrawCount, or else its own.
+func (v *View) findDrawOutput(o *record.Open) (output [64]byte, err error) {
+	for attempt := o.Attempt % MaxDrawCount; v.HasVersion3Rules() && attempt < o.Attempt; attempt += MaxDrawCount {
+		earlier, err := v.FindSession(protocol.DeriveSessionID(o.VaultHash, o.Generation, attempt))
+		if err == nil && earlier.Version >= protocol.Version3 {
+			o, err = getBody[*record.Open](v, earlier.OpenIndex, "opening record")
+		}
+		if err != nil {
+			return output, err
+		}
+	}
+	if output, err = o.DrawProof.ComputeOutput(); err != nil {
+		return output, newRejection(ErrInvalid, "draw proof: %v", err)
+	}
+	return output, nil
+}

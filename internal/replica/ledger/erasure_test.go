@@ -1,0 +1,135 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
+)
+
+func newErasureFixture() fixture {
+	cluster := ledgertest.NewCluster(4, 4, 3)
+	cluster.Genesis.ProtocolVersion = protocol.Version3
+	return fixture{ledgertest.NewFixture(cluster, kvtest.NewMemory())}
+}
+
+// rotateAndReshare moves the key of "vault" off epoch 1 of operator 0, and retires that epoch.
+func (f fixture) rotateAndReshare() *ledger.Session {
+	f.CommitBody(f.newRegistration(0, 2))
+	session := f.commitUnsignedKey("vault")
+	f.CommitBody(&record.RetireEpoch{EpochID: record.EpochID{Operator: 0, Epoch: 1}})
+	return session
+}
+
+func (f fixture) newErasure() *record.EraseEpoch {
+	return &record.EraseEpoch{SigningKey: f.Operators[0].SigningKey.GetPublicKey(), Epoch: 1}
+}
+
+func (f fixture) newConfirmation(
+	session *ledger.Session, releasesRecovery bool, signers ...uint8,
+) *record.ConfirmShares {
+	keyRecord := protocoltest.Require(f.GetView().GetKeyRecord(session.CloseIndex))
+	digest := record.ComputeConfirmationDigest(f.Genesis.ClusterID, session.ID, keyRecord.Commitments, releasesRecovery)
+	confirmation := record.Confirmation{OpenIndex: session.OpenIndex, ReleasesRecovery: releasesRecovery}
+	for _, signer := range signers {
+		key := f.Operators[session.Members[int(signer)%len(session.Members)].Operator].SigningKey
+		confirmation.Approvals = append(confirmation.Approvals, protocol.Approval{Signer: signer,
+			Signature: key.Sign(digest)})
+	}
+	return &record.ConfirmShares{Confirmations: []record.Confirmation{confirmation}}
+}
+
+func TestErasureNeedsABackupAfterTheRetirement(t *testing.T) {
+	f := newErasureFixture()
+	f.commitUnsignedKey("vault")
+	f.CommitBody(ledgertest.NewBackup(f.GetView()))
+	f.requireRejection(t, f.newErasure(), ledger.ErrStale)
+	early := ledgertest.NewBackup(f.GetView())
+	f.CommitBody(f.newConfirmation(f.rotateAndReshare(), false, 0, 1, 2))
+	f.CommitBody(early)
+	f.requireRejection(t, early, ledger.ErrAlreadyApplied)
+	f.requireRejection(t, f.newErasure(), ledger.ErrEpochInUse)
+	f.CommitBody(ledgertest.NewBackup(f.GetView()))
+	f.requireRejection(t, &record.EraseEpoch{SigningKey: f.newErasure().SigningKey, Epoch: 2}, ledger.ErrStale)
+	f.CommitBody(f.newErasure())
+	f.requireRejection(t, f.newErasure(), ledger.ErrStale)
+}
+
+func TestBackupNeedsAnAdministratorAndThisLedger(t *testing.T) {
+	f := newErasureFixture()
+	requireInvalid := func(signerName string, change func(*record.Backup)) {
+		t.Helper()
+		backup := ledgertest.NewBackup(f.GetView())
+		change(backup)
+		backup.Signature = protocoltest.NewKey(signerName).Sign(backup.ComputeDigest(f.Genesis.ClusterID))
+		f.requireRejection(t, backup, ledger.ErrInvalid)
+	}
+	replica, administrator := f.Genesis.Referees[0], f.Genesis.Administrators[0]
+	requireInvalid(replica.Name, func(*record.Backup) {})
+	requireInvalid(replica.Name, func(b *record.Backup) { b.Administrator = replica.Key })
+	requireInvalid(administrator.Name, func(b *record.Backup) { b.Root[0]++ })
+	requireInvalid(administrator.Name, func(b *record.Backup) { b.Size++ })
+	requireInvalid(administrator.Name, func(b *record.Backup) { b.Size = 0 })
+}
+
+func TestErasureNeedsAThresholdOfConfirmations(t *testing.T) {
+	f := newErasureFixture()
+	f.commitUnsignedKey("vault")
+	superseded := f.rotateAndReshare()
+	current := f.commitUnsignedKey("vault")
+	f.CommitBody(ledgertest.NewBackup(f.GetView()))
+	f.requireRejection(t, f.newErasure(), ledger.ErrEpochInUse)
+	f.requireRejection(t, f.newConfirmation(superseded, false, 0, 1, 2), ledger.ErrAlreadyApplied)
+	replayed := f.newConfirmation(superseded, false, 0, 1, 2)
+	replayed.Confirmations[0].OpenIndex = current.OpenIndex
+	repeated := f.newConfirmation(current, false, 0, 1, 2)
+	repeated.Confirmations = append(repeated.Confirmations, repeated.Confirmations[0])
+	for _, invalid := range []*record.ConfirmShares{replayed, repeated, f.newConfirmation(current, false, 0, 1),
+		f.newConfirmation(current, false, 0, 1, 1), f.newConfirmation(current, false, 0, 1, 255)} {
+		f.requireRejection(t, invalid, ledger.ErrInvalid)
+	}
+	f.CommitBody(f.newConfirmation(current, false, 0, 1, 3))
+	f.CommitBody(f.newErasure())
+}
+
+func TestReleaseNeedsTheRecipientsSignatures(t *testing.T) {
+	f := newErasureFixture()
+	opened := f.OpenSession("vault", group.Ed25519)
+	keyRecord, recovery := opened.IssueDisputed(0b0111, 0b1000)
+	session := f.CommitIssue(opened, keyRecord, recovery).Session
+	otherStatement := f.newConfirmation(session, false, 3)
+	otherStatement.Confirmations[0].ReleasesRecovery = true
+	for _, invalid := range []record.Body{&record.ReleaseRecovery{IssueIndices: []uint64{session.CloseIndex}},
+		f.newConfirmation(session, true, 0, 1, 2), otherStatement} {
+		f.requireRejection(t, invalid, ledger.ErrInvalid)
+	}
+	f.CommitBody(f.newConfirmation(session, true, 3))
+	requireEqual(t, "size of the recovery data",
+		len(protocoltest.Require(f.GetView().FindEncodedRecovery(session.CloseIndex))), 0)
+}
+
+func TestErasureRecordsNeedVersion3(t *testing.T) {
+	f := newFixture(4, 4, 3)
+	f.commitUnsignedKey("vault")
+	confirmation := f.newConfirmation(f.rotateAndReshare(), false, 0, 1, 2)
+	for _, body := range []record.Body{confirmation, ledgertest.NewBackup(f.GetView()), f.newErasure(),
+		f.SignAction(new(record.RotatePool))} {
+		f.requireRejection(t, body, ledger.ErrInvalid)
+	}
+}
+
+func TestErasureNeedsABackupOfTheConfirmedGeneration(t *testing.T) {
+	f := newErasureFixture()
+	f.commitUnsignedKey("vault")
+	f.rotateAndReshare()
+	f.CommitBody(ledgertest.NewBackup(f.GetView()))
+	f.CommitBody(f.newConfirmation(f.commitUnsignedKey("vault"), false, 0, 1, 2))
+	f.requireRejection(t, f.newErasure(), ledger.ErrEpochInUse)
+	f.CommitBody(ledgertest.NewBackup(f.GetView()))
+	f.CommitBody(f.newErasure())
+}

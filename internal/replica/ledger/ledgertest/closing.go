@@ -1,0 +1,26 @@
+package ledgertest
+
+import (
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// NewClosingRequest returns the next request for publicKey, signed by the key with the name signer.
+// The recovery key of a tenant with a credential chain approves a closing.
+func NewClosingRequest(
+	view *ledger.View, publicKey []byte, signer string, isReopening bool, expiry time.Time,
+) *record.RequestClosing {
+	key, latest := protocoltest.NewKey(signer), protocoltest.Require(view.FindVaultByPublicKey(publicKey)).Closing
+	request := &record.RequestClosing{
+		ClosingID:   record.ClosingID{PublicKey: publicKey, Sequence: latest.Request.Sequence + 1},
+		IsReopening: isReopening, Expiry: record.NewTimestamp(expiry), TenantKey: key.GetPublicKey()}
+	request.Signature = key.Sign(request.ComputeDigest(view.Genesis.ClusterID))
+	if identity := view.Registry.FindTenantByKey(request.TenantKey); identity != nil && !isReopening &&
+		protocoltest.Require(view.GetEnrollment(identity.Name)).Chain != nil {
+		request.Approval = SignDigest(GetRecoveryKey(identity.Name), request.ComputeDigest(view.Genesis.ClusterID))
+	}
+	return request
+}

@@ -1,0 +1,140 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// summaryInterval is the number of entries between summaries, and so bounds the rows that Load scans.
+const summaryInterval = 1024
+
+// summary is derived state as of one ledger size. Storing it periodically avoids a write per member and key.
+type summary struct {
+	size        uint64
+	openIndices []uint64
+	keyCounts   []epochKeyCount
+}
+
+type epochKeyCount struct {
+	epoch    record.EpochID
+	keyCount uint64
+}
+
+func (s *summary) Transcode(c *wire.Codec) {
+	wire.Uint(c, &s.size)
+	wire.UintList(c, &s.openIndices, math.MaxInt32)
+	wire.ListFunc(c, &s.keyCounts, math.MaxInt32, func(count *epochKeyCount, c *wire.Codec) {
+		count.epoch.Transcode(c)
+		wire.Uint(c, &count.keyCount)
+	})
+}
+
+func (t *transaction) writeSummary() error {
+	sessions, err := t.view.ListOpenSessions()
+	if err != nil {
+		return err
+	}
+	next := &summary{size: t.view.Size}
+	for _, session := range sessions {
+		next.openIndices = append(next.openIndices, session.OpenIndex)
+	}
+	for _, operator := range t.view.Registry.Operators {
+		for _, epoch := range operator.Epochs {
+			next.keyCounts = append(next.keyCounts, epochKeyCount{record.EpochID{Operator: operator.ID, Epoch: epoch.Keys.Epoch},
+				uint64(epoch.GetKeyCount())})
+		}
+	}
+	t.writeRow(tableSummary.newKey(nil), next)
+	t.view.summary = next
+	return nil
+}
+
+func loadView(store Reader, genesis *protocol.Genesis) (*View, error) {
+	digest := genesis.ComputeDigest()
+	view := &View{Genesis: genesis, Registry: newRegistry(genesis), reader: store, summary: new(summary),
+		head: head{genesisDigest: digest, Size: 1, ProtocolVersion: genesis.ProtocolVersion,
+			highestVersion: genesis.ProtocolVersion}}
+	hasHead, err := view.findRow(tableHead.newKey(nil), &view.head)
+	if err != nil {
+		return nil, err
+	}
+	if view.genesisDigest != digest {
+		return nil, fmt.Errorf("the store belongs to genesis %s, not %s; check the genesis file and the data directory",
+			view.genesisDigest, digest)
+	}
+	for index := range genesis.Operators {
+		admission := &genesis.Operators[index]
+		// A stored head shows that an earlier Load has verified this genesis.
+		if !hasHead {
+			if err := view.Registry.checkAdmission(admission); err != nil {
+				return nil, fmt.Errorf("genesis operator %q: %w", admission.Name, err)
+			}
+		}
+		view.Registry.appendOperator(newOperator(protocol.OperatorID(index), admission))
+	}
+	for _, loadPart := range []func() error{view.loadFrontier, view.loadRegistry, view.loadReferences,
+		view.loadRetention} {
+		if err := loadPart(); err != nil {
+			return nil, err
+		}
+	}
+	return view, nil
+}
+
+func (v *View) loadRegistry() error {
+	registry := v.Registry
+	err := scanTable(v, tableOperators, func(operator *Operator) {
+		if registry.FindOperator(operator.ID) == nil {
+			registry.appendOperator(operator)
+		} else {
+			registry.Operators[operator.ID] = operator
+		}
+		if operator.Verdict != nil {
+			registry.Verdicts = append(registry.Verdicts, operator.Verdict)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(registry.Verdicts, func(a, b *Verdict) int { return cmp.Compare(a.LedgerIndex, b.LedgerIndex) })
+	return cmp.Or(
+		scanTable(v, tableEpochs, func(row *epochRow) {
+			if operator := registry.Operators[row.Operator]; !row.isRetired {
+				operator.Epochs = append(operator.Epochs, &Epoch{Keys: row.Keys})
+			}
+		}),
+		v.loadAuthority(),
+		v.loadObservers(),
+		v.loadTickets(),
+		scanTable(v, tableTenants, func(tenant *Tenant) { registry.tenantsByKey[tenant.Key] = tenant }),
+		scanTable(v, tableAddresses, func(address *record.SetAddress) { registry.setAddress(*address) }),
+	)
+}
+
+// loadReferences restores the epochs' reference counts from the summary and the rows after it.
+func (v *View) loadReferences() error {
+	if _, err := v.findRow(tableSummary.newKey(nil), v.summary); err != nil {
+		return err
+	}
+	for _, count := range v.summary.keyCounts {
+		v.Registry.addReferences([]record.EpochID{count.epoch}, int64(count.keyCount), 0)
+	}
+	sessions, err := v.ListOpenSessions()
+	if err != nil {
+		return err
+	}
+	for _, session := range sessions {
+		v.Registry.addReferences(session.Members, 0, 1)
+	}
+	_, err = v.ScanClosedSessions(v.summary.size, summaryInterval, func(closed *ClosedSession) bool {
+		v.Registry.transferKeyReferences(closed)
+		return true
+	})
+	return err
+}

@@ -1,0 +1,18 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+func TestSelectionOfVersion4IsPermanent(t *testing.T) {
+	f := newFixture(4, 4, 3)
+	f.CommitBody(f.SignAction(&record.SetProtocolVersion{Version: protocol.Version3}))
+	requireEqual(t, "version 4 rules at version 3", f.GetView().HasVersion4Rules(), false)
+	f.CommitBody(f.SignAction(&record.SetProtocolVersion{Version: protocol.Version4}))
+	requireEqual(t, "version 4 rules at version 4", f.GetView().HasVersion4Rules(), true)
+	f.requireRejection(t, f.SignAction(&record.SetProtocolVersion{Version: protocol.Version3}), ledger.ErrInvalid)
+}

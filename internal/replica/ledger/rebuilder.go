@@ -1,0 +1,220 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
+)
+
+const (
+	// SegmentBytes is a segment size that keeps all cores of a Rebuilder busy.
+	SegmentBytes = 4 << 20
+	// maxListedInvalidRecords bounds RebuildReport.InvalidRecords.
+	maxListedInvalidRecords = 1000
+)
+
+// Rebuilder derives every table of a ledger from its entries, and verifies each entry as the outside checker does.
+// Its memory does not grow with the ledger. It is not safe for concurrent use.
+//
+// Valid entries need not be the cluster's: the caller compares the checkpoint with one that it trusts.
+type Rebuilder struct {
+	Report RebuildReport
+
+	store           kv.Store
+	ledger          *Ledger
+	hasVaultHashKey bool
+}
+
+// RebuildReport lists the defects that one Rebuilder has tolerated.
+type RebuildReport struct {
+	// InvalidRecords holds the first 1,000 records that one faulty replica committed before protocol version 3.
+	InvalidRecords []InvalidRecord
+	// ForeignOwnerCount counts the vaults from before protocol version 3 whose hash contradicts their vault ID.
+	ForeignOwnerCount uint64
+	// UncheckedOwnerCount counts the vaults whose entry has no salt, if the Rebuilder has no vault hash key.
+	UncheckedOwnerCount uint64
+}
+
+// InvalidRecord is a record that fails verification.
+type InvalidRecord struct {
+	LedgerIndex uint64
+	Cause       error
+}
+
+// NewRebuilder continues the ledger in store, which is empty or was written by a Ledger or a Rebuilder.
+// If vaultHashKey is nil, owners are checked by their salts, which bind no tenant before protocol version 3.
+func NewRebuilder(store kv.Store, genesis *protocol.Genesis, vaultHashKey *protocol.Secret) (*Rebuilder, error) {
+	loaded, err := Load(store, genesis)
+	if err != nil {
+		return nil, err
+	}
+	if vaultHashKey != nil {
+		loaded.SetVaultHashKey(*vaultHashKey)
+	}
+	return &Rebuilder{store: store, ledger: loaded, hasVaultHashKey: vaultHashKey != nil}, nil
+}
+
+// GetView returns the ledger of the accepted segments.
+func (r *Rebuilder) GetView() *View { return r.ledger.GetView() }
+
+// AddSegment verifies the next entries on all cores, and commits them without a sync.
+// After an error, the store and the Rebuilder are as before the call.
+func (r *Rebuilder) AddSegment(segment *Segment) error {
+	return r.addSegment(segment, func(*View, *RebuildReport) error { return nil })
+}
+
+// AddStore adds the remaining entries of rows, which may be forged. See ReadStoredSegment.
+func (r *Rebuilder) AddStore(ctx context.Context, rows Reader) error {
+	for ctx.Err() == nil {
+		segment, err := ReadStoredSegment(rows, r.GetView().Size, SegmentBytes)
+		if err != nil || len(segment.Entries) == 0 {
+			return err
+		}
+		if err := r.AddSegment(segment); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// addSegment commits only if checkResult accepts the resulting view, and the report of this segment alone.
+func (r *Rebuilder) addSegment(segment *Segment, checkResult func(*View, *RebuildReport) error) error {
+	if expected := r.GetView().Size; segment.Start != expected {
+		return fmt.Errorf("the segment starts at ledger index %d, expected %d", segment.Start, expected)
+	}
+	s := &segmentReplay{Rebuilder: r, batch: r.store.NewBatch()}
+	defer s.batch.Close()
+	err := s.replayEntries(segment)
+	if err == nil {
+		err = checkResult(&r.ledger.applied, &s.report)
+	}
+	if err == nil {
+		err = s.batch.Commit(kv.NoSync)
+	}
+	if err != nil {
+		return errors.Join(err, r.ledger.Reload())
+	}
+	r.ledger.Publish()
+	r.Report.addReport(&s.report)
+	return nil
+}
+
+func (r *RebuildReport) addReport(later *RebuildReport) {
+	slices.SortFunc(later.InvalidRecords, func(a, b InvalidRecord) int {
+		return cmp.Compare(a.LedgerIndex, b.LedgerIndex)
+	})
+	listedCount := min(len(later.InvalidRecords), maxListedInvalidRecords-len(r.InvalidRecords))
+	r.InvalidRecords = append(r.InvalidRecords, later.InvalidRecords[:listedCount]...)
+	r.ForeignOwnerCount += later.ForeignOwnerCount
+	r.UncheckedOwnerCount += later.UncheckedOwnerCount
+}
+
+// segmentReplay is the state of one addSegment call.
+type segmentReplay struct {
+	*Rebuilder
+	batch   kv.Batch
+	workers errgroup.Group
+	// mutex guards report.InvalidRecords.
+	mutex  sync.Mutex
+	report RebuildReport
+}
+
+func (s *segmentReplay) replayEntries(segment *Segment) (err error) {
+	s.workers.SetLimit(2 * runtime.GOMAXPROCS(0))
+	for offset := 0; offset < len(segment.Entries) && err == nil; offset++ {
+		if err = s.replayEntry(&segment.Entries[offset]); err != nil {
+			err = fmt.Errorf("ledger index %d: %w", segment.Start+uint64(offset), err)
+		}
+	}
+	return cmp.Or(s.workers.Wait(), err)
+}
+
+func (s *segmentReplay) replayEntry(entry *Entry) error {
+	command, err := s.decodeCommand(entry)
+	if err != nil {
+		return err
+	}
+	result, err := s.ledger.applyConcurrently(s.batch, command, s.workers.Go)
+	if err := cmp.Or(err, result.Rejection); err != nil {
+		return err
+	}
+	view := &s.ledger.applied
+	check, err := view.PrepareRecordCheck(result)
+	if check == nil {
+		return err
+	}
+	isTolerated := !view.HasVersion3Rules()
+	s.workers.Go(func() error {
+		err := check()
+		if err == nil {
+			return nil
+		}
+		if !isTolerated {
+			return fmt.Errorf("ledger index %d: %w", result.Index, err)
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.report.InvalidRecords = append(s.report.InvalidRecords, InvalidRecord{result.Index, err})
+		return nil
+	})
+	return nil
+}
+
+func (s *segmentReplay) decodeCommand(entry *Entry) (command *Command, err error) {
+	command = &Command{isReplay: true, isRebuild: true}
+	if err := wire.Decode(entry.Record, &command.Record); err != nil {
+		return nil, err
+	}
+	if len(entry.Recovery) > 0 {
+		command.Recovery = new(protocol.Recovery)
+		if err := wire.Decode(entry.Recovery, command.Recovery); err != nil {
+			return nil, fmt.Errorf("recovery data: %w", err)
+		}
+	}
+	if open, isOpen := command.Body.(*record.Open); isOpen && opensVault(open) {
+		command.Owner, err = s.verifyOwner(entry, open.VaultHash)
+	}
+	return command, err
+}
+
+// verifyOwner returns the owner to store for the first session of the vault with hash.
+func (s *segmentReplay) verifyOwner(entry *Entry, hash protocol.Digest) (*Owner, error) {
+	view, owner, salt := &s.ledger.applied, entry.Owner, entry.Salt
+	switch {
+	case owner == nil:
+		return nil, fmt.Errorf("vault %s has no owner", hash)
+	case s.hasVaultHashKey:
+		salt = view.deriveSalt(*owner)
+	case salt == protocol.Digest{}:
+		s.report.UncheckedOwnerCount++
+		return owner, nil
+	}
+	if view.HasVersion3Rules() {
+		if hash != protocol.ComputeTenantVaultHash(salt, owner.Tenant, owner.VaultID) {
+			return nil, fmt.Errorf("the owner of vault %s contradicts that hash", hash)
+		}
+		return owner, nil
+	}
+	if hash == protocol.ComputeVaultHash(salt, owner.VaultID) {
+		return owner, nil
+	}
+	// A salt does not prove the tenant, so an archive may hold a forged one. The vault hash key finds the real one.
+	for _, tenant := range view.Registry.ListTenants() {
+		if candidate := (Owner{tenant.Name, owner.VaultID}); view.hasEarlierHash(candidate, hash) {
+			return &candidate, nil
+		}
+	}
+	s.report.ForeignOwnerCount++
+	return owner, nil
+}

@@ -1,0 +1,90 @@
+package ledger_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+func runRepairScan(view *ledger.View, minLiveHolderCount, keyLimit int) (report *ledger.RepairReport) {
+	scan := protocoltest.Require(view.NewRepairScan(minLiveHolderCount, keyLimit))
+	for report == nil {
+		report = protocoltest.Require(scan.ScanNextPage())
+	}
+	return report
+}
+
+func TestRepairRanksKeysByLiveHolders(t *testing.T) {
+	keyCount := ledger.MaxScanRowCount + 100 // More than one step of the scan.
+	if testing.Short() {
+		keyCount = 300
+	}
+	f := newFixture(14, 7, 5)
+	var sessions []*ledger.Session
+	for number := range keyCount {
+		sessions = append(sessions, f.commitUnsignedKey(fmt.Sprint(number)))
+	}
+	f.setAvailability(record.AvailabilityLost, 0, 1, 2)
+	f.setAvailability(record.AvailabilityOffline, 3)
+	var keysByLiveHolders [8][]ledger.RepairCandidate
+	for _, session := range sessions {
+		liveCount := len(slices.DeleteFunc(session.Members, func(member record.EpochID) bool { return member.Operator < 3 }))
+		key := ledger.RepairCandidate{Generation: ledger.Generation{OpenIndex: session.OpenIndex,
+			IssueIndex: session.CloseIndex}, LiveHolderCount: liveCount}
+		keysByLiveHolders[liveCount] = append(keysByLiveHolders[liveCount], key)
+	}
+	repairable, keyLimit := slices.Concat(keysByLiveHolders[5:7]...), len(keysByLiveHolders[5])+10
+	report := runRepairScan(f.GetView(), 7, keyLimit)
+	requireEqual(t, "repairable keys match", slices.Equal(report.Repairable, repairable[:keyLimit]), true)
+	requireEqual(t, "repairable count", int(report.RepairableCount), len(repairable))
+	requireEqual(t, "count below the threshold", int(report.BelowThresholdCount), len(keysByLiveHolders[4]))
+}
+
+func TestRetirementWaitsUntilNoMarginDependsOnTheOperator(t *testing.T) {
+	f := newFixture(5, 4, 3)
+	session := f.commitOpen("vault")
+	operator := f.GetView().Registry.Operators[session.Members[0].Operator]
+	f.requireRejection(t, &record.CompleteRetirement{Operator: operator.ID, ScanSize: f.GetView().Size}, ledger.ErrStale)
+	f.CommitBody(f.SignAction(&record.Retire{Operator: operator.Name}))
+	f.requireRejection(t, f.SignAction(&record.Retire{Operator: f.Genesis.Operators[session.Members[1].Operator].Name}),
+		ledger.ErrNoCommittee)
+	requireEqual(t, "retirements during the session", len(runRepairScan(f.GetView(), 3, 10).Retirements), 0)
+	f.CommitBody(f.newUnsignedIssue(session))
+	requireEqual(t, "retirements below the margin", len(runRepairScan(f.GetView(), 4, 10).Retirements), 0)
+
+	// With a smaller margin the key need not move, unless it loses another holder before the record applies.
+	retirement := runRepairScan(f.GetView(), 3, 10).Retirements[0]
+	f.setAvailability(record.AvailabilityLost, session.Members[1].Operator)
+	f.requireRejection(t, retirement, ledger.ErrStale)
+	f.setAvailability(record.AvailabilityOnline, session.Members[1].Operator)
+
+	f.commitUnsignedKey("vault")
+	report := runRepairScan(f.GetView(), 4, 10)
+	requireEqual(t, "repairable count", report.RepairableCount, 0)
+	f.CommitBody(report.Retirements[0])
+	requireEqual(t, "status", f.GetView().Registry.Operators[operator.ID].Status, ledger.StatusRetired)
+}
+
+func TestRepairOmitsKeysThatNoDrawImproves(t *testing.T) {
+	f := newFixture(7, 7, 5)
+	f.commitUnsignedKey("vault")
+	f.setAvailability(record.AvailabilityLost, 0, 1)
+	report := runRepairScan(f.GetView(), 6, 10)
+	requireEqual(t, "repairable count", report.RepairableCount, 1)
+	requireEqual(t, "listed key count", len(report.Repairable), 0)
+}
+
+func TestFindNextVaultWrapsAroundAndSkipsUnissuedVaults(t *testing.T) {
+	f := newFixture(4, 4, 3)
+	unissued := f.commitOpen("unissued").VaultHash
+	requireEqual(t, "vault of a ledger without keys", protocoltest.Require(f.GetView().FindNextVault(unissued)), nil)
+	issued := f.commitUnsignedKey("issued").VaultHash
+	for _, start := range []protocol.Digest{{}, unissued, issued, {0xff, 0xff, 0xff, 0xff}} {
+		requireEqual(t, "vault hash", protocoltest.Require(f.GetView().FindNextVault(start)).Hash, issued)
+	}
+}

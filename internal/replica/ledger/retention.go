@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// From protocol version 4, the ledger indexes the records that operators retain for a recovery: see record.LossRule.
+
+// retentionState is stored with each retained record.
+type retentionState struct {
+	// endIndex follows the ledger index of the last retained record.
+	endIndex       uint64
+	latestRecovery LossyRecovery
+}
+
+func (s *retentionState) Transcode(c *wire.Codec) {
+	wire.Uint(c, &s.endIndex)
+	s.latestRecovery.Transcode(c)
+}
+
+// RetainedEntry locates a retained record.
+type RetainedEntry struct {
+	Index uint64
+	// Digest is the result of record.ComputeEntryDigest.
+	Digest protocol.Digest
+}
+
+// Transcode implements wire.Value.
+func (e *RetainedEntry) Transcode(c *wire.Codec) {
+	wire.Uint(c, &e.Index)
+	c.Fixed(e.Digest[:])
+}
+
+// GetRetentionEndIndex returns the ledger index after the last retained record, or 0 if there is none.
+func (v *View) GetRetentionEndIndex() uint64 { return v.retention.endIndex }
+
+// ScanRetainedEntries visits the retained records from startIndex on, in ledger order, until visit returns false.
+func (v *View) ScanRetainedEntries(startIndex uint64, visit func(*RetainedEntry) bool) error {
+	return scanRows(v, tableRetained.newIndexKey(min(startIndex, v.Size)), tableRetained.newIndexKey(v.Size), visit)
+}
+
+// HasActionBefore reports whether one of the first size entries holds signed.
+func (v *View) HasActionBefore(signed *record.SignedAction, size uint64) (bool, error) {
+	var index indexRow
+	digest := signed.ComputeDigest(v.Genesis.ClusterID)
+	isFound, err := v.findRow(tableActions.newKey(digest[:]), &index)
+	return isFound && uint64(index) < size, err
+}
+
+// HasRetentionGap reports whether the latest recorded backup predates the selection of protocol version 4. A restore
+// would then lose the records in between, which no operator retains.
+func (v *View) HasRetentionGap() (hasGap bool, err error) {
+	if v.Genesis.ProtocolVersion >= protocol.Version4 {
+		return false, nil
+	}
+	backupSize, err := v.GetBackupSize()
+	if err == nil {
+		err = v.ScanRetainedEntries(0, func(selection *RetainedEntry) bool {
+			hasGap = backupSize <= selection.Index
+			return false
+		})
+	}
+	return hasGap, err
+}
+
+func (v *View) isRetained(body record.Body) bool {
+	// Every operator would store the first epoch of every other one, although each backup holds those of the genesis.
+	if registration, isRegistration := body.(*record.RegisterEpoch); isRegistration &&
+		int(registration.Operator) < len(v.Genesis.Operators) {
+		return false
+	}
+	_, isBackup := body.(*record.Backup)
+	return v.HasVersion4Rules() && (isBackup || record.IsReinstated(body) || record.GetClosedKey(body) != nil)
+}
+
+// indexRetainedEntry follows the record's mutation, so that the selection of version 4 is retained too.
+func (t *transaction) indexRetainedEntry(body record.Body, encoded []byte) {
+	if t.view.isRetained(body) {
+		t.writeRow(tableRetained.newIndexKey(t.index), &RetainedEntry{t.index, record.ComputeEntryDigest(encoded)})
+		t.view.retention.endIndex = t.index + 1
+		t.writeRow(tableRetention.newKey(nil), &t.view.retention)
+	}
+}
+
+func (v *View) loadRetention() error {
+	_, err := v.findRow(tableRetention.newKey(nil), &v.retention)
+	return err
+}

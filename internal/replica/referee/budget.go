@@ -1,0 +1,111 @@
+package referee
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/node/fairshare"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/verdicts"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+)
+
+// requestLimits apply to the work that a replica has not asked for. Answers are bounded by the requests for them, and
+// outcome streams are paced.
+var requestLimits = fairshare.Limits{TotalRate: 0.5, PeerRate: 0.1, Burst: 200 * time.Millisecond}
+
+// The processor time that is charged for a request.
+const (
+	confirmationCost = 5 * time.Microsecond // Per share.
+	signatureCost    = 100 * time.Microsecond
+	queryCost        = 200 * time.Microsecond
+	evidenceCost     = time.Millisecond
+	// proofCost is that of a justification for the largest committee.
+	proofCost = 10 * time.Millisecond
+	// abuseFactor multiplies the cost of a request that no honest member of the pool sends.
+	abuseFactor = 100
+)
+
+var droppedMessagesMetric = machine.NewMetric("referee_dropped_messages_total", "Messages beyond a peer's budget.")
+
+// peerBudgets survive a reconnection.
+type peerBudgets struct {
+	requests *fairshare.Meter
+	// Heartbeats and epoch registrations have rates of their own, so that no debt makes an operator look offline.
+	heartbeats, registrations map[signature.PublicKey]*rate.Limiter
+}
+
+func newPeerBudgets() peerBudgets {
+	return peerBudgets{fairshare.NewMeter(requestLimits), make(map[signature.PublicKey]*rate.Limiter),
+		make(map[signature.PublicKey]*rate.Limiter)}
+}
+
+// chargeBudget reports whether the peer may have the message handled now.
+func (n *Node) chargeBudget(peer machine.Peer, received message.Message) (isAdmitted bool) {
+	now := n.options.Loop.Now()
+	takeToken := func(limiters map[signature.PublicKey]*rate.Limiter, perSecond rate.Limit, burst int) bool {
+		if limiters[peer.Key] == nil {
+			limiters[peer.Key] = rate.NewLimiter(perSecond, burst)
+		}
+		return limiters[peer.Key].AllowN(eventloop.ConvertLoopTime(now), 1)
+	}
+	switch received.(type) {
+	case *message.Heartbeat:
+		isAdmitted = takeToken(n.budgets.heartbeats, 20, 40)
+	case *message.EpochRegistration:
+		isAdmitted = takeToken(n.budgets.registrations, 1, 10)
+	default:
+		cost := n.estimateCost(peer, received)
+		isAdmitted = cost == 0 || n.budgets.requests.AdmitWork(peer.Key, cost, now)
+	}
+	if !isAdmitted {
+		n.metrics.RecordValue(droppedMessagesMetric, 1)
+	}
+	return isAdmitted
+}
+
+// estimateCost returns 0 for a message that is always handled.
+func (n *Node) estimateCost(peer machine.Peer, received message.Message) time.Duration {
+	switch received := received.(type) {
+	case *message.EvidenceSubmission:
+		return n.estimateEvidenceCost(peer, received)
+	case *message.SigningEvidenceSubmission:
+		return proofCost
+	case *message.AuthorityChanges:
+		return evidenceCost
+	case *message.LateHeader, *message.Refusal:
+		return signatureCost
+	case *message.ApprovalRequest:
+		if !n.process.IsLeader(peer.Index) {
+			return queryCost
+		}
+	case *message.OffsetRequest:
+		return evidenceCost + time.Duration(len(received.Inputs))*signatureCost
+	case *message.SessionQuery, *message.CertifiedOutcomeQuery, *message.StatementQuery,
+		*message.ExportQuery, *message.ClosedKeyQuery, *message.RetainedRecordRequest:
+		if peer.Role == machine.RoleOperator && peer.Operator.IsRemoved() {
+			return abuseFactor * queryCost
+		}
+		return queryCost
+	case *message.ShareConfirmation:
+		return time.Duration(len(received.Sessions)) * confirmationCost
+	}
+	return 0
+}
+
+func (n *Node) estimateEvidenceCost(peer machine.Peer, submission *message.EvidenceSubmission) time.Duration {
+	query := &verdicts.EvidenceAllowanceQuery{From: peer.Key, Submission: submission}
+	n.router.DeliverEvent(query)
+	switch {
+	case query.IsExempt || n.GetView().Registry.IsEjected(submission.Culprit):
+		return 0
+	case submission.Evidence.Justification == nil:
+		return evidenceCost
+	case peer.Role == machine.RoleReplica: // Only replicas receive justifications.
+		return proofCost
+	}
+	return abuseFactor * proofCost
+}

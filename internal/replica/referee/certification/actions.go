@@ -1,0 +1,139 @@
+package certification
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// actionRepeatInterval covers lost messages, and an operator that finds a fork after its resolution.
+const actionRepeatInterval = 10 * time.Second
+
+type actionRelay struct {
+	*Context
+	// indexBySubject locates the latest address of each node by its name, the latest choice of a branch by "",
+	// and the latest lossy recovery by "/".
+	indexBySubject map[string]uint64
+	// certified holds the messages for indexBySubject, once they are proved.
+	certified []*message.CertifiedAction
+	timer     eventloop.Timer
+	// revision increases with each change, which makes running work obsolete.
+	revision uint64
+}
+
+// StartActionRelay starts the machine by which every replica sends message.CertifiedAction.
+func StartActionRelay(c *Context) {
+	r := &actionRelay{Context: c, indexBySubject: make(map[string]uint64)}
+	machine.HandleEvent(c, r.loadActions)
+	machine.HandleEvent(c, func(event machine.Committed) {
+		for _, result := range event.Results {
+			// Any action may have replaced a key that signed the present messages.
+			if signed, isAction := result.Command.Body.(*record.SignedAction); isAction {
+				addAction(r.indexBySubject, signed, result.Index)
+				r.certifyActions()
+			}
+		}
+	})
+	machine.HandleEvent(c, func(peer machine.Connected) {
+		if peer.Role != machine.RoleReplica {
+			r.sendActions(peer.Key)
+		}
+	})
+}
+
+func addAction(indexBySubject map[string]uint64, signed *record.SignedAction, index uint64) {
+	if address, _ := record.GetAddress(signed.Action); address != nil {
+		indexBySubject[address.Node] = index
+	} else if _, isChoice := signed.Action.(*record.ChooseBranch); isChoice {
+		indexBySubject[""] = index
+	} else if record.GetRecovery(signed) != nil {
+		indexBySubject["/"] = index
+	}
+}
+
+func (r *actionRelay) loadActions(event machine.LedgerReplaced) {
+	current, stored := make(map[string]uint64), make(map[string]uint64)
+	r.indexBySubject, r.certified = current, nil
+	if r.revision++; event.Size == 0 {
+		return
+	}
+	r.OffloadRead(func(view Ledger) error {
+		indices, err := view.ListActionIndices()
+		for _, index := range indices {
+			decoded, err := view.GetRecord(index)
+			if err != nil {
+				return err
+			}
+			if signed, isAction := decoded.Body.(*record.SignedAction); isAction {
+				addAction(stored, signed, index)
+			}
+		}
+		return err
+	}, func() {
+		for subject, index := range stored {
+			current[subject] = max(current[subject], index)
+		}
+		r.certifyActions()
+	})
+}
+
+func (r *actionRelay) certifyActions() {
+	if eventloop.StopTimer(r.timer); len(r.indexBySubject) == 0 {
+		return
+	}
+	r.revision++
+	revision, indices := r.revision, slices.Sorted(maps.Values(r.indexBySubject))
+	r.RequestCertification(r.GetView().GetSize(), record.CertificationQuorum, func(log *ledger.CertifiedLog, err error) {
+		var certified []*message.CertifiedAction
+		r.Offload(func() {
+			if err == nil {
+				certified, err = proveActions(log, indices)
+			}
+		}, func() {
+			switch {
+			case r.revision != revision:
+			case err != nil:
+				r.timer = r.Schedule(retryInterval, r.certifyActions)
+			default:
+				r.certified = certified
+				r.broadcastActions()
+			}
+		})
+	})
+}
+
+func proveActions(log *ledger.CertifiedLog, indices []uint64) (certified []*message.CertifiedAction, _ error) {
+	for _, index := range indices {
+		entry, err := log.ProveEntry(index)
+		if err != nil {
+			return nil, err
+		}
+		certified = append(certified, &message.CertifiedAction{CertifiedEntry: *entry})
+	}
+	return certified, nil
+}
+
+func (r *actionRelay) broadcastActions() {
+	for _, coordinator := range r.Genesis.Coordinators {
+		r.sendActions(coordinator.Key)
+	}
+	for _, operator := range r.GetView().GetRegistry().Operators {
+		r.sendActions(operator.SigningKey)
+	}
+	r.timer = r.Schedule(actionRepeatInterval, r.broadcastActions)
+}
+
+func (r *actionRelay) sendActions(peer signature.PublicKey) {
+	for _, action := range r.certified {
+		if r.IsConnected(peer) {
+			r.Send(peer, action)
+		}
+	}
+}

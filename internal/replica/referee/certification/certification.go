@@ -1,0 +1,266 @@
+// Package certification collects the replicas' signatures of checkpoints.
+//
+// Replicas apply records in different batches, so one of them chooses a size by signing it, and the others follow.
+// The leader does so with each commit, and any other replica when a request needs a size that it has not signed.
+package certification
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
+)
+
+const (
+	retryInterval  = 250 * time.Millisecond
+	requestTimeout = 2 * time.Second
+	// maxSignatureCount bounds the signatures that are kept per replica. It covers seconds of commits.
+	maxSignatureCount = 512
+)
+
+// signatureList holds one replica's signatures with the largest sizes, in ascending order.
+type signatureList []*message.CheckpointSignature
+
+func (l signatureList) searchSize(size uint64) (position int, found bool) {
+	return slices.BinarySearchFunc(l, size, func(m *message.CheckpointSignature, size uint64) int {
+		return cmp.Compare(m.Size, size)
+	})
+}
+
+func (l signatureList) findSignature(size uint64) *message.CheckpointSignature {
+	if position, found := l.searchSize(size); found {
+		return l[position]
+	}
+	return nil
+}
+
+// findLargestSize returns the largest signed size up to limit, or 0.
+func (l signatureList) findLargestSize(limit uint64) uint64 {
+	if position, _ := l.searchSize(limit + 1); position > 0 {
+		return l[position-1].Size
+	}
+	return 0
+}
+
+func (l *signatureList) putSignature(signed *message.CheckpointSignature) {
+	if position, found := l.searchSize(signed.Size); found {
+		(*l)[position] = signed
+	} else if *l = slices.Insert(*l, position, signed); len(*l) > maxSignatureCount {
+		*l = (*l)[1:]
+	}
+}
+
+type request struct {
+	machine.CertificationRequested
+	deadline time.Duration
+}
+
+type collector struct {
+	*Context
+	// syncedSize is the durable size of the ledger, and awaitedSize its size after the last entry other than an Open.
+	syncedSize, awaitedSize uint64
+	// signatures is indexed by signer. They are verified only when a checkpoint needs them.
+	signatures [protocol.RefereeCount]signatureList
+	// logByQuorum holds the largest log with at least that many signatures, or nil.
+	logByQuorum [protocol.RefereeCount + 1]*ledger.CertifiedLog
+	// authorityNumber is that of the keys in logByQuorum.
+	authorityNumber  uint32
+	requests         []request
+	isRetryScheduled bool
+}
+
+// Start starts the machine of every replica.
+func Start(context *Context) {
+	c := &collector{Context: context}
+	machine.HandleEvent(context, func(event machine.LedgerReplaced) {
+		c.syncedSize, c.signatures[c.ReplicaIndex] = event.Size, nil
+		clear(c.logByQuorum[:])
+	})
+	machine.HandleEvent(context, func(machine.LeadershipChanged) { c.signDueSizes() })
+	machine.HandleEvent(context, c.handleConnect)
+	machine.HandleEvent(context, c.handleCommit)
+	machine.HandleEvent(context, c.handleSync)
+	machine.HandleEvent(context, c.addProblems)
+	machine.HandleEvent(context, c.handleRequest)
+	machine.HandleMessage(context, machine.RoleReplica, c.handleSignature)
+	machine.HandleStop(context, func() {
+		for _, r := range c.requests {
+			c.Defer(func() { r.Done(nil, refusal.New(refusal.NoQuorum, "the replica is stopping")) })
+		}
+	})
+}
+
+// handleConnect repeats the largest signature, from which a replica learns whether its ledger is stale.
+func (c *collector) handleConnect(peer machine.Connected) {
+	if own := c.signatures[c.ReplicaIndex]; peer.Role == machine.RoleReplica && len(own) > 0 {
+		c.Send(peer.Key, own[len(own)-1])
+	}
+}
+
+func (c *collector) handleCommit(event machine.Committed) {
+	if number := c.GetView().GetAuthority().Number; number != c.authorityNumber {
+		c.authorityNumber = number
+		clear(c.logByQuorum[:])
+	}
+	// Nobody waits for the certification of an Open.
+	if slices.ContainsFunc(event.Results, func(result ledger.Result) bool {
+		return result.Session == nil || result.ClosedSession != nil
+	}) {
+		c.awaitedSize = c.GetView().GetSize()
+	}
+}
+
+func (c *collector) handleSync(event machine.LedgerSynced) {
+	isAwaited := c.syncedSize < c.awaitedSize
+	if c.syncedSize = event.Size; isAwaited && c.IsLeader(c.ReplicaIndex) {
+		c.signSize(event.Size)
+	}
+	c.signDueSizes()
+}
+
+// signDueSizes signs each peer's largest durable size, and the whole ledger if a request needs more.
+func (c *collector) signDueSizes() {
+	size := c.syncedSize
+	for signer := range c.signatures {
+		c.signSize(c.signatures[signer].findLargestSize(size))
+	}
+	signedSize := c.signatures[c.ReplicaIndex].findLargestSize(size)
+	if slices.ContainsFunc(c.requests, func(r request) bool { return r.Size > signedSize && r.Size <= size }) {
+		c.signSize(size)
+	}
+}
+
+// signSize does nothing unless the replica has synced size entries and knows a leader, which implies that it has
+// rejoined: an old or restored disk signs nothing.
+func (c *collector) signSize(size uint64) {
+	own, view := &c.signatures[c.ReplicaIndex], c.GetView()
+	if _, hasLeader := c.GetLeader(); !hasLeader || size == 0 || size > c.syncedSize ||
+		own.findSignature(size) != nil || len(*own) == maxSignatureCount && size < (*own)[0].Size {
+		return
+	}
+	checkpoint, err := view.ComputePrefixCheckpoint(size)
+	if err != nil {
+		c.ReportFailure(err)
+		return
+	}
+	signed := &message.CheckpointSignature{Size: size, Root: checkpoint.Root,
+		Signature: c.SigningKey.Sign(checkpoint.ComputeDigest(c.Genesis.ClusterID))}
+	own.putSignature(signed)
+	sendToPeers(c.Context, signed)
+	c.assembleCheckpoints(size)
+}
+
+func sendToPeers(c *Context, sent message.Message) {
+	for index, party := range c.Genesis.Referees {
+		if index != c.ReplicaIndex {
+			c.Send(party.Key, sent)
+		}
+	}
+}
+
+func (c *collector) handleSignature(from machine.Peer, signed *message.CheckpointSignature) {
+	if from.Index == c.ReplicaIndex {
+		return
+	}
+	c.signatures[from.Index].putSignature(signed)
+	own := c.signatures[c.ReplicaIndex].findSignature(signed.Size)
+	if own == nil {
+		c.signSize(signed.Size)
+		return
+	}
+	if signed.IsRepeated {
+		c.Send(from.Key, own)
+	}
+	c.assembleCheckpoints(signed.Size)
+}
+
+func (c *collector) isCertified(size uint64, quorum int) bool {
+	return c.logByQuorum[quorum] != nil && c.logByQuorum[quorum].GetSize() >= size
+}
+
+// assembleCheckpoints certifies a size that the replica has signed, for each quorum that is in demand.
+func (c *collector) assembleCheckpoints(size uint64) {
+	for quorum := record.CertificationQuorum; quorum <= protocol.RefereeCount; quorum++ {
+		if c.isCertified(size, quorum) || quorum > record.CertificationQuorum &&
+			!slices.ContainsFunc(c.requests, func(r request) bool { return r.Quorum == quorum }) {
+			continue
+		}
+		checkpoint := c.collectSignatures(size, quorum)
+		if checkpoint == nil {
+			return
+		}
+		c.logByQuorum[quorum] = c.GetView().AttachCheckpoint(checkpoint)
+		c.completeRequests()
+	}
+}
+
+// collectSignatures returns nil unless quorum replicas have validly signed the local root of size.
+func (c *collector) collectSignatures(size uint64, quorum int) *validity.CertifiedCheckpoint {
+	candidate := record.Checkpoint{Size: size, Root: c.signatures[c.ReplicaIndex].findSignature(size).Root}
+	for signer, list := range c.signatures {
+		if signed := list.findSignature(size); signed != nil && signed.Root == candidate.Root {
+			candidate.Approvals = append(candidate.Approvals,
+				protocol.Approval{Signer: uint8(signer), Signature: signed.Signature})
+		}
+	}
+	return validity.AssembleCheckpoint(c.GetView(), candidate, quorum)
+}
+
+func (c *collector) handleRequest(event machine.CertificationRequested) {
+	event.Quorum = max(event.Quorum, record.CertificationQuorum)
+	if log := c.logByQuorum[event.Quorum]; c.isCertified(event.Size, event.Quorum) {
+		c.Defer(func() { event.Done(log, nil) })
+		return
+	}
+	c.requests = append(c.requests, request{event, c.Now() + requestTimeout})
+	if signedSize := c.signatures[c.ReplicaIndex].findLargestSize(c.syncedSize); signedSize < max(event.Size, 1) {
+		c.signSize(c.syncedSize)
+	} else if event.Quorum > record.CertificationQuorum {
+		c.assembleCheckpoints(signedSize)
+	}
+	c.scheduleRetry()
+}
+
+func (c *collector) completeRequests() {
+	c.requests = slices.DeleteFunc(c.requests, func(r request) bool {
+		switch log := c.logByQuorum[r.Quorum]; {
+		case c.isCertified(r.Size, r.Quorum):
+			c.Defer(func() { r.Done(log, nil) })
+		case c.Now() >= r.deadline:
+			c.Defer(func() {
+				r.Done(nil, refusal.New(refusal.NoQuorum, "fewer than %d replicas signed a checkpoint of size %d within %v",
+					r.Quorum, r.Size, requestTimeout))
+			})
+		default:
+			return false
+		}
+		return true
+	})
+}
+
+// scheduleRetry repeats the latest signature while a request is overdue, since messages can be lost.
+func (c *collector) scheduleRetry() {
+	if c.isRetryScheduled || len(c.requests) == 0 {
+		return
+	}
+	c.isRetryScheduled = true
+	oldestDeadline := c.requests[0].deadline
+	c.Schedule(retryInterval, func() {
+		c.isRetryScheduled = false
+		if own := c.signatures[c.ReplicaIndex]; len(own) > 0 && len(c.requests) > 0 &&
+			c.requests[0].deadline == oldestDeadline {
+			repeated := *own[len(own)-1]
+			repeated.IsRepeated = true
+			sendToPeers(c.Context, &repeated)
+		}
+		c.completeRequests()
+		c.scheduleRetry()
+	})
+}

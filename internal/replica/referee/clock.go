@@ -1,0 +1,60 @@
+package referee
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+const (
+	// maxClockOffset is well below the five minutes by which a leader's clock may differ from a tenant's.
+	maxClockOffset = time.Minute
+	// clockSampleLifetime is how long a peer's clock counts after its last sample.
+	clockSampleLifetime = 3 * problemCheckInterval
+)
+
+// clockSample is a peer's wall-clock time at receiveTime, which is on the local monotonic clock.
+type clockSample struct {
+	wallTime    time.Time
+	receiveTime time.Duration
+}
+
+func (n *Node) recordClockSample(from machine.Peer, sample *message.ClockSample) {
+	n.clockSamples[from.Index] = clockSample{sample.Time.ToTime(), n.options.Loop.Now()}
+}
+
+// compareClocks sends the peers this replica's time, and impairs the replica while that contradicts theirs.
+func (n *Node) compareClocks() {
+	n.replica.SetWrongClock(n.findClockError() != 0)
+	if !n.GetView().HasVersion4Rules() {
+		return
+	}
+	sample := &message.ClockSample{Time: record.NewTimestamp(n.options.WallClock())}
+	for index, party := range n.config.Genesis.Referees {
+		if index != n.config.ReplicaIndex {
+			n.sender.Send(party.Key, sample)
+		}
+	}
+}
+
+// findClockError returns how far this replica's wall clock is ahead of the median one, or 0 within maxClockOffset.
+// That takes a majority of the running replicas, so one peer cannot cause it.
+func (n *Node) findClockError() time.Duration {
+	offsets, wallTime := []time.Duration{0}, n.options.WallClock()
+	for _, sample := range n.clockSamples {
+		if age := n.options.Loop.Now() - sample.receiveTime; !sample.wallTime.IsZero() && age < clockSampleLifetime {
+			offsets = append(offsets, wallTime.Sub(sample.wallTime.Add(age)))
+		}
+	}
+	slices.Sort(offsets)
+	switch lower, upper := offsets[(len(offsets)-1)/2], offsets[len(offsets)/2]; {
+	case lower > maxClockOffset:
+		return lower
+	case upper < -maxClockOffset:
+		return upper
+	}
+	return 0
+}

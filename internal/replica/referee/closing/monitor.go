@@ -1,0 +1,137 @@
+// Package closing measures the delay after which a vault closes, and proves closed vaults to their holders.
+package closing
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+const (
+	// A replica reports the oldest maxReportCount due steps every reportInterval, until the ledger has them.
+	reportInterval = 250 * time.Millisecond
+	maxReportCount = 32
+)
+
+type pendingStep struct {
+	*ledger.Closing
+	// dueTime is on the monotonic clock.
+	dueTime time.Duration
+}
+
+type monitor struct {
+	*Context
+	// pending holds the closings in ledger.VaultClosing, by public key.
+	pending map[string]*ledger.Closing
+	// queues holds the steps with number 0, and the later ones. Each is in ledger order, and so in order of due times.
+	queues [2][]pendingStep
+	timer  eventloop.Timer
+}
+
+// StartMonitor starts the machine of every replica.
+func StartMonitor(c *Context) {
+	m := &monitor{Context: c, pending: make(map[string]*ledger.Closing)}
+	machine.HandleEvent(c, m.loadClosings)
+	machine.HandleEvent(c, func(event machine.Committed) {
+		for index := range event.Results {
+			if closing := event.Results[index].Closing; closing != nil {
+				m.updateClosing(closing)
+			} else if record.GetRecovery(event.Results[index].Command.Body) != nil {
+				clear(m.pending)
+			}
+		}
+	})
+	machine.HandleEvent(c, m.addProblem)
+	machine.HandleEvent(c, m.addMetrics)
+	machine.HandleMessage(c, machine.RoleOperator, m.proveClosedKey)
+}
+
+func (m *monitor) loadClosings(event machine.LedgerReplaced) {
+	clear(m.pending)
+	if clear(m.queues[:]); event.Size == 0 {
+		return
+	}
+	closings, err := m.GetView().ListPendingClosings()
+	if err != nil {
+		m.ReportFailure(err)
+		return
+	}
+	slices.SortFunc(closings, func(a, b *ledger.Closing) int { return cmp.Compare(a.ChangeIndex, b.ChangeIndex) })
+	for _, closing := range closings {
+		m.updateClosing(closing)
+	}
+}
+
+func (m *monitor) updateClosing(closing *ledger.Closing) {
+	publicKey := string(closing.Request.PublicKey)
+	if closing.State != ledger.VaultClosing {
+		delete(m.pending, publicKey)
+		return
+	}
+	step, queue := pendingStep{new(*closing), m.Now()}, &m.queues[min(closing.NextStep, 1)]
+	step.Request.PublicKey = []byte(publicKey) // A result aliases its Raft entry.
+	if closing.NextStep > 0 {
+		step.dueTime += cmp.Or(m.Settings.ClosingDelay, record.DefaultClosingDelay) / record.LastClosingStep
+	}
+	m.pending[publicKey], *queue = step.Closing, append(*queue, step)
+	m.scheduleReports()
+}
+
+func (m *monitor) scheduleReports() {
+	if m.timer == nil && len(m.pending) > 0 {
+		m.timer = m.Schedule(reportInterval, func() {
+			m.timer = nil
+			m.scheduleReports()
+			for index, queue := range m.queues {
+				m.queues[index] = m.reportDueSteps(queue)
+			}
+		})
+	}
+}
+
+// reportDueSteps returns queue without the due steps that are no longer pending.
+func (m *monitor) reportDueSteps(queue []pendingStep) []pendingStep {
+	var reported []pendingStep
+	visitedCount := 0
+	for _, step := range queue {
+		if step.dueTime > m.Now() || len(reported) == maxReportCount {
+			break
+		}
+		if visitedCount++; m.pending[string(step.Request.PublicKey)] == step.Closing {
+			reported = append(reported, step)
+			m.sendReport(step.Closing)
+		}
+	}
+	queue = queue[visitedCount-len(reported):]
+	copy(queue, reported)
+	return queue
+}
+
+func (m *monitor) sendReport(closing *ledger.Closing) {
+	step := record.ClosingStep{ClosingID: closing.Request.ClosingID, Number: closing.NextStep,
+		IsExpired: closing.NextStep == 0 && record.NewTimestamp(m.WallClock()) > closing.Request.Expiry}
+	report := &message.ClosingReport{Step: step, Approval: protocol.Approval{Signer: uint8(m.ReplicaIndex),
+		Signature: m.SigningKey.Sign(step.ComputeDigest(m.GetView().GetStatementScope()))}}
+	if leader, hasLeader := m.GetLeader(); m.IsLeader(m.ReplicaIndex) {
+		m.Publish(report)
+	} else if hasLeader {
+		m.Send(m.Genesis.Referees[leader].Key, report)
+	}
+}
+
+func (m *monitor) proveClosedKey(from machine.Peer, query *message.ClosedKeyQuery) {
+	if closing := findClosing(m.Context, query.PublicKey); closing.State == ledger.VaultClosed {
+		m.RequestCertifiedEntry(closing.ChangeIndex, record.ErasureQuorum, func(entry *record.CertifiedEntry, err error) {
+			if err == nil {
+				m.Send(from.Key, &message.ClosedKeyProof{CertifiedEntry: *entry})
+			}
+		})
+	}
+}

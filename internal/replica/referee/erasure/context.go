@@ -1,0 +1,28 @@
+package erasure
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// Ledger lists the queries of *ledger.View that this package makes.
+type Ledger interface {
+	GetRecord(index uint64) (*record.Record, error)
+	GetRegistry() *ledger.Registry
+	GetSize() uint64
+	HasVersion3Rules() bool
+	ListEpochStates(operators ...*ledger.Operator) ([]ledger.EpochState, error)
+}
+
+// Context holds the dependencies of this package's machines.
+type Context struct {
+	*machine.Scope
+	machine.Reader[Ledger]
+}
+
+// NewContext returns the dependencies for the lifetime of scope.
+func NewContext(scope *machine.Scope) *Context {
+	reader := machine.NewReader(scope, func(view *ledger.View) Ledger { return view })
+	return &Context{scope, reader}
+}

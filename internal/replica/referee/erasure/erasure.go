@@ -1,0 +1,107 @@
+// Package erasure tells operators when to rotate, and when they may erase a retired epoch's secret. It runs on
+// every replica, because an operator rotates only at the request of a majority. It also watches the archive,
+// on which erasures depend.
+package erasure
+
+import (
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+const (
+	refreshInterval = time.Second
+	// resendInterval bounds the delay that a lost message causes.
+	resendInterval = time.Minute
+)
+
+type notifier struct {
+	*Context
+	// operators and states are the result of the latest refresh, by operator ID.
+	operators []*ledger.Operator
+	states    []ledger.EpochState
+	// sent holds the state that each operator was last told.
+	sent           map[signature.PublicKey]ledger.EpochState
+	nextResendTime time.Duration
+	proposalCount  int
+	// proposedIndex is the ledger index of the latest erasure that this replica has proposed, and certifiedIndex that of
+	// the latest that it has seen certified.
+	proposedIndex, certifiedIndex uint64
+}
+
+// Start starts the machine of every replica.
+func Start(c *Context) {
+	n := &notifier{Context: c, sent: make(map[signature.PublicKey]ledger.EpochState)}
+	machine.HandleEvent(c, func(peer machine.Connected) { delete(n.sent, peer.Key) })
+	machine.HandleEvent(c, func(machine.LeadershipChanged) { clear(n.sent) })
+	machine.HandleEvent(c, n.addProblems)
+	c.Schedule(refreshInterval, n.refreshStates)
+	startArchiveMonitor(c)
+}
+
+func (n *notifier) refreshStates() {
+	// A replica without a leader may have an old disk, or none.
+	if _, hasLeader := n.GetLeader(); !hasLeader || !n.GetView().HasVersion3Rules() {
+		n.Schedule(refreshInterval, n.refreshStates)
+		return
+	}
+	if n.Now() >= n.nextResendTime {
+		n.nextResendTime = n.Now() + resendInterval
+		clear(n.sent)
+	}
+	view := n.GetView()
+	var states []ledger.EpochState
+	var err error
+	n.Offload(func() { states, err = view.ListEpochStates(view.GetRegistry().Operators...) }, func() {
+		n.Schedule(refreshInterval, n.refreshStates)
+		if err != nil {
+			// A state transfer can replace the store during the read.
+			n.Logger.Warn("cannot read the operators' epoch states", "error", err)
+			return
+		}
+		n.operators, n.states = view.GetRegistry().Operators, states
+		for id, state := range states {
+			if key := n.operators[id].SigningKey; state != n.sent[key] {
+				n.sendStatus(key, state)
+			}
+		}
+		n.proposeErasures()
+	})
+}
+
+func (n *notifier) sendStatus(operator signature.PublicKey, state ledger.EpochState) {
+	n.sent[operator] = state
+	status := &message.EpochStatus{RequiredEpoch: state.RequiredEpoch, NeedsBackup: state.NeedsBackup,
+		UnconfirmedKeyCount: state.UnconfirmedKeyCount}
+	if state.EraseIndex == 0 || !n.IsLeader(n.ReplicaIndex) {
+		n.Send(operator, status)
+		return
+	}
+	n.RequestCertifiedEntry(state.EraseIndex, record.ErasureQuorum, func(entry *record.CertifiedEntry, err error) {
+		if err == nil {
+			status.Erasure, n.certifiedIndex = entry, max(n.certifiedIndex, state.EraseIndex)
+		} else {
+			delete(n.sent, operator)
+		}
+		n.Send(operator, status)
+	})
+}
+
+func (n *notifier) proposeErasures() {
+	if !n.IsLeader(n.ReplicaIndex) || n.proposalCount > 0 {
+		return
+	}
+	for id, state := range n.states {
+		if state.IsErasable() {
+			n.proposalCount++
+			erasure := &record.EraseEpoch{SigningKey: n.operators[id].SigningKey, Epoch: state.NextErasedEpoch}
+			n.ProposeCommand(n.NewCommand(erasure), func(index uint64, _ error) {
+				n.proposalCount, n.proposedIndex = n.proposalCount-1, max(n.proposedIndex, index)
+			})
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package erasure_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// startRotatedCluster returns a cluster whose key has moved to epoch 2, and a backup from before the rotation.
+func startRotatedCluster(t *testing.T, intercept func(*refereetest.Message)) (*refereetest.Cluster, []byte) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
+	backup := c.TakeBackup()
+	c.Intercept = intercept
+	c.RequireSuccess(c.SubmitAction(new(record.RotatePool)))
+	c.Loop.Advance(30 * time.Second)
+	return c, backup
+}
+
+// requireDelay requires that nothing is erased, and that the leader and an operator name the cause.
+func requireDelay(c *refereetest.Cluster, expectedProblem, expectedWarning string) {
+	c.Helper()
+	problems, warnings := fmt.Sprint(c.Leader.GetStatus().Problems), fmt.Sprint(c.Operators[0].GetStatus().Warnings)
+	if !c.HasEpochs(1, 2) || !strings.Contains(problems, expectedProblem) || !strings.Contains(warnings, expectedWarning) {
+		c.Fatalf("problems are %s and warnings %s, expected %q, %q and epochs 1 and 2", problems, warnings, expectedProblem,
+			expectedWarning)
+	}
+}
+
+func requireErasure(c *refereetest.Cluster) {
+	c.Helper()
+	c.Intercept = nil
+	c.WaitUntil("epoch 1 is erased", 2*time.Minute, func() bool { return c.HasEpochs(2) })
+	c.Loop.Advance(2 * time.Second)
+	c.RequireEqual("the problem count", len(c.Leader.GetStatus().Problems), 0)
+	c.RequireEqual("the warning count", len(c.Operators[0].GetStatus().Warnings), 0)
+}
+
+func TestBackupFromBeforeARotationStaysUsable(t *testing.T) {
+	c, backup := startRotatedCluster(t, nil)
+	requireDelay(c, "until a backup covers", "referee backup")
+	c.RequireEqual("the missing key count", len(c.RestoreBackup(backup).Keys), 1)
+	c.AcceptLoss()
+	c.Loop.Advance(30 * time.Second)
+	requireDelay(c, "until a backup covers", "referee backup")
+	backup = c.TakeBackup()
+	requireErasure(c)
+	c.RequireEqual("the missing key count", len(c.RestoreBackup(backup).Keys), 0)
+	c.AcceptLoss()
+	publicKey := c.GetKey(c.Leader, "vault").Record.PublicKey
+	c.RequireSharing(c.ExportShares(publicKey), publicKey, 1, 4)
+}
+
+func TestErasureWaitsForValidConfirmations(t *testing.T) {
+	c, _ := startRotatedCluster(t, func(m *refereetest.Message) {
+		if signed, isSigned := m.Content.(*message.SignedConfirmation); isSigned {
+			signed.Signature[0]++
+		}
+	})
+	c.TakeBackup()
+	c.Loop.Advance(10 * time.Second)
+	requireDelay(c, "confirm their shares", "1 keys confirm their shares")
+	requireErasure(c)
+}
+
+func TestOperatorConfirmsOnlyMatchingCommitments(t *testing.T) {
+	c, _ := startRotatedCluster(t, func(m *refereetest.Message) {
+		if request, isRequest := m.Content.(*message.ConfirmationRequest); isRequest {
+			copy(request.Commitments[32:], request.Commitments[:32])
+		}
+	})
+	c.RequireEqual("the confirmation count", len(refereetest.ListSent[*message.SignedConfirmation](c)), 0)
+	requireDelay(c, "confirm their shares", "confirm their shares")
+}
+
+func TestErasureNeedsFourSignaturesOnTheOperatorsOwnRecord(t *testing.T) {
+	var certified []*message.EpochStatus
+	c, _ := startRotatedCluster(t, nil)
+	first := c.Genesis.Operators[0]
+	c.Intercept = func(m *refereetest.Message) {
+		if status, isStatus := m.Content.(*message.EpochStatus); isStatus && status.Erasure != nil {
+			if m.To == first.SigningKey {
+				certified = append(certified, &message.EpochStatus{Erasure: new(*status.Erasure)})
+			}
+			status.Erasure.Checkpoint.Approvals = status.Erasure.Checkpoint.Approvals[:record.ErasureQuorum-1]
+		}
+	}
+	c.TakeBackup()
+	if c.Loop.Advance(5 * time.Second); !c.HasEpochs(1, 2) {
+		t.Fatal("an operator erased epoch 1 on three signatures")
+	}
+	c.Intercept = nil
+	for _, admitted := range c.Genesis.Operators[:2] {
+		c.SendMessage(c.Genesis.Referees[0].Key, admitted.SigningKey, certified[0])
+	}
+	c.Loop.Advance(10 * refereetest.NetworkDelay)
+	c.RequireEqual("the epoch count of the record's operator", len(c.KeyFiles[first.Name].Epochs), 1)
+	c.RequireEqual("the epoch count of another operator", len(c.KeyFiles[c.Genesis.Operators[1].Name].Epochs), 2)
+	requireErasure(c)
+}
+
+func TestNothingIsErasedBeforeVersion3(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.VersionJointCheck})
+	for _, n := range c.Operators {
+		protocoltest.Require(n.RotateEpoch())
+	}
+	c.Loop.Advance(30 * time.Second)
+	requireDelay(c, "", "protocol version 3")
+	c.RequireSuccess(c.SubmitAction(&record.SetProtocolVersion{Version: protocol.Version3}))
+	c.Loop.Advance(5 * time.Second)
+	requireDelay(c, "until a backup covers", "referee backup")
+	c.TakeBackup()
+	requireErasure(c)
+}
+
+func TestPoolRotationNeedsAMajorityAndShowsItsProgress(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.CreateKeys(c.Leader, 2)
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = refereetest.HasType[*message.EpochStatus](m) && protocol.FindParty(c.Genesis.Referees, m.From) >= 2
+	}
+	c.RequireSuccess(c.SubmitAction(new(record.RotatePool)))
+	c.Loop.Advance(5 * time.Second)
+	if problems := fmt.Sprint(c.Leader.GetStatus().Problems); !c.HasEpochs(1) ||
+		!strings.Contains(problems, "4 operators have not registered") || !strings.Contains(problems, "moved 0 of 8 shares") {
+		t.Fatalf("problems are %s, expected a rotation that no operator has started", problems)
+	}
+	c.Intercept = nil
+	c.Loop.Advance(90 * time.Second)
+	requireDelay(c, "until a backup covers", "referee backup")
+}

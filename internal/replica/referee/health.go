@@ -1,0 +1,58 @@
+package referee
+
+import (
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+)
+
+// problemCheckInterval is the resolution of a problem's start time.
+const problemCheckInterval = time.Second
+
+var remedyByCause = map[replication.Cause]string{
+	replication.CauseDisk:      "check or replace its disk",
+	replication.CauseRoundTrip: "check its link and its CPU load",
+	replication.CauseOperators: "check its firewall and its published address",
+	replication.CauseClock:     "correct its clock",
+}
+
+// IsReplicaImpaired reports whether the replica at index has measured that it serves worse than its peers.
+func (n *Node) IsReplicaImpaired(index int) bool {
+	return n.replica.GetHealth(getReplicaID(index)).Cause != 0
+}
+
+func (n *Node) addImpairments(replica *status.Replica) {
+	for index, party := range n.config.Genesis.Referees {
+		health, severity := n.replica.GetHealth(getReplicaID(index)), status.Degraded
+		if index == n.config.ReplicaIndex {
+			severity = status.Blocking
+		}
+		if health.Cause != 0 {
+			replica.AddNodeProblem(party.Name, severity, remedyByCause[health.Cause], "%s is impaired: %s", party.Name,
+				health.DescribeCause())
+		}
+	}
+}
+
+// watchProblems evaluates the status periodically, which records the start of each problem.
+func (n *Node) watchProblems() {
+	n.problemTimer = n.options.Loop.Schedule(problemCheckInterval, func() {
+		n.compareClocks()
+		n.GetStatus()
+		n.announceImpairment()
+		n.watchProblems()
+	})
+}
+
+func (n *Node) announceImpairment() {
+	if !n.replica.IsImpaired() {
+		return
+	}
+	for _, operator := range n.GetView().Registry.Operators {
+		if n.connectedOperators[operator.SigningKey] {
+			n.sender.Send(operator.SigningKey, new(message.ImpairmentNotice))
+		}
+	}
+}

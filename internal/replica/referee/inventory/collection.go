@@ -1,0 +1,313 @@
+package inventory
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
+)
+
+const (
+	// pageTimeout is the time after which a request for a page is repeated.
+	pageTimeout = 2 * time.Second
+	// collectionTimeout is how long a recovery waits for the last operators, once most have responded. It exceeds the
+	// interval at which an operator redials a replica that has refused it.
+	collectionTimeout = 3 * time.Second
+)
+
+// returnedRecord is a certified record that an operator has retained.
+type returnedRecord struct {
+	record.Record
+	digest protocol.Digest
+	// index is the lowest ledger index at which the record was certified. A record that an earlier recovery reinstated
+	// has two, and the lower one is in the order of the later branch.
+	index uint64
+	// culprit is set for a verdict.
+	culprit signature.PublicKey
+}
+
+// source is the progress of one operator.
+type source struct {
+	nextIndex   uint64
+	requestTime time.Duration
+	// hasResponded stays false for an operator of a release that retains nothing.
+	hasResponded, isVerifying, isComplete bool
+}
+
+type receivedPage struct {
+	*message.RetainedRecords
+	operator signature.PublicKey
+}
+
+// collection gathers the retained records from ledger index startIndex on, from every operator.
+type collection struct {
+	*Context
+	// restoredSize is that of the ledger whose missing records are collected. startIndex is lower if the operators have
+	// followed a branch that leaves that ledger earlier.
+	startIndex, restoredSize uint64
+	// authorityNumber is that of the ledger at startIndex. Replica keys that were replaced by then certify nothing.
+	authorityNumber uint32
+	startTime       time.Duration
+	records         map[protocol.Digest]*returnedRecord
+	sources         map[signature.PublicKey]*source
+	// queue holds the unverified pages. They are verified one at a time, so that each record is verified once.
+	queue []receivedPage
+}
+
+func newCollection(c *Context, startIndex uint64) *collection {
+	return &collection{Context: c, startIndex: startIndex, restoredSize: startIndex, startTime: c.Now(),
+		authorityNumber: c.GetView().GetAuthorityAt(startIndex).Number,
+		records:         make(map[protocol.Digest]*returnedRecord), sources: make(map[signature.PublicKey]*source)}
+}
+
+// findForkIndex returns the lowest ledger size from which a recovery continued that the restored ledger lacks, or
+// startIndex if that is lower. The records after such a recovery can have any index from that size on.
+func (c *collection) findForkIndex() (uint64, error) {
+	view, forkIndex := c.GetView(), c.startIndex
+	if view.GetSize() < c.restoredSize { // The replica is still copying that ledger.
+		return forkIndex, nil
+	}
+	for _, returned := range c.records {
+		if recovery := record.GetRecovery(returned.Body); recovery != nil && recovery.Size < forkIndex {
+			isRestored, err := view.HasActionBefore(returned.Body.(*record.SignedAction), c.restoredSize)
+			if err != nil {
+				return 0, err
+			}
+			if !isRestored {
+				forkIndex = recovery.Size
+			}
+		}
+	}
+	return forkIndex, nil
+}
+
+// restartFrom returns a collection that asks every operator again, from startIndex.
+func (c *collection) restartFrom(startIndex uint64) *collection {
+	next := newCollection(c.Context, startIndex)
+	next.restoredSize, next.records = c.restoredSize, maps.Clone(c.records)
+	for operator, s := range c.sources {
+		next.sources[operator] = &source{nextIndex: startIndex, requestTime: c.Now() - pageTimeout,
+			hasResponded: s.hasResponded}
+	}
+	return next
+}
+
+// listRecords returns the records to reinstate, in the order of the lost ledger.
+func (c *collection) listRecords() []*returnedRecord {
+	records := slices.SortedFunc(maps.Values(c.records), func(a, b *returnedRecord) int {
+		return cmp.Or(cmp.Compare(a.index, b.index), cmp.Compare(a.Time, b.Time), slices.Compare(a.digest[:], b.digest[:]))
+	})
+	return slices.DeleteFunc(records, func(returned *returnedRecord) bool {
+		return returned.index < c.startIndex || !record.IsReinstated(returned.Body)
+	})
+}
+
+// findMissingBackupSize returns the size of a returned backup that the ledger does not extend, or 0. It disregards one
+// from before the ledger's latest recovery, whose administrators have accepted that.
+func (c *collection) findMissingBackupSize() (missingSize uint64, err error) {
+	view := c.GetView()
+	recoveryTime := record.NewTimestamp(time.Unix(int64(view.GetLatestRecovery().RestartTerm), 0))
+	for _, returned := range c.records {
+		backup, isBackup := returned.Body.(*record.Backup)
+		if !isBackup || returned.Time < recoveryTime {
+			continue
+		}
+		prefix, err := view.ComputePrefixCheckpoint(backup.Size)
+		if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+			return 0, err
+		}
+		if err != nil || prefix.Root != backup.Root {
+			missingSize = max(missingSize, backup.Size)
+		}
+	}
+	return missingSize, nil
+}
+
+// poolMember is an operator of the ledger, or one with a returned admission.
+type poolMember struct {
+	name string
+	key  signature.PublicKey
+	// isExpected is false if the operator was told to leave, and may have stopped permanently.
+	isExpected bool
+	// isLost is set if repair has stopped counting on the operator's shares.
+	isLost bool
+}
+
+// listPool omits the operators that the ledger has removed.
+func (c *collection) listPool() (pool []poolMember) {
+	registry := c.GetView().GetRegistry()
+	for _, operator := range registry.Operators {
+		if !operator.IsRemoved() {
+			pool = append(pool, poolMember{operator.Name, operator.SigningKey, operator.Status == ledger.StatusActive,
+				operator.Availability == record.AvailabilityLost})
+		}
+	}
+	isRetired, isEjected := make(map[string]bool), make(map[signature.PublicKey]bool)
+	for _, returned := range c.listRecords() {
+		switch body := returned.Body.(type) {
+		case *record.Admit:
+			if registry.FindOperatorByKey(body.Admission.SigningKey) == nil {
+				pool = append(pool, poolMember{body.Admission.Name, body.Admission.SigningKey, true, false})
+			}
+		case *record.SignedAction:
+			if retire, isRetire := body.Action.(*record.Retire); isRetire {
+				isRetired[retire.Operator] = true
+			}
+		case record.Conviction:
+			isEjected[returned.culprit] = true
+		}
+	}
+	for index, member := range pool {
+		pool[index].isExpected = member.isExpected && !isRetired[member.name] && !isEjected[member.key]
+	}
+	return pool
+}
+
+// sendRequests asks each connected operator that has not been asked, or whose page is overdue.
+func (c *collection) sendRequests() {
+	for _, member := range c.listPool() {
+		s := c.sources[member.key]
+		if !c.IsConnected(member.key) || s != nil && (s.isComplete || s.isVerifying || c.Now()-s.requestTime < pageTimeout) {
+			continue
+		}
+		if s == nil {
+			c.sources[member.key] = &source{nextIndex: c.startIndex}
+		}
+		c.requestPage(member.key)
+	}
+}
+
+func (c *collection) requestPage(operator signature.PublicKey) {
+	s := c.sources[operator]
+	s.requestTime = c.Now()
+	c.Send(operator, &message.RetainedRecordRequest{StartIndex: s.nextIndex})
+}
+
+func (c *collection) addPage(operator signature.PublicKey, page *message.RetainedRecords) {
+	s := c.sources[operator]
+	if s == nil || s.isComplete || s.isVerifying || page.StartIndex != s.nextIndex {
+		return
+	}
+	s.hasResponded, s.isVerifying = true, true
+	c.queue = append(c.queue, receivedPage{page, operator})
+	if len(c.queue) == 1 {
+		c.verifyNextPage()
+	}
+}
+
+// verifyNextPage ends an operator's responses at its first invalid entry. That bounds the work of a faulty operator.
+// The last page is verified to its end, because it also holds records that replaced keys may have certified.
+func (c *collection) verifyNextPage() {
+	page, authority := c.queue[0], c.Authority.GetAuthority()
+	var verified []*returnedRecord
+	isValid := true
+	c.Offload(func() { // Only this continuation writes c.records.
+		for index := 0; index < len(page.Entries) && (isValid || !page.HasMore); index++ {
+			entry := &page.Entries[index]
+			if known := c.records[record.ComputeEntryDigest(entry.Entry)]; known != nil && known.index <= entry.Index {
+				continue
+			}
+			returned := c.verifyEntry(authority, entry)
+			isValid = returned != nil
+			if isValid {
+				verified = append(verified, returned)
+			}
+		}
+	}, func() {
+		for _, returned := range verified {
+			if known := c.records[returned.digest]; known == nil || returned.index < known.index {
+				c.records[returned.digest] = returned
+			}
+			if admit, isAdmit := returned.Body.(*record.Admit); isAdmit {
+				c.Publish(AdmissionReturned{SigningKey: admit.Admission.SigningKey})
+			}
+		}
+		s := c.sources[page.operator]
+		s.isVerifying, s.isComplete = false, !isValid || !page.HasMore || page.GetNextIndex() <= s.nextIndex
+		s.nextIndex = page.GetNextIndex()
+		if !s.isComplete {
+			c.requestPage(page.operator)
+		}
+		c.queue = c.queue[1:]
+		if len(c.queue) > 0 {
+			c.verifyNextPage()
+		}
+	})
+}
+
+// verifyEntry returns nil unless the entry is certified, by any replica keys since startIndex, and of a kind that
+// operators return. The ledger checks the record's own signatures when it is proposed.
+func (c *collection) verifyEntry(latest *protocol.Authority, entry *record.CertifiedEntry) *returnedRecord {
+	var certified *validity.Certified[record.Body]
+	latest.FindLatest(func(authority *protocol.Authority) bool {
+		if authority.Number >= c.authorityNumber {
+			certified, _ = validity.VerifyCertified[record.Body](authority, entry, record.CertificationQuorum)
+		}
+		return certified != nil
+	})
+	if certified == nil {
+		return nil
+	}
+	body := certified.GetBody()
+	_, isBackup := body.(*record.Backup)
+	if !isBackup && record.GetRecovery(body) == nil && (entry.Index < c.startIndex || !record.IsReinstated(body)) {
+		return nil
+	}
+	returned := &returnedRecord{Record: record.Record{Time: certified.GetTime(), Body: body},
+		digest: record.ComputeEntryDigest(entry.Entry), index: entry.Index}
+	if conviction, isConviction := returned.Body.(record.Conviction); isConviction {
+		verdict, err := conviction.GetProof().Judge()
+		if err != nil {
+			return nil
+		}
+		returned.culprit = verdict.Culprit.SigningKey
+	}
+	return returned
+}
+
+// isReceiving reports whether an operator has sent a page, but not its last one.
+func (c *collection) isReceiving(operator signature.PublicKey) bool {
+	s := c.sources[operator]
+	return s != nil && s.hasResponded && !s.isComplete
+}
+
+// countResponses counts the expected operators, those of them that have returned all their records, and the others
+// that are lost.
+func (c *collection) countResponses() (completeCount, lostCount, expectedCount int) {
+	for _, member := range c.listPool() {
+		if !member.isExpected {
+			continue
+		}
+		expectedCount++
+		if s := c.sources[member.key]; s != nil && s.isComplete {
+			completeCount++
+		} else if member.isLost {
+			lostCount++
+		}
+	}
+	return completeCount, lostCount, expectedCount
+}
+
+// isSettled reports whether a recovery may continue with the records so far. Every operator retains every record, so
+// a majority of the pool holds an honest copy. Lost operators may never return, so a majority of the others
+// suffices if it could also sign. Before protocol version 4, operators need not respond at all.
+func (c *collection) isSettled() bool {
+	completeCount, lostCount, expectedCount := c.countResponses()
+	hasMajority := 2*completeCount > expectedCount ||
+		2*completeCount > expectedCount-lostCount && completeCount >= int(c.Genesis.Threshold)
+	return completeCount == expectedCount ||
+		c.Now()-c.startTime >= collectionTimeout && (hasMajority || c.isBeforeVersion4())
+}
+
+// isBeforeVersion4 reports whether neither the ledger nor its lost part has selected protocol version 4.
+func (c *collection) isBeforeVersion4() bool {
+	return !c.GetView().HasVersion4Rules() && len(c.records) == 0 && len(c.queue) == 0
+}

@@ -1,0 +1,16 @@
+package inventory
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// RecoveryAuthorized reports that the administrators have accepted a loss. The action is a record.RecoverReferee.
+type RecoveryAuthorized struct{ Authorization *record.SignedAction }
+
+// PendingRecoveryChanged reports the lossy recovery that the ledger has yet to record, or nil. While there is one,
+// the replica passes no read barrier and starts no leader's machine, also after a restart.
+type PendingRecoveryChanged struct{ Authorization *record.SignedAction }
+
+// AdmissionReturned gives RoleReturnedOperator to the operator with SigningKey.
+type AdmissionReturned struct{ SigningKey signature.PublicKey }

@@ -1,0 +1,235 @@
+package inventory
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+)
+
+const (
+	// These limits keep a response below 4 MB.
+	maxMissingKeyCount    = 1 << 15
+	maxMissingRecordCount = 1 << 10
+	// overlapSize is the number of the ledger's own entries that an inventory covers. After a recovery they hide the
+	// indices of lost keys, from operators that have not reset their checkpoint yet.
+	overlapSize = 1 << 12
+)
+
+// Request is the event that starts a listing. Done runs once every connected operator has listed what it holds
+// beyond the local ledger, or after Timeout.
+type Request struct {
+	Timeout time.Duration
+	Done    func(*status.MissingKeys, error)
+}
+
+type generation struct {
+	publicKey string
+	number    uint32
+}
+
+// listing merges the operators' inventories.
+type listing struct {
+	request  message.InventoryRequest
+	deadline time.Duration
+	done     func(*status.MissingKeys, error)
+	awaited  map[signature.PublicKey]bool
+	// responded holds the operators whose inventory has arrived.
+	responded map[signature.PublicKey]bool
+	// proving holds the operators whose offsets are being computed.
+	proving map[signature.PublicKey]bool
+	// holderCounts counts the operators that report each generation, by the ledger index that they report.
+	holderCounts map[generation]map[uint64]uint32
+	result       status.MissingKeys
+}
+
+func (r *restorer) startListing(request Request) {
+	if r.listing != nil {
+		err := refusal.NewWithDelay(refusal.InProgress, refusal.UnavailableRetryDelay,
+			"an earlier request still waits for %d operators", len(r.listing.awaited))
+		r.Defer(func() { request.Done(nil, err) })
+		return
+	}
+	size := r.GetView().GetSize()
+	l := &listing{request: message.InventoryRequest{StartIndex: size - min(size-1, overlapSize)},
+		deadline: r.Now() + request.Timeout, done: request.Done, awaited: make(map[signature.PublicKey]bool),
+		responded: make(map[signature.PublicKey]bool), proving: make(map[signature.PublicKey]bool),
+		holderCounts: make(map[generation]map[uint64]uint32)}
+	r.listing = l
+	if !r.isStopped() {
+		r.collection = nil
+	}
+	r.updateCollection() // An operator's first page of records therefore precedes its inventory.
+	for _, member := range r.collection.listPool() {
+		if r.IsConnected(member.key) {
+			l.awaited[member.key] = true
+			r.Send(member.key, new(l.request))
+		}
+	}
+	r.schedulePoll()
+}
+
+func (r *restorer) addInventory(from machine.Peer, inventory *message.Inventory) {
+	l := r.listing
+	if l == nil || !l.awaited[from.Key] || inventory.Request != l.request {
+		return
+	}
+	delete(l.awaited, from.Key)
+	l.responded[from.Key] = true
+	l.result.IsTruncated = l.result.IsTruncated || len(inventory.Entries) == message.MaxInventoryCount
+	isCounted := make(map[generation]bool)
+	for _, entry := range inventory.Entries {
+		reported := generation{entry.PublicKey, entry.Generation}
+		if isCounted[reported] {
+			continue
+		}
+		isCounted[reported] = true
+		if l.holderCounts[reported] == nil {
+			l.holderCounts[reported] = make(map[uint64]uint32)
+		}
+		l.holderCounts[reported][entry.LedgerIndex]++
+	}
+}
+
+func (r *restorer) finishListingIfComplete() {
+	l := r.listing
+	if l == nil {
+		return
+	}
+	pool := r.collection.listPool()
+	isAwaited := func(member poolMember) bool {
+		return r.IsConnected(member.key) && (l.awaited[member.key] || r.collection.isReceiving(member.key))
+	}
+	if r.Now() < l.deadline && slices.ContainsFunc(pool, isAwaited) {
+		return
+	}
+	r.listing = nil
+	for _, member := range pool {
+		if l.responded[member.key] && !r.collection.isReceiving(member.key) {
+			l.result.RespondingOperatorCount++
+		} else if member.isExpected {
+			l.result.SilentOperators = append(l.result.SilentOperators, member.name)
+		}
+	}
+	l.result.OperatorCount = l.result.RespondingOperatorCount + uint32(len(l.result.SilentOperators))
+	_, hasLeader := r.GetLeader()
+	l.result.IsServing = hasLeader && r.pending == nil
+	view, records := r.GetView(), r.collection.listRecords()
+	var err error
+	l.result.MissingBackupSize, err = r.collection.findMissingBackupSize()
+	r.Offload(func() { err = errors.Join(err, l.addMissingKeys(view), l.addMissingRecords(view, records)) }, func() {
+		if err != nil {
+			r.ReportFailure(err)
+		}
+		r.Defer(func() { l.done(&l.result, err) })
+	})
+}
+
+// addMissingKeys adds the generations and closings that the ledger lacks. A key whose outcome reached no operator has
+// ledger index 0, and is listed last.
+func (l *listing) addMissingKeys(view Ledger) error {
+	// At most this many operators may report one key falsely.
+	faultLimit := uint32(view.GetGenesis().CommitteeSize - view.GetGenesis().Threshold)
+	var keys []status.MissingKey
+	for reported, counts := range l.holderCounts {
+		key := status.MissingKey{InventoryEntry: message.InventoryEntry{PublicKey: reported.publicKey,
+			Generation: reported.number}}
+		for _, ledgerIndex := range slices.Sorted(maps.Keys(counts)) {
+			key.HolderCount += counts[ledgerIndex]
+			if key.LedgerIndex == 0 || counts[ledgerIndex] > counts[key.LedgerIndex] {
+				key.LedgerIndex = ledgerIndex
+			}
+		}
+		vault, err := view.FindVaultByPublicKey([]byte(reported.publicKey))
+		if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+			return err
+		}
+		key.IsReshare = err == nil
+		isMissing := !key.IsReshare || isMissingFromVault(vault, reported.number)
+		switch {
+		case isMissing && key.HolderCount > faultLimit:
+			keys = append(keys, key)
+		case isMissing && key.LedgerIndex > 0 && !key.IsReshare:
+			l.result.UnconfirmedKeyCount++
+		}
+	}
+	slices.SortFunc(keys, func(a, b status.MissingKey) int {
+		return cmp.Or(cmp.Compare(a.LedgerIndex-1, b.LedgerIndex-1), cmp.Compare(a.PublicKey, b.PublicKey),
+			cmp.Compare(a.Generation, b.Generation))
+	})
+	l.result.IsTruncated = l.result.IsTruncated || len(keys) > maxMissingKeyCount
+	for _, key := range keys[:min(len(keys), maxMissingKeyCount)] {
+		if key.Generation == message.ClosingGeneration {
+			l.result.Closings = append(l.result.Closings, key)
+		} else {
+			l.result.Keys = append(l.result.Keys, key)
+		}
+	}
+	return nil
+}
+
+func isMissingFromVault(vault *ledger.Vault, generationNumber uint32) bool {
+	if generationNumber == message.ClosingGeneration {
+		return vault.Closing.State != ledger.VaultClosed
+	}
+	return len(vault.Generations) <= int(generationNumber)
+}
+
+// addMissingRecords adds the returned records that the ledger lacks, except for the epochs that accompany admissions.
+func (l *listing) addMissingRecords(view Ledger, records []*returnedRecord) error {
+	isMissing := make(map[protocol.Digest]bool)
+	for _, returned := range records {
+		_, isEpoch := returned.Body.(*record.RegisterEpoch)
+		isMissing[returned.digest] = !isEpoch
+	}
+	err := view.ScanRetainedEntries(0, func(retained *ledger.RetainedEntry) bool {
+		delete(isMissing, retained.Digest)
+		return len(isMissing) > 0
+	})
+	for _, returned := range records {
+		if !isMissing[returned.digest] {
+			continue
+		}
+		if len(l.result.Records) == maxMissingRecordCount {
+			l.result.IsTruncated = true
+			break
+		}
+		l.result.Records = append(l.result.Records,
+			status.MissingRecord{LedgerIndex: returned.index, Time: returned.Time, Description: describeRecord(returned)})
+	}
+	return err
+}
+
+func describeRecord(returned *returnedRecord) string {
+	switch body := returned.Body.(type) {
+	case *record.SignedAction:
+		return "the administrators " + body.Action.Describe()
+	case *record.Admit:
+		return "the administrators admitted operator " + body.Admission.Name
+	case record.Conviction:
+		return "the referee ejected the operator with key " + returned.culprit.String()
+	case *record.RegisterEpoch:
+		return fmt.Sprintf("operator %d registered epoch %d", body.Operator, body.Keys.Epoch)
+	case *record.Enroll:
+		return fmt.Sprintf("tenant %s enrolled spending key %x", body.ID.Tenant, body.Credential.Key)
+	case *record.ExtendChain:
+		return fmt.Sprintf("tenant %s replaced its spending key with %x", body.Chain.Root.Tenant,
+			body.Chain.GetHighestLink().SpendingKey)
+	case *record.CancelEnrollment:
+		return fmt.Sprintf("tenant %s canceled its enrollment %d", body.ID.Tenant, body.ID.Sequence)
+	case *record.AdvanceEnrollment:
+		return fmt.Sprintf("the delay of enrollment %d of tenant %s advanced", body.ID.Sequence, body.ID.Tenant)
+	}
+	return fmt.Sprintf("a record of type %T", returned.Body)
+}

@@ -1,0 +1,77 @@
+package inventory
+
+import (
+	"errors"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+// proveOffsets recomputes the offsets of lost sessions. Unless the referee is stopped, it leaves out the ledger's own
+// sessions, because a member that learned the offset of an open one could bias the key.
+func (r *restorer) proveOffsets(from machine.Peer, request *message.OffsetRequest) {
+	l := r.listing
+	if l == nil || !l.awaited[from.Key] || l.proving[from.Key] || request.Request != l.request {
+		return
+	}
+	l.proving[from.Key] = true
+	response := &message.OffsetResponse{Request: l.request, Proofs: make([]signature.VRFProof, len(request.Inputs))}
+	sendResponse := func() {
+		delete(l.proving, from.Key)
+		r.Send(from.Key, response)
+	}
+	// The lost sessions are the latest ones, and the restored ledger may lack the change to their VRF key.
+	vrfKey := r.VRFKeys.FindKey(r.Authority.GetAuthority())
+	computeProofs := func(isRecorded map[protocol.Digest]bool) {
+		for index, input := range request.Inputs {
+			if vrfKey != nil && !isRecorded[input.Context] {
+				response.Proofs[index] = vrfKey.ProveVRF(input.ComputeDigest())
+			}
+		}
+	}
+	if r.IsQuorumRejoining() {
+		r.Offload(func() { computeProofs(nil) }, sendResponse)
+		return
+	}
+	// Members deal after a session's opening has committed, so the barrier covers every session with real headers.
+	r.RequestReadBarrier(func(err error) {
+		if err != nil {
+			sendResponse()
+			return
+		}
+		r.OffloadRead(func(view Ledger) error {
+			isRecorded, err := collectContexts(view, request.SessionIDs)
+			if err == nil {
+				computeProofs(isRecorded)
+			}
+			return err
+		}, sendResponse)
+	})
+}
+
+// collectContexts returns the contexts of the open sessions, and of the closed ones among sessionIDs.
+func collectContexts(view Ledger, sessionIDs []protocol.SessionID) (map[protocol.Digest]bool, error) {
+	sessions, err := view.ListOpenSessions()
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range sessionIDs {
+		if session, err := view.FindSession(id); err == nil {
+			sessions = append(sessions, session)
+		} else if !errors.Is(err, ledger.ErrNotFound) {
+			return nil, err
+		}
+	}
+	contexts := make(map[protocol.Digest]bool)
+	for _, session := range sessions {
+		descriptor, err := view.GetDescriptor(session)
+		if err != nil {
+			return nil, err
+		}
+		contexts[descriptor.ComputeContext()] = true
+	}
+	return contexts, nil
+}

@@ -1,0 +1,114 @@
+package inventory
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// pendingRecovery is a lossy recovery that the ledger does not record yet.
+type pendingRecovery struct {
+	authorization *record.SignedAction
+	action        *record.RecoverReferee
+	// isProposing is set while this replica runs a reinstatement.
+	isProposing bool
+	// rejection is the ledger's, of the authorization.
+	rejection error
+}
+
+// reinstatement proposes the returned records one at a time, and then the recovery. Each keeps its original time, so an
+// action that has expired since still applies. The ledger rejects those that it holds, so any leader can start over.
+type reinstatement struct {
+	*restorer
+	recovery *pendingRecovery
+	// queue holds the records that this pass has yet to propose, and rejected those for the next pass.
+	queue, rejected []*returnedRecord
+	hasProgress     bool
+}
+
+func (r *restorer) startReinstatement() {
+	recovery := r.pending
+	if recovery == nil || recovery.isProposing || recovery.rejection != nil || !r.IsLeader(r.ReplicaIndex) ||
+		r.GetView().GetSize() < recovery.action.Size || !r.collection.isSettled() || r.collection.isBeforeVersion4() {
+		return
+	}
+	recovery.isProposing = true
+	queue := slices.DeleteFunc(r.collection.listRecords(), recovery.isOmitted)
+	(&reinstatement{restorer: r, recovery: recovery, queue: queue}).proposeNext()
+}
+
+// isOmitted reports whether the recovery must not propose returned, although the ledger might accept it.
+func (p *pendingRecovery) isOmitted(returned *returnedRecord) bool {
+	if signed, isAction := returned.Body.(*record.SignedAction); isAction {
+		switch action := signed.Action.(type) {
+		case *record.RecoverReferee: // An earlier recovery with a later term would end this one prematurely.
+			return action.RestartTerm >= p.action.RestartTerm
+		case *record.ExemptKeys: // In another branch, its ledger indices are those of other keys.
+			return true
+		}
+	}
+	return false
+}
+
+// proposeRecord passes done the ledger's rejection, or nil. After any other error, the next poll starts over.
+func (r *reinstatement) proposeRecord(proposed record.Record, done func(rejection error)) {
+	r.ProposeCommand(&ledger.Command{Record: proposed}, func(_ uint64, err error) {
+		if _, isRejection := errors.AsType[*ledger.Rejection](err); r.pending == r.recovery && (err == nil || isRejection) {
+			done(err)
+		} else {
+			r.recovery.isProposing = false
+		}
+	})
+}
+
+func (r *reinstatement) proposeNext() {
+	if len(r.queue) == 0 && r.hasProgress {
+		r.queue, r.rejected, r.hasProgress = r.rejected, nil, false
+	}
+	if len(r.queue) == 0 {
+		r.proposeAuthorityChange()
+		return
+	}
+	next := r.queue[0]
+	r.queue = r.queue[1:]
+	r.proposeRecord(next.Record, func(rejection error) {
+		if rejection == nil {
+			r.hasProgress = true
+		} else if !errors.Is(rejection, ledger.ErrAlreadyApplied) {
+			r.rejected = append(r.rejected, next)
+		}
+		r.proposeNext()
+	})
+}
+
+// proposeAuthorityChange commits a change that no operator has retained as a record, such as one from before protocol
+// version 4. The signatures of rejected records, and of the recovery, may depend on it.
+func (r *reinstatement) proposeAuthorityChange() {
+	missing := r.Authority.GetAuthority().ListChanges(r.GetView().GetAuthority().Number)
+	change := new(record.SignedAction)
+	if len(missing) == 0 || wire.Decode(missing[0], change) != nil {
+		r.proposeRecovery()
+		return
+	}
+	r.proposeRecord(r.NewCommand(change).Record, func(rejection error) {
+		r.hasProgress = rejection == nil
+		if r.hasProgress {
+			r.proposeNext()
+		} else {
+			r.proposeRecovery()
+		}
+	})
+}
+
+func (r *reinstatement) proposeRecovery() {
+	for _, returned := range r.rejected {
+		r.Logger.Warn("cannot reinstate a lost record", "ledger_index", returned.index, "record", describeRecord(returned))
+	}
+	// The authorization was accepted before its expiry, and operators may have taken longer to respond.
+	authorization := r.recovery.authorization
+	proposed := record.Record{Time: min(record.NewTimestamp(r.WallClock()), authorization.Expiry), Body: authorization}
+	r.proposeRecord(proposed, func(rejection error) { r.recovery.rejection = rejection })
+}

@@ -1,0 +1,201 @@
+package inventory
+
+import (
+	"errors"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// pollInterval paces the restorer, which has no timer while the replica follows a leader and serves.
+const pollInterval = 100 * time.Millisecond
+
+// restorer collects the operators' retained records while the referee is stopped, a recovery is pending or a listing
+// runs. Every replica does, because any can become the leader, and must accept the links of all operators.
+type restorer struct {
+	*Context
+	// collection, listing and pending are nil while there is none.
+	collection *collection
+	listing    *listing
+	pending    *pendingRecovery
+	timer      eventloop.Timer
+}
+
+// Start starts the machine of every replica.
+func Start(c *Context) {
+	r := &restorer{Context: c}
+	machine.HandleEvent(c, r.startListing)
+	machine.HandleEvent(c, func(event RecoveryAuthorized) { r.setPending(event.Authorization) })
+	machine.HandleEvent(c, func(machine.LeadershipChanged) { r.schedulePoll() })
+	machine.HandleEvent(c, func(machine.Committed) { r.finishRecovery() })
+	machine.HandleEvent(c, func(peer machine.Connected) {
+		if peer.Role == machine.RoleReplica {
+			r.sendNotice(peer.Key)
+		}
+	})
+	machine.HandleEvent(c, r.addProblem)
+	machine.HandleEvent(c, func(query *machine.ActionQuery) {
+		if _, isRecovery := query.Action.(*record.RecoverReferee); isRecovery {
+			query.Refusal = refusal.New(refusal.Rejected, "pass a recovery to `keyforge referee recover --proposal`")
+		}
+	})
+	machine.HandleMessage(c, machine.RoleReplica, r.handleNotice)
+	for _, role := range []machine.Role{machine.RoleOperator, machine.RoleReturnedOperator} {
+		machine.HandleMessage(c, role, func(from machine.Peer, page *message.RetainedRecords) {
+			if r.collection != nil {
+				r.collection.addPage(from.Key, page)
+			}
+		})
+		machine.HandleMessage(c, role, r.addInventory)
+		machine.HandleMessage(c, role, r.proveOffsets)
+		machine.HandleMessage(c, role, r.reportMissingKey)
+	}
+	r.schedulePoll()
+}
+
+// isStopped reports whether no replica serves, so that the ledger gains no key.
+func (r *restorer) isStopped() bool { return r.pending != nil || r.IsQuorumRejoining() }
+
+func (r *restorer) schedulePoll() {
+	if r.timer == nil {
+		r.timer = r.Schedule(pollInterval, func() {
+			r.timer = nil
+			r.advanceState()
+		})
+	}
+}
+
+func (r *restorer) advanceState() {
+	if _, hasLeader := r.GetLeader(); !hasLeader || r.pending != nil || r.listing != nil {
+		r.schedulePoll()
+	}
+	if !r.isStopped() && r.listing == nil {
+		r.collection = nil
+		return
+	}
+	r.updateCollection()
+	r.finishListingIfComplete()
+	r.startReinstatement()
+	r.finishRecovery()
+}
+
+func (r *restorer) updateCollection() {
+	view := r.GetView()
+	if r.collection == nil || r.collection.authorityNumber != view.GetAuthorityAt(r.collection.startIndex).Number {
+		startIndex := view.GetSize()
+		if latest := view.GetLatestRecovery(); r.pending != nil {
+			startIndex = r.pending.action.Size
+		} else if latest.Index > 0 && !r.isStopped() {
+			startIndex = latest.Size // A listing then shows the records that the ledger has rejected.
+		}
+		r.collection = newCollection(r.Context, startIndex)
+	}
+	forkIndex, err := r.collection.findForkIndex()
+	if err != nil {
+		r.ReportFailure(err)
+	} else if forkIndex < r.collection.startIndex {
+		r.collection = r.collection.restartFrom(forkIndex)
+	}
+	r.collection.sendRequests()
+}
+
+// setPending precedes every Raft message of the recovery, so no peer can lead or serve without knowing of it.
+func (r *restorer) setPending(authorization *record.SignedAction) {
+	r.pending = &pendingRecovery{authorization: authorization, action: record.GetRecovery(authorization)}
+	r.collection = nil
+	r.Publish(PendingRecoveryChanged{Authorization: authorization})
+	for index, replica := range r.Genesis.Referees {
+		if index != r.ReplicaIndex {
+			r.sendNotice(replica.Key)
+		}
+	}
+	r.updateCollection()
+	r.schedulePoll()
+}
+
+func (r *restorer) sendNotice(replica signature.PublicKey) {
+	if r.pending != nil && r.IsConnected(replica) {
+		r.Send(replica, &message.RecoveryNotice{Authorization: wire.Encode(r.pending.authorization)})
+	}
+}
+
+func (r *restorer) handleNotice(_ machine.Peer, notice *message.RecoveryNotice) {
+	authorization := new(record.SignedAction)
+	if wire.Decode(notice.Authorization, authorization) != nil {
+		return
+	}
+	action := record.GetRecovery(authorization)
+	if action == nil || action.RestartTerm <= r.GetView().GetLatestRecovery().RestartTerm ||
+		record.NewTimestamp(r.WallClock()) > authorization.Expiry || r.verifyAuthorization(authorization) != nil {
+		return
+	}
+	if r.pending == nil || action.RestartTerm > r.pending.action.RestartTerm ||
+		r.verifyAuthorization(r.pending.authorization) != nil {
+		r.setPending(authorization)
+	}
+}
+
+func (r *restorer) verifyAuthorization(signed *record.SignedAction) error {
+	return r.Authority.GetAuthority().VerifyAdministratorQuorum(signed.ComputeDigest(r.Genesis.ClusterID),
+		signed.Approvals)
+}
+
+// finishRecovery lets the replica serve once its ledger records the recovery, or cannot ever record it.
+func (r *restorer) finishRecovery() {
+	if r.pending == nil {
+		return
+	}
+	view, action := r.GetView(), r.pending.action
+	_, hasLeader := r.GetLeader()
+	if view.GetLatestRecovery().RestartTerm >= action.RestartTerm ||
+		hasLeader && view.GetSize() >= action.Size && r.collection.isBeforeVersion4() && r.collection.isSettled() {
+		r.pending = nil
+		r.Publish(PendingRecoveryChanged{})
+	}
+}
+
+func (r *restorer) addProblem(replica *status.Replica) {
+	if r.pending == nil {
+		return
+	}
+	if r.pending.rejection != nil {
+		replica.AddProblem(status.Blocking, "the current administrators must repeat `keyforge referee recover`",
+			"the ledger has rejected the recovery: %v", r.pending.rejection)
+		return
+	}
+	completeCount, _, expectedCount := r.collection.countResponses()
+	replica.AddProblem(status.Blocking, "wait, and start or reconnect operators until most have responded",
+		"the recovery is reinstating lost records, and %d of %d operators have returned theirs", completeCount,
+		expectedCount)
+}
+
+// reportMissingKey lets holders export a lost key before the referee serves again.
+func (r *restorer) reportMissingKey(from machine.Peer, query *message.ExportQuery) {
+	if !r.isStopped() {
+		return
+	}
+	isMissing := true
+	r.OffloadRead(func(view Ledger) error {
+		if view.GetCounters().Keys == 0 { // A replica with an empty disk cannot read tables.
+			return nil
+		}
+		_, err := view.FindVaultByPublicKey(query.PublicKey)
+		isMissing = errors.Is(err, ledger.ErrNotFound)
+		if isMissing {
+			return nil
+		}
+		return err
+	}, func() {
+		if isMissing {
+			r.Send(from.Key, &message.MissingKeyNotice{QueryID: query.QueryID})
+		}
+	})
+}

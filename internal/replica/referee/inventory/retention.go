@@ -1,0 +1,91 @@
+package inventory
+
+import (
+	"cmp"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// retentionServer lets operators copy the records that they retain.
+type retentionServer struct {
+	*Context
+	notice message.RetentionNotice
+	// isServing holds the operators whose page is being read.
+	isServing map[signature.PublicKey]bool
+}
+
+// StartRetentionServer starts that machine on a replica.
+func StartRetentionServer(c *Context) {
+	s := &retentionServer{Context: c, isServing: make(map[signature.PublicKey]bool)}
+	machine.HandleEvent(c, func(machine.Committed) { s.broadcastChange() })
+	machine.HandleEvent(c, func(machine.LedgerReplaced) { s.broadcastChange() })
+	machine.HandleEvent(c, func(peer machine.Connected) {
+		if peer.Role == machine.RoleOperator {
+			s.sendNotice(peer.Key)
+		}
+	})
+	machine.HandleMessage(c, machine.RoleOperator, s.serveRequest)
+	machine.HandleEvent(c, func(replica *status.Replica) {
+		// The read fails during a state transfer, which is a problem of its own.
+		if hasGap, _ := c.GetView().HasRetentionGap(); hasGap {
+			replica.AddProblem(status.Notice, "run `keyforge referee backup --output DIRECTORY`, and keep that archive",
+				"no recorded backup covers the selection of protocol version 4, so a restore could undo earlier revocations")
+		}
+	})
+}
+
+func (s *retentionServer) broadcastChange() {
+	view := s.GetView()
+	if view.GetRetentionEndIndex() == s.notice.EndIndex {
+		return
+	}
+	s.notice.EndIndex = view.GetRetentionEndIndex()
+	for _, operator := range view.GetRegistry().Operators {
+		s.sendNotice(operator.SigningKey)
+	}
+}
+
+func (s *retentionServer) sendNotice(operator signature.PublicKey) {
+	if s.notice.EndIndex > 0 && s.IsConnected(operator) {
+		s.Send(operator, new(s.notice))
+	}
+}
+
+// serveRequest sends nothing after an error: the operator asks another replica.
+func (s *retentionServer) serveRequest(from machine.Peer, request *message.RetainedRecordRequest) {
+	if s.isServing[from.Key] || request.StartIndex >= s.notice.EndIndex {
+		return
+	}
+	s.isServing[from.Key] = true
+	s.RequestCertification(s.notice.EndIndex, record.CertificationQuorum, func(log *ledger.CertifiedLog, err error) {
+		view, page := s.GetView(), &message.RetainedRecords{StartIndex: request.StartIndex}
+		s.Offload(func() {
+			if err == nil {
+				err = fillPage(page, view, log)
+			}
+		}, func() {
+			delete(s.isServing, from.Key)
+			if err == nil {
+				s.Send(from.Key, page)
+			}
+		})
+	})
+}
+
+func fillPage(page *message.RetainedRecords, view Ledger, log *ledger.CertifiedLog) error {
+	var proofErr error
+	scanErr := view.ScanRetainedEntries(page.StartIndex, func(retained *ledger.RetainedEntry) bool {
+		if retained.Index >= log.GetSize() {
+			return false
+		}
+		var entry *record.CertifiedEntry
+		entry, proofErr = log.ProveEntry(retained.Index)
+		return proofErr == nil && page.AddEntry(entry)
+	})
+	return cmp.Or(scanErr, proofErr)
+}

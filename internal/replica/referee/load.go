@@ -1,0 +1,236 @@
+package referee
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+const (
+	// The leader requests reports every activeLoadInterval until activityTimeout after its last work, and otherwise
+	// every idleLoadInterval.
+	activeLoadInterval = 200 * time.Millisecond
+	idleLoadInterval   = time.Second
+	activityTimeout    = 5 * time.Second
+	// The leader asks panelSize operators, whatever the size of the pool, and draws others after panelLifetime.
+	panelSize     = 9
+	panelLifetime = 10 * time.Second
+	// maxRoundTrip bounds the effect of a false report.
+	maxRoundTrip = 2 * time.Second
+	// The distance is the lowest of the latest rounds. A busy cluster needs many, because its messages queue.
+	idleRoundCount = 2
+	busyRoundCount = 50
+	// coordinatorSampleCount is the number of round trips of which a coordinator's lowest counts.
+	coordinatorSampleCount = 5
+	// A coordinator that has just connected may lack its operators' links for coordinatorWarmUp.
+	coordinatorWarmUp = time.Second
+)
+
+// loadMonitor measures the cluster's load and distances for one term of a leader. See journal/scheduler.md.
+type loadMonitor struct {
+	*machine.Scope
+	node    *Node
+	limiter *scheduler.Limiter
+	// isCapable lists the peers that know message.LoadRequest.
+	isCapable map[signature.PublicKey]bool
+	panel     []signature.PublicKey
+	reports   map[signature.PublicKey]loadReport
+
+	roundTime, panelDeadline, activityDeadline           time.Duration
+	areOperatorsBusy, areReplicasBusy, isLeaderSaturated bool
+	distances                                            scheduler.Window
+	// coordinators is indexed like those of the genesis.
+	coordinators []coordinatorLink
+}
+
+type coordinatorLink struct {
+	roundTrips     scheduler.Window
+	warmUpDeadline time.Duration
+}
+
+type loadReport struct {
+	role machine.Role
+	// percent is message.UnknownUtilization for a node that had no recent measurement.
+	percent                uint8
+	roundTrip, receiveTime time.Duration
+}
+
+func startLoadMonitor(n *Node, c *machine.Scope, limiter *scheduler.Limiter) *loadMonitor {
+	m := &loadMonitor{Scope: c, node: n, limiter: limiter, reports: make(map[signature.PublicKey]loadReport),
+		isCapable: map[signature.PublicKey]bool{n.GetIdentityKey(): true}, distances: scheduler.NewWindow(busyRoundCount),
+		areReplicasBusy: n.IsBusy()}
+	for range c.Genesis.Coordinators {
+		m.coordinators = append(m.coordinators, coordinatorLink{roundTrips: scheduler.NewWindow(coordinatorSampleCount)})
+	}
+	for _, role := range []machine.Role{machine.RoleOperator, machine.RoleCoordinator, machine.RoleReplica} {
+		machine.HandleMessage(c, role, m.handleReport)
+		machine.HandleMessage(c, role, func(from machine.Peer, heartbeat *message.Heartbeat) {
+			m.isCapable[from.Key] = heartbeat.LatestVersion >= protocol.Version4
+		})
+	}
+	machine.HandleMessage(c, machine.RoleReplica, func(from machine.Peer, report *message.ReplicaReport) {
+		m.isCapable[from.Key] = report.LatestVersion >= protocol.Version4
+	})
+	machine.HandleEvent(c, func(peer machine.Disconnected) { delete(m.isCapable, peer.Key) })
+	machine.HandleEvent(c, func(peer machine.Connected) {
+		if peer.Role == machine.RoleCoordinator {
+			m.coordinators[peer.Index].warmUpDeadline = c.Now() + coordinatorWarmUp
+		}
+	})
+	machine.HandleEvent(c, m.handleTick)
+	machine.HandleEvent(c, func(query *machine.MetricsQuery) {
+		query.AddFlag("referee_busy", "1 if the leader, most replicas or most operators have no idle cores.", n.IsBusy())
+	})
+	return m
+}
+
+func (m *loadMonitor) handleTick(machine.Tick) {
+	now, interval := m.Now(), idleLoadInterval
+	if m.limiter.HasWork() {
+		m.activityDeadline = now + activityTimeout
+	}
+	if now < m.activityDeadline {
+		interval = activeLoadInterval
+	}
+	if now-m.roundTime >= interval {
+		m.roundTime = now
+		m.evaluateReports()
+		m.requestReports()
+	}
+}
+
+func (m *loadMonitor) evaluateReports() {
+	percents, roundTrips := make(map[machine.Role][]int), []time.Duration{}
+	for key, report := range m.reports {
+		if m.Now()-report.receiveTime > message.LoadLifetime {
+			delete(m.reports, key)
+			continue
+		}
+		if report.percent != message.UnknownUtilization {
+			percents[report.role] = append(percents[report.role], int(report.percent))
+		}
+		if report.role == machine.RoleOperator {
+			roundTrips = append(roundTrips, report.roundTrip)
+		}
+	}
+	if 2*len(roundTrips) <= min(panelSize, int(m.Genesis.CommitteeSize)) { // A few operators say nothing about the pool.
+		percents[machine.RoleOperator], roundTrips = nil, nil
+	}
+	// The reports of the previous panel last until the new one has measured.
+	m.areOperatorsBusy = scheduler.IsSaturated(percents[machine.RoleOperator], m.areOperatorsBusy)
+	if len(m.reports) > 0 { // Until then, the previous leader's conclusion holds.
+		m.areReplicasBusy = len(percents[machine.RoleReplica]) > 1 &&
+			scheduler.IsSaturated(percents[machine.RoleReplica], m.areReplicasBusy)
+	}
+	m.isLeaderSaturated = scheduler.IsSaturated([]int{m.node.options.MeasureLoad()}, m.isLeaderSaturated)
+
+	distance := m.node.replica.GetQuorumRoundTrip()
+	if len(roundTrips) > 0 {
+		slices.Sort(roundTrips)
+		distance = max(distance, roundTrips[(len(roundTrips)-1)/2])
+	}
+	m.distances.AddSample(distance)
+}
+
+// updatePanel also fills a panel that was drawn before most operators had found the leader.
+func (m *loadMonitor) updatePanel() {
+	if m.Now() >= m.panelDeadline {
+		m.panel, m.panelDeadline = nil, m.Now()+panelLifetime
+	}
+	m.panel = slices.DeleteFunc(m.panel, func(key signature.PublicKey) bool { return !m.isCapable[key] })
+	operators := m.node.GetView().Registry.Operators
+	if len(m.panel) == min(panelSize, len(operators)) {
+		return
+	}
+	for _, index := range rand.New(rand.NewPCG(uint64(m.Now()), 0)).Perm(len(operators)) {
+		key := operators[index].SigningKey
+		if len(m.panel) < panelSize && m.isCapable[key] && !slices.Contains(m.panel, key) {
+			m.panel = append(m.panel, key)
+		}
+	}
+}
+
+func (m *loadMonitor) requestReports() {
+	m.updatePanel()
+	request := &message.LoadRequest{SendTime: uint64(m.Now()),
+		IsBusy: m.areOperatorsBusy || m.areReplicasBusy || m.isLeaderSaturated}
+	recipients := slices.Clone(m.panel)
+	for _, party := range slices.Concat(m.Genesis.Referees, m.Genesis.Coordinators) {
+		recipients = append(recipients, party.Key)
+	}
+	for _, key := range recipients {
+		if m.isCapable[key] {
+			m.Send(key, request)
+		}
+	}
+}
+
+func (m *loadMonitor) handleReport(from machine.Peer, report *message.LoadReport) {
+	now := m.Now()
+	if report.SendTime > uint64(m.roundTime) {
+		return
+	}
+	roundTrip := min(now-time.Duration(report.SendTime), maxRoundTrip)
+	if from.Role == machine.RoleCoordinator {
+		m.coordinators[from.Index].roundTrips.AddSample(roundTrip)
+	} else if from.Role == machine.RoleReplica || slices.Contains(m.panel, from.Key) {
+		m.reports[from.Key] = loadReport{from.Role, report.UtilizationPercent, roundTrip, now}
+	}
+}
+
+// handleLoadRequest runs on every replica, the leader included.
+func (n *Node) handleLoadRequest(from machine.Peer, request *message.LoadRequest) {
+	if !n.process.IsLeader(from.Index) {
+		return
+	}
+	n.busyDeadline = 0
+	if request.IsBusy {
+		n.busyDeadline = n.options.Loop.Now() + message.LoadLifetime
+	}
+	n.process.Send(from.Key, request.NewReport(n.options.MeasureLoad()))
+}
+
+// isClusterSaturated reports whether any other leader would be short of processor time too.
+func (n *Node) isClusterSaturated() bool {
+	if m := n.loadMonitor; m != nil {
+		return m.areOperatorsBusy || m.areReplicasBusy
+	}
+	return n.IsBusy()
+}
+
+// IsBusy implements machine.Host.
+func (n *Node) IsBusy() bool { return n.options.Loop.Now() < n.busyDeadline }
+
+// GetDistance implements machine.Host.
+func (n *Node) GetDistance() time.Duration {
+	switch m := n.loadMonitor; {
+	case m == nil || m.roundTime == 0:
+		return n.replica.GetQuorumRoundTrip()
+	case n.IsBusy():
+		return m.distances.FindMinimum(busyRoundCount)
+	default:
+		return m.distances.FindMinimum(idleRoundCount)
+	}
+}
+
+// GetReplicaLink implements machine.Host.
+func (n *Node) GetReplicaLink(index int) scheduler.Link {
+	return scheduler.Link{IsConnected: index == n.config.ReplicaIndex || n.connected[n.config.Genesis.Referees[index].Key],
+		IsImpaired: n.IsReplicaImpaired(index), RoundTrip: n.replica.GetRoundTrip(getReplicaID(index))}
+}
+
+// GetCoordinatorLink implements machine.Host.
+func (n *Node) GetCoordinatorLink(index int) scheduler.Link {
+	link := scheduler.Link{IsConnected: n.connected[n.config.Genesis.Coordinators[index].Key]}
+	if m := n.loadMonitor; m != nil {
+		link.IsImpaired = m.Now() < m.coordinators[index].warmUpDeadline
+		link.RoundTrip = m.coordinators[index].roundTrips.FindMinimum(coordinatorSampleCount)
+	}
+	return link
+}

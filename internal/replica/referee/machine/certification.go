@@ -1,0 +1,38 @@
+package machine
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// LedgerSynced reports that the first Size entries of the local ledger survive a power loss.
+type LedgerSynced struct{ Size uint64 }
+
+// CertificationRequested is the event of Scope.RequestCertification.
+type CertificationRequested struct {
+	Size   uint64
+	Quorum int
+	Done   func(*ledger.CertifiedLog, error)
+}
+
+// RequestCertification passes done a log of at least size entries that at least quorum replicas have signed, or a
+// *refusal.Error after two seconds. The local ledger need not have that size yet.
+func (c *Scope) RequestCertification(size uint64, quorum int, done func(*ledger.CertifiedLog, error)) {
+	c.Publish(CertificationRequested{size, quorum, func(log *ledger.CertifiedLog, err error) {
+		if !c.isStopped {
+			done(log, err)
+		}
+	}})
+}
+
+// RequestCertifiedEntry is RequestCertification for the record at index and its proof.
+func (c *Scope) RequestCertifiedEntry(index uint64, quorum int, done func(*record.CertifiedEntry, error)) {
+	c.RequestCertification(index+1, quorum, func(log *ledger.CertifiedLog, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		var entry *record.CertifiedEntry
+		c.Offload(func() { entry, err = log.ProveEntry(index) }, func() { done(entry, err) })
+	})
+}

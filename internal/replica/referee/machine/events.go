@@ -1,0 +1,102 @@
+package machine
+
+import (
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/liveness"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// An event's type selects its subscribers. Nobody modifies a published event, except for a query: the replica
+// delivers that as a pointer, and its subscribers fill it in.
+
+// Connected reports a new link.
+type Connected struct{ Peer }
+
+// Disconnected reports the loss of a link.
+type Disconnected struct{ Peer }
+
+// LeadershipChanged reports a new result of Host.GetLeader, or a new term.
+type LeadershipChanged struct{}
+
+// TermStarted is the first event of the leader's machines.
+type TermStarted struct{ Term uint64 }
+
+// Committed holds the accepted records of one batch. The view already shows all of them.
+type Committed struct{ Results []ledger.Result }
+
+// LedgerReplaced reports that the ledger was loaded from the disk, or that it is unreadable if Size is 0.
+// No Committed event covers the loaded records.
+type LedgerReplaced struct{ Size uint64 }
+
+// AddressesChanged reports a change of Registry.Addresses.
+type AddressesChanged struct{}
+
+// Tick occurs on the leader every liveness.TickInterval.
+type Tick struct{}
+
+// AnnouncementDue occurs on the leader every message.AnnouncementInterval.
+type AnnouncementDue struct{}
+
+// MaintenanceDue asks the leader's machines for one step of their background work.
+type MaintenanceDue struct{}
+
+// ReachabilityChanged reports the leader's new view of an operator's heartbeats.
+type ReachabilityChanged struct {
+	Operator protocol.OperatorID
+	State    liveness.State
+}
+
+// PoolCondition is the leader's summary of the pool. Each change publishes it.
+type PoolCondition struct {
+	// OnlineCount counts the drawable operators that the ledger shows online.
+	OnlineCount int
+	// IsInGrace is set while operators still have time to find a new leader.
+	IsInGrace bool
+	// IsSettled is set once enough of them have found it that new sessions would not become disputes.
+	IsSettled bool
+}
+
+// OperatorExpired reports that an operator has been offline for Settings.LostAfter.
+type OperatorExpired struct{ Operator protocol.OperatorID }
+
+// PossessionStatus is what the possession checks of this term have shown about one operator.
+type PossessionStatus uint8
+
+// The possession statuses.
+const (
+	PossessionUnknown PossessionStatus = iota
+	// PossessionProven allows a lost operator to be online again.
+	PossessionProven
+	// PossessionFailed keeps the operator lost.
+	PossessionFailed
+)
+
+// PossessionChanged reports an operator's new PossessionStatus.
+type PossessionChanged struct {
+	Operator protocol.OperatorID
+	Status   PossessionStatus
+}
+
+// SessionStarted reports that a session's descriptor is signed, and is about to reach its members.
+type SessionStarted struct{ Session *protocol.Session }
+
+// SessionFinished reports the duration of a session that closed while this replica led.
+type SessionFinished struct {
+	State    ledger.SessionState
+	Duration time.Duration
+}
+
+// JudgmentStarted keeps a session open until the matching JudgmentFinished.
+type JudgmentStarted struct{ SessionID protocol.SessionID }
+
+// JudgmentFinished reports that evidence was refused, or that the ledger has decided on it.
+type JudgmentFinished struct{ SessionID protocol.SessionID }
+
+// ActionQuery asks the leader's machines for a reason, beyond the ledger's rules, not to propose Action.
+type ActionQuery struct {
+	Action  record.Action
+	Refusal error
+}

@@ -1,0 +1,83 @@
+package machine
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+// A request is an event with a callback. The machine that serves it calls that at most once, through Scope.Defer.
+
+// KeyRequest is the demand for one generation of one vault's key. Its address identifies it.
+type KeyRequest struct {
+	// TenantKey is the caller's key, or zero for the referee's own reshares.
+	TenantKey  signature.PublicKey
+	Owner      ledger.Owner
+	VaultHash  protocol.Digest
+	Generation uint32
+	// Curve applies only to generation 0.
+	Curve    group.ID
+	Priority scheduler.Priority
+	// FirstDrawProof, if set, is the draw proof of the generation's attempt 0, from a follower.
+	FirstDrawProof *signature.VRFProof
+	// Done receives nil once the local ledger holds the generation, or refusal.ErrNotLeader, or a *refusal.Error.
+	Done func(error)
+}
+
+// KeyRequested submits a request on the leader.
+type KeyRequested struct{ *KeyRequest }
+
+// KeyCanceled withdraws a request's callback. An open session continues.
+type KeyCanceled struct{ *KeyRequest }
+
+// RequestAdmitted reports that the leader has taken on a request that joins no earlier one.
+type RequestAdmitted struct{ Priority scheduler.Priority }
+
+// CheckRequested asks the reachable members of a generation to prove possession against a fresh challenge.
+type CheckRequested struct {
+	// Requester has a limit on running checks. It is a tenant's name, or starts with a slash.
+	Requester  string
+	Generation ledger.Generation
+	// Operators, unless nil, restricts the challenged members.
+	Operators []protocol.OperatorID
+	// Done is nil for a background check, in which silence counts against a member.
+	Done func(CheckResult, error)
+}
+
+// CheckResult is the result of a possession check of one generation.
+type CheckResult struct {
+	Generation uint32
+	// Proved lists the members with a valid proof, and Failed those that responded without one.
+	Proved, Failed protocol.IndexSet
+}
+
+// CoordinatorAssigned reports a session whose verifier should work beside its coordinator, to save a round trip.
+type CoordinatorAssigned struct {
+	Session     *protocol.Session
+	Coordinator signature.PublicKey
+}
+
+// KeyDrafted holds the arguments of dispute.KeyVerifier.PrepareKey.
+type KeyDrafted struct {
+	Session *protocol.Session
+	Draft   *protocol.KeyDraft
+	// Inputs is nil for a unanimous session.
+	Inputs *protocol.DisputeInputs
+}
+
+// VerificationRequested asks for the key of a final draft, with the signatures that the ledger requires.
+type VerificationRequested struct {
+	KeyDrafted
+	// Done receives an error if the draft is invalid. It is not called if the session closes first.
+	Done func(*protocol.VerifiedKey, error)
+}
+
+// VerdictRequested submits evidence that the leader has found and judged itself.
+type VerdictRequested struct {
+	Evidence *protocol.Evidence
+	Culprit  signature.PublicKey
+	// Done runs once the culprit is ejected or the ledger has rejected the evidence.
+	Done func()
+}

@@ -1,0 +1,154 @@
+package referee
+
+import (
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/authority"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/certification"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/closing"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/erasure"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/inventory"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/outcomes"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/pool"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/possession"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/relay"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/repair"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/sessions"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/shareconfirmation"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/signingservice"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/ticker"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/verdicts"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/verification"
+	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
+	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
+)
+
+// contexts holds the dependencies of each package's machines. A machine has no secret that this does not pass to it.
+type contexts struct {
+	authority     *authority.Context
+	certification *certification.Context
+	closing       *closing.Context
+	erasure       *erasure.Context
+	outcomes      *outcomes.Context
+	recovery      *shareconfirmation.Context
+	relay         *relay.Context
+	repair        *repair.Context
+	pool          *pool.Context
+	possession    *possession.Context
+	inventory     *inventory.Context
+	spending      *signingservice.Context
+	verdicts      *verdicts.Context
+	sessions      *sessions.Context
+	verification  *verification.Context
+}
+
+func (n *Node) newContexts(scope *machine.Scope) contexts {
+	signingKey, tracker := n.options.Keys.SigningKey, n.options.Authority
+	return contexts{
+		authority:     authority.NewContext(scope, signingKey.GetPublicKey(), tracker, n.vrfKeys),
+		certification: certification.NewContext(scope, signingKey, n.options.Keys.DeriveVaultHashKey()),
+		closing:       closing.NewContext(scope, signingKey),
+		erasure:       erasure.NewContext(scope),
+		outcomes:      outcomes.NewContext(scope),
+		recovery:      shareconfirmation.NewContext(scope),
+		relay:         relay.NewContext(scope, n.getVRFKey, n.computeVaultHash),
+		repair:        repair.NewContext(scope),
+		pool:          pool.NewContext(scope, signingKey),
+		possession:    possession.NewContext(scope),
+		inventory:     inventory.NewContext(scope, tracker, n.vrfKeys),
+		spending:      signingservice.NewContext(scope, signingKey),
+		verdicts:      verdicts.NewContext(scope),
+		sessions:      sessions.NewContext(scope, signingKey, n.getVRFKey),
+		verification:  verification.NewContext(scope, signingKey, n.getVRFKey),
+	}
+}
+
+// An event reaches its subscribers in the order in which these two functions start them.
+
+// startReplicaMachines starts those that run on every replica, until it stops.
+func (n *Node) startReplicaMachines(scope *machine.Scope) {
+	c := n.newContexts(scope)
+	authority.StartAnnouncer(c.authority)
+	certification.Start(c.certification)
+	certification.StartOwnerApprover(c.certification)
+	outcomes.Start(c.outcomes)
+	relay.StartClient(c.relay)
+	pool.StartDirectoryRelay(c.pool)
+	pool.StartReporter(c.pool)
+	pool.StartConfirmer(c.pool)
+	pool.StartObserver(c.pool)
+	possession.StartObserver(c.possession)
+	sessions.StartApprover(c.sessions)
+	sessions.StartConfirmer(c.sessions)
+	sessions.StartRunner(c.sessions)
+	verdicts.Start(c.verdicts)
+	verdicts.StartArchive(c.verdicts)
+	verification.StartCollector(c.verification)
+	verification.StartVerifier(c.verification)
+	inventory.Start(c.inventory)
+	inventory.StartRetentionServer(c.inventory)
+	certification.StartActionRelay(c.certification)
+	erasure.Start(c.erasure)
+	signingservice.StartEnrollmentMonitor(c.spending)
+	signingservice.StartExportServer(c.spending)
+	signingservice.StartJudge(c.spending)
+	closing.StartMonitor(c.closing)
+}
+
+// startLeaderMachines starts those that run for one term in which the replica leads.
+func (n *Node) startLeaderMachines(scope *machine.Scope) {
+	c := n.newContexts(scope)
+	relay.StartServer(c.relay)
+	// The pool announces the leader before sessions sends anything, and updates its condition before it admits.
+	pool.Start(c.pool)
+	// Sessions and signatures share one limiter, which calls them only in steps of its own.
+	limiter := scheduler.NewLimiter(scope, scope, scope.Defer)
+	machine.HandleEvent(scope, func(machine.Tick) { limiter.HandleTick() })
+	machine.HandleStop(scope, limiter.Stop)
+	n.loadMonitor = startLoadMonitor(n, scope, limiter)
+	sessions.Start(c.sessions, limiter)
+	signingservice.StartDispatcher(c.spending, limiter)
+	signingservice.StartClockCollector(c.spending)
+	closing.StartCollector(c.closing)
+	ticker.Start(scope)
+	possession.Start(c.possession)
+	repair.Start(c.repair)
+	shareconfirmation.Start(c.recovery)
+	inventory.StartNotifier(c.inventory)
+	authority.StartProposer(c.authority)
+}
+
+// host implements machine.Host.
+type host struct{ *Node }
+
+func (h host) Now() time.Duration { return h.options.Loop.Now() }
+
+func (h host) GetLeader() (index int, isKnown bool) {
+	return int(h.leadership.Leader) - 1, h.leadership.Leader != 0
+}
+
+func (h host) IsConnected(peer signature.PublicKey) bool { return h.connected[peer] }
+
+func (h host) IsDiskLow() bool { return h.isDiskLow }
+
+func (n *Node) handleLeadershipChange(leadership replication.Leadership) {
+	n.endTerm()
+	n.leadership = leadership
+	if n.options.OnLeadershipChange != nil {
+		n.options.OnLeadershipChange(leadership)
+	}
+	n.router.DeliverEvent(machine.LeadershipChanged{})
+	if n.process.IsLeader(n.config.ReplicaIndex) && !n.isStopped && !n.restoration.isPending {
+		n.term = n.router.StartMachines(n.config, host{n}, n.startLeaderMachines)
+		n.router.DeliverEvent(machine.TermStarted{Term: leadership.Term})
+	}
+}
+
+func (n *Node) endTerm() {
+	if term := n.term; term != nil {
+		n.term, n.loadMonitor = nil, nil
+		n.router.StopMachines(term)
+	}
+}

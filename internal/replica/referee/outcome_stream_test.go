@@ -1,0 +1,90 @@
+package referee_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+)
+
+// countOutcomes waits until every operator stores shareCount shares, and counts the outcomes that replicas have sent.
+func countOutcomes(c *refereetest.Cluster, shareCount int) (fullCount, abbreviatedCount int) {
+	c.Helper()
+	c.Loop.Advance(2 * time.Second)
+	for _, n := range c.Operators {
+		c.RequireEqual("an operator's share count", int(n.GetStatus().ShareCount), shareCount)
+	}
+	for _, batch := range refereetest.ListSent[*message.CertifiedOutcomeBatch](c) {
+		for _, claim := range protocoltest.Require(batch.DecodeClaims()) {
+			if claim.Omitted == nil {
+				fullCount++
+			} else {
+				abbreviatedCount++
+			}
+		}
+	}
+	return fullCount, abbreviatedCount
+}
+
+func TestFollowersSendAbbreviatedOutcomes(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.CreateKeys(c.Leader, 3)
+	fullCount, abbreviatedCount := countOutcomes(c, 3)
+	c.RequireEqual("fullCount", fullCount, 0)
+	c.RequireEqual("abbreviatedCount", abbreviatedCount, 12)
+	c.RequireEqual("the leader's SentOutcomes", c.GetMetric(c.Leader, "referee_sent_outcomes_total"), 0)
+
+	// The member has forgotten the transcripts by now, as after a restart.
+	c.Operators[0].ReplayOutcomes(false)
+	fullCount, _ = countOutcomes(c, 3)
+	c.RequireEqual("fullCount after a replay", fullCount, 3)
+	c.CreateKeys(c.Leader, 1)
+	fullCount, _ = countOutcomes(c, 4)
+	c.RequireEqual("fullCount after another key", fullCount, 3)
+}
+
+func TestMemberWithAnotherTranscriptFetchesTheRecord(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.Intercept = func(m *refereetest.Message) {
+		// An endorsement does not cover the headers' signatures, so the session remains unanimous.
+		if proposal, isProposal := m.Content.(*message.JointProposal); isProposal &&
+			m.To == c.Genesis.Operators[0].SigningKey {
+			proposal.Transcript.Headers[1].Signature[0]++
+		}
+	}
+	c.CreateKeys(c.Leader, 1)
+	fullCount, abbreviatedCount := countOutcomes(c, 1)
+	c.RequireEqual("fullCount", fullCount, 1)
+	c.RequireEqual("abbreviatedCount", abbreviatedCount, 4)
+}
+
+func TestRepeatedScansArePacedByTheirLength(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.CreateKeys(c.Leader, 4)
+	c.Loop.Advance(time.Second)
+	c.Intercept = func(m *refereetest.Message) {
+		request, isRequest := m.Content.(*message.CertifiedOutcomeRequest)
+		m.IsDropped = isRequest && request.StreamID != 2 && request.StreamID != 4
+	}
+	replica := c.RestartReplica(c.Followers[0]) // Its memory lists no closed session.
+	c.Loop.Advance(5 * time.Second)
+	readBatch := func(streamID uint64) (sendTime time.Duration) {
+		c.Sent = nil
+		c.SendMessage(c.Genesis.Operators[0].SigningKey, replica.GetIdentityKey(),
+			&message.CertifiedOutcomeRequest{OutcomeRequest: message.OutcomeRequest{StreamID: streamID}})
+		c.WaitUntil("a batch", time.Second, func() bool {
+			return slices.ContainsFunc(refereetest.ListSent[*message.CertifiedOutcomeBatch](c),
+				func(batch *message.CertifiedOutcomeBatch) bool { return batch.Request.StreamID == streamID })
+		})
+		return c.Loop.Now()
+	}
+	const batchPause, outcomePause, scanPause = 5 * time.Millisecond, 200 * time.Microsecond, 5 * time.Microsecond
+	expected := batchPause + 4*outcomePause + time.Duration(replica.GetView().Size-1)*scanPause
+	firstTime := readBatch(2)
+	if pause := readBatch(4) - firstTime; pause != expected {
+		t.Fatalf("the pause is %v, expected %v", pause, expected)
+	}
+}

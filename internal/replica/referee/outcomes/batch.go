@@ -1,0 +1,82 @@
+package outcomes
+
+import (
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+const (
+	maxBatchBytes       = 1 << 20
+	typicalOutcomeBytes = 13 << 10
+	// The cache of encoded outcomes covers several batch intervals at the peak rate of disputes and reshares.
+	outcomeCacheSize      = 1024
+	maxCachedOutcomeBytes = 64 << 10
+)
+
+// batchRead is the part of answering a request that runs outside the loop.
+type batchRead struct {
+	view     Ledger
+	log      *ledger.CertifiedLog
+	cache    *lru.Cache[uint64, []byte]
+	operator protocol.OperatorID
+	request  message.OutcomeRequest
+	audit    *message.OutcomeAudit
+	// closedSessions lists all of the operator's closed sessions after the request's cursor, unless needsScan is set.
+	closedSessions []listedOutcome
+	needsScan      bool
+	// through is the last ledger index that the batch covers.
+	through      uint64
+	isTruncated  bool
+	outcomeCount int
+}
+
+// visitOutcomes calls addOutcome for each closed session up to r.through, and lowers that if the batch is full.
+func (r *batchRead) visitOutcomes(addOutcome func(listedOutcome) (byteCount int, err error)) error {
+	limit := r.through
+	if r.needsScan {
+		page, err := r.view.ListOperatorClosedSessions(r.operator, r.request.After+1, message.MaxOutcomeBatchCount)
+		if err != nil {
+			return err
+		}
+		for _, closed := range page.ClosedSessions {
+			r.closedSessions = append(r.closedSessions, listedOutcome{openIndex: closed.OpenIndex,
+				closeIndex: closed.CloseIndex})
+		}
+		r.through = min(r.through, page.NextIndex-1)
+	}
+	batchBytes := 0
+	for index, closed := range r.closedSessions {
+		if closed.closeIndex > r.through || index == message.MaxOutcomeBatchCount || batchBytes >= maxBatchBytes {
+			r.through = min(r.through, closed.closeIndex-1)
+			break
+		}
+		byteCount, err := addOutcome(closed)
+		if err != nil {
+			return err
+		}
+		if batchBytes += byteCount; byteCount > 0 {
+			r.outcomeCount++
+		}
+	}
+	r.isTruncated = r.through < limit
+	return nil
+}
+
+// readClaim returns the encoded record.OutcomeClaim of a closed session.
+func (r *batchRead) readClaim(openIndex uint64) ([]byte, error) {
+	if encoded, found := r.cache.Get(openIndex); found {
+		return encoded, nil
+	}
+	outcome, err := r.view.GetOutcome(openIndex)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := encodeClaim(r.view, outcome)
+	if err == nil && !r.needsScan && len(encoded) <= maxCachedOutcomeBytes {
+		r.cache.Add(openIndex, encoded)
+	}
+	return encoded, err
+}

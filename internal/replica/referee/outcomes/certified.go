@@ -1,0 +1,60 @@
+package outcomes
+
+import (
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+func (r *batchRead) readBatch() (message.Message, error) {
+	var knownIndices []uint64
+	if r.through = r.log.GetSize() - 1; r.audit != nil {
+		r.through, knownIndices = min(r.through, r.audit.Limit), r.audit.KnownIndices
+	}
+	batch := &message.CertifiedOutcomeBatch{Request: r.request}
+	var indices []uint64
+	err := r.visitOutcomes(func(closed listedOutcome) (byteCount int, err error) {
+		if slices.Contains(knownIndices, closed.closeIndex) {
+			return 0, nil
+		}
+		var claim []byte
+		if closed.abbreviated != nil && r.request.AcceptsAbbreviated {
+			claim = closed.abbreviated
+		} else if claim, err = r.readClaim(closed.openIndex); err != nil {
+			return 0, err
+		}
+		batch.Claims, indices = append(batch.Claims, claim), append(indices, closed.closeIndex)
+		return len(claim), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	batch.Through = r.through
+	if pinnedSize := r.request.PinnedSize; pinnedSize > 0 && pinnedSize <= r.log.GetSize() {
+		pinned, err := r.view.ComputePrefixCheckpoint(pinnedSize)
+		if err != nil {
+			return nil, err
+		}
+		batch.PinnedRoot = pinned.Root
+		if batch.ConsistencyProof, err = r.log.ProveConsistency(pinnedSize); err != nil {
+			return nil, err
+		}
+	}
+	return batch, proveClaims(&batch.CertifiedOutcomes, r.log, indices)
+}
+
+func proveClaims(outcomes *message.CertifiedOutcomes, log *ledger.CertifiedLog, indices []uint64) (err error) {
+	if outcomes.Checkpoint = *log.GetSigned(); len(indices) > 0 {
+		outcomes.BatchProof, err = log.ProveBatchInclusion(indices)
+	}
+	return err
+}
+
+func encodeClaim(view Ledger, outcome *protocol.Outcome) ([]byte, error) {
+	entry, err := view.GetEntry(outcome.LedgerIndex)
+	return wire.Append(make([]byte, 0, typicalOutcomeBytes), record.NewOutcomeClaim(outcome, entry)), err
+}

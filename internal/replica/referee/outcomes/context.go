@@ -1,0 +1,31 @@
+package outcomes
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// Ledger lists the queries of *ledger.View that this package makes.
+type Ledger interface {
+	ComputePrefixCheckpoint(size uint64) (*record.Checkpoint, error)
+	FindVaultByPublicKey(publicKey []byte) (*ledger.Vault, error)
+	GetEntry(index uint64) ([]byte, error)
+	GetOutcome(openIndex uint64) (*protocol.Outcome, error)
+	GetRegistry() *ledger.Registry
+	GetSize() uint64
+	ListOperatorClosedSessions(operator protocol.OperatorID, startIndex uint64, limit int) (page ledger.Page, err error)
+}
+
+// Context holds the dependencies of this package's machines.
+type Context struct {
+	*machine.Scope
+	machine.Reader[Ledger]
+}
+
+// NewContext returns the dependencies for the lifetime of scope.
+func NewContext(scope *machine.Scope) *Context {
+	reader := machine.NewReader(scope, func(view *ledger.View) Ledger { return view })
+	return &Context{scope, reader}
+}

@@ -1,0 +1,292 @@
+// Package outcomes serves the operators' outcome streams and queries.
+package outcomes
+
+import (
+	"slices"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+const (
+	// minBatchInterval follows a batch with outcomes, so that a busy operator gets several per message and sync.
+	// The interval grows with the pool, so that all streams together need at most 2,000 batches a second.
+	minBatchInterval         = 500 * time.Millisecond
+	batchIntervalPerOperator = 500 * time.Microsecond
+	// An operator's next batch, on any of its streams, waits batchPause, plus outcomePause per outcome,
+	// plus scanPause per ledger entry that a scan has passed.
+	batchPause   = 5 * time.Millisecond
+	outcomePause = 200 * time.Microsecond
+	scanPause    = 5 * time.Microsecond
+	maxScanPause = 2 * ledger.MaxScanRowCount * scanPause
+	// maxStreamCount allows an operator to run more than once, with a stream and an audit each.
+	maxStreamCount = 8
+	// maxRecentCount bounds the closed sessions that memory lists per operator. Older ones need a scan of the ledger.
+	maxRecentCount = 2 * message.MaxOutcomeBatchCount
+)
+
+var sentOutcomesMetric = machine.NewMetric("referee_sent_outcomes_total",
+	"Session outcomes that were sent to operators.")
+
+type server struct {
+	*Context
+	// loadedSize is the ledger size at the last Load, or 0 while the replica has no state.
+	loadedSize  uint64
+	subscribers []*subscriber // By operator ID.
+	// cache holds recent encoded claims by open index. It is used outside the loop.
+	cache *lru.Cache[uint64, []byte]
+}
+
+type subscriber struct {
+	id  protocol.OperatorID
+	key signature.PublicKey
+	// recent lists all of the operator's closed sessions from ledger index recentStart on.
+	recent      []listedOutcome
+	recentStart uint64
+	streams     []*stream
+	isReading   bool
+	readyTime   time.Duration
+}
+
+type listedOutcome struct {
+	openIndex, closeIndex uint64
+	// abbreviated is the result of abbreviateOutcome, or nil.
+	abbreviated []byte
+}
+
+type stream struct {
+	id uint64
+	// request is nil once it is being answered.
+	request  *message.CertifiedOutcomeRequest
+	deadline time.Duration
+	timer    eventloop.Timer
+	// dueTime is that of the timer, or 0.
+	dueTime       time.Duration
+	isStarted     bool
+	nextBatchTime time.Duration
+}
+
+// Start starts the machine of every replica.
+func Start(c *Context) {
+	o := &server{Context: c}
+	o.cache, _ = lru.New[uint64, []byte](outcomeCacheSize) // Fails only for a size below 1.
+	machine.HandleEvent(c, func(event machine.LedgerReplaced) { o.resetStreams(event.Size) })
+	machine.HandleEvent(c, func(event machine.Committed) { o.handleCommit(event.Results) })
+	machine.HandleEvent(c, func(peer machine.Disconnected) {
+		if peer.Role == machine.RoleOperator {
+			o.closeStreams(peer.Operator.ID)
+		}
+	})
+	machine.HandleMessage(c, machine.RoleOperator, o.handleRequest)
+	machine.HandleMessage(c, machine.RoleOperator, o.handleQuery)
+}
+
+// resetStreams drops all state after the ledger was replaced. Operators repeat their requests.
+func (o *server) resetStreams(loadedSize uint64) {
+	for id := range o.subscribers {
+		o.closeStreams(protocol.OperatorID(id))
+	}
+	o.subscribers, o.loadedSize = nil, loadedSize
+	o.cache.Purge()
+}
+
+func (o *server) getSubscriber(id protocol.OperatorID) *subscriber {
+	for len(o.subscribers) <= int(id) {
+		o.subscribers = append(o.subscribers, &subscriber{id: protocol.OperatorID(len(o.subscribers)),
+			recentStart: o.loadedSize})
+	}
+	return o.subscribers[id]
+}
+
+func (o *server) closeStreams(id protocol.OperatorID) {
+	sub := o.getSubscriber(id)
+	for _, s := range sub.streams {
+		s.cancelTimer()
+	}
+	sub.streams = nil
+}
+
+func (s *stream) cancelTimer() {
+	eventloop.StopTimer(s.timer)
+	s.dueTime = 0
+}
+
+func (o *server) handleRequest(from machine.Peer, request *message.CertifiedOutcomeRequest) {
+	sub := o.getSubscriber(from.Operator.ID)
+	sub.key = from.Key
+	s := &stream{id: request.StreamID}
+	if index := slices.IndexFunc(sub.streams, func(s *stream) bool { return s.id == request.StreamID }); index >= 0 {
+		s = sub.streams[index]
+		sub.streams = slices.Delete(sub.streams, index, index+1)
+	} else if len(sub.streams) == maxStreamCount {
+		sub.streams[0].cancelTimer()
+		sub.streams = slices.Delete(sub.streams, 0, 1)
+	}
+	sub.streams = append(sub.streams, s)
+	s.request, s.deadline = request, o.Now()+message.OutcomePollTimeout
+	s.isStarted = s.isStarted && request.Audit == nil
+	o.serveStreams(sub)
+}
+
+func (o *server) handleCommit(results []ledger.Result) {
+	var waiting []*subscriber
+	for index := range results {
+		closed := results[index].ClosedSession
+		if closed == nil {
+			continue
+		}
+		abbreviated := o.abbreviateOutcome(&results[index])
+		for _, committee := range [...][]record.EpochID{closed.Members, closed.PreviousMembers} {
+			for _, member := range committee {
+				sub := o.getSubscriber(member.Operator)
+				if sub.addClosedSession(closed, abbreviated); len(sub.streams) > 0 {
+					waiting = append(waiting, sub)
+				}
+			}
+		}
+	}
+	for _, sub := range waiting {
+		o.serveStreams(sub)
+	}
+}
+
+// abbreviateOutcome uses the record while it is still in memory. It returns nil unless a member has a stream
+// here and all participants have endorsed the transcript, as in a unanimous session that is not a reshare.
+func (o *server) abbreviateOutcome(result *ledger.Result) []byte {
+	hasStream := func(member record.EpochID) bool { return len(o.getSubscriber(member.Operator).streams) > 0 }
+	if result.ClosedSession.State != ledger.SessionUnanimous || result.Session.Generation > 0 ||
+		!slices.ContainsFunc(result.ClosedSession.Members, hasStream) {
+		return nil
+	}
+	return wire.Encode(record.AbbreviateClaim(result.Index, &result.Command.Record, int(o.Genesis.Threshold)))
+}
+
+func (sub *subscriber) addClosedSession(closed *ledger.ClosedSession, abbreviated []byte) {
+	if sub.hasClosedSessionAfter(closed.CloseIndex - 1) {
+		return // The operator is both a dealer and a member.
+	}
+	if len(sub.recent) == maxRecentCount {
+		sub.recentStart = sub.recent[maxRecentCount/2-1].closeIndex + 1
+		sub.recent = slices.Delete(sub.recent, 0, maxRecentCount/2)
+	}
+	sub.recent = append(sub.recent, listedOutcome{closed.OpenIndex, closed.CloseIndex, abbreviated})
+}
+
+func (sub *subscriber) hasClosedSessionAfter(index uint64) bool {
+	return len(sub.recent) > 0 && sub.recent[len(sub.recent)-1].closeIndex > index
+}
+
+// needsScan reports whether outcomes after index may be missing from recent.
+func (sub *subscriber) needsScan(index uint64) bool { return index < max(sub.recentStart, 1)-1 }
+
+func isAhead(request *message.CertifiedOutcomeRequest, view Ledger) bool {
+	return request.After >= view.GetSize() || request.PinnedSize > view.GetSize()
+}
+
+// serveStreams answers a request of the operator that is due, and sets timers for the others.
+func (o *server) serveStreams(sub *subscriber) {
+	now := o.Now()
+	for _, s := range sub.streams {
+		if s.request == nil || sub.isReading {
+			continue
+		}
+		dueTime := s.deadline
+		if !s.isStarted || sub.needsScan(s.request.After) || sub.hasClosedSessionAfter(s.request.After) {
+			dueTime = min(dueTime, max(sub.readyTime, s.nextBatchTime))
+		}
+		if dueTime <= now {
+			s.cancelTimer()
+			o.answerRequest(sub, s)
+		} else if dueTime != s.dueTime {
+			s.cancelTimer()
+			s.dueTime = dueTime
+			s.timer = o.Schedule(dueTime-now, func() {
+				s.dueTime = 0
+				o.serveStreams(sub)
+			})
+		}
+	}
+}
+
+func (o *server) answerRequest(sub *subscriber, s *stream) {
+	request := s.request
+	s.request, sub.isReading = nil, true
+	if _, hasLeader := o.GetLeader(); hasLeader && o.loadedSize > 0 && !isAhead(request, o.GetView()) {
+		o.startRead(sub, s, request)
+		return
+	}
+	// If the operator is still ahead after the barrier, the ledger has lost records, and the batch shows it that.
+	o.RequestReadBarrier(func(err error) {
+		if err == nil && slices.Contains(sub.streams, s) {
+			o.startRead(sub, s, request)
+		} else {
+			o.finishRead(sub, 0)
+		}
+	})
+}
+
+func (o *server) startRead(sub *subscriber, s *stream, request *message.CertifiedOutcomeRequest) {
+	size := o.GetView().GetSize()
+	// Under load, a checkpoint that the replicas have signed anyway covers the operator's last outcome.
+	if sub.hasClosedSessionAfter(request.After) {
+		size = min(size, max(sub.recent[len(sub.recent)-1].closeIndex+1, request.PinnedSize))
+	}
+	o.RequestCertification(size, record.CertificationQuorum, func(log *ledger.CertifiedLog, err error) {
+		if err != nil || !slices.Contains(sub.streams, s) {
+			o.finishRead(sub, 0)
+			return
+		}
+		o.sendBatch(sub, s, o.newRead(sub, request, log))
+	})
+}
+
+func (o *server) newRead(
+	sub *subscriber, request *message.CertifiedOutcomeRequest, log *ledger.CertifiedLog,
+) *batchRead {
+	read := &batchRead{view: o.GetView(), cache: o.cache, operator: sub.id, request: request.OutcomeRequest,
+		log: log, audit: request.Audit, needsScan: sub.needsScan(request.After)}
+	if start := slices.IndexFunc(sub.recent, func(c listedOutcome) bool {
+		return c.closeIndex > request.After
+	}); start >= 0 && !read.needsScan {
+		read.closedSessions = slices.Clone(sub.recent[start:])
+	}
+	return read
+}
+
+func (o *server) sendBatch(sub *subscriber, s *stream, read *batchRead) {
+	now := o.Now()
+	s.isStarted = true
+	var batch message.Message
+	var err error
+	o.Offload(func() { batch, err = read.readBatch() }, func() {
+		if err != nil {
+			o.ReportFailure(err)
+		} else if slices.Contains(sub.streams, s) {
+			o.Send(sub.key, batch)
+			o.RecordMetric(sentOutcomesMetric, read.outcomeCount)
+			if read.outcomeCount > 0 && !read.isTruncated {
+				poolInterval := time.Duration(len(read.view.GetRegistry().Operators)) * batchIntervalPerOperator
+				s.nextBatchTime = now + max(minBatchInterval, poolInterval)
+			}
+		}
+		pause := time.Duration(read.outcomeCount) * outcomePause
+		if read.needsScan && read.through > read.request.After {
+			pause += min(time.Duration(read.through-read.request.After)*scanPause, maxScanPause)
+		}
+		o.finishRead(sub, pause)
+	})
+}
+
+func (o *server) finishRead(sub *subscriber, extraPause time.Duration) {
+	sub.isReading, sub.readyTime = false, o.Now()+batchPause+extraPause
+	o.serveStreams(sub)
+}

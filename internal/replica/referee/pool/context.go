@@ -1,0 +1,39 @@
+package pool
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// Ledger lists the queries of *ledger.View that this package makes.
+type Ledger interface {
+	CheckCommand(command *ledger.Command) error
+	FindHeader(session *ledger.Session, dealer protocol.Index) (*protocol.Header, error)
+	FindSession(id protocol.SessionID) (*ledger.Session, error)
+	GetAuthority() *protocol.Authority
+	GetDescriptor(session *ledger.Session) (*protocol.Descriptor, error)
+	GetProtocolVersion() protocol.Version
+	GetRegistry() *ledger.Registry
+	GetSession(openIndex uint64) (*ledger.Session, error)
+	GetSize() uint64
+	HasVersion3Rules() bool
+	HasVersion4Rules() bool
+	ListOpenSessions() (sessions []*ledger.Session, err error)
+	TallyObservations(observations []record.Observation) ledger.ObservationTally
+}
+
+// Context holds the dependencies of this package's machines.
+type Context struct {
+	*machine.Scope
+	machine.Reader[Ledger]
+	SigningKey *signature.PrivateKey
+}
+
+// NewContext returns the dependencies for the lifetime of scope.
+func NewContext(scope *machine.Scope, signingKey *signature.PrivateKey) *Context {
+	reader := machine.NewReader(scope, func(view *ledger.View) Ledger { return view })
+	return &Context{scope, reader, signingKey}
+}

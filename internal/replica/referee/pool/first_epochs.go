@@ -1,0 +1,71 @@
+package pool
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// registrationValidity is how long a verified registration counts. Its operator repeats it every second.
+const registrationValidity = 3 * time.Second
+
+// firstEpoch is the valid registration of an operator that draws skip because the ledger holds no epoch of it.
+// Its times are on observer.clock.
+type firstEpoch struct {
+	record.RegisterEpoch
+	startTime, expiry time.Duration
+	// judgedSize is the ledger size up to which draws are accepted or refused.
+	judgedSize uint64
+}
+
+func needsFirstEpoch(operator *ledger.Operator) bool {
+	return operator != nil && operator.Status == ledger.StatusActive && !operator.IsDrawable()
+}
+
+// requestFirstEpochs makes operators register even if the leader tells them nothing.
+func (o *observer) requestFirstEpochs() {
+	registry := o.GetView().GetRegistry()
+	maps.DeleteFunc(o.firstEpochs, func(_ protocol.OperatorID, e *firstEpoch) bool { return o.clock > e.expiry })
+	if o.clock%reportDelay != 0 {
+		return
+	}
+	for _, operator := range registry.Operators {
+		if needsFirstEpoch(operator) && o.firstEpochs[operator.ID] == nil && o.IsConnected(operator.SigningKey) {
+			o.Send(operator.SigningKey, new(newRegistration(operator)))
+		}
+	}
+}
+
+// handleEpochRegistration keeps only what the leader could commit, so that no operator can block draws.
+func (o *observer) handleEpochRegistration(from machine.Peer, registration *message.EpochRegistration) {
+	view, body := o.GetView(), record.RegisterEpoch{Operator: from.Operator.ID, Keys: registration.Keys}
+	if !needsFirstEpoch(from.Operator) || !view.HasVersion3Rules() || o.IsLeader(o.ReplicaIndex) {
+		return
+	}
+	command := o.NewCommand(&body)
+	var err error
+	o.Offload(func() { err = view.CheckCommand(command) }, func() {
+		if err != nil {
+			return
+		}
+		e := cmp.Or(o.firstEpochs[body.Operator], &firstEpoch{startTime: o.clock, judgedSize: o.trackedSize})
+		e.RegisterEpoch, e.expiry, o.firstEpochs[body.Operator] = body, o.clock+registrationValidity, e
+	})
+}
+
+// listOverdueRegistrations returns those that the leader may not have received.
+func (o *observer) listOverdueRegistrations() (overdue []record.RegisterEpoch) {
+	for _, id := range slices.Sorted(maps.Keys(o.firstEpochs)) {
+		if e := o.firstEpochs[id]; o.clock-e.startTime > reportDelay && len(overdue) < message.MaxRegistrationCount {
+			overdue = append(overdue, e.RegisterEpoch)
+		}
+	}
+	return overdue
+}

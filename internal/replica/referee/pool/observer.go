@@ -1,0 +1,293 @@
+package pool
+
+import (
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/liveness"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+const (
+	probeInterval = 100 * time.Millisecond
+	// probeTimeout is how long a connected operator leaves requests for a heartbeat unanswered before it is offline.
+	probeTimeout = 5 * probeInterval
+	// suspicionTimeout is how long an operator is probed after the leader's last request about it.
+	suspicionTimeout = time.Second
+	// lossValidity is how long failed possession checks support an observation.
+	lossValidity = 10 * time.Second
+	// proofTimeout is how long a lost operator that answers is awaited to pass or fail a possession check.
+	proofTimeout = 7 * time.Second
+	// returnTimeout is how long an operator may answer while the ledger shows it offline before that is a problem.
+	returnTimeout = 30 * time.Second
+)
+
+// observer is a replica's own view of the operators that the leader suspects or that the ledger shows absent.
+type observer struct {
+	*Context
+	peerSizes *machine.PeerSizes
+	// clock advances by probeInterval per round of probes, so neither a pause nor the wall clock moves it.
+	clock    time.Duration
+	subjects map[protocol.OperatorID]*subject
+	// answerStarts holds the last time at which this replica found each operator absent, on clock. It advances while
+	// no leader could record a return.
+	answerStarts map[protocol.OperatorID]time.Duration
+	dealProbes   map[protocol.OperatorID]*dealProbe
+	firstEpochs  map[protocol.OperatorID]*firstEpoch
+
+	// registry and trackedSize describe the last view that judgeDraws has seen.
+	registry      *ledger.Registry
+	trackedSize   uint64
+	refusedRanges []refusedRange
+	// omissions is the last value that was published.
+	omissions machine.OmittedReturns
+}
+
+// subject is the state of one probed operator. Its times are on observer.clock.
+type subject struct {
+	// silenceStart is the time of the first round of probes after the last heartbeat.
+	silenceStart             time.Duration
+	suspicionEnd, lossExpiry time.Duration
+	hasAnswered              bool
+	// judgedSize is the ledger size up to which the draws that skip the operator are accepted or refused.
+	judgedSize uint64
+	// skippedDuration is how long the operator has answered while the ledger showed it absent.
+	skippedDuration time.Duration
+	// possession is the result of this replica's checks. A lost operator counts as offline unless it has failed.
+	possession machine.PossessionStatus
+	// proofWait is how long a lost operator has answered without such a result.
+	proofWait time.Duration
+}
+
+func (s *subject) isAwaitingProof(operator *ledger.Operator) bool {
+	return operator.Availability == record.AvailabilityLost && s.possession == machine.PossessionUnknown &&
+		s.proofWait < proofTimeout
+}
+
+// StartObserver starts the machine by which every replica confirms the absences that the leader wants to record, and
+// refuses the draws that skip an operator which answers.
+func StartObserver(c *Context) {
+	view := c.GetView()
+	o := &observer{Context: c, peerSizes: machine.TrackPeerSizes(c), subjects: make(map[protocol.OperatorID]*subject),
+		answerStarts: make(map[protocol.OperatorID]time.Duration), firstEpochs: make(map[protocol.OperatorID]*firstEpoch),
+		dealProbes: make(map[protocol.OperatorID]*dealProbe), trackedSize: view.GetSize()}
+	for _, operator := range view.GetRegistry().Operators {
+		if operator.Availability != record.AvailabilityOnline {
+			o.startProbes(operator.ID).judgedSize = 0 // A leader may have skipped it before this process started.
+		}
+	}
+	machine.HandleMessage(c, machine.RoleReplica, o.handleRequest)
+	machine.HandleMessage(c, machine.RoleOperator, o.handleHeartbeat)
+	machine.HandleMessage(c, machine.RoleOperator, o.handleEpochRegistration)
+	machine.HandleMessage(c, machine.RoleOperator, o.handleDealProbeResponse)
+	machine.HandleEvent(c, o.probeAbsentMembers)
+	machine.HandleEvent(c, o.handleConnect)
+	machine.HandleEvent(c, o.handleProposal)
+	machine.HandleEvent(c, o.handlePossession)
+	machine.HandleEvent(c, o.addStatus)
+	machine.HandleEvent(c, func(machine.TermStarted) {
+		o.Publish(o.omissions)
+		o.republishDealers()
+	})
+	machine.HandleEvent(c, func(machine.Committed) { o.judgeDraws() })
+	machine.HandleEvent(c, func(machine.LedgerReplaced) { o.judgeDraws() })
+	o.Schedule(probeInterval, o.probeSubjects)
+}
+
+func (o *observer) startProbes(id protocol.OperatorID) *subject {
+	if o.subjects[id] == nil {
+		o.subjects[id] = &subject{silenceStart: o.clock + probeInterval, judgedSize: o.trackedSize}
+	}
+	return o.subjects[id]
+}
+
+// getAnswerStart presumes that an operator has always answered, unless this replica has found it absent.
+func (o *observer) getAnswerStart(id protocol.OperatorID) time.Duration {
+	if answerStart, found := o.answerStarts[id]; found {
+		return answerStart
+	}
+	return -2 * refusalDelay
+}
+
+// isStarting reports whether operators are still connecting to this process, so that silence means nothing.
+func (o *observer) isStarting() bool { return o.clock < liveness.ElectionGrace }
+
+func (o *observer) isSilent(operator *ledger.Operator, s *subject) bool {
+	return !o.isStarting() && (!o.IsConnected(operator.SigningKey) || o.clock-s.silenceStart >= probeTimeout)
+}
+
+func (o *observer) isExpired(s *subject) bool {
+	return o.clock-s.silenceStart >= max(o.Settings.LostAfter, probeTimeout)
+}
+
+func (o *observer) probeSubjects() {
+	o.Schedule(probeInterval, o.probeSubjects)
+	o.clock += probeInterval
+	view := o.GetView()
+	for _, operator := range view.GetRegistry().Operators {
+		o.probeDealer(operator)
+		s := o.subjects[operator.ID]
+		if s == nil {
+			continue
+		}
+		if operator.IsRemoved() || operator.Availability == record.AvailabilityOnline && o.clock > s.suspicionEnd &&
+			(s.findUnjudgedRange(view, operator).IsEmpty() || !view.HasVersion3Rules()) {
+			delete(o.subjects, operator.ID)
+			continue
+		}
+		o.probeSubject(operator, s)
+	}
+	o.reportReturns()
+	o.judgeDraws()
+}
+
+func (o *observer) probeSubject(operator *ledger.Operator, s *subject) {
+	if o.GetView().HasVersion3Rules() && o.IsConnected(operator.SigningKey) {
+		o.Send(operator.SigningKey, new(message.HeartbeatRequest))
+	}
+	// Another machine checks the shares of lost operators for the leader.
+	checksShares := o.GetView().HasVersion3Rules() && !o.IsLeader(o.ReplicaIndex)
+	isLost, isSilent := operator.Availability == record.AvailabilityLost, o.isSilent(operator, s)
+	if !isLost || isSilent || !checksShares {
+		s.proofWait = 0
+	} else if s.hasAnswered {
+		o.Publish(machine.ReturnSuspected{Operator: operator.ID, IsFirst: s.proofWait == 0})
+		s.proofWait += probeInterval
+	}
+	_, hasLeader := o.GetLeader()
+	_, wasAbsent := o.answerStarts[operator.ID]
+	switch {
+	case isSilent || o.isDealerSilent(operator.ID, probeTimeout) ||
+		isLost && (!checksShares || s.possession == machine.PossessionFailed):
+		o.answerStarts[operator.ID], s.skippedDuration, s.proofWait = o.clock, 0, min(s.proofWait, probeInterval)
+	case operator.Availability == record.AvailabilityOnline:
+		s.skippedDuration = 0
+	case hasLeader && o.hasAnswered(operator, s) && !s.isAwaitingProof(operator):
+		s.skippedDuration += probeInterval
+	case wasAbsent:
+		o.answerStarts[operator.ID] += probeInterval
+	}
+	if !isLost && o.isExpired(s) {
+		o.Publish(machine.OperatorExpired{Operator: operator.ID})
+	}
+}
+
+func (o *observer) handleHeartbeat(from machine.Peer, heartbeat *message.Heartbeat) {
+	if s := o.subjects[from.Operator.ID]; s != nil && heartbeat.LatestVersion >= o.GetView().GetProtocolVersion() {
+		s.silenceStart, s.hasAnswered = o.clock+probeInterval, true
+	}
+}
+
+// handleConnect ignores the first links of a process: a restart must not grant the leader another refusalDelay.
+func (o *observer) handleConnect(peer machine.Connected) {
+	if peer.Role != machine.RoleOperator {
+		return
+	}
+	if !o.isStarting() {
+		o.answerStarts[peer.Operator.ID] = o.clock
+	}
+	if o.dealProbes[peer.Operator.ID] != nil { // Its return waits for the answer.
+		o.sendDealProbe(peer.Operator)
+	}
+}
+
+// handleProposal records the absences that this replica has found as the leader.
+func (o *observer) handleProposal(event machine.Proposed) {
+	if body, hasAbsences := event.Body.(*record.SetObservedAvailability); hasAbsences {
+		for _, transition := range body.Transitions {
+			if transition.Availability != record.AvailabilityOnline {
+				o.answerStarts[transition.Operator] = o.clock
+			}
+		}
+	}
+}
+
+func (o *observer) handlePossession(event machine.PossessionObserved) {
+	s := o.subjects[event.Operator]
+	if s == nil {
+		return
+	}
+	if s.possession = event.Status; event.Status != machine.PossessionFailed {
+		s.lossExpiry = 0
+		return
+	}
+	if event.IsLost {
+		s.lossExpiry = o.clock + lossValidity
+	}
+	o.answerStarts[event.Operator] = o.clock
+}
+
+// handleRequest signs only with a ledger as long as two peers have signed. A leader could otherwise keep this replica
+// at a state in which current holders appear to have lost their shares.
+func (o *observer) handleRequest(from machine.Peer, request *message.ObservationRequest) {
+	if !o.IsLeader(from.Index) || !o.GetView().HasVersion3Rules() {
+		return
+	}
+	if len(o.observeAbsences(request)) == 0 {
+		return
+	}
+	sendObservation := func(err error) {
+		observation := record.Observation{Signer: uint8(o.ReplicaIndex), LedgerSize: o.GetView().GetSize(),
+			Absences: o.observeAbsences(request)}
+		if err == nil && len(observation.Absences) > 0 {
+			observation.Signature = o.SigningKey.Sign(observation.ComputeDigest(o.Genesis.ClusterID))
+			o.Send(from.Key, &message.ObservationResponse{Observation: observation})
+		}
+	}
+	if o.GetView().GetSize() >= o.peerSizes.GetRequiredSize() {
+		sendObservation(nil)
+	} else {
+		o.RequestReadBarrier(sendObservation)
+	}
+}
+
+// observeAbsences starts to probe the request's operators, and returns the absences that this replica has found itself.
+func (o *observer) observeAbsences(request *message.ObservationRequest) (absences []record.Transition) {
+	for _, absence := range request.Absences {
+		operator := o.GetView().GetRegistry().FindOperator(absence.Operator)
+		if operator == nil {
+			continue
+		}
+		s := o.startProbes(operator.ID)
+		s.suspicionEnd = o.clock + suspicionTimeout
+		observed := o.observeAvailability(operator, s)
+		if observed != record.AvailabilityOnline {
+			o.answerStarts[operator.ID] = o.clock
+		} else if absence.Availability == record.AvailabilityLost {
+			o.Publish(machine.LossSuspected{Operator: operator.ID})
+		}
+		if absence.Availability = min(absence.Availability, observed); absence.Availability > operator.Availability {
+			absences = append(absences, absence)
+		}
+	}
+	return absences
+}
+
+func (o *observer) observeAvailability(operator *ledger.Operator, s *subject) record.Availability {
+	switch {
+	case o.isStarting():
+		return record.AvailabilityOnline
+	case o.isExpired(s) || o.clock < s.lossExpiry:
+		return record.AvailabilityLost
+	case o.isSilent(operator, s) || o.isDealerSilent(operator.ID, dealProbeTimeout):
+		return record.AvailabilityOffline
+	}
+	return record.AvailabilityOnline
+}
+
+func (o *observer) addStatus(replica *status.Replica) {
+	var names []string
+	for _, operator := range o.GetView().GetRegistry().Operators {
+		if s := o.subjects[operator.ID]; s != nil && s.skippedDuration > returnTimeout {
+			names = append(names, operator.Name)
+		}
+	}
+	if len(names) > 0 {
+		replica.AddProblem(status.Degraded, "check their links to the leader; if those work, restart the leader",
+			"draws skip %d operators as offline that answer this replica: %s", len(names), protocol.FormatNames(names))
+	}
+}

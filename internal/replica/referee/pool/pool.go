@@ -1,0 +1,181 @@
+// Package pool keeps the ledger's availabilities in line with heartbeats, registers epochs, and tells peers who
+// leads and what the registry says about them.
+package pool
+
+import (
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/liveness"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+type monitor struct {
+	*Context
+	term     uint64
+	detector *liveness.Detector
+
+	// registry is the one that the next three fields describe.
+	registry                                *ledger.Registry
+	operatorDirectory, coordinatorDirectory *message.Directory
+	// onlineCount counts the drawable operators that are online.
+	onlineCount int
+
+	// operators is indexed by operator ID.
+	operators []*operatorState
+	// coordinatorVersions holds the latest protocol version of each connected coordinator, by index in the genesis.
+	coordinatorVersions []protocol.Version
+	replicaReports      *machine.ReplicaReports
+	isProposing         bool
+	// suspected is the last list of absences that the followers were asked to confirm.
+	suspected                  []record.Transition
+	nextObservationRequestTime time.Duration
+	// observations holds each follower's last verified response.
+	observations  observationCollector
+	returnReports [protocol.RefereeCount]receivedReport
+	// abortingSessions holds the open indices of the refused sessions whose Abort is proposed.
+	abortingSessions map[uint64]bool
+	// reachabilityChangeTime is that of the last ReachabilityChanged.
+	reachabilityChangeTime time.Duration
+	// condition is the last one that was published.
+	condition machine.PoolCondition
+}
+
+// operatorState is what the leader has learned about an operator during its term.
+type operatorState struct {
+	// latestVersion is 0 before the first heartbeat.
+	latestVersion protocol.Version
+	isRegistering bool
+	// reachability is the last state that was published.
+	reachability liveness.State
+	possession   machine.PossessionStatus
+	// isExpired is set if the operator has been silent for Settings.LostAfter.
+	isExpired bool
+	// isDealerBlocked is the last value of dealerChanged.
+	isDealerBlocked bool
+	absenceLimit    liveness.AbsenceLimit
+}
+
+// Start starts the leader's machine.
+func Start(c *Context) {
+	p := &monitor{Context: c, detector: liveness.NewDetector(c.Now()), replicaReports: machine.TrackReplicaReports(c),
+		coordinatorVersions: make([]protocol.Version, len(c.Genesis.Coordinators)), abortingSessions: make(map[uint64]bool)}
+	machine.HandleEvent(c, p.startTerm)
+	machine.HandleEvent(c, p.handleTick)
+	machine.HandleEvent(c, func(machine.AnnouncementDue) { p.announceLeadership() })
+	machine.HandleEvent(c, func(machine.Committed) { p.handleRegistry(p.GetView().GetRegistry()) })
+	machine.HandleEvent(c, func(peer machine.Connected) { p.Send(peer.Key, &message.LeaderAnnouncement{Term: p.term}) })
+	machine.HandleEvent(c, p.handleDisconnect)
+	machine.HandleEvent(c, p.handlePossessionChange)
+	machine.HandleEvent(c, func(event machine.OperatorExpired) { p.operators[event.Operator].isExpired = true })
+	machine.HandleEvent(c, p.handleDealerChange)
+	machine.HandleEvent(c, p.checkAction)
+	machine.HandleEvent(c, p.addStatus)
+	machine.HandleMessage(c, machine.RoleReplica, p.handleObservation)
+	machine.HandleEvent(c, func(event ownReport) { p.handleReturnReport(p.ReplicaIndex, event.ReturnReport) })
+	machine.HandleMessage(c, machine.RoleReplica, func(from machine.Peer, report *message.ReturnReport) {
+		p.handleReturnReport(from.Index, report)
+	})
+	machine.HandleMessage(c, machine.RoleOperator, p.handleOperatorHeartbeat)
+	machine.HandleMessage(c, machine.RoleOperator, p.registerEpoch)
+	machine.HandleMessage(c, machine.RoleCoordinator, p.handleCoordinatorHeartbeat)
+}
+
+func (p *monitor) startTerm(event machine.TermStarted) {
+	p.term = event.Term
+	p.handleRegistry(p.GetView().GetRegistry())
+	p.announceLeadership()
+}
+
+func (p *monitor) announceLeadership() {
+	announcement := &message.LeaderAnnouncement{Term: p.term}
+	announceTo := func(peer signature.PublicKey) {
+		if p.IsConnected(peer) {
+			p.Send(peer, announcement)
+		}
+	}
+	for _, parties := range [...][]protocol.Party{p.Genesis.Referees, p.Genesis.Coordinators} {
+		for _, party := range parties {
+			announceTo(party.Key)
+		}
+	}
+	for _, operator := range p.GetView().GetRegistry().Operators {
+		announceTo(operator.SigningKey)
+	}
+}
+
+func (p *monitor) addOperators(operatorCount int) {
+	for len(p.operators) < operatorCount {
+		p.operators = append(p.operators, new(operatorState))
+	}
+}
+
+// handleRegistry updates the derived state, and sends peers the changes that concern them.
+func (p *monitor) handleRegistry(registry *ledger.Registry) {
+	previous, previousDirectory := p.registry, p.coordinatorDirectory
+	if registry == previous {
+		return
+	}
+	p.registry, p.onlineCount = registry, 0
+	p.operatorDirectory, p.coordinatorDirectory = NewDirectory(p.Genesis, registry, false),
+		NewDirectory(p.Genesis, registry, true)
+	p.addOperators(len(registry.Operators))
+	for _, operator := range registry.Operators {
+		if operator.IsDrawable() && operator.Availability == record.AvailabilityOnline {
+			p.onlineCount++
+		}
+		p.publishReachability(operator.ID)
+	}
+	p.publishCondition()
+	if previous == nil {
+		return
+	}
+	for id, before := range previous.Operators {
+		if after := registry.Operators[id]; after != before {
+			if registration := newRegistration(after); registration != newRegistration(before) {
+				p.Send(after.SigningKey, &registration)
+			}
+		}
+	}
+	if p.coordinatorDirectory.Revision != previousDirectory.Revision {
+		for _, coordinator := range p.Genesis.Coordinators {
+			p.Send(coordinator.Key, p.coordinatorDirectory)
+		}
+	}
+}
+
+func (p *monitor) handleOperatorHeartbeat(from machine.Peer, heartbeat *message.Heartbeat) {
+	operator := from.Operator
+	p.detector.RecordHeartbeat(operator.ID)
+	if p.publishReachability(operator.ID) {
+		p.publishCondition()
+	}
+	p.operators[operator.ID].latestVersion = heartbeat.LatestVersion
+	if registration := newRegistration(operator); registration != heartbeat.Registration {
+		p.Send(operator.SigningKey, &registration)
+	}
+	if heartbeat.DirectoryRevision != p.operatorDirectory.Revision {
+		p.Send(operator.SigningKey, p.operatorDirectory)
+	}
+}
+
+func (p *monitor) handleCoordinatorHeartbeat(from machine.Peer, heartbeat *message.Heartbeat) {
+	p.coordinatorVersions[from.Index] = heartbeat.LatestVersion
+	if heartbeat.DirectoryRevision != p.coordinatorDirectory.Revision {
+		p.Send(from.Key, p.coordinatorDirectory)
+	}
+}
+
+func (p *monitor) handleDisconnect(peer machine.Disconnected) {
+	switch peer.Role {
+	case machine.RoleOperator:
+		p.detector.RecordDisconnect(peer.Operator.ID)
+		p.publishReachability(peer.Operator.ID)
+	case machine.RoleCoordinator:
+		p.coordinatorVersions[peer.Index] = 0
+	}
+}

@@ -1,0 +1,45 @@
+package pool
+
+import (
+	"errors"
+	"math"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+var membershipByStatus = [...]message.Membership{
+	ledger.StatusActive:   message.MembershipActive,
+	ledger.StatusRetiring: message.MembershipRetiring,
+	ledger.StatusRetired:  message.MembershipRetired,
+	ledger.StatusEjected:  message.MembershipEjected,
+}
+
+func newRegistration(operator *ledger.Operator) message.Registration {
+	registration := message.Registration{Membership: membershipByStatus[operator.Status]}
+	if current := operator.GetCurrentEpoch(); current != nil {
+		registration.Epoch, registration.RetiredEpoch = current.Keys.Epoch, max(operator.Epochs[0].Keys.Epoch, 1)-1
+		copy(registration.ExchangeKey[:], current.Keys.Keys[0])
+	} else if operator.IsRemoved() {
+		registration.RetiredEpoch = math.MaxUint32
+	}
+	return registration
+}
+
+// registerEpoch verifies the keys outside the loop, so that invalid ones never reach the Raft log.
+func (p *monitor) registerEpoch(from machine.Peer, registration *message.EpochRegistration) {
+	operator, keys := from.Operator, registration.Keys
+	state := p.operators[operator.ID]
+	if state.isRegistering {
+		return
+	}
+	state.isRegistering = true
+	p.CheckAndPropose(p.NewCommand(&record.RegisterEpoch{Operator: operator.ID, Keys: keys}), func(_ uint64, err error) {
+		state.isRegistering = false
+		if _, isRejection := errors.AsType[*ledger.Rejection](err); isRejection && !errors.Is(err, ledger.ErrAlreadyApplied) {
+			p.Logger.Warn("refused an epoch", "operator", operator.Name, "epoch", keys.Epoch, "error", err)
+		}
+	})
+}

@@ -1,0 +1,196 @@
+// Package possession challenges holders: for clients, for random keys, and to find out which operators are lost.
+package possession
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/liveness"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+)
+
+const (
+	possessionTimeout = 3 * time.Second
+	// maxCheckCount limits the running checks of one requester.
+	maxCheckCount = 32
+	// maxProbeCount limits the operators that one maintenance step challenges.
+	maxProbeCount = 8
+	// maxSearchPageCount bounds the search for a key to challenge, in pages of ledger.MaxScanRowCount closed sessions.
+	maxSearchPageCount = 16
+)
+
+// samplingRequester is not a valid tenant name.
+const samplingRequester = "/sampling"
+
+var (
+	possessionChecksMetric   = machine.NewMetric("referee_possession_checks_total", "Possession checks of keys.")
+	possessionFailuresMetric = machine.NewMetric("referee_possession_failures_total",
+		"Holders that answered a possession check without a valid proof.")
+)
+
+// checker runs possession checks and keeps what they show about each operator.
+type checker struct {
+	*Context
+	getReachability func(*ledger.Operator) liveness.State
+	// onResult runs after a check of a current generation, with the members that have failed it.
+	onResult    func(check *possessionCheck, failed protocol.IndexSet)
+	onReadError func(error)
+	operators   map[protocol.OperatorID]*operatorState
+	// checks is in order of their start.
+	checks []*possessionCheck
+}
+
+type possessionCheck struct {
+	requester   string
+	challenge   *message.PossessionChallenge
+	session     *ledger.Session
+	group       group.Group
+	commitments vss.Commitments
+	// awaited lists the challenged members that have not responded.
+	awaited      protocol.IndexSet
+	pendingCount int
+	result       machine.CheckResult
+	timer        eventloop.Timer
+	// done is nil for a background check.
+	done func(machine.CheckResult, error)
+}
+
+func startChecker(c *Context) *checker {
+	p := &checker{Context: c, onReadError: c.ReportFailure, operators: make(map[protocol.OperatorID]*operatorState)}
+	machine.HandleMessage(c, machine.RoleOperator, p.handleProof)
+	machine.HandleStop(c, p.cancelChecks)
+	return p
+}
+
+func (p *checker) handleRequest(request machine.CheckRequested) {
+	if err := p.startCheck(request); err != nil && request.Done != nil {
+		p.Defer(func() { request.Done(machine.CheckResult{}, err) })
+	}
+}
+
+func (p *checker) hasCapacity(requester string) bool {
+	checkCount := 0
+	for _, check := range p.checks {
+		if check.requester == requester {
+			checkCount++
+		}
+	}
+	return checkCount < maxCheckCount
+}
+
+func loadCheck(view Ledger, generation ledger.Generation) (*possessionCheck, error) {
+	session, err := view.GetSession(generation.OpenIndex)
+	if err != nil {
+		return nil, err
+	}
+	record, err := view.GetKeyRecord(generation.IssueIndex)
+	if err != nil {
+		return nil, err
+	}
+	check := &possessionCheck{session: session, result: machine.CheckResult{Generation: session.Generation},
+		challenge: &message.PossessionChallenge{SessionID: session.ID, PublicKey: record.PublicKey}}
+	if check.group, err = group.Get(session.Curve); err != nil {
+		return nil, err
+	}
+	check.commitments, err = vss.DecodeCommitments(check.group, record.Commitments, int(view.GetGenesis().Threshold))
+	if err != nil { // Only one replica verified a record of protocol version 2.
+		return nil, refusal.New(refusal.Rejected, "the key at ledger index %d is invalid: %v", generation.IssueIndex, err)
+	}
+	return check, nil
+}
+
+// startCheck does not call request.Done after an error.
+func (p *checker) startCheck(request machine.CheckRequested) error {
+	if !p.hasCapacity(request.Requester) {
+		return refusal.NewWithDelay(refusal.Overloaded, refusal.UnavailableRetryDelay,
+			"%d possession checks of this tenant are running, which is the limit", maxCheckCount)
+	}
+	check, err := loadCheck(p.GetView(), request.Generation)
+	if _, isRefusal := errors.AsType[*refusal.Error](err); isRefusal {
+		return err
+	} else if err == nil {
+		err = p.ReadRandom(check.challenge.Nonce[:])
+	}
+	if err != nil {
+		p.onReadError(err)
+		return err
+	}
+	for index, member := range check.session.Members {
+		operator := p.GetView().GetRegistry().Operators[member.Operator]
+		isSelected := request.Operators == nil || slices.Contains(request.Operators, operator.ID)
+		if isSelected && !operator.IsRemoved() && p.getReachability(operator) != liveness.Offline {
+			check.awaited.Add(protocol.Index(index + 1))
+			p.Send(operator.SigningKey, check.challenge)
+		}
+	}
+	check.requester, check.done, p.checks = request.Requester, request.Done, append(p.checks, check)
+	check.timer = p.Schedule(possessionTimeout, func() { p.finishCheck(check) })
+	if check.awaited == 0 {
+		p.finishCheck(check)
+	}
+	return nil
+}
+
+// handleProof verifies the first response of each challenged member.
+func (p *checker) handleProof(from machine.Peer, proof *message.PossessionProof) {
+	index := slices.IndexFunc(p.checks, func(check *possessionCheck) bool { return check.challenge.Nonce == proof.Nonce })
+	if index < 0 {
+		return
+	}
+	check := p.checks[index]
+	member := ledger.FindMember(check.session.Members, from.Operator.ID)
+	if member == 0 || !check.awaited.Contains(member) {
+		return
+	}
+	check.awaited.Remove(member)
+	check.pendingCount++
+	var isValid bool
+	p.Offload(func() { isValid = check.challenge.VerifyProof(check.group, check.commitments, member, proof) }, func() {
+		if isValid {
+			check.result.Proved.Add(member)
+		} else {
+			check.result.Failed.Add(member)
+		}
+		if check.pendingCount--; check.pendingCount == 0 && check.awaited == 0 {
+			p.finishCheck(check)
+		}
+	})
+}
+
+func (p *checker) finishCheck(check *possessionCheck) {
+	index := slices.Index(p.checks, check)
+	if index < 0 {
+		return
+	}
+	p.checks = slices.Delete(p.checks, index, index+1)
+	check.timer.Stop()
+	p.RecordMetric(possessionChecksMetric, 1)
+	// Holders erase a superseded share, so only a check of the current generation says anything about them.
+	if vault, err := p.GetView().GetVault(check.session.VaultHash); err != nil {
+		p.onReadError(err)
+	} else if vault.IsIssued() && vault.GetCurrentGeneration().OpenIndex == check.session.OpenIndex &&
+		vault.CheckNotClosed() == nil {
+		p.onResult(check, p.recordResults(check))
+	}
+	if check.done != nil {
+		p.Defer(func() { check.done(check.result, nil) })
+	}
+}
+
+func (p *checker) cancelChecks() {
+	checks := p.checks
+	p.checks = nil
+	for _, check := range checks {
+		if check.timer.Stop(); check.done != nil {
+			p.Defer(func() { check.done(machine.CheckResult{}, refusal.ErrNotLeader) })
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package referee
+
+import (
+	"errors"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+)
+
+// redrawCall is one call of RedrawKey.
+type redrawCall struct {
+	node    *Node
+	request *record.RequestRedraw
+	done    func(error)
+	// cancelFunctions cancel the call's reshare requests, of which only the last can be running.
+	cancelFunctions []func()
+	isCanceled      bool
+}
+
+// RedrawKey commits a tenant's request, and calls done(nil) once a newly drawn committee holds the key.
+// Other results are refusal.ErrNotLeader and *refusal.Error.
+func (n *Node) RedrawKey(request *record.RequestRedraw, done func(error)) (cancel func()) {
+	call := &redrawCall{node: n, request: request, done: done}
+	if n.term == nil {
+		done(refusal.ErrNotLeader)
+		return call.cancelCall
+	}
+	n.router.RunStep(func() {
+		n.process.CheckAndPropose(n.config.NewCommand(request), func(_ uint64, err error) {
+			if errors.Is(err, ledger.ErrAlreadyApplied) {
+				n.process.RequestReadBarrier(call.deferReshare)
+			} else {
+				call.deferReshare(machine.ConvertRejection(err))
+			}
+		})
+	})
+	return call.cancelCall
+}
+
+func (c *redrawCall) cancelCall() {
+	c.isCanceled = true
+	for _, cancel := range c.cancelFunctions {
+		cancel()
+	}
+}
+
+func (c *redrawCall) deferReshare(err error) { c.node.process.Respond(c.requestReshare, err) }
+
+// requestReshare repeats until the redraw has ended, because a session that was open before the request keeps its
+// members. err is the result of the previous step.
+func (c *redrawCall) requestReshare(err error) {
+	if c.isCanceled {
+		return
+	}
+	var vault *ledger.Vault
+	var state ledger.RedrawState
+	view := c.node.GetView()
+	if err == nil {
+		vault, err = view.FindVaultByPublicKey(c.request.PublicKey)
+	}
+	if err == nil {
+		state, err = view.GetRedrawState(vault)
+	}
+	switch {
+	case state.IsPending():
+		cancel := c.node.ReshareKey(c.request.TenantKey, vault.Owner, uint32(len(vault.Generations)-1), c.requestReshare)
+		c.cancelFunctions = append(c.cancelFunctions, cancel)
+	case state == ledger.RedrawFailed:
+		c.done(refusal.New(refusal.Rejected, "all %d sessions of the new committee were aborted, so the key keeps its "+
+			"members; request another reshare", ledger.MaxRedrawAttemptCount))
+	default:
+		c.done(err)
+	}
+}

@@ -1,0 +1,132 @@
+package refereetest
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/pool/operator"
+	"github.com/fuller-keyforge/keyforge/internal/replica/archive/archivetest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+)
+
+// TakeBackup returns a backup of the leader, and records it.
+func (c *Cluster) TakeBackup() []byte {
+	c.Helper()
+	var keys []*signature.PrivateKey
+	for _, party := range c.Genesis.Referees {
+		keys = append(keys, c.KeyFiles[party.Name].SigningKey)
+	}
+	view := c.Leader.GetView()
+	backup := archivetest.EncodeLog(archivetest.CertifyView(view, keys...))
+	isRecorded := false
+	c.Leader.SubmitAdminAction(ledgertest.NewBackup(view), func(_ uint64, err error) {
+		c.RequireSuccess(err)
+		isRecorded = true
+	})
+	c.WaitUntil("the backup is recorded", 5*time.Second, func() bool { return isRecorded })
+	return backup
+}
+
+// RestoreBackup destroys the machines of all replicas at once, and starts new ones, of which the first holds backup.
+// It returns the keys that this replica lacks.
+func (c *Cluster) RestoreBackup(backup []byte) *status.MissingKeys {
+	c.Helper()
+	for index, party := range c.Genesis.Referees {
+		c.stopReplica(index)
+		delete(c.Authorities, party.Name)
+	}
+	c.Loop.Advance(time.Minute)
+	c.startReplicaOn(0, c.newRestoredStorage(backup))
+	for index := 1; index < len(c.Replicas); index++ {
+		c.startReplicaOn(index, newEmptyStorage())
+	}
+	c.Loop.Advance(time.Second)
+	// A replica accepts the link of an operator that is not in the genesis once it knows the admission.
+	for _, n := range c.Operators[min(len(c.Operators), len(c.Genesis.Operators)):] {
+		key := c.KeyFiles[n.GetStatus().Name].SigningKey.GetPublicKey()
+		for index, replica := range c.Replicas {
+			if _, isKnown := replica.FindPeer(key); isKnown {
+				c.connectNode(key, c.Genesis.Referees[index:][:1], n)
+			}
+		}
+	}
+	return c.ListMissingKeys(c.Replicas[0])
+}
+
+// ListMissingKeys returns what n's ledger lacks.
+func (c *Cluster) ListMissingKeys(n *referee.Node) (missing *status.MissingKeys) {
+	c.Helper()
+	n.ListMissingKeys(time.Second, func(result *status.MissingKeys, err error) {
+		c.RequireSuccess(err)
+		missing = result
+	})
+	c.WaitUntil("every operator lists its keys", 2*time.Second, func() bool { return missing != nil })
+	return missing
+}
+
+// AcceptLoss completes RestoreBackup on the replicas and, before protocol version 4, on the operators.
+func (c *Cluster) AcceptLoss() {
+	c.Helper()
+	c.AuthorizeRecovery(slices.MaxFunc(c.Replicas, func(a, b *referee.Node) int {
+		return cmp.Compare(a.GetView().Size, b.GetView().Size)
+	}).GetView().ComputeCheckpoint())
+	c.WaitForLeader()
+	if !c.Leader.GetView().HasVersion4Rules() {
+		for _, n := range c.Operators {
+			n.ReplayOutcomes(true)
+		}
+	}
+	c.Loop.Advance(10 * time.Second)
+}
+
+// ExportShares returns the shares of publicKey that the operators export.
+func (c *Cluster) ExportShares(publicKey []byte) (shares []*operator.Share) {
+	c.Helper()
+	finishedCount := 0
+	for _, n := range c.Operators {
+		n.ExportShare(publicKey, func(share *operator.Share, err error) {
+			if finishedCount++; err == nil {
+				shares = append(shares, share)
+			}
+		})
+	}
+	c.WaitUntil("every export finishes", time.Minute, func() bool { return finishedCount == len(c.Operators) })
+	return shares
+}
+
+// RequireSharing fails the test unless expectedCount of shares have generation, and those yield publicKey.
+func (c *Cluster) RequireSharing(shares []*operator.Share, publicKey []byte, generation uint32, expectedCount int) {
+	c.Helper()
+	var indices []int
+	var values []group.Scalar
+	for _, share := range shares {
+		if share.Generation == generation {
+			indices, values = append(indices, int(share.Index)), append(values, share.Value)
+		}
+	}
+	c.RequireEqual(fmt.Sprintf("the share count of generation %d of key %x", generation, publicKey), len(values),
+		expectedCount)
+	g := protocoltest.Require(group.Get(shares[0].Curve))
+	if !bytes.Equal(g.NewPoint().MultiplyBase(vss.Interpolate(g, indices, values)).AppendPublic(nil), publicKey) {
+		c.Fatalf("the shares of generation %d do not yield key %x", generation, publicKey)
+	}
+}
+
+// HasEpochs reports whether the key file of every active operator holds exactly the expected epochs.
+func (c *Cluster) HasEpochs(expected ...uint32) bool {
+	return !slices.ContainsFunc(c.Leader.GetView().Registry.Operators, func(admitted *ledger.Operator) bool {
+		return admitted.Status == ledger.StatusActive && !slices.EqualFunc(c.KeyFiles[admitted.Name].Epochs, expected,
+			func(stored identity.EpochSecret, epoch uint32) bool { return stored.Epoch == epoch })
+	})
+}

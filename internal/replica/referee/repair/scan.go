@@ -1,0 +1,154 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// planRepairs starts the scan that is due, if any.
+func (p *planner) planRepairs(machine.MaintenanceDue) {
+	hasOutdatedKeys := p.retireEpochs()
+	if p.isScanning {
+		return
+	}
+	p.supersededKeys = nil
+	view, now := p.GetView(), p.Now()
+	pool := p.summarizePool(view)
+	needsRescan := p.report.RepairableCount+p.report.BelowThresholdCount > 0 || pool.hasRetiringOperator
+	if !pool.mayBeUnavailable {
+		p.report.Unavailable = ledger.KeyGroup{}
+	}
+	isIdle := len(p.belowMargin) == 0 && (p.runningCount == 0 || len(p.outdated) > 0)
+	switch {
+	case (pool.mayNeedRepair || needsRescan) && p.hasPoolChanged(view):
+		p.scanMargins(view)
+	case isIdle && now >= p.nextRescanTime && (needsRescan || pool.mayNeedRepair && p.hasUnscannedKeys),
+		pool.mayBeUnavailable && now >= p.nextCountTime && (pool.availabilityIndex >= p.scanSize || p.hasPoolChanged(view)):
+		p.scanMargins(view)
+	case hasOutdatedKeys && len(p.outdated) < maxRepairCount && (p.outdatedCursor > 0 ||
+		len(p.outdated)+p.runningCount == 0 && now >= p.nextPassTime):
+		p.scanOutdated()
+	}
+}
+
+// poolSummary is what the registry alone says about the keys.
+type poolSummary struct {
+	mayNeedRepair, mayBeUnavailable, hasRetiringOperator bool
+	// availabilityIndex is the ledger index of the last change of any operator's availability.
+	availabilityIndex uint64
+}
+
+func (p *planner) summarizePool(view Ledger) (pool poolSummary) {
+	liveCount, onlineCount := int(p.Genesis.CommitteeSize), int(p.Genesis.CommitteeSize)
+	for _, operator := range view.GetRegistry().Operators {
+		pool.hasRetiringOperator = pool.hasRetiringOperator || operator.Status == ledger.StatusRetiring
+		pool.availabilityIndex = max(pool.availabilityIndex, operator.AvailabilityIndex)
+		if !slices.ContainsFunc(operator.Epochs, (*ledger.Epoch).IsReferenced) {
+			continue
+		}
+		pool.mayNeedRepair = pool.mayNeedRepair || view.HasVersion3Rules() && operator.Status != ledger.StatusActive
+		if !operator.IsLiveHolder() {
+			liveCount--
+		}
+		if operator.IsUnavailable() {
+			onlineCount--
+		}
+	}
+	pool.mayNeedRepair = pool.mayNeedRepair || liveCount < p.Settings.MinLiveHolders
+	pool.mayBeUnavailable = onlineCount < int(p.Genesis.Threshold)
+	return pool
+}
+
+// hasPoolChanged reports whether the last scan had other live holders, replacements or rules than view.
+func (p *planner) hasPoolChanged(view Ledger) bool {
+	return view.GetHolderChangeIndex() >= p.scanSize ||
+		view.GetRegistry().ComputeFreshHolderCount() != p.freshHolderCount ||
+		view.HasVersion3Rules() != p.reportView.HasVersion3Rules()
+}
+
+func (p *planner) scanMargins(view Ledger) {
+	scan, err := view.NewRepairScan(p.Settings.MinLiveHolders, maxRepairListLength)
+	if err != nil {
+		p.ReportFailure(err)
+		return
+	}
+	sessions, err := view.ListOpenSessions()
+	if err != nil {
+		p.ReportFailure(err)
+		return
+	}
+	isChange := p.hasPoolChanged(view)
+	p.isScanning, p.scanSize, p.freshHolderCount = true, view.GetSize(), view.GetRegistry().ComputeFreshHolderCount()
+	p.hasUnscannedKeys = slices.ContainsFunc(sessions, func(s *ledger.Session) bool {
+		return view.NeedsRepair(s.Members, p.Settings.MinLiveHolders)
+	})
+	if p.rescanDelay = min(2*p.rescanDelay, maxRescanDelay); p.hasProgress || isChange {
+		p.rescanDelay, p.hasProgress = minRescanDelay, false
+	}
+	p.advanceScan(view, scan, p.Now())
+}
+
+func (p *planner) advanceScan(view Ledger, scan *ledger.RepairScan, startTime time.Duration) {
+	var report *ledger.RepairReport
+	p.OffloadRead(func(Ledger) (err error) {
+		report, err = scan.ScanNextPage()
+		return err
+	}, func() {
+		if report == nil {
+			p.advanceScan(view, scan, startTime)
+			return
+		}
+		now, delay := p.Now(), p.rescanDelay
+		if delay > minRescanDelay {
+			delay = max(delay, idleScanFactor*(now-startTime))
+		}
+		p.report, p.isScanning, p.nextRescanTime, p.belowMargin = *report, false, now+delay, report.Repairable
+		p.reportView, p.nextCountTime = view, now+idleScanFactor*(now-startTime)
+		for _, key := range p.supersededKeys {
+			p.removeFromReport(key)
+		}
+		for _, retirement := range report.Retirements {
+			p.ProposeRecord(retirement, func(error) {}) // The next scan repeats a stale one.
+		}
+	})
+}
+
+// observeRecords keeps the counts of the report current between scans.
+func (p *planner) observeRecords(event machine.Committed) {
+	for _, result := range event.Results {
+		switch result.Command.Body.(type) {
+		case *record.SignedAction, *record.RegisterEpoch: // An exemption or a new operator may unblock keys.
+			p.nextRescanTime = min(p.nextRescanTime, max(p.nextCountTime, p.Now()+minRescanDelay))
+		}
+		delete(p.failures, result.ReleasedIssueIndex)
+		if closed := result.ClosedSession; closed != nil && closed.State.IsIssued() && result.Session.Generation > 0 {
+			superseded := supersededKey{result.Session.Previous.IssueIndex, closed.PreviousMembers}
+			delete(p.failures, superseded.issueIndex)
+			if p.removeFromReport(superseded); p.isScanning {
+				p.supersededKeys = append(p.supersededKeys, superseded)
+			}
+		}
+	}
+}
+
+// supersededKey is a generation that a reshare has replaced.
+type supersededKey struct {
+	issueIndex uint64
+	members    []record.EpochID
+}
+
+func (p *planner) removeFromReport(key supersededKey) {
+	view, margin := p.reportView, p.Settings.MinLiveHolders
+	if view == nil || key.issueIndex >= view.GetSize() || !view.NeedsRepair(key.members, margin) {
+		return
+	}
+	// The counts lack a key that was below the threshold at the scan, so they can be 0.
+	p.report.RepairableCount = max(p.report.RepairableCount, 1) - 1
+	if view.GetRegistry().CountLiveHolders(key.members) < margin {
+		p.report.BelowMarginCount = max(p.report.BelowMarginCount, 1) - 1
+	}
+}

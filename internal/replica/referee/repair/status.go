@@ -1,0 +1,127 @@
+package repair
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+func formatExamples(keys ledger.KeyGroup) string {
+	text := "ledger indices " + strings.Trim(fmt.Sprint(keys.Examples), "[]")
+	if keys.Count > uint64(len(keys.Examples)) {
+		text += " and others"
+	}
+	return text
+}
+
+// checkReport says which counts of the report are known. A count of 0 is unknown if the pool has changed since the
+// scan in a way that may have raised it.
+func (p *planner) checkReport() (isRepairCountKnown, isUnavailableCountKnown bool) {
+	view, report := p.GetView(), &p.report
+	pool, isCurrent := p.summarizePool(view), view.GetHolderChangeIndex() < report.ScanSize
+	return !pool.mayNeedRepair || isCurrent || report.RepairableCount+report.BelowThresholdCount > 0,
+		!pool.mayBeUnavailable || isCurrent && pool.availabilityIndex < report.ScanSize || report.Unavailable.Count > 0
+}
+
+func (p *planner) addStatus(replica *status.Replica) {
+	p.addFailureStatus(replica)
+	if isRepairCountKnown, isUnavailableCountKnown := p.checkReport(); !isRepairCountKnown || !isUnavailableCountKnown {
+		replica.AddProblem(status.Notice, "wait for the scan", "the leader is counting the keys that lack holders")
+	}
+	report, threshold := &p.report, p.Genesis.Threshold
+	if keys := report.Unavailable; keys.Count > 0 {
+		replica.AddProblem(status.Degraded, "bring offline operators back",
+			"%s fewer than %d holders online and cannot sign now: %s",
+			status.FormatCount(keys.Count, "key has", "keys have"), threshold, formatExamples(keys))
+	}
+	if count := report.BelowThresholdCount; count > 0 {
+		replica.AddProblem(status.Degraded, "bring lost operators back with their key files",
+			"%s fewer than %d holders and cannot be reshared", status.FormatCount(count, "key has", "keys have"), threshold)
+	}
+	if count := report.BelowMarginCount; count > 0 {
+		replica.AddProblem(status.Degraded, "repair is running; admit operators if it does not progress",
+			"%s fewer than %d live holders", status.FormatCount(count, "key has", "keys have"), p.Settings.MinLiveHolders)
+	}
+	if keys := report.WithoutReplacement; keys.Count > 0 {
+		replica.AddProblem(status.Degraded, "admit operators, in a failure domain that these committees have not filled",
+			"%s for an eligible replacement: %s", status.FormatCount(keys.Count, "key waits", "keys wait"),
+			formatExamples(keys))
+	}
+	if report.RepairableCount > report.BelowMarginCount {
+		replica.AddProblem(status.Notice, "repair is running; keep retiring operators running",
+			"%s a departed operator", status.FormatCount(report.RepairableCount-report.BelowMarginCount,
+				"key with enough live holders still names", "keys with enough live holders still name"))
+	}
+	if keys := report.BlockingRetirement; keys.Count > 0 && p.rescanDelay > minRescanDelay {
+		replica.AddProblem(status.Degraded, "bring their holders back, or give them up with `keyforge admin exempt-keys`",
+			"retirements wait for %s not move: %s", status.FormatCount(keys.Count, "key that does", "keys that do"),
+			formatExamples(keys))
+	}
+}
+
+func (p *planner) addFailureStatus(replica *status.Replica) {
+	var provable, unprovable ledger.KeyGroup
+	names := make(map[string]bool)
+	replica.FailedHolders = make(map[uint64]protocol.IndexSet, len(p.failures))
+	for _, issueIndex := range slices.Sorted(maps.Keys(p.failures)) {
+		key := p.failures[issueIndex]
+		replica.FailedHolders[issueIndex] = key.failed
+		if len(key.session.Members)-key.failed.Count() < int(p.Genesis.Threshold) {
+			unprovable.AddKey(issueIndex)
+			continue
+		}
+		provable.AddKey(issueIndex)
+		for index := range key.failed.All() {
+			names[p.GetView().GetRegistry().Operators[key.session.Members[index-1].Operator].Name] = true
+		}
+	}
+	if unprovable.Count > 0 {
+		replica.AddProblem(status.Degraded, "restore key files that hold these keys' epochs, or a later referee backup",
+			"%s fewer than %d holders that can prove a share: %s",
+			status.FormatCount(unprovable.Count, "checked key has", "checked keys have"), p.Genesis.Threshold,
+			formatExamples(unprovable))
+	}
+	if provable.Count > 0 {
+		replica.AddProblem(status.Degraded, "restore their latest key files, or retire them to move all their keys now",
+			"%s failed the possession checks of %s: %s", protocol.FormatNames(slices.Sorted(maps.Keys(names))),
+			status.FormatCount(provable.Count, "key", "keys"), formatExamples(provable))
+	}
+}
+
+func (p *planner) addMetrics(query *machine.MetricsQuery) {
+	var unprovableCount uint64
+	for _, key := range p.failures {
+		missing := key.failed
+		for offset, member := range key.session.Members {
+			if p.GetView().GetRegistry().Operators[member.Operator].IsUnavailable() {
+				missing.Add(protocol.Index(offset + 1))
+			}
+		}
+		if len(key.session.Members)-missing.Count() < int(p.Genesis.Threshold) {
+			unprovableCount++
+		}
+	}
+	query.AddSample("referee_keys_unprovable",
+		"Keys that this leader has checked, and of which fewer online holders than the threshold can prove a share.",
+		unprovableCount)
+	isRepairCountKnown, isUnavailableCountKnown := p.checkReport()
+	if isUnavailableCountKnown {
+		query.AddSample("referee_keys_unavailable", "Keys with fewer online holders than the threshold.",
+			p.report.Unavailable.Count)
+	}
+	if !isRepairCountKnown {
+		return
+	}
+	query.AddSample("referee_keys_awaiting_repair", "Keys below the repair margin or with a departed member.",
+		p.report.RepairableCount)
+	query.AddSample("referee_keys_below_margin", "Keys below the repair margin that can be reshared.",
+		p.report.BelowMarginCount)
+	query.AddSample("referee_keys_below_threshold", "Keys with fewer holders than the threshold.",
+		p.report.BelowThresholdCount)
+}

@@ -1,0 +1,139 @@
+package referee
+
+import (
+	"errors"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/inventory"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/relay"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+)
+
+// CreateKey calls done(nil) once the local ledger holds a key for owner's vault, on any curve. Other
+// results are refusal.ErrNotLeader and *refusal.Error. After cancel, an open session continues.
+// A follower relays the request to the leader, which refuses it if tenantKey, the caller's key, is revoked.
+func (n *Node) CreateKey(
+	tenantKey signature.PublicKey, owner ledger.Owner, curve group.ID, priority scheduler.Priority, done func(error),
+) (cancel func()) {
+	return n.submitRequest(&machine.KeyRequest{TenantKey: tenantKey, Owner: owner, Curve: curve, Priority: priority,
+		Done: done})
+}
+
+// ReshareKey is like CreateKey, for a generation of the vault's key above generation.
+func (n *Node) ReshareKey(
+	tenantKey signature.PublicKey, owner ledger.Owner, generation uint32, done func(error),
+) (cancel func()) {
+	return n.submitRequest(&machine.KeyRequest{TenantKey: tenantKey, Owner: owner,
+		Generation: max(generation+1, generation), Done: done})
+}
+
+func (n *Node) submitRequest(request *machine.KeyRequest) (cancel func()) {
+	request.VaultHash = n.computeVaultHash(request.Owner)
+	switch {
+	case n.isStopped:
+		request.Done(refusal.ErrNotLeader)
+	case n.term == nil:
+		n.router.DeliverEvent(relay.KeyRequested{KeyRequest: request})
+	default:
+		n.router.DeliverEvent(machine.KeyRequested{KeyRequest: request})
+	}
+	return func() { n.router.DeliverEvent(machine.KeyCanceled{KeyRequest: request}) }
+}
+
+// CheckKey has the reachable members of the vault's current committee prove possession against a fresh challenge.
+func (n *Node) CheckKey(owner ledger.Owner, done func(machine.CheckResult, error)) {
+	if n.term == nil {
+		done(machine.CheckResult{}, refusal.ErrNotLeader)
+		return
+	}
+	switch vault, err := n.GetView().GetVault(n.computeVaultHash(owner)); {
+	case err != nil:
+		n.stopOnError(err)
+		done(machine.CheckResult{}, err)
+	case !vault.IsIssued():
+		done(machine.CheckResult{}, refusal.New(refusal.NotFound, "the vault has no key"))
+	default:
+		n.router.DeliverEvent(machine.CheckRequested{Requester: owner.Tenant, Generation: vault.GetCurrentGeneration(),
+			Done: done})
+	}
+}
+
+// SubmitAdminAction commits a *record.Admit or a *record.SignedAction, and passes its ledger index to
+// done. A repeated submission succeeds; for an admission, its index is then 0.
+func (n *Node) SubmitAdminAction(body record.Body, done func(index uint64, err error)) {
+	if err := n.checkAdminAction(body); err != nil {
+		done(0, err)
+		return
+	}
+	if admit, isAdmit := body.(*record.Admit); isAdmit && n.GetView().HasVersion3Rules() {
+		body = admit.ProveTicket(n.config.Genesis.ClusterID, n.getVRFKey(n.GetView().Size))
+	}
+	n.router.RunStep(func() {
+		n.process.CheckAndPropose(n.config.NewCommand(body), func(index uint64, err error) {
+			if errors.Is(err, ledger.ErrAlreadyApplied) {
+				err = nil
+				if signed, isAction := body.(*record.SignedAction); isAction {
+					// The effect may stem from another action, which leaves the index at 0.
+					index, _ = n.GetView().FindActionIndex(signed)
+				}
+			}
+			done(index, machine.ConvertRejection(err))
+		})
+	})
+}
+
+func (n *Node) checkAdminAction(body record.Body) error {
+	if n.term == nil {
+		return refusal.ErrNotLeader
+	}
+	switch body := body.(type) {
+	case *record.Backup, *record.Admit:
+		return nil
+	case *record.SignedAction:
+		query := &machine.ActionQuery{Action: body.Action}
+		n.router.DeliverEvent(query)
+		return query.Refusal
+	}
+	return refusal.New(refusal.InvalidArgument, "a record of type %T is not an administrator action", body)
+}
+
+// ListMissingKeys calls done once every connected operator has listed its shares beyond the local ledger, or after
+// timeout.
+func (n *Node) ListMissingKeys(timeout time.Duration, done func(*status.MissingKeys, error)) {
+	n.router.DeliverEvent(inventory.Request{Timeout: timeout, Done: done})
+}
+
+// RequestReadBarrier calls done(nil) once the local ledger holds every record that was committed
+// before the call. Any other result is a *refusal.Error.
+func (n *Node) RequestReadBarrier(done func(error)) {
+	requiredSize := n.peerSizes.GetRequiredSize()
+	n.replica.RequestReadBarrier(func(err error) {
+		if err == nil && n.restoration.isPending {
+			err = errRecoveryPending
+		}
+		// An honest leader's read index covers every entry that a peer has signed.
+		if size := n.GetView().Size; err == nil && size < requiredSize {
+			err = refusal.New(refusal.NoQuorum, "the leader withholds ledger entries: this replica has %d, and two peers "+
+				"have signed %d", size, requiredSize)
+		}
+		done(convertReplicationError(err))
+	})
+}
+
+// WaitForVerdict calls done once the local ledger holds a verdict above afterIndex, unless cancel is called first.
+func (n *Node) WaitForVerdict(afterIndex uint64, done func(error)) (cancel func()) {
+	if len(n.GetView().Registry.ListVerdicts(afterIndex, 1)) > 0 {
+		done(nil)
+		return func() {}
+	}
+	var cancelCurrent func()
+	cancelCurrent = n.verdictWaiters.AddWaiter(func(error) { cancelCurrent = n.WaitForVerdict(afterIndex, done) })
+	return func() { cancelCurrent() }
+}

@@ -1,0 +1,132 @@
+package sessions
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/session/dkg/dispute"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// abortRetryDelay separates the attempts of abortSession.
+const abortRetryDelay = 100 * time.Millisecond
+
+// holdSession keeps an open session from closing until the matching call of releaseSession.
+func (m *manager) holdSession(id protocol.SessionID) {
+	if s := m.findRunningSession(id); s != nil {
+		s.holdCount++
+	}
+}
+
+// releaseSession ends one holdSession.
+func (m *manager) releaseSession(id protocol.SessionID) {
+	if s := m.findRunningSession(id); s != nil && s.holdCount > 0 { // The hold may have started before the term.
+		s.holdCount--
+		m.proposeClosing(s)
+	}
+}
+
+// handleRunnerAbort takes the decision of the leader's own runner. No follower can cause a new draw.
+// An earlier leader may have forged the event's session.
+func (m *manager) handleRunnerAbort(event disputeAborted) {
+	if s := m.findRunningSession(event.session.SessionID); s != nil && s.Context == event.session.Context {
+		m.abortDispute(s, event.abort)
+	}
+}
+
+// abortDispute yields to evidence and to a finished key.
+func (m *manager) abortDispute(s *session, abort dispute.Abort) {
+	if s.closing == nil {
+		s.closing = func(done func(error)) {
+			m.ProposeRecord(newAbort(s.SessionID, m.describeAbort(s, abort), abort.Headers), done)
+		}
+		m.proposeClosing(s)
+	}
+}
+
+// abortSession closes a session that cannot produce a key, in any phase.
+func (m *manager) abortSession(s *session, reason string) {
+	if s.phase == phaseFinished {
+		return
+	}
+	m.ProposeRecord(newAbort(s.opened.ID, reason, nil), func(err error) {
+		if err != nil {
+			m.Schedule(abortRetryDelay, func() { m.abortSession(s, reason) })
+		}
+	})
+}
+
+// newAbort truncates reason, which is ASCII, to the ledger's limit.
+func newAbort(id protocol.SessionID, reason string, headers []protocol.Header) *record.Abort {
+	return &record.Abort{SessionID: id, Reason: reason[:min(len(reason), record.MaxAbortReasonSize)], Headers: headers}
+}
+
+func (m *manager) describeAbort(s *session, abort dispute.Abort) string {
+	switch abort.Reason {
+	case dispute.AbortMemberOffline:
+		return "a member went offline while disputes were at their limit"
+	case dispute.AbortInvalidKey:
+		return "the qualified dealings sum to no valid key"
+	}
+	reason := fmt.Sprintf("fewer than %d dealers qualified in time", s.Threshold)
+	if missing := m.listMissingOperators(s, abort.MissingDealers, abort.MissingMembers); len(missing) > 0 {
+		reason += fmt.Sprintf("; %d operators did not respond: %s", len(missing), protocol.FormatNames(missing))
+	}
+	return reason
+}
+
+// listMissingOperators returns the names of the given dealers and members, each once.
+func (m *manager) listMissingOperators(s *session, dealers, members protocol.IndexSet) (names []string) {
+	operators := m.GetView().GetRegistry().Operators
+	for dealer := range dealers.All() {
+		names = append(names, operators[s.GetDealer(dealer).Operator].Name)
+	}
+	for index := range members.All() {
+		member := s.GetMember(index)
+		if dealer := protocol.FindIndex(s.GetDealers(), member.SigningKey); dealer == 0 || !dealers.Contains(dealer) {
+			names = append(names, operators[member.Operator].Name)
+		}
+	}
+	return names
+}
+
+func (m *manager) issueKey(s *session, key *protocol.VerifiedKey) {
+	s.closing = func(done func(error)) {
+		command := m.NewCommand(&record.Issue{SessionID: s.SessionID, Key: *key.Record, Verifications: key.Verifications})
+		command.Recovery = key.Recovery
+		propose := m.ProposeCommand
+		if key.Record.Dispute != nil { // A follower may have sent it, and members get its transcript before it commits.
+			propose = m.CheckAndPropose
+		}
+		propose(command, func(_ uint64, err error) { done(err) })
+	}
+	m.proposeClosing(s)
+}
+
+// proposeClosing keeps at most one proposal per session in flight.
+func (m *manager) proposeClosing(s *session) {
+	propose := s.closing
+	if propose == nil || s.isProposing || s.holdCount > 0 || s.phase == phaseFinished {
+		return
+	}
+	s.closing, s.isProposing = nil, true
+	propose(func(err error) {
+		if err != nil && s.phase != phaseFinished {
+			m.Logger.Info("session continues as a dispute", "session", s.SessionID, "reason", err)
+			m.Schedule(dispute.ProposalRetryDelay, func() { m.resumeSession(s) })
+		}
+	})
+}
+
+// resumeSession follows a failed proposal. Without another record to propose, another runner makes one.
+func (m *manager) resumeSession(s *session) {
+	switch s.isProposing = false; {
+	case s.closing != nil:
+		m.proposeClosing(s)
+	case s.phase == phaseDisputed:
+		m.addRunner(s)
+	default:
+		m.requireDispute(s)
+	}
+}

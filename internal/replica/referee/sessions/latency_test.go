@@ -1,0 +1,246 @@
+package sessions_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+)
+
+// oneDeadline is a grace period, a complaint window and the network delays of a session at a low load.
+const oneDeadline = dkg.MinGracePeriod + dkg.MinComplaintWindow + 25*refereetest.NetworkDelay
+
+// startCluster returns a cluster of seven operators with threshold 5 whose delay estimates have samples.
+func startCluster(t *testing.T) *refereetest.Cluster {
+	c := refereetest.StartCluster(t, refereetest.Options{CommitteeSize: 7, Threshold: 5})
+	offerLoad(c, 4, time.Second)
+	return c
+}
+
+// offerLoad requests keyCount keys from the leader, interval apart. It returns the highest latency and the number of
+// disputed keys.
+func offerLoad(
+	c *refereetest.Cluster, keyCount int, interval time.Duration,
+) (maxLatency time.Duration, disputedCount int) {
+	c.Helper()
+	startTimes, finishedCount := make(map[*refereetest.Call]time.Duration), 0
+	disputedBefore := c.Leader.GetView().Counters.DisputedSessions
+	for index := range keyCount {
+		c.Loop.Schedule(time.Duration(index)*interval, func() {
+			startTimes[c.StartCreate(c.Leader, fmt.Sprint(c.Loop.Now(), "-", index))] = c.Loop.Now()
+		})
+	}
+	c.WaitUntil("every request has its key", time.Duration(keyCount)*interval+time.Minute, func() bool {
+		for call, startTime := range startTimes {
+			if call.IsFinished {
+				c.RequireSuccess(call.Err)
+				maxLatency, finishedCount = max(maxLatency, c.Loop.Now()-startTime), finishedCount+1
+				delete(startTimes, call)
+			}
+		}
+		return finishedCount == keyCount
+	})
+	return maxLatency, int(c.Leader.GetView().Counters.DisputedSessions - disputedBefore)
+}
+
+func requireLatency(c *refereetest.Cluster, keyCount int, interval, limit time.Duration) (disputedCount int) {
+	c.Helper()
+	latency, disputedCount := offerLoad(c, keyCount, interval)
+	if c.Logf("highest latency %v, %d of %d keys disputed", latency, disputedCount, keyCount); latency > limit {
+		c.Fatalf("the highest latency is %v, expected at most %v", latency, limit)
+	}
+	return disputedCount
+}
+
+// answerDelays holds one operator's delay for each kind of answer.
+type answerDelays struct {
+	dealing, endorsement, acknowledgement, justification time.Duration
+	// rejectsAll makes the operator accept no dealing, and refuse every proposal.
+	rejectsAll bool
+}
+
+const never = time.Hour
+
+var silent = answerDelays{never, never, never, never, false}
+
+func newUniformDelays(delay time.Duration) answerDelays {
+	return answerDelays{delay, delay, delay, delay, false}
+}
+
+// delayAnswers returns an interceptor that applies each element of delays to the operator with the same index.
+func delayAnswers(c *refereetest.Cluster, delays ...answerDelays) func(*refereetest.Message) {
+	return func(m *refereetest.Message) {
+		for index, operator := range delays {
+			key := c.Genesis.Operators[index].SigningKey
+			if update, isUpdate := m.Content.(*message.DisputeUpdate); isUpdate && m.To == key && operator.rejectsAll {
+				update.Held = 0
+			}
+			if m.From != key {
+				continue
+			}
+			switch answer := m.Content.(type) {
+			case *message.DealResponse:
+				m.Delay += operator.dealing
+			case *message.Endorsement:
+				if m.Delay += operator.endorsement; operator.rejectsAll {
+					m.Content = &message.Refusal{SessionID: answer.SessionID}
+				}
+			case *message.AcknowledgementSubmission, *message.DealingRejection:
+				m.Delay += operator.acknowledgement
+			case *message.JustificationSubmission:
+				m.Delay += operator.justification
+			}
+		}
+	}
+}
+
+func TestTwoFaultyMembersCostAtMostOneDeadline(t *testing.T) {
+	const grace, window = dkg.MinGracePeriod - time.Millisecond, dkg.MinComplaintWindow - 10*time.Millisecond
+	behaviors := map[string]answerDelays{
+		"silent":                      silent,
+		"withholds its justification": {justification: never, rejectsAll: true},
+		"deals last, then is silent":  {grace, never, never, never, false},
+		"uses both grace periods":     {grace, grace, window, never, true},
+		"deals at the deadline":       {dealing: window, endorsement: never},
+		"deals in the window":         {dealing: window / 3, endorsement: never, justification: never},
+		"justifies at the deadline":   {endorsement: never, justification: window},
+		"slow":                        newUniformDelays(700 * time.Millisecond),
+	}
+	names := slices.Sorted(maps.Keys(behaviors))
+	for index, first := range names {
+		t.Run(first, func(t *testing.T) {
+			c := startCluster(t)
+			for _, second := range names[index:] {
+				t.Log("beside one that is:", second)
+				c.Intercept = delayAnswers(c, behaviors[first], behaviors[second])
+				requireLatency(c, 1, 0, oneDeadline)
+				c.Intercept = nil
+				offerLoad(c, 1, 0) // Keeps both operators responsive.
+			}
+		})
+	}
+}
+
+func TestFloodCostsNoComplaintWindow(t *testing.T) {
+	c := startCluster(t)
+	c.Intercept = delayAnswers(c, answerDelays{rejectsAll: true}, answerDelays{rejectsAll: true})
+	c.RequireEqual("the number of disputed keys", requireLatency(c, 2, time.Second, 25*refereetest.NetworkDelay), 2)
+	c.RequireEqual("the number of open disputes", c.GetMetric(c.Leader, "referee_open_disputes"), 0)
+}
+
+func TestUnresponsiveOperatorsCostNoTimer(t *testing.T) {
+	c := startCluster(t)
+	c.Intercept = delayAnswers(c, silent, silent)
+	requireLatency(c, 10, time.Second, oneDeadline)
+	requireLatency(c, 2, time.Second, 25*refereetest.NetworkDelay)
+}
+
+func TestDisputeWithOneLateDealingEndsWithTheLastAcknowledgement(t *testing.T) {
+	for _, delay := range []time.Duration{30 * time.Millisecond, 60 * time.Millisecond} {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			c := startCluster(t)
+			c.Intercept = delayAnswers(c, answerDelays{dealing: delay})
+			c.RequireEqual("the number of disputed keys", requireLatency(c, 1, 0, delay+50*time.Millisecond), 1)
+			c.RequireEqual("the number of disputes", countDisputes(c), 1)
+		})
+	}
+}
+
+func countDisputes(c *refereetest.Cluster) (count int) {
+	for _, replica := range c.Replicas {
+		count += c.GetMetric(replica, "referee_disputes_total")
+	}
+	return count
+}
+
+func TestBusyClusterWaitsForASlowMemberAtTheFullRate(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.SaturateProcessors()
+	c.Intercept = delayAnswers(c, newUniformDelays(700*time.Millisecond))
+	if disputedCount := requireLatency(c, 600, time.Second/150, 2500*time.Millisecond); disputedCount > 150 {
+		t.Fatalf("%d keys are disputed, expected only those of the first second", disputedCount)
+	}
+	reports := refereetest.ListSent[*message.DelayReport](c)
+	if slices.ContainsFunc(reports[300:900], func(r *message.DelayReport) bool { return len(r.Dealings) > 0 }) {
+		t.Fatal("a busy coordinator sent the leader dealings")
+	}
+}
+
+func TestRoundTripAndSilentMemberAreNoCongestion(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	delayLink := func(m *refereetest.Message) { m.Delay = 40 * time.Millisecond }
+	c.Intercept = delayLink
+	offerLoad(c, 75, time.Second/25)
+	dropAnswers := delayAnswers(c, silent)
+	c.Intercept = func(m *refereetest.Message) {
+		delayLink(m)
+		dropAnswers(m)
+	}
+	requireLatency(c, 150, time.Second/25, 750*time.Millisecond)
+}
+
+func TestThreeSitesCauseNoDispute(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 12, CommitteeSize: 7, Threshold: 5})
+	sites := make(map[signature.PublicKey]int)
+	for index, party := range slices.Concat(c.Genesis.Coordinators, c.Genesis.Referees) {
+		sites[party.Key] = index % 3
+	}
+	for index, operator := range c.Genesis.Operators {
+		sites[operator.SigningKey] = index % 3
+	}
+	roundTrips := [3][3]int{{0, 70, 140}, {70, 0, 200}, {140, 200, 0}}
+	c.Intercept = func(m *refereetest.Message) {
+		m.Delay += time.Duration(roundTrips[sites[m.From]][sites[m.To]]) * time.Millisecond / 2
+	}
+	requireLatency(c, 40, time.Second, time.Second)
+	c.RequireEqual("the number of disputes", countDisputes(c), 0)
+	// Only a leader's first session lacks an estimate of the delay.
+	c.RequireEqual("the number of stalls", c.GetMetric(c.Leader, "referee_coordinator_stalls_total"), 1)
+}
+
+func TestEveryReplicaRunsDisputes(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.Intercept = delayAnswers(c, silent)
+	requireLatency(c, 10, 0, oneDeadline)
+	c.RequireEqual("the number of disputes", countDisputes(c), 10)
+	c.RequireEqual("the leader's number of disputes", c.GetMetric(c.Leader, "referee_disputes_total"), 2)
+}
+
+// Each follower is the runner of one session and the verifier of another.
+func TestPausedMachineIsHedged(t *testing.T) {
+	c := startCluster(t)
+	dropAnswers := delayAnswers(c, silent)
+	c.Intercept = dropAnswers
+	offerLoad(c, 1, 0)
+	paused := []signature.PublicKey{c.Genesis.Coordinators[0].Key, c.Followers[0].GetIdentityKey(),
+		c.Genesis.Operators[0].SigningKey}
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = slices.Contains(paused, m.From) || slices.Contains(paused, m.To)
+	}
+	requireLatency(c, 10, 0, 700*time.Millisecond)
+	if c.GetMetric(c.Leader, "referee_coordinator_stalls_total") == 0 ||
+		c.GetMetric(c.Leader, "referee_runner_stalls_total") == 0 {
+		t.Fatal("expected a stall of a coordinator and one of a runner")
+	}
+}
+
+func TestNewLeaderWaitsForNoNodeThatFailedWithItsPredecessor(t *testing.T) {
+	c := startCluster(t)
+	paused := []signature.PublicKey{c.Leader.GetIdentityKey(), c.Genesis.Coordinators[0].Key,
+		c.Genesis.Operators[0].SigningKey, c.Genesis.Operators[1].SigningKey}
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = slices.Contains(paused, m.From) || slices.Contains(paused, m.To)
+	}
+	c.WaitUntil("another replica leads", time.Second, func() bool {
+		return slices.ContainsFunc(c.Followers, (*referee.Node).IsLeading)
+	})
+	call := c.StartCreate(c.Followers[slices.IndexFunc(c.Followers, (*referee.Node).IsLeading)], "vault")
+	c.RequireSuccess(c.WaitForCall(call, 250*time.Millisecond+oneDeadline))
+}

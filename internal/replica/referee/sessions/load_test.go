@@ -1,0 +1,109 @@
+package sessions_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+func TestColdStartWithLongRoundTripSustainsTheRate(t *testing.T) {
+	for name, test := range map[string]struct {
+		delays     answerDelays
+		maxLatency time.Duration
+	}{
+		"no fault":      {answerDelays{}, 2 * time.Second},
+		"slow member":   {newUniformDelays(700 * time.Millisecond), 4 * time.Second},
+		"silent member": {silent, 5 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := refereetest.StartCluster(t, refereetest.Options{})
+			delayMember := delayAnswers(c, test.delays)
+			c.Intercept = func(m *refereetest.Message) {
+				m.Delay = 100 * time.Millisecond
+				delayMember(m)
+			}
+			requireLatency(c, 600, time.Second/150, test.maxLatency)
+		})
+	}
+}
+
+func TestLatencyRecoversAfterABurstWithASlowMember(t *testing.T) {
+	const interval = time.Second / 20
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.Intercept = delayAnswers(c, newUniformDelays(1400*time.Millisecond))
+	for index := range 200 {
+		c.Loop.Schedule(time.Duration(index)*interval, func() { c.StartCreate(c.Leader, fmt.Sprint("steady-", index)) })
+	}
+	for index := range 60 {
+		c.Loop.Schedule(5*time.Second, func() { c.StartCreate(c.Leader, fmt.Sprint("burst-", index)) })
+	}
+	endTime := c.Loop.Now() + 200*interval
+	c.WaitUntil("5 s have passed since the burst", time.Minute, func() bool { return c.Loop.Now() >= endTime })
+	requireLatency(c, 40, interval, oneDeadline)
+}
+
+func TestRateRecoversAfterTheRoundTripGrows(t *testing.T) {
+	const interval = time.Second / 30
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	offerLoad(c, 30, interval)
+	c.Intercept = func(m *refereetest.Message) { m.Delay = 100 * time.Millisecond }
+	requireLatency(c, 450, interval, 6*time.Second)
+	requireLatency(c, 60, interval, 1300*time.Millisecond)
+}
+
+func TestConcurrentDisputesWithUnresponsiveOperatorsCostNoTimer(t *testing.T) {
+	c := startCluster(t)
+	c.Intercept = delayAnswers(c, silent, silent)
+	requireLatency(c, 10, time.Second, oneDeadline)
+	requireLatency(c, 3, 0, 25*refereetest.NetworkDelay)
+}
+
+func TestSmallTenantPassesTheDisputesOfALargeOne(t *testing.T) {
+	c := startCluster(t)
+	c.SaturateProcessors()
+	c.Intercept = delayAnswers(c, answerDelays{endorsement: never, acknowledgement: never})
+	for index := range 120 {
+		c.StartCreate(c.Leader, fmt.Sprint(index))
+	}
+	small := c.Genesis.Tenants[1]
+	for index := range 4 {
+		c.Loop.Advance(500 * time.Millisecond)
+		isIssued := false
+		c.Leader.CreateKey(small.Key, ledger.Owner{Tenant: small.Name, VaultID: fmt.Sprint(index)}, group.Ed25519,
+			scheduler.PriorityLive, func(err error) { isIssued = err == nil })
+		c.WaitUntil("the small tenant has its key", oneDeadline+50*time.Millisecond, func() bool { return isIssued })
+	}
+}
+
+func TestSessionsDoNotWaitForCoordinatorsThatAreDown(t *testing.T) {
+	c := startCluster(t)
+	c.SaturateProcessors()
+	c.Intercept = func(m *refereetest.Message) { m.IsDropped = protocol.ContainsParty(c.Genesis.Coordinators, m.From) }
+	offerLoad(c, 100, time.Second/20)
+	stallCount := c.GetMetric(c.Leader, "referee_coordinator_stalls_total")
+	offerLoad(c, 100, time.Second/20)
+	if trialCount := c.GetMetric(c.Leader, "referee_coordinator_stalls_total") - stallCount; trialCount > 4 {
+		t.Fatalf("%d of 100 sessions waited for a coordinator, expected only trials", trialCount)
+	}
+}
+
+func TestIdleClusterHasNoLatencyStepAtAnyRate(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.Intercept = delayAnswers(c, newUniformDelays(1400*time.Millisecond))
+	for _, keysPerSecond := range []int{20, 40, 80} {
+		requireLatency(c, 2*keysPerSecond, time.Second/time.Duration(keysPerSecond), 2*oneDeadline)
+	}
+}
+
+func TestShortPeakOfTheLoadDoesNotCostTheWholeWait(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.SaturateProcessors()
+	c.Intercept, c.UtilizationPercent = delayAnswers(c, newUniformDelays(1400*time.Millisecond)), 0
+	requireLatency(c, 8, 0, time.Second)
+}

@@ -1,0 +1,88 @@
+package sessions
+
+import (
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/liveness"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+)
+
+// diskRetryDelay is the delay that a refusal for a full disk asks clients to wait.
+const diskRetryDelay = 5 * time.Second
+
+// checkAdmission returns the reason why no session can open now, or nil.
+func (m *manager) checkAdmission() *refusal.Error {
+	if err := m.GetView().GetProtocolVersion().CheckSessionSupport(); err != nil {
+		return refusal.New(refusal.Rejected, "%v; administrators must select one with `keyforge admin set-protocol-version`",
+			err)
+	}
+	// One follower with a full disk stops by itself and costs only redundancy.
+	if names := m.listLowDiskReplicas(); m.IsDiskLow() || len(names) > 1 {
+		return refusal.NewWithDelay(refusal.DiskFull, diskRetryDelay,
+			"free disk space on %s is below the watermark, and the rest is kept for verdicts; add disk space",
+			protocol.FormatNames(names))
+	}
+	if err := m.GetView().GetRegistry().CheckPool(); err != nil {
+		return refusal.NewWithDelay(refusal.TooFewOperators, refusal.UnavailableRetryDelay,
+			"%v; start the admitted operators, or admit more", err)
+	}
+	if m.pool.IsSettled && m.pool.OnlineCount < int(m.Genesis.Threshold) {
+		return refusal.NewWithDelay(refusal.TooFewOperators, refusal.UnavailableRetryDelay,
+			"%d operators are online, a session needs %d; unreachable: %s",
+			m.pool.OnlineCount, m.Genesis.Threshold, protocol.FormatNames(m.listUnavailableOperators()))
+	}
+	return nil
+}
+
+func (m *manager) listLowDiskReplicas() (names []string) {
+	for index, report := range m.replicaReports {
+		if report != nil && report.IsDiskLow || index == m.ReplicaIndex && m.IsDiskLow() {
+			names = append(names, m.Genesis.Referees[index].Name)
+		}
+	}
+	return names
+}
+
+// checkDealers refuses a reshare of a closed vault, and one for which too few of the current holders are reachable.
+func (m *manager) checkDealers(vault *ledger.Vault) error {
+	if err := vault.CheckNotClosed(); err != nil {
+		return machine.ConvertRejection(err)
+	}
+	current, err := m.GetView().GetSession(vault.GetCurrentGeneration().OpenIndex)
+	if err != nil {
+		m.ReportFailure(err)
+		return err
+	}
+	unreachable := m.listUnreachable(current.Members)
+	if dealerCount := len(current.Members) - len(unreachable); dealerCount < int(m.Genesis.Threshold) {
+		return refusal.NewWithDelay(refusal.TooFewOperators, refusal.UnavailableRetryDelay,
+			"%d holders of the key are reachable, a reshare needs %d; unreachable or removed: %s", dealerCount,
+			m.Genesis.Threshold, protocol.FormatNames(unreachable))
+	}
+	return nil
+}
+
+// listUnreachable returns the names of the operators of a committee that are removed or that the leader does not reach.
+func (m *manager) listUnreachable(committee []record.EpochID) (names []string) {
+	for _, member := range committee {
+		if operator := m.GetView().GetRegistry().Operators[member.Operator]; operator.IsRemoved() ||
+			m.reachability[operator.ID] == liveness.Offline {
+			names = append(names, operator.Name)
+		}
+	}
+	return names
+}
+
+// listUnavailableOperators returns the names of the drawable operators that are not online.
+func (m *manager) listUnavailableOperators() (names []string) {
+	for _, operator := range m.GetView().GetRegistry().Operators {
+		if operator.IsDrawable() && operator.IsUnavailable() {
+			names = append(names, operator.Name)
+		}
+	}
+	return names
+}

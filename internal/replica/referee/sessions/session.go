@@ -1,0 +1,236 @@
+package sessions
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/quorum"
+	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
+	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// sessionPhase is the progress of an open session. It stays zero for one that is aborted at once.
+type sessionPhase uint8
+
+const (
+	// phaseApproving collects the signatures of a reshare's descriptor.
+	phaseApproving sessionPhase = iota + 1
+	phaseCoordinated
+	// phaseWaiting waits for late members, without a permit.
+	phaseWaiting
+	// phaseVerifying has a certificate, or another record to propose.
+	phaseVerifying
+	// phaseDisputeQueued waits for a permit. The unanimous attempt may continue.
+	phaseDisputeQueued
+	phaseDisputed
+	phaseFinished
+)
+
+// session is the leader's state of a session that the ledger has opened and not closed.
+type session struct {
+	// SignedSession is set from phaseApproving.
+	dkg.SignedSession
+	opened    *ledger.Session
+	request   *request
+	phase     sessionPhase
+	startTime time.Duration
+	// isResumed is set if an earlier leader opened the session.
+	isResumed bool
+	// allowRedraw permits dispute.AbortMemberOffline. Only a request's first attempt has it.
+	allowRedraw bool
+	// approvals is set for a reshare.
+	approvals *quorum.SignatureCollector
+	// timer repeats the requests for approvals, and ends the wait for late members, at the latest at waitDeadline.
+	timer        eventloop.DeadlineTimer
+	waitDeadline time.Duration
+	// speculationCount counts the attempts to start the dispute before it is due.
+	speculationCount int
+	// coordinators and runners list the nodes that were given the session. All of them continue, and the first result
+	// wins.
+	coordinators []*assignment
+	runners      []*scheduler.Task
+	// dealings holds what coordinators have reported, unverified.
+	dealings         []protocol.Dealing
+	progress         message.DisputeProgress
+	hasDisputeResult bool
+	// resultCounts limits the results per replica.
+	resultCounts [protocol.RefereeCount]int
+	// hasCertificate is set once a certificate has gone to the verifier.
+	hasCertificate bool
+	// hasRunner is set once a runner of any term may have served dealings. A certificate then closes nothing, because it
+	// could overtake a complaint about them.
+	hasRunner bool
+	// holdCount counts evidence for this session that is not yet judged and applied. It delays the closing.
+	holdCount int
+	// closing proposes a finished record. It is set while that waits for holdCount, or for an earlier proposal.
+	closing     func(done func(error))
+	isProposing bool
+}
+
+func (s *session) isRunning() bool { return s.phase >= phaseCoordinated && s.phase < phaseFinished }
+
+// findRunningSession returns nil unless the session is open and its descriptor has all approvals.
+func (m *manager) findRunningSession(id protocol.SessionID) *session {
+	if s := m.sessions[id]; s != nil && s.isRunning() {
+		return s
+	}
+	return nil
+}
+
+// listSessions returns the open sessions in ledger order.
+func (m *manager) listSessions() []*session {
+	return slices.SortedFunc(maps.Values(m.sessions), func(a, b *session) int {
+		return cmp.Compare(a.opened.OpenIndex, b.opened.OpenIndex)
+	})
+}
+
+func (m *manager) listRunningSessions() []*session {
+	return slices.DeleteFunc(m.listSessions(), func(s *session) bool { return !s.isRunning() })
+}
+
+func (m *manager) isEjected(key signature.PublicKey) bool {
+	return m.GetView().GetRegistry().IsEjected(key)
+}
+
+// isOffline reports whether new draws skip the operator.
+func (m *manager) isOffline(key signature.PublicKey) bool {
+	operator := m.GetView().GetRegistry().FindOperatorByKey(key)
+	return operator == nil || operator.IsUnavailable()
+}
+
+// resumeSessions takes over the sessions that earlier leaders left open. Their clients' retries join them.
+func (m *manager) resumeSessions(event machine.TermStarted) {
+	view := m.GetView()
+	sessions, err := view.ListOpenSessions()
+	if err != nil {
+		m.ReportFailure(err)
+		return
+	}
+	for _, session := range sessions {
+		m.startSession(session, true)
+	}
+	m.abortAfterReplicaChange()
+	m.Logger.Info("leading", "term", event.Term, "resumed_sessions", len(sessions))
+}
+
+// startSession signs the descriptor of a session that this leader has proposed or resumed.
+func (m *manager) startSession(opened *ledger.Session, isResumed bool) {
+	r := m.requests[opened.VaultHash]
+	if r == nil {
+		vault, err := m.GetView().GetVault(opened.VaultHash)
+		if err != nil {
+			m.ReportFailure(err)
+			return
+		}
+		now := m.Now()
+		r = &request{vaultHash: vault.Hash, owner: vault.Owner, generation: opened.Generation, curve: opened.Curve,
+			priority: scheduler.PriorityBulk, attemptCount: 1, expiry: now + abandonedRequestTimeout}
+		m.addRequest(r)
+	}
+	s := &session{opened: opened, request: r, startTime: m.Now(), isResumed: isResumed, allowRedraw: r.attemptCount == 1}
+	r.session, m.sessions[opened.ID] = s, s
+	m.RecordMetric(peakOpenSessionsMetric, len(m.sessions))
+	// A draw skips only a fifth of the pool, so it can yield a committee that is known to fail.
+	if unreachable := m.listUnreachable(opened.Members); len(opened.Members)-len(unreachable) < int(m.Genesis.Threshold) {
+		m.abortSession(s, fmt.Sprintf("%d of %d members are unreachable: %s", len(unreachable), len(opened.Members),
+			protocol.FormatNames(unreachable)))
+		return
+	}
+	signed, err := m.signDescriptor(opened)
+	if err != nil {
+		m.ReportFailure(err)
+		return
+	}
+	if s.SignedSession, err = dkg.NewSignedSession(signed); err != nil {
+		m.abortSession(s, err.Error())
+	} else if s.IsReshare() {
+		s.phase, s.approvals = phaseApproving, new(quorum.SignatureCollector)
+		s.approvals.AddOwnSignature(struct{}{}, protocol.ComputeApprovalDigest(s.Context), signed.Approvals[0])
+		m.requestApprovals(s)
+	} else {
+		m.runSession(s)
+	}
+}
+
+// signDescriptor returns the descriptor with the leader's approval, and with the proofs that members check.
+func (m *manager) signDescriptor(opened *ledger.Session) (*protocol.SignedDescriptor, error) {
+	view := m.GetView()
+	descriptor, err := view.GetDescriptor(opened)
+	if err != nil {
+		return nil, err
+	}
+	digest := protocol.ComputeApprovalDigest(descriptor.ComputeContext())
+	signed := &protocol.SignedDescriptor{Descriptor: *descriptor,
+		Approvals: []protocol.Approval{{Signer: uint8(m.ReplicaIndex), Signature: m.SigningKey.Sign(digest)}}}
+	if signed.ExchangeProofs, err = view.ListExchangeProofs(descriptor); err == nil && descriptor.IsReshare() {
+		signed.Credentials, err = view.ListCredentials(opened.Members)
+	}
+	return signed, err
+}
+
+// runSession starts a session whose descriptor has all its approvals.
+func (m *manager) runSession(s *session) {
+	s.phase = phaseCoordinated
+	s.timer.StopTimer()
+	m.Publish(machine.SessionStarted{Session: s.Session})
+	switch r := s.request; {
+	case !s.IsReshare() && dkg.SelectIndices(s.Members, m.isEjected) != 0:
+		m.requireDispute(s)
+	case s.isResumed:
+		r.permit = m.limiter.EnqueueWork(m.newSessionWork(r), scheduler.PriorityDue, func() {
+			m.reserveDispute(r, m.disputeProbability)
+			m.addCoordinator(s, 0)
+		})
+	default:
+		m.addCoordinator(s, 0)
+	}
+}
+
+// finishSession handles an applied Issue or Abort.
+func (m *manager) finishSession(result *ledger.Result) {
+	s := m.sessions[result.Session.ID]
+	if s == nil { // A storage failure is stopping the replica.
+		return
+	}
+	r := s.request
+	if result.ClosedSession.State != ledger.SessionAborted {
+		m.countLateDealings(s)
+	}
+	delete(m.sessions, s.opened.ID)
+	m.releaseCoordinators(s, false)
+	for _, coordinator := range s.coordinators {
+		coordinator.Finish()
+	}
+	for _, runner := range s.runners {
+		runner.Finish()
+	}
+	if s.phase == phaseDisputed {
+		m.disputeCount--
+	}
+	s.timer.StopTimer()
+	s.phase = phaseFinished
+	m.Publish(machine.SessionFinished{State: result.ClosedSession.State, Duration: m.Now() - s.startTime})
+	switch body := result.Command.Body.(type) {
+	case *record.Abort:
+		m.RecordMetric(abortedSessionsMetric, 1)
+		m.Logger.Info("session aborted", "session", s.opened.ID, "attempt", s.opened.Attempt, "reason", body.Reason)
+		m.reopenRequest(r, body.Reason)
+	case *record.Issue:
+		m.countExclusions(result.ClosedSession, &body.Key)
+		if result.ClosedSession.State == ledger.SessionUnanimous {
+			m.updateDisputeProbability(0)
+		}
+		r.permit.Release()
+		m.finishRequest(r, nil)
+	}
+}

@@ -1,0 +1,102 @@
+// Package sessions admits key requests, opens their sessions and drives them to an issue or an abort.
+package sessions
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+// manager holds nothing durable: the next leader rebuilds it from the ledger and from the clients' retries.
+type manager struct {
+	*Context
+	limiter *scheduler.Limiter
+	// registry is the one whose availabilities the open sessions were checked against.
+	registry *ledger.Registry
+	// requests holds, by vault hash, every request that is queued, in a session or between two.
+	requests     map[protocol.Digest]*request
+	requestCount uint64
+	// cancelByRequest holds the cancel function of each waiter.
+	cancelByRequest map[*machine.KeyRequest]func()
+	sessions        map[protocol.SessionID]*session
+	// queuedCount counts the requests that wait for a session, and disputeCount the sessions in phaseDisputed.
+	queuedCount, disputeCount int
+	// disputeProbability is the recent fraction of sessions that needed a dispute.
+	disputeProbability    float64
+	coordinators, runners *scheduler.Pool
+	// hadUnresponsiveMember refers to the last dispute of the leader's own Runner.
+	hadUnresponsiveMember bool
+	// wasRefusing is whether checkAdmission failed at the last tick.
+	wasRefusing bool
+	statistics  map[protocol.OperatorID]*operatorStatistics
+
+	attempts       *machine.AttemptClock
+	pool           *machine.PoolCondition
+	reachability   machine.Reachability
+	replicaReports *machine.ReplicaReports
+	// authorityNumber is that of the last authority against which the open sessions were checked.
+	authorityNumber uint32
+}
+
+// Start starts the leader's machine.
+func Start(c *Context, limiter *scheduler.Limiter) {
+	m := &manager{
+		Context:         c,
+		limiter:         limiter,
+		requests:        make(map[protocol.Digest]*request),
+		cancelByRequest: make(map[*machine.KeyRequest]func()),
+		sessions:        make(map[protocol.SessionID]*session),
+		statistics:      make(map[protocol.OperatorID]*operatorStatistics),
+		attempts:        machine.TrackAttempts(c),
+		pool:            machine.TrackPoolCondition(c),
+		reachability:    machine.TrackReachability(c),
+		replicaReports:  machine.TrackReplicaReports(c),
+		coordinators:    scheduler.NewPool(c, c, len(c.Genesis.Coordinators), c.GetCoordinatorLink),
+	}
+	m.runners = scheduler.NewPool(c, c, protocol.RefereeCount, m.getRunnerLink)
+	machine.HandleEvent(c, m.handleDisconnect)
+	machine.HandleEvent(c, func(event machine.JudgmentStarted) { m.holdSession(event.SessionID) })
+	machine.HandleEvent(c, func(event machine.JudgmentFinished) { m.releaseSession(event.SessionID) })
+	machine.HandleEvent(c, func(event disputeStarted) { m.hadUnresponsiveMember = event.hasUnresponsiveMember })
+	machine.HandleEvent(c, m.handleRunnerAbort)
+	machine.HandleMessage(c, machine.RoleCoordinator, m.handleCertificate)
+	machine.HandleMessage(c, machine.RoleCoordinator, m.handleDelayReport)
+	machine.HandleMessage(c, machine.RoleCoordinator, m.handleDisputeRequest)
+	machine.HandleMessage(c, machine.RoleReplica, m.handleProgress)
+	machine.HandleMessage(c, machine.RoleReplica, m.handleResult)
+	machine.HandleEvent(c, m.resumeSessions)
+	machine.HandleEvent(c, m.submitRequest)
+	machine.HandleEvent(c, m.cancelRequest)
+	machine.HandleEvent(c, func(machine.Tick) { m.refuseWaitersIfUnavailable() })
+	machine.HandleEvent(c, m.handleCommit)
+	machine.HandleEvent(c, m.addStatus)
+	machine.HandleEvent(c, m.addMetrics)
+	machine.HandleEvent(c, m.describeRequest)
+	machine.HandleMessage(c, machine.RoleReplica, m.handleApproval)
+	machine.HandleStop(c, m.cancelRequests)
+	machine.HandleStop(c, func() {
+		for _, s := range m.sessions {
+			s.phase = phaseFinished // A pending verification calls back also after the term.
+		}
+	})
+}
+
+func (m *manager) handleCommit(event machine.Committed) {
+	for index := range event.Results {
+		switch result := &event.Results[index]; {
+		case result.ClosedSession != nil:
+			m.finishSession(result)
+		case result.Session != nil:
+			m.startSession(result.Session, false)
+		case result.Verdict != nil:
+			m.handleEjection(m.GetView().GetRegistry().Operators[result.Verdict.Operator].SigningKey)
+		default:
+			m.abortAfterReplicaChange()
+		}
+	}
+	if registry := m.GetView().GetRegistry(); registry != m.registry {
+		m.registry = registry
+		m.handleAvailabilityChange()
+	}
+}

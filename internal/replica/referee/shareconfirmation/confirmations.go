@@ -1,0 +1,201 @@
+package shareconfirmation
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+const (
+	// pageSize is the number of generations that one step of a sweep reads.
+	pageSize = 256
+	// maxCollectionCount bounds the incomplete collections that the leader remembers.
+	maxCollectionCount = 16 * pageSize
+	// A member that has not signed is asked again after a delay that doubles up to maxRequestDelay.
+	maxRequestDelay = 30 * time.Second
+	// maxProposalCount limits the ConfirmShares records in flight.
+	maxProposalCount = 4
+)
+
+// collector requests one kind of signed confirmation, and proposes each complete set. It runs from protocol version 3.
+// Losing its state repeats the requests.
+type collector struct {
+	*Context
+	// releasesRecovery selects the generations with recovery data instead of the unconfirmed reshares.
+	releasesRecovery bool
+	collections      *simplelru.LRU[protocol.SessionID, *collection]
+	complete         []*collection
+	proposalCount    int
+	cursor           uint64
+	isReading        bool
+	nextSweepTime    time.Duration
+}
+
+// collection holds the confirmations of one generation.
+type collection struct {
+	confirmation record.Confirmation
+	request      message.ConfirmationRequest
+	members      []record.EpochID
+	// unsigned lists the members whose signatures are missing, and responded those that answered the last request.
+	unsigned, responded           protocol.IndexSet
+	isComplete                    bool
+	nextRequestTime, requestDelay time.Duration
+}
+
+func newCollector(c *Context, releasesRecovery bool) *collector {
+	s := &collector{Context: c, releasesRecovery: releasesRecovery}
+	// Fails only for a size below 1.
+	s.collections, _ = simplelru.NewLRU[protocol.SessionID, *collection](maxCollectionCount, nil)
+	machine.HandleEvent(c, func(machine.MaintenanceDue) { s.proposeComplete() })
+	return s
+}
+
+// sweepUnconfirmed requests the confirmations of the next page of reshares.
+func (s *collector) sweepUnconfirmed(machine.MaintenanceDue) {
+	if s.isReading || s.Now() < s.nextSweepTime || len(s.complete) > pageSize || !s.GetView().HasVersion3Rules() {
+		return
+	}
+	s.isReading = true
+	cursor := s.cursor
+	var indices []uint64
+	s.OffloadRead(func(view Ledger) (err error) {
+		indices, err = view.ListUnconfirmedIndices(cursor, pageSize)
+		return err
+	}, func() {
+		if len(indices) < pageSize {
+			s.cursor, s.nextSweepTime = 0, s.Now()+recoverySweepInterval
+		} else {
+			s.cursor = indices[pageSize-1] + 1
+		}
+		s.collectConfirmations(indices, func() { s.isReading = false })
+	})
+}
+
+// collectConfirmations requests the missing signatures of the sessions at openIndices, and then calls done.
+func (s *collector) collectConfirmations(openIndices []uint64, done func()) {
+	var loaded []*collection
+	s.OffloadRead(func(view Ledger) error {
+		for _, openIndex := range openIndices {
+			session, err := view.GetSession(openIndex)
+			if err != nil {
+				return err
+			} else if !session.State.IsIssued() {
+				continue // It closed beyond the view.
+			}
+			keyRecord, err := view.GetKeyRecord(session.CloseIndex)
+			if err != nil {
+				return err
+			}
+			loaded = append(loaded, newCollection(view.GetRegistry(), session, keyRecord, s.releasesRecovery))
+		}
+		return nil
+	}, func() {
+		for _, c := range loaded {
+			if existing, found := s.collections.Get(c.request.SessionID); found {
+				c = existing
+			}
+			s.collections.Add(c.request.SessionID, c)
+			s.requestSignatures(c)
+		}
+		done()
+	})
+}
+
+func newCollection(
+	registry *ledger.Registry, session *ledger.Session, keyRecord *protocol.KeyRecord, releasesRecovery bool,
+) *collection {
+	c := &collection{
+		confirmation: record.Confirmation{OpenIndex: session.OpenIndex, ReleasesRecovery: releasesRecovery},
+		// The originals keep the whole record in memory.
+		request: message.ConfirmationRequest{SessionID: session.ID, PublicKey: bytes.Clone(keyRecord.PublicKey),
+			Commitments: bytes.Clone(keyRecord.Commitments), ReleasesRecovery: releasesRecovery},
+		members: session.Members, unsigned: protocol.NewIndexRange(len(session.Members)),
+	}
+	if releasesRecovery {
+		c.unsigned = registry.CollectRequiredRecipients(session.Members, keyRecord)
+	}
+	return c
+}
+
+func (s *collector) requestSignatures(c *collection) {
+	if s.checkCompletion(c); c.isComplete || s.Now() < c.nextRequestTime {
+		return
+	}
+	c.requestDelay = min(max(2*c.requestDelay, recoverySweepInterval/2), maxRequestDelay)
+	c.nextRequestTime, c.responded = s.Now()+c.requestDelay, 0
+	for member := range c.unsigned.All() {
+		s.Send(s.GetView().GetRegistry().Operators[c.members[member-1].Operator].SigningKey, &c.request)
+	}
+}
+
+func (s *collector) handleSignature(from machine.Peer, signed *message.SignedConfirmation) {
+	c, found := s.collections.Peek(signed.SessionID)
+	if !found || c.isComplete {
+		return
+	}
+	member := ledger.FindMember(c.members, from.Operator.ID)
+	if member == 0 || !(c.unsigned &^ c.responded).Contains(member) {
+		return
+	}
+	c.responded.Add(member)
+	var isValid bool
+	s.Offload(func() {
+		isValid = signature.Verify(from.Key, c.request.ComputeDigest(s.Genesis.ClusterID), signed.Signature)
+	}, func() {
+		if isValid && !c.isComplete && c.unsigned.Contains(member) {
+			c.unsigned.Remove(member)
+			c.confirmation.Approvals = append(c.confirmation.Approvals, protocol.Approval{Signer: uint8(member - 1),
+				Signature: signed.Signature})
+			s.checkCompletion(c)
+		}
+	})
+}
+
+func (s *collector) checkCompletion(c *collection) {
+	if c.isComplete {
+		return
+	}
+	for member := range c.unsigned.All() {
+		if s.GetView().GetRegistry().Operators[c.members[member-1].Operator].IsRemoved() {
+			c.unsigned.Remove(member)
+		}
+	}
+	if s.releasesRecovery {
+		c.isComplete = c.unsigned == 0
+	} else {
+		c.isComplete = len(c.confirmation.Approvals) >= int(s.Genesis.Threshold)
+	}
+	if c.isComplete {
+		s.complete = append(s.complete, c)
+	}
+}
+
+func (s *collector) proposeComplete() {
+	for ; len(s.complete) > 0 && s.proposalCount < maxProposalCount; s.proposalCount++ {
+		batch, body := s.complete[:min(len(s.complete), record.MaxConfirmationCount)], new(record.ConfirmShares)
+		s.complete = s.complete[len(batch):]
+		for _, c := range batch {
+			body.Confirmations = append(body.Confirmations, c.confirmation)
+		}
+		slices.SortFunc(body.Confirmations, func(a, b record.Confirmation) int {
+			return cmp.Compare(a.OpenIndex, b.OpenIndex)
+		})
+		s.ProposeRecord(body, func(error) {
+			for _, c := range batch {
+				s.collections.Remove(c.request.SessionID) // A sweep repeats a failed proposal.
+			}
+			s.proposalCount--
+			s.proposeComplete()
+		})
+	}
+}

@@ -1,0 +1,32 @@
+package shareconfirmation
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// Ledger lists the queries of *ledger.View that this package makes.
+type Ledger interface {
+	FindSession(id protocol.SessionID) (*ledger.Session, error)
+	GetKeyRecord(index uint64) (*protocol.KeyRecord, error)
+	GetRecord(index uint64) (*record.Record, error)
+	GetRegistry() *ledger.Registry
+	GetSession(openIndex uint64) (*ledger.Session, error)
+	HasVersion3Rules() bool
+	ListRecoveryIndices(startIndex uint64, limit int) (indices []uint64, err error)
+	ListUnconfirmedIndices(startIndex uint64, limit int) (indices []uint64, err error)
+}
+
+// Context holds the dependencies of this package's machines.
+type Context struct {
+	*machine.Scope
+	machine.Reader[Ledger]
+}
+
+// NewContext returns the dependencies for the lifetime of scope.
+func NewContext(scope *machine.Scope) *Context {
+	reader := machine.NewReader(scope, func(view *ledger.View) Ledger { return view })
+	return &Context{scope, reader}
+}

@@ -1,0 +1,215 @@
+// Package shareconfirmation releases a disputed key's recovery data once every recipient that is not removed
+// has confirmed its ordinary share, and records the members' confirmations of each reshare.
+// Losing its state only delays both.
+package shareconfirmation
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+const (
+	// maxTrackedRecoveries bounds the disputed keys whose confirmations the leader remembers.
+	maxTrackedRecoveries = 1 << 15
+	// recoverySweepInterval separates the passes over the keys whose confirmations were lost or forgotten.
+	recoverySweepInterval = time.Second
+	// recoveryRequester is not a valid tenant name.
+	recoveryRequester = "/recovery"
+)
+
+type recoveryTracker struct {
+	*Context
+	tracked *simplelru.LRU[protocol.SessionID, *trackedRecovery]
+	// releasable lists the keys for the next release. They stay tracked until it is applied, so that the sweep
+	// does not repeat it.
+	releasable    []*trackedRecovery
+	sweepCursor   uint64
+	nextSweepTime time.Duration
+	// releases collects the recipients' signatures of the keys that leave releasable.
+	releases *collector
+}
+
+type trackedRecovery struct {
+	sessionID  protocol.SessionID
+	generation ledger.Generation
+	// unconfirmed lists the recipients that have not confirmed.
+	unconfirmed []protocol.OperatorID
+}
+
+// Start starts the leader's machine.
+func Start(c *Context) {
+	t, reshares := &recoveryTracker{Context: c, releases: newCollector(c, true)}, newCollector(c, false)
+	machine.HandleEvent(c, reshares.sweepUnconfirmed)
+	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, signed *message.SignedConfirmation) {
+		if signed.ReleasesRecovery {
+			t.releases.handleSignature(from, signed)
+		} else {
+			reshares.handleSignature(from, signed)
+		}
+	})
+	// Fails only for a size below 1.
+	t.tracked, _ = simplelru.NewLRU[protocol.SessionID, *trackedRecovery](maxTrackedRecoveries, nil)
+	machine.HandleEvent(c, t.handleCommit)
+	machine.HandleEvent(c, t.releaseConfirmed)
+	machine.HandleEvent(c, t.sweepUnconfirmed)
+	machine.HandleMessage(c, machine.RoleOperator, t.handleConfirmation)
+}
+
+func (t *recoveryTracker) handleCommit(event machine.Committed) {
+	for _, result := range event.Results {
+		if issue, isIssue := result.Command.Body.(*record.Issue); isIssue {
+			t.trackRecovery(result.Session, &issue.Key)
+		}
+	}
+}
+
+// trackRecovery starts to collect the confirmations of an issued key, if it has recovery data.
+func (t *recoveryTracker) trackRecovery(session *ledger.Session, record *protocol.KeyRecord) *trackedRecovery {
+	if tracked, found := t.tracked.Get(session.ID); found || record.Dispute == nil || len(record.Dispute.Receipts) == 0 {
+		return tracked
+	}
+	tracked := &trackedRecovery{sessionID: session.ID, generation: ledger.Generation{OpenIndex: session.OpenIndex,
+		IssueIndex: session.CloseIndex}}
+	// Before protocol version 3, the ledger accepts a record with any recipients.
+	for recipient := range (record.Dispute.GetRecipients() & protocol.NewIndexRange(len(session.Members))).All() {
+		tracked.unconfirmed = append(tracked.unconfirmed, session.Members[recipient-1].Operator)
+	}
+	t.tracked.Add(session.ID, tracked)
+	return tracked
+}
+
+func (t *recoveryTracker) handleConfirmation(from machine.Peer, confirmation *message.ShareConfirmation) {
+	isSender := func(recipient protocol.OperatorID) bool { return recipient == from.Operator.ID }
+	var untracked []protocol.SessionID
+	for _, id := range confirmation.Sessions {
+		if !t.tracked.Contains(id) {
+			untracked = append(untracked, id)
+		}
+		t.removeRecipients(id, isSender)
+	}
+	if len(untracked) == 0 {
+		return
+	}
+	var keys []*ledger.Key
+	t.OffloadRead(func(view Ledger) error {
+		for _, id := range untracked {
+			key, err := findKeyWithRecovery(view, id)
+			if err != nil {
+				return err
+			}
+			if key != nil {
+				keys = append(keys, key)
+			}
+		}
+		return nil
+	}, func() {
+		for _, key := range keys {
+			t.resumeTracking(key, isSender)
+		}
+	})
+}
+
+// findKeyWithRecovery returns the key of a session, without its descriptor, or nil unless it has recovery data.
+func findKeyWithRecovery(view Ledger, id protocol.SessionID) (*ledger.Key, error) {
+	session, err := view.FindSession(id)
+	if errors.Is(err, ledger.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if indices, err := view.ListRecoveryIndices(session.CloseIndex, 1); err != nil ||
+		!slices.Contains(indices, session.CloseIndex) {
+		return nil, err
+	}
+	return loadIssuedKey(view, session.CloseIndex)
+}
+
+func loadIssuedKey(view Ledger, issueIndex uint64) (*ledger.Key, error) {
+	decoded, err := view.GetRecord(issueIndex)
+	if err != nil {
+		return nil, err
+	}
+	issue, isIssue := decoded.Body.(*record.Issue)
+	if !isIssue {
+		return nil, errors.New("recovery data belongs to a record that is not an issued key")
+	}
+	session, err := view.FindSession(issue.SessionID)
+	return &ledger.Key{Session: session, Record: &issue.Key}, err
+}
+
+// resumeTracking challenges the key's other recipients, whose confirmations may be lost. They confirm with their
+// proofs.
+func (t *recoveryTracker) resumeTracking(key *ledger.Key, hasConfirmed func(protocol.OperatorID) bool) {
+	tracked := t.trackRecovery(key.Session, key.Record)
+	t.removeRecipients(key.Session.ID, hasConfirmed)
+	if len(tracked.unconfirmed) > 0 {
+		t.Publish(machine.CheckRequested{Requester: recoveryRequester, Generation: tracked.generation,
+			Operators: slices.Clone(tracked.unconfirmed), Done: func(machine.CheckResult, error) {}})
+	}
+}
+
+// removeRecipients also removes those that are ejected or retired.
+func (t *recoveryTracker) removeRecipients(id protocol.SessionID, hasConfirmed func(protocol.OperatorID) bool) {
+	tracked, found := t.tracked.Peek(id)
+	if !found || len(tracked.unconfirmed) == 0 {
+		return
+	}
+	operators := t.GetView().GetRegistry().Operators
+	tracked.unconfirmed = slices.DeleteFunc(tracked.unconfirmed, func(recipient protocol.OperatorID) bool {
+		return hasConfirmed(recipient) || operators[recipient].IsRemoved()
+	})
+	if len(tracked.unconfirmed) == 0 {
+		t.releasable = append(t.releasable, tracked)
+	}
+}
+
+func (t *recoveryTracker) releaseConfirmed(machine.MaintenanceDue) {
+	if !t.GetView().HasVersion3Rules() { // The ledger accepts no confirmation yet.
+		return
+	}
+	for batch := range slices.Chunk(t.releasable, record.MaxBatchSize) {
+		var openIndices []uint64
+		for _, tracked := range batch {
+			openIndices = append(openIndices, tracked.generation.OpenIndex)
+		}
+		stopTracking := func() {
+			for _, tracked := range batch {
+				t.tracked.Remove(tracked.sessionID) // The sweep repeats a failed release.
+			}
+		}
+		t.releases.collectConfirmations(openIndices, func() { t.Schedule(recoverySweepInterval, stopTracking) })
+	}
+	t.releasable = nil
+}
+
+// sweepUnconfirmed resumes the tracking of the next key that still has recovery data.
+func (t *recoveryTracker) sweepUnconfirmed(machine.MaintenanceDue) {
+	if t.Now() < t.nextSweepTime {
+		return
+	}
+	var key *ledger.Key
+	cursor := t.sweepCursor
+	t.OffloadRead(func(view Ledger) error {
+		indices, err := view.ListRecoveryIndices(cursor, 1)
+		if err == nil && len(indices) > 0 {
+			key, err = loadIssuedKey(view, indices[0])
+		}
+		return err
+	}, func() {
+		if key == nil {
+			t.sweepCursor, t.nextSweepTime = 0, t.Now()+recoverySweepInterval
+			return
+		}
+		t.sweepCursor = key.Session.CloseIndex + 1
+		t.resumeTracking(key, func(protocol.OperatorID) bool { return false })
+	})
+}

@@ -1,0 +1,35 @@
+package signingservice
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+// Ledger lists the queries of *ledger.View that this package makes.
+type Ledger interface {
+	FindExportRequest(publicKey []byte) (uint64, error)
+	FindRepeatedRequest(command *ledger.Command) (uint64, error)
+	FindVaultByPublicKey(publicKey []byte) (*ledger.Vault, error)
+	GetAuthority() *protocol.Authority
+	GetEnrollment(tenant string) (*ledger.Enrollment, error)
+	GetGenesis() *protocol.Genesis
+	GetKey(generation ledger.Generation) (key *ledger.Key, err error)
+	GetRegistry() *ledger.Registry
+	GetStatementScope() protocol.ClusterID
+	ListEnrollments() (enrollments []*ledger.Enrollment, err error)
+}
+
+// Context holds the dependencies of this package's machines.
+type Context struct {
+	*machine.Scope
+	machine.Reader[Ledger]
+	SigningKey *signature.PrivateKey
+}
+
+// NewContext returns the dependencies for the lifetime of scope.
+func NewContext(scope *machine.Scope, signingKey *signature.PrivateKey) *Context {
+	reader := machine.NewReader(scope, func(view *ledger.View) Ledger { return view })
+	return &Context{scope, reader, signingKey}
+}

@@ -1,0 +1,173 @@
+package signingservice
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/quorum"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+const (
+	clockReportInterval = 500 * time.Millisecond
+	// maxClockLead limits how far a reading may be ahead of the leader's clock, and so postpone an enrollment.
+	maxClockLead = 10 * time.Minute
+)
+
+// enrollmentMonitor reads its replica's clock for pending enrollments, and tells operators about enrollments.
+type enrollmentMonitor struct {
+	*Context
+	pending         []*ledger.Enrollment
+	hasActiveTenant bool
+	timer           eventloop.Timer
+	// delayStarts is the content of the latest DelayNotice.
+	delayStarts []record.Timestamp
+}
+
+// StartEnrollmentMonitor starts that machine on a replica.
+func StartEnrollmentMonitor(c *Context) {
+	m := &enrollmentMonitor{Context: c}
+	machine.HandleEvent(c, func(event machine.LedgerReplaced) {
+		if m.pending = nil; event.Size > 0 {
+			m.loadEnrollments()
+		}
+	})
+	machine.HandleEvent(c, func(event machine.Committed) {
+		if slices.ContainsFunc(event.Results, func(result ledger.Result) bool { return result.ChangesEnrollment }) {
+			m.loadEnrollments()
+		}
+	})
+	machine.HandleEvent(c, func(event machine.Connected) {
+		if event.Role == machine.RoleOperator && m.hasActiveTenant {
+			c.Send(event.Key, new(message.EnrollmentNotice))
+		}
+		if starts := m.listRunningDelays(); event.Role == machine.RoleOperator && len(starts) > 0 {
+			c.Send(event.Key, &message.DelayNotice{DelayStarts: starts})
+		}
+	})
+	machine.HandleEvent(c, m.addMetrics)
+	machine.HandleEvent(c, m.addProblem)
+}
+
+func (m *enrollmentMonitor) loadEnrollments() {
+	enrollments, err := m.GetView().ListEnrollments()
+	if err != nil {
+		m.ReportFailure(err)
+		return
+	}
+	if !m.hasActiveTenant && slices.ContainsFunc(enrollments, func(e *ledger.Enrollment) bool { return e.Active != nil }) {
+		m.hasActiveTenant = true
+		m.notifyOperators(new(message.EnrollmentNotice))
+	}
+	m.pending = slices.DeleteFunc(enrollments, func(e *ledger.Enrollment) bool { return e.Pending == nil })
+	if starts := m.listRunningDelays(); !slices.Equal(starts, m.delayStarts) {
+		m.delayStarts = starts
+		m.notifyOperators(&message.DelayNotice{DelayStarts: starts})
+	}
+	m.scheduleReports()
+}
+
+func (m *enrollmentMonitor) notifyOperators(notice message.Message) {
+	for _, operator := range m.GetView().GetRegistry().Operators {
+		m.Send(operator.SigningKey, notice)
+	}
+}
+
+func (m *enrollmentMonitor) isDelayRunning(start record.Timestamp) bool {
+	delay := cmp.Or(m.Settings.EnrollmentDelay, protocol.DefaultEnrollmentDelay)
+	return start != 0 && m.WallClock().Before(start.ToTime().Add(delay))
+}
+
+// listRunningDelays omits elapsed delays, which a replica that is catching up would restart for new operators.
+func (m *enrollmentMonitor) listRunningDelays() (starts []record.Timestamp) {
+	for _, enrollment := range m.pending {
+		if start := enrollment.Pending.DelayStart; m.isDelayRunning(start) && len(starts) < message.MaxDelayCount {
+			starts = append(starts, start)
+		}
+	}
+	return starts
+}
+
+func (m *enrollmentMonitor) scheduleReports() {
+	if m.timer == nil && len(m.pending) > 0 {
+		m.timer = m.Schedule(clockReportInterval, m.sendReports)
+	}
+}
+
+func (m *enrollmentMonitor) sendReports() {
+	m.timer = nil
+	m.scheduleReports()
+	leader, hasLeader := m.GetLeader()
+	now := record.NewTimestamp(m.WallClock())
+	for _, enrollment := range m.pending {
+		start := enrollment.Pending.DelayStart
+		if !hasLeader || m.isDelayRunning(start) {
+			continue
+		}
+		approval := protocol.Approval{Signer: uint8(m.ReplicaIndex),
+			Signature: m.SigningKey.Sign(enrollment.ID.ComputeClockDigest(m.GetView().GetStatementScope(), start, now))}
+		report := &message.ClockReport{Advance: record.AdvanceEnrollment{ID: enrollment.ID, DelayStart: start,
+			Readings: []record.ClockReading{{Time: now, Approval: approval}}}}
+		if leader == m.ReplicaIndex {
+			m.Publish(report)
+		} else {
+			m.Send(m.Genesis.Referees[leader].Key, report)
+		}
+	}
+}
+
+// clockCollector turns ClockReports into records.
+type clockCollector struct {
+	*Context
+	// advances holds the incomplete record of each tenant.
+	advances map[string]*pendingAdvance
+}
+
+type pendingAdvance struct {
+	record.AdvanceEnrollment
+	readings quorum.Collector[record.ClockReading]
+}
+
+// StartClockCollector starts that machine on the leader.
+func StartClockCollector(c *Context) {
+	collector := &clockCollector{c, make(map[string]*pendingAdvance)}
+	machine.HandleEvent(c, collector.handleReport)
+	machine.HandleMessage(c, machine.RoleReplica, func(_ machine.Peer, report *message.ClockReport) {
+		collector.handleReport(report)
+	})
+}
+
+func (c *clockCollector) handleReport(report *message.ClockReport) {
+	reported, tenant := &report.Advance, report.Advance.ID.Tenant
+	enrollment, err := c.GetView().GetEnrollment(tenant)
+	if err != nil {
+		c.ReportFailure(err)
+		return
+	}
+	if enrollment.Pending == nil || enrollment.ID != reported.ID || enrollment.Pending.DelayStart != reported.DelayStart ||
+		len(reported.Readings) != 1 || reported.Readings[0].Time > record.NewTimestamp(c.WallClock().Add(maxClockLead)) {
+		return
+	}
+	advance := c.advances[tenant]
+	if advance == nil || advance.ID != reported.ID || advance.DelayStart != reported.DelayStart {
+		advance = new(pendingAdvance)
+		advance.ID, advance.DelayStart = reported.ID, reported.DelayStart
+		c.advances[tenant] = advance
+	}
+	view, reading := c.GetView(), reported.Readings[0]
+	if !advance.readings.HasSigner(reading.Approval.Signer) {
+		digest := advance.ID.ComputeClockDigest(view.GetStatementScope(), advance.DelayStart, reading.Time)
+		advance.readings.AddSignature(view.GetAuthority(), reading, digest, reading.Approval)
+	}
+	advance.Readings = advance.readings.ListStatements()
+	if len(advance.Readings) == record.ClockQuorum {
+		delete(c.advances, tenant)
+		c.ProposeRecord(&advance.AdvanceEnrollment, func(error) {}) // After a failure, the replicas report again.
+	}
+}

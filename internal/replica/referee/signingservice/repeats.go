@@ -1,0 +1,66 @@
+package signingservice
+
+import (
+	"errors"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// A request that repeats a recorded request ID is signed under that record. Holders bound the runs of an authorization,
+// so such requests share one job's runs, and then its signature.
+
+// maxCachedSignatureCount bounds dispatcher.signatures. A request that misses it starts another run.
+const maxCachedSignatureCount = 8192
+
+// commitRequest passes done the ledger index of the request's record, which may exist already.
+func (d *dispatcher) commitRequest(request *record.SpendingRequest, done func(index uint64, err error)) {
+	d.CheckAndPropose(d.NewCommand(request), func(index uint64, err error) {
+		if !errors.Is(err, ledger.ErrRequestIDUsed) {
+			done(index, machine.ConvertRejection(err))
+			return
+		}
+		// No proposal shows that this leader is current, and its successor may have replaced the spending key.
+		d.RequestReadBarrier(func(err error) {
+			if err != nil {
+				done(0, err)
+				return
+			}
+			view, command := d.GetView(), d.NewCommand(request)
+			d.Offload(func() { index, err = view.FindRepeatedRequest(command) }, func() {
+				done(index, machine.ConvertRejection(err))
+			})
+		})
+	})
+}
+
+// signRecord continues a job whose record is certified.
+func (d *dispatcher) signRecord(j *job) {
+	index := j.certified.Index
+	cached, isCached := d.signatures.Get(index)
+	switch first := d.signingJobs[index]; {
+	case j.isFinished:
+	case isCached:
+		d.finishJob(j, cached, nil)
+	case first != nil:
+		first.repeats = append(first.repeats, j)
+	default:
+		d.signingJobs[index] = j
+		d.assignJob(j)
+	}
+}
+
+// finishRepeats passes the result of j to the jobs that wait for it.
+func (d *dispatcher) finishRepeats(j *job, result Signature, err error) {
+	if j.certified == nil || d.signingJobs[j.certified.Index] != j {
+		return
+	}
+	delete(d.signingJobs, j.certified.Index)
+	if err == nil {
+		d.signatures.Add(j.certified.Index, result)
+	}
+	for _, repeat := range j.repeats {
+		d.finishJob(repeat, result, err)
+	}
+}

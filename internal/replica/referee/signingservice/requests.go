@@ -1,0 +1,170 @@
+// Package signingservice holds the referee's state machines for signatures: it commits authorized requests and assigns them
+// to coordinators, times enrollment delays, judges invalid partial signatures, and answers queries about exports.
+package signingservice
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+)
+
+const (
+	// maxJobCount keeps concurrent signatures well below the runs that a coordinator holds.
+	maxJobCount = 256
+	// requestTimeout is the time from a request's admission to its refusal.
+	requestTimeout = 10 * time.Second
+)
+
+// jobCost covers the commit, its certification and two signing rounds.
+var jobCost = scheduler.Cost{Weight: 1, Target: 140 * time.Millisecond}
+
+var signaturesMetric = machine.NewMetric("referee_signatures_total", "Signatures that this replica obtained as leader.")
+
+// SignRequest is the demand for one signature. Its address identifies it.
+type SignRequest struct {
+	Record  *record.SpendingRequest
+	Message []byte
+	// Salt must open the authorization's digest of Message.
+	Salt protocol.Digest
+	// Done receives the verified signature, or refusal.ErrNotLeader, or a *refusal.Error.
+	Done func(Signature, error)
+}
+
+// Signature is a signature with the tweaked public key that verifies it.
+type Signature struct {
+	Value, PublicKey []byte
+	// Record is the certified record that authorized the signature.
+	Record *record.CertifiedEntry
+}
+
+// SignRequested submits a request on the leader.
+type SignRequested struct{ *SignRequest }
+
+// SignCanceled withdraws a request that is still queued.
+type SignCanceled struct{ *SignRequest }
+
+type dispatcher struct {
+	*Context
+	reachability machine.Reachability
+	limiter      *scheduler.Limiter
+	coordinators *scheduler.Pool
+	jobs         map[*SignRequest]*job
+	runs         map[message.RunID]*run
+	// signingJobs and signatures hold the running and the recent signatures, by the ledger index of their record.
+	signingJobs map[uint64]*job
+	signatures  *simplelru.LRU[uint64, Signature]
+	// requestCount numbers the jobs, and admittedCount counts those that are neither queued nor finished.
+	requestCount, admittedCount int
+}
+
+// job is an accepted request.
+type job struct {
+	*SignRequest
+	sequence  int
+	permit    *scheduler.Permit
+	certified *record.CertifiedEntry
+	runs      []*run
+	// repeats wait for the result of this job.
+	repeats []*job
+	// deadlineTimer is nil while the job is queued.
+	deadlineTimer eventloop.Timer
+	isFinished    bool
+}
+
+// StartDispatcher starts the leader's machine that serves SignRequested.
+func StartDispatcher(c *Context, limiter *scheduler.Limiter) {
+	d := &dispatcher{Context: c, reachability: machine.TrackReachability(c), limiter: limiter,
+		coordinators: scheduler.NewPool(c, c, len(c.Genesis.Coordinators), c.GetCoordinatorLink),
+		jobs:         make(map[*SignRequest]*job), runs: make(map[message.RunID]*run),
+		signingJobs: make(map[uint64]*job)}
+	d.signatures, _ = simplelru.NewLRU[uint64, Signature](maxCachedSignatureCount, nil) // Fails only for a size below 1.
+	machine.HandleEvent(c, d.handleRequest)
+	machine.HandleEvent(c, func(event SignCanceled) {
+		if j := d.jobs[event.SignRequest]; j != nil && j.permit.IsQueued() {
+			j.permit.Cancel()
+			delete(d.jobs, event.SignRequest)
+		}
+	})
+	machine.HandleMessage(c, machine.RoleCoordinator, d.handleResult)
+	machine.HandleStop(c, func() {
+		bySequence := func(a, b *job) int { return cmp.Compare(a.sequence, b.sequence) }
+		for _, j := range slices.SortedFunc(maps.Values(d.jobs), bySequence) {
+			d.refuseRequest(j.SignRequest, refusal.ErrNotLeader)
+		}
+	})
+}
+
+func (d *dispatcher) refuseRequest(request *SignRequest, err error) {
+	d.Defer(func() { request.Done(Signature{}, err) })
+}
+
+func (d *dispatcher) handleRequest(event SignRequested) {
+	switch request, flow := event.SignRequest, "signatures/"+event.Record.Tenant; {
+	case d.IsDiskLow():
+		d.refuseRequest(request, refusal.NewWithDelay(refusal.DiskFull, refusal.UnavailableRetryDelay,
+			"the leader's free disk space is below the watermark, and the rest is kept for verdicts; add disk space"))
+	case !d.limiter.CanEnqueue(flow, scheduler.PriorityLive):
+		d.refuseRequest(request, refusal.NewWithDelay(refusal.Overloaded, refusal.MinRetryDelay,
+			"too many signature requests are queued"))
+	default:
+		d.requestCount++
+		j := &job{SignRequest: request, sequence: d.requestCount}
+		work := scheduler.Work{Flow: flow, Cost: jobCost, CanStart: func() bool { return d.admittedCount < maxJobCount }}
+		d.jobs[request], j.permit = j, d.limiter.EnqueueWork(work, scheduler.PriorityLive, func() { d.startJob(j) })
+	}
+}
+
+func (d *dispatcher) startJob(j *job) {
+	d.admittedCount++
+	j.deadlineTimer = d.Schedule(requestTimeout, func() {
+		d.finishJob(j, Signature{}, refusal.New(refusal.InProgress,
+			"no coordinator obtained %d partial signatures within %v; see `keyforge key check` and `keyforge status`. "+
+				"A holder logs a refusal, such as for its clock, its enrollment_delay or the key's pin",
+			d.Genesis.Threshold, requestTimeout))
+	})
+	d.commitRequest(j.Record, func(index uint64, err error) {
+		if err != nil {
+			d.finishJob(j, Signature{}, err)
+			return
+		}
+		d.RequestCertifiedEntry(index, record.CertificationQuorum, func(certified *record.CertifiedEntry, err error) {
+			if j.certified = certified; err != nil {
+				d.finishJob(j, Signature{}, err)
+			} else {
+				d.signRecord(j)
+			}
+		})
+	})
+}
+
+func (d *dispatcher) finishJob(j *job, result Signature, err error) {
+	if j.isFinished {
+		return
+	}
+	j.isFinished = true
+	j.deadlineTimer.Stop()
+	for _, r := range j.runs {
+		r.task.Finish()
+		delete(d.runs, r.id)
+	}
+	delete(d.jobs, j.SignRequest)
+	d.admittedCount--
+	d.finishRepeats(j, result, err)
+	result.Record = j.certified
+	d.Defer(func() { j.Done(result, err) })
+	if err == nil {
+		j.permit.Release()
+	}
+	j.permit.Cancel()
+}

@@ -1,0 +1,55 @@
+package referee
+
+import (
+	"errors"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/signingservice"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+)
+
+var signatureFailuresMetric = machine.NewMetric("referee_signature_failures_total",
+	"Signature requests that this replica refused or could not complete as leader.")
+
+// SignMessage commits the request's record and has the holders sign. After cancel, an admitted request continues.
+func (n *Node) SignMessage(request *signingservice.SignRequest) (cancel func()) {
+	done := request.Done
+	request.Done = func(result signingservice.Signature, err error) { done(result, n.explainSignatureFailure(err)) }
+	if n.term == nil {
+		request.Done(signingservice.Signature{}, refusal.ErrNotLeader)
+	} else {
+		n.router.DeliverEvent(signingservice.SignRequested{SignRequest: request})
+	}
+	return func() { n.router.DeliverEvent(signingservice.SignCanceled{SignRequest: request}) }
+}
+
+// explainSignatureFailure counts a failure. A leader with a wrong clock attributes a rejection to that clock, so that
+// the client retries with its successor.
+func (n *Node) explainSignatureFailure(err error) error {
+	if err == nil || errors.Is(err, refusal.ErrNotLeader) {
+		return err
+	}
+	n.metrics.RecordValue(signatureFailuresMetric, 1)
+	refused, isRefusal := errors.AsType[*refusal.Error](err)
+	if offset := n.findClockError(); isRefusal && refused.Reason == refusal.Rejected && offset != 0 {
+		return refusal.NewWithDelay(refusal.InProgress, refusal.UnavailableRetryDelay,
+			"the clock of the leader, %s, differs from those of the other replicas by %v; correct it",
+			n.config.Genesis.Referees[n.config.ReplicaIndex].Name, offset.Abs().Round(time.Second))
+	}
+	return err
+}
+
+// SubmitTenantRecord commits a record that carries a tenant's signatures, and passes its ledger index to done.
+func (n *Node) SubmitTenantRecord(body record.Body, done func(index uint64, err error)) {
+	if n.term == nil {
+		done(0, refusal.ErrNotLeader)
+		return
+	}
+	n.router.RunStep(func() {
+		n.process.CheckAndPropose(n.config.NewCommand(body), func(index uint64, err error) {
+			done(index, machine.ConvertRejection(err))
+		})
+	})
+}

@@ -1,0 +1,76 @@
+package referee
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/sessions"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+)
+
+// CheckReadiness returns the reason why the replica cannot serve, or nil.
+func (n *Node) CheckReadiness() error {
+	if waitingFor := n.replica.GetStatus().WaitingFor; waitingFor != "" {
+		return errors.New(waitingFor)
+	}
+	if n.restoration.isPending {
+		return errRecoveryPending
+	}
+	if cause := n.replica.GetHealth(getReplicaID(n.config.ReplicaIndex)).DescribeCause(); cause != "" {
+		return fmt.Errorf("the replica is impaired: %s", cause)
+	}
+	return nil
+}
+
+// GetStatus returns what only this replica's memory knows.
+func (n *Node) GetStatus() *status.Replica {
+	replica := &status.Replica{Name: n.config.Genesis.Referees[n.config.ReplicaIndex].Name, Term: n.leadership.Term,
+		IsConnected: make(map[signature.PublicKey]bool)}
+	addDisconnected := func(parties []protocol.Party, remedy string) {
+		for _, party := range parties {
+			replica.IsConnected[party.Key] = n.connected[party.Key] || party.Key == n.GetIdentityKey()
+			if !replica.IsConnected[party.Key] {
+				replica.AddNodeProblem(party.Name, status.Degraded, "start it or check the network; "+remedy,
+					"%s is unreachable", party.Name)
+			}
+		}
+	}
+	if waitingFor := n.replica.GetStatus().WaitingFor; waitingFor != "" {
+		replica.AddProblem(status.Blocking,
+			"start or reconnect the replicas; if one is permanently lost, see `keyforge referee recover`", "%s", waitingFor)
+	}
+	isConnected := func(party protocol.Party) bool { return n.connected[party.Key] }
+	if n.term != nil && !slices.ContainsFunc(n.config.Genesis.Coordinators, isConnected) {
+		replica.AddProblem(status.Degraded, "start a coordinator or check the network",
+			"nothing can sign, and every session is a dispute, because no coordinator is connected")
+	}
+	addDisconnected(n.config.Genesis.Referees, "the referee needs 3 of 5")
+	addDisconnected(n.config.Genesis.Coordinators, "signing needs one coordinator")
+	n.addImpairments(replica)
+	n.router.DeliverEvent(replica)
+	n.problems.SetStartTimes(replica.Problems, n.options.WallClock())
+	return replica
+}
+
+// DescribeVault returns the vault's request, queued or in a session, or nil.
+func (n *Node) DescribeVault(owner ledger.Owner) (*status.Request, error) {
+	return n.describeRequest(&sessions.RequestQuery{VaultHash: n.computeVaultHash(owner)})
+}
+
+// DescribeSession returns the request of the open session with id, or nil.
+func (n *Node) DescribeSession(id protocol.SessionID) (*status.Request, error) {
+	return n.describeRequest(&sessions.RequestQuery{SessionID: id})
+}
+
+func (n *Node) describeRequest(query *sessions.RequestQuery) (*status.Request, error) {
+	if n.term == nil {
+		return nil, refusal.ErrNotLeader
+	}
+	n.router.DeliverEvent(query)
+	return query.Result, nil
+}

@@ -1,0 +1,45 @@
+package status
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// MissingKey is a generation, or the closing of a vault, that operators hold and the ledger lacks.
+type MissingKey struct {
+	message.InventoryEntry
+	HolderCount uint32
+	// IsReshare is set if the ledger holds an earlier generation of the key.
+	IsReshare bool
+}
+
+// MissingRecord is a record that operators have retained and the ledger lacks.
+type MissingRecord struct {
+	// LedgerIndex is that of the lost ledger.
+	LedgerIndex uint64
+	Time        record.Timestamp
+	Description string
+}
+
+// MissingKeys is the result of an inventory of the operators.
+type MissingKeys struct {
+	// Keys, Closings and Records are in the order of the lost ledger.
+	Keys, Closings []MissingKey
+	Records        []MissingRecord
+	// OperatorCount counts the responding and the silent operators.
+	OperatorCount, RespondingOperatorCount uint32
+	// SilentOperators names those that did not respond and were not told to leave, including returned admissions.
+	SilentOperators []string
+	// UnconfirmedKeyCount counts the missing keys that too few operators report to rule out a lie.
+	UnconfirmedKeyCount uint32
+	IsTruncated         bool
+	// IsServing is set if the replica follows a leader, and no recovery is pending.
+	IsServing bool
+	// MissingBackupSize is the entry count of the latest recorded backup if the ledger does not extend that, or 0.
+	MissingBackupSize uint64
+}
+
+// IsComplete reports whether nothing suggests that more is missing.
+func (m *MissingKeys) IsComplete() bool {
+	return len(m.SilentOperators) == 0 && m.UnconfirmedKeyCount == 0 && !m.IsTruncated
+}

@@ -1,0 +1,102 @@
+// Package status describes what only a replica's memory knows. The API server adds what the ledger knows.
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+// Severity orders problems.
+type Severity uint8
+
+// The severities, highest first.
+const (
+	// Blocking problems make the replica not ready.
+	Blocking Severity = iota
+	// Degraded problems reduce the redundancy of the service or of keys.
+	Degraded
+	Notice
+)
+
+// Problem is a condition that needs attention.
+type Problem struct {
+	Severity            Severity
+	Description, Remedy string
+	// Node names the node that has the problem or, for one of the whole cluster, the replica that observes it.
+	Node string
+	// StartTime is when the problem started according to the ledger, or else when the replica first observed it.
+	StartTime time.Time
+	format    string
+}
+
+// OperatorCounts are totals of the leader's term.
+type OperatorCounts struct {
+	ExclusionCount, LateDealingCount uint64
+}
+
+// Replica is the status of one replica. It is also the query by which state machines add their parts.
+type Replica struct {
+	Name string
+	Term uint64
+	// Problems is in order of severity.
+	Problems []Problem
+	// IsConnected covers the replicas and coordinators.
+	IsConnected map[signature.PublicKey]bool
+	// ArchiveSize is the number of entries that a following archive has reported, or 0.
+	ArchiveSize uint64
+	// The remaining fields are set only on the leader.
+	OpenSessionCount, DisputedSessionCount, QueuedRequestCount int
+	Operators                                                  map[protocol.OperatorID]OperatorCounts
+	// FailedHolders holds, by issue index, the members that failed the latest possession check of a current generation.
+	FailedHolders map[uint64]protocol.IndexSet
+}
+
+// AddProblem adds a problem with a formatted description.
+func (r *Replica) AddProblem(severity Severity, remedy, format string, arguments ...any) {
+	r.AddNodeProblem(r.Name, severity, remedy, format, arguments...)
+}
+
+// AddNodeProblem is AddProblem for a problem of the named node.
+func (r *Replica) AddNodeProblem(node string, severity Severity, remedy, format string, arguments ...any) {
+	r.insertProblem(Problem{Severity: severity, Remedy: remedy, Node: node, format: format}, arguments)
+}
+
+// AddRecordedProblem is AddProblem for a problem whose start the ledger records. startTime may be zero.
+func (r *Replica) AddRecordedProblem(startTime time.Time, severity Severity, remedy, format string, arguments ...any) {
+	r.insertProblem(Problem{Severity: severity, Remedy: remedy, Node: r.Name, StartTime: startTime, format: format},
+		arguments)
+}
+
+func (r *Replica) insertProblem(problem Problem, arguments []any) {
+	problem.Description = fmt.Sprintf(problem.format, arguments...)
+	r.Problems = append(r.Problems, problem)
+	slices.SortStableFunc(r.Problems, func(a, b Problem) int { return cmp.Compare(a.Severity, b.Severity) })
+}
+
+// IsReady reports whether no problem is Blocking.
+func (r *Replica) IsReady() bool { return len(r.Problems) == 0 || r.Problems[0].Severity != Blocking }
+
+// Request is the leader's view of a request for one generation of a key.
+type Request struct {
+	Curve      group.ID
+	Generation uint32
+	// LastFailure explains the abort of the request's last session, if any.
+	LastFailure string
+	// OpenSessionCount and QueuedRequestCount cover all requests.
+	OpenSessionCount, QueuedRequestCount int
+	// Session is nil while the request waits for admission. The remaining fields describe it.
+	Session *ledger.Session
+	Elapsed time.Duration
+	// Coordinator is the name of the current coordinator, if any.
+	Coordinator string
+	IsDisputed  bool
+	// AnsweredMembers and MissingMembers are empty unless a dispute is running.
+	AnsweredMembers, MissingMembers protocol.IndexSet
+}

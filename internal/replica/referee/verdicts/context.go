@@ -1,0 +1,28 @@
+package verdicts
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+// Ledger lists the queries of *ledger.View that this package makes.
+type Ledger interface {
+	CheckCommand(command *ledger.Command) error
+	FindHeader(session *ledger.Session, dealer protocol.Index) (*protocol.Header, error)
+	FindSession(id protocol.SessionID) (*ledger.Session, error)
+	GetDescriptor(session *ledger.Session) (*protocol.Descriptor, error)
+	GetRegistry() *ledger.Registry
+}
+
+// Context holds the dependencies of this package's machines.
+type Context struct {
+	*machine.Scope
+	machine.Reader[Ledger]
+}
+
+// NewContext returns the dependencies for the lifetime of scope.
+func NewContext(scope *machine.Scope) *Context {
+	reader := machine.NewReader(scope, func(view *ledger.View) Ledger { return view })
+	return &Context{scope, reader}
+}

@@ -1,0 +1,205 @@
+package refereed
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/replica/apiserver"
+	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
+	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+)
+
+var errStopping = refusal.New(refusal.NoQuorum, "the replica is stopping")
+
+// backend implements apiserver.Backend with blocking calls into a Node's loop.
+type backend struct {
+	node *referee.Node
+	loop *eventloop.Real
+	// leaderID mirrors the node's knowledge, so that responses can name the leader without entering the loop.
+	leaderID atomic.Uint64
+	// leaderMutex guards leadership, which ends when leaderID changes and is nil until it is watched.
+	leaderMutex   sync.Mutex
+	leadership    context.Context
+	endLeadership context.CancelFunc
+}
+
+func (b *backend) setLeadership(leadership replication.Leadership) {
+	b.leaderMutex.Lock()
+	defer b.leaderMutex.Unlock()
+	if id := uint64(leadership.Leader); b.leaderID.Swap(id) != id && b.leadership != nil {
+		b.endLeadership()
+		b.leadership = nil
+	}
+}
+
+func (b *backend) WatchLeader() context.Context {
+	b.leaderMutex.Lock()
+	defer b.leaderMutex.Unlock()
+	if b.leadership == nil {
+		b.leadership, b.endLeadership = context.WithCancel(context.Background())
+	}
+	return b.leadership
+}
+
+func (b *backend) CheckHealth(ctx context.Context) error { return b.WaitForReadBarrier(ctx) }
+
+// waitForResult runs start inside the loop and waits for its callback. If ctx ends first, it calls the cancel function,
+// unless that is nil.
+func waitForResult[T any](
+	ctx context.Context, loop *eventloop.Real, start func(done func(T, error)) (cancel func()),
+) (zero T, err error) {
+	type result struct {
+		value T
+		err   error
+	}
+	results := make(chan result, 1)
+	var cancel func()
+	if !loop.Do(func() { cancel = start(func(value T, err error) { results <- result{value, err} }) }) {
+		return zero, errStopping
+	}
+	select {
+	case r := <-results:
+		return r.value, r.err
+	case <-ctx.Done():
+		if cancel != nil {
+			loop.Do(cancel)
+		}
+		return zero, ctx.Err()
+	}
+}
+
+func (b *backend) waitForCompletion(ctx context.Context, start func(done func(error)) (cancel func())) error {
+	_, err := waitForResult(ctx, b.loop, func(done func(struct{}, error)) func() {
+		return start(func(err error) { done(struct{}{}, err) })
+	})
+	return err
+}
+
+func (b *backend) GetView() *ledger.View { return b.node.GetView() }
+
+func (b *backend) GetLeader() (index int, known bool) {
+	id := int(b.leaderID.Load())
+	return id - 1, id != 0
+}
+
+func (b *backend) WaitForReadBarrier(ctx context.Context) error {
+	return b.waitForCompletion(ctx, func(done func(error)) func() {
+		b.node.RequestReadBarrier(done)
+		return nil
+	})
+}
+
+func (b *backend) WaitForVerdict(ctx context.Context, afterIndex uint64) error {
+	return b.waitForCompletion(ctx, func(done func(error)) func() { return b.node.WaitForVerdict(afterIndex, done) })
+}
+
+func (b *backend) GetStatus() *status.Replica {
+	replica := new(status.Replica)
+	b.loop.Do(func() { replica = b.node.GetStatus() })
+	return replica
+}
+
+func (b *backend) WriteBackup(ctx context.Context, output io.Writer) error {
+	log, err := b.WaitForCertification(ctx, b.GetView().Size)
+	if err != nil {
+		return err
+	}
+	return archive.WriteFile(output, log)
+}
+
+func (b *backend) ReportArchive(size uint64) { b.loop.Do(func() { b.node.ReportArchive(size) }) }
+
+func (b *backend) RecoverReplica(recovery replication.Recovery, authorization *record.SignedAction) (err error) {
+	if !b.loop.Do(func() { err = b.node.Recover(recovery, authorization) }) {
+		return errStopping
+	}
+	if err != nil {
+		return refusal.New(refusal.Rejected, "%v", err)
+	}
+	return nil
+}
+
+func (b *backend) TransferLeadership(target int) (int, error) {
+	id, err := replication.ReplicaID(0), replication.ErrNotLeader
+	b.loop.Do(func() { id, err = b.node.GetReplica().TransferLeadership(replication.ReplicaID(target + 1)) })
+	switch {
+	case err == nil:
+		return int(id) - 1, nil
+	case errors.Is(err, replication.ErrNotLeader):
+		return 0, refusal.ErrNotLeader
+	}
+	return 0, refusal.New(refusal.Rejected, "%v", err)
+}
+
+func (b *backend) CreateKey(
+	ctx context.Context, tenantKey signature.PublicKey, owner ledger.Owner, curve group.ID, lowPriority bool,
+) error {
+	var priority scheduler.Priority
+	if lowPriority {
+		priority = scheduler.PriorityBulk
+	}
+	return b.waitForCompletion(ctx, func(done func(error)) func() {
+		return b.node.CreateKey(tenantKey, owner, curve, priority, done)
+	})
+}
+
+func (b *backend) ReshareKey(
+	ctx context.Context, tenantKey signature.PublicKey, owner ledger.Owner, generation uint32,
+) error {
+	return b.waitForCompletion(ctx, func(done func(error)) func() {
+		return b.node.ReshareKey(tenantKey, owner, generation, done)
+	})
+}
+
+func (b *backend) CheckKey(
+	ctx context.Context, owner ledger.Owner,
+) (generation uint32, proved, failed protocol.IndexSet, err error) {
+	result, err := waitForResult(ctx, b.loop, func(done func(machine.CheckResult, error)) func() {
+		b.node.CheckKey(owner, done)
+		return nil
+	})
+	return result.Generation, result.Proved, result.Failed, err
+}
+
+func (b *backend) SubmitAdminAction(ctx context.Context, action record.Body) (uint64, error) {
+	return waitForResult(ctx, b.loop, func(done func(uint64, error)) func() {
+		b.node.SubmitAdminAction(action, done)
+		return nil
+	})
+}
+
+func (b *backend) DescribeVault(owner ledger.Owner) (session *status.Request, err error) {
+	err = errStopping
+	b.loop.Do(func() { session, err = b.node.DescribeVault(owner) })
+	return session, err
+}
+
+func (b *backend) DescribeSession(id protocol.SessionID) (session *status.Request, err error) {
+	err = errStopping
+	b.loop.Do(func() { session, err = b.node.DescribeSession(id) })
+	return session, err
+}
+
+func (b *backend) ListMissingKeys(ctx context.Context, timeout time.Duration) (*status.MissingKeys, error) {
+	return waitForResult(ctx, b.loop, func(done func(*status.MissingKeys, error)) func() {
+		b.node.ListMissingKeys(timeout, done)
+		return nil
+	})
+}
+
+var _ apiserver.Backend = (*backend)(nil)

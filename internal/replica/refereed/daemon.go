@@ -1,0 +1,154 @@
+// Package refereed is the daemon around a referee.Node: its disk, links, API server and metrics.
+package refereed
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/network/transport"
+	"github.com/fuller-keyforge/keyforge/internal/node/config"
+	"github.com/fuller-keyforge/keyforge/internal/node/cpuload"
+	"github.com/fuller-keyforge/keyforge/internal/node/daemon"
+	"github.com/fuller-keyforge/keyforge/internal/node/telemetry"
+	"github.com/fuller-keyforge/keyforge/internal/replica/apiserver"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+const diskCheckInterval = time.Second
+
+// Initialize writes the first disk of one replica of a new cluster. To a starting replica, an empty directory means
+// wiped.
+func Initialize(dataDirectory string, genesis *protocol.Genesis) error {
+	storage, err := replication.OpenStorage(dataDirectory, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	return errors.Join(referee.Bootstrap(storage, genesis), storage.Close())
+}
+
+// Run serves as a referee replica until ctx ends or the disk fails.
+func Run(ctx context.Context, settings *config.Referee, t *telemetry.Telemetry) error {
+	return RunWithMiddleware(ctx, settings, t, nil)
+}
+
+// RunWithMiddleware is Run with middleware between the node and the network.
+func RunWithMiddleware(
+	ctx context.Context, settings *config.Referee, t *telemetry.Telemetry, middleware daemon.Middleware,
+) (err error) {
+	storage, err := replication.OpenStorage(settings.DataDirectory, t.Logger)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, storage.Close()) }()
+	var current atomic.Pointer[referee.Node]
+	process, err := daemon.Open(daemon.Options{Node: &settings.Node, Telemetry: t, Referees: settings.Referees,
+		Listen: settings.Listen, Middleware: middleware,
+		Authorize: func(key signature.PublicKey) (transport.Role, error) { return authorizePeer(current.Load(), key) }})
+	if err != nil {
+		return err
+	}
+	defer process.Close()
+	if err := OpenRefereeSecret(process.Keys, settings); err != nil {
+		return err
+	}
+
+	failures := make(chan error, 1)
+	api := &backend{loop: process.Loop}
+	durations := prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "keyforge_referee_session_duration_seconds",
+		Help: "Time from the opening of a session to its closing record.", Buckets: prometheus.ExponentialBuckets(0.005, 2,
+			13)}, []string{"outcome"})
+	node, err := referee.NewNode(referee.Options{Genesis: process.Genesis, Keys: process.Keys, Storage: storage,
+		Name: settings.Name, Authority: process.Authority, Loop: process.Loop, Sender: process.Sender,
+		Random: rand.Reader, WallClock: time.Now, Logger: t.Logger, Settings: convertSettings(settings),
+		OnFailure: func(err error) { failures <- err }, OnDirectory: process.ApplyDirectory,
+		OnLeadershipChange: api.setLeadership, MeasureLoad: cpuload.NewMeter(process.Loop).MeasureLoad,
+		OnSessionClosed: func(state ledger.SessionState, duration time.Duration) {
+			durations.WithLabelValues(state.String()).Observe(duration.Seconds())
+		}})
+	if err != nil {
+		return err
+	}
+	api.node = node
+	current.Store(node)
+	listener, err := net.Listen("tcp", settings.APIListen)
+	if err != nil {
+		return fmt.Errorf("api_listen: %w", err)
+	}
+	t.Registry.MustRegister(durations, collector{node, process.Loop})
+	t.SetReadinessCheck(func() (err error) {
+		err = errStopping
+		process.Loop.Do(func() { err = node.CheckReadiness() })
+		return err
+	})
+	process.Loop.Do(func() { err = node.Start() })
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	defer process.Loop.Do(node.Stop)
+
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error {
+		process.Run(ctx, node)
+		return nil
+	})
+	tasks.Go(func() error {
+		return apiserver.Serve(ctx, listener, apiserver.Options{Backend: api, Genesis: process.Genesis, Keys: process.Keys,
+			Authority: process.Authority, Settings: settings, Logger: t.Logger, Metrics: t.Registry,
+			IsImpaired: node.GetReplica().IsImpaired})
+	})
+	tasks.Go(func() error {
+		for ticks := time.Tick(diskCheckInterval); ; {
+			var usage unix.Statfs_t
+			if err := unix.Statfs(settings.DataDirectory, &usage); err != nil {
+				return fmt.Errorf("read the free space of %s: %w", settings.DataDirectory, err)
+			}
+			process.Loop.Do(func() { node.SetFreeDiskSpace(usage.Bavail * uint64(usage.Bsize)) })
+			select {
+			case err := <-failures:
+				return err
+			case <-ctx.Done():
+				return nil
+			case <-ticks:
+			}
+		}
+	})
+	return tasks.Wait()
+}
+
+func convertSettings(settings *config.Referee) machine.Settings {
+	return machine.Settings{MaxDisputes: int(settings.MaxDisputes), MinFreeDiskBytes: uint64(settings.MinFreeDiskMB) << 20,
+		MinLiveHolders: int(settings.Repair.MinLiveHolders), RepairRate: int(settings.Repair.Rate),
+		MaxVersion: protocol.Version(settings.MaxProtocolVersion),
+		LostAfter:  time.Duration(settings.Repair.LostAfter), SampleInterval: time.Duration(settings.Repair.SampleInterval),
+		ClosingDelay:     time.Duration(settings.ClosingDelay),
+		EnrollmentDelay:  time.Duration(settings.EnrollmentDelay),
+		MinGenerationAge: time.Duration(settings.Repair.MinGenerationAge)}
+}
+
+// authorizePeer is safe outside the loop. Removed operators may still connect, to learn their status.
+func authorizePeer(node *referee.Node, key signature.PublicKey) (transport.Role, error) {
+	switch peer, _ := node.FindPeer(key); peer.Role {
+	case machine.RoleReplica:
+		return transport.RoleReferee, nil
+	case machine.RoleCoordinator:
+		return transport.RoleCoordinator, nil
+	case machine.RoleOperator, machine.RoleReturnedOperator:
+		return transport.RoleOperator, nil
+	}
+	return 0, fmt.Errorf("identity key %s is not that of a referee, a coordinator or an admitted operator", key)
+}

@@ -1,0 +1,43 @@
+package refereed_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/refereed"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+func TestRestoreReportsInvalidRecordsFromBeforeVersion3(t *testing.T) {
+	// Replicas of protocol version 2 do not verify the draw proof of a new key.
+	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.VersionJointCheck})
+	open := protocoltest.Require(c.Leader.GetView().GetVault(protocol.Digest{1})).PlanOpen(group.Ed25519)
+	open.ProveDraw(c.Genesis.ClusterID, protocoltest.NewKey("chosen"))
+	command := ledger.NewCommand(c.ReadWallClock(), open)
+	command.Owner = new(c.GetOwner("vault"))
+	c.RequireSuccess(c.Leader.GetReplica().Propose(wire.Encode(command), func(any, error) {}))
+	issue := &record.Issue{SessionID: open.DeriveSessionID(),
+		Key: *protocoltest.NewCluster(4, 4, 3).NewSession(group.Ed25519).IssueUnanimous()}
+	command = ledger.NewCommand(c.ReadWallClock(), issue)
+	c.RequireSuccess(c.Leader.GetReplica().Propose(wire.Encode(command), func(any, error) {}))
+	c.RequireSuccess(c.SubmitAction(&record.SetProtocolVersion{Version: protocol.Version3}))
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	c.RequireSuccess(os.WriteFile(backupPath, c.TakeBackup(), 0o600))
+	report, err := refereed.RestoreBackup(t.Context(), c.Genesis, nil, backupPath, t.TempDir())
+	c.RequireSuccess(err)
+	c.RequireEqual("the number of invalid records", len(report.InvalidRecords), 2)
+	for index, expected := range []string{"draw proof", fmt.Sprintf("public key %x", issue.Key.PublicKey)} {
+		if cause := report.InvalidRecords[index].Cause; !strings.Contains(cause.Error(), expected) {
+			t.Errorf("cause %d is %v, expected it to contain %q", index, cause, expected)
+		}
+	}
+}

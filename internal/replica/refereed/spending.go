@@ -1,0 +1,22 @@
+package refereed
+
+import (
+	"context"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/signingservice"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+func (b *backend) SignMessage(ctx context.Context, request *signingservice.SignRequest) (signingservice.Signature, error) {
+	return waitForResult(ctx, b.loop, func(done func(signingservice.Signature, error)) func() {
+		request.Done = done
+		return b.node.SignMessage(request)
+	})
+}
+
+func (b *backend) SubmitTenantRecord(ctx context.Context, body record.Body) (uint64, error) {
+	return waitForResult(ctx, b.loop, func(done func(uint64, error)) func() {
+		b.node.SubmitTenantRecord(body, done)
+		return nil
+	})
+}

@@ -1,0 +1,168 @@
+package replication
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// Two running replicas, the witnesses, can complete a cold rejoin without the replicas that are down, if they can
+// prove that the other three never formed a quorum. The proof is a fence from the previous boot of each restarted
+// replica. See journal/rejoin.md.
+const (
+	witnessCount = ReplicaCount - QuorumSize
+	// A peer is down after downTicks of silence, or if its link closes within exitTicks of an announcement, as it does
+	// when the process exits, or if it has not appeared within exitTicks of the start.
+	downTicks = 600
+	exitTicks = 3 * announcementTicks
+)
+
+// replicaSet has the bit 1<<id for each member.
+type replicaSet uint8
+
+func (s replicaSet) containsReplica(id ReplicaID) bool { return s&(1<<id) != 0 }
+
+// fence is the promise of one boot to drop the Raft messages of some replicas. It binds that boot for as long as
+// witnessCount peers may hold it. A later probe replaces it.
+type fence struct {
+	replicas replicaSet
+	// bounds holds, by ReplicaID-1, the boot's term and last entry when it fenced that replica.
+	bounds [ReplicaCount]fenceBound
+}
+
+type fenceBound struct {
+	term uint64
+	last EntryID
+}
+
+func (f *fence) Transcode(c *wire.Codec) {
+	wire.Uint(c, &f.replicas)
+	for index := range f.bounds {
+		if f.replicas.containsReplica(ReplicaID(index + 1)) {
+			wire.Uint(c, &f.bounds[index].term)
+			f.bounds[index].last.Transcode(c)
+		}
+	}
+}
+
+// coversReplicas reports whether each of absent was fenced before the boot went beyond tally.
+func (f *fence) coversReplicas(absent replicaSet, tally pollTally) bool {
+	for index, bound := range f.bounds {
+		if absent.containsReplica(ReplicaID(index+1)) && (bound.term > tally.term || bound.last.IsAfter(tally.last)) {
+			return false
+		}
+	}
+	return absent&^f.replicas == 0
+}
+
+// updateFence selects the fence for the next probes. It is empty until an earlier fence of a replica that is no
+// longer down has been withdrawn, so two disjoint pairs of witnesses never hold fences of each other.
+func (n *Node) updateFence() {
+	var down replicaSet
+	for _, p := range n.peers {
+		if n.tickCount >= p.downTick {
+			down |= 1 << p.id
+		}
+	}
+	if n.phase != phaseRunning || bits.OnesCount8(uint8(down)) > witnessCount || n.listFencedReplicas()&^down != 0 {
+		down = 0
+	}
+	for _, p := range n.peers {
+		if !n.fence.replicas.containsReplica(p.id) {
+			n.fence.bounds[p.id-1] = fenceBound{term: n.log.term, last: n.log.getLast()}
+		}
+	}
+	if n.phase == phaseRunning { // The rejoin has invalidated the fences of earlier boots.
+		n.storeFence(down | n.listFencedReplicas())
+	}
+	n.fence.replicas = down & n.log.fence.durable
+}
+
+// promiseFence returns the fence for the probe to holder at sendTime. A peer that answers no probes gets none,
+// because it could not confirm the withdrawal.
+func (n *Node) promiseFence(holder *peer, sendTime time.Duration) fence {
+	if n.fence.replicas.containsReplica(holder.id) || holder.health.answeredTime == 0 {
+		return fence{}
+	}
+	for _, p := range n.peers {
+		if n.fence.replicas.containsReplica(p.id) {
+			holder.fenceSendTimes[p.id-1] = sendTime
+		}
+	}
+	return n.fence
+}
+
+// listFencedReplicas returns the replicas that are in a fence that witnessCount peers may hold.
+func (n *Node) listFencedReplicas() (fenced replicaSet) {
+	for _, p := range n.peers {
+		holderCount := 0
+		for _, holder := range n.peers {
+			if sendTime := holder.fenceSendTimes[p.id-1]; sendTime != 0 && holder.health.answeredTime <= sendTime {
+				holderCount++
+			}
+		}
+		if holderCount >= witnessCount {
+			fenced |= 1 << p.id
+		}
+	}
+	return fenced
+}
+
+func (n *Node) isFenced(p *peer) bool {
+	return (n.fence.replicas | n.listFencedReplicas()).containsReplica(p.id)
+}
+
+// observeRejoins invalidates the fences of replicas that entries rejoin: a boot that this replica has not
+// confirmed may then run without one.
+func (n *Node) observeRejoins(entries []entry) {
+	for _, e := range entries {
+		if p, boot := n.parseRejoinEntry(e.data); p != nil && boot != p.boot {
+			n.distrustFences(p, boot)
+		}
+	}
+}
+
+// distrustFences records a boot of p that this replica has not confirmed, or zero for any number of them. That lasts
+// until the confirmed boot answers a new probe, which shows that it is the latest.
+func (n *Node) distrustFences(p *peer, boot nonce) {
+	if p.isDistrusted() && boot != p.unconfirmedBoot {
+		boot = nonce{}
+	}
+	p.previousFence, p.distrustTime, p.unconfirmedBoot = fence{}, n.getUptime(), boot
+}
+
+func (p *peer) isDistrusted() bool { return p.health.answeredTime <= p.distrustTime }
+
+func (n *Node) describeFences(pollID uint64) *fenceReport {
+	report := &fenceReport{id: pollID}
+	for _, p := range n.peers {
+		report.boots[p.id-1], report.fences[p.id-1] = p.boot, p.previousFence
+	}
+	return report
+}
+
+// checkFences reports whether the reports of current prove that the absent replicas have taken part in no commit or
+// election beyond tally.
+func (n *Node) checkFences(current *poll, tally pollTally) bool {
+	reportCount := 0
+	for _, report := range current.fenceReports {
+		if report == nil {
+			continue
+		}
+		reportCount++
+		for index, f := range report.fences {
+			id, boot := ReplicaID(index+1), n.boot
+			if current.fenceReports[index] != nil || current.absent.containsReplica(id) {
+				continue
+			}
+			if p := n.getPeer(id); p != nil {
+				boot = p.boot
+			}
+			if report.boots[index] != boot || !f.coversReplicas(current.absent, tally) {
+				return false
+			}
+		}
+	}
+	return reportCount >= witnessCount
+}

@@ -1,0 +1,288 @@
+package replication
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+const (
+	// tickInterval is the heartbeat interval and the unit of all timeouts. Timeouts count
+	// ticks, so the time during which the local process was descheduled does not count.
+	tickInterval = 50 * time.Millisecond
+	// announcementTicks is the period of announcements, polls and log compaction.
+	announcementTicks = 4
+)
+
+// phase is the life cycle of one boot.
+type phase uint8
+
+const (
+	// phaseStopped precedes Start and follows Stop or a failure.
+	phaseStopped phase = iota
+	// phaseRejoining waits for a warm or cold rejoin to determine what to copy.
+	phaseRejoining
+	// phaseCatchingUp copies entries or state from a peer.
+	phaseCatchingUp
+	// phaseRunning takes part in Raft.
+	phaseRunning
+)
+
+// Node is one replica.
+type Node struct {
+	config Config
+	random *rand.Rand
+	boot   nonce
+	phase  phase
+	// tickCount is the node's clock. requestCount numbers its polls and catch-up requests.
+	tickCount, requestCount uint64
+	startTime, uptime       time.Duration
+	tickTimer, advanceTimer eventloop.Timer
+
+	log         *replicaLog
+	stateWrites *writeQueue
+	// applied is the last entry in the state. It is zero while there is no complete state.
+	applied EntryID
+	// syncedIndex is an applied index that is durable in the state.
+	syncedIndex uint64
+
+	// peers holds the other four replicas.
+	peers  []*peer
+	rejoin rejoinState
+	// In phaseCatchingUp, exactly one of catchUp and rebuild is set.
+	catchUp *catchUp
+	rebuild *rebuild
+	// sourceError is the reason why the last source of a catch-up was rejected, until the replica runs.
+	sourceError   error
+	transferCount int
+	fence         fence
+	health        healthState
+	handover      handoverState
+
+	// raft is nil except in phaseRunning.
+	raft       *raft.RawNode
+	leadership Leadership
+	election   electionState
+	proposals  proposalQueue
+	reads      readQueue
+	// These timers are set for minProposalInterval after each batch, and minHeartbeatInterval after each round.
+	proposalTimer, heartbeatTimer eventloop.Timer
+}
+
+// NewNode reads the storage. It invokes no callback.
+func NewNode(config Config) (*Node, error) {
+	if config.ID < 1 || config.ID > ReplicaCount {
+		return nil, fmt.Errorf("replica ID is %d, expected 1 to %d", config.ID, ReplicaCount)
+	}
+	var seed [32]byte
+	if _, err := io.ReadFull(config.Random, seed[:]); err != nil {
+		return nil, fmt.Errorf("draw the boot nonce: %w", err)
+	}
+	config.Limits = config.Limits.applyDefaults()
+	n := &Node{config: config, random: rand.New(rand.NewChaCha8(seed))}
+	n.boot = n.drawNonce()
+	for id := ReplicaID(1); id <= ReplicaCount; id++ {
+		if id != config.ID {
+			n.peers = append(n.peers, &peer{id: id, challenge: n.drawNonce(), downTick: exitTicks})
+		}
+	}
+	if err := n.loadStorage(); err != nil {
+		return nil,
+			fmt.Errorf("read the referee data directory: %w; if it is damaged, delete it, and the replica copies the state "+
+				"from its peers", err)
+	}
+	return n, nil
+}
+
+func (n *Node) loadStorage() (err error) {
+	config := &n.config
+	n.stateWrites = &writeQueue{loop: config.Loop, store: config.Storage.State, onCommit: func() {},
+		onFailure: n.stopOnError}
+	logWrites := &writeQueue{loop: config.Loop, store: config.Storage.Log, onCommit: n.advanceRaft,
+		onFailure: n.stopOnError}
+	if n.log, err = openLog(logWrites, config.GenesisDigest, config.Limits.ChunkBytes); err != nil {
+		return err
+	}
+	if n.applied, err = readAppliedEntryID(config.Storage.State, config.GenesisDigest); err != nil {
+		return err
+	}
+	if n.applied.Index < n.log.compacted.Index {
+		return fmt.Errorf("the state ends at entry %d, but the log starts after entry %d", n.applied.Index,
+			n.log.compacted.Index)
+	}
+	if !n.log.containsEntryID(n.applied) {
+		// The state comes from a backup, or from a transfer that was interrupted at its last step.
+		n.log.resetEntries(n.applied)
+	}
+	return nil
+}
+
+// Start loads the state machine, if the disk holds a state, and begins to rejoin.
+func (n *Node) Start() error {
+	if n.applied.Index > 0 {
+		if err := n.config.StateMachine.Load(); err != nil {
+			return fmt.Errorf("load the state: %w", err)
+		}
+	}
+	n.config.Logger.Info("replica is rejoining", "applied_index", n.applied.Index, "last_index", n.log.lastIndex,
+		"initialized", n.log.initialized)
+	n.startTime = n.config.Loop.Now()
+	n.enterPhase(phaseRejoining)
+	n.tickTimer = n.config.Loop.Schedule(tickInterval, n.handleTick)
+	return nil
+}
+
+// Stop cancels timers and releases snapshots. No callback runs afterwards.
+func (n *Node) Stop() {
+	n.phase, n.raft, n.catchUp = phaseStopped, nil, nil
+	n.log.queue.stopped, n.stateWrites.stopped = true, true
+	eventloop.StopTimer(n.tickTimer)
+	eventloop.StopTimer(n.advanceTimer)
+	eventloop.StopTimer(n.reads.timer)
+	eventloop.StopTimer(n.proposalTimer)
+	eventloop.StopTimer(n.heartbeatTimer)
+	for _, p := range n.peers {
+		p.closeOutgoingTransfer()
+	}
+}
+
+func (n *Node) stopOnError(err error) {
+	if n.phase != phaseStopped {
+		n.Stop()
+		n.config.OnFailure(fmt.Errorf("replica %s stopped: %w", n.getName(n.config.ID), err))
+	}
+}
+
+func (n *Node) enterPhase(next phase) {
+	n.phase = next
+	for _, p := range n.peers {
+		n.sendAnnouncement(p)
+	}
+}
+
+// HandleMessage processes a message from an authenticated peer, and owns it afterwards.
+func (n *Node) HandleMessage(from ReplicaID, message []byte) {
+	p := n.getPeer(from)
+	if p == nil || n.phase == phaseStopped {
+		return
+	}
+	var e envelope
+	if err := wire.Decode(message, &e); err != nil {
+		n.config.Logger.Warn("dropped a replication message", "peer", n.getName(from), "error", err)
+		return
+	}
+	if m, ok := e.body.(*announcement); ok {
+		n.handleAnnouncement(p, &e, m)
+		return
+	}
+	if e.senderBoot != p.boot || e.receiverBoot != n.boot {
+		return
+	}
+	switch m := e.body.(type) {
+	case *raftMessage:
+		n.handleRaftMessage(p, m)
+	case *pollRequest:
+		n.handlePollRequest(p, m)
+	case *pollResponse:
+		n.handlePollResponse(p, m)
+	case *logRequest:
+		n.handleLogRequest(p, m)
+	case *logResponse:
+		n.handleLogResponse(p, m)
+	case *stateRequest:
+		n.handleStateRequest(p, m)
+	case *stateChunk:
+		n.handleStateChunk(p, m)
+	case *probe:
+		n.handleProbe(p, m)
+	case *probeResponse:
+		n.handleProbeResponse(p, m)
+	case *fenceReport:
+		n.handleFenceReport(p, m)
+	case *summaryRequest:
+		n.handleSummaryRequest(p, m)
+	case *summaryResponse:
+		n.handleSummaryResponse(p, m)
+	case *rebuildRequest:
+		n.handleRebuildRequest(p, m)
+	case *rebuildResponse:
+		n.handleRebuildResponse(p, m)
+	}
+}
+
+func (n *Node) sendMessage(to *peer, content body) {
+	e := envelope{senderBoot: n.boot, receiverBoot: to.boot, body: content}
+	n.config.Send(to.id, e.encode())
+}
+
+func (n *Node) handleTick() {
+	n.tickTimer = n.config.Loop.Schedule(tickInterval, n.handleTick)
+	if n.tickCount++; n.tickCount%announcementTicks == 0 {
+		for _, p := range n.peers {
+			n.sendAnnouncement(p)
+			n.expireOutgoingTransfer(p)
+		}
+		n.retryRejoin()
+		n.compactLog()
+	}
+	switch n.phase {
+	case phaseCatchingUp:
+		if n.rebuild != nil {
+			n.tickRebuild()
+		} else {
+			n.tickCatchUp()
+		}
+	case phaseRunning:
+		n.callRaft(n.tickElection)
+	case phaseStopped, phaseRejoining:
+	}
+	if n.tickCount%probeTicks == 0 && n.phase != phaseStopped {
+		n.tickHealth()
+	}
+	n.tickReads()
+}
+
+// compactLog drops the entries that are durable in the state and that no peer needs,
+// and syncs the state for the next call. An entry stays until four replicas have applied it,
+// up to Limits.MaxDegradedLogBytes, so two can confirm a state transfer after two disks are lost.
+func (n *Node) compactLog() {
+	if n.phase != phaseRunning {
+		return
+	}
+	var indices []uint64
+	for _, p := range n.peers {
+		indices = append(indices, p.appliedIndex)
+	}
+	slices.Sort(indices)
+	limits := n.config.Limits
+	n.log.compactSegments(min(n.syncedIndex, indices[1]), indices[0], limits)
+	if limits.MaxLogBytes = limits.MaxDegradedLogBytes; n.log.countBytes() > limits.MaxLogBytes {
+		n.log.compactSegments(n.syncedIndex, 0, limits)
+	}
+	if index := n.applied.Index; index > n.syncedIndex && !n.stateWrites.busy {
+		n.stateWrites.requestSync(func() { n.syncedIndex = index })
+	}
+}
+
+// SyncState calls done once all applied commands are durable in the state, where no leader can replace them.
+func (n *Node) SyncState(done func()) { n.stateWrites.requestSync(done) }
+
+func (n *Node) drawNonce() (drawn nonce) {
+	binary.BigEndian.PutUint64(drawn[:], n.random.Uint64()|1)
+	return drawn
+}
+
+func (n *Node) allocateRequestID() uint64 {
+	n.requestCount++
+	return n.requestCount
+}
+
+func (n *Node) getName(id ReplicaID) string { return n.config.Names[id-1] }

@@ -1,0 +1,151 @@
+package replication
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
+)
+
+// The first byte of an entry is its kind. The entry that starts a term is empty.
+const (
+	entryCommand = 1
+	// entryRejoin continues with a replica ID and its boot nonce.
+	entryRejoin = 2
+)
+
+// maxPendingProposalBytes bounds the commands that are proposed but not yet applied.
+const maxPendingProposalBytes = 64 << 20
+
+// minProposalInterval separates two batches of proposals. Each batch costs all replicas together 16
+// messages and five syncs, whatever its size. See journal/referee-load.md.
+const minProposalInterval = 10 * time.Millisecond
+
+type proposal struct {
+	data []byte
+	done func(result any, err error)
+}
+
+// proposalQueue holds the leader's unapplied proposals of the current term, in log order.
+type proposalQueue struct {
+	pending []proposal
+	// submittedCount is the length of the prefix of pending that Raft has received.
+	submittedCount int
+	byteCount      int
+}
+
+// Propose replicates command. Unless it returns an error, it calls done once: with the
+// result of Apply, after a quorum has synced the command, or with ErrLeadershipLost.
+// Commands apply in the order of the calls.
+func (n *Node) Propose(command []byte, done func(result any, err error)) error {
+	switch {
+	case len(command) > MaxCommandSize:
+		return fmt.Errorf("command has %d bytes, the limit is %d", len(command), MaxCommandSize)
+	case !n.isLeader():
+		return ErrNotLeader
+	case n.proposals.byteCount+len(command) > maxPendingProposalBytes:
+		return ErrOverloaded
+	}
+	n.enqueueProposal(append(append(make([]byte, 0, 1+len(command)), entryCommand), command...), done)
+	return nil
+}
+
+func (n *Node) enqueueProposal(data []byte, done func(any, error)) {
+	n.proposals.pending = append(n.proposals.pending, proposal{data, done})
+	n.proposals.byteCount += len(data) + entryOverheadBytes
+	if !n.log.queue.busy && n.proposalTimer == nil {
+		n.scheduleAdvance()
+	}
+}
+
+// submitProposals passes the new proposals to Raft as one batch. It waits for minProposalInterval
+// and for the log write in progress, so batches grow with the load. Raft would drop a batch during a handover.
+func (n *Node) submitProposals() {
+	q := &n.proposals
+	if q.submittedCount == len(q.pending) || n.log.queue.busy || n.proposalTimer != nil ||
+		n.raft.BasicStatus().LeadTransferee != raft.None {
+		return
+	}
+	n.proposalTimer = n.config.Loop.Schedule(minProposalInterval, func() {
+		n.proposalTimer = nil
+		n.advanceRaft()
+	})
+	batch := &raftpb.Message{Type: new(raftpb.MsgProp), From: new(uint64(n.config.ID))}
+	for _, p := range q.pending[q.submittedCount:] {
+		batch.Entries = append(batch.Entries, &raftpb.Entry{Data: p.data})
+	}
+	q.submittedCount = len(q.pending)
+	// Raft drops the batch only if it has just stepped down, which fails the proposals.
+	n.stepRaft(batch)
+}
+
+func (n *Node) announceCommands(entries []*raftpb.Entry) {
+	var commands [][]byte
+	for _, e := range entries {
+		if data := e.GetData(); len(data) > 0 && data[0] == entryCommand {
+			commands = append(commands, data[1:])
+		}
+	}
+	if len(commands) > 0 && n.config.OnAppend != nil {
+		n.config.OnAppend(commands)
+	}
+}
+
+// applyEntries ends a batch at each index whose snapshot a peer awaits.
+func (n *Node) applyEntries(entries []*raftpb.Entry) {
+	start := 0
+	for offset, e := range entries {
+		if n.phase != phaseStopped && (offset == len(entries)-1 || n.isSnapshotAwaited(e.GetIndex())) {
+			n.applyBatch(entries[start : offset+1])
+			start = offset + 1
+		}
+	}
+	for _, e := range entries {
+		if p, _ := n.parseRejoinEntry(e.GetData()); p != nil && n.phase != phaseStopped {
+			n.sendAnnouncement(p) // The new applied index confirms the leader's grant.
+		}
+	}
+}
+
+func (n *Node) applyBatch(entries []*raftpb.Entry) {
+	batch := n.config.Storage.State.NewBatch()
+	defer batch.Close()
+	results := make([]any, len(entries))
+	var entryID EntryID
+	for offset, e := range entries {
+		entryID = EntryID{Term: e.GetTerm(), Index: e.GetIndex()}
+		var err error
+		if results[offset], err = n.applyEntry(batch, entryID, e.GetData()); err != nil {
+			n.stopOnError(fmt.Errorf("apply log entry %d: %w", entryID.Index, err))
+			return
+		}
+	}
+	writeStateMarker(batch, n.config.GenesisDigest, entryID)
+	if err := batch.Commit(kv.NoSync); err != nil {
+		n.stopOnError(fmt.Errorf("write the state to disk: %w", err))
+		return
+	}
+	n.applied = entryID
+	n.takeAwaitedSnapshots()
+	n.config.StateMachine.HandleCommit()
+	// A ready leader has applied the first entry of its term, so the rest are its proposals.
+	for _, result := range results {
+		if q := &n.proposals; n.isLeader() {
+			p := q.pending[0]
+			q.pending[0] = proposal{}
+			q.pending, q.submittedCount, q.byteCount = q.pending[1:], q.submittedCount-1,
+				q.byteCount-len(p.data)-entryOverheadBytes
+			p.done(result, nil)
+		}
+	}
+}
+
+func (n *Node) applyEntry(batch kv.ReadWriter, entryID EntryID, data []byte) (any, error) {
+	if len(data) == 0 || data[0] != entryCommand {
+		return entryID, nil
+	}
+	return n.config.StateMachine.Apply(batch, data[1:])
+}

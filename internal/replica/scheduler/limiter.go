@@ -1,0 +1,336 @@
+package scheduler
+
+import (
+	"container/list"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+)
+
+// Bounds of the limit, in unanimous sessions on a local network.
+const (
+	MinLimit     = 8
+	InitialLimit = 32
+	MaxLimit     = 2048
+)
+
+const (
+	// unitsPerSession makes weights integers, so that their sums return to zero.
+	unitsPerSession = 1024
+	// roundTripCount is the most round trips in sequence that a permit covers.
+	roundTripCount = 6
+	// localDuration is that of typical work on a saturated local network.
+	localDuration = 300 * time.Millisecond
+	// At smallLimit, the targets are twice as long.
+	smallLimit = 32
+	// relaxedTargetFactor scales the targets while cores are idle, and while no small flow would gain from short queues.
+	// Longer ones make larger batches.
+	relaxedTargetFactor = 3
+	// A permit stops counting after expiryTimeout and its round trips, so that stalled work cannot block all other.
+	expiryTimeout = 3 * time.Second
+	// maxOverdraftFactor bounds, relative to the limit, the work that flows below their fair share may add.
+	maxOverdraftFactor = 2
+	// A flow with at most smallFlowSize jobs is small. A busy cluster runs that many speculations for all of those, and
+	// for the flows whose jobs are at most 1/smallFlowDivisor of all.
+	smallFlowSize    = 4
+	smallFlowDivisor = 16
+	// maxQuietPermitCount is the most permits with which even a busy cluster speculates.
+	maxQuietPermitCount = 16
+	// smallFlowTimeout is how long the limiter expects another request after that of a small flow.
+	smallFlowTimeout = time.Minute
+)
+
+// Cost describes one kind of work.
+type Cost struct {
+	// Weight is the CPU time per second of the work, relative to that of a unanimous session.
+	Weight int
+	// Target is the duration on a local network at which the cluster is saturated, with little queueing.
+	Target time.Duration
+}
+
+// Work is what a permit allows.
+type Work struct {
+	// Flow is the unit of fairness, such as the signatures of one tenant.
+	Flow string
+	Cost Cost
+	// CanStart, if set, is a condition beside the limit. While it is false, the work blocks its flow's queue.
+	CanStart func() bool
+}
+
+// Limiter bounds the sum of the weights of all running work, so that the cluster is saturated and little more.
+//
+// On a saturated cluster, latency is proportional to concurrency (Little's law). Each permit that ends before its
+// target therefore raises the limit by up to its weight, and each later one lowers it.
+type Limiter struct {
+	loop eventloop.Loop
+	load Load
+	// deferStep runs a function after the caller's step.
+	deferStep func(func())
+	limit     int
+	total     usage
+	flows     map[string]*usage
+	queue     queue
+	// running holds each running *Permit, oldest first.
+	running list.List
+	// smallFlowDeadline is set when work of a small flow ends while larger flows queue.
+	smallFlowDeadline            time.Duration
+	speculationCount             int
+	isDispatchPending, isStopped bool
+}
+
+// usage is that of one flow, or of all.
+type usage struct {
+	running, reserved int
+	// permitCount counts the permits that have not ended, and jobCount those of them that are queued or reserved.
+	permitCount, jobCount int
+}
+
+type permitState uint8
+
+const (
+	stateEnded permitState = iota
+	stateQueued
+	stateRunning
+	stateReserved
+)
+
+// Permit is a share of the limit, or a position in the queue for one.
+type Permit struct {
+	Work
+	limiter *Limiter
+	flow    *usage
+	state   permitState
+	// priority and start are those of a queued permit.
+	priority      Priority
+	start         func()
+	weight        int
+	startTime     time.Duration
+	isSpeculation bool
+	// element is the permit's position in its flow's queue, or in Limiter.running.
+	element *list.Element
+}
+
+// NewLimiter returns a limiter at InitialLimit. It starts queued work only within a function that it passes to
+// deferStep.
+func NewLimiter(loop eventloop.Loop, load Load, deferStep func(func())) *Limiter {
+	return &Limiter{loop: loop, load: load, deferStep: deferStep, limit: InitialLimit * unitsPerSession,
+		flows: make(map[string]*usage)}
+}
+
+// Stop ends the starting of queued work.
+func (l *Limiter) Stop() { l.isStopped = true }
+
+// GetLimit returns the limit in unanimous sessions on a local network.
+func (l *Limiter) GetLimit() int { return l.limit / unitsPerSession }
+
+// HasWork reports whether any permit has not ended.
+func (l *Limiter) HasWork() bool { return l.total.permitCount > 0 }
+
+// EstimateWait returns how long the cluster needs for workCount pieces of work with cost.
+func (l *Limiter) EstimateWait(cost Cost, workCount int) time.Duration {
+	return cost.Target * time.Duration(workCount*cost.Weight) / time.Duration(l.GetLimit())
+}
+
+func (l *Limiter) newPermit(work Work) *Permit {
+	if l.flows[work.Flow] == nil {
+		l.flows[work.Flow] = new(usage)
+	}
+	return &Permit{Work: work, limiter: l, flow: l.flows[work.Flow]}
+}
+
+// computeCapacity adds the work that is in transit to the limit, which therefore does not depend on the distance.
+func (l *Limiter) computeCapacity() int {
+	return int(time.Duration(l.limit) * (localDuration + l.computeTransitTime()) / localDuration)
+}
+
+// computeTransitTime is zero on a local network.
+func (l *Limiter) computeTransitTime() time.Duration {
+	return roundTripCount * l.load.GetDistance().Truncate(delayPerTask)
+}
+
+// setState keeps the sums in line with the states of the permits.
+func (p *Permit) setState(state permitState, weight int) {
+	p.addUsage(-1)
+	p.state, p.weight = state, weight
+	p.addUsage(1)
+}
+
+func (p *Permit) addUsage(sign int) {
+	for _, u := range [...]*usage{p.flow, &p.limiter.total} {
+		switch p.state {
+		case stateEnded:
+			continue
+		case stateRunning:
+			u.running += sign * p.weight
+		default:
+			u.reserved, u.jobCount = u.reserved+sign*p.weight, u.jobCount+sign
+		}
+		u.permitCount += sign
+	}
+}
+
+// EnqueueWork returns a permit that waits. The limiter calls start, in a later step, once it runs.
+func (l *Limiter) EnqueueWork(work Work, priority Priority, start func()) *Permit {
+	p := l.newPermit(work)
+	p.priority, p.start = priority, start
+	p.setState(stateQueued, 0)
+	l.queue.push(p)
+	l.scheduleDispatch()
+	return p
+}
+
+// AcquirePermit returns a running permit even beyond the limit, for work that is too far advanced to wait.
+func (l *Limiter) AcquirePermit(work Work) *Permit {
+	p := l.newPermit(work)
+	l.runPermit(p)
+	return p
+}
+
+// ReserveCapacity makes new requests, but no due work, leave room for work that will follow with the given probability.
+func (l *Limiter) ReserveCapacity(work Work, probability float64) *Permit {
+	p := l.newPermit(work)
+	p.setState(stateReserved, int(probability*float64(work.Cost.Weight*unitsPerSession)))
+	return p
+}
+
+// CanRunDue reports whether work with PriorityDue would start at once.
+func (l *Limiter) CanRunDue(work Work) bool { return l.canRun(&work, PriorityDue) }
+
+// StartSpeculation returns a running permit for work that only saves latency, or nil if the cluster lacks capacity.
+// It has the lowest priority, never waits, and leaves a quarter of the limit to new requests.
+func (l *Limiter) StartSpeculation(work Work) *Permit {
+	// A few jobs saturate the cores only in bursts. Requests that queue behind reservations would not use idle ones.
+	isQuiet := !l.load.IsBusy() || l.total.permitCount <= maxQuietPermitCount
+	hasIdleCores := isQuiet && 4*l.total.running < 3*l.computeCapacity() &&
+		(l.queue.length == 0 || l.total.reserved > 2*l.total.running)
+	isCheap := l.getUsage(work.Flow).jobCount <= max(smallFlowSize, l.total.jobCount/smallFlowDivisor) &&
+		l.speculationCount < smallFlowSize
+	if !hasIdleCores && !isCheap || !l.canRun(&work, PriorityDue) {
+		return nil
+	}
+	p := l.AcquirePermit(work)
+	p.isSpeculation = true
+	l.speculationCount++
+	return p
+}
+
+func (l *Limiter) getUsage(flow string) usage {
+	if u := l.flows[flow]; u != nil {
+		return *u
+	}
+	return usage{}
+}
+
+// canRun lets the urgent work of a flow below its fair share exceed the limit. The larger flows then wait for longer.
+func (l *Limiter) canRun(work *Work, priority Priority) bool {
+	flow, capacity := l.getUsage(work.Flow), l.computeCapacity()
+	totalLoad, flowLoad := l.total.running, flow.running
+	if priority != PriorityDue {
+		totalLoad, flowLoad = totalLoad+l.total.reserved, flowLoad+flow.reserved
+	}
+	isBelowShare := flowLoad*len(l.flows) < capacity && l.total.running < maxOverdraftFactor*capacity
+	return (totalLoad < capacity || isBelowShare && priority <= PriorityLive) && (work.CanStart == nil || work.CanStart())
+}
+
+func (l *Limiter) runPermit(p *Permit) {
+	p.setState(stateRunning, p.Cost.Weight*unitsPerSession)
+	p.startTime, p.element = l.loop.Now(), l.running.PushBack(p)
+}
+
+func (l *Limiter) scheduleDispatch() {
+	if !l.isDispatchPending && l.queue.length > 0 {
+		l.isDispatchPending = true
+		l.deferStep(l.dispatchWork)
+	}
+}
+
+func (l *Limiter) dispatchWork() {
+	for !l.isStopped {
+		p := l.queue.pop(func(p *Permit) bool { return l.canRun(&p.Work, p.priority) })
+		if p == nil {
+			break
+		}
+		l.runPermit(p)
+		p.start()
+	}
+	l.isDispatchPending = false
+}
+
+// HandleTick must be called periodically. It expires stalled permits, and starts the work whose CanStart has changed.
+func (l *Limiter) HandleTick() {
+	for l.running.Len() > 0 {
+		oldest := l.running.Front().Value.(*Permit)
+		if l.loop.Now()-oldest.startTime < expiryTimeout+2*l.computeTransitTime() {
+			break
+		}
+		oldest.Release()
+	}
+	l.scheduleDispatch()
+}
+
+// IsQueued reports whether the permit still waits. Like the methods below, it accepts a nil or an ended permit.
+func (p *Permit) IsQueued() bool { return p != nil && p.state == stateQueued }
+
+// Release ends a permit whose work is complete, or waits for something other than a processor from now on. The
+// duration of a running one adjusts the limit.
+func (p *Permit) Release() {
+	if p != nil && p.state == stateRunning {
+		p.limiter.adjustLimit(p)
+	}
+	p.Cancel()
+}
+
+// ReleaseAs is Release for work that has turned out to have the target of cost.
+func (p *Permit) ReleaseAs(cost Cost) {
+	if p != nil {
+		p.Cost.Target = cost.Target
+	}
+	p.Release()
+}
+
+// Cancel ends a permit in any state. Its duration says nothing about the load.
+func (p *Permit) Cancel() {
+	if p == nil || p.state == stateEnded {
+		return
+	}
+	l := p.limiter
+	if p.state == stateQueued {
+		l.queue.remove(p)
+	}
+	if p.state == stateRunning {
+		l.running.Remove(p.element)
+	}
+	if p.isSpeculation {
+		l.speculationCount--
+	}
+	p.setState(stateEnded, 0)
+	if p.flow.permitCount == 0 {
+		delete(l.flows, p.Flow)
+	}
+	l.scheduleDispatch()
+}
+
+// adjustLimit changes only a limit of which a third is in use, because the latency says nothing about any other.
+func (l *Limiter) adjustLimit(p *Permit) {
+	if p.flow.permitCount <= smallFlowSize && l.queue.length > smallFlowSize {
+		l.smallFlowDeadline = l.loop.Now() + smallFlowTimeout
+	}
+	capacity := l.computeCapacity()
+	if 3*(l.total.running+l.total.reserved) < capacity {
+		return
+	}
+	// The work itself takes longer on a cluster that can run little of it at once.
+	target := p.Cost.Target + p.Cost.Target*smallLimit*unitsPerSession/time.Duration(l.limit)
+	if !l.load.IsBusy() || l.loop.Now() >= l.smallFlowDeadline {
+		target *= relaxedTargetFactor
+	}
+	// Per generation of permits, the limit nearly doubles with idle cores. Otherwise it changes by half of the relative
+	// error of the whole duration, because larger steps oscillate.
+	transitTime, scale := l.computeTransitTime(), target
+	if l.load.IsBusy() {
+		scale = 2 * (target + transitTime)
+	}
+	latency := max(l.loop.Now()-p.startTime-transitTime, 0)
+	step := time.Duration(p.weight*l.limit/capacity) * max(target-latency, -scale/2) / scale
+	l.limit = min(max(l.limit+int(step), MinLimit*unitsPerSession), MaxLimit*unitsPerSession)
+}

@@ -1,0 +1,193 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+)
+
+const (
+	// delayPerTask is how much one unfinished task is assumed to delay another on the same worker.
+	delayPerTask = 5 * time.Millisecond
+	// In a busy cluster, even the shortest round trips include up to busyRoundTripResolution of queueing.
+	busyRoundTripResolution = 25 * time.Millisecond
+	// With idle cores, a hedge is speculation and starts after minIdleTimeout. Otherwise it needs minBusyTimeout.
+	minIdleTimeout = 150 * time.Millisecond
+	minBusyTimeout = time.Second
+	maxTimeout     = 20 * time.Second
+	// A timeout is at least timeoutFactor times the usual delay of an answer, and covers that many round trips.
+	timeoutFactor    = 3
+	answerWindowSize = 32
+	// maxProgressFactor is the number of timeouts for which reports of progress postpone a hedge.
+	maxProgressFactor = 8
+	// A suspected worker gets one trial task after minTrialDelay, which doubles with each failed trial.
+	minTrialDelay = time.Second
+	maxTrialDelay = 16 * time.Second
+)
+
+// Link describes the path to a worker.
+type Link struct {
+	IsConnected bool
+	// IsImpaired is set if the worker is known to serve worse than the others.
+	IsImpaired bool
+	RoundTrip  time.Duration
+}
+
+// Pool is a set of interchangeable workers for one kind of task. A worker is identified by its index.
+type Pool struct {
+	loop    eventloop.Loop
+	load    Load
+	getLink func(worker int) Link
+	workers []workerState
+	// choiceCount numbers the results of ChooseWorker.
+	choiceCount  int
+	answerDelays Window
+}
+
+type workerState struct {
+	taskCount, lastChoice int
+	// trialDelay is zero unless the worker is suspected. Its next trial is at trialTime.
+	trialDelay, trialTime time.Duration
+}
+
+// NewPool returns a pool without tasks.
+func NewPool(loop eventloop.Loop, load Load, workerCount int, getLink func(worker int) Link) *Pool {
+	return &Pool{loop: loop, load: load, getLink: getLink, workers: make([]workerState, workerCount),
+		answerDelays: NewWindow(answerWindowSize)}
+}
+
+// IsReliable reports whether worker is connected, and neither impaired nor suspected.
+func (p *Pool) IsReliable(worker int) bool {
+	link := p.getLink(worker)
+	return link.IsConnected && !link.IsImpaired && p.loop.Now() >= p.workers[worker].trialTime
+}
+
+// IsDown reports whether worker has answered nothing from a stall until its first trial, and waits for the next one.
+func (p *Pool) IsDown(worker int) bool {
+	return p.workers[worker].trialDelay > minTrialDelay && p.loop.Now() < p.workers[worker].trialTime
+}
+
+// ChooseWorker returns the connected candidate that should answer first, by its round trip and its unfinished tasks.
+// Equal ones take turns. It returns an unreliable one only if there is no other.
+func (p *Pool) ChooseWorker(isCandidate func(worker int) bool) (chosen int, found bool) {
+	var bestRank [3]int
+	for worker := range p.workers {
+		link, state := p.getLink(worker), &p.workers[worker]
+		if !link.IsConnected || !isCandidate(worker) {
+			continue
+		}
+		if p.load.IsBusy() {
+			link.RoundTrip = link.RoundTrip.Truncate(busyRoundTripResolution)
+		}
+		rank := [3]int{1, state.taskCount + int((link.RoundTrip+delayPerTask-1)/delayPerTask), state.lastChoice}
+		if p.IsReliable(worker) {
+			rank[0] = 0
+		}
+		if !found || slices.Compare(rank[:], bestRank[:]) < 0 {
+			chosen, bestRank, found = worker, rank, true
+		}
+	}
+	if found {
+		p.choiceCount++
+		p.workers[chosen].lastChoice = p.choiceCount
+	}
+	return chosen, found
+}
+
+// SuspectWorker makes the pool prefer other workers, until worker answers a trial task.
+func (p *Pool) SuspectWorker(worker int) {
+	if state := &p.workers[worker]; state.trialDelay == 0 {
+		state.trialDelay, state.trialTime = minTrialDelay, p.loop.Now()+minTrialDelay
+	}
+}
+
+// Task is one worker's part in a job. A hedged task continues beside its replacement.
+type Task struct {
+	Worker int
+
+	pool               *Pool
+	startTime, timeout time.Duration
+	timer              eventloop.DeadlineTimer
+	// onStall is nil once the task has stalled, was answered or has finished.
+	onStall                func()
+	isAnswered, isFinished bool
+}
+
+// StartTask counts a task that the caller sends to worker. Unless the worker answers in time, the pool suspects it
+// and calls onStall, which should hedge the task. hedgeCount is the number of the job's earlier hedges, each of which
+// doubles the timeout. With a nil onStall, the task has no timeout.
+func (p *Pool) StartTask(worker, hedgeCount int, onStall func()) *Task {
+	state, now := &p.workers[worker], p.loop.Now()
+	t := &Task{Worker: worker, pool: p, startTime: now, timeout: p.computeTimeout(worker, hedgeCount), onStall: onStall}
+	if state.trialDelay > 0 && now >= state.trialTime {
+		state.trialDelay = min(2*state.trialDelay, maxTrialDelay)
+		state.trialTime = now + state.trialDelay
+	}
+	state.taskCount++
+	t.restartTimer(t.timeout)
+	return t
+}
+
+// computeTimeout grows with the worker's backlog, because hedging a worker that is only busy would add to the load.
+func (p *Pool) computeTimeout(worker, hedgeCount int) time.Duration {
+	timeout := minIdleTimeout
+	if p.load.IsBusy() {
+		timeout = minBusyTimeout
+	}
+	timeout += 2*delayPerTask*time.Duration(p.workers[worker].taskCount) + timeoutFactor*p.load.GetDistance()
+	timeout = max(timeout, timeoutFactor*p.answerDelays.FindLowerQuartile())
+	return min(timeout<<min(hedgeCount, 8), maxTimeout)
+}
+
+func (t *Task) restartTimer(timeout time.Duration) {
+	if t.onStall == nil {
+		return
+	}
+	t.timer.RestartTimer(t.pool.loop, timeout, func() {
+		onStall := t.onStall
+		t.onStall = nil
+		t.pool.SuspectWorker(t.Worker)
+		onStall()
+	})
+}
+
+// RecordProgress postpones the hedge of a long task whose worker is still running.
+func (t *Task) RecordProgress() {
+	t.restartTimer(min(t.timeout, t.startTime+maxProgressFactor*t.timeout-t.pool.loop.Now()))
+}
+
+// RecordAnswer cancels the hedge, and ends any suspicion of the worker. Only the first call has an effect.
+func (t *Task) RecordAnswer() {
+	if t.isAnswered {
+		return
+	}
+	t.isAnswered = true
+	t.CancelHedge()
+	state := &t.pool.workers[t.Worker]
+	state.trialDelay, state.trialTime = 0, 0
+}
+
+// SampleAnswer is RecordAnswer for a task whose duration is typical of the pool. The caller must not pass an answer
+// that its own timeout has caused.
+func (t *Task) SampleAnswer() {
+	if !t.isAnswered {
+		t.pool.answerDelays.AddSample(t.pool.loop.Now() - t.startTime)
+	}
+	t.RecordAnswer()
+}
+
+// CancelHedge stops the timeout without a judgment of the worker.
+func (t *Task) CancelHedge() {
+	t.onStall = nil
+	t.timer.StopTimer()
+}
+
+// Finish removes the task from its worker's count. It may be called more than once.
+func (t *Task) Finish() {
+	t.CancelHedge()
+	if !t.isFinished {
+		t.isFinished = true
+		t.pool.workers[t.Worker].taskCount--
+	}
+}

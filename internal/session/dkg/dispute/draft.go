@@ -1,0 +1,135 @@
+package dispute
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+// draft is a key that the dispute may issue, and the state of its verification.
+type draft struct {
+	*protocol.KeyDraft
+	inputs      *protocol.DisputeInputs
+	isVerifying bool
+	// The verification sets either key or err.
+	key *protocol.VerifiedKey
+	err error
+}
+
+// newDraft returns the draft of a key from at least t qualified dealers, or nils if no t of them fit the size limit.
+func (d *dispute) newDraft(qualified protocol.IndexSet) (*protocol.KeyDraft, *protocol.DisputeInputs) {
+	s := d.session
+	qualified, receipts := d.trimDealers(qualified)
+	if !s.IsReshare() && !s.FitsRecoveryLimit(receipts) {
+		return nil, nil
+	}
+	inputs, record := new(protocol.DisputeInputs), &protocol.DisputeRecord{Ejected: d.ejectedMembers,
+		ExcludedHeaders: d.listHeaders(s.GetAllIndices() &^ qualified), Receipts: receipts}
+	for member := range d.acknowledged.All() {
+		record.Acknowledgements = append(record.Acknowledgements, *d.members[member-1].acknowledgement)
+	}
+	inputs.Combination = d.combination
+	for dealer := range (qualified | d.combined).All() {
+		inputs.Dealings[dealer-1] = d.dealers[dealer-1].dealing
+	}
+	for _, receipt := range receipts {
+		inputs.Justifications[receipt.Dealer-1] = d.dealers[receipt.Dealer-1].justification
+	}
+	return &protocol.KeyDraft{Dispute: record, Qualified: qualified}, inputs
+}
+
+// trimDealers returns the dealers to record, and the receipts that some member still depends on. While more than t
+// dealers remain, it drops justified ones: in a reshare always, since that stores each justification separately, and
+// otherwise until the receipts fit the size limit.
+func (d *dispute) trimDealers(qualified protocol.IndexSet) (protocol.IndexSet, []protocol.Receipt) {
+	s := d.session
+	var receipts []protocol.Receipt
+	dealerCounts := make(map[protocol.IndexSet]int) // By recipient set.
+	for dealer := range qualified.All() {
+		if state := &d.dealers[dealer-1]; d.findUnserved(state) != 0 {
+			receipts = append(receipts, state.justification.Justification.Receipt)
+			dealerCounts[state.recipients]++
+		}
+	}
+	// Dealers that need a justification themselves go first, and then rare recipient sets, which add recovery groups.
+	unserved := d.collectUnserved(qualified)
+	computeRank := func(receipt protocol.Receipt) int {
+		if unserved.Contains(d.findMemberIndex(receipt.Dealer)) {
+			return 0
+		}
+		return dealerCounts[receipt.Recipients]
+	}
+	for qualified.Count() > int(s.Threshold) && len(receipts) > 0 && (s.IsReshare() || !s.FitsRecoveryLimit(receipts)) {
+		dropped := slices.MinFunc(receipts, func(a, b protocol.Receipt) int {
+			return cmp.Compare(computeRank(a), computeRank(b))
+		}).Dealer
+		qualified.Remove(dropped)
+		receipts = slices.DeleteFunc(receipts, func(receipt protocol.Receipt) bool { return receipt.Dealer == dropped })
+	}
+	return qualified, receipts
+}
+
+// updateDraft makes the dispute's draft one from these dealers, and reports false if they yield none. It keeps the
+// draft if the inputs are the same, so that a late acknowledgement repeats no verification. It also does so if only a
+// late dealer's header is new, unless time remains: members report that header after the closing.
+func (d *dispute) updateDraft(dealers protocol.IndexSet) bool {
+	isQueued := func(check *protocol.JustificationCheck) bool {
+		dealer := check.Dealing.Header.Dealer
+		return dealers.Contains(dealer) && d.findUnserved(&d.dealers[dealer-1]) != 0
+	}
+	if dealers.Count() < int(d.session.Threshold) || slices.ContainsFunc(d.unverified, isQueued) {
+		return false
+	}
+	content, inputs := d.newDraft(dealers)
+	if content == nil {
+		return false
+	}
+	if d.isDraftSufficient(dealers, content) {
+		return true
+	}
+	isNew := d.draft == nil || *d.draft.inputs != *inputs ||
+		len(d.draft.Dispute.ExcludedHeaders) != len(content.Dispute.ExcludedHeaders) && d.now < d.getProofCutoff()
+	if isNew {
+		d.draft = &draft{KeyDraft: content, inputs: inputs}
+	}
+	if !slices.ContainsFunc(content.Dispute.Receipts, func(receipt protocol.Receipt) bool {
+		return d.dealers[receipt.Dealer-1].stage != stageJustified
+	}) {
+		d.verifyDraft(d.draft)
+	} else if isNew {
+		d.runner.config.Verifier.PrepareKey(d.session.Session, content, inputs)
+	}
+	return true
+}
+
+// isDraftSufficient reports whether the draft that is being signed is still valid, and better than starting again with
+// content. Otherwise faulty members could cause a new draft with each dealer that they accept, up to the deadline.
+func (d *dispute) isDraftSufficient(dealers protocol.IndexSet, content *protocol.KeyDraft) bool {
+	current := d.draft
+	if current == nil || !current.isVerifying || current.Qualified&^dealers != 0 || len(content.Dispute.Receipts) == 0 {
+		return false
+	}
+	for dealer := range (content.Qualified &^ current.Qualified).All() {
+		state := &d.dealers[dealer-1]
+		if cmp.Or(state.answerTime, d.now) <= d.computeAnswerDeadline(state) {
+			return false
+		}
+	}
+	return d.now > d.proofDeadline || current.Qualified == content.Qualified &&
+		len(current.Dispute.ExcludedHeaders) == len(content.Dispute.ExcludedHeaders)
+}
+
+// verifyDraft has the key built and signed, usually before the deadline. The key stays here until the draft is final.
+func (d *dispute) verifyDraft(current *draft) {
+	if current.isVerifying {
+		return
+	}
+	current.isVerifying = true
+	d.runner.config.Verifier.VerifyKey(d.session.Session, current.KeyDraft, current.inputs,
+		func(key *protocol.VerifiedKey, err error) {
+			if current.key, current.err = key, err; d.draft == current {
+				d.runner.sendResult(d)
+			}
+		})
+}

@@ -1,0 +1,211 @@
+package dispute
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+// maxPendingJudgments bounds one peer's evidence and late headers that are being judged or proposed, apart from
+// evidence within its allowance. Operators resend what is dropped.
+const maxPendingJudgments = 24
+
+// ErrProposalNotDecided is wrapped by the error of a verdict that the ledger has neither applied nor rejected.
+var ErrProposalNotDecided = errors.New("the ledger has not decided on the proposal")
+
+// JudgeLedger is the replica's applied ledger. Each proposal's callback runs inside the loop, after the call has
+// returned.
+type JudgeLedger interface {
+	IsEjected(operator signature.PublicKey) bool
+	// FindHeader returns the descriptor of a closed session, or nil, and the header that the ledger
+	// holds for that dealer, in the closing record or as a late header, or nil.
+	FindHeader(id protocol.SessionID, dealer protocol.Index) (*protocol.Descriptor, *protocol.Header)
+	ProposeVerdict(evidence *protocol.Evidence, done func(error))
+	ProposeLateHeader(session *protocol.Session, header protocol.Header, done func(error))
+}
+
+// JudgeConfig holds the ports of a Judge.
+type JudgeConfig struct {
+	Loop   eventloop.Loop
+	Sender message.Sender
+	Ledger JudgeLedger
+	// HoldSession and ReleaseSession enclose each judgment that must precede the closing of its session.
+	HoldSession, ReleaseSession func(protocol.SessionID)
+	Logger                      *slog.Logger
+}
+
+// Judge turns evidence and late headers into verdicts. It keeps no durable state.
+type Judge struct {
+	config   JudgeConfig
+	sessions map[protocol.SessionID]*judgedSession
+	// pendingJudgments counts each peer's evidence and late headers under verification.
+	pendingJudgments map[signature.PublicKey]int
+	// pendingVerdicts holds, by culprit, a queue of evidence whose first element is being proposed.
+	pendingVerdicts map[signature.PublicKey][]pendingVerdict
+	// falseAccusers lists the members that lost their evidence allowance. No honest member is ever among them.
+	falseAccusers map[signature.PublicKey]bool
+	// proposedHeaders holds the late headers whose proposals are in flight.
+	proposedHeaders map[message.HeaderID]*protocol.Header
+}
+
+type judgedSession struct {
+	*protocol.Session
+	// accusations lists the evidence allowances that members have used.
+	accusations []accusation
+}
+
+// NewJudge returns a judge without sessions.
+func NewJudge(config JudgeConfig) *Judge {
+	return &Judge{
+		config:           config,
+		sessions:         make(map[protocol.SessionID]*judgedSession),
+		pendingJudgments: make(map[signature.PublicKey]int),
+		pendingVerdicts:  make(map[signature.PublicKey][]pendingVerdict),
+		falseAccusers:    make(map[signature.PublicKey]bool),
+		proposedHeaders:  make(map[message.HeaderID]*protocol.Header),
+	}
+}
+
+// StartSession grants the members of an open session their evidence allowances.
+func (j *Judge) StartSession(session *protocol.Session) {
+	if known := j.sessions[session.SessionID]; known == nil || known.Context != session.Context {
+		j.sessions[session.SessionID] = &judgedSession{Session: session}
+	}
+}
+
+// FinishSession forgets a session once the ledger has closed it.
+func (j *Judge) FinishSession(id protocol.SessionID) { delete(j.sessions, id) }
+
+// HandleMessage handles evidence and late headers, and ignores all other messages.
+func (j *Judge) HandleMessage(from signature.PublicKey, received message.Message) {
+	switch received := received.(type) {
+	case *message.EvidenceSubmission:
+		j.handleEvidence(from, received)
+	case *message.LateHeader:
+		j.handleLateHeader(from, received)
+	}
+}
+
+// offloadJudgment runs work for peer outside the loop.
+func (j *Judge) offloadJudgment(peer signature.PublicKey, work, done func()) {
+	j.pendingJudgments[peer]++
+	j.config.Loop.Offload(work, func() {
+		j.releaseJudgment(peer)
+		done()
+	})
+}
+
+func (j *Judge) releaseJudgment(peer signature.PublicKey) {
+	if j.pendingJudgments[peer]--; j.pendingJudgments[peer] == 0 {
+		delete(j.pendingJudgments, peer)
+	}
+}
+
+// accusation identifies one member's evidence against one dealer of a session.
+type accusation struct {
+	accuser signature.PublicKey
+	dealer  protocol.Index
+}
+
+// HasEvidenceAllowance reports whether submission is exempt from every limit, because dropping it could let a
+// cheater qualify. A member has one such submission per dealer of each open session, until one of them is false.
+// Members receive no justifications, so those are never exempt.
+func (j *Judge) HasEvidenceAllowance(from signature.PublicKey, submission *message.EvidenceSubmission) bool {
+	evidence := &submission.Evidence
+	s, dealer := j.sessions[evidence.Descriptor.SessionID], evidence.Header.Dealer
+	return s != nil && !j.falseAccusers[from] && protocol.FindIndex(s.Members, from) != 0 &&
+		s.GetAllIndices().Contains(dealer) && evidence.Justification == nil &&
+		!slices.Contains(s.accusations, accusation{from, dealer}) && evidence.Descriptor.ComputeContext() == s.Context
+}
+
+func (j *Judge) handleEvidence(from signature.PublicKey, submission *message.EvidenceSubmission) {
+	reportIfSettled := func() bool {
+		isSettled := j.config.Ledger.IsEjected(submission.Culprit)
+		if isSettled {
+			j.config.Sender.Send(from, &message.EvidenceSettled{Culprit: submission.Culprit})
+		}
+		return isSettled
+	}
+	if reportIfSettled() {
+		return
+	}
+	// The session that the evidence names does not close until the verdict is applied.
+	var held *judgedSession
+	if j.HasEvidenceAllowance(from, submission) {
+		held = j.sessions[submission.Evidence.Descriptor.SessionID]
+		held.accusations = append(held.accusations, accusation{from, submission.Evidence.Header.Dealer})
+		j.config.HoldSession(held.SessionID)
+	} else if j.pendingJudgments[from] >= maxPendingJudgments {
+		return
+	}
+	finishJudgment := func() {
+		reportIfSettled()
+		if held != nil {
+			j.config.ReleaseSession(held.SessionID)
+		}
+	}
+	var verdict protocol.Verdict
+	var err error
+	j.offloadJudgment(from, func() { verdict, err = submission.Evidence.Judge() }, func() {
+		if held != nil && (err != nil || verdict.Culprit.SigningKey != submission.Culprit) {
+			j.falseAccusers[from] = true
+		}
+		if err != nil {
+			j.config.Logger.Debug("refused evidence", "sender", from, "error", err)
+			finishJudgment()
+			return
+		}
+		// Queued evidence counts toward its sender's limit, which bounds the queue.
+		j.pendingJudgments[from]++
+		j.ProposeVerdict(&submission.Evidence, verdict.Culprit.SigningKey, func() {
+			j.releaseJudgment(from)
+			finishJudgment()
+		})
+	})
+}
+
+// pendingVerdict is judged evidence, and the callback to run once the ledger has applied or rejected it.
+type pendingVerdict struct {
+	evidence *protocol.Evidence
+	done     func()
+}
+
+// ProposeVerdict keeps at most one proposal per culprit in flight. It calls done once the culprit is ejected or
+// this evidence is rejected. A culprit can submit evidence against itself that the ledger rejects, such as that of
+// another cluster, so a rejection says nothing about the evidence that is queued after it.
+func (j *Judge) ProposeVerdict(evidence *protocol.Evidence, culprit signature.PublicKey, done func()) {
+	if j.config.Ledger.IsEjected(culprit) {
+		done()
+		return
+	}
+	j.pendingVerdicts[culprit] = append(j.pendingVerdicts[culprit], pendingVerdict{evidence, done})
+	if len(j.pendingVerdicts[culprit]) == 1 {
+		j.proposeNextVerdict(culprit)
+	}
+}
+
+func (j *Judge) proposeNextVerdict(culprit signature.PublicKey) {
+	j.config.Ledger.ProposeVerdict(j.pendingVerdicts[culprit][0].evidence, func(err error) {
+		if errors.Is(err, ErrProposalNotDecided) {
+			j.config.Loop.Schedule(ProposalRetryDelay, func() { j.proposeNextVerdict(culprit) })
+			return
+		}
+		if err != nil {
+			j.config.Logger.Debug("verdict was not recorded", "culprit", culprit, "error", err)
+		}
+		finished := j.pendingVerdicts[culprit]
+		delete(j.pendingVerdicts, culprit)
+		if len(finished) > 1 && !j.config.Ledger.IsEjected(culprit) {
+			finished, j.pendingVerdicts[culprit] = finished[:1], finished[1:]
+			j.proposeNextVerdict(culprit)
+		}
+		for _, verdict := range finished {
+			verdict.done()
+		}
+	})
+}

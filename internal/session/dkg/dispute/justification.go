@@ -1,0 +1,235 @@
+package dispute
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+// JustificationBatchSize balances the saving of a batch against the use of several cores (journal/dispute-cost.md).
+const JustificationBatchSize = 7
+
+// collectUnserved returns the members that have not accepted one of these dealers' dealings, although t others have.
+func (d *dispute) collectUnserved(dealers protocol.IndexSet) (members protocol.IndexSet) {
+	for dealer := range dealers.All() {
+		if state := &d.dealers[dealer-1]; state.stage != stageUnaccepted {
+			members |= d.findUnserved(state)
+		}
+	}
+	return members
+}
+
+// chooseRecipients returns at most f members that include unserved. It gives all dealers the same set if it can,
+// because only their justifications sum to one recovery group.
+func (d *dispute) chooseRecipients(unserved protocol.IndexSet) protocol.IndexSet {
+	all := d.collectUnserved(d.served &^ d.ejectedDealers)
+	for _, candidate := range []protocol.IndexSet{d.recipients, d.recipients | all, all} {
+		if unserved&^candidate == 0 && candidate.Count() <= d.session.GetFaultLimit() {
+			return candidate
+		}
+	}
+	return unserved
+}
+
+// requestJustifications asks each dealer that t members have accepted, apart from the spares. A justification costs
+// more than the rest of the session, so members that are known to be running first get a grace period.
+func (d *dispute) requestJustifications(dealers protocol.IndexSet) {
+	var due, asked protocol.IndexSet
+	running := d.findRunningMembers()
+	for dealer := range dealers.All() {
+		state := &d.dealers[dealer-1]
+		unserved := d.findUnserved(state)
+		if state.stage == stageRequested && state.substitute != nil {
+			d.followSubstitute(dealer)
+		}
+		if state.stage >= stageRequested && !state.hasOwnRecipients {
+			asked.Add(dealer)
+		} else if state.stage == stageAccepted && unserved != 0 &&
+			(unserved&running&^state.rejectedBy == 0 || d.hasPassed(state.quorumTime+d.getGracePeriod())) {
+			due.Add(dealer)
+		}
+	}
+	d.spares = d.selectSpares(d.selectCooperative(dealers), due, asked)
+	for dealer := range (due &^ d.spares).All() {
+		d.requestJustification(dealer, d.chooseRecipients(d.findUnserved(&d.dealers[dealer-1])))
+	}
+}
+
+// exceedsRecipientLimit reports whether a dealer that has justified for earlier refuses to do so for recipients.
+func (d *dispute) exceedsRecipientLimit(earlier, recipients protocol.IndexSet) bool {
+	return d.session.Version >= protocol.Version4 && (earlier|recipients).Count() > d.session.GetFaultLimit()
+}
+
+// followSubstitute takes the justification that a dealer sent instead of the requested one, once all other members have
+// accepted its dealing. If the dealer can add the missing members before that, it asks for them. The dealer
+// may lie, so its set becomes no other dealer's, and a spare is asked in case that set exceeds the size limit.
+func (d *dispute) followSubstitute(dealer protocol.Index) {
+	state := &d.dealers[dealer-1]
+	substitute, unserved := state.substitute, d.findUnserved(state)
+	earlier := substitute.Receipt.Recipients
+	if unserved&^earlier == 0 {
+		state.substitute, state.recipients, state.hasOwnRecipients = nil, earlier, true
+		d.queueJustification(substitute)
+		d.nextTime = d.now // The next evaluation verifies it.
+	} else if !d.exceedsRecipientLimit(earlier, unserved) {
+		state.hasOwnRecipients = true
+		d.requestJustification(dealer, earlier|unserved)
+	}
+}
+
+// selectSpares returns the due dealers that a busy runner does not ask. It asks t of the cooperative ones, and the
+// others only if t have not answered in time. Dealers that need no justification displace none: with f faulty members,
+// every honest dealer is asked.
+func (d *dispute) selectSpares(cooperative, due, asked protocol.IndexSet) protocol.IndexSet {
+	threshold := int(d.session.Threshold)
+	if !d.isBusy || due == 0 || cooperative.Count() < threshold {
+		return 0
+	}
+	if asked == 0 {
+		d.spareTime = d.now + max(d.getComplaintWindow(), d.addSlack(2*d.observedDelay))
+	}
+	if d.proofDeadline == 0 && d.hasPassed(d.spareTime) {
+		return 0
+	}
+	for dealer := range (due & cooperative).All() {
+		if asked.Count() < threshold {
+			asked.Add(dealer)
+		}
+	}
+	return due &^ asked
+}
+
+// selectCooperative returns those of dealers that, as members, have accepted every dealing that was served first.
+func (d *dispute) selectCooperative(dealers protocol.IndexSet) protocol.IndexSet {
+	unserved := d.collectUnserved(d.firstServed &^ d.ejectedDealers)
+	for dealer := range dealers.All() {
+		if unserved.Contains(d.findMemberIndex(dealer)) {
+			dealers.Remove(dealer)
+		}
+	}
+	return dealers
+}
+
+// requestJustification sends no request if the early one has named the same recipients.
+func (d *dispute) requestJustification(dealer protocol.Index, recipients protocol.IndexSet) {
+	s, state := d.session, &d.dealers[dealer-1]
+	isRequested := state.stage == stageAccepted && state.recipients == recipients
+	state.stage, state.recipients, state.justification, state.substitute = stageRequested, recipients, nil, nil
+	if !state.hasOwnRecipients {
+		d.recipients = recipients
+	}
+	if !isRequested {
+		operator := s.GetDealer(dealer).SigningKey
+		update := d.newUpdate(operator)
+		update.Recipients, state.requestTime = recipients, d.runner.config.Loop.Now()
+		d.runner.config.Sender.Send(operator, update)
+	} else if state.earlyJustification != nil {
+		d.queueJustification(state.earlyJustification)
+	}
+}
+
+// repeatJustifications is for t or more justifications that exceed the size limit, because more than f members were
+// unserved when they were requested. Once at most f are, it asks the dealers for one set. If it has asked any, it
+// starts another evaluation and reports true.
+func (d *dispute) repeatJustifications(dealers protocol.IndexSet) (hasRequested bool) {
+	if dealers.Count() < int(d.session.Threshold) || d.session.IsReshare() || d.now >= d.abortTime {
+		return false
+	}
+	unserved := d.collectUnserved(dealers)
+	if _, receipts := d.trimDealers(dealers); d.session.FitsRecoveryLimit(receipts) ||
+		unserved.Count() > d.session.GetFaultLimit() {
+		return false
+	}
+	recipients := d.chooseRecipients(unserved)
+	for dealer := range dealers.All() {
+		state := &d.dealers[dealer-1]
+		if d.findUnserved(state) != 0 && state.recipients != recipients &&
+			!d.exceedsRecipientLimit(state.recipients, recipients) {
+			d.requestJustification(dealer, recipients)
+			hasRequested, d.proofDeadline = true, 0
+		}
+	}
+	if hasRequested {
+		d.evaluateRounds()
+	}
+	return hasRequested
+}
+
+// addJustification takes at most one justification per request. It ignores one for any other set of recipients,
+// unless that set is why the dealer refuses the request.
+func (d *dispute) addJustification(from signature.PublicKey, justification *protocol.Justification) {
+	receipt := &justification.Receipt
+	if receipt.Dealer == 0 || receipt.Dealer != protocol.FindIndex(d.session.GetDealers(), from) {
+		return
+	}
+	switch state := &d.dealers[receipt.Dealer-1]; {
+	case state.recipients != receipt.Recipients:
+		if state.stage == stageRequested && d.exceedsRecipientLimit(receipt.Recipients, state.recipients) {
+			state.substitute = justification
+			d.evaluateRounds()
+		}
+	case state.stage < stageRequested && state.recipients != 0:
+		state.earlyJustification = justification
+	case state.stage == stageRequested:
+		d.queueJustification(justification)
+		d.evaluateRounds()
+	}
+}
+
+func (d *dispute) queueJustification(justification *protocol.Justification) {
+	dealer := justification.Receipt.Dealer
+	state := &d.dealers[dealer-1]
+	if !justification.IsSigned() && d.runner.mustSign[d.session.GetDealer(dealer).SigningKey] {
+		d.requestJustification(dealer, state.recipients)
+		return
+	}
+	state.stage, state.answerTime = stageAnswered, d.runner.config.Loop.Now()
+	d.runner.statistics.Justifications++
+	if len(d.unverified) == 0 {
+		d.batchStartTime = state.answerTime
+	}
+	state.justification = &protocol.JustificationCheck{Dealing: state.dealing, Justification: justification}
+	d.unverified = append(d.unverified, state.justification)
+}
+
+// verifyDueJustifications starts to verify the batch once it is full, has had a grace period, or can grow no further.
+// A busy runner prefers one batch, which takes less processor time than several.
+func (d *dispute) verifyDueJustifications() {
+	checks, dueTime := d.unverified, d.batchStartTime+d.getGracePeriod()
+	if d.batchStartTime <= d.getProofCutoff() {
+		dueTime = min(dueTime, d.getProofCutoff())
+	}
+	isAwaited := func(state dealerState) bool { return state.stage == stageRequested }
+	isFull := len(checks) >= JustificationBatchSize && !d.isBusy
+	if len(checks) == 0 || !isFull && slices.ContainsFunc(d.dealers, isAwaited) && !d.hasPassed(dueTime) {
+		return
+	}
+	d.unverified = nil
+	d.offloadVerification(func() { d.session.VerifyJustifications(checks) }, func() {
+		for _, check := range checks {
+			d.recordJustification(check)
+		}
+	})
+}
+
+func (d *dispute) recordJustification(check *protocol.JustificationCheck) {
+	dealer := check.Justification.Receipt.Dealer
+	state := &d.dealers[dealer-1]
+	isCurrent := state.justification == check // A repeated request may have replaced it.
+	if isCurrent && check.Err == nil {
+		state.stage = stageJustified
+	} else if isCurrent {
+		state.justification = nil
+	}
+	if check.Err != nil && !check.Justification.IsSigned() {
+		if d.runner.mustSign[d.session.GetDealer(dealer).SigningKey] = true; isCurrent {
+			d.requestJustification(dealer, state.recipients)
+		}
+	} else if errors.Is(check.Err, protocol.ErrInvalidJustification) {
+		evidence := d.session.NewDealingEvidence(check.Dealing.Dealing)
+		evidence.Justification = check.Justification
+		d.convictDealer(evidence)
+	}
+}

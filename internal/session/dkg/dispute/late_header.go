@@ -1,0 +1,63 @@
+package dispute
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+// handleLateHeader records the first header per closed session and dealer, and convicts on a second.
+func (j *Judge) handleLateHeader(from signature.PublicKey, late *message.LateHeader) {
+	if j.pendingJudgments[from] >= maxPendingJudgments {
+		return
+	}
+	descriptor, known := j.config.Ledger.FindHeader(late.SessionID, late.Header.Dealer)
+	if descriptor == nil || protocol.FindIndex(descriptor.Members, from) == 0 {
+		return
+	}
+	if known != nil && known.HasSameContent(&late.Header) {
+		j.config.Sender.Send(from, &message.LateHeaderSettled{HeaderID: late.GetHeaderID()})
+		return
+	}
+	var session *protocol.Session
+	var err error
+	j.offloadJudgment(from, func() {
+		if session, err = protocol.NewSession(descriptor); err == nil {
+			err = session.VerifyHeader(&late.Header)
+		}
+	}, func() {
+		if err == nil {
+			j.recordLateHeader(from, session, late)
+		}
+	})
+}
+
+// recordLateHeader takes an authentic header. It keeps at most one proposal per session and dealer in flight.
+func (j *Judge) recordLateHeader(from signature.PublicKey, session *protocol.Session, late *message.LateHeader) {
+	id := late.GetHeaderID()
+	_, known := j.config.Ledger.FindHeader(id.SessionID, id.Dealer)
+	if known == nil {
+		known = j.proposedHeaders[id]
+	}
+	j.pendingJudgments[from]++
+	finishJudgment := func(isSettled bool) {
+		j.releaseJudgment(from)
+		if isSettled {
+			j.config.Sender.Send(from, &message.LateHeaderSettled{HeaderID: id})
+		}
+	}
+	switch dealer := session.GetDealer(id.Dealer).SigningKey; {
+	case known == nil:
+		j.proposedHeaders[id] = &late.Header
+		j.config.Ledger.ProposeLateHeader(session, late.Header, func(err error) {
+			delete(j.proposedHeaders, id)
+			finishJudgment(err == nil)
+		})
+	case known.HasSameContent(&late.Header):
+		finishJudgment(false) // The sender's next attempt finds the result of that proposal.
+	default:
+		j.ProposeVerdict(session.NewEquivocationEvidence(*known, late.Header), dealer, func() {
+			finishJudgment(j.config.Ledger.IsEjected(dealer))
+		})
+	}
+}

@@ -1,0 +1,124 @@
+package dispute
+
+import (
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+// qualification is the result of one evaluation of all dealers.
+type qualification struct {
+	// expected lists the dealers that qualify by the deadline unless evidence arrives or a verification fails.
+	qualified, expected protocol.IndexSet
+	// isFinal is set if the dispute waits for no other dealer.
+	isFinal bool
+	// isProving is set while it waits for a dealer's justification.
+	isProving bool
+}
+
+// findUnserved returns the members that are not ejected and have not accepted the dealing.
+func (d *dispute) findUnserved(state *dealerState) protocol.IndexSet {
+	return d.session.GetAllIndices() &^ (state.acceptedBy | d.ejectedMembers)
+}
+
+// qualifyDealers also requests the justifications that are due.
+func (d *dispute) qualifyDealers() (result qualification) {
+	s, candidates := d.session, d.served&^d.ejectedDealers
+	if !s.IsReshare() {
+		candidates &= d.acknowledged
+	}
+	d.updateProofDeadline(candidates)
+	d.requestJustifications(candidates)
+	d.updateProofDeadline(candidates) // A request may have found its early answer.
+	candidates &^= d.spares
+
+	// timely lists the dealers whose answers and complaint windows the deadline covers, and pending those of them that
+	// are still proving, being verified, or in a complaint window.
+	var timely, pending, answered protocol.IndexSet
+	for dealer := range candidates.All() {
+		state := &d.dealers[dealer-1]
+		needsProof, windowEnd := d.findUnserved(state) != 0, d.computeWindowEnd(dealer)
+		if !needsProof || state.justification != nil {
+			answered.Add(dealer)
+		}
+		if !needsProof || state.stage == stageJustified && d.hasPassed(windowEnd) {
+			result.qualified.Add(dealer)
+		}
+		answerDeadline := d.computeAnswerDeadline(state)
+		isLate := needsProof && d.proofDeadline != 0 && state.answerTime > answerDeadline
+		if isLate || d.isLateDealing(state) && windowEnd > max(d.now, d.getDeadline()) {
+			continue
+		}
+		timely.Add(dealer)
+		isProving := (state.stage == stageAccepted || state.stage == stageRequested) &&
+			(d.proofDeadline == 0 || !d.hasPassed(answerDeadline))
+		if needsProof && (isProving || state.justification != nil && !result.qualified.Contains(dealer)) {
+			pending.Add(dealer)
+			result.isProving = result.isProving || isProving
+		}
+	}
+
+	// Late dealers count only if they are needed: the second replica would start to verify them after the deadline.
+	if result.expected = answered; (answered & timely).Count() >= int(s.Threshold) {
+		result.expected &= timely
+	}
+	if (result.qualified & timely).Count() >= int(s.Threshold) {
+		result.qualified &= timely
+	}
+	isComplete := s.GetAllIndices()&^(result.qualified|d.ejectedDealers|d.unresponsiveDealers|d.spares) == 0
+	result.isFinal = isComplete || d.hasPassed(d.getDeadline()) && pending == 0
+	return result
+}
+
+// isLateDealing reports whether a dealing followed the first t by more than two of the dispute's round trips.
+// The runner requests what its assignment lacks, which takes one.
+func (d *dispute) isLateDealing(state *dealerState) bool {
+	return state.serveTime > d.firstServeTime+d.addSlack(2*d.observedDelay)
+}
+
+// computeAnswerDeadline returns when a dealer's justification is due. Faulty members can make a dealer the last to be
+// asked, so unless its dealing was late, its time also counts from when its request is due.
+func (d *dispute) computeAnswerDeadline(state *dealerState) time.Duration {
+	if d.isLateDealing(state) {
+		return d.proofDeadline
+	}
+	return max(d.proofDeadline, state.quorumTime+d.getGracePeriod()+max(d.proofTimeout, d.getComplaintWindow()/2))
+}
+
+// computeWindowEnd returns when the last member's time to complain about a served dealing ends. A member's window
+// starts when the runner itself sends it the dealing, and ends early when the member accepts or rejects that.
+func (d *dispute) computeWindowEnd(dealer protocol.Index) (end time.Duration) {
+	state, window := &d.dealers[dealer-1], d.getComplaintWindow()
+	for member := range (d.findUnserved(state) &^ (state.rejectedBy | d.unresponsiveMembers)).All() {
+		sendTime := d.now
+		if recipient := &d.members[member-1]; recipient.sent.Contains(dealer) {
+			sendTime = recipient.sendTimes[dealer-1]
+		}
+		if end = max(end, sendTime+window); d.dealtInTime.Contains(member) {
+			// It is known to be running, so under load its complaint may be in a queue.
+			end = max(end, sendTime+min(4*d.observedDelay, maxComplaintWindow))
+		}
+	}
+	return end
+}
+
+// updateProofDeadline starts the grace period of the dealers that are still proving, once t others have answered. It
+// scales with the duration of those answers, and lasts at least until a quarter of the window before the deadline.
+// A dealer that has not accepted the first dealings does not count: colluders need no proof for each other, and
+// could start the period when half of the honest dealers have answered.
+func (d *dispute) updateProofDeadline(dealers protocol.IndexSet) {
+	answerCount, duration := 0, d.observedDelay
+	for dealer := range d.selectCooperative(dealers).All() {
+		if state := &d.dealers[dealer-1]; d.findUnserved(state) == 0 {
+			answerCount++
+		} else if state.justification != nil {
+			answerCount, duration = answerCount+1, max(duration, state.answerTime-state.requestTime)
+		}
+	}
+	if answerCount < int(d.session.Threshold) {
+		d.proofDeadline = 0
+	} else if d.proofDeadline == 0 {
+		d.proofTimeout = d.addSlack(2 * duration)
+		d.proofDeadline = max(d.now+d.proofTimeout, d.getProofCutoff())
+	}
+}

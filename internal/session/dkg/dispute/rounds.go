@@ -1,0 +1,212 @@
+package dispute
+
+import (
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+const (
+	maxComplaintWindow = 10 * time.Second
+	minAbortTimeout    = 4 * time.Second
+	maxAbortTimeout    = time.Minute
+	// busySlack multiplies the waits for members that are running, if the cluster is busy. The slowest answer from a
+	// saturated machine takes several times as long as the t-th, and waiting uses no processor time.
+	busySlack = 3
+	// The interval between retransmissions doubles within these limits.
+	minRetransmitInterval = 600 * time.Millisecond
+	maxRetransmitInterval = 5 * time.Second
+)
+
+// round is the progress of a dispute. It only increases, and each round continues the work of the earlier ones.
+type round uint8
+
+const (
+	// roundVerifying verifies the dealings of the assignment.
+	roundVerifying round = iota
+	// roundCollecting requests the missing dealings, until it has t.
+	roundCollecting
+	// roundAcknowledging serves dealings, until t members have accepted one.
+	roundAcknowledging
+	// roundJustifying requests justifications and qualifies dealers.
+	roundJustifying
+)
+
+// disputeClock holds the times from which a dispute derives its deadline.
+type disputeClock struct {
+	// isBusy is the cluster's state at startTime.
+	isBusy               bool
+	startTime, abortTime time.Duration
+	// collectionDeadline ends the grace period of the t-th dealing.
+	collectionDeadline time.Duration
+	// firstServeTime is when t dealings were served, and lastServeTime when a later one last was.
+	firstServeTime, lastServeTime time.Duration
+	// observedDelay is the time that t members took to acknowledge, or the recent average if that is longer.
+	// It is zero until they have.
+	observedDelay time.Duration
+	// proofDeadline ends the grace period of the t-th justification. It is zero until t dealers have answered.
+	proofDeadline time.Duration
+	// proofTimeout is the length of that grace period.
+	proofTimeout time.Duration
+	// spareTime is when the spares are asked, unless t dealers have answered.
+	spareTime                                              time.Duration
+	retransmitTime, lastRetransmitTime, retransmitInterval time.Duration
+	// now is the time of the running evaluation, and nextTime the earliest at which its result changes without a message.
+	now, nextTime time.Duration
+}
+
+// hasPassed reports whether deadline has come, and otherwise has the dispute evaluated again at that time.
+func (c *disputeClock) hasPassed(deadline time.Duration) bool {
+	if c.now < deadline {
+		c.nextTime = min(c.nextTime, deadline)
+	}
+	return c.now >= deadline
+}
+
+func (c *disputeClock) getComplaintWindow() time.Duration {
+	return dkg.ClampDuration(2*c.observedDelay, dkg.MinComplaintWindow, maxComplaintWindow)
+}
+
+// getDeadline returns the time from which the dispute closes as soon as t dealers qualify.
+func (c *disputeClock) getDeadline() time.Duration { return c.firstServeTime + c.getComplaintWindow() }
+
+// getProofCutoff returns the last time at which a new input can be verified before the deadline.
+func (c *disputeClock) getProofCutoff() time.Duration {
+	return c.getDeadline() - c.getComplaintWindow()/4
+}
+
+// getHeaderDeadline returns when a member that has not acknowledged the headers is sent the dealings.
+func (c *disputeClock) getHeaderDeadline() time.Duration {
+	return c.firstServeTime + c.addSlack(c.observedDelay)
+}
+
+// getGracePeriod returns how long the dispute waits for further acknowledgements once it has t.
+func (c *disputeClock) getGracePeriod() time.Duration {
+	return max(dkg.MinGracePeriod, c.addSlack(c.observedDelay))
+}
+
+func (c *disputeClock) addSlack(wait time.Duration) time.Duration {
+	if c.isBusy {
+		wait *= busySlack
+	}
+	return min(wait, maxComplaintWindow)
+}
+
+func (d *dispute) startRounds() {
+	expectedDelay := d.runner.acknowledgementDelay.GetUpperBound()
+	d.startTime = d.runner.config.Loop.Now()
+	d.isBusy = d.runner.config.IsBusy != nil && d.runner.config.IsBusy()
+	d.abortTime = d.startTime + dkg.ClampDuration(16*expectedDelay, minAbortTimeout, maxAbortTimeout)
+	d.retransmitInterval = min(d.addSlack(max(2*expectedDelay, minRetransmitInterval)), maxRetransmitInterval)
+	d.retransmitTime = d.startTime + d.retransmitInterval
+}
+
+// evaluateRounds sends what is due, closes the dispute if it can, and otherwise sets its timer.
+func (d *dispute) evaluateRounds() {
+	if d.isClosing || d.isFinished {
+		return
+	}
+	s, loop := d.session, d.runner.config.Loop
+	d.now = loop.Now()
+	d.nextTime = d.now + maxAbortTimeout
+	d.unresponsiveMembers = d.runner.responses.SelectUnresponsive(s.Members, s.GetFaultLimit(), d.now)
+	if d.unresponsiveDealers = d.unresponsiveMembers; s.IsReshare() {
+		d.unresponsiveDealers = d.runner.responses.SelectUnresponsive(s.GetDealers(), s.GetFaultLimit(), d.now)
+	}
+	if d.round < roundAcknowledging {
+		d.collectDealings()
+	}
+	var result qualification
+	if d.round >= roundAcknowledging {
+		d.markAcceptedDealings()
+		d.serveDealings()
+		d.verifyDueJustifications()
+	}
+	if d.round == roundJustifying {
+		result = d.qualifyDealers()
+	}
+	if d.repeatJustifications(result.expected) || d.closeIfDecided(result) {
+		return
+	}
+	// Each further answer would outdate a draft, so a busy runner builds only one before the closing.
+	if !d.isBusy || !result.isProving && (d.draft == nil || !d.draft.isVerifying) {
+		d.updateDraft(result.expected)
+	}
+	for d.hasPassed(d.retransmitTime) {
+		d.broadcastUpdate(d.served)
+		d.retransmitInterval = min(2*d.retransmitInterval, maxRetransmitInterval)
+		d.lastRetransmitTime, d.retransmitTime = d.now, d.now+d.retransmitInterval
+	}
+	d.timer.RestartTimer(loop, d.nextTime-d.now, d.evaluateRounds)
+}
+
+// closeIfDecided reports whether it has issued the key, aborted the dispute, or started another evaluation.
+func (d *dispute) closeIfDecided(result qualification) bool {
+	if d.holdCount > 0 {
+		return false
+	}
+	s, isVerifying := d.session, d.pendingCount > 0 || len(d.unverified) > 0
+	isExpired := d.hasPassed(d.abortTime) && !isVerifying
+	hasEnoughMembers := d.ejectedMembers.Count() <= s.GetFaultLimit()
+	if hasEnoughMembers && result.qualified.Count() >= int(s.Threshold) && (result.isFinal || isExpired) {
+		if d.updateDraft(result.qualified) {
+			d.runner.closeDispute(d)
+			return true
+		}
+		if d.repeatJustifications(result.qualified) {
+			return true
+		}
+	}
+	isAborted := isExpired || d.ejectedDealers.Count() > s.GetFaultLimit() || !hasEnoughMembers
+	if isAborted {
+		d.runner.abortDispute(d, AbortTooFewDealers)
+	}
+	return isAborted
+}
+
+// markAcceptedDealings marks none until t members have accepted all of the first, or until getSplitTime. The other
+// members are then one set of recipients for all dealers, whichever dealings faulty members accept.
+func (d *dispute) markAcceptedDealings() {
+	faultLimit, unserved := d.session.GetFaultLimit(), d.ejectedMembers
+	for dealer := range (d.firstServed &^ d.ejectedDealers).All() {
+		unserved |= d.findUnserved(&d.dealers[dealer-1])
+	}
+	for dealer := range (d.served &^ d.ejectedDealers).All() {
+		state := &d.dealers[dealer-1]
+		if state.stage != stageUnaccepted || (d.findUnserved(state)|d.ejectedMembers).Count() > faultLimit {
+			continue
+		}
+		if d.round == roundAcknowledging {
+			d.startJustifying(d.now - state.serveTime)
+		}
+		if unserved.Count() <= faultLimit || d.hasPassed(d.getSplitTime()) {
+			state.stage, state.quorumTime = stageAccepted, d.now
+		}
+	}
+}
+
+// getSplitTime returns the time from which dealers may be asked for different recipients. Such sets can exceed a new
+// key's size limit, and from version 4 a dealer may have no room left for a common one. So slow members get longer.
+func (d *dispute) getSplitTime() time.Duration {
+	if d.session.Version < protocol.Version4 || d.session.IsReshare() {
+		return d.getDeadline()
+	}
+	return max(d.getDeadline(), (d.startTime+d.abortTime)/2)
+}
+
+// startJustifying fixes the dispute's time scale from elapsed, the time that the first t acknowledgements took.
+func (d *dispute) startJustifying(elapsed time.Duration) {
+	estimator := &d.runner.acknowledgementDelay
+	// The answers may follow a retransmission, whose timeout must not be sampled into its own estimate.
+	estimator.AddSample(min(elapsed, d.now-d.lastRetransmitTime))
+	d.round, d.observedDelay = roundJustifying, max(elapsed, estimator.GetMean())
+	d.abortTime = max(d.abortTime, d.now+minAbortTimeout/2+min(8*d.getComplaintWindow(), maxAbortTimeout))
+	// The t answers show that the runner's own links work, so the silence of the others is an observation.
+	for _, operator := range d.session.ListOperators() {
+		if dealer, member := d.session.FindRoles(operator); d.messageCounts[operator] == 0 && !d.held.Contains(dealer) &&
+			!d.ejectedMembers.Contains(member) {
+			d.runner.responses.RecordRequest(operator, d.now)
+		}
+	}
+}

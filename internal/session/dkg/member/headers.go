@@ -1,0 +1,122 @@
+package member
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+const (
+	// maxLateHeaders bounds a member's memory. Beyond it, the oldest unsettled header is dropped.
+	maxLateHeaders = 4096
+	// Every lateHeaderInterval, a member resends up to lateHeaderResendCount headers, which is below the leader's limit.
+	lateHeaderInterval    = time.Second
+	lateHeaderResendCount = 16
+)
+
+// compareHeader remembers header and reports whether its dealer is free of accusations afterwards.
+func (m *Member) compareHeader(s *session, header *protocol.Header) bool {
+	if !s.GetAllIndices().Contains(header.Dealer) || s.evidence[header.Dealer] != nil {
+		return false
+	}
+	seen := &s.seenHeaders[header.Dealer-1]
+	if seen.Dealer != 0 {
+		switch isSame := seen.HasSameContent(header); {
+		case isSame && seen.Signature == header.Signature:
+			return true
+		case s.VerifyHeader(header) != nil:
+			return false
+		case !isSame && s.VerifyHeader(seen) == nil:
+			m.reportEvidence(s, s.NewEquivocationEvidence(*seen, *header))
+			return false
+		}
+	}
+	s.validShareDealers.Remove(header.Dealer)
+	*seen = *header
+	seen.Constant = bytes.Clone(header.Constant) // The original keeps its whole message in memory.
+	return true
+}
+
+func (m *Member) reportEvidence(s *session, evidence *protocol.Evidence) {
+	submission := &message.EvidenceSubmission{Culprit: s.GetDealer(evidence.Header.Dealer).SigningKey, Evidence: *evidence}
+	if s.evidence == nil {
+		s.evidence = make(map[protocol.Index]*message.EvidenceSubmission)
+	}
+	s.evidence[evidence.Header.Dealer] = submission
+	if s.quota.admitCulprit(submission.Culprit) {
+		m.config.Host.ReportEvidence(submission)
+	} else {
+		s.deferredEvidence = append(s.deferredEvidence, submission)
+	}
+}
+
+// HandleOutcome forgets a closed session, after comparing the headers that the member saw with those of the closing
+// record.
+func (m *Member) HandleOutcome(outcome *protocol.Outcome) {
+	m.replayFilter.recordOutcome(outcome)
+	s, found := m.sessions.Peek(outcome.Descriptor.SessionID)
+	if found && s.conflicting != nil {
+		s = m.findSession(&outcome.Descriptor)
+	}
+	if s == nil || s.OpenIndex != outcome.Descriptor.OpenIndex {
+		return
+	}
+	m.removeSessions(s)
+	unlisted := s.GetAllIndices()
+	known := outcome.ListKnownHeaders()
+	for index := range known {
+		m.compareHeader(s, &known[index])
+		unlisted.Remove(known[index].Dealer)
+	}
+	if s.deferredEvidence != nil && s.Context == outcome.Descriptor.ComputeContext() {
+		for _, submission := range s.deferredEvidence {
+			m.config.Host.ReportEvidence(submission)
+		}
+	}
+	for dealer := range unlisted.All() {
+		if header := &s.seenHeaders[dealer-1]; header.Dealer != 0 && s.evidence[dealer] == nil &&
+			s.VerifyHeader(header) == nil {
+			m.lateHeaders.addHeader(&message.LateHeader{SessionID: s.SessionID, Header: *header})
+		}
+	}
+}
+
+// lateHeaderQueue sends late headers to the leader until it has settled them.
+type lateHeaderQueue struct {
+	loop              eventloop.Loop
+	host              Host
+	unsettled         []*message.LateHeader
+	isResendScheduled bool
+}
+
+func (q *lateHeaderQueue) addHeader(late *message.LateHeader) {
+	if len(q.unsettled) == maxLateHeaders {
+		q.unsettled = q.unsettled[1:]
+	}
+	q.unsettled = append(q.unsettled, late)
+	q.host.SendToLeader(late)
+	q.scheduleResend()
+}
+
+func (q *lateHeaderQueue) removeHeader(id message.HeaderID) {
+	q.unsettled = slices.DeleteFunc(q.unsettled, func(late *message.LateHeader) bool { return late.GetHeaderID() == id })
+}
+
+func (q *lateHeaderQueue) scheduleResend() {
+	if q.isResendScheduled || len(q.unsettled) == 0 {
+		return
+	}
+	q.isResendScheduled = true
+	q.loop.Schedule(lateHeaderInterval, func() {
+		count := min(len(q.unsettled), lateHeaderResendCount)
+		for _, late := range q.unsettled[:count] {
+			q.host.SendToLeader(late)
+		}
+		q.unsettled, q.isResendScheduled = slices.Concat(q.unsettled[count:], q.unsettled[:count]), false
+		q.scheduleResend()
+	})
+}

@@ -1,0 +1,126 @@
+package signing
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
+)
+
+// maxClockLag is how far a holder's clock may be behind the leader's when it limits an authorization's lifetime.
+const maxClockLag = 5 * time.Minute
+
+// Policy decides whether a holder uses its share for a request.
+type Policy struct {
+	Authority protocol.AuthoritySource
+	WallClock func() time.Time
+	// EnrollmentDelay is the holder's own setting. Zero selects protocol.DefaultEnrollmentDelay.
+	EnrollmentDelay time.Duration
+	// ReadObservedDelayStart returns when the holder learned of the delay with certifiedStart, or 0 if it did not while
+	// the delay ran. If the read fails, CheckBranch must fail.
+	ReadObservedDelayStart func(certifiedStart record.Timestamp) record.Timestamp
+	// ReadLink returns the argument of the last StoreLink for a chain's root digest, or the zero link.
+	ReadLink func(rootDigest protocol.Digest) (protocol.ChainLink, error)
+	// StoreLink stores a verified link durably.
+	StoreLink func(rootDigest protocol.Digest, link *protocol.ChainLink) error
+	// CheckBranch returns an error once the holder has seen conflicting certified checkpoints.
+	CheckBranch func() error
+}
+
+func (p *Policy) getClusterID() protocol.ClusterID {
+	return p.Authority.GetAuthority().Genesis.ClusterID
+}
+
+// VerifyRequest returns the grant in claim, if it is certified and passes VerifyGrant.
+func (p *Policy) VerifyRequest(claim *record.CertifiedEntry, purpose protocol.Purpose) (*protocol.Grant, error) {
+	certified, err := validity.VerifyCertified[*record.SpendingRequest](p.Authority, claim, record.CertificationQuorum)
+	if err != nil {
+		return nil, err
+	}
+	request := certified.GetBody()
+	if request.DelayStart != 0 {
+		delayStart := max(request.DelayStart, p.ReadObservedDelayStart(request.DelayStart))
+		delayEnd := delayStart.ToTime().Add(cmp.Or(p.EnrollmentDelay, protocol.DefaultEnrollmentDelay))
+		if p.WallClock().Before(delayEnd) {
+			return nil, fmt.Errorf("this operator's enrollment_delay for the spending key ends at %s",
+				record.NewTimestamp(delayEnd))
+		}
+	}
+	if err := p.CheckBranch(); err != nil {
+		return nil, err
+	}
+	grant := &protocol.Grant{Authorization: request.Authorization, Opening: request.Opening}
+	return grant, p.VerifyGrant(grant, purpose)
+}
+
+// VerifyGrant checks that grant is for purpose, in force, and signed by the key that its own chain names. It trusts no
+// replica. Only VerifyPin shows that the chain is that of the key's tenant.
+func (p *Policy) VerifyGrant(grant *protocol.Grant, purpose protocol.Purpose) error {
+	authorization := &grant.Authorization
+	if authorization.Purpose != purpose {
+		return fmt.Errorf("the authorization has purpose %d, expected %d", authorization.Purpose, purpose)
+	}
+	if err := authorization.CheckLifetime(p.WallClock().Add(maxClockLag), grant.Opening != nil); err != nil {
+		return err
+	}
+	if err := authorization.Signature.VerifyDigest(authorization.ComputeDigest(p.getClusterID())); err != nil {
+		return err
+	}
+	if grant.Opening != nil {
+		if err := grant.Opening.Chain.CheckSigner(authorization); err != nil {
+			return err
+		}
+	}
+	return p.checkRevocation(grant)
+}
+
+// checkRevocation holds the checks of VerifyGrant whose result can change.
+func (p *Policy) checkRevocation(grant *protocol.Grant) error {
+	if err := grant.Authorization.CheckExpiry(p.WallClock()); err != nil {
+		return err
+	}
+	if grant.Opening == nil || grant.Authorization.Purpose != protocol.PurposeSign { // No link replaces a recovery key.
+		return nil
+	}
+	return p.RememberChain(&grant.Opening.Chain)
+}
+
+// VerifyPin checks that a verified grant may use a share with pin. Every grant may if pin is zero.
+func (p *Policy) VerifyPin(grant *protocol.Grant, pin protocol.Digest) error {
+	switch {
+	case pin == protocol.Digest{}:
+		return nil
+	case grant.Opening == nil:
+		return errors.New("the key is pinned, and the request holds no credential chain")
+	default:
+		return grant.Opening.VerifyPin(p.getClusterID(), pin)
+	}
+}
+
+// RememberChain stores the highest link of chain. It fails if that is invalid, or if the holder knows a replacement.
+func (p *Policy) RememberChain(chain *protocol.CredentialChain) error {
+	rootDigest, link := chain.Root.ComputeDigest(p.getClusterID()), chain.GetHighestLink()
+	known, err := p.ReadLink(rootDigest)
+	switch {
+	case err != nil:
+		return err
+	case link.Sequence > known.Sequence:
+		if err := chain.VerifyLink(p.getClusterID()); err != nil {
+			return err
+		}
+		return p.StoreLink(rootDigest, &link)
+	case known.Sequence == 0: // Only link 0 may claim that sequence.
+		return chain.VerifyLink(p.getClusterID())
+	case link.Sequence < known.Sequence || !bytes.Equal(link.SpendingKey, known.SpendingKey):
+		return fmt.Errorf("link %d of tenant %q has replaced spending key %x", known.Sequence, chain.Root.Tenant,
+			link.SpendingKey)
+	case !bytes.Equal(link.Signature, known.Signature):
+		return chain.VerifyLink(p.getClusterID())
+	}
+	return nil
+}

@@ -1,0 +1,25 @@
+package message
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// CheckpointSignature is a replica's signature of a checkpoint that it has applied. Its receiver signs the same
+// size once it has applied that, and sends its signature to all replicas.
+type CheckpointSignature struct {
+	Size      uint64
+	Root      protocol.Digest
+	Signature signature.Signature
+	// IsRepeated asks a receiver that has already signed this size to send its signature again.
+	IsRepeated bool
+}
+
+// Transcode implements wire.Value.
+func (m *CheckpointSignature) Transcode(c *wire.Codec) {
+	wire.Uint(c, &m.Size)
+	c.Fixed(m.Root[:])
+	c.Fixed(m.Signature[:])
+	c.Bool(&m.IsRepeated)
+}

@@ -1,0 +1,64 @@
+package message
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// ConfirmationRequest asks a member to sign that it stores its share of a generation. A member without it is silent.
+type ConfirmationRequest struct {
+	SessionID protocol.SessionID
+	// PublicKey and Commitments are those of the key record.
+	PublicKey, Commitments []byte
+	// ReleasesRecovery also asks for the statement that the member does not need the recovery data.
+	ReleasesRecovery bool
+}
+
+// Transcode implements wire.Value.
+func (m *ConfirmationRequest) Transcode(c *wire.Codec) {
+	c.Fixed(m.SessionID[:])
+	c.Bytes(&m.PublicKey, maxPublicKeySize)
+	c.Bytes(&m.Commitments, protocol.MaxCommitteeSize*maxPublicKeySize)
+	c.Bool(&m.ReleasesRecovery)
+}
+
+// ComputeDigest returns what the member signs.
+func (m *ConfirmationRequest) ComputeDigest(clusterID protocol.ClusterID) protocol.Digest {
+	return record.ComputeConfirmationDigest(clusterID, m.SessionID, m.Commitments, m.ReleasesRecovery)
+}
+
+// SignedConfirmation responds to a ConfirmationRequest.
+type SignedConfirmation struct {
+	SessionID        protocol.SessionID
+	ReleasesRecovery bool
+	Signature        signature.Signature
+}
+
+// Transcode implements wire.Value.
+func (m *SignedConfirmation) Transcode(c *wire.Codec) {
+	c.Fixed(m.SessionID[:])
+	c.Bool(&m.ReleasesRecovery)
+	c.Fixed(m.Signature[:])
+}
+
+// EpochStatus is one replica's statement about an operator's rotation and erasure, from protocol version 3.
+// Every replica sends it after a change, and repeats it periodically.
+type EpochStatus struct {
+	// RequiredEpoch is the lowest epoch that satisfies the administrators' latest rotation of the pool.
+	RequiredEpoch uint32
+	// NeedsBackup and UnconfirmedKeyCount say what the erasure of the next retired epoch waits for.
+	NeedsBackup         bool
+	UnconfirmedKeyCount uint64
+	// Erasure is the operator's latest record.EraseEpoch. Only the leader sets it.
+	Erasure *record.CertifiedEntry
+}
+
+// Transcode implements wire.Value.
+func (m *EpochStatus) Transcode(c *wire.Codec) {
+	wire.Uint(c, &m.RequiredEpoch)
+	c.Bool(&m.NeedsBackup)
+	wire.Uint(c, &m.UnconfirmedKeyCount)
+	wire.Optional(c, &m.Erasure)
+}

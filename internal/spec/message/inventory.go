@@ -1,0 +1,97 @@
+package message
+
+import (
+	"math"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// MaxInventoryCount limits the entries of an Inventory. In a pool of 300 it covers 40 hours at 4,000 keys per hour.
+const MaxInventoryCount = 1 << 14
+
+// ClosingGeneration is the generation of an InventoryEntry that reports the closing of the key's vault. Operators know
+// of closings from protocol version 4.
+const ClosingGeneration = math.MaxUint32
+
+// InventoryRequest asks an operator which of its shares stem from ledger index StartIndex or later, or are
+// known to be missing from the ledger.
+type InventoryRequest struct {
+	StartIndex uint64
+}
+
+// Transcode implements wire.Value.
+func (m *InventoryRequest) Transcode(c *wire.Codec) { wire.Uint(c, &m.StartIndex) }
+
+// InventoryEntry names one generation of a key.
+type InventoryEntry struct {
+	// PublicKey holds the bytes of the RFC 9591 encoding.
+	PublicKey  string
+	Generation uint32
+	// LedgerIndex is 0 if the session's outcome did not reach the operator.
+	LedgerIndex uint64
+}
+
+// Transcode implements wire.Value.
+func (e *InventoryEntry) Transcode(c *wire.Codec) {
+	c.String(&e.PublicKey, maxPublicKeySize)
+	wire.Uint(c, &e.Generation)
+	wire.Uint(c, &e.LedgerIndex)
+}
+
+// Inventory responds to an InventoryRequest. It is truncated if it has MaxInventoryCount entries.
+type Inventory struct {
+	Request InventoryRequest
+	Entries []InventoryEntry
+}
+
+// Transcode implements wire.Value.
+func (m *Inventory) Transcode(c *wire.Codec) {
+	m.Request.Transcode(c)
+	wire.List(c, &m.Entries, MaxInventoryCount)
+}
+
+// MaxOffsetCount limits the elements of an OffsetRequest.
+const MaxOffsetCount = 256
+
+// TranscriptNotice gives a member its excerpt of a disputed session, without the offset, when the leader proposes
+// its key record. A member of a unanimous session knows the transcript from its endorsement.
+type TranscriptNotice struct {
+	SessionID protocol.SessionID
+	Excerpt   protocol.Excerpt
+}
+
+// Transcode implements wire.Value.
+func (m *TranscriptNotice) Transcode(c *wire.Codec) {
+	c.Fixed(m.SessionID[:])
+	m.Excerpt.Transcode(c)
+}
+
+// OffsetRequest asks the sender of an InventoryRequest for the offsets of sessions whose outcomes never arrived.
+type OffsetRequest struct {
+	Request InventoryRequest
+	Inputs  []protocol.OffsetInput
+	// SessionIDs has one element per input.
+	SessionIDs []protocol.SessionID
+}
+
+// Transcode implements wire.Value.
+func (m *OffsetRequest) Transcode(c *wire.Codec) {
+	m.Request.Transcode(c)
+	wire.List(c, &m.Inputs, MaxOffsetCount)
+	wire.ListFunc(c, &m.SessionIDs, MaxOffsetCount, func(id *protocol.SessionID, c *wire.Codec) { c.Fixed(id[:]) })
+}
+
+// OffsetResponse responds to an OffsetRequest.
+type OffsetResponse struct {
+	Request InventoryRequest
+	// Proofs has one element per input. It is zero for a session that a running ledger holds.
+	Proofs []signature.VRFProof
+}
+
+// Transcode implements wire.Value.
+func (m *OffsetResponse) Transcode(c *wire.Codec) {
+	m.Request.Transcode(c)
+	wire.ListFunc(c, &m.Proofs, MaxOffsetCount, func(proof *signature.VRFProof, c *wire.Codec) { c.Fixed(proof[:]) })
+}

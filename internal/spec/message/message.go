@@ -1,0 +1,158 @@
+// Package message defines what Keyforge nodes send to each other. A message never names its
+// sender: that is the authenticated peer of the link, or the signature inside.
+package message
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// Message is a pointer to one of the structures in prototypes. Nobody modifies a message after sending it.
+type Message interface{ wire.Value }
+
+// Sender delivers messages in order, or drops them. Send never blocks.
+type Sender interface {
+	Send(to signature.PublicKey, m Message)
+}
+
+// Handler receives a node's link events, inside its event loop.
+type Handler interface {
+	HandleMessage(from signature.PublicKey, m Message)
+	HandleConnect(peer signature.PublicKey)
+	HandleDisconnect(peer signature.PublicKey)
+}
+
+// ErrUnknownType is returned for a message type that this build does not know, such as one of a later version.
+var ErrUnknownType = errors.New("unknown message type")
+
+// prototypes assigns each message its type byte, which never changes.
+// Bytes 5, 29, 30, 37 to 40, 80 and 81 are reserved.
+var prototypes = map[byte]Message{
+	1:  (*Assignment)(nil),
+	2:  (*Release)(nil),
+	3:  (*DealRequest)(nil),
+	4:  (*DealResponse)(nil),
+	6:  (*JointProposal)(nil),
+	7:  (*Endorsement)(nil),
+	8:  (*Refusal)(nil),
+	9:  (*CertificateSubmission)(nil),
+	10: (*DisputeRequest)(nil),
+	11: (*DisputeUpdate)(nil),
+	12: (*AcknowledgementSubmission)(nil),
+	13: (*JustificationSubmission)(nil),
+	14: (*EvidenceSubmission)(nil),
+	15: (*EvidenceSettled)(nil),
+	16: (*LateHeader)(nil),
+	17: (*LateHeaderSettled)(nil),
+	18: (*VerifierAssignment)(nil),
+	19: (*ProposedCertificate)(nil),
+	20: (*KeyVerificationRequest)(nil),
+	21: (*KeyVerification)(nil),
+	22: (*SignedDealings)(nil),
+	23: (*SessionQuery)(nil),
+	24: (*SessionConfirmation)(nil),
+	25: (*DelayReport)(nil),
+	26: (*DisputeAssignment)(nil),
+	27: (*DisputeProgress)(nil),
+	28: (*DisputeResult)(nil),
+	31: (*DealingRejection)(nil),
+	48: (*AnswerNotice)(nil),
+	49: (*EarlyDealRequest)(nil),
+
+	32: (*LeaderAnnouncement)(nil),
+	33: (*Directory)(nil),
+	34: (*Heartbeat)(nil),
+	35: (*Registration)(nil),
+	36: (*EpochRegistration)(nil),
+	41: (*ShareConfirmation)(nil),
+	42: (*PossessionChallenge)(nil),
+	43: (*PossessionProof)(nil),
+	44: (*Replication)(nil),
+	45: (*ApprovalRequest)(nil),
+	46: (*ApprovalResponse)(nil),
+	47: (*ReplicaReport)(nil),
+
+	64: (*InventoryRequest)(nil),
+	65: (*Inventory)(nil),
+	66: (*TranscriptNotice)(nil),
+	67: (*OffsetRequest)(nil),
+	68: (*OffsetResponse)(nil),
+	69: (*ConfirmationRequest)(nil),
+	70: (*SignedConfirmation)(nil),
+	71: (*EpochStatus)(nil),
+	72: (*RetentionNotice)(nil),
+	73: (*RetainedRecordRequest)(nil),
+	74: (*RetainedRecords)(nil),
+	75: (*RecoveryNotice)(nil),
+	76: (*MissingKeyNotice)(nil),
+
+	82: (*KeyRequest)(nil),
+	83: (*KeyCancellation)(nil),
+	84: (*KeyResponse)(nil),
+
+	144: (*SigningAssignment)(nil),
+	145: (*SigningResult)(nil),
+	146: (*NonceRequest)(nil),
+	147: (*NonceResponse)(nil),
+	148: (*PartialRequest)(nil),
+	149: (*PartialResponse)(nil),
+	150: (*SigningEvidenceSubmission)(nil),
+	151: (*ClockReport)(nil),
+	152: (*EnrollmentNotice)(nil),
+	153: (*ExportQuery)(nil),
+	154: (*ExportResponse)(nil),
+	155: (*DelayNotice)(nil),
+
+	164: (*ClosingReport)(nil),
+	165: (*ClosedKeyQuery)(nil),
+	166: (*ClosedKeyProof)(nil),
+
+	96:  (*CheckpointSignature)(nil),
+	97:  (*CertifiedOutcomeRequest)(nil),
+	98:  (*CertifiedOutcomeBatch)(nil),
+	99:  (*CertifiedOutcomeQuery)(nil),
+	100: (*CertifiedOutcomeResponse)(nil),
+	101: (*StatementQuery)(nil),
+	102: (*StatementConfirmation)(nil),
+	103: (*OwnerRequest)(nil),
+	104: (*OwnerResponse)(nil),
+	105: (*CertifiedAction)(nil),
+
+	128: (*AuthorityChanges)(nil),
+	136: (*ImpairmentNotice)(nil),
+	137: (*ClockSample)(nil),
+	138: (*LoadRequest)(nil),
+	139: (*LoadReport)(nil),
+
+	112: (*ObservationRequest)(nil),
+	113: (*ObservationResponse)(nil),
+	114: (*HeartbeatRequest)(nil),
+	115: (*ReturnReport)(nil),
+	116: (*DealProbe)(nil),
+	117: (*DealProbeResponse)(nil),
+}
+
+var kinds = wire.NewUnion(prototypes)
+
+// Append appends the type byte and the encoding of m to destination.
+func Append(destination []byte, m Message) []byte {
+	return wire.Append(append(destination, kinds.GetKind(m)), m)
+}
+
+// Decode parses one message. The result aliases data, which the caller must not modify afterwards.
+func Decode(data []byte) (Message, error) {
+	if len(data) == 0 {
+		return nil, fmt.Errorf("%w: empty message", wire.ErrMalformed)
+	}
+	m, found := kinds.NewValue(data[0])
+	if !found {
+		return nil, fmt.Errorf("%w %d", ErrUnknownType, data[0])
+	}
+	if err := wire.Decode(data[1:], m); err != nil {
+		return nil, err
+	}
+	return m, nil
+}

@@ -1,0 +1,70 @@
+package message
+
+import (
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// Limits of the outcome stream.
+const (
+	// OutcomePollTimeout is how long a replica holds an OutcomeRequest before it sends an empty batch.
+	// A replica that has no leader, or has not applied the requested index, does not respond.
+	OutcomePollTimeout = 2 * time.Second
+	// MaxOutcomeBatchCount is the most outcomes in one CertifiedOutcomeBatch.
+	MaxOutcomeBatchCount = 64
+	// MaxConfirmationCount is the most sessions in one ShareConfirmation.
+	MaxConfirmationCount = 256
+
+	maxOutcomeSize   = 1 << 20
+	maxPublicKeySize = 33
+)
+
+// OutcomeRequest asks any replica for the next outcomes of the sessions in which the sender was a
+// member or a dealer, and of the reshares that superseded them. The replica responds with one
+// CertifiedOutcomeBatch, so the operator controls the flow.
+type OutcomeRequest struct {
+	// StreamID is random per operator process. A request replaces the last one with the same ID.
+	StreamID uint64
+	// After is the Through of the last batch that the operator has processed, or 0.
+	After uint64
+	// PinnedSize is the size of the operator's latest checkpoint, or 0.
+	PinnedSize uint64
+	// AcceptsAbbreviated allows claims with a record.OmittedTranscript.
+	AcceptsAbbreviated bool
+}
+
+// Transcode implements wire.Value.
+func (m *OutcomeRequest) Transcode(c *wire.Codec) {
+	wire.Uint(c, &m.StreamID)
+	wire.Uint(c, &m.After)
+	wire.Uint(c, &m.PinnedSize)
+	c.Bool(&m.AcceptsAbbreviated)
+}
+
+// OutcomeQuery asks any replica for the current generation of a key. The read is linearizable.
+type OutcomeQuery struct {
+	// QueryID is random, so that a delayed response to an earlier query cannot answer this one.
+	QueryID [8]byte
+	// PublicKey has the RFC 9591 encoding.
+	PublicKey []byte
+}
+
+// Transcode implements wire.Value.
+func (m *OutcomeQuery) Transcode(c *wire.Codec) {
+	c.Fixed(m.QueryID[:])
+	c.Bytes(&m.PublicKey, maxPublicKeySize)
+}
+
+// ShareConfirmation tells the leader that the sender, a recipient of these sessions' recovery data,
+// has a valid ordinary share and no longer needs that data. Losing it costs only disk space, so an
+// operator sends it once after deriving the share, and again after a PossessionChallenge for it.
+type ShareConfirmation struct {
+	Sessions []protocol.SessionID
+}
+
+// Transcode implements wire.Value.
+func (m *ShareConfirmation) Transcode(c *wire.Codec) {
+	wire.ListFunc(c, &m.Sessions, MaxConfirmationCount, func(id *protocol.SessionID, c *wire.Codec) { c.Fixed(id[:]) })
+}

@@ -1,0 +1,116 @@
+package message
+
+import (
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// Intervals that referees and their peers agree on.
+const (
+	// HeartbeatInterval is how often an operator or coordinator sends a Heartbeat to the leader.
+	HeartbeatInterval = 300 * time.Millisecond
+	// AnnouncementInterval is how often the leader repeats its LeaderAnnouncement.
+	AnnouncementInterval = time.Second
+)
+
+const maxEndpointCount = 10_000
+
+// LeaderAnnouncement tells a peer that the sender leads the referee. Peers follow the highest
+// term, and send a Heartbeat at once when it increases.
+type LeaderAnnouncement struct {
+	Term uint64
+}
+
+// Transcode implements wire.Value.
+func (m *LeaderAnnouncement) Transcode(c *wire.Codec) { wire.Uint(c, &m.Term) }
+
+// Endpoint is the address at which a node accepts links.
+type Endpoint struct {
+	Key     signature.PublicKey
+	Address string
+}
+
+// Transcode implements wire.Value.
+func (e *Endpoint) Transcode(c *wire.Codec) {
+	c.Fixed(e.Key[:])
+	c.String(&e.Address, record.MaxAddressSize)
+}
+
+// Directory lists the addresses that the ledger holds, which override a peer's configuration.
+// The leader sends it to a peer whose Heartbeat names another revision, which is a hash of the content.
+type Directory struct {
+	Revision  uint64
+	Endpoints []Endpoint
+	// Operators lists the signing keys that may connect. It is sent only to coordinators.
+	Operators []signature.PublicKey
+}
+
+// Transcode implements wire.Value.
+func (m *Directory) Transcode(c *wire.Codec) {
+	wire.Uint(c, &m.Revision)
+	wire.List(c, &m.Endpoints, maxEndpointCount)
+	wire.ListFunc(c, &m.Operators, protocol.MaxPoolSize, func(key *signature.PublicKey, c *wire.Codec) { c.Fixed(key[:]) })
+}
+
+// Heartbeat tells the leader that an operator or coordinator is running, and what it knows.
+// The leader responds only with what is out of date.
+type Heartbeat struct {
+	// LatestVersion is the highest protocol version that the sender implements.
+	LatestVersion protocol.Version
+	// DirectoryRevision is that of the latest Directory received since the sender started, or 0.
+	DirectoryRevision uint64
+	// Registration is the latest one received since the sender started. It is zero for a coordinator.
+	Registration Registration
+}
+
+// Transcode implements wire.Value.
+func (m *Heartbeat) Transcode(c *wire.Codec) {
+	wire.Uint(c, &m.LatestVersion)
+	wire.Uint(c, &m.DirectoryRevision)
+	m.Registration.Transcode(c)
+}
+
+// Membership is an operator's state in the pool.
+type Membership uint8
+
+// The states of an operator. The zero value means unknown.
+const (
+	MembershipActive Membership = iota + 1
+	// MembershipRetiring operators are not drawn, but serve until their keys have moved.
+	MembershipRetiring
+	MembershipRetired
+	MembershipEjected
+)
+
+// Registration is an operator's committed entry in the registry.
+type Registration struct {
+	Membership Membership
+	// Epoch is the latest registered epoch, or 0 if there is none. Epochs start at 1.
+	Epoch uint32
+	// ExchangeKey is the Diffie-Hellman key of Epoch. It lets an operator detect that its key file holds another secret.
+	ExchangeKey [32]byte
+	// RetiredEpoch is the highest epoch whose secret may be erased, with those of all earlier epochs, or 0.
+	RetiredEpoch uint32
+}
+
+// Transcode implements wire.Value.
+func (m *Registration) Transcode(c *wire.Codec) {
+	wire.Uint(c, &m.Membership)
+	wire.Uint(c, &m.Epoch)
+	c.Fixed(m.ExchangeKey[:])
+	wire.Uint(c, &m.RetiredEpoch)
+}
+
+// EpochRegistration asks the leader to register the sender's next epoch. The operator syncs the
+// secret first, and repeats the message until a Registration names the epoch. The leader then
+// reshares keys off the earlier epochs and retires them.
+type EpochRegistration struct {
+	Keys protocol.EpochKeys
+}
+
+// Transcode implements wire.Value.
+func (m *EpochRegistration) Transcode(c *wire.Codec) { m.Keys.Transcode(c) }

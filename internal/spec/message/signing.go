@@ -1,0 +1,107 @@
+package message
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/crypto/frost"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// RunID is random. It names one coordinator's execution of ROAST for one request.
+type RunID [16]byte
+
+// NonceRequest asks a holder to join a run.
+type NonceRequest struct {
+	RunID RunID
+	// Request holds a record.SpendingRequest.
+	Request record.CertifiedEntry
+	// Salt opens the authorization's digest of Context.Message.
+	Salt    protocol.Digest
+	Context protocol.SigningContext
+}
+
+// Transcode implements wire.Value.
+func (m *NonceRequest) Transcode(c *wire.Codec) {
+	c.Fixed(m.RunID[:])
+	m.Request.Transcode(c)
+	c.Fixed(m.Salt[:])
+	m.Context.Transcode(c)
+}
+
+// SigningAssignment asks a coordinator for a SigningResult.
+type SigningAssignment struct {
+	Request NonceRequest
+	// Holders has the signing key of each member in index order, or zero for a removed operator.
+	Holders []signature.PublicKey
+}
+
+// Transcode implements wire.Value.
+func (m *SigningAssignment) Transcode(c *wire.Codec) {
+	m.Request.Transcode(c)
+	wire.ListFunc(c, &m.Holders, protocol.MaxCommitteeSize, func(key *signature.PublicKey, c *wire.Codec) {
+		c.Fixed(key[:])
+	})
+}
+
+// SigningResult is the signature of a run.
+type SigningResult struct {
+	RunID     RunID
+	Signature [64]byte
+}
+
+// Transcode implements wire.Value.
+func (m *SigningResult) Transcode(c *wire.Codec) {
+	c.Fixed(m.RunID[:])
+	c.Fixed(m.Signature[:])
+}
+
+// NonceResponse is a holder's public nonce for its next attempt in a run.
+type NonceResponse struct {
+	RunID RunID
+	Nonce frost.PublicNonce
+}
+
+// Transcode implements wire.Value.
+func (m *NonceResponse) Transcode(c *wire.Codec) {
+	c.Fixed(m.RunID[:])
+	c.Bytes(&m.Nonce.Points, 2*maxPublicKeySize)
+	c.Bytes(&m.Nonce.Hints, 2*group.HintSize)
+}
+
+// PartialRequest asks a signer of an attempt for its partial signature.
+type PartialRequest struct {
+	RunID   RunID
+	Attempt protocol.SigningAttempt
+	// Hints concatenates those of the nonces.
+	Hints []byte
+}
+
+// Transcode implements wire.Value.
+func (m *PartialRequest) Transcode(c *wire.Codec) {
+	c.Fixed(m.RunID[:])
+	m.Attempt.Transcode(c)
+	c.Bytes(&m.Hints, 2*group.HintSize*protocol.MaxCommitteeSize)
+}
+
+// PartialResponse responds to a PartialRequest.
+type PartialResponse struct {
+	Partial protocol.PartialSignature
+	Next    NonceResponse
+}
+
+// Transcode implements wire.Value.
+func (m *PartialResponse) Transcode(c *wire.Codec) {
+	m.Partial.Transcode(c)
+	m.Next.Transcode(c)
+}
+
+// SigningEvidenceSubmission goes from a coordinator to every replica. The leader proposes the verdict, and a replica
+// whose ledger has one against the signer responds with EvidenceSettled.
+type SigningEvidenceSubmission struct {
+	Evidence protocol.SigningEvidence
+}
+
+// Transcode implements wire.Value.
+func (m *SigningEvidenceSubmission) Transcode(c *wire.Codec) { m.Evidence.Transcode(c) }

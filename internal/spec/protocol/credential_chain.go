@@ -1,0 +1,186 @@
+package protocol
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// ChainRoot is link 0 of a tenant's credential chain. It never changes.
+type ChainRoot struct {
+	Tenant      string
+	SpendingKey SpendingKey
+	// RecoveryKey signs later links, exports and closings, and never a message.
+	RecoveryKey SpendingKey
+}
+
+// Transcode implements wire.Value.
+func (r *ChainRoot) Transcode(c *wire.Codec) {
+	c.String(&r.Tenant, MaxNameSize)
+	r.SpendingKey.Transcode(c)
+	r.RecoveryKey.Transcode(c)
+}
+
+// ComputeDigest returns the hash that pins and later links bind.
+func (r *ChainRoot) ComputeDigest(clusterID ClusterID) Digest {
+	return computeValueDigest("credential-root", r, clusterID[:])
+}
+
+// ChainLink replaces the spending key of every link with a lower sequence.
+type ChainLink struct {
+	// Sequence is above 0, and need not be consecutive.
+	Sequence    uint64
+	SpendingKey SpendingKey
+	// Signature is the recovery key's, of ComputeDigest.
+	Signature []byte
+}
+
+// Transcode implements wire.Value.
+func (l *ChainLink) Transcode(c *wire.Codec) {
+	wire.Uint(c, &l.Sequence)
+	l.SpendingKey.Transcode(c)
+	c.Bytes(&l.Signature, maxSpendingSignatureSize)
+}
+
+// ComputeDigest returns what the recovery key signs. rootDigest is the result of ChainRoot.ComputeDigest.
+func (l *ChainLink) ComputeDigest(rootDigest Digest) Digest {
+	return ComputeDigest("credential-link", rootDigest[:], encodeInteger(l.Sequence), l.SpendingKey)
+}
+
+// CredentialChain is a tenant's link 0 and its highest link. The links between them decide nothing.
+type CredentialChain struct {
+	Root ChainRoot
+	// Latest is nil until the first spending key is replaced.
+	Latest *ChainLink
+}
+
+// Transcode implements wire.Value.
+func (h *CredentialChain) Transcode(c *wire.Codec) {
+	h.Root.Transcode(c)
+	wire.Optional(c, &h.Latest)
+}
+
+// GetHighestLink returns Latest, or link 0 as an unsigned link.
+func (h *CredentialChain) GetHighestLink() ChainLink {
+	if h.Latest == nil {
+		return ChainLink{SpendingKey: h.Root.SpendingKey}
+	}
+	return *h.Latest
+}
+
+// GetAuthorizingKey returns the only key whose signature authorizes purpose.
+func (h *CredentialChain) GetAuthorizingKey(purpose Purpose) SpendingKey {
+	if purpose == PurposeSign {
+		return h.GetHighestLink().SpendingKey
+	}
+	return h.Root.RecoveryKey
+}
+
+// VerifyLink checks that the recovery key signed Latest, if that is set.
+func (h *CredentialChain) VerifyLink(clusterID ClusterID) error {
+	if h.Latest == nil {
+		return nil
+	}
+	if h.Latest.Sequence == 0 {
+		return errors.New("the sequence of a later link is 0, expected at least 1")
+	}
+	signed := SpendingSignature{Key: h.Root.RecoveryKey, Value: h.Latest.Signature}
+	if err := signed.VerifyDigest(h.Latest.ComputeDigest(h.Root.ComputeDigest(clusterID))); err != nil {
+		return fmt.Errorf("link %d of tenant %q: %w", h.Latest.Sequence, h.Root.Tenant, err)
+	}
+	return nil
+}
+
+// DeriveTenantSalt returns the value from which a tenant derives the salts of its pins, also without the referee.
+func DeriveTenantSalt(vaultHashKey [32]byte, tenant string) Digest {
+	return ComputeDigest("tenant-salt", vaultHashKey[:], []byte(tenant))
+}
+
+// DerivePinSalt returns the salt of one vault's pin. It does not let a holder test a guessed vault ID.
+func DerivePinSalt(tenantSalt Digest, vaultID string) Digest {
+	return ComputeDigest("pin-salt", tenantSalt[:], []byte(vaultID))
+}
+
+// ComputePin returns Descriptor.Pin. The salt hides which keys have the same tenant.
+func ComputePin(pinSalt, rootDigest Digest) Digest {
+	return ComputeDigest("credential-pin", pinSalt[:], rootDigest[:])
+}
+
+// TranscodePin transcodes a pin as an optional value, which is absent if it is zero.
+func TranscodePin(c *wire.Codec, pin *Digest) {
+	isPinned := *pin != Digest{}
+	if c.Bool(&isPinned); !isPinned {
+		return
+	}
+	c.Fixed(pin[:])
+	if *pin == (Digest{}) {
+		c.Fail("the pin is present and zero")
+	}
+}
+
+// NeedsOrigin reports whether a client must also verify the key's generation 0. Holders deal any unpinned key into a
+// reshare with any vault hash and pin, so those say nothing about who knows the private key.
+func (d *Descriptor) NeedsOrigin() bool { return d.IsReshare() && d.Pin != Digest{} }
+
+// PinOpening shows a holder whose authorization a pinned key needs.
+type PinOpening struct {
+	Salt  Digest
+	Chain CredentialChain
+}
+
+// Transcode implements wire.Value.
+func (o *PinOpening) Transcode(c *wire.Codec) {
+	c.Fixed(o.Salt[:])
+	o.Chain.Transcode(c)
+}
+
+// VerifyPin checks that the opening is that of pin. It does not verify the chain's latest link.
+func (o *PinOpening) VerifyPin(clusterID ClusterID, pin Digest) error {
+	if ComputePin(o.Salt, o.Chain.Root.ComputeDigest(clusterID)) != pin {
+		return fmt.Errorf("the key's pin %s is not that of the credential chain with recovery key %x", pin,
+			o.Chain.Root.RecoveryKey)
+	}
+	return nil
+}
+
+// CheckSigner returns an error unless authorization names the chain's key for its purpose. It verifies no signature.
+func (h *CredentialChain) CheckSigner(authorization *Authorization) error {
+	switch signer := authorization.Signature.Key; {
+	case bytes.Equal(signer, h.GetAuthorizingKey(authorization.Purpose)):
+		return nil
+	case authorization.Purpose == PurposeSign:
+		return fmt.Errorf("key %x is not the current spending key of tenant %q; see `keyforge spending-key status`",
+			signer, h.Root.Tenant)
+	default:
+		return fmt.Errorf("key %x is not the recovery key of tenant %q; an export needs --recovery-key", signer,
+			h.Root.Tenant)
+	}
+}
+
+// Grant is an authorization with what a holder needs to verify it alone.
+type Grant struct {
+	Authorization Authorization
+	// Opening is nil if the tenant has no credential chain.
+	Opening *PinOpening
+}
+
+// Transcode implements wire.Value.
+func (g *Grant) Transcode(c *wire.Codec) {
+	g.Authorization.Transcode(c)
+	wire.Optional(c, &g.Opening)
+}
+
+// ParseGrant decodes the hexadecimal encoding of a grant. It verifies nothing.
+func ParseGrant(text string) (*Grant, error) {
+	grant := new(Grant)
+	encoded, err := hex.DecodeString(strings.TrimSpace(text))
+	if err := cmp.Or(err, wire.Decode(encoded, grant)); err != nil {
+		return nil, fmt.Errorf("expected a grant as `keyforge spending-key authorize-export` prints it: %w", err)
+	}
+	return grant, nil
+}

@@ -1,0 +1,72 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+const credentialCacheSize = 8192
+
+// CredentialVerifier checks committees against the administrators' admissions, and remembers valid
+// credentials. It is safe for concurrent use.
+type CredentialVerifier struct {
+	genesis   *Genesis
+	authority AuthoritySource
+	verified  *lru.Cache[Digest, struct{}]
+}
+
+// NewCredentialVerifier returns a verifier with an empty cache.
+func NewCredentialVerifier(authority AuthoritySource) *CredentialVerifier {
+	verified, _ := lru.New[Digest, struct{}](credentialCacheSize) // Fails only for a size below 1.
+	return &CredentialVerifier{genesis: authority.GetAuthority().Genesis, authority: authority, verified: verified}
+}
+
+// VerifyCommittee checks that credentials, in index order, admit exactly the session's members and keys.
+func (v *CredentialVerifier) VerifyCommittee(session *Session, credentials []Credential) error {
+	return v.verifyCredentials(session.Members, credentials, session.getEncryptionCurve())
+}
+
+// VerifyDealers is VerifyCommittee for the session's dealers.
+func (v *CredentialVerifier) VerifyDealers(session *Session, credentials []Credential) error {
+	return v.verifyCredentials(session.GetDealers(), credentials, session.listDealerEncryptionCurves()...)
+}
+
+// listDealerEncryptionCurves allows for a reshare's dealers, who have the keys of the previous descriptor's version.
+func (d *Descriptor) listDealerEncryptionCurves() []group.ID {
+	if d.IsReshare() {
+		return []group.ID{d.getEncryptionCurve(), d.Curve}
+	}
+	return []group.ID{d.getEncryptionCurve()}
+}
+
+func (v *CredentialVerifier) verifyCredentials(
+	members []Member, credentials []Credential, encryptionCurves ...group.ID,
+) error {
+	if len(credentials) != len(members) {
+		return fmt.Errorf("%d credentials for %d members", len(credentials), len(members))
+	}
+	var encoded []byte
+	for index := range credentials {
+		credential, member := &credentials[index], &members[index]
+		isNamed := func(curve group.ID) bool { return credential.EpochKeys.isNamedBy(member, curve) }
+		if credential.Admission.SigningKey != member.SigningKey || !slices.ContainsFunc(encryptionCurves, isNamed) {
+			return fmt.Errorf("the credential of operator %q does not match the keys of member %d", credential.Admission.Name,
+				index+1)
+		}
+		encoded = wire.Append(encoded[:0], credential)
+		digest := ComputeDigest("credential", encoded)
+		if _, found := v.verified.Get(digest); found {
+			continue
+		}
+		if err := credential.Verify(v.authority); err != nil {
+			return fmt.Errorf("member %d: %w", index+1, err)
+		}
+		v.verified.Add(digest, struct{}{})
+	}
+	return nil
+}

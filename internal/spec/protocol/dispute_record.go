@@ -1,0 +1,147 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// Acknowledgement is a member's statement, in a dispute, that it holds a valid share from each accepted dealer.
+// Leaving a dealer out is a missing-share complaint, which proves nothing. Signing several is never an offense.
+type Acknowledgement struct {
+	Member    Index
+	Accepted  IndexSet
+	Signature signature.Signature
+	// Basis is not part of the encoding. From protocol version 4, a message carries it beside that.
+	Basis AcknowledgementBasis
+}
+
+// Transcode implements wire.Value.
+func (a *Acknowledgement) Transcode(c *wire.Codec) {
+	wire.Uint(c, &a.Member)
+	wire.Uint(c, &a.Accepted)
+	c.Fixed(a.Signature[:])
+}
+
+// HeaderDigests maps each dealer, by member index - 1, to the digest of its header.
+type HeaderDigests [MaxCommitteeSize]Digest
+
+func (h *HeaderDigests) concatenateDigests(dealers IndexSet) []byte {
+	digests := make([]byte, 0, dealers.Count()*len(Digest{}))
+	for dealer := range dealers.All() {
+		digests = append(digests, h[dealer-1][:]...)
+	}
+	return digests
+}
+
+// ComputeAcknowledgementDigest returns what member signs to accept the headers of the given dealers.
+func (s *Session) ComputeAcknowledgementDigest(member Index, accepted IndexSet, headerDigests *HeaderDigests) Digest {
+	return s.computeDigest("acknowledgement", member, encodeInteger(accepted), headerDigests.concatenateDigests(accepted))
+}
+
+// DisputeRecord shows why each dealer of a disputed session is qualified.
+type DisputeRecord struct {
+	// Ejected lists the members that were ejected before the session closed, and need no share.
+	Ejected IndexSet
+	// ExcludedHeaders are the headers of dealers that did not qualify, in ascending index order.
+	ExcludedHeaders []Header
+	// Acknowledgements holds the latest one of each member that sent any, in ascending index order.
+	Acknowledgements []Acknowledgement
+	// Receipts holds one per qualified dealer that needed a justification, in ascending index order.
+	Receipts []Receipt
+	// RecoveryDigest is the digest of the Recovery. It is zero if there are no receipts.
+	RecoveryDigest Digest
+}
+
+// Transcode implements wire.Value.
+func (r *DisputeRecord) Transcode(c *wire.Codec) {
+	wire.Uint(c, &r.Ejected)
+	wire.List(c, &r.ExcludedHeaders, MaxCommitteeSize)
+	wire.List(c, &r.Acknowledgements, MaxCommitteeSize)
+	wire.List(c, &r.Receipts, MaxCommitteeSize)
+	c.Fixed(r.RecoveryDigest[:])
+}
+
+// GetRecipients returns the members that may need the Recovery.
+func (r *DisputeRecord) GetRecipients() (recipients IndexSet) {
+	for index := range r.Receipts {
+		recipients |= r.Receipts[index].Recipients
+	}
+	return recipients
+}
+
+// FindSpareDealers returns the unqualified dealers that a busy runner may not have asked to justify: it asks threshold
+// of those that are no recipients. It needs the record of a new key.
+func (r *KeyRecord) FindSpareDealers(threshold int) IndexSet {
+	if r.Dispute == nil || len(r.Dispute.Receipts) != threshold {
+		return 0
+	}
+	return collectDealers(r.Dispute.ExcludedHeaders) &^ (r.Dispute.GetRecipients() | r.Dispute.Ejected)
+}
+
+// verifyDisputedCertificate checks that every member that is not ejected has acknowledged each qualified
+// dealing or is a recipient of its justification. The referee alone has checked the justifications' proofs.
+func (s *Session) verifyDisputedCertificate(certificate *Certificate, dispute *DisputeRecord) error {
+	var batch signature.Batch
+	if err := errors.Join(s.verifyDealers(certificate, &batch),
+		s.validateHeaderOrder(dispute.ExcludedHeaders)); err != nil {
+		return err
+	}
+	qualified, excluded := certificate.GetQualified(), collectDealers(dispute.ExcludedHeaders)
+	if len(certificate.Endorsements) > 0 || qualified&excluded != 0 || dispute.Ejected&^s.GetAllIndices() != 0 {
+		return errors.New(
+			"a disputed record has endorsements, a dealer that is both qualified and excluded, or an unknown ejected member")
+	}
+	if dispute.Ejected.Count() > s.GetFaultLimit() || !s.IsReshare() && qualified&dispute.Ejected != 0 {
+		return fmt.Errorf("members %v are ejected, expected at most %d and no qualified dealer",
+			dispute.Ejected.ListIndices(), s.GetFaultLimit())
+	}
+	var headerDigests HeaderDigests
+	for index := range certificate.Headers {
+		header := &certificate.Headers[index]
+		headerDigests[header.Dealer-1] = s.ComputeHeaderDigest(header)
+	}
+	for index := range dispute.ExcludedHeaders {
+		header := &dispute.ExcludedHeaders[index]
+		headerDigests[header.Dealer-1] = s.ComputeHeaderDigest(header)
+		batch.Add(s.GetDealer(header.Dealer).SigningKey, headerDigests[header.Dealer-1], header.Signature)
+	}
+	var served [MaxCommitteeSize]IndexSet // By dealer: the members that can obtain a valid share from it.
+	var previous Index
+	for _, acknowledgement := range dispute.Acknowledgements {
+		member := acknowledgement.Member
+		if member <= previous || int(member) > len(s.Members) || acknowledgement.Accepted&^(qualified|excluded) != 0 {
+			return fmt.Errorf("the acknowledgement of member %d is out of order or accepts an unknown header", member)
+		}
+		previous = member
+		batch.Add(s.GetMember(member).SigningKey, s.ComputeAcknowledgementDigest(member, acknowledgement.Accepted,
+			&headerDigests), acknowledgement.Signature)
+		for dealer := range acknowledgement.Accepted.All() {
+			served[dealer-1].Add(member)
+		}
+	}
+	previous = 0
+	for index := range dispute.Receipts {
+		receipt := &dispute.Receipts[index]
+		if receipt.Dealer <= previous || !qualified.Contains(receipt.Dealer) || s.validateReceipt(receipt) != nil {
+			return fmt.Errorf("the receipt of dealer %d is out of order, malformed or not from a qualified dealer",
+				receipt.Dealer)
+		}
+		previous = receipt.Dealer
+		header := &certificate.Headers[qualified.CountBelow(receipt.Dealer)]
+		batch.Add(s.GetDealer(receipt.Dealer).SigningKey, s.ComputeReceiptDigest(header, receipt), receipt.Signature)
+		served[receipt.Dealer-1] |= receipt.Recipients
+	}
+	for dealer := range qualified.All() {
+		if unserved := s.GetAllIndices() &^ (served[dealer-1] | dispute.Ejected); unserved != 0 {
+			return fmt.Errorf("members %v neither acknowledged dealer %d nor are recipients of its justification",
+				unserved.ListIndices(), dealer)
+		}
+	}
+	if !batch.Verify() {
+		return errors.New("a header, an acknowledgement or a receipt has an invalid signature")
+	}
+	return nil
+}

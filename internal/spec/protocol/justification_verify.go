@@ -1,0 +1,158 @@
+package protocol
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/pve"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+)
+
+// JustificationCheck is a justification of a valid dealing, and the result of its verification.
+type JustificationCheck struct {
+	Dealing       *ParsedDealing
+	Justification *Justification
+	// VerifyJustifications sets either Ciphertext or Err.
+	Ciphertext *pve.Ciphertext
+	Err        error
+}
+
+// VerifyJustification checks the signatures and the content of a justification of a valid dealing.
+func (s *Session) VerifyJustification(dealing *ParsedDealing, justification *Justification) (*pve.Ciphertext, error) {
+	if !justification.IsSigned() {
+		return nil, fmt.Errorf("the justification of dealer %d has no signature", dealing.Header.Dealer)
+	}
+	check := &JustificationCheck{Dealing: dealing, Justification: justification}
+	s.VerifyJustifications([]*JustificationCheck{check})
+	return check.Ciphertext, check.Err
+}
+
+// VerifyJustifications gives each check the result of VerifyJustification, at a lower cost if all are valid.
+// Unlike that, it also verifies justifications of which only the receipt is signed.
+func (s *Session) VerifyJustifications(checks []*JustificationCheck) {
+	areAllAuthentic := len(checks) > 1 && s.authenticateJustifications(checks)
+	keysByRecipients := make(map[IndexSet][]group.Point)
+	var claims []*pve.Claim
+	var decoded []*JustificationCheck
+	for _, check := range checks {
+		if !areAllAuthentic {
+			if check.Err = s.authenticateJustification(&check.Dealing.Header, check.Justification); check.Err != nil {
+				continue
+			}
+		}
+		var claim *pve.Claim
+		claim, check.Err = s.decodeJustification(check, check.Justification.Hints, keysByRecipients)
+		if check.Err == nil {
+			claims, decoded = append(claims, claim), append(decoded, check)
+		}
+	}
+	ciphertexts, errs := pve.VerifyClaims(claims)
+	for index, check := range decoded {
+		if check.Ciphertext = ciphertexts[index]; errs[index] != nil {
+			check.Ciphertext, check.Err = s.verifyWithoutHints(check, keysByRecipients)
+		}
+	}
+}
+
+// verifyWithoutHints returns the result for an authentic justification that a judge of the signed bytes reaches.
+func (s *Session) verifyWithoutHints(
+	check *JustificationCheck, keysByRecipients map[IndexSet][]group.Point,
+) (*pve.Ciphertext, error) {
+	claim, err := s.decodeJustification(check, nil, keysByRecipients)
+	if err != nil {
+		return nil, err
+	}
+	ciphertexts, errs := pve.VerifyClaims([]*pve.Claim{claim})
+	if errs[0] != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidJustification, errs[0])
+	}
+	return ciphertexts[0], nil
+}
+
+func (s *Session) authenticateJustification(header *Header, justification *Justification) error {
+	if err := s.authenticateReceipt(header, &justification.Receipt); err != nil {
+		return err
+	}
+	if justification.IsSigned() && !signature.Verify(s.GetDealer(header.Dealer).SigningKey,
+		s.ComputeJustificationDigest(header, justification), justification.Signature) {
+		return fmt.Errorf("the justification of dealer %d has an invalid signature", header.Dealer)
+	}
+	return nil
+}
+
+// authenticateJustifications reports whether authenticateJustification accepts every check.
+func (s *Session) authenticateJustifications(checks []*JustificationCheck) bool {
+	var batch signature.Batch
+	for _, check := range checks {
+		header, receipt := &check.Dealing.Header, &check.Justification.Receipt
+		if receipt.Dealer != header.Dealer {
+			return false
+		}
+		key := s.GetDealer(header.Dealer).SigningKey
+		batch.Add(key, s.ComputeReceiptDigest(header, receipt), receipt.Signature)
+		if check.Justification.IsSigned() {
+			batch.Add(key, s.ComputeJustificationDigest(header, check.Justification), check.Justification.Signature)
+		}
+	}
+	return batch.Verify()
+}
+
+// decodeJustification checks an authentic justification up to the equation of its encryption. keysByRecipients is a
+// cache.
+func (s *Session) decodeJustification(
+	check *JustificationCheck, hints []byte, keysByRecipients map[IndexSet][]group.Point,
+) (*pve.Claim, error) {
+	receipt := &check.Justification.Receipt
+	if err := s.validateReceipt(receipt); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidJustification, err)
+	}
+	recipients := receipt.Recipients
+	if keysByRecipients[recipients] == nil {
+		keys, err := s.decodeEncryptionKeys(recipients)
+		if err != nil {
+			return nil, err
+		}
+		keysByRecipients[recipients] = keys
+	}
+	padCommitments := s.decodePadHints(receipt, hints)
+	if padCommitments == nil {
+		if err := s.checkPadTags(check.Dealing, receipt); err != nil {
+			return nil, err
+		}
+	}
+	claim, err := pve.DecodeClaim(s.newStatement(check.Dealing, receipt, keysByRecipients[recipients]),
+		check.Justification.Encryption, hints)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidJustification, err)
+	}
+	if padCommitments != nil {
+		claim.RequirePadCommitments(padCommitments, check.Dealing.listCiphertexts(recipients))
+	}
+	return claim, nil
+}
+
+// decodePadHints returns the pad commitments in hints, or nil unless they have the tags of a validated receipt.
+func (s *Session) decodePadHints(receipt *Receipt, hints []byte) []group.Point {
+	count := receipt.Recipients.Count()
+	start, size := pve.GetHintSize(count), count*s.Group.GetPointSize()
+	if len(hints) < start+size {
+		return nil
+	}
+	commitments, err := group.DecodeHintedPoints(s.Group, hints[start:start+size], hints[start+size:])
+	if err != nil ||
+		!bytes.Equal(s.tagPadCommitments(receipt.Dealer, receipt.Recipients, commitments).PadTags, receipt.PadTags) {
+		return nil
+	}
+	return commitments
+}
+
+func (s *Session) checkPadTags(dealing *ParsedDealing, receipt *Receipt) error {
+	expected := s.NewReceipt(dealing, receipt.Recipients)
+	for index, recipient := range receipt.Recipients.ListIndices() {
+		if !bytes.Equal(getElement(receipt.PadTags, index, PadTagSize), getElement(expected.PadTags, index, PadTagSize)) {
+			return fmt.Errorf("%w: the pad tag of member %d does not match the dealing", ErrInvalidJustification, recipient)
+		}
+	}
+	return nil
+}

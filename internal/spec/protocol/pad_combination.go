@@ -1,0 +1,182 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// AcknowledgementBasis says, from protocol version 4, which of an acknowledgement's shares its member has left to the
+// two verifying replicas to check. See journal/cheaper-disputes.md.
+type AcknowledgementBasis struct {
+	// Combined lists the dealers of the PadCombination that Signature covers. It is empty if the member has checked every
+	// accepted share itself.
+	Combined  IndexSet
+	Signature signature.Signature
+}
+
+// Transcode implements wire.Value.
+func (b *AcknowledgementBasis) Transcode(c *wire.Codec) {
+	wire.Uint(c, &b.Combined)
+	c.Fixed(b.Signature[:])
+}
+
+// PadCombination holds members' commitments to a weighted sum of their pads. A member computes its own from its pads,
+// and anyone computes all of them from the dealings. The two agree only if each of the member's shares is valid,
+// because the weights have 128 bits and are hashed from all headers. It is immutable.
+type PadCombination struct {
+	Dealers IndexSet
+	seed    Digest
+	// commitments holds public encodings, by member index - 1.
+	commitments [MaxCommitteeSize][]byte
+}
+
+func (s *Session) computePadSeed(dealers IndexSet, headerDigests *HeaderDigests) Digest {
+	return ComputeDigest("pad-seed", s.Context[:], encodeInteger(dealers), headerDigests.concatenateDigests(dealers))
+}
+
+func (s *Session) derivePadWeights(combination *PadCombination) dealerWeights {
+	g, weights := s.Group, make(dealerWeights, 0, combination.Dealers.Count())
+	shift := g.NewScalar().SetUint64(1 << 32)
+	shift.Multiply(shift, shift)
+	for dealer := range combination.Dealers.All() {
+		digest := s.computeDigest("pad-weight", dealer, combination.seed[:])
+		weight := g.NewScalar().SetUint64(binary.LittleEndian.Uint64(digest[8:]))
+		weight.Multiply(weight, shift).Add(weight, g.NewScalar().SetUint64(binary.LittleEndian.Uint64(digest[:])))
+		weights = append(weights, weight)
+	}
+	return weights
+}
+
+// CombinePads returns this member's part of the combination of one or more dealers.
+func (r *Receiver) CombinePads(dealers IndexSet, headerDigests *HeaderDigests) *PadCombination {
+	s := r.Session
+	combination := &PadCombination{Dealers: dealers, seed: s.computePadSeed(dealers, headerDigests)}
+	sum := r.combinePads(dealers, s.derivePadWeights(combination))
+	combination.commitments[r.Index-1] = s.Group.NewPoint().MultiplyBase(sum).AppendPublic(nil)
+	return combination
+}
+
+// CombinePads returns the combination under which every share of the dealings is valid. Those are at least one, in
+// ascending order, and match their headers. It returns cached, which may be nil, if that has the same headers.
+func (s *Session) CombinePads(dealings []*ParsedDealing, cached *PadCombination) *PadCombination {
+	combination, headerDigests := new(PadCombination), new(HeaderDigests)
+	for _, dealing := range dealings {
+		combination.Dealers.Add(dealing.Header.Dealer)
+		headerDigests[dealing.Header.Dealer-1] = s.ComputeHeaderDigest(&dealing.Header)
+	}
+	combination.seed = s.computePadSeed(combination.Dealers, headerDigests)
+	if cached != nil && cached.seed == combination.seed {
+		return cached
+	}
+	weights := s.derivePadWeights(combination)
+	combined := group.CombineRowsByScalars(s.Group, weights, listCommitments(dealings))
+	encoded := group.AppendPublicPoints(nil, s.computeCombinedPadCommitments(dealings, weights, combined))
+	for index := range s.Members {
+		combination.commitments[index] = getElement(encoded, index, s.Group.GetPointSize())
+	}
+	return combination
+}
+
+// SignAcknowledgement returns member's acknowledgement. combination is nil if it has checked every accepted share.
+func (s *Session) SignAcknowledgement(
+	key *signature.PrivateKey, member Index, accepted IndexSet, headerDigests *HeaderDigests, combination *PadCombination,
+) Acknowledgement {
+	digest := s.ComputeAcknowledgementDigest(member, accepted, headerDigests)
+	acknowledgement := Acknowledgement{Member: member, Accepted: accepted, Signature: key.Sign(digest)}
+	if s.Version >= Version4 {
+		acknowledgement.Basis.Signature = key.Sign(s.computeBasisDigest(member, digest, combination))
+	}
+	if combination != nil {
+		acknowledgement.Basis.Combined = combination.Dealers
+	}
+	return acknowledgement
+}
+
+// computeBasisDigest returns what member signs as the basis of the acknowledgement with acknowledgementDigest.
+// combination is nil if the member has checked every accepted share itself.
+func (s *Session) computeBasisDigest(member Index, acknowledgementDigest Digest, combination *PadCombination) Digest {
+	var seed, commitment []byte
+	if combination != nil {
+		seed, commitment = combination.seed[:], combination.commitments[member-1]
+	}
+	return s.computeDigest("acknowledgement-basis", member, acknowledgementDigest[:], seed, commitment)
+}
+
+// addBasis adds the basis of an acknowledgement with a valid member index to batch. It reports false if
+// that names other dealers than combination, which may be nil.
+func (s *Session) addBasis(
+	batch *signature.Batch, acknowledgement *Acknowledgement, digest Digest, combination *PadCombination,
+) bool {
+	switch combined := acknowledgement.Basis.Combined; {
+	case s.Version < Version4:
+		return true
+	case combined == 0:
+		combination = nil
+	case combination == nil || combination.Dealers != combined:
+		return false
+	}
+	member := acknowledgement.Member
+	batch.Add(s.GetMember(member).SigningKey, s.computeBasisDigest(member, digest, combination),
+		acknowledgement.Basis.Signature)
+	return true
+}
+
+// VerifyAcknowledgement checks both signatures of an acknowledgement with a valid member index. combination is that of
+// the dealings, or nil.
+func (s *Session) VerifyAcknowledgement(
+	acknowledgement *Acknowledgement, headerDigests *HeaderDigests, combination *PadCombination,
+) bool {
+	var batch signature.Batch
+	digest := s.ComputeAcknowledgementDigest(acknowledgement.Member, acknowledgement.Accepted, headerDigests)
+	batch.Add(s.GetMember(acknowledgement.Member).SigningKey, digest, acknowledgement.Signature)
+	return s.addBasis(&batch, acknowledgement, digest, combination) && batch.Verify()
+}
+
+// CombineDraftPads returns the combination that a disputed draft's acknowledgements rest on, or nil if there is none or
+// if inputs lacks one of its dealings. It reuses inputs.Combination if it can.
+func (s *Session) CombineDraftPads(draft *KeyDraft, inputs *DisputeInputs) *PadCombination {
+	acknowledgements := draft.Dispute.Acknowledgements
+	first := slices.IndexFunc(acknowledgements, func(a Acknowledgement) bool { return a.Basis.Combined != 0 })
+	if first < 0 {
+		return nil
+	}
+	var dealings []*ParsedDealing
+	for dealer := range acknowledgements[first].Basis.Combined.All() {
+		if inputs.Dealings[dealer-1] == nil {
+			return nil
+		}
+		dealings = append(dealings, inputs.Dealings[dealer-1])
+	}
+	return s.CombinePads(dealings, inputs.Combination)
+}
+
+// verifyBases checks that each member of a verified dispute record has valid shares from the dealers that it accepts.
+// The record keeps no basis, just as it keeps no dealing's body.
+func (s *Session) verifyBases(certificate *Certificate, draft *KeyDraft, inputs *DisputeInputs) error {
+	if s.Version < Version4 {
+		return nil
+	}
+	var batch signature.Batch
+	var headerDigests HeaderDigests
+	for _, header := range slices.Concat(certificate.Headers, draft.Dispute.ExcludedHeaders) {
+		headerDigests[header.Dealer-1] = s.ComputeHeaderDigest(&header)
+	}
+	combination := s.CombineDraftPads(draft, inputs)
+	for index := range draft.Dispute.Acknowledgements {
+		acknowledgement := &draft.Dispute.Acknowledgements[index]
+		digest := s.ComputeAcknowledgementDigest(acknowledgement.Member, acknowledgement.Accepted, &headerDigests)
+		if !s.addBasis(&batch, acknowledgement, digest, combination) {
+			return fmt.Errorf("the acknowledgement of member %d rests on dealings that are missing", acknowledgement.Member)
+		}
+	}
+	if !batch.Verify() {
+		return errors.New("the basis of an acknowledgement has an invalid signature, or covers an invalid share")
+	}
+	return nil
+}

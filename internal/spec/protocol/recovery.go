@@ -1,0 +1,200 @@
+package protocol
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/pve"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// Recovery holds the verifiable encryptions of a disputed session, summed over dealers where possible.
+// A recipient needs it only if a qualified dealer gave it an invalid ordinary share.
+type Recovery struct {
+	Groups []RecoveryGroup
+}
+
+// RecoveryGroup is the sum of the justifications of Dealers, for Recipients.
+// In a reshare each dealer has its own group, because Lagrange weights would make the chunks unbounded.
+type RecoveryGroup struct {
+	Dealers    IndexSet
+	Recipients IndexSet
+	// Points concatenates the randomizers, then each recipient's chunks.
+	Points []byte
+	// Ciphertexts concatenates, for each recipient, the sum of the dealers' ordinary encrypted shares.
+	Ciphertexts []byte
+}
+
+// Transcode implements wire.Value.
+func (g *RecoveryGroup) Transcode(c *wire.Codec) {
+	wire.Uint(c, &g.Dealers)
+	wire.Uint(c, &g.Recipients)
+	c.Bytes(&g.Points, (MaxCommitteeSize+1)*pve.ChunkCount*maxPointSize)
+	c.Bytes(&g.Ciphertexts, MaxCommitteeSize*group.ScalarSize)
+}
+
+// Transcode implements wire.Value.
+func (r *Recovery) Transcode(c *wire.Codec) { wire.List(c, &r.Groups, MaxCommitteeSize) }
+
+// ComputeDigest returns the value of DisputeRecord.RecoveryDigest.
+func (r *Recovery) ComputeDigest() Digest { return ComputeDigest("recovery", wire.Encode(r)) }
+
+// JustifiedDealing is a dealing with its verified justification.
+type JustifiedDealing struct {
+	Dealing    *ParsedDealing
+	Receipt    Receipt
+	Ciphertext *pve.Ciphertext
+}
+
+// NewRecovery sums justifications, which must be in ascending dealer order.
+// Recipients with the same set of justifying dealers share a group.
+func (s *Session) NewRecovery(justified []JustifiedDealing) *Recovery {
+	recovery := new(Recovery)
+	if s.IsReshare() {
+		for _, dealing := range justified {
+			single := RecoveryGroup{Recipients: dealing.Receipt.Recipients}
+			single.Dealers.Add(dealing.Receipt.Dealer)
+			recovery.Groups = append(recovery.Groups, single)
+		}
+	} else {
+		for recipient := range s.GetAllIndices().All() {
+			recovery.addRecipient(recipient, justified)
+		}
+	}
+	for index := range recovery.Groups {
+		s.sumJustifications(&recovery.Groups[index], justified)
+	}
+	return recovery
+}
+
+// FitsRecoveryLimit reports whether receipts and their recovery data take no more bytes than if t dealers had justified
+// for the same f members. That keeps a key of 21 of 31 below 20 KB. It does not apply to a reshare.
+func (s *Session) FitsRecoveryLimit(receipts []Receipt) bool {
+	computeSize := func(receiptCount, tagCount, groupCount, recipientCount int) int {
+		const receiptOverhead, groupOverhead = 72, 14
+		rowSize := pve.ChunkCount * s.getEncryptionScheme().KeyGroup.GetPointSize()
+		return receiptCount*receiptOverhead + tagCount*PadTagSize + groupCount*(groupOverhead+rowSize) +
+			recipientCount*(rowSize+group.ScalarSize)
+	}
+	var recipients IndexSet
+	justified, tagCount := make([]JustifiedDealing, len(receipts)), 0
+	for index, receipt := range receipts {
+		justified[index].Receipt = receipt
+		recipients |= receipt.Recipients
+		tagCount += receipt.Recipients.Count()
+	}
+	var recovery Recovery
+	for recipient := range recipients.All() {
+		recovery.addRecipient(recipient, justified)
+	}
+	threshold, faultLimit := int(s.Threshold), s.GetFaultLimit()
+	return computeSize(len(receipts), tagCount, len(recovery.Groups), recipients.Count()) <=
+		computeSize(threshold, threshold*faultLimit, 1, faultLimit)
+}
+
+func (r *Recovery) addRecipient(recipient Index, justified []JustifiedDealing) {
+	var dealers IndexSet
+	for _, dealing := range justified {
+		if dealing.Receipt.Recipients.Contains(recipient) {
+			dealers.Add(dealing.Receipt.Dealer)
+		}
+	}
+	if dealers == 0 {
+		return
+	}
+	index := slices.IndexFunc(r.Groups, func(g RecoveryGroup) bool { return g.Dealers == dealers })
+	if index < 0 {
+		index = len(r.Groups)
+		r.Groups = append(r.Groups, RecoveryGroup{Dealers: dealers})
+	}
+	r.Groups[index].Recipients.Add(recipient)
+}
+
+func (s *Session) sumJustifications(target *RecoveryGroup, justified []JustifiedDealing) {
+	var rows [][]group.Point
+	var dealings []*ParsedDealing
+	for _, dealing := range justified {
+		if !target.Dealers.Contains(dealing.Receipt.Dealer) {
+			continue
+		}
+		row := slices.Clone(dealing.Ciphertext.Randomizers)
+		for recipient := range target.Recipients.All() {
+			row = append(row, dealing.Ciphertext.Chunks[dealing.Receipt.Recipients.CountBelow(recipient)]...)
+		}
+		rows, dealings = append(rows, row), append(dealings, dealing.Dealing)
+	}
+	g := s.getEncryptionScheme().KeyGroup
+	target.Points = group.AppendPoints(nil, group.CombineRows(g, slices.Repeat([]uint64{1}, len(rows)), rows))
+	for recipient := range target.Recipients.All() {
+		target.Ciphertexts = dealerWeights(nil).combineCiphertexts(s, dealings, recipient).Append(target.Ciphertexts)
+	}
+}
+
+// RecoverShare returns the member's share when DeriveShare reports ErrShareNeedsRecovery.
+// It can take about a minute, so callers run it in the background.
+func (r *Receiver) RecoverShare(ctx context.Context, record *KeyRecord, recovery *Recovery) (group.Scalar, error) {
+	s := r.Session
+	if record.Dispute == nil || recovery == nil || recovery.ComputeDigest() != record.Dispute.RecoveryDigest {
+		return nil, fmt.Errorf("the recovery data of session %s is missing or does not match the key record", s.SessionID)
+	}
+	share, err := r.decryptRecordedShare(record)
+	if err != nil {
+		return nil, err
+	}
+	var invalidDealers IndexSet
+	for _, evidence := range r.listInvalidReceipts(record) {
+		invalidDealers.Add(evidence.Header.Dealer)
+	}
+	qualified := record.GetQualified()
+	weights := s.computeWeights(qualified)
+	for index := range recovery.Groups {
+		source := &recovery.Groups[index]
+		if !source.Recipients.Contains(r.Index) || source.Dealers&invalidDealers == 0 {
+			continue
+		}
+		correction, err := r.computeCorrection(ctx, source)
+		if err != nil {
+			return nil, fmt.Errorf("recover the share of session %s: %w", s.SessionID, err)
+		}
+		if weights != nil {
+			correction.Multiply(correction, weights[qualified.CountBelow(Index(source.Dealers.ListIndices()[0]))])
+		}
+		share.Add(share, correction)
+	}
+	if err := r.checkShare(&record.Transcript, share); err != nil {
+		return nil, err
+	}
+	return share, nil
+}
+
+// computeCorrection returns the verifiably encrypted sum of shares minus the ordinary one.
+func (r *Receiver) computeCorrection(ctx context.Context, source *RecoveryGroup) (group.Scalar, error) {
+	s := r.Session
+	recipientCount, index := source.Recipients.Count(), source.Recipients.CountBelow(r.Index)
+	if len(source.Ciphertexts) != recipientCount*group.ScalarSize || source.Dealers&^s.GetAllIndices() != 0 {
+		return nil, errors.New("a recovery group has the wrong size or an unknown dealer")
+	}
+	scheme := s.getEncryptionScheme()
+	points, err := pve.DecodeSum(scheme.KeyGroup, source.Points, (recipientCount+1)*pve.ChunkCount)
+	if err != nil {
+		return nil, err
+	}
+	ciphertext, err := s.Group.DecodeScalar(getElement(source.Ciphertexts, index, group.ScalarSize))
+	if err != nil {
+		return nil, err
+	}
+	chunks := points[(index+1)*pve.ChunkCount:][:pve.ChunkCount]
+	correction, err := pve.Decrypt(ctx, scheme, r.keyring.scalars[s.getEncryptionCurve()], points[:pve.ChunkCount], chunks,
+		source.Dealers.Count(), s.GetFaultLimit())
+	if err != nil {
+		return nil, err
+	}
+	correction.Subtract(correction, ciphertext)
+	for dealer := range source.Dealers.All() {
+		correction.Add(correction, r.pads[dealer-1])
+	}
+	return correction, nil
+}

@@ -1,0 +1,261 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// Transcript is the sum of the qualified dealings. In a reshare, each has its Lagrange weight.
+type Transcript struct {
+	// Headers are those of the qualified dealers, in ascending index order.
+	Headers []Header
+	// Commitments concatenates the t joint commitments.
+	Commitments []byte
+	// Ciphertexts concatenates the n joint encrypted shares.
+	Ciphertexts []byte
+	// Hints are not part of the encoding. A message may carry them beside it.
+	Hints DecodingHints
+}
+
+// Transcode implements wire.Value.
+func (t *Transcript) Transcode(c *wire.Codec) {
+	wire.List(c, &t.Headers, MaxCommitteeSize)
+	c.Bytes(&t.Commitments, MaxCommitteeSize*maxPointSize)
+	c.Bytes(&t.Ciphertexts, MaxCommitteeSize*group.ScalarSize)
+}
+
+// GetQualified returns the indices of the qualified dealers.
+func (t *Transcript) GetQualified() IndexSet { return collectDealers(t.Headers) }
+
+func collectDealers(headers []Header) (dealers IndexSet) {
+	for index := range headers {
+		dealers.Add(headers[index].Dealer)
+	}
+	return dealers
+}
+
+// validateHeaderOrder checks that headers have valid, strictly ascending indices.
+func (s *Session) validateHeaderOrder(headers []Header) error {
+	var previous Index
+	for index := range headers {
+		dealer := headers[index].Dealer
+		if dealer <= previous || int(dealer) > len(s.Members) {
+			return fmt.Errorf("dealer index %d is out of range or not in ascending order", dealer)
+		}
+		previous = dealer
+	}
+	return nil
+}
+
+// ValidateTranscript checks the indices and sizes of a transcript.
+func (s *Session) ValidateTranscript(transcript *Transcript) error {
+	switch {
+	case len(transcript.Headers) < int(s.Threshold):
+		return fmt.Errorf("%d qualified dealers, expected at least %d", len(transcript.Headers), s.Threshold)
+	case len(transcript.Commitments) != int(s.Threshold)*s.Group.GetPointSize():
+		return fmt.Errorf("the joint commitments have %d bytes, expected %d points", len(transcript.Commitments), s.Threshold)
+	case len(transcript.Ciphertexts) != len(s.Members)*group.ScalarSize:
+		return fmt.Errorf("the joint ciphertexts have %d bytes, expected %d scalars", len(transcript.Ciphertexts),
+			len(s.Members))
+	}
+	return s.validateHeaderOrder(transcript.Headers)
+}
+
+// dealerWeights holds the weights of the qualified dealers in index order. Nil means that every weight is 1.
+type dealerWeights []group.Scalar
+
+func (s *Session) computeWeights(qualified IndexSet) dealerWeights {
+	if !s.IsReshare() {
+		return nil
+	}
+	return vss.ComputeLagrangeWeights(s.Group, qualified.ListIndices())
+}
+
+func (w dealerWeights) combinePoints(g group.Group, points []group.Point) group.Point {
+	if w != nil {
+		return g.MultiplyMany(w, points)
+	}
+	sum := g.NewPoint()
+	for _, point := range points {
+		sum.Add(sum, point)
+	}
+	return sum
+}
+
+func (w dealerWeights) combineScalars(g group.Group, scalars []group.Scalar) group.Scalar {
+	sum, product := g.NewScalar(), g.NewScalar()
+	for index, scalar := range scalars {
+		if w != nil {
+			scalar = product.Multiply(scalar, w[index])
+		}
+		sum.Add(sum, scalar)
+	}
+	return sum
+}
+
+func listCommitments(dealings []*ParsedDealing) [][]group.Point {
+	rows := make([][]group.Point, len(dealings))
+	for index, dealing := range dealings {
+		rows[index] = dealing.Commitments
+	}
+	return rows
+}
+
+// combineCommitments returns the weighted sum of the dealings' commitments.
+func (w dealerWeights) combineCommitments(s *Session, dealings []*ParsedDealing) vss.Commitments {
+	if w == nil {
+		return group.CombineRows(s.Group, slices.Repeat([]uint64{1}, len(dealings)), listCommitments(dealings))
+	}
+	return group.CombineRowsByScalars(s.Group, w, listCommitments(dealings))
+}
+
+// combineCiphertexts returns the weighted sum of the dealings' encrypted shares for member.
+func (w dealerWeights) combineCiphertexts(s *Session, dealings []*ParsedDealing, member Index) group.Scalar {
+	scalars := make([]group.Scalar, len(dealings))
+	for index, dealing := range dealings {
+		scalars[index] = dealing.Ciphertexts[member-1]
+	}
+	return w.combineScalars(s.Group, scalars)
+}
+
+// CombineDealings sums one or more dealings, which must have valid indices in ascending order.
+func (s *Session) CombineDealings(dealings []*ParsedDealing) Transcript {
+	transcript := Transcript{Headers: make([]Header, len(dealings))}
+	for index, dealing := range dealings {
+		transcript.Headers[index] = dealing.Header
+	}
+	weights := s.computeWeights(transcript.GetQualified())
+	transcript.Commitments, transcript.Hints = group.AppendHintedPoints(nil, weights.combineCommitments(s, dealings))
+	for member := range s.GetAllIndices().All() {
+		transcript.Ciphertexts = weights.combineCiphertexts(s, dealings, member).Append(transcript.Ciphertexts)
+	}
+	return transcript
+}
+
+// AggregatePossession merges the dealings' proofs of possession into one proof of half their size.
+func (s *Session) AggregatePossession(dealings []*ParsedDealing) ([]byte, error) {
+	var labels, constants, proofs [][]byte
+	for _, dealing := range dealings {
+		labels = append(labels, s.ComputePossessionLabel(dealing.Header.Dealer))
+		constants = append(constants, dealing.Header.Constant)
+		proofs = append(proofs, dealing.Possession)
+	}
+	return vss.AggregatePossession(s.Group, labels, constants, proofs)
+}
+
+// concatenateHeaderDigests returns the digests of headers as one digest field.
+func (s *Session) concatenateHeaderDigests(headers []Header) []byte {
+	digests := make([]byte, 0, len(headers)*len(Digest{}))
+	for index := range headers {
+		digest := s.ComputeHeaderDigest(&headers[index])
+		digests = append(digests, digest[:]...)
+	}
+	return digests
+}
+
+// ComputeJointDigest returns the digest that members compare. It covers the header list, so equal
+// digests also prove that no dealer equivocated between them.
+func (s *Session) ComputeJointDigest(transcript *Transcript) Digest {
+	return ComputeDigest("joint", s.Context[:], s.concatenateHeaderDigests(transcript.Headers), transcript.Commitments,
+		transcript.Ciphertexts)
+}
+
+// ComputeEndorsementDigest returns what a member signs to endorse a joint digest.
+// An endorsement says nothing about single dealings, and counts only in a unanimous certificate.
+func (s *Session) ComputeEndorsementDigest(member Index, jointDigest Digest) Digest {
+	return s.computeDigest("endorsement", member, jointDigest[:])
+}
+
+// Certificate is a transcript with the proofs that qualify its dealers.
+type Certificate struct {
+	Transcript
+	// Possession is the aggregate of the qualified dealers' proofs of possession.
+	Possession []byte
+	// Endorsements holds every member's signature of the joint digest, in index order. It is empty after a dispute.
+	Endorsements []signature.Signature
+	// ProofHints are not part of the encoding. A message may carry them beside it.
+	ProofHints ProofHints
+}
+
+// Transcode implements wire.Value.
+func (r *Certificate) Transcode(c *wire.Codec) {
+	r.Transcript.Transcode(c)
+	c.Bytes(&r.Possession, MaxCommitteeSize*maxPointSize+group.ScalarSize)
+	wire.ListFunc(c, &r.Endorsements, MaxCommitteeSize, func(endorsement *signature.Signature, c *wire.Codec) {
+		c.Fixed(endorsement[:])
+	})
+}
+
+// VerifyUnanimousCertificate checks a certificate that a coordinator submits.
+func (s *Session) VerifyUnanimousCertificate(certificate *Certificate) error {
+	var batch signature.Batch
+	err := s.prepareUnanimousCertificate(certificate, &batch)
+	if err == nil && !batch.Verify() {
+		return errCertificateSignature
+	}
+	return err
+}
+
+var errCertificateSignature = errors.New("a header or an endorsement has an invalid signature")
+
+// prepareUnanimousCertificate checks everything but the signatures, which it adds to the empty batch.
+func (s *Session) prepareUnanimousCertificate(certificate *Certificate, batch *signature.Batch) error {
+	batch.NonceHints = certificate.ProofHints.Signatures
+	if err := s.verifyDealers(certificate, batch); err != nil {
+		return err
+	}
+	if len(certificate.Endorsements) != len(s.Members) || !s.IsReshare() && len(certificate.Headers) != len(s.Members) {
+		return fmt.Errorf("%d endorsements and %d dealers, expected all %d members", len(certificate.Endorsements),
+			len(certificate.Headers), len(s.Members))
+	}
+	jointDigest := s.ComputeJointDigest(&certificate.Transcript)
+	for member := range s.GetAllIndices().All() {
+		batch.Add(s.GetMember(member).SigningKey, s.ComputeEndorsementDigest(member, jointDigest),
+			certificate.Endorsements[member-1])
+	}
+	return nil
+}
+
+// verifyDealers checks the proofs of possession and the joint constant term, and adds the headers' signatures to batch.
+func (s *Session) verifyDealers(certificate *Certificate, batch *signature.Batch) error {
+	if err := s.ValidateTranscript(&certificate.Transcript); err != nil {
+		return err
+	}
+	var labels, encodedConstants [][]byte
+	for index := range certificate.Headers {
+		header := &certificate.Headers[index]
+		batch.Add(s.GetDealer(header.Dealer).SigningKey, s.ComputeHeaderDigest(header), header.Signature)
+		labels = append(labels, s.ComputePossessionLabel(header.Dealer))
+		encodedConstants = append(encodedConstants, header.Constant)
+	}
+	constants, isValid := vss.VerifyHintedPossession(s.Group, labels, encodedConstants, certificate.Possession,
+		certificate.ProofHints.Possession)
+	if !isValid {
+		return errors.New("the aggregate proof of possession is invalid")
+	}
+	jointConstant, err := s.decodeConstant(certificate.Commitments)
+	if err != nil {
+		return err
+	}
+	if err := s.checkResharedConstants(certificate.GetQualified().ListIndices(), constants); err != nil {
+		return err
+	}
+	if !jointConstant.Equal(s.computeWeights(certificate.GetQualified()).combinePoints(s.Group, constants)) {
+		return errors.New("the joint constant term is not the sum of the dealers' constant terms")
+	}
+	return nil
+}
+
+func (s *Session) decodeConstant(commitments []byte) (group.Point, error) {
+	constant, err := s.Group.DecodePoint(commitments[:min(len(commitments), s.Group.GetPointSize())])
+	if err != nil {
+		return nil, fmt.Errorf("joint constant term: %w", err)
+	}
+	return constant, nil
+}

@@ -1,0 +1,83 @@
+package record
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// MaxLedgerSize keeps sizes within the range in which tlog's arithmetic cannot overflow.
+const MaxLedgerSize = 1 << 56
+
+// Checkpoint commits to the first Size entries of the ledger.
+type Checkpoint struct {
+	Size uint64 `json:"size"`
+	// Root is the RFC 9162 Merkle tree hash.
+	Root protocol.Digest `json:"root"`
+	// Approvals are signatures by replicas' identity keys, in ascending signer order.
+	Approvals []protocol.Approval `json:"approvals"`
+}
+
+// Transcode implements wire.Value.
+func (p *Checkpoint) Transcode(c *wire.Codec) {
+	c.Version(FormatVersion)
+	wire.Uint(c, &p.Size)
+	c.Fixed(p.Root[:])
+	wire.List(c, &p.Approvals, protocol.RefereeCount)
+}
+
+// ComputeDigest returns what replicas sign.
+func (p *Checkpoint) ComputeDigest(clusterID protocol.ClusterID) protocol.Digest {
+	return protocol.ComputeDigest("checkpoint", clusterID[:], binary.AppendUvarint(nil, p.Size), p.Root[:])
+}
+
+// VerifyInclusion checks that a verified checkpoint contains the encoded record entry at index.
+func (p *Checkpoint) VerifyInclusion(index uint64, entry []byte, proof Proof) error {
+	hashes, err := proof.splitHashes()
+	if err == nil {
+		err = tlog.CheckRecord(hashes, int64(p.Size), tlog.Hash(p.Root), int64(index), tlog.RecordHash(entry))
+	}
+	if err != nil {
+		return fmt.Errorf("the checkpoint of size %d does not contain this entry at index %d: %w", p.Size, index, err)
+	}
+	return nil
+}
+
+// VerifyConsistency checks that a verified checkpoint extends older.
+func (p *Checkpoint) VerifyConsistency(older *Checkpoint, proof Proof) error {
+	hashes, err := proof.splitHashes()
+	if err == nil {
+		err = tlog.CheckTree(hashes, int64(p.Size), tlog.Hash(p.Root), int64(older.Size), tlog.Hash(older.Root))
+	}
+	if err != nil {
+		return fmt.Errorf("the checkpoint of size %d does not extend the one of size %d: %w", p.Size, older.Size, err)
+	}
+	return nil
+}
+
+// Proof concatenates the hashes of an RFC 9162 inclusion or consistency proof.
+type Proof []byte
+
+// NewProof concatenates hashes.
+func NewProof(hashes []tlog.Hash) Proof {
+	proof := make(Proof, 0, len(hashes)*tlog.HashSize)
+	for _, hash := range hashes {
+		proof = append(proof, hash[:]...)
+	}
+	return proof
+}
+
+func (p Proof) splitHashes() (hashes []tlog.Hash, err error) {
+	if len(p)%tlog.HashSize != 0 {
+		return nil, fmt.Errorf("the proof has %d bytes, expected a multiple of %d", len(p), tlog.HashSize)
+	}
+	for hash := range slices.Chunk(p, tlog.HashSize) {
+		hashes = append(hashes, tlog.Hash(hash))
+	}
+	return hashes, nil
+}

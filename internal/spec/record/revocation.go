@@ -1,0 +1,18 @@
+package record
+
+import (
+	"fmt"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+// RevokeTenantKey permanently invalidates one key of a tenant, from protocol version 3. Unlike RevokeTenant,
+// it keeps its meaning if the tenant's key is replaced between approval and submission.
+type RevokeTenantKey struct {
+	protocol.Party
+}
+
+// Describe implements Action.
+func (r *RevokeTenantKey) Describe() string {
+	return fmt.Sprintf("revoked tenant %s with key %s", r.Name, r.Key)
+}

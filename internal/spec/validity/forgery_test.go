@@ -1,0 +1,75 @@
+package validity_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
+)
+
+func TestKeyOfAnotherCommitteeSizeIsRefused(t *testing.T) {
+	cluster := protocoltest.NewCluster(4, 4, 3)
+	session := cluster.NewSession(group.Ed25519)
+	cluster.Genesis.CommitteeSize--
+	if _, err := validity.VerifyKey(cluster.Genesis, session.Descriptor, session.IssueUnanimous()); err == nil {
+		t.Fatal("a key with 4 members is accepted for committee size 3")
+	}
+}
+
+func TestCertifiedAbortClosesOnlyItsOwnSession(t *testing.T) {
+	f := ledgertest.NewFixture(ledgertest.NewCluster(4, 4, 3), kvtest.NewMemory())
+	aborted, open := f.OpenSession("aborted", group.Ed25519), f.OpenSession("open", group.Ed25519)
+	index := f.CommitBody(&record.Abort{SessionID: aborted.SessionID}).Index
+	log := ledgertest.CertifyView(f.GetView(), 3)
+	for _, session := range []*protocoltest.Session{aborted, open} {
+		claim := &record.OutcomeClaim{Index: index, Entry: protocoltest.Require(f.GetView().GetEntry(index)),
+			Descriptor: session.Descriptor}
+		_, err := validity.VerifyOutcomes(log.CertifiedCheckpoint, []*record.OutcomeClaim{claim},
+			protocoltest.Require(log.ProveBatchInclusion([]uint64{index})), nil)
+		if (err == nil) != (session == aborted) {
+			t.Errorf("the error for the session with open index %d is %v", session.OpenIndex, err)
+		}
+	}
+}
+
+// Each record has the endorsed transcript's bytes among its endorsements, so the expanded entry is the certified one.
+func TestOmittedTranscriptMustBeThatOfTheRecord(t *testing.T) {
+	for name, changeRecord := range map[string]func(*protocol.KeyRecord){
+		"nothing":     func(*protocol.KeyRecord) {},
+		"commitments": func(r *protocol.KeyRecord) { copy(r.Commitments[32:], r.Commitments[:32]) },
+		"ciphertexts": func(r *protocol.KeyRecord) { r.Ciphertexts[0] ^= 1 },
+	} {
+		f := ledgertest.NewFixture(ledgertest.NewCluster(4, 4, 3), kvtest.NewMemory())
+		session := f.OpenSession("vault", group.Ed25519)
+		endorsed, forged := session.IssueUnanimous().Transcript, session.IssueUnanimous()
+		embedded := wire.Encode(&endorsed)
+		for chunk := range slices.Chunk(embedded, len(signature.Signature{})) {
+			forged.Endorsements = append(forged.Endorsements, signature.Signature{})
+			copy(forged.Endorsements[len(forged.Endorsements)-1][:], chunk)
+		}
+		changeRecord(forged)
+		entry := wire.Encode(&record.Record{Body: &record.Issue{SessionID: session.SessionID, Key: *forged}})
+		signed := &record.Checkpoint{Size: 1, Root: protocol.Digest(tlog.RecordHash(entry))}
+		signed.Approvals = ledgertest.SignAsReplicas(f.Genesis, signed.ComputeDigest(f.Genesis.ClusterID), 3)
+		offset := bytes.LastIndex(entry, embedded)
+		claim := &record.OutcomeClaim{Entry: slices.Delete(entry, offset, offset+len(embedded)),
+			Omitted: &record.OmittedTranscript{Offset: uint32(offset), Constant: endorsed.Commitments[:32]}}
+		_, err := validity.VerifyOutcomes(protocoltest.Require(validity.VerifyCertifiedCheckpoint(f.Genesis, signed, 3)),
+			[]*record.OutcomeClaim{claim}, nil,
+			func(protocol.SessionID) (*protocol.Session, *protocol.Transcript) { return session.Session, &endorsed })
+		if (err == nil) != (name == "nothing") {
+			t.Errorf("the error after a change of %s is %v", name, err)
+		}
+	}
+}

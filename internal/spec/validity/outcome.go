@@ -1,0 +1,119 @@
+package validity
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// Outcome is how a session closed, according to a certified record. Its recovery data is absent, or the record names
+// it. The descriptor of a key is that of its session; of an abort's descriptor, only the session ID is verified.
+type Outcome struct{ outcome protocol.Outcome }
+
+// GetOutcome returns the content.
+func (o *Outcome) GetOutcome() *protocol.Outcome { return &o.outcome }
+
+// EndorsementFinder returns the transcript that the caller has checked and endorsed in a session, or nil.
+type EndorsementFinder func(protocol.SessionID) (*protocol.Session, *protocol.Transcript)
+
+// VerifyOutcomes checks that checkpoint contains the closing records of claims, which are in ledger order.
+// findEndorsement may be nil, which refuses claims that omit their transcript.
+//
+// An element of the result is nil if no header of the record names the claim's descriptor. That is no error, because
+// before protocol version 3 a faulty leader could commit such a record, and every replica then serves it.
+func VerifyOutcomes(
+	checkpoint *CertifiedCheckpoint, claims []*record.OutcomeClaim, proof record.Proof, findEndorsement EndorsementFinder,
+) ([]*Outcome, error) {
+	if len(claims) == 0 {
+		return nil, nil
+	}
+	outcomes, indices, entries := make([]*Outcome, len(claims)), make([]uint64, len(claims)), make([][]byte, len(claims))
+	for position, claim := range claims {
+		var err error
+		if indices[position] = claim.Index; claim.Omitted != nil {
+			outcomes[position], entries[position], err = expandClaim(claim, findEndorsement)
+		} else {
+			entries[position] = claim.Entry
+			outcomes[position], err = decodeFullClaim(claim)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("outcome at ledger index %d: %w", claim.Index, err)
+		}
+	}
+	if err := checkpoint.GetSigned().VerifyBatchInclusion(indices, entries, proof); err != nil {
+		return nil, err
+	}
+	return outcomes, nil
+}
+
+// expandClaim needs no signature to bind the descriptor: the member's share in a transcript is valid in one context.
+func expandClaim(claim *record.OutcomeClaim, findEndorsement EndorsementFinder) (*Outcome, []byte, error) {
+	if findEndorsement == nil {
+		return nil, nil, errors.New("the transcript is omitted")
+	}
+	session, endorsed := findEndorsement(claim.Omitted.SessionID)
+	if endorsed == nil {
+		return nil, nil, errors.New("the member does not have the omitted transcript")
+	}
+	entry, transcript := claim.ExpandEntry(session, *endorsed)
+	verified, err := decodeOutcome(claim.Index, entry, session.Descriptor)
+	if err != nil {
+		return nil, nil, err
+	}
+	if key := verified.outcome.Record; key == nil || key.Dispute != nil ||
+		key.GetQualified() != transcript.GetQualified() || !bytes.Equal(key.Commitments, transcript.Commitments) ||
+		!bytes.Equal(key.Ciphertexts, transcript.Ciphertexts) {
+		return nil, nil, errors.New("the record does not hold the endorsed transcript")
+	}
+	return verified, entry, nil
+}
+
+func decodeFullClaim(claim *record.OutcomeClaim) (*Outcome, error) {
+	if claim.Descriptor == nil {
+		return nil, errors.New("the descriptor is missing")
+	}
+	verified, err := decodeOutcome(claim.Index, claim.Entry, claim.Descriptor)
+	if err != nil || verified.outcome.Record == nil {
+		return verified, err
+	}
+	key := verified.outcome.Record
+	// The log does not hold the descriptor, but each header's signature covers its hash.
+	// A record from before protocol version 3 may have invalid headers.
+	session := &protocol.Session{Descriptor: claim.Descriptor, Context: claim.Descriptor.ComputeContext()}
+	isAuthentic := func(header protocol.Header) bool { return session.VerifyHeader(&header) == nil }
+	if len(session.GetDealers()) != len(session.Members) || !slices.ContainsFunc(key.Headers, isAuthentic) {
+		return nil, nil
+	}
+	if claim.Recovery != nil && (key.Dispute == nil || claim.Recovery.ComputeDigest() != key.Dispute.RecoveryDigest) {
+		return nil, errors.New("the key record does not name this recovery data")
+	}
+	verified.outcome.Recovery, verified.outcome.ExchangeProofs = claim.Recovery, claim.ExchangeProofs
+	return verified, nil
+}
+
+func decodeOutcome(index uint64, entry []byte, descriptor *protocol.Descriptor) (*Outcome, error) {
+	var decoded record.Record
+	if err := wire.Decode(entry, &decoded); err != nil {
+		return nil, err
+	}
+	outcome := protocol.Outcome{LedgerIndex: index, Descriptor: *descriptor}
+	var sessionID protocol.SessionID
+	switch body := decoded.Body.(type) {
+	case record.KeyBody:
+		sessionID, outcome.Record = body.GetIssue().SessionID, &body.GetIssue().Key
+	case *record.Abort:
+		sessionID, outcome.AbortedHeaders = body.SessionID, body.Headers
+	default:
+		return nil, fmt.Errorf("a %T closes no session", body)
+	}
+	if sessionID != descriptor.SessionID || outcome.Record == nil && descriptor.OpenIndex > index {
+		return nil, fmt.Errorf("the record closes session %s, but the descriptor names session %s with open index %d",
+			sessionID, descriptor.SessionID, descriptor.OpenIndex)
+	}
+	return &Outcome{outcome}, nil
+}

@@ -1,0 +1,263 @@
+// Package pebblekv implements kv.Store on disk. It is separate from package kv so that
+// the outside checker and the SDK do not link Pebble.
+package pebblekv
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
+)
+
+// Profile selects the memory and compaction settings of a Pebble store.
+type Profile int
+
+const (
+	// ProfileSmall minimizes resident memory, for hundreds of operators per machine.
+	ProfileSmall Profile = iota
+	// ProfileLarge suits a referee: a high write rate of incompressible values of
+	// several kilobytes, which are kept in blob files so that compactions do not
+	// rewrite them.
+	ProfileLarge
+	// ProfileLog is ProfileLarge with little memory, for data that is appended, rarely
+	// read and soon deleted.
+	ProfileLog
+)
+
+// Options configures Open.
+type Options struct {
+	Profile Profile
+	// Logger receives Pebble's errors. Nil selects slog.Default.
+	Logger *slog.Logger
+}
+
+// Store is a kv.Store on disk. Pebble cannot continue after a failed write or sync of
+// its write-ahead log, a full disk or corruption: in these cases the process logs
+// the cause and exits with status 1.
+type Store struct {
+	pebbleReader
+	db *pebble.DB
+}
+
+// Open opens the store in directory and creates it if it does not exist.
+func Open(directory string, options Options) (*Store, error) {
+	logger := pebbleLogger{logger: options.Logger, directory: directory}
+	if logger.logger == nil {
+		logger.logger = slog.Default()
+	}
+	if err := fileio.CreateDirectory(directory, 0o700); err != nil {
+		return nil, fmt.Errorf("create store directory: %w", err)
+	}
+	settings := buildPebbleSettings(options.Profile)
+	settings.Logger = logger
+	settings.FS = failStopFS{ownerFS{vfs.Default}, logger}
+	settings.EventListener = &pebble.EventListener{
+		BackgroundError: logger.reportBackgroundError,
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			logger.Fatalf("file %s is corrupt: %v", info.Path, info.Details)
+		},
+	}
+	var db *pebble.DB
+	err := verifyManifest(directory)
+	if err == nil {
+		db, err = pebble.Open(directory, settings)
+	}
+	if errors.Is(err, syscall.EAGAIN) {
+		return nil, fmt.Errorf("store %s is locked by another process; stop that process first: %w", directory, err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open store %s: %w; if it is corrupt, move the data directory away and restart the node",
+			directory, err)
+	}
+	return &Store{pebbleReader: pebbleReader{db}, db: db}, nil
+}
+
+func buildPebbleSettings(profile Profile) *pebble.Options {
+	settings := &pebble.Options{
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		// Pebble reserves the two memtables from the cache, which leaves 1 MiB for blocks.
+		CacheSize:    2 << 20,
+		MemTableSize: 512 << 10,
+		MaxOpenFiles: 128,
+	}
+	settings.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	if profile == ProfileSmall {
+		// This is the default scheduler without its 100 ms ticker, which only watches for a higher
+		// concurrency limit. The limit here is always 1 (journal/large-pools.md).
+		settings.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+		return settings
+	}
+	// Pebble reserves the two memtables from the cache, which leaves 32 MiB for blocks (journal/referee-load.md).
+	settings.CacheSize = 96 << 20
+	settings.MemTableSize = 32 << 20
+	if profile == ProfileLog {
+		settings.CacheSize = 16 << 20
+		settings.MemTableSize = 16 << 20
+	}
+	settings.MemTableStopWritesThreshold = 4
+	settings.MaxOpenFiles = 4096
+	settings.L0StopWritesThreshold = 64
+	settings.CompactionConcurrencyRange = func() (int, int) { return 1, 3 }
+	settings.TargetFileSizes[0] = 8 << 20
+	for level := range settings.Levels {
+		settings.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
+		settings.Levels[level].IndexBlockSize = 32 << 10
+	}
+	settings.Experimental.EnableColumnarBlocks = func() bool { return true }
+	settings.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled:               true,
+			MinimumSize:           1024,
+			MaxBlobReferenceDepth: 100,
+			RewriteMinimumAge:     time.Minute,
+			TargetGarbageRatio:    0.1,
+		}
+	}
+	return settings
+}
+
+// NewBatch implements kv.Store.
+func (p *Store) NewBatch() kv.Batch {
+	batch := p.db.NewIndexedBatch()
+	return &pebbleBatch{pebbleReader: pebbleReader{batch}, batch: batch}
+}
+
+// NewSnapshot implements kv.Store.
+func (p *Store) NewSnapshot() kv.Snapshot {
+	return pebbleSnapshot{pebbleReader{p.db.NewSnapshot()}}
+}
+
+// Sync implements kv.Store.
+func (p *Store) Sync() error {
+	return p.db.LogData(nil, pebble.Sync)
+}
+
+// Close implements kv.Store.
+func (p *Store) Close() error {
+	return p.db.Close()
+}
+
+type pebbleReader struct {
+	source pebble.Reader
+}
+
+func (r pebbleReader) Get(key []byte) ([]byte, error) {
+	value, closer, err := r.source.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, kv.ErrNotFound
+	}
+	if err != nil {
+		return nil, err
+	}
+	value = bytes.Clone(value)
+	return value, closer.Close()
+}
+
+func (r pebbleReader) Scan(start, end []byte, visit kv.Visitor) (err error) {
+	if end != nil && bytes.Compare(start, end) >= 0 {
+		return nil
+	}
+	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if closeErr := iterator.Close(); err == nil {
+			err = closeErr
+		}
+	}()
+	for valid := iterator.First(); valid; valid = iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		if err != nil {
+			return err
+		}
+		if more, err := visit(iterator.Key(), value); !more || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type pebbleSnapshot struct {
+	pebbleReader
+}
+
+func (s pebbleSnapshot) Close() {
+	_ = s.source.Close() // Closing a snapshot does no I/O.
+}
+
+type pebbleBatch struct {
+	pebbleReader
+	batch *pebble.Batch
+	err   error
+}
+
+func (b *pebbleBatch) Set(key, value []byte) {
+	b.err = errors.Join(b.err, b.batch.Set(key, value, nil))
+}
+
+func (b *pebbleBatch) Delete(key []byte) {
+	b.err = errors.Join(b.err, b.batch.Delete(key, nil))
+}
+
+func (b *pebbleBatch) DeleteRange(start, end []byte) {
+	if bytes.Compare(start, end) < 0 {
+		b.err = errors.Join(b.err, b.batch.DeleteRange(start, end, nil))
+	}
+}
+
+func (b *pebbleBatch) Commit(durability kv.Durability) error {
+	defer b.Close()
+	if durability == kv.Sync && b.batch.Empty() {
+		// Pebble skips the sync of an empty batch.
+		b.err = errors.Join(b.err, b.batch.LogData(nil, nil))
+	}
+	if b.err != nil {
+		return b.err
+	}
+	return b.batch.Commit(&pebble.WriteOptions{Sync: bool(durability)})
+}
+
+func (b *pebbleBatch) Close() {
+	if b.batch != nil {
+		_ = b.batch.Close() // Fails only when called twice.
+		b.batch, b.source = nil, nil
+	}
+}
+
+type pebbleLogger struct {
+	logger    *slog.Logger
+	directory string
+}
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.logger.Error("storage error", "directory", l.directory, "error", fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	l.logger.Error("storage failed; free disk space or replace the data directory, then restart the node",
+		"directory", l.directory, "error", fmt.Sprintf(format, args...))
+	os.Exit(1)
+}
+
+// reportBackgroundError stops the process on errors that Pebble would retry forever.
+func (l pebbleLogger) reportBackgroundError(err error) {
+	for _, fatal := range []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EIO, syscall.EROFS} {
+		if errors.Is(err, fatal) {
+			l.Fatalf("%v", err)
+		}
+	}
+	l.Errorf("%v", err)
+}

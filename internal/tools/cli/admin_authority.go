@@ -1,0 +1,160 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
+	"github.com/fuller-keyforge/keyforge/internal/tools/administration"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
+)
+
+// probeReplicas lets the client learn the authority changes of a majority of replicas, and returns the status of the
+// longest ledger. It returns nil if no replica responds, since a signing key may be kept offline.
+func (c *adminInvocation) probeReplicas(ctx context.Context) (latest *keyforgev1.GetStatusResponse) {
+	ctx, cancel := context.WithTimeout(ctx, min(c.timeout, replicaProbeTimeout))
+	defer cancel()
+	responses := make(chan *keyforgev1.GetStatusResponse, c.client.GetEndpointCount())
+	for endpoint := range cap(responses) {
+		go func() {
+			status, _ := c.client.GetReplicaStatus(ctx, endpoint) // The other replicas may suffice.
+			responses <- status
+		}()
+	}
+	missingCount := protocol.RefereeCount/2 + 1
+	for pendingCount := cap(responses); pendingCount > 0 && missingCount > 0; pendingCount-- {
+		if status := <-responses; status != nil {
+			if missingCount--; status.GetLedgerSize() >= latest.GetLedgerSize() {
+				latest = status
+			}
+		}
+	}
+	return latest
+}
+
+// getAuthority returns the latest authority that the client knows.
+func (c *adminInvocation) getAuthority() *protocol.Authority {
+	// The client has verified the changes.
+	authority, _ := validity.ExtendAuthority(c.genesis.GetAuthority(), c.client.ListAuthorityChanges()...)
+	return authority
+}
+
+// hasVersion3Rules reports whether the cluster is known to have selected protocol version 3.
+func (c *adminInvocation) hasVersion3Rules() bool {
+	return c.genesis.ProtocolVersion >= protocol.Version3 || c.getAuthority().Number > 0 ||
+		c.status.GetProtocolVersion() >= uint32(protocol.Version3)
+}
+
+// authorityEditor completes the change after current from a command's arguments.
+type authorityEditor func(arguments []string, current *protocol.Authority, change *protocol.AuthorityChange) error
+
+// newAuthorityCommand makes cmd sign the next authority change.
+func newAuthorityCommand(cmd *cobra.Command, edit authorityEditor) *cobra.Command {
+	return newChangeCommand(cmd, func(_ context.Context, call *adminInvocation) ([]*administration.Change, error) {
+		if err := call.checkPendingChange(edit); err != nil {
+			return nil, err
+		}
+		current := call.getAuthority()
+		change := record.NewChangeAuthority(current)
+		if err := edit(call.arguments, current, &change.AuthorityChange); err != nil {
+			return nil, err
+		}
+		if _, err := current.ApplyChange(&change.AuthorityChange, nil); err != nil {
+			return nil, command.WithExitStatus(command.ExitUsage, err)
+		}
+		if !call.hasVersion3Rules() {
+			return nil, errors.New("this change needs protocol version 3; run `keyforge admin set-protocol-version 3`")
+		}
+		return []*administration.Change{newActionChange(change, 0)}, nil
+	})
+}
+
+func newReplaceNodeKeyCommand() *cobra.Command {
+	return newAuthorityCommand(&cobra.Command{
+		Use: "replace-node-key NODE CERTIFICATE", Short: "Replace the key of a referee replica or a coordinator",
+		Args: cobra.ExactArgs(2),
+		Long: `Replace a node's key with that of a certificate from "keyforge referee new-key" or "keyforge
+coordinator new-key". The old key loses its links at once: restart the node with the new key file.
+A replica's key is replaced together with the VRF key.`,
+	}, func(arguments []string, current *protocol.Authority, change *protocol.AuthorityChange) error {
+		key, err := identity.ReadCertificateKey(arguments[1])
+		change.Nodes = []protocol.Party{{Name: arguments[0], Key: key}}
+		if err != nil || protocol.FindPartyByName(current.Referees, arguments[0]) < 0 {
+			return err
+		}
+		return identity.AddVRFKey(change, current, identity.GenerateSecret())
+	})
+}
+
+func newReplaceVRFKeyCommand() *cobra.Command {
+	return newAuthorityCommand(&cobra.Command{
+		Use: "replace-vrf-key", Short: "Generate a new key for committee draws, encrypted for each replica",
+		Args: cobra.NoArgs,
+	}, func(_ []string, current *protocol.Authority, change *protocol.AuthorityChange) error {
+		return identity.AddVRFKey(change, current, identity.GenerateSecret())
+	})
+}
+
+func newChangeAdministratorsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "change-administrators", Short: "Remove or add administrators, or change their quorum", Args: cobra.NoArgs,
+		Example: "  keyforge admin change-administrators --remove alice --add dana=dana.crt",
+	}
+	removed := cmd.Flags().StringArray("remove", nil, "`NAME` of an administrator (repeatable)")
+	added := cmd.Flags().StringArray("add", nil, "`NAME=CERTIFICATE` of a new administrator (repeatable)")
+	quorum := cmd.Flags().Uint8("quorum", 0, "signatures that later changes need (default: unchanged)")
+	return newAuthorityCommand(cmd, func(_ []string, current *protocol.Authority, change *protocol.AuthorityChange) error {
+		if len(*removed) == 0 && len(*added) == 0 && *quorum == 0 {
+			return command.NewUsageError("expected --remove, --add or a positive --quorum")
+		}
+		administrators := slices.Clone(current.Administrators)
+		for _, name := range *removed {
+			index := protocol.FindPartyByName(administrators, name)
+			if index < 0 {
+				return command.NewUsageError("no administrator is named %q", name)
+			}
+			administrators = slices.Delete(administrators, index, index+1)
+		}
+		for _, entry := range *added {
+			name, path, hasPath := strings.Cut(entry, "=")
+			if !hasPath {
+				return command.NewUsageError("--add is %q, expected NAME=CERTIFICATE", entry)
+			}
+			party, err := readParty(name, path)
+			if err != nil {
+				return err
+			}
+			administrators = append(administrators, party)
+		}
+		change.Administrators, change.AdministratorQuorum = administrators, cmp.Or(*quorum, current.AdministratorQuorum)
+		return nil
+	})
+}
+
+func newAddAuditorCommand() *cobra.Command {
+	return newActionCommand(&cobra.Command{
+		Use: "add-auditor NAME CERTIFICATE", Args: cobra.ExactArgs(2),
+		Short: "Let a certificate read the ledger, the verdicts, the status and the console",
+	}, func(arguments []string) ([]record.Action, error) {
+		party, err := readParty(arguments[0], arguments[1])
+		return []record.Action{&record.AddAuditor{Party: party}}, err
+	})
+}
+
+func newRevokeAuditorCommand() *cobra.Command {
+	return newActionCommand(&cobra.Command{
+		Use: "revoke-auditor NAME", Short: "Invalidate an auditor's name and certificate permanently",
+		Args: cobra.ExactArgs(1),
+	}, func(arguments []string) ([]record.Action, error) {
+		return []record.Action{&record.RevokeAuditor{Name: arguments[0]}}, validateNameArgument("NAME", arguments[0])
+	})
+}

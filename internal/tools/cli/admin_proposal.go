@@ -1,0 +1,274 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/node/config"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
+	"github.com/fuller-keyforge/keyforge/internal/tools/administration"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
+)
+
+// adminInvocation is one run of an administrator's command. Only submitProposal needs the network.
+type adminInvocation struct {
+	*clientInvocation
+	genesis  *protocol.Genesis
+	keyPaths []string
+	// pendingPath holds the signed authority change whose submission has not finished.
+	pendingPath string
+	// status is set while a change is built, if a replica responds.
+	status *keyforgev1.GetStatusResponse
+}
+
+func newAdminInvocation(call *clientInvocation) (*adminInvocation, error) {
+	path, err := call.getProfilePath()
+	if err != nil {
+		return nil, err
+	}
+	profile, err := config.LoadProfile(path)
+	if err != nil {
+		return nil, err
+	}
+	genesis, err := config.LoadGenesis(profile.Genesis)
+	return &adminInvocation{clientInvocation: call, genesis: genesis,
+		pendingPath: cmp.Or(profile.CheckpointFile, path) + ".pending",
+		keyPaths:    append([]string{profile.PrivateKey}, profile.AdministratorKeys...)}, err
+}
+
+func newAdminSubcommand(cmd *cobra.Command, run func(context.Context, *adminInvocation) error) *cobra.Command {
+	return newClientCommand(cmd, sessionTimeout, func(ctx context.Context, client *clientInvocation) error {
+		call, err := newAdminInvocation(client)
+		if err != nil {
+			return err
+		}
+		return run(ctx, call)
+	})
+}
+
+// newChangeCommand makes cmd sign the changes that build returns, and submit them or write them to --output.
+func newChangeCommand(
+	cmd *cobra.Command, build func(context.Context, *adminInvocation) ([]*administration.Change, error),
+) *cobra.Command {
+	outputPath := cmd.Flags().String("output", "",
+		"write a proposal to the new `FILE` for other administrators to approve, and submit nothing")
+	return newAdminSubcommand(cmd, func(ctx context.Context, call *adminInvocation) error {
+		call.status = call.probeReplicas(ctx)
+		changes, err := build(ctx, call)
+		if pending, isRepetition := errors.AsType[*pendingChangeError](err); isRepetition && *outputPath == "" {
+			return call.submitAndRetain(ctx, pending.proposal)
+		} else if err != nil {
+			return err
+		}
+		proposal := administration.NewProposal(call.getAuthority(), changes)
+		if *outputPath != "" {
+			if err := call.checkTargets(ctx, changes); err != nil {
+				return command.WithExitStatus(command.ExitUsage, err)
+			}
+			return call.approveAndWrite(proposal, func(content []byte) error {
+				return fileio.CreateFile(*outputPath, content, 0o644)
+			})
+		}
+		if err := call.approveProposal(proposal); err != nil {
+			return err
+		}
+		if proposal.CountMissingSignatures() > 0 {
+			return command.NewUsageError(
+				`the profile holds %d of the %d administrator keys that a change needs: pass `+
+					`--output FILE and collect the others with "keyforge admin approve"`,
+				len(proposal.ListSigners()), proposal.GetQuorum())
+		}
+		return call.submitAndRetain(ctx, proposal)
+	})
+}
+
+// checkTargets refuses unknown nodes and operators before other administrators sign.
+func (c *adminInvocation) checkTargets(ctx context.Context, changes []*administration.Change) error {
+	var operatorNames []string
+	for _, change := range changes {
+		if signed := change.GetSignedAction(); signed != nil {
+			switch action := signed.Action.(type) {
+			case *record.SetAddress:
+				return ledger.ValidateAddress(action, c.genesis)
+			case *record.MoveNode:
+				return ledger.ValidateAddress(&action.SetAddress, c.genesis)
+			case *record.Retire:
+				operatorNames = append(operatorNames, action.Operator)
+			}
+		}
+	}
+	if len(operatorNames) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(c.timeout, readTimeout))
+	defer cancel()
+	status, err := c.client.GetStatus(ctx)
+	if err != nil {
+		// The signing key may be kept offline.
+		_, err = fmt.Fprintln(c.stderr, "warning: cannot check the operator names:", err)
+		return err
+	}
+	for _, name := range operatorNames {
+		if !slices.ContainsFunc(status.GetOperators(), func(operator *keyforgev1.OperatorStatus) bool {
+			return operator.GetName() == name
+		}) {
+			return fmt.Errorf("no operator is named %q", name)
+		}
+	}
+	return nil
+}
+
+// newProposalCommand makes cmd read the proposal that its argument names.
+func newProposalCommand(
+	name, description string, run func(context.Context, *adminInvocation, *administration.Proposal) error,
+) *cobra.Command {
+	return newAdminSubcommand(&cobra.Command{Use: name + " PROPOSAL", Short: description, Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, call *adminInvocation) error {
+			proposal, err := call.readProposal(call.arguments[0])
+			if err != nil {
+				return err
+			}
+			return run(ctx, call, proposal)
+		})
+}
+
+func (c *adminInvocation) readProposal(path string) (*administration.Proposal, error) {
+	content, err := fileio.ReadFile(path, administration.MaxFileSize)
+	if err != nil {
+		return nil, err
+	}
+	proposal, err := administration.ParseProposal(c.genesis, content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return proposal, nil
+}
+
+func newShowProposalCommand() *cobra.Command {
+	return newProposalCommand("show", "Verify a proposal and print what it does and who signed it; works offline",
+		func(_ context.Context, call *adminInvocation, proposal *administration.Proposal) error {
+			return call.printProposal(proposal)
+		})
+}
+
+func newApproveProposalCommand() *cobra.Command {
+	return newProposalCommand("approve", "Add the profile's signatures to a proposal file; works offline",
+		func(_ context.Context, call *adminInvocation, proposal *administration.Proposal) error {
+			return call.approveAndWrite(proposal, func(content []byte) error {
+				return fileio.ReplaceFile(call.arguments[0], content, 0o644)
+			})
+		})
+}
+
+func newSubmitProposalCommand() *cobra.Command {
+	return newProposalCommand("submit", "Commit a proposal that a quorum has signed; repeating it is safe",
+		func(ctx context.Context, call *adminInvocation, proposal *administration.Proposal) error {
+			if missingCount := proposal.CountMissingSignatures(); missingCount > 0 {
+				return fmt.Errorf(`%s lacks %d of %d signatures: collect them with "keyforge admin approve"`, call.arguments[0],
+					missingCount, proposal.GetQuorum())
+			}
+			if isRecoveryProposal(proposal) {
+				return command.NewUsageError("%s authorizes a recovery: %s", call.arguments[0], recoveryInstruction)
+			}
+			return call.submitProposal(ctx, proposal)
+		})
+}
+
+const recoveryInstruction = `repeat the "keyforge referee recover" command that wrote this file`
+
+// isRecoveryProposal reports whether proposal is for replicas without a leader, which cannot commit a submission.
+func isRecoveryProposal(proposal *administration.Proposal) bool {
+	signed := proposal.Changes[0].GetSignedAction()
+	if signed == nil {
+		return false
+	}
+	_, isRecovery := signed.Action.(*record.RecoverReferee)
+	return isRecovery
+}
+
+func (c *adminInvocation) approveProposal(proposal *administration.Proposal) error {
+	for _, path := range c.keyPaths {
+		key, err := identity.ReadPrivateKey(path)
+		if err != nil {
+			return err
+		}
+		if err := proposal.Approve(key); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return nil
+}
+
+func (c *adminInvocation) approveAndWrite(proposal *administration.Proposal, write func([]byte) error) error {
+	if err := c.approveProposal(proposal); err != nil {
+		return err
+	}
+	content, err := proposal.Encode()
+	if err == nil {
+		err = write(content)
+	}
+	if err != nil {
+		return err
+	}
+	return c.printProposal(proposal)
+}
+
+func (c *adminInvocation) printProposal(proposal *administration.Proposal) error {
+	var descriptions []string
+	for _, change := range proposal.Changes {
+		description := change.Describe()
+		if signed := change.GetSignedAction(); signed != nil && signed.CanExpire() {
+			description += fmt.Sprintf(" (signatures expire at %s)", signed.Expiry)
+		}
+		descriptions = append(descriptions, description)
+	}
+	signers, missingCount := proposal.ListSigners(), proposal.CountMissingSignatures()
+	if c.json {
+		return printJSONLine(c.stdout, map[string]any{"changes": descriptions, "signers": signers,
+			"missing_signature_count": missingCount})
+	}
+	nextStep := `Next: "keyforge admin submit".`
+	if missingCount > 0 {
+		nextStep = fmt.Sprintf(`Next: "keyforge admin approve", by %d more.`, missingCount)
+	} else if isRecoveryProposal(proposal) {
+		nextStep = "Next: " + recoveryInstruction + "."
+	}
+	_, err := fmt.Fprintf(c.stdout,
+		"Once submitted, the ledger of cluster %s records that the administrators\n  %s\nSigned by: %s. %s\n",
+		proposal.ClusterID, strings.Join(descriptions, "\n  "), cmp.Or(strings.Join(signers, ", "), "nobody"), nextStep)
+	return err
+}
+
+// submitProposal commits the changes in order, and stops at the first that fails. The timeout applies to each.
+func (c *adminInvocation) submitProposal(ctx context.Context, proposal *administration.Proposal) error {
+	for sliceIndex, change := range proposal.Changes {
+		changeContext, cancel := context.WithTimeout(ctx, c.timeout)
+		index, err := c.client.SubmitAdminAction(changeContext, change.Encode())
+		cancel()
+		switch {
+		case err != nil:
+			return fmt.Errorf("change %d of %d: %w", sliceIndex+1, len(proposal.Changes), err)
+		case c.json:
+			err = printJSONLine(c.stdout, map[string]any{"change": change.Describe(), "ledger_index": index})
+		case index == 0:
+			_, err = fmt.Fprintf(c.stdout, "already in effect: %s\n", change.Describe())
+		default:
+			_, err = fmt.Fprintf(c.stdout, "ledger index %d: %s\n", index, change.Describe())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

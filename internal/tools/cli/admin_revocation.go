@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
+)
+
+func newRevokeTenantCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "revoke-tenant NAME", Short: "Invalidate a tenant's certificate permanently; its vaults remain",
+		Args: cobra.ExactArgs(1),
+	}
+	key := cmd.Flags().String("key", "", "the certificate's public key in `HEX` (default: the tenant's current key)")
+	certificatePath := cmd.Flags().String("certificate", "", "the certificate's `FILE`, in place of --key")
+	cmd.MarkFlagsMutuallyExclusive("key", "certificate")
+	return newQueryingActionCommand(cmd, func(ctx context.Context, call *adminInvocation) ([]record.Action, error) {
+		name := call.arguments[0]
+		if *certificatePath != "" {
+			party, err := readParty(name, *certificatePath)
+			return []record.Action{&record.RevokeTenantKey{Party: party}}, err
+		}
+		err := validateNameArgument("NAME", name)
+		if err == nil && *key == "" {
+			*key, err = call.findRevocableKey(ctx, name)
+		}
+		if err != nil || *key == "" {
+			return []record.Action{&record.RevokeTenant{Name: name}}, err
+		}
+		action := &record.RevokeTenantKey{Party: protocol.Party{Name: name}}
+		if err := action.Key.UnmarshalText([]byte(*key)); err != nil {
+			return nil, command.NewUsageError("--key: %w", err)
+		}
+		return []record.Action{action}, nil
+	})
+}
+
+// findRevocableKey returns the current key of the tenant name. It returns "" before protocol version 3, and for an
+// administrator who signs offline: from version 3, the ledger refuses a revocation without a key if it is ambiguous.
+func (c *adminInvocation) findRevocableKey(ctx context.Context, name string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, min(c.timeout, readTimeout))
+	defer cancel()
+	status, err := c.client.GetStatus(ctx)
+	if err != nil {
+		_, err = fmt.Fprintln(c.stderr, "warning: cannot look up the tenant's key:", err)
+		return "", err
+	}
+	if status.GetProtocolVersion() < uint32(protocol.Version3) {
+		return "", nil
+	}
+	var keys []string
+	for _, tenant := range status.GetTenants() {
+		if tenant.GetName() == name && !tenant.GetRevoked() {
+			keys = append(keys, tenant.GetPublicKey())
+		}
+	}
+	switch len(keys) {
+	case 0:
+		return "", fmt.Errorf("no active tenant is named %q", name)
+	case 1:
+		return keys[0], nil
+	}
+	return "", command.NewUsageError("tenant %s has the keys %s: select one with --key or --certificate", name,
+		strings.Join(keys, " and "))
+}

@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/config"
+	"github.com/fuller-keyforge/keyforge/internal/node/telemetry"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
+)
+
+// daemonConfig is a pointer to the configuration of one role.
+type daemonConfig[T any] interface {
+	*T
+	GetNode() *config.Node
+}
+
+// NewRunCommand returns the "run" command of a role, which serves until SIGINT or SIGTERM.
+func NewRunCommand[T any, P daemonConfig[T]](
+	role string,
+	load func(path string, flags config.Flags) (P, error),
+	run func(context.Context, P, *telemetry.Telemetry) error,
+) *cobra.Command {
+	var path string
+	overrides := config.NewFlags[T]()
+	cmd := &cobra.Command{
+		Use:   "run --config FILE",
+		Short: "Run the " + role + " until SIGINT or SIGTERM",
+		Long: "Run the " + role + ` until SIGINT or SIGTERM.
+
+Each flag except --config overrides a key of the file and has an environment variable:
+--log-level overrides KEYFORGE_LOG_LEVEL, which overrides log.level.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if path == "" {
+				return command.NewUsageError("--config is required")
+			}
+			settings, err := load(path, overrides)
+			if err != nil {
+				return err
+			}
+			node := settings.GetNode()
+			if node.MaxProcs > 0 {
+				runtime.GOMAXPROCS(int(node.MaxProcs))
+			}
+			observability, err := telemetry.Start(node, cmd.ErrOrStderr())
+			if err != nil {
+				return err
+			}
+			err = ignoreInterrupt(cmd.Context(), run(cmd.Context(), settings, observability))
+			return errors.Join(err, observability.Close())
+		},
+	}
+	cmd.Flags().StringVar(&path, "config", "", "configuration file (required)")
+	for _, override := range overrides {
+		if flag := cmd.Flags().VarPF(override, override.Name, "", override.Usage); override.IsBoolean {
+			flag.NoOptDefVal = "true"
+		}
+	}
+	return cmd
+}

@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"context"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
+)
+
+func newEvidenceCommand() *cobra.Command {
+	export := newRequestCommand(&cobra.Command{
+		Use:   "export LEDGER_INDEX",
+		Short: "Print the evidence of a verdict, for `keyforge-verify evidence`",
+		Args:  cobra.ExactArgs(1),
+	}, readTimeout, func(ctx context.Context, call *clientInvocation) error {
+		index, err := strconv.ParseUint(call.arguments[0], 10, 64)
+		if err != nil {
+			return command.NewUsageError("LEDGER_INDEX is %q, expected a number from `keyforge verdict list`", call.arguments[0])
+		}
+		return call.printFileResult(call.client.ExportEvidence(ctx, index))
+	})
+	return newCommandGroup("evidence", "Export the evidence of verdicts", export)
+}
+
+func newKeyExportCommand() *cobra.Command {
+	return newRequestCommand(&cobra.Command{
+		Use:   "export VAULT_ID",
+		Short: "Print a key with its certificates, for `keyforge-verify key`",
+		Args:  cobra.ExactArgs(1),
+	}, readTimeout, func(ctx context.Context, call *clientInvocation) error {
+		return call.printFileResult(call.client.ExportKey(ctx, call.arguments[0]))
+	})
+}
+
+func newLedgerCommand() *cobra.Command {
+	var includeRecoveryData bool
+	export := newClientCommand(&cobra.Command{
+		Use:   "export",
+		Short: "Print the whole ledger, for `keyforge-verify ledger`",
+		Args:  cobra.NoArgs,
+	}, readTimeout, func(ctx context.Context, call *clientInvocation) error {
+		ctx, progress, cancel := withProgressTimeout(ctx, call.timeout)
+		defer cancel()
+		if includeRecoveryData {
+			return call.client.ExportLedgerWithRecoveryData(ctx, progressWriter{call.stdout, progress})
+		}
+		return call.client.ExportLedger(ctx, progressWriter{call.stdout, progress})
+	})
+	export.Flags().BoolVar(&includeRecoveryData, "recovery-data", false,
+		`add the data that "keyforge share recover" needs for some disputed keys`)
+	return newCommandGroup("ledger", "Export the ledger", export)
+}
+
+// printFileResult prints content, or returns err.
+func (c *clientInvocation) printFileResult(content []byte, err error) error {
+	if err == nil {
+		_, err = c.stdout.Write(content)
+	}
+	return err
+}

@@ -1,0 +1,203 @@
+package cli
+
+import (
+	"context"
+	"crypto"
+	"fmt"
+	"iter"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/spec/statustext"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
+)
+
+func newKeyCommand() *cobra.Command {
+	return newCommandGroup("key", "Create, read, check, reshare and close vault keys",
+		newKeyCreateCommand(), newKeyGetCommand(), newKeyListCommand(), newKeyCheckCommand(), newKeyReshareCommand(),
+		newKeyExportCommand(), newKeyAddressCommand(), newKeyCloseCommand(), newKeyReopenCommand(),
+		newKeyReconcileCommand())
+}
+
+func newKeyCreateCommand() *cobra.Command {
+	var curveName string
+	var bulk bulkFlags
+	cmd := newClientCommand(&cobra.Command{
+		Use:   "create {VAULT_ID | --file FILE}",
+		Short: "Create a vault's key and wait for it",
+		Long: `Create a vault's key, wait until the referee has issued it, verify it and print it.
+A vault has one key forever, so repeating the command prints the same key.
+
+--file takes one vault ID per line, or CSV with the columns vault_id and optionally curve.
+The whole file is checked before the first request. To resume an interrupted run, repeat it.`,
+		Args: func(cmd *cobra.Command, arguments []string) error {
+			switch isBulk := cmd.Flags().Changed("file"); {
+			case isBulk && len(arguments) > 0, !isBulk && len(arguments) != 1:
+				return fmt.Errorf("expected either one VAULT_ID or --file, received %d arguments", len(arguments))
+			case !isBulk && isVaultFileName(arguments[0]):
+				return fmt.Errorf("%q is a file: pass it with --file, or run in another directory if it is a vault ID",
+					arguments[0])
+			case !isBulk && (cmd.Flags().Changed("csv") || cmd.Flags().Changed("concurrency") || bulk.isDryRun):
+				return fmt.Errorf("--csv, --concurrency and --dry-run need --file")
+			}
+			return nil
+		},
+	}, sessionTimeout, func(ctx context.Context, call *clientInvocation) error {
+		curve, err := group.ParseID(curveName)
+		if err != nil {
+			return command.NewUsageError("--curve: %w", err)
+		}
+		if len(call.arguments) == 0 {
+			return createKeysFromFile(ctx, call, &bulk, curve)
+		}
+		ctx, cancel := context.WithTimeout(ctx, call.timeout)
+		defer cancel()
+		return call.printKeyResult(call.client.CreateKey(ctx, call.arguments[0], client.CreateOptions{Curve: curveName}))
+	})
+	createKeys := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
+		if bulk.isDryRun {
+			return printVaultFile(cmd, &bulk, curveName)
+		}
+		return createKeys(cmd, arguments)
+	}
+	cmd.Flags().BoolVar(&bulk.isDryRun, "dry-run", false,
+		"with --file, print its vaults and curves and create nothing; needs no profile")
+	cmd.Flags().StringVar(&curveName, "curve", client.Ed25519,
+		"`CURVE` of the key: ed25519 or secp256k1 (Taproot only, no ECDSA); with --file, of rows that name none")
+	cmd.Flags().StringVar(&bulk.file, "file", "", "create the key of every vault in `FILE` (- for standard input)")
+	cmd.Flags().IntVar(&bulk.concurrency, "concurrency", defaultBulkConcurrency,
+		"with --file, the `NUMBER` of concurrent requests")
+	addCSVFlag(cmd, &bulk.csv)
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("curve",
+		cobra.FixedCompletions([]string{client.Ed25519, client.Secp256k1}, cobra.ShellCompDirectiveNoFileComp)))
+	return cmd
+}
+
+// isVaultFileName detects an omitted --file, which would create a permanent key for the file's name.
+func isVaultFileName(argument string) bool {
+	if !slices.Contains([]string{".csv", ".tsv", ".txt"}, strings.ToLower(filepath.Ext(argument))) {
+		return false
+	}
+	_, err := os.Stat(argument)
+	return err == nil
+}
+
+func newKeyGetCommand() *cobra.Command {
+	var publicKeyText, addressText string
+	cmd := newRequestCommand(&cobra.Command{
+		Use:   "get {VAULT_ID | --public-key HEX | --address ADDRESS}",
+		Short: "Verify and print a vault's key with its current committee",
+		Args: func(cmd *cobra.Command, arguments []string) error {
+			if !cmd.Flags().Changed("public-key") && !cmd.Flags().Changed("address") {
+				return cobra.ExactArgs(1)(cmd, arguments)
+			} else if len(arguments) > 0 {
+				return fmt.Errorf("expected only one of VAULT_ID, --public-key and --address")
+			}
+			return nil
+		},
+	}, readTimeout, func(ctx context.Context, call *clientInvocation) error {
+		if len(call.arguments) == 1 {
+			return call.printKeyResult(call.client.GetKey(ctx, call.arguments[0]))
+		}
+		if addressText != "" {
+			return call.printKeyResult(call.client.FindKeyByAddress(ctx, addressText))
+		}
+		publicKey, err := parseHexFlag("public-key", publicKeyText)
+		if err != nil {
+			return err
+		}
+		return call.printKeyResult(call.client.FindKey(ctx, publicKey))
+	})
+	cmd.Flags().StringVar(&publicKeyText, "public-key", "",
+		"find the vault with this public or Taproot output key, in `HEX`")
+	cmd.Flags().StringVar(&addressText, "address", "", "find the vault with this Taproot or Solana `ADDRESS`")
+	cmd.MarkFlagsMutuallyExclusive("public-key", "address")
+	return cmd
+}
+
+func newKeyReshareCommand() *cobra.Command {
+	return newAuthorizedCommand(&cobra.Command{
+		Use:   "reshare VAULT_ID [--spending-key FILE]",
+		Short: "Move a key to a new committee and wait; the public key stays the same",
+		Args:  cobra.ExactArgs(1),
+	}, false, func(ctx context.Context, call *clientInvocation, spendingKey crypto.Signer) error {
+		return call.printKeyResult(call.client.ReshareKeyWithSigner(ctx, call.arguments[0], spendingKey))
+	})
+}
+
+func newKeyListCommand() *cobra.Command {
+	var after string
+	var useCSV bool
+	var format *addressFlags
+	cmd := newClientCommand(&cobra.Command{
+		Use:   "list",
+		Short: "Verify and print the tenant's keys, ordered by vault ID",
+		Args:  cobra.NoArgs,
+	}, readTimeout, func(ctx context.Context, call *clientInvocation) error {
+		deriveAddress, err := format.newDeriver()
+		if err != nil {
+			return err
+		} else if deriveAddress != nil {
+			call.warnWithoutSpendingKey(ctx)
+		}
+		list := func(ctx context.Context) iter.Seq2[*client.Key, error] { return call.client.ListKeys(ctx, after) }
+		return printSequence(ctx, call.timeout, list, call.newKeyRowPrinter(useCSV, deriveAddress))
+	})
+	format = addAddressFlags(cmd, "add each open vault's address on `CHAIN`")
+	cmd.Flags().StringVar(&after, "after", "", "start after this `VAULT_ID`")
+	addCSVFlag(cmd, &useCSV)
+	return cmd
+}
+
+func addCSVFlag(cmd *cobra.Command, useCSV *bool) {
+	cmd.Flags().BoolVar(useCSV, "csv", false, "print CSV in which spreadsheets keep vault IDs as text")
+	cmd.MarkFlagsMutuallyExclusive("csv", "json")
+}
+
+func newKeyCheckCommand() *cobra.Command {
+	return newRequestCommand(&cobra.Command{
+		Use:   "check VAULT_ID",
+		Short: "Ask a key's holders to prove possession of their shares",
+		Long: "Ask a key's holders to prove possession of their shares. The exit status is 1 if fewer than the threshold " +
+			"do.",
+		Args: cobra.ExactArgs(1),
+	}, sessionTimeout, func(ctx context.Context, call *clientInvocation) error {
+		result, err := call.client.CheckKey(ctx, call.arguments[0])
+		if err != nil {
+			return err
+		}
+		if err := call.printMessage(result, func() string { return formatKeyCheck(result) }); err != nil {
+			return err
+		}
+		if result.GetProvedCount() < result.GetThreshold() {
+			return fmt.Errorf("only %d holders proved possession, the threshold is %d; the key is unusable until more return",
+				result.GetProvedCount(), result.GetThreshold())
+		}
+		return nil
+	})
+}
+
+func formatKeyCheck(result *keyforgev1.CheckKeyResponse) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "vault %s, generation %d: %d of %d holders proved possession; threshold %d\n",
+		formatVaultID(result.GetVaultId()), result.GetGeneration(), result.GetProvedCount(), len(result.GetHolders()),
+		result.GetThreshold())
+	for _, holder := range result.GetHolders() {
+		if holder.GetResult() != keyforgev1.HolderResult_HOLDER_RESULT_PROVED {
+			fmt.Fprintf(&text, "  %2d  %s  %s\n", holder.GetIndex(), holder.GetOperator(),
+				statustext.FormatEnum(holder.GetResult()))
+		}
+	}
+	if count := result.GetProvedCount(); count >= result.GetThreshold() && int(count) < len(result.GetHolders()) {
+		text.WriteString("`keyforge key reshare` moves the key to a complete committee.\n")
+	}
+	return text.String()
+}

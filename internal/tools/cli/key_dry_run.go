@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"bufio"
+	"encoding/csv"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
+	"github.com/fuller-keyforge/keyforge/internal/tools/vaultfile"
+)
+
+// printVaultFile prints the vaults that bulk creation would request. It contacts no replica.
+func printVaultFile(cmd *cobra.Command, flags *bulkFlags, curveName string) error {
+	defaultCurve, err := group.ParseID(curveName)
+	if err != nil {
+		return command.NewUsageError("--curve: %w", err)
+	}
+	vaults, err := readVaultFile(flags.file, defaultCurve)
+	if err != nil {
+		return err
+	}
+	printVaults := printVaultsAsText
+	if useJSON, _ := cmd.Flags().GetBool("json"); useJSON { // Every client command has the flag.
+		printVaults = printVaultsAsJSON
+	} else if flags.csv {
+		printVaults = printVaultsAsCSV
+	}
+	output := bufio.NewWriter(cmd.OutOrStdout())
+	printVaults(output, vaults)
+	if err := output.Flush(); err != nil { // Flush also returns the error of any earlier write.
+		return err
+	}
+	cmd.PrintErrf("dry run: no key was created; vaults in the file: %d\n", len(vaults))
+	return nil
+}
+
+func printVaultsAsText(output io.Writer, vaults []vaultfile.Vault) {
+	for _, vault := range vaults {
+		fmt.Fprintf(output, "%-24s  %s\n", formatVaultID(vault.ID), vault.Curve)
+	}
+}
+
+func printVaultsAsJSON(output io.Writer, vaults []vaultfile.Vault) {
+	for _, vault := range vaults {
+		_ = printJSONLine(output, struct {
+			VaultID string `json:"vault_id"`
+			Curve   string `json:"curve"`
+			Line    int    `json:"line"`
+		}{vault.ID, vault.Curve.String(), vault.Line})
+	}
+}
+
+// printVaultsAsCSV leaves public_key empty. That column tells --file to remove the text markers.
+func printVaultsAsCSV(output io.Writer, vaults []vaultfile.Vault) {
+	writer := csv.NewWriter(output)
+	_ = writer.Write([]string{"vault_id", "curve", "public_key"})
+	for _, vault := range vaults {
+		_ = writer.Write([]string{vaultfile.MarkAsText(vault.ID), vault.Curve.String(), ""})
+	}
+	writer.Flush()
+}

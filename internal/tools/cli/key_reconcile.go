@@ -1,0 +1,169 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/csv"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
+)
+
+// maxKnownKeyFileSize holds about three million CSV rows.
+const maxKnownKeyFileSize = 512 << 20
+
+// knownKey is a tenant's own record of a key.
+type knownKey struct {
+	VaultID   string     `json:"vault_id"`
+	PublicKey client.Hex `json:"public_key"`
+	State     string     `json:"state"`
+}
+
+// keyDifference is a known key that the ledger lacks, or whose closing it lacks.
+type keyDifference struct {
+	VaultID   string     `json:"vault_id"`
+	PublicKey client.Hex `json:"public_key"`
+	// Difference is "lost" or "reopened".
+	Difference string `json:"difference"`
+}
+
+func newKeyReconcileCommand() *cobra.Command {
+	var acceptsLoss bool
+	cmd := newClientCommand(&cobra.Command{
+		Use:   "reconcile [FILE]",
+		Short: "Compare the tenant's keys with a ledger that was restored from a backup",
+		Long: `Read the ledger although it does not extend the profile's pinned checkpoint.
+
+FILE holds your own records, as "key create" and "key list" print them with --json or --csv. The command
+prints each key that the ledger has lost, and each closing or closed vault that is open again. Its exit
+status is then 1. Without FILE it prints the tenant's keys in the ledger, like "key list".
+
+With --accept-loss it then resets the pinned checkpoint, so that other commands accept the ledger.`,
+		Args: cobra.MaximumNArgs(1),
+	}, readTimeout, func(ctx context.Context, call *clientInvocation) error {
+		var differenceCount int
+		var err error
+		if len(call.arguments) == 0 {
+			err = visitUnpinnedKeys(ctx, call, call.newKeyRowPrinter(false, nil))
+		} else {
+			differenceCount, err = printKeyDifferences(ctx, call, call.arguments[0])
+		}
+		switch {
+		case err != nil:
+			return err
+		case acceptsLoss:
+			return call.client.ResetCheckpoint()
+		case differenceCount > 0:
+			return errors.New("stop deposits to the lost keys, keep this list, and repeat with --accept-loss")
+		}
+		return nil
+	})
+	cmd.Flags().BoolVar(&acceptsLoss, "accept-loss", false, "reset the pinned checkpoint afterwards")
+	return cmd
+}
+
+func visitUnpinnedKeys(ctx context.Context, call *clientInvocation, visit func(*client.Key) error) error {
+	settings := call.settings
+	settings.IgnoreCheckpoint = true
+	unpinned, err := client.New(settings)
+	if err != nil {
+		return err
+	}
+	list := func(ctx context.Context) iter.Seq2[*client.Key, error] { return unpinned.ListKeys(ctx, "") }
+	return errors.Join(printSequence(ctx, call.timeout, list, visit), unpinned.Close())
+}
+
+func printKeyDifferences(ctx context.Context, call *clientInvocation, path string) (differenceCount int, _ error) {
+	content, err := fileio.ReadFile(path, maxKnownKeyFileSize)
+	if err != nil {
+		return 0, err
+	}
+	known, err := parseKnownKeys(content)
+	if err != nil {
+		return 0, command.NewUsageError("%s: %w", path, err)
+	}
+	stateByKey := make(map[string]string)
+	if err := visitUnpinnedKeys(ctx, call, func(key *client.Key) error {
+		stateByKey[string(key.PublicKey)] = key.State
+		return nil
+	}); err != nil {
+		return 0, err
+	}
+	for _, key := range known {
+		difference := keyDifference{key.VaultID, key.PublicKey, "lost"}
+		if state, found := stateByKey[string(key.PublicKey)]; found {
+			if state != client.StateOpen || key.State != client.StateClosing && key.State != client.StateClosed {
+				continue
+			}
+			difference.Difference = "reopened"
+		}
+		differenceCount++
+		if call.json {
+			err = printJSONLine(call.stdout, difference)
+		} else {
+			_, err = fmt.Fprintf(call.stdout, "%-8s  %-24s  %s\n", difference.Difference, formatVaultID(key.VaultID),
+				key.PublicKey)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	fmt.Fprintf(call.stderr, "%d of %d keys differ from the ledger\n", differenceCount, len(known))
+	return differenceCount, nil
+}
+
+// parseKnownKeys reads JSON objects, or CSV with a header row. Only public_key is required.
+func parseKnownKeys(content []byte) (keys []knownKey, _ error) {
+	content = bytes.TrimSpace(bytes.TrimPrefix(content, []byte("\ufeff")))
+	readKey := newCSVKeyReader(content)
+	if bytes.HasPrefix(content, []byte("{")) {
+		decoder := json.NewDecoder(bytes.NewReader(content))
+		readKey = func(key *knownKey) error { return decoder.Decode(key) }
+	}
+	for {
+		var key knownKey
+		switch err := readKey(&key); {
+		case errors.Is(err, io.EOF) && len(keys) == 0:
+			return nil, errors.New("the file lists no key")
+		case errors.Is(err, io.EOF):
+			return keys, nil
+		case err != nil:
+			return nil, fmt.Errorf("key %d: %w", len(keys)+1, err)
+		case len(key.PublicKey) == 0:
+			return nil, fmt.Errorf("key %d has no public_key; expected the output of `keyforge key list` with --json or --csv",
+				len(keys)+1)
+		}
+		keys = append(keys, key)
+	}
+}
+
+func newCSVKeyReader(content []byte) func(*knownKey) error {
+	reader := csv.NewReader(bytes.NewReader(content))
+	header, headerErr := reader.Read()
+	return func(key *knownKey) error {
+		if headerErr != nil {
+			return headerErr
+		}
+		row, err := reader.Read() // It refuses a row whose length differs from the header's.
+		if err != nil {
+			return err
+		}
+		getCell := func(name string) string {
+			if column := slices.Index(header, name); column >= 0 {
+				return row[column]
+			}
+			return ""
+		}
+		key.VaultID, key.State = getCell("vault_id"), getCell("state")
+		return key.PublicKey.UnmarshalText([]byte(getCell("public_key")))
+	}
+}

@@ -1,0 +1,225 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/config"
+	"github.com/fuller-keyforge/keyforge/internal/pool/coordinator"
+	"github.com/fuller-keyforge/keyforge/internal/pool/operator"
+	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
+)
+
+func newCoordinatorCommand() *cobra.Command {
+	return newCommandGroup("coordinator", "Relay the messages of sessions",
+		NewRunCommand("coordinator", config.LoadCoordinator, coordinator.Run), newNodeKeyCommand(false))
+}
+
+func newOperatorCommand() *cobra.Command {
+	return newCommandGroup("operator", "Set up, run and inspect an operator",
+		newOperatorInitCommand(),
+		NewRunCommand("operator", config.LoadOperator, operator.Run),
+		newOperatorStatusCommand(),
+		newOperatorRotateCommand(),
+		newOperatorReplayCommand(),
+		newOperatorBackupCommand(),
+		newOperatorRestoreCommand(),
+	)
+}
+
+// controlInvocation is one run of a command that calls the local operator daemon.
+type controlInvocation struct {
+	client         *control.Client
+	arguments      []string
+	json           bool
+	stdout, stderr io.Writer
+}
+
+// newControlCommand completes cmd with the flags that find the daemon, and makes it call run within --timeout.
+func newControlCommand(cmd *cobra.Command, run func(context.Context, *controlInvocation) error) *cobra.Command {
+	path := cmd.Flags().String("config", "", "the operator's configuration `FILE` (required)")
+	useJSON := cmd.Flags().Bool("json", false, "print JSON")
+	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "fail after this long without a result")
+	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
+		if *path == "" {
+			return command.NewUsageError("--config is required")
+		}
+		settings, err := config.LoadOperator(*path, nil)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
+		defer cancel()
+		switch err := run(ctx, &controlInvocation{control.NewClient(settings.DataDirectory), arguments, *useJSON,
+			cmd.OutOrStdout(), cmd.ErrOrStderr()}); {
+		case errors.Is(err, control.ErrNotFound):
+			return command.WithExitStatus(command.ExitNotFound, err)
+		case errors.Is(err, control.ErrUnavailable):
+			return command.WithExitStatus(command.ExitUnavailable, err)
+		case errors.Is(err, context.DeadlineExceeded):
+			return command.WithExitStatus(command.ExitUnavailable,
+				fmt.Errorf(`no result within --timeout %s; "keyforge operator status" shows what the daemon waits for`, *timeout))
+		default:
+			return err
+		}
+	}
+	return cmd
+}
+
+func newShareCommand() *cobra.Command {
+	return newCommandGroup("share", "Export and combine shares",
+		newShareExportCommand(), newShareRecoverCommand(), newShareCombineCommand())
+}
+
+func newShareExportCommand() *cobra.Command {
+	var grantText string
+	cmd := newControlCommand(&cobra.Command{
+		Use:   "export PUBLIC_KEY --config FILE",
+		Short: "Print this operator's secret share of a key",
+		Long: `Print this operator's secret share of a key, with its index. The operator daemon must be running.
+
+The share is that of the key's current generation. If the referee does not confirm that,
+it is the stored one, and is marked as unconfirmed.`,
+		Args: cobra.ExactArgs(1),
+	}, func(ctx context.Context, call *controlInvocation) error {
+		publicKey, err := control.ParsePublicKey(call.arguments[0])
+		if err != nil {
+			return command.WithExitStatus(command.ExitUsage, err)
+		}
+		var grant *protocol.Grant
+		if grantText != "" {
+			if grant, err = protocol.ParseGrant(grantText); err != nil {
+				return command.NewUsageError("--grant: %w", err)
+			}
+		}
+		return call.printShare(call.client.ExportShare(ctx, publicKey, grant))
+	})
+	cmd.Flags().StringVar(&grantText, "grant", "",
+		"the tenant's authorization in `HEX`, with which a pinned key needs no referee")
+	return cmd
+}
+
+// printShare prints share, or returns err.
+func (c *controlInvocation) printShare(share *control.Share, err error) error {
+	if err != nil {
+		return err
+	}
+	if share.Unconfirmed {
+		fmt.Fprintf(c.stderr,
+			"warning: the share is unconfirmed: the referee does not answer, or its ledger lacks generation %d\n",
+			share.Generation)
+	}
+	if c.json {
+		return printJSONLine(c.stdout, share)
+	}
+	if count := len(share.OtherGenerations); count > 0 {
+		fmt.Fprintf(c.stderr, "note: --json also prints the shares of %d generations that the ledger lacks\n", count)
+	}
+	_, err = fmt.Fprintf(c.stdout, "curve       %s\ngeneration  %d\nindex       %d\nshare       %x\n", share.Curve,
+		share.Generation, share.Index, []byte(share.Share))
+	return err
+}
+
+func newOperatorStatusCommand() *cobra.Command {
+	return newControlCommand(&cobra.Command{
+		Use: "status --config FILE", Short: "Show a running operator's connectivity and share health", Args: cobra.NoArgs,
+	}, func(ctx context.Context, call *controlInvocation) error {
+		return call.printStatus(call.client.GetStatus(ctx))
+	})
+}
+
+func newOperatorRotateCommand() *cobra.Command {
+	return newControlCommand(&cobra.Command{
+		Use:   "rotate --config FILE",
+		Short: "Register a new epoch secret",
+		Long: `Create a new epoch secret and wait until the referee has registered it. Back up the key file afterwards.
+
+The referee then reshares the keys of earlier epochs.
+The daemon erases each earlier secret once a referee backup covers those reshares.`,
+		Args: cobra.NoArgs,
+	}, func(ctx context.Context, call *controlInvocation) error {
+		return call.printStatus(call.client.RotateEpoch(ctx))
+	})
+}
+
+func newOperatorReplayCommand() *cobra.Command {
+	var resetCheckpoint bool
+	cmd := newControlCommand(&cobra.Command{
+		Use: "replay --config FILE", Short: "Derive all shares from the ledger again, keeping the stored ones meanwhile",
+		Args: cobra.NoArgs,
+	}, func(ctx context.Context, call *controlInvocation) error {
+		status, err := call.client.ReplayOutcomes(ctx, resetCheckpoint)
+		if err != nil || call.json {
+			return call.printStatus(status, err)
+		}
+		_, err = fmt.Fprintf(call.stdout, "%s: the replay has started; follow it with `keyforge operator status`\n",
+			status.Name)
+		return err
+	})
+	cmd.Flags().BoolVar(&resetCheckpoint, "reset-checkpoint", false,
+		"forget the pinned checkpoint, to accept a ledger that was restored from a backup")
+	return cmd
+}
+
+// printStatus prints status, or returns err.
+func (c *controlInvocation) printStatus(status *control.Status, err error) error {
+	if err != nil {
+		return err
+	}
+	if c.json {
+		return printJSONLine(c.stdout, status)
+	}
+	_, err = io.WriteString(c.stdout, formatOperatorStatus(status))
+	return err
+}
+
+func formatOperatorStatus(status *control.Status) string {
+	readiness, progress := "yes", "caught up"
+	if !status.Ready {
+		readiness = "no: " + status.Reason
+	}
+	if !status.CaughtUp {
+		progress = "not caught up"
+	}
+	text := fmt.Sprintf(`operator      %s
+signing key   %s
+membership    %s
+ready         %s
+leader        %s
+referees      %s
+coordinators  %s
+protocol      up to version %d
+epoch         %d (key file holds %v)
+ledger index  %d, %s
+shares        %d stored, %d recovering, %d lost
+sessions      %d open
+evidence      %d pending
+`, status.Name, status.SigningKey, status.Membership, readiness, cmp.Or(status.Leader, "none"),
+		formatLinks(status.Referees), formatLinks(status.Coordinators), status.MaxProtocolVersion,
+		status.CurrentEpoch, status.StoredEpochs, status.LedgerIndex, progress,
+		status.ShareCount, status.RecoveringShareCount, status.LostShareCount, status.OpenSessionCount,
+		status.PendingEvidenceCount)
+	for _, warning := range status.Warnings {
+		text += "warning: " + warning + "\n"
+	}
+	return text
+}
+
+func formatLinks(links []control.Link) string {
+	var problems []string
+	for _, link := range links {
+		if !link.Connected {
+			problems = append(problems, fmt.Sprintf("\n              %s: %s", link.Name, cmp.Or(link.Error, "not connected")))
+		}
+	}
+	return fmt.Sprintf("%d of %d connected%s", len(links)-len(problems), len(links), strings.Join(problems, ""))
+}

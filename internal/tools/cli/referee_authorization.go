@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
+	"github.com/fuller-keyforge/keyforge/internal/tools/administration"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
+)
+
+// recoveryValidity bounds the time from the proposal of a recovery to its use.
+const recoveryValidity = 4 * time.Hour
+
+// authorizeRecovery adds a quorum's signatures to request. They come from the profile and from the proposal file at
+// path, which it creates or updates if signatures are missing. path may be empty.
+func authorizeRecovery(
+	client *clientInvocation, request *keyforgev1.RecoverReplicaRequest, nonces []uint64, path string,
+) error {
+	call, err := newAdminInvocation(client)
+	if err != nil {
+		return err
+	}
+	expected := &record.RecoverReferee{Intact: request.GetIntact(), RestartTerm: request.GetRestartTerm(), Nonces: nonces}
+	if expected.RestartTerm != 0 {
+		expected.Size = request.GetLedgerSize()
+		if err := expected.Root.UnmarshalText([]byte(request.GetLedgerRoot())); err != nil {
+			return err
+		}
+	}
+	proposal, err := call.readProposal(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		changes := []*administration.Change{newActionChange(expected, recoveryValidity)}
+		proposal, err = administration.NewProposal(call.getAuthority(), changes), nil
+	}
+	if err != nil {
+		return err
+	}
+	// The description covers every field except the term and the nonces, which the proposal's author chose.
+	if change := proposal.Changes[0]; len(proposal.Changes) != 1 || change.Describe() != expected.Describe() {
+		return fmt.Errorf("%s proposes another change: the administrators %s", path, change.Describe())
+	}
+	if err := call.approveProposal(proposal); err != nil {
+		return err
+	}
+	if missingCount := proposal.CountMissingSignatures(); missingCount > 0 {
+		if path == "" {
+			return command.NewUsageError("a recovery needs %d more administrators: pass --proposal FILE", missingCount)
+		}
+		err := call.approveAndWrite(proposal, func(content []byte) error { return fileio.ReplaceFile(path, content, 0o644) })
+		return cmp.Or(err, fmt.Errorf("%s lacks %d signatures: collect them with `keyforge admin approve`, and repeat "+
+			"this command", path, missingCount))
+	}
+	signed := proposal.Changes[0].GetSignedAction()
+	request.RestartTerm, request.Authorization = signed.Action.(*record.RecoverReferee).RestartTerm, wire.Encode(signed)
+	return nil
+}

@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
+	"github.com/fuller-keyforge/keyforge/internal/replica/archive/archiver"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
+)
+
+type backupFlags struct {
+	output, replayDirectory string
+	follow, skipRecord      bool
+}
+
+func newBackupCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "backup [--output DIRECTORY [--follow]]", Args: cobra.NoArgs,
+		Short: "Create or extend the referee's archive, or write a backup file to standard output",
+		Long: `Append the certified ledger entries that the archive in DIRECTORY lacks, sync them, and verify them by replay.
+
+If an erasure or a retirement waits for a backup, the command then records how far the archive reaches. Operators
+erase secrets that only shorter backups need, so keep the archive.
+
+Without --output, it writes a backup file to standard output, which is never recorded.
+The profile must be an archivist's or an administrator's. --timeout limits the time without progress.`,
+		Example: "  keyforge referee backup --output /var/lib/keyforge-archive/archive --follow --profile archivist.toml"}
+	var flags backupFlags
+	cmd.Flags().StringVar(&flags.output, "output", "", "`DIRECTORY` of the archive")
+	cmd.Flags().BoolVar(&flags.follow, "follow", false, "extend the archive until SIGINT or SIGTERM, through any outage")
+	cmd.Flags().BoolVar(&flags.skipRecord, "no-record", false, "never record the archive: for one that will not be kept")
+	cmd.Flags().StringVar(&flags.replayDirectory, "replay-directory", "",
+		"`DIRECTORY` of the replayed ledger, a cache as large as the archive (default: --output with the suffix .replay)")
+	return newAdminSubcommand(cmd, func(ctx context.Context, call *adminInvocation) error {
+		options := archiver.Options{Replicas: call.client, Genesis: call.genesis, Timeout: call.timeout,
+			Logger: slog.New(slog.NewTextHandler(call.stderr, nil))}
+		switch {
+		case flags.output != "":
+			return call.extendArchive(ctx, options, flags)
+		case flags.follow || flags.replayDirectory != "" || cmd.Flags().Changed("output"):
+			return command.NewUsageError("expected --output DIRECTORY")
+		}
+		return call.writeBackupFile(ctx, options)
+	})
+}
+
+func (c *adminInvocation) extendArchive(ctx context.Context, options archiver.Options, flags backupFlags) (err error) {
+	if !flags.skipRecord {
+		if options.Key, err = identity.ReadPrivateKey(c.keyPaths[0]); err != nil {
+			return err
+		}
+	}
+	if flags.replayDirectory == "" {
+		absolutePath, err := filepath.Abs(flags.output)
+		if err != nil {
+			return err
+		}
+		flags.replayDirectory = absolutePath + ".replay"
+	}
+	directory, err := archiver.OpenDirectory(ctx, flags.output, flags.replayDirectory, c.genesis, options.Logger)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, directory.Close()) }()
+	options.Archive, options.CheckStorage = directory.Archive, directory.CheckStorage
+	extender := archiver.New(options)
+	if flags.follow {
+		options.Logger.Info("following the ledger", "directory", flags.output, "entry_count", directory.GetSize())
+		return ignoreInterrupt(ctx, extender.FollowLedger(ctx))
+	}
+	if err := extender.CatchUp(ctx); err != nil {
+		return fmt.Errorf("the archive in %s ends after %d ledger entries: %w", flags.output, directory.GetSize(), err)
+	}
+	recordedSize, err := extender.RecordArchive(ctx)
+	if err != nil {
+		return err
+	}
+	view, outcome := directory.GetView(), "It was not recorded, because no erasure or retirement waits for a backup."
+	switch {
+	case c.json:
+		return printJSONLine(c.stdout, map[string]any{"entry_count": view.Size, "key_count": view.Counters.Keys,
+			"recorded": recordedSize > 0})
+	case recordedSize > 0:
+		outcome = fmt.Sprintf("The ledger records a backup of %d entries, so operators erase secrets that "+
+			"only shorter ones need.", recordedSize)
+	case flags.skipRecord:
+		outcome = "It was not recorded, because of --no-record."
+	}
+	_, err = fmt.Fprintf(c.stdout, "The archive in %s is verified: %d ledger entries and %d keys.\n%s\n", flags.output,
+		view.Size, view.Counters.Keys, outcome)
+	return err
+}
+
+func (c *adminInvocation) writeBackupFile(ctx context.Context, options archiver.Options) error {
+	writer := archive.NewFileWriter(c.stdout, c.genesis)
+	options.Archive = archive.NewUnreplayed(c.genesis, writer)
+	err := archiver.New(options).CatchUp(ctx)
+	if err == nil {
+		err = writer.FinishFile()
+	}
+	if file, isFile := c.stdout.(*os.File); isFile && err == nil {
+		if info, statErr := file.Stat(); statErr == nil && info.Mode().IsRegular() {
+			err = file.Sync()
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("the backup file is incomplete: %w", err)
+	}
+	_, err = fmt.Fprintf(c.stderr, "note: this backup of %d ledger entries is not recorded, so it allows no erasure, and "+
+		"it is superseded once an archive is recorded; prefer --output DIRECTORY\n", options.Archive.GetSize())
+	return err
+}

@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+func printMissingKeys(call *clientInvocation, missing *keyforgev1.ListMissingKeysResponse) error {
+	return call.printMessage(missing, func() string {
+		var text strings.Builder
+		fmt.Fprintf(&text, "%d of %d operators responded. They hold %d keys or reshares that the replicas lack.\n",
+			missing.GetRespondingOperatorCount(), missing.GetOperatorCount(), len(missing.GetKeys()))
+		for _, key := range missing.GetKeys() {
+			kind := "LOST KEY"
+			if key.GetReshare() {
+				kind = "lost reshare"
+			}
+			fmt.Fprintf(&text, "  %s  generation %d, ledger index %d, %d holders: %s\n", key.GetPublicKey(),
+				key.GetGeneration(), key.GetLedgerIndex(), key.GetHolderCount(), kind)
+		}
+		if len(missing.GetClosedVaults()) > 0 {
+			text.WriteString("The replicas lack the closings of these vaults, which their tenants must repeat:\n")
+		}
+		for _, key := range missing.GetClosedVaults() {
+			fmt.Fprintf(&text, "  %s  closed at ledger index %d\n", key.GetPublicKey(), key.GetLedgerIndex())
+		}
+		return text.String() + formatMissingRecords(missing) + formatCompleteness(missing)
+	})
+}
+
+// checkRecordedBackup returns an error if operators may have erased secrets that the restored ledger needs.
+func checkRecordedBackup(missing *keyforgev1.ListMissingKeysResponse, ledgerSize uint64) error {
+	if missing.GetMissingBackupSize() == 0 {
+		return nil
+	}
+	return fmt.Errorf("the replicas' %d ledger entries do not contain the latest recorded backup, which has %d. "+
+		"Operators may have erased secrets since, so keys of this ledger may never sign. Restore that backup or a longer "+
+		"one; if none survives, add --accept-erased-secrets to --accept-loss", ledgerSize, missing.GetMissingBackupSize())
+}
+
+// checkResponseCount returns an error if only faulty operators may have responded, which can hide a recorded backup.
+func checkResponseCount(missing *keyforgev1.ListMissingKeysResponse, genesis *protocol.Genesis) error {
+	requiredCount := uint32(genesis.CommitteeSize-genesis.Threshold) + 1
+	if missing.GetRespondingOperatorCount() >= requiredCount {
+		return nil
+	}
+	return fmt.Errorf("%d operators responded, expected at least %d to rule out that a longer backup was recorded; "+
+		"start the operators, since the referee does not serve without them", missing.GetRespondingOperatorCount(),
+		requiredCount)
+}
+
+// mergeMissingRecords adds the records that only other lists.
+func mergeMissingRecords(missing, other *keyforgev1.ListMissingKeysResponse) {
+	for _, lost := range other.GetRecords() {
+		if !slices.ContainsFunc(missing.GetRecords(), func(listed *keyforgev1.MissingRecord) bool {
+			return listed.GetTime() == lost.GetTime() && listed.GetDescription() == lost.GetDescription()
+		}) {
+			missing.Records = append(missing.Records, lost)
+		}
+	}
+}
+
+func formatMissingRecords(missing *keyforgev1.ListMissingKeysResponse) string {
+	var text strings.Builder
+	switch {
+	case len(missing.GetRecords()) == 0:
+	case missing.GetServing():
+		text.WriteString("These records were not reinstated; repeat those that still apply:\n")
+	default:
+		text.WriteString("The operators return these records, which the recovery reinstates:\n")
+	}
+	for _, lost := range missing.GetRecords() {
+		fmt.Fprintf(&text, "  %s  %s\n", lost.GetTime(), lost.GetDescription())
+	}
+	return text.String()
+}
+
+func formatCompleteness(missing *keyforgev1.ListMissingKeysResponse) string {
+	if missing.GetComplete() {
+		return "The list is complete.\n"
+	}
+	text := "The list may be incomplete:\n"
+	if silent := missing.GetSilentOperators(); len(silent) > 0 {
+		text += fmt.Sprintf("  No response from %s. Start them, or raise --timeout.\n", protocol.FormatNames(silent))
+	}
+	if count := missing.GetUnconfirmedKeyCount(); count > 0 {
+		text += fmt.Sprintf("  Too few holders report %d more keys to rule out a lie.\n", count)
+	}
+	if missing.GetTruncated() {
+		text += "  It has reached its size limit. `keyforge key reconcile` finds all lost keys of a tenant.\n"
+	}
+	return text
+}

@@ -1,0 +1,33 @@
+package cli
+
+import (
+	"testing"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+func TestRecordThatOnlyTheSecondReplicaListsIsAdded(t *testing.T) {
+	newResponse := func(descriptions ...string) *keyforgev1.ListMissingKeysResponse {
+		response := new(keyforgev1.ListMissingKeysResponse)
+		for _, description := range descriptions {
+			response.Records = append(response.Records, &keyforgev1.MissingRecord{Description: description})
+		}
+		return response
+	}
+	missing := newResponse("rejected")
+	mergeMissingRecords(missing, newResponse("omitted", "rejected"))
+	if records := missing.GetRecords(); len(records) != 2 || records[1].GetDescription() != "omitted" {
+		t.Errorf("the records are %v, expected the rejected and the omitted one", records)
+	}
+}
+
+func TestRecoveryNeedsTheResponseOfAnHonestOperator(t *testing.T) {
+	genesis := &protocol.Genesis{CommitteeSize: 31, Threshold: 21}
+	for responseCount, isAccepted := range map[uint32]bool{0: false, 10: false, 11: true} {
+		err := checkResponseCount(&keyforgev1.ListMissingKeysResponse{RespondingOperatorCount: responseCount}, genesis)
+		if (err == nil) != isAccepted {
+			t.Errorf("the error for %d responses is %v, expected isAccepted = %t", responseCount, err, isAccepted)
+		}
+	}
+}

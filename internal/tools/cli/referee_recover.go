@@ -1,0 +1,267 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
+)
+
+const (
+	replicaProbeTimeout = 10 * time.Second
+	// recoveryPollInterval paces the requests that wait for operators, or for the end of a recovery.
+	recoveryPollInterval = 500 * time.Millisecond
+)
+
+type recoverFlags struct {
+	intact                  []string
+	proposalPath, source    string
+	fromBackup, acceptsLoss bool
+	acceptsErasedSecrets    bool
+}
+
+// replicaStatuses holds the local status of each responding replica, by the index of its endpoint.
+type replicaStatuses map[int]*keyforgev1.GetStatusResponse
+
+func newRecoverCommand() *cobra.Command {
+	var flags recoverFlags
+	cmd := &cobra.Command{Use: "recover (--intact NAME,NAME,NAME | --from-backup)",
+		Short: "Let waiting replicas start without their missing peers", Args: cobra.NoArgs,
+		Long: `After all replicas have stopped, each one waits until it has compared logs with all four peers.
+
+If a replica is permanently lost, name at least three whose disks have lost no write with --intact.
+Naming a disk that was restored or rolled back can lose issued keys. If one of the three
+was down before the other two stopped, a fourth must run, even with an empty disk.
+
+If fewer than three disks survive, restore a backup, start all five replicas and use --from-backup.
+It lists what the operators hold and the ledger lacks, also after the recovery, and changes nothing
+without --accept-loss. docs/disaster-recovery.md has an example.`}
+	cmd.Flags().StringSliceVar(&flags.intact, "intact", nil, "replicas whose disks have lost no write")
+	cmd.Flags().BoolVar(&flags.fromBackup, "from-backup", false,
+		"continue from the longest ledger that any of the five replicas holds")
+	cmd.Flags().StringVar(&flags.source, "source", "",
+		"with --from-backup, continue from the ledger of the replica `NAME`")
+	cmd.Flags().BoolVar(&flags.acceptsLoss, "accept-loss", false,
+		"confirm --from-backup, although later records may be lost")
+	cmd.Flags().BoolVar(&flags.acceptsErasedSecrets, "accept-erased-secrets", false,
+		"with --accept-loss, continue from less than the latest recorded backup, although keys may then not sign")
+	cmd.Flags().StringVar(&flags.proposalPath, "proposal", "",
+		"`FILE` that collects the signatures of a quorum, if the profile holds too few keys")
+	return newRequestCommand(cmd, sessionTimeout, func(ctx context.Context, call *clientInvocation) error {
+		if flags.fromBackup == (len(flags.intact) > 0) {
+			return command.NewUsageError("expected exactly one of --intact and --from-backup")
+		}
+		statuses, err := probeReplicas(ctx, call, flags.intact)
+		if flags.fromBackup {
+			return recoverFromBackup(ctx, call, &flags, statuses, err)
+		}
+		if err != nil {
+			return err
+		}
+		return sendRecovery(ctx, call, &keyforgev1.RecoverReplicaRequest{Intact: flags.intact}, statuses, flags.proposalPath)
+	})
+}
+
+// probeReplicas asks the replicas in names, or all five. With an error, it also returns the statuses that it has.
+func probeReplicas(ctx context.Context, call *clientInvocation, names []string) (replicaStatuses, error) {
+	statuses := make(replicaStatuses)
+	var probeErrors []error
+	for endpoint := range call.client.GetEndpointCount() {
+		probe, cancel := context.WithTimeout(ctx, replicaProbeTimeout)
+		status, err := call.client.GetReplicaStatus(probe, endpoint)
+		cancel()
+		if err != nil {
+			probeErrors = append(probeErrors, fmt.Errorf(
+				"endpoint %d of the profile does not respond; start its replica or correct its address: %w", endpoint+1, err))
+		} else if len(names) == 0 || slices.Contains(names, status.GetReplica()) {
+			statuses[endpoint] = status
+		}
+	}
+	if expectedCount := cmp.Or(len(names), protocol.RefereeCount); len(statuses) != expectedCount {
+		return statuses, errors.Join(fmt.Errorf("%d of the required replicas (%s) respond, expected %d", len(statuses),
+			cmp.Or(strings.Join(names, ", "), "all"), expectedCount), errors.Join(probeErrors...),
+			errors.New("a restored replica that cannot confirm its state may not know this administrator: check the "+
+				"profile, and start an operator, or copy its .authority file as docs/disaster-recovery.md describes"))
+	}
+	return statuses, nil
+}
+
+// sendRecovery authorizes request, and sends it to each replica of statuses.
+func sendRecovery(
+	ctx context.Context, call *clientInvocation, request *keyforgev1.RecoverReplicaRequest, statuses replicaStatuses,
+	proposalPath string,
+) error {
+	endpoints := slices.Sorted(maps.Keys(statuses))
+	var nonces []uint64
+	for _, endpoint := range endpoints {
+		nonces = append(nonces, statuses[endpoint].GetRecoveryNonce())
+	}
+	err := authorizeRecovery(call, request, nonces, proposalPath)
+	if err != nil {
+		return err
+	}
+	for _, endpoint := range endpoints {
+		err = errors.Join(err, call.client.RecoverReplica(ctx, endpoint, request))
+	}
+	if err != nil {
+		return err
+	}
+	return call.printNote("%d replicas are rejoining; follow them with `keyforge status`.\n", len(endpoints))
+}
+
+// printNote prints text that JSON output omits.
+func (c *clientInvocation) printNote(format string, arguments ...any) error {
+	if c.json {
+		return nil
+	}
+	_, err := fmt.Fprintf(c.stdout, format, arguments...)
+	return err
+}
+
+// recoverFromBackup only lists what is missing if the referee serves. probeErr says why statuses is incomplete.
+func recoverFromBackup(
+	ctx context.Context, call *clientInvocation, flags *recoverFlags, statuses replicaStatuses, probeErr error,
+) error {
+	for endpoint, status := range statuses {
+		if status.GetLeader() != status.GetReplica() {
+			continue
+		}
+		missing, err := waitForMissingKeys(ctx, call, endpoint)
+		if err != nil {
+			return err
+		}
+		if missing.GetServing() {
+			confirmMissingRecords(ctx, call, endpoint, missing)
+			return cmp.Or(printMissingKeys(call, missing), call.printNote("The referee serves, and needs no recovery.\n"))
+		}
+	}
+	if probeErr != nil {
+		return probeErr
+	}
+	chosen, err := chooseLedger(ctx, call, statuses, flags.source)
+	if err != nil {
+		return err
+	}
+	missing, err := waitForMissingKeys(ctx, call, chosen.endpoint)
+	if err != nil && chosen.Size == 1 { // An empty disk reports the genesis entry, and has no state to list from.
+		return fmt.Errorf("the disk of %s holds no ledger: stop that replica, empty its data directory, run `keyforge "+
+			"referee restore`, and start it again", statuses[chosen.endpoint].GetReplica())
+	}
+	if err == nil {
+		err = printMissingKeys(call, missing)
+	}
+	if err == nil && !flags.acceptsErasedSecrets {
+		err = checkRecordedBackup(missing, chosen.Size)
+	}
+	restoredVersion := protocol.Version(statuses[chosen.endpoint].GetProtocolVersion())
+	if err == nil && restoredVersion >= protocol.Version4 {
+		var administrator *adminInvocation
+		administrator, err = newAdminInvocation(call)
+		if err == nil {
+			err = checkResponseCount(missing, administrator.genesis)
+		}
+	}
+	if err != nil || !flags.acceptsLoss {
+		return cmp.Or(err, newLossError(chosen.Size, call.client.GetPinnedSize()))
+	}
+	request := &keyforgev1.RecoverReplicaRequest{RestartTerm: uint64(time.Now().Unix()), LedgerSize: chosen.Size,
+		LedgerRoot: chosen.Root.String()}
+	if err := sendRecovery(ctx, call, request, statuses, flags.proposalPath); err != nil {
+		return err
+	}
+	return reportRecovery(ctx, call, chosen.endpoint, restoredVersion)
+}
+
+func newLossError(ledgerSize, pinnedSize uint64) error {
+	known := "this profile has seen no later entry, but other clients may have"
+	if pinnedSize > ledgerSize {
+		known = fmt.Sprintf("this profile has seen %d more, up to index %d", pinnedSize-ledgerSize, pinnedSize-1)
+	}
+	return fmt.Errorf("the replicas hold %d ledger entries, and any keys from that index on would be lost: %s; use a "+
+		"newer backup, or repeat with --accept-loss", ledgerSize, known)
+}
+
+// waitForMissingKeys repeats the listing until every operator has responded, for at most a third of the timeout.
+// A single listing may take half of it.
+func waitForMissingKeys(
+	ctx context.Context, call *clientInvocation, endpoint int,
+) (*keyforgev1.ListMissingKeysResponse, error) {
+	repetition, cancel := context.WithTimeout(ctx, call.timeout/3)
+	defer cancel()
+	for {
+		attempt, cancel := context.WithTimeout(ctx, call.timeout/2)
+		missing, err := call.client.ListMissingKeys(attempt, endpoint)
+		cancel()
+		if err != nil {
+			return nil, fmt.Errorf("list the keys that the replicas lack: %w", err)
+		}
+		if len(missing.GetSilentOperators()) == 0 || !eventloop.SleepUnlessDone(repetition, recoveryPollInterval) {
+			return missing, nil
+		}
+	}
+}
+
+// confirmMissingRecords adds the records that a second replica finds missing, because the one at endpoint may have led
+// the recovery and omitted them.
+func confirmMissingRecords(
+	ctx context.Context, call *clientInvocation, endpoint int, missing *keyforgev1.ListMissingKeysResponse,
+) {
+	endpointCount := call.client.GetEndpointCount()
+	for offset := 1; offset < endpointCount; offset++ {
+		attempt, cancel := context.WithTimeout(ctx, call.timeout/4)
+		other, err := call.client.ListMissingKeys(attempt, (endpoint+offset)%endpointCount)
+		cancel()
+		if err == nil && other.GetServing() {
+			mergeMissingRecords(missing, other)
+			return
+		}
+	}
+	fmt.Fprintln(call.stderr, "warning: no second replica has confirmed the list; repeat `keyforge referee recover "+
+		"--from-backup`")
+}
+
+// reportRecovery waits until the replica at endpoint serves, and says what remains to be done. restoredVersion is
+// that of the ledger before the recovery.
+func reportRecovery(ctx context.Context, call *clientInvocation, endpoint int, restoredVersion protocol.Version) error {
+	for eventloop.SleepUnlessDone(ctx, recoveryPollInterval) {
+		status, err := call.client.GetReplicaStatus(ctx, endpoint)
+		if err != nil || status.GetLeader() == "" {
+			continue
+		}
+		missing, err := call.client.ListMissingKeys(ctx, endpoint)
+		if err != nil || !missing.GetServing() {
+			continue
+		}
+		// The recovery may have reinstated the selection of a version.
+		if status, err = call.client.GetReplicaStatus(ctx, endpoint); err != nil {
+			continue
+		}
+		confirmMissingRecords(ctx, call, endpoint, missing)
+		if len(missing.GetRecords()) > 0 {
+			fmt.Fprint(call.stderr, "warning: "+formatMissingRecords(missing))
+		}
+		if restoredVersion < protocol.Version4 {
+			fmt.Fprintln(call.stderr, "warning: of the records from before protocol version 4, only authority changes are "+
+				"reinstated. Repeat every other administrator action, enrollment, cancellation and reopening since the backup.")
+		}
+		if protocol.Version(status.GetProtocolVersion()) < protocol.Version4 {
+			fmt.Fprintln(call.stderr,
+				"warning: operators stay offline until they run `keyforge operator replay --reset-checkpoint`.")
+		}
+		return call.printNote("The referee serves again. Each tenant now runs `keyforge key reconcile`.\n")
+	}
+	fmt.Fprintf(call.stderr, "warning: the replicas have accepted the recovery, and do not serve yet after %v. Once "+
+		"`keyforge status` is ready, repeat this command without --accept-loss to see what remains.\n", call.timeout)
+	return nil
+}

@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/config"
+	"github.com/fuller-keyforge/keyforge/internal/replica/refereed"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
+)
+
+func newVerifyBackupCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "verify-backup BACKUP --genesis FILE", Args: cobra.ExactArgs(1),
+		Short: "Verify every record of an archive or a backup file, by restoring it in a temporary directory"}
+	genesisPath := cmd.Flags().String("genesis", "", "genesis `FILE` of the cluster (required)")
+	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
+		if *genesisPath == "" {
+			return command.NewUsageError("--genesis is required")
+		}
+		directory, err := os.MkdirTemp("", "keyforge-backup-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(directory)
+		report, err := restoreBackup(cmd, *genesisPath, nil, arguments[0], directory)
+		if err == nil && report.Damage != nil {
+			return fmt.Errorf("%s: %w; `keyforge referee restore` restores the intact part", arguments[0], report.Damage)
+		}
+		return err
+	}
+	return cmd
+}
+
+func newRestoreCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "restore BACKUP --config FILE", Args: cobra.ExactArgs(1),
+		Short: "Rebuild a stopped replica's empty data directory from an archive or a backup file",
+		Long: `Verify every record of an archive or a backup file, and rebuild a stopped replica's empty data directory
+from them. Of a damaged backup, it restores the intact part, and prints a warning.`}
+	path := cmd.Flags().String("config", "", "configuration `FILE` of the replica (required)")
+	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
+		if *path == "" {
+			return command.NewUsageError("--config is required")
+		}
+		settings, err := config.LoadReferee(*path, nil)
+		if err != nil {
+			return err
+		}
+		vaultHashKey, err := readVaultHashKey(settings)
+		if err != nil {
+			return err
+		}
+		report, err := restoreBackup(cmd, settings.Genesis, vaultHashKey, arguments[0], settings.DataDirectory)
+		if err != nil {
+			return err
+		}
+		if report.Damage != nil {
+			cmd.PrintErrf("warning: %s: %v\nOnly its intact part is restored. Prefer an undamaged copy: operators may have "+
+				"erased the secrets of keys that the missing part reshared.\n", arguments[0], report.Damage)
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(),
+			"Restored into %s. Start the replica: it copies later records from its peers.\n"+
+				"If fewer than three disks survive, start all five and run `keyforge referee recover --from-backup`.\n",
+			settings.DataDirectory)
+		return err
+	}
+	return cmd
+}
+
+// readVaultHashKey returns nil if the key file has not been installed yet.
+func readVaultHashKey(settings *config.Referee) (*protocol.Secret, error) {
+	keys, err := readRefereeKeys(settings)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return new(keys.DeriveVaultHashKey()), nil
+}
+
+func restoreBackup(
+	cmd *cobra.Command, genesisPath string, vaultHashKey *protocol.Secret, backupPath, directory string,
+) (*refereed.BackupReport, error) {
+	genesis, err := config.LoadGenesis(genesisPath)
+	if err != nil {
+		return nil, err
+	}
+	report, err := refereed.RestoreBackup(cmd.Context(), genesis, vaultHashKey, backupPath, directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, invalid := range report.InvalidRecords {
+		cmd.PrintErrf("warning: ledger index %d, from before protocol version 3, is invalid; do not use its key: %v\n",
+			invalid.LedgerIndex, invalid.Cause)
+	}
+	if report.ForeignOwnerCount > 0 {
+		cmd.PrintErrf("warning: the hashes of %d vaults from before protocol version 3 contradict their owners\n",
+			report.ForeignOwnerCount)
+	}
+	subject := "The backup is valid:"
+	if report.Damage != nil {
+		subject = "The backup is damaged. Its intact part has"
+	}
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s %d ledger entries, %d keys and %d verdicts.\n"+
+		"It lacks every record from ledger index %d on, that is, after %s.\n", subject,
+		report.EntryCount, report.KeyCount, report.VerdictCount, report.EntryCount,
+		report.LastRecordTime.Format(time.RFC3339))
+	return report, err
+}

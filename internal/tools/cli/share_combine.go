@@ -1,0 +1,182 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/btcsuite/btcd/address/v2/base58"
+	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
+	"github.com/fuller-keyforge/keyforge/internal/tools/rescue"
+)
+
+func newShareCombineCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "combine FILE...",
+		Short: "Combine exported shares into a private key, in a new file; works offline",
+		Long: `Combine the outputs of "keyforge share export --json" or "keyforge share recover --json" into a private key.
+Whoever reads the new file can spend, so run this on a machine without a network.
+
+The result is always checked against the public key. With --key, or a tenant's profile, each share is also checked
+against the key's commitments, and invalid ones are named and left out.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	flags := addClientFlags(cmd, readTimeout)
+	keyPath := cmd.Flags().String("key", "", "`FILE` with the output of \"keyforge key get --json\"")
+	publicKeyText := cmd.Flags().String("public-key", "", "the key's `HEX`, if the files have shares of several keys")
+	outputPath := cmd.Flags().String("output", "", "the new `FILE` (default: private-key-PUBLIC_KEY.json)")
+	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
+		publicKey, err := parseHexFlag("public-key", *publicKeyText)
+		if err != nil {
+			return err
+		}
+		var key *client.Key
+		if *keyPath != "" {
+			if key, err = readKeyFile(*keyPath); err != nil {
+				return err
+			}
+			if len(publicKey) == 0 {
+				publicKey = key.PublicKey
+			}
+		}
+		shares, err := readShares(paths, publicKey, cmd.ErrOrStderr())
+		if err != nil {
+			return err
+		}
+		if profilePath := cmp.Or(flags.profile, os.Getenv(profileVariable)); key == nil && profilePath != "" {
+			// The referee may be lost, or lack the key after a restore.
+			if key, err = fetchKey(cmd.Context(), profilePath, flags, shares[0].PublicKey); err != nil {
+				cmd.PrintErrln("warning: cannot read the key's commitments:", err)
+			}
+		}
+		var commitments *rescue.Commitments
+		if key != nil {
+			commitments = &rescue.Commitments{Generation: key.Generation, Points: key.Commitments}
+		}
+		result, err := rescue.CombineShares(shares, commitments, func(share control.Share) {
+			cmd.PrintErrf("warning: %v is invalid\n", share)
+		})
+		if err != nil && key == nil {
+			return fmt.Errorf("%w; pass --key to check each share", err)
+		} else if err != nil {
+			return err
+		}
+		path := cmp.Or(*outputPath, fmt.Sprintf("private-key-%s.json", shares[0].PublicKey))
+		if err := writePrivateKey(path, shares[0], result.PrivateKey); err != nil {
+			return err
+		}
+		if flags.json {
+			return printJSONLine(cmd.OutOrStdout(), map[string]any{"file": path, "public_key": shares[0].PublicKey,
+				"generation": result.Generation, "share_count": result.ShareCount,
+				"checked_against_commitments": result.IsCheckedIndividually})
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%d shares of generation %d yield the private key of %s.\nKeep %s secret.\n",
+			result.ShareCount, result.Generation, shares[0].PublicKey, path)
+		return err
+	}
+	return cmd
+}
+
+var errEmptyFile = errors.New("the file is empty")
+
+// visitJSONValues decodes a file of JSON values, in UTF-8 or with a byte order mark. Errors never quote the content.
+func visitJSONValues[T any](path, producer string, visit func(*T) (isValid bool)) error {
+	file, err := fileio.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	decoder := json.NewDecoder(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
+	for count := 0; ; count++ {
+		value := new(T)
+		err := decoder.Decode(value)
+		switch {
+		case errors.Is(err, io.EOF) && count == 0:
+			return fmt.Errorf("%s: %w, expected an output of %s", path, errEmptyFile, producer)
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil || !visit(value):
+			return fmt.Errorf("%s: value %d is not an output of %s", path, count+1, producer)
+		}
+	}
+}
+
+func readKeyFile(path string) (key *client.Key, err error) {
+	err = visitJSONValues(path, "`keyforge key get --json`", func(value *client.Key) bool {
+		isFirst := key == nil
+		key = value
+		return isFirst && len(value.Commitments) > 0
+	})
+	return key, err
+}
+
+// readShares returns the shares of publicKey, or of the only key in the files if publicKey is empty. It skips
+// an empty file with a warning, because an operator that is not a member leaves one when it redirects its export.
+func readShares(paths []string, publicKey []byte, warnings io.Writer) (shares []control.Share, err error) {
+	hasSeveralKeys := false
+	for _, path := range paths {
+		err := visitJSONValues(path, "`keyforge share export --json`", func(share *control.Share) bool {
+			switch {
+			case len(publicKey) > 0 && !bytes.Equal(share.PublicKey, publicKey):
+			case len(shares) > 0 && !bytes.Equal(share.PublicKey, shares[0].PublicKey):
+				hasSeveralKeys = true
+			default:
+				shares = slices.Concat(shares, []control.Share{*share}, share.OtherGenerations)
+			}
+			return len(share.PublicKey) > 0 && len(share.Share) > 0
+		})
+		if errors.Is(err, errEmptyFile) {
+			fmt.Fprintf(warnings, "warning: %s is empty, and is skipped\n", path)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	if hasSeveralKeys {
+		return nil, command.NewUsageError("the files have shares of several keys; select one with --key or --public-key")
+	} else if len(shares) == 0 {
+		return nil, command.WithExitStatus(command.ExitNotFound, errors.New("the files have no share of the key"))
+	}
+	return shares, nil
+}
+
+func fetchKey(ctx context.Context, profilePath string, flags *clientFlags, publicKey []byte) (*client.Key, error) {
+	settings, err := client.LoadProfile(profilePath)
+	if err != nil {
+		return nil, err
+	}
+	connection, err := client.New(settings)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(ctx, flags.timeout)
+	defer cancel()
+	return connection.FindKey(ctx, publicKey)
+}
+
+func writePrivateKey(path string, share control.Share, privateKey []byte) error {
+	const mainnetWIFVersion, compressedKeyMarker = 0x80, 1
+	fields := map[string]any{"curve": share.Curve, "public_key": share.PublicKey, "private_key": client.Hex(privateKey)}
+	if share.Curve == group.Secp256k1 {
+		fields["wif"] = base58.CheckEncode(append(privateKey, compressedKeyMarker), mainnetWIFVersion)
+	}
+	content, err := json.MarshalIndent(fields, "", "  ")
+	if err != nil {
+		return err
+	}
+	return fileio.CreateFile(path, append(content, '\n'), 0o600)
+}

@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"context"
+	"crypto"
+	"encoding/hex"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/tools/command"
+)
+
+func addSpendingKeyFlag(cmd *cobra.Command) {
+	cmd.Flags().String("spending-key", "", "`FILE` with the tenant's current spending key")
+}
+
+// readSpendingKeyFlag returns nil if --spending-key is absent.
+func readSpendingKeyFlag(cmd *cobra.Command) (crypto.Signer, error) {
+	if !cmd.Flags().Changed("spending-key") {
+		return nil, nil
+	}
+	return identity.ReadSpendingKey(cmd.Flag("spending-key").Value.String())
+}
+
+// newAuthorizedCommand is newRequestCommand with --spending-key. run receives nil if that optional flag is absent.
+func newAuthorizedCommand(
+	cmd *cobra.Command, isKeyRequired bool, run func(context.Context, *clientInvocation, crypto.Signer) error,
+) *cobra.Command {
+	addSpendingKeyFlag(cmd)
+	if isKeyRequired {
+		cobra.CheckErr(cmd.MarkFlagRequired("spending-key"))
+	}
+	return newRequestCommand(cmd, sessionTimeout, func(ctx context.Context, call *clientInvocation) error {
+		credential, err := readSpendingKeyFlag(cmd)
+		if err != nil {
+			return err
+		}
+		return run(ctx, call, credential)
+	})
+}
+
+// parseHexFlag accepts a 0x prefix, and the white space that tools such as xxd insert.
+func parseHexFlag(name, text string) ([]byte, error) {
+	decoded, err := hex.DecodeString(strings.TrimPrefix(strings.Join(strings.Fields(text), ""), "0x"))
+	if err != nil {
+		return nil, command.NewUsageError("--%s is %.40q, expected an even number of hexadecimal digits", name, text)
+	}
+	return decoded, nil
+}
+
+func newSignCommand() *cobra.Command {
+	var messageText, merkleRootText, requestIDText string
+	var options client.SignOptions
+	cmd := &cobra.Command{
+		Use:   "sign VAULT_ID --message HEX --spending-key FILE",
+		Short: "Have a key's holders sign a message, and verify the signature",
+		Long: `Have a key's holders sign a message, and verify the signature. No share leaves its operator.
+
+The signature follows RFC 8032 on ed25519, and BIP 340 on secp256k1. Keyforge has no ECDSA,
+so it cannot spend from an Ethereum address, or from a Bitcoin address older than Taproot.
+
+The spending key signs once, and the ledger gains one record, which "keyforge signature list" shows. To retry
+after a failure without a second record, pass the same --request-id and message within five minutes.`,
+		Args: cobra.ExactArgs(1),
+	}
+	newAuthorizedCommand(cmd, true, func(ctx context.Context, call *clientInvocation, credential crypto.Signer) error {
+		if strings.TrimSpace(messageText) == "" { // Usually an unset shell variable.
+			return command.NewUsageError("--message is empty; pass 0x to sign a message of zero bytes")
+		}
+		message, err := parseHexFlag("message", messageText)
+		if err != nil {
+			return err
+		}
+		if options.MerkleRoot, err = parseHexFlag("merkle-root", merkleRootText); err != nil {
+			return err
+		}
+		if options.RequestID, err = parseHexFlag("request-id", strings.ReplaceAll(requestIDText, "-", "")); err != nil {
+			return err
+		}
+		if size := len(options.RequestID); cmd.Flags().Changed("request-id") && size != client.RequestIDSize {
+			return command.NewUsageError("--request-id has %d bytes, expected %d", size, client.RequestIDSize)
+		}
+		signed, err := call.client.Sign(ctx, call.arguments[0], message, credential, options)
+		if err != nil {
+			return err
+		}
+		if call.json {
+			return printJSONLine(call.stdout, signed)
+		}
+		_, err = fmt.Fprintf(call.stdout, "signature   %s\npublic key  %s\nrequest ID  %s\nsalt        %s\nrecord      %d\n",
+			signed.Signature, signed.PublicKey, signed.RequestID, signed.Salt, signed.LedgerIndex)
+		return err
+	})
+	cmd.Flags().StringVar(&messageText, "message", "", "the message in `HEX`, at most 16384 bytes")
+	cmd.Flags().BoolVar(&options.Taproot, "taproot", false, "sign under the Taproot output key (BIP 86)")
+	cmd.Flags().StringVar(&merkleRootText, "merkle-root", "", "with --taproot, the root of a script tree in `HEX`")
+	cmd.Flags().StringVar(&requestIDText, "request-id", "",
+		"16 bytes in `HEX`, or a UUID, that identify the request (default: random)")
+	cobra.CheckErr(cmd.MarkFlagRequired("message"))
+	return cmd
+}

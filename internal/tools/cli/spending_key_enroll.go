@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"context"
+	"crypto"
+	"encoding/hex"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+)
+
+func newSpendingKeyEnrollCommand() *cobra.Command {
+	return newRecoveryCommand(&cobra.Command{
+		Use:   "enroll FILE [--recovery-key FILE]",
+		Short: "Make the key in FILE the tenant's spending key",
+		Long: `Make the key in FILE the tenant's spending key.
+
+The first enrollment also names the tenant's recovery key, permanently. Its public key suffices. Without --recovery-key,
+the command writes a new one to FILE.recovery. If the tenant already has a vault, both keys are pending for the
+enrollment delay, seven days by default. Pass a spending key from before protocol version 4 as FILE or in
+--spending-key, or its next signature cancels the enrollment.
+
+Every later enrollment needs a signature by the recovery key, and takes effect at once.
+
+Repeat the command on each of the tenant's hosts. From then on that host refuses keys that pin other credentials.`,
+		Args: cobra.ExactArgs(1),
+	}, true, func(ctx context.Context, call *clientInvocation, keys tenantKeys) error {
+		return call.printSpendingKeyStatus(call.enrollSpendingKey(ctx, call.arguments[0], keys))
+	})
+}
+
+func (c *clientInvocation) enrollSpendingKey(
+	ctx context.Context, path string, keys tenantKeys,
+) (*client.SpendingKeyStatus, error) {
+	spendingKey, err := identity.ReadSpendingKey(path)
+	if err != nil {
+		return nil, err
+	}
+	encodedKey, err := protocol.NewSpendingKey(spendingKey.Public())
+	if err != nil {
+		return nil, err
+	}
+	status, err := c.client.GetSpendingKey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	isReplacement := status.GetRecoveryKey() != "" && status.GetActiveKey() != hex.EncodeToString(encodedKey)
+	_, isOffline := keys.recovery.(*client.OfflineSigner)
+	enrollment := client.Enrollment{SpendingKey: spendingKey, CurrentKey: keys.spending}
+	switch {
+	case keys.recovery == nil && !status.GetSupportsRecoveryKey():
+		return c.client.EnrollSpendingKey(ctx, spendingKey, keys.spending)
+	case keys.recovery == nil && isReplacement:
+		return nil, fmt.Errorf("tenant %s has recovery key %s, which alone replaces its spending key; pass it in "+
+			"--recovery-key", status.GetTenant(), status.GetRecoveryKey())
+	case isReplacement, status.GetRecoveryKey() != "" && keys.recovery != nil && !isOffline:
+		// A link for the active key is harmless, so a stale status cannot keep a leaked key in force.
+		return c.client.ReplaceSpendingKey(ctx, spendingKey.Public(), keys.recovery)
+	case keys.recovery != nil:
+		enrollment.RecoveryKey = keys.recovery.Public()
+	default:
+		if enrollment.RecoveryKey, err = c.selectDefaultRecoveryKey(path, status); enrollment.RecoveryKey == nil {
+			return status, err
+		}
+	}
+	return c.client.EnrollCredentials(ctx, enrollment)
+}
+
+// selectDefaultRecoveryKey returns the key beside spendingKeyPath, which it creates for a first enrollment. It returns
+// nil if another host has already enrolled the same spending key.
+func (c *clientInvocation) selectDefaultRecoveryKey(
+	spendingKeyPath string, status *client.SpendingKeyStatus,
+) (crypto.PublicKey, error) {
+	publicKey, err := findDefaultRecoveryKey(spendingKeyPath)
+	switch {
+	case publicKey != nil || err != nil:
+		return publicKey, err
+	case status.GetRecoveryKey() != "":
+		if c.client.GetTrustedChain() == nil {
+			fmt.Fprintln(c.stderr, "note: this host checks no key's pin until you repeat the command with the public "+
+				"recovery key in --recovery-key")
+		}
+		return nil, nil
+	case status.GetPendingRecoveryKey() != "":
+		return nil, fmt.Errorf("recovery key %s is pending; pass it or another one in --recovery-key, or run "+
+			"`keyforge spending-key cancel`", status.GetPendingRecoveryKey())
+	}
+	key, err := generateSpendingKey("ed25519")
+	if err != nil {
+		return nil, err
+	}
+	path := spendingKeyPath + recoveryKeySuffix
+	if err := createKeyFiles(path, key); err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(c.stderr, "Created the recovery key in %s. Move that file offline, and keep a copy: it outranks the "+
+		"spending key, and nothing replaces it. %s%s may stay here.\n", path, path, publicKeySuffix)
+	return key.Public(), nil
+}

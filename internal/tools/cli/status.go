@@ -1,0 +1,138 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/statustext"
+)
+
+func newStatusCommand() *cobra.Command {
+	return newRequestCommand(&cobra.Command{
+		Use:   "status",
+		Short: "Show who is missing or slow, and what to do",
+		Long: "Show who is missing or slow, and what to do.\nThe exit status is 0 if the cluster can issue keys, 3 if " +
+			"the referee has no leader, and 1 otherwise.",
+		Args: cobra.NoArgs,
+	}, readTimeout, func(ctx context.Context, call *clientInvocation) error {
+		status, err := call.client.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		switch err := call.printMessage(status, func() string { return formatStatus(status) }); {
+		case err != nil || status.GetReady():
+			return err
+		case status.GetLeader() == "":
+			return fmt.Errorf("%w: %s has no leader", client.ErrUnavailable, status.GetReplica())
+		default:
+			return errors.New("the cluster cannot issue keys now")
+		}
+	})
+}
+
+func formatStatus(status *keyforgev1.GetStatusResponse) string {
+	var text strings.Builder
+	writeRow := func(label, format string, arguments ...any) {
+		fmt.Fprintf(&text, "%-14s%s\n", label, fmt.Sprintf(format, arguments...))
+	}
+	state := "not ready"
+	if status.GetReady() {
+		state = "ready"
+	}
+	if status.GetReady() && !statustext.HasCoordinator(status) {
+		state = "ready to issue keys, but nothing can sign"
+	}
+	writeRow("state", "%s, according to %s", state, status.GetReplica())
+	writeRow("cluster", "%s, protocol version %d, threshold %d of %d", status.GetClusterId(), status.GetProtocolVersion(),
+		status.GetThreshold(), status.GetCommitteeSize())
+	writeRow("leader", "%s, term %d", cmp.Or(status.GetLeader(), "none"), status.GetTerm())
+	writeRow("ledger", "%d entries, %d keys, %d verdicts", status.GetLedgerSize(), status.GetKeyCount(),
+		status.GetVerdictCount())
+	if count := status.GetUnpinnedKeyCount(); count > 0 {
+		writeRow("", "%d of the keys are unpinned", count)
+	}
+	writeRow("archive", "%s", formatArchive(status))
+	writeRow("sessions", "%d open, %d of them disputed; %d requests queued", status.GetOpenSessionCount(),
+		status.GetDisputedSessionCount(), status.GetQueuedRequestCount())
+	writeRow("referees", "%s", formatNodes(status.GetReferees()))
+	writeRow("coordinators", "%s", formatNodes(status.GetCoordinators()))
+	namesByState := make(map[keyforgev1.OperatorState][]string)
+	for _, operator := range status.GetOperators() {
+		namesByState[operator.GetState()] = append(namesByState[operator.GetState()], operator.GetName())
+	}
+	writeRow("operators", "%d online", len(namesByState[keyforgev1.OperatorState_OPERATOR_STATE_ONLINE]))
+	delete(namesByState, keyforgev1.OperatorState_OPERATOR_STATE_ONLINE)
+	for _, state := range slices.Sorted(maps.Keys(namesByState)) {
+		writeRow("", "%d %s: %s", len(namesByState[state]), statustext.FormatEnum(state),
+			protocol.FormatNames(namesByState[state]))
+	}
+	if slowOperators := listSlowOperators(status.GetOperators()); len(slowOperators) > 0 {
+		writeRow("", "slow in this term: %s", protocol.FormatNames(slowOperators))
+	}
+	for _, problem := range status.GetProblems() {
+		text.WriteString(formatProblem(problem))
+	}
+	return text.String()
+}
+
+func formatArchive(status *keyforgev1.GetStatusResponse) string {
+	text := "none follows the ledger"
+	if status.GetArchiveSize() > 0 {
+		text = fmt.Sprintf("%d entries synced", status.GetArchiveSize())
+	}
+	if status.GetRecordedBackupSize() > 0 {
+		text += fmt.Sprintf("; the latest recorded backup has %d", status.GetRecordedBackupSize())
+	}
+	return text
+}
+
+// listSlowOperators returns the online operators that dealt late or were excluded, most often first.
+func listSlowOperators(operators []*keyforgev1.OperatorStatus) (descriptions []string) {
+	for _, operator := range slices.SortedStableFunc(slices.Values(operators),
+		func(first, second *keyforgev1.OperatorStatus) int {
+			return cmp.Compare(second.GetLateDealingCount()+second.GetExclusionCount(), first.GetLateDealingCount()+
+				first.GetExclusionCount())
+		}) {
+		if operator.GetLateDealingCount()+operator.GetExclusionCount() > 0 &&
+			operator.GetState() == keyforgev1.OperatorState_OPERATOR_STATE_ONLINE {
+			descriptions = append(descriptions, fmt.Sprintf("%s (%d late, %d excluded)", operator.GetName(),
+				operator.GetLateDealingCount(), operator.GetExclusionCount()))
+		}
+	}
+	return descriptions
+}
+
+func formatNodes(nodes []*keyforgev1.NodeStatus) string {
+	var missing []string
+	for _, node := range nodes {
+		if !node.GetConnected() {
+			missing = append(missing, node.GetName())
+		}
+	}
+	text := fmt.Sprintf("%d of %d connected", len(nodes)-len(missing), len(nodes))
+	if len(missing) > 0 {
+		text += "; missing: " + protocol.FormatNames(missing)
+	}
+	return text
+}
+
+func formatProblem(problem *keyforgev1.Problem) string {
+	text := fmt.Sprintf("%-14s%s\n", "problem", problem.GetDescription())
+	if problem.GetNode() != "" {
+		text += fmt.Sprintf("%-14s%s, since %s\n", "  where", problem.GetNode(), problem.GetStartTime())
+	}
+	if problem.GetRemedy() != "" {
+		text += fmt.Sprintf("%-14s%s\n", "  what to do", problem.GetRemedy())
+	}
+	return text
+}

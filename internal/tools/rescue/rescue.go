@@ -1,0 +1,118 @@
+// Package rescue combines exported shares into a private key.
+package rescue
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
+	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// Commitments are those of one generation of a key, in their RFC 9591 encodings.
+type Commitments struct {
+	Generation uint32
+	Points     []wire.Hex
+}
+
+// Result is a private key that matches the shares' public key.
+type Result struct {
+	// PrivateKey is the scalar in its RFC 9591 encoding.
+	PrivateKey []byte
+	Generation uint32
+	// ShareCount counts the shares that were used.
+	ShareCount int
+	// IsCheckedIndividually is set if each of them matches the commitments.
+	IsCheckedIndividually bool
+}
+
+// CombineShares returns the private key of the newest generation that yields the public key. shares is not empty, and
+// all belong to one key. If commitments is not nil, each share of its generation that does not match goes to
+// reportInvalid, and is not used.
+func CombineShares(
+	shares []control.Share, commitments *Commitments, reportInvalid func(control.Share),
+) (*Result, error) {
+	g, err := group.Get(shares[0].Curve)
+	if err != nil {
+		return nil, err
+	}
+	var points vss.Commitments
+	if commitments != nil {
+		if points, err = decodeCommitments(g, commitments.Points, shares[0].PublicKey); err != nil {
+			return nil, err
+		}
+	}
+	// After a restore, one generation number can have two records.
+	type sharing struct {
+		generation  uint32
+		ledgerIndex uint64
+	}
+	sharesBySharing := make(map[sharing][]control.Share)
+	for _, share := range shares {
+		id := sharing{share.Generation, share.LedgerIndex}
+		sharesBySharing[id] = append(sharesBySharing[id], share)
+	}
+	var failures []error
+	for _, id := range slices.SortedFunc(maps.Keys(sharesBySharing), func(a, b sharing) int {
+		return cmp.Or(cmp.Compare(b.generation, a.generation), cmp.Compare(b.ledgerIndex, a.ledgerIndex))
+	}) {
+		var ownPoints vss.Commitments
+		if commitments != nil && commitments.Generation == id.generation {
+			ownPoints = points
+		}
+		result, err := interpolateSharing(g, sharesBySharing[id], ownPoints, reportInvalid)
+		if err == nil {
+			return result, nil
+		}
+		failures = append(failures, fmt.Errorf("generation %d: %w", id.generation, err))
+	}
+	return nil, errors.Join(failures...)
+}
+
+func decodeCommitments(g group.Group, encoded []wire.Hex, publicKey []byte) (points vss.Commitments, err error) {
+	if len(encoded) == 0 || !bytes.Equal(encoded[0], publicKey) {
+		return nil, fmt.Errorf("the commitments are not those of the shares' key %x", publicKey)
+	}
+	points = make(vss.Commitments, len(encoded))
+	for index := range encoded {
+		if points[index], err = g.DecodePublicPoint(encoded[index]); err != nil {
+			return nil, fmt.Errorf("commitment %d: %w", index, err)
+		}
+	}
+	return points, nil
+}
+
+func interpolateSharing(
+	g group.Group, shares []control.Share, commitments vss.Commitments, reportInvalid func(control.Share),
+) (*Result, error) {
+	var indices []int
+	var values []group.Scalar
+	for _, share := range shares {
+		value, err := g.DecodeScalar(share.Share)
+		if err != nil || share.Index < 1 || share.Index > protocol.MaxCommitteeSize ||
+			commitments != nil && !commitments.VerifyShare(g, share.Index, value) {
+			reportInvalid(share)
+		} else if position := slices.Index(indices, share.Index); position < 0 {
+			indices, values = append(indices, share.Index), append(values, value)
+		} else if !values[position].Equal(value) {
+			return nil, fmt.Errorf("two different shares have index %d", share.Index)
+		}
+	}
+	if len(indices) < max(len(commitments), 1) {
+		return nil, fmt.Errorf("%d distinct shares are valid, and the threshold is %d", len(indices), len(commitments))
+	}
+	privateKey := vss.Interpolate(g, indices, values)
+	if !bytes.Equal(g.NewPoint().MultiplyBase(privateKey).AppendPublic(nil), shares[0].PublicKey) {
+		return nil, fmt.Errorf("%d distinct shares do not yield the public key, so they are too few or one is invalid",
+			len(indices))
+	}
+	return &Result{PrivateKey: privateKey.Append(nil), Generation: shares[0].Generation, ShareCount: len(indices),
+		IsCheckedIndividually: commitments != nil}, nil
+}

@@ -1,0 +1,104 @@
+package vaultfile
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/alloctest"
+)
+
+func TestAmbiguousFilesAreRefusedWithTheLine(t *testing.T) {
+	for content, expectedLine := range map[string]int{
+		"vault_id,curve,balance\na,ed25519,5\nTotal,,5\n": 3,
+		"vault_id,balance\na,5\nGrand Total:,5\n":         3,
+		"vault_id,algorithm\na,MPC_ECDSA_SECP256K1\n":     2,
+		"vault_id,algorithm\na,K1\n":                      2,
+		"vault_id,curve,kind\na,,ECDSA\n":                 2,
+		"vault_id,chain\na,Solana\nb,Bitcoin\n":           3,
+		"vault_id,Asset ID\na,BTC_TEST\n":                 2,
+		"vault_id,curve,network\na,,ethereum\n":           2,
+		"vault_id,currency\na,USDC\n":                     2,
+		"vault_id,Key Type\na,P-256\n":                    2,
+		" vault_id \n----------\n a\n b\n(2 rows)\n":      2,
+		"vault_id|curve\na|ed25519\n(1 row)\n":            3,
+		"| vault_id |\n|:---|\n| a |\n":                   2,
+		"+----------+\n| vault_id |\n+----------+\n":      1,
+		"vault_id\na\n2 rows in set (0.00 sec)\n":         3,
+		"vault_id\na\n\nGenerated on 2026-05-01\n":        4,
+		"Vaults for May 2026\nvault-1\nvault-2\n":         1,
+		"New vaults\nalpha\nbeta\n":                       1,
+		"Onboarding:\nalpha\n":                            1,
+		"Onboarding\n\nalpha\nbeta\n":                     1,
+		"2026-Q3\nvault-1\nvault-2\n":                     1,
+		"Client list 2026\nAcme Holding Ltd\nDoe Trust\n": 1,
+		"vault_id,public_key\n1.23457E+15,\n":             2,
+		"vault_id,public_key\n#N/A,\n":                    2,
+		"vault_id,public_key\n#N/A,#N/A\n":                2,
+		"vault_id,public_key\n1.23457E+15,ab\n":           2,
+		"vault_id,public_key\nvault-1\u200b,\n":           2,
+		"vault-1\nvault-1\ufe0f\n":                        2,
+		"vault-1\nvault-1\u3164\n":                        2,
+		"vault-1\nvault-1\u034f\n":                        2,
+		"vault-1\nvault\u20131\n":                         2,
+		"vault_id\na\nNULL\n":                             3,
+		"vault_id\n1001.0\n":                              2,
+		"vault_id\n1-Mar\n":                               2,
+		"vault_id\n\"=\"\"007\"\"\"\n":                    2,
+		"[\n\"a\",\n\"b\"\n]\n":                           1,
+	} {
+		vaults, err := Parse([]byte(content), group.Ed25519)
+		if err == nil || !strings.HasPrefix(err.Error(), fmt.Sprintf("line %d: ", expectedLine)) {
+			t.Errorf("%+q: received %q and error %v, expected line %d", content, formatVaults(vaults), err, expectedLine)
+		}
+	}
+}
+
+func TestCurveThatCannotServeTheAssetIsRefused(t *testing.T) {
+	for line, expectedError := range map[string]string{
+		"ETH,secp256k1,": "has no ECDSA", "ETH,ed25519,": "has no ECDSA", "ETH,,": "has no ECDSA",
+		"Bitcoin Cash,secp256k1,": "has no ECDSA", "BTC,secp256k1,ECDSA": "has no ECDSA",
+		"BTC,secp256k1,P2WPKH": "has no ECDSA", "USDC,secp256k1,": "not known to accept", "USDC,,": "not known to accept",
+		"BTC,ed25519,": "does not match", "SOL,secp256k1,": "does not match", "SOL,,": "does not match",
+		",ed25519,Taproot": "does not match",
+		"BTC,secp256k1,":   "", "BTC,,": "", "SOL,ed25519,": "", "USDC,ed25519,": "", "L-BTC,secp256k1,bip340": "",
+	} {
+		_, err := Parse([]byte("vault_id,asset,curve,algorithm\nE1,"+line+"\n"), group.Secp256k1)
+		if (err == nil) != (expectedError == "") ||
+			err != nil && (!strings.HasPrefix(err.Error(), "line 2: ") || !strings.Contains(err.Error(), expectedError)) {
+			t.Errorf("%s: the error is %v, expected %q", line, err, expectedError)
+		}
+	}
+}
+
+func TestSimilarUnambiguousFilesAreAccepted(t *testing.T) {
+	for content, expectedCount := range map[string]int{
+		"vault_id,algorithm\na,MPC_EDDSA_ED25519\n":                   1,
+		"vault_id,chain,asset\na,Solana,USDC\nb,,SOL_TEST\n":          2,
+		"vault_id,curve,chain\na,secp256k1,Bitcoin\n":                 1,
+		"vault_id\ntotal-1\nTotal Energies\nsummit\n":                 3,
+		"vault_id\nVaults for May 2026\nvault-1\nvault-2\n":           3,
+		"Acme Corp\nDoe Trust\nsmith\n":                               3,
+		"vault-1\n\nvault-2\nvault-3\n":                               3,
+		"vault_id,curve,public_key\n'007,ed25519,\n007,,\n":           1,
+		"a\n" + strings.Repeat("\n", 200_000) + "b\n":                 2,
+		"vault_id,note\na," + strings.Repeat("x", 65_000) + "\nb,c\n": 2,
+	} {
+		if vaults, err := Parse([]byte(content), group.Ed25519); err != nil || len(vaults) != expectedCount {
+			t.Errorf("%.80q: received %d vaults and error %v, expected %d", content, len(vaults), err, expectedCount)
+		}
+	}
+}
+
+func TestOversizeRowIsRefusedInBoundedMemory(t *testing.T) {
+	for _, element := range []string{",", "a,", ",,,,,,\"\n\","} {
+		content := []byte("vault_id\n" + strings.Repeat(element, 4<<20/len(element)))
+		alloctest.RequireAtMost(t, 16<<20+2*len(content), func() {
+			_, err := Parse(content, group.Ed25519)
+			if err == nil || !strings.HasPrefix(err.Error(), "line 2: the row exceeds the limit") {
+				t.Errorf("%q: received %.200v, expected the row limit", element, err)
+			}
+		})
+	}
+}

@@ -1,0 +1,102 @@
+package vaultfile
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+)
+
+// layout holds the indices of the columns.
+type layout struct {
+	// header is nil if the file has none.
+	header      []string
+	vaultColumn int
+	// curveColumn and publicKeyColumn are -1 if the header has none.
+	curveColumn, publicKeyColumn int
+	// isAlgorithmColumn says for each column of the header whether its name suggests that it selects a curve.
+	isAlgorithmColumn []bool
+	// isChainColumn says whether its name suggests a chain or an asset.
+	isChainColumn []bool
+}
+
+// normalizeColumnName maps "Vault ID", "vault-id" and "vault_id" to one name.
+func normalizeColumnName(name string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsLetter(character) || unicode.IsDigit(character) {
+			return unicode.ToLower(character)
+		}
+		return -1
+	}, name)
+}
+
+func isVaultColumn(name string) bool {
+	normalized := normalizeColumnName(name)
+	return normalized == "vaultid" || normalized == "vaultids"
+}
+
+func parseHeader(header row) (*layout, error) {
+	columns := &layout{
+		header: slices.Clone(header.cells), vaultColumn: -1, curveColumn: -1,
+		publicKeyColumn: slices.Index(header.cells, "public_key"), isAlgorithmColumn: make([]bool, len(header.cells)),
+		isChainColumn: make([]bool, len(header.cells)),
+	}
+	for index, name := range header.cells {
+		column := &columns.curveColumn
+		if isVaultColumn(name) {
+			column = &columns.vaultColumn
+		} else if normalized := normalizeColumnName(name); normalized != "curve" {
+			columns.isAlgorithmColumn[index] = algorithmColumnPattern().MatchString(normalized)
+			columns.isChainColumn[index] = chainColumnPattern().MatchString(normalized)
+			continue
+		}
+		if *column >= 0 {
+			return nil, fmt.Errorf("line %d: the header has the column %q twice", header.line, name)
+		}
+		*column = index
+	}
+	return columns, nil
+}
+
+// isRepeatedHeader recognizes the header of a second file that was appended to the first.
+func (l *layout) isRepeatedHeader(candidate row) bool {
+	return slices.EqualFunc(l.header, candidate.cells, func(first, second string) bool {
+		return normalizeColumnName(first) == normalizeColumnName(second)
+	})
+}
+
+func (r row) getCell(column int) string {
+	if column < 0 || column >= len(r.cells) {
+		return ""
+	}
+	return r.cells[column]
+}
+
+func (l *layout) parseRow(current row, defaultCurve group.ID) (vault Vault, err error) {
+	const quotingHint = "quote a vault ID that contains a delimiter, and name extra columns in a header with vault_id"
+	if columnCount := max(len(l.header), l.curveColumn+1); len(current.cells) > columnCount {
+		return vault, fmt.Errorf("%d columns %.64q, expected at most %d; %s",
+			len(current.cells), current.cells[:columnCount+1], columnCount, quotingHint)
+	}
+	if slices.ContainsFunc(current.cells, isVaultColumn) {
+		return vault, fmt.Errorf("the header %q differs from the first header %q", current.cells, l.header)
+	}
+	hasKey := publicKeyPattern().MatchString(current.getCell(l.publicKeyColumn))
+	vault = Vault{Curve: defaultCurve, Line: current.line}
+	if vault.ID, err = parseVaultID(current.getCell(l.vaultColumn), l.publicKeyColumn >= 0, hasKey); err != nil {
+		return vault, err
+	}
+	curveName := current.getCell(l.curveColumn)
+	if curveName != "" {
+		vault.Curve, err = group.ParseID(strings.ToLower(curveName))
+	}
+	switch {
+	case err != nil && l.header == nil:
+		return vault, fmt.Errorf("%w; %s", err, quotingHint)
+	case err != nil || l.header == nil:
+		return vault, err
+	}
+	return vault, l.checkCurve(current, vault.Curve, curveName != "")
+}

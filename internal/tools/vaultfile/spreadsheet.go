@@ -1,0 +1,96 @@
+package vaultfile
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"sync"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/vaultid"
+)
+
+// textMarker is the prefix with which spreadsheets keep a cell as text.
+const textMarker = "'"
+
+var (
+	roundedNumberPattern = compileLazily(
+		`^(?:-?\d([.,]\d+)?[eE]\+\d+$|\d[.,]\d+[eE]-?\d+$|\d+[.,]0+$|\d{1,3}(,\d{3})+$)`)
+	publicKeyPattern = compileLazily(`^([0-9a-f]{2})+$`)
+	// summaryPattern matches the lines that reports and database clients print around the data.
+	summaryPattern = compileLazily(
+		`(?i)^(?:((sub|grand)[- ]?)?(totals?|totale|sum|summe|gesamt(ergebnis)?|count|average)` +
+			`( ?[:=(].*| [\d.,]+| (of|for|vaults|rows|records|count|result)\b.*| \d+ \pL+)?$|` +
+			`\(?\d+ (row|record|vault|result|item)(s|\(s\))?($|[ ).])|page \d+( of \d+|/\d+)?$|time: |` +
+			`(generated|exported|printed)(:| (on|at|by|from|\d))|(source|notes?): |end of (file|list|report|data))`)
+	// borderPattern matches the rules and borders of a text table, and the brackets of a JSON list.
+	borderPattern       = compileLazily(`^(?:[-=+_*~:.|\x60\[\]{} ]+$|[-=*]{2,} |-\[ RECORD|[\x{2500}-\x{257f}])`)
+	missingValuePattern = compileLazily(
+		`(?i)^(?:[(<\[]?(null|nil|none|nan|n/a|undefined|blank|\\N)[)>\]]?$|<NA>$|Err:\d+$)`)
+	datePattern = compileLazily(
+		`^(?:\d{1,2}-(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)(-\d+)?$|\d\d?/\d\d?/\d{4}$)`)
+	// unsplitRowPattern matches a row whose delimiter differs from the rest of the file.
+	unsplitRowPattern  = compileLazily(`(?i)[,;|]$|[,;| ](ed25519|secp256k1)$`)
+	curveColumnPattern = compileLazily(`(?i)^(curve|ed25519|secp256k1)$`)
+	// convertiblePattern matches what a spreadsheet may read as a formula, number, date or Boolean.
+	convertiblePattern = compileLazily(
+		`(?i)^(\PL|(true|false)$|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-/. ]*\d)`)
+)
+
+// IsConvertible reports whether a spreadsheet may evaluate or reformat vaultID.
+func IsConvertible(vaultID string) bool { return convertiblePattern().MatchString(vaultID) }
+
+// MarkAsText returns vaultID as a CSV value that a spreadsheet neither evaluates nor reformats.
+// Parse reverses it in a file that has a public_key column.
+func MarkAsText(vaultID string) string {
+	if IsConvertible(vaultID) {
+		return textMarker + vaultID
+	}
+	return vaultID
+}
+
+// parseVaultID refuses valid vault IDs that are more likely to be artifacts of an editor or spreadsheet.
+// It exempts a row as Keyforge wrote it: one that has a key, and whose cell is the result of MarkAsText.
+func parseVaultID(cell string, hasTextMarkers, hasKey bool) (string, error) {
+	original := cell
+	if hasTextMarkers {
+		cell = strings.TrimPrefix(cell, textMarker)
+	}
+	if err := protocol.ValidateVaultID(cell); err != nil || hasKey && MarkAsText(cell) == original {
+		return cell, err
+	}
+	if err := vaultid.CheckUnambiguous(cell); err != nil {
+		return "", err
+	}
+	var problem string
+	switch {
+	case strings.HasPrefix(cell, textMarker):
+		problem = "starts with a spreadsheet's text marker; delete the apostrophe"
+	case strings.HasPrefix(cell, "#"), strings.HasPrefix(cell, "//"):
+		problem = "looks like a comment or a spreadsheet error; delete the line"
+	case unsplitRowPattern().MatchString(cell):
+		problem = "looks like a row with another delimiter; use commas on every line"
+	case curveColumnPattern().MatchString(cell):
+		problem = "looks like a cell of the curve column; add a vault_id column"
+	case roundedNumberPattern().MatchString(cell):
+		problem = "looks like a number that a spreadsheet rounded; format the column as text and enter it again"
+	case datePattern().MatchString(cell):
+		problem = "looks like a value that a spreadsheet converted to a date; format the column as text"
+	case strings.HasPrefix(cell, `="`), strings.HasPrefix(cell, `"`) && strings.HasSuffix(cell, `"`):
+		problem = "is quoted twice; delete the inner quotes"
+	case summaryPattern().MatchString(cell):
+		problem = "looks like a total or a footer; delete the line"
+	case borderPattern().MatchString(cell):
+		problem = "looks like the border of a table; export the table as CSV"
+	case missingValuePattern().MatchString(cell):
+		problem = "looks like a missing value; delete the line"
+	default:
+		return cell, nil
+	}
+	return "", fmt.Errorf("vault ID %+q %s, or pass it to `key create` as an argument if it is intended", cell, problem)
+}
+
+// compileLazily keeps a pattern out of the memory of daemons, which never use it.
+func compileLazily(pattern string) func() *regexp.Regexp {
+	return sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(pattern) })
+}

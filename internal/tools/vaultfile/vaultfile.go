@@ -1,0 +1,115 @@
+// Package vaultfile reads lists of vaults as editors and spreadsheets save them.
+//
+// A key is permanent, so a misread vault ID cannot be corrected. Wherever a file is ambiguous, Parse
+// fails with the line number instead of guessing.
+package vaultfile
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
+)
+
+// Limits of one file.
+const (
+	MaxFileSize   = 256 << 20
+	MaxVaultCount = 1_000_000
+	maxLineCount  = 3 * MaxVaultCount
+	maxRowSize    = 64 << 10
+)
+
+// Vault is one distinct vault of a file.
+type Vault struct {
+	ID    string
+	Curve group.ID
+	// Line is the number of the first line that lists the vault.
+	Line int
+}
+
+// Parse returns the distinct vaults of a list, or of a CSV file with the columns vault_id and optionally
+// curve, in the order of the file. The text is UTF-8, or UTF-16 with a byte order mark.
+func Parse(content []byte, defaultCurve group.ID) ([]Vault, error) {
+	decoded, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	if err != nil {
+		return nil, fmt.Errorf("decode text: %w", err)
+	}
+	if fileio.HasKeyContent(string(decoded[:min(len(decoded), maxRowSize)])) {
+		return nil, fmt.Errorf("the file %w, expected vault IDs", fileio.ErrKeyContent)
+	}
+	if bytes.ContainsRune(decoded, '\r') {
+		decoded = bytes.ReplaceAll(decoded, []byte("\r\n"), []byte("\n"))
+		for index, character := range decoded {
+			if character == '\r' {
+				decoded[index] = '\n'
+			}
+		}
+	}
+	p := parser{defaultCurve: defaultCurve, indexByID: make(map[string]int)}
+	switch err := visitRows(decoded, p.addRow); {
+	case err != nil:
+		return nil, err
+	case len(p.vaults) == 0:
+		return nil, errors.New("no vaults: expected one vault ID per line, or CSV with a vault_id column")
+	case p.columns.header == nil && startsWithTitle(p.vaults):
+		return nil, newTitleError(p.vaults[0].Line, p.vaults[0].ID)
+	}
+	return p.vaults, nil
+}
+
+// parser collects the vaults of a file, one row at a time.
+type parser struct {
+	defaultCurve group.ID
+	// columns is nil before the first row.
+	columns   *layout
+	vaults    []Vault
+	indexByID map[string]int
+}
+
+func (p *parser) addRow(current row) (err error) {
+	switch isHeader := slices.ContainsFunc(current.cells, isVaultColumn); {
+	case p.columns == nil && isHeader:
+		p.columns, err = parseHeader(current)
+		return err
+	case p.columns == nil && columnNamePattern().MatchString(normalizeColumnName(current.cells[0])):
+		return newTitleError(current.line, current.cells[0])
+	case p.columns == nil:
+		p.columns = &layout{curveColumn: 1, publicKeyColumn: -1}
+	case isHeader && p.columns.header == nil:
+		return fmt.Errorf("line %d: %q precedes the header on line %d; "+
+			"delete it if it is a title, or move it below the header", p.vaults[0].Line, p.vaults[0].ID, current.line)
+	case isHeader && p.columns.isRepeatedHeader(current):
+		return nil
+	}
+	vault, err := p.columns.parseRow(current, p.defaultCurve)
+	if err == nil {
+		err = p.addVault(vault)
+	}
+	if err != nil {
+		return fmt.Errorf("line %d: %w", current.line, err)
+	}
+	return nil
+}
+
+func (p *parser) addVault(vault Vault) error {
+	switch index, isDuplicate := p.indexByID[vault.ID]; {
+	case isDuplicate && p.vaults[index].Curve != vault.Curve:
+		first := p.vaults[index]
+		return fmt.Errorf("vault %q has curve %s, but %s on line %d", vault.ID, vault.Curve, first.Curve, first.Line)
+	case isDuplicate:
+	case len(p.vaults) == MaxVaultCount:
+		return fmt.Errorf("more than %d vaults; split the file", MaxVaultCount)
+	default:
+		vault.ID = strings.Clone(vault.ID) // A cell shares the memory of its whole row.
+		p.indexByID[vault.ID] = len(p.vaults)
+		p.vaults = append(p.vaults, vault)
+	}
+	return nil
+}
