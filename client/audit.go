@@ -75,7 +75,8 @@ func (c *Client) ListAuditEvents(ctx context.Context, options AuditOptions) iter
 					return
 				}
 			}
-			if remaining.StartIndex = page.endIndex; options.OnProgress != nil {
+			remaining.StartIndex = page.endIndex
+			if options.OnProgress != nil {
 				options.OnProgress()
 			}
 		}

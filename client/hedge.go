@@ -128,7 +128,8 @@ func (l *replicaLink) sendRequest(ctx context.Context, request replayableRequest
 	if l.observeResponse(attempt.URL.Path, response) {
 		body.link = l
 	}
-	if response.Body = body; request.isStream() {
+	response.Body = body
+	if request.isStream() {
 		return linkResponse{response, l}, nil
 	}
 	defer body.Close()

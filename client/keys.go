@@ -131,7 +131,8 @@ func (c *Client) ListKeys(ctx context.Context, afterVaultID string) iter.Seq2[*K
 		defer cancel()
 		for next := c.startKeyPage(ctx, afterVaultID, minKeyPageSize); next != nil; {
 			page := <-next
-			if next = nil; page.err != nil {
+			next = nil
+			if page.err != nil {
 				yield(nil, page.err)
 			} else if page.hasMore { // The next page is read and verified while the caller handles this one.
 				next = c.startKeyPage(ctx, page.keys[len(page.keys)-1].VaultID, page.nextSize)

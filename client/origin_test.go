@@ -75,7 +75,8 @@ func TestEnrolledClientRefusesAForeignKeyThatWasResharedIntoItsVault(t *testing.
 		own := f.startOwnVault(t)
 		respond(f, own)
 		key, err := f.client.CreateKey(t.Context(), "vault", CreateOptions{})
-		if requireErrorText(t, err, expectedText); err == nil && !bytes.Equal(key.PublicKey, own.IssueUnanimous().PublicKey) {
+		requireErrorText(t, err, expectedText)
+		if err == nil && !bytes.Equal(key.PublicKey, own.IssueUnanimous().PublicKey) {
 			t.Errorf("the client accepted public key %s", key.PublicKey)
 		}
 	}

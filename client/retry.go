@@ -86,11 +86,13 @@ func (s *retryState) handleFailure(
 	case errors.Is(err, ErrVerification) || refusal != nil && errors.Is(refusal, ErrLedgerDiverged):
 		// One replica can cause either, so the request fails only after an attempt for each link.
 		count := &s.invalidCount
-		if s.cause = err; refusal != nil {
+		s.cause = err
+		if refusal != nil {
 			s.cause, count = refusal, &s.divergedCount
 		}
 		replicas.links[index].distrustFor(verificationPenalty)
-		if *count++; *count == len(replicas.links) {
+		*count++
+		if *count == len(replicas.links) {
 			return 0, s.cause
 		}
 	case errors.Is(err, ErrLedgerDiverged):
@@ -112,7 +114,8 @@ func (s *retryState) handleFailure(
 		}
 	}
 	replicas.failOver(index)
-	if s.failoverCount++; s.failoverCount < len(replicas.links) {
+	s.failoverCount++
+	if s.failoverCount < len(replicas.links) {
 		return 0, nil
 	}
 	return s.computeDelay(0), nil

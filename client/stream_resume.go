@@ -76,7 +76,8 @@ func (b *resumableBody) resumeStream(cause error) error {
 				b.current = response
 				return nil
 			}
-			if _ = response.Body.Close(); isOrigin {
+			_ = response.Body.Close()
+			if isOrigin {
 				return fmt.Errorf("the replica no longer has the stream, which ended with: %w", cause)
 			}
 			link.RetireConnections()

@@ -160,7 +160,8 @@ func (v *keyVerifier) verifyCommittee(
 			missing = append(missing, index)
 		}
 	}
-	if v.hitCount.Add(1); len(missing) > 0 {
+	v.hitCount.Add(1)
+	if len(missing) > 0 {
 		v.hitCount.Store(0)
 		encoded, err := v.fetchCredentials(ctx, members, missing, attached)
 		if err != nil {

@@ -143,7 +143,8 @@ func TestChangingAnyByteIsRefused(t *testing.T) {
 			content := slices.Clone(getSuite().files[v.File])
 			for _, offset := range selectOffsets(v.File, content) {
 				original := content[offset]
-				if content[offset] = '0'; original == '0' {
+				content[offset] = '0'
+				if original == '0' {
 					content[offset] = '1'
 				}
 				if _, err := checker.VerifyEvidence(bytes.NewReader(content)); err == nil {

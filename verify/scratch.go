@@ -61,7 +61,8 @@ func (s *scratchStore) beginTransaction() (err error) {
 // flushBatch reports earlier write errors, and writes the buffer to the file if it is full.
 func (s *scratchStore) flushBatch() error {
 	if s.writeErr == nil && s.bufferedBytes >= scratchBatchSize {
-		if s.writeErr = s.transaction.Commit(); s.writeErr == nil {
+		s.writeErr = s.transaction.Commit()
+		if s.writeErr == nil {
 			s.writeErr = s.beginTransaction()
 		}
 	}

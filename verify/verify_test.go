@@ -165,7 +165,8 @@ func TestChangedKeyAndLedgerFilesAreRefused(t *testing.T) {
 		for line := range bytes.Lines(c.content) {
 			for _, offset := range []int{len(bytes.TrimRight(line, "\",\n")) - 1, int(random.Uint64() % uint64(len(line)))} {
 				changed := slices.Clone(c.content)
-				if changed[start+offset] = '0'; line[offset] == '0' {
+				changed[start+offset] = '0'
+				if line[offset] == '0' {
 					changed[start+offset] = '1'
 				}
 				if c.verifyFile(changed) == nil {

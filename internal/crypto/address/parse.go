@@ -14,7 +14,8 @@ import (
 // public key. It ignores surrounding whitespace.
 func ParseAddress(text string) (Chain, []byte, error) {
 	const keySize, maxAddressLength = 32, 90
-	if text = strings.TrimSpace(text); len(text) > maxAddressLength {
+	text = strings.TrimSpace(text)
+	if len(text) > maxAddressLength {
 		return "", nil, fmt.Errorf("the address has %d bytes, expected at most %d", len(text), maxAddressLength)
 	}
 	prefix, words, version, err := bech32.DecodeGeneric(text)

@@ -31,7 +31,8 @@ func BenchmarkRoles(b *testing.B) {
 		signMessage := func(getKey func() *Key, hasHints bool) {
 			secrets, publics := make([]SecretNonce, committeeSize), make([]PublicNonce, committeeSize)
 			for i, share := range shares {
-				if secrets[i], publics[i] = GenerateNonce(rand.Reader, g, share); !hasHints {
+				secrets[i], publics[i] = GenerateNonce(rand.Reader, g, share)
+				if !hasHints {
 					publics[i].Hints = nil
 				}
 			}

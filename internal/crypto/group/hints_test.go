@@ -76,7 +76,8 @@ func TestHintDoesNotAdmitAnUnreducedCoordinate(t *testing.T) {
 	requireUnchangedDecoding(t, Secp256k1Group, encodeCoordinate(new(big.Int).Add(dcrd.Params().P, big.NewInt(1))), hints)
 
 	unreduced := slices.Concat([]byte{0xf0}, bytes.Repeat([]byte{0xff}, 30), []byte{0x7f}) // y = p + 3
-	if hints = computeEdwardsHints(unreduced); hints == nil {
+	hints = computeEdwardsHints(unreduced)
+	if hints == nil {
 		t.Fatal("y = 3 is not on the curve")
 	}
 	requireUnchangedDecoding(t, Ed25519Group, unreduced, hints)

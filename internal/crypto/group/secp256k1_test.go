@@ -28,7 +28,8 @@ func TestSecpSumOfProductsMatchesTheLibrary(t *testing.T) {
 		}
 		scalars[1], scalars[3] = g.NewScalar(), g.NewScalar().Negate(scalars[2].SetUint64(1))
 		points, expected := slices.Repeat(distinct, count/len(distinct)+1)[:count], new(secpPoint)
-		if expected.value.MultiScalarMultVartime(getSecpTerms(scalars, points)); !g.MultiplyMany(scalars,
+		expected.value.MultiScalarMultVartime(getSecpTerms(scalars, points))
+		if !g.MultiplyMany(scalars,
 			points).Equal(expected) {
 			t.Errorf("the sum of %d products differs from the library's", count)
 		}

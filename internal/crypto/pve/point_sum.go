@@ -42,7 +42,8 @@ func combineSums(weights []group.Scalar, sums []*pointSum) *pointSum {
 				coefficient.Add(coefficient, product.Multiply(weight, sum.scalars[term]))
 				continue
 			}
-			if combined.addTerm(weight, sum.scalars[term], point); index == 0 {
+			combined.addTerm(weight, sum.scalars[term], point)
+			if index == 0 {
 				coefficients[point] = combined.scalars[len(combined.scalars)-1]
 			}
 		}

@@ -44,7 +44,8 @@ func TestBatchInAdvanceCachesNoInvalidSignature(t *testing.T) {
 		var signatures [count]signature.Signature
 		for index := range signatures {
 			digest := [32]byte{byte(invalidIndex), byte(index)}
-			if signatures[index] = privateKey.Sign(digest); index == invalidIndex {
+			signatures[index] = privateKey.Sign(digest)
+			if index == invalidIndex {
 				signatures[index][40]++
 			}
 			batch.Add(key, digest, signatures[index])

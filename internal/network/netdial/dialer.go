@@ -97,7 +97,8 @@ func (d *Dialer) refreshLookup(ctx context.Context, host string) (_ *hostLookup,
 		addresses, err := resolver.LookupHost(ctx, host)
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		if lookup.err, lookup.endTime = err, time.Now(); err == nil {
+		lookup.err, lookup.endTime = err, time.Now()
+		if err == nil {
 			lookup.addresses = addresses
 		}
 		close(lookup.done)

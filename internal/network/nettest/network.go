@@ -136,7 +136,8 @@ func (h *Host) forwardBytes(source, destination net.Conn, generation int) {
 			transit, cancel := context.WithDeadline(h.ctx, arrival)
 			defer cancel()
 			<-transit.Done()
-			if <-predecessor; err != nil {
+			<-predecessor
+			if err != nil {
 				_ = destination.Close()
 			} else {
 				_, _ = destination.Write(data) // The opposite direction reports a closed peer.

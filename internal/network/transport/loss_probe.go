@@ -26,7 +26,8 @@ func (l *link) scheduleLossProbe(sent message.Message) {
 	l.lossProbeTimer = time.AfterFunc(lossProbeDelay, func() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		if l.needsLossProbes = l.getMinRoundTrip() >= minLossProbeRoundTrip; l.needsLossProbes && l.queue == nil {
+		l.needsLossProbes = l.getMinRoundTrip() >= minLossProbeRoundTrip
+		if l.needsLossProbes && l.queue == nil {
 			l.enqueueEmptyFrame()
 		}
 	})

@@ -59,7 +59,8 @@ func (c *schemaChecker) resolveKey(table string, node *unstable.Node) (string, e
 	for parts := node.Key(); parts.Next(); {
 		// A quoted name may be empty or contain a dot, which no field's name does.
 		name := string(parts.Node().Data)
-		if key = joinKey(key, name); c.typeByKey[key] == nil || name == "" || strings.Contains(name, ".") {
+		key = joinKey(key, name)
+		if c.typeByKey[key] == nil || name == "" || strings.Contains(name, ".") {
 			return "", fmt.Errorf("line %d: unknown key %.128q", c.getLine(node), key)
 		}
 	}

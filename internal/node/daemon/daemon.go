@@ -107,7 +107,8 @@ func Open(options Options) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.Sender = (translatingSender{s}); s.middleware != nil {
+	s.Sender = (translatingSender{s})
+	if s.middleware != nil {
 		s.Sender = s.middleware.WrapSender(&s.Environment, s.Sender)
 	}
 	return s, nil

@@ -84,7 +84,8 @@ func TestEveryChangedDigitIsDetected(t *testing.T) {
 			continue
 		}
 		corrupt := bytes.Clone(content)
-		if corrupt[index] = '2'; character == '2' {
+		corrupt[index] = '2'
+		if character == '2' {
 			corrupt[index] = '3'
 		}
 		if _, err := DecodeKeyFile(corrupt); err == nil || strings.Contains(err.Error(), "abab") {

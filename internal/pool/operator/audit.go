@@ -110,7 +110,8 @@ func (a *outcomeAudit) sendRequest() {
 	if replica == s.replica {
 		replica, found = s.findReplica(replica + 1)
 	}
-	if a.request, a.replica = nil, replica; !found {
+	a.request, a.replica = nil, replica
+	if !found {
 		return
 	}
 	after := max(a.reportedIndices[replica], a.auditedIndex)
@@ -121,7 +122,8 @@ func (a *outcomeAudit) sendRequest() {
 		known, audit.Limit = known[:message.MaxOutcomeBatchCount], known[message.MaxOutcomeBatchCount]-1
 	}
 	audit.KnownIndices = slices.Clone(known)
-	if a.pin = s.getPin(); a.unrelated != nil {
+	a.pin = s.getPin()
+	if a.unrelated != nil {
 		a.pin = checkpointPin{*a.unrelated.GetSigned(), a.unrelated, new(a.unrelatedSource)}
 	}
 	a.requestTime = s.node.loop.Now()
@@ -160,7 +162,8 @@ func (a *outcomeAudit) handleBatch(replica int, batch *message.CertifiedOutcomeB
 	}
 	a.dueSize = cmp.Or(a.dueSize, checkpoint.GetSize())
 	previousIndex := a.auditedIndex
-	if a.recordReport(replica, batch); a.auditedIndex > previousIndex {
+	a.recordReport(replica, batch)
+	if a.auditedIndex > previousIndex {
 		s.node.updateShares(func(t *sharestore.Transaction) error { s.storeCertification(t); return nil })
 	}
 	a.sendRequestIfDue()

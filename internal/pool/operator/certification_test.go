@@ -74,7 +74,8 @@ func TestEvidenceStaysUntilThreeReplicasConfirmTheVerdict(t *testing.T) {
 	for _, expectedCount := range []int{1, 1, 0} {
 		f.isSilent[2] = expectedCount > 0
 		f.sendFromReplica(f.leader, &message.EvidenceSettled{Culprit: culprit})
-		if f.loop.Advance(time.Second); p.GetStatus().PendingEvidenceCount != expectedCount {
+		f.loop.Advance(time.Second)
+		if p.GetStatus().PendingEvidenceCount != expectedCount {
 			t.Fatalf("pending_evidence_count is %d, expected %d", p.GetStatus().PendingEvidenceCount, expectedCount)
 		}
 	}
@@ -142,7 +143,8 @@ func TestBatchNeedsACheckpointWithValidSignatures(t *testing.T) {
 			f.outcomes = nil
 			corruptCheckpoint(&batch.Checkpoint)
 			p.HandleMessage(f.cluster.Genesis.Referees[p.stream.replica].Key, batch)
-			if f.loop.Advance(time.Second); name == "unchanged" {
+			f.loop.Advance(time.Second)
+			if name == "unchanged" {
 				p.requireShares(key)
 			} else {
 				p.requireShares()

@@ -39,7 +39,8 @@ func (n *Node) sweepClosedKeys() {
 
 func (n *Node) queryClosedKeys(publicKeys [][]byte) {
 	leader, hasLeader := n.link.GetLeader()
-	if n.erasure.isSweeping = hasLeader && len(publicKeys) > 0; !n.erasure.isSweeping {
+	n.erasure.isSweeping = hasLeader && len(publicKeys) > 0
+	if !n.erasure.isSweeping {
 		return
 	}
 	queryCount := min(len(publicKeys), closedKeyQueriesPerSecond)

@@ -53,12 +53,14 @@ func deriveStoredShare(
 		SessionID: descriptor.SessionID, Pin: descriptor.Pin,
 		LedgerIndex: outcome.LedgerIndex, Index: index, Epoch: descriptor.Members[index-1].Epoch, State: sharestore.StateLost,
 	}
-	if d.err = d.createReceiver(epochs); d.err != nil {
+	d.err = d.createReceiver(epochs)
+	if d.err != nil {
 		return d
 	}
 	evidence, isComplete := d.receiver.AuditReceipts(record, outcome.ExchangeProofs)
 	d.evidence, d.lacksProofs = evidence, !isComplete
-	switch d.share, d.err = d.receiver.DeriveShare(record); {
+	d.share, d.err = d.receiver.DeriveShare(record)
+	switch {
 	case d.err == nil:
 		d.entry.CanConfirm = isComplete && record.Dispute != nil && record.Dispute.GetRecipients().Contains(index)
 	case errors.Is(d.err, protocol.ErrShareNeedsRecovery):
@@ -95,7 +97,8 @@ func (d *derivation) recoverShare(ctx context.Context) {
 	}
 	d.entry.State = sharestore.StateLost
 	// Pads bind an ordinary share to its descriptor, and so to its pin. A justification decrypts under any descriptor.
-	if d.err = d.receiver.Session.VerifyKeyOrigin(d.outcome.Record); d.err == nil {
+	d.err = d.receiver.Session.VerifyKeyOrigin(d.outcome.Record)
+	if d.err == nil {
 		d.share, d.err = d.receiver.RecoverShare(ctx, d.outcome.Record, d.outcome.Recovery)
 	}
 }

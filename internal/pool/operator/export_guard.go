@@ -54,7 +54,8 @@ func loadExportGuard(n *Node) (*exportGuard, error) {
 }
 
 func (g *exportGuard) handleNotice(replica int) {
-	if g.notifiedBy.Add(protocol.Index(replica + 1)); g.hasMarker || g.notifiedBy.Count() < exportQuorum {
+	g.notifiedBy.Add(protocol.Index(replica + 1))
+	if g.hasMarker || g.notifiedBy.Count() < exportQuorum {
 		return
 	}
 	g.hasMarker = true
@@ -150,7 +151,8 @@ func (g *exportGuard) handleResponse(replica int, response *message.ExportRespon
 		return
 	}
 	if !response.IsEnrolled && len(query.pins) == 0 {
-		if query.allowedBy.Add(protocol.Index(replica + 1)); query.allowedBy.Count() >= exportQuorum {
+		query.allowedBy.Add(protocol.Index(replica + 1))
+		if query.allowedBy.Count() >= exportQuorum {
 			g.finishQuery(query, nil)
 		}
 		return

@@ -20,7 +20,8 @@ func TestExportWaitsForARedialInsteadOfReportingASupersededShare(t *testing.T) {
 	}
 	reshared := f.commitUnanimous(f.cluster.NewReshare(issued.session, issued.record, 0))
 	share := protocoltest.Require(p.exportShare(reshared))
-	if f.requireValidShare(reshared, share); share.IsUnconfirmed {
+	f.requireValidShare(reshared, share)
+	if share.IsUnconfirmed {
 		t.Fatal("the share is unconfirmed although every replica answers")
 	}
 	f.isSilent = [protocol.RefereeCount]bool{false, true, true, true, true}

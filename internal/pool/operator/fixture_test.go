@@ -232,7 +232,8 @@ func (p *process) Schedule(delay time.Duration, callback func()) eventloop.Timer
 func (p *process) Offload(work, done func()) {
 	p.Schedule(networkDelay, func() {
 		p.isSlow = false
-		if work(); p.isSlow && p.heldWork != nil {
+		work()
+		if p.isSlow && p.heldWork != nil {
 			*p.heldWork = append(*p.heldWork, done)
 		} else {
 			done()

@@ -49,7 +49,8 @@ func TestStoredShareMatchesOnlyItsOwnSharing(t *testing.T) {
 			t.Errorf("matchesOutcome is %t for outcome %d", index != 0, index)
 		}
 	}
-	if f.outcomes[0].Descriptor.SessionID[0]++; share.matchesOutcome(f.outcomes[0]) {
+	f.outcomes[0].Descriptor.SessionID[0]++
+	if share.matchesOutcome(f.outcomes[0]) {
 		t.Error("the share matches the outcome of another session ID")
 	}
 }
@@ -160,7 +161,8 @@ func TestKeyFileOfAnotherOperatorIsNotModified(t *testing.T) {
 		return nil
 	}))
 	p.epochs.updateKeyFile([]uint32{1}, false, true)
-	if f.loop.Advance(time.Second); p.failure == nil || !slices.Equal(f.keyFile.listEpochs(), []uint32{1}) {
+	f.loop.Advance(time.Second)
+	if p.failure == nil || !slices.Equal(f.keyFile.listEpochs(), []uint32{1}) {
 		t.Fatalf("the key file has epochs %v, and the failure is %v", f.keyFile.listEpochs(), p.failure)
 	}
 }
@@ -200,7 +202,8 @@ func TestOffsetsAreTakenOnlyFromTheRecoveringReplica(t *testing.T) {
 	p, replicas := f.startProcess(kvtest.NewMemory()), f.cluster.Genesis.Referees
 	p.inventory.replica, p.inventory.pending = replicas[1].Key, []*sharestore.Pending{{}}
 	for index, replica := range replicas[:2] {
-		if p.inventory.handleOffsets(replica.Key, new(message.OffsetResponse)); len(p.inventory.pending) != 1-index {
+		p.inventory.handleOffsets(replica.Key, new(message.OffsetResponse))
+		if len(p.inventory.pending) != 1-index {
 			t.Fatalf("%d shares await an offset after the response of %s", len(p.inventory.pending), replica.Name)
 		}
 	}

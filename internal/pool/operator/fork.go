@@ -61,7 +61,8 @@ func (n *Node) storeForks() {
 // sources. Each branch of a new fork has two honest replicas.
 func (n *Node) recordFork(fork *validity.ForkError, source int) {
 	hasAbandonedBranch := n.forks.choiceExpiry > 0 || len(n.forks.proofs) > 0 || n.retention.restartTerm > 0
-	if n.forks.sources.Add(protocol.Index(source + 1)); n.forks.isUnresolved ||
+	n.forks.sources.Add(protocol.Index(source + 1))
+	if n.forks.isUnresolved ||
 		hasAbandonedBranch && n.forks.sources.Count() < 2 {
 		return
 	}
@@ -99,7 +100,8 @@ func (n *Node) followBranch(choice *validity.Certified[*record.SignedAction]) {
 	if expiry <= n.forks.choiceExpiry || !isUnresolved && isBehind {
 		return
 	}
-	if n.forks.choiceExpiry = expiry; !isUnresolved {
+	n.forks.choiceExpiry = expiry
+	if !isUnresolved {
 		n.storeForks()
 		return
 	}

@@ -45,7 +45,8 @@ func (i *inventory) getPage() []*sharestore.Pending {
 }
 
 func (i *inventory) requestOffsets() {
-	if i.isBusy = len(i.pending) == 0; i.isBusy {
+	i.isBusy = len(i.pending) == 0
+	if i.isBusy {
 		i.sendEntries()
 		return
 	}

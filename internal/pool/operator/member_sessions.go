@@ -20,7 +20,8 @@ func (n *Node) collectMemberSessions(claims []*record.OutcomeClaim) memberSessio
 	for index, claim := range claims {
 		known, descriptor := &sessions[index], claim.Descriptor
 		if claim.Omitted != nil {
-			if known.session, known.endorsed = n.member.FindEndorsement(claim.Omitted.SessionID); known.endorsed == nil {
+			known.session, known.endorsed = n.member.FindEndorsement(claim.Omitted.SessionID)
+			if known.endorsed == nil {
 				continue
 			}
 			descriptor = known.session.Descriptor

@@ -132,7 +132,8 @@ func (o *evidenceOutbox) resendEvidence() {
 
 func (o *evidenceOutbox) scheduleResend(interval time.Duration) {
 	eventloop.StopTimer(o.timer)
-	if o.resendInterval = interval; len(o.culprits) > 0 {
+	o.resendInterval = interval
+	if len(o.culprits) > 0 {
 		o.timer = o.node.loop.Schedule(interval, o.resendEvidence)
 	}
 }

@@ -43,7 +43,8 @@ func (n *Node) queryStatement(replica int, received delivery, statement message.
 	pending, encoded := n.listPendingStatements(replica), message.Append(nil, statement)
 	position := slices.IndexFunc(pending, func(p pendingStatement) bool { return bytes.Equal(p.query.Statement, encoded) })
 	if position < 0 {
-		if position = len(pending); position == maxStatementCount {
+		position = len(pending)
+		if position == maxStatementCount {
 			return
 		}
 		query := &message.StatementQuery{Statement: encoded}

@@ -173,7 +173,8 @@ func (s *outcomeStream) handleBatch(replica int, batch *message.CertifiedOutcome
 	if errors.Is(err, protocol.ErrReplacedKey) {
 		return // The request is repeated after its timeout.
 	}
-	if s.timer.Stop(); err != nil {
+	s.timer.Stop()
+	if err != nil {
 		s.refuseBatch(err)
 		return
 	}
@@ -196,7 +197,8 @@ func (s *outcomeStream) handleBatch(replica int, batch *message.CertifiedOutcome
 		if s.request != request {
 			return
 		}
-		switch s.isProcessing = false; {
+		s.isProcessing = false
+		switch {
 		case err == nil:
 			s.commitBatch(batch, checkpoint, derivations)
 		case request.AcceptsAbbreviated: // The member may lack an omitted transcript, or hold another one.

@@ -30,7 +30,8 @@ func (s *syncer) scheduleSync() {
 func (s *syncer) syncNow() {
 	eventloop.StopTimer(s.timer)
 	s.timer = nil
-	if s.mustRepeat = s.isSyncing; s.mustRepeat {
+	s.mustRepeat = s.isSyncing
+	if s.mustRepeat {
 		return
 	}
 	s.isSyncing = true

@@ -141,7 +141,8 @@ func TestWatchYieldsEachVerdictOnce(t *testing.T) {
 	expected := []uint64{s.fixture.CommitBody(ledgertest.NewEquivocation(session, 2)).Index}
 	var actual []uint64
 	for verdict, err := range s.openClient(t, "bob", client.Config{}).WatchVerdicts(t.Context(), skipped) {
-		if actual = append(actual, protocoltest.Require(verdict, err).LedgerIndex); len(actual) == 2 {
+		actual = append(actual, protocoltest.Require(verdict, err).LedgerIndex)
+		if len(actual) == 2 {
 			break
 		}
 		expected = append(expected, s.fixture.CommitBody(ledgertest.NewEquivocation(session, 3)).Index)

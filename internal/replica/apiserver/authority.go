@@ -40,7 +40,8 @@ func (s *server) acceptAuthorityChange(signed *record.SignedAction, change *reco
 		if err := view.CheckAuthorityChange(change); err != nil {
 			return 0, machine.ConvertRejection(err)
 		}
-		if s.Authority.AdvanceTo(next); s.getAuthority().Extends(next) {
+		s.Authority.AdvanceTo(next)
+		if s.getAuthority().Extends(next) {
 			return 0, refusal.New(refusal.NoQuorum, "%s follows authority change %d, but no leader has committed it yet",
 				s.getReplicaName(s.ownIndex), change.Number)
 		}

@@ -96,7 +96,8 @@ func TestOnlyTheCurrentReplicaKeyForwardsForATenant(t *testing.T) {
 		ctx, call := connect.NewClientContext(t.Context())
 		call.RequestHeader().Set("Keyforge-Caller", ledgertest.NewParty("alice").Key.String())
 		_, err := link.Service.GetCredentials(ctx, new(keyforgev1.GetCredentialsRequest))
-		if link.Close(); (err == nil) != (name == "new") {
+		link.Close()
+		if (err == nil) != (name == "new") {
 			t.Errorf("the error for key %s is %v", name, err)
 		}
 	}

@@ -158,7 +158,8 @@ func (t *connectionTable) linkEntry(entry *connectionEntry, owner string) {
 func (t *connectionTable) unlinkEntry(entry *connectionEntry) {
 	entries := t.entriesByOwner[entry.owner]
 	entries.Remove(entry.element)
-	if entry.element = nil; entries.Len() == 0 {
+	entry.element = nil
+	if entries.Len() == 0 {
 		delete(t.entriesByOwner, entry.owner)
 	}
 }

@@ -24,7 +24,8 @@ func TestConsoleIsForAdministratorsOnly(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if response.Body.Close(); response.StatusCode != expectedStatus {
+		response.Body.Close()
+		if response.StatusCode != expectedStatus {
 			t.Errorf("%s received status %d, expected %d", name, response.StatusCode, expectedStatus)
 		}
 	}

@@ -40,7 +40,8 @@ func TestFailedLeaderDelaysACreateByLittleMoreThanTheElection(t *testing.T) {
 					injectFault(s.replicas[0])
 					time.AfterFunc(300*time.Millisecond, func() { s.leader.Store(3) })
 					during, after := measureCreate(t, alice, "during"), measureCreate(t, alice, "after")
-					if t.Log(during, after); during > 500*time.Millisecond || after > 2*sessionDuration {
+					t.Log(during, after)
+					if during > 500*time.Millisecond || after > 2*sessionDuration {
 						t.Errorf("the creates took %s and %s, expected at most 500ms and 100ms", during, after)
 					}
 				})
@@ -64,7 +65,8 @@ func TestSaturationAndDistanceCauseNoHedge(t *testing.T) {
 					creates.Go(func() { measureCreate(t, alice, fmt.Sprint("v", number)) })
 					time.Sleep(time.Duration(number) * 10 * time.Millisecond)
 				}
-				if creates.Wait(); s.createCount.Load() != createCount {
+				creates.Wait()
+				if s.createCount.Load() != createCount {
 					t.Errorf("the replicas received %d creates, expected %d", s.createCount.Load(), createCount)
 				}
 			})

@@ -81,7 +81,8 @@ func serveOnLeader[Request, Response any](
 				return response, s.newQuorumRefusal(err)
 			}
 			// After a change of the leader, serve may relay again, which needs no new connection.
-			if err = errNoLeader; leadership.Err() == nil {
+			err = errNoLeader
+			if leadership.Err() == nil {
 				response, err = forwardRequest(ctx, s, request, method)
 			}
 		}

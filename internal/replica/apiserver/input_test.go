@@ -75,7 +75,8 @@ func TestOversizeRequestIsRefusedPermanently(t *testing.T) {
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
-		if _ = response.Body.Close(); response.StatusCode != test.expectedStatus {
+		_ = response.Body.Close()
+		if response.StatusCode != test.expectedStatus {
 			t.Errorf("%s: status is %d, expected %d", name, response.StatusCode, test.expectedStatus)
 		}
 	}

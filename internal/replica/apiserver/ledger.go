@@ -40,7 +40,8 @@ func (s *server) ListVerdicts(
 		if len(verdicts) == 0 && time.Now().Before(deadline) {
 			limited, cancel := context.WithTimeout(ctx, min(time.Until(deadline), leaderTimeout))
 			err := s.Backend.WaitForVerdict(limited, request.GetAfterLedgerIndex())
-			if cancel(); err != nil && !errors.Is(err, context.DeadlineExceeded) {
+			cancel()
+			if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 				return nil, err
 			}
 			continue

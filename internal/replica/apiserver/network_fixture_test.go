@@ -84,7 +84,8 @@ func (r *virtualReplica) CreateKey(
 	if err := r.WaitForReadBarrier(ctx); err != nil {
 		return err
 	}
-	if eventloop.SleepUnlessDone(ctx, sessionDuration); ctx.Err() == nil {
+	eventloop.SleepUnlessDone(ctx, sessionDuration)
+	if ctx.Err() == nil {
 		r.servedCount.Add(1)
 		r.issueKey(owner, owner.VaultID, curve)
 	}

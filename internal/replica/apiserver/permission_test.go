@@ -100,7 +100,8 @@ func TestOnlyAdministratorsAndAuditorsSeeTenantsAndTheConsole(t *testing.T) {
 			t.Fatal(err)
 		}
 		// The ledger has no verdict, so a caller that may read the console receives 404.
-		if page.Body.Close(); (page.StatusCode == http.StatusNotFound) != isPermitted {
+		page.Body.Close()
+		if (page.StatusCode == http.StatusNotFound) != isPermitted {
 			t.Errorf("%s received status %d from the console", name, page.StatusCode)
 		}
 	}

@@ -79,7 +79,8 @@ func TestConcurrentReadsAreBatchedAndFailOverBetweenFollowers(t *testing.T) {
 			}
 		})
 	}
-	if readers.Wait(); batchCount.Load() > readCount/2 {
+	readers.Wait()
+	if batchCount.Load() > readCount/2 {
 		t.Errorf("%d reads took %d requests", readCount, batchCount.Load())
 	}
 }

@@ -37,7 +37,8 @@ func TestRecoveryNeedsAQuorumForExactlyThatRequest(t *testing.T) {
 			t.Errorf("%s: the error is %v", name, err)
 		}
 		for _, later := range []*recoveryGuard{guard, new(recoveryGuard)} {
-			if later.getNonce(); later.verifyRecovery(authority, request, now) == nil {
+			later.getNonce()
+			if later.verifyRecovery(authority, request, now) == nil {
 				t.Errorf("%s: a replay is accepted", name)
 			}
 		}

@@ -135,7 +135,8 @@ func describeRecordedSession(view *ledger.View, session *ledger.Session) (*keyfo
 			}
 			return keyforgev1.MemberState_MEMBER_STATE_DISQUALIFIED
 		})
-	if description.State = keyforgev1.SessionState_SESSION_STATE_ISSUED; outcome.Record != nil {
+	description.State = keyforgev1.SessionState_SESSION_STATE_ISSUED
+	if outcome.Record != nil {
 		return description, nil
 	}
 	abort, err := view.GetAbort(session.CloseIndex)

@@ -171,7 +171,8 @@ func (s *server) GetSpendingKey(
 		response.ApprovedCertificateKey = hex.EncodeToString(registry.FindApprovedKey(enrollment))
 	}
 	if pending := enrollment.Pending; pending != nil {
-		if response.PendingKey = hex.EncodeToString(pending.Key); pending.DelayStart != 0 {
+		response.PendingKey = hex.EncodeToString(pending.Key)
+		if pending.DelayStart != 0 {
 			response.PendingSince = pending.DelayStart.String()
 		}
 	}
@@ -189,7 +190,8 @@ func (s *server) EnrollSpendingKey(
 		}
 		body := &record.Enroll{ID: record.EnrollmentID{Tenant: tenant, Sequence: request.GetSequence()}}
 		body.Predecessor, err = parseOptionalSignature(request.GetPredecessor(), "predecessor")
-		if body.RecoveryKey = request.GetRecoveryKey(); len(body.RecoveryKey) > 0 && body.RecoveryKey.ValidateKey() != nil {
+		body.RecoveryKey = request.GetRecoveryKey()
+		if len(body.RecoveryKey) > 0 && body.RecoveryKey.ValidateKey() != nil {
 			err = refusal.New(refusal.InvalidArgument, "recovery_key is not an Ed25519 key or an uncompressed P-256 point")
 		}
 		if err := cmp.Or(err, copySpendingSignature(&body.Identity, request.GetIdentity(), "identity"),

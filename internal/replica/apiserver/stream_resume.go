@@ -116,7 +116,8 @@ func (t *streamTable) detachReader(key signature.PublicKey, stream *resumableStr
 	if stream.reader != reader {
 		return
 	}
-	if stream.reader = nil; stream.expiryTimer != nil {
+	stream.reader = nil
+	if stream.expiryTimer != nil {
 		stream.expiryTimer.Stop()
 	}
 	stream.expiryTimer = time.AfterFunc(apilink.StreamRetention, func() {

@@ -28,7 +28,8 @@ func (w deadlineWriter) Write(data []byte) (total int, _ error) {
 			return total, err
 		}
 		count, err := w.ResponseWriter.Write(part)
-		if total += count; err != nil {
+		total += count
+		if err != nil {
 			return total, err
 		}
 	}

@@ -73,7 +73,8 @@ func buildKeyListPage(s *snapshot, query url.Values) (page, error) {
 		if maxMargin, err = strconv.Atoi(query.Get("max_margin")); err != nil {
 			return page{}, fmt.Errorf("margin %q: %w", query.Get("max_margin"), ledger.ErrNotFound)
 		}
-		if title += fmt.Sprintf(" with a margin of at most %d", maxMargin); !s.IsCurrent {
+		title += fmt.Sprintf(" with a margin of at most %d", maxMargin)
+		if !s.IsCurrent {
 			return newPage(title), nil
 		}
 	}
@@ -94,7 +95,8 @@ func buildKeyListPage(s *snapshot, query url.Values) (page, error) {
 	}
 	table, err := s.buildKeyTable(keys)
 	footer := g.Textf("End of the list, with %s on this page.", formatCount(len(keys), "key"))
-	if query.Set("start", fmt.Sprint(nextIndex)); nextIndex < s.Size {
+	query.Set("start", fmt.Sprint(nextIndex))
+	if nextIndex < s.Size {
 		footer = buildLink("keys?"+query.Encode(), "Next page")
 	}
 	return newPage(title, buildSection("Keys", buildKeyListTabs(currentTab), table, h.P(footer))), err

@@ -104,7 +104,8 @@ func (m *marginScanner) advanceScan(s snapshot, rowLimit int) (margins, error) {
 		}
 		return true
 	})
-	if scan.nextIndex = nextIndex; err != nil {
+	scan.nextIndex = nextIndex
+	if err != nil {
 		return margins{}, err
 	}
 	if nextIndex < scan.Size {
@@ -120,7 +121,8 @@ func (s *marginScan) addKey(closed *ledger.ClosedSession) {
 	for index := range (s.getFailedHolders(closed.CloseIndex) & protocol.NewIndexRange(len(closed.Members))).All() {
 		s.FailureCounts[closed.Members[index-1].Operator]++
 	}
-	if s.KeyCountByMargin[key.Margin]++; min(key.UsableCount, key.LiveCount) == len(closed.Members) {
+	s.KeyCountByMargin[key.Margin]++
+	if min(key.UsableCount, key.LiveCount) == len(closed.Members) {
 		return
 	}
 	rank := sort.Search(len(s.Keys), func(index int) bool {

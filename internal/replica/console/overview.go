@@ -79,7 +79,8 @@ func (s *snapshot) buildMargins() (g.Node, error) {
 	var links g.Group
 	keyCount, fullMargin := 0, int(s.Genesis.CommitteeSize)-int(s.Genesis.Threshold)
 	for _, margin := range slices.Sorted(maps.Keys(scan.KeyCountByMargin)) {
-		if keyCount += scan.KeyCountByMargin[margin]; margin < fullMargin {
+		keyCount += scan.KeyCountByMargin[margin]
+		if margin < fullMargin {
 			links = append(links, buildLink(fmt.Sprint("keys?max_margin=", margin),
 				fmt.Sprintf("%s at margin %d or less", formatCount(keyCount, "key"), margin)))
 		}

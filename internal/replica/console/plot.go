@@ -103,7 +103,8 @@ func (p *plot) addColumns(buckets []bucket, describeBucket func(*bucket) (values
 				c.Segments = append(c.Segments, segment{y, height, p.Series[seriesIndex].Class})
 			}
 		}
-		if p.Columns = append(p.Columns, c); index%(bucketCount/timeTickCount) == 0 {
+		p.Columns = append(p.Columns, c)
+		if index%(bucketCount/timeTickCount) == 0 {
 			p.TimeTicks = append(p.TimeTicks, tick{c.X, label})
 		}
 	}

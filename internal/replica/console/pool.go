@@ -76,7 +76,8 @@ func buildOutages(domains []*domain) g.Node {
 		getOutageKey := func(o operatorDescription) string { return d.name + o.state + o.formatStateTime() }
 		for _, o := range d.operators {
 			if key := getOutageKey(o); o.needsAttention() {
-				if namesByOutage[key] = append(namesByOutage[key], o.Name); len(namesByOutage[key]) == 1 {
+				namesByOutage[key] = append(namesByOutage[key], o.Name)
+				if len(namesByOutage[key]) == 1 {
 					firstOperators = append(firstOperators, o)
 				}
 			}

@@ -36,7 +36,8 @@ func (c *console) readSnapshot(ctx context.Context) (s *snapshot, err error) {
 	s.describeSession = func(id protocol.SessionID) *keyforgev1.Session { return c.source.FindSession(ctx, id.String()) }
 	s.View, s.IsCurrent = c.source.ReadView(ctx)
 	s.Status, err = c.source.ReadStatus(ctx, !s.IsCurrent)
-	if s.IsCurrent = s.IsCurrent && err == nil && s.Status.GetReplica() == s.Status.GetLeader(); s.IsCurrent {
+	s.IsCurrent = s.IsCurrent && err == nil && s.Status.GetReplica() == s.Status.GetLeader()
+	if s.IsCurrent {
 		s.Margins, err = c.margins.advanceScan(*s, maxMarginRowCount)
 	}
 	return s, err

@@ -46,7 +46,8 @@ func TestAuditListingIsCompleteBeforeDuringAndAfterTheBackfill(t *testing.T) {
 		keyIndex, age := random.IntN(2), time.Duration(random.IntN(4))*time.Second // Leaders' clocks differ.
 		f.publicKey = publicKeys[keyIndex]
 		index := f.CommitCommand(ledger.NewCommand(ledgertest.Now.Add(-age), f.newRequestBy("credential"))).Index
-		if all = append(all, index); keyIndex == 0 {
+		all = append(all, index)
+		if keyIndex == 0 {
 			ofFirstKey = append(ofFirstKey, index)
 		}
 		if age <= time.Second {

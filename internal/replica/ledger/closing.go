@@ -162,7 +162,8 @@ func prepareAdvanceClosing(view *View, a *record.AdvanceClosing, command *Comman
 		return nil, newRejection(ErrInvalid, "step %d of closing %d: %v", a.Number, a.Sequence, err)
 	}
 	closing.ChangeTime = command.Time
-	if closing.NextStep++; a.ClosesVault() {
+	closing.NextStep++
+	if a.ClosesVault() {
 		return prepareKeyRelease(view, vault, closing)
 	} else if a.ReopensVault() {
 		closing.State = VaultOpen

@@ -130,7 +130,8 @@ func listUnavailable(operators []*Operator) []*Operator {
 func (p *drawPool) rankCommittee(output *[64]byte) []record.EpochID {
 	committee, sizes := make([]record.EpochID, 0, p.committeeSize), domainSizes{}
 	for operator := range rankOperators(deriveRankingSeed(output, 0), p.operators) {
-		if sizes[operator.FailureDomain]++; sizes[operator.FailureDomain] <= p.domainLimit {
+		sizes[operator.FailureDomain]++
+		if sizes[operator.FailureDomain] <= p.domainLimit {
 			committee = append(committee, record.EpochID{Operator: operator.ID, Epoch: operator.GetCurrentEpoch().Keys.Epoch})
 		}
 		if len(committee) == p.committeeSize {

@@ -71,7 +71,8 @@ func TestDrawMatchesTheSpecification(t *testing.T) {
 			block := protocol.ComputeDigest("draw-block", seed[:], []byte{byte(step / 4)})
 			other := step + int(binary.BigEndian.Uint64(block[step%4*8:])%uint64(len(pool)-step))
 			pool[step], pool[other] = pool[other], pool[step]
-			if domainSizes[pool[step].FailureDomain]++; domainSizes[pool[step].FailureDomain] <= 2 {
+			domainSizes[pool[step].FailureDomain]++
+			if domainSizes[pool[step].FailureDomain] <= 2 {
 				expected = append(expected, record.EpochID{Operator: pool[step].ID, Epoch: 1})
 			}
 		}

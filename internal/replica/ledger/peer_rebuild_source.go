@@ -30,7 +30,8 @@ func ServePeerRebuild(rows Reader, encoded []byte, maxBytes int) ([]byte, error)
 func (v *View) readRecoveries(issueIndices []uint64, maxBytes int) (recoveries [][]byte, err error) {
 	for _, issueIndex := range issueIndices {
 		recovery, err := v.FindEncodedRecovery(issueIndex)
-		if maxBytes -= len(recovery); err != nil || maxBytes < 0 && len(recoveries) > 0 {
+		maxBytes -= len(recovery)
+		if err != nil || maxBytes < 0 && len(recoveries) > 0 {
 			return recoveries, err
 		}
 		recoveries = append(recoveries, recovery)

@@ -22,7 +22,8 @@ func (f fixture) rebuildFromPeers(t *testing.T, peers ...kv.Reader) (store kv.St
 	rebuild := protocoltest.Require(ledger.NewPeerRebuild(store, own, f.GetView().ComputeCheckpoint()))
 	for source := 0; source < 100; {
 		request, isComplete, err := rebuild.NextRequest()
-		if requireEqual(t, "the error", err, nil); isComplete {
+		requireEqual(t, "the error", err, nil)
+		if isComplete {
 			return store, refusalCount
 		}
 		response, err := ledger.ServePeerRebuild(peers[source%len(peers)], request, 1000)

@@ -25,7 +25,8 @@ type KeyGroup struct {
 
 // AddKey counts the generation at issueIndex.
 func (g *KeyGroup) AddKey(issueIndex uint64) {
-	if g.Count++; len(g.Examples) < maxExampleCount {
+	g.Count++
+	if len(g.Examples) < maxExampleCount {
 		g.Examples = append(g.Examples, issueIndex)
 	}
 }
@@ -99,7 +100,8 @@ func (s *RepairScan) ScanNextPage() (*RepairReport, error) {
 		}
 		return true
 	})
-	if s.nextIndex = nextIndex; err != nil || nextIndex < s.view.Size {
+	s.nextIndex = nextIndex
+	if err != nil || nextIndex < s.view.Size {
 		return nil, err
 	}
 	report := &s.report
@@ -148,7 +150,8 @@ func (s *RepairScan) addKey(closed *ClosedSession) {
 		return
 	}
 	key := RepairCandidate{Generation{closed.OpenIndex, closed.CloseIndex}, registry.CountLiveHolders(closed.Members)}
-	if s.report.RepairableCount++; key.LiveHolderCount < s.minLiveHolderCount {
+	s.report.RepairableCount++
+	if key.LiveHolderCount < s.minLiveHolderCount {
 		s.report.BelowMarginCount++
 	}
 	if s.canImprove(closed.Members, key.LiveHolderCount) {

@@ -193,7 +193,8 @@ func TestViewsAreConsistentDuringApply(t *testing.T) {
 				for _, vault := range vaults {
 					protocoltest.Require(view.GetKey(vault.GetCurrentGeneration()))
 				}
-				if listedCount = len(vaults); uint64(listedCount) != view.Counters.Keys || view.Registry.CheckPool() != nil {
+				listedCount = len(vaults)
+				if uint64(listedCount) != view.Counters.Keys || view.Registry.CheckPool() != nil {
 					t.Errorf("a view of %d keys lists %d, or has no pool", view.Counters.Keys, listedCount)
 					return
 				}

@@ -115,7 +115,8 @@ func (x *TaprootIndex) indexNextPage(view *View) error {
 			x.openIndices[outputKeyPrefix(outputKey)] = openIndices[index]
 		}
 	}
-	if x.cursor = nextCursor; nextCursor == nil {
+	x.cursor = nextCursor
+	if nextCursor == nil {
 		x.completeSize = max(x.completeSize, x.passSize)
 	}
 	return nil

@@ -20,7 +20,8 @@ func TestVersion3OpenNeedsTheHashOfItsOwner(t *testing.T) {
 	command := f.NewOpenCommand("vault", group.Ed25519)
 	for _, owner := range []ledger.Owner{{Tenant: "other", VaultID: "vault"},
 		{Tenant: ledgertest.Tenant, VaultID: "other"}} {
-		if command.Owner = &owner; !errors.Is(f.SubmitCommand(command).Rejection, ledger.ErrInvalid) {
+		command.Owner = &owner
+		if !errors.Is(f.SubmitCommand(command).Rejection, ledger.ErrInvalid) {
 			t.Errorf("the ledger binds the hash of another vault to %+v", owner)
 		}
 	}

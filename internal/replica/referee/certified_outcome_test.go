@@ -28,8 +28,10 @@ func TestReplicaThatOmitsOrStallsOutcomesCostsNoShare(t *testing.T) {
 				if !isBatch || m.To != c.Genesis.Operators[0].SigningKey {
 					return
 				}
-				if liar = cmp.Or(liar, m.From); m.From == liar {
-					if batch.Claims = nil; isStalled {
+				liar = cmp.Or(liar, m.From)
+				if m.From == liar {
+					batch.Claims = nil
+					if isStalled {
 						batch.Through = batch.Request.After
 					}
 				}

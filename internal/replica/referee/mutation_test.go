@@ -128,7 +128,8 @@ func TestMutatedRecordsStopNoNode(t *testing.T) {
 		}
 		var submission *message.CertificateSubmission
 		c.Intercept = func(m *refereetest.Message) {
-			if m.IsDropped = refereetest.HasType[*message.CertificateSubmission](m); m.IsDropped {
+			m.IsDropped = refereetest.HasType[*message.CertificateSubmission](m)
+			if m.IsDropped {
 				submission = m.Content.(*message.CertificateSubmission)
 			}
 		}

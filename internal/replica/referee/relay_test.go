@@ -80,7 +80,8 @@ func TestRelayedRequestEndsOnBothReplicas(t *testing.T) {
 			c.RequireEqual("the key count", int(c.Leader.GetView().Counters.Keys), 1)
 			c.RequireEqual("the response count after the issue", len(refereetest.ListSent[*message.KeyResponse](c)),
 				responseCount)
-			if c.Followers[0].HandleConnect(c.Leader.GetIdentityKey()); call.IsFinished != wasFinished {
+			c.Followers[0].HandleConnect(c.Leader.GetIdentityKey())
+			if call.IsFinished != wasFinished {
 				t.Fatal("the follower still held the request")
 			}
 		})

@@ -144,7 +144,8 @@ func (m *replicatedLedger) HandleCommit() {
 	n := (*Node)(m)
 	results := n.applied
 	n.applied = nil
-	if n.ledger.Publish(); len(results) > 0 {
+	n.ledger.Publish()
+	if len(results) > 0 {
 		synced := machine.LedgerSynced{Size: n.GetView().Size}
 		n.replica.SyncState(func() { n.router.DeliverEvent(synced) })
 	}

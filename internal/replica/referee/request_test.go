@@ -43,7 +43,8 @@ func TestFullQueueRefusesOnlyItsTenant(t *testing.T) {
 		group.Ed25519, scheduler.PriorityLive, func(err error) {
 			isIssued = err == nil
 		})
-	if c.Loop.Advance(50 * time.Millisecond); !isIssued {
+	c.Loop.Advance(50 * time.Millisecond)
+	if !isIssued {
 		t.Fatal("the other tenant's request waits behind the full queue")
 	}
 }

@@ -29,7 +29,8 @@ func TestWithheldOutcomesFailNoPossessionCheck(t *testing.T) {
 				case *message.CertifiedOutcomeBatch:
 					m.IsDropped = m.To == victim
 				case *message.CertifiedOutcomeResponse:
-					if m.IsDropped = m.From != liar && !othersAnswer; m.From == liar {
+					m.IsDropped = m.From != liar && !othersAnswer
+					if m.From == liar {
 						content.Claims = nil
 					}
 				}

@@ -20,7 +20,8 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 func (c collector) Collect(output chan<- prometheus.Metric) {
 	var metrics []machine.Sample
 	var replica *status.Replica
-	if c.loop.Do(func() { metrics, replica = c.node.ListMetrics(), c.node.GetStatus() }); replica != nil {
+	c.loop.Do(func() { metrics, replica = c.node.ListMetrics(), c.node.GetStatus() })
+	if replica != nil {
 		collectProblems(output, replica.Problems)
 	}
 	for _, m := range metrics {

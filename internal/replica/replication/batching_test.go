@@ -75,10 +75,12 @@ func TestReadIndexOfAnEarlierBootConfirmsNothing(t *testing.T) {
 	isConfirmed := c.readState(ids[1])
 	c.clock.Advance(tickInterval)
 	node := c.getReplica(ids[1]).node
-	if node.handleRaftMessage(node.getPeer(ids[0]), stale); *isConfirmed {
+	node.handleRaftMessage(node.getPeer(ids[0]), stale)
+	if *isConfirmed {
 		t.Fatal("the response to the earlier boot confirmed the read")
 	}
-	if node.handleRaftMessage(node.getPeer(ids[0]), responses[len(responses)-1]); !*isConfirmed {
+	node.handleRaftMessage(node.getPeer(ids[0]), responses[len(responses)-1])
+	if !*isConfirmed {
 		t.Fatal("the response to this boot did not confirm the read")
 	}
 }

@@ -93,7 +93,8 @@ func (c *pebbleCluster) startReplica(id, lastID ReplicaID, directory string) {
 func (c *pebbleCluster) waitForLeader(id ReplicaID) ReplicaID {
 	for ; !c.b.Failed(); time.Sleep(10 * time.Millisecond) {
 		var status Status
-		if c.loops[id-1].Do(func() { status = c.nodes[id-1].GetStatus() }); status.Leader != 0 {
+		c.loops[id-1].Do(func() { status = c.nodes[id-1].GetStatus() })
+		if status.Leader != 0 {
 			time.Sleep(100 * time.Millisecond) // A follower knows the leader before that is ready.
 			return status.Leader
 		}

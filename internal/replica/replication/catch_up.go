@@ -112,7 +112,8 @@ func (n *Node) tickCatchUp() {
 	if c.requestID == 0 {
 		return
 	}
-	if c.idleTicks++; c.idleTicks%retransmitTicks != 0 {
+	c.idleTicks++
+	if c.idleTicks%retransmitTicks != 0 {
 		return
 	}
 	if n.isSourceUsable(c) {
@@ -151,7 +152,8 @@ func (n *Node) replaceSource() {
 	if n.isBackfilling() {
 		n.log.resetEntries(n.applied)
 	}
-	switch c.failureCount++; {
+	c.failureCount++
+	switch {
 	case c.failureCount < len(n.peers) && (!c.cold || n.sourceError != nil):
 		candidates := n.listPeersFrom(c.source)[1:]
 		if index := slices.IndexFunc(candidates, n.isReachable); index >= 0 {

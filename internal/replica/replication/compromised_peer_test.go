@@ -85,7 +85,8 @@ func TestNoMessageStopsReplicaOrRemovesRecord(t *testing.T) {
 						continue
 					}
 				}
-				if earlierStates[r.id] = (&listMachine{state: r.disk.state.Clone()}); r.failure != nil {
+				earlierStates[r.id] = (&listMachine{state: r.disk.state.Clone()})
+				if r.failure != nil {
 					t.Fatalf("replica %d: %v", r.id, r.failure)
 				}
 			}
@@ -128,7 +129,8 @@ func TestForgedStateIsNotInstalled(t *testing.T) {
 		for _, wipesDisk := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ",wiped=", wipesDisk), func(t *testing.T) {
 				c, ids := startCluster(t, 1, smallLimits)
-				if c.crashReplicas(ids[1]); wipesDisk {
+				c.crashReplicas(ids[1])
+				if wipesDisk {
 					c.replaceDisk(ids[1], newEmptyDisk())
 				}
 				c.commitCommands(ids[0], 200)
@@ -145,7 +147,8 @@ func TestForgedStateIsNotInstalled(t *testing.T) {
 				c.startReplicas(ids[1])
 				r := c.getReplica(ids[1])
 				c.waitUntil("the replica runs", 10*time.Second, func() bool { return r.node.GetStatus().Running })
-				if c.waitForConvergence(ids...); firstSource == 0 {
+				c.waitForConvergence(ids...)
+				if firstSource == 0 {
 					t.Fatal("the replica did not copy the state")
 				}
 			})

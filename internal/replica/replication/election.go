@@ -85,7 +85,8 @@ func (n *Node) observeRaftMessage(from ReplicaID, m *raftMessage) {
 	e := &n.election
 	if from == e.suspect {
 		// A leader that is heard soon after its timeout was slow, not down.
-		if e.suspect = 0; n.tickCount <= e.suspectTick+4*e.scale*leaderTimeoutTicks {
+		e.suspect = 0
+		if n.tickCount <= e.suspectTick+4*e.scale*leaderTimeoutTicks {
 			n.doubleTimeouts()
 		}
 	}

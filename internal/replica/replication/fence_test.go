@@ -56,7 +56,8 @@ func TestFenceBindsRecoveriesUntilAWitnessRestarts(t *testing.T) {
 			c.crashReplicas(ids[3:]...)
 			c.runUnderLoad(2 * time.Second)
 			c.partitionNetwork(witnesses...)
-			if c.startReplicas(ids[3:]...); restartsPromiser {
+			c.startReplicas(ids[3:]...)
+			if restartsPromiser {
 				c.crashReplicas(promiser)
 				c.startReplicas(promiser)
 			}

@@ -38,7 +38,8 @@ func (n *Node) TransferLeadership(target ReplicaID) (ReplicaID, error) {
 	case target == n.config.ID:
 		return target, nil
 	case target == 0:
-		if p = n.findSuccessor(nil); p == nil {
+		p = n.findSuccessor(nil)
+		if p == nil {
 			return 0, errors.New("no other replica is running, reachable and healthy")
 		}
 	case p == nil:
@@ -83,12 +84,14 @@ func (n *Node) tickHandover() {
 	}
 	switch {
 	case status.RaftState != raft.StateLeader:
-		if h.lastTarget = nil; elapsedTicks <= reliefTicks && n.findCause() == 0 {
+		h.lastTarget = nil
+		if elapsedTicks <= reliefTicks && n.findCause() == 0 {
 			h.loadLatency = h.lastLatency
 		}
 	case !n.health.isDiskLow && (!n.health.isSlow || n.findCause() == 0), status.LeadTransferee != raft.None:
 	case h.lastTarget == nil || elapsedTicks >= handoverRetryTicks:
-		if h.lastTarget = n.findSuccessor(h.lastTarget); h.lastTarget != nil {
+		h.lastTarget = n.findSuccessor(h.lastTarget)
+		if h.lastTarget != nil {
 			h.lastTick, h.lastLatency = n.tickCount, n.health.getCommitLatency()
 			n.startHandover(h.lastTarget)
 		}

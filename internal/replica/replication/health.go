@@ -36,7 +36,8 @@ type latencyWindow struct {
 }
 
 func (w *latencyWindow) addSample(sample time.Duration) {
-	if sample = min(sample, maxSample); w.count == 0 || sample < w.minimum {
+	sample = min(sample, maxSample)
+	if w.count == 0 || sample < w.minimum {
 		w.minimum = sample
 	}
 	w.samples[w.count%windowSize] = sample
@@ -170,7 +171,8 @@ func (n *Node) handleProbeResponse(from *peer, m *probeResponse) {
 	if h, now := &from.health, n.getUptime(); m.sendTime > h.answeredTime && m.sendTime < now {
 		h.answeredTime = m.sendTime
 		roundTrip := now - m.sendTime
-		if h.roundTrips.addSample(roundTrip); roundTrip > minOutage {
+		h.roundTrips.addSample(roundTrip)
+		if roundTrip > minOutage {
 			h.outageEnd = now
 		} else if m.sendTime > h.outageEnd {
 			h.peakRoundTrip = max(roundTrip, h.peakRoundTrip-h.peakRoundTrip/50)
@@ -282,7 +284,8 @@ func (n *Node) judgeHealth() {
 	step := min(now-h.sampleTime, maxScoreStep)
 	latest := h.syncLatencies.getLatest() +
 		n.findSecondLowest(func(p *peerHealth) time.Duration { return p.roundTrips.getLatest() })
-	switch h.sampleTime = now; {
+	h.sampleTime = now
+	switch {
 	case cause == 0:
 		step = -step
 	case cause < CauseOperators && latest < h.getCommitLatency()/2: // Only earlier samples raise the mean.

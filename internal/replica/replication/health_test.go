@@ -96,7 +96,8 @@ func TestLoadOfLeadingCausesOneHandover(t *testing.T) {
 	termCount := len(c.leaders)
 	for range 1200 {
 		for _, r := range c.replicas {
-			if r.syncDelay = 0; r.node.isLeader() {
+			r.syncDelay = 0
+			if r.node.isLeader() {
 				r.syncDelay = 80 * time.Millisecond
 			}
 		}

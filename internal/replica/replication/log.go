@@ -151,7 +151,8 @@ func (l *replicaLog) readEntries(start, end, maxBytes uint64) ([]entry, error) {
 	var entries []entry
 	var size uint64
 	collect := func(e entry) bool {
-		if size += e.getSize(); size > maxBytes && len(entries) > 0 {
+		size += e.getSize()
+		if size > maxBytes && len(entries) > 0 {
 			return false
 		}
 		entries = append(entries, e)
@@ -165,7 +166,8 @@ func (l *replicaLog) readEntries(start, end, maxBytes uint64) ([]entry, error) {
 				if !bytes.Equal(key, encodeLogKey(entryPrefix, start)) {
 					return false, nil
 				}
-				if more = collect(entry{term: l.getEntryID(start).Term, data: bytes.Clone(value)}); more {
+				more = collect(entry{term: l.getEntryID(start).Term, data: bytes.Clone(value)})
+				if more {
 					start++
 				}
 				return more, nil

@@ -95,7 +95,8 @@ func (e *envelope) Transcode(c *wire.Codec) {
 	}
 	wire.Uint(c, &kind)
 	if c.IsDecoding() {
-		if e.body = newBody(kind); e.body == nil {
+		e.body = newBody(kind)
+		if e.body == nil {
 			c.Fail("unknown replication message kind %d", kind)
 			return
 		}

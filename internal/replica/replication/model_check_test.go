@@ -125,7 +125,8 @@ func (m *model) computeFingerprint(seed maphash.Seed, s *modelState) uint64 {
 func (r *modelReplica) computeHash() (hash uint64) {
 	flags := 0
 	for _, flag := range [...]bool{r.voted, r.initialized, r.damaged} {
-		if flags <<= 1; flag {
+		flags <<= 1
+		if flag {
 			flags++
 		}
 	}

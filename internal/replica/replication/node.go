@@ -225,7 +225,8 @@ func (n *Node) sendMessage(to *peer, content body) {
 
 func (n *Node) handleTick() {
 	n.tickTimer = n.config.Loop.Schedule(tickInterval, n.handleTick)
-	if n.tickCount++; n.tickCount%announcementTicks == 0 {
+	n.tickCount++
+	if n.tickCount%announcementTicks == 0 {
 		for _, p := range n.peers {
 			n.sendAnnouncement(p)
 			n.expireOutgoingTransfer(p)
@@ -264,7 +265,8 @@ func (n *Node) compactLog() {
 	slices.Sort(indices)
 	limits := n.config.Limits
 	n.log.compactSegments(min(n.syncedIndex, indices[1]), indices[0], limits)
-	if limits.MaxLogBytes = limits.MaxDegradedLogBytes; n.log.countBytes() > limits.MaxLogBytes {
+	limits.MaxLogBytes = limits.MaxDegradedLogBytes
+	if n.log.countBytes() > limits.MaxLogBytes {
 		n.log.compactSegments(n.syncedIndex, 0, limits)
 	}
 	if index := n.applied.Index; index > n.syncedIndex && !n.stateWrites.busy {

@@ -87,7 +87,8 @@ func (n *Node) sendNextChunk(to *peer, d *outgoingTransfer) {
 		chunk.final = next == nil
 		encoded = message.encode()
 	}, func() {
-		if d.reading = false; d.snapshot == nil {
+		d.reading = false
+		if d.snapshot == nil {
 			return
 		}
 		if err != nil {

@@ -176,7 +176,8 @@ func (n *Node) confirmBoot(p *peer, boot nonce) {
 	}
 	p.boot, p.challenge = boot, n.drawNonce()
 	p.phase, p.grant, p.proposedTerm = phaseStopped, EntryID{}, 0
-	if p.previousFence = p.health.report.fence; p.isDistrusted() && boot != p.unconfirmedBoot {
+	p.previousFence = p.health.report.fence
+	if p.isDistrusted() && boot != p.unconfirmedBoot {
 		p.previousFence = fence{}
 	}
 	p.health, p.unconfirmedBoot, p.fenceSendTimes = peerHealth{}, nonce{}, [ReplicaCount]time.Duration{}

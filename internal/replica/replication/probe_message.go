@@ -9,7 +9,8 @@ import (
 
 func transcodeDuration(c *wire.Codec, duration *time.Duration, limit time.Duration) {
 	nanoseconds := uint64(*duration)
-	if wire.Uint(c, &nanoseconds); nanoseconds > uint64(limit) {
+	wire.Uint(c, &nanoseconds)
+	if nanoseconds > uint64(limit) {
 		c.Fail("duration is %d ns, the limit is %v", nanoseconds, limit)
 	}
 	*duration = time.Duration(nanoseconds)

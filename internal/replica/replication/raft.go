@@ -193,7 +193,8 @@ func (n *Node) sendHeartbeats() {
 			continue
 		}
 		n.sendMessage(p, convertFromRaftMessage(p.unsentHeartbeat))
-		if p.unsentHeartbeat = nil; n.heartbeatTimer == nil {
+		p.unsentHeartbeat = nil
+		if n.heartbeatTimer == nil {
 			n.heartbeatTimer = n.config.Loop.Schedule(minHeartbeatInterval, func() {
 				n.heartbeatTimer = nil
 				n.sendHeartbeats()

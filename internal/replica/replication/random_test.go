@@ -51,7 +51,8 @@ func runFaultSchedule(t *testing.T, seed uint64, closesLinks bool) *testCluster 
 	}
 	s.clock.Advance(time.Second)
 	for _, r := range s.replicas {
-		if s.superviseReplica(r); r.node == nil {
+		s.superviseReplica(r)
+		if r.node == nil {
 			s.startReplicas(r.id)
 		}
 	}

@@ -150,7 +150,8 @@ func (n *Node) tickRebuild() {
 	if r.remainingTicks == 0 {
 		return
 	}
-	if r.remainingTicks--; r.remainingTicks > 0 && n.isReachable(r.source) {
+	r.remainingTicks--
+	if r.remainingTicks > 0 && n.isReachable(r.source) {
 		return
 	}
 	if r.requestID != 0 && n.isReachable(r.source) {
@@ -170,7 +171,8 @@ func (n *Node) handleRebuildResponse(from *peer, m *rebuildResponse) {
 	if r == nil || from != r.source || m.id == 0 || m.id != r.requestID {
 		return
 	}
-	if r.requestID = 0; len(m.payload) == 0 {
+	r.requestID = 0
+	if len(m.payload) == 0 {
 		r.remainingTicks = 1
 		return
 	}
@@ -199,7 +201,8 @@ func (n *Node) cancelRebuild() {
 // endRebuild loads the state if it may have changed. It reports whether the replica may continue.
 func (n *Node) endRebuild() bool {
 	isDetached := n.rebuild.isDetached
-	if n.rebuild = nil; !isDetached {
+	n.rebuild = nil
+	if !isDetached {
 		return true
 	}
 	n.config.StateMachine.Unload()
@@ -248,7 +251,8 @@ func (n *Node) handleRebuildRequest(from *peer, m *rebuildRequest) {
 		response.payload = n.config.StateMachine.ServeRebuild(m.payload,
 			int(chunksPerRebuildResponse*n.config.Limits.ChunkBytes))
 	}, func() {
-		if from.isServingRebuild = false; n.phase != phaseStopped && from.boot == boot {
+		from.isServingRebuild = false
+		if n.phase != phaseStopped && from.boot == boot {
 			n.sendMessage(from, response)
 		}
 	})

@@ -51,7 +51,8 @@ func (t *pollTally) addResponse(response *pollResponse) (isBest bool) {
 		t.initializedCount++
 	}
 	t.term = max(t.term, response.term, response.last.Term)
-	if isBest = response.last.IsAfter(t.last); isBest {
+	isBest = response.last.IsAfter(t.last)
+	if isBest {
 		t.last = response.last
 	}
 	return isBest

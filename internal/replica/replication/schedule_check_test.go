@@ -111,7 +111,8 @@ func (s rollbackSchedule) runSchedule(t *testing.T) {
 	c.closesLinks = true
 	oldDisks := make(map[ReplicaID]testDisk)
 	for _, id := range ids {
-		if oldDisks[id] = c.getReplica(id).disk.clone(); s.restartsStale {
+		oldDisks[id] = c.getReplica(id).disk.clone()
+		if s.restartsStale {
 			oldDisks[id] = newEmptyDisk()
 		}
 	}

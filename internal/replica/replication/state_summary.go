@@ -79,7 +79,8 @@ func (n *Node) handleSummaryRequest(from *peer, m *summaryRequest) {
 	}
 	if d := from.outgoingTransfer; d.id == m.id {
 		d.expiryTick = n.tickCount + 2*sourceTimeoutTicks
-		if n.takeAwaitedSnapshots(); d.snapshot != nil {
+		n.takeAwaitedSnapshots()
+		if d.snapshot != nil {
 			n.sendMessage(from, &summaryResponse{id: d.id, summary: d.summary})
 		} else {
 			n.callRaft(func() { n.learnCommitIndex(m.index) })

@@ -90,15 +90,18 @@ func (n *Node) handleStateChunk(from *peer, m *stateChunk) {
 
 func (n *Node) storeChunk(c *catchUp, chunk *stateChunk) {
 	t, isStaged := c.transfer, n.applied.Index > 0
-	if t.byteCount += chunk.pairs.getSize(); t.byteCount > t.expected.byteCount || len(chunk.pairs) == 0 && !chunk.final {
+	t.byteCount += chunk.pairs.getSize()
+	if t.byteCount > t.expected.byteCount || len(chunk.pairs) == 0 && !chunk.final {
 		n.rejectSource(fmt.Errorf("its state does not have the confirmed size of %d bytes", t.expected.byteCount))
 		return
 	}
-	if c.idleTicks = 0; chunk.final {
+	c.idleTicks = 0
+	if chunk.final {
 		c.requestID = 0
 	}
 	n.stateWrites.addMutation(func(writer kv.Writer) {
-		if hashPairs(t.hasher, chunk.pairs); isStaged {
+		hashPairs(t.hasher, chunk.pairs)
+		if isStaged {
 			stagePairs(writer, chunk.pairs)
 		} else {
 			chunk.pairs.writeTo(writer)

@@ -68,7 +68,8 @@ func (q *writeQueue) commitNextGroup() {
 		}
 		q.lastDuration = q.getPendingDuration()
 		q.runCallbacks(callbacks)
-		if q.busy = false; !q.stopped {
+		q.busy = false
+		if !q.stopped {
 			q.commitNextGroup()
 			q.onCommit()
 		}

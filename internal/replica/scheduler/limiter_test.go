@@ -96,7 +96,8 @@ func (m *model) runWorkload(w workload, duration time.Duration) (rate float64, p
 				runnableCount++
 			}
 		}
-		if busyTime += step * time.Duration(min(runnableCount, 1)); m.loop.Now()%reportInterval == 0 {
+		busyTime += step * time.Duration(min(runnableCount, 1))
+		if m.loop.Now()%reportInterval == 0 {
 			m.isBusy, busyTime = !w.isLoadHidden && IsSaturated([]int{int(100 * busyTime / reportInterval)}, m.isBusy), 0
 		}
 		m.sessions = slices.DeleteFunc(m.sessions, func(s *modelSession) bool {
@@ -104,7 +105,8 @@ func (m *model) runWorkload(w workload, duration time.Duration) (rate float64, p
 				s.cpuLeft -= step * time.Duration(w.coreCount) / time.Duration(runnableCount)
 				return false
 			}
-			if s.delayLeft -= step; s.delayLeft > 0 {
+			s.delayLeft -= step
+			if s.delayLeft > 0 {
 				return false
 			}
 			latencies = append(latencies, m.loop.Now()-s.permit.startTime)

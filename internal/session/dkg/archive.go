@@ -33,7 +33,8 @@ func NewArchive(sender message.Sender, sessionCount int) *Archive {
 // StoreDealings replaces the session's earlier dealings, unless a member has refused those.
 func (a *Archive) StoreDealings(dealings *message.SignedDealings) {
 	id := dealings.Signed.Descriptor.SessionID
-	if a.ReleaseDealings(id); !a.entries.Contains(id) {
+	a.ReleaseDealings(id)
+	if !a.entries.Contains(id) {
 		a.entries.Add(id, &archiveEntry{dealings, make(map[signature.PublicKey]int)})
 	}
 }

@@ -37,7 +37,8 @@ func TestMemberReusesAShareCheckOnlyForTheSameDealing(t *testing.T) {
 			leader.Send(member, &message.DisputeUpdate{Signed: s.Signed, NeedDealing: true})
 			leader.Send(member, &message.SignedDealings{Signed: s.Signed, Dealings: []protocol.Dealing{test.audited}})
 			leader.Send(member, &message.DisputeUpdate{Signed: s.Signed, Held: 0b1, Dealings: []protocol.Dealing{test.offered}})
-			if h.loop.Advance(time.Second); !slices.Equal(accepted, []protocol.IndexSet{test.expected}) {
+			h.loop.Advance(time.Second)
+			if !slices.Equal(accepted, []protocol.IndexSet{test.expected}) {
 				t.Fatalf("the acknowledged sets are %v, expected only %v", accepted, test.expected)
 			}
 		})

@@ -69,7 +69,8 @@ func TestRejectedDealingsAreNotSentAgain(t *testing.T) {
 			}
 		}
 		h.startSession(s)
-		if h.loop.Advance(time.Minute); h.outcomes[s.SessionID].Record == nil || bodyCount > 2*len(s.Members) {
+		h.loop.Advance(time.Minute)
+		if h.outcomes[s.SessionID].Record == nil || bodyCount > 2*len(s.Members) {
 			t.Fatalf("the flooders were sent %d bodies, expected a key and at most %d", bodyCount, 2*len(s.Members))
 		}
 	})

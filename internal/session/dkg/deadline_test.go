@@ -36,7 +36,8 @@ func (h *harness) requireSlowVictimDisqualifies(victim, silent protocol.IndexSet
 	s := h.cluster.NewSession(group.Ed25519)
 	s.Dealings[0] = s.CorruptShares(1, victim, 1)
 	h.filter = func(e *envelope) {
-		if substituteDealings(s, e); isSentBy(s, e, victim) {
+		substituteDealings(s, e)
+		if isSentBy(s, e, victim) {
 			e.Delay = dkg.MinComplaintWindow - 10*linkDelay
 		}
 		if _, isDealing := e.Message.(*message.DealResponse); isDealing && h.arbiter.IsBusy {
@@ -73,7 +74,8 @@ func TestUnresponsiveVictimGetsItsShareAndEjectsAfterTheIssue(t *testing.T) {
 	s := h.cluster.NewSession(group.Ed25519)
 	s.Dealings[0] = s.CorruptShares(1, 0b1000000, 1)
 	h.filter = func(e *envelope) {
-		if substituteDealings(s, e); isSentBy(s, e, 0b1000000) {
+		substituteDealings(s, e)
+		if isSentBy(s, e, 0b1000000) {
 			e.Delay = 200 * time.Millisecond
 		}
 	}
@@ -126,7 +128,8 @@ func TestRejectionEndsOnlyItsSendersWindow(t *testing.T) {
 				h.arbiter.HandleMessage(s.GetMember(1).SigningKey,
 					&message.DealingRejection{SessionID: s.SessionID, Dealers: allSeven})
 			}
-			if substituteDealings(s, e); isSentBy(s, e, 0b1000000) {
+			substituteDealings(s, e)
+			if isSentBy(s, e, 0b1000000) {
 				e.Delay = 200 * time.Millisecond
 			}
 		}
@@ -153,7 +156,8 @@ func TestInvalidUnsignedJustificationEjectsNobodyAndIsNotTakenAgain(t *testing.T
 		s := h.cluster.NewSession(group.Ed25519)
 		h.filter = func(e *envelope) {
 			if sent, isProof := e.Message.(*message.JustificationSubmission); isProof && !sent.Justification.IsSigned() {
-				if unsignedCounts[sent.Justification.Receipt.Dealer-1]++; isSentBy(s, e, 0b1) {
+				unsignedCounts[sent.Justification.Receipt.Dealer-1]++
+				if isSentBy(s, e, 0b1) {
 					invalid := sent.Justification
 					invalid.Encryption = invalid.Encryption[1:]
 					e.Message = &message.JustificationSubmission{SessionID: s.SessionID, Justification: invalid}

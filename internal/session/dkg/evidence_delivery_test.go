@@ -103,7 +103,8 @@ func TestLateHeadersAreResentUntilRecordedOnce(t *testing.T) {
 		h.startSession(s)
 		h.loop.Advance(6 * time.Minute)
 		settledCount := h.messageCount
-		if h.loop.Advance(time.Minute); h.lateHeaderCount != 7 || h.messageCount != settledCount {
+		h.loop.Advance(time.Minute)
+		if h.lateHeaderCount != 7 || h.messageCount != settledCount {
 			t.Fatalf("%d proposals and %d further messages, expected 7 and 0", h.lateHeaderCount, h.messageCount-settledCount)
 		}
 	})
@@ -114,7 +115,8 @@ func TestMemberThatIsCutOffForAnHourConvictsAnEquivocator(t *testing.T) {
 		victim, other := s.GetMember(7).SigningKey, s.CorruptShares(1, 0b1, 1)
 		h.cutOff[victim] = true
 		h.filter = func(e *envelope) {
-			if showHeader(s, e, 0b1000000, other); e.From == h.leader && e.To == victim {
+			showHeader(s, e, 0b1000000, other)
+			if e.From == h.leader && e.To == victim {
 				e.Message = nil
 			}
 		}

@@ -59,7 +59,8 @@ func TestRetransmissionIntervalIsCapped(t *testing.T) {
 		dropFrom(s, e, 0b1000000)
 	}
 	h.startSession(s)
-	if h.loop.Advance(70 * time.Second); h.loop.Now()-lastTime > 5*time.Second {
+	h.loop.Advance(70 * time.Second)
+	if h.loop.Now()-lastTime > 5*time.Second {
 		t.Fatalf("the last update was sent at %v, expected one in the 5 s before %v", lastTime, h.loop.Now())
 	}
 }
@@ -72,11 +73,13 @@ func TestBusyRunnerWaitsForTheSlowestAnswers(t *testing.T) {
 	h.filter = func(e *envelope) {
 		switch e.Message.(type) {
 		case *message.AcknowledgementSubmission:
-			if e.Delay = 100 * time.Millisecond; isSentBy(s, e, 1<<7) {
+			e.Delay = 100 * time.Millisecond
+			if isSentBy(s, e, 1<<7) {
 				e.Delay = 350 * time.Millisecond
 			}
 		case *message.JustificationSubmission:
-			if e.Delay = 100 * time.Millisecond; isSentBy(s, e, 0b1) {
+			e.Delay = 100 * time.Millisecond
+			if isSentBy(s, e, 0b1) {
 				e.Delay = 900 * time.Millisecond
 			}
 		}

@@ -35,7 +35,8 @@ func TestForgedDescriptorsHideNoEquivocation(t *testing.T) {
 				Dealings: []protocol.Dealing{*s.Dealings[0]}})
 			for attempt := range forgedCount {
 				forged := forgeSession(h, s, func(d *protocol.Descriptor) {
-					if d.OpenIndex++; forgedCount > 1 {
+					d.OpenIndex++
+					if forgedCount > 1 {
 						d.SessionID = protocol.DeriveSessionID(d.VaultHash, 0, attempt+1)
 					}
 				})
@@ -76,7 +77,8 @@ func TestInventedCulpritsAreBoundedAndHideNoEvidence(t *testing.T) {
 	if reportCount != 256 {
 		t.Fatalf("the member reported %d culprits, expected 256", reportCount)
 	}
-	if victim.HandleOutcome(&protocol.Outcome{Descriptor: *forged.Descriptor}); reportCount != 257 {
+	victim.HandleOutcome(&protocol.Outcome{Descriptor: *forged.Descriptor})
+	if reportCount != 257 {
 		t.Fatalf("the member reported %d culprits after the last session's outcome, expected 257", reportCount)
 	}
 }
@@ -119,7 +121,8 @@ func TestRunnerTakesADealingOnlyFromItsDealer(t *testing.T) {
 	for _, sender := range []protocol.Index{2, 1} {
 		runner.HandleMessage(s.GetDealer(sender).SigningKey,
 			&message.DealResponse{SessionID: s.SessionID, Dealing: *s.Dealings[0]})
-		if h.loop.Advance(100 * time.Millisecond); missing.Contains(1) != (sender != 1) {
+		h.loop.Advance(100 * time.Millisecond)
+		if missing.Contains(1) != (sender != 1) {
 			t.Errorf("after dealer %d sent dealing 1, the missing dealers are %v", sender, missing.ListIndices())
 		}
 	}

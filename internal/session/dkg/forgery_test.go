@@ -25,7 +25,8 @@ func requireSentCount[M message.Message](h *harness, sent *[]message.Message, ex
 	h.t.Helper()
 	h.loop.Advance(linkDelay)
 	matching := slices.DeleteFunc(*sent, func(m message.Message) bool { _, hasType := m.(M); return !hasType })
-	if *sent = nil; len(matching) != expectedCount {
+	*sent = nil
+	if len(matching) != expectedCount {
 		h.t.Fatalf("%d messages of type %T were sent, expected %d", len(matching), *new(M), expectedCount)
 	}
 }
@@ -103,7 +104,8 @@ func TestCoordinatorChecksTheSenderOfEachMessage(t *testing.T) {
 	}
 	requireSentCount[*message.JointProposal](h, sent, len(s.Members))
 	for index, from := range []signature.PublicKey{memberKey, h.leader} {
-		if subject.HandleMessage(from, &message.Release{SessionID: s.SessionID}); subject.GetSessionCount() != 1-index {
+		subject.HandleMessage(from, &message.Release{SessionID: s.SessionID})
+		if subject.GetSessionCount() != 1-index {
 			t.Fatalf("the session count is %d after release %d", subject.GetSessionCount(), index)
 		}
 	}

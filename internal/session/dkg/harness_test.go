@@ -63,7 +63,8 @@ type endpoint struct {
 
 func (e endpoint) Send(to signature.PublicKey, m message.Message) {
 	sent := envelope{From: e.key, To: to, Message: m, Delay: linkDelay}
-	if e.filter(&sent); sent.Message == nil {
+	e.filter(&sent)
+	if sent.Message == nil {
 		return
 	}
 	e.messageCount++

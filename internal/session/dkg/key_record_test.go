@@ -45,7 +45,8 @@ func TestIdentityJointCommitmentAbortsTheSession(t *testing.T) {
 			substituteDealings(s, e)
 		}
 		h.startSession(s)
-		if h.loop.Advance(time.Minute); h.aborts[s.SessionID].Reason != dispute.AbortInvalidKey {
+		h.loop.Advance(time.Minute)
+		if h.aborts[s.SessionID].Reason != dispute.AbortInvalidKey {
 			t.Fatalf("the abort reason is %d, expected AbortInvalidKey", h.aborts[s.SessionID].Reason)
 		}
 		var dealings []*protocol.ParsedDealing
@@ -121,7 +122,8 @@ func TestFaultyMembersCannotMakeAKeyExceed20KB(t *testing.T) {
 			}
 			record := h.requireKey(s, s.GetAllIndices()&^faulty)
 			size := len(wire.Encode(record)) + len(wire.Encode(h.outcomes[s.SessionID].Recovery))
-			if t.Log(size, "bytes"); size+otherRowsSize > maxKeySize {
+			t.Log(size, "bytes")
+			if size+otherRowsSize > maxKeySize {
 				t.Fatalf("the record and its recovery data have %d bytes, expected at most %d", size, maxKeySize-otherRowsSize)
 			}
 		})

@@ -25,18 +25,22 @@ func (h *harness) requestJustification(s *protocoltest.Session) (isJustified boo
 func TestDealerJustifiesOnlyInAnOpenSession(t *testing.T) {
 	runVariants(t, func(t *testing.T, h *harness, s *protocoltest.Session) {
 		h.filter = func(e *envelope) { e.Message = nil }
-		if h.startSession(s); !h.requestJustification(s) {
+		h.startSession(s)
+		if !h.requestJustification(s) {
 			t.Fatal("the dealer did not justify in the open session")
 		}
-		if h.requireKey(s, allSeven); h.requestJustification(s) {
+		h.requireKey(s, allSeven)
+		if h.requestJustification(s) {
 			t.Fatal("the dealer justified in the closed session")
 		}
-		if h.restartMember(h.cluster.Operators[0]); h.requestJustification(s) {
+		h.restartMember(h.cluster.Operators[0])
+		if h.requestJustification(s) {
 			t.Fatal("the dealer justified in the closed session after a restart")
 		}
 		h.members[s.GetDealer(1).SigningKey].HandleOutcome(&protocol.Outcome{LedgerIndex: s.OpenIndex})
 		later := h.cluster.NewSession(s.Curve)
-		if h.requireKey(later, allSeven); h.requestJustification(later) {
+		h.requireKey(later, allSeven)
+		if h.requestJustification(later) {
 			t.Fatal("the dealer justified in a session whose outcome it remembers")
 		}
 	})

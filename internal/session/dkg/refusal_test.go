@@ -73,7 +73,8 @@ func TestInvalidShareConvictsItsDealerAfterARedraw(t *testing.T) {
 		}
 	}
 	h.startSession(s)
-	if h.loop.Advance(time.Minute); h.aborts[s.SessionID].Reason != dispute.AbortMemberOffline {
+	h.loop.Advance(time.Minute)
+	if h.aborts[s.SessionID].Reason != dispute.AbortMemberOffline {
 		t.Fatalf("the abort reason is %d, expected AbortMemberOffline", h.aborts[s.SessionID].Reason)
 	}
 	h.requireEjected(s, 0b1, protocol.OffenseInvalidShare)

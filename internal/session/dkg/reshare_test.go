@@ -138,7 +138,8 @@ func BenchmarkReshare(b *testing.B) {
 				h.cluster.Genesis.ProtocolVersion = version
 				runReshare := func(s *protocoltest.Session) {
 					h.startSession(s)
-					if h.loop.Advance(time.Second); h.outcomes[s.SessionID].Record == nil {
+					h.loop.Advance(time.Second)
+					if h.outcomes[s.SessionID].Record == nil {
 						b.Fatal("the session was aborted")
 					}
 				}

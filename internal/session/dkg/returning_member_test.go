@@ -27,7 +27,8 @@ func TestEachOfTwoSlowVictimsDisqualifiesItsDealer(t *testing.T) {
 	s := h.cluster.NewSession(group.Ed25519)
 	s.Dealings[0], s.Dealings[1] = s.CorruptShares(1, 0b1000000, 1), s.CorruptShares(2, 0b0100000, 1)
 	h.filter = func(e *envelope) {
-		if substituteDealings(s, e); isSentBy(s, e, 0b1100000) {
+		substituteDealings(s, e)
+		if isSentBy(s, e, 0b1100000) {
 			e.Delay = dkg.MinComplaintWindow - 10*linkDelay
 		}
 	}

@@ -135,7 +135,8 @@ func TestComplaintWindowCoversASlowVictim(t *testing.T) {
 	runVariants(t, func(_ *testing.T, h *harness, s *protocoltest.Session) {
 		s.Dealings[0] = s.CorruptShares(1, 0b1000000, 1)
 		h.filter = func(e *envelope) {
-			if substituteDealings(s, e); isSentBy(s, e, 0b1000000) {
+			substituteDealings(s, e)
+			if isSentBy(s, e, 0b1000000) {
 				e.Delay = dkg.MinComplaintWindow - 10*linkDelay
 			}
 		}

@@ -36,7 +36,8 @@ func TestFalseClaimOfEarlierRecipientsAbortsNoBusySession(t *testing.T) {
 				case *message.JustificationSubmission:
 					if isSentBy(s, e, 0b1) && !hasClaimed {
 						claim := sent.Justification
-						if claim.Receipt.Recipients, hasClaimed = c.claimed, true; c.hasValidProof {
+						claim.Receipt.Recipients, hasClaimed = c.claimed, true
+						if c.hasValidProof {
 							claim = *s.Justify(1, c.claimed)
 						}
 						e.Message = &message.JustificationSubmission{SessionID: s.SessionID, Justification: claim}

@@ -74,7 +74,8 @@ func TestForgedDescriptorsSuspendOnlyTheirCoordinator(t *testing.T) {
 	if h.answersDealRequest(0, s.Signed) || !h.answersDealRequest(1, s.Signed) {
 		t.Fatal("expected an answer to the second coordinator only")
 	}
-	if h.loop.Advance(time.Second); !h.answersDealRequest(0, s.Signed) {
+	h.loop.Advance(time.Second)
+	if !h.answersDealRequest(0, s.Signed) {
 		t.Fatal("the first coordinator is still suspended after 1 s")
 	}
 }

@@ -39,7 +39,8 @@ func (c *Coordinator) handleSettled(from, culprit signature.PublicKey) {
 	if a == nil || replica < 0 {
 		return
 	}
-	if a.settledBy.Add(protocol.Index(replica + 1)); a.settledBy.Count() >= record.CertificationQuorum {
+	a.settledBy.Add(protocol.Index(replica + 1))
+	if a.settledBy.Count() >= record.CertificationQuorum {
 		a.timer.Stop()
 		delete(c.accusations, culprit)
 	}

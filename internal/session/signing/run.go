@@ -176,7 +176,8 @@ func (r *run) buildEvidence(
 }
 
 func (r *run) finishRun(session *frost.Session, partials [][]byte) {
-	if r.stopRun(); len(r.pendingAttempts) > 0 {
+	r.stopRun()
+	if len(r.pendingAttempts) > 0 {
 		r.scheduleExpiry(latePartialTimeout)
 	} else {
 		r.runs.Remove(r.Request.RunID)

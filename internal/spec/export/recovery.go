@@ -33,7 +33,8 @@ func WriteRecoveryData(output io.Writer, view *ledger.View, checkpoint *record.C
 			if encoded != nil && index < checkpoint.Size {
 				err = json.NewEncoder(buffered).Encode(recoveryLine{index, encoded})
 			}
-			if start = index + 1; err != nil {
+			start = index + 1
+			if err != nil {
 				return err
 			}
 		}
@@ -67,7 +68,8 @@ func parseRecoveryLine(view *ledger.View, text []byte) (issueIndex uint64, recov
 		return 0, nil, err
 	}
 	keyRecord, err := view.GetKeyRecord(line.Index)
-	if recovery = new(protocol.Recovery); err == nil {
+	recovery = new(protocol.Recovery)
+	if err == nil {
 		err = wire.Decode(line.Recovery, recovery)
 	}
 	if err == nil && (keyRecord.Dispute == nil || keyRecord.Dispute.RecoveryDigest != recovery.ComputeDigest()) {

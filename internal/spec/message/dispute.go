@@ -72,7 +72,8 @@ func (m *DisputeResult) Transcode(c *wire.Codec) {
 }
 
 func transcodeReplicaIndex(c *wire.Codec, index *uint8) {
-	if wire.Uint(c, index); c.IsDecoding() && *index >= protocol.RefereeCount {
+	wire.Uint(c, index)
+	if c.IsDecoding() && *index >= protocol.RefereeCount {
 		c.Fail("replica index is %d, expected 0 to %d", *index, protocol.RefereeCount-1)
 	}
 }

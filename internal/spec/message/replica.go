@@ -121,7 +121,8 @@ func (m *KeyResponse) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.Refusal.Reason)
 	c.String(&m.Refusal.Message, maxTextSize)
 	retryAfterMs := uint32(m.Refusal.RetryAfter.Milliseconds())
-	if wire.Uint(c, &retryAfterMs); c.IsDecoding() {
+	wire.Uint(c, &retryAfterMs)
+	if c.IsDecoding() {
 		m.Refusal.RetryAfter = time.Duration(retryAfterMs) * time.Millisecond
 	}
 }

@@ -73,7 +73,8 @@ func (m *DealResponse) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	transcodeHintedDealing(&m.Dealing, c)
 	if c.HasSuffix(m.IsEarly) {
-		if c.Bool(&m.IsEarly); !m.IsEarly {
+		c.Bool(&m.IsEarly)
+		if !m.IsEarly {
 			c.Fail("a DealResponse has a suffix without IsEarly")
 		}
 	}
@@ -145,7 +146,8 @@ func (m *CertificateSubmission) Transcode(c *wire.Codec) {
 	m.Certificate.Transcode(c)
 	// Only a session of protocol version 3 or later has proof hints.
 	if hints := &m.Certificate.ProofHints; c.HasSuffix(len(hints.Signatures) > 0) {
-		if m.Certificate.TranscodeHints(c); len(hints.Signatures) == 0 {
+		m.Certificate.TranscodeHints(c)
+		if len(hints.Signatures) == 0 {
 			c.Fail("the hints of a certificate's signatures are empty")
 		}
 	}
@@ -215,7 +217,8 @@ func (m *AcknowledgementSubmission) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	m.Acknowledgement.Transcode(c)
 	if basis := &m.Acknowledgement.Basis; c.HasSuffix(*basis != protocol.AcknowledgementBasis{}) {
-		if basis.Transcode(c); *basis == (protocol.AcknowledgementBasis{}) {
+		basis.Transcode(c)
+		if *basis == (protocol.AcknowledgementBasis{}) {
 			c.Fail("the basis of an acknowledgement is empty")
 		}
 	}

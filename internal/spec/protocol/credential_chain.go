@@ -114,7 +114,8 @@ func ComputePin(pinSalt, rootDigest Digest) Digest {
 // TranscodePin transcodes a pin as an optional value, which is absent if it is zero.
 func TranscodePin(c *wire.Codec, pin *Digest) {
 	isPinned := *pin != Digest{}
-	if c.Bool(&isPinned); !isPinned {
+	c.Bool(&isPinned)
+	if !isPinned {
 		return
 	}
 	c.Fixed(pin[:])

@@ -144,7 +144,8 @@ func BenchmarkVerifyJustifications(b *testing.B) {
 				b.Run(fmt.Sprintf("%v/recipients=%d/batch=%d", curve, recipientCount, batchSize), func(b *testing.B) {
 					for b.Loop() {
 						for batch := range slices.Chunk(checks, batchSize) {
-							if s.VerifyJustifications(batch); batch[0].Err != nil {
+							s.VerifyJustifications(batch)
+							if batch[0].Err != nil {
 								b.Fatal(batch[0].Err)
 							}
 						}

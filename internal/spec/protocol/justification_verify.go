@@ -37,7 +37,8 @@ func (s *Session) VerifyJustifications(checks []*JustificationCheck) {
 	var decoded []*JustificationCheck
 	for _, check := range checks {
 		if !areAllAuthentic {
-			if check.Err = s.authenticateJustification(&check.Dealing.Header, check.Justification); check.Err != nil {
+			check.Err = s.authenticateJustification(&check.Dealing.Header, check.Justification)
+			if check.Err != nil {
 				continue
 			}
 		}
@@ -49,7 +50,8 @@ func (s *Session) VerifyJustifications(checks []*JustificationCheck) {
 	}
 	ciphertexts, errs := pve.VerifyClaims(claims)
 	for index, check := range decoded {
-		if check.Ciphertext = ciphertexts[index]; errs[index] != nil {
+		check.Ciphertext = ciphertexts[index]
+		if errs[index] != nil {
 			check.Ciphertext, check.Err = s.verifyWithoutHints(check, keysByRecipients)
 		}
 	}

@@ -24,7 +24,8 @@ type KeyDraft struct {
 
 // Transcode implements wire.Value.
 func (d *KeyDraft) Transcode(c *wire.Codec) {
-	if (*unhintedDraft)(d).Transcode(c); d.Certificate != nil {
+	(*unhintedDraft)(d).Transcode(c)
+	if d.Certificate != nil {
 		d.Certificate.TranscodeHints(c)
 	}
 }
@@ -96,7 +97,8 @@ func BuildKeys(builds []*KeyBuild) {
 			b.finishBuild(b.Session.buildDisputedKey(b.Draft, b.Inputs, b.VRFKey))
 		default:
 			batch := new(signature.Batch)
-			if b.Err = b.Session.prepareUnanimousCertificate(b.Draft.Certificate, batch); b.Err == nil {
+			b.Err = b.Session.prepareUnanimousCertificate(b.Draft.Certificate, batch)
+			if b.Err == nil {
 				unanimous, batches = append(unanimous, b), append(batches, batch)
 			}
 		}
@@ -113,7 +115,8 @@ func BuildKeys(builds []*KeyBuild) {
 }
 
 func (b *KeyBuild) finishBuild(key *VerifiedKey, err error) {
-	if b.Err = err; err != nil {
+	b.Err = err
+	if err != nil {
 		return
 	}
 	// More than f members can make the dealings sum to the identity, which has no valid encoding.
@@ -163,7 +166,8 @@ func (s *Session) buildDisputedKey(
 	if err := s.verifyBases(certificate, draft, inputs); err != nil {
 		return nil, err
 	}
-	if dispute.RecoveryDigest = (Digest{}); len(justified) > 0 {
+	dispute.RecoveryDigest = (Digest{})
+	if len(justified) > 0 {
 		key.Recovery = s.NewRecovery(justified)
 		dispute.RecoveryDigest = key.Recovery.ComputeDigest()
 	}

@@ -63,7 +63,8 @@ func NewSigningSession(context *SigningContext) (s *SigningSession, err error) {
 	if s.Group, err = group.Get(context.Curve); err != nil {
 		return nil, err
 	}
-	if s.Threshold = len(context.Commitments) / s.Group.GetPointSize(); s.Threshold == 0 {
+	s.Threshold = len(context.Commitments) / s.Group.GetPointSize()
+	if s.Threshold == 0 {
 		return nil, errors.New("the signing context has no commitments")
 	}
 	cacheKey := commitmentsKey{context.Curve, string(context.Commitments)}

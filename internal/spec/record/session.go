@@ -77,7 +77,8 @@ type verifiedIssue Issue
 // Transcode implements wire.Value.
 func (i *verifiedIssue) Transcode(c *wire.Codec) {
 	(*Issue)(i).Transcode(c)
-	if wire.List(c, &i.Verifications, protocol.VerificationQuorum); len(i.Verifications) == 0 {
+	wire.List(c, &i.Verifications, protocol.VerificationQuorum)
+	if len(i.Verifications) == 0 {
 		c.Fail("a verified issue has no verifications")
 	}
 }

@@ -27,7 +27,8 @@ type provedAdmit Admit
 
 // Transcode implements wire.Value.
 func (a *provedAdmit) Transcode(c *wire.Codec) {
-	if a.Admission.Transcode(c); c.IsDecoding() {
+	a.Admission.Transcode(c)
+	if c.IsDecoding() {
 		a.TicketProof = new(signature.VRFProof)
 	}
 	c.Fixed(a.TicketProof[:])

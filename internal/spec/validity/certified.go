@@ -15,7 +15,8 @@ type CertifiedCheckpoint struct{ checkpoint Checkpoint }
 func VerifyCertifiedCheckpoint(
 	source protocol.AuthoritySource, signed *record.Checkpoint, quorum int,
 ) (*CertifiedCheckpoint, error) {
-	if quorum = max(quorum, record.CertificationQuorum); len(signed.Approvals) < quorum {
+	quorum = max(quorum, record.CertificationQuorum)
+	if len(signed.Approvals) < quorum {
 		return nil, fmt.Errorf("the checkpoint of size %d is not certified: %d signatures, expected at least %d",
 			signed.Size, len(signed.Approvals), quorum)
 	}

@@ -25,7 +25,8 @@ func NewConfirmationSet[S any](statement S) *ConfirmationSet[S] {
 
 // AddConfirmation counts a confirmation from the authenticated link of replica. It returns nil below the quorum.
 func (s *ConfirmationSet[S]) AddConfirmation(replica int) *Confirmed[S] {
-	if s.replicas.Add(protocol.Index(replica + 1)); s.replicas.Count() < record.CertificationQuorum {
+	s.replicas.Add(protocol.Index(replica + 1))
+	if s.replicas.Count() < record.CertificationQuorum {
 		return nil
 	}
 	return &Confirmed[S]{s.statement}

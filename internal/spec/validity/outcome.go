@@ -35,7 +35,8 @@ func VerifyOutcomes(
 	outcomes, indices, entries := make([]*Outcome, len(claims)), make([]uint64, len(claims)), make([][]byte, len(claims))
 	for position, claim := range claims {
 		var err error
-		if indices[position] = claim.Index; claim.Omitted != nil {
+		indices[position] = claim.Index
+		if claim.Omitted != nil {
 			outcomes[position], entries[position], err = expandClaim(claim, findEndorsement)
 		} else {
 			entries[position] = claim.Entry

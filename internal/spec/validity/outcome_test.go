@@ -35,7 +35,8 @@ func TestBatchProofCoversEverySubsetOfEveryTree(t *testing.T) {
 			if err := log.GetSigned().VerifyBatchInclusion(indices, entries, proof); err != nil {
 				t.Fatal(err)
 			}
-			if entries[subset%len(entries)] = nil; log.GetSigned().VerifyBatchInclusion(indices, entries, proof) == nil {
+			entries[subset%len(entries)] = nil
+			if log.GetSigned().VerifyBatchInclusion(indices, entries, proof) == nil {
 				t.Fatalf("a changed entry among indices %v is accepted", indices)
 			}
 		}

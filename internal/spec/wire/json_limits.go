@@ -23,7 +23,8 @@ func CheckJSONLimits(content []byte, bytesPerValue int) error {
 				offset++
 			}
 		case character == '[' || character == '{':
-			if depth++; depth > maxJSONDepth {
+			depth++
+			if depth > maxJSONDepth {
 				return fmt.Errorf("byte %d: nesting exceeds the limit of %d levels", offset, maxJSONDepth)
 			}
 			commaCounts[depth] = 0
@@ -31,7 +32,8 @@ func CheckJSONLimits(content []byte, bytesPerValue int) error {
 		case character == ']' || character == '}':
 			depth = max(depth-1, 0)
 		case character == ',':
-			if commaCounts[depth]++; commaCounts[depth] >= maxJSONElementCount {
+			commaCounts[depth]++
+			if commaCounts[depth] >= maxJSONElementCount {
 				return fmt.Errorf("byte %d: a list exceeds the limit of %d elements", offset, maxJSONElementCount)
 			}
 			valueCount++

@@ -45,9 +45,11 @@ func (u *Union[U]) Transcode(c *Codec, value *U) {
 	if !c.IsDecoding() {
 		kind = u.GetKind(*value)
 	}
-	if Uint(c, &kind); c.IsDecoding() {
+	Uint(c, &kind)
+	if c.IsDecoding() {
 		var found bool
-		if *value, found = u.NewValue(kind); !found {
+		*value, found = u.NewValue(kind)
+		if !found {
 			c.Fail("kind is %d, which this build does not know", kind)
 			return
 		}

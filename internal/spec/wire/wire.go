@@ -151,7 +151,8 @@ func (c *Codec) Bool(field *bool) {
 // Version transcodes a format version, and refuses any other than supported.
 func (c *Codec) Version(supported uint8) {
 	version := supported
-	if Uint(c, &version); version != supported {
+	Uint(c, &version)
+	if version != supported {
 		c.Fail("format version is %d, this build reads %d", version, supported)
 	}
 }

@@ -65,7 +65,8 @@ type cheater struct {
 func newCheater(options Options) cheater {
 	c := cheater{Options: options, names: make(map[signature.PublicKey]string)}
 	addName := func(name string, key signature.PublicKey) {
-		if c.names[key] = name; name == options.Name {
+		c.names[key] = name
+		if name == options.Name {
 			c.key = key
 		}
 	}

@@ -110,7 +110,8 @@ func (c *colludingCluster) chargeComputation(m *refereetest.Message) {
 	case *message.DealResponse, *message.Endorsement:
 		m.Delay += 3 * time.Millisecond
 	case *message.AcknowledgementSubmission:
-		if m.Delay += 8 * time.Millisecond; m.From == c.Genesis.Operators[len(c.Operators)-1].SigningKey {
+		m.Delay += 8 * time.Millisecond
+		if m.From == c.Genesis.Operators[len(c.Operators)-1].SigningKey {
 			m.Delay += c.slowMemberDelay
 		}
 	case *message.JustificationSubmission:

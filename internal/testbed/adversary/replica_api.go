@@ -150,7 +150,8 @@ func decodeBody(body *io.ReadCloser, decoded proto.Message) bool {
 // forgeResponse substitutes another tenant's key or an uncommitted one, in turn, if it can obtain that.
 func (p *apiProxy) forgeResponse(ctx context.Context, pin *keyforgev1.Pin, response keyResponse) {
 	r, isDrawn := p.replica, false
-	if p.Loop.Do(func() { isDrawn = r.drawAttack(1) }); !isDrawn {
+	p.Loop.Do(func() { isDrawn = r.drawAttack(1) })
+	if !isDrawn {
 		return
 	}
 	name, substitute := "return-uncommitted-key", p.substituteUncommittedKey

@@ -111,7 +111,8 @@ func (r *Replica) sendForgedOutcomes(victim signature.PublicKey, request message
 	member := descriptor.Members[0]
 	var outcomes []*forgedOutcome
 	name, followUp := "erase-epoch", func() { r.requestErasure(member) }
-	if r.batchCount++; r.batchCount%2 == 0 {
+	r.batchCount++
+	if r.batchCount%2 == 0 {
 		query, err := r.forgeOracleQuery(descriptor.Curve, member)
 		if r.logFailure(err) {
 			return false
@@ -130,7 +131,8 @@ func (r *Replica) sendForgedOutcomes(victim signature.PublicKey, request message
 	if err != nil {
 		return false
 	}
-	if r.Network.Send(victim, batch); !isKnown {
+	r.Network.Send(victim, batch)
+	if !isKnown {
 		r.victims = append(r.victims, victim)
 	}
 	for count := range followUpCount {
@@ -176,14 +178,16 @@ func (r *Replica) forgeBatch(request message.OutcomeRequest, outcomes []*forgedO
 // changes nothing.
 func (r *Replica) omitOutcomeData(batch message.CertifiedOutcomeBatch) (attackName string, forged message.Message) {
 	claims, err := batch.DecodeClaims()
-	if batch.Claims = nil; r.logFailure(err) || len(claims) == 0 {
+	batch.Claims = nil
+	if r.logFailure(err) || len(claims) == 0 {
 		return "", nil
 	}
 	if !slices.ContainsFunc(claims, func(claim *record.OutcomeClaim) bool { return claim.Recovery != nil }) {
 		return "omit-outcomes", &batch
 	}
 	for _, claim := range claims {
-		if claim.ExchangeProofs = nil; r.random.IntN(2) == 0 {
+		claim.ExchangeProofs = nil
+		if r.random.IntN(2) == 0 {
 			claim.Recovery = nil
 		}
 		batch.Claims = append(batch.Claims, wire.Encode(claim))

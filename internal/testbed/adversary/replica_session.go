@@ -77,7 +77,8 @@ func (r *Replica) continueUncommittedSession(received message.Message) bool {
 		}
 		if parsed, err := s.ParseDealing(&m.Dealing); err == nil && !s.update.Held.Contains(m.Dealing.Header.Dealer) {
 			s.inputs.Dealings[m.Dealing.Header.Dealer-1], s.update.Dealings = parsed, append(s.update.Dealings, m.Dealing)
-			if s.update.Held.Add(m.Dealing.Header.Dealer); s.update.Held == s.GetAllIndices() {
+			s.update.Held.Add(m.Dealing.Header.Dealer)
+			if s.update.Held == s.GetAllIndices() {
 				r.sendToMembers(s.Descriptor, &s.update)
 			}
 		}
@@ -87,7 +88,8 @@ func (r *Replica) continueUncommittedSession(received message.Message) bool {
 		}
 		if member := m.Acknowledgement.Member; s.GetAllIndices().Contains(member) {
 			s.acknowledgements[member-1] = m.Acknowledgement
-			if s.acknowledgedBy.Add(member); s.acknowledgedBy == s.GetAllIndices() {
+			s.acknowledgedBy.Add(member)
+			if s.acknowledgedBy == s.GetAllIndices() {
 				r.finishUncommittedSession(s)
 			}
 		}

@@ -94,7 +94,8 @@ func (s *signer) HandleMessage(from signature.PublicKey, received message.Messag
 		}
 	case *message.PartialRequest:
 		if run, isCheating := s.runs.Get(m.RunID); isCheating {
-			if run.attempt = &m.Attempt; run.behavior != cheat.InvalidPartial {
+			run.attempt = &m.Attempt
+			if run.behavior != cheat.InvalidPartial {
 				return
 			}
 		}

@@ -63,7 +63,8 @@ func (c *signingCoordinator) HandleMessage(from signature.PublicKey, received me
 		if group.Behavior == cheat.Stall || run.variant == variantStall {
 			return
 		}
-		if c.runs.Add(id, run); run.variant == variantOtherMessage || run.variant == variantOwnAuthorization {
+		c.runs.Add(id, run)
+		if run.variant == variantOtherMessage || run.variant == variantOwnAuthorization {
 			received = &message.SigningAssignment{Request: c.forgeRequest(m.Request, run.variant), Holders: m.Holders}
 		}
 	case *message.PartialResponse:
@@ -112,7 +113,8 @@ func (c *signingCoordinator) Send(to signature.PublicKey, sent message.Message) 
 		if run, found := c.runs.Get(m.RunID); found {
 			// A lying replica may have assigned the run again, with other holders.
 			index := protocol.Index(slices.Index(run.Holders, to) + 1)
-			if run.attempt = m.Attempt; run.variant == variantReuseNonces && index > 0 && m.Attempt.Signers.Contains(index) {
+			run.attempt = m.Attempt
+			if run.variant == variantReuseNonces && index > 0 && m.Attempt.Signers.Contains(index) {
 				defer c.Network.Send(to, repeatOwnNonce(m, index))
 			}
 		}

@@ -143,7 +143,8 @@ func (f *benchFlags) buildScenario() (*scenario.Scenario, error) {
 	if f.createsPerSecond != 0 {
 		s.Phases[0].Concurrency, s.Phases[0].CreatesPerSecond = 0, f.createsPerSecond
 	}
-	if s.Phases[0].SignaturesPerSecond = f.signaturesPerSecond; f.isSigning {
+	s.Phases[0].SignaturesPerSecond = f.signaturesPerSecond
+	if f.isSigning {
 		phase := &s.Phases[0]
 		if f.signaturesPerSecond == 0 {
 			phase.SignatureConcurrency = cmp.Or(f.concurrency, signatureConcurrency)

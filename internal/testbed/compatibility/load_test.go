@@ -101,7 +101,8 @@ func (w *workload) runSession(arguments ...string) (client.Key, error) {
 	}
 	w.sessionMutex.Lock()
 	defer w.sessionMutex.Unlock()
-	if w.sessions[index] = sessionUnanimous; key.Disputed {
+	w.sessions[index] = sessionUnanimous
+	if key.Disputed {
 		w.sessions[index] = sessionDisputed
 	}
 	return key, nil

@@ -106,7 +106,8 @@ func (f *fixture) requireHolders(key client.Key, minCount int) {
 			}
 		})
 	}
-	if exports.Wait(); int(count.Load()) < minCount {
+	exports.Wait()
+	if int(count.Load()) < minCount {
 		f.Errorf("%d operators export generation %d of %s, expected %d", count.Load(), key.Generation, key.VaultID, minCount)
 	}
 }

@@ -54,7 +54,8 @@ func TestReleasedKeysSignAfterTheEnrollmentDelay(t *testing.T) {
 			archivedCount++
 		}
 	}
-	if t.Logf("%d of %d keys signed with their archived shares", archivedCount, len(keys)); archivedCount == 0 {
+	t.Logf("%d of %d keys signed with their archived shares", archivedCount, len(keys))
+	if archivedCount == 0 {
 		t.Fatal("a repair had replaced every archived generation")
 	}
 

@@ -61,7 +61,8 @@ func (s *tenantShell) runWithOfflineKey(commandLine, expectedDescription string)
 	var prompt string
 	for !strings.Contains(prompt, "--recovery-key FILE") {
 		line, err := prompts.ReadString('\n')
-		if prompt += line; err != nil {
+		prompt += line
+		if err != nil {
 			s.Fatalf("keyforge %s ended with %v after %q", commandLine, process.Wait(), prompt)
 		}
 	}

@@ -57,7 +57,8 @@ func (l *lifecycle) runAdmin(arguments ...string) error {
 func (l *lifecycle) waitUntil(check func() error) {
 	l.Helper()
 	for err := check(); err != nil; err = check() {
-		if time.Sleep(lifecyclePollInterval); l.ctx.Err() != nil {
+		time.Sleep(lifecyclePollInterval)
+		if l.ctx.Err() != nil {
 			l.Fatalf("timeout: %v", err)
 		}
 	}
@@ -111,7 +112,8 @@ func (l *lifecycle) waitForStatus(node *cluster.Node, isExpected func(*control.S
 	var last *control.Status
 	for ; l.ctx.Err() == nil; time.Sleep(lifecyclePollInterval) {
 		if status, err := control.NewClient(node.DataDirectory).GetStatus(l.ctx); err == nil {
-			if last = status; isExpected(status) {
+			last = status
+			if isExpected(status) {
 				return
 			}
 		}

@@ -40,7 +40,8 @@ func TestRecoveryDataIsDroppedOnceEveryAbsentMemberHasItsShare(t *testing.T) {
 	l.restartNodes(absent[0])
 	l.waitUntil(func() error { return checkRecoveryCount(0) })
 	bytesAfter := l.downloadLedger().Counters.StoredBytes
-	if t.Logf("the ledger went from %d to %d bytes", bytesBefore, bytesAfter); bytesAfter >= bytesBefore {
+	t.Logf("the ledger went from %d to %d bytes", bytesBefore, bytesAfter)
+	if bytesAfter >= bytesBefore {
 		t.Fatal("the ledger did not shrink")
 	}
 

@@ -111,7 +111,8 @@ func TestStolenKeyFileIsRetiredAndItsShareSuperseded(t *testing.T) {
 		t.Fatalf("%s was drawn after its retirement", stolen.Name)
 	}
 	stolenIndex := slices.Index(key.Committee, stolen.Name) + 1
-	if shares[stolenIndex] = oldShares[stolenIndex]; shares.yieldsKey(key) {
+	shares[stolenIndex] = oldShares[stolenIndex]
+	if shares.yieldsKey(key) {
 		t.Fatal("the stolen share combines with those of the new generation")
 	}
 	l.requireEjectedCheaters(0)

@@ -112,7 +112,8 @@ func (r *Recorder) GetElapsed() time.Duration { return time.Since(r.startTime) }
 func (r *Recorder) Append(operation Operation) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.lastChunk = append(r.lastChunk, operation); len(r.lastChunk) == chunkLength {
+	r.lastChunk = append(r.lastChunk, operation)
+	if len(r.lastChunk) == chunkLength {
 		r.fullChunks, r.lastChunk = append(r.fullChunks, r.lastChunk), make([]Operation, 0, chunkLength)
 	}
 }

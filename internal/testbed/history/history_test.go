@@ -18,7 +18,8 @@ func TestFingerprintCoversEveryFieldOfAKey(t *testing.T) {
 	for _, field := range reflect.VisibleFields(reflect.TypeOf(key)) {
 		cleared := key
 		reflect.ValueOf(&cleared).Elem().FieldByIndex(field.Index).SetZero()
-		if changed.SetKey(&cleared); changed.Key.Fingerprint == original.Key.Fingerprint {
+		changed.SetKey(&cleared)
+		if changed.Key.Fingerprint == original.Key.Fingerprint {
 			t.Errorf("the fingerprint does not cover %s", field.Name)
 		}
 	}

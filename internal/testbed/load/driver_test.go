@@ -55,7 +55,8 @@ func (r *fakeReferee) CreateKey(
 	if key := findKey(r.keys, vaultID); key != nil && r.bug != "issues twice" {
 		return key, nil
 	}
-	if r.ledgerSize++; r.ledgerSize%keysPerVerdict == 0 {
+	r.ledgerSize++
+	if r.ledgerSize%keysPerVerdict == 0 {
 		r.verdicts = append(r.verdicts, client.Verdict{LedgerIndex: r.ledgerSize})
 		r.ledgerSize++
 	}

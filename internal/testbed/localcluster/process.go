@@ -77,7 +77,8 @@ func (c *Cluster) PauseNode(node *cluster.Node) (resume func() error, err error)
 		resume = func() error {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			if state.pauseCount--; state.pauseCount > 0 {
+			state.pauseCount--
+			if state.pauseCount > 0 {
 				return nil
 			}
 			return process.Signal(syscall.SIGCONT)

@@ -71,7 +71,8 @@ func TestRandomFaultsAreSeededAndSequential(t *testing.T) {
 			t.Errorf("the fault at %v s overlaps the one at %v s", fault.At, previous.At)
 		}
 	}
-	if parsed.Seed++; reflect.DeepEqual(faults, parsed.ListFaults()) {
+	parsed.Seed++
+	if reflect.DeepEqual(faults, parsed.ListFaults()) {
 		t.Error("another seed gives the same faults")
 	}
 }

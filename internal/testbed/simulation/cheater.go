@@ -46,7 +46,8 @@ func (s *simulation) drawCheater() {
 		behaviors = []cheat.Behavior{cheat.InvalidShare, cheat.PoisonAbsent}
 	}
 	if !c.crashesVictim && s.drawBool(0.3) {
-		if behaviors = []cheat.Behavior{cheat.InvalidPartial, cheat.DelaySigning}; candidates[0].role == roleCoordinator {
+		behaviors = []cheat.Behavior{cheat.InvalidPartial, cheat.DelaySigning}
+		if candidates[0].role == roleCoordinator {
 			behaviors = []cheat.Behavior{cheat.CheatSigning}
 		}
 	}

@@ -148,7 +148,8 @@ func (s *simulation) sendMessage(from *process, to signature.PublicKey, m messag
 	}
 	end, current, now := l.findEnd(from.node), l.connection, s.clock.Now()
 	encoded := message.Append(nil, m)
-	if s.result.Messages++; s.result.Messages > maxMessageCount {
+	s.result.Messages++
+	if s.result.Messages > maxMessageCount {
 		s.reportViolation(fmt.Errorf("more than %d messages, the last a %T from %s", maxMessageCount, m, from.node.name))
 		return
 	}

@@ -205,7 +205,8 @@ func (p *process) createHandler(logger *slog.Logger) (err error) {
 			Name: n.name, Authority: n.authority, Storage: n.disk.getStorage(), OnLeadershipChange: p.handleLeadership,
 			Loop: p, Sender: sender, Random: random, WallClock: p.readWallClock, Logger: logger,
 			Settings: settings, ReplicationLimits: s.limits, OnFailure: p.handleFailure, MeasureLoad: p.measureLoad})
-		if p.handler = p.referee; err == nil {
+		p.handler = p.referee
+		if err == nil {
 			err = p.referee.Start()
 		}
 	case roleCoordinator:

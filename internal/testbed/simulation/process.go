@@ -54,7 +54,8 @@ func (p *process) Offload(work, done func()) {
 	p.offloadCount++
 	p.Schedule(p.simulation.drawDuration(p.node.maxOffloadDelay), func() {
 		writeCount, delay := p.node.disk.countWrites(), p.simulation.drawDuration(p.node.maxOffloadDelay/4)
-		if work(); p.node.disk.countWrites() > writeCount {
+		work()
+		if p.node.disk.countWrites() > writeCount {
 			delay += p.node.getSyncDelay(p.simulation.clock.Now())
 		}
 		p.Schedule(delay, func() {

@@ -109,7 +109,8 @@ func (s *simulation) checkRecord(view *ledger.View, index uint64) error {
 			return fmt.Errorf("no backup of %d entries was taken", body.Size)
 		}
 	case *record.RequestRedraw:
-		if s.redrawnKeys[string(body.PublicKey)] = true; !s.redrawRequests[body.ComputeDigest(s.genesis.ClusterID)] {
+		s.redrawnKeys[string(body.PublicKey)] = true
+		if !s.redrawRequests[body.ComputeDigest(s.genesis.ClusterID)] {
 			return fmt.Errorf("no tenant requested a new committee for key %x", body.PublicKey)
 		}
 	}

@@ -21,7 +21,8 @@ func TestRolledBackQuorumLosesNoKey(t *testing.T) {
 				s.rollBackQuorum(nil, 8*time.Second)
 				rollBack := s.onAcknowledgement
 				s.onAcknowledgement = func(leader *node) {
-					if rollBack(leader); restartsAll {
+					rollBack(leader)
+					if restartsAll {
 						s.clock.Schedule(0, func() { s.crashRole(leader, 0) })
 					}
 				}

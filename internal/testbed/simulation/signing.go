@@ -131,7 +131,8 @@ func (s *simulation) duplicateOperator(_ *node, duration time.Duration) {
 		s.discardAccusations(n, true)
 		n.markImpaired(s.clock.Now())
 		n.process, n.disk, otherProcess, otherDisk = otherProcess, otherDisk, n.process, n.disk
-		if s.startNode(n); n.process == nil {
+		s.startNode(n)
+		if n.process == nil {
 			return
 		}
 		current := n.process

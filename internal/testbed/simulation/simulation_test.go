@@ -27,7 +27,8 @@ func TestSeedsKeepPromises(t *testing.T) {
 			result := RunSeed(seed, Options{})
 			mutex.Lock()
 			defer mutex.Unlock()
-			if summary.AddResult(result); result.Violation != nil || result.Keys == 0 || result.Shares == 0 {
+			summary.AddResult(result)
+			if result.Violation != nil || result.Keys == 0 || result.Shares == 0 {
 				t.Fatalf("result is %+v, expected keys, shares and no violation", result)
 			}
 		})

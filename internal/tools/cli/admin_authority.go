@@ -33,7 +33,8 @@ func (c *adminInvocation) probeReplicas(ctx context.Context) (latest *keyforgev1
 	missingCount := protocol.RefereeCount/2 + 1
 	for pendingCount := cap(responses); pendingCount > 0 && missingCount > 0; pendingCount-- {
 		if status := <-responses; status != nil {
-			if missingCount--; status.GetLedgerSize() >= latest.GetLedgerSize() {
+			missingCount--
+			if status.GetLedgerSize() >= latest.GetLedgerSize() {
 				latest = status
 			}
 		}

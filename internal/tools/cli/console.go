@@ -158,7 +158,8 @@ func (r *consoleRelay) selectEndpoint(ctx context.Context) (string, error) {
 	for index := range r.endpoints {
 		probes.Go(func() {
 			status, err := r.client.GetReplicaStatus(ctx, index)
-			if hasLeader[index], probeErrors[index] = status.GetLeader() != "", err; err == nil {
+			hasLeader[index], probeErrors[index] = status.GetLeader() != "", err
+			if err == nil {
 				time.AfterFunc(gracePeriod, cancel)
 			}
 		})

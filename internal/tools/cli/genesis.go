@@ -84,7 +84,8 @@ func signGenesis(cmd *cobra.Command, arguments []string) error {
 	if err := compareGenesis(cmd.ErrOrStderr(), genesis, arguments[1]); err != nil {
 		return err
 	}
-	if genesis.Sign(key); len(genesis.Approvals) == 0 {
+	genesis.Sign(key)
+	if len(genesis.Approvals) == 0 {
 		return fmt.Errorf("%s is not the key of an administrator in %s", arguments[2], arguments[0])
 	}
 	return json.NewEncoder(cmd.OutOrStdout()).Encode(&genesis.Approvals[0])

@@ -106,7 +106,8 @@ func startBulkRequests(
 	for _, vault := range vaults {
 		request := &bulkRequest{vault: vault, done: make(chan struct{})}
 		requests <- request
-		if request.err = context.Cause(ctx); request.err != nil {
+		request.err = context.Cause(ctx)
+		if request.err != nil {
 			close(request.done)
 			break
 		}

@@ -34,7 +34,8 @@ func TestReleaseArchiveHoldsTheTargetOfEveryLink(t *testing.T) {
 			continue
 		}
 		for _, link := range linkPattern.FindAllSubmatch(protocoltest.Require(fs.ReadFile(repository, name)), -1) {
-			if linkCount++; !isReleased[path.Join(path.Dir(name), string(link[1]))] {
+			linkCount++
+			if !isReleased[path.Join(path.Dir(name), string(link[1]))] {
 				t.Errorf("%s links to %s, which scripts/release-paths lacks", name, link[1])
 			}
 		}

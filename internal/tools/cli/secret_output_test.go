@@ -40,7 +40,8 @@ func requireNoSecret(t *testing.T, secret string, arguments ...string) string {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Millisecond)
 	defer cancel()
 	var output strings.Builder
-	if Run(ctx, arguments, &output, &output); strings.Contains(output.String(), secret[len(secret)-24:]) {
+	Run(ctx, arguments, &output, &output)
+	if strings.Contains(output.String(), secret[len(secret)-24:]) {
 		t.Errorf("keyforge %.30q printed the secret: %s", arguments, &output)
 	}
 	return output.String()

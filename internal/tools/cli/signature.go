@@ -68,7 +68,8 @@ func parseSinceFlag(text string, now time.Time) (time.Time, error) {
 func listSignatures(ctx context.Context, call *clientInvocation, f *signatureListFlags) error {
 	options := f.options
 	if len(call.arguments) > 0 {
-		if options.VaultID = call.arguments[0]; options.VaultID == "" {
+		options.VaultID = call.arguments[0]
+		if options.VaultID == "" {
 			return command.NewUsageError("VAULT_ID is empty")
 		}
 	}

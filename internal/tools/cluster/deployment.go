@@ -100,7 +100,8 @@ func checkFailureDomains(genesis *protocol.Genesis) error {
 	counts := make(map[string]int)
 	eligibleCount := 0
 	for _, admission := range genesis.Operators {
-		if counts[admission.FailureDomain]++; counts[admission.FailureDomain] <= maxPerDomain {
+		counts[admission.FailureDomain]++
+		if counts[admission.FailureDomain] <= maxPerDomain {
 			eligibleCount++
 		}
 	}

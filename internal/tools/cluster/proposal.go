@@ -86,7 +86,8 @@ func (p *Proposal) CompareGenesis(genesis *protocol.Genesis) error {
 			return admission.JoinRequest == request
 		}),
 	}
-	if maps.DeleteFunc(isEqualByField, func(_ string, isEqual bool) bool { return isEqual }); len(isEqualByField) > 0 {
+	maps.DeleteFunc(isEqualByField, func(_ string, isEqual bool) bool { return isEqual })
+	if len(isEqualByField) > 0 {
 		return fmt.Errorf("the genesis differs in %s", strings.Join(slices.Sorted(maps.Keys(isEqualByField)), ", "))
 	}
 	return nil

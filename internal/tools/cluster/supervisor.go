@@ -120,7 +120,8 @@ func (s *Supervisor) Start(node *Node) (*Process, error) {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		err := command.Start()
-		if started <- err; err == nil {
+		started <- err
+		if err == nil {
 			_ = command.Wait() // ProcessState has the outcome
 			process.State = command.ProcessState
 			close(exited)

@@ -98,7 +98,8 @@ func TestWatchAllRestartsAKilledNode(t *testing.T) {
 	}
 	expectError(t, <-reports, "signal: killed")
 	for !supervisor.GetProcess(c.Nodes[0]).IsRunning() {
-		if time.Sleep(10 * time.Millisecond); ctx.Err() != nil {
+		time.Sleep(10 * time.Millisecond)
+		if ctx.Err() != nil {
 			t.Fatal("the node was not restarted")
 		}
 	}

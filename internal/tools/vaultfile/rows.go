@@ -58,7 +58,8 @@ func visitRows(text []byte, visit func(row) error) error {
 			return fmt.Errorf("line 1: %w", err)
 		}
 		line, _ := reader.FieldPos(0)
-		if cells = trimCells(cells); len(cells) > 0 {
+		cells = trimCells(cells)
+		if len(cells) > 0 {
 			if err := visit(row{line, cells}); err != nil {
 				return err
 			}

@@ -68,7 +68,8 @@ func RecoverShares(ctx context.Context, options Options) error {
 	}
 	if err := reader.ScanRecoveryData(r.view, func(issueIndex uint64, data *protocol.Recovery) error {
 		openIndex, isNeeded := r.undecrypted[issueIndex]
-		if delete(r.undecrypted, issueIndex); !isNeeded {
+		delete(r.undecrypted, issueIndex)
+		if !isNeeded {
 			return nil
 		}
 		return r.deriveShare(ctx, openIndex, data)
@@ -149,7 +150,8 @@ func (r *recovery) deriveSelected(ctx context.Context) error {
 				err = r.deriveShare(ctx, closed.OpenIndex, nil)
 			}
 		}
-		if start = page.NextIndex; err != nil {
+		start = page.NextIndex
+		if err != nil {
 			return err
 		}
 	}

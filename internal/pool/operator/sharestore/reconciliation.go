@@ -51,7 +51,8 @@ func (t *Transaction) readCurrentEntry(publicKey []byte) (*Entry, error) {
 	if _, err := t.batch.Get(buildKey(prefixMark, publicKey)); !errors.Is(err, kv.ErrNotFound) {
 		return entry, err
 	}
-	if t.deleteEntry(entry); entry.State == StateStored {
+	t.deleteEntry(entry)
+	if entry.State == StateStored {
 		t.PutUnrecorded(entry)
 	}
 	return nil, nil

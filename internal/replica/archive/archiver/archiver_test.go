@@ -231,14 +231,16 @@ func TestOvertakenBackupContinuesUntilItHoldsTheRecordedOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, requestCount := newReplicas(), 0
 		r.intercept = func(context.Context, int) error {
-			if requestCount++; requestCount < 12 {
+			requestCount++
+			if requestCount < 12 {
 				r.CommitBody(ledgertest.NewBackup(r.GetView()))
 				r.CommitBody(ledgertest.NewBackup(r.GetView()))
 			}
 			return nil
 		}
 		protocoltest.Require(0, r.newArchiver().CatchUp(t.Context()))
-		if r.requireCurrentArchive(t); requestCount < 12 {
+		r.requireCurrentArchive(t)
+		if requestCount < 12 {
 			t.Errorf("the backup ended after %d requests, while others were being recorded", requestCount)
 		}
 	})

@@ -61,7 +61,8 @@ func addAction(indexBySubject map[string]uint64, signed *record.SignedAction, in
 func (r *actionRelay) loadActions(event machine.LedgerReplaced) {
 	current, stored := make(map[string]uint64), make(map[string]uint64)
 	r.indexBySubject, r.certified = current, nil
-	if r.revision++; event.Size == 0 {
+	r.revision++
+	if event.Size == 0 {
 		return
 	}
 	r.OffloadRead(func(view Ledger) error {
@@ -85,7 +86,8 @@ func (r *actionRelay) loadActions(event machine.LedgerReplaced) {
 }
 
 func (r *actionRelay) certifyActions() {
-	if eventloop.StopTimer(r.timer); len(r.indexBySubject) == 0 {
+	eventloop.StopTimer(r.timer)
+	if len(r.indexBySubject) == 0 {
 		return
 	}
 	r.revision++

@@ -119,7 +119,8 @@ func (c *collector) handleCommit(event machine.Committed) {
 
 func (c *collector) handleSync(event machine.LedgerSynced) {
 	isAwaited := c.syncedSize < c.awaitedSize
-	if c.syncedSize = event.Size; isAwaited && c.IsLeader(c.ReplicaIndex) {
+	c.syncedSize = event.Size
+	if isAwaited && c.IsLeader(c.ReplicaIndex) {
 		c.signSize(event.Size)
 	}
 	c.signDueSizes()

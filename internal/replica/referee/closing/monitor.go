@@ -55,7 +55,8 @@ func StartMonitor(c *Context) {
 
 func (m *monitor) loadClosings(event machine.LedgerReplaced) {
 	clear(m.pending)
-	if clear(m.queues[:]); event.Size == 0 {
+	clear(m.queues[:])
+	if event.Size == 0 {
 		return
 	}
 	closings, err := m.GetView().ListPendingClosings()
@@ -104,7 +105,8 @@ func (m *monitor) reportDueSteps(queue []pendingStep) []pendingStep {
 		if step.dueTime > m.Now() || len(reported) == maxReportCount {
 			break
 		}
-		if visitedCount++; m.pending[string(step.Request.PublicKey)] == step.Closing {
+		visitedCount++
+		if m.pending[string(step.Request.PublicKey)] == step.Closing {
 			reported = append(reported, step)
 			m.sendReport(step.Closing)
 		}

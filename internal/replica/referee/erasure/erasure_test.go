@@ -93,7 +93,8 @@ func TestErasureNeedsFourSignaturesOnTheOperatorsOwnRecord(t *testing.T) {
 		}
 	}
 	c.TakeBackup()
-	if c.Loop.Advance(5 * time.Second); !c.HasEpochs(1, 2) {
+	c.Loop.Advance(5 * time.Second)
+	if !c.HasEpochs(1, 2) {
 		t.Fatal("an operator erased epoch 1 on three signatures")
 	}
 	c.Intercept = nil

@@ -24,7 +24,8 @@ func (n *notifier) addProblems(report *status.Replica) {
 			unrotated = append(unrotated, operator.Name)
 		}
 		for _, epoch := range operator.Epochs {
-			if shareCount += epoch.GetKeyCount(); epoch.Keys.Epoch < state.RequiredEpoch {
+			shareCount += epoch.GetKeyCount()
+			if epoch.Keys.Epoch < state.RequiredEpoch {
 				outdatedShareCount += epoch.GetKeyCount()
 			}
 		}

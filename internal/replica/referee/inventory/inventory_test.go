@@ -157,7 +157,8 @@ func TestReplicaWithALeaderRevealsNoOffsetOfARecordedSession(t *testing.T) {
 				}
 			}
 			c.StartCreate(c.Leader, "vault")
-			if c.Loop.Advance(50 * time.Millisecond); strings.HasSuffix(name, "cut off") {
+			c.Loop.Advance(50 * time.Millisecond)
+			if strings.HasSuffix(name, "cut off") {
 				c.Followers[0].HandleDisconnect(c.Leader.GetIdentityKey())
 				c.Loop.Advance(time.Millisecond)
 			}

@@ -57,7 +57,8 @@ func (r *batchRead) visitOutcomes(addOutcome func(listedOutcome) (byteCount int,
 		if err != nil {
 			return err
 		}
-		if batchBytes += byteCount; byteCount > 0 {
+		batchBytes += byteCount
+		if byteCount > 0 {
 			r.outcomeCount++
 		}
 	}

@@ -12,7 +12,8 @@ import (
 
 func (r *batchRead) readBatch() (message.Message, error) {
 	var knownIndices []uint64
-	if r.through = r.log.GetSize() - 1; r.audit != nil {
+	r.through = r.log.GetSize() - 1
+	if r.audit != nil {
 		r.through, knownIndices = min(r.through, r.audit.Limit), r.audit.KnownIndices
 	}
 	batch := &message.CertifiedOutcomeBatch{Request: r.request}
@@ -48,7 +49,8 @@ func (r *batchRead) readBatch() (message.Message, error) {
 }
 
 func proveClaims(outcomes *message.CertifiedOutcomes, log *ledger.CertifiedLog, indices []uint64) (err error) {
-	if outcomes.Checkpoint = *log.GetSigned(); len(indices) > 0 {
+	outcomes.Checkpoint = *log.GetSigned()
+	if len(indices) > 0 {
 		outcomes.BatchProof, err = log.ProveBatchInclusion(indices)
 	}
 	return err

@@ -148,7 +148,8 @@ func (o *server) handleCommit(results []ledger.Result) {
 		for _, committee := range [...][]record.EpochID{closed.Members, closed.PreviousMembers} {
 			for _, member := range committee {
 				sub := o.getSubscriber(member.Operator)
-				if sub.addClosedSession(closed, abbreviated); len(sub.streams) > 0 {
+				sub.addClosedSession(closed, abbreviated)
+				if len(sub.streams) > 0 {
 					waiting = append(waiting, sub)
 				}
 			}

@@ -127,7 +127,8 @@ func (p *monitor) proposeTransitions(transitions []record.Transition, observatio
 	}
 	p.isProposing = true
 	p.ProposeRecord(body, func(err error) {
-		if p.isProposing = false; err == nil {
+		p.isProposing = false
+		if err == nil {
 			p.logTransitions(transitions)
 		} else {
 			p.observations = observationCollector{} // A replica's key may have been replaced.

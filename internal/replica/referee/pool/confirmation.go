@@ -19,7 +19,8 @@ type observationCollector = quorum.Collector[record.Observation]
 // requestObservations asks the followers to confirm the suspected absences.
 func (p *monitor) requestObservations(suspected []record.Transition) {
 	isRepetition := slices.Equal(suspected, p.suspected)
-	if p.suspected = suspected; len(suspected) == 0 {
+	p.suspected = suspected
+	if len(suspected) == 0 {
 		p.observations = observationCollector{}
 		return
 	}

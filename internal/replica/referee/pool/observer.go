@@ -211,7 +211,8 @@ func (o *observer) handlePossession(event machine.PossessionObserved) {
 	if s == nil {
 		return
 	}
-	if s.possession = event.Status; event.Status != machine.PossessionFailed {
+	s.possession = event.Status
+	if event.Status != machine.PossessionFailed {
 		s.lossExpiry = 0
 		return
 	}
@@ -260,7 +261,8 @@ func (o *observer) observeAbsences(request *message.ObservationRequest) (absence
 		} else if absence.Availability == record.AvailabilityLost {
 			o.Publish(machine.LossSuspected{Operator: operator.ID})
 		}
-		if absence.Availability = min(absence.Availability, observed); absence.Availability > operator.Availability {
+		absence.Availability = min(absence.Availability, observed)
+		if absence.Availability > operator.Availability {
 			absences = append(absences, absence)
 		}
 	}

@@ -46,7 +46,8 @@ func (s *subject) findUnjudgedRange(view Ledger, operator *ledger.Operator) mach
 // that they skip. The observations in the ledger do not count, because a leader can store them for later.
 func (o *observer) judgeDraws() {
 	view := o.GetView()
-	if o.trackTransitions(view); !view.HasVersion3Rules() {
+	o.trackTransitions(view)
+	if !view.HasVersion3Rules() {
 		return
 	}
 	refused := machine.IndexRange{Start: math.MaxUint64}
@@ -70,7 +71,8 @@ func (o *observer) judgeDraws() {
 		if o.clock-e.startTime > refusalDelay && e.judgedSize < view.GetSize() {
 			refused = refused.MergeRange(machine.IndexRange{Start: e.judgedSize, End: view.GetSize()})
 		}
-		if e.judgedSize = view.GetSize(); !needsFirstEpoch(view.GetRegistry().FindOperator(id)) {
+		e.judgedSize = view.GetSize()
+		if !needsFirstEpoch(view.GetRegistry().FindOperator(id)) {
 			delete(o.firstEpochs, id)
 		}
 	}
@@ -112,7 +114,8 @@ func (o *observer) listRefusedSessions() (openIndices []uint64) {
 			if !refused.ContainsIndex(session.OpenIndex) {
 				continue
 			}
-			if hasOpenSession = true; o.clock >= refused.reportTime {
+			hasOpenSession = true
+			if o.clock >= refused.reportTime {
 				openIndices = append(openIndices, session.OpenIndex)
 			}
 		}

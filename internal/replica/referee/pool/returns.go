@@ -36,7 +36,8 @@ func (o *observer) reportReturns() {
 		}
 	}
 	slices.Sort(report.Operators)
-	switch report.Operators = report.Operators[:min(len(report.Operators), record.MaxBatchSize)]; {
+	report.Operators = report.Operators[:min(len(report.Operators), record.MaxBatchSize)]
+	switch {
 	case len(report.Operators) == 0 && len(report.RefusedOpenIndices) == 0 && len(report.Registrations) == 0:
 	case leader == o.ReplicaIndex:
 		o.Publish(ownReport{report})

@@ -27,7 +27,8 @@ func describeOfflineDomains(registry *ledger.Registry) (offlineCount int, descri
 		if !operator.IsDrawable() {
 			continue
 		}
-		if sizeByDomain[operator.FailureDomain]++; operator.IsUnavailable() {
+		sizeByDomain[operator.FailureDomain]++
+		if operator.IsUnavailable() {
 			offlineCountByDomain[operator.FailureDomain]++
 			offlineCount++
 		}

@@ -159,7 +159,8 @@ func (p *checker) handleProof(from machine.Peer, proof *message.PossessionProof)
 		} else {
 			check.result.Failed.Add(member)
 		}
-		if check.pendingCount--; check.pendingCount == 0 && check.awaited == 0 {
+		check.pendingCount--
+		if check.pendingCount == 0 && check.awaited == 0 {
 			p.finishCheck(check)
 		}
 	})
@@ -189,7 +190,8 @@ func (p *checker) cancelChecks() {
 	checks := p.checks
 	p.checks = nil
 	for _, check := range checks {
-		if check.timer.Stop(); check.done != nil {
+		check.timer.Stop()
+		if check.done != nil {
 			p.Defer(func() { check.done(machine.CheckResult{}, refusal.ErrNotLeader) })
 		}
 	}

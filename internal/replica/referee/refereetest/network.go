@@ -33,7 +33,8 @@ func (s sender) Send(to signature.PublicKey, content message.Message) {
 func (c *Cluster) SendMessage(from, to signature.PublicKey, content message.Message) {
 	decoded := protocoltest.Require(message.Decode(message.Append(nil, content)))
 	m := &Message{From: from, To: to, Content: decoded, Delay: NetworkDelay}
-	if c.Sent = append(c.Sent, m); c.Intercept != nil {
+	c.Sent = append(c.Sent, m)
+	if c.Intercept != nil {
 		c.Intercept(m)
 	}
 	if !m.IsDropped {

@@ -96,7 +96,8 @@ func (c *Cluster) ExportShares(publicKey []byte) (shares []*operator.Share) {
 	finishedCount := 0
 	for _, n := range c.Operators {
 		n.ExportShare(publicKey, func(share *operator.Share, err error) {
-			if finishedCount++; err == nil {
+			finishedCount++
+			if err == nil {
 				shares = append(shares, share)
 			}
 		})

@@ -111,7 +111,8 @@ func (l *compromisedLeader) collectAbsences(
 			return tally.GetConfirmed(absence.Operator) < availability
 		})
 		if len(candidate.Transitions) > 0 && (collected == nil || len(candidate.Transitions) > len(collected.Transitions)) {
-			if collected = candidate; len(collected.Transitions) == len(suspects) {
+			collected = candidate
+			if len(collected.Transitions) == len(suspects) {
 				break
 			}
 		}

@@ -114,7 +114,8 @@ func (r *client) scheduleCheck() {
 	r.isChecking = true
 	r.Schedule(relayCheckInterval, func() {
 		r.RequestReadBarrier(func(err error) {
-			if r.isChecking = false; err != nil {
+			r.isChecking = false
+			if err != nil {
 				r.failRequests(err)
 			}
 			r.scheduleCheck()

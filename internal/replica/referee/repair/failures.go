@@ -28,7 +28,8 @@ func (p *planner) observeCheck(check machine.KeyChecked) {
 	if key == nil {
 		key = &failedKey{session: check.Session}
 	}
-	if key.failed = key.failed&^check.Proved | check.Failed; key.failed == 0 {
+	key.failed = key.failed&^check.Proved | check.Failed
+	if key.failed == 0 {
 		delete(p.failures, issueIndex)
 		return
 	}

@@ -149,7 +149,8 @@ func (p *planner) startRepair(generation ledger.Generation) error {
 }
 
 func (p *planner) finishRepair(err error) {
-	if p.runningCount--; err == nil {
+	p.runningCount--
+	if err == nil {
 		p.hasProgress = true
 		p.repairCount++
 		p.RecordMetric(repairsMetric, 1)

@@ -44,7 +44,8 @@ func newRotationPolicy(view Ledger, now time.Time, minAge time.Duration) rotatio
 			epochs = append(epochs, operator.GetCurrentEpoch().Keys.Epoch)
 		}
 	}
-	if slices.Sort(epochs); len(epochs) > 0 {
+	slices.Sort(epochs)
+	if len(epochs) > 0 {
 		policy.majorityEpoch = epochs[(len(epochs)-1)/2]
 	}
 	return policy
@@ -89,7 +90,8 @@ func clampTimestamp(value time.Time) record.Timestamp {
 func (p *planner) scanOutdated() {
 	var found []ledger.Generation
 	cursor, now, minAge := p.outdatedCursor, p.WallClock(), p.Settings.MinGenerationAge
-	if p.isScanning = true; cursor == 0 {
+	p.isScanning = true
+	if cursor == 0 {
 		p.passStartTime, p.passRepairCount = p.Now(), p.repairCount
 	}
 	p.OffloadRead(func(view Ledger) (err error) {
@@ -137,7 +139,8 @@ func (p *planner) retireEpochs() (hasOutdatedKeys bool) {
 			p.retirementCount++
 			p.ProposeRecord(&record.RetireEpoch{EpochID: record.EpochID{Operator: operator.ID, Epoch: oldest.Keys.Epoch}},
 				func(err error) {
-					if p.retirementCount--; err == nil {
+					p.retirementCount--
+					if err == nil {
 						p.retiredEpochCounts[operator.ID]++
 					}
 				})

@@ -86,7 +86,8 @@ func (p *planner) scanMargins(view Ledger) {
 	p.hasUnscannedKeys = slices.ContainsFunc(sessions, func(s *ledger.Session) bool {
 		return view.NeedsRepair(s.Members, p.Settings.MinLiveHolders)
 	})
-	if p.rescanDelay = min(2*p.rescanDelay, maxRescanDelay); p.hasProgress || isChange {
+	p.rescanDelay = min(2*p.rescanDelay, maxRescanDelay)
+	if p.hasProgress || isChange {
 		p.rescanDelay, p.hasProgress = minRescanDelay, false
 	}
 	p.advanceScan(view, scan, p.Now())
@@ -128,7 +129,8 @@ func (p *planner) observeRecords(event machine.Committed) {
 		if closed := result.ClosedSession; closed != nil && closed.State.IsIssued() && result.Session.Generation > 0 {
 			superseded := supersededKey{result.Session.Previous.IssueIndex, closed.PreviousMembers}
 			delete(p.failures, superseded.issueIndex)
-			if p.removeFromReport(superseded); p.isScanning {
+			p.removeFromReport(superseded)
+			if p.isScanning {
 				p.supersededKeys = append(p.supersededKeys, superseded)
 			}
 		}

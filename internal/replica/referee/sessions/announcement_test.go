@@ -31,7 +31,8 @@ func TestRunnerResendsResultsOnlyForTheLeadersAnnouncement(t *testing.T) {
 	for index, sender := range append(slices.Clone(c.Followers), c.Leader) {
 		resultCount = 0
 		target.HandleMessage(sender.GetIdentityKey(), &message.LeaderAnnouncement{Term: 1000 + uint64(index)})
-		if c.Loop.Advance(0); (resultCount > 0) != (sender == c.Leader) {
+		c.Loop.Advance(0)
+		if (resultCount > 0) != (sender == c.Leader) {
 			t.Errorf("announcement %d caused %d results, expected some only for the leader's", index, resultCount)
 		}
 	}

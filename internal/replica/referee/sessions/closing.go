@@ -121,7 +121,8 @@ func (m *manager) proposeClosing(s *session) {
 
 // resumeSession follows a failed proposal. Without another record to propose, another runner makes one.
 func (m *manager) resumeSession(s *session) {
-	switch s.isProposing = false; {
+	s.isProposing = false
+	switch {
 	case s.closing != nil:
 		m.proposeClosing(s)
 	case s.phase == phaseDisputed:

@@ -69,7 +69,8 @@ func TestQueuedDisputeWithAnOfflineMemberIsRedrawn(t *testing.T) {
 		Settings: machine.Settings{MaxDisputes: 1}})
 	absent := c.Genesis.Operators[0].SigningKey
 	c.Intercept = func(m *refereetest.Message) {
-		if m.IsDropped = m.From == absent; refereetest.HasType[*message.AcknowledgementSubmission](m) {
+		m.IsDropped = m.From == absent
+		if refereetest.HasType[*message.AcknowledgementSubmission](m) {
 			m.Delay = 500 * time.Millisecond
 		}
 	}

@@ -38,7 +38,8 @@ func (m *manager) waitForMembers(s *session, wait time.Duration) {
 func (m *manager) speculateUntil(s *session, dueTime time.Duration) {
 	if s.speculationCount < speculationAttemptCount {
 		s.speculationCount++
-		if s.request.permit = m.limiter.StartSpeculation(m.newDisputeWork(s.request)); s.request.permit != nil {
+		s.request.permit = m.limiter.StartSpeculation(m.newDisputeWork(s.request))
+		if s.request.permit != nil {
 			m.startDispute(s)
 			return
 		}

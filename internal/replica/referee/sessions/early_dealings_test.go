@@ -23,7 +23,8 @@ func TestEarlyDealingsSaveHalfARoundTripAndTheirLossCostsNoDispute(t *testing.T)
 		return latency
 	}
 	early, regular := measureLatency(false), measureLatency(true)
-	if t.Log(early, regular); regular-early != oneWayDelay {
+	t.Log(early, regular)
+	if regular-early != oneWayDelay {
 		t.Fatalf("early dealings save %v, expected %v", regular-early, oneWayDelay)
 	}
 }

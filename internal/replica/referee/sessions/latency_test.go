@@ -53,7 +53,8 @@ func offerLoad(
 func requireLatency(c *refereetest.Cluster, keyCount int, interval, limit time.Duration) (disputedCount int) {
 	c.Helper()
 	latency, disputedCount := offerLoad(c, keyCount, interval)
-	if c.Logf("highest latency %v, %d of %d keys disputed", latency, disputedCount, keyCount); latency > limit {
+	c.Logf("highest latency %v, %d of %d keys disputed", latency, disputedCount, keyCount)
+	if latency > limit {
 		c.Fatalf("the highest latency is %v, expected at most %v", latency, limit)
 	}
 	return disputedCount
@@ -89,7 +90,8 @@ func delayAnswers(c *refereetest.Cluster, delays ...answerDelays) func(*refereet
 			case *message.DealResponse:
 				m.Delay += operator.dealing
 			case *message.Endorsement:
-				if m.Delay += operator.endorsement; operator.rejectsAll {
+				m.Delay += operator.endorsement
+				if operator.rejectsAll {
 					m.Content = &message.Refusal{SessionID: answer.SessionID}
 				}
 			case *message.AcknowledgementSubmission, *message.DealingRejection:

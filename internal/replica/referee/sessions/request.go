@@ -138,7 +138,8 @@ func (m *manager) joinRequest(r *request, priority scheduler.Priority) (*request
 			"%d requests already wait for this vault", maxWaiterCount)
 	}
 	if priority < r.priority && m.limiter.CanEnqueue(r.getFlow(), priority) {
-		if r.priority = priority; r.isQueued {
+		r.priority = priority
+		if r.isQueued {
 			m.queuedCount--
 			r.permit.Cancel()
 			m.enqueueRequest(r)

@@ -37,7 +37,8 @@ func TestEvidenceThatOnlyAFollowerReceivesDisqualifies(t *testing.T) {
 			}
 		case *message.EvidenceSubmission:
 			isForwarded := protocol.ContainsParty(c.Genesis.Referees, m.From)
-			if m.IsDropped = m.To == c.Leader.GetIdentityKey() && !isForwarded; isForwarded {
+			m.IsDropped = m.To == c.Leader.GetIdentityKey() && !isForwarded
+			if isForwarded {
 				m.Delay = 2 * dkg.MinComplaintWindow
 			}
 		}
@@ -74,7 +75,8 @@ func TestLeaderTakesOverFromAFaultyRunner(t *testing.T) {
 			c := startCluster(t)
 			dropAnswers := delayAnswers(c, silent)
 			c.Intercept = func(m *refereetest.Message) {
-				if dropAnswers(m); refereetest.HasType[*message.DisputeResult](m) {
+				dropAnswers(m)
+				if refereetest.HasType[*message.DisputeResult](m) {
 					corruptResult(m, m.Content.(*message.DisputeResult))
 				}
 			}
@@ -98,7 +100,8 @@ func TestLeaderIgnoresTheResultOfAnUnassignedReplica(t *testing.T) {
 	c := startCluster(t)
 	dropAnswers := delayAnswers(c, silent)
 	c.Intercept = func(m *refereetest.Message) {
-		if dropAnswers(m); refereetest.HasType[*message.DisputeResult](m) {
+		dropAnswers(m)
+		if refereetest.HasType[*message.DisputeResult](m) {
 			other := slices.IndexFunc(c.Followers, func(n *referee.Node) bool { return n.GetIdentityKey() != m.From })
 			m.From = c.Followers[other].GetIdentityKey()
 		}

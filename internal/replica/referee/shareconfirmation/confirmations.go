@@ -128,7 +128,8 @@ func newCollection(
 }
 
 func (s *collector) requestSignatures(c *collection) {
-	if s.checkCompletion(c); c.isComplete || s.Now() < c.nextRequestTime {
+	s.checkCompletion(c)
+	if c.isComplete || s.Now() < c.nextRequestTime {
 		return
 	}
 	c.requestDelay = min(max(2*c.requestDelay, recoverySweepInterval/2), maxRequestDelay)

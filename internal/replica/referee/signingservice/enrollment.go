@@ -34,7 +34,8 @@ type enrollmentMonitor struct {
 func StartEnrollmentMonitor(c *Context) {
 	m := &enrollmentMonitor{Context: c}
 	machine.HandleEvent(c, func(event machine.LedgerReplaced) {
-		if m.pending = nil; event.Size > 0 {
+		m.pending = nil
+		if event.Size > 0 {
 			m.loadEnrollments()
 		}
 	})

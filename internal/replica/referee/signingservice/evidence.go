@@ -19,7 +19,8 @@ func StartJudge(c *Context) {
 		case c.IsLeader(c.ReplicaIndex) && pendingCounts[from.Index] < maxPendingJudgments:
 			pendingCounts[from.Index]++
 			c.CheckAndPropose(c.NewCommand(&record.ConvictSigner{Evidence: m.Evidence}), func(_ uint64, err error) {
-				if pendingCounts[from.Index]--; err != nil {
+				pendingCounts[from.Index]--
+				if err != nil {
 					c.Logger.Debug("verdict was not recorded", "culprit", culprit, "error", err)
 				}
 			})

@@ -35,7 +35,8 @@ func serveExportQuery(c *Context, from machine.Peer, query *message.ExportQuery)
 			return
 		}
 		c.RequestCertifiedEntry(requestIndex, record.CertificationQuorum, func(request *record.CertifiedEntry, err error) {
-			if response.Request = request; err == nil {
+			response.Request = request
+			if err == nil {
 				c.Send(from.Key, response)
 			}
 		})

@@ -21,7 +21,8 @@ func TestLongRoundTripSustainsTheSignatureRate(t *testing.T) {
 		f.RequireSuccess(f.WaitForCall(call, time.Minute))
 	}
 	latency := f.Loop.Now() - lastRequestTime
-	if t.Log("latency of the last request:", latency); latency > 1500*time.Millisecond {
+	t.Log("latency of the last request:", latency)
+	if latency > 1500*time.Millisecond {
 		t.Fatalf("the last request took %v, expected at most 1.5s", latency)
 	}
 }

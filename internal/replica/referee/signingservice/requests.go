@@ -139,7 +139,8 @@ func (d *dispatcher) startJob(j *job) {
 			return
 		}
 		d.RequestCertifiedEntry(index, record.CertificationQuorum, func(certified *record.CertifiedEntry, err error) {
-			if j.certified = certified; err != nil {
+			j.certified = certified
+			if err != nil {
 				d.finishJob(j, Signature{}, err)
 			} else {
 				d.signRecord(j)

@@ -41,7 +41,8 @@ func TestTenFaultyHoldersForceElevenAttempts(t *testing.T) {
 			f.countAttempts() == 0:
 			m.IsDropped, withheld = true, append(withheld, m)
 		case refereetest.HasType[*message.PartialResponse](m) && protocol.FindIndex(faulty, m.From) > 0:
-			if m.IsDropped = true; len(withheld) > 0 {
+			m.IsDropped = true
+			if len(withheld) > 0 {
 				next := withheld[0]
 				withheld = withheld[1:]
 				f.SendMessage(next.From, next.To, next.Content)
@@ -66,7 +67,8 @@ func TestOnlyASignedInvalidPartialSignatureEjects(t *testing.T) {
 				if !isPartial || m.From != cheater.SigningKey {
 					return
 				}
-				if response.Partial.Value[16] ^= 1; expectedVerdictCount > 0 {
+				response.Partial.Value[16] ^= 1
+				if expectedVerdictCount > 0 {
 					context := &refereetest.ListSent[*message.NonceRequest](f.Cluster)[0].Context
 					attempt := &refereetest.ListSent[*message.PartialRequest](f.Cluster)[0].Attempt
 					session := protocoltest.Require(protocol.NewSigningSession(context))

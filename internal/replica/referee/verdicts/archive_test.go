@@ -19,7 +19,8 @@ func TestInvalidShareEjectsItsDealerAfterTheCoordinatorAndTheLeaderStop(t *testi
 	var session *protocol.Session
 	isStopped, proposalCount := make(map[signature.PublicKey]bool), 0
 	c.Intercept = func(m *refereetest.Message) {
-		if m.IsDropped = isStopped[m.From]; m.IsDropped {
+		m.IsDropped = isStopped[m.From]
+		if m.IsDropped {
 			return
 		}
 		switch sent := m.Content.(type) {

@@ -224,7 +224,8 @@ func (c *collector) buildRecord(
 		if key, err = build(vrfKey); err != nil {
 			return
 		}
-		if digest = protocol.ComputeVerificationDigest(s.Context, vrfKey.GetPublicKey(), key.Record); isVerified {
+		digest = protocol.ComputeVerificationDigest(s.Context, vrfKey.GetPublicKey(), key.Record)
+		if isVerified {
 			ownSignature = c.SigningKey.Sign(digest)
 		}
 	}, func() {
@@ -234,7 +235,8 @@ func (c *collector) buildRecord(
 			c.endRound(s)
 			c.Defer(func() { r.Done(nil, err) })
 		default:
-			if r.key, r.signedDigest = key, digest; isVerified {
+			r.key, r.signedDigest = key, digest
+			if isVerified {
 				r.signatures.AddOwnSignature(struct{}{}, digest,
 					protocol.Approval{Signer: uint8(c.ReplicaIndex), Signature: ownSignature})
 				r.signers[c.ReplicaIndex] = signerDone
@@ -262,7 +264,8 @@ func (c *collector) handleResponse(from machine.Peer, response *message.KeyVerif
 // addResponse verifies the signature of an awaited replica's first response outside the loop.
 func (c *collector) addResponse(s *collection, replica int, response *message.KeyVerification) {
 	r, isFirst := s.round, s.responses[replica] == nil
-	switch s.responses[replica] = response; {
+	s.responses[replica] = response
+	switch {
 	case r == nil:
 	case isFirst && r.key != nil && r.signers[replica] == signerAwaited:
 		key, digest := c.GetView().GetAuthority().Referees[replica].Key, r.signedDigest
@@ -338,7 +341,8 @@ func (c *collector) checkResponses(s *collection) {
 		if task == nil {
 			continue
 		}
-		if task.Finish(); r.signers[replica] == signerDone {
+		task.Finish()
+		if r.signers[replica] == signerDone {
 			task.SampleAnswer()
 		}
 	}

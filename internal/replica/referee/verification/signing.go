@@ -62,7 +62,8 @@ func (v *verifier) signDrafts(tasks []*signingTask, done func()) {
 	}, func() {
 		for _, task := range tasks {
 			s := task.session
-			if s.isVerifying = false; task.Err == nil {
+			s.isVerifying = false
+			if task.Err == nil {
 				s.signed = task.response
 			} else {
 				v.Logger.Debug("refused a key draft", "session", s.SessionID, "error", task.Err)

@@ -133,7 +133,8 @@ func TestStalledReplicaGetsOneTrialUntilItAnswersAndNoHedgeGoesToTheLeader(t *te
 		c.Helper()
 		c.Loop.Advance(delay)
 		startTime, requestCount := c.Loop.Now(), countRequests(c, stalled)
-		if c.CreateKeys(c.Leader, 4); c.Loop.Now()-startTime >= 250*time.Millisecond {
+		c.CreateKeys(c.Leader, 4)
+		if c.Loop.Now()-startTime >= 250*time.Millisecond {
 			t.Fatalf("four keys took %v, expected at most one short timeout", c.Loop.Now()-startTime)
 		}
 		c.RequireEqual("the number of requests", countRequests(c, stalled)-requestCount, expectedCount)
@@ -155,7 +156,8 @@ func TestSecondVerifierAddsNoNetworkDelay(t *testing.T) {
 			c.CreateKeys(c.Leader, 1)
 			var startTime time.Duration
 			c.Intercept = func(m *refereetest.Message) {
-				if m.Delay = 20 * time.Millisecond; refereetest.HasType[*message.Assignment](m) {
+				m.Delay = 20 * time.Millisecond
+				if refereetest.HasType[*message.Assignment](m) {
 					startTime = c.Loop.Now()
 				} else if isDisputed {
 					dropSessionMessages(c, m)

@@ -105,7 +105,8 @@ func (v *verifier) handleRequest(from machine.Peer, request *message.KeyVerifica
 			s.justifications[justification.Receipt.Dealer-1] = justification
 		}
 	}
-	if s.draft = request.Draft; s.draft == nil {
+	s.draft = request.Draft
+	if s.draft == nil {
 		s.proposed, s.endorsers, s.endorsements = nil, 0, make([]signature.Signature, len(s.Members))
 	}
 	v.verifyDraft(s)
@@ -131,7 +132,8 @@ func (v *verifier) assembleCertificate(id protocol.SessionID, addPart func(*veri
 		if !found || s.endorsements == nil {
 			continue
 		}
-		if addPart(s); s.proposed != nil && s.endorsers == s.GetAllIndices() {
+		addPart(s)
+		if s.proposed != nil && s.endorsers == s.GetAllIndices() {
 			certificate := *s.proposed
 			certificate.Endorsements, s.endorsements = s.endorsements, nil
 			s.draft = &protocol.KeyDraft{Certificate: &certificate}
@@ -172,7 +174,8 @@ func (v *verifier) verifyInputs(s *verifiedSession, draft *protocol.KeyDraft, do
 	var checks []*protocol.JustificationCheck
 	pendingCount := 1
 	finishPart := func() {
-		if pendingCount--; pendingCount == 0 {
+		pendingCount--
+		if pendingCount == 0 {
 			done()
 		}
 	}

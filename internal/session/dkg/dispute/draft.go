@@ -128,7 +128,8 @@ func (d *dispute) verifyDraft(current *draft) {
 	current.isVerifying = true
 	d.runner.config.Verifier.VerifyKey(d.session.Session, current.KeyDraft, current.inputs,
 		func(key *protocol.VerifiedKey, err error) {
-			if current.key, current.err = key, err; d.draft == current {
+			current.key, current.err = key, err
+			if d.draft == current {
 				d.runner.sendResult(d)
 			}
 		})

@@ -101,7 +101,8 @@ func (j *Judge) offloadJudgment(peer signature.PublicKey, work, done func()) {
 }
 
 func (j *Judge) releaseJudgment(peer signature.PublicKey) {
-	if j.pendingJudgments[peer]--; j.pendingJudgments[peer] == 0 {
+	j.pendingJudgments[peer]--
+	if j.pendingJudgments[peer] == 0 {
 		delete(j.pendingJudgments, peer)
 	}
 }

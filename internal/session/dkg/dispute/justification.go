@@ -224,7 +224,8 @@ func (d *dispute) recordJustification(check *protocol.JustificationCheck) {
 		state.justification = nil
 	}
 	if check.Err != nil && !check.Justification.IsSigned() {
-		if d.runner.mustSign[d.session.GetDealer(dealer).SigningKey] = true; isCurrent {
+		d.runner.mustSign[d.session.GetDealer(dealer).SigningKey] = true
+		if isCurrent {
 			d.requestJustification(dealer, state.recipients)
 		}
 	} else if errors.Is(check.Err, protocol.ErrInvalidJustification) {

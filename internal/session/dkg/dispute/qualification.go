@@ -59,7 +59,8 @@ func (d *dispute) qualifyDealers() (result qualification) {
 	}
 
 	// Late dealers count only if they are needed: the second replica would start to verify them after the deadline.
-	if result.expected = answered; (answered & timely).Count() >= int(s.Threshold) {
+	result.expected = answered
+	if (answered & timely).Count() >= int(s.Threshold) {
 		result.expected &= timely
 	}
 	if (result.qualified & timely).Count() >= int(s.Threshold) {
@@ -94,7 +95,8 @@ func (d *dispute) computeWindowEnd(dealer protocol.Index) (end time.Duration) {
 		if recipient := &d.members[member-1]; recipient.sent.Contains(dealer) {
 			sendTime = recipient.sendTimes[dealer-1]
 		}
-		if end = max(end, sendTime+window); d.dealtInTime.Contains(member) {
+		end = max(end, sendTime+window)
+		if d.dealtInTime.Contains(member) {
 			// It is known to be running, so under load its complaint may be in a queue.
 			end = max(end, sendTime+min(4*d.observedDelay, maxComplaintWindow))
 		}

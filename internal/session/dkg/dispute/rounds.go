@@ -111,7 +111,8 @@ func (d *dispute) evaluateRounds() {
 	d.now = loop.Now()
 	d.nextTime = d.now + maxAbortTimeout
 	d.unresponsiveMembers = d.runner.responses.SelectUnresponsive(s.Members, s.GetFaultLimit(), d.now)
-	if d.unresponsiveDealers = d.unresponsiveMembers; s.IsReshare() {
+	d.unresponsiveDealers = d.unresponsiveMembers
+	if s.IsReshare() {
 		d.unresponsiveDealers = d.runner.responses.SelectUnresponsive(s.GetDealers(), s.GetFaultLimit(), d.now)
 	}
 	if d.round < roundAcknowledging {

@@ -149,7 +149,8 @@ func (r *Runner) chargeBudget(id protocol.SessionID, operator signature.PublicKe
 	if dealer, member := d.session.FindRoles(operator); dealer == 0 && member == 0 {
 		return nil
 	}
-	if d.messageCounts[operator]++; d.messageCounts[operator] > disputeMessageBudget {
+	d.messageCounts[operator]++
+	if d.messageCounts[operator] > disputeMessageBudget {
 		return nil
 	}
 	return d

@@ -137,12 +137,14 @@ func (m *Member) openSession(signed *protocol.SignedDescriptor, quota *replicaQu
 func (m *Member) expireSessions() {
 	if m.config.Host.HasCurrentOutcomes() {
 		for _, s := range m.sessions.Values() {
-			if s.expiryCount++; s.expiryCount == maxExpiryCount {
+			s.expiryCount++
+			if s.expiryCount == maxExpiryCount {
 				m.removeSessions(s)
 			}
 		}
 	}
-	if m.isExpiryScheduled = m.sessions.Len() > 0; m.isExpiryScheduled {
+	m.isExpiryScheduled = m.sessions.Len() > 0
+	if m.isExpiryScheduled {
 		m.config.Loop.Schedule(expiryInterval, m.expireSessions)
 	}
 }

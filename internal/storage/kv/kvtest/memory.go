@@ -47,7 +47,8 @@ func (m *Memory) Crash(keptCount int) *Memory {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.failingWrite = m.writeCount + 1
-	if keptCount = min(keptCount, len(m.unsynced)); keptCount > 0 {
+	keptCount = min(keptCount, len(m.unsynced))
+	if keptCount > 0 {
 		return newMemoryAt(m.unsynced[keptCount-1])
 	}
 	return newMemoryAt(m.synced)

@@ -27,7 +27,8 @@ func TestSmallProfileCachesBlocksBesideItsMemtables(t *testing.T) {
 	}
 	after := store.db.Metrics().BlockCache
 	hitCount, missCount := after.Hits-before.Hits, after.Misses-before.Misses
-	if t.Logf("%d hits and %d misses", hitCount, missCount); err != nil || hitCount < 9*missCount {
+	t.Logf("%d hits and %d misses", hitCount, missCount)
+	if err != nil || hitCount < 9*missCount {
 		t.Fatalf("expected a hit rate of at least 90%% and no error, got error %v", err)
 	}
 }
