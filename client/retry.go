@@ -126,9 +126,10 @@ func (s *retryState) recordConnectionError(replicas *replicaSet, index int32, er
 		err = failure.Unwrap()
 	}
 	address := replicas.links[index].GetAddress()
+	s.wrongServerCount++
 	if !errors.Is(err, apilink.ErrWrongServer) {
 		s.wrongServerCount = 0
-	} else if s.wrongServerCount++; s.wrongServerCount == len(replicas.links) {
+	} else if s.wrongServerCount == len(replicas.links) {
 		return newVerificationError("%s: %w", address, err)
 	}
 	// A running replica's account of the missing quorum, or an invalid response, says more than a refused connection.

@@ -146,7 +146,10 @@ func (l *link) checkLiveness() {
 	// A reader that is throttled or inside the handler cannot tell whether the peer is silent.
 	if l.hasReceived.Swap(false) || !l.socket.isReading.Load() {
 		l.silentTicks = 0
-	} else if l.silentTicks++; l.silentTicks >= maxSilentTicks {
+		return
+	}
+	l.silentTicks++
+	if l.silentTicks >= maxSilentTicks {
 		l.abortLink(fmt.Errorf("the peer sent nothing for %s", maxSilentTicks*l.endpoint.options.KeepaliveInterval))
 	}
 }

@@ -157,9 +157,13 @@ func (g *exportGuard) handleResponse(replica int, response *message.ExportRespon
 		}
 		return
 	}
-	if err := g.verifyRequest(query, response.Request); err == nil {
+	err := g.verifyRequest(query, response.Request)
+	if err == nil {
 		g.finishQuery(query, nil)
-	} else if query.refusedBy.Add(protocol.Index(replica + 1)); query.refusedBy.Count() >= exportQuorum {
+		return
+	}
+	query.refusedBy.Add(protocol.Index(replica + 1))
+	if query.refusedBy.Count() >= exportQuorum {
 		g.finishQuery(query, fmt.Errorf("the tenant of key %x has a spending key, and must first run "+
 			"`keyforge spending-key authorize-export`: %w", query.PublicKey, err))
 	}

@@ -7,7 +7,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
-func (b *backend) SignMessage(ctx context.Context, request *signingservice.SignRequest) (signingservice.Signature, error) {
+func (b *backend) SignMessage(
+	ctx context.Context, request *signingservice.SignRequest,
+) (signingservice.Signature, error) {
 	return waitForResult(ctx, b.loop, func(done func(signingservice.Signature, error)) func() {
 		request.Done = done
 		return b.node.SignMessage(request)

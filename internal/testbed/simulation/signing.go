@@ -98,7 +98,8 @@ func (s *simulation) requestSignature(leader *referee.Node, owner ledger.Owner, 
 	}
 	signed := fmt.Append(nil, "message-", s.random.Uint64())
 	body := s.authorizeRequest(leader.GetView(), owner.Tenant, key, publicKey, signed)
-	leader.SignMessage(&signingservice.SignRequest{Record: body, Message: signed, Done: func(result signingservice.Signature,
+	leader.SignMessage(&signingservice.SignRequest{Record: body, Message: signed, Done: func(
+		result signingservice.Signature,
 		err error) {
 		s.logger.Debug("signature", "vault", owner, "error", err)
 		if err == nil {

@@ -50,9 +50,13 @@ func (l signatureList) findLargestSize(limit uint64) uint64 {
 }
 
 func (l *signatureList) putSignature(signed *message.CheckpointSignature) {
-	if position, found := l.searchSize(signed.Size); found {
+	position, found := l.searchSize(signed.Size)
+	if found {
 		(*l)[position] = signed
-	} else if *l = slices.Insert(*l, position, signed); len(*l) > maxSignatureCount {
+		return
+	}
+	*l = slices.Insert(*l, position, signed)
+	if len(*l) > maxSignatureCount {
 		*l = (*l)[1:]
 	}
 }

@@ -1,5 +1,6 @@
-// Package signingservice holds the referee's state machines for signatures: it commits authorized requests and assigns them
-// to coordinators, times enrollment delays, judges invalid partial signatures, and answers queries about exports.
+// Package signingservice holds the referee's state machines for signatures: it commits authorized requests and
+// assigns them to coordinators, times enrollment delays, judges invalid partial signatures, and answers queries
+// about exports.
 package signingservice
 
 import (
