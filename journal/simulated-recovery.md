@@ -57,6 +57,9 @@ interceptor now withholds that operator's heartbeats.
   1 seed in about 8,000. A recovery now only lists an exemption.
 - If operators lose power with the referee, a key from the last 5 s can vanish unlisted, because shares are synced
   lazily: 4 of 624 disasters. No recorded backup holds such a key. The manual now states it, and the simulation waits.
+- Four replicas were impaired by their clocks, and the fifth lied. An operator with an empty disk sent its stream, its
+  audits and its lookups to that one alone, and never regained the omitted shares: seed 103857. Audits and lookups now
+  disregard impairment, and a replica that the stream leaves counts as impaired for 30 s.
 
 ## Wrong checks
 

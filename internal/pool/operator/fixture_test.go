@@ -39,6 +39,8 @@ type fixture struct {
 	outcomes []*protocol.Outcome
 	// isSilent lists the replicas that keep their links and answer nothing.
 	isSilent [protocol.RefereeCount]bool
+	// omitsOutcomes lists the replicas whose batches and lookup responses contain no outcome.
+	omitsOutcomes [protocol.RefereeCount]bool
 	// received holds every message of the operator.
 	received []message.Message
 	// onRegistration, if set, is called before an epoch is registered.
@@ -130,7 +132,11 @@ func (f *fixture) handleMessage(to signature.PublicKey, received message.Message
 			f.registration.Epoch, f.registration.ExchangeKey = received.Keys.Epoch, [32]byte(received.Keys.Keys[0])
 		}
 	case *message.CertifiedOutcomeRequest:
-		if received.Audit == nil {
+		if f.omitsOutcomes[replica] {
+			batch := f.newBatch(received.OutcomeRequest, uint64(len(f.outcomes)), nil)
+			batch.CertifiedOutcomes = f.certifyOutcomes(received.PinnedSize)
+			f.sendFromReplica(replica, batch)
+		} else if received.Audit == nil {
 			f.answerPoll(replica, received.OutcomeRequest, f.loop.Now()+message.OutcomePollTimeout)
 		} else if received.Audit.Limit <= uint64(len(f.outcomes)) {
 			f.sendFromReplica(replica, f.newBatch(received.OutcomeRequest, received.Audit.Limit, received.Audit.KnownIndices))
@@ -138,7 +144,8 @@ func (f *fixture) handleMessage(to signature.PublicKey, received message.Message
 	case *message.CertifiedOutcomeQuery:
 		var current []*protocol.Outcome
 		for _, outcome := range f.outcomes {
-			if outcome.Record != nil && bytes.Equal(outcome.Record.PublicKey, received.PublicKey) {
+			if !f.omitsOutcomes[replica] && outcome.Record != nil &&
+				bytes.Equal(outcome.Record.PublicKey, received.PublicKey) {
 				current = []*protocol.Outcome{outcome}
 			}
 		}

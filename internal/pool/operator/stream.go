@@ -73,25 +73,34 @@ func (s *outcomeStream) choosePreferredReplica() int {
 	return replica % protocol.RefereeCount
 }
 
-// findReplica returns the first connected replica at or cyclically after start. It prefers one that is not impaired,
-// unless the last request failed.
+// findReplica returns the first connected replica at or cyclically after start. It includes impaired ones, because
+// audits and lookups need several replicas, and the only one that is not impaired may be compromised.
 func (s *outcomeStream) findReplica(start int) (replica int, found bool) {
-	for _, acceptsImpaired := range []bool{s.failureCount > 0, true} {
-		for offset := range protocol.RefereeCount {
-			replica = (start + offset) % protocol.RefereeCount
-			if s.node.link.IsConnected(replica) && (acceptsImpaired || s.node.loop.Now() >= s.impairedUntil[replica]) {
-				return replica, true
-			}
+	for offset := range protocol.RefereeCount {
+		replica = (start + offset) % protocol.RefereeCount
+		if s.node.link.IsConnected(replica) {
+			return replica, true
 		}
 	}
 	return 0, false
+}
+
+// findStreamReplica is findReplica, but prefers a replica that is not impaired unless the last request failed.
+func (s *outcomeStream) findStreamReplica(start int) (replica int, found bool) {
+	for offset := range protocol.RefereeCount {
+		replica = (start + offset) % protocol.RefereeCount
+		if s.failureCount == 0 && s.node.link.IsConnected(replica) && s.node.loop.Now() >= s.impairedUntil[replica] {
+			return replica, true
+		}
+	}
+	return s.findReplica(start)
 }
 
 // avoidReplica moves the stream away from an impaired replica.
 func (s *outcomeStream) avoidReplica(replica int) {
 	now := s.node.loop.Now()
 	isNew := now >= s.impairedUntil[replica]
-	s.impairedUntil[replica] = now + message.ImpairmentNoticeLifetime
+	s.impairedUntil[replica] = max(s.impairedUntil[replica], now+message.ImpairmentNoticeLifetime)
 	if isNew && replica == s.replica && s.request != nil && !s.isProcessing {
 		s.sendRequest()
 	}
@@ -125,7 +134,7 @@ func (s *outcomeStream) sendRequest() {
 	if s.failureCount == 0 && n.link.IsConnected(s.preferred) && n.loop.Now() >= s.preferredRetryAt {
 		start = s.preferred
 	}
-	replica, found := s.findReplica(start)
+	replica, found := s.findStreamReplica(start)
 	if !found {
 		return
 	}
@@ -153,10 +162,14 @@ func (s *outcomeStream) switchReplica() {
 	s.sendRequest()
 }
 
-// selectReplica makes the next request leave the current replica.
+// selectReplica makes the next request leave the current replica. That one counts as impaired for preferredRetryDelay,
+// or the stream would return to it at once while all others are.
 func (s *outcomeStream) selectReplica(replica int) {
-	if s.replica == s.preferred && s.hadLeader {
-		s.preferredRetryAt = s.node.loop.Now() + preferredRetryDelay
+	if s.hadLeader {
+		s.impairedUntil[s.replica] = s.node.loop.Now() + preferredRetryDelay
+		if s.replica == s.preferred {
+			s.preferredRetryAt = s.impairedUntil[s.replica]
+		}
 	}
 	s.replica, s.streamID, s.isCaughtUp = replica%protocol.RefereeCount, 0, false
 }
