@@ -32,7 +32,7 @@ An entry that two branches hold has two indices. The lower one is in the order o
 Every operator keeps every reinstated record, about 1 KB with its proof, or more for a verdict. Two kinds were too many for that:
 
 - A closing has nine records, and a tenant may close millions of vaults. Only the holders note the last one, in about 100 bytes, and it is listed instead of reinstated. An open vault is the safe state.
-- All first epochs would be nine million copies in a pool of 3,000. But a reinstated `Retire` is rejected if the operators that replaced it have no epoch, so those of later admissions are kept.
+- All first epochs would be nine million copies in a pool of 3,000. But a reinstated `Retire` is rejected if the operators that replaced it have no epoch, so those of later admissions are kept. We assumed that every backup holds those of the genesis, until seed 105189 started a genesis operator after the backup. They are now kept too once the ledger has a key. Starting at the first recorded backup instead would miss a registration between a backup and its record.
 
 An operator copies from one replica, that of its outcome stream. Copying from all five would survive any omission, at five times the traffic. One replica can only starve its own part of the pool, and one honest copy suffices. That was wrong: a leader can make the whole pool ask it, so operators now copy from two replicas ([version-4-review](version-4-review.md)).
 

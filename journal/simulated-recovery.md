@@ -60,6 +60,8 @@ interceptor now withholds that operator's heartbeats.
 - Four replicas were impaired by their clocks, and the fifth lied. An operator with an empty disk sent its stream, its
   audits and its lookups to that one alone, and never regained the omitted shares: seed 103857. Audits and lookups now
   disregard impairment, and a replica that the stream leaves counts as impaired for 30 s.
+- A genesis operator first started after the backup. Nobody retained its first epoch, so the restored pool was too small
+  for a reinstated retirement: seed 105189, and [lossy-recovery](lossy-recovery.md).
 
 ## Wrong checks
 

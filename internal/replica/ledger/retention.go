@@ -66,9 +66,9 @@ func (v *View) HasRetentionGap() (hasGap bool, err error) {
 }
 
 func (v *View) isRetained(body record.Body) bool {
-	// Every operator would store the first epoch of every other one, although each backup holds those of the genesis.
+	// Every operator would store the first epoch of every other one. Any backup with a key holds those before that key.
 	if registration, isRegistration := body.(*record.RegisterEpoch); isRegistration &&
-		int(registration.Operator) < len(v.Genesis.Operators) {
+		int(registration.Operator) < len(v.Genesis.Operators) && v.Counters.Keys == 0 {
 		return false
 	}
 	_, isBackup := body.(*record.Backup)

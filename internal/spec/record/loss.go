@@ -67,7 +67,7 @@ var prototypesByLossRule = map[LossRule][]any{
 		(*RequestClosing)(nil),
 	},
 	LossRepeated: {
-		(*RegisterEpoch)(nil), // The ledger retains an admitted operator's first one, which a Retire can depend on.
+		(*RegisterEpoch)(nil), // The ledger retains a late or admitted operator's first one, on which a Retire can depend.
 		(*RetireEpoch)(nil),
 		(*EraseEpoch)(nil),
 		(*CompleteRetirement)(nil),

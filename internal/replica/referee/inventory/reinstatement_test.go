@@ -35,6 +35,20 @@ func TestRecoveryReinstatesExpiredActionsAcrossAChangeOfAdministrators(t *testin
 	f.RequireEqual("the count of records that were not reinstated", len(f.ListMissingKeys(f.Leader).Records), 0)
 }
 
+func TestRetirementIsReinstatedWithTheFirstEpochOfALateGenesisOperator(t *testing.T) {
+	f := startFixture(t, refereetest.Options{OperatorCount: 5, StoppedOperatorCount: 1})
+	f.createKey("vault")
+	backup := f.TakeBackup()
+	f.StartOperator(f.Genesis.Operators[4].Name)
+	f.Loop.Advance(5 * time.Second)
+	f.commitAction(&record.Retire{Operator: f.Genesis.Operators[0].Name})
+	f.RestoreBackup(backup)
+	f.AcceptLoss()
+	if operator := f.Leader.GetView().Registry.Operators[0]; operator.Status == ledger.StatusActive {
+		t.Fatalf("%s is active, expected retiring or retired", operator.Name)
+	}
+}
+
 func TestPagesOfRetainedRecordsAreCopiedAndReturned(t *testing.T) {
 	const pairCount = 40
 	f := startFixture(t, refereetest.Options{})

@@ -29,6 +29,8 @@ import (
 // Options configures a Cluster. The zero value selects four operators and committees of 3 of 4.
 type Options struct {
 	OperatorCount, CommitteeSize, Threshold int
+	// StoppedOperatorCount is the number of operators, at the end of the genesis, that StartCluster does not start.
+	StoppedOperatorCount int
 	// ProtocolVersion is that of the genesis. The default is protocol.LatestVersion.
 	ProtocolVersion protocol.Version
 	Settings        machine.Settings
@@ -92,7 +94,7 @@ func StartCluster(t *testing.T, options Options) *Cluster {
 			Logger: slog.New(slog.DiscardHandler),
 		}))
 	}
-	for _, admitted := range genesis.Operators {
+	for _, admitted := range genesis.Operators[:len(genesis.Operators)-options.StoppedOperatorCount] {
 		c.StartOperator(admitted.Name)
 	}
 	c.Loop.Advance(5 * time.Second)
