@@ -141,7 +141,8 @@ func (r *restorer) finishListingIfComplete() {
 func (l *listing) addMissingKeys(view Ledger) error {
 	// At most this many operators may report one key falsely.
 	faultLimit := uint32(view.GetGenesis().CommitteeSize - view.GetGenesis().Threshold)
-	var keys []status.MissingKey
+	var keys, unconfirmed []status.MissingKey
+	isListed := make(map[string]bool)
 	for reported, counts := range l.holderCounts {
 		key := status.MissingKey{InventoryEntry: message.InventoryEntry{PublicKey: reported.publicKey,
 			Generation: reported.number}}
@@ -159,8 +160,13 @@ func (l *listing) addMissingKeys(view Ledger) error {
 		isMissing := !key.IsReshare || isMissingFromVault(vault, reported.number)
 		switch {
 		case isMissing && key.HolderCount > faultLimit:
-			keys = append(keys, key)
+			keys, isListed[key.PublicKey] = append(keys, key), true
 		case isMissing && key.LedgerIndex > 0 && !key.IsReshare:
+			unconfirmed = append(unconfirmed, key)
+		}
+	}
+	for _, key := range unconfirmed {
+		if !isListed[key.PublicKey] { // A few holders can still have a superseded generation of a listed key.
 			l.result.UnconfirmedKeyCount++
 		}
 	}

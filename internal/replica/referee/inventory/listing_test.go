@@ -49,6 +49,24 @@ func TestListingAtVersion3AdmitsThatUnknownOperatorsHoldMoreKeys(t *testing.T) {
 	}
 }
 
+func TestOtherGenerationOfAListedKeyLeavesTheListingComplete(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	backup := f.TakeBackup()
+	f.createKey("lost")
+	isAdded := false
+	f.Intercept = func(m *refereetest.Message) {
+		inventory, isInventory := m.Content.(*message.Inventory)
+		if isInventory && m.From == f.Genesis.Operators[0].SigningKey && len(inventory.Entries) > 0 {
+			other := inventory.Entries[0]
+			other.Generation++
+			inventory.Entries, isAdded = append(inventory.Entries, other), true
+		}
+	}
+	if missing := f.RestoreBackup(backup); !isAdded || len(missing.Keys) != 1 || !missing.IsComplete() {
+		t.Fatalf("with isAdded=%t, the listing is %+v, expected a complete one with 1 key", isAdded, missing)
+	}
+}
+
 func TestListingNamesASilentOperator(t *testing.T) {
 	f := startFixture(t, refereetest.Options{})
 	silent := f.Genesis.Operators[1]
