@@ -1,13 +1,123 @@
 # Independent check of the promises
 
-The testbed shares its authors and its assumptions with the product. So a language model that did not write the code
-listed what the requirements and the manual promise, and wrote its own recorder and checker. A second model reviewed
-the checker, fixed what the first run found, and made the later runs. This is testing, not a proof or an external audit.
+The testbed shares its authors and its assumptions with the product. So in each round, a language model that did not
+write the code lists what the requirements and the manual promise, and writes its own recorder and checker. This is
+testing, not a proof or an external audit.
+
+## Protocol version 4
+
+**No run lost an acknowledged key without listing it, or returned a wrong key, signature or verdict.** The runs found one
+wrong report, which f4ec298 fixes, and two false sentences in the manual. Each run was made once.
+
+### Promises
+
+| promise | check |
+|---|---|
+| A key is complete, pinned, and has its own draw | 21 commitments, 31 distinct members, at most 10 per failure domain, and at least 21 dealers. No committee of a new key repeats |
+| It never changes or disappears | All responses for one generation are equal, and a reshare keeps the public key. No later read or listing lacks it |
+| Creates are idempotent, and tenants are isolated | Creates race with equal and different curves. Three tenants use the same vault IDs |
+| Reads are linearizable on every replica | Keys, listings, verdicts and audit events show the highest ledger index that any client had received before the call |
+| Verdicts have one order | Each list is a prefix of the longest one, and each watch equals it |
+| Only evidence ejects | Each verdict follows a logged cheat, and `keyforge-verify` convicts that operator |
+| A cheater is disqualified and ejected | It is not a qualified dealer, is ejected within 30 s, is not drawn again, and is replaced in every open key |
+| Every honest member holds a valid share, also after a dispute | Six operators recover all of theirs offline, and those match the commitments. For a tenth of the keys, every honest holder proves possession |
+| Deal probes only make an operator offline | A silent operator is shown offline, never lost or ejected, and online once it answers |
+| Nodes return from old or empty disks unattended | Every honest operator ends ready and connected, with no lost share, and has erased epoch 1. No process exits by itself |
+| Signatures are valid and authorized | Ed25519, BIP 340 and Taproot signatures verify. A foreign, replaced or recovery key gets none |
+| A request ID has one message and one record | Two clients race and repeat it, with equal and different messages. Each call uses the spending key at most once |
+| The audit log is exact | It has each signature once, with its index and the digest of its message, no unknown request, and every restore. Another tenant cannot list it |
+| The recovery key guards closings and exports | The spending key closes no vault, and no holder exports without an authorization |
+| Closing is delayed and then permanent | No vault closes early or after a reopening. A closed one never signs or reopens |
+| A following archive loses about a second | No lost key was acknowledged more than 5 s before the disaster |
+| A recovery lists what it loses | Every acknowledged key and completed closing that the ledger lacks is listed, and the list is called complete. `key reconcile` names exactly the lost keys. The exported shares of a sample interpolate to their public keys |
+| Nothing revoked comes back, and nothing added is lost | Clients with revoked tenant, auditor, archivist and administrator certificates, and replaced spending keys, keep calling through each recovery. Verdicts, admissions, retirements, enrollments and replaced node keys hold afterwards |
+| A recovery cancels running delays, and leaves the keys usable | No pending enrollment or closing takes effect. Every open key signs, although the pool had rotated after the backup |
+| Nobody uses a restored ledger unnoticed | No replica serves before the loss is accepted. A client that has seen a lost record gets no key, verdict or audit event |
+| The SDK retries | No call fails with a retryable error or takes 90 s, except across a disaster |
+
+### Method
+
+The programs are outside the repository. The recorder uses the SDK, the CLI, and each replica's JSON API without retries.
+The checker is in Python, with its own curve arithmetic, and imports nothing of the product. It has 71 rules. For each,
+at least one violation is planted in a real record, 74 in all, and that rule must report it.
+
+A cluster has 5 replicas, 2 coordinators, a following archive, and 54 operators in 6 failure domains. Its closing and
+enrollment delays are 8 s. Ten operators and one coordinator misbehave: invalid shares, equivocation, a false accusation,
+a malformed dealing, a wrong constant, an invalid partial signature, floods, silence, selective silence and framing.
+
+1. **Faults, 50 s.** While the pool rotates, the leader is killed, paused and wiped, and two replicas' disks are rolled
+   back together. Groups of 9 to 21 operators are killed, paused, wiped and rolled back, a coordinator is killed, and
+   then every server. An administrator transfers the leadership.
+2. **Power loss, on nine virtual machines only.** Each replica has one core, and the pool has three machines with four.
+   All eight servers lose power, which drops unsynced writes, and later the one with a replica and the archive.
+3. **Actions.** Administrators add, rotate and revoke tenants, add and revoke auditors, admit and retire an operator,
+   rotate the pool, and replace the VRF key and themselves. Tenants enroll at once and with a delay, cancel, replace a
+   spending key, close, reopen, redraw, authorize an export and create in bulk. The first time, administrators also
+   replace the archivist, retire an operator immediately, move a coordinator, and replace its key and a replica's, and
+   a cheater is ejected.
+4. **Disaster, under load.** All replicas are killed or lose power, and the manual's procedure follows. Steps 3 and 4
+   run up to three times: with an archive that lacks all those actions, with a current archive, and, on one machine
+   only, with one surviving disk and no restore.
+
+### Every run
+
+| commit | setting | recoveries | calls | keys | disputed generations | signatures | shares | verdicts | lost keys | violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 737098e | one machine | 3 | 32,627 | 829 | 726 of 2,722 | 3,314 | 3,381 | 7 | 134 | **5** |
+| 737098e | nine virtual machines | 2 | 73,827 | 1,948 | 1,099 of 4,767 | 6,988 | 7,083 | 7 | 243 | **1** |
+| b9ebc75 | one machine, 2.5 times the rate | 3 | 67,437 | 1,719 | 1,240 of 5,160 | 7,182 | 6,413 | 7 | 249 | 0 |
+| bf6aae1 | one machine, twice the rate | 3 | 85,439 | 1,372 | 1,070 of 4,247 | 5,652 | 5,303 | 7 | 210 | **3** |
+| bf6aae1 | nine virtual machines | 2 | 49,250 | 1,348 | 783 of 3,184 | 3,605 | 4,986 | 7 | 194 | 0 |
+
+Calls include refusals and connection errors, which are a quarter to a half of them. Lost keys are acknowledged keys that
+the restored ledger lacks: all were listed, and six per run were exported. With a current archive a run lost at most one
+key, acknowledged at most 78 ms before the disaster. The slowest ejection took 292 ms, and the slowest SDK call outside a
+disaster 7.6 s. The single machine was shared and busy. An earlier start was abandoned after 30 s, because the
+recorder could not copy a disk with a socket in it.
+
+### What the runs found
+
+At bf6aae1, `referee recover` called its list incomplete in three recoveries, although every operator had responded. Four
+operators still held the superseded generation of a lost key that was listed, and it counted as an unconfirmed key. The
+checker had no rule for that: the recorder's long wait showed it. f4ec298 fixes it, with a test, and the same disks then
+gave a complete list.
+
+The violations at 737098e were two sentences of the manual that promised more than the product does. Neither lost data
+or returned a wrong key or signature, so the manual was corrected and the code was not. The checker now follows the
+corrected sentences, so later runs would not count these cases.
+
+| manual | observed | why the behavior stays |
+|---|---|---|
+| A restored ledger refuses every request of a client that has seen a lost record | `Sign` succeeded five times, for keys that the SDK had cached and the ledger had kept | The checkpoint exists so that no vault gets a second key unnoticed, and every call that returns a key compares it. `Sign` names the public key, and is refused for a lost one |
+| A create for the vault of a lost key issues a different key | One key was listed as lost, and then issued again with the same public key. Its session was open in the backup, and resumed | No client had received it before. It signed, and its vault never had another key |
+
+The checker's author also corrected five of its own rules after seeing their reports, and nobody reviewed that:
+
+- It expected the CLI to print a restore as an event, although the manual says that it is a warning.
+- It expected a repeated request ID to succeed for a key that the recovery had lost.
+- It separated a lost key's shares by ledger index, which is 0 for a holder that has not seen the record.
+- It required a cheater's report of the delivery, but one was ejected 30 ms after its cheat, before that report.
+- It took the session of an invalid partial signature, which is that of the key, for one in which the signer had cheated.
+
+### Not checked
+
+- 300 operators, saturation, partitions, packet loss, full, slow or corrupt disks, clock jumps, and runs of over 15 minutes.
+- A lying replica, forks, and so the pins' defense against a compromised referee. The cheaters and their log are the testbed's.
+- The cost of disputes. The record shows that disputed keys are valid, but not whether a runner was busy.
+- Recoveries after `exempt-keys`, `choose-branch`, `set-protocol-version` or a replica's `set-address`; a quorum of several
+  administrators; P-256 and offline recovery keys; unpinned keys of enrolled tenants; upgrades; the console.
+- Damaged or outdated archives, `--intact`, and operators that lose power during a disaster.
+- Secrecy, key bias, the soundness of the proofs, and erasure on raw disks. `keyforge-verify` is the project's own.
+
+## Protocol version 3
+
+Another model wrote that round's recorder and checker. A second one reviewed the checker, fixed what the first run found,
+and made the later runs.
 
 **At 9a5e51c the check found no violation, on one machine and on 12 virtual machines with power loss.** Both runs
 include disaster recovery, and each was made once.
 
-## Promises
+### Promises
 
 | promise | check |
 |---|---|
@@ -28,7 +138,7 @@ include disaster recovery, and each was made once.
 | The SDK retries, and errors are documented | No SDK call fails with a retryable error within 90 s, except while all replicas are destroyed |
 | A disaster loses no acknowledged key | Each key that the backup lacks is listed, and 21 holders export valid shares. Pinned clients refuse the restored ledger. The other rules hold on it |
 
-## Method
+### Method
 
 Both programs are outside the repository. The recorder uses the SDK, the CLI, and each replica's JSON API without
 retries. The checker imports nothing of the product: it uses btcec, filippo's edwards25519 and `crypto/ed25519`. In the
@@ -47,7 +157,7 @@ invalid partial signatures, floods, framing, silence and delay.
 - **Disaster, after either.** A backup is taken and operators erase epoch 1. Under new load, all five replicas are
   killed or lose power, and their disks are wiped. The backup is restored by the manual's procedure.
 
-## Every run
+### Every run
 
 | commit | setting | responses | keys | reshares | signatures | shares | verdicts | lost keys | violations |
 |---|---|---|---|---|---|---|---|---|---|
@@ -62,7 +172,7 @@ that the backup lacks; all were listed and exportable. In those two runs the slo
 the slowest successful SDK call 2.8 and 4.6 s. The second had two outages of 3 s. The single machine was shared and
 busy, and the virtual machines' clocks differ by tens of milliseconds.
 
-## What the first run found
+### What the first run found
 
 All three were wrong reports, and no share of an open vault was lost. 9052059 fixes them.
 `TestErasedShareOfAClosedVaultIsNotReportedLostAfterARestore` fails on each without the fix.
@@ -82,7 +192,7 @@ cheat log lacks. That correction would have accepted a verdict from long before 
 from 1 s before it, for clock skew, to 30 s after. The first run also had no equivocation, which needs a colluding
 coordinator. The checker now requires such a verdict.
 
-## The check of protocol version 2
+### The check of protocol version 2
 
 Another checker found no violation at 99bd933, with 300 operators on one machine: 10,464 keys, 6,280 reshares, 392,738
 responses and 152 faults. This file at bc3c82c describes it. None of its three failed runs was traced to the product:
@@ -93,7 +203,7 @@ responses and 152 faults. This file at bc3c82c describes it. None of its three f
 | f9c9cd3 | `verdict list --follow` printed 14 of 28 verdicts | Inferred: a parent-death signal when a checker thread exited |
 | 4bd0715 | An equivocator was qualified | The rule was wrong: the second dealing was signed 129 ms after a client had the key |
 
-## Not checked at 9a5e51c
+### Not checked at 9a5e51c
 
 - 300 operators, high load, packet loss, and runs of more than a few minutes.
 - A lying replica, and new ways to cheat. The cheaters and their log are the testbed's.
