@@ -54,7 +54,7 @@ With the holders' checks of pins and chains, signing ran at 0.88 times the rate 
 | That, with one inversion for both nonce sums and Lagrange denominators in machine words (e0bf90f) | a signer's session | 268 / 286 | 174 / 228 |
 | The digits stay on the stack (9682850) | bytes allocated for two products | 20,048 | 240 |
 
-The first version allocated so much that it doubled the holders' time in the allocator, and lost most of its gain in real processes. After the last change, two clusters of 40 operators side by side on a busy machine took 58.3, 58.9 and 62.4 ms of CPU per signature, against cb8afe3's 62.2, 59.5 and 62.9.
+The first version allocated so much that it doubled the holders' time in the allocator, and lost most of its gain in real processes. After the last change, two clusters of 40 operators side by side on a busy machine took 58.3, 58.9 and 62.4 ms of CPU per signature, against cb8afe3's 62.2, 59.5 and 62.9. On 32 cores with 300 operators, b9ebc75 then signed 609, 640 and 593 times a second, and cb8afe3 660, 610 and 627: 0.97 times by the medians.
 
 ## What failed
 

@@ -52,6 +52,8 @@ Five 2-core replicas and twelve 8-core pool machines, 300 operators, 70% secp256
 
 On one 32-core machine with 300 operators, eab55a4 issued 1.49, 1.52 and 1.58 million keys an hour, and cb8afe3 1.21, 1.35 and 1.41, in alternating runs of 15 s. The medians give 1.13 times, with all other changes between the two commits. CPU per key fell from 70.4 to 63.0 ms: replicas from 15.6 to 12.6, coordinators from 10.0 to 8.1, and operators from 44.8 to 42.1.
 
+**Longer runs did not confirm that.** In alternating runs of 30 s, b9ebc75 issued 1.43, 1.36 and 1.47 million and cb8afe3 1.27, 1.42 and 1.42: 1.01 times by the medians, at 64.3 against 67.6 ms of CPU per key. The host withheld 1 to 3% of the time from b9ebc75 and none from cb8afe3. The target of 1.1 times is missed.
+
 ## What failed or was not built
 
 | option | outcome |
