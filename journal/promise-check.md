@@ -6,8 +6,9 @@ testing, not a proof or an external audit.
 
 ## Protocol version 4
 
-**No run lost an acknowledged key without listing it, or returned a wrong key, signature or verdict.** The runs found one
-wrong report, which f4ec298 fixes, and two false sentences in the manual. Each run was made once.
+**At f4ec298 the check found no violation, on one machine and on nine virtual machines with power loss.** Earlier runs
+found one wrong report, which that commit fixes, and two false sentences in the manual. Each run was made once. The
+checker first raised 11 false alarms on the last two records, and was [corrected](#corrections-of-the-checker).
 
 ### Promises
 
@@ -68,10 +69,12 @@ a malformed dealing, a wrong constant, an invalid partial signature, floods, sil
 | b9ebc75 | one machine, 2.5 times the rate | 3 | 67,437 | 1,719 | 1,240 of 5,160 | 7,182 | 6,413 | 7 | 249 | 0 |
 | bf6aae1 | one machine, twice the rate | 3 | 85,439 | 1,372 | 1,070 of 4,247 | 5,652 | 5,303 | 7 | 210 | **3** |
 | bf6aae1 | nine virtual machines | 2 | 49,250 | 1,348 | 783 of 3,184 | 3,605 | 4,986 | 7 | 194 | 0 |
+| f4ec298 | one machine, twice the rate | 3 | 54,190 | 1,347 | 1,053 of 4,060 | 5,600 | 5,140 | 7 | 206 | 0 |
+| f4ec298 | nine virtual machines | 2 | 31,939 | 850 | 528 of 2,218 | 2,222 | 3,024 | 7 | 196 | 0 |
 
 Calls include refusals and connection errors, which are a quarter to a half of them. Lost keys are acknowledged keys that
-the restored ledger lacks: all were listed, and six per run were exported. With a current archive a run lost at most one
-key, acknowledged at most 78 ms before the disaster. The slowest ejection took 292 ms, and the slowest SDK call outside a
+the restored ledger lacks: all were listed, and six to eight per run were exported. With a current archive a run lost at most
+three for good, acknowledged at most 129 ms before the disaster. The slowest ejection took 292 ms, and the slowest SDK call outside a
 disaster 7.6 s. The single machine was shared and busy. An earlier start was abandoned after 30 s, because the
 recorder could not copy a disk with a socket in it.
 
@@ -91,13 +94,20 @@ corrected sentences, so later runs would not count these cases.
 | A restored ledger refuses every request of a client that has seen a lost record | `Sign` succeeded five times, for keys that the SDK had cached and the ledger had kept | The checkpoint exists so that no vault gets a second key unnoticed, and every call that returns a key compares it. `Sign` names the public key, and is refused for a lost one |
 | A create for the vault of a lost key issues a different key | One key was listed as lost, and then issued again with the same public key. Its session was open in the backup, and resumed | No client had received it before. It signed, and its vault never had another key |
 
-The checker's author also corrected five of its own rules after seeing their reports, and nobody reviewed that:
+### Corrections of the checker
+
+Its author corrected these rules after seeing their reports, and nobody reviewed that. The last four are from f4ec298.
 
 - It expected the CLI to print a restore as an event, although the manual says that it is a warning.
 - It expected a repeated request ID to succeed for a key that the recovery had lost.
 - It separated a lost key's shares by ledger index, which is 0 for a holder that has not seen the record.
 - It required a cheater's report of the delivery, but one was ejected 30 ms after its cheat, before that report.
 - It took the session of an invalid partial signature, which is that of the key, for one in which the signer had cheated.
+- It expected signatures from a lost key in the 3 s before its session, which was open in the backup, issued it again.
+- It took such a resumed session, when that issued a different key, for a second draw of the same committee.
+- It verified a new client's signature against that vault's lost key. The signature is valid under the new one.
+- It dated all pages of a listing after the recovery, although the call began before the disaster. One showed a running
+  closing, which reads after the recovery showed as canceled.
 
 ### Not checked
 
