@@ -51,6 +51,7 @@ Each file records one design decision: the problem, the options with their figur
 | [rejoin](rejoin.md) | Old and empty disks | |
 | [leader-health](leader-health.md) | Replacing an impaired leader | |
 | [scheduler](scheduler.md) | One limiter, one worker pool and the load signal | |
+| [separate-machines](separate-machines.md) | The scheduler and cheaper disputes with 2-core replicas | |
 | [admission](admission.md) | Admission control | [one-deadline](one-deadline.md), [scheduler](scheduler.md) |
 | [ledger-indices](ledger-indices.md) | Finding keys by operator | [sticky-committees](sticky-committees.md) |
 | [repair-policy](repair-policy.md) | When keys are reshared | [sticky-committees](sticky-committees.md) |
