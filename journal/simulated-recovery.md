@@ -76,3 +76,5 @@ interceptor now withholds that operator's heartbeats.
 - Retirements were expected within 90 s, but each scan can back off for a minute. They have four more minutes.
 - `crypto/hpke` accepts no random source, so a replaced VRF key changed the trace digest between processes. A cache had
   hidden that from the test. The simulation now seals with a derived ephemeral key.
+
+The first fix for seed 103857 sent audits to an impaired replica even when the four others were healthy, and `TestOperatorsLeaveImpairedFollower` failed. Audits and lookups now avoid impaired replicas while three others are connected.

@@ -73,27 +73,33 @@ func (s *outcomeStream) choosePreferredReplica() int {
 	return replica % protocol.RefereeCount
 }
 
-// findReplica returns the first connected replica at or cyclically after start. It includes impaired ones, because
-// audits and lookups need several replicas, and the only one that is not impaired may be compromised.
+// findReplica returns the replica for an audit or a lookup. These need several replicas, of which one may be
+// compromised, so they avoid impaired ones only while a majority is not impaired.
 func (s *outcomeStream) findReplica(start int) (replica int, found bool) {
-	for offset := range protocol.RefereeCount {
-		replica = (start + offset) % protocol.RefereeCount
-		if s.node.link.IsConnected(replica) {
-			return replica, true
-		}
-	}
-	return 0, false
+	return s.findConnectedReplica(start, protocol.RefereeCount/2+1)
 }
 
-// findStreamReplica is findReplica, but prefers a replica that is not impaired unless the last request failed.
-func (s *outcomeStream) findStreamReplica(start int) (replica int, found bool) {
+// findConnectedReplica returns the first connected replica at or cyclically after start. It skips impaired ones if at
+// least minUnimpairedCount others are connected, unless the last request failed.
+func (s *outcomeStream) findConnectedReplica(start, minUnimpairedCount int) (replica int, found bool) {
+	var connected, unimpaired []int
 	for offset := range protocol.RefereeCount {
 		replica = (start + offset) % protocol.RefereeCount
-		if s.failureCount == 0 && s.node.link.IsConnected(replica) && s.node.loop.Now() >= s.impairedUntil[replica] {
-			return replica, true
+		if !s.node.link.IsConnected(replica) {
+			continue
+		}
+		connected = append(connected, replica)
+		if s.node.loop.Now() >= s.impairedUntil[replica] {
+			unimpaired = append(unimpaired, replica)
 		}
 	}
-	return s.findReplica(start)
+	switch {
+	case s.failureCount == 0 && len(unimpaired) >= minUnimpairedCount:
+		return unimpaired[0], true
+	case len(connected) > 0:
+		return connected[0], true
+	}
+	return 0, false
 }
 
 // avoidReplica moves the stream away from an impaired replica.
@@ -134,7 +140,7 @@ func (s *outcomeStream) sendRequest() {
 	if s.failureCount == 0 && n.link.IsConnected(s.preferred) && n.loop.Now() >= s.preferredRetryAt {
 		start = s.preferred
 	}
-	replica, found := s.findStreamReplica(start)
+	replica, found := s.findConnectedReplica(start, 1)
 	if !found {
 		return
 	}
