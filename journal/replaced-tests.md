@@ -233,3 +233,7 @@ Four of the [scheduler's replacements](#tests-of-the-scheduler) are looser than 
 | The bound on stalled sessions | As strict, since `TestStalledSessionsAreBounded` requires at most 128 of a whole leader |
 | A trial task instead of a probe for a stalled replica | Looser, and accepted. One key per trial waits 150 ms, where none did. The interval between trials doubles, and the test keeps its 250 ms and exact counts |
 | `TestSecondVerifierAddsNoNetworkDelay` | Looser as a number, and accepted on the first review's measurement, which was not repeated: the original form still gives 294 ms. The test no longer compares with version 2, so it is now only a bound on the latency |
+
+## A precondition of the leak test
+
+`TestTenantRecoversFromALeakWithTheRecoveryKeyAlone` killed every replica and then exported a share, without waiting until the operator had received the key's record. It failed once on a loaded machine. It now checks every member's share after the create, and its other assertions are unchanged. We inferred the cause from the error, and no second model has reviewed the change.

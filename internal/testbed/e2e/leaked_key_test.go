@@ -132,6 +132,7 @@ func TestTenantRecoversFromALeakWithTheRecoveryKeyAlone(t *testing.T) {
 	s.requireOutput("key create vault --profile leaked.toml", "pinned        true")
 	key := protocoltest.Require(runKeyforge[*client.Key](ctx, "key", "get", "vault", "--profile",
 		s.getPath("leaked.toml")))
+	requireValidShares(t, ctx, c, key) // Outcomes reach operators in batches, and one later exports without the referee.
 	s.requireOutput("referee backup --output archive", "")
 
 	stopLoad, isLockedOut := s.startLoad(), new(atomic.Bool)
