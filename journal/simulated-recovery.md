@@ -58,8 +58,8 @@ interceptor now withholds that operator's heartbeats.
 - If operators lose power with the referee, a key from the last 5 s can vanish unlisted, because shares are synced
   lazily: 4 of 624 disasters. No recorded backup holds such a key. The manual now states it, and the simulation waits.
 - Four replicas were impaired by their clocks, and the fifth lied. An operator with an empty disk sent its stream, its
-  audits and its lookups to that one alone, and never regained the omitted shares: seed 103857. Audits and lookups now
-  disregard impairment, and a replica that the stream leaves counts as impaired for 30 s.
+  audits and its lookups to that one alone, and never regained the omitted shares: seed 103857. Audits and lookups then
+  disregarded impairment, and a replica that the stream leaves counts as impaired for 30 s.
 - A genesis operator first started after the backup. Nobody retained its first epoch, so the restored pool was too small
   for a reinstated retirement: seed 105189, and [lossy-recovery](lossy-recovery.md).
 
