@@ -154,11 +154,7 @@ func readShares(paths []string, publicKey []byte, warnings io.Writer) (shares []
 }
 
 func fetchKey(ctx context.Context, profilePath string, flags *clientFlags, publicKey []byte) (*client.Key, error) {
-	settings, err := client.LoadProfile(profilePath)
-	if err != nil {
-		return nil, err
-	}
-	connection, err := client.New(settings)
+	connection, err := client.Open(profilePath)
 	if err != nil {
 		return nil, err
 	}
