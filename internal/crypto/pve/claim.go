@@ -2,9 +2,11 @@ package pve
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/parallel"
 )
 
 // maxEvaluatedRecipientCount is the number of recipients up to which computing each F(n_i), with about 6 additions per
@@ -132,11 +134,11 @@ func verifyCombination(claims []*Claim) bool {
 			equationsByGroup[sum.group] = append(equationsByGroup[sum.group], sum)
 		}
 	}
-	for g, equations := range equationsByGroup {
-		weights := group.NewTranscript(g, batchDomain).Append(digests...).ComputeWeights(len(equations))
-		if !combineSums(weights, equations).isIdentity() {
-			return false
-		}
-	}
-	return true
+	groups, isSatisfied := slices.Collect(maps.Keys(equationsByGroup)), make([]bool, len(equationsByGroup))
+	parallel.RunEach(len(groups), func(index int) {
+		equations := equationsByGroup[groups[index]]
+		weights := group.NewTranscript(groups[index], batchDomain).Append(digests...).ComputeWeights(len(equations))
+		isSatisfied[index] = combineSums(weights, equations).isIdentity()
+	})
+	return !slices.Contains(isSatisfied, false)
 }

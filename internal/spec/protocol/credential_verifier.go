@@ -1,12 +1,15 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/parallel"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
@@ -51,6 +54,8 @@ func (v *CredentialVerifier) verifyCredentials(
 		return fmt.Errorf("%d credentials for %d members", len(credentials), len(members))
 	}
 	var encoded []byte
+	var unknownIndices []int
+	var unknownDigests []Digest
 	for index := range credentials {
 		credential, member := &credentials[index], &members[index]
 		isNamed := func(curve group.ID) bool { return credential.EpochKeys.isNamedBy(member, curve) }
@@ -60,13 +65,23 @@ func (v *CredentialVerifier) verifyCredentials(
 		}
 		encoded = wire.Append(encoded[:0], credential)
 		digest := ComputeDigest("credential", encoded)
-		if _, found := v.verified.Get(digest); found {
-			continue
+		if _, found := v.verified.Get(digest); !found {
+			unknownIndices, unknownDigests = append(unknownIndices, index), append(unknownDigests, digest)
 		}
-		if err := credential.Verify(v.authority); err != nil {
-			return fmt.Errorf("member %d: %w", index+1, err)
-		}
-		v.verified.Add(digest, struct{}{})
 	}
-	return nil
+	errs := make([]error, len(unknownIndices))
+	var hasFailed atomic.Bool // An invalid committee must not cost more than a few verifications.
+	parallel.RunEach(len(unknownIndices), func(position int) {
+		if hasFailed.Load() {
+			return
+		}
+		index := unknownIndices[position]
+		if err := credentials[index].Verify(v.authority); err != nil {
+			errs[position] = fmt.Errorf("member %d: %w", index+1, err)
+			hasFailed.Store(true)
+			return
+		}
+		v.verified.Add(unknownDigests[position], struct{}{})
+	})
+	return cmp.Or(errs...)
 }

@@ -1,9 +1,12 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/parallel"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
@@ -83,9 +86,30 @@ func (r *KeyRecord) FindSpareDealers(threshold int) IndexSet {
 
 // verifyDisputedCertificate checks that every member that is not ejected has acknowledged each qualified
 // dealing or is a recipient of its justification. The referee alone has checked the justifications' proofs.
-func (s *Session) verifyDisputedCertificate(certificate *Certificate, dispute *DisputeRecord) error {
+// If the indices and sizes are valid, it runs computations beside the verification of the signatures.
+func (s *Session) verifyDisputedCertificate(
+	certificate *Certificate, dispute *DisputeRecord, computations ...func(),
+) error {
 	var batch signature.Batch
-	if err := errors.Join(s.verifyDealers(certificate, &batch),
+	if err := s.prepareDisputedCertificate(certificate, dispute, &batch); err != nil {
+		return err
+	}
+	var dealerErr, signatureErr error
+	verifySignatures := func() {
+		if !batch.Verify() {
+			signatureErr = errors.New("a header, an acknowledgement or a receipt has an invalid signature")
+		}
+	}
+	parallel.RunAll(append([]func(){verifySignatures, func() { dealerErr = s.verifyDealers(certificate) }},
+		computations...)...)
+	return cmp.Or(dealerErr, signatureErr)
+}
+
+// prepareDisputedCertificate checks the indices and sizes, and adds the signatures to batch.
+func (s *Session) prepareDisputedCertificate(
+	certificate *Certificate, dispute *DisputeRecord, batch *signature.Batch,
+) error {
+	if err := errors.Join(s.ValidateTranscript(&certificate.Transcript),
 		s.validateHeaderOrder(dispute.ExcludedHeaders)); err != nil {
 		return err
 	}
@@ -99,13 +123,8 @@ func (s *Session) verifyDisputedCertificate(certificate *Certificate, dispute *D
 			dispute.Ejected.ListIndices(), s.GetFaultLimit())
 	}
 	var headerDigests HeaderDigests
-	for index := range certificate.Headers {
-		header := &certificate.Headers[index]
-		headerDigests[header.Dealer-1] = s.ComputeHeaderDigest(header)
-	}
-	for index := range dispute.ExcludedHeaders {
-		header := &dispute.ExcludedHeaders[index]
-		headerDigests[header.Dealer-1] = s.ComputeHeaderDigest(header)
+	for _, header := range slices.Concat(certificate.Headers, dispute.ExcludedHeaders) {
+		headerDigests[header.Dealer-1] = s.ComputeHeaderDigest(&header)
 		batch.Add(s.GetDealer(header.Dealer).SigningKey, headerDigests[header.Dealer-1], header.Signature)
 	}
 	var served [MaxCommitteeSize]IndexSet // By dealer: the members that can obtain a valid share from it.
@@ -139,9 +158,6 @@ func (s *Session) verifyDisputedCertificate(certificate *Certificate, dispute *D
 			return fmt.Errorf("members %v neither acknowledged dealer %d nor are recipients of its justification",
 				unserved.ListIndices(), dealer)
 		}
-	}
-	if !batch.Verify() {
-		return errors.New("a header, an acknowledgement or a receipt has an invalid signature")
 	}
 	return nil
 }

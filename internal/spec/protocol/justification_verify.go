@@ -3,8 +3,11 @@ package protocol
 import (
 	"bytes"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/parallel"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/pve"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 )
@@ -32,23 +35,20 @@ func (s *Session) VerifyJustification(dealing *ParsedDealing, justification *Jus
 // Unlike that, it also verifies justifications of which only the receipt is signed.
 func (s *Session) VerifyJustifications(checks []*JustificationCheck) {
 	areAllAuthentic := len(checks) > 1 && s.authenticateJustifications(checks)
-	keysByRecipients := make(map[IndexSet][]group.Point)
-	var claims []*pve.Claim
-	var decoded []*JustificationCheck
-	for _, check := range checks {
+	keysByRecipients := s.newKeyDecoders(checks)
+	claims := make([]*pve.Claim, len(checks))
+	parallel.RunEach(len(checks), func(index int) {
+		check := checks[index]
 		if !areAllAuthentic {
 			check.Err = s.authenticateJustification(&check.Dealing.Header, check.Justification)
 			if check.Err != nil {
-				continue
+				return
 			}
 		}
-		var claim *pve.Claim
-		claim, check.Err = s.decodeJustification(check, check.Justification.Hints, keysByRecipients)
-		if check.Err == nil {
-			claims, decoded = append(claims, claim), append(decoded, check)
-		}
-	}
-	ciphertexts, errs := pve.VerifyClaims(claims)
+		claims[index], check.Err = s.decodeJustification(check, check.Justification.Hints, keysByRecipients)
+	})
+	decoded := slices.DeleteFunc(slices.Clone(checks), func(check *JustificationCheck) bool { return check.Err != nil })
+	ciphertexts, errs := pve.VerifyClaims(slices.DeleteFunc(claims, func(claim *pve.Claim) bool { return claim == nil }))
 	for index, check := range decoded {
 		check.Ciphertext = ciphertexts[index]
 		if errs[index] != nil {
@@ -57,10 +57,20 @@ func (s *Session) VerifyJustifications(checks []*JustificationCheck) {
 	}
 }
 
+// keyDecoders holds, for each set of recipients, a function that decodes their encryption keys at most once.
+type keyDecoders map[IndexSet]func() ([]group.Point, error)
+
+func (s *Session) newKeyDecoders(checks []*JustificationCheck) keyDecoders {
+	decoders := make(keyDecoders)
+	for _, check := range checks {
+		recipients := check.Justification.Receipt.Recipients
+		decoders[recipients] = sync.OnceValues(func() ([]group.Point, error) { return s.decodeEncryptionKeys(recipients) })
+	}
+	return decoders
+}
+
 // verifyWithoutHints returns the result for an authentic justification that a judge of the signed bytes reaches.
-func (s *Session) verifyWithoutHints(
-	check *JustificationCheck, keysByRecipients map[IndexSet][]group.Point,
-) (*pve.Ciphertext, error) {
+func (s *Session) verifyWithoutHints(check *JustificationCheck, keysByRecipients keyDecoders) (*pve.Ciphertext, error) {
 	claim, err := s.decodeJustification(check, nil, keysByRecipients)
 	if err != nil {
 		return nil, err
@@ -100,22 +110,18 @@ func (s *Session) authenticateJustifications(checks []*JustificationCheck) bool 
 	return batch.Verify()
 }
 
-// decodeJustification checks an authentic justification up to the equation of its encryption. keysByRecipients is a
-// cache.
+// decodeJustification checks an authentic justification up to the equation of its encryption.
 func (s *Session) decodeJustification(
-	check *JustificationCheck, hints []byte, keysByRecipients map[IndexSet][]group.Point,
+	check *JustificationCheck, hints []byte, keysByRecipients keyDecoders,
 ) (*pve.Claim, error) {
 	receipt := &check.Justification.Receipt
 	if err := s.validateReceipt(receipt); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidJustification, err)
 	}
 	recipients := receipt.Recipients
-	if keysByRecipients[recipients] == nil {
-		keys, err := s.decodeEncryptionKeys(recipients)
-		if err != nil {
-			return nil, err
-		}
-		keysByRecipients[recipients] = keys
+	keys, err := keysByRecipients[recipients]()
+	if err != nil {
+		return nil, err
 	}
 	padCommitments := s.decodePadHints(receipt, hints)
 	if padCommitments == nil {
@@ -123,8 +129,7 @@ func (s *Session) decodeJustification(
 			return nil, err
 		}
 	}
-	claim, err := pve.DecodeClaim(s.newStatement(check.Dealing, receipt, keysByRecipients[recipients]),
-		check.Justification.Encryption, hints)
+	claim, err := pve.DecodeClaim(s.newStatement(check.Dealing, receipt, keys), check.Justification.Encryption, hints)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidJustification, err)
 	}

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -160,16 +161,18 @@ func (s *Session) buildDisputedKey(
 	if certificate.Possession, err = s.AggregatePossession(dealings); err != nil {
 		return nil, err
 	}
-	if err := s.verifyDisputedCertificate(certificate, &dispute); err != nil {
-		return nil, err
-	}
-	if err := s.verifyBases(certificate, draft, inputs); err != nil {
-		return nil, err
-	}
+	var basisErr error
 	dispute.RecoveryDigest = (Digest{})
-	if len(justified) > 0 {
-		key.Recovery = s.NewRecovery(justified)
-		dispute.RecoveryDigest = key.Recovery.ComputeDigest()
+	certificateErr := s.verifyDisputedCertificate(certificate, draft.Dispute,
+		func() { basisErr = s.verifyBases(certificate, draft, inputs) },
+		func() {
+			if len(justified) > 0 {
+				key.Recovery = s.NewRecovery(justified)
+				dispute.RecoveryDigest = key.Recovery.ComputeDigest()
+			}
+		})
+	if err := cmp.Or(certificateErr, basisErr); err != nil {
+		return nil, err
 	}
 	key.Record, err = s.NewKeyRecord(certificate, &dispute, vrfKey)
 	return key, err

@@ -154,7 +154,7 @@ func (s *Session) VerifyKeyOrigin(record *KeyRecord) (err error) {
 	if certificate.Transcript, err = s.RemoveOffset(record); err != nil {
 		return err
 	}
-	return s.verifyDealers(&certificate, new(signature.Batch))
+	return s.verifyDealers(&certificate)
 }
 
 func (s *Session) checkPublicKey(record *KeyRecord) error {

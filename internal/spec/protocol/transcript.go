@@ -207,8 +207,12 @@ var errCertificateSignature = errors.New("a header or an endorsement has an inva
 // prepareUnanimousCertificate checks everything but the signatures, which it adds to the empty batch.
 func (s *Session) prepareUnanimousCertificate(certificate *Certificate, batch *signature.Batch) error {
 	batch.NonceHints = certificate.ProofHints.Signatures
-	if err := s.verifyDealers(certificate, batch); err != nil {
+	if err := s.verifyDealers(certificate); err != nil {
 		return err
+	}
+	for index := range certificate.Headers {
+		header := &certificate.Headers[index]
+		batch.Add(s.GetDealer(header.Dealer).SigningKey, s.ComputeHeaderDigest(header), header.Signature)
 	}
 	if len(certificate.Endorsements) != len(s.Members) || !s.IsReshare() && len(certificate.Headers) != len(s.Members) {
 		return fmt.Errorf("%d endorsements and %d dealers, expected all %d members", len(certificate.Endorsements),
@@ -222,15 +226,14 @@ func (s *Session) prepareUnanimousCertificate(certificate *Certificate, batch *s
 	return nil
 }
 
-// verifyDealers checks the proofs of possession and the joint constant term, and adds the headers' signatures to batch.
-func (s *Session) verifyDealers(certificate *Certificate, batch *signature.Batch) error {
+// verifyDealers checks the proofs of possession and the joint constant term, but not the headers' signatures.
+func (s *Session) verifyDealers(certificate *Certificate) error {
 	if err := s.ValidateTranscript(&certificate.Transcript); err != nil {
 		return err
 	}
 	var labels, encodedConstants [][]byte
 	for index := range certificate.Headers {
 		header := &certificate.Headers[index]
-		batch.Add(s.GetDealer(header.Dealer).SigningKey, s.ComputeHeaderDigest(header), header.Signature)
 		labels = append(labels, s.ComputePossessionLabel(header.Dealer))
 		encodedConstants = append(encodedConstants, header.Constant)
 	}
