@@ -130,8 +130,7 @@ func (d *dispute) evaluateRounds() {
 	if d.repeatJustifications(result.expected) || d.closeIfDecided(result) {
 		return
 	}
-	// Each further answer would outdate a draft, so a busy runner builds only one before the closing.
-	if !d.isBusy || !result.isProving && (d.draft == nil || !d.draft.isVerifying) {
+	if d.isDraftDue(result) {
 		d.updateDraft(result.expected)
 	}
 	for d.hasPassed(d.retransmitTime) {
@@ -140,6 +139,16 @@ func (d *dispute) evaluateRounds() {
 		d.lastRetransmitTime, d.retransmitTime = d.now, d.now+d.retransmitInterval
 	}
 	d.timer.RestartTimer(loop, d.nextTime-d.now, d.evaluateRounds)
+}
+
+// isDraftDue reports whether to build the key before the closing. Each further answer outdates a draft, and the second
+// replica finishes one before it starts the next. So an idle runner first waits for the t answers that the honest
+// dealers alone supply, and a busy one builds only one draft.
+func (d *dispute) isDraftDue(result qualification) bool {
+	if d.isBusy {
+		return !result.isProving && (d.draft == nil || !d.draft.isVerifying)
+	}
+	return !result.isProving || d.proofDeadline != 0
 }
 
 // closeIfDecided reports whether it has issued the key, aborted the dispute, or started another evaluation.
