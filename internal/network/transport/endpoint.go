@@ -24,6 +24,10 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
 
+// maxOperatorCallCount limits the concurrent handler calls for operators' links. A handler that serializes its calls
+// would otherwise take one message of a replica per message of every operator. See journal/large-pools.md.
+const maxOperatorCallCount = 16
+
 var (
 	errNoLink       = errors.New("no link has been established yet")
 	errDisconnected = errors.New("the peer was disconnected locally")
@@ -45,11 +49,15 @@ type Endpoint struct {
 	goroutines sync.WaitGroup
 	started    chan struct{} // closed once handler is set
 	handler    message.Handler
+	// operatorCalls is a semaphore of size maxOperatorCallCount.
+	operatorCalls chan struct{}
 
 	mutex sync.RWMutex
 	// peers has an entry for every key that was ever dialed or authorized, so that reconnecting
 	// does not reset a peer's rate limit.
 	peers map[signature.PublicKey]*peerState
+	// keepaliveGroups partitions peers. It is filled from the first group on.
+	keepaliveGroups [keepaliveGroupCount][]*peerState
 }
 
 // New returns an endpoint that has bound options.Listen. It handles no link until Run.
@@ -65,6 +73,8 @@ func New(options Options) (*Endpoint, error) {
 		warnings: rate.Sometimes{First: 20, Interval: time.Second},
 		started:  make(chan struct{}),
 		peers:    make(map[signature.PublicKey]*peerState),
+
+		operatorCalls: make(chan struct{}, maxOperatorCallCount),
 	}
 	if options.Listen != "" {
 		// Keepalive frames replace TCP keepalives, and also detect a paused peer.
@@ -84,8 +94,8 @@ func (e *Endpoint) GetAddress() string { return e.listener.Addr().String() }
 // Run serves links until ctx is done or Close is called, and returns after the last call to handler.
 //
 // Calls to handler for different links are concurrent, and a call that blocks stops reading from
-// its link. HandleConnect is called for every new link, HandleDisconnect when a peer's last link
-// has closed. Run may be called once.
+// its link. At most maxOperatorCallCount calls are for operators. HandleConnect is called for every
+// new link, HandleDisconnect when a peer's last link has closed. Run may be called once.
 func (e *Endpoint) Run(ctx context.Context, handler message.Handler) {
 	e.handler = handler
 	close(e.started)
@@ -187,21 +197,13 @@ func (e *Endpoint) Disconnect(key signature.PublicKey) {
 	}
 }
 
-// monitorLinks sends keepalives and closes silent links until the endpoint is closed. One ticker
-// serves all links, so an idle process has one timer wake-up per interval.
-func (e *Endpoint) monitorLinks() {
-	ticker := time.NewTicker(e.options.KeepaliveInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-e.ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		for _, l := range e.listLinks() {
-			l.checkLiveness()
-		}
+// callHandler runs call, which invokes the handler for peer.
+func (e *Endpoint) callHandler(peer *peerState, call func()) {
+	if peer.role == RoleOperator {
+		e.operatorCalls <- struct{}{}
+		defer func() { <-e.operatorCalls }()
 	}
+	call()
 }
 
 func (e *Endpoint) logWarning(text string, attributes ...any) {

@@ -78,7 +78,7 @@ func TestBothCopiesOfOneIdentityWork(t *testing.T) {
 		server.expectMessage(t, 2)
 	}
 	first.Close()
-	waitUntil(t, "one link remains", func() bool { return len(server.listLinks()) == 1 })
+	waitUntil(t, "one link remains", func() bool { return len(server.getSendLinks(first.key)) == 1 })
 	server.waitForEvents(t, 2, 0)
 	second.Close()
 	server.waitForEvents(t, 2, 1)

@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,14 +13,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
 
-const (
-	// maxSilentTicks is the number of consecutive keepalive intervals without input that close a
-	// link. A live peer sends at least once in every two. Counting ticks instead of elapsed time
-	// keeps a process that was itself paused from closing its links as idle.
-	maxSilentTicks = 4
-	// minThrottleDelay bounds the timer wake-ups that a peer above its rate limit causes.
-	minThrottleDelay = 10 * time.Millisecond
-)
+// minThrottleDelay bounds the timer wake-ups that a peer above its rate limit causes.
+const minThrottleDelay = 10 * time.Millisecond
 
 // link is one established TLS connection.
 type link struct {
@@ -111,7 +104,7 @@ func (l *link) readMessages() error {
 			continue
 		}
 		e.metrics.receivedMessages.Inc()
-		e.handler.HandleMessage(l.peer.key, m)
+		e.callHandler(l.peer, func() { e.handler.HandleMessage(l.peer.key, m) })
 	}
 }
 
@@ -132,24 +125,4 @@ func (l *link) waitForTokens(limiter *rate.Limiter, count int) {
 	delay = max(delay, minThrottleDelay)
 	l.endpoint.metrics.throttledSeconds.Add(delay.Seconds())
 	eventloop.SleepUnlessDone(l.ctx, delay)
-}
-
-// checkLiveness runs once per keepalive interval.
-func (l *link) checkLiveness() {
-	l.mutex.Lock()
-	if !l.hasSent && l.queue == nil {
-		l.enqueueEmptyFrame()
-	}
-	l.hasSent = false
-	l.mutex.Unlock()
-
-	// A reader that is throttled or inside the handler cannot tell whether the peer is silent.
-	if l.hasReceived.Swap(false) || !l.socket.isReading.Load() {
-		l.silentTicks = 0
-		return
-	}
-	l.silentTicks++
-	if l.silentTicks >= maxSilentTicks {
-		l.abortLink(fmt.Errorf("the peer sent nothing for %s", maxSilentTicks*l.endpoint.options.KeepaliveInterval))
-	}
 }

@@ -63,7 +63,8 @@ func (e *Endpoint) getOrCreatePeer(key signature.PublicKey, role Role) *peerStat
 			acceptLimiter:  rate.NewLimiter(acceptsPerSecond, acceptsPerSecond),
 			lastError:      errNoLink,
 		}
-		e.peers[key] = peer
+		group := &e.keepaliveGroups[len(e.peers)/minKeepaliveGroupSize%len(e.keepaliveGroups)]
+		e.peers[key], *group = peer, append(*group, peer)
 	}
 	return peer
 }
@@ -88,16 +89,6 @@ func (e *Endpoint) getSendLinks(key signature.PublicKey) []*link {
 		}
 	}
 	return peer.links
-}
-
-func (e *Endpoint) listLinks() []*link {
-	e.mutex.RLock()
-	defer e.mutex.RUnlock()
-	links := make([]*link, 0, len(e.peers))
-	for _, peer := range e.peers {
-		links = append(links, peer.links...)
-	}
-	return links
 }
 
 // serveLink registers l, delivers its messages until it fails or ctx is done, and returns the cause.
@@ -132,7 +123,7 @@ func (e *Endpoint) addLink(l *link) {
 		}
 	}
 	peer.isAnnounced = true
-	e.handler.HandleConnect(peer.key)
+	e.callHandler(peer, func() { e.handler.HandleConnect(peer.key) })
 }
 
 func (e *Endpoint) removeLink(l *link, cause error) {
@@ -146,6 +137,6 @@ func (e *Endpoint) removeLink(l *link, cause error) {
 	e.mutex.Unlock()
 	if wasLast && peer.isAnnounced {
 		peer.isAnnounced = false
-		e.handler.HandleDisconnect(peer.key)
+		e.callHandler(peer, func() { e.handler.HandleDisconnect(peer.key) })
 	}
 }
