@@ -26,6 +26,9 @@ type Options struct {
 	Authority *protocol.AuthorityTracker
 	// LatestVersion is the highest protocol version that heartbeats advertise.
 	LatestVersion protocol.Version
+	// HeartbeatOffset, which is below message.HeartbeatInterval, shortens the interval after the first heartbeat to a
+	// leader. That announces itself to all nodes at once, so their heartbeats would otherwise stay synchronized.
+	HeartbeatOffset time.Duration
 	// MeasureLoad, if set, returns the CPU utilization as cpuload.Meter does.
 	MeasureLoad func() int
 	// OnLeader, if set, is called when the leader or its term changes, and when the leader reconnects.
@@ -188,14 +191,14 @@ func (l *Link) handleAnnouncement(from signature.PublicKey, term uint64) {
 	isUnchanged := l.IsLeader(from) && term == l.term
 	l.leader, l.hasLeader, l.term, l.lastAnnouncement = from, true, term, now
 	if !isUnchanged {
-		l.sendHeartbeat()
+		l.sendHeartbeat(message.HeartbeatInterval - l.options.HeartbeatOffset)
 		l.options.OnLeader()
 	}
 }
 
-func (l *Link) sendHeartbeat() {
+func (l *Link) sendHeartbeat(nextDelay time.Duration) {
 	heartbeat := l.heartbeat
 	l.SendToLeader(&heartbeat)
 	eventloop.StopTimer(l.heartbeatTimer)
-	l.heartbeatTimer = l.options.Loop.Schedule(message.HeartbeatInterval, l.sendHeartbeat)
+	l.heartbeatTimer = l.options.Loop.Schedule(nextDelay, func() { l.sendHeartbeat(message.HeartbeatInterval) })
 }

@@ -103,11 +103,11 @@ func (d *Detector) GetState(id protocol.OperatorID) State {
 	return operator.link
 }
 
-// IsOverdue reports whether an operator's link has closed, or it has missed a heartbeat by more than is usual.
+// IsOverdue reports whether an operator is Offline, or will be within overdueMargin unless it sends a heartbeat.
 func (d *Detector) IsOverdue(id protocol.OperatorID) bool {
 	operator := d.getOperator(id)
-	return operator.link == Offline || operator.link == Online &&
-		d.clock-operator.lastHeartbeat > d.computeTimeout(operator)-overdueMargin
+	return operator.link == Offline || operator.link == Unknown && d.clock >= ElectionGrace-overdueMargin ||
+		operator.link == Online && d.clock-operator.lastHeartbeat > d.computeTimeout(operator)-overdueMargin
 }
 
 func (d *Detector) computeTimeout(operator *operatorState) time.Duration {

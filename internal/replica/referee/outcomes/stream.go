@@ -68,7 +68,9 @@ type stream struct {
 	// request is nil once it is being answered.
 	request  *message.CertifiedOutcomeRequest
 	deadline time.Duration
-	timer    eventloop.Timer
+	// offset shortens the first wait for an outcome, so that streams which start together do not poll together.
+	offset time.Duration
+	timer  eventloop.Timer
 	// dueTime is that of the timer, or 0.
 	dueTime       time.Duration
 	isStarted     bool
@@ -123,7 +125,7 @@ func (s *stream) cancelTimer() {
 func (o *server) handleRequest(from machine.Peer, request *message.CertifiedOutcomeRequest) {
 	sub := o.getSubscriber(from.Operator.ID)
 	sub.key = from.Key
-	s := &stream{id: request.StreamID}
+	s := &stream{id: request.StreamID, offset: message.ComputeOffset(from.Key, message.OutcomePollTimeout)}
 	if index := slices.IndexFunc(sub.streams, func(s *stream) bool { return s.id == request.StreamID }); index >= 0 {
 		s = sub.streams[index]
 		sub.streams = slices.Delete(sub.streams, index, index+1)
@@ -134,6 +136,9 @@ func (o *server) handleRequest(from machine.Peer, request *message.CertifiedOutc
 	sub.streams = append(sub.streams, s)
 	s.request, s.deadline = request, o.Now()+message.OutcomePollTimeout
 	s.isStarted = s.isStarted && request.Audit == nil
+	if s.isStarted {
+		s.deadline, s.offset = s.deadline-s.offset, 0
+	}
 	o.serveStreams(sub)
 }
 

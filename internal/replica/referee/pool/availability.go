@@ -1,9 +1,12 @@
 package pool
 
 import (
+	"time"
+
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -25,6 +28,8 @@ func (p *monitor) handleTick(machine.Tick) {
 	}
 	p.publishCondition()
 	p.updateAvailability()
+	p.announceToOperators(int(time.Duration(len(p.registry.Operators)) * (p.Now() - p.announcementTime) /
+		message.AnnouncementInterval))
 }
 
 func (p *monitor) handlePossessionChange(event machine.PossessionChanged) {
@@ -43,7 +48,9 @@ func (p *monitor) publishReachability(id protocol.OperatorID) bool {
 	if state == p.operators[id].reachability {
 		return false
 	}
+	p.reachableCount -= p.countReachable(id)
 	p.operators[id].reachability, p.reachabilityChangeTime = state, p.Now()
+	p.reachableCount += p.countReachable(id)
 	p.Publish(machine.ReachabilityChanged{Operator: id, State: state})
 	return true
 }
@@ -62,17 +69,21 @@ func (p *monitor) isSettled() bool {
 	if p.condition.IsSettled {
 		return true
 	}
-	reachableCount, percent := 0, settledPercent
-	for _, operator := range p.registry.Operators {
-		if operator.IsDrawable() && operator.Availability == record.AvailabilityOnline && p.isReachable(operator.ID) {
-			reachableCount++
-		}
-	}
+	percent := settledPercent
 	if p.Now()-p.reachabilityChangeTime >= liveness.TickInterval {
 		percent = minSettledPercent
 	}
-	return !p.detector.IsInGrace() || reachableCount >= int(p.Genesis.Threshold) &&
-		100*reachableCount >= percent*p.onlineCount
+	return !p.detector.IsInGrace() || p.reachableCount >= int(p.Genesis.Threshold) &&
+		100*p.reachableCount >= percent*p.onlineCount
+}
+
+// countReachable returns the operator's contribution to reachableCount.
+func (p *monitor) countReachable(id protocol.OperatorID) int {
+	operator := p.registry.Operators[id]
+	if p.operators[id].reachability == liveness.Online && operator.IsDrawable() && !operator.IsUnavailable() {
+		return 1
+	}
+	return 0
 }
 
 func (p *monitor) isReachable(id protocol.OperatorID) bool {
@@ -96,7 +107,7 @@ func (p *monitor) updateAvailability() {
 			transitions = append(transitions, transition)
 		}
 		// The followers start to observe an overdue operator, so that their timeouts end with the leader's.
-		if p.detector.IsOverdue(operator.ID) || p.detector.GetState(operator.ID) == liveness.Unknown {
+		if p.detector.IsOverdue(operator.ID) {
 			transition.Availability = max(transition.Availability, record.AvailabilityOffline)
 		}
 		if transition.Availability > operator.Availability {

@@ -50,7 +50,9 @@ type observer struct {
 // subject is the state of one probed operator. Its times are on observer.clock.
 type subject struct {
 	// silenceStart is the time of the first round of probes after the last heartbeat.
-	silenceStart             time.Duration
+	silenceStart time.Duration
+	// nextProbeTime applies while the ledger shows the operator online.
+	nextProbeTime            time.Duration
 	suspicionEnd, lossExpiry time.Duration
 	hasAnswered              bool
 	// judgedSize is the ledger size up to which the draws that skip the operator are accepted or refused.
@@ -146,7 +148,10 @@ func (o *observer) probeSubjects() {
 }
 
 func (o *observer) probeSubject(operator *ledger.Operator, s *subject) {
-	if o.GetView().HasVersion3Rules() && o.IsConnected(operator.SigningKey) {
+	// A leader that is briefly late suspects the whole pool, so an online operator gets one probe per probeTimeout.
+	isDue := operator.Availability != record.AvailabilityOnline || o.clock >= s.nextProbeTime
+	if isDue && o.GetView().HasVersion3Rules() && o.IsConnected(operator.SigningKey) {
+		s.nextProbeTime = o.clock + probeTimeout
 		o.Send(operator.SigningKey, new(message.HeartbeatRequest))
 	}
 	// Another machine checks the shares of lost operators for the leader.
@@ -179,6 +184,9 @@ func (o *observer) probeSubject(operator *ledger.Operator, s *subject) {
 func (o *observer) handleHeartbeat(from machine.Peer, heartbeat *message.Heartbeat) {
 	if s := o.subjects[from.Operator.ID]; s != nil && heartbeat.LatestVersion >= o.GetView().GetProtocolVersion() {
 		s.silenceStart, s.hasAnswered = o.clock+probeInterval, true
+		if from.Operator.Availability == record.AvailabilityOnline {
+			s.silenceStart = max(s.silenceStart, s.nextProbeTime)
+		}
 	}
 }
 
@@ -189,6 +197,9 @@ func (o *observer) handleConnect(peer machine.Connected) {
 	}
 	if !o.isStarting() {
 		o.answerStarts[peer.Operator.ID] = o.clock
+	}
+	if s := o.subjects[peer.Operator.ID]; s != nil {
+		s.nextProbeTime = 0 // The last probe may have been lost with the previous link.
 	}
 	if o.dealProbes[peer.Operator.ID] != nil { // Its return waits for the answer.
 		o.sendDealProbe(peer.Operator)

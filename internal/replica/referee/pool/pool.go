@@ -3,6 +3,7 @@
 package pool
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
@@ -19,11 +20,15 @@ type monitor struct {
 	term     uint64
 	detector *liveness.Detector
 
-	// registry is the one that the next three fields describe.
+	// registry is the one that the next four fields describe.
 	registry                                *ledger.Registry
 	operatorDirectory, coordinatorDirectory *message.Directory
-	// onlineCount counts the drawable operators that are online.
-	onlineCount int
+	// onlineCount counts the drawable operators that are online, and reachableCount those of them that reach this leader.
+	onlineCount, reachableCount int
+
+	// A round of announcements started at announcementTime, and has reached the operators below announcedCount.
+	announcementTime time.Duration
+	announcedCount   int
 
 	// operators is indexed by operator ID.
 	operators []*operatorState
@@ -68,7 +73,7 @@ func Start(c *Context) {
 	machine.HandleEvent(c, p.handleTick)
 	machine.HandleEvent(c, func(machine.AnnouncementDue) { p.announceLeadership() })
 	machine.HandleEvent(c, func(machine.Committed) { p.handleRegistry(p.GetView().GetRegistry()) })
-	machine.HandleEvent(c, func(peer machine.Connected) { p.Send(peer.Key, &message.LeaderAnnouncement{Term: p.term}) })
+	machine.HandleEvent(c, func(peer machine.Connected) { p.sendAnnouncement(peer.Key) })
 	machine.HandleEvent(c, p.handleDisconnect)
 	machine.HandleEvent(c, p.handlePossessionChange)
 	machine.HandleEvent(c, func(event machine.OperatorExpired) { p.operators[event.Operator].isExpired = true })
@@ -87,24 +92,52 @@ func Start(c *Context) {
 
 func (p *monitor) startTerm(event machine.TermStarted) {
 	p.term = event.Term
+	p.recordMissingLinks()
 	p.handleRegistry(p.GetView().GetRegistry())
 	p.announceLeadership()
 }
 
-func (p *monitor) announceLeadership() {
-	announcement := &message.LeaderAnnouncement{Term: p.term}
-	announceTo := func(peer signature.PublicKey) {
-		if p.IsConnected(peer) {
-			p.Send(peer, announcement)
-		}
-	}
-	for _, parties := range [...][]protocol.Party{p.Genesis.Referees, p.Genesis.Coordinators} {
-		for _, party := range parties {
-			announceTo(party.Key)
-		}
-	}
+// recordMissingLinks denies the grace period to the operators that have failed with or before the last leader. If more
+// than a third lack a link, this replica may have just started, and they are still connecting.
+func (p *monitor) recordMissingLinks() {
+	var missing []protocol.OperatorID
+	poolSize := 0
 	for _, operator := range p.GetView().GetRegistry().Operators {
-		announceTo(operator.SigningKey)
+		if operator.IsUnavailable() {
+			continue
+		}
+		poolSize++
+		if !p.IsConnected(operator.SigningKey) {
+			missing = append(missing, operator.ID)
+		}
+	}
+	if 100*(poolSize-len(missing)) >= minSettledPercent*poolSize {
+		for _, id := range missing {
+			p.detector.RecordDisconnect(id)
+		}
+	}
+}
+
+// announceLeadership completes the current round of announcements and starts the next. The ticks of one
+// message.AnnouncementInterval share a round's operators, because other messages would queue behind one burst.
+func (p *monitor) announceLeadership() {
+	for _, party := range slices.Concat(p.Genesis.Referees, p.Genesis.Coordinators) {
+		p.sendAnnouncement(party.Key)
+	}
+	p.announceToOperators(len(p.registry.Operators))
+	p.announcementTime, p.announcedCount = p.Now(), 0
+}
+
+// announceToOperators continues the round up to the operator ID endID.
+func (p *monitor) announceToOperators(endID int) {
+	for ; p.announcedCount < min(endID, len(p.registry.Operators)); p.announcedCount++ {
+		p.sendAnnouncement(p.registry.Operators[p.announcedCount].SigningKey)
+	}
+}
+
+func (p *monitor) sendAnnouncement(peer signature.PublicKey) {
+	if p.IsConnected(peer) {
+		p.Send(peer, &message.LeaderAnnouncement{Term: p.term})
 	}
 }
 
@@ -120,7 +153,7 @@ func (p *monitor) handleRegistry(registry *ledger.Registry) {
 	if registry == previous {
 		return
 	}
-	p.registry, p.onlineCount = registry, 0
+	p.registry, p.onlineCount, p.reachableCount = registry, 0, 0
 	p.operatorDirectory, p.coordinatorDirectory = NewDirectory(p.Genesis, registry, false),
 		NewDirectory(p.Genesis, registry, true)
 	p.addOperators(len(registry.Operators))
@@ -128,6 +161,7 @@ func (p *monitor) handleRegistry(registry *ledger.Registry) {
 		if operator.IsDrawable() && operator.Availability == record.AvailabilityOnline {
 			p.onlineCount++
 		}
+		p.reachableCount += p.countReachable(operator.ID)
 		p.publishReachability(operator.ID)
 	}
 	p.publishCondition()

@@ -97,12 +97,12 @@ func (p *monitor) computeReportQuorum() int {
 // isReported reports whether the leader acts on value, in the ascending list that getList selects from each report.
 // The followers of a quorum need not list the same value: each refuses draws for its own.
 func isReported[T cmp.Ordered](p *monitor, value T, getList func(*receivedReport) []T) bool {
-	reportCount, isListed, reportQuorum := 0, false, p.computeReportQuorum()
+	reportCount, isListed := 0, false
 	for replica := range p.returnReports {
 		report := &p.returnReports[replica]
 		if _, found := slices.BinarySearch(getList(report), value); len(getList(report)) > 0 && p.Now() < report.expiry {
 			reportCount, isListed = reportCount+1, isListed || found
-			if isListed && reportCount >= reportQuorum || found && replica == p.ReplicaIndex {
+			if isListed && reportCount >= p.computeReportQuorum() || found && replica == p.ReplicaIndex {
 				return true
 			}
 		}
