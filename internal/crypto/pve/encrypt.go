@@ -28,6 +28,9 @@ var getProverTables = cachePerGroup(func(g group.Group) *proverTables {
 	return tables
 })
 
+// PrepareProver builds the tables that the first call of Encrypt with keys in keyGroup would build.
+func PrepareProver(keyGroup group.Group) { getProverTables(keyGroup) }
+
 // Encrypt returns the ciphertext of shares, one per recipient, followed by the
 // proof. It does not compare the shares with the commitments: call Verify
 // before signing the result.

@@ -9,6 +9,8 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/pve"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/cpuload"
 	"github.com/fuller-keyforge/keyforge/internal/node/daemon"
@@ -93,6 +95,8 @@ func RunWithMiddleware(
 		served <- control.Serve(ctx, listener, local)
 		stop()
 	}()
+	// A dispute waits for its slowest prover, and most committees of a new pool have one that has never proved.
+	pve.PrepareProver(group.Ed25519Group)
 	debug.FreeOSMemory() // The genesis of a large pool leaves megabytes of garbage.
 	unmapStartupPages()
 	process.Run(ctx, node)

@@ -140,7 +140,7 @@ func BenchmarkVerifyJustifications(b *testing.B) {
 				recipients.Add(protocol.Index(22 + i))
 			}
 			checks := newJustificationChecks(s, protocol.NewIndexRange(21), recipients)
-			for _, batchSize := range []int{1, 7, 21} {
+			for _, batchSize := range []int{1, 3, 7, 21} {
 				b.Run(fmt.Sprintf("%v/recipients=%d/batch=%d", curve, recipientCount, batchSize), func(b *testing.B) {
 					for b.Loop() {
 						for batch := range slices.Chunk(checks, batchSize) {

@@ -25,8 +25,6 @@ type verifier struct {
 	sessions [protocol.RefereeCount]*simplelru.LRU[attemptID, *verifiedSession]
 	// hasUnappliedDraft is set if a draft waits for the record that opens its session.
 	hasUnappliedDraft bool
-	// pendingBatchCount is the number of offloaded batches of justifications, in all sessions.
-	pendingBatchCount int
 	// queuedCertificates wait until one of the certificateBatchCount offloaded batches ends.
 	queuedCertificates    []*signingTask
 	certificateBatchCount int
@@ -194,16 +192,12 @@ func (v *verifier) verifyInputs(s *verifiedSession, draft *protocol.KeyDraft, do
 		}
 	}, func() {
 		batchSize := dispute.JustificationBatchSize
-		if v.pendingBatchCount > 0 { // Sessions already run in parallel, and one batch takes less CPU time than several.
+		if v.IsBusy() { // One batch takes less CPU time than several.
 			batchSize = protocol.MaxCommitteeSize
 		}
 		for batch := range slices.Chunk(checks, batchSize) {
 			pendingCount++
-			v.pendingBatchCount++
-			v.Offload(func() { s.VerifyJustifications(batch) }, func() {
-				v.pendingBatchCount--
-				finishPart()
-			})
+			v.Offload(func() { s.VerifyJustifications(batch) }, finishPart)
 		}
 		v.Offload(func() { inputs.Combination = s.CombineDraftPads(draft, inputs) }, finishPart)
 	})

@@ -8,8 +8,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-// JustificationBatchSize balances the saving of a batch against the use of several cores (journal/dispute-cost.md).
-const JustificationBatchSize = 7
+// JustificationBatchSize spreads an idle replica's verification over its cores (journal/idle-latency.md).
+const JustificationBatchSize = 3
 
 // collectUnserved returns the members that have not accepted one of these dealers' dealings, although t others have.
 func (d *dispute) collectUnserved(dealers protocol.IndexSet) (members protocol.IndexSet) {
