@@ -41,7 +41,7 @@ func newRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "restore BACKUP --config FILE", Args: cobra.ExactArgs(1),
 		Short: "Rebuild a stopped replica's empty data directory from an archive or a backup file",
 		Long: `Verify every record of an archive or a backup file, and rebuild a stopped replica's empty data directory
-from them. Of a damaged backup, it restores the intact part, and prints a warning.`}
+from them. Of a damaged backup, it restores the intact part, and exits with status 5.`}
 	path := cmd.Flags().String("config", "", "configuration `FILE` of the replica (required)")
 	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
 		if *path == "" {
@@ -59,15 +59,16 @@ from them. Of a damaged backup, it restores the intact part, and prints a warnin
 		if err != nil {
 			return err
 		}
-		if report.Damage != nil {
-			cmd.PrintErrf("warning: %s: %v\nOnly its intact part is restored. Prefer an undamaged copy: operators may have "+
-				"erased the secrets of keys that the missing part reshared.\n", arguments[0], report.Damage)
-		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(),
 			"Restored into %s. Start the replica: it copies later records from its peers.\n"+
 				"If fewer than three disks survive, start all five and run `keyforge referee recover --from-backup`.\n",
 			settings.DataDirectory)
-		return err
+		if err != nil || report.Damage == nil {
+			return err
+		}
+		return command.WithExitStatus(command.ExitPartial, fmt.Errorf("%s: %w; only its intact part is restored. If you "+
+			"have an undamaged copy, empty the data directory and restore that: operators may have erased the secrets of "+
+			"keys that the missing part reshared", arguments[0], report.Damage))
 	}
 	return cmd
 }

@@ -25,6 +25,7 @@ const (
 	ExitUsage       = 2
 	ExitUnavailable = 3 // the referee is unreachable or overloaded
 	ExitNotFound    = 4
+	ExitPartial     = 5 // only the intact part of a damaged backup was restored
 )
 
 type exitError struct {
