@@ -93,7 +93,10 @@ func (c *Client) EnrollCredentials(ctx context.Context, enrollment Enrollment) (
 	case !status.GetSupportsRecoveryKey():
 		return nil, newVersion4Error("a recovery key")
 	case status.GetRecoveryKey() != "":
-		return status, c.trustActiveChain(status, spendingKey, recoveryKey)
+		if err := c.trustActiveChain(status, spendingKey, recoveryKey); err != nil {
+			return nil, err
+		}
+		return c.EnrollSpendingKey(ctx, enrollment.SpendingKey, nil) // The leader confirms that the key is still active.
 	case status.GetActiveKey() == hex.EncodeToString(spendingKey):
 		enrollment.CurrentKey = enrollment.SpendingKey
 	}
@@ -114,8 +117,8 @@ func (c *Client) EnrollCredentials(ctx context.Context, enrollment Enrollment) (
 	if enrollment.CurrentKey != nil {
 		signers = append(signers, enrollment.CurrentKey)
 	}
-	status, err = c.changeEnrollment(ctx, isEnrolled, func(status *SpendingKeyStatus, id protocol.ClusterID) error {
-		return c.submitEnrollment(ctx, status, id, recoveryKey, signers...)
+	status, err = c.changeEnrollment(ctx, isEnrolled, func(status *SpendingKeyStatus, sequence uint64) error {
+		return c.submitEnrollment(ctx, status.GetTenant(), sequence, recoveryKey, signers...)
 	})
 	if err != nil {
 		return nil, err
@@ -156,6 +159,7 @@ func (c *Client) verifyHighestLink(status *SpendingKeyStatus, trusted *TrustedCh
 
 // ReplaceSpendingKey makes spendingKey the only one that authorizes signatures, at once. recoveryKey signs once, and
 // may be an *OfflineSigner. The call needs neither the replaced key nor an unrevoked certificate.
+// After ErrIncomplete the key is replaced, but too few operators have stored that for it to survive a restore.
 func (c *Client) ReplaceSpendingKey(
 	ctx context.Context, spendingKey crypto.PublicKey, recoveryKey crypto.Signer,
 ) (*SpendingKeyStatus, error) {

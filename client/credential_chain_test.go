@@ -47,6 +47,12 @@ func (chainService) ReplaceSpendingKey(
 	return new(keyforgev1.ReplaceSpendingKeyResponse), nil
 }
 
+func (chainService) EnrollSpendingKey(
+	context.Context, *keyforgev1.EnrollSpendingKeyRequest,
+) (*keyforgev1.EnrollSpendingKeyResponse, error) {
+	return new(keyforgev1.EnrollSpendingKeyResponse), nil
+}
+
 // CancelEnrollment shows the sequence that it received in the status.
 func (s chainService) CancelEnrollment(
 	_ context.Context, request *keyforgev1.CancelEnrollmentRequest,

@@ -46,14 +46,14 @@ func (c *Client) EnrollSpendingKey(ctx context.Context, credential, current cryp
 		return status.GetActiveKey() == encodedKey && !status.GetSuspended() ||
 			status.GetPendingKey() == encodedKey && (current == nil || status.GetSuspended())
 	}
-	return c.changeEnrollment(ctx, isEnrolled, func(status *SpendingKeyStatus, clusterID protocol.ClusterID) error {
+	return c.changeEnrollment(ctx, isEnrolled, func(status *SpendingKeyStatus, sequence uint64) error {
 		signers := []crypto.Signer{c.identity, credential}
 		if status.GetActiveKey() == encodedKey {
 			signers = append(signers, credential)
 		} else if current != nil {
 			signers = append(signers, current)
 		}
-		return c.submitEnrollment(ctx, status, clusterID, nil, signers...)
+		return c.submitEnrollment(ctx, status.GetTenant(), sequence, nil, signers...)
 	})
 }
 
@@ -73,8 +73,12 @@ func (c *Client) ApproveCertificate(
 		return status.GetRecoveryKey() != "" || status.GetApprovedCertificateKey() == hex.EncodeToString(key) ||
 			status.GetApprovedCertificateKey() == "" && submittedSequence != 0 && status.GetSequence() == submittedSequence
 	}
-	return c.changeEnrollment(ctx, isApproved, func(status *SpendingKeyStatus, clusterID protocol.ClusterID) error {
-		err := c.submitEnrollment(ctx, status, clusterID, nil, certificateKey, current, current)
+	status, err := c.GetSpendingKey(ctx)
+	if err != nil || status.GetRecoveryKey() != "" { // A recovery key is permanent, so even a stale status proves it.
+		return status, err
+	}
+	return c.submitChange(ctx, isApproved, func() error {
+		err := c.submitEnrollment(ctx, status.GetTenant(), status.GetSequence()+1, nil, certificateKey, current, current)
 		if err == nil {
 			submittedSequence = status.GetSequence() + 1
 		}
@@ -82,19 +86,19 @@ func (c *Client) ApproveCertificate(
 	})
 }
 
-// submitEnrollment sends the enrollment after status. signers are the identity key, the credential and, optionally,
+// submitEnrollment sends the enrollment with sequence. signers are the identity key, the credential and, optionally,
 // its predecessor. recoveryKey may be empty.
 func (c *Client) submitEnrollment(
-	ctx context.Context, status *SpendingKeyStatus, clusterID protocol.ClusterID, recoveryKey protocol.SpendingKey,
-	signers ...crypto.Signer,
+	ctx context.Context, tenant string, sequence uint64, recoveryKey protocol.SpendingKey, signers ...crypto.Signer,
 ) error {
 	identityKey, identityErr := protocol.NewSpendingKey(signers[0].Public())
 	key, err := protocol.NewSpendingKey(signers[1].Public())
 	if err := cmp.Or(identityErr, err); err != nil {
 		return newArgumentError(err)
 	}
-	id := record.EnrollmentID{Tenant: status.GetTenant(), Sequence: status.GetSequence() + 1}
-	signatures, err := collectSignatures(id.ComputeEnrollmentDigest(clusterID, identityKey, key, recoveryKey), signers...)
+	id := record.EnrollmentID{Tenant: tenant, Sequence: sequence}
+	digest := id.ComputeEnrollmentDigest(c.getClusterID(), identityKey, key, recoveryKey)
+	signatures, err := collectSignatures(digest, signers...)
 	if err != nil {
 		return err
 	}
@@ -117,12 +121,12 @@ func (c *Client) CancelEnrollment(ctx context.Context, signer crypto.Signer) (*S
 	if err != nil {
 		return nil, err
 	}
-	return c.submitChange(ctx, status, isCanceled, func(status *SpendingKeyStatus, clusterID protocol.ClusterID) error {
+	return c.submitChange(ctx, isCanceled, func() error {
 		id := record.EnrollmentID{Tenant: status.GetTenant(), Sequence: status.GetSequence()}
 		if isCanceled(status) { // The status may be stale, and then hides the next enrollment.
 			id.Sequence++
 		}
-		signatures, err := collectSignatures(id.ComputeCancellationDigest(clusterID), signer)
+		signatures, err := collectSignatures(id.ComputeCancellationDigest(c.getClusterID()), signer)
 		if err != nil {
 			return err
 		}
@@ -134,25 +138,38 @@ func (c *Client) CancelEnrollment(ctx context.Context, signer crypto.Signer) (*S
 	})
 }
 
-// changeEnrollment calls submit unless the status satisfies isChanged already, and then requires that it does.
+// changeEnrollment calls submit with the next sequence, and then requires that the status satisfies isEnrolled.
+// A status that satisfies it already may be stale. The enrollment is then repeated under that status's own sequence,
+// which changes nothing, and which the leader accepts only while it is in force.
 func (c *Client) changeEnrollment(
-	ctx context.Context, isChanged func(*SpendingKeyStatus) bool,
-	submit func(*SpendingKeyStatus, protocol.ClusterID) error,
+	ctx context.Context, isEnrolled func(*SpendingKeyStatus) bool, submit func(_ *SpendingKeyStatus, sequence uint64) error,
 ) (*SpendingKeyStatus, error) {
 	status, err := c.GetSpendingKey(ctx)
-	if err != nil || isChanged(status) {
-		return status, err
+	for err == nil && isEnrolled(status) {
+		previous, submitErr := status, submit(status, status.GetSequence())
+		if !errors.Is(submitErr, ErrConflict) {
+			return status, submitErr
+		}
+		if status, err = c.GetSpendingKey(ctx); err != nil || !proto.Equal(status, previous) {
+			continue
+		}
+		if !status.GetSupportsRecoveryKey() { // The leader may run cb8afe3, which rejects every repetition.
+			return status, nil
+		}
+		return nil, newVerificationError("two replicas show the enrollment, but the leader rejects it (%v)", submitErr)
 	}
-	return c.submitChange(ctx, status, isChanged, submit)
+	if err != nil {
+		return nil, err
+	}
+	return c.submitChange(ctx, isEnrolled, func() error { return submit(status, status.GetSequence()+1) })
 }
 
-// submitChange calls submit with status, and then requires that the new status satisfies isChanged.
+// submitChange calls submit, and then requires that the status satisfies isChanged.
 func (c *Client) submitChange(
-	ctx context.Context, status *SpendingKeyStatus, isChanged func(*SpendingKeyStatus) bool,
-	submit func(*SpendingKeyStatus, protocol.ClusterID) error,
-) (_ *SpendingKeyStatus, err error) {
+	ctx context.Context, isChanged func(*SpendingKeyStatus) bool, submit func() error,
+) (status *SpendingKeyStatus, err error) {
 	// A retry conflicts with an attempt that was committed, so the status decides.
-	submitErr := submit(status, c.getClusterID())
+	submitErr := submit()
 	if submitErr != nil && !errors.Is(submitErr, ErrConflict) {
 		return nil, submitErr
 	}

@@ -60,6 +60,8 @@ func (p *retentionProgress) Transcode(c *wire.Codec) {
 type retention struct {
 	node *Node
 	retentionProgress
+	// synced describes the progress that survives a power loss.
+	synced message.RetentionConfirmation
 	// endIndices holds the content of each replica's last RetentionNotice.
 	endIndices [protocol.RefereeCount]uint64
 	// copiedIndices holds the index after the last page of each replica. Only values above nextIndex matter.
@@ -77,7 +79,29 @@ func (r *retention) loadProgress() error {
 	if err != nil && !errors.Is(err, kv.ErrNotFound) {
 		return fmt.Errorf("read the progress of the retained records: %w", err)
 	}
+	r.synced = r.buildConfirmation()
 	return nil
+}
+
+func (r *retention) buildConfirmation() message.RetentionConfirmation {
+	return message.RetentionConfirmation{EndIndex: r.nextIndex, RestartTerm: r.restartTerm}
+}
+
+// confirmSync takes the result of buildConfirmation from before a sync that has completed.
+func (r *retention) confirmSync(synced message.RetentionConfirmation) {
+	if synced == r.synced {
+		return
+	}
+	r.synced = synced
+	for replica := range protocol.RefereeCount {
+		r.sendConfirmation(replica)
+	}
+}
+
+func (r *retention) sendConfirmation(replica int) {
+	if n := r.node; n.link.IsConnected(replica) && r.endIndices[replica] > 0 {
+		n.options.Sender.Send(n.options.Genesis.Referees[replica].Key, new(r.synced))
+	}
 }
 
 // commitBatch adds the progress to batch, and syncs at once: the records may have no other copy.
@@ -94,6 +118,9 @@ func (r *retention) handleMessage(replica int, from signature.PublicKey, receive
 	switch received := received.(type) {
 	case *message.RetentionNotice:
 		r.endIndices[replica] = received.EndIndex
+		if r.synced.EndIndex >= received.EndIndex { // The replica may have restarted, and no sync will follow.
+			r.sendConfirmation(replica)
+		}
 		if replica == r.node.stream.replica {
 			r.requestPage(replica)
 		} else if r.timer == nil {

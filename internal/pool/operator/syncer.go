@@ -35,12 +35,16 @@ func (s *syncer) syncNow() {
 		return
 	}
 	s.isSyncing = true
+	confirmation := s.node.retention.buildConfirmation()
 	var err error
 	s.node.loop.Offload(func() { err = s.node.options.Database.Sync() }, func() {
 		s.isSyncing = false
 		if err != nil {
 			s.node.stopOnError(fmt.Errorf("sync the data directory: %w", err))
-		} else if s.mustRepeat {
+			return
+		}
+		s.node.retention.confirmSync(confirmation)
+		if s.mustRepeat {
 			s.syncNow()
 		}
 	})

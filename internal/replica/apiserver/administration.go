@@ -46,14 +46,17 @@ func (s *server) SubmitAdminAction(
 	if _, isBackup := decoded.Body.(*record.Backup); isArchivist && !isBackup {
 		return nil, errArchivistRestricted
 	}
+	signed, change := record.GetAuthorityChange(decoded.Body)
 	submitToLeader := func(ctx context.Context) (*keyforgev1.SubmitAdminActionResponse, error) {
 		return serveOnLeader(ctx, s, request,
 			func(ctx context.Context, _ *keyforgev1.SubmitAdminActionRequest) (*keyforgev1.SubmitAdminActionResponse, error) {
 				index, err := s.Backend.SubmitAdminAction(ctx, decoded.Body)
+				if change == nil && record.RemovesAuthority(decoded.Body) {
+					err = s.waitForRetention(ctx, err)
+				}
 				return &keyforgev1.SubmitAdminActionResponse{LedgerIndex: index}, err
 			}, serviceClient.SubmitAdminAction)
 	}
-	signed, change := record.GetAuthorityChange(decoded.Body)
 	if change == nil || getCaller(ctx).isForwarded {
 		return submitToLeader(ctx)
 	}
@@ -63,6 +66,9 @@ func (s *server) SubmitAdminAction(
 	_, _ = submitToLeader(limited)
 	_ = s.waitForReadBarrier(ctx) // A leader that blocks its replacement can also block this.
 	index, err := s.acceptAuthorityChange(signed, change)
+	if err == nil {
+		err = s.waitForRetention(ctx, nil)
+	}
 	return &keyforgev1.SubmitAdminActionResponse{LedgerIndex: index}, err
 }
 

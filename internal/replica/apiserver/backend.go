@@ -35,6 +35,8 @@ type Backend interface {
 	GetStatus() *status.Replica
 	// WriteBackup writes a backup file of the local ledger.
 	WriteBackup(ctx context.Context, output io.Writer) error
+	// CheckRetention returns a refusal.Error until most operators have synced the retained records before endIndex.
+	CheckRetention(endIndex uint64) error
 	// ReportArchive notes that a following archive has synced the first size entries.
 	ReportArchive(size uint64)
 	// TransferLeadership starts a handover to the replica at an index in the genesis, or to the fastest one if target

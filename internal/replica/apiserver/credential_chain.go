@@ -64,6 +64,6 @@ func (s *server) ReplaceSpendingKey(
 		index, err := s.Backend.SubmitTenantRecord(ctx, &record.ExtendChain{Chain: protocol.CredentialChain{
 			Root:   enrollment.Chain.Root,
 			Latest: &protocol.ChainLink{Sequence: request.GetSequence(), SpendingKey: link.Key, Signature: link.Value}}})
-		return &keyforgev1.ReplaceSpendingKeyResponse{LedgerIndex: index}, err
+		return &keyforgev1.ReplaceSpendingKeyResponse{LedgerIndex: index}, s.waitForRetention(ctx, err)
 	}, serviceClient.ReplaceSpendingKey)
 }

@@ -43,6 +43,8 @@ type service struct {
 	leadership atomic.Pointer[context.Context]
 	// isStalled keeps sessions open.
 	isStalled atomic.Bool
+	// isPoolUnreachable keeps operators from confirming retained records.
+	isPoolUnreachable atomic.Bool
 	// onReadBarrier, if set, runs in each read barrier of the replica at index.
 	onReadBarrier atomic.Pointer[func(ctx context.Context, index int) error]
 }

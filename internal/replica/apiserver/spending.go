@@ -198,12 +198,24 @@ func (s *server) EnrollSpendingKey(
 			copySpendingSignature(&body.Credential, request.GetCredential(), "credential")); err != nil {
 			return nil, err
 		}
-		if body.IsDelayed, err = s.Backend.GetView().RequiresEnrollmentDelay(body); err != nil {
-			return nil, err
-		}
-		index, err := s.Backend.SubmitTenantRecord(ctx, body)
-		return &keyforgev1.EnrollSpendingKeyResponse{LedgerIndex: index}, err
+		index, err := s.submitEnrollment(ctx, body)
+		return &keyforgev1.EnrollSpendingKeyResponse{LedgerIndex: index}, s.waitForRetention(ctx, err)
 	}, serviceClient.EnrollSpendingKey)
+}
+
+// submitEnrollment returns the ledger index of body, or 0 if it repeats the tenant's latest enrollment.
+func (s *server) submitEnrollment(ctx context.Context, body *record.Enroll) (_ uint64, err error) {
+	if err := s.waitForReadBarrier(ctx); err != nil {
+		return 0, err
+	}
+	view := s.Backend.GetView()
+	if isRepeated, err := view.IsRepeatedEnrollment(body); isRepeated || err != nil {
+		return 0, err
+	}
+	if body.IsDelayed, err = view.RequiresEnrollmentDelay(body); err != nil {
+		return 0, err
+	}
+	return s.Backend.SubmitTenantRecord(ctx, body)
 }
 
 // CancelEnrollment implements keyforgev1.KeyforgeServiceHandler.

@@ -66,7 +66,7 @@ func (s *server) GetVault(
 	}
 	publicKey, err := vault.readPublicKey()
 	response := &keyforgev1.GetVaultResponse{VaultId: vault.Owner.VaultID, PublicKey: hex.EncodeToString(publicKey),
-		State: vault.Closing.State.String(), Sequence: vault.Closing.Request.Sequence}
+		State: vault.Closing.State.String(), Sequence: vault.view.GetClosingSequence(vault.Vault)}
 	if closing := vault.Closing; closing.State == ledger.VaultClosing && closing.NextStep > 0 {
 		_, closeTime := closing.EstimateDelay(time.Duration(s.Settings.ClosingDelay))
 		response.CloseTime = closeTime.UTC().Format(time.RFC3339)

@@ -72,6 +72,8 @@ func prepareAction(view *View, signed *record.SignedAction, command *Command) (m
 		return prepareRetire(view, action)
 	case *record.ExemptKeys:
 		return prepareExemptKeys(view, action)
+	case *record.ExemptBranchKeys:
+		return prepareExemptBranchKeys(view, action)
 	case *record.AddTenant:
 		return prepareAddTenant(view, action)
 	case *record.RevokeTenant:

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
@@ -11,12 +12,17 @@ func prepareChooseBranch(view *View, b *record.ChooseBranch) (mutation, error) {
 	if !view.HasVersion3Rules() {
 		return nil, newRejection(ErrInvalid, "choosing a branch needs protocol version 3")
 	}
-	checkpoint, err := view.ComputePrefixCheckpoint(b.Size)
-	if errors.Is(err, ErrNotFound) || err == nil && checkpoint.Root != b.Root {
-		return nil, newRejection(ErrInvalid, "this ledger does not extend the checkpoint of size %d with root %s; "+
-			"submit to a replica of that branch", b.Size, b.Root)
+	return func(*transaction) {}, view.requirePrefix(b.Size, b.Root, "submit to a replica of that branch")
+}
+
+// requirePrefix returns a rejection with advice unless the first size entries have root.
+func (v *View) requirePrefix(size uint64, root protocol.Digest, advice string) error {
+	checkpoint, err := v.ComputePrefixCheckpoint(size)
+	if errors.Is(err, ErrNotFound) || err == nil && checkpoint.Root != root {
+		return newRejection(ErrInvalid, "this ledger does not extend the checkpoint of size %d with root %s; %s", size,
+			root, advice)
 	}
-	return func(*transaction) {}, err
+	return err
 }
 
 // ListActionIndices returns the ledger indices of all SignedAction records, in ascending order.

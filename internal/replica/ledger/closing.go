@@ -77,6 +77,15 @@ func (v *View) ListClosings(state VaultState, start protocol.Digest, limit int) 
 	return closings, err
 }
 
+// sequencesPerRestartTerm exceeds the number of one vault's requests in a second, which is the unit of a restart term.
+const sequencesPerRestartTerm = 1 << 20
+
+// GetClosingSequence returns the sequence that precedes that of the vault's next record.RequestClosing. A lossy recovery
+// raises it above that of every lost request, so that a replica cannot replay a closing which the tenant has reopened.
+func (v *View) GetClosingSequence(vault *Vault) uint64 {
+	return max(vault.Closing.Request.Sequence, v.GetLatestRecovery().RestartTerm*sequencesPerRestartTerm)
+}
+
 // CheckNotClosed returns a rejection for a closed vault.
 func (v *Vault) CheckNotClosed() error {
 	if v.Closing.State == VaultClosed {
@@ -128,13 +137,14 @@ func prepareRequestClosing(view *View, r *record.RequestClosing, command *Comman
 	if r.IsReopening {
 		requiredState, nextState = nextState, requiredState
 	}
+	expectedSequence := view.GetClosingSequence(vault) + 1
 	switch identity, latest := view.Registry.FindTenantByKey(r.TenantKey), &vault.Closing; {
 	case identity == nil || identity.IsRevoked || !view.isTenantOf(vault, identity.Name, command):
 		err = newRejection(ErrInvalid, "key %s is not a current key of the vault's tenant", r.TenantKey)
 	case !signature.Verify(r.TenantKey, r.ComputeDigest(view.Genesis.ClusterID), r.Signature):
 		err = newRejection(ErrInvalid, "the closing signature of tenant %s is invalid", identity.Name)
-	case r.Sequence != latest.Request.Sequence+1:
-		err = newRejection(ErrStale, "sequence is %d, expected %d", r.Sequence, latest.Request.Sequence+1)
+	case r.Sequence != expectedSequence:
+		err = newRejection(ErrStale, "sequence is %d, expected %d", r.Sequence, expectedSequence)
 	case latest.State != requiredState:
 		err = cmp.Or(vault.CheckNotClosed(), newRejection(ErrStale, "the vault is %s already", latest.State))
 	case !r.IsReopening:

@@ -173,6 +173,24 @@ func (v *View) RequiresEnrollmentDelay(e *record.Enroll) (bool, error) {
 	return hasVault, err
 }
 
+// IsRepeatedEnrollment reports whether e has the sequence of the tenant's latest enrollment, and names keys that are
+// still pending or usable. It checks no signature.
+func (v *View) IsRepeatedEnrollment(e *record.Enroll) (bool, error) {
+	enrollment, err := v.GetEnrollment(e.ID.Tenant)
+	if err != nil || enrollment.ID != e.ID {
+		return false, err
+	}
+	hasSameKeys := func(credential *SpendingCredential, recoveryKey protocol.SpendingKey) bool {
+		return credential != nil && bytes.Equal(credential.Key, e.Credential.Key) &&
+			(len(e.RecoveryKey) == 0 || bytes.Equal(recoveryKey, e.RecoveryKey))
+	}
+	if enrollment.Chain != nil {
+		return hasSameKeys(enrollment.Active, enrollment.Chain.Root.RecoveryKey), nil
+	}
+	return hasSameKeys(enrollment.Pending, enrollment.PendingRecoveryKey) ||
+		hasSameKeys(enrollment.Active, nil) && !v.Registry.IsSuspended(enrollment), nil
+}
+
 func verifyEnrollSignatures(view *View, e *record.Enroll, active *SpendingCredential) error {
 	if view.Registry.findIdentity(e.ID.Tenant, e.Credential.Key) != nil {
 		return newRejection(ErrInvalid, "the key of a TLS certificate cannot be a spending key; create a separate one")

@@ -46,7 +46,7 @@ func TestClockReadingsAndClosingStepsFromBeforeARecoveryAreRejected(t *testing.T
 	f.CommitBody(f.newClosing("identity", false))
 	advance, step := f.newAdvance(0, 1, 1, 1), f.newClosingStep()
 	f.requireRejected(advance, "clock readings")
-	f.requireRejected(step, "step 0 of closing 1:")
+	f.requireRejected(step, "the signature of referee-1 is invalid")
 
 	scope := f.GetView().GetStatementScope()
 	for signer, replica := range f.Genesis.Referees[:record.ClockQuorum] {

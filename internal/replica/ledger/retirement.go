@@ -60,17 +60,36 @@ func (v *View) loadExemptKeys() (map[uint64]*ClosedSession, error) {
 	return keys, nil
 }
 
-// prepareExemptKeys accepts a superseded generation, because a key may move while administrators sign.
 func prepareExemptKeys(view *View, e *record.ExemptKeys) (mutation, error) {
-	if !view.HasVersion3Rules() {
+	switch {
+	case !view.HasVersion3Rules():
 		return nil, newRejection(ErrInvalid, "an exemption needs protocol version 3")
+	case view.HasVersion4Rules():
+		return nil, newRejection(ErrInvalid, "from protocol version 4, an exemption must name the ledger's root; sign a "+
+			"new one with the current `keyforge admin exempt-keys`")
 	}
+	return prepareExemption(view, e, view.Size)
+}
+
+func prepareExemptBranchKeys(view *View, e *record.ExemptBranchKeys) (mutation, error) {
+	if !view.HasVersion4Rules() {
+		return nil, newRejection(ErrInvalid, "an exemption that names the ledger's root needs protocol version 4")
+	}
+	if err := view.requirePrefix(e.Size, e.Root, "take the indices from `keyforge status` again"); err != nil {
+		return nil, err
+	}
+	return prepareExemption(view, &e.ExemptKeys, e.Size)
+}
+
+// prepareExemption requires indices below size. It accepts a superseded generation, because a key may move while
+// administrators sign.
+func prepareExemption(view *View, e *record.ExemptKeys, size uint64) (mutation, error) {
 	for _, issueIndex := range e.IssueIndices {
 		var closed ClosedSession
 		if _, err := view.findRow(tableClosedSessions.newIndexKey(issueIndex), &closed); err != nil {
 			return nil, err
 		}
-		if !closed.State.IsIssued() {
+		if issueIndex >= size || !closed.State.IsIssued() {
 			return nil, newRejection(ErrUnknownTarget, "no key was issued at ledger index %d", issueIndex)
 		}
 	}

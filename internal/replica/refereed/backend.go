@@ -122,6 +122,12 @@ func (b *backend) WriteBackup(ctx context.Context, output io.Writer) error {
 	return archive.WriteFile(output, log)
 }
 
+func (b *backend) CheckRetention(endIndex uint64) (err error) {
+	err = errStopping
+	b.loop.Do(func() { err = b.node.CheckRetention(endIndex) })
+	return err
+}
+
 func (b *backend) ReportArchive(size uint64) { b.loop.Do(func() { b.node.ReportArchive(size) }) }
 
 func (b *backend) RecoverReplica(recovery replication.Recovery, authorization *record.SignedAction) (err error) {

@@ -88,6 +88,7 @@ var prototypes = map[byte]Message{
 	74: (*RetainedRecords)(nil),
 	75: (*RecoveryNotice)(nil),
 	76: (*MissingKeyNotice)(nil),
+	77: (*RetentionConfirmation)(nil),
 
 	82: (*KeyRequest)(nil),
 	83: (*KeyCancellation)(nil),

@@ -20,6 +20,20 @@ type RetentionNotice struct {
 // Transcode implements wire.Value.
 func (m *RetentionNotice) Transcode(c *wire.Codec) { wire.Uint(c, &m.EndIndex) }
 
+// RetentionConfirmation tells a replica that the operator has synced the retained records before ledger index EndIndex.
+// Only a replica that has sent a RetentionNotice gets it.
+type RetentionConfirmation struct {
+	EndIndex uint64
+	// RestartTerm is that of the last lossy recovery that the operator has followed, or 0. Each repeats ledger indices.
+	RestartTerm uint64
+}
+
+// Transcode implements wire.Value.
+func (m *RetentionConfirmation) Transcode(c *wire.Codec) {
+	wire.Uint(c, &m.EndIndex)
+	wire.Uint(c, &m.RestartTerm)
+}
+
 // RetainedRecordRequest asks for the retained records from ledger index StartIndex on. An operator sends it to copy
 // them from a replica, and a restored replica to get them back.
 type RetainedRecordRequest struct {

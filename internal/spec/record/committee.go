@@ -40,7 +40,7 @@ func (r *RequestRedraw) ComputeDigest(clusterID protocol.ClusterID) protocol.Dig
 	return protocol.ComputeDigest("redraw", clusterID[:], encoded[:len(encoded)-len(r.Signature)])
 }
 
-// ExemptKeys lets retirements complete although the listed generations have not moved.
+// ExemptKeys lets retirements complete although the listed generations have not moved, at protocol version 3.
 type ExemptKeys struct {
 	// IssueIndices are the ledger indices of the generations' Issue records.
 	IssueIndices []uint64
@@ -52,4 +52,24 @@ func (e *ExemptKeys) Transcode(c *wire.Codec) { wire.UintList(c, &e.IssueIndices
 // Describe implements Action.
 func (e *ExemptKeys) Describe() string {
 	return fmt.Sprintf("let operators retire without moving the keys at ledger indices %v", e.IssueIndices)
+}
+
+// ExemptBranchKeys replaces ExemptKeys from protocol version 4. After a restore, ledger indices name other keys, so it
+// applies only to a ledger that extends the checkpoint of Size and Root.
+type ExemptBranchKeys struct {
+	ExemptKeys
+	Size uint64
+	Root protocol.Digest
+}
+
+// Transcode implements wire.Value.
+func (e *ExemptBranchKeys) Transcode(c *wire.Codec) {
+	e.ExemptKeys.Transcode(c)
+	wire.Uint(c, &e.Size)
+	c.Fixed(e.Root[:])
+}
+
+// Describe implements Action.
+func (e *ExemptBranchKeys) Describe() string {
+	return fmt.Sprintf("%s of the ledger whose first %d entries have the root %s", e.ExemptKeys.Describe(), e.Size, e.Root)
 }

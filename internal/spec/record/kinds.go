@@ -63,6 +63,7 @@ var actionKinds = wire.NewUnion(map[uint8]Action{
 	23: (*RecoverReferee)(nil),
 	24: (*AddArchivist)(nil),
 	25: (*RevokeArchivist)(nil),
+	26: (*ExemptBranchKeys)(nil),
 
 	15: (*RotatePool)(nil),
 })

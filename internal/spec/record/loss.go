@@ -54,8 +54,9 @@ var prototypesByLossRule = map[LossRule][]any{
 		(*MoveNode)(nil),
 		(*SetProtocolVersion)(nil),
 		(*ChangeAuthority)(nil),
-		(*ChooseBranch)(nil), // Rejected if it names a lost entry, and then superseded by the recovery.
-		(*ExemptKeys)(nil),   // Only listed, because its ledger indices can name other keys in another branch.
+		(*ChooseBranch)(nil),     // Rejected if it names a lost entry, and then superseded by the recovery.
+		(*ExemptBranchKeys)(nil), // Rejected if it names a lost entry, and then listed.
+		(*ExemptKeys)(nil),       // Never retained, because protocol version 4 rejects it.
 		(*RotatePool)(nil),
 		(*RecoverReferee)(nil),
 	},
@@ -113,6 +114,23 @@ func IsReinstated(body Body) bool {
 		return registration.Keys.Epoch == 1
 	}
 	return GetLossRule(body) == LossReinstated
+}
+
+// RemovesAuthority reports whether the loss of body could return a right to a revoked or replaced key.
+// Every such record is reinstated, and the API confirms it only once most operators have stored it.
+func RemovesAuthority(body Body) bool {
+	switch body := body.(type) {
+	case *Enroll, *ExtendChain:
+		return true
+	case *SignedAction:
+		switch action := body.Action.(type) {
+		case *RevokeTenant, *RevokeTenantKey, *RevokeAuditor, *RevokeArchivist, *ChangeAuthority:
+			return true
+		case *Retire:
+			return action.Immediate
+		}
+	}
+	return false
 }
 
 // GetClosedKey returns the public key of the vault that body closes permanently, or nil.

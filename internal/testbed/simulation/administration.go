@@ -148,7 +148,7 @@ func (s *simulation) rotatePool() {
 func (s *simulation) exemptKey() {
 	for _, key := range s.history.acknowledged.keys {
 		if vault, err := s.history.view.FindVault(key.owner); err == nil && len(vault.Generations) > 1 {
-			s.commitAction(&record.ExemptKeys{IssueIndices: []uint64{vault.Generations[0].IssueIndex}}, nil)
+			s.commitAction(ledgertest.NewExemption(s.history.view, vault.Generations[0].IssueIndex), nil)
 			return
 		}
 	}

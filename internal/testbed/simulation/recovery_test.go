@@ -8,8 +8,8 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 // newDisasterSimulation has no faults or cheaters. It runs each action after its only backup, in order.
@@ -58,7 +58,7 @@ func TestRestoreRevivesNoExemptionOfAKeyThatHadMoved(t *testing.T) {
 			}
 		}
 		s.clock.Schedule(10*time.Second, func() {
-			s.commitAction(&record.ExemptKeys{IssueIndices: []uint64{generation.IssueIndex}}, nil)
+			s.commitAction(ledgertest.NewExemption(s.history.view, generation.IssueIndex), nil)
 		})
 	})
 	s.requirePromises(t)

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
@@ -250,15 +251,27 @@ func (c *adminInvocation) printProposal(proposal *administration.Proposal) error
 	return err
 }
 
-// submitProposal commits the changes in order, and stops at the first that fails. The timeout applies to each.
+// annotateUnretainedChange gives a committed change that too few operators have stored the status that asks for a retry.
+func annotateUnretainedChange(err error) error {
+	if errors.Is(err, client.ErrIncomplete) {
+		return command.WithExitStatus(command.ExitUnavailable, err)
+	}
+	return err
+}
+
+// submitProposal commits the changes in order, and stops at the first that is not committed. The timeout applies to each.
 func (c *adminInvocation) submitProposal(ctx context.Context, proposal *administration.Proposal) error {
+	var retentionErr error
 	for sliceIndex, change := range proposal.Changes {
 		changeContext, cancel := context.WithTimeout(ctx, c.timeout)
 		index, err := c.client.SubmitAdminAction(changeContext, change.Encode())
 		cancel()
 		switch {
 		case err != nil:
-			return fmt.Errorf("change %d of %d: %w", sliceIndex+1, len(proposal.Changes), err)
+			err = fmt.Errorf("change %d of %d: %w", sliceIndex+1, len(proposal.Changes), err)
+			if errors.Is(err, client.ErrIncomplete) { // An unreachable pool must not hold back later revocations.
+				retentionErr, err = errors.Join(retentionErr, err), nil
+			}
 		case c.json:
 			err = printJSONLine(c.stdout, map[string]any{"change": change.Describe(), "ledger_index": index})
 		case index == 0:
@@ -267,8 +280,8 @@ func (c *adminInvocation) submitProposal(ctx context.Context, proposal *administ
 			_, err = fmt.Fprintf(c.stdout, "ledger index %d: %s\n", index, change.Describe())
 		}
 		if err != nil {
-			return err
+			return errors.Join(retentionErr, err)
 		}
 	}
-	return nil
+	return annotateUnretainedChange(retentionErr)
 }

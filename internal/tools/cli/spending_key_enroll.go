@@ -29,7 +29,7 @@ Every later enrollment needs a signature by the recovery key, and takes effect a
 Repeat the command on each of the tenant's hosts. From then on that host refuses keys that pin other credentials.`,
 		Args: cobra.ExactArgs(1),
 	}, true, func(ctx context.Context, call *clientInvocation, keys tenantKeys) error {
-		return call.printSpendingKeyStatus(call.enrollSpendingKey(ctx, call.arguments[0], keys))
+		return annotateUnretainedChange(call.printSpendingKeyStatus(call.enrollSpendingKey(ctx, call.arguments[0], keys)))
 	})
 }
 
@@ -63,8 +63,10 @@ func (c *clientInvocation) enrollSpendingKey(
 	case keys.recovery != nil:
 		enrollment.RecoveryKey = keys.recovery.Public()
 	default:
-		if enrollment.RecoveryKey, err = c.selectDefaultRecoveryKey(path, status); enrollment.RecoveryKey == nil {
-			return status, err
+		if enrollment.RecoveryKey, err = c.selectDefaultRecoveryKey(path, status); err != nil {
+			return nil, err
+		} else if enrollment.RecoveryKey == nil {
+			return c.client.EnrollSpendingKey(ctx, spendingKey, nil)
 		}
 	}
 	return c.client.EnrollCredentials(ctx, enrollment)

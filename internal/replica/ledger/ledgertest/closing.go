@@ -13,9 +13,9 @@ import (
 func NewClosingRequest(
 	view *ledger.View, publicKey []byte, signer string, isReopening bool, expiry time.Time,
 ) *record.RequestClosing {
-	key, latest := protocoltest.NewKey(signer), protocoltest.Require(view.FindVaultByPublicKey(publicKey)).Closing
+	key, vault := protocoltest.NewKey(signer), protocoltest.Require(view.FindVaultByPublicKey(publicKey))
 	request := &record.RequestClosing{
-		ClosingID:   record.ClosingID{PublicKey: publicKey, Sequence: latest.Request.Sequence + 1},
+		ClosingID:   record.ClosingID{PublicKey: publicKey, Sequence: view.GetClosingSequence(vault) + 1},
 		IsReopening: isReopening, Expiry: record.NewTimestamp(expiry), TenantKey: key.GetPublicKey()}
 	request.Signature = key.Sign(request.ComputeDigest(view.Genesis.ClusterID))
 	if identity := view.Registry.FindTenantByKey(request.TenantKey); identity != nil && !isReopening &&

@@ -2,7 +2,6 @@ package inventory_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -65,20 +64,6 @@ func TestRestoreOfAnAbandonedBranchReinstatesTheRecordsOfTheLaterOne(t *testing.
 	f.requireRevokedAuditor("former")
 	f.RequireEqual("the count of records that were not reinstated", len(f.ListMissingKeys(f.Leader).Records), 0)
 	f.createKey("later")
-}
-
-// Ledger indices repeat in another branch, so the action could exempt a key that no administrator has named.
-func TestExemptionIsListedAndNotReinstated(t *testing.T) {
-	f := startFixture(t, refereetest.Options{})
-	f.createKey("vault")
-	backup := f.TakeBackup()
-	f.commitAction(&record.ExemptKeys{IssueIndices: []uint64{f.GetKey(f.Leader, "vault").Session.CloseIndex}})
-	f.RestoreBackup(backup)
-	f.AcceptLoss()
-	if records := f.ListMissingKeys(f.Leader).Records; len(records) != 1 ||
-		!strings.Contains(records[0].Description, "without moving the keys") {
-		t.Fatalf("the missing records are %+v, expected the exemption", records)
-	}
 }
 
 func TestLostKeyIsNotListedAsAReshareAfterARotation(t *testing.T) {

@@ -14,3 +14,10 @@ type PendingRecoveryChanged struct{ Authorization *record.SignedAction }
 
 // AdmissionReturned gives RoleReturnedOperator to the operator with SigningKey.
 type AdmissionReturned struct{ SigningKey signature.PublicKey }
+
+// RetentionQuery asks how many operators have synced the retained records before ledger index EndIndex, and how many
+// must have for a recovery to find them.
+type RetentionQuery struct {
+	EndIndex                      uint64
+	ConfirmedCount, RequiredCount int
+}

@@ -40,17 +40,10 @@ func (r *restorer) startReinstatement() {
 	(&reinstatement{restorer: r, recovery: recovery, queue: queue}).proposeNext()
 }
 
-// isOmitted reports whether the recovery must not propose returned, although the ledger might accept it.
+// isOmitted reports whether returned is an earlier recovery with a later term, which would end this one prematurely.
 func (p *pendingRecovery) isOmitted(returned *returnedRecord) bool {
-	if signed, isAction := returned.Body.(*record.SignedAction); isAction {
-		switch action := signed.Action.(type) {
-		case *record.RecoverReferee: // An earlier recovery with a later term would end this one prematurely.
-			return action.RestartTerm >= p.action.RestartTerm
-		case *record.ExemptKeys: // In another branch, its ledger indices are those of other keys.
-			return true
-		}
-	}
-	return false
+	earlier := record.GetRecovery(returned.Body)
+	return earlier != nil && earlier.RestartTerm >= p.action.RestartTerm
 }
 
 // proposeRecord passes done the ledger's rejection, or nil. After any other error, the next poll starts over.

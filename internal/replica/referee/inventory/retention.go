@@ -11,17 +11,20 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
-// retentionServer lets operators copy the records that they retain.
+// retentionServer lets operators copy the records that they retain, and notes how far each has synced them.
 type retentionServer struct {
 	*Context
 	notice message.RetentionNotice
 	// isServing holds the operators whose page is being read.
 	isServing map[signature.PublicKey]bool
+	// confirmations holds the latest one of each operator.
+	confirmations map[signature.PublicKey]message.RetentionConfirmation
 }
 
 // StartRetentionServer starts that machine on a replica.
 func StartRetentionServer(c *Context) {
-	s := &retentionServer{Context: c, isServing: make(map[signature.PublicKey]bool)}
+	s := &retentionServer{Context: c, isServing: make(map[signature.PublicKey]bool),
+		confirmations: make(map[signature.PublicKey]message.RetentionConfirmation)}
 	machine.HandleEvent(c, func(machine.Committed) { s.broadcastChange() })
 	machine.HandleEvent(c, func(machine.LedgerReplaced) { s.broadcastChange() })
 	machine.HandleEvent(c, func(peer machine.Connected) {
@@ -30,6 +33,10 @@ func StartRetentionServer(c *Context) {
 		}
 	})
 	machine.HandleMessage(c, machine.RoleOperator, s.serveRequest)
+	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, confirmation *message.RetentionConfirmation) {
+		s.confirmations[from.Key] = *confirmation
+	})
+	machine.HandleEvent(c, s.countConfirmations)
 	machine.HandleEvent(c, func(replica *status.Replica) {
 		// The read fails during a state transfer, which is a problem of its own.
 		if hasGap, _ := c.GetView().HasRetentionGap(); hasGap {
@@ -37,6 +44,22 @@ func StartRetentionServer(c *Context) {
 				"no recorded backup covers the selection of protocol version 4, so a restore could undo earlier revocations")
 		}
 	})
+}
+
+// countConfirmations requires a majority of the operators on which a recovery would count: see collection.isSettled.
+func (s *retentionServer) countConfirmations(query *RetentionQuery) {
+	view, operatorCount := s.GetView(), 0
+	for _, operator := range view.GetRegistry().Operators {
+		if operator.Status != ledger.StatusActive || operator.Availability == record.AvailabilityLost {
+			continue
+		}
+		operatorCount++
+		confirmation := s.confirmations[operator.SigningKey]
+		if confirmation.EndIndex >= query.EndIndex && confirmation.RestartTerm == view.GetLatestRecovery().RestartTerm {
+			query.ConfirmedCount++
+		}
+	}
+	query.RequiredCount = min(operatorCount/2+1, operatorCount)
 }
 
 func (s *retentionServer) broadcastChange() {
