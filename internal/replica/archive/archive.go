@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -27,6 +29,8 @@ type Archive struct {
 	hasher    ledger.EntryHasher
 	writer    PageWriter
 	rebuilder *ledger.Rebuilder
+	// replay runs for at most one page.
+	replay errgroup.Group
 }
 
 // NewUnreplayed returns an empty archive that only verifies and stores pages. It has no view.
@@ -46,7 +50,7 @@ func (a *Archive) GetCheckpoint() *record.Checkpoint { return a.hasher.ComputeCh
 // GetSize returns the number of archived entries, including the genesis record.
 func (a *Archive) GetSize() uint64 { return a.hasher.GetSize() }
 
-// GetView returns the ledger that the replay of the stored pages has produced.
+// GetView returns the ledger that the replay has produced. It holds every stored page after WaitForReplay.
 func (a *Archive) GetView() *ledger.View { return a.rebuilder.GetView() }
 
 // VerifiedPage is a page of certified entries that extends an archive.
@@ -118,10 +122,11 @@ func (p *VerifiedPage) checkEntry(index uint64, entry *ledger.Entry) error {
 	return err
 }
 
-// AppendPage stores the latest result of VerifyPage, and then replays it. After an error, the archive must be reopened.
+// AppendPage stores the latest result of VerifyPage, and starts its replay, so that the caller reads the next page
+// meanwhile. The caller must end with WaitForReplay. After an error, the archive must be reopened.
 func (a *Archive) AppendPage(page *VerifiedPage) error {
 	if len(page.Entries) == 0 {
-		return nil
+		return a.WaitForReplay()
 	}
 	page.AuthorityChanges = page.Authority.ListChanges(a.authority.Number)
 	if a.writer != nil {
@@ -130,11 +135,15 @@ func (a *Archive) AppendPage(page *VerifiedPage) error {
 		}
 	}
 	a.authority, a.hasher = page.finalAuthority, page.hasher
-	if a.rebuilder == nil {
-		return nil
+	if err := a.WaitForReplay(); err != nil || a.rebuilder == nil {
+		return err
 	}
-	return a.rebuilder.AddSegment(&page.Segment)
+	a.replay.Go(func() error { return a.rebuilder.AddSegment(&page.Segment) })
+	return nil
 }
+
+// WaitForReplay returns once the replay has ended, with its first error.
+func (a *Archive) WaitForReplay() error { return a.replay.Wait() }
 
 // replayStoredPage is VerifyPage and AppendPage for an archive without a writer.
 func (a *Archive) replayStoredPage(page *Page) error {

@@ -140,13 +140,23 @@ func TestRestoreRefusesAStoredPageThatIsNotCertified(t *testing.T) {
 	}
 }
 
-func TestArchiveWithAnInvalidVersion3KeyDoesNotRestore(t *testing.T) {
+// The damage follows the key, and must not hide it.
+func TestInvalidKeyOfTwoReplicasFailsTheVerificationAndIsRestored(t *testing.T) {
 	f := newFixture()
 	foreignKey := f.OpenSession("other", group.Ed25519).IssueUnanimous()
 	f.CommitCommand(ledgertest.NewIssueCommand(f.OpenSession("vault", group.Ed25519), foreignKey, nil))
-	err := archivetest.RestoreFile(archivetest.EncodeLog(certifyLedger(f)), kvtest.NewMemory(), f.Genesis, nil)
-	if err == nil || !strings.Contains(err.Error(), "(public key ") {
-		t.Errorf("the error is %v, expected one that names the invalid key", err)
+	file, store := archivetest.EncodeLog(certifyLedger(f)), kvtest.NewMemory()
+	for _, input := range [][]byte{file, file[:len(file)-1]} {
+		rebuilder := protocoltest.Require(ledger.NewRebuilder(kvtest.NewMemory(), f.Genesis, nil))
+		rebuilder.VerifiesKeys = true
+		err := archive.RestoreFile(t.Context(), bytes.NewReader(input), rebuilder, nil)
+		if err == nil || !strings.Contains(err.Error(), "(public key ") {
+			t.Errorf("the error is %v, expected one that names the invalid key", err)
+		}
+	}
+	requireNoError(t, archivetest.RestoreFile(file, store, f.Genesis, nil))
+	if !maps.Equal(readRows(store), readRows(f.Store)) {
+		t.Error("the restored rows differ from the ledger's")
 	}
 }
 

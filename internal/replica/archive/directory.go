@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -152,8 +153,9 @@ func (e *directoryEnd) scanFile(
 // RestoreDirectory passes the entries of an archive to rebuilder, whose store must be empty.
 // After ErrDamaged, that store holds the intact part.
 func RestoreDirectory(ctx context.Context, directory string, rebuilder *ledger.Rebuilder) error {
-	_, err := scanDirectory(ctx, directory, rebuilder.GetView().Genesis, 1, New(nil, rebuilder).replayStoredPage)
-	return err
+	restored := New(nil, rebuilder)
+	_, err := scanDirectory(ctx, directory, rebuilder.GetView().Genesis, 1, restored.replayStoredPage)
+	return cmp.Or(restored.WaitForReplay(), err)
 }
 
 // CheckDirectory reads a whole archive, and fails unless it is intact and starts with the entries of view.

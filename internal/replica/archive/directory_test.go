@@ -27,7 +27,7 @@ func extendDirectory(t *testing.T, f *ledgertest.Fixture, directory string, repl
 	extended, err := writer.ResumeArchive(t.Context(), protocoltest.Require(ledger.NewRebuilder(replayed, f.Genesis, nil)))
 	for err == nil && extended.GetSize() < f.GetView().Size {
 		page := protocoltest.Require(archive.ReadPage(certifyLedger(f), extended.GetSize(), 1))
-		err = extended.AppendPage(protocoltest.Require(extended.VerifyPage(page)))
+		err = errors.Join(extended.AppendPage(protocoltest.Require(extended.VerifyPage(page))), extended.WaitForReplay())
 	}
 	return err
 }

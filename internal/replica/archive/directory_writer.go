@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,7 +91,7 @@ func (w *DirectoryWriter) ResumeArchive(ctx context.Context, rebuilder *ledger.R
 		}
 		return nil
 	})
-	if err != nil {
+	if err := cmp.Or(resumed.WaitForReplay(), err); err != nil {
 		return nil, err
 	}
 	if !isOwnReplay {

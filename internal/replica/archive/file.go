@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -71,7 +72,13 @@ func RestoreFile(
 	if err != nil {
 		return err
 	}
-	for restored := New(nil, rebuilder); ctx.Err() == nil; {
+	restored := New(nil, rebuilder)
+	err = replayFrames(ctx, input, frames, restored)
+	return cmp.Or(restored.WaitForReplay(), err)
+}
+
+func replayFrames(ctx context.Context, input io.Reader, frames frameChain, restored *Archive) error {
+	for ctx.Err() == nil {
 		payload, err := frames.readRequiredFrame(input)
 		if err != nil {
 			return err

@@ -24,12 +24,16 @@ const (
 	maxListedInvalidRecords = 1000
 )
 
-// Rebuilder derives every table of a ledger from its entries, and verifies each entry as the outside checker does.
+// Rebuilder derives every table of a ledger from its entries, with every check that a replica makes when it applies one.
 // Its memory does not grow with the ledger. It is not safe for concurrent use.
 //
 // Valid entries need not be the cluster's: the caller compares the checkpoint with one that it trusts.
 type Rebuilder struct {
 	Report RebuildReport
+	// VerifiesKeys repeats the verification of each key from protocol version 3, as the outside checker does. It finds an
+	// invalid key that two compromised replicas have signed, at five times the CPU time. It is off for a restore, which
+	// must yield the ledger that the replicas had, and on for an inspection. See journal/restore-speed.md.
+	VerifiesKeys bool
 
 	store           kv.Store
 	ledger          *Ledger
@@ -150,11 +154,14 @@ func (s *segmentReplay) replayEntry(entry *Entry) error {
 		return err
 	}
 	view := &s.ledger.applied
+	isTolerated := !view.HasVersion3Rules()
+	if !isTolerated && !s.VerifiesKeys {
+		return nil
+	}
 	check, err := view.PrepareRecordCheck(result)
 	if check == nil {
 		return err
 	}
-	isTolerated := !view.HasVersion3Rules()
 	s.workers.Go(func() error {
 		err := check()
 		if err == nil {

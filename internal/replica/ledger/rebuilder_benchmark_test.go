@@ -10,7 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/pebblekv"
 )
 
-// BenchmarkRebuild verifies real unanimous keys of both curves into a store on disk. Run it with -benchtime 1x, because
+// BenchmarkRebuild adds real unanimous keys of both curves into a store on disk. Run it with -benchtime 1x, because
 // the signature caches make a repetition faster.
 func BenchmarkRebuild(b *testing.B) {
 	const keyCount = 1500

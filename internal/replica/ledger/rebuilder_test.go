@@ -106,6 +106,11 @@ func TestRebuilderRefusesAForgedSegmentAndKeepsItsState(t *testing.T) {
 		"contradicts that hash": func(s *ledger.Segment) { s.Entries[openOffset].Owner.Tenant = "other" },
 		"has digest":            func(s *ledger.Segment) { s.Entries[issueOffset].Recovery[200]++ },
 		"no session has ID":     func(s *ledger.Segment) { s.Entries[openOffset] = s.Entries[issueOffset] },
+		"verifications of session": func(s *ledger.Segment) {
+			issue := f.newUnsignedIssue(f.disputed)
+			issue.Verifications[1].Signature[0]++
+			s.Entries[issueOffset] = ledger.Entry{Record: wire.Encode(&record.Record{Body: issue})}
+		},
 		"(public key ": func(s *ledger.Segment) {
 			s.Entries[issueOffset] = ledger.Entry{Record: wire.Encode(&record.Record{Body: f.newUnsignedIssue(f.disputed)})}
 		},
@@ -113,6 +118,7 @@ func TestRebuilderRefusesAForgedSegmentAndKeepsItsState(t *testing.T) {
 		for _, vaultHashKey := range []*protocol.Secret{nil, new(protocol.Secret)} {
 			store, segment := kvtest.NewMemory(), f.readSegment()
 			rebuilder := f.newRebuilder(store, vaultHashKey)
+			rebuilder.VerifiesKeys = expected == "(public key "
 			forge(segment)
 			requireErrorText(t, rebuilder.AddSegment(segment), expected)
 			requireEqual(t, "the error of the intact segment", rebuilder.AddSegment(f.readSegment()), nil)

@@ -35,18 +35,25 @@ type BackupReport struct {
 	Damage error
 }
 
-// RestoreBackup fills the empty dataDirectory from the archive or the backup file at path. It verifies every entry, and
-// rebuilds every table. vaultHashKey may be nil. The replica then counts as wiped, so it adopts any newer history that
-// its peers hold. The stores enter dataDirectory only once complete, so no replica starts from a refused backup.
+// RestoreOptions holds the optional arguments of RestoreBackup.
+type RestoreOptions struct {
+	VaultHashKey *protocol.Secret
+	// VerifiesKeys is that of ledger.Rebuilder.
+	VerifiesKeys bool
+}
+
+// RestoreBackup fills the empty dataDirectory from the archive or the backup file at path. It checks every entry, and
+// rebuilds every table. The replica then counts as wiped, so it adopts any newer history that its peers hold.
+// The stores enter dataDirectory only once complete, so no replica starts from a refused backup.
 func RestoreBackup(
-	ctx context.Context, genesis *protocol.Genesis, vaultHashKey *protocol.Secret, path, dataDirectory string,
+	ctx context.Context, genesis *protocol.Genesis, options RestoreOptions, path, dataDirectory string,
 ) (_ *BackupReport, err error) {
 	if err := prepareEmptyDirectory(dataDirectory); err != nil {
 		return nil, err
 	}
 	stagingDirectory := filepath.Join(dataDirectory, stagingDirectoryName)
 	defer func() { err = errors.Join(err, os.RemoveAll(stagingDirectory)) }()
-	report, err := rebuildStorage(ctx, genesis, vaultHashKey, path, stagingDirectory)
+	report, err := rebuildStorage(ctx, genesis, options, path, stagingDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -74,17 +81,18 @@ func prepareEmptyDirectory(directory string) error {
 }
 
 func rebuildStorage(
-	ctx context.Context, genesis *protocol.Genesis, vaultHashKey *protocol.Secret, path, directory string,
+	ctx context.Context, genesis *protocol.Genesis, options RestoreOptions, path, directory string,
 ) (_ *BackupReport, err error) {
 	storage, err := replication.OpenStorage(directory, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, storage.Close()) }()
-	rebuilder, err := ledger.NewRebuilder(storage.State, genesis, vaultHashKey)
+	rebuilder, err := ledger.NewRebuilder(storage.State, genesis, options.VaultHashKey)
 	if err != nil {
 		return nil, err
 	}
+	rebuilder.VerifiesKeys = options.VerifiesKeys
 	damage := readBackup(ctx, path, rebuilder, filepath.Join(directory, scratchDirectoryName))
 	view := rebuilder.GetView()
 	if damage != nil && (!errors.Is(damage, archive.ErrDamaged) || view.Size == 1) {

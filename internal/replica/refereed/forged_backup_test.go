@@ -8,13 +8,16 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/replica/archive/archivetest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/refereed"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
 
 func TestRestoreReportsInvalidRecordsFromBeforeVersion3(t *testing.T) {
@@ -32,12 +35,27 @@ func TestRestoreReportsInvalidRecordsFromBeforeVersion3(t *testing.T) {
 	c.RequireSuccess(c.SubmitAction(&record.SetProtocolVersion{Version: protocol.Version3}))
 	backupPath := filepath.Join(t.TempDir(), "backup")
 	c.RequireSuccess(os.WriteFile(backupPath, c.TakeBackup(), 0o600))
-	report, err := refereed.RestoreBackup(t.Context(), c.Genesis, nil, backupPath, t.TempDir())
+	report, err := refereed.RestoreBackup(t.Context(), c.Genesis, refereed.RestoreOptions{}, backupPath, t.TempDir())
 	c.RequireSuccess(err)
 	c.RequireEqual("the number of invalid records", len(report.InvalidRecords), 2)
 	for index, expected := range []string{"draw proof", fmt.Sprintf("public key %x", issue.Key.PublicKey)} {
 		if cause := report.InvalidRecords[index].Cause; !strings.Contains(cause.Error(), expected) {
 			t.Errorf("cause %d is %v, expected it to contain %q", index, cause, expected)
+		}
+	}
+}
+
+func TestOnlyAVerificationOfKeysRefusesAnInvalidKeyOfTwoReplicas(t *testing.T) {
+	f := ledgertest.NewFixture(protocoltest.NewCluster(4, 4, 3), kvtest.NewMemory())
+	foreignKey := f.OpenSession("other", group.Ed25519).IssueUnanimous()
+	f.CommitCommand(ledgertest.NewIssueCommand(f.OpenSession("vault", group.Ed25519), foreignKey, nil))
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	backup := archivetest.EncodeLog(ledgertest.CertifyView(f.GetView(), record.CertificationQuorum))
+	protocoltest.Require(0, os.WriteFile(backupPath, backup, 0o600))
+	for _, options := range []refereed.RestoreOptions{{}, {VerifiesKeys: true}} {
+		_, err := refereed.RestoreBackup(t.Context(), f.Genesis, options, backupPath, t.TempDir())
+		if (err != nil) != options.VerifiesKeys {
+			t.Errorf("the error with %+v is %v", options, err)
 		}
 	}
 }

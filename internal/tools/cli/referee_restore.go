@@ -28,7 +28,7 @@ func newVerifyBackupCommand() *cobra.Command {
 			return err
 		}
 		defer os.RemoveAll(directory)
-		report, err := restoreBackup(cmd, *genesisPath, nil, arguments[0], directory)
+		report, err := restoreBackup(cmd, *genesisPath, refereed.RestoreOptions{VerifiesKeys: true}, arguments[0], directory)
 		if err == nil && report.Damage != nil {
 			return fmt.Errorf("%s: %w; `keyforge referee restore` restores the intact part", arguments[0], report.Damage)
 		}
@@ -40,7 +40,7 @@ func newVerifyBackupCommand() *cobra.Command {
 func newRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "restore BACKUP --config FILE", Args: cobra.ExactArgs(1),
 		Short: "Rebuild a stopped replica's empty data directory from an archive or a backup file",
-		Long: `Verify every record of an archive or a backup file, and rebuild a stopped replica's empty data directory
+		Long: `Check every record of an archive or a backup file, and rebuild a stopped replica's empty data directory
 from them. Of a damaged backup, it restores the intact part, and exits with status 5.`}
 	path := cmd.Flags().String("config", "", "configuration `FILE` of the replica (required)")
 	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
@@ -55,7 +55,8 @@ from them. Of a damaged backup, it restores the intact part, and exits with stat
 		if err != nil {
 			return err
 		}
-		report, err := restoreBackup(cmd, settings.Genesis, vaultHashKey, arguments[0], settings.DataDirectory)
+		report, err := restoreBackup(cmd, settings.Genesis, refereed.RestoreOptions{VaultHashKey: vaultHashKey}, arguments[0],
+			settings.DataDirectory)
 		if err != nil {
 			return err
 		}
@@ -86,13 +87,13 @@ func readVaultHashKey(settings *config.Referee) (*protocol.Secret, error) {
 }
 
 func restoreBackup(
-	cmd *cobra.Command, genesisPath string, vaultHashKey *protocol.Secret, backupPath, directory string,
+	cmd *cobra.Command, genesisPath string, options refereed.RestoreOptions, backupPath, directory string,
 ) (*refereed.BackupReport, error) {
 	genesis, err := config.LoadGenesis(genesisPath)
 	if err != nil {
 		return nil, err
 	}
-	report, err := refereed.RestoreBackup(cmd.Context(), genesis, vaultHashKey, backupPath, directory)
+	report, err := refereed.RestoreBackup(cmd.Context(), genesis, options, backupPath, directory)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,7 +69,8 @@ func (a *Archiver) copyPage(ctx context.Context) (*servedPage, error) {
 
 // CatchUp copies every entry that was committed before the call. If another backup is recorded meanwhile, it copies
 // that one's entries too, so that a slow backup does not end with keys whose secrets are erased.
-func (a *Archiver) CatchUp(ctx context.Context) error {
+func (a *Archiver) CatchUp(ctx context.Context) (err error) {
+	defer func() { err = cmp.Or(a.options.Archive.WaitForReplay(), err) }()
 	if err := a.copyCommittedEntries(ctx); err != nil {
 		return err
 	}
@@ -158,7 +160,8 @@ func (a *Archiver) FollowLedger(ctx context.Context) error {
 			}
 		}
 	})
-	return group.Wait()
+	err := group.Wait()
+	return cmp.Or(a.options.Archive.WaitForReplay(), err)
 }
 
 // recordContinuously checks the stored archive once at the start, and again before each record.

@@ -83,6 +83,7 @@ func (d *Directory) explainDamage(err error) error {
 // Close releases both directories. It deletes the replay of a damaged archive, so that OpenDirectory fails from then
 // on. Otherwise a process that is restarted after each failure would keep reporting the archive as current.
 func (d *Directory) Close() error {
+	_ = d.WaitForReplay() // Whoever appended the page reports its error.
 	err := d.store.Close()
 	if d.isDamaged {
 		err = errors.Join(err, os.RemoveAll(d.storePath))

@@ -3,6 +3,7 @@ package archivetest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -53,7 +54,7 @@ func (m *Memory) CopyLog(log *ledger.CertifiedLog, maxPageBytes int) error {
 		if err != nil || len(page.Entries) == 0 {
 			return err
 		}
-		if err := m.AppendPage(verified); err != nil {
+		if err := cmp.Or(m.AppendPage(verified), m.WaitForReplay()); err != nil {
 			return err
 		}
 	}
