@@ -122,13 +122,19 @@ func (m *loadMonitor) evaluateReports() {
 	if 2*len(roundTrips) <= min(panelSize, int(m.Genesis.CommitteeSize)) { // A few operators say nothing about the pool.
 		percents[machine.RoleOperator], roundTrips = nil, nil
 	}
-	// The reports of the previous panel last until the new one has measured.
-	m.areOperatorsBusy = scheduler.IsSaturated(percents[machine.RoleOperator], m.areOperatorsBusy)
-	if len(m.reports) > 0 { // Until then, the previous leader's conclusion holds.
-		m.areReplicasBusy = len(percents[machine.RoleReplica]) > 1 &&
-			scheduler.IsSaturated(percents[machine.RoleReplica], m.areReplicasBusy)
+	if len(percents[machine.RoleReplica]) == 1 {
+		percents[machine.RoleReplica] = nil
 	}
-	m.isLeaderSaturated = scheduler.IsSaturated([]int{m.node.options.MeasureLoad()}, m.isLeaderSaturated)
+	// The reports of the previous panel last until the new one has measured.
+	operatorPercent := scheduler.FindMedianUtilization(percents[machine.RoleOperator])
+	replicaPercent := scheduler.FindMedianUtilization(percents[machine.RoleReplica])
+	leaderPercent := m.node.options.MeasureLoad()
+	m.areOperatorsBusy = scheduler.IsSaturated(operatorPercent, m.areOperatorsBusy)
+	if len(m.reports) > 0 { // Until then, the previous leader's conclusion holds.
+		m.areReplicasBusy = scheduler.IsSaturated(replicaPercent, m.areReplicasBusy)
+	}
+	m.isLeaderSaturated = scheduler.IsSaturated(leaderPercent, m.isLeaderSaturated)
+	m.limiter.RecordUtilization(max(operatorPercent, replicaPercent, leaderPercent))
 
 	distance := m.node.replica.GetQuorumRoundTrip()
 	if len(roundTrips) > 0 {

@@ -24,18 +24,15 @@ const (
 	// At smallLimit, the targets are twice as long.
 	smallLimit = 32
 	// relaxedTargetFactor scales the targets while cores are idle, and while no small flow would gain from short queues.
-	// Longer ones make larger batches.
+	// Longer ones make larger batches, but may not stretch the work of a busy cluster beyond maxRelaxedDuration.
 	relaxedTargetFactor = 3
+	maxRelaxedDuration  = 700 * time.Millisecond
 	// A permit stops counting after expiryTimeout and its round trips, so that stalled work cannot block all other.
 	expiryTimeout = 3 * time.Second
 	// maxOverdraftFactor bounds, relative to the limit, the work that flows below their fair share may add.
 	maxOverdraftFactor = 2
-	// A flow with at most smallFlowSize jobs is small. A busy cluster runs that many speculations for all of those, and
-	// for the flows whose jobs are at most 1/smallFlowDivisor of all.
-	smallFlowSize    = 4
-	smallFlowDivisor = 16
-	// maxQuietPermitCount is the most permits with which even a busy cluster speculates.
-	maxQuietPermitCount = 16
+	// A flow with at most smallFlowSize permits is small.
+	smallFlowSize = 4
 	// smallFlowTimeout is how long the limiter expects another request after that of a small flow.
 	smallFlowTimeout = time.Minute
 )
@@ -74,15 +71,16 @@ type Limiter struct {
 	running list.List
 	// smallFlowDeadline is set when work of a small flow ends while larger flows queue.
 	smallFlowDeadline            time.Duration
-	speculationCount             int
+	speculation                  speculationLimit
+	pauses                       pauseAllowance
 	isDispatchPending, isStopped bool
 }
 
 // usage is that of one flow, or of all.
 type usage struct {
 	running, reserved int
-	// permitCount counts the permits that have not ended, and jobCount those of them that are queued or reserved.
-	permitCount, jobCount int
+	// permitCount counts the permits that have not ended.
+	permitCount int
 }
 
 type permitState uint8
@@ -92,6 +90,7 @@ const (
 	stateQueued
 	stateRunning
 	stateReserved
+	statePaused
 )
 
 // Permit is a share of the limit, or a position in the queue for one.
@@ -101,11 +100,11 @@ type Permit struct {
 	flow    *usage
 	state   permitState
 	// priority and start are those of a queued permit.
-	priority      Priority
-	start         func()
-	weight        int
-	startTime     time.Duration
-	isSpeculation bool
+	priority Priority
+	start    func()
+	weight   int
+	// startTime is postponed by the duration of a pause, which began at pauseTime.
+	startTime, pauseTime time.Duration
 	// element is the permit's position in its flow's queue, or in Limiter.running.
 	element *list.Element
 }
@@ -114,7 +113,7 @@ type Permit struct {
 // deferStep.
 func NewLimiter(loop eventloop.Loop, load Load, deferStep func(func())) *Limiter {
 	return &Limiter{loop: loop, load: load, deferStep: deferStep, limit: InitialLimit * unitsPerSession,
-		flows: make(map[string]*usage)}
+		flows: make(map[string]*usage), speculation: speculationLimit{limit: initialSpeculationLimit}}
 }
 
 // Stop ends the starting of queued work.
@@ -156,6 +155,12 @@ func (p *Permit) setState(state permitState, weight int) {
 }
 
 func (p *Permit) addUsage(sign int) {
+	if p.state == stateRunning && p.priority == PrioritySpeculation {
+		p.limiter.speculation.runningCount += sign
+	}
+	if p.state == statePaused {
+		p.limiter.pauses.pausedWeight += sign * p.weight
+	}
 	for _, u := range [...]*usage{p.flow, &p.limiter.total} {
 		switch p.state {
 		case stateEnded:
@@ -163,7 +168,7 @@ func (p *Permit) addUsage(sign int) {
 		case stateRunning:
 			u.running += sign * p.weight
 		default:
-			u.reserved, u.jobCount = u.reserved+sign*p.weight, u.jobCount+sign
+			u.reserved += sign * p.weight
 		}
 		u.permitCount += sign
 	}
@@ -196,24 +201,6 @@ func (l *Limiter) ReserveCapacity(work Work, probability float64) *Permit {
 // CanRunDue reports whether work with PriorityDue would start at once.
 func (l *Limiter) CanRunDue(work Work) bool { return l.canRun(&work, PriorityDue) }
 
-// StartSpeculation returns a running permit for work that only saves latency, or nil if the cluster lacks capacity.
-// It has the lowest priority, never waits, and leaves a quarter of the limit to new requests.
-func (l *Limiter) StartSpeculation(work Work) *Permit {
-	// A few jobs saturate the cores only in bursts. Requests that queue behind reservations would not use idle ones.
-	isQuiet := !l.load.IsBusy() || l.total.permitCount <= maxQuietPermitCount
-	hasIdleCores := isQuiet && 4*l.total.running < 3*l.computeCapacity() &&
-		(l.queue.length == 0 || l.total.reserved > 2*l.total.running)
-	isCheap := l.getUsage(work.Flow).jobCount <= max(smallFlowSize, l.total.jobCount/smallFlowDivisor) &&
-		l.speculationCount < smallFlowSize
-	if !hasIdleCores && !isCheap || !l.canRun(&work, PriorityDue) {
-		return nil
-	}
-	p := l.AcquirePermit(work)
-	p.isSpeculation = true
-	l.speculationCount++
-	return p
-}
-
 func (l *Limiter) getUsage(flow string) usage {
 	if u := l.flows[flow]; u != nil {
 		return *u
@@ -224,9 +211,13 @@ func (l *Limiter) getUsage(flow string) usage {
 // canRun lets the urgent work of a flow below its fair share exceed the limit. The larger flows then wait for longer.
 func (l *Limiter) canRun(work *Work, priority Priority) bool {
 	flow, capacity := l.getUsage(work.Flow), l.computeCapacity()
+	if priority == PrioritySpeculation {
+		return l.canSpeculate(flow) && l.canRun(work, PriorityDue)
+	}
 	totalLoad, flowLoad := l.total.running, flow.running
 	if priority != PriorityDue {
 		totalLoad, flowLoad = totalLoad+l.total.reserved, flowLoad+flow.reserved
+		capacity += l.pauses.allowance
 	}
 	isBelowShare := flowLoad*len(l.flows) < capacity && l.total.running < maxOverdraftFactor*capacity
 	return (totalLoad < capacity || isBelowShare && priority <= PriorityLive) && (work.CanStart == nil || work.CanStart())
@@ -265,27 +256,19 @@ func (l *Limiter) HandleTick() {
 		}
 		oldest.Release()
 	}
+	l.pauses.updateAllowance(l.loop.Now(), l.limit)
 	l.scheduleDispatch()
 }
 
 // IsQueued reports whether the permit still waits. Like the methods below, it accepts a nil or an ended permit.
 func (p *Permit) IsQueued() bool { return p != nil && p.state == stateQueued }
 
-// Release ends a permit whose work is complete, or waits for something other than a processor from now on. The
-// duration of a running one adjusts the limit.
+// Release ends a permit whose work is complete. The duration of a running one adjusts the limit.
 func (p *Permit) Release() {
 	if p != nil && p.state == stateRunning {
 		p.limiter.adjustLimit(p)
 	}
 	p.Cancel()
-}
-
-// ReleaseAs is Release for work that has turned out to have the target of cost.
-func (p *Permit) ReleaseAs(cost Cost) {
-	if p != nil {
-		p.Cost.Target = cost.Target
-	}
-	p.Release()
 }
 
 // Cancel ends a permit in any state. Its duration says nothing about the load.
@@ -300,9 +283,6 @@ func (p *Permit) Cancel() {
 	if p.state == stateRunning {
 		l.running.Remove(p.element)
 	}
-	if p.isSpeculation {
-		l.speculationCount--
-	}
 	p.setState(stateEnded, 0)
 	if p.flow.permitCount == 0 {
 		delete(l.flows, p.Flow)
@@ -312,21 +292,24 @@ func (p *Permit) Cancel() {
 
 // adjustLimit changes only a limit of which a third is in use, because the latency says nothing about any other.
 func (l *Limiter) adjustLimit(p *Permit) {
-	if p.flow.permitCount <= smallFlowSize && l.queue.length > smallFlowSize {
+	if p.flow.permitCount <= smallFlowSize && l.queue.length-l.queue.getClass(PrioritySpeculation).length > smallFlowSize {
 		l.smallFlowDeadline = l.loop.Now() + smallFlowTimeout
 	}
-	capacity := l.computeCapacity()
+	capacity := l.computeCapacity() + l.pauses.allowance
 	if 3*(l.total.running+l.total.reserved) < capacity {
 		return
 	}
 	// The work itself takes longer on a cluster that can run little of it at once.
 	target := p.Cost.Target + p.Cost.Target*smallLimit*unitsPerSession/time.Duration(l.limit)
-	if !l.load.IsBusy() || l.loop.Now() >= l.smallFlowDeadline {
+	transitTime := l.computeTransitTime()
+	if !l.load.IsBusy() {
 		target *= relaxedTargetFactor
+	} else if l.loop.Now() >= l.smallFlowDeadline {
+		target = max(target, min(relaxedTargetFactor*target, maxRelaxedDuration-transitTime))
 	}
 	// Per generation of permits, the limit nearly doubles with idle cores. Otherwise it changes by half of the relative
 	// error of the whole duration, because larger steps oscillate.
-	transitTime, scale := l.computeTransitTime(), target
+	scale := target
 	if l.load.IsBusy() {
 		scale = 2 * (target + transitTime)
 	}

@@ -98,7 +98,7 @@ func (m *model) runWorkload(w workload, duration time.Duration) (rate float64, p
 		}
 		busyTime += step * time.Duration(min(runnableCount, 1))
 		if m.loop.Now()%reportInterval == 0 {
-			m.isBusy, busyTime = !w.isLoadHidden && IsSaturated([]int{int(100 * busyTime / reportInterval)}, m.isBusy), 0
+			m.isBusy, busyTime = !w.isLoadHidden && IsSaturated(int(100*busyTime/reportInterval), m.isBusy), 0
 		}
 		m.sessions = slices.DeleteFunc(m.sessions, func(s *modelSession) bool {
 			if s.cpuLeft > 0 {
@@ -139,7 +139,7 @@ func TestLimitConvergesToPeakRateWithBoundedLatency(t *testing.T) {
 		"round trip grows":        {honestWorkload, distantWorkload},
 		"cores are removed":       {honestWorkload, smallWorkload},
 	} {
-		for hasSmallFlow, maxP99 := range map[bool]time.Duration{true: time.Second, false: 1600 * time.Millisecond} {
+		for _, hasSmallFlow := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", hasSmallFlow=", hasSmallFlow), func(t *testing.T) {
 				t.Parallel()
 				m := &model{fixture: newFixture(), hasSmallFlow: hasSmallFlow}
@@ -148,9 +148,9 @@ func TestLimitConvergesToPeakRateWithBoundedLatency(t *testing.T) {
 					rate, p99 := m.runWorkload(w, 30*time.Second)
 					t.Logf("phase %d: %.0f%% of the peak rate, p99 %v, limit %d", phase, 100*rate/w.computePeakRate(), p99,
 						m.GetLimit())
-					if rate < 0.9*w.computePeakRate() || p99 > maxP99 {
-						t.Errorf("phase %d: rate %.0f/s, p99 %v; expected 90%% of %.0f/s within %v", phase, rate, p99,
-							w.computePeakRate(), maxP99)
+					if rate < 0.9*w.computePeakRate() || p99 > time.Second {
+						t.Errorf("phase %d: rate %.0f/s, p99 %v; expected 90%% of %.0f/s within 1s", phase, rate, p99,
+							w.computePeakRate())
 					}
 				}
 			})
@@ -239,38 +239,10 @@ func TestReservationDelaysRequestsButNoDueWork(t *testing.T) {
 	requireRunningCount(t, f.enqueueWork("tenant", disputeCost, PriorityDue, 1), 1)
 }
 
-func TestSpeculationNeedsIdleCoresAndAnEmptyQueueUnlessItsFlowIsSmall(t *testing.T) {
-	countSpeculations := func(f *fixture, flow string) (count int) {
-		for f.StartSpeculation(Work{Flow: flow, Cost: disputeCost}) != nil {
-			count++
-		}
-		return count
-	}
-	for name, test := range map[string]struct {
-		flow                  string
-		isBusy                bool
-		queuedCount, expected int
-	}{
-		"idle":             {"large", false, 0, InitialLimit / 4},
-		"busy":             {"large", true, 0, 0},
-		"idle with queue":  {"large", false, 100, 0},
-		"small flow, busy": {"small", true, 100, smallFlowSize},
-	} {
-		f := newFixture()
-		f.isBusy = test.isBusy
-		for range maxQuietPermitCount + 1 {
-			f.ReserveCapacity(Work{Flow: "large", Cost: disputeCost}, 0)
-		}
-		f.enqueueWork("large", sessionCost, PriorityLive, test.queuedCount)
-		if count := countSpeculations(f, test.flow); count != test.expected {
-			t.Errorf("%s: %d speculations run, expected %d", name, count, test.expected)
-		}
-	}
-}
-
 func TestSaturationFollowsTheMedianWithHysteresis(t *testing.T) {
-	actual := []bool{IsSaturated(nil, true), IsSaturated([]int{100, 0, 0, 100, 0}, true),
-		IsSaturated([]int{0, 85, 80}, false), IsSaturated([]int{75}, false), IsSaturated([]int{75}, true)}
+	actual := []bool{IsSaturated(FindMedianUtilization(nil), true),
+		IsSaturated(FindMedianUtilization([]int{100, 0, 0, 100, 0}), true),
+		IsSaturated(FindMedianUtilization([]int{0, 85, 80}), false), IsSaturated(75, false), IsSaturated(75, true)}
 	if expected := []bool{false, false, true, false, true}; !slices.Equal(actual, expected) {
 		t.Fatalf("the results are %v, expected %v", actual, expected)
 	}

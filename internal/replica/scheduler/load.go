@@ -26,13 +26,18 @@ type Load interface {
 	GetDistance() time.Duration
 }
 
-// IsSaturated takes the CPU utilization of each node of one role, in percent, and reports whether the median node has
-// no idle cores. wasSaturated is the previous result. It sorts percents.
-func IsSaturated(percents []int, wasSaturated bool) bool {
+// FindMedianUtilization takes the CPU utilization of each node of one role, in percent, and sorts percents. It returns
+// 0 if there is none.
+func FindMedianUtilization(percents []int) int {
 	if len(percents) == 0 {
-		return false
+		return 0
 	}
 	slices.Sort(percents)
-	median := percents[(len(percents)-1)/2]
-	return median >= busyPercent || wasSaturated && median >= idlePercent
+	return percents[(len(percents)-1)/2]
+}
+
+// IsSaturated reports whether a node with a CPU utilization of percent has no idle cores. wasSaturated is the previous
+// result.
+func IsSaturated(percent int, wasSaturated bool) bool {
+	return percent >= busyPercent || wasSaturated && percent >= idlePercent
 }

@@ -5,7 +5,7 @@ import "container/list"
 // Priority is the class of queued work.
 type Priority int8
 
-// The priorities, from highest to lowest. Speculation, which is lower still, is never queued.
+// The priorities, from highest to lowest.
 const (
 	// PriorityDue is work that an open session needs in order to close.
 	PriorityDue Priority = iota - 1
@@ -15,8 +15,10 @@ const (
 	PriorityRepair
 	// PriorityBulk is a request that its client marked as low priority.
 	PriorityBulk
+	// PrioritySpeculation is work that only saves latency. A flow's newest starts first, because it saves the most.
+	PrioritySpeculation
 
-	priorityCount = 4
+	priorityCount = 5
 )
 
 // Limits of the queue, per priority.
@@ -36,7 +38,7 @@ const rotationLength = 16
 // queue serves priorities in order, the flows of one priority in turn, and one flow's work in order of arrival.
 type queue struct {
 	classes [priorityCount]class
-	// requestCount counts the removals of pop, except those with PriorityDue.
+	// requestCount counts the requests that pop has removed.
 	length, requestCount int
 }
 
@@ -86,6 +88,9 @@ func (q *queue) push(p *Permit) {
 		c.flows[p.Flow] = waiting
 	}
 	p.element = waiting.permits.PushBack(p)
+	if p.priority == PrioritySpeculation {
+		p.MoveToFront()
+	}
 	c.length++
 	q.length++
 }
@@ -96,14 +101,15 @@ func (q *queue) pop(canRun func(*Permit) bool) *Permit {
 	if index := Priority((q.requestCount + 1) % rotationLength); index <= PriorityBulk {
 		preferred = index
 	}
-	for _, priority := range [...]Priority{PriorityDue, preferred, PriorityLive, PriorityRepair, PriorityBulk} {
+	order := [...]Priority{PriorityDue, preferred, PriorityLive, PriorityRepair, PriorityBulk, PrioritySpeculation}
+	for _, priority := range order {
 		c := q.getClass(priority)
 		for element := c.roundRobin.Front(); element != nil; element = element.Next() {
 			p := element.Value.(*flowQueue).permits.Front().Value.(*Permit)
 			if !canRun(p) {
 				continue
 			}
-			if priority != PriorityDue {
+			if priority != PriorityDue && priority != PrioritySpeculation {
 				q.requestCount++
 			}
 			c.roundRobin.MoveToBack(element)

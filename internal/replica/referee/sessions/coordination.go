@@ -123,9 +123,12 @@ func (m *manager) handleCertificate(from machine.Peer, submission *message.Certi
 	if s == nil || s.hasCertificate || s.hasRunner {
 		return
 	}
-	if r := s.request; s.phase != phaseCoordinated { // The session works again. New ones wait for it.
+	r := s.request
+	r.speculation.Cancel()
+	r.permit.Resume()
+	if r.permit.IsQueued() { // The certificate replaces the dispute.
 		r.permit.Cancel()
-		r.permit = m.limiter.AcquirePermit(scheduler.Work{Flow: r.getFlow(), Cost: partialCost})
+		r.permit = m.limiter.AcquirePermit(m.newSessionWork(r))
 	}
 	s.phase, s.hasCertificate = phaseVerifying, true
 	s.timer.StopTimer()

@@ -9,46 +9,28 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg/dispute"
 )
 
-// A session that has just started to wait tries to speculate speculationAttemptCount times, so that a short peak of the
-// load does not cost it the whole wait.
-const (
-	speculationAttemptCount = 4
-	speculationInterval     = 200 * time.Millisecond
-)
-
 // waitForMembers makes the session's dispute due after wait. All waits of a session together are limited to
-// dkg.MaxMemberWait. If the cluster can afford it, the dispute starts at once, as speculation.
+// dkg.MaxMemberWait. The dispute starts earlier, as speculation, once the cluster can afford it.
 func (m *manager) waitForMembers(s *session, wait time.Duration) {
 	if s.phase > phaseWaiting {
 		return
 	}
 	if s.phase == phaseCoordinated {
 		s.phase, s.waitDeadline = phaseWaiting, m.Now()+dkg.MaxMemberWait
-		s.request.permit.ReleaseAs(partialCost) // Its duration so far depends only on the t-th answers.
-		m.reserveDispute(s.request, max(m.disputeProbability, minWaitingReservation))
 		s.cancelCoordinatorHedges()
+		r := s.request
+		r.permit.Pause() // Its duration so far depends only on the t-th answers.
+		r.speculation = m.limiter.EnqueueWork(m.newDisputeWork(r), scheduler.PrioritySpeculation, func() {
+			r.permit.Cancel()
+			r.permit, r.speculation = r.speculation, nil
+			m.startDispute(s)
+		})
 	}
 	if wait == 0 || dkg.SelectIndices(s.Members, m.isOffline) != 0 {
 		m.requireDispute(s)
 		return
 	}
-	m.speculateUntil(s, min(m.Now()+wait, s.waitDeadline))
-}
-
-func (m *manager) speculateUntil(s *session, dueTime time.Duration) {
-	if s.speculationCount < speculationAttemptCount {
-		s.speculationCount++
-		s.request.permit = m.limiter.StartSpeculation(m.newDisputeWork(s.request))
-		if s.request.permit != nil {
-			m.startDispute(s)
-			return
-		}
-	}
-	if wait := dueTime - m.Now(); wait > speculationInterval && s.speculationCount < speculationAttemptCount {
-		s.timer.RestartTimer(m, speculationInterval, func() { m.speculateUntil(s, dueTime) })
-	} else {
-		s.timer.RestartTimer(m, wait, func() { m.requireDispute(s) })
-	}
+	s.timer.RestartTimer(m, min(wait, s.waitDeadline-m.Now()), func() { m.requireDispute(s) })
 }
 
 // requireDispute queues the session's dispute, unless that is queued or has started. A certificate can still replace
@@ -61,7 +43,7 @@ func (m *manager) requireDispute(s *session) {
 	s.phase = phaseDisputeQueued
 	s.timer.StopTimer()
 	s.cancelCoordinatorHedges()
-	r.permit.Cancel()
+	r.cancelPermits()
 	m.reserveDispute(r, 1)
 	r.permit = m.limiter.EnqueueWork(m.newDisputeWork(r), scheduler.PriorityDue, func() {
 		m.updateDisputeProbability(1)

@@ -8,22 +8,17 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-// The costs of a session's unanimous attempt, of its parts before and after a wait for a member, and of its dispute.
-// See journal/scheduler.md.
+// The costs of a session's unanimous attempt and of its dispute. See journal/scheduler.md.
 var (
 	sessionCost = scheduler.Cost{Weight: 1, Target: 140 * time.Millisecond}
-	partialCost = scheduler.Cost{Weight: sessionCost.Weight, Target: sessionCost.Target / 2}
 	disputeCost = scheduler.Cost{Weight: 3, Target: 360 * time.Millisecond}
 )
 
 const (
-	// maxOpenSessionCount bounds the memory of sessions that wait without a permit.
+	// maxOpenSessionCount bounds the memory of sessions that wait for late members.
 	maxOpenSessionCount = 2 * scheduler.MaxLimit
 	// disputeHistoryLength is the number of recent sessions from which the probability of a dispute follows.
 	disputeHistoryLength = 16
-	// minWaitingReservation is the fraction of a dispute that a waiting session reserves for its remaining work, which
-	// needs no permit. Without it, sessions open faster than they can close.
-	minWaitingReservation = 0.1
 )
 
 // getFlow returns the unit among which the limiter is fair.
@@ -66,4 +61,5 @@ func (m *manager) updateDisputeProbability(outcome float64) {
 func (r *request) cancelPermits() {
 	r.permit.Cancel()
 	r.reservation.Cancel()
+	r.speculation.Cancel()
 }

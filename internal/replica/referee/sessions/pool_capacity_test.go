@@ -9,14 +9,16 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
 
-// A session that waits for a stalled member holds no permit, so the admission limit does not bound such sessions.
+// The first keys raise the admission limit, so that only the quota bounds the sessions that wait for a stalled member.
 func TestLeaderOfASmallPoolStaysWithinTheQuotaOfMembers(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 4, CommitteeSize: 4, Threshold: 3})
+	c.CreateKeys(c.Leader, 1300)
+	c.Sent = nil
 	c.Intercept = func(m *refereetest.Message) {
 		m.IsDropped = m.From == c.Genesis.Operators[0].SigningKey && refereetest.HasType[*message.DealResponse](m)
 	}
 	for index := range 1100 {
-		c.StartCreate(c.Leader, fmt.Sprint(index))
+		c.StartCreate(c.Leader, fmt.Sprint("stalled-", index))
 	}
 	c.Loop.Advance(250 * time.Millisecond)
 	c.RequireEqual("the number of open sessions", int(c.Leader.GetView().Counters.OpenSessions), 1024)

@@ -51,6 +51,8 @@ type request struct {
 
 	// permit is that of the request's current step, and reservation that of the dispute that may follow.
 	permit, reservation *scheduler.Permit
+	// speculation is queued while the request's session waits for late members.
+	speculation *scheduler.Permit
 	// isQueued is set while the request waits for the permit to open a session.
 	isQueued bool
 	session  *session

@@ -26,7 +26,7 @@ const (
 	// phaseApproving collects the signatures of a reshare's descriptor.
 	phaseApproving sessionPhase = iota + 1
 	phaseCoordinated
-	// phaseWaiting waits for late members, without a permit.
+	// phaseWaiting waits for late members, with a paused permit.
 	phaseWaiting
 	// phaseVerifying has a certificate, or another record to propose.
 	phaseVerifying
@@ -53,8 +53,6 @@ type session struct {
 	// timer repeats the requests for approvals, and ends the wait for late members, at the latest at waitDeadline.
 	timer        eventloop.DeadlineTimer
 	waitDeadline time.Duration
-	// speculationCount counts the attempts to start the dispute before it is due.
-	speculationCount int
 	// coordinators and runners list the nodes that were given the session. All of them continue, and the first result
 	// wins.
 	coordinators []*assignment
