@@ -142,7 +142,8 @@ func (c *Client) CancelEnrollment(ctx context.Context, signer crypto.Signer) (*S
 // A status that satisfies it already may be stale. The enrollment is then repeated under that status's own sequence,
 // which changes nothing, and which the leader accepts only while it is in force.
 func (c *Client) changeEnrollment(
-	ctx context.Context, isEnrolled func(*SpendingKeyStatus) bool, submit func(_ *SpendingKeyStatus, sequence uint64) error,
+	ctx context.Context, isEnrolled func(*SpendingKeyStatus) bool,
+	submit func(_ *SpendingKeyStatus, sequence uint64) error,
 ) (*SpendingKeyStatus, error) {
 	status, err := c.GetSpendingKey(ctx)
 	for err == nil && isEnrolled(status) {

@@ -78,7 +78,7 @@ func TestRotationAuditorAndRecoveryCommands(t *testing.T) {
 		keyforge admin change-administrators --add dana=dana.crt --quorum 2
 		recover="referee recover --intact referee-1,referee-2,referee-3"
 		expect_failure "pass --proposal" $recover
-		expect_failure "lacks 1 signatures" $recover --proposal recovery.json
+		expect_failure "lacks 1 signature:" $recover --proposal recovery.json
 		keyforge admin approve recovery.json --profile dana.toml | grep "Next: .*referee recover"
 		expect_failure "another change" $recover,referee-4 --proposal recovery.json
 		expect_failure "authorizes a recovery" admin submit recovery.json

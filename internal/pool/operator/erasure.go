@@ -77,7 +77,8 @@ func (n *Node) describeErasureDelay() string {
 	case oldest <= n.erasure.erasableEpoch:
 		condition = "the outcome stream has replaced its shares"
 	case status.UnconfirmedKeyCount > 0:
-		condition = fmt.Sprintf("the new members of %d keys confirm their shares", status.UnconfirmedKeyCount)
+		condition = fmt.Sprintf("the new members of %s confirm their shares",
+			protocol.FormatCount(status.UnconfirmedKeyCount, "key", "keys"))
 	case status.NeedsBackup:
 		condition = `a recorded backup covers its reshares ("keyforge referee backup --output")`
 	}

@@ -148,8 +148,8 @@ func (n *Node) listWarnings(status *control.Status) (warnings []string) {
 	if status.LostShareCount > 0 && status.CaughtUp {
 		warnings = append(warnings,
 			fmt.Sprintf(
-				"%d shares cannot be derived from the key file: their keys have one holder fewer until they are reshared",
-				status.LostShareCount))
+				"%s cannot be derived from the key file: each such key has one holder fewer until it is reshared",
+				protocol.FormatCount(status.LostShareCount, "share", "shares")))
 	}
 	const resetHint = `; if the administrators confirm a restore from a backup, run ` +
 		`"keyforge operator replay --reset-checkpoint"`

@@ -80,7 +80,7 @@ func (v *View) ListClosings(state VaultState, start protocol.Digest, limit int) 
 // sequencesPerRestartTerm exceeds the number of one vault's requests in a second, which is the unit of a restart term.
 const sequencesPerRestartTerm = 1 << 20
 
-// GetClosingSequence returns the sequence that precedes that of the vault's next record.RequestClosing. A lossy recovery
+// GetClosingSequence returns the sequence before that of the vault's next record.RequestClosing. A lossy recovery
 // raises it above that of every lost request, so that a replica cannot replay a closing which the tenant has reopened.
 func (v *View) GetClosingSequence(vault *Vault) uint64 {
 	return max(vault.Closing.Request.Sequence, v.GetLatestRecovery().RestartTerm*sequencesPerRestartTerm)

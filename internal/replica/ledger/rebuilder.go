@@ -24,7 +24,7 @@ const (
 	maxListedInvalidRecords = 1000
 )
 
-// Rebuilder derives every table of a ledger from its entries, with every check that a replica makes when it applies one.
+// Rebuilder derives every table of a ledger from its entries, with every check that a replica makes to apply one.
 // Its memory does not grow with the ledger. It is not safe for concurrent use.
 //
 // Valid entries need not be the cluster's: the caller compares the checkpoint with one that it trusts.

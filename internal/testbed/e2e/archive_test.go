@@ -56,7 +56,7 @@ func TestFollowingArchiveAllowsErasureAndRestoresAfterSIGKILL(t *testing.T) {
 	}
 	output := string(protocoltest.Require(runProgram(ctx, programs.Keyforge, "referee", "backup", "--output", directory,
 		"--profile", profile)))
-	if !strings.Contains(output, "1 keys") || !strings.Contains(output, "not recorded, because no erasure") {
+	if !strings.Contains(output, "1 key.") || !strings.Contains(output, "not recorded, because no erasure") {
 		t.Fatalf("the backup printed %q, expected one key and no record", output)
 	}
 

@@ -131,7 +131,7 @@ func TestDisasterRecoveryUnderLoadLosesNoAcknowledgedKey(t *testing.T) {
 	requireNoError(t, c.Administrator.ResetCheckpoint())
 
 	// The verdict returns, the rotation repeats, and the next backup allows the erasure.
-	waitForOutput(t, ctx, c, "1 verdicts", "status")
+	waitForOutput(t, ctx, c, ", 1 verdict\n", "status")
 	l.requireEjectedCheaters(1)
 	l.waitForBackupRequest()
 	l.runClient("referee", "backup", "--output", filepath.Join(t.TempDir(), "archive"))

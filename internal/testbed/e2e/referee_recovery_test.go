@@ -87,7 +87,7 @@ func TestBackupRestoresARefereeThatLostEveryDisk(t *testing.T) {
 	}
 	requireNoError(t, os.WriteFile(path, backup, 0o600))
 	output, err := runProgram(ctx, programs.Keyforge, "referee", "restore", path, "--config", referees[0].Config)
-	if err != nil || !strings.Contains(string(output), "1 keys") || !strings.Contains(string(output),
+	if err != nil || !strings.Contains(string(output), "1 key and") || !strings.Contains(string(output),
 		"It lacks every record from") {
 		t.Fatalf("restore printed %q with error %v, expected the key count and what the backup lacks", output, err)
 	}

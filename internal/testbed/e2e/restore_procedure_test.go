@@ -100,7 +100,7 @@ func TestDocumentedRestoreOnRebuiltMachinesUndoesNoChange(t *testing.T) {
 
 	acceptance := append([]string{"referee", "recover", "--from-backup", "--accept-loss", "--proposal"},
 		getPath("recovery.json"), "--profile", danaProfile)
-	l.requireOutput(false, acceptance, "lacks 1 signatures")
+	l.requireOutput(false, acceptance, "lacks 1 signature:")
 	l.requireOutput(true, []string{"admin", "approve", getPath("recovery.json"), "--profile", erinProfile})
 	l.requireOutput(true, acceptance, "The referee serves again")
 

@@ -176,8 +176,8 @@ func newSubmitProposalCommand() *cobra.Command {
 	return newProposalCommand("submit", "Commit a proposal that a quorum has signed; repeating it is safe",
 		func(ctx context.Context, call *adminInvocation, proposal *administration.Proposal) error {
 			if missingCount := proposal.CountMissingSignatures(); missingCount > 0 {
-				return fmt.Errorf(`%s lacks %d of %d signatures: collect them with "keyforge admin approve"`, call.arguments[0],
-					missingCount, proposal.GetQuorum())
+				return fmt.Errorf(`%s lacks %d of %s: collect them with "keyforge admin approve"`, call.arguments[0],
+					missingCount, protocol.FormatCount(proposal.GetQuorum(), "signature", "signatures"))
 			}
 			if isRecoveryProposal(proposal) {
 				return command.NewUsageError("%s authorizes a recovery: %s", call.arguments[0], recoveryInstruction)
@@ -251,7 +251,7 @@ func (c *adminInvocation) printProposal(proposal *administration.Proposal) error
 	return err
 }
 
-// annotateUnretainedChange gives a committed change that too few operators have stored the status that asks for a retry.
+// annotateUnretainedChange asks for a retry of a committed change that too few operators have stored.
 func annotateUnretainedChange(err error) error {
 	if errors.Is(err, client.ErrIncomplete) {
 		return command.WithExitStatus(command.ExitUnavailable, err)
@@ -259,7 +259,7 @@ func annotateUnretainedChange(err error) error {
 	return err
 }
 
-// submitProposal commits the changes in order, and stops at the first that is not committed. The timeout applies to each.
+// submitProposal commits the changes in order, and stops at the first uncommitted one. The timeout applies to each.
 func (c *adminInvocation) submitProposal(ctx context.Context, proposal *administration.Proposal) error {
 	var retentionErr error
 	for sliceIndex, change := range proposal.Changes {

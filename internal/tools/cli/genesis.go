@@ -111,10 +111,10 @@ func compareGenesis(output io.Writer, genesis *protocol.Genesis, proposalPath st
 func formatGenesisProposal(proposal *cluster.Proposal) string {
 	parameters := proposal.Parameters
 	text := fmt.Sprintf("cluster        %s, protocol version %d, threshold %d of %d\npool           %d operators, "+
-		"accept_failure_domain_risk = %t\nquorum         %d of %d administrators\n",
+		"accept_failure_domain_risk = %t\nquorum         %d of %s\n",
 		proposal.ClusterID, parameters.ProtocolVersion, parameters.Threshold, parameters.CommitteeSize,
 		len(proposal.Operators), parameters.AcceptFailureDomainRisk, parameters.AdministratorQuorum,
-		len(parameters.Administrators))
+		protocol.FormatCount(len(parameters.Administrators), "administrator", "administrators"))
 	for _, party := range parameters.Administrators {
 		text += fmt.Sprintf("administrator  %s  %q\n", party.Key, party.Name)
 	}

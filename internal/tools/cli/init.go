@@ -52,8 +52,9 @@ no secret of any operator, tenant or administrator.`,
 			if topology.ProtocolVersion >= protocol.Version3 && len(keys) < int(topology.AdministratorQuorum) {
 				nextStep = `Next, a quorum must sign the genesis: see "keyforge genesis sign".`
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Created cluster %s with %d operators on %d machines.\n%s\n",
-				approvals[0].ClusterID, len(approvals[0].Operators), len(topology.Machines), nextStep)
+			fmt.Fprintf(cmd.OutOrStdout(), "Created cluster %s with %d operators on %s.\n%s\n",
+				approvals[0].ClusterID, len(approvals[0].Operators),
+				protocol.FormatCount(len(topology.Machines), "machine", "machines"), nextStep)
 			return nil
 		},
 	}

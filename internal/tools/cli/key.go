@@ -15,6 +15,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/statustext"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
@@ -40,7 +41,8 @@ The whole file is checked before the first request. To resume an interrupted run
 		Args: func(cmd *cobra.Command, arguments []string) error {
 			switch isBulk := cmd.Flags().Changed("file"); {
 			case isBulk && len(arguments) > 0, !isBulk && len(arguments) != 1:
-				return fmt.Errorf("expected either one VAULT_ID or --file, received %d arguments", len(arguments))
+				return fmt.Errorf("expected either one VAULT_ID or --file, received %s",
+					protocol.FormatCount(len(arguments), "argument", "arguments"))
 			case !isBulk && isVaultFileName(arguments[0]):
 				return fmt.Errorf("%q is a file: pass it with --file, or run in another directory if it is a vault ID",
 					arguments[0])
@@ -178,8 +180,8 @@ func newKeyCheckCommand() *cobra.Command {
 			return err
 		}
 		if result.GetProvedCount() < result.GetThreshold() {
-			return fmt.Errorf("only %d holders proved possession, the threshold is %d; the key is unusable until more return",
-				result.GetProvedCount(), result.GetThreshold())
+			return fmt.Errorf("only %s proved possession, the threshold is %d; the key is unusable until more return",
+				protocol.FormatCount(result.GetProvedCount(), "holder", "holders"), result.GetThreshold())
 		}
 		return nil
 	})

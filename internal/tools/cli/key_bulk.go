@@ -12,6 +12,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 	"github.com/fuller-keyforge/keyforge/internal/tools/vaultfile"
@@ -86,11 +87,11 @@ func createKeysFromFile(ctx context.Context, call *clientInvocation, flags *bulk
 			return err
 		}
 	}
-	fmt.Fprintf(call.stderr, "%d of %d vaults have a key, after %s\n", progress.keyCount, len(vaults),
+	fmt.Fprintf(call.stderr, "%s a key, after %s\n", formatVaultFraction(progress.keyCount, len(vaults), "has", "have"),
 		time.Since(startTime).Round(time.Millisecond))
 	if progress.conflictCount > 0 {
-		return fmt.Errorf("%d of %d vaults are closed or already have a key on another curve", progress.conflictCount,
-			len(vaults))
+		return fmt.Errorf("%s a key on another curve", formatVaultFraction(progress.conflictCount, len(vaults),
+			"is closed or already has", "are closed or already have"))
 	}
 	return nil
 }
@@ -157,16 +158,22 @@ func (p *bulkProgress) printResult(request *bulkRequest, printKey func(*client.K
 		_, err := fmt.Fprintf(p.output, "line %d: %v\n", request.vault.Line, request.err)
 		return err
 	default:
-		return fmt.Errorf("stopped after %d of %d vaults, at line %d: %w; repeat the command to resume", p.keyCount,
-			p.totalCount, request.vault.Line, request.err)
+		return fmt.Errorf("stopped after %d of %s, at line %d: %w; repeat the command to resume", p.keyCount,
+			protocol.FormatCount(p.totalCount, "vault", "vaults"), request.vault.Line, request.err)
 	}
+}
+
+// formatVaultFraction returns a subject with its verb, as in "1 of 2 vaults has".
+func formatVaultFraction(count, totalCount int, singularVerb, pluralVerb string) string {
+	return fmt.Sprintf("%d of %s %s", count, protocol.FormatCount(totalCount, "vault", "vaults"),
+		protocol.SelectForm(count, singularVerb, pluralVerb))
 }
 
 // printProgress uses the recent rate, because a resumed run first reads existing keys, which is much faster.
 func (p *bulkProgress) printProgress() {
 	rate := float64(p.keyCount-p.samples[0].keyCount) / time.Since(p.samples[0].time).Seconds()
 	p.samples = append(p.samples[max(0, len(p.samples)+1-bulkRateSampleCount):], progressSample{time.Now(), p.keyCount})
-	line := fmt.Sprintf("%d of %d vaults have a key, %.0f per second", p.keyCount, p.totalCount, rate)
+	line := fmt.Sprintf("%s a key, %.0f per second", formatVaultFraction(p.keyCount, p.totalCount, "has", "have"), rate)
 	if remainingCount := p.totalCount - p.keyCount - p.conflictCount; remainingCount > 0 && rate > 0 {
 		line += fmt.Sprintf(", about %s left", time.Duration(float64(remainingCount)/rate+1)*time.Second)
 	}

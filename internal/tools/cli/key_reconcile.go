@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
@@ -117,7 +118,8 @@ func printKeyDifferences(ctx context.Context, call *clientInvocation, path strin
 			return 0, err
 		}
 	}
-	fmt.Fprintf(call.stderr, "%d of %d keys differ from the ledger\n", differenceCount, len(known))
+	fmt.Fprintf(call.stderr, "%d of %s %s from the ledger\n", differenceCount,
+		protocol.FormatCount(len(known), "key", "keys"), protocol.SelectForm(differenceCount, "differs", "differ"))
 	return differenceCount, nil
 }
 

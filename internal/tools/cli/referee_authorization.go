@@ -8,6 +8,7 @@ import (
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
@@ -51,11 +52,12 @@ func authorizeRecovery(
 	}
 	if missingCount := proposal.CountMissingSignatures(); missingCount > 0 {
 		if path == "" {
-			return command.NewUsageError("a recovery needs %d more administrators: pass --proposal FILE", missingCount)
+			return command.NewUsageError("a recovery needs %s: pass --proposal FILE",
+				protocol.FormatCount(missingCount, "more administrator", "more administrators"))
 		}
 		err := call.approveAndWrite(proposal, func(content []byte) error { return fileio.ReplaceFile(path, content, 0o644) })
-		return cmp.Or(err, fmt.Errorf("%s lacks %d signatures: collect them with `keyforge admin approve`, and repeat "+
-			"this command", path, missingCount))
+		return cmp.Or(err, fmt.Errorf("%s lacks %s: collect them with `keyforge admin approve`, and repeat "+
+			"this command", path, protocol.FormatCount(missingCount, "signature", "signatures")))
 	}
 	signed := proposal.Changes[0].GetSignedAction()
 	request.RestartTerm, request.Authorization = signed.Action.(*record.RecoverReferee).RestartTerm, wire.Encode(signed)

@@ -13,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive/archiver"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
@@ -76,7 +77,8 @@ func (c *adminInvocation) extendArchive(ctx context.Context, options archiver.Op
 		return ignoreInterrupt(ctx, extender.FollowLedger(ctx))
 	}
 	if err := extender.CatchUp(ctx); err != nil {
-		return fmt.Errorf("the archive in %s ends after %d ledger entries: %w", flags.output, directory.GetSize(), err)
+		return fmt.Errorf("the archive in %s ends after %s: %w", flags.output,
+			protocol.FormatCount(directory.GetSize(), "ledger entry", "ledger entries"), err)
 	}
 	recordedSize, err := extender.RecordArchive(ctx)
 	if err != nil {
@@ -93,8 +95,8 @@ func (c *adminInvocation) extendArchive(ctx context.Context, options archiver.Op
 	case flags.skipRecord:
 		outcome = "It was not recorded, because of --no-record."
 	}
-	_, err = fmt.Fprintf(c.stdout, "The archive in %s is verified: %d ledger entries and %d keys.\n%s\n", flags.output,
-		view.Size, view.Counters.Keys, outcome)
+	_, err = fmt.Fprintf(c.stdout, "The archive in %s is verified: %d ledger entries and %s.\n%s\n", flags.output,
+		view.Size, protocol.FormatCount(view.Counters.Keys, "key", "keys"), outcome)
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
@@ -72,7 +73,7 @@ func selectLedger(
 func newLedgerConflictError(ledgers []*replicaLedger, conflicting *replicaLedger) error {
 	var table strings.Builder
 	for _, l := range ledgers {
-		fmt.Fprintf(&table, "\n  %s  %d entries, root %s", l.name, l.Size, l.Root)
+		fmt.Fprintf(&table, "\n  %s  %s, root %s", l.name, protocol.FormatCount(l.Size, "entry", "entries"), l.Root)
 	}
 	return fmt.Errorf("the ledger of %s does not extend that of %s, so there is a fork or one of them lies; name the "+
 		"replica to continue from with --source, and give empty data directories to those that contradict it%s",

@@ -12,8 +12,9 @@ import (
 func printMissingKeys(call *clientInvocation, missing *keyforgev1.ListMissingKeysResponse) error {
 	return call.printMessage(missing, func() string {
 		var text strings.Builder
-		fmt.Fprintf(&text, "%d of %d operators responded. They hold %d keys or reshares that the replicas lack.\n",
-			missing.GetRespondingOperatorCount(), missing.GetOperatorCount(), len(missing.GetKeys()))
+		fmt.Fprintf(&text, "%d of %d operators responded. They hold %s that the replicas lack.\n",
+			missing.GetRespondingOperatorCount(), missing.GetOperatorCount(),
+			protocol.FormatCount(len(missing.GetKeys()), "key or reshare", "keys or reshares"))
 		for _, key := range missing.GetKeys() {
 			kind := "LOST KEY"
 			if key.GetReshare() {
@@ -48,8 +49,9 @@ func checkResponseCount(missing *keyforgev1.ListMissingKeysResponse, genesis *pr
 	if missing.GetRespondingOperatorCount() >= requiredCount {
 		return nil
 	}
-	return fmt.Errorf("%d operators responded, expected at least %d to rule out that a longer backup was recorded; "+
-		"start the operators, since the referee does not serve without them", missing.GetRespondingOperatorCount(),
+	return fmt.Errorf("%s responded, expected at least %d to rule out that a longer backup was recorded; "+
+		"start the operators, since the referee does not serve without them",
+		protocol.FormatCount(missing.GetRespondingOperatorCount(), "operator", "operators"),
 		requiredCount)
 }
 
@@ -88,7 +90,8 @@ func formatCompleteness(missing *keyforgev1.ListMissingKeysResponse) string {
 		text += fmt.Sprintf("  No response from %s. Start them, or raise --timeout.\n", protocol.FormatNames(silent))
 	}
 	if count := missing.GetUnconfirmedKeyCount(); count > 0 {
-		text += fmt.Sprintf("  Too few holders report %d more keys to rule out a lie.\n", count)
+		text += fmt.Sprintf("  Too few holders report %s to rule out a lie.\n",
+			protocol.FormatCount(count, "more key", "more keys"))
 	}
 	if missing.GetTruncated() {
 		text += "  It has reached its size limit. `keyforge key reconcile` finds all lost keys of a tenant.\n"

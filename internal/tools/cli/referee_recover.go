@@ -117,7 +117,8 @@ func sendRecovery(
 	if err != nil {
 		return err
 	}
-	return call.printNote("%d replicas are rejoining; follow them with `keyforge status`.\n", len(endpoints))
+	return call.printNote("%s rejoining; follow them with `keyforge status`.\n",
+		protocol.FormatCount(len(endpoints), "replica is", "replicas are"))
 }
 
 // printNote prints text that JSON output omits.
@@ -188,8 +189,9 @@ func newLossError(ledgerSize, pinnedSize uint64) error {
 	if pinnedSize > ledgerSize {
 		known = fmt.Sprintf("this profile has seen %d more, up to index %d", pinnedSize-ledgerSize, pinnedSize-1)
 	}
-	return fmt.Errorf("the replicas hold %d ledger entries, and any keys from that index on would be lost: %s; use a "+
-		"newer backup, or repeat with --accept-loss", ledgerSize, known)
+	return fmt.Errorf("the replicas hold %s, and any keys from that index on would be lost: %s; use a "+
+		"newer backup, or repeat with --accept-loss", protocol.FormatCount(ledgerSize, "ledger entry", "ledger entries"),
+		known)
 }
 
 // waitForMissingKeys repeats the listing until every operator has responded, for at most a third of the timeout.

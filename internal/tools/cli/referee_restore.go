@@ -102,16 +102,17 @@ func restoreBackup(
 			invalid.LedgerIndex, invalid.Cause)
 	}
 	if report.ForeignOwnerCount > 0 {
-		cmd.PrintErrf("warning: the hashes of %d vaults from before protocol version 3 contradict their owners\n",
-			report.ForeignOwnerCount)
+		cmd.PrintErrf("warning: the hash contradicts the owner of %s from before protocol version 3\n",
+			protocol.FormatCount(report.ForeignOwnerCount, "vault", "vaults"))
 	}
 	subject := "The backup is valid:"
 	if report.Damage != nil {
 		subject = "The backup is damaged. Its intact part has"
 	}
-	_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s %d ledger entries, %d keys and %d verdicts.\n"+
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s %d ledger entries, %s and %s.\n"+
 		"It lacks every record from ledger index %d on, that is, after %s.\n", subject,
-		report.EntryCount, report.KeyCount, report.VerdictCount, report.EntryCount,
+		report.EntryCount, protocol.FormatCount(report.KeyCount, "key", "keys"),
+		protocol.FormatCount(report.VerdictCount, "verdict", "verdicts"), report.EntryCount,
 		report.LastRecordTime.Format(time.RFC3339))
 	return report, err
 }

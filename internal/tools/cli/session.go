@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/statustext"
 )
 
@@ -22,7 +23,8 @@ func newSessionCommand() *cobra.Command {
 		Short: "Show why a session waits, or how it ended for each member",
 		Args: func(cmd *cobra.Command, arguments []string) error {
 			if hasVault := cmd.Flags().Changed("vault"); hasVault && len(arguments) > 0 || !hasVault && len(arguments) != 1 {
-				return fmt.Errorf("expected either one SESSION_ID or --vault, received %d arguments", len(arguments))
+				return fmt.Errorf("expected either one SESSION_ID or --vault, received %s",
+					protocol.FormatCount(len(arguments), "argument", "arguments"))
 			}
 			return nil
 		},

@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/offline"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
@@ -64,7 +65,7 @@ in that file. The replay needs about the file's size free in $TMPDIR.`,
 		if err := recoverShares(cmd.Context(), arguments[0], options); err != nil || failureCount == 0 {
 			return err
 		}
-		return fmt.Errorf("%d shares cannot be derived", failureCount)
+		return fmt.Errorf("%s cannot be derived", protocol.FormatCount(failureCount, "share", "shares"))
 	}
 	return cmd
 }

@@ -56,14 +56,15 @@ func formatStatus(status *keyforgev1.GetStatusResponse) string {
 	writeRow("cluster", "%s, protocol version %d, threshold %d of %d", status.GetClusterId(), status.GetProtocolVersion(),
 		status.GetThreshold(), status.GetCommitteeSize())
 	writeRow("leader", "%s, term %d", cmp.Or(status.GetLeader(), "none"), status.GetTerm())
-	writeRow("ledger", "%d entries, %d keys, %d verdicts", status.GetLedgerSize(), status.GetKeyCount(),
-		status.GetVerdictCount())
+	writeRow("ledger", "%s, %s, %s", protocol.FormatCount(status.GetLedgerSize(), "entry", "entries"),
+		protocol.FormatCount(status.GetKeyCount(), "key", "keys"),
+		protocol.FormatCount(status.GetVerdictCount(), "verdict", "verdicts"))
 	if count := status.GetUnpinnedKeyCount(); count > 0 {
-		writeRow("", "%d of the keys are unpinned", count)
+		writeRow("", "%s unpinned", protocol.FormatCount(count, "of the keys is", "of the keys are"))
 	}
 	writeRow("archive", "%s", formatArchive(status))
-	writeRow("sessions", "%d open, %d of them disputed; %d requests queued", status.GetOpenSessionCount(),
-		status.GetDisputedSessionCount(), status.GetQueuedRequestCount())
+	writeRow("sessions", "%d open, %d of them disputed; %s queued", status.GetOpenSessionCount(),
+		status.GetDisputedSessionCount(), protocol.FormatCount(status.GetQueuedRequestCount(), "request", "requests"))
 	writeRow("referees", "%s", formatNodes(status.GetReferees()))
 	writeRow("coordinators", "%s", formatNodes(status.GetCoordinators()))
 	namesByState := make(map[keyforgev1.OperatorState][]string)
@@ -88,7 +89,7 @@ func formatStatus(status *keyforgev1.GetStatusResponse) string {
 func formatArchive(status *keyforgev1.GetStatusResponse) string {
 	text := "none follows the ledger"
 	if status.GetArchiveSize() > 0 {
-		text = fmt.Sprintf("%d entries synced", status.GetArchiveSize())
+		text = protocol.FormatCount(status.GetArchiveSize(), "entry", "entries") + " synced"
 	}
 	if status.GetRecordedBackupSize() > 0 {
 		text += fmt.Sprintf("; the latest recorded backup has %d", status.GetRecordedBackupSize())

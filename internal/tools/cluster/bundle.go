@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 )
 
@@ -21,8 +22,8 @@ const BundlesDirectoryName = "machines"
 func (t *Topology) WriteBundles(outputDirectory string, approvals []*Proposal, signers ...*signature.PrivateKey) error {
 	if len(approvals) < int(t.AdministratorQuorum) {
 		return fmt.Errorf(
-			"%d administrators approved the pool and the quorum is %d: pass --administrator-key or --approval for each",
-			len(approvals), t.AdministratorQuorum)
+			"%s approved the pool and the quorum is %d: pass --administrator-key or --approval for each",
+			protocol.FormatCount(len(approvals), "administrator", "administrators"), t.AdministratorQuorum)
 	}
 	d := t.planDeployment(approvals[0].ClusterID, filepath.Join(outputDirectory, BundlesDirectoryName))
 	if err := applyApprovals(d.genesis, approvals); err != nil {

@@ -9,6 +9,8 @@ import (
 	"os"
 	"strings"
 	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 const (
@@ -78,7 +80,8 @@ func describeUnreadyNodes(ctx context.Context, nodes []*Node) error {
 	var reasons []error
 	for index, node := range nodes {
 		if len(reasons) == maxReportedNodes {
-			reasons = append(reasons, fmt.Errorf("%d more nodes were not checked", len(nodes)-index))
+			reasons = append(reasons, fmt.Errorf("%s not checked",
+				protocol.FormatCount(len(nodes)-index, "more node was", "more nodes were")))
 			break
 		}
 		if err := node.CheckReadiness(ctx); err != nil {

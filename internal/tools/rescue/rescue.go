@@ -106,7 +106,8 @@ func interpolateSharing(
 		}
 	}
 	if len(indices) < max(len(commitments), 1) {
-		return nil, fmt.Errorf("%d distinct shares are valid, and the threshold is %d", len(indices), len(commitments))
+		return nil, fmt.Errorf("%s valid, and the threshold is %d",
+			protocol.FormatCount(len(indices), "distinct share is", "distinct shares are"), len(commitments))
 	}
 	privateKey := vss.Interpolate(g, indices, values)
 	if !bytes.Equal(g.NewPoint().MultiplyBase(privateKey).AppendPublic(nil), shares[0].PublicKey) {

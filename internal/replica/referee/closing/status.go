@@ -53,8 +53,8 @@ func (m *monitor) addProblem(replica *status.Replica) {
 	if len(names) > 0 {
 		replica.AddRecordedProblem(startTime, status.Notice,
 			"if a tenant did not ask for that, it runs `keyforge key reopen`, or administrators revoke its certificate",
-			"%s of %s %s closing; the earliest deadline is %s", status.FormatCount(len(m.pending), "vault", "vaults"),
-			protocol.FormatNames(slices.Sorted(maps.Keys(names))), status.SelectForm(len(m.pending), "is", "are"),
+			"%s of %s %s closing; the earliest deadline is %s", protocol.FormatCount(len(m.pending), "vault", "vaults"),
+			protocol.FormatNames(slices.Sorted(maps.Keys(names))), protocol.SelectForm(len(m.pending), "is", "are"),
 			closeTime.UTC().Format(time.RFC3339))
 	}
 }

@@ -66,7 +66,7 @@ func TestErasureWaitsForValidConfirmations(t *testing.T) {
 	})
 	c.TakeBackup()
 	c.Loop.Advance(10 * time.Second)
-	requireDelay(c, "confirm their shares", "1 keys confirm their shares")
+	requireDelay(c, "confirm their shares", "1 key confirm their shares")
 	requireErasure(c)
 }
 

@@ -39,7 +39,7 @@ func (n *notifier) addProblems(report *status.Replica) {
 	addOperators := func(names []string, singularVerb, pluralVerb, description, remedy string) {
 		if len(names) > 0 {
 			report.AddProblem(status.Degraded, remedy, "%s %s: %s",
-				status.FormatCount(len(names), "operator "+singularVerb, "operators "+pluralVerb), description,
+				protocol.FormatCount(len(names), "operator "+singularVerb, "operators "+pluralVerb), description,
 				protocol.FormatNames(names))
 		}
 	}
@@ -58,7 +58,7 @@ func (n *notifier) addProblems(report *status.Replica) {
 		"run `keyforge referee backup --output DIRECTORY`, and keep that archive")
 	if len(neededKeyFiles) > 0 {
 		report.AddProblem(status.Notice, "once their keys have moved, run `keyforge referee backup --output DIRECTORY`",
-			"%s until a recorded backup covers the reshares: %s", status.FormatCount(len(neededKeyFiles),
+			"%s until a recorded backup covers the reshares: %s", protocol.FormatCount(len(neededKeyFiles),
 				"retired operator must keep its key file", "retired operators must keep their key files"),
 			protocol.FormatNames(neededKeyFiles))
 	}

@@ -57,7 +57,7 @@ type listing struct {
 func (r *restorer) startListing(request Request) {
 	if r.listing != nil {
 		err := refusal.NewWithDelay(refusal.InProgress, refusal.UnavailableRetryDelay,
-			"an earlier request still waits for %d operators", len(r.listing.awaited))
+			"an earlier request still waits for %s", protocol.FormatCount(len(r.listing.awaited), "operator", "operators"))
 		r.Defer(func() { request.Done(nil, err) })
 		return
 	}

@@ -301,6 +301,7 @@ func (o *observer) addStatus(replica *status.Replica) {
 	}
 	if len(names) > 0 {
 		replica.AddProblem(status.Degraded, "check their links to the leader; if those work, restart the leader",
-			"draws skip %d operators as offline that answer this replica: %s", len(names), protocol.FormatNames(names))
+			"draws skip as offline %s this replica: %s",
+			protocol.FormatCount(len(names), "operator that answers", "operators that answer"), protocol.FormatNames(names))
 	}
 }

@@ -15,7 +15,7 @@ func (p *monitor) addStatus(replica *status.Replica) {
 	if offlineCount, domains := describeOfflineDomains(p.registry); offlineCount > 0 {
 		replica.AddProblem(status.Notice, "ask their owners to run `keyforge operator status`. Nobody is ejected for this, "+
 			"but their keys have fewer signers; `keyforge console` shows the margins",
-			"%s offline, by failure domain: %s", status.FormatCount(offlineCount, "operator is", "operators are"),
+			"%s offline, by failure domain: %s", protocol.FormatCount(offlineCount, "operator is", "operators are"),
 			protocol.FormatNames(domains))
 	}
 }

@@ -38,29 +38,29 @@ func (p *planner) addStatus(replica *status.Replica) {
 	if keys := report.Unavailable; keys.Count > 0 {
 		replica.AddProblem(status.Degraded, "bring offline operators back",
 			"%s fewer than %d holders online and cannot sign now: %s",
-			status.FormatCount(keys.Count, "key has", "keys have"), threshold, formatExamples(keys))
+			protocol.FormatCount(keys.Count, "key has", "keys have"), threshold, formatExamples(keys))
 	}
 	if count := report.BelowThresholdCount; count > 0 {
 		replica.AddProblem(status.Degraded, "bring lost operators back with their key files",
-			"%s fewer than %d holders and cannot be reshared", status.FormatCount(count, "key has", "keys have"), threshold)
+			"%s fewer than %d holders and cannot be reshared", protocol.FormatCount(count, "key has", "keys have"), threshold)
 	}
 	if count := report.BelowMarginCount; count > 0 {
 		replica.AddProblem(status.Degraded, "repair is running; admit operators if it does not progress",
-			"%s fewer than %d live holders", status.FormatCount(count, "key has", "keys have"), p.Settings.MinLiveHolders)
+			"%s fewer than %d live holders", protocol.FormatCount(count, "key has", "keys have"), p.Settings.MinLiveHolders)
 	}
 	if keys := report.WithoutReplacement; keys.Count > 0 {
 		replica.AddProblem(status.Degraded, "admit operators, in a failure domain that these committees have not filled",
-			"%s for an eligible replacement: %s", status.FormatCount(keys.Count, "key waits", "keys wait"),
+			"%s for an eligible replacement: %s", protocol.FormatCount(keys.Count, "key waits", "keys wait"),
 			formatExamples(keys))
 	}
 	if report.RepairableCount > report.BelowMarginCount {
 		replica.AddProblem(status.Notice, "repair is running; keep retiring operators running",
-			"%s a departed operator", status.FormatCount(report.RepairableCount-report.BelowMarginCount,
+			"%s a departed operator", protocol.FormatCount(report.RepairableCount-report.BelowMarginCount,
 				"key with enough live holders still names", "keys with enough live holders still name"))
 	}
 	if keys := report.BlockingRetirement; keys.Count > 0 && p.rescanDelay > minRescanDelay {
 		replica.AddProblem(status.Degraded, "bring their holders back, or give them up with `keyforge admin exempt-keys`",
-			"retirements wait for %s not move: %s", status.FormatCount(keys.Count, "key that does", "keys that do"),
+			"retirements wait for %s not move: %s", protocol.FormatCount(keys.Count, "key that does", "keys that do"),
 			formatExamples(keys))
 	}
 }
@@ -84,13 +84,13 @@ func (p *planner) addFailureStatus(replica *status.Replica) {
 	if unprovable.Count > 0 {
 		replica.AddProblem(status.Degraded, "restore key files that hold these keys' epochs, or a later referee backup",
 			"%s fewer than %d holders that can prove a share: %s",
-			status.FormatCount(unprovable.Count, "checked key has", "checked keys have"), p.Genesis.Threshold,
+			protocol.FormatCount(unprovable.Count, "checked key has", "checked keys have"), p.Genesis.Threshold,
 			formatExamples(unprovable))
 	}
 	if provable.Count > 0 {
 		replica.AddProblem(status.Degraded, "restore their latest key files, or retire them to move all their keys now",
 			"%s failed the possession checks of %s: %s", protocol.FormatNames(slices.Sorted(maps.Keys(names))),
-			status.FormatCount(provable.Count, "key", "keys"), formatExamples(provable))
+			protocol.FormatCount(provable.Count, "key", "keys"), formatExamples(provable))
 	}
 }
 

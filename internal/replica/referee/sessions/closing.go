@@ -71,7 +71,8 @@ func (m *manager) describeAbort(s *session, abort dispute.Abort) string {
 	}
 	reason := fmt.Sprintf("fewer than %d dealers qualified in time", s.Threshold)
 	if missing := m.listMissingOperators(s, abort.MissingDealers, abort.MissingMembers); len(missing) > 0 {
-		reason += fmt.Sprintf("; %d operators did not respond: %s", len(missing), protocol.FormatNames(missing))
+		reason += fmt.Sprintf("; %s did not respond: %s", protocol.FormatCount(len(missing), "operator", "operators"),
+			protocol.FormatNames(missing))
 	}
 	return reason
 }

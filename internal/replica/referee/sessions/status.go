@@ -32,7 +32,8 @@ func (m *manager) addStatus(replica *status.Replica) {
 	if len(slowNames) > 0 {
 		replica.AddProblem(status.Notice,
 			"ask them to check their CPU load and their links to the coordinators; being slow ejects nobody",
-			"%d online operators have repeatedly dealt too late, which causes disputes: %s", len(slowNames),
+			"%s repeatedly dealt too late, which causes disputes: %s",
+			protocol.FormatCount(len(slowNames), "online operator has", "online operators have"),
 			protocol.FormatNames(slowNames))
 	}
 }
