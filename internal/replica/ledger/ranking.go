@@ -1,17 +1,21 @@
 package ledger
 
 import (
-	"container/heap"
 	"crypto/aes"
 	"encoding/binary"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-// rankIndexMask selects the bits of a rank that hold the operator's index. It exceeds protocol.MaxPoolSize.
-const rankIndexMask = 1<<24 - 1
+const (
+	// rankIndexMask selects the bits of a rank that hold the operator's index. It exceeds protocol.MaxPoolSize.
+	rankIndexMask = 1<<24 - 1
+	// firstRangeCount is the least expected number of operators in the first pass of a ranking.
+	firstRangeCount = 64
+)
 
 // deriveRankingSeed returns a key's seed after redrawCount requests of its tenant, from the VRF output of the session
 // that creates the key.
@@ -23,31 +27,26 @@ func deriveRankingSeed(output *[64]byte, redrawCount uint64) protocol.Digest {
 // of two operators does not depend on the others, so nobody gets another draw by joining or leaving.
 func rankOperators(seed protocol.Digest, operators []*Operator) iter.Seq[*Operator] {
 	block, _ := aes.NewCipher(seed[:]) // The only error is for an invalid key size.
-	ranking := make(rankHeap, len(operators))
-	var encrypted [aes.BlockSize]byte
-	for index, operator := range operators {
-		block.Encrypt(encrypted[:], operator.Ticket[:aes.BlockSize])
-		ranking[index] = binary.BigEndian.Uint64(encrypted[:])&^rankIndexMask | uint64(index)
-	}
-	heap.Init(&ranking)
+	rangeSize := math.MaxUint64 / uint64(max(len(operators)/firstRangeCount, 1))
 	return func(yield func(*Operator) bool) {
-		remaining := slices.Clone(ranking)
-		for len(remaining) > 0 && yield(operators[remaining[0]&rankIndexMask]) {
-			heap.Pop(&remaining)
+		var encrypted [aes.BlockSize]byte
+		ranks := make([]uint64, 0, 2*firstRangeCount)
+		// A draw rarely needs the second pass, so it neither stores nor sorts the ranks of the whole pool.
+		for _, isFirstPass := range [...]bool{true, false} {
+			ranks = ranks[:0]
+			for index, operator := range operators {
+				block.Encrypt(encrypted[:], operator.Ticket[:aes.BlockSize])
+				rank := binary.BigEndian.Uint64(encrypted[:])&^rankIndexMask | uint64(index)
+				if (rank <= rangeSize) == isFirstPass {
+					ranks = append(ranks, rank)
+				}
+			}
+			slices.Sort(ranks)
+			for _, rank := range ranks {
+				if !yield(operators[rank&rankIndexMask]) {
+					return
+				}
+			}
 		}
 	}
-}
-
-// rankHeap implements heap.Interface, so that a draw does not sort the whole pool.
-type rankHeap []uint64
-
-func (h *rankHeap) Len() int           { return len(*h) }
-func (h *rankHeap) Less(i, j int) bool { return (*h)[i] < (*h)[j] }
-func (h *rankHeap) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
-func (h *rankHeap) Push(rank any)      { *h = append(*h, rank.(uint64)) }
-
-func (h *rankHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
 }
