@@ -58,6 +58,7 @@ func (t *transaction) writeSummary() error {
 func loadView(store Reader, genesis *protocol.Genesis) (*View, error) {
 	digest := genesis.ComputeDigest()
 	view := &View{Genesis: genesis, Registry: newRegistry(genesis), reader: store, summary: new(summary),
+		vaultCache: new(vaultCache),
 		head: head{genesisDigest: digest, Size: 1, ProtocolVersion: genesis.ProtocolVersion,
 			highestVersion: genesis.ProtocolVersion}}
 	hasHead, err := view.findRow(tableHead.newKey(nil), &view.head)

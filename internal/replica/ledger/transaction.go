@@ -30,7 +30,10 @@ func (t *transaction) insertRow(key []byte, row wire.Value) { t.insertValue(key,
 func (t *transaction) insertIndexRow(key []byte, index uint64) { t.insertRow(key, (*indexRow)(&index)) }
 
 // writeRow stores a row without counting its bytes. It is for updates and for the registry.
-func (t *transaction) writeRow(key []byte, row wire.Value) { t.writer.Set(key, wire.Encode(row)) }
+func (t *transaction) writeRow(key []byte, row wire.Value) {
+	t.view.vaultCache.recordWrite(key, t.index)
+	t.writer.Set(key, wire.Encode(row))
+}
 
 // editRegistry returns a registry that no published view refers to.
 func (t *transaction) editRegistry() *Registry {

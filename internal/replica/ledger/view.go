@@ -65,6 +65,7 @@ type View struct {
 	reader       Reader
 	frontier     frontier
 	hashCache    *hashCache
+	vaultCache   *vaultCache
 	summary      *summary
 	retention    retentionState
 	vaultHashKey protocol.Secret
