@@ -98,7 +98,8 @@ func (x *Pin) GetProveTenant() bool {
 // LedgerProof is returned when the request has a pin.
 type LedgerProof struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Canonical encoding of the signed checkpoint at which the response was read.
+	// Canonical encoding of the signed checkpoint that covers the pin and the records in the response.
+	// For a read of single vaults, it can be older than the state that the response shows to be current.
 	Checkpoint []byte `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// Concatenated hashes of the RFC 9162 consistency proof from Pin.size to the checkpoint.
 	ConsistencyProof []byte `protobuf:"bytes,2,opt,name=consistency_proof,json=consistencyProof,proto3" json:"consistency_proof,omitempty"`

@@ -22,7 +22,7 @@ type CertificationBackend interface {
 	ApproveOwners(ctx context.Context, tenantKey signature.PublicKey, vaultIDs []string) ([][]protocol.Approval, error)
 }
 
-// signedView is a checkpoint that covers a view, with the proofs that callers have asked for.
+// signedView is the checkpoint that was current for a view, with the proofs that callers have asked for.
 type signedView struct {
 	view       *ledger.View
 	checkpoint *record.Checkpoint
@@ -33,10 +33,15 @@ type signedView struct {
 
 // certifyView returns a certified checkpoint that covers view.
 func (s *server) certifyView(ctx context.Context, view *ledger.View) (*signedView, error) {
-	if signed := s.certifiedView.Load(); signed != nil && signed.view == view {
+	return s.certifyPrefix(ctx, view, view.Size)
+}
+
+// certifyPrefix returns a certified checkpoint that covers the first size entries of view.
+func (s *server) certifyPrefix(ctx context.Context, view *ledger.View, size uint64) (*signedView, error) {
+	if signed := s.certifiedView.Load(); signed != nil && signed.view == view && signed.checkpoint.Size >= size {
 		return signed, nil
 	}
-	log, err := s.Backend.WaitForCertification(ctx, view.Size)
+	log, err := s.Backend.WaitForCertification(ctx, size)
 	if err != nil {
 		return nil, err
 	}

@@ -24,14 +24,6 @@ func (s *server) deriveSalt(owner ledger.Owner) protocol.Digest {
 	return protocol.DeriveVaultSalt(s.vaultHashKey, owner.Tenant, owner.VaultID)
 }
 
-func (s *server) getVault(view *ledger.View, owner ledger.Owner) (*ledger.Vault, error) {
-	hash, err := view.ComputeVaultHash(owner)
-	if err != nil {
-		return nil, err
-	}
-	return view.GetVault(hash)
-}
-
 // issuedVault is a vault with a key, in a view.
 type issuedVault struct {
 	*ledger.Vault
@@ -45,15 +37,14 @@ func (s *server) readVault(ctx context.Context, vaultID string, pin *keyforgev1.
 	if err != nil {
 		return issuedVault{}, err
 	}
-	view, proof, err := s.readLedger(ctx, pin)
+	read, err := s.readVaults(ctx, pin, owner)
 	if err != nil {
 		return issuedVault{}, err
 	}
-	vault, err := s.getVault(view, owner)
-	if err == nil && !vault.IsIssued() {
+	if !read.vaults[0].IsIssued() {
 		err = refusal.NewMissingVault(owner.Tenant, vaultID)
 	}
-	return issuedVault{vault, view, proof}, err
+	return issuedVault{read.vaults[0], read.view, read.proof}, err
 }
 
 // waitForSession calls wait, and then returns the vault as the local ledger holds it.
@@ -70,11 +61,11 @@ func (s *server) waitForSession(
 	if err != nil {
 		return issuedVault{}, err
 	}
-	var found issuedVault
-	if found.view, found.proof, err = s.readLocalLedger(ctx, pin); err == nil {
-		found.Vault, err = s.getVault(found.view, owner)
+	read, err := s.readLocalVaults(ctx, pin, owner)
+	if err != nil {
+		return issuedVault{}, err
 	}
-	return found, err
+	return issuedVault{read.vaults[0], read.view, read.proof}, nil
 }
 
 // explainWait returns a refusal that says why the vault's request has not finished.
@@ -122,7 +113,7 @@ func (s *server) createKey(
 		return nil, err
 	}
 	var vault issuedVault
-	if vault.Vault, err = s.getVault(view, owner); err != nil {
+	if vault.Vault, err = view.GetOwnedVault(owner); err != nil {
 		return nil, err
 	}
 	if vault.IsIssued() {
@@ -177,28 +168,25 @@ func (s *server) GetKeys(
 			return nil, err
 		}
 	}
-	view, proof, err := s.readLedger(ctx, request.GetPin())
+	read, err := s.readVaults(ctx, request.GetPin(), owners...)
 	if err != nil {
 		return nil, err
 	}
-	response := &keyforgev1.GetKeysResponse{Results: make([]*keyforgev1.KeyResult, len(lookups)), Ledger: proof}
+	response := &keyforgev1.GetKeysResponse{Results: make([]*keyforgev1.KeyResult, len(lookups)), Ledger: read.proof}
 	certificates := make([]*keyforgev1.KeyCertificate, len(lookups))
 	for index, lookup := range lookups {
-		vault, err := s.getVault(view, owners[index])
-		if err != nil {
-			return nil, err
-		}
+		vault := read.vaults[index]
 		result := &keyforgev1.KeyResult{NotFound: !vault.IsIssued()}
 		if vault.IsIssued() {
 			query := &keyforgev1.KeyQuery{Certificate: lookup.GetQuery().GetCertificate(),
 				CachedLedgerIndex: lookup.GetQuery().GetCachedLedgerIndex()}
-			if result.Key, result.Certificate, err = s.presentKey(view, vault, query); err != nil {
+			if result.Key, result.Certificate, err = s.presentKey(read.view, vault, query); err != nil {
 				return nil, err
 			}
 		}
 		response.Results[index], certificates[index] = result, result.Certificate
 	}
-	return response, s.certifyKeys(ctx, request.GetPin(), proof, certificates...)
+	return response, s.certifyKeys(ctx, request.GetPin(), read.proof, certificates...)
 }
 
 // ReshareKey implements keyforgev1.KeyforgeServiceHandler.

@@ -35,27 +35,75 @@ func (s *server) readLedger(ctx context.Context, pin *keyforgev1.Pin) (*ledger.V
 	if err := s.waitForReadBarrier(ctx); err != nil {
 		return nil, nil, err
 	}
-	return s.readLocalLedger(ctx, pin)
-}
-
-// readLocalLedger is readLedger for a replica that is known to be current. It checks the caller's rights again.
-func (s *server) readLocalLedger(
-	ctx context.Context, pin *keyforgev1.Pin,
-) (*ledger.View, *keyforgev1.LedgerProof, error) {
-	view, origin := s.Backend.GetView(), getCaller(ctx)
-	if err := s.resolveCaller(&origin, view); err != nil {
+	view, err := s.getAuthorizedView(ctx)
+	if err != nil {
 		return nil, nil, err
-	}
-	if tenant := getCaller(ctx).tenant; tenant != "" && origin.tenant != tenant {
-		return nil, nil, refusal.New(refusal.Unauthenticated, "the certificate of tenant %s is revoked", tenant)
 	}
 	proof, err := s.proveView(ctx, view, pin)
 	return view, proof, err
 }
 
+// getAuthorizedView checks the caller's rights again, in the latest view.
+func (s *server) getAuthorizedView(ctx context.Context) (*ledger.View, error) {
+	view, origin := s.Backend.GetView(), getCaller(ctx)
+	if err := s.resolveCaller(&origin, view); err != nil {
+		return nil, err
+	}
+	if tenant := getCaller(ctx).tenant; tenant != "" && origin.tenant != tenant {
+		return nil, refusal.New(refusal.Unauthenticated, "the certificate of tenant %s is revoked", tenant)
+	}
+	return view, nil
+}
+
+// vaultRead is the result of readLocalVaults.
+type vaultRead struct {
+	view   *ledger.View
+	vaults []*ledger.Vault
+	proof  *keyforgev1.LedgerProof
+}
+
+// readVaults is a linearizable read of the caller's vaults, issued or not.
+func (s *server) readVaults(ctx context.Context, pin *keyforgev1.Pin, owners ...ledger.Owner) (vaultRead, error) {
+	if err := s.waitForReadBarrier(ctx); err != nil {
+		return vaultRead{}, err
+	}
+	return s.readLocalVaults(ctx, pin, owners...)
+}
+
+// readLocalVaults is readVaults for a replica that is known to be current. The proof covers the pin and the records
+// that the vaults show. Under load, a checkpoint of the whole view would cost a sync and a round of signatures.
+func (s *server) readLocalVaults(
+	ctx context.Context, pin *keyforgev1.Pin, owners ...ledger.Owner,
+) (read vaultRead, err error) {
+	if read.view, err = s.getAuthorizedView(ctx); err != nil {
+		return read, err
+	}
+	size := max(pin.GetSize(), 1)
+	read.vaults = make([]*ledger.Vault, len(owners))
+	for index, owner := range owners {
+		vault, err := read.view.GetOwnedVault(owner)
+		if err != nil {
+			return read, err
+		}
+		if vault.IsIssued() {
+			size = max(size, vault.GetCurrentGeneration().IssueIndex+1, vault.Closing.ChangeIndex+1)
+		}
+		read.vaults[index] = vault
+	}
+	read.proof, err = s.provePrefix(ctx, read.view, min(size, read.view.Size), pin)
+	return read, err
+}
+
 // proveView returns nil for a nil pin. The view must be current, or a newer pin would be reported as lost data.
 func (s *server) proveView(
 	ctx context.Context, view *ledger.View, pin *keyforgev1.Pin,
+) (*keyforgev1.LedgerProof, error) {
+	return s.provePrefix(ctx, view, view.Size, pin)
+}
+
+// provePrefix is proveView for a checkpoint that covers at least size entries.
+func (s *server) provePrefix(
+	ctx context.Context, view *ledger.View, size uint64, pin *keyforgev1.Pin,
 ) (*keyforgev1.LedgerProof, error) {
 	if pin == nil {
 		return nil, nil
@@ -64,7 +112,7 @@ func (s *server) proveView(
 	if err != nil {
 		return nil, err
 	}
-	signed, err := s.certifyView(ctx, view)
+	signed, err := s.certifyPrefix(ctx, view, size)
 	if err != nil {
 		return nil, err
 	}

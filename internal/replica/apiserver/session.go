@@ -62,7 +62,7 @@ func (s *server) findSessionByVault(
 		return open, err
 	}
 	view := s.Backend.GetView()
-	vault, err := s.getVault(view, owner)
+	vault, err := view.GetOwnedVault(owner)
 	if err != nil {
 		return nil, err
 	}
