@@ -58,6 +58,8 @@ func BenchmarkOperations(b *testing.B) {
 			{"MultiplyMany31Short", func() { g.MultiplyMany(shortScalars, points) }},
 			{"CombineRows31x21", func() { CombineRows(g, weights, rows) }},
 			{"CombineRowsByScalars31x21", func() { CombineRowsByScalars(g, shortScalars, rows) }},
+			{"SumPowers20", func() { SumPowers(g, decoded[:20], 22) }},
+			{"TabulatePoints21x31", func() { TabulatePoints(g, points[:21], 31) }},
 			{"Add", func() { result.Add(result, p) }},
 			{"HashToScalar", func() { g.ReduceScalar(new(sha512.Sum512(wire))) }},
 			{"ScalarMultiplyAdd", func() { scalars[0].Multiply(scalars[0], s).Add(scalars[0], s) }},

@@ -23,6 +23,38 @@ func getSecpCoordinates(p *secp256k1.Point) *secpCoordinates {
 	return (*secpCoordinates)(unsafe.Pointer(p))
 }
 
+// normalizedPoint holds affine coordinates. They are zero for the identity.
+type normalizedPoint struct{ x, y secpElement }
+
+// normalizePoints shares one inversion among the points that need one (Montgomery's trick). A decoded point does not.
+// Apart from invert, the running time depends only on which points have a z of 0 or 1.
+func normalizePoints(points []Point, invert func(dst, a *secpElement) *secpElement) []normalizedPoint {
+	affine, product := make([]normalizedPoint, len(points)), secpOne
+	var scaledIndices []int
+	for i, point := range points {
+		switch c := getSecpCoordinates(getSecpPoint(point)); {
+		case areLimbsEqual(&c.z, &secpElement{}):
+		case areLimbsEqual(&c.z, &secpOne):
+			affine[i] = normalizedPoint{c.x, c.y}
+		default:
+			affine[i].x, scaledIndices = product, append(scaledIndices, i)
+			multiplyElements(&product, &product, &c.z)
+		}
+	}
+	if len(scaledIndices) > 0 {
+		invert(&product, &product)
+	}
+	var inverse secpElement
+	for _, i := range slices.Backward(scaledIndices) {
+		c := getSecpCoordinates(getSecpPoint(points[i]))
+		multiplyElements(&inverse, &affine[i].x, &product)
+		multiplyElements(&product, &product, &c.z)
+		multiplyElements(&affine[i].x, &c.x, &inverse)
+		multiplyElements(&affine[i].y, &c.y, &inverse)
+	}
+	return affine
+}
+
 // appendSecpPoints runs in constant time, except for the identity, which has no hint, and for decoded points. The hints
 // are the y coordinates.
 func appendSecpPoints(dst []byte, points []Point) (extended, hints []byte) {
@@ -60,8 +92,8 @@ var secpOne = getSecpCoordinates(secp256k1.NewGeneratorPoint()).z
 // newSecpWindowTable takes a public point.
 func newSecpWindowTable(p Point, maxBits int) *secpWindowTable {
 	table := new(secpWindowTable)
-	for _, multiple := range loadAffinePoints(listWindowMultiples(secpGroup{}, p, maxBits, secpDigitBits)) {
-		if !multiple.isIdentity() {
+	for _, multiple := range normalizePoints(listWindowMultiples(secpGroup{}, p, maxBits, secpDigitBits), invertElement) {
+		if multiple != (normalizedPoint{}) {
 			table.xs, table.ys = append(table.xs, multiple.x), append(table.ys, multiple.y)
 		}
 	}

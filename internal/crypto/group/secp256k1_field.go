@@ -2,7 +2,6 @@ package group
 
 import (
 	"encoding/binary"
-	"math/big"
 	"slices"
 	_ "unsafe" // For go:linkname.
 
@@ -14,10 +13,6 @@ import (
 // to its constant-time functions. Linking fails if an upgrade removes one. dst may alias an operand.
 type secpElement = limbBlock
 
-//go:linkname addElements gitlab.com/yawning/secp256k1-voi/internal/fiat/secp256k1montgomery.Add
-//go:noescape
-func addElements(dst, a, b *secpElement)
-
 //go:linkname subtractElements gitlab.com/yawning/secp256k1-voi/internal/fiat/secp256k1montgomery.Sub
 //go:noescape
 func subtractElements(dst, a, b *secpElement)
@@ -25,10 +20,6 @@ func subtractElements(dst, a, b *secpElement)
 //go:linkname multiplyElements gitlab.com/yawning/secp256k1-voi/internal/fiat/secp256k1montgomery.Mul
 //go:noescape
 func multiplyElements(dst, a, b *secpElement)
-
-//go:linkname squareElement gitlab.com/yawning/secp256k1-voi/internal/fiat/secp256k1montgomery.Square
-//go:noescape
-func squareElement(dst, a *secpElement)
 
 // invertElement maps zero to zero.
 //
@@ -54,13 +45,6 @@ func splitScalar(s *secp256k1.Scalar) (k1, k2 *secp256k1.Scalar)
 //go:noescape
 func multiplyByLambda(dst, p *secp256k1.Point) *secp256k1.Point
 
-var (
-	// secpPrime is 2^256 - 2^32 - 977.
-	secpPrime = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 256), big.NewInt(1<<32+977))
-	// secpRadixCube is R^3 for the Montgomery radix R = 2^256.
-	secpRadixCube = convertToLimbs(new(big.Int).Exp(big.NewInt(2), big.NewInt(3*256), secpPrime))
-)
-
 // appendElement appends the big-endian value of a, without the Montgomery factor.
 func appendElement(dst []byte, a *secpElement) []byte {
 	value := limbBlock{1}
@@ -75,26 +59,12 @@ func appendLimbs(dst []byte, limbs *limbBlock) []byte {
 	return dst
 }
 
-func convertToLimbs(value *big.Int) limbBlock {
-	var encoded [32]byte
-	value.FillBytes(encoded[:])
-	return loadLimbs(&encoded)
-}
-
 // loadLimbs reads a big-endian integer.
 func loadLimbs(encoded *[32]byte) (limbs limbBlock) {
 	for i := range limbs {
 		limbs[i] = binary.BigEndian.Uint64(encoded[24-8*i:])
 	}
 	return limbs
-}
-
-// invertPublicElement takes a nonzero element. It runs in variable time, and takes half as long as the library.
-func invertPublicElement(dst, a *secpElement) *secpElement {
-	value := new(big.Int).SetBytes(appendLimbs(make([]byte, 0, 32), a))
-	*dst = convertToLimbs(value.ModInverse(value, secpPrime))
-	multiplyElements(dst, dst, &secpRadixCube) // It turns 1/(aR) into R/a.
-	return dst
 }
 
 // areLimbsEqual compares all limbs, unlike the operator ==.

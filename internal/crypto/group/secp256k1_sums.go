@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"gitlab.com/yawning/secp256k1-voi"
 )
@@ -18,6 +19,8 @@ const (
 	minAffinePointCount = 8
 	// secpRoundSize balances the length of an addition chain against its inversions, which are one per round.
 	secpRoundSize = 4
+	// publicBaseDigitBits gives the generator a table of 272 KB, which only replicas and coordinators build.
+	publicBaseDigitBits = 8
 )
 
 // nafTerm is digit times the point with pointIndex. The digit is odd.
@@ -36,20 +39,16 @@ func sumSecpProducts(weights []uint256, points []Point) Point {
 				continue
 			}
 			term := terms[position][round]
-			batch.addSignedPoint(&sums[position], multiples[max(term.digit, -term.digit)/2][term.pointIndex], term.digit < 0)
+			batch.addSignedPoint(&sums[position], &multiples[max(term.digit, -term.digit)/2][term.pointIndex], term.digit < 0)
 			isDone = false
 		}
 		batch.flushAdditions()
 	}
-	total := new(secpPoint)
-	coordinates := getSecpCoordinates(total.value.Identity())
+	var total jacobianPoint
 	for _, sum := range slices.Backward(sums) {
-		total.value.Double(&total.value)
-		if !sum.isIdentity() {
-			addAffinePoint(coordinates, coordinates, &sum.x, &sum.y)
-		}
+		total.MultiplyByPowerOfTwo(1, &total).Add(&total, new(sum.convertToJacobian()))
 	}
-	return total
+	return total.convertToPoint()
 }
 
 // sumFewSecpProducts implements MultiplyMany below minAffinePointCount. Doublings then dominate, and the endomorphism
@@ -106,19 +105,24 @@ func (h *halfProduct) setDigits(half *secp256k1.Scalar) (length int) {
 	return length
 }
 
-// multiplySecpBasePublic implements MultiplyBaseEachPublic with the table of MultiplyBase, in one batch per window.
+var getPublicBaseTable = sync.OnceValue(func() []affinePoint {
+	generator := new(secpPoint)
+	generator.value.Generator()
+	return loadAffinePoints(listWindowMultiples(secpGroup{}, generator, 8*ScalarSize, publicBaseDigitBits))
+})
+
+// multiplySecpBasePublic implements MultiplyBaseEachPublic, in one batch per window.
 func multiplySecpBasePublic(scalars []Scalar) []Point {
 	var batch affineBatch
-	table, multipliers, sums := getSecpBaseTable(), make([]multiplier, len(scalars)), make([]affinePoint, len(scalars))
+	multipliers, sums := make([]multiplier, len(scalars)), make([]affinePoint, len(scalars))
 	for i, s := range scalars {
 		s.AppendLittleEndian(multipliers[i][:1])
 	}
-	for window := range countWindows(8*ScalarSize, secpDigitBits) {
+	for window := range countWindows(8*ScalarSize, publicBaseDigitBits) {
+		multiples := getPublicBaseTable()[window*(1<<(publicBaseDigitBits-1)+1):]
 		for i := range sums {
-			if magnitude, isNegative := multipliers[i].getBoothDigit(window, secpDigitBits); magnitude > 0 {
-				entry := window*secpWindowSize + int(magnitude) - 1
-				batch.addSignedPoint(&sums[i], affinePoint{table.xs[entry], table.ys[entry]}, isNegative == 1)
-			}
+			magnitude, isNegative := multipliers[i].getBoothDigit(window, publicBaseDigitBits)
+			batch.addSignedPoint(&sums[i], &multiples[magnitude], isNegative == 1)
 		}
 		batch.flushAdditions()
 	}

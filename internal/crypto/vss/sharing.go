@@ -25,13 +25,7 @@ func (p Polynomial) Evaluate(g group.Group, index int) group.Scalar {
 
 // ListShares returns the shares with the indices 1 to count.
 func (p Polynomial) ListShares(g group.Group, count int) []group.Scalar {
-	factors := make([]group.Scalar, len(p))
-	for factor := range factors {
-		factors[factor] = g.NewScalar().SetUint64(uint64(factor))
-	}
-	return tabulatePolynomial(p, count, g.NewScalar, func(product, value group.Scalar, factor int) group.Scalar {
-		return product.Multiply(value, factors[factor])
-	})
+	return group.TabulateScalars(g, p, count)
 }
 
 // Commit returns the Feldman commitments to the coefficients.
@@ -86,7 +80,7 @@ func (c Commitments) EvaluateEach(g group.Group, indices []int) []group.Point {
 
 // ListPublicShares returns the public shares with the indices 1 to count.
 func (c Commitments) ListPublicShares(g group.Group, count int) []group.Point {
-	return tabulatePolynomial(c, count, g.NewPoint, group.ScalePoint)
+	return group.TabulatePoints(g, c, count)
 }
 
 // VerifyShare reports whether share is the committed polynomial's value at index.
