@@ -61,6 +61,8 @@ Each file records one design decision: the problem, the options with their figur
 | [disaster-recovery](disaster-recovery.md) | Erasure and restores | |
 | [lossy-recovery](lossy-recovery.md) | What a restore must not undo | |
 | [restore-review](restore-review.md) | Recoveries from the manual alone, and what they found | |
+| [rollback-meaning](rollback-meaning.md) | Replayed requests, unconfirmed revocations and exit statuses after a restore | |
+| [restore-speed](restore-speed.md) | Which checks a restore repeats | |
 | [rebuild-from-entries](rebuild-from-entries.md) | Trusting no table of one replica | |
 | [operator-shares](operator-shares.md) | Share storage | [disaster-recovery](disaster-recovery.md) |
 | [operator-epochs](operator-epochs.md) | Epoch secrets | [disaster-recovery](disaster-recovery.md) |

@@ -70,4 +70,4 @@ A following process checks the old files beside its fetching. The first version 
 | Keys lost at 200 a second | 6, 2 and 50 |
 | Restore of 71,845 keys | 26.4 to 27.8 s, in 195 MB. cb8afe3 needed 716 MB for 20,000 |
 
-The restore kept only 9.5 of 32 cores busy. Reading, hashing and applying a page are serial, and the checks of one page end before the next is read. Overlapping them is the next step if a larger ledger misses 10 minutes per million keys.
+The restore kept only 9.5 of 32 cores busy. Reading, hashing and applying a page are serial, and the checks of one page end before the next is read. [restore-speed](restore-speed.md) continues from there.

@@ -237,3 +237,13 @@ Four of the [scheduler's replacements](#tests-of-the-scheduler) are looser than 
 ## A precondition of the leak test
 
 `TestTenantRecoversFromALeakWithTheRecoveryKeyAlone` killed every replica and then exported a share, without waiting until the operator had received the key's record. It failed once on a loaded machine. It now checks every member's share after the create, and its other assertions are unchanged. We inferred the cause from the error, and no second model has reviewed the change.
+
+## Exemptions and restores
+
+No second model has reviewed these.
+
+| test | result |
+|---|---|
+| `TestExemptionIsListedAndNotReinstated` | Replaced by three tests in `inventory/replay_test.go`. An exemption is still listed if it names a lost entry, and its replay is now rejected too. One whose ledger the backup holds is reinstated |
+| `TestArchiveWithAnInvalidVersion3KeyDoesNotRestore`, and the invalid key in `TestRebuilderRefusesAForgedSegmentAndKeepsItsState` | **The product changed.** A key that two replicas have signed [now restores](restore-speed.md). Both tests require the same refusal with `VerifiesKeys`, which `verify-backup` sets, and a new case requires the refusal of a forged signature without it |
+| `TestClockReadingsAndClosingStepsFromBeforeARecoveryAreRejected` | As strict. It names the invalid signature instead of the closing's sequence, which a recovery now raises |

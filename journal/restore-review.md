@@ -59,6 +59,8 @@ Faulty operators cannot reinstate an action that was never committed or reorder 
 
 ## Left as it is
 
+The first and the third were [fixed later](rollback-meaning.md).
+
 - **A revocation is reported before any operator has it.** It is then on three replicas' disks, and within a few round trips on the operators'. Waiting would block an emergency revocation while the pool is unreachable, and step 2 tells administrators to check their latest ones.
 - **A stolen archivist key can record a backup that does not exist.** No ledger can verify a disk. A real archive that follows is as long within a second, and without one the recovery now says that its ledger lacks the recorded backup.
 - **`restore` exits with 0 for a damaged archive.** It changes nothing but one empty directory, and the next step now checks what matters.

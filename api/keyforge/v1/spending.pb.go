@@ -650,7 +650,8 @@ func (x *GetSpendingKeyResponse) GetTenantSalt() string {
 
 type EnrollSpendingKeyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// GetSpendingKeyResponse.sequence plus 1.
+	// GetSpendingKeyResponse.sequence plus 1. That sequence itself repeats the latest enrollment: the request then
+	// changes nothing, and returns ledger index 0 if its keys are still pending or usable.
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// By the key of the tenant's certificate. To approve a future certificate, by its key, with the current
 	// credential as both credential and predecessor.

@@ -82,7 +82,7 @@ type GetVaultResponse struct {
 	PublicKey string `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// "open", "closing" or "closed".
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	// The number of recorded requests to close or reopen the vault.
+	// Grows with each recorded request to close or reopen the vault, and with each disaster recovery.
 	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// While closing: the earliest time at which the vault closes by this replica's closing_delay, in RFC 3339.
 	// Empty until three replicas have checked the request's expiry; an expired request reopens the vault.

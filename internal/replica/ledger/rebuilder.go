@@ -31,7 +31,7 @@ const (
 type Rebuilder struct {
 	Report RebuildReport
 	// VerifiesKeys repeats the verification of each key from protocol version 3, as the outside checker does. It finds an
-	// invalid key that two compromised replicas have signed, at five times the CPU time. It is off for a restore, which
+	// invalid key that two compromised replicas have signed, at six times the CPU time. It is off for a restore, which
 	// must yield the ledger that the replicas had, and on for an inspection. See journal/restore-speed.md.
 	VerifiesKeys bool
 
