@@ -3,29 +3,12 @@ package transport
 import (
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
 
-const (
-	// maxFlushSize is the largest part of a batch that is encrypted and written at once.
-	maxFlushSize = 128 << 10
-	// maxPooledSize keeps the buffers of bulk transfers out of bufferPool, but not those of a busy leader.
-	maxPooledSize = 16 * maxFlushSize
-)
-
-// bufferPool holds queues and ciphertext buffers, so that an idle link holds neither.
-var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
-
-func acquireBuffer() *[]byte { return bufferPool.Get().(*[]byte) }
-
-func releaseBuffer(buffer *[]byte) {
-	if cap(*buffer) <= maxPooledSize {
-		*buffer = (*buffer)[:0]
-		bufferPool.Put(buffer)
-	}
-}
+// maxFlushSize is the largest part of a batch that is encrypted and written at once.
+const maxFlushSize = 128 << 10
 
 func (l *link) enqueueMessage(m message.Message) {
 	l.mutex.Lock()

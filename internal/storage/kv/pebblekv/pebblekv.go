@@ -19,6 +19,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
 
+// maxOpenFileCount bounds the file descriptors of a store of any size (journal/replica-memory.md).
+const maxOpenFileCount = 128
+
 // Profile selects the memory and compaction settings of a Pebble store.
 type Profile int
 
@@ -88,7 +91,7 @@ func buildPebbleSettings(profile Profile) *pebble.Options {
 		// Pebble reserves the two memtables from the cache, which leaves 1 MiB for blocks.
 		CacheSize:    2 << 20,
 		MemTableSize: 512 << 10,
-		MaxOpenFiles: 128,
+		MaxOpenFiles: maxOpenFileCount,
 	}
 	settings.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	if profile == ProfileSmall {
@@ -105,7 +108,8 @@ func buildPebbleSettings(profile Profile) *pebble.Options {
 		settings.MemTableSize = 16 << 20
 	}
 	settings.MemTableStopWritesThreshold = 4
-	settings.MaxOpenFiles = 4096
+	// Pebble divides the open files among the shards, of which there is one per core by default.
+	settings.Experimental.FileCacheShards = 2
 	settings.L0StopWritesThreshold = 64
 	settings.CompactionConcurrencyRange = func() (int, int) { return 1, 3 }
 	settings.TargetFileSizes[0] = 8 << 20
