@@ -2,6 +2,25 @@ package group
 
 import "slices"
 
+// NewScalars returns count zeros, in two allocations.
+func NewScalars(g Group, count int) []Scalar {
+	if g.GetID() == Ed25519 {
+		return newScalars[edwardsScalar](count)
+	}
+	return newScalars[secpScalar](count)
+}
+
+func newScalars[T any, P interface {
+	*T
+	Scalar
+}](count int) []Scalar {
+	values, scalars := make([]T, count), make([]Scalar, count)
+	for i := range scalars {
+		scalars[i] = P(&values[i])
+	}
+	return scalars
+}
+
 // DecodePoints applies DecodePoint to concatenated wire encodings. With an
 // error it returns the points before the first invalid one.
 func DecodePoints(g Group, encoded []byte) ([]Point, error) {

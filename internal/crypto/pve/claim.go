@@ -35,7 +35,7 @@ func DecodeClaim(s *Statement, encoded, hints []byte) (*Claim, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidProof, err)
 	}
-	equation := newPointSum(s.KeyGroup, len(encoded)/s.KeyGroup.GetPointSize())
+	equation := newPointSum(s.KeyGroup, countPoints(len(s.Keys))+2*len(s.Keys)+len(s.listGenerators()))
 	p.addRandomizerEquations(equation)
 	p.addMaskEquation(equation, s.listGenerators())
 	p.addPlaintextEquation(equation, s.Keys)
@@ -89,10 +89,7 @@ func (c *Claim) listEquations() []*pointSum {
 // computeCommitmentWeights returns the coefficient of each commitment in the weighted sum of all F(n_i).
 func (c *Claim) computeCommitmentWeights() []group.Scalar {
 	g := c.statement.Group
-	coefficients := make([]group.Scalar, len(c.statement.Commitments))
-	for k := range coefficients {
-		coefficients[k] = g.NewScalar()
-	}
+	coefficients := group.NewScalars(g, len(c.statement.Commitments))
 	term, index := g.NewScalar(), g.NewScalar()
 	for i, weight := range c.shareWeights {
 		term.Set(weight)

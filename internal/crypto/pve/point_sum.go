@@ -8,6 +8,8 @@ type pointSum struct {
 	base    group.Scalar // the coefficient of G
 	scalars []group.Scalar
 	points  []group.Point
+	// unused holds scalars that addTerm has allocated in advance.
+	unused []group.Scalar
 }
 
 func newPointSum(g group.Group, termCapacity int) *pointSum {
@@ -17,8 +19,11 @@ func newPointSum(g group.Group, termCapacity int) *pointSum {
 
 // addTerm adds factor * coefficient * point.
 func (s *pointSum) addTerm(factor, coefficient group.Scalar, point group.Point) {
-	s.scalars = append(s.scalars, s.group.NewScalar().Multiply(factor, coefficient))
-	s.points = append(s.points, point)
+	if len(s.unused) == 0 {
+		s.unused = group.NewScalars(s.group, max(cap(s.scalars)-len(s.scalars), 1))
+	}
+	s.scalars, s.points = append(s.scalars, s.unused[0].Multiply(factor, coefficient)), append(s.points, point)
+	s.unused = s.unused[1:]
 }
 
 func (s *pointSum) addTerms(scalars []group.Scalar, points []group.Point) {

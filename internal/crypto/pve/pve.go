@@ -216,10 +216,7 @@ func (s Scheme) deriveCombination(
 // the subset sums of four weights.
 func (c *combination) addRepetitionWeights(g group.Group, challenges rangeChallenges) {
 	const subsetBits = 4
-	var subsetSums [1 << subsetBits]group.Scalar
-	for subset := range subsetSums {
-		subsetSums[subset] = g.NewScalar()
-	}
+	subsetSums := group.NewScalars(g, 1<<subsetBits)
 	for first := 0; first < repetitionCount; first += subsetBits {
 		for subset := uint(1); subset < 1<<subsetBits; subset++ {
 			subsetSums[subset].Add(subsetSums[subset&(subset-1)], c.responses[first+bits.TrailingZeros(subset)])
@@ -235,11 +232,10 @@ func (c *combination) addRepetitionWeights(g group.Group, challenges rangeChalle
 
 // computeOuterProduct returns left[i] * right[j] at [i][j].
 func computeOuterProduct(g group.Group, left, right []group.Scalar) [][]group.Scalar {
-	products := make([][]group.Scalar, len(left))
+	products := slices.Collect(slices.Chunk(group.NewScalars(g, len(left)*len(right)), len(right)))
 	for i := range left {
-		products[i] = make([]group.Scalar, len(right))
 		for j := range right {
-			products[i][j] = g.NewScalar().Multiply(left[i], right[j])
+			products[i][j].Multiply(left[i], right[j])
 		}
 	}
 	return products

@@ -108,20 +108,19 @@ func (s Scheme) decodeProof(transcript *group.Transcript, encoded, hints []byte,
 
 // decodeResponses parses w and y. The size of a y is its range check.
 func (p *proof) decodeResponses(g group.Group, section []byte, rangeBits int) error {
-	const rangeSize = repetitionCount * rangeResponseSize
-	rangeResponses, err := decodeElements("range response", section[:rangeSize], rangeResponseSize,
-		func(field []byte) (group.Scalar, error) {
-			var word [8]byte
-			copy(word[8-rangeResponseSize:], field)
-			response := binary.BigEndian.Uint64(word[:])
-			if response>>rangeBits != 0 {
-				return nil, fmt.Errorf("%d is not below 2^%d", response, rangeBits)
-			}
-			return g.NewScalar().SetUint64(response), nil
-		})
-	p.linkResponses = section[rangeSize:]
-	p.responses = slices.Concat(rangeResponses, convertIntegers(g, p.linkResponses, linkResponseSize))
-	return err
+	p.responses = group.NewScalars(g, repetitionCount)
+	for i, scalar := range p.responses {
+		var word [8]byte
+		copy(word[8-rangeResponseSize:], section[i*rangeResponseSize:])
+		response := binary.BigEndian.Uint64(word[:])
+		if response>>rangeBits != 0 {
+			return fmt.Errorf("range response %d: %d is not below 2^%d", i, response, rangeBits)
+		}
+		scalar.SetUint64(response)
+	}
+	p.linkResponses = section[repetitionCount*rangeResponseSize:]
+	p.responses = append(p.responses, convertIntegers(g, p.linkResponses, linkResponseSize)...)
+	return nil
 }
 
 func decodeElements[T any](name string, section []byte, size int, decode func([]byte) (T, error)) ([]T, error) {
