@@ -19,6 +19,8 @@ type Batch struct {
 	// NonceHints are those of group.DecodeHintedPoints for the signatures' nonce points. They are optional.
 	NonceHints []byte
 	entries    []batchEntry
+	// verified may be nil.
+	verified *VerifiedSet
 }
 
 // decodedKeys caches decodeKey. lru.New fails only for a capacity below 1.
@@ -48,11 +50,21 @@ type batchEntry struct {
 
 // Add appends a signature to the batch.
 func (b *Batch) Add(key PublicKey, digest [32]byte, s Signature) {
-	b.entries = append(b.entries, batchEntry{key, digest, s})
+	if entry := (batchEntry{key, digest, s}); !b.verified.containsEntry(entry) {
+		b.entries = append(b.entries, entry)
+	}
 }
 
 // Verify reports whether every signature is valid. An empty batch is valid.
 func (b *Batch) Verify() bool {
+	isValid := len(b.entries) == 0 || b.verifyEntries()
+	if isValid {
+		b.verified.addEntries(b.entries)
+	}
+	return isValid
+}
+
+func (b *Batch) verifyEntries() bool {
 	sum := newEquationSum(len(b.entries))
 	if !sum.addBatch(b) {
 		return !slices.ContainsFunc(b.entries, func(e batchEntry) bool { return !Verify(e.key, e.digest, e.signature) })
@@ -67,11 +79,14 @@ func VerifyBatches(batches []*Batch) []bool {
 		entryCount += len(b.entries)
 	}
 	sum := newEquationSum(entryCount)
-	areAllValid := len(batches) > 1 && !slices.ContainsFunc(batches, func(b *Batch) bool { return !sum.addBatch(b) }) &&
-		sum.isSatisfied()
+	areAllValid := len(batches) > 1 && entryCount > 0 &&
+		!slices.ContainsFunc(batches, func(b *Batch) bool { return !sum.addBatch(b) }) && sum.isSatisfied()
 	results := make([]bool, len(batches))
 	for index, b := range batches {
 		results[index] = areAllValid || b.Verify()
+		if areAllValid {
+			b.verified.addEntries(b.entries)
+		}
 	}
 	return results
 }

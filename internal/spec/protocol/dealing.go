@@ -98,6 +98,8 @@ type ParsedDealing struct {
 	Possession  []byte
 	// Ciphertexts holds each member's encrypted share, by member index - 1.
 	Ciphertexts []group.Scalar
+	// validatedIn is the session in which the constant term and its proof have passed ValidateDealings, or nil.
+	validatedIn *Session
 }
 
 // RestoreHints computes the hints of the dealing, which its source may have omitted or altered.

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
-	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
 )
 
@@ -24,11 +23,11 @@ func (s *Session) ValidateDealings(dealings []*Dealing) (isAuthentic []bool, par
 		labels = append(labels, s.ComputePossessionLabel(dealing.Header.Dealer))
 		constants, proofs = append(constants, dealing.Header.Constant), append(proofs, candidate.Possession)
 	}
-	if len(proofs) > 1 && vss.VerifyPossessionBatch(s.Group, labels, constants, proofs, points) {
-		return isAuthentic, parsed
-	}
+	areAllValid := len(proofs) > 1 && vss.VerifyPossessionBatch(s.Group, labels, constants, proofs, points)
 	for index, candidate := range parsed {
-		if candidate != nil && !s.verifyPossession(candidate) {
+		if candidate != nil && (areAllValid || s.verifyPossession(candidate)) {
+			candidate.validatedIn = s
+		} else {
 			parsed[index] = nil
 		}
 	}
@@ -36,7 +35,7 @@ func (s *Session) ValidateDealings(dealings []*Dealing) (isAuthentic []bool, par
 }
 
 func (s *Session) authenticateDealings(dealings []*Dealing) []bool {
-	var batch signature.Batch
+	batch := s.verified.NewBatch()
 	isAuthentic := make([]bool, len(dealings))
 	for index, dealing := range dealings {
 		header := &dealing.Header

@@ -96,3 +96,29 @@ func BenchmarkValidateDealings(b *testing.B) {
 		}
 	}
 }
+
+func TestBuildKeyVerifiesThePossessionOfADealingThatWasOnlyParsed(t *testing.T) {
+	for _, curve := range protocoltest.Curves {
+		cluster := protocoltest.NewCluster(4, 4, 3)
+		s := cluster.NewSession(curve)
+		for _, shift := range []uint64{0, 1} {
+			s.Dealings[2] = shiftPossessionResponse(s, 3, s.Group.NewScalar().SetUint64(shift))
+			d := newCombinedDraft(s)
+			_, validated := s.ValidateDealings(s.Dealings[:2])
+			copy(d.inputs.Dealings[:], validated)
+			key, err := s.BuildKey(&d.KeyDraft, &d.inputs, cluster.VRFKey)
+			if shift != 0 {
+				requireError(t, err, "proof of possession is invalid")
+				continue
+			}
+			requireSuccess(t, err)
+			_, validated = s.ValidateDealings(s.Dealings)
+			copy(d.inputs.Dealings[:], validated)
+			unchecked := protocoltest.Require(s.BuildKey(&d.KeyDraft, &d.inputs, cluster.VRFKey))
+			requireSuccess(t, s.VerifyKeyRecord(unchecked.Record, cluster.Genesis.VRFKey))
+			if unchecked.Record.ComputeDigest() != key.Record.ComputeDigest() {
+				t.Errorf("%v: validated dealings yield another record", curve)
+			}
+		}
+	}
+}

@@ -53,8 +53,12 @@ func (d *busyDispute) verifyAsReplica(s *protocol.Session, isRunner bool) *proto
 		}
 	}
 	inputs.Combination = s.CombineDraftPads(&d.KeyDraft, inputs)
-	for index := 0; isRunner && index < len(d.Dispute.Acknowledgements); index++ {
-		s.VerifyAcknowledgement(&d.Dispute.Acknowledgements[index], &d.digests, inputs.Combination)
+	if isRunner {
+		var acknowledgements []*protocol.Acknowledgement
+		for index := range d.Dispute.Acknowledgements {
+			acknowledgements = append(acknowledgements, &d.Dispute.Acknowledgements[index])
+		}
+		s.VerifyAcknowledgements(&d.digests, inputs.Combination, acknowledgements...)
 	}
 	for index, justification := range d.justifications {
 		inputs.Justifications[index] = &protocol.JustificationCheck{Dealing: inputs.Dealings[index],

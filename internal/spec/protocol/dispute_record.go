@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -86,24 +85,21 @@ func (r *KeyRecord) FindSpareDealers(threshold int) IndexSet {
 
 // verifyDisputedCertificate checks that every member that is not ejected has acknowledged each qualified
 // dealing or is a recipient of its justification. The referee alone has checked the justifications' proofs.
-// If the indices and sizes are valid, it runs computations beside the verification of the signatures.
-func (s *Session) verifyDisputedCertificate(
-	certificate *Certificate, dispute *DisputeRecord, computations ...func(),
-) error {
+func (s *Session) verifyDisputedCertificate(certificate *Certificate, dispute *DisputeRecord) error {
 	var batch signature.Batch
 	if err := s.prepareDisputedCertificate(certificate, dispute, &batch); err != nil {
 		return err
 	}
-	var dealerErr, signatureErr error
-	verifySignatures := func() {
-		if !batch.Verify() {
-			signatureErr = errors.New("a header, an acknowledgement or a receipt has an invalid signature")
-		}
+	var dealerErr error
+	var areSignaturesValid bool
+	parallel.RunAll(func() { areSignaturesValid = batch.Verify() }, func() { dealerErr = s.verifyDealers(certificate) })
+	if dealerErr == nil && !areSignaturesValid {
+		return errDisputeSignature
 	}
-	parallel.RunAll(append([]func(){verifySignatures, func() { dealerErr = s.verifyDealers(certificate) }},
-		computations...)...)
-	return cmp.Or(dealerErr, signatureErr)
+	return dealerErr
 }
+
+var errDisputeSignature = errors.New("a header, an acknowledgement or a receipt has an invalid signature")
 
 // prepareDisputedCertificate checks the indices and sizes, and adds the signatures to batch.
 func (s *Session) prepareDisputedCertificate(

@@ -95,7 +95,7 @@ func (s *Session) authenticateJustification(header *Header, justification *Justi
 
 // authenticateJustifications reports whether authenticateJustification accepts every check.
 func (s *Session) authenticateJustifications(checks []*JustificationCheck) bool {
-	var batch signature.Batch
+	batch := s.verified.NewBatch()
 	for _, check := range checks {
 		header, receipt := &check.Dealing.Header, &check.Justification.Receipt
 		if receipt.Dealer != header.Dealer {

@@ -2,11 +2,12 @@ package protocol
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/parallel"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -161,18 +162,34 @@ func (s *Session) buildDisputedKey(
 	if certificate.Possession, err = s.AggregatePossession(dealings); err != nil {
 		return nil, err
 	}
-	var basisErr error
-	dispute.RecoveryDigest = (Digest{})
-	certificateErr := s.verifyDisputedCertificate(certificate, draft.Dispute,
-		func() { basisErr = s.verifyBases(certificate, draft, inputs) },
-		func() {
-			if len(justified) > 0 {
-				key.Recovery = s.NewRecovery(justified)
-				dispute.RecoveryDigest = key.Recovery.ComputeDigest()
-			}
-		})
-	if err := cmp.Or(certificateErr, basisErr); err != nil {
+	signatures, bases := s.verified.NewBatch(), s.verified.NewBatch()
+	if err := s.prepareDisputedCertificate(certificate, &dispute, signatures); err != nil {
 		return nil, err
+	}
+	if err := s.prepareBases(certificate, draft, inputs, bases); err != nil {
+		return nil, err
+	}
+	var isValid []bool
+	var dealerErr error
+	dispute.RecoveryDigest = (Digest{})
+	parallel.RunAll(func() { isValid = signature.VerifyBatches([]*signature.Batch{signatures, bases}) }, func() {
+		// The sum of validated dealings passes by construction. The second replica has validated none, and checks that.
+		if slices.ContainsFunc(dealings, func(dealing *ParsedDealing) bool { return dealing.validatedIn != s }) {
+			dealerErr = s.verifyDealers(certificate)
+		}
+	}, func() {
+		if len(justified) > 0 {
+			key.Recovery = s.NewRecovery(justified)
+			dispute.RecoveryDigest = key.Recovery.ComputeDigest()
+		}
+	})
+	switch {
+	case dealerErr != nil:
+		return nil, dealerErr
+	case !isValid[0]:
+		return nil, errDisputeSignature
+	case !isValid[1]:
+		return nil, errors.New("the basis of an acknowledgement has an invalid signature, or covers an invalid share")
 	}
 	key.Record, err = s.NewKeyRecord(certificate, &dispute, vrfKey)
 	return key, err

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -127,15 +126,20 @@ func (s *Session) addBasis(
 	return true
 }
 
-// VerifyAcknowledgement checks both signatures of an acknowledgement with a valid member index. combination is that of
-// the dealings, or nil.
-func (s *Session) VerifyAcknowledgement(
-	acknowledgement *Acknowledgement, headerDigests *HeaderDigests, combination *PadCombination,
+// VerifyAcknowledgements reports whether both signatures of each acknowledgement are valid. Their member indices must
+// be. combination is that of the dealings, or nil. After a success, another call for any of them costs almost nothing.
+func (s *Session) VerifyAcknowledgements(
+	headerDigests *HeaderDigests, combination *PadCombination, acknowledgements ...*Acknowledgement,
 ) bool {
-	var batch signature.Batch
-	digest := s.ComputeAcknowledgementDigest(acknowledgement.Member, acknowledgement.Accepted, headerDigests)
-	batch.Add(s.GetMember(acknowledgement.Member).SigningKey, digest, acknowledgement.Signature)
-	return s.addBasis(&batch, acknowledgement, digest, combination) && batch.Verify()
+	batch := s.verified.NewBatch()
+	for _, acknowledgement := range acknowledgements {
+		digest := s.ComputeAcknowledgementDigest(acknowledgement.Member, acknowledgement.Accepted, headerDigests)
+		batch.Add(s.GetMember(acknowledgement.Member).SigningKey, digest, acknowledgement.Signature)
+		if !s.addBasis(batch, acknowledgement, digest, combination) {
+			return false
+		}
+	}
+	return batch.Verify()
 }
 
 // CombineDraftPads returns the combination that a disputed draft's acknowledgements rest on, or nil if there is none or
@@ -156,13 +160,14 @@ func (s *Session) CombineDraftPads(draft *KeyDraft, inputs *DisputeInputs) *PadC
 	return s.CombinePads(dealings, inputs.Combination)
 }
 
-// verifyBases checks that each member of a verified dispute record has valid shares from the dealers that it accepts.
-// The record keeps no basis, just as it keeps no dealing's body.
-func (s *Session) verifyBases(certificate *Certificate, draft *KeyDraft, inputs *DisputeInputs) error {
+// prepareBases takes a draft that has passed prepareDisputedCertificate. It adds to batch the signatures which show
+// that each member has valid shares from the dealers that it accepts. The record keeps none, as it keeps no body.
+func (s *Session) prepareBases(
+	certificate *Certificate, draft *KeyDraft, inputs *DisputeInputs, batch *signature.Batch,
+) error {
 	if s.Version < Version4 {
 		return nil
 	}
-	var batch signature.Batch
 	var headerDigests HeaderDigests
 	for _, header := range slices.Concat(certificate.Headers, draft.Dispute.ExcludedHeaders) {
 		headerDigests[header.Dealer-1] = s.ComputeHeaderDigest(&header)
@@ -171,12 +176,9 @@ func (s *Session) verifyBases(certificate *Certificate, draft *KeyDraft, inputs 
 	for index := range draft.Dispute.Acknowledgements {
 		acknowledgement := &draft.Dispute.Acknowledgements[index]
 		digest := s.ComputeAcknowledgementDigest(acknowledgement.Member, acknowledgement.Accepted, &headerDigests)
-		if !s.addBasis(&batch, acknowledgement, digest, combination) {
+		if !s.addBasis(batch, acknowledgement, digest, combination) {
 			return fmt.Errorf("the acknowledgement of member %d rests on dealings that are missing", acknowledgement.Member)
 		}
-	}
-	if !batch.Verify() {
-		return errors.New("the basis of an acknowledgement has an invalid signature, or covers an invalid share")
 	}
 	return nil
 }

@@ -108,13 +108,15 @@ func FindIndex(members []Member, signingKey signature.PublicKey) Index {
 	return 0
 }
 
-// Session is a validated descriptor. It is immutable and safe for concurrent use.
+// Session is a validated descriptor. It is immutable, apart from a cache, and safe for concurrent use.
 type Session struct {
 	*Descriptor
 	Context Digest
 	Group   group.Group
 	// previousCommitments is nil unless the session is a reshare.
 	previousCommitments vss.Commitments
+	// verified spares the key of a dispute the signatures that were verified when they arrived.
+	verified signature.VerifiedSet
 }
 
 // NewSession validates the structure of descriptor, which the caller must not modify afterwards.

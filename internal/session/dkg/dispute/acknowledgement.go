@@ -26,7 +26,7 @@ func (d *dispute) verifyAcknowledgement(acknowledgement *protocol.Acknowledgemen
 	previous := state.getAccepted()
 	switch {
 	case state.acknowledgement != nil && acknowledgement.Accepted&^previous == 0:
-	case !d.session.VerifyAcknowledgement(acknowledgement, &d.headerDigests, d.combination):
+	case !d.session.VerifyAcknowledgements(&d.headerDigests, d.combination, acknowledgement):
 		state.needsDealings = true
 	case previous&^acknowledgement.Accepted != 0:
 		// The member has restarted, and must check the earlier dealings again to sign one complete acknowledgement.
@@ -50,10 +50,15 @@ func (d *dispute) combinePads() {
 	var combination *protocol.PadCombination
 	d.offloadVerification(func() { combination = d.session.CombinePads(dealings, nil) }, func() {
 		d.combination = combination
+		var waiting []*protocol.Acknowledgement
 		for index := range d.members {
 			if acknowledgement := d.members[index].unverified; acknowledgement != nil && !d.isFinished {
-				d.verifyAcknowledgement(acknowledgement)
+				waiting = append(waiting, acknowledgement)
 			}
+		}
+		d.session.VerifyAcknowledgements(&d.headerDigests, combination, waiting...) // A success makes the loop cheap.
+		for _, acknowledgement := range waiting {
+			d.verifyAcknowledgement(acknowledgement)
 		}
 	})
 }
