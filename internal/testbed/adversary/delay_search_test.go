@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
@@ -29,7 +31,9 @@ type colludingCluster struct {
 	linkDelay time.Duration
 	// isForwarding is set while a message that has passed a colluder's interceptor is sent.
 	isForwarding bool
-	cost         sessionCost
+	// draftArrivalTime is that of the latest draft, which a later one must not overtake.
+	draftArrivalTime time.Duration
+	cost             sessionCost
 }
 
 type sessionCost struct {
@@ -78,11 +82,19 @@ func startColludingCluster(t *testing.T, faultLimit int, parameters delayParamet
 		colluder := NewOperator(Options{Name: admitted.Name, Genesis: c.Genesis, Loop: &c.Loop, Network: port, Coalition: c,
 			Logger: slog.New(slog.DiscardHandler)}).(*signer).operator
 		colluder.WrapHandler(port)
-		colluder.delayVariants = map[cheat.Behavior][]delayParameters{group.Behavior: {parameters}}
 		c.colluders[port.key], group.Nodes = colluder, append(group.Nodes, admitted.Name)
 	}
 	c.plan = cheat.Plan{Groups: []cheat.Group{group}, StartTime: c.GetTime()}
+	c.assignStrategies(parameters)
 	return c
+}
+
+// assignStrategies distributes strategies among the colluders in turn, for the sessions that follow.
+func (c *colludingCluster) assignStrategies(strategies ...delayParameters) {
+	for index, admitted := range c.Genesis.Operators[:len(c.colluders)] {
+		c.colluders[admitted.SigningKey].delayVariants = map[cheat.Behavior][]delayParameters{
+			cheat.WorstDelay: {strategies[index%len(strategies)]}}
+	}
 }
 
 // interceptMessage routes the colluders' messages through their interceptors. Computation takes no virtual time, so
@@ -120,6 +132,8 @@ func (c *colludingCluster) chargeComputation(m *refereetest.Message) {
 	case *message.KeyVerificationRequest:
 		if content.Draft != nil && content.Draft.Dispute != nil {
 			m.Delay += time.Duration(5+3*min(len(content.Justifications), 7)) * time.Millisecond
+			m.Delay = max(m.Delay, c.draftArrivalTime-c.Loop.Now())
+			c.draftArrivalTime = c.Loop.Now() + m.Delay
 			c.cost.draftCount++
 		}
 	}
@@ -147,12 +161,24 @@ func drawDelayParameters(random *rand.Rand) delayParameters {
 	}
 	const never = int(withheld / time.Millisecond)
 	return delayParameters{
-		dealingDelay: drawDelay(0, 22, 22, 22, 60, never), lateDealingDelay: drawDelay(0, 15, 150, 240),
-		endorsementDelay: drawDelay(0, 5, never), splitsRecipients: random.IntN(2) == 0,
+		dealingDelay: drawDelay(0, 22, 22, 22, 40, 60, never), lateDealingDelay: drawDelay(0, 10, 15, 17, 150, 240),
+		endorsementDelay: drawDelay(0, 5, 12, never), splitsRecipients: random.IntN(2) == 0,
 		acceptanceTime: drawDelay(180, 240, 246, never, never), acceptanceInterval: drawDelay(0, 0, 5, 9),
 		justificationTime:     drawDelay(0, 160, 180, 184, 230, never),
 		justificationInterval: drawDelay(0, 0, 3, 14, 27), corruptsUnsignedProof: random.IntN(3) == 0,
-		targetsDealers: random.IntN(8) == 0,
+		targetsDealers: random.IntN(8) == 0, feignsCooperation: random.IntN(4) == 0,
+	}
+}
+
+// requireNoExclusion allows for the honest dealers that a busy runner does not ask, because it has asked colluders.
+func requireNoExclusion(c *colludingCluster, cost sessionCost, isBusy bool, strategies ...delayParameters) {
+	c.Helper()
+	unaskedCount := 0
+	if isBusy && slices.ContainsFunc(strategies, func(p delayParameters) bool { return p.feignsCooperation }) {
+		unaskedCount = int(c.Genesis.Threshold) - cost.proofCount
+	}
+	if cost.excludedCount > max(unaskedCount, 0) {
+		c.Fatalf("%d honest dealers are excluded, expected only the %d unasked ones", cost.excludedCount, unaskedCount)
 	}
 }
 
@@ -173,9 +199,33 @@ func TestSearchDelayStrategies(t *testing.T) {
 				}
 				c.slowMemberDelay, c.linkDelay = delays[0], delays[1]
 				cost := c.measureSession()
-				t.Logf("slow member %v,link=%v,busy=%t: %d ms, %d proofs, %d drafts, seed %d %+v", c.slowMemberDelay,
-					c.linkDelay, isBusy, cost.latency.Milliseconds(), cost.proofCount, cost.draftCount, seed, parameters)
-				c.RequireEqual("the number of excluded honest dealers", cost.excludedCount, 0)
+				t.Logf("slow member %v,link=%v,busy=%t: %d ms, %d proofs, %d drafts, %d excluded, seed %d %+v",
+					c.slowMemberDelay, c.linkDelay, isBusy, cost.latency.Milliseconds(), cost.proofCount, cost.draftCount,
+					cost.excludedCount, seed, parameters)
+				requireNoExclusion(c, cost, isBusy, parameters)
+			}
+		})
+	}
+}
+
+// The colluders change their strategies with every session, so each meets the estimates that the earlier ones have left.
+// In every second session, they follow two strategies at once. The second half of the sessions is under load.
+func TestSearchChangingStrategies(t *testing.T) {
+	const sessionCount = 16
+	for seed := range uint64(*strategyCount / 4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random, c := rand.New(rand.NewPCG(seed, 1)), startColludingCluster(t, 10, delayParameters{})
+			for index := range sessionCount {
+				if index == sessionCount/2 {
+					c.SaturateProcessors()
+				}
+				strategies := []delayParameters{drawDelayParameters(random), drawDelayParameters(random)}[:1+index%2]
+				c.assignStrategies(strategies...)
+				cost := c.measureSession()
+				t.Logf("changing,busy=%t: %d ms, %d proofs, %d drafts, %d excluded, seed %d, session %d %+v",
+					index >= sessionCount/2, cost.latency.Milliseconds(), cost.proofCount, cost.draftCount, cost.excludedCount,
+					seed, index, strategies)
+				requireNoExclusion(c, cost, index >= sessionCount/2, strategies...)
 			}
 		})
 	}
@@ -200,6 +250,46 @@ func TestColludersCannotMakeABusyRunnerRepeatItsDraft(t *testing.T) {
 		acceptanceTime: 246 * time.Millisecond, acceptanceInterval: 9 * time.Millisecond,
 		justificationTime: 184 * time.Millisecond, justificationInterval: 14 * time.Millisecond})
 	c.SaturateProcessors()
+	if cost := c.measureSession(); cost.draftCount > maxRequestCount || cost.excludedCount > 0 {
+		t.Fatalf("the cost is %+v, expected at most %d drafts and no exclusion", cost, maxRequestCount)
+	}
+}
+
+// One colluder justifies in time, but exceeds the size limit. All then accept each other just before the deadline.
+func TestColludersCannotReplaceASignedDraftAtTheDeadline(t *testing.T) {
+	strategy := delayParameters{endorsementDelay: withheld, splitsRecipients: true, acceptanceTime: withheld,
+		justificationTime: 180 * time.Millisecond, justificationInterval: 14 * time.Millisecond}
+	c := startColludingCluster(t, 10, strategy)
+	expected := c.measureSession()
+	strategy.acceptanceTime = dkg.MinComplaintWindow - 4*time.Millisecond
+	c.assignStrategies(strategy)
+	if cost := c.measureSession(); cost.draftCount != expected.draftCount || cost.excludedCount > 0 {
+		t.Fatalf("the cost is %+v, expected the %d drafts of a session without the acceptance", cost, expected.draftCount)
+	}
+}
+
+// Nine colluders count as honest, so a busy runner asks them instead of honest dealers. They answer just before the
+// spares, and the tenth never does.
+func TestColludersCannotStretchTheTimeForProofs(t *testing.T) {
+	const limit = 3 * dkg.MinComplaintWindow
+	c := startColludingCluster(t, 10, delayParameters{feignsCooperation: true, acceptanceTime: withheld,
+		justificationTime: 230 * time.Millisecond, justificationInterval: 27 * time.Millisecond})
+	c.SaturateProcessors()
+	if cost := c.measureSession(); cost.latency > limit || cost.excludedCount > 0 {
+		t.Fatalf("the cost is %+v, expected at most %v and no exclusion", cost, limit)
+	}
+}
+
+// The colluders accept each other and reject the honest dealers, so t dealers qualify after eleven honest proofs.
+func TestFloodCausesOneDraft(t *testing.T) {
+	const maxRequestCount = 2 // The early draft, and the request to sign it.
+	c := startColludingCluster(t, 10, delayParameters{endorsementDelay: withheld, justificationTime: withheld})
+	c.Intercept = func(m *refereetest.Message) {
+		c.interceptMessage(m)
+		if sent, isProof := m.Content.(*message.JustificationSubmission); isProof {
+			m.Delay += time.Duration(sent.Justification.Receipt.Dealer) * time.Millisecond
+		}
+	}
 	if cost := c.measureSession(); cost.draftCount > maxRequestCount || cost.excludedCount > 0 {
 		t.Fatalf("the cost is %+v, expected at most %d drafts and no exclusion", cost, maxRequestCount)
 	}

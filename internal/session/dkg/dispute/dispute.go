@@ -53,6 +53,8 @@ type dispute struct {
 	recipients protocol.IndexSet
 	// spares lists the dealers whose justifications are due, but not requested.
 	spares protocol.IndexSet
+	// trimmed lists the dealers that trimDealers has left out of any draft.
+	trimmed protocol.IndexSet
 	// pendingCount counts running verifications, and holdCount evidence that is not yet judged and applied.
 	pendingCount, holdCount int
 	// unverified holds the justifications of the next batch, the first of which arrived at batchStartTime.

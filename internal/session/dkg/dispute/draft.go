@@ -10,9 +10,7 @@ import (
 // draft is a key that the dispute may issue, and the state of its verification.
 type draft struct {
 	*protocol.KeyDraft
-	inputs *protocol.DisputeInputs
-	// candidates lists the qualified dealers, and those that trimDealers has left out.
-	candidates  protocol.IndexSet
+	inputs      *protocol.DisputeInputs
 	isVerifying bool
 	// The verification sets either key or err.
 	key *protocol.VerifiedKey
@@ -87,6 +85,7 @@ func (d *dispute) updateDraft(dealers protocol.IndexSet) bool {
 	if content == nil {
 		return false
 	}
+	d.trimmed |= dealers &^ content.Qualified
 	if d.isDraftSufficient(dealers, content) {
 		return true
 	}
@@ -95,7 +94,6 @@ func (d *dispute) updateDraft(dealers protocol.IndexSet) bool {
 	if isNew {
 		d.draft = &draft{KeyDraft: content, inputs: inputs}
 	}
-	d.draft.candidates = dealers
 	if !slices.ContainsFunc(content.Dispute.Receipts, func(receipt protocol.Receipt) bool {
 		return d.dealers[receipt.Dealer-1].stage != stageJustified
 	}) {
@@ -113,7 +111,7 @@ func (d *dispute) isDraftSufficient(dealers protocol.IndexSet, content *protocol
 	if current == nil || !current.isVerifying || current.Qualified&^dealers != 0 || len(content.Dispute.Receipts) == 0 {
 		return false
 	}
-	for dealer := range (content.Qualified &^ current.candidates).All() {
+	for dealer := range (content.Qualified &^ (current.Qualified | d.trimmed)).All() {
 		state := &d.dealers[dealer-1]
 		if cmp.Or(state.answerTime, d.now) <= d.computeAnswerDeadline(state) {
 			return false

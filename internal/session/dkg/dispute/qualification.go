@@ -1,6 +1,7 @@
 package dispute
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -105,22 +106,28 @@ func (d *dispute) computeWindowEnd(dealer protocol.Index) (end time.Duration) {
 }
 
 // updateProofDeadline starts the grace period of the dealers that are still proving, once t others have answered. It
-// scales with the duration of those answers, and lasts at least until a quarter of the window before the deadline.
+// lasts at least until a quarter of the window before the deadline. It scales with the t-th shortest answer so far, so
+// further answers correct it if a busy runner has first asked faulty dealers that were slow.
 // A dealer that has not accepted the first dealings does not count: colluders need no proof for each other, and
 // could start the period when half of the honest dealers have answered.
 func (d *dispute) updateProofDeadline(dealers protocol.IndexSet) {
-	answerCount, duration := 0, d.observedDelay
+	durations := make([]time.Duration, 0, protocol.MaxCommitteeSize)
 	for dealer := range d.selectCooperative(dealers).All() {
 		if state := &d.dealers[dealer-1]; d.findUnserved(state) == 0 {
-			answerCount++
+			durations = append(durations, 0)
 		} else if state.justification != nil {
-			answerCount, duration = answerCount+1, max(duration, state.answerTime-state.requestTime)
+			durations = append(durations, state.answerTime-state.requestTime)
 		}
 	}
-	if answerCount < int(d.session.Threshold) {
+	if len(durations) < int(d.session.Threshold) {
 		d.proofDeadline = 0
-	} else if d.proofDeadline == 0 {
-		d.proofTimeout = d.addSlack(2 * duration)
-		d.proofDeadline = max(d.now+d.proofTimeout, d.getProofCutoff())
+		return
 	}
+	slices.Sort(durations)
+	timeout := d.addSlack(2 * max(d.observedDelay, durations[d.session.Threshold-1]))
+	if d.proofDeadline == 0 {
+		d.proofQuorumTime, d.proofTimeout = d.now, timeout
+	}
+	d.proofTimeout = min(d.proofTimeout, timeout)
+	d.proofDeadline = max(d.proofQuorumTime+d.proofTimeout, d.getProofCutoff())
 }

@@ -45,8 +45,9 @@ type disputeClock struct {
 	// observedDelay is the time that t members took to acknowledge, or the recent average if that is longer.
 	// It is zero until they have.
 	observedDelay time.Duration
-	// proofDeadline ends the grace period of the t-th justification. It is zero until t dealers have answered.
-	proofDeadline time.Duration
+	// proofDeadline ends the grace period of the t-th justification, which started at proofQuorumTime. It is zero until
+	// t dealers have answered.
+	proofDeadline, proofQuorumTime time.Duration
 	// proofTimeout is the length of that grace period.
 	proofTimeout time.Duration
 	// spareTime is when the spares are asked, unless t dealers have answered.
