@@ -35,4 +35,5 @@ func TestRepeatedEnrollmentIsConfirmedOnlyWhileItIsInForceAndRetained(t *testing
 	}
 	s.isPoolUnreachable.Store(true)
 	s.requireResponse(t, "EnrollSpendingKey", repetition, "not stored")
+	s.requireResponse(t, "ReplaceSpendingKey", `{}`, "not stored")
 }

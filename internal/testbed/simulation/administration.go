@@ -148,7 +148,11 @@ func (s *simulation) rotatePool() {
 func (s *simulation) exemptKey() {
 	for _, key := range s.history.acknowledged.keys {
 		if vault, err := s.history.view.FindVault(key.owner); err == nil && len(vault.Generations) > 1 {
-			s.commitAction(ledgertest.NewExemption(s.history.view, vault.Generations[0].IssueIndex), nil)
+			nonce, index := s.random.Uint64(), vault.Generations[0].IssueIndex
+			// Each attempt signs again, because the selection of protocol version 4 voids an earlier exemption.
+			s.commitRecord("exempt a key", (*referee.Node).SubmitAdminAction, func(view *ledger.View) record.Body {
+				return signAction(view.GetAuthority(), nonce, ledgertest.NewExemption(view, index))
+			}, nil)
 			return
 		}
 	}
