@@ -53,11 +53,11 @@ func (secpGroup) DecodePoint(encoded []byte) (Point, error) {
 	if [secp256k1.CompressedPointSize]byte(encoded) == secpIdentityEncoding {
 		return nil, ErrIdentity
 	}
-	point := new(secpPoint)
-	if _, err := point.value.SetCompressedBytes(encoded); err != nil {
+	var point affinePoint
+	if !point.decodeCompressed(encoded) {
 		return nil, errPointEncoding
 	}
-	return point, nil
+	return new(point.convertToJacobian()).convertToPoint(), nil
 }
 
 func (g secpGroup) DecodePublicPoint(encoded []byte) (Point, error) { return g.DecodePoint(encoded) }

@@ -7,6 +7,21 @@ type affinePoint struct{ x, y publicElement }
 
 func (p *affinePoint) isIdentity() bool { return p.y.isZero() }
 
+// decodeCompressed reports whether encoded, which has the point size, is the compressed SEC 1 encoding of a point.
+func (p *affinePoint) decodeCompressed(encoded []byte) bool {
+	p.x = loadLimbs((*[32]byte)(encoded[1:]))
+	var square publicElement
+	if encoded[0]&^1 != compressedPrefix || !square.setReduced(p.x[0], p.x[1], p.x[2], p.x[3], 0).isEqual(&p.x) {
+		return false
+	}
+	square.squareElement(&p.x).multiplyElements(&square, &p.x).addElements(&square, &publicElement{7})
+	isPoint := p.y.findSquareRoot(&square)
+	if byte(p.y[0])&1 != encoded[0]&1 {
+		p.y.negateElement(&p.y)
+	}
+	return isPoint
+}
+
 // loadAffinePoints takes public points.
 func loadAffinePoints(points []Point) []affinePoint {
 	affine := make([]affinePoint, len(points))

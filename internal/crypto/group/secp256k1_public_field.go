@@ -156,6 +156,28 @@ func (e *publicElement) squareElement(a *publicElement) *publicElement {
 	return e.multiplyElements(a, a)
 }
 
+// findSquareRoot stores a^((p+1)/4), and reports whether that is a square root of a.
+func (e *publicElement) findSquareRoot(a *publicElement) bool {
+	// appendBits returns high^(2^count) * low. The exponent is 223 ones, a zero, 22 ones, and 00001100.
+	appendBits := func(high publicElement, count int, low publicElement) publicElement {
+		for range count {
+			high.squareElement(&high)
+		}
+		return *high.multiplyElements(&high, &low)
+	}
+	ones2 := appendBits(*a, 1, *a)
+	ones3 := appendBits(ones2, 1, *a)
+	ones11 := appendBits(appendBits(appendBits(ones3, 3, ones3), 3, ones3), 2, ones2)
+	ones22 := appendBits(ones11, 11, ones11)
+	ones44 := appendBits(ones22, 22, ones22)
+	ones88 := appendBits(ones44, 44, ones44)
+	ones223 := appendBits(appendBits(appendBits(ones88, 88, ones88), 44, ones44), 3, ones3)
+	root := appendBits(appendBits(appendBits(ones223, 23, ones22), 6, ones2), 2, publicElement{1})
+	isRoot := new(publicElement).squareElement(&root).isEqual(a)
+	*e = root
+	return isRoot
+}
+
 // invertElement takes a nonzero element.
 func (e *publicElement) invertElement(a *publicElement) *publicElement {
 	var encoded [32]byte

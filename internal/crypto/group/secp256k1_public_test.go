@@ -6,6 +6,8 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"testing"
+
+	"gitlab.com/yawning/secp256k1-voi"
 )
 
 func convertFromElement(e *publicElement) *big.Int {
@@ -73,6 +75,29 @@ func FuzzPublicField(f *testing.F) {
 	f.Fuzz(func(t *testing.T, a, b []byte) {
 		requireFieldOperations(t, convertToElement(new(big.Int).SetBytes(a)), convertToElement(new(big.Int).SetBytes(b)))
 	})
+}
+
+// Half of all x have a point. The values near 0 and p test the range check.
+func TestSecpDecodingMatchesTheLibrary(t *testing.T) {
+	random, validCount := rand.New(rand.NewPCG(3, 4)), 0
+	for index := range 2000 {
+		x := convertFromElement(drawEdgeElement(random))
+		if index < 400 {
+			x.Add(big.NewInt(int64(index%200-100)), secpPrime)
+		}
+		encoded := append([]byte{[]byte{2, 3, 2, 3, 2, 3, 0, 1, 4, 6, 0x82}[index%11]}, x.FillBytes(make([]byte, 32))...)
+		expected, expectedErr := new(secp256k1.Point).SetCompressedBytes(encoded)
+		actual, err := Secp256k1Group.DecodePoint(encoded)
+		if (err == nil) != (expectedErr == nil) || err == nil && getSecpPoint(actual).Equal(expected) != 1 {
+			t.Fatalf("%x decodes differently: the error is %v, and the library's %v", encoded, err, expectedErr)
+		}
+		if err == nil {
+			validCount++
+		}
+	}
+	if validCount < 400 {
+		t.Fatalf("%d encodings are valid, expected about 500", validCount)
+	}
 }
 
 // The pairs include equal and opposite points under different z, and the identity.
