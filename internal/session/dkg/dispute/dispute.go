@@ -177,7 +177,11 @@ func (d *dispute) addDealings(dealings []protocol.Dealing) {
 			state.received, unknown = dealing, append(unknown, dealing)
 		}
 	}
-	for batch := range slices.Chunk(unknown, dealingBatchSize) {
+	batchSize := dealingBatchSize
+	if d.isBusy { // One batch takes less processor time than several.
+		batchSize = protocol.MaxCommitteeSize
+	}
+	for batch := range slices.Chunk(unknown, batchSize) {
 		d.verifyDealings(batch)
 	}
 }
