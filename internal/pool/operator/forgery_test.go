@@ -189,7 +189,9 @@ func TestRegisteredOperatorTakesRegistrationsOnlyFromTheLeader(t *testing.T) {
 	f.loop.Advance(time.Second)
 	for _, replica := range []int{f.leader + 1, f.leader} {
 		f.received = nil
-		f.sendFromReplica(replica, new(f.registration))
+		changed := f.registration
+		changed.Membership = message.MembershipRetiring
+		f.sendFromReplica(replica, &changed)
 		f.loop.Advance(time.Second)
 		if queries := listReceived[*message.StatementQuery](f); (len(queries) > 0) != (replica == f.leader) {
 			t.Errorf("the registration from replica %d caused %d queries", replica, len(queries))

@@ -212,7 +212,8 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 	}
 	switch received := received.(type) {
 	case *message.Registration:
-		if n.link.IsLeader(from) || n.epochs.registration.Membership == 0 {
+		// A leader with a backlog still answers the heartbeats that preceded the last change.
+		if *received != n.epochs.registration && (n.link.IsLeader(from) || n.epochs.registration.Membership == 0) {
 			n.queryStatement(replica, delivery{from: from, message: received}, received)
 		}
 	case *message.EvidenceSettled:

@@ -17,6 +17,9 @@ import (
 const (
 	// statementTimeout bounds the age of a statement's confirmations.
 	statementTimeout = 5 * time.Second
+	// statementRetryInterval separates the queries for one statement. The leader repeats a registration for every
+	// heartbeat, and a query for each would keep the replicas of a large pool overloaded.
+	statementRetryInterval = time.Second
 	// maxStatementCount bounds the unconfirmed statements of one replica.
 	maxStatementCount = 256
 	// statementsPerSecond bounds the queries that one replica's statements cause, after a burst of maxStatementCount.
@@ -29,6 +32,7 @@ type pendingStatement struct {
 	query         *message.StatementQuery
 	confirmations *validity.ConfirmationSet[delivery]
 	deadline      time.Duration
+	nextQueryTime time.Duration
 }
 
 // queryStatement asks all replicas to confirm statement, which received asserts. It needs no retry: the leader
@@ -53,10 +57,15 @@ func (n *Node) queryStatement(replica int, received delivery, statement message.
 			return
 		}
 		n.statements[replica] = append(pending,
-			pendingStatement{query, validity.NewConfirmationSet(received), n.loop.Now() + statementTimeout})
+			pendingStatement{query, validity.NewConfirmationSet(received), n.loop.Now() + statementTimeout, 0})
 	}
+	p := &n.statements[replica][position]
+	if n.loop.Now() < p.nextQueryTime {
+		return
+	}
+	p.nextQueryTime = n.loop.Now() + statementRetryInterval
 	for _, party := range n.options.Genesis.Referees {
-		n.options.Sender.Send(party.Key, n.statements[replica][position].query)
+		n.options.Sender.Send(party.Key, p.query)
 	}
 }
 

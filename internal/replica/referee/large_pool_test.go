@@ -88,3 +88,24 @@ func TestNewLeaderRecordsOperatorsWithoutALinkAtOnce(t *testing.T) {
 		return c.GetMetric(c.Leader, "ledger_online_operators") == largePoolSize-len(failed)
 	})
 }
+
+func TestRepeatedRegistrationCausesFewQueries(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	leaderKey, operatorKey := c.Leader.GetIdentityKey(), c.Genesis.Operators[0].SigningKey
+	var current message.Registration
+	for _, m := range c.Sent {
+		if heartbeat, isHeartbeat := m.Content.(*message.Heartbeat); isHeartbeat && m.From == operatorKey {
+			current = heartbeat.Registration
+		}
+	}
+	// No replica confirms the second one.
+	for expectedCount, registration := range []message.Registration{current, {Membership: message.MembershipRetired}} {
+		c.Sent = nil
+		for range 3 {
+			c.SendMessage(leaderKey, operatorKey, &registration)
+			c.Loop.Advance(message.HeartbeatInterval)
+		}
+		c.RequireEqual("the number of queries", len(refereetest.ListSent[*message.StatementQuery](c)),
+			expectedCount*len(c.Replicas))
+	}
+}

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 // registrationValidity is how long a verified registration counts. Its operator repeats it every second.
@@ -20,6 +22,8 @@ const registrationValidity = 3 * time.Second
 // Its times are on observer.clock.
 type firstEpoch struct {
 	record.RegisterEpoch
+	// operator is the registry entry against which the registration was verified.
+	operator          *ledger.Operator
 	startTime, expiry time.Duration
 	// judgedSize is the ledger size up to which draws are accepted or refused.
 	judgedSize uint64
@@ -49,14 +53,26 @@ func (o *observer) handleEpochRegistration(from machine.Peer, registration *mess
 	if !needsFirstEpoch(from.Operator) || !view.HasVersion3Rules() || o.IsLeader(o.ReplicaIndex) {
 		return
 	}
+	// A large pool repeats its registrations faster than a replica can verify them.
+	if e := o.firstEpochs[body.Operator]; e != nil && e.operator == from.Operator &&
+		bytes.Equal(wire.Encode(&e.Keys), wire.Encode(&body.Keys)) {
+		e.expiry = o.clock + registrationValidity
+		return
+	}
+	if o.isVerifyingEpoch[body.Operator] {
+		return
+	}
+	o.isVerifyingEpoch[body.Operator] = true
 	command := o.NewCommand(&body)
 	var err error
 	o.Offload(func() { err = view.CheckCommand(command) }, func() {
+		delete(o.isVerifyingEpoch, body.Operator)
 		if err != nil {
 			return
 		}
 		e := cmp.Or(o.firstEpochs[body.Operator], &firstEpoch{startTime: o.clock, judgedSize: o.trackedSize})
-		e.RegisterEpoch, e.expiry, o.firstEpochs[body.Operator] = body, o.clock+registrationValidity, e
+		e.RegisterEpoch, e.operator, e.expiry = body, from.Operator, o.clock+registrationValidity
+		o.firstEpochs[body.Operator] = e
 	})
 }
 

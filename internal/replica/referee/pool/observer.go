@@ -38,6 +38,8 @@ type observer struct {
 	answerStarts map[protocol.OperatorID]time.Duration
 	dealProbes   map[protocol.OperatorID]*dealProbe
 	firstEpochs  map[protocol.OperatorID]*firstEpoch
+	// isVerifyingEpoch holds the operators whose first epoch is being verified.
+	isVerifyingEpoch map[protocol.OperatorID]bool
 
 	// registry and trackedSize describe the last view that judgeDraws has seen.
 	registry      *ledger.Registry
@@ -76,7 +78,8 @@ func StartObserver(c *Context) {
 	view := c.GetView()
 	o := &observer{Context: c, peerSizes: machine.TrackPeerSizes(c), subjects: make(map[protocol.OperatorID]*subject),
 		answerStarts: make(map[protocol.OperatorID]time.Duration), firstEpochs: make(map[protocol.OperatorID]*firstEpoch),
-		dealProbes: make(map[protocol.OperatorID]*dealProbe), trackedSize: view.GetSize()}
+		dealProbes: make(map[protocol.OperatorID]*dealProbe), trackedSize: view.GetSize(),
+		isVerifyingEpoch: make(map[protocol.OperatorID]bool)}
 	for _, operator := range view.GetRegistry().Operators {
 		if operator.Availability != record.AvailabilityOnline {
 			o.startProbes(operator.ID).judgedSize = 0 // A leader may have skipped it before this process started.
