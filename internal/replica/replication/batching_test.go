@@ -57,6 +57,9 @@ func TestReadIndexOfAnEarlierBootConfirmsNothing(t *testing.T) {
 	isWithholding := false
 	c.intercept = func(_, _ ReplicaID, content body, _ func()) bool {
 		m, isRaft := content.(*raftMessage)
+		if isRaft && m.isReadQueryOrAnswer() { // As replicas of protocol version 3 do.
+			return true
+		}
 		if isRaft && m.getType() == raftpb.MsgReadIndexResp {
 			responses = append(responses, m)
 			return isWithholding

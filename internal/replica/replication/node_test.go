@@ -137,10 +137,14 @@ func TestProposeRefusals(t *testing.T) {
 
 func TestConcurrentReadsShareOneRequest(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
-	requestCount := 0
+	contexts := make(map[string]bool)
 	c.intercept = func(_, _ ReplicaID, content body, _ func()) bool {
 		if m, ok := content.(*raftMessage); ok && m.getType() == raftpb.MsgReadIndex {
-			requestCount++
+			context := m.context
+			if len(m.entries) > 0 {
+				context = m.entries[0].data
+			}
+			contexts[string(context)] = true
 		}
 		return false
 	}
@@ -149,8 +153,8 @@ func TestConcurrentReadsShareOneRequest(t *testing.T) {
 		last = c.readState(ids[1])
 	}
 	c.waitUntil("the reads succeed", time.Second, func() bool { return *last })
-	if requestCount != 1 {
-		t.Fatalf("1000 reads sent %d ReadIndex requests", requestCount)
+	if len(contexts) != 1 {
+		t.Fatalf("1000 reads sent %d distinct requests", len(contexts))
 	}
 }
 

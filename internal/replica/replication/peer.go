@@ -57,6 +57,8 @@ type peer struct {
 	isServingRebuild bool
 	// unsentHeartbeat is the latest Raft heartbeat for boot that sendHeartbeats has not sent, or nil.
 	unsentHeartbeat *raftpb.Message
+	// readAnswer is the answer to the latest query that the peer has answered.
+	readAnswer readAnswer
 }
 
 // getPeer returns nil unless id names another replica.

@@ -52,7 +52,14 @@ func (n *Node) startRaft() {
 }
 
 func (n *Node) handleRaftMessage(from *peer, m *raftMessage) {
-	if n.phase != phaseRunning || n.isFenced(from) || !n.isValidRaftMessage(from, m) {
+	if n.phase != phaseRunning || n.isFenced(from) {
+		return
+	}
+	if m.isReadQueryOrAnswer() {
+		n.handleReadMessage(from, m)
+		return
+	}
+	if !n.isValidRaftMessage(from, m) {
 		return
 	}
 	if limit := max(n.log.term, maxFreeTerm) + maxTermStep; m.term > limit {
@@ -226,7 +233,7 @@ func (n *Node) setLeadership(current Leadership) {
 		n.config.Logger.Info("leader is known", "leader", n.getName(current.Leader), "term", current.Term)
 	}
 	lost := n.proposals.pending
-	n.proposals = proposalQueue{}
+	n.proposals, n.reads.skipsReadIndex = proposalQueue{}, false
 	n.retransmitReads()
 	n.config.OnLeadershipChange(current)
 	for _, p := range lost {

@@ -38,6 +38,8 @@ type readQueue struct {
 	sentTime                        time.Duration
 	// requestDue means that another request must be sent.
 	requestDue bool
+	// skipsReadIndex is set from a confirmation by a witness until the next retransmission or leader change.
+	skipsReadIndex bool
 	timer      eventloop.Timer
 }
 
@@ -84,6 +86,7 @@ func (n *Node) scheduleReadRequest() {
 // retransmitReads repeats the request for the unconfirmed barriers, which may have been lost.
 func (n *Node) retransmitReads() {
 	if n.phase == phaseRunning && n.reads.confirmedCount < len(n.reads.barriers) {
+		n.reads.skipsReadIndex = false
 		n.scheduleReadRequest()
 	}
 }
@@ -98,23 +101,37 @@ func (n *Node) submitReads() {
 		return
 	}
 	q.sentSequence++
-	q.sentTime, q.requestDue = now, false
 	// The leader responds to the current boot, even if an earlier one sent the request.
-	n.raft.ReadIndex(binary.BigEndian.AppendUint64(bytes.Clone(n.boot[:]), q.sentSequence))
+	context := binary.BigEndian.AppendUint64(bytes.Clone(n.boot[:]), q.sentSequence)
+	n.sendReadQueries(context, !q.skipsReadIndex || now > q.sentTime+witnessRotationInterval)
+	if !q.skipsReadIndex {
+		n.raft.ReadIndex(context)
+	}
+	q.sentTime, q.requestDue = now, false
+}
+
+func (n *Node) parseReadContext(context []byte) (sequence uint64, isOwnRequest bool) {
+	encoded, hasOwnBoot := bytes.CutPrefix(context, n.boot[:])
+	if !hasOwnBoot || len(encoded) != 8 {
+		return 0, false
+	}
+	sequence = binary.BigEndian.Uint64(encoded)
+	return sequence, sequence <= n.reads.sentSequence
 }
 
 func (n *Node) confirmReads(states []raft.ReadState) {
-	q := &n.reads
 	for _, state := range states {
-		encoded, isOwnRequest := bytes.CutPrefix(state.RequestCtx, n.boot[:])
-		if !isOwnRequest || len(encoded) != 8 {
-			continue
+		if sequence, isOwnRequest := n.parseReadContext(state.RequestCtx); isOwnRequest {
+			n.reads.confirmBarriers(sequence, state.Index)
 		}
-		sequence := binary.BigEndian.Uint64(encoded)
-		q.confirmedSequence = max(q.confirmedSequence, sequence)
-		for ; q.confirmedCount < len(q.barriers) && q.barriers[q.confirmedCount].sequence <= sequence; q.confirmedCount++ {
-			q.barriers[q.confirmedCount].index = state.Index
-		}
+	}
+}
+
+// confirmBarriers makes the barriers up to the request with sequence wait for commitIndex.
+func (q *readQueue) confirmBarriers(sequence, commitIndex uint64) {
+	q.confirmedSequence = max(q.confirmedSequence, sequence)
+	for ; q.confirmedCount < len(q.barriers) && q.barriers[q.confirmedCount].sequence <= sequence; q.confirmedCount++ {
+		q.barriers[q.confirmedCount].index = commitIndex
 	}
 }
 
