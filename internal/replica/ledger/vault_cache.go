@@ -12,7 +12,7 @@ const vaultCacheSize = 1 << 14
 
 var vaultCacheSeed = maphash.MakeSeed()
 
-// vaultCache holds issued vaults, each of which otherwise costs three reads of the store. Views share it until a Reload.
+// vaultCache holds issued vaults, which otherwise cost three reads of the store each. Views share it until a Reload.
 type vaultCache struct {
 	// entries is direct-mapped by owner.
 	entries [vaultCacheSize]atomic.Pointer[cachedVault]

@@ -40,7 +40,7 @@ type readQueue struct {
 	requestDue bool
 	// skipsReadIndex is set from a confirmation by a witness until the next retransmission or leader change.
 	skipsReadIndex bool
-	timer      eventloop.Timer
+	timer          eventloop.Timer
 }
 
 // RequestReadBarrier calls done(nil) once the local state includes every command that was
