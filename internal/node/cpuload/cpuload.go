@@ -13,6 +13,10 @@ const (
 	minInterval = 100 * time.Millisecond
 	// maxInterval is the longest over which an average describes the present.
 	maxInterval = 2 * time.Second
+	// A process saturates its node from a utilization of saturationPercent, if it takes at least minOwnShare of the busy
+	// processor time. The kernel's and a tunnel's work for its packets is part of the rest.
+	saturationPercent = 80
+	minOwnShare       = 1.0 / 3
 )
 
 // Unknown is the result of Meter.MeasureLoad without a recent earlier call.
@@ -30,6 +34,8 @@ type Meter struct {
 	loop     Loop
 	previous *reading
 	percent  int
+	// saturationDeadline is maxInterval after the last measurement in which the process saturated its node.
+	saturationDeadline time.Duration
 }
 
 // reading holds cumulative times. Without procfs, only the first two are set.
@@ -53,9 +59,23 @@ func (m *Meter) MeasureLoad() int {
 	m.percent = Unknown
 	if m.previous != nil && current.time-m.previous.time <= maxInterval {
 		m.percent = computePercent(m.previous, current, runtime.GOMAXPROCS(0))
+		if m.percent >= saturationPercent && isOwnLoad(m.previous, current) {
+			m.saturationDeadline = current.time + maxInterval
+		}
 	}
 	m.previous = current
 	return m.percent
+}
+
+// IsSaturatedByOwnWork reports whether a recent call of MeasureLoad found no idle cores because this process used them.
+// It is false for a process that is starved by others, by a quota or by its hypervisor.
+func (m *Meter) IsSaturatedByOwnWork() bool { return m.loop.Now() < m.saturationDeadline }
+
+func isOwnLoad(before, after *reading) bool {
+	busySeconds := after.totalSeconds - after.idleSeconds - (before.totalSeconds - before.idleSeconds)
+	// An event loop is also busy while its thread waits for a processor.
+	loopSeconds := (after.loopTime - before.loopTime).Seconds()
+	return after.processSeconds-before.processSeconds >= max(minOwnShare*busySeconds, loopSeconds)
 }
 
 func computePercent(before, after *reading, maxProcs int) int {

@@ -49,3 +49,19 @@ func BenchmarkReadProcessorTimes(b *testing.B) {
 		new(reading).readProcessorTimes()
 	}
 }
+
+func TestLoadIsOwnOnlyIfTheProcessGetsTheProcessors(t *testing.T) {
+	for name, test := range map[string]struct {
+		after    reading
+		expected bool
+	}{
+		"all of two cores": {reading{totalSeconds: 2, processSeconds: 1.1, loopTime: time.Second / 2}, true},
+		"event loop":       {reading{totalSeconds: 32, idleSeconds: 29, processSeconds: 2, loopTime: time.Second}, true},
+		"other processes":  {reading{totalSeconds: 2, processSeconds: 0.4, loopTime: time.Second / 4}, false},
+		"quota":            {reading{totalSeconds: 2, idleSeconds: 1.8, processSeconds: 0.2, loopTime: time.Second}, false},
+	} {
+		if actual := isOwnLoad(new(reading), &test.after); actual != test.expected {
+			t.Errorf("isOwnLoad is %t for %q, expected %t", actual, name, test.expected)
+		}
+	}
+}

@@ -23,6 +23,12 @@ func (n *Node) IsReplicaImpaired(index int) bool {
 	return n.replica.GetHealth(getReplicaID(index)).Cause != 0
 }
 
+// isSaturatedByDemand reports whether the load explains this replica's latency, which would then follow the lead to any
+// other replica. See journal/leader-health.md.
+func (n *Node) isSaturatedByDemand() bool {
+	return n.isClusterSaturated() || n.options.IsSaturatedByOwnWork != nil && n.options.IsSaturatedByOwnWork()
+}
+
 func (n *Node) addImpairments(replica *status.Replica) {
 	for index, party := range n.config.Genesis.Referees {
 		health, severity := n.replica.GetHealth(getReplicaID(index)), status.Degraded

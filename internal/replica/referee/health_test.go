@@ -101,3 +101,20 @@ func TestStatusSaysThatNothingCanSignWithoutCoordinators(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaderHandsOverOnlyIfItsOwnWorkDoesNotExplainItsLatency(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	leader := c.Leader
+	c.SaturatedReplica = leader
+	c.Intercept = func(m *refereetest.Message) {
+		if m.To == leader.GetIdentityKey() {
+			m.Delay = 150 * time.Millisecond
+		}
+	}
+	c.Loop.Advance(10 * time.Second)
+	if !leader.IsLeading() || leader.GetReplica().IsImpaired() {
+		t.Fatalf("the saturated leader has status %+v", leader.GetStatus())
+	}
+	c.SaturatedReplica = nil
+	c.WaitUntil("the leader hands over", 2*time.Second, func() bool { return !leader.IsLeading() })
+}

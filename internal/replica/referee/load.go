@@ -164,7 +164,7 @@ func (m *loadMonitor) updatePanel() {
 
 func (m *loadMonitor) requestReports() {
 	m.updatePanel()
-	request := &message.LoadRequest{SendTime: uint64(m.Now()),
+	request := &message.LoadRequest{SendTime: uint64(m.roundTime),
 		IsBusy: m.areOperatorsBusy || m.areReplicasBusy || m.isLeaderSaturated}
 	recipients := slices.Clone(m.panel)
 	for _, party := range slices.Concat(m.Genesis.Referees, m.Genesis.Coordinators) {

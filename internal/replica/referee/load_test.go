@@ -110,3 +110,16 @@ func TestFirstOperatorThatFindsTheLeaderDoesNotSetTheDistance(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaderMeasuresTheRoundTripToACoordinator(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.ClockReadDuration = time.Nanosecond
+	c.Intercept = func(m *refereetest.Message) {
+		if m.From == c.Genesis.Coordinators[0].Key {
+			m.Delay = 70*time.Millisecond - refereetest.NetworkDelay
+		}
+	}
+	c.Loop.Advance(10 * time.Second)
+	c.RequireEqual("the round trip in ms",
+		int(c.Leader.GetCoordinatorLink(0).RoundTrip.Round(time.Millisecond).Milliseconds()), 70)
+}

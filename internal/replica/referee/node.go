@@ -45,6 +45,8 @@ type Options struct {
 	ReplicationLimits replication.Limits
 	// MeasureLoad, if set, returns the CPU utilization as cpuload.Meter does.
 	MeasureLoad func() int
+	// IsSaturatedByOwnWork, if set, is the method of the same cpuload.Meter.
+	IsSaturatedByOwnWork func() bool
 	// OnFailure is called once, when an error has stopped the node permanently. The process must exit.
 	OnFailure func(error)
 	// OnDirectory, if set, receives the addresses that the ledger holds whenever they change.
@@ -122,7 +124,7 @@ func NewNode(options Options) (*Node, error) {
 		ID: getReplicaID(config.ReplicaIndex), GenesisDigest: genesis.ComputeDigest(), StateMachine: (*replicatedLedger)(n),
 		Loop: options.Loop, Storage: options.Storage, Random: options.Random, Logger: options.Logger,
 		Limits: options.ReplicationLimits, OnLeadershipChange: n.handleLeadershipChange, OnFailure: n.stopOnError,
-		OnAppend: n.verifyInAdvance, IsSaturated: n.isClusterSaturated,
+		OnAppend: n.verifyInAdvance, IsSaturated: n.isSaturatedByDemand,
 		Send: func(to replication.ReplicaID, payload []byte) {
 			n.sender.Send(genesis.Referees[to-1].Key, &message.Replication{Payload: payload})
 		},

@@ -72,11 +72,13 @@ func RunWithMiddleware(
 	durations := prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "keyforge_referee_session_duration_seconds",
 		Help: "Time from the opening of a session to its closing record.", Buckets: prometheus.ExponentialBuckets(0.005, 2,
 			13)}, []string{"outcome"})
+	meter := cpuload.NewMeter(process.Loop)
 	node, err := referee.NewNode(referee.Options{Genesis: process.Genesis, Keys: process.Keys, Storage: storage,
 		Name: settings.Name, Authority: process.Authority, Loop: process.Loop, Sender: process.Sender,
 		Random: rand.Reader, WallClock: time.Now, Logger: t.Logger, Settings: convertSettings(settings),
 		OnFailure: func(err error) { failures <- err }, OnDirectory: process.ApplyDirectory,
-		OnLeadershipChange: api.setLeadership, MeasureLoad: cpuload.NewMeter(process.Loop).MeasureLoad,
+		OnLeadershipChange: api.setLeadership, MeasureLoad: meter.MeasureLoad,
+		IsSaturatedByOwnWork: meter.IsSaturatedByOwnWork,
 		OnSessionClosed: func(state ledger.SessionState, duration time.Duration) {
 			durations.WithLabelValues(state.String()).Observe(duration.Seconds())
 		}})

@@ -98,7 +98,7 @@ type Config struct {
 	OnLeadershipChange func(Leadership)
 	// OnAppend, if set, receives the commands that enter the local log. They may never commit.
 	OnAppend func(commands [][]byte)
-	// IsSaturated, if set, reports whether most machines lack processor time, so that any leader would be slow.
+	// IsSaturated, if set, reports whether the load takes all processor time, so that any leader would be slow.
 	IsSaturated func() bool
 	// OnFailure is called once, when a storage or Apply error has stopped the node for
 	// good. The process must exit.

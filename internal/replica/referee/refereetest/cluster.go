@@ -56,6 +56,10 @@ type Cluster struct {
 	Intercept func(*Message)
 	// UtilizationPercent is the CPU utilization that every node measures.
 	UtilizationPercent int
+	// SaturatedReplica, if set, measures that its own work takes all its processor time.
+	SaturatedReplica *referee.Node
+	// ClockReadDuration separates any two times that one replica reads, as on a real clock.
+	ClockReadDuration time.Duration
 	// WallClockOffset moves the wall clock of all nodes.
 	WallClockOffset time.Duration
 	// ReplicaClockOffsets also moves that of single replicas, by index in the genesis.
@@ -109,16 +113,27 @@ func (c *Cluster) getAuthorityTracker(name string) *protocol.AuthorityTracker {
 	return c.Authorities[name]
 }
 
+type replicaLoop struct {
+	*eventloop.Virtual
+	cluster *Cluster
+	now     time.Duration
+}
+
+func (l *replicaLoop) Now() time.Duration {
+	l.now = max(l.now+l.cluster.ClockReadDuration, l.Virtual.Now())
+	return l.now
+}
+
 func (c *Cluster) startReplica(index int) {
 	party := c.Genesis.Referees[index]
 	c.Replicas[index] = protocoltest.Require(referee.NewNode(referee.Options{
 		Name: party.Name, Authority: c.getAuthorityTracker(party.Name),
 		Genesis: c.Genesis, Keys: c.KeyFiles[party.Name], Storage: c.storages[index], Settings: c.settings,
-		Loop: &c.Loop, Sender: sender{c, party.Key}, Random: protocoltest.NewRandom(party.Name + strings.Repeat("+",
-			c.startCounts[index])),
+		Loop: &replicaLoop{cluster: c, Virtual: &c.Loop}, Sender: sender{c, party.Key},
+		Random:    protocoltest.NewRandom(party.Name + strings.Repeat("+", c.startCounts[index])),
 		WallClock: func() time.Time { return c.ReadWallClock().Add(c.ReplicaClockOffsets[index]) },
 		Logger:    slog.New(slog.DiscardHandler), OnFailure: c.RequireSuccess,
-		MeasureLoad: c.measureLoad,
+		MeasureLoad: c.measureLoad, IsSaturatedByOwnWork: func() bool { return c.SaturatedReplica == c.Replicas[index] },
 	}))
 	c.startCounts[index]++
 	c.RequireSuccess(c.Replicas[index].Start())
