@@ -263,6 +263,9 @@ func (c *Coordinator) startGracePeriod(s *coordinatedSession) {
 	// Across sites, the last answer regularly takes several times as long as the t-th.
 	c.answerDelay.AddSample(elapsed)
 	grace := dkg.ClampDuration(c.answerDelay.GetUpperBound()-elapsed, elapsed/2, 3*elapsed)
+	if s.verifier != nil { // The network is wide: TCP's retransmission takes one more round trip, and a dispute several.
+		grace += c.answerDelay.GetMean()
+	}
 	s.timer.RestartTimer(c.config.Loop, dkg.ClampDuration(grace, floor, dkg.MaxMemberWait), func() { c.finishPhase(s) })
 }
 
