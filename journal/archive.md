@@ -35,6 +35,14 @@ A ledger deletes recovery data once its recipients have released it, so an archi
 
 Replicas sign their pages, because behind a load balancer two links may reach the same one.
 
+Seed 106206 showed that two replicas' word is not enough for a record. A replica omits data that any of its entries has released, but serves only the certified ones. The backup held a disputed key without its data, and ended just before the reshare that had released it. After the restore, a member with a poisoned share had neither generation, and the key was one holder short. A following archive could likewise record in the middle of a catch-up.
+
+| option | outcome |
+|---|---|
+| Record only if no data is missing | Rejected. Data that the replicas have lost too would block every erasure |
+| Keep the data until a recorded backup covers its release | Rejected. Most of a disputed key's size, for as long as no erasure waits |
+| **Before a record, copy every committed entry once more** | Chosen, only while newly copied data is missing. The release was committed before the omission, so that round includes it |
+
 ## Fetching
 
 A stream from one replica would need a timer to detect that it withholds entries, and a liar could stay just within it. The archive instead asks the next replica for each page, so a stale or slow one delays only that page. The cost is five small requests a second on an idle cluster.

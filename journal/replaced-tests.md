@@ -247,3 +247,4 @@ No second model has reviewed these.
 | `TestExemptionIsListedAndNotReinstated` | Replaced by three tests in `inventory/replay_test.go`. An exemption is still listed if it names a lost entry, and its replay is now rejected too. One whose ledger the backup holds is reinstated |
 | `TestArchiveWithAnInvalidVersion3KeyDoesNotRestore`, and the invalid key in `TestRebuilderRefusesAForgedSegmentAndKeepsItsState` | **The product changed.** A key that two replicas have signed [now restores](restore-speed.md). Both tests require the same refusal with `VerifiesKeys`, which `verify-backup` sets, and a new case requires the refusal of a forged signature without it |
 | `TestClockReadingsAndClosingStepsFromBeforeARecoveryAreRejected` | As strict. It names the invalid signature instead of the closing's sequence, which a recovery now raises |
+| The simulation's archivist, after seed 106206 | It follows the product's [new rule](archive.md#private-data-that-nothing-proves) for records, through the same function. Its faults and checks are unchanged. That seed passes with only this change, and `TestArchiveIsNotRecordedBeforeTheReshareThatReleasedItsRecoveryData` tests the real archiver |

@@ -156,6 +156,15 @@ func (a *Archive) replayStoredPage(page *Page) error {
 	return a.AppendPage(verified)
 }
 
+// MayLackRelease reports whether view lacks recovery data from ledger index settledSize on. A replica omits the data
+// that any of its entries has released, so the releasing reshare may lie beyond view, and a restore of view would leave
+// members without a share. Such a view must not be recorded. settledSize is the size that the archive had before it
+// last copied every committed entry: data that is still missing below it is lost to the replicas too.
+func MayLackRelease(view *ledger.View, settledSize uint64) (bool, error) {
+	indices, err := view.ListMissingRecoveries(settledSize, 1)
+	return len(indices) > 0, err
+}
+
 // SignRecord returns the record by which an administrator or an archivist states that a backup holds view.
 func SignRecord(view *ledger.View, key *signature.PrivateKey) *record.Backup {
 	backup := &record.Backup{Size: view.Size, Root: view.ComputeCheckpoint().Root, Administrator: key.GetPublicKey()}

@@ -74,8 +74,12 @@ func (s *simulation) copyLog(log *ledger.CertifiedLog) (*ledger.View, error) {
 	if b.archive == nil {
 		b.archive = archivetest.NewMemory(s.genesis)
 	}
+	settledSize := b.archive.GetSize()
 	if err := b.archive.CopyLog(log, maxPageSize); err != nil {
 		return nil, err
+	}
+	if protocoltest.Require(archive.MayLackRelease(b.archive.GetView(), settledSize)) {
+		return nil, errors.New("the archive lacks recovery data that a later entry may have released")
 	}
 	b.taken = append(b.taken, &backup{b.archive.GetSize(), len(b.archive.Pages)})
 	return b.archive.GetView(), nil

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -49,6 +50,8 @@ type Archiver struct {
 	// recordedSize is that of the latest backup record that this Archiver has copied.
 	recordedSize uint64
 	submitCount  int
+	// settledSize is the argument of archive.MayLackRelease. It is written after the replay of the entries that settle it.
+	settledSize atomic.Uint64
 }
 
 // New returns an archiver that has not called a replica yet.
@@ -86,7 +89,7 @@ func (a *Archiver) CatchUp(ctx context.Context) (err error) {
 func (a *Archiver) copyCommittedEntries(ctx context.Context) error {
 	requiredCount := min(2, a.options.Replicas.GetEndpointCount())
 	hasReported := make(map[uint8]bool)
-	var targetSize uint64
+	startSize, targetSize := a.options.Archive.GetSize(), uint64(0)
 	for deadline := time.Now().Add(a.options.Timeout); len(hasReported) < requiredCount ||
 		a.options.Archive.GetSize() < targetSize; {
 		limited, cancel := context.WithDeadlineCause(ctx, deadline, fmt.Errorf("%w: no progress within %s, with responses "+
@@ -106,13 +109,34 @@ func (a *Archiver) copyCommittedEntries(ctx context.Context) error {
 			eventloop.SleepUnlessDone(ctx, pollInterval)
 		}
 	}
+	if err := a.options.Archive.WaitForReplay(); err != nil {
+		return err
+	}
+	a.settledSize.Store(startSize)
 	return nil
+}
+
+// getRecordableView returns the replayed ledger, or nil if it must first be extended by copyCommittedEntries.
+func (a *Archiver) getRecordableView() (*ledger.View, error) {
+	settledSize, view := a.settledSize.Load(), a.options.Archive.GetView()
+	if mayLackRelease, err := archive.MayLackRelease(view, settledSize); mayLackRelease || err != nil {
+		return nil, err
+	}
+	return view, nil
 }
 
 // RecordArchive checks the stored archive, and records it if an erasure or a retirement waits. It follows CatchUp.
 // It returns the recorded size once the archive itself holds that record, or 0 if nothing waits.
 func (a *Archiver) RecordArchive(ctx context.Context) (recordedSize uint64, err error) {
-	view := a.options.Archive.GetView()
+	view, err := a.getRecordableView()
+	for view == nil && err == nil {
+		if err = a.CatchUp(ctx); err == nil {
+			view, err = a.getRecordableView()
+		}
+	}
+	if err != nil {
+		return 0, err
+	}
 	if err := a.options.CheckStorage(ctx, view); err != nil {
 		return 0, err
 	}
@@ -151,12 +175,8 @@ func (a *Archiver) FollowLedger(ctx context.Context) error {
 	group.Go(func() error { return a.recordContinuously(ctx) })
 	group.Go(func() error {
 		for {
-			page, err := a.copyPage(ctx)
-			if err != nil {
+			if err := a.advanceArchive(ctx); err != nil {
 				return err
-			}
-			if page.GetEnd() == page.Checkpoint.Size {
-				eventloop.SleepUnlessDone(ctx, pollInterval)
 			}
 		}
 	})
@@ -164,10 +184,36 @@ func (a *Archiver) FollowLedger(ctx context.Context) error {
 	return cmp.Or(a.options.Archive.WaitForReplay(), err)
 }
 
+// advanceArchive copies the next page or, if the archive cannot be recorded as it is, every committed entry.
+func (a *Archiver) advanceArchive(ctx context.Context) error {
+	view, err := a.getRecordableView()
+	if err != nil {
+		return err
+	}
+	if view == nil {
+		if err := a.copyCommittedEntries(ctx); !errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
+			return err
+		}
+		return nil
+	}
+	page, err := a.copyPage(ctx)
+	if err == nil && page.GetEnd() == page.Checkpoint.Size {
+		eventloop.SleepUnlessDone(ctx, pollInterval)
+	}
+	return err
+}
+
 // recordContinuously checks the stored archive once at the start, and again before each record.
 func (a *Archiver) recordContinuously(ctx context.Context) error {
 	for isFirst := true; ctx.Err() == nil; isFirst = false {
-		view, startTime := a.options.Archive.GetView(), time.Now()
+		view, err := a.getRecordableView()
+		for view == nil && err == nil && eventloop.SleepUnlessDone(ctx, pollInterval) {
+			view, err = a.getRecordableView()
+		}
+		if view == nil {
+			return err
+		}
+		startTime := time.Now()
 		isNeeded, err := view.NeedsBackup()
 		isNeeded = isNeeded && a.options.Key != nil
 		if err == nil && (isFirst || isNeeded) {

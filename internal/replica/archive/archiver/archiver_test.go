@@ -1,6 +1,7 @@
 package archiver_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -34,11 +35,14 @@ type replicas struct {
 	// editPage changes the pages of link 0, which serves staleView if that is set.
 	editPage  func(*archive.Page)
 	staleView *ledger.View
+	// certifiedView, if set, ends the pages of every link, although its store holds later entries.
+	certifiedView *ledger.View
 	// intercept runs before each page request, and fails it.
 	intercept func(ctx context.Context, linkIndex int) error
 	// claimedSigner, if set, names the signer of a page of link 0.
 	claimedSigner func() uint8
 	dropsRecords  bool
+	onRecord      func(*record.Backup)
 	storageError  error
 }
 
@@ -66,7 +70,7 @@ func (r *replicas) ReadArchivePage(
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	view, signer := r.GetView(), uint8(linkIndex)
+	view, signer := cmp.Or(r.certifiedView, r.GetView()), uint8(linkIndex)
 	if linkIndex == 0 && r.staleView != nil {
 		view = r.staleView
 	}
@@ -94,6 +98,9 @@ func (r *replicas) SubmitBackupRecord(_ context.Context, _ int, encoded []byte) 
 	var decoded record.Record
 	if err := wire.Decode(encoded, &decoded); err != nil || r.dropsRecords {
 		return err
+	}
+	if r.onRecord != nil {
+		r.onRecord(decoded.Body.(*record.Backup))
 	}
 	return r.SubmitCommand(&ledger.Command{Record: decoded}).Rejection
 }
@@ -273,4 +280,38 @@ func TestFollowOutlastsAnOutageAndStopsAtALostHistory(t *testing.T) {
 		}
 		r.requireCurrentArchive(t)
 	})
+}
+
+// A restore of the first page alone would lack the recovery data, and the reshare for which it was released.
+func TestArchiveIsNotRecordedBeforeTheReshareThatReleasedItsRecoveryData(t *testing.T) {
+	for _, isFollowing := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newReplicas()
+			r.retireEpoch()
+			r.certifiedView = r.GetView()
+			reshareIndex := r.IssueKey("later", group.Ed25519).Index
+			protocoltest.Require(0, r.newArchiver().CatchUp(t.Context()))
+			r.certifiedView = nil
+			outageEnd := time.Now().Add(10 * time.Second)
+			r.intercept = func(context.Context, int) error {
+				if time.Now().Before(outageEnd) {
+					return client.ErrUnavailable
+				}
+				return nil
+			}
+			var firstSize uint64
+			r.onRecord = func(backup *record.Backup) { firstSize = cmp.Or(firstSize, backup.Size) }
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if isFollowing {
+				_ = r.newArchiver().FollowLedger(ctx) // Ends with ctx.
+			} else {
+				protocoltest.Require(r.newArchiver().RecordArchive(ctx))
+			}
+			if firstSize <= reshareIndex {
+				t.Errorf("the first record has size %d, expected more than %d; isFollowing is %t", firstSize, reshareIndex,
+					isFollowing)
+			}
+		})
+	}
 }
