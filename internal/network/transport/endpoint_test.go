@@ -211,7 +211,7 @@ func TestSilentLinkClosesAndIdleOrBlockedLinkStays(t *testing.T) {
 		dialRaw(t, server, 3)
 		server.waitForEvents(t, 1+count, count)
 	}
-	server.waitForLog(t, "the peer sent nothing for 1s")
+	server.waitForLog(t, "the peer sent nothing for 1.25s")
 	client.waitForEvents(t, 1, 0)
 }
 

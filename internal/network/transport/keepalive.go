@@ -12,6 +12,9 @@ const (
 	// link. A live peer sends at least once in every two. Counting ticks instead of elapsed time
 	// keeps a process that was itself paused from closing its links as idle.
 	maxSilentTicks = 4
+	// An idle link of an operator sends only in every second interval, because those links grow with the pool. One more
+	// tick lets it survive as long a stall.
+	maxOperatorSilentTicks = maxSilentTicks + 1
 	// Each group of peers has its own offset in the keepalive interval, because other messages queue behind a burst of
 	// thousands of keepalives. An operator's peers fit one group, so it has one timer wake-up per interval.
 	keepaliveGroupCount   = 64
@@ -53,11 +56,16 @@ func (e *Endpoint) listGroupLinks(group int) (links []*link, hasPeers bool) {
 
 // checkLiveness runs once per keepalive interval.
 func (l *link) checkLiveness() {
+	hasOperator, maxTicks := l.peer.role == RoleOperator || l.endpoint.options.IsOperator, maxSilentTicks
+	if hasOperator {
+		maxTicks = maxOperatorSilentTicks
+	}
 	l.mutex.Lock()
-	if !l.hasSent && l.queue == nil {
+	isIdle := !l.hasSent && l.queue == nil
+	if isIdle {
 		l.enqueueEmptyFrame()
 	}
-	l.hasSent = false
+	l.hasSent = isIdle && hasOperator
 	l.mutex.Unlock()
 
 	// A reader that is throttled or inside the handler cannot tell whether the peer is silent.
@@ -66,7 +74,7 @@ func (l *link) checkLiveness() {
 		return
 	}
 	l.silentTicks++
-	if l.silentTicks >= maxSilentTicks {
-		l.abortLink(fmt.Errorf("the peer sent nothing for %s", maxSilentTicks*l.endpoint.options.KeepaliveInterval))
+	if l.silentTicks >= maxTicks {
+		l.abortLink(fmt.Errorf("the peer sent nothing for %s", time.Duration(maxTicks)*l.endpoint.options.KeepaliveInterval))
 	}
 }

@@ -49,3 +49,19 @@ func TestKeepalivesOfALargePoolUseEveryGroup(t *testing.T) {
 		t.Errorf("the groups have %d peers, expected %d", totalCount, peerCount)
 	}
 }
+
+func TestIdleLinkOfAnOperatorSendsInEverySecondInterval(t *testing.T) {
+	for role, expectedCount := range map[Role]int{RoleOperator: 3, RoleReferee: 6} {
+		l := &link{endpoint: new(Endpoint), peer: &peerState{role: role}, socket: new(socket)}
+		keepaliveCount := 0
+		for range 6 {
+			l.checkLiveness()
+			if l.queue != nil {
+				keepaliveCount, l.queue = keepaliveCount+1, nil
+			}
+		}
+		if keepaliveCount != expectedCount {
+			t.Errorf("a link to a peer with role %s sent %d keepalives, expected %d", role, keepaliveCount, expectedCount)
+		}
+	}
+}

@@ -74,11 +74,11 @@ type Options struct {
 	// Authorize returns the role of an inbound peer, or an error that is sent to that peer as the
 	// reason for the refusal. It is called concurrently, and is required if Listen is set.
 	Authorize func(signature.PublicKey) (Role, error)
-	// IsOperator limits the rate of links from replicas, which then carry no replication.
+	// IsOperator limits the rate of links from replicas, which then carry no replication, and halves the keepalives.
 	IsOperator bool
 	// Logger and Metrics may be nil.
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
-	// KeepaliveInterval is required, and must be equal at both ends. A link closes after maxSilentTicks silent ones.
+	// KeepaliveInterval is required, and must be equal at both ends.
 	KeepaliveInterval time.Duration
 }
