@@ -37,11 +37,11 @@ type Config struct {
 type Coordinator struct {
 	config   Config
 	sessions map[protocol.SessionID]*coordinatedSession
-	// answerDelay samples the t-th and the last answer of each phase.
-	answerDelay dkg.DelayEstimator
-	responses   dkg.ResponseTracker
-	lateness    latenessTracker
-	archive     *dkg.Archive
+	// answerDelays samples, by phase, the t-th and the last answer.
+	answerDelays [phaseSubmitted]dkg.DelayEstimator
+	responses    dkg.ResponseTracker
+	lateness     latenessTracker
+	archive      *dkg.Archive
 	// isReplicaConnected and lastArchiveReplica use the replicas' indices in the genesis.
 	isReplicaConnected [protocol.RefereeCount]bool
 	lastArchiveReplica int
@@ -244,11 +244,21 @@ func (c *Coordinator) recordAnswer(s *coordinatedSession, index protocol.Index) 
 	}
 	missing := s.awaited &^ s.answered
 	if missing == 0 && s.answered.Count() > int(s.Threshold) {
-		c.answerDelay.AddSample(min(c.config.Loop.Now()-s.phaseStart, 4*(s.quorumTime-s.phaseStart), dkg.MaxMemberWait))
+		c.sampleLastAnswer(s)
 	}
 	if missing == 0 || s.answered.Count() >= int(s.Threshold) && missing&^s.unresponsive == 0 && !s.isDelayReported {
 		c.finishPhase(s)
 	}
+}
+
+// sampleLastAnswer counts an answer within MinGracePeriod as another t-th: faulty members can always use that time,
+// which must not lengthen later grace periods.
+func (c *Coordinator) sampleLastAnswer(s *coordinatedSession) {
+	delay, quorumDelay := c.config.Loop.Now()-s.phaseStart, s.quorumTime-s.phaseStart
+	if delay-quorumDelay <= dkg.MinGracePeriod {
+		delay = quorumDelay
+	}
+	c.answerDelays[s.phase].AddSample(min(delay, 4*quorumDelay, dkg.MaxMemberWait))
 }
 
 // startGracePeriod scales with the delay of the t-th answer. The honest members alone supply t answers, so faulty
@@ -261,10 +271,11 @@ func (c *Coordinator) startGracePeriod(s *coordinatedSession) {
 		floor = minReshareGracePeriod
 	}
 	// Across sites, the last answer regularly takes several times as long as the t-th.
-	c.answerDelay.AddSample(elapsed)
-	grace := dkg.ClampDuration(c.answerDelay.GetUpperBound()-elapsed, elapsed/2, 3*elapsed)
+	estimator := &c.answerDelays[s.phase]
+	estimator.AddSample(elapsed)
+	grace := dkg.ClampDuration(estimator.GetUpperBound()-elapsed, elapsed/2, 3*elapsed)
 	if s.verifier != nil { // The network is wide: TCP's retransmission takes one more round trip, and a dispute several.
-		grace += c.answerDelay.GetMean()
+		grace += estimator.GetMean()
 	}
 	s.timer.RestartTimer(c.config.Loop, dkg.ClampDuration(grace, floor, dkg.MaxMemberWait), func() { c.finishPhase(s) })
 }
