@@ -72,3 +72,43 @@ bf8b09b still reads behind the barrier, but accepts any certified checkpoint tha
 **Wrong guess.** Certification is not what delays reads on a local network. The followers were 75 to 85% busy, with about a third of their time in the kernel. In the replicas' profiles `GetKeys` takes 11%, vault lookups in the store as much, and the verification of new keys 23%. Reads probably queue for a processor behind those verifications.
 
 f1354c3 removes the change: one pair of wide-area runs does not justify a new meaning for `LedgerProof.checkpoint`. Not tried: a cache of vault hashes (at most 7% of the CPU), and priority for reads over verifications.
+
+## The roofline
+
+A linearizable read needs the client's round trip and one among the replicas: 4 ms where a round trip takes 2 ms. The SDK's batch adds up to 2 ms. `BenchmarkReadBarrierLatency` measures a follower's barrier in virtual time, with that round trip and 400 barriers a second on each follower:
+
+| barrier | p50, ms | p99, ms | messages per barrier |
+|---|---|---|---|
+| ReadIndex | 8.3 | 11.9 | 3.4 |
+| Leader and witness (chosen) | 2.4 | 4.0 | 3.5 |
+
+With ReadIndex, the protocol alone took 16 of the target's 20 ms, before any queueing or certification. It now takes 8.
+
+The wait for the ledger size that two peers have signed was suspected too. **Wrong guess:** it is a comparison after the barrier, and never waits.
+
+## A barrier of one round trip
+
+ReadIndex passes the leader twice, and waits for a round of heartbeats. A follower now asks the leader for its commit index and another follower for its term, at once. If both answer in the follower's own term, three replicas were in that term after the read began, so no later leader had committed anything before it. The leader answers with an index only once it has applied an entry of its term. No clock is involved.
+
+One lying replica gains nothing. As the leader it could already return an old index, which the sizes that two peers have signed expose. As a witness it could already answer a deposed leader's heartbeat. Fences and rejoining apply as to every Raft message.
+
+Asking all three witnesses would take twice the messages. So they take turns while requests are less than 20 ms apart, and the next request replaces a slow one. The last read of such a series can wait 200 ms for a retransmission if its witness has just failed.
+
+ReadIndex remains for the leader's own reads, and for every retransmission. A replica of protocol version 3 drops the queries without a log line, so a mixed cluster needs no negotiation.
+
+## Less work per read
+
+- **Older checkpoints are back** for reads of single vaults. The checkpoint covers the pin and each record that the response shows, and the content still comes from behind the barrier. A lying replica could always present an old checkpoint, so the client loses no guarantee. Its own gain was not measured again.
+- **Issued vaults are cached by owner.** A write to a vault's rows invalidates it before the commit. In one pair of profiles of 180,000 reads, `GetKeys` took 0.77 to 1.13 s per follower before, and 0.16 to 0.33 s after.
+
+## Whole clusters on a shared machine
+
+Replicas pinned to two cores each, 100 operators, 150 creates and 20,000 reads a second for 5 s, on loopback. Other work on the machine moved the figures more than any change did, so **they show no gain in the p99**, and all miss the target.
+
+| variant | p50, ms | p99, ms |
+|---|---|---|
+| 91845c8 | 7.5; 7.6 | 28; 65 |
+| ebb87ce, with all of the above | 4.2; 7.6 | 50; 40 |
+| The same, and one batch of certificates at a time (not kept) | 8.4; 3.9 | 88; 58 |
+
+An earlier series included the warm-up, with one run each. Its p99 was 197 ms at 91845c8, 107 with the two changes of the last section, 45 if one goroutine ran all offloaded work, and 79 if two threads with a lower priority did. Go polls the network only when a thread is idle or every 10 ms, so two verifications can delay every hop of a read on a 2-core replica. Reserving a thread is the next step, but one worker would halve the saturated rate, and these runs cannot judge a rule that adapts.

@@ -248,3 +248,14 @@ No second model has reviewed these.
 | `TestArchiveWithAnInvalidVersion3KeyDoesNotRestore`, and the invalid key in `TestRebuilderRefusesAForgedSegmentAndKeepsItsState` | **The product changed.** A key that two replicas have signed [now restores](restore-speed.md). Both tests require the same refusal with `VerifiesKeys`, which `verify-backup` sets, and a new case requires the refusal of a forged signature without it |
 | `TestClockReadingsAndClosingStepsFromBeforeARecoveryAreRejected` | As strict. It names the invalid signature instead of the closing's sequence, which a recovery now raises |
 | The simulation's archivist, after seed 106206 | It follows the product's [new rule](archive.md#private-data-that-nothing-proves) for records, through the same function. Its faults and checks are unchanged. That seed passes with only this change, and `TestArchiveIsNotRecordedBeforeTheReshareThatReleasedItsRecoveryData` tests the real archiver |
+
+## Tests of large pools and read barriers
+
+No second model has reviewed these changes.
+
+| test | change |
+|---|---|
+| `TestRegisteredOperatorTakesRegistrationsOnlyFromTheLeader` | It sends a changed registration, because an operator now ignores its current one. The assertion is the same |
+| `TestConcurrentReadsShareOneRequest` | It counts distinct requests instead of messages, because one request now goes to the leader and the witnesses |
+| `TestReadIndexOfAnEarlierBootConfirmsNothing` | It drops the witnesses' queries, so that it still tests ReadIndex. `TestOnlyAnswersOfOneTermToTheLatestQueryConfirmARead` covers their answers |
+| `TestSilentLinkClosesAndIdleOrBlockedLinkStays` | **The product changed:** an operator's link closes after five silent intervals, so the expected log line says 1.25 s instead of 1 s |
