@@ -85,6 +85,12 @@ func MultiplyBaseEachPublic(g Group, scalars []Scalar) []Point {
 	return MultiplyBaseEach(g, scalars)
 }
 
+// PrepareBaseTables builds the tables that the first calls of MultiplyBase and MultiplyBaseEachPublic would build.
+func PrepareBaseTables() {
+	getSecpBaseTable()
+	getPublicBaseTable()
+}
+
 // MultiplyEach returns each scalar times the point of table.
 func MultiplyEach(table Table, scalars []Scalar) []Point {
 	products := make([]Point, len(scalars))

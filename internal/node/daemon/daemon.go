@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/network/transport"
 	"github.com/fuller-keyforge/keyforge/internal/node/authorityfile"
@@ -106,6 +107,9 @@ func Open(options Options) (*Process, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	if options.Listen != "" { // Otherwise a replica's or a coordinator's first session waits for them.
+		group.PrepareBaseTables()
 	}
 	s.Sender = (translatingSender{s})
 	if s.middleware != nil {
