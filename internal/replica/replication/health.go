@@ -1,10 +1,13 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 )
 
 // A replica is slow while its commit latency exceeds twice that of its peers by a tolerance, or it reaches far fewer
@@ -26,38 +29,6 @@ const (
 	// minTolerance and maxTolerance bound the excess latency that is not a fault.
 	minTolerance, maxTolerance = 25 * time.Millisecond, 500 * time.Millisecond
 )
-
-// latencyWindow holds the latest samples of a latency.
-type latencyWindow struct {
-	samples [windowSize]time.Duration
-	count   int
-	// minimum covers all samples.
-	minimum time.Duration
-}
-
-func (w *latencyWindow) addSample(sample time.Duration) {
-	sample = min(sample, maxSample)
-	if w.count == 0 || sample < w.minimum {
-		w.minimum = sample
-	}
-	w.samples[w.count%windowSize] = sample
-	w.count++
-}
-
-func (w *latencyWindow) getLatest() time.Duration {
-	return w.samples[(w.count+windowSize-1)%windowSize]
-}
-
-func (w *latencyWindow) findRecentMinimum() time.Duration {
-	return slices.Min(w.samples[:min(max(w.count, 1), windowSize)])
-}
-
-func (w *latencyWindow) computeMean() (mean time.Duration) {
-	for _, sample := range w.samples {
-		mean += sample
-	}
-	return mean / time.Duration(min(max(w.count, 1), windowSize))
-}
 
 // Cause is the reason why a replica is impaired. Zero means that it is not.
 type Cause uint8
@@ -100,7 +71,7 @@ func (h Health) DescribeCause() string {
 
 type healthState struct {
 	Health
-	syncLatencies     latencyWindow
+	syncLatencies     scheduler.Window
 	score, sampleTime time.Duration
 	// isSlow is also set for a replica at a distant site, which should not lead but is not impaired.
 	isSlow     bool
@@ -114,12 +85,16 @@ type peerHealth struct {
 	// report is the peer's latest probe. It is current until expiryTick, which is zero if there was none.
 	report     probe
 	expiryTick uint64
-	roundTrips latencyWindow
+	roundTrips scheduler.Window
+	// minRoundTrip covers all samples.
+	minRoundTrip time.Duration
 	// answeredTime is the send time of the latest probe that the peer has answered.
 	answeredTime time.Duration
 	// peakRoundTrip is a maximum that halves in 35 samples. It omits the probes that were sent before outageEnd.
 	peakRoundTrip, outageEnd time.Duration
 }
+
+func newPeerHealth() peerHealth { return peerHealth{roundTrips: scheduler.NewWindow(windowSize)} }
 
 // IsImpaired reports whether the local replica serves worse than its peers. It is safe outside the loop.
 func (n *Node) IsImpaired() bool { return n.health.isImpaired.Load() }
@@ -170,8 +145,9 @@ func (n *Node) handleProbe(from *peer, m *probe) {
 func (n *Node) handleProbeResponse(from *peer, m *probeResponse) {
 	if h, now := &from.health, n.getUptime(); m.sendTime > h.answeredTime && m.sendTime < now {
 		h.answeredTime = m.sendTime
-		roundTrip := now - m.sendTime
-		h.roundTrips.addSample(roundTrip)
+		roundTrip := min(now-m.sendTime, maxSample)
+		h.roundTrips.AddSample(roundTrip)
+		h.minRoundTrip = min(roundTrip, cmp.Or(h.minRoundTrip, roundTrip))
 		if roundTrip > minOutage {
 			h.outageEnd = now
 		} else if m.sendTime > h.outageEnd {
@@ -200,14 +176,14 @@ func (n *Node) sendProbes() {
 
 func (n *Node) measureHealth() {
 	h, queue := &n.health, n.log.queue
-	h.syncLatencies.addSample(max(queue.lastDuration, queue.getPendingDuration(),
-		n.stateWrites.getPendingDuration()-maxSample))
+	h.syncLatencies.AddSample(min(max(queue.lastDuration, queue.getPendingDuration(),
+		n.stateWrites.getPendingDuration()-maxSample), maxSample))
 	if n.tickCount%idleSyncTicks == 0 && !queue.busy &&
 		n.config.Loop.Now()-queue.startTime > idleSyncTicks*tickInterval/2 {
 		queue.requestSync(func() {})
 	}
-	h.SyncLatency = h.syncLatencies.computeMean()
-	h.RoundTrip = n.findSecondLowest(func(p *peerHealth) time.Duration { return p.roundTrips.computeMean() })
+	h.SyncLatency = h.syncLatencies.ComputeMean()
+	h.RoundTrip = n.findSecondLowest(func(p *peerHealth) time.Duration { return p.roundTrips.ComputeMean() })
 }
 
 // findSecondLowest returns the value that two running peers reach, so one peer cannot choose it. It returns zero if
@@ -232,7 +208,7 @@ func listSortedValues[T time.Duration | uint32](n *Node, getValue func(*peerHeal
 
 // computeBaseRoundTrip returns the round trip to a quorum that the replica's location causes.
 func (n *Node) computeBaseRoundTrip() time.Duration {
-	return n.findSecondLowest(func(p *peerHealth) time.Duration { return p.roundTrips.minimum })
+	return n.findSecondLowest(func(p *peerHealth) time.Duration { return p.minRoundTrip })
 }
 
 func (n *Node) isSlower(latency, reference time.Duration) bool {
@@ -242,14 +218,14 @@ func (n *Node) isSlower(latency, reference time.Duration) bool {
 // GetRoundTrip returns the lowest recent round trip to a peer, or 0 for the local replica.
 func (n *Node) GetRoundTrip(id ReplicaID) time.Duration {
 	if p := n.getPeer(id); p != nil {
-		return p.health.roundTrips.findRecentMinimum()
+		return p.health.roundTrips.FindMinimum(windowSize)
 	}
 	return 0
 }
 
 // GetQuorumRoundTrip returns the lowest recent round trip in which a quorum answers.
 func (n *Node) GetQuorumRoundTrip() time.Duration {
-	return n.findSecondLowest(func(p *peerHealth) time.Duration { return p.roundTrips.findRecentMinimum() })
+	return n.findSecondLowest(func(p *peerHealth) time.Duration { return p.roundTrips.FindMinimum(windowSize) })
 }
 
 // isMoreDistant needs less margin than isSlower, because a minimum has no noise. A key takes three such round trips.
@@ -282,8 +258,8 @@ func (n *Node) judgeHealth() {
 	h, cause := &n.health, n.findCause()
 	now := n.getUptime()
 	step := min(now-h.sampleTime, maxScoreStep)
-	latest := h.syncLatencies.getLatest() +
-		n.findSecondLowest(func(p *peerHealth) time.Duration { return p.roundTrips.getLatest() })
+	latest := h.syncLatencies.FindMinimum(1) +
+		n.findSecondLowest(func(p *peerHealth) time.Duration { return p.roundTrips.FindMinimum(1) })
 	h.sampleTime = now
 	switch {
 	case cause == 0:

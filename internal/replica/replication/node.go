@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
@@ -88,10 +89,10 @@ func NewNode(config Config) (*Node, error) {
 	}
 	config.Limits = config.Limits.applyDefaults()
 	n := &Node{config: config, random: rand.New(rand.NewChaCha8(seed))}
-	n.boot = n.drawNonce()
+	n.boot, n.health.syncLatencies = n.drawNonce(), scheduler.NewWindow(windowSize)
 	for id := ReplicaID(1); id <= ReplicaCount; id++ {
 		if id != config.ID {
-			n.peers = append(n.peers, &peer{id: id, challenge: n.drawNonce(), downTick: exitTicks})
+			n.peers = append(n.peers, &peer{id: id, challenge: n.drawNonce(), downTick: exitTicks, health: newPeerHealth()})
 		}
 	}
 	if err := n.loadStorage(); err != nil {

@@ -182,7 +182,7 @@ func (n *Node) confirmBoot(p *peer, boot nonce) {
 	if p.isDistrusted() && boot != p.unconfirmedBoot {
 		p.previousFence = fence{}
 	}
-	p.health, p.unconfirmedBoot, p.fenceSendTimes = peerHealth{}, nonce{}, [ReplicaCount]time.Duration{}
+	p.health, p.unconfirmedBoot, p.fenceSendTimes = newPeerHealth(), nonce{}, [ReplicaCount]time.Duration{}
 	p.closeOutgoingTransfer()
 	p.outgoingTransfer, p.unsentHeartbeat = nil, nil
 	n.markUnreachable(p)

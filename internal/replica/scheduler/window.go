@@ -32,6 +32,15 @@ func (w *Window) FindMinimum(sampleCount int) time.Duration {
 	return slices.Min(w.samples[max(len(w.samples)-sampleCount, 0):])
 }
 
+// ComputeMean returns 0 if the window is empty.
+func (w *Window) ComputeMean() time.Duration {
+	var sum time.Duration
+	for _, sample := range w.samples {
+		sum += sample
+	}
+	return sum / time.Duration(max(len(w.samples), 1))
+}
+
 // FindLowerQuartile returns 0 if the window is empty.
 func (w *Window) FindLowerQuartile() time.Duration {
 	if len(w.samples) == 0 {
