@@ -259,3 +259,12 @@ No second model has reviewed these changes.
 | `TestConcurrentReadsShareOneRequest` | It counts distinct requests instead of messages, because one request now goes to the leader and the witnesses |
 | `TestReadIndexOfAnEarlierBootConfirmsNothing` | It drops the witnesses' queries, so that it still tests ReadIndex. `TestOnlyAnswersOfOneTermToTheLatestQueryConfirmARead` covers their answers |
 | `TestSilentLinkClosesAndIdleOrBlockedLinkStays` | **The product changed:** an operator's link closes after five silent intervals, so the expected log line says 1.25 s instead of 1 s |
+
+## Two tests that assumed one term
+
+No second model has reviewed these. We ran both on two cores that three to six clusters shared.
+
+| test | result |
+|---|---|
+| `TestStatusNamesAnOperatorThatDealsLate` | It failed in two ways. The operator was recorded as offline between its two readings of the status, and a starved leader handed over, which resets the counts. It now checks one output, and pauses the operator until the current term has counted three dealings. It no longer shows that three creates suffice; `TestStatusNamesOnlyAnOperatorThatIsOftenLate` does, in virtual time |
+| `TestTransferLeaderFailsNoRequest` | It once found the former leader leading again. That was before saturation [excused a slow leader](handover-cascade.md), so we infer that the target had handed back; it did not recur in over 30 runs. A step is now repeated if the term shows an additional election. Its assertions are unchanged |

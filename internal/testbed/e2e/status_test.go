@@ -19,22 +19,23 @@ func TestStatusNamesAnOperatorThatDealsLate(t *testing.T) {
 	acquireClusterSlot(t)
 	ctx, c := startCluster(t)
 	slow := c.ListNodes(cluster.RoleOperator)[0]
-	for number := range 3 {
-		resume, err := c.PauseNode(slow)
-		requireNoError(t, err)
-		_, err = c.Administrator.CreateKey(ctx, fmt.Sprint("vault-", number), client.CreateOptions{})
-		requireNoError(t, errors.Join(err, resume()))
-	}
-	isExpected := func(problem *keyforgev1.Problem) bool {
-		return strings.Contains(problem.GetDescription(), "causes disputes: "+slow.Name)
-	}
-	// After a long pause, the operator is offline until its next heartbeat.
-	for ; ; time.Sleep(50 * time.Millisecond) {
+	// The counts cover one term, and the status omits the operator while a long pause has made it offline.
+	for number := 0; ; number++ {
 		status, err := c.Administrator.GetStatus(ctx)
 		requireNoError(t, err)
-		if slices.ContainsFunc(status.GetProblems(), isExpected) {
-			break
+		if slices.ContainsFunc(status.GetOperators(), func(operator *keyforgev1.OperatorStatus) bool {
+			return operator.GetName() == slow.Name && operator.GetLateDealingCount() < 3
+		}) {
+			resume, err := c.PauseNode(slow)
+			requireNoError(t, err)
+			_, err = c.Administrator.CreateKey(ctx, fmt.Sprint("vault-", number), client.CreateOptions{})
+			requireNoError(t, errors.Join(err, resume()))
+			continue
 		}
+		output := requireClientOutput(t, ctx, c, 0, "", "status")
+		if strings.Contains(output, "causes disputes: "+slow.Name) && strings.Contains(output, slow.Name+" (3 late, ") {
+			return
+		}
+		time.Sleep(50 * time.Millisecond)
 	}
-	requireClientOutput(t, ctx, c, 0, slow.Name+" (3 late, ", "status")
 }
