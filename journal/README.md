@@ -49,6 +49,7 @@ Each file records one design decision: the problem, the options with their figur
 |---|---|---|
 | [state-machines](state-machines.md) | The referee's structure | |
 | [rejoin](rejoin.md) | Old and empty disks | |
+| [handover-cascade](handover-cascade.md) | Saturated leaders that handed over in turn, and load reports that never counted | |
 | [leader-health](leader-health.md) | Replacing an impaired leader | |
 | [scheduler](scheduler.md) | One limiter, one worker pool and the load signal | |
 | [separate-machines](separate-machines.md) | The scheduler and cheaper disputes with 2-core replicas | |

@@ -25,6 +25,7 @@ The leader timeout fell from 500 ms to 250 ms plus three of the slowest recent r
 ## Three more causes
 
 - **Saturation.** Healthy leaders of saturated clusters handed over three times in 8 minutes. While most replicas or operators are [busy](scheduler.md), the tolerance is now 500 ms. If a slow leader lowers the rate, the cluster stops being busy, and the usual rule applies.
+  That signal missed a leader that alone is saturated, and did not work on a real clock: see [handover-cascade](handover-cascade.md).
 - **A low disk** on the leader alone stopped all keys. It now hands over. It is not impaired, because five replicas that fill together would all fail `/readyz`, although reads work.
 - **A wrong clock** on the leader refused every signature and blamed the tenant. Replicas exchange their time every second, and one that is a minute off the median is impaired.
 

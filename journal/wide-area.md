@@ -62,3 +62,29 @@ The coordinator still sends its own requests, and only their responses start a g
 All three runs are within one 80 ms round trip of bc3c82c, which ran once.
 
 Across three sites without loss, the leader was at B in all runs (196 keys each). The median was 668 and 659 ms with early dealings, and 670 without. The p99 was 797 and 755, against 920. No gain is expected there, since the coordinator is usually at the leader's site, and the target of 650 ms is still missed.
+
+## The regression with the scheduler
+
+With the [scheduler](scheduler.md), the p99 was 1,012 ms, and 5.6% of the sessions were disputed. A trace of each session on the leader showed two causes.
+
+- **Coordinators took turns, whatever their site.** The leader [dropped their load reports](handover-cascade.md), so every round trip was zero. A coordinator at A needs 300 ms, and the others 420.
+- **A retransmission took longer than the grace period.** It adds 150 to 260 ms to a phase. The dispute that started as speculation took 230 to 520 ms more, and the certificate that arrived meanwhile no longer counted. The grace period now includes one more mean delay, if the leader has named a verifier, which it does only on an idle wide-area network.
+
+Twelve pool machines, 450 to 630 keys and one run per row. The first two rows had 16 keys a second, the others 8 or 9.
+
+| variant | loss | leader | disputed | p50, ms | p99, ms |
+|---|---|---|---|---|---|
+| Before | 0.1% | A | 5.7% | 674 | 1,058 |
+| The leader delays its speculation by two distances | 0.1% | B | 1.0% | 688 | 1,006 |
+| **Both causes fixed** | 0.1% | A | 0 | 542 | 725 |
+| **The same** | none | A | 0 | 539 | 575 |
+| The same | 0.1% | B | 1.5% | 710 | 1,186 |
+
+A delay in the leader cannot see that the late dealing has arrived and the endorsements have begun, and it also applies to members that are known to be silent. The coordinator's grace period has neither flaw. These runs precede the coordinator's separate estimator for each phase.
+
+Both targets are met with the leader at A, and missed with it at B, whose quorum is as near. B's coordinators are 200 ms from C. Two remedies were not built:
+
+- Ranking coordinators by their sessions' durations would choose A's and save 50 ms, and more after a loss, but has to try each distant one.
+- Moving the lead to the replica whose farthest peer is nearest would let the single replica at C choose the leader, by delaying its answers.
+
+The manual tells administrators to transfer the lead.
