@@ -76,6 +76,33 @@ func TestOnlyAnswersOfOneTermToTheLatestQueryConfirmARead(t *testing.T) {
 	}
 }
 
+// Its commit index may lack entries that the previous leader has acknowledged.
+func TestLeaderConfirmsNoReadBeforeItsFirstCommit(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	isWithholding := true
+	c.intercept = func(_, _ ReplicaID, content body, _ func()) bool {
+		m, isRaft := content.(*raftMessage)
+		return isWithholding && isRaft && m.getType() == raftpb.MsgAppResp
+	}
+	c.crashReplicas(ids[0])
+	var follower ReplicaID
+	c.waitUntil("a follower knows the next leader", 5*time.Second, func() bool {
+		for _, id := range ids[1:] {
+			if leader := c.getReplica(id).node.leadership.Leader; leader != 0 && leader != ids[0] {
+				follower = id
+			}
+		}
+		return follower != 0
+	})
+	isConfirmed := c.readState(follower)
+	c.clock.Advance(5 * tickInterval)
+	if *isConfirmed {
+		t.Fatal("the read succeeded before the leader had committed an entry")
+	}
+	isWithholding = false
+	c.waitUntil("the read succeeds", time.Second, func() bool { return *isConfirmed })
+}
+
 func BenchmarkReadBarrierLatency(b *testing.B) {
 	c := newTestCluster(b, 1, Limits{})
 	c.delay, c.jitter = time.Millisecond, 0
