@@ -10,6 +10,7 @@ Each file records one design decision: the problem, the options with their figur
 | [joint-check](joint-check.md) | One joint share instead of n dealings | |
 | [one-deadline](one-deadline.md) | Dispute timers and runners | [complaint-races](complaint-races.md), [cheaper-disputes](cheaper-disputes.md) |
 | [cheaper-disputes](cheaper-disputes.md) | Disputes under load | |
+| [idle-latency](idle-latency.md) | The latency of a disputed key at a low load | |
 | [two-verifiers](two-verifiers.md) | Two replicas verify each key | |
 | [refused-proposals](refused-proposals.md) | Evidence for a refused proposal | |
 | [evidence-delivery](evidence-delivery.md) | Evidence under rate limits | |

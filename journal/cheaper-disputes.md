@@ -90,7 +90,7 @@ The grace period and the complaint window are 275 ms of that.
 | 82 ms round trips | 1,158 | 21 | 9 |
 | busy, and one member 40 ms slow | 486 | 21 | 4 |
 
-The last row first had 14 drafts, so a busy runner now builds one before the closing. `worst-delay` gained the strategy of the first row, after the runs above. Not searched: liars that accept everything beside one that does not, and then justify late. By reading, they delay a busy dispute by 6q and a proof timer, and restore the 30 proofs.
+The last row first had 14 drafts, so a busy runner now builds one before the closing. `worst-delay` gained the strategy of the first row, after the runs above. Not searched: liars that accept everything beside one that does not, and then justify late. By reading, they delay a busy dispute by 6q and a proof timer, and restore the 30 proofs. [idle-latency](idle-latency.md) has that search, which found 2.1 s.
 
 ## Not built
 

@@ -208,7 +208,7 @@ func TestSearchDelayStrategies(t *testing.T) {
 	}
 }
 
-// The colluders change their strategies with every session, so each meets the estimates that the earlier ones have left.
+// The colluders change their strategies with every session, so each meets the estimates that earlier ones have left.
 // In every second session, they follow two strategies at once. The second half of the sessions is under load.
 func TestSearchChangingStrategies(t *testing.T) {
 	const sessionCount = 16
