@@ -88,8 +88,9 @@ func BenchmarkValidateDealings(b *testing.B) {
 		for _, batchSize := range []int{1, 31} {
 			b.Run(fmt.Sprintf("%v/batch=%d", curve, batchSize), func(b *testing.B) {
 				for b.Loop() {
+					session := protocoltest.Require(protocol.NewSession(s.Descriptor)) // It has verified no signature.
 					for batch := range slices.Chunk(s.Dealings, batchSize) {
-						s.ValidateDealings(batch)
+						session.ValidateDealings(batch)
 					}
 				}
 			})

@@ -143,8 +143,9 @@ func BenchmarkVerifyJustifications(b *testing.B) {
 			for _, batchSize := range []int{1, 3, 7, 21} {
 				b.Run(fmt.Sprintf("%v/recipients=%d/batch=%d", curve, recipientCount, batchSize), func(b *testing.B) {
 					for b.Loop() {
+						session := protocoltest.Require(protocol.NewSession(s.Descriptor)) // It has verified no signature.
 						for batch := range slices.Chunk(checks, batchSize) {
-							s.VerifyJustifications(batch)
+							session.VerifyJustifications(batch)
 							if batch[0].Err != nil {
 								b.Fatal(batch[0].Err)
 							}
