@@ -31,7 +31,9 @@ Each file records one design decision: the problem, the options with their figur
 | [threshold-signatures](threshold-signatures.md) | One core for RFC 9591 and BIP 445 | |
 | [disputed-key-arithmetic](disputed-key-arithmetic.md) | Arithmetic of a dispute | |
 | [honest-key-cost](honest-key-cost.md) | CPU of a unanimous key; affine secp256k1 additions, removed again | [affine-batches](affine-batches.md) |
-| [affine-batches](affine-batches.md) | Affine sums of public secp256k1 points, and a faster table scan | |
+| [affine-batches](affine-batches.md) | Affine sums of public secp256k1 points, and a faster table scan | [public-field](public-field.md) |
+| [public-field](public-field.md) | Our own field arithmetic for public secp256k1 points | |
+| [summed-proofs](summed-proofs.md) | One proof for the sum of the justifications, prototyped and rejected | |
 | [vector-arithmetic](vector-arithmetic.md) | Vector arithmetic, built and removed | |
 
 ## Signing and vaults
@@ -100,7 +102,8 @@ Each file records one design decision: the problem, the options with their figur
 | [disputed-key-counts](disputed-key-counts.md) | Operations per disputed key | |
 | [reshare-cost](reshare-cost.md) | Cost of a reshare | [two-verifiers](two-verifiers.md) |
 | [referee-load](referee-load.md) | Spreading the leader's load | [two-verifiers](two-verifiers.md), [certified-records](certified-records.md) |
-| [replica-cost](replica-cost.md) | Batched verification; the sum of proofs, measured and not adopted | |
+| [replica-cost](replica-cost.md) | Batched verification; the sum of proofs, measured and not adopted | [summed-proofs](summed-proofs.md), [dispute-verification](dispute-verification.md) |
+| [dispute-verification](dispute-verification.md) | What a disputed key costs the replicas, and the options that remain | |
 | [reads](reads.md) | Linearizable reads | |
 | [large-pools](large-pools.md) | 3,000 operators | |
 | [deal-probes](deal-probes.md) | Operators that send heartbeats but cannot deal | |

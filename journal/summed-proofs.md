@@ -52,4 +52,4 @@ The model had omitted the pad commitments. With 10 of 300, nine disputes in ten 
 
 ## Decision
 
-Rejected: about 1.1 times for separate replicas after the messages, a loss on shared cores, and a prover with state that leaks shares if it is ever duplicated. [Cheaper verification](dispute-verification.md) gains as much without a change of the protocol.
+Rejected: about 1.1 times for separate replicas after the messages, a loss on shared cores, and a prover with state that leaks shares if it is ever duplicated. [Cheaper verification](dispute-verification.md) gains about as much without a change of the protocol.
