@@ -80,7 +80,9 @@ Twelve pool machines, 450 to 630 keys and one run per row. The first two rows ha
 | **The same** | none | A | 0 | 539 | 575 |
 | The same | 0.1% | B | 1.5% | 710 | 1,186 |
 
-A delay in the leader cannot see that the late dealing has arrived and the endorsements have begun, and it also applies to members that are known to be silent. The coordinator's grace period has neither flaw. These runs precede the coordinator's separate estimator for each phase.
+A delay in the leader cannot see that the late dealing has arrived and the endorsements have begun, and it also applies to members that are known to be silent. The coordinator's grace period has neither flaw.
+
+These runs precede two changes. The coordinator now has an estimator for each phase. And the longer wait first cost every silent dealer a round trip, also on a network without loss, which two tests in virtual time showed. Dealings therefore get it only within ten minutes of an answer that needed it. Endorsements always do: their senders have just dealt, and they were three quarters of the late answers, so a coordinator usually learns of the loss without a dispute. The estimator for dealings also missed each last answer that was an early dealing, and so decayed below the farthest site; it now takes those too.
 
 Both targets are met with the leader at A, and missed with it at B, whose quorum is as near. B's coordinators are 200 ms from C. Two remedies were not built:
 

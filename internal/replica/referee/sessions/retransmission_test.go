@@ -11,15 +11,17 @@ import (
 func TestRetransmissionOnAWideNetworkCausesNoDispute(t *testing.T) {
 	const oneWayDelay, retransmissionDelay = 70 * time.Millisecond, 180 * time.Millisecond
 	c := refereetest.StartCluster(t, refereetest.Options{CommitteeSize: 7, Threshold: 5})
-	isLossy := false
+	isLost := func(*refereetest.Message) bool { return false }
 	c.Intercept = func(m *refereetest.Message) {
-		m.Delay = oneWayDelay
-		if isLossy && m.From == c.Genesis.Operators[0].SigningKey && refereetest.HasType[*message.Endorsement](m) {
+		m.Delay, m.IsDropped = oneWayDelay, refereetest.HasType[*message.EarlyDealRequest](m)
+		if m.From == c.Genesis.Operators[0].SigningKey && isLost(m) {
 			m.Delay += retransmissionDelay
 		}
 	}
 	offerLoad(c, 20, time.Second)
-	isLossy = true
-	_, disputedCount := offerLoad(c, 1, time.Second)
-	c.RequireEqual("the number of disputed keys", disputedCount, 0)
+	for _, isLost = range []func(*refereetest.Message) bool{refereetest.HasType[*message.Endorsement],
+		refereetest.HasType[*message.DealResponse]} {
+		_, disputedCount := offerLoad(c, len(c.Genesis.Coordinators), time.Second)
+		c.RequireEqual("the number of disputed keys", disputedCount, 0)
+	}
 }

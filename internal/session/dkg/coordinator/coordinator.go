@@ -20,6 +20,8 @@ const (
 	// coordinatorSessionTimeout drops a session that the leader never released.
 	coordinatorSessionTimeout = 30 * time.Second
 	maxCoordinatorSessions    = 16384
+	// lossTimeout is how long a network counts as lossy. See journal/wide-area.md.
+	lossTimeout = 10 * time.Minute
 )
 
 // Config holds the ports of a Coordinator.
@@ -42,6 +44,8 @@ type Coordinator struct {
 	responses    dkg.ResponseTracker
 	lateness     latenessTracker
 	archive      *dkg.Archive
+	// lossDeadline is lossTimeout after the last answer that was retransmitted.
+	lossDeadline time.Duration
 	// isReplicaConnected and lastArchiveReplica use the replicas' indices in the genesis.
 	isReplicaConnected [protocol.RefereeCount]bool
 	lastArchiveReplica int
@@ -64,6 +68,8 @@ type coordinatedSession struct {
 	timer      eventloop.DeadlineTimer
 	// quorumTime is that of the current phase's t-th answer. usedGrace is how long the last dealing followed the t-th.
 	quorumTime, usedGrace time.Duration
+	// lossTime, unless zero, is when the current phase starts to wait for retransmissions.
+	lossTime time.Duration
 	// isDelayReported refers to the current phase.
 	isDelayReported bool
 	// unresponsive lists those of the current phase that get no grace period, and reported the dealers whose dealings
@@ -195,7 +201,7 @@ func (c *Coordinator) handleAssignment(leader signature.PublicKey, assignment *m
 
 func (c *Coordinator) startPhase(s *coordinatedSession, phase coordinatorPhase, awaited protocol.IndexSet) {
 	s.phase, s.phaseStart, s.awaited, s.answered = phase, c.config.Loop.Now(), awaited, 0
-	s.isDelayReported = false
+	s.isDelayReported, s.lossTime = false, 0
 	c.restartExpiry(s)
 }
 
@@ -228,6 +234,8 @@ func (c *Coordinator) handleDealing(from signature.PublicKey, response *message.
 	if !slices.Contains(s.dealings, nil) && (response.IsEarly || s.answered.Count()+1 < len(s.dealings)) {
 		if s.answered.Count() < int(s.Threshold) {
 			s.quorumTime = c.config.Loop.Now()
+		} else {
+			c.sampleLastAnswer(s)
 		}
 		s.answered = s.awaited
 		c.finishPhase(s)
@@ -254,7 +262,11 @@ func (c *Coordinator) recordAnswer(s *coordinatedSession, index protocol.Index) 
 // sampleLastAnswer counts an answer within MinGracePeriod as another t-th: faulty members can always use that time,
 // which must not lengthen later grace periods.
 func (c *Coordinator) sampleLastAnswer(s *coordinatedSession) {
-	delay, quorumDelay := c.config.Loop.Now()-s.phaseStart, s.quorumTime-s.phaseStart
+	now := c.config.Loop.Now()
+	if s.lossTime > 0 && now > s.lossTime && !s.isDelayReported {
+		c.lossDeadline = now + lossTimeout
+	}
+	delay, quorumDelay := now-s.phaseStart, s.quorumTime-s.phaseStart
 	if delay-quorumDelay <= dkg.MinGracePeriod {
 		delay = quorumDelay
 	}
@@ -274,7 +286,10 @@ func (c *Coordinator) startGracePeriod(s *coordinatedSession) {
 	estimator := &c.answerDelays[s.phase]
 	estimator.AddSample(elapsed)
 	grace := dkg.ClampDuration(estimator.GetUpperBound()-elapsed, elapsed/2, 3*elapsed)
-	if s.verifier != nil { // The network is wide: TCP's retransmission takes one more round trip, and a dispute several.
+	// On a wide network, TCP's retransmission takes one more round trip, and a dispute several. A missing endorser has
+	// just dealt, but a missing dealer is more likely down, unless the network has lost packets recently.
+	if s.verifier != nil && (s.phase == phaseEndorsing || s.quorumTime < c.lossDeadline) {
+		s.lossTime = s.quorumTime + max(grace, floor)
 		grace += estimator.GetMean()
 	}
 	s.timer.RestartTimer(c.config.Loop, dkg.ClampDuration(grace, floor, dkg.MaxMemberWait), func() { c.finishPhase(s) })
