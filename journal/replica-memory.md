@@ -1,4 +1,4 @@
-# A replica's memory and file descriptors
+# A replica's memory, file descriptors and log files
 
 ## Problem
 
@@ -28,6 +28,12 @@ We compared heap profiles, each taken after a collection, of two local clusters:
 The last was a fault. A broadcast takes one buffer per link from a `sync.Pool`, so the collector never empties that pool, and each buffer grows to the largest batch that it has ever held. Large batches go to operators that catch up after a fault. The transport now keeps at most 32 buffers above 16 KiB. With 300 operators, a failure domain paused every 16 s and only 20 to 75 keys a second, the send buffers held 15 to 42 MB before (with one sample of 2 MB), and 3 to 8 MB after. The second run had the lower rate, because the machine was busier.
 
 We did not repeat the original run with heap profiles, so the share of each cause in its 230 MB is unknown. [Scaling](../docs/scaling.md) has the run after both changes.
+
+## The Raft log's files
+
+The next long run showed another growth. Every replica's Raft log held 70 MB of entries, but after ten minutes its files took between 0.2 and 1.3 GB, depending on the replica. Each compaction of the log deleted only the range since the previous one. Pebble drops a file without rewriting it only if one deletion covers it. The log's tables are tiny beside their blob files, which is probably why no ordinary compaction reached them.
+
+Each deletion now starts at index 0. In a synthetic log of 3.3 GB that keeps its last 70 to 170 MB, the files ended at 2,140 and 1,999 MB before, growing linearly, and stayed between 163 and 240 MB after. The bytes written were equal.
 
 ## Rejected
 

@@ -251,7 +251,7 @@ func (l *replicaLog) resetEntries(entryID EntryID) {
 // compactSegments drops the oldest segments, within limits. Entries after appliedIndex always
 // stay, and those after neededIndex stay unless the log exceeds limits.MaxLogBytes.
 func (l *replicaLog) compactSegments(appliedIndex, neededIndex uint64, limits Limits) {
-	start, total := l.compacted.Index+1, l.countBytes()
+	previousIndex, total := l.compacted.Index, l.countBytes()
 	for len(l.segments) > 1 {
 		oldest, last := l.segments[0], l.segments[1].first.Index-1
 		if last > appliedIndex || total-oldest.byteCount < limits.MinLogBytes || last > neededIndex &&
@@ -265,7 +265,11 @@ func (l *replicaLog) compactSegments(appliedIndex, neededIndex uint64, limits Li
 	for uint64(len(l.cache)) > l.lastIndex-l.compacted.Index {
 		l.evictOldest()
 	}
-	l.deleteRange(start, l.compacted.Index+1)
+	if l.compacted.Index > previousIndex {
+		// Pebble drops a file at once only if one deletion covers all of it. With adjacent ranges, more than half of
+		// the deleted entries stayed on disk (journal/replica-memory.md).
+		l.deleteRange(0, l.compacted.Index+1)
+	}
 	l.flushWrites(func() {})
 }
 
