@@ -40,6 +40,21 @@ Keys a second in 30 s, from the first request, as the client's completed request
 
 The four last runs with a slow machine had four different leaders. The one with 381 had the healthy run's leader, which gives 76%. That includes the rise of the limit, which took 8 s with the slow machine and 3 s without.
 
+## Real faults still cause a handover
+
+On one shared machine, with all four fixes. Single runs unless stated.
+
+| the leader's fault | slowest create, ms |
+|---|---|
+| Hung disk | 886 |
+| 130 ms per sync | 761 |
+| One core shared with 24 busy loops (a handover after 1.8 s) | 475 |
+| 150 ms of delay and 5% loss | 1,388 to 2,718 in 17 runs, and **3,220** in one, against a limit of 3,000. Three runs of d6917cf had 2,231 to 2,925 |
+
+The transfer itself takes 0.2 to 1.2 s over the lossy link. The run that missed kept no logs.
+
+`failover-peak` kills, pauses and cuts off the leader, a follower, a coordinator and a failure domain at 5 keys a second. Its slowest create took 450 ms, with the paused leader. On separate machines at 10 keys a second, cutting off a pool machine and then each replica cost at most 500 ms. `failover-partition` runs at half of saturation, and had 1,417 ms.
+
 ## Wrong guesses and options not kept
 
 - We expected unbounded offloaded work to fill Go's run queue. It does reach hundreds of goroutines, but bounding it made nothing better.
