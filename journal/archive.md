@@ -43,6 +43,8 @@ Seed 106206 showed that two replicas' word is not enough for a record. A replica
 | Keep the data until a recorded backup covers its release | Rejected. Most of a disputed key's size, for as long as no erasure waits |
 | **Before a record, copy every committed entry once more** | Chosen, only while newly copied data is missing. The release was committed before the omission, so that round includes it |
 
+The first form of that check raced with the replay. A view reads the current rows, so a release that had just been committed hid the missing data of the view before it, and a following archive recorded that view. A review found this, and a store with a slow commit reproduces it. The check now excludes the replay.
+
 ## Fetching
 
 A stream from one replica would need a timer to detect that it withholds entries, and a liar could stay just within it. The archive instead asks the next replica for each page, so a stale or slow one delays only that page. The cost is five small requests a second on an idle cluster.

@@ -31,6 +31,8 @@ type Archive struct {
 	rebuilder *ledger.Rebuilder
 	// replay runs for at most one page.
 	replay errgroup.Group
+	// replayLock is a semaphore of size 1, which the replay of a page holds.
+	replayLock chan struct{}
 }
 
 // NewUnreplayed returns an empty archive that only verifies and stores pages. It has no view.
@@ -41,7 +43,8 @@ func NewUnreplayed(genesis *protocol.Genesis, writer PageWriter) *Archive {
 // New returns the archive that holds the entries of rebuilder's store. writer is nil if the pages are stored already.
 func New(writer PageWriter, rebuilder *ledger.Rebuilder) *Archive {
 	view := rebuilder.GetView()
-	return &Archive{authority: view.GetAuthority(), hasher: view.NewEntryHasher(), writer: writer, rebuilder: rebuilder}
+	return &Archive{authority: view.GetAuthority(), hasher: view.NewEntryHasher(), writer: writer, rebuilder: rebuilder,
+		replayLock: make(chan struct{}, 1)}
 }
 
 // GetCheckpoint returns the size and root of the archived entries.
@@ -138,7 +141,11 @@ func (a *Archive) AppendPage(page *VerifiedPage) error {
 	if err := a.WaitForReplay(); err != nil || a.rebuilder == nil {
 		return err
 	}
-	a.replay.Go(func() error { return a.rebuilder.AddSegment(&page.Segment) })
+	a.replay.Go(func() error {
+		a.replayLock <- struct{}{}
+		defer func() { <-a.replayLock }()
+		return a.rebuilder.AddSegment(&page.Segment)
+	})
 	return nil
 }
 
@@ -163,6 +170,18 @@ func (a *Archive) replayStoredPage(page *Page) error {
 func MayLackRelease(view *ledger.View, settledSize uint64) (bool, error) {
 	indices, err := view.ListMissingRecoveries(settledSize, 1)
 	return len(indices) > 0, err
+}
+
+// FindRecordableView returns the replayed ledger, or nil if MayLackRelease holds for it. It is safe from any goroutine.
+// It excludes the replay, because a view reads the current rows: a later release would hide its missing data.
+func (a *Archive) FindRecordableView(settledSize uint64) (*ledger.View, error) {
+	a.replayLock <- struct{}{}
+	defer func() { <-a.replayLock }()
+	view := a.GetView()
+	if mayLackRelease, err := MayLackRelease(view, settledSize); mayLackRelease || err != nil {
+		return nil, err
+	}
+	return view, nil
 }
 
 // SignRecord returns the record by which an administrator or an archivist states that a backup holds view.

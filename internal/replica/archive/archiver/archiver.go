@@ -118,11 +118,7 @@ func (a *Archiver) copyCommittedEntries(ctx context.Context) error {
 
 // getRecordableView returns the replayed ledger, or nil if it must first be extended by copyCommittedEntries.
 func (a *Archiver) getRecordableView() (*ledger.View, error) {
-	settledSize, view := a.settledSize.Load(), a.options.Archive.GetView()
-	if mayLackRelease, err := archive.MayLackRelease(view, settledSize); mayLackRelease || err != nil {
-		return nil, err
-	}
-	return view, nil
+	return a.options.Archive.FindRecordableView(a.settledSize.Load())
 }
 
 // RecordArchive checks the stored archive, and records it if an erasure or a retirement waits. It follows CatchUp.
@@ -186,11 +182,12 @@ func (a *Archiver) FollowLedger(ctx context.Context) error {
 
 // advanceArchive copies the next page or, if the archive cannot be recorded as it is, every committed entry.
 func (a *Archiver) advanceArchive(ctx context.Context) error {
-	view, err := a.getRecordableView()
+	// Unlike getRecordableView, this does not wait for the replay. It only selects the next step.
+	mayLackRelease, err := archive.MayLackRelease(a.options.Archive.GetView(), a.settledSize.Load())
 	if err != nil {
 		return err
 	}
-	if view == nil {
+	if mayLackRelease {
 		if err := a.copyCommittedEntries(ctx); !errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
 			return err
 		}

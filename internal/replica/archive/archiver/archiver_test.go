@@ -24,6 +24,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
 
@@ -282,11 +283,25 @@ func TestFollowOutlastsAnOutageAndStopsAtALostHistory(t *testing.T) {
 	})
 }
 
+// slowCommitStore returns from a commit long after its rows are visible, as a preempted goroutine does.
+type slowCommitStore struct{ kv.Store }
+
+type slowCommitBatch struct{ kv.Batch }
+
+func (s slowCommitStore) NewBatch() kv.Batch { return slowCommitBatch{s.Store.NewBatch()} }
+
+func (b slowCommitBatch) Commit(durability kv.Durability) error {
+	defer time.Sleep(time.Second)
+	return b.Batch.Commit(durability)
+}
+
 // A restore of the first page alone would lack the recovery data, and the reshare for which it was released.
 func TestArchiveIsNotRecordedBeforeTheReshareThatReleasedItsRecoveryData(t *testing.T) {
 	for _, isFollowing := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			r := newReplicas()
+			r.memory.Archive = archive.New(r.memory,
+				protocoltest.Require(ledger.NewRebuilder(slowCommitStore{kvtest.NewMemory()}, r.Genesis, nil)))
 			r.retireEpoch()
 			r.certifiedView = r.GetView()
 			reshareIndex := r.IssueKey("later", group.Ed25519).Index
