@@ -14,7 +14,7 @@ import (
 // index, or 0 if it was already in effect and the index is unknown.
 // action is one encoded ledger record (docs/formats.md), which `keyforge admin` builds from a proposal.
 // A replacement of keys goes to every endpoint, so that no replica can block its own.
-// After ErrIncomplete the action is in effect, but too few operators have stored it for it to survive a restore.
+// After ErrIncomplete, repeat the call: the action may be in effect, but a restore could still undo it.
 func (c *Client) SubmitAdminAction(ctx context.Context, action []byte) (uint64, error) {
 	submit := func(ctx context.Context, service serviceClient) (*keyforgev1.SubmitAdminActionResponse, error) {
 		return service.SubmitAdminAction(ctx, &keyforgev1.SubmitAdminActionRequest{Action: action})

@@ -159,7 +159,7 @@ func (c *Client) verifyHighestLink(status *SpendingKeyStatus, trusted *TrustedCh
 
 // ReplaceSpendingKey makes spendingKey the only one that authorizes signatures, at once. recoveryKey signs once, and
 // may be an *OfflineSigner. The call needs neither the replaced key nor an unrevoked certificate.
-// After ErrIncomplete the key is replaced, but too few operators have stored that for it to survive a restore.
+// After ErrIncomplete, repeat the call: the key may be replaced, but a restore could still undo that.
 func (c *Client) ReplaceSpendingKey(
 	ctx context.Context, spendingKey crypto.PublicKey, recoveryKey crypto.Signer,
 ) (*SpendingKeyStatus, error) {

@@ -31,8 +31,13 @@ func (s *server) waitForRetention(ctx context.Context, submitErr error) error {
 		if err == nil {
 			return submitErr
 		}
-		if !eventloop.SleepUnlessDone(ctx, retentionPollInterval) {
-			return err
+		if eventloop.SleepUnlessDone(ctx, retentionPollInterval) {
+			continue
 		}
+		if submitErr != nil { // err would say that the change is in effect.
+			err = refusal.New(refusal.TooFewOperators, "this attempt was rejected (%s); if an earlier one was committed, a "+
+				"restore could still undo it; repeat the request once more operators are connected", refused.Message)
+		}
+		return err
 	}
 }

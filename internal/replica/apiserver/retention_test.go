@@ -37,3 +37,12 @@ func TestRepeatedEnrollmentIsConfirmedOnlyWhileItIsInForceAndRetained(t *testing
 	s.requireResponse(t, "EnrollSpendingKey", repetition, "not stored")
 	s.requireResponse(t, "ReplaceSpendingKey", `{}`, "not stored")
 }
+
+func TestRejectionIsReportedWhileThePoolIsUnreachable(t *testing.T) {
+	s := startService(t)
+	s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version4})
+	s.rejectsTenantRecords.Store(true)
+	s.isPoolUnreachable.Store(true)
+	s.requireResponse(t, "EnrollSpendingKey", `{"sequence":1,"credential":{"key":`+formatZeroBytes(32)+`}}`,
+		"this attempt was rejected (the signature is invalid)")
+}

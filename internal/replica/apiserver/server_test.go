@@ -44,7 +44,8 @@ type service struct {
 	// isStalled keeps sessions open.
 	isStalled atomic.Bool
 	// isPoolUnreachable keeps operators from confirming retained records.
-	isPoolUnreachable atomic.Bool
+	isPoolUnreachable    atomic.Bool
+	rejectsTenantRecords atomic.Bool
 	// onReadBarrier, if set, runs in each read barrier of the replica at index.
 	onReadBarrier atomic.Pointer[func(ctx context.Context, index int) error]
 }

@@ -12,10 +12,14 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
 // SubmitTenantRecord accepts every record, and commits none.
-func (fixtureBackend) SubmitTenantRecord(context.Context, record.Body) (uint64, error) {
+func (b fixtureBackend) SubmitTenantRecord(context.Context, record.Body) (uint64, error) {
+	if b.rejectsTenantRecords.Load() {
+		return 0, refusal.New(refusal.Rejected, "the signature is invalid")
+	}
 	return 4242, nil
 }
 
