@@ -126,3 +126,7 @@ An operator's idle link now sends every 2 s, and closes after five silent interv
 - **An impaired replica** notifies all operators in one burst a second.
 - **Every operator retains every later epoch registration,** so a rotation of the pool is quadratic. This is from reading, and was not measured.
 - **`large-pool` fails on one machine.** A copy with phases of 12, 20 and 14 s issued 421,000 keys an hour at ebb87ce, beside other work. The idle pool takes 12 of the 32 cores, and its pair keys were still cold. The peak phase had a median of 90 ms, and its slowest key, 3.5 s, queued behind the first phase. Several disputes aborted after 4 s with about 20 members unanswered, and we did not find out why: 250 keys with 1,500 busy operators in virtual time had no abort.
+
+## A correction to the rarer probes
+
+A review found that the interval of 500 ms also started at the last probe of an absent operator, whose silence counts from the next round. After its return, the first probe thus had 100 ms left, and a follower signed an absence for a lying leader if the answer took longer. The interval now starts only at a probe of an online operator.

@@ -7,6 +7,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 const largePoolSize = 60
@@ -108,4 +109,28 @@ func TestRepeatedRegistrationCausesFewQueries(t *testing.T) {
 		c.RequireEqual("the number of queries", len(refereetest.ListSent[*message.StatementQuery](c)),
 			expectedCount*len(c.Replicas))
 	}
+}
+
+// The leader keeps asking for an observation. The operator's last answer preceded the record of its return.
+func TestFirstProbeAfterAReturnHasTheWholeTimeout(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	leaderKey, follower, operatorKey := c.Leader.GetIdentityKey(), c.Followers[0], c.Genesis.Operators[0].SigningKey
+	isOnline := func() bool { return follower.GetView().Registry.Operators[0].Availability == record.AvailabilityOnline }
+	request := &message.ObservationRequest{Absences: []record.Transition{{Availability: record.AvailabilityOffline}}}
+	c.Intercept = func(m *refereetest.Message) { m.IsDropped = m.From == operatorKey }
+	c.WaitUntil("the operator is offline", 5*time.Second, func() bool { return !isOnline() })
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.From == operatorKey && m.To != follower.GetIdentityKey()
+	}
+	c.Loop.Advance(300 * time.Millisecond)
+	c.SendMessage(leaderKey, follower.GetIdentityKey(), request)
+	c.Intercept = nil
+	c.WaitUntil("the operator is online", time.Second, isOnline)
+	delayOperatorHeartbeats(c, func(m *refereetest.Message) bool { return m.To == follower.GetIdentityKey() },
+		400*time.Millisecond)
+	for range 30 {
+		c.SendMessage(leaderKey, follower.GetIdentityKey(), request)
+		c.Loop.Advance(50 * time.Millisecond)
+	}
+	c.RequireEqual("the number of observations", len(refereetest.ListSent[*message.ObservationResponse](c)), 0)
 }

@@ -53,7 +53,7 @@ type observer struct {
 type subject struct {
 	// silenceStart is the time of the first round of probes after the last heartbeat.
 	silenceStart time.Duration
-	// nextProbeTime applies while the ledger shows the operator online.
+	// nextProbeTime is 0, for the next round, while the ledger shows the operator absent.
 	nextProbeTime            time.Duration
 	suspicionEnd, lossExpiry time.Duration
 	hasAnswered              bool
@@ -152,9 +152,14 @@ func (o *observer) probeSubjects() {
 
 func (o *observer) probeSubject(operator *ledger.Operator, s *subject) {
 	// A leader that is briefly late suspects the whole pool, so an online operator gets one probe per probeTimeout.
-	isDue := operator.Availability != record.AvailabilityOnline || o.clock >= s.nextProbeTime
-	if isDue && o.GetView().HasVersion3Rules() && o.IsConnected(operator.SigningKey) {
-		s.nextProbeTime = o.clock + probeTimeout
+	isOnline := operator.Availability == record.AvailabilityOnline
+	if !isOnline {
+		s.nextProbeTime = 0
+	}
+	if o.clock >= s.nextProbeTime && o.GetView().HasVersion3Rules() && o.IsConnected(operator.SigningKey) {
+		if isOnline {
+			s.nextProbeTime = o.clock + probeTimeout
+		}
 		o.Send(operator.SigningKey, new(message.HeartbeatRequest))
 	}
 	// Another machine checks the shares of lost operators for the leader.
@@ -172,7 +177,7 @@ func (o *observer) probeSubject(operator *ledger.Operator, s *subject) {
 	case isSilent || o.isDealerSilent(operator.ID, probeTimeout) ||
 		isLost && (!checksShares || s.possession == machine.PossessionFailed):
 		o.answerStarts[operator.ID], s.skippedDuration, s.proofWait = o.clock, 0, min(s.proofWait, probeInterval)
-	case operator.Availability == record.AvailabilityOnline:
+	case isOnline:
 		s.skippedDuration = 0
 	case hasLeader && o.hasAnswered(operator, s) && !s.isAwaitingProof(operator):
 		s.skippedDuration += probeInterval
@@ -186,10 +191,7 @@ func (o *observer) probeSubject(operator *ledger.Operator, s *subject) {
 
 func (o *observer) handleHeartbeat(from machine.Peer, heartbeat *message.Heartbeat) {
 	if s := o.subjects[from.Operator.ID]; s != nil && heartbeat.LatestVersion >= o.GetView().GetProtocolVersion() {
-		s.silenceStart, s.hasAnswered = o.clock+probeInterval, true
-		if from.Operator.Availability == record.AvailabilityOnline {
-			s.silenceStart = max(s.silenceStart, s.nextProbeTime)
-		}
+		s.silenceStart, s.hasAnswered = max(o.clock+probeInterval, s.nextProbeTime), true
 	}
 }
 
