@@ -236,11 +236,11 @@ Four of the [scheduler's replacements](#tests-of-the-scheduler) are looser than 
 
 ## A precondition of the leak test
 
-`TestTenantRecoversFromALeakWithTheRecoveryKeyAlone` killed every replica and then exported a share, without waiting until the operator had received the key's record. It failed once on a loaded machine. It now checks every member's share after the create, and its other assertions are unchanged. We inferred the cause from the error, and no second model has reviewed the change.
+`TestTenantRecoversFromALeakWithTheRecoveryKeyAlone` killed every replica and then exported a share, without waiting until the operator had received the key's record. It failed once on a loaded machine. It now checks every member's share after the create, and its other assertions are unchanged. We inferred the cause from the error. The change is [reviewed below](#review-of-the-changes-since-d6917cf).
 
 ## Exemptions and restores
 
-No second model has reviewed these.
+These are [reviewed below](#review-of-the-changes-since-d6917cf).
 
 | test | result |
 |---|---|
@@ -251,7 +251,7 @@ No second model has reviewed these.
 
 ## Tests of large pools and read barriers
 
-No second model has reviewed these changes.
+These are [reviewed below](#review-of-the-changes-since-d6917cf).
 
 | test | change |
 |---|---|
@@ -262,9 +262,29 @@ No second model has reviewed these changes.
 
 ## Two tests that assumed one term
 
-No second model has reviewed these. We ran both on two cores that three to six clusters shared.
+These are [reviewed below](#review-of-the-changes-since-d6917cf). We ran both on two cores that three to six clusters shared.
 
 | test | result |
 |---|---|
 | `TestStatusNamesAnOperatorThatDealsLate` | It failed in two ways. The operator was recorded as offline between its two readings of the status, and a starved leader handed over, which resets the counts. It now checks one output, and pauses the operator until the current term has counted three dealings. It no longer shows that three creates suffice; `TestStatusNamesOnlyAnOperatorThatIsOftenLate` does, in virtual time |
 | `TestTransferLeaderFailsNoRequest` | It once found the former leader leading again. That was before saturation [excused a slow leader](handover-cascade.md), so we infer that the target had handed back; it did not recur in over 30 runs. A step is now repeated if the term shows an additional election. Its assertions are unchanged |
+
+## Review of the changes since d6917cf
+
+A model that wrote none of them read every changed test up to 7888876, and the leak test's change. No existing scenario changed. Tests that are not listed only gained cases, or follow a changed signature or the singular forms of a message.
+
+| test | verdict |
+|---|---|
+| `TestTransferLeaderFailsNoRequest` | **Looser, and restored.** Its repetition would hide a handover that sometimes bounces back. The original passed 12 of 12 runs on two cores of a loaded machine |
+| `TestConcurrentReadsShareOneRequest` | **Looser, and tightened.** Counting distinct requests allowed any number of copies. It counts messages again: one query per peer, and at most one ReadIndex |
+| `TestSilentLinkClosesAndIdleOrBlockedLinkStays` | The product changed for operators, but nothing tested the four intervals of other links any more. `TestSilentLinkClosesAfterItsIntervalCount` now tests both |
+| `TestStatusNamesAnOperatorThatDealsLate` | Looser, and accepted: it may pause more than three times, because an offline operator is not drawn and a new term resets the count. It still requires exactly three, and the test in virtual time covers the number of creates |
+| `TestLeaderOfASmallPoolStaysWithinTheQuotaOfMembers` | As strict. A waiting session now keeps its weight, so 1,300 keys first raise the limit. Both exact counts are unchanged, and without the quota it fails with 1,100 open sessions |
+| `TestLimitConvergesToPeakRateWithBoundedLatency` | Stricter: every case has the original bound of 1 s again |
+| `TestSpeculationNeedsIdleCoresAndAnEmptyQueueUnlessItsFlowIsSmall` | **The product changed:** speculation may fill the whole limit, not a quarter of it. `speculation_test.go` has exact counts for an idle cluster, a busy one, a queue and a small flow |
+| The colluders' tests in `delay_search_test.go` | As strict. Drafts now arrive in order, as on a real link, and the older tests also pass without that. The optional search draws other strategies per seed from a superset, and allows unasked dealers only for the new strategy |
+| The two tests of an invalid key in a backup | **The product changed**, as described above. Both keep their refusal under `VerifiesKeys` |
+| The exemption's tests, and the simulation's exemption and archivist | As strict or stricter. The simulation calls the archivist's rule without concurrency, so it could not find [a race in it](archive.md#private-data-that-nothing-proves). The real archiver's test now has a slow commit |
+| `TestClockReadingsAndClosingStepsFromBeforeARecoveryAreRejected`, `TestReadIndexOfAnEarlierBootConfirmsNothing`, `TestRegisteredOperatorTakesRegistrationsOnlyFromTheLeader` | As strict |
+| `TestTenantRecoversFromALeakWithTheRecoveryKeyAlone` | As strict. It waits for a precondition before any fault, and checks the shares too |
+| The import rules | Justified: the verifying packages may also import `parallel`, which imports nothing of ours |

@@ -137,14 +137,14 @@ func TestProposeRefusals(t *testing.T) {
 
 func TestConcurrentReadsShareOneRequest(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
-	contexts := make(map[string]bool)
+	requestCount, queryCount := 0, 0
 	c.intercept = func(_, _ ReplicaID, content body, _ func()) bool {
 		if m, ok := content.(*raftMessage); ok && m.getType() == raftpb.MsgReadIndex {
-			context := m.context
-			if len(m.entries) > 0 {
-				context = m.entries[0].data
+			if m.isReadQueryOrAnswer() {
+				queryCount++
+			} else {
+				requestCount++
 			}
-			contexts[string(context)] = true
 		}
 		return false
 	}
@@ -153,8 +153,8 @@ func TestConcurrentReadsShareOneRequest(t *testing.T) {
 		last = c.readState(ids[1])
 	}
 	c.waitUntil("the reads succeed", time.Second, func() bool { return *last })
-	if len(contexts) != 1 {
-		t.Fatalf("1000 reads sent %d distinct requests", len(contexts))
+	if requestCount > 1 || queryCount != ReplicaCount-1 {
+		t.Fatalf("1000 reads sent %d ReadIndex requests and %d queries", requestCount, queryCount)
 	}
 }
 

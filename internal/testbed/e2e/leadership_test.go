@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -12,28 +11,8 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/localcluster"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
-
-// transferLeader returns the leaders before and after the command. It repeats the command if an additional election
-// has intervened, because a leader that is slow on a loaded machine hands over by itself.
-func transferLeader(
-	t *testing.T, ctx context.Context, c *localcluster.Cluster, arguments []string,
-) (previous, leader string) {
-	t.Helper()
-	for {
-		before := protocoltest.Require(c.Administrator.GetStatus(ctx))
-		waitForOutput(t, ctx, c, "is the leader", append([]string{"referee", "transfer-leader"}, arguments...)...)
-		after, expectedTerm := protocoltest.Require(c.Administrator.GetStatus(ctx)), before.GetTerm()
-		if !slices.Contains(arguments, before.GetLeader()) {
-			expectedTerm++
-		}
-		if after.GetTerm() <= expectedTerm {
-			return before.GetLeader(), after.GetLeader()
-		}
-	}
-}
 
 func TestTransferLeaderFailsNoRequest(t *testing.T) {
 	acquireClusterSlot(t)
@@ -49,7 +28,9 @@ func TestTransferLeaderFailsNoRequest(t *testing.T) {
 		})
 	}
 	for _, arguments := range [][]string{nil, {"referee-2"}, {"referee-2"}, {"referee-5"}, nil} {
-		previous, leader := transferLeader(t, ctx, c, arguments)
+		previous := protocoltest.Require(c.Administrator.GetStatus(ctx)).GetLeader()
+		waitForOutput(t, ctx, c, "is the leader", append([]string{"referee", "transfer-leader"}, arguments...)...)
+		leader := protocoltest.Require(c.Administrator.GetStatus(ctx)).GetLeader()
 		if arguments == nil && leader == previous || arguments != nil && !slices.Contains(arguments, leader) {
 			t.Errorf("transfer-leader %v moved leadership from %s to %s", arguments, previous, leader)
 		}
