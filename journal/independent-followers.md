@@ -30,3 +30,7 @@ The options were compared on paper. The chosen ones have tests that fail at cb8a
 - The leader acted only on two followers' reports. Once reshares are refused too, an operator that answers one of two remaining followers would have blocked them for good. With fewer than three followers connected, one report suffices.
 - Reporting a refused session at once would let an operator that answers two followers abort other sessions, which the other two can sign. A replica reports a session a second after it refuses it.
 - The first test of stored observations passed without the followers' check, because the test's leader runs honest code and refused the draw itself. It now hears nothing from the operator.
+
+## A skipped operator that has left
+
+In seed 116822, a starved follower received a draw together with the retirement of the operator that it had skipped. Followers judged no removed operator, so it signed the key. An operator is now judged once more, in the batch that removes it.

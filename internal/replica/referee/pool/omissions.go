@@ -7,6 +7,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
@@ -45,7 +46,7 @@ func (s *subject) findUnjudgedRange(view Ledger, operator *ledger.Operator) mach
 // judgeDraws accepts or refuses the draws that the ledger has gained, by this replica's own knowledge of the operators
 // that they skip. The observations in the ledger do not count, because a leader can store them for later.
 func (o *observer) judgeDraws() {
-	view := o.GetView()
+	view, previous := o.GetView(), o.registry
 	o.trackTransitions(view)
 	if !view.HasVersion3Rules() {
 		return
@@ -54,7 +55,8 @@ func (o *observer) judgeDraws() {
 	withheld := refused
 	for id, s := range o.subjects {
 		operator := view.GetRegistry().FindOperator(id)
-		if operator == nil || operator.IsRemoved() {
+		// One batch can hold both a draw and the removal of the operator that it skipped.
+		if operator == nil || operator.IsRemoved() && !isPoolMember(previous, id) {
 			continue
 		}
 		switch unjudged := s.findUnjudgedRange(view, operator); {
@@ -80,6 +82,11 @@ func (o *observer) judgeDraws() {
 		o.refusedRanges = append(o.refusedRanges, refusedRange{refused, o.clock + reportDelay})
 	}
 	o.publishOmissions(withheld)
+}
+
+// isPoolMember reports whether registry, which may be nil, has admitted the operator and has not removed it.
+func isPoolMember(registry *ledger.Registry, id protocol.OperatorID) bool {
+	return registry != nil && registry.FindOperator(id) != nil && !registry.FindOperator(id).IsRemoved()
 }
 
 // publishOmissions publishes the refused ranges and the one that awaits a probe's result, if they have changed.
