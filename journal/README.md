@@ -54,7 +54,8 @@ Each file records one design decision: the problem, the options with their figur
 | [rejoin](rejoin.md) | Old and empty disks | |
 | [handover-cascade](handover-cascade.md) | Saturated leaders that handed over in turn, and load reports that never counted | |
 | [leader-health](leader-health.md) | Replacing an impaired leader | |
-| [scheduler](scheduler.md) | One limiter, one worker pool and the load signal | |
+| [scheduler](scheduler.md) | One limiter, one worker pool and the load signal | [waiting-sessions](waiting-sessions.md) |
+| [waiting-sessions](waiting-sessions.md) | Speculation, and sessions that wait for a slow member | |
 | [separate-machines](separate-machines.md) | The scheduler and cheaper disputes with 2-core replicas | |
 | [admission](admission.md) | Admission control | [one-deadline](one-deadline.md), [scheduler](scheduler.md) |
 | [ledger-indices](ledger-indices.md) | Finding keys by operator | [sticky-committees](sticky-committees.md) |

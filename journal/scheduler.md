@@ -71,7 +71,7 @@ On 8 cores, which most of these scenarios overload, two runs each at acd0c1a. Th
 | `slow-domain-onset`, keys a second | 80, 73 | 65, 84 |
 | `idle-cliff` at 14 keys a second, p99 in ms | 543, 588 | **3,410, 1,386** |
 
-The last row is a regression: at about 70% utilization, bursts made the cluster busy, and sessions waited for the slow member. It was still about 3.3 s at f49627c. A busy cluster now speculates while it has at most 16 permits, which was not measured on 8 cores.
+The last row is a regression: at about 70% utilization, bursts made the cluster busy, and sessions waited for the slow member. It was still about 3.3 s at f49627c. [waiting-sessions](waiting-sessions.md) replaces the rules for speculation and for waiting sessions. All runs above also lacked most load reports, because of a [defect](handover-cascade.md) that virtual time hid.
 
 ## What failed
 

@@ -27,6 +27,10 @@ const (
 	// Longer ones make larger batches, but may not stretch the work of a busy cluster beyond maxRelaxedDuration.
 	relaxedTargetFactor = 3
 	maxRelaxedDuration  = 700 * time.Millisecond
+	// Queues shorten for a small flow as the mean CPU utilization of about utilizationReportCount reports rises from
+	// busyPercent to shortQueuePercent.
+	shortQueuePercent      = 95
+	utilizationReportCount = 10
 	// A permit stops counting after expiryTimeout and its round trips, so that stalled work cannot block all other.
 	expiryTimeout = 3 * time.Second
 	// maxOverdraftFactor bounds, relative to the limit, the work that flows below their fair share may add.
@@ -71,6 +75,7 @@ type Limiter struct {
 	running list.List
 	// smallFlowDeadline is set when work of a small flow ends while larger flows queue.
 	smallFlowDeadline            time.Duration
+	meanUtilization              float64
 	speculation                  speculationLimit
 	pauses                       pauseAllowance
 	isDispatchPending, isStopped bool
@@ -121,6 +126,13 @@ func (l *Limiter) Stop() { l.isStopped = true }
 
 // GetLimit returns the limit in unanimous sessions on a local network.
 func (l *Limiter) GetLimit() int { return l.limit / unitsPerSession }
+
+// RecordUtilization must be called with each measurement of the CPU utilization of the cluster's busiest role.
+func (l *Limiter) RecordUtilization(percent int) {
+	l.meanUtilization += (float64(percent) - l.meanUtilization) / utilizationReportCount
+	l.speculation.adjustLimit(percent, l.queue.countBacklog() > 0)
+	l.scheduleDispatch()
+}
 
 // HasWork reports whether any permit has not ended.
 func (l *Limiter) HasWork() bool { return l.total.permitCount > 0 }
@@ -292,21 +304,14 @@ func (p *Permit) Cancel() {
 
 // adjustLimit changes only a limit of which a third is in use, because the latency says nothing about any other.
 func (l *Limiter) adjustLimit(p *Permit) {
-	if p.flow.permitCount <= smallFlowSize && l.queue.length-l.queue.getClass(PrioritySpeculation).length > smallFlowSize {
+	if p.flow.permitCount <= smallFlowSize && l.queue.countBacklog() > smallFlowSize {
 		l.smallFlowDeadline = l.loop.Now() + smallFlowTimeout
 	}
 	capacity := l.computeCapacity() + l.pauses.allowance
 	if 3*(l.total.running+l.total.reserved) < capacity {
 		return
 	}
-	// The work itself takes longer on a cluster that can run little of it at once.
-	target := p.Cost.Target + p.Cost.Target*smallLimit*unitsPerSession/time.Duration(l.limit)
-	transitTime := l.computeTransitTime()
-	if !l.load.IsBusy() {
-		target *= relaxedTargetFactor
-	} else if l.loop.Now() >= l.smallFlowDeadline {
-		target = max(target, min(relaxedTargetFactor*target, maxRelaxedDuration-transitTime))
-	}
+	target, transitTime := l.computeTarget(p.Cost), l.computeTransitTime()
 	// Per generation of permits, the limit nearly doubles with idle cores. Otherwise it changes by half of the relative
 	// error of the whole duration, because larger steps oscillate.
 	scale := target
@@ -316,4 +321,19 @@ func (l *Limiter) adjustLimit(p *Permit) {
 	latency := max(l.loop.Now()-p.startTime-transitTime, 0)
 	step := time.Duration(p.weight*l.limit/capacity) * max(target-latency, -scale/2) / scale
 	l.limit = min(max(l.limit+int(step), MinLimit*unitsPerSession), MaxLimit*unitsPerSession)
+}
+
+// computeTarget returns the duration at which work with cost changes the limit in neither direction.
+func (l *Limiter) computeTarget(cost Cost) time.Duration {
+	// The work itself takes longer on a cluster that can run little of it at once.
+	target := cost.Target + cost.Target*smallLimit*unitsPerSession/time.Duration(l.limit)
+	if !l.load.IsBusy() {
+		return relaxedTargetFactor * target
+	}
+	extension := max(min(relaxedTargetFactor*target, maxRelaxedDuration-l.computeTransitTime())-target, 0)
+	if l.loop.Now() < l.smallFlowDeadline {
+		fraction := (shortQueuePercent - l.meanUtilization) / (shortQueuePercent - busyPercent)
+		extension = time.Duration(float64(extension) * min(max(fraction, 0), 1))
+	}
+	return target + extension
 }

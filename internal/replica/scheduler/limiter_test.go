@@ -12,7 +12,7 @@ import (
 
 var (
 	sessionCost = Cost{Weight: 1, Target: 140 * time.Millisecond}
-	disputeCost = Cost{Weight: 3, Target: 360 * time.Millisecond}
+	disputeCost = Cost{Weight: 3, Target: 280 * time.Millisecond}
 )
 
 // fixture is a limiter in virtual time, and the Load that it sees.
@@ -98,7 +98,12 @@ func (m *model) runWorkload(w workload, duration time.Duration) (rate float64, p
 		}
 		busyTime += step * time.Duration(min(runnableCount, 1))
 		if m.loop.Now()%reportInterval == 0 {
-			m.isBusy, busyTime = !w.isLoadHidden && IsSaturated(int(100*busyTime/reportInterval), m.isBusy), 0
+			percent := int(100 * busyTime / reportInterval)
+			if w.isLoadHidden {
+				percent = 0
+			}
+			m.RecordUtilization(percent)
+			m.isBusy, busyTime = IsSaturated(percent, m.isBusy), 0
 		}
 		m.sessions = slices.DeleteFunc(m.sessions, func(s *modelSession) bool {
 			if s.cpuLeft > 0 {

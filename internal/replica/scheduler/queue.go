@@ -56,6 +56,9 @@ type flowQueue struct {
 
 func (q *queue) getClass(priority Priority) *class { return &q.classes[priority-PriorityDue] }
 
+// countBacklog returns the number of queued permits, without the speculations.
+func (q *queue) countBacklog() int { return q.length - q.getClass(PrioritySpeculation).length }
+
 // CountQueued returns the number of permits of flow that wait with priority.
 func (l *Limiter) CountQueued(flow string, priority Priority) int {
 	if waiting := l.queue.getClass(priority).flows[flow]; waiting != nil {

@@ -10,6 +10,9 @@ const (
 	smallFlowDivisor         = 16
 	// initialSpeculationLimit is also how far an unused limit rises.
 	initialSpeculationLimit = 24
+	// While other work queues, speculation fills the cores only to backlogPercent. The cluster then stays idle, so that
+	// the limit for that work rises quickly.
+	backlogPercent = 50
 )
 
 // speculationLimit bounds the number of running speculations, so that they use idle cores and no others.
@@ -18,18 +21,18 @@ type speculationLimit struct {
 	runningCount int
 }
 
-// RecordUtilization must be called with each measurement of the CPU utilization of the cluster's busiest role, in
-// percent. The limit on speculations settles where that is busyPercent. It changes by the square root of the ratio,
+// adjustLimit takes the CPU utilization in percent. The limit changes by the square root of the ratio to the target,
 // because a measurement is about two intervals old, and larger steps oscillate.
-func (l *Limiter) RecordUtilization(percent int) {
-	s := &l.speculation
-	maxLimit := max(initialSpeculationLimit, 3*s.runningCount)
-	if percent > busyPercent {
-		maxLimit = s.runningCount + reservedSpeculationCount
+func (s *speculationLimit) adjustLimit(percent int, hasBacklog bool) {
+	targetPercent, maxLimit := busyPercent, max(initialSpeculationLimit, 3*s.runningCount)
+	if hasBacklog {
+		targetPercent = backlogPercent
 	}
-	s.limit *= math.Sqrt(busyPercent / float64(max(percent, 1)))
+	if percent > targetPercent {
+		maxLimit = 2*s.runningCount + reservedSpeculationCount
+	}
+	s.limit *= math.Sqrt(float64(targetPercent) / float64(max(percent, 1)))
 	s.limit = max(min(s.limit, float64(maxLimit)), reservedSpeculationCount)
-	l.scheduleDispatch()
 }
 
 func (l *Limiter) canSpeculate(flow usage) bool {

@@ -47,6 +47,17 @@ func TestSpeculationStaysWithinTheLimitAndYieldsToRequests(t *testing.T) {
 	requireRunningCount(t, speculations, 0)
 }
 
+func TestSpeculationTakesFewerCoresWhileRequestsQueue(t *testing.T) {
+	for queuedCount, expectedCount := range []int{initialSpeculationLimit - reservedSpeculationCount, 0} {
+		f := newLargeFlowFixture()
+		for range queuedCount {
+			f.EnqueueWork(Work{Cost: sessionCost, CanStart: func() bool { return false }}, PriorityLive, nil)
+		}
+		f.reportUtilization(60, 1)
+		requireRunningCount(t, f.enqueueWork("large", disputeCost, PrioritySpeculation, 50), expectedCount)
+	}
+}
+
 func TestUnusedSpeculationLimitDoesNotGrow(t *testing.T) {
 	f := newLargeFlowFixture()
 	f.reportUtilization(0, 100)

@@ -11,7 +11,7 @@ import (
 // The costs of a session's unanimous attempt and of its dispute. See journal/scheduler.md.
 var (
 	sessionCost = scheduler.Cost{Weight: 1, Target: 140 * time.Millisecond}
-	disputeCost = scheduler.Cost{Weight: 3, Target: 360 * time.Millisecond}
+	disputeCost = scheduler.Cost{Weight: 3, Target: 280 * time.Millisecond}
 )
 
 const (
