@@ -1,5 +1,7 @@
 # The replicas' processor time per key
 
+> **Superseded in part** by [summed-proofs](summed-proofs.md), [dispute-verification](dispute-verification.md): the estimate for the sum of proofs, and the profile of a replica.
+
 ## Problem
 
 On separate machines, five 2-core replicas limit the cluster while the pool is mostly idle: 305 to 390 keys a second against a target of 500, and about 70 against 170 with ten selectively silent operators of 300. Shares of the replicas' profile, with 70% secp256k1:

@@ -1,5 +1,7 @@
 # One scheduler
 
+> **Superseded in part** by [waiting-sessions](waiting-sessions.md): speculation, the weight of a waiting session, and the length of queues.
+
 ## Problem
 
 At cb8afe3, scheduling was written five times: for coordinators, dispute runners, verifiers, signing and admission. Each part had its own estimate of distance and of load, and they disagreed.
