@@ -226,12 +226,13 @@ func (l *Limiter) canRun(work *Work, priority Priority) bool {
 	if priority == PrioritySpeculation {
 		return l.canSpeculate(flow) && l.canRun(work, PriorityDue)
 	}
-	totalLoad, flowLoad := l.total.running, flow.running
+	// The allowance is for paused work, so it raises no overdraft of running work.
+	totalLoad, flowLoad, canOverdraw := l.total.running, flow.running, l.total.running < maxOverdraftFactor*capacity
 	if priority != PriorityDue {
 		totalLoad, flowLoad = totalLoad+l.total.reserved, flowLoad+flow.reserved
 		capacity += l.pauses.allowance
 	}
-	isBelowShare := flowLoad*len(l.flows) < capacity && l.total.running < maxOverdraftFactor*capacity
+	isBelowShare := flowLoad*len(l.flows) < capacity && canOverdraw
 	return (totalLoad < capacity || isBelowShare && priority <= PriorityLive) && (work.CanStart == nil || work.CanStart())
 }
 

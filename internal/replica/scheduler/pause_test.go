@@ -57,3 +57,17 @@ func TestResumedWorkIsReplacedAsItEndsAndItsPauseLowersNoLimit(t *testing.T) {
 		t.Fatalf("the limit is %d units after fast work with a long pause, expected an increase", f.limit)
 	}
 }
+
+func TestPausedWorkOfOneFlowRaisesNoOverdraftOfAnother(t *testing.T) {
+	f := newFixture()
+	for range 1000 {
+		f.AcquirePermit(Work{Flow: "waiting", Cost: sessionCost}).Pause()
+	}
+	f.runTicks(time.Minute)
+	requests := f.enqueueWork("burst", sessionCost, PriorityLive, 1000)
+	requireRunningCount(t, requests, maxOverdraftFactor*InitialLimit)
+	due := f.enqueueWork("waiting", disputeCost, PriorityDue, 1)
+	requests[0].Cancel()
+	f.loop.Advance(0)
+	requireRunningCount(t, due, 1)
+}
