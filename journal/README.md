@@ -127,4 +127,5 @@ Each file records one design decision: the problem, the options with their figur
 | [protocol-review](protocol-review.md) | Review of the protocol | [two-verifiers](two-verifiers.md) |
 | [one-replica-review](one-replica-review.md) | Review against one compromised replica | |
 | [version-4-review](version-4-review.md) | Review of pins, deal probes and the cheaper disputes | |
+| [speed-review](speed-review.md) | Review of the public field, the skipped verifications and the paused permits | |
 | [independent-followers](independent-followers.md) | Followers that do not depend on the leader | |
