@@ -39,12 +39,35 @@ The gains are those of the traced phase, in the same kind of run.
 | Batches of three instead of seven, unless the cluster is busy | The last batch: 12.1 ms, then 5.5 on the runner; 13.3, then 8.8 on the second replica. Verifying takes 14% more processor time |
 | The SDK verifies new credentials in parallel | From the commit to the client: 19 ms, then 9 with the parallel record. Credentials were 62% of the client's time in a new pool |
 | Tables are built at the start | 6 ms of an operator's first proof, and 5 ms or more of a coordinator's or replica's first session |
-| One delay estimate per phase, which ignores what the floor covers | From the last dealing to the delay report: the third longest of 30 was 33 ms, then 21 of 24 |
+| One delay estimate per phase, which ignores what the floor covers | From the last dealing to the delay report: the third longest was 35 ms of 30 sessions, then 21 ms of 24 |
 | A dealer that the size limit has left out replaces no signed draft | 19 ms in the sessions in which colluders accept each other at the deadline |
 
 `parallel.RunEach` waits for its items, not for its goroutines, so a saturated process computes them itself and gains no queueing delay.
 
 **The grace period multiplied noise by four.** With f faulty members, q is the delay of the slowest honest one. The grace period is the recent upper bound minus q, up to 3q. Colluders that dealt just within the floor raised that bound, and so did the dealings for the endorsements, so it was always 3q. The price of two estimates is that each converges half as fast: with 80 ms round trips and a silent member, the slowest key of a cold test took 730 ms instead of 696. Our first version dropped the samples within the floor, converged four times more slowly, and failed that test. Honest sessions had 6 and 5 disputes in about 2,000 at saturation, before and after that version, and none at 120 keys a second.
+
+## All changes together
+
+Commit d6917cf with the new `worst-delay` strategies, alternately with that plus only the changes above. Cells are in ms.
+
+| workload | p50 before | p50 after | p99 before | p99 after |
+|---|---|---|---|---|
+| `peak-worst-delay`, 136 keys, on 32 cores that ran nothing else | 320; 317; 320 | 313; 311; 313 | 368; 360; 349 | 328; 328; 334 |
+| flood at 3 keys a second, 21 keys, beside other work | 131; 138; 136 | 83; 86; 110 | 163; 169; 188 | 105; 109; 207 |
+
+The other work grew during the last flood run, which was not traced. The changes' own effect on a saturated cluster was not measured.
+
+Single runs at 279a8ea, which also has faster secp256k1 arithmetic, beside a light load. The last three scenarios were shortened to about a minute.
+
+| scenario | keys | p50 | p99 |
+|---|---|---|---|
+| `flood-every-committee` | 77 | 77 | 145, not traced. A traced run of 51 keys had 91 |
+| 30 operators silent, late or withholding, at 5 keys a second | 317 | 297 | 319 |
+| `peak-changing-tactics` | 72 | 299 | 331 |
+| `peak-mixed-behaviors` | 56 | 301 | 326 |
+| `peak-always-silent`, second phase | about 50 | 31 | 44 |
+
+None excluded an honest dealer.
 
 ## The worst strategies afterwards
 
