@@ -29,14 +29,17 @@ func (a *pauseAllowance) updateAllowance(now time.Duration, limit int) {
 	}
 }
 
-// Pause must be called when running work starts to wait for something other than a processor. The time until Resume
-// does not count toward its duration, and it delays no due work. Like Resume, it ignores a permit in another state.
+// Pause must be called when running work, or the work before a reservation, starts to wait for something other than a
+// processor. The time until Resume does not count toward its duration, and it delays no due work. Like Resume, it
+// ignores a permit in another state.
 func (p *Permit) Pause() {
-	if p == nil || p.state != stateRunning {
+	if p == nil || p.state != stateRunning && p.state != stateReserved {
 		return
 	}
 	l := p.limiter
-	l.running.Remove(p.element)
+	if p.state == stateRunning {
+		l.running.Remove(p.element)
+	}
 	p.pauseTime = l.loop.Now()
 	p.setState(statePaused, p.weight)
 	l.pauses.allowance = max(l.pauses.allowance, min(l.pauses.pausedWeight, freePausedWeight))

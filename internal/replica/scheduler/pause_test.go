@@ -71,3 +71,11 @@ func TestPausedWorkOfOneFlowRaisesNoOverdraftOfAnother(t *testing.T) {
 	f.loop.Advance(0)
 	requireRunningCount(t, due, 1)
 }
+
+func TestPausedReservationDelaysNoRequest(t *testing.T) {
+	f := newFixture()
+	for range InitialLimit {
+		f.ReserveCapacity(Work{Cost: disputeCost}, 1).Pause()
+	}
+	requireRunningCount(t, f.enqueueWork("", sessionCost, PriorityLive, 1000), InitialLimit)
+}

@@ -20,6 +20,7 @@ func (m *manager) waitForMembers(s *session, wait time.Duration) {
 		s.cancelCoordinatorHedges()
 		r := s.request
 		r.permit.Pause() // Its duration so far depends only on the t-th answers.
+		r.reservation.Pause()
 		r.speculation = m.limiter.EnqueueWork(m.newDisputeWork(r), scheduler.PrioritySpeculation, func() {
 			r.permit.Cancel()
 			r.permit, r.speculation = r.speculation, nil
