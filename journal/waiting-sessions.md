@@ -59,3 +59,6 @@ Both sides have the [repaired load reports](handover-cascade.md). The earlier st
 - **One report above 80% cut the limit on speculations to the number that ran,** which made the step at 20 keys a second. It now cuts it to twice that.
 - **Speculation made the cluster busy while requests queued,** and a busy cluster raises its limit slowly: 8 s instead of 3 on 2-core replicas. It now fills the cores only to 50% while other work queues.
 - **The small tenant's median rose** from about 450 to 650 ms, because a session that becomes a dispute no longer gives a sample. The dispute's target fell from 360 to 280 ms. A fixed target that low leaves cores idle where a dispute's timers take longer, so the extension of the target now follows the utilization. Switching it at 90% oscillated in the model, at 86 to 89% of the peak rate; a mean of ten reports does not.
+- **The reservations of waiting sessions filled the limit.** With one liar per committee, each reserved a whole dispute for 1.5 s, the cores were half idle for 8 s, and the limit then rose to 860. They are now paused with the session: 81 against 99 keys a second in `one-faulty-saturated` (single runs).
+- **Speculation excluded honest members that were only queued.** In `slowness-70-percent`, 550 sessions became disputes, which made more members late, and 0.14% were excluded; the limit is 0.1%. A speculation now waits for up to 300 ms as the utilization rises from 50% to 80%: 49 disputes and 0.03% (single runs).
+- **A slow member on a wide network lowered the limit of an idle cluster,** because the coordinator's grace period covered its delay, so the session never paused. An idle cluster's target now includes the transit time a second time, fading out at 50% utilization. Without the fading, the model oscillated at saturation.

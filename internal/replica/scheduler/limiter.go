@@ -328,13 +328,18 @@ func (l *Limiter) adjustLimit(p *Permit) {
 func (l *Limiter) computeTarget(cost Cost) time.Duration {
 	// The work itself takes longer on a cluster that can run little of it at once.
 	target := cost.Target + cost.Target*smallLimit*unitsPerSession/time.Duration(l.limit)
-	if !l.load.IsBusy() {
-		return relaxedTargetFactor * target
+	transitTime := l.computeTransitTime()
+	if !l.load.IsBusy() { // On a wide network, the grace periods for a slow member last as long as the transit.
+		return relaxedTargetFactor*target + transitTime - l.scaleByUtilization(transitTime, 0, backlogPercent)
 	}
-	extension := max(min(relaxedTargetFactor*target, maxRelaxedDuration-l.computeTransitTime())-target, 0)
+	extension := max(min(relaxedTargetFactor*target, maxRelaxedDuration-transitTime)-target, 0)
 	if l.loop.Now() < l.smallFlowDeadline {
-		fraction := (shortQueuePercent - l.meanUtilization) / (shortQueuePercent - busyPercent)
-		extension = time.Duration(float64(extension) * min(max(fraction, 0), 1))
+		extension -= l.scaleByUtilization(extension, busyPercent, shortQueuePercent)
 	}
 	return target + extension
+}
+
+// scaleByUtilization returns 0 up to a mean utilization of lowPercent, and all of duration from highPercent.
+func (l *Limiter) scaleByUtilization(duration time.Duration, lowPercent, highPercent float64) time.Duration {
+	return time.Duration(float64(duration) * min(max((l.meanUtilization-lowPercent)/(highPercent-lowPercent), 0), 1))
 }

@@ -1,6 +1,9 @@
 package scheduler
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// The last reservedSpeculationCount speculations are for the flows with at most maxSmallPermitCount permits, or at
@@ -13,6 +16,8 @@ const (
 	// While other work queues, speculation fills the cores only to backlogPercent. The cluster then stays idle, so that
 	// the limit for that work rises quickly.
 	backlogPercent = 50
+	// maxSpeculationDelay is about the duration of a speculation.
+	maxSpeculationDelay = 300 * time.Millisecond
 )
 
 // speculationLimit bounds the number of running speculations, so that they use idle cores and no others.
@@ -33,6 +38,16 @@ func (s *speculationLimit) adjustLimit(percent int, hasBacklog bool) {
 	}
 	s.limit *= math.Sqrt(float64(targetPercent) / float64(max(percent, 1)))
 	s.limit = max(min(s.limit, float64(maxLimit)), reservedSpeculationCount)
+}
+
+// ComputeSpeculationDelay returns how long late work should get before a speculation is queued. It grows as the mean
+// utilization rises from backlogPercent to busyPercent, because the work is then probably queued for a processor.
+// With a backlog, only small flows and idle cores get speculations anyway.
+func (l *Limiter) ComputeSpeculationDelay() time.Duration {
+	if l.queue.countBacklog() > 0 {
+		return 0
+	}
+	return l.scaleByUtilization(maxSpeculationDelay, backlogPercent, busyPercent)
 }
 
 func (l *Limiter) canSpeculate(flow usage) bool {

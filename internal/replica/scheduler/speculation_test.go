@@ -96,3 +96,17 @@ func TestSpeculationSettlesAtTheIdleCoresOfAnyMachine(t *testing.T) {
 		}
 	}
 }
+
+func TestSpeculationDelayGrowsWithTheUtilizationUnlessWorkQueues(t *testing.T) {
+	for percent, expected := range map[int]time.Duration{50: 0, 65: maxSpeculationDelay / 2, 90: maxSpeculationDelay} {
+		f := newFixture()
+		f.reportUtilization(percent, 20*utilizationReportCount)
+		if delay := f.ComputeSpeculationDelay().Round(time.Millisecond); delay != expected {
+			t.Errorf("the delay at %d%% is %v, expected %v", percent, delay, expected)
+		}
+		f.enqueueWork("tenant", sessionCost, PriorityLive, 100)
+		if delay := f.ComputeSpeculationDelay(); delay != 0 {
+			t.Errorf("the delay at %d%% with a backlog is %v, expected 0", percent, delay)
+		}
+	}
+}

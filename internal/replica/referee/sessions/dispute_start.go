@@ -18,20 +18,27 @@ func (m *manager) waitForMembers(s *session, wait time.Duration) {
 	if s.phase == phaseCoordinated {
 		s.phase, s.waitDeadline = phaseWaiting, m.Now()+dkg.MaxMemberWait
 		s.cancelCoordinatorHedges()
-		r := s.request
-		r.permit.Pause() // Its duration so far depends only on the t-th answers.
-		r.reservation.Pause()
-		r.speculation = m.limiter.EnqueueWork(m.newDisputeWork(r), scheduler.PrioritySpeculation, func() {
-			r.permit.Cancel()
-			r.permit, r.speculation = r.speculation, nil
-			m.startDispute(s)
-		})
+		s.request.permit.Pause() // Its duration so far depends only on the t-th answers.
+		s.request.reservation.Pause()
+		m.Schedule(m.limiter.ComputeSpeculationDelay(), func() { m.enqueueSpeculation(s) })
 	}
 	if wait == 0 || dkg.SelectIndices(s.Members, m.isOffline) != 0 {
 		m.requireDispute(s)
 		return
 	}
 	s.timer.RestartTimer(m, min(wait, s.waitDeadline-m.Now()), func() { m.requireDispute(s) })
+}
+
+func (m *manager) enqueueSpeculation(s *session) {
+	if s.phase != phaseWaiting {
+		return
+	}
+	r := s.request
+	r.speculation = m.limiter.EnqueueWork(m.newDisputeWork(r), scheduler.PrioritySpeculation, func() {
+		r.permit.Cancel()
+		r.permit, r.speculation = r.speculation, nil
+		m.startDispute(s)
+	})
 }
 
 // requireDispute queues the session's dispute, unless that is queued or has started. A certificate can still replace

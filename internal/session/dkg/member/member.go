@@ -26,8 +26,9 @@ type Host interface {
 	// ReportEvidence sends evidence to the leader at once, stores it durably, and resends it until it is settled.
 	// It may be called repeatedly for one culprit.
 	ReportEvidence(submission *message.EvidenceSubmission)
-	// ReserveRecipients durably adds recipients to those for which the operator has justified in session, if the union
-	// has at most f members. It returns recipients then, and otherwise the earlier ones, or 0 after a failure.
+	// ReserveRecipients adds recipients to those for which the operator has justified in session, if the union has at
+	// most f members. It returns recipients then, and otherwise the earlier ones, or 0 after a failure. The next periodic
+	// sync makes the set durable.
 	ReserveRecipients(session *protocol.Session, recipients protocol.IndexSet) protocol.IndexSet
 	// HasCurrentOutcomes reports whether the operator has read its outcome stream to the end.
 	HasCurrentOutcomes() bool
