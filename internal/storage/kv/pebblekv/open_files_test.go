@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
@@ -48,8 +49,16 @@ func TestOpenFilesDoNotGrowWithTheStore(t *testing.T) {
 	if metrics.BlobFiles.LiveCount <= maxOpenFileCount {
 		t.Fatalf("the store has %d blob files, expected more than %d", metrics.BlobFiles.LiveCount, maxOpenFileCount)
 	}
-	if openCount := metrics.FileCache.TableCount + metrics.FileCache.BlobFileCount; openCount > maxOpenFileCount {
-		t.Fatalf("%d files are open, expected at most %d", openCount, maxOpenFileCount)
+	// Pebble closes the evicted files in the background.
+	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+		cache := store.db.Metrics().FileCache
+		openCount := cache.TableCount + cache.BlobFileCount
+		if openCount <= maxOpenFileCount {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("%d files are open, expected at most %d", openCount, maxOpenFileCount)
+		}
 	}
 }
 
