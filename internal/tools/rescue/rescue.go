@@ -3,7 +3,6 @@ package rescue
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -49,31 +48,45 @@ func CombineShares(
 			return nil, err
 		}
 	}
-	// After a restore, one generation number can have two records.
-	type sharing struct {
-		generation  uint32
-		ledgerIndex uint64
-	}
-	sharesBySharing := make(map[sharing][]control.Share)
+	sharesByGeneration := make(map[uint32][]control.Share)
 	for _, share := range shares {
-		id := sharing{share.Generation, share.LedgerIndex}
-		sharesBySharing[id] = append(sharesBySharing[id], share)
+		sharesByGeneration[share.Generation] = append(sharesByGeneration[share.Generation], share)
 	}
 	var failures []error
-	for _, id := range slices.SortedFunc(maps.Keys(sharesBySharing), func(a, b sharing) int {
-		return cmp.Or(cmp.Compare(b.generation, a.generation), cmp.Compare(b.ledgerIndex, a.ledgerIndex))
-	}) {
+	for _, generation := range slices.Backward(slices.Sorted(maps.Keys(sharesByGeneration))) {
 		var ownPoints vss.Commitments
-		if commitments != nil && commitments.Generation == id.generation {
+		if commitments != nil && commitments.Generation == generation {
 			ownPoints = points
 		}
-		result, err := interpolateSharing(g, sharesBySharing[id], ownPoints, reportInvalid)
-		if err == nil {
+		result, err := interpolateSharing(g, sharesByGeneration[generation], ownPoints, reportInvalid)
+		if err != nil && ownPoints == nil {
+			result = interpolateByRecord(g, sharesByGeneration[generation])
+		}
+		if result != nil {
 			return result, nil
 		}
-		failures = append(failures, fmt.Errorf("generation %d: %w", id.generation, err))
+		failures = append(failures, fmt.Errorf("generation %d: %w", generation, err))
 	}
 	return nil, errors.Join(failures...)
+}
+
+// interpolateByRecord separates the shares of one generation number, which can have two records after a restore.
+// It returns nil if no record's shares yield the key. A holder that has not seen its record reports ledger index 0,
+// so each record is tried with and without those shares.
+func interpolateByRecord(g group.Group, shares []control.Share) *Result {
+	sharesByIndex := make(map[uint64][]control.Share)
+	for _, share := range shares {
+		sharesByIndex[share.LedgerIndex] = append(sharesByIndex[share.LedgerIndex], share)
+	}
+	for _, ledgerIndex := range slices.Backward(slices.Sorted(maps.Keys(sharesByIndex))) {
+		own := sharesByIndex[ledgerIndex]
+		for _, candidates := range [][]control.Share{slices.Concat(own, sharesByIndex[0]), own} {
+			if result, err := interpolateSharing(g, candidates, nil, func(control.Share) {}); err == nil {
+				return result
+			}
+		}
+	}
+	return nil
 }
 
 func decodeCommitments(g group.Group, encoded []wire.Hex, publicKey []byte) (points vss.Commitments, err error) {
