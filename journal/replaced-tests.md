@@ -288,3 +288,12 @@ A model that wrote none of them read every changed test up to 7888876, and the l
 | `TestClockReadingsAndClosingStepsFromBeforeARecoveryAreRejected`, `TestReadIndexOfAnEarlierBootConfirmsNothing`, `TestRegisteredOperatorTakesRegistrationsOnlyFromTheLeader` | As strict |
 | `TestTenantRecoversFromALeakWithTheRecoveryKeyAlone` | As strict. It waits for a precondition before any fault, and checks the shares too |
 | The import rules | Justified: the verifying packages may also import `parallel`, which imports nothing of ours |
+
+## Two later corrections
+
+Neither has had a second reviewer.
+
+| test | change | strictness |
+|---|---|---|
+| The behavior `invalid-justification` | In half of its sessions, it deals only after the first dealings are served | Stricter. A busy runner never asked it, so `cheaters-cpu-starved` failed for want of an injected cheat. The scenario is unchanged |
+| `TestOpenFilesDoNotGrowWithTheStore` | Waits for Pebble, which closes evicted files in the background | The same limit. It fails with 320 files without the bound |
