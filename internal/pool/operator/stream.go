@@ -45,6 +45,7 @@ type outcomeStream struct {
 	// pinned is the checkpoint of the stored progress, or nil if the operator lacks its signatures.
 	pinned *validity.CertifiedCheckpoint
 	audit  outcomeAudit
+	expiry supersededExpiry
 	// request is the one that is awaited or whose batch is being processed, or nil.
 	request      *message.OutcomeRequest
 	requestTime  time.Duration
@@ -285,6 +286,7 @@ func (s *outcomeStream) commitBatch(
 		s.sendRequest()
 	}
 	s.audit.sendRequestIfDue()
+	s.dropExpiredShares()
 	s.rewindForRestoredEpochs()
 	n.startRecovery()
 	n.sweepUnrecorded()
@@ -325,6 +327,12 @@ func (s *outcomeStream) rewindStream(change func(*sharestore.Transaction)) {
 // ReplayOutcomes reads the whole outcome stream again, and keeps the stored shares meanwhile.
 // With resetCheckpoint it also forgets the pinned checkpoint, to accept a ledger that was restored from a backup.
 func (n *Node) ReplayOutcomes(resetCheckpoint bool) {
+	if resetCheckpoint {
+		if err := n.shares.RestoreSuperseded(); err != nil {
+			n.stopOnError(err)
+			return
+		}
+	}
 	clear(n.stream.refusals[:])
 	n.stream.rewindStream(func(t *sharestore.Transaction) {
 		t.Progress.Cursor = 0

@@ -23,6 +23,7 @@ const (
 	prefixRecovery   = 'r' // Followed by the public key. The value is a protocol.Outcome.
 	prefixMark       = 'c' // Followed by the public key.
 	prefixUnrecorded = 'd' // See buildUnrecordedKey.
+	prefixSuperseded = 'o' // See supersedeEntry.
 	prefixRecorded   = 'k' // Followed by the public key. The value is a ledger index.
 	prefixPending    = 'n' // Followed by the session's context.
 	prefixPin        = 'p' // Followed by the public key.

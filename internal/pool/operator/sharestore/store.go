@@ -130,11 +130,10 @@ func (t *Transaction) PutEntry(entry *Entry, outcome *protocol.Outcome) error {
 			entry.State != StateStored {
 			return nil
 		}
-		t.deleteEntry(existing)
-		if existing.Generation < entry.Generation {
-			if err := t.deleteUnrecorded(entry.PublicKey); err != nil {
-				return err
-			}
+		if existing.Generation == entry.Generation {
+			t.deleteEntry(existing)
+		} else if err := t.supersedeEntry(existing); err != nil {
+			return err
 		}
 	}
 	t.markEntry(entry)
@@ -146,12 +145,11 @@ func (t *Transaction) PutEntry(entry *Entry, outcome *protocol.Outcome) error {
 	return nil
 }
 
-// DeleteSuperseded erases the entry of publicKey if it is older than the committed generation.
+// DeleteSuperseded deletes the entry of publicKey if it is older than the committed generation.
 func (t *Transaction) DeleteSuperseded(publicKey []byte, generation uint32) error {
 	existing, err := t.readCurrentEntry(publicKey)
 	if existing != nil && existing.Generation < generation {
-		t.deleteEntry(existing)
-		return t.deleteUnrecorded(publicKey)
+		return t.supersedeEntry(existing)
 	}
 	return err
 }
