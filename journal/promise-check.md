@@ -6,9 +6,37 @@ testing, not a proof or an external audit.
 
 ## Protocol version 4
 
-**At f4ec298 the check found no violation, on one machine and on nine virtual machines with power loss.** Earlier runs
-found one wrong report, which that commit fixes, and two false sentences in the manual. Each run was made once. The
-checker first raised 11 false alarms on the last two records, and was [corrected](#corrections-of-the-checker).
+Two models checked this round, one after the other. The second made its own list of promises, reviewed and extended the
+first one's programs, and made the runs of this section. [The first check](#the-first-check) is summarized below.
+
+**The second check found two faults at bf1c390, and one of them destroyed keys. Both are fixed. At b0e4b71 it found no
+violation on one machine.** Each run was made once. Its author changed some rules after seeing their reports, and nobody
+has reviewed [those changes](#dismissed-alarms).
+
+### What the runs found
+
+| fault | evidence | fix |
+|---|---|---|
+| A crash of the pool together with the referee destroyed old keys that the backup lacked, if they had just been reshared. The manual admitted such a loss only for keys from the last 5 s | A key that was 26 s old had 21 holders of generation 1 and 10 of generation 0. In a directed run, 4 of 40 keys had 13 to 16 old and 15 to 18 new shares, and could not be combined. An earlier directed run with 16 keys lost none, because the operators' sync timers were aligned | 70d3393. The directed run then had 31 old shares of all 40 keys |
+| `share combine` refused 21 valid shares of a key from just before a disaster | 20 holders had not seen its record, and reported ledger index 0. The command separated shares by that index | 7eca94b |
+
+A holder deleted its old share in the write that stored the new one, and synced that within 5 s. These were the options:
+
+| option | effect |
+|---|---|
+| Sync after each reshare's outcome | Narrows the interval to the difference between the holders' streams, but does not close it, and costs a sync per batch during a rotation. Not built |
+| Sync the new share before acknowledging | Closes it, but puts 31 syncs on each reshare's critical path: see [disaster recovery](disaster-recovery.md). Not built |
+| **Keep the old share for 15 to 30 s** | One more unsynced row per reshare and holder, and nothing for a new key. Its cost was not measured. It reveals nothing new, because the epoch secret that decrypts the row also recomputes it from the ledger |
+
+Only accepted batches of outcomes drop those rows, so they outlast an outage. A recovery makes them unrecorded shares.
+They can be exported only from then on. 200 simulation seeds with a disaster and 200 ordinary ones passed with the change.
+
+The manual also lacked three statements, which b0e4b71 adds:
+
+- A recovery does not reinstate a `choose-branch` that names a lost entry, and lists it.
+- After a power loss of the pool, the list of lost keys stays incomplete: a few holders report keys that the others lost.
+- A session that is open in the backup resumes with the same dealings. It can issue another key than the lost one, which
+  was observed. By reading, the two are then related, so an export of the lost key can expose the new one.
 
 ### Promises
 
@@ -35,12 +63,20 @@ checker first raised 11 false alarms on the last two records, and was [corrected
 | A recovery cancels running delays, and leaves the keys usable | No pending enrollment or closing takes effect. Every open key signs, although the pool had rotated after the backup |
 | Nobody uses a restored ledger unnoticed | No replica serves before the loss is accepted. A client that has seen a lost record gets no key, verdict or audit event |
 | The SDK retries | No call fails with a retryable error or takes 90 s, except across a disaster |
+| Cached vaults are never stale | All five replicas are read before and right after each reshare, closing and reopening, and after each create, including paused and partitioned ones. Each read shows the acknowledged state |
+| A minority serves no read | No read that starts during a partition succeeds on its minority side before it heals |
+| A confirmed revocation survives the next instant | Auditors are revoked and a spending key is replaced continuously until each disaster. Every confirmed one holds afterwards |
+| A revocation is confirmed only by a majority | With 20 of 40 operators paused, it is in effect and exits with status 3, also when repeated. With 21 running it succeeds, and survives a recovery with the other 19 and only two of those |
+| A damaged archive is reported | `verify-backup` exits with 1 and `restore` with 5. `backup` does not extend it, and `recover` refuses it if it is shorter than the recorded backup |
+| Exemptions and branch choices are bound to their ledger | An exemption within the backup is reinstated and completes its retirement. One beyond it is listed, and cannot be submitted again. No other record is listed |
+| Moved nodes and the protocol version survive | A moved replica and coordinator connect, although no other node's configuration names their addresses. A backup of version 3 recovers to version 4 |
 
 ### Method
 
 The programs are outside the repository. The recorder uses the SDK, the CLI, and each replica's JSON API without retries.
-The checker is in Python, with its own curve arithmetic, and imports nothing of the product. It has 71 rules. For each,
-at least one violation is planted in a real record, 74 in all, and that rule must report it.
+The checker is in Python, with its own curve arithmetic, and imports nothing of the product. It has 83 rules. In the
+record of b0e4b71, 93 violations were planted, at least one per rule, and the rule reported each. One plant had to be
+repeated: it first removed keys that an earlier recovery had lost, which that rule does not require again.
 
 A cluster has 5 replicas, 2 coordinators, a following archive, and 54 operators in 6 failure domains. Its closing and
 enrollment delays are 8 s. Ten operators and one coordinator misbehave: invalid shares, equivocation, a false accusation,
@@ -49,18 +85,63 @@ a malformed dealing, a wrong constant, an invalid partial signature, floods, sil
 1. **Faults, 50 s.** While the pool rotates, the leader is killed, paused and wiped, and two replicas' disks are rolled
    back together. Groups of 9 to 21 operators are killed, paused, wiped and rolled back, a coordinator is killed, and
    then every server. An administrator transfers the leadership.
-2. **Power loss, on nine virtual machines only.** Each replica has one core, and the pool has three machines with four.
-   All eight servers lose power, which drops unsynced writes, and later the one with a replica and the archive.
+2. **Partitions.** Four times, one or two replicas are cut off from the others, three times with the leader. Clients
+   reach both sides.
 3. **Actions.** Administrators add, rotate and revoke tenants, add and revoke auditors, admit and retire an operator,
-   rotate the pool, and replace the VRF key and themselves. Tenants enroll at once and with a delay, cancel, replace a
-   spending key, close, reopen, redraw, authorize an export and create in bulk. The first time, administrators also
-   replace the archivist, retire an operator immediately, move a coordinator, and replace its key and a replica's, and
-   a cheater is ejected.
-4. **Disaster, under load.** All replicas are killed or lose power, and the manual's procedure follows. Steps 3 and 4
-   run up to three times: with an archive that lacks all those actions, with a current archive, and, on one machine
-   only, with one surviving disk and no restore.
+   exempt a key, choose the branch, rotate the pool, and replace the VRF key and themselves. Tenants enroll at once and
+   with a delay, cancel, replace a spending key, close, reopen, redraw, authorize an export and create in bulk. The first
+   time, administrators also replace the archivist, retire an operator immediately, move a coordinator and a replica,
+   and replace the key of one of each, and a cheater is ejected.
+4. **Disaster, under load,** and then the manual's procedure. Steps 3 and 4 run four times: with an archive that lacks
+   the actions; with a current one; with one that lacks them while all operators crash too; and with one surviving disk.
+
+A second program follows the rarer procedures on 40 operators, with a few creates a second and two of three
+administrators. It asserts each exit status, and after each recovery that every key is unchanged and signs, or is listed.
+No violations were planted in its record. A disaster follows each of the first four and the last:
+
+- An upgrade from the real cb8afe3, `set-protocol-version`, `approve-certificate`, a P-256 recovery key, and `share combine`.
+- Revocations with half of the pool paused.
+- `exempt-keys` for a key that cannot move, and a replacement with an offline recovery key.
+- A rotation, its erasures, and a damaged archive.
+- `recover --intact`.
+- A real fork by a lying replica, `recover --source` and `choose-branch`.
 
 ### Every run
+
+| commit | setting | recoveries | calls | keys | disputed generations | signatures | shares | verdicts | lost keys | violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| bf1c390 | one machine | 4 | 65,967 | 1,373 | 1,133 of 5,077 | 5,914 | 4,290 | 7 | 353 | **1** |
+| 7eca94b with the change of 70d3393 | one machine | 4 | 66,180 | 1,428 | 1,193 of 5,248 | 5,926 | 4,482 | 7 | 412 | 0 |
+| b0e4b71 | one machine | 4 | 63,978 | 1,366 | 1,075 of 4,959 | 5,741 | 4,359 | 7 | 396 | 0 |
+
+Calls include refusals and connection errors, which are over a quarter of them. Lost keys are acknowledged keys that the
+restored ledger lacks. All were listed, except 4, 1 and 1 from the last 5 s before the pool crashed too, as the manual
+allows. Six to 13 per run were exported. A current archive lost at most two keys, acknowledged at most 57 ms before the
+disaster. The run at b0e4b71 had 10,265 reads around changes, 258 of a minority, and 111 confirmed revocations and
+replacements. Its slowest ejection took 128 ms, and its slowest SDK call outside a disaster 10.1 s. The machine was
+shared, with a load average of 100 to 300 on 32 cores.
+
+| commit | the rarer procedures | recoveries | commands | violations |
+|---|---|---|---|---|
+| bf1c390 | Stopped at `share combine` | 1 | 121 | **1** |
+| bf1c390 | Without `share combine` | 6 | 846 | 0, and two dismissed alarms |
+| 7eca94b | All | 6 | 1,158 | 0 |
+| b0e4b71 | All | 6 | 1,063 | 0 |
+
+### Dismissed alarms
+
+| alarm | why it was dismissed | change |
+|---|---|---|
+| An archivist's probe failed | Its profile had the moved replica's old address | The recorder updates it |
+| The moved replica had the wrong address | `status` shows the API's address, and the rule expected the link's | The rule expects the API's |
+| A recovery called its list incomplete | Remnants of the keys that the pool's crash had lost, one recovery earlier. The report is true | From that crash on, the rule only requires that every operator responded |
+| A key was listed as lost, and later existed | Its session was open in the backup and issued it again, and it was reshared before a client read it | The rule no longer needs a read of generation 0 |
+| An exemption beyond the backup was reinstated, and could be submitted again | The only entry in between was reinstated too, so the ledger had the signed root again | The procedure puts a record in between that no recovery repeats |
+| In a record of the first check, an export gave 17 and 12 shares of two generations | All exports of the first preceded those of the second, so a reshare fell in between | None |
+
+### The first check
+
+Another model made these runs, with 71 of the rules, at most three recoveries, no partition, and without the rarer procedures.
 
 | commit | setting | recoveries | calls | keys | disputed generations | signatures | shares | verdicts | lost keys | violations |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -72,51 +153,32 @@ a malformed dealing, a wrong constant, an invalid partial signature, floods, sil
 | f4ec298 | one machine, twice the rate | 3 | 54,190 | 1,347 | 1,053 of 4,060 | 5,600 | 5,140 | 7 | 206 | 0 |
 | f4ec298 | nine virtual machines | 2 | 31,939 | 850 | 528 of 2,218 | 2,222 | 3,024 | 7 | 196 | 0 |
 
-Calls include refusals and connection errors, which are a quarter to a half of them. Lost keys are acknowledged keys that
-the restored ledger lacks: all were listed, and six to eight per run were exported. With a current archive a run lost at most
-three for good, acknowledged at most 129 ms before the disaster. The slowest ejection took 292 ms, and the slowest SDK call outside a
-disaster 7.6 s. The single machine was shared and busy. An earlier start was abandoned after 30 s, because the
-recorder could not copy a disk with a socket in it.
+At bf6aae1, `referee recover` called its list incomplete, because four operators still held the superseded generation of
+a listed key; f4ec298 fixes that. At 737098e, two sentences of the manual promised too much, and were corrected. `Sign`
+continues on a restored ledger for a cached key that the ledger has kept, and a session that is open in the backup can
+issue a lost key again.
 
-### What the runs found
+That checker's author corrected nine rules after seeing their reports. The last four explain its 11 alarms at
+f4ec298. The second model reviewed all nine, and repeated the check of both records of f4ec298 with its own rules.
 
-At bf6aae1, `referee recover` called its list incomplete in three recoveries, although every operator had responded. Four
-operators still held the superseded generation of a lost key that was listed, and it counted as an unconfirmed key. The
-checker had no rule for that: the recorder's long wait showed it. f4ec298 fixes it, with a test, and the same disks then
-gave a complete list.
-
-The violations at 737098e were two sentences of the manual that promised more than the product does. Neither lost data
-or returned a wrong key or signature, so the manual was corrected and the code was not. The checker now follows the
-corrected sentences, so later runs would not count these cases.
-
-| manual | observed | why the behavior stays |
-|---|---|---|
-| A restored ledger refuses every request of a client that has seen a lost record | `Sign` succeeded five times, for keys that the SDK had cached and the ledger had kept | The checkpoint exists so that no vault gets a second key unnoticed, and every call that returns a key compares it. `Sign` names the public key, and is refused for a lost one |
-| A create for the vault of a lost key issues a different key | One key was listed as lost, and then issued again with the same public key. Its session was open in the backup, and resumed | No client had received it before. It signed, and its vault never had another key |
-
-### Corrections of the checker
-
-Its author corrected these rules after seeing their reports, and nobody reviewed that. The last four are from f4ec298.
-
-- It expected the CLI to print a restore as an event, although the manual says that it is a warning.
-- It expected a repeated request ID to succeed for a key that the recovery had lost.
-- It separated a lost key's shares by ledger index, which is 0 for a holder that has not seen the record.
-- It required a cheater's report of the delivery, but one was ejected 30 ms after its cheat, before that report.
-- It took the session of an invalid partial signature, which is that of the key, for one in which the signer had cheated.
-- It expected signatures from a lost key in the 3 s before its session, which was open in the backup, issued it again.
-- It took such a resumed session, when that issued a different key, for a second draw of the same committee.
-- It verified a new client's signature against that vault's lost key. The signature is valid under the new one.
-- It dated all pages of a listing after the recovery, although the call began before the disaster. One showed a running
-  closing, which reads after the recovery showed as canceled.
+| correction | review |
+|---|---|
+| The CLI prints a restore as a warning | Right. A removed warning is reported |
+| A repeated request ID need not succeed for a lost key | Right |
+| Shares are not separated by ledger index, which can be 0 | Right, but **`share combine` had the same error**, and the correction hid that |
+| A verdict can precede the cheater's report of the delivery | Right. A verdict before any cheat is still reported |
+| An invalid partial signature names the key's session, in which the signer did not cheat | Right |
+| A lost key need not sign before its session issues it again | Right. A refusal for a retained key is still reported |
+| A resumed session is no second draw | Too wide: equal session IDs sufficed. It now needs the same vault, and a recovery that lost the first key |
+| A new client's signature is verified under the vault's current key | Too wide: it applied to every vault. It now needs a lost first key |
+| A listing that began before the disaster can show a running closing | Right. A later read that shows one is still reported |
 
 ### Not checked
 
-- 300 operators, saturation, partitions, packet loss, full, slow or corrupt disks, clock jumps, and runs of over 15 minutes.
-- A lying replica, forks, and so the pins' defense against a compromised referee. The cheaters and their log are the testbed's.
-- The cost of disputes. The record shows that disputed keys are valid, but not whether a runner was busy.
-- Recoveries after `exempt-keys`, `choose-branch`, `set-protocol-version` or a replica's `set-address`; a quorum of several
-  administrators; P-256 and offline recovery keys; unpinned keys of enrolled tenants; upgrades; the console.
-- Damaged or outdated archives, `--intact`, and operators that lose power during a disaster.
+- 300 operators, saturation, packet loss, full, slow or corrupt disks, clock jumps, and runs of over 10 minutes.
+- A lying replica under load, and so the pins' defense against a compromised referee. The cheaters and their log are the testbed's.
+- A recovery that stays at version 3, `--accept-erased-secrets`, `operator rotate`, `replay`, `backup` and `restore`, address
+  lookups, and the console. The rarer procedures ran on one machine only.
 - Secrecy, key bias, the soundness of the proofs, and erasure on raw disks. `keyforge-verify` is the project's own.
 
 ## Protocol version 3
