@@ -27,7 +27,7 @@ We compared heap profiles, each taken after a collection, of two local clusters:
 
 The last was a fault. A broadcast takes one buffer per link from a `sync.Pool`, so the collector never empties that pool, and each buffer grows to the largest batch that it has ever held. Large batches go to operators that catch up after a fault. The transport now keeps at most 32 buffers above 16 KiB. With 300 operators, a failure domain paused every 16 s and only 20 to 75 keys a second, the send buffers held 15 to 42 MB before (with one sample of 2 MB), and 3 to 8 MB after. The second run had the lower rate, because the machine was busier.
 
-We did not repeat the original run with heap profiles, so the share of each cause in its 230 MB is unknown. [Scaling](../docs/scaling.md) has the run after both changes.
+We did not repeat the original run with heap profiles, so the share of each cause in its 230 MB is unknown. [Scaling](../docs/scaling.md) has the run after both changes. There the resident set levelled off at about 780 MB, and the profiles showed further caches of fixed size: the verifiers' decoded dealings of up to 256 sessions per runner, and the encoded outcomes.
 
 ## The Raft log's files
 

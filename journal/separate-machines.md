@@ -30,4 +30,26 @@ At b4696d1, verifying justifications was 37% of the replicas' time, combining pa
 
 During 30 minutes at saturation, the replicas' descriptors grew by 60 to 160 and their memory by about 230 MB. The store's open files and caches would explain both, but we did not check that, and the run is too short to show a plateau.
 
-The p99 across three sites was 1,012 ms, against 763 ms at 2f5041f in runs of 45 s on twice as many pool machines with twice the cores. 5.6% of the sessions were disputed although every operator was honest. We did not run the old build on the same machines, so this may be a regression.
+The p99 across three sites was 1,012 ms, against 763 ms at 2f5041f in runs of 45 s on twice as many pool machines with twice the cores. 5.6% of the sessions were disputed although every operator was honest. We did not run the old build on the same machines, so this may be a regression. Later runs with the leader at the client's site had 723 to 780 ms, and at most 4 disputes in 467 keys. [Another entry](replica-memory.md) explains the growth.
+
+## A slow leader
+
+The runs at bf1c390 moved the leader to the first replica, so that all would be comparable. That machine turned out to be the worst of the five, with 10 to 20% steal time. The move failed in the first healthy run, which issued 484 keys a second under another leader, against 309 and 350 under that one. We noticed this after ten runs, and kept the leader for the rest.
+
+To tell a regression from the hardware, we ran d6917cf once per workload on the same machines, starting with the same leader:
+
+| workload | bf1c390 | d6917cf |
+|---|---|---|
+| Healthy | 309; 350 | 414 |
+| 10 `selectively-silent` | 67; 71; 68 | 63 |
+
+So these machines are slower than those that gave 515 and 90. The comparison is not clean, because d6917cf handed over to another replica in both runs. That shows a cost of ending the cascade of handovers: a saturated leader on a slow machine now stays, and the followers idle. A leader would have to compare its speed with its peers' to do better. The cheaper disputes since d6917cf show no clear gain under such a leader.
+
+## 1,000 machines
+
+The first run, at cb8afe3, had a median of 236 ms and a slowest key of 705 ms at 4,000 keys an hour, a burst of 1,088,000 keys an hour, and 4.9 s when the leader and 99 machines failed. The second, at bf1c390, had 104 ms, 660 ms, 1,316,000 and 4.2 s. We did not find out why the burst halves within 30 s on mostly idle replicas. The open sessions fell from 369 to 255 meanwhile, which points at the limiter.
+
+## Mistakes in the method
+
+- We gave each run of the scale-out series 52 s, but the client needs over a millisecond per key for its final check. The next cluster replaced the first under it, and those runs have a rate but no complete check. Two runs left no report.
+- `audit-shares --profile` lists every key on every machine, each from the leader, at 900 to 1,600 keys a second. Six machines had not finished a million keys after ten minutes. `export-keys` lists them once, and on 1,000 machines we also split its file by machine.
