@@ -64,3 +64,9 @@ The [review](restore-review.md) later added the recorded backup and the recoveri
 - The submitting command does not wait for the operators' copies. That would block an emergency revocation while the pool is unreachable.
 - Followers do not refuse to serve if the leader omitted a record. A follower can honestly have one that the leader lacks, and would stay closed for good. The listing shows such records instead.
 - A member completes its last share under the latest VRF key. If that key was replaced within the half second between a key's record and its outcome, and all replicas died in the same half second, the share is wrong. The descriptor does not name its VRF key.
+
+## An operator that misses the recovery
+
+Seed 118713 with a lying replica, at bf1c390, cut an operator off for half a second while the replicas broadcast the record of the recovery. It took the restored ledger for a fork, stopped, and was observed as offline, although its links were healthy again. The next broadcast, 10 s later, resolved that, and with this one check disabled every key of the seed signed. It was the only violation in 20,000 seeds, of which 7,619 had a disaster.
+
+A replica now also sends its certified actions at the start of each outcome stream. An operator that refuses a ledger starts a new stream on another replica, so it learns of the recovery within a second. We preferred that to a shorter interval, which would cost every operator for years.

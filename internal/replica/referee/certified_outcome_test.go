@@ -134,3 +134,19 @@ func TestRestartedReplicaSendsTheCertifiedAddress(t *testing.T) {
 		t.Fatal("the replica sent no certified action")
 	}
 }
+
+// An operator that has missed the record of a recovery would otherwise stop for a fork until the next broadcast.
+func TestEachNewOutcomeStreamGetsTheCertifiedActionsOnce(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.RequireSuccess(c.SubmitAction(&record.SetAddress{Node: c.Genesis.Coordinators[0].Name, Address: "127.0.0.1:1"}))
+	c.Loop.Advance(time.Second)
+	c.Sent = nil
+	for _, streamID := range []uint64{1, 1, 3} {
+		c.Followers[0].HandleMessage(c.Genesis.Operators[0].SigningKey,
+			&message.CertifiedOutcomeRequest{OutcomeRequest: message.OutcomeRequest{StreamID: streamID}})
+	}
+	c.Loop.Advance(refereetest.NetworkDelay)
+	c.RequireEqual("the number of certified actions", len(slices.DeleteFunc(c.Sent, func(m *refereetest.Message) bool {
+		return !refereetest.HasType[*message.CertifiedAction](m)
+	})), 2)
+}

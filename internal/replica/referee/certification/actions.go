@@ -26,11 +26,14 @@ type actionRelay struct {
 	timer     eventloop.Timer
 	// revision increases with each change, which makes running work obsolete.
 	revision uint64
+	// streamIDs holds the ID of each operator's latest outcome stream.
+	streamIDs map[signature.PublicKey]uint64
 }
 
 // StartActionRelay starts the machine by which every replica sends message.CertifiedAction.
 func StartActionRelay(c *Context) {
-	r := &actionRelay{Context: c, indexBySubject: make(map[string]uint64)}
+	r := &actionRelay{Context: c, indexBySubject: make(map[string]uint64),
+		streamIDs: make(map[signature.PublicKey]uint64)}
 	machine.HandleEvent(c, r.loadActions)
 	machine.HandleEvent(c, func(event machine.Committed) {
 		for _, result := range event.Results {
@@ -44,6 +47,13 @@ func StartActionRelay(c *Context) {
 	machine.HandleEvent(c, func(peer machine.Connected) {
 		if peer.Role != machine.RoleReplica {
 			r.sendActions(peer.Key)
+		}
+	})
+	// An operator that has missed a recovery takes the restored ledger for a fork, and starts a stream elsewhere.
+	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, request *message.CertifiedOutcomeRequest) {
+		if r.streamIDs[from.Key] != request.StreamID {
+			r.streamIDs[from.Key] = request.StreamID
+			r.sendActions(from.Key)
 		}
 	})
 }
