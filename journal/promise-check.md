@@ -10,7 +10,8 @@ Two models checked this round, one after the other. The second made its own list
 first one's programs, and made the runs of this section. [The first check](#the-first-check) is summarized below.
 
 **The second check found two faults at bf1c390, and one of them destroyed keys. Both are fixed. At b0e4b71 it found no
-violation on one machine.** Each run was made once. Its author changed some rules after seeing their reports, and nobody
+violation on one machine, and no wrong response or loss on nine virtual machines with power loss.** There, one replica
+[stopped on a corrupt file](#a-replica-that-panicked), which the recorder probably caused. Each run was made once. Its author changed some rules after seeing their reports, and nobody
 has reviewed [those changes](#dismissed-alarms).
 
 ### What the runs found
@@ -37,6 +38,17 @@ The manual also lacked three statements, which b0e4b71 adds:
 - After a power loss of the pool, the list of lost keys stays incomplete: a few holders report keys that the others lost.
 - A session that is open in the backup resumes with the same dealings. It can issue another key than the lost one, which
   was observed. By reading, the two are then related, so an export of the lost key can expose the new one.
+
+### A replica that panicked
+
+On the virtual machines, a replica panicked inside Pebble 2.1.7 with `unknown metadata type: <nil>`, 34 s after all
+servers had lost power. Pebble does that when a blob file is corrupt at its opening, before it calls our handler. The
+other four kept serving, and no response was wrong.
+
+The recorder had copied that replica's data directory without a sync 43 s before the power loss, and had put the copy
+in its place. The replica had restarted 3 s before the copy, which flushes tables and blob files. So the power loss
+probably emptied a copied file. **That is inferred:** the disk was wiped by the next disaster, and the run was not
+repeated. A corrupt file should stop its node, but this panic does not name the file. That is not fixed.
 
 ### Promises
 
@@ -75,7 +87,7 @@ The manual also lacked three statements, which b0e4b71 adds:
 
 The programs are outside the repository. The recorder uses the SDK, the CLI, and each replica's JSON API without retries.
 The checker is in Python, with its own curve arithmetic, and imports nothing of the product. It has 83 rules. In the
-record of b0e4b71, 93 violations were planted, at least one per rule, and the rule reported each. One plant had to be
+local record of b0e4b71, 93 violations were planted, at least one per rule, and the rule reported each. One plant had to be
 repeated: it first removed keys that an earlier recovery had lost, which that rule does not require again.
 
 A cluster has 5 replicas, 2 coordinators, a following archive, and 54 operators in 6 failure domains. Its closing and
@@ -95,6 +107,10 @@ a malformed dealing, a wrong constant, an invalid partial signature, floods, sil
 4. **Disaster, under load,** and then the manual's procedure. Steps 3 and 4 run four times: with an archive that lacks
    the actions; with a current one; with one that lacks them while all operators crash too; and with one surviving disk.
 
+On nine virtual machines, each replica has one core, and the pool has three machines with four. All eight servers lose
+power after step 1, which drops unsynced writes. There are two partitions, the first three disasters are power losses,
+and the fourth is omitted.
+
 A second program follows the rarer procedures on 40 operators, with a few creates a second and two of three
 administrators. It asserts each exit status, and after each recovery that every key is unchanged and signs, or is listed.
 No violations were planted in its record. A disaster follows each of the first four and the last:
@@ -113,12 +129,14 @@ No violations were planted in its record. A disaster follows each of the first f
 | bf1c390 | one machine | 4 | 65,967 | 1,373 | 1,133 of 5,077 | 5,914 | 4,290 | 7 | 353 | **1** |
 | 7eca94b with the change of 70d3393 | one machine | 4 | 66,180 | 1,428 | 1,193 of 5,248 | 5,926 | 4,482 | 7 | 412 | 0 |
 | b0e4b71 | one machine | 4 | 63,978 | 1,366 | 1,075 of 4,959 | 5,741 | 4,359 | 7 | 396 | 0 |
+| b0e4b71 | nine virtual machines | 3 | 49,150 | 1,110 | 779 of 3,343 | 3,840 | 3,101 | 7 | 435 | 0, and the panic |
 
 Calls include refusals and connection errors, which are over a quarter of them. Lost keys are acknowledged keys that the
-restored ledger lacks. All were listed, except 4, 1 and 1 from the last 5 s before the pool crashed too, as the manual
+restored ledger lacks. All were listed, except 4, 1, 1 and 1 from the last 5 s before the pool crashed too, as the manual
 allows. Six to 13 per run were exported. A current archive lost at most two keys, acknowledged at most 57 ms before the
-disaster. The run at b0e4b71 had 10,265 reads around changes, 258 of a minority, and 111 confirmed revocations and
-replacements. Its slowest ejection took 128 ms, and its slowest SDK call outside a disaster 10.1 s. The machine was
+disaster. The local run at b0e4b71 had 10,265 reads around changes, 258 of a minority, and 111 confirmed revocations and
+replacements. Its slowest ejection took 128 ms, and its slowest SDK call outside a disaster 10.1 s; on the virtual
+machines these were 884 ms and 10.2 s. The single machine was
 shared, with a load average of 100 to 300 on 32 cores.
 
 | commit | the rarer procedures | recoveries | commands | violations |
