@@ -62,3 +62,14 @@ Both sides have the [repaired load reports](handover-cascade.md). The earlier st
 - **The reservations of waiting sessions filled the limit.** With one liar per committee, each reserved a whole dispute for 1.5 s, the cores were half idle for 8 s, and the limit then rose to 860. They are now paused with the session: 81 against 99 keys a second in `one-faulty-saturated` (single runs).
 - **Speculation excluded honest members that were only queued.** In `slowness-70-percent`, 550 sessions became disputes, which made more members late, and 0.14% were excluded; the limit is 0.1%. A speculation now waits for up to 300 ms as the utilization rises from 50% to 80%: 49 disputes and 0.03% (single runs).
 - **A slow member on a wide network lowered the limit of an idle cluster,** because the coordinator's grace period covered its delay, so the session never paused. An idle cluster's target now includes the transit time a second time, fading out at 50% utilization. Without the fading, the model oscillated at saturation.
+
+## What those changes cost
+
+We measured them only together, at b0e4b71, and two results are worse than before them.
+
+- **The small tenant's p99 is 1.69; 1.45; 1.75 s,** against 1.08 to 1.37 at 2bf242a, and its median 0.72 to 0.86 s against 0.65. The change that was meant to help was tuned on a machine that other work kept at 97% or more. On a machine of its own the cluster probably stays below 95%, and so keeps part of the long queues. That is a guess: we have no trace from such a machine.
+- **`idle-cliff` has a step at 50 keys a second** (p99 3.0 s, one run), and its median rises from 324 ms at 30 to 532. The delay before a speculation explains the median. Speculation probably reaches its 80% there, and the oldest sessions then wait in full. The run on 8 cores was not repeated.
+
+`random-faults` ran beside a simulation and other tests that took most of the cores. Its median was under a second in the first five minutes, and up to 112 s while the other work was heaviest, with about 20 sessions open. We did not establish whether a higher limit would have issued more.
+
+`peak-always-silent` and `pool-mixed-behaviors` failed beside two other clusters (p99 771 and 729 ms). Their slowest keys coincide with the start of those. `cheaters-justification` and `cheaters-round-trip` injected no false justification on a full machine, and passed with the simulation paused.
