@@ -72,4 +72,4 @@ We measured them only together, at b0e4b71, and two results are worse than befor
 
 `random-faults` ran beside a simulation and other tests that took most of the cores. Its median was under a second in the first five minutes, and up to 112 s while the other work was heaviest, with about 20 sessions open. We did not establish whether a higher limit would have issued more.
 
-`peak-always-silent` and `pool-mixed-behaviors` failed beside two other clusters (p99 771 and 729 ms). Their slowest keys coincide with the start of those. `cheaters-justification` and `cheaters-round-trip` injected no false justification on a full machine, and passed with the simulation paused.
+`peak-always-silent` and `pool-mixed-behaviors` failed beside two other clusters (p99 771 and 729 ms). Their slowest keys coincide with the start of those, and alone they passed. `cheaters-justification` and `cheaters-round-trip` injected no false justification on a full machine, and passed with the simulation paused.
