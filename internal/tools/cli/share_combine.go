@@ -57,9 +57,12 @@ against the key's commitments, and invalid ones are named and left out.`,
 		if err != nil {
 			return err
 		}
+		if len(publicKey) == 0 {
+			publicKey = shares[0].PublicKey // All files name this key.
+		}
 		if profilePath := cmp.Or(flags.profile, os.Getenv(profileVariable)); key == nil && profilePath != "" {
 			// The referee may be lost, or lack the key after a restore.
-			if key, err = fetchKey(cmd.Context(), profilePath, flags, shares[0].PublicKey); err != nil {
+			if key, err = fetchKey(cmd.Context(), profilePath, flags, publicKey); err != nil {
 				cmd.PrintErrln("warning: cannot read the key's commitments:", err)
 			}
 		}
@@ -67,7 +70,7 @@ against the key's commitments, and invalid ones are named and left out.`,
 		if key != nil {
 			commitments = &rescue.Commitments{Generation: key.Generation, Points: key.Commitments}
 		}
-		result, err := rescue.CombineShares(shares, commitments, func(share control.Share) {
+		result, err := rescue.CombineShares(publicKey, shares, commitments, func(share control.Share) {
 			cmd.PrintErrf("warning: %v is invalid\n", share)
 		})
 		if err != nil && key == nil {
@@ -75,17 +78,17 @@ against the key's commitments, and invalid ones are named and left out.`,
 		} else if err != nil {
 			return err
 		}
-		path := cmp.Or(*outputPath, fmt.Sprintf("private-key-%s.json", shares[0].PublicKey))
-		if err := writePrivateKey(path, shares[0], result.PrivateKey); err != nil {
+		path := cmp.Or(*outputPath, fmt.Sprintf("private-key-%x.json", publicKey))
+		if err := writePrivateKey(path, publicKey, result); err != nil {
 			return err
 		}
 		if flags.json {
-			return printJSONLine(cmd.OutOrStdout(), map[string]any{"file": path, "public_key": shares[0].PublicKey,
+			return printJSONLine(cmd.OutOrStdout(), map[string]any{"file": path, "public_key": client.Hex(publicKey),
 				"generation": result.Generation, "share_count": result.ShareCount,
 				"checked_against_commitments": result.IsCheckedIndividually})
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%d shares of generation %d yield the private key of %s.\nKeep %s secret.\n",
-			result.ShareCount, result.Generation, shares[0].PublicKey, path)
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%d shares of generation %d yield the private key of %x.\nKeep %s secret.\n",
+			result.ShareCount, result.Generation, publicKey, path)
 		return err
 	}
 	return cmd
@@ -164,11 +167,11 @@ func fetchKey(ctx context.Context, profilePath string, flags *clientFlags, publi
 	return connection.FindKey(ctx, publicKey)
 }
 
-func writePrivateKey(path string, share control.Share, privateKey []byte) error {
+func writePrivateKey(path string, publicKey client.Hex, result *rescue.Result) error {
 	const mainnetWIFVersion, compressedKeyMarker = 0x80, 1
-	fields := map[string]any{"curve": share.Curve, "public_key": share.PublicKey, "private_key": client.Hex(privateKey)}
-	if share.Curve == group.Secp256k1 {
-		fields["wif"] = base58.CheckEncode(append(privateKey, compressedKeyMarker), mainnetWIFVersion)
+	fields := map[string]any{"curve": result.Curve, "public_key": publicKey, "private_key": client.Hex(result.PrivateKey)}
+	if result.Curve == group.Secp256k1 {
+		fields["wif"] = base58.CheckEncode(append(result.PrivateKey, compressedKeyMarker), mainnetWIFVersion)
 	}
 	content, err := json.MarshalIndent(fields, "", "  ")
 	if err != nil {

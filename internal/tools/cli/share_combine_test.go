@@ -83,3 +83,37 @@ func TestCombineChecksSharesAndWritesThePrivateKey(t *testing.T) {
 		}
 	}
 }
+
+func TestCombineSkipsSharesThatNameAnotherKeyOrCurve(t *testing.T) {
+	for g, otherCurve := range map[group.Group]group.ID{
+		group.Ed25519Group: group.Secp256k1, group.Secp256k1Group: group.Ed25519,
+	} {
+		writeSharingFiles(t, g)
+		var honest control.Share
+		protocoltest.Require(0, visitJSONValues("4.json", "", func(share *control.Share) bool {
+			honest = *share
+			return true
+		}))
+		foreignKey := g.NewScalar().SetUint64(99)
+		nested, wrongCurve := honest, honest
+		nested.OtherGenerations = []control.Share{{Curve: g.GetID(), Generation: 1, Index: 4,
+			Share: foreignKey.Append(nil), PublicKey: g.NewPoint().MultiplyBase(foreignKey).AppendPublic(nil)}}
+		wrongCurve.Curve = otherCurve
+		for name, share := range map[string]control.Share{"nested.json": nested, "curve.json": wrongCurve} {
+			protocoltest.Require(0, os.WriteFile(name, protocoltest.Require(json.Marshal(share)), 0o600))
+			for _, selection := range []string{"", "--key key.json", fmt.Sprintf("--public-key %s", honest.PublicKey)} {
+				path := t.TempDir() + "/private.json"
+				var output strings.Builder
+				status := Run(t.Context(), strings.Fields(fmt.Sprintf("share combine %s 1.json 2.json 3.json %s --output %s",
+					name, selection, path)), &output, &output)
+				content, _ := os.ReadFile(path)
+				if status != 0 || !strings.Contains(output.String(), "warning: share 4 of key") ||
+					!strings.Contains(string(content), fmt.Sprintf(`"private_key": "%x"`, g.NewScalar().SetUint64(1).Append(nil))) ||
+					!strings.Contains(string(content), fmt.Sprintf(`"curve": "%s"`, g.GetID())) {
+					t.Errorf("%s, %s %s: status %d, output %q, file %s; expected a warning and the private key 1",
+						g.GetID(), name, selection, status, &output, content)
+				}
+			}
+		}
+	}
+}

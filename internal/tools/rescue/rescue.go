@@ -21,8 +21,9 @@ type Commitments struct {
 	Points     []wire.Hex
 }
 
-// Result is a private key that matches the shares' public key.
+// Result is a private key that matches the requested public key.
 type Result struct {
+	Curve group.ID
 	// PrivateKey is the scalar in its RFC 9591 encoding.
 	PrivateKey []byte
 	Generation uint32
@@ -32,25 +33,32 @@ type Result struct {
 	IsCheckedIndividually bool
 }
 
-// CombineShares returns the private key of the newest generation that yields the public key. shares is not empty, and
-// all belong to one key. If commitments is not nil, each share of its generation that does not match goes to
-// reportInvalid, and is not used.
+// CombineShares returns the private key of publicKey from the newest generation that yields it. No field of shares is
+// trusted: a share goes to reportInvalid, and is not used, if it names another key or curve, or if commitments is not
+// nil and the share is of its generation and does not match.
 func CombineShares(
-	shares []control.Share, commitments *Commitments, reportInvalid func(control.Share),
-) (*Result, error) {
-	g, err := group.Get(shares[0].Curve)
-	if err != nil {
-		return nil, err
+	publicKey []byte, shares []control.Share, commitments *Commitments, reportInvalid func(control.Share),
+) (_ *Result, err error) {
+	g := group.Ed25519Group
+	if len(publicKey) == group.Secp256k1Group.GetPointSize() {
+		g = group.Secp256k1Group
 	}
 	var points vss.Commitments
 	if commitments != nil {
-		if points, err = decodeCommitments(g, commitments.Points, shares[0].PublicKey); err != nil {
+		if points, err = decodeCommitments(g, commitments.Points, publicKey); err != nil {
 			return nil, err
 		}
 	}
 	sharesByGeneration := make(map[uint32][]control.Share)
 	for _, share := range shares {
-		sharesByGeneration[share.Generation] = append(sharesByGeneration[share.Generation], share)
+		if share.Curve != g.GetID() || !bytes.Equal(share.PublicKey, publicKey) {
+			reportInvalid(share)
+		} else {
+			sharesByGeneration[share.Generation] = append(sharesByGeneration[share.Generation], share)
+		}
+	}
+	if len(sharesByGeneration) == 0 {
+		return nil, fmt.Errorf("no share names the key %x and its curve %s", publicKey, g.GetID())
 	}
 	var failures []error
 	for _, generation := range slices.Backward(slices.Sorted(maps.Keys(sharesByGeneration))) {
@@ -58,9 +66,9 @@ func CombineShares(
 		if commitments != nil && commitments.Generation == generation {
 			ownPoints = points
 		}
-		result, err := interpolateSharing(g, sharesByGeneration[generation], ownPoints, reportInvalid)
+		result, err := interpolateSharing(g, publicKey, sharesByGeneration[generation], ownPoints, reportInvalid)
 		if err != nil && ownPoints == nil {
-			result = interpolateByRecord(g, sharesByGeneration[generation])
+			result = interpolateByRecord(g, publicKey, sharesByGeneration[generation])
 		}
 		if result != nil {
 			return result, nil
@@ -73,7 +81,7 @@ func CombineShares(
 // interpolateByRecord separates the shares of one generation number, which can have two records after a restore.
 // It returns nil if no record's shares yield the key. A holder that has not seen its record reports ledger index 0,
 // so each record is tried with and without those shares.
-func interpolateByRecord(g group.Group, shares []control.Share) *Result {
+func interpolateByRecord(g group.Group, publicKey []byte, shares []control.Share) *Result {
 	sharesByIndex := make(map[uint64][]control.Share)
 	for _, share := range shares {
 		sharesByIndex[share.LedgerIndex] = append(sharesByIndex[share.LedgerIndex], share)
@@ -81,7 +89,7 @@ func interpolateByRecord(g group.Group, shares []control.Share) *Result {
 	for _, ledgerIndex := range slices.Backward(slices.Sorted(maps.Keys(sharesByIndex))) {
 		own := sharesByIndex[ledgerIndex]
 		for _, candidates := range [][]control.Share{slices.Concat(own, sharesByIndex[0]), own} {
-			if result, err := interpolateSharing(g, candidates, nil, func(control.Share) {}); err == nil {
+			if result, err := interpolateSharing(g, publicKey, candidates, nil, func(control.Share) {}); err == nil {
 				return result
 			}
 		}
@@ -103,7 +111,8 @@ func decodeCommitments(g group.Group, encoded []wire.Hex, publicKey []byte) (poi
 }
 
 func interpolateSharing(
-	g group.Group, shares []control.Share, commitments vss.Commitments, reportInvalid func(control.Share),
+	g group.Group, publicKey []byte, shares []control.Share, commitments vss.Commitments,
+	reportInvalid func(control.Share),
 ) (*Result, error) {
 	var indices []int
 	var values []group.Scalar
@@ -123,10 +132,10 @@ func interpolateSharing(
 			protocol.FormatCount(len(indices), "distinct share is", "distinct shares are"), len(commitments))
 	}
 	privateKey := vss.Interpolate(g, indices, values)
-	if !bytes.Equal(g.NewPoint().MultiplyBase(privateKey).AppendPublic(nil), shares[0].PublicKey) {
+	if !bytes.Equal(g.NewPoint().MultiplyBase(privateKey).AppendPublic(nil), publicKey) {
 		return nil, fmt.Errorf("%d distinct shares do not yield the public key, so they are too few or one is invalid",
 			len(indices))
 	}
-	return &Result{PrivateKey: privateKey.Append(nil), Generation: shares[0].Generation, ShareCount: len(indices),
-		IsCheckedIndividually: commitments != nil}, nil
+	return &Result{Curve: g.GetID(), PrivateKey: privateKey.Append(nil), Generation: shares[0].Generation,
+		ShareCount: len(indices), IsCheckedIndividually: commitments != nil}, nil
 }

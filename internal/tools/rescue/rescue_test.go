@@ -34,7 +34,7 @@ func TestCombineAcceptsSharesWhoseHoldersHaveNotSeenTheRecord(t *testing.T) {
 		"only unrecorded shares suffice":      slices.Concat(listShares(kept, 0, 1, 2, 3), listShares(other, 130, 4)),
 	} {
 		for _, known := range []*Commitments{nil, &commitments} {
-			result, err := CombineShares(shares, known, func(control.Share) {})
+			result, err := CombineShares(commitments.Points[0], shares, known, func(control.Share) {})
 			if err != nil || !bytes.Equal(result.PrivateKey, privateKey.Append(nil)) || result.ShareCount != 3 {
 				t.Errorf("%s, with commitments %t: result %+v, error %v; expected the key from 3 shares", name,
 					known != nil, result, err)
