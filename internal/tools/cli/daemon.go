@@ -16,6 +16,7 @@ import (
 type daemonConfig[T any] interface {
 	*T
 	GetNode() *config.Node
+	CheckDataDirectory(configPath string) error
 }
 
 // NewRunCommand returns the "run" command of a role, which serves until SIGINT or SIGTERM.
@@ -40,6 +41,9 @@ Each flag except --config overrides a key of the file and has an environment var
 			}
 			settings, err := load(path, overrides)
 			if err != nil {
+				return err
+			}
+			if err := settings.CheckDataDirectory(path); err != nil {
 				return err
 			}
 			node := settings.GetNode()

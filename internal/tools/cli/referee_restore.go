@@ -51,6 +51,9 @@ from them. Of a damaged backup, it restores the intact part, and exits with stat
 		if err != nil {
 			return err
 		}
+		if err := settings.CheckDataDirectory(*path); err != nil {
+			return err
+		}
 		vaultHashKey, err := readVaultHashKey(settings)
 		if err != nil {
 			return err
