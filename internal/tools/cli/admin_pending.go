@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,9 @@ func (c *adminInvocation) checkPendingChange(edit authorityEditor) error {
 		return fmt.Errorf("%s holds no authority change; delete it", c.pendingPath)
 	}
 	current := c.getAuthority()
+	if c.writesProposal && current.Number >= pending.Number {
+		return nil
+	}
 	previous := current.FindByNumber(pending.Number - 1)
 	var requested protocol.AuthorityChange
 	if previous != nil && edit(c.arguments, previous, &requested) == nil && hasSameEffect(&requested, pending) {
@@ -61,6 +65,48 @@ func hasSameEffect(a *protocol.AuthorityChange, b *record.ChangeAuthority) bool 
 		a.AdministratorQuorum == b.AdministratorQuorum && a.ReplacesVRFKey() == b.ReplacesVRFKey()
 }
 
+// finishPendingChange resubmits the retained proposal, and reports whether that fulfills the running command. It does
+// not if a later change has reverted it, or if its VRF key may have been in use, and so have leaked, before this run.
+func (c *adminInvocation) finishPendingChange(
+	ctx context.Context, proposal *administration.Proposal,
+) (isFulfilled bool, err error) {
+	pending := getAuthorityChange(proposal)
+	wasUndecided := c.status != nil && c.getAuthority().Number < pending.Number
+	if err := c.submitAndRetain(ctx, proposal); err != nil {
+		return false, err
+	}
+	replacesOnlyVRFKey := pending.ReplacesVRFKey() && len(pending.Nodes) == 0
+	if isInEffect(pending, c.getAuthority()) && (wasUndecided || !replacesOnlyVRFKey) {
+		return true, nil
+	}
+	_, err = fmt.Fprintf(c.stderr, "note: authority change %d is from an earlier run; this run signs a new one\n",
+		pending.Number)
+	return false, err
+}
+
+// isInEffect reports whether current has the node keys and the administrators that change sets.
+func isInEffect(change *record.ChangeAuthority, current *protocol.Authority) bool {
+	nodes := slices.Concat(current.Referees, current.Coordinators)
+	return !slices.ContainsFunc(change.Nodes, func(node protocol.Party) bool { return !slices.Contains(nodes, node) }) &&
+		(change.AdministratorQuorum == 0 || change.AdministratorQuorum == current.AdministratorQuorum &&
+			slices.Equal(change.Administrators, current.Administrators))
+}
+
+// submitAndRelease is submitProposal, and deletes c.pendingPath once the referee has decided on the change in it.
+func (c *adminInvocation) submitAndRelease(ctx context.Context, proposal *administration.Proposal) error {
+	err := c.submitProposal(ctx, proposal)
+	// checkPendingChange reports an unreadable file.
+	if retained, readErr := c.readProposal(c.pendingPath); readErr == nil && !isUndecided(err) &&
+		bytes.Equal(retained.Changes[0].Encode(), proposal.Changes[0].Encode()) {
+		return errors.Join(err, os.Remove(c.pendingPath))
+	}
+	return err
+}
+
+func isUndecided(submitErr error) bool {
+	return submitErr != nil && !errors.Is(submitErr, client.ErrConflict)
+}
+
 // submitAndRetain is submitProposal, and keeps an authority change in c.pendingPath until it is committed or rejected.
 func (c *adminInvocation) submitAndRetain(ctx context.Context, proposal *administration.Proposal) error {
 	if getAuthorityChange(proposal) == nil {
@@ -73,7 +119,7 @@ func (c *adminInvocation) submitAndRetain(ctx context.Context, proposal *adminis
 	if err != nil {
 		return fmt.Errorf("save the signed change before its submission, or pass --output: %w", err)
 	}
-	if err = c.submitProposal(ctx, proposal); err != nil && !errors.Is(err, client.ErrConflict) {
+	if err = c.submitProposal(ctx, proposal); isUndecided(err) {
 		return fmt.Errorf("%w; repeating the command resubmits the signed change in %s", err, c.pendingPath)
 	}
 	return errors.Join(err, os.Remove(c.pendingPath))

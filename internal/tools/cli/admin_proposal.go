@@ -29,6 +29,8 @@ type adminInvocation struct {
 	keyPaths []string
 	// pendingPath holds the signed authority change whose submission has not finished.
 	pendingPath string
+	// writesProposal is set by --output.
+	writesProposal bool
 	// status is set while a change is built, if a replica responds.
 	status *keyforgev1.GetStatusResponse
 }
@@ -65,15 +67,19 @@ func newChangeCommand(
 	outputPath := cmd.Flags().String("output", "",
 		"write a proposal to the new `FILE` for other administrators to approve, and submit nothing")
 	return newAdminSubcommand(cmd, func(ctx context.Context, call *adminInvocation) error {
-		call.status = call.probeReplicas(ctx)
+		call.status, call.writesProposal = call.probeReplicas(ctx), *outputPath != ""
 		changes, err := build(ctx, call)
-		if pending, isRepetition := errors.AsType[*pendingChangeError](err); isRepetition && *outputPath == "" {
-			return call.submitAndRetain(ctx, pending.proposal)
-		} else if err != nil {
+		if pending, isRepetition := errors.AsType[*pendingChangeError](err); isRepetition && !call.writesProposal {
+			if isFulfilled, err := call.finishPendingChange(ctx, pending.proposal); isFulfilled || err != nil {
+				return err
+			}
+			changes, err = build(ctx, call)
+		}
+		if err != nil {
 			return err
 		}
 		proposal := administration.NewProposal(call.getAuthority(), changes)
-		if *outputPath != "" {
+		if call.writesProposal {
 			if err := call.checkTargets(ctx, changes); err != nil {
 				return command.WithExitStatus(command.ExitUsage, err)
 			}
@@ -182,7 +188,7 @@ func newSubmitProposalCommand() *cobra.Command {
 			if isRecoveryProposal(proposal) {
 				return command.NewUsageError("%s authorizes a recovery: %s", call.arguments[0], recoveryInstruction)
 			}
-			return call.submitProposal(ctx, proposal)
+			return call.submitAndRelease(ctx, proposal)
 		})
 }
 
