@@ -89,18 +89,18 @@ func LoadProfile(path string) (Config, error) {
 // be shared: it holds the connections and the caches.
 type Client struct {
 	authority *protocol.AuthorityTracker
-	// identity is the private key of Config.Certificate.
-	identity crypto.Signer
-	replicas *replicaSet
-	pin      *checkpointPin
-	chains   *chainStore
+	// getIdentity returns the private key of Config.Certificate. It is a function because fmt prints every other type
+	// of field, and calls no method of a Client that is an unexported field.
+	getIdentity func() crypto.Signer
+	replicas    *replicaSet
+	pin         *checkpointPin
+	chains      *chainStore
 	// tenantSalt is the referee's GetSpendingKeyResponse.tenant_salt, once a client without a trusted chain has signed.
 	tenantSalt atomic.Pointer[Hex]
 	// verifier is nil if Config.SkipKeyVerification is set.
 	verifier            *keyVerifier
 	keys                *lru.Cache[string, *Key]
 	reads               *readBatcher
-	redraws             redrawSigner
 	authorityWriteError atomic.Pointer[error]
 	// createCount and readCount are the numbers of running calls that wait for a session, and of GetKey.
 	createCount, readCount atomic.Int32
@@ -131,7 +131,8 @@ func New(settings Config) (*Client, error) {
 	if client.authority, err = client.openAuthority(genesis, settings.CheckpointFile); err != nil {
 		return nil, err
 	}
-	client.identity, _ = settings.Certificate.PrivateKey.(crypto.Signer) // TLS refuses any other key.
+	signer, _ := settings.Certificate.PrivateKey.(crypto.Signer) // TLS refuses any other key.
+	client.getIdentity = func() crypto.Signer { return signer }
 	if client.keys, err = lru.New[string, *Key](settings.KeyCacheSize); err != nil {
 		return nil, fmt.Errorf("KeyCacheSize is %d: %w", settings.KeyCacheSize, err)
 	}
@@ -145,7 +146,6 @@ func New(settings Config) (*Client, error) {
 	if client.pin, err = loadCheckpointPin(client.authority, tenant, settings.CheckpointFile); err != nil {
 		return nil, err
 	}
-	client.redraws = redrawSigner{genesis.ClusterID, settings.Certificate.PrivateKey}
 	client.reads = &readBatcher{replicas: client.replicas, pin: client.pin}
 	if !settings.SkipKeyVerification {
 		client.verifier = newKeyVerifier(client.authority, tenant, client.chains, client.replicas)

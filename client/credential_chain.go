@@ -7,6 +7,8 @@ import (
 	"crypto"
 	"encoding/hex"
 	"errors"
+	"fmt"
+	"log/slog"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -77,6 +79,12 @@ type Enrollment struct {
 	CurrentKey crypto.Signer
 }
 
+// Format implements fmt.Formatter. It omits the keys.
+func (e Enrollment) Format(state fmt.State, _ rune) { fmt.Fprint(state, e.LogValue()) }
+
+// LogValue implements slog.LogValuer. It omits the keys.
+func (Enrollment) LogValue() slog.Value { return slog.StringValue("[redacted enrollment]") }
+
 // EnrollCredentials starts the tenant's credential chain, and from then on refuses keys that do not pin it. If the
 // tenant has a vault, the result shows the keys as pending until the enrollment delay ends. Repeating the call changes
 // nothing in the ledger, so each of the tenant's hosts can make it. It needs protocol version 4.
@@ -113,7 +121,7 @@ func (c *Client) EnrollCredentials(ctx context.Context, enrollment Enrollment) (
 		return claimed != nil && claimed.hasSameRoot(expected) &&
 			(!claimed.IsPending || enrollment.CurrentKey == nil || status.GetPendingEndorsed())
 	}
-	signers := []crypto.Signer{c.identity, enrollment.SpendingKey}
+	signers := []crypto.Signer{c.getIdentity(), enrollment.SpendingKey}
 	if enrollment.CurrentKey != nil {
 		signers = append(signers, enrollment.CurrentKey)
 	}

@@ -95,7 +95,7 @@ func (c *Client) ReshareKeyWithSigner(ctx context.Context, vaultID string, spend
 	if err != nil {
 		return nil, err
 	}
-	redraw, err := c.redraws.signRedraw(previous, spendingKey)
+	redraw, err := c.signRedraw(previous, spendingKey)
 	if err != nil {
 		return nil, err
 	}

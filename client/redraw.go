@@ -12,16 +12,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
-// redrawSigner signs requests for a new committee with the private key of the client's certificate.
-type redrawSigner struct {
-	clusterID  protocol.ClusterID
-	privateKey crypto.PrivateKey
-}
-
-func (s redrawSigner) signRedraw(key *Key, spendingKey crypto.Signer) (*keyforgev1.RedrawAuthorization, error) {
+// signRedraw signs a request for a new committee with the private key of the client's certificate.
+func (c *Client) signRedraw(key *Key, spendingKey crypto.Signer) (*keyforgev1.RedrawAuthorization, error) {
 	var tenantKey ed25519.PublicKey
-	signer, isSigner := s.privateKey.(crypto.Signer)
-	if isSigner {
+	signer := c.getIdentity()
+	if signer != nil {
 		tenantKey, _ = signer.Public().(ed25519.PublicKey)
 	}
 	if tenantKey == nil {
@@ -30,7 +25,7 @@ func (s redrawSigner) signRedraw(key *Key, spendingKey crypto.Signer) (*keyforge
 	request := &record.RequestRedraw{PublicKey: key.PublicKey, Generation: key.Generation}
 	copy(request.TenantKey[:], tenantKey)
 	rand.Read(request.Nonce[:])
-	digest := request.ComputeDigest(s.clusterID)
+	digest := request.ComputeDigest(c.getClusterID())
 	signed, err := signer.Sign(rand.Reader, digest[:], crypto.Hash(0))
 	if err != nil {
 		return nil, fmt.Errorf("sign the reshare request: %w", err)

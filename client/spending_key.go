@@ -47,7 +47,7 @@ func (c *Client) EnrollSpendingKey(ctx context.Context, credential, current cryp
 			status.GetPendingKey() == encodedKey && (current == nil || status.GetSuspended())
 	}
 	return c.changeEnrollment(ctx, isEnrolled, func(status *SpendingKeyStatus, sequence uint64) error {
-		signers := []crypto.Signer{c.identity, credential}
+		signers := []crypto.Signer{c.getIdentity(), credential}
 		if status.GetActiveKey() == encodedKey {
 			signers = append(signers, credential)
 		} else if current != nil {
@@ -114,7 +114,7 @@ func (c *Client) submitEnrollment(
 // the key of the client's certificate. From protocol version 4, that must not be revoked.
 func (c *Client) CancelEnrollment(ctx context.Context, signer crypto.Signer) (*SpendingKeyStatus, error) {
 	if signer == nil {
-		signer = c.identity
+		signer = c.getIdentity()
 	}
 	isCanceled := func(status *SpendingKeyStatus) bool { return status.GetPendingKey() == "" }
 	status, err := c.GetSpendingKey(ctx)

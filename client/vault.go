@@ -108,7 +108,7 @@ func (c *Client) requestClosing(
 	if err != nil {
 		return nil, err
 	}
-	identityKey, err := protocol.NewSpendingKey(c.identity.Public())
+	identityKey, err := protocol.NewSpendingKey(c.getIdentity().Public())
 	if err != nil {
 		return nil, newArgumentError(err)
 	}
@@ -117,7 +117,7 @@ func (c *Client) requestClosing(
 	body.IsReopening, body.Expiry = isReopening, computeExpiry(recoveryKey, protocol.MaxAuthorizationLifetime)
 	copy(body.TenantKey[:], identityKey)
 	digest := body.ComputeDigest(c.getClusterID())
-	signed, err := protocol.NewSpendingSignature(c.identity, digest)
+	signed, err := protocol.NewSpendingSignature(c.getIdentity(), digest)
 	if err != nil {
 		return nil, err
 	}
