@@ -63,18 +63,14 @@ func Open(directory string, options Options) (*Store, error) {
 	}
 	settings := buildPebbleSettings(options.Profile)
 	settings.Logger = logger
-	settings.FS = failStopFS{ownerFS{vfs.Default}, logger}
+	settings.FS = failStopFS{walChecksumFS{ownerFS{vfs.Default}}, logger}
 	settings.EventListener = &pebble.EventListener{
 		BackgroundError: logger.reportBackgroundError,
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			logger.Fatalf("file %s is corrupt: %v", info.Path, info.Details)
 		},
 	}
-	var db *pebble.DB
-	err := verifyManifest(directory)
-	if err == nil {
-		db, err = pebble.Open(directory, settings)
-	}
+	db, err := openDatabase(directory, settings)
 	if errors.Is(err, syscall.EAGAIN) {
 		return nil, fmt.Errorf("store %s is locked by another process; stop that process first: %w", directory, err)
 	}
@@ -83,6 +79,20 @@ func Open(directory string, options Options) (*Store, error) {
 			directory, err)
 	}
 	return &Store{pebbleReader: pebbleReader{db}, db: db}, nil
+}
+
+// openDatabase verifies the files under the directory's lock, which the result then holds.
+func openDatabase(directory string, settings *pebble.Options) (*pebble.DB, error) {
+	lock, err := pebble.LockDirectory(directory, settings.FS)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close() // pebble.Open takes its own reference.
+	if err := verifyFiles(settings.FS, directory); err != nil {
+		return nil, err
+	}
+	settings.Lock = lock
+	return pebble.Open(directory, settings)
 }
 
 func buildPebbleSettings(profile Profile) *pebble.Options {

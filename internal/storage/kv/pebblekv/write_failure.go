@@ -17,7 +17,7 @@ type failStopFS struct {
 func (f failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(name, category)
 	if directory, base := filepath.Split(name); strings.HasPrefix(base, manifestPrefix) {
-		file = &manifestFile{File: file, directory: directory, checksum: manifestChecksum{Name: base}}
+		file = wrapManifest(file, directory, base)
 	}
 	return f.wrapFile(file, err)
 }
