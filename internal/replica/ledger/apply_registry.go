@@ -85,7 +85,7 @@ func checkEpochKeys(r *record.RegisterEpoch, view *View, operator *Operator) ([]
 		return nil, newRejection(ErrInvalid, "operator %s: %v", operator.Name, err)
 	}
 	for purpose, key := range canonicalKeys {
-		isRegistered, err := view.findRow(tableEpochKeys.newKey(key), new(indexRow))
+		isRegistered, err := view.HasEpochKey(key)
 		if err != nil {
 			return nil, err
 		}

@@ -19,6 +19,7 @@ type Ledger interface {
 	GetRegistry() *ledger.Registry
 	GetSession(openIndex uint64) (*ledger.Session, error)
 	GetSize() uint64
+	HasEpochKey(canonicalKeys ...[]byte) (bool, error)
 	HasVersion3Rules() bool
 	HasVersion4Rules() bool
 	ListOpenSessions() (sessions []*ledger.Session, err error)

@@ -2,7 +2,6 @@ package pool
 
 import (
 	"bytes"
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -22,6 +21,7 @@ const registrationValidity = 3 * time.Second
 // Its times are on observer.clock.
 type firstEpoch struct {
 	record.RegisterEpoch
+	canonicalKeys [][]byte
 	// operator is the registry entry against which the registration was verified.
 	operator          *ledger.Operator
 	startTime, expiry time.Duration
@@ -57,6 +57,7 @@ func (o *observer) handleEpochRegistration(from machine.Peer, registration *mess
 	if e := o.firstEpochs[body.Operator]; e != nil && e.operator == from.Operator &&
 		bytes.Equal(wire.Encode(&e.Keys), wire.Encode(&body.Keys)) {
 		e.expiry = o.clock + registrationValidity
+		o.dropIfDuplicate(e)
 		return
 	}
 	if o.isVerifyingEpoch[body.Operator] {
@@ -64,16 +65,56 @@ func (o *observer) handleEpochRegistration(from machine.Peer, registration *mess
 	}
 	o.isVerifyingEpoch[body.Operator] = true
 	command := o.NewCommand(&body)
+	var canonicalKeys [][]byte
 	var err error
-	o.Offload(func() { err = view.CheckCommand(command) }, func() {
+	o.Offload(func() {
+		if err = view.CheckCommand(command); err == nil {
+			canonicalKeys, err = body.Keys.ListCanonicalKeys()
+		}
+	}, func() {
 		delete(o.isVerifyingEpoch, body.Operator)
 		if err != nil {
 			return
 		}
-		e := cmp.Or(o.firstEpochs[body.Operator], &firstEpoch{startTime: o.clock, judgedSize: o.trackedSize})
+		// Other keys restart the delay: an operator could otherwise replace each set just before it becomes a duplicate.
+		e := o.firstEpochs[body.Operator]
+		if e == nil || !slices.EqualFunc(e.canonicalKeys, canonicalKeys, bytes.Equal) {
+			e = &firstEpoch{canonicalKeys: canonicalKeys, startTime: o.clock, judgedSize: o.trackedSize}
+		}
 		e.RegisterEpoch, e.operator, e.expiry = body, from.Operator, o.clock+registrationValidity
 		o.firstEpochs[body.Operator] = e
 	})
+}
+
+// dropIfDuplicate deletes e if the ledger has gained one of its keys since its verification, and reports that.
+func (o *observer) dropIfDuplicate(e *firstEpoch) bool {
+	isDuplicate, err := o.GetView().HasEpochKey(e.canonicalKeys...)
+	if err != nil {
+		o.ReportFailure(err)
+	} else if isDuplicate {
+		delete(o.firstEpochs, e.Operator)
+	}
+	return isDuplicate
+}
+
+// judgeFirstEpochs returns refused, extended by the new draws that skip an operator whose registration is overdue and
+// can still be committed.
+func (o *observer) judgeFirstEpochs(refused machine.IndexRange) machine.IndexRange {
+	view := o.GetView()
+	for _, id := range slices.Sorted(maps.Keys(o.firstEpochs)) {
+		e, operator := o.firstEpochs[id], view.GetRegistry().FindOperator(id)
+		unjudged := machine.IndexRange{Start: e.judgedSize, End: view.GetSize()}
+		// An operator's own registration makes its keys duplicates, and may share a batch with a draw that skips it.
+		if o.clock-e.startTime > refusalDelay && !unjudged.IsEmpty() && refused.MergeRange(unjudged) != refused &&
+			(!needsFirstEpoch(operator) || !o.dropIfDuplicate(e)) {
+			refused = refused.MergeRange(unjudged)
+		}
+		e.judgedSize = view.GetSize()
+		if !needsFirstEpoch(operator) {
+			delete(o.firstEpochs, id)
+		}
+	}
+	return refused
 }
 
 // listOverdueRegistrations returns those that the leader may not have received.

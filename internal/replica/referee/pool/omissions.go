@@ -69,15 +69,7 @@ func (o *observer) judgeDraws() {
 		}
 		s.judgedSize = view.GetSize()
 	}
-	for id, e := range o.firstEpochs {
-		if o.clock-e.startTime > refusalDelay && e.judgedSize < view.GetSize() {
-			refused = refused.MergeRange(machine.IndexRange{Start: e.judgedSize, End: view.GetSize()})
-		}
-		e.judgedSize = view.GetSize()
-		if !needsFirstEpoch(view.GetRegistry().FindOperator(id)) {
-			delete(o.firstEpochs, id)
-		}
-	}
+	refused = o.judgeFirstEpochs(refused)
 	if !refused.IsEmpty() {
 		o.refusedRanges = append(o.refusedRanges, refusedRange{refused, o.clock + reportDelay})
 	}

@@ -54,7 +54,10 @@ type monitor struct {
 type operatorState struct {
 	// latestVersion is 0 before the first heartbeat.
 	latestVersion protocol.Version
+	// isRegistering is set while a registration from the operator itself is in progress, and isForwarding while one from
+	// the replica at that index is. No sender can thereby keep the leader from the registration of another.
 	isRegistering bool
+	isForwarding  [protocol.RefereeCount]bool
 	// reachability is the last state that was published.
 	reachability liveness.State
 	possession   machine.PossessionStatus
@@ -86,7 +89,7 @@ func Start(c *Context) {
 		p.handleReturnReport(from.Index, report)
 	})
 	machine.HandleMessage(c, machine.RoleOperator, p.handleOperatorHeartbeat)
-	machine.HandleMessage(c, machine.RoleOperator, p.registerEpoch)
+	machine.HandleMessage(c, machine.RoleOperator, p.handleEpochRegistration)
 	machine.HandleMessage(c, machine.RoleCoordinator, p.handleCoordinatorHeartbeat)
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
@@ -28,16 +29,18 @@ func newRegistration(operator *ledger.Operator) message.Registration {
 	return registration
 }
 
+func (p *monitor) handleEpochRegistration(from machine.Peer, registration *message.EpochRegistration) {
+	p.registerEpoch(from.Operator, registration.Keys, &p.operators[from.Operator.ID].isRegistering)
+}
+
 // registerEpoch verifies the keys outside the loop, so that invalid ones never reach the Raft log.
-func (p *monitor) registerEpoch(from machine.Peer, registration *message.EpochRegistration) {
-	operator, keys := from.Operator, registration.Keys
-	state := p.operators[operator.ID]
-	if state.isRegistering {
+func (p *monitor) registerEpoch(operator *ledger.Operator, keys protocol.EpochKeys, isInProgress *bool) {
+	if *isInProgress {
 		return
 	}
-	state.isRegistering = true
+	*isInProgress = true
 	p.CheckAndPropose(p.NewCommand(&record.RegisterEpoch{Operator: operator.ID, Keys: keys}), func(_ uint64, err error) {
-		state.isRegistering = false
+		*isInProgress = false
 		if _, isRejection := errors.AsType[*ledger.Rejection](err); isRejection && !errors.Is(err, ledger.ErrAlreadyApplied) {
 			p.Logger.Warn("refused an epoch", "operator", operator.Name, "epoch", keys.Epoch, "error", err)
 		}

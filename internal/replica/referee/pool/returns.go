@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
-	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -57,7 +56,7 @@ func (p *monitor) handleReturnReport(replica int, report *message.ReturnReport) 
 	p.returnReports[replica] = receivedReport{*report, p.Now() + reportValidity}
 	for _, forwarded := range report.Registrations {
 		if operator := p.registry.FindOperator(forwarded.Operator); needsFirstEpoch(operator) {
-			p.registerEpoch(machine.Peer{Operator: operator}, &message.EpochRegistration{Keys: forwarded.Keys})
+			p.registerEpoch(operator, forwarded.Keys, &p.operators[operator.ID].isForwarding[replica])
 		}
 	}
 	for _, openIndex := range report.RefusedOpenIndices {
