@@ -16,11 +16,21 @@ import (
 // A replacement of keys goes to every endpoint, so that no replica can block its own.
 // After ErrIncomplete, repeat the call: the action may be in effect, but a restore could still undo it.
 func (c *Client) SubmitAdminAction(ctx context.Context, action []byte) (uint64, error) {
+	return c.submitAction(ctx, &keyforgev1.SubmitAdminActionRequest{Action: action})
+}
+
+// SubmitAdminActionWithOverride is like SubmitAdminAction, but selects a higher protocol version although a replica is
+// unreachable. If that replica lacks the version, it stops until it is upgraded.
+func (c *Client) SubmitAdminActionWithOverride(ctx context.Context, action []byte) (uint64, error) {
+	return c.submitAction(ctx, &keyforgev1.SubmitAdminActionRequest{Action: action, AllowUnreachableReplicas: true})
+}
+
+func (c *Client) submitAction(ctx context.Context, request *keyforgev1.SubmitAdminActionRequest) (uint64, error) {
 	submit := func(ctx context.Context, service serviceClient) (*keyforgev1.SubmitAdminActionResponse, error) {
-		return service.SubmitAdminAction(ctx, &keyforgev1.SubmitAdminActionRequest{Action: action})
+		return service.SubmitAdminAction(ctx, request)
 	}
 	var submitted record.Record
-	_ = wire.Decode(action, &submitted) // The referee explains a malformed action.
+	_ = wire.Decode(request.GetAction(), &submitted) // The referee explains a malformed action.
 	signed, _ := record.GetAuthorityChange(submitted.Body)
 	if signed == nil {
 		response, err := invokeWithRetry(ctx, c.replicas,

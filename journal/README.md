@@ -1,6 +1,6 @@
 # Journal
 
-Each file records one design decision: the problem, the options with their figures, and the wrong guesses. Figures belong to the commits that they name. The [manual](../README.md#documentation) describes today's product. A superseded entry says at its top which part no longer holds.
+Each file records one design decision: the problem, the options with their figures, and the wrong guesses. Figures belong to the commits that they name. The [manual](../README.md#documentation) describes today's product. A superseded entry says at its top which part no longer holds. [bugs/](bugs) has one file per fixed bug.
 
 ## Protocol
 
@@ -51,6 +51,7 @@ Each file records one design decision: the problem, the options with their figur
 | entry | topic | superseded in part by |
 |---|---|---|
 | [state-machines](state-machines.md) | The referee's structure | |
+| [version-selection](version-selection.md) | Replicas that lack a selected version | |
 | [rejoin](rejoin.md) | Old and empty disks | |
 | [handover-cascade](handover-cascade.md) | Saturated leaders that handed over in turn, and load reports that never counted | |
 | [leader-health](leader-health.md) | Replacing an impaired leader | |

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -50,6 +51,12 @@ func (s *server) SubmitAdminAction(
 	submitToLeader := func(ctx context.Context) (*keyforgev1.SubmitAdminActionResponse, error) {
 		return serveOnLeader(ctx, s, request,
 			func(ctx context.Context, _ *keyforgev1.SubmitAdminActionRequest) (*keyforgev1.SubmitAdminActionResponse, error) {
+				selection := ledger.GetVersionSelection(decoded.Body)
+				if selection != nil && !request.GetAllowUnreachableReplicas() {
+					if err := s.Backend.CheckReplicaVersions(selection); err != nil {
+						return nil, err
+					}
+				}
 				index, err := s.Backend.SubmitAdminAction(ctx, decoded.Body)
 				if change == nil && record.RemovesAuthority(decoded.Body) {
 					err = s.waitForRetention(ctx, err)

@@ -106,8 +106,7 @@ func ValidateAddress(s *record.SetAddress, genesis *protocol.Genesis) error {
 	return nil
 }
 
-// prepareSetProtocolVersion accepts versions that this build lacks, because replicas of different builds must agree.
-// View.CheckCommand refuses them.
+// prepareSetProtocolVersion halts the replica at a version that this build lacks. View.CheckCommand refuses those.
 func prepareSetProtocolVersion(view *View, s *record.SetProtocolVersion) (mutation, error) {
 	if s.Version == 0 {
 		return nil, newRejection(ErrInvalid, "protocol version is 0, expected at least 1")
@@ -116,6 +115,9 @@ func prepareSetProtocolVersion(view *View, s *record.SetProtocolVersion) (mutati
 		return nil, newRejection(ErrInvalid,
 			"protocol version is %d, but a cluster cannot return from version %d to a lower one", s.Version,
 			view.highestVersion)
+	}
+	if err := checkVersionSupport(s.Version); err != nil {
+		return nil, err
 	}
 	return func(t *transaction) {
 		t.view.ProtocolVersion = s.Version

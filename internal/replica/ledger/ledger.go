@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
@@ -80,10 +79,8 @@ func (l *Ledger) GetView() *View { return l.published.Load() }
 // Apply runs one encoded Command. The batch must show the writes of all earlier commands.
 // A refusal is reported in the result. After an error the caller must discard the batch and stop.
 func (l *Ledger) Apply(batch Batch, encoded []byte) (Result, error) {
-	// A later format needs a later protocol version, which only administrators can select.
-	if len(encoded) > 0 && encoded[0] > record.FormatVersion && l.applied.highestVersion > protocol.LatestVersion {
-		return Result{}, fmt.Errorf("a command has format version %d, this build reads %d; upgrade this replica", encoded[0],
-			record.FormatVersion)
+	if err := l.applied.completeSelection(batch); err != nil {
+		return Result{}, err
 	}
 	command := new(Command)
 	if err := wire.Decode(encoded, command); err != nil {
@@ -94,6 +91,9 @@ func (l *Ledger) Apply(batch Batch, encoded []byte) (Result, error) {
 
 func (l *Ledger) applyCommand(batch Batch, command *Command) (Result, error) {
 	view := &l.applied
+	if err := view.completeSelection(batch); err != nil {
+		return Result{}, err
+	}
 	view.reader = batch
 	applyBody, err := prepareMutation(view, command)
 	if _, isRejection := errors.AsType[*Rejection](err); isRejection {
@@ -118,11 +118,9 @@ func (v *View) CheckCommand(command *Command) error {
 	if err := wire.Decode(wire.Encode(command), decoded); err != nil {
 		return newRejection(ErrInvalid, "%v", err)
 	}
-	if signed, isAction := decoded.Body.(*record.SignedAction); isAction {
-		if action, isVersion := signed.Action.(*record.SetProtocolVersion); isVersion {
-			if err := action.Version.CheckSessionSupport(); err != nil {
-				return newRejection(ErrInvalid, "%v", err)
-			}
+	if selection := GetVersionSelection(decoded.Body); selection != nil {
+		if err := selection.Version.CheckSessionSupport(); err != nil {
+			return newRejection(ErrInvalid, "%v", err)
 		}
 	}
 	_, err := prepareMutation(v, decoded)

@@ -220,8 +220,8 @@ func FuzzApply(f *testing.F) {
 		store := base.Store.(*kvtest.Memory).Clone()
 		replica, batch := protocoltest.Require(ledger.Load(store, base.Genesis)), store.NewBatch()
 		result, err := replica.Apply(batch, input)
-		requireEqual(t, fmt.Sprint("fatality of ", err), err != nil, len(input) > 0 && input[0] > record.FormatVersion)
-		if err != nil || result.Rejection != nil {
+		requireEqual(t, "error", err, nil)
+		if result.Rejection != nil {
 			return
 		}
 		requireEqual(t, "restart error", errors.Join(batch.Commit(kv.NoSync), replica.Reload()), nil)

@@ -69,6 +69,9 @@ func loadView(store Reader, genesis *protocol.Genesis) (*View, error) {
 		return nil, fmt.Errorf("the store belongs to genesis %s, not %s; check the genesis file and the data directory",
 			view.genesisDigest, digest)
 	}
+	if err := view.checkStoredVersion(); err != nil {
+		return nil, err
+	}
 	for index := range genesis.Operators {
 		admission := &genesis.Operators[index]
 		// A stored head shows that an earlier Load has verified this genesis.

@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
@@ -79,30 +78,6 @@ func TestActionsApplyOnceAndOnlyWithAQuorum(t *testing.T) {
 		requireEqual(t, "second key", *registry.FindTenantByKey(second.Key), ledger.Tenant{Party: second})
 		requireEqual(t, "tenant key count", len(registry.ListTenants()), 4)
 		requireEqual(t, "addresses", [1]record.SetAddress(registry.Addresses), [1]record.SetAddress{moved})
-	}
-}
-
-func TestUnsupportedVersionsNeverMakeReplicasDiverge(t *testing.T) {
-	const futureVersion = protocol.LatestVersion + 1
-	f := newFixture(4, 4, 3)
-	old := f.OpenSession("old", group.Ed25519)
-	evidence := ledgertest.NewEquivocation(old, 1)
-	evidence.Evidence.Descriptor.Version = futureVersion
-	f.requireRejection(t, evidence, ledger.ErrInvalid)
-
-	upgrade := ledger.NewCommand(ledgertest.Now, f.SignAction(&record.SetProtocolVersion{Version: futureVersion}))
-	requireEqual(t, "refusal by Check", errors.Is(f.GetView().CheckCommand(upgrade), ledger.ErrInvalid), true)
-	f.CommitCommand(upgrade)
-	requireEqual(t, "version of a new session", f.commitOpen("new").Version, futureVersion)
-	requireEqual(t, "version of an old session", protocoltest.Require(f.GetView().FindSession(old.SessionID)).Version,
-		protocol.VersionFullCheck)
-
-	_, judgeErr := f.Replay(f.Store.NewBatch(), record.Record{Body: evidence}, nil)
-	_, formatErr := f.Apply(f.Store.NewBatch(), []byte{record.FormatVersion + 1})
-	for _, err := range []error{judgeErr, formatErr} {
-		if err == nil || !strings.Contains(err.Error(), "upgrade") {
-			t.Errorf("error is %v, expected a request to upgrade", err)
-		}
 	}
 }
 

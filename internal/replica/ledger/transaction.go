@@ -67,6 +67,12 @@ func (t *transaction) putTenant(tenant *Tenant) {
 	registry.tenantsByKey[tenant.Key] = tenant
 }
 
+// indexEntry writes the index rows of protocol version 4.
+func (t *transaction) indexEntry(entry *record.Record, encoded []byte) error {
+	t.indexRetainedEntry(entry.Body, encoded)
+	return t.extendAuditIndex(entry)
+}
+
 // appendEntry adds the record to the Merkle log and stores the new head.
 func (t *transaction) appendEntry(entry *record.Record) error {
 	view := t.view
@@ -77,8 +83,7 @@ func (t *transaction) appendEntry(entry *record.Record) error {
 	}
 	t.insertValue(tableEntries.newIndexKey(t.index), view.encodeBuffer)
 	t.insertValue(tableHashes.newIndexKey(t.index), hashes)
-	t.indexRetainedEntry(entry.Body, view.encodeBuffer)
-	if err := t.extendAuditIndex(entry); err != nil {
+	if err := t.indexEntry(entry, view.encodeBuffer); err != nil {
 		return err
 	}
 	view.Size++

@@ -35,6 +35,8 @@ type head struct {
 	highestVersion protocol.Version
 	// auditIndexSize is the number of entries that tableAuditIndex covers.
 	auditIndexSize uint64
+	// missingVersion is the lowest selected version that the stored head's writer lacked, or 0. It is not stored.
+	missingVersion protocol.Version
 }
 
 func (h *head) Transcode(c *wire.Codec) {
@@ -47,9 +49,13 @@ func (h *head) Transcode(c *wire.Codec) {
 		&n.OpenSessions, &n.UnanimousSessions, &n.DisputedSessions, &n.AbortedSessions, &n.StoredBytes} {
 		wire.Uint(c, field)
 	}
-	if h.highestVersion >= protocol.Version4 {
+	if h.hasVersionFields(c, protocol.Version4) {
 		wire.Uint(c, &n.PinnedKeys)
 		wire.Uint(c, &h.auditIndexSize)
+	}
+	// Earlier builds cannot decode this field, so they neither open nor copy the state.
+	if h.hasVersionFields(c, protocol.Version5) {
+		c.Version(uint8(protocol.Version5))
 	}
 }
 
@@ -80,6 +86,9 @@ func (v *View) HasVersion3Rules() bool { return v.highestVersion >= protocol.Ver
 
 // HasVersion4Rules reports whether the next record follows the rules of protocol version 4. Once true, it stays true.
 func (v *View) HasVersion4Rules() bool { return v.highestVersion >= protocol.Version4 }
+
+// HasVersion5Rules reports whether the next record follows the rules of protocol version 5. Once true, it stays true.
+func (v *View) HasVersion5Rules() bool { return v.highestVersion >= protocol.Version5 }
 
 // GetEntry returns the encoded record at index.
 func (v *View) GetEntry(index uint64) ([]byte, error) {

@@ -63,7 +63,15 @@ func (n *Node) proposeCommand(proposal machine.Propose) {
 	}
 	if err := n.replica.Propose(wire.Encode(proposal.Command), finishProposal); err != nil {
 		n.options.Loop.Schedule(0, func() { finishProposal(nil, err) })
+	} else if ledger.GetVersionSelection(proposal.Command.Body) != nil {
+		n.proposeVersionMarker()
 	}
+}
+
+// proposeVersionMarker halts the replicas whose builds lack the version, before they apply a later command.
+func (n *Node) proposeVersionMarker() {
+	// It fails only if the queue has less than one byte left or the term has ended, and the next term starts with one.
+	_ = n.replica.Propose(ledger.EncodeVersionMarker(), func(any, error) {})
 }
 
 func convertReplicationError(err error) error {

@@ -89,6 +89,16 @@ func (n *Node) SubmitAdminAction(body record.Body, done func(index uint64, err e
 	})
 }
 
+// CheckReplicaVersions refuses a selection while a replica is unreachable, which SubmitAdminAction tolerates.
+func (n *Node) CheckReplicaVersions(selection *record.SetProtocolVersion) error {
+	if n.term == nil {
+		return refusal.ErrNotLeader
+	}
+	query := &machine.ActionQuery{Action: selection, RequiresAllReplicas: true}
+	n.router.DeliverEvent(query)
+	return query.Refusal
+}
+
 func (n *Node) checkAdminAction(body record.Body) error {
 	if n.term == nil {
 		return refusal.ErrNotLeader

@@ -189,6 +189,12 @@ func (b *backend) SubmitAdminAction(ctx context.Context, action record.Body) (ui
 	})
 }
 
+func (b *backend) CheckReplicaVersions(selection *record.SetProtocolVersion) (err error) {
+	err = errStopping
+	b.loop.Do(func() { err = b.node.CheckReplicaVersions(selection) })
+	return err
+}
+
 func (b *backend) DescribeVault(owner ledger.Owner) (session *status.Request, err error) {
 	err = errStopping
 	b.loop.Do(func() { session, err = b.node.DescribeVault(owner) })

@@ -27,10 +27,12 @@ const (
 	Version3 Version = 3
 	// Version4 pins each key to its tenant's credentials, and records lossy recoveries. Selecting it is permanent too.
 	Version4 Version = 4
+	// Version5 activates the ledger rules that builds for version 4 lack. Selecting it is permanent too.
+	Version5 Version = 5
 	// MinSessionVersion is the lowest version whose sessions this build runs.
 	MinSessionVersion = Version3
 	// LatestVersion is the highest version that this build implements.
-	LatestVersion = Version4
+	LatestVersion = Version5
 )
 
 // CheckSessionSupport returns an error unless this build runs sessions of the version.

@@ -16,8 +16,16 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
-// releasedBuildVariable names the directory that scripts/build-previous-release prints.
-const releasedBuildVariable = "PREVIOUS_RELEASE_DIRECTORY"
+// release is a commit, and the variable that names the directory that scripts/build-previous-release prints for it.
+type release struct {
+	commit, variable string
+	latestVersion    int
+}
+
+var (
+	version3Release = release{"cb8afe3", "PREVIOUS_RELEASE_DIRECTORY", 3}
+	version4Release = release{"36c4681", "VERSION4_RELEASE_DIRECTORY", 4}
+)
 
 // build is a directory with keyforge, keyforge-testbed and keyforge-verify.
 type build string
@@ -55,13 +63,26 @@ var installCurrentBuild = sync.OnceValue(func() error {
 		os.Symlink(executable, currentBuild.getPath("keyforge-testbed")))
 })
 
-func getReleasedBuild(t *testing.T) build {
-	directory := os.Getenv(releasedBuildVariable)
+func getReleasedBuild(t *testing.T) build { return version3Release.getBuild(t) }
+
+func (r release) getBuild(t *testing.T) build {
+	directory := os.Getenv(r.variable)
 	if directory == "" {
-		t.Skipf("set %s=$(scripts/build-previous-release)", releasedBuildVariable)
+		t.Skipf("set %s=$(scripts/build-previous-release %s)", r.variable, r.commit)
 	}
 	if !filepath.IsAbs(directory) {
-		t.Fatalf("%s is %q, expected an absolute path", releasedBuildVariable, directory)
+		t.Fatalf("%s is %q, expected an absolute path", r.variable, directory)
 	}
 	return build(directory)
+}
+
+// runWithEachRelease runs test for each release whose nodes can share a cluster with this build's.
+func runWithEachRelease(t *testing.T, test func(*testing.T, release)) {
+	t.Parallel()
+	for _, r := range []release{version3Release, version4Release} {
+		t.Run(r.commit, func(t *testing.T) {
+			t.Parallel()
+			test(t, r)
+		})
+	}
 }

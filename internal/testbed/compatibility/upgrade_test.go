@@ -8,15 +8,17 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 )
 
-// A committee tolerates two missing members: the silent one, and the one that restarts.
 func TestRollingUpgradeAndRollbackFailNoRequest(t *testing.T) {
-	released := getReleasedBuild(t)
-	t.Parallel()
+	runWithEachRelease(t, upgradeAndRollBack)
+}
+
+// A committee tolerates two missing members: the silent one, and the one that restarts.
+func upgradeAndRollBack(t *testing.T, r release) {
+	released := r.getBuild(t)
 	f := openFixture(t, released, extractArchive)
 	referees, coordinators := f.listNames(cluster.RoleReferee), f.listNames(cluster.RoleCoordinator)
 	operators := f.listActiveOperators()
@@ -24,7 +26,7 @@ func TestRollingUpgradeAndRollbackFailNoRequest(t *testing.T) {
 	f.assignBehavior(operators[len(operators)/2], cheat.Silent)
 	f.startReadyNodes(released, f.listActiveNodes()...)
 	f.requireEjectedCheaters()
-	f.selectProtocolVersion(int(protocol.Version3))
+	f.selectProtocolVersion(r.latestVersion)
 	load := f.startLoad(released)
 
 	replaceNodes := func(step string, b build, names []string) {
@@ -80,8 +82,15 @@ func TestRollingUpgradeAndRollbackFailNoRequest(t *testing.T) {
 	load.waitForBothSessionKinds()
 	load.replaceNodeKey(f.getClusterStatus().Leader, true)
 	load.waitForBothSessionKinds()
-	acknowledged := load.stopRequests()
-	t.Logf("%d keys in %d sessions", len(acknowledged), len(load.listSessions()))
+	load.stopAndAudit()
+}
+
+// stopAndAudit requires every archived or acknowledged key. otherKeys were created beside the workload.
+func (w *workload) stopAndAudit(otherKeys ...client.Key) {
+	w.Helper()
+	f := w.fixture
+	acknowledged := append(w.stopRequests(), otherKeys...)
+	w.Logf("%d keys in %d sessions", len(acknowledged), len(w.listSessions()))
 
 	current := make(map[string]client.Key)
 	for _, key := range decodeLines[client.Key](f, f.listKeys()) {

@@ -27,7 +27,8 @@ func newAdminCommand() *cobra.Command {
 		newSetAddressCommand(), newChooseBranchCommand(), newSetProtocolVersionCommand(), newRotatePoolCommand(),
 		newAddAuditorCommand(), newRevokeAuditorCommand(), newAddArchivistCommand(), newRevokeArchivistCommand(),
 		newChangeAdministratorsCommand(), newReplaceNodeKeyCommand(), newReplaceVRFKeyCommand(),
-		newExemptKeysCommand(), newShowProposalCommand(), newApproveProposalCommand(), newSubmitProposalCommand(),
+		newExemptKeysCommand(), newShowProposalCommand(), newApproveProposalCommand(),
+		addOverrideFlag(newSubmitProposalCommand()),
 	)
 	cmd.Long = `Each change needs the signatures of a quorum of administrators.
 
@@ -164,13 +165,14 @@ func newSetAddressCommand() *cobra.Command {
 }
 
 func newSetProtocolVersionCommand() *cobra.Command {
-	return newQueryingActionCommand(&cobra.Command{
+	return newQueryingActionCommand(addOverrideFlag(&cobra.Command{
 		Use: "set-protocol-version VERSION", Short: "Select the protocol version of new sessions", Args: cobra.ExactArgs(1),
-	}, func(_ context.Context, call *adminInvocation) ([]record.Action, error) {
+	}), func(_ context.Context, call *adminInvocation) ([]record.Action, error) {
 		arguments := call.arguments
 		version, err := strconv.ParseUint(arguments[0], 10, 8)
-		if err != nil || version == 0 {
-			return nil, command.NewUsageError("VERSION is %q, expected 1 to 255", arguments[0])
+		// A faulty leader could halt every replica with the signatures of a version that no build has.
+		if err != nil || version == 0 || version > uint64(protocol.LatestVersion) {
+			return nil, command.NewUsageError("VERSION is %q, expected 1 to %d", arguments[0], protocol.LatestVersion)
 		}
 		actions := []record.Action{&record.SetProtocolVersion{Version: protocol.Version(version)}}
 		if authority := call.getAuthority(); version >= uint64(protocol.Version3) && !authority.IsGenesisSigned() {
@@ -178,4 +180,12 @@ func newSetProtocolVersionCommand() *cobra.Command {
 		}
 		return actions, nil
 	})
+}
+
+const overrideFlag = "allow-unreachable-replicas"
+
+func addOverrideFlag(cmd *cobra.Command) *cobra.Command {
+	cmd.Flags().Bool(overrideFlag, false,
+		"select a protocol version although a replica is unreachable; one that lacks it stops until it is upgraded")
+	return cmd
 }

@@ -31,6 +31,8 @@ type adminInvocation struct {
 	pendingPath string
 	// writesProposal is set by --output.
 	writesProposal bool
+	// hasOverride is the value of overrideFlag.
+	hasOverride bool
 	// status is set while a change is built, if a replica responds.
 	status *keyforgev1.GetStatusResponse
 }
@@ -56,6 +58,7 @@ func newAdminSubcommand(cmd *cobra.Command, run func(context.Context, *adminInvo
 		if err != nil {
 			return err
 		}
+		call.hasOverride, _ = cmd.Flags().GetBool(overrideFlag) // It is false for a command without the flag.
 		return run(ctx, call)
 	})
 }
@@ -267,10 +270,14 @@ func annotateUnretainedChange(err error) error {
 
 // submitProposal commits the changes in order, and stops at the first uncommitted one. The timeout applies to each.
 func (c *adminInvocation) submitProposal(ctx context.Context, proposal *administration.Proposal) error {
+	submit := c.client.SubmitAdminAction
+	if c.hasOverride {
+		submit = c.client.SubmitAdminActionWithOverride
+	}
 	var retentionErr error
 	for sliceIndex, change := range proposal.Changes {
 		changeContext, cancel := context.WithTimeout(ctx, c.timeout)
-		index, err := c.client.SubmitAdminAction(changeContext, change.Encode())
+		index, err := submit(changeContext, change.Encode())
 		cancel()
 		switch {
 		case err != nil:

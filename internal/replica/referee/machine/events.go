@@ -97,6 +97,8 @@ type JudgmentFinished struct{ SessionID protocol.SessionID }
 
 // ActionQuery asks the leader's machines for a reason, beyond the ledger's rules, not to propose Action.
 type ActionQuery struct {
-	Action  record.Action
-	Refusal error
+	Action record.Action
+	// RequiresAllReplicas refuses a higher protocol version while a replica has not reported its own.
+	RequiresAllReplicas bool
+	Refusal             error
 }

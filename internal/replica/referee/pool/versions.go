@@ -10,12 +10,12 @@ import (
 
 func (p *monitor) checkAction(query *machine.ActionQuery) {
 	if action, isVersion := query.Action.(*record.SetProtocolVersion); isVersion && query.Refusal == nil {
-		query.Refusal = p.checkVersionSupport(action.Version)
+		query.Refusal = p.checkVersionSupport(action.Version, query.RequiresAllReplicas)
 	}
 }
 
 // checkVersionSupport refuses to raise the protocol version while a reachable node lacks it.
-func (p *monitor) checkVersionSupport(version protocol.Version) error {
+func (p *monitor) checkVersionSupport(version protocol.Version, requiresAllReplicas bool) error {
 	if version <= p.GetView().GetProtocolVersion() {
 		return nil
 	}
@@ -23,13 +23,15 @@ func (p *monitor) checkVersionSupport(version protocol.Version) error {
 		return refusal.NewWithDelay(refusal.InProgress, refusal.UnavailableRetryDelay,
 			"the new leader is still collecting the nodes' protocol versions")
 	}
-	var outdated []string
+	var outdated, unreachable []string
 	if p.Settings.MaxVersion < version {
 		outdated = append(outdated, p.Genesis.Referees[p.ReplicaIndex].Name)
 	}
 	for index, report := range p.replicaReports {
 		if report != nil && report.LatestVersion < version {
 			outdated = append(outdated, p.Genesis.Referees[index].Name)
+		} else if report == nil && index != p.ReplicaIndex {
+			unreachable = append(unreachable, p.Genesis.Referees[index].Name)
 		}
 	}
 	for index, latest := range p.coordinatorVersions {
@@ -45,6 +47,11 @@ func (p *monitor) checkVersionSupport(version protocol.Version) error {
 	if len(outdated) > 0 {
 		return refusal.New(refusal.Rejected, "protocol version %d is not supported by %s; upgrade or retire them first",
 			version, protocol.FormatNames(outdated))
+	}
+	if len(unreachable) > 0 && requiresAllReplicas {
+		return refusal.New(refusal.Rejected, "the leader has no protocol version of %s; start every replica, or pass "+
+			"--allow-unreachable-replicas: one that lacks version %d then stops until it is upgraded",
+			protocol.FormatNames(unreachable), version)
 	}
 	return nil
 }
