@@ -132,8 +132,10 @@ func (e *Endpoint) startGoroutine(function func()) {
 //
 // If this endpoint has dialed the peer, only that link is used, so two nodes may dial each other.
 // Otherwise every accepted link gets a copy, so that an operator which runs twice works twice.
+// A message.Replication can ask for all links.
 func (e *Endpoint) Send(to signature.PublicKey, m message.Message) {
-	links := e.getSendLinks(to)
+	replication, isReplication := m.(*message.Replication)
+	links := e.getSendLinks(to, isReplication && replication.UsesAllLinks)
 	if len(links) == 0 {
 		e.metrics.unsentMessages.Inc()
 	}
@@ -146,7 +148,7 @@ func (e *Endpoint) Send(to signature.PublicKey, m message.Message) {
 // keeps it well below Limits.MaxQueueSize.
 func (e *Endpoint) GetQueueSize(key signature.PublicKey) int {
 	size := 0
-	for _, l := range e.getSendLinks(key) {
+	for _, l := range e.getSendLinks(key, false) {
 		size = max(size, l.getQueueSize())
 	}
 	return size

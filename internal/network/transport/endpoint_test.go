@@ -78,10 +78,26 @@ func TestBothCopiesOfOneIdentityWork(t *testing.T) {
 		server.expectMessage(t, 2)
 	}
 	first.Close()
-	waitUntil(t, "one link remains", func() bool { return len(server.getSendLinks(first.key)) == 1 })
+	waitUntil(t, "one link remains", func() bool { return len(server.getSendLinks(first.key, false)) == 1 })
 	server.waitForEvents(t, 2, 0)
 	second.Close()
 	server.waitForEvents(t, 2, 1)
+}
+
+func TestReplicationMessageCanReachSecondProcess(t *testing.T) {
+	server, dialed := startPair(t)
+	server.dialNode(dialed)
+	second := startNode(t, 2)
+	second.dialNode(server)
+	server.waitForEvents(t, 3, 0)
+	server.Send(dialed.key, newTestMessage(1, 0))
+	dialed.expectMessage(t, 1)
+	server.Send(dialed.key, &message.Replication{UsesAllLinks: true})
+	waitUntil(t, "the second process has a message", func() bool { return len(second.messages) > 0 })
+	m := <-second.messages
+	if _, isReplication := m.(*message.Replication); !isReplication {
+		t.Fatalf("the second process received %T first, expected the message for all links", m)
+	}
 }
 
 func TestOldestLinkOfOneIdentityIsReplaced(t *testing.T) {

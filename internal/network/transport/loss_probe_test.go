@@ -9,7 +9,7 @@ func TestEmptyFrameFollowsABurstOnlyOnALongLink(t *testing.T) {
 	server := startNode(t, 1, func(o *Options) { o.KeepaliveInterval = time.Hour })
 	conn, key := dialRaw(t, server, 2)
 	server.waitForEvents(t, 1, 0)
-	l, reader := server.getSendLinks(key)[0], frameReader{source: conn, maxSize: 1 << 20}
+	l, reader := server.getSendLinks(key, false)[0], frameReader{source: conn, maxSize: 1 << 20}
 	sendAndReceive := func(getMinRoundTrip func() time.Duration) {
 		l.mutex.Lock()
 		l.getMinRoundTrip = getMinRoundTrip

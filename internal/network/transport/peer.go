@@ -76,7 +76,8 @@ func (p *peerState) stopDialing() {
 	p.address, p.cancelDial = "", nil
 }
 
-func (e *Endpoint) getSendLinks(key signature.PublicKey) []*link {
+// getSendLinks returns the dialed link to key, or all links if there is none or usesAllLinks is set.
+func (e *Endpoint) getSendLinks(key signature.PublicKey, usesAllLinks bool) []*link {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()
 	peer := e.peers[key]
@@ -84,7 +85,7 @@ func (e *Endpoint) getSendLinks(key signature.PublicKey) []*link {
 		return nil
 	}
 	for index, l := range slices.Backward(peer.links) {
-		if l.isDialed {
+		if l.isDialed && !usesAllLinks {
 			return peer.links[index : index+1]
 		}
 	}

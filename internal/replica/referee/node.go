@@ -128,6 +128,13 @@ func NewNode(options Options) (*Node, error) {
 		Send: func(to replication.ReplicaID, payload []byte) {
 			n.sender.Send(genesis.Referees[to-1].Key, &message.Replication{Payload: payload})
 		},
+		SendOnAllLinks: func(to replication.ReplicaID, payload []byte) {
+			n.sender.Send(genesis.Referees[to-1].Key, &message.Replication{Payload: payload, UsesAllLinks: true})
+		},
+		SigningKey: options.Keys.SigningKey, WallClock: options.WallClock,
+		GetPublicKey: func(id replication.ReplicaID) signature.PublicKey {
+			return options.Authority.GetAuthority().Referees[id-1].Key
+		},
 	}
 	for index, party := range genesis.Referees {
 		replicaConfig.Names[index] = party.Name

@@ -62,6 +62,8 @@ func (c *pebbleCluster) startReplica(id, lastID ReplicaID, directory string) {
 		StateMachine: &listMachine{state: storage.State, onApply: func(uint64, []byte) {}},
 		Random:       rand.Reader, Logger: slog.New(slog.DiscardHandler),
 		OnLeadershipChange: func(Leadership) {}, OnFailure: func(err error) { c.b.Error(err) },
+		SigningKey: testKeys[id-1], GetPublicKey: getTestPublicKey, WallClock: time.Now,
+		SendOnAllLinks: func(ReplicaID, []byte) {},
 		Send: func(to ReplicaID, message []byte) {
 			if inbox := c.inboxes[to-1]; to <= lastID && len(inbox) < cap(inbox)-ReplicaCount {
 				inbox <- func(receiver *Node) { receiver.HandleMessage(id, slices.Clone(message)) }

@@ -15,8 +15,7 @@ import (
 // injectMessage delivers content at once, as if the current boot of from had sent it.
 func (c *testCluster) injectMessage(from, to ReplicaID, content body) {
 	receiver := c.getReplica(to).node
-	e := envelope{senderBoot: c.getReplica(from).node.boot, receiverBoot: receiver.boot, body: content}
-	receiver.HandleMessage(from, e.encode())
+	receiver.HandleMessage(from, c.getReplica(from).node.newEnvelope(receiver.boot, content).encode())
 }
 
 // drawMessage returns a well-formed message whose numbers are extreme or close to those that receiver expects.

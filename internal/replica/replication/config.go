@@ -11,7 +11,9 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
@@ -90,6 +92,13 @@ type Config struct {
 	// Send transmits a message to an authenticated peer without blocking, and owns it
 	// afterwards. It may lose, duplicate or reorder messages.
 	Send func(to ReplicaID, message []byte)
+	// SendOnAllLinks is Send for a message that must also reach a second process with the peer's key.
+	SendOnAllLinks func(to ReplicaID, message []byte)
+	// SigningKey is the replica's identity key, and GetPublicKey returns the current one of a peer.
+	SigningKey   *signature.PrivateKey
+	GetPublicKey func(ReplicaID) signature.PublicKey
+	// WallClock numbers the boot. Safety does not depend on it.
+	WallClock func() time.Time
 	// Random supplies the boot nonce and election jitter. It must differ between boots.
 	Random io.Reader
 	Logger *slog.Logger

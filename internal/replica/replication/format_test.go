@@ -19,6 +19,7 @@ func FuzzDecodeMessage(f *testing.F) {
 	} {
 		f.Add((&envelope{body: content}).encode())
 	}
+	f.Add((&envelope{body: &announcement{}, incarnationsVersion: 1, incarnations: &incarnationTable{}}).encode())
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var e envelope
 		if wire.Decode(input, &e) == nil && !bytes.Equal(e.encode(), input) {

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
@@ -26,6 +27,15 @@ var (
 	smallLimits = Limits{MinLogBytes: 1 << 10, MaxLogBytes: 8 << 10, ChunkBytes: 512}
 	countKey    = []byte("count")
 )
+
+var testKeys = func() (keys [ReplicaCount]*signature.PrivateKey) {
+	for index := range keys {
+		keys[index] = signature.NewPrivateKey([32]byte{byte(index)})
+	}
+	return keys
+}()
+
+func getTestPublicKey(id ReplicaID) signature.PublicKey { return testKeys[id-1].GetPublicKey() }
 
 func writeTestGenesis(batch kv.ReadWriter) error {
 	batch.Set(countKey, make([]byte, 8))
@@ -102,6 +112,8 @@ type testReplica struct {
 	failure     error
 	// syncDelay is added to each write.
 	syncDelay time.Duration
+	// clockOffset is added to the wall clock.
+	clockOffset time.Duration
 	// heldCommit and heldTerm are what any boot had. See checkRejoin.
 	heldCommit EntryID
 	heldTerm   uint64
@@ -219,7 +231,10 @@ func (c *testCluster) startReplicas(ids ...ReplicaID) {
 			ID: id, Names: testNames, GenesisDigest: testGenesisDigest, Limits: c.limits,
 			Loop: &bootLoop{c, r, r.machine}, Storage: r.disk.getStorage(), StateMachine: r.machine,
 			Random: bytes.NewReader(seed[:]), Logger: c.newLogger(id),
-			Send:               func(to ReplicaID, message []byte) { c.sendMessage(id, to, message) },
+			Send:           func(to ReplicaID, message []byte) { c.sendMessage(id, to, message) },
+			SendOnAllLinks: func(to ReplicaID, message []byte) { c.sendMessage(id, to, message) },
+			SigningKey:     testKeys[id-1], GetPublicKey: getTestPublicKey,
+			WallClock:          func() time.Time { return time.Unix(1<<30, 0).Add(c.clock.Now() + r.clockOffset) },
 			OnLeadershipChange: func(l Leadership) { c.checkLeadership(r, l) },
 			OnFailure:          func(err error) { r.failure = err },
 		})

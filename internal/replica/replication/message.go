@@ -83,6 +83,10 @@ func newBody(kind messageKind) body {
 type envelope struct {
 	senderBoot, receiverBoot nonce
 	body                     body
+	// incarnationsVersion is that of the sender's table, which follows it in an announcement. Both are absent unless the
+	// receiver's boot has an incarnation.
+	incarnationsVersion uint64
+	incarnations        *incarnationTable
 }
 
 func (e *envelope) Transcode(c *wire.Codec) {
@@ -102,6 +106,19 @@ func (e *envelope) Transcode(c *wire.Codec) {
 		}
 	}
 	e.body.Transcode(c)
+	if !c.HasSuffix(e.incarnationsVersion != 0) {
+		return
+	}
+	wire.Uint(c, &e.incarnationsVersion)
+	if e.incarnationsVersion == 0 {
+		c.Fail("the version of the incarnations is 0")
+	}
+	if kind == kindAnnouncement {
+		if c.IsDecoding() {
+			e.incarnations = new(incarnationTable)
+		}
+		e.incarnations.Transcode(c)
+	}
 }
 
 // encode sizes the buffer in advance, so that a large payload is copied once.

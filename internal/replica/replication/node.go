@@ -43,6 +43,11 @@ type Node struct {
 	random *rand.Rand
 	boot   nonce
 	phase  phase
+	// incarnationsVersion counts the changes of incarnations.
+	incarnations        incarnationTable
+	incarnationsVersion uint64
+	// hasStartedCatchUp is set once the boot has left phaseRejoining. Its incarnation is final from then on.
+	hasStartedCatchUp bool
 	// tickCount is the node's clock. requestCount numbers its polls and catch-up requests.
 	tickCount, requestCount uint64
 	startTime, uptime       time.Duration
@@ -89,17 +94,13 @@ func NewNode(config Config) (*Node, error) {
 	}
 	config.Limits = config.Limits.applyDefaults()
 	n := &Node{config: config, random: rand.New(rand.NewChaCha8(seed))}
-	n.boot, n.health.syncLatencies = n.drawNonce(), scheduler.NewWindow(windowSize)
-	for id := ReplicaID(1); id <= ReplicaCount; id++ {
-		if id != config.ID {
-			n.peers = append(n.peers, &peer{id: id, challenge: n.drawNonce(), downTick: exitTicks, health: newPeerHealth()})
-		}
-	}
+	n.health.syncLatencies = scheduler.NewWindow(windowSize)
 	if err := n.loadStorage(); err != nil {
 		return nil,
 			fmt.Errorf("read the referee data directory: %w; if it is damaged, delete it, and the replica copies the state "+
 				"from its peers", err)
 	}
+	n.startBoot(n.incarnations[config.ID-1])
 	return n, nil
 }
 
@@ -110,6 +111,9 @@ func (n *Node) loadStorage() (err error) {
 	logWrites := &writeQueue{loop: config.Loop, store: config.Storage.Log, onCommit: n.advanceRaft,
 		onFailure: n.stopOnError}
 	if n.log, err = openLog(logWrites, config.GenesisDigest, config.Limits.ChunkBytes); err != nil {
+		return err
+	}
+	if err := readRecord(config.Storage.Log, incarnationsKey, &n.incarnations); err != nil {
 		return err
 	}
 	if n.applied, err = readAppliedEntryID(config.Storage.State, config.GenesisDigest); err != nil {
@@ -136,6 +140,7 @@ func (n *Node) Start() error {
 	n.config.Logger.Info("replica is rejoining", "applied_index", n.applied.Index, "last_index", n.log.lastIndex,
 		"initialized", n.log.initialized)
 	n.startTime = n.config.Loop.Now()
+	n.storeIncarnations()
 	n.enterPhase(phaseRejoining)
 	n.tickTimer = n.config.Loop.Schedule(tickInterval, n.handleTick)
 	return nil
@@ -163,7 +168,7 @@ func (n *Node) stopOnError(err error) {
 }
 
 func (n *Node) enterPhase(next phase) {
-	n.phase = next
+	n.phase, n.hasStartedCatchUp = next, n.hasStartedCatchUp || next != phaseRejoining
 	for _, p := range n.peers {
 		n.sendAnnouncement(p)
 	}
@@ -184,7 +189,8 @@ func (n *Node) HandleMessage(from ReplicaID, message []byte) {
 		n.handleAnnouncement(p, &e, m)
 		return
 	}
-	if e.senderBoot != p.boot || e.receiverBoot != n.boot {
+	if e.senderBoot != p.boot || e.receiverBoot != n.boot || n.isSuperseded(p.id, p.boot) ||
+		e.incarnationsVersion > p.incarnationsVersion {
 		return
 	}
 	switch m := e.body.(type) {
@@ -219,9 +225,19 @@ func (n *Node) HandleMessage(from ReplicaID, message []byte) {
 	}
 }
 
+func (n *Node) newEnvelope(receiverBoot nonce, content body) *envelope {
+	e := &envelope{senderBoot: n.boot, receiverBoot: receiverBoot, body: content}
+	if receiverBoot.hasIncarnation() {
+		e.incarnationsVersion = n.incarnationsVersion
+		if content.getKind() == kindAnnouncement {
+			e.incarnations = new(n.incarnations)
+		}
+	}
+	return e
+}
+
 func (n *Node) sendMessage(to *peer, content body) {
-	e := envelope{senderBoot: n.boot, receiverBoot: to.boot, body: content}
-	n.config.Send(to.id, e.encode())
+	n.config.Send(to.id, n.newEnvelope(to.boot, content).encode())
 }
 
 func (n *Node) handleTick() {

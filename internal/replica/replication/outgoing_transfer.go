@@ -79,7 +79,7 @@ func (n *Node) sendNextChunk(to *peer, d *outgoingTransfer) {
 	d.reading = true
 	start, chunkBytes := d.startKeys[sequence-d.acknowledgedCount], n.config.Limits.ChunkBytes
 	chunk := &stateChunk{id: d.id, sequence: sequence, applied: d.applied}
-	message := envelope{senderBoot: n.boot, receiverBoot: to.boot, body: chunk}
+	message := n.newEnvelope(to.boot, chunk)
 	var encoded, next []byte
 	var err error
 	n.config.Loop.Offload(func() {

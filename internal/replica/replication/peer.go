@@ -27,6 +27,11 @@ type peer struct {
 	// echo is the last challenge received from the peer.
 	echo nonce
 
+	// incarnationsVersion is the latest version of the table of boot that has been merged.
+	incarnationsVersion uint64
+	// hasStoredLocalBoot is set once the peer's table has named the local boot.
+	hasStoredLocalBoot bool
+
 	// The following fields come from the last announcement of boot.
 	phase          phase
 	appliedIndex   uint64
@@ -112,33 +117,55 @@ func (n *Node) markUnreachable(p *peer) {
 	}
 }
 
-func (n *Node) sendAnnouncement(p *peer) {
-	n.sendMessage(p, &announcement{challenge: p.challenge, echo: p.echo, phase: n.phase, appliedIndex: n.applied.Index,
-		grant: p.grant})
+func (n *Node) newAnnouncement(p *peer) *announcement {
+	return &announcement{challenge: p.challenge, echo: p.echo, phase: n.phase, appliedIndex: n.applied.Index,
+		grant: p.grant}
+}
+
+func (n *Node) sendAnnouncement(p *peer) { n.sendMessage(p, n.newAnnouncement(p)) }
+
+// confirmSender runs the handshake. It reports whether the announcement e is from the latest boot of p, and to the
+// local one.
+func (n *Node) confirmSender(p *peer, e *envelope, m *announcement) bool {
+	hasTable, addressed := e.incarnations != nil && e.senderBoot.hasIncarnation(), e.receiverBoot == n.boot
+	isLatest := !n.isSuperseded(p.id, e.senderBoot)
+	isLater := hasTable && e.incarnations[p.id-1].boot == e.senderBoot && n.supersedesStored(p.id, &e.incarnations[p.id-1])
+	if slices.Contains(p.supersededBoots, e.senderBoot) || hasTable && !isLatest && !isLater {
+		n.config.SendOnAllLinks(p.id, n.newEnvelope(e.senderBoot, &announcement{superseded: true}).encode())
+		return false
+	}
+	p.echo = m.challenge
+	known, isComplete := e.senderBoot == p.boot, hasTable || !e.senderBoot.hasIncarnation()
+	if !known && m.echo == p.challenge && isComplete {
+		n.confirmBoot(p, e.senderBoot)
+		if isLater {
+			n.adoptIncarnation(p, e.incarnations[p.id-1])
+		}
+	}
+	if !known || !addressed {
+		// The sender's boot selects the encoding, but the reply is addressed to the confirmed one.
+		reply := n.newEnvelope(e.senderBoot, n.newAnnouncement(p))
+		reply.receiverBoot = p.boot
+		n.config.Send(p.id, reply.encode())
+	}
+	if e.senderBoot != p.boot || !isComplete || n.isSuperseded(p.id, p.boot) {
+		return false
+	}
+	p.incarnationsVersion = max(p.incarnationsVersion, e.incarnationsVersion)
+	return addressed
 }
 
 func (n *Node) handleAnnouncement(p *peer, e *envelope, m *announcement) {
-	addressed := e.receiverBoot == n.boot
+	if e.incarnations != nil && !n.mergeIncarnations(p, e.incarnations) {
+		return
+	}
 	if m.superseded {
-		if addressed {
+		if e.receiverBoot == n.boot {
 			n.handleSupersession(p)
 		}
 		return
 	}
-	if slices.Contains(p.supersededBoots, e.senderBoot) {
-		notice := envelope{senderBoot: n.boot, receiverBoot: e.senderBoot, body: &announcement{superseded: true}}
-		n.config.Send(p.id, notice.encode())
-		return
-	}
-	p.echo = m.challenge
-	known := e.senderBoot == p.boot
-	if !known && m.echo == p.challenge {
-		n.confirmBoot(p, e.senderBoot)
-	}
-	if !known || !addressed {
-		n.sendAnnouncement(p)
-	}
-	if e.senderBoot != p.boot || !addressed {
+	if !n.confirmSender(p, e, m) {
 		return
 	}
 	if m.phase == phaseRunning && p.phase != phaseRunning {
@@ -157,6 +184,7 @@ func (n *Node) handleAnnouncement(p *peer, e *envelope, m *announcement) {
 }
 
 // handleSupersession stops this process once two peers have confirmed a later one. One peer could be lying.
+// It is needed only if that process or those peers have no incarnations.
 func (n *Node) handleSupersession(from *peer) {
 	if from.reportsSecondProcess {
 		return
@@ -176,7 +204,7 @@ func (n *Node) confirmBoot(p *peer, boot nonce) {
 	if p.boot != (nonce{}) {
 		p.supersededBoots = append(p.supersededBoots[max(len(p.supersededBoots)+1-maxSupersededBoots, 0):], p.boot)
 	}
-	p.boot, p.challenge = boot, n.drawNonce()
+	p.boot, p.challenge, p.incarnationsVersion = boot, n.drawNonce(), 0
 	p.phase, p.grant, p.proposedTerm = phaseStopped, EntryID{}, 0
 	p.previousFence = p.health.report.fence
 	if p.isDistrusted() && boot != p.unconfirmedBoot {

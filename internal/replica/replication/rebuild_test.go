@@ -150,6 +150,9 @@ func TestStaleBackupsDoNotOutvoteSurvivingDisk(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	backup := c.readRows(ids[0])
 	c.commitCommands(ids[0], 5)
+	c.waitUntil("the state is durable", time.Second, func() bool {
+		return c.getReplica(ids[0]).disk.state.CountUnsynced() == 0
+	})
 	c.crashReplicas(ids...)
 	for _, id := range ids[1:] {
 		c.restoreRows(id, backup)

@@ -18,6 +18,8 @@ const (
 // Replication carries one message of the replication layer between referee replicas.
 type Replication struct {
 	Payload []byte
+	// UsesAllLinks sends the message to every process that is connected with the receiver's key. It is not encoded.
+	UsesAllLinks bool
 }
 
 // Transcode implements wire.Value.

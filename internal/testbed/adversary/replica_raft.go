@@ -33,6 +33,8 @@ type raftMessage struct {
 	isRejection                              bool
 	context                                  []byte
 	entries                                  []raftEntry
+	// incarnationsVersion is the optional suffix of the envelope.
+	incarnationsVersion uint64
 }
 
 type raftEntry struct {
@@ -58,6 +60,9 @@ func (m *raftMessage) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.rejectHint)
 	c.Bytes(&m.context, math.MaxInt32)
 	wire.List(c, &m.entries, math.MaxInt32)
+	if c.HasSuffix(m.incarnationsVersion != 0) {
+		wire.Uint(c, &m.incarnationsVersion)
+	}
 }
 
 func (m *raftMessage) hasType(messageType raftpb.MessageType) bool {

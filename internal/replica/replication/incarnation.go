@@ -1,0 +1,150 @@
+package replication
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
+)
+
+// Incarnations order the boots of one replica. Each replica stores the latest incarnation of all five, and processes a
+// message only once it has merged the sender's table. So whoever holds a boot's rejoin entry, or has answered its poll,
+// drops the messages of all earlier boots. See journal/one-process-per-replica.md.
+
+var (
+	incarnationsKey = []byte{'i'}
+	errSuperseded   = errors.New("a second process with this replica's key has superseded this one; run exactly one")
+)
+
+// hasIncarnation reports whether boot exchanges incarnations. Builds without them draw only odd nonces, and cannot
+// decode the suffix of an envelope.
+func (boot nonce) hasIncarnation() bool { return boot != nonce{} && boot[len(boot)-1]&1 == 0 }
+
+// incarnation is the position of a boot among those of its replica. It has that replica's signature, so one peer
+// suffices to relay it, and no peer can invent one.
+type incarnation struct {
+	// number is zero if no boot is known.
+	number    uint64
+	boot      nonce
+	signature signature.Signature
+}
+
+func (i *incarnation) isAfter(other *incarnation) bool {
+	return i.number > other.number || i.number == other.number && bytes.Compare(i.boot[:], other.boot[:]) > 0
+}
+
+// incarnationTable holds the latest known incarnations, by ReplicaID-1.
+type incarnationTable [ReplicaCount]incarnation
+
+func (t *incarnationTable) Transcode(c *wire.Codec) {
+	for index := range t {
+		wire.Uint(c, &t[index].number)
+		c.Fixed(t[index].boot[:])
+		c.Fixed(t[index].signature[:])
+	}
+}
+
+func (n *Node) computeIncarnationDigest(id ReplicaID, i *incarnation) protocol.Digest {
+	return protocol.ComputeDigest("incarnation", n.config.GenesisDigest[:], []byte{byte(id)},
+		binary.BigEndian.AppendUint64(nil, i.number), i.boot[:])
+}
+
+func (n *Node) verifyIncarnation(id ReplicaID, i *incarnation) bool {
+	key := n.config.GetPublicKey(id)
+	if id == n.config.ID {
+		key = n.config.SigningKey.GetPublicKey()
+	}
+	return i.number != 0 && signature.Verify(key, n.computeIncarnationDigest(id, i), i.signature)
+}
+
+// supersedesStored reports whether candidate replaces the stored incarnation of id. One that was signed with a replaced
+// key is void.
+func (n *Node) supersedesStored(id ReplicaID, candidate *incarnation) bool {
+	stored := &n.incarnations[id-1]
+	return *candidate != *stored && candidate.number != 0 &&
+		(candidate.isAfter(stored) || !n.verifyIncarnation(id, stored)) && n.verifyIncarnation(id, candidate)
+}
+
+// startBoot draws a boot whose incarnation follows previous, and forgets what was known about the peers. The wall
+// clock usually also places it after the incarnations that an old or empty disk lacks.
+func (n *Node) startBoot(previous incarnation) {
+	for _, p := range n.peers {
+		p.closeOutgoingTransfer()
+	}
+	n.boot, n.peers, n.rejoin.poll = n.drawNonce(), nil, nil
+	n.boot[len(n.boot)-1] = n.boot[len(n.boot)-1]&^1 | 2 // It is even and not zero. See hasIncarnation.
+	for id := ReplicaID(1); id <= ReplicaCount; id++ {
+		if id != n.config.ID {
+			n.peers = append(n.peers, &peer{id: id, challenge: n.drawNonce(), downTick: n.tickCount + exitTicks,
+				health: newPeerHealth()})
+		}
+	}
+	own := incarnation{number: uint64(max(n.config.WallClock().UnixMilli(), 1)), boot: n.boot}
+	if n.verifyIncarnation(n.config.ID, &previous) {
+		own.number = max(own.number, previous.number+1)
+	}
+	own.signature = n.config.SigningKey.Sign(n.computeIncarnationDigest(n.config.ID, &own))
+	n.incarnations[n.config.ID-1] = own
+	n.incarnationsVersion++
+}
+
+// storeIncarnations queues the table before any later entry, term or vote, so it is durable whenever those are.
+func (n *Node) storeIncarnations() {
+	encoded := wire.Encode(&n.incarnations)
+	n.log.queue.addMutation(func(writer kv.Writer) { writer.Set(incarnationsKey, encoded) })
+	n.log.flushWrites(func() {})
+}
+
+// mergeIncarnations adopts the later entries of a peer's table, except that of the peer itself, which counts only once
+// its boot is confirmed. It reports whether the local boot continues.
+func (n *Node) mergeIncarnations(from *peer, table *incarnationTable) bool {
+	if own := &table[n.config.ID-1]; n.supersedesStored(n.config.ID, own) {
+		n.handleLaterIncarnation(*own)
+		return false
+	}
+	from.hasStoredLocalBoot = from.hasStoredLocalBoot || table[n.config.ID-1].boot == n.boot
+	for _, p := range n.peers {
+		if p != from && n.supersedesStored(p.id, &table[p.id-1]) {
+			n.adoptIncarnation(p, table[p.id-1])
+		}
+	}
+	return true
+}
+
+func (n *Node) adoptIncarnation(p *peer, adopted incarnation) {
+	n.incarnations[p.id-1] = adopted
+	n.incarnationsVersion++
+	n.storeIncarnations()
+	if n.isSuperseded(p.id, p.boot) {
+		p.phase, n.rejoin.poll = phaseStopped, nil
+		n.markUnreachable(p)
+	}
+	for _, receiver := range n.peers {
+		n.sendAnnouncement(receiver)
+	}
+}
+
+// handleLaterIncarnation stops the process, unless it has just started with a slow clock and an old or empty disk.
+func (n *Node) handleLaterIncarnation(later incarnation) {
+	holderCount := 0
+	for _, p := range n.peers {
+		if p.hasStoredLocalBoot {
+			holderCount++
+		}
+	}
+	if n.hasStartedCatchUp || holderCount >= QuorumSize {
+		n.stopOnError(errSuperseded)
+		return
+	}
+	n.startBoot(later)
+	n.storeIncarnations()
+}
+
+// isSuperseded reports whether boot has an incarnation, which is not the latest one of id.
+func (n *Node) isSuperseded(id ReplicaID, boot nonce) bool {
+	return boot.hasIncarnation() && boot != n.incarnations[id-1].boot
+}
