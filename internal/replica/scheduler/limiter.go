@@ -58,6 +58,8 @@ type Work struct {
 	CanStart func() bool
 }
 
+func (w *Work) isStartAllowed() bool { return w.CanStart == nil || w.CanStart() }
+
 // Limiter bounds the sum of the weights of all running work, so that the cluster is saturated and little more.
 //
 // On a saturated cluster, latency is proportional to concurrency (Little's law). Each permit that ends before its
@@ -233,7 +235,7 @@ func (l *Limiter) canRun(work *Work, priority Priority) bool {
 		capacity += l.pauses.allowance
 	}
 	isBelowShare := flowLoad*len(l.flows) < capacity && canOverdraw
-	return (totalLoad < capacity || isBelowShare && priority <= PriorityLive) && (work.CanStart == nil || work.CanStart())
+	return (totalLoad < capacity || isBelowShare && priority <= PriorityLive) && work.isStartAllowed()
 }
 
 func (l *Limiter) runPermit(p *Permit) {

@@ -225,9 +225,11 @@ func TestFlowBelowItsFairShareDoesNotWait(t *testing.T) {
 	f := newFixture()
 	requireRunningCount(t, f.enqueueWork("large", sessionCost, PriorityLive, 1000), InitialLimit)
 	requireRunningCount(t, f.enqueueWork("large", disputeCost, PriorityDue, 10), 0)
-	requireRunningCount(t, f.enqueueWork("small", sessionCost, PriorityBulk, 1), 0)
+	bulk := f.enqueueWork("small", sessionCost, PriorityBulk, 1)
+	requireRunningCount(t, bulk, 0)
 	requireRunningCount(t, f.enqueueWork("small", disputeCost, PriorityDue, 1), 1)
-	requireRunningCount(t, f.enqueueWork("small", sessionCost, PriorityLive, 100), InitialLimit/2-disputeCost.Weight)
+	requireRunningCount(t, f.enqueueWork("small", sessionCost, PriorityLive, 100), InitialLimit/2-disputeCost.Weight-1)
+	requireRunningCount(t, bulk, 1) // It has taken one start in its turn.
 	var others []*Permit
 	for number := range 100 {
 		others = append(others, f.enqueueWork(string(rune('A'+number)), sessionCost, PriorityLive, 1)...)

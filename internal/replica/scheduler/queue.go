@@ -1,6 +1,9 @@
 package scheduler
 
-import "container/list"
+import (
+	"cmp"
+	"container/list"
+)
 
 // Priority is the class of queued work.
 type Priority int8
@@ -99,6 +102,8 @@ func (q *queue) push(p *Permit) {
 }
 
 // pop removes and returns the next permit, or nil. It skips each flow whose first permit does not satisfy canRun.
+// On its turn, a lower priority takes the start of a live request even beyond the limit, because many live flows can
+// overdraw the limit permanently.
 func (q *queue) pop(canRun func(*Permit) bool) *Permit {
 	preferred := PriorityLive
 	if index := Priority((q.requestCount + 1) % rotationLength); index <= PriorityBulk {
@@ -106,17 +111,28 @@ func (q *queue) pop(canRun func(*Permit) bool) *Permit {
 	}
 	order := [...]Priority{PriorityDue, preferred, PriorityLive, PriorityRepair, PriorityBulk, PrioritySpeculation}
 	for _, priority := range order {
-		c := q.getClass(priority)
-		for element := c.roundRobin.Front(); element != nil; element = element.Next() {
-			p := element.Value.(*flowQueue).permits.Front().Value.(*Permit)
-			if !canRun(p) {
-				continue
-			}
-			if priority != PriorityDue && priority != PrioritySpeculation {
-				q.requestCount++
-			}
-			c.roundRobin.MoveToBack(element)
-			q.remove(p)
+		p := q.getClass(priority).findPermit(canRun)
+		if p == nil {
+			continue
+		}
+		if priority == PriorityLive && preferred != PriorityLive {
+			p = cmp.Or(q.getClass(preferred).findPermit((*Permit).isStartAllowed), p)
+		}
+		if priority != PriorityDue && priority != PrioritySpeculation {
+			q.requestCount++
+		}
+		c := q.getClass(p.priority)
+		c.roundRobin.MoveToBack(c.flows[p.Flow].roundRobinElement)
+		q.remove(p)
+		return p
+	}
+	return nil
+}
+
+// findPermit returns the first permit of the next flow that satisfies predicate, or nil.
+func (c *class) findPermit(predicate func(*Permit) bool) *Permit {
+	for element := c.roundRobin.Front(); element != nil; element = element.Next() {
+		if p := element.Value.(*flowQueue).permits.Front().Value.(*Permit); predicate(p) {
 			return p
 		}
 	}
