@@ -15,7 +15,6 @@ type Ledger interface {
 	GetSize() uint64
 	GetVault(hash protocol.Digest) (*ledger.Vault, error)
 	HasVersion3Rules() bool
-	ListOpenSessions() (sessions []*ledger.Session, err error)
 	NeedsRepair(committee []record.EpochID, minLiveHolderCount int) bool
 	NewRepairScan(minLiveHolderCount, keyLimit int) (*ledger.RepairScan, error)
 	PrecedesPoolRotation(id record.EpochID) (bool, error)

@@ -53,8 +53,8 @@ type planner struct {
 	supersededKeys []supersededKey
 	// freshHolderCount is the registry's at scanSize.
 	freshHolderCount int
-	// hasUnscannedKeys is set if sessions that were open at that time may have issued keys below the margin since.
-	hasUnscannedKeys bool
+	// repairIssueIndex is the ledger index of the latest generation that needed a repair when it was issued, or 0.
+	repairIssueIndex uint64
 	// outdatedCursor is the ledger index at which the scan for outdated keys continues, or 0 between passes.
 	outdatedCursor                uint64
 	nextRescanTime, nextPassTime  time.Duration

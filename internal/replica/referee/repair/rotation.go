@@ -94,7 +94,7 @@ func (p *planner) scanOutdated() {
 	if cursor == 0 {
 		p.passStartTime, p.passRepairCount = p.Now(), p.repairCount
 	}
-	p.OffloadRead(func(view Ledger) (err error) {
+	p.offloadScan(func(view Ledger) (err error) {
 		var current []*ledger.ClosedSession
 		if cursor, err = view.ScanClosedSessions(cursor, ledger.MaxScanRowCount, func(closed *ledger.ClosedSession) bool {
 			if closed.IsCurrent() {

@@ -26,7 +26,8 @@ func (p *planner) planRepairs(machine.MaintenanceDue) {
 	switch {
 	case (pool.mayNeedRepair || needsRescan) && p.hasPoolChanged(view):
 		p.scanMargins(view)
-	case isIdle && now >= p.nextRescanTime && (needsRescan || pool.mayNeedRepair && p.hasUnscannedKeys),
+	case isIdle && now >= p.nextRescanTime && needsRescan,
+		isIdle && now >= p.nextCountTime && pool.mayNeedRepair && p.repairIssueIndex >= p.scanSize,
 		pool.mayBeUnavailable && now >= p.nextCountTime && (pool.availabilityIndex >= p.scanSize || p.hasPoolChanged(view)):
 		p.scanMargins(view)
 	case hasOutdatedKeys && len(p.outdated) < maxRepairCount && (p.outdatedCursor > 0 ||
@@ -76,16 +77,8 @@ func (p *planner) scanMargins(view Ledger) {
 		p.ReportFailure(err)
 		return
 	}
-	sessions, err := view.ListOpenSessions()
-	if err != nil {
-		p.ReportFailure(err)
-		return
-	}
 	isChange := p.hasPoolChanged(view)
 	p.isScanning, p.scanSize, p.freshHolderCount = true, view.GetSize(), view.GetRegistry().ComputeFreshHolderCount()
-	p.hasUnscannedKeys = slices.ContainsFunc(sessions, func(s *ledger.Session) bool {
-		return view.NeedsRepair(s.Members, p.Settings.MinLiveHolders)
-	})
 	p.rescanDelay = min(2*p.rescanDelay, maxRescanDelay)
 	if p.hasProgress || isChange {
 		p.rescanDelay, p.hasProgress = minRescanDelay, false
@@ -93,9 +86,23 @@ func (p *planner) scanMargins(view Ledger) {
 	p.advanceScan(view, scan, p.Now())
 }
 
+// offloadScan runs one step of a scan outside the loop, and then done. An error ends the scan, and makes it due again.
+func (p *planner) offloadScan(read func(Ledger) error, done func()) {
+	view := p.GetView()
+	var err error
+	p.Offload(func() { err = read(view) }, func() {
+		if err != nil {
+			p.isScanning, p.scanSize = false, 0
+			p.ReportFailure(err)
+		} else {
+			done()
+		}
+	})
+}
+
 func (p *planner) advanceScan(view Ledger, scan *ledger.RepairScan, startTime time.Duration) {
 	var report *ledger.RepairReport
-	p.OffloadRead(func(Ledger) (err error) {
+	p.offloadScan(func(Ledger) (err error) {
 		report, err = scan.ScanNextPage()
 		return err
 	}, func() {
@@ -126,7 +133,14 @@ func (p *planner) observeRecords(event machine.Committed) {
 			p.nextRescanTime = min(p.nextRescanTime, max(p.nextCountTime, p.Now()+minRescanDelay))
 		}
 		delete(p.failures, result.ReleasedIssueIndex)
-		if closed := result.ClosedSession; closed != nil && closed.State.IsIssued() && result.Session.Generation > 0 {
+		closed := result.ClosedSession
+		if closed == nil || !closed.State.IsIssued() {
+			continue
+		}
+		if p.GetView().NeedsRepair(closed.Members, p.Settings.MinLiveHolders) {
+			p.repairIssueIndex = result.Index
+		}
+		if result.Session.Generation > 0 {
 			superseded := supersededKey{result.Session.Previous.IssueIndex, closed.PreviousMembers}
 			delete(p.failures, superseded.issueIndex)
 			p.removeFromReport(superseded)

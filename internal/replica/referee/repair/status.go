@@ -20,12 +20,13 @@ func formatExamples(keys ledger.KeyGroup) string {
 	return text
 }
 
-// checkReport says which counts of the report are known. A count of 0 is unknown if the pool has changed since the
-// scan in a way that may have raised it.
+// checkReport says which counts of the report are known. A count of 0 is unknown if a change of the pool or a new
+// generation may have raised it since the scan.
 func (p *planner) checkReport() (isRepairCountKnown, isUnavailableCountKnown bool) {
 	view, report := p.GetView(), &p.report
 	pool, isCurrent := p.summarizePool(view), view.GetHolderChangeIndex() < report.ScanSize
-	return !pool.mayNeedRepair || isCurrent || report.RepairableCount+report.BelowThresholdCount > 0,
+	return !pool.mayNeedRepair || isCurrent && p.repairIssueIndex < report.ScanSize ||
+			report.RepairableCount+report.BelowThresholdCount > 0,
 		!pool.mayBeUnavailable || isCurrent && pool.availabilityIndex < report.ScanSize || report.Unavailable.Count > 0
 }
 
