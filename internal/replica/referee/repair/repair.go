@@ -3,6 +3,7 @@
 package repair
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
@@ -23,6 +24,9 @@ const (
 	clientActivityTimeout = 5 * time.Second
 	// A key with at most urgentSpareHolderCount live holders above the threshold is exempt from it.
 	urgentSpareHolderCount = 1
+	// After maxUncheckedAbortCount aborted sessions, each repair of a key waits until t holders prove possession.
+	// Otherwise a key whose holders lack their epoch secrets would add sessions to the ledger forever.
+	maxUncheckedAbortCount = 5
 	// A scan that leaves work behind is repeated after minRescanDelay, doubled for each scan without progress.
 	minRescanDelay = time.Second
 	maxRescanDelay = time.Minute
@@ -46,6 +50,8 @@ type planner struct {
 	// outdated lists keys that name an old epoch or failed a possession check.
 	outdated   []ledger.Generation
 	isScanning bool
+	// running holds the generations whose repair is queued, open, or waits for its possession check.
+	running map[ledger.Generation]bool
 	// scanSize is the ledger size at the start of the last scan for keys below the margin.
 	scanSize uint64
 	// reportView is the view that report describes, and supersededKeys lists the reshares during the running scan.
@@ -56,11 +62,11 @@ type planner struct {
 	// repairIssueIndex is the ledger index of the latest generation that needed a repair when it was issued, or 0.
 	repairIssueIndex uint64
 	// outdatedCursor is the ledger index at which the scan for outdated keys continues, or 0 between passes.
-	outdatedCursor                uint64
-	nextRescanTime, nextPassTime  time.Duration
-	rescanDelay                   time.Duration
-	runningCount, retirementCount int
-	hasProgress                   bool
+	outdatedCursor               uint64
+	nextRescanTime, nextPassTime time.Duration
+	rescanDelay                  time.Duration
+	retirementCount              int
+	hasProgress                  bool
 	// passRepairCount is repairCount at the start of the pass for outdated keys, and passStartTime that time.
 	repairCount, passRepairCount uint64
 	passStartTime                time.Duration
@@ -79,7 +85,7 @@ type planner struct {
 // Start starts the leader's machine.
 func Start(c *Context) {
 	p := &planner{Context: c, rescanDelay: minRescanDelay, retiredEpochCounts: make(map[protocol.OperatorID]int),
-		termStartTime: c.Now(), failures: make(map[uint64]*failedKey),
+		termStartTime: c.Now(), failures: make(map[uint64]*failedKey), running: make(map[ledger.Generation]bool),
 		urgentRepairTimes: make(map[protocol.Digest]time.Duration)}
 	machine.HandleEvent(c, p.planRepairs)
 	machine.HandleEvent(c, p.startRepairs)
@@ -106,7 +112,7 @@ func (p *planner) startRepairs(machine.Tick) {
 
 // startDueRepairs takes one step per repair, so that a repair that is refused at once frees its slot for the next one.
 func (p *planner) startDueRepairs(now time.Duration) {
-	if p.nextStartTime > now || p.runningCount >= p.getRepairLimit() || len(p.belowMargin)+len(p.outdated) == 0 {
+	if p.nextStartTime > now || len(p.running) >= p.getRepairLimit() || len(p.belowMargin)+len(p.outdated) == 0 {
 		return
 	}
 	var generation ledger.Generation
@@ -139,17 +145,33 @@ func (p *planner) startRepair(generation ledger.Generation) error {
 		return err
 	}
 	vault, err := view.GetVault(session.VaultHash)
-	if err != nil || vault.GetCurrentGeneration() != generation {
+	if err != nil || vault.GetCurrentGeneration() != generation || p.running[generation] {
 		return err
 	}
-	p.runningCount++
-	p.Publish(machine.KeyRequested{KeyRequest: &machine.KeyRequest{VaultHash: vault.Hash, Owner: vault.Owner,
-		Generation: session.Generation + 1, Priority: scheduler.PriorityRepair, Done: p.finishRepair}})
+	p.running[generation] = true
+	requestReshare := func() {
+		p.Publish(machine.KeyRequested{KeyRequest: &machine.KeyRequest{VaultHash: vault.Hash, Owner: vault.Owner,
+			Generation: session.Generation + 1, Priority: scheduler.PriorityRepair,
+			Done: func(err error) { p.finishRepair(generation, err) }}})
+	}
+	if vault.AbortCount < maxUncheckedAbortCount {
+		requestReshare()
+		return nil
+	}
+	// Each key is its own requester, so that slow checks cannot take the capacity for another key's.
+	p.Publish(machine.CheckRequested{Requester: fmt.Sprint("/repair/", generation.IssueIndex), Generation: generation,
+		Done: func(result machine.CheckResult, err error) {
+			if err == nil && result.Proved.Count() >= int(p.Genesis.Threshold) {
+				requestReshare()
+			} else {
+				delete(p.running, generation)
+			}
+		}})
 	return nil
 }
 
-func (p *planner) finishRepair(err error) {
-	p.runningCount--
+func (p *planner) finishRepair(generation ledger.Generation, err error) {
+	delete(p.running, generation)
 	if err == nil {
 		p.hasProgress = true
 		p.repairCount++

@@ -22,7 +22,7 @@ func (p *planner) planRepairs(machine.MaintenanceDue) {
 	if !pool.mayBeUnavailable {
 		p.report.Unavailable = ledger.KeyGroup{}
 	}
-	isIdle := len(p.belowMargin) == 0 && (p.runningCount == 0 || len(p.outdated) > 0)
+	isIdle := len(p.belowMargin) == 0 && (len(p.running) == 0 || len(p.outdated) > 0)
 	switch {
 	case (pool.mayNeedRepair || needsRescan) && p.hasPoolChanged(view):
 		p.scanMargins(view)
@@ -31,7 +31,7 @@ func (p *planner) planRepairs(machine.MaintenanceDue) {
 		pool.mayBeUnavailable && now >= p.nextCountTime && (pool.availabilityIndex >= p.scanSize || p.hasPoolChanged(view)):
 		p.scanMargins(view)
 	case hasOutdatedKeys && len(p.outdated) < maxRepairCount && (p.outdatedCursor > 0 ||
-		len(p.outdated)+p.runningCount == 0 && now >= p.nextPassTime):
+		len(p.outdated)+len(p.running) == 0 && now >= p.nextPassTime):
 		p.scanOutdated()
 	}
 }
