@@ -29,6 +29,11 @@ func ReadFile(path string, maxSize int64) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
+	return ReadRemainder(file, maxSize)
+}
+
+// ReadRemainder is ReadFile for an open file, from its current offset.
+func ReadRemainder(file *os.File, maxSize int64) ([]byte, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -41,7 +46,7 @@ func ReadFile(path string, maxSize int64) ([]byte, error) {
 			return content.Bytes(), nil
 		}
 	}
-	return nil, fmt.Errorf("%s exceeds the size limit of %d bytes", path, maxSize)
+	return nil, fmt.Errorf("%s exceeds the size limit of %d bytes", file.Name(), maxSize)
 }
 
 // ReplaceFile atomically creates or replaces path. After a nil return the content survives a power

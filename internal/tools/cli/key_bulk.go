@@ -43,10 +43,14 @@ type bulkRequest struct {
 }
 
 func readVaultFile(path string, defaultCurve group.ID) ([]vaultfile.Vault, error) {
+	var content []byte
+	var err error
 	if path == "-" {
 		path = os.Stdin.Name()
+		content, err = fileio.ReadRemainder(os.Stdin, vaultfile.MaxFileSize)
+	} else {
+		content, err = fileio.ReadFile(path, vaultfile.MaxFileSize)
 	}
-	content, err := fileio.ReadFile(path, vaultfile.MaxFileSize)
 	if err != nil {
 		return nil, err
 	}

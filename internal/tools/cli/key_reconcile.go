@@ -3,13 +3,10 @@ package cli
 import (
 	"bytes"
 	"context"
-	"encoding/csv"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"iter"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
+	"github.com/fuller-keyforge/keyforge/internal/tools/vaultfile"
 )
 
 // maxKnownKeyFileSize holds about three million CSV rows.
@@ -125,47 +123,35 @@ func printKeyDifferences(ctx context.Context, call *clientInvocation, path strin
 
 // parseKnownKeys reads JSON objects, or CSV with a header row. Only public_key is required.
 func parseKnownKeys(content []byte) (keys []knownKey, _ error) {
-	content = bytes.TrimSpace(bytes.TrimPrefix(content, []byte("\ufeff")))
-	readKey := newCSVKeyReader(content)
-	if bytes.HasPrefix(content, []byte("{")) {
-		decoder := json.NewDecoder(bytes.NewReader(content))
-		readKey = func(key *knownKey) error { return decoder.Decode(key) }
+	text, err := vaultfile.DecodeText(content)
+	if err != nil {
+		return nil, err
 	}
-	for {
-		var key knownKey
-		switch err := readKey(&key); {
-		case errors.Is(err, io.EOF) && len(keys) == 0:
-			return nil, errors.New("the file lists no key")
-		case errors.Is(err, io.EOF):
-			return keys, nil
-		case err != nil:
-			return nil, fmt.Errorf("key %d: %w", len(keys)+1, err)
-		case len(key.PublicKey) == 0:
-			return nil, fmt.Errorf("key %d has no public_key; expected the output of `keyforge key list` with --json or --csv",
+	addKey := func(key knownKey, decodingErr error) error {
+		if decodingErr != nil {
+			return fmt.Errorf("key %d: %w", len(keys)+1, decodingErr)
+		} else if len(key.PublicKey) == 0 {
+			return fmt.Errorf("key %d has no public_key; expected the output of `keyforge key list` with --json or --csv",
 				len(keys)+1)
 		}
 		keys = append(keys, key)
+		return nil
 	}
-}
-
-func newCSVKeyReader(content []byte) func(*knownKey) error {
-	reader := csv.NewReader(bytes.NewReader(content))
-	header, headerErr := reader.Read()
-	return func(key *knownKey) error {
-		if headerErr != nil {
-			return headerErr
+	if trimmed := bytes.TrimSpace(text); bytes.HasPrefix(trimmed, []byte("{")) {
+		for decoder := json.NewDecoder(bytes.NewReader(trimmed)); err == nil && decoder.InputOffset() < int64(len(trimmed)); {
+			var key knownKey
+			decodingErr := decoder.Decode(&key)
+			err = addKey(key, decodingErr)
 		}
-		row, err := reader.Read() // It refuses a row whose length differs from the header's.
-		if err != nil {
-			return err
-		}
-		getCell := func(name string) string {
-			if column := slices.Index(header, name); column >= 0 {
-				return row[column]
-			}
-			return ""
-		}
-		key.VaultID, key.State = getCell("vault_id"), getCell("state")
-		return key.PublicKey.UnmarshalText([]byte(getCell("public_key")))
+	} else {
+		err = vaultfile.VisitKeyRows(text, func(vaultID, publicKey, state string) error {
+			key := knownKey{VaultID: vaultID, State: state}
+			decodingErr := key.PublicKey.UnmarshalText([]byte(publicKey))
+			return addKey(key, decodingErr)
+		})
 	}
+	if err == nil && len(keys) == 0 {
+		err = errors.New("the file lists no key")
+	}
+	return keys, err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/alloctest"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestAmbiguousFilesAreRefusedWithTheLine(t *testing.T) {
@@ -48,10 +49,49 @@ func TestAmbiguousFilesAreRefusedWithTheLine(t *testing.T) {
 		"vault_id\n\"=\"\"007\"\"\"\n":                    2,
 		"[\n\"a\",\n\"b\"\n]\n":                           1,
 	} {
-		vaults, err := Parse([]byte(content), group.Ed25519)
-		if err == nil || !strings.HasPrefix(err.Error(), fmt.Sprintf("line %d: ", expectedLine)) {
-			t.Errorf("%+q: received %q and error %v, expected line %d", content, formatVaults(vaults), err, expectedLine)
+		requireRefusedLine(t, content, expectedLine)
+	}
+}
+
+func TestFilesThatMayNameAnotherVaultOrCurveAreRefusedWithTheLine(t *testing.T) {
+	for content, expectedLine := range map[string]int{
+		"client,vault_id,notes\nBeta,v-1,\nAcme, Inc.,v-2,\n":      3,
+		"client,vault_id,notes\nBeta,v-1\nAcme, Inc.,v-2\n":        3,
+		"vault_id,notes\nAcme, Inc.,\nBeta,\n":                     2,
+		"vault_id\tnotes\n1\tv-1\t\n2\tv-2\t\n":                    2,
+		"client-1    ed25519    7ab9\nclient-2    ed25519    7c\n": 1,
+		"vault_id,curve,owner\nv-1,,A\nv-2;secp256k1;B\n":          3,
+		"vault_id,crypto_asset\na,ETH\n":                           2,
+		"vault_id,crypto_asset\na,USDC\n":                          2,
+		"vault_id,Blockchain Network\na,BTC\n":                     2,
+		"vault_id,deposit_chain\na,Polygon\n":                      2,
+		"vault_id,curve,Währung\na,ed25519,BTC\n":                  2,
+		"vault_id\na\nJan-27\n":                                    3,
+		"vault_id\na\n1/8/27\n":                                    3,
+		"vault_id\na\n08.01.2027\n":                                3,
+		"vault_id\na\nRecord count: 2\n":                           3,
+		"vault_id\na\nTotal général\n":                             3,
+		"vault_id,public_key\n'abc,ab\n":                           2,
+	} {
+		requireRefusedLine(t, content, expectedLine)
+	}
+}
+
+// The same bytes are a valid list of three vaults, so only a required header could tell the two apart.
+func TestTitleThatIsShapedLikeTheVaultIDs(t *testing.T) {
+	knownissue.Bug{Name: "title-shaped-like-ids"}.ExpectFailure(t, func() error {
+		if vaults, err := Parse([]byte("onboarding\nalpha\nbeta\n"), group.Ed25519); err == nil && len(vaults) == 3 {
+			return fmt.Errorf("the vaults are %s", formatVaults(vaults))
 		}
+		return nil
+	})
+}
+
+func requireRefusedLine(t *testing.T, content string, expectedLine int) {
+	t.Helper()
+	vaults, err := Parse([]byte(content), group.Ed25519)
+	if err == nil || !strings.HasPrefix(err.Error(), fmt.Sprintf("line %d: ", expectedLine)) {
+		t.Errorf("%+q: received %q and error %v, expected line %d", content, formatVaults(vaults), err, expectedLine)
 	}
 }
 
@@ -77,6 +117,9 @@ func TestSimilarUnambiguousFilesAreAccepted(t *testing.T) {
 		"vault_id,algorithm\na,MPC_EDDSA_ED25519\n":                   1,
 		"vault_id,chain,asset\na,Solana,USDC\nb,,SOL_TEST\n":          2,
 		"vault_id,curve,chain\na,secp256k1,Bitcoin\n":                 1,
+		"client,vault_id,notes,,\n\"Acme, Inc.\",v-1,,,\n":            1,
+		"client,vault_id,notes\nBase,v-1\nDash,v-2\n":                 2,
+		"vault_id,total_assets,billing currency\na,5,EUR\n":           1,
 		"vault_id\ntotal-1\nTotal Energies\nsummit\n":                 3,
 		"vault_id\nVaults for May 2026\nvault-1\nvault-2\n":           3,
 		"Acme Corp\nDoe Trust\nsmith\n":                               3,

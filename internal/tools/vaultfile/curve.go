@@ -24,8 +24,10 @@ var (
 	algorithmColumnPattern = compileLazily(
 		`curve|kurve|courbe|curva|algo|^alg$|^crv$|keytype|^(sig.*)?scheme$|addresstype`)
 	// chainColumnPattern matches the normalized names of columns that select a chain, and therefore a curve.
-	chainColumnPattern = compileLazily(`^((block)?chain|network|asset|coin|token|(crypto)?currency|ticker|symbol)s?` +
-		`(id|name|type|code|symbol|ticker)?$`)
+	chainColumnPattern = compileLazily(`(^((block)?chain|network|asset|coin|token|(crypto)?currency|ticker|symbol)s?|` +
+		`chain|network|asset|coin|ticker)(id|name|type|code|symbol|ticker)?$`)
+	// tickerPattern matches the cells that name a chain in a column of any name.
+	tickerPattern = compileLazily(`(?i)^(eth|ethereum|btc|bitcoin|solana)([-_ ]?test(net)?)?$`)
 	// chainPatterns matches the names and tickers of common chains, also with a suffix such as _TEST.
 	chainPatterns = map[group.ID]func() *regexp.Regexp{
 		group.Ed25519: compileLazily(
@@ -43,11 +45,12 @@ func (l *layout) checkCurve(current row, curve group.ID, isExplicit bool) error 
 	// chainColumn is the last one that names a chain. Its row needs a cell that implies curve.
 	chainColumn, isImplied := -1, false
 	for column, cell := range current.cells {
+		isChain := l.isChainColumn[column] || tickerPattern().MatchString(cell)
 		if column == l.vaultColumn || column == l.publicKeyColumn || column == l.curveColumn ||
-			cell == "" || isExplicit && !l.isAlgorithmColumn[column] && !l.isChainColumn[column] {
+			cell == "" || isExplicit && !l.isAlgorithmColumn[column] && !isChain {
 			continue
 		}
-		implied := listImpliedCurves(cell, l.isChainColumn[column])
+		implied := listImpliedCurves(cell, isChain)
 		switch {
 		case slices.Contains(implied, unsupported):
 			return l.newCurveError(current, column, "needs signatures that Keyforge cannot make; "+
@@ -55,7 +58,7 @@ func (l *layout) checkCurve(current row, curve group.ID, isExplicit bool) error 
 		case slices.ContainsFunc(implied, func(other group.ID) bool { return other != curve }),
 			len(implied) == 0 && l.isAlgorithmColumn[column] && !isExplicit:
 			return l.newCurveError(current, column, fmt.Sprintf("does not match the key's curve %s; %s", curve, curveHint))
-		case l.isChainColumn[column]:
+		case isChain:
 			chainColumn = column
 		}
 		isImplied = isImplied || len(implied) > 0

@@ -20,6 +20,9 @@ type layout struct {
 	isAlgorithmColumn []bool
 	// isChainColumn says whether its name suggests a chain or an asset.
 	isChainColumn []bool
+	// headerFieldCount is the header's row.fieldCount. firstRow is the first row after the header, without its cells.
+	headerFieldCount int
+	firstRow         row
 }
 
 // normalizeColumnName maps "Vault ID", "vault-id" and "vault_id" to one name.
@@ -41,7 +44,7 @@ func parseHeader(header row) (*layout, error) {
 	columns := &layout{
 		header: slices.Clone(header.cells), vaultColumn: -1, curveColumn: -1,
 		publicKeyColumn: slices.Index(header.cells, "public_key"), isAlgorithmColumn: make([]bool, len(header.cells)),
-		isChainColumn: make([]bool, len(header.cells)),
+		isChainColumn: make([]bool, len(header.cells)), headerFieldCount: header.fieldCount,
 	}
 	for index, name := range header.cells {
 		column := &columns.curveColumn
@@ -74,11 +77,35 @@ func (r row) getCell(column int) string {
 	return r.cells[column]
 }
 
-func (l *layout) parseRow(current row, defaultCurve group.ID) (vault Vault, err error) {
-	const quotingHint = "quote a vault ID that contains a delimiter, and name extra columns in a header with vault_id"
+const quotingHint = "quote a vault ID that contains a delimiter, and name extra columns in a header with vault_id"
+
+// checkWidth refuses a row whose cells an unquoted delimiter may have moved to other columns.
+func (l *layout) checkWidth(current row) error {
 	if columnCount := max(len(l.header), l.curveColumn+1); len(current.cells) > columnCount {
-		return vault, fmt.Errorf("%d columns %.64q, expected at most %d; %s",
+		return fmt.Errorf("%d columns %.64q, expected at most %d; %s",
 			len(current.cells), current.cells[:columnCount+1], columnCount, quotingHint)
+	}
+	// A moved cell is no curve, so only further columns can hide it.
+	if len(l.header) <= 1 || len(l.header) == 2 && l.curveColumn >= 0 {
+		return nil
+	}
+	if l.firstRow.line == 0 {
+		l.firstRow = row{line: current.line, fieldCount: current.fieldCount}
+	}
+	const hint = "quote each value that contains a delimiter, and give all rows the same number of delimiters"
+	switch {
+	case current.fieldCount > l.headerFieldCount:
+		return fmt.Errorf("%d columns, but the header has %d; %s", current.fieldCount, l.headerFieldCount, hint)
+	case current.fieldCount != l.firstRow.fieldCount:
+		return fmt.Errorf("%d columns, but line %d has %d; %s", current.fieldCount, l.firstRow.line,
+			l.firstRow.fieldCount, hint)
+	}
+	return nil
+}
+
+func (l *layout) parseRow(current row, defaultCurve group.ID) (vault Vault, err error) {
+	if err := l.checkWidth(current); err != nil {
+		return vault, err
 	}
 	if slices.ContainsFunc(current.cells, isVaultColumn) {
 		return vault, fmt.Errorf("the header %q differs from the first header %q", current.cells, l.header)

@@ -20,6 +20,8 @@ type row struct {
 	line int
 	// cells are trimmed, and have no empty cell at the end. The next row overwrites them.
 	cells []string
+	// fieldCount includes the empty cells at the end.
+	fieldCount int
 }
 
 // visitRows calls visit for each row that has a non-empty cell. Lines of text end with a line feed.
@@ -58,9 +60,8 @@ func visitRows(text []byte, visit func(row) error) error {
 			return fmt.Errorf("line 1: %w", err)
 		}
 		line, _ := reader.FieldPos(0)
-		cells = trimCells(cells)
-		if len(cells) > 0 {
-			if err := visit(row{line, cells}); err != nil {
+		if current := (row{line, trimCells(cells), len(cells)}); len(current.cells) > 0 {
+			if err := visit(current); err != nil {
 				return err
 			}
 		}

@@ -13,14 +13,16 @@ import (
 // textMarker is the prefix with which spreadsheets keep a cell as text.
 const textMarker = "'"
 
+const monthNames = `(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)`
+
 var (
 	roundedNumberPattern = compileLazily(
 		`^(?:-?\d([.,]\d+)?[eE]\+\d+$|\d[.,]\d+[eE]-?\d+$|\d+[.,]0+$|\d{1,3}(,\d{3})+$)`)
 	publicKeyPattern = compileLazily(`^([0-9a-f]{2})+$`)
 	// summaryPattern matches the lines that reports and database clients print around the data.
 	summaryPattern = compileLazily(
-		`(?i)^(?:((sub|grand)[- ]?)?(totals?|totale|sum|summe|gesamt(ergebnis)?|count|average)` +
-			`( ?[:=(].*| [\d.,]+| (of|for|vaults|rows|records|count|result)\b.*| \d+ \pL+)?$|` +
+		`(?i)^(?:((sub|grand)[- ]?)?(totals?|totale|sum|summe|gesamt(ergebnis)?|((record|row) )?count|average)` +
+			`( ?[:=(].*| [\d.,]+| (of|for|vaults|rows|records|count|result|g[ée]n[ée]rale?)\b.*| \d+ \pL+)?$|` +
 			`\(?\d+ (row|record|vault|result|item)(s|\(s\))?($|[ ).])|page \d+( of \d+|/\d+)?$|time: |` +
 			`(generated|exported|printed)(:| (on|at|by|from|\d))|(source|notes?): |end of (file|list|report|data))`)
 	// borderPattern matches the rules and borders of a text table, and the brackets of a JSON list.
@@ -28,9 +30,9 @@ var (
 	missingValuePattern = compileLazily(
 		`(?i)^(?:[(<\[]?(null|nil|none|nan|n/a|undefined|blank|\\N)[)>\]]?$|<NA>$|Err:\d+$)`)
 	datePattern = compileLazily(
-		`^(?:\d{1,2}-(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)(-\d+)?$|\d\d?/\d\d?/\d{4}$)`)
-	// unsplitRowPattern matches a row whose delimiter differs from the rest of the file.
-	unsplitRowPattern  = compileLazily(`(?i)[,;|]$|[,;| ](ed25519|secp256k1)$`)
+		`^(?:(\d\d?-` + monthNames + `(-\d+)?|` + monthNames + `-\d\d)$|\d\d?/\d\d?/(\d\d){1,2}$|\d\d?\.\d\d?\.\d{4}$)`)
+	// unsplitRowPattern matches a row whose delimiter differs from the rest of the file, or a line of text output.
+	unsplitRowPattern  = compileLazily(`(?i)[,;|]$|[,;| ](ed25519|secp256k1)($|[,;| ])`)
 	curveColumnPattern = compileLazily(`(?i)^(curve|ed25519|secp256k1)$`)
 	// convertiblePattern matches what a spreadsheet may read as a formula, number, date or Boolean.
 	convertiblePattern = compileLazily(
@@ -49,12 +51,20 @@ func MarkAsText(vaultID string) string {
 	return vaultID
 }
 
+// removeTextMarker reverses MarkAsText, and returns any other cell as it is.
+func removeTextMarker(cell string) string {
+	if vaultID := strings.TrimPrefix(cell, textMarker); MarkAsText(vaultID) == cell {
+		return vaultID
+	}
+	return cell
+}
+
 // parseVaultID refuses valid vault IDs that are more likely to be artifacts of an editor or spreadsheet.
 // It exempts a row as Keyforge wrote it: one that has a key, and whose cell is the result of MarkAsText.
 func parseVaultID(cell string, hasTextMarkers, hasKey bool) (string, error) {
 	original := cell
 	if hasTextMarkers {
-		cell = strings.TrimPrefix(cell, textMarker)
+		cell = removeTextMarker(cell)
 	}
 	if err := protocol.ValidateVaultID(cell); err != nil || hasKey && MarkAsText(cell) == original {
 		return cell, err
@@ -69,7 +79,7 @@ func parseVaultID(cell string, hasTextMarkers, hasKey bool) (string, error) {
 	case strings.HasPrefix(cell, "#"), strings.HasPrefix(cell, "//"):
 		problem = "looks like a comment or a spreadsheet error; delete the line"
 	case unsplitRowPattern().MatchString(cell):
-		problem = "looks like a row with another delimiter; use commas on every line"
+		problem = "looks like a row with another delimiter; use commas on every line, as the output of --csv does"
 	case curveColumnPattern().MatchString(cell):
 		problem = "looks like a cell of the curve column; add a vault_id column"
 	case roundedNumberPattern().MatchString(cell):

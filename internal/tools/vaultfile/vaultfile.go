@@ -37,20 +37,12 @@ type Vault struct {
 // Parse returns the distinct vaults of a list, or of a CSV file with the columns vault_id and optionally
 // curve, in the order of the file. The text is UTF-8, or UTF-16 with a byte order mark.
 func Parse(content []byte, defaultCurve group.ID) ([]Vault, error) {
-	decoded, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	decoded, err := DecodeText(content)
 	if err != nil {
-		return nil, fmt.Errorf("decode text: %w", err)
+		return nil, err
 	}
 	if fileio.HasKeyContent(string(decoded[:min(len(decoded), maxRowSize)])) {
 		return nil, fmt.Errorf("the file %w, expected vault IDs", fileio.ErrKeyContent)
-	}
-	if bytes.ContainsRune(decoded, '\r') {
-		decoded = bytes.ReplaceAll(decoded, []byte("\r\n"), []byte("\n"))
-		for index, character := range decoded {
-			if character == '\r' {
-				decoded[index] = '\n'
-			}
-		}
 	}
 	p := parser{defaultCurve: defaultCurve, indexByID: make(map[string]int)}
 	switch err := visitRows(decoded, p.addRow); {
@@ -62,6 +54,23 @@ func Parse(content []byte, defaultCurve group.ID) ([]Vault, error) {
 		return nil, newTitleError(p.vaults[0].Line, p.vaults[0].ID)
 	}
 	return p.vaults, nil
+}
+
+// DecodeText returns UTF-8 in which each line ends with a line feed.
+func DecodeText(content []byte) ([]byte, error) {
+	decoded, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	if err != nil {
+		return nil, fmt.Errorf("decode text: %w", err)
+	}
+	if bytes.ContainsRune(decoded, '\r') {
+		decoded = bytes.ReplaceAll(decoded, []byte("\r\n"), []byte("\n"))
+		for index, character := range decoded {
+			if character == '\r' {
+				decoded[index] = '\n'
+			}
+		}
+	}
+	return decoded, nil
 }
 
 // parser collects the vaults of a file, one row at a time.
