@@ -72,6 +72,7 @@ Each file records one design decision: the problem, the options with their figur
 | [rebuild-from-entries](rebuild-from-entries.md) | Trusting no table of one replica | |
 | [operator-shares](operator-shares.md) | Share storage | [disaster-recovery](disaster-recovery.md) |
 | [operator-epochs](operator-epochs.md) | Epoch secrets | [disaster-recovery](disaster-recovery.md) |
+| [final-erasure](final-erasure.md) | The proof that a key file may be destroyed | |
 | [disk-faults](disk-faults.md) | Disk faults under Pebble | |
 | [transport](transport.md) | Links between nodes | |
 

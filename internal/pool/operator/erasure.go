@@ -34,6 +34,9 @@ func (n *Node) handleEpochStatus(replica int, status *message.EpochStatus) {
 	n.epochs.reconcileEpochs()
 }
 
+// isFinal reports whether a certified record allows the erasure of every epoch.
+func (e *erasureState) isFinal() bool { return e.erasableEpoch == record.FinalEpoch }
+
 // getRequiredEpoch returns the highest epoch that a majority of the replicas require.
 func (e *erasureState) getRequiredEpoch() uint32 {
 	var required [protocol.RefereeCount]uint32
@@ -45,19 +48,24 @@ func (e *erasureState) getRequiredEpoch() uint32 {
 }
 
 // listErasableEpochs returns the epochs that a certified record allows to erase, and for which the outcome stream has
-// also shown that no share remains. The latest secret stays while it is needed for unrecorded shares.
+// also shown that no share remains. The latest secret stays while unrecorded or pending shares need it.
 func (m *epochManager) listErasableEpochs() (erasable []uint32) {
 	n := m.node
-	if !n.stream.isCaughtUp || n.shares.IsReconciling() || n.checkBranch() != nil {
+	if !n.isShareStoreCurrent() {
 		return nil
 	}
 	for index, e := range m.set {
 		if number := e.getNumber(); number <= min(m.registration.RetiredEpoch, n.erasure.erasableEpoch) &&
-			!n.hasSharesOfEpoch(number) && (index < len(m.set)-1 || !n.shares.HasUnrecorded()) {
+			!n.hasSharesOfEpoch(number) && (index < len(m.set)-1 || !n.shares.HasIrreplaceableShares()) {
 			erasable = append(erasable, number)
 		}
 	}
 	return erasable
+}
+
+// isShareStoreCurrent reports whether the share store reflects the referee's ledger.
+func (n *Node) isShareStoreCurrent() bool {
+	return n.stream.isCaughtUp && !n.shares.IsReconciling() && n.checkBranch() == nil
 }
 
 // describeErasureDelay says what the erasure of the oldest secret waits for. It returns "" if that secret is current.
@@ -81,6 +89,8 @@ func (n *Node) describeErasureDelay() string {
 			protocol.FormatCount(status.UnconfirmedKeyCount, "key", "keys"))
 	case status.NeedsBackup:
 		condition = `a recorded backup covers its reshares ("keyforge referee backup --output")`
+	case n.hasLeftPool():
+		condition = "four replicas certify its erasure, which can need protocol version 5"
 	}
 	return fmt.Sprintf("the secret of epoch %d is kept until %s", oldest, condition)
 }
@@ -90,17 +100,30 @@ func (n *Node) hasLeftPool() bool {
 	return membership == message.MembershipRetired || membership == message.MembershipEjected
 }
 
-// isKeyFileNeeded reports whether a key of the ledger or of the latest recorded backup may depend on the key file.
-// It does not trust the leader's word: only a certified record erases the last secret.
-func (n *Node) isKeyFileNeeded() bool {
-	return !n.hasLeftPool() || len(n.epochs.set) > 0 || len(n.epochs.erasing) > 0
+// findKeyFileUse says why the key file of an operator that has left the pool is still needed, or returns "". An empty
+// epoch set proves nothing, because the file may have been restored from an old backup.
+func (n *Node) findKeyFileUse() string {
+	switch {
+	case n.shares.HasIrreplaceableShares():
+		return "the data directory holds shares that the ledger lacks, so keep that too"
+	case len(n.epochs.set) > 0:
+		return n.describeErasureDelay()
+	case !n.erasure.isFinal():
+		return "the referee has not certified that a recorded backup covers the reshares of all its epochs, which needs " +
+			"four replicas and protocol version 5"
+	case len(n.epochs.erasing) > 0 || !n.isShareStoreCurrent():
+		return "the daemon is still checking its shares against the ledger"
+	}
+	return ""
 }
+
+// isKeyFileNeeded reports whether a key may depend on the key file or on a backup of it.
+func (n *Node) isKeyFileNeeded() bool { return !n.hasLeftPool() || n.findKeyFileUse() != "" }
 
 // describeKeyFileUse tells the owner of an operator that has left the pool what to do with its key file.
 func (n *Node) describeKeyFileUse() string {
-	if n.isKeyFileNeeded() {
-		return "keep the key file and its backups, because a restore of the referee may need them: " +
-			n.describeErasureDelay()
+	if use := n.findKeyFileUse(); use != "" {
+		return "keep the key file and its backups, because a restore of the referee may need them: " + use
 	}
-	return "the key file holds no epoch secret any more: destroy it and its backups"
+	return "the referee has certified that no key needs the key file: destroy it and its backups"
 }

@@ -104,7 +104,7 @@ func (n *Node) GetStatus() *control.Status {
 		LedgerIndex: n.shares.GetProgress().Cursor, CaughtUp: n.stream.isCaughtUp,
 		ShareCount: counts.stored, RecoveringShareCount: counts.recovering, LostShareCount: counts.lost,
 		OpenSessionCount: n.member.GetSessionCount(), PendingEvidenceCount: len(n.outbox.culprits),
-		KeyFileNeeded: n.isKeyFileNeeded(), Forks: n.forks.proofs,
+		KeyFileNeeded: n.isKeyFileNeeded(), FinalErasureCertified: n.erasure.isFinal(), Forks: n.forks.proofs,
 	}
 	if err := n.CheckReadiness(); err != nil {
 		status.Ready, status.Reason = false, err.Error()

@@ -46,7 +46,7 @@ type EpochState struct {
 	RequiredEpoch uint32
 	// EraseIndex is the ledger index of the operator's latest EraseEpoch, or 0.
 	EraseIndex uint64
-	// NextErasedEpoch is the Epoch of the next EraseEpoch, or 0 if every retired epoch is erased.
+	// NextErasedEpoch is the Epoch of the next EraseEpoch, or 0 if none is due. It can be record.FinalEpoch.
 	NextErasedEpoch uint32
 	// NeedsBackup is set until a recorded backup contains the retirement of that epoch.
 	NeedsBackup bool
@@ -76,6 +76,10 @@ func (v *View) ListEpochStates(operators ...*Operator) ([]EpochState, error) {
 		if id.Epoch, state.NextErasedEpoch, err = v.findRetiredRange(operator, progress.erasedEpoch); err != nil {
 			return nil, err
 		} else if id.Epoch == 0 {
+			if v.HasVersion5Rules() && operator.IsRemoved() && len(operator.Epochs) == 0 &&
+				progress.erasedEpoch != record.FinalEpoch {
+				state.NextErasedEpoch = record.FinalEpoch
+			}
 			continue
 		}
 		// Absent for a retirement before protocol version 3, which every recorded backup follows.

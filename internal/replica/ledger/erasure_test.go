@@ -133,3 +133,30 @@ func TestErasureNeedsABackupOfTheConfirmedGeneration(t *testing.T) {
 	f.CommitBody(ledgertest.NewBackup(f.GetView()))
 	f.CommitBody(f.newErasure())
 }
+
+func TestFinalErasureNeedsVersion5AndEveryEpochErased(t *testing.T) {
+	cluster := ledgertest.NewCluster(5, 4, 3)
+	cluster.Genesis.ProtocolVersion = protocol.Version4
+	f := fixture{ledgertest.NewFixture(cluster, kvtest.NewMemory())}
+	newFinalErasure := func(id protocol.OperatorID) *record.EraseEpoch {
+		return &record.EraseEpoch{SigningKey: f.Operators[id].SigningKey.GetPublicKey(), Epoch: record.FinalEpoch}
+	}
+	removeOperator := func(id protocol.OperatorID) {
+		f.CommitBody(f.SignAction(&record.Retire{Operator: f.Genesis.Operators[id].Name, Immediate: true}))
+		final := newFinalErasure(id)
+		f.requireRejection(t, final, ledger.ErrStale)
+		f.CommitBody(&record.RetireEpoch{EpochID: record.EpochID{Operator: id, Epoch: 1}})
+		f.requireRejection(t, final, ledger.ErrStale)
+		f.CommitBody(ledgertest.NewBackup(f.GetView()))
+		f.requireRejection(t, final, ledger.ErrStale)
+		f.CommitBody(&record.EraseEpoch{SigningKey: final.SigningKey, Epoch: 1})
+	}
+	removeOperator(0)
+	f.requireRejection(t, newFinalErasure(0), ledger.ErrStale)
+	f.CommitBody(f.SignAction(&record.SetProtocolVersion{Version: protocol.Version5}))
+	f.CommitBody(newFinalErasure(0))
+	f.requireRejection(t, newFinalErasure(0), ledger.ErrStale)
+	f.requireRejection(t, newFinalErasure(1), ledger.ErrStale)
+	removeOperator(1)
+	f.CommitBody(newFinalErasure(1))
+}

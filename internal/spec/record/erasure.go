@@ -2,6 +2,7 @@ package record
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -76,6 +77,10 @@ func (b *Backup) Transcode(c *wire.Codec) {
 func (b *Backup) ComputeDigest(clusterID protocol.ClusterID) protocol.Digest {
 	return protocol.ComputeDigest("backup", clusterID[:], binary.AppendUvarint(nil, b.Size), b.Root[:])
 }
+
+// FinalEpoch is the Epoch of the last EraseEpoch of an operator that has left the pool, from protocol version 5. It
+// states that every epoch that the operator registered is erasable, and also covers any that it never registered.
+const FinalEpoch uint32 = math.MaxUint32
 
 // EraseEpoch allows an operator to erase the secrets of all epochs up to Epoch, from protocol version 3.
 type EraseEpoch struct {

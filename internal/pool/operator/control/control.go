@@ -103,8 +103,11 @@ type Status struct {
 	Ready      bool   `json:"ready"`
 	// Reason says why the operator is not ready.
 	Reason string `json:"reason,omitempty"`
-	// KeyFileNeeded is false once the operator has left the pool, and a recorded backup covers its reshares.
+	// KeyFileNeeded is false once FinalErasureCertified is set, and the daemon holds no secret or irreplaceable share.
 	KeyFileNeeded bool `json:"key_file_needed"`
+	// FinalErasureCertified is set once four replicas have certified that the operator has left the pool, and that a
+	// recorded backup covers the reshares of all its epochs. Daemons of earlier releases never set it.
+	FinalErasureCertified bool `json:"final_erasure_certified"`
 	// Warnings describe conditions that need a person, each with the next step.
 	Warnings           []string `json:"warnings,omitempty"`
 	MaxProtocolVersion int      `json:"max_protocol_version"`

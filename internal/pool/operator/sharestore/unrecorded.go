@@ -79,8 +79,15 @@ func (s *Store) ResealUnrecorded(reseal func(*Entry) (isChanged bool, err error)
 	})
 }
 
-// HasUnrecorded reports whether the store may hold an unrecorded share.
-func (s *Store) HasUnrecorded() bool { return s.restore.hasUnrecorded }
+// HasIrreplaceableShares reports whether the store holds an unrecorded or a pending share, which the ledger cannot
+// reproduce. It also returns true after a read error.
+func (s *Store) HasIrreplaceableShares() bool {
+	if !s.restore.hasUnrecorded && !s.restore.hasPending {
+		return false
+	}
+	stored, err := readRestoreState(s.database) // The cached flags stay set after the last row is deleted.
+	return err != nil || stored.hasUnrecorded || stored.hasPending
+}
 
 // GetRecordedIndex returns the argument of the last SetRecordedIndex for publicKey, or 0.
 func (s *Store) GetRecordedIndex(publicKey []byte) (uint64, error) {
