@@ -25,9 +25,9 @@ func TestKeyFileIsNeededUnlessTheDaemonHasProof(t *testing.T) {
 			t.Fatal(err)
 		}
 		server := http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			io.WriteString(w, c.response)
+			_, _ = io.WriteString(w, c.response)
 		})}
-		go server.Serve(listener)
+		go func() { _ = server.Serve(listener) }()
 		client := NewClient(directory)
 		for _, call := range []func(context.Context) (*Status, error){client.GetStatus, client.RotateEpoch,
 			func(ctx context.Context) (*Status, error) { return client.ReplayOutcomes(ctx, false) }} {
