@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -61,9 +62,10 @@ func (s *server) ReplaceSpendingKey(
 		if enrollment.Chain == nil {
 			return nil, refusal.New(refusal.Rejected, "tenant %s has no recovery key; call EnrollSpendingKey", tenant)
 		}
-		index, err := s.Backend.SubmitTenantRecord(ctx, &record.ExtendChain{Chain: protocol.CredentialChain{
+		body := &record.ExtendChain{Chain: protocol.CredentialChain{
 			Root:   enrollment.Chain.Root,
-			Latest: &protocol.ChainLink{Sequence: request.GetSequence(), SpendingKey: link.Key, Signature: link.Value}}})
+			Latest: &protocol.ChainLink{Sequence: request.GetSequence(), SpendingKey: link.Key, Signature: link.Value}}}
+		index, err := s.Backend.SubmitTenantRecord(ctx, signature.PublicKey{}, body)
 		return &keyforgev1.ReplaceSpendingKeyResponse{LedgerIndex: index}, s.waitForRetention(ctx, err)
 	}, serviceClient.ReplaceSpendingKey)
 }

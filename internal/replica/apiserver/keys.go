@@ -259,7 +259,7 @@ func (s *server) presentKey(
 	view *ledger.View, vault *ledger.Vault, query *keyforgev1.KeyQuery,
 ) (*keyforgev1.Key, *keyforgev1.KeyCertificate, error) {
 	// Both caches describe only open vaults.
-	generation, isOpen := vault.GetCurrentGeneration(), vault.Closing.State == ledger.VaultOpen
+	generation, isOpen := vault.GetCurrentGeneration(), view.GetVaultState(vault) == ledger.VaultOpen
 	if isOpen && query.GetCachedLedgerIndex() == generation.IssueIndex {
 		return nil, nil, nil
 	}
@@ -273,7 +273,7 @@ func (s *server) presentKey(
 	if query.GetCertificate() {
 		salt := s.deriveSalt(vault.Owner)
 		certificate := &keyforgev1.KeyCertificate{VaultId: vault.Owner.VaultID, LedgerIndex: generation.IssueIndex,
-			VaultSalt: salt[:], State: vault.Closing.State.String(),
+			VaultSalt: salt[:], State: view.GetVaultState(vault).String(),
 			SessionDescriptor: wire.Append(make([]byte, 0, 4<<10), key.Descriptor), Record: wire.Append(make([]byte, 0, 9<<10),
 				key.Record)}
 		if key.Descriptor.NeedsOrigin() {
@@ -307,7 +307,7 @@ func renderKey(view *ledger.View, vault *ledger.Vault, key *ledger.Key) (*keyfor
 	rendered := &keyforgev1.Key{VaultId: vault.Owner.VaultID, Curve: session.Curve.String(),
 		PublicKey: hex.EncodeToString(key.Record.PublicKey),
 		Threshold: uint32(session.Threshold), LedgerIndex: key.Session.CloseIndex, Generation: session.Generation,
-		SessionId: session.SessionID.String(), Disputed: key.Record.Dispute != nil, State: vault.Closing.State.String(),
+		SessionId: session.SessionID.String(), Disputed: key.Record.Dispute != nil, State: view.GetVaultState(vault).String(),
 		Pinned: session.Pin != protocol.Digest{}}
 	for _, member := range session.Members {
 		rendered.Committee = append(rendered.Committee, view.Registry.Operators[member.Operator].Name)

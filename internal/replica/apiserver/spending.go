@@ -10,6 +10,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/frost"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/signingservice"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -22,8 +23,9 @@ import (
 type SpendingBackend interface {
 	// SignMessage commits the request's record, and returns the holders' signature. It sets request.Done.
 	SignMessage(ctx context.Context, request *signingservice.SignRequest) (signingservice.Signature, error)
-	// SubmitTenantRecord commits a record that carries a tenant's signatures, and returns its ledger index.
-	SubmitTenantRecord(ctx context.Context, body record.Body) (uint64, error)
+	// SubmitTenantRecord commits a record that carries a tenant's signatures, and returns its ledger index. It
+	// refuses a record that would follow the revocation of callerKey, which is zero where acceptsRevokedTenant holds.
+	SubmitTenantRecord(ctx context.Context, callerKey signature.PublicKey, body record.Body) (uint64, error)
 }
 
 // acceptsRevokedTenant reports whether a revoked certificate may call procedure. The ledger then decides by the
@@ -101,7 +103,7 @@ func (s *server) Sign(ctx context.Context, request *keyforgev1.SignRequest) (*ke
 		}
 		body.Authorization.MessageDigest = protocol.ComputeMessageDigest(salt, request.GetMessage())
 		signed, err := s.Backend.SignMessage(ctx,
-			&signingservice.SignRequest{Record: body, Message: request.GetMessage(), Salt: salt})
+			&signingservice.SignRequest{TenantKey: getCaller(ctx).key, Record: body, Message: request.GetMessage(), Salt: salt})
 		if err != nil {
 			return nil, err
 		}
@@ -119,7 +121,7 @@ func (s *server) AuthorizeExport(
 		if err != nil {
 			return nil, err
 		}
-		index, err := s.Backend.SubmitTenantRecord(ctx, body)
+		index, err := s.Backend.SubmitTenantRecord(ctx, getCaller(ctx).key, body)
 		if refused, isRefusal := errors.AsType[*refusal.Error](err); isRefusal && refused.Reason == refusal.Rejected {
 			// A retry finds its own record, and so needs no second signature.
 			recorded, findErr := s.Backend.GetView().FindRepeatedRequest(ledger.NewCommand(time.Now(), body))
@@ -215,7 +217,7 @@ func (s *server) submitEnrollment(ctx context.Context, body *record.Enroll) (_ u
 	if body.IsDelayed, err = view.RequiresEnrollmentDelay(body); err != nil {
 		return 0, err
 	}
-	return s.Backend.SubmitTenantRecord(ctx, body)
+	return s.Backend.SubmitTenantRecord(ctx, getCaller(ctx).key, body)
 }
 
 // CancelEnrollment implements keyforgev1.KeyforgeServiceHandler.
@@ -231,7 +233,7 @@ func (s *server) CancelEnrollment(
 		if err := copySpendingSignature(&body.Signature, request.GetSignature(), "signature"); err != nil {
 			return nil, err
 		}
-		index, err := s.Backend.SubmitTenantRecord(ctx, body)
+		index, err := s.Backend.SubmitTenantRecord(ctx, signature.PublicKey{}, body)
 		return &keyforgev1.CancelEnrollmentResponse{LedgerIndex: index}, err
 	}, serviceClient.CancelEnrollment)
 }

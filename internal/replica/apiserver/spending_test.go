@@ -16,7 +16,7 @@ import (
 )
 
 // SubmitTenantRecord accepts every record, and commits none.
-func (b fixtureBackend) SubmitTenantRecord(context.Context, record.Body) (uint64, error) {
+func (b fixtureBackend) SubmitTenantRecord(context.Context, signature.PublicKey, record.Body) (uint64, error) {
 	if b.rejectsTenantRecords.Load() {
 		return 0, refusal.New(refusal.Rejected, "the signature is invalid")
 	}
@@ -26,7 +26,12 @@ func (b fixtureBackend) SubmitTenantRecord(context.Context, record.Body) (uint64
 // requireResponse calls method as tenant alice, and requires expectedText in the response body.
 func (s *service) requireResponse(t *testing.T, method, requestBody, expectedText string) {
 	t.Helper()
-	credentials := protocoltest.Require(identity.NewClientCredentials("alice", protocoltest.NewKey("alice")))
+	s.requireResponseAs(t, "alice", method, requestBody, expectedText)
+}
+
+func (s *service) requireResponseAs(t *testing.T, keyName, method, requestBody, expectedText string) {
+	t.Helper()
+	credentials := protocoltest.Require(identity.NewClientCredentials(keyName, protocoltest.NewKey(keyName)))
 	transport := &http.Transport{TLSClientConfig: identity.NewClientConfig(credentials.Certificate,
 		[]signature.PublicKey{s.fixture.Genesis.Referees[0].Key})}
 	defer transport.CloseIdleConnections()

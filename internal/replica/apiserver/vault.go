@@ -65,9 +65,10 @@ func (s *server) GetVault(
 		return nil, err
 	}
 	publicKey, err := vault.readPublicKey()
+	state := vault.view.GetVaultState(vault.Vault)
 	response := &keyforgev1.GetVaultResponse{VaultId: vault.Owner.VaultID, PublicKey: hex.EncodeToString(publicKey),
-		State: vault.Closing.State.String(), Sequence: vault.view.GetClosingSequence(vault.Vault)}
-	if closing := vault.Closing; closing.State == ledger.VaultClosing && closing.NextStep > 0 {
+		State: state.String(), Sequence: vault.view.GetClosingSequence(vault.Vault)}
+	if closing := vault.Closing; state == ledger.VaultClosing && closing.NextStep > 0 {
 		_, closeTime := closing.EstimateDelay(time.Duration(s.Settings.ClosingDelay))
 		response.CloseTime = closeTime.UTC().Format(time.RFC3339)
 	}
@@ -82,7 +83,7 @@ func (s *server) GetAddress(
 	if err != nil {
 		return nil, err
 	}
-	if state := vault.Closing.State; state != ledger.VaultOpen {
+	if state := vault.view.GetVaultState(vault.Vault); state != ledger.VaultOpen {
 		return nil, refusal.New(refusal.Rejected, "vault %q is %s: %v", vault.Owner.VaultID, state, address.ErrVaultNotOpen)
 	}
 	publicKey, err := vault.readPublicKey()
@@ -114,7 +115,12 @@ func (s *server) CloseKey(
 		if err := cmp.Or(err, copyFixedField(body.Signature[:], request.GetSignature(), "signature")); err != nil {
 			return nil, err
 		}
-		index, err := s.Backend.SubmitTenantRecord(ctx, body)
+		if !body.IsReopening && vault.view.Registry.IsClosingCanceled(&vault.Closing) {
+			return nil, refusal.NewWithDelay(refusal.InProgress, refusal.MinRetryDelay,
+				"a revocation has canceled the earlier closing of vault %q, and the replicas have yet to record that",
+				vault.Owner.VaultID)
+		}
+		index, err := s.Backend.SubmitTenantRecord(ctx, body.TenantKey, body)
 		return &keyforgev1.CloseKeyResponse{LedgerIndex: index}, err
 	}, serviceClient.CloseKey)
 }

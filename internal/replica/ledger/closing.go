@@ -86,6 +86,21 @@ func (v *View) GetClosingSequence(vault *Vault) uint64 {
 	return max(vault.Closing.Request.Sequence, v.GetLatestRecovery().RestartTerm*sequencesPerRestartTerm)
 }
 
+// IsClosingCanceled reports whether the certificate that requested a running closing is revoked. The next step of that
+// closing reopens the vault.
+func (r *Registry) IsClosingCanceled(closing *Closing) bool {
+	tenant := r.FindTenantByKey(closing.Request.TenantKey)
+	return closing.State == VaultClosing && tenant != nil && tenant.IsRevoked
+}
+
+// GetVaultState returns the state that the vault's tenant sees, in which a canceled closing has ended already.
+func (v *View) GetVaultState(vault *Vault) VaultState {
+	if v.Registry.IsClosingCanceled(&vault.Closing) {
+		return VaultOpen
+	}
+	return vault.Closing.State
+}
+
 // CheckNotClosed returns a rejection for a closed vault.
 func (v *Vault) CheckNotClosed() error {
 	if v.Closing.State == VaultClosed {

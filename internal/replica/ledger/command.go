@@ -3,6 +3,7 @@ package ledger
 import (
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -27,6 +28,9 @@ type Command struct {
 	Owner *Owner
 	// Recovery accompanies an Issue whose record has a recovery digest.
 	Recovery *protocol.Recovery
+	// CallerKey, unless zero, is the key of the certificate that requested the record. The leader does not propose the
+	// command after that certificate's revocation. It is not encoded.
+	CallerKey signature.PublicKey
 
 	// isReplay waives Owner and Recovery, which a ledger export does not contain.
 	isReplay bool

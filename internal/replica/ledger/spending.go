@@ -33,8 +33,8 @@ func loadSpendableVault(view *View, r *record.SpendingRequest, command *Command)
 	return vault, err
 }
 
-// checkSigner returns a rejection unless authorization names the key that may sign it now.
-func (e *Enrollment) checkSigner(authorization *protocol.Authorization) error {
+// CheckSigner returns a rejection unless authorization names the key that may sign it now.
+func (e *Enrollment) CheckSigner(authorization *protocol.Authorization) error {
 	switch key := authorization.Signature.Key; {
 	case e.Chain != nil:
 		if err := e.Chain.CheckSigner(authorization); err != nil {
@@ -52,7 +52,7 @@ func (e *Enrollment) checkSigner(authorization *protocol.Authorization) error {
 }
 
 func checkSpendingCredential(view *View, r *record.SpendingRequest, enrollment *Enrollment) error {
-	if err := enrollment.checkSigner(&r.Authorization); err != nil {
+	if err := enrollment.CheckSigner(&r.Authorization); err != nil {
 		return err
 	}
 	signed, active := &r.Authorization.Signature, enrollment.Active

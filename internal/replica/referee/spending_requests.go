@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/signingservice"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -43,12 +44,21 @@ func (n *Node) explainSignatureFailure(err error) error {
 
 // SubmitTenantRecord commits a record that carries a tenant's signatures, and passes its ledger index to done.
 func (n *Node) SubmitTenantRecord(body record.Body, done func(index uint64, err error)) {
+	n.SubmitTenantRecordAs(signature.PublicKey{}, body, done)
+}
+
+// SubmitTenantRecordAs is SubmitTenantRecord with a ledger.Command.CallerKey.
+func (n *Node) SubmitTenantRecordAs(
+	callerKey signature.PublicKey, body record.Body, done func(index uint64, err error),
+) {
 	if n.term == nil {
 		done(0, refusal.ErrNotLeader)
 		return
 	}
+	command := n.config.NewCommand(body)
+	command.CallerKey = callerKey
 	n.router.RunStep(func() {
-		n.process.CheckAndPropose(n.config.NewCommand(body), func(index uint64, err error) {
+		n.process.CheckAndPropose(command, func(index uint64, err error) {
 			done(index, machine.ConvertRejection(err))
 		})
 	})

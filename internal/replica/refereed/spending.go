@@ -3,6 +3,7 @@ package refereed
 import (
 	"context"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/signingservice"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -16,9 +17,11 @@ func (b *backend) SignMessage(
 	})
 }
 
-func (b *backend) SubmitTenantRecord(ctx context.Context, body record.Body) (uint64, error) {
+func (b *backend) SubmitTenantRecord(
+	ctx context.Context, callerKey signature.PublicKey, body record.Body,
+) (uint64, error) {
 	return waitForResult(ctx, b.loop, func(done func(uint64, error)) func() {
-		b.node.SubmitTenantRecord(body, done)
+		b.node.SubmitTenantRecordAs(callerKey, body, done)
 		return nil
 	})
 }

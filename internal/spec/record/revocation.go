@@ -16,3 +16,16 @@ type RevokeTenantKey struct {
 func (r *RevokeTenantKey) Describe() string {
 	return fmt.Sprintf("revoked tenant %s with key %s", r.Name, r.Key)
 }
+
+// GetRevokedTenant returns the name of the tenant whose certificate body revokes, or "".
+func GetRevokedTenant(body Body) string {
+	if signed, isAction := body.(*SignedAction); isAction {
+		switch action := signed.Action.(type) {
+		case *RevokeTenant:
+			return action.Name
+		case *RevokeTenantKey:
+			return action.Name
+		}
+	}
+	return ""
+}

@@ -30,7 +30,7 @@ type monitor struct {
 	*Context
 	// pending holds the closings in ledger.VaultClosing, by public key.
 	pending map[string]*ledger.Closing
-	// queues holds the steps with number 0, and the later ones. Each is in ledger order, and so in order of due times.
+	// queues holds the steps that are due at once, and those that wait for an interval. Each is in order of due times.
 	queues [2][]pendingStep
 	timer  eventloop.Timer
 }
@@ -46,6 +46,9 @@ func StartMonitor(c *Context) {
 			} else if record.GetRecovery(event.Results[index].Command.Body) != nil {
 				clear(m.pending)
 			}
+		}
+		if event.HasRevocation() {
+			m.expediteCanceledClosings()
 		}
 	})
 	machine.HandleEvent(c, m.addProblem)
@@ -76,13 +79,27 @@ func (m *monitor) updateClosing(closing *ledger.Closing) {
 		delete(m.pending, publicKey)
 		return
 	}
-	step, queue := pendingStep{new(*closing), m.Now()}, &m.queues[min(closing.NextStep, 1)]
+	step, queue := pendingStep{new(*closing), m.Now()}, &m.queues[0]
 	step.Request.PublicKey = []byte(publicKey) // A result aliases its Raft entry.
-	if closing.NextStep > 0 {
+	if closing.NextStep > 0 && !m.GetView().GetRegistry().IsClosingCanceled(closing) {
+		queue = &m.queues[1]
 		step.dueTime += cmp.Or(m.Settings.ClosingDelay, record.DefaultClosingDelay) / record.LastClosingStep
 	}
 	m.pending[publicKey], *queue = step.Closing, append(*queue, step)
 	m.scheduleReports()
+}
+
+// expediteCanceledClosings makes the next step of each due at once. The ledger accepts it only as a reopening.
+func (m *monitor) expediteCanceledClosings() {
+	var waiting []pendingStep
+	for _, step := range m.queues[1] {
+		if m.GetView().GetRegistry().IsClosingCanceled(step.Closing) {
+			m.queues[0] = append(m.queues[0], pendingStep{step.Closing, m.Now()})
+		} else {
+			waiting = append(waiting, step)
+		}
+	}
+	m.queues[1] = waiting
 }
 
 func (m *monitor) scheduleReports() {

@@ -54,7 +54,8 @@ type Router struct {
 	getView       func() *ledger.View
 	subscriptions map[topic][]subscription
 	// effects holds those of the running step.
-	effects []Effect
+	effects     []Effect
+	revocations []*proposedRevocation
 }
 
 // NewRouter returns a router without subscriptions. executeEffect may call the router.

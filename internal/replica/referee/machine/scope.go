@@ -122,9 +122,20 @@ func (c *Scope) RecordMetric(metric *Metric, value int) {
 // ReportFailure emits Fail, which stops the replica after a storage error and otherwise logs err.
 func (c *Scope) ReportFailure(err error) { c.Emit(Fail{err}) }
 
-// ProposeCommand emits Propose.
+// ProposeCommand emits Propose, unless command.CallerKey is revoked before the command would apply.
 func (c *Scope) ProposeCommand(command *ledger.Command, done func(index uint64, err error)) {
+	if err := CheckCertificate(c.router.getView().Registry, command.CallerKey); err != nil {
+		c.Defer(c.bindToLifetime(func() { done(0, err) }))
+		return
+	}
+	if revocation := c.router.findRevocation(command.CallerKey); revocation != nil {
+		revocation.continuations = append(revocation.continuations,
+			c.bindToLifetime(func() { c.ProposeCommand(command, done) }))
+		return
+	}
+	finishRevocation := c.trackRevocation(command.Body)
 	c.Emit(Propose{command, func(index uint64, err error) {
+		finishRevocation()
 		if !c.isStopped {
 			done(index, err)
 		}

@@ -38,6 +38,8 @@ type request struct {
 	generation uint32
 	curve      group.ID
 	priority   scheduler.Priority
+	// callerKeys holds machine.KeyRequest.TenantKey of every past and present waiter, each once.
+	callerKeys []signature.PublicKey
 	// firstDrawProof, if set, is the draw proof of the generation's attempt 0, from a follower.
 	firstDrawProof *signature.VRFProof
 	// sequence orders requests by arrival.
@@ -58,12 +60,19 @@ type request struct {
 	session  *session
 }
 
+// waiter is a machine.KeyRequest that has no result yet.
+type waiter struct {
+	// sequence orders waiters by arrival.
+	sequence uint64
+	cancel   func()
+}
+
 func (m *manager) submitRequest(event machine.KeyRequested) {
 	submitted := &request{vaultHash: event.VaultHash, owner: event.Owner, generation: event.Generation, curve: event.Curve,
 		priority: event.Priority, firstDrawProof: event.FirstDrawProof}
 	r, err := m.admitRequest(event.TenantKey, submitted)
 	respond := func(err error) {
-		delete(m.cancelByRequest, event.KeyRequest)
+		delete(m.waiters, event.KeyRequest)
 		if err == nil && r != submitted {
 			// Only a record that is proposed after the request shows that no later leader has issued a later generation.
 			m.Emit(machine.RequestReadBarrier{Done: event.Done})
@@ -79,16 +88,20 @@ func (m *manager) submitRequest(event machine.KeyRequested) {
 		return
 	}
 	removeWaiter := r.waiters.AddWaiter(respond)
-	m.cancelByRequest[event.KeyRequest] = func() {
+	m.waiterCount++
+	m.waiters[event.KeyRequest] = waiter{m.waiterCount, func() {
 		removeWaiter()
 		r.expiry = m.Now() + abandonedRequestTimeout
+	}}
+	if !slices.Contains(r.callerKeys, event.TenantKey) {
+		r.callerKeys = append(r.callerKeys, event.TenantKey)
 	}
 }
 
 func (m *manager) cancelRequest(event machine.KeyCanceled) {
-	if cancel := m.cancelByRequest[event.KeyRequest]; cancel != nil {
-		delete(m.cancelByRequest, event.KeyRequest)
-		cancel()
+	if w, isWaiting := m.waiters[event.KeyRequest]; isWaiting {
+		delete(m.waiters, event.KeyRequest)
+		w.cancel()
 	}
 }
 
@@ -96,8 +109,8 @@ func (m *manager) cancelRequest(event machine.KeyCanceled) {
 // request nor an error if the generation exists.
 func (m *manager) admitRequest(tenantKey signature.PublicKey, submitted *request) (*request, error) {
 	// The follower that authenticated the caller may not have applied the revocation.
-	if tenant := m.GetView().GetRegistry().FindTenantByKey(tenantKey); tenant != nil && tenant.IsRevoked {
-		return nil, refusal.New(refusal.Unauthenticated, "the certificate of tenant %s is revoked", tenant.Name)
+	if err := machine.CheckCertificate(m.GetView().GetRegistry(), tenantKey); err != nil {
+		return nil, err
 	}
 	vault, err := m.GetView().GetVault(submitted.vaultHash)
 	if err != nil {
@@ -258,7 +271,14 @@ func (m *manager) proposeProvenOpen(r *request, open *record.Open) {
 	if open.Generation == 0 {
 		command.Owner = &r.owner
 	}
+	command.CallerKey, _ = m.selectCallerKey(r) // ProposeCommand refuses a revoked one.
 	m.ProposeCommand(command, func(_ uint64, err error) {
+		if refused, isRefusal := errors.AsType[*refusal.Error](err); isRefusal && refused.Reason == refusal.Unauthenticated {
+			if _, err := m.selectCallerKey(r); err == nil { // The tenant's other certificate has made the same request.
+				m.proposeProvenOpen(r, open)
+				return
+			}
+		}
 		if errors.Is(err, ledger.ErrInvalid) && open.VerifyDraw(m.GetView()) != nil {
 			// A follower has lied, or the VRF key has been replaced.
 			r.firstDrawProof = nil

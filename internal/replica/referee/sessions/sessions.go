@@ -17,9 +17,9 @@ type manager struct {
 	// requests holds, by vault hash, every request that is queued, in a session or between two.
 	requests     map[protocol.Digest]*request
 	requestCount uint64
-	// cancelByRequest holds the cancel function of each waiter.
-	cancelByRequest map[*machine.KeyRequest]func()
-	sessions        map[protocol.SessionID]*session
+	waiters      map[*machine.KeyRequest]waiter
+	waiterCount  uint64
+	sessions     map[protocol.SessionID]*session
 	// queuedCount counts the requests that wait for a session, and disputeCount the sessions in phaseDisputed.
 	queuedCount, disputeCount int
 	// disputeProbability is the recent fraction of sessions that needed a dispute.
@@ -42,17 +42,17 @@ type manager struct {
 // Start starts the leader's machine.
 func Start(c *Context, limiter *scheduler.Limiter) {
 	m := &manager{
-		Context:         c,
-		limiter:         limiter,
-		requests:        make(map[protocol.Digest]*request),
-		cancelByRequest: make(map[*machine.KeyRequest]func()),
-		sessions:        make(map[protocol.SessionID]*session),
-		statistics:      make(map[protocol.OperatorID]*operatorStatistics),
-		attempts:        machine.TrackAttempts(c),
-		pool:            machine.TrackPoolCondition(c),
-		reachability:    machine.TrackReachability(c),
-		replicaReports:  machine.TrackReplicaReports(c),
-		coordinators:    scheduler.NewPool(c, c, len(c.Genesis.Coordinators), c.GetCoordinatorLink),
+		Context:        c,
+		limiter:        limiter,
+		requests:       make(map[protocol.Digest]*request),
+		waiters:        make(map[*machine.KeyRequest]waiter),
+		sessions:       make(map[protocol.SessionID]*session),
+		statistics:     make(map[protocol.OperatorID]*operatorStatistics),
+		attempts:       machine.TrackAttempts(c),
+		pool:           machine.TrackPoolCondition(c),
+		reachability:   machine.TrackReachability(c),
+		replicaReports: machine.TrackReplicaReports(c),
+		coordinators:   scheduler.NewPool(c, c, len(c.Genesis.Coordinators), c.GetCoordinatorLink),
 	}
 	m.runners = scheduler.NewPool(c, c, protocol.RefereeCount, m.getRunnerLink)
 	machine.HandleEvent(c, m.handleDisconnect)
@@ -70,6 +70,8 @@ func Start(c *Context, limiter *scheduler.Limiter) {
 	machine.HandleEvent(c, m.cancelRequest)
 	machine.HandleEvent(c, func(machine.Tick) { m.refuseWaitersIfUnavailable() })
 	machine.HandleEvent(c, m.handleCommit)
+	// This is a separate step, so that the waiters which handleCommit has answered are gone.
+	machine.HandleEvent(c, m.endRevokedRequests)
 	machine.HandleEvent(c, m.addStatus)
 	machine.HandleEvent(c, m.addMetrics)
 	machine.HandleEvent(c, m.describeRequest)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/signingservice"
@@ -72,6 +73,10 @@ func (f *fixture) newRequest(purpose protocol.Purpose) *record.SpendingRequest {
 
 // startSignature fails the test if the call returns a signature that crypto/ed25519 refuses.
 func (f *fixture) startSignature(body *record.SpendingRequest) *refereetest.Call {
+	return f.startSignatureAs(f.Genesis.Tenants[0].Key, body)
+}
+
+func (f *fixture) startSignatureAs(tenantKey signature.PublicKey, body *record.SpendingRequest) *refereetest.Call {
 	call := &refereetest.Call{GenerationCount: 1}
 	done := func(signed signingservice.Signature, err error) {
 		if call.IsFinished || err == nil && !ed25519.Verify(f.publicKey, signedMessage, signed.Value) {
@@ -79,7 +84,8 @@ func (f *fixture) startSignature(body *record.SpendingRequest) *refereetest.Call
 		}
 		call.IsFinished, call.Err = true, err
 	}
-	call.Cancel = f.Leader.SignMessage(&signingservice.SignRequest{Record: body, Message: signedMessage, Done: done})
+	call.Cancel = f.Leader.SignMessage(&signingservice.SignRequest{TenantKey: tenantKey, Record: body,
+		Message: signedMessage, Done: done})
 	return call
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
-	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 // A request that repeats a recorded request ID is signed under that record. Holders bound the runs of an authorization,
@@ -15,8 +14,10 @@ import (
 const maxCachedSignatureCount = 8192
 
 // commitRequest passes done the ledger index of the request's record, which may exist already.
-func (d *dispatcher) commitRequest(request *record.SpendingRequest, done func(index uint64, err error)) {
-	d.CheckAndPropose(d.NewCommand(request), func(index uint64, err error) {
+func (d *dispatcher) commitRequest(request *SignRequest, done func(index uint64, err error)) {
+	proposed := d.NewCommand(request.Record)
+	proposed.CallerKey = request.TenantKey
+	d.CheckAndPropose(proposed, func(index uint64, err error) {
 		if !errors.Is(err, ledger.ErrRequestIDUsed) {
 			done(index, machine.ConvertRejection(err))
 			return
@@ -27,7 +28,7 @@ func (d *dispatcher) commitRequest(request *record.SpendingRequest, done func(in
 				done(0, err)
 				return
 			}
-			view, command := d.GetView(), d.NewCommand(request)
+			view, command := d.GetView(), d.NewCommand(request.Record)
 			d.Offload(func() { index, err = view.FindRepeatedRequest(command) }, func() {
 				done(index, machine.ConvertRejection(err))
 			})

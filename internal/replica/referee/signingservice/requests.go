@@ -11,6 +11,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
@@ -34,8 +35,10 @@ var signaturesMetric = machine.NewMetric("referee_signatures_total", "Signatures
 
 // SignRequest is the demand for one signature. Its address identifies it.
 type SignRequest struct {
-	Record  *record.SpendingRequest
-	Message []byte
+	// TenantKey is the key of the caller's certificate.
+	TenantKey signature.PublicKey
+	Record    *record.SpendingRequest
+	Message   []byte
 	// Salt must open the authorization's digest of Message.
 	Salt protocol.Digest
 	// Done receives the verified signature, or refusal.ErrNotLeader, or a *refusal.Error.
@@ -98,12 +101,17 @@ func StartDispatcher(c *Context, limiter *scheduler.Limiter) {
 		}
 	})
 	machine.HandleMessage(c, machine.RoleCoordinator, d.handleResult)
+	machine.HandleEvent(c, d.endRevokedJobs)
 	machine.HandleStop(c, func() {
-		bySequence := func(a, b *job) int { return cmp.Compare(a.sequence, b.sequence) }
-		for _, j := range slices.SortedFunc(maps.Values(d.jobs), bySequence) {
+		for _, j := range d.listJobs() {
 			d.refuseRequest(j.SignRequest, refusal.ErrNotLeader)
 		}
 	})
+}
+
+// listJobs returns the unfinished jobs in order of arrival.
+func (d *dispatcher) listJobs() []*job {
+	return slices.SortedFunc(maps.Values(d.jobs), func(a, b *job) int { return cmp.Compare(a.sequence, b.sequence) })
 }
 
 func (d *dispatcher) refuseRequest(request *SignRequest, err error) {
@@ -111,7 +119,10 @@ func (d *dispatcher) refuseRequest(request *SignRequest, err error) {
 }
 
 func (d *dispatcher) handleRequest(event SignRequested) {
+	certificateErr := machine.CheckCertificate(d.GetView().GetRegistry(), event.TenantKey)
 	switch request, flow := event.SignRequest, "signatures/"+event.Record.Tenant; {
+	case certificateErr != nil:
+		d.refuseRequest(request, certificateErr)
 	case d.IsDiskLow():
 		d.refuseRequest(request, refusal.NewWithDelay(refusal.DiskFull, refusal.UnavailableRetryDelay,
 			"the leader's free disk space is below the watermark, and the rest is kept for verdicts; add disk space"))
@@ -127,6 +138,9 @@ func (d *dispatcher) handleRequest(event SignRequested) {
 }
 
 func (d *dispatcher) startJob(j *job) {
+	if j.isFinished { // The limiter defers this call.
+		return
+	}
 	d.admittedCount++
 	j.deadlineTimer = d.Schedule(requestTimeout, func() {
 		d.finishJob(j, Signature{}, refusal.New(refusal.InProgress,
@@ -134,7 +148,7 @@ func (d *dispatcher) startJob(j *job) {
 				"A holder logs a refusal, such as for its clock, its enrollment_delay or the key's pin",
 			d.Genesis.Threshold, requestTimeout))
 	})
-	d.commitRequest(j.Record, func(index uint64, err error) {
+	d.commitRequest(j.SignRequest, func(index uint64, err error) {
 		if err != nil {
 			d.finishJob(j, Signature{}, err)
 			return
@@ -155,13 +169,15 @@ func (d *dispatcher) finishJob(j *job, result Signature, err error) {
 		return
 	}
 	j.isFinished = true
-	j.deadlineTimer.Stop()
+	if j.deadlineTimer != nil {
+		j.deadlineTimer.Stop()
+		d.admittedCount--
+	}
 	for _, r := range j.runs {
 		r.task.Finish()
 		delete(d.runs, r.id)
 	}
 	delete(d.jobs, j.SignRequest)
-	d.admittedCount--
 	d.finishRepeats(j, result, err)
 	result.Record = j.certified
 	d.Defer(func() { j.Done(result, err) })

@@ -1,0 +1,47 @@
+package apiserver
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+)
+
+// A call is authenticated when its headers arrive. Its body can follow much later, and a stream can run for hours.
+
+// reauthenticator refuses a call whose caller has lost a right since then.
+type reauthenticator struct{ *server }
+
+func (r reauthenticator) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		if _, err := r.getAuthorizedView(ctx); err != nil && !acceptsRevokedTenant(request.Spec().Procedure) {
+			return nil, err
+		}
+		return next(ctx, request)
+	}
+}
+
+func (reauthenticator) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}
+
+func (r reauthenticator) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
+		return next(ctx, authorizedStream{stream, func() error {
+			_, err := r.getAuthorizedView(ctx)
+			return err
+		}})
+	}
+}
+
+// authorizedStream checks the caller's rights before each message that it sends.
+type authorizedStream struct {
+	connect.StreamingHandlerConn
+	checkCaller func() error
+}
+
+func (s authorizedStream) Send(message any) error {
+	if err := s.checkCaller(); err != nil {
+		return err
+	}
+	return s.StreamingHandlerConn.Send(message)
+}

@@ -1,0 +1,77 @@
+package apiserver_test
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// delayedBody runs onFirstRead before it yields its content.
+type delayedBody struct {
+	io.Reader
+	onFirstRead func()
+}
+
+func (b *delayedBody) Read(buffer []byte) (int, error) {
+	if run := b.onFirstRead; run != nil {
+		b.onFirstRead = nil
+		run()
+	}
+	return b.Reader.Read(buffer)
+}
+
+func TestRevocationBetweenHeadersAndBodyRefusesTheCall(t *testing.T) {
+	s := startService(t)
+	credentials := protocoltest.Require(identity.NewClientCredentials("alice", protocoltest.NewKey("alice")))
+	// The server sends 100 Continue once it has authenticated the call, and only then does the client read the body.
+	transport := &http.Transport{ExpectContinueTimeout: time.Hour, TLSClientConfig: identity.NewClientConfig(
+		credentials.Certificate, []signature.PublicKey{s.fixture.Genesis.Referees[0].Key})}
+	defer transport.CloseIdleConnections()
+	const content = `{"authorization":{"request_id":"AAAAAAAAAAAAAAAAAAAAAA=="}}`
+	request := protocoltest.Require(http.NewRequestWithContext(t.Context(), http.MethodPost,
+		"https://"+s.endpoints[0]+"/keyforge.v1.KeyforgeService/AuthorizeExport", &delayedBody{strings.NewReader(content),
+			func() { s.fixture.CommitBody(s.fixture.SignAction(&record.RevokeTenant{Name: "alice"})) }}))
+	request.ContentLength = int64(len(content))
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Expect", "100-continue")
+	s.requireResponse(t, "AuthorizeExport", content, "4242")
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if body := string(protocoltest.Require(io.ReadAll(response.Body))); !strings.Contains(body, "alice is revoked") {
+		t.Errorf("AuthorizeExport returned %.200q, expected a refusal of the revoked certificate", body)
+	}
+	s.requireResponse(t, "CancelEnrollment", `{}`, "4242")
+}
+
+func TestCanceledClosingIsShownAsOpenAndDelaysTheNextOne(t *testing.T) {
+	s := startService(t)
+	owner, f := ledger.Owner{Tenant: "alice", VaultID: "vault"}, s.fixture
+	f.CommitBody(f.SignAction(&record.SetProtocolVersion{Version: protocol.Version3}))
+	s.issueKey(owner, owner.VaultID, group.Ed25519)
+	vault := protocoltest.Require(f.GetView().FindVault(owner))
+	key := protocoltest.Require(f.GetView().GetKeyRecord(vault.GetCurrentGeneration().IssueIndex))
+	// The first certificate requests the closing, and the one with the name "second" calls the API.
+	f.CommitBody(ledgertest.NewClosingRequest(f.GetView(), key.PublicKey, "alice", false, time.Now().Add(time.Minute)))
+	rotated := protocol.Party{Name: "alice", Key: protocoltest.NewKey("second").GetPublicKey()}
+	f.CommitBody(f.SignAction(&record.AddTenantKey{Party: rotated}))
+	s.requireResponseAs(t, "second", "GetVault", `{"vault_id":"vault"}`, `"closing"`)
+	f.CommitBody(f.SignAction(&record.RevokeTenantKey{Party: ledgertest.NewParty("alice")}))
+	s.requireResponseAs(t, "second", "GetVault", `{"vault_id":"vault"}`, `"open"`)
+	s.requireResponseAs(t, "second", "GetKey", `{"vault_id":"vault"}`, `"open"`)
+	s.requireResponseAs(t, "second", "CloseKey", `{"vault_id":"vault","signature":`+formatZeroBytes(64)+`}`,
+		"REASON_IN_PROGRESS")
+}
