@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -169,11 +168,6 @@ func prepareConvict(view *View, v *record.Convict, command *Command) (mutation, 
 		return nil,
 			newRejection(ErrInvalid, "the evidence is for cluster %s and protocol version %d, which this ledger has not run",
 				descriptor.ClusterID, descriptor.Version)
-	}
-	if descriptor.Version > protocol.LatestVersion {
-		// A rejection here would diverge from the replicas that can judge this version.
-		return nil, fmt.Errorf("the evidence has protocol version %d, this build supports 1 to %d; upgrade it",
-			descriptor.Version, protocol.LatestVersion)
 	}
 	return prepareVerdict(view, v.Evidence.Judge, descriptor.SessionID, command)
 }
