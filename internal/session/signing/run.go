@@ -86,7 +86,11 @@ func (r *run) handleNonce(index protocol.Index, nonce frost.PublicNonce) {
 
 // addNonce leaves a holder with a malformed nonce out of the run: no signer would accept an attempt that lists it.
 func (r *run) addNonce(index protocol.Index, nonce frost.PublicNonce) {
-	if !r.isFinished && len(nonce.Hints) == 2*group.HintSize && nonce.CheckEncoding(r.session.Group) == nil {
+	// Some platforms compute no hints. Zeros keep those of the other nonces aligned, and a decoder ignores wrong ones.
+	if len(nonce.Hints) != 2*group.HintSize {
+		nonce.Hints = make([]byte, 2*group.HintSize)
+	}
+	if !r.isFinished && nonce.CheckEncoding(r.session.Group) == nil {
 		r.nonces[index] = nonce
 		r.ready.Add(index)
 		r.advanceRun()
