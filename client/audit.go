@@ -15,8 +15,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 )
 
-const auditPageSize = 500
-
 // AuditEvent describes an authorization, a change of a spending key, or a restore. docs/signing.md lists its fields.
 // MatchesMessage(salt, message) reports whether it authorized a signature of message.
 type AuditEvent = auditlog.Event
@@ -51,6 +49,12 @@ type AuditOptions struct {
 	OnProgress func()
 }
 
+// auditQuery selects one page.
+type auditQuery struct {
+	AuditOptions
+	pageSize uint32
+}
+
 // auditPage is one replica's verified response. It can only omit events.
 type auditPage struct {
 	tenant, publicKey string
@@ -64,12 +68,14 @@ type auditPage struct {
 // if there are two, so that one replica cannot hide an event. An error ends the iteration.
 func (c *Client) ListAuditEvents(ctx context.Context, options AuditOptions) iter.Seq2[*AuditEvent, error] {
 	return func(yield func(*AuditEvent, error) bool) {
-		for remaining := options; remaining.StartIndex != math.MaxUint64; {
-			page, err := c.readAuditPage(ctx, remaining)
+		for remaining := (auditQuery{options, minKeyPageSize}); remaining.StartIndex != math.MaxUint64; {
+			startTime := time.Now()
+			page, err := c.readAuditPage(ctx, &remaining)
 			if err != nil {
 				yield(nil, err)
 				return
 			}
+			remaining.pageSize = scalePageSize(remaining.pageSize, time.Since(startTime))
 			for _, event := range page.events {
 				if !yield(event, nil) {
 					return
@@ -83,11 +89,11 @@ func (c *Client) ListAuditEvents(ctx context.Context, options AuditOptions) iter
 	}
 }
 
-func (o *AuditOptions) requestPage(
+func (o auditQuery) requestPage(
 	ctx context.Context, service serviceClient, pin *keyforgev1.Pin,
 ) (*keyforgev1.ListAuditEventsResponse, error) {
 	request := &keyforgev1.ListAuditEventsRequest{VaultId: o.VaultID, PublicKey: hex.EncodeToString(o.PublicKey),
-		Tenant: o.Tenant, IncludeEnrollments: o.IncludeEnrollments, StartIndex: o.StartIndex, PageSize: auditPageSize,
+		Tenant: o.Tenant, IncludeEnrollments: o.IncludeEnrollments, StartIndex: o.StartIndex, PageSize: o.pageSize,
 		Pin: pin}
 	if !o.Since.IsZero() {
 		request.Since = o.Since.UTC().Format(time.RFC3339Nano)
@@ -95,7 +101,7 @@ func (o *AuditOptions) requestPage(
 	return service.ListAuditEvents(ctx, request)
 }
 
-func (o *AuditOptions) verifyPage(
+func (o auditQuery) verifyPage(
 	response *keyforgev1.ListAuditEventsResponse, checkpoint *validity.CertifiedCheckpoint,
 ) (*auditPage, error) {
 	page := &auditPage{tenant: response.GetTenant(), publicKey: response.GetPublicKey(), endIndex: math.MaxUint64}
@@ -103,7 +109,7 @@ func (o *AuditOptions) verifyPage(
 		// A replica must not prolong the listing with short pages.
 		page.endIndex = response.GetNextIndex()
 		if page.endIndex > checkpoint.GetSize() ||
-			len(response.GetEvents()) < auditPageSize && page.endIndex < o.StartIndex+auditlog.PageSpan {
+			len(response.GetEvents()) < int(o.pageSize) && page.endIndex < o.StartIndex+auditlog.PageSpan {
 			return nil, newVerificationError("the page from ledger index %d cannot end at %d", o.StartIndex, page.endIndex)
 		}
 	}
@@ -139,25 +145,33 @@ func joinPages(a, b *auditPage) *auditPage {
 	return joined
 }
 
-func (c *Client) readAuditPage(ctx context.Context, options AuditOptions) (*auditPage, error) {
-	findPage := func() *auditPage { return c.findJoinedPage(ctx, &options) }
+// readAuditPage lowers query.pageSize if a round times out: the responses of all endpoints may share a slow link.
+func (c *Client) readAuditPage(ctx context.Context, query *auditQuery) (*auditPage, error) {
+	findPage := func() *auditPage {
+		startTime := time.Now()
+		page := c.findJoinedPage(ctx, *query)
+		if page == nil && time.Since(startTime) >= confirmationTimeout {
+			query.pageSize = minKeyPageSize
+		}
+		return page
+	}
 	return repeatUntilConfirmed(ctx, c, "audit events", findPage, func() (*auditPage, error) {
 		return invokeCertified(ctx, c, choosePreferred,
 			func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ListAuditEventsResponse, error) {
-				return options.requestPage(ctx, service, pin)
-			}, options.verifyPage)
+				return query.requestPage(ctx, service, pin)
+			}, query.verifyPage)
 	})
 }
 
 // findJoinedPage asks every endpoint once. It joins the first two valid pages with the same subject, or returns nil.
-func (c *Client) findJoinedPage(ctx context.Context, options *AuditOptions) *auditPage {
+func (c *Client) findJoinedPage(ctx context.Context, query auditQuery) *auditPage {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	var received []*auditPage
 	refusalCount := 0
 	responses := callEndpoints(ctx, c, func(ctx context.Context, service serviceClient) (*auditPage, error) {
 		pinned := c.pin.latest.Load()
-		response, err := options.requestPage(ctx, service, c.pin.newPin(pinned))
+		response, err := query.requestPage(ctx, service, c.pin.newPin(pinned))
 		if err != nil {
 			return nil, err
 		}
@@ -165,7 +179,7 @@ func (c *Client) findJoinedPage(ctx context.Context, options *AuditOptions) *aud
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
-		return options.verifyPage(response, checkpoint)
+		return query.verifyPage(response, checkpoint)
 	})
 	for range c.GetEndpointCount() {
 		response := <-responses
