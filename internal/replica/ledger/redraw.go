@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -25,7 +26,8 @@ const (
 	RedrawRunning
 	// RedrawCompleted means that the drawn committee has received the key.
 	RedrawCompleted
-	// RedrawFailed means that all sessions of the drawn committee were aborted.
+	// RedrawFailed means that all sessions of the drawn committee were aborted or, from protocol version 5, that a
+	// session opened while the pool could not fill a committee.
 	RedrawFailed
 )
 
@@ -37,17 +39,22 @@ type redrawRow struct {
 	requestCount uint64
 	// openIndex is that of the first session after the latest request, or 0.
 	openIndex uint64
+	// failureIndex is that of the session that returned to the key's members for lack of a committee, or 0.
+	failureIndex uint64
 }
 
 func (r *redrawRow) Transcode(c *wire.Codec) {
 	wire.Uint(c, &r.requestCount)
 	wire.Uint(c, &r.openIndex)
+	if c.HasSuffix(r.failureIndex > 0) {
+		wire.Uint(c, &r.failureIndex)
+	}
 }
 
 type redraw struct {
 	redrawRow
 	state RedrawState
-	// session is the one that drew the committee, or nil.
+	// session is the one that drew the committee. It is set for RedrawRunning and RedrawCompleted.
 	session *Session
 }
 
@@ -61,6 +68,9 @@ func (v *View) getRedraw(vault *Vault) (redraw, error) {
 	var row redrawRow
 	if found, err := v.findRow(tableRedraws.newKey(vault.Hash[:]), &row); !found || err != nil {
 		return redraw{}, err
+	}
+	if row.failureIndex > 0 && row.failureIndex < v.Size {
+		return redraw{row, RedrawFailed, nil}, nil
 	}
 	if row.openIndex == 0 || row.openIndex >= v.Size {
 		return redraw{row, RedrawRequested, nil}, nil
@@ -81,6 +91,13 @@ func (v *View) getRedraw(vault *Vault) (redraw, error) {
 		state = RedrawFailed
 	}
 	return redraw{row, state, first}, nil
+}
+
+// CheckRedrawCommittee returns an error that wraps ErrNoCommittee unless the pool can fill a whole committee.
+func (r *Registry) CheckRedrawCommittee() error {
+	// The number of vacancies that can be filled does not depend on the ranking.
+	_, err := r.fillVacancies(nil, slices.Values(r.Operators))
+	return err
 }
 
 func (t *transaction) putRedraw(vault *Vault, row redrawRow) {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -67,6 +68,8 @@ type RepairScan struct {
 	exemptKeys         map[uint64]*ClosedSession
 	// isNeeded is indexed by operator ID: a key that needs a reshare or an open session names the operator.
 	isNeeded []bool
+	// isRedrawBlocking is set if the ledger rejects every session of a key with a pending redraw.
+	isRedrawBlocking bool
 }
 
 // NewRepairScan starts a scan with the margin minLiveHolderCount that lists at most keyLimit keys.
@@ -78,6 +81,7 @@ func (v *View) NewRepairScan(minLiveHolderCount, keyLimit int) (*RepairScan, err
 	scan := &RepairScan{view: v, minLiveHolderCount: minLiveHolderCount,
 		repairable: keyRanking{limit: keyLimit}, freshHolderCount: v.Registry.ComputeFreshHolderCount(),
 		isNeeded: make([]bool, len(v.Registry.Operators))}
+	scan.isRedrawBlocking = v.HasVersion3Rules() && !v.HasVersion5Rules() && v.Registry.CheckRedrawCommittee() != nil
 	for _, session := range sessions {
 		scan.markNeeded(session.Members)
 	}
@@ -94,14 +98,15 @@ func (s *RepairScan) markNeeded(committee []record.EpochID) {
 // ScanNextPage reads at most MaxScanRowCount closed sessions. It returns the report once the scan is complete, and nil
 // before.
 func (s *RepairScan) ScanNextPage() (*RepairReport, error) {
+	var keyErr error
 	nextIndex, err := s.view.ScanClosedSessions(s.nextIndex, MaxScanRowCount, func(closed *ClosedSession) bool {
 		if closed.IsCurrent() {
-			s.addKey(closed)
+			keyErr = s.addKey(closed)
 		}
-		return true
+		return keyErr == nil
 	})
 	s.nextIndex = nextIndex
-	if err != nil || nextIndex < s.view.Size {
+	if err := cmp.Or(err, keyErr); err != nil || nextIndex < s.view.Size {
 		return nil, err
 	}
 	report := &s.report
@@ -122,7 +127,7 @@ func (v *View) NeedsRepair(committee []record.EpochID, minLiveHolderCount int) b
 		v.HasVersion3Rules() && slices.ContainsFunc(committee, hasDeparted)
 }
 
-func (s *RepairScan) addKey(closed *ClosedSession) {
+func (s *RepairScan) addKey(closed *ClosedSession) error {
 	registry, threshold := s.view.Registry, int(s.view.Genesis.Threshold)
 	dealerCount, onlineCount, hasRetiringMember := 0, 0, false
 	for _, member := range closed.Members {
@@ -139,7 +144,7 @@ func (s *RepairScan) addKey(closed *ClosedSession) {
 		s.report.Unavailable.AddKey(closed.CloseIndex)
 	}
 	if !s.view.NeedsRepair(closed.Members, s.minLiveHolderCount) {
-		return
+		return nil
 	}
 	if hasRetiringMember && s.exemptKeys[closed.CloseIndex] == nil {
 		s.markNeeded(closed.Members)
@@ -147,18 +152,36 @@ func (s *RepairScan) addKey(closed *ClosedSession) {
 	}
 	if dealerCount < threshold {
 		s.report.BelowThresholdCount++
-		return
+		return nil
 	}
 	key := RepairCandidate{Generation{closed.OpenIndex, closed.CloseIndex}, registry.CountLiveHolders(closed.Members)}
 	s.report.RepairableCount++
 	if key.LiveHolderCount < s.minLiveHolderCount {
 		s.report.BelowMarginCount++
 	}
-	if s.canImprove(closed.Members, key.LiveHolderCount) {
+	isBlocked, err := s.isBlockedByRedraw(closed)
+	if !isBlocked && s.canImprove(closed.Members, key.LiveHolderCount) {
 		s.repairable.addKey(key)
 	} else {
 		s.report.WithoutReplacement.AddKey(closed.CloseIndex)
 	}
+	return err
+}
+
+func (s *RepairScan) isBlockedByRedraw(closed *ClosedSession) (bool, error) {
+	if !s.isRedrawBlocking {
+		return false, nil
+	}
+	session, err := s.view.GetSession(closed.OpenIndex)
+	if err != nil {
+		return false, err
+	}
+	vault, err := s.view.GetVault(session.VaultHash)
+	if err != nil {
+		return false, err
+	}
+	state, err := s.view.GetRedrawState(vault)
+	return state.IsPending(), err
 }
 
 // canImprove reports whether a reshare would replace a member or an epoch of committee.

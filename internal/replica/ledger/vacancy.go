@@ -8,7 +8,8 @@ import (
 )
 
 // selectMembers returns the committee of the session that o opens, and the effect of that selection on the ledger.
-// From protocol version 3 a reshare keeps its members, unless the tenant has requested a draw.
+// From protocol version 3 a reshare keeps its members, unless the tenant has requested a draw. From version 5,
+// a draw that the pool cannot fill fails, so that it does not block the key's repair.
 func selectMembers(o *record.Open, view *View, vault *Vault) ([]record.EpochID, mutation, error) {
 	skipMutation := func(*transaction) {}
 	if o.Generation == 0 || !view.HasVersion3Rules() {
@@ -30,12 +31,23 @@ func selectMembers(o *record.Open, view *View, vault *Vault) ([]record.EpochID, 
 	if err != nil {
 		return nil, nil, err
 	}
+	row := redraw.redrawRow
+	if redraw.state.IsPending() && view.HasVersion5Rules() && view.Registry.CheckRedrawCommittee() != nil {
+		members, err := view.Registry.fillVacancies(current.Members, ranking)
+		return members, func(t *transaction) {
+			row.failureIndex = t.index
+			t.putRedraw(vault, row)
+		}, err
+	}
 	if redraw.state.IsPending() {
 		current.Members = nil
 	}
 	members, err := view.Registry.fillVacancies(current.Members, ranking)
 	if redraw.state == RedrawRequested {
-		return members, func(t *transaction) { t.putRedraw(vault, redrawRow{redraw.requestCount, t.index}) }, err
+		return members, func(t *transaction) {
+			row.openIndex = t.index
+			t.putRedraw(vault, row)
+		}, err
 	}
 	return members, skipMutation, err
 }

@@ -27,8 +27,14 @@ func (n *Node) RedrawKey(request *record.RequestRedraw, done func(error)) (cance
 		done(refusal.ErrNotLeader)
 		return call.cancelCall
 	}
+	// The ledger accepts a new request that it cannot draw for. A repeated one still gets its result.
+	view, command := n.GetView(), n.config.NewCommand(request)
+	if err := view.Registry.CheckRedrawCommittee(); err != nil && view.CheckCommand(command) == nil {
+		done(refusal.NewWithDelay(refusal.TooFewOperators, refusal.UnavailableRetryDelay, "%v", err))
+		return call.cancelCall
+	}
 	n.router.RunStep(func() {
-		n.process.CheckAndPropose(n.config.NewCommand(request), func(_ uint64, err error) {
+		n.process.CheckAndPropose(command, func(_ uint64, err error) {
 			if errors.Is(err, ledger.ErrAlreadyApplied) {
 				n.process.RequestReadBarrier(call.deferReshare)
 			} else {
@@ -68,8 +74,8 @@ func (c *redrawCall) requestReshare(err error) {
 		cancel := c.node.ReshareKey(c.request.TenantKey, vault.Owner, uint32(len(vault.Generations)-1), c.requestReshare)
 		c.cancelFunctions = append(c.cancelFunctions, cancel)
 	case state == ledger.RedrawFailed:
-		c.done(refusal.New(refusal.Rejected, "all %d sessions of the new committee were aborted, so the key keeps its "+
-			"members; request another reshare", ledger.MaxRedrawAttemptCount))
+		c.done(refusal.New(refusal.Rejected, "the pool could not fill a new committee, or all its %d sessions were "+
+			"aborted, so the key keeps its members; request another reshare", ledger.MaxRedrawAttemptCount))
 	default:
 		c.done(err)
 	}

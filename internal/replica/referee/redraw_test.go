@@ -1,0 +1,97 @@
+package referee_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+)
+
+// redrawCluster has one key, and one operator that is not among its members.
+type redrawCluster struct {
+	*refereetest.Cluster
+	members []record.EpochID
+	request *record.RequestRedraw
+}
+
+func startRedrawCluster(t *testing.T, version protocol.Version) redrawCluster {
+	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 11, CommitteeSize: 10, Threshold: 7,
+		ProtocolVersion: version, Settings: machine.Settings{LostAfter: 20 * time.Second, MinLiveHolders: 8}})
+	createGenerations(c, 1, 1)
+	key, tenant := c.GetKey(c.Leader, "0"), c.Genesis.Tenants[0]
+	request := &record.RequestRedraw{PublicKey: key.Record.PublicKey, TenantKey: tenant.Key}
+	request.Signature = protocoltest.NewKey(tenant.Name).Sign(request.ComputeDigest(c.Genesis.ClusterID))
+	return redrawCluster{c, key.Session.Members, request}
+}
+
+func (c redrawCluster) redrawKey() (result error) {
+	isFinished := false
+	c.Leader.RedrawKey(c.request, func(err error) { result, isFinished = err, true })
+	c.WaitUntil("the redraw finishes", 30*time.Second, func() bool { return isFinished })
+	return result
+}
+
+func (c redrawCluster) requireRedrawState(expected ledger.RedrawState) {
+	c.Helper()
+	view := c.Leader.GetView()
+	vault := protocoltest.Require(view.FindVaultByPublicKey(c.request.PublicKey))
+	state := protocoltest.Require(view.GetRedrawState(vault))
+	c.RequireEqual("the redraw state", int(state), int(expected))
+}
+
+func (c redrawCluster) startRetirement() {
+	c.RequireSuccess(c.SubmitAction(&record.Retire{Operator: c.Genesis.Operators[c.members[2].Operator].Name}))
+}
+
+func (c redrawCluster) waitForRetirement() {
+	c.WaitUntil("the member is retired", 2*time.Minute, func() bool {
+		return c.Leader.GetView().Registry.Operators[c.members[2].Operator].Status == ledger.StatusRetired
+	})
+}
+
+func TestRedrawWithoutACommitteeIsRefusedAndChangesNothing(t *testing.T) {
+	c := startRedrawCluster(t, protocol.Version4)
+	loseOperators(c.Cluster, c.members[0].Operator, c.members[1].Operator)
+	c.RequireRefusal(c.redrawKey(), refusal.TooFewOperators)
+	c.requireRedrawState(ledger.RedrawNone)
+	c.startRetirement()
+	c.waitForRetirement()
+}
+
+func TestCompletedRedrawIsConfirmedWithoutACommittee(t *testing.T) {
+	c := startRedrawCluster(t, protocol.LatestVersion)
+	c.RequireSuccess(c.redrawKey())
+	loseOperators(c.Cluster, 0, 1)
+	c.RequireSuccess(c.redrawKey())
+}
+
+func TestPendingRedrawWithoutACommitteeIsReportedAndEndsAtVersion5(t *testing.T) {
+	c := startRedrawCluster(t, protocol.Version4)
+	c.Leader.RedrawKey(c.request, func(error) {})() // The record commits, but the canceled call opens no session.
+	c.Loop.Advance(time.Second)
+	loseOperators(c.Cluster, c.members[0].Operator, c.members[1].Operator)
+	c.startRetirement()
+	c.Loop.Advance(time.Minute)
+	c.requireRedrawState(ledger.RedrawRequested)
+	c.WaitUntil("status reports the key", 0, func() bool {
+		return hasLeaderProblem(c.Cluster, "1 key waits for an eligible replacement")
+	})
+
+	c.RequireSuccess(c.SubmitAction(&record.SetProtocolVersion{Version: protocol.Version5}))
+	c.waitForRetirement()
+	c.requireRedrawState(ledger.RedrawFailed)
+	if members := c.GetKey(c.Leader, "0").Session.Members; !slices.Equal(members[3:], c.members[3:]) {
+		t.Fatalf("the members are %v, expected the live holders of %v", members, c.members)
+	}
+	if refused := c.RequireRefusal(c.redrawKey(), refusal.Rejected); !strings.Contains(refused.Message, "keeps its") {
+		t.Fatalf("the repeated request is refused with %q", refused.Message)
+	}
+}
