@@ -72,6 +72,7 @@ func (n *Node) startReplicaMachines(scope *machine.Scope) {
 	c := n.newContexts(scope)
 	authority.StartAnnouncer(c.authority)
 	certification.Start(c.certification)
+	machine.HandleEvent(scope, n.reportConflicts)
 	certification.StartOwnerApprover(c.certification)
 	outcomes.Start(c.outcomes)
 	relay.StartClient(c.relay)

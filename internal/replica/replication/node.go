@@ -69,6 +69,7 @@ type Node struct {
 	// sourceError is the reason why the last source of a catch-up was rejected, until the replica runs.
 	sourceError   error
 	transferCount int
+	divergence    divergence
 	fence         fence
 	health        healthState
 	handover      handoverState
@@ -243,6 +244,9 @@ func (n *Node) sendMessage(to *peer, content body) {
 func (n *Node) handleTick() {
 	n.tickTimer = n.config.Loop.Schedule(tickInterval, n.handleTick)
 	n.tickCount++
+	if n.detectDivergence() && n.phase == phaseRunning {
+		n.withdrawReplica()
+	}
 	if n.tickCount%announcementTicks == 0 {
 		for _, p := range n.peers {
 			n.sendAnnouncement(p)

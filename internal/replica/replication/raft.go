@@ -21,6 +21,10 @@ const (
 )
 
 func (n *Node) startRaft() {
+	if n.detectDivergence() {
+		n.withdrawReplica()
+		return
+	}
 	chunkBytes := n.config.Limits.ChunkBytes
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        uint64(n.config.ID),

@@ -233,6 +233,7 @@ func (n *Node) finishRebuild() {
 		n.log.initialized = true
 		n.log.flushWrites(func() {
 			if n.endRebuild() {
+				n.divergence = divergence{restartTerm: start.Term}
 				n.startRaft()
 			}
 		})

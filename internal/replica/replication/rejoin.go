@@ -78,6 +78,8 @@ func (n *Node) Recover(recovery Recovery) error {
 		!slices.Contains(intact, n.config.ID):
 		return fmt.Errorf("intact replicas are %v, expected at least %d of 1 to %d including %d", intact, QuorumSize,
 			ReplicaCount, n.config.ID)
+	case n.hasWithdrawn():
+		return n.divergence.cause
 	case !n.log.initialized:
 		return fmt.Errorf("the disk of %s is not intact: it was wiped or restored from a backup", n.getName(n.config.ID))
 	}
@@ -125,7 +127,7 @@ func (n *Node) parseRejoinEntry(data []byte) (p *peer, boot nonce) {
 // continueRejoin reacts to an announcement of p, which may grant a warm rejoin.
 func (n *Node) continueRejoin(p *peer, grant EntryID) {
 	switch {
-	case n.phase != phaseRejoining:
+	case n.phase != phaseRejoining || n.hasWithdrawn():
 	case grant.Index == 0:
 		if n.rejoin.poll == nil && !n.rejoin.refused {
 			n.retryRejoin()
@@ -164,6 +166,10 @@ func (n *Node) retryRejoin() {
 	if n.rejoin.recovery.RestartTerm != 0 && absent == 0 {
 		n.rejoin.poll = nil
 		n.startRebuild()
+		return
+	}
+	if n.hasWithdrawn() {
+		n.rejoin.poll = nil
 		return
 	}
 	if n.rejoin.poll == nil || n.rejoin.poll.absent != absent {

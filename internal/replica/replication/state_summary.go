@@ -73,6 +73,9 @@ func (n *Node) predictSnapshotIndex() uint64 {
 }
 
 func (n *Node) handleSummaryRequest(from *peer, m *summaryRequest) {
+	if n.hasWithdrawn() { // Two diverged replicas would confirm each other's state.
+		return
+	}
 	if from.outgoingTransfer == nil || m.id > from.outgoingTransfer.id {
 		from.closeOutgoingTransfer()
 		from.outgoingTransfer = &outgoingTransfer{id: m.id, awaitedIndex: m.index, startKeys: [][]byte{nil}}

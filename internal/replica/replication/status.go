@@ -10,6 +10,8 @@ type Status struct {
 	Leadership
 	// Running reports whether the replica has rejoined and takes part in Raft.
 	Running bool
+	// HasWithdrawn reports whether the replica has left Raft because its state has diverged.
+	HasWithdrawn bool
 	// WaitingFor says in words why the replica cannot serve. It is empty if it can.
 	WaitingFor string
 	// AppliedIndex is zero while the replica has no complete state.
@@ -24,6 +26,7 @@ func (n *Node) GetStatus() Status {
 	return Status{
 		Leadership:   n.leadership,
 		Running:      n.phase == phaseRunning,
+		HasWithdrawn: n.hasWithdrawn() && n.rebuild == nil,
 		WaitingFor:   n.describeWait(),
 		AppliedIndex: n.applied.Index,
 		LastIndex:    n.log.lastIndex,
@@ -32,6 +35,9 @@ func (n *Node) GetStatus() Status {
 }
 
 func (n *Node) describeWait() string {
+	if n.hasWithdrawn() && n.rebuild == nil && n.phase != phaseStopped {
+		return n.divergence.cause.Error()
+	}
 	if n.sourceError != nil && n.phase != phaseStopped {
 		return n.sourceError.Error()
 	}

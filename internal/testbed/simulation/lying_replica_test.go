@@ -69,18 +69,23 @@ func TestLyingLeaderCannotSkipAnOperatorWithAnOldObservation(t *testing.T) {
 	s.requireAttacks(t, "commit-old-observations")
 }
 
+// The lying replica does not receive the evidence in every schedule, so further seeds run until it has.
 func TestLyingLeaderCannotDeleteEvidence(t *testing.T) {
-	s := newLyingSimulation(t)
-	s.addCheaters(cheat.InvalidShare, 1, s.operators[0])
-	cheaters := &s.coalition.plan.Groups[1]
-	cheaters.StartSeconds, cheaters.VictimCount = 11, int(s.genesis.CommitteeSize)
-	for start := 11 * time.Second; start < 18*time.Second; start += time.Second {
-		s.scheduleCreate(start)
+	t.Parallel()
+	var s *simulation
+	for seed := uint64(0); seed < 3 && (s == nil || s.attackCounts[cheat.DeleteEvidenceAttack] == 0); seed++ {
+		s = newLyingSimulationOfSeed(seed)
+		s.addCheaters(cheat.InvalidShare, 1, s.operators[0])
+		cheaters := &s.coalition.plan.Groups[1]
+		cheaters.StartSeconds, cheaters.VictimCount = 11, int(s.genesis.CommitteeSize)
+		for start := 11 * time.Second; start < 18*time.Second; start += time.Second {
+			s.scheduleCreate(start)
+		}
+		if result := s.requirePromises(t); result.Verdicts != 1 {
+			t.Errorf("seed %d has %d verdicts, expected 1", seed, result.Verdicts)
+		}
 	}
-	if result := s.requirePromises(t); result.Verdicts != 1 {
-		t.Errorf("%d verdicts, expected 1", result.Verdicts)
-	}
-	s.requireAttacks(t, "delete-evidence")
+	s.requireAttacks(t, cheat.DeleteEvidenceAttack)
 }
 
 // Some attacks are random, so further seeds run until each has occurred.

@@ -49,6 +49,13 @@ func (l signatureList) findLargestSize(limit uint64) uint64 {
 	return 0
 }
 
+// repeatLargest returns the last signature, with a request for the receiver's.
+func (l signatureList) repeatLargest() *message.CheckpointSignature {
+	repeated := *l[len(l)-1]
+	repeated.IsRepeated = true
+	return &repeated
+}
+
 func (l *signatureList) putSignature(signed *message.CheckpointSignature) {
 	position, found := l.searchSize(signed.Size)
 	if found {
@@ -72,6 +79,9 @@ type collector struct {
 	syncedSize, awaitedSize uint64
 	// signatures is indexed by signer. They are verified only when a checkpoint needs them.
 	signatures [protocol.RefereeCount]signatureList
+	// comparisons is indexed by signer.
+	comparisons           [protocol.RefereeCount]comparison
+	isComparisonScheduled bool
 	// logByQuorum holds the largest log with at least that many signatures, or nil.
 	logByQuorum [protocol.RefereeCount + 1]*ledger.CertifiedLog
 	// authorityNumber is that of the keys in logByQuorum.
@@ -86,7 +96,11 @@ func Start(context *Context) {
 	machine.HandleEvent(context, func(event machine.LedgerReplaced) {
 		c.syncedSize, c.signatures[c.ReplicaIndex] = event.Size, nil
 		clear(c.logByQuorum[:])
+		for signer := range c.comparisons {
+			c.resetComparison(signer)
+		}
 	})
+	machine.HandleEvent(context, c.handleDisconnect)
 	machine.HandleEvent(context, func(machine.LeadershipChanged) { c.signDueSizes() })
 	machine.HandleEvent(context, c.handleConnect)
 	machine.HandleEvent(context, c.handleCommit)
@@ -101,10 +115,10 @@ func Start(context *Context) {
 	})
 }
 
-// handleConnect repeats the largest signature, from which a replica learns whether its ledger is stale.
+// handleConnect repeats the largest signature, from which a replica learns whether its ledger is stale or differs.
 func (c *collector) handleConnect(peer machine.Connected) {
 	if own := c.signatures[c.ReplicaIndex]; peer.Role == machine.RoleReplica && len(own) > 0 {
-		c.Send(peer.Key, own[len(own)-1])
+		c.Send(peer.Key, own.repeatLargest())
 	}
 }
 
@@ -128,16 +142,19 @@ func (c *collector) handleSync(event machine.LedgerSynced) {
 		c.signSize(event.Size)
 	}
 	c.signDueSizes()
+	c.comparePendingRoots()
 }
 
-// signDueSizes signs each peer's largest durable size, and the whole ledger if a request needs more.
+// signDueSizes signs each peer's largest durable size, and the whole ledger if a request needs more. It also does
+// so if the replica has signed nothing yet, so that an idle cluster compares its ledgers.
 func (c *collector) signDueSizes() {
 	size := c.syncedSize
 	for signer := range c.signatures {
 		c.signSize(c.signatures[signer].findLargestSize(size))
 	}
 	signedSize := c.signatures[c.ReplicaIndex].findLargestSize(size)
-	if slices.ContainsFunc(c.requests, func(r request) bool { return r.Size > signedSize && r.Size <= size }) {
+	if signedSize == 0 ||
+		slices.ContainsFunc(c.requests, func(r request) bool { return r.Size > signedSize && r.Size <= size }) {
 		c.signSize(size)
 	}
 }
@@ -155,11 +172,15 @@ func (c *collector) signSize(size uint64) {
 		c.ReportFailure(err)
 		return
 	}
-	signed := &message.CheckpointSignature{Size: size, Root: checkpoint.Root,
-		Signature: c.SigningKey.Sign(checkpoint.ComputeDigest(c.Genesis.ClusterID))}
+	signed := c.signCheckpoint(checkpoint)
 	own.putSignature(signed)
 	sendToPeers(c.Context, signed)
 	c.assembleCheckpoints(size)
+}
+
+func (c *collector) signCheckpoint(checkpoint *record.Checkpoint) *message.CheckpointSignature {
+	return &message.CheckpointSignature{Size: checkpoint.Size, Root: checkpoint.Root,
+		Signature: c.SigningKey.Sign(checkpoint.ComputeDigest(c.Genesis.ClusterID))}
 }
 
 func sendToPeers(c *Context, sent message.Message) {
@@ -178,12 +199,13 @@ func (c *collector) handleSignature(from machine.Peer, signed *message.Checkpoin
 	own := c.signatures[c.ReplicaIndex].findSignature(signed.Size)
 	if own == nil {
 		c.signSize(signed.Size)
-		return
+	} else {
+		if signed.IsRepeated {
+			c.Send(from.Key, own)
+		}
+		c.assembleCheckpoints(signed.Size)
 	}
-	if signed.IsRepeated {
-		c.Send(from.Key, own)
-	}
-	c.assembleCheckpoints(signed.Size)
+	c.compareRoot(from.Index, signed)
 }
 
 func (c *collector) isCertified(size uint64, quorum int) bool {
@@ -261,9 +283,7 @@ func (c *collector) scheduleRetry() {
 		c.isRetryScheduled = false
 		if own := c.signatures[c.ReplicaIndex]; len(own) > 0 && len(c.requests) > 0 &&
 			c.requests[0].deadline == oldestDeadline {
-			repeated := *own[len(own)-1]
-			repeated.IsRepeated = true
-			sendToPeers(c.Context, &repeated)
+			sendToPeers(c.Context, own.repeatLargest())
 		}
 		c.completeRequests()
 		c.scheduleRetry()

@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 func TestReplicaSignsOnlyWhatSurvivesAPowerLoss(t *testing.T) {
@@ -34,6 +35,8 @@ func TestStatusNamesAReplicaThatSignsAnotherLedger(t *testing.T) {
 			if signed, isSignature := m.Content.(*message.CheckpointSignature); isSignature && isForked &&
 				m.From == diverged.Key {
 				signed.Root[0]++
+				checkpoint := record.Checkpoint{Size: signed.Size, Root: signed.Root}
+				signed.Signature = c.KeyFiles[diverged.Name].SigningKey.Sign(checkpoint.ComputeDigest(c.Genesis.ClusterID))
 			}
 		}
 		c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault-"+c.Loop.Now().String()), time.Second))
