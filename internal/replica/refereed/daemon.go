@@ -101,11 +101,17 @@ func RunWithMiddleware(
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	defer process.Loop.Do(node.Stop)
 
 	tasks, ctx := errgroup.WithContext(ctx)
+	linkContext, closeLinks := context.WithCancel(context.WithoutCancel(ctx))
 	tasks.Go(func() error {
-		process.Run(ctx, node)
+		process.Run(linkContext, node)
+		return nil
+	})
+	tasks.Go(func() error { // A running node would take its own closing links for failures of its peers.
+		<-ctx.Done()
+		process.Loop.Do(node.Stop)
+		closeLinks()
 		return nil
 	})
 	tasks.Go(func() error {

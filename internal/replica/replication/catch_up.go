@@ -23,6 +23,8 @@ type catchUp struct {
 	term uint64
 	// cold means that target may be uncommitted, so it can disappear from all peers.
 	cold bool
+	// absent holds the replicas whose fences have admitted a cold rejoin.
+	absent replicaSet
 	// wasRunning means that this boot has rejoined already.
 	wasRunning bool
 	source     *peer
@@ -46,6 +48,9 @@ func (c *catchUp) isAwaiting(requestID uint64) bool {
 func (n *Node) startCatchUp(next *catchUp) {
 	n.catchUp = next
 	n.enterPhase(phaseCatchingUp)
+	if next.absent != 0 {
+		n.inheritFence(next.absent)
+	}
 	n.requestEntriesAfter(n.log.getLast())
 }
 

@@ -59,24 +59,56 @@ func (f *fence) coversReplicas(absent replicaSet, tally pollTally) bool {
 // updateFence selects the fence for the next probes. It is empty until an earlier fence of a replica that is no
 // longer down has been withdrawn, so two disjoint pairs of witnesses never hold fences of each other.
 func (n *Node) updateFence() {
-	var down replicaSet
-	for _, p := range n.peers {
-		if n.tickCount >= p.downTick {
-			down |= 1 << p.id
-		}
+	down := n.listDownReplicas()
+	bound := fenceBound{term: n.log.term, last: n.log.getLast()}
+	c := n.catchUp
+	inheritsFence := c != nil && c.absent != 0
+	if inheritsFence { // The local log may still lack what the earlier boots took part in.
+		down, bound = down&c.absent, fenceBound{term: c.term - 1, last: c.target}
 	}
-	if n.phase != phaseRunning || bits.OnesCount8(uint8(down)) > witnessCount || n.listFencedReplicas()&^down != 0 {
+	if n.phase != phaseRunning && !inheritsFence || n.listFencedReplicas()&^down != 0 {
 		down = 0
 	}
 	for _, p := range n.peers {
 		if !n.fence.replicas.containsReplica(p.id) {
-			n.fence.bounds[p.id-1] = fenceBound{term: n.log.term, last: n.log.getLast()}
+			n.fence.bounds[p.id-1] = bound
 		}
 	}
 	if n.phase == phaseRunning { // The rejoin has invalidated the fences of earlier boots.
 		n.storeFence(down | n.listFencedReplicas())
+	} else if inheritsFence {
+		n.storeFence(down | n.log.fence.replicas)
 	}
 	n.fence.replicas = down & n.log.fence.durable
+}
+
+// listDownReplicas returns the peers to fence. Beyond witnessCount, no new fence has enough holders. The current one
+// stays for reachabilityTicks, because a machine that shuts down may lose its links one by one.
+func (n *Node) listDownReplicas() (down replicaSet) {
+	var latestTick uint64
+	for _, p := range n.peers {
+		if n.tickCount >= p.downTick {
+			down, latestTick = down|1<<p.id, max(latestTick, p.downTick)
+		}
+	}
+	switch {
+	case bits.OnesCount8(uint8(down)) <= witnessCount:
+		return down
+	case n.tickCount < latestTick+reachabilityTicks:
+		return down & n.fence.replicas
+	}
+	return 0
+}
+
+// inheritFence renews the promise that has just admitted this boot, so that the next boot can rejoin too, however
+// soon this one stops.
+func (n *Node) inheritFence(absent replicaSet) {
+	for _, p := range n.peers {
+		if absent.containsReplica(p.id) && !n.isReachable(p) {
+			p.downTick = min(p.downTick, n.tickCount)
+		}
+	}
+	n.sendProbes()
 }
 
 // promiseFence returns the fence for the probe to holder at sendTime. A peer that answers no probes gets none,

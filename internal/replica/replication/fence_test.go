@@ -234,3 +234,69 @@ func TestFenceSurvivesUncommittedEntryOfCrashedLeader(t *testing.T) {
 	c.startReplicas(ids[:2]...)
 	c.waitForConvergence(ids[:4]...)
 }
+
+func TestFenceSurvivesLinksThatCloseOneByOne(t *testing.T) {
+	for _, isStopped := range []bool{false, true} {
+		t.Run(fmt.Sprintf("stopped=%v", isStopped), func(t *testing.T) {
+			c, ids := startCluster(t, 1, Limits{})
+			c.closesLinks = true
+			c.crashReplicas(ids[3:]...)
+			c.runUnderLoad(time.Second)
+			node := c.getReplica(ids[2]).node
+			if isStopped {
+				node.Stop()
+			}
+			c.blocked[ids[0]][ids[2]], c.blocked[ids[2]][ids[0]] = true, true
+			node.HandleDisconnect(ids[0])
+			c.clock.Advance(500 * time.Millisecond)
+			c.crashReplicas(ids[2])
+			c.removePartition()
+			c.startReplicas(ids[2])
+			c.waitForConvergence(ids[:3]...)
+		})
+	}
+}
+
+func TestRepeatedCrashesBesideDownReplicasNeedNoAdministrator(t *testing.T) {
+	for name, isDue := range map[string]func(*Node) bool{
+		"when it runs":   func(n *Node) bool { return n.phase == phaseRunning },
+		"when it serves": func(n *Node) bool { return n.GetStatus().WaitingFor == "" },
+		"while it copies the state": func(n *Node) bool {
+			return n.catchUp != nil && n.catchUp.transfer != nil && n.catchUp.transfer.durableCount > 8
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, ids := startCluster(t, 1, smallLimits)
+			c.closesLinks = true
+			c.commitCommands(ids[0], 100)
+			c.crashReplicas(ids[3:]...)
+			c.runUnderLoad(time.Second)
+			for range 4 {
+				c.replaceDisk(ids[2], newEmptyDisk())
+				c.startReplicas(ids[2])
+				c.waitUntil("the next crash is due", 10*time.Second, func() bool { return isDue(c.getReplica(ids[2]).node) })
+			}
+			c.waitForConvergence(ids[:3]...)
+		})
+	}
+}
+
+// The second boot has an empty disk, so its own log does not bound what the first one has committed.
+func TestInheritedFenceProvesNothingToLaggingWitnesses(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	c.closesLinks = true
+	c.commitCommands(ids[0], 3)
+	c.crashReplicas(ids[3:]...)
+	c.runUnderLoad(time.Second)
+	c.intercept = func(_, _ ReplicaID, content body, _ func()) bool { return content.getKind() == kindLogResponse }
+	committed := c.lastCommit
+	c.replaceDisk(ids[2], newEmptyDisk())
+	c.startReplicas(ids[2])
+	c.clock.Advance(500 * time.Millisecond)
+	held := c.getReplica(ids[0]).node.getPeer(ids[2]).health.report.fence
+	absent := replicaSet(1<<ids[3] | 1<<ids[4])
+	lagging := pollTally{term: committed.Term, last: EntryID{Term: committed.Term, Index: committed.Index - 1}}
+	if held.replicas != absent || held.coversReplicas(absent, lagging) {
+		t.Fatalf("the witness holds the fence %+v, expected one of %b that is bounded by %v", held, absent, committed)
+	}
+}

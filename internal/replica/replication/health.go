@@ -144,6 +144,9 @@ func (n *Node) handleProbe(from *peer, m *probe) {
 
 func (n *Node) handleProbeResponse(from *peer, m *probeResponse) {
 	if h, now := &from.health, n.getUptime(); m.sendTime > h.answeredTime && m.sendTime < now {
+		if h.answeredTime == 0 { // From now on, the peer can hold a fence.
+			defer n.sendProbes()
+		}
 		h.answeredTime = m.sendTime
 		roundTrip := min(now-m.sendTime, maxSample)
 		h.roundTrips.AddSample(roundTrip)

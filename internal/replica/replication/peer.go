@@ -97,7 +97,7 @@ func (n *Node) HandleConnect(id ReplicaID) {
 // HandleDisconnect reports that the last link to a peer has closed. It is an optional
 // hint that speeds up a failover.
 func (n *Node) HandleDisconnect(id ReplicaID) {
-	if p := n.getPeer(id); p != nil {
+	if p := n.getPeer(id); p != nil && n.phase != phaseStopped {
 		if n.tickCount+reachabilityTicks <= p.reachableUntil+exitTicks {
 			p.downTick = n.tickCount
 		}

@@ -217,7 +217,7 @@ func (n *Node) handlePollResponse(from *peer, m *pollResponse) {
 	current.responses[from.id-1] = m
 	var tally pollTally
 	tally.addResponse(n.describeLog(m.id))
-	next := &catchUp{cold: true}
+	next := &catchUp{cold: true, absent: current.absent}
 	for _, p := range n.listPolledPeers() {
 		switch response := current.responses[p.id-1]; {
 		case current.absent.containsReplica(p.id):
