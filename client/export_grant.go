@@ -33,7 +33,7 @@ func (c *Client) GrantExport(
 	if err := protocol.ValidateVaultID(vaultID); err != nil {
 		return nil, newArgumentError(err)
 	}
-	chain, err := c.loadChain(ctx, recoveryKey)
+	chain, err := c.loadChain(ctx, recoveryKey, len(options.PublicKey) > 0)
 	if err != nil {
 		return nil, err
 	}
@@ -64,13 +64,18 @@ func (c *Client) GrantExport(
 		Grant: wire.Encode(&protocol.Grant{Authorization: authorization, Opening: chain.newOpening(vaultID)})}, nil
 }
 
-// loadChain returns the chain with recoveryKey. It asks the referee unless that is the client's trusted chain.
-func (c *Client) loadChain(ctx context.Context, recoveryKey crypto.Signer) (*TrustedChain, error) {
+// loadChain returns the chain with recoveryKey. It asks the referee unless that is the client's trusted chain. If
+// isOffline is set, it also takes a chain that was stored under an earlier certificate.
+func (c *Client) loadChain(ctx context.Context, recoveryKey crypto.Signer, isOffline bool) (*TrustedChain, error) {
 	key, err := protocol.NewSpendingKey(recoveryKey.Public())
 	if err != nil {
 		return nil, newArgumentError(err)
 	}
-	if chain := c.GetTrustedChain(); chain != nil && bytes.Equal(chain.RecoveryKey, key) {
+	chain := c.GetTrustedChain()
+	if chain == nil && isOffline {
+		chain = c.chains.findOnlyChain(key)
+	}
+	if chain != nil && bytes.Equal(chain.RecoveryKey, key) {
 		return chain, nil
 	}
 	status, err := c.GetSpendingKey(ctx)

@@ -117,6 +117,27 @@ func (s *chainStore) findChain(tenant string) *TrustedChain {
 	return nil
 }
 
+// findOnlyChain returns the chain with recoveryKey if there is exactly one, or nil. The caller must not modify it.
+func (s *chainStore) findOnlyChain(recoveryKey []byte) *TrustedChain {
+	matches := slices.DeleteFunc(slices.Clone(*s.chains.Load()), func(chain *TrustedChain) bool {
+		return !bytes.Equal(chain.RecoveryKey, recoveryKey)
+	})
+	if len(matches) != 1 {
+		return nil
+	}
+	return matches[0]
+}
+
+// bindCertificate stores the chain of tenant under the client's certificate, unless that has one. Two replicas must
+// have named tenant as the certificate's.
+func (s *chainStore) bindCertificate(tenant string) error {
+	chain := s.findChain(tenant)
+	if chain == nil || s.findChain("") != nil {
+		return nil
+	}
+	return s.saveChain(new(*chain))
+}
+
 // saveChain replaces the chain of the client's tenant.
 func (s *chainStore) saveChain(chain *TrustedChain) error {
 	s.saveMutex.Lock()
@@ -152,7 +173,8 @@ func (s *chainStore) verifyPin(tenant, vaultID string, descriptor *protocol.Desc
 }
 
 // GetTrustedChain returns the chain against which the client checks each key's pin, or nil. Pass it in
-// Config.TrustedChain to the tenant's hosts that have no CheckpointFile.
+// Config.TrustedChain to the tenant's hosts that have no CheckpointFile. After a rotation of the client's certificate,
+// call GetSpendingKey first, which finds the certificate's chain.
 func (c *Client) GetTrustedChain() *TrustedChain {
 	if chain := c.chains.findChain(""); chain != nil {
 		return new(*chain)
