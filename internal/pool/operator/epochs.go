@@ -17,6 +17,9 @@ const (
 	registrationRetryInterval = time.Second
 	// rotationCheckInterval bounds the effect of a change of the wall clock on the rotation schedule.
 	rotationCheckInterval = time.Minute
+	// Scheduled rotations pause at maxScheduledEpochCount epochs that are not retired. The rest of the ledger's limit of
+	// 256 is for the pool's rotations, and for replacing an epoch that a restored key file lacks.
+	maxScheduledEpochCount = 224
 	// Two copies of an operator with separate key files each lack the other's epochs. The delay
 	// between replacements doubles from minReplacementDelay, so that they cannot fill the ledger.
 	minReplacementDelay = time.Minute
@@ -131,6 +134,7 @@ func (m *epochManager) isRotationDue() bool {
 	}
 	interval := m.node.options.RotationInterval
 	return interval > 0 && m.hasRegisteredEpoch() &&
+		m.registration.Epoch-m.registration.RetiredEpoch < maxScheduledEpochCount &&
 		m.node.options.WallClock().Sub(m.set.findEpoch(m.registration.Epoch).createdAt) >= interval
 }
 
