@@ -1,5 +1,7 @@
 # What a restore must not undo
 
+> **Superseded in part** by [confirmation-quorum](confirmation-quorum.md): the majority for which a recovery waits.
+
 ## Problem
 
 A restore rolls the ledger back, and the manual told administrators to repeat every later change afterwards. That is too late. Scripts against real processes showed:

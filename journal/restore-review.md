@@ -1,5 +1,7 @@
 # Review of the disaster recovery
 
+> **Superseded in part** by [confirmation-quorum](confirmation-quorum.md): the majorities, and the rule for lost operators.
+
 ## Problem
 
 Restores had broken under each round of features, and their authors' tests had passed each time. So a model that wrote none of the [archive](archive.md) or the [recovery](lossy-recovery.md) first recovered clusters from the manual alone, and only then read the code.

@@ -42,7 +42,7 @@ func (g *recoveryGuard) verifyRecovery(
 	action, isRecovery := signed.Action.(*record.RecoverReferee)
 	switch {
 	case !isRecovery || action.RestartTerm != request.GetRestartTerm() ||
-		!slices.Equal(action.Intact, request.GetIntact()) || action.RestartTerm != 0 &&
+		!slices.Equal(action.ListIntactReplicas(), request.GetIntact()) || action.RestartTerm != 0 &&
 		(action.Size != request.GetLedgerSize() || action.Root.String() != request.GetLedgerRoot()):
 		return errors.New("the administrators signed another action")
 	case record.NewTimestamp(now) > signed.Expiry:

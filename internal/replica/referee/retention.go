@@ -5,8 +5,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
-// CheckRetention returns a retryable refusal until most operators have synced the retained records before ledger index
-// endIndex. From then on, a restore from an earlier backup reinstates those records.
+// CheckRetention returns a retryable refusal until a quorum of operators has synced the retained records before ledger
+// index endIndex. From then on, a restore from an earlier backup reinstates those records.
 func (n *Node) CheckRetention(endIndex uint64) error {
 	if n.isStopped {
 		return refusal.New(refusal.NoQuorum, "the replica is stopping")
@@ -16,7 +16,10 @@ func (n *Node) CheckRetention(endIndex uint64) error {
 	if query.ConfirmedCount >= query.RequiredCount {
 		return nil
 	}
+	remedy := "repeat the request once more are connected"
+	if query.OmitsAdmissions {
+		remedy = "later admissions count only once `keyforge referee backup` has recorded them; " + remedy
+	}
 	return refusal.New(refusal.TooFewOperators, "the latest change is in effect, but a restore could still undo it: %d "+
-		"of the required %d operators have stored it; repeat the request once more are connected", query.ConfirmedCount,
-		query.RequiredCount)
+		"of the required %d operators have stored it; %s", query.ConfirmedCount, query.RequiredCount, remedy)
 }

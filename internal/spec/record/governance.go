@@ -89,7 +89,8 @@ func (r *RevokeAuditor) Describe() string { return "revoked auditor " + r.Name }
 // RecoverReferee authorizes one `keyforge referee recover`. It is addressed to replicas that cannot commit.
 // From protocol version 4, the ledger then records one that accepts a loss.
 type RecoverReferee struct {
-	// Intact names the replicas whose disks have lost no write. It is empty if RestartTerm is set.
+	// Intact names the replicas whose disks have lost no write. If RestartTerm is set, it is empty or holds the
+	// override of SetAcceptedResponseCount.
 	Intact []string
 	// RestartTerm is the Raft term from which replicas continue after a restore from a backup.
 	RestartTerm uint64
@@ -116,8 +117,14 @@ func (r *RecoverReferee) Transcode(c *wire.Codec) {
 // Describe implements Action.
 func (r *RecoverReferee) Describe() string {
 	if r.RestartTerm != 0 {
-		return fmt.Sprintf("let the referee continue from the %d ledger entries with root %s, and accepted the loss of "+
-			"all later records", r.Size, r.Root)
+		description := fmt.Sprintf("let the referee continue from the %d ledger entries with root %s, and accepted the "+
+			"loss of all later records", r.Size, r.Root)
+		if count, hasOverride := r.GetAcceptedResponseCount(); hasOverride {
+			description += fmt.Sprintf("; with the responses of only %s, they also accepted that revoked certificates, "+
+				"replaced spending, node and VRF keys, and removed administrators and operators may return, although their "+
+				"removal was confirmed", protocol.FormatCount(count, "operator", "operators"))
+		}
+		return description
 	}
 	return "let the referee continue from the intact disks of " + strings.Join(r.Intact, ", ")
 }

@@ -117,7 +117,7 @@ func IsReinstated(body Body) bool {
 }
 
 // RemovesAuthority reports whether the loss of body could return a right to a revoked or replaced key.
-// Every such record is reinstated, and the API confirms it only once most operators have stored it.
+// Every such record is reinstated, and the API confirms it only once a quorum of operators has stored it.
 func RemovesAuthority(body Body) bool {
 	switch body := body.(type) {
 	case *Enroll, *ExtendChain:

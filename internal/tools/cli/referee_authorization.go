@@ -19,17 +19,21 @@ import (
 // recoveryValidity bounds the time from the proposal of a recovery to its use.
 const recoveryValidity = 4 * time.Hour
 
-// authorizeRecovery adds a quorum's signatures to request. They come from the profile and from the proposal file at
-// path, which it creates or updates if signatures are missing. path may be empty.
+// authorizeRecovery adds a quorum's signatures to request. They come from the profile and from the file of
+// --proposal, if set, which it creates or updates if signatures are missing.
 func authorizeRecovery(
-	client *clientInvocation, request *keyforgev1.RecoverReplicaRequest, nonces []uint64, path string,
+	client *clientInvocation, request *keyforgev1.RecoverReplicaRequest, nonces []uint64, flags *recoverFlags,
 ) error {
+	path := flags.proposalPath
 	call, err := newAdminInvocation(client)
 	if err != nil {
 		return err
 	}
 	expected := &record.RecoverReferee{Intact: request.GetIntact(), RestartTerm: request.GetRestartTerm(), Nonces: nonces}
 	if expected.RestartTerm != 0 {
+		if flags.acceptedResponseCount > 0 {
+			expected.SetAcceptedResponseCount(flags.acceptedResponseCount)
+		}
 		expected.Size = request.GetLedgerSize()
 		if err := expected.Root.UnmarshalText([]byte(request.GetLedgerRoot())); err != nil {
 			return err

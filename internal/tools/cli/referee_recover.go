@@ -29,6 +29,7 @@ type recoverFlags struct {
 	proposalPath, source    string
 	fromBackup, acceptsLoss bool
 	acceptsErasedSecrets    bool
+	acceptedResponseCount   uint16
 }
 
 // replicaStatuses holds the local status of each responding replica, by the index of its endpoint.
@@ -56,11 +57,17 @@ without --accept-loss. docs/disaster-recovery.md has an example.`}
 		"confirm --from-backup, although later records may be lost")
 	cmd.Flags().BoolVar(&flags.acceptsErasedSecrets, "accept-erased-secrets", false,
 		"with --accept-loss, continue from less than the latest recorded backup, although keys may then not sign")
+	cmd.Flags().Uint16Var(&flags.acceptedResponseCount, "accept-responses", 0,
+		"with --accept-loss, continue once `COUNT` operators have responded, although revoked and replaced keys may return")
 	cmd.Flags().StringVar(&flags.proposalPath, "proposal", "",
 		"`FILE` that collects the signatures of a quorum, if the profile holds too few keys")
 	return newRequestCommand(cmd, sessionTimeout, func(ctx context.Context, call *clientInvocation) error {
 		if flags.fromBackup == (len(flags.intact) > 0) {
 			return command.NewUsageError("expected exactly one of --intact and --from-backup")
+		}
+		if cmd.Flags().Changed("accept-responses") &&
+			(flags.acceptedResponseCount == 0 || !flags.fromBackup || !flags.acceptsLoss) {
+			return command.NewUsageError("--accept-responses needs a positive COUNT, --from-backup and --accept-loss")
 		}
 		statuses, err := probeReplicas(ctx, call, flags.intact)
 		if flags.fromBackup {
@@ -69,7 +76,7 @@ without --accept-loss. docs/disaster-recovery.md has an example.`}
 		if err != nil {
 			return err
 		}
-		return sendRecovery(ctx, call, &keyforgev1.RecoverReplicaRequest{Intact: flags.intact}, statuses, flags.proposalPath)
+		return sendRecovery(ctx, call, &keyforgev1.RecoverReplicaRequest{Intact: flags.intact}, statuses, &flags)
 	})
 }
 
@@ -100,14 +107,14 @@ func probeReplicas(ctx context.Context, call *clientInvocation, names []string) 
 // sendRecovery authorizes request, and sends it to each replica of statuses.
 func sendRecovery(
 	ctx context.Context, call *clientInvocation, request *keyforgev1.RecoverReplicaRequest, statuses replicaStatuses,
-	proposalPath string,
+	flags *recoverFlags,
 ) error {
 	endpoints := slices.Sorted(maps.Keys(statuses))
 	var nonces []uint64
 	for _, endpoint := range endpoints {
 		nonces = append(nonces, statuses[endpoint].GetRecoveryNonce())
 	}
-	err := authorizeRecovery(call, request, nonces, proposalPath)
+	err := authorizeRecovery(call, request, nonces, flags)
 	if err != nil {
 		return err
 	}
@@ -178,8 +185,12 @@ func recoverFromBackup(
 	}
 	request := &keyforgev1.RecoverReplicaRequest{RestartTerm: uint64(time.Now().Unix()), LedgerSize: chosen.Size,
 		LedgerRoot: chosen.Root.String()}
-	if err := sendRecovery(ctx, call, request, statuses, flags.proposalPath); err != nil {
+	if err := sendRecovery(ctx, call, request, statuses, flags); err != nil {
 		return err
+	}
+	if flags.acceptedResponseCount > 0 {
+		fmt.Fprintln(call.stderr, "warning: with --accept-responses, revoked certificates, replaced keys and removed "+
+			"administrators or operators may return. Repeat every revocation and replacement since the backup.")
 	}
 	return reportRecovery(ctx, call, chosen.endpoint, restoredVersion)
 }
@@ -263,7 +274,8 @@ func reportRecovery(ctx context.Context, call *clientInvocation, endpoint int, r
 		}
 		return call.printNote("The referee serves again. Each tenant now runs `keyforge key reconcile`.\n")
 	}
-	fmt.Fprintf(call.stderr, "warning: the replicas have accepted the recovery, and do not serve yet after %v. Once "+
-		"`keyforge status` is ready, repeat this command without --accept-loss to see what remains.\n", call.timeout)
+	fmt.Fprintf(call.stderr, "warning: the replicas have accepted the recovery, and do not serve yet after %v. "+
+		"`keyforge status` says what they wait for. Once it is ready, repeat this command without --accept-loss to see "+
+		"what remains.\n", call.timeout)
 	return nil
 }

@@ -1,16 +1,11 @@
 package inventory_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
-	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
-	"github.com/fuller-keyforge/keyforge/internal/spec/message"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
@@ -79,31 +74,4 @@ func TestLostKeyIsNotListedAsAReshareAfterARotation(t *testing.T) {
 			t.Errorf("Generation is %d and IsReshare is %t, expected 1 and %t", key.Generation, key.IsReshare, expected)
 		}
 	}
-}
-
-func TestRecoveryDoesNotWaitForLostOperators(t *testing.T) {
-	const operatorCount, lostCount = 8, 4
-	f := startFixture(t, refereetest.Options{OperatorCount: operatorCount,
-		Settings: machine.Settings{LostAfter: 5 * time.Second}})
-	silent := f.Genesis.Operators[:lostCount]
-	f.Intercept = func(m *refereetest.Message) {
-		_, isPage := m.Content.(*message.RetainedRecords)
-		index := slices.IndexFunc(silent, func(a protocol.Admission) bool { return a.SigningKey == m.From })
-		m.IsDropped = index >= 0 && (index < lostCount || isPage)
-	}
-	f.WaitUntil("half of the operators are lost", time.Minute, func() bool {
-		return !slices.ContainsFunc(f.Leader.GetView().Registry.Operators[:lostCount], func(o *ledger.Operator) bool {
-			return o.Availability != record.AvailabilityLost
-		})
-	})
-	f.loseRevocation()
-
-	silent = f.Genesis.Operators[:lostCount+2]
-	f.authorizeRecovery(f.Genesis.GetAuthority(), f.Replicas...)
-	f.Loop.Advance(10 * time.Second)
-	f.RequireEqual("the serving replica count with two operators", f.countServingReplicas(), 0)
-	silent = silent[:lostCount]
-	f.Loop.Advance(10 * time.Second)
-	f.RequireEqual("the serving replica count", f.countServingReplicas(), protocol.RefereeCount)
-	f.requireRevokedAuditor("former")
 }

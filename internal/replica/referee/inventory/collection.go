@@ -18,8 +18,8 @@ import (
 const (
 	// pageTimeout is the time after which a request for a page is repeated.
 	pageTimeout = 2 * time.Second
-	// collectionTimeout is how long a recovery waits for the last operators, once most have responded. It exceeds the
-	// interval at which an operator redials a replica that has refused it.
+	// collectionTimeout is how long a recovery waits for the last operators, once a quorum has responded. It exceeds
+	// the interval at which an operator redials a replica that has refused it.
 	collectionTimeout = 3 * time.Second
 )
 
@@ -36,8 +36,9 @@ type returnedRecord struct {
 
 // source is the progress of one operator.
 type source struct {
-	nextIndex   uint64
-	requestTime time.Duration
+	nextIndex uint64
+	// startTime is that of the first request, and requestTime that of the latest.
+	startTime, requestTime time.Duration
 	// hasResponded stays false for an operator of a release that retains nothing.
 	hasResponded, isVerifying, isComplete bool
 }
@@ -94,7 +95,7 @@ func (c *collection) restartFrom(startIndex uint64) *collection {
 	next := newCollection(c.Context, startIndex)
 	next.restoredSize, next.records = c.restoredSize, maps.Clone(c.records)
 	for operator, s := range c.sources {
-		next.sources[operator] = &source{nextIndex: startIndex, requestTime: c.Now() - pageTimeout,
+		next.sources[operator] = &source{nextIndex: startIndex, startTime: c.Now(), requestTime: c.Now() - pageTimeout,
 			hasResponded: s.hasResponded}
 	}
 	return next
@@ -137,8 +138,8 @@ type poolMember struct {
 	key  signature.PublicKey
 	// isExpected is false if the operator was told to leave, and may have stopped permanently.
 	isExpected bool
-	// isLost is set if repair has stopped counting on the operator's shares.
-	isLost bool
+	// isActiveInLedger disregards the returned records.
+	isActiveInLedger bool
 }
 
 // listPool omits the operators that the ledger has removed.
@@ -146,8 +147,8 @@ func (c *collection) listPool() (pool []poolMember) {
 	registry := c.GetView().GetRegistry()
 	for _, operator := range registry.Operators {
 		if !operator.IsRemoved() {
-			pool = append(pool, poolMember{operator.Name, operator.SigningKey, operator.Status == ledger.StatusActive,
-				operator.Availability == record.AvailabilityLost})
+			isActive := operator.Status == ledger.StatusActive
+			pool = append(pool, poolMember{operator.Name, operator.SigningKey, isActive, isActive})
 		}
 	}
 	isRetired, isEjected := make(map[string]bool), make(map[signature.PublicKey]bool)
@@ -179,7 +180,7 @@ func (c *collection) sendRequests() {
 			continue
 		}
 		if s == nil {
-			c.sources[member.key] = &source{nextIndex: c.startIndex}
+			c.sources[member.key] = &source{nextIndex: c.startIndex, startTime: c.Now()}
 		}
 		c.requestPage(member.key)
 	}
@@ -277,34 +278,6 @@ func (c *collection) verifyEntry(latest *protocol.Authority, entry *record.Certi
 func (c *collection) isReceiving(operator signature.PublicKey) bool {
 	s := c.sources[operator]
 	return s != nil && s.hasResponded && !s.isComplete
-}
-
-// countResponses counts the expected operators, those of them that have returned all their records, and the others
-// that are lost.
-func (c *collection) countResponses() (completeCount, lostCount, expectedCount int) {
-	for _, member := range c.listPool() {
-		if !member.isExpected {
-			continue
-		}
-		expectedCount++
-		if s := c.sources[member.key]; s != nil && s.isComplete {
-			completeCount++
-		} else if member.isLost {
-			lostCount++
-		}
-	}
-	return completeCount, lostCount, expectedCount
-}
-
-// isSettled reports whether a recovery may continue with the records so far. Every operator retains every record, so
-// a majority of the pool holds an honest copy. Lost operators may never return, so a majority of the others
-// suffices if it could also sign. Before protocol version 4, operators need not respond at all.
-func (c *collection) isSettled() bool {
-	completeCount, lostCount, expectedCount := c.countResponses()
-	hasMajority := 2*completeCount > expectedCount ||
-		2*completeCount > expectedCount-lostCount && completeCount >= int(c.Genesis.Threshold)
-	return completeCount == expectedCount ||
-		c.Now()-c.startTime >= collectionTimeout && (hasMajority || c.isBeforeVersion4())
 }
 
 // isBeforeVersion4 reports whether neither the ledger nor its lost part has selected protocol version 4.

@@ -15,10 +15,12 @@ type Ledger interface {
 	FindVaultByPublicKey(publicKey []byte) (*ledger.Vault, error)
 	GetAuthority() *protocol.Authority
 	GetAuthorityAt(index uint64) *protocol.Authority
+	GetBackupSize() (uint64, error)
 	GetCounters() ledger.Counters
 	GetDescriptor(session *ledger.Session) (*protocol.Descriptor, error)
 	GetGenesis() *protocol.Genesis
 	GetLatestRecovery() ledger.LossyRecovery
+	GetRecord(index uint64) (*record.Record, error)
 	GetRegistry() *ledger.Registry
 	GetRetentionEndIndex() uint64
 	GetSize() uint64

@@ -20,4 +20,6 @@ type AdmissionReturned struct{ SigningKey signature.PublicKey }
 type RetentionQuery struct {
 	EndIndex                      uint64
 	ConfirmedCount, RequiredCount int
+	// OmitsAdmissions is set if the counts are those of an earlier pool, which a restored backup could show.
+	OmitsAdmissions bool
 }

@@ -32,7 +32,8 @@ type reinstatement struct {
 func (r *restorer) startReinstatement() {
 	recovery := r.pending
 	if recovery == nil || recovery.isProposing || recovery.rejection != nil || !r.IsLeader(r.ReplicaIndex) ||
-		r.GetView().GetSize() < recovery.action.Size || !r.collection.isSettled() || r.collection.isBeforeVersion4() {
+		r.GetView().GetSize() < recovery.action.Size || !r.collection.isSettled(recovery.action) ||
+		r.collection.isBeforeVersion4() {
 		return
 	}
 	recovery.isProposing = true

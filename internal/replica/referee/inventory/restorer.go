@@ -156,7 +156,7 @@ func (r *restorer) finishRecovery() {
 	view, action := r.GetView(), r.pending.action
 	_, hasLeader := r.GetLeader()
 	if view.GetLatestRecovery().RestartTerm >= action.RestartTerm ||
-		hasLeader && view.GetSize() >= action.Size && r.collection.isBeforeVersion4() && r.collection.isSettled() {
+		hasLeader && view.GetSize() >= action.Size && r.collection.isBeforeVersion4() && r.collection.isSettled(action) {
 		r.pending = nil
 		r.Publish(PendingRecoveryChanged{})
 	}
@@ -171,10 +171,11 @@ func (r *restorer) addProblem(replica *status.Replica) {
 			"the ledger has rejected the recovery: %v", r.pending.rejection)
 		return
 	}
-	completeCount, _, expectedCount := r.collection.countResponses()
-	replica.AddProblem(status.Blocking, "wait, and start or reconnect operators until most have responded",
-		"the recovery is reinstating lost records, and %d of %d operators have returned theirs", completeCount,
-		expectedCount)
+	tally, _ := r.collection.countResponses()
+	replica.AddProblem(status.Blocking, "wait, and start or reconnect operators; if too few survive, repeat `keyforge "+
+		"referee recover` with --accept-responses",
+		"the recovery is reinstating lost records, and %d of %d operators have returned theirs; it needs %d",
+		tally.responseCount, tally.expectedCount, tally.requiredCount)
 }
 
 // reportMissingKey lets holders export a lost key before the referee serves again.

@@ -18,7 +18,14 @@ type retentionServer struct {
 	// isServing holds the operators whose page is being read.
 	isServing map[signature.PublicKey]bool
 	// confirmations holds the latest one of each operator.
-	confirmations map[signature.PublicKey]message.RetentionConfirmation
+	confirmations    map[signature.PublicKey]message.RetentionConfirmation
+	recentAdmissions admissionScan
+}
+
+// admissionScan counts the admissions from ledger index backupSize to the one before nextIndex.
+type admissionScan struct {
+	backupSize, nextIndex uint64
+	count                 int
 }
 
 // StartRetentionServer starts that machine on a replica.
@@ -26,7 +33,10 @@ func StartRetentionServer(c *Context) {
 	s := &retentionServer{Context: c, isServing: make(map[signature.PublicKey]bool),
 		confirmations: make(map[signature.PublicKey]message.RetentionConfirmation)}
 	machine.HandleEvent(c, func(machine.Committed) { s.broadcastChange() })
-	machine.HandleEvent(c, func(machine.LedgerReplaced) { s.broadcastChange() })
+	machine.HandleEvent(c, func(machine.LedgerReplaced) {
+		s.recentAdmissions = admissionScan{}
+		s.broadcastChange()
+	})
 	machine.HandleEvent(c, func(peer machine.Connected) {
 		if peer.Role == machine.RoleOperator {
 			s.sendNotice(peer.Key)
@@ -46,20 +56,65 @@ func StartRetentionServer(c *Context) {
 	})
 }
 
-// countConfirmations requires a majority of the operators on which a recovery would count: see collection.isSettled.
+// countConfirmations requires a quorum of the active operators, including the lost ones. A recovery may not learn of
+// the admissions after its backup, so it also requires one of each pool since the latest recorded backup.
 func (s *retentionServer) countConfirmations(query *RetentionQuery) {
-	view, operatorCount := s.GetView(), 0
-	for _, operator := range view.GetRegistry().Operators {
-		if operator.Status != ledger.StatusActive || operator.Availability == record.AvailabilityLost {
+	view := s.GetView()
+	operators := view.GetRegistry().Operators
+	admissionCount, err := s.countRecentAdmissions()
+	if err != nil {
+		s.ReportFailure(err)
+		query.RequiredCount = computeQuorum(s.Genesis, len(operators))
+		return
+	}
+	var earlier *RetentionQuery
+	poolSize := 0
+	for index, operator := range operators { // They are in order of admission.
+		requiredCount := min(computeQuorum(s.Genesis, poolSize), poolSize)
+		if index >= len(operators)-admissionCount && query.ConfirmedCount < requiredCount {
+			earlier = &RetentionQuery{query.EndIndex, query.ConfirmedCount, requiredCount, true}
+		}
+		if operator.Status != ledger.StatusActive {
 			continue
 		}
-		operatorCount++
+		poolSize++
 		confirmation := s.confirmations[operator.SigningKey]
 		if confirmation.EndIndex >= query.EndIndex && confirmation.RestartTerm == view.GetLatestRecovery().RestartTerm {
 			query.ConfirmedCount++
 		}
 	}
-	query.RequiredCount = min(operatorCount/2+1, operatorCount)
+	query.RequiredCount = computeQuorum(s.Genesis, poolSize)
+	if earlier != nil && query.ConfirmedCount >= query.RequiredCount {
+		*query = *earlier
+	}
+}
+
+// countRecentAdmissions counts the retained admissions that the latest recorded backup lacks.
+func (s *retentionServer) countRecentAdmissions() (int, error) {
+	view, recent := s.GetView(), &s.recentAdmissions
+	backupSize, err := view.GetBackupSize()
+	if err != nil {
+		return 0, err
+	}
+	if recent.backupSize != backupSize {
+		*recent = admissionScan{backupSize: backupSize, nextIndex: backupSize}
+	}
+	var indices []uint64
+	err = view.ScanRetainedEntries(recent.nextIndex, func(retained *ledger.RetainedEntry) bool {
+		indices = append(indices, retained.Index)
+		return true
+	})
+	for _, index := range indices {
+		entry, err := view.GetRecord(index)
+		if err != nil {
+			return 0, err
+		}
+		if _, isAdmit := entry.Body.(*record.Admit); isAdmit {
+			recent.count++
+		}
+		recent.nextIndex = index + 1
+	}
+	return recent.count, err
 }
 
 func (s *retentionServer) broadcastChange() {

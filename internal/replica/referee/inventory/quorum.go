@@ -1,0 +1,80 @@
+package inventory
+
+import (
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+// computeQuorum returns how many operators of a pool confirm a record, and how many a recovery waits for. Two such sets
+// share more than CommitteeSize - Threshold operators, which bounds those that lie or have lost their records.
+// journal/confirmation-quorum.md has the argument for pools that change.
+func computeQuorum(genesis *protocol.Genesis, poolSize int) int {
+	return (poolSize+int(genesis.CommitteeSize-genesis.Threshold))/2 + 1
+}
+
+// responseTally compares the operators of one pool that have returned all their records with its quorum.
+type responseTally struct {
+	responseCount, requiredCount int
+	// expectedCount omits the operators that were told to leave.
+	expectedCount int
+}
+
+// countResponses returns the tally of the ledger's own pool if that lacks its quorum, and otherwise the tally of the
+// pool after the returned admissions and removals. Every operator counts, however long it has been unreachable.
+func (c *collection) countResponses() (tally responseTally, totalResponseCount int) {
+	var restored, latest responseTally
+	restoredSize := 0
+	for _, member := range c.listPool() {
+		if member.isActiveInLedger {
+			restoredSize++
+		}
+		if !member.isExpected {
+			continue
+		}
+		hasResponded := c.hasReturnedRecords(member)
+		latest.addOperator(hasResponded)
+		if member.isActiveInLedger {
+			restored.addOperator(hasResponded)
+		}
+	}
+	// A removed operator may have confirmed a record, so its removal does not lower this quorum.
+	restored.requiredCount = min(c.computeResponseQuorum(restoredSize), restored.expectedCount)
+	latest.requiredCount = min(c.computeResponseQuorum(latest.expectedCount), latest.expectedCount)
+	if restored.responseCount < restored.requiredCount {
+		return restored, latest.responseCount
+	}
+	return latest, latest.responseCount
+}
+
+// computeResponseQuorum is computeQuorum from protocol version 4. Until a response shows that version, it only includes
+// one operator of every such quorum, because a cluster that has never selected it has no records to wait for.
+func (c *collection) computeResponseQuorum(poolSize int) int {
+	quorum := computeQuorum(c.Genesis, poolSize)
+	if c.isBeforeVersion4() {
+		return max(poolSize-quorum, 0) + 1
+	}
+	return quorum
+}
+
+func (t *responseTally) addOperator(hasResponded bool) {
+	t.expectedCount++
+	if hasResponded {
+		t.responseCount++
+	}
+}
+
+// hasReturnedRecords also accepts the silence of a connected operator before protocol version 4, because it may run a
+// release that retains nothing. One that is not connected may hold the selection of that version.
+func (c *collection) hasReturnedRecords(member poolMember) bool {
+	s := c.sources[member.key]
+	return s != nil && (s.isComplete ||
+		c.isBeforeVersion4() && c.IsConnected(member.key) && c.Now()-s.startTime >= collectionTimeout)
+}
+
+// isSettled reports whether recovery may continue with the records so far.
+func (c *collection) isSettled(recovery *record.RecoverReferee) bool {
+	tally, totalResponseCount := c.countResponses()
+	acceptedCount, hasOverride := recovery.GetAcceptedResponseCount()
+	hasQuorum := tally.responseCount >= tally.requiredCount || hasOverride && totalResponseCount >= acceptedCount
+	return tally.responseCount == tally.expectedCount || hasQuorum && c.Now()-c.startTime >= collectionTimeout
+}
