@@ -46,14 +46,13 @@ func (c *collection) countResponses() (tally responseTally, totalResponseCount i
 	return latest, latest.responseCount
 }
 
-// computeResponseQuorum is computeQuorum from protocol version 4. Until a response shows that version, it only includes
-// one operator of every such quorum, because a cluster that has never selected it has no records to wait for.
+// computeResponseQuorum is computeQuorum from protocol version 4. Until a response shows that version, it only exceeds
+// the number of faulty operators, because a cluster that has never selected it has no records to wait for.
 func (c *collection) computeResponseQuorum(poolSize int) int {
-	quorum := computeQuorum(c.Genesis, poolSize)
 	if c.isBeforeVersion4() {
-		return max(poolSize-quorum, 0) + 1
+		return int(c.Genesis.CommitteeSize-c.Genesis.Threshold) + 1
 	}
-	return quorum
+	return computeQuorum(c.Genesis, poolSize)
 }
 
 func (t *responseTally) addOperator(hasResponded bool) {
