@@ -42,7 +42,7 @@ func newRecoverCommand() *cobra.Command {
 		Long: `After all replicas have stopped, each one waits until it has compared logs with all four peers.
 
 If a replica is permanently lost, name at least three whose disks have lost no write with --intact.
-Naming a disk that was restored or rolled back can lose issued keys. If one of the three
+The command refuses if the operators or the profile have seen records that those disks lack. If one of the three
 was down before the other two stopped, a fourth must run, even with an empty disk.
 
 If fewer than three disks survive, restore a backup, start all five replicas and use --from-backup.
@@ -54,7 +54,7 @@ without --accept-loss. docs/disaster-recovery.md has an example.`}
 	cmd.Flags().StringVar(&flags.source, "source", "",
 		"with --from-backup, continue from the ledger of the replica `NAME`")
 	cmd.Flags().BoolVar(&flags.acceptsLoss, "accept-loss", false,
-		"confirm --from-backup, although later records may be lost")
+		"confirm the recovery, although later records may be lost")
 	cmd.Flags().BoolVar(&flags.acceptsErasedSecrets, "accept-erased-secrets", false,
 		"with --accept-loss, continue from less than the latest recorded backup, although keys may then not sign")
 	cmd.Flags().Uint16Var(&flags.acceptedResponseCount, "accept-responses", 0,
@@ -72,6 +72,9 @@ without --accept-loss. docs/disaster-recovery.md has an example.`}
 		statuses, err := probeReplicas(ctx, call, flags.intact)
 		if flags.fromBackup {
 			return recoverFromBackup(ctx, call, &flags, statuses, err)
+		}
+		if err == nil && !flags.acceptsLoss {
+			err = checkIntactDisks(ctx, call, statuses)
 		}
 		if err != nil {
 			return err
