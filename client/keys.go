@@ -56,8 +56,8 @@ func (c *Client) GetKey(ctx context.Context, vaultID string) (*Key, error) {
 	isDirect := c.readCount.Add(1) <= maxDirectCallCount
 	defer c.readCount.Add(-1)
 	if !isDirect {
-		// A request of its own moves to another replica after an invalid key.
-		if key, err := c.readKeyInBatch(ctx, vaultID); !errors.Is(err, ErrVerification) {
+		// A request of its own moves to another replica after an invalid key, and shares no other vault's error.
+		if key, err := c.readKeyInBatch(ctx, vaultID); !errors.Is(err, ErrVerification) && !isInternalError(err) {
 			return key, err
 		}
 	}

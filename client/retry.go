@@ -34,6 +34,7 @@ type retryState struct {
 	wrongServerCount int
 	// invalidCount counts the responses that failed verification, and divergedCount the refusals of the pin.
 	invalidCount, divergedCount int
+	internalErrorCount          int
 	backoff                     time.Duration
 }
 
@@ -106,6 +107,11 @@ func (s *retryState) handleFailure(
 		s.cause, s.wrongServerCount = fmt.Errorf("%w: %w", ErrUnavailable, refusal), 0
 	case getContextError(ctx) != nil:
 		return 0, s.explainTimeout(getContextError(ctx))
+	case isInternalError(err):
+		s.cause = err
+		if s.internalErrorCount++; s.internalErrorCount == len(replicas.links) {
+			return 0, err
+		}
 	case !apilink.IsConnectionError(err):
 		return 0, err
 	default:
@@ -119,6 +125,11 @@ func (s *retryState) handleFailure(
 		return 0, nil
 	}
 	return s.computeDelay(0), nil
+}
+
+// isInternalError reports whether a replica failed for a cause of its own, which the others may not share.
+func isInternalError(err error) bool {
+	return connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeInternal
 }
 
 func (s *retryState) recordConnectionError(replicas *replicaSet, index int32, err error) error {

@@ -37,6 +37,8 @@ type Backend interface {
 	WriteBackup(ctx context.Context, output io.Writer) error
 	// CheckRetention returns a refusal.Error until most operators have synced the retained records before endIndex.
 	CheckRetention(endIndex uint64) error
+	// RecordRowError notes that a request has failed with ledger.ErrRow.
+	RecordRowError()
 	// ReportArchive notes that a following archive has synced the first size entries.
 	ReportArchive(size uint64)
 	// TransferLeadership starts a handover to the replica at an index in the genesis, or to the fastest one if target

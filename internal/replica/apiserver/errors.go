@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
@@ -41,6 +42,9 @@ func (s *server) encodeError(procedure string, err error) *connect.Error {
 	case errors.Is(err, context.Canceled):
 		return connect.NewError(connect.CodeUnavailable, errors.New("the request was canceled, or the replica is stopping"))
 	default:
+		if errors.Is(err, ledger.ErrRow) {
+			s.Backend.RecordRowError()
+		}
 		s.Logger.Error("API request failed", "procedure", procedure, "error", err)
 		return connect.NewError(connect.CodeInternal, fmt.Errorf("internal error; see the log of %s",
 			s.getReplicaName(s.ownIndex)))

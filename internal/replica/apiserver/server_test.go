@@ -46,6 +46,7 @@ type service struct {
 	// isPoolUnreachable keeps operators from confirming retained records.
 	isPoolUnreachable    atomic.Bool
 	rejectsTenantRecords atomic.Bool
+	rowErrorCount        atomic.Int32
 	// onReadBarrier, if set, runs in each read barrier of the replica at index.
 	onReadBarrier atomic.Pointer[func(ctx context.Context, index int) error]
 }

@@ -136,12 +136,12 @@ func (v *View) readRow(key []byte, row wire.Value) error {
 }
 
 func newMissingRowError(key []byte) error {
-	return fmt.Errorf("%w: the ledger store is corrupt: table %c has no row %x", ErrStorage, key[1], key[2:])
+	return fmt.Errorf("%w: table %c has no row %x", ErrRow, key[1], key[2:])
 }
 
 func decodeRow(key, value []byte, row wire.Value) error {
 	if err := wire.Decode(value, row); err != nil {
-		return fmt.Errorf("%w: the ledger store is corrupt or from a newer build: table %c: %w", ErrStorage, key[1], err)
+		return fmt.Errorf("%w: a row of table %c is invalid or from a newer build: %w", ErrRow, key[1], err)
 	}
 	return nil
 }

@@ -40,11 +40,7 @@ func (n *Node) executeEffect(effect machine.Effect) {
 	case machine.RecordMetric:
 		n.metrics.RecordValue(effect.Metric, effect.Value)
 	case machine.Fail:
-		if errors.Is(effect.Err, ledger.ErrStorage) {
-			n.stopOnError(effect.Err)
-		} else if !errors.Is(effect.Err, errStateTransfer) {
-			n.config.Logger.Error("abandoned a task", "error", effect.Err)
-		}
+		n.handleFailure(effect.Err)
 	default:
 		panic(fmt.Sprintf("effect %T has no executor", effect))
 	}

@@ -1,6 +1,7 @@
 package referee
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -51,7 +52,14 @@ func (s *ledgerStore) Get(key []byte) (value []byte, err error) {
 
 // Scan implements kv.Reader.
 func (s *ledgerStore) Scan(start, end []byte, visit kv.Visitor) error {
-	return s.runRead(func(reader kv.Reader) error { return reader.Scan(start, end, visit) })
+	var visitErr error // It is no failure of the store.
+	err := s.runRead(func(reader kv.Reader) error {
+		return reader.Scan(start, end, func(key, value []byte) (more bool, _ error) {
+			more, visitErr = visit(key, value)
+			return more && visitErr == nil, nil
+		})
+	})
+	return cmp.Or(err, visitErr)
 }
 
 // openLedger loads the stored state or, if the disk holds no complete one, the genesis state.

@@ -55,7 +55,6 @@ func (n *Node) CheckKey(owner ledger.Owner, done func(machine.CheckResult, error
 	}
 	switch vault, err := n.GetView().GetVault(n.computeVaultHash(owner)); {
 	case err != nil:
-		n.stopOnError(err)
 		done(machine.CheckResult{}, err)
 	case !vault.IsIssued():
 		done(machine.CheckResult{}, refusal.New(refusal.NotFound, "the vault has no key"))

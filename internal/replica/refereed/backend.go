@@ -128,6 +128,8 @@ func (b *backend) CheckRetention(endIndex uint64) (err error) {
 	return err
 }
 
+func (b *backend) RecordRowError() { b.loop.Do(b.node.RecordRowError) }
+
 func (b *backend) ReportArchive(size uint64) { b.loop.Do(func() { b.node.ReportArchive(size) }) }
 
 func (b *backend) RecoverReplica(recovery replication.Recovery, authorization *record.SignedAction) (err error) {

@@ -4,10 +4,14 @@ package pebblekv
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -42,14 +46,17 @@ type Options struct {
 	Profile Profile
 	// Logger receives Pebble's errors. Nil selects slog.Default.
 	Logger *slog.Logger
+	// scrubDelay replaces firstScrubDelay, unless it is zero.
+	scrubDelay time.Duration
 }
 
-// Store is a kv.Store on disk. Pebble cannot continue after a failed write or sync of
-// its write-ahead log, a full disk or corruption: in these cases the process logs
-// the cause and exits with status 1.
+// Store is a kv.Store on disk. After a failed read, write or sync, a full disk or corruption,
+// the process logs the cause and exits with status 1.
 type Store struct {
 	pebbleReader
-	db *pebble.DB
+	db        *pebble.DB
+	stopScrub context.CancelFunc
+	scrubber  sync.WaitGroup
 }
 
 // Open opens the store in directory and creates it if it does not exist.
@@ -71,6 +78,9 @@ func Open(directory string, options Options) (*Store, error) {
 		},
 	}
 	db, err := openDatabase(directory, settings)
+	if errors.Is(err, pebble.ErrDBNotPristine) {
+		err = fmt.Errorf("the file marker.format-version.* is missing: %w", err)
+	}
 	if errors.Is(err, syscall.EAGAIN) {
 		return nil, fmt.Errorf("store %s is locked by another process; stop that process first: %w", directory, err)
 	}
@@ -78,7 +88,10 @@ func Open(directory string, options Options) (*Store, error) {
 		return nil, fmt.Errorf("open store %s: %w; if it is corrupt, move the data directory away and restart the node",
 			directory, err)
 	}
-	return &Store{pebbleReader: pebbleReader{db}, db: db}, nil
+	ctx, cancel := context.WithCancel(context.Background())
+	store := &Store{pebbleReader: pebbleReader{db, logger}, db: db, stopScrub: cancel}
+	store.scrubber.Go(func() { store.scrubRows(ctx, cmp.Or(options.scrubDelay, firstScrubDelay)) })
+	return store, nil
 }
 
 // openDatabase verifies the files under the directory's lock, which the result then holds.
@@ -88,10 +101,10 @@ func openDatabase(directory string, settings *pebble.Options) (*pebble.DB, error
 		return nil, err
 	}
 	defer lock.Close() // pebble.Open takes its own reference.
-	if err := verifyFiles(settings.FS, directory); err != nil {
+	settings.Lock = lock
+	if err := verifyFiles(directory, settings); err != nil {
 		return nil, err
 	}
-	settings.Lock = lock
 	return pebble.Open(directory, settings)
 }
 
@@ -143,12 +156,12 @@ func buildPebbleSettings(profile Profile) *pebble.Options {
 // NewBatch implements kv.Store.
 func (p *Store) NewBatch() kv.Batch {
 	batch := p.db.NewIndexedBatch()
-	return &pebbleBatch{pebbleReader: pebbleReader{batch}, batch: batch}
+	return &pebbleBatch{pebbleReader: pebbleReader{batch, p.logger}, batch: batch}
 }
 
 // NewSnapshot implements kv.Store.
 func (p *Store) NewSnapshot() kv.Snapshot {
-	return pebbleSnapshot{pebbleReader{p.db.NewSnapshot()}}
+	return pebbleSnapshot{pebbleReader{p.db.NewSnapshot(), p.logger}}
 }
 
 // Sync implements kv.Store.
@@ -158,44 +171,52 @@ func (p *Store) Sync() error {
 
 // Close implements kv.Store.
 func (p *Store) Close() error {
+	p.stopScrub()
+	p.scrubber.Wait()
 	return p.db.Close()
 }
 
 type pebbleReader struct {
 	source pebble.Reader
+	logger pebbleLogger
 }
 
 func (r pebbleReader) Get(key []byte) ([]byte, error) {
+	defer func() { r.logger.exitOnPanic(recover()) }()
 	value, closer, err := r.source.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, kv.ErrNotFound
 	}
 	if err != nil {
-		return nil, err
+		return nil, r.logger.exitOnReadError(err)
 	}
 	value = bytes.Clone(value)
-	return value, closer.Close()
+	return value, r.logger.exitOnReadError(closer.Close())
 }
 
 func (r pebbleReader) Scan(start, end []byte, visit kv.Visitor) (err error) {
 	if end != nil && bytes.Compare(start, end) >= 0 {
 		return nil
 	}
-	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
-	if err != nil {
-		return err
-	}
+	isVisiting := false
 	defer func() {
-		if closeErr := iterator.Close(); err == nil {
-			err = closeErr
+		if !isVisiting { // A panic of visit says nothing about the files.
+			r.logger.exitOnPanic(recover())
 		}
 	}()
+	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		return r.logger.exitOnReadError(err)
+	}
+	defer func() { err = cmp.Or(err, r.logger.exitOnReadError(iterator.Close())) }()
 	for valid := iterator.First(); valid; valid = iterator.Next() {
 		value, err := iterator.ValueAndErr()
 		if err != nil {
-			return err
+			return r.logger.exitOnReadError(err)
 		}
-		if more, err := visit(iterator.Key(), value); !more || err != nil {
+		isVisiting = true
+		more, err := visit(iterator.Key(), value)
+		if isVisiting = false; !more || err != nil {
 			return err
 		}
 	}
@@ -268,10 +289,10 @@ func (l pebbleLogger) Fatalf(format string, args ...any) {
 
 // reportBackgroundError stops the process on errors that Pebble would retry forever.
 func (l pebbleLogger) reportBackgroundError(err error) {
-	for _, fatal := range []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EIO, syscall.EROFS} {
-		if errors.Is(err, fatal) {
-			l.Fatalf("%v", err)
-		}
+	fatalErrors := []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EIO, syscall.EROFS}
+	if pebble.IsCorruptionError(err) ||
+		slices.ContainsFunc(fatalErrors, func(fatal error) bool { return errors.Is(err, fatal) }) {
+		l.Fatalf("%v", err)
 	}
 	l.Errorf("%v", err)
 }

@@ -10,7 +10,8 @@ import (
 
 // verifyFiles detects the damage that pebble.Open accepts. It must precede pebble.Open, which deletes
 // the files that it does not use.
-func verifyFiles(fileSystem vfs.FS, directory string) error {
+func verifyFiles(directory string, settings *pebble.Options) error {
+	fileSystem := settings.FS
 	description, err := pebble.Peek(directory, fileSystem)
 	if err != nil {
 		return err
@@ -18,11 +19,37 @@ func verifyFiles(fileSystem vfs.FS, directory string) error {
 	if !description.Exists {
 		return requireNoDataFiles(fileSystem, directory)
 	}
+	if err := verifyOptions(directory, description.OptionsFilename, settings); err != nil {
+		return err
+	}
 	manifestName := filepath.Base(description.ManifestFilename)
 	if err := verifyManifest(fileSystem, directory, manifestName); err != nil {
 		return err
 	}
-	return verifyWALs(fileSystem, directory, manifestName)
+	if err := verifyWALs(fileSystem, directory, manifestName); err != nil {
+		return err
+	}
+	if settings.Experimental.ValueSeparationPolicy == nil {
+		return nil
+	}
+	return verifyBlobFiles(directory, settings)
+}
+
+// verifyOptions anticipates a check of pebble.Open, whose error names no file. path is empty if there is no such file.
+func verifyOptions(directory, path string, settings *pebble.Options) error {
+	if path == "" {
+		return nil
+	}
+	content, err := readFile(settings.FS, path)
+	if err == nil {
+		complete := settings.Clone()
+		complete.EnsureDefaults()
+		err = complete.CheckCompatibility(directory, string(content))
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", filepath.Base(path), err)
+	}
+	return nil
 }
 
 // requireNoDataFiles keeps Pebble from replaying the write-ahead logs of a store into a new one.

@@ -1,0 +1,56 @@
+package refereetest
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
+)
+
+// storeInvalidVaultRow gives every replica the same row that cannot be decoded.
+func storeInvalidVaultRow(c *Cluster, vaultID string) {
+	hash := protocoltest.Require(c.Leader.GetView().ComputeVaultHash(c.GetOwner(vaultID)))
+	for _, storage := range c.storages {
+		batch := storage.State.NewBatch()
+		batch.Set(append([]byte{ledger.KeyPrefix, 'e'}, hash[:]...), []byte{0xff})
+		c.RequireSuccess(batch.Commit(kv.Sync))
+	}
+}
+
+func requireRowProblem(c *Cluster) {
+	c.Helper()
+	replica := c.Leader.GetStatus()
+	if !replica.IsReady() || !slices.ContainsFunc(replica.Problems, func(problem status.Problem) bool {
+		return strings.Contains(problem.Description, "a row of its ledger")
+	}) {
+		c.Fatalf("the problems are %v, expected a row error that does not block", replica.Problems)
+	}
+}
+
+func TestSharedRowErrorFailsOnlyItsRequest(t *testing.T) {
+	c := StartCluster(t, Options{})
+	storeInvalidVaultRow(c, "invalid")
+	if err := c.WaitForCall(c.StartCreate(c.Leader, "invalid"), time.Second); !errors.Is(err, ledger.ErrRow) {
+		t.Fatalf("the create has error %v, expected %v", err, ledger.ErrRow)
+	}
+	c.CreateKeys(c.Leader, 1)
+	requireRowProblem(c)
+}
+
+// The possession check scans the vaults.
+func TestSharedRowErrorInAScanStopsNoReplica(t *testing.T) {
+	c := StartCluster(t, Options{})
+	c.CreateKeys(c.Leader, 1)
+	storeInvalidVaultRow(c, "invalid")
+	c.WaitUntil("a row error", 10*time.Minute, func() bool {
+		return c.GetMetric(c.Leader, "referee_row_errors_total") > 0
+	})
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "valid"), time.Second))
+	requireRowProblem(c)
+}
