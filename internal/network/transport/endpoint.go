@@ -51,6 +51,7 @@ type Endpoint struct {
 	handler    message.Handler
 	// operatorCalls is a semaphore of size maxOperatorCallCount.
 	operatorCalls chan struct{}
+	backlog       backlogTable
 
 	mutex sync.RWMutex
 	// peers has an entry for every key that was ever dialed or authorized, so that reconnecting
@@ -141,6 +142,7 @@ func (e *Endpoint) Send(to signature.PublicKey, m message.Message) {
 	}
 	for _, l := range links {
 		l.enqueueMessage(m)
+		e.backlog.limitBacklog(l)
 	}
 }
 

@@ -77,6 +77,7 @@ func (l *link) exchangeFrames() error {
 	l.writerWakeUp.Signal()
 	l.mutex.Unlock()
 	writer.Wait()
+	l.endpoint.backlog.removeLink(l)
 	return context.Cause(l.ctx)
 }
 

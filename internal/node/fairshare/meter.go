@@ -50,6 +50,13 @@ func (m *Meter) AdmitWork(peer signature.PublicKey, cost, now time.Duration) boo
 	if !m.HasCredit(peer, now) {
 		return false
 	}
+	m.ChargeWork(peer, cost, now)
+	return true
+}
+
+// ChargeWork adds cost to peer's debt, for work that was admitted before its cost was known.
+func (m *Meter) ChargeWork(peer signature.PublicKey, cost, now time.Duration) {
+	m.repayDebts(now)
 	debtor := m.accounts[peer]
 	if debtor == nil {
 		debtor = &account{peer: peer, settledAt: m.repaid}
@@ -58,7 +65,6 @@ func (m *Meter) AdmitWork(peer signature.PublicKey, cost, now time.Duration) boo
 	}
 	debtor.settledAt += cost
 	heap.Fix(&m.queue, debtor.queueIndex)
-	return true
 }
 
 func (m *Meter) repayDebts(now time.Duration) {

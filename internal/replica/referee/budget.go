@@ -19,17 +19,19 @@ var requestLimits = fairshare.Limits{TotalRate: 0.5, PeerRate: 0.1, Burst: 200 *
 
 // The processor time that is charged for a request.
 const (
-	confirmationCost = 5 * time.Microsecond // Per share.
+	confirmationCost = 25 * time.Microsecond // Per share.
 	signatureCost    = 100 * time.Microsecond
 	queryCost        = 200 * time.Microsecond
-	evidenceCost     = time.Millisecond
+	// responseByteCost is added to queryCost once the size of the response is known.
+	responseByteCost = 20 * time.Nanosecond
+	// headerCost covers the reads of a reshare's descriptor and record, and one signature.
+	headerCost   = 500 * time.Microsecond
+	evidenceCost = time.Millisecond
 	// proofCost is that of a justification for the largest committee.
 	proofCost = 10 * time.Millisecond
 	// abuseFactor multiplies the cost of a request that no honest member of the pool sends.
 	abuseFactor = 100
 )
-
-var droppedMessagesMetric = machine.NewMetric("referee_dropped_messages_total", "Messages beyond a peer's budget.")
 
 // peerBudgets survive a reconnection.
 type peerBudgets struct {
@@ -62,9 +64,13 @@ func (n *Node) chargeBudget(peer machine.Peer, received message.Message) (isAdmi
 		isAdmitted = cost == 0 || n.budgets.requests.AdmitWork(peer.Key, cost, now)
 	}
 	if !isAdmitted {
-		n.metrics.RecordValue(droppedMessagesMetric, 1)
+		n.metrics.RecordValue(machine.DroppedMessagesMetric, 1)
 	}
 	return isAdmitted
+}
+
+func (n *Node) chargeResponse(response machine.ResponseBuilt) {
+	n.budgets.requests.ChargeWork(response.Peer, time.Duration(response.Size)*responseByteCost, n.options.Loop.Now())
 }
 
 // estimateCost returns 0 for a message that is always handled.
@@ -76,7 +82,9 @@ func (n *Node) estimateCost(peer machine.Peer, received message.Message) time.Du
 		return proofCost
 	case *message.AuthorityChanges:
 		return evidenceCost
-	case *message.LateHeader, *message.Refusal:
+	case *message.LateHeader:
+		return headerCost
+	case *message.Refusal:
 		return signatureCost
 	case *message.ApprovalRequest:
 		if !n.process.IsLeader(peer.Index) {

@@ -147,10 +147,9 @@ func (m *monitor) sendReport(closing *ledger.Closing) {
 
 func (m *monitor) proveClosedKey(from machine.Peer, query *message.ClosedKeyQuery) {
 	if closing := findClosing(m.Context, query.PublicKey); closing.State == ledger.VaultClosed {
-		m.RequestCertifiedEntry(closing.ChangeIndex, record.ErasureQuorum, func(entry *record.CertifiedEntry, err error) {
-			if err == nil {
-				m.Send(from.Key, &message.ClosedKeyProof{CertifiedEntry: *entry})
-			}
-		})
+		m.ServeCertifiedEntry(from.Key, closing.ChangeIndex, record.ErasureQuorum,
+			func(entry *record.CertifiedEntry) message.Message {
+				return &message.ClosedKeyProof{CertifiedEntry: *entry}
+			})
 	}
 }

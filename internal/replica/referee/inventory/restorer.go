@@ -183,20 +183,13 @@ func (r *restorer) reportMissingKey(from machine.Peer, query *message.ExportQuer
 	if !r.isStopped() {
 		return
 	}
-	isMissing := true
-	r.OffloadRead(func(view Ledger) error {
-		if view.GetCounters().Keys == 0 { // A replica with an empty disk cannot read tables.
-			return nil
+	view := r.GetView()
+	r.ServeQuery(from.Key, func() (message.Message, error) {
+		if view.GetCounters().Keys > 0 { // A replica with an empty disk cannot read tables.
+			if _, err := view.FindVaultByPublicKey(query.PublicKey); !errors.Is(err, ledger.ErrNotFound) {
+				return nil, err
+			}
 		}
-		_, err := view.FindVaultByPublicKey(query.PublicKey)
-		isMissing = errors.Is(err, ledger.ErrNotFound)
-		if isMissing {
-			return nil
-		}
-		return err
-	}, func() {
-		if isMissing {
-			r.Send(from.Key, &message.MissingKeyNotice{QueryID: query.QueryID})
-		}
+		return &message.MissingKeyNotice{QueryID: query.QueryID}, nil
 	})
 }

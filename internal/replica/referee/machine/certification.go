@@ -1,7 +1,9 @@
 package machine
 
 import (
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
@@ -34,5 +36,24 @@ func (c *Scope) RequestCertifiedEntry(index uint64, quorum int, done func(*recor
 		}
 		var entry *record.CertifiedEntry
 		c.Offload(func() { entry, err = log.ProveEntry(index) }, func() { done(entry, err) })
+	})
+}
+
+// ServeCertifiedEntry is RequestCertifiedEntry for a query of peer. It sends the result of newResponse, or nothing after
+// an error: the peer retries.
+func (c *Scope) ServeCertifiedEntry(
+	peer signature.PublicKey, index uint64, quorum int, newResponse func(*record.CertifiedEntry) message.Message,
+) {
+	c.RequestCertification(index+1, quorum, func(log *ledger.CertifiedLog, err error) {
+		if err != nil {
+			return
+		}
+		c.ServeQuery(peer, func() (message.Message, error) {
+			entry, err := log.ProveEntry(index)
+			if err != nil {
+				return nil, err
+			}
+			return newResponse(entry), nil
+		})
 	})
 }

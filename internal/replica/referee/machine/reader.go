@@ -40,14 +40,7 @@ func (r Reader[L]) ServeLinearizableRead(peer signature.PublicKey, read func(L) 
 		if err != nil {
 			return
 		}
-		var response message.Message
-		r.OffloadRead(func(view L) (err error) {
-			response, err = read(view)
-			return err
-		}, func() {
-			if response != nil {
-				r.scope.Send(peer, response)
-			}
-		})
+		view := r.GetView()
+		r.scope.ServeQuery(peer, func() (message.Message, error) { return read(view) })
 	})
 }

@@ -56,6 +56,7 @@ type Router struct {
 	// effects holds those of the running step.
 	effects     []Effect
 	revocations []*proposedRevocation
+	queries     queryQueue
 }
 
 // NewRouter returns a router without subscriptions. executeEffect may call the router.

@@ -33,10 +33,10 @@ func (o *server) handleQuery(from machine.Peer, query *message.CertifiedOutcomeQ
 			if err != nil {
 				return
 			}
-			response := &message.CertifiedOutcomeResponse{QueryID: query.QueryID}
-			o.OffloadRead(func(Ledger) error {
-				return readCurrentClaim(&response.CertifiedOutcomes, view, log, query.PublicKey)
-			}, func() { o.Send(from.Key, response) })
+			o.ServeQuery(from.Key, func() (message.Message, error) {
+				response := &message.CertifiedOutcomeResponse{QueryID: query.QueryID}
+				return response, readCurrentClaim(&response.CertifiedOutcomes, view, log, query.PublicKey)
+			})
 		})
 	})
 }

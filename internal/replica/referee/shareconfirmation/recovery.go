@@ -100,18 +100,23 @@ func (t *recoveryTracker) handleConfirmation(from machine.Peer, confirmation *me
 		return
 	}
 	var keys []*ledger.Key
-	t.OffloadRead(func(view Ledger) error {
+	view := t.GetView()
+	t.OffloadQuery(from.Key, func() (message.Message, error) {
 		for _, id := range untracked {
 			key, err := findKeyWithRecovery(view, id)
 			if err != nil {
-				return err
+				return nil, err
 			}
 			if key != nil {
 				keys = append(keys, key)
 			}
 		}
-		return nil
-	}, func() {
+		return nil, nil
+	}, func(_ message.Message, err error) {
+		if err != nil {
+			t.ReportFailure(err)
+			return
+		}
 		for _, key := range keys {
 			t.resumeTracking(key, isSender)
 		}

@@ -23,23 +23,23 @@ func StartExportServer(c *Context) {
 func serveExportQuery(c *Context, from machine.Peer, query *message.ExportQuery) {
 	response := &message.ExportResponse{QueryID: query.QueryID}
 	var requestIndex uint64
-	c.OffloadRead(func(view Ledger) (err error) {
-		if response.IsEnrolled, requestIndex, err = readExportState(view, query.PublicKey); errors.Is(err,
-			ledger.ErrNotFound) {
-			return nil
-		}
-		return err
-	}, func() {
-		if requestIndex == 0 {
+	view := c.GetView()
+	c.OffloadQuery(from.Key, func() (_ message.Message, err error) {
+		response.IsEnrolled, requestIndex, err = readExportState(view, query.PublicKey)
+		return nil, err
+	}, func(_ message.Message, err error) {
+		switch {
+		case err != nil && !errors.Is(err, ledger.ErrNotFound):
+			c.ReportFailure(err)
+		case requestIndex == 0:
 			c.Send(from.Key, response)
-			return
+		default:
+			c.ServeCertifiedEntry(from.Key, requestIndex, record.CertificationQuorum,
+				func(request *record.CertifiedEntry) message.Message {
+					response.Request = request
+					return response
+				})
 		}
-		c.RequestCertifiedEntry(requestIndex, record.CertificationQuorum, func(request *record.CertifiedEntry, err error) {
-			response.Request = request
-			if err == nil {
-				c.Send(from.Key, response)
-			}
-		})
 	})
 }
 

@@ -18,6 +18,8 @@ const (
 	freeUpdateCount = 32
 	// descriptorCost is charged for a descriptor that is invalid or may be a replay, and for the dealings of a refusal.
 	descriptorCost = time.Millisecond
+	// dealingCost is added for each of those dealings.
+	dealingCost = 70 * time.Microsecond
 	// updateCost is charged for any other update.
 	updateCost = 10 * time.Millisecond
 	// sessionQueriesPerSecond and sessionQueryBurst bound the queries that one runner's updates cause. Otherwise it could

@@ -44,7 +44,7 @@ func (m *Member) scheduleRefusal(coordinator signature.PublicKey, refusal *messa
 // auditDealings reports the offenses in the dealings of a refused proposal. The session may have closed, and the
 // member may have restarted.
 func (m *Member) auditDealings(from signature.PublicKey, received *message.SignedDealings) {
-	if !m.chargePeer(from, descriptorCost) {
+	if !m.chargePeer(from, descriptorCost+time.Duration(len(received.Dealings))*dealingCost) {
 		return
 	}
 	s := m.findSession(&received.Signed.Descriptor)
