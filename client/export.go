@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -26,17 +28,42 @@ func (c *Client) ExportEvidence(ctx context.Context, ledgerIndex uint64) ([]byte
 
 // ExportKey returns the self-contained file of the vault's key. Package verify checks it.
 func (c *Client) ExportKey(ctx context.Context, vaultID string) ([]byte, error) {
-	if err := protocol.ValidateVaultID(vaultID); err != nil {
-		return nil, newArgumentError(err)
+	for {
+		var file bytes.Buffer
+		err := c.StreamKeyFile(ctx, vaultID, &file)
+		if err == nil {
+			return file.Bytes(), nil
+		}
+		if file.Len() == 0 || !errors.Is(err, ErrUnavailable) || getContextError(ctx) != nil {
+			return nil, err
+		}
 	}
+}
+
+// StreamKeyFile is ExportKey without a copy of the file in memory. It fails over like ExportLedger.
+func (c *Client) StreamKeyFile(ctx context.Context, vaultID string, output io.Writer) error {
+	if err := protocol.ValidateVaultID(vaultID); err != nil {
+		return newArgumentError(err)
+	}
+	err := copyChunks(ctx, c, output, func(ctx context.Context, service serviceClient,
+		pin *keyforgev1.Pin) (*connect.ServerStreamForClient[keyforgev1.StreamKeyFileResponse], error) {
+		return service.StreamKeyFile(ctx, &keyforgev1.StreamKeyFileRequest{VaultId: vaultID, Pin: pin})
+	})
+	if connect.CodeOf(err) != connect.CodeUnimplemented {
+		return err
+	}
+	// A replica of an earlier release has only the unary method.
 	response, err := invokePinned(ctx, c, func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ExportKeyResponse,
 		error) {
 		return service.ExportKey(ctx, &keyforgev1.ExportKeyRequest{VaultId: vaultID, Pin: pin})
 	})
-	if err != nil {
-		return nil, err
+	if connect.CodeOf(err) == connect.CodeResourceExhausted && !connect.IsWireError(err) {
+		return fmt.Errorf("the key file is too large for a replica of an earlier release; upgrade the replicas: %w", err)
 	}
-	return []byte(response.GetFile()), nil
+	if err == nil {
+		_, err = io.WriteString(output, response.GetFile())
+	}
+	return err
 }
 
 // ExportLedger streams the whole ledger to output. Package verify checks it. The export fails over until
@@ -86,10 +113,13 @@ func copyChunks[T any, Chunk chunkResponse[T]](
 			return nil, err
 		}
 		receiveNext = func() (Chunk, error) {
-			if !stream.Receive() {
-				return nil, stream.Err()
+			if stream.Receive() {
+				return stream.Msg(), nil
 			}
-			return stream.Msg(), nil
+			if connect.CodeOf(stream.Err()) == connect.CodeUnimplemented { // Status 404 would count as a connection error.
+				return nil, connect.NewWireError(connect.CodeUnimplemented, errors.New("the replica lacks this method"))
+			}
+			return nil, stream.Err()
 		}
 		return receiveNext()
 	})

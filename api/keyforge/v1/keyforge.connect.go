@@ -89,6 +89,9 @@ const (
 	// KeyforgeServiceExportKeyProcedure is the fully-qualified name of the KeyforgeService's ExportKey
 	// RPC.
 	KeyforgeServiceExportKeyProcedure = "/keyforge.v1.KeyforgeService/ExportKey"
+	// KeyforgeServiceStreamKeyFileProcedure is the fully-qualified name of the KeyforgeService's
+	// StreamKeyFile RPC.
+	KeyforgeServiceStreamKeyFileProcedure = "/keyforge.v1.KeyforgeService/StreamKeyFile"
 	// KeyforgeServiceExportLedgerProcedure is the fully-qualified name of the KeyforgeService's
 	// ExportLedger RPC.
 	KeyforgeServiceExportLedgerProcedure = "/keyforge.v1.KeyforgeService/ExportLedger"
@@ -158,8 +161,10 @@ type KeyforgeServiceClient interface {
 	GetCredentials(context.Context, *GetCredentialsRequest) (*GetCredentialsResponse, error)
 	// Returns the self-contained evidence file of one verdict.
 	ExportEvidence(context.Context, *ExportEvidenceRequest) (*ExportEvidenceResponse, error)
-	// Returns the self-contained file of one key, with all its generations.
+	// Returns the self-contained file of one key, with all its generations. Refuses one above 48 MiB.
 	ExportKey(context.Context, *ExportKeyRequest) (*ExportKeyResponse, error)
+	// Streams the file of ExportKey, at any size.
+	StreamKeyFile(context.Context, *StreamKeyFileRequest) (*connect.ServerStreamForClient[StreamKeyFileResponse], error)
 	// Streams the ledger export file.
 	ExportLedger(context.Context, *ExportLedgerRequest) (*connect.ServerStreamForClient[ExportLedgerResponse], error)
 	// Reports the state of the cluster. Also answers without a quorum.
@@ -313,6 +318,12 @@ func NewKeyforgeServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(keyforgeServiceMethods.ByName("ExportKey")),
 			connect.WithClientOptions(opts...),
 		),
+		streamKeyFile: connect.NewClient[StreamKeyFileRequest, StreamKeyFileResponse](
+			httpClient,
+			baseURL+KeyforgeServiceStreamKeyFileProcedure,
+			connect.WithSchema(keyforgeServiceMethods.ByName("StreamKeyFile")),
+			connect.WithClientOptions(opts...),
+		),
 		exportLedger: connect.NewClient[ExportLedgerRequest, ExportLedgerResponse](
 			httpClient,
 			baseURL+KeyforgeServiceExportLedgerProcedure,
@@ -392,6 +403,7 @@ type keyforgeServiceClient struct {
 	getCredentials     *connect.Client[GetCredentialsRequest, GetCredentialsResponse]
 	exportEvidence     *connect.Client[ExportEvidenceRequest, ExportEvidenceResponse]
 	exportKey          *connect.Client[ExportKeyRequest, ExportKeyResponse]
+	streamKeyFile      *connect.Client[StreamKeyFileRequest, StreamKeyFileResponse]
 	exportLedger       *connect.Client[ExportLedgerRequest, ExportLedgerResponse]
 	getStatus          *connect.Client[GetStatusRequest, GetStatusResponse]
 	getSession         *connect.Client[GetSessionRequest, GetSessionResponse]
@@ -583,6 +595,11 @@ func (c *keyforgeServiceClient) ExportKey(ctx context.Context, req *ExportKeyReq
 	return nil, err
 }
 
+// StreamKeyFile calls keyforge.v1.KeyforgeService.StreamKeyFile.
+func (c *keyforgeServiceClient) StreamKeyFile(ctx context.Context, req *StreamKeyFileRequest) (*connect.ServerStreamForClient[StreamKeyFileResponse], error) {
+	return c.streamKeyFile.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // ExportLedger calls keyforge.v1.KeyforgeService.ExportLedger.
 func (c *keyforgeServiceClient) ExportLedger(ctx context.Context, req *ExportLedgerRequest) (*connect.ServerStreamForClient[ExportLedgerResponse], error) {
 	return c.exportLedger.CallServerStream(ctx, connect.NewRequest(req))
@@ -696,8 +713,10 @@ type KeyforgeServiceHandler interface {
 	GetCredentials(context.Context, *GetCredentialsRequest) (*GetCredentialsResponse, error)
 	// Returns the self-contained evidence file of one verdict.
 	ExportEvidence(context.Context, *ExportEvidenceRequest) (*ExportEvidenceResponse, error)
-	// Returns the self-contained file of one key, with all its generations.
+	// Returns the self-contained file of one key, with all its generations. Refuses one above 48 MiB.
 	ExportKey(context.Context, *ExportKeyRequest) (*ExportKeyResponse, error)
+	// Streams the file of ExportKey, at any size.
+	StreamKeyFile(context.Context, *StreamKeyFileRequest, *connect.ServerStream[StreamKeyFileResponse]) error
 	// Streams the ledger export file.
 	ExportLedger(context.Context, *ExportLedgerRequest, *connect.ServerStream[ExportLedgerResponse]) error
 	// Reports the state of the cluster. Also answers without a quorum.
@@ -847,6 +866,12 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 		connect.WithSchema(keyforgeServiceMethods.ByName("ExportKey")),
 		connect.WithHandlerOptions(opts...),
 	)
+	keyforgeServiceStreamKeyFileHandler := connect.NewServerStreamHandlerSimple(
+		KeyforgeServiceStreamKeyFileProcedure,
+		svc.StreamKeyFile,
+		connect.WithSchema(keyforgeServiceMethods.ByName("StreamKeyFile")),
+		connect.WithHandlerOptions(opts...),
+	)
 	keyforgeServiceExportLedgerHandler := connect.NewServerStreamHandlerSimple(
 		KeyforgeServiceExportLedgerProcedure,
 		svc.ExportLedger,
@@ -943,6 +968,8 @@ func NewKeyforgeServiceHandler(svc KeyforgeServiceHandler, opts ...connect.Handl
 			keyforgeServiceExportEvidenceHandler.ServeHTTP(w, r)
 		case KeyforgeServiceExportKeyProcedure:
 			keyforgeServiceExportKeyHandler.ServeHTTP(w, r)
+		case KeyforgeServiceStreamKeyFileProcedure:
+			keyforgeServiceStreamKeyFileHandler.ServeHTTP(w, r)
 		case KeyforgeServiceExportLedgerProcedure:
 			keyforgeServiceExportLedgerHandler.ServeHTTP(w, r)
 		case KeyforgeServiceGetStatusProcedure:
@@ -1048,6 +1075,10 @@ func (UnimplementedKeyforgeServiceHandler) ExportEvidence(context.Context, *Expo
 
 func (UnimplementedKeyforgeServiceHandler) ExportKey(context.Context, *ExportKeyRequest) (*ExportKeyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.ExportKey is not implemented"))
+}
+
+func (UnimplementedKeyforgeServiceHandler) StreamKeyFile(context.Context, *StreamKeyFileRequest, *connect.ServerStream[StreamKeyFileResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("keyforge.v1.KeyforgeService.StreamKeyFile is not implemented"))
 }
 
 func (UnimplementedKeyforgeServiceHandler) ExportLedger(context.Context, *ExportLedgerRequest, *connect.ServerStream[ExportLedgerResponse]) error {

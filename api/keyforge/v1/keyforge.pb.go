@@ -1884,6 +1884,112 @@ func (x *ExportKeyResponse) GetLedger() *LedgerProof {
 	return nil
 }
 
+type StreamKeyFileRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VaultId       string                 `protobuf:"bytes,1,opt,name=vault_id,json=vaultId,proto3" json:"vault_id,omitempty"`
+	Pin           *Pin                   `protobuf:"bytes,2,opt,name=pin,proto3" json:"pin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamKeyFileRequest) Reset() {
+	*x = StreamKeyFileRequest{}
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamKeyFileRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamKeyFileRequest) ProtoMessage() {}
+
+func (x *StreamKeyFileRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamKeyFileRequest.ProtoReflect.Descriptor instead.
+func (*StreamKeyFileRequest) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *StreamKeyFileRequest) GetVaultId() string {
+	if x != nil {
+		return x.VaultId
+	}
+	return ""
+}
+
+func (x *StreamKeyFileRequest) GetPin() *Pin {
+	if x != nil {
+		return x.Pin
+	}
+	return nil
+}
+
+type StreamKeyFileResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The concatenated chunks are the input for `keyforge-verify key`.
+	Chunk []byte `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// Set in the first message only.
+	Ledger        *LedgerProof `protobuf:"bytes,2,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamKeyFileResponse) Reset() {
+	*x = StreamKeyFileResponse{}
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamKeyFileResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamKeyFileResponse) ProtoMessage() {}
+
+func (x *StreamKeyFileResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamKeyFileResponse.ProtoReflect.Descriptor instead.
+func (*StreamKeyFileResponse) Descriptor() ([]byte, []int) {
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *StreamKeyFileResponse) GetChunk() []byte {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+func (x *StreamKeyFileResponse) GetLedger() *LedgerProof {
+	if x != nil {
+		return x.Ledger
+	}
+	return nil
+}
+
 type ExportLedgerRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pin   *Pin                   `protobuf:"bytes,1,opt,name=pin,proto3" json:"pin,omitempty"`
@@ -1895,7 +2001,7 @@ type ExportLedgerRequest struct {
 
 func (x *ExportLedgerRequest) Reset() {
 	*x = ExportLedgerRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[28]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +2013,7 @@ func (x *ExportLedgerRequest) String() string {
 func (*ExportLedgerRequest) ProtoMessage() {}
 
 func (x *ExportLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[28]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +2026,7 @@ func (x *ExportLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportLedgerRequest.ProtoReflect.Descriptor instead.
 func (*ExportLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{28}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExportLedgerRequest) GetPin() *Pin {
@@ -1949,7 +2055,7 @@ type ExportLedgerResponse struct {
 
 func (x *ExportLedgerResponse) Reset() {
 	*x = ExportLedgerResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[29]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2067,7 @@ func (x *ExportLedgerResponse) String() string {
 func (*ExportLedgerResponse) ProtoMessage() {}
 
 func (x *ExportLedgerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[29]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2080,7 @@ func (x *ExportLedgerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportLedgerResponse.ProtoReflect.Descriptor instead.
 func (*ExportLedgerResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{29}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExportLedgerResponse) GetChunk() []byte {
@@ -2004,7 +2110,7 @@ type SubmitAdminActionRequest struct {
 
 func (x *SubmitAdminActionRequest) Reset() {
 	*x = SubmitAdminActionRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[30]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2122,7 @@ func (x *SubmitAdminActionRequest) String() string {
 func (*SubmitAdminActionRequest) ProtoMessage() {}
 
 func (x *SubmitAdminActionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[30]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2135,7 @@ func (x *SubmitAdminActionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitAdminActionRequest.ProtoReflect.Descriptor instead.
 func (*SubmitAdminActionRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{30}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SubmitAdminActionRequest) GetAction() []byte {
@@ -2055,7 +2161,7 @@ type SubmitAdminActionResponse struct {
 
 func (x *SubmitAdminActionResponse) Reset() {
 	*x = SubmitAdminActionResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[31]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2173,7 @@ func (x *SubmitAdminActionResponse) String() string {
 func (*SubmitAdminActionResponse) ProtoMessage() {}
 
 func (x *SubmitAdminActionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[31]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2186,7 @@ func (x *SubmitAdminActionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitAdminActionResponse.ProtoReflect.Descriptor instead.
 func (*SubmitAdminActionResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{31}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SubmitAdminActionResponse) GetLedgerIndex() uint64 {
@@ -2099,7 +2205,7 @@ type BackUpRefereeRequest struct {
 
 func (x *BackUpRefereeRequest) Reset() {
 	*x = BackUpRefereeRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[32]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2217,7 @@ func (x *BackUpRefereeRequest) String() string {
 func (*BackUpRefereeRequest) ProtoMessage() {}
 
 func (x *BackUpRefereeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[32]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2230,7 @@ func (x *BackUpRefereeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackUpRefereeRequest.ProtoReflect.Descriptor instead.
 func (*BackUpRefereeRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{32}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BackUpRefereeRequest) GetPin() *Pin {
@@ -2146,7 +2252,7 @@ type BackUpRefereeResponse struct {
 
 func (x *BackUpRefereeResponse) Reset() {
 	*x = BackUpRefereeResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[33]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2264,7 @@ func (x *BackUpRefereeResponse) String() string {
 func (*BackUpRefereeResponse) ProtoMessage() {}
 
 func (x *BackUpRefereeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[33]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2277,7 @@ func (x *BackUpRefereeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackUpRefereeResponse.ProtoReflect.Descriptor instead.
 func (*BackUpRefereeResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{33}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BackUpRefereeResponse) GetChunk() []byte {
@@ -2207,7 +2313,7 @@ type RecoverReplicaRequest struct {
 
 func (x *RecoverReplicaRequest) Reset() {
 	*x = RecoverReplicaRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[34]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2325,7 @@ func (x *RecoverReplicaRequest) String() string {
 func (*RecoverReplicaRequest) ProtoMessage() {}
 
 func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[34]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2338,7 @@ func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{34}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RecoverReplicaRequest) GetIntact() []string {
@@ -2278,7 +2384,7 @@ type RecoverReplicaResponse struct {
 
 func (x *RecoverReplicaResponse) Reset() {
 	*x = RecoverReplicaResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[35]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2396,7 @@ func (x *RecoverReplicaResponse) String() string {
 func (*RecoverReplicaResponse) ProtoMessage() {}
 
 func (x *RecoverReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[35]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +2409,7 @@ func (x *RecoverReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaResponse.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{35}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{37}
 }
 
 type TransferLeaderRequest struct {
@@ -2318,7 +2424,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[36]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2436,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[36]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2449,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{36}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TransferLeaderRequest) GetTarget() string {
@@ -2369,7 +2475,7 @@ type TransferLeaderResponse struct {
 
 func (x *TransferLeaderResponse) Reset() {
 	*x = TransferLeaderResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[37]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2487,7 @@ func (x *TransferLeaderResponse) String() string {
 func (*TransferLeaderResponse) ProtoMessage() {}
 
 func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[37]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2500,7 @@ func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{37}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *TransferLeaderResponse) GetLeader() string {
@@ -2412,7 +2518,7 @@ type ListMissingKeysRequest struct {
 
 func (x *ListMissingKeysRequest) Reset() {
 	*x = ListMissingKeysRequest{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[38]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2530,7 @@ func (x *ListMissingKeysRequest) String() string {
 func (*ListMissingKeysRequest) ProtoMessage() {}
 
 func (x *ListMissingKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[38]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2543,7 @@ func (x *ListMissingKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMissingKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListMissingKeysRequest) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{38}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{40}
 }
 
 type ListMissingKeysResponse struct {
@@ -2471,7 +2577,7 @@ type ListMissingKeysResponse struct {
 
 func (x *ListMissingKeysResponse) Reset() {
 	*x = ListMissingKeysResponse{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[39]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2589,7 @@ func (x *ListMissingKeysResponse) String() string {
 func (*ListMissingKeysResponse) ProtoMessage() {}
 
 func (x *ListMissingKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[39]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2602,7 @@ func (x *ListMissingKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMissingKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListMissingKeysResponse) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{39}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListMissingKeysResponse) GetKeys() []*MissingKey {
@@ -2590,7 +2696,7 @@ type MissingRecord struct {
 
 func (x *MissingRecord) Reset() {
 	*x = MissingRecord{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[40]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2708,7 @@ func (x *MissingRecord) String() string {
 func (*MissingRecord) ProtoMessage() {}
 
 func (x *MissingRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[40]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2721,7 @@ func (x *MissingRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingRecord.ProtoReflect.Descriptor instead.
 func (*MissingRecord) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{40}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MissingRecord) GetLedgerIndex() uint64 {
@@ -2656,7 +2762,7 @@ type MissingKey struct {
 
 func (x *MissingKey) Reset() {
 	*x = MissingKey{}
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[41]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2774,7 @@ func (x *MissingKey) String() string {
 func (*MissingKey) ProtoMessage() {}
 
 func (x *MissingKey) ProtoReflect() protoreflect.Message {
-	mi := &file_keyforge_v1_keyforge_proto_msgTypes[41]
+	mi := &file_keyforge_v1_keyforge_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2787,7 @@ func (x *MissingKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingKey.ProtoReflect.Descriptor instead.
 func (*MissingKey) Descriptor() ([]byte, []int) {
-	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{41}
+	return file_keyforge_v1_keyforge_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MissingKey) GetPublicKey() string {
@@ -2859,6 +2965,12 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x03pin\x18\x02 \x01(\v2\x10.keyforge.v1.PinR\x03pin\"Y\n" +
 	"\x11ExportKeyResponse\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\tR\x04file\x120\n" +
+	"\x06ledger\x18\x02 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"U\n" +
+	"\x14StreamKeyFileRequest\x12\x19\n" +
+	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12\"\n" +
+	"\x03pin\x18\x02 \x01(\v2\x10.keyforge.v1.PinR\x03pin\"_\n" +
+	"\x15StreamKeyFileResponse\x12\x14\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk\x120\n" +
 	"\x06ledger\x18\x02 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"m\n" +
 	"\x13ExportLedgerRequest\x12\"\n" +
 	"\x03pin\x18\x01 \x01(\v2\x10.keyforge.v1.PinR\x03pin\x122\n" +
@@ -2924,7 +3036,7 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x19HOLDER_RESULT_NO_RESPONSE\x10\x02\x12\x18\n" +
 	"\x14HOLDER_RESULT_FAILED\x10\x03\x12\x19\n" +
 	"\x15HOLDER_RESULT_EJECTED\x10\x04\x12\x19\n" +
-	"\x15HOLDER_RESULT_RETIRED\x10\x052\xa1\x13\n" +
+	"\x15HOLDER_RESULT_RETIRED\x10\x052\xfb\x13\n" +
 	"\x0fKeyforgeService\x12J\n" +
 	"\tCreateKey\x12\x1d.keyforge.v1.CreateKeyRequest\x1a\x1e.keyforge.v1.CreateKeyResponse\x12A\n" +
 	"\x06GetKey\x12\x1a.keyforge.v1.GetKeyRequest\x1a\x1b.keyforge.v1.GetKeyResponse\x12D\n" +
@@ -2947,7 +3059,8 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\fListVerdicts\x12 .keyforge.v1.ListVerdictsRequest\x1a!.keyforge.v1.ListVerdictsResponse\x12Y\n" +
 	"\x0eGetCredentials\x12\".keyforge.v1.GetCredentialsRequest\x1a#.keyforge.v1.GetCredentialsResponse\x12Y\n" +
 	"\x0eExportEvidence\x12\".keyforge.v1.ExportEvidenceRequest\x1a#.keyforge.v1.ExportEvidenceResponse\x12J\n" +
-	"\tExportKey\x12\x1d.keyforge.v1.ExportKeyRequest\x1a\x1e.keyforge.v1.ExportKeyResponse\x12U\n" +
+	"\tExportKey\x12\x1d.keyforge.v1.ExportKeyRequest\x1a\x1e.keyforge.v1.ExportKeyResponse\x12X\n" +
+	"\rStreamKeyFile\x12!.keyforge.v1.StreamKeyFileRequest\x1a\".keyforge.v1.StreamKeyFileResponse0\x01\x12U\n" +
 	"\fExportLedger\x12 .keyforge.v1.ExportLedgerRequest\x1a!.keyforge.v1.ExportLedgerResponse0\x01\x12J\n" +
 	"\tGetStatus\x12\x1d.keyforge.v1.GetStatusRequest\x1a\x1e.keyforge.v1.GetStatusResponse\x12M\n" +
 	"\n" +
@@ -2972,7 +3085,7 @@ func file_keyforge_v1_keyforge_proto_rawDescGZIP() []byte {
 }
 
 var file_keyforge_v1_keyforge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keyforge_v1_keyforge_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_keyforge_v1_keyforge_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_keyforge_v1_keyforge_proto_goTypes = []any{
 	(HolderResult)(0),                  // 0: keyforge.v1.HolderResult
 	(*Key)(nil),                        // 1: keyforge.v1.Key
@@ -3003,162 +3116,168 @@ var file_keyforge_v1_keyforge_proto_goTypes = []any{
 	(*ExportEvidenceResponse)(nil),     // 26: keyforge.v1.ExportEvidenceResponse
 	(*ExportKeyRequest)(nil),           // 27: keyforge.v1.ExportKeyRequest
 	(*ExportKeyResponse)(nil),          // 28: keyforge.v1.ExportKeyResponse
-	(*ExportLedgerRequest)(nil),        // 29: keyforge.v1.ExportLedgerRequest
-	(*ExportLedgerResponse)(nil),       // 30: keyforge.v1.ExportLedgerResponse
-	(*SubmitAdminActionRequest)(nil),   // 31: keyforge.v1.SubmitAdminActionRequest
-	(*SubmitAdminActionResponse)(nil),  // 32: keyforge.v1.SubmitAdminActionResponse
-	(*BackUpRefereeRequest)(nil),       // 33: keyforge.v1.BackUpRefereeRequest
-	(*BackUpRefereeResponse)(nil),      // 34: keyforge.v1.BackUpRefereeResponse
-	(*RecoverReplicaRequest)(nil),      // 35: keyforge.v1.RecoverReplicaRequest
-	(*RecoverReplicaResponse)(nil),     // 36: keyforge.v1.RecoverReplicaResponse
-	(*TransferLeaderRequest)(nil),      // 37: keyforge.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil),     // 38: keyforge.v1.TransferLeaderResponse
-	(*ListMissingKeysRequest)(nil),     // 39: keyforge.v1.ListMissingKeysRequest
-	(*ListMissingKeysResponse)(nil),    // 40: keyforge.v1.ListMissingKeysResponse
-	(*MissingRecord)(nil),              // 41: keyforge.v1.MissingRecord
-	(*MissingKey)(nil),                 // 42: keyforge.v1.MissingKey
-	(*Pin)(nil),                        // 43: keyforge.v1.Pin
-	(*KeyCertificate)(nil),             // 44: keyforge.v1.KeyCertificate
-	(*LedgerProof)(nil),                // 45: keyforge.v1.LedgerProof
-	(*SpendingSignature)(nil),          // 46: keyforge.v1.SpendingSignature
-	(*ProvedEntry)(nil),                // 47: keyforge.v1.ProvedEntry
-	(*GetVaultRequest)(nil),            // 48: keyforge.v1.GetVaultRequest
-	(*GetAddressRequest)(nil),          // 49: keyforge.v1.GetAddressRequest
-	(*CloseKeyRequest)(nil),            // 50: keyforge.v1.CloseKeyRequest
-	(*SignRequest)(nil),                // 51: keyforge.v1.SignRequest
-	(*AuthorizeExportRequest)(nil),     // 52: keyforge.v1.AuthorizeExportRequest
-	(*ListAuditEventsRequest)(nil),     // 53: keyforge.v1.ListAuditEventsRequest
-	(*GetSpendingKeyRequest)(nil),      // 54: keyforge.v1.GetSpendingKeyRequest
-	(*EnrollSpendingKeyRequest)(nil),   // 55: keyforge.v1.EnrollSpendingKeyRequest
-	(*CancelEnrollmentRequest)(nil),    // 56: keyforge.v1.CancelEnrollmentRequest
-	(*ReplaceSpendingKeyRequest)(nil),  // 57: keyforge.v1.ReplaceSpendingKeyRequest
-	(*GetStatusRequest)(nil),           // 58: keyforge.v1.GetStatusRequest
-	(*GetSessionRequest)(nil),          // 59: keyforge.v1.GetSessionRequest
-	(*ReadArchivePageRequest)(nil),     // 60: keyforge.v1.ReadArchivePageRequest
-	(*GetVaultResponse)(nil),           // 61: keyforge.v1.GetVaultResponse
-	(*GetAddressResponse)(nil),         // 62: keyforge.v1.GetAddressResponse
-	(*CloseKeyResponse)(nil),           // 63: keyforge.v1.CloseKeyResponse
-	(*SignResponse)(nil),               // 64: keyforge.v1.SignResponse
-	(*AuthorizeExportResponse)(nil),    // 65: keyforge.v1.AuthorizeExportResponse
-	(*ListAuditEventsResponse)(nil),    // 66: keyforge.v1.ListAuditEventsResponse
-	(*GetSpendingKeyResponse)(nil),     // 67: keyforge.v1.GetSpendingKeyResponse
-	(*EnrollSpendingKeyResponse)(nil),  // 68: keyforge.v1.EnrollSpendingKeyResponse
-	(*CancelEnrollmentResponse)(nil),   // 69: keyforge.v1.CancelEnrollmentResponse
-	(*ReplaceSpendingKeyResponse)(nil), // 70: keyforge.v1.ReplaceSpendingKeyResponse
-	(*GetStatusResponse)(nil),          // 71: keyforge.v1.GetStatusResponse
-	(*GetSessionResponse)(nil),         // 72: keyforge.v1.GetSessionResponse
-	(*ReadArchivePageResponse)(nil),    // 73: keyforge.v1.ReadArchivePageResponse
+	(*StreamKeyFileRequest)(nil),       // 29: keyforge.v1.StreamKeyFileRequest
+	(*StreamKeyFileResponse)(nil),      // 30: keyforge.v1.StreamKeyFileResponse
+	(*ExportLedgerRequest)(nil),        // 31: keyforge.v1.ExportLedgerRequest
+	(*ExportLedgerResponse)(nil),       // 32: keyforge.v1.ExportLedgerResponse
+	(*SubmitAdminActionRequest)(nil),   // 33: keyforge.v1.SubmitAdminActionRequest
+	(*SubmitAdminActionResponse)(nil),  // 34: keyforge.v1.SubmitAdminActionResponse
+	(*BackUpRefereeRequest)(nil),       // 35: keyforge.v1.BackUpRefereeRequest
+	(*BackUpRefereeResponse)(nil),      // 36: keyforge.v1.BackUpRefereeResponse
+	(*RecoverReplicaRequest)(nil),      // 37: keyforge.v1.RecoverReplicaRequest
+	(*RecoverReplicaResponse)(nil),     // 38: keyforge.v1.RecoverReplicaResponse
+	(*TransferLeaderRequest)(nil),      // 39: keyforge.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil),     // 40: keyforge.v1.TransferLeaderResponse
+	(*ListMissingKeysRequest)(nil),     // 41: keyforge.v1.ListMissingKeysRequest
+	(*ListMissingKeysResponse)(nil),    // 42: keyforge.v1.ListMissingKeysResponse
+	(*MissingRecord)(nil),              // 43: keyforge.v1.MissingRecord
+	(*MissingKey)(nil),                 // 44: keyforge.v1.MissingKey
+	(*Pin)(nil),                        // 45: keyforge.v1.Pin
+	(*KeyCertificate)(nil),             // 46: keyforge.v1.KeyCertificate
+	(*LedgerProof)(nil),                // 47: keyforge.v1.LedgerProof
+	(*SpendingSignature)(nil),          // 48: keyforge.v1.SpendingSignature
+	(*ProvedEntry)(nil),                // 49: keyforge.v1.ProvedEntry
+	(*GetVaultRequest)(nil),            // 50: keyforge.v1.GetVaultRequest
+	(*GetAddressRequest)(nil),          // 51: keyforge.v1.GetAddressRequest
+	(*CloseKeyRequest)(nil),            // 52: keyforge.v1.CloseKeyRequest
+	(*SignRequest)(nil),                // 53: keyforge.v1.SignRequest
+	(*AuthorizeExportRequest)(nil),     // 54: keyforge.v1.AuthorizeExportRequest
+	(*ListAuditEventsRequest)(nil),     // 55: keyforge.v1.ListAuditEventsRequest
+	(*GetSpendingKeyRequest)(nil),      // 56: keyforge.v1.GetSpendingKeyRequest
+	(*EnrollSpendingKeyRequest)(nil),   // 57: keyforge.v1.EnrollSpendingKeyRequest
+	(*CancelEnrollmentRequest)(nil),    // 58: keyforge.v1.CancelEnrollmentRequest
+	(*ReplaceSpendingKeyRequest)(nil),  // 59: keyforge.v1.ReplaceSpendingKeyRequest
+	(*GetStatusRequest)(nil),           // 60: keyforge.v1.GetStatusRequest
+	(*GetSessionRequest)(nil),          // 61: keyforge.v1.GetSessionRequest
+	(*ReadArchivePageRequest)(nil),     // 62: keyforge.v1.ReadArchivePageRequest
+	(*GetVaultResponse)(nil),           // 63: keyforge.v1.GetVaultResponse
+	(*GetAddressResponse)(nil),         // 64: keyforge.v1.GetAddressResponse
+	(*CloseKeyResponse)(nil),           // 65: keyforge.v1.CloseKeyResponse
+	(*SignResponse)(nil),               // 66: keyforge.v1.SignResponse
+	(*AuthorizeExportResponse)(nil),    // 67: keyforge.v1.AuthorizeExportResponse
+	(*ListAuditEventsResponse)(nil),    // 68: keyforge.v1.ListAuditEventsResponse
+	(*GetSpendingKeyResponse)(nil),     // 69: keyforge.v1.GetSpendingKeyResponse
+	(*EnrollSpendingKeyResponse)(nil),  // 70: keyforge.v1.EnrollSpendingKeyResponse
+	(*CancelEnrollmentResponse)(nil),   // 71: keyforge.v1.CancelEnrollmentResponse
+	(*ReplaceSpendingKeyResponse)(nil), // 72: keyforge.v1.ReplaceSpendingKeyResponse
+	(*GetStatusResponse)(nil),          // 73: keyforge.v1.GetStatusResponse
+	(*GetSessionResponse)(nil),         // 74: keyforge.v1.GetSessionResponse
+	(*ReadArchivePageResponse)(nil),    // 75: keyforge.v1.ReadArchivePageResponse
 }
 var file_keyforge_v1_keyforge_proto_depIdxs = []int32{
 	2,  // 0: keyforge.v1.CreateKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	43, // 1: keyforge.v1.CreateKeyRequest.pin:type_name -> keyforge.v1.Pin
+	45, // 1: keyforge.v1.CreateKeyRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 2: keyforge.v1.CreateKeyResponse.key:type_name -> keyforge.v1.Key
-	44, // 3: keyforge.v1.CreateKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	45, // 4: keyforge.v1.CreateKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	46, // 3: keyforge.v1.CreateKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	47, // 4: keyforge.v1.CreateKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	2,  // 5: keyforge.v1.GetKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	43, // 6: keyforge.v1.GetKeyRequest.pin:type_name -> keyforge.v1.Pin
+	45, // 6: keyforge.v1.GetKeyRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 7: keyforge.v1.GetKeyResponse.key:type_name -> keyforge.v1.Key
-	44, // 8: keyforge.v1.GetKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	45, // 9: keyforge.v1.GetKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	46, // 8: keyforge.v1.GetKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	47, // 9: keyforge.v1.GetKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	8,  // 10: keyforge.v1.GetKeysRequest.lookups:type_name -> keyforge.v1.KeyLookup
-	43, // 11: keyforge.v1.GetKeysRequest.pin:type_name -> keyforge.v1.Pin
+	45, // 11: keyforge.v1.GetKeysRequest.pin:type_name -> keyforge.v1.Pin
 	2,  // 12: keyforge.v1.KeyLookup.query:type_name -> keyforge.v1.KeyQuery
 	10, // 13: keyforge.v1.GetKeysResponse.results:type_name -> keyforge.v1.KeyResult
-	45, // 14: keyforge.v1.GetKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	47, // 14: keyforge.v1.GetKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	1,  // 15: keyforge.v1.KeyResult.key:type_name -> keyforge.v1.Key
-	44, // 16: keyforge.v1.KeyResult.certificate:type_name -> keyforge.v1.KeyCertificate
-	43, // 17: keyforge.v1.ListKeysRequest.pin:type_name -> keyforge.v1.Pin
+	46, // 16: keyforge.v1.KeyResult.certificate:type_name -> keyforge.v1.KeyCertificate
+	45, // 17: keyforge.v1.ListKeysRequest.pin:type_name -> keyforge.v1.Pin
 	1,  // 18: keyforge.v1.ListKeysResponse.keys:type_name -> keyforge.v1.Key
-	44, // 19: keyforge.v1.ListKeysResponse.certificates:type_name -> keyforge.v1.KeyCertificate
-	45, // 20: keyforge.v1.ListKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	46, // 19: keyforge.v1.ListKeysResponse.certificates:type_name -> keyforge.v1.KeyCertificate
+	47, // 20: keyforge.v1.ListKeysResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	2,  // 21: keyforge.v1.ReshareKeyRequest.query:type_name -> keyforge.v1.KeyQuery
-	43, // 22: keyforge.v1.ReshareKeyRequest.pin:type_name -> keyforge.v1.Pin
+	45, // 22: keyforge.v1.ReshareKeyRequest.pin:type_name -> keyforge.v1.Pin
 	14, // 23: keyforge.v1.ReshareKeyRequest.redraw:type_name -> keyforge.v1.RedrawAuthorization
-	46, // 24: keyforge.v1.RedrawAuthorization.approval:type_name -> keyforge.v1.SpendingSignature
+	48, // 24: keyforge.v1.RedrawAuthorization.approval:type_name -> keyforge.v1.SpendingSignature
 	1,  // 25: keyforge.v1.ReshareKeyResponse.key:type_name -> keyforge.v1.Key
-	44, // 26: keyforge.v1.ReshareKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
-	45, // 27: keyforge.v1.ReshareKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	46, // 26: keyforge.v1.ReshareKeyResponse.certificate:type_name -> keyforge.v1.KeyCertificate
+	47, // 27: keyforge.v1.ReshareKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	18, // 28: keyforge.v1.CheckKeyResponse.holders:type_name -> keyforge.v1.Holder
 	0,  // 29: keyforge.v1.Holder.result:type_name -> keyforge.v1.HolderResult
-	47, // 30: keyforge.v1.Verdict.conviction:type_name -> keyforge.v1.ProvedEntry
-	43, // 31: keyforge.v1.ListVerdictsRequest.pin:type_name -> keyforge.v1.Pin
+	49, // 30: keyforge.v1.Verdict.conviction:type_name -> keyforge.v1.ProvedEntry
+	45, // 31: keyforge.v1.ListVerdictsRequest.pin:type_name -> keyforge.v1.Pin
 	19, // 32: keyforge.v1.ListVerdictsResponse.verdicts:type_name -> keyforge.v1.Verdict
-	45, // 33: keyforge.v1.ListVerdictsResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	47, // 33: keyforge.v1.ListVerdictsResponse.ledger:type_name -> keyforge.v1.LedgerProof
 	22, // 34: keyforge.v1.GetCredentialsRequest.ids:type_name -> keyforge.v1.CredentialID
-	43, // 35: keyforge.v1.ExportEvidenceRequest.pin:type_name -> keyforge.v1.Pin
-	45, // 36: keyforge.v1.ExportEvidenceResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	43, // 37: keyforge.v1.ExportKeyRequest.pin:type_name -> keyforge.v1.Pin
-	45, // 38: keyforge.v1.ExportKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	43, // 39: keyforge.v1.ExportLedgerRequest.pin:type_name -> keyforge.v1.Pin
-	45, // 40: keyforge.v1.ExportLedgerResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	43, // 41: keyforge.v1.BackUpRefereeRequest.pin:type_name -> keyforge.v1.Pin
-	45, // 42: keyforge.v1.BackUpRefereeResponse.ledger:type_name -> keyforge.v1.LedgerProof
-	42, // 43: keyforge.v1.ListMissingKeysResponse.keys:type_name -> keyforge.v1.MissingKey
-	42, // 44: keyforge.v1.ListMissingKeysResponse.closed_vaults:type_name -> keyforge.v1.MissingKey
-	41, // 45: keyforge.v1.ListMissingKeysResponse.records:type_name -> keyforge.v1.MissingRecord
-	3,  // 46: keyforge.v1.KeyforgeService.CreateKey:input_type -> keyforge.v1.CreateKeyRequest
-	5,  // 47: keyforge.v1.KeyforgeService.GetKey:input_type -> keyforge.v1.GetKeyRequest
-	7,  // 48: keyforge.v1.KeyforgeService.GetKeys:input_type -> keyforge.v1.GetKeysRequest
-	11, // 49: keyforge.v1.KeyforgeService.ListKeys:input_type -> keyforge.v1.ListKeysRequest
-	13, // 50: keyforge.v1.KeyforgeService.ReshareKey:input_type -> keyforge.v1.ReshareKeyRequest
-	16, // 51: keyforge.v1.KeyforgeService.CheckKey:input_type -> keyforge.v1.CheckKeyRequest
-	48, // 52: keyforge.v1.KeyforgeService.GetVault:input_type -> keyforge.v1.GetVaultRequest
-	49, // 53: keyforge.v1.KeyforgeService.GetAddress:input_type -> keyforge.v1.GetAddressRequest
-	50, // 54: keyforge.v1.KeyforgeService.CloseKey:input_type -> keyforge.v1.CloseKeyRequest
-	51, // 55: keyforge.v1.KeyforgeService.Sign:input_type -> keyforge.v1.SignRequest
-	52, // 56: keyforge.v1.KeyforgeService.AuthorizeExport:input_type -> keyforge.v1.AuthorizeExportRequest
-	53, // 57: keyforge.v1.KeyforgeService.ListAuditEvents:input_type -> keyforge.v1.ListAuditEventsRequest
-	54, // 58: keyforge.v1.KeyforgeService.GetSpendingKey:input_type -> keyforge.v1.GetSpendingKeyRequest
-	55, // 59: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
-	56, // 60: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
-	57, // 61: keyforge.v1.KeyforgeService.ReplaceSpendingKey:input_type -> keyforge.v1.ReplaceSpendingKeyRequest
-	20, // 62: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
-	23, // 63: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
-	25, // 64: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
-	27, // 65: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
-	29, // 66: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
-	58, // 67: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
-	59, // 68: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
-	31, // 69: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
-	33, // 70: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
-	60, // 71: keyforge.v1.KeyforgeService.ReadArchivePage:input_type -> keyforge.v1.ReadArchivePageRequest
-	35, // 72: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
-	37, // 73: keyforge.v1.KeyforgeService.TransferLeader:input_type -> keyforge.v1.TransferLeaderRequest
-	39, // 74: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
-	4,  // 75: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
-	6,  // 76: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
-	9,  // 77: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
-	12, // 78: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
-	15, // 79: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
-	17, // 80: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
-	61, // 81: keyforge.v1.KeyforgeService.GetVault:output_type -> keyforge.v1.GetVaultResponse
-	62, // 82: keyforge.v1.KeyforgeService.GetAddress:output_type -> keyforge.v1.GetAddressResponse
-	63, // 83: keyforge.v1.KeyforgeService.CloseKey:output_type -> keyforge.v1.CloseKeyResponse
-	64, // 84: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
-	65, // 85: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
-	66, // 86: keyforge.v1.KeyforgeService.ListAuditEvents:output_type -> keyforge.v1.ListAuditEventsResponse
-	67, // 87: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
-	68, // 88: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
-	69, // 89: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
-	70, // 90: keyforge.v1.KeyforgeService.ReplaceSpendingKey:output_type -> keyforge.v1.ReplaceSpendingKeyResponse
-	21, // 91: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
-	24, // 92: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
-	26, // 93: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
-	28, // 94: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
-	30, // 95: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
-	71, // 96: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
-	72, // 97: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
-	32, // 98: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
-	34, // 99: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
-	73, // 100: keyforge.v1.KeyforgeService.ReadArchivePage:output_type -> keyforge.v1.ReadArchivePageResponse
-	36, // 101: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
-	38, // 102: keyforge.v1.KeyforgeService.TransferLeader:output_type -> keyforge.v1.TransferLeaderResponse
-	40, // 103: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
-	75, // [75:104] is the sub-list for method output_type
-	46, // [46:75] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	45, // 35: keyforge.v1.ExportEvidenceRequest.pin:type_name -> keyforge.v1.Pin
+	47, // 36: keyforge.v1.ExportEvidenceResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	45, // 37: keyforge.v1.ExportKeyRequest.pin:type_name -> keyforge.v1.Pin
+	47, // 38: keyforge.v1.ExportKeyResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	45, // 39: keyforge.v1.StreamKeyFileRequest.pin:type_name -> keyforge.v1.Pin
+	47, // 40: keyforge.v1.StreamKeyFileResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	45, // 41: keyforge.v1.ExportLedgerRequest.pin:type_name -> keyforge.v1.Pin
+	47, // 42: keyforge.v1.ExportLedgerResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	45, // 43: keyforge.v1.BackUpRefereeRequest.pin:type_name -> keyforge.v1.Pin
+	47, // 44: keyforge.v1.BackUpRefereeResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	44, // 45: keyforge.v1.ListMissingKeysResponse.keys:type_name -> keyforge.v1.MissingKey
+	44, // 46: keyforge.v1.ListMissingKeysResponse.closed_vaults:type_name -> keyforge.v1.MissingKey
+	43, // 47: keyforge.v1.ListMissingKeysResponse.records:type_name -> keyforge.v1.MissingRecord
+	3,  // 48: keyforge.v1.KeyforgeService.CreateKey:input_type -> keyforge.v1.CreateKeyRequest
+	5,  // 49: keyforge.v1.KeyforgeService.GetKey:input_type -> keyforge.v1.GetKeyRequest
+	7,  // 50: keyforge.v1.KeyforgeService.GetKeys:input_type -> keyforge.v1.GetKeysRequest
+	11, // 51: keyforge.v1.KeyforgeService.ListKeys:input_type -> keyforge.v1.ListKeysRequest
+	13, // 52: keyforge.v1.KeyforgeService.ReshareKey:input_type -> keyforge.v1.ReshareKeyRequest
+	16, // 53: keyforge.v1.KeyforgeService.CheckKey:input_type -> keyforge.v1.CheckKeyRequest
+	50, // 54: keyforge.v1.KeyforgeService.GetVault:input_type -> keyforge.v1.GetVaultRequest
+	51, // 55: keyforge.v1.KeyforgeService.GetAddress:input_type -> keyforge.v1.GetAddressRequest
+	52, // 56: keyforge.v1.KeyforgeService.CloseKey:input_type -> keyforge.v1.CloseKeyRequest
+	53, // 57: keyforge.v1.KeyforgeService.Sign:input_type -> keyforge.v1.SignRequest
+	54, // 58: keyforge.v1.KeyforgeService.AuthorizeExport:input_type -> keyforge.v1.AuthorizeExportRequest
+	55, // 59: keyforge.v1.KeyforgeService.ListAuditEvents:input_type -> keyforge.v1.ListAuditEventsRequest
+	56, // 60: keyforge.v1.KeyforgeService.GetSpendingKey:input_type -> keyforge.v1.GetSpendingKeyRequest
+	57, // 61: keyforge.v1.KeyforgeService.EnrollSpendingKey:input_type -> keyforge.v1.EnrollSpendingKeyRequest
+	58, // 62: keyforge.v1.KeyforgeService.CancelEnrollment:input_type -> keyforge.v1.CancelEnrollmentRequest
+	59, // 63: keyforge.v1.KeyforgeService.ReplaceSpendingKey:input_type -> keyforge.v1.ReplaceSpendingKeyRequest
+	20, // 64: keyforge.v1.KeyforgeService.ListVerdicts:input_type -> keyforge.v1.ListVerdictsRequest
+	23, // 65: keyforge.v1.KeyforgeService.GetCredentials:input_type -> keyforge.v1.GetCredentialsRequest
+	25, // 66: keyforge.v1.KeyforgeService.ExportEvidence:input_type -> keyforge.v1.ExportEvidenceRequest
+	27, // 67: keyforge.v1.KeyforgeService.ExportKey:input_type -> keyforge.v1.ExportKeyRequest
+	29, // 68: keyforge.v1.KeyforgeService.StreamKeyFile:input_type -> keyforge.v1.StreamKeyFileRequest
+	31, // 69: keyforge.v1.KeyforgeService.ExportLedger:input_type -> keyforge.v1.ExportLedgerRequest
+	60, // 70: keyforge.v1.KeyforgeService.GetStatus:input_type -> keyforge.v1.GetStatusRequest
+	61, // 71: keyforge.v1.KeyforgeService.GetSession:input_type -> keyforge.v1.GetSessionRequest
+	33, // 72: keyforge.v1.KeyforgeService.SubmitAdminAction:input_type -> keyforge.v1.SubmitAdminActionRequest
+	35, // 73: keyforge.v1.KeyforgeService.BackUpReferee:input_type -> keyforge.v1.BackUpRefereeRequest
+	62, // 74: keyforge.v1.KeyforgeService.ReadArchivePage:input_type -> keyforge.v1.ReadArchivePageRequest
+	37, // 75: keyforge.v1.KeyforgeService.RecoverReplica:input_type -> keyforge.v1.RecoverReplicaRequest
+	39, // 76: keyforge.v1.KeyforgeService.TransferLeader:input_type -> keyforge.v1.TransferLeaderRequest
+	41, // 77: keyforge.v1.KeyforgeService.ListMissingKeys:input_type -> keyforge.v1.ListMissingKeysRequest
+	4,  // 78: keyforge.v1.KeyforgeService.CreateKey:output_type -> keyforge.v1.CreateKeyResponse
+	6,  // 79: keyforge.v1.KeyforgeService.GetKey:output_type -> keyforge.v1.GetKeyResponse
+	9,  // 80: keyforge.v1.KeyforgeService.GetKeys:output_type -> keyforge.v1.GetKeysResponse
+	12, // 81: keyforge.v1.KeyforgeService.ListKeys:output_type -> keyforge.v1.ListKeysResponse
+	15, // 82: keyforge.v1.KeyforgeService.ReshareKey:output_type -> keyforge.v1.ReshareKeyResponse
+	17, // 83: keyforge.v1.KeyforgeService.CheckKey:output_type -> keyforge.v1.CheckKeyResponse
+	63, // 84: keyforge.v1.KeyforgeService.GetVault:output_type -> keyforge.v1.GetVaultResponse
+	64, // 85: keyforge.v1.KeyforgeService.GetAddress:output_type -> keyforge.v1.GetAddressResponse
+	65, // 86: keyforge.v1.KeyforgeService.CloseKey:output_type -> keyforge.v1.CloseKeyResponse
+	66, // 87: keyforge.v1.KeyforgeService.Sign:output_type -> keyforge.v1.SignResponse
+	67, // 88: keyforge.v1.KeyforgeService.AuthorizeExport:output_type -> keyforge.v1.AuthorizeExportResponse
+	68, // 89: keyforge.v1.KeyforgeService.ListAuditEvents:output_type -> keyforge.v1.ListAuditEventsResponse
+	69, // 90: keyforge.v1.KeyforgeService.GetSpendingKey:output_type -> keyforge.v1.GetSpendingKeyResponse
+	70, // 91: keyforge.v1.KeyforgeService.EnrollSpendingKey:output_type -> keyforge.v1.EnrollSpendingKeyResponse
+	71, // 92: keyforge.v1.KeyforgeService.CancelEnrollment:output_type -> keyforge.v1.CancelEnrollmentResponse
+	72, // 93: keyforge.v1.KeyforgeService.ReplaceSpendingKey:output_type -> keyforge.v1.ReplaceSpendingKeyResponse
+	21, // 94: keyforge.v1.KeyforgeService.ListVerdicts:output_type -> keyforge.v1.ListVerdictsResponse
+	24, // 95: keyforge.v1.KeyforgeService.GetCredentials:output_type -> keyforge.v1.GetCredentialsResponse
+	26, // 96: keyforge.v1.KeyforgeService.ExportEvidence:output_type -> keyforge.v1.ExportEvidenceResponse
+	28, // 97: keyforge.v1.KeyforgeService.ExportKey:output_type -> keyforge.v1.ExportKeyResponse
+	30, // 98: keyforge.v1.KeyforgeService.StreamKeyFile:output_type -> keyforge.v1.StreamKeyFileResponse
+	32, // 99: keyforge.v1.KeyforgeService.ExportLedger:output_type -> keyforge.v1.ExportLedgerResponse
+	73, // 100: keyforge.v1.KeyforgeService.GetStatus:output_type -> keyforge.v1.GetStatusResponse
+	74, // 101: keyforge.v1.KeyforgeService.GetSession:output_type -> keyforge.v1.GetSessionResponse
+	34, // 102: keyforge.v1.KeyforgeService.SubmitAdminAction:output_type -> keyforge.v1.SubmitAdminActionResponse
+	36, // 103: keyforge.v1.KeyforgeService.BackUpReferee:output_type -> keyforge.v1.BackUpRefereeResponse
+	75, // 104: keyforge.v1.KeyforgeService.ReadArchivePage:output_type -> keyforge.v1.ReadArchivePageResponse
+	38, // 105: keyforge.v1.KeyforgeService.RecoverReplica:output_type -> keyforge.v1.RecoverReplicaResponse
+	40, // 106: keyforge.v1.KeyforgeService.TransferLeader:output_type -> keyforge.v1.TransferLeaderResponse
+	42, // 107: keyforge.v1.KeyforgeService.ListMissingKeys:output_type -> keyforge.v1.ListMissingKeysResponse
+	78, // [78:108] is the sub-list for method output_type
+	48, // [48:78] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_keyforge_v1_keyforge_proto_init() }
@@ -3179,7 +3298,7 @@ func file_keyforge_v1_keyforge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keyforge_v1_keyforge_proto_rawDesc), len(file_keyforge_v1_keyforge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   42,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

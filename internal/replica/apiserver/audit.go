@@ -43,6 +43,9 @@ func (s *server) ListAuditEvents(
 		} else if listed.Proof, err = s.proveEntry(proof, event.LedgerIndex); err != nil {
 			return nil, err
 		}
+		if err := addResponsePart(ctx, listed); err != nil {
+			return nil, err
+		}
 		response.Events = append(response.Events, listed)
 	}
 	return response, nil

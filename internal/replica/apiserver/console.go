@@ -10,12 +10,19 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 )
 
+// consolePageSize is the size in bytes that a page is charged for.
+const consolePageSize = 1 << 20
+
 // newConsoleHandler serves the console to administrators and auditors.
 func (s *server) newConsoleHandler() http.Handler {
 	pages := console.NewHandler(consoleSource{s}, s.Logger, time.Now)
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if err := requireAuditor(request.Context()); err != nil {
 			http.Error(response, err.Error(), http.StatusForbidden)
+			return
+		}
+		if err := reserveResponse(request.Context(), consolePageSize); err != nil {
+			http.Error(response, err.Error(), http.StatusTooManyRequests)
 			return
 		}
 		pages.ServeHTTP(response, request)

@@ -184,6 +184,9 @@ func (s *server) GetKeys(
 				return nil, err
 			}
 		}
+		if err := addResponsePart(ctx, result); err != nil {
+			return nil, err
+		}
 		response.Results[index], certificates[index] = result, result.Certificate
 	}
 	return response, s.certifyKeys(ctx, request.GetPin(), read.proof, certificates...)
@@ -235,6 +238,9 @@ func (s *server) ListKeys(
 	response := &keyforgev1.ListKeysResponse{HasMore: len(vaults) > pageSize, Ledger: proof}
 	for _, vault := range vaults[:min(len(vaults), pageSize)] {
 		key, certificate, err := s.presentKey(view, vault, &keyforgev1.KeyQuery{Certificate: request.GetCertificate()})
+		if err == nil {
+			err = addResponsePart(ctx, &keyforgev1.KeyResult{Key: key, Certificate: certificate})
+		}
 		switch {
 		case err != nil:
 			return nil, err

@@ -58,6 +58,9 @@ func (s *server) ListVerdicts(
 					return nil, err
 				}
 			}
+			if err := addResponsePart(ctx, listed); err != nil {
+				return nil, err
+			}
 			response.Verdicts = append(response.Verdicts, listed)
 		}
 		return response, nil
@@ -77,23 +80,6 @@ func (s *server) ExportEvidence(
 	return &keyforgev1.ExportEvidenceResponse{File: file.String(), Ledger: proof},
 		convertNotFound(err, "ledger index %d is not that of a verdict; see `keyforge verdict list`",
 			request.GetLedgerIndex())
-}
-
-// ExportKey implements keyforgev1.KeyforgeServiceHandler.
-func (s *server) ExportKey(
-	ctx context.Context, request *keyforgev1.ExportKeyRequest,
-) (*keyforgev1.ExportKeyResponse, error) {
-	vault, err := s.readVault(ctx, request.GetVaultId(), request.GetPin())
-	if err != nil {
-		return nil, err
-	}
-	view, checkpoint, err := s.certifyExport(ctx, vault.view)
-	if err != nil {
-		return nil, err
-	}
-	var file strings.Builder
-	err = export.WriteKey(&file, view, vault.Vault, s.deriveSalt(vault.Owner), checkpoint)
-	return &keyforgev1.ExportKeyResponse{File: file.String(), Ledger: vault.proof}, err
 }
 
 // maxChunkSize lets a caller on a thin link observe progress.

@@ -30,7 +30,7 @@ const (
 	classOther
 )
 
-// requestClasses bounds each class at about 256 MiB of requests whose responses are unread.
+// requestClasses bounds the number of requests in each class. memoryBudget bounds their bytes.
 var requestClasses = [...]struct {
 	name     string
 	maxCount int
@@ -54,6 +54,7 @@ func classifyRequest(path string) requestClass {
 	case keyforgev1.KeyforgeServiceListVerdictsProcedure:
 		return classWatch
 	case keyforgev1.KeyforgeServiceListKeysProcedure, keyforgev1.KeyforgeServiceExportLedgerProcedure,
+		keyforgev1.KeyforgeServiceStreamKeyFileProcedure,
 		keyforgev1.KeyforgeServiceBackUpRefereeProcedure, keyforgev1.KeyforgeServiceReadArchivePageProcedure:
 		return classBulk
 	default:
@@ -102,8 +103,9 @@ func (q *requestQuotas) releaseSlot(key quotaKey) {
 	q.counts[key]--
 }
 
-// admitRequest charges the request and its connection to origin. After success, the caller releases the slot.
-func (s *server) admitRequest(request *http.Request, origin caller) (quotaKey, error) {
+// admitRequest charges the request and its connection to origin. After success, the caller calls
+// releaseRequest.
+func (s *server) admitRequest(request *http.Request, origin caller) (*callMemory, error) {
 	key := quotaKey{origin.getAccountName(), classifyRequest(request.URL.Path)}
 	owner := key.account
 	if origin.isForwarded {
@@ -111,9 +113,22 @@ func (s *server) admitRequest(request *http.Request, origin caller) (quotaKey, e
 		owner = "replica " + peerKey.String()
 	}
 	s.connections.recordUse(request.Context(), owner)
-	err := s.quotas.acquireSlot(key)
-	if err != nil {
+	if err := s.quotas.acquireSlot(key); err != nil {
 		s.refusals.recordRefusal(requestClasses[key.class].name, key.account)
+		return nil, err
 	}
-	return key, err
+	call := &callMemory{requestSize: int(min(request.ContentLength, maxRequestSize))}
+	if call.requestSize < 0 {
+		call.requestSize = maxRequestSize / messageCopyCount // The body is buffered once before it is measured.
+	}
+	var err error
+	if call.reservation, err = s.memory.reserveMemory(key, estimateCallMemory(call.requestSize)); err != nil {
+		s.releaseRequest(call)
+	}
+	return call, err
+}
+
+func (s *server) releaseRequest(call *callMemory) {
+	call.releaseMemory()
+	s.quotas.releaseSlot(call.key)
 }

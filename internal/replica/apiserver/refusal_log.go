@@ -14,6 +14,7 @@ const (
 	limitConnections    = "connections"
 	limitHandshakes     = "handshakes"
 	limitAuthentication = "authentication"
+	limitMemory         = "memory"
 )
 
 const refusalLogInterval = 10 * time.Second
@@ -29,7 +30,7 @@ func newRefusalLog(logger *slog.Logger, registerer prometheus.Registerer) *refus
 	log := &refusalLog{logger: logger, samplerByLimit: make(map[string]*rate.Sometimes),
 		counters: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{Name: "keyforge_api_refusals_total",
 			Help: "Requests and connections that a limit of the API refused or closed."}, []string{"limit"})}
-	limits := []string{limitConnections, limitHandshakes, limitAuthentication}
+	limits := []string{limitConnections, limitHandshakes, limitAuthentication, limitMemory}
 	for _, class := range requestClasses {
 		limits = append(limits, class.name)
 	}

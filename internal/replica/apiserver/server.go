@@ -65,6 +65,7 @@ type server struct {
 	renderedKeys  *lru.Cache[uint64, *keyforgev1.Key] // By ledger index.
 	taprootIndex  ledger.TaprootIndex
 	quotas        requestQuotas
+	memory        *memoryBudget
 	connections   *connectionTable
 	streams       streamTable
 	refusals      *refusalLog
@@ -87,7 +88,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 	}
 	s.renderedKeys, _ = lru.New[uint64, *keyforgev1.Key](renderedKeyCount) // Fails only for a size below 1.
 	s.refusals = newRefusalLog(options.Logger, options.Metrics)
-	s.connections = newConnectionTable(s.refusals)
+	s.connections, s.memory = newConnectionTable(s.refusals), newMemoryBudget(s.refusals)
 	defer s.peers.closeLinks()
 	if s.identity, err = identity.NewWithRenewalInterval(options.Keys.SigningKey,
 		time.Duration(options.Settings.CertificateRenewalInterval), options.Settings.APIHosts...); err != nil {
@@ -96,7 +97,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 	s.identity.SetAuthority(s.Authority)
 	routes := http.NewServeMux()
 	path, service := keyforgev1.NewKeyforgeServiceHandler(s,
-		connect.WithInterceptors(errorInterceptor{s}, reauthenticator{s}),
+		connect.WithInterceptors(errorInterceptor{s}, memoryInterceptor{s}, reauthenticator{s}),
 		connect.WithReadMaxBytes(maxRequestSize),
 		connect.WithCodec(jsonCodec{"json"}), connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
 		connect.WithCompression("gzip", nil, nil))
@@ -106,6 +107,8 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 		keyforgev1.KeyforgeServiceExportLedgerProcedure, local)
 	routeFileStream[keyforgev1.BackUpRefereeRequest, keyforgev1.BackUpRefereeResponse](routes,
 		keyforgev1.KeyforgeServiceBackUpRefereeProcedure, local)
+	routeFileStream[keyforgev1.StreamKeyFileRequest, keyforgev1.StreamKeyFileResponse](routes,
+		keyforgev1.KeyforgeServiceStreamKeyFileProcedure, local)
 	routes.HandleFunc(apilink.ProbePath, s.serveProbe)
 	routes.Handle(console.Path, s.newConsoleHandler())
 	httpServer := &http.Server{Handler: s.attachAuthorityChanges(s.requireCaller(limitRequestSize(routes))),
@@ -174,9 +177,9 @@ func (s *server) requireCaller(next http.Handler) http.Handler {
 		if err == nil && authenticated.isArchivist && !acceptsArchivist(request.URL.Path) {
 			err = errArchivistRestricted
 		}
-		var slot quotaKey
+		var call *callMemory
 		if err == nil {
-			slot, err = s.admitRequest(request, authenticated)
+			call, err = s.admitRequest(request, authenticated)
 		} else {
 			s.refusals.recordRefusal(limitAuthentication, request.RemoteAddr)
 		}
@@ -185,9 +188,10 @@ func (s *server) requireCaller(next http.Handler) http.Handler {
 			_ = errorWriter.Write(deadlineWriter{response, refusalWriteTimeout}, request, s.encodeError(request.URL.Path, err))
 			return
 		}
-		defer s.quotas.releaseSlot(slot)
+		defer s.releaseRequest(call)
+		ctx := context.WithValue(request.Context(), callMemoryContextKey{}, call)
 		next.ServeHTTP(deadlineWriter{response, writeTimeout},
-			request.WithContext(context.WithValue(request.Context(), callerContextKey{}, authenticated)))
+			request.WithContext(context.WithValue(ctx, callerContextKey{}, authenticated)))
 	})
 }
 

@@ -13,8 +13,11 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
 const (
@@ -29,6 +32,8 @@ var errOffsetNotRetained = errors.New("the offset is outside the retained part o
 type resumableStream struct {
 	id       string
 	response *http.Response
+	// memory covers blocks.
+	memory *reservation
 
 	// streamTable.mutex guards these two. reader is the request that is being served, or nil.
 	reader      *http.ResponseController
@@ -52,6 +57,9 @@ func (s *resumableStream) readBlock(offset uint64) ([]byte, error) {
 		s.blocks, s.endOffset = append(s.blocks, block.Bytes()), s.endOffset+uint64(block.Len())
 		if len(s.blocks) > retainedBlockCount {
 			s.blocks, s.startOffset = slices.Delete(s.blocks, 0, 1), s.startOffset+streamBlockSize
+		}
+		if s.err != nil {
+			s.memory.shrinkTo(len(s.blocks) * streamBlockSize)
 		}
 	}
 	switch {
@@ -88,6 +96,7 @@ func (t *streamTable) addStream(key signature.PublicKey, stream *resumableStream
 func (t *streamTable) discardStream(key signature.PublicKey, stream *resumableStream) {
 	stream.expiryTimer.Stop()
 	_ = stream.response.Body.Close()
+	stream.memory.releaseMemory()
 	t.streamsByCaller[key] = slices.DeleteFunc(t.streamsByCaller[key],
 		func(s *resumableStream) bool { return s == stream })
 }
@@ -138,7 +147,12 @@ func (c localClient) openStream(request *http.Request, reader *http.ResponseCont
 	detached := request.Clone(context.WithoutCancel(request.Context()))
 	detached.Body = io.NopCloser(bytes.NewReader(body))
 	stream := &resumableStream{id: rand.Text(), reader: reader}
+	if stream.memory, err = c.memory.reserveMemory(getCallMemory(request.Context()).key,
+		retainedBlockCount*streamBlockSize); err != nil {
+		return nil, err
+	}
 	if stream.response, err = c.Do(detached); err != nil { //nolint:bodyclose // discardStream closes it.
+		stream.memory.releaseMemory()
 		return nil, err
 	}
 	c.streams.addStream(getCaller(request.Context()).key, stream)
@@ -157,6 +171,10 @@ func (c localClient) serveResumableStream(response http.ResponseWriter, request 
 	if id := request.Header.Get(apilink.StreamIDHeader); id != "" {
 		stream = c.streams.attachReader(key, id, reader)
 	} else if stream, err = c.openStream(request, reader); err != nil {
+		if refused, isRefusal := errors.AsType[*refusal.Error](err); isRefusal {
+			_ = connect.NewErrorWriter().Write(response, request, encodeRefusal(refused)) // The client has disconnected.
+			return
+		}
 		panic(http.ErrAbortHandler)
 	}
 	if stream == nil {

@@ -1,7 +1,9 @@
 package export
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"io"
 
@@ -66,7 +68,7 @@ func ReadKey(input io.Reader) (*KeyFile, error) {
 }
 
 // WriteKey writes the file of a vault of view. view must extend checkpoint, and salt be the vault's.
-// It returns ledger.ErrNotFound if the vault has no key.
+// It holds one generation at a time, and returns ledger.ErrNotFound if the vault has no key.
 func WriteKey(
 	output io.Writer, view *ledger.View, vault *ledger.Vault, salt protocol.Digest, checkpoint *record.Checkpoint,
 ) error {
@@ -78,6 +80,15 @@ func WriteKey(
 	if vault.Hash == protocol.ComputeTenantVaultHash(salt, vault.Owner.Tenant, vault.Owner.VaultID) {
 		file.Tenant = vault.Owner.Tenant
 	}
+	current, err := view.GetKey(vault.GetCurrentGeneration())
+	if err != nil {
+		return err
+	}
+	file.PublicKey = current.Record.PublicKey
+	separator, _, err := encodeKeyEnvelope(file)
+	if err != nil {
+		return err
+	}
 	for _, generation := range vault.Generations {
 		key, err := view.GetKey(generation)
 		if err != nil {
@@ -87,14 +98,38 @@ func WriteKey(
 		if err != nil {
 			return err
 		}
-		file.PublicKey, file.Generations = key.Record.PublicKey, append(file.Generations, exported)
 		if key.Session.Pin != (protocol.Digest{}) && file.PinOpening == nil {
 			if file.PinOpening, err = encodePinOpening(view, vault.Owner); err != nil {
 				return err
 			}
 		}
+		encoded, err := json.MarshalIndent(exported, "    ", "  ")
+		if err != nil {
+			return err
+		}
+		if _, err := fmt.Fprintf(output, "%s\n    %s", separator, encoded); err != nil {
+			return err
+		}
+		separator = []byte(",")
 	}
-	return WriteJSON(output, file)
+	_, suffix, err := encodeKeyEnvelope(file)
+	if err == nil {
+		_, err = fmt.Fprintf(output, "\n  %s", suffix)
+	}
+	return err
+}
+
+// encodeKeyEnvelope returns the text of file before and after the elements of Generations.
+func encodeKeyEnvelope(file *KeyFile) (prefix, suffix []byte, err error) {
+	const listStart = "\n  \"generations\": [" // No JSON string contains a line break.
+	envelope := *file
+	envelope.Generations = []KeyGeneration{}
+	var text bytes.Buffer
+	if err := WriteJSON(&text, &envelope); err != nil {
+		return nil, nil, err
+	}
+	prefix, suffix, _ = bytes.Cut(text.Bytes(), []byte(listStart))
+	return text.Bytes()[:len(prefix)+len(listStart)], suffix, nil
 }
 
 func encodePinOpening(view *ledger.View, owner ledger.Owner) (Hex, error) {

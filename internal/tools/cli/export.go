@@ -25,12 +25,14 @@ func newEvidenceCommand() *cobra.Command {
 }
 
 func newKeyExportCommand() *cobra.Command {
-	return newRequestCommand(&cobra.Command{
+	return newClientCommand(&cobra.Command{
 		Use:   "export VAULT_ID",
 		Short: "Print a key with its certificates, for `keyforge-verify key`",
 		Args:  cobra.ExactArgs(1),
 	}, readTimeout, func(ctx context.Context, call *clientInvocation) error {
-		return call.printFileResult(call.client.ExportKey(ctx, call.arguments[0]))
+		ctx, progress, cancel := withProgressTimeout(ctx, call.timeout)
+		defer cancel()
+		return call.client.StreamKeyFile(ctx, call.arguments[0], progressWriter{call.stdout, progress})
 	})
 }
 
