@@ -45,8 +45,10 @@ func (s *virtualService) startUnreadCalls(t *testing.T, tenant, procedure, body 
 	stalled := s.newHTTPClient(tenant, true)
 	stalled.Transport.(*http.Transport).HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 4 << 10}
 	for ; totalSize < 150<<20; totalSize += len(complete) {
-		response := protocoltest.Require(stalled.Post("https://"+s.endpoints[0]+procedure, "application/json",
-			strings.NewReader(body)))
+		response, err := stalled.Post("https://"+s.endpoints[0]+procedure, "application/json", strings.NewReader(body))
+		if err != nil {
+			t.Fatal(err)
+		}
 		t.Cleanup(func() { _ = response.Body.Close() })
 		if response.StatusCode == http.StatusOK {
 			continue

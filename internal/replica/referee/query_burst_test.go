@@ -19,16 +19,16 @@ func startWithQuery(t *testing.T) (*refereetest.Cluster, *message.CertifiedOutco
 }
 
 func TestQueryBurstsAreBoundedAndDelayNoOtherOperator(t *testing.T) {
-	const faultyCount, burstSize, queueSize = 10, 990, 256 // The burst is within the budget.
+	const faultyCount, burstSize = 10, 990 // The burst is within the budget.
 	c, query := startWithQuery(t)
 	honestKey := c.Genesis.Operators[faultyCount].SigningKey
-	responseCounts, totalCount, precedingCount := make(map[signature.PublicKey]int), 0, -1
+	responseSizes, totalCount, precedingCount := make(map[signature.PublicKey]int), 0, -1
 	c.Intercept = func(m *refereetest.Message) {
 		if refereetest.HasType[*message.CertifiedOutcomeResponse](m) {
 			if m.To == honestKey {
 				precedingCount = totalCount
 			}
-			responseCounts[m.To]++
+			responseSizes[m.To] += len(message.Append(nil, m.Content))
 			totalCount++
 			m.IsDropped = true
 		}
@@ -41,7 +41,7 @@ func TestQueryBurstsAreBoundedAndDelayNoOtherOperator(t *testing.T) {
 	c.Leader.HandleMessage(honestKey, query)
 	c.RequireEqual("the count of queries beyond the budget", c.GetMetric(c.Leader, droppedMessagesMetric), 0)
 	c.Loop.Advance(time.Second)
-	c.RequireEqual("one faulty operator's response count", responseCounts[c.Genesis.Operators[0].SigningKey], queueSize)
+	c.RequireEqual("the MiB of one burst's responses", responseSizes[c.Genesis.Operators[0].SigningKey]>>20, 4)
 	c.RequireEqual("the count of responses before the honest operator's", precedingCount, faultyCount)
 	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "other"), 5*time.Second))
 }

@@ -39,8 +39,8 @@ func (c *Scope) RequestCertifiedEntry(index uint64, quorum int, done func(*recor
 	})
 }
 
-// ServeCertifiedEntry is RequestCertifiedEntry for a query of peer. It sends the result of newResponse, or nothing after
-// an error: the peer retries.
+// ServeCertifiedEntry is RequestCertifiedEntry for a query of peer. It sends the result of newResponse, or nothing
+// after an error: the peer retries.
 func (c *Scope) ServeCertifiedEntry(
 	peer signature.PublicKey, index uint64, quorum int, newResponse func(*record.CertifiedEntry) message.Message,
 ) {

@@ -9,7 +9,10 @@ const (
 	// maxRunningQueryCount bounds the responses that are being built, for all peers together. Each peer has one at most.
 	maxRunningQueryCount = 32
 	// maxQueuedQueryCount bounds the queries of one peer that wait or run. The peer repeats those beyond it.
-	maxQueuedQueryCount = 256
+	maxQueuedQueryCount = 1024
+	// maxBurstResponseSize bounds the bytes of responses to one burst, whose queries were admitted before their cost was
+	// known. The queries that then still wait are dropped.
+	maxBurstResponseSize = 4 << 20
 )
 
 // DroppedMessagesMetric counts the requests that a peer has to repeat.
@@ -25,8 +28,10 @@ type ResponseBuilt struct {
 type queryQueue struct {
 	// queriesByPeer lists each peer's queries in order of arrival. The first one runs unless readyPeers lists the peer.
 	queriesByPeer map[signature.PublicKey][]queuedQuery
-	readyPeers    []signature.PublicKey
-	runningCount  int
+	// burstSizeByPeer holds the bytes of each peer's responses since its list was last empty.
+	burstSizeByPeer map[signature.PublicKey]int
+	readyPeers      []signature.PublicKey
+	runningCount    int
 }
 
 type queuedQuery struct {
@@ -50,6 +55,7 @@ func (c *Scope) OffloadQuery(
 	}
 	if q.queriesByPeer == nil {
 		q.queriesByPeer = make(map[signature.PublicKey][]queuedQuery)
+		q.burstSizeByPeer = make(map[signature.PublicKey]int)
 	}
 	q.queriesByPeer[peer] = append(q.queriesByPeer[peer], queuedQuery{c, read, done})
 	q.startQueries()
@@ -90,6 +96,11 @@ func (q *queryQueue) runQuery(peer signature.PublicKey, query queuedQuery) {
 		}
 	}, func() {
 		q.runningCount--
+		q.burstSizeByPeer[peer] += built.Size
+		if queries := q.queriesByPeer[peer]; q.burstSizeByPeer[peer] >= maxBurstResponseSize {
+			query.owner.RecordMetric(DroppedMessagesMetric, len(queries)-1)
+			q.queriesByPeer[peer] = queries[:1]
+		}
 		q.removeFirstQuery(peer)
 		if !query.owner.isStopped {
 			query.owner.Publish(built)
@@ -103,6 +114,7 @@ func (q *queryQueue) removeFirstQuery(peer signature.PublicKey) {
 	queries := q.queriesByPeer[peer]
 	if len(queries) == 1 {
 		delete(q.queriesByPeer, peer)
+		delete(q.burstSizeByPeer, peer)
 		return
 	}
 	queries[0] = queuedQuery{}
