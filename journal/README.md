@@ -102,6 +102,7 @@ Each file records one design decision: the problem, the options with their figur
 | [speed-steps](speed-steps.md) | Gains on the whole cluster | |
 | [process-overhead](process-overhead.md) | The last 15% of CPU per key | |
 | [operator-memory](operator-memory.md) | An idle operator's resident memory | |
+| [memory-bounds](memory-bounds.md) | Limits in bytes for callers and peers | |
 | [replica-memory](replica-memory.md) | A replica's memory and file descriptors | |
 | [dispute-cost](dispute-cost.md) | Cost of a dispute | [one-deadline](one-deadline.md), [two-verifiers](two-verifiers.md), [disputed-key-arithmetic](disputed-key-arithmetic.md) |
 | [disputed-key-counts](disputed-key-counts.md) | Operations per disputed key | |
