@@ -61,6 +61,9 @@ type collection struct {
 	sources         map[signature.PublicKey]*source
 	// queue holds the unverified pages. They are verified one at a time, so that each record is verified once.
 	queue []receivedPage
+	// baseSize is the result of findBaseSize for the ledger whose first restoredSize entries have restoredRoot.
+	baseSize     uint64
+	restoredRoot protocol.Digest
 }
 
 func newCollection(c *Context, startIndex uint64) *collection {
@@ -69,16 +72,45 @@ func newCollection(c *Context, startIndex uint64) *collection {
 		records:         make(map[protocol.Digest]*returnedRecord), sources: make(map[signature.PublicKey]*source)}
 }
 
-// findForkIndex returns the lowest ledger size from which a recovery continued that the restored ledger lacks, or
-// startIndex if that is lower. The records after such a recovery can have any index from that size on.
+// findBaseSize returns the size of the restored ledger without the records of reinstated kinds at its end. An
+// interrupted recovery may have appended those, at other indices than the operators hold them and their successors.
+func (c *collection) findBaseSize() (uint64, error) {
+	view, size := c.GetView(), c.restoredSize
+	if size <= 1 { // A replica with an empty disk cannot read tables.
+		return size, nil
+	}
+	restored, err := view.ComputePrefixCheckpoint(size)
+	if err != nil || restored.Root == c.restoredRoot {
+		return c.baseSize, err
+	}
+	for ; size > 1; size-- {
+		last, err := view.GetRecord(size - 1)
+		if err != nil {
+			return 0, err
+		}
+		if !record.IsReinstated(last.Body) {
+			break
+		}
+	}
+	c.baseSize, c.restoredRoot = size, restored.Root
+	return size, nil
+}
+
+// findForkIndex returns the lowest of startIndex, the base size, and the ledger sizes from which a recovery continued
+// that the base lacks. The records after such a recovery can have any index from that size on.
 func (c *collection) findForkIndex() (uint64, error) {
 	view, forkIndex := c.GetView(), c.startIndex
 	if view.GetSize() < c.restoredSize { // The replica is still copying that ledger.
 		return forkIndex, nil
 	}
+	baseSize, err := c.findBaseSize()
+	if err != nil {
+		return 0, err
+	}
+	forkIndex = min(forkIndex, baseSize)
 	for _, returned := range c.records {
 		if recovery := record.GetRecovery(returned.Body); recovery != nil && recovery.Size < forkIndex {
-			isRestored, err := view.HasActionBefore(returned.Body.(*record.SignedAction), c.restoredSize)
+			isRestored, err := view.HasActionBefore(returned.Body.(*record.SignedAction), baseSize)
 			if err != nil {
 				return 0, err
 			}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
@@ -36,8 +37,18 @@ func (r *restorer) startReinstatement() {
 		r.collection.isBeforeVersion4() {
 		return
 	}
+	isHeld := make(map[protocol.Digest]bool)
+	if err := r.GetView().ScanRetainedEntries(r.collection.startIndex, func(retained *ledger.RetainedEntry) bool {
+		isHeld[retained.Digest] = true
+		return true
+	}); err != nil {
+		r.ReportFailure(err)
+		return
+	}
 	recovery.isProposing = true
-	queue := slices.DeleteFunc(r.collection.listRecords(), recovery.isOmitted)
+	queue := slices.DeleteFunc(r.collection.listRecords(), func(returned *returnedRecord) bool {
+		return isHeld[returned.digest] || recovery.isOmitted(returned)
+	})
 	(&reinstatement{restorer: r, recovery: recovery, queue: queue}).proposeNext()
 }
 
