@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
@@ -10,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -27,6 +29,8 @@ type restorer struct {
 	listing    *listing
 	pending    *pendingRecovery
 	timer      eventloop.Timer
+	// noticedTerms holds the restart term of each replica's latest valid RecoveryNotice since a recovery last ended.
+	noticedTerms [protocol.RefereeCount]uint64
 }
 
 // Start starts the machine of every replica.
@@ -127,14 +131,22 @@ func (r *restorer) sendNotice(replica signature.PublicKey) {
 	}
 }
 
-func (r *restorer) handleNotice(_ machine.Peer, notice *message.RecoveryNotice) {
+// handleNotice accepts an expired authorization from two replicas. A recovery can wait for operators beyond the expiry,
+// but one replica must not stop the others with an authorization that was never used.
+func (r *restorer) handleNotice(from machine.Peer, notice *message.RecoveryNotice) {
 	authorization := new(record.SignedAction)
 	if wire.Decode(notice.Authorization, authorization) != nil {
 		return
 	}
 	action := record.GetRecovery(authorization)
 	if action == nil || action.RestartTerm <= r.GetView().GetLatestRecovery().RestartTerm ||
-		record.NewTimestamp(r.WallClock()) > authorization.Expiry || r.verifyAuthorization(authorization) != nil {
+		r.verifyAuthorization(authorization) != nil {
+		return
+	}
+	r.noticedTerms[from.Index] = 0
+	hasSecondSender := slices.Max(r.noticedTerms[:]) >= action.RestartTerm
+	r.noticedTerms[from.Index] = action.RestartTerm
+	if record.NewTimestamp(r.WallClock()) > authorization.Expiry && !hasSecondSender {
 		return
 	}
 	if r.pending == nil || action.RestartTerm > r.pending.action.RestartTerm ||
@@ -158,6 +170,7 @@ func (r *restorer) finishRecovery() {
 	if view.GetLatestRecovery().RestartTerm >= action.RestartTerm ||
 		hasLeader && view.GetSize() >= action.Size && r.collection.isBeforeVersion4() && r.collection.isSettled(action) {
 		r.pending = nil
+		clear(r.noticedTerms[:])
 		r.Publish(PendingRecoveryChanged{})
 	}
 }

@@ -49,6 +49,12 @@ func (c *Cluster) startReplicaOn(index int, storage replication.Storage) {
 	c.connectNode(party.Key, peers, c.Replicas[index])
 }
 
+// ReplaceDisk restarts the replica at index on an empty disk.
+func (c *Cluster) ReplaceDisk(index int) {
+	c.stopReplica(index)
+	c.startReplicaOn(index, newEmptyStorage())
+}
+
 // RestartAllReplicas stops all replicas at once, and starts new processes on their disks.
 func (c *Cluster) RestartAllReplicas() {
 	for index := range c.Replicas {
