@@ -118,8 +118,8 @@ func (s *server) ExportLedger(
 		return stream.Send(&keyforgev1.ExportLedgerResponse{Chunk: chunk, Ledger: proof})
 	}
 	output := &chunkWriter{send, proof}
-	if err := export.WriteLedger(output, view, checkpoint); err != nil || !request.GetIncludeRecoveryData() {
-		return err
+	if request.GetIncludeRecoveryData() {
+		return export.WriteLedgerWithRecoveryData(output, view, checkpoint)
 	}
-	return export.WriteRecoveryData(output, view, checkpoint)
+	return export.WriteLedger(output, view, checkpoint)
 }

@@ -27,12 +27,19 @@ type ledgerHeader struct {
 	Format     string            `json:"format"`
 	Checkpoint record.Checkpoint `json:"checkpoint"`
 	Authority  AuthorityChanges  `json:"authority,omitempty"`
+	// HasRecoveryData announces recovery data, which then ends with a line that counts it.
+	HasRecoveryData bool `json:"recovery_data,omitempty"`
 }
 
 // WriteLedger streams the entries of checkpoint, which view must contain, in writes of at most 256 KiB.
 func WriteLedger(output io.Writer, view *ledger.View, checkpoint *record.Checkpoint) error {
+	return writeEntries(output, view, checkpoint, false)
+}
+
+func writeEntries(output io.Writer, view *ledger.View, checkpoint *record.Checkpoint, hasRecoveryData bool) error {
 	buffered := bufio.NewWriterSize(output, writeBufferSize)
-	header := ledgerHeader{Format: LedgerFormat, Checkpoint: *checkpoint, Authority: ListAuthorityChanges(view)}
+	header := ledgerHeader{Format: LedgerFormat, Checkpoint: *checkpoint, Authority: ListAuthorityChanges(view),
+		HasRecoveryData: hasRecoveryData}
 	if err := json.NewEncoder(buffered).Encode(header); err != nil {
 		return err
 	}
@@ -56,8 +63,9 @@ type LedgerReader struct {
 	Checkpoint record.Checkpoint
 	Authority  AuthorityChanges
 
-	lines     *bufio.Scanner
-	nextIndex uint64
+	lines           *bufio.Scanner
+	nextIndex       uint64
+	hasRecoveryData bool
 }
 
 // NewLedgerReader reads the first line of a ledger file.
@@ -71,7 +79,8 @@ func NewLedgerReader(input io.Reader) (*LedgerReader, error) {
 	if err := errors.Join(lines.Err(), decodeStrictJSON(lines.Bytes(), LedgerFormat, &header)); err != nil {
 		return nil, fmt.Errorf("line 1: %w", err)
 	}
-	return &LedgerReader{Checkpoint: header.Checkpoint, Authority: header.Authority, lines: lines}, nil
+	return &LedgerReader{Checkpoint: header.Checkpoint, Authority: header.Authority, lines: lines,
+		hasRecoveryData: header.HasRecoveryData}, nil
 }
 
 // ReadEntry returns the next encoded record, which the caller owns, or io.EOF after the checkpoint's last entry.

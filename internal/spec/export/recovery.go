@@ -3,6 +3,7 @@ package export
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 
@@ -19,11 +20,19 @@ type recoveryLine struct {
 	Recovery wire.Hex `json:"recovery"`
 }
 
-// WriteRecoveryData appends to a ledger file one line for each key of view that still has recovery data.
-func WriteRecoveryData(output io.Writer, view *ledger.View, checkpoint *record.Checkpoint) error {
+func formatEndLine(recoveryCount int) string {
+	return fmt.Sprintf(`{"recovery_count":%d}`, recoveryCount)
+}
+
+// WriteLedgerWithRecoveryData is WriteLedger, followed by one line for each key of view that still has recovery data.
+func WriteLedgerWithRecoveryData(output io.Writer, view *ledger.View, checkpoint *record.Checkpoint) error {
 	const pageSize = 256
+	hasEndLine := view.HasVersion5Rules() // Checkers of earlier releases refuse that line, and the header's field.
+	if err := writeEntries(output, view, checkpoint, hasEndLine); err != nil {
+		return err
+	}
 	buffered := bufio.NewWriterSize(output, writeBufferSize)
-	for start := uint64(0); ; {
+	for start, recoveryCount := uint64(0), 0; ; {
 		indices, err := view.ListRecoveryIndices(start, pageSize)
 		if err != nil {
 			return err
@@ -32,6 +41,7 @@ func WriteRecoveryData(output io.Writer, view *ledger.View, checkpoint *record.C
 			encoded, err := view.FindEncodedRecovery(index)
 			if encoded != nil && index < checkpoint.Size {
 				err = json.NewEncoder(buffered).Encode(recoveryLine{index, encoded})
+				recoveryCount++
 			}
 			start = index + 1
 			if err != nil {
@@ -39,6 +49,9 @@ func WriteRecoveryData(output io.Writer, view *ledger.View, checkpoint *record.C
 			}
 		}
 		if len(indices) < pageSize {
+			if hasEndLine {
+				fmt.Fprintln(buffered, formatEndLine(recoveryCount)) // Flush returns its error.
+			}
 			return buffered.Flush()
 		}
 	}
@@ -49,7 +62,14 @@ func WriteRecoveryData(output io.Writer, view *ledger.View, checkpoint *record.C
 func (r *LedgerReader) ScanRecoveryData(
 	view *ledger.View, visit func(issueIndex uint64, recovery *protocol.Recovery) error,
 ) error {
-	for lineNumber := r.nextIndex + 2; r.lines.Scan(); lineNumber++ {
+	for recoveryCount := 0; r.lines.Scan(); recoveryCount++ {
+		lineNumber := r.nextIndex + 2 + uint64(recoveryCount)
+		if r.hasRecoveryData && string(r.lines.Bytes()) == formatEndLine(recoveryCount) {
+			if r.lines.Scan() {
+				return fmt.Errorf("line %d follows the end of the recovery data", lineNumber+1)
+			}
+			return r.lines.Err()
+		}
 		index, recovery, err := parseRecoveryLine(view, r.lines.Bytes())
 		if err != nil {
 			return fmt.Errorf("line %d follows the last of the checkpoint's %d entries, and is not their recovery data: %w",
@@ -58,6 +78,9 @@ func (r *LedgerReader) ScanRecoveryData(
 		if err := visit(index, recovery); err != nil {
 			return err
 		}
+	}
+	if r.lines.Err() == nil && r.hasRecoveryData {
+		return errors.New("the file is truncated: it ends before the end of its recovery data; export it again")
 	}
 	return r.lines.Err()
 }

@@ -39,12 +39,12 @@ func TestSharesAreRecoveredFromAnExport(t *testing.T) {
 			OnFailure: func(_ []byte, cause error) { failures = append(failures, cause) }})
 		return shares, failures, err
 	}
-	var entries, recoveries strings.Builder
+	var entries, complete strings.Builder
 	checkpoint := ledgertest.CertifyView(f.GetView(), record.CertificationQuorum).GetSigned()
 	protocoltest.Require(0, errors.Join(export.WriteLedger(&entries, f.GetView(), checkpoint),
-		export.WriteRecoveryData(&recoveries, f.GetView(), checkpoint)))
+		export.WriteLedgerWithRecoveryData(&complete, f.GetView(), checkpoint)))
 
-	shares, failures, err := recoverShares(entries.String() + recoveries.String())
+	shares, failures, err := recoverShares(complete.String())
 	if err != nil || len(failures) > 0 || len(shares) != 2 {
 		t.Fatalf("recovered %v with failures %v and error %v, expected 2 shares", shares, failures, err)
 	}
