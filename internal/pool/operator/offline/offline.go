@@ -33,7 +33,7 @@ type Options struct {
 	Export io.Reader
 	// Scratch is an empty store for the replayed ledger. It receives no secret.
 	Scratch kv.Store
-	// PublicKeys selects keys. If it is empty, all of the operator's keys are selected.
+	// PublicKeys selects keys. If it is empty, all of the operator's keys are selected, also those of closed vaults.
 	PublicKeys [][]byte
 	// OnShare receives the share of each selected key's current generation.
 	OnShare func(control.Share) error
@@ -146,8 +146,8 @@ func (r *recovery) deriveSelected(ctx context.Context) error {
 	for start := uint64(0); len(r.PublicKeys) == 0 && start < r.view.Size; {
 		page, err := r.view.ListOperatorClosedSessions(operator.ID, start, ledger.MaxScanRowCount)
 		for _, closed := range page.ClosedSessions {
-			if err == nil && closed.IsCurrent() && ledger.FindMember(closed.Members, operator.ID) != 0 {
-				err = r.deriveShare(ctx, closed.OpenIndex, nil)
+			if err == nil {
+				err = r.deriveLastGeneration(ctx, closed, operator.ID)
 			}
 		}
 		start = page.NextIndex
@@ -156,6 +156,30 @@ func (r *recovery) deriveSelected(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// deriveLastGeneration reports the operator's share of closed, if that is the last generation of its key. It skips a
+// closed vault whose epoch is not in the key file, because erasures do not wait for such a vault.
+func (r *recovery) deriveLastGeneration(
+	ctx context.Context, closed *ledger.ClosedSession, operator protocol.OperatorID,
+) error {
+	index := ledger.FindMember(closed.Members, operator)
+	if index == 0 || !closed.State.IsIssued() {
+		return nil
+	}
+	if !closed.IsCurrent() {
+		if r.keyrings[closed.Members[index-1].Epoch] == nil {
+			return nil
+		}
+		successor, err := r.view.GetRecord(closed.SupersededIndex)
+		if err != nil {
+			return err
+		}
+		if _, isClosing := successor.Body.(*record.AdvanceClosing); !isClosing {
+			return nil
+		}
+	}
+	return r.deriveShare(ctx, closed.OpenIndex, nil)
 }
 
 // deriveShare reports the share of one session. If data is nil, it postpones a share that needs recovery data.
