@@ -13,6 +13,7 @@ Each file records one design decision: the problem, the options with their figur
 | [idle-latency](idle-latency.md) | The latency of a disputed key at a low load | |
 | [two-verifiers](two-verifiers.md) | Two replicas verify each key | |
 | [refused-proposals](refused-proposals.md) | Evidence for a refused proposal | |
+| [endorsement-basis](endorsement-basis.md) | Replicas check every share of a unanimous key | |
 | [evidence-delivery](evidence-delivery.md) | Evidence under rate limits | |
 | [complaint-races](complaint-races.md) | Races between a complaint and the closing | |
 | [fair-share](fair-share.md) | A share of the processor for each peer | |

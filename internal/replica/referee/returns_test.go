@@ -9,7 +9,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
@@ -122,7 +121,7 @@ func TestReplicaSignsNoNewKeyBeforeItHasAppliedTheDraw(t *testing.T) {
 	}
 	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
 	request := &message.KeyVerificationRequest{Descriptor: *c.GetKey(c.Leader, "vault").Descriptor,
-		Draft: &protocol.KeyDraft{Certificate: &refereetest.ListSent[*message.CertificateSubmission](c)[0].Certificate}}
+		Draft: refereetest.ListSent[*message.CertificateSubmission](c)[0].NewDraft()}
 	for expectedCount := range 2 {
 		c.SendMessage(c.Leader.GetIdentityKey(), lagging, request)
 		c.Loop.Advance(100 * time.Millisecond)

@@ -104,12 +104,20 @@ func (m *JointProposal) Transcode(c *wire.Codec) {
 type Endorsement struct {
 	SessionID protocol.SessionID
 	Signature signature.Signature
+	// Basis is the result of protocol.Receiver.SignEndorsementBasis. It is a suffix of the encoding, unless it is zero.
+	Basis signature.Signature
 }
 
 // Transcode implements wire.Value.
 func (m *Endorsement) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	c.Fixed(m.Signature[:])
+	if c.HasSuffix(m.Basis != signature.Signature{}) {
+		c.Fixed(m.Basis[:])
+		if m.Basis == (signature.Signature{}) {
+			c.Fail("the basis of an endorsement is zero")
+		}
+	}
 }
 
 // Refusal tells a coordinator that a member does not endorse its proposal. Any node that holds the proposal's
@@ -138,6 +146,8 @@ func (m *SignedDealings) Transcode(c *wire.Codec) {
 type CertificateSubmission struct {
 	SessionID   protocol.SessionID
 	Certificate protocol.Certificate
+	// Basis is empty before protocol version 5.
+	Basis protocol.CertificateBasis
 }
 
 // Transcode implements wire.Value.
@@ -145,12 +155,24 @@ func (m *CertificateSubmission) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	m.Certificate.Transcode(c)
 	// Only a session of protocol version 3 or later has proof hints.
-	if hints := &m.Certificate.ProofHints; c.HasSuffix(len(hints.Signatures) > 0) {
-		m.Certificate.TranscodeHints(c)
-		if len(hints.Signatures) == 0 {
-			c.Fail("the hints of a certificate's signatures are empty")
-		}
+	hints := &m.Certificate.ProofHints
+	if !c.HasSuffix(len(hints.Signatures) > 0 || !m.Basis.IsEmpty()) {
+		return
 	}
+	m.Certificate.TranscodeHints(c)
+	if c.HasSuffix(!m.Basis.IsEmpty()) {
+		m.Basis.TranscodeHinted(c)
+		if m.Basis.IsEmpty() {
+			c.Fail("the basis of a certificate is empty")
+		}
+	} else if len(hints.Signatures) == 0 {
+		c.Fail("the hints of a certificate's signatures are empty")
+	}
+}
+
+// NewDraft returns the draft of the certificate's key.
+func (m *CertificateSubmission) NewDraft() *protocol.KeyDraft {
+	return &protocol.KeyDraft{Certificate: &m.Certificate, Basis: m.Basis}
 }
 
 // DisputeRequest hands a session that cannot be unanimous from its coordinator to the leader.

@@ -20,7 +20,7 @@ func (m *VerifierAssignment) Transcode(c *wire.Codec) {
 	transcodeReplicaIndex(c, &m.Replica)
 }
 
-// ProposedCertificate (from a coordinator) gives the verifier a certificate that lacks only its endorsements.
+// ProposedCertificate (from a coordinator) gives the verifier a certificate that lacks only its members' signatures.
 type ProposedCertificate struct{ CertificateSubmission }
 
 // KeyVerificationRequest (from a session's runner) asks another replica to verify and sign a key record.
@@ -43,6 +43,9 @@ func (m *KeyVerificationRequest) Transcode(c *wire.Codec) {
 		for index := range m.Draft.Dispute.Acknowledgements {
 			m.Draft.Dispute.Acknowledgements[index].Basis.Transcode(c)
 		}
+	}
+	if m.Descriptor.Version >= protocol.Version5 && m.Draft != nil && m.Draft.Certificate != nil {
+		m.Draft.Basis.TranscodeHinted(c)
 	}
 }
 

@@ -23,6 +23,7 @@ func TestCertificateHintsChangeNoResult(t *testing.T) {
 			if !bytes.Equal(draft.Certificate.ProofHints.Signatures, certificate.ProofHints.Signatures) {
 				t.Fatal("the draft's encoding lost the hints")
 			}
+			draft.Basis = s.NewUnanimousDraft().Basis
 			return s.BuildKey(&draft, nil, vrfKey)
 		}
 		plain := s.NewCertificate()
@@ -65,8 +66,9 @@ func BenchmarkBuildKey(b *testing.B) {
 		hinted.ProofHints.AddEndorsements(hinted.Endorsements)
 		for name, certificate := range map[string]*protocol.Certificate{"plain": plain, "hinted": hinted} {
 			b.Run(curve.String()+"/"+name, func(b *testing.B) {
+				draft := &protocol.KeyDraft{Certificate: certificate, Basis: s.NewUnanimousDraft().Basis}
 				for b.Loop() {
-					protocoltest.Require(s.BuildKey(&protocol.KeyDraft{Certificate: certificate}, nil, vrfKey))
+					protocoltest.Require(s.BuildKey(draft, nil, vrfKey))
 				}
 			})
 		}

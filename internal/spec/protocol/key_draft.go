@@ -19,6 +19,8 @@ const VerificationQuorum = 2
 // KeyDraft determines a key record, but does not reveal its offset. Exactly one of Certificate and Dispute is set.
 type KeyDraft struct {
 	Certificate *Certificate
+	// Basis is that of Certificate. It is not part of the encoding, and a message carries it beside that.
+	Basis CertificateBasis
 	// Dispute lacks its RecoveryDigest, and Qualified lists its qualified dealers.
 	Dispute   *DisputeRecord
 	Qualified IndexSet
@@ -42,7 +44,11 @@ func (d *unhintedDraft) Transcode(c *wire.Codec) {
 
 // ComputeDigest returns the hash of the draft without its decoding hints.
 func (d *KeyDraft) ComputeDigest() Digest {
-	return computeValueDigest("key-draft", (*unhintedDraft)(d))
+	digest := computeValueDigest("key-draft", (*unhintedDraft)(d))
+	if d.Basis.IsEmpty() {
+		return digest
+	}
+	return ComputeDigest("key-draft-basis", digest[:], wire.Encode(&d.Basis))
 }
 
 // DisputeInputs holds what a disputed key record sums, by dealer index - 1.
@@ -109,6 +115,9 @@ func BuildKeys(builds []*KeyBuild) {
 		b := unanimous[index]
 		if !isValid {
 			b.Err = errCertificateSignature
+			continue
+		}
+		if b.Err = b.Session.verifyCertificateBasis(b.Draft.Certificate, &b.Draft.Basis); b.Err != nil {
 			continue
 		}
 		record, err := b.Session.NewKeyRecord(b.Draft.Certificate, nil, b.VRFKey)

@@ -11,11 +11,11 @@ import (
 func newKeyBuilds(cluster *protocoltest.Cluster, count int) (builds []*protocol.KeyBuild) {
 	for index := range count {
 		s := cluster.NewSession(protocoltest.Curves[index%len(protocoltest.Curves)])
-		certificate := s.NewCertificate()
+		draft := s.NewUnanimousDraft()
+		certificate := draft.Certificate
 		certificate.ProofHints = s.ComputeProofHints(certificate)
 		certificate.ProofHints.AddEndorsements(certificate.Endorsements)
-		builds = append(builds, &protocol.KeyBuild{Session: s.Session, Draft: &protocol.KeyDraft{Certificate: certificate},
-			VRFKey: protocoltest.NewKey("vrf")})
+		builds = append(builds, &protocol.KeyBuild{Session: s.Session, Draft: draft, VRFKey: protocoltest.NewKey("vrf")})
 	}
 	return builds
 }

@@ -1,8 +1,11 @@
 package adversary
 
 import (
+	"bytes"
+
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )
 
 // getProposalSessionID reports whether m is a coordinator's proposal, and for which session.
@@ -29,6 +32,9 @@ func (s *coordinatorSession) substituteProposal(
 	// A malformed dealing has no sum, so it changes only the headers.
 	if len(parsed) == len(dealings) {
 		weights, _ := protocol.DrawCheckWeights(s.newStream("check-weights"), len(parsed)) // The stream never fails.
+		if s.behavior == cheat.ForgeCheck {
+			weights = bytes.Repeat([]byte{1, 0, 0, 0, 0, 0}, len(parsed))
+		}
 		proposal.Transcript, proposal.Check = s.CombineDealings(parsed), s.NewCombinationChecks(parsed, weights)[member-1]
 	}
 	return &proposal

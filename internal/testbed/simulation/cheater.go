@@ -70,7 +70,19 @@ func (s *simulation) drawCheater() {
 			n.isCheater = true
 		}
 	}
+	if group.Behavior == cheat.CancelingShares && s.result.Seed%2 == 0 {
+		s.addColludingCoordinators(cheat.ForgeCheck)
+	}
 	s.logger.Info("cheaters", "nodes", group.Nodes, "behavior", group.Behavior, "mutation_rate", c.mutationRate)
+}
+
+// addColludingCoordinators gives every coordinator behavior.
+func (s *simulation) addColludingCoordinators(behavior cheat.Behavior) {
+	group := cheat.Group{Behavior: behavior, Probability: 1}
+	for _, n := range s.coordinators {
+		n.isCheater, group.Nodes = true, append(group.Nodes, n.name)
+	}
+	s.coalition.plan.Groups = append(s.coalition.plan.Groups, group)
 }
 
 // crashVictim makes an honest member absent before the cheaters deal, because random crashes rarely do.

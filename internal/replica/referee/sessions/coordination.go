@@ -120,9 +120,18 @@ func (m *manager) recordCoordinatorMessage(id protocol.SessionID, from machine.P
 // handleCertificate has a session's first certificate verified.
 func (m *manager) handleCertificate(from machine.Peer, submission *message.CertificateSubmission) {
 	s := m.recordCoordinatorMessage(submission.SessionID, from)
-	if s == nil || s.hasCertificate || s.hasRunner {
+	// A draft of an earlier version is sent without a basis, so the verifiers would answer for another draft digest.
+	if s == nil || s.Version < protocol.Version5 && !submission.Basis.IsEmpty() {
 		return
 	}
+	if s.hasCertificate || s.hasRunner {
+		m.addDealings(s, submission.Basis.Dealings)
+		return
+	}
+	// If the basis covers an invalid share, the dispute needs its dealings. Earlier reports must not displace them.
+	reported := s.dealings
+	s.dealings = nil
+	m.addDealings(s, slices.Concat(submission.Basis.Dealings, reported))
 	r := s.request
 	r.speculation.Cancel()
 	r.permit.Resume()
@@ -133,7 +142,7 @@ func (m *manager) handleCertificate(from machine.Peer, submission *message.Certi
 	s.phase, s.hasCertificate = phaseVerifying, true
 	s.timer.StopTimer()
 	s.cancelCoordinatorHedges()
-	draft := &protocol.KeyDraft{Certificate: &submission.Certificate}
+	draft := submission.NewDraft()
 	keyVerifier{m.Context}.VerifyKey(s.Session, draft, nil, func(key *protocol.VerifiedKey, err error) {
 		if s.hasRunner {
 			return
@@ -156,15 +165,20 @@ func (m *manager) handleDelayReport(from machine.Peer, report *message.DelayRepo
 	if s == nil {
 		return
 	}
+	m.addDealings(s, report.Dealings)
+	m.waitForMembers(s, time.Duration(report.WaitMilliseconds)*time.Millisecond)
+}
+
+// addDealings gives dealings to the session's current and future runners.
+func (m *manager) addDealings(s *session, dealings []protocol.Dealing) {
 	// A runner requests directly what exceeds the limit of a message.
-	dealings := report.Dealings[:min(len(report.Dealings), protocol.MaxCommitteeSize-len(s.dealings))]
+	dealings = dealings[:min(len(dealings), protocol.MaxCommitteeSize-len(s.dealings))]
 	s.dealings = append(s.dealings, dealings...)
 	if len(dealings) > 0 && !s.hasDisputeResult {
 		for _, runner := range s.runners {
 			m.Send(m.Genesis.Referees[runner.Worker].Key, &message.DisputeAssignment{Signed: s.Signed, Dealings: dealings})
 		}
 	}
-	m.waitForMembers(s, time.Duration(report.WaitMilliseconds)*time.Millisecond)
 }
 
 // handleDisconnect gives the sessions of a lost coordinator or replica to another one.

@@ -20,7 +20,7 @@ func TestBusyVerifierRefusesOnlyTheInvalidCertificatesOfABatch(t *testing.T) {
 			if isCorrupted {
 				submission.Certificate.Endorsements[0][40]++
 			}
-			isInvalid[(&protocol.KeyDraft{Certificate: &submission.Certificate}).ComputeDigest()] = isCorrupted
+			isInvalid[submission.NewDraft().ComputeDigest()] = isCorrupted
 		}
 	}
 	c.CreateKeys(c.Leader, keyCount)

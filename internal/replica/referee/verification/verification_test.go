@@ -75,7 +75,7 @@ func TestInvalidCertificateIsSignedByNoReplica(t *testing.T) {
 	c.Intercept = func(m *refereetest.Message) {
 		if submission, isCertificate := m.Content.(*message.CertificateSubmission); isCertificate {
 			submission.Certificate.Endorsements[0][40]++
-			invalidDigest = (&protocol.KeyDraft{Certificate: &submission.Certificate}).ComputeDigest()
+			invalidDigest = submission.NewDraft().ComputeDigest()
 		}
 	}
 	c.CreateKeys(c.Leader, 1)

@@ -44,9 +44,9 @@ type verifiedSession struct {
 	// signed is the latest response with a signature.
 	signed *message.KeyVerification
 	// proposed and endorsements come from the coordinator and the endorsers, and make a unanimous draft.
-	proposed     *protocol.Certificate
+	proposed     *message.ProposedCertificate
 	endorsers    protocol.IndexSet
-	endorsements []signature.Signature
+	endorsements []*message.Endorsement
 }
 
 // StartVerifier starts the machine of every replica.
@@ -105,20 +105,20 @@ func (v *verifier) handleRequest(from machine.Peer, request *message.KeyVerifica
 	}
 	s.draft = request.Draft
 	if s.draft == nil {
-		s.proposed, s.endorsers, s.endorsements = nil, 0, make([]signature.Signature, len(s.Members))
+		s.proposed, s.endorsers, s.endorsements = nil, 0, make([]*message.Endorsement, len(s.Members))
 	}
 	v.verifyDraft(s)
 }
 
 func (v *verifier) handleProposedCertificate(_ machine.Peer, proposed *message.ProposedCertificate) {
-	v.assembleCertificate(proposed.SessionID, func(s *verifiedSession) { s.proposed = &proposed.Certificate })
+	v.assembleCertificate(proposed.SessionID, func(s *verifiedSession) { s.proposed = proposed })
 }
 
 func (v *verifier) handleEndorsement(from machine.Peer, endorsement *message.Endorsement) {
 	v.assembleCertificate(endorsement.SessionID, func(s *verifiedSession) {
 		if member := protocol.FindIndex(s.Members, from.Key); member != 0 {
 			s.endorsers.Add(member)
-			s.endorsements[member-1] = endorsement.Signature
+			s.endorsements[member-1] = endorsement
 		}
 	})
 }
@@ -132,12 +132,23 @@ func (v *verifier) assembleCertificate(id protocol.SessionID, addPart func(*veri
 		}
 		addPart(s)
 		if s.proposed != nil && s.endorsers == s.GetAllIndices() {
-			certificate := *s.proposed
-			certificate.Endorsements, s.endorsements = s.endorsements, nil
-			s.draft = &protocol.KeyDraft{Certificate: &certificate}
+			s.draft, s.endorsements = s.newUnanimousDraft(), nil
 			v.verifyDraft(s)
 		}
 	}
+}
+
+func (s *verifiedSession) newUnanimousDraft() *protocol.KeyDraft {
+	draft := &protocol.KeyDraft{Certificate: new(s.proposed.Certificate)}
+	draft.Certificate.Endorsements, draft.Basis.Dealings = nil, s.proposed.Basis.Dealings
+	for _, endorsement := range s.endorsements {
+		draft.Certificate.Endorsements = append(draft.Certificate.Endorsements, endorsement.Signature)
+		draft.Basis.Signatures = append(draft.Basis.Signatures, endorsement.Basis)
+	}
+	if s.Version < protocol.Version5 {
+		draft.Basis = protocol.CertificateBasis{}
+	}
+	return draft
 }
 
 // verifyDraft answers the latest draft, unless it is still verifying an earlier one.

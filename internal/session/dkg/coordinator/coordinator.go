@@ -80,6 +80,8 @@ type coordinatedSession struct {
 	dealings          []*protocol.Dealing // By member index - 1.
 	proposals         []message.Message   // By member index - 1.
 	certificate       protocol.Certificate
+	// basis is empty before protocol version 5.
+	basis protocol.CertificateBasis
 	// verifier is nil unless the leader has named one.
 	verifier *message.VerifierAssignment
 	// result is the certificate or the dispute request that was sent to the leader.
@@ -120,6 +122,9 @@ func (c *Coordinator) HandleMessage(from signature.PublicKey, received message.M
 		c.observeAnswer(from, received.SessionID)
 		if s, member := c.findEndorser(received.SessionID, from); s != nil {
 			s.certificate.Endorsements[member-1] = received.Signature
+			if s.Version >= protocol.Version5 {
+				s.basis.Signatures[member-1] = received.Basis
+			}
 			c.recordAnswer(s, member)
 		}
 	case *message.Refusal:
@@ -349,6 +354,9 @@ func (c *Coordinator) proposeTranscript(s *coordinatedSession) {
 			return
 		}
 		s.certificate, s.proposals = certificate, proposals
+		if s.Version >= protocol.Version5 {
+			s.basis = protocol.CertificateBasis{Dealings: dealings, Signatures: make([]signature.Signature, len(s.Members))}
+		}
 		c.startPhase(s, phaseEndorsing, s.GetAllIndices())
 		c.archiveDealings(s, dealings)
 		c.announceVerifier(s)
@@ -364,7 +372,7 @@ func buildProposals(
 ) (certificate protocol.Certificate, proposals []message.Message, err error) {
 	parsed := make([]*protocol.ParsedDealing, len(dealings))
 	for index := range dealings {
-		if parsed[index], err = session.ParseDealing(&dealings[index]); err != nil {
+		if parsed[index], err = session.ParseBody(&dealings[index]); err != nil {
 			return certificate, nil, err
 		}
 	}
@@ -383,7 +391,7 @@ func buildProposals(
 
 // submitCertificate adds decoding hints.
 func (c *Coordinator) submitCertificate(s *coordinatedSession) {
-	submission := &message.CertificateSubmission{SessionID: s.SessionID, Certificate: s.certificate}
+	submission := &message.CertificateSubmission{SessionID: s.SessionID, Certificate: s.certificate, Basis: s.basis}
 	submission.Certificate.ProofHints.AddEndorsements(s.certificate.Endorsements)
 	c.submitResult(s, submission)
 }

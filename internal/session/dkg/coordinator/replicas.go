@@ -35,7 +35,7 @@ func (c *Coordinator) announceVerifier(s *coordinatedSession) {
 	}
 	proposed := new(message.ProposedCertificate)
 	proposed.SessionID, proposed.Certificate = s.SessionID, s.certificate
-	proposed.Certificate.Endorsements = nil
+	proposed.Certificate.Endorsements, proposed.Basis.Dealings = nil, s.basis.Dealings
 	c.config.Sender.Send(c.config.Genesis.Referees[s.verifier.Replica].Key, proposed)
 	for index := range s.Members {
 		c.config.Sender.Send(s.Members[index].SigningKey, s.verifier)

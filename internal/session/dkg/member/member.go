@@ -218,7 +218,8 @@ func (m *Member) sendEndorsement(s *session, coordinator signature.PublicKey, pr
 		return false
 	}
 	s.endorsed = &proposal.Transcript
-	endorsement := &message.Endorsement{SessionID: s.SessionID, Signature: signed}
+	endorsement := &message.Endorsement{SessionID: s.SessionID, Signature: signed,
+		Basis: s.receiver.SignEndorsementBasis(&proposal.Transcript)}
 	m.config.Sender.Send(coordinator, endorsement)
 	if s.verifier != nil {
 		m.config.Sender.Send(m.config.Genesis.Referees[s.verifier.Replica].Key, endorsement)

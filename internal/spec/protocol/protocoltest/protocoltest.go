@@ -204,6 +204,19 @@ func (s *Session) NewCertificate() *protocol.Certificate {
 	return certificate
 }
 
+// NewUnanimousDraft returns the result of NewCertificate with its basis.
+func (s *Session) NewUnanimousDraft() *protocol.KeyDraft {
+	draft := &protocol.KeyDraft{Certificate: s.NewCertificate()}
+	if s.Version < protocol.Version5 {
+		return draft
+	}
+	for index, receiver := range s.Receivers {
+		draft.Basis.Dealings = append(draft.Basis.Dealings, *s.Dealings[index])
+		draft.Basis.Signatures = append(draft.Basis.Signatures, receiver.SignEndorsementBasis(&draft.Certificate.Transcript))
+	}
+	return draft
+}
+
 // IssueUnanimous returns the record of a unanimous session.
 func (s *Session) IssueUnanimous() *protocol.KeyRecord {
 	return Require(s.NewKeyRecord(s.NewCertificate(), nil, s.cluster.VRFKey))

@@ -118,12 +118,12 @@ func (l *Leader) verifyCertificate(submission *message.CertificateSubmission) {
 		return
 	}
 	s.timer.StopTimer()
-	draft := &protocol.KeyDraft{Certificate: &submission.Certificate}
+	draft := submission.NewDraft()
 	l.verifier.VerifyKey(s.Session, draft, nil, func(key *protocol.VerifiedKey, err error) {
 		if err == nil {
 			l.issueKey(s.SessionID, key)
 		} else {
-			l.assignDispute(s.SessionID, nil)
+			l.assignDispute(s.SessionID, submission.Basis.Dealings)
 		}
 	})
 }
