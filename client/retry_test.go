@@ -49,7 +49,7 @@ func (r *stubReplica) GetStatus(
 			return nil, err
 		}
 	}
-	return &keyforgev1.GetStatusResponse{Replica: r.name}, nil
+	return &keyforgev1.GetStatusResponse{Replica: r.name, Leader: r.name}, nil
 }
 
 func (r *stubReplica) setRefusal(refuse func() error) { r.refuse.Store(&refuse) }

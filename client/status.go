@@ -1,18 +1,51 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-// GetStatus returns the leader's view of the cluster or, if no leader is reachable, that of another replica.
+// leaderStatusTimeout covers a replica's attempt to forward a request, and the leader's read barrier.
+const leaderStatusTimeout = 3 * time.Second
+
+// GetStatus returns the leader's view of the cluster or, if no leader is reachable, that of another replica. The ledger
+// that the response describes is current only if its Replica is its Leader.
 func (c *Client) GetStatus(ctx context.Context) (*keyforgev1.GetStatusResponse, error) {
-	return invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.GetStatusResponse, error) {
+	status, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.GetStatusResponse, error) {
 		return service.GetStatus(ctx, new(keyforgev1.GetStatusRequest))
 	})
+	if err != nil || isLeaderStatus(status) {
+		return status, err
+	}
+	return cmp.Or(c.findLeaderStatus(ctx), status), nil
+}
+
+func isLeaderStatus(status *keyforgev1.GetStatusResponse) bool {
+	return status.GetLeader() == status.GetReplica()
+}
+
+// findLeaderStatus asks all replicas at once, and returns nil unless one obtains the leader's status.
+func (c *Client) findLeaderStatus(ctx context.Context) *keyforgev1.GetStatusResponse {
+	ctx, cancel := context.WithTimeout(ctx, leaderStatusTimeout)
+	defer cancel()
+	responses := make(chan *keyforgev1.GetStatusResponse, len(c.replicas.links))
+	for _, link := range c.replicas.links {
+		go func() {
+			status, _ := link.Service.GetStatus(ctx, new(keyforgev1.GetStatusRequest)) // Another replica may respond.
+			responses <- status
+		}()
+	}
+	for range cap(responses) {
+		if status := <-responses; status != nil && isLeaderStatus(status) {
+			return status
+		}
+	}
+	return nil
 }
 
 // GetReplicaStatus returns the own view of the replica at an index in Config.Endpoints. It does not retry.

@@ -51,6 +51,10 @@ func (s *server) SubmitAdminAction(
 	submitToLeader := func(ctx context.Context) (*keyforgev1.SubmitAdminActionResponse, error) {
 		return serveOnLeader(ctx, s, request,
 			func(ctx context.Context, _ *keyforgev1.SubmitAdminActionRequest) (*keyforgev1.SubmitAdminActionResponse, error) {
+				// An action whose effect the local ledger has succeeds without a proposal.
+				if err := s.confirmLeadership(ctx); err != nil {
+					return nil, err
+				}
 				selection := ledger.GetVersionSelection(decoded.Body)
 				if selection != nil && !request.GetAllowUnreachableReplicas() {
 					if err := s.Backend.CheckReplicaVersions(selection); err != nil {

@@ -137,7 +137,7 @@ func forwardRequest[Request, Response any](
 		return response, s.newQuorumRefusal(fmt.Errorf("%s refused the forwarded request: %w",
 			s.getReplicaName(leader), refused))
 	case refused != nil && refused.Reason != refusal.NoQuorum:
-		return response, refused
+		return response, leaderRefusal{refused}
 	case ctx.Err() != nil:
 		return response, ctx.Err()
 	case refused != nil || apilink.IsConnectionError(err):

@@ -34,7 +34,7 @@ func (s *server) transferOwnLeadership(
 	case !isKnown || leader != s.ownIndex:
 		return nil, refusal.ErrNotLeader
 	case request.GetSource() != "" && request.GetSource() != ownName:
-		return &keyforgev1.TransferLeaderResponse{Leader: ownName}, nil
+		return &keyforgev1.TransferLeaderResponse{Leader: ownName}, s.confirmLeadership(ctx)
 	}
 	target, err := s.Backend.TransferLeadership(target)
 	if err != nil {

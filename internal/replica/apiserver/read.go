@@ -27,6 +27,9 @@ func (s *server) waitForReadBarrier(ctx context.Context) error {
 	if errors.Is(err, refusal.ErrNotLeader) || errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 		return s.newQuorumRefusal(errNoLeader)
 	}
+	if err == nil {
+		recordPassedBarrier(ctx)
+	}
 	return err
 }
 

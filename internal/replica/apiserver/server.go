@@ -97,7 +97,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 	s.identity.SetAuthority(s.Authority)
 	routes := http.NewServeMux()
 	path, service := keyforgev1.NewKeyforgeServiceHandler(s,
-		connect.WithInterceptors(errorInterceptor{s}, memoryInterceptor{s}, reauthenticator{s}),
+		connect.WithInterceptors(errorInterceptor{s}, memoryInterceptor{s}, refusalConfirmer{s}, reauthenticator{s}),
 		connect.WithReadMaxBytes(maxRequestSize),
 		connect.WithCodec(jsonCodec{"json"}), connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
 		connect.WithCompression("gzip", nil, nil))

@@ -47,12 +47,17 @@ type service struct {
 	isPoolUnreachable    atomic.Bool
 	rejectsTenantRecords atomic.Bool
 	rowErrorCount        atomic.Int32
+	// staleView, if set, is the ledger of every replica.
+	staleView atomic.Pointer[ledger.View]
 	// onReadBarrier, if set, runs in each read barrier of the replica at index.
 	onReadBarrier atomic.Pointer[func(ctx context.Context, index int) error]
 }
 
-func (b fixtureBackend) GetView() *ledger.View { return b.fixture.GetView() }
-func (fixtureBackend) GetLeader() (int, bool)  { return 0, true }
+func (b fixtureBackend) GetView() *ledger.View {
+	return cmp.Or(b.staleView.Load(), b.fixture.GetView())
+}
+
+func (fixtureBackend) GetLeader() (int, bool) { return 0, true }
 
 func (b fixtureBackend) WatchLeader() context.Context {
 	return *cmp.Or(b.leadership.Load(), new(context.Background()))

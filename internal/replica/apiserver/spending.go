@@ -117,6 +117,10 @@ func (s *server) AuthorizeExport(
 	ctx context.Context, request *keyforgev1.AuthorizeExportRequest,
 ) (*keyforgev1.AuthorizeExportResponse, error) {
 	return serveOnceOnLeader(ctx, s, request, func() (*keyforgev1.AuthorizeExportResponse, error) {
+		// A retry succeeds without a proposal.
+		if err := s.confirmLeadership(ctx); err != nil {
+			return nil, err
+		}
 		body, err := s.parseSpendingRequest(ctx, request.GetAuthorization(), protocol.PurposeExport)
 		if err != nil {
 			return nil, err

@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -9,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
 // GetStatus implements keyforgev1.KeyforgeServiceHandler.
@@ -22,7 +24,17 @@ func (s *server) GetStatus(
 			return response, nil
 		}
 	}
+	leader, hasLeader := s.Backend.GetLeader()
+	var leadershipErr error
+	if hasLeader && leader == s.ownIndex && !request.GetLocal() {
+		leadershipErr = s.waitForReadBarrier(ctx)
+	}
 	replica, view := s.Backend.GetStatus(), s.Backend.GetView()
+	if leadershipErr != nil && !errors.Is(leadershipErr, refusal.ErrRecoveryPending) {
+		hasLeader = false
+		replica.AddRecordedProblem(time.Now(), status.Blocking, "start or reconnect the replicas",
+			"%s cannot confirm that it still leads", s.getReplicaName(s.ownIndex))
+	}
 	response := &keyforgev1.GetStatusResponse{
 		Term: replica.Term, Ready: replica.IsReady(),
 		Referees: convertNodes(replica, s.Genesis.Referees), Coordinators: convertNodes(replica, s.Genesis.Coordinators),
@@ -37,7 +49,7 @@ func (s *server) GetStatus(
 		response.Problems = append(response.Problems, convertProblem(problem))
 	}
 	response.ClusterId, response.Replica = s.Genesis.ClusterID.String(), s.getReplicaName(s.ownIndex)
-	if leader, isKnown := s.Backend.GetLeader(); isKnown {
+	if hasLeader {
 		response.Leader = s.getReplicaName(leader)
 	}
 	response.ProtocolVersion, response.CommitteeSize, response.Threshold = uint32(view.ProtocolVersion),

@@ -125,7 +125,7 @@ func (n *Node) RequestReadBarrier(done func(error)) {
 	requiredSize := n.peerSizes.GetRequiredSize()
 	n.replica.RequestReadBarrier(func(err error) {
 		if err == nil && n.restoration.isPending {
-			err = errRecoveryPending
+			err = refusal.ErrRecoveryPending
 		}
 		// An honest leader's read index covers every entry that a peer has signed.
 		if size := n.GetView().Size; err == nil && size < requiredSize {

@@ -10,16 +10,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
 
 // pendingRecoveryKey holds a record.SignedAction in the log store, which no state transfer replaces.
 var pendingRecoveryKey = []byte("PendingRecovery")
-
-var errRecoveryPending = error(refusal.New(refusal.NoQuorum,
-	"the referee was restored from a backup, and is reinstating the records that its operators return"))
 
 // restoration is the Node's part of a lossy recovery. Package inventory decides when one starts and ends.
 type restoration struct {

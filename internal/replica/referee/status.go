@@ -19,7 +19,7 @@ func (n *Node) CheckReadiness() error {
 		return errors.New(waitingFor)
 	}
 	if n.restoration.isPending {
-		return errRecoveryPending
+		return refusal.ErrRecoveryPending
 	}
 	if cause := n.replica.GetHealth(getReplicaID(n.config.ReplicaIndex)).DescribeCause(); cause != "" {
 		return fmt.Errorf("the replica is impaired: %s", cause)

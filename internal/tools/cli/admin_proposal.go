@@ -103,6 +103,17 @@ func newChangeCommand(
 	})
 }
 
+// getCurrentStatus returns the leader's status, which follows a read barrier.
+func (c *adminInvocation) getCurrentStatus(ctx context.Context) (*keyforgev1.GetStatusResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, min(c.timeout, readTimeout))
+	defer cancel()
+	status, err := c.client.GetStatus(ctx)
+	if err == nil && status.GetReplica() != status.GetLeader() {
+		return nil, fmt.Errorf("no leader responded, and the ledger of %s may be stale", status.GetReplica())
+	}
+	return status, err
+}
+
 // checkTargets refuses unknown nodes and operators before other administrators sign.
 func (c *adminInvocation) checkTargets(ctx context.Context, changes []*administration.Change) error {
 	var operatorNames []string
@@ -121,9 +132,7 @@ func (c *adminInvocation) checkTargets(ctx context.Context, changes []*administr
 	if len(operatorNames) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, min(c.timeout, readTimeout))
-	defer cancel()
-	status, err := c.client.GetStatus(ctx)
+	status, err := c.getCurrentStatus(ctx)
 	if err != nil {
 		// The signing key may be kept offline.
 		_, err = fmt.Fprintln(c.stderr, "warning: cannot check the operator names:", err)

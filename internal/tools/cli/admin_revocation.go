@@ -44,9 +44,7 @@ func newRevokeTenantCommand() *cobra.Command {
 // findRevocableKey returns the current key of the tenant name. It returns "" before protocol version 3, and for an
 // administrator who signs offline: from version 3, the ledger refuses a revocation without a key if it is ambiguous.
 func (c *adminInvocation) findRevocableKey(ctx context.Context, name string) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, min(c.timeout, readTimeout))
-	defer cancel()
-	status, err := c.client.GetStatus(ctx)
+	status, err := c.getCurrentStatus(ctx)
 	if err != nil {
 		_, err = fmt.Fprintln(c.stderr, "warning: cannot look up the tenant's key:", err)
 		return "", err
