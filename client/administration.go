@@ -42,9 +42,10 @@ func (c *Client) submitAction(ctx context.Context, request *keyforgev1.SubmitAdm
 	response, err := readAgreed(ctx, c, "ledger index", submit, func(a, b *keyforgev1.SubmitAdminActionResponse) bool {
 		return a.GetLedgerIndex() == b.GetLedgerIndex()
 	})
-	// An administrator that has removed itself is refused, but the refusal carries the change.
+	// A replica of an earlier release refuses an administrator that has removed itself. The refusal carries the change.
 	if errors.Is(err, ErrAccessDenied) && c.hasAuthorityChange(signed) {
-		return 0, nil
+		return 0, &Error{Reason: keyforgev1.Reason_REASON_TOO_FEW_OPERATORS, Message: "the change is in effect, but the " +
+			"replicas do not tell this certificate whether a restore could undo it; have a current administrator repeat it"}
 	}
 	return response.GetLedgerIndex(), err
 }

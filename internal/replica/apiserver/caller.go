@@ -49,6 +49,9 @@ func (s *server) authenticateRequest(request *http.Request) (caller, error) {
 		return caller{}, &refusal.Error{Reason: refusal.Overloaded, RetryAfter: callerRetryDelay,
 			Message: "this replica does not know the client certificate, and receives too many such requests to check them all"}
 	}
+	if s.isRemovedSubmitter(request.URL.Path, origin.key) {
+		return origin, nil
+	}
 	// The tenant may have been added by a record that this replica has not applied yet.
 	if err := s.waitForReadBarrier(request.Context()); err != nil {
 		return caller{}, err

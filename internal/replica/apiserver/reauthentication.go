@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"connectrpc.com/connect"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 )
 
 // A call is authenticated when its headers arrive. Its body can follow much later, and a stream can run for hours.
@@ -13,7 +15,12 @@ type reauthenticator struct{ *server }
 
 func (r reauthenticator) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		if _, err := r.getAuthorizedView(ctx); err != nil && !acceptsRevokedTenant(request.Spec().Procedure) {
+		procedure, origin := request.Spec().Procedure, getCaller(ctx)
+		if !origin.isArchivist && r.isRemovedSubmitter(procedure, origin.key) { // Such a call never reaches its handler.
+			err := r.confirmAuthorityChange(ctx, request.Any().(*keyforgev1.SubmitAdminActionRequest).GetAction())
+			return connect.NewResponse(new(keyforgev1.SubmitAdminActionResponse)), err
+		}
+		if _, err := r.getAuthorizedView(ctx); err != nil && !acceptsRevokedTenant(procedure) {
 			return nil, err
 		}
 		return next(ctx, request)
