@@ -65,6 +65,8 @@ type Options struct {
 	Authority *protocol.AuthorityTracker
 	// Dial is optional.
 	Dial DialFunc
+	// FallbackDial, if set, is another path to the same server. It is tried if Dial fails or is slow.
+	FallbackDial DialFunc
 	// SingleConnection keeps all requests on one replica if Address is a load balancer.
 	SingleConnection bool
 	// OnResponse, if set, observes the header of every response.
@@ -234,17 +236,17 @@ func (l *Link) getDialAttempt(index int) *dialAttempt {
 		l.attempts[index] = attempt
 		go func() {
 			defer close(attempt.done)
-			attempt.connection, attempt.err = l.dialConnection()
+			attempt.connection, attempt.err = l.dialWithFallback()
 			attempt.endTime = time.Now()
 		}()
 	}
 	return l.attempts[index]
 }
 
-func (l *Link) dialConnection() (*http.ClientConn, error) {
+func (l *Link) dialConnection(dial DialFunc) (*http.ClientConn, error) {
 	ctx, cancel := context.WithTimeout(l.ctx, dialTimeout)
 	defer cancel()
-	socket, err := l.options.Dial(ctx, "tcp", l.options.Address)
+	socket, err := dial(ctx, "tcp", l.options.Address)
 	if err != nil {
 		return nil, err
 	}

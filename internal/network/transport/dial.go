@@ -36,8 +36,15 @@ func (e *Endpoint) redialUntilDone(ctx context.Context, target Peer, peer *peerS
 	}
 	logger := e.logger.With("peer", target.Name, "address", target.Address)
 	failureLog := &rate.Sometimes{Interval: dialFailureLogInterval}
+	relayTime := time.Now().Add(relayDelay)
 	for delay := minRedialDelay; ; delay *= 2 {
 		l, err := e.dialLink(ctx, target, peer)
+		if err != nil && !errors.Is(err, ErrRefused) && e.options.DialRelay != nil && time.Now().After(relayTime) {
+			if l = e.serveRelayedLink(ctx, target, peer, logger.With("error", err)); l != nil {
+				err = nil
+			}
+			relayTime = time.Now().Add(relayDelay)
+		}
 		maxDelay := maxRedialDelay
 		if err == nil {
 			logger.Info("link established")
@@ -45,6 +52,7 @@ func (e *Endpoint) redialUntilDone(ctx context.Context, target Peer, peer *peerS
 			if err = e.serveLink(ctx, l); ctx.Err() == nil {
 				logger.Info("link closed", "cause", err)
 			}
+			relayTime = time.Now().Add(relayDelay)
 			if time.Since(start) >= minStableDuration {
 				delay, failureLog = minRedialDelay, &rate.Sometimes{Interval: dialFailureLogInterval}
 			}
@@ -70,9 +78,13 @@ func (e *Endpoint) dialLink(ctx context.Context, target Peer, peer *peerState) (
 	if err != nil {
 		return nil, err
 	}
+	return e.secureDialedLink(ctx, tcpConn, target, peer)
+}
+
+func (e *Endpoint) secureDialedLink(ctx context.Context, conn net.Conn, target Peer, peer *peerState) (*link, error) {
 	config := configureLinkTLS(e.options.Identity.NewDialConfig(target.Key))
 	wrap := func(conn net.Conn) *tls.Conn { return tls.Client(conn, config) }
-	return establishLink(ctx, tcpConn, wrap, func(conn *tls.Conn, socket *socket) (*link, error) {
+	return establishLink(ctx, conn, wrap, func(conn *tls.Conn, socket *socket) (*link, error) {
 		if err := e.writeHello(conn, peer.role, nil); err != nil {
 			return nil, err
 		}

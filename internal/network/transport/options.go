@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"context"
 	"log/slog"
+	"net"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -76,6 +78,8 @@ type Options struct {
 	Authorize func(signature.PublicKey) (Role, error)
 	// IsOperator limits the rate of links from replicas, which then carry no replication, and halves the keepalives.
 	IsOperator bool
+	// DialRelay, if set, connects to the link port of a peer through another node. It is used while direct dials fail.
+	DialRelay func(context.Context, Peer) (net.Conn, error)
 	// Logger and Metrics may be nil.
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer

@@ -40,7 +40,7 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn) (*socket, error) {
-	raw, err := conn.(*net.TCPConn).SyscallConn()
+	raw, err := conn.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return nil, err
 	}

@@ -6,14 +6,18 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/network/netdial"
 	"github.com/fuller-keyforge/keyforge/internal/network/transport"
+	"github.com/fuller-keyforge/keyforge/internal/network/tunnel"
 	"github.com/fuller-keyforge/keyforge/internal/node/authorityfile"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
@@ -55,6 +59,10 @@ type Options struct {
 	// Listen and Authorize are those of transport.Options.
 	Listen    string
 	Authorize Authorizer
+	// ConnectAPI is set at a replica, and connects another replica's tunnel to the local API.
+	ConnectAPI func(context.Context) (net.Conn, error)
+	// UsesRelays lets a coordinator reach a replica through another one.
+	UsesRelays bool
 	// Middleware may be nil.
 	Middleware Middleware
 }
@@ -69,12 +77,25 @@ type Process struct {
 	// peers is keyed by node ID.
 	peers    map[signature.PublicKey]transport.Peer
 	nodeKeys atomic.Pointer[nodeKeys]
+
+	tunnels     *tunnel.Multiplexer
+	connectAPI  func(context.Context) (net.Conn, error)
+	relayDialer netdial.Dialer
+	// relayMutex guards relayIndices, which holds the index of the last relay by the name of its target.
+	relayMutex   sync.Mutex
+	relayIndices map[string]int
 }
 
 // Open reads the genesis and the key file, and binds options.Listen. The caller must call Close.
 func Open(options Options) (*Process, error) {
 	s := &Process{middleware: options.Middleware, peers: make(map[signature.PublicKey]transport.Peer)}
 	s.Loop, s.Logger = eventloop.NewReal(), options.Telemetry.Logger
+	s.tunnels, s.connectAPI = tunnel.NewMultiplexer(translatingSender{s}, s.acceptTunnel), options.ConnectAPI
+	s.relayDialer.SourceHost, s.relayIndices = options.Node.SourceHost, make(map[string]int)
+	var dialRelay func(context.Context, transport.Peer) (net.Conn, error)
+	if options.UsesRelays {
+		dialRelay = s.dialRelay
+	}
 	var err error
 	if s.Genesis, err = config.LoadGenesis(options.Node.Genesis); err != nil {
 		return nil, err
@@ -103,7 +124,7 @@ func Open(options Options) (*Process, error) {
 	s.Endpoint, err = transport.New(transport.Options{
 		Identity: tlsIdentity, ClusterID: s.Genesis.ClusterID, Listen: options.Listen, SourceHost: options.Node.SourceHost,
 		Authorize: s.translateAuthorization(options.Authorize), Logger: s.Logger, Metrics: options.Telemetry.Registry,
-		KeepaliveInterval: time.Second, IsOperator: options.Listen == "",
+		KeepaliveInterval: time.Second, IsOperator: options.Listen == "", DialRelay: dialRelay,
 	})
 	if err != nil {
 		return nil, err
@@ -154,7 +175,7 @@ func (s *Process) Run(ctx context.Context, node message.Handler) {
 	if s.middleware != nil {
 		s.Loop.Do(func() { node = s.middleware.WrapHandler(node) })
 	}
-	handler := &translatingHandler{s, node, s.getNodeKeys(), make(map[signature.PublicKey]bool)}
+	handler := &translatingHandler{s, tunnelHandler{s, node}, s.getNodeKeys(), make(map[signature.PublicKey]bool)}
 	s.Authority.AddSubscriber(func(authority *protocol.Authority) {
 		s.Logger.Info("learned an authority change", "number", authority.Number)
 		go s.Loop.Do(func() { handler.applyAuthority() }) // The caller may be inside the loop.
@@ -169,6 +190,7 @@ func (s *Process) Run(ctx context.Context, node message.Handler) {
 
 // Close closes the links and the loop, and waits for offloaded work. It may be called more than once.
 func (s *Process) Close() {
+	s.tunnels.Close()
 	s.Endpoint.Close()
 	s.Loop.Close()
 }

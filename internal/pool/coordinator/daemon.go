@@ -29,7 +29,8 @@ func RunWithMiddleware(
 ) error {
 	var operators operatorSet
 	process, err := daemon.Open(daemon.Options{
-		Node: &settings.Node, Telemetry: t, Referees: settings.Referees,
+		UsesRelays: true,
+		Node:       &settings.Node, Telemetry: t, Referees: settings.Referees,
 		Listen: settings.Listen, Authorize: operators.authorizePeer, Middleware: middleware,
 	})
 	if err != nil {

@@ -53,7 +53,7 @@ func (s *server) getLink(index int) (*apilink.Link, error) {
 	}
 	dialer := &netdial.Dialer{SourceHost: s.Settings.SourceHost}
 	link = apilink.New(apilink.Options{Address: address, TLS: s.identity.NewDialConfig(key), Authority: s.Authority,
-		Dial: dialer.DialContext})
+		Dial: dialer.DialContext, FallbackDial: s.newTunnelDial(index)})
 	s.peers.linkByIndex[index], s.peers.serverKeys[index] = link, key
 	return link, nil
 }

@@ -50,6 +50,10 @@ type Options struct {
 	Metrics prometheus.Registerer
 	// IsImpaired, if set, reports without blocking whether clients should prefer other replicas.
 	IsImpaired func() bool
+	// Tunnels, if set, accepts the connections that other replicas open with their DialTunnel.
+	Tunnels net.Listener
+	// DialTunnel, if set, connects to the API of the replica at index without its API port.
+	DialTunnel func(ctx context.Context, index int) (net.Conn, error)
 }
 
 // server implements keyforgev1.KeyforgeServiceHandler.
@@ -131,6 +135,9 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 			_ = httpServer.Close() // Only reports the listener, which Shutdown has closed.
 		}
 	})
+	if s.Tunnels != nil {
+		go func() { _ = httpServer.ServeTLS(s.Tunnels, "", "") }() // Ends when Shutdown closes the listener.
+	}
 	if err := httpServer.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve the API: %w", err)
 	}

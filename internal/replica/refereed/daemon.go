@@ -17,6 +17,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/network/transport"
+	"github.com/fuller-keyforge/keyforge/internal/network/tunnel"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/cpuload"
 	"github.com/fuller-keyforge/keyforge/internal/node/daemon"
@@ -56,8 +57,9 @@ func RunWithMiddleware(
 	}
 	defer func() { err = errors.Join(err, storage.Close()) }()
 	var current atomic.Pointer[referee.Node]
+	apiTunnels := tunnel.NewListener()
 	process, err := daemon.Open(daemon.Options{Node: &settings.Node, Telemetry: t, Referees: settings.Referees,
-		Listen: settings.Listen, Middleware: middleware,
+		Listen: settings.Listen, Middleware: middleware, ConnectAPI: apiTunnels.Connect,
 		Authorize: func(key signature.PublicKey) (transport.Role, error) { return authorizePeer(current.Load(), key) }})
 	if err != nil {
 		return err
@@ -117,7 +119,7 @@ func RunWithMiddleware(
 	tasks.Go(func() error {
 		return apiserver.Serve(ctx, listener, apiserver.Options{Backend: api, Genesis: process.Genesis, Keys: process.Keys,
 			Authority: process.Authority, Settings: settings, Logger: t.Logger, Metrics: t.Registry,
-			IsImpaired: node.GetReplica().IsImpaired})
+			IsImpaired: node.GetReplica().IsImpaired, Tunnels: apiTunnels, DialTunnel: process.DialAPI})
 	})
 	tasks.Go(func() error {
 		for ticks := time.Tick(diskCheckInterval); ; {

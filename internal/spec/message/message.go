@@ -127,6 +127,7 @@ var prototypes = map[byte]Message{
 	137: (*ClockSample)(nil),
 	138: (*LoadRequest)(nil),
 	139: (*LoadReport)(nil),
+	143: (*TunnelFrame)(nil),
 
 	112: (*ObservationRequest)(nil),
 	113: (*ObservationResponse)(nil),
