@@ -78,6 +78,7 @@ Each file records one design decision: the problem, the options with their figur
 | [final-erasure](final-erasure.md) | The proof that a key file may be destroyed | |
 | [disk-faults](disk-faults.md) | Disk faults under Pebble | |
 | [transport](transport.md) | Links between nodes | |
+| [tunnels](tunnels.md) | A blocked path to the leader | |
 
 ## Clients
 
