@@ -14,6 +14,7 @@ Each file records one design decision: the problem, the options with their figur
 | [two-verifiers](two-verifiers.md) | Two replicas verify each key | |
 | [refused-proposals](refused-proposals.md) | Evidence for a refused proposal | |
 | [endorsement-basis](endorsement-basis.md) | Replicas check every share of a unanimous key | |
+| [stored-headers](stored-headers.md) | Members store the headers that they see | |
 | [evidence-delivery](evidence-delivery.md) | Evidence under rate limits | |
 | [complaint-races](complaint-races.md) | Races between a complaint and the closing | |
 | [fair-share](fair-share.md) | A share of the processor for each peer | |

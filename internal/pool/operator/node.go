@@ -133,7 +133,8 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 	})
 	n.member = member.New(member.Config{
 		Genesis: options.Genesis, Authority: options.Authority, SigningKey: n.signingKey, MaxVersion: options.MaxVersion,
-		Loop: n.loop, Sender: options.Sender, Host: &n.host, Random: options.Random, Logger: n.logger,
+		Loop: n.loop, Sender: options.Sender, Host: &n.host, HeaderStore: headerStore{n}, Random: options.Random,
+		Logger: n.logger,
 	})
 	n.signer = n.newSigner()
 	var err error
@@ -145,7 +146,7 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		return nil, err
 	}
 	if err := errors.Join(n.outbox.loadCulprits(), n.loadForks(), n.retention.loadProgress(),
-		n.stream.loadCertification()); err != nil {
+		n.stream.loadCertification(), headerStore{n}.restoreHeaders()); err != nil {
 		return nil, err
 	}
 	n.stream.rewindForRestoredEpochs()

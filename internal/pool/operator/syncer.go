@@ -13,10 +13,13 @@ const lazySyncDelay = 5 * time.Second
 
 // syncer syncs the database outside the loop, with at most one sync in progress.
 type syncer struct {
-	node       *Node
-	timer      eventloop.Timer
-	isSyncing  bool
-	mustRepeat bool
+	node      *Node
+	timer     eventloop.Timer
+	isSyncing bool
+	// waiters holds the callbacks of the next sync.
+	waiters []func()
+	// mustConfirm is set if the next sync is to be confirmed to the referee.
+	mustConfirm bool
 }
 
 // scheduleSync starts a sync of all commits so far within lazySyncDelay.
@@ -29,13 +32,26 @@ func (s *syncer) scheduleSync() {
 // syncNow starts a sync of all commits so far, at once or after the one in progress.
 func (s *syncer) syncNow() {
 	eventloop.StopTimer(s.timer)
-	s.timer = nil
-	s.mustRepeat = s.isSyncing
-	if s.mustRepeat {
+	s.timer, s.mustConfirm = nil, true
+	s.requestSync(func() {})
+}
+
+// requestSync is syncNow without a confirmation to the referee. It calls done once the commits are durable.
+func (s *syncer) requestSync(done func()) {
+	s.waiters = append(s.waiters, done)
+	s.startSync()
+}
+
+func (s *syncer) startSync() {
+	if s.isSyncing || len(s.waiters) == 0 {
 		return
 	}
-	s.isSyncing = true
-	confirmation := s.node.retention.buildConfirmation()
+	waiters := s.waiters
+	if s.mustConfirm {
+		confirmation := s.node.retention.buildConfirmation()
+		waiters = append(waiters, func() { s.node.retention.confirmSync(confirmation) })
+	}
+	s.isSyncing, s.waiters, s.mustConfirm = true, nil, false
 	var err error
 	s.node.loop.Offload(func() { err = s.node.options.Database.Sync() }, func() {
 		s.isSyncing = false
@@ -43,9 +59,9 @@ func (s *syncer) syncNow() {
 			s.node.stopOnError(fmt.Errorf("sync the data directory: %w", err))
 			return
 		}
-		s.node.retention.confirmSync(confirmation)
-		if s.mustRepeat {
-			s.syncNow()
+		for _, done := range waiters {
+			done()
 		}
+		s.startSync()
 	})
 }

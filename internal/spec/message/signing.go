@@ -97,8 +97,8 @@ func (m *PartialResponse) Transcode(c *wire.Codec) {
 	m.Next.Transcode(c)
 }
 
-// SigningEvidenceSubmission goes from a coordinator to every replica. The leader proposes the verdict, and a replica
-// whose ledger has one against the signer responds with EvidenceSettled.
+// SigningEvidenceSubmission goes from a coordinator to every replica. Each follower repeats it to the leader. A replica
+// whose ledger has a verdict against the signer responds to a coordinator with EvidenceSettled.
 type SigningEvidenceSubmission struct {
 	Evidence protocol.SigningEvidence
 }

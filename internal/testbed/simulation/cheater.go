@@ -21,7 +21,12 @@ type coalition struct {
 	cheatsOnce bool
 	// crashesVictim crashes an honest member of each new key's session with a cheater, until a share is recovered.
 	crashesVictim bool
+	// restartsWitness restarts a member soon after it is sent an equivocator's second header.
+	restartsWitness bool
 }
+
+// witnessRestartDelay lets some witnesses sync the header before their restart, and others not.
+const witnessRestartDelay = 5 * time.Millisecond
 
 // isRecoverySeed reports whether the run makes a member recover its share from recovery data.
 func isRecoverySeed(seed uint64) bool { return seed%5 == 1 }
@@ -66,6 +71,7 @@ func (s *simulation) drawCheater() {
 	}
 	c.plan.Groups = []cheat.Group{group}
 	if group.Behavior == cheat.Equivocate { // Whichever coordinator carries the session splits the dealings.
+		c.restartsWitness = s.result.Seed%2 == 0
 		for _, n := range s.coordinators {
 			n.isCheater = true
 		}
@@ -94,6 +100,14 @@ func (s *simulation) crashVictim(descriptor *protocol.Descriptor) {
 	}
 	victim := drawElement(s, slices.DeleteFunc(slices.Clone(descriptor.Members), isCheater))
 	s.restartNode(s.findOperator(victim.SigningKey), s.limitDuration(attemptTimeout))
+}
+
+func (s *simulation) restartWitness(name string) {
+	for _, n := range s.operators {
+		if n.name == name && n.process != nil && s.clock.Now() < faultDuration {
+			s.restartNode(n, s.limitDuration(attemptTimeout))
+		}
+	}
 }
 
 // newInterceptor returns nil for an honest node.
@@ -145,6 +159,9 @@ func (c *coalition) ReportEvent(event cheat.Event) {
 	isInvalidShare := slices.Contains([]cheat.Behavior{cheat.InvalidShare, cheat.CancelingShares, cheat.PoisonAbsent},
 		event.Behavior)
 	c.simulation.isNextDealingInvalid = isInvalidShare && event.Stage == cheat.StageInjected
+	if event.Behavior == cheat.Equivocate && c.restartsWitness && len(event.Victims) > 0 {
+		c.simulation.clock.Schedule(witnessRestartDelay, func() { c.simulation.restartWitness(event.Victims[0]) })
+	}
 	if c.cheatsOnce && event.Behavior.IsProvable() {
 		c.simulation.clock.Schedule(monitorInterval, func() { c.plan.Groups[0].Probability = 0 })
 	}

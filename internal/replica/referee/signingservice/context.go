@@ -9,6 +9,7 @@ import (
 
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
+	CheckCommand(command *ledger.Command) error
 	FindExportRequest(publicKey []byte) (uint64, error)
 	FindRepeatedRequest(command *ledger.Command) (uint64, error)
 	FindVaultByPublicKey(publicKey []byte) (*ledger.Vault, error)

@@ -170,6 +170,7 @@ func (m *Member) answerDealings(
 		offered = m.acceptHeaders(s, state, update.Headers)
 	}
 	offered |= m.acceptDealings(s, state, update)
+	m.storeHeaders(s)
 	accepted := state.dealers & update.Held
 	rejected := offered &^ accepted
 	// The outbox sends evidence only to the leader. The runner must have it before the acknowledgement.

@@ -36,7 +36,7 @@ func (m *Member) compareHeader(s *session, header *protocol.Header) bool {
 		}
 	}
 	s.validShareDealers.Remove(header.Dealer)
-	*seen = *header
+	*seen, s.hasNewHeaders = *header, true
 	seen.Constant = bytes.Clone(header.Constant) // The original keeps its whole message in memory.
 	return true
 }
@@ -58,6 +58,7 @@ func (m *Member) reportEvidence(s *session, evidence *protocol.Evidence) {
 // record.
 func (m *Member) HandleOutcome(outcome *protocol.Outcome) {
 	m.replayFilter.recordOutcome(outcome)
+	m.settleRestoredHeaders(outcome)
 	s, found := m.sessions.Peek(outcome.Descriptor.SessionID)
 	if found && s.conflicting != nil {
 		s = m.findSession(&outcome.Descriptor)
@@ -65,7 +66,12 @@ func (m *Member) HandleOutcome(outcome *protocol.Outcome) {
 	if s == nil || s.OpenIndex != outcome.Descriptor.OpenIndex {
 		return
 	}
-	m.removeSessions(s)
+	m.compareOutcome(s, outcome)
+	m.removeSessions(s) // The stored headers are deleted only after what follows from them is stored.
+}
+
+// compareOutcome reports each header of s that differs from the closing record's, or that the record lacks.
+func (m *Member) compareOutcome(s *session, outcome *protocol.Outcome) {
 	unlisted := s.GetAllIndices()
 	known := outcome.ListKnownHeaders()
 	for index := range known {
@@ -89,14 +95,16 @@ func (m *Member) HandleOutcome(outcome *protocol.Outcome) {
 type lateHeaderQueue struct {
 	loop              eventloop.Loop
 	host              Host
+	store             HeaderStore
 	unsettled         []*message.LateHeader
 	isResendScheduled bool
 }
 
 func (q *lateHeaderQueue) addHeader(late *message.LateHeader) {
-	if len(q.unsettled) == maxLateHeaders {
-		q.unsettled = q.unsettled[1:]
+	if len(q.unsettled) >= maxLateHeaders {
+		q.removeHeader(q.unsettled[0].GetHeaderID())
 	}
+	q.store.PutLateHeader(late)
 	q.unsettled = append(q.unsettled, late)
 	q.host.SendToLeader(late)
 	q.scheduleResend()
@@ -104,6 +112,7 @@ func (q *lateHeaderQueue) addHeader(late *message.LateHeader) {
 
 func (q *lateHeaderQueue) removeHeader(id message.HeaderID) {
 	q.unsettled = slices.DeleteFunc(q.unsettled, func(late *message.LateHeader) bool { return late.GetHeaderID() == id })
+	q.store.DeleteLateHeader(id)
 }
 
 func (q *lateHeaderQueue) scheduleResend() {

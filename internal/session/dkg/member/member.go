@@ -47,12 +47,14 @@ type Config struct {
 	Loop       eventloop.Loop
 	Sender     message.Sender
 	Host       Host
+	// HeaderStore is nil for a member without a disk.
+	HeaderStore HeaderStore
 	// Random must be cryptographically secure. Justifications use it.
 	Random io.Reader
 	Logger *slog.Logger
 }
 
-// Member deals, checks dealings and justifies for one operator. It keeps no durable state.
+// Member deals, checks dealings and justifies for one operator.
 type Member struct {
 	config            Config
 	verifier          *protocol.CredentialVerifier
@@ -62,6 +64,7 @@ type Member struct {
 	meter             *fairshare.Meter
 	warningLimiter    *rate.Limiter
 	lateHeaders       lateHeaderQueue
+	restored          []*restoredSession
 	// openRefusals lists the sessions whose refusal the member still repeats.
 	openRefusals map[protocol.SessionID]bool
 	quotas       [protocol.RefereeCount]replicaQuota
@@ -84,6 +87,8 @@ type session struct {
 	// seenHeaders holds the first header of each dealer, by member index - 1. Its signature is verified only on a
 	// conflict.
 	seenHeaders []protocol.Header
+	// hasNewHeaders is set while the HeaderStore lacks one of seenHeaders, and hasStoredHeaders once it holds any.
+	hasNewHeaders, hasStoredHeaders bool
 	// validShareDealers lists the dealers whose dealing with the header in seenHeaders has passed HasValidShare.
 	validShareDealers protocol.IndexSet
 	// endorsed is the transcript that the member endorsed last, or nil.
@@ -107,13 +112,16 @@ func New(config Config) *Member {
 	if config.Authority == nil {
 		config.Authority = config.Genesis
 	}
+	if config.HeaderStore == nil {
+		config.HeaderStore = discardingStore{}
+	}
 	// The quotas prevent evictions. NewLRU fails only for a size below 1.
 	sessions, _ := simplelru.NewLRU[protocol.SessionID, *session](protocol.RefereeCount*maxMemberSessions, nil)
 	return &Member{config: config, verifier: protocol.NewCredentialVerifier(config.Authority), sessions: sessions,
 		replayFilter: newReplayFilter(), meter: fairshare.NewMeter(suspectLimits),
 		openRefusals:   make(map[protocol.SessionID]bool),
 		warningLimiter: rate.NewLimiter(warningsPerSecond, warningBurst), lateHeaders: lateHeaderQueue{loop: config.Loop,
-			host: config.Host}}
+			host: config.Host, store: config.HeaderStore}}
 }
 
 // GetSessionCount returns the number of sessions whose outcome the member has not seen.
@@ -136,6 +144,9 @@ func (m *Member) HandleMessage(from signature.PublicKey, received message.Messag
 		m.answerProposal(from, received)
 	case *message.SignedDealings:
 		m.auditDealings(from, received)
+		if s, found := m.sessions.Peek(received.Signed.Descriptor.SessionID); found {
+			m.storeHeaders(s)
+		}
 	case *message.SessionConfirmation:
 		m.handleSessionConfirmation(from, received)
 	case *message.DisputeUpdate:
@@ -208,6 +219,7 @@ func (m *Member) checkJointProposal(s *session, proposal *message.JointProposal)
 	for index := range headers {
 		isAcceptable = m.compareHeader(s, &headers[index]) && isAcceptable
 	}
+	m.storeHeaders(s)
 	return isAcceptable && s.receiver.VerifyCombination(headers, &proposal.Check) == nil
 }
 

@@ -102,8 +102,10 @@ func (m *Member) selectSession(s *session) {
 func (m *Member) removeSessions(selected *session) {
 	for _, s := range selected.conflicting {
 		s.quota.sessionCount--
+		m.deleteHeaders(s)
 	}
 	selected.quota.sessionCount--
+	m.deleteHeaders(selected)
 	m.sessions.Remove(selected.SessionID)
 }
 
@@ -127,6 +129,7 @@ func (m *Member) openSession(signed *protocol.SignedDescriptor, quota *replicaQu
 		return nil, err
 	}
 	quota.sessionCount++
+	m.adoptRestoredHeaders(s)
 	m.selectSession(s)
 	if !m.isExpiryScheduled {
 		m.expireSessions()
@@ -136,6 +139,7 @@ func (m *Member) openSession(signed *protocol.SignedDescriptor, quota *replicaQu
 
 func (m *Member) expireSessions() {
 	if m.config.Host.HasCurrentOutcomes() {
+		m.expireRestoredHeaders()
 		for _, s := range m.sessions.Values() {
 			s.expiryCount++
 			if s.expiryCount == maxExpiryCount {
@@ -143,8 +147,13 @@ func (m *Member) expireSessions() {
 			}
 		}
 	}
-	m.isExpiryScheduled = m.sessions.Len() > 0
-	if m.isExpiryScheduled {
+	m.isExpiryScheduled = false
+	m.scheduleExpiry()
+}
+
+func (m *Member) scheduleExpiry() {
+	if !m.isExpiryScheduled && m.sessions.Len()+len(m.restored) > 0 {
+		m.isExpiryScheduled = true
 		m.config.Loop.Schedule(expiryInterval, m.expireSessions)
 	}
 }

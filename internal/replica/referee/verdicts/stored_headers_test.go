@@ -1,0 +1,117 @@
+package verdicts_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+)
+
+// equivocation has the coordinator show member 2 alone a second header of dealer 1, and withhold all dealings.
+type equivocation struct {
+	*refereetest.Cluster
+	session *protocol.Session
+	// shown is the second header, or nil until member 2 has been sent it.
+	shown *protocol.Header
+	// isDropped selects further messages to drop.
+	isDropped func(*refereetest.Message) bool
+}
+
+func startEquivocation(t *testing.T) *equivocation {
+	e := &equivocation{Cluster: refereetest.StartCluster(t, refereetest.Options{CommitteeSize: 7, Threshold: 5})}
+	e.isDropped = func(*refereetest.Message) bool { return false }
+	e.Intercept = func(m *refereetest.Message) {
+		switch sent := m.Content.(type) {
+		case *message.Assignment:
+			e.session = protocoltest.Require(protocol.NewSession(&sent.Signed.Descriptor))
+		case *message.JointProposal:
+			if m.IsDropped = m.To != e.getKey(2) || e.shown != nil; !m.IsDropped {
+				e.shown = &sent.Transcript.Headers[0]
+				e.signSecondHeader(e.shown)
+			}
+		case *message.SignedDealings, *message.DisputeRequest, *message.DelayReport:
+			m.IsDropped = true
+		}
+		m.IsDropped = m.IsDropped || e.shown != nil && e.isDropped(m)
+	}
+	return e
+}
+
+func (e *equivocation) getKey(member protocol.Index) signature.PublicKey {
+	return e.session.GetMember(member).SigningKey
+}
+
+func (e *equivocation) signSecondHeader(header *protocol.Header) {
+	header.BodyDigest[0]++
+	name := e.Genesis.Operators[e.session.GetDealer(1).Operator].Name
+	header.Signature = protocoltest.NewKey(name).Sign(e.session.ComputeHeaderDigest(header))
+}
+
+func (e *equivocation) startSession() *refereetest.Call {
+	call := e.StartCreate(e.Leader, "vault")
+	e.WaitUntil("member 2 endorses", time.Second, func() bool {
+		return len(refereetest.ListSent[*message.Endorsement](e.Cluster)) > 0
+	})
+	e.Loop.Advance(refereetest.NetworkDelay)
+	return call
+}
+
+// restartWitness replaces member 2 by a process with what it has synced. The old one has lost its leader,
+// so its timers send no evidence or late header.
+func (e *equivocation) restartWitness() { e.RestartOperator(e.session.GetMember(2).Operator) }
+
+func (e *equivocation) requireOnlyEquivocatorEjected() {
+	e.Helper()
+	e.Loop.Advance(10 * time.Second)
+	registry := e.Leader.GetView().Registry
+	if len(registry.Verdicts) != 1 || !registry.IsEjected(e.getKey(1)) {
+		e.Fatalf("the verdicts are %v, expected one against dealer 1", registry.Verdicts)
+	}
+}
+
+func TestRestartedMemberDisqualifiesAnEquivocator(t *testing.T) {
+	e := startEquivocation(t)
+	call := e.startSession()
+	e.restartWitness()
+	e.RequireSuccess(e.WaitForCall(call, 10*time.Second))
+	if e.GetKey(e.Leader, "vault").Record.GetQualified().Contains(1) {
+		t.Fatal("dealer 1 is qualified")
+	}
+	e.requireOnlyEquivocatorEjected()
+}
+
+func TestMemberThatRestartsAfterTheIssueConvictsAnEquivocator(t *testing.T) {
+	e := startEquivocation(t)
+	call := e.startSession()
+	e.isDropped = func(m *refereetest.Message) bool { return m.To == e.getKey(2) }
+	e.RequireSuccess(e.WaitForCall(call, 10*time.Second))
+	e.RequireEqual("the verdict count", len(e.Leader.GetView().Registry.Verdicts), 0)
+	e.isDropped = func(*refereetest.Message) bool { return false }
+	e.restartWitness()
+	e.requireOnlyEquivocatorEjected()
+}
+
+// The closing record lacks dealer 1, and member 2 restarts before the leader has its late header. Member 3 reports
+// another one.
+func TestLateHeaderSurvivesARestart(t *testing.T) {
+	e := startEquivocation(t)
+	call := e.startSession()
+	e.isDropped = func(m *refereetest.Message) bool {
+		return m.From == e.getKey(1) || refereetest.HasType[*message.LateHeader](m)
+	}
+	e.RequireSuccess(e.WaitForCall(call, 10*time.Second))
+	e.Loop.Advance(10 * time.Second) // The cursor that has passed the outcome is synced.
+	if len(refereetest.ListSent[*message.LateHeader](e.Cluster)) == 0 {
+		t.Fatal("member 2 sent no late header")
+	}
+	e.isDropped = func(*refereetest.Message) bool { return false }
+	e.restartWitness()
+	third := &message.LateHeader{SessionID: e.session.SessionID, Header: *e.shown}
+	e.signSecondHeader(&third.Header)
+	e.SendMessage(e.getKey(3), e.Leader.GetIdentityKey(), third)
+	e.requireOnlyEquivocatorEjected()
+}
