@@ -70,6 +70,7 @@ Each file records one design decision: the problem, the options with their figur
 | [disaster-recovery](disaster-recovery.md) | Erasure and restores | |
 | [lossy-recovery](lossy-recovery.md) | What a restore must not undo | [confirmation-quorum](confirmation-quorum.md) |
 | [confirmation-quorum](confirmation-quorum.md) | How many operators confirm a revocation, and how many a recovery waits for | |
+| [recovery-branches](recovery-branches.md) | How a recovery names its branch | |
 | [restore-review](restore-review.md) | Recoveries from the manual alone, and what they found | [confirmation-quorum](confirmation-quorum.md) |
 | [rollback-meaning](rollback-meaning.md) | Replayed requests, unconfirmed revocations and exit statuses after a restore | |
 | [restore-speed](restore-speed.md) | Which checks a restore repeats | |

@@ -2571,6 +2571,8 @@ type ListMissingKeysResponse struct {
 	// The entry count of the latest recorded backup if the ledger does not extend that, and otherwise 0. Operators may
 	// then have erased the secrets of this ledger's keys.
 	MissingBackupSize uint64 `protobuf:"varint,11,opt,name=missing_backup_size,json=missingBackupSize,proto3" json:"missing_backup_size,omitempty"`
+	// The highest restart term of any recovery that the replica or an operator knows, or 0. The next one must exceed it.
+	LatestRestartTerm uint64 `protobuf:"varint,12,opt,name=latest_restart_term,json=latestRestartTerm,proto3" json:"latest_restart_term,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2678,6 +2680,13 @@ func (x *ListMissingKeysResponse) GetServing() bool {
 func (x *ListMissingKeysResponse) GetMissingBackupSize() uint64 {
 	if x != nil {
 		return x.MissingBackupSize
+	}
+	return 0
+}
+
+func (x *ListMissingKeysResponse) GetLatestRestartTerm() uint64 {
+	if x != nil {
+		return x.LatestRestartTerm
 	}
 	return 0
 }
@@ -3002,7 +3011,7 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x06source\x18\x02 \x01(\tR\x06source\"0\n" +
 	"\x16TransferLeaderResponse\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\"\x18\n" +
-	"\x16ListMissingKeysRequest\"\x80\x04\n" +
+	"\x16ListMissingKeysRequest\"\xb0\x04\n" +
 	"\x17ListMissingKeysResponse\x12+\n" +
 	"\x04keys\x18\x01 \x03(\v2\x17.keyforge.v1.MissingKeyR\x04keys\x12%\n" +
 	"\x0eoperator_count\x18\x02 \x01(\rR\roperatorCount\x12:\n" +
@@ -3015,7 +3024,8 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\bcomplete\x18\t \x01(\bR\bcomplete\x12\x18\n" +
 	"\aserving\x18\n" +
 	" \x01(\bR\aserving\x12.\n" +
-	"\x13missing_backup_size\x18\v \x01(\x04R\x11missingBackupSize\"h\n" +
+	"\x13missing_backup_size\x18\v \x01(\x04R\x11missingBackupSize\x12.\n" +
+	"\x13latest_restart_term\x18\f \x01(\x04R\x11latestRestartTerm\"h\n" +
 	"\rMissingRecord\x12!\n" +
 	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\tR\x04time\x12 \n" +

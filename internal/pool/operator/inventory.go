@@ -3,6 +3,7 @@ package operator
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
@@ -89,8 +90,14 @@ func (i *inventory) handleOffsets(replica signature.PublicKey, response *message
 func (i *inventory) sendEntries() {
 	n, response := i.node, &message.Inventory{Request: i.request}
 	startIndex := response.Request.StartIndex
-	if n.shares.IsReconciling() { // The lost shares are not unrecorded yet.
+	forkIndices, isFollowed, err := n.retention.listForkIndices()
+	if err != nil {
+		n.stopOnError(err)
+		return
+	}
+	if n.shares.IsReconciling() || !isFollowed { // The lost shares are not unrecorded yet.
 		startIndex = min(startIndex, n.retention.restoredSize)
+		startIndex = slices.Min(append(forkIndices, startIndex))
 	}
 	addEntry := func(entry message.InventoryEntry) error {
 		response.Entries = append(response.Entries, entry)
@@ -108,7 +115,6 @@ func (i *inventory) sendEntries() {
 				LedgerIndex: entry.LedgerIndex})
 		}
 	}
-	var err error
 	n.loop.Offload(func() {
 		// A reconciliation moves entries to the unrecorded shares meanwhile, so those are read second.
 		err = n.options.Database.Sync()

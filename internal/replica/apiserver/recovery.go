@@ -66,7 +66,8 @@ func (s *server) ListMissingKeys(
 	response := &keyforgev1.ListMissingKeysResponse{OperatorCount: missing.OperatorCount,
 		RespondingOperatorCount: missing.RespondingOperatorCount, SilentOperators: missing.SilentOperators,
 		UnconfirmedKeyCount: missing.UnconfirmedKeyCount, Truncated: missing.IsTruncated, Complete: missing.IsComplete(),
-		Serving: missing.IsServing, MissingBackupSize: missing.MissingBackupSize}
+		Serving: missing.IsServing, MissingBackupSize: missing.MissingBackupSize,
+		LatestRestartTerm: missing.LatestRestartTerm}
 	for _, key := range missing.Keys {
 		response.Keys = append(response.Keys, convertMissingKey(key))
 	}

@@ -65,5 +65,9 @@ func authorizeRecovery(
 	}
 	signed := proposal.Changes[0].GetSignedAction()
 	request.RestartTerm, request.Authorization = signed.Action.(*record.RecoverReferee).RestartTerm, wire.Encode(signed)
+	if request.GetRestartTerm() < flags.latestRestartTerm {
+		return fmt.Errorf("%s has the restart term %d, but another recovery has %d: delete the file, and repeat this command",
+			path, request.GetRestartTerm(), flags.latestRestartTerm)
+	}
 	return nil
 }

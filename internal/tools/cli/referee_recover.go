@@ -15,6 +15,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
@@ -30,6 +31,8 @@ type recoverFlags struct {
 	fromBackup, acceptsLoss bool
 	acceptsErasedSecrets    bool
 	acceptedResponseCount   uint16
+	// latestRestartTerm comes from the listing. The term in a proposal file must not be lower.
+	latestRestartTerm uint64
 }
 
 // replicaStatuses holds the local status of each responding replica, by the index of its endpoint.
@@ -186,8 +189,9 @@ func recoverFromBackup(
 	if err != nil || !flags.acceptsLoss {
 		return cmp.Or(err, newLossError(chosen.Size, call.client.GetPinnedSize()))
 	}
-	request := &keyforgev1.RecoverReplicaRequest{RestartTerm: uint64(time.Now().Unix()), LedgerSize: chosen.Size,
-		LedgerRoot: chosen.Root.String()}
+	request := &keyforgev1.RecoverReplicaRequest{LedgerSize: chosen.Size, LedgerRoot: chosen.Root.String(),
+		RestartTerm: record.ChooseRestartTerm(time.Now(), missing.GetLatestRestartTerm())}
+	flags.latestRestartTerm = missing.GetLatestRestartTerm()
 	if err := sendRecovery(ctx, call, request, statuses, flags); err != nil {
 		return err
 	}

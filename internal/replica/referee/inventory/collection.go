@@ -2,7 +2,6 @@ package inventory
 
 import (
 	"cmp"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -41,6 +40,8 @@ type source struct {
 	startTime, requestTime time.Duration
 	// hasResponded stays false for an operator of a release that retains nothing.
 	hasResponded, isVerifying, isComplete bool
+	// restartTerm is the highest one of the recoveries that the operator has returned, or 0.
+	restartTerm uint64
 }
 
 type receivedPage struct {
@@ -143,27 +144,6 @@ func (c *collection) listRecords() []*returnedRecord {
 	})
 }
 
-// findMissingBackupSize returns the size of a returned backup that the ledger does not extend, or 0. It disregards one
-// from before the ledger's latest recovery, whose administrators have accepted that.
-func (c *collection) findMissingBackupSize() (missingSize uint64, err error) {
-	view := c.GetView()
-	recoveryTime := record.NewTimestamp(time.Unix(int64(view.GetLatestRecovery().RestartTerm), 0))
-	for _, returned := range c.records {
-		backup, isBackup := returned.Body.(*record.Backup)
-		if !isBackup || returned.Time < recoveryTime {
-			continue
-		}
-		prefix, err := view.ComputePrefixCheckpoint(backup.Size)
-		if err != nil && !errors.Is(err, ledger.ErrNotFound) {
-			return 0, err
-		}
-		if err != nil || prefix.Root != backup.Root {
-			missingSize = max(missingSize, backup.Size)
-		}
-	}
-	return missingSize, nil
-}
-
 // poolMember is an operator of the ledger, or one with a returned admission.
 type poolMember struct {
 	name string
@@ -241,10 +221,12 @@ func (c *collection) addPage(operator signature.PublicKey, page *message.Retaine
 func (c *collection) verifyNextPage() {
 	page, authority := c.queue[0], c.Authority.GetAuthority()
 	var verified []*returnedRecord
+	var restartTerm uint64
 	isValid := true
 	c.Offload(func() { // Only this continuation writes c.records.
 		for index := 0; index < len(page.Entries) && (isValid || !page.HasMore); index++ {
 			entry := &page.Entries[index]
+			restartTerm = max(restartTerm, decodeRestartTerm(entry))
 			if known := c.records[record.ComputeEntryDigest(entry.Entry)]; known != nil && known.index <= entry.Index {
 				continue
 			}
@@ -266,6 +248,7 @@ func (c *collection) verifyNextPage() {
 		s := c.sources[page.operator]
 		s.isVerifying, s.isComplete = false, !isValid || !page.HasMore || page.GetNextIndex() <= s.nextIndex
 		s.nextIndex = page.GetNextIndex()
+		s.restartTerm = max(s.restartTerm, restartTerm)
 		if !s.isComplete {
 			c.requestPage(page.operator)
 		}

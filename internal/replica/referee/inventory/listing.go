@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -22,9 +23,6 @@ const (
 	// These limits keep a response below 4 MB.
 	maxMissingKeyCount    = 1 << 15
 	maxMissingRecordCount = 1 << 10
-	// overlapSize is the number of the ledger's own entries that an inventory covers. After a recovery they hide the
-	// indices of lost keys, from operators that have not reset their checkpoint yet.
-	overlapSize = 1 << 12
 )
 
 // Request is the event that starts a listing. Done runs once every connected operator has listed what it holds
@@ -61,28 +59,55 @@ func (r *restorer) startListing(request Request) {
 		r.Defer(func() { request.Done(nil, err) })
 		return
 	}
-	size := r.GetView().GetSize()
-	l := &listing{request: message.InventoryRequest{StartIndex: size - min(size-1, overlapSize)},
-		deadline: r.Now() + request.Timeout, done: request.Done, awaited: make(map[signature.PublicKey]bool),
-		responded: make(map[signature.PublicKey]bool), proving: make(map[signature.PublicKey]bool),
-		holderCounts: make(map[generation]map[uint64]uint32)}
-	r.listing = l
 	if !r.isStopped() {
 		r.collection = nil
 	}
 	r.updateCollection() // An operator's first page of records therefore precedes its inventory.
+	r.listing = &listing{request: message.InventoryRequest{StartIndex: math.MaxUint64},
+		deadline: r.Now() + request.Timeout, done: request.Done}
+	r.requestInventories()
+	r.schedulePoll()
+}
+
+// requestInventories starts the listing over if the returned recoveries call for a lower start index.
+func (r *restorer) requestInventories() {
+	startIndex, err := r.collection.findInventoryStart()
+	if err != nil {
+		r.ReportFailure(err)
+	}
+	if startIndex >= r.listing.request.StartIndex {
+		return
+	}
+	l := &listing{request: message.InventoryRequest{StartIndex: startIndex}, deadline: r.listing.deadline,
+		done: r.listing.done, awaited: make(map[signature.PublicKey]bool),
+		responded: make(map[signature.PublicKey]bool), proving: make(map[signature.PublicKey]bool),
+		holderCounts: make(map[generation]map[uint64]uint32)}
+	r.listing = l
 	for _, member := range r.collection.listPool() {
 		if r.IsConnected(member.key) {
 			l.awaited[member.key] = true
 			r.Send(member.key, new(l.request))
 		}
 	}
-	r.schedulePoll()
+}
+
+// findListing returns the listing that awaits this response of operator, or nil. After a response to another request
+// it repeats the current one, which the operator has ignored if it was busy.
+func (r *restorer) findListing(operator signature.PublicKey, request message.InventoryRequest) *listing {
+	l := r.listing
+	if l == nil || !l.awaited[operator] {
+		return nil
+	}
+	if request != l.request {
+		r.Send(operator, new(l.request))
+		return nil
+	}
+	return l
 }
 
 func (r *restorer) addInventory(from machine.Peer, inventory *message.Inventory) {
-	l := r.listing
-	if l == nil || !l.awaited[from.Key] || inventory.Request != l.request {
+	l := r.findListing(from.Key, inventory.Request)
+	if l == nil {
 		return
 	}
 	delete(l.awaited, from.Key)
@@ -103,11 +128,11 @@ func (r *restorer) addInventory(from machine.Peer, inventory *message.Inventory)
 }
 
 func (r *restorer) finishListingIfComplete() {
-	l := r.listing
-	if l == nil {
+	if r.listing == nil {
 		return
 	}
-	pool := r.collection.listPool()
+	r.requestInventories()
+	l, pool := r.listing, r.collection.listPool()
 	isAwaited := func(member poolMember) bool {
 		return r.IsConnected(member.key) && (l.awaited[member.key] || r.collection.isReceiving(member.key))
 	}
@@ -125,6 +150,7 @@ func (r *restorer) finishListingIfComplete() {
 	l.result.OperatorCount = l.result.RespondingOperatorCount + uint32(len(l.result.SilentOperators))
 	_, hasLeader := r.GetLeader()
 	l.result.IsServing = hasLeader && r.pending == nil
+	l.result.LatestRestartTerm = r.findLatestRestartTerm()
 	view, records := r.GetView(), r.collection.listRecords()
 	var err error
 	l.result.MissingBackupSize, err = r.collection.findMissingBackupSize()

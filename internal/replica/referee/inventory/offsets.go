@@ -13,8 +13,8 @@ import (
 // proveOffsets recomputes the offsets of lost sessions. Unless the referee is stopped, it leaves out the ledger's own
 // sessions, because a member that learned the offset of an open one could bias the key.
 func (r *restorer) proveOffsets(from machine.Peer, request *message.OffsetRequest) {
-	l := r.listing
-	if l == nil || !l.awaited[from.Key] || l.proving[from.Key] || request.Request != l.request {
+	l := r.findListing(from.Key, request.Request)
+	if l == nil || l.proving[from.Key] {
 		return
 	}
 	l.proving[from.Key] = true

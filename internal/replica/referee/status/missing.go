@@ -37,6 +37,8 @@ type MissingKeys struct {
 	IsServing bool
 	// MissingBackupSize is the entry count of the latest recorded backup if the ledger does not extend that, or 0.
 	MissingBackupSize uint64
+	// LatestRestartTerm is the highest one of any recovery that the replica or an operator knows, or 0.
+	LatestRestartTerm uint64
 }
 
 // IsComplete reports whether nothing suggests that more is missing.

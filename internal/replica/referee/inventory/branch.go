@@ -1,0 +1,116 @@
+package inventory
+
+import (
+	"errors"
+
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+)
+
+// A recovery starts a branch. Its Size and Root name the fork, and its RestartTerm orders it among the other branches.
+// journal/recovery-branches.md has the rules.
+
+// overlapSize is the number of the ledger's own entries that every inventory covers. It finds the lost keys of a
+// recovery before protocol version 4, which no record names.
+const overlapSize = 1 << 12
+
+// listRecoveries returns the recoveries that any operator has returned.
+func (c *collection) listRecoveries() (recoveries []*record.RecoverReferee) {
+	for _, returned := range c.records {
+		if recovery := record.GetRecovery(returned.Body); recovery != nil {
+			recoveries = append(recoveries, recovery)
+		}
+	}
+	return recoveries
+}
+
+// decodeRestartTerm returns 0 unless entry holds a recovery. It verifies nothing, because replaced keys may have
+// certified the entry, and an operator that overstates its branch hides only its own shares.
+func decodeRestartTerm(entry *record.CertifiedEntry) uint64 {
+	var decoded record.Record
+	if wire.Decode(entry.Entry, &decoded) != nil || record.GetRecovery(decoded.Body) == nil {
+		return 0
+	}
+	return record.GetRecovery(decoded.Body).RestartTerm
+}
+
+// findLatestRestartTerm returns the highest term of the recorded, returned and pending recoveries, or 0.
+func (r *restorer) findLatestRestartTerm() uint64 {
+	term := r.GetView().GetLatestRecovery().RestartTerm
+	for _, recovery := range r.collection.listRecoveries() {
+		term = max(term, recovery.RestartTerm)
+	}
+	if r.pending != nil {
+		term = max(term, r.pending.action.RestartTerm)
+	}
+	return term
+}
+
+// findInventoryStart returns the ledger index from which an operator can hold shares that the ledger lacks.
+func (c *collection) findInventoryStart() (uint64, error) {
+	view := c.GetView()
+	latest, size := view.GetLatestRecovery(), view.GetSize()
+	startIndex, lowestTerm := size-min(size-1, overlapSize), latest.RestartTerm
+	for _, s := range c.sources {
+		if s.isComplete && s.restartTerm < latest.RestartTerm { // The operator is still on an abandoned branch.
+			startIndex, lowestTerm = min(startIndex, c.startIndex, latest.Size), min(lowestTerm, s.restartTerm)
+		}
+	}
+	recoveries := c.listRecoveries()
+	for _, recovery := range recoveries {
+		if recovery.RestartTerm <= latest.RestartTerm {
+			continue
+		}
+		isExtended, err := extendsCheckpoint(view, recovery.Size, recovery.Root)
+		if err != nil {
+			return 0, err
+		}
+		if !isExtended { // The operators' branch may have left this ledger at any earlier recovery.
+			lowestTerm = 0
+		}
+	}
+	for _, recovery := range recoveries {
+		if recovery.RestartTerm > lowestTerm {
+			startIndex = min(startIndex, recovery.Size)
+		}
+	}
+	return startIndex, nil
+}
+
+func extendsCheckpoint(view Ledger, size uint64, root protocol.Digest) (bool, error) {
+	prefix, err := view.ComputePrefixCheckpoint(size)
+	if errors.Is(err, ledger.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil && prefix.Root == root, err
+}
+
+// findMissingBackupSize returns the size of a returned backup that the ledger does not extend, or 0. It disregards one
+// that was recorded before the ledger's latest recovery, whose administrators have accepted that.
+func (c *collection) findMissingBackupSize() (missingSize uint64, err error) {
+	view := c.GetView()
+	var recoveryTime record.Timestamp
+	if index := view.GetLatestRecovery().Index; index > 0 {
+		recovery, err := view.GetRecord(index)
+		if err != nil {
+			return 0, err
+		}
+		recoveryTime = recovery.Time
+	}
+	for _, returned := range c.records {
+		backup, isBackup := returned.Body.(*record.Backup)
+		if !isBackup || returned.Time < recoveryTime {
+			continue
+		}
+		isExtended, err := extendsCheckpoint(view, backup.Size, backup.Root)
+		if err != nil {
+			return 0, err
+		}
+		if !isExtended {
+			missingSize = max(missingSize, backup.Size)
+		}
+	}
+	return missingSize, nil
+}
