@@ -22,7 +22,7 @@ The API authenticated a call only when its headers arrived. A spending request a
 
 ## Test
 
-`TestNoRequestIsRecordedAfterTheRevocationOfItsCertificate`, `TestRevocationEndsQueuedAndRunningRequests` and `TestRevocationBetweenHeadersAndBodyRefusesTheCall`. No test covers a running stream.
+`TestNoRequestIsRecordedAfterTheRevocationOfItsCertificate`, `TestRevocationEndsQueuedAndRunningRequests`, `TestRevocationBetweenHeadersAndBodyRefusesTheCall` and `TestRemovalOfAnAdministratorEndsItsRunningBackup`.
 
 ## Cost
 

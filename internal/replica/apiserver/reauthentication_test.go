@@ -1,6 +1,8 @@
 package apiserver_test
 
 import (
+	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/network/nettest"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
@@ -74,4 +77,25 @@ func TestCanceledClosingIsShownAsOpenAndDelaysTheNextOne(t *testing.T) {
 	s.requireResponseAs(t, "second", "GetKey", `{"vault_id":"vault"}`, `"open"`)
 	s.requireResponseAs(t, "second", "CloseKey", `{"vault_id":"vault","signature":`+formatZeroBytes(64)+`}`,
 		"REASON_IN_PROGRESS")
+}
+
+func TestRemovalOfAnAdministratorEndsItsRunningBackup(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		f := s.fixture
+		f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version3})
+		s.setConditions(nettest.Conditions{BytesPerSecond: 1_000_000})
+		administrator := s.connectClient(t, s.getAdministratorName(), s.endpoints...)
+		time.AfterFunc(time.Second, func() {
+			f.CommitAction(ledgertest.NewAdministratorChange(f.GetView().GetAuthority(), "dana"))
+		})
+		var received bytes.Buffer
+		err := administrator.BackUpReferee(t.Context(), &received)
+		if !strings.Contains(fmt.Sprint(err), "unauthenticated") || received.Len() == 0 || received.Len() >= backupSize {
+			t.Fatalf("the backup ended after %d of %d bytes with error %v, expected a refusal in between", received.Len(),
+				backupSize, err)
+		}
+		if err := s.connectClient(t, "dana", s.endpoints...).BackUpReferee(t.Context(), io.Discard); err != nil {
+			t.Fatal(err)
+		}
+	})
 }
