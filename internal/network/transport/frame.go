@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 )
 
 // A frame is a 4-byte big-endian length and that many bytes. An empty frame is a keepalive.
@@ -29,6 +30,8 @@ type frameReader struct {
 	source  io.Reader
 	maxSize int
 	header  [frameHeaderSize]byte
+	// isReadingBody is set between a frame's header and its end.
+	isReadingBody atomic.Bool
 }
 
 // readFrame returns the next body in a new slice, which a decoded message may alias.
@@ -46,6 +49,8 @@ func (r *frameReader) readFrame() ([]byte, error) {
 		return nil, fmt.Errorf("%w: %d bytes exceed the limit of %d", errOversizedFrame, size, r.maxSize)
 	}
 	body := make([]byte, size)
+	r.isReadingBody.Store(true)
+	defer r.isReadingBody.Store(false)
 	if count, err := io.ReadFull(r.source, body); err != nil {
 		return nil, fmt.Errorf("%w: the stream ended after %d of %d bytes: %w", errTruncatedFrame, count, size, err)
 	}

@@ -9,6 +9,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
 
 func TestFramesSurviveArbitrarySegmentation(t *testing.T) {
@@ -45,4 +47,18 @@ func FuzzReadFrame(f *testing.F) {
 			t.Fatalf("hello %x has a second encoding", body)
 		}
 	})
+}
+
+func TestPartialFrameCountsAsReceiving(t *testing.T) {
+	server := startNode(t, 1)
+	conn, key := dialRaw(t, server, 2)
+	server.waitForEvents(t, 1, 0)
+	frame := encodeFrame(message.Append(nil, newTestMessage(1, 100)))
+	writeBytes(t, conn, frame[:len(frame)-1])
+	waitUntil(t, "the frame has partly arrived", func() bool { return server.IsReceiving(key) })
+	writeBytes(t, conn, frame[len(frame)-1:])
+	server.expectMessage(t, 1)
+	if server.IsReceiving(key) {
+		t.Fatal("the endpoint is still receiving after the end of the frame")
+	}
 }

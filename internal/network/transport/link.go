@@ -3,12 +3,14 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
@@ -23,6 +25,7 @@ type link struct {
 	isDialed bool
 	conn     *tls.Conn
 	socket   *socket
+	reader   frameReader
 	limits   Limits
 	// maxSendSize is the frame size limit that the peer announced.
 	maxSendSize int
@@ -54,6 +57,7 @@ func (e *Endpoint) newLink(peer *peerState, conn *tls.Conn, socket *socket, remo
 		limits:      peer.role.GetLimits(),
 		maxSendSize: int(remote.MaxFrameSize),
 	}
+	l.reader.source, l.reader.maxSize = conn, l.limits.MaxFrameSize
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	l.writerWakeUp.L = &l.mutex
 	l.getMinRoundTrip, l.needsLossProbes = socket.getMinRoundTrip, true
@@ -84,9 +88,8 @@ func (l *link) exchangeFrames() error {
 // readMessages passes each message to the handler until the link fails.
 func (l *link) readMessages() error {
 	e := l.endpoint
-	reader := frameReader{source: l.conn, maxSize: l.limits.MaxFrameSize}
 	for {
-		body, err := reader.readFrame()
+		body, err := l.reader.readFrame()
 		if err != nil {
 			return err
 		}
@@ -107,6 +110,11 @@ func (l *link) readMessages() error {
 		e.metrics.receivedMessages.Inc()
 		e.callHandler(l.peer, func() { e.handler.HandleMessage(l.peer.key, m) })
 	}
+}
+
+// IsReceiving reports whether a message from the peer has partly arrived. A link that stops delivering bytes closes.
+func (e *Endpoint) IsReceiving(key signature.PublicKey) bool {
+	return slices.ContainsFunc(e.getSendLinks(key, true), func(l *link) bool { return l.reader.isReadingBody.Load() })
 }
 
 // chargeBytes accounts for ciphertext, so that TLS padding counts against the rate limit too.

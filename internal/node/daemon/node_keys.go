@@ -63,6 +63,11 @@ func (s *Process) CheckLink(id signature.PublicKey) error {
 	return s.Endpoint.CheckLink(s.getNodeKeys().getKey(id))
 }
 
+// IsReceiving is transport.Endpoint.IsReceiving for a node ID.
+func (s *Process) IsReceiving(id signature.PublicKey) bool {
+	return s.Endpoint.IsReceiving(s.getNodeKeys().getKey(id))
+}
+
 // translateAuthorization refuses replaced keys, and passes the node ID of any other to authorize.
 func (s *Process) translateAuthorization(authorize Authorizer) Authorizer {
 	return func(key signature.PublicKey) (transport.Role, error) {

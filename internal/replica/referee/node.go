@@ -47,6 +47,8 @@ type Options struct {
 	MeasureLoad func() int
 	// IsSaturatedByOwnWork, if set, is the method of the same cpuload.Meter.
 	IsSaturatedByOwnWork func() bool
+	// IsReceiving, if set, reports whether a message from a peer has partly arrived.
+	IsReceiving func(peer signature.PublicKey) bool
 	// OnFailure is called once, when an error has stopped the node permanently. The process must exit.
 	OnFailure func(error)
 	// OnDirectory, if set, receives the addresses that the ledger holds whenever they change.
@@ -130,6 +132,9 @@ func NewNode(options Options) (*Node, error) {
 		},
 		SendOnAllLinks: func(to replication.ReplicaID, payload []byte) {
 			n.sender.Send(genesis.Referees[to-1].Key, &message.Replication{Payload: payload, UsesAllLinks: true})
+		},
+		IsReceiving: func(from replication.ReplicaID) bool {
+			return options.IsReceiving != nil && options.IsReceiving(genesis.Referees[from-1].Key)
 		},
 		SigningKey: options.Keys.SigningKey, WallClock: options.WallClock,
 		GetPublicKey: func(id replication.ReplicaID) signature.PublicKey {

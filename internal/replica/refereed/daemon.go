@@ -80,7 +80,7 @@ func RunWithMiddleware(
 		Random: rand.Reader, WallClock: time.Now, Logger: t.Logger, Settings: convertSettings(settings),
 		OnFailure: func(err error) { failures <- err }, OnDirectory: process.ApplyDirectory,
 		OnLeadershipChange: api.setLeadership, MeasureLoad: meter.MeasureLoad,
-		IsSaturatedByOwnWork: meter.IsSaturatedByOwnWork,
+		IsSaturatedByOwnWork: meter.IsSaturatedByOwnWork, IsReceiving: process.IsReceiving,
 		OnSessionClosed: func(state ledger.SessionState, duration time.Duration) {
 			durations.WithLabelValues(state.String()).Observe(duration.Seconds())
 		}})

@@ -12,6 +12,9 @@ const (
 	retransmitTicks = 20
 	// sourceTimeoutTicks is the time without progress after which a source is abandoned.
 	sourceTimeoutTicks = 600
+	// maxReceivingTicks bounds the time for which a partly received response counts as progress. MaxMessageSize takes
+	// less at 0.1 Mbit/s.
+	maxReceivingTicks = 12_000
 )
 
 // catchUp copies entries, and if necessary the whole state, from a source until the log
@@ -35,8 +38,9 @@ type catchUp struct {
 	// the replica waits for its own disk.
 	requestID uint64
 	previous  EntryID
-	idleTicks int
-	transfer  *transfer
+	// idleTicks and receivingTicks divide the time since the last response.
+	idleTicks, receivingTicks int
+	transfer                  *transfer
 	// sourceCompacted precedes the log of the source that made the transfer necessary.
 	sourceCompacted EntryID
 }
@@ -95,7 +99,7 @@ func (n *Node) requestEntriesAfter(previous EntryID) {
 		n.log.flushWrites(n.startRaft)
 		return
 	}
-	c.requestID, c.previous, c.idleTicks = n.allocateRequestID(), previous, 0
+	c.requestID, c.previous, c.idleTicks, c.receivingTicks = n.allocateRequestID(), previous, 0, 0
 	n.sendCatchUpRequest()
 }
 
@@ -117,6 +121,12 @@ func (n *Node) tickCatchUp() {
 	if c.requestID == 0 {
 		return
 	}
+	if t := c.transfer; (t == nil || t.isConfirmed()) && n.countReceivingTick(c.source, &c.receivingTicks) {
+		if t != nil && n.tickCount%retransmitTicks == 0 { // The source's snapshot expires without requests.
+			n.sendMessage(c.source, &stateRequest{id: c.requestID, sequence: t.durableCount})
+		}
+		return
+	}
 	c.idleTicks++
 	if c.idleTicks%retransmitTicks != 0 {
 		return
@@ -126,6 +136,16 @@ func (n *Node) tickCatchUp() {
 	} else {
 		n.replaceSource()
 	}
+}
+
+// countReceivingTick reports whether the response of source is on its way, and counts that tick in receivingTicks. On a
+// slow link, the source's announcements wait behind the response, and a repeated request would only add to the queue.
+func (n *Node) countReceivingTick(source *peer, receivingTicks *int) bool {
+	if *receivingTicks >= maxReceivingTicks || n.config.IsReceiving == nil || !n.config.IsReceiving(source.id) {
+		return false
+	}
+	*receivingTicks++
+	return true
 }
 
 func (n *Node) isSourceUsable(c *catchUp) bool {
@@ -178,6 +198,7 @@ func (n *Node) replaceSource() {
 func (n *Node) abandonSource() {
 	c := n.catchUp
 	c.requestID, c.transfer, c.idleTicks = n.allocateRequestID(), nil, sourceTimeoutTicks-announcementTicks
+	c.receivingTicks = maxReceivingTicks
 }
 
 func (n *Node) rejectSource(cause error) {

@@ -94,6 +94,8 @@ type Config struct {
 	Send func(to ReplicaID, message []byte)
 	// SendOnAllLinks is Send for a message that must also reach a second process with the peer's key.
 	SendOnAllLinks func(to ReplicaID, message []byte)
+	// IsReceiving, if set, reports whether a message from a peer has partly arrived on a link that still delivers bytes.
+	IsReceiving func(from ReplicaID) bool
 	// SigningKey is the replica's identity key, and GetPublicKey returns the current one of a peer.
 	SigningKey   *signature.PrivateKey
 	GetPublicKey func(ReplicaID) signature.PublicKey

@@ -194,6 +194,9 @@ func (n *Node) HandleMessage(from ReplicaID, message []byte) {
 		e.incarnationsVersion > p.incarnationsVersion {
 		return
 	}
+	if n.tickCount < p.downTick { // On a slow link, the announcements wait behind other messages.
+		p.downTick = n.tickCount + downTicks
+	}
 	switch m := e.body.(type) {
 	case *raftMessage:
 		n.handleRaftMessage(p, m)

@@ -48,11 +48,27 @@ func (n *Node) startRaft() {
 	}
 	n.config.Logger.Info("replica is running", "term", n.log.term, "applied_index", n.applied.Index, "last_index",
 		n.log.lastIndex)
+	n.acknowledgeGrant()
 	n.raft, n.catchUp, n.rejoin, n.sourceError = node, nil, rejoinState{}, nil
 	n.election = electionState{scale: 1}
 	n.postponeCampaign()
 	n.expediteCampaign()
 	n.enterPhase(phaseRunning)
+}
+
+// acknowledgeGrant keeps the leader from sending again what a warm rejoin has copied. The granted entry is durable, and
+// belongs to the leader of its term.
+func (n *Node) acknowledgeGrant() {
+	c := n.catchUp
+	if c == nil || c.cold || c.wasRunning || c.target.Term != n.log.term || !n.log.containsEntryID(c.target) {
+		return
+	}
+	for _, p := range n.peers {
+		if !n.isFenced(p) {
+			n.sendMessage(p, &raftMessage{messageType: uint8(raftpb.MsgAppResp), term: c.target.Term,
+				entryID: EntryID{Index: c.target.Index}})
+		}
+	}
 }
 
 func (n *Node) handleRaftMessage(from *peer, m *raftMessage) {

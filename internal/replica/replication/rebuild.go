@@ -52,6 +52,8 @@ type rebuild struct {
 	remainingTicks int
 	// timeoutTicks doubles whenever a reachable source exceeds it.
 	timeoutTicks int
+	// receivingTicks is the time for which the response has been arriving.
+	receivingTicks int
 }
 
 // rebuildRequest asks for StateMachine.ServeRebuild. rebuildResponse is empty if the peer cannot serve it.
@@ -120,7 +122,7 @@ func (n *Node) continueRebuild() {
 	case request == nil || !n.isReachable(r.source):
 		r.remainingTicks = 1
 	default:
-		r.requestID, r.remainingTicks = n.allocateRequestID(), r.timeoutTicks
+		r.requestID, r.remainingTicks, r.receivingTicks = n.allocateRequestID(), r.timeoutTicks, 0
 		n.sendMessage(r.source, &rebuildRequest{id: r.requestID, payload: request})
 	}
 }
@@ -147,7 +149,7 @@ func (n *Node) detachState(done func()) {
 
 func (n *Node) tickRebuild() {
 	r := n.rebuild
-	if r.remainingTicks == 0 {
+	if r.remainingTicks == 0 || r.requestID != 0 && n.countReceivingTick(r.source, &r.receivingTicks) {
 		return
 	}
 	r.remainingTicks--

@@ -95,7 +95,7 @@ func (n *Node) storeChunk(c *catchUp, chunk *stateChunk) {
 		n.rejectSource(fmt.Errorf("its state does not have the confirmed size of %d bytes", t.expected.byteCount))
 		return
 	}
-	c.idleTicks = 0
+	c.idleTicks, c.receivingTicks = 0, 0
 	if chunk.final {
 		c.requestID = 0
 	}
