@@ -7,6 +7,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/certification"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/sessions"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -40,7 +41,9 @@ func (n *Node) GetStatus() *status.Replica {
 			}
 		}
 	}
-	if waitingFor := n.replica.GetStatus().WaitingFor; waitingFor != "" {
+	if local := n.replica.GetStatus(); local.HasWithdrawn {
+		replica.AddNodeProblem(replica.Name, status.Blocking, certification.ForkRemedy, "%s", local.WaitingFor)
+	} else if waitingFor := local.WaitingFor; waitingFor != "" {
 		replica.AddProblem(status.Blocking,
 			"start or reconnect the replicas; if one is permanently lost, see `keyforge referee recover`", "%s", waitingFor)
 	}
