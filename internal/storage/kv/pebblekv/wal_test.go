@@ -170,7 +170,7 @@ func TestStoreOpensAfterADowngrade(t *testing.T) {
 }
 
 func buildQuietSettings(fileSystem vfs.FS) *pebble.Options {
-	settings := buildPebbleSettings(ProfileSmall)
+	settings := buildPebbleSettings(ProfileLog) // It has blob files.
 	settings.FS, settings.Logger = fileSystem, pebbleLogger{logger: slog.Default()}
 	return settings
 }
@@ -181,6 +181,16 @@ type crashImage struct {
 	syncedRowCount uint32
 }
 
+// splitReuseFS avoids MemFS.ReuseForWrite, which takes a read lock twice and so can deadlock with CrashClone.
+type splitReuseFS struct{ vfs.FS }
+
+func (f splitReuseFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := f.Rename(oldName, newName); err != nil {
+		return nil, err
+	}
+	return f.OpenReadWrite(newName, category)
+}
+
 // collectCrashImages appends rowCount rows to the store in image. Before each write operation, it
 // simulates a crash that keeps none, half or all of the unsynced data.
 func collectCrashImages(t *testing.T, image crashImage, rowCount uint32, random *rand.Rand) (images []crashImage) {
@@ -188,7 +198,7 @@ func collectCrashImages(t *testing.T, image crashImage, rowCount uint32, random 
 	var syncedRowCount atomic.Uint32
 	syncedRowCount.Store(image.syncedRowCount)
 	crashRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
-	settings := buildQuietSettings(walChecksumFS{errorfs.Wrap(image.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	crashingDisk := errorfs.Wrap(image.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "marker.manifest") {
 			// wrapManifest, which needs a real disk, has synced the directory at this point.
 			directory, err := image.disk.OpenDir("/")
@@ -207,7 +217,8 @@ func collectCrashImages(t *testing.T, image crashImage, rowCount uint32, random 
 				vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * crashRandom.IntN(3), RNG: crashRandom}), count})
 		}
 		return nil
-	}))})
+	}))
+	settings := buildQuietSettings(walChecksumFS{splitReuseFS{crashingDisk}})
 	settings.MemTableSize = 64 << 10
 	db, err := openDatabase("/", settings)
 	requireNoError(t, err)
