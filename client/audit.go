@@ -170,7 +170,10 @@ func (c *Client) findJoinedPage(ctx context.Context, query auditQuery) *auditPag
 	var received []*auditPage
 	refusalCount := 0
 	responses := callEndpoints(ctx, c, func(ctx context.Context, service serviceClient) (*auditPage, error) {
-		pinned := c.pin.latest.Load()
+		pinned, err := c.pin.getPinned(ctx, service)
+		if err != nil {
+			return nil, err
+		}
 		response, err := query.requestPage(ctx, service, c.pin.newPin(pinned))
 		if err != nil {
 			return nil, err

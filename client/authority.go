@@ -7,9 +7,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
+const authorityFileSuffix = ".authority"
+
 func (c *Client) openAuthority(genesis *protocol.Genesis, checkpointFile string) (*protocol.AuthorityTracker, error) {
 	if checkpointFile != "" {
-		checkpointFile += ".authority"
+		checkpointFile += authorityFileSuffix
 	}
 	return authorityfile.OpenTracker(genesis, checkpointFile, func(err error) { c.authorityWriteError.Store(&err) })
 }

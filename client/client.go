@@ -40,14 +40,15 @@ type Config struct {
 	Genesis []byte
 	// Certificate identifies a tenant or an administrator.
 	Certificate tls.Certificate
-	// CheckpointFile keeps the pinned checkpoint between runs. If empty, the pin lasts until Close.
+	// CheckpointFile keeps the pinned checkpoint between runs. Processes may share it. If empty, the pin lasts until
+	// Close. A failed save is logged to slog.Default and repeated.
 	// A second file, with the suffix .authority, keeps the signed replacements of keys, and a third, with the suffix
 	// .chain, the tenant's TrustedChain.
 	CheckpointFile string
 	// TrustedChain, if set, takes precedence over that file.
 	TrustedChain *TrustedChain
-	// IgnoreCheckpoint neither reads nor writes the checkpoint in CheckpointFile. Such a client can list the keys of a
-	// ledger that was restored from a backup, before another accepts that ledger with ResetCheckpoint.
+	// IgnoreCheckpoint does not read the checkpoint in CheckpointFile, and writes it only in ResetCheckpoint. Such a
+	// client can list the keys of a ledger that was restored from a backup, and then accept that ledger.
 	IgnoreCheckpoint bool
 	// KeyCacheSize is the number of verified keys to remember. A cached key is still read from the
 	// referee every time, but its certificate is not transferred or verified again.
@@ -94,6 +95,8 @@ type Client struct {
 	getIdentity func() crypto.Signer
 	replicas    *replicaSet
 	pin         *checkpointPin
+	// ignoredFile is nil unless Config.IgnoreCheckpoint is set.
+	ignoredFile *checkpointFile
 	chains      *chainStore
 	// tenantSalt is the referee's GetSpendingKeyResponse.tenant_salt, once a client without a trusted chain has signed.
 	tenantSalt atomic.Pointer[Hex]
@@ -141,6 +144,7 @@ func New(settings Config) (*Client, error) {
 		return nil, err
 	}
 	if settings.IgnoreCheckpoint {
+		client.ignoredFile = &checkpointFile{authority: client.authority, path: settings.CheckpointFile}
 		settings.CheckpointFile = ""
 	}
 	if client.pin, err = loadCheckpointPin(client.authority, tenant, settings.CheckpointFile); err != nil {

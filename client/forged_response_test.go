@@ -52,6 +52,12 @@ func (s *scriptedService) ReshareKey(
 	return &keyforgev1.ReshareKeyResponse{Certificate: s.popCertificate(), Ledger: s.proof}, nil
 }
 
+func (s *scriptedService) ListVerdicts(
+	context.Context, *keyforgev1.ListVerdictsRequest,
+) (*keyforgev1.ListVerdictsResponse, error) {
+	return &keyforgev1.ListVerdictsResponse{Ledger: s.proof}, nil
+}
+
 func (*scriptedService) GetVault(context.Context, *keyforgev1.GetVaultRequest) (*keyforgev1.GetVaultResponse, error) {
 	return &keyforgev1.GetVaultResponse{VaultId: "vault", State: StateClosing, CloseTime: "2030-01-01T00:00:00Z"}, nil
 }
@@ -229,7 +235,7 @@ func TestCheckpointFileNeedsAReplicaSignature(t *testing.T) {
 		if err := os.WriteFile(path, protocoltest.Require(json.Marshal(checkpoint)), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := loadCheckpointPin(f.Genesis, nil, path); (err == nil) != (sizeOffset == 0) {
+		if _, err := loadCheckpointPin(f.client.authority, nil, path); (err == nil) != (sizeOffset == 0) {
 			t.Errorf("the error for size offset %d is %v", sizeOffset, err)
 		}
 	}

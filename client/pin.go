@@ -1,12 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
+	"log/slog"
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,14 +19,13 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
-	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 )
 
 const (
-	checkpointCacheSize   = 256
-	maxCheckpointFileSize = 4 << 10
+	checkpointCacheSize = 256
 	// checkpointSaveDelay bounds how much of the pin a process loses if it ends without Close.
 	checkpointSaveDelay = time.Second
+	resetTimeout        = 30 * time.Second
 )
 
 // checkpointPin holds the largest verified checkpoint. It is safe for concurrent use.
@@ -34,65 +34,69 @@ type checkpointPin struct {
 	tenant    *tenantIdentity
 	// verified holds recent checkpoints by digest, since concurrent responses share them.
 	verified *lru.Cache[protocol.Digest, *validity.CertifiedCheckpoint]
-	// path is empty if the pin is not kept between runs.
-	path            string
-	latest          atomic.Pointer[record.Checkpoint]
-	saveMutex       sync.Mutex
-	isSaveScheduled atomic.Bool
-	isClosed        bool // Guarded by saveMutex.
+	file     *checkpointFile
+	latest   atomic.Pointer[record.Checkpoint]
+	// confirmed holds the saved checkpoints that latest is known to extend.
+	confirmed *lru.Cache[ledgerPrefix, struct{}]
+	// resetID is the savedCheckpoint.ResetID of the last file that latest is known to extend.
+	resetID atomic.Pointer[string]
+	// confirmationSlot lets one request at a time confirm saved checkpoints.
+	confirmationSlot chan struct{}
+	isSaveScheduled  atomic.Bool
+
+	saveMutex sync.Mutex
+	// lastSaved is the last value of latest that was loaded or saved.
+	lastSaved               *record.Checkpoint
+	isClosed, isSaveFailing bool
 }
 
 func loadCheckpointPin(
-	authority protocol.AuthoritySource, tenant *tenantIdentity, path string,
+	authority *protocol.AuthorityTracker, tenant *tenantIdentity, path string,
 ) (*checkpointPin, error) {
-	pin := &checkpointPin{authority: authority, tenant: tenant, path: path}
-	pin.verified, _ = lru.New[protocol.Digest, *validity.CertifiedCheckpoint](checkpointCacheSize) // The size is positive.
-	saved, err := pin.readCheckpoint()
-	pin.latest.Store(saved)
-	return pin, err
-}
-
-// readCheckpoint returns an empty checkpoint if none is saved.
-func (p *checkpointPin) readCheckpoint() (*record.Checkpoint, error) {
-	checkpoint := new(record.Checkpoint)
-	if p.path == "" {
-		return checkpoint, nil
-	}
-	data, err := fileio.ReadFile(p.path, maxCheckpointFileSize)
-	if errors.Is(err, fs.ErrNotExist) {
-		return checkpoint, nil
-	}
-	if err == nil {
-		err = json.Unmarshal(data, checkpoint)
-	}
-	if err == nil {
-		// An earlier release saved one signature.
-		err = p.authority.GetAuthority().VerifyHistorical(func(authority *protocol.Authority) error {
-			_, err := validity.VerifyCheckpoint(authority, checkpoint)
-			return err
-		})
-	}
+	pin := &checkpointPin{authority: authority, tenant: tenant, file: &checkpointFile{authority: authority, path: path},
+		confirmationSlot: make(chan struct{}, 1)}
+	// The sizes are positive.
+	pin.verified, _ = lru.New[protocol.Digest, *validity.CertifiedCheckpoint](checkpointCacheSize)
+	pin.confirmed, _ = lru.New[ledgerPrefix, struct{}](checkpointCacheSize)
+	saved, err := pin.file.readCheckpoint()
 	if err != nil {
-		return nil,
-			fmt.Errorf(
-				"checkpoint file %s: %w; if it is damaged or from another cluster, delete it, and the next response is pinned",
-				p.path, err)
+		return nil, err
 	}
-	return checkpoint, nil
+	pin.restartFrom(&saved.Checkpoint, saved.ResetID)
+	return pin, nil
 }
 
-// scheduleSave saves in the background. After a failure, the next save or closePin tries again.
+// restartFrom pins the checkpoint that the file holds. The caller holds saveMutex, unless p is new.
+func (p *checkpointPin) restartFrom(saved *record.Checkpoint, resetID string) {
+	p.lastSaved = saved
+	p.latest.Store(saved)
+	p.resetID.Store(&resetID)
+	p.confirmed.Purge()
+	p.confirmed.Add(getPrefix(saved), struct{}{})
+}
+
+// scheduleSave saves in the background, and repeats that until it succeeds.
 func (p *checkpointPin) scheduleSave() {
-	if p.path == "" || p.isSaveScheduled.Swap(true) {
+	if p.file.path == "" || p.isSaveScheduled.Swap(true) {
 		return
 	}
 	time.AfterFunc(checkpointSaveDelay, func() {
 		p.saveMutex.Lock()
 		defer p.saveMutex.Unlock()
-		if !p.isClosed {
-			p.isSaveScheduled.Store(false)
-			_ = p.saveCheckpoint()
+		if p.isClosed {
+			return
 		}
+		p.isSaveScheduled.Store(false)
+		err := p.saveCheckpoint()
+		if err != nil {
+			p.scheduleSave()
+		}
+		if err != nil && !p.isSaveFailing {
+			slog.Warn("the Keyforge checkpoint is not saved; retrying", "path", p.file.path, "error", err)
+		} else if err == nil && p.isSaveFailing {
+			slog.Info("the Keyforge checkpoint is saved again", "path", p.file.path)
+		}
+		p.isSaveFailing = err != nil
 	})
 }
 
@@ -107,30 +111,119 @@ func (p *checkpointPin) closePin() error {
 	return nil
 }
 
-// saveCheckpoint keeps a larger checkpoint that another process has saved meanwhile.
+// saveCheckpoint saves each checkpoint once, so that it does not undo a deletion of the file.
 func (p *checkpointPin) saveCheckpoint() error {
+	// confirmSaved stores resetID after latest, so latest extends the file with this ID.
+	resetID := *p.resetID.Load()
 	latest := p.latest.Load()
-	if p.path == "" || latest.Size == 0 {
+	if p.file.path == "" || latest == p.lastSaved {
 		return nil
 	}
-	lock, err := fileio.LockFile(p.path + ".lock")
-	if err != nil {
-		return err
+	p.confirmed.Add(getPrefix(latest), struct{}{})
+	err := p.file.advanceCheckpoint(latest, resetID, p.isConfirmed)
+	if err == nil {
+		p.lastSaved = latest
 	}
-	defer lock.Close()
-	if saved, err := p.readCheckpoint(); err != nil || saved.Size >= latest.Size {
-		return err
-	}
-	data, err := json.Marshal(latest)
-	if err != nil {
-		return err
-	}
-	return fileio.ReplaceFile(p.path, data, 0o600)
+	return err
 }
 
-// advanceCheckpoint checks that proof's checkpoint is certified and extends pinned, and pins it if it is the largest
-// so far. One replica can cause any of its errors, so they all wrap ErrVerification.
+func (p *checkpointPin) isConfirmed(prefix ledgerPrefix) bool {
+	_, found := p.confirmed.Get(prefix)
+	return found
+}
+
+// getPinned returns the pin for one attempt at service. It extends every checkpoint that other processes have saved.
+func (p *checkpointPin) getPinned(ctx context.Context, service serviceClient) (*record.Checkpoint, error) {
+	saved, err := p.file.readCheckpoint()
+	if err != nil {
+		return nil, err
+	}
+	if len(p.listUnconfirmed(saved)) > 0 {
+		if err := p.confirmSaved(ctx, service, saved); err != nil {
+			return nil, err
+		}
+	}
+	return p.latest.Load(), nil
+}
+
+func (p *checkpointPin) listUnconfirmed(saved *savedCheckpoint) []ledgerPrefix {
+	if saved.ResetID != *p.resetID.Load() {
+		return saved.listPrefixes()
+	}
+	return slices.DeleteFunc(saved.listPrefixes(), p.isConfirmed)
+}
+
+// confirmSaved checks that the ledger of service extends latest and saved, and then advances latest beyond them.
+// A request has one pin, so it checks the largest last: a restore in between that keeps that one keeps them all.
+func (p *checkpointPin) confirmSaved(ctx context.Context, service serviceClient, saved *savedCheckpoint) error {
+	select {
+	case p.confirmationSlot <- struct{}{}:
+		defer func() { <-p.confirmationSlot }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	prefixes := p.listUnconfirmed(saved)
+	if len(prefixes) == 0 {
+		return nil
+	}
+	prefixes = append(prefixes, getPrefix(p.latest.Load()))
+	slices.SortFunc(prefixes, func(a, b ledgerPrefix) int { return cmp.Compare(a.Size, b.Size) })
+	var current *validity.CertifiedCheckpoint
+	for _, prefix := range slices.Compact(slices.Clone(prefixes)) {
+		var err error
+		if current, err = p.fetchCheckpoint(ctx, service, prefix); err != nil {
+			return err
+		}
+	}
+	p.raiseLatest(current)
+	for _, prefix := range prefixes {
+		p.confirmed.Add(prefix, struct{}{})
+	}
+	p.resetID.Store(&saved.ResetID)
+	return nil
+}
+
+// requestCheckpoint asks for the proof of a replica's whole ledger, and for no record. Every role may.
+func requestCheckpoint(
+	ctx context.Context, service serviceClient, pin *keyforgev1.Pin,
+) (*keyforgev1.ListVerdictsResponse, error) {
+	return service.ListVerdicts(ctx, &keyforgev1.ListVerdictsRequest{AfterLedgerIndex: math.MaxUint64, Pin: pin})
+}
+
+// fetchCheckpoint returns the checkpoint of the ledger of service, which must extend prefix. It pins nothing.
+func (p *checkpointPin) fetchCheckpoint(
+	ctx context.Context, service serviceClient, prefix ledgerPrefix,
+) (*validity.CertifiedCheckpoint, error) {
+	pinned := &record.Checkpoint{Size: prefix.Size, Root: prefix.Root}
+	response, err := requestCheckpoint(ctx, service, p.newPin(pinned))
+	if err != nil {
+		return nil, err
+	}
+	return p.verifyCheckpoint(pinned, response.GetLedger())
+}
+
+// advanceCheckpoint is verifyCheckpoint, and pins the result if it is the largest so far.
 func (p *checkpointPin) advanceCheckpoint(
+	pinned *record.Checkpoint, proof *keyforgev1.LedgerProof,
+) (*validity.CertifiedCheckpoint, error) {
+	verified, err := p.verifyCheckpoint(pinned, proof)
+	if err == nil {
+		p.raiseLatest(verified)
+	}
+	return verified, err
+}
+
+func (p *checkpointPin) raiseLatest(verified *validity.CertifiedCheckpoint) {
+	for latest := p.latest.Load(); latest.Size < verified.GetSize(); latest = p.latest.Load() {
+		if p.latest.CompareAndSwap(latest, verified.GetSigned()) {
+			p.scheduleSave()
+		}
+	}
+}
+
+// verifyCheckpoint checks that proof's checkpoint is certified and extends pinned. One replica can cause any of its
+// errors, so they all wrap ErrVerification.
+func (p *checkpointPin) verifyCheckpoint(
 	pinned *record.Checkpoint, proof *keyforgev1.LedgerProof,
 ) (_ *validity.CertifiedCheckpoint, err error) {
 	received := new(record.Checkpoint)
@@ -151,27 +244,37 @@ func (p *checkpointPin) advanceCheckpoint(
 				ErrLedgerDiverged, err)
 		}
 	}
-	for latest := p.latest.Load(); latest.Size < received.Size; latest = p.latest.Load() {
-		if p.latest.CompareAndSwap(latest, verified.GetSigned()) {
-			p.scheduleSave()
-		}
-	}
 	return verified, nil
 }
 
-// ResetCheckpoint forgets the pinned checkpoint and deletes its file, so that the client accepts a ledger that was
-// restored from a backup. Call it while no request runs, once you know which of your keys that ledger lacks.
+// ResetCheckpoint accepts a ledger that was restored from a backup: it replaces the pinned checkpoint, and that in
+// Config.CheckpointFile, with the ledger's current one. With Config.IgnoreCheckpoint, that ledger must extend the one
+// that the client has read. It waits up to 30 s for the referee, and changes nothing if it fails.
+// Call it while no request runs, once you know which of your keys that ledger lacks.
 func (c *Client) ResetCheckpoint() error {
-	p := c.pin
+	ctx, cancel := context.WithTimeout(context.Background(), resetTimeout)
+	defer cancel()
+	p, file, prefix := c.pin, c.pin.file, ledgerPrefix{}
+	if c.ignoredFile != nil {
+		file, prefix = c.ignoredFile, getPrefix(p.latest.Load())
+	}
+	accepted, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*validity.CertifiedCheckpoint, error) {
+		return p.fetchCheckpoint(ctx, service, prefix)
+	})
+	if err != nil {
+		return fmt.Errorf("reset the pinned checkpoint: %w", err)
+	}
 	p.saveMutex.Lock()
 	defer p.saveMutex.Unlock()
-	p.latest.Store(new(record.Checkpoint))
-	c.keys.Purge() // The restored ledger repeats the ledger indices that identify cached keys.
-	if p.path == "" {
-		return nil
+	resetID, err := file.replaceCheckpoint(accepted.GetSigned())
+	if err != nil {
+		return fmt.Errorf("reset the pinned checkpoint: %w", err)
 	}
-	if err := os.Remove(p.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	p.restartFrom(accepted.GetSigned(), resetID)
+	// A restored ledger repeats the ledger indices and operator IDs that identify cached keys and credentials.
+	c.keys.Purge()
+	if c.verifier != nil {
+		c.verifier.credentials.Purge()
 	}
 	return nil
 }
@@ -179,8 +282,8 @@ func (c *Client) ResetCheckpoint() error {
 // addResetAdvice appends the next step to an ErrLedgerDiverged.
 func (p *checkpointPin) addResetAdvice(err error) error {
 	reset := "open a new client"
-	if p.path != "" {
-		reset = "repeat that with --accept-loss, or delete " + p.path
+	if p.file.path != "" {
+		reset = "repeat that with --accept-loss, or delete " + p.file.path + ", and restart the programs that use that file"
 	}
 	return fmt.Errorf("%w; if the administrators confirm the restore, find the keys that the ledger lacks with "+
 		"`keyforge key reconcile`, then %s", err, reset)
@@ -211,7 +314,10 @@ func invokeCertified[Response pinnedResponse, Result any](
 ) (Result, error) {
 	result, err := repeatAttempts(ctx, c.replicas, func() (Result, int32, error) {
 		return callReplica(c.replicas, choose, func(service serviceClient) (zero Result, _ error) {
-			pinned := c.pin.latest.Load()
+			pinned, err := c.pin.getPinned(ctx, service)
+			if err != nil {
+				return zero, err
+			}
 			response, err := call(service, c.pin.newPin(pinned))
 			if err != nil {
 				return zero, err

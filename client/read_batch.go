@@ -8,6 +8,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 )
 
@@ -85,9 +86,12 @@ func (b *readBatcher) sendBatch(batch *readBatch) {
 	defer func() { b.lastDuration.Store(int64(time.Since(startTime))) }()
 	ctx, cancel := context.WithTimeout(context.Background(), readBatchTimeout+time.Duration(b.lastDuration.Load()))
 	defer cancel()
-	pinned := b.pin.latest.Load()
+	var pinned *record.Checkpoint
 	response, index, err := callReplica(b.replicas, chooseFollower,
-		func(service serviceClient) (*keyforgev1.GetKeysResponse, error) {
+		func(service serviceClient) (_ *keyforgev1.GetKeysResponse, err error) {
+			if pinned, err = b.pin.getPinned(ctx, service); err != nil {
+				return nil, err
+			}
 			return service.GetKeys(ctx, &keyforgev1.GetKeysRequest{Lookups: batch.lookups, Pin: b.pin.newPin(pinned)})
 		})
 	batch.results, batch.replicaIndex, batch.callError = response.GetResults(), index, err

@@ -147,7 +147,7 @@ func (s *chainStore) saveChain(chain *TrustedChain) error {
 	if s.path == "" {
 		return nil
 	}
-	lock, err := fileio.LockFile(s.path + ".lock")
+	lock, err := fileio.LockFileWithTimeout(s.path + ".lock")
 	if err != nil {
 		return fmt.Errorf("save the credential chain: %w", err)
 	}

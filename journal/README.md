@@ -138,3 +138,4 @@ Each file records one design decision: the problem, the options with their figur
 | [version-4-review](version-4-review.md) | Review of pins, deal probes and the cheaper disputes | |
 | [speed-review](speed-review.md) | Review of the public field, the skipped verifications and the paused permits | |
 | [independent-followers](independent-followers.md) | Followers that do not depend on the leader | |
+| [checkpoint-file](checkpoint-file.md) | One checkpoint file for several processes | |

@@ -24,22 +24,43 @@ func OpenTracker(genesis *protocol.Genesis, path string, onWriteError func(error
 	if path == "" {
 		return tracker, nil
 	}
-	switch stored, err := ReadFile(tracker.GetAuthority(), path); {
-	case err == nil:
-		tracker.AdvanceTo(stored)
-	case !errors.Is(err, fs.ErrNotExist):
-		return nil, fmt.Errorf("%w; check the genesis, or delete the file to learn the changes again", err)
+	if err := LoadChanges(tracker, path); err != nil {
+		return nil, err
 	}
 	tracker.AddSubscriber(func(authority *protocol.Authority) {
-		var content []byte
-		for _, change := range authority.ListChanges(0) {
-			content = append(hex.AppendEncode(content, change), '\n')
-		}
-		if err := fileio.ReplaceFile(path, content, 0o644); err != nil {
+		if err := extendFile(authority, path); err != nil {
 			onWriteError(fmt.Errorf("store authority change %d: %w", authority.Number, err))
 		}
 	})
 	return tracker, nil
+}
+
+// LoadChanges advances tracker by the changes in the file at path, which need not exist.
+func LoadChanges(tracker *protocol.AuthorityTracker, path string) error {
+	switch stored, err := ReadFile(tracker.GetAuthority().FindByNumber(0), path); {
+	case err == nil:
+		tracker.AdvanceTo(stored)
+	case !errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("%w; check the genesis, or delete the file to learn the changes again", err)
+	}
+	return nil
+}
+
+// extendFile stores the changes of authority, unless another process has stored those and more.
+func extendFile(authority *protocol.Authority, path string) error {
+	var content []byte
+	for _, change := range authority.ListChanges(0) {
+		content = append(hex.AppendEncode(content, change), '\n')
+	}
+	lock, err := fileio.LockFileWithTimeout(path + ".lock")
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if stored, err := ReadFile(authority.FindByNumber(0), path); err == nil && stored.Extends(authority) {
+		return nil
+	}
+	return fileio.ReplaceFile(path, content, 0o644)
 }
 
 // ReadFile returns initial after the changes in the file at path.

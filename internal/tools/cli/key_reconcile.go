@@ -46,11 +46,16 @@ FILE holds your own records, as "key create" and "key list" print them with --js
 prints each key that the ledger has lost, and each closing or closed vault that is open again. Its exit
 status is then 1. Without FILE it prints the tenant's keys in the ledger, like "key list".
 
-With --accept-loss it then resets the pinned checkpoint, so that other commands accept the ledger.`,
+With --accept-loss it then pins that ledger in place of the lost one, so that other commands accept it.`,
 		Args: cobra.MaximumNArgs(1),
-	}, readTimeout, func(ctx context.Context, call *clientInvocation) error {
+	}, readTimeout, func(ctx context.Context, call *clientInvocation) (err error) {
+		settings := call.settings
+		settings.IgnoreCheckpoint = true
+		if call.client, err = client.New(settings); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, call.client.Close()) }()
 		var differenceCount int
-		var err error
 		if len(call.arguments) == 0 {
 			err = visitUnpinnedKeys(ctx, call, call.newKeyRowPrinter(false, nil))
 		} else {
@@ -71,14 +76,8 @@ With --accept-loss it then resets the pinned checkpoint, so that other commands 
 }
 
 func visitUnpinnedKeys(ctx context.Context, call *clientInvocation, visit func(*client.Key) error) error {
-	settings := call.settings
-	settings.IgnoreCheckpoint = true
-	unpinned, err := client.New(settings)
-	if err != nil {
-		return err
-	}
-	list := func(ctx context.Context) iter.Seq2[*client.Key, error] { return unpinned.ListKeys(ctx, "") }
-	return errors.Join(printSequence(ctx, call.timeout, list, visit), unpinned.Close())
+	list := func(ctx context.Context) iter.Seq2[*client.Key, error] { return call.client.ListKeys(ctx, "") }
+	return printSequence(ctx, call.timeout, list, visit)
 }
 
 func printKeyDifferences(ctx context.Context, call *clientInvocation, path string) (differenceCount int, _ error) {
