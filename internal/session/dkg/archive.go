@@ -1,6 +1,8 @@
 package dkg
 
 import (
+	"slices"
+
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
@@ -16,6 +18,8 @@ const maxDeliveryCount = 8
 type Archive struct {
 	sender  message.Sender
 	entries *simplelru.LRU[protocol.SessionID, *archiveEntry]
+	// refused holds each member's latest refused entry, which no number of later sessions displaces.
+	refused *simplelru.LRU[signature.PublicKey, *archiveEntry]
 }
 
 type archiveEntry struct {
@@ -24,10 +28,11 @@ type archiveEntry struct {
 	deliveryCounts map[signature.PublicKey]int
 }
 
-// NewArchive returns an empty archive for a positive number of sessions.
+// NewArchive returns an empty archive for a positive number of sessions, and as many refusing members.
 func NewArchive(sender message.Sender, sessionCount int) *Archive {
 	entries, _ := simplelru.NewLRU[protocol.SessionID, *archiveEntry](sessionCount, nil)
-	return &Archive{sender, entries}
+	refused, _ := simplelru.NewLRU[signature.PublicKey, *archiveEntry](sessionCount, nil)
+	return &Archive{sender, entries, refused}
 }
 
 // StoreDealings replaces the session's earlier dealings, unless a member has refused those.
@@ -49,14 +54,23 @@ func (a *Archive) ReleaseDealings(id protocol.SessionID) {
 // HandleRefusal sends a session's dealings to one of its members.
 func (a *Archive) HandleRefusal(from signature.PublicKey, refusal *message.Refusal) {
 	entry, found := a.entries.Peek(refusal.SessionID)
+	if !found {
+		entry, found = a.refused.Peek(from)
+		found = found && entry.dealings.Signed.Descriptor.SessionID == refusal.SessionID
+	}
 	if found && protocol.FindIndex(entry.dealings.Signed.Descriptor.Members, from) != 0 {
+		a.refused.Add(from, entry)
 		a.sendDealings(entry, from)
 	}
 }
 
 // HandleConnect repeats the dealings that peer has refused: it may have restarted before it stored its evidence.
 func (a *Archive) HandleConnect(peer signature.PublicKey) {
-	for _, entry := range a.entries.Values() {
+	entries := a.entries.Values()
+	if entry, found := a.refused.Peek(peer); found && !slices.Contains(entries, entry) {
+		entries = append(entries, entry)
+	}
+	for _, entry := range entries {
 		if entry.deliveryCounts[peer] > 0 {
 			a.sendDealings(entry, peer)
 		}

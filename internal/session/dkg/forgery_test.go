@@ -79,7 +79,7 @@ func TestMemberAnswersABoundedNumberOfProposals(t *testing.T) {
 	for range budget {
 		handleMessage(coordinatorKey, &message.JointProposal{SessionID: s.SessionID})
 	}
-	requireSentCount[*message.Refusal](h, sent, budget-1)
+	requireSentCount[*message.Refusal](h, sent, budget-1+protocol.RefereeCount) // Each replica gets the first one.
 }
 
 func TestCoordinatorChecksTheSenderOfEachMessage(t *testing.T) {

@@ -79,6 +79,9 @@ func (s *simulation) drawCheater() {
 	if group.Behavior == cheat.CancelingShares && s.result.Seed%2 == 0 {
 		s.addColludingCoordinators(cheat.ForgeCheck)
 	}
+	if group.Behavior == cheat.InvalidShare && s.result.Seed%2 == 0 {
+		s.addColludingCoordinators(cheat.WithholdDealings)
+	}
 	s.logger.Info("cheaters", "nodes", group.Nodes, "behavior", group.Behavior, "mutation_rate", c.mutationRate)
 }
 

@@ -16,11 +16,19 @@ const (
 )
 
 // requestDealings repeats a refusal to every node that may hold the proposal's dealings, until those yield evidence.
-// The end of the session does not stop it.
+// The end of the session does not stop it. The replicas get it at once, in case the member and the coordinator stop.
 func (m *Member) requestDealings(coordinator signature.PublicKey, id protocol.SessionID) {
 	if !m.openRefusals[id] && len(m.openRefusals) < maxMemberSessions {
 		m.openRefusals[id] = true
-		m.scheduleRefusal(coordinator, &message.Refusal{SessionID: id}, minRefusalDelay)
+		refusal := &message.Refusal{SessionID: id}
+		m.sendToReplicas(refusal)
+		m.scheduleRefusal(coordinator, refusal, minRefusalDelay)
+	}
+}
+
+func (m *Member) sendToReplicas(sent message.Message) {
+	for _, replica := range m.config.Genesis.Referees {
+		m.config.Sender.Send(replica.Key, sent)
 	}
 }
 
@@ -34,9 +42,7 @@ func (m *Member) scheduleRefusal(coordinator signature.PublicKey, refusal *messa
 			return
 		}
 		m.config.Sender.Send(coordinator, refusal)
-		for _, replica := range m.config.Genesis.Referees {
-			m.config.Sender.Send(replica.Key, refusal)
-		}
+		m.sendToReplicas(refusal)
 		m.scheduleRefusal(coordinator, refusal, 4*delay)
 	})
 }
