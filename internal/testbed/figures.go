@@ -18,7 +18,6 @@ const maxErrorKinds = 20
 const (
 	accusationsMetric    = "keyforge_referee_accusations_total"
 	justificationsMetric = "keyforge_referee_justifications_total"
-	unaskedDealersMetric = "keyforge_referee_unasked_dealers_total"
 	abortsMetric         = "keyforge_referee_sessions_aborted_total"
 	peakSessionsMetric   = "keyforge_referee_open_sessions_peak"
 	appliedIndexMetric   = "keyforge_raft_applied_index"
@@ -148,18 +147,10 @@ func reportResources(output *report.Report, c *localcluster.Cluster, first, last
 		return report.ComputeRatio(last.MetricMaxima[metric]-first.MetricMaxima[metric], output.KeysIssued)
 	}
 	output.Accusations, output.Justifications = getIncrease(accusationsMetric), getIncrease(justificationsMetric)
-	addUnaskedDealers(output, getIncrease(unaskedDealersMetric))
 	output.Sessions.Aborted, output.Sessions.PeakConcurrent = getIncrease(abortsMetric),
 		int(last.MetricMaxima[peakSessionsMetric])
 	output.RaftEntriesPerKey, output.LedgerBytesPerKey = getGrowthPerKey(appliedIndexMetric),
 		getGrowthPerKey(ledgerBytesMetric)
-}
-
-// addUnaskedDealers must follow reportLoad.
-func addUnaskedDealers(output *report.Report, count int) {
-	output.UnaskedDealers += count
-	output.LateExclusionFraction = max(0,
-		output.HonestExclusionFraction-report.ComputeRatio(output.UnaskedDealers, output.HonestSeats))
 }
 
 func combineByRole(quantity *report.ByRole, role cluster.Role, value float64, combine func(a, b float64) float64) {

@@ -29,14 +29,11 @@ func scrapeReplicas(options Options) replicaMetrics {
 // reportRemoteReplicas covers the replicas that had one process at both ends of the measurement.
 func reportRemoteReplicas(output *report.Report, addresses []string, first, last replicaMetrics) {
 	const startTimeMetric = "process_start_time_seconds"
-	unaskedCount := 0
 	for _, address := range addresses {
 		before, after := first[address], last[address]
 		if before != nil && before[startTimeMetric] == after[startTimeMetric] {
 			output.AddReplica(report.Replica{Name: address, IsLeader: after[leaderMetric] == 1,
 				CPUPerKey: report.ComputeRatio(1000*(after[cpuMetric]-before[cpuMetric]), output.KeysIssued)})
-			unaskedCount += int(after[unaskedDealersMetric] - before[unaskedDealersMetric])
 		}
 	}
-	addUnaskedDealers(output, unaskedCount)
 }

@@ -112,7 +112,7 @@ func describeRecordedSession(view *ledger.View, session *ledger.Session) (*keyfo
 		dealt.Add(header.Dealer)
 	}
 	if outcome.Record != nil {
-		qualified, spares = outcome.Record.GetQualified(), outcome.Record.FindSpareDealers(int(view.Genesis.Threshold))
+		qualified, spares = outcome.Record.GetQualified(), outcome.Record.FindSpareDealers(&outcome.Descriptor)
 	}
 	dealers := *session
 	dealers.Members = nil

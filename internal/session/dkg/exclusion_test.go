@@ -90,13 +90,13 @@ func TestBusyRunnerWaitsForTheSlowestAnswers(t *testing.T) {
 	}
 }
 
-func TestBusyRunnerAsksOnlyThresholdDealersUnlessOneFails(t *testing.T) {
+func TestBusyRunnerAsksEveryDealer(t *testing.T) {
 	const allTen protocol.IndexSet = 1<<10 - 1
 	for name, test := range map[string]struct {
 		flooders, withholding, qualified protocol.IndexSet
-		proofCount, unaskedCount         uint64
+		proofCount                       uint64
 	}{
-		"one flooder":            {flooders: 0b1, qualified: 0b0011111111, proofCount: 7, unaskedCount: 2},
+		"one flooder":            {flooders: 0b1, qualified: allTen, proofCount: 9},
 		"f flooders":             {flooders: 0b111, qualified: allTen, proofCount: 7},
 		"one answer is withheld": {flooders: 0b1, withholding: 0b10, qualified: allTen &^ 0b10, proofCount: 8},
 	} {
@@ -110,14 +110,9 @@ func TestBusyRunnerAsksOnlyThresholdDealersUnlessOneFails(t *testing.T) {
 					dropFrom(s, e, test.withholding)
 				}
 			}
-			spares := h.requireKey(s, test.qualified).FindSpareDealers(int(s.Threshold))
-			if spares.Count() != int(test.unaskedCount) {
-				t.Errorf("the record shows the spare dealers %v, expected %d", spares.ListIndices(), test.unaskedCount)
-			}
-			statistics := h.arbiter.Runner.GetStatistics()
-			if statistics.Justifications != test.proofCount || statistics.UnaskedDealers != test.unaskedCount {
-				t.Fatalf("the statistics are %+v, expected %d justifications and %d unasked dealers", statistics,
-					test.proofCount, test.unaskedCount)
+			h.requireKey(s, test.qualified)
+			if count := h.arbiter.Runner.GetStatistics().Justifications; count != test.proofCount {
+				t.Fatalf("the runner verified %d justifications, expected %d", count, test.proofCount)
 			}
 		})
 	}

@@ -49,11 +49,9 @@ type harness struct {
 	cutOff map[signature.PublicKey]bool
 	// undecidedVerdictCount is the number of verdict proposals that fail before one is applied.
 	undecidedVerdictCount int
-	// allowsSpares lets requireKey accept a key without the dealers that a busy runner has not asked.
-	allowsSpares    bool
-	lateHeaderCount int
-	closeTime       time.Duration
-	messageCount    int
+	lateHeaderCount       int
+	closeTime             time.Duration
+	messageCount          int
 }
 
 type endpoint struct {
@@ -238,11 +236,6 @@ func (h *harness) requireKey(s *protocoltest.Session, qualified protocol.IndexSe
 	record := outcome.Record
 	if err := s.VerifyKeyRecord(record, h.cluster.Genesis.VRFKey); err != nil {
 		h.t.Fatal(err)
-	}
-	if h.allowsSpares && !s.IsReshare() {
-		qualified &^= record.FindSpareDealers(int(s.Threshold))
-	} else if h.allowsSpares && record.Dispute != nil && len(record.Dispute.Receipts) == qualified.Count() {
-		qualified = protocol.NewIndexRange(qualified.Count()) // An idle runner keeps the last t, a busy one asks the first.
 	}
 	if record.GetQualified() != qualified {
 		h.t.Fatalf("qualified dealers are %v, expected %v", record.GetQualified().ListIndices(), qualified.ListIndices())

@@ -33,7 +33,7 @@ func runVariants(t *testing.T, test func(*testing.T, *harness, *protocoltest.Ses
 		t.Parallel()
 		cluster := protocoltest.NewCluster(10, 7, 5)
 		h := newHarness(t, cluster)
-		h.arbiter.IsBusy, h.allowsSpares = true, true
+		h.arbiter.IsBusy = true
 		test(t, h, cluster.NewSession(group.Secp256k1))
 	})
 }

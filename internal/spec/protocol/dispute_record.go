@@ -74,10 +74,10 @@ func (r *DisputeRecord) GetRecipients() (recipients IndexSet) {
 	return recipients
 }
 
-// FindSpareDealers returns the unqualified dealers that a busy runner may not have asked to justify: it asks threshold
-// of those that are no recipients. It needs the record of a new key.
-func (r *KeyRecord) FindSpareDealers(threshold int) IndexSet {
-	if r.Dispute == nil || len(r.Dispute.Receipts) != threshold {
+// FindSpareDealers returns the unqualified dealers that a busy runner of release 36c4681 may not have asked to justify:
+// it asked t of those that were no recipients. It needs the record of a new key.
+func (r *KeyRecord) FindSpareDealers(descriptor *Descriptor) IndexSet {
+	if descriptor.Version >= Version5 || r.Dispute == nil || len(r.Dispute.Receipts) != int(descriptor.Threshold) {
 		return 0
 	}
 	return collectDealers(r.Dispute.ExcludedHeaders) &^ (r.Dispute.GetRecipients() | r.Dispute.Ejected)

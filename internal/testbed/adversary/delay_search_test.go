@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -170,16 +169,9 @@ func drawDelayParameters(random *rand.Rand) delayParameters {
 	}
 }
 
-// requireNoExclusion allows for the honest dealers that a busy runner does not ask, because it has asked colluders.
-func requireNoExclusion(c *colludingCluster, cost sessionCost, isBusy bool, strategies ...delayParameters) {
+func requireNoExclusion(c *colludingCluster, cost sessionCost) {
 	c.Helper()
-	unaskedCount := 0
-	if isBusy && slices.ContainsFunc(strategies, func(p delayParameters) bool { return p.feignsCooperation }) {
-		unaskedCount = int(c.Genesis.Threshold) - cost.proofCount
-	}
-	if cost.excludedCount > max(unaskedCount, 0) {
-		c.Fatalf("%d honest dealers are excluded, expected only the %d unasked ones", cost.excludedCount, unaskedCount)
-	}
+	c.RequireEqual("the number of excluded honest dealers", cost.excludedCount, 0)
 }
 
 // With -v and -strategy-count, it logs the cost of each strategy, also with a slow honest member, slow links and load.
@@ -202,7 +194,7 @@ func TestSearchDelayStrategies(t *testing.T) {
 				t.Logf("slow member %v,link=%v,busy=%t: %d ms, %d proofs, %d drafts, %d excluded, seed %d %+v",
 					c.slowMemberDelay, c.linkDelay, isBusy, cost.latency.Milliseconds(), cost.proofCount, cost.draftCount,
 					cost.excludedCount, seed, parameters)
-				requireNoExclusion(c, cost, isBusy, parameters)
+				requireNoExclusion(c, cost)
 			}
 		})
 	}
@@ -225,7 +217,7 @@ func TestSearchChangingStrategies(t *testing.T) {
 				t.Logf("changing,busy=%t: %d ms, %d proofs, %d drafts, %d excluded, seed %d, session %d %+v",
 					index >= sessionCount/2, cost.latency.Milliseconds(), cost.proofCount, cost.draftCount, cost.excludedCount,
 					seed, index, strategies)
-				requireNoExclusion(c, cost, index >= sessionCount/2, strategies...)
+				requireNoExclusion(c, cost)
 			}
 		})
 	}
@@ -268,8 +260,7 @@ func TestColludersCannotReplaceASignedDraftAtTheDeadline(t *testing.T) {
 	}
 }
 
-// Nine colluders count as honest, so a busy runner asks them instead of honest dealers. They answer just before the
-// spares, and the tenth never does.
+// Nine colluders count as honest. They justify late and one after another, and the tenth never does.
 func TestColludersCannotStretchTheTimeForProofs(t *testing.T) {
 	const limit = 3 * dkg.MinComplaintWindow
 	c := startColludingCluster(t, 10, delayParameters{feignsCooperation: true, acceptanceTime: withheld,

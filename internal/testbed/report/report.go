@@ -75,12 +75,10 @@ type Report struct {
 	CheatersNotEjected      int         `json:"cheaters_not_ejected"`
 	EjectionLatency         Percentiles `json:"ejection_latency_ms"`
 	HonestExclusionFraction float64     `json:"honest_exclusion_fraction"`
-	// HonestSeats is the denominator of both fractions. LateExclusionFraction leaves out the UnaskedDealers.
-	HonestSeats           int     `json:"honest_seats"`
-	UnaskedDealers        int     `json:"unasked_dealers"`
-	LateExclusionFraction float64 `json:"late_exclusion_fraction"`
-	MinHonestHolders      int     `json:"min_honest_holders"`
-	SharesVerified        int     `json:"shares_verified"`
+	// HonestSeats is the denominator of HonestExclusionFraction.
+	HonestSeats      int `json:"honest_seats"`
+	MinHonestHolders int `json:"min_honest_holders"`
+	SharesVerified   int `json:"shares_verified"`
 	// QualifiedPoisonerKeys counts the keys with a qualified dealer that poisoned an absent member's share.
 	QualifiedPoisonerKeys int `json:"keys_with_qualified_poisoner"`
 

@@ -76,8 +76,6 @@ func (m *manager) countExclusions(closed *ledger.ClosedSession, key *protocol.Ke
 			return
 		}
 		dealers = closed.PreviousMembers
-	} else {
-		qualified |= key.FindSpareDealers(int(m.Genesis.Threshold))
 	}
 	for dealer := range (protocol.NewIndexRange(len(dealers)) &^ qualified).All() {
 		m.getStatistics(dealers[dealer-1].Operator).exclusionCount++

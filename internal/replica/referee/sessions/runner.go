@@ -13,8 +13,6 @@ import (
 var (
 	disputesMetric       = machine.NewMetric("referee_disputes_total", "Disputes that this replica has run.")
 	justificationsMetric = machine.NewMetric("referee_justifications_total", "Verified justifications.")
-	unaskedDealersMetric = machine.NewMetric("referee_unasked_dealers_total",
-		"Answering dealers that were left out of a key under load, because t others had justified.")
 )
 
 // disputeAborted reports that this replica's runner has ended a dispute without a key.
@@ -71,7 +69,6 @@ func StartRunner(c *Context) {
 		query.Values.RecordValue(disputesMetric, statistics.Disputes)
 		query.Values.RecordValue(machine.AccusationsMetric, statistics.Accusations)
 		query.Values.RecordValue(justificationsMetric, statistics.Justifications)
-		query.Values.RecordValue(unaskedDealersMetric, statistics.UnaskedDealers)
 	})
 }
 

@@ -51,8 +51,6 @@ type dispute struct {
 	unresponsiveDealers, unresponsiveMembers protocol.IndexSet
 	// recipients is the set of the latest request for a justification.
 	recipients protocol.IndexSet
-	// spares lists the dealers whose justifications are due, but not requested.
-	spares protocol.IndexSet
 	// trimmed lists the dealers that trimDealers has left out of any draft.
 	trimmed protocol.IndexSet
 	// pendingCount counts running verifications, and holdCount evidence that is not yet judged and applied.

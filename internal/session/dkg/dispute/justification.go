@@ -33,10 +33,10 @@ func (d *dispute) chooseRecipients(unserved protocol.IndexSet) protocol.IndexSet
 	return unserved
 }
 
-// requestJustifications asks each dealer that t members have accepted, apart from the spares. A justification costs
+// requestJustifications asks each dealer that t members have accepted. A justification costs
 // more than the rest of the session, so members that are known to be running first get a grace period.
 func (d *dispute) requestJustifications(dealers protocol.IndexSet) {
-	var due, asked protocol.IndexSet
+	var due protocol.IndexSet
 	running := d.findRunningMembers()
 	for dealer := range dealers.All() {
 		state := &d.dealers[dealer-1]
@@ -44,15 +44,12 @@ func (d *dispute) requestJustifications(dealers protocol.IndexSet) {
 		if state.stage == stageRequested && state.substitute != nil {
 			d.followSubstitute(dealer)
 		}
-		if state.stage >= stageRequested && !state.hasOwnRecipients {
-			asked.Add(dealer)
-		} else if state.stage == stageAccepted && unserved != 0 &&
+		if state.stage == stageAccepted && unserved != 0 &&
 			(unserved&running&^state.rejectedBy == 0 || d.hasPassed(state.quorumTime+d.getGracePeriod())) {
 			due.Add(dealer)
 		}
 	}
-	d.spares = d.selectSpares(d.selectCooperative(dealers), due, asked)
-	for dealer := range (due &^ d.spares).All() {
+	for dealer := range due.All() {
 		d.requestJustification(dealer, d.chooseRecipients(d.findUnserved(&d.dealers[dealer-1])))
 	}
 }
@@ -64,7 +61,7 @@ func (d *dispute) exceedsRecipientLimit(earlier, recipients protocol.IndexSet) b
 
 // followSubstitute takes the justification that a dealer sent instead of the requested one, once all other members have
 // accepted its dealing. If the dealer can add the missing members before that, it asks for them. The dealer
-// may lie, so its set becomes no other dealer's, and a spare is asked in case that set exceeds the size limit.
+// may lie, so its set becomes no other dealer's.
 func (d *dispute) followSubstitute(dealer protocol.Index) {
 	state := &d.dealers[dealer-1]
 	substitute, unserved := state.substitute, d.findUnserved(state)
@@ -77,28 +74,6 @@ func (d *dispute) followSubstitute(dealer protocol.Index) {
 		state.hasOwnRecipients = true
 		d.requestJustification(dealer, earlier|unserved)
 	}
-}
-
-// selectSpares returns the due dealers that a busy runner does not ask. It asks t of the cooperative ones, and the
-// others only if t have not answered in time. Dealers that need no justification displace none: with f faulty members,
-// every honest dealer is asked.
-func (d *dispute) selectSpares(cooperative, due, asked protocol.IndexSet) protocol.IndexSet {
-	threshold := int(d.session.Threshold)
-	if !d.isBusy || due == 0 || cooperative.Count() < threshold {
-		return 0
-	}
-	if asked == 0 {
-		d.spareTime = d.now + max(d.getComplaintWindow(), d.addSlack(2*d.observedDelay))
-	}
-	if d.proofDeadline == 0 && d.hasPassed(d.spareTime) {
-		return 0
-	}
-	for dealer := range (due & cooperative).All() {
-		if asked.Count() < threshold {
-			asked.Add(dealer)
-		}
-	}
-	return due &^ asked
 }
 
 // selectCooperative returns those of dealers that, as members, have accepted every dealing that was served first.

@@ -31,7 +31,6 @@ func (d *dispute) qualifyDealers() (result qualification) {
 	d.updateProofDeadline(candidates)
 	d.requestJustifications(candidates)
 	d.updateProofDeadline(candidates) // A request may have found its early answer.
-	candidates &^= d.spares
 
 	// timely lists the dealers whose answers and complaint windows the deadline covers, and pending those of them that
 	// are still proving, being verified, or in a complaint window.
@@ -67,7 +66,7 @@ func (d *dispute) qualifyDealers() (result qualification) {
 	if (result.qualified & timely).Count() >= int(s.Threshold) {
 		result.qualified &= timely
 	}
-	isComplete := s.GetAllIndices()&^(result.qualified|d.ejectedDealers|d.unresponsiveDealers|d.spares) == 0
+	isComplete := s.GetAllIndices()&^(result.qualified|d.ejectedDealers|d.unresponsiveDealers) == 0
 	result.isFinal = isComplete || d.hasPassed(d.getDeadline()) && pending == 0
 	return result
 }
@@ -107,7 +106,7 @@ func (d *dispute) computeWindowEnd(dealer protocol.Index) (end time.Duration) {
 
 // updateProofDeadline starts the grace period of the dealers that are still proving, once t others have answered. It
 // lasts at least until a quarter of the window before the deadline. It scales with the t-th shortest answer so far, so
-// further answers correct it if a busy runner has first asked faulty dealers that were slow.
+// further answers correct it if faulty dealers that were slow are among the first t.
 // A dealer that has not accepted the first dealings does not count: colluders need no proof for each other, and
 // could start the period when half of the honest dealers have answered.
 func (d *dispute) updateProofDeadline(dealers protocol.IndexSet) {
@@ -124,7 +123,9 @@ func (d *dispute) updateProofDeadline(dealers protocol.IndexSet) {
 		return
 	}
 	slices.Sort(durations)
-	timeout := d.addSlack(2 * max(d.observedDelay, durations[d.session.Threshold-1]))
+	// On a saturated machine, the slowest of n proofs takes much longer than the slowest acknowledgement.
+	quorumDuration := max(d.observedDelay, durations[d.session.Threshold-1])
+	timeout := d.addSlack(max(2*quorumDuration, d.addSlack(quorumDuration)))
 	if d.proofDeadline == 0 {
 		d.proofQuorumTime, d.proofTimeout = d.now, timeout
 	}

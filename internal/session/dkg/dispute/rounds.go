@@ -49,9 +49,7 @@ type disputeClock struct {
 	// t dealers have answered.
 	proofDeadline, proofQuorumTime time.Duration
 	// proofTimeout is the length of that grace period.
-	proofTimeout time.Duration
-	// spareTime is when the spares are asked, unless t dealers have answered.
-	spareTime                                              time.Duration
+	proofTimeout                                           time.Duration
 	retransmitTime, lastRetransmitTime, retransmitInterval time.Duration
 	// now is the time of the running evaluation, and nextTime the earliest at which its result changes without a message.
 	now, nextTime time.Duration

@@ -51,8 +51,6 @@ type RunnerStatistics struct {
 	Accusations uint64
 	// Justifications counts those that were verified.
 	Justifications uint64
-	// UnaskedDealers counts the dealers that a busy runner left out of a key, although they had accepted the dealings.
-	UnaskedDealers uint64
 }
 
 // Runner runs the disputes that leaders assign to one replica. They continue across a change of the leader.
@@ -220,9 +218,6 @@ func (r *Runner) ReleaseSession(id protocol.SessionID) {
 func (r *Runner) FinishSession(id protocol.SessionID) {
 	if d := r.disputes[id]; d != nil {
 		r.statistics.Accusations += d.countAccusations()
-		if d.isClosing {
-			r.statistics.UnaskedDealers += uint64(d.selectCooperative(d.spares).Count())
-		}
 		d.isFinished = true
 		d.timer.StopTimer()
 		delete(r.disputes, id)
