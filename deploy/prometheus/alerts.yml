@@ -60,7 +60,8 @@ groups:
           summary: "Free disk space of the replica at {{ $labels.instance }} is below the watermark"
           runbook: docs/runbooks.md#keyforgedisklow
       - alert: KeyforgeArchiveBehind
-        expr: min(keyforge_archive_lag_seconds) > 10
+        # The second smallest lag, so that one replica cannot silence the alert.
+        expr: max(bottomk(2, keyforge_archive_lag_seconds)) > 10
         for: 2m
         labels: {severity: critical}
         annotations:

@@ -123,6 +123,7 @@ func (e *directoryEnd) scanFile(
 		return err
 	}
 	defer file.Close()
+	evictCachedPages(file)
 	input := bufio.NewReaderSize(file, 1<<20)
 	if magic, _ := readMagic(input); magic != pagesMagic {
 		return newDamageError("the file does not start with %q", pagesMagic)

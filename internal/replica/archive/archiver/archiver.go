@@ -25,7 +25,10 @@ const (
 	recordInterval = time.Second
 	// checkPauseFactor keeps the reading of the whole archive before each record below a fifth of the time.
 	checkPauseFactor = 4
-	submitTimeout    = 5 * time.Second
+	// Without a record, a following archive is read again after minCheckInterval, and for at most 5% of the time.
+	minCheckInterval         = 10 * time.Second
+	periodicCheckPauseFactor = 19
+	submitTimeout            = 5 * time.Second
 )
 
 // Options configures an Archiver.
@@ -200,28 +203,30 @@ func (a *Archiver) advanceArchive(ctx context.Context) error {
 	return err
 }
 
-// recordContinuously checks the stored archive once at the start, and again before each record.
+// recordContinuously checks the stored archive at the start, periodically, and before each record.
 func (a *Archiver) recordContinuously(ctx context.Context) error {
-	for isFirst := true; ctx.Err() == nil; isFirst = false {
+	var nextCheckTime time.Time
+	for ctx.Err() == nil {
 		view, err := a.getRecordableView()
-		for view == nil && err == nil && eventloop.SleepUnlessDone(ctx, pollInterval) {
-			view, err = a.getRecordableView()
-		}
+		isNeeded, pause := false, recordInterval
 		if view == nil {
-			return err
-		}
-		startTime := time.Now()
-		isNeeded, err := view.NeedsBackup()
-		isNeeded = isNeeded && a.options.Key != nil
-		if err == nil && (isFirst || isNeeded) {
-			err = a.options.CheckStorage(ctx, view)
+			view, pause = a.options.Archive.GetView(), pollInterval
+		} else if a.options.Key != nil {
+			isNeeded, err = view.NeedsBackup()
 		}
 		if err != nil {
 			return err
 		}
-		pause := max(recordInterval, checkPauseFactor*time.Since(startTime))
-		if isNeeded {
-			a.logRecord(view.Size, a.submitRecord(ctx, view))
+		if startTime := time.Now(); isNeeded || !startTime.Before(nextCheckTime) {
+			if err := a.options.CheckStorage(ctx, view); err != nil {
+				return err
+			}
+			duration := time.Since(startTime)
+			nextCheckTime = time.Now().Add(max(minCheckInterval, periodicCheckPauseFactor*duration))
+			if isNeeded {
+				pause = max(pause, checkPauseFactor*duration)
+				a.logRecord(view.Size, a.submitRecord(ctx, view))
+			}
 		}
 		eventloop.SleepUnlessDone(ctx, pause)
 	}

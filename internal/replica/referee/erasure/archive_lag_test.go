@@ -24,12 +24,46 @@ func TestStatusAndMetricShowAnArchiveThatFallsBehind(t *testing.T) {
 	requireLag(60, 70, false)
 	c.RequireSuccess(c.SubmitAction(&record.AddArchivist{Party: ledgertest.NewParty("archivist")}))
 	requireLag(60, 70, true)
-	c.Leader.ReportArchive(c.Leader.GetView().Size)
-	c.Loop.Advance(time.Minute)
+	size := c.Leader.GetView().Size
+	repeatReports(c, time.Minute, size)
 	requireLag(0, 0, false)
 	c.CreateKeys(c.Leader, 1)
-	c.Loop.Advance(20 * time.Second)
+	repeatReports(c, 20*time.Second, size)
 	requireLag(20, 21, false)
-	c.Loop.Advance(20 * time.Second)
+	repeatReports(c, 20*time.Second, size)
 	requireLag(40, 41, true)
+}
+
+// repeatReports sends the leader one report per second for each of sizes.
+func repeatReports(c *refereetest.Cluster, duration time.Duration, sizes ...uint64) {
+	for range duration / time.Second {
+		for _, size := range sizes {
+			c.Leader.ReportArchive(size)
+		}
+		c.Loop.Advance(time.Second)
+	}
+}
+
+func TestStoppedOrEmptiedArchiveOfAnIdleLedgerIsNotCurrent(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.CreateKeys(c.Leader, 1)
+	size := c.Leader.GetView().Size
+	requireStatus := func(expectedSize uint64, expectedProblem string) {
+		t.Helper()
+		status, seconds := c.Leader.GetStatus(), c.GetMetric(c.Leader, "archive_lag_seconds")
+		problems, hasProblem := fmt.Sprint(status.Problems), expectedProblem != ""
+		if status.ArchiveSize != expectedSize || (seconds >= 30) != hasProblem ||
+			strings.Contains(problems, "the archive is") != hasProblem || !strings.Contains(problems, expectedProblem) {
+			t.Fatalf("ArchiveSize is %d and the lag %d s with problems %s, expected %d and %q", status.ArchiveSize, seconds,
+				problems, expectedSize, expectedProblem)
+		}
+	}
+	repeatReports(c, time.Minute, size, 1) // A second archive that is catching up does not hide the current one.
+	requireStatus(size, "")
+	repeatReports(c, 30*time.Second)
+	requireStatus(0, "the archive is not running")
+	repeatReports(c, time.Second, size)
+	requireStatus(size, "")
+	repeatReports(c, 31*time.Second, 1)
+	requireStatus(1, "it has reported 1 of")
 }
