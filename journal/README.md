@@ -68,10 +68,11 @@ Each file records one design decision: the problem, the options with their figur
 | [authority-changes](authority-changes.md) | Replacing keys and administrators | |
 | [archive](archive.md) | The continuous backup | |
 | [backup-restore](backup-restore.md) | Referee backups | [archive](archive.md), [disaster-recovery](disaster-recovery.md) |
-| [disaster-recovery](disaster-recovery.md) | Erasure and restores | |
+| [disaster-recovery](disaster-recovery.md) | Erasure and restores | [pending-shares](pending-shares.md) |
 | [lossy-recovery](lossy-recovery.md) | What a restore must not undo | [confirmation-quorum](confirmation-quorum.md) |
 | [confirmation-quorum](confirmation-quorum.md) | How many operators confirm a revocation, and how many a recovery waits for | |
 | [recovery-branches](recovery-branches.md) | How a recovery names its branch | |
+| [pending-shares](pending-shares.md) | Shares that exist before the client has the key | |
 | [restore-review](restore-review.md) | Recoveries from the manual alone, and what they found | [confirmation-quorum](confirmation-quorum.md) |
 | [rollback-meaning](rollback-meaning.md) | Replayed requests, unconfirmed revocations and exit statuses after a restore | |
 | [restore-speed](restore-speed.md) | Which checks a restore repeats | |

@@ -1,5 +1,7 @@
 # Erasure and disaster recovery
 
+> **Superseded in part** by [pending-shares](pending-shares.md): members now sync a share before the client has the key.
+
 ## Problems
 
 - Restoring a backup from before a rotation left its keys without shares: operators had erased the epoch secrets on the leader's word.

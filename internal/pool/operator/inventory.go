@@ -28,17 +28,13 @@ func (i *inventory) handleRequest(replica signature.PublicKey, request *message.
 	if i.isBusy {
 		return
 	}
-	i.replica, i.request, i.pending, i.isBusy = replica, *request, nil, true
-	i.node.pending.saveForInventory(func() {
-		if err := i.node.shares.ScanPending(func(pending *sharestore.Pending) error {
-			i.pending = append(i.pending, pending)
-			return nil
-		}); err != nil {
-			i.node.stopOnError(err)
-			return
-		}
-		i.requestOffsets()
-	})
+	pending, err := i.node.pending.listInterrupted()
+	if err != nil {
+		i.node.stopOnError(err)
+		return
+	}
+	i.replica, i.request, i.pending = replica, *request, pending
+	i.requestOffsets()
 }
 
 func (i *inventory) getPage() []*sharestore.Pending {

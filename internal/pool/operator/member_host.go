@@ -66,6 +66,11 @@ func (h *memberHost) ReportEvidence(submission *message.EvidenceSubmission) {
 	h.node.outbox.addEvidence(submission)
 }
 
+// SaveShare implements member.Host.
+func (h *memberHost) SaveShare(receiver *protocol.Receiver, transcript *protocol.Transcript, done func()) {
+	h.node.pending.saveShare(receiver, &receiver.Session.ListExcerpts(transcript)[receiver.Index-1], false, done)
+}
+
 // HasCurrentOutcomes implements member.Host.
 func (h *memberHost) HasCurrentOutcomes() bool { return h.node.stream.isCaughtUp }
 

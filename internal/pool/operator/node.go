@@ -226,7 +226,7 @@ func (n *Node) handleRefereeMessage(replica int, from signature.PublicKey, recei
 	case *message.CertifiedOutcomeResponse:
 		n.handleOutcomeResponse(replica, received)
 	case *message.TranscriptNotice:
-		n.pending.handleNotice(received)
+		n.pending.handleNotice(from, received)
 	case *message.ConfirmationRequest:
 		n.handleConfirmationRequest(from, received)
 	case *message.ClosedKeyProof:

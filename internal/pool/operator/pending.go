@@ -1,101 +1,109 @@
 package operator
 
 import (
+	"errors"
 	"maps"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
-// pendingShares preserves the shares of keys that the referee may have acknowledged before their outcomes arrived.
-// While the referee runs it only holds transcripts in memory: journal/disaster-recovery.md compares the alternatives.
+// pendingShares preserves the shares of keys that the referee may acknowledge before their outcomes arrive.
+// journal/pending-shares.md has the rules.
 type pendingShares struct {
 	node *Node
-	// notices holds the excerpts of disputed sessions that the leader has proposed.
-	notices map[protocol.SessionID]*protocol.Excerpt
-	// lostReplicas holds the replicas, from 1, that were disconnected since an inventory last saved shares.
+	// live holds, by context, the sessions whose pending shares no recovery can have affected: the operator has not
+	// restarted since it stored them, and has kept a quorum of its links to the replicas.
+	live map[protocol.Digest]*liveSession
+	// due holds the contexts of the closed sessions that the last sweep has seen.
+	due        map[protocol.Digest]bool
+	sweepTimer eventloop.Timer
+	// isSwept is set while the store has no closed session.
+	isSwept bool
+}
+
+type liveSession struct {
+	id protocol.SessionID
+	// lostReplicas holds the replicas, from 1, that have been disconnected at some time.
 	lostReplicas protocol.IndexSet
 }
 
 func newPendingShares(n *Node) pendingShares {
-	return pendingShares{node: n, notices: make(map[protocol.SessionID]*protocol.Excerpt)}
+	return pendingShares{node: n, live: make(map[protocol.Digest]*liveSession)}
 }
 
-func (p *pendingShares) handleNotice(notice *message.TranscriptNotice) {
-	maps.DeleteFunc(p.notices, func(id protocol.SessionID, _ *protocol.Excerpt) bool {
-		return !p.node.member.HasSession(id)
-	})
-	if p.node.member.HasSession(notice.SessionID) {
-		p.notices[notice.SessionID] = &notice.Excerpt
-	}
-}
-
-// handleReplicaLoss saves the shares once too few replicas are connected to certify their outcomes.
-func (p *pendingShares) handleReplicaLoss() {
-	connectedCount := 0
-	for replica := range protocol.RefereeCount {
-		if p.node.link.IsConnected(replica) {
-			connectedCount++
-		} else {
-			p.lostReplicas.Add(protocol.Index(replica + 1))
-		}
-	}
-	if connectedCount < record.CertificationQuorum {
-		p.node.syncer.syncNow() // The ledger may be lost, and with it the means to recompute the unsynced shares.
-		p.saveShares(func() {})
-	}
-}
-
-// saveForInventory calls saveShares only if enough replicas were disconnected to lose a record, and otherwise just
-// done. One replica can sign a new key's descriptor, and could otherwise fill the store with invented sessions.
-func (p *pendingShares) saveForInventory(done func()) {
-	if p.lostReplicas.Count() < record.CertificationQuorum {
-		done()
+func (p *pendingShares) handleNotice(replica signature.PublicKey, notice *message.TranscriptNotice) {
+	n := p.node
+	receiver := n.member.FindOpenReceiver(notice.SessionID)
+	if receiver == nil {
 		return
 	}
-	p.lostReplicas = 0
-	p.saveShares(done)
-}
-
-// saveShares stores the share of each open session with a known transcript, starts a sync, and calls done.
-func (p *pendingShares) saveShares(done func()) {
-	n, notices := p.node, maps.Clone(p.notices)
-	sessions := n.member.ListOpenSessions()
-	var rows []pendingRow
-	n.loop.Offload(func() {
-		for _, open := range sessions {
-			session := open.Receiver.Session
-			var endorsed *protocol.Excerpt
-			if open.Endorsed != nil {
-				endorsed = &session.ListExcerpts(open.Endorsed)[open.Receiver.Index-1]
-			}
-			for _, excerpt := range []*protocol.Excerpt{endorsed, notices[session.SessionID]} {
-				if row, share := derivePending(open.Receiver, excerpt); row != nil {
-					row.IsDisputed = excerpt != endorsed
-					rows = append(rows, pendingRow{row, share, session.VaultHash})
-				}
-			}
+	p.saveShare(receiver, &notice.Excerpt, true, func() {
+		if receiver.Session.AwaitsTranscriptReceipts() {
+			n.options.Sender.Send(replica, &message.TranscriptReceipt{SessionID: notice.SessionID,
+				Digest: protocol.ComputeExcerptDigest(receiver.Session.Context, &notice.Excerpt)})
 		}
-	}, func() {
-		if len(rows) > 0 {
-			if !n.updateShares(func(t *sharestore.Transaction) error { return p.storeRows(t, rows) }) {
-				return
-			}
-			n.syncer.syncNow()
-		}
-		done()
 	})
 }
 
-// derivePending returns nil if excerpt is nil or gives the member no valid share.
-func derivePending(receiver *protocol.Receiver, excerpt *protocol.Excerpt) (*sharestore.Pending, group.Scalar) {
-	if excerpt == nil {
-		return nil, nil
+func (p *pendingShares) listDisconnectedReplicas() (disconnected protocol.IndexSet) {
+	for replica := range protocol.RefereeCount {
+		if !p.node.link.IsConnected(replica) {
+			disconnected.Add(protocol.Index(replica + 1))
+		}
 	}
+	return disconnected
+}
+
+// handleReplicaLoss notes the sessions whose records a recovery could lose.
+func (p *pendingShares) handleReplicaLoss() {
+	disconnected := p.listDisconnectedReplicas()
+	maps.DeleteFunc(p.live, func(_ protocol.Digest, session *liveSession) bool {
+		session.lostReplicas |= disconnected
+		return session.lostReplicas.Count() >= record.CertificationQuorum
+	})
+	if disconnected.Count() >= record.CertificationQuorum {
+		p.due = nil
+		p.node.syncer.syncNow()
+	}
+}
+
+// saveShare stores the member's share of a transcript, and calls done once that is durable. It does nothing if excerpt
+// gives the member no valid share.
+func (p *pendingShares) saveShare(
+	receiver *protocol.Receiver, excerpt *protocol.Excerpt, isDisputed bool, done func(),
+) {
+	n, session := p.node, receiver.Session
+	row, share := derivePending(receiver, excerpt)
+	if row == nil || n.epochs.set.findKeyring(row.Epoch) == nil {
+		return
+	}
+	row.IsDisputed = isDisputed
+	if !n.updateShares(func(t *sharestore.Transaction) error {
+		exists, err := t.HasPending(session.Context)
+		if err := errors.Join(err, t.InheritPin(&row.Entry, session.VaultHash),
+			row.SealShare(n.epochs.set.findKeyring(row.Epoch), share, n.options.Random)); err != nil {
+			return err
+		}
+		if disconnected := p.listDisconnectedReplicas(); !exists && disconnected.Count() < record.CertificationQuorum {
+			p.live[session.Context] = &liveSession{session.SessionID, disconnected}
+		}
+		t.PutPending(row)
+		return nil
+	}) {
+		return
+	}
+	p.scheduleSweep()
+	n.syncer.requestSync(done)
+}
+
+// derivePending returns nil if excerpt gives the member no valid share.
+func derivePending(receiver *protocol.Receiver, excerpt *protocol.Excerpt) (*sharestore.Pending, group.Scalar) {
 	share, constant, err := receiver.DeriveJointShare(excerpt)
 	if err != nil {
 		return nil, nil
@@ -106,31 +114,6 @@ func derivePending(receiver *protocol.Receiver, excerpt *protocol.Excerpt) (*sha
 		PublicKey: constant, Curve: s.Curve, Generation: s.Generation, SessionID: s.SessionID,
 		Index: receiver.Index, Epoch: s.GetMember(receiver.Index).Epoch, Pin: s.Pin,
 	}}, share
-}
-
-// pendingRow is a row that is not sealed yet.
-type pendingRow struct {
-	*sharestore.Pending
-	share     group.Scalar
-	vaultHash protocol.Digest
-}
-
-func (p *pendingShares) storeRows(t *sharestore.Transaction, rows []pendingRow) error {
-	n := p.node
-	for _, row := range rows {
-		keyring := n.epochs.set.findKeyring(row.Epoch)
-		if !n.member.HasSession(row.SessionID) || keyring == nil {
-			continue
-		}
-		if err := t.InheritPin(&row.Entry, row.vaultHash); err != nil {
-			return err
-		}
-		if err := row.SealShare(keyring, row.share, n.options.Random); err != nil {
-			return err
-		}
-		t.PutPending(row.Pending)
-	}
-	return nil
 }
 
 // completeShare adds the offset of a verified proof to a pending share, and stores the result as an unrecorded share.

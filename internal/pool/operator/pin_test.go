@@ -58,7 +58,6 @@ func TestPendingShareHasThePinOfItsDescriptorOrItsVault(t *testing.T) {
 		f.sendFromReplica(f.leader,
 			&message.TranscriptNotice{SessionID: session.SessionID, Excerpt: session.ListExcerpts(&transcript)[0]})
 		f.loop.Advance(time.Second)
-		p.pending.saveShares(func() {})
 		f.loop.Advance(time.Second)
 		var pins []protocol.Digest
 		protocoltest.Require(0, p.shares.ScanPending(func(pending *sharestore.Pending) error {

@@ -266,8 +266,7 @@ func (s *outcomeStream) commitBatch(
 		t.Progress = progress
 		s.storeCertification(t)
 		for _, d := range derivations {
-			t.SettlePending(&d.outcome.Descriptor)
-			if err := n.storeDerivation(t, d); err != nil {
+			if err := errors.Join(n.pending.handleOutcome(t, d.outcome), n.storeDerivation(t, d)); err != nil {
 				return err
 			}
 		}
@@ -290,6 +289,7 @@ func (s *outcomeStream) commitBatch(
 	s.rewindForRestoredEpochs()
 	n.startRecovery()
 	n.sweepUnrecorded()
+	n.pending.scheduleSweep()
 	if len(n.epochs.listErasableEpochs()) > 0 {
 		n.epochs.reconcileEpochs()
 	}

@@ -29,6 +29,24 @@ func (r *LossyRecovery) Transcode(c *wire.Codec) {
 // GetLatestRecovery returns the last lossy recovery that the ledger records.
 func (v *View) GetLatestRecovery() LossyRecovery { return v.retention.latestRecovery }
 
+// HasRecoveryBetween reports whether a lossy recovery is recorded from startIndex on, and before endIndex.
+func (v *View) HasRecoveryBetween(startIndex, endIndex uint64) (isFound bool, err error) {
+	if v.GetLatestRecovery().Index < startIndex {
+		return false, nil
+	}
+	var readErr error
+	err = v.ScanRetainedEntries(startIndex, func(retained *RetainedEntry) bool {
+		if retained.Index >= endIndex {
+			return false
+		}
+		var decoded *record.Record
+		decoded, readErr = v.GetRecord(retained.Index)
+		isFound = readErr == nil && record.GetRecovery(decoded.Body) != nil
+		return readErr == nil && !isFound
+	})
+	return isFound, errors.Join(err, readErr)
+}
+
 // GetStatementScope returns the value that replaces the cluster ID in the digests of clock readings and closing steps.
 // It changes with each lossy recovery, after which the ledger repeats the sequence numbers of public signatures.
 func (v *View) GetStatementScope() protocol.ClusterID {

@@ -117,7 +117,6 @@ func (n *Node) startLeaderMachines(scope *machine.Scope) {
 	possession.Start(c.possession)
 	repair.Start(c.repair)
 	shareconfirmation.Start(c.recovery)
-	inventory.StartNotifier(c.inventory)
 	authority.StartProposer(c.authority)
 }
 

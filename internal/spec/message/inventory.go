@@ -55,7 +55,7 @@ func (m *Inventory) Transcode(c *wire.Codec) {
 // MaxOffsetCount limits the elements of an OffsetRequest.
 const MaxOffsetCount = 256
 
-// TranscriptNotice gives a member its excerpt of a disputed session, without the offset, when the leader proposes
+// TranscriptNotice gives a member its excerpt of a disputed session, without the offset, before the leader proposes
 // its key record. A member of a unanimous session knows the transcript from its endorsement.
 type TranscriptNotice struct {
 	SessionID protocol.SessionID
@@ -66,6 +66,31 @@ type TranscriptNotice struct {
 func (m *TranscriptNotice) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	m.Excerpt.Transcode(c)
+}
+
+// TranscriptDraft gives the leader the unverified transcript of a runner's draft, from protocol version 5.
+type TranscriptDraft struct {
+	SessionID  protocol.SessionID
+	Transcript protocol.Transcript
+}
+
+// Transcode implements wire.Value.
+func (m *TranscriptDraft) Transcode(c *wire.Codec) {
+	c.Fixed(m.SessionID[:])
+	m.Transcript.Transcode(c)
+}
+
+// TranscriptReceipt reports that a member has synced its share of a TranscriptNotice, from protocol version 5.
+type TranscriptReceipt struct {
+	SessionID protocol.SessionID
+	// Digest is the result of protocol.ComputeExcerptDigest.
+	Digest protocol.Digest
+}
+
+// Transcode implements wire.Value.
+func (m *TranscriptReceipt) Transcode(c *wire.Codec) {
+	c.Fixed(m.SessionID[:])
+	c.Fixed(m.Digest[:])
 }
 
 // OffsetRequest asks the sender of an InventoryRequest for the offsets of sessions whose outcomes never arrived.

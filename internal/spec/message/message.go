@@ -128,6 +128,8 @@ var prototypes = map[byte]Message{
 	138: (*LoadRequest)(nil),
 	139: (*LoadReport)(nil),
 	143: (*TunnelFrame)(nil),
+	171: (*TranscriptReceipt)(nil),
+	172: (*TranscriptDraft)(nil),
 
 	112: (*ObservationRequest)(nil),
 	113: (*ObservationResponse)(nil),

@@ -66,6 +66,8 @@ func (p *port) ReserveRecipients(s *protocol.Session, recipients protocol.IndexS
 	return p.recipients.ReserveRecipients(p.key, s, recipients)
 }
 
+func (p *port) SaveShare(_ *protocol.Receiver, _ *protocol.Transcript, done func()) { done() }
+
 func (p *port) HasCurrentOutcomes() bool { return true }
 
 func (p *port) SendToLeader(m message.Message) {

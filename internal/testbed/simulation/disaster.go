@@ -16,12 +16,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
-const (
-	// propagationDelay is the time that a record has to reach the operators before a disaster.
-	propagationDelay = 2 * time.Second
-	// shareSyncDelay is the further time after which operators have synced their shares.
-	shareSyncDelay = 5 * time.Second
-)
+// propagationDelay is the time that a record has to reach the operators before a disaster.
+const propagationDelay = 2 * time.Second
 
 // scheduleFirstBackup ensures that a disaster has a backup to restore.
 func (s *simulation) scheduleFirstBackup() {
@@ -34,9 +30,6 @@ func (s *simulation) runDisaster() {
 	settled := s.history.view // A repair can add a generation that no operator has synced at the disaster.
 	s.advanceBy(propagationDelay)
 	hasPowerLoss := s.drawBool(0.3)
-	if hasPowerLoss {
-		s.advanceBy(shareSyncDelay)
-	}
 	lost, source := s.history.view, s.backups.latestRecorded
 	s.startUnfinishedCreates()
 	s.logger.Info("disaster", "ledger_size", lost.Size, "backup_size", source.size)

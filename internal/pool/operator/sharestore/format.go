@@ -26,6 +26,7 @@ const (
 	prefixSuperseded = 'o' // See supersedeEntry.
 	prefixRecorded   = 'k' // Followed by the public key. The value is a ledger index.
 	prefixPending    = 'n' // Followed by the session's context.
+	prefixClosed     = 'q' // Followed by the session's context.
 	prefixPin        = 'p' // Followed by the public key.
 	prefixVaultPin   = 'h' // Followed by the vault's hash.
 	prefixRecipients = 'j' // See buildRecipientsKey.

@@ -2,13 +2,15 @@ package sharestore
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
 
-// Pending is a share of a session whose outcome had not arrived when the operator lost the referee.
+// Pending is a share of a session whose outcome has not arrived, or may have been lost in a recovery.
 // For generation 0, the share and PublicKey lack the referee's offset. PublicKey has the wire encoding.
 type Pending struct {
 	Entry
@@ -49,13 +51,52 @@ func (t *Transaction) PutPending(pending *Pending) {
 	t.restore.hasPending = true
 }
 
-// SettlePending drops any pending share of a session whose outcome has arrived.
-func (t *Transaction) SettlePending(descriptor *protocol.Descriptor) {
-	if t.restore.hasPending {
-		context := descriptor.ComputeContext()
-		t.batch.Delete(buildPendingKey(context, false))
-		t.batch.Delete(buildPendingKey(context, true))
+// HasPending reports whether the session with context has a pending share.
+func (t *Transaction) HasPending(context protocol.Digest) (bool, error) {
+	for _, isDisputed := range []bool{false, true} {
+		if _, err := t.batch.Get(buildPendingKey(context, isDisputed)); !errors.Is(err, kv.ErrNotFound) {
+			return err == nil, err
+		}
 	}
+	return false, nil
+}
+
+// SettlePending drops the pending shares of the session with context.
+func (t *Transaction) SettlePending(context protocol.Digest) {
+	t.batch.Delete(buildPendingKey(context, false))
+	t.batch.Delete(buildPendingKey(context, true))
+}
+
+// ClosedSession locates the records of a session that has an outcome, and may still have pending shares.
+type ClosedSession struct {
+	Context               protocol.Digest
+	OpenIndex, CloseIndex uint64
+}
+
+// Transcode implements wire.Value.
+func (s *ClosedSession) Transcode(c *wire.Codec) {
+	c.Fixed(s.Context[:])
+	wire.Uint(c, &s.OpenIndex)
+	wire.Uint(c, &s.CloseIndex)
+}
+
+// PutClosedSession stores closed until DeleteClosedSession.
+func (t *Transaction) PutClosedSession(closed *ClosedSession) {
+	t.batch.Set(buildKey(prefixClosed, closed.Context[:]), wire.Encode(closed))
+}
+
+// DeleteClosedSession keeps the session's pending shares.
+func (t *Transaction) DeleteClosedSession(context protocol.Digest) {
+	t.batch.Delete(buildKey(prefixClosed, context[:]))
+}
+
+// ListClosedSessions returns the arguments of PutClosedSession.
+func (s *Store) ListClosedSessions() (sessions []ClosedSession, err error) {
+	err = s.database.Scan([]byte{prefixClosed}, []byte{prefixClosed + 1}, func(_, value []byte) (bool, error) {
+		sessions = append(sessions, ClosedSession{})
+		return true, wire.Decode(value, &sessions[len(sessions)-1])
+	})
+	return sessions, err
 }
 
 // DeletePending drops a pending share.

@@ -25,6 +25,7 @@ type Ledger interface {
 	GetRetentionEndIndex() uint64
 	GetSize() uint64
 	HasActionBefore(signed *record.SignedAction, size uint64) (bool, error)
+	HasRecoveryBetween(startIndex, endIndex uint64) (isFound bool, err error)
 	HasRetentionGap() (hasGap bool, err error)
 	HasVersion4Rules() bool
 	ListOpenSessions() (sessions []*ledger.Session, err error)

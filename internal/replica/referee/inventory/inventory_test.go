@@ -134,12 +134,6 @@ func TestReplicaWithALeaderRevealsNoOffsetOfARecordedSession(t *testing.T) {
 		"open while the follower is cut off"} {
 		t.Run(name, func(t *testing.T) {
 			c := refereetest.StartCluster(t, refereetest.Options{})
-			for _, n := range c.Operators {
-				for _, replica := range c.Followers {
-					n.HandleDisconnect(replica.GetIdentityKey())
-					n.HandleConnect(replica.GetIdentityKey())
-				}
-			}
 			follower := c.Genesis.Referees[slices.Index(c.Replicas, c.Followers[0])].Key
 			c.Intercept = func(m *refereetest.Message) {
 				switch content := m.Content.(type) {
@@ -158,6 +152,12 @@ func TestReplicaWithALeaderRevealsNoOffsetOfARecordedSession(t *testing.T) {
 			}
 			c.StartCreate(c.Leader, "vault")
 			c.Loop.Advance(50 * time.Millisecond)
+			for _, n := range c.Operators {
+				for _, replica := range c.Followers {
+					n.HandleDisconnect(replica.GetIdentityKey())
+					n.HandleConnect(replica.GetIdentityKey())
+				}
+			}
 			if strings.HasSuffix(name, "cut off") {
 				c.Followers[0].HandleDisconnect(c.Leader.GetIdentityKey())
 				c.Loop.Advance(time.Millisecond)

@@ -52,17 +52,25 @@ func (r *restorer) proveOffsets(from machine.Peer, request *message.OffsetReques
 	})
 }
 
-// collectContexts returns the contexts of the open sessions, and of the closed ones among sessionIDs.
+// collectContexts returns the contexts of the open sessions, and of the closed ones among sessionIDs. It omits those
+// that closed after a recovery and opened before it, whose first outcome may be lost.
 func collectContexts(view Ledger, sessionIDs []protocol.SessionID) (map[protocol.Digest]bool, error) {
 	sessions, err := view.ListOpenSessions()
 	if err != nil {
 		return nil, err
 	}
 	for _, id := range sessionIDs {
-		if session, err := view.FindSession(id); err == nil {
-			sessions = append(sessions, session)
-		} else if !errors.Is(err, ledger.ErrNotFound) {
+		session, err := view.FindSession(id)
+		if errors.Is(err, ledger.ErrNotFound) {
+			continue
+		}
+		if err != nil {
 			return nil, err
+		}
+		if isInterrupted, err := view.HasRecoveryBetween(session.OpenIndex, session.CloseIndex); err != nil {
+			return nil, err
+		} else if !isInterrupted {
+			sessions = append(sessions, session)
 		}
 	}
 	contexts := make(map[protocol.Digest]bool)

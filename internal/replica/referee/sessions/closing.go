@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg/dispute"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -93,16 +94,20 @@ func (m *manager) listMissingOperators(s *session, dealers, members protocol.Ind
 }
 
 func (m *manager) issueKey(s *session, key *protocol.VerifiedKey) {
-	s.closing = func(done func(error)) {
-		command := m.NewCommand(&record.Issue{SessionID: s.SessionID, Key: *key.Record, Verifications: key.Verifications})
-		command.Recovery = key.Recovery
-		propose := m.ProposeCommand
-		if key.Record.Dispute != nil { // A follower may have sent it, and members get its transcript before it commits.
-			propose = m.CheckAndPropose
-		}
-		propose(command, func(_ uint64, err error) { done(err) })
+	propose := func(done func(error)) {
+		m.ProposeCommand(m.newIssue(s, key), func(_ uint64, err error) { done(err) })
+	}
+	s.closing = propose
+	if key.Record.Dispute != nil {
+		s.closing = func(done func(error)) { m.proposeDisputedKey(s, key, propose, done) }
 	}
 	m.proposeClosing(s)
+}
+
+func (m *manager) newIssue(s *session, key *protocol.VerifiedKey) *ledger.Command {
+	command := m.NewCommand(&record.Issue{SessionID: s.SessionID, Key: *key.Record, Verifications: key.Verifications})
+	command.Recovery = key.Recovery
+	return command
 }
 
 // proposeClosing keeps at most one proposal per session in flight.

@@ -10,6 +10,7 @@ import (
 
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
+	CheckCommand(command *ledger.Command) error
 	FindSession(id protocol.SessionID) (*ledger.Session, error)
 	GetAuthority() *protocol.Authority
 	GetAuthorityAt(index uint64) *protocol.Authority

@@ -30,6 +30,8 @@ type Host interface {
 	// most f members. It returns recipients then, and otherwise the earlier ones, or 0 after a failure. The next periodic
 	// sync makes the set durable.
 	ReserveRecipients(session *protocol.Session, recipients protocol.IndexSet) protocol.IndexSet
+	// SaveShare calls done once the receiver's share of transcript survives a power loss, and never after a failure.
+	SaveShare(receiver *protocol.Receiver, transcript *protocol.Transcript, done func())
 	// HasCurrentOutcomes reports whether the operator has read its outcome stream to the end.
 	HasCurrentOutcomes() bool
 	// SendToLeader sends a message to the referee leader, if one is known.
@@ -232,10 +234,12 @@ func (m *Member) sendEndorsement(s *session, coordinator signature.PublicKey, pr
 	s.endorsed = &proposal.Transcript
 	endorsement := &message.Endorsement{SessionID: s.SessionID, Signature: signed,
 		Basis: s.receiver.SignEndorsementBasis(&proposal.Transcript)}
-	m.config.Sender.Send(coordinator, endorsement)
-	if s.verifier != nil {
-		m.config.Sender.Send(m.config.Genesis.Referees[s.verifier.Replica].Key, endorsement)
-	}
+	m.config.Host.SaveShare(s.receiver, s.endorsed, func() {
+		m.config.Sender.Send(coordinator, endorsement)
+		if s.verifier != nil {
+			m.config.Sender.Send(m.config.Genesis.Referees[s.verifier.Replica].Key, endorsement)
+		}
+	})
 	return true
 }
 
