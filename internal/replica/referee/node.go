@@ -49,6 +49,8 @@ type Options struct {
 	IsSaturatedByOwnWork func() bool
 	// IsReceiving, if set, reports whether a message from a peer has partly arrived.
 	IsReceiving func(peer signature.PublicKey) bool
+	// GetRoundTrip, if set, returns the round trip of the link to an operator.
+	GetRoundTrip func(operator signature.PublicKey) time.Duration
 	// OnFailure is called once, when an error has stopped the node permanently. The process must exit.
 	OnFailure func(error)
 	// OnDirectory, if set, receives the addresses that the ledger holds whenever they change.

@@ -1,6 +1,8 @@
 package referee
 
 import (
+	"time"
+
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
@@ -39,6 +41,14 @@ func (n *Node) HandleConnect(key signature.PublicKey) {
 		n.replica.SetOperatorCount(len(n.connectedOperators))
 	}
 	n.router.DeliverEvent(machine.Connected{Peer: peer})
+}
+
+// GetRoundTrip implements machine.Host.
+func (n *Node) GetRoundTrip(operator signature.PublicKey) time.Duration {
+	if n.options.GetRoundTrip == nil {
+		return 0
+	}
+	return n.options.GetRoundTrip(operator)
 }
 
 // HandleDisconnect implements message.Handler.

@@ -1,14 +1,17 @@
 package dkg_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // measureSession returns the duration of a new session in which the given members send nothing.
@@ -19,10 +22,11 @@ func (h *harness) measureSession(silent protocol.IndexSet) time.Duration {
 	return h.closeTime - startTime
 }
 
-// newHarnessWithUnresponsiveMember returns a harness whose runner does not wait for member 7.
+// newHarnessWithUnresponsiveMember returns a harness whose runner does not wait for member 7, which is down.
 func newHarnessWithUnresponsiveMember(t *testing.T) *harness {
 	t.Parallel()
 	h := newHarness(t, protocoltest.NewCluster(7, 7, 5))
+	h.arbiter.IsDisconnected = map[signature.PublicKey]bool{h.cluster.Genesis.Operators[6].SigningKey: true}
 	for sessionIndex := range 4 {
 		if duration := h.measureSession(0b1000000); (duration >= dkg.MinComplaintWindow) != (sessionIndex < 3) {
 			t.Fatalf("session %d took %v, expected a complaint window in the first three only", sessionIndex, duration)
@@ -57,6 +61,45 @@ func TestUnresponsiveMemberShortensNoOtherWindow(t *testing.T) {
 	newHarnessWithUnresponsiveMember(t).requireSlowVictimDisqualifies(0b0100000, 0b1000000)
 }
 
+func TestConnectedVictimHasItsWindowAfterThreeMissedSessions(t *testing.T) {
+	h := newHarnessWithUnresponsiveMember(t)
+	clear(h.arbiter.IsDisconnected)
+	h.requireSlowVictimDisqualifies(0b1000000, 0)
+}
+
+// The dealings take three round trips to reach the victim.
+func TestDistantVictimDisqualifiesItsDealer(t *testing.T) {
+	const roundTrip = 300 * time.Millisecond
+	runVariants(t, func(_ *testing.T, h *harness, s *protocoltest.Session) {
+		victim := s.GetMember(7).SigningKey
+		h.arbiter.RoundTrips = map[signature.PublicKey]time.Duration{victim: roundTrip}
+		s.Dealings[0] = s.CorruptShares(1, 0b1000000, 1)
+		h.filter = func(e *envelope) {
+			substituteDealings(s, e)
+			if update, isUpdate := e.Message.(*message.DisputeUpdate); isUpdate && e.To == victim && len(update.Dealings) > 1 {
+				e.Delay = 3 * roundTrip
+			} else if e.To == victim || e.From == victim {
+				e.Delay = roundTrip / 2
+			}
+		}
+		h.startSession(s)
+		h.loop.Advance(time.Minute)
+		h.requireEjected(s, 0b1, protocol.OffenseInvalidShare)
+		if h.outcomes[s.SessionID].Record.GetQualified().Contains(1) {
+			h.t.Fatal("the cheater qualified")
+		}
+	})
+}
+
+func TestSlowLinkLengthensADisputeByABoundedTime(t *testing.T) {
+	const limit = 1500*time.Millisecond + dkg.MinGracePeriod + 20*linkDelay
+	h := newHarness(t, protocoltest.NewCluster(7, 7, 5))
+	h.arbiter.RoundTrips = map[signature.PublicKey]time.Duration{h.cluster.Genesis.Operators[6].SigningKey: time.Minute}
+	if duration := h.measureSession(0b1000000); duration < time.Second || duration > limit {
+		t.Fatalf("the session took %v, expected 1s to %v", duration, limit)
+	}
+}
+
 func TestAnswerAfterTheClosingRestoresTheWindow(t *testing.T) {
 	h := newHarnessWithUnresponsiveMember(t)
 	s := h.cluster.NewSession(group.Ed25519)
@@ -81,6 +124,28 @@ func TestUnresponsiveVictimGetsItsShareAndEjectsAfterTheIssue(t *testing.T) {
 	}
 	h.requireKey(s, 0b0111111)
 	h.requireEjected(s, 0b1, protocol.OffenseInvalidShare)
+}
+
+// No protocol can pass this: see journal/complaint-windows.md.
+func TestPausedVictimDisqualifiesItsDealer(t *testing.T) {
+	h := newHarness(t, protocoltest.NewCluster(7, 7, 5))
+	s := h.cluster.NewSession(group.Ed25519)
+	s.Dealings[0] = s.CorruptShares(1, 0b1000000, 1)
+	h.filter = func(e *envelope) {
+		substituteDealings(s, e)
+		if isSentBy(s, e, 0b1000000) {
+			e.Delay = 10 * time.Second
+		}
+	}
+	h.startSession(s)
+	h.loop.Advance(time.Minute)
+	h.requireEjected(s, 0b1, protocol.OffenseInvalidShare)
+	knownissue.Bug{Name: "paused-victim"}.ExpectFailure(t, func() error {
+		if h.outcomes[s.SessionID].Record.GetQualified().Contains(1) {
+			return errors.New("the dealer is qualified, and was ejected only after the issue")
+		}
+		return nil
+	})
 }
 
 func TestCoordinatorsCannotMakeAMemberUnresponsive(t *testing.T) {

@@ -137,9 +137,19 @@ func TestFloodCostsNoComplaintWindow(t *testing.T) {
 	c.RequireEqual("the number of open disputes", c.GetMetric(c.Leader, "referee_open_disputes"), 0)
 }
 
+// disconnectOperators tells the replicas that the first count operators have no link.
+func disconnectOperators(c *refereetest.Cluster, count int) {
+	for _, replica := range c.Replicas {
+		for _, operator := range c.Genesis.Operators[:count] {
+			replica.HandleDisconnect(operator.SigningKey)
+		}
+	}
+}
+
 func TestUnresponsiveOperatorsCostNoTimer(t *testing.T) {
 	c := startCluster(t)
 	c.Intercept = delayAnswers(c, silent, silent)
+	disconnectOperators(c, 2)
 	requireLatency(c, 10, time.Second, oneDeadline)
 	requireLatency(c, 2, time.Second, 25*refereetest.NetworkDelay)
 }

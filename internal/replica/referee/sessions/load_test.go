@@ -60,6 +60,7 @@ func TestRateRecoversAfterTheRoundTripGrows(t *testing.T) {
 func TestConcurrentDisputesWithUnresponsiveOperatorsCostNoTimer(t *testing.T) {
 	c := startCluster(t)
 	c.Intercept = delayAnswers(c, silent, silent)
+	disconnectOperators(c, 2)
 	requireLatency(c, 10, time.Second, oneDeadline)
 	requireLatency(c, 3, 0, 25*refereetest.NetworkDelay)
 }

@@ -30,6 +30,7 @@ func StartRunner(c *Context) {
 	runner = dispute.NewRunner(dispute.RunnerConfig{
 		Genesis: c.Genesis, Loop: c, Sender: c, Verifier: keyVerifier{c}, Logger: c.Logger,
 		GetLeader: c.GetLeader, IsBusy: c.IsBusy,
+		IsConnected: c.IsConnected, GetRoundTrip: c.GetRoundTrip,
 		IsEjected: func(operator signature.PublicKey) bool { return c.GetView().GetRegistry().IsEjected(operator) },
 		OnStart: func(session *protocol.Session) {
 			c.Publish(machine.SessionStarted{Session: session})

@@ -49,6 +49,8 @@ type dispute struct {
 	ejectedDealers, ejectedMembers protocol.IndexSet
 	// unresponsiveDealers and unresponsiveMembers are not waited for in the running evaluation.
 	unresponsiveDealers, unresponsiveMembers protocol.IndexSet
+	// unreachableMembers lists the unresponsive members without a link. Only they get no complaint window.
+	unreachableMembers protocol.IndexSet
 	// recipients is the set of the latest request for a justification.
 	recipients protocol.IndexSet
 	// trimmed lists the dealers that trimDealers has left out of any draft.
@@ -74,6 +76,8 @@ type memberState struct {
 	// sent lists the dealings that the runner has sent in full, and sendTimes when it first did, by dealer index - 1.
 	sent      protocol.IndexSet
 	sendTimes []time.Duration
+	// roundTrip is that of the member's link, when the runner last sent it dealings.
+	roundTrip time.Duration
 }
 
 // dealerStage is the progress of a served dealing. Only a repeated request lowers it.

@@ -90,12 +90,12 @@ func (d *dispute) computeAnswerDeadline(state *dealerState) time.Duration {
 // starts when the runner itself sends it the dealing, and ends early when the member accepts or rejects that.
 func (d *dispute) computeWindowEnd(dealer protocol.Index) (end time.Duration) {
 	state, window := &d.dealers[dealer-1], d.getComplaintWindow()
-	for member := range (d.findUnserved(state) &^ (state.rejectedBy | d.unresponsiveMembers)).All() {
-		sendTime := d.now
-		if recipient := &d.members[member-1]; recipient.sent.Contains(dealer) {
+	for member := range (d.findUnserved(state) &^ (state.rejectedBy | d.unreachableMembers)).All() {
+		sendTime, recipient := d.now, &d.members[member-1]
+		if recipient.sent.Contains(dealer) {
 			sendTime = recipient.sendTimes[dealer-1]
 		}
-		end = max(end, sendTime+window)
+		end = max(end, sendTime+window, sendTime+min(windowRoundTripCount*recipient.roundTrip, maxDistanceWindow))
 		if d.dealtInTime.Contains(member) {
 			// It is known to be running, so under load its complaint may be in a queue.
 			end = max(end, sendTime+min(4*d.observedDelay, maxComplaintWindow))

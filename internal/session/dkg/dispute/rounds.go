@@ -11,6 +11,10 @@ const (
 	maxComplaintWindow = 10 * time.Second
 	minAbortTimeout    = 4 * time.Second
 	maxAbortTimeout    = time.Minute
+	// A member's complaint window lasts at least windowRoundTripCount of its own round trips, because TCP's slow start
+	// needs three for 31 dealings. A faulty member can slow its link, so that counts only up to maxDistanceWindow.
+	windowRoundTripCount = 4
+	maxDistanceWindow    = 1500 * time.Millisecond
 	// busySlack multiplies the waits for members that are running, if the cluster is busy. The slowest answer from a
 	// saturated machine takes several times as long as the t-th, and waiting uses no processor time.
 	busySlack = 3
@@ -110,6 +114,7 @@ func (d *dispute) evaluateRounds() {
 	d.now = loop.Now()
 	d.nextTime = d.now + maxAbortTimeout
 	d.unresponsiveMembers = d.runner.responses.SelectUnresponsive(s.Members, s.GetFaultLimit(), d.now)
+	d.unreachableMembers = d.runner.selectDisconnected(s.Session, d.unresponsiveMembers)
 	d.unresponsiveDealers = d.unresponsiveMembers
 	if s.IsReshare() {
 		d.unresponsiveDealers = d.runner.responses.SelectUnresponsive(s.GetDealers(), s.GetFaultLimit(), d.now)

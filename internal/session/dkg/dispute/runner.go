@@ -32,6 +32,10 @@ type RunnerConfig struct {
 	GetLeader func() (index int, isKnown bool)
 	// IsEjected reports whether the replica has applied a verdict against the operator.
 	IsEjected func(operator signature.PublicKey) bool
+	// IsConnected reports whether the replica has a link to the operator, and GetRoundTrip returns that link's round
+	// trip, or 0 if it is unknown.
+	IsConnected  func(operator signature.PublicKey) bool
+	GetRoundTrip func(operator signature.PublicKey) time.Duration
 	// IsBusy, if set, reports whether the cluster has no idle cores.
 	IsBusy func() bool
 	// OnStart receives the session of each new dispute, and OnFinish its ID once the runner has dropped it.
@@ -159,7 +163,18 @@ func (r *Runner) RecordAnswer(operator signature.PublicKey) { r.responses.Record
 
 // HasUnresponsiveMember reports whether a member of session would get no complaint window.
 func (r *Runner) HasUnresponsiveMember(session *protocol.Session) bool {
-	return r.responses.SelectUnresponsive(session.Members, session.GetFaultLimit(), r.config.Loop.Now()) != 0
+	unresponsive := r.responses.SelectUnresponsive(session.Members, session.GetFaultLimit(), r.config.Loop.Now())
+	return r.selectDisconnected(session, unresponsive) != 0
+}
+
+// selectDisconnected returns those of members to which the replica has no link.
+func (r *Runner) selectDisconnected(session *protocol.Session, members protocol.IndexSet) protocol.IndexSet {
+	for member := range members.All() {
+		if r.config.IsConnected(session.GetMember(member).SigningKey) {
+			members.Remove(member)
+		}
+	}
+	return members
 }
 
 // listDisputes returns the disputes in a deterministic order.

@@ -124,6 +124,7 @@ func (d *dispute) sendUpdate(operator signature.PublicKey, offered protocol.Inde
 		state.sent |= offered
 		if offered != 0 {
 			update.Signed, update.Dealings = s.Signed, d.listDealings(offered)
+			state.roundTrip = d.runner.config.GetRoundTrip(operator)
 		}
 	}
 	if update.NeedDealing || update.Recipients != 0 || len(update.Dealings) > 0 {

@@ -41,6 +41,9 @@ type Leader struct {
 	Runner *dispute.Runner
 	// IsBusy makes the runner assume that no core is idle.
 	IsBusy bool
+	// IsDisconnected lists the operators without a link, and RoundTrips holds those that the runner knows.
+	IsDisconnected map[signature.PublicKey]bool
+	RoundTrips     map[signature.PublicKey]time.Duration
 
 	config   Config
 	verifier localVerifier
@@ -68,8 +71,10 @@ func NewLeader(config Config) *Leader {
 	l.Runner = dispute.NewRunner(dispute.RunnerConfig{
 		Genesis: config.Genesis, Loop: config.Loop, Sender: l, Verifier: l.verifier, Logger: config.Logger,
 		GetLeader: func() (int, bool) { return 0, true }, IsEjected: config.Ledger.IsEjected,
-		IsBusy:  func() bool { return l.IsBusy },
-		OnStart: l.Judge.StartSession, OnFinish: func(protocol.SessionID) {}, ReportEvidence: l.ProposeVerdict,
+		IsBusy:       func() bool { return l.IsBusy },
+		IsConnected:  func(operator signature.PublicKey) bool { return !l.IsDisconnected[operator] },
+		GetRoundTrip: func(operator signature.PublicKey) time.Duration { return l.RoundTrips[operator] },
+		OnStart:      l.Judge.StartSession, OnFinish: func(protocol.SessionID) {}, ReportEvidence: l.ProposeVerdict,
 		ReportAbort: func(s *protocol.Session, abort dispute.Abort) { config.Ledger.ProposeAbort(s, abort, func(error) {}) },
 	})
 	return l
