@@ -16,13 +16,13 @@ The API authenticated a call only when its headers arrived. A spending request a
 
 - `ledger.Command.CallerKey` carries the caller's key to the proposal, where the leader checks it. While a revocation for that tenant is proposed and not applied, the command waits for the result. A check against the applied ledger alone let requests through for one commit. The field is not encoded, so this also protects version 4.
 - When a revocation is applied, the leader refuses the certificate's queued and running signatures, creates and reshares. A request that the tenant's other certificate has also made continues.
-- The API checks the caller again once it has read the body, and before each message of a stream. That includes auditors, archivists and administrators.
+- The API checks the caller again once it has read the body, and before each message of a stream. That includes auditors, archivists and administrators. The first version refused every running call of a removed administrator, also those that it made as a tenant, which `TestReplacingEveryKeyFailsNoRequest` showed. Such a call now loses only the administrator's rights.
 
 `GetSpendingKey`, `CancelEnrollment` and `ReplaceSpendingKey` still accept a revoked certificate. A session whose opening precedes the revocation finishes, because an abort would give administrators another draw. Naming the certificate in each record was rejected: it needs a new format, and a compromised leader could name any.
 
 ## Test
 
-`TestNoRequestIsRecordedAfterTheRevocationOfItsCertificate`, `TestRevocationEndsQueuedAndRunningRequests`, `TestRevocationBetweenHeadersAndBodyRefusesTheCall` and `TestRemovalOfAnAdministratorEndsItsRunningBackup`.
+`TestNoRequestIsRecordedAfterTheRevocationOfItsCertificate`, `TestRevocationEndsQueuedAndRunningRequests`, `TestRevocationBetweenHeadersAndBodyRefusesTheCall`, `TestRemovalOfAnAdministratorEndsItsRunningBackup` and `TestRemovalOfAnAdministratorLeavesItsRightsAsATenant`.
 
 ## Cost
 

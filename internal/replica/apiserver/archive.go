@@ -29,6 +29,9 @@ func (s *server) ReadArchivePage(
 			"this method needs an administrator's certificate, or an archivist's")
 	}
 	view, _, err := s.readLedger(ctx, nil)
+	if err == nil && !getCaller(ctx).isArchivist {
+		err = requireAdministrator(s.dropRemovedAdministrator(ctx))
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -55,9 +55,6 @@ func (s *server) getAuthorizedView(ctx context.Context) (*ledger.View, error) {
 	if tenant := getCaller(ctx).tenant; tenant != "" && origin.tenant != tenant {
 		return nil, refusal.New(refusal.Unauthenticated, "the certificate of tenant %s is revoked", tenant)
 	}
-	if getCaller(ctx).isAdministrator && !origin.isAdministrator {
-		return nil, refusal.New(refusal.PermissionDenied, "this certificate is no longer an administrator's")
-	}
 	return view, nil
 }
 

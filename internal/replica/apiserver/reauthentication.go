@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 // A call is authenticated when its headers arrive. Its body can follow much later, and a stream can run for hours.
@@ -23,7 +24,7 @@ func (r reauthenticator) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		if _, err := r.getAuthorizedView(ctx); err != nil && !acceptsRevokedTenant(procedure) {
 			return nil, err
 		}
-		return next(ctx, request)
+		return next(r.dropRemovedAdministrator(ctx), request)
 	}
 }
 
@@ -35,9 +36,19 @@ func (r reauthenticator) WrapStreamingHandler(next connect.StreamingHandlerFunc)
 	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
 		return next(ctx, authorizedStream{stream, func() error {
 			_, err := r.getAuthorizedView(ctx)
+			if err == nil && stream.Spec().Procedure == keyforgev1.KeyforgeServiceBackUpRefereeProcedure {
+				err = requireAdministrator(r.dropRemovedAdministrator(ctx))
+			}
 			return err
 		}})
 	}
+}
+
+// dropRemovedAdministrator returns ctx without that right if the caller has lost it. It may still be a tenant.
+func (s *server) dropRemovedAdministrator(ctx context.Context) context.Context {
+	origin := getCaller(ctx)
+	origin.isAdministrator = origin.isAdministrator && protocol.ContainsParty(s.getAuthority().Administrators, origin.key)
+	return context.WithValue(ctx, callerContextKey{}, origin)
 }
 
 // authorizedStream checks the caller's rights before each message that it sends.

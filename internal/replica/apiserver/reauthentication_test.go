@@ -99,3 +99,34 @@ func TestRemovalOfAnAdministratorEndsItsRunningBackup(t *testing.T) {
 		}
 	})
 }
+
+func TestRemovalOfAnAdministratorLeavesItsRightsAsATenant(t *testing.T) {
+	expectedStatuses := map[string]int{"ListKeys": http.StatusOK, "TransferLeader": http.StatusForbidden}
+	for procedure, expectedStatus := range expectedStatuses {
+		s := startService(t)
+		f, administrator := s.fixture, s.fixture.Genesis.Administrators[0]
+		f.CommitBody(f.SignAction(&record.SetProtocolVersion{Version: protocol.Version3}))
+		f.CommitBody(f.SignAction(&record.AddTenant{Party: administrator}))
+		credentials := protocoltest.Require(
+			identity.NewClientCredentials(administrator.Name, protocoltest.NewKey(administrator.Name)))
+		transport := &http.Transport{ExpectContinueTimeout: time.Hour, TLSClientConfig: identity.NewClientConfig(
+			credentials.Certificate, []signature.PublicKey{f.Genesis.Referees[0].Key})}
+		defer transport.CloseIdleConnections()
+		body := &delayedBody{strings.NewReader("{}"),
+			func() { f.CommitAction(ledgertest.NewAdministratorChange(f.GetView().GetAuthority(), "dana")) }}
+		request := protocoltest.Require(http.NewRequestWithContext(t.Context(), http.MethodPost,
+			"https://"+s.endpoints[0]+"/keyforge.v1.KeyforgeService/"+procedure, body))
+		request.ContentLength = 2
+		request.Header.Set("Content-Type", "application/json")
+		request.Header.Set("Expect", "100-continue")
+		response, err := transport.RoundTrip(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		if response.StatusCode != expectedStatus || body.onFirstRead != nil {
+			t.Errorf("%s returned %s with %.200q, expected status %d after the removal", procedure, response.Status,
+				protocoltest.Require(io.ReadAll(response.Body)), expectedStatus)
+		}
+	}
+}
