@@ -297,3 +297,12 @@ Neither has had a second reviewer.
 |---|---|---|
 | The behavior `invalid-justification` | In half of its sessions, it deals only after the first dealings are served | Stricter. A busy runner never asked it, so `cheaters-cpu-starved` failed for want of an injected cheat. The scenario is unchanged |
 | `TestOpenFilesDoNotGrowWithTheStore` | Waits for Pebble, which closes evicted files in the background | The same limit. It fails with 320 files without the bound |
+
+## Changes since 36c4681
+
+Each file in [bugs/](bugs) names the tests that its fix replaced. These changes also affect a checker or a fault test.
+
+| test | change | review |
+|---|---|---|
+| The simulation's rule that an operator erases only retired epochs | It fired in 4 of 600 seeds after the [final erasure](final-erasure.md), for an epoch that a removed operator had never registered. Such an epoch cannot be retired, so the rule demanded the bug that kept its key file needed for ever. It now allows exactly that case: no branch has registered the epoch, and the ledger holds the operator's final erasure | Pending |
+| `TestLyingLeaderCannotDeleteEvidence` | Further messages changed the schedule of seed 0, in which the liar no longer receives the evidence. It still checks that seed, and then up to two more until the attack has occurred | As strict, by a model that did not write it: the attack must still occur in a run whose promises are checked |

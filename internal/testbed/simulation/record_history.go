@@ -25,6 +25,9 @@ type recordHistory struct {
 	// chosenSessions holds those whose draws skipped an operator that had answered for over maxReturnDelay.
 	chosenSessions map[protocol.SessionID][]chosenDraw
 	retiredEpochs  map[operatorEpoch]bool
+	// registeredEpochs and finallyErasedOperators cover every branch of the ledger, as retiredEpochs does.
+	registeredEpochs       map[operatorEpoch]bool
+	finallyErasedOperators map[signature.PublicKey]bool
 	// rotatedEpochs holds each operator's current epoch at the latest rotation of the pool.
 	rotatedEpochs map[signature.PublicKey]uint32
 	sessions      map[string]*sessionHistory
@@ -44,6 +47,7 @@ type operatorEpoch struct {
 func newRecordHistory(vaultHashKey protocol.Secret) recordHistory {
 	return recordHistory{redrawRequests: make(map[protocol.Digest]bool), redrawnKeys: make(map[string]bool),
 		chosenSessions: make(map[protocol.SessionID][]chosenDraw), retiredEpochs: make(map[operatorEpoch]bool),
+		registeredEpochs: make(map[operatorEpoch]bool), finallyErasedOperators: make(map[signature.PublicKey]bool),
 		rotatedEpochs: make(map[signature.PublicKey]uint32),
 		sessions:      make(map[string]*sessionHistory), vaultHashKey: vaultHashKey}
 }
@@ -102,6 +106,12 @@ func (s *simulation) checkRecord(view *ledger.View, index uint64) error {
 		return errors.Join(s.checkQualifiedDealers(descriptor, &body.Key, entry.Time),
 			protocoltest.Require(protocol.NewSession(descriptor)).VerifyKeyRecord(&body.Key,
 				view.GetAuthorityAt(session.OpenIndex).VRFKey))
+	case *record.RegisterEpoch:
+		s.registeredEpochs[operatorEpoch{view.Registry.Operators[body.Operator].SigningKey, body.Keys.Epoch}] = true
+	case *record.EraseEpoch:
+		if body.Epoch == record.FinalEpoch {
+			s.finallyErasedOperators[body.SigningKey] = true
+		}
 	case *record.RetireEpoch:
 		s.retiredEpochs[operatorEpoch{view.Registry.Operators[body.Operator].SigningKey, body.Epoch}] = true
 	case *record.Backup:
@@ -171,7 +181,8 @@ func (s *simulation) checkOpen(view *ledger.View, index uint64, open *record.Ope
 	return nil
 }
 
-// checkErasure requires that the ledger has retired each epoch that an operator erases.
+// checkErasure requires that the ledger has retired each epoch that an operator erases. An epoch that no branch
+// has registered cannot be retired, and has no share. It needs the final erasure of its operator.
 func (s *simulation) checkErasure(n *node, before, after *identity.KeyFile) error {
 	s.monitorReferees()
 	for _, epoch := range before.Epochs {
@@ -179,7 +190,8 @@ func (s *simulation) checkErasure(n *node, before, after *identity.KeyFile) erro
 			continue
 		}
 		s.result.Erasures++
-		if !s.retiredEpochs[operatorEpoch{n.key, epoch.Epoch}] {
+		erased := operatorEpoch{n.key, epoch.Epoch}
+		if !s.retiredEpochs[erased] && (s.registeredEpochs[erased] || !s.finallyErasedOperators[n.key]) {
 			return fmt.Errorf("%s erased the secret of epoch %d, which the ledger has not retired", n.name, epoch.Epoch)
 		}
 	}
