@@ -39,6 +39,9 @@ func (c *Client) submitAction(ctx context.Context, request *keyforgev1.SubmitAdm
 			})
 		return response.GetLedgerIndex(), err
 	}
+	if err := c.checkAuthorityKeys(ctx, signed); err != nil {
+		return 0, err
+	}
 	response, err := readAgreed(ctx, c, "ledger index", submit, func(a, b *keyforgev1.SubmitAdminActionResponse) bool {
 		return a.GetLedgerIndex() == b.GetLedgerIndex()
 	})

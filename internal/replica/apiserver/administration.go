@@ -48,6 +48,14 @@ func (s *server) SubmitAdminAction(
 		return nil, errArchivistRestricted
 	}
 	signed, change := record.GetAuthorityChange(decoded.Body)
+	if change != nil {
+		if err := s.checkAuthorityKeys(signed, change); err != nil {
+			return nil, err
+		}
+		if len(signed.Approvals) == 0 {
+			return nil, refusal.New(refusal.Rejected, "administrator quorum: the authority change has no signature")
+		}
+	}
 	submitToLeader := func(ctx context.Context) (*keyforgev1.SubmitAdminActionResponse, error) {
 		return serveOnLeader(ctx, s, request,
 			func(ctx context.Context, _ *keyforgev1.SubmitAdminActionRequest) (*keyforgev1.SubmitAdminActionResponse, error) {

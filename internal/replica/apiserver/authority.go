@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"encoding/base64"
 	"net/http"
 	"strconv"
@@ -24,6 +25,21 @@ func (s *server) getAuthority() *protocol.Authority {
 	return s.Authority.GetAuthority()
 }
 
+// checkAuthorityKeys refuses a change that reuses a key, unless the replica already follows a change with its number.
+// For a change without approvals the reason is InvalidArgument, so that a client can check the keys before any replica
+// has the signatures.
+func (s *server) checkAuthorityKeys(signed *record.SignedAction, change *record.ChangeAuthority) error {
+	err := s.Backend.GetView().Registry.CheckKeyReuse(change)
+	switch {
+	case err == nil || change.Number <= s.getAuthority().Number:
+		return nil
+	case len(signed.Approvals) == 0:
+		return refusal.New(refusal.InvalidArgument, "%v", err)
+	default:
+		return machine.ConvertRejection(err)
+	}
+}
+
 // acceptAuthorityChange returns the index of change in the ledger. If that lacks a valid change, the replica adopts
 // it anyway and returns a retryable refusal: it then announces the change, and any honest leader commits it.
 func (s *server) acceptAuthorityChange(signed *record.SignedAction, change *record.ChangeAuthority) (uint64, error) {
@@ -37,7 +53,8 @@ func (s *server) acceptAuthorityChange(signed *record.SignedAction, change *reco
 		if err != nil {
 			return 0, refusal.New(refusal.Rejected, "%v", err)
 		}
-		if err := view.CheckAuthorityChange(change); err != nil {
+		if err := cmp.Or(s.checkAuthorityKeys(signed, change), view.CheckAuthorityChange(change)); err != nil &&
+			!s.getAuthority().Extends(next) {
 			return 0, machine.ConvertRejection(err)
 		}
 		s.Authority.AdvanceTo(next)

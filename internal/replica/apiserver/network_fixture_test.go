@@ -56,6 +56,15 @@ type virtualReplica struct {
 	metrics                *prometheus.Registry
 	isIsolated, isImpaired atomic.Bool
 	servedCount            atomic.Int32
+	// staleView, if set, is the replica's ledger.
+	staleView atomic.Pointer[ledger.View]
+}
+
+func (r *virtualReplica) GetView() *ledger.View {
+	if view := r.staleView.Load(); view != nil {
+		return view
+	}
+	return r.fixtureBackend.GetView()
 }
 
 func (r *virtualReplica) GetLeader() (int, bool) {

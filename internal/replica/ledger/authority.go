@@ -19,18 +19,33 @@ func (v *View) GetAuthorityAt(index uint64) *protocol.Authority {
 	return v.GetAuthority().FindByNumber(uint32(number))
 }
 
-// CheckAuthorityChange applies the ledger's rules for change that validity.ExtendAuthority lacks.
+// CheckAuthorityChange applies the ledger's rules for change that validity.ExtendAuthority lacks. From protocol version
+// 5 there are none: nodes follow a change without the ledger, which must then be able to commit it.
 func (v *View) CheckAuthorityChange(change *record.ChangeAuthority) error {
-	if !v.HasVersion3Rules() {
+	switch {
+	case v.HasVersion5Rules():
+		return nil
+	case !v.HasVersion3Rules():
 		return newRejection(ErrInvalid, "replacing a key needs protocol version 3")
+	default:
+		return v.Registry.checkAuthorityKeys(change)
 	}
+}
+
+// CheckKeyReuse refuses a submitted change that names the key of another party. The registry never drops a key, so a
+// rejection is final, also on a replica that is behind.
+func (r *Registry) CheckKeyReuse(change *record.ChangeAuthority) error {
+	return r.checkAuthorityKeys(change)
+}
+
+func (r *Registry) checkAuthorityKeys(change *record.ChangeAuthority) error {
 	for _, node := range change.Nodes {
-		if err := v.Registry.checkNewIdentity(node.Key); err != nil {
+		if err := r.checkNewIdentity(node.Key); err != nil {
 			return err
 		}
 	}
 	for _, administrator := range change.Administrators {
-		if v.Registry.FindOperatorByKey(administrator.Key) != nil {
+		if r.FindOperatorByKey(administrator.Key) != nil {
 			return newRejection(ErrDuplicate, "key %s belongs to an operator", administrator.Key)
 		}
 	}

@@ -113,14 +113,16 @@ func (a *announcer) reportProblems(replica *status.Replica) {
 // ledger lacks, as after a restore from a backup. Otherwise the ledger would accept replaced keys again.
 func StartProposer(c *Context) {
 	var proposedNumber uint32
+	var hadVersion5Rules bool // Those accept a change that the ledger has rejected before.
 	proposeNextChange := func() {
 		view := c.GetView()
 		number := view.GetAuthority().Number
 		missing := c.Authority.GetAuthority().ListChanges(number)
-		if len(missing) == 0 || proposedNumber > number || !view.HasVersion3Rules() {
+		if len(missing) == 0 || proposedNumber > number && hadVersion5Rules == view.HasVersion5Rules() ||
+			!view.HasVersion3Rules() {
 			return
 		}
-		proposedNumber = number + 1
+		proposedNumber, hadVersion5Rules = number+1, view.HasVersion5Rules()
 		signed := new(record.SignedAction)
 		_ = wire.Decode(missing[0], signed) // The tracker holds only changes that were decoded and verified.
 		c.ProposeCommand(c.NewCommand(signed), func(_ uint64, err error) {
