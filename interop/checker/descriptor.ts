@@ -55,7 +55,7 @@ export function decodeDescriptor(encoded: Uint8Array): Descriptor {
 
   const curve = [ed25519Curve, secp256k1Curve].find(({ id }) => id === curveId);
   const memberCount = members.length;
-  refuseUnless(version >= 1 && version <= 4, `descriptor has version ${version}, expected 1 to 4`);
+  refuseUnless(version >= 1 && version <= 5, `descriptor has version ${version}, expected 1 to 5`);
   refuseUnless(curve !== undefined, `descriptor has curve ${curveId}, expected 1 or 2`);
   refuseUnless(
     threshold >= 2 && threshold <= memberCount && threshold > 2 * (memberCount - threshold),
@@ -77,6 +77,9 @@ export function decodeDescriptor(encoded: Uint8Array): Descriptor {
   if (version >= 4 && reader.readUint(1) === 1) {
     descriptor.pin = reader.readFixed(32);
     refuseUnless(descriptor.pin.some((byte) => byte !== 0), 'descriptor has a pin of zeros');
+  }
+  if (version >= 5 && reader.readUint(1) === 1) {
+    refuseUnless(reader.readFixed(16).some((byte) => byte !== 0), 'descriptor has a branch of zeros');
   }
   reader.requireEnd();
   return descriptor;

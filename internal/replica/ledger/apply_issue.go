@@ -10,6 +10,10 @@ func prepareIssue(view *View, i *record.Issue, command *Command) (mutation, erro
 	if err != nil {
 		return nil, err
 	}
+	if recovery := view.GetLatestRecovery(); view.HasVersion5Rules() && session.OpenIndex < recovery.Index {
+		return nil, newRejection(ErrStale, "session %s opened before the recovery at ledger index %d, and can only abort",
+			session.ID, recovery.Index)
+	}
 	if err := checkDealers(i, view, session); err != nil {
 		return nil, err
 	}

@@ -42,6 +42,9 @@ func prepareOpen(view *View, o *record.Open, command *Command) (mutation, error)
 		session := &Session{ID: o.DeriveSessionID(), OpenIndex: t.index, OpenTime: command.Time, VaultHash: o.VaultHash,
 			Generation: o.Generation, Attempt: o.Attempt, Curve: o.Curve, Version: view.ProtocolVersion, Members: members,
 			Pin: pin}
+		if session.Version >= protocol.Version5 {
+			session.Branch = view.GetLatestRecovery().GetBranchID()
+		}
 		if vault.IsIssued() {
 			session.Previous = vault.GetCurrentGeneration()
 		}

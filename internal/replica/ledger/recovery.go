@@ -26,6 +26,9 @@ func (r *LossyRecovery) Transcode(c *wire.Codec) {
 	c.Fixed(r.scope[:])
 }
 
+// GetBranchID returns the name of the branch that the recovery starts.
+func (r LossyRecovery) GetBranchID() protocol.BranchID { return protocol.BranchID(r.scope) }
+
 // GetLatestRecovery returns the last lossy recovery that the ledger records.
 func (v *View) GetLatestRecovery() LossyRecovery { return v.retention.latestRecovery }
 

@@ -105,8 +105,9 @@ type Session struct {
 	State    SessionState
 	// CloseIndex is the ledger index of the Issue or Abort, or 0.
 	CloseIndex uint64
-	// Pin is that of the descriptor.
-	Pin protocol.Digest
+	// Pin and Branch are those of the descriptor.
+	Pin    protocol.Digest
+	Branch protocol.BranchID
 }
 
 // Transcode implements wire.Value.
@@ -124,6 +125,9 @@ func (s *Session) Transcode(c *wire.Codec) {
 	wire.Uint(c, &s.CloseIndex)
 	if s.Version >= protocol.Version4 {
 		protocol.TranscodePin(c, &s.Pin)
+	}
+	if s.Version >= protocol.Version5 {
+		s.Branch.Transcode(c)
 	}
 	if c.IsDecoding() {
 		s.ID = protocol.DeriveSessionID(s.VaultHash, s.Generation, s.Attempt)

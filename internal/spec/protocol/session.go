@@ -63,6 +63,8 @@ type Descriptor struct {
 	Previous *PreviousGeneration
 	// Pin is the result of ComputePin. It is zero before Version4, and if the tenant has no credential chain.
 	Pin Digest
+	// Branch keeps a session after a recovery from repeating a lost one's context. It is zero before Version5.
+	Branch BranchID
 }
 
 // Transcode implements wire.Value.
@@ -79,6 +81,9 @@ func (d *Descriptor) Transcode(c *wire.Codec) {
 	wire.Optional(c, &d.Previous)
 	if d.Version >= Version4 {
 		TranscodePin(c, &d.Pin)
+	}
+	if d.Version >= Version5 {
+		d.Branch.Transcode(c)
 	}
 }
 

@@ -15,6 +15,7 @@ type Ledger interface {
 	GetAuthority() *protocol.Authority
 	GetAuthorityAt(index uint64) *protocol.Authority
 	GetDescriptor(session *ledger.Session) (*protocol.Descriptor, error)
+	GetLatestRecovery() ledger.LossyRecovery
 	GetProtocolVersion() protocol.Version
 	GetRegistry() *ledger.Registry
 	GetSession(openIndex uint64) (*ledger.Session, error)

@@ -141,6 +141,10 @@ func (m *manager) startSession(opened *ledger.Session, isResumed bool) {
 	s := &session{opened: opened, request: r, startTime: m.Now(), isResumed: isResumed, allowRedraw: r.attemptCount == 1}
 	r.session, m.sessions[opened.ID] = s, s
 	m.RecordMetric(peakOpenSessionsMetric, len(m.sessions))
+	if m.isInterrupted(s) {
+		m.abortSession(s, "the ledger was restored from a backup")
+		return
+	}
 	// A draw skips only a fifth of the pool, so it can yield a committee that is known to fail.
 	if unreachable := m.listUnreachable(opened.Members); len(opened.Members)-len(unreachable) < int(m.Genesis.Threshold) {
 		m.abortSession(s, fmt.Sprintf("%d of %d members are unreachable: %s", len(unreachable), len(opened.Members),
@@ -161,6 +165,12 @@ func (m *manager) startSession(opened *ledger.Session, isResumed bool) {
 	} else {
 		m.runSession(s)
 	}
+}
+
+// isInterrupted reports whether s opened before a lossy recovery. It may have issued a lost key, to which any other key
+// from the same dealings would be related.
+func (m *manager) isInterrupted(s *session) bool {
+	return s.opened.OpenIndex < m.GetView().GetLatestRecovery().Index
 }
 
 // signDescriptor returns the descriptor with the leader's approval, and with the proofs that members check.
@@ -225,6 +235,9 @@ func (m *manager) finishSession(result *ledger.Result) {
 	case *record.Abort:
 		m.RecordMetric(abortedSessionsMetric, 1)
 		m.Logger.Info("session aborted", "session", s.opened.ID, "attempt", s.opened.Attempt, "reason", body.Reason)
+		if m.isInterrupted(s) && r.waiters.CountWaiters() == 0 { // Only a new request may give the vault another key.
+			r.expiry = m.Now()
+		}
 		m.reopenRequest(r, body.Reason)
 	case *record.Issue:
 		m.countExclusions(result.ClosedSession, &body.Key)
