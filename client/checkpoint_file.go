@@ -23,8 +23,8 @@ const (
 	maxUnconfirmedCount = 8
 )
 
-// errCheckpointFile marks a failure to read the file, which no other replica can remedy.
-var errCheckpointFile = errors.New("checkpoint file")
+// errLocalFile marks a failure to read one of the profile's files, which no other replica can remedy.
+var errLocalFile = errors.New("file")
 
 // ledgerPrefix is a checkpoint without its signatures.
 type ledgerPrefix struct {
@@ -71,7 +71,7 @@ func (f *checkpointFile) readCheckpoint() (*savedCheckpoint, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return new(savedCheckpoint), nil
 	} else if err != nil {
-		return nil, fmt.Errorf("%w: %w", errCheckpointFile, err)
+		return nil, fmt.Errorf("checkpoint %w: %w", errLocalFile, err)
 	}
 	if previous := f.lastRead.Load(); previous != nil && bytes.Equal(previous.encoded, data) {
 		return previous, nil
@@ -81,8 +81,8 @@ func (f *checkpointFile) readCheckpoint() (*savedCheckpoint, error) {
 		err = f.verifySignatures(&saved.Checkpoint)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w %s: %w; if it is damaged or from another cluster, delete it, and the next "+
-			"response is pinned", errCheckpointFile, f.path, err)
+		return nil, fmt.Errorf("checkpoint %w %s: %w; if it is damaged or from another cluster, delete it, and the next "+
+			"response is pinned", errLocalFile, f.path, err)
 	}
 	f.lastRead.Store(saved)
 	return saved, nil

@@ -45,6 +45,9 @@ type Config struct {
 	// A second file, with the suffix .authority, keeps the signed replacements of keys, and a third, with the suffix
 	// .chain, the tenant's TrustedChain.
 	CheckpointFile string
+	// ChainFile keeps the TrustedChain if CheckpointFile is empty. LoadProfile selects the profile's path with the suffix
+	// .chain.
+	ChainFile string
 	// TrustedChain, if set, takes precedence over that file.
 	TrustedChain *TrustedChain
 	// IgnoreCheckpoint does not read the checkpoint in CheckpointFile, and writes it only in ResetCheckpoint. Such a
@@ -83,7 +86,7 @@ func LoadProfile(path string) (Config, error) {
 		return Config{}, err
 	}
 	return Config{Endpoints: profile.Endpoints, Genesis: genesis, Certificate: credentials.Certificate,
-		CheckpointFile: profile.CheckpointFile}, nil
+		CheckpointFile: profile.CheckpointFile, ChainFile: path + chainFileSuffix}, nil
 }
 
 // Client calls one cluster as one tenant or administrator. It is safe for concurrent use, and should
@@ -101,8 +104,10 @@ type Client struct {
 	// tenantSalt is the referee's GetSpendingKeyResponse.tenant_salt, once a client without a trusted chain has signed.
 	tenantSalt atomic.Pointer[Hex]
 	// verifier is nil if Config.SkipKeyVerification is set.
-	verifier            *keyVerifier
-	keys                *lru.Cache[string, *Key]
+	verifier *keyVerifier
+	keys     *lru.Cache[string, *Key]
+	// keyChains is the value of chainStore.chains against which the pins in keys were verified.
+	keyChains           atomic.Pointer[[]*TrustedChain]
 	reads               *readBatcher
 	authorityWriteError atomic.Pointer[error]
 	// createCount and readCount are the numbers of running calls that wait for a session, and of GetKey.
@@ -143,6 +148,7 @@ func New(settings Config) (*Client, error) {
 	if client.chains, err = loadChainStore(&settings, tenant.key[:]); err != nil {
 		return nil, err
 	}
+	client.keyChains.Store(client.chains.chains.Load())
 	if settings.IgnoreCheckpoint {
 		client.ignoredFile = &checkpointFile{authority: client.authority, path: settings.CheckpointFile}
 		settings.CheckpointFile = ""

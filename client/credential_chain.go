@@ -13,6 +13,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 )
 
 // convertChain returns the active or pending chain that status claims, or nil.
@@ -44,6 +45,36 @@ func (c *Client) followPendingChain(status *SpendingKeyStatus) error {
 		return err
 	}
 	return c.chains.saveChain(claimed)
+}
+
+// reloadChains adopts the chains that other processes have saved, and forgets the keys that earlier ones accepted.
+func (c *Client) reloadChains() error {
+	err := c.chains.reloadChains()
+	if chains := c.chains.chains.Load(); c.keyChains.Load() != chains {
+		c.keys.Purge()
+		c.keyChains.Store(chains)
+	}
+	return err
+}
+
+// updateChains precedes the verification of certificate. A pending chain allows keys without a pin, so it asks whether
+// the enrollment delay had ended before that key.
+func (c *Client) updateChains(
+	ctx context.Context, certificate *keyforgev1.KeyCertificate, checkpoint *validity.CertifiedCheckpoint,
+) error {
+	if err := c.reloadChains(); err != nil || c.verifier == nil {
+		return err
+	}
+	if chain := c.chains.findChain(certificate.GetTenant()); chain == nil || !chain.IsPending ||
+		certificate.GetLedgerIndex() < c.chains.pendingSize.Load() {
+		return nil
+	}
+	// With a status, the error is that of saving the chain, which is in effect nevertheless.
+	if status, err := c.GetSpendingKey(ctx); status == nil || errors.Is(err, ErrVerification) {
+		return err
+	}
+	c.chains.pendingSize.Store(checkpoint.GetSize())
+	return c.reloadChains()
 }
 
 // selectChain returns the active chain in status. It must have recoveryKey, and be the client's own if that is active.

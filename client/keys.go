@@ -268,6 +268,9 @@ func (c *Client) newKeyRequest(vaultID string) (keyRequest, error) {
 	if err := protocol.ValidateVaultID(vaultID); err != nil {
 		return keyRequest{}, newArgumentError(err)
 	}
+	if err := c.reloadChains(); err != nil {
+		return keyRequest{}, err
+	}
 	query := &keyforgev1.KeyQuery{Certificate: c.verifier != nil, Credentials: c.verifier != nil &&
 		c.verifier.isCacheCold()}
 	cached, isCached := c.keys.Get(vaultID)
@@ -315,6 +318,10 @@ func (c *Client) cacheKey(
 	ctx context.Context, message *keyforgev1.Key, certificate *keyforgev1.KeyCertificate,
 	checkpoint *validity.CertifiedCheckpoint,
 ) (key *Key, err error) {
+	if err := c.updateChains(ctx, certificate, checkpoint); err != nil {
+		return nil, err
+	}
+	chains := c.chains.chains.Load()
 	if c.verifier == nil {
 		key, err = convertKey(message)
 	} else if cached, found := c.keys.Peek(certificate.GetVaultId()); found &&
@@ -334,6 +341,9 @@ func (c *Client) cacheKey(
 	}
 	if !found || cached.LedgerIndex < key.LedgerIndex {
 		c.keys.Add(key.VaultID, key)
+	}
+	if c.chains.chains.Load() != chains { // reloadChains may have emptied the cache during the verification.
+		c.keys.Remove(key.VaultID)
 	}
 	return key, nil
 }

@@ -273,6 +273,7 @@ func (c *Client) ResetCheckpoint() error {
 	p.restartFrom(accepted.GetSigned(), resetID)
 	// A restored ledger repeats the ledger indices and operator IDs that identify cached keys and credentials.
 	c.keys.Purge()
+	c.chains.pendingSize.Store(0)
 	if c.verifier != nil {
 		c.verifier.credentials.Purge()
 	}

@@ -96,7 +96,7 @@ func (s *retryState) handleFailure(
 		if *count == len(replicas.links) {
 			return 0, s.cause
 		}
-	case errors.Is(err, ErrLedgerDiverged) || errors.Is(err, errCheckpointFile):
+	case errors.Is(err, ErrLedgerDiverged) || errors.Is(err, errLocalFile):
 		return 0, err
 	case refusal != nil && !refusal.isRetryable():
 		return 0, refusal

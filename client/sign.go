@@ -196,6 +196,9 @@ func (c *Client) AuthorizeExport(ctx context.Context, vaultID string, credential
 
 // getAnyGeneration returns a key that the caller must not modify. Only its curve and public key are current.
 func (c *Client) getAnyGeneration(ctx context.Context, vaultID string) (*Key, error) {
+	if err := c.reloadChains(); err != nil {
+		return nil, err
+	}
 	if key, isCached := c.keys.Get(vaultID); isCached {
 		return key, nil
 	}

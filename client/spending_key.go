@@ -29,6 +29,9 @@ func (c *Client) GetSpendingKey(ctx context.Context) (*SpendingKeyStatus, error)
 	if err != nil {
 		return nil, err
 	}
+	if err := c.reloadChains(); err != nil {
+		return status, err
+	}
 	if err := c.chains.bindCertificate(status.GetTenant()); err != nil {
 		return status, err
 	}

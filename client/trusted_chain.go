@@ -68,39 +68,72 @@ func (t *TrustedChain) verifyDescriptor(vaultID string, descriptor *protocol.Des
 type chainStore struct {
 	certificateKey []byte
 	// path is empty if the chains are not kept between runs.
-	path      string
-	chains    atomic.Pointer[[]*TrustedChain]
+	path   string
+	chains atomic.Pointer[[]*TrustedChain]
+	// isConfigured is set by Config.TrustedChain, which takes precedence over later changes of the file.
+	isConfigured bool
+	// pendingSize is the size of a ledger at which two replicas reported that the chain was still pending.
+	pendingSize atomic.Uint64
+
 	saveMutex sync.Mutex
+	// loaded is the content of the file when chains was last read from it.
+	loaded atomic.Pointer[[]byte]
 }
 
 func loadChainStore(settings *Config, certificateKey []byte) (*chainStore, error) {
-	s := &chainStore{certificateKey: certificateKey}
+	s := &chainStore{certificateKey: certificateKey, path: settings.ChainFile, isConfigured: settings.TrustedChain != nil}
 	if settings.CheckpointFile != "" {
 		s.path = settings.CheckpointFile + chainFileSuffix
 	}
-	chains, err := s.readChains()
-	if settings.TrustedChain != nil {
+	chains, content, err := s.readChains()
+	if s.isConfigured {
 		configured := *settings.TrustedChain
 		configured.CertificateKey = certificateKey
 		chains = slices.Insert(chains, 0, &configured)
 	}
 	s.chains.Store(&chains)
+	s.loaded.Store(&content)
 	return s, err
 }
 
-func (s *chainStore) readChains() (chains []*TrustedChain, err error) {
+func (s *chainStore) readChains() (chains []*TrustedChain, content []byte, err error) {
 	if s.path == "" {
-		return nil, nil
+		return nil, nil, nil
 	}
-	data, err := fileio.ReadFile(s.path, maxChainFileSize)
+	content, err = fileio.ReadFile(s.path, maxChainFileSize)
 	if err == nil {
-		err = json.Unmarshal(data, &chains)
+		err = json.Unmarshal(content, &chains)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("credential chain file %s: %w; if it is damaged, delete it and repeat "+
-			"`keyforge spending-key enroll`", s.path, err)
+		return nil, nil, fmt.Errorf("credential chain %w %s: %w; if it is damaged, delete it and repeat "+
+			"`keyforge spending-key enroll`", errLocalFile, s.path, err)
 	}
-	return slices.DeleteFunc(chains, func(chain *TrustedChain) bool { return chain == nil }), nil
+	return slices.DeleteFunc(chains, func(chain *TrustedChain) bool { return chain == nil }), content, nil
+}
+
+// reloadChains adopts what other processes have saved. The deletion of the file removes no chain.
+func (s *chainStore) reloadChains() error {
+	if s.path == "" || s.isConfigured {
+		return nil
+	}
+	content, err := fileio.ReadFile(s.path, maxChainFileSize)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && bytes.Equal(content, *s.loaded.Load()) {
+		return nil
+	}
+	s.saveMutex.Lock()
+	defer s.saveMutex.Unlock()
+	chains, content, err := s.readChains()
+	if err != nil || bytes.Equal(content, *s.loaded.Load()) {
+		return err
+	}
+	for _, known := range *s.chains.Load() {
+		if !slices.ContainsFunc(chains, func(chain *TrustedChain) bool { return chain.Tenant == known.Tenant }) {
+			chains = append(chains, known)
+		}
+	}
+	s.chains.Store(&chains)
+	s.loaded.Store(&content)
+	return nil
 }
 
 func (s *chainStore) isOwnChain(chain *TrustedChain, tenant string) bool {
@@ -152,7 +185,7 @@ func (s *chainStore) saveChain(chain *TrustedChain) error {
 		return fmt.Errorf("save the credential chain: %w", err)
 	}
 	defer lock.Close()
-	chains, err := s.readChains()
+	chains, _, err := s.readChains()
 	if err != nil {
 		return err
 	}
@@ -173,9 +206,10 @@ func (s *chainStore) verifyPin(tenant, vaultID string, descriptor *protocol.Desc
 }
 
 // GetTrustedChain returns the chain against which the client checks each key's pin, or nil. Pass it in
-// Config.TrustedChain to the tenant's hosts that have no CheckpointFile. After a rotation of the client's certificate,
+// Config.TrustedChain to the tenant's hosts that store no chain. After a rotation of the client's certificate,
 // call GetSpendingKey first, which finds the certificate's chain.
 func (c *Client) GetTrustedChain() *TrustedChain {
+	_ = c.chains.reloadChains() // Every call that returns a key reports a damaged file.
 	if chain := c.chains.findChain(""); chain != nil {
 		return new(*chain)
 	}
