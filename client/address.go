@@ -56,7 +56,7 @@ func (c *Client) FindKey(ctx context.Context, publicKey []byte) (*Key, error) {
 		return service.GetVault(ctx, &keyforgev1.GetVaultRequest{PublicKey: Hex(publicKey).String()})
 	})
 	if err != nil {
-		return nil, err
+		return nil, c.checkRefusal(ctx, err)
 	}
 	key, err := c.GetKey(ctx, status.GetVaultId())
 	if err == nil && !key.hasPublicKey(publicKey) && !key.hasTaprootOutputKey(publicKey) {

@@ -72,7 +72,7 @@ func (c *Client) ListAuditEvents(ctx context.Context, options AuditOptions) iter
 			startTime := time.Now()
 			page, err := c.readAuditPage(ctx, &remaining)
 			if err != nil {
-				yield(nil, err)
+				yield(nil, c.checkRefusal(ctx, err)) // An earlier release looks for the vault before it reads the pin.
 				return
 			}
 			remaining.pageSize = scalePageSize(remaining.pageSize, time.Since(startTime))

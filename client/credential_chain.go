@@ -70,7 +70,7 @@ func (c *Client) updateChains(
 		return nil
 	}
 	// With a status, the error is that of saving the chain, which is in effect nevertheless.
-	if status, err := c.GetSpendingKey(ctx); status == nil || errors.Is(err, ErrVerification) {
+	if status, err := c.readSpendingKey(ctx); status == nil || errors.Is(err, ErrVerification) {
 		return err
 	}
 	c.chains.pendingSize.Store(checkpoint.GetSize())
@@ -207,7 +207,7 @@ func (c *Client) ReplaceSpendingKey(
 	if err := cmp.Or(keyErr, signerErr); err != nil {
 		return nil, newArgumentError(err)
 	}
-	status, err := c.GetSpendingKey(ctx)
+	status, err := c.readSpendingKey(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -235,12 +235,13 @@ func (c *Client) ReplaceSpendingKey(
 	if submitErr != nil && !errors.Is(submitErr, ErrConflict) {
 		return nil, submitErr
 	}
-	if status, err = c.GetSpendingKey(ctx); err != nil {
+	if status, err = c.readSpendingKey(ctx); err != nil {
 		return nil, err
 	}
 	if status.GetLinkSequence() < link.Sequence || status.GetActiveKey() != hex.EncodeToString(key) {
 		return nil, cmp.Or(submitErr, newVerificationError(
 			"a replica confirmed the new spending key, but two others show key %s", status.GetActiveKey()))
 	}
+	_ = c.pinLedger(ctx) // The key is replaced, even if that cannot be pinned.
 	return status, c.chains.saveChain(trusted)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
@@ -74,6 +75,7 @@ func (f *forgeryFixture) reportOwnChain() *SpendingKeyStatus {
 }
 
 func (f *forgeryFixture) enrollOwnKeys(ctx context.Context) error {
+	defer f.client.pin.latest.Store(new(record.Checkpoint)) // The responses of addResponse have no consistency proof.
 	return getError(f.client.EnrollCredentials(ctx,
 		Enrollment{SpendingKey: ownSpendingKey, RecoveryKey: ownRecoveryKey.Public()}))
 }

@@ -57,7 +57,7 @@ func (c *Client) GrantExport(
 			return service.AuthorizeExport(ctx, request)
 		})
 		if err != nil {
-			return nil, err
+			return nil, c.checkRefusal(ctx, err)
 		}
 	}
 	return &ExportGrant{Expiry: expiry.ToTime(),
@@ -78,7 +78,7 @@ func (c *Client) loadChain(ctx context.Context, recoveryKey crypto.Signer, isOff
 	if chain != nil && bytes.Equal(chain.RecoveryKey, key) {
 		return chain, nil
 	}
-	status, err := c.GetSpendingKey(ctx)
+	status, err := c.readSpendingKey(ctx)
 	if err != nil {
 		return nil, err
 	}

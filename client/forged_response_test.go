@@ -14,6 +14,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -28,6 +29,15 @@ type scriptedService struct {
 	serviceClient // Nil: the tests call no other method.
 	certificates  []*keyforgev1.KeyCertificate
 	proof         *keyforgev1.LedgerProof
+	fixture       *ledgertest.Fixture
+}
+
+func proveLog(log *ledger.CertifiedLog, pin *keyforgev1.Pin) *keyforgev1.LedgerProof {
+	proof := &keyforgev1.LedgerProof{Checkpoint: wire.Encode(log.GetSigned())}
+	if pin.GetSize() > 0 {
+		proof.ConsistencyProof = protocoltest.Require(log.ProveConsistency(pin.GetSize()))
+	}
+	return proof
 }
 
 func (s *scriptedService) popCertificate() *keyforgev1.KeyCertificate {
@@ -53,9 +63,10 @@ func (s *scriptedService) ReshareKey(
 }
 
 func (s *scriptedService) ListVerdicts(
-	context.Context, *keyforgev1.ListVerdictsRequest,
+	_ context.Context, request *keyforgev1.ListVerdictsRequest,
 ) (*keyforgev1.ListVerdictsResponse, error) {
-	return &keyforgev1.ListVerdictsResponse{Ledger: s.proof}, nil
+	return &keyforgev1.ListVerdictsResponse{
+		Ledger: proveLog(ledgertest.CertifyView(s.fixture.GetView(), 3), request.GetPin())}, nil
 }
 
 func (*scriptedService) GetVault(context.Context, *keyforgev1.GetVaultRequest) (*keyforgev1.GetVaultResponse, error) {
@@ -71,6 +82,7 @@ type forgeryFixture struct {
 
 func newForgeryFixture(t *testing.T) *forgeryFixture {
 	f := &forgeryFixture{Fixture: ledgertest.NewFixture(protocoltest.NewCluster(5, 4, 3), kvtest.NewMemory())}
+	f.fixture = f.Fixture
 	credentials := protocoltest.Require(identity.NewClientCredentials("tenant", protocoltest.NewKey(ledgertest.Tenant)))
 	f.client = protocoltest.Require(New(Config{Endpoints: []string{"replica.test:1"}, Certificate: credentials.Certificate,
 		Genesis:     protocoltest.EncodeGenesis(f.Genesis),

@@ -118,9 +118,10 @@ func (c *Client) CheckKey(ctx context.Context, vaultID string) (*keyforgev1.Chec
 	if err := protocol.ValidateVaultID(vaultID); err != nil {
 		return nil, newArgumentError(err)
 	}
-	return invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.CheckKeyResponse, error) {
+	result, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.CheckKeyResponse, error) {
 		return service.CheckKey(ctx, &keyforgev1.CheckKeyRequest{VaultId: vaultID})
 	})
+	return checkResponse(ctx, c, result, err)
 }
 
 // ListKeys iterates over the tenant's keys in byte order of their vault IDs, starting after afterVaultID,

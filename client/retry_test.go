@@ -22,7 +22,10 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/network/nettest"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
 
 // stubReplica responds to GetStatus with its name, or with the result of refuse.
@@ -36,6 +39,7 @@ type stubReplica struct {
 	// pause blocks all writes to the replica's sockets while it is locked.
 	pause   sync.RWMutex
 	closing *closingStub
+	log     *ledger.CertifiedLog
 }
 
 func (r *stubReplica) GetStatus(
@@ -50,6 +54,12 @@ func (r *stubReplica) GetStatus(
 		}
 	}
 	return &keyforgev1.GetStatusResponse{Replica: r.name, Leader: r.name}, nil
+}
+
+func (r *stubReplica) ListVerdicts(
+	_ context.Context, request *keyforgev1.ListVerdictsRequest,
+) (*keyforgev1.ListVerdictsResponse, error) {
+	return &keyforgev1.ListVerdictsResponse{Ledger: proveLog(r.log, request.GetPin())}, nil
 }
 
 func (r *stubReplica) setRefusal(refuse func() error) { r.refuse.Store(&refuse) }
@@ -79,7 +89,8 @@ func (s stubSocket) Write(data []byte) (int, error) {
 // startStubReplicas serves five replicas whose identity keys are those of their names with keyPrefix.
 func startStubReplicas(t *testing.T, keyPrefix string) (*Client, []*stubReplica) {
 	t.Helper()
-	genesis := protocoltest.NewCluster(4, 4, 3).Genesis
+	fixture := ledgertest.NewFixture(protocoltest.NewCluster(4, 4, 3), kvtest.NewMemory())
+	genesis, certified := fixture.Genesis, ledgertest.CertifyView(fixture.GetView(), 3)
 	settings := Config{
 		Genesis:     protocoltest.EncodeGenesis(genesis),
 		Certificate: protocoltest.Require(identity.NewClientCredentials("tenant", protocoltest.NewKey("tenant"))).Certificate,
@@ -92,7 +103,7 @@ func startStubReplicas(t *testing.T, keyPrefix string) (*Client, []*stubReplica)
 		return hostByAddress[address].DialFrom(netip.IPv6Loopback())
 	}
 	for _, referee := range genesis.Referees {
-		replica := &stubReplica{name: referee.Name, leader: leader}
+		replica := &stubReplica{name: referee.Name, leader: leader, log: certified}
 		_, handler := keyforgev1.NewKeyforgeServiceHandler(replica)
 		replica.server = &http.Server{
 			Handler: handler, ReadHeaderTimeout: time.Minute, ErrorLog: log.New(io.Discard, "", 0),

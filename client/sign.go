@@ -226,7 +226,7 @@ func invokeAuthorized[Response any](
 			return call(ctx, service, encoded)
 		})
 		if !mayBeUpgrading || !errors.Is(err, ErrConflict) || !strings.HasSuffix(err.Error(), legacyReplayAdvice) {
-			return response, err
+			return response, c.checkRefusal(ctx, err)
 		}
 		rand.Read(authorization.RequestID[:])
 	}

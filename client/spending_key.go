@@ -22,6 +22,19 @@ type SpendingKeyStatus = keyforgev1.GetSpendingKeyResponse
 // GetSpendingKey returns a status on which two endpoints agree, if there are two, so that one replica cannot hide a
 // pending credential. Call it more often than the enrollment delay. It also works with a revoked certificate.
 func (c *Client) GetSpendingKey(ctx context.Context) (*SpendingKeyStatus, error) {
+	status, err := c.readSpendingKey(ctx)
+	if err != nil {
+		return status, err
+	}
+	// A revoked certificate obtains no checkpoint.
+	if err := c.pinLedger(ctx); err != nil && !errors.Is(err, ErrAccessDenied) {
+		return nil, err
+	}
+	return status, nil
+}
+
+// readSpendingKey is GetSpendingKey on any ledger. A tenant must be able to stop a leaked key before it reconciles.
+func (c *Client) readSpendingKey(ctx context.Context) (*SpendingKeyStatus, error) {
 	status, err := readAgreed(ctx, c, "spending keys",
 		func(ctx context.Context, service serviceClient) (*SpendingKeyStatus, error) {
 			return service.GetSpendingKey(ctx, new(keyforgev1.GetSpendingKeyRequest))
@@ -123,7 +136,7 @@ func (c *Client) CancelEnrollment(ctx context.Context, signer crypto.Signer) (*S
 		signer = c.getIdentity()
 	}
 	isCanceled := func(status *SpendingKeyStatus) bool { return status.GetPendingKey() == "" }
-	status, err := c.GetSpendingKey(ctx)
+	status, err := c.readSpendingKey(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -180,8 +193,12 @@ func (c *Client) submitChange(
 	if submitErr != nil && !errors.Is(submitErr, ErrConflict) {
 		return nil, submitErr
 	}
-	if status, err = c.GetSpendingKey(ctx); err != nil || isChanged(status) {
+	if status, err = c.readSpendingKey(ctx); err != nil {
 		return status, err
+	}
+	if isChanged(status) {
+		_ = c.pinLedger(ctx) // The change is in effect, even if it cannot be pinned.
+		return status, nil
 	}
 	return nil, cmp.Or(submitErr,
 		newVerificationError("a replica confirmed the change of the spending key, but two others do not show it"))

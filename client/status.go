@@ -91,7 +91,7 @@ func (c *Client) requestSession(
 	response, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.GetSessionResponse, error) {
 		return service.GetSession(ctx, request)
 	})
-	return response.GetSession(), err
+	return checkResponse(ctx, c, response.GetSession(), err)
 }
 
 func (c *Client) getEndpointService(endpointIndex int) (serviceClient, error) {

@@ -39,7 +39,8 @@ func (c *Client) GetVault(ctx context.Context, vaultID string) (*VaultStatus, er
 	if err := protocol.ValidateVaultID(vaultID); err != nil {
 		return nil, newArgumentError(err)
 	}
-	return c.readVaultStatus(ctx, &keyforgev1.GetVaultRequest{VaultId: vaultID})
+	status, err := c.readVaultStatus(ctx, &keyforgev1.GetVaultRequest{VaultId: vaultID})
+	return checkResponse(ctx, c, status, err)
 }
 
 func (c *Client) readVaultStatus(ctx context.Context, request *keyforgev1.GetVaultRequest) (*VaultStatus, error) {

@@ -19,6 +19,10 @@ func (s *server) ListAuditEvents(
 	if err != nil {
 		return nil, err
 	}
+	// A ledger that has lost the subject must not answer that it does not exist.
+	if _, err := s.checkPin(ctx, request.GetPin()); err != nil {
+		return nil, err
+	}
 	filter, err := s.parseAuditFilter(ctx, request)
 	if err != nil {
 		return nil, err

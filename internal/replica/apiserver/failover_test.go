@@ -129,7 +129,10 @@ func TestForwardedCallEndsAtALeaderChange(t *testing.T) {
 	requireError(t, err, client.ErrConflict, "second attempt")
 }
 
-func (fixtureBackend) CheckKey(context.Context, ledger.Owner) (_ uint32, proved, failed protocol.IndexSet, _ error) {
+func (b fixtureBackend) CheckKey(context.Context, ledger.Owner) (_ uint32, proved, failed protocol.IndexSet, _ error) {
+	if b.isPoolUnreachable.Load() {
+		return 0, proved, failed, nil
+	}
 	return 0, proved, failed, refusal.ErrNotLeader
 }
 
