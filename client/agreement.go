@@ -2,11 +2,17 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 )
 
 const (
@@ -60,16 +66,46 @@ func (r endpointResponse[T]) isFinalRefusal() bool {
 	return refusal != nil && !refusal.isRetryable()
 }
 
-// callEndpoints calls read for every endpoint at once. The channel receives one response from each.
+// callEndpoints calls read for every endpoint at once. The channel receives one response from each, and at most one
+// result from each replica.
 func callEndpoints[T any](ctx context.Context, c *Client, read agreedRead[T]) <-chan endpointResponse[T] {
 	responses := make(chan endpointResponse[T], c.GetEndpointCount())
+	var respondents sync.Map
 	for _, link := range c.replicas.links[:c.GetEndpointCount()] {
 		go func() {
-			result, err := read(ctx, link.Service)
+			var serverKey signature.PublicKey
+			result, err := read(context.WithValue(ctx, serverKeyKey{}, &serverKey), link.Service)
+			if err == nil && serverKey != (signature.PublicKey{}) {
+				if _, isRepeated := respondents.LoadOrStore(serverKey, nil); isRepeated {
+					result, err = nil, errRepeatedReplica
+				}
+			}
+			// A load balancer keeps an established connection, also to a replica that cannot serve.
+			if refusal := parseRefusal(err); err != nil && !errors.Is(err, context.Canceled) &&
+				(refusal == nil || errors.Is(refusal, ErrUnavailable)) && c.replicas.hasSharedAddresses() {
+				link.RetireConnections()
+			}
 			responses <- endpointResponse[T]{result, err}
 		}()
 	}
 	return responses
+}
+
+var errRepeatedReplica = errors.New("another endpoint reaches the same replica")
+
+// serverKeyKey is the context key of a *signature.PublicKey that receives the key of the responding replica.
+type serverKeyKey struct{}
+
+// identifyingClient serves serverKeyKey.
+type identifyingClient struct{ *apilink.Link }
+
+// Do implements connect.HTTPClient.
+func (c identifyingClient) Do(request *http.Request) (*http.Response, error) {
+	response, err := c.Link.Do(request)
+	if serverKey, ok := request.Context().Value(serverKeyKey{}).(*signature.PublicKey); ok && err == nil {
+		*serverKey, _ = identity.GetPeerKey(*response.TLS) // The handshake has verified the key.
+	}
+	return response, err
 }
 
 // findAgreedResult asks every endpoint once. It returns nil unless two of them report the same result.

@@ -135,7 +135,7 @@ func New(settings Config) (*Client, error) {
 	if settings.KeyCacheSize == 0 {
 		settings.KeyCacheSize = DefaultKeyCacheSize
 	}
-	client := &Client{replicas: &replicaSet{endpointCount: len(settings.Endpoints)}}
+	client := &Client{replicas: &replicaSet{endpointCount: len(settings.Endpoints), closing: make(chan struct{})}}
 	if client.authority, err = client.openAuthority(genesis, settings.CheckpointFile); err != nil {
 		return nil, err
 	}

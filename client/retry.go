@@ -11,7 +11,6 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
-	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 )
 
 const (
@@ -61,7 +60,12 @@ func repeatAttempts[Response any](
 		if err != nil {
 			return response, err
 		}
-		eventloop.SleepUnlessDone(ctx, delay)
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		case <-replicas.closing:
+			return response, ErrClosed
+		}
 		if err := getContextError(ctx); err != nil {
 			return response, state.explainTimeout(err)
 		}

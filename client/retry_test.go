@@ -89,6 +89,15 @@ func (s stubSocket) Write(data []byte) (int, error) {
 // startStubReplicas serves five replicas whose identity keys are those of their names with keyPrefix.
 func startStubReplicas(t *testing.T, keyPrefix string) (*Client, []*stubReplica) {
 	t.Helper()
+	settings, replicas := serveStubReplicas(t, keyPrefix)
+	client := protocoltest.Require(New(settings))
+	t.Cleanup(func() { _ = client.Close() })
+	return client, replicas
+}
+
+// serveStubReplicas is startStubReplicas without the client.
+func serveStubReplicas(t *testing.T, keyPrefix string) (Config, []*stubReplica) {
+	t.Helper()
 	fixture := ledgertest.NewFixture(protocoltest.NewCluster(4, 4, 3), kvtest.NewMemory())
 	genesis, certified := fixture.Genesis, ledgertest.CertifyView(fixture.GetView(), 3)
 	settings := Config{
@@ -115,9 +124,7 @@ func startStubReplicas(t *testing.T, keyPrefix string) (*Client, []*stubReplica)
 		t.Cleanup(func() { _ = replica.server.Close() })
 		replicas, settings.Endpoints = append(replicas, replica), append(settings.Endpoints, address)
 	}
-	client := protocoltest.Require(New(settings))
-	t.Cleanup(func() { _ = client.Close() })
-	return client, replicas
+	return settings, replicas
 }
 
 // runInVirtualTime is for a test that a hedge would fail: a busy machine cannot delay one replica in it.

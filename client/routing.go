@@ -31,6 +31,8 @@ type replicaSet struct {
 	// choiceCount rotates the choice among equally loaded followers.
 	choiceCount atomic.Uint32
 	closed      atomic.Bool
+	// closing, if set, is closed by closeLinks.
+	closing chan struct{}
 }
 
 func (s *replicaSet) hasSharedAddresses() bool { return s.endpointCount < protocol.RefereeCount }
@@ -38,6 +40,7 @@ func (s *replicaSet) hasSharedAddresses() bool { return s.endpointCount < protoc
 func (s *replicaSet) addLink(options apilink.Options) {
 	options.OnResponse, options.SingleConnection = s.followLeader, s.hasSharedAddresses()
 	link := &replicaLink{Link: apilink.New(options), set: s, index: int32(len(s.links))}
+	link.Service = apilink.NewService(identifyingClient{link.Link}, options.Address)
 	link.hedgedService = apilink.NewService(hedgingClient{link}, options.Address)
 	s.links = append(s.links, link)
 }
@@ -125,7 +128,9 @@ func (s *replicaSet) failOver(index int32) {
 }
 
 func (s *replicaSet) closeLinks() {
-	s.closed.Store(true)
+	if !s.closed.Swap(true) && s.closing != nil {
+		close(s.closing)
+	}
 	for _, link := range s.links {
 		link.Close()
 	}

@@ -1,0 +1,77 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+)
+
+// openBalancedClient returns a client of two load balancers. Their first connections reach the replicas with
+// firstIndices, and all later ones the last replica.
+func openBalancedClient(t *testing.T, settings Config, firstIndices [2]int) *Client {
+	dial, addresses := settings.DialContext, settings.Endpoints
+	settings.Endpoints = []string{"0.balancer.test:1", "1.balancer.test:1"}
+	var isConnected [2]atomic.Bool
+	settings.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if balancer := address[0] - '0'; !isConnected[balancer].Swap(true) {
+			return dial(ctx, network, addresses[firstIndices[balancer]])
+		}
+		return dial(ctx, network, addresses[len(addresses)-1])
+	}
+	c := protocoltest.Require(New(settings))
+	t.Cleanup(func() { _ = c.Close() })
+	return c
+}
+
+func TestAgreementBehindTwoLoadBalancersReachesTwoWorkingReplicas(t *testing.T) {
+	for name, firstIndices := range map[string][2]int{"no quorum": {0, 1}, "one replica": {0, 0}} {
+		runInVirtualTime(t, func(t *testing.T) {
+			settings, replicas := serveStubReplicas(t, "")
+			var callCounts [5]atomic.Int32
+			for index, replica := range replicas {
+				replica.setRefusal(func() error {
+					if callCounts[index].Add(1); index == 1 {
+						return newWireRefusal(keyforgev1.Reason_REASON_NO_QUORUM, "no quorum", 0)
+					}
+					return nil
+				})
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			_, err := readAgreed(ctx, openBalancedClient(t, settings, firstIndices), "status",
+				func(ctx context.Context, service serviceClient) (*keyforgev1.GetStatusResponse, error) {
+					return service.GetStatus(ctx, new(keyforgev1.GetStatusRequest))
+				}, func(_, _ *keyforgev1.GetStatusResponse) bool { return true })
+			if err != nil || callCounts[firstIndices[1]].Load() == 0 || callCounts[4].Load() == 0 {
+				t.Errorf("%s: the error is %v after %d calls to the last replica, expected its confirmation", name, err,
+					callCounts[4].Load())
+			}
+		})
+	}
+}
+
+func TestCloseEndsARetryDelay(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c, replicas := startStubReplicas(t, "")
+		var refusalCount atomic.Int32
+		replicas[0].setRefusal(func() error {
+			refusalCount.Add(1)
+			return newWireRefusal(keyforgev1.Reason_REASON_DISK_FULL, "the disk is full", 30_000)
+		})
+		result := make(chan error, 1)
+		go func() { result <- getError(c.GetStatus(t.Context())) }()
+		time.Sleep(time.Second)
+		requireErrorText(t, c.Close(), "")
+		synctest.Wait()
+		if len(result) == 0 || refusalCount.Load() != 1 || !errors.Is(<-result, ErrClosed) {
+			t.Errorf("the request has not failed with ErrClosed after %d refusals", refusalCount.Load())
+		}
+	})
+}
