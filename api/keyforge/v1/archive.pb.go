@@ -26,7 +26,9 @@ type ReadArchivePageRequest struct {
 	// The size and root of the caller's archive. The page starts at that size.
 	Pin *Pin `protobuf:"bytes,1,opt,name=pin,proto3" json:"pin,omitempty"`
 	// The caller extends its archive continuously, and has synced pin.size entries. The replica reports its lag.
-	Follow        bool `protobuf:"varint,2,opt,name=follow,proto3" json:"follow,omitempty"`
+	Follow bool `protobuf:"varint,2,opt,name=follow,proto3" json:"follow,omitempty"`
+	// The page has the entries that fit in this many bytes, but at least one. 0, or a value above 4 MiB, selects 4 MiB.
+	MaxPageBytes  uint32 `protobuf:"varint,3,opt,name=max_page_bytes,json=maxPageBytes,proto3" json:"max_page_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -73,6 +75,13 @@ func (x *ReadArchivePageRequest) GetFollow() bool {
 		return x.Follow
 	}
 	return false
+}
+
+func (x *ReadArchivePageRequest) GetMaxPageBytes() uint32 {
+	if x != nil {
+		return x.MaxPageBytes
+	}
+	return 0
 }
 
 type ReadArchivePageResponse struct {
@@ -133,10 +142,11 @@ var File_keyforge_v1_archive_proto protoreflect.FileDescriptor
 
 const file_keyforge_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x19keyforge/v1/archive.proto\x12\vkeyforge.v1\x1a\x18keyforge/v1/ledger.proto\"T\n" +
+	"\x19keyforge/v1/archive.proto\x12\vkeyforge.v1\x1a\x18keyforge/v1/ledger.proto\"z\n" +
 	"\x16ReadArchivePageRequest\x12\"\n" +
 	"\x03pin\x18\x01 \x01(\v2\x10.keyforge.v1.PinR\x03pin\x12\x16\n" +
-	"\x06follow\x18\x02 \x01(\bR\x06follow\"I\n" +
+	"\x06follow\x18\x02 \x01(\bR\x06follow\x12$\n" +
+	"\x0emax_page_bytes\x18\x03 \x01(\rR\fmaxPageBytes\"I\n" +
 	"\x17ReadArchivePageResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x1a\n" +
 	"\bapproval\x18\x02 \x01(\fR\bapprovalB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"

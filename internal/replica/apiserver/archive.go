@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -46,7 +47,8 @@ func (s *server) ReadArchivePage(
 	if err != nil {
 		return nil, err
 	}
-	page, err := archive.ReadPage(log, start, archive.MaxPageSize)
+	maxPageBytes := min(cmp.Or(request.GetMaxPageBytes(), archive.MaxPageSize), archive.MaxPageSize)
+	page, err := archive.ReadPage(log, start, int(maxPageBytes))
 	if err != nil {
 		return nil, err
 	}

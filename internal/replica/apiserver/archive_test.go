@@ -1,12 +1,15 @@
 package apiserver_test
 
 import (
+	"errors"
+	"math"
 	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -44,6 +47,21 @@ func TestOnlyArchivistsAndAdministratorsReadPagesAndArchivistsDoNothingElse(t *t
 		sendEmptyRequest(ctx, link.TransferLeader), sendEmptyRequest(ctx, link.ListMissingKeys)} {
 		if connect.CodeOf(err) != connect.CodePermissionDenied || !strings.Contains(err.Error(), "an archivist's") {
 			t.Errorf("the error is %v, expected a refusal of the archivist", err)
+		}
+	}
+}
+
+func TestArchivePageEndsAtMaxPageBytes(t *testing.T) {
+	s := startVersion3Service(t)
+	s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.Version4})
+	s.fixture.CommitAction(&record.AddArchivist{Party: ledgertest.NewParty("archivist")})
+	link, size := s.connectAs(t, "archivist"), s.fixture.GetView().Size
+	for maxPageBytes, expectedEnd := range map[uint32]uint64{0: size, 1: 2, math.MaxUint32: size} {
+		response, err := link.ReadArchivePage(t.Context(), &keyforgev1.ReadArchivePageRequest{MaxPageBytes: maxPageBytes})
+		var page archive.Page
+		if err := errors.Join(err, wire.Decode(response.GetPage(), &page)); err != nil || page.GetEnd() != expectedEnd {
+			t.Errorf("with max_page_bytes %d, the page ends at %d with error %v, expected %d", maxPageBytes, page.GetEnd(),
+				err, expectedEnd)
 		}
 	}
 }

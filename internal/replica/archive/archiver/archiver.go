@@ -61,6 +61,7 @@ type Archiver struct {
 func New(options Options) *Archiver {
 	return &Archiver{options: options, fetcher: fetcher{replicas: options.Replicas, archive: options.Archive,
 		clusterID: options.Genesis.ClusterID, logger: options.Logger, linkIndex: -1, pageTimeout: minPageTimeout,
+		pageBytes: archive.MaxPageSize, timedOutLinks: make(map[int]bool),
 		failures: make([]linkFailure, options.Replicas.GetLinkCount())}}
 }
 

@@ -76,7 +76,7 @@ func (r *replicas) ReadArchivePage(
 		view = r.staleView
 	}
 	page, err := archive.ReadPage(ledgertest.CertifyView(view, record.CertificationQuorum), request.GetPin().GetSize(),
-		archive.MaxPageSize)
+		int(cmp.Or(request.GetMaxPageBytes(), archive.MaxPageSize)))
 	if err != nil {
 		return nil, client.ErrLedgerDiverged
 	}

@@ -21,9 +21,11 @@ import (
 const (
 	// pollInterval is the pause after a page that leaves the archive current.
 	pollInterval = 200 * time.Millisecond
-	// minPageTimeout bounds the delay that one slow replica adds. It doubles while no replica meets it.
+	// minPageTimeout bounds the delay that one slow replica adds. It doubles whenever most links have exceeded it.
 	minPageTimeout = 2 * time.Second
 	maxPageTimeout = 5 * time.Minute
+	// minPageBytes is the size of the page that follows a timeout. It arrives within minPageTimeout at 0.1 Mbit/s.
+	minPageBytes = 16 << 10
 	// failurePenalty is the time for which a link that has failed is not used, unless all have.
 	failurePenalty = 10 * time.Second
 )
@@ -54,6 +56,10 @@ type fetcher struct {
 	linkIndex   int
 	failures    []linkFailure
 	pageTimeout time.Duration
+	// pageBytes follows the link's speed. Replicas of earlier releases ignore it.
+	pageBytes uint32
+	// timedOutLinks holds the links that have exceeded pageTimeout since it last doubled, and have not answered since.
+	timedOutLinks map[int]bool
 	// lastFailure is the most recent error since the last page.
 	lastFailure error
 }
@@ -136,13 +142,14 @@ func (f *fetcher) requestPage(ctx context.Context) (*servedPage, error) {
 		switch {
 		case err == nil:
 			f.failures[f.linkIndex] = linkFailure{}
-			if time.Since(startTime) < f.pageTimeout/4 {
-				f.pageTimeout = max(f.pageTimeout/2, minPageTimeout)
-			}
+			f.adaptToResponse(time.Since(startTime))
 			return page, nil
 		case errors.Is(err, archive.ErrUnknownRecord):
 			return nil, err
 		case ctx.Err() == nil:
+			if errors.Is(err, context.DeadlineExceeded) {
+				f.adaptToTimeout()
+			}
 			if f.failures[f.linkIndex].err == nil && f.isFollowing {
 				f.logger.Warn("a replica serves no page", "endpoint", f.linkIndex%f.replicas.GetEndpointCount()+1, "error", err)
 			}
@@ -152,6 +159,26 @@ func (f *fetcher) requestPage(ctx context.Context) (*servedPage, error) {
 		}
 	}
 	return nil, errors.Join(f.lastFailure, context.Cause(ctx))
+}
+
+func (f *fetcher) adaptToResponse(duration time.Duration) {
+	delete(f.timedOutLinks, f.linkIndex)
+	switch {
+	case duration < f.pageTimeout/4 && f.pageTimeout > minPageTimeout:
+		f.pageTimeout = max(f.pageTimeout/2, minPageTimeout)
+	case duration < f.pageTimeout/2:
+		f.pageBytes = min(2*f.pageBytes, archive.MaxPageSize)
+	}
+}
+
+// adaptToTimeout requests small pages. If most links have timed out, it also doubles pageTimeout, because one entry can
+// exceed any pageBytes.
+func (f *fetcher) adaptToTimeout() {
+	f.pageBytes, f.timedOutLinks[f.linkIndex] = minPageBytes, true
+	if len(f.timedOutLinks) > len(f.failures)/2 {
+		f.pageTimeout = min(2*f.pageTimeout, maxPageTimeout)
+		clear(f.timedOutLinks)
+	}
 }
 
 // selectLink advances to the next link without a penalty, and reports whether there is one.
@@ -185,9 +212,6 @@ func (f *fetcher) handleFailureOfAllLinks(ctx context.Context) error {
 			return err
 		}
 	}
-	if f.findMajorityError(context.DeadlineExceeded) != nil {
-		f.pageTimeout = min(2*f.pageTimeout, maxPageTimeout)
-	}
 	for index := range f.failures {
 		f.failures[index].penaltyEnd = time.Time{}
 	}
@@ -200,7 +224,8 @@ func (f *fetcher) callLink(ctx context.Context) (*servedPage, error) {
 	defer cancel()
 	pinned := f.archive.GetCheckpoint()
 	response, err := f.replicas.ReadArchivePage(ctx, f.linkIndex, &keyforgev1.ReadArchivePageRequest{
-		Pin: &keyforgev1.Pin{Size: pinned.Size, Root: pinned.Root[:], Certified: true}, Follow: f.isFollowing})
+		Pin: &keyforgev1.Pin{Size: pinned.Size, Root: pinned.Root[:], Certified: true}, Follow: f.isFollowing,
+		MaxPageBytes: f.pageBytes})
 	if err != nil {
 		return nil, err
 	}
